@@ -12,34 +12,48 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 )
 
+// closePatience is how long Close waits for a Pebble that has failed, and may never return.
+const closePatience = 2 * time.Second
+
 type folder struct {
-	mu   sync.RWMutex // Pebble panics on use after Close
-	db   *pebble.DB
-	lock *flock.Flock
+	*fuse
+	mu     sync.RWMutex // Pebble panics on use after Close
+	closed bool
+	busy   sync.WaitGroup // the opening and the writes, which may outlast their callers
+	db     *pebble.DB
+	lock   *flock.Flock
 }
 
 // Open opens or creates the shelf in dir. It waits for the folder's lock until ctx ends.
-func Open(ctx context.Context, dir string) (Shelf, error) {
+// After a write has failed, so does every call, until the shelf is opened again.
+func Open(ctx context.Context, dir string) (Shelf, error) { return open(ctx, dir, vfs.Default) }
+
+func open(ctx context.Context, dir string, fs vfs.FS) (Shelf, error) {
 	if err := makeFolder(dir); err != nil {
 		return nil, fmt.Errorf("make the state folder: %w", err)
 	}
-	lock := flock.New(filepath.Join(dir, "OWNER"))
-	if _, err := lock.TryLockContext(ctx, 5*time.Millisecond); errors.Is(err, context.DeadlineExceeded) {
+	f := &folder{fuse: newFuse(), lock: flock.New(filepath.Join(dir, "OWNER"))}
+	if _, err := f.lock.TryLockContext(ctx, 5*time.Millisecond); errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("%w: %s", ErrLocked, dir)
 	} else if err != nil {
 		return nil, err
 	}
-	options := &pebble.Options{Logger: silent{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatValueSeparation, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
+	options := &pebble.Options{FS: fusedFS{fs, f.fuse}, Logger: f.fuse, EventListener: f.listener(),
+		FormatMajorVersion: pebble.FormatValueSeparation, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	db, err := pebble.Open(dir, options)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the state in %s: %w", dir, err), lock.Unlock())
+	if err := f.write(func() (err error) {
+		f.db, err = pebble.Open(dir, options)
+		return err
+	}); err != nil {
+		_ = f.Close() // it would only repeat err
+		return nil, fmt.Errorf("open the state in %s: %w", dir, err)
 	}
-	return &folder{db: db, lock: lock}, nil
+	return f, nil
 }
 
 // makeFolder is os.MkdirAll that survives a power cut.
@@ -61,15 +75,14 @@ func makeFolder(dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-type silent struct{ pebble.Logger }
-
-func (silent) Infof(string, ...any) {}
-
 func (f *folder) use(do func(*pebble.DB) error) error {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if f.db == nil {
+	if f.closed {
 		return os.ErrClosed
+	}
+	if err := f.err(); err != nil {
+		return err // Pebble would show what the failed write did not make durable
 	}
 	return do(f.db)
 }
@@ -104,31 +117,48 @@ func (f *folder) Next(from, to string) (key string, value []byte, err error) {
 }
 
 func (f *folder) Apply(edits []Edit) error {
-	return f.use(func(db *pebble.DB) (err error) {
-		batch := db.NewBatch()
-		for _, e := range edits {
-			switch {
-			case e.Value != nil:
-				err = batch.Set([]byte(e.Key), e.Value, nil)
-			case e.Until == "":
-				err = batch.Delete([]byte(e.Key), nil)
-			default:
-				err = batch.DeleteRange([]byte(e.Key), []byte(e.Until), nil)
-			}
-			if err != nil {
-				return errors.Join(err, batch.Close())
-			}
-		}
-		return errors.Join(batch.Commit(pebble.Sync), batch.Close())
+	return f.use(func(db *pebble.DB) error {
+		return f.write(func() error { return commit(db.NewBatch(), edits) })
 	})
 }
 
+func (f *folder) write(do func() error) error {
+	f.busy.Add(1)
+	return f.guard(0, func() error {
+		defer f.busy.Done()
+		return do()
+	})
+}
+
+func commit(batch *pebble.Batch, edits []Edit) (err error) {
+	for _, e := range edits {
+		switch {
+		case e.Value != nil:
+			err = batch.Set([]byte(e.Key), e.Value, nil)
+		case e.Until == "":
+			err = batch.Delete([]byte(e.Key), nil)
+		default:
+			err = batch.DeleteRange([]byte(e.Key), []byte(e.Until), nil)
+		}
+		if err != nil {
+			return errors.Join(err, batch.Close())
+		}
+	}
+	return errors.Join(batch.Commit(pebble.Sync), batch.Close())
+}
+
+// Close keeps the folder locked for as long as Pebble may still write to it.
 func (f *folder) Close() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	db := f.db
-	if f.db = nil; db == nil {
+	if f.closed {
 		return nil
 	}
-	return errors.Join(db.Close(), f.lock.Unlock())
+	f.closed = true
+	return f.guard(closePatience, func() (err error) {
+		if f.busy.Wait(); f.db != nil {
+			err = f.db.Close()
+		}
+		return errors.Join(err, f.lock.Unlock())
+	})
 }
