@@ -32,10 +32,19 @@ func (n *node) openDisk() (err error) {
 	if n.store, err = store.OpenFS(n.FS, filepath.Join(n.Data, storeFolder)); err != nil {
 		return err
 	}
-	if n.witness, err = openWitness(n.Runtime, n.Data); err != nil {
+	if n.witness, err = openWitness(n.Runtime, n.Data, n.identity()); err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	return nil
+}
+
+// identity includes the seeds, since a copy of a local network has the same keys and runs beside it on other ports.
+func (n *node) identity() string {
+	identity := fmt.Sprint(n.Network.ID, n.self)
+	for _, operator := range n.Network.Operators {
+		identity += fmt.Sprint(operator.Seeds)
+	}
+	return identity
 }
 
 func (n *node) closeDisk() error { return errors.Join(n.store.Close(), n.witness.file.Close()) }

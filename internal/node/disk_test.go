@@ -217,6 +217,39 @@ func TestDiskThatForgotNeverVotes(t *testing.T) {
 	}
 }
 
+// Operator 2 votes under another path, and then returns to the old one with its disk as it was there.
+func TestACounterThatWasLeftBehindVouchesForNothing(t *testing.T) {
+	for name, path := range map[string]func(*machine) *string{
+		"data":    func(m *machine) *string { return &m.Data },
+		"runtime": func(m *machine) *string { return &m.Runtime },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, oneEach, alone)
+			p, m, backup := r.newPost(), r.first(2), t.TempDir()
+			r.stop(2)
+			r.ok(os.CopyFS(backup, os.DirFS(m.Data)))
+			old := *path(m)
+			*path(m) = old + "-moved"
+			r.start(2)
+			r.awaitVoting(2)
+			r.stop(3, 4)
+			p.send()
+			r.stop(0, 1, 2)
+			*path(m) = old
+			r.ok(errors.Join(os.RemoveAll(m.Data), os.CopyFS(m.Data, os.DirFS(backup))))
+			m.log.Reset()
+			r.start(2, 3, 4)
+			m.awaitLog("serving")
+			if !m.logged(saysUnproven) {
+				t.Fatal("the old disk passed for current")
+			}
+			p.expectNoMajority()
+			r.start(0, 1)
+			p.expectRepaired(2)
+		})
+	}
+}
+
 func TestAdministratorsStatement(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	p, m := r.newPost(), r.first(2)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -18,24 +19,46 @@ import (
 // file is named after this boot.
 type witness struct{ file *os.File }
 
-func openWitness(runtime, data string) (*witness, error) {
+// openWitness opens the counter of a data folder. The node is named by identity, whatever its folders.
+func openWitness(runtime, data, identity string) (*witness, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return nil, fmt.Errorf("a node runs on Linux only: %w", err)
 	}
-	if data, err = filepath.Abs(data); err != nil {
+	machine := filepath.Join("/dev/shm", fmt.Sprintf("noterelay-%d", os.Getuid()))
+	data, dataErr := filepath.Abs(data)
+	runtime, runtimeErr := filepath.Abs(cmp.Or(runtime, machine))
+	if err := cmp.Or(dataErr, runtimeErr, makeOwnFolder(machine, 0o700)); err != nil {
 		return nil, err
 	}
-	makeFolder := os.MkdirAll
-	if runtime == "" {
-		runtime, makeFolder = filepath.Join("/dev/shm", fmt.Sprintf("noterelay-%d", os.Getuid())), makeOwnFolder
-	}
-	if err := makeFolder(runtime, 0o700); err != nil {
+	if err := os.MkdirAll(runtime, 0o700); err != nil {
 		return nil, err
 	}
-	name := sha256.Sum256(append(boot, data...))
-	file, err := os.OpenFile(filepath.Join(runtime, fmt.Sprintf("counter-%x", name[:12])), os.O_RDWR|os.O_CREATE, 0o600)
+	named := func(folder, kind, subject string) string {
+		name := sha256.Sum256(append(boot, subject...))
+		return filepath.Join(folder, fmt.Sprintf("%s-%x", kind, name[:12]))
+	}
+	counter := named(runtime, "counter", data)
+	if err := becomeLatest(counter, named(machine, "latest", identity)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(counter, os.O_RDWR|os.O_CREATE, 0o600)
 	return &witness{file}, err
+}
+
+// becomeLatest notes which counter a node uses. If it has used another since this one,
+// then this one missed those votes, and would vouch for a disk that missed them too.
+func becomeLatest(counter, note string) error {
+	latest, err := os.ReadFile(note)
+	if err == nil && string(latest) == counter {
+		return nil
+	} else if err == nil {
+		err = os.Remove(counter)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return os.WriteFile(note, []byte(counter), 0o600)
 }
 
 // makeOwnFolder makes a folder where every user may create names. One who got there
@@ -46,7 +69,7 @@ func makeOwnFolder(path string, mode os.FileMode) error {
 	}
 	info, err := os.Lstat(path)
 	if err == nil && (!info.IsDir() || info.Mode().Perm()&^mode != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()) {
-		err = fmt.Errorf("%s is not this user's private folder, so it cannot hold the write counter: remove it, or set runtime", path)
+		err = fmt.Errorf("%s is not this user's private folder, so it cannot hold the write counter: remove it", path)
 	}
 	return err
 }
