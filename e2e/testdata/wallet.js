@@ -64,8 +64,14 @@
     return log.join("\n");
   }
 
-  async function collectAndPay(login) {
+  async function writeByDefault(login) {
     const wallet = await open(login);
+    const verdicts = [await wallet.collect(), await wallet.pay("mistake", { to: login.to, asset: "USD", amount: 0n })];
+    return verdicts.map(({ outcome, reason }) => `${outcome}: ${reason.split(",")[0]}`).join("; ");
+  }
+
+  async function collectAndPay(login) {
+    const wallet = await open(login, { takeOverDesk: true });
     const { outcome, notes } = await wallet.collect();
     const paid = await wallet.pay("back", { to: login.to, asset: "USD", amount: 1n });
     const { balances } = await wallet.balance();
@@ -75,7 +81,7 @@
 
   // The twin of measureGo.
   async function measure(login, { Name, Count, AtOnce, Pay, MemoBytes }) {
-    const wallet = await open(login);
+    const wallet = await open(login, { takeOverDesk: true });
     const payment = { to: login.to, asset: "USD", amount: 1n, memo: new Uint8Array(MemoBytes) };
     const latencies = [];
     let next = 0;
@@ -95,5 +101,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, collectAndPay, measure };
+  window.scripts = { doubts, writeByDefault, collectAndPay, measure };
 })();

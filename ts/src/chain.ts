@@ -18,9 +18,13 @@ export class Chain {
   readonly #net: Network;
   readonly #key: Key;
   #claim: Claim = { counter: 0n, nonce: crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0n };
+  #lone = false; // the chain began outside any account
   #known = 0n; // the highest number seen committed; an operator that shows less is behind
 
-  constructor(private readonly pool: Pool) {
+  constructor(
+    private readonly pool: Pool,
+    private readonly takeOverDesk: boolean,
+  ) {
     ({ network: this.#net, key: this.#key } = pool.login);
   }
 
@@ -43,6 +47,7 @@ export class Chain {
 
   /** Becomes the chain's writer. Nothing proposed before can then commit past the head that it returns. */
   async claim(): Promise<Head> {
+    await this.#refuseDesk();
     for (let outbids = 0; ; outbids++) {
       const claim = (this.#claim = { ...this.#claim, counter: this.#claim.counter + 1n });
       try {
@@ -55,6 +60,15 @@ export class Chain {
         this.#claim = { ...claim, counter: error.problem.claim.counter };
       }
     }
+  }
+
+  /** A wallet would fence the running desk, credit strangers, and pay ids of which a standby cannot learn. */
+  async #refuseDesk(): Promise<void> {
+    if (this.#lone || this.takeOverDesk) return;
+    const header = (await this.#read(0n))[0]?.header;
+    const desk = header ? !equalBytes(header.account, zeroHash) : this.#key.forDesk;
+    check(!desk, "desk_key", "this is a desk's key, and a wallet does not write a desk's chain: use the noterelay command");
+    this.#lone = header !== undefined;
   }
 
   /** Proposes a transition under the last claim. It reports whether that one, and not a rival, is certified at its number. */

@@ -21,6 +21,7 @@ export type FailureClass =
   | "overdraft"
   | "id_reused"
   | "unknown_id"
+  | "desk_key"
   | "bad_reply";
 
 /** Input, from the caller or from an operator, that breaks a rule. */

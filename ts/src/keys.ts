@@ -38,7 +38,11 @@ export class Key {
   readonly address: Uint8Array;
   readonly #seed: Uint8Array; // private, so that logging a key does not show it
 
-  constructor(seed: Uint8Array) {
+  /** `forDesk` says that its file was marked as a desk's, whose chain a wallet must not begin. */
+  constructor(
+    seed: Uint8Array,
+    readonly forDesk = false,
+  ) {
     this.#seed = seed;
     this.address = ed25519.getPublicKey(seed);
   }
@@ -53,7 +57,7 @@ export class Key {
     const message = 'not a secret key: one is "nrsecret1." and 72 hexadecimal digits';
     const bytes = rejectAs("malformed", message, () => hexToBytes(line.slice(10)));
     check(line.startsWith("nrsecret1.") && bytes.length === 36, "malformed", message);
-    const key = new Key(bytes.slice(0, 32));
+    const key = new Key(bytes.slice(0, 32), text.includes("# role: desk"));
     check(equalBytes(key.address.subarray(0, 4), bytes.subarray(32)), "checksum", "the key is damaged: its checksum does not match");
     return key;
   }

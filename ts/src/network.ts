@@ -25,6 +25,13 @@ function digest(network: Uint8Array, purpose: string, fields: Uint8Array[]): Uin
   return hash.digest();
 }
 
+/** Reports whether a URL would carry the access token to another machine in plain text. */
+function exposes(url: string): boolean {
+  if (!URL.canParse(url)) return false; // a WebSocket refuses it
+  const { protocol, hostname } = new URL(url);
+  return ["ws:", "http:"].includes(protocol) && !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname);
+}
+
 /** A fixed set of operators, whose keys every proof is checked against. */
 export class Network {
   readonly id: Uint8Array;
@@ -35,7 +42,7 @@ export class Network {
   /** Checks that the description has the id that it states. */
   constructor({ id, name, shards, operators }: Description) {
     this.name = name;
-    this.operators = operators.map((o) => ({ name: o.name, key: parseAddress(o.key), web: o.web ?? [] }));
+    this.operators = operators.map((o) => ({ name: o.name, key: parseAddress(o.key), web: (o.web ?? []).filter((url) => !exposes(url)) }));
     this.majority = Math.floor(operators.length / 2) + 1;
     this.id = digest(zeroHash, "network", [encode(Identity, { name, shards, keys: this.operators.map((o) => o.key) })]);
     check(bytesToHex(this.id) === id, "wrong_network", "the network's operators do not match its id");

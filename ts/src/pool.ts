@@ -21,7 +21,7 @@ export class Link {
   async fresh(): Promise<Connection> {
     if (!this.#connection || this.#connection.closed) {
       const url = this.urls[this.#dials++ % this.urls.length];
-      if (url === undefined) throw new Error("the network lists no web URL for it");
+      if (url === undefined) throw new Error("the network lists no web URL for it that is wss:// or on loopback");
       this.#connection = new Connection(this.login, this.operator, url);
     }
     const connection = this.#connection;

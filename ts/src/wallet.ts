@@ -22,6 +22,8 @@ export interface WalletOptions {
   store: Store;
   /** How long each request keeps trying. The default is 5,000. */
   timeoutMs?: number;
+  /** Lets `pay` and `collect` write a desk's chain, which fences the desk. Its standby will not know these ids. */
+  takeOverDesk?: boolean;
   /** Replaces `new WebSocket(url)`. */
   dial?: (url: string) => Socket;
 }
@@ -37,11 +39,11 @@ export class Wallet {
   readonly #writer: Writer;
   readonly #outbox: Outbox;
 
-  constructor({ network, token, key, store, timeoutMs = 5000, dial = (url) => new WebSocket(url) }: WalletOptions) {
+  constructor({ network, token, key, store, timeoutMs = 5000, takeOverDesk = false, dial = (url) => new WebSocket(url) }: WalletOptions) {
     this.address = formatAddress(key.address);
     const own = within(store, `${bytesToHex(network.id)}/${this.address}/`);
     this.#pool = new Pool({ network, token: network.parseToken(token), key, dial }, timeoutMs);
-    this.#chain = new Chain(this.#pool);
+    this.#chain = new Chain(this.#pool, takeOverDesk);
     this.#writer = new Writer(this.#pool, this.#chain, own);
     this.#outbox = new Outbox(this.#pool, this.#writer, within(own, "sent/"));
   }

@@ -17,6 +17,12 @@ function open(t: TestContext, timeoutMs = 60_000, store: Store = memoryStore()) 
   return { wallet, operators, store };
 }
 
+test("a token goes in plain text to no other machine", () => {
+  const web = ["ws://relay.example/relay", "ws://127.0.0.1.example/relay", "wss://relay.example/relay", "ws://127.0.0.1:1/relay"];
+  const network = new Network({ ...description, operators: description.operators.map((operator) => ({ ...operator, web })) });
+  assert.deepEqual(network.operators[0]?.web, web.slice(2));
+});
+
 const troubles: Record<string, Answer> = {
   "is silent": "silence",
   "hangs up": "hang up",
