@@ -94,7 +94,7 @@ func TestADeskCannotBeginOutsideItsAccountByMistake(t *testing.T) {
 	for range 2 {
 		n.sub("account", "join", "--account", "t.toml", "--key", "new.key").exits(0)
 	}
-	n.receive("new.key", deposit)
+	sameNotes(t, objects[note](t, n.client("receive", "--key", "new.key", "--credit-from", "anyone").exits(0).stdout), deposit)
 	eventually(t, "one desk of two shows as joined", func() bool {
 		return strings.Count(n.sub("account", "show", "--account", "t.toml", "--key", "new.key").exits(0).stdout, `"joined":true`) == 1
 	})

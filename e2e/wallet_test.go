@@ -154,6 +154,15 @@ two tabs: saved,saved`)
 	n.holds(n.wallet, 100-1-2-8-32-16)
 }
 
+func TestTheBrowserClientLeavesADesksChainAlone(t *testing.T) {
+	n, b := walletPage(t)
+	for _, key := range []string{n.desk(0), filepath.Join(n.home, n.newDesk("unjoined"))} {
+		n.transfer("send", n.wallet, key, 5)
+		equal(t, "outcomes", script[string](n, b, "writeByDefault", key, n.wallet), "refused: this is a desk's key; refused: this is a desk's key")
+		equal(t, "notes that still wait", len(n.inbox(key)), 1)
+	}
+}
+
 // A desk's chain has all that a wallet's may lack: an account, marks, and changes that are not checkpoints.
 func TestTheBrowserClientContinuesADesksChain(t *testing.T) {
 	n, b := walletPage(t)

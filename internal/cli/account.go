@@ -99,6 +99,9 @@ func audit(s *session, account *client.Account) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(saved), 0o700), client.SaveProof(saved, root)); err != nil {
 		return fmt.Errorf("save the audited root: %w", err)
 	}
+	if root.Height() == 0 {
+		progress(s.cmd, "The root is empty, so nothing was checked. Either no desk has joined ('noterelay account join'), or --account is not the file that they joined. A new root takes a moment.")
+	}
 	return emit(s.cmd, auditReport{true, root.Height()},
 		fmt.Sprintf("The audit passed: %d partitions, from height %d to %d.", len(root.Leaves), verified, root.Height()))
 }

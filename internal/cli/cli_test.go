@@ -77,17 +77,18 @@ func TestAMistakenInputIsNamed(t *testing.T) {
 		}
 	}
 	for args, advice := range map[string]string{
-		"network found --name n --out n a/operator.key":                           "a/operator.key is a secret key, and not an operator's card",
-		"network found --name n --out n a":                                        "a is a folder",
-		"node init --config a/card.toml":                                          "is an operator's card, and not a node's configuration",
-		"status --network a/node.toml":                                            "is a node's configuration, and not a network file",
-		"status --network a/network.toml":                                         "token issue",
-		"status --network a/network.toml --token nrtoken1.secret":                 "not the text itself",
-		"address --key nrsecret1.secret":                                          "not the text itself",
-		"address --key fx.card":                                                   "is a desk's or an auditor's card, and not a secret key",
-		"verify --network a/network.toml --account a/network.toml x":              "is a network file, and not an account file",
-		"account found --network a/network.toml --name t --out t a/card.toml":     "account card",
-		"operator new --dir b --name b --seed 127.0.0.1:1 --web ws://localhost:2": "ws://localhost:2/relay",
+		"network found --name n --out n a/operator.key":                                 "a/operator.key is a secret key, and not an operator's card",
+		"network found --name n --out n a":                                              "a is a folder",
+		"node init --config a/card.toml":                                                "is an operator's card, and not a node's configuration",
+		"status --network a/node.toml":                                                  "is a node's configuration, and not a network file",
+		"status --network a/network.toml":                                               "token issue",
+		"status --network a/network.toml --token nrtoken1.secret":                       "not the text itself",
+		"address --key nrsecret1.secret":                                                "not the text itself",
+		"address --key fx.card":                                                         "is a desk's or an auditor's card, and not a secret key",
+		"verify --network a/network.toml --account a/network.toml x":                    "is a network file, and not an account file",
+		"account found --network a/network.toml --name t --out t a/card.toml":           "account card",
+		"operator new --dir b --name b --seed 127.0.0.1:1 --web ws://b.example:2/relay": "give a wss:// URL",
+		"operator new --dir b --name b --seed 127.0.0.1:1 --web ws://localhost:2":       "ws://localhost:2/relay",
 	} {
 		status, _, stderr := execute(t, strings.Fields(args)...)
 		if status != 2 || !strings.Contains(stderr, advice) || strings.Contains(stderr, "1.secret") {

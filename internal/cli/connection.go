@@ -164,7 +164,7 @@ func explain(err error) error {
 const seeStatus = "'noterelay status' shows which operators answer."
 
 // openWriter opens the partition of the session's key. The account file may be "".
-func (s *session) openWriter(accountFile string) (*client.Writer, error) {
+func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOptions) error) (*client.Writer, error) {
 	options, err := s.writerOptions()
 	if err != nil {
 		return nil, err
@@ -176,6 +176,11 @@ func (s *session) openWriter(accountFile string) (*client.Writer, error) {
 		}
 	} else if err := s.keepDeskUnbegun(s.cmd.Context()); err != nil {
 		return nil, err
+	}
+	for _, change := range adjust {
+		if err := change(&options); err != nil {
+			return nil, err
+		}
 	}
 	return s.OpenWriter(s.cmd.Context(), s.key, options)
 }

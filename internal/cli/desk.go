@@ -35,15 +35,13 @@ pay, balance, receive and statement commands go through it.
 Starting it takes over from any earlier writer, here or on another machine. An
 idempotency key that the earlier one paid is not paid again.
 
-Only what the account's own desks pay is credited, since anyone else can put any amount
-in a note. Other notes are consumed and reported, but add nothing to the balance, unless
---credit-from names their sender.`,
+` + creditHelp,
 		Example: `  noterelay desk run --key net/desks/0.key --listen 127.0.0.1:7500 --secret desk.secret \
       --credit-from "$(noterelay address --key wallet.key)"`,
 	}
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the API's loopback `host:port`; port 0 picks a free one")
 	secret := cmd.Flags().String("secret", "", "the `file` of the API's bearer secret, made if it is missing (default one in --state)")
-	senders := cmd.Flags().StringSlice("credit-from", nil, "also credit notes from this `address`, or from \"anyone\"; may be repeated")
+	addCreditFlag(cmd)
 	return asKeyHolder(cmd, "the desk", func(s *session) (err error) {
 		cfg := deskd.Config{Client: s.Client, Timeout: s.flags.timeout, Key: s.key, Listen: *listen,
 			Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
@@ -51,12 +49,14 @@ in a note. Other notes are consumed and reported, but add nothing to the balance
 			if err := emitDesk(cmd, endpoint, info); err != nil {
 				cfg.Log.Warn("could not print the API's address", "error", err)
 			}
-			if len(*senders) == 0 {
+			if cfg.Policy.Anyone {
+				progress(cmd, "Every note is credited, whoever signed it. To narrow that, start with --credit-from ADDRESS or none.")
+			} else if len(cfg.Policy.Senders) == 0 {
 				progress(cmd, "Only this account's desks are credited. To credit a wallet's or a bank's notes, start with --credit-from ADDRESS.")
 			}
 		}
-		if cfg.Policy, err = deskd.ParsePolicy(*senders); err != nil {
-			return flagError("credit-from", err)
+		if cfg.Policy, _, err = s.creditPolicy(); err != nil {
+			return err
 		}
 		if cfg.Writer, err = s.writerOptions(); err != nil {
 			return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -16,6 +15,7 @@ import (
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/loopback"
 	"noterelay.example/noterelay/internal/nodeconf"
 	"noterelay.example/noterelay/internal/transport"
 )
@@ -107,10 +107,10 @@ func listenAsOnCard(config *nodeconf.File, card format.Operator) error {
 
 // bindFor returns what to listen on, to be reached at a public host:port. That host may be a router's.
 func bindFor(public string) string {
-	host, port, _ := net.SplitHostPort(public)
-	if ip, _ := netip.ParseAddr(host); ip.IsLoopback() || host == "localhost" {
+	if loopback.Is(public) {
 		return public
 	}
+	_, port, _ := net.SplitHostPort(public)
 	return ":" + port
 }
 

@@ -44,7 +44,7 @@ root for a while. The key itself stays on this machine.`,
 			}
 		}
 		if !printed {
-			return errors.New("the network file gives no web address to link to; an operator's own page is on its admin port")
+			return errors.New("the network file gives no web address that is wss:// or on loopback; an operator's own page is on its admin port")
 		}
 		return nil
 	})

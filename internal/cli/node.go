@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/nodeconf"
@@ -42,32 +41,6 @@ func addConfigured(parent *cobra.Command, commands ...func(path *string) *cobra.
 	}
 }
 
-func nodeInitCommand(path *string) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "init --config FILE [--nodes N]",
-		Short: "Create a node's first disk, once, when the network is founded",
-		Long: `Create a node's first disk. Run it once for each of the operator's first nodes,
-when the network is founded, and never again: a disk made this way claims to have
-missed nothing. After losing a disk, just run the node, and it catches up.`,
-		Example: "  noterelay node init --config node.toml",
-	}
-	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		_, config, err := loadNode(cmd, *path)
-		if err != nil {
-			return err
-		}
-		if *nodes <= int(config.Index) || *nodes > devnet.MaxNodesPerOperator {
-			return flagError("nodes", fmt.Errorf("give a count above this node's index, %d, and at most %d", config.Index, devnet.MaxNodesPerOperator))
-		}
-		if err := node.Init(config, *nodes); err != nil {
-			return err
-		}
-		return emit(cmd, map[string]string{"data_dir": config.Data}, "Created "+config.Data)
-	}
-	return cmd
-}
-
 func nodeRunCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "run --config FILE",
@@ -92,6 +65,9 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	file, config, err := loadNode(cmd, path)
 	if err != nil {
 		return err
+	}
+	if err := file.CheckWeb(); err != nil {
+		return badInput(fmt.Errorf("%s: %w", path, err))
 	}
 	if file.PIDFile != "" {
 		held, err := nodeconf.HoldPIDFile(file.Resolve(file.PIDFile))

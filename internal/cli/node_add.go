@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/nodeconf"
 )
@@ -40,6 +41,13 @@ Later, start it with 'noterelay node run --config FOLDER/node.toml'.`,
 			return err
 		}
 		if err := config.Save(path); err != nil {
+			return err
+		}
+		_, added, err := loadNode(cmd, path)
+		if err == nil {
+			err = files.Replace(foundingMark(path, added), []byte(foundingText), 0o644)
+		}
+		if err != nil {
 			return err
 		}
 		return runNode(cmd, path, func(*node.Config) {})

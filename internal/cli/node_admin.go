@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -126,6 +127,13 @@ func nodeStatusCommand(path *string) *cobra.Command {
 	})
 }
 
+// isOnlySeed reports whether the network file names no other way to an operator of several nodes.
+func (n *managedNode) isOnlySeed() bool {
+	c := &n.config
+	seeds := c.Network.Operators[c.Network.OperatorOf(c.Key.Address())].Seeds
+	return c.Gossip != "" && !slices.ContainsFunc(seeds, func(seed string) bool { return seed != c.Listen && seed != c.Advertise })
+}
+
 func nodeRetireCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retire --config FILE",
@@ -136,6 +144,10 @@ again to keep watching.`,
 		Example: "  noterelay node retire --config node.toml",
 	}
 	return asAdmin(cmd, path, func(n *managedNode) error {
+		if n.isOnlySeed() {
+			return badInput(errors.New("this node is its operator's only seed, and clients could not reach the operator without it.\n" +
+				"First add another node to your seeds in the network file, and hand that out"))
+		}
 		holding, err := n.Retire(cmd.Context())
 		for shown, shownAt := -1, (time.Time{}); err == nil && !holding.SafeToStop; {
 			if holding.Shards != shown && time.Since(shownAt) > time.Second {

@@ -38,7 +38,11 @@ func inboxCommand() *cobra.Command {
 
 func emitNote(cmd *cobra.Command, note client.Incoming) error {
 	if note.Discarded != "" {
-		progress(cmd, "Note %v credits nothing: %s", note.ID, printable(note.Discarded))
+		claim := ""
+		if note.From != (client.Address{}) {
+			claim = fmt.Sprintf(" (%d %s from %v)", note.Amount, printable(note.Asset), note.From)
+		}
+		progress(cmd, "Note %v credits nothing: %s%s", note.ID, printable(note.Discarded), claim)
 		return nil
 	}
 	kind := "paid"
@@ -66,18 +70,26 @@ func receiveCommand() *cobra.Command {
 		Long: `Consume the notes that wait, and print each once its consumption is committed.
 Notes that an earlier run with this --state committed but did not get to print
 come first. If 'desk run' runs for the key, it does the consuming. Otherwise this
-command becomes the partition's writer, and stops any earlier one.`,
+command becomes the partition's writer, and stops any earlier one.
+
+` + creditHelp + `
+If neither is given and such a note waits, this consumes nothing, and exits with 2.
+A wallet credits every note unless one is given.`,
 		Example: "  noterelay receive --key net/desks/0.key --follow",
 	}
 	follow := cmd.Flags().Bool("follow", false, "keep consuming notes as they arrive, until interrupted")
 	account := addBindingFlag(cmd)
+	addCreditFlag(cmd)
 	return asKeyHolder(cmd, "the recipient", func(s *session) error {
 		if desk, err := s.findDesk(); err != nil {
 			return err
 		} else if desk != nil {
+			if cmd.Flags().Changed(creditFlag) {
+				progress(cmd, "A desk is running, so its own --credit-from applies.")
+			}
 			return s.receiveAtDesk(desk, *follow)
 		}
-		writer, err := s.openWriter(*account)
+		writer, err := s.openWriter(*account, s.applyCreditPolicy)
 		if err != nil {
 			return err
 		}

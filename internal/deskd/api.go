@@ -10,13 +10,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/loopback"
 )
 
 //go:embed openapi.json
@@ -74,7 +74,7 @@ func (a *api) handler() http.Handler {
 // admit keeps out web pages, also those whose own name resolves to loopback, and then checks the secret.
 func (a *api) admit(r *http.Request) error {
 	site := r.Header.Get("Sec-Fetch-Site")
-	if !isLoopback(r.Host) || r.Header.Get("Origin") != "" || site != "" && site != "none" {
+	if !loopback.Is(r.Host) || r.Header.Get("Origin") != "" || site != "" && site != "none" {
 		return errForbidden
 	}
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
@@ -82,12 +82,6 @@ func (a *api) admit(r *http.Request) error {
 		return nil
 	}
 	return errUnauthorized
-}
-
-func isLoopback(hostPort string) bool {
-	host := (&url.URL{Host: hostPort}).Hostname()
-	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
 }
 
 func reply(w http.ResponseWriter, value any) error {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/loopback"
 )
 
 const (
@@ -80,7 +81,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 		return invalid(fmt.Errorf("%w: choose another port", err))
 	}
 	defer func() { _ = listener.Close() }()
-	d.Writer.Accept = func(note *client.Incoming) bool { return d.Policy.accept(d.info.Account, note) }
+	d.Writer.Accept = d.Policy.Accept(d.info.Account)
 	d.Writer.OnSign = func(e *client.Event) { d.signed.Store(max(d.signed.Load(), e.Number)) }
 	d.Writer.OnCommit = d.mentionUntrusted
 	if d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer); err != nil {
@@ -94,7 +95,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 
 // check finds what would stop this desk, before it stops another.
 func (d *desk) check(ctx context.Context) (err error) {
-	if !isLoopback(d.Listen) {
+	if !loopback.Is(d.Listen) {
 		return invalid(fmt.Errorf("the API has no TLS, so it listens on loopback only, such as 127.0.0.1:7500, and not on %q", d.Listen))
 	}
 	head, err := d.Client.Head(ctx, d.Key, d.Key.Address())

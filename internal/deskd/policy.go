@@ -15,17 +15,17 @@ type Policy struct {
 	Senders map[client.Address]bool
 }
 
-// ParsePolicy reads a list of addresses, which may hold the word "anyone".
+// ParsePolicy reads a list of addresses, which may hold the words "anyone" and "none".
 func ParsePolicy(senders []string) (Policy, error) {
 	policy := Policy{Senders: map[client.Address]bool{}}
 	for _, sender := range senders {
-		if sender == "anyone" {
-			policy.Anyone = true
+		if sender == "anyone" || sender == "none" {
+			policy.Anyone = policy.Anyone || sender == "anyone"
 			continue
 		}
 		address, err := client.ParseAddress(sender)
 		if err != nil {
-			return Policy{}, fmt.Errorf("%w; give a sender's address, or the word anyone", err)
+			return Policy{}, fmt.Errorf("%w; give a sender's address, or the word anyone or none", err)
 		}
 		policy.Senders[address] = true
 	}
@@ -34,11 +34,14 @@ func ParsePolicy(senders []string) (Policy, error) {
 
 const untrusted = "the sender is outside the account, and not listed with --credit-from"
 
-// accept is a client.WriterOptions.Accept for a desk of this account.
-func (p Policy) accept(account client.Hash, note *client.Incoming) bool {
-	if note.Amount == 0 || p.Anyone || p.Senders[note.From] || !note.Direct() && note.Stamp.Account == account {
-		return true
+// Accept returns the client.WriterOptions.Accept of a partition in this account, or with zero in none.
+func (p Policy) Accept(account client.Hash) func(*client.Incoming) bool {
+	return func(note *client.Incoming) bool {
+		colleague := account != (client.Hash{}) && !note.Direct() && note.Stamp.Account == account
+		if note.Amount == 0 || p.Anyone || p.Senders[note.From] || colleague {
+			return true
+		}
+		note.Discarded = untrusted
+		return false
 	}
-	note.Discarded = untrusted
-	return false
 }

@@ -16,13 +16,23 @@ import (
 
 // Up starts every node, waits until all operators vote, and binds the desks if that is yet to do.
 func (n *Net) Up(ctx context.Context) error {
-	if err := n.Start(ctx, n.Nodes()...); err != nil {
+	if err := errors.Join(n.creditAnyone(), n.Start(ctx, n.Nodes()...)); err != nil {
 		return err
 	}
 	if err := n.WaitServing(ctx); err != nil {
 		return err
 	}
 	return n.BindDesks(ctx)
+}
+
+// creditAnyone lets any wallet fund the desks, whose money is for play. It also reaches the keys of an older folder.
+func (n *Net) creditAnyone() error {
+	for desk := range n.Shape.Desks {
+		if err := files.CreditAnyone(n.DeskKeyFile(desk)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Client returns a new client of the network. Call it after Start, which may change the ports.

@@ -91,7 +91,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{key, "", "holds no key"},
 		{key, "# a comment\r" + address, ":2: not a secret key"},
 		{network, "name =\u00a0'n'", ":1: a no-break space"},
-		{network, "shards = '8'", ":1: this setting takes a value of type int, not a TOML string"},
+		{network, "shards = '8'", ":1: this setting takes a whole number, not a TOML string"},
 		{network, "shards = 1\n" + card + "seeds = ['h:1']", "the network has no name"},
 		{account, "partitions = ['" + address + "']", "the account has no name"},
 		{member, "name = 'x'\nrole = 'boss'", `:2: the role is "boss"`},

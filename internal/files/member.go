@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -50,16 +51,19 @@ func CreateMember(path string, m Member) error {
 const deskMark = "# role: desk"
 
 // MarkDeskKey notes in a key's file that the key must not write before it has joined an account.
-func MarkDeskKey(path string) error {
+func MarkDeskKey(path string) error { return addMark(path, deskMark, "") }
+
+// addMark puts a line at the top of a key file, unless one starts with this mark.
+func addMark(path, mark, value string) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
 	}
 	text, err := ReadText(path)
-	if err != nil || bytes.Contains(text, []byte(deskMark)) {
+	if err != nil || bytes.Contains(text, []byte(mark)) {
 		return err
 	}
-	return Replace(path, fmt.Appendf(nil, "%s\n%s", deskMark, text), 0o600)
+	return Replace(path, fmt.Appendf(nil, "%s%s\n%s", mark, value, text), 0o600)
 }
 
 // IsDeskKey reports whether MarkDeskKey marked a key's file.
@@ -67,3 +71,20 @@ func IsDeskKey(path string) (bool, error) {
 	text, err := ReadText(path)
 	return bytes.Contains(text, []byte(deskMark)), err
 }
+
+// creditMark travels with the key too, so that a standby credits what the desk did.
+const creditMark = "# credit-from:"
+
+// CreditedSenders returns the words of a key file's credit-from lines.
+func CreditedSenders(path string) (senders []string, err error) {
+	text, err := ReadText(path)
+	for line := range strings.Lines(string(text)) {
+		if listed, found := strings.CutPrefix(strings.TrimSpace(line), creditMark); found {
+			senders = append(senders, strings.Fields(listed)...)
+		}
+	}
+	return senders, err
+}
+
+// CreditAnyone notes in a key's file that it credits every note, unless the file says otherwise.
+func CreditAnyone(path string) error { return addMark(path, creditMark, " anyone") }

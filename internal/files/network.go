@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/loopback"
 )
 
 type networkFile struct {
@@ -83,7 +85,15 @@ func WriteNetwork(path string, network *format.Network) error {
 }
 
 // CheckOperator checks a card that is about to be written.
-func CheckOperator(op format.Operator) error { return errors.Unwrap(operatorCard(op).check(source{})) }
+func CheckOperator(op format.Operator) error {
+	if err := operatorCard(op).check(source{}); err != nil {
+		return errors.Unwrap(err)
+	}
+	if i := slices.IndexFunc(op.Web, loopback.Exposes); i >= 0 {
+		return fmt.Errorf("%q would carry access tokens in plain text: off loopback, give a wss:// URL", op.Web[i])
+	}
+	return nil
+}
 
 // ReadOperator reads one operator's public card.
 func ReadOperator(path string) (format.Operator, error) {

@@ -49,7 +49,26 @@ func describe(bad *toml.DecodeError, text []byte, line, column int) string {
 			return "a no-break space, as pasting from a web page leaves: type a plain space instead"
 		}
 	}
-	return wrongType.ReplaceAllString(strings.TrimPrefix(bad.Error(), "toml: "), "this setting takes a value of type $2, not a TOML $1")
+	message := strings.TrimPrefix(bad.Error(), "toml: ")
+	if parts := wrongType.FindStringSubmatch(message); parts != nil {
+		return fmt.Sprintf("this setting takes %s, not a TOML %s", kindOfValue(parts[2]), parts[1])
+	}
+	return message
+}
+
+// kindOfValue words a Go type.
+func kindOfValue(goType string) string {
+	switch {
+	case goType == "bool":
+		return "true or false"
+	case strings.HasPrefix(goType, "int"), strings.HasPrefix(goType, "uint"):
+		return "a whole number"
+	case strings.HasSuffix(goType, "Card"):
+		return "a table for each entry"
+	case strings.HasPrefix(goType, "[]"):
+		return "a list in square brackets"
+	}
+	return "text in quotes"
 }
 
 // blame places err at the last line that holds culprit outside a comment, if one does.

@@ -12,6 +12,7 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/loopback"
 )
 
 // What a new configuration starts with.
@@ -33,10 +34,11 @@ type File struct {
 	Join         []Endpoint `toml:"join" comment:"The gossip addresses of some of the operator's other nodes."`
 	GraceSeconds uint16     `toml:"grace_seconds" comment:"How long one of them may be silent before the rest take over its shards. 0 means 60."`
 
-	Web     Endpoint `toml:"web" comment:"The host:port that serves browsers: the live page, the wallet, and WebSocket clients at /relay.\nEmpty means none."`
-	WebCert string   `toml:"web_cert" comment:"The PEM files of a certificate chain and of its key, which make that port HTTPS.\nLeave both empty only on loopback, or behind a proxy that adds TLS."`
-	WebKey  string   `toml:"web_key"`
-	Admin   Endpoint `toml:"admin" comment:"The host:port for /metrics, /healthz, /readyz and the node commands. Anyone who reaches it can\nsee which mailboxes are deepest, so keep it on loopback. Empty means none."`
+	Web            Endpoint `toml:"web" comment:"The host:port that serves browsers: the live page, the wallet, and WebSocket clients at /relay.\nEmpty means none."`
+	WebCert        string   `toml:"web_cert" comment:"The PEM files of a certificate chain and of its key, which make that port HTTPS.\nWithout them, web must be on loopback, or web_behind_proxy set."`
+	WebKey         string   `toml:"web_key"`
+	WebBehindProxy bool     `toml:"web_behind_proxy" comment:"Serve plain HTTP off loopback, where only a proxy that adds TLS can reach it."`
+	Admin          Endpoint `toml:"admin" comment:"The host:port for /metrics, /healthz, /readyz and the node commands. Anyone who reaches it can\nsee which mailboxes are deepest, so keep it on loopback. Empty means none."`
 
 	Data    string `toml:"data" comment:"The data folder. A node that finds it empty catches up before it votes."`
 	Runtime string `toml:"runtime" comment:"The folder of the write counter, which reveals a restored disk. Never back it up.\nEmpty means the machine's runtime folder."`
@@ -95,6 +97,15 @@ func Load(path string) (*File, error) {
 		}
 	}
 	return f, nil
+}
+
+// CheckWeb refuses a port to which browsers would send their tokens in plain text.
+func (f *File) CheckWeb() error {
+	if f.Web.Address == "" || f.WebCert != "" || f.WebBehindProxy || loopback.Is(f.Web.Address) {
+		return nil
+	}
+	return fmt.Errorf("web = %q would take access tokens in plain text from other machines: set web_cert and web_key, or listen on loopback "+
+		"behind a proxy that adds TLS. If that proxy is on another machine, and nothing else can reach this port, set web_behind_proxy = true", f.Web.Address)
 }
 
 // Save writes the configuration, with a comment above each setting.

@@ -40,6 +40,9 @@ func TestErrorsNameTheLine(t *testing.T) {
 		"listen = 7400":      "node.toml:4",
 		"listen = ':1":       "node.toml:4",
 		"join = ['a']":       "node.toml:4",
+		"listen = [1]":       "node.toml:4: this setting takes text in quotes",
+		"listen = true":      "node.toml:4",
+		"join = 'a:1'":       "node.toml:4: this setting takes a list",
 		"index = -1":         "node.toml:4",
 		"log_level = 'loud'": "node.toml:4",
 		"":                   `add the setting "listen"`,
@@ -48,8 +51,26 @@ func TestErrorsNameTheLine(t *testing.T) {
 		if err := os.WriteFile(path, []byte(start+last), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "nodeconf.") {
 			t.Errorf("%q gives %v, not %q", last, err, want)
+		}
+	}
+}
+
+func TestPlainWebStaysOnLoopback(t *testing.T) {
+	for _, c := range []struct {
+		File
+		allowed bool
+	}{
+		{File{}, true},
+		{File{Web: Endpoint{"127.0.0.1:1"}}, true},
+		{File{Web: Endpoint{":1"}}, false},
+		{File{Web: Endpoint{"relay.example:1"}}, false},
+		{File{Web: Endpoint{":1"}, WebCert: "c", WebKey: "k"}, true},
+		{File{Web: Endpoint{":1"}, WebBehindProxy: true}, true},
+	} {
+		if err := c.CheckWeb(); (err == nil) != c.allowed {
+			t.Errorf("%+v gives %v", c, err)
 		}
 	}
 }

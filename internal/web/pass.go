@@ -5,11 +5,13 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
 	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/loopback"
 )
 
 const passHeader = "Noterelay-Pass"
@@ -68,13 +70,14 @@ func TokenOf(r *http.Request) (*format.Token, error) {
 	return token, token.UnmarshalText([]byte(text))
 }
 
-// Link returns the address of an operator's live page, or "" if it serves no browsers. The
-// token and the pass, which may be nil, are in the fragment, which stays out of servers' logs.
+// Link returns the address of an operator's live page, or "" if it serves no browsers in private.
+// The token and the pass, which may be nil, are in the fragment, which stays out of servers' logs.
 func Link(operator format.Operator, token format.Token, pass *Pass) string {
-	if len(operator.Web) == 0 {
+	urls := slices.DeleteFunc(slices.Clone(operator.Web), loopback.Exposes)
+	if len(urls) == 0 {
 		return ""
 	}
-	relay, err := url.Parse(operator.Web[0])
+	relay, err := url.Parse(urls[0])
 	if err != nil {
 		return ""
 	}

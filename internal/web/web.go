@@ -7,8 +7,10 @@ import (
 	"encoding/json"
 	"io/fs"
 	"net/http"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/loopback"
 	"noterelay.example/noterelay/ts"
 )
 
@@ -34,7 +36,7 @@ func Handler(network *format.Network, view http.Handler) http.Handler {
 	mux.HandleFunc("GET /network.json", func(w http.ResponseWriter, _ *http.Request) {
 		var cards []operatorCard
 		for _, o := range network.Operators {
-			cards = append(cards, operatorCard{o.Name, o.Key, append([]string{}, o.Web...)})
+			cards = append(cards, operatorCard{o.Name, o.Key, slices.DeleteFunc(append([]string{}, o.Web...), loopback.Exposes)})
 		}
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		WriteJSON(w, map[string]any{"id": network.ID, "name": network.Name, "shards": network.Shards, "operators": cards})

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/node"
+)
+
+func nodeInitCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init --config FILE [--nodes N]",
+		Short: "Create a node's first disk, once, when the network is founded",
+		Long: `Create a node's first disk, which claims to have missed nothing. Run it for each of the
+operator's first nodes when the network is founded. It leaves a mark beside the
+configuration, and refuses to run twice. If the other operators show that the network
+has begun, it makes no disk, and the node catches up from them.
+After losing a disk, just run the node.`,
+		Example: "  noterelay node init --config node.toml",
+	}
+	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		_, config, err := loadNode(cmd, *path)
+		if err != nil {
+			return err
+		}
+		if *nodes <= int(config.Index) || *nodes > devnet.MaxNodesPerOperator {
+			return flagError("nodes", fmt.Errorf("give a count above this node's index, %d, and at most %d", config.Index, devnet.MaxNodesPerOperator))
+		}
+		begun, err := networkHasBegun(cmd.Context(), config)
+		if err != nil {
+			return err
+		}
+		mark := foundingMark(*path, config)
+		if err := files.Create(mark, []byte(foundingText), 0o644); errors.Is(err, fs.ErrExist) {
+			return badInput(fmt.Errorf("this node's first disk was made before, as %s records, and a second could lose acknowledged notes.\n"+
+				"Start it with 'noterelay node run --config %s': if its data is gone, it catches up from the other operators", mark, *path))
+		} else if err != nil {
+			return err
+		}
+		text := "Created " + config.Data
+		if begun {
+			text = "The network has begun, so this node needs no first disk. Run it, and it catches up."
+		} else if err := node.Init(config, *nodes); err != nil {
+			return errors.Join(err, os.Remove(mark))
+		}
+		return emit(cmd, map[string]any{"data_dir": config.Data, "created": !begun}, text)
+	}
+	return cmd
+}
+
+const foundingText = "This node is past its founding, so 'noterelay node init' refuses it. Back this file up with the operator's key.\n"
+
+// foundingMark is beside the configuration, so that it outlasts the data folder.
+func foundingMark(configFile string, config node.Config) string {
+	operator := config.Network.OperatorOf(config.Key.Address())
+	return filepath.Join(filepath.Dir(configFile), fmt.Sprintf("founded-%.16s-%d-%d", config.Network.ID, operator, config.Index))
+}
+
+// networkHasBegun asks the operators for signs of a majority, now or in the past.
+// From then on, an empty data folder may be one that has forgotten a vote.
+func networkHasBegun(ctx context.Context, config node.Config) (bool, error) {
+	c, err := client.New(config.Network, newToken(config, 100), client.Options{})
+	if err != nil {
+		return false, err
+	}
+	defer c.Close()
+	status := c.Status(ctx)
+	knowsOfWrites := func(o client.OperatorStatus) bool {
+		return o.Health.Deepest > 0 || o.Health.Lag > 0 || o.Health.RootAge > 0
+	}
+	return status.Majority || slices.ContainsFunc(status.Operators, knowsOfWrites), ctx.Err()
+}

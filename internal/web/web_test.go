@@ -1,0 +1,26 @@
+package web
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+func TestNoTokenIsLedToAPlainAddress(t *testing.T) {
+	const plain, secure = "ws://plain.example/relay", "wss://secure.example/relay"
+	if link := Link(format.Operator{Web: []string{plain}}, format.Token{}, nil); link != "" {
+		t.Errorf("linked to %s", link)
+	}
+	both := format.Operator{Web: []string{plain, secure}}
+	if link := Link(both, format.Token{}, nil); !strings.HasPrefix(link, "https://secure.example/#token=") {
+		t.Errorf("linked to %s", link)
+	}
+	answer := httptest.NewRecorder()
+	Handler(&format.Network{Operators: []format.Operator{both}}, http.NotFoundHandler()).ServeHTTP(answer, httptest.NewRequest("GET", "/network.json", nil))
+	if text := answer.Body.String(); strings.Contains(text, plain) || !strings.Contains(text, secure) {
+		t.Errorf("wallets are told %s", text)
+	}
+}
