@@ -100,8 +100,9 @@ func (n *Net) spawn(node Node) (<-chan error, error) {
 	defer func() { _ = log.Close() }()
 	cmd := n.options.Command(node)
 	cmd.Stdout, cmd.Stderr = log, log
-	// In a session of its own, a node does not get the terminal's Ctrl-C.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// In a group of its own, a node does not get the terminal's Ctrl-C. Only one that outlives the terminal
+	// gets a session: Linux shares CPU between sessions, and a thousand of them would starve the load.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: n.options.Detached, Setpgid: !n.options.Detached}
 	if !n.options.Detached {
 		dieWithParent(cmd.SysProcAttr)
 	}
@@ -119,13 +120,16 @@ func (n *Net) spawn(node Node) (<-chan error, error) {
 }
 
 func (n *Net) startPinned(cmd *exec.Cmd, operator int) error {
+	cores, sharers := runtime.NumCPU(), n.Shape.Operators*n.Shape.NodesPerOperator
 	if operator < len(n.options.CPUs) && len(n.options.CPUs[operator]) > 0 {
 		cpus := n.options.CPUs[operator]
 		if err := pinThread(cpus); err != nil {
 			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)
 		}
-		cmd.Env = append(cmd.Environ(), fmt.Sprintf("GOMAXPROCS=%d", len(cpus)))
+		cores, sharers = len(cpus), n.Shape.NodesPerOperator
 	}
+	// Among many nodes to a core, a second thread finds no core free, and waking it costs more than the work.
+	cmd.Env = append(cmd.Environ(), fmt.Sprintf("GOMAXPROCS=%d", max(1, min(cores, 8*cores/sharers))))
 	return cmd.Start()
 }
 

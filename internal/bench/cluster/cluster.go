@@ -6,14 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
 	"time"
 
-	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/admin"
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/faults"
 	"noterelay.example/noterelay/internal/history"
@@ -135,25 +134,16 @@ func (c *Cluster) report(err error) {
 	}
 }
 
-// awaitVoting returns once each of the nodes, asked itself, says that its operator
-// votes. A sibling could still be counting the shards that the node had before.
+// awaitVoting returns once each of the nodes votes in its own shards. Asking one
+// about its whole operator would have it dial every sibling.
 func (c *Cluster) awaitVoting(ctx context.Context, nodes []*member) error {
 	for _, m := range nodes {
 		config, err := nodeconf.Load(m.ConfigFile())
 		if err != nil {
 			return err
 		}
-		for voting := false; !voting; {
-			// A new client has no back-off from the time that the node was away.
-			asker, err := c.Client(client.Options{Via: []int{m.Operator}, Dial: func(ctx context.Context, _ int, _ string) (net.Conn, error) {
-				return new(net.Dialer).DialContext(ctx, "tcp", config.Listen.Address)
-			}})
-			if err != nil {
-				return err
-			}
-			voting = asker.Status(ctx).Operators[m.Operator].Voting
-			asker.Close()
-			if !voting && !askEvery.Reach(ctx, time.Now()) {
+		for (admin.Client{Address: config.Admin.Address}).Ready(ctx) != nil {
+			if !askEvery.Reach(ctx, time.Now()) {
 				return ctx.Err()
 			}
 		}

@@ -107,7 +107,11 @@ func (c *Cluster) undo(ctx context.Context, e *workload.Event, targets []*member
 			free = append(free, m.Node)
 		}
 	}
-	return errors.Join(c.Signal(syscall.SIGCONT, free...), c.Start(ctx, free...))
+	err := errors.Join(c.Signal(syscall.SIGCONT, free...), c.Start(ctx, free...))
+	for _, m := range targets {
+		m.crashed = m.crashed || err != nil // a node that an interrupt kept from starting has not stopped by itself
+	}
+	return err
 }
 
 // freeze returns once no thread of the nodes runs. A thread that waits for the disk takes its time.
