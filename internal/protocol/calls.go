@@ -51,20 +51,33 @@ func (c *Core) home(name [32]byte) wire.NodeID {
 
 // send passes each note to the node of this operator that holds its mailbox.
 func (c *Core) send(caller host.Caller, sender format.TokenID, notes []format.Note) {
-	call := wire.Call{Conn: caller.Conn, ID: caller.ID, Sender: sender}
-	for len(notes) > 0 {
-		home := c.home(notes[0].To)
-		elsewhere := func(n format.Note) bool { return c.home(n.To) != home }
-		theirs := notes
-		if notes = nil; slices.ContainsFunc(theirs, elsewhere) {
-			notes = slices.DeleteFunc(slices.Clone(theirs), func(n format.Note) bool { return !elsewhere(n) })
-			theirs = slices.DeleteFunc(slices.Clone(theirs), elsewhere)
-		}
-		if call.Body = (&wire.Send{Notes: theirs}); home == c.h.Self {
+	pass := func(home wire.NodeID, notes []format.Note) {
+		call := wire.Call{Conn: caller.Conn, ID: caller.ID, Sender: sender, Body: &wire.Send{Notes: notes}}
+		if home == c.h.Self {
 			c.serve(caller, &call)
 		} else {
 			c.forward(home, caller, &call)
 		}
+	}
+	if len(notes) == 0 {
+		return
+	}
+	first := c.home(notes[0].To)
+	if !slices.ContainsFunc(notes[1:], func(n format.Note) bool { return c.home(n.To) != first }) {
+		pass(first, notes)
+		return
+	}
+	var homes []wire.NodeID
+	shares := map[wire.NodeID][]format.Note{}
+	for i := range notes {
+		home := c.home(notes[i].To)
+		if shares[home] == nil {
+			homes = append(homes, home)
+		}
+		shares[home] = append(shares[home], notes[i])
+	}
+	for _, home := range homes {
+		pass(home, shares[home])
 	}
 }
 
