@@ -16,6 +16,9 @@ import (
 // patience is how long a connection may take over its hello, or over a large frame.
 const patience = 10 * time.Second
 
+// crowd is how many clients it takes to delay a peer's frames. With fewer, looking for those early only wakes the node.
+const crowd = 128
+
 func (n *node) accept(ctx context.Context, conn *transport.Conn) {
 	if key := conn.PeerKey(); key != nil && !n.isOperator(key) {
 		return
@@ -87,7 +90,6 @@ func dismiss(conn *transport.Conn, problem *wire.Problem) {
 
 func (n *node) servePeer(ctx context.Context, conn *transport.Conn, from wire.NodeID) error {
 	conn.SetReadLimit(wire.MaxPeerFrame)
-	conn.Prefer()
 	n.links.heard(from)
 	if from.Operator == n.self.Operator { // it may have just started, or be about to die
 		n.reports.siblings.void.Store(true)
@@ -98,6 +100,9 @@ func (n *node) servePeer(ctx context.Context, conn *transport.Conn, from wire.No
 		frame, err := conn.Read()
 		if err != nil {
 			return nil // peers come and go
+		}
+		if from.Operator != n.self.Operator && n.clients.count() >= crowd {
+			conn.Prefer()
 		}
 		e := new(wire.Envelope)
 		if err = codec.Decode(frame, e); err == nil {

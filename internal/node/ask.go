@@ -19,6 +19,7 @@ const (
 	topicHealth      = 18
 	topicNodeReport  = 19
 	topicReport      = 20 // of the whole operator
+	topicBurden      = 21
 
 	maxAnswering = 256 // questions at once; more are dropped
 )
@@ -93,6 +94,10 @@ func (n *node) answerQuery(ctx context.Context, from wire.NodeID, topic uint8, q
 		if health := n.health(ctx); health != nil {
 			return &report{Health: *health}
 		}
+	case topicBurden:
+		b, _ := n.cluster.burden()
+		b.welcoming = b.welcoming && n.pulse.voting.Load()
+		return b
 	case topicNodeReport:
 		return n.nodeReport(ctx)
 	case topicReport:

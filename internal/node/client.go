@@ -31,6 +31,7 @@ type client struct {
 	challenge format.Challenge
 	keys      map[format.Credential]bool
 	expelled  atomic.Bool
+	course    course
 
 	mu      sync.Mutex
 	replies []wire.Reply
@@ -126,6 +127,9 @@ func (c *client) readFrame(ctx context.Context) (frame []byte, release func(), e
 
 // take passes a request to the loop, or returns why not.
 func (c *client) take(ctx context.Context, r *wire.Request) *wire.Problem {
+	if c.steer(r) {
+		return nil
+	}
 	in, q, cost := input{call: wire.Call{Conn: c.id, ID: r.ID, Sender: c.token.ID, Body: r.Body}, bytes: callBytes}, &c.inbox.calls, 1
 	send, isSend := r.Body.(*wire.Send)
 	if isSend {

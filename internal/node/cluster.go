@@ -19,7 +19,12 @@ import (
 )
 
 const (
-	planEvery     = 200 * time.Millisecond
+	planEvery  = 200 * time.Millisecond
+	briskEvery = 20 * time.Millisecond // while shards move: calls for them fail until every view has caught up
+	briskFor   = time.Second           // after the last news
+	calmEvery  = time.Second           // on an idle node whose operator has nothing to move
+	calmCores  = 0.02
+
 	placementFile = "placement" // the table as last known; losing it costs only time
 	retiringFile  = "retiring"
 )
@@ -29,6 +34,8 @@ type cluster struct {
 	*node
 	directory directory
 	entered   chan struct{} // closed once the node has met its siblings, or found none
+	changed   chan struct{} // the table or the members have
+	gauge     gauge
 
 	mu       sync.Mutex
 	planner  placement.Planner
@@ -40,7 +47,7 @@ type cluster struct {
 }
 
 func newCluster(n *node) *cluster {
-	c := &cluster{node: n, members: map[uint32]placement.Member{n.Index: {Address: n.Advertise}}, replicas: -1, unsaved: true}
+	c := &cluster{node: n, members: map[uint32]placement.Member{n.Index: {Address: n.Advertise}}, replicas: -1, unsaved: true, changed: make(chan struct{}, 1)}
 	if c.entered = make(chan struct{}); n.Gossip == "" {
 		close(c.entered)
 	}
@@ -84,31 +91,57 @@ func (c *cluster) run(ctx context.Context) error {
 		}
 		defer g.close()
 		plan, spread = c.plan, g.spread
+		go c.shed(ctx)
 	}
-	began, wait := time.Now(), time.Duration(0)
-	for ; pause(ctx, wait); wait = planEvery {
+	began, stirred := time.Now(), time.Time{}
+	for {
 		var news placement.Holdings
 		var table []byte
-		if !c.inbox.run(ctx, func() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			if news = plan(time.Since(began)); c.unsaved || len(news) > 0 {
-				c.core.SetHomes(c.self.Operator, c.planner.Table.Homes())
-				table, c.unsaved = codec.Encode((*placement.Holdings)(&c.planner.Table)), false
-			}
-			c.look()
-		}) {
-			break
+		if !c.inbox.run(ctx, func() { news, table = c.step(plan, time.Since(began)) }) {
+			return nil
 		}
 		spread(news)
 		c.askAround()
 		if table != nil {
+			stirred = time.Now()
 			if err := c.saveFile(placementFile, table); err != nil {
 				c.Log.Warn("cannot save the placement", "error", err)
 			}
 		}
+		c.gauge.update(time.Now())
+		c.rest(ctx, time.Since(stirred) < briskFor)
 	}
-	return nil
+}
+
+// step plans, and returns the table too if that has changed. Only the loop may call it.
+func (c *cluster) step(plan func(time.Duration) placement.Holdings, now time.Duration) (news placement.Holdings, table []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if news = plan(now); c.unsaved || len(news) > 0 {
+		c.core.SetHomes(c.self.Operator, c.planner.Table.Homes())
+		table, c.unsaved = codec.Encode((*placement.Holdings)(&c.planner.Table)), false
+	}
+	c.look()
+	return news, table
+}
+
+// rest waits until the next plan is due, or there is news.
+func (c *cluster) rest(ctx context.Context, stirred bool) {
+	c.mu.Lock()
+	moving, calm := c.planner.Moving(), c.voting && c.planner.Settled()
+	c.mu.Unlock()
+	wait := planEvery
+	if moving || stirred && c.Gossip != "" && c.gauge.millicores.Load() >= calmCores*1000 {
+		wait = briskEvery
+	} else if calm && c.directory.settled() && c.gauge.millicores.Load() < calmCores*1000 {
+		wait = calmEvery
+	}
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+	case <-c.changed:
+		pause(ctx, briskEvery/4) // news comes in bursts
+	}
 }
 
 // planAlone is the plan of an operator's only node: it holds every shard.
@@ -145,7 +178,10 @@ func (c *cluster) merge(news placement.Holdings) placement.Holdings {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	news = c.planner.Table.Merge(news)
-	c.unsaved = c.unsaved || len(news) > 0
+	if len(news) > 0 {
+		c.unsaved = true
+		signal(c.changed)
+	}
 	return news
 }
 
@@ -222,6 +258,7 @@ func (c *cluster) retire() error {
 		if index != c.Index && !m.Retiring {
 			err := os.WriteFile(filepath.Join(c.Data, retiringFile), nil, 0o600)
 			c.retiring = c.retiring || err == nil
+			signal(c.changed)
 			return err
 		}
 	}

@@ -19,6 +19,8 @@ import (
 const (
 	topicAskPlacement = 1
 	topicPlacement    = 2
+	topicAskHearsay   = 3 // of a sibling, about an operator whose seeds do not answer
+	topicHearsay      = 4
 
 	askVoting     = 15 * time.Second // a shard's new holder makes itself known sooner
 	askCatchingUp = time.Second
@@ -55,7 +57,8 @@ type directory struct {
 
 type foreign struct {
 	seeds      int
-	digest     format.Hash // of its layout
+	layout     []byte
+	digest     format.Hash // of that
 	homes      []uint32
 	contact    uint32 // the node to ask
 	asked      time.Time
@@ -98,6 +101,13 @@ func (d *directory) doubt(misplaced func(operator uint8) bool) {
 	}
 }
 
+// settled reports whether every layout seems right, and no question about one is open.
+func (d *directory) settled() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !slices.ContainsFunc(d.operators, func(f foreign) bool { return f.unanswered > 0 || !f.doubted.IsZero() })
+}
+
 // address returns where to dial a node. One that has not said is at its operator's seeds.
 func (c *cluster) address(id wire.NodeID, attempt int) (string, error) {
 	c.directory.mu.Lock()
@@ -129,6 +139,15 @@ func (c *cluster) askAround() {
 	c.mu.Lock()
 	every := map[bool]time.Duration{true: askVoting, false: askCatchingUp}[c.voting]
 	c.mu.Unlock()
+	for _, operator := range c.askOperatorsDue(every) {
+		if siblings := c.siblingIDs(); len(siblings) > 0 {
+			c.notify(siblings[rand.IntN(len(siblings))], topicAskHearsay, []byte{operator})
+		}
+	}
+}
+
+// askOperatorsDue returns those that it asked, and that have never answered.
+func (c *cluster) askOperatorsDue(every time.Duration) (unknown []uint8) {
 	d := &c.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -147,10 +166,14 @@ func (c *cluster) askAround() {
 		} else if f.unanswered > 0 && f.seeds > 1 {
 			f.contact = firstSeed + uint32(rand.IntN(f.seeds))
 		}
+		if f.unanswered > 1 && f.homes == nil {
+			unknown = append(unknown, uint8(i))
+		}
 		f.asked = time.Now()
 		f.unanswered++
 		c.notify(wire.NodeID{Operator: uint8(i), Index: f.contact}, topicAskPlacement, slices.Clone(f.digest[:]))
 	}
+	return unknown
 }
 
 func (c *cluster) notify(to wire.NodeID, topic uint8, data []byte) {
@@ -182,6 +205,23 @@ func (c *cluster) onNotice(ctx context.Context, from wire.NodeID, notice *wire.N
 		if from.Operator != c.self.Operator {
 			c.onLayout(ctx, from, notice.Data)
 		}
+	case topicAskHearsay, topicHearsay:
+		if from.Operator == c.self.Operator && len(notice.Data) > 0 && int(notice.Data[0]) < len(c.Network.Operators) {
+			c.onHearsay(ctx, from, notice)
+		}
+	}
+}
+
+// onHearsay passes another operator's layout between siblings, so that a new node needs none of its seeds.
+func (c *cluster) onHearsay(ctx context.Context, from wire.NodeID, notice *wire.Notice) {
+	operator := notice.Data[0]
+	c.directory.mu.Lock()
+	known := c.directory.operators[operator].layout
+	c.directory.mu.Unlock()
+	if notice.Topic == topicAskHearsay && known != nil {
+		c.notify(from, topicHearsay, append([]byte{operator}, known...))
+	} else if notice.Topic == topicHearsay && known == nil && operator != c.self.Operator {
+		c.onLayout(ctx, wire.NodeID{Operator: operator}, notice.Data[1:])
 	}
 }
 
@@ -217,6 +257,7 @@ func (c *cluster) onLayout(ctx context.Context, from wire.NodeID, data []byte) {
 		f.unanswered = 0
 	}
 	if valid && complete { // from now on, ask a node that this one has a link to anyway
-		f.digest, f.homes, f.contact, f.doubted = sha256.Sum256(data), l.Homes, l.Homes[own], time.Time{}
+		f.layout, f.digest = slices.Clone(data), sha256.Sum256(data)
+		f.homes, f.contact, f.doubted = l.Homes, l.Homes[own], time.Time{}
 	}
 }

@@ -14,6 +14,7 @@
 //	cluster.go  which shards this node holds
 //	siblings.go gossip among the operator's nodes
 //	seeds.go    finding them, whichever are lost
+//	steer.go    sending clients to a better node
 //	number.go   giving a new one its number
 //	directory.go where the other operators' nodes and shards are
 //	web.go the port for browsers

@@ -19,7 +19,10 @@ import (
 	"noterelay.example/noterelay/internal/wire"
 )
 
-const newsPerPacket = 64
+const (
+	newsPerPacket = 64
+	toldAtOnce    = 16 // siblings, from number 0 up, that get news without waiting for gossip
+)
 
 // A gossip message starts with its kind.
 const (
@@ -115,10 +118,27 @@ func (g *siblings) queueNews(news placement.Holdings) {
 // spread gossips this node's own news.
 func (g *siblings) spread(news placement.Holdings) {
 	g.queueNews(news)
+	g.tell(news)
 	g.remember()
 	if g.card().Retiring && !g.announced {
 		g.announced = true
 		_ = g.list.Load().UpdateNode(time.Nanosecond) // it times out at once, and the news goes on spreading
+	}
+}
+
+// tell hurries news to the first nodes, which are all of a small operator and the seeds of a large one.
+func (g *siblings) tell(news placement.Holdings) {
+	list := g.list.Load()
+	for part := range slices.Chunk(news, newsPerPacket) {
+		for index := range uint32(toldAtOnce) {
+			g.mu.Lock()
+			_, lives := g.members[index]
+			to := memberlist.Address{Addr: g.known[index], Name: nameOf(index)}
+			g.mu.Unlock()
+			if lives && index != g.Index {
+				_ = list.SendToAddress(to, tagged(tagNews, &part)) // gossip makes up for a loss
+			}
+		}
 	}
 }
 
@@ -170,6 +190,7 @@ func (g *siblings) NotifyUpdate(n *memberlist.Node) {
 	}
 	g.learnAddress(wire.NodeID{Operator: g.self.Operator, Index: uint32(index)}, card.Address)
 	defer g.reports.siblings.void.Store(true) // they lack this one
+	defer signal(g.changed)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.knownChanged = g.knownChanged || g.known[uint32(index)] != n.Address()
@@ -177,6 +198,7 @@ func (g *siblings) NotifyUpdate(n *memberlist.Node) {
 }
 
 func (g *siblings) NotifyLeave(n *memberlist.Node) {
+	defer signal(g.changed)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if index, err := strconv.ParseUint(n.Name, 10, 32); err == nil && uint32(index) != g.Index {

@@ -72,6 +72,19 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 	return news
 }
 
+// Moving reports whether a shard is on its way here from a sibling.
+func (p *Planner) Moving() bool { return len(p.moving) > 0 }
+
+// Settled reports whether, at the last Step, every shard was current on a live node that should hold it.
+func (p *Planner) Settled() bool {
+	for id, node := range p.wanted {
+		if held := p.Table[id]; held.Node != node || !held.Current {
+			return false
+		}
+	}
+	return len(p.silent) == 0
+}
+
 // A move is a shard on its way here from a sibling.
 type move struct{ source uint32 }
 

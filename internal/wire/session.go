@@ -69,6 +69,17 @@ type Welcome struct{ Challenge format.Challenge }
 // Code implements codec.Value.
 func (m *Welcome) Code(c *codec.Coder) { m.Challenge.Code(c) }
 
+// Steerable is the ID of a Ping by which a client offers to follow Redirects, which then
+// come with this ID at any time. A node that knows of none answers it like any Ping.
+const Steerable = 1 << 63
+
+// Redirect names a node of the same operator that would serve the connection better.
+// It is advice: this node goes on serving every request.
+type Redirect struct{ Address string }
+
+// Code implements codec.Value.
+func (m *Redirect) Code(c *codec.Coder) { c.Text(&m.Address, MaxAddress) }
+
 // A Request is one call. Each gets one Reply, except that a Send's notes may be
 // answered in several, each note once.
 type Request struct {
@@ -105,7 +116,7 @@ type Reply struct {
 
 var replyBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Welcome{}, 2: &Problem{}, 3: &Pong{}, 4: &Receipts{}, 5: &Page{}, 6: &Claimed{},
-	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{},
+	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{}, 12: &Redirect{},
 })
 
 // Code implements codec.Value.

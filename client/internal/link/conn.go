@@ -20,6 +20,7 @@ type conn struct {
 	challenge   format.Challenge
 	credentials map[format.Address]*format.Credential // the writing goroutine's
 	queued      chan struct{}
+	redirect    func(address string)
 
 	mu    sync.Mutex
 	queue []outgoing
@@ -143,7 +144,9 @@ func (c *conn) read(heard func()) error {
 			if problem, ok := reply.Body.(*wire.Problem); ok && reply.ID == 0 {
 				return problem
 			}
-			if hear := c.match(reply); hear != nil {
+			if to, ok := reply.Body.(*wire.Redirect); ok {
+				c.redirect(to.Address)
+			} else if hear := c.match(reply); hear != nil {
 				hear(reply.Body)
 			}
 		}

@@ -36,13 +36,18 @@ func (p *Pool) serve(peer *peer) {
 		}
 		peer.dialing = time.Time{}
 	})
-	if err != nil {
-		return
+	if err == nil {
+		p.attend(peer, c)
 	}
+}
+
+// attend serves an open connection until it ends.
+func (p *Pool) attend(peer *peer, c *conn) {
+	c.redirect = func(address string) { p.redirected(peer, c, address) }
 	stop := context.AfterFunc(p.life, c.close)
 	defer stop()
 	go c.write(p.Network)
-	err = c.read(func() { p.hear(peer, c) })
+	err := c.read(func() { p.hear(peer, c) })
 	c.close()
 	p.change(func() {
 		if peer.conn == c {
@@ -92,7 +97,9 @@ func (p *Pool) connect(peer *peer) (c *conn, err error) {
 }
 
 func (p *Pool) connectTo(operator int, address string) (*conn, error) {
+	p.mu.Lock()
 	ctx, cancel := context.WithTimeout(p.life, p.seedPatience(operator))
+	p.mu.Unlock()
 	defer cancel()
 	connect := func(ctx context.Context) (net.Conn, error) {
 		if p.Dial != nil {
@@ -131,7 +138,7 @@ func (p *Pool) greet(socket *transport.Conn, operator int) (format.Challenge, er
 			return format.Challenge{}, problem
 		}
 		if welcome, ok := reply.Body.(*wire.Welcome); ok && int(welcome.Challenge.Operator) == operator {
-			return welcome.Challenge, nil
+			return welcome.Challenge, socket.Write(codec.Encode(&wire.Requests{{ID: wire.Steerable, Body: &wire.Ping{}}}))
 		}
 	}
 	return format.Challenge{}, errors.New("the node sent no welcome in its operator's name")

@@ -32,6 +32,9 @@ type peer struct {
 	used    time.Time
 	served  time.Time // when it last saved a write
 	shunned time.Time // until when it is only a last resort
+
+	following bool      // a redirect
+	followed  time.Time // the last one
 }
 
 // quiet reports whether a ping has gone unanswered for longer than a whole write usually takes.
@@ -127,9 +130,10 @@ func (p *Pool) probe(peer *peer, silence time.Duration, now time.Time) bool {
 }
 
 // seedPatience is how long to wait for one node before dialling again.
+// It grows with the pace, or an overload would have every client dial at once.
 func (p *Pool) seedPatience(operator int) time.Duration {
 	if len(p.Network.Operators[operator].Seeds) > 1 {
-		return seedGrace
+		return seedGrace + 4*p.pace.patience()
 	}
 	return deadAfter
 }

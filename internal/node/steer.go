@@ -1,0 +1,186 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/wire"
+)
+
+// A node forwards whatever it is asked, and redirects the clients that would be better served elsewhere.
+// A writer goes to the node that holds its chain. Senders have no such node, so they go where there is room.
+const (
+	writerLead    = 16              // calls that one key must be ahead of all others, for a connection to be its writer's
+	redirectAgain = 5 * time.Second // a client may be unable to reach the node
+
+	shedEvery   = 250 * time.Millisecond
+	busyCores   = 0.5 // in use, from which clients are shared out by CPU and not by number
+	leastCrowd  = 32  // clients that a node keeps, however few its siblings have
+	leavingStep = 32  // clients that a retiring node sends to one sibling
+)
+
+// A course is what a node knows of where one connection belongs.
+type course struct {
+	steerable  atomic.Bool
+	writer     atomic.Bool
+	redirected atomic.Pointer[time.Time]
+
+	// Only the connection's reader touches these.
+	key         format.Address
+	lead, calls int
+}
+
+// steer looks at each request, and reports whether it was only the client's offer to be redirected.
+func (c *client) steer(r *wire.Request) bool {
+	k := &c.course
+	switch r.Body.(type) {
+	case *wire.Ping:
+		if r.ID == wire.Steerable {
+			k.steerable.Store(true)
+			return true
+		}
+	case *wire.Send:
+		k.vote(nil)
+	case *wire.Fetch, *wire.Claim, *wire.Submit:
+		if r.Key == nil {
+			break
+		}
+		if k.vote(&r.Key.Address); k.lead >= writerLead && k.calls%(writerLead/2) == 0 {
+			if address := c.cluster.holderOf(c.Network.ShardOf(k.key)); address != "" {
+				c.redirect(address)
+			}
+		}
+	}
+	return false
+}
+
+// vote finds the key that makes most of the recent calls, if one does.
+func (k *course) vote(key *format.Address) {
+	k.calls++
+	switch {
+	case key != nil && (k.lead == 0 || *key == k.key):
+		k.key, k.lead = *key, min(k.lead+1, 2*writerLead)
+	case k.lead > 0:
+		k.lead--
+	default:
+		return
+	}
+	k.writer.Store(k.lead >= writerLead/2)
+}
+
+func (k *course) free() bool {
+	last := k.redirected.Load()
+	return k.steerable.Load() && (last == nil || time.Since(*last) > redirectAgain)
+}
+
+func (c *client) redirect(address string) {
+	if c.course.free() {
+		c.course.redirected.Store(new(time.Now()))
+		c.reply(wire.Reply{ID: wire.Steerable, Body: &wire.Redirect{Address: address}})
+	}
+}
+
+// holderOf returns the address of the live sibling that votes in a shard, or nothing.
+func (c *cluster) holderOf(shard format.Shard) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if held := c.planner.Table[shard]; held.Current && held.Node != c.Index {
+		return c.members[held.Node].Address
+	}
+	return ""
+}
+
+// A gauge measures the cores that the process uses.
+type gauge struct {
+	millicores atomic.Uint32
+	used       time.Duration
+	read       time.Time
+}
+
+func (g *gauge) update(now time.Time) {
+	if since := now.Sub(g.read); since >= shedEvery/2 {
+		var usage unix.Rusage
+		_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for bad arguments
+		used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		g.millicores.Store((g.millicores.Load() + uint32(1000*(used-g.used)/since)) / 2)
+		g.used, g.read = used, now
+	}
+}
+
+// A burden is how much a node has to do.
+type burden struct {
+	millicores, cores, senders uint32
+	welcoming                  bool // it can take more clients
+}
+
+func (b *burden) Code(c *codec.Coder) {
+	codec.Uint(c, &b.millicores)
+	codec.Uint(c, &b.cores)
+	codec.Uint(c, &b.senders)
+	c.Bool(&b.welcoming)
+}
+
+func (b *burden) busy() bool     { return b.millicores >= busyCores*1000 }
+func (b *burden) share() float64 { return float64(b.millicores) / float64(max(b.cores, 1)) }
+
+// surplus returns how many senders to pass to a sibling. A node that is not busy keeps at least keep.
+func (b *burden) surplus(theirs *burden, keep int) int {
+	senders := int(b.senders)
+	switch {
+	case !theirs.welcoming:
+		return 0
+	case !b.welcoming:
+		return max(senders/4, leavingStep)
+	case b.busy() && theirs.share() < 0.85*b.share(): // a small step, since the gauge lags
+		return 1 + int(float64(senders)*(1-theirs.share()/b.share())/6)
+	case b.busy() || theirs.busy():
+		return 0
+	}
+	return min((senders-int(theirs.senders))/2, senders-keep)
+}
+
+// burden also returns the connections that it may pass on.
+func (c *cluster) burden() (b *burden, senders []*client) {
+	c.mu.Lock()
+	leaving := c.retiring
+	c.mu.Unlock()
+	c.clients.mu.RLock()
+	defer c.clients.mu.RUnlock()
+	for _, client := range c.clients.byID {
+		if client.course.free() && (leaving || !client.course.writer.Load()) {
+			senders = append(senders, client)
+		}
+	}
+	return &burden{c.gauge.millicores.Load(), uint32(runtime.GOMAXPROCS(0)), uint32(len(senders)), !leaving && !c.stopping.Load()}, senders
+}
+
+// shed compares this node with one sibling at a time, while it has clients to spare.
+func (c *cluster) shed(ctx context.Context) {
+	for wait := shedEvery; pause(ctx, wait); {
+		if wait = shedEvery; c.clients.count() == 0 {
+			wait = calmEvery
+			continue
+		}
+		mine, senders := c.burden()
+		siblings := c.siblingIDs()
+		keep := max(leastCrowd, 2*len(siblings)) // a node with clients soon has two links for each sibling
+		if len(siblings) == 0 || len(senders) == 0 || mine.welcoming && !mine.busy() && len(senders) <= keep {
+			continue
+		}
+		to, theirs := siblings[rand.IntN(len(siblings))], new(burden)
+		address, err := c.address(to, 0)
+		if err != nil || !c.ask(ctx, to, topicBurden, nil, theirs, shedEvery) {
+			continue
+		}
+		for _, client := range senders[:max(0, min(mine.surplus(theirs, keep), len(senders)))] {
+			client.redirect(address)
+		}
+	}
+}
