@@ -13,7 +13,20 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 	}
 	if c.h.Hear(from, e) {
 		for i := range e.Messages {
+			if from.Operator == c.h.Self.Operator && c.h.Recent(e) {
+				c.freezeIfAsked(&e.Messages[i])
+			}
 			c.dispatch(from, &e.Messages[i])
+		}
+	}
+}
+
+// freezeIfAsked acts on a sibling's ticket. A late one must not get here: the disk
+// that held it may be long lost. A target that lives shows its ticket again.
+func (c *Core) freezeIfAsked(m *wire.Message) {
+	if ask, ok := m.Body.(*wire.AskFeed); ok && ask.Ticket != 0 && len(m.Epochs) > 0 {
+		if s := c.h.Shard(m.Shard); s != nil && ask.After.Epoch == s.Mine {
+			c.h.Bequeath(s, ask.Ticket)
 		}
 	}
 }
@@ -35,9 +48,6 @@ func (c *Core) dispatch(from wire.NodeID, m *wire.Message) {
 		return
 	}
 	sibling := from != c.h.Self && from.Operator == c.h.Self.Operator
-	if ask, ok := m.Body.(*wire.AskFeed); ok && sibling && ask.Ticket != 0 && ask.After.Epoch == s.Mine {
-		c.h.Bequeath(s, ask.Ticket)
-	}
 	// Whatever a replica said in an earlier life, it may since have forgotten.
 	newest, source := c.h.LearnEpochs(s, from.Operator, m.Epochs), host.Source{NodeID: from, Shard: s, Epochs: m.Epochs}
 	if newest && c.h.Others(from.Operator) {

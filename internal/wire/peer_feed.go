@@ -17,7 +17,7 @@ const (
 
 // A FeedMark is a place in one replica's feed: its chains and accounts, in the order of their last change.
 type FeedMark struct {
-	Epoch format.Epoch // a mark from another epoch means the start
+	Epoch format.Epoch // with the top bit set at the feed's end; a mark that the sender cannot place means the start
 	Seq   uint64
 }
 

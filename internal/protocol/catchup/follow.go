@@ -19,6 +19,7 @@ import (
 const (
 	checkEvery   = 20 * time.Millisecond
 	pageAccounts = 8
+	maxQueued    = 64 // questions about one shard
 )
 
 // CatchUp is the catching up of all a node's replicas.
@@ -30,34 +31,47 @@ type CatchUp struct {
 	accounts *fold.Accounts
 	shards   []*replica
 	orders   []Order
-	pages    host.Window
+	windows  []windows // by operator, so that a slow one holds up no other
 	ticking  bool
 }
+
+// windows limit the questions that are out to one operator.
+type windows struct{ pages, records host.Window }
 
 type replica struct {
 	*host.Shard
 	readers host.Tally[wire.FeedMark] // how far each peer has read this replica's feed
 	peers   []reading                 // by operator; this one's is the node that is handing over
+	queued  []question
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
-	vouched host.Tally[*vouch]
-	claimed format.Epoch // that they are for
-	retryAt time.Duration
-	copied  bool // in a planned move: the source has been read to its end once, and may now freeze
-	trusted bool // by the administrator
+	vouched  host.Tally[*vouch]
+	recorded host.Tally[*vouch] // before its last leap: the peers that know its epoch
+	claimed  format.Epoch       // that they are for
+	leapt    int                // how often since its last claim
+	retryAt  time.Duration
+	copied   bool // in a planned move: the source has been read to its end once, and may now freeze
+	trusted  bool // by the administrator
+}
+
+// A question is a request for a page that waits to be served.
+type question struct {
+	from wire.NodeID
+	wire.AskFeed
 }
 
 // reading is this replica's progress through one peer's feed.
 type reading struct {
-	slot host.Slot
-	page *wire.Feed // whose chains are being fetched
+	slot, record host.Slot
+	page         *wire.Feed // whose chains are being fetched
 }
 
 // New starts following the peers' feeds.
 func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chains, accounts *fold.Accounts) *CatchUp {
 	u := &CatchUp{
 		h: h, feeds: feeds, lanes: lanes, chains: chains, accounts: accounts,
-		shards: make([]*replica, h.Net.Shards), orders: make([]Order, h.Net.Shards), pages: host.Window{Host: h, Size: 128},
+		shards: make([]*replica, h.Net.Shards), orders: make([]Order, h.Net.Shards),
+		windows: slices.Repeat([]windows{{host.Window{Host: h, Size: 64}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
 	h.Gossip(u.gossip)
 	h.OnEpoch = append(h.OnEpoch, func(s *host.Shard, operator uint8) {
@@ -77,7 +91,10 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 func (u *CatchUp) release(r *replica, changed uint8) {
 	for operator := range u.h.Operators() {
 		if u.h.Others(operator) && (operator == changed || !u.h.Others(changed)) {
-			u.pages.Done(&r.peers[operator].slot)
+			reading := &r.peers[operator]
+			reading.page = nil
+			u.windows[operator].pages.Done(&reading.slot)
+			u.windows[operator].records.Done(&reading.record)
 		}
 	}
 }
@@ -91,7 +108,7 @@ func (u *CatchUp) of(s *host.Shard) *replica {
 
 func (u *CatchUp) gossip(s *host.Shard, home wire.NodeID) {
 	read, _ := u.of(s).readers.Get(s, home.Operator)
-	if head := u.feeds.Head(s); head > 0 && read != (wire.FeedMark{Epoch: s.Last, Seq: head}) && u.h.Reach(home) {
+	if end := u.feeds.End(s); end.Seq > 0 && read != end && u.h.Reach(home) {
 		u.h.Send(s, home, &wire.Changed{})
 	}
 }
@@ -110,11 +127,10 @@ func (u *CatchUp) mark(r *replica, operator uint8) (mark wire.FeedMark) {
 
 func (u *CatchUp) ask(r *replica, node wire.NodeID) {
 	reading := &r.peers[node.Operator]
-	u.pages.Ask(&reading.slot, func() bool {
-		if r.Erased || r.Mine == 0 && u.h.Others(node.Operator) || !u.h.Reach(node) {
+	u.windows[node.Operator].pages.Ask(&reading.slot, func() bool {
+		if reading.page != nil || r.Erased || r.Mine == 0 && u.h.Others(node.Operator) || !u.h.Reach(node) {
 			return false
 		}
-		reading.page = nil
 		m := &wire.AskFeed{After: u.mark(r, node.Operator)}
 		if r.copied && !u.h.Others(node.Operator) {
 			m.Ticket = r.Ticket
@@ -126,19 +142,24 @@ func (u *CatchUp) ask(r *replica, node wire.NodeID) {
 
 // OnAskFeed serves a page of this replica's feed, behind live traffic.
 func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
-	s := from.Shard
-	if u.h.Others(from.Operator) {
-		u.of(s).readers.Add(from, m.After)
+	s, r, q := from.Shard, u.of(from.Shard), question{from.NodeID, *m}
+	if m.After.Seq == pastTheEnd {
+		u.answerRecord(from, m)
+		return
 	}
-	u.h.Serve(func() (cost int) {
-		if s.Erased || s.Last == 0 {
+	if u.h.Others(from.Operator) {
+		r.readers.Add(from, m.After)
+	}
+	if slices.Contains(r.queued, q) || len(r.queued) >= maxQueued { // serving a repeat would only lengthen the wait
+		return
+	}
+	r.queued = append(r.queued, q)
+	u.h.Background(func() (cost int) {
+		if r.queued = r.queued[1:]; s.Erased || s.Last == 0 {
 			return 0
 		}
-		page, after := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last}}, uint64(0)
-		if m.After.Epoch == s.Last {
-			after = m.After.Seq
-		}
-		page.Through.Seq = u.feeds.Read(s, after, func(item feed.Item) bool {
+		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last}}
+		page.Through.Seq = u.feeds.Read(s, m.After, func(item feed.Item) bool {
 			if item.Account {
 				page.Accounts = append(page.Accounts, u.accounts.State(s, item.Name))
 			} else {
@@ -148,6 +169,9 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 		})
 		if page.Last = page.Through.Seq == u.feeds.Head(s); page.Last {
 			page.Kind, page.Lanes = s.Kind, u.lanes.Lengths(s)
+			if u.h.Others(from.Operator) { // a sibling needs the plain epoch, to ask for the freeze
+				page.Through = u.feeds.End(s)
+			}
 			if s.Mine == 0 {
 				page.Ticket = m.Ticket
 			}
@@ -163,7 +187,10 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 // OnFeed merges a page, fetches the chains that are ahead in it, and then moves the mark past it.
 func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	r := u.of(from.Shard)
-	reading := &r.peers[from.Operator]
+	if m.After.Seq == pastTheEnd {
+		u.onRecord(r, from, m)
+		return
+	}
 	if m.After != u.mark(r, from.Operator) {
 		return
 	}
@@ -172,30 +199,7 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 			u.accounts.OnState(from, &m.Accounts[i])
 		}
 	}
-	ahead := slices.DeleteFunc(slices.Clone(m.Chains), func(c wire.Summary) bool { return u.h.ShardOf(c.Tail.Partition) != r.Shard })
-	for i := range ahead {
-		u.chains.Note(r.Shard, &ahead[i])
-	}
-	reading.page = m
-	step := func(fetch bool) (again bool) {
-		if reading.page != m || r.Erased || u.h.Silent(from.NodeID) {
-			return false
-		}
-		if ahead = slices.DeleteFunc(ahead, func(c wire.Summary) bool { return u.chains.Covers(&c) }); len(ahead) == 0 {
-			u.finishPage(r, from, m)
-			return false
-		}
-		for _, summary := range ahead {
-			if fetch {
-				u.chains.Want(r.Shard, from.NodeID, &summary)
-			}
-		}
-		return true
-	}
-	// What a current replica lacks is most likely on its way.
-	if giveUp := u.h.Now + wire.DoubtAfter; step(!r.Current()) {
-		u.h.Repeat(checkEvery, func() bool { return u.h.Now < giveUp && step(true) })
-	}
+	u.fetchChains(r, from, m)
 }
 
 func (u *CatchUp) finishPage(r *replica, from host.Source, m *wire.Feed) {
@@ -203,7 +207,7 @@ func (u *CatchUp) finishPage(r *replica, from host.Source, m *wire.Feed) {
 	if reading.page = nil; m.Through != m.After {
 		u.h.Disk.Save(u.markKey(r, from.Operator), &m.Through)
 	}
-	u.pages.Done(&reading.slot)
+	u.windows[from.Operator].pages.Done(&reading.slot)
 	switch {
 	case !m.Last:
 		u.ask(r, from.NodeID)

@@ -67,7 +67,7 @@ func (u *CatchUp) recover(r *replica, order Order) {
 		if r.Mine == 0 { // outranked: let a rival for the shard finish, or learn that it has lost
 			r.retryAt = u.h.Now + u.h.Jitter(askEvery)
 		}
-		r.claimed, r.vouched = r.Mine, host.Tally[*vouch]{}
+		r.enter(0)
 	}
 	if order.From != nil {
 		u.inherit(r, wire.NodeID{Operator: u.h.Self.Operator, Index: *order.From})
@@ -79,19 +79,33 @@ func (u *CatchUp) recover(r *replica, order Order) {
 		}
 		return
 	}
+	if r.leapt < leaps {
+		u.climb(r)
+		return
+	}
 	if u.enough(r) {
 		r.trusted = false
 		u.h.SetKind(r.Shard, wire.Current)
 		return
 	}
+	u.askAround(r, &r.vouched, u.ask)
+}
+
+// enter forgets the answers that were for an earlier epoch.
+func (r *replica) enter(leapt int) {
+	r.claimed, r.leapt, r.vouched, r.recorded = r.Mine, leapt, host.Tally[*vouch]{}, host.Tally[*vouch]{}
+}
+
+// askAround asks, now and then, the operators whose answer is missing or could be better.
+func (u *CatchUp) askAround(r *replica, answers *host.Tally[*vouch], ask func(*replica, wire.NodeID)) {
 	if u.h.Now < r.retryAt {
 		return
 	}
 	r.retryAt = u.h.Now + askEvery
 	for operator := range u.h.Operators() {
 		// A peer that was not current may be by now, and so count for more.
-		if v, counts := r.vouched.Get(r.Shard, operator); u.h.Others(operator) && (!counts || v.kind != wire.Current || u.h.Silent(v.node)) {
-			u.ask(r, u.h.Home(operator, r.ID))
+		if v, counts := answers.Get(r.Shard, operator); u.h.Others(operator) && (!counts || v.kind != wire.Current || u.h.Silent(v.node)) {
+			ask(r, u.h.Home(operator, r.ID))
 		}
 	}
 }
@@ -117,23 +131,27 @@ func (u *CatchUp) merged(r *replica, operator uint8) *vouch {
 	}
 	if !u.lanes.Holds(r.Shard, v.lanes...) {
 		if !u.h.Silent(v.node) {
-			u.lanes.Want(r.Shard, v.node, v.lanes...)
+			u.fetchLanes(r, v)
 		}
 		return nil
 	}
 	return v
 }
 
-// enough reports whether the replica has merged all that it may once have
-// vouched for. That is on a majority, so any n - majority + 1 of the other
-// current replicas include one that has it. A disk that is not current may be
-// old, so those count only if all are heard and at most a minority are bad.
+// enough reports whether the replica has merged all that it may once have vouched for.
 func (u *CatchUp) enough(r *replica) bool {
+	return u.heard(r, func(operator uint8) *vouch { return u.merged(r, operator) })
+}
+
+// heard reports whether the vouches cover whatever is on a majority. Any n - majority + 1
+// of the other current replicas include one that has it. A disk that is not current
+// may be old, so those count only if all are heard and at most a minority are bad.
+func (u *CatchUp) heard(r *replica, of func(operator uint8) *vouch) bool {
 	var heard [wire.Bad + 1]int
 	for operator := range u.h.Operators() {
 		if !u.h.Others(operator) {
 			heard[r.Kind]++
-		} else if v := u.merged(r, operator); v != nil {
+		} else if v := of(operator); v != nil {
 			heard[min(v.kind, wire.Bad)]++
 		}
 	}

@@ -6,6 +6,7 @@ package feed
 import (
 	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/wire"
 )
 
 // An Item names a chain or an account.
@@ -29,6 +30,7 @@ type Feeds struct {
 type feed struct {
 	head   host.Count
 	served uint64 // no peer has read past this
+	lives  lives
 }
 
 // New opens the feeds.
@@ -43,6 +45,7 @@ func (f *Feeds) of(s *host.Shard) *feed {
 		fd := new(feed)
 		f.h.Disk.Load(host.TableFeedHead.Key(s.ID), &fd.head)
 		fd.served = uint64(fd.head)
+		f.h.Disk.Load(livesKey(s), &fd.lives)
 		f.shards[s.ID] = fd
 	}
 	return f.shards[s.ID]
@@ -57,7 +60,7 @@ func (f *Feeds) Touch(s *host.Shard, item Item, at *uint64) {
 	if *at > fd.served { // every peer has yet to come to it
 		return
 	}
-	if *at != 0 {
+	if f.enter(s, fd); *at != 0 {
 		f.h.Disk.Delete(host.TableFeed.Key(s.ID).Uint(*at))
 	}
 	fd.head++
@@ -66,9 +69,11 @@ func (f *Feeds) Touch(s *host.Shard, item Item, at *uint64) {
 	f.h.Disk.Save(host.TableFeedHead.Key(s.ID), &fd.head)
 }
 
-// Read visits the items past after, until visit returns false. It returns the place that it reached.
-func (f *Feeds) Read(s *host.Shard, after uint64, visit func(Item) bool) (through uint64) {
+// Read visits the items past a mark, until visit returns false. It returns the place that it reached.
+func (f *Feeds) Read(s *host.Shard, mark wire.FeedMark, visit func(Item) bool) (through uint64) {
 	fd := f.of(s)
+	f.enter(s, fd)
+	after := fd.lives.place(mark)
 	through = uint64(fd.head)
 	if prefix := host.TableFeed.Key(s.ID); after < through {
 		f.h.Disk.Scan(prefix.Uint(after+1), prefix.End(), func(key, value []byte) bool {

@@ -28,7 +28,7 @@ const (
 	TableOutputs    Table = 'g' // address, number: the outputs not yet delivered
 	TableAccount    Table = 'h' // account id: accepted cut and published root
 	TableFeed       Table = 'i' // seq: the chain or account that changed
-	TableFeedHead   Table = 'j' // the last seq
+	TableFeedHead   Table = 'j' // the last seq; 0: where it stood as each epoch ended
 	TableFeedMark   Table = 'k' // operator: how much of its feed is merged
 	TableSpent      Table = 'l' // address, last id: a page of spent ids
 	TableWaypoint   Table = 'm' // address, number: an older certificate

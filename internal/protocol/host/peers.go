@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -20,8 +21,9 @@ type peer struct {
 	session uint64
 	stamp   wire.DiskStamp
 	unready wire.ShardSet
-	clock   uint64 // its latest, to echo
-	echo    uint64 // my latest that it has echoed
+	clock   uint64        // its latest, to echo
+	echo    uint64        // my latest that it has echoed
+	delay   time.Duration // of its echoes, smoothed
 
 	// Zero means never.
 	answered, probed, owesSince time.Duration
@@ -62,12 +64,16 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	if p.owesSince = 0; e.Probe {
 		h.round.later.envelope(from)
 	}
-	if e.Echo > p.echo && h.clock()-e.Echo < uint64(silentAfter) {
+	if e.Echo > p.echo && h.Recent(e) {
 		p.echo, p.answered = e.Echo, max(h.Now, 1)
+		p.delay += (time.Duration(h.clock()-e.Echo) - p.delay) / 4
 		h.openGates()
 	}
 	return true
 }
+
+// Recent reports whether an envelope's sender had heard from this process within the last second.
+func (h *Host) Recent(e *wire.Envelope) bool { return h.clock()-e.Echo < uint64(silentAfter) }
 
 // Lose voids a node's last answer, so that no write is admitted on the word of one that has just died.
 func (h *Host) Lose(id wire.NodeID) { h.peer(id).answered = 0 }
@@ -124,6 +130,18 @@ func (h *Host) Answering(s *Shard) (count int) {
 		}
 	}
 	return count
+}
+
+// Prompt returns the other operators' voting replicas, but for those that answer far more slowly than the best.
+func (h *Host) Prompt(s *Shard) (nodes []wire.NodeID) {
+	best := silentAfter
+	for operator := range h.Operators() {
+		home := h.Home(operator, s.ID)
+		if p := h.peer(home); h.Others(operator) && h.Votes(home, s.ID) && p.answered != 0 && h.Now-p.answered < silentAfter {
+			nodes, best = append(nodes, home), min(best, p.delay)
+		}
+	}
+	return slices.DeleteFunc(nodes, func(id wire.NodeID) bool { return h.peer(id).delay > 3*best+justAnswered })
 }
 
 // A gate is a write that waits for a majority.

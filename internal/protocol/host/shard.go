@@ -85,8 +85,14 @@ func (h *Host) SetKind(s *Shard, kind wire.Kind) {
 }
 
 // ClaimEpoch starts a new life of a replica that is not current. The peers must record it before it votes.
-func (h *Host) ClaimEpoch(s *Shard) {
-	h.takeEpoch(s, (s.Epochs[h.Self.Operator]>>32+1)<<32|format.Epoch(h.Rand.Uint32()))
+func (h *Host) ClaimEpoch(s *Shard) { h.claim(s, 1) }
+
+// Leap is ClaimEpoch by more than a disk's restarts add up to while no peers answer.
+// It is only for a replica whose epoch enough peers have recorded.
+func (h *Host) Leap(s *Shard) { h.claim(s, 256) }
+
+func (h *Host) claim(s *Shard, step format.Epoch) {
+	h.takeEpoch(s, (s.Epochs[h.Self.Operator]>>32+step)<<32|format.Epoch(h.Rand.Uint32()))
 	s.fresh = true
 }
 

@@ -98,6 +98,9 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 	ln := l.of(from.Shard).lane(m.After.Lane)
 	grows := m.After.Seq <= ln.length && m.Through > ln.length
+	if !grows && m.After.Seq < ln.length && !from.Shard.Current() {
+		return // a second copy: to free the slot would have every later page asked for twice
+	}
 	if grows {
 		for i := range m.Runs {
 			if r := &m.Runs[i]; r.Seq > ln.length && l.h.ShardOf(r.Mailbox()) == from.Shard {

@@ -101,6 +101,7 @@ var roots = []breakage{
 
 var disks = []breakage{
 	broken("a wiped node votes", "TestAWipedOrRolledBackDiskMakesNoMajority", "note lost",
+		edit{"protocol/catchup/recover.go", "if r.leapt < leaps {", "if r.leapt < leaps && r.Kind != wire.Bad {"},
 		edit{"protocol/catchup/recover.go", "if u.enough(r) {", "if u.enough(r) || r.Kind == wire.Bad {"}),
 	broken("two peers are enough to catch up from", "TestAWipedOrRolledBackDiskMakesNoMajority", "note lost",
 		edit{"protocol/catchup/recover.go", "heard[wire.Current] > minority", "heard[wire.Current] >= minority"}),
@@ -123,14 +124,20 @@ var disks = []breakage{
 	broken("no epoch check on votes", "TestAVoteFromBeforeAWipeIsVoid", "commit lost",
 		edit{"protocol/host/tally.go", "t.replies[operator].epoch < s.Epochs[operator]", "t.replies[operator].epoch == 0"},
 		edit{"format/proof.go", "a.Epochs[b.Operator] > b.Epochs[b.Operator]", "false"}),
-	broken("catch-up skips the lanes", "TestAnUnprovenDiskWaitsForThreeCurrentPeers", "note lost",
+	broken("catch-up skips the lanes", "TestAnUnprovenDiskWaitsForThreeCurrentPeers", "it has the note back",
 		edit{"protocol/catchup/recover.go", "if !u.lanes.Holds(r.Shard, v.lanes...) {", "if false {"}),
 	broken("catch-up skips the chains", "TestCatchUpRestoresEveryKindOfState", "it has the claim and the tail",
-		edit{"protocol/catchup/follow.go", "return u.chains.Covers(&c)", "return true"}),
+		edit{"protocol/catchup/fetch.go", "return f.chains.Covers(c.Summary)", "return true"}),
 	broken("catch-up skips the accounts", "TestCatchUpRestoresEveryKindOfState", "it has the published root",
 		edit{"protocol/catchup/follow.go", "u.accounts.OnState(from, &m.Accounts[i])", ""}),
 	broken("catch-up skips promises", "TestCatchUpRestoresEveryKindOfState", "it has the promise",
 		edit{"protocol/chain/follow.go", "c.promise(theirs.Promise)", ""}),
+	broken("one leap is enough", "TestALateClaimFromALostDiskOutranksNobody", "outranked by a lost disk",
+		edit{"protocol/catchup/leap.go", "const leaps = 2", "const leaps = 1"}),
+	broken("a mark outlasts any rollback", "TestAMarkPastARolledBackFeedSkipsNothing", "the feed names the chain",
+		edit{"protocol/feed/marks.go", "return min(mark.Seq, life.Seq)", "return mark.Seq"}),
+	broken("a mark from midway outlasts its epoch", "TestAMarkMidwayInARolledBackFeedSkipsNothing", "the feed names the chain",
+		edit{"protocol/feed/marks.go", "case mark.Epoch == life.Epoch|atEnd:", "case mark.Epoch|atEnd == life.Epoch|atEnd:"}),
 }
 
 var moves = []breakage{
@@ -141,6 +148,8 @@ var moves = []breakage{
 		edit{"protocol/host/shard.go", " || s.Epochs[h.Self.Operator] != frozen+1", ""}),
 	broken("a frozen source hands over twice", "TestARepeatedHandoverDoesNotReviveOldState", "note lost",
 		edit{"protocol/catchup/follow.go", "page.Ticket == s.Heir", "s.Heir != 0"}),
+	broken("a late ticket freezes", "TestALateTicketFromALostDiskFreezesNobody", "the source goes on",
+		edit{"protocol/peers.go", " && c.h.Recent(e)", ""}),
 	broken("a move makes any disk current", "TestAMoveDoesNotLaunderAnUnprovenDisk", "note lost",
 		edit{"protocol/host/shard.go", "0, ticket, s.Kind", "0, ticket, wire.Current"}),
 	broken("an outranked node goes on", "TestAReplacedNodeThatStillRunsIsFenced", "the old node stops",

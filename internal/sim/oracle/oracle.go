@@ -35,6 +35,7 @@ type Oracle struct {
 	replicas [][]*Replica     // by operator
 	voted    [][]format.Epoch // by operator and shard: the highest epoch that has been current
 	claimed  [][]format.Epoch // and the highest that any disk has claimed
+	lost     [][]format.Epoch // and the highest of those that went with a disk
 
 	notes       map[format.NoteID]*note
 	saved       []*note // in the order that they were first vouched for
@@ -59,6 +60,7 @@ func New(net *format.Network) *Oracle {
 	}
 	for range net.Operators {
 		o.voted = append(o.voted, make([]format.Epoch, net.Shards))
+		o.lost = append(o.lost, make([]format.Epoch, net.Shards))
 		o.claimed = append(o.claimed, make([]format.Epoch, net.Shards))
 	}
 	return o

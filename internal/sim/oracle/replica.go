@@ -35,6 +35,8 @@ type Replica struct {
 type shardRecord struct {
 	host.Shard
 	rolledBack bool // the record is from a restored disk, so its kind means nothing
+
+	lostBefore format.Epoch // the highest claim that had gone with a disk when its catch-up began
 }
 
 // Watch adds a node whose durable disk is image, which is empty so far.
@@ -48,6 +50,10 @@ func (o *Oracle) Watch(id wire.NodeID, image *disk.Image) *Replica {
 
 // Replaced says that the disk was wiped or rolled back.
 func (r *Replica) Replaced() {
+	for i := range r.shards {
+		lost := &r.o.lost[r.id.Operator][i]
+		*lost = max(*lost, r.shards[i].Last)
+	}
 	r.shards, r.copies = make([]shardRecord, r.o.net.Shards), map[format.NoteID]int{}
 	for i := range r.shards {
 		s := &r.shards[i]
@@ -132,11 +138,22 @@ func (r *Replica) setShard(shard format.Shard, value []byte) bool {
 	}
 	claimed := &r.o.claimed[r.id.Operator][shard]
 	*claimed = max(*claimed, s.Mine)
+	r.checkRank(shard, &old)
 	reborn := s.Current() && (s.rolledBack || !old.Current() || old.Mine != s.Mine)
 	if s.rolledBack = false; reborn {
 		r.o.voted[r.id.Operator][shard] = max(r.o.voted[r.id.Operator][shard], s.Mine)
 	}
 	return reborn
+}
+
+// checkRank fails a catch-up that a late message from an earlier, lost disk could undo.
+func (r *Replica) checkRank(shard format.Shard, old *host.Shard) {
+	switch s := &r.shards[shard]; {
+	case old.Mine == 0 || old.Current() || s.rolledBack:
+		s.lostBefore = r.o.lost[r.id.Operator][shard]
+	case s.Current() && s.Mine == old.Mine && s.Mine < s.lostBefore:
+		Fail("outranked by a lost disk", "node %v caught up in shard %d in epoch %d, below %d", r.id, shard, s.Mine, s.lostBefore)
+	}
 }
 
 func (s *shardRecord) held() bool { return s.Epochs != nil && !s.Erased }

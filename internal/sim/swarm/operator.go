@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/catchup"
@@ -19,8 +20,8 @@ type operator struct {
 
 	members []*member // if the nodes place shards themselves
 
-	damaged   bool // it has lost data, or given up a replica, and has not settled since
-	haunted   bool // that was during a move, whose request to freeze may arrive at any time
+	damaged   bool          // it has lost data, or given up a replica, and has not settled since
+	haunted   time.Duration // unless 0, that was during a move, whose request to freeze counts until then
 	snapshots map[*sim.Node][]*disk.Image
 }
 
@@ -57,10 +58,10 @@ func (o *operator) settled() bool {
 		if o.members != nil {
 			return o.fragile() || o.Oracle.Voter(o.id, p.shard) == nil
 		}
-		if o.haunted || p.source != nil || p.zombie != nil || !o.voting(p) {
+		if o.haunted != 0 && (o.Now < o.haunted || p.home.Stuck()) || p.source != nil || p.zombie != nil || !o.voting(p) {
 			return true
 		}
-		// A claim that was lost with a disk may still be in flight, and makes the replica bad once more.
+		// A sibling's claim counts as a loss until a catch-up has outranked it.
 		return p.home.Durable.Shard(p.shard).Mine < o.Oracle.Claimed(o.id, p.shard) ||
 			slices.ContainsFunc(o.nodes, func(n *sim.Node) bool {
 				return n != p.home && (n.Durable.Shard(p.shard).Epochs != nil || n.Replica(p.shard) != nil || n.Stuck())
@@ -87,7 +88,9 @@ func (o *operator) mayDamage() bool {
 		}
 	}
 	if others < o.Operators-o.Net.Majority() {
-		o.damaged, o.haunted = true, o.haunted || o.moving()
+		if o.damaged = true; o.moving() {
+			o.haunted = o.Now + 2*time.Second // a second on the source's clock, which may jump back
+		}
 	}
 	return o.damaged
 }

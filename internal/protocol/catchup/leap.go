@@ -1,0 +1,55 @@
+package catchup
+
+import (
+	"math"
+
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/wire"
+)
+
+// A lost disk's claim may arrive at any time, and must not outrank a catch-up
+// that began after the loss. An epoch leaps only from one that enough peers have
+// recorded, so that claim is at most one leap past what a later catch-up hears of.
+const leaps = 2
+
+// pastTheEnd is a place in no feed. Asking for it only has the peer record an epoch, and say its kind.
+const pastTheEnd = math.MaxUint64
+
+// climb leaps once as many peers have recorded the replica's epoch as a catch-up needs.
+func (u *CatchUp) climb(r *replica) {
+	if u.heard(r, func(operator uint8) *vouch {
+		v, _ := r.recorded.Get(r.Shard, operator)
+		return v
+	}) {
+		u.h.Leap(r.Shard)
+		r.enter(r.leapt + 1)
+		r.retryAt = 0
+	}
+	if r.leapt < leaps {
+		u.askAround(r, &r.recorded, u.askToRecord)
+	} else {
+		u.askAround(r, &r.vouched, u.ask)
+	}
+}
+
+func (u *CatchUp) askToRecord(r *replica, node wire.NodeID) {
+	u.windows[node.Operator].records.Ask(&r.peers[node.Operator].record, func() bool {
+		if r.Mine == 0 || r.leapt == leaps || !u.h.Reach(node) {
+			return false
+		}
+		u.h.Send(r.Shard, node, &wire.AskFeed{After: wire.FeedMark{Epoch: r.Epochs[node.Operator], Seq: pastTheEnd}})
+		return true
+	})
+}
+
+// answerRecord reads nothing, so it need not wait behind pages.
+func (u *CatchUp) answerRecord(from host.Source, m *wire.AskFeed) {
+	u.h.Send(from.Shard, from.NodeID, &wire.Feed{After: m.After, Through: m.After, Last: true, Kind: from.Shard.Kind})
+}
+
+func (u *CatchUp) onRecord(r *replica, from host.Source, m *wire.Feed) {
+	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
+	if m.Last && r.claimed == r.Mine && from.Epochs[u.h.Self.Operator] == r.Mine {
+		r.recorded.Add(from, &vouch{node: from.NodeID, kind: m.Kind})
+	}
+}
