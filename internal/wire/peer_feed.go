@@ -55,9 +55,9 @@ type Feed struct {
 	Chains   []Summary
 	Accounts []AccountState
 	Last     bool
-	Kind     Kind   // to the heir, the one that it inherits
-	Ticket   uint64 // as asked, once the sender is frozen
-	Lanes    []format.Position
+	Kind     Kind              // to the heir, the one that it inherits
+	Ticket   uint64            // as asked, once the sender is frozen
+	Lanes    []format.Position // but for those that the receiver has said it reaches
 }
 
 // Code implements codec.Value.

@@ -90,7 +90,8 @@ func (m *Held) Check(net *format.Network) error {
 	return m.Attestation.Verify(net, format.HeldStatement(net, m.Root))
 }
 
-// Lengths says how much of each of a shard's lanes the sender holds.
+// Lengths says how much of some of a shard's lanes the sender holds, in the order of their names.
+// An answer has those that the Survey named, and all in which its sender may be behind.
 type Lengths struct {
 	Nonce uint64 // of the Survey that this answers
 	Lanes []format.Position
@@ -102,7 +103,7 @@ func (m *Lengths) Code(c *codec.Coder) {
 	codec.List(c, &m.Lanes, maxLanes)
 }
 
-// A Survey gives the sender's Lengths, and asks for the receiver's.
+// A Survey gives the sender's Lengths where the receiver's may differ, and asks for those.
 type Survey struct{ Lengths }
 
 // AskRuns asks for the entries of a lane that follow a position.

@@ -4,13 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/wire"
 )
 
 const (
-	fetchAgain = 250 * time.Millisecond // for a chain that has not moved since
-	longGap    = 64                     // transitions, which is more than one page
+	fetchAgain  = 250 * time.Millisecond // for a chain that has not moved since
+	longGap     = 64                     // transitions, which is more than one page
+	lanesAtOnce = 10                     // of one shard
 )
 
 // sources returns the nodes to share a long fetch between: one that is known to
@@ -30,13 +32,18 @@ func (u *CatchUp) sources(r *replica, holder wire.NodeID) []wire.NodeID {
 // fetchLanes deals the lanes that are not being fetched yet to the sources. One that lacks its lane is soon dealt again.
 func (u *CatchUp) fetchLanes(r *replica, v *vouch) {
 	sources := u.sources(r, v.node)
-	turn := u.h.Rand.IntN(len(sources))
-	for _, p := range v.lanes {
-		if !u.lanes.Holds(r.Shard, p) {
-			turn++
-			u.lanes.Want(r.Shard, sources[turn%len(sources)], p)
+	turn, dealt := u.h.Rand.IntN(len(sources)), 0
+	v.lanes = slices.DeleteFunc(v.lanes, func(p format.Position) bool {
+		if dealt == lanesAtOnce {
+			return false
 		}
-	}
+		held := u.lanes.Holds(r.Shard, p)
+		if !held {
+			dealt++
+			u.lanes.Want(r.Shard, sources[(turn+dealt)%len(sources)], p)
+		}
+		return held
+	})
 }
 
 // A fetch gets the chains that are ahead in one page.

@@ -168,7 +168,7 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 			return len(page.Chains) < wire.MaxFeedItems && len(page.Accounts) < pageAccounts
 		})
 		if page.Last = page.Through.Seq == u.feeds.Head(s); page.Last {
-			page.Kind, page.Lanes = s.Kind, u.lanes.Lengths(s)
+			page.Kind, page.Lanes = s.Kind, u.lanes.Beyond(s, from.Operator)
 			if u.h.Others(from.Operator) { // a sibling needs the plain epoch, to ask for the freeze
 				page.Through = u.feeds.End(s)
 			}

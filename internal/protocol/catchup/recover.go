@@ -25,7 +25,7 @@ type vouch struct {
 	epoch  format.Epoch
 	kind   wire.Kind
 	ticket uint64
-	lanes  []format.Position
+	lanes  []format.Position // less some that this replica is known to reach
 }
 
 // Place gives this node an order for a shard. Without Hold, a replica that is
@@ -135,6 +135,7 @@ func (u *CatchUp) merged(r *replica, operator uint8) *vouch {
 		}
 		return nil
 	}
+	v.lanes = nil
 	return v
 }
 

@@ -15,18 +15,15 @@ const pullDelay = 20 * time.Millisecond
 
 // gossip surveys a peer that is not known to hold exactly what this replica does.
 func (l *Lanes) gossip(s *host.Shard, home wire.NodeID) {
-	sl := l.of(s)
-	theirs, _ := sl.told.Get(s, home.Operator)
-	differs := slices.ContainsFunc(sl.lanes, func(ln *lane) bool { return ln.length != lengthIn(theirs, ln.name) })
-	if differs && l.h.Reach(home) {
-		l.h.Send(s, home, &wire.Survey{Lengths: wire.Lengths{Lanes: l.Lengths(s)}})
+	if lengths, differs := l.of(s).unlike(home.Operator); differs && l.h.Reach(home) {
+		l.h.Send(s, home, &wire.Survey{Lengths: wire.Lengths{Lanes: lengths}})
 	}
 }
 
 // OnSurvey answers with this replica's lengths.
 func (l *Lanes) OnSurvey(from host.Source, m *wire.Survey) {
 	l.compare(from, m.Lanes)
-	l.h.Send(from.Shard, from.NodeID, &wire.Lengths{Nonce: m.Nonce, Lanes: l.Lengths(from.Shard)})
+	l.h.Send(from.Shard, from.NodeID, &wire.Lengths{Nonce: m.Nonce, Lanes: l.of(from.Shard).answer(from.Operator, m.Lanes)})
 }
 
 // OnLengths takes the answer to a survey.
@@ -41,7 +38,7 @@ func (l *Lanes) OnLengths(from host.Source, m *wire.Lengths) {
 }
 
 func (l *Lanes) compare(from host.Source, lengths []format.Position) {
-	l.of(from.Shard).told.Add(from, lengths)
+	l.of(from.Shard).hear(from, lengths)
 	l.Want(from.Shard, from.NodeID, lengths...)
 }
 
@@ -79,7 +76,10 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 		if s.Erased {
 			return 0
 		}
-		page := &wire.Runs{After: m.After, Through: lengthIn(l.Lengths(s), m.After.Lane)}
+		page, sl := &wire.Runs{After: m.After}, l.of(s)
+		if i, found := sl.find(m.After.Lane); found {
+			page.Through = sl.lanes[i].length
+		}
 		l.boxes.ScanLane(s.ID, m.After, func(r *mailbox.Stored) bool {
 			if cost >= host.RoundBudget {
 				page.Through = r.Seq - 1
@@ -125,7 +125,10 @@ func (l *Lanes) Barrier(s *host.Shard, done func(ok bool)) {
 		if !slices.Contains(sl.barriers, nonce) {
 			sl.barriers = append(sl.barriers, nonce)
 		}
-		l.h.Broadcast(s, host.All, &wire.Survey{Lengths: wire.Lengths{Nonce: nonce, Lanes: l.Lengths(s)}})
+		for to := range l.h.Operators() {
+			lengths, _ := sl.unlike(to)
+			l.h.Broadcast(s, func(operator uint8) bool { return operator == to }, &wire.Survey{Lengths: wire.Lengths{Nonce: nonce, Lanes: lengths}})
+		}
 	}, done)
 }
 

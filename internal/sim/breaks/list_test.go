@@ -132,6 +132,8 @@ var disks = []breakage{
 		edit{"protocol/catchup/follow.go", "u.accounts.OnState(from, &m.Accounts[i])", ""}),
 	broken("catch-up skips promises", "TestCatchUpRestoresEveryKindOfState", "it has the promise",
 		edit{"protocol/chain/follow.go", "c.promise(theirs.Promise)", ""}),
+	broken("a wiped replica is taken to hold what it told", "TestOldLanesReachAReplicaThatHasForgottenThem", "it has the oldest lane",
+		edit{"protocol/host/tally.go", "t.replies[operator].epoch < s.Epochs[operator]", "t.replies[operator].epoch == 0"}),
 	broken("one leap is enough", "TestALateClaimFromALostDiskOutranksNobody", "outranked by a lost disk",
 		edit{"protocol/catchup/leap.go", "const leaps = 2", "const leaps = 1"}),
 	broken("a mark outlasts any rollback", "TestAMarkPastARolledBackFeedSkipsNothing", "the feed names the chain",
