@@ -40,8 +40,8 @@ type windows struct{ pages, records host.Window }
 
 type replica struct {
 	*host.Shard
-	readers host.Tally[wire.FeedMark] // how far each peer has read this replica's feed
-	peers   []reading                 // by operator; this one's is the node that is handing over
+	readers host.Tally[question] // how far each peer has read this replica's feed
+	peers   []reading            // by operator; this one's is the node that is handing over
 	queued  []question
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
@@ -54,7 +54,7 @@ type replica struct {
 	trusted  bool // by the administrator
 }
 
-// A question is a request for a page that waits to be served.
+// A question is a node's request for a page.
 type question struct {
 	from wire.NodeID
 	wire.AskFeed
@@ -106,9 +106,10 @@ func (u *CatchUp) of(s *host.Shard) *replica {
 	return u.shards[s.ID]
 }
 
+// gossip prompts a peer that has more to read, or that may not know that another node has taken its place.
 func (u *CatchUp) gossip(s *host.Shard, home wire.NodeID) {
-	read, _ := u.of(s).readers.Get(s, home.Operator)
-	if end := u.feeds.End(s); end.Seq > 0 && read != end && u.h.Reach(home) {
+	read, known := u.of(s).readers.Get(s, home.Operator)
+	if end := u.feeds.End(s); (end.Seq > 0 && read.After != end || known && read.from != home) && u.h.Reach(home) {
 		u.h.Send(s, home, &wire.Changed{})
 	}
 }
@@ -148,7 +149,7 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 		return
 	}
 	if u.h.Others(from.Operator) {
-		r.readers.Add(from, m.After)
+		r.readers.Add(from, q)
 	}
 	if slices.Contains(r.queued, q) || len(r.queued) >= maxQueued { // serving a repeat would only lengthen the wait
 		return

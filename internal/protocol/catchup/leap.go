@@ -3,6 +3,7 @@ package catchup
 import (
 	"math"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/wire"
 )
@@ -17,19 +18,20 @@ const pastTheEnd = math.MaxUint64
 
 // climb leaps once as many peers have recorded the replica's epoch as a catch-up needs.
 func (u *CatchUp) climb(r *replica) {
-	if u.heard(r, func(operator uint8) *vouch {
-		v, _ := r.recorded.Get(r.Shard, operator)
-		return v
-	}) {
-		u.h.Leap(r.Shard)
-		r.enter(r.leapt + 1)
-		r.retryAt = 0
-	}
-	if r.leapt < leaps {
+	if !u.heard(r, r.record) {
 		u.askAround(r, &r.recorded, u.askToRecord)
-	} else {
-		u.askAround(r, &r.vouched, u.ask)
+	} else if epoch := u.h.Leap(r.Shard); epoch != 0 {
+		u.h.Send(r.Shard, u.h.Self, askPastTheEnd(epoch)) // which arrives once the leap is durable
 	}
+}
+
+func (r *replica) record(operator uint8) *vouch {
+	v, _ := r.recorded.Get(r.Shard, operator)
+	return v
+}
+
+func askPastTheEnd(epoch format.Epoch) *wire.AskFeed {
+	return &wire.AskFeed{After: wire.FeedMark{Epoch: epoch, Seq: pastTheEnd}}
 }
 
 func (u *CatchUp) askToRecord(r *replica, node wire.NodeID) {
@@ -37,14 +39,19 @@ func (u *CatchUp) askToRecord(r *replica, node wire.NodeID) {
 		if r.Mine == 0 || r.leapt == leaps || !u.h.Reach(node) {
 			return false
 		}
-		u.h.Send(r.Shard, node, &wire.AskFeed{After: wire.FeedMark{Epoch: r.Epochs[node.Operator], Seq: pastTheEnd}})
+		u.h.Send(r.Shard, node, askPastTheEnd(r.Epochs[node.Operator]))
 		return true
 	})
 }
 
 // answerRecord reads nothing, so it need not wait behind pages.
 func (u *CatchUp) answerRecord(from host.Source, m *wire.AskFeed) {
-	u.h.Send(from.Shard, from.NodeID, &wire.Feed{After: m.After, Through: m.After, Last: true, Kind: from.Shard.Kind})
+	if r := u.of(from.Shard); from.NodeID != u.h.Self {
+		u.h.Send(r.Shard, from.NodeID, &wire.Feed{After: m.After, Through: m.After, Last: true, Kind: r.Kind})
+	} else if u.h.Land(r.Shard, m.After.Epoch) {
+		r.enter(r.leapt + 1)
+		r.retryAt = 0
+	}
 }
 
 func (u *CatchUp) onRecord(r *replica, from host.Source, m *wire.Feed) {

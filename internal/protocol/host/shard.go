@@ -26,6 +26,8 @@ type Shard struct {
 
 	Erased bool // its keys are being deleted, and nothing may use it
 	fresh  bool // Mine was claimed by this process, so a catch-up in it owes nothing to the disk's past
+
+	leap format.Epoch // takes the place of Mine on the disk, until it is durable
 }
 
 // Code implements codec.Value.
@@ -65,7 +67,11 @@ func (h *Host) Shards(visit func(*Shard) bool) {
 }
 
 func (h *Host) saveShard(s *Shard) {
-	h.Disk.Save(tableShard.Key(s.ID), s)
+	record := *s
+	if s.Mine != 0 && s.leap != 0 {
+		record.become(h.Self.Operator, s.leap)
+	}
+	h.Disk.Save(tableShard.Key(s.ID), &record)
 	h.round.unreadyKnown = false
 }
 
@@ -85,21 +91,48 @@ func (h *Host) SetKind(s *Shard, kind wire.Kind) {
 }
 
 // ClaimEpoch starts a new life of a replica that is not current. The peers must record it before it votes.
-func (h *Host) ClaimEpoch(s *Shard) { h.claim(s, 1) }
-
-// Leap is ClaimEpoch by more than a disk's restarts add up to while no peers answer.
-// It is only for a replica whose epoch enough peers have recorded.
-func (h *Host) Leap(s *Shard) { h.claim(s, 256) }
-
-func (h *Host) claim(s *Shard, step format.Epoch) {
-	h.takeEpoch(s, (s.Epochs[h.Self.Operator]>>32+step)<<32|format.Epoch(h.Rand.Uint32()))
+func (h *Host) ClaimEpoch(s *Shard) {
+	h.takeEpoch(s, h.drawEpoch(s, 1))
 	s.fresh = true
 }
 
+func (h *Host) drawEpoch(s *Shard, step format.Epoch) format.Epoch {
+	return (s.Epochs[h.Self.Operator]>>32+step)<<32 | format.Epoch(h.Rand.Uint32())
+}
+
 func (h *Host) takeEpoch(s *Shard, epoch format.Epoch) {
-	s.Epochs = slices.Clone(s.Epochs)
-	s.Epochs[h.Self.Operator], s.Mine, s.Last, s.Ticket, s.Heir, s.fresh = epoch, epoch, epoch, 0, 0, false
+	s.become(h.Self.Operator, epoch)
+	s.Ticket, s.Heir, s.fresh = 0, 0, false
 	h.saveShard(s)
+}
+
+func (s *Shard) become(operator uint8, epoch format.Epoch) {
+	s.Epochs = slices.Clone(s.Epochs)
+	s.Epochs[operator], s.Mine, s.Last, s.leap = epoch, epoch, epoch, 0
+}
+
+// Leap saves an epoch that is higher by more than a disk's restarts add up to while no peers
+// answer, and returns it, or 0 if it has already. Enough peers must have recorded the present one.
+//
+// The replica takes the epoch only once it is durable. Placement gossips Mine
+// at any moment, and a leap that a crash undid would come back to outrank it.
+func (h *Host) Leap(s *Shard) format.Epoch {
+	if s.leap != 0 {
+		return 0
+	}
+	s.leap = h.drawEpoch(s, 256)
+	h.saveShard(s)
+	return s.leap
+}
+
+// Land takes the epoch of a Leap that is durable, and reports whether it still stood.
+func (h *Host) Land(s *Shard, epoch format.Epoch) bool {
+	if s.Mine == 0 || s.leap != epoch {
+		return false
+	}
+	s.become(h.Self.Operator, epoch)
+	s.fresh = true
+	return true
 }
 
 // DrawTicket readies a replica to inherit.

@@ -136,6 +136,8 @@ var disks = []breakage{
 		edit{"protocol/host/tally.go", "t.replies[operator].epoch < s.Epochs[operator]", "t.replies[operator].epoch == 0"}),
 	broken("one leap is enough", "TestALateClaimFromALostDiskOutranksNobody", "outranked by a lost disk",
 		edit{"protocol/catchup/leap.go", "const leaps = 2", "const leaps = 1"}),
+	broken("a leap shows before it is durable", "TestALeapThatAPowerCutUndidOutranksNobody", "never happened",
+		edit{"protocol/host/shard.go", "return s.leap\n", "defer h.Land(s, s.leap)\nreturn s.leap\n"}),
 	broken("a mark outlasts any rollback", "TestAMarkPastARolledBackFeedSkipsNothing", "the feed names the chain",
 		edit{"protocol/feed/marks.go", "return min(mark.Seq, life.Seq)", "return mark.Seq"}),
 	broken("a mark from midway outlasts its epoch", "TestAMarkMidwayInARolledBackFeedSkipsNothing", "the feed names the chain",

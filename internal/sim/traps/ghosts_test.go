@@ -73,3 +73,33 @@ func TestAReplacedNodeThatRebootsDoesNotOutrankItsReplacement(t *testing.T) {
 	s.neverVotes(n[0])
 	s.want(votes(spare[0]), "the replacement goes on")
 }
+
+func TestALeapThatAPowerCutUndidOutranksNobody(t *testing.T) {
+	s, n := five(t)
+	answers := s.Hold(sim.To(n[0]), sim.Is[*wire.Feed])
+	n[0].PowerCut()
+	n[0].Start()
+	s.Until("the peers have recorded its claim", func() bool { return len(answers.Held) == 4 })
+	s.Run(moment)
+	n[0].StallDisk()
+	answers.Release()
+	s.Run(moment)
+	gossiped := n[0].Replica(0).Mine // as placement does, at any moment
+
+	each(powerCut, n[:3]...)
+	each(wipe, n[3:]...)
+	each(start, n...)
+	n[0].Outrank(0, gossiped)
+	s.untilVoting(n...)
+}
+
+func TestAReplacedNodeThatIsTakenBackLearnsOfItInAnIdleShard(t *testing.T) {
+	s, n, spare := pairs(t)
+	replace(spare[0])
+	s.untilVoting(spare[0])
+	spare[0].Wipe()
+	for _, peer := range n[1:] {
+		peer.SetHome(0, n[0].ID)
+	}
+	s.Converge()
+}
