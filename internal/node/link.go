@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	lastRedial  = 500 * time.Millisecond
 	unackedFor  = 3 * time.Second // before a connection counts as broken
 	idleLink    = 5 * time.Minute
+	idleAside   = 20 * time.Second // for a link that has carried only notices, as a seed's do to every node that starts
 )
 
 // dialPeer gives up early on data that is not acknowledged. After a cut, TCP's
@@ -52,6 +54,7 @@ type link struct {
 	*links
 	to          wire.NodeID
 	wake, alive chan struct{}
+	working     atomic.Bool // it has carried the protocol's messages
 
 	mu     sync.Mutex
 	frames []frame
@@ -116,6 +119,9 @@ func (ls *links) redirect(to wire.NodeID, addr string) {
 // send queues an envelope. It never blocks on the peer.
 func (ls *links) send(to wire.NodeID, e *wire.Envelope) {
 	l, now := ls.get(to), time.Now()
+	if !l.working.Load() && !onlyNotice(e) {
+		l.working.Store(true)
+	}
 	for rest := *e; l.hasRoom(now); {
 		data := buffers.Get().(*[]byte)
 		*data, rest.Messages = rest.Frame((*data)[:0], peerFrame)
@@ -126,6 +132,20 @@ func (ls *links) send(to wire.NodeID, e *wire.Envelope) {
 			return
 		}
 	}
+}
+
+func onlyNotice(e *wire.Envelope) (only bool) {
+	if len(e.Messages) == 1 {
+		_, only = e.Messages[0].Body.(*wire.Notice)
+	}
+	return only
+}
+
+func (l *link) idleAfter() time.Duration {
+	if l.working.Load() {
+		return idleLink
+	}
+	return idleAside
 }
 
 func (l *link) hasRoom(now time.Time) bool {
@@ -173,7 +193,7 @@ func (l *link) await(idle *time.Timer, broken <-chan struct{}) bool {
 func (l *link) run() {
 	idle := time.NewTimer(idleLink)
 	for attempt, wait := 0, firstRedial; !l.closed && l.await(idle, nil); attempt++ {
-		idle.Reset(idleLink)
+		idle.Reset(l.idleAfter())
 		conn, err := l.dial(attempt)
 		if err == nil {
 			began := time.Now()
@@ -245,6 +265,6 @@ func (l *link) write(conn *transport.Conn, idle *time.Timer) {
 				return
 			}
 		}
-		idle.Reset(idleLink)
+		idle.Reset(l.idleAfter())
 	}
 }

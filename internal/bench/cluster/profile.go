@@ -35,7 +35,7 @@ func Profile(prefix string, during func()) (err error) {
 // ProfileWhile profiles a node for as long as the file at marker exists, once it does.
 func ProfileWhile(ctx context.Context, prefix, marker string) error {
 	await := func(present bool) {
-		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 			if _, err := os.Stat(marker); (err == nil) == present {
 				return
 			}

@@ -14,6 +14,7 @@ const (
 	silentAfter  = time.Second            // a peer that owes an answer this long gets only probes
 	busyGossip   = 4                      // times as rare, at over 100 rounds a second: the traffic itself then shows what is missing
 	gossipSlices = 10                     // a second's gossip is spread over this many ticks
+	gossipAtOnce = 64                     // shards, up to which it is not
 )
 
 // A peer is what is known of another node.
@@ -189,19 +190,28 @@ func (h *Host) openGates() {
 
 // Gossip calls visit about once a second for each current replica and each other operator.
 func (h *Host) Gossip(visit func(s *Shard, home wire.NodeID)) {
-	slice, ticks := 0, 0
-	h.Repeat(time.Second/gossipSlices, func() bool {
-		if ticks++; h.rounds.until > h.Now+time.Second && ticks%busyGossip != 0 {
-			return true
+	slice := 0
+	var tick func()
+	tick = func() {
+		held, step := 0, 1
+		for range h.Shards {
+			held++
 		}
-		for id := slice; id < len(h.shards); id += gossipSlices {
+		if held <= gossipAtOnce { // they share one wake-up, and one envelope for each peer
+			step = gossipSlices
+		}
+		for s := range h.Shards {
 			for operator := range h.Operators() {
-				if s := h.shards[id]; s.Current() && h.Others(operator) {
+				if (step > 1 || int(s.ID)%gossipSlices == slice) && s.Current() && h.Others(operator) {
 					visit(s, h.Home(operator, s.ID))
 				}
 			}
 		}
+		if h.rounds.until > h.Now+time.Second {
+			step *= busyGossip
+		}
 		slice = (slice + 1) % gossipSlices
-		return true
-	})
+		h.After(time.Duration(step)*time.Second/gossipSlices, tick)
+	}
+	h.After(time.Second/gossipSlices, tick)
 }

@@ -183,11 +183,17 @@ func (b *Boxes) Flush() {
 	}
 	b.h.Disk.Save(host.TableArrivals.Key(0), &b.arrivals)
 	if b.fileOld(b.h.Now - fileAfter); !f.ticking {
-		f.ticking = true
-		b.h.Repeat(fileEvery, func() bool {
+		b.fileLater()
+	}
+}
+
+// fileLater sleeps until the oldest fresh batch is due.
+func (b *Boxes) fileLater() {
+	f := &b.fresh
+	if f.ticking = len(f.batches) > 0; f.ticking {
+		b.h.After(max(fileEvery, f.batches[0].born+fileAfter-b.h.Now), func() {
 			b.fileOld(b.h.Now - fileAfter)
-			f.ticking = len(f.batches) > 0
-			return f.ticking
+			b.fileLater()
 		})
 	}
 }
