@@ -23,7 +23,7 @@ const (
 	briskEvery = 20 * time.Millisecond // while shards move: calls for them fail until every view has caught up
 	briskFor   = time.Second           // after the last news
 	calmEvery  = time.Second           // on an idle node whose operator has nothing to move
-	calmCores  = 0.02
+	calmCores  = 0.05
 
 	placementFile = "placement" // the table as last known; losing it costs only time
 	retiringFile  = "retiring"
@@ -36,6 +36,7 @@ type cluster struct {
 	entered   chan struct{} // closed once the node has met its siblings, or found none
 	changed   chan struct{} // the table or the members have
 	gauge     gauge
+	pacer     pacer
 
 	mu       sync.Mutex
 	planner  placement.Planner
@@ -129,11 +130,13 @@ func (c *cluster) step(plan func(time.Duration) placement.Holdings, now time.Dur
 func (c *cluster) rest(ctx context.Context, stirred bool) {
 	c.mu.Lock()
 	moving, calm := c.planner.Moving(), c.voting && c.planner.Settled()
+	nodes := len(c.members)
 	c.mu.Unlock()
+	c.pacer.adapt(nodes)
 	wait := planEvery
-	if moving || stirred && c.Gossip != "" && c.gauge.millicores.Load() >= calmCores*1000 {
+	if idle := c.gauge.millicores.Load() < calmCores*1000; moving || stirred && c.Gossip != "" && (!idle || nodes <= toldAtOnce) {
 		wait = briskEvery
-	} else if calm && c.directory.settled() && c.gauge.millicores.Load() < calmCores*1000 {
+	} else if calm && idle && c.directory.settled() {
 		wait = calmEvery
 	}
 	select {

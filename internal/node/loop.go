@@ -76,6 +76,9 @@ func (n *node) turn(ctx context.Context, rounds chan<- closedRound, synced <-cha
 			syncing, done = false, true
 			n.pulse.syncSince.Store(nil)
 		}
+		if !syncing {
+			n.cluster.pacer.wait(ctx)
+		}
 		now := time.Since(began)
 		if n.core.Advance(now); done {
 			n.core.Synced()

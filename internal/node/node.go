@@ -15,6 +15,7 @@
 //	siblings.go gossip among the operator's nodes
 //	seeds.go    finding them, whichever are lost
 //	steer.go    sending clients to a better node
+//	crowd.go    resting between turns on a crowded machine
 //	number.go   giving a new one its number
 //	directory.go where the other operators' nodes and shards are
 //	web.go the port for browsers
