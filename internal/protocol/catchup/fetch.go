@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	fetchAgain  = 250 * time.Millisecond // for a chain that has not moved since
-	longGap     = 64                     // transitions, which is more than one page
-	lanesAtOnce = 10                     // of one shard
+	fetchAgain  = 250 * time.Millisecond
+	longestWait = 8 * time.Second // for a long chain's next page
+	longGap     = 64              // transitions, which is more than one page
+	lanesAtOnce = 10              // of one shard
 )
 
 // sources returns the nodes to share a long fetch between: one that is known to
@@ -52,25 +53,18 @@ type fetch struct {
 	r     *replica
 	from  host.Source
 	page  *wire.Feed
-	ahead []behind
+	ahead []*wire.Summary
 
 	askAt, giveUp time.Duration
 }
 
-// behind is a peer's summary of a chain, and how this replica is getting on with it.
-type behind struct {
-	*wire.Summary
-	asked     bool
-	committed uint64 // here, at the last look
-}
-
-// fetchChains finishes a page once this replica covers all its chains, or drops it if none of them moves.
+// fetchChains finishes a page once this replica covers all its chains, or drops it if they do not come.
 func (u *CatchUp) fetchChains(r *replica, from host.Source, page *wire.Feed) {
 	f := &fetch{CatchUp: u, r: r, from: from, page: page, askAt: u.h.Now, giveUp: u.h.Now + wire.DoubtAfter}
 	for i := range page.Chains {
 		if c := &page.Chains[i]; u.h.ShardOf(c.Tail.Partition) == r.Shard {
 			u.chains.Note(r.Shard, c)
-			f.ahead = append(f.ahead, behind{Summary: c})
+			f.ahead = append(f.ahead, c)
 		}
 	}
 	if r.Current() { // what it lacks is most likely on its way
@@ -81,7 +75,13 @@ func (u *CatchUp) fetchChains(r *replica, from host.Source, page *wire.Feed) {
 	}
 }
 
-func (f *fetch) covered(c behind) bool { return f.chains.Covers(c.Summary) }
+func (f *fetch) covered(c *wire.Summary) bool {
+	covers := f.chains.Covers(c)
+	if covers {
+		delete(f.r.paces, c.Tail.Partition)
+	}
+	return covers
+}
 
 func (f *fetch) step() (again bool) {
 	reading := &f.r.peers[f.from.Operator]
@@ -101,24 +101,42 @@ func (f *fetch) step() (again bool) {
 	}
 	if f.h.Now >= f.askAt {
 		f.askAt, f.ahead = f.h.Now+fetchAgain, slices.DeleteFunc(f.ahead, f.covered)
-		for i := range f.ahead {
-			f.want(&f.ahead[i])
+		for _, c := range f.ahead {
+			f.want(c)
 		}
 	}
 	return true
 }
 
-// want leaves a chain that is moving alone: each page of it asks for the next, and a second asker would double them all.
-func (f *fetch) want(c *behind) {
-	committed, source := f.chains.Committed(c.Tail.Partition), f.from.NodeID
-	moved := c.asked && committed > c.committed
-	if c.asked, c.committed = true, committed; moved {
-		f.giveUp = f.h.Now + wire.DoubtAfter
-		return
+func (f *fetch) want(c *wire.Summary) {
+	name := c.Tail.Partition
+	committed, p := f.chains.Committed(name), f.r.paces[name]
+	switch {
+	case c.Committed <= committed+longGap:
+		f.chains.Want(f.r.Shard, f.from.NodeID, c)
+	case p == nil:
+		f.r.paces[name] = &pace{committed, f.h.Now, fetchAgain}
+		sources := f.sources(f.r, f.from.NodeID)
+		f.chains.Want(f.r.Shard, sources[f.h.Rand.IntN(len(sources))], c)
+	case p.stalled(f.h.Now, committed):
+		f.chains.Want(f.r.Shard, f.from.NodeID, c)
 	}
-	if c.Committed > committed+longGap {
-		sources := f.sources(f.r, source)
-		source = sources[f.h.Rand.IntN(len(sources))]
+}
+
+// A pace is how a long chain is coming in. Each of its pages asks for the next, so
+// it needs asking again only after a loss. To ask sooner would lengthen the
+// queue that it waits in, until every page was served several times.
+type pace struct {
+	committed   uint64
+	since, wait time.Duration
+}
+
+// stalled reports whether the chain has stood still for much longer than its last page took.
+func (p *pace) stalled(now time.Duration, committed uint64) bool {
+	still, moved := now-p.since, committed != p.committed
+	if !moved && still < p.wait {
+		return false
 	}
-	f.chains.Want(f.r.Shard, source, c.Summary)
+	*p = pace{committed, now, min(max(3*still, p.wait/2), longestWait)}
+	return !moved
 }

@@ -43,6 +43,7 @@ type replica struct {
 	readers host.Tally[question] // how far each peer has read this replica's feed
 	peers   []reading            // by operator; this one's is the node that is handing over
 	queued  []question
+	paces   map[format.Address]*pace
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
 	vouched  host.Tally[*vouch]
@@ -101,7 +102,7 @@ func (u *CatchUp) release(r *replica, changed uint8) {
 
 func (u *CatchUp) of(s *host.Shard) *replica {
 	if r := u.shards[s.ID]; r == nil || r.Shard != s {
-		u.shards[s.ID] = &replica{Shard: s, peers: make([]reading, u.h.Operators())}
+		u.shards[s.ID] = &replica{Shard: s, peers: make([]reading, u.h.Operators()), paces: map[format.Address]*pace{}}
 	}
 	return u.shards[s.ID]
 }

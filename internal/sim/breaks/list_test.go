@@ -127,7 +127,7 @@ var disks = []breakage{
 	broken("catch-up skips the lanes", "TestAnUnprovenDiskWaitsForThreeCurrentPeers", "it has the note back",
 		edit{"protocol/catchup/recover.go", "if !u.lanes.Holds(r.Shard, v.lanes...) {", "if false {"}),
 	broken("catch-up skips the chains", "TestCatchUpRestoresEveryKindOfState", "it has the claim and the tail",
-		edit{"protocol/catchup/fetch.go", "return f.chains.Covers(c.Summary)", "return true"}),
+		edit{"protocol/catchup/fetch.go", "covers := f.chains.Covers(c)", "covers := true"}),
 	broken("catch-up skips the accounts", "TestCatchUpRestoresEveryKindOfState", "it has the published root",
 		edit{"protocol/catchup/follow.go", "u.accounts.OnState(from, &m.Accounts[i])", ""}),
 	broken("catch-up skips promises", "TestCatchUpRestoresEveryKindOfState", "it has the promise",

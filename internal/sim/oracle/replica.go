@@ -151,7 +151,7 @@ func (r *Replica) checkRank(shard format.Shard, old *host.Shard) {
 	switch s := &r.shards[shard]; {
 	case old.Mine == 0 || old.Current() || s.rolledBack:
 		s.lostBefore = r.o.lost[r.id.Operator][shard]
-	case s.Current() && s.Mine == old.Mine && s.Mine < s.lostBefore:
+	case s.Current() && s.Mine != s.Inherited+1 && s.Mine < s.lostBefore: // an heir has not caught up
 		Fail("outranked by a lost disk", "node %v caught up in shard %d in epoch %d, below %d", r.id, shard, s.Mine, s.lostBefore)
 	}
 }

@@ -140,3 +140,29 @@ func TestAPeerThatServesNothingDoesNotHoldUpACatchUp(t *testing.T) {
 		t.Fatal("it waits for the one peer that it does not need")
 	}
 }
+
+func TestPagesThatTakeSecondsAreNotAskedForOverAndOver(t *testing.T) {
+	s, n := five(t)
+	const transitions = 640
+	w := s.Writer()
+	for range transitions {
+		s.Commit(n[0], w, w.Next(nil))
+	}
+	s.Converge()
+	served := 0
+	slow := func(p sim.Packet) bool {
+		page, ok := p.Body.(*wire.ChainState)
+		if ok {
+			served += len(page.Entries)
+		}
+		return ok
+	}
+	n[2].Wipe()
+	n[2].Start()
+	for end := s.Now + 4*ages; !votes(n[2]) && s.Now < end; {
+		queue := s.Hold(slow)
+		s.Run(2 * time.Second)
+		queue.Release()
+	}
+	s.want(votes(n[2]) && served < transitions*3/2, "most pages are served once")
+}
