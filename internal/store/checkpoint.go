@@ -40,12 +40,12 @@ type frozenLayer struct {
 }
 
 func (s *Store) full() bool {
-	return s.active.bytes >= s.limits.layerBytes || s.logged >= s.limits.logBytes
+	return s.active.size() >= s.limits.layerBytes || s.logged >= s.limits.logBytes
 }
 
 // overfull is where the owner has to wait for the checkpoint under way.
 func (s *Store) overfull() bool {
-	return s.active.bytes >= s.limits.layerBytes*5/4 || s.logged >= 2*s.limits.logBytes
+	return s.active.size() >= s.limits.layerBytes*5/4 || s.logged >= 2*s.limits.logBytes
 }
 
 // advance freezes the active layer or ends the cooling, when due. It runs between rounds.

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"unsafe"
 )
 
 // A log file holds one frame per round, each padded to whole blocks so that a
@@ -32,33 +33,35 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func padded(n int) int { return (n + blockSize - 1) &^ (blockSize - 1) }
 
-// frameBound is the most that the frame of these writes can take.
-func frameBound(writes []entry) int {
-	n := headerSize
-	for _, e := range writes {
-		n += 1 + 2*binary.MaxVarintLen32 + len(e.data)
+// A frame is a round's writes so far, after room for the header, in memory that direct I/O accepts.
+type frame []byte
+
+func (f *frame) add(kind byte, key, value []byte) {
+	if need := padded(len(*f) + 1 + 2*binary.MaxVarintLen32 + len(key) + len(value)); need > cap(*f) {
+		*f = append(alignedBuffer(2 * need)[:0], *f...)
 	}
-	return padded(n)
+	b := binary.AppendUvarint(append(*f, kind), uint64(len(key)))
+	b = binary.AppendUvarint(b, uint64(len(value)))
+	*f = append(append(b, key...), value...)
 }
 
-// encodeFrame builds a frame in buf, which must hold frameBound bytes.
-func encodeFrame(buf []byte, s salt, round uint64, writes []entry) []byte {
-	b := buf[:headerSize]
-	for _, e := range writes {
-		b = binary.AppendUvarint(append(b, e.kind), uint64(e.keyLen))
-		b = binary.AppendUvarint(b, uint64(len(e.value())))
-		b = append(b, e.data...)
-	}
-	copy(b, s[:])
-	binary.BigEndian.PutUint64(b[roundAt:], round)
-	binary.BigEndian.PutUint64(b[lengthAt:], uint64(len(b)-headerSize))
-	binary.BigEndian.PutUint32(b[crcAt:], crc32.Checksum(b[roundAt:], castagnoli))
-	frame := buf[:padded(len(b))]
-	clear(frame[len(b):])
-	return frame
+func alignedBuffer(n int) []byte {
+	buf := make([]byte, n+blockSize)
+	return buf[-uintptr(unsafe.Pointer(&buf[0]))%blockSize:][:n:n]
 }
 
-func decodeWrites(b []byte, apply func(entry)) error {
+// finish fills in the header and the padding.
+func (f frame) finish(s salt, round uint64) []byte {
+	copy(f, s[:])
+	binary.BigEndian.PutUint64(f[roundAt:], round)
+	binary.BigEndian.PutUint64(f[lengthAt:], uint64(len(f)-headerSize))
+	binary.BigEndian.PutUint32(f[crcAt:], crc32.Checksum(f[roundAt:], castagnoli))
+	whole := f[:padded(len(f))]
+	clear(whole[len(f):])
+	return whole
+}
+
+func decodeWrites(b []byte, apply func(kind byte, key, value []byte)) error {
 	for len(b) > 0 {
 		kind := b[0]
 		keyLen, n := binary.Uvarint(b[1:])
@@ -67,7 +70,7 @@ func decodeWrites(b []byte, apply func(entry)) error {
 		if kind < kindPut || kind > kindDelete || n <= 0 || m <= 0 || keyLen > uint64(len(b)) || valueLen > uint64(len(b))-keyLen {
 			return damaged("malformed write in the log")
 		}
-		apply(newEntry(kind, b[:keyLen], b[keyLen:keyLen+valueLen]))
+		apply(kind, b[:keyLen], b[keyLen:keyLen+valueLen])
 		b = b[keyLen+valueLen:]
 	}
 	return nil

@@ -2,122 +2,152 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
-
-	"github.com/tidwall/btree"
+	"hash/maphash"
 )
 
 // The kinds of write. Their numbers are stored in the log.
 const (
+	kindNone   byte = 0 // in a layer: an insert that was deleted again
 	kindPut    byte = 1
 	kindInsert byte = 2 // in a layer: nothing below holds the key, so a delete needs no marker
 	kindDelete byte = 3
 )
 
-// entryOverhead is roughly what an entry costs in memory besides its data.
-const entryOverhead = 80
+const (
+	entryOverhead = 64 // roughly what an entry costs in memory besides its data
+	pageEntries   = 1024
+)
 
-// An entry is one write.
+// An entry is the net effect of a layer's writes to one key.
 type entry struct {
-	head   uint64 // the key's first bytes, which settle most comparisons without a cache miss
-	data   []byte // the key, then the value
-	keyLen uint32
-	kind   byte
+	key, value span
+	room       uint32  // for a later value in the same place
+	earlier    entryID // in its group, while it is not sorted
+	kind       byte
 }
 
-// probe makes an entry that borrows key, to search with.
-func probe(key []byte) entry {
-	var head [8]byte
-	copy(head[:], key)
-	return entry{head: binary.BigEndian.Uint64(head[:]), data: key, keyLen: uint32(len(key))}
+// An entryID counts from 1.
+type entryID uint32
+
+// A layer is the net effect of consecutive rounds that the tables do not hold yet.
+//
+// It holds next to no pointers, since the collector's visit to each would stall every
+// acknowledgment. Keys are found by hash, and sorted only where a scan needs them.
+type layer struct {
+	arena
+	order
+	pages   []*[pageEntries]entry
+	entries entryID
+	index   map[uint64]entryID // by the key's hash, or else the next free number after it
+	live    int                // entries that are not kindNone
 }
 
-// newEntry copies the value too, which could otherwise pin a whole network frame.
-func newEntry(kind byte, key, value []byte) entry {
-	e := probe(key)
-	e.kind, e.data = kind, bytes.Join([][]byte{key, value}, nil)
-	return e
-}
+func newLayer() *layer { return &layer{index: map[uint64]entryID{}} }
 
-func (e entry) key() []byte { return e.data[:e.keyLen] }
-func (e entry) size() int   { return len(e.data) + entryOverhead }
+// size is about the memory that the layer takes.
+func (l *layer) size() int { return l.arena.used + int(l.entries)*entryOverhead }
 
-// value is nil for a delete.
-func (e entry) value() []byte {
+func (l *layer) entry(id entryID) *entry { return &l.pages[(id-1)/pageEntries][(id-1)%pageEntries] }
+
+func (l *layer) keyOf(id entryID) []byte { return l.bytes(l.entry(id).key) }
+
+// valueOf is nil for a delete, and valid until the layer's next write.
+func (l *layer) valueOf(e *entry) []byte {
 	if e.kind == kindDelete {
 		return nil
 	}
-	return e.data[e.keyLen:]
+	return l.bytes(e.value)
 }
 
-func entryLess(a, b entry) bool {
-	if a.head != b.head {
-		return a.head < b.head
+// lend is valueOf for a reader that keeps it.
+func (l *layer) lend(e *entry) []byte {
+	if e.value.alone() {
+		return l.valueOf(e)
 	}
-	return bytes.Compare(a.key(), b.key()) < 0
+	return bytes.Clone(l.valueOf(e))
 }
 
-// A layer is the net effect of consecutive rounds that the tables do not hold yet.
-type layer struct {
-	tree  *btree.BTreeG[entry]
-	bytes int // in memory
-}
+var hashSeed = maphash.MakeSeed()
 
-func newLayer() *layer {
-	return &layer{tree: btree.NewBTreeGOptions(entryLess, btree.Options{NoLocks: true, Degree: 16})}
-}
-
-func (l *layer) apply(e entry) {
-	if e.kind == kindDelete && l.cancel(e) {
-		return
-	}
-	l.bytes += e.size()
-	old, replaced := l.tree.Set(e)
-	if !replaced {
-		return
-	}
-	l.bytes -= old.size()
-	// Only the layer's first write to a key knows what lies below.
-	if e.kind != kindDelete && (e.kind == kindInsert) != (old.kind == kindInsert) {
-		e.kind = kindPut
-		if old.kind == kindInsert {
-			e.kind = kindInsert
+// search returns the key's entry, or else nil and where the index would list it.
+func (l *layer) search(key []byte) (e *entry, at uint64) {
+	for at = maphash.Bytes(hashSeed, key); ; at++ {
+		id := l.index[at]
+		if id == 0 {
+			return nil, at
 		}
-		l.tree.Set(e)
+		if e := l.entry(id); bytes.Equal(l.bytes(e.key), key) {
+			return e, at
+		}
 	}
 }
 
-// cancel forgets e's key if this layer inserted it.
-func (l *layer) cancel(e entry) bool {
-	old, found := l.tree.Delete(e)
-	if found && old.kind == kindInsert {
-		l.bytes -= old.size()
-		return true
+// find returns the layer's word on a key, or nil if it has none.
+func (l *layer) find(key []byte) *entry {
+	if e, _ := l.search(key); e != nil && e.kind != kindNone {
+		return e
 	}
-	if found {
-		l.tree.Set(old)
-	}
-	return false
+	return nil
 }
 
-// A cursor walks a layer's entries in a range. The zero cursor is at its end.
-type cursor struct {
-	iter  btree.IterG[entry]
-	to    entry
-	entry entry
-	valid bool
-}
-
-func (c *cursor) seek(l *layer, from, to []byte) {
-	c.iter, c.to = l.tree.Iter(), probe(to)
-	c.load(c.iter.Seek(probe(from)))
-}
-
-func (c *cursor) next() { c.load(c.iter.Next()) }
-
-func (c *cursor) load(found bool) {
-	if found {
-		c.entry = c.iter.Item()
+func (l *layer) add(key []byte, at uint64) *entry {
+	if l.entries%pageEntries == 0 {
+		l.pages = append(l.pages, new([pageEntries]entry))
 	}
-	c.valid = found && entryLess(c.entry, c.to)
+	l.entries++
+	e := l.entry(l.entries)
+	e.key, l.index[at] = l.store(key), l.entries
+	l.enlist(l.entries, key)
+	return e
+}
+
+// apply copies the key and the value.
+func (l *layer) apply(kind byte, key, value []byte) {
+	e, at := l.search(key)
+	if e == nil {
+		e = l.add(key, at)
+	}
+	switch { // only the layer's first write to a key knows what lies below
+	case e.kind == kindNone:
+		e.kind = kind
+		l.live++
+	case e.kind == kindInsert && kind == kindDelete:
+		l.forget(e)
+		return
+	case e.kind == kindInsert:
+	case kind == kindDelete:
+		e.kind = kindDelete
+	default:
+		e.kind = kindPut
+	}
+	l.setValue(e, value)
+}
+
+func (l *layer) setValue(e *entry, value []byte) {
+	if e.value.alone() { // readers may keep it, so it is never overwritten
+		l.release(e.value)
+		e.value, e.room = span{}, 0
+	}
+	if len(value) > int(e.room) {
+		e.value, e.room = l.store(value), uint32(len(value))
+	} else {
+		e.value.size = uint32(len(value))
+		copy(l.bytes(e.value), value)
+	}
+}
+
+// cancel forgets a key if this layer inserted it.
+func (l *layer) cancel(key []byte) bool {
+	e := l.find(key)
+	if e == nil || e.kind != kindInsert {
+		return false
+	}
+	l.forget(e)
+	return true
+}
+
+func (l *layer) forget(e *entry) {
+	l.setValue(e, nil)
+	e.kind = kindNone
+	l.live--
 }

@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
 	logPattern    = "%016x.log" // named after the file's first round
-	keptFrameSize = 16 << 20    // a larger buffer is not kept for the next round
+	keptFrameSize = 8 << 20     // a larger buffer is not kept for the next round
 )
 
 // A logFile holds the rounds of one layer.
@@ -28,7 +27,7 @@ type roundLog struct {
 	dir  string
 	salt salt
 
-	buf []byte // owned by the goroutine that syncs
+	frames chan frame // written, and free for later rounds
 
 	mu    sync.Mutex
 	out   vfs.File  // the last live file; read without mu only while a round is added to it
@@ -41,20 +40,14 @@ func (l *roundLog) path(first uint64) string {
 }
 
 // append writes and syncs a round. The first round of a layer starts a new file.
-func (l *roundLog) append(round uint64, startsLayer bool, writes []entry) error {
+func (l *roundLog) append(round uint64, startsLayer bool, writes frame) error {
 	if startsLayer {
 		if err := l.startFile(round); err != nil {
 			return err
 		}
 	}
-	buf := l.buf
-	if need := frameBound(writes); need > keptFrameSize {
-		buf = alignedBuffer(need)
-	} else if need > len(buf) {
-		buf = alignedBuffer(2 * need)
-		l.buf = buf
-	}
-	n, err := l.out.Write(encodeFrame(buf, l.salt, round, writes))
+	n, err := l.out.Write(writes.finish(l.salt, round))
+	l.reuse(writes)
 	if err != nil {
 		return err
 	}
@@ -69,10 +62,22 @@ func (l *roundLog) append(round uint64, startsLayer bool, writes []entry) error 
 	return nil
 }
 
-// alignedBuffer allocates memory that direct I/O accepts.
-func alignedBuffer(n int) []byte {
-	buf := make([]byte, n+blockSize)
-	return buf[-uintptr(unsafe.Pointer(&buf[0]))%blockSize:][:n]
+func (l *roundLog) newFrame() frame {
+	select {
+	case f := <-l.frames:
+		return f[:headerSize]
+	default:
+		return alignedBuffer(blockSize)[:headerSize]
+	}
+}
+
+func (l *roundLog) reuse(f frame) {
+	if cap(f) <= keptFrameSize {
+		select {
+		case l.frames <- f:
+		default:
+		}
+	}
 }
 
 func (l *roundLog) startFile(first uint64) error {

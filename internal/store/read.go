@@ -31,13 +31,12 @@ func (v view) close() (err error) {
 func (s *Store) Get(key []byte) []byte {
 	s.enter()
 	defer s.leave()
-	wanted := probe(key)
-	if e, ok := s.active.tree.Get(wanted); ok {
-		return e.value()
+	if e := s.active.find(key); e != nil {
+		return s.active.lend(e)
 	}
 	if s.frozen != nil {
-		if e, ok := s.frozen.tree.Get(wanted); ok {
-			return e.value()
+		if e := s.frozen.find(key); e != nil {
+			return s.frozen.lend(e)
 		}
 	}
 	return s.getStored(key)
@@ -85,7 +84,7 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 			return
 		}
 		for i := range layers {
-			if c := &layers[i]; c.valid && bytes.Equal(c.entry.key(), key) {
+			if c := &layers[i]; c.valid && bytes.Equal(c.key, key) {
 				c.next()
 			}
 		}
@@ -98,8 +97,8 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 // least returns the smallest key under the cursors, and its newest value.
 func (s *Store) least(layers *[2]cursor, stored *pebble.Iterator) (key, value []byte, ok bool) {
 	for i := range layers {
-		if c := &layers[i]; c.valid && (!ok || bytes.Compare(c.entry.key(), key) < 0) {
-			key, value, ok = c.entry.key(), c.entry.value(), true
+		if c := &layers[i]; c.valid && (!ok || bytes.Compare(c.key, key) < 0) {
+			key, value, ok = c.key, c.value, true
 		}
 	}
 	if stored != nil && stored.Valid() && (!ok || bytes.Compare(stored.Key()[1:], key) < 0) {

@@ -1,7 +1,7 @@
 // Package store is a node's durable kv.Map.
 //
 // Most notes are deleted moments after they arrive, so a write goes only to a log
-// and to an ordered layer in memory. Now and then that layer is frozen, and what is
+// and to a layer in memory. Now and then that layer is frozen, and what is
 // left of it moves into Pebble tables in the background: a checkpoint. A read looks
 // at the active layer, the frozen one and the tables, in that order.
 package store
@@ -41,7 +41,7 @@ type Store struct {
 
 	// The checkpointer takes mu only for moments, and never around I/O.
 	mu      sync.Mutex
-	open    []entry   // the writes since the last Seal
+	open    frame     // the writes since the last Seal
 	sealed  uint64    // the last round; empty rounds have no number
 	active  *layer    // includes the open writes
 	logged  int       // about how many bytes of log the active layer has
@@ -66,24 +66,25 @@ func (s *Store) leave() {
 }
 
 // Put implements kv.Map.
-func (s *Store) Put(key, value []byte) { s.write(newEntry(kindPut, key, value)) }
+func (s *Store) Put(key, value []byte) { s.write(kindPut, key, value) }
 
 // Insert implements kv.Map.
-func (s *Store) Insert(key, value []byte) { s.write(newEntry(kindInsert, key, value)) }
+func (s *Store) Insert(key, value []byte) { s.write(kindInsert, key, value) }
 
 // Delete implements kv.Map.
-func (s *Store) Delete(key []byte) { s.write(newEntry(kindDelete, key, nil)) }
+func (s *Store) Delete(key []byte) { s.write(kindDelete, key, nil) }
 
-func (s *Store) write(e entry) {
+func (s *Store) write(kind byte, key, value []byte) {
 	s.enter()
 	defer s.leave()
-	s.open = append(s.open, e)
-	if f := s.frozen; e.kind == kindDelete && f != nil && f.cooling {
-		if _, rewritten := s.active.tree.Get(e); !rewritten && f.cancel(e) {
-			return
-		}
+	if len(s.open) == 0 {
+		s.open = s.log.newFrame()
 	}
-	s.active.apply(e)
+	s.open.add(kind, key, value)
+	if f := s.frozen; kind == kindDelete && f != nil && f.cooling && s.active.find(key) == nil && f.cancel(key) {
+		return
+	}
+	s.active.apply(kind, key, value)
 }
 
 // Round is the writes between two calls of Seal. A crash keeps all of them or none.
@@ -91,7 +92,7 @@ type Round struct {
 	store       *Store
 	number      uint64
 	startsLayer bool
-	writes      []entry
+	writes      frame
 }
 
 // Seal closes the writes made since the last Seal into a round. It blocks only
@@ -115,12 +116,12 @@ func (s *Store) seal() (r Round, behind <-chan struct{}) {
 	}
 	s.sealed++
 	r = Round{store: s, number: s.sealed, startsLayer: s.logged == 0, writes: s.open}
-	s.open = make([]entry, 0, min(len(r.writes)*5/4, 1<<14))
+	s.open = nil
 	now := time.Now()
 	if r.startsLayer {
 		s.started = now
 	}
-	s.logged += frameBound(r.writes)
+	s.logged += padded(len(r.writes))
 	s.advance(now)
 	s.crowded.Store(s.full())
 	// Waiting for a checkpoint that itself waits for a Sync could deadlock the owner.

@@ -129,8 +129,8 @@ func TestKeyDeletedWhileCoolingSkipsTheTables(t *testing.T) {
 	check(t, s.Seal().Sync())
 	s.advance(time.Now().Add(still.age + still.cooling))
 	check(t, s.checkpoint(s.frozen))
-	if s.active.tree.Len() != 0 || !maps.Equal(contents(s), map[string]string{"kept": "x"}) {
-		t.Errorf("%d entries in memory, and the store holds %q", s.active.tree.Len(), contents(s))
+	if s.active.live != 0 || !maps.Equal(contents(s), map[string]string{"kept": "x"}) {
+		t.Errorf("%d entries in memory, and the store holds %q", s.active.live, contents(s))
 	}
 	check(t, s.Close())
 
@@ -201,7 +201,7 @@ func TestSealWaitsForASlowCheckpoint(t *testing.T) {
 		s.Insert(fmt.Append(nil, i), make([]byte, 1000))
 		check(t, s.Seal().Sync())
 		s.mu.Lock()
-		held := s.active.bytes
+		held := s.active.size()
 		s.mu.Unlock()
 		if held > 2*busy.layerBytes {
 			t.Fatalf("the active layer holds %d bytes", held)

@@ -118,10 +118,10 @@ func (t *tables) absorb(l *layer, m mark) error {
 		err = w.add([]byte(markKey), value)
 	}
 	var key []byte
-	it := l.tree.Iter()
-	for ok := it.First(); ok && err == nil; ok = it.Next() {
-		key = dataKey(key, it.Item().key())
-		err = w.add(key, it.Item().value())
+	var c cursor
+	for c.seek(l, nil, nil); c.valid && err == nil; c.next() {
+		key = dataKey(key, c.key)
+		err = w.add(key, c.value)
 	}
 	if err := errors.Join(err, w.finish()); err != nil {
 		return err
