@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -86,6 +87,9 @@ func (l *link) pass(deadline *atomic.Pointer[time.Time]) error {
 		}
 	}
 }
+
+// SyscallConn lets a node poll the connection, as it does any other.
+func (l *link) SyscallConn() (syscall.RawConn, error) { return l.Conn.(syscall.Conn).SyscallConn() }
 
 func (l *link) Close() error {
 	l.closed.Store(true)

@@ -85,7 +85,7 @@ type roundCache struct {
 }
 
 func newRoundCache() *roundCache {
-	recent, _ := lru.New[signedRound, func() bool](8192) // fails only for a size below 1
+	recent, _ := lru.New[signedRound, func() bool](2048) // fails only for a size below 1
 	return &roundCache{recent}
 }
 

@@ -55,17 +55,16 @@ func (n *node) serveClient(ctx context.Context, conn *transport.Conn, token *for
 	}
 }
 
-func (c *client) serve(ctx context.Context) *wire.Problem {
+func (c *client) serve(ctx context.Context) (problem *wire.Problem) {
 	if c.conn.Write(codec.Encode(&wire.Replies{{Body: &wire.Welcome{Challenge: c.challenge}}})) != nil {
 		return nil
 	}
 	c.conn.SetReadLimit(wire.MaxFrame)
-	for ctx.Err() == nil {
-		if problem, more := c.serveFrame(ctx); !more {
-			return problem
-		}
-	}
-	return nil
+	c.conn.Serve(func() (more bool) {
+		problem, more = c.serveFrame(ctx)
+		return more && ctx.Err() == nil
+	})
+	return problem
 }
 
 func (c *client) serveFrame(ctx context.Context) (problem *wire.Problem, more bool) {
@@ -103,6 +102,7 @@ func (c *client) readFrame(ctx context.Context) (frame []byte, release func(), e
 		if size += int64(bytes); size <= smallFrame || size <= held {
 			return nil
 		}
+		c.conn.StepAside()
 		want := size
 		if size > int64(bytes) { // it comes in parts, and waiting for more while holding some could deadlock
 			c.releaseRoom(held)
@@ -163,12 +163,16 @@ func (c *client) take(ctx context.Context, r *wire.Request) *wire.Problem {
 		return wire.Problemf(wire.Overloaded, "a connection may have %d requests open, each with its own id", wire.MaxOpen)
 	}
 	if _, status := r.Body.(*wire.Status); status {
+		c.conn.StepAside()
 		health := c.operatorReport(ctx).Health
 		health.Deepest = web.Blur(health.Deepest)
 		c.reply(wire.Reply{ID: r.ID, Body: &health})
 		return nil
 	}
-	c.inbox.push(ctx, q, in)
+	if !c.inbox.offer(q, in) {
+		c.conn.StepAside()
+		c.inbox.push(ctx, q, in)
+	}
 	return nil
 }
 

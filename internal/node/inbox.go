@@ -47,10 +47,17 @@ func newInbox() *inbox {
 	return in
 }
 
+// push waits for room, and reports whether there was any before ctx ended.
 func (in *inbox) push(ctx context.Context, q *queue, item input) bool {
-	if q.room.Acquire(ctx, item.bytes) != nil {
-		return false
-	}
+	return q.room.Acquire(ctx, item.bytes) == nil && in.add(q, item)
+}
+
+// offer is push without the wait.
+func (in *inbox) offer(q *queue, item input) bool {
+	return q.room.TryAcquire(item.bytes) && in.add(q, item)
+}
+
+func (in *inbox) add(q *queue, item input) bool {
 	in.mu.Lock()
 	q.inputs = append(q.inputs, item)
 	soon := in.soon && q != &in.peers

@@ -101,7 +101,7 @@ func Start(cfg Config) (*Core, error) {
 	c.reads = read.New(h, c.boxes, c.lanes, c.chains)
 	c.catchUp = catchup.New(h, feeds, c.lanes, c.chains, c.accounts)
 
-	c.boxes.OnArrival, c.boxes.OnFiled = c.reads.OnArrival, c.chains.OnFiled
+	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.reads.OnArrival, c.chains.OnFiled
 	c.boxes.Resume()
 	c.chains.OnCommit = c.accounts.Moved
 	c.outputs.Send = c.send

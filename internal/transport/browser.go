@@ -19,7 +19,7 @@ func Handler(handle func(*Conn)) http.Handler {
 		if stream == nil {
 			return // the upgrader has answered
 		}
-		s := &socket{Conn: stream}
+		s := newSocket(stream)
 		if secured, ok := stream.(*tls.Conn); ok {
 			s.Conn = secured.NetConn() // closing TLS itself waits for the other end
 		}

@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/gobwas/ws"
 )
@@ -37,7 +39,9 @@ type Conn struct {
 	side   ws.State
 	limit  atomic.Int64
 
-	in       io.Reader
+	poller *poller // nil unless Serve accepted it
+
+	in       peeker
 	inHeader [ws.MaxHeaderSize]byte
 
 	writing   sync.Mutex // Read writes too, when it answers a ping
@@ -46,7 +50,7 @@ type Conn struct {
 }
 
 func newConn(s *socket, in io.Reader, out io.Writer, side ws.State, peer ed25519.PublicKey) *Conn {
-	c := &Conn{socket: s, in: in, out: out, side: side, peer: peer}
+	c := &Conn{socket: s, in: peeker{Reader: in}, out: out, side: side, peer: peer}
 	c.limit.Store(DefaultReadLimit)
 	return c
 }
@@ -71,12 +75,51 @@ func (c *Conn) Close() error { return c.socket.Close() }
 // end has closed. After any error the caller must Close the connection.
 func (c *Conn) Read() ([]byte, error) { return c.ReadWithin(func(int) error { return nil }) }
 
+// Serve calls step, which must Read one frame, for each frame that comes. It returns once step
+// returns false or the connection is closed. Step may run on a goroutine that other connections share.
+func (c *Conn) Serve(step func() (more bool)) {
+	if tcp, ok := c.socket.Conn.(syscall.Conn); ok && c.poller != nil {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			c.poller.serve(c, raw, step)
+		}
+		return
+	}
+	for step() {
+	}
+}
+
+// StepAside is how a step says that it is about to wait, so that it holds up no other connection.
+func (c *Conn) StepAside() { c.socket.stepAside() }
+
+// buffered reports whether a Read would find something without the socket.
+func (c *Conn) buffered() bool {
+	c.socket.peeking = true
+	n, err := c.in.Reader.Read(c.in.first[:])
+	c.socket.peeking, c.in.peeked = false, n > 0
+	return n > 0 || !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// A peeker is a stream whose next byte may have been read already.
+type peeker struct {
+	io.Reader
+	first  [1]byte
+	peeked bool
+}
+
+func (p *peeker) Read(b []byte) (int, error) {
+	if !p.peeked || len(b) == 0 {
+		return p.Reader.Read(b)
+	}
+	b[0], p.peeked = p.first[0], false
+	return 1, nil
+}
+
 // ReadWithin is Read that calls room, which may block, before it buffers each part of the frame.
 func (c *Conn) ReadWithin(room func(bytes int) error) ([]byte, error) {
 	var frame []byte
 	state := c.side
 	for {
-		h, err := ws.ReadHeaderBuffer(c.in, c.inHeader[:])
+		h, err := ws.ReadHeaderBuffer(&c.in, c.inHeader[:])
 		if err != nil {
 			return nil, err
 		}
@@ -113,7 +156,7 @@ func (c *Conn) appendPayload(frame []byte, h ws.Header) ([]byte, error) {
 	} else {
 		frame = append(frame, make([]byte, h.Length)...)
 	}
-	if _, err := io.ReadFull(c.in, frame[start:]); errors.Is(err, io.EOF) {
+	if _, err := io.ReadFull(&c.in, frame[start:]); errors.Is(err, io.EOF) {
 		return nil, io.ErrUnexpectedEOF
 	} else if err != nil {
 		return nil, err
@@ -126,6 +169,7 @@ func (c *Conn) appendPayload(frame []byte, h ws.Header) ([]byte, error) {
 
 // control answers a ping or a close.
 func (c *Conn) control(h ws.Header) error {
+	c.StepAside()
 	payload, err := c.appendPayload(nil, h)
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func DialWith(ctx context.Context, connect func(context.Context) (net.Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: raw}
+	s := newSocket(raw)
 	stream := tls.Client(s, config)
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	in, err := requestUpgrade(stream, addr)

@@ -45,6 +45,7 @@ func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, maxConn
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
+	defer s.poller.close()
 	defer s.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -58,7 +59,7 @@ func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, maxConn
 		raw, err := l.Accept()
 		switch {
 		case err == nil:
-			s.running.Go(func() { s.open(ctx, raw) })
+			s.running.Go(func() { s.open(ctx, newSocket(raw)) })
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -74,6 +75,7 @@ type server struct {
 	handle           func(*Conn)
 	anonymous, keyed *semaphore.Weighted
 	opening          lobby
+	poller           *poller
 	running          sync.WaitGroup
 }
 
@@ -89,7 +91,12 @@ func newServer(self ed25519.PrivateKey, maxConns int, handle func(*Conn)) (*serv
 		return nil, err
 	}
 	config.ClientAuth = tls.RequestClientCert
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
 	return &server{
+		poller:    poller,
 		config:    config,
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(maxConns)),
@@ -99,7 +106,7 @@ func newServer(self ed25519.PrivateKey, maxConns int, handle func(*Conn)) (*serv
 }
 
 // open takes an accepted socket through its handshakes and starts its handler.
-func (s *server) open(ctx context.Context, raw net.Conn) {
+func (s *server) open(ctx context.Context, raw *socket) {
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	leave := s.opening.enter(raw)
 	c, place, err := s.handshake(raw)
@@ -123,8 +130,7 @@ func (s *server) open(ctx context.Context, raw net.Conn) {
 }
 
 // handshake also returns the limit it took a place from, even when it fails.
-func (s *server) handshake(raw net.Conn) (c *Conn, place *semaphore.Weighted, err error) {
-	sock := &socket{Conn: raw}
+func (s *server) handshake(sock *socket) (c *Conn, place *semaphore.Weighted, err error) {
 	stream := tls.Server(sock, s.config)
 	if err := stream.Handshake(); err != nil {
 		return nil, nil, err
@@ -144,5 +150,7 @@ func (s *server) handshake(raw net.Conn) (c *Conn, place *semaphore.Weighted, er
 		place = room
 		return ws.HandshakeHeaderString(""), nil
 	}}.Upgrade(&cappedStream{stream, maxUpgradeBytes})
-	return newConn(sock, stream, stream, ws.StateServerSide, peer), place, err
+	c = newConn(sock, stream, stream, ws.StateServerSide, peer)
+	c.poller = s.poller
+	return c, place, err
 }

@@ -18,9 +18,30 @@ var gatherBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 
 // 16 KiB record of a long frame.
 type socket struct {
 	net.Conn
-	eager    bool       // set and read by the reader
+	closed  chan struct{}
+	closing sync.Once
+
+	// These belong to the reader.
+	eager   bool
+	ready   bool   // a poll has shown that the next Read will not wait
+	peeking bool   // Read fails at once
+	aside   func() // is called before a Read that may wait
+
 	mu       sync.Mutex // TLS also writes while it reads, to send alerts
 	gathered *bufio.Writer
+}
+
+func newSocket(raw net.Conn) *socket { return &socket{Conn: raw, closed: make(chan struct{})} }
+
+func (s *socket) Close() error {
+	s.closing.Do(func() { close(s.closed) })
+	return s.Conn.Close()
+}
+
+func (s *socket) stepAside() {
+	if s.aside != nil {
+		s.aside()
+	}
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -55,6 +76,13 @@ const (
 )
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.peeking {
+		return 0, os.ErrDeadlineExceeded // which TLS survives
+	}
+	if !s.ready {
+		s.stepAside()
+	}
+	s.ready = false
 	for left := looks; s.eager && left >= 0; left-- {
 		var deadline time.Time
 		if left > 0 {

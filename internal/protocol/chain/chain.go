@@ -161,6 +161,9 @@ func (cs *Chains) peek(name format.Address) *state {
 	return s
 }
 
+// InUse reports whether anything has touched a chain lately.
+func (cs *Chains) InUse(name format.Address) bool { return cs.loaded[name] != nil }
+
 // Summary returns where this replica of a chain stands.
 func (cs *Chains) Summary(name format.Address) wire.Summary { return cs.peek(name).summary() }
 

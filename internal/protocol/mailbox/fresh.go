@@ -12,7 +12,7 @@ import (
 
 // Most notes are consumed moments after they arrive. So a round's runs are saved
 // as one Arrivals record and indexed in memory, and only those that linger are
-// filed under keys of their own.
+// filed under keys of their own. A run that nobody is about to read is filed at once.
 const (
 	fileAfter     = 800 * time.Millisecond
 	fileEvery     = 10 * time.Millisecond
@@ -76,18 +76,20 @@ func (q *queue) trim() {
 	}
 }
 
-func (q queue) visit(visit func(*Stored) bool) {
+func (q queue) visit(visit func(*Stored) bool) (more bool) {
 	var r Stored
 	for _, m := range q {
 		if r = (Stored{*m.run(), m.arrival()}); r.Notes != nil && !visit(&r) {
-			return
+			return false
 		}
 	}
+	return true
 }
 
 type freshBox struct {
 	queue
 	notes, bytes uint64
+	filed        *Usage // once it has been read
 }
 
 type freshLane struct {
@@ -95,13 +97,15 @@ type freshLane struct {
 	queue
 }
 
-// fresh holds the runs that are not filed yet. Each arrived after all that are.
+// fresh holds the runs that are not filed yet. Each arrived after all the filed ones of its mailbox.
 type fresh struct {
 	batches []*batch // oldest first
 	boxes   map[format.Address]*freshBox
 	lanes   [][]freshLane // by shard
 	bytes   uint64
 	ticking bool
+
+	lastRuns int // in the last batch
 }
 
 func (f *fresh) lane(shard format.Shard, name format.Lane) *queue {
@@ -128,14 +132,20 @@ func (f *fresh) find(shard format.Shard, p format.Position) (m mention, found bo
 func (b *Boxes) Add(r *format.Run) {
 	f, mailbox := &b.fresh, r.Mailbox()
 	if len(f.batches) == 0 || f.batches[len(f.batches)-1].saved {
-		f.batches = append(f.batches, &batch{first: uint64(b.arrivals), born: b.h.Now, runs: make(Arrivals, 0, 32)})
+		f.batches = append(f.batches, &batch{first: uint64(b.arrivals), born: b.h.Now, runs: make(Arrivals, 0, f.lastRuns*5/4+4)})
 	}
 	t := f.batches[len(f.batches)-1]
 	index := len(t.runs)
+	box := f.boxes[mailbox]
+	if box == nil && !b.Attended(mailbox) {
+		t.runs = append(t.runs, format.Run{}) // it has its number all the same
+		b.file(r, uint64(b.arrivals))
+		b.arrivals++
+		b.OnArrival(mailbox)
+		return
+	}
 	t.runs = append(t.runs, *r)
 	t.left++
-
-	box := f.boxes[mailbox]
 	if box == nil {
 		box = new(freshBox)
 		f.boxes[mailbox] = box
@@ -146,10 +156,11 @@ func (b *Boxes) Add(r *format.Run) {
 	b.arrivals++
 
 	shard := b.h.Net.ShardOf(mailbox)
-	if f.lane(shard, r.Lane) == nil {
-		f.lanes[shard] = append(f.lanes[shard], freshLane{name: r.Lane})
-	}
 	q := f.lane(shard, r.Lane)
+	if q == nil {
+		f.lanes[shard] = append(f.lanes[shard], freshLane{name: r.Lane})
+		q = f.lane(shard, r.Lane)
+	}
 	*q = append(*q, mention{r.Seq, t, index})
 	b.OnArrival(mailbox)
 }
@@ -178,7 +189,7 @@ func (b *Boxes) Flush() {
 		return
 	}
 	t := f.batches[len(f.batches)-1]
-	if t.saved = true; t.left > 0 {
+	if t.saved, f.lastRuns = true, len(t.runs); t.left > 0 {
 		b.h.Disk.Insert(t.key(), &t.runs)
 	}
 	b.h.Disk.Save(host.TableArrivals.Key(0), &b.arrivals)

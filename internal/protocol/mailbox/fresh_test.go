@@ -28,6 +28,7 @@ const mailboxes, lanes = 3, 2
 
 func (m *model) open(filed func(*format.Run)) {
 	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, &m.image, m.Rand), DefaultQuota)
+	m.boxes.Attended = func(format.Address) bool { return true }
 	m.boxes.OnArrival, m.boxes.OnFiled = func(format.Address) {}, filed
 	m.boxes.Resume()
 }

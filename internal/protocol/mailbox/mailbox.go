@@ -22,6 +22,8 @@ type Boxes struct {
 		notes   uint64
 	}
 
+	// Attended says whether a mailbox's owner is at work on it.
+	Attended func(format.Address) bool
 	// OnArrival is told of each run that is added, and OnFiled of each that lingers.
 	OnArrival func(format.Address)
 	OnFiled   func(*format.Run)
@@ -87,12 +89,22 @@ func (b *Boxes) Usage(mailbox format.Address) Usage {
 	return u
 }
 
-func (b *Boxes) filed(mailbox format.Address) (u Usage) {
-	b.h.Disk.Load(b.key(host.TableMailbox, mailbox), &u)
-	return u
+func (b *Boxes) filed(mailbox format.Address) Usage {
+	box := b.fresh.boxes[mailbox]
+	if box != nil && box.filed != nil {
+		return *box.filed
+	}
+	stored := new(Usage)
+	if b.h.Disk.Load(b.key(host.TableMailbox, mailbox), stored); box != nil {
+		box.filed = stored
+	}
+	return *stored
 }
 
 func (b *Boxes) setUsage(mailbox format.Address, u Usage, first bool) {
+	if box := b.fresh.boxes[mailbox]; box != nil {
+		box.filed = nil
+	}
 	switch key := b.key(host.TableMailbox, mailbox); {
 	case u.Notes == 0:
 		b.h.Disk.Delete(key)
@@ -117,7 +129,9 @@ func (b *Boxes) file(r *format.Run, arrival uint64) {
 	if first {
 		u.Front = at.Arrival
 	}
-	u.End, u.Notes, u.Bytes = at.Arrival+1, u.Notes+uint64(len(r.Notes)), u.Bytes+uint64(r.Size())
+	// After a crash, a run may come back that arrived before some filed ones.
+	u.Front, u.End = min(u.Front, at.Arrival), max(u.End, at.Arrival+1)
+	u.Notes, u.Bytes = u.Notes+uint64(len(r.Notes)), u.Bytes+uint64(r.Size())
 	b.setUsage(at.Mailbox, u, first)
 	b.h.Disk.Insert(b.key(host.TableRun, at.Mailbox).Uint(at.Arrival), r)
 	b.h.Disk.Insert(entryKey(b.h.Net.ShardOf(at.Mailbox), r.Position), &at)
@@ -148,15 +162,19 @@ func (b *Boxes) Find(mailbox format.Address, p format.Position) (r Stored, found
 // ScanLane visits the runs that a lane still holds past a position, until visit returns false.
 func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*Stored) bool) {
 	after.Seq++
-	more := true
-	b.h.Disk.Scan(entryKey(shard, after), host.TableEntry.Key(shard).Lane(after.Lane).End(), func(_, value []byte) bool {
+	more, fresh := true, queue(nil)
+	if q := b.fresh.lane(shard, after.Lane); q != nil {
+		fresh = q.from(after.Seq)
+	}
+	b.h.Disk.Scan(entryKey(shard, after), host.TableEntry.Key(shard).Lane(after.Lane).End(), func(key, value []byte) bool {
 		var at slot
 		host.MustDecode(value, &at)
-		more = visit(b.load(at))
+		later := fresh.from(host.LastUint(key))
+		more, fresh = fresh[:len(fresh)-len(later)].visit(visit) && visit(b.load(at)), later
 		return more
 	})
-	if q := b.fresh.lane(shard, after.Lane); more && q != nil {
-		q.from(after.Seq).visit(visit)
+	if more {
+		fresh.visit(visit)
 	}
 }
 
