@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
 	"noterelay.example/noterelay/internal/codec"
 )
@@ -96,19 +95,4 @@ func (s *Signature) Code(c *codec.Coder) { c.Fixed(s[:]) }
 type Scheme interface {
 	Sign(Key, Hash) Signature
 	Verify(Address, Hash, Signature) bool
-}
-
-// zip215 is Ed25519 under ZIP 215's rule, so that all verifiers agree on crafted signatures.
-type zip215 struct{ recentKeys *cache.Verifier }
-
-var zip215Rule = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
-
-func newZIP215() zip215 { return zip215{cache.NewVerifier(cache.NewLRUCache(2048))} }
-
-func (zip215) Sign(k Key, digest Hash) Signature {
-	return Signature(ed25519.Sign(k.private, digest[:]))
-}
-
-func (z zip215) Verify(a Address, digest Hash, s Signature) bool {
-	return z.recentKeys.VerifyWithOptions(a[:], digest[:], s[:], zip215Rule)
 }

@@ -193,7 +193,7 @@ func (c *chain) claimHolds() bool {
 	if c.lead == nil || c.Certificate.Ballot != c.Tail || c.Tail.Term != c.lead.term {
 		return false
 	}
-	votes := slices.DeleteFunc(c.lead.latest.Replies(c.shard), func(v *wire.Vote) bool { return v.Claim != c.Claim })
+	votes := slices.DeleteFunc(c.lead.latest.Replies(c.shard), func(v stance) bool { return v.Claim != c.Claim })
 	return len(votes) >= c.h.Net.Majority()
 }
 

@@ -27,7 +27,13 @@ type lead struct {
 	proposed uint64 // the log was last sent up to here
 	unsent   bool
 	votes    map[uint64]*host.Tally[format.Attestation] // by number
-	latest   host.Tally[*wire.Vote]
+	latest   host.Tally[stance]
+}
+
+// A stance is what a vote says. The vote itself would keep its whole frame in memory.
+type stance struct {
+	Number uint64
+	Claim  format.Claim
 }
 
 // waitsFor reports whether l is an open term that lacks an operator's vote for the log and the claim.
@@ -107,7 +113,7 @@ func (cs *Chains) OnVote(from host.Source, m *wire.Vote) {
 	l := c.lead
 	cs.Note(c.shard, &wire.Summary{Tail: m.Ballot, Claim: m.Claim})
 	if v, counts := l.latest.Get(c.shard, from.Operator); !counts || m.Number >= v.Number {
-		l.latest.Add(from, m)
+		l.latest.Add(from, stance{m.Number, m.Claim})
 	}
 	if c.holds(m.Number, m.Hash) && wire.CompareTails(&m.Ballot, &c.Certificate.Ballot) > 0 {
 		if l.votes[m.Number] == nil {

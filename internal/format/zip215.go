@@ -1,0 +1,81 @@
+package format
+
+import (
+	"bytes"
+	"crypto/sha512"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// A table takes 40 KiB, and as long to make as a few checks.
+const (
+	knownSigners = 512
+	tableAfter   = 16 // good signatures
+)
+
+// zip215 is Ed25519 under ZIP 215's rule, so that all verifiers agree on crafted signatures.
+type zip215 struct{ signers *lru.TwoQueueCache[Address, *signer] }
+
+// A signer is a key that was seen lately. Nearly all signatures are by a few operators
+// and desks, and a table of the key's multiples halves the cost of checking them.
+type signer struct {
+	good  atomic.Int32
+	table atomic.Pointer[curve.EdwardsBasepointTable]
+}
+
+var zip215Rule = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+func newZIP215() zip215 {
+	signers, _ := lru.New2Q[Address, *signer](knownSigners) // fails only for a size below 1
+	return zip215{signers}
+}
+
+func (zip215) Sign(k Key, digest Hash) Signature {
+	return Signature(ed25519.Sign(k.private, digest[:]))
+}
+
+func (z zip215) Verify(a Address, digest Hash, s Signature) bool {
+	known, found := z.signers.Get(a)
+	if found && known.plainlySigned(a, digest, s) {
+		return true
+	}
+	if !ed25519.VerifyWithOptions(a[:], digest[:], s[:], zip215Rule) {
+		return false
+	}
+	if !found {
+		z.signers.Add(a, new(signer))
+	} else if known.good.Add(1) == tableAfter {
+		var key curve.EdwardsPoint
+		if key.UnmarshalBinary(a[:]) == nil {
+			known.table.Store(curve.NewEdwardsBasepointTable(&key))
+		}
+	}
+	return true
+}
+
+// plainlySigned reports whether R = [S]B - [k]A, as in every honest signature. ZIP 215
+// accepts all of those, and the library judges the rest.
+func (k *signer) plainlySigned(a Address, digest Hash, s Signature) bool {
+	table := k.table.Load()
+	if table == nil {
+		return false
+	}
+	var input [96]byte
+	copy(input[:], s[:32])
+	copy(input[32:], a[:])
+	copy(input[64:], digest[:])
+	hash := sha512.Sum512(input[:])
+	var challenge, response scalar.Scalar
+	if _, err := response.SetCanonicalBytes(s[32:]); err != nil {
+		return false
+	}
+	_, _ = challenge.SetBytesModOrderWide(hash[:]) // fails only for another length
+	var left, right curve.EdwardsPoint
+	left.Sub(left.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &response), right.MulBasepoint(table, &challenge))
+	var r curve.CompressedEdwardsY
+	return bytes.Equal(r.SetEdwardsPoint(&left)[:], s[:32])
+}
