@@ -23,6 +23,7 @@ const (
 type poller struct {
 	epoll *os.File
 	raw   syscall.RawConn
+	begin sync.Once
 	stuck *time.Timer
 
 	mu      sync.Mutex
@@ -57,14 +58,16 @@ func newPoller() (*poller, error) {
 		p.close()
 		return nil, err
 	}
-	p.stuck = time.AfterFunc(blockedAfter, func() { p.relieve(nil) })
-	go p.work()
 	return p, nil
 }
 
 func (p *poller) close() { _ = p.epoll.Close() }
 
 func (p *poller) serve(c *Conn, raw syscall.RawConn, step func() bool) {
+	p.begin.Do(func() {
+		p.stuck = time.AfterFunc(blockedAfter, func() { p.relieve(nil) })
+		go p.work()
+	})
 	s := &polled{conn: c, raw: raw, step: step, over: make(chan struct{})}
 	p.mu.Lock()
 	for p.last++; p.seats[p.last] != nil; p.last++ {
