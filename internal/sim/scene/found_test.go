@@ -75,6 +75,8 @@ func TestLateNewsOfAnOldDiskDoesNotUndoACatchUp(t *testing.T) {
 		s.Cut(restored, other)
 	}
 	s.Converge()
+	s.Save(witness, mailbox) // the answer shows it how far the disk has come
+	s.Converge()
 	restored.RollBack(snapshot)
 	restored.PowerCut()
 	s.Heal()
