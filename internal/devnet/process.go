@@ -129,8 +129,13 @@ func (n *Net) startPinned(cmd *exec.Cmd, operator int) error {
 		cores, sharers = len(cpus), n.Shape.NodesPerOperator
 	}
 	// Among many nodes to a core, a second thread finds no core free, and waking it costs more than the work.
-	cmd.Env = append(cmd.Environ(), fmt.Sprintf("GOMAXPROCS=%d", max(1, min(cores, 8*cores/sharers))))
-	return cmd.Start()
+	threads := max(1, min(cores, 8*cores/sharers))
+	cmd.Env = append(cmd.Environ(), fmt.Sprintf("GOMAXPROCS=%d", threads))
+	err := cmd.Start()
+	if err == nil && sharers > 8*cores { // clients that the nodes starve would take every node for frozen
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, 10) // it may have stopped already
+	}
+	return err
 }
 
 func awaitStart(ctx context.Context, node Node, exit <-chan error) error {
