@@ -94,6 +94,8 @@ func (n *node) gossipConfig() (*memberlist.Config, error) {
 		config.BindAddr, config.AdvertiseAddr = bind.IP.String(), bind.IP.String()
 	}
 	config.TCPTimeout, config.PushPullInterval, config.DeadNodeReclaimTime = 2*time.Second, 10*time.Second, time.Second
+	// Half the usual pace, for an idle node's sake. Calls do not wait on gossip: a failed dial declines them at once.
+	config.ProbeInterval, config.ProbeTimeout, config.GossipInterval = 2*time.Second, time.Second, 400*time.Millisecond
 	config.EnableCompression = false // it costs more than the packets do
 	config.Logger = slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug)
 	config.SecretKey, err = hkdf.Key(sha256.New, seed[:], n.Network.ID[:], "noterelay/1/gossip", 32)
