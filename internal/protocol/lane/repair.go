@@ -86,12 +86,30 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 				return false
 			}
 			page.Runs = append(page.Runs, r.Run)
-			cost += r.Size()/3 + host.KeyCost // a body is only copied, which is cheaper than most work on bytes
+			cost += servingCost(&r.Run)
 			return true
 		})
 		l.h.Send(s, from.NodeID, page)
 		return cost
 	})
+}
+
+// A body is only copied, which is cheaper than most work on bytes.
+func servingCost(r *format.Run) int { return r.Size()/3 + host.KeyCost }
+
+// fitWindow keeps about the same work asked for, however small the pages. A wiped replica needs
+// a page of every lane of every past epoch, and few at a time would take thousands of round trips.
+func (l *Lanes) fitWindow(s *host.Shard, page *wire.Runs) {
+	const work, fewest, most = 16 * host.RoundBudget, 64, 1024
+	cost := host.KeyCost
+	for i := range page.Runs {
+		cost += servingCost(&page.Runs[i])
+	}
+	if s.Current() { // it votes already, so live traffic comes first
+		cost = work / fewest * 2
+	}
+	mean := (31*work/l.pulls.Size + cost) / 32
+	l.pulls.Size = min(max(work/mean, fewest), most)
 }
 
 // OnRuns merges a page of a lane.
@@ -112,6 +130,7 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 		l.checkBarriers(ln.shard)
 		l.unsigned = slices.DeleteFunc(l.unsigned, l.confirm)
 	}
+	l.fitWindow(from.Shard, m)
 	if l.pulls.Done(&ln.slot); grows {
 		l.pull(ln)
 	}

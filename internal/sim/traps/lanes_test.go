@@ -5,6 +5,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
 	"noterelay.example/noterelay/internal/wire"
 )
 
@@ -54,4 +55,30 @@ func TestOldLanesReachAReplicaThatHasForgottenThem(t *testing.T) {
 	s.untilVoting(n[1])
 	s.want(n[1].Durable.Holds(notes[0].ID), "it has the oldest lane")
 	s.waiting(n[1], owner, notes...)
+}
+
+func TestAWipedReplicaAsksForManySmallLanesAtOnce(t *testing.T) {
+	s := stage{scene.New(t, sim.Config{Shards: 256}), t}
+	s.Trace = nil // it would take longer than the test
+	for _, via := range s.N {
+		notes := make([]format.Note, 500)
+		for i := range notes {
+			notes[i] = s.NewNote(s.NewKey().Address(), 0)
+		}
+		s.saved(s.Offer(via, notes...))
+	}
+	s.Run(ages)
+	out, most := 0, 0
+	s.watch(func(p sim.Packet) {
+		if sim.Is[*wire.AskRuns](p) {
+			out++
+		} else if sim.Is[*wire.Runs](p) {
+			out--
+		}
+		most = max(most, out)
+	})
+	s.N[2].Wipe()
+	s.N[2].Start()
+	s.Until("it votes", s.N[2].Voting)
+	s.want(most > 200, "hundreds of questions share a round trip")
 }
