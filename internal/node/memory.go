@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	memoryGoal = 750 << 20 // where the collector starts to work harder; with the store's cache, under 1 GiB
+	memoryGoal = 690 << 20 // where the collector starts to work harder; with the store's cache, under 1 GiB
 	gcPercent  = 400
 )
 

@@ -62,7 +62,7 @@ func tableOptions(fs vfs.FS, h *health) *pebble.Options {
 		FormatMajorVersion:         pebble.FormatValueSeparation,
 		DisableWAL:                 true,
 		MemTableSize:               256 << 10, // never written to
-		CacheSize:                  64 << 20,
+		CacheSize:                  48 << 20,
 		LBaseMaxBytes:              256 << 20,
 		MaxManifestFileSize:        4 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 1 },
