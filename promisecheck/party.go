@@ -31,6 +31,7 @@ func (p *party) reopen() *client.Writer {
 	options := client.WriterOptions{
 		State:      filepath.Join(p.scratch, strconv.Itoa(p.folder)),
 		PrivateIDs: !slices.Contains(p.Contested, p.number),
+		Accept:     func(*client.Incoming) bool { return true }, // the judge checks every note
 		OnSign:     p.signed,
 		OnCommit: func(e *client.Event) {
 			add(p.record, &p.Sightings, sighting{now(), "a writer", p.number, e.Number, tagOf(e.Hash)})
