@@ -1,6 +1,9 @@
 package node_test
 
 import (
+	"context"
+	"errors"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -167,6 +170,20 @@ func TestCallsForADeadSiblingAreDeclined(t *testing.T) {
 	r.refused(l.call(nil, &wire.Send{Notes: []format.Note{r.note(key, 8)}}), wire.NotReady, "is down")
 	m.start()
 	p.expectAll(0)
+}
+
+func TestAWriteThatASiblingTookWithItIsInDoubt(t *testing.T) {
+	r := newRig(t, []int{2, 1, 1, 1, 1}, func(c *node.Config) {
+		if c.Index == 1 { // so its answers never leave
+			c.Dial = func(context.Context, int, string) (net.Conn, error) { return nil, errors.New("cut off") }
+		}
+	})
+	p, l := r.newPost(), r.first(0).open()
+	note := r.note(p.keyOn(1, 2), 8)
+	reply := l.call(nil, &wire.Send{Notes: []format.Note{note}})
+	if r.refused(reply, wire.InDoubt, "is down"); !slices.Equal(as[*wire.Problem](r, reply).Notes, []format.NoteID{note.ID}) {
+		t.Fatal("the doubt does not name the note")
+	}
 }
 
 func TestAWaitingFetchEndsWhenItsShardMoves(t *testing.T) {

@@ -20,7 +20,8 @@ import (
 const (
 	maxQueued   = 48 << 20
 	staleAfter  = time.Second
-	peerFrame   = 256 << 10 // where an envelope is cut
+	staleCall   = 5 * time.Second // between siblings, where nothing is sent again
+	peerFrame   = 256 << 10       // where an envelope is cut
 	firstRedial = 10 * time.Millisecond
 	lastRedial  = 500 * time.Millisecond
 	unackedFor  = 3 * time.Second // before a connection counts as broken
@@ -56,12 +57,13 @@ type link struct {
 	wake, alive chan struct{}
 	working     atomic.Bool // it has carried the protocol's messages
 
-	mu     sync.Mutex
-	frames []frame
-	bytes  int
-	closed bool
-	addr   string // last dialled
-	conn   *transport.Conn
+	mu      sync.Mutex
+	frames  []frame
+	bytes   int
+	closed  bool
+	failing bool   // the last dial did
+	addr    string // last dialled
+	conn    *transport.Conn
 }
 
 type frame struct {
@@ -151,7 +153,11 @@ func (l *link) idleAfter() time.Duration {
 func (l *link) hasRoom(now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for len(l.frames) > 0 && now.Sub(l.frames[0].queued) > staleAfter {
+	stale := staleAfter
+	if l.to.Operator == l.self.Operator && !l.failing {
+		stale = staleCall
+	}
+	for len(l.frames) > 0 && now.Sub(l.frames[0].queued) > stale {
 		buffers.Put(l.pop())
 	}
 	return l.bytes < maxQueued && !l.closed
@@ -195,6 +201,9 @@ func (l *link) run() {
 	for attempt, wait := 0, firstRedial; !l.closed && l.await(idle, nil); attempt++ {
 		idle.Reset(l.idleAfter())
 		conn, err := l.dial(attempt)
+		l.mu.Lock()
+		l.failing = err != nil
+		l.mu.Unlock()
 		if err == nil {
 			began := time.Now()
 			if l.write(conn, idle); time.Since(began) > lastRedial {

@@ -6,40 +6,45 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/wire"
 )
 
 const (
-	unreachableFor = time.Second // after a failed dial; a link that has work dials again sooner
-	forgetReads    = 2 * wire.FetchWait
+	unreachableFor = time.Second        // after a failed dial; a link that has work dials again sooner
+	forgetAfter    = 2 * wire.FetchWait // a forwarded call, or its answer, is then taken for lost
 )
 
 // A sibling is a node of this operator that calls are forwarded to.
 type sibling struct {
 	downUntil time.Duration
-	reads     map[host.Caller]forwardedRead
-	sweepAt   time.Duration
+	open      map[host.Caller]forwarded
+	sweeping  bool
 }
 
-// A forwardedRead awaits its answer. One that was declined is kept, so that a late answer is not a second one.
-type forwardedRead struct {
-	at       time.Duration
-	declined bool
+// A forwarded call awaits its answer. The caller cannot see the sibling fail, and
+// would wait on a node that answers its pings, so this one answers in its place.
+type forwarded struct {
+	at    time.Duration
+	write bool
+	notes []format.NoteID // of a Send, still unanswered
 }
 
 func (c *Core) sibling(index uint32) *sibling {
 	s := c.siblings[index]
 	if s == nil {
-		s = &sibling{reads: map[host.Caller]forwardedRead{}}
+		s = &sibling{open: map[host.Caller]forwarded{}}
 		c.siblings[index] = s
 	}
 	return s
 }
 
-func siblingDown() *wire.Problem {
-	return wire.Problemf(wire.NotReady, "this operator's node for that shard is down")
-}
+// SiblingDown is the detail of a Problem that a node makes in place of the sibling that holds the shard.
+const SiblingDown = "this operator's node for that shard is down"
+
+func siblingDown() *wire.Problem { return &wire.Problem{Reason: wire.NotReady, Detail: SiblingDown} }
 
 // forward passes a call to a sibling, or declines it if that is known to be down.
 func (c *Core) forward(to wire.NodeID, caller host.Caller, call *wire.Call) {
@@ -52,38 +57,91 @@ func (c *Core) forward(to wire.NodeID, caller host.Caller, call *wire.Call) {
 		c.h.ReplyNow(caller, problem)
 		return
 	}
-	c.h.TellNow(to, &wire.Forward{Call: *call})
-	switch call.Body.(type) {
-	case *wire.Send, *wire.Claim, *wire.Submit: // once sent it may have been admitted, so it cannot be declined
-	default:
-		s := c.sibling(to.Index)
-		if s.reads[caller] = (forwardedRead{at: c.h.Now}); c.h.Now >= s.sweepAt {
-			s.sweepAt = c.h.Now + forgetReads
-			maps.DeleteFunc(s.reads, func(_ host.Caller, r forwardedRead) bool { return c.h.Now-r.at > forgetReads })
-		}
+	if c.h.TellNow(to, &wire.Forward{Call: *call}); caller.Conn != 0 { // outputs have their own retries
+		c.await(c.sibling(to.Index), caller, call.Body)
 	}
 }
 
-// onAnswer passes a sibling's answer on to the caller.
+func (c *Core) await(s *sibling, caller host.Caller, body codec.Value) {
+	f := s.open[caller]
+	switch m := body.(type) {
+	case *wire.Send:
+		f.write, f.notes = true, slices.Grow(f.notes, len(m.Notes))
+		for i := range m.Notes {
+			f.notes = append(f.notes, m.Notes[i].ID)
+		}
+	case *wire.Claim, *wire.Submit:
+		f.write = true
+	}
+	f.at = c.h.Now
+	if s.open[caller] = f; !s.sweeping {
+		s.sweeping = true
+		c.h.Repeat(forgetAfter/4, func() bool {
+			c.giveUp(s, c.h.Now-forgetAfter)
+			s.sweeping = len(s.open) > 0
+			return s.sweeping
+		})
+	}
+}
+
+// onAnswer passes a sibling's answer on to the caller, unless this node has answered for it.
 func (c *Core) onAnswer(from wire.NodeID, m *wire.Answer) {
 	if m.Conn == 0 {
 		c.outputs.OnReply(&m.Reply)
 		return
 	}
-	caller, reads := host.Caller{Node: c.h.Self, Conn: m.Conn, ID: m.ID}, c.sibling(from.Index).reads
-	if !reads[caller].declined {
-		c.h.ReplyNow(caller, m.Body)
+	caller, open := host.Caller{Node: c.h.Self, Conn: m.Conn, ID: m.ID}, c.sibling(from.Index).open
+	f, found := open[caller]
+	if !found {
+		return
 	}
-	delete(reads, caller)
+	if f.notes = unanswered(f.notes, m.Body); len(f.notes) > 0 {
+		open[caller] = f
+	} else {
+		delete(open, caller)
+	}
+	c.h.ReplyNow(caller, m.Body)
 }
 
-// declineReads ends the reads that wait on a sibling, whose callers would take its silence for an empty mailbox.
-func (c *Core) declineReads(s *sibling) {
+// unanswered removes the notes that a reply answers. A note that was sent twice is answered twice.
+func unanswered(notes []format.NoteID, reply codec.Value) []format.NoteID {
+	var answered []format.NoteID
+	switch m := reply.(type) {
+	case *wire.Problem:
+		answered = m.Notes
+	case *wire.Receipts:
+		answered = make([]format.NoteID, 0, 1) // most are for one note
+		for i := range m.Notes {
+			answered = append(answered, m.Notes[i].ID)
+		}
+	}
+	if len(answered) == 0 || slices.Equal(answered, notes) {
+		return nil
+	}
+	times := make(map[format.NoteID]int, len(answered))
+	for _, id := range answered {
+		times[id]++
+	}
+	return slices.DeleteFunc(notes, func(id format.NoteID) bool {
+		if times[id] == 0 {
+			return false
+		}
+		times[id]--
+		return true
+	})
+}
+
+// giveUp answers the calls that were forwarded up to a time. A write may have been admitted, so it is in doubt.
+func (c *Core) giveUp(s *sibling, upTo time.Duration) {
 	inOrder := func(a, b host.Caller) int { return cmp.Or(cmp.Compare(a.Conn, b.Conn), cmp.Compare(a.ID, b.ID)) }
-	for _, caller := range slices.SortedFunc(maps.Keys(s.reads), inOrder) {
-		if r := s.reads[caller]; !r.declined {
-			s.reads[caller] = forwardedRead{r.at, true}
-			c.h.ReplyNow(caller, siblingDown())
+	for _, caller := range slices.SortedFunc(maps.Keys(s.open), inOrder) {
+		if f := s.open[caller]; f.at <= upTo {
+			problem := siblingDown()
+			if f.write {
+				problem.Reason, problem.Notes = wire.InDoubt, f.notes[:min(len(f.notes), wire.MaxSendNotes)]
+			}
+			delete(s.open, caller)
+			c.h.ReplyNow(caller, problem)
 		}
 	}
 }
@@ -92,7 +150,7 @@ func (c *Core) declineReads(s *sibling) {
 func (c *Core) CannotDial(index uint32) {
 	s := c.sibling(index)
 	s.downUntil = c.h.Now + unreachableFor
-	c.declineReads(s)
+	c.giveUp(s, c.h.Now)
 }
 
 // Unreachable reports whether a node of this operator has just failed to be dialled, and been silent since.

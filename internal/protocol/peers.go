@@ -34,7 +34,7 @@ func (c *Core) freezeIfAsked(m *wire.Message) {
 // Lose takes the news that a peer's connection has ended.
 func (c *Core) Lose(from wire.NodeID) {
 	if c.h.Lose(from); !c.h.Others(from.Operator) {
-		c.declineReads(c.sibling(from.Index))
+		c.giveUp(c.sibling(from.Index), c.h.Now)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim/oracle"
 	"noterelay.example/noterelay/internal/wire"
 )
@@ -65,7 +66,10 @@ func (n *Node) serve(call *Call, frame []byte) {
 func (n *Node) reply(a *wire.Answer) {
 	call := n.w.calls[a.ID-1]
 	n.deliver(call, a.Reply)
-	call.watched.Answered(a.Body)
+	// A forwarder's doubt says no more than a lost connection does. What the holder says is seen as it leaves the holder.
+	if p, failed := a.Body.(*wire.Problem); !failed || p.Reason != wire.InDoubt || p.Detail != protocol.SiblingDown {
+		call.watched.Answered(a.Body)
+	}
 }
 
 func (n *Node) deliver(call *Call, reply wire.Reply) {
