@@ -161,10 +161,8 @@ func (c *cluster) askOperatorsDue(every time.Duration) (unknown []uint8) {
 		if uint8(i) == c.self.Operator || time.Since(f.asked) < wait {
 			continue
 		}
-		if f.unanswered > 0 && f.homes != nil && rand.IntN(2) == 0 {
-			f.contact = f.homes[rand.IntN(len(f.homes))]
-		} else if f.unanswered > 0 && f.seeds > 1 {
-			f.contact = firstSeed + uint32(rand.IntN(f.seeds))
+		if f.unanswered > 0 {
+			f.contact = d.anyNode(uint8(i))
 		}
 		if f.unanswered > 1 && f.homes == nil {
 			unknown = append(unknown, uint8(i))
@@ -174,6 +172,23 @@ func (c *cluster) askOperatorsDue(every time.Duration) (unknown []uint8) {
 		c.notify(wire.NodeID{Operator: uint8(i), Index: f.contact}, topicAskPlacement, slices.Clone(f.digest[:]))
 	}
 	return unknown
+}
+
+// anyNode draws a seed of an operator, a holder of its shards or, before its layout is known, a node that has dialled this one.
+func (d *directory) anyNode(operator uint8) uint32 {
+	f := &d.operators[operator]
+	known := f.homes
+	for id := range d.addresses {
+		if f.homes == nil && id.Operator == operator {
+			known = append(known, id.Index)
+		}
+	}
+	if len(known) > 0 && rand.IntN(2) == 0 {
+		return known[rand.IntN(len(known))]
+	} else if f.seeds > 1 {
+		return firstSeed + uint32(rand.IntN(f.seeds))
+	}
+	return f.contact
 }
 
 func (c *cluster) notify(to wire.NodeID, topic uint8, data []byte) {
