@@ -12,7 +12,7 @@ func TestAnAuditorChecksRootsAndDisclosures(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
 	a, b, idle, auditor := client.GenerateKey(), client.GenerateKey(), client.GenerateKey(), client.GenerateKey()
 	account := &client.Account{Name: "t", Partitions: []client.Address{a.Address(), b.Address(), idle.Address()}, Auditors: []client.Address{auditor.Address()}}
-	payer := w.writer(w.client, a, client.WriterOptions{Account: account, MaxNotes: 1})
+	payer := w.writer(w.client, a, client.WriterOptions{Account: account, MaxNotes: 1, Accept: client.AcceptAll})
 	check(t, errors.Join(payer.Claim(ctx), w.writer(w.client, b, client.WriterOptions{Account: account}).Claim(ctx)))
 	since := must(w.client.Audit(ctx, auditor, account, nil, nil))
 
@@ -22,7 +22,7 @@ func TestAnAuditorChecksRootsAndDisclosures(t *testing.T) {
 	for range 300 {
 		expect(t, <-results, client.Saved)
 	}
-	payee := w.writer(w.client, b, client.WriterOptions{}) // learns its account from the chain
+	payee := w.writer(w.client, b, client.WriterOptions{Accept: client.AcceptFrom(account.ID(w.Network))}) // learns its account from the chain
 	w.eventually("the outputs", func() bool { check(t, payee.Receive(ctx)); return payee.State().Balances.Of("USD").Equals64(300) })
 	w.eventually("the root", func() bool {
 		return must(w.client.Root(ctx, auditor, account)).Height() == payer.State().Number+payee.State().Number

@@ -34,7 +34,8 @@ func Example() {
 	sent, err := outbox.Send(ctx, "deposit-1", client.Payment{To: deskKey.Address(), Asset: "USD", Amount: 125})
 	fmt.Println(sent.Outcome, err)
 
-	desk := must(c.OpenWriter(ctx, deskKey, client.WriterOptions{State: state}))
+	accept := client.AcceptFrom(client.Hash{}, alice.Address()) // a desk in an account gives account.ID(c.Network())
+	desk := must(c.OpenWriter(ctx, deskKey, client.WriterOptions{State: state, Accept: accept}))
 	if err := desk.Receive(ctx); err != nil {
 		log.Fatal(err)
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/ledger"
 	"noterelay.example/noterelay/internal/seal"
 )
 
@@ -50,10 +49,11 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	defer box.close()
 	operator := make(chan int, 1)
 	if err := w.await(ctx, func() bool {
-		if w.claim.held {
+		ready := w.claim.held && w.mayReceive()
+		if ready {
 			operator <- w.route.operator
 		}
-		return w.claim.held
+		return ready
 	}); err != nil {
 		return false, err
 	}
@@ -135,12 +135,4 @@ func (w *Writer) open(a *arrivals, opener func() *seal.Opener) {
 		}
 	}
 	a.sealed = nil
-}
-
-func (w *Writer) decide(note *Incoming) {
-	if !w.options.Accept(note) {
-		note.Discarded = cmp.Or(note.Discarded, "the application turned it down")
-	} else if err := ledger.CheckAsset(note.Asset, note.Amount); err != nil {
-		note.Discarded = err.Error()
-	}
 }

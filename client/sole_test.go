@@ -17,7 +17,7 @@ func TestASoleWriterWithDefaultOptionsGetsTrueOutcomes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, ctx := newWorld(t), t.Context()
-			key, payee, options := c.fund(w, 50), client.GenerateKey(), client.WriterOptions{State: t.TempDir()}
+			key, payee, options := c.fund(w, 50), client.GenerateKey(), client.WriterOptions{State: t.TempDir(), Accept: client.AcceptAll}
 			writer := w.writer(w.client, key, options)
 			expect(t, result(writer.Pay(ctx, "first", usd(payee, 51))), client.Refused, client.ErrOverdraft)
 

@@ -19,7 +19,7 @@ func TestOverdraftsDoNotStarveFollow(t *testing.T) {
 	for _, r := range w.client.SendNotes(ctx, notes...) {
 		check(t, r.Err)
 	}
-	writer := w.writer(w.client, key, client.WriterOptions{})
+	writer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll})
 	check(t, writer.Claim(ctx))
 	go func() { _ = writer.Follow(ctx) }()
 	saved, ticker := make(chan struct{}, 1), time.NewTicker(20*time.Millisecond)

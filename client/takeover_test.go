@@ -13,7 +13,7 @@ import (
 func (w *world) desk(amount uint64) client.Key {
 	key := client.GenerateKey()
 	w.send(usd(key, amount))
-	writer := w.writer(w.client, key, client.WriterOptions{Account: &client.Account{Partitions: []client.Address{key.Address()}}})
+	writer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll, Account: &client.Account{Partitions: []client.Address{key.Address()}}})
 	check(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
 	return key
 }
@@ -80,7 +80,7 @@ func TestOnlyAWriterThatCanKnowRefusesAKey(t *testing.T) {
 
 	// The old writer has not heard of the takeover, and by its own books cannot afford the payment.
 	w.send(usd(key, 10))
-	newer := w.writer(w.client, key, client.WriterOptions{})
+	newer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll})
 	check(t, newer.Receive(ctx))
 	paid := must(newer.Pay(ctx, "a", usd(payee, 15)))
 	for range 2 {

@@ -26,7 +26,9 @@ type WriterOptions struct {
 	// Without a majority, a bound chain's keyed payment is then refused, and not in doubt, unless the writer is fenced.
 	PrivateIDs bool
 	// Accept decides whether an opened note is credited, or consumed as discarded.
-	// Nil accepts all. It may change the note, say to drop a Memo from the event log.
+	// A chain that is bound to an account needs one, such as AcceptFrom's: without it,
+	// Receive and Follow stop the writer with ErrInvalid. On a lone chain, nil accepts all.
+	// It may change the note, say to drop a Memo from the event log.
 	// It may see a note again that was not committed, so act on events instead.
 	Accept func(*Incoming) bool
 	// Opaque neither seals nor opens: a Memo is a note's raw bytes. Accept sees

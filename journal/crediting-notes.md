@@ -11,3 +11,7 @@
 
 The price is that an honest outside payer is debited while the desk credits nothing. That mistake can be mended, since the event
 keeps the sender and the amount, and a listed key can send the same again. Value that was minted and paid out cannot be called back.
+
+**The Go library** credited everything when `Accept` was nil, on a desk's chain too. Taking the daemon's rule as its default would have
+had existing programs spend their deposits uncredited, with no error. Stopping only at an outsider's note would pass in tests, and let
+a stranger stop the desk later. So a bound chain with no `Accept` stops at its first `Receive` or `Follow`, before it reads a note.

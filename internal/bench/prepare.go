@@ -101,7 +101,7 @@ func (r *run) openDesks(ctx context.Context) error {
 func (r *run) fund(ctx context.Context, d *desk) error {
 	c := r.newClient()
 	defer c.Close()
-	before, err := receive(ctx, c, d.key, client.WriterOptions{Account: r.Account, Opaque: r.Opaque})
+	before, err := receive(ctx, c, d.key, client.WriterOptions{Account: r.Account, Opaque: r.Opaque, Accept: client.AcceptAll})
 	if err != nil {
 		return err
 	}

@@ -38,8 +38,12 @@ func (s *session) creditPolicy() (policy deskd.Policy, stated bool, err error) {
 // states nothing credits every note, since its balance is nobody's business but its own.
 func (s *session) applyCreditPolicy(options *client.WriterOptions) error {
 	policy, stated, err := s.creditPolicy()
-	if err != nil || policy.Anyone {
+	if err != nil {
 		return err
+	}
+	if policy.Anyone {
+		options.Accept = client.AcceptAll
+		return nil
 	}
 	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
 	if err != nil {

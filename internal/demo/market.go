@@ -61,7 +61,7 @@ func (m *market) openDesk(keyFile string) error {
 	if err != nil {
 		return err
 	}
-	writer, err := m.traders.OpenWriter(m.ctx, key, client.WriterOptions{OnCommit: m.book.committed})
+	writer, err := m.traders.OpenWriter(m.ctx, key, client.WriterOptions{Accept: client.AcceptAll, OnCommit: m.book.committed})
 	if err != nil {
 		return err
 	}

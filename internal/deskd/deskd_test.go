@@ -114,7 +114,7 @@ func TestOnlyTheAccountAndListedSendersAreCredited(t *testing.T) {
 	w.send(w.other, w.key, 300) // a fellow desk's direct note debits nothing either
 	w.send(stranger, stranger, 4000)
 	for amount, from := range map[uint64]client.Key{4000: stranger, 500: w.other} {
-		writer := must(w.client.OpenWriter(ctx, from, client.WriterOptions{}))
+		writer := must(w.client.OpenWriter(ctx, from, client.WriterOptions{Accept: client.AcceptAll}))
 		check(t, writer.Receive(ctx))
 		must(writer.Pay(ctx, "", usd(w.key, amount)))
 		check(t, writer.Close())

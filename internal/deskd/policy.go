@@ -6,18 +6,15 @@ import (
 	"noterelay.example/noterelay/client"
 )
 
-// A Policy says whose notes a desk credits. The zero value credits only what the
-// desks of its own account paid, since only that is known to have been debited
-// from the same books. A direct note debits nothing, and an outside chain can
-// credit itself any amount before it pays.
+// A Policy says whose notes a desk credits. The zero value credits only what the desks of its own account paid.
 type Policy struct {
 	Anyone  bool
-	Senders map[client.Address]bool
+	Senders []client.Address
 }
 
 // ParsePolicy reads a list of addresses, which may hold the words "anyone" and "none".
 func ParsePolicy(senders []string) (Policy, error) {
-	policy := Policy{Senders: map[client.Address]bool{}}
+	var policy Policy
 	for _, sender := range senders {
 		if sender == "anyone" || sender == "none" {
 			policy.Anyone = policy.Anyone || sender == "anyone"
@@ -27,7 +24,7 @@ func ParsePolicy(senders []string) (Policy, error) {
 		if err != nil {
 			return Policy{}, fmt.Errorf("%w; give a sender's address, or the word anyone or none", err)
 		}
-		policy.Senders[address] = true
+		policy.Senders = append(policy.Senders, address)
 	}
 	return policy, nil
 }
@@ -36,9 +33,12 @@ const untrusted = "the sender is outside the account, and not listed with --cred
 
 // Accept returns the client.WriterOptions.Accept of a partition in this account, or with zero in none.
 func (p Policy) Accept(account client.Hash) func(*client.Incoming) bool {
+	if p.Anyone {
+		return client.AcceptAll
+	}
+	backed := client.AcceptFrom(account, p.Senders...)
 	return func(note *client.Incoming) bool {
-		colleague := account != (client.Hash{}) && !note.Direct() && note.Stamp.Account == account
-		if note.Amount == 0 || p.Anyone || p.Senders[note.From] || colleague {
+		if backed(note) {
 			return true
 		}
 		note.Discarded = untrusted

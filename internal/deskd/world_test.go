@@ -54,7 +54,7 @@ func newWorld(t testing.TB) *world {
 	account := &client.Account{Partitions: []client.Address{w.key.Address(), w.other.Address()}}
 	for _, key := range []client.Key{w.key, w.other} {
 		w.send(w.bank, key, 1000)
-		writer := must(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Account: account}))
+		writer := must(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Account: account, Accept: client.AcceptAll}))
 		check(t, errors.Join(writer.Claim(t.Context()), writer.Receive(t.Context()), writer.Close()))
 	}
 	return w

@@ -29,7 +29,7 @@ func gather(t *testing.T) (Verifier, *NoteReceipt, *format.Stretch, []codec.Valu
 	defer c.Close()
 	account := &client.Account{Partitions: []client.Address{{1}, key.Address(), {2}}}
 	sent := c.SendNotes(ctx, must(client.Seal(c.Network(), key, client.Payment{To: key.Address(), Asset: "USD", Amount: 7})))[0]
-	writer := must(c.OpenWriter(ctx, key, client.WriterOptions{Account: account}))
+	writer := must(c.OpenWriter(ctx, key, client.WriterOptions{Account: account, Accept: client.AcceptAll}))
 	must(0, errors.Join(sent.Err, writer.Receive(ctx), writer.Close()))
 	root := must(c.Root(ctx, key, account))
 	for root.Height() < writer.State().Number {

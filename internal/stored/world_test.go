@@ -91,7 +91,7 @@ func (w *world) connect(via ...int) *client.Client {
 }
 
 func (w *world) writer(name string, account *client.Account) *client.Writer {
-	return must(w.client.OpenWriter(w.t.Context(), w.key(name), client.WriterOptions{State: w.path("state"), Account: account}))
+	return must(w.client.OpenWriter(w.t.Context(), w.key(name), client.WriterOptions{State: w.path("state"), Account: account, Accept: client.AcceptAll}))
 }
 
 func (w *world) payment(n note) client.Payment {

@@ -1,0 +1,48 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+)
+
+func TestADeskWithNoAcceptConsumesNothing(t *testing.T) {
+	w, ctx, key := newWorld(t), t.Context(), client.GenerateKey()
+	account := &client.Account{Partitions: []client.Address{key.Address()}}
+	w.send(usd(key, 5))
+
+	founder := w.writer(w.client, key, client.WriterOptions{Account: account})
+	if err := founder.Receive(ctx); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("a new desk got %v", err)
+	}
+	check(t, w.writer(w.client, key, client.WriterOptions{Account: account}).Claim(ctx))
+	standby := w.writer(w.client, key, client.WriterOptions{}) // learns its account from the chain
+	if err := standby.Follow(ctx); !errors.Is(err, client.ErrInvalid) || !errors.Is(standby.Err(), client.ErrInvalid) {
+		t.Fatalf("a standby got %v, and stopped with %v", err, standby.Err())
+	}
+	w.expectBalance(key, 0)
+
+	check(t, w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll}).Receive(ctx))
+	w.expectBalance(key, 5)
+}
+
+func TestAcceptFromCreditsOnlyWhatIsBacked(t *testing.T) {
+	account, bank, stranger := client.Hash{1}, client.Address{1}, client.Address{2}
+	for name, c := range map[string]struct {
+		account client.Hash
+		note    client.Incoming
+		want    bool
+	}{
+		"a message":                 {account, client.Incoming{From: stranger}, true},
+		"a listed sender":           {account, client.Incoming{From: bank, Amount: 1}, true},
+		"a colleague":               {account, client.Incoming{From: stranger, Amount: 1, Stamp: &client.Stamp{Account: account}}, true},
+		"a direct note":             {account, client.Incoming{From: stranger, Amount: 1}, false},
+		"another account's desk":    {account, client.Incoming{From: stranger, Amount: 1, Stamp: &client.Stamp{Account: client.Hash{2}}}, false},
+		"one lone chain to another": {client.Hash{}, client.Incoming{From: stranger, Amount: 1, Stamp: &client.Stamp{}}, false},
+	} {
+		if got := client.AcceptFrom(c.account, bank)(&c.note); got != c.want {
+			t.Errorf("%s: credited is %v", name, got)
+		}
+	}
+}
