@@ -32,6 +32,49 @@ func commitsStay(f *facts, complain complaint) {
 	}
 }
 
+// Once another writer has committed after it, a writer commits no more.
+func theFencedStayFenced(f *facts, complain complaint) {
+	for partition, chain := range f.Chains {
+		last := map[int]uint64{}
+		for _, l := range chain {
+			s := f.steps[l.Hash]
+			if s == nil {
+				continue
+			}
+			if before, ok := last[s.Writer]; ok && before+1 != l.Number {
+				complain("writer %d of partition %d lost the chain after %d, and committed %d", s.Writer, partition, before, l.Number)
+			}
+			last[s.Writer] = l.Number
+		}
+	}
+}
+
+func twinsDoNotLockAChain(f *facts, complain complaint) {
+	times := map[stream][]moment{}
+	for _, desk := range f.Contested {
+		times[stream{desk: desk}] = []moment{f.Load.Start, f.Load.End}
+	}
+	for at, seen := range f.firstSightings() {
+		if s := (stream{desk: at.partition}); times[s] != nil && f.Load.Start < seen && seen < f.Load.End {
+			times[s] = append(times[s], seen)
+		}
+	}
+	f.eachGap(times, func(s stream, gap span, length moment) {
+		if length > longestStall {
+			complain("desk %d was seen to commit nothing from %v to %v", s.desk, gap.Start, gap.End)
+		}
+	})
+}
+
+// A state folder's event log is its chain, through any crashes.
+func eventLogsAreWhole(f *facts, complain complaint) {
+	for partition, events := range f.EventLogs {
+		if !slices.EqualFunc(events, f.Chains[partition], func(hash tag, l link) bool { return hash == l.Hash }) {
+			complain("the %d events of partition %d are not its %d transitions", len(events), partition, f.length(partition))
+		}
+	}
+}
+
 func operatorsAgree(f *facts, complain complaint) {
 	if want := f.Operators * (f.Desks + f.Vaults); len(f.Endings) != want {
 		complain("%d of %d final reads were answered", len(f.Endings), want)

@@ -32,6 +32,10 @@ func (f *facts) eachStall(visit func(s stream, gap span, length moment)) {
 			times[s] = append(times[s], w.End)
 		}
 	}
+	f.eachGap(times, visit)
+}
+
+func (f *facts) eachGap(times map[stream][]moment, visit func(s stream, gap span, length moment)) {
 	for s, list := range times {
 		slices.Sort(list)
 		for i := 1; i < len(list); i++ {
@@ -59,8 +63,8 @@ func (f *facts) duringOutage(call span) bool {
 
 func outagesRefuse(f *facts, complain complaint) {
 	for _, w := range f.Writes {
-		// A desk with twins cannot tell a first try from a repeat of what a twin paid.
-		excused := w.Killed || w.Outcome == inDoubt && slices.Contains(f.Contested, w.From)
+		// Without PrivateIDs, a desk cannot tell a first try from a repeat of what a twin paid.
+		excused := w.Killed || w.Outcome == inDoubt && f.sharesIDs(w.From)
 		if !w.Repeat && !excused && w.Outcome != refused && f.duringOutage(w.span) {
 			complain("note %d from %d, first tried at %v with no majority, ended %s: %q", w.Serial, w.From, w.Start, w.Outcome, w.Err)
 		}
@@ -68,6 +72,15 @@ func outagesRefuse(f *facts, complain complaint) {
 	for _, root := range f.Roots {
 		if f.duringOutage(root.span) {
 			complain("operator %d served a latest root at %v, with no majority", root.Operator, root.End)
+		}
+	}
+}
+
+// A writer that allows for a standby cannot know, with no majority, that a key was not paid.
+func outagesLeaveKeysOpen(f *facts, complain complaint) {
+	for _, w := range f.Writes {
+		if !w.Repeat && f.sharesIDs(w.From) && w.Outcome != inDoubt && f.duringOutage(w.span) {
+			complain("payment %d from %d, first tried at %v with no majority, ended %s: %q", w.Serial, w.From, w.Start, w.Outcome, w.Err)
 		}
 	}
 }
@@ -100,6 +113,9 @@ func paymentsAreWhole(f *facts, complain complaint) {
 		paid := f.paid[w.Serial]
 		if w.Outcome == saved && !slices.ContainsFunc(paid, func(u use) bool { return u.place == place{w.From, w.Number} }) {
 			complain("payment %d was saved as transition %d of desk %d, which does not hold it", w.Serial, w.Number, w.From)
+		}
+		if w.PaidAs != 0 && paid != nil && w.PaidAs != paid[0].Note {
+			complain("payment %d was reported saved as a note that desk %d did not pay", w.Serial, w.From)
 		}
 		if paid == nil && (listed[w.Serial] || f.consumed[w.Serial] != nil) {
 			complain("payment %d was delivered, and desk %d was never debited", w.Serial, w.From)

@@ -55,6 +55,12 @@ func (r *run) drain(ctx context.Context) {
 		})
 	})
 	stage("consume everything", func() error { return r.consume(ctx) })
+	stage("read the event logs", func() (err error) {
+		for _, p := range r.parties {
+			err = errors.Join(err, p.readEvents())
+		}
+		return err
+	})
 	for _, p := range r.parties {
 		p.retire()
 	}

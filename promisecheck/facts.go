@@ -22,7 +22,9 @@ type facts struct {
 	acked    map[uint64]moment // when it was first reported saved
 	consumed map[uint64][]use
 	paid     map[uint64][]use
+	steps    map[tag]*step
 	balances []int64
+	history  map[place]int64 // the balance after each transition
 	unsigned []place
 }
 
@@ -30,6 +32,7 @@ func gather(r *record) *facts {
 	f := &facts{
 		record: r, offered: map[uint64]*write{}, acked: map[uint64]moment{},
 		consumed: map[uint64][]use{}, paid: map[uint64][]use{}, balances: make([]int64, r.Desks+r.Vaults),
+		steps: map[tag]*step{}, history: map[place]int64{},
 	}
 	for i := range r.Writes {
 		w := &r.Writes[i]
@@ -40,15 +43,15 @@ func gather(r *record) *facts {
 			f.acked[w.Serial] = w.End
 		}
 	}
-	steps := map[tag]*step{}
 	for i := range r.Steps {
-		if s := &r.Steps[i]; steps[s.Hash] == nil {
-			steps[s.Hash] = s
+		if s := &r.Steps[i]; f.steps[s.Hash] == nil {
+			f.steps[s.Hash] = s
 		}
 	}
 	for partition, chain := range r.Chains {
 		for _, l := range chain {
-			f.apply(place{partition, l.Number}, steps[l.Hash])
+			f.apply(place{partition, l.Number}, f.steps[l.Hash])
+			f.history[place{partition, l.Number}] = f.balances[partition]
 		}
 	}
 	return f
@@ -82,6 +85,18 @@ func (f *facts) length(partition int) uint64 {
 		return 0
 	}
 	return uint64(len(f.Chains[partition]))
+}
+
+// firstSightings is when each transition was first known to be committed.
+func (f *facts) firstSightings() map[place]moment {
+	first := map[place]moment{}
+	for _, s := range f.Sightings {
+		at := place{s.Partition, s.Number}
+		if earlier, ok := first[at]; !ok || s.At < earlier {
+			first[at] = s.At
+		}
+	}
+	return first
 }
 
 // listed is the serials that any inbox showed.

@@ -23,18 +23,25 @@ var promises = []struct {
 	{"1. An acknowledged note is durable on a majority of operators, and survives any minority of crashes.", []check{
 		{"receipts verify", receiptsVerify},
 		{"inboxes miss nothing", inboxesMissNothing},
+		{"delivered notes stay", deliveredNotesStay},
 	}},
 	{"2. A note is delivered at least once, and consumed at most once.", []check{
 		{"all is consumed", allIsConsumed},
 		{"nothing happens twice", nothingHappensTwice},
 		{"notes arrive as sent", notesArriveAsSent},
 		{"balances add up", balancesAddUp},
+		{"nobody overdraws", nobodyOverdraws},
+		{"stamps name the payer", stampsNameThePayer},
+		{"fates are true", fatesAreTrue},
 	}},
 	{"3. A chain has no gaps or forks. A conflicting transition is refused, never merged.", []check{
 		{"chains link up", chainsLinkUp},
 		{"writers signed all", writersSignedAll},
 		{"commits stay", commitsStay},
 		{"operators agree", operatorsAgree},
+		{"the fenced stay fenced", theFencedStayFenced},
+		{"twins do not lock a chain", twinsDoNotLockAChain},
+		{"event logs are whole", eventLogsAreWhole},
 	}},
 	{"4. A published root folds only committed sub-roots. Roots may lag, but never go back.", []check{
 		{"leaves are committed", leavesAreCommitted},
@@ -45,6 +52,7 @@ var promises = []struct {
 	{"5. With a majority, writes continue. Without one they are refused, not half-applied.", []check{
 		{"writes continue", writesContinue},
 		{"outages refuse", outagesRefuse},
+		{"outages leave keys open", outagesLeaveKeysOpen},
 		{"refusals are final", refusalsAreFinal},
 		{"twins' refusals are final", twinsRefusalsAreFinal},
 		{"payments are whole", paymentsAreWhole},
@@ -90,7 +98,10 @@ func (f *facts) counts() map[string]int {
 		"notes offered": len(f.offered), "notes acknowledged": len(f.acked), "notes consumed": len(f.consumed),
 		"notes paid": len(f.paid), "reads of a root": len(f.Roots), "reads of an inbox": len(f.Inboxes),
 		"audits": f.Audits, "outages": len(f.Outages), "transitions signed": len(f.Steps),
-		"seconds of load": int((f.Load.End - f.Load.Start) / second),
+		"seconds of load": int((f.Load.End - f.Load.Start) / second), "reads of a fate": len(f.Fates), "event logs": len(f.EventLogs),
+	}
+	for _, h := range f.Holdings {
+		counts["balances from "+h.By]++
 	}
 	for _, chain := range f.Chains {
 		counts["transitions committed"] += len(chain)
@@ -101,6 +112,8 @@ func (f *facts) counts() map[string]int {
 			counts["repeats"]++
 		case w.Killed:
 			counts["first tries whose writer was killed"]++
+		case w.Amount == overdraft:
+			counts["overdrafts tried"]++
 		case f.duringOutage(w.span):
 			counts["first tries in an outage, "+w.Outcome]++
 		default:
@@ -116,7 +129,10 @@ func (f *facts) counts() map[string]int {
 
 func thereIsEvidence(f *facts, complain complaint) {
 	counts := f.counts()
-	for _, name := range []string{"notes acknowledged", "notes consumed", "notes paid", "repeats", "reads of a root", "reads of an inbox", "audits"} {
+	for _, name := range []string{
+		"notes acknowledged", "notes consumed", "notes paid", "repeats", "reads of a root", "reads of an inbox", "audits",
+		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
+	} {
 		if counts[name] == 0 {
 			complain("the record has no %s", name)
 		}

@@ -28,11 +28,14 @@ func honest() *record {
 		Steps: []step{
 			{At: 2 * second, Partition: 0, Hash: 11, Received: []item{one}},
 			{At: 3 * second, Partition: 0, Hash: 12, Paid: []item{two}},
-			{At: 5 * second, Partition: 1, Hash: 21, Received: []item{two}},
+			{At: 5 * second, Partition: 1, Hash: 21, Received: []item{two}, Stamps: []stamp{{2, 0, 2}}},
 			{At: 5 * second, Partition: 1, Hash: 22, Received: []item{two}}, // a beaten twin's
 			{At: 21 * second, Partition: 2, Hash: 31, Received: []item{three}},
 		},
-		Sightings: []sighting{{Partition: 1, Number: 1, Hash: 21}},
+		Sightings: []sighting{{At: 6 * second, Partition: 1, Number: 1, Hash: 21}},
+		Holdings:  []holding{{"a reader", 0, 1, 100}, {"a disclosure", 0, 2, 93}},
+		Fates:     []fateRead{{at(3, 4), 0, 2, false}, {at(7, 8), 0, 2, true}},
+		EventLogs: map[int][]tag{0: {11, 12}},
 		Roots:     []rootRead{{span: at(2, 3), Leaves: []link{a1, {}}}, {span: at(6, 7), Leaves: []link{leaf2, b1}}},
 		Inboxes:   []inboxRead{{span: at(7, 8), Partition: 2, Serials: []uint64{3}}},
 		Chains:    [][]link{{a1, a2}, {b1}, {v1}},
@@ -84,6 +87,25 @@ var doctorings = []struct {
 	{"payments are whole", "another transition", func(r *record) { r.Writes[1].Number = 1 }},
 	{"payments are whole", "no debit", func(r *record) { r.Steps[1].Paid, r.Writes[1].Outcome = nil, "in_doubt" }},
 	{"the drain finishes", "a stuck drain", func(r *record) { r.Unfinished = []string{"stuck"} }},
+	{"delivered notes stay", "a payment that vanishes", func(r *record) {
+		r.Inboxes = append(r.Inboxes, inboxRead{at(3, 3), 0, 1, []uint64{2}}, inboxRead{at(4, 4), 0, 1, nil})
+	}},
+	{"nothing happens twice", "shown twice in a read", func(r *record) { r.Inboxes[0].Serials = []uint64{3, 3} }},
+	{"balances add up", "a wrong disclosure", func(r *record) { r.Holdings[1].Balance = 100 }},
+	{"nobody overdraws", "an overdraft", func(r *record) { r.Steps[1].Paid[0].Amount = 101 }},
+	{"stamps name the payer", "another transition", func(r *record) { r.Steps[2].Stamps[0].Number = 1 }},
+	{"stamps name the payer", "a stamped direct note", func(r *record) { r.Steps[0].Stamps = []stamp{{1, 1, 1}} }},
+	{"fates are true", "consumed too early", func(r *record) { r.Fates[0].Consumed = true }},
+	{"fates are true", "a forgotten consumption", func(r *record) { r.Fates[1].Consumed = false }},
+	{"the fenced stay fenced", "a writer that is back", func(r *record) {
+		r.Steps[1].Writer = 1
+		r.Steps, r.Chains[0] = append(r.Steps, step{Hash: 13}), append(r.Chains[0], link{3, 13, 12, 95})
+	}},
+	{"twins do not lock a chain", "a locked chain", func(r *record) { r.Outages = nil }},
+	{"event logs are whole", "a lost event", func(r *record) { r.EventLogs[0] = []tag{12} }},
+	{"event logs are whole", "a repeated event", func(r *record) { r.EventLogs[0] = []tag{11, 11, 12} }},
+	{"outages leave keys open", "a default writer's refusal", func(r *record) { r.Plain, r.Writes[3].From = []int{0}, 0 }},
+	{"payments are whole", "another note", func(r *record) { r.Writes[1].PaidAs = 999 }},
 	{"there is evidence", "no roots", func(r *record) { r.Roots = nil }},
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	desks   = 8
+	desks   = 10
 	vaults  = 4 // lone wallets that consume nothing until the drain
 	wallets = 4
 	asset   = "USD"
@@ -50,7 +50,10 @@ func newRun(networkFile, tokenFile, scratch string) (*run, error) {
 		return nil, err
 	}
 	r := &run{
-		record:  &record{Operators: len(network.Operators), Desks: desks, Vaults: vaults, Contested: []int{desks - 2, desks - 1}},
+		record: &record{
+			Operators: len(network.Operators), Desks: desks, Vaults: vaults,
+			Plain: []int{desks - 4, desks - 3}, Contested: []int{desks - 2, desks - 1}, EventLogs: map[int][]tag{},
+		},
 		network: network, token: token, scratch: scratch, auditor: client.GenerateKey(), index: map[client.Address]int{},
 	}
 	for range desks + vaults {
@@ -141,6 +144,9 @@ func (r *run) execute(ctx context.Context, rate float64, during func() error) er
 		workers.Go(func() { every(load, time.Second, func() { r.browse(load, operator) }) })
 	}
 	workers.Go(func() { r.keepAuditing(load) })
+	workers.Go(func() {
+		every(load, time.Second, func() { r.readBalances(load, rand.IntN(r.Operators), rand.IntN(desks)) })
+	})
 	workers.Go(func() { every(load, time.Second, func() { r.repeatDoubtful(int(rate)) }) })
 	err := during()
 	r.Load.End = now()
@@ -171,6 +177,9 @@ func (r *run) begin(w write) func(client.Result) {
 	r.open.Add(1)
 	return func(result client.Result) {
 		w.End, w.Outcome, w.Number = now(), result.Outcome.String(), result.Number
+		if w.From != outside && result.Outcome == client.Saved {
+			w.PaidAs = tagOf(result.NoteID)
+		}
 		if result.Err != nil {
 			w.Killed = result.Outcome == client.InDoubt && errors.Is(result.Err, client.ErrClosed)
 			w.Err = result.Err.Error()
@@ -209,7 +218,10 @@ func (r *run) post(c *client.Client, notes []client.Note, items []item, repeat b
 				add(r.record, &r.BadReceipts, fmt.Sprintf("note %d: %v", serial, err))
 			}
 			if !repeat && serial%10 == 1 {
-				r.duplicate(again)
+				r.later(func(operator int) { again(r.via[operator]) })
+			}
+			if !repeat && serial%50 == 2 {
+				r.later(func(operator int) { r.readFate(operator, items[i], notes[i].ID) })
 			}
 		case client.InDoubt:
 			// A quarter are abandoned, and may take effect or not.
@@ -220,13 +232,13 @@ func (r *run) post(c *client.Client, notes []client.Note, items []item, repeat b
 	})
 }
 
-// duplicate sends a saved note again through any one operator: at once, racing
-// its consumption, or seconds after it.
-func (r *run) duplicate(again func(*client.Client)) {
+// later follows up a saved note at any one operator: at once, racing its
+// consumption, or seconds after it.
+func (r *run) later(do func(operator int)) {
 	r.open.Add(1)
 	time.AfterFunc(time.Duration(rand.IntN(2))*rand.N(5*time.Second), func() {
 		defer r.open.Done()
-		again(r.via[rand.IntN(r.Operators)])
+		do(rand.IntN(r.Operators))
 	})
 }
 

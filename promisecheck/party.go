@@ -12,7 +12,10 @@ import (
 	"noterelay.example/noterelay/client"
 )
 
-const crashingDesk = 0
+// One desk with PrivateIDs crashes again and again, and so does one without.
+var crashingDesks = []int{0, desks - 4}
+
+const overdraft = 1 << 50 // more than a run sends in all
 
 // A party is the owner of one partition, and the writers that it has started.
 type party struct {
@@ -28,13 +31,15 @@ type party struct {
 
 // reopen starts a writer on the party's current state folder.
 func (p *party) reopen() *client.Writer {
+	writer := len(p.writers) // only one goroutine at a time reopens
 	options := client.WriterOptions{
 		State:      filepath.Join(p.scratch, strconv.Itoa(p.folder)),
-		PrivateIDs: !slices.Contains(p.Contested, p.number),
+		PrivateIDs: !p.sharesIDs(p.number),
 		Accept:     func(*client.Incoming) bool { return true }, // the judge checks every note
-		OnSign:     p.signed,
+		OnSign:     func(e *client.Event) { p.signed(writer, e) },
 		OnCommit: func(e *client.Event) {
 			add(p.record, &p.Sightings, sighting{now(), "a writer", p.number, e.Number, tagOf(e.Hash)})
+			p.held("a writer", p.number, e.Number, e.Balances)
 		},
 	}
 	if p.number < desks {
@@ -47,10 +52,13 @@ func (p *party) reopen() *client.Writer {
 	return w
 }
 
-func (p *party) signed(e *client.Event) {
-	s := step{At: now(), Partition: p.number, Hash: tagOf(e.Hash)}
+func (p *party) signed(writer int, e *client.Event) {
+	s := step{At: now(), Partition: p.number, Hash: tagOf(e.Hash), Writer: writer}
 	for _, n := range e.Received {
 		s.Received = append(s.Received, item{serialOf(n.Memo), tagOf(n.ID), p.number, n.Amount})
+		if !n.Direct() {
+			s.Stamps = append(s.Stamps, stamp{serialOf(n.Memo), p.index[n.Stamp.Partition], n.Stamp.Number})
+		}
 	}
 	for _, n := range e.Paid {
 		s.Paid = append(s.Paid, item{serialOf(n.Memo), tagOf(n.NoteID), p.index[n.To], n.Amount})
@@ -85,14 +93,14 @@ func (p *party) follow(ctx context.Context, w *client.Writer) {
 	})
 }
 
-// trade consumes and pays until ctx ends. Every few seconds the crashing desk
+// trade consumes and pays until ctx ends. Every few seconds a crashing desk
 // restarts from its folder, and a contested desk gets a twin with only the key.
 func (p *party) trade(ctx context.Context, rate float64) {
 	p.follow(ctx, p.newest())
 	p.followers.Go(func() {
 		every(ctx, 4*time.Second, func() {
 			switch {
-			case p.number == crashingDesk:
+			case slices.Contains(crashingDesks, p.number):
 				p.newest().Crash()
 			case slices.Contains(p.Contested, p.number):
 				p.folder++
@@ -100,6 +108,12 @@ func (p *party) trade(ctx context.Context, rate float64) {
 				return
 			}
 			p.follow(ctx, p.reopen())
+		})
+	})
+	p.followers.Go(func() {
+		every(ctx, time.Second, func() {
+			it, payment := p.newItem(overdraft)
+			p.pay(p.rival(), it, payment, false)
 		})
 	})
 	offer(ctx, rate, func(due int) {
@@ -121,6 +135,22 @@ func (p *party) pay(w *client.Writer, it item, payment client.Payment, repeat bo
 			add(p.record, &p.doubtful, func() { p.pay(p.newest(), it, payment, true) })
 		}
 	})
+}
+
+// readEvents records the event log, if all the party's writers shared one.
+func (p *party) readEvents() error {
+	if p.folder > 0 {
+		return nil
+	}
+	hashes := []tag{}
+	for e, err := range p.newest().Events(0) {
+		if err != nil {
+			return err
+		}
+		hashes = append(hashes, tagOf(e.Hash))
+	}
+	p.EventLogs[p.number] = hashes
+	return nil
 }
 
 // retire closes all the party's writers.

@@ -65,6 +65,37 @@ func (r *run) browse(ctx context.Context, operator int) {
 	_, _ = r.readHead(ctx, operator, rand.IntN(desks))
 }
 
+func (r *run) held(by string, partition int, number uint64, balances client.Balances) {
+	add(r.record, &r.Holdings, holding{by, partition, number, balances.Of(asset).Lo})
+}
+
+// readBalances reads a desk's latest balance, and opens its leaf of the latest root.
+func (r *run) readBalances(ctx context.Context, operator, desk int) {
+	c := r.via[operator]
+	if state, err := c.Balance(ctx, r.keys[desk]); err == nil {
+		r.held("a reader", desk, state.Number, state.Balances)
+	}
+	root, err := c.Root(ctx, r.auditor, r.account)
+	if err != nil {
+		return
+	}
+	opened, err := c.Disclose(ctx, r.keys[desk], root)
+	if err != nil {
+		return
+	}
+	if err := opened.Verify(r.network, r.account, root); err != nil {
+		add(r.record, &r.BadAudits, fmt.Sprintf("desk %d's disclosure at %v: %v", desk, now(), err))
+	}
+	r.held("a disclosure", desk, opened.Number, opened.Balances)
+}
+
+func (r *run) readFate(operator int, it item, id client.NoteID) {
+	start := now()
+	if consumed, err := r.via[operator].Consumed(context.Background(), r.keys[it.To].Address(), id); err == nil {
+		add(r.record, &r.Fates, fateRead{span{start, now()}, operator, it.Serial, consumed})
+	}
+}
+
 // audit returns the root for the next audit.
 func (r *run) audit(ctx context.Context, operator int, since *client.Root) (*client.Root, error) {
 	root, err := r.via[operator].Audit(ctx, r.auditor, r.account, since, nil)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -55,6 +56,7 @@ type write struct {
 	Outcome string
 	Killed  bool   `json:",omitempty"` // this program closed the writer before it had an answer
 	Number  uint64 `json:",omitempty"` // of a saved payment's transition
+	PaidAs  tag    `json:",omitempty"` // a saved payment's note
 	Err     string `json:",omitempty"`
 }
 
@@ -64,6 +66,30 @@ type step struct {
 	Partition      int
 	Hash           tag
 	Received, Paid []item
+	Writer         int     // counts the writers that the partition has had
+	Stamps         []stamp `json:",omitempty"` // of the received notes that have one
+}
+
+// A stamp is the transition that a note says paid it.
+type stamp struct {
+	Serial uint64
+	Payer  int
+	Number uint64
+}
+
+// A holding is a balance after a transition, as some client was told it.
+type holding struct {
+	By              string
+	Partition       int
+	Number, Balance uint64
+}
+
+// A fateRead is an answer to whether a note was consumed.
+type fateRead struct {
+	span
+	Operator int
+	Serial   uint64
+	Consumed bool
 }
 
 // A link is a place in a chain.
@@ -112,6 +138,7 @@ type fault struct {
 type record struct {
 	Operators, Desks, Vaults int
 	Contested                []int // desks with rival writers
+	Plain                    []int // desks with one writer at a time, which does not set PrivateIDs
 	Load                     span
 	Outages                  []span // when there was certainly no majority
 	Faults                   []fault
@@ -120,6 +147,9 @@ type record struct {
 	Sightings                []sighting
 	Roots                    []rootRead
 	Inboxes                  []inboxRead
+	Holdings                 []holding
+	Fates                    []fateRead
+	EventLogs                map[int][]tag // of the partitions that kept one state folder
 	Audits                   int
 	BadReceipts, BadAudits   []string
 	Unfinished               []string // what the drain could not do
@@ -127,6 +157,11 @@ type record struct {
 	Endings                  []ending
 
 	mu sync.Mutex
+}
+
+// sharesIDs says whether a desk's writers allow that another state folder has their idempotency keys.
+func (r *record) sharesIDs(desk int) bool {
+	return slices.Contains(r.Contested, desk) || slices.Contains(r.Plain, desk)
 }
 
 func add[T any](r *record, list *[]T, entry T) {
