@@ -3,14 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/wire"
 )
@@ -19,49 +16,6 @@ const (
 	auditSpan    = 8 * format.MaxHeaders // a long chain is checked in spans, in parallel
 	auditReaders = 16
 )
-
-// Root returns the account's latest root, verified, for a member or an auditor.
-// It is never lower than one that this client returned before the call.
-func (c *Client) Root(ctx context.Context, key Key, account *Account) (*Root, error) {
-	if err := account.Check(); err != nil {
-		return nil, invalid(err)
-	}
-	id := account.ID(c.net)
-	c.mu.Lock()
-	floor := c.roots[id]
-	c.mu.Unlock()
-	root, _, err := link.Do(ctx, c.pool, link.Call{Body: &wire.ReadRoot{Account: *account}, Key: &key}, func(root *Root) error {
-		if err := root.Verify(c.net, account); err != nil {
-			return err
-		}
-		if !covers(root.Leaves, floor) {
-			return errors.New("its root is lower than one seen before")
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if covers(root.Leaves, c.roots[id]) {
-		if c.roots == nil {
-			c.roots = map[Hash][]Leaf{}
-		}
-		c.roots[id] = slices.Clone(root.Leaves)
-	}
-	return root, nil
-}
-
-// covers reports whether no leaf went back, or changed in place.
-func covers(later, earlier []Leaf) bool {
-	for i, leaf := range earlier {
-		if later[i].Number <= leaf.Number && later[i] != leaf {
-			return false
-		}
-	}
-	return true
-}
 
 // Audit checks the latest root, and every header between it and since, which is
 // the root that the last audit returned, or nil for the start. It returns the

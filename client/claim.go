@@ -9,6 +9,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func (w *Writer) startClaim() {
 			if !passing(err) {
 				w.halt(err)
 			}
-			if !sleep(w.life, link.Backoff(failures)) {
+			if !pause.For(w.life, link.Backoff(failures)) {
 				return
 			}
 		}
@@ -92,16 +93,6 @@ func (w *Writer) startClaim() {
 
 // passing reports whether an error is an outage, which trying again may outlast.
 func passing(err error) bool { return errors.Is(err, link.ErrTimeout) }
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
 
 func (w *Writer) catchUp(c *catchUp) error {
 	claimed, err := w.sendClaim(c)

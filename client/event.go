@@ -109,6 +109,27 @@ func (w *Writer) Watch(ctx context.Context, after uint64) iter.Seq2[*Event, erro
 	}
 }
 
+// Refresh learns which of the transitions that a crash left open were committed,
+// so that Events yields them. It does not claim the chain, and so fences nobody.
+func (w *Writer) Refresh(ctx context.Context) error {
+	var open int
+	var from uint64
+	if !w.inLoop(func() { open, from = len(w.pipeline), w.State().Number+1 }) || open == 0 {
+		return w.Err()
+	}
+	var headers []Header
+	for stretch, err := range w.client.Headers(ctx, w.key, w.key.Address(), from) {
+		if err != nil {
+			return err
+		}
+		if headers = append(headers, stretch.Headers...); len(headers) >= open {
+			break
+		}
+	}
+	w.inLoop(func() { w.learn(headers) })
+	return w.Err()
+}
+
 // Bookmark returns the number last given to SetBookmark, or 0.
 func (w *Writer) Bookmark() (uint64, error) { return w.book.number(bookmarkKey) }
 

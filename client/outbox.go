@@ -201,24 +201,5 @@ func (o *Outbox) InDoubt() (list []Sent, err error) {
 	}
 }
 
-// A Fate is what became of a note.
-type Fate string
-
-// The fates of a note.
-const (
-	Unknown  Fate = "unknown" // not consumed, and not known to be saved
-	Waiting  Fate = "waiting"
-	Consumed Fate = "consumed"
-)
-
-// Fate asks what became of the note sent under id.
-func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
-	sent, err := o.Get(id)
-	if err != nil {
-		return Unknown, err
-	}
-	return o.client.Fate(ctx, sent)
-}
-
 // Close releases the outbox. Its calls must have returned.
 func (o *Outbox) Close() error { return o.shelf.Close() }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/seal"
 )
 
@@ -39,7 +40,7 @@ func (w *Writer) receive(ctx context.Context, follow bool) error {
 		if !follow && stuck > w.client.pool.Timeout {
 			return w.client.pool.Explain()
 		}
-		sleep(ctx, min(stuck/4, 250*time.Millisecond))
+		pause.For(ctx, min(stuck/4, 250*time.Millisecond))
 	}
 }
 
@@ -109,7 +110,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 			return nil
 		}
 		if follow && !backlog(page) {
-			sleep(ctx, pollEvery-time.Since(began))
+			pause.For(ctx, pollEvery-time.Since(began))
 		}
 	}
 }

@@ -156,34 +156,3 @@ func (w *Writer) settleInherited() {
 	}
 	w.till.queue, w.till.refusals = slices.DeleteFunc(w.till.queue, settle), slices.DeleteFunc(w.till.refusals, settle)
 }
-
-// Refresh learns which of the transitions that a crash left open were committed,
-// so that Events yields them. It does not claim the chain, and so fences nobody.
-func (w *Writer) Refresh(ctx context.Context) error {
-	var open int
-	var from uint64
-	if !w.inLoop(func() { open, from = len(w.pipeline), w.State().Number+1 }) || open == 0 {
-		return w.Err()
-	}
-	var headers []Header
-	for stretch, err := range w.client.Headers(ctx, w.key, w.key.Address(), from) {
-		if err != nil {
-			return err
-		}
-		if headers = append(headers, stretch.Headers...); len(headers) >= open {
-			break
-		}
-	}
-	w.inLoop(func() { w.learn(headers) })
-	return w.Err()
-}
-
-// inLoop has the loop run a job, and waits for it. It reports false after Close.
-func (w *Writer) inLoop(job func()) bool {
-	done := make(chan struct{})
-	posted := w.post(func() { job(); close(done) })
-	if posted {
-		<-done
-	}
-	return posted
-}

@@ -15,6 +15,19 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
+// A Writer's parts:
+//
+//	writer.go    the loop, which owns the chain
+//	claim.go     fencing other writers, and catching up with what they wrote
+//	takeover.go  the idempotency keys that they paid
+//	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go
+//	accept.go    which of them are credited
+//	pay.go       open payments and their deadlines
+//	refusal.go   when one may be refused, and not left in doubt
+//	build.go     drafting, signing and storing the next transition
+//	pipeline.go  sending transitions until they commit
+//	book.go      what is stored; event.go reads it back
+
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
 type WriterOptions struct {
 	// State is a folder that keys, networks and outboxes may share. With "" the
@@ -139,6 +152,16 @@ func (w *Writer) post(job func()) bool {
 	default:
 	}
 	return true
+}
+
+// inLoop has the loop run a job, and waits for it. It reports false after Close.
+func (w *Writer) inLoop(job func()) bool {
+	done := make(chan struct{})
+	posted := w.post(func() { job(); close(done) })
+	if posted {
+		<-done
+	}
+	return posted
 }
 
 func (w *Writer) runJobs(last bool) {

@@ -4,104 +4,225 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/seal"
 )
 
-// asAccountReader is asKeyHolder for a command that also needs --account.
-func asAccountReader(cmd *cobra.Command, run func(*session, *client.Account) error) *cobra.Command {
-	path := cmd.Flags().String("account", "", "the account's `file` (required)")
-	require(cmd, "account")
-	return asKeyHolder(cmd, "one of the account's desks or auditors", func(s *session) error {
-		account, err := accountInput.read(*path)
+func accountCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "account",
+		Short: "Found an account from the public cards of its desks and auditors",
+		Long: `Found an account without sharing a secret. Each desk and auditor makes a card,
+anyone founds the account from the cards, and each desk consents by joining it.`,
+		Example: `  noterelay account card --role desk --name fx --key fx.key --out fx.card
+  noterelay account found --name treasury --out treasury.toml *.card
+  noterelay account join --account treasury.toml --key fx.key`,
+	}
+	cmd.AddCommand(memberCardCommand(), accountFoundCommand(), accountJoinCommand(), accountShowCommand())
+	return cmd
+}
+
+func memberCardCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "card --role desk|auditor --name NAME --key FILE --out FILE",
+		Short: "Make a desk's or an auditor's key and public card",
+		Long: `Make a desk's or an auditor's public card, and its key if that file is missing.
+Send the card to whoever founds the account, and keep the key.
+
+A chain that begins outside an account can never join it. So a desk's key file is
+marked, and commands will not write with it until it has joined.`,
+		Example: "  noterelay account card --role desk --name fx --key fx.key --out fx.card",
+	}
+	var card files.Member
+	cmd.Flags().StringVar(&card.Role, "role", "", "desk or auditor (required)")
+	cmd.Flags().StringVar(&card.Name, "name", "", "what people call this member (required)")
+	keyFile := cmd.Flags().String("key", "", "the key `file`, which is made if it is missing (required)")
+	newFile := addNewFileFlag(cmd, "card")
+	require(cmd, "role", "name", "key")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if card.Role != files.RoleDesk && card.Role != files.RoleAuditor {
+			return flagError("role", errors.New("give desk or auditor"))
+		}
+		out, err := newFile()
 		if err != nil {
-			return flagError("account", err)
+			return err
 		}
-		if !account.Admits(s.key.Address()) {
-			return flagError("key", fmt.Errorf("%s does not list %v: use the key of one of its desks or auditors", *path, s.key.Address()))
+		if card.Address, err = prepareKey(cmd, *keyFile, card.Role); err != nil {
+			return flagError("key", err)
 		}
-		return run(s, account)
+		if err := files.CreateMember(out, card); err != nil {
+			return flagError("out", err)
+		}
+		return emit(cmd, card, card.Address.String())
+	}
+	return offline(cmd)
+}
+
+func prepareKey(cmd *cobra.Command, path, role string) (client.Address, error) {
+	key, err := keyInput.read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		key = client.GenerateKey()
+		err = client.SaveKey(path, key)
+	} else if err == nil && role == files.RoleDesk {
+		progress(cmd, "Using the existing key. If it has ever paid or received, it cannot join an account: use a new one.")
+	}
+	if err == nil && role == files.RoleDesk {
+		err = files.MarkDeskKey(path)
+	}
+	if err != nil {
+		return client.Address{}, err
+	}
+	return key.Address(), nil
+}
+
+func accountFoundCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "found --name NAME --out FILE CARD...",
+		Short: "Join public cards into an account file",
+		Long: `Join public cards into an account file, and print the account's id. The same name
+and cards, in any order, give the same id, so each desk can check the founder's work.
+An account never changes: another desk or auditor means another account, and new desk keys.`,
+		Example: "  noterelay account found --network network.toml --name treasury --out treasury.toml *.card",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	name := cmd.Flags().String("name", "", "the account's name (required)")
+	newFile, loadNetwork := addNewFileFlag(cmd, "account"), addNetworkFlag(cmd)
+	require(cmd, "name")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		if *name == "" {
+			return flagError("name", errors.New("give the account a name"))
+		}
+		network, networkErr := loadNetwork()
+		out, outErr := newFile()
+		members, cardErr := readMembers(paths)
+		if err := errors.Join(networkErr, outErr, cardErr); err != nil {
+			return badInput(err)
+		}
+		account, table := &client.Account{Name: *name}, ""
+		for _, m := range members {
+			if m.Role == files.RoleDesk {
+				account.Partitions = append(account.Partitions, m.Address)
+			} else {
+				account.Auditors = append(account.Auditors, m.Address)
+			}
+			table += fmt.Sprintf("%s\t%s\t%v\n", m.Role, printable(m.Name), m.Address)
+		}
+		if err := files.WriteAccount(out, account); err != nil {
+			return badInput(err)
+		}
+		id := account.ID(network)
+		return emit(cmd, map[string]any{"id": id, "members": members},
+			fmt.Sprintf("Account %q has the id %v.\n\n%s\nSend %s to every member. Each desk consents with 'noterelay account join'.", *name, id, table, printable(out)))
+	}
+	return cmd
+}
+
+// readMembers reads cards, and puts them in order of address.
+func readMembers(paths []string) (members []files.Member, err error) {
+	seen := map[client.Address]string{}
+	for _, path := range paths {
+		m, err := memberInput.read(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := seal.CheckAddress(m.Address); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if first, twice := seen[m.Address]; twice {
+			return nil, fmt.Errorf("%s and %s are cards of the same key: give each member once", first, path)
+		}
+		seen[m.Address], members = path, append(members, m)
+	}
+	slices.SortFunc(members, func(a, b files.Member) int { return a.Address.Compare(b.Address) })
+	return members, nil
+}
+
+func accountJoinCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "join --account FILE --key FILE",
+		Short: "Consent to an account, by binding this desk's chain to it for good",
+		Long: `Consent to an account. This commits the desk's transition 1, which binds its chain
+to the account for good, and lets the members read its headers, but not its notes or
+balances. It must be the key's first write. Repeating it is safe, and fences no writer.`,
+		Example: "  noterelay account join --account treasury.toml --key fx.key",
+	}
+	expect := cmd.Flags().String("expect", "", "join only if the account has this `id`, as 'account found' printed it")
+	return asAccountReader(cmd, func(s *session, account *client.Account) error {
+		id := account.ID(s.Network())
+		if cmd.Flags().Changed("expect") && *expect != id.String() {
+			return flagError("expect", fmt.Errorf("this account's id is %v: compare the file with the founder's", id))
+		}
+		if account.Index(s.key.Address()) < 0 {
+			return flagError("key", errors.New("this is an auditor's key, and only desks join"))
+		}
+		if err := s.join(account); err != nil {
+			return err
+		}
+		return emit(cmd, map[string]any{"id": id, "address": s.key.Address()},
+			fmt.Sprintf("This desk has joined account %q (%v): %d desks, %d auditors.", account.Name, id, len(account.Partitions), len(account.Auditors)))
 	})
 }
 
-func rootCommand() *cobra.Command {
+func (s *session) join(account *client.Account) error {
+	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
+	switch {
+	case err != nil || head.Account == account.ID(s.Network()):
+		return err
+	case head.Number > 0:
+		how := "outside any account"
+		if head.Account != (client.Hash{}) {
+			how = "in account " + head.Account.String()
+		}
+		return exitWith(statusRefused, fmt.Errorf(`this key's chain already began %s, and can never join %q.
+If --account and --key are the right files, make a card with a new key, and found the account again before any other desk joins.
+This key keeps its balance, and can pay it to the new one`, how, account.Name))
+	}
+	options, err := s.writerOptions()
+	if err != nil {
+		return err
+	}
+	options.Account = account
+	writer, err := s.OpenWriter(s.cmd.Context(), s.key, options)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writer.Claim(s.cmd.Context()), writer.Close()); err != nil {
+		return exitWith(statusInDoubt, fmt.Errorf("%w\nThe desk may have joined. Repeat this command to settle it", err))
+	}
+	return nil
+}
+
+func accountShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "root --account FILE --key FILE",
-		Short:   "Print an account's latest published root, verified",
-		Example: "  noterelay root --account net/treasury.toml --key net/auditor.key",
+		Use:     "show --account FILE --key FILE",
+		Short:   "Show an account's id, its members, and which desks have joined",
+		Long:    "Show an account's id, its members, and which desks have joined. A desk shows as joined once a published root holds its transition 1.",
+		Example: "  noterelay account show --account treasury.toml --key audit.key",
 	}
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
 		root, err := s.Root(cmd.Context(), s.key, account)
 		if err != nil {
 			return err
 		}
-		type leaf struct {
-			Partition client.Address `json:"partition"`
-			Number    uint64         `json:"number"`
-			Hash      client.Hash    `json:"hash"`
-			SubRoot   client.Hash    `json:"sub_root"`
+		var desks []map[string]any
+		text, joined := "", 0
+		for _, leaf := range root.Leaves {
+			state := "has not joined"
+			if leaf.Number > 0 {
+				state, joined = "joined", joined+1
+			}
+			desks = append(desks, map[string]any{"address": leaf.Partition, "joined": leaf.Number > 0})
+			text += fmt.Sprintf("desk\t%v\t%s\n", leaf.Partition, state)
 		}
-		report := struct {
-			Height uint64      `json:"height"`
-			Root   client.Hash `json:"root"`
-			Leaves []leaf      `json:"leaves"`
-		}{Height: root.Height(), Root: root.Tree(s.Network()).Root()}
-		text := fmt.Sprintf("Root %v at height %d, verified\n\nDESK\tPARTITION\tNUMBER\tSUB-ROOT\n", report.Root, report.Height)
-		for i, l := range root.Leaves {
-			report.Leaves = append(report.Leaves, leaf(l))
-			text += fmt.Sprintf("%d\t%.18s…\t%d\t%.16s…\n", i, l.Partition, l.Number, l.SubRoot)
+		for _, auditor := range account.Auditors {
+			text += fmt.Sprintf("auditor\t%v\n", auditor)
 		}
-		return emit(cmd, report, text)
+		return emit(cmd, map[string]any{"id": root.Account, "name": account.Name, "complete": joined == len(desks), "desks": desks, "auditors": append([]client.Address{}, account.Auditors...)},
+			fmt.Sprintf("Account %q (%v): %d of %d desks have joined.\n\n%s", account.Name, root.Account, joined, len(desks), text))
 	})
-}
-
-type auditReport struct {
-	OK     bool   `json:"ok"`
-	Height uint64 `json:"height"` // up to which the account is verified
-}
-
-func auditCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "audit --account FILE --key FILE",
-		Short: "Check an account's latest root and every transition under it",
-		Long: `Check an account's latest root, with no desk's secret: the certificates, that it
-is a consistent cut, and that each chain descends with no gap from the root that
-the last audit saved in --state, or from the start. A failed audit exits with 1.`,
-		Example: "  noterelay audit --account net/treasury.toml --key net/auditor.key",
-	}
-	return asAccountReader(cmd, audit)
-}
-
-func audit(s *session, account *client.Account) error {
-	state, err := s.flags.stateDir()
-	if err != nil {
-		return err
-	}
-	saved := filepath.Join(state, "audits", account.ID(s.Network()).String()+".root")
-	since, verified := &client.Root{}, uint64(0)
-	if err := client.LoadProof(saved, since); errors.Is(err, fs.ErrNotExist) {
-		since = nil
-	} else if err != nil {
-		return fmt.Errorf("read the last audit's root: %w\nRestore the file, or remove it to audit from the start", err)
-	} else {
-		verified = since.Height()
-	}
-	root, err := s.Audit(s.cmd.Context(), s.key, account, since, newMeter(s.cmd, "Checking transitions"))
-	if errors.Is(err, client.ErrAudit) {
-		return errors.Join(err, emit(s.cmd, auditReport{false, verified}, "The audit failed."))
-	} else if err != nil {
-		return err
-	}
-	if err := errors.Join(os.MkdirAll(filepath.Dir(saved), 0o700), client.SaveProof(saved, root)); err != nil {
-		return fmt.Errorf("save the audited root: %w", err)
-	}
-	if root.Height() == 0 {
-		progress(s.cmd, "The root is empty, so nothing was checked. Either no desk has joined ('noterelay account join'), or --account is not the file that they joined. A new root takes a moment.")
-	}
-	return emit(s.cmd, auditReport{true, root.Height()},
-		fmt.Sprintf("The audit passed: %d partitions, from height %d to %d.", len(root.Leaves), verified, root.Height()))
 }

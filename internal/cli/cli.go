@@ -1,5 +1,6 @@
 // Package cli is the noterelay command line. Each file holds one group of
-// commands, and newRoot lists the groups.
+// commands, and newRoot lists the groups. What they share is in connection.go
+// (the client flags), writer.go, inputs.go, newfile.go, output.go and exit.go.
 //
 // A command returns its error, which Main prints. It wraps it with badInput or
 // exitWith for a status other than 1, and prints its results with emit.
@@ -12,15 +13,6 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
-)
-
-// Exit statuses, which scripts rely on.
-const (
-	statusDone     = 0
-	statusFailed   = 1
-	statusBadInput = 2
-	statusRefused  = 3
-	statusInDoubt  = 4
 )
 
 // Main runs the command that args name, until it ends or ctx does, and returns the exit status.
@@ -77,25 +69,6 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 		root.AddCommand(cmd)
 	}
 }
-
-// An exitError is an error with its exit status.
-type exitError struct {
-	status int
-	error
-}
-
-func (e *exitError) Unwrap() error { return e.error }
-
-// exitWith gives err an exit status, unless it is nil or has one.
-func exitWith(status int, err error) error {
-	if _, has := errors.AsType[*exitError](err); has || err == nil {
-		return err
-	}
-	return &exitError{status, err}
-}
-
-// badInput marks err as the fault of the user's arguments or files.
-func badInput(err error) error { return exitWith(statusBadInput, err) }
 
 // markFailures tells the errors of commands from cobra's own, which are all about
 // usage. It also makes a missing or unknown subcommand an error, as cobra does not.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // The environment variables that stand in for flags.
@@ -64,14 +64,6 @@ func loadFrom[T any](kind input[T], path, flag, variable string) (value T, err e
 	}
 	value, err = kind.read(path)
 	return value, flagError(flag, err)
-}
-
-// flagError blames a flag's value for err, unless that is nil.
-func flagError(flag string, err error) error {
-	if err == nil {
-		return nil
-	}
-	return badInput(fmt.Errorf("--%s: %w", flag, err))
 }
 
 func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
@@ -127,64 +119,38 @@ func asKeyHolder(cmd *cobra.Command, whose string, run func(*session) error) *co
 	})
 }
 
-// explain adds an exit status and the next step to an error of the client library.
-func explain(err error) error {
-	problem, declined := errors.AsType[*client.Problem](err)
-	if declined && problem.Reason == wire.Denied {
-		if problem.Detail == wire.Revoked {
-			return err // it says what to do
+// asAccountReader is asKeyHolder for a command that also needs --account.
+func asAccountReader(cmd *cobra.Command, run func(*session, *client.Account) error) *cobra.Command {
+	path := cmd.Flags().String("account", "", "the account's `file` (required)")
+	require(cmd, "account")
+	return asKeyHolder(cmd, "one of the account's desks or auditors", func(s *session) error {
+		account, err := accountInput.read(*path)
+		if err != nil {
+			return flagError("account", err)
 		}
-		return fmt.Errorf("%w\nCheck that --token and --key belong with this --network", err)
-	}
-	for _, kind := range []struct {
-		is     error
-		status int
-		advice string
-	}{
-		{client.ErrKeyReused, statusBadInput, "Repeat the first command exactly, or choose a new --id."},
-		{client.ErrInvalid, statusBadInput, "The command's --help says what it takes."},
-		{client.ErrLocked, statusFailed, "Another command is using this key's state. Stop it, or wait longer with --timeout."},
-		{client.ErrFenced, statusFailed, "Run one writer for each key. To take the partition back, run this again."},
-		{client.ErrOverdraft, statusRefused, "'noterelay balance' shows what is there, and 'noterelay receive' credits waiting notes."},
-		{client.ErrAudit, statusFailed, "Keep the --state folder, which holds the last good root, and tell the operators."},
-		{client.ErrInDoubt, statusInDoubt, seeStatus},
-		{client.ErrRefused, statusRefused, seeStatus},
-		{client.ErrUnreachable, statusRefused, seeStatus},
-	} {
-		if errors.Is(err, kind.is) {
-			return exitWith(kind.status, fmt.Errorf("%w\n%s", err, kind.advice))
+		if !account.Admits(s.key.Address()) {
+			return flagError("key", fmt.Errorf("%s does not list %v: use the key of one of its desks or auditors", *path, s.key.Address()))
 		}
-	}
-	if declined { // a read, which has no outcome of its own
-		return exitWith(statusRefused, fmt.Errorf("%w\n%s", err, seeStatus))
-	}
-	return err
+		return run(s, account)
+	})
 }
 
-const seeStatus = "'noterelay status' shows which operators answer."
-
-// openWriter opens the partition of the session's key. The account file may be "".
-func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOptions) error) (*client.Writer, error) {
-	options, err := s.writerOptions()
-	if err != nil {
-		return nil, err
-	}
-	options.PrivateIDs = true // a command's --id belongs to its --state
-	if accountFile != "" {
-		if options.Account, err = accountInput.read(accountFile); err != nil {
-			return nil, flagError("account", err)
-		}
-	} else if err := s.keepDeskUnbegun(s.cmd.Context()); err != nil {
-		return nil, err
-	}
-	for _, change := range adjust {
-		if err := change(&options); err != nil {
-			return nil, err
-		}
-	}
-	return s.OpenWriter(s.cmd.Context(), s.key, options)
+// offline lets cmd accept and ignore the client flags, so that a script can pass them to every command.
+func offline(cmd *cobra.Command) *cobra.Command {
+	var unused cobra.Command
+	addClientFlags(&unused)
+	unused.Flags().VisitAll(func(flag *pflag.Flag) {
+		flag.Hidden = true
+		cmd.Flags().AddFlag(flag)
+	})
+	return cmd
 }
 
-func addBindingFlag(cmd *cobra.Command) *string {
-	return cmd.Flags().String("account", "", "the account `file` to bind a new desk's chain to; only its first write needs it")
+// addNetworkFlag is for a command that reads the network file, and dials nothing.
+func addNetworkFlag(cmd *cobra.Command) func() (*client.Network, error) {
+	flag := offline(cmd).Flag("network")
+	flag.Hidden = false
+	return func() (*client.Network, error) {
+		return loadFrom(networkInput, flag.Value.String(), "network", networkVariable)
+	}
 }

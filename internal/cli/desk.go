@@ -143,16 +143,6 @@ busy desk, run this on the standby every minute.`,
 	})
 }
 
-// writerOptions returns what every writer of the command line has in common.
-func (s *session) writerOptions() (options client.WriterOptions, err error) {
-	if options.State, err = s.flags.stateDir(); err == nil {
-		options.State, err = filepath.Abs(options.State)
-	}
-	options.Progress = newMeter(s.cmd, "Rebuilding from the chain")
-	options.Draining = newMeter(s.cmd, "Draining the mailbox")
-	return options, err
-}
-
 // board includes the user's default folder, so that forgetting --state does not fence a desk.
 func (s *session) board(state string) deskd.Board {
 	states := []string{state}
@@ -174,11 +164,3 @@ func (s *session) lookOnBoard(look func(deskd.Board, context.Context) (*deskd.Re
 
 // findDesk returns the desk that runs for the session's key, or nil.
 func (s *session) findDesk() (*deskd.Remote, error) { return s.lookOnBoard(deskd.Board.Find) }
-
-// balance asks the running desk, or else the operators.
-func (s *session) balance() (client.State, error) {
-	if desk, _ := s.findDesk(); desk != nil { // the operators can answer for one that is slow to start
-		return desk.Balance(s.cmd.Context())
-	}
-	return s.Balance(s.cmd.Context(), s.key)
-}

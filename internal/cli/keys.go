@@ -6,7 +6,6 @@ import (
 	"io/fs"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"noterelay.example/noterelay/client"
 )
@@ -35,13 +34,14 @@ func keygenCommand() *cobra.Command {
 		Long:    "Make a new key, and print its address. Only its owner can read the file. An existing file is never overwritten.",
 		Example: "  noterelay keygen --out wallet.key",
 	}
-	out := cmd.Flags().String("out", "", "the key `file` to create (required)")
-	require(cmd, "out")
+	newFile := addNewFileFlag(cmd, "key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		out, err := newFile()
+		if err != nil {
+			return err
+		}
 		key := client.GenerateKey()
-		if err := client.SaveKey(*out, key); errors.Is(err, fs.ErrExist) {
-			return flagError("out", fmt.Errorf("%s exists, and is left as it is: choose another name", *out))
-		} else if err != nil {
+		if err := client.SaveKey(out, key); err != nil {
 			return flagError("out", err)
 		}
 		return emitAddress(cmd, key)
@@ -64,15 +64,4 @@ func addressCommand() *cobra.Command {
 		return emitAddress(cmd, key)
 	}
 	return offline(cmd)
-}
-
-// offline lets cmd accept and ignore the client flags, so that a script can pass them to every command.
-func offline(cmd *cobra.Command) *cobra.Command {
-	var unused cobra.Command
-	addClientFlags(&unused)
-	unused.Flags().VisitAll(func(flag *pflag.Flag) {
-		flag.Hidden = true
-		cmd.Flags().AddFlag(flag)
-	})
-	return cmd
 }

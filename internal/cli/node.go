@@ -111,6 +111,9 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 	return file, config, err
 }
 
+// operatorOf returns the number of the operator whose node this is.
+func operatorOf(config node.Config) int { return config.Network.OperatorOf(config.Key.Address()) }
+
 // loadOperator reads a network, and the key of one of its operators.
 func loadOperator(networkFile, keyFile string) (*format.Network, format.Key, error) {
 	network, networkErr := networkInput.read(networkFile)

@@ -12,6 +12,7 @@ import (
 
 	"noterelay.example/noterelay/internal/admin"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/web"
 )
 
@@ -44,7 +45,7 @@ func asAdmin(cmd *cobra.Command, path *string, run func(*managedNode) error) *co
 // own checks whose node has answered. Two operators on one machine may have left the
 // same admin port in their settings, and then the wrong one does.
 func (n *managedNode) own(operator int) error {
-	if operator != n.config.Network.OperatorOf(n.config.Key.Address()) {
+	if operator != operatorOf(n.config) {
 		return badInput(fmt.Errorf("another operator's node answers at %s: give this node an admin port of its own, and start it", n.Address))
 	}
 	return nil
@@ -54,15 +55,6 @@ func (n *managedNode) own(operator int) error {
 func (n *managedNode) view(ctx context.Context) (web.View, error) {
 	view, err := n.View(ctx)
 	return view, cmp.Or(err, n.own(view.Operator))
-}
-
-// tick waits before the next poll, and returns ctx's error.
-func tick(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(adminPoll):
-	}
-	return ctx.Err()
 }
 
 func nodeReadyCommand(path *string) *cobra.Command {
@@ -83,7 +75,7 @@ func nodeReadyCommand(path *string) *cobra.Command {
 					return err
 				}
 				return emit(cmd, map[string]bool{"ready": true}, "The node is ready.")
-			} else if tick(ctx) != nil {
+			} else if !pause.For(ctx, adminPoll) {
 				if !errors.Is(why, admin.ErrUnreachable) {
 					why = fmt.Errorf("%w\n'noterelay node status --config %s' shows what it waits for", why, *path)
 				}
@@ -130,7 +122,7 @@ func nodeStatusCommand(path *string) *cobra.Command {
 // isOnlySeed reports whether the network file names no other way to an operator of several nodes.
 func (n *managedNode) isOnlySeed() bool {
 	c := &n.config
-	seeds := c.Network.Operators[c.Network.OperatorOf(c.Key.Address())].Seeds
+	seeds := c.Network.Operators[operatorOf(n.config)].Seeds
 	return c.Gossip != "" && !slices.ContainsFunc(seeds, func(seed string) bool { return seed != c.Listen && seed != c.Advertise })
 }
 
@@ -154,7 +146,7 @@ again to keep watching.`,
 				shown, shownAt = holding.Shards, time.Now()
 				progress(cmd, "Shards still on this node: %d. Keep it running.", shown)
 			}
-			if tick(cmd.Context()) != nil {
+			if !pause.For(cmd.Context(), adminPoll) {
 				return errors.New("stopped watching; the node is still retiring, and not yet safe to switch off")
 			}
 			holding, err = n.Holding(cmd.Context())

@@ -63,8 +63,7 @@ const foundingText = "This node is past its founding, so 'noterelay node init' r
 
 // foundingMark is beside the configuration, so that it outlasts the data folder.
 func foundingMark(configFile string, config node.Config) string {
-	operator := config.Network.OperatorOf(config.Key.Address())
-	return filepath.Join(filepath.Dir(configFile), fmt.Sprintf("founded-%.16s-%d-%d", config.Network.ID, operator, config.Index))
+	return filepath.Join(filepath.Dir(configFile), fmt.Sprintf("founded-%.16s-%d-%d", config.Network.ID, operatorOf(config), config.Index))
 }
 
 // networkHasBegun asks the operators for signs of a majority, now or in the past.

@@ -67,7 +67,7 @@ and added to ` + issuedName + ` beside the configuration.`,
 }
 
 func newToken(config node.Config, rate uint32) format.Token {
-	token := format.Token{Operator: uint8(config.Network.OperatorOf(config.Key.Address())), Rate: rate}
+	token := format.Token{Operator: uint8(operatorOf(config)), Rate: rate}
 	_, _ = rand.Read(token.ID[:]) // documented never to fail
 	token.Sign(config.Network, config.Key)
 	return token
@@ -122,7 +122,7 @@ of it when it is back. Repeating the command is safe, and shows who has confirme
 // tokenName names one of the operator's own tokens, from its file or else its id.
 func (n *managedNode) tokenName(file, id string) (revoke.Name, error) {
 	network := n.config.Network
-	name := revoke.Name{Operator: uint8(network.OperatorOf(n.config.Key.Address()))}
+	name := revoke.Name{Operator: uint8(operatorOf(n.config))}
 	if file == "" {
 		digits, err := hex.DecodeString(id)
 		if err != nil || len(digits) != len(name.ID) {

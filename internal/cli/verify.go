@@ -11,15 +11,6 @@ import (
 	"noterelay.example/noterelay/internal/evidence"
 )
 
-// addNetworkFlag is for a command that reads the network file, and dials nothing.
-func addNetworkFlag(cmd *cobra.Command) func() (*client.Network, error) {
-	flag := offline(cmd).Flag("network")
-	flag.Hidden = false
-	return func() (*client.Network, error) {
-		return loadFrom(networkInput, flag.Value.String(), "network", networkVariable)
-	}
-}
-
 func verifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify FILE...",

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // check waits for the traffic to settle, and then checks it against the clients' own record and the published root.
@@ -80,14 +81,8 @@ func (s *show) disclosedSum(ctx context.Context, root *client.Root) (sum client.
 func await(ctx context.Context, what string, holds func() (bool, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for {
-		if ok, err := holds(); ok || err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait until %s: %w", what, ctx.Err())
-		case <-time.After(50 * time.Millisecond):
-		}
+	if err := pause.Until(ctx, 50*time.Millisecond, holds); err != nil {
+		return fmt.Errorf("wait until %s: %w", what, err)
 	}
+	return nil
 }

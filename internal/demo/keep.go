@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/web"
 )
 
@@ -36,10 +37,8 @@ func (s *show) keepGoing(ctx context.Context, link string) error {
 		if turn >= restingDesks {
 			s.goOnline((turn - restingDesks) % len(s.desks))
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, restFor) {
 			return nil
-		case <-time.After(restFor):
 		}
 		if err := s.book.forget(); err != nil {
 			return err

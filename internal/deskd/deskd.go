@@ -19,6 +19,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/loopback"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 const (
@@ -172,7 +173,7 @@ func (d *desk) announce(url string) error {
 // watchForRival stops an idle desk that has been replaced. It would otherwise
 // learn that only from its next write, and until then serve old balances.
 func (d *desk) watchForRival(ctx context.Context) error {
-	for pause(ctx, rivalCheck) {
+	for pause.For(ctx, rivalCheck) {
 		head, err := d.Client.Head(ctx, d.Key, d.Key.Address()) // an outage is for the writer to outlast
 		if err == nil && head.Number > max(d.signed.Load(), d.writer.State().Number) {
 			return client.ErrFenced

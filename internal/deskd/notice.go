@@ -17,6 +17,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 const pollEvery = 5 * time.Millisecond
@@ -132,7 +133,7 @@ func (b Board) Find(ctx context.Context) (*Remote, error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		if !pause(ctx, pollEvery) {
+		if !pause.For(ctx, pollEvery) {
 			return nil, errors.New("the desk is still starting: watch its log, or wait longer with --timeout")
 		}
 	}
@@ -141,17 +142,8 @@ func (b Board) Find(ctx context.Context) (*Remote, error) {
 // Await is Find that also waits for a desk to start.
 func (b Board) Await(ctx context.Context) (*Remote, error) {
 	for {
-		if remote, err := b.Find(ctx); remote != nil || err != nil || !pause(ctx, pollEvery) {
+		if remote, err := b.Find(ctx); remote != nil || err != nil || !pause.For(ctx, pollEvery) {
 			return remote, err
 		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"lukechampine.com/uint128"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // A Remote calls a running desk's API.
@@ -156,7 +157,7 @@ func (r *Remote) Stop(ctx context.Context) error {
 	defer cancel()
 	err := r.call(ctx, http.MethodPost, "/v1/stop", nil, nil) // fails for one that is stopping already
 	for held(r.lockFile) {
-		if !pause(ctx, pollEvery) {
+		if !pause.For(ctx, pollEvery) {
 			return errors.Join(fmt.Errorf("the desk has not stopped: end process %d", r.PID), err)
 		}
 	}

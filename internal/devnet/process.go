@@ -11,6 +11,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"noterelay.example/noterelay/internal/pause"
 )
 
 const (
@@ -85,7 +87,7 @@ func (n *Net) end(ctx context.Context, signal syscall.Signal, nodes []Node) erro
 	if err = errors.Join(err, n.Signal(signal, running...), n.Signal(syscall.SIGCONT, running...)); err != nil {
 		return err
 	}
-	return poll(ctx, pollEvery, func() (bool, error) {
+	return pause.Until(ctx, pollEvery, func() (bool, error) {
 		running, err = Running(running)
 		return len(running) == 0, err
 	})
@@ -139,7 +141,7 @@ func (n *Net) startPinned(cmd *exec.Cmd, operator int) error {
 }
 
 func awaitStart(ctx context.Context, node Node, exit <-chan error) error {
-	return poll(ctx, pollEvery, func() (bool, error) {
+	return pause.Until(ctx, pollEvery, func() (bool, error) {
 		if len(exit) > 0 {
 			return false, node.failure()
 		}
@@ -164,18 +166,4 @@ func Running(nodes []Node) ([]Node, error) {
 		return pid == 0
 	})
 	return running, errors.Join(failures...)
-}
-
-// poll calls done until it is true or fails, or ctx ends.
-func poll(ctx context.Context, every time.Duration, done func() (bool, error)) error {
-	for {
-		if ok, err := done(); ok || err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(every):
-		}
-	}
 }

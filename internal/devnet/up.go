@@ -12,6 +12,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // Up starts every node, waits until all operators vote, and binds the desks if that is yet to do.
@@ -48,7 +49,7 @@ func (n *Net) WaitServing(ctx context.Context, operators ...int) error {
 		nodes = n.Operators(operators...)
 	}
 	var waiting []Node
-	err := poll(ctx, 50*time.Millisecond, func() (bool, error) {
+	err := pause.Until(ctx, 50*time.Millisecond, func() (bool, error) {
 		for _, node := range nodes {
 			if pid, err := node.PID(); pid == 0 {
 				return false, errors.Join(err, node.failure())

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"noterelay.example/noterelay/internal/format"
 )
 
 // ReadTOML fills v from a TOML file, and refuses keys that v does not have.
@@ -80,6 +82,18 @@ func (s source) blame(culprit string, err error) error {
 		}
 	}
 	return fmt.Errorf("%s: %w", place, err)
+}
+
+// repeated returns an address that is listed twice, for blame, or "".
+func repeated(addresses []format.Address) string {
+	seen := map[format.Address]bool{}
+	for _, a := range addresses {
+		if seen[a] {
+			return a.String()
+		}
+		seen[a] = true
+	}
+	return ""
 }
 
 func writeTOML(path, comment string, v any) error {

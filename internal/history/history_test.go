@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"fmt"
-	"math/big"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -126,7 +125,7 @@ func TestSumsCarryPast64Bits(t *testing.T) {
 	s.Credit(AssetOf("USD"), 1<<63)
 	s.Credit(AssetOf("EUR"), 0)
 	s.Credit(AssetOf("USD"), 1<<63)
-	if want := (Sums{SumOf("USD", new(big.Int).Lsh(big.NewInt(1), 64))}); !s.Equal(want) || s.Equal(nil) {
+	if want := (Sums{{Asset: AssetOf("USD"), High: 1}}); !s.Equal(want) || s.Equal(nil) {
 		t.Errorf("got %v, want %v", s, want)
 	}
 	s.Sub(Sum{AssetOf("USD"), 1, 3})

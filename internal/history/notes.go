@@ -14,15 +14,6 @@ type ID [12]byte
 // IDOf shortens a note's id.
 func IDOf[N ~[32]byte](id N) ID { return ID(id[20:]) }
 
-// IDsOf shortens several.
-func IDsOf[N ~[32]byte](ids []N) []ID {
-	short := make([]ID, len(ids))
-	for i, id := range ids {
-		short[i] = IDOf(id)
-	}
-	return short
-}
-
 // Code implements codec.Value.
 func (id *ID) Code(c *codec.Coder) { c.Fixed(id[:]) }
 

@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math/big"
 	"math/bits"
@@ -44,12 +43,6 @@ func (s *Sum) Code(c *codec.Coder) {
 
 // Sums holds at most one Sum of each asset. A missing asset counts as zero.
 type Sums []Sum
-
-// SumOf converts a balance, which must fit in 128 bits.
-func SumOf(asset string, amount *big.Int) Sum {
-	b := amount.FillBytes(make([]byte, 16))
-	return Sum{AssetOf(asset), binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:])}
-}
 
 // Code implements codec.Value.
 func (s *Sums) Code(c *codec.Coder) { codec.List(c, (*[]Sum)(s), format.MaxConsumed) }

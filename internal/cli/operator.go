@@ -6,10 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -112,99 +109,4 @@ func bindFor(public string) string {
 	}
 	_, port, _ := net.SplitHostPort(public)
 	return ":" + port
-}
-
-// makeRoomFor creates a private folder, unless one of the files is there already.
-func makeRoomFor(dir string, paths ...string) error {
-	for _, path := range paths {
-		if _, err := os.Lstat(path); err == nil {
-			return badInput(fmt.Errorf("%s exists, and is left as it is: choose another place", path))
-		}
-	}
-	return badInput(os.MkdirAll(dir, 0o700))
-}
-
-func networkCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:     "network",
-		Short:   "Found a network from its operators' cards, or show one",
-		Example: "  noterelay network found --name coop --out network.toml cards/*.toml",
-	}
-	cmd.AddCommand(networkFoundCommand(), &cobra.Command{
-		Use:     "show FILE",
-		Short:   "Print a network's id and its operators",
-		Example: "  noterelay network show network.toml",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			network, err := networkInput.read(args[0])
-			if err != nil {
-				return badInput(err)
-			}
-			return emitNetwork(cmd, network)
-		},
-	})
-	return cmd
-}
-
-func networkFoundCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "found --name NAME --out FILE CARD...",
-		Short: "Join the operators' public cards into the network file",
-		Long: `Join the operators' public cards into the network file. It needs no secret, and the
-order of the cards does not matter, so each founder can run it and compare the id.`,
-		Example: "  noterelay network found --name coop --out network.toml cards/*.toml",
-		Args:    cobra.MinimumNArgs(1),
-	}
-	name := cmd.Flags().String("name", "", "the network's name (required)")
-	out := cmd.Flags().String("out", "", "the network `file` to create (required)")
-	shards := cmd.Flags().Int("shards", 1024, "slices of the address space, which an operator's nodes share out")
-	require(cmd, "name", "out")
-	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
-		cards, err := readCards(paths)
-		if err != nil {
-			return badInput(err)
-		}
-		network, err := format.NewNetwork(*name, *shards, cards)
-		if err != nil {
-			return badInput(err)
-		}
-		if err := makeRoomFor(filepath.Dir(*out), *out); err != nil {
-			return err
-		}
-		if err := files.WriteNetwork(*out, network); err != nil {
-			return err
-		}
-		if spare := len(cards) - network.Majority(); spare < 2 {
-			progress(cmd, "Writes stop if %d of the %d operators fail, and none can be added later. If a card is missing, delete %s and found it again.",
-				spare+1, len(cards), printable(*out))
-		}
-		return emitNetwork(cmd, network)
-	}
-	return cmd
-}
-
-func readCards(paths []string) (cards []format.Operator, err error) {
-	for _, path := range paths {
-		card, err := operatorInput.read(path)
-		if err != nil {
-			return nil, err
-		}
-		if i := slices.IndexFunc(cards, func(o format.Operator) bool { return o.Key == card.Key || o.Name == card.Name }); i >= 0 {
-			return nil, fmt.Errorf("%s and %s have the same name or key: give one card for each operator", paths[i], path)
-		}
-		cards = append(cards, card)
-	}
-	slices.SortFunc(cards, func(a, b format.Operator) int { return strings.Compare(a.Name, b.Name) })
-	return cards, nil
-}
-
-func emitNetwork(cmd *cobra.Command, network *format.Network) error {
-	var operators []map[string]any
-	text := fmt.Sprintf("Network %s, with %d shards. Writes need %d of its %d operators.\nIts id is %v\n\nOPERATOR\tNAME\tKEY\tSEEDS\n",
-		printable(network.Name), network.Shards, network.Majority(), len(network.Operators), network.ID)
-	for i, o := range network.Operators {
-		operators = append(operators, map[string]any{"operator": i, "name": o.Name, "key": o.Key, "seeds": o.Seeds})
-		text += fmt.Sprintf("%d\t%s\t%v\t%s\n", i, printable(o.Name), o.Key, printable(strings.Join(o.Seeds, " ")))
-	}
-	return emit(cmd, map[string]any{"id": network.ID, "name": network.Name, "shards": network.Shards, "operators": operators}, text)
 }

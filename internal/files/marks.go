@@ -2,50 +2,10 @@ package files
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
-
-	"github.com/pelletier/go-toml/v2"
-
-	"noterelay.example/noterelay/internal/format"
 )
-
-// The roles of an account's members.
-const (
-	RoleDesk    = "desk"
-	RoleAuditor = "auditor"
-)
-
-// A Member is a desk's or an auditor's public card.
-type Member struct {
-	Role    string         `toml:"role" json:"role"`
-	Name    string         `toml:"name" json:"name"`
-	Address format.Address `toml:"address" json:"address"`
-}
-
-// ReadMember reads a desk's or an auditor's card.
-func ReadMember(path string) (m Member, err error) {
-	s, err := readTOML(path, &m)
-	switch {
-	case err != nil:
-	case m.Role != RoleDesk && m.Role != RoleAuditor:
-		err = s.blame("role", fmt.Errorf("the role is %.40q, and must be %q or %q", m.Role, RoleDesk, RoleAuditor))
-	case m.Address == format.Address{}:
-		err = s.blame("", errors.New("the card has no address"))
-	}
-	return m, err
-}
-
-// CreateMember creates a card. It never overwrites a file: the error is then fs.ErrExist.
-func CreateMember(path string, m Member) error {
-	text, err := toml.Marshal(m)
-	if err != nil {
-		return err
-	}
-	return Create(path, append([]byte("# A public card for a noterelay account. It holds no secret.\n"), text...), 0o644)
-}
 
 // deskMark is a comment, so that it travels with the key and leaves it the same key.
 const deskMark = "# role: desk"

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files"
+)
+
+// writerOptions returns what every writer of the command line has in common.
+func (s *session) writerOptions() (options client.WriterOptions, err error) {
+	if options.State, err = s.flags.stateDir(); err == nil {
+		options.State, err = filepath.Abs(options.State)
+	}
+	options.Progress = newMeter(s.cmd, "Rebuilding from the chain")
+	options.Draining = newMeter(s.cmd, "Draining the mailbox")
+	return options, err
+}
+
+// openWriter opens the partition of the session's key. The account file may be "".
+func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOptions) error) (*client.Writer, error) {
+	options, err := s.writerOptions()
+	if err != nil {
+		return nil, err
+	}
+	options.PrivateIDs = true // a command's --id belongs to its --state
+	if accountFile != "" {
+		if options.Account, err = accountInput.read(accountFile); err != nil {
+			return nil, flagError("account", err)
+		}
+	} else if err := s.keepDeskUnbegun(s.cmd.Context()); err != nil {
+		return nil, err
+	}
+	for _, change := range adjust {
+		if err := change(&options); err != nil {
+			return nil, err
+		}
+	}
+	return s.OpenWriter(s.cmd.Context(), s.key, options)
+}
+
+func addBindingFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("account", "", "the account `file` to bind a new desk's chain to; only its first write needs it")
+}
+
+const howToJoin = "Run 'noterelay account join --account FILE --key FILE' first"
+
+// keepDeskUnbegun stops a desk's key from beginning its chain outside its account, which cannot be undone.
+func (s *session) keepDeskUnbegun(ctx context.Context) error {
+	if marked, err := files.IsDeskKey(s.cmd.Flag("key").Value.String()); err != nil || !marked {
+		return err
+	}
+	head, err := s.Head(ctx, s.key, s.key.Address())
+	if err == nil && head.Number == 0 {
+		return badInput(errors.New("this is a desk's key that has not joined its account, and a write now would keep it out for good.\n" + howToJoin))
+	}
+	return err
+}

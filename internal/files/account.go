@@ -1,0 +1,80 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+type accountFile struct {
+	Name       string           `toml:"name"`
+	Partitions []format.Address `toml:"partitions,multiline"`
+	Auditors   []format.Address `toml:"auditors,multiline"`
+}
+
+// ReadAccount reads an account file, such as treasury.toml.
+func ReadAccount(path string) (*format.Account, error) {
+	var file accountFile
+	s, err := readTOML(path, &file)
+	if err != nil {
+		return nil, err
+	}
+	account := format.Account(file)
+	if len(account.Partitions) == 0 {
+		return nil, s.blame("partitions", errors.New("the account lists no partitions"))
+	}
+	if err := account.Check(); err != nil {
+		return nil, s.blame(repeated(account.Partitions), err)
+	}
+	if account.Name == "" {
+		return nil, s.blame("", errors.New("the account has no name, which is part of its id: get a whole copy of the file"))
+	}
+	return &account, nil
+}
+
+// WriteAccount writes or replaces an account file.
+func WriteAccount(path string, account *format.Account) error {
+	if err := account.Check(); err != nil {
+		return err
+	}
+	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile(*account))
+}
+
+// repeated returns an address that is listed twice, or "".
+// The roles of an account's members.
+const (
+	RoleDesk    = "desk"
+	RoleAuditor = "auditor"
+)
+
+// A Member is a desk's or an auditor's public card.
+type Member struct {
+	Role    string         `toml:"role" json:"role"`
+	Name    string         `toml:"name" json:"name"`
+	Address format.Address `toml:"address" json:"address"`
+}
+
+// ReadMember reads a desk's or an auditor's card.
+func ReadMember(path string) (m Member, err error) {
+	s, err := readTOML(path, &m)
+	switch {
+	case err != nil:
+	case m.Role != RoleDesk && m.Role != RoleAuditor:
+		err = s.blame("role", fmt.Errorf("the role is %.40q, and must be %q or %q", m.Role, RoleDesk, RoleAuditor))
+	case m.Address == format.Address{}:
+		err = s.blame("", errors.New("the card has no address"))
+	}
+	return m, err
+}
+
+// CreateMember creates a card. It never overwrites a file: the error is then fs.ErrExist.
+func CreateMember(path string, m Member) error {
+	text, err := toml.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return Create(path, append([]byte("# A public card for a noterelay account. It holds no secret.\n"), text...), 0o644)
+}
