@@ -32,7 +32,7 @@ var errText = errors.New("text frames are not supported")
 var records = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, recordSize)) }}
 
 // Conn carries frames in both directions. One goroutine may Read while another
-// Writes; the other methods are safe from any goroutine.
+// Writes. Serve, StepAside and Prefer are the reader's; the rest are safe from any goroutine.
 type Conn struct {
 	socket *socket
 	peer   ed25519.PublicKey

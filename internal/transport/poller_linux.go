@@ -157,8 +157,15 @@ func (p *poller) attend(id int32) (polling bool) {
 	if s == nil {
 		return true
 	}
-	s.running.Lock()
+	// A socket that is being closed cannot be taken off the poll, and its step may still be waiting.
+	if !s.running.TryLock() {
+		runtime.Gosched()
+		return true
+	}
 	defer s.running.Unlock()
+	if s.ended { // its handler may be reading again
+		return true
+	}
 	p.mu.Lock()
 	p.serving = s
 	p.mu.Unlock()
