@@ -22,20 +22,22 @@ type model struct {
 	runs    []Stored // by arrival
 	removed map[uint64]Stored
 	arrived uint64
+	away    int // in how many of 4 cases nobody attends a mailbox
 }
 
 const mailboxes, lanes = 3, 2
 
 func (m *model) open(filed func(*format.Run)) {
 	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, &m.image, m.Rand), DefaultQuota)
-	m.boxes.Attended = func(format.Address) bool { return true }
+	m.boxes.Attended = func(format.Address) bool { return m.away == 0 || m.IntN(4) >= m.away }
 	m.boxes.OnArrival, m.boxes.OnFiled = func(format.Address) {}, filed
 	m.boxes.Resume()
 }
 
-func (m *model) add() {
-	r := format.Run{Position: format.Position{Lane: format.Lane{Operator: uint8(m.IntN(lanes))}, Seq: m.arrived + 1}}
-	to := format.Address{byte(m.IntN(mailboxes))}
+func (m *model) add() { m.addTo(uint8(m.IntN(lanes)), format.Address{byte(m.IntN(mailboxes))}) }
+
+func (m *model) addTo(lane uint8, to format.Address) {
+	r := format.Run{Position: format.Position{Lane: format.Lane{Operator: lane}, Seq: m.arrived + 1}}
 	for i := range 1 + m.IntN(3) {
 		r.Notes = append(r.Notes, format.Note{ID: format.NoteID{byte(m.arrived), byte(i)}, To: to, Sealed: make([]byte, 1+m.IntN(20))})
 	}
@@ -46,11 +48,14 @@ func (m *model) add() {
 
 func (m *model) remove() {
 	if len(m.runs) > 0 {
-		i := max(0, len(m.runs)-1-m.IntN(8))
-		r := m.runs[i]
-		m.boxes.Remove(r.Mailbox(), []Ref{r.Ref()}, 0)
-		m.runs, m.removed[r.Arrival] = slices.Delete(m.runs, i, i+1), r
+		m.removeAt(max(0, len(m.runs)-1-m.IntN(8)))
 	}
+}
+
+func (m *model) removeAt(i int) {
+	r := m.runs[i]
+	m.boxes.Remove(r.Mailbox(), []Ref{r.Ref()}, 0)
+	m.runs, m.removed[r.Arrival] = slices.Delete(m.runs, i, i+1), r
 }
 
 func (m *model) endRound() {
@@ -84,6 +89,12 @@ func (m *model) compareScan(what string, scan func(visit func(*Stored) bool), be
 	if !reflect.DeepEqual(got, want) {
 		m.Fatalf("%s holds %v, want %v", what, got, want)
 	}
+	for _, limit := range []int{1, len(want) / 2, len(want) - 1} {
+		visits := 0
+		if scan(func(*Stored) bool { visits++; return visits < limit }); limit > 0 && visits > limit {
+			m.Fatalf("the scan of %s went on after it was stopped", what)
+		}
+	}
 	return notes, bytes
 }
 
@@ -112,10 +123,15 @@ func (m *model) compare() {
 	}
 }
 
+func newModel(t *testing.T, seed uint64, away int) *model {
+	m := &model{T: t, Rand: rand.New(rand.NewPCG(seed, 3)), removed: map[uint64]Stored{}, away: away}
+	m.open(func(*format.Run) {})
+	return m
+}
+
 func TestFreshAndFiledRunsReadAsOneList(t *testing.T) {
-	for seed := range uint64(6) {
-		m := &model{T: t, Rand: rand.New(rand.NewPCG(seed, 3)), removed: map[uint64]Stored{}}
-		m.open(func(*format.Run) {})
+	for seed := range uint64(14) {
+		m := newModel(t, seed, max(0, int(seed)/2-2))
 		steps := []func(){m.add, m.add, m.add, m.remove, m.remove, m.endRound}
 		for range 300 {
 			if steps[m.IntN(len(steps))](); m.IntN(40) == 0 {
@@ -134,4 +150,41 @@ func TestFreshAndFiledRunsReadAsOneList(t *testing.T) {
 			return true
 		})
 	}
+}
+
+func TestOnlyAnUnattendedMailboxsRunsAreFiledAtOnce(t *testing.T) {
+	m := newModel(t, 1, 4)
+	var filed, arrived int
+	m.boxes.OnFiled, m.boxes.OnArrival = func(*format.Run) { filed++ }, func(format.Address) { arrived++ }
+	for i, step := range []struct{ away, filed int }{{4, 1}, {0, 1}, {4, 1}} { // the last may not pass the fresh one
+		m.away = step.away
+		if m.addTo(0, format.Address{}); filed != step.filed || arrived != i+1 {
+			t.Fatalf("of %d runs, %d are filed and %d announced", i+1, filed, arrived)
+		}
+	}
+	for range 2 { // the second time, the timer has stopped
+		m.boxes.Flush()
+		for end := m.boxes.h.Now + 2*fileAfter; m.boxes.h.Now < end; {
+			m.boxes.h.Advance(m.boxes.h.Now + fileEvery)
+		}
+		if filed != arrived || m.boxes.fresh.ticking {
+			t.Fatalf("%d of %d runs are filed after a long wait, or the timer goes on", filed, arrived)
+		}
+		m.away = 0
+		m.add()
+	}
+}
+
+func TestAConsumedRunComesBackBelowFiledOnes(t *testing.T) {
+	m := newModel(t, 1, 0)
+	m.addTo(0, format.Address{0})
+	m.addTo(0, format.Address{1}) // which keeps the round's record on disk
+	m.boxes.Flush()
+	m.removeAt(0)
+	m.away = 4
+	m.addTo(0, format.Address{0})
+	if m.restart(); len(m.runs) != 3 {
+		t.Fatalf("%d runs after the restart, want 3", len(m.runs))
+	}
+	m.compare()
 }

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var valueSizes = []int{1, 2, 40, 41, 700, aloneOver, aloneOver + 1, 3 * aloneOver}
+
+// crowdedKey falls into a few groups, each with more keys than may stay unsorted.
+func crowdedKey(rng *rand.Rand) []byte {
+	key := binary.BigEndian.AppendUint16([]byte{byte(rng.IntN(2)), 0xff, byte(rng.IntN(2)) * 0xff}, uint16(rng.IntN(3*maxUnsorted)))
+	return key[:len(key)-rng.IntN(100)/99*rng.IntN(len(key))]
+}
+
+func keysOf(l *layer, from, to []byte) (keys []string) {
+	var c cursor
+	for c.seek(l, from, to); c.valid; c.next() {
+		keys = append(keys, string(c.key))
+	}
+	return keys
+}
+
+func TestLargeLayersBehaveLikeAMap(t *testing.T) {
+	rng, fs, now := rand.New(rand.NewPCG(1, 2)), vfs.NewMem(), time.Now()
+	s, want := openStepped(t, fs), map[string]string{}
+	compare := func(from, to []byte) {
+		var got []string
+		s.Scan(from, to, func(key, value []byte) bool {
+			if got = append(got, string(key)); string(value) != want[string(key)] {
+				t.Fatalf("the scan has a wrong value for %q", key)
+			}
+			return true
+		})
+		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(want)), func(key string) bool { return key < string(from) || key >= string(to) })
+		if !slices.Equal(got, keys) {
+			t.Fatalf("[%q, %q) has %d keys, want %d in order", from, to, len(got), len(keys))
+		}
+	}
+	for range 7 {
+		for i := range 8000 {
+			key := crowdedKey(rng)
+			if got := s.Get(key); string(got) != want[string(key)] {
+				t.Fatalf("Get has a wrong value for %q", key)
+			}
+			value := bytes.Repeat([]byte{byte(i)}, valueSizes[rng.IntN(1+rng.IntN(len(valueSizes)))])
+			_, present := want[string(key)]
+			switch want[string(key)] = string(value); {
+			case rng.IntN(3) == 0:
+				s.Delete(key)
+				delete(want, string(key))
+			case present:
+				s.Put(key, value)
+			default:
+				s.Insert(key, value)
+			}
+			if clear(value); i%100 == 0 {
+				check(t, s.Seal().Sync())
+			}
+			if rng.IntN(1000) == 0 {
+				compare(crowdedKey(rng), crowdedKey(rng))
+			}
+		}
+		compare(nil, []byte{0xff})
+		check(t, s.Seal().Sync())
+		if f := s.frozen; f != nil && !f.cooling {
+			check(t, s.checkpoint(f))
+		} else {
+			now = now.Add(2 * still.age)
+			s.advance(now)
+		}
+	}
+	check(t, s.Close())
+	s = openStepped(t, fs)
+	compare(nil, []byte{0xff})
+	check(t, s.Close())
+}
+
+func TestWhatGetReturnedOutlastsLaterWrites(t *testing.T) {
+	s := openStepped(t, vfs.NewMem())
+	for _, size := range valueSizes {
+		for _, next := range valueSizes {
+			key, first := fmt.Append(nil, size, next), bytes.Repeat([]byte{1}, size)
+			s.Insert(key, first)
+			got := s.Get(key)
+			s.Put(key, make([]byte, next))
+			s.Delete(key)
+			if s.Insert(key, make([]byte, size)); !bytes.Equal(got, first) {
+				t.Errorf("a value of %d bytes changed under its reader, by a write of %d", size, next)
+			}
+		}
+	}
+	check(t, s.Close())
+}
+
+func TestKeysWithOneHashStayApart(t *testing.T) {
+	l, a, b := newLayer(), []byte("a"), []byte("b")
+	l.apply(kindInsert, a, a)
+	l.index[maphash.Bytes(hashSeed, b)] = 1
+	l.apply(kindPut, b, b)
+	if l.cancel(a); l.find(a) != nil || l.find(b) == nil || !bytes.Equal(l.valueOf(l.find(b)), b) {
+		t.Errorf("the layer holds %q, want only b", keysOf(l, nil, nil))
+	}
+}
+
+func TestTwoReadersMaySortAFrozenLayer(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	for range 20 {
+		l, keys := newLayer(), map[string]bool{}
+		for range 3 * maxUnsorted {
+			key := crowdedKey(rng)
+			l.apply(kindPut, key, key)
+			keys[string(key)] = true
+		}
+		want := slices.Sorted(maps.Keys(keys))
+		var readers sync.WaitGroup
+		for range 2 {
+			readers.Go(func() {
+				if got := keysOf(l, nil, nil); !slices.Equal(got, want) {
+					t.Errorf("a reader found %d keys, want %d in order", len(got), len(want))
+				}
+			})
+		}
+		readers.Wait()
+	}
+}
+
+func TestALayersSizeIsAboutItsMemory(t *testing.T) {
+	heap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	value := make([]byte, 3*aloneOver)
+	for name, write := range map[string]func(l *layer, i int){
+		"small values":   func(l *layer, i int) { l.apply(kindInsert, fmt.Append(nil, "key", i), value[:8]) },
+		"growing values": func(l *layer, i int) { l.apply(kindPut, fmt.Append(nil, "key", i/64), value[:1+i%64*8]) },
+		"large values":   func(l *layer, i int) { l.apply(kindPut, fmt.Append(nil, "key", i%2000), value) },
+		"cancelled inserts": func(l *layer, i int) {
+			key := fmt.Append(nil, "key", i)
+			l.apply(kindInsert, key, value[:valueSizes[i%len(valueSizes)]])
+			l.apply(kindDelete, key, nil)
+		},
+	} {
+		before, l := heap(), newLayer()
+		for i := range 50_000 {
+			write(l, i)
+		}
+		if taken := heap() - before; taken > l.size()*3/2 || taken < l.size()*2/3 {
+			t.Errorf("%s take %d bytes, and count as %d", name, taken, l.size())
+		}
+	}
+}
+
+func TestAReusedFrameKeepsNothingOfItsLastRound(t *testing.T) {
+	l := roundLog{frames: make(chan frame, 1)}
+	old, unused := l.newFrame(), l.newFrame()
+	old.add(kindPut, []byte("key"), bytes.Repeat([]byte("secret"), blockSize))
+	old.finish(salt{1}, 1)
+	l.reuse(old)
+	reused := l.newFrame()
+	reused.add(kindDelete, []byte("key"), nil)
+	unused.add(kindDelete, []byte("key"), nil)
+	if &reused[0] != &old[0] || uintptr(unsafe.Pointer(&reused[0]))%blockSize != 0 {
+		t.Error("the frame is a new one, or not aligned")
+	}
+	if !bytes.Equal(reused.finish(salt{2}, 2), unused.finish(salt{2}, 2)) {
+		t.Error("it differs from a new frame with the same writes")
+	}
+}
+
+func TestRoundsThatAwaitTheirSyncKeepTheirFrames(t *testing.T) {
+	fs, h := vfs.NewMem(), newHistory(1)
+	s := mustOpen(t, fs, still)
+	sealed, synced := make(chan Round, 4), make(chan error)
+	go func() {
+		var err error
+		for r := range sealed {
+			err = r.Sync() // an error lasts
+		}
+		synced <- err
+	}()
+	const rounds = 300
+	for range rounds {
+		sealed <- h.round(s)
+	}
+	close(sealed)
+	check(t, <-synced)
+	check(t, s.Close())
+	s = mustOpen(t, fs, still)
+	h.verify(t, s, rounds)
+	check(t, s.Close())
+}
