@@ -4,7 +4,7 @@
 
 A replica that lost or rolled back its disk has forgotten its promises, votes and notes. If it votes at once, two majorities need no
 longer share anyone who remembers. It has to get back all that it may have vouched for, void its replies that are still in flight, and not
-slow the live traffic. The choices below were argued, not benchmarked; the simulator checks their safety.
+slow the live traffic. The choices below were argued, and measured only where figures are given; the simulator checks their safety.
 
 ## Finding what was missed
 
@@ -15,7 +15,14 @@ slow the live traffic. The choices below were argued, not benchmarked; the simul
 | **Read each peer's feed of changes to its end** | A feed lists each chain and account once, at its last change, and the reader saves its place. A rolled-back disk has a rolled-back place, and an empty one starts from the front. |
 
 Current replicas repair each other with the same feeds, so catching up adds only the rule for when to stop. The cost is a moved key
-when a chain changes after a peer has read it. A feed is named by its replica's epoch, so after a catch-up the peers read that feed's summaries again from the front.
+when a chain changes after a peer has read it.
+
+A feed is named by its replica's epoch, and at first a new epoch had the peers read it all again: with 3,000 chains, 12,000 summaries after one
+reboot and 60,000 after five. Now a disk notes where its feed stood as each epoch ended, and both figures are 0.
+
+Simply keeping the places would be unsafe, since a reboot cannot be told from a restore. A reader may be past the restored head, so it goes back to that head.
+And a reader that stopped midway may have missed a chain that had moved to the end and is now back in its old place. So only a mark from the feed's end outlasts
+its epoch. A bit in the mark says so, which a node of the first release takes for an unknown epoch.
 
 ## Naming a new life
 
@@ -27,6 +34,61 @@ would take the next number, and could lose the same race without end.
 
 So an epoch is a 32-bit count and 32 random bits. Merging is a maximum, the higher of two rivals wins, and there is no claim to record. Two rivals
 draw the same epoch with a chance of 2⁻³².
+
+## Late messages from a lost disk
+
+A disk claims an epoch and is wiped. Its successor catches up in a lower one, and then the claim arrives and makes it bad. If two other operators
+have lost disks by then, the shard stops for good.
+
+| option | verdict |
+| --- | --- |
+| Count an outranked replica as unproven | Unsafe: it cannot tell a dead claim from a successor that has voted. |
+| Ignore old messages | A peer may have stored the claim, and tell of it a day later. |
+| Put the time into the epoch | It fails with a wrong clock, which is likeliest after a reboot. |
+| One leap, once enough peers have the claim | The lost disk may have made the same leap unheard. The break "one leap is enough" shows it. |
+| **Two leaps** | The lost disk is at most one leap past what enough peers know. No message or stored record changes, and safety does not rest on it. |
+
+The first version read the feeds to their end before each leap. A reboot of 1,024 shards then took 7.1 simulated seconds instead of 2.5, at 30 ms an fsync.
+A question that reads nothing is enough.
+
+A ticket from a lost disk could likewise freeze a healthy source at any later time. Here ignoring old messages does work, since only the source acts on one.
+
+## Why a wiped node was slow
+
+The worst return in a soak of 30 minutes took 195 s. That run left no trace, so its cause is inferred. Backoffs and duelling epochs were the first suspects,
+and neither showed up. In a soak of 7 minutes, wipes at 68, 151, 298 and 412 s took 1.9, 4.2, 8.9 and 11.3 s. So the time grows with the network's age, and the
+longer it is, the more of the next faults it includes. The simulator showed four causes:
+
+| cause | change |
+| --- | --- |
+| Each reboot adds a lane to every shard, a wiped replica asks for each, and 64 questions were out at a time. A soak reboots all five about once a minute. | Up to 1,024 are out while pages are small (`17eddff`). |
+| All lanes and chains tended to come from the peer that answered first, which serves about a page a round. | The prompt voters share them (`7f1706d`). |
+| One window of feed questions served all peers, so a slow peer came to hold most of it. | Each has its own (`7f1706d`). |
+| A page that waited over a second was asked for again, which made all wait longer. Some were served four times. | A long chain is asked for again only after three times its last wait (`de5a4b5`). |
+
+Simulated seconds until the node votes, before and after, one run each. Notes keep arriving, so that every round syncs.
+
+| case | 3 ms an fsync | 30 ms | 250 ms |
+| --- | --- | --- | --- |
+| wipe; 256 shards, after 8 reboots of all five | 1.66, 0.56 | 13.4, 2.2 | 111, 16 |
+| wipe; 48 chains of 640 transitions | 0.72, 0.46 | 5.4, 3.9 | 29, 23 |
+| wipe; one mailbox of 7,500 runs | 0.26, 0.30 | 2.1, 1.8 | 34, 12 |
+| wipe; 1,024 shards, 3,000 short chains | 1.06, 0.68 | 8.5, 4.3 | 55, 37 |
+| reboot of one, the same shards | 0.26, 0.24 | 2.7, 1.7 | 23, 15 |
+| reboot of all five | 0.78, 0.36 | 1.9, 2.9 | 15, 21 |
+
+One deep mailbox gains little, since each lane has one page in flight. A reboot of all five can be slower, because each leap voids the others' answers.
+
+Real processes had eight cores that other work overloaded, and show much less:
+
+| run | before | after |
+| --- | --- | --- |
+| Wipe after 20 reboots, at 2,000 notes/s; both versions at once | 5.6 s | 3.9 s |
+| Wipe after 100 s with no reboot; both at once, without `17eddff` | 8.1 s | 9.0 s |
+| Wipe with 1 million and with 1.5 million notes waiting; in turn, without the last two commits | 11.2 s; 20.4 s | 7.7 s; 22.4 s |
+| Soak of 10 minutes; both at once, at a load average of up to 110: median and worst return | 11.0 s; 281 s | 9.1 s; 303 s |
+
+Pages three times as large were tried for the deep mailbox, and were no faster: 15.0 s against 11.8 s. Either way the wiped node took in at most about 110 MB/s.
 
 ## Sharing the link
 
@@ -46,4 +108,7 @@ source hands over its kind: the target saves a random ticket, and the source fre
 | `58cdefd` | A move claimed a fresh epoch that no peer recorded. The heir of a node that had been replaced could outrank the replacement, and vote without the notes that it had signed for. | The heir takes the very next epoch, which any catch-up outranks. |
 | `58cdefd` | A disk that its administrator vouched for had the same unrecorded epoch. | It waits until a majority has the epoch. |
 | `56b3376` | An heir that lost power, and that placement no longer wanted, was erased although its source was frozen. | An heir is announced before it is current. |
+| `1f9783d` | Placement gossiped a leap that a power cut then undid, and it came back to outrank a whole disk. | A replica takes a leap only once it is durable. |
+| `1f9783d` | A replaced node that was taken for the home again never learnt that it was outranked, while its shard was idle. | A peer prompts a home that is not the node that it last heard from. |
+| open | Placement can also gossip the claim of a start whose first round is not durable. If the node dies in that round, its next claim may lose to that one, and a whole disk becomes bad. | None yet. The planner should announce only durable epochs. |
 | `727f094` | A peer's late report of an old disk undid a catch-up that had finished. | That catch-up stands. |

@@ -44,10 +44,9 @@ A frozen source has a whole disk, so letting it return as unproven instead of ba
 line. It is unsafe. If three heirs sign for a note and then merely stay down, the three sources and the other two
 operators would compare notes and go on without it.
 
-An outranked replica could likewise count as unproven. That would end the one stranding that remains: a claim made on
+An outranked replica could likewise count as unproven. That would have ended one more stranding: a claim made on
 a disk that was then lost arrives late, outranks the finished catch-up, and so makes a third replica bad (1 seed in
-8,000). But a replica cannot tell that claim from a real successor's. The simulator instead counts the operator as
-still damaged while such a message may be in flight, and the docs state that limit.
+8,000). But a replica cannot tell that claim from a real successor's. A catch-up now [leaps past such claims](catch-up.md#late-messages-from-a-lost-disk) instead.
 
 ## A later run of 100,000
 
