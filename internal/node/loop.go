@@ -3,12 +3,10 @@ package node
 import (
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/store"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A round costs an fsync, a signature and a write to each peer, however little
@@ -21,29 +19,6 @@ const (
 type closedRound struct {
 	host.Round
 	writes store.Round
-}
-
-// A pulse lets a ping be answered without queueing for the loop, so that clients
-// do not take a busy node for a frozen one, and make it worse by sending again.
-type pulse struct {
-	voting    atomic.Bool
-	syncSince atomic.Pointer[time.Time] // nil between rounds
-}
-
-const stuckAfter = 50 * time.Millisecond
-
-func (p *pulse) note(voting, syncing bool) {
-	if p.voting.Store(voting); syncing && p.syncSince.Load() == nil {
-		p.syncSince.Store(new(time.Now()))
-	}
-}
-
-// pong returns the answer to a ping, or nil if the disk is slow and only the loop can say.
-func (p *pulse) pong() *wire.Pong {
-	if since := p.syncSince.Load(); since != nil && time.Since(*since) > stuckAfter {
-		return nil
-	}
-	return &wire.Pong{Voting: p.voting.Load()}
 }
 
 // loop owns the protocol's state. While one round is being synced, the next gathers.
@@ -74,11 +49,12 @@ func (n *node) turn(ctx context.Context, rounds chan<- closedRound, synced <-cha
 				return err
 			}
 			syncing, done = false, true
-			n.pulse.syncSince.Store(nil)
+			n.pulse.sync.stop()
 		}
 		if !syncing {
 			n.cluster.pacer.wait(ctx)
 		}
+		n.pulse.turn.start()
 		now := time.Since(began)
 		if n.core.Advance(now); done {
 			n.core.Synced()
@@ -90,12 +66,14 @@ func (n *node) turn(ctx context.Context, rounds chan<- closedRound, synced <-cha
 			if round.Wrote {
 				round.writes = n.store.Seal()
 			}
+			n.pulse.sync.start()
 			rounds <- round
 			syncing, credit = true, max(credit, now-roundBurst*roundSpacing)+roundSpacing
 			n.post(n.core.Urgent())
 		}
 
-		n.pulse.note(n.core.Voting(), syncing)
+		n.pulse.voting.Store(n.core.Voting())
+		n.pulse.turn.stop()
 		next, paced := n.core.NextTimer(), !syncing && now < credit
 		if paced {
 			next = min(next, credit)

@@ -3,6 +3,7 @@
 //	process.go  starting again, and the graceful stop
 //	node.go     one start
 //	loop.go     the one goroutine that owns the protocol, and the one that syncs its rounds
+//	pulse.go    answering pings while that is busy
 //	disk.go     the data folder: damage, free space and the scrub
 //	witness.go  the write counter that reveals a restored disk
 //	accept.go   telling clients from peers

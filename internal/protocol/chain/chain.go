@@ -155,9 +155,22 @@ func (cs *Chains) peek(name format.Address) *state {
 	if c := cs.loaded[name]; c != nil {
 		return &c.state
 	}
+	s := cs.stored(name)
+	if s == nil {
+		s = new(state)
+		s.Tail.Partition, s.Certificate.Partition = name, name
+	}
+	return s
+}
+
+// stored returns a chain's record on disk, or nil.
+func (cs *Chains) stored(name format.Address) *state {
+	data := cs.h.Disk.Get(cs.key(host.TableChain, name))
+	if data == nil {
+		return nil
+	}
 	s := new(state)
-	s.Tail.Partition, s.Certificate.Partition = name, name
-	cs.h.Disk.Load(cs.key(host.TableChain, name), s)
+	host.MustDecode(data, s)
 	return s
 }
 

@@ -262,18 +262,28 @@ func (o *Outputs) strike(p *pending, delivered func(format.Note) bool) []format.
 	count := len(all)
 	left := slices.DeleteFunc(all, delivered)
 	if len(left) == 0 {
-		o.Drop(p.partition, p.number)
-		o.forget(p)
+		o.finish(p)
 	} else if len(left) < count {
 		o.h.Disk.Save(o.key(p.source), (*notes)(&left))
 	}
 	return left
 }
 
+func (o *Outputs) finish(p *pending) {
+	if !p.shard.Erased {
+		o.Drop(p.partition, p.number)
+	}
+	o.forget(p)
+}
+
 // OnDelivered takes a peer's word for what it has delivered.
 func (o *Outputs) OnDelivered(_ host.Source, m *wire.Delivered) {
 	p := o.pending[source{m.Partition, m.Number}]
 	if p == nil {
+		return
+	}
+	if len(m.Waiting) == 0 { // as nearly always, and then they need not be read
+		o.finish(p)
 		return
 	}
 	left := o.strike(p, func(n format.Note) bool { return !slices.Contains(m.Waiting, n.Stamp.Index) })

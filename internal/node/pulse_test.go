@@ -1,0 +1,19 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyANodeThatMovesAnswersPingsOutsideItsLoop(t *testing.T) {
+	var p pulse
+	for name, step := range map[string]*stopwatch{"sync": &p.sync, "turn": &p.turn} {
+		step.started.Store(int64(time.Since(processStart) - time.Hour))
+		if p.pong() != nil {
+			t.Errorf("a node that is stuck in a %s answered", name)
+		}
+		if step.stop(); p.pong() == nil {
+			t.Errorf("a node whose %s has ended did not answer", name)
+		}
+	}
+}
