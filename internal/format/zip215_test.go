@@ -84,8 +84,8 @@ func TestATableChangesNoVerdict(t *testing.T) {
 			tables++
 		}
 		for i, nonce := range nonces {
-			digest := Hash{byte(i)}
-			for _, s := range append(variants(key.sign(nonce, digest)), key.sign(nonce, Hash{0xff})) {
+			digest := Hash{byte(i + 1)}
+			for _, s := range append(variants(key.sign(nonce, digest)), key.sign(nonce, Hash{})) {
 				want := ed25519.VerifyWithOptions(a[:], digest[:], s[:], &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215})
 				if first, later := newZIP215().Verify(a, digest, s), familiar.Verify(a, digest, s); first != want || later != want {
 					t.Fatalf("key %x, signature %x: %t at first and %t later, want %t", a[:], s[:], first, later, want)

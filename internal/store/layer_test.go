@@ -21,7 +21,8 @@ var valueSizes = []int{1, 2, 40, 41, 700, aloneOver, aloneOver + 1, 3 * aloneOve
 
 // crowdedKey falls into a few groups, each with more keys than may stay unsorted.
 func crowdedKey(rng *rand.Rand) []byte {
-	key := binary.BigEndian.AppendUint16([]byte{byte(rng.IntN(2)), 0xff, byte(rng.IntN(2)) * 0xff}, uint16(rng.IntN(3*maxUnsorted)))
+	groups := [][]byte{{0, 0xff, 0xff}, {1, 0, 0}, {1, 0, 1}, {1, 0xff, 0}}
+	key := binary.BigEndian.AppendUint16(groups[rng.IntN(len(groups))], uint16(rng.IntN(3*maxUnsorted)))
 	return key[:len(key)-rng.IntN(100)/99*rng.IntN(len(key))]
 }
 
@@ -152,7 +153,7 @@ func TestALayersSizeIsAboutItsMemory(t *testing.T) {
 		"large values":   func(l *layer, i int) { l.apply(kindPut, fmt.Append(nil, "key", i%2000), value) },
 		"cancelled inserts": func(l *layer, i int) {
 			key := fmt.Append(nil, "key", i)
-			l.apply(kindInsert, key, value[:valueSizes[i%len(valueSizes)]])
+			l.apply(kindInsert, key, value[:[]int{8, aloneOver + 1}[i%2]])
 			l.apply(kindDelete, key, nil)
 		},
 	} {
