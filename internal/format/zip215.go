@@ -18,7 +18,9 @@ const (
 )
 
 // zip215 is Ed25519 under ZIP 215's rule, so that all verifiers agree on crafted signatures.
-type zip215 struct{ signers *lru.TwoQueueCache[Address, *signer] }
+type zip215 struct {
+	signers *lru.TwoQueueCache[Address, *signer]
+}
 
 // A signer is a key that was seen lately. Nearly all signatures are by a few operators
 // and desks, and a table of the key's multiples halves the cost of checking them.
