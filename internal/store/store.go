@@ -149,6 +149,17 @@ func (r Round) Sync() error {
 	return nil
 }
 
+// Watch returns the store's first error once there is one, or nil when ctx ends.
+// An owner with nothing to write would not otherwise learn of a failure in the background.
+func (s *Store) Watch(ctx context.Context) error {
+	select {
+	case <-s.failed:
+		return s.failure()
+	case <-ctx.Done():
+		return nil
+	}
+}
+
 func poke(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -208,4 +209,25 @@ func TestSealWaitsForASlowCheckpoint(t *testing.T) {
 		}
 	}
 	check(t, s.Close())
+}
+
+func TestAnIdleOwnerLearnsOfAFailedCheckpoint(t *testing.T) {
+	var full atomic.Bool
+	s := mustOpen(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpMkdirAll {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), busy)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	check(t, s.Watch(ended))
+	full.Store(true)
+	s.Put([]byte("key"), []byte("x"))
+	check(t, s.Seal().Sync())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := s.Watch(ctx); !errors.Is(err, syscall.ENOSPC) || !errors.Is(s.Close(), syscall.ENOSPC) {
+		t.Errorf("got %v, want ENOSPC, and the same from Close", err)
+	}
 }
