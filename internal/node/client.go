@@ -11,15 +11,10 @@ import (
 	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/transport"
-	"noterelay.example/noterelay/internal/web"
 	"noterelay.example/noterelay/internal/wire"
 )
 
-const (
-	smallFrame = 16 << 10 // needs no share of the room for frames
-	callBytes  = 512      // what a call counts for, besides its notes
-	maxKeys    = 64       // whose credentials a connection remembers
-)
+const smallFrame = 16 << 10 // needs no share of the room for frames
 
 // A client is one connection with a valid token.
 type client struct {
@@ -123,91 +118,4 @@ func (c *client) readFrame(ctx context.Context) (frame []byte, release func(), e
 		return frame, func() {}, err
 	}
 	return frame, func() { c.releaseRoom(held) }, err
-}
-
-// take passes a request to the loop, or returns why not.
-func (c *client) take(ctx context.Context, r *wire.Request) *wire.Problem {
-	if c.steer(r) {
-		return nil
-	}
-	in, q, cost := input{call: wire.Call{Conn: c.id, ID: r.ID, Sender: c.token.ID, Body: r.Body}, bytes: callBytes}, &c.inbox.calls, 1
-	send, isSend := r.Body.(*wire.Send)
-	if isSend {
-		q, cost, in.bytes = &c.inbox.sends, len(send.Notes), min(int64(format.SizeOf(send.Notes)), sendRoom)
-		cost = max(cost, int(in.bytes)/unitBytes)
-	} else if submit, ok := r.Body.(*wire.Submit); ok {
-		cost, in.bytes = max(1+len(submit.Transition.Outputs), submit.Transition.Adds()/unitBytes), int64(submit.Transition.Size())
-	} else if read, ok := r.Body.(*wire.ReadRoot); ok {
-		cost = max(cost, read.Account.Size()/unitBytes)
-	}
-	if c.stopping.Load() {
-		return wire.Problemf(wire.NotReady, "this node is stopping")
-	}
-	if _, ping := r.Body.(*wire.Ping); ping {
-		if pong := c.pulse.pong(); pong != nil {
-			c.reply(wire.Reply{ID: r.ID, Body: pong})
-			return nil
-		}
-	} else if !c.share.allow(cost) {
-		return wire.Problemf(wire.RateLimited, "the access token allows %d notes or requests a second, of up to %d KiB each", c.token.Rate, unitBytes>>10)
-	}
-	if r.Key != nil {
-		if in.call.Key = &r.Key.Address; !c.holds(r.Key) {
-			return wire.Problemf(wire.Denied, "the credential does not answer this connection's challenge")
-		}
-	}
-	if err := wire.Check(c.Network, r.Body); err != nil {
-		return wire.Problemf(wire.Invalid, "%v", err)
-	}
-	if !isSend && !c.begin(r.ID) {
-		return wire.Problemf(wire.Overloaded, "a connection may have %d requests open, each with its own id", wire.MaxOpen)
-	}
-	if _, status := r.Body.(*wire.Status); status {
-		c.conn.StepAside()
-		health := c.operatorReport(ctx).Health
-		health.Deepest = web.Blur(health.Deepest)
-		c.reply(wire.Reply{ID: r.ID, Body: &health})
-		return nil
-	}
-	if !c.inbox.offer(q, in) {
-		c.conn.StepAside()
-		c.inbox.push(ctx, q, in)
-	}
-	return nil
-}
-
-func (c *client) holds(k *format.Credential) bool {
-	if c.keys[*k] {
-		return true
-	}
-	if !c.challenge.Accepts(c.Network, k) {
-		return false
-	}
-	if c.keys == nil || len(c.keys) >= maxKeys {
-		c.keys = map[format.Credential]bool{}
-	}
-	c.keys[*k] = true
-	return true
-}
-
-// begin counts a call as open, and reports whether there was room.
-func (c *client) begin(id uint64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := time.Now()
-	if len(c.open) >= wire.MaxOpen {
-		for id, since := range c.open { // a forwarded call is lost if its node dies
-			if now.Sub(since) > patience {
-				delete(c.open, id)
-			}
-		}
-	}
-	if _, repeated := c.open[id]; repeated || len(c.open) >= wire.MaxOpen {
-		return false
-	}
-	if c.open == nil {
-		c.open = map[uint64]time.Time{}
-	}
-	c.open[id] = now
-	return true
 }

@@ -1,32 +1,46 @@
 // Package node runs the protocol on a real machine.
 //
-//	process.go  starting again, and the graceful stop
-//	node.go     one start
-//	loop.go     the one goroutine that owns the protocol, and the one that syncs its rounds
-//	pulse.go    answering pings while that is busy
-//	disk.go     the data folder: damage, free space and the scrub
-//	witness.go  the write counter that reveals a restored disk
-//	accept.go   telling clients from peers
-//	client.go   a client's requests and their limits
-//	share.go    what one token may have of the node
-//	replies.go  the way back to a client
-//	scribe.go   one writer for many small replies
-//	link.go     the way to a peer
-//	cluster.go  which shards this node holds
-//	siblings.go gossip among the operator's nodes
-//	seeds.go    finding them, whichever are lost
-//	steer.go    sending clients to a better node
-//	crowd.go    resting between turns on a crowded machine
-//	number.go   giving a new one its number
+// A note's way, in order:
+//
+//	accept.go    telling clients from peers
+//	client.go    reading a client's frames
+//	request.go   checking and pricing each request
+//	share.go     what one token may have of the node
+//	inbox.go     the queues in front of the loop
+//	loop.go      the one goroutine that owns the protocol, and the one that syncs its rounds
+//	link.go      the way to a peer
+//	replies.go   the way back to a client
+//	scribe.go    one writer for many small replies
+//
+// The process and its disk:
+//
+//	process.go   starting again, and the graceful stop
+//	node.go      one start
+//	disk.go      the data folder: damage, free space and the scrub
+//	witness.go   the write counter that reveals a restored disk
+//	pulse.go     answering pings while the loop is busy
+//	memory.go    steering the collector
+//	crowd.go     resting between turns on a crowded machine
+//
+// An operator of many nodes:
+//
+//	cluster.go   which shards this node holds
+//	siblings.go  gossip among the operator's nodes
+//	seeds.go     finding them, whichever are lost
+//	number.go    giving a new one its number
+//	steer.go     sending clients to a better node
 //	directory.go where the other operators' nodes and shards are
-//	web.go the port for browsers
-//	admin.go the port for administrators
-//	meter.go counting traffic
-//	metrics.go the gauges
-//	ask.go questions between nodes
-//	revoke.go spreading and enforcing revoked tokens
-//	report.go how this node, its operator and the others are doing
-//	live.go the live page's figures, and who sees which
+//
+// Browsers and administrators:
+//
+//	web.go       the port for browsers
+//	admin.go     the port for administrators
+//	meter.go     counting traffic
+//	metrics.go   the gauges
+//	ask.go       questions between nodes
+//	revoke.go    spreading and enforcing revoked tokens
+//	report.go    how this node, its operator and the others are doing
+//	live.go      the live page's figures, and who sees which
 package node
 
 import (

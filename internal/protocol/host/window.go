@@ -1,0 +1,66 @@
+package host
+
+import "time"
+
+// A Window limits how many requests for bulk data are out at once.
+type Window struct {
+	Host  *Host
+	Size  int
+	open  int
+	queue []waiting
+}
+
+type waiting struct {
+	slot *Slot
+	ask  func() bool
+}
+
+// A Slot is the place in a Window of one thing that is being fetched.
+type Slot struct {
+	queued, open bool
+	turn         uint64
+}
+
+// Busy reports whether a request is waiting or out.
+func (s *Slot) Busy() bool { return s.queued || s.open }
+
+const askTimeout = time.Second
+
+// Ask calls ask in its turn, unless the slot is busy. If ask reports that it
+// sent a request, the slot stays open until Done or a timeout.
+func (w *Window) Ask(s *Slot, ask func() bool) {
+	if !s.Busy() {
+		s.queued = true
+		w.queue = append(w.queue, waiting{s, ask})
+		w.fill()
+	}
+}
+
+// Done frees a slot.
+func (w *Window) Done(s *Slot) {
+	if s.open {
+		s.open = false
+		w.open--
+		w.fill()
+	}
+}
+
+func (w *Window) fill() {
+	for w.open < w.Size && len(w.queue) > 0 {
+		next := w.queue[0]
+		w.queue[0], w.queue = waiting{}, w.queue[1:]
+		s := next.slot
+		if s.queued = false; !next.ask() {
+			continue
+		}
+		s.open = true
+		s.turn++
+		w.open++
+		turn := s.turn
+		w.Host.After(askTimeout, func() {
+			if s.turn == turn {
+				w.Done(s)
+			}
+		})
+	}
+}
