@@ -207,6 +207,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	group.Go(func() error { return n.loop(ctx) })
 	group.Go(func() error { return n.cluster.run(ctx) })
 	group.Go(func() error { return n.watchDisk(ctx) })
+	group.Go(func() error { return n.store.Watch(ctx) })
 	group.Go(func() error { return n.scrub(ctx) })
 	group.Go(func() error { return n.spreadRevocations(ctx) })
 	n.running.Store(n)

@@ -57,7 +57,7 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 		if m := p.moving[id]; m != nil && p.over(members, id, s, m) {
 			delete(p.moving, id)
 		}
-		if s != nil && s.Mine != 0 && p.moving[id] == nil && p.speaksFor(id, s) {
+		if s != nil && s.Mine != 0 && s.Saved() && p.moving[id] == nil && p.speaksFor(id, s) {
 			news = append(news, p.Table.Merge(Holdings{{id, s.Mine, p.Self, s.Current()}})...)
 		}
 		if held := p.Table[id]; s != nil {

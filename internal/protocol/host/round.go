@@ -61,6 +61,8 @@ type round struct {
 	attestations []*format.Attestation
 	unready      wire.ShardSet
 	unreadyKnown bool
+
+	unsaved, saving *bool // shared by the replicas that took an epoch in this round, and in the one being synced
 }
 
 func (h *Host) post(o *outbox, to wire.NodeID, m wire.Message) {
@@ -161,11 +163,15 @@ func (h *Host) Close() Round {
 		h.address(letter)
 	}
 	r.closed, r.own = r.own, nil
+	r.saving, r.unsaved = r.unsaved, nil
 	return Round{wrote, h.record.Stamp, r.later.take()}
 }
 
 // Synced takes the messages that the node sent itself in the round that is now durable.
 func (h *Host) Synced() []wire.Message {
+	if h.round.saving != nil {
+		*h.round.saving = false
+	}
 	closed := h.round.closed
 	h.round.closed = nil
 	return closed

@@ -27,6 +27,8 @@ type Shard struct {
 	Erased bool // its keys are being deleted, and nothing may use it
 	fresh  bool // Mine was claimed by this process, so a catch-up in it owes nothing to the disk's past
 
+	unsaved *bool // true until the round that took Mine is durable
+
 	leap format.Epoch // takes the place of Mine on the disk, until it is durable
 }
 
@@ -45,6 +47,9 @@ func (s *Shard) Code(c *codec.Coder) {
 
 // Current reports whether the replica may vote and answer. s may be nil.
 func (s *Shard) Current() bool { return s != nil && s.Kind == wire.Current }
+
+// Saved reports whether Mine is durable. Gossip of an epoch that a crash undid would come back to outrank the disk.
+func (s *Shard) Saved() bool { return s.unsaved == nil || !*s.unsaved }
 
 // Shard returns the replica of a shard, or nil.
 func (h *Host) Shard(id format.Shard) *Shard {
@@ -102,7 +107,10 @@ func (h *Host) drawEpoch(s *Shard, step format.Epoch) format.Epoch {
 
 func (h *Host) takeEpoch(s *Shard, epoch format.Epoch) {
 	s.become(h.Self.Operator, epoch)
-	s.Ticket, s.Heir, s.fresh = 0, 0, false
+	if h.round.unsaved == nil {
+		h.round.unsaved = new(true)
+	}
+	s.Ticket, s.Heir, s.fresh, s.unsaved = 0, 0, false, h.round.unsaved
 	h.saveShard(s)
 }
 

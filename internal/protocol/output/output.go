@@ -246,6 +246,9 @@ func (o *Outputs) settle(ticket uint64) {
 		o.h.Broadcast(p.shard, o.h.Others, news)
 	}
 	if len(left) > 0 {
+		if len(a.saved) > 0 { // the recipient is making room, so more will fit soon
+			p.pause = firstRetry
+		}
 		o.block(p, blocked)
 		o.retryIn(p, o.h.Jitter(p.pause))
 		p.pause = min(2*p.pause, lastRetry)
