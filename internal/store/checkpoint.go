@@ -93,8 +93,8 @@ func (s *Store) maintain() error {
 	f := s.frozen
 	ripe := f != nil && !f.cooling
 	idle := s.logged == 0 && now.Sub(s.started) >= s.limits.age
-	old := s.view // its iterators keep compacted files on disk
-	s.view.point, s.view.span = nil, nil
+	old := s.view.iterators // they keep compacted files on disk
+	s.view.iterators = iterators{}
 	s.mu.Unlock()
 
 	err := old.close()

@@ -111,7 +111,7 @@ func (h *health) listener() *pebble.EventListener {
 		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = h.fail(damaged("%w", info.Details)) },
 		BackgroundError: func(err error) {
 			_ = h.fail(err)
-			time.Sleep(50 * time.Millisecond) // Pebble starts the job again at once, guard it is closed.
+			time.Sleep(50 * time.Millisecond) // Pebble starts the job again at once, until it is closed.
 		},
 	}
 }

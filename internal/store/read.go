@@ -3,26 +3,40 @@ package store
 import (
 	"bytes"
 	"errors"
+	"hash/maphash"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const maxGaps = 4096
+const (
+	maxGaps      = 4096
+	maxRecalled  = 1024
+	recalledSize = 1 << 10 // of a value, at the most
+)
 
-// A view reads the tables as of one checkpoint. It keeps its iterators between
-// calls, because making one costs more than a seek.
+// A view reads the tables as of one checkpoint.
 type view struct {
-	point *pebble.Iterator
-	span  *pebble.Iterator  // nil while a Scan uses it
-	gaps  map[string][]byte // to → from, for ranges in which the tables hold nothing
-	key   []byte
+	iterators
+	gaps     map[string][]byte // to → from, for ranges in which the tables hold nothing
+	recalled *[maxRecalled]recall
+	key      []byte
 }
 
-func (v view) close() (err error) {
-	for _, it := range []*pebble.Iterator{v.point, v.span} {
-		if it != nil {
-			err = errors.Join(err, it.Close())
-		}
+// iterators are kept between calls, because making one costs more than a seek.
+type iterators struct {
+	points map[byte]*pebble.Iterator // by a key's first byte, so that each stays among its own files
+	span   *pebble.Iterator          // nil while a Scan uses it
+}
+
+// A recall is a recent lookup. One request asks about an absent wallet many times.
+type recall struct{ key, value []byte }
+
+func (its iterators) close() (err error) {
+	for _, it := range its.points {
+		err = errors.Join(err, it.Close())
+	}
+	if its.span != nil {
+		err = errors.Join(err, its.span.Close())
 	}
 	return err
 }
@@ -42,18 +56,36 @@ func (s *Store) Get(key []byte) []byte {
 	return s.getStored(key)
 }
 
-// getStored uses an iterator because Pebble's own Get skips the bottom level's Bloom filters.
 func (s *Store) getStored(key []byte) []byte {
 	v := &s.view
-	if v.point == nil {
-		v.point = s.newIter(&pebble.IterOptions{UseL6Filters: true})
+	if v.key = dataKey(v.key, key); v.recalled == nil {
+		v.recalled = new([maxRecalled]recall)
 	}
-	v.key = dataKey(v.key, key)
-	if !v.point.SeekPrefixGE(v.key) {
-		s.must(v.point.Error())
+	r := &v.recalled[maphash.Bytes(hashSeed, key)%maxRecalled]
+	if bytes.Equal(r.key, v.key) {
+		return r.value
+	}
+	value := s.lookUp(v.key)
+	if len(value) <= recalledSize {
+		r.key, r.value = append(r.key[:0], v.key...), value
+	}
+	return value
+}
+
+// lookUp uses an iterator because Pebble's own Get skips the bottom level's Bloom filters.
+func (s *Store) lookUp(key []byte) []byte {
+	it := s.view.points[familyOf(key)]
+	if it == nil {
+		if it = s.newIter(&pebble.IterOptions{UseL6Filters: true}); s.view.points == nil {
+			s.view.points = map[byte]*pebble.Iterator{}
+		}
+		s.view.points[familyOf(key)] = it
+	}
+	if !it.SeekPrefixGE(key) {
+		s.must(it.Error())
 		return nil
 	}
-	value, err := v.point.ValueAndErr()
+	value, err := it.ValueAndErr()
 	s.must(err)
 	return bytes.Clone(value)
 }

@@ -27,6 +27,9 @@ const (
 
 func dataKey(buf, key []byte) []byte { return append(append(buf[:0], dataPrefix), key...) }
 
+// familyOf returns the first byte of the map's key in a Pebble key.
+func familyOf(key []byte) byte { return key[min(1, len(key)-1)] }
+
 // A mark says where the tables end and the log takes over.
 type mark struct {
 	Salt    salt
@@ -142,7 +145,7 @@ type stager struct {
 // add writes a key, or its deletion if value is nil. Keys that differ in their first
 // byte go to different files, so that each family is compacted at its own pace.
 func (w *stager) add(key, value []byte) error {
-	family := key[min(1, len(key)-1)]
+	family := familyOf(key)
 	if w.out == nil || w.size >= tableSize || family != w.family && w.size >= tableSize/32 {
 		if err := w.start(); err != nil {
 			return err

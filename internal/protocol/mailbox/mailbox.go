@@ -24,7 +24,7 @@ type Boxes struct {
 
 	// Attended says whether a mailbox's owner is at work on it.
 	Attended func(format.Address) bool
-	// OnArrival is told of each run that is added, and OnFiled of each that lingers.
+	// OnArrival is told of each run that is added, and OnFiled of each that gets keys of its own.
 	OnArrival func(format.Address)
 	OnFiled   func(*format.Run)
 }
