@@ -56,7 +56,7 @@ On this machine a cache miss costs 200 ns, a first touch of a page 2 µs, and a 
 | Desks space their transitions by the queueing that they see | Kept. Transitions fell from 4,200/s to 1,900. We expected a sixth of the CPU back. This and the fresh records together gave 7%. |
 | Table writes rest, and handshakes are paced | Kept, and not measured alone. |
 
-Wrong guesses: that signatures would dominate; that fewer transitions would free CPU; that the collector made the tail.
+Wrong guesses: that signatures would dominate; that fewer transitions would free CPU; and that the collector did not make the tail (below).
 
 ## Two operators lost
 
@@ -94,9 +94,57 @@ Starving each side in turn settled it. The load was 10,000 notes/s with 6 s of 4
 A starved client heard every answer late, took each operator for frozen, and spent its CPU on dialling the others.
 It now watches how late its own timers fire, and waits that much longer. Recovery is still slow.
 
+## Halving the tail
+
+Execution traces, and the worst ack of each 25 ms on each node, showed what the flat profile hid. **The collector did make the
+tail.** Each of its cycles marked for 85 to 100 ms, every 1.8 s, and the node acknowledged next to nothing meanwhile. Some 500
+client goroutines were drafted to help it, and stood in line ahead of the loop. An earlier test had cleared it wrongly:
+changing `GOGC` changes how often that happens, and at any setting it hit more than 1% of the notes.
+
+Single runs of `peak.json` with opaque notes, 14 to 24 s each, in order. Other work on the machine moved them by up to half.
+
+| change | ack p50, p99, ms |
+| --- | --- |
+| before (`44706c8`) | 21, 174 and 23, 192 |
+| The store's layer holds no pointers, and finds keys by hash ([storage.md](storage.md)) | 19, 113 |
+| Runs for absent wallets are filed at once, while they are in the cache | 14, 89 |
+| One goroutine reads all clients ([transport.md](transport.md)) | 10, 73 |
+
+Then a table for each busy key took a signature check from 48 to 20 µs. It only accepts the plain equation, which ZIP 215
+always accepts, and the library judges everything else. An owner had also kept each follower's last vote, and with it a
+whole frame, for a minute for every wallet's chain.
+
+Side by side on a machine of their own, with sealed notes:
+
+| ack p99, ms, three runs | `44706c8` | `484d526` |
+| --- | --- | --- |
+| peak, 18 s | 1,378, 161, 179 | 73, 83, 73 |
+| two lost, worst 5 s | 929, 531, 359 | 193, 180, 210 |
+| two lost, longest stall | 1,235, 1,046, 517 | 236, 289, 295 |
+
+CPU for each note hardly fell, from 205 to 190 µs, because a node spends what it saves on smaller rounds and more
+transitions. At 20,000 notes/s it is nearly as busy as at 40,000, and it carries 80,000 opaque ones with a p50 near 30 ms.
+
+| tried | result |
+| --- | --- |
+| Stopping the world to mark (`GODEBUG=gcstoptheworld=1`) | Better with five nodes up: p99 73 and 69 ms, against 99 and 114. Worse with three on a quiet machine: 63 against 49. A pause grows with the connections, so it was dropped. |
+| Holding only the loop while the collector marks | 65 ms against that 49. Dropped. |
+| Starting a collection early, to spare the helpers | No gain once clients shared a goroutine. Dropped. |
+| Giving up the core's scheduler slot before each fsync | Peers' frames were read sooner, and syncs returned later. No gain. |
+| Rounds 0.7, 1.5, 2.5 to 3 or 4 ms apart | 0.7 was worst, and the rest were within the noise. 2.5 is kept for the slack that it leaves. |
+| Pages of 1.5 MiB and transitions of 1,536 notes, for a backlog | Others' worst window fell from 494 to 280 ms, and the drain from 108,000 to 95,000/s. Dropped, since neither met the target. |
+| A desk that sleeps between chunks of notes, so that its sockets are read | Worse: 738 ms. The load process was simply short of cores. |
+| `GOGC` 400 in the load process | Every run stalled for 1 to 3 s, when its heap reached memory that had never been touched. |
+
+## A long run
+
+Twenty minutes at 20,000 notes/s left 7 GB on each node, nearly all of it notes for wallets that never come. The p50 rose from
+6 to 18 ms, partly through other work on the machine. Lookups in the tables took 9% of the CPU, and compaction 12%. One poll
+asked about the same absent wallet many times, so recent lookups are now remembered.
+
 ## What to try next
 
-1. Read and write clients' sockets in batches from one event loop, without a goroutine's wake-up for each frame.
-2. Send an append before the local fsync ends. That needs a lane for each start, and so their retirement.
-3. File absent wallets' notes in sorted bulk, without two failed table lookups each.
-4. Verify the writers' signatures of a round as one batch.
+1. Fewer live objects for each connection. They are about a third of what the collector marks.
+2. Send an append before the local fsync ends. That needs a lane for each start.
+3. Keep the bodies of notes that linger out of compaction, in Pebble's blob files.
+4. Check a backlog's ids without reading the bodies on every follower.

@@ -70,3 +70,12 @@ no log is left, also leaves an older prefix of rounds. The store cannot see thes
 The limits above are those of `dc43407`. They are now 96 MiB of tree and 256 MiB of log, with 1 s of cooling, because fewer
 checkpoints settled more notes a second ([speed.md](speed.md)). That gives up the shorter restart for which 128 MiB was chosen,
 and restart time has not been measured since.
+
+## A layer without pointers
+
+The layer was a B-tree with an allocation for each write (`44706c8`). At the peak its searches took 7% of a node's CPU, nearly all in
+cache misses, and its entries were a third of the objects that each collection marked. It is now a hash index over chunks of
+bytes, with keys sorted only in the groups that are scanned (`0cc122c`). The ack p99 at the peak fell from about 180 to 113 ms.
+We expected the index to be three times as cheap. It is about a third cheaper, because it misses the cache as well.
+
+The price is that a cancelled entry keeps its place until the layer is written out, and a scan steps over it.

@@ -62,3 +62,15 @@ Whether a dialer is a node is known only after the handshake, so the limit is ap
 HTTP 503, and dialers with a key have places of their own. Unfinished handshakes are bounded by
 dropping the oldest: refusing the newest would let silent sockets lock the other operators out.
 Anyone can make a key, so the handler must drop unknown ones at once.
+
+## Reading a thousand clients
+
+With a goroutine reading each connection (`44706c8`), a trace at the peak showed them waiting 37 ms to run at the p99, with
+the node's own few goroutines in the same queues. Each collection also walked and shrank their stacks, and drafted each to help.
+
+Now one goroutine polls them all with epoll, and reads only sockets that are ready. A step that is about to wait keeps that
+goroutine, and a new one polls on. The ack p50 went from 14 to 10 ms, the p99 from 89 to 73, and no goroutine was drafted any more.
+
+It is our own code because the event-loop libraries that we know of own the socket and bring their own TLS or none, while
+this keeps `crypto/tls` and the blocking code for a frame. None of them was measured. Two bugs were found in it: it spun on a
+connection that had ended, and could block behind one that was closing. Both have tests.
