@@ -49,7 +49,8 @@ type (
 	Balance = ledger.Balance
 	// Balances lists a partition's assets by name. Of returns one.
 	Balances = ledger.Balances
-	// A Disclosure shows a partition's balances at one transition. Verify checks it against a Root, offline.
+	// A Disclosure shows a partition's balances at one transition.
+	// Its method Verify(*Network, *Account, *Root) error checks it against a root, offline.
 	Disclosure = ledger.Disclosure
 	// Health is what an operator says about itself.
 	Health = wire.Health

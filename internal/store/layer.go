@@ -45,7 +45,7 @@ type layer struct {
 func newLayer() *layer { return &layer{index: map[uint64]entryID{}} }
 
 // size is about the memory that the layer takes.
-func (l *layer) size() int { return l.arena.used + int(l.entries)*entryOverhead }
+func (l *layer) size() int { return l.used + int(l.entries)*entryOverhead }
 
 func (l *layer) entry(id entryID) *entry { return &l.pages[(id-1)/pageEntries][(id-1)%pageEntries] }
 

@@ -4,6 +4,14 @@
 // and to a layer in memory. Now and then that layer is frozen, and what is
 // left of it moves into Pebble tables in the background: a checkpoint. A read looks
 // at the active layer, the frozen one and the tables, in that order.
+//
+//	store.go, read.go              the map, and its rounds
+//	layer.go, arena.go, order.go   the layer in memory
+//	log.go, frame.go               the log
+//	tables.go, checkpoint.go       the tables, and moving a layer into them
+//	rest.go, reclaim.go            pacing table writes, and getting space back
+//	open.go, format.go             starting, and recovering from the log
+//	failure.go, scrub.go           errors and damage
 package store
 
 import (
