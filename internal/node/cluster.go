@@ -123,6 +123,7 @@ func (c *cluster) step(plan func(time.Duration) placement.Holdings, now time.Dur
 		table, c.unsaved = codec.Encode((*placement.Holdings)(&c.planner.Table)), false
 	}
 	c.look()
+	c.core.SetRest(time.Duration(c.pacer.rest.Load()))
 	return news, table
 }
 

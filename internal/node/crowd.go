@@ -15,9 +15,9 @@ import (
 // can spend all its CPU on that, and starve the few that hold busy desks. So while more threads
 // want to run than there are cores, each node rests between turns, and its input gathers.
 const (
-	restPerNode = 200 * time.Microsecond // of the operator: a few nodes can't be the crowd
-	leastRest   = 2 * time.Millisecond
-	mostRest    = 30 * time.Millisecond // a write takes about five turns
+	restPerNode = 450 * time.Microsecond // of the operator: a few nodes can't be the crowd
+	leastRest   = 4 * time.Millisecond
+	mostRest    = 90 * time.Millisecond // a write takes about five turns
 	crowdEvery  = 150 * time.Millisecond
 )
 
@@ -51,7 +51,7 @@ func (p *pacer) adapt(nodes int) {
 
 func nextRest(rest, most time.Duration, crowded bool) time.Duration {
 	if crowded {
-		return min(max(rest*3/2, leastRest), most)
+		return min(max(2*rest, leastRest), most)
 	}
 	if rest = rest * 7 / 8; rest < leastRest/2 {
 		return 0

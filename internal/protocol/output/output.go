@@ -31,6 +31,8 @@ const (
 type Outputs struct {
 	// Send offers notes to their mailboxes, as a client does.
 	Send func(host.Caller, format.TokenID, []format.Note)
+	// Slack is added to the time that a delivery may take.
+	Slack time.Duration
 
 	h        *host.Host
 	pending  map[source]*pending
@@ -173,7 +175,7 @@ func (o *Outputs) block(p *pending, recipients []format.Address) {
 // standBy leaves the delivery to another replica, for a while.
 func (o *Outputs) standBy(p *pending) {
 	place := (uint64(o.h.Self.Operator) + uint64(p.shard.ID)) % uint64(o.h.Operators())
-	o.retryIn(p, p.pause+takeOver+time.Duration(place)*takeOver/2)
+	o.retryIn(p, p.pause+time.Duration(2+place)*(takeOver+o.Slack)/2)
 }
 
 func (o *Outputs) retryIn(p *pending, d time.Duration) {
@@ -197,7 +199,7 @@ func (o *Outputs) send(p *pending, outputs []format.Note) {
 	a := &attempt{pending: p, saved: make(map[format.NoteID]bool, len(outputs)), unanswered: len(outputs), bytes: format.SizeOf(outputs)}
 	o.attempts[ticket], p.due = a, 0
 	o.sending += a.bytes
-	o.h.After(takeOver, func() { o.settle(ticket) })
+	o.h.After(takeOver+o.Slack, func() { o.settle(ticket) })
 	o.Send(host.Caller{Node: o.h.Self, ID: ticket}, format.TokenID(p.partition[:]), outputs)
 }
 
