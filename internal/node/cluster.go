@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/placement"
 	"noterelay.example/noterelay/internal/protocol/catchup"
@@ -260,7 +261,7 @@ func (c *cluster) retire() error {
 	defer c.mu.Unlock()
 	for index, m := range c.members {
 		if index != c.Index && !m.Retiring {
-			err := os.WriteFile(filepath.Join(c.Data, retiringFile), nil, 0o600)
+			err := files.Replace(filepath.Join(c.Data, retiringFile), nil, 0o600)
 			c.retiring = c.retiring || err == nil
 			signal(c.changed)
 			return err
