@@ -67,7 +67,9 @@ func (n *Node) reply(a *wire.Answer) {
 	call := n.w.calls[a.ID-1]
 	n.deliver(call, a.Reply)
 	// A forwarder's doubt says no more than a lost connection does. What the holder says is seen as it leaves the holder.
-	if p, failed := a.Body.(*wire.Problem); !failed || p.Reason != wire.InDoubt || p.Detail != protocol.SiblingDown {
+	p, failed := a.Body.(*wire.Problem)
+	doubt := failed && p.Reason == wire.InDoubt && p.Detail == protocol.SiblingDown
+	if call.watched.Told(a.Body, doubt); !doubt {
 		call.watched.Answered(a.Body)
 	}
 }

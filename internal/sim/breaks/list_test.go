@@ -60,6 +60,8 @@ var chains = []breakage{
 		edit{"protocol/chain/log.go", "if !joins || !newer && len(entries) > 0", "if !joins || len(entries) > 0"}),
 	broken("a dropped tail keeps its notes spent", "TestADroppedTailUnspendsItsNotes", "consumes notes that are spent",
 		edit{"protocol/chain/log.go", "c.spentSet().Unspend(number)", ""}),
+	broken("a dropped tail has late copies swept", "TestADroppedTailDeletesNoLateCopyOfItsNotes", "note deleted",
+		edit{"protocol/chain/log.go", "c.spentSet().Unspend(number)", ""}),
 	broken("no fence", "TestOnlyANewerClaimFencesAWriter", "fenced writer committed",
 		edit{"protocol/chain/admit.go", "case q.claim.Compare(c.Claim) < 0 &&", "case false &&"}),
 	broken("promises do not report the claim", "TestOnlyANewerClaimFencesAWriter", "fenced writer committed",
@@ -145,6 +147,12 @@ var disks = []breakage{
 }
 
 var moves = []breakage{
+	broken("a forwarder passes on a late answer", "TestAForwardedWriteIsAnsweredOnce", "an answer after its own",
+		edit{"protocol/forward.go", "if !found {", "if !found && false {"}),
+	broken("a forwarder doubts what was answered", "TestAForwardedWriteIsAnsweredOnce", "doubted what had been answered",
+		edit{"protocol/forward.go", "delete(open, caller)", ""}),
+	broken("a forwarder declines what it has passed on", "TestAForwardedWriteIsAnsweredOnce", "two answers",
+		edit{"protocol/forward.go", "problem.Reason, problem.Notes = wire.InDoubt,", "problem.Reason, problem.Notes = wire.NotReady,"}),
 	broken("a move starts its target bad", "TestThreeOperatorsRebalanceAtOnce", "never happened",
 		edit{"protocol/host/shard.go", "case kind == wire.Bad ||", "case true ||"}),
 	broken("the source is not frozen", "TestAMoveFreezesItsSourceAndCarriesTheLastWrites", "note lost",

@@ -25,11 +25,16 @@ type Call struct {
 	pass    *pass
 	floor   uint64 // what was true when it arrived: a head, a height, or 1 for a consumed note
 	answers map[format.NoteID]bool
+	owed    map[format.NoteID]int  // answers that the client still awaits
+	doubted map[format.NoteID]bool // by a forwarder
 }
 
 // Arrived takes a request that has passed wire's Check.
 func (o *Oracle) Arrived(s *Session, key format.Address, body codec.Value) *Call {
-	c := &Call{o: o, key: key, body: body, answers: map[format.NoteID]bool{}}
+	c := &Call{o: o, key: key, body: body, answers: map[format.NoteID]bool{}, owed: map[format.NoteID]int{}, doubted: map[format.NoteID]bool{}}
+	for _, id := range subjects(body) {
+		c.owed[id]++
+	}
 	switch m := body.(type) {
 	case *wire.Send:
 		for i := range m.Notes {

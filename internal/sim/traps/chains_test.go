@@ -181,6 +181,20 @@ func TestADroppedTailUnspendsItsNotes(t *testing.T) {
 	s.want(s.Oracle.Consumed(note.ID), "the note is consumed after all")
 }
 
+func TestADroppedTailDeletesNoLateCopyOfItsNotes(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	note, runs := s.Save(n[0], w.Address), s.Fetch(n[0], w.Client)
+	s.strand(n[0], w, s.twin(w).Next(runs))
+	s.Commit(n[1], w, w.Next(nil))
+	s.Heal()
+	s.Converge()
+
+	s.saved(s.Offer(n[1], note)) // a copy that comes now is checked against the spent ids
+	s.Run(ages)
+	s.waiting(n[0], w, note)
+}
+
 func TestAStrandedTailFinishesWithoutItsWriterOrOwner(t *testing.T) {
 	s, n := five(t)
 	w, payee := s.Writer(), s.Writer()
