@@ -71,6 +71,7 @@ func (m *memo[T]) get(build func() T) T {
 type reports struct {
 	census            mailbox.Census // only the loop may touch it
 	fullest           memo[[]mailbox.Depth]
+	waiting           atomic.Bool // the last report counted some notes
 	rates             memo[traffic]
 	siblings, foreign memo[map[wire.NodeID]*report]
 }
@@ -103,6 +104,9 @@ func (n *node) nodeReport(ctx context.Context) *report {
 	r := &report{}
 	if health := n.health(ctx); health != nil {
 		r.Health = *health
+	}
+	if waiting := r.Deepest > 0; n.reports.waiting.Swap(waiting) != waiting { // or a count would come with no name
+		n.reports.fullest.void.Store(true)
 	}
 	r.add(&report{traffic: n.reports.rates.get(n.meter.rates), fullest: n.fullest(ctx)})
 	r.behind = fromLoop(ctx, n, n.cluster.behind)
