@@ -24,7 +24,7 @@ const (
 	firstRetry = 250 * time.Millisecond
 	lastRetry  = 4 * time.Second
 	takeOver   = time.Second // more, for each place in the order of stand-ins
-	maxSending = 16 << 20    // bytes of retries under way
+	maxSending = 1 << 20     // bytes under way, past which retries wait: they must not feed an overload
 )
 
 // Outputs is all the waiting outputs of a node.
@@ -199,7 +199,7 @@ func (o *Outputs) send(p *pending, outputs []format.Note) {
 	a := &attempt{pending: p, saved: make(map[format.NoteID]bool, len(outputs)), unanswered: len(outputs), bytes: format.SizeOf(outputs)}
 	o.attempts[ticket], p.due = a, 0
 	o.sending += a.bytes
-	o.h.After(takeOver+o.Slack, func() { o.settle(ticket) })
+	o.h.After(wire.DoubtAfter+takeOver+o.Slack, func() { o.settle(ticket) }) // sooner, a slow answer would count for nothing
 	o.Send(host.Caller{Node: o.h.Self, ID: ticket}, format.TokenID(p.partition[:]), outputs)
 }
 
