@@ -34,6 +34,16 @@ func TestOutputsOutliveTheOperatorThatWasDeliveringThem(t *testing.T) {
 	s.waiting(n[4], payee, paid.Outputs...)
 }
 
+func TestASlowDeliveryIsNotMadeAgainByItsOwner(t *testing.T) {
+	s, n := five(t)
+	w, payee := s.Writer(), s.Writer()
+	s.Hold(sim.Is[*wire.Held])
+	s.Commit(n[0], w, w.Next(nil, payee.Address))
+	s.Run(wire.DoubtAfter * 9 / 10)
+	lane := format.Lane{Operator: 0, Epoch: format.FirstEpoch}
+	s.want(n[0].Durable.Length(s.Net.ShardOf(payee.Address), lane) == 1, "the owner admitted the output once")
+}
+
 func TestADirectNoteCannotCarryAStamp(t *testing.T) {
 	s, n := five(t)
 	uncommitted := s.Writer().Next(nil, s.Writer().Address)
