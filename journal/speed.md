@@ -142,6 +142,15 @@ Twenty minutes at 20,000 notes/s left 7 GB on each node, nearly all of it notes 
 6 to 18 ms, partly through other work on the machine. Lookups in the tables took 9% of the CPU, and compaction 12%. One poll
 asked about the same absent wallet many times, so recent lookups are now remembered.
 
+## A collapse that was the nodes'
+
+One run with two operators lost never finished, on a slow host. With one core a node it happened twice in two tries: two minutes after
+the load had ended, the nodes were still busy and declining writes. An output's delivery was written off after a second, so once the
+queues were longer than that, its owner and all four stand-ins appended it again and again, 16 MiB at a time.
+
+An attempt now lasts until the lane has answered, and retries wait while 1 MiB is under way (`c7db47f`). The same run then ended within
+80 s with no violation, though 5% of its notes were left in doubt. It was run once.
+
 ## What to try next
 
 1. Fewer live objects for each connection. They are about a third of what the collector marks.
