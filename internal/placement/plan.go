@@ -93,7 +93,8 @@ func (p *Planner) over(members map[uint32]Member, id format.Shard, s *host.Shard
 	if _, lives := members[m.source]; !lives || s.Current() || p.Table[id].Node != m.source {
 		return true
 	}
-	return !promised(s) && (p.wanted[id] != p.Self || s != nil && s.Mine != 0)
+	// A source that is catching up has nothing to leave, and each ticket would freeze it again.
+	return !promised(s) && (p.wanted[id] != p.Self || !p.Table[id].Current || s != nil && s.Mine != 0)
 }
 
 // promised reports whether a source may have frozen for this replica, which alone can then go on without peers.
