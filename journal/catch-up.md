@@ -110,5 +110,6 @@ source hands over its kind: the target saves a random ticket, and the source fre
 | `56b3376` | An heir that lost power, and that placement no longer wanted, was erased although its source was frozen. | An heir is announced before it is current. |
 | `1f9783d` | Placement gossiped a leap that a power cut then undid, and it came back to outrank a whole disk. | A replica takes a leap only once it is durable. |
 | `1f9783d` | A replaced node that was taken for the home again never learnt that it was outranked, while its shard was idle. | A peer prompts a home that is not the node that it last heard from. |
+| `892373e` | A move went on after its source had lost its disk. Each ticket froze the source's catch-up, for ever. | A move that has frozen nothing ends when its source is not current. |
 | seed 30545 | Placement could also gossip the claim of a start whose first round is not durable. If the node dies in that round, its next claim may lose to that one, and a whole disk becomes bad. | The planner announces only durable epochs. |
 | `727f094` | A peer's late report of an old disk undid a catch-up that had finished. | That catch-up stands. |

@@ -104,6 +104,17 @@ func TestANewNodeTakesItsShareAFewAtATime(t *testing.T) {
 	b.expect("afterwards", moved, nil)
 }
 
+func TestAMoveWaitsWhileItsSourceCatchesUp(t *testing.T) {
+	b := newBench(t, 1, 1)
+	b.after(0)
+	b.after(settle)
+	id := b.ordered(moved)[0]
+	b.Table.Merge(Holdings{{id, format.FirstEpoch + 1, 0, false}})
+	if b.after(time.Second); b.orders[id].Hold {
+		t.Fatal("it goes on freezing a source that has lost its disk")
+	}
+}
+
 func TestARetiringNodeKeepsEachShardUntilItsHeirIsCurrent(t *testing.T) {
 	b, own := newBench(t, 0, 2), share(0, 0, 1)
 	b.members[0] = Member{Retiring: true}
