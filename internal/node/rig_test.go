@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,11 +52,18 @@ type machine struct {
 
 var oneEach = []int{1, 1, 1, 1, 1}
 
+// Rigs take subnets in turn, so that no two of a process share one.
+var (
+	firstSubnet = rand.Int64N(100 * 256)
+	rigs        atomic.Int64
+)
+
 // newRig starts operators of these sizes, and returns once all vote. Their first two nodes are their seeds.
 func newRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
 	t.Parallel()
 	r := &rig{T: t, dir: t.TempDir(), changes: changes, machines: make([][]*machine, len(sizes))}
-	r.subnet = fmt.Sprintf("127.%d.%d.", 128+rand.IntN(100), rand.IntN(256))
+	subnet := (firstSubnet + rigs.Add(1)) % (100 * 256)
+	r.subnet = fmt.Sprintf("127.%d.%d.", 128+subnet/256, subnet%256)
 	var cards []format.Operator
 	for i, size := range sizes {
 		r.keys = append(r.keys, format.GenerateKey())
