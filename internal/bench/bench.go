@@ -17,6 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/bench/cluster"
 	"noterelay.example/noterelay/internal/bench/figures"
 	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/workload"
 )
 
@@ -181,7 +182,7 @@ func (r *run) end() time.Time { return r.start.Add(r.Duration.Duration()) }
 
 // measure follows the load process itself while the clock runs.
 func (r *run) measure(ctx context.Context) {
-	workload.Seconds(0).Reach(ctx, r.start)
+	pause.For(ctx, time.Until(r.start))
 	r.options.Log("Running %s for %v", r.Name, r.Duration.Duration())
 	clock := func() {
 		before := cpuTime()

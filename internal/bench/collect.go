@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 const (
@@ -73,7 +74,7 @@ func (r *run) collect(ctx context.Context) {
 	for r.WalletCollectAt.Reach(ctx, r.start) {
 		w := r.collector.next()
 		if w == nil {
-			pause(ctx, 2*time.Millisecond)
+			pause.For(ctx, 2*time.Millisecond)
 			continue
 		}
 		online <- struct{}{}

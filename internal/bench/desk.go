@@ -13,6 +13,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/workload"
 )
 
@@ -85,7 +86,7 @@ func (d *desk) failUnless(expected bool, err error) {
 
 func (s *session) follow(ctx context.Context) {
 	err := s.writer.Claim(ctx)
-	for err != nil && s.writer.Err() == nil && !s.doomed.Load() && pause(ctx, 100*time.Millisecond) {
+	for err != nil && s.writer.Err() == nil && !s.doomed.Load() && pause.For(ctx, 100*time.Millisecond) {
 		s.desk.run.trouble.warn("claim a desk's chain", err)
 		err = s.writer.Claim(ctx)
 	}
@@ -115,7 +116,7 @@ func (d *desk) retake(ctx context.Context, fenced *session) {
 }
 
 func (s *session) trim(ctx context.Context) {
-	for wait := trimEvery * time.Duration(1+s.desk.number) / time.Duration(len(s.desk.run.desks)); pause(ctx, wait); wait = trimEvery {
+	for wait := trimEvery * time.Duration(1+s.desk.number) / time.Duration(len(s.desk.run.desks)); pause.For(ctx, wait); wait = trimEvery {
 		if err := s.writer.Trim(s.writer.State().Number); s.writer.Err() == nil {
 			s.desk.run.trouble.warn("trim a desk's events", err)
 		}

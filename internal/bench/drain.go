@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/figures"
 	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // An owner is a partition that the drain empties: a desk, or a wallet that collects.
@@ -80,7 +81,7 @@ func (r *run) emptyAll(ctx context.Context, desks, all []*owner) error {
 		lacking, missing := r.lackingOutputs(all, owed)
 		if missing != before {
 			before, since = missing, time.Now()
-		} else if time.Since(since) > patience || !pause(ctx, time.Second) {
+		} else if time.Since(since) > patience || !pause.For(ctx, time.Second) {
 			return ctx.Err() // the checker will name what is lost
 		}
 		if err := r.empty(ctx, lacking); err != nil || missing == 0 {
@@ -102,7 +103,7 @@ func (r *run) empty(ctx context.Context, owners []*owner) error {
 // insist gives a step three tries, since a network may be slow just after its faults.
 func insist(ctx context.Context, step func(context.Context) error) error {
 	err := step(ctx)
-	for try := 1; err != nil && try < 3 && pause(ctx, time.Second); try++ {
+	for try := 1; err != nil && try < 3 && pause.For(ctx, time.Second); try++ {
 		err = step(ctx)
 	}
 	return err
@@ -177,7 +178,7 @@ func (r *run) audit(ctx context.Context) error {
 	behind := func(l client.Leaf) bool { return l.Number < ends[history.PartyOf(l.Partition)] }
 	c := r.newClient()
 	defer c.Close()
-	for limit := time.Now().Add(patience); pause(ctx, rootEvery); {
+	for limit := time.Now().Add(patience); pause.For(ctx, rootEvery); {
 		if root, err := r.readRoot(ctx, c, 1<<32); err == nil && !slices.ContainsFunc(root.Leaves, behind) {
 			break
 		} else if time.Now().After(limit) {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/workload"
 )
 
@@ -108,7 +109,7 @@ func (r *run) awaitTurnToSeal(ctx context.Context, b *batch) bool {
 	if time.Until(r.start) > r.lead()/5 {
 		return ctx.Err() == nil
 	}
-	return pause(ctx, time.Until(r.start.Add(b.planned[0].Due-r.lead())))
+	return pause.For(ctx, time.Until(r.start.Add(b.planned[0].Due-r.lead())))
 }
 
 func (r *run) sealBatches(batches <-chan *batch) {

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/bench/figures"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/seal"
 	"noterelay.example/noterelay/internal/workload"
 )
@@ -160,7 +161,7 @@ func (d *duplicate) ended(outcome history.Outcome) {
 func (r *run) repeatLater(wallet int, note client.Note, row history.Note) {
 	r.writes.Add(1)
 	go func() {
-		if !pause(r.wallets.open, r.LateDuplicates.After.Duration()) {
+		if !pause.For(r.wallets.open, r.LateDuplicates.After.Duration()) {
 			r.writes.Done()
 			return
 		}

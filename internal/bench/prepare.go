@@ -13,6 +13,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/seal"
 	"noterelay.example/noterelay/internal/workload"
 )
@@ -89,7 +90,7 @@ func (r *run) openDesks(ctx context.Context) error {
 		d.takeOver(ctx, d.stateDir())
 		d.mu.Unlock()
 		for limit := time.Now().Add(patience); d.paying.Load() == nil; {
-			if !pause(inner, 5*time.Millisecond) || time.Now().After(limit) {
+			if !pause.For(inner, 5*time.Millisecond) || time.Now().After(limit) {
 				return fmt.Errorf("could not claim its chain: %w", client.ErrUnreachable)
 			}
 		}

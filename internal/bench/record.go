@@ -8,6 +8,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 var outcomes = [...]history.Outcome{client.InDoubt: history.InDoubt, client.Saved: history.Saved, client.Refused: history.Refused}
@@ -121,7 +122,7 @@ const rootEvery = 20 * time.Millisecond
 func (r *run) watchRoots(ctx context.Context) {
 	c := r.newClient()
 	defer c.Close()
-	for pause(ctx, rootEvery) {
+	for pause.For(ctx, rootEvery) {
 		_, err := r.readRoot(ctx, c, 0)
 		r.trouble.warn("read a root", err)
 	}
@@ -130,7 +131,7 @@ func (r *run) watchRoots(ctx context.Context) {
 // crossCheckRoots reads through each operator in turn with a client that has seen no
 // root before, and so cannot hide one that went back.
 func (r *run) crossCheckRoots(ctx context.Context) {
-	for reader := 1; pause(ctx, 250*time.Millisecond); reader++ {
+	for reader := 1; pause.For(ctx, 250*time.Millisecond); reader++ {
 		c := r.newClient(func(o *client.Options) { o.Via, o.Timeout = []int{reader % r.Operators}, time.Second })
 		_, _ = r.readRoot(ctx, c, uint64(reader)) // that operator may be down
 		c.Close()

@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/workload"
 )
 
@@ -127,9 +128,9 @@ func meet[T any](ctx context.Context, r *run, stage string, mine T) ([]T, error)
 	if err != nil {
 		return nil, err
 	}
-	for c.SendNotes(ctx, note)[0].Outcome != client.Saved && pause(ctx, 100*time.Millisecond) {
+	for c.SendNotes(ctx, note)[0].Outcome != client.Saved && pause.For(ctx, 100*time.Millisecond) {
 	}
-	for pause(ctx, 50*time.Millisecond) {
+	for pause.For(ctx, 50*time.Millisecond) {
 		if all, err := attendance[T](ctx, c, place); err != nil || len(all) == r.Parts {
 			return all, err
 		}
@@ -150,9 +151,4 @@ func attendance[T any](ctx context.Context, c *client.Client, place client.Key) 
 		present[note.From], all = true, append(all, theirs)
 	}
 	return all, nil
-}
-
-// pause reports whether ctx outlasted d.
-func pause(ctx context.Context, d time.Duration) bool {
-	return workload.Seconds(0).Reach(ctx, time.Now().Add(d))
 }

@@ -12,6 +12,7 @@ import (
 
 	"noterelay.example/noterelay/internal/admin"
 	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/revoke"
 	"noterelay.example/noterelay/internal/web"
 )
@@ -139,7 +140,7 @@ func (n *node) serveRevoke(r *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), spreadPatience)
 	defer cancel()
-	for len(n.lacking()) > 0 && pause(ctx, 20*time.Millisecond) {
+	for len(n.lacking()) > 0 && pause.For(ctx, 20*time.Millisecond) {
 	}
 	return admin.Spread{Unconfirmed: n.lacking()}, nil
 }

@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/placement"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/wire"
@@ -145,7 +146,7 @@ func (c *cluster) rest(ctx context.Context, stirred bool) {
 	case <-time.After(wait):
 	case <-ctx.Done():
 	case <-c.changed:
-		pause(ctx, briskEvery/4) // news comes in bursts
+		pause.For(ctx, briskEvery/4) // news comes in bursts
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // Waking, syncing and signing cost the same for one note as for fifty. Many nodes on one machine
@@ -32,7 +34,7 @@ type pacer struct {
 func (p *pacer) wait(ctx context.Context) {
 	if rest := time.Duration(p.rest.Load()); rest > 0 {
 		if left := rest - time.Since(p.turned); left > 0 {
-			pause(ctx, left)
+			pause.For(ctx, left)
 		}
 		p.turned = time.Now()
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/kv"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/store"
 	"noterelay.example/noterelay/internal/wire"
@@ -87,7 +88,7 @@ func (n *node) survive(ctx context.Context, err error) error {
 		return n.FS.Rename(filepath.Join(n.Data, storeFolder), aside)
 	case errors.Is(err, syscall.ENOSPC):
 		n.Log.Error("the disk is full; waiting for room", "error", err)
-		for pause(ctx, time.Second) {
+		for pause.For(ctx, time.Second) {
 			if space, err := n.space(); err != nil || space != lane.Critical {
 				return err
 			}
@@ -135,7 +136,7 @@ func (n *node) watchDisk(ctx context.Context) error {
 			n.Log.Info("voting", "shards", wanted)
 			err = n.removeDamaged()
 		}
-		if was, behind = space, current < wanted || wanted == 0; err != nil || !pause(ctx, 500*time.Millisecond) {
+		if was, behind = space, current < wanted || wanted == 0; err != nil || !pause.For(ctx, 500*time.Millisecond) {
 			return err
 		}
 	}
@@ -153,20 +154,10 @@ func (n *node) removeDamaged() error {
 
 // scrub reads everything back now and then, so that damage is found while the peers still have their copies.
 func (n *node) scrub(ctx context.Context) error {
-	for wait := cmp.Or(n.ScrubEvery, firstScrub); pause(ctx, wait); wait = cmp.Or(n.ScrubEvery, scrubEvery) {
+	for wait := cmp.Or(n.ScrubEvery, firstScrub); pause.For(ctx, wait); wait = cmp.Or(n.ScrubEvery, scrubEvery) {
 		if err := n.store.Scrub(ctx); err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"noterelay.example/noterelay/internal/pause"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 func TuneMemory(ctx context.Context) {
 	debug.SetGCPercent(gcPercent)
 	live, limit := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, int64(0)
-	for more := true; more; more = pause(ctx, 500*time.Millisecond) {
+	for more := true; more; more = pause.For(ctx, 500*time.Millisecond) {
 		metrics.Read(live)
 		if next := memoryLimit(live[0].Value.Uint64()); next != limit {
 			limit = next

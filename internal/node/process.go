@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/internal/admin"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // A process is what outlasts a node that starts again on a damaged or a full disk.
@@ -61,7 +62,7 @@ func (p *process) drain(ctx context.Context, within time.Duration) {
 	p.stopping.Store(true)
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	for n.clients.count() > 0 && pause(ctx, 5*time.Millisecond) && n.clients.owedAnswers() {
+	for n.clients.count() > 0 && pause.For(ctx, 5*time.Millisecond) && n.clients.owedAnswers() {
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/memberlist"
+
+	"noterelay.example/noterelay/internal/pause"
 )
 
 const (
@@ -48,13 +50,13 @@ func (g *siblings) remember() {
 func (g *siblings) enter(ctx context.Context) {
 	for g.join(true); g.taken.Swap(false); g.join(true) {
 		g.Log.Error("another running node of this operator has the same index; waiting until it is gone", "index", g.Index)
-		if !pause(ctx, time.Second) {
+		if !pause.For(ctx, time.Second) {
 			return
 		}
 	}
 	close(g.entered)
 	go func() {
-		for wait := planEvery; pause(ctx, wait); wait = min(2*wait, rejoinEvery) {
+		for wait := planEvery; pause.For(ctx, wait); wait = min(2*wait, rejoinEvery) {
 			g.join(false)
 		}
 	}()

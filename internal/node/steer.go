@@ -11,6 +11,7 @@ import (
 
 	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/wire"
 )
 
@@ -163,7 +164,7 @@ func (c *cluster) burden() (b *burden, senders []*client) {
 
 // shed compares this node with one sibling at a time, while it has clients to spare.
 func (c *cluster) shed(ctx context.Context) {
-	for wait := shedEvery; pause(ctx, wait); {
+	for wait := shedEvery; pause.For(ctx, wait); {
 		if wait = shedEvery; c.clients.count() == 0 {
 			wait = calmEvery
 			continue

@@ -8,6 +8,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // Seconds is a length of time, or a time since the clock started.
@@ -18,11 +20,7 @@ func (s Seconds) Duration() time.Duration { return time.Duration(math.Round(floa
 
 // Reach waits until a clock that starts at start shows s. It reports false if ctx ends first.
 func (s Seconds) Reach(ctx context.Context, start time.Time) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(start.Add(s.Duration()))):
-	}
-	return ctx.Err() == nil
+	return pause.For(ctx, time.Until(start.Add(s.Duration())))
 }
 
 // A Workload describes one run: its population, its traffic and its faults.
