@@ -126,6 +126,14 @@ func (l *Lane) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Epoch)
 }
 
+// Compare orders lanes by operator, and then by epoch.
+func (l Lane) Compare(other Lane) int {
+	if l.Operator != other.Operator {
+		return cmp.Compare(l.Operator, other.Operator)
+	}
+	return cmp.Compare(l.Epoch, other.Epoch)
+}
+
 // A Position is an entry of a lane, counted from 1, or the lane's length.
 type Position struct {
 	Lane Lane

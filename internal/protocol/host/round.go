@@ -92,11 +92,18 @@ func (h *Host) Send(s *Shard, to wire.NodeID, body codec.Value) {
 	}
 }
 
-// Broadcast sends to the replica of each operator, this one included, for which wanted holds.
+// SendTo sends to an operator's replica of the shard, but only from one that is current.
+func (h *Host) SendTo(s *Shard, operator uint8, body codec.Value) {
+	if s.Current() {
+		h.Send(s, h.Home(operator, s.ID), body)
+	}
+}
+
+// Broadcast is SendTo for each operator, this one included, for which wanted holds.
 func (h *Host) Broadcast(s *Shard, wanted func(operator uint8) bool, body codec.Value) {
 	for operator := range h.Operators() {
-		if s.Current() && wanted(operator) {
-			h.Send(s, h.Home(operator, s.ID), body)
+		if wanted(operator) {
+			h.SendTo(s, operator, body)
 		}
 	}
 }

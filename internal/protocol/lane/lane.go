@@ -4,7 +4,6 @@
 package lane
 
 import (
-	"cmp"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -90,12 +89,7 @@ func (l *Lanes) of(s *host.Shard) *shardLanes {
 }
 
 func (sl *shardLanes) find(name format.Lane) (int, bool) {
-	return slices.BinarySearchFunc(sl.names, name, func(a, b format.Lane) int {
-		if a.Operator != b.Operator {
-			return int(a.Operator) - int(b.Operator)
-		}
-		return cmp.Compare(a.Epoch, b.Epoch)
-	})
+	return slices.BinarySearchFunc(sl.names, name, format.Lane.Compare)
 }
 
 func (sl *shardLanes) lane(name format.Lane) *lane {

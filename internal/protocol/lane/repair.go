@@ -146,7 +146,7 @@ func (l *Lanes) Barrier(s *host.Shard, done func(ok bool)) {
 		}
 		for to := range l.h.Operators() {
 			lengths, _ := sl.unlike(to)
-			l.h.Broadcast(s, func(operator uint8) bool { return operator == to }, &wire.Survey{Lengths: wire.Lengths{Nonce: nonce, Lanes: lengths}})
+			l.h.SendTo(s, to, &wire.Survey{Lengths: wire.Lengths{Nonce: nonce, Lanes: lengths}})
 		}
 	}, done)
 }

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -12,12 +11,7 @@ import (
 // receiver. What it has told of its lengths stays true for its whole epoch, and
 // counts for nothing after that.
 
-func byLane(p format.Position, name format.Lane) int {
-	if p.Lane.Operator != name.Operator {
-		return int(p.Lane.Operator) - int(name.Operator)
-	}
-	return cmp.Compare(p.Lane.Epoch, name.Epoch)
-}
+func byLane(p format.Position, name format.Lane) int { return p.Lane.Compare(name) }
 
 // hear adds to what an operator has told, which is kept in the order of the lanes' names.
 func (sl *shardLanes) hear(from host.Source, lengths []format.Position) {
