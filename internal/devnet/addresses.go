@@ -2,38 +2,63 @@ package devnet
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/transport"
 )
 
-// seedsPerOperator is how many of an operator's nodes the others are told of.
-const seedsPerOperator = 4
+const (
+	seedsPerOperator = 4 // of an operator's nodes, that the others are told of
 
-// claimPorts moves a stopped network to new ports if any of its own is taken,
-// as they all are when the folder is a copy of a running network's.
-func (n *Net) claimPorts(ctx context.Context) error {
-	if running, err := Running(n.Nodes()); err != nil || len(running) > 0 {
+	// The kernel drops a killed node's lock on its pid file before it closes its sockets,
+	// and on a busy machine a new node can start in between.
+	portsLinger = 2 * time.Second
+)
+
+// claimPorts makes sure that the nodes that are about to start can listen. A stopped network moves
+// to new ports if any of its own stays taken, as all do when the folder is a copy of a running network's.
+func (n *Net) claimPorts(ctx context.Context, starting []Node) error {
+	running, err := Running(n.Nodes())
+	if err != nil {
+		return err
+	} else if len(running) == 0 {
+		starting = n.Nodes()
+	}
+	taken, err := awaitPorts(ctx, slices.DeleteFunc(slices.Clone(starting), func(node Node) bool { return slices.Contains(running, node) }))
+	if err != nil || len(taken) == 0 {
 		return err
 	}
-	for _, node := range n.Nodes() {
+	if len(running) > 0 {
+		return fmt.Errorf("%s is taken: end the program that has it, or stop the whole network, which then starts on new ports", taken[0])
+	}
+	network, err := files.ReadNetwork(n.NetworkFile())
+	if err != nil {
+		return err
+	}
+	return n.assignPorts(ctx, network)
+}
+
+// awaitPorts waits for the ports of stopped nodes to be closed, and returns those that stay taken.
+func awaitPorts(ctx context.Context, nodes []Node) (taken []string, _ error) {
+	for _, node := range nodes {
 		config, err := nodeconf.Load(node.ConfigFile())
 		if err != nil {
-			return err
+			return nil, err
 		}
-		taken := func(e nodeconf.Endpoint) bool { return e.Address != "" && !isFree(e.Address) }
-		if slices.ContainsFunc([]nodeconf.Endpoint{config.Listen, config.Gossip, config.Web, config.Admin}, taken) {
-			network, err := files.ReadNetwork(n.NetworkFile())
-			if err != nil {
-				return err
-			}
-			return n.assignPorts(ctx, network)
-		}
+		taken = append(taken, config.Listen.Address, config.Gossip.Address, config.Web.Address, config.Admin.Address)
 	}
-	return nil
+	limit := time.Now().Add(portsLinger)
+	err := pause.Until(ctx, pollEvery, func() (bool, error) {
+		taken = slices.DeleteFunc(taken, func(address string) bool { return address == "" || isFree(address) })
+		return len(taken) == 0 || time.Now().After(limit), nil
+	})
+	return taken, err
 }
 
 // assignPorts gives every node new ports, keeps its other settings, and writes the network file.

@@ -1,11 +1,13 @@
 package devnet
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,5 +106,52 @@ func TestTakenPortMovesTheNetworkAndKeepsSettings(t *testing.T) {
 	}
 	if first := must(nodeconf.Load(n.Node(1, 0).ConfigFile())); !slices.Equal(moved.Join, []nodeconf.Endpoint{first.Gossip}) {
 		t.Errorf("it joins %v, but its sibling is at %v", moved.Join, first.Gossip)
+	}
+}
+
+// linger holds a node's port for a moment, as the kernel does after it has dropped a killed node's lock.
+func linger(t *testing.T, node Node) (config *nodeconf.File, released *atomic.Bool) {
+	config, released = must(nodeconf.Load(node.ConfigFile())), new(atomic.Bool)
+	held := must(net.Listen("tcp", config.Admin.Address))
+	t.Cleanup(func() { _ = held.Close() })
+	time.AfterFunc(200*time.Millisecond, func() { released.Store(true); _ = held.Close() })
+	return config, released
+}
+
+func TestStartWaitsForAKilledNodesPorts(t *testing.T) {
+	n := started(t, Options{})
+	victim := n.Node(1, 1)
+	for _, killed := range [][]Node{{victim}, n.Nodes()} {
+		if err := n.Kill(t.Context(), killed...); err != nil {
+			t.Fatal(err)
+		}
+		before, released := linger(t, victim)
+		if err := n.Start(t.Context(), killed...); err != nil || !released.Load() {
+			t.Fatalf("%d nodes started while a port was held: %v", len(killed), err)
+		}
+		if after := must(nodeconf.Load(victim.ConfigFile())); after.Admin != before.Admin {
+			t.Errorf("the node moved from %v to %v", before.Admin, after.Admin)
+		}
+	}
+}
+
+func TestTakenPortIsNamedWhileOtherNodesRun(t *testing.T) {
+	n := started(t, Options{})
+	victim := n.Node(1, 1)
+	address := must(nodeconf.Load(victim.ConfigFile())).Gossip.Address
+	taken := must(net.ListenPacket("udp", address))
+	defer func() { _ = taken.Close() }()
+	err := errors.Join(n.Kill(t.Context(), victim), n.Start(t.Context(), n.Nodes()...))
+	if err == nil || !strings.Contains(err.Error(), address) || must(victim.PID()) != 0 {
+		t.Errorf("the start ended with %v", err)
+	}
+}
+
+func TestPortsAreCountedWhateverTheTemporaryFolder(t *testing.T) {
+	scratch := t.TempDir()
+	t.Setenv("TMPDIR", scratch)
+	must(FreeAddresses(t.Context(), 1))
+	if own := must(os.ReadDir(scratch)); len(own) > 0 {
+		t.Errorf("the ports came from %s, which other networks do not see", own[0].Name())
 	}
 }

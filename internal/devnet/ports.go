@@ -22,7 +22,7 @@ const (
 // All networks of one user take them in turn from one counter, so a new network
 // passes over the ports of one whose nodes are down or not yet started.
 func FreeAddresses(ctx context.Context, count int) ([]string, error) {
-	counter := filepath.Join(os.TempDir(), fmt.Sprintf("noterelay-%d.ports", os.Getuid()))
+	counter := filepath.Join(machineFolder, fmt.Sprintf("noterelay-%d.ports", os.Getuid()))
 	unlock, err := lock(ctx, counter)
 	if err != nil {
 		return nil, err

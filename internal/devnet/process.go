@@ -23,9 +23,10 @@ const (
 // Start starts those of the nodes that are not running, on whatever their data
 // folders hold, and returns once the processes run. If the whole network was
 // down and one of its ports is taken, all nodes move to new ports first.
+// If it was not, a taken port is an error.
 func (n *Net) Start(ctx context.Context, nodes ...Node) error {
 	return n.change(ctx, func() error {
-		if err := n.claimPorts(ctx); err != nil {
+		if err := n.claimPorts(ctx, nodes); err != nil {
 			return err
 		}
 		exits := map[Node]<-chan error{}

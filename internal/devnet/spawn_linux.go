@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// machineFolder is the same for all processes, as $TMPDIR is not. Nodes write to it too.
+const machineFolder = "/dev/shm"
+
 // dieWithParent asks the kernel to kill the process when the thread that started it ends.
 func dieWithParent(attr *syscall.SysProcAttr) { attr.Pdeathsig = syscall.SIGKILL }
 

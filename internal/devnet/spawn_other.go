@@ -7,6 +7,8 @@ import (
 	"syscall"
 )
 
+const machineFolder = "/tmp"
+
 // dieWithParent does nothing: here the nodes outlive a parent that is killed before Close.
 func dieWithParent(*syscall.SysProcAttr) {}
 
