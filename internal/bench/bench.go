@@ -16,6 +16,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/cluster"
 	"noterelay.example/noterelay/internal/bench/figures"
+	"noterelay.example/noterelay/internal/cputime"
 	"noterelay.example/noterelay/internal/history"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/workload"
@@ -185,9 +186,9 @@ func (r *run) measure(ctx context.Context) {
 	pause.For(ctx, time.Until(r.start))
 	r.options.Log("Running %s for %v", r.Name, r.Duration.Duration())
 	clock := func() {
-		before := cpuTime()
+		before := cputime.Used()
 		r.Duration.Reach(ctx, r.start)
-		r.clientCPU = cpuTime() - before
+		r.clientCPU = cputime.Used() - before
 	}
 	if r.options.Profiles == "" {
 		clock()

@@ -107,12 +107,6 @@ func warmHeap(size int) {
 	runtime.GC()
 }
 
-func cpuTime() time.Duration {
-	var usage unix.Rusage
-	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // nap sleeps in the kernel, since the runtime's timers can be a millisecond late.
 func nap(d time.Duration) {
 	timeout := unix.NsecToTimeval(d.Nanoseconds())

@@ -7,9 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/cputime"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/wire"
@@ -107,9 +106,7 @@ type gauge struct {
 
 func (g *gauge) update(now time.Time) {
 	if since := now.Sub(g.read); since >= shedEvery/2 {
-		var usage unix.Rusage
-		_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // fails only for bad arguments
-		used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		used := cputime.Used()
 		g.millicores.Store((g.millicores.Load() + uint32(1000*(used-g.used)/since)) / 2)
 		g.used, g.read = used, now
 	}
