@@ -35,15 +35,20 @@ func ReadText(path string) ([]byte, error) {
 
 // Replace durably writes a file. A crash leaves the old content or the new.
 func Replace(path string, data []byte, mode fs.FileMode) error {
-	return publish(path, data, mode, os.Rename)
+	return publish(path, data, mode, os.Rename, (*os.File).Sync)
+}
+
+// ReplaceUnsynced is Replace for a mere hint. It never waits for a sync, so a power cut may leave the file old or damaged.
+func ReplaceUnsynced(path string, data []byte, mode fs.FileMode) error {
+	return publish(path, data, mode, os.Rename, func(*os.File) error { return nil })
 }
 
 // Create is Replace for a file that must not exist yet. If it does, the error is fs.ErrExist.
 func Create(path string, data []byte, mode fs.FileMode) error {
-	return publish(path, data, mode, os.Link)
+	return publish(path, data, mode, os.Link, (*os.File).Sync)
 }
 
-func publish(path string, data []byte, mode fs.FileMode, place func(from, to string) error) error {
+func publish(path string, data []byte, mode fs.FileMode, place func(from, to string) error, sync func(*os.File) error) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
@@ -55,11 +60,11 @@ func publish(path string, data []byte, mode fs.FileMode, place func(from, to str
 	}
 	defer func() { _ = os.Remove(draft.Name()) }()
 	_, err = draft.Write(data)
-	if err := errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
+	if err := errors.Join(err, draft.Chmod(mode), sync(draft), draft.Close()); err != nil {
 		return err
 	}
 	if err := place(draft.Name(), path); err != nil {
 		return &fs.PathError{Op: "write", Path: path, Err: errors.Unwrap(err)}
 	}
-	return dir.Sync()
+	return sync(dir)
 }

@@ -24,7 +24,10 @@
 //
 // An operator of many nodes:
 //
-//	cluster.go   which shards this node holds
+//	cluster.go   this node's view of them
+//	plan.go      deciding which shards it holds
+//	health.go    counting the shards that the operator votes in
+//	retire.go    giving all of them up
 //	siblings.go  gossip among the operator's nodes
 //	seeds.go     finding them, whichever are lost
 //	number.go    giving a new one its number

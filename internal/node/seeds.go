@@ -13,6 +13,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -39,7 +40,7 @@ func (g *siblings) remember() {
 	g.knownChanged = false
 	g.mu.Unlock()
 	if data != nil {
-		if err := g.saveFile(siblingsFile, data); err != nil {
+		if err := files.ReplaceUnsynced(filepath.Join(g.Data, siblingsFile), data, 0o600); err != nil {
 			g.Log.Warn("cannot save the siblings' addresses", "error", err)
 		}
 	}

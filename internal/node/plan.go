@@ -1,0 +1,154 @@
+package node
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/placement"
+	"noterelay.example/noterelay/internal/protocol/catchup"
+)
+
+const (
+	planEvery  = 200 * time.Millisecond
+	briskEvery = 20 * time.Millisecond // while shards move: calls for them fail until every view has caught up
+	briskFor   = time.Second           // after the last news
+	calmEvery  = time.Second           // on an idle node whose operator has nothing to move
+	calmCores  = 0.05
+
+	placementFile = "placement" // the table as last known; losing it costs only time
+)
+
+// foundPlacement saves the operator's whole first placement, and returns this node's part.
+func (n *node) foundPlacement(nodes int) (shards []format.Shard, err error) {
+	table := placement.First(n.Network.Shards, nodes)
+	for _, held := range table {
+		if held.Node == n.Index {
+			shards = append(shards, held.Shard)
+		}
+	}
+	return shards, n.savePlacement(codec.Encode((*placement.Holdings)(&table)))
+}
+
+// savePlacement does not sync, since the next plan waits for it, and moving shards wait for that.
+func (n *node) savePlacement(table []byte) error {
+	return files.ReplaceUnsynced(filepath.Join(n.Data, placementFile), table, 0o600)
+}
+
+func (n *node) loadPlacement() (saved placement.Holdings) {
+	if data, err := os.ReadFile(filepath.Join(n.Data, placementFile)); err != nil || codec.Decode(data, &saved) != nil {
+		return nil
+	}
+	return saved
+}
+
+func (c *cluster) run(ctx context.Context) error {
+	plan, spread := c.planAlone, func(placement.Holdings) {}
+	if c.Gossip != "" {
+		g, err := joinSiblings(ctx, c)
+		if err != nil {
+			return err
+		}
+		defer g.close()
+		plan, spread = c.plan, g.spread
+		go c.shed(ctx)
+	}
+	began, stirred := time.Now(), time.Time{}
+	for {
+		var news placement.Holdings
+		var table []byte
+		if !c.inbox.run(ctx, func() { news, table = c.step(plan, time.Since(began)) }) {
+			return nil
+		}
+		spread(news)
+		c.askAround()
+		if table != nil {
+			stirred = time.Now()
+			if err := c.savePlacement(table); err != nil {
+				c.Log.Warn("cannot save the placement", "error", err)
+			}
+		}
+		c.gauge.update(time.Now())
+		c.rest(ctx, time.Since(stirred) < briskFor)
+	}
+}
+
+// step plans, and returns the table too if that has changed. Only the loop may call it.
+func (c *cluster) step(plan func(time.Duration) placement.Holdings, now time.Duration) (news placement.Holdings, table []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if news = plan(now); c.unsaved || len(news) > 0 {
+		c.core.SetHomes(c.self.Operator, c.planner.Table.Homes())
+		table, c.unsaved = codec.Encode((*placement.Holdings)(&c.planner.Table)), false
+	}
+	c.look()
+	c.core.SetRest(time.Duration(c.pacer.rest.Load()))
+	return news, table
+}
+
+// rest waits until the next plan is due, or there is news.
+func (c *cluster) rest(ctx context.Context, stirred bool) {
+	c.mu.Lock()
+	moving, calm := c.planner.Moving(), c.voting && c.planner.Settled()
+	nodes := len(c.members)
+	c.mu.Unlock()
+	c.pacer.adapt(nodes)
+	wait := planEvery
+	if idle := c.gauge.millicores.Load() < calmCores*1000; moving || stirred && c.Gossip != "" && (!idle || nodes <= toldAtOnce) {
+		wait = briskEvery
+	} else if calm && idle && c.directory.settled() {
+		wait = calmEvery
+	}
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+	case <-c.changed:
+		pause.For(ctx, briskEvery/4) // news comes in bursts
+	}
+}
+
+// planAlone is the plan of an operator's only node: it holds every shard.
+func (c *cluster) planAlone(time.Duration) (news placement.Holdings) {
+	for id := range format.Shard(c.Network.Shards) {
+		c.core.Place(id, catchup.Order{Hold: true})
+		held := placement.Holding{Shard: id, Node: c.Index}
+		if s := c.core.Shard(id); s != nil {
+			held.Epoch, held.Current = s.Last, s.Current()
+		}
+		if c.planner.Table[id] != held {
+			c.planner.Table[id], c.unsaved = held, true
+		}
+	}
+	return nil
+}
+
+func (c *cluster) plan(now time.Duration) placement.Holdings {
+	return c.planner.Step(now, c.members, c.core)
+}
+
+// look notes how the node stands.
+func (c *cluster) look() {
+	current, wanted := c.core.Progress()
+	c.voting, c.replicas = current == wanted, 0
+	for range c.core.Shards {
+		c.replicas++
+	}
+	c.directory.doubt(c.core.Misplaced)
+}
+
+// merge takes a sibling's news, and returns what was new.
+func (c *cluster) merge(news placement.Holdings) placement.Holdings {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	news = c.planner.Table.Merge(news)
+	if len(news) > 0 {
+		c.unsaved = true
+		signal(c.changed)
+	}
+	return news
+}
