@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node"
 )
 
@@ -69,7 +70,7 @@ func foundingMark(configFile string, config node.Config) string {
 // networkHasBegun asks the operators for signs of a majority, now or in the past.
 // From then on, an empty data folder may be one that has forgotten a vote.
 func networkHasBegun(ctx context.Context, config node.Config) (bool, error) {
-	c, err := client.New(config.Network, newToken(config, 100), client.Options{})
+	c, err := client.New(config.Network, format.IssueToken(config.Network, config.Key, 100), client.Options{})
 	if err != nil {
 		return false, err
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/revoke"
 )
 
@@ -53,7 +51,7 @@ and added to ` + issuedName + ` beside the configuration.`,
 		if err := makeRoomFor(filepath.Dir(*out), *out); err != nil {
 			return err
 		}
-		token := newToken(config, *rate)
+		token := format.IssueToken(config.Network, config.Key, *rate)
 		id := hex.EncodeToString(token.ID[:])
 		if err := appendLine(issuedFile(*path), fmt.Sprintf("%s %s rate=%d %q", time.Now().UTC().Format(time.RFC3339), id, *rate, *out)); err != nil {
 			return err
@@ -64,13 +62,6 @@ and added to ` + issuedName + ` beside the configuration.`,
 		return emit(cmd, map[string]any{"id": id, "rate": *rate, "token": *out}, fmt.Sprintf("Issued token %s. Give %s to its holder, privately.", id, *out))
 	}
 	return cmd
-}
-
-func newToken(config node.Config, rate uint32) format.Token {
-	token := format.Token{Operator: uint8(operatorOf(config)), Rate: rate}
-	_, _ = rand.Read(token.ID[:]) // documented never to fail
-	token.Sign(config.Network, config.Key)
-	return token
 }
 
 func issuedFile(config string) string { return filepath.Join(filepath.Dir(config), issuedName) }

@@ -2,7 +2,6 @@ package devnet
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -89,10 +88,7 @@ func (n *Net) createOperators() (_ *format.Network, err error) {
 	if err != nil {
 		return nil, err
 	}
-	token := format.Token{Rate: math.MaxInt32}
-	_, _ = rand.Read(token.ID[:]) // never fails
-	token.Sign(network, keys[0])
-	return network, files.WriteToken(n.TokenFile(), token)
+	return network, files.WriteToken(n.TokenFile(), format.IssueToken(network, keys[0], math.MaxInt32))
 }
 
 func (n *Net) createTreasury() error {

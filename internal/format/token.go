@@ -1,6 +1,7 @@
 package format
 
 import (
+	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -19,6 +20,14 @@ type Token struct {
 
 // A TokenID tells senders apart, for rate limits, fairness and revocation.
 type TokenID [16]byte
+
+// IssueToken returns a signed token with a random id. The key must be an operator's.
+func IssueToken(net *Network, key Key, rate uint32) Token {
+	token := Token{Operator: uint8(net.OperatorOf(key.Address())), Rate: rate}
+	_, _ = rand.Read(token.ID[:]) // documented never to fail
+	token.Sign(net, key)
+	return token
+}
 
 func (t *Token) codeGrant(c *codec.Coder) {
 	codec.Uint(c, &t.Operator)

@@ -190,10 +190,7 @@ func (r *rig) await(what string, holds func() bool) {
 
 // token returns a new token with this rate.
 func (r *rig) token(rate uint32) *format.Token {
-	name := format.GenerateKey().Address()
-	token := &format.Token{ID: format.TokenID(name[:]), Rate: rate}
-	token.Sign(r.net, r.keys[0])
-	return token
+	return new(format.IssueToken(r.net, r.keys[0], rate))
 }
 
 func (r *rig) connect(options client.Options) *client.Client {

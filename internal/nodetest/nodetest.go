@@ -60,7 +60,7 @@ func Reopen(keys []format.Key, changes ...func(*node.Config)) *Cluster {
 func start(keys []format.Key, found bool, changes []func(*node.Config)) *Cluster {
 	dir, err := os.MkdirTemp("", "nodetest")
 	must(err)
-	c := &Cluster{dir: dir, Keys: keys, Token: format.Token{Rate: math.MaxUint32}}
+	c := &Cluster{dir: dir, Keys: keys}
 	var cards []format.Operator
 	var listeners []net.Listener
 	for i := range keys {
@@ -71,7 +71,7 @@ func start(keys []format.Key, found bool, changes []func(*node.Config)) *Cluster
 	}
 	c.Network, err = format.NewNetwork("nodetest", shards, cards)
 	must(err)
-	c.Token.Sign(c.Network, c.Keys[0])
+	c.Token = format.IssueToken(c.Network, c.Keys[0], math.MaxUint32)
 	for i, card := range cards {
 		o := &operator{config: node.Config{
 			Network: c.Network, Key: c.Keys[i], Listen: "127.0.0.1:0", Advertise: card.Seeds[0], Log: slog.New(slog.DiscardHandler),
