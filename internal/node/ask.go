@@ -12,17 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/wire"
 )
 
-// The topics of questions between nodes, which the protocol knows nothing of.
-const (
-	topicAnswer      = 16
-	topicRevocations = 17
-	topicHealth      = 18
-	topicNodeReport  = 19
-	topicReport      = 20 // of the whole operator
-	topicBurden      = 21
-
-	maxAnswering = 256 // questions at once; more are dropped
-)
+const maxAnswering = 256 // questions at once; more are dropped
 
 // A query is a question, or its answer.
 type query struct {

@@ -17,11 +17,6 @@ import (
 
 // Operators exchange only their placements: a node asks, and any node of the other operator answers.
 const (
-	topicAskPlacement = 1
-	topicPlacement    = 2
-	topicAskHearsay   = 3 // of a sibling, about an operator whose seeds do not answer
-	topicHearsay      = 4
-
 	askVoting     = 15 * time.Second // a shard's new holder makes itself known sooner
 	askCatchingUp = time.Second
 	askUnanswered = 400 * time.Millisecond
@@ -189,10 +184,6 @@ func (d *directory) anyNode(operator uint8) uint32 {
 		return firstSeed + uint32(rand.IntN(f.seeds))
 	}
 	return f.contact
-}
-
-func (c *cluster) notify(to wire.NodeID, topic uint8, data []byte) {
-	c.links.send(to, &wire.Envelope{Messages: []wire.Message{{Body: &wire.Notice{Topic: topic, Data: data}}}})
 }
 
 // layout returns this operator's, encoded.

@@ -40,6 +40,7 @@
 //	admin.go     the port for administrators
 //	meter.go     counting traffic
 //	metrics.go   the gauges
+//	notice.go    the topics on which nodes talk outside the protocol
 //	ask.go       questions between nodes
 //	revoke.go    spreading and enforcing revoked tokens
 //	report.go    how this node, its operator and the others are doing
