@@ -16,8 +16,8 @@ import (
 // patience is how long a connection may take over its hello, or over a large frame.
 const patience = 10 * time.Second
 
-// crowd is how many clients it takes to delay a peer's frames. With fewer, looking for those early only wakes the node.
-const crowd = 128
+// manyClients is how many clients it takes to delay a peer's frames. With fewer, looking for those early only wakes the node.
+const manyClients = 128
 
 func (n *node) accept(ctx context.Context, conn *transport.Conn) {
 	if key := conn.PeerKey(); key != nil && !n.isOperator(key) {
@@ -101,7 +101,7 @@ func (n *node) servePeer(ctx context.Context, conn *transport.Conn, from wire.No
 		if err != nil {
 			return nil // peers come and go
 		}
-		if from.Operator != n.self.Operator && n.clients.count() >= crowd {
+		if from.Operator != n.self.Operator && n.clients.count() >= manyClients {
 			conn.Prefer()
 		}
 		e := new(wire.Envelope)

@@ -22,7 +22,7 @@ const (
 
 	shedEvery   = 250 * time.Millisecond
 	busyCores   = 0.5 // in use, from which clients are shared out by CPU and not by number
-	leastCrowd  = 32  // clients that a node keeps, however few its siblings have
+	leastKept   = 32  // clients that a node keeps, however few its siblings have
 	leavingStep = 32  // clients that a retiring node sends to one sibling
 )
 
@@ -168,7 +168,7 @@ func (c *cluster) shed(ctx context.Context) {
 		}
 		mine, senders := c.burden()
 		siblings := c.siblingIDs()
-		keep := max(leastCrowd, 2*len(siblings)) // a node with clients soon has two links for each sibling
+		keep := max(leastKept, 2*len(siblings)) // a node with clients soon has two links for each sibling
 		if len(siblings) == 0 || len(senders) == 0 || mine.welcoming && !mine.busy() && len(senders) <= keep {
 			continue
 		}
