@@ -168,28 +168,28 @@ func (s stage) strand(n *sim.Node, w *sim.Writer, t *format.Transition) {
 	s.Isolate(n)
 }
 
-func TestADroppedTailUnspendsItsNotes(t *testing.T) {
-	s, n := five(t)
+// dropTail has a transition that consumes a note stored by the loser alone, and then replaced through the winner.
+func (s stage) dropTail(loser, winner *sim.Node) (*sim.Writer, format.Note, []format.Run) {
+	s.t.Helper()
 	w := s.Writer()
-	note, runs := s.Save(n[0], w.Address), s.Fetch(n[0], w.Client)
-	s.strand(n[0], w, s.twin(w).Next(runs))
-	s.Commit(n[1], w, w.Next(nil))
+	note, runs := s.Save(loser, w.Address), s.Fetch(loser, w.Client)
+	s.strand(loser, w, s.twin(w).Next(runs))
+	s.Commit(winner, w, w.Next(nil))
 	s.Heal()
 	s.Converge()
+	return w, note, runs
+}
 
+func TestADroppedTailUnspendsItsNotes(t *testing.T) {
+	s, n := five(t)
+	w, note, runs := s.dropTail(n[0], n[1])
 	s.Commit(n[0], w, w.Next(runs))
 	s.want(s.Oracle.Consumed(note.ID), "the note is consumed after all")
 }
 
 func TestADroppedTailDeletesNoLateCopyOfItsNotes(t *testing.T) {
 	s, n := five(t)
-	w := s.Writer()
-	note, runs := s.Save(n[0], w.Address), s.Fetch(n[0], w.Client)
-	s.strand(n[0], w, s.twin(w).Next(runs))
-	s.Commit(n[1], w, w.Next(nil))
-	s.Heal()
-	s.Converge()
-
+	w, note, _ := s.dropTail(n[0], n[1])
 	s.saved(s.Offer(n[1], note)) // a copy that comes now is checked against the spent ids
 	s.Run(ages)
 	s.waiting(n[0], w, note)
