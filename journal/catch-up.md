@@ -53,6 +53,23 @@ A question that reads nothing is enough.
 
 A ticket from a lost disk could likewise freeze a healthy source at any later time. Here ignoring old messages does work, since only the source acts on one.
 
+## A second first disk
+
+`node init` refuses to run twice, and asks the operators for signs of use. With its mark lost and nobody answering, it sees just what the
+first founder sees, and makes a disk. That was thought to need two more failures to do harm. It needed none: the disk has its predecessor's
+epoch, so it wrote its lane from place 1 again, and the peers signed for places that they already held. With all five running, 32 of 32
+notes acknowledged through it were lost, also when sent 5 s after its start.
+
+| option | verdict |
+| --- | --- |
+| Ask for a flag if some operators do not answer | Every founding would need it, so it would be in the script that rebuilds the machine. |
+| Vote only once all five agree that the network is new | Safe, but three operators could no longer begin. |
+| Ask the peers whether they ever stored anything | It does not help when nobody answers. |
+| **Each node keeps the id of every first disk that it meets** | A second one is told `Stale` and catches up. First disks have even ids, so no message changes. |
+
+What is left cannot be told from a founding: the second disk, and two operators that never met the first, cut off from those that did.
+First disks made before this rule have odd ids, and are covered only from their first new epoch on.
+
 ## Why a wiped node was slow
 
 The worst return in a soak of 30 minutes took 195 s. That run left no trace, so its cause is inferred. Backoffs and duelling epochs were the first suspects,

@@ -25,6 +25,12 @@ func (n *Node) PowerCut() {
 // Wipe crashes the node and empties its disk.
 func (n *Node) Wipe() { n.replaceDisk("wipe", new(disk.Image)) }
 
+// FoundAgain is Wipe, and then the administrator's mistake of making another first disk.
+func (n *Node) FoundAgain() {
+	n.Wipe()
+	n.found()
+}
+
 // Snapshot copies what is durable on the disk.
 func (n *Node) Snapshot() *disk.Image { return n.disk.Durable.Clone() }
 

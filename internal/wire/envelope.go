@@ -13,7 +13,11 @@ const MaxPeerFrame = 64 << 20
 
 // A DiskStamp counts the rounds that a disk has saved. Disk is drawn anew
 // whenever the disk's past is in doubt, so two histories never share one.
+// It is even on a first disk that has never been in doubt, and odd on all others.
 type DiskStamp struct{ Disk, Counter uint64 }
+
+// First reports whether the disk votes on the strength of its founding alone.
+func (s DiskStamp) First() bool { return s.Disk != 0 && s.Disk%2 == 0 }
 
 // Code implements codec.Value.
 func (s *DiskStamp) Code(c *codec.Coder) {
@@ -142,7 +146,7 @@ type subject interface {
 	subject(*format.Network) [32]byte
 }
 
-// Stale tells a node that its disk is behind what the sender saw it save.
+// Stale tells a node that its disk is behind what the sender saw it save, or is not the first disk that it claims to be.
 type Stale struct{ Session uint64 }
 
 // Code implements codec.Value.

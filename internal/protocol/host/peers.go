@@ -54,7 +54,8 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		return true
 	}
 	p := h.peer(from)
-	if e.Session != p.session && e.Boot.Disk == p.stamp.Disk && e.Boot.Counter < p.stamp.Counter {
+	rolledBack := e.Boot.Disk == p.stamp.Disk && e.Boot.Counter < p.stamp.Counter
+	if e.Session != p.session && (rolledBack || h.foundedAgain(from, e.Stamp)) {
 		h.Tell(from, &wire.Stale{Session: e.Session})
 		return false
 	}
@@ -73,13 +74,26 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	return true
 }
 
+// foundedAgain notes a node's first disk, and reports whether this is a second one.
+// That has its predecessor's epoch and none of its votes, and cannot tell so itself.
+func (h *Host) foundedAgain(from wire.NodeID, stamp wire.DiskStamp) bool {
+	if !stamp.First() {
+		return false
+	}
+	key, first := tableNode.Key(0).Uint(uint64(from.Operator)).Uint(uint64(from.Index)), Count(stamp.Disk)
+	if !h.Disk.Load(key, &first) {
+		h.Disk.Save(key, &first)
+	}
+	return uint64(first) != stamp.Disk
+}
+
 // Recent reports whether an envelope's sender had heard from this process within the last second.
 func (h *Host) Recent(e *wire.Envelope) bool { return h.clock()-e.Echo < uint64(silentAfter) }
 
 // Lose voids a node's last answer, so that no write is admitted on the word of one that has just died.
 func (h *Host) Lose(id wire.NodeID) { h.peer(id).answered = 0 }
 
-// HearStale acts on a peer's word that this start found an old disk.
+// HearStale acts on a peer's word that this start found an old disk, or a second first one.
 func (h *Host) HearStale(m *wire.Stale) {
 	if m.Session == h.Session && h.boot != (wire.DiskStamp{}) {
 		h.Distrust(wire.Bad)

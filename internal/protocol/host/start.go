@@ -33,6 +33,7 @@ func (h *Host) Found(shards []format.Shard) error {
 	}
 	h.record = diskRecord{Version: format.Version, Network: h.Net.ID, Node: h.Self}
 	h.Distrust(wire.Current)
+	h.record.Stamp.Disk++ // even, as a first disk's id is
 	for _, id := range shards {
 		s := h.AddShard(id)
 		s.Mine, s.Last = format.FirstEpoch, format.FirstEpoch

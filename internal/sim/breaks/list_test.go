@@ -113,6 +113,8 @@ var disks = []breakage{
 		edit{"protocol/host/start.go", "verdict = wire.Unproven", "return wire.Current, nil"}),
 	broken("peers forget the counters that they saw", "TestAPeerThatSawALaterCounterMarksTheDiskBad", "never happened",
 		edit{"protocol/host/peers.go", "e.Boot.Counter < p.stamp.Counter", "false"}),
+	broken("peers forget the first disks that they met", "TestASecondFirstDiskReusesNoPlaceInItsLane", "lane conflict",
+		edit{"protocol/host/peers.go", "return uint64(first) != stamp.Disk", "return false"}),
 	broken("a new counter is saved without the marks", "TestASecondRestartDoesNotLaunderADisk", "note lost",
 		edit{"protocol/host/start.go", "h.Distrust(verdict)", "for s := range h.Shards {\ns.Kind = verdict\n}\nh.record.Stamp.Disk, h.Disk.wrote = h.Rand.Uint64()|1, true"}),
 	broken("unproven disks vouch", "TestThreeUnprovenDisksCannotVouchForAWipedOne", "note lost",
