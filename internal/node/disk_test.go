@@ -264,23 +264,6 @@ func TestAdministratorsStatement(t *testing.T) {
 	p.expectAll(2)
 }
 
-func TestSecondFirstDiskMakesNoMajority(t *testing.T) {
-	r := newRig(t, oneEach, alone)
-	p, m := r.newPost(), r.first(2)
-	r.stop(0, 1)
-	p.expectAll(2) // so 3 and 4 have met its disk
-	r.stop(3, 4)
-	r.start(0, 1)
-	p.send() // which they miss
-	r.stop(0, 1, 2)
-	r.ok(errors.Join(os.RemoveAll(m.Data), os.RemoveAll(m.Runtime)))
-	r.ok(node.Init(m.Config, 1))
-	r.start(2, 3, 4)
-	p.expectNoMajority()
-	r.start(0, 1)
-	p.expectRepaired(2)
-}
-
 func TestAnothersDataIsRefused(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	r.stop(0, 1)

@@ -14,7 +14,7 @@ type Table byte
 
 // The tables of format version 1.
 const (
-	tableNode     Table = 'A' // the node's record; operator, index: the id of that node's first disk
+	tableNode     Table = 'A' // the node's record; operator: the shards that its nodes voted in when met; operator, index: the disk that it had then
 	TableArrivals Table = 'B' // how many runs have arrived, in all shards
 	tableShard    Table = 'C' // a shard's kind and epochs
 	TableFresh    Table = 'D' // arrival: one round's runs, until they are consumed or filed

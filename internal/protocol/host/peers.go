@@ -55,7 +55,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	}
 	p := h.peer(from)
 	rolledBack := e.Boot.Disk == p.stamp.Disk && e.Boot.Counter < p.stamp.Counter
-	if e.Session != p.session && (rolledBack || h.foundedAgain(from, e.Stamp)) {
+	if e.Session != p.session && (rolledBack || h.foundedAgain(from, e)) {
 		h.Tell(from, &wire.Stale{Session: e.Session})
 		return false
 	}
@@ -72,19 +72,6 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		h.openGates()
 	}
 	return true
-}
-
-// foundedAgain notes a node's first disk, and reports whether this is a second one.
-// That has its predecessor's epoch and none of its votes, and cannot tell so itself.
-func (h *Host) foundedAgain(from wire.NodeID, stamp wire.DiskStamp) bool {
-	if !stamp.First() {
-		return false
-	}
-	key, first := tableNode.Key(0).Uint(uint64(from.Operator)).Uint(uint64(from.Index)), Count(stamp.Disk)
-	if !h.Disk.Load(key, &first) {
-		h.Disk.Save(key, &first)
-	}
-	return uint64(first) != stamp.Disk
 }
 
 // Recent reports whether an envelope's sender had heard from this process within the last second.

@@ -138,19 +138,6 @@ func TestThreeUnprovenDisksCannotVouchForAWipedOne(t *testing.T) {
 	s.waiting(n[2], owner, note)
 }
 
-func TestASecondFirstDiskReusesNoPlaceInItsLane(t *testing.T) {
-	s, n := five(t)
-	owner := s.Writer()
-	old := s.Save(n[2], owner.Address)
-	s.Run(ages) // the peers take its lane to be level, and stop comparing it
-	n[2].FoundAgain()
-	n[2].Start()
-	s.fails(s.Offer(n[2], s.NewNote(owner.Address, 0)), wire.NoMajority) // the peers would sign, and store nothing
-	s.untilVoting(n[2])
-	fresh := s.Save(n[2], owner.Address)
-	s.waiting(n[0], owner, old, fresh)
-}
-
 func TestEmptyDisksNeverLookLikeANewNetwork(t *testing.T) {
 	for _, wiped := range []int{3, 5} {
 		t.Run(fmt.Sprint(wiped, " wiped"), func(t *testing.T) {

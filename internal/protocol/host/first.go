@@ -1,0 +1,44 @@
+package host
+
+import (
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/wire"
+)
+
+// A first disk that is made late has its operator's first epoch and none of the
+// votes that were cast in it. It cannot tell so itself, so its peers must.
+
+// foundedAgain notes the first of a node's disks that this one meets, and reports whether a first disk has come after it.
+func (h *Host) foundedAgain(from wire.NodeID, e *wire.Envelope) bool {
+	key, met := operatorKey(from).Uint(uint64(from.Index)), Count(e.Stamp.Disk)
+	if !h.Disk.Load(key, &met) {
+		h.Disk.Save(key, &met)
+		if h.Others(from.Operator) {
+			h.noteVoter(from, e)
+		}
+	}
+	return e.Stamp.First() && uint64(met) != e.Stamp.Disk
+}
+
+// noteVoter ends the first epoch in the shards where a newly met node is its operator's second voter.
+// If the shard has moved, that epoch is over anyway. If not, two first disks were made for it, and both must catch up.
+func (h *Host) noteVoter(from wire.NodeID, e *wire.Envelope) {
+	var voted wire.ShardSet
+	h.Disk.Load(operatorKey(from), &voted)
+	voted = slices.Clone(voted) // it is the disk's own memory
+	for id := range format.Shard(len(h.shards)) {
+		if e.Unready.Has(id) {
+			continue
+		}
+		if s := h.Shard(id); s != nil && voted.Has(id) && e.Stamp.First() {
+			h.LearnEpoch(s, from.Operator, format.FirstEpoch+1)
+			h.Send(s, from, &wire.Changed{}) // its epochs tell a false disk that it is outranked
+		}
+		voted.Add(id)
+	}
+	h.Disk.Save(operatorKey(from), &voted)
+}
+
+func operatorKey(node wire.NodeID) Key { return tableNode.Key(0).Uint(uint64(node.Operator)) }
