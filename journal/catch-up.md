@@ -68,7 +68,33 @@ notes acknowledged through it were lost, also when sent 5 s after its start.
 | **Each node keeps the id of every first disk that it meets** | A second one is told `Stale` and catches up. First disks have even ids, so no message changes. |
 
 What is left cannot be told from a founding: the second disk, and two operators that never met the first, cut off from those that did.
-First disks made before this rule have odd ids, and are covered only from their first new epoch on.
+
+The first version (`86995a5`) kept only even ids, by node. That missed the first disks of earlier builds, so now a node keeps whichever disk it meets first.
+It also missed an operator that is rebuilt with a larger `--nodes`: nobody has met the new number, and real nodes lost acknowledged notes through it.
+So did a founding with no fault at all, if an operator gave its two nodes unequal counts: 8, 14 and 12 of 48 in three runs, and none since.
+
+| option | verdict |
+| --- | --- |
+| Put the count of first nodes into the id | It says nothing of earlier builds' disks. |
+| Note which disk speaks in epoch 1, for each shard | A check on every run of every `Append`. |
+| Tell a second voter in a shard `Stale` | It may be an heir, of a move that this node slept through. |
+| **On meeting a second voter, raise the epoch to 2** | An heir has that epoch or a later one, so only a false disk is outranked. |
+
+## A repair that stopped the network
+
+If three operators had skipped `node init`, the runbook had them delete their data and run it. But their empty disks had claimed epochs, which the other two had
+recorded. The new first disks were outranked in each shard at its first message, so three were bad, and the shard stopped for good. Idle nodes exchange no such
+messages, so the status showed five votes. The first notes could even be acknowledged.
+
+In a network in use, the same takes three lost disks at once, which no promise covers. But the old repair could plant it: had the two
+been down, the three would have served until one of them came back.
+
+| option | verdict |
+| --- | --- |
+| Let a first disk outrank a claim | Unsafe: the claimant may have caught up and voted. |
+| Claim no epoch until a catch-up could finish | Every catch-up would begin with one more poll, for the sake of a network that holds nothing. |
+| Have `node run` leave the mark that `node init` refuses | The service cannot write to its configuration's folder. |
+| **Found the network again, under a new name** | No old disk or message can touch it, and no mark has to be deleted. |
 
 ## Why a wiped node was slow
 

@@ -29,14 +29,14 @@ has begun, it makes no disk, and the node catches up from them.
 After losing a disk, just run the node.`,
 		Example: "  noterelay node init --config node.toml",
 	}
-	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with")
+	nodes := cmd.Flags().Int("nodes", 1, "how many nodes the operator starts with; the same for each of them")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		_, config, err := loadNode(cmd, *path)
 		if err != nil {
 			return err
 		}
 		if *nodes <= int(config.Index) || *nodes > devnet.MaxNodesPerOperator {
-			return flagError("nodes", fmt.Errorf("give a count above this node's index, %d, and at most %d", config.Index, devnet.MaxNodesPerOperator))
+			return flagError("nodes", fmt.Errorf("give a count above this node's index, %d, and at most %d, the same for each of the first nodes", config.Index, devnet.MaxNodesPerOperator))
 		}
 		begun, err := networkHasBegun(cmd.Context(), config)
 		if err != nil {
@@ -53,12 +53,18 @@ After losing a disk, just run the node.`,
 		if begun {
 			text = "The network has begun, so this node needs no first disk. Run it, and it catches up."
 		} else if err := node.Init(config, *nodes); err != nil {
+			if entries, _ := os.ReadDir(config.Data); len(entries) > 0 {
+				err = fmt.Errorf("%w\n%s", err, keepTheData)
+			}
 			return errors.Join(err, os.Remove(mark))
 		}
 		return emit(cmd, map[string]any{"data_dir": config.Data, "created": !begun}, text)
 	}
 	return cmd
 }
+
+const keepTheData = `If this node has run in this network, keep the folder and start it: it catches up once a majority votes.
+If none ever will, see "A new network never votes" in docs/runbook.md`
 
 const foundingText = "This node is past its founding, so 'noterelay node init' refuses it. Back this file up with the operator's key.\n"
 
