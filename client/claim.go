@@ -68,6 +68,7 @@ func (w *Writer) startClaim() {
 	c := &catchUp{began: time.Now(), opening: w.claim.Counter == 0, operator: w.route.operator, known: []Leaf{{Number: head.Number, Hash: head.Hash}}}
 	if c.opening {
 		w.claim.Claim = format.Claim{Counter: 1, Nonce: rand.Uint64() >> 1}
+		c.operator = w.client.pool.Swift(c.operator)
 	}
 	w.claim.Nonce++
 	c.claim, w.claim.running = w.claim.Claim, true
@@ -122,6 +123,7 @@ func (w *Writer) catchUp(c *catchUp) error {
 		}
 	}
 	c.rebuilt, err = w.client.rebuild(w.life, w.key, head.Number, w.caughtUpTo)
+	c.operator = w.client.pool.Swift(c.operator) // the reads may have found a faster one to write through
 	return err
 }
 

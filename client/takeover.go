@@ -25,6 +25,13 @@ const payoutPrefix = "o"
 // inheritedKey holds the number up to which all payouts are known, if that is past the head.
 const inheritedKey = "i"
 
+// A span's pages are read one after another, and its last page is partly wasted.
+// So spans are short until every reader has one.
+const (
+	minInheritSpan = auditSpan / 16
+	maxInheritSpan = auditSpan / 4
+)
+
 // inherited is a payout that was read from the chain.
 type inherited struct {
 	ledger.Payout
@@ -71,9 +78,10 @@ func (w *Writer) inherit(ctx context.Context, base, head uint64) error {
 	var done uint64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(auditReaders)
-	for from := base + 1; from <= head && ctx.Err() == nil; from += auditSpan / 4 {
+	span := min(max((head-base)/auditReaders+1, minInheritSpan), maxInheritSpan)
+	for from := base + 1; from <= head && ctx.Err() == nil; from += span {
 		group.Go(func() error {
-			return w.inheritSpan(ctx, from, min(from+auditSpan/4-1, head), func(count uint64) {
+			return w.inheritSpan(ctx, from, min(from+span-1, head), func(count uint64) {
 				mu.Lock()
 				defer mu.Unlock()
 				done += count

@@ -33,8 +33,11 @@ func Do[R codec.Value](ctx context.Context, p *Pool, request Call, check func(R)
 	if request.Prefer != nil {
 		c.prefer = *request.Prefer
 	}
-	if fetch, ok := request.Body.(*wire.Fetch); ok {
-		c.longPoll = fetch.Wait
+	switch body := request.Body.(type) {
+	case *wire.Fetch:
+		c.longPoll = body.Wait
+	case *wire.ReadChain:
+		c.raced, c.rival, c.prefer = true, None, p.Swift(c.prefer)
 	}
 	if ctx.Err() == nil {
 		c.start()
@@ -64,7 +67,9 @@ func (c *call[R]) hear(a *attempt, body codec.Value) (bool, error) {
 			return true, err
 		}
 	}
-	c.reply, c.operator = reply, a.operator
+	if c.reply, c.operator = reply, a.operator; c.raced {
+		c.crown(a)
+	}
 	c.end()
 	close(c.ended)
 	return true, nil

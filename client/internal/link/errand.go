@@ -50,6 +50,7 @@ type errand struct {
 	prefer   int
 	skip     Set // avoided by the first attempt, if that costs little
 	hedged   bool
+	raced    bool
 	longPoll bool
 	oneDial  bool // gives up when a dial fails
 
@@ -58,6 +59,8 @@ type errand struct {
 	due       time.Time // of the timer
 	began     time.Time
 	open      []*attempt
+	tried     Set
+	rival     int // of a raced errand, or None
 	resends   int
 	failures  int
 	notBefore time.Time
@@ -168,6 +171,9 @@ func (e *errand) pursue(now time.Time) time.Duration {
 	if e.pool.ResendEvery > 0 && e.hedged {
 		probe = min(probe, max(e.pool.ResendEvery/4, time.Millisecond))
 	}
+	if e.raced {
+		probe = min(probe, raceAfter/4)
+	}
 	switch {
 	case now.Before(e.notBefore):
 		return e.notBefore.Sub(now)
@@ -203,6 +209,8 @@ func (e *errand) hedge(now time.Time, age, patience time.Duration, busy Set) {
 		if !e.launch(now, busy) {
 			e.pool.spendHedge(-1)
 		}
+	case e.raced:
+		e.race(now)
 	}
 }
 
@@ -228,6 +236,7 @@ func (e *errand) launch(now time.Time, avoid Set) bool {
 		return false
 	}
 	e.open, e.skip = append(e.open, a), 0
+	e.tried |= 1 << operator
 	return true
 }
 

@@ -31,6 +31,7 @@ type peer struct {
 	asked   time.Time // when it was pinged; zero once heard
 	used    time.Time
 	served  time.Time // when it last saved a write
+	raced   time.Time // when it was last made a rival
 	shunned time.Time // until when it is only a last resort
 
 	following bool      // a redirect

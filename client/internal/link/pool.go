@@ -58,6 +58,7 @@ type Pool struct {
 	peers    []*peer    // in order of preference
 	waiting  map[Waker]struct{}
 	pace     pace
+	races    races
 	lastID   uint64
 	nextTidy time.Time
 	lone     bool // keeps no spare connection
