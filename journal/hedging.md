@@ -42,6 +42,33 @@ The ping was meant to tell overload from a freeze. On real nodes that were short
 
 The test's "starved" case adds stalls of 150 ms, pings included, to the overload. The changes took it from a p99 of 668–715 ms with 6–7% extra attempts, to 453–482 ms with 2%. The other cases did not move. The same real run then ended with a median ack of 10 s, but the machine's load differed, so that proves little.
 
+## A takeover at a slow disk
+
+Reads were at first never hedged for slowness. Then two operators had disks at 30 operations a second while the other three lost 3% of their packets, and a desk committed nothing for 10.5 s. A trace of each call showed why:
+
+- A takeover made 13 calls one after another: a claim that learns the counter, the claim, 10 pages of idempotency keys and one page of balances. Each page has its own barrier.
+- At a slow disk a page took 376 ms and a claim 524 ms, at the median. At a lossy operator they took 8 and 9 ms.
+- A slow disk delays pings too, so alone it drives clients away. But a lost packet makes a good operator look frozen, and sends them back. There they learned a patience of 300 to 670 ms, by which the slow operator was neither silent nor overdue.
+
+So slowness has to be judged against another operator, and a read of history is the cheap way to ask one, since nobody stores it. The `TestATakeover` tests model a chain of 2,100 transitions:
+
+| | two slow: first takeover, next | all slow: time, reads |
+| --- | --- | --- |
+| before | 5.2 s, 5.2 s | 5.2 s, 12 |
+| shorter spans, so 3 pages in a row and not 10 | 2.6 s, 2.6 s | 2.6 s, 14 |
+| races | 0.86 s, 0.10 s | 5.2 s, 20 |
+| **chosen**: both | 0.87 s, 0.05 s | 2.6 s, 18 |
+
+The real nodes were those of `promisecheck/hosts`, with five contested desks, chains of 2,000 to 3,500 transitions, and both faults for 50 s. Each row is one run of 60 takeovers on a busy machine, from opening the writer to its first signature.
+
+| | median | p90 | worst | over 2 s | median with no fault |
+| --- | --- | --- | --- | --- | --- |
+| before | 0.94 s | 3.58 s | 5.18 s | 20 | 0.16 s |
+| `d9ca230`: a winner must be 3 times as fast | 0.23 s | 0.67 s | 2.70 s | 1 | 0.26 s |
+| **chosen**: twice as fast, and any winner may race again | 0.24 s | 0.60 s | 0.93 s | 0 | 0.20 s |
+
+In the 2.70 s takeover, a good operator answered only 2.1 times as fast, and was then barred from racing for 3 s. Claims are not raced, because two operators would take the term from each other. One that lands on a slow disk still takes up to 1.4 s.
+
 ## The choice
 
 - **Patience** is 1.5 × the mean write time + 4 × its deviation, from 25 ms to 2 s, and 120 ms before the first write. The margin on the mean keeps a standing queue, which has little deviation, from setting off hedges.
@@ -50,6 +77,7 @@ The test's "starved" case adds stalls of 150 ms, pings included, to the overload
 - **An answer** means slow. Hedges then come from the budget: 0.05 for each request saved, and at most 4 in hand. After 1 s, or 6 × patience if that is longer, a request is resent regardless, with the wait doubling.
 - An operator that loses to a hedge, declines, or has just come back is a last resort for 1 to 3 s.
 - A client that keeps working holds a spare connection. Otherwise a fifth of all clients would start TLS handshakes in the moment that an operator is lost.
-- Transitions, claims and reads are never hedged for mere slowness. Moving a chain costs a change of term, and moving a fetch restarts its cursor. They move on silence, a decline, or the 1 s limit.
+- A read of history that is 100 ms old is **raced** at another operator. A client starts one race in 100 ms at most, and leaves a loser alone for 3 s, so an overload gets about four extra reads in 3 s from it. A winner that was twice as fast gets the late reads, and for 30 s the new reads, new writers' claims, and the transitions after a takeover.
+- Transitions, claims and other reads are never hedged for mere slowness. Moving a chain costs a change of term, and moving a fetch restarts its cursor. They move on silence, a decline, or the 1 s limit.
 
 The model has no CPU, handshake or disk costs, and its operators always answer pings unless frozen. `bench` on `peak-two-lost.json` is the test on real nodes.

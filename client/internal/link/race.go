@@ -6,8 +6,8 @@ import "time"
 // operator. So a late read of history, which nobody stores, is raced at another.
 const (
 	raceAfter   = 100 * time.Millisecond // of a read, and between one client's races
-	raceAgain   = 3 * time.Second        // at the same operator
-	raceMargin  = 3                      // a winner was this many times as fast
+	raceAgain   = 3 * time.Second        // at an operator that did not win
+	raceMargin  = 2                      // a winner was this many times as fast
 	swiftMemory = 30 * time.Second
 )
 
@@ -59,10 +59,16 @@ func (e *errand) launchOnceAt(now time.Time, operator int) bool {
 }
 
 // crown remembers the operator that answered first, if that was by more than chance.
+// After any win it may be a rival again at once.
 func (e *errand) crown(winner *attempt) {
-	if now := time.Now(); now.Sub(e.open[0].sent) > raceMargin*now.Sub(winner.sent) {
-		e.pool.mu.Lock()
-		defer e.pool.mu.Unlock()
-		e.pool.races.won, e.pool.races.winner = now, winner.operator
+	p, first, now := e.pool, e.open[0], time.Now()
+	if winner == first {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.peer(winner.operator).raced = time.Time{}
+	if now.Sub(first.sent) > raceMargin*now.Sub(winner.sent) {
+		p.races.won, p.races.winner = now, winner.operator
 	}
 }
