@@ -59,7 +59,7 @@ So slowness has to be judged against another operator, and a read of history is 
 | races | 0.86 s, 0.10 s | 5.2 s, 20 |
 | **chosen**: both | 0.87 s, 0.05 s | 2.6 s, 18 |
 
-The real nodes were those of `promisecheck/hosts`, with five contested desks, chains of 2,000 to 3,500 transitions, and both faults for 50 s. Each row is one run of 60 takeovers on a busy machine, from opening the writer to its first signature.
+The real nodes were those of `promisecheck/hosts`, with five contested desks, chains of about 2,000 to 3,000 transitions, and both faults for 50 s. Each row is one run of 60 takeovers on a busy machine, from opening the writer to its first signature.
 
 | | median | p90 | worst | over 2 s | median with no fault |
 | --- | --- | --- | --- | --- | --- |
