@@ -1,10 +1,10 @@
 package store
 
-import "bytes"
+import pool "github.com/libp2p/go-buffer-pool"
 
 const (
 	chunkSize = 64 << 10
-	aloneOver = 2 << 10 // a larger value has a chunk to itself, which is freed when the value goes
+	aloneOver = 2 << 10 // a larger value has a chunk to itself, which is used again once the value goes
 )
 
 // A span is where some bytes are in an arena.
@@ -28,10 +28,13 @@ func (a *arena) bytes(s span) []byte {
 
 func (a *arena) store(b []byte) span {
 	s := span{size: uint32(len(b))}
-	if a.used += len(b); s.alone() {
-		s.chunk, a.chunks = uint32(len(a.chunks)), append(a.chunks, bytes.Clone(b))
+	if s.alone() {
+		chunk := pool.Get(len(b))
+		copy(chunk, b)
+		s.chunk, a.chunks, a.used = uint32(len(a.chunks)), append(a.chunks, chunk), a.used+cap(chunk)
 		return s
 	}
+	a.used += len(b)
 	if a.filling == 0 || len(a.chunks[a.filling-1])+len(b) > chunkSize {
 		a.chunks = append(a.chunks, make([]byte, 0, chunkSize))
 		a.filling = len(a.chunks)
@@ -43,6 +46,7 @@ func (a *arena) store(b []byte) span {
 
 // release frees a span that is alone.
 func (a *arena) release(s span) {
+	a.used -= cap(a.chunks[s.chunk])
+	pool.Put(a.chunks[s.chunk])
 	a.chunks[s.chunk] = nil
-	a.used -= int(s.size)
 }

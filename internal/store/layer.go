@@ -1,9 +1,6 @@
 package store
 
-import (
-	"bytes"
-	"hash/maphash"
-)
+import "bytes"
 
 // The kinds of write. Their numbers are stored in the log.
 const (
@@ -38,11 +35,10 @@ type layer struct {
 	order
 	pages   []*[pageEntries]entry
 	entries entryID
-	index   map[uint64]entryID // by the key's hash, or else the next free number after it
-	live    int                // entries that are not kindNone
+	index   index
 }
 
-func newLayer() *layer { return &layer{index: map[uint64]entryID{}} }
+func newLayer() *layer { return new(layer) }
 
 // size is about the memory that the layer takes.
 func (l *layer) size() int { return l.used + int(l.entries)*entryOverhead }
@@ -60,57 +56,49 @@ func (l *layer) valueOf(e *entry) []byte {
 }
 
 // lend is valueOf for a reader that keeps it.
-func (l *layer) lend(e *entry) []byte {
-	if e.value.alone() {
-		return l.valueOf(e)
-	}
-	return bytes.Clone(l.valueOf(e))
-}
+func (l *layer) lend(e *entry) []byte { return bytes.Clone(l.valueOf(e)) }
 
-var hashSeed = maphash.MakeSeed()
-
-// search returns the key's entry, or else nil and where the index would list it.
-func (l *layer) search(key []byte) (e *entry, at uint64) {
-	for at = maphash.Bytes(hashSeed, key); ; at++ {
-		id := l.index[at]
-		if id == 0 {
-			return nil, at
-		}
+// search returns the key's entry, or nil.
+func (l *layer) search(key []byte, hash uint32) (found *entry) {
+	l.index.candidates(hash, func(id entryID) bool {
 		if e := l.entry(id); bytes.Equal(l.bytes(e.key), key) {
-			return e, at
+			found = e
 		}
-	}
+		return found == nil
+	})
+	return found
 }
 
 // find returns the layer's word on a key, or nil if it has none.
 func (l *layer) find(key []byte) *entry {
-	if e, _ := l.search(key); e != nil && e.kind != kindNone {
+	if e := l.search(key, hashOf(key)); e != nil && e.kind != kindNone {
 		return e
 	}
 	return nil
 }
 
-func (l *layer) add(key []byte, at uint64) *entry {
+func (l *layer) add(key []byte, hash uint32) *entry {
 	if l.entries%pageEntries == 0 {
 		l.pages = append(l.pages, new([pageEntries]entry))
 	}
 	l.entries++
 	e := l.entry(l.entries)
-	e.key, l.index[at] = l.store(key), l.entries
+	e.key = l.store(key)
+	l.index.add(slot{hash, l.entries})
 	l.enlist(l.entries, key)
 	return e
 }
 
 // apply copies the key and the value.
 func (l *layer) apply(kind byte, key, value []byte) {
-	e, at := l.search(key)
+	hash := hashOf(key)
+	e := l.search(key, hash)
 	if e == nil {
-		e = l.add(key, at)
+		e = l.add(key, hash)
 	}
 	switch { // only the layer's first write to a key knows what lies below
 	case e.kind == kindNone:
 		e.kind = kind
-		l.live++
 	case e.kind == kindInsert && kind == kindDelete:
 		l.forget(e)
 		return
@@ -124,7 +112,7 @@ func (l *layer) apply(kind byte, key, value []byte) {
 }
 
 func (l *layer) setValue(e *entry, value []byte) {
-	if e.value.alone() { // readers may keep it, so it is never overwritten
+	if e.value.alone() {
 		l.release(e.value)
 		e.value, e.room = span{}, 0
 	}
@@ -149,5 +137,4 @@ func (l *layer) cancel(key []byte) bool {
 func (l *layer) forget(e *entry) {
 	l.setValue(e, nil)
 	e.kind = kindNone
-	l.live--
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -109,7 +108,7 @@ func TestWhatGetReturnedOutlastsLaterWrites(t *testing.T) {
 func TestKeysWithOneHashStayApart(t *testing.T) {
 	l, a, b := newLayer(), []byte("a"), []byte("b")
 	l.apply(kindInsert, a, a)
-	l.index[maphash.Bytes(hashSeed, b)] = 1
+	l.index.add(slot{hashOf(b), 1})
 	l.apply(kindPut, b, b)
 	if l.cancel(a); l.find(a) != nil || l.find(b) == nil || !bytes.Equal(l.valueOf(l.find(b)), b) {
 		t.Errorf("the layer holds %q, want only b", keysOf(l, nil, nil))

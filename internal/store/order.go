@@ -4,17 +4,17 @@ import (
 	"bytes"
 	"slices"
 	"sync"
-
-	"github.com/tidwall/btree"
 )
 
 const maxUnsorted = 512 // in a group, so that no scan has much to sort
 
 // order splits a layer's keys into groups by their first three bytes: a table and a shard.
+// Groups are allocated together, by the first two, so that the collector has few objects to visit.
 type order struct {
-	groups  map[uint32]*group
-	numbers btree.Set[uint32]
+	blocks [256][]*block // by the first byte and the second
 }
+
+type block [256]group
 
 type group struct {
 	mu       sync.Mutex // the owner and the checkpointer may both sort a frozen layer
@@ -29,15 +29,25 @@ func groupOf(key []byte) uint32 {
 	return uint32(b[0])<<16 | uint32(b[1])<<8 | uint32(b[2])
 }
 
+// group returns nil if no key has made room for that group.
+func (o *order) group(number uint32) *group {
+	if blocks, at := o.blocks[number>>16], int(uint8(number>>8)); at < len(blocks) && blocks[at] != nil {
+		return &blocks[at][uint8(number)]
+	}
+	return nil
+}
+
+func (o *order) makeRoom(number uint32) *group {
+	blocks, at := &o.blocks[number>>16], int(uint8(number>>8))
+	*blocks = append(*blocks, make([]*block, max(at+1-len(*blocks), 0))...)
+	(*blocks)[at] = new(block)
+	return o.group(number)
+}
+
 func (l *layer) enlist(id entryID, key []byte) {
-	number := groupOf(key)
-	g := l.groups[number]
+	g := l.group(groupOf(key))
 	if g == nil {
-		if g = new(group); l.groups == nil {
-			l.groups = map[uint32]*group{}
-		}
-		l.groups[number] = g
-		l.numbers.Insert(number)
+		g = l.makeRoom(groupOf(key))
 	}
 	l.entry(id).earlier, g.latest = g.latest, id
 	if g.unsorted++; g.unsorted >= maxUnsorted {
@@ -93,7 +103,7 @@ type cursor struct {
 // seek starts at the first key in [from, to). A nil to is no limit.
 func (c *cursor) seek(l *layer, from, to []byte) {
 	*c = cursor{layer: l, to: to, group: groupOf(from) + 1}
-	if g := l.groups[groupOf(from)]; g != nil {
+	if g := l.group(groupOf(from)); g != nil {
 		c.rest = l.sort(g)
 		c.rest = c.rest[l.position(c.rest, from):]
 	}
@@ -111,12 +121,16 @@ func (c *cursor) next() {
 }
 
 func (c *cursor) nextGroup() (found bool) {
-	if c.to != nil && c.group > groupOf(c.to) {
-		return false
+	last := uint32(1<<24 - 1)
+	if c.to != nil {
+		last = groupOf(c.to)
 	}
-	c.layer.numbers.Ascend(c.group, func(number uint32) bool {
-		c.rest, c.group, found = c.layer.sort(c.layer.groups[number]), number+1, true
-		return false
-	})
-	return found
+	for ; len(c.rest) == 0 && c.group <= last; c.group++ {
+		if g := c.layer.group(c.group); g != nil {
+			c.rest = c.layer.sort(g)
+		} else {
+			c.group |= 0xff // the rest of its block
+		}
+	}
+	return len(c.rest) > 0
 }

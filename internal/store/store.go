@@ -6,7 +6,8 @@
 // at the active layer, the frozen one and the tables, in that order.
 //
 //	store.go, read.go              the map, and its rounds
-//	layer.go, arena.go, order.go   the layer in memory
+//	layer.go, arena.go             the layer in memory
+//	index.go, order.go             its keys, by hash and in order
 //	log.go, frame.go               the log
 //	tables.go, checkpoint.go       the tables, and moving a layer into them
 //	rest.go, reclaim.go            pacing table writes, and getting space back

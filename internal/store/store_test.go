@@ -130,8 +130,8 @@ func TestKeyDeletedWhileCoolingSkipsTheTables(t *testing.T) {
 	check(t, s.Seal().Sync())
 	s.advance(time.Now().Add(still.age + still.cooling))
 	check(t, s.checkpoint(s.frozen))
-	if s.active.live != 0 || !maps.Equal(contents(s), map[string]string{"kept": "x"}) {
-		t.Errorf("%d entries in memory, and the store holds %q", s.active.live, contents(s))
+	if len(keysOf(s.active, nil, nil)) != 0 || !maps.Equal(contents(s), map[string]string{"kept": "x"}) {
+		t.Errorf("%d entries in memory, and the store holds %q", len(keysOf(s.active, nil, nil)), contents(s))
 	}
 	check(t, s.Close())
 
