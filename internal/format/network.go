@@ -43,7 +43,7 @@ func NewNetwork(name string, shards int, operators []Operator) (*Network, error)
 		}
 		keys = append(keys, op.Key)
 	}
-	n := &Network{Name: name, Shards: shards, Operators: operators, Scheme: newZIP215(), rounds: newRoundCache()}
+	n := &Network{Name: name, Shards: shards, Operators: operators, Scheme: newZIP215(), rounds: new(roundCache)}
 	count := uint32(shards)
 	n.ID = n.Digest("network", func(c *codec.Coder) {
 		c.Text(&name, len(name))

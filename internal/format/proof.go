@@ -1,11 +1,10 @@
 package format
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"noterelay.example/noterelay/internal/codec"
 )
@@ -80,26 +79,25 @@ type signedRound struct {
 }
 
 // roundCache verifies each round's signature once, however many proofs it is in.
-type roundCache struct {
-	recent *lru.Cache[signedRound, func() bool]
-}
-
-func newRoundCache() *roundCache {
-	recent, _ := lru.New[signedRound, func() bool](2048) // fails only for a size below 1
-	return &roundCache{recent}
+// A signature picks its own place, and the collector need not look inside.
+type roundCache [2048]struct {
+	sync.Mutex
+	good  signedRound
+	taken bool
 }
 
 func (c *roundCache) verify(net *Network, r signedRound) bool {
-	holds, found := c.recent.Peek(r)
-	if !found {
-		holds = sync.OnceValue(func() bool {
-			return net.Verify(net.Operators[r.operator].Key, net.Digest("round", r.root.Code), r.signature)
-		})
-		if earlier, raced, _ := c.recent.PeekOrAdd(r, holds); raced {
-			holds = earlier
-		}
+	place := &c[int(binary.LittleEndian.Uint16(r.signature[:]))%len(c)]
+	place.Lock()
+	defer place.Unlock()
+	if place.taken && place.good == r {
+		return true
 	}
-	return holds()
+	holds := net.Verify(net.Operators[r.operator].Key, net.Digest("round", r.root.Code), r.signature)
+	if holds {
+		place.good, place.taken = r, true
+	}
+	return holds
 }
 
 // A Proof is a majority's attestations of one statement, in operator order.
