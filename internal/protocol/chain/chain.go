@@ -26,8 +26,8 @@ import (
 
 const (
 	tickEvery   = 50 * time.Millisecond // while a chain has work
-	unloadAfter = 3 * time.Second       // without any
-	keepTerm    = time.Minute           // an owner waits longer, since a new term costs a round trip
+	unloadAfter = time.Second           // without any: most wallets write once and leave
+	keepBound   = time.Minute           // a desk comes back, and a new term costs it a round trip
 	maxLoaded   = 200_000
 )
 
@@ -198,7 +198,7 @@ func (cs *Chains) get(s *host.Shard, name format.Address) *chain {
 
 func (c *chain) stayLoaded() bool {
 	idle := c.h.Now - c.used
-	if c.gone || c.ticking || c.sweeping || c.merging || c.unsaved || c.gated || c.pull.Busy() || idle < unloadAfter || c.lead != nil && idle < keepTerm {
+	if c.gone || c.ticking || c.sweeping || c.merging || c.unsaved || c.gated || c.pull.Busy() || idle < unloadAfter || c.account != nil && idle < keepBound {
 		return !c.gone
 	}
 	if c.spent != nil && c.Merged < c.committed() {

@@ -23,8 +23,9 @@ const (
 
 	firstRetry = 250 * time.Millisecond
 	lastRetry  = 4 * time.Second
-	takeOver   = time.Second // more, for each place in the order of stand-ins
-	maxSending = 1 << 20     // bytes under way, past which retries wait: they must not feed an overload
+	takeOver   = time.Second            // more, for each place in the order of stand-ins
+	usualWait  = 200 * time.Millisecond // by when nearly all are delivered; less than any retry
+	maxSending = 1 << 20                // bytes under way, past which retries wait: they must not feed an overload
 )
 
 // Outputs is all the waiting outputs of a node.
@@ -38,6 +39,7 @@ type Outputs struct {
 	pending  map[source]*pending
 	attempts map[uint64]*attempt
 	sending  int
+	recent   []source               // just committed, and without a timer of their own
 	waiting  map[format.Address]int // transitions, by writer
 	blocked  map[route]int          // outputs
 }
@@ -135,9 +137,25 @@ func (o *Outputs) Committed(s *host.Shard, partition format.Address, number uint
 		return
 	}
 	p := o.track(s, source{partition, number})
-	if o.standBy(p); owner {
+	if owner {
 		o.send(p, outputs)
+		return
 	}
+	p.due = o.h.Now + o.standbyTime(p)
+	if o.recent = append(o.recent, p.source); len(o.recent) == 1 {
+		o.h.After(usualWait, o.watchRecent)
+	}
+}
+
+// watchRecent sets timers for the few that are not delivered yet. A timer cannot be
+// cancelled, and one for every transition would keep thousands of them in memory.
+func (o *Outputs) watchRecent() {
+	for _, at := range o.recent {
+		if p := o.pending[at]; p != nil && p.due != 0 {
+			o.retryIn(p, p.due-o.h.Now)
+		}
+	}
+	o.recent = o.recent[:0]
 }
 
 func (o *Outputs) track(s *host.Shard, at source) *pending {
@@ -173,9 +191,11 @@ func (o *Outputs) block(p *pending, recipients []format.Address) {
 }
 
 // standBy leaves the delivery to another replica, for a while.
-func (o *Outputs) standBy(p *pending) {
+func (o *Outputs) standBy(p *pending) { o.retryIn(p, o.standbyTime(p)) }
+
+func (o *Outputs) standbyTime(p *pending) time.Duration {
 	place := (uint64(o.h.Self.Operator) + uint64(p.shard.ID)) % uint64(o.h.Operators())
-	o.retryIn(p, p.pause+time.Duration(2+place)*(takeOver+o.Slack)/2)
+	return p.pause + time.Duration(2+place)*(takeOver+o.Slack)/2
 }
 
 func (o *Outputs) retryIn(p *pending, d time.Duration) {
