@@ -36,6 +36,7 @@ type Lanes struct {
 	young    int // bytes just sent, that some peer has yet to take
 	untaken  map[uint64]untaken
 	unsigned []confirmation
+	repaired bool // in this round, so some of those may be held now
 	pulls    host.Window
 	surveys  host.Polls[[]format.Position]
 }
@@ -158,11 +159,13 @@ func (l *Lanes) Stable(s *host.Shard, p format.Position) bool {
 }
 
 // Pending reports whether Flush has notes to append.
-func (l *Lanes) Pending() bool { return len(l.intake.groups) > 0 }
+func (l *Lanes) Pending() bool { return len(l.intake.groups) > 0 || l.repaired }
 
 // Flush ends the round: it appends the admitted notes, and saves the lengths.
 func (l *Lanes) Flush() {
-	l.appendAdmitted()
+	if l.appendAdmitted(); l.repaired {
+		l.unsigned, l.repaired = slices.DeleteFunc(l.unsigned, l.confirm), false
+	}
 	for _, ln := range l.dirty {
 		if ln.dirty = false; !ln.shard.Erased {
 			end := ln.end()

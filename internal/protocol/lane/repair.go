@@ -128,7 +128,7 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 		l.h.Repaired(from.Shard, m.Through-ln.length)
 		l.grow(ln, m.Through)
 		l.checkBarriers(ln.shard)
-		l.unsigned = slices.DeleteFunc(l.unsigned, l.confirm)
+		l.repaired = true
 	}
 	l.fitWindow(from.Shard, m)
 	if l.pulls.Done(&ln.slot); grows {
