@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
 	"errors"
-	"math/rand/v2"
 	"time"
 )
 
@@ -14,21 +12,14 @@ type limits struct {
 	age        time.Duration // bounds how long a quiet store keeps its log
 	cooling    time.Duration
 	tick       time.Duration
-
-	// The first layer is frozen at this share of the rest. Replicas fill their layers
-	// in step, and if they wrote them out together, no majority would be quick meanwhile.
-	first float64
 }
 
-func defaultLimits() limits {
-	return limits{
-		layerBytes: 96 << 20,
-		logBytes:   256 << 20,
-		age:        10 * time.Second,
-		cooling:    time.Second,
-		tick:       250 * time.Millisecond,
-		first:      rand.Float64(),
-	}
+var defaultLimits = limits{
+	layerBytes: 96 << 20,
+	logBytes:   256 << 20,
+	age:        10 * time.Second,
+	cooling:    time.Second,
+	tick:       250 * time.Millisecond,
 }
 
 // maxOverlap is how many checkpoints may await compaction. Each slows every read of the tables.
@@ -48,12 +39,9 @@ type frozenLayer struct {
 	absorbed chan struct{} // closed when the tables hold the layer
 }
 
-// fill is 1 when the active layer is at one of its limits.
-func (s *Store) fill() float64 {
-	return max(float64(s.active.size())/float64(s.limits.layerBytes), float64(s.logged)/float64(s.limits.logBytes))
+func (s *Store) full() bool {
+	return s.active.size() >= s.limits.layerBytes || s.logged >= s.limits.logBytes
 }
-
-func (s *Store) full() bool { return s.fill() >= 1 }
 
 // overfull is where the owner has to wait for the checkpoint under way.
 func (s *Store) overfull() bool {
@@ -63,8 +51,7 @@ func (s *Store) overfull() bool {
 // advance freezes the active layer or ends the cooling, when due. It runs between rounds.
 func (s *Store) advance(now time.Time) {
 	switch f := s.frozen; {
-	case f == nil && s.logged > 0 && (s.fill() >= cmp.Or(s.limits.first, 1) || now.Sub(s.started) >= s.limits.age):
-		s.limits.first = 0
+	case f == nil && s.logged > 0 && (s.full() || now.Sub(s.started) >= s.limits.age):
 		s.frozen = &frozenLayer{
 			layer: s.active, mark: mark{Salt: s.log.salt, Through: s.sealed},
 			since: now, cooling: true, absorbed: make(chan struct{}),

@@ -17,7 +17,7 @@ func Open(dir string) (*Store, error) { return OpenFS(vfs.Default, dir) }
 
 // OpenFS is Open on another file system.
 func OpenFS(fs vfs.FS, dir string) (*Store, error) {
-	s, err := open(fs, dir, defaultLimits())
+	s, err := open(fs, dir, defaultLimits)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", dir, err)
 	}
