@@ -1,7 +1,5 @@
 package store
 
-import pool "github.com/libp2p/go-buffer-pool"
-
 const (
 	chunkSize = 64 << 10
 	aloneOver = 2 << 10 // a larger value has a chunk to itself, which is used again once the value goes
@@ -29,8 +27,7 @@ func (a *arena) bytes(s span) []byte {
 func (a *arena) store(b []byte) span {
 	s := span{size: uint32(len(b))}
 	if s.alone() {
-		chunk := pool.Get(len(b))
-		copy(chunk, b)
+		chunk := newChunk(b)
 		s.chunk, a.chunks, a.used = uint32(len(a.chunks)), append(a.chunks, chunk), a.used+cap(chunk)
 		return s
 	}
@@ -47,6 +44,6 @@ func (a *arena) store(b []byte) span {
 // release frees a span that is alone.
 func (a *arena) release(s span) {
 	a.used -= cap(a.chunks[s.chunk])
-	pool.Put(a.chunks[s.chunk])
+	spareChunk(a.chunks[s.chunk])
 	a.chunks[s.chunk] = nil
 }

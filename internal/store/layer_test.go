@@ -205,3 +205,12 @@ func TestRoundsThatAwaitTheirSyncKeepTheirFrames(t *testing.T) {
 	h.verify(t, s, rounds)
 	check(t, s.Close())
 }
+
+func TestASpareChunkFitsEverySizeOfItsClass(t *testing.T) {
+	for size := aloneOver; size < 70_000; size++ {
+		class, rounded := sizeClass(size)
+		if again, same := sizeClass(rounded); rounded < size || rounded > size*9/8 || again != class || same != rounded {
+			t.Fatalf("%d bytes take %d in class %d, which take %d in class %d", size, rounded, class, same, again)
+		}
+	}
+}

@@ -6,7 +6,7 @@
 // at the active layer, the frozen one and the tables, in that order.
 //
 //	store.go, read.go              the map, and its rounds
-//	layer.go, arena.go             the layer in memory
+//	layer.go, arena.go, spare.go   the layer in memory
 //	index.go, order.go             its keys, by hash and in order
 //	log.go, frame.go               the log
 //	tables.go, checkpoint.go       the tables, and moving a layer into them
