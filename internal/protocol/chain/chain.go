@@ -196,9 +196,14 @@ func (cs *Chains) get(s *host.Shard, name format.Address) *chain {
 	return c
 }
 
-func (c *chain) stayLoaded() bool {
+// recent reports whether it is too soon to unload the chain. A rest is kept only in memory.
+func (c *chain) recent() bool {
 	idle := c.h.Now - c.used
-	if c.gone || c.ticking || c.sweeping || c.merging || c.unsaved || c.gated || c.pull.Busy() || idle < unloadAfter || c.account != nil && idle < keepBound {
+	return idle < unloadAfter || c.account != nil && idle < keepBound || c.h.Now < c.restUntil
+}
+
+func (c *chain) stayLoaded() bool {
+	if c.gone || c.ticking || c.sweeping || c.merging || c.unsaved || c.gated || c.pull.Busy() || c.recent() {
 		return !c.gone
 	}
 	if c.spent != nil && c.Merged < c.committed() {

@@ -201,6 +201,18 @@ func TestAChainRestsAfterACostlyFailure(t *testing.T) {
 	s.Commit(n, w, sound)
 }
 
+func TestARestOutlastsAnIdleChain(t *testing.T) {
+	s, n, w := stage(t)
+	s.Isolate(s.N[3], s.N[4])
+	for range 3 * 130 { // three seconds' worth
+		scene.Reply[*wire.Receipts](s, s.Offer(n, s.NewNote(w.Address, format.MaxSealed)))
+	}
+	runs, spoiled := s.Fetch(n, w.Client), *w
+	_ = s.Fails(w.Submit(n, edited(s, &spoiled, runs, func(x *format.Transition) { x.Marks = []uint64{1} })), wire.Invalid)
+	s.Run(2500 * time.Millisecond) // long enough to unload it
+	_ = s.Fails(w.Submit(n, w.Next(runs)), wire.Overloaded)
+}
+
 func TestSubmitsAreBoundedInBytes(t *testing.T) {
 	s, n, _ := stage(t)
 	s.Isolate(n)
