@@ -83,6 +83,7 @@ func (h *Host) Lose(id wire.NodeID) { h.peer(id).answered = 0 }
 // HearStale acts on a peer's word that this start found an old disk, or a second first one.
 func (h *Host) HearStale(m *wire.Stale) {
 	if m.Session == h.Session && h.boot != (wire.DiskStamp{}) {
+		h.retract()
 		h.Distrust(wire.Bad)
 	}
 }

@@ -74,6 +74,15 @@ func (h *Host) post(o *outbox, to wire.NodeID, m wire.Message) {
 	e.Messages = append(e.Messages, m)
 }
 
+// retract drops what this round has told other operators so far. It would leave under the disk's next id, and count.
+func (h *Host) retract() {
+	for _, letter := range h.round.later.Peers {
+		if h.Others(letter.To.Operator) {
+			letter.Envelope.Messages = nil
+		}
+	}
+}
+
 // Tell queues a message that is not about one shard.
 func (h *Host) Tell(to wire.NodeID, body codec.Value) {
 	h.post(&h.round.later, to, wire.Message{Body: body})

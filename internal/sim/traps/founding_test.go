@@ -60,3 +60,23 @@ func TestFirstDisksThatFollowEmptyOnesMakeNoMajority(t *testing.T) {
 		s.neverVotes(late)
 	}
 }
+
+// The round in which a disk hears that it is refused ends under a new id, which the peers accept.
+func TestARefusedDiskTakesBackItsUnsentAnswers(t *testing.T) {
+	s, n := five(t)
+	s.Save(n[0], s.Writer().Address)
+	s.Run(ages) // all have met the real disk
+	each(crash, n[0], n[1])
+	n[2].FoundAgain()
+	refusal := s.Hold(sim.Is[*wire.Stale])
+	n[2].Start()
+	fetch := s.Writer().Call(n[3], &wire.Fetch{})
+	s.Until("the disk is refused", func() bool { return len(refusal.Held) > 0 })
+
+	n[2].Pause() // so that the next survey and the refusal share a round
+	s.Run(2 * moment)
+	refusal.Release()
+	s.Run(moment)
+	n[2].Resume()
+	s.fails(fetch, wire.NoMajority) // and not an empty page, on the word of a disk that has lost everything
+}
