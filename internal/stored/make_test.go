@@ -17,7 +17,7 @@ var makeIn = flag.String("make", "", "store a network in this new folder")
 
 const (
 	waypointAfter = 70               // transitions
-	unloadedAfter = 10 * time.Second // followers unload an idle chain, and write its spent ids to pages
+	unloadedAfter = 70 * time.Second // replicas unload an idle bound chain, and write its spent ids to pages
 	smallQuota    = 1000             // bytes, which a few notes fill
 )
 
