@@ -2,6 +2,7 @@ package link
 
 import (
 	"sync"
+	"time"
 
 	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
@@ -12,6 +13,10 @@ import (
 const (
 	frameBytes     = 1 << 20 // a frame takes no further request past this
 	maxCredentials = 1024
+
+	// A node that stops answers first, so a write may fail while receipts wait to be read.
+	// The reader then comes to the end by itself.
+	lastReplies = time.Second
 )
 
 // A conn matches one connection's replies to its requests.
@@ -75,6 +80,7 @@ func (c *conn) enqueue(id uint64, key *format.Key, body codec.Value, hear func(c
 func (c *conn) write(net *format.Network) {
 	var batch []outgoing
 	var frame wire.Requests
+	failed := false
 	for range c.queued {
 		c.mu.Lock()
 		batch, c.queue = c.queue, batch[:0]
@@ -86,8 +92,9 @@ func (c *conn) write(net *format.Network) {
 				continue
 			}
 			codec.Borrow(frame.Code, func(encoded []byte) {
-				if c.socket.Write(encoded) != nil {
-					c.close()
+				if !failed && c.socket.Write(encoded) != nil {
+					failed = true
+					time.AfterFunc(lastReplies, c.close)
 				}
 			})
 			clear(frame)
