@@ -52,6 +52,9 @@ func (p *process) keepRunning(ctx context.Context, cfg Config) error {
 	}
 }
 
+// lastMile lets the last answers arrive. Closing a socket with unread input discards its unsent output.
+const lastMile = 200 * time.Millisecond
+
 // drain declines new requests, and waits until the writes under way are answered.
 // A request that crosses the final close is not admitted, but its client cannot tell.
 func (p *process) drain(ctx context.Context, within time.Duration) {
@@ -63,6 +66,9 @@ func (p *process) drain(ctx context.Context, within time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	for n.clients.count() > 0 && pause.For(ctx, 5*time.Millisecond) && n.clients.owedAnswers() {
+	}
+	if n.clients.count() > 0 {
+		pause.For(ctx, lastMile)
 	}
 }
 
