@@ -92,8 +92,8 @@ func (n *node) servePeer(ctx context.Context, conn *transport.Conn, from wire.No
 	conn.SetReadLimit(wire.MaxPeerFrame)
 	n.links.heard(from)
 	if from.Operator == n.self.Operator { // it may have just started, or be about to die
-		n.reports.siblings.void.Store(true)
-		defer n.reports.siblings.void.Store(true)
+		n.reports.doubt(from.Index)
+		defer n.reports.doubt(from.Index)
 	}
 	defer n.inbox.push(ctx, &n.inbox.peers, input{from: from}) // no envelope: the connection has ended
 	for {

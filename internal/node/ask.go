@@ -63,6 +63,9 @@ func (n *node) onQuery(ctx context.Context, from wire.NodeID, notice *wire.Notic
 		return
 	}
 	if notice.Topic == topicAnswer {
+		if from.Operator == n.self.Operator {
+			n.reports.doubted.Delete(from.Index)
+		}
 		if answered, found := n.questions.open.LoadAndDelete(openQuestion{from.Operator, q.nonce}); found {
 			answered.(chan []byte) <- q.data
 		}

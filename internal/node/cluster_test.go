@@ -253,3 +253,23 @@ func TestASecondNodeWithTheSameNumberWaits(t *testing.T) {
 	twin.awaitLog("msg=voting")
 	p.expectRepaired(0)
 }
+
+func TestStatusDoubtsASiblingThatDroppedItsConnectionAndIsSilent(t *testing.T) {
+	r := newRig(t, []int{3, 1, 1, 1, 1})
+	for range 30 { // so that it has answered each seed
+		r.awaitVoting(0)
+	}
+	m := r.machines[0][2]
+	m.stop()
+	silent, err := net.Listen("tcp", m.Listen) // so that dialling it does not fail
+	r.ok(err)
+	r.await("the operator is said not to vote", func() bool { return !r.status(0).Voting })
+	for range 5 {
+		if r.status(0).Voting {
+			t.Fatal("an operator with a silent node is said to vote")
+		}
+	}
+	r.ok(silent.Close())
+	m.start()
+	r.awaitVoting(0)
+}

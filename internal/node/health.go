@@ -1,6 +1,7 @@
 package node
 
 import (
+	"noterelay.example/noterelay/internal/placement"
 	"noterelay.example/noterelay/internal/wire"
 )
 
@@ -18,15 +19,25 @@ func (c *cluster) count(reports map[wire.NodeID]*report) (nodes, shards uint32) 
 	holders := map[uint32]bool{c.Index: true}
 	for _, held := range c.planner.Table {
 		_, lives := c.members[held.Node]
-		switch r := reports[wire.NodeID{Operator: c.self.Operator, Index: held.Node}]; {
+		switch {
 		case c.core.Shard(held.Shard).Current():
 			shards++
-		case lives && held.Node != c.Index && held.Current && !c.core.Unreachable(held.Node) && (r == nil || !r.behind.Has(held.Shard)):
+		case lives && held.Node != c.Index && held.Current && !c.core.Unreachable(held.Node) && c.bearsOut(reports, held):
 			holders[held.Node] = true
 			shards++
 		}
 	}
 	return uint32(len(holders)), shards
+}
+
+// bearsOut reports whether a sibling's report, if one was asked for, agrees that it votes. One that is
+// merely late gets the benefit of the doubt, but a question is also lost when its node starts again.
+func (c *cluster) bearsOut(reports map[wire.NodeID]*report, held placement.Holding) bool {
+	if r := reports[wire.NodeID{Operator: c.self.Operator, Index: held.Node}]; r != nil {
+		return !r.behind.Has(held.Shard)
+	}
+	_, doubted := c.reports.doubted.Load(held.Node)
+	return !doubted || reports == nil
 }
 
 // behind returns the shards that this node cannot vote in, though it knows of no other holder.

@@ -74,6 +74,12 @@ type reports struct {
 	waiting           atomic.Bool // the last report counted some notes
 	rates             memo[traffic]
 	siblings, foreign memo[map[wire.NodeID]*report]
+	doubted           sync.Map // the numbers of the siblings that have not answered since a connection began or ended
+}
+
+func (r *reports) doubt(sibling uint32) {
+	r.doubted.Store(sibling, true)
+	r.siblings.void.Store(true)
 }
 
 // health asks the loop, and returns nil if that has ended.
