@@ -120,7 +120,7 @@ func (c *cursor) next() {
 	}
 }
 
-func (c *cursor) nextGroup() (found bool) {
+func (c *cursor) nextGroup() bool {
 	last := uint32(1<<24 - 1)
 	if c.to != nil {
 		last = groupOf(c.to)

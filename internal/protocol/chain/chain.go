@@ -27,7 +27,7 @@ import (
 const (
 	tickEvery   = 50 * time.Millisecond // while a chain has work
 	unloadAfter = time.Second           // without any: most wallets write once and leave
-	keepBound   = time.Minute           // a desk comes back, and a new term costs it a round trip
+	keepTerm    = time.Minute           // for the owner of a bound chain: a desk comes back, and a new term costs a round trip
 	maxLoaded   = 200_000
 )
 
@@ -199,7 +199,7 @@ func (cs *Chains) get(s *host.Shard, name format.Address) *chain {
 // recent reports whether it is too soon to unload the chain. A rest is kept only in memory.
 func (c *chain) recent() bool {
 	idle := c.h.Now - c.used
-	return idle < unloadAfter || c.account != nil && idle < keepBound || c.h.Now < c.restUntil
+	return idle < unloadAfter || c.account != nil && c.lead != nil && idle < keepTerm || c.h.Now < c.restUntil
 }
 
 func (c *chain) stayLoaded() bool {
