@@ -17,7 +17,7 @@ var makeIn = flag.String("make", "", "store a network in this new folder")
 
 const (
 	waypointAfter = 70               // transitions
-	unloadedAfter = 70 * time.Second // replicas unload an idle bound chain, and write its spent ids to pages
+	unloadedAfter = 10 * time.Second // followers unload an idle chain, and write its spent ids to pages
 	smallQuota    = 1000             // bytes, which a few notes fill
 )
 
@@ -78,7 +78,8 @@ func (w *world) leaveWorkUnderWay() {
 	w.deposit("top-up", "fx", 500)
 	w.deposit("just-arrived", "late", 9)
 	w.receive(fx, "fx")
-	w.Close() // before the last notes are filed or swept
+	w.deposit("still-fresh", "fx", 11) // a run for a chain in use stays in its round's record
+	w.Close()                          // before the last notes are filed or swept
 	check(fx.Close())
 	check(rates.Close())
 }
