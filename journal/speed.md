@@ -151,9 +151,49 @@ queues were longer than that, its owner and all four stand-ins appended it again
 An attempt now lasts until the lane has answered, and retries wait while 1 MiB is under way (`c7db47f`). The same run then ended within
 80 s with no violation, though 5% of its notes were left in doubt. It was run once.
 
+## What the collector costs, and what is left without it
+
+To learn how much there was to gain, a build ran with no collector and 2.3 GB of memory touched beforehand. All runs here have opaque notes.
+
+| `peak.json`, 14 s, in order | ack p50, p99, ms |
+| --- | --- |
+| no collector | 10, 29 |
+| as released (`d217f55`) | 12, 61 |
+| no collector | 11, 44 |
+| as released, with 3 cores a node | 10, 58 |
+| no collector, and data on tmpfs | 6, 20 |
+
+So 15 ms is out of reach on this machine even with no collector and no disk. With two operators lost, that build's worst 5 s was still 102 ms.
+The tail follows the machine's speed steeply: when the same build took 167 µs a note instead of 195, its p99 was 31 to 46 ms.
+
+A collection's cost was its 195,000 live objects, at about 200 ns each. These went:
+
+| objects | why there were so many | now |
+| --- | --- | --- |
+| 23,000 groups of keys | One for each table and shard, in each layer | Allocated 256 at a time (`fd22c62`) |
+| 13,000 outputs and timers | A follower's timer outlived the delivery by seconds | A timer only for those still waiting after 200 ms (`3cb9ab9`) |
+| thousands of wallets' chains | Their owners kept them for a minute | One second, unless the chain is bound to an account (`3cb9ab9`) |
+| 7,000 checked signatures | An LRU list of closures | A fixed array (`2ba41ef`) |
+
+The layer also reuses the chunks of large values, which were a sixth of all allocation. In one pair of runs, marking fell from about 47 to 31 ms
+of CPU, and collections came every 3.1 s instead of 2.6. We expected the layer's new flat index to save 3% of the CPU. It saved under 1%.
+
+| tried | result |
+| --- | --- |
+| Profile-guided optimisation | 171 and 172 µs a note, against 166 and 169. The work waits for memory. Dropped. |
+| Huge pages, touched at the start | p50 7.1 and 7.4 ms against 8.1 and 7.8, and 398k and 436k notes/s against 374k and 386k. An idle node would hold 700 MiB. Dropped. |
+| Huge pages, touched when first used | p99 82 and 39 ms, against 23 and 34. Dropped. |
+| Transitions at least 14 ms apart, three nodes up | p99 44 and 49 ms, against 54 and 49. With rounds 5 ms apart too, 41 and 47, but the p50 rose from 10 to 13. Dropped. |
+| Stopping the world to mark, three nodes up | p99 85, 69 and 71 ms, against 112, 59 and 50. Dropped again. |
+| Four scheduler slots on two cores | p99 74, 67 and 53 ms, against the same. Dropped again. |
+| Checkpoints out of step between replicas (`b4d40a4`) | p99 84, 64 and 67 ms, against 61, 71 and 61. Dropped. |
+| A library's pool for the chunks, in powers of two (`fd22c62`) | 218k, 215k and 187k notes/s, against 219k, 214k and 216k for finer sizes, which waste less of a layer and were kept. |
+
+With opaque notes `bursts` had a p99 of 69 ms. Its seconds with sealed notes are the load process's, which seals and opens for every client.
+
 ## What to try next
 
-1. Fewer live objects for each connection. They are about a third of what the collector marks.
+1. Fewer live objects for each connection. They are the largest share of what the collector still marks.
 2. Send an append before the local fsync ends. That needs a lane for each start.
-3. Keep the bodies of notes that linger out of compaction, in Pebble's blob files.
+3. File a note for an absent wallet without reading its mailbox's usage and its chain. Those lookups grow with the tables.
 4. Check a backlog's ids without reading the bodies on every follower.

@@ -68,8 +68,7 @@ no log is left, also leaves an older prefix of rounds. The store cannot see thes
 ## Later limits
 
 The limits above are those of `dc43407`. They are now 96 MiB of tree and 256 MiB of log, with 1 s of cooling, because fewer
-checkpoints settled more notes a second ([speed.md](speed.md)). That gives up the shorter restart for which 128 MiB was chosen,
-and restart time has not been measured since.
+checkpoints settled more notes a second ([speed.md](speed.md)). That gives up the shorter restart for which 128 MiB was chosen.
 
 ## A layer without pointers
 
