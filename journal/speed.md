@@ -170,10 +170,10 @@ A collection's cost was its 195,000 live objects, at about 200 ns each. These we
 
 | objects | why there were so many | now |
 | --- | --- | --- |
-| 23,000 groups of keys | One for each table and shard, in each layer | Allocated 256 at a time (`fd22c62`) |
-| 13,000 outputs and timers | A follower's timer outlived the delivery by seconds | A timer only for those still waiting after 200 ms (`3cb9ab9`) |
-| thousands of wallets' chains | Their owners kept them for a minute | One second, unless the chain is bound to an account (`3cb9ab9`) |
-| 7,000 checked signatures | An LRU list of closures | A fixed array (`2ba41ef`) |
+| 23,000 groups of keys | One for each table and shard, in each layer | Allocated 256 at a time (`27bef4f`) |
+| 13,000 outputs and timers | A follower's timer outlived the delivery by seconds | A timer only for those still waiting after 200 ms (`f077627`) |
+| thousands of wallets' chains | Their owners kept them for a minute | One second, unless the chain is bound to an account (`f077627`) |
+| 7,000 checked signatures | An LRU list of closures | A fixed array (`9611100`) |
 
 The layer also reuses the chunks of large values, which were a sixth of all allocation. In one pair of runs, marking fell from about 47 to 31 ms
 of CPU, and collections came every 3.1 s instead of 2.6. We expected the layer's new flat index to save 3% of the CPU. It saved under 1%.
@@ -186,8 +186,8 @@ of CPU, and collections came every 3.1 s instead of 2.6. We expected the layer's
 | Transitions at least 14 ms apart, three nodes up | p99 44 and 49 ms, against 54 and 49. With rounds 5 ms apart too, 41 and 47, but the p50 rose from 10 to 13. Dropped. |
 | Stopping the world to mark, three nodes up | p99 85, 69 and 71 ms, against 112, 59 and 50. Dropped again. |
 | Four scheduler slots on two cores | p99 74, 67 and 53 ms, against the same. Dropped again. |
-| Checkpoints out of step between replicas (`b4d40a4`) | p99 84, 64 and 67 ms, against 61, 71 and 61. Dropped. |
-| A library's pool for the chunks, in powers of two (`fd22c62`) | 218k, 215k and 187k notes/s, against 219k, 214k and 216k for finer sizes, which waste less of a layer and were kept. |
+| Checkpoints out of step between replicas (`61e5f69`) | p99 84, 64 and 67 ms, against 61, 71 and 61. Dropped. |
+| A library's pool for the chunks, in powers of two (`27bef4f`) | 218k, 215k and 187k notes/s, against 219k, 214k and 216k for finer sizes, which waste less of a layer and were kept. |
 
 With opaque notes `bursts` had a p99 of 69 ms. Its seconds with sealed notes are the load process's, which seals and opens for every client.
 
