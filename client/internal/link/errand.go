@@ -183,7 +183,7 @@ func (e *errand) pursue(now time.Time) time.Duration {
 			probe = patience / 4
 		}
 	default:
-		e.hedge(now, now.Sub(hope.sent), patience, busy)
+		e.hedge(now, hope, patience, busy)
 	}
 	if e.longPoll && hope != nil {
 		return probe
@@ -193,7 +193,8 @@ func (e *errand) pursue(now time.Time) time.Duration {
 }
 
 // hedge makes a further attempt if the last, at a live operator, is old enough.
-func (e *errand) hedge(now time.Time, age, patience time.Duration, busy Set) {
+func (e *errand) hedge(now time.Time, last *attempt, patience time.Duration, busy Set) {
+	age := now.Sub(last.sent)
 	if e.longPoll {
 		age -= wire.FetchWait
 	}
@@ -203,7 +204,7 @@ func (e *errand) hedge(now time.Time, age, patience time.Duration, busy Set) {
 		if e.launch(now, busy) {
 			e.resends++
 		}
-	case age >= Overdue(patience)<<doubling:
+	case age >= Overdue(patience)<<doubling, e.hedged && e.pool.stalled(last.operator, age):
 		e.launch(now, busy)
 	case e.hedged && age >= patience<<doubling && e.pool.spendHedge(1):
 		if !e.launch(now, busy) {

@@ -53,6 +53,17 @@ func (p *Pool) Patience() time.Duration {
 // Overdue is how long to wait for an operator that answers pings, but not the request.
 func Overdue(patience time.Duration) time.Duration { return max(time.Second, 6*patience) }
 
+// stalled reports whether a note of this age should leave an operator that has stopped saving.
+// Patience that a slow one has taught would otherwise use up the whole timeout there.
+func (p *Pool) stalled(operator int, age time.Duration) bool {
+	if age < max(Overdue(0), p.Timeout/4) {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.peer(operator).served) >= Overdue(0)
+}
+
 // Served records that the operator saved a write in this time.
 func (p *Pool) Served(operator int, took time.Duration) {
 	p.mu.Lock()
