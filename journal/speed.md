@@ -178,6 +178,14 @@ A collection's cost was its 195,000 live objects, at about 200 ns each. These we
 The layer also reuses the chunks of large values, which were a sixth of all allocation. In one pair of runs, marking fell from about 47 to 31 ms
 of CPU, and collections came every 3.1 s instead of 2.6. We expected the layer's new flat index to save 3% of the CPU. It saved under 1%.
 
+Side by side on a machine of their own, with sealed notes, the gain was small and the throughput fell by 3%. We did not find why it fell.
+The old build's first and third runs lost much CPU to other tenants.
+
+| three runs | `d217f55` | `7ba6ae7` |
+| --- | --- | --- |
+| peak, ack p99, ms | 471, 79, 140 | 75, 69, 62 |
+| `versus.json`, settled/s | 319k, 306k, 304k | 299k, 302k, 297k |
+
 | tried | result |
 | --- | --- |
 | Profile-guided optimisation | 171 and 172 µs a note, against 166 and 169. The work waits for memory. Dropped. |
@@ -188,6 +196,7 @@ of CPU, and collections came every 3.1 s instead of 2.6. We expected the layer's
 | Four scheduler slots on two cores | p99 74, 67 and 53 ms, against the same. Dropped again. |
 | Checkpoints out of step between replicas (`61e5f69`) | p99 84, 64 and 67 ms, against 61, 71 and 61. Dropped. |
 | A library's pool for the chunks, in powers of two (`27bef4f`) | 218k, 215k and 187k notes/s, against 219k, 214k and 216k for finer sizes, which waste less of a layer and were kept. |
+| A window of 3 or 5 MiB ahead of the slowest peer | 255k and 264k, or 213k and 172k notes/s, against 254k and 298k for 2 MiB. Dropped again. |
 
 With opaque notes `bursts` had a p99 of 69 ms. Its seconds with sealed notes are the load process's, which seals and opens for every client.
 
