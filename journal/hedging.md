@@ -75,7 +75,7 @@ In the 2.70 s takeover, a good operator answered only 2.1 times as fast, and was
 - At half its patience, a late request has the operator pinged. The protocol loop answers without its peers.
 - **No answer** within two thirds of the patience means frozen. All that waits there moves, with no budget, but only to an operator that has just answered. If all are silent, nothing is resent.
 - **An answer** means slow. Hedges then come from the budget: 0.05 for each request saved, and at most 4 in hand. After 1 s, or 6 × patience if that is longer, a request is resent regardless, with the wait doubling.
-- A note also leaves an operator that has saved nothing for a second, after a quarter of its timeout. Six times the patience that a slow disk had taught was longer than the whole timeout, and in one run of the independent check 249 sends timed out although there was a majority. In `TestAPatientClientLeavesStalledOperatorsInTime`, seven of eight runs left 300 to 3,700 notes unsaved before this rule, and none of 360 runs left any with it; the slowest note took 4.3 s. An overloaded operator still saves, so the rule leaves it alone. A lower cap on the patience was not built, since a client on a slow uplink needs it.
+- A note also leaves an operator that has saved nothing for a second, after a quarter of its timeout. Six times the patience that a slow disk had taught was longer than the whole timeout, and in one run of the independent check 249 sends timed out although there was a majority. In `TestAPatientClientLeavesStalledOperatorsInTime`, seven of eight runs left 300 to 3,700 notes unsaved before this rule, and none of 360 runs left any with it; the slowest note took 4.3 s. It is not the whole cure: with it, 26 sends timed out in one of three runs of the check. The patience is still one figure for all operators, so it also slows the search for the next. An overloaded operator still saves, so the rule leaves it alone. A lower cap on the patience was not built, since a client on a slow uplink needs it.
 - An operator that loses to a hedge, declines, or has just come back is a last resort for 1 to 3 s.
 - A client that keeps working holds a spare connection. Otherwise a fifth of all clients would start TLS handshakes in the moment that an operator is lost.
 - A read of history that is 100 ms old is **raced** at another operator. A client starts one race in 100 ms at most, and leaves a loser alone for 3 s, so an overload gets about four extra reads in 3 s from it. A winner that was twice as fast gets the late reads, and for 30 s the new reads, new writers' claims, and the transitions after a takeover.
