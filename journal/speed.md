@@ -198,7 +198,7 @@ The old build's first and third runs lost much CPU to other tenants.
 | A library's pool for the chunks, in powers of two (`27bef4f`) | 218k, 215k and 187k notes/s, against 219k, 214k and 216k for finer sizes, which waste less of a layer and were kept. |
 | A window of 3 or 5 MiB ahead of the slowest peer | 255k and 264k, or 213k and 172k notes/s, against 254k and 298k for 2 MiB. Dropped again. |
 
-With opaque notes `bursts` had a p99 of 69 ms. Its seconds with sealed notes are the load process's, which seals and opens for every client.
+With opaque notes `bursts` had a p99 of 69 ms. So its seconds with sealed notes are probably the load process's, which seals and opens for every client.
 
 ## What to try next
 
