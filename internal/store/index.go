@@ -7,7 +7,7 @@ const firstSlots = 1 << 8
 var hashSeed = maphash.MakeSeed()
 
 // An index finds a layer's entries by the hash of their keys. A search is bound by
-// cache misses, and in one flat table it makes a third of those that Go's map does.
+// cache misses, and one flat table makes fewer than Go's map does.
 type index struct {
 	slots []slot // at most half in use, so that a search ends soon
 	used  int

@@ -158,10 +158,10 @@ func (l *Lanes) Stable(s *host.Shard, p format.Position) bool {
 	return p.Seq <= ln.stable
 }
 
-// Pending reports whether Flush has notes to append.
+// Pending reports whether Flush has notes to append, or repaired batches to sign.
 func (l *Lanes) Pending() bool { return len(l.intake.groups) > 0 || l.repaired }
 
-// Flush ends the round: it appends the admitted notes, and saves the lengths.
+// Flush ends the round: it appends the admitted notes, signs for repaired batches, and saves the lengths.
 func (l *Lanes) Flush() {
 	if l.appendAdmitted(); l.repaired {
 		l.unsigned, l.repaired = slices.DeleteFunc(l.unsigned, l.confirm), false
