@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 
-	"noterelay.example/noterelay/internal/ledger"
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // AcceptFrom returns a WriterOptions.Accept that credits messages, the notes of

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const (

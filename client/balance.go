@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"noterelay.example/noterelay/internal/ledger"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A State is a partition's balances after transition Number.

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 
 	"noterelay.example/noterelay/client/internal/shelf"
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // The keys of a writer's shelf.

@@ -8,9 +8,9 @@ import (
 
 	"noterelay.example/noterelay/client/internal/shelf"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/ledger"
-	"noterelay.example/noterelay/internal/seal"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Each transition costs every node about as much as 20 notes, so under load a

@@ -9,8 +9,8 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // claimState is the writer's standing with the operators.

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // An Event is one transition of a partition. It must not be changed.

@@ -8,13 +8,13 @@ import (
 	"os"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/nodetest"
+	"noterelay.example/noterelay/internal/testnet"
 )
 
 // connect stands in for client.Load("network.toml", "token", client.Options{}),
 // with a throwaway network and state folder.
 func connect() (c *client.Client, state string, cleanUp func()) {
-	cluster := nodetest.Start(5)
+	cluster := testnet.Start(5)
 	c, state = cluster.Client(patient), must(os.MkdirTemp("", "state"))
 	return c, state, func() {
 		c.Close()

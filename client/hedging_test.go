@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // These tests run real clients against modelled operators on a virtual clock,

@@ -7,7 +7,7 @@ import (
 	"iter"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // readChain returns one verified page of a chain that is known to reach number known.

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A note weighs its memo and noteWeight. The intake pauses the mailbox at intakeWeight.

@@ -6,7 +6,7 @@ import (
 	"iter"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A mailbox pages through one key's waiting notes. It stays with one operator

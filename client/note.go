@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/ledger"
-	"noterelay.example/noterelay/internal/seal"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
 )
 
 // Limits of a payment, in bytes.

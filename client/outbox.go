@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"noterelay.example/noterelay/client/internal/shelf"
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // An outbox's shelf has a letter for each idempotency key, and a list of those in doubt.

@@ -7,7 +7,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/shelf"
-	"noterelay.example/noterelay/internal/ledger"
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // An Outcome is how a write ended.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/seal"
 )
 
 // pollEvery spaces out the polls of a busy mailbox, so that pages fill.

@@ -5,8 +5,8 @@ import (
 	"math"
 
 	"noterelay.example/noterelay/client/internal/shelf"
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // anyLength is the limit of a field in our own records, which were checked before they were stored.

@@ -8,11 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/ledger"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 func TestARebuildGoesOnAfterTheChangesThatFitted(t *testing.T) {

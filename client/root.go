@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Root returns the account's latest root, verified, for a member or an auditor.

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A stage is five scripted operators, for answers that real nodes give only by chance, or never.

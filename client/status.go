@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const statusTimeout = 2 * time.Second

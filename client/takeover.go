@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client/internal/shelf"
-	"noterelay.example/noterelay/internal/codec"
-	"noterelay.example/noterelay/internal/ledger"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A desk's chain carries the idempotency keys that it paid, inside its encrypted

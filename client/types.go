@@ -3,11 +3,11 @@ package client
 import (
 	"lukechampine.com/uint128"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/ledger"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 type (

@@ -9,7 +9,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/nodetest"
+	"noterelay.example/noterelay/internal/testnet"
 )
 
 // patient keeps a slow machine from turning a success into a timeout. Hasty is for writes that must fail.
@@ -60,13 +60,13 @@ func usd(to client.Key, amount uint64) client.Payment {
 
 // A world is five real operators and a patient client.
 type world struct {
-	*nodetest.Cluster
+	*testnet.Cluster
 	t      *testing.T
 	client *client.Client
 }
 
 func newWorld(t *testing.T, changes ...func(*node.Config)) *world {
-	w := &world{Cluster: nodetest.Start(5, changes...), t: t}
+	w := &world{Cluster: testnet.Start(5, changes...), t: t}
 	t.Cleanup(w.Close)
 	w.client = w.connect(patient)
 	return w

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/admin"
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/files"
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 const smallChurn = `{

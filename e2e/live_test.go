@@ -11,7 +11,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
-	"noterelay.example/noterelay/internal/web"
+	"noterelay.example/noterelay/internal/node/web"
 )
 
 func TestLiveGuide(t *testing.T) { runGuide(t, "docs/live.md", "operator-4", "&pass=") }

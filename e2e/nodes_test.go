@@ -23,11 +23,11 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/web"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/web"
 )
 
 func (n *network) clientVia(operator int, timeout time.Duration) *client.Client {

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 func TestOperatorsGuide(t *testing.T) {

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"testing"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 	"noterelay.example/noterelay/internal/transport"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // greet opens a connection to one node with a token, and returns a function that reads its next reply, or nil at its end.

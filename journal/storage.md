@@ -15,7 +15,7 @@ them several times: the insert, the tombstone, the flush, and every scan that st
 
 ## Measurements
 
-`go run ./internal/store/storebench -traffic peak|flat|backlog`, five processes at once on one ext4 virtual disk, each
+`go run ./internal/store/storebench -traffic peak|flat|backlog` (as of e5b2282), five processes at once on one ext4 virtual disk, each
 pinned to 2 cores. Ranges cover the five. Other work ran on the machine (load 1 to 23 on 32 cores; lighter during plain
 Pebble's runs), so tails are noisy. CPU includes the traffic generator. "Loop" is the time to build and seal one round.
 

@@ -16,10 +16,10 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/cluster"
 	"noterelay.example/noterelay/internal/bench/figures"
-	"noterelay.example/noterelay/internal/cputime"
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
+	"noterelay.example/noterelay/internal/node/cputime"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/workload"
 )
 
 // patience is how long a sender keeps trying.

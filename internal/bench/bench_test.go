@@ -9,10 +9,10 @@ import (
 	"sync"
 	"testing"
 
-	"noterelay.example/noterelay/internal/check"
+	"noterelay.example/noterelay/internal/bench/check"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
-	"noterelay.example/noterelay/internal/history"
-	"noterelay.example/noterelay/internal/workload"
 )
 
 var program string

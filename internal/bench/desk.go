@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/workload"
 )
 
 // trimEvery is how often a desk drops the events that it has dealt with.

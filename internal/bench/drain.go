@@ -9,7 +9,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/figures"
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/pause"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/workload"
 )
 
 // The streams of the workload's random numbers.

@@ -9,11 +9,11 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/figures"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/seal"
-	"noterelay.example/noterelay/internal/workload"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/seal"
-	"noterelay.example/noterelay/internal/workload"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"noterelay.example/noterelay/internal/workload"
+	"noterelay.example/noterelay/internal/bench/workload"
 )
 
 const maxCPU = 1023

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/pause"
 )
 

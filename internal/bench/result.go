@@ -5,11 +5,11 @@ import (
 	"math"
 	"time"
 
+	"noterelay.example/noterelay/internal/bench/check"
 	"noterelay.example/noterelay/internal/bench/cluster"
 	"noterelay.example/noterelay/internal/bench/figures"
-	"noterelay.example/noterelay/internal/check"
-	"noterelay.example/noterelay/internal/history"
-	"noterelay.example/noterelay/internal/workload"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
 )
 
 // A Result is a run's line of JSON. docs/bench.md defines each field. A figure that was not measured is nil.

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/workload"
 )
 
 // meetingLimit is how long a load process waits for the others.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
 )
 
 // wallets holds the connections that the simulated wallets share. Each is a client of its own.

@@ -10,7 +10,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
-	"noterelay.example/noterelay/internal/seal"
+	"noterelay.example/noterelay/internal/format/seal"
 )
 
 func accountCommand() *cobra.Command {

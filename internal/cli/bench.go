@@ -14,13 +14,13 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench"
+	"noterelay.example/noterelay/internal/bench/check"
 	"noterelay.example/noterelay/internal/bench/cluster"
-	"noterelay.example/noterelay/internal/check"
-	"noterelay.example/noterelay/internal/faults"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
+	"noterelay.example/noterelay/internal/devnet/faults"
 	"noterelay.example/noterelay/internal/files"
-	"noterelay.example/noterelay/internal/history"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/workload"
 )
 
 func benchCommands() []*cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/deskd"
+	"noterelay.example/noterelay/internal/cli/deskd"
 	"noterelay.example/noterelay/internal/files"
 )
 

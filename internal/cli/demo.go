@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"noterelay.example/noterelay/internal/demo"
+	"noterelay.example/noterelay/internal/cli/demo"
 )
 
 func demoCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/deskd"
+	"noterelay.example/noterelay/internal/cli/deskd"
 )
 
 func deskCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/deskd"
+	"noterelay.example/noterelay/internal/cli/deskd"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Exit statuses, which scripts rely on.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 func TestARevokedTokenIsNotBlamedOnTheNetwork(t *testing.T) {

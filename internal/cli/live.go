@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/web"
+	"noterelay.example/noterelay/internal/node/web"
 )
 
 func liveCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 // stopWithin is how long a node that is told to stop goes on answering the writes under way.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"noterelay.example/noterelay/internal/admin"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/web"
 )
 
 const adminPoll = 100 * time.Millisecond

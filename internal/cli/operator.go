@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/loopback"
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 	"noterelay.example/noterelay/internal/transport"
 )
 

@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/codec"
-	"noterelay.example/noterelay/internal/evidence"
+	"noterelay.example/noterelay/internal/cli/evidence"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // addSaver adds --out. The function that it returns verifies a proof, saves it there, and says what it shows.

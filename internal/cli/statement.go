@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/deskd"
+	"noterelay.example/noterelay/internal/cli/deskd"
 )
 
 const timeLayout = "2006-01-02T15:04:05.000Z"

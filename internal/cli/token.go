@@ -13,7 +13,7 @@ import (
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/revoke"
+	"noterelay.example/noterelay/internal/node/revoke"
 )
 
 // issuedName is the list of issued tokens, beside the configuration. It holds no secret.

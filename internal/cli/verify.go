@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/evidence"
+	"noterelay.example/noterelay/internal/cli/evidence"
 )
 
 func verifyCommand() *cobra.Command {

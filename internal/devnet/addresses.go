@@ -8,7 +8,7 @@ import (
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/transport"
 )

@@ -15,7 +15,7 @@ import (
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 // ErrOccupied is Create's error for a folder in which it would overwrite something.

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 // TestMain also plays a node that only holds its pid file. The e2e tests run real ones.

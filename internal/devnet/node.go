@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"noterelay.example/noterelay/internal/files"
-	"noterelay.example/noterelay/internal/nodeconf"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 // The names inside a node's folder.

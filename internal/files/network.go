@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strconv"
 
+	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/loopback"
 )
 
 type networkFile struct {

@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"strings"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 func proofLabel(proof codec.Value) string {

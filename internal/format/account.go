@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // An Account lists the partitions that are folded into one root, and who else may read it.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // A Term is one replica's turn as the only source of a chain's entries.

@@ -3,7 +3,7 @@ package format
 import (
 	"fmt"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // These are the worked values of docs/encoding.md. A change here needs a new Version.

@@ -8,7 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // Version is the format version of all that is signed, hashed, sent or stored.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // An Operator is one organisation's public card.

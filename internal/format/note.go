@@ -7,7 +7,7 @@ import (
 	"errors"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // A NoteID is 6 bytes of creation time, in Unix milliseconds and big-endian,

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sync"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // An Epoch names one life of a replica, between two catch-ups. Its high half

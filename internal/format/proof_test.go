@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 func wantError(t *testing.T, name string, err error, part string) {

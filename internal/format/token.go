@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"strings"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // A Token lets its bearer use the network. Any one operator issues it, and all honour it.

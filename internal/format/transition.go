@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // A Header is the part of a transition that auditors see. Its hash is the transition's.

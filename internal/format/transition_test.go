@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 func TestAWriterCannotSignItsWayPastTheRules(t *testing.T) {

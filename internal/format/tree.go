@@ -3,7 +3,7 @@ package format
 import (
 	"crypto/sha256"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // A Tree is an RFC 6962 Merkle tree over 32-byte leaves, with all its levels.

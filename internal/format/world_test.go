@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // A world is a network of five operators whose keys the tests hold.

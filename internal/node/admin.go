@@ -10,11 +10,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"noterelay.example/noterelay/internal/admin"
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/revoke"
-	"noterelay.example/noterelay/internal/web"
 )
 
 const (

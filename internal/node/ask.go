@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"noterelay.example/noterelay/internal/codec"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const maxAnswering = 256 // questions at once; more are dropped

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"noterelay.example/noterelay/internal/placement"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 // A cluster is this node's view of its operator's nodes, and of where the other operators' shards are.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/placement"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 func shortGrace(c *node.Config) { c.Grace = time.Second }

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Operators exchange only their placements: a node asks, and any node of the other operator answers.

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"noterelay.example/noterelay/internal/kv"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/protocol/kv"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/store"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 const (

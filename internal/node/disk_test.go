@@ -11,8 +11,8 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 const (

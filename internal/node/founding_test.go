@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // foundAgain gives a stopped machine a new first disk, as one of its operator's first nodes.

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"noterelay.example/noterelay/internal/placement"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 // health widens this node's health to its operator's shards. Its own count is exact, and the siblings' is gossip.

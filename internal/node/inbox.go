@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Bytes that may wait for the loop. A reader that finds no room stops reading,

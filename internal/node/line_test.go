@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A line speaks the wire protocol itself, so that it can say what the client library never would.

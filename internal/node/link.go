@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A link drops what its peer does not take in time. The protocol repairs any loss.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/revoke"
-	"noterelay.example/noterelay/internal/web"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/node/web"
 )
 
 // serveView serves the live page's figures to the holder of a token.

@@ -64,11 +64,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/placement"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/store"
 	"noterelay.example/noterelay/internal/transport"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // DefaultMaxConnections is how many clients a node serves at once.

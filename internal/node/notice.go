@@ -1,6 +1,6 @@
 package node
 
-import "noterelay.example/noterelay/internal/wire"
+import "noterelay.example/noterelay/internal/format/wire"
 
 // The topics of the notices between nodes, which the protocol knows nothing of. Their numbers are on the wire.
 const (

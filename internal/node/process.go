@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"noterelay.example/noterelay/internal/admin"
+	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/pause"
 )
 

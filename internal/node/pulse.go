@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // After this long, only the loop may say that the node is alive.

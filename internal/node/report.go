@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // Reports are made only when someone looks, and no oftener for many viewers than for one.

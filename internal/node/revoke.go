@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
-	"noterelay.example/noterelay/internal/revoke"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/revoke"
 )
 
 const (

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/admin"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/node/admin"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/kv"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/revoke"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/revoke"
 )
 
 const (

@@ -3,9 +3,9 @@ package node_test
 import (
 	"testing"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 func TestATokenPaysForBytes(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
-	"noterelay.example/noterelay/internal/codec"
-	"noterelay.example/noterelay/internal/placement"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 const (

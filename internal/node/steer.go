@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
-	"noterelay.example/noterelay/internal/cputime"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/cputime"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A node forwards whatever it is asked, and redirects the clients that would be better served elsewhere.

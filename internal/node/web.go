@@ -7,8 +7,8 @@ import (
 	"net"
 	"net/http"
 
+	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/transport"
-	"noterelay.example/noterelay/internal/web"
 )
 
 // serveWeb serves browsers. They are clients like any other, and can never be peers.

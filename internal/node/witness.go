@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A witness remembers, outside the data folder, the last round that the disk

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A node stops reading from its clients at BusyLoad bytes of unanswered notes.

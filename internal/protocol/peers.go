@@ -1,9 +1,9 @@
 package protocol
 
 import (
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // Receive takes an envelope from a peer.

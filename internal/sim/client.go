@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim/oracle"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A Client is a process that holds a key and a token, with a connection to every node.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/sim/oracle"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A Delay is Least, and a random time up to Spread, and by Chance up to Rare more.

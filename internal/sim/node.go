@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim/disk"
 	"noterelay.example/noterelay/internal/sim/oracle"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A Node is one machine. Its orders, its view of placement and its disk's space outlast a restart.

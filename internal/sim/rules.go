@@ -3,8 +3,8 @@ package sim
 import (
 	"slices"
 
-	"noterelay.example/noterelay/internal/codec"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A Packet is one message between two nodes.

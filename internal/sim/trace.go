@@ -5,10 +5,10 @@ import (
 	"reflect"
 	"strings"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim/oracle"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"noterelay.example/noterelay/internal/kv"
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 // ErrDamaged marks stored data that is missing or fails its checksum. A full or

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"noterelay.example/noterelay/internal/kv"
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 const testDir = "node/store"

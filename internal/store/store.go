@@ -24,7 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"noterelay.example/noterelay/internal/kv"
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 // Store is a durable kv.Map. One goroutine, the owner, calls the Map methods and Seal.

@@ -4,10 +4,10 @@ import (
 	"sync"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const (

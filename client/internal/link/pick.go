@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"sync"
 	"time"
 
-	"noterelay.example/noterelay/internal/admin"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
-	"noterelay.example/noterelay/internal/faults"
-	"noterelay.example/noterelay/internal/history"
-	"noterelay.example/noterelay/internal/nodeconf"
-	"noterelay.example/noterelay/internal/workload"
+	"noterelay.example/noterelay/internal/devnet/faults"
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 // askEvery is the grain at which an operator's recovery is timed.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"noterelay.example/noterelay/internal/history"
-	"noterelay.example/noterelay/internal/workload"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
 )
 
 const (

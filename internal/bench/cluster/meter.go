@@ -13,8 +13,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"noterelay.example/noterelay/internal/history"
-	"noterelay.example/noterelay/internal/workload"
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
 )
 
 // Usage is what the nodes used.

@@ -16,10 +16,10 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
-	"noterelay.example/noterelay/internal/faults"
-	"noterelay.example/noterelay/internal/nodeconf"
-	"noterelay.example/noterelay/internal/workload"
+	"noterelay.example/noterelay/internal/devnet/faults"
+	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 // killing lists the actions under which a node does not run.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
 )
 
 // A Timing is one note that was offered while the clock ran.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
 )
 
 func at(ms int) history.Time { return history.Time(time.Hour + time.Duration(ms)*time.Millisecond) }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
 )
 
 // A commit is a committed transition that this process signed.

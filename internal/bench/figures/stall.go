@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/history"
+	"noterelay.example/noterelay/internal/bench/history"
 )
 
 // A queue holds the writes to one mailbox or one chain.

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/feed"
 	"noterelay.example/noterelay/internal/protocol/fold"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A lost disk's claim may arrive at any time, and must not outrank a catch-up

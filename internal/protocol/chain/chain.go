@@ -13,15 +13,15 @@ package chain
 import (
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/feed"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 	"noterelay.example/noterelay/internal/protocol/output"
 	"noterelay.example/noterelay/internal/protocol/spent"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // check is what a replica requires of a signed transition before it appends it:

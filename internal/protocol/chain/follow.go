@@ -2,8 +2,8 @@ package chain
 
 import (
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // OnPrepare promises to refuse older terms, and reports this replica's state either way.

@@ -4,9 +4,9 @@
 package feed
 
 import (
-	"noterelay.example/noterelay/internal/codec"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // An Item names a chain or an account.

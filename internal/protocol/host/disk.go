@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/kv"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 // A Table is the first byte of a key. The shard follows, and then the fields listed here.

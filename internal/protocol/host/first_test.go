@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/sim/disk"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 func TestOnlyAFirstDiskThatFollowsAnotherIsRefused(t *testing.T) {

@@ -3,7 +3,7 @@ package host
 import (
 	"time"
 
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const askAgain = 100 * time.Millisecond

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A diskRecord says whose disk this is, and how many rounds it has saved.

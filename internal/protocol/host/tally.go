@@ -2,7 +2,7 @@ package host
 
 import (
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A Source is the replica that a message came from.

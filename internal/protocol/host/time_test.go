@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 func TestOnlyHeavyRepairOfACurrentReplicaIsLagging(t *testing.T) {

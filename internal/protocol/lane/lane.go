@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // Space says how much room the disk has left.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A peer that seems ahead has usually just got an Append that is on its way here too.

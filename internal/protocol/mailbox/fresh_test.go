@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/sim/disk"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A model keeps in one list the runs that Boxes keeps in two tiers.

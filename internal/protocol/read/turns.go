@@ -3,8 +3,8 @@ package read
 import (
 	"time"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A page costs far more to build than to ask for, so a round builds only so many.

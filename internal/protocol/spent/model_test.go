@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/sim/disk"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A model uses a Set as a chain does, beside a map that says the same.

@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/sim/disk"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 func TestScatteredIDsMergeInSlicesAndSurviveARestart(t *testing.T) {

@@ -82,7 +82,7 @@ var outputs = []breakage{
 	broken("one full recipient stops a desk", "TestWaitingOutputsCountAgainstOneRecipientOnly", "not a *format.Stretch",
 		edit{"protocol/output/output.go", " && o.blocked[route{t.Partition, n.To}] >= MaxBlocked", ""}),
 	broken("a direct note may carry a stamp", "TestADirectNoteCannotCarryAStamp", "not a *wire.Problem",
-		edit{"wire/calls.go", "if m.Notes[i].Stamp != nil {", "if m.Notes[i].Stamp != nil && false {"}),
+		edit{"format/wire/calls.go", "if m.Notes[i].Stamp != nil {", "if m.Notes[i].Stamp != nil && false {"}),
 }
 
 var roots = []breakage{

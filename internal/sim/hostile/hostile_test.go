@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // stage returns five operators that share one shard, and a writer.

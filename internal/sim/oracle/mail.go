@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Sent takes a message as it leaves the node. All that it vouches for must be durable by now.

@@ -2,7 +2,7 @@ package oracle
 
 import (
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A note is one that a client has offered, or that a committed transition pays.

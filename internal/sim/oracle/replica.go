@@ -5,14 +5,14 @@ import (
 	"reflect"
 	"slices"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/fold"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 	"noterelay.example/noterelay/internal/sim/disk"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 const tableShard = 'C'

@@ -1,9 +1,9 @@
 package oracle
 
 import (
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/wire"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Told takes a reply as it leaves for the client. Clients count their answers, so a

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // Patience is how much simulated time a helper waits.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 func TestNoteIsConsumedPaidOnAndFolded(t *testing.T) {

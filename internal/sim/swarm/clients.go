@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 func (r *run) startClients() {

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/codec"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/oracle"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // A desk reads a mailbox and writes its chain. It stays with one node, and moves

@@ -3,11 +3,11 @@ package swarm
 import (
 	"slices"
 
-	"noterelay.example/noterelay/internal/placement"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/lane"
+	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/sim"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // faults is all that can go wrong, besides the weather. Each strikes a node, and arranges its own end.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/placement"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
+	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/sim"
 )
 

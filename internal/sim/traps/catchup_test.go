@@ -3,8 +3,8 @@ package traps
 import (
 	"testing"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // forget wipes the second operator, and lets it catch up from the last three, which lack what it vouched for.

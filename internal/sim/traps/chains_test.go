@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 func TestTwinsThatSplitTheVotesTwoToTwoDoNotWedgeTheChain(t *testing.T) {

@@ -3,9 +3,9 @@ package traps
 import (
 	"testing"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 func TestAForwardedWriteIsAnsweredOnce(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // age leaves a note in each of many old lanes.

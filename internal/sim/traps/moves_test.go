@@ -3,8 +3,8 @@ package traps
 import (
 	"testing"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // pairs returns a stage whose operators each have a node with the shard, and a spare one.

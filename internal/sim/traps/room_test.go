@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 const quota = 16 << 10

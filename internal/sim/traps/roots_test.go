@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
-	"noterelay.example/noterelay/internal/wire"
 )
 
 // foldTime is enough for every operator to have had its turn, and too short for a stranded tail's rescue.

@@ -1,0 +1,160 @@
+package stored
+
+import (
+	"encoding/json"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/testnet"
+)
+
+const (
+	fixture   = "../../testdata/format1"
+	operators = 5
+)
+
+// A record is what the stored network's users were told, in record.json.
+type record struct {
+	Notes    []note
+	Balances map[string]uint64 // in USD, by key
+	Height   uint64            // of the root in root.pem
+}
+
+// A note was sent or paid under its ID, which is its memo too. From and To name keys.
+type note struct {
+	ID, From, To     string
+	NoteID           string
+	Amount           uint64
+	Direct, Consumed bool
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func collect[T any](sequence iter.Seq2[T, error]) (all []T) {
+	for item, err := range sequence {
+		all = append(all, must(item, err))
+	}
+	return all
+}
+
+// A world is a stored network's folder, and its nodes while they run.
+type world struct {
+	*testnet.Cluster
+	record
+	t      *testing.T
+	dir    string
+	client *client.Client
+}
+
+func (w *world) path(name string) string { return filepath.Join(w.dir, name) }
+
+func (w *world) key(name string) client.Key {
+	return must(client.LoadKey(w.path("keys/" + name + ".key")))
+}
+
+func (w *world) account() *client.Account { return must(client.LoadAccount(w.path("treasury.toml"))) }
+
+func (w *world) place(c *node.Config) {
+	c.Data = w.path(fmt.Sprint("nodes/", c.Network.OperatorOf(c.Key.Address())))
+}
+
+// reopen starts the nodes as after a reboot: their write counters are gone.
+func (w *world) reopen(quota uint64) {
+	var keys []format.Key
+	for i := range operators {
+		keys = append(keys, w.key(fmt.Sprint("operator-", i)))
+	}
+	w.Cluster = testnet.Reopen(keys, w.place, func(c *node.Config) { c.MailboxQuota = quota })
+	w.client = w.connect()
+}
+
+func (w *world) connect(via ...int) *client.Client {
+	c := must(client.New(w.Network, must(client.LoadToken(w.path("token"))), client.Options{Timeout: time.Minute, Via: via}))
+	w.t.Cleanup(c.Close)
+	return c
+}
+
+func (w *world) writer(name string, account *client.Account) *client.Writer {
+	return must(w.client.OpenWriter(w.t.Context(), w.key(name), client.WriterOptions{State: w.path("state"), Account: account, Accept: client.AcceptAll}))
+}
+
+func (w *world) payment(n note) client.Payment {
+	return client.Payment{To: w.key(n.To).Address(), Asset: "USD", Amount: n.Amount, Memo: []byte(n.ID)}
+}
+
+// send sends a direct note through its sender's outbox, and returns its id.
+func (w *world) send(c *client.Client, n note) client.NoteID {
+	outbox := must(c.OpenOutbox(w.t.Context(), w.key(n.From), w.path("state")))
+	defer func() { check(outbox.Close()) }()
+	return must(outbox.Send(w.t.Context(), n.ID, w.payment(n))).NoteID
+}
+
+func (w *world) deposit(id, to string, amount uint64) {
+	n := note{ID: id, From: "bank", To: to, Amount: amount, Direct: true}
+	n.NoteID = w.send(w.client, n).String()
+	w.Notes = append(w.Notes, n)
+}
+
+func (w *world) pay(writer *client.Writer, n note) {
+	n.NoteID = must(writer.Pay(w.t.Context(), n.ID, w.payment(n))).NoteID.String()
+	w.Notes = append(w.Notes, n)
+	w.Balances[n.From] -= n.Amount
+}
+
+// receive consumes every note that was sent or paid to a key.
+func (w *world) receive(writer *client.Writer, name string) {
+	for i := range w.Notes {
+		if n := &w.Notes[i]; n.To == name && !n.Consumed {
+			n.Consumed = true
+			w.Balances[name] += n.Amount
+		}
+	}
+	w.eventually(name+"'s balance", func() bool {
+		check(writer.Receive(w.t.Context()))
+		return writer.State().Balances.Of("USD").Equals64(w.Balances[name])
+	})
+}
+
+// audit waits for a root that holds both desks' last transitions.
+func (w *world) audit(since *client.Root) (root *client.Root) {
+	ctx := w.t.Context()
+	height := must(w.client.Balance(ctx, w.key("fx"))).Number + must(w.client.Balance(ctx, w.key("rates"))).Number
+	w.eventually("the root", func() bool {
+		root = must(w.client.Audit(ctx, w.key("auditor"), w.account(), since, nil))
+		return root.Height() == height
+	})
+	return root
+}
+
+func (w *world) eventually(what string, holds func() bool) {
+	w.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			w.t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
+// copyOf returns a copy of a stored network, since opening one changes it.
+func copyOf(t *testing.T, dir string) *world {
+	w := &world{t: t, dir: t.TempDir()}
+	check(os.CopyFS(w.dir, os.DirFS(dir)))
+	check(json.Unmarshal(must(os.ReadFile(w.path("record.json"))), &w.record))
+	return w
+}

@@ -1,0 +1,241 @@
+package deskd
+
+import (
+	"bytes"
+	"context"
+	"crypto/subtle"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files/loopback"
+)
+
+//go:embed openapi.json
+var openAPI []byte
+
+// maxBody fits the longest memo with every byte escaped.
+const maxBody = 6*client.MaxMemo + 4096
+
+// An api serves one writer over HTTP.
+type api struct {
+	writer  *client.Writer
+	info    Info
+	secret  string
+	stop    func()
+	stopped context.Context
+}
+
+// A handler writes its reply, or returns an error for fail.
+type handler func(http.ResponseWriter, *http.Request) error
+
+const describeRoute = "GET /openapi.json"
+
+func (a *api) routes() map[string]handler {
+	return map[string]handler{
+		describeRoute:       describe,
+		"GET /v1/desk":      a.desk,
+		"POST /v1/payments": a.pay,
+		"GET /v1/balances":  a.balances,
+		"GET /v1/events":    a.events,
+		"PUT /v1/bookmark":  a.setBookmark,
+		"POST /v1/stop":     a.shutDown,
+	}
+}
+
+func (a *api) handler() http.Handler {
+	mux, routes := http.NewServeMux(), a.routes()
+	routes["/"] = func(http.ResponseWriter, *http.Request) error { return errNotFound }
+	for route, handle := range routes {
+		mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			w.Header().Set("Cache-Control", "no-store")
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			err := a.admit(r)
+			if err == nil {
+				err = handle(w, r)
+			}
+			if err != nil {
+				fail(w, answer{}, err)
+			}
+		})
+	}
+	return mux
+}
+
+// admit keeps out web pages, also those whose own name resolves to loopback, and then checks the secret.
+func (a *api) admit(r *http.Request) error {
+	site := r.Header.Get("Sec-Fetch-Site")
+	if !loopback.Is(r.Host) || r.Header.Get("Origin") != "" || site != "" && site != "none" {
+		return errForbidden
+	}
+	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if r.Pattern == describeRoute || strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(secret), []byte(a.secret)) == 1 {
+		return nil
+	}
+	return errUnauthorized
+}
+
+func reply(w http.ResponseWriter, value any) error {
+	_ = json.NewEncoder(w).Encode(value) // fails only if the caller has gone
+	return nil
+}
+
+func fail(w http.ResponseWriter, body answer, err error) {
+	for _, kind := range failures {
+		if errors.Is(err, kind.is) || kind.is == errInternal {
+			body.Code, body.Error = kind.code, err.Error()
+			if kind.is == errUnauthorized {
+				w.Header().Set("WWW-Authenticate", "Bearer")
+			}
+			w.WriteHeader(kind.status)
+			_ = reply(w, body)
+			return
+		}
+	}
+}
+
+func invalid(err error) error { return fmt.Errorf("%w: %w", client.ErrInvalid, err) }
+
+func readBody(w http.ResponseWriter, r *http.Request, value any) error {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+	if err != nil {
+		return invalid(fmt.Errorf("%w (the limit is %d bytes)", err, maxBody))
+	}
+	if !utf8.Valid(body) || !json.Valid(body) {
+		return invalid(errors.New("the body is not one JSON object in UTF-8"))
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(value)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
+		return invalid(fmt.Errorf("%q must be a %s, not a %s", wrong.Field, wrong.Type, wrong.Value))
+	} else if err != nil {
+		return invalid(err)
+	}
+	return nil
+}
+
+func describe(w http.ResponseWriter, _ *http.Request) error {
+	_, _ = w.Write(openAPI) // fails only if the caller has gone
+	return nil
+}
+
+func (a *api) desk(w http.ResponseWriter, _ *http.Request) (err error) {
+	info := a.info
+	if info.Bookmark, err = a.writer.Bookmark(); err != nil {
+		return err
+	}
+	info.Number = a.writer.State().Number
+	return reply(w, info)
+}
+
+func (a *api) balances(w http.ResponseWriter, _ *http.Request) error {
+	state := a.writer.State()
+	return reply(w, stateOf(state.Number, state.Balances))
+}
+
+func (a *api) pay(w http.ResponseWriter, r *http.Request) error {
+	var o order
+	if err := readBody(w, r, &o); err != nil {
+		return err
+	}
+	payment, err := o.payment()
+	if err != nil {
+		return invalid(err)
+	}
+	result, err := a.writer.Pay(r.Context(), o.ID, payment)
+	body := answer{Outcome: result.Outcome.String(), NoteID: result.NoteID, Number: result.Number}
+	switch {
+	case err == nil:
+		return reply(w, body)
+	case errors.Is(err, client.ErrKeyReused), errors.Is(err, client.ErrInvalid):
+		return err
+	case result.Outcome == client.InDoubt && errors.Is(err, client.ErrFenced):
+		err = fmt.Errorf("%w: repeat the request at the desk that took over", err)
+	}
+	fail(w, body, err)
+	return nil
+}
+
+func (a *api) setBookmark(w http.ResponseWriter, r *http.Request) error {
+	var mark bookmark
+	if err := readBody(w, r, &mark); err != nil {
+		return err
+	}
+	if mark.Number == nil {
+		return invalid(errors.New(`"number" is missing`))
+	}
+	if err := a.writer.SetBookmark(*mark.Number); err != nil {
+		return err
+	}
+	return reply(w, mark)
+}
+
+func (a *api) shutDown(w http.ResponseWriter, _ *http.Request) error {
+	a.stop()
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) events(w http.ResponseWriter, r *http.Request) error {
+	after, follow, err := a.eventQuery(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(a.stopped, cancel)()
+	events := a.writer.Events(after)
+	if follow {
+		events = a.writer.Watch(ctx, after)
+	}
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	stream, lines := http.NewResponseController(w), json.NewEncoder(w)
+	_ = stream.Flush() // a failure shows in the next write
+	for event, err := range events {
+		if err != nil && follow && (ctx.Err() != nil || a.writer.Err() != nil) {
+			break
+		}
+		if err != nil || lines.Encode(EventOf(event)) != nil || stream.Flush() != nil {
+			panic(http.ErrAbortHandler) // so that a list cut short cannot pass for a whole one
+		}
+	}
+	return nil
+}
+
+func (a *api) eventQuery(r *http.Request) (after uint64, follow bool, err error) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	follow = true
+	for name, values := range query {
+		var bad error
+		switch name {
+		case "after":
+			after, bad = strconv.ParseUint(values[0], 10, 64)
+		case "follow":
+			follow, bad = strconv.ParseBool(values[0])
+		default:
+			bad = errors.ErrUnsupported
+		}
+		if bad != nil {
+			err = fmt.Errorf("%.40q=%.40q is not after=NUMBER or follow=false", name, values[0])
+		}
+	}
+	switch head, trimmed := a.writer.State().Number, a.writer.Trimmed(); {
+	case err != nil:
+		err = invalid(err)
+	case after > head:
+		err = invalid(fmt.Errorf("after=%d is past the last committed transition, %d: is this the right desk?", after, head))
+	case after < trimmed:
+		err = fmt.Errorf("%w: ask for after=%d or later", client.ErrTrimmed, trimmed)
+	}
+	return after, follow, err
+}

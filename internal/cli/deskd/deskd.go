@@ -1,0 +1,194 @@
+// Package deskd runs a desk: a long-lived writer that consumes notes as they
+// arrive, and serves the local HTTP API that openapi.json describes. It also
+// holds the client through which commands reach a running desk.
+package deskd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files/loopback"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+const (
+	handoverWait = 500 * time.Millisecond // for a desk that need not stop, since the claim fences it
+	rivalCheck   = time.Second
+	goodbyeWait  = 200 * time.Millisecond // for the last answers to leave
+)
+
+// ErrNoAccount reports a key whose chain is not bound to an account.
+var ErrNoAccount = errors.New("this key has not joined an account")
+
+// Config says how to run a desk.
+type Config struct {
+	Client     *client.Client
+	Timeout    time.Duration // the client's
+	Key        client.Key
+	Writer     client.WriterOptions // the desk sets Accept, OnSign and OnCommit
+	Policy     Policy
+	Listen     string // a loopback host:port
+	SecretFile string // made if it is missing
+	Board      Board  // the first folder must be writable
+	Log        *slog.Logger
+	Ready      func(Endpoint, Info) // called once the desk is the writer, and serves
+}
+
+type desk struct {
+	Config
+	api
+	pins   []pin
+	signed atomic.Uint64 // the highest number that this process signed
+	hints  rate.Sometimes
+}
+
+// Run takes over the key's partition, and serves until ctx ends, the API is
+// told to stop, or a newer writer takes over, which is client.ErrFenced.
+func Run(ctx context.Context, cfg Config) error {
+	d := &desk{Config: cfg, hints: rate.Sometimes{Interval: 10 * time.Second}}
+	d.stopped, d.stop = context.WithCancel(ctx)
+	defer d.stop()
+	if err := d.run(d.stopped); d.stopped.Err() == nil || !errors.Is(err, context.Cause(d.stopped)) {
+		return err
+	}
+	return nil
+}
+
+func (d *desk) run(ctx context.Context) (err error) {
+	if err := d.check(ctx); err != nil {
+		return err
+	}
+	defer func() {
+		for _, p := range d.pins {
+			p.remove()
+		}
+	}()
+	if err := d.relieve(ctx); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", d.Listen)
+	if err != nil {
+		return invalid(fmt.Errorf("%w: choose another port", err))
+	}
+	defer func() { _ = listener.Close() }()
+	d.Writer.Accept = d.Policy.Accept(d.info.Account)
+	d.Writer.OnSign = func(e *client.Event) { d.signed.Store(max(d.signed.Load(), e.Number)) }
+	d.Writer.OnCommit = d.mentionUntrusted
+	if d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer); err != nil {
+		return err
+	}
+	if err := d.writer.Claim(ctx); err != nil {
+		return errors.Join(err, d.writer.Close())
+	}
+	return d.serve(ctx, listener)
+}
+
+// check finds what would stop this desk, before it stops another.
+func (d *desk) check(ctx context.Context) (err error) {
+	if !loopback.Is(d.Listen) {
+		return invalid(fmt.Errorf("the API has no TLS, so it listens on loopback only, such as 127.0.0.1:7500, and not on %q", d.Listen))
+	}
+	head, err := d.Client.Head(ctx, d.Key, d.Key.Address())
+	if err != nil {
+		return err
+	}
+	if head.Account == (client.Hash{}) {
+		return ErrNoAccount
+	}
+	d.info = Info{Address: d.Key.Address(), Account: head.Account}
+	if d.secret, err = loadSecret(d.SecretFile); err != nil {
+		return invalid(err)
+	}
+	return nil
+}
+
+// relieve takes this machine's place on the board, and asks the desk that held it to stop.
+func (d *desk) relieve(ctx context.Context) error {
+	brief, cancel := context.WithTimeout(ctx, handoverWait)
+	defer cancel()
+	earlier, _ := d.Board.Find(brief) // one that is still starting is left to the claim
+	for i, dir := range d.Board {
+		if p, err := pinTo(ctx, dir); err == nil {
+			d.pins = append(d.pins, p)
+		} else if i == 0 {
+			return err
+		} else {
+			d.Log.Warn("commands with another --state will not find this desk, and would fence it", "error", err)
+		}
+	}
+	if earlier == nil {
+		return nil
+	}
+	d.Log.Info("asking the running desk to stop", "pid", earlier.PID)
+	if earlier.State == d.Writer.State {
+		return earlier.Stop(ctx)
+	}
+	_ = earlier.Stop(brief)
+	return nil
+}
+
+func (d *desk) serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{Handler: d.handler(), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10,
+		ErrorLog: slog.NewLogLogger(d.Log.Handler(), slog.LevelWarn)}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return d.writer.Follow(ctx) })
+	group.Go(func() error { return d.watchForRival(ctx) })
+	group.Go(func() error { return d.announce("http://" + listener.Addr().String()) })
+	<-ctx.Done()
+	closeErr := d.writer.Close() // which answers the open payments
+	goodbye, cancel := context.WithTimeout(context.Background(), goodbyeWait)
+	defer cancel()
+	_, _ = server.Shutdown(goodbye), server.Close() // callers that are cut off repeat their requests
+	if _ = group.Wait(); closeErr != nil {
+		return closeErr
+	}
+	return context.Cause(ctx)
+}
+
+func (d *desk) announce(url string) error {
+	endpoint := Endpoint{url, d.SecretFile, d.Writer.State, os.Getpid()}
+	for _, p := range d.pins {
+		if err := p.post(notice{endpoint, d.secret, d.Timeout}); err != nil {
+			return err
+		}
+	}
+	info := d.info
+	info.Number = d.writer.State().Number
+	d.Ready(endpoint, info)
+	return nil
+}
+
+// watchForRival stops an idle desk that has been replaced. It would otherwise
+// learn that only from its next write, and until then serve old balances.
+func (d *desk) watchForRival(ctx context.Context) error {
+	for pause.For(ctx, rivalCheck) {
+		head, err := d.Client.Head(ctx, d.Key, d.Key.Address()) // an outage is for the writer to outlast
+		if err == nil && head.Number > max(d.signed.Load(), d.writer.State().Number) {
+			return client.ErrFenced
+		}
+	}
+	return nil
+}
+
+func (d *desk) mentionUntrusted(e *client.Event) {
+	for i := range e.Received {
+		if note := &e.Received[i]; note.Discarded == untrusted {
+			d.hints.Do(func() {
+				d.Log.Warn("consumed a note without crediting it; the statement lists all such", "from", note.From, "note", note.ID, "reason", untrusted)
+			})
+			return
+		}
+	}
+}

@@ -1,0 +1,156 @@
+package deskd
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+var spec = sync.OnceValue(func() *openapi3.T { return must(openapi3.NewLoader().LoadFromData(openAPI)) })
+
+// A world is five real operators, an account of two desks, and a bank whose notes the desks credit.
+type world struct {
+	testing.TB
+	*testnet.Cluster
+	client           *client.Client
+	key, other, bank client.Key
+}
+
+func newWorld(t testing.TB) *world {
+	w := &world{TB: t, Cluster: testnet.Start(5), key: client.GenerateKey(), other: client.GenerateKey(), bank: client.GenerateKey()}
+	t.Cleanup(w.Close)
+	w.client = w.Client(client.Options{Timeout: time.Minute})
+	t.Cleanup(w.client.Close)
+	account := &client.Account{Partitions: []client.Address{w.key.Address(), w.other.Address()}}
+	for _, key := range []client.Key{w.key, w.other} {
+		w.send(w.bank, key, 1000)
+		writer := must(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Account: account, Accept: client.AcceptAll}))
+		check(t, errors.Join(writer.Claim(t.Context()), writer.Receive(t.Context()), writer.Close()))
+	}
+	return w
+}
+
+func usd(to client.Key, amount uint64) client.Payment {
+	return client.Payment{To: to.Address(), Asset: "USD", Amount: amount}
+}
+
+func (w *world) send(from, to client.Key, amount uint64) {
+	check(w, w.client.SendNotes(w.Context(), must(client.Seal(w.Network, from, usd(to, amount))))[0].Err)
+}
+
+// A running is a desk of a world.
+type running struct {
+	*Remote
+	w     *world
+	ended func() error
+}
+
+func (w *world) config(state string) Config {
+	return Config{Client: w.client, Timeout: time.Minute, Key: w.key, Writer: client.WriterOptions{State: state},
+		Policy: must(ParsePolicy([]string{w.bank.Address().String()})), Listen: "127.0.0.1:0", SecretFile: filepath.Join(state, "secret"),
+		Board: NewBoard(w.Network, w.key.Address(), state), Log: slog.New(slog.DiscardHandler)}
+}
+
+func (w *world) run(cfg Config) *running {
+	w.Helper()
+	ctx, cancel := context.WithCancel(context.Background())
+	ready, ended := make(chan struct{}), make(chan error, 1)
+	cfg.Ready = func(Endpoint, Info) { close(ready) }
+	go func() { ended <- Run(ctx, cfg) }()
+	select {
+	case <-ready:
+	case err := <-ended:
+		w.Fatal("the desk ended:", err)
+	}
+	d := &running{must(cfg.Board.Find(ctx)), w, sync.OnceValue(func() error { return <-ended })}
+	w.Cleanup(func() { cancel(); _ = d.ended() })
+	return d
+}
+
+func (w *world) start() *running { return w.run(w.config(w.TempDir())) }
+
+// ask makes a request, and checks the status, and that the exchange is as the description says.
+// Headers are pairs of name and value.
+func (d *running) ask(status int, route, body string, headers ...string) (fields map[string]any) {
+	d.w.Helper()
+	method, path, _ := strings.Cut(route, " ")
+	request := must(http.NewRequest(method, d.URL+path, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+d.Secret)
+	request.Header.Set("Content-Type", "application/json")
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	request.Host = request.Header.Get("Host")
+	response := must(http.DefaultClient.Do(request))
+	text := must(io.ReadAll(response.Body))
+	check(d.w, response.Body.Close())
+	if response.StatusCode != status {
+		d.w.Fatalf("%s %.200s %v: got %s %s, want %d", route, body, headers, response.Status, text, status)
+	}
+	request.Body = must(request.GetBody())
+	d.w.conforms(request, response, text)
+	_ = json.Unmarshal(text, &fields) // not every answer is one object
+	return fields
+}
+
+func (w *world) conforms(request *http.Request, response *http.Response, text []byte) {
+	w.Helper()
+	route, _, err := must(legacy.NewRouter(spec())).FindRoute(request)
+	check(w, err)
+	stream := response.Header.Get("Content-Type") == "application/x-ndjson"
+	options := &openapi3filter.Options{IncludeResponseStatus: true, ExcludeResponseBody: stream, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
+	input := &openapi3filter.RequestValidationInput{Request: request, Route: route, Options: options}
+	if response.StatusCode == http.StatusOK {
+		check(w, openapi3filter.ValidateRequest(w.Context(), input))
+	}
+	check(w, openapi3filter.ValidateResponse(w.Context(), &openapi3filter.ResponseValidationInput{
+		RequestValidationInput: input, Status: response.StatusCode, Header: response.Header, Body: io.NopCloser(bytes.NewReader(text)), Options: options}))
+	if stream {
+		schema := route.Operation.Responses.Status(response.StatusCode).Value.Content.Get("application/x-ndjson").Schema.Value
+		for line := range bytes.Lines(text) {
+			var event any
+			check(w, errors.Join(json.Unmarshal(line, &event), schema.VisitJSON(event)))
+		}
+	}
+}
+
+func (w *world) order(id, amount string) string {
+	return `{"id":"` + id + `","to":"` + w.other.Address().String() + `","amount":"` + amount + `","asset":"USD"}`
+}
+
+func (d *running) expectBalance(want uint64) {
+	d.w.Helper()
+	if got := must(d.Balance(d.w.Context())).Balances.Of("USD"); !got.Equals64(want) {
+		d.w.Fatalf("the balance is %v, want %d", got, want)
+	}
+}

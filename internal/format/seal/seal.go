@@ -1,0 +1,117 @@
+// Package seal encrypts a note to its recipient, with the sender's signature
+// inside. docs/sealing.md has the exact bytes.
+package seal
+
+import (
+	"crypto/rand"
+	"errors"
+
+	"github.com/cloudflare/circl/hpke"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// MaxMemo is the most bytes in a memo.
+const MaxMemo = 256 << 10
+
+// Overhead is the most that a sealed note adds to its memo.
+const Overhead = 192
+
+const (
+	kemID    = hpke.KEM_X25519_HKDF_SHA256
+	encBytes = 32
+)
+
+var suite = hpke.NewSuite(kemID, hpke.KDF_HKDF_SHA256, hpke.AEAD_AES128GCM)
+
+// Content is what a note says.
+type Content struct {
+	From   format.Address
+	Asset  string
+	Amount uint64
+	Memo   []byte
+}
+
+// Code implements codec.Value.
+func (m *Content) Code(c *codec.Coder) {
+	m.From.Code(c)
+	c.Text(&m.Asset, ledger.MaxAsset)
+	codec.Uint(c, &m.Amount)
+	c.Bytes(&m.Memo, MaxMemo)
+}
+
+// digest is what the sender signs. It covers enc, or whoever knows the
+// plaintext could seal it again, into a second valid note.
+func (m *Content) digest(net *format.Network, envelope format.Hash, enc []byte) format.Hash {
+	return net.Digest("content", func(c *codec.Coder) {
+		envelope.Code(c)
+		c.Fixed(enc)
+		m.Code(c)
+	})
+}
+
+type plaintext struct {
+	Content
+	Signature format.Signature
+}
+
+func (p *plaintext) Code(c *codec.Coder) {
+	p.Content.Code(c)
+	p.Signature.Code(c)
+}
+
+// ErrBadAddress reports an address that is no key's.
+var ErrBadAddress = errors.New("the address is not a usable public key")
+
+// point decodes an address. A small-order one has no secret: anyone could read and sign for it.
+func point(a format.Address) (*curve.EdwardsPoint, error) {
+	compressed := curve.CompressedEdwardsY(a)
+	p, err := new(curve.EdwardsPoint).SetCompressedY(&compressed)
+	if err != nil || !compressed.IsCanonicalVartime() || p.IsSmallOrder() {
+		return nil, ErrBadAddress
+	}
+	return p, nil
+}
+
+// CheckAddress checks that notes can be sealed to a.
+func CheckAddress(a format.Address) error {
+	_, err := point(a)
+	return err
+}
+
+// Seal completes a note from format.NewNote. The content's From becomes from's address.
+func Seal(net *format.Network, from format.Key, note *format.Note, content Content) error {
+	envelope := note.Envelope(net)
+	enc, sealer, err := setup(note.To, envelope)
+	if err != nil {
+		return err
+	}
+	content.From = from.Address()
+	plain := plaintext{content, net.Sign(from, content.digest(net, envelope, enc))}
+	sealed, err := sealer.Seal(codec.Encode(&plain), nil)
+	if err != nil {
+		return err
+	}
+	note.Sealed = append(enc, sealed...)
+	note.Identify(net)
+	return nil
+}
+
+func setup(to format.Address, envelope format.Hash) (enc []byte, sealer hpke.Sealer, err error) {
+	p, err := point(to)
+	if err != nil {
+		return nil, nil, err
+	}
+	public, err := kemID.Scheme().UnmarshalBinaryPublicKey(new(curve.MontgomeryPoint).SetEdwards(p)[:])
+	if err != nil {
+		return nil, nil, err
+	}
+	sender, err := suite.NewSender(public, envelope[:])
+	if err != nil {
+		return nil, nil, err
+	}
+	return sender.Setup(rand.Reader)
+}

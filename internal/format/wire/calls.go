@@ -1,0 +1,243 @@
+package wire
+
+import (
+	"errors"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// Ping asks for a Pong, which a node sends at once unless its disk is stuck.
+type Ping struct{}
+
+// Code implements codec.Value.
+func (*Ping) Code(*codec.Coder) {}
+
+// Pong answers a Ping.
+type Pong struct {
+	Voting bool // the node is caught up in all its shards
+}
+
+// Code implements codec.Value.
+func (m *Pong) Code(c *codec.Coder) { c.Bool(&m.Voting) }
+
+// Send offers direct notes. Each is answered by Receipts or by a Problem that lists it.
+type Send struct{ Notes []format.Note }
+
+// Code implements codec.Value.
+func (m *Send) Code(c *codec.Coder) { codec.List(c, &m.Notes, MaxSendNotes) }
+
+// Check refuses a note with a wrong id, or with a stamp, which only a commit gives.
+func (m *Send) Check(net *format.Network) error {
+	if len(m.Notes) == 0 {
+		return errors.New("a send needs a note")
+	}
+	for i := range m.Notes {
+		if m.Notes[i].Stamp != nil {
+			return errors.New("a direct note cannot carry a stamp")
+		}
+	}
+	return format.CheckNotes(net, m.Notes)
+}
+
+// Receipts holds the receipts of notes that were saved in one batch.
+type Receipts struct {
+	Proof format.Proof
+	Notes []Saved
+}
+
+// Saved is one note's part of Receipts.
+type Saved struct {
+	ID   format.NoteID
+	Path format.Path
+}
+
+// Code implements codec.Value.
+func (m *Receipts) Code(c *codec.Coder) {
+	m.Proof.Code(c)
+	codec.Each(c, &m.Notes, MaxSendNotes, func(c *codec.Coder, s *Saved) {
+		s.ID.Code(c)
+		s.Path.Code(c)
+	})
+}
+
+// A Cursor is a place in one replica's view of a mailbox. It is good only while
+// that process runs: any other starts again from the front. So it can repeat
+// notes but never skip one.
+type Cursor struct{ Session, Next, End uint64 }
+
+// Code implements codec.Value.
+func (k *Cursor) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Session)
+	codec.Uint(c, &k.Next)
+	codec.Uint(c, &k.End)
+}
+
+// Fetch asks for a Page of the mailbox of the request's Key. Pages from a zero
+// cursor up to the first without More hold every unconsumed note that was
+// acknowledged before the first Fetch. Going on from there yields newer notes.
+type Fetch struct {
+	Cursor   Cursor
+	MaxBytes uint32 // 0, or too much, means MaxPageBytes
+	Wait     bool   // hold an empty page for up to FetchWait
+}
+
+// Code implements codec.Value.
+func (m *Fetch) Code(c *codec.Coder) {
+	m.Cursor.Code(c)
+	codec.Uint(c, &m.MaxBytes)
+	c.Bool(&m.Wait)
+}
+
+// A Page holds waiting notes, oldest first. A note may come more than once, in
+// different runs. None was consumed by transition Number or an earlier one.
+type Page struct {
+	Runs   []format.Run
+	Cursor Cursor
+	More   bool
+	Number uint64
+}
+
+// MaxPageRuns is the most runs in a Page.
+const MaxPageRuns = 4096
+
+// Code implements codec.Value.
+func (m *Page) Code(c *codec.Coder) {
+	codec.List(c, &m.Runs, MaxPageRuns)
+	m.Cursor.Code(c)
+	c.Bool(&m.More)
+	codec.Uint(c, &m.Number)
+}
+
+// Claim makes the caller the only writer of the chain of the request's Key.
+// It is answered by Claimed, or by Fenced with the claim to outrank. Repeating it is safe.
+type Claim struct{ Claim format.Claim }
+
+// Code implements codec.Value.
+func (m *Claim) Code(c *codec.Coder) { m.Claim.Code(c) }
+
+// Claimed says that a majority holds the claim, and that nothing an earlier
+// writer proposed can commit past Head.
+type Claimed struct {
+	Head    format.Stretch  // the last header alone; an empty chain has none, and a certificate of number 0
+	Account *format.Account // that the chain is bound to
+}
+
+// Code implements codec.Value.
+func (m *Claimed) Code(c *codec.Coder) {
+	m.Head.Code(c)
+	codec.Option(c, &m.Account)
+}
+
+// MaxPipeline is how many transitions a writer may have uncommitted at once.
+const MaxPipeline = 32
+
+// Submit proposes the next transition of the chain of the request's Key. It is
+// answered by a format.Stretch that starts with the header committed at its
+// number: its own, or else the one that beat it. Repeating it is safe.
+type Submit struct {
+	Claim      format.Claim
+	Transition *format.Transition
+}
+
+// Code implements codec.Value.
+func (m *Submit) Code(c *codec.Coder) {
+	m.Claim.Code(c)
+	codec.Ref(c, &m.Transition)
+}
+
+// Check checks the transition.
+func (m *Submit) Check(net *format.Network) error { return m.Transition.Check(net) }
+
+// ReadChain asks for a History. The request's Key must be the partition's, or
+// that of a member or an auditor of the account that the chain is bound to.
+type ReadChain struct {
+	Partition format.Address
+	From      uint64 // 0 asks for the last transition alone
+	Changes   bool   // only the partition's key gets them
+}
+
+// Code implements codec.Value.
+func (m *ReadChain) Code(c *codec.Coder) {
+	m.Partition.Code(c)
+	codec.Uint(c, &m.From)
+	c.Bool(&m.Changes)
+}
+
+// History is a page of a chain. It has no headers if the chain ends before From.
+type History struct {
+	Stretch format.Stretch
+	Changes [][]byte // if asked for: those of the first headers, at least one
+	Head    uint64   // at least the last number committed before the read began
+	Account *format.Account
+}
+
+// Code implements codec.Value.
+func (m *History) Code(c *codec.Coder) {
+	m.Stretch.Code(c)
+	codec.Each(c, &m.Changes, format.MaxHeaders, func(c *codec.Coder, b *[]byte) { c.Bytes(b, format.MaxChange) })
+	codec.Uint(c, &m.Head)
+	codec.Option(c, &m.Account)
+}
+
+// ReadRoot asks for the latest format.Root, for a member or an auditor.
+type ReadRoot struct{ Account format.Account }
+
+// Code implements codec.Value.
+func (m *ReadRoot) Code(c *codec.Coder) { m.Account.Code(c) }
+
+// Check checks the account.
+func (m *ReadRoot) Check(*format.Network) error { return m.Account.Check() }
+
+// Lookup asks for a note's Fate. It needs no key: only the two parties know the id.
+type Lookup struct {
+	Mailbox format.Address
+	Note    format.NoteID
+}
+
+// Code implements codec.Value.
+func (m *Lookup) Code(c *codec.Coder) {
+	m.Mailbox.Code(c)
+	m.Note.Code(c)
+}
+
+// Fate answers a Lookup. A note that has a receipt and is not consumed is waiting.
+type Fate struct{ Consumed bool }
+
+// Code implements codec.Value.
+func (m *Fate) Code(c *codec.Coder) { c.Bool(&m.Consumed) }
+
+// Status asks for the Health of the node's operator.
+type Status struct{}
+
+// Code implements codec.Value.
+func (*Status) Code(*codec.Coder) {}
+
+// Health answers a Status.
+type Health struct {
+	Nodes    uint32 // that hold a shard
+	Shards   uint32 // that are current; the operator votes fully if that is all of them
+	Lag      uint64 // lane entries that peers are known to hold, and this operator lacks
+	Deepest  uint64 // notes waiting in the fullest mailbox lately seen
+	RootAge  uint64 // milliseconds that the oldest commit not yet in a root has waited
+	DiskFull bool
+}
+
+// Code implements codec.Value.
+func (m *Health) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nodes)
+	codec.Uint(c, &m.Shards)
+	codec.Uint(c, &m.Lag)
+	codec.Uint(c, &m.Deepest)
+	codec.Uint(c, &m.RootAge)
+	c.Bool(&m.DiskFull)
+}
+
+// Check runs the checks of a message body that need no state. They are the
+// costly ones, so nodes run them outside the protocol loop, which relies on them.
+func Check(net *format.Network, body codec.Value) error {
+	if m, ok := body.(interface{ Check(*format.Network) error }); ok {
+		return m.Check(net)
+	}
+	return nil
+}

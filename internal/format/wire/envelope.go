@@ -1,0 +1,209 @@
+package wire
+
+import (
+	"errors"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// MaxPeerFrame bounds a frame between nodes: a page of a chain and its whole tail fit.
+const MaxPeerFrame = 64 << 20
+
+// A DiskStamp counts the rounds that a disk has saved. Disk is drawn anew
+// whenever the disk's past is in doubt, so two histories never share one.
+// It is even on a first disk that has never been in doubt, and odd on all others.
+type DiskStamp struct{ Disk, Counter uint64 }
+
+// First reports whether the disk votes on the strength of its founding alone.
+func (s DiskStamp) First() bool { return s.Disk != 0 && s.Disk%2 == 0 }
+
+// Code implements codec.Value.
+func (s *DiskStamp) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Disk)
+	codec.Uint(c, &s.Counter)
+}
+
+// A ShardSet has a bit for each shard, up to the last that is in it.
+type ShardSet []byte
+
+// Code implements codec.Value.
+func (s *ShardSet) Code(c *codec.Coder) { c.Bytes((*[]byte)(s), format.MaxShards/8) }
+
+// Add puts a shard in the set.
+func (s *ShardSet) Add(id format.Shard) {
+	for len(*s) <= int(id/8) {
+		*s = append(*s, 0)
+	}
+	(*s)[id/8] |= 1 << (id % 8)
+}
+
+// Has reports whether a shard is in the set.
+func (s ShardSet) Has(id format.Shard) bool { return int(id/8) < len(s) && s[id/8]&(1<<(id%8)) != 0 }
+
+// An Envelope holds what one node has to tell another after one round.
+type Envelope struct {
+	Session  uint64    // random for each start of the sender
+	Boot     DiskStamp // the sender's disk as it was at that start
+	Stamp    DiskStamp // and as it is
+	Clock    uint64    // means nothing to the receiver, which echoes it
+	Echo     uint64
+	Probe    bool      // answer, even with nothing to say
+	Unready  ShardSet  // that the sender cannot vote in, whether or not it holds them
+	Messages []Message // up to the end of the frame
+}
+
+// Code implements codec.Value.
+func (e *Envelope) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Session)
+	e.Boot.Code(c)
+	e.Stamp.Code(c)
+	codec.Uint(c, &e.Clock)
+	codec.Uint(c, &e.Echo)
+	c.Bool(&e.Probe)
+	e.Unready.Code(c)
+	for i := 0; i < len(e.Messages) || c.More(); i++ {
+		if c.Decoding() {
+			e.Messages = append(e.Messages, Message{})
+		}
+		e.Messages[i].Code(c)
+	}
+}
+
+// Frame appends e to buf, cut short once it has about size bytes. It returns the messages left over.
+func (e *Envelope) Frame(buf []byte, size int) (frame []byte, rest []Message) {
+	head := *e
+	head.Messages, rest = nil, e.Messages
+	frame = codec.Write(buf, func(c *codec.Coder) {
+		head.Code(c)
+		for start := len(c.Encoded()); len(rest) > 0 && len(c.Encoded())-start < size; rest = rest[1:] {
+			rest[0].Code(c)
+		}
+	})
+	return frame, rest
+}
+
+// A Message is about one shard and carries the epochs that its sender knows of
+// it, or else is about the node and has no epochs.
+type Message struct {
+	Shard  format.Shard
+	Epochs format.Epochs
+	Body   codec.Value
+}
+
+var peerBodies = codec.NewUnion(map[uint8]codec.Value{
+	1: &Append{}, 2: &Held{}, 3: &Forward{}, 4: &Answer{}, 5: &Stale{},
+	6: &Moved{}, 7: &AskHeaders{}, 8: &Headers{}, 9: &Notice{},
+
+	20: &Survey{}, 21: &Lengths{}, 22: &AskRuns{}, 23: &Runs{},
+	30: &Prepare{}, 31: &Accept{}, 32: &Vote{}, 33: &Commit{}, 34: &AskChain{}, 35: &ChainState{},
+	36: &AskTip{}, 37: &Tip{}, 38: &Delivered{},
+	40: &Propose{}, 41: &Accepted{}, 42: &AccountState{}, 43: &AskRank{}, 44: &Rank{},
+	50: &Changed{}, 51: &AskFeed{}, 52: &Feed{},
+})
+
+// Code implements codec.Value.
+func (m *Message) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Shard)
+	m.Epochs.Code(c)
+	peerBodies.Code(c, &m.Body)
+}
+
+// Check runs the checks that need no state on an envelope from an operator's node.
+func (e *Envelope) Check(net *format.Network, from uint8) error {
+	for i := range e.Messages {
+		if err := e.Messages[i].check(net, from); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Message) check(net *format.Network, from uint8) error {
+	if int(m.Shard) >= net.Shards || len(m.Epochs) != 0 && len(m.Epochs) != len(net.Operators) {
+		return errors.New("a message is for another network's shards or operators")
+	}
+	if b, ok := m.Body.(interface{ attested() *format.Attestation }); ok {
+		if a := b.attested(); a.Operator != from || !slices.Equal(a.Epochs, m.Epochs) {
+			return errors.New("an attestation is not its sender's")
+		}
+	}
+	if b, ok := m.Body.(interface{ owner() uint8 }); ok && b.owner() != from {
+		return errors.New("a term is not its sender's")
+	}
+	if err := Check(net, m.Body); err != nil {
+		return err
+	}
+	if b, ok := m.Body.(subject); ok && net.ShardOf(b.subject(net)) != m.Shard {
+		return errors.New("a message is about another shard")
+	}
+	return nil
+}
+
+// A subject is a message about one chain or one account.
+type subject interface {
+	subject(*format.Network) [32]byte
+}
+
+// Stale tells a node that its disk is behind what the sender saw it save, or is not the first disk that it claims to be.
+type Stale struct{ Session uint64 }
+
+// Code implements codec.Value.
+func (m *Stale) Code(c *codec.Coder) { codec.Uint(c, &m.Session) }
+
+// A Call is a client's request, once its token and its key have been checked.
+type Call struct {
+	Conn, ID uint64 // for the reply; connection 0 is the node itself, delivering outputs
+	Sender   format.TokenID
+	Key      *format.Address
+	Body     codec.Value
+}
+
+// Forward passes a call to the node of the same operator that holds its shard.
+// It is never repeated, so that an attempt is answered once.
+type Forward struct{ Call }
+
+// Code implements codec.Value.
+func (m *Forward) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Conn)
+	codec.Uint(c, &m.ID)
+	c.Fixed(m.Sender[:])
+	codec.Option(c, &m.Key)
+	requestBodies.Code(c, &m.Body)
+}
+
+// Check checks what the protocol loop could not survive. The node that forwarded it checked the hashes and signatures.
+func (m *Forward) Check(net *format.Network) error {
+	switch b := m.Body.(type) {
+	case *Submit:
+		return b.Transition.CheckShape(net)
+	case *ReadRoot:
+		return b.Check(net)
+	}
+	return nil
+}
+
+// An Answer is a reply on its way to a connection.
+type Answer struct {
+	Conn uint64
+	Reply
+}
+
+// Code implements codec.Value.
+func (m *Answer) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Conn)
+	m.Reply.Code(c)
+}
+
+// A Notice is news of an operator that concerns nodes, and no protocol rule.
+type Notice struct {
+	Topic uint8
+	Data  []byte
+}
+
+// Code implements codec.Value.
+func (m *Notice) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Topic)
+	c.Bytes(&m.Data, MaxFrame)
+}

@@ -1,0 +1,216 @@
+package wire
+
+import (
+	"cmp"
+	"errors"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// MaxTail is the most uncommitted transitions that a term's owner lets a chain have.
+const MaxTail = 2 * MaxPipeline
+
+// OfChain begins a message about one chain.
+type OfChain struct{ Partition format.Address }
+
+func (m *OfChain) subject(*format.Network) [32]byte { return m.Partition }
+
+// A Summary is where one replica of a chain stands.
+type Summary struct {
+	Tail      format.Ballot // its last entry, and the term whose log it holds
+	Committed uint64
+	Promise   format.Term
+	Claim     format.Claim
+}
+
+// Code implements codec.Value.
+func (m *Summary) Code(c *codec.Coder) {
+	m.Tail.Code(c)
+	codec.Uint(c, &m.Committed)
+	m.Promise.Code(c)
+	m.Claim.Code(c)
+}
+
+func (m *Summary) subject(*format.Network) [32]byte { return m.Tail.Partition }
+
+// CompareTails orders logs by (term, number). The higher holds all that is committed in the lower.
+func CompareTails(a, b *format.Ballot) int {
+	return cmp.Or(a.Term.Compare(b.Term), cmp.Compare(a.Number, b.Number))
+}
+
+// AskChain asks for a ChainState with the entries past Committed.
+type AskChain struct {
+	OfChain
+	Committed uint64
+}
+
+// Code implements codec.Value.
+func (m *AskChain) Code(c *codec.Coder) {
+	m.Partition.Code(c)
+	codec.Uint(c, &m.Committed)
+}
+
+// Prepare is an AskChain that first asks for a promise to refuse older terms.
+type Prepare struct {
+	AskChain
+	Term format.Term
+}
+
+// Code implements codec.Value.
+func (m *Prepare) Code(c *codec.Coder) {
+	m.AskChain.Code(c)
+	m.Term.Code(c)
+}
+
+func (m *Prepare) owner() uint8 { return m.Term.Operator }
+
+// ChainState is a page of one replica's chain. Any replica may merge it, at any time.
+type ChainState struct {
+	Summary
+	Promised    bool                 // this answers the Prepare of Summary.Promise
+	Entries     []*format.Transition // committed, ending at the certificate
+	Certificate format.Certificate   // without a proof if nothing was ever committed
+	Uncommitted []*format.Transition // the tail, if the certificate is the last
+}
+
+func codeTransitions(c *codec.Coder, p *[]*format.Transition, limit int) {
+	codec.Each(c, p, limit, codec.Ref)
+}
+
+// Code implements codec.Value.
+func (m *ChainState) Code(c *codec.Coder) {
+	m.Summary.Code(c)
+	c.Bool(&m.Promised)
+	codeTransitions(c, &m.Entries, format.MaxHeaders)
+	m.Certificate.Code(c)
+	codeTransitions(c, &m.Uncommitted, format.MaxHeaders)
+}
+
+// Check checks the entries against the certificate, and the tail against its writer's key.
+func (m *ChainState) Check(net *format.Network) error {
+	cert := &m.Certificate
+	if len(cert.Proof) == 0 && (len(m.Entries) > 0 || cert.Ballot != format.Ballot{Partition: m.Tail.Partition}) {
+		return errors.New("entries lack their certificate")
+	}
+	if len(cert.Proof) > 0 {
+		if err := cert.Verify(net); err != nil {
+			return err
+		}
+	}
+	if cert.Partition != m.Tail.Partition {
+		return errors.New("a certificate is of another chain")
+	}
+	return errors.Join(
+		checkLinks(net, m.Entries, &cert.Ballot, (*format.Transition).CheckCommitted),
+		checkLinks(net, m.Uncommitted, &m.Tail, (*format.Transition).Check))
+}
+
+func checkLinks(net *format.Network, entries []*format.Transition, end *format.Ballot, check func(*format.Transition, *format.Network) error) error {
+	number, hash := end.Number, end.Hash
+	for i := len(entries) - 1; i >= 0; i-- {
+		t := entries[i]
+		if err := check(t, net); err != nil {
+			return err
+		}
+		if t.Partition != end.Partition || t.Number != number || t.Hash(net) != hash {
+			return errors.New("transitions do not form a chain")
+		}
+		number, hash = number-1, t.Previous
+	}
+	return nil
+}
+
+// Accept asks for a vote, and holds the last entries of the log that it is for.
+type Accept struct {
+	format.Ballot
+	Adopted uint64 // how much of the log the term took over
+	Claim   format.Claim
+	Entries []*format.Transition
+}
+
+// Code implements codec.Value.
+func (m *Accept) Code(c *codec.Coder) {
+	m.Ballot.Code(c)
+	codec.Uint(c, &m.Adopted)
+	m.Claim.Code(c)
+	codeTransitions(c, &m.Entries, format.MaxHeaders)
+}
+
+func (m *Accept) subject(*format.Network) [32]byte { return m.Partition }
+func (m *Accept) owner() uint8                     { return m.Term.Operator }
+
+// Check checks the entries.
+func (m *Accept) Check(net *format.Network) error {
+	if m.Adopted > m.Number {
+		return errors.New("an accept ends before what its term adopted")
+	}
+	return checkLinks(net, m.Entries, &m.Ballot, (*format.Transition).Check)
+}
+
+// A Vote answers an Accept.
+type Vote struct {
+	format.Ballot
+	Claim       format.Claim // that the voter holds
+	Attestation format.Attestation
+}
+
+// Code implements codec.Value.
+func (m *Vote) Code(c *codec.Coder) {
+	m.Ballot.Code(c)
+	m.Claim.Code(c)
+	m.Attestation.Code(c)
+}
+
+func (m *Vote) subject(*format.Network) [32]byte { return m.Partition }
+func (m *Vote) attested() *format.Attestation    { return &m.Attestation }
+
+// Check checks the attestation.
+func (m *Vote) Check(net *format.Network) error { return m.Attestation.Verify(net, m.Statement(net)) }
+
+// Commit spreads a certificate.
+type Commit struct{ format.Certificate }
+
+func (m *Commit) subject(*format.Network) [32]byte { return m.Partition }
+
+// Check checks the certificate.
+func (m *Commit) Check(net *format.Network) error { return m.Verify(net) }
+
+// AskTip asks for a Tip.
+type AskTip struct {
+	OfChain
+	Nonce uint64
+}
+
+// Code implements codec.Value.
+func (m *AskTip) Code(c *codec.Coder) {
+	m.Partition.Code(c)
+	codec.Uint(c, &m.Nonce)
+}
+
+// A Tip answers an AskTip, or with nonce 0 turns down an Accept of an older term.
+type Tip struct {
+	Summary
+	Nonce uint64
+}
+
+// Code implements codec.Value.
+func (m *Tip) Code(c *codec.Coder) {
+	m.Summary.Code(c)
+	codec.Uint(c, &m.Nonce)
+}
+
+// Delivered says that a committed transition's outputs are saved in their
+// mailboxes, except those with these indexes.
+type Delivered struct {
+	OfChain
+	Number  uint64
+	Waiting []uint16
+}
+
+// Code implements codec.Value.
+func (m *Delivered) Code(c *codec.Coder) {
+	m.Partition.Code(c)
+	codec.Uint(c, &m.Number)
+	codec.Each(c, &m.Waiting, format.MaxOutputs, codec.Uint)
+}

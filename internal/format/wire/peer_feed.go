@@ -1,0 +1,83 @@
+package wire
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// A Kind says how far a replica's disk can be trusted. Lower is better.
+type Kind uint8
+
+// The kinds of replica. Only a current one votes.
+const (
+	Current  Kind = iota // has forgotten nothing
+	Unproven             // looks whole, but may be old
+	Bad                  // empty, damaged or known to be old
+)
+
+// A FeedMark is a place in one replica's feed: its chains and accounts, in the order of their last change.
+type FeedMark struct {
+	Epoch format.Epoch // with the top bit set at the feed's end; a mark that the sender cannot place means the start
+	Seq   uint64
+}
+
+// Code implements codec.Value.
+func (m *FeedMark) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Seq)
+}
+
+// Changed says that the sender's feed goes on past what the receiver has asked for.
+type Changed struct{}
+
+// Code implements codec.Value.
+func (*Changed) Code(*codec.Coder) {}
+
+// AskFeed says that the sender has merged the receiver's feed up to a mark, and asks for more.
+type AskFeed struct {
+	After  FeedMark
+	Ticket uint64 // unless 0, from the same operator: if After is of your epoch, freeze and name me your heir
+}
+
+// Code implements codec.Value.
+func (m *AskFeed) Code(c *codec.Coder) {
+	m.After.Code(c)
+	codec.Uint(c, &m.Ticket)
+}
+
+// MaxFeedItems is the most chains or accounts in a Feed.
+const MaxFeedItems = 128
+
+// Feed is a page of a feed. The last page also gives the replica's kind and lanes.
+type Feed struct {
+	After    FeedMark // as asked
+	Through  FeedMark
+	Chains   []Summary
+	Accounts []AccountState
+	Last     bool
+	Kind     Kind              // to the heir, the one that it inherits
+	Ticket   uint64            // as asked, once the sender is frozen
+	Lanes    []format.Position // but for those that the receiver has said it reaches
+}
+
+// Code implements codec.Value.
+func (m *Feed) Code(c *codec.Coder) {
+	m.After.Code(c)
+	m.Through.Code(c)
+	codec.List(c, &m.Chains, MaxFeedItems)
+	codec.List(c, &m.Accounts, MaxFeedItems)
+	c.Bool(&m.Last)
+	codec.Uint(c, &m.Kind)
+	codec.Uint(c, &m.Ticket)
+	codec.List(c, &m.Lanes, maxLanes)
+}
+
+// Check checks the accounts.
+func (m *Feed) Check(net *format.Network) error {
+	for i := range m.Accounts {
+		if err := m.Accounts[i].Check(net); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package wire
+
+import (
+	"errors"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+const (
+	maxLanes = 1 << 16 // in one shard
+	maxSeq   = 1 << 62 // so that no lane's numbers wrap round
+)
+
+// Append holds the next entries of the sender's own lanes, in any shards.
+type Append struct {
+	ID   uint64
+	Runs []format.Run
+	Root format.Hash // of the notes' ids; not sent, but set by Check
+}
+
+// Code implements codec.Value.
+func (m *Append) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.List(c, &m.Runs, MaxSendNotes)
+}
+
+// Tree returns the tree of the notes' ids, in order.
+func (m *Append) Tree() format.Tree {
+	count := 0
+	for i := range m.Runs {
+		count += len(m.Runs[i].Notes)
+	}
+	ids := make([]format.NoteID, 0, count)
+	for _, r := range m.Runs {
+		for i := range r.Notes {
+			ids = append(ids, r.Notes[i].ID)
+		}
+	}
+	return format.NewTree(ids)
+}
+
+// Check checks the notes, and sets Root.
+func (m *Append) Check(net *format.Network) error {
+	if len(m.Runs) == 0 {
+		return errors.New("an append is empty")
+	}
+	m.Root = format.Hash{}
+	err := checkRuns(net, m.Runs)
+	if err == nil {
+		m.Root = m.Tree().Root()
+	}
+	return err
+}
+
+func checkRuns(net *format.Network, runs []format.Run) error {
+	for i := range runs {
+		if err := runs[i].Check(net); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Held answers an Append once all its runs are on disk.
+type Held struct {
+	ID          uint64
+	Root        format.Hash
+	Epochs      []format.Epochs // of each run's shard
+	Attestation format.Attestation
+}
+
+// Code implements codec.Value.
+func (m *Held) Code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	m.Root.Code(c)
+	codec.List(c, &m.Epochs, MaxSendNotes)
+	m.Attestation.Code(c)
+}
+
+func (m *Held) attested() *format.Attestation { return &m.Attestation }
+
+// Check checks the attestation.
+func (m *Held) Check(net *format.Network) error {
+	for _, e := range m.Epochs {
+		if len(e) != len(net.Operators) {
+			return errors.New("an acknowledgment lacks its epochs")
+		}
+	}
+	return m.Attestation.Verify(net, format.HeldStatement(net, m.Root))
+}
+
+// Lengths says how much of some of a shard's lanes the sender holds, in the order of their names.
+// An answer has those that the Survey named, and all in which its sender may be behind.
+type Lengths struct {
+	Nonce uint64 // of the Survey that this answers
+	Lanes []format.Position
+}
+
+// Code implements codec.Value.
+func (m *Lengths) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Nonce)
+	codec.List(c, &m.Lanes, maxLanes)
+}
+
+// A Survey gives the sender's Lengths where the receiver's may differ, and asks for those.
+type Survey struct{ Lengths }
+
+// AskRuns asks for the entries of a lane that follow a position.
+type AskRuns struct{ After format.Position }
+
+// Code implements codec.Value.
+func (m *AskRuns) Code(c *codec.Coder) { m.After.Code(c) }
+
+// Runs holds a lane's entries from After to Through. Those left out are wholly consumed.
+type Runs struct {
+	After   format.Position
+	Through uint64
+	Runs    []format.Run
+}
+
+// Code implements codec.Value.
+func (m *Runs) Code(c *codec.Coder) {
+	m.After.Code(c)
+	codec.Uint(c, &m.Through)
+	codec.List(c, &m.Runs, MaxPageRuns)
+}
+
+// Check checks the notes, and that the runs are in order and in range.
+func (m *Runs) Check(net *format.Network) error {
+	if m.Through > maxSeq {
+		return errors.New("a lane cannot be that long")
+	}
+	last := m.After.Seq
+	for _, r := range m.Runs {
+		if r.Lane != m.After.Lane || r.Seq <= last || r.Seq > m.Through {
+			return errors.New("runs are out of their range")
+		}
+		last = r.Seq
+	}
+	return checkRuns(net, m.Runs)
+}

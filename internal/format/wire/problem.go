@@ -1,0 +1,64 @@
+package wire
+
+import (
+	"fmt"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// A Reason is a stable code for why a request failed.
+type Reason uint8
+
+// Every reason but InDoubt means that this attempt was not admitted, and never will be.
+const (
+	InDoubt       Reason = 1  // admitted, but not proved in time; repeat it
+	NoMajority    Reason = 2  // too few operators answer this one
+	NotReady      Reason = 3  // this operator is catching up, or another is taking the chain
+	Overloaded    Reason = 4  // slow down, and try again
+	RateLimited   Reason = 5  // the token is over its rate
+	MailboxFull   Reason = 6  // the recipient is at its quota, or this sender at its share of it
+	DiskFull      Reason = 7  // this operator takes only what frees room
+	Invalid       Reason = 8  // malformed, or past a limit; no operator would take it
+	Denied        Reason = 9  // the token or the key gives no access
+	Fenced        Reason = 10 // Claim is the newer claim
+	Gap           Reason = 11 // the transition does not extend the chain
+	Spent         Reason = 12 // Notes are consumed earlier in the chain
+	UnknownNote   Reason = 13 // Notes are not in the mailbox, or not where their sources say
+	RecipientFull Reason = 14 // Notes are outputs for recipients that too many already wait for
+)
+
+// Revoked is the detail of the Denied that a revoked token gets.
+const Revoked = "the access token is revoked; ask its operator for a new one"
+
+// A Problem is the reply to a request that failed.
+type Problem struct {
+	Reason Reason
+	Detail string
+	Notes  []format.NoteID // for a Send, the notes that this answers
+	Claim  format.Claim
+}
+
+// Problemf returns a Problem with a formatted detail.
+func Problemf(reason Reason, detail string, args ...any) *Problem {
+	return &Problem{Reason: reason, Detail: fmt.Sprintf("%.1000s", fmt.Sprintf(detail, args...))}
+}
+
+// About returns a copy of p that answers these notes.
+func (p Problem) About(notes []format.Note) *Problem {
+	p.Notes = make([]format.NoteID, len(notes))
+	for i := range notes {
+		p.Notes[i] = notes[i].ID
+	}
+	return &p
+}
+
+func (p *Problem) Error() string { return p.Detail }
+
+// Code implements codec.Value.
+func (p *Problem) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Reason)
+	c.Text(&p.Detail, 4096)
+	codec.List(c, &p.Notes, format.MaxConsumed)
+	p.Claim.Code(c)
+}

@@ -1,0 +1,132 @@
+// Package wire defines the messages between clients and nodes, and between
+// nodes, with the checks that need no state.
+//
+// A connection opens with a Hello. A node answers a client's with a Replies
+// frame holding a Welcome or a Problem. After that the client sends Requests
+// frames and the node sends Replies frames. A peer sends only Envelopes.
+package wire
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// Limits of a client's connection.
+const (
+	MaxFrame     = 8 << 20 // bytes, either way
+	MaxPerFrame  = 4096    // requests or replies
+	MaxSendNotes = 4096    // notes in one Send
+	MaxPageBytes = 4 << 20 // of the notes or history in one reply
+	MaxOpen      = 1024    // requests other than Send that await their reply
+)
+
+// A NodeID names a node. Quorums count its operator only.
+type NodeID struct {
+	Operator uint8
+	Index    uint32
+}
+
+// Code implements codec.Value.
+func (n *NodeID) Code(c *codec.Coder) {
+	codec.Uint(c, &n.Operator)
+	codec.Uint(c, &n.Index)
+}
+
+// MaxAddress bounds a host:port.
+const MaxAddress = 300
+
+// A Peer is a node, and where to dial it. An operator's only node may leave that to the network file.
+type Peer struct {
+	NodeID
+	Address string
+}
+
+// Code implements codec.Value.
+func (p *Peer) Code(c *codec.Coder) {
+	p.NodeID.Code(c)
+	c.Text(&p.Address, MaxAddress)
+}
+
+// Hello is the first frame of every connection.
+type Hello struct {
+	Version uint8
+	Network format.Hash
+	Token   *format.Token // from a client
+	Peer    *Peer         // from a node, which TLS has shown to hold that operator's key
+}
+
+// Code implements codec.Value.
+func (m *Hello) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Version)
+	m.Network.Code(c)
+	codec.Option(c, &m.Token)
+	codec.Option(c, &m.Peer)
+}
+
+// Welcome accepts a client. The client must check that the challenge names the operator it dialled.
+type Welcome struct{ Challenge format.Challenge }
+
+// Code implements codec.Value.
+func (m *Welcome) Code(c *codec.Coder) { m.Challenge.Code(c) }
+
+// Steerable is the ID of a Ping by which a client offers to follow Redirects, which then
+// come with this ID at any time. A node that knows of none answers it like any Ping.
+const Steerable = 1 << 63
+
+// Redirect names a node of the same operator that would serve the connection better.
+// It is advice: this node goes on serving every request.
+type Redirect struct{ Address string }
+
+// Code implements codec.Value.
+func (m *Redirect) Code(c *codec.Coder) { c.Text(&m.Address, MaxAddress) }
+
+// A Request is one call. Each gets one Reply, except that a Send's notes may be
+// answered in several, each note once.
+type Request struct {
+	ID   uint64             // chosen by the client, from 1
+	Key  *format.Credential // for the calls that need a key
+	Body codec.Value
+}
+
+var requestBodies = codec.NewUnion(map[uint8]codec.Value{
+	1: &Ping{}, 2: &Send{}, 3: &Fetch{}, 4: &Claim{}, 5: &Submit{},
+	6: &ReadChain{}, 7: &ReadRoot{}, 8: &Lookup{}, 9: &Status{},
+})
+
+// Code implements codec.Value.
+func (r *Request) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codec.Option(c, &r.Key)
+	requestBodies.Code(c, &r.Body)
+}
+
+// Requests is a frame from a client. A node takes them in order.
+type Requests []Request
+
+// Code implements codec.Value.
+func (f *Requests) Code(c *codec.Coder) { codec.List(c, (*[]Request)(f), MaxPerFrame) }
+
+// A Reply answers the Request with its ID. With ID 0 it is about the connection:
+// a Welcome, or a Problem just before the node closes it. A Problem with ID 0
+// and the code Invalid means that nothing in the last frame read was admitted.
+type Reply struct {
+	ID   uint64
+	Body codec.Value
+}
+
+var replyBodies = codec.NewUnion(map[uint8]codec.Value{
+	1: &Welcome{}, 2: &Problem{}, 3: &Pong{}, 4: &Receipts{}, 5: &Page{}, 6: &Claimed{},
+	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{}, 12: &Redirect{},
+})
+
+// Code implements codec.Value.
+func (r *Reply) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	replyBodies.Code(c, &r.Body)
+}
+
+// Replies is a frame from a node.
+type Replies []Reply
+
+// Code implements codec.Value.
+func (f *Replies) Code(c *codec.Coder) { codec.List(c, (*[]Reply)(f), MaxPerFrame) }

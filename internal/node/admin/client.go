@@ -1,0 +1,90 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/node/web"
+)
+
+// ErrUnreachable reports a node that is down, or not yet up.
+var ErrUnreachable = errors.New("the node does not answer on its admin port")
+
+// Holding is how far a node is from being safe to switch off.
+type Holding struct {
+	Operator   int  `json:"operator"`
+	Shards     int  `json:"shards"`
+	SafeToStop bool `json:"safe_to_stop"`
+}
+
+// Spread is how far a revocation has got.
+type Spread struct {
+	Unconfirmed []int `json:"unconfirmed"` // the operators that have not said that they saved it
+}
+
+// A Client talks to one node's admin port.
+type Client struct{ Address, Secret string }
+
+// Ready returns why the node is not ready, or nil.
+func (c Client) Ready(ctx context.Context) error {
+	_, err := c.do(ctx, http.MethodGet, "/readyz", nil)
+	return err
+}
+
+// View returns the live page's figures, with the mailboxes' addresses.
+func (c Client) View(ctx context.Context) (web.View, error) {
+	return decode[web.View](c.do(ctx, http.MethodGet, "/live.json", nil))
+}
+
+// Retire has the node hand its shards to the operator's other nodes.
+func (c Client) Retire(ctx context.Context) (Holding, error) {
+	return decode[Holding](c.do(ctx, http.MethodPost, "/retire", nil))
+}
+
+// Holding returns how far that has got.
+func (c Client) Holding(ctx context.Context) (Holding, error) {
+	return decode[Holding](c.do(ctx, http.MethodGet, "/retire", nil))
+}
+
+// Revoke returns once the node has saved the entry, and has had a few seconds to spread it.
+func (c Client) Revoke(ctx context.Context, entry revoke.Entry) (Spread, error) {
+	return decode[Spread](c.do(ctx, http.MethodPost, "/revoke", codec.Encode(&entry)))
+}
+
+func decode[T any](body []byte, err error) (value T, _ error) {
+	if err == nil {
+		err = json.Unmarshal(body, &value)
+	}
+	return value, err
+}
+
+// direct ignores the environment's proxy, which must not see the secret.
+var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 15 * time.Second}
+
+func (c Client) do(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+withHost(c.Address)+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if method == http.MethodPost {
+		request.Header.Set("Authorization", "Bearer "+c.Secret)
+	}
+	response, err := direct.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreachable, errors.Unwrap(err))
+	}
+	defer func() { _ = response.Body.Close() }()
+	body, err = io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%.500s", bytes.TrimSpace(body))
+	}
+	return body, err
+}

@@ -1,0 +1,59 @@
+// Package web is what a node shows to browsers, apart from the client protocol:
+// the live page, which is served as it is written, and the wallet.
+package web
+
+import (
+	"embed"
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"slices"
+
+	"noterelay.example/noterelay/internal/files/loopback"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/ts"
+)
+
+//go:embed page
+var page embed.FS
+
+// livePolicy lets the live page load only its own files. The wallet states its own.
+const livePolicy = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'"
+
+type operatorCard struct {
+	Name string         `json:"name"`
+	Key  format.Address `json:"key"`
+	Web  []string       `json:"web"`
+}
+
+// Handler serves the pages of one node. The live page gets its figures, a View, from view.
+func Handler(network *format.Network, view http.Handler) http.Handler {
+	live, _ := fs.Sub(page, "page") // fails only for a malformed name
+	mux := http.NewServeMux()
+	mux.Handle("GET /", withHeader("Content-Security-Policy", livePolicy, http.FileServerFS(live)))
+	mux.Handle("GET /wallet/", http.FileServerFS(ts.Wallet))
+	mux.Handle("GET /live.json", view)
+	mux.HandleFunc("GET /network.json", func(w http.ResponseWriter, _ *http.Request) {
+		var cards []operatorCard
+		for _, o := range network.Operators {
+			cards = append(cards, operatorCard{o.Name, o.Key, slices.DeleteFunc(append([]string{}, o.Web...), loopback.Exposes)})
+		}
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		WriteJSON(w, map[string]any{"id": network.ID, "name": network.Name, "shards": network.Shards, "operators": cards})
+	})
+	return withHeader("X-Frame-Options", "DENY", withHeader("X-Content-Type-Options", "nosniff", mux))
+}
+
+func withHeader(name, value string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(name, value)
+		next.ServeHTTP(w, r)
+	})
+}
+
+// WriteJSON answers a request with value.
+func WriteJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(w).Encode(value) // fails only if the caller has gone
+}

@@ -1,0 +1,197 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/catchup"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+const testShards = 64
+
+// A bench is one planner, over replicas that only record their orders.
+type bench struct {
+	*testing.T
+	Planner
+	now     time.Duration
+	members map[uint32]Member
+	shards  [testShards]*host.Shard
+	orders  [testShards]catchup.Order
+}
+
+func (b *bench) Shard(id format.Shard) *host.Shard      { return b.shards[id] }
+func (b *bench) Place(id format.Shard, o catchup.Order) { b.orders[id] = o }
+func (b *bench) Erase(id format.Shard)                  { b.shards[id] = nil }
+
+func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
+	if s := b.shards[id]; epoch > s.Epochs[0] {
+		s.Epochs[0], s.Mine, s.Kind = epoch, 0, wire.Bad
+	}
+}
+
+func (b *bench) becomeCurrent(id format.Shard, epoch format.Epoch) {
+	b.shards[id] = &host.Shard{ID: id, Kind: wire.Current, Mine: epoch, Epochs: format.Epochs{epoch}}
+}
+
+// newBench returns node self of an operator that was founded with some nodes, all alive.
+func newBench(t *testing.T, self uint32, founders int) *bench {
+	b := &bench{T: t, Planner: Planner{Self: self, Grace: DefaultGrace, Table: First(testShards, founders)}, members: map[uint32]Member{self: {}}}
+	for _, held := range b.Table {
+		if b.members[held.Node] = (Member{}); held.Node == self {
+			b.becomeCurrent(held.Shard, held.Epoch)
+		}
+	}
+	return b
+}
+
+func (b *bench) after(d time.Duration) Holdings {
+	b.now += d
+	return b.Step(b.now, b.members, b)
+}
+
+func (b *bench) ordered(matches func(catchup.Order) bool) (shards []format.Shard) {
+	for id, order := range b.orders {
+		if order.Hold && matches(order) {
+			shards = append(shards, format.Shard(id))
+		}
+	}
+	return shards
+}
+
+func held(catchup.Order) bool       { return true }
+func moved(o catchup.Order) bool    { return o.From != nil }
+func replaced(o catchup.Order) bool { return o.Replaces }
+
+func (b *bench) expect(when string, matches func(catchup.Order) bool, want []format.Shard) {
+	b.Helper()
+	if got := b.ordered(matches); !slices.Equal(got, want) {
+		b.Fatalf("%s: the orders are for %v, want %v", when, got, want)
+	}
+}
+
+func share(node uint32, nodes ...uint32) (shards []format.Shard) {
+	for id, home := range Spread(testShards, nodes) {
+		if home == node {
+			shards = append(shards, format.Shard(id))
+		}
+	}
+	return shards
+}
+
+func TestANewNodeTakesItsShareAFewAtATime(t *testing.T) {
+	b, want := newBench(t, 1, 1), share(1, 0, 1)
+	b.after(0)
+	b.after(settle - 1)
+	b.expect("before the nodes have settled", held, nil)
+	b.after(1)
+	for batch := range slices.Chunk(want, movesAtOnce) {
+		b.expect("moving", moved, batch)
+		if news := b.after(time.Second); len(news) > 0 {
+			t.Fatalf("it announced %v before it had them", news)
+		}
+		for _, id := range batch {
+			b.becomeCurrent(id, format.FirstEpoch+1)
+		}
+		if news := b.after(time.Second); len(news) != len(batch) || news[0] != (Holding{batch[0], format.FirstEpoch + 1, 1, true}) {
+			t.Fatalf("it announced %v", news)
+		}
+	}
+	b.expect("afterwards", held, want)
+	b.expect("afterwards", moved, nil)
+}
+
+func TestAMoveWaitsWhileItsSourceCatchesUp(t *testing.T) {
+	b := newBench(t, 1, 1)
+	b.after(0)
+	b.after(settle)
+	id := b.ordered(moved)[0]
+	b.Table.Merge(Holdings{{id, format.FirstEpoch + 1, 0, false}})
+	if b.after(time.Second); b.orders[id].Hold {
+		t.Fatal("it goes on freezing a source that has lost its disk")
+	}
+}
+
+func TestARetiringNodeKeepsEachShardUntilItsHeirIsCurrent(t *testing.T) {
+	b, own := newBench(t, 0, 2), share(0, 0, 1)
+	b.members[0] = Member{Retiring: true}
+	b.after(0)
+	b.after(time.Hour)
+	b.expect("with no heir", held, own)
+	claim := Holding{own[0], format.FirstEpoch + 1, 1, false}
+	b.Table.Merge(Holdings{claim})
+	if b.after(time.Second); b.shards[own[0]] == nil || b.shards[own[0]].Current() {
+		t.Fatal("a claimed shard must stop voting, and stay on the disk")
+	}
+	claim.Current = true
+	b.Table.Merge(Holdings{claim})
+	if b.after(time.Second); b.shards[own[0]] != nil {
+		t.Fatal("it kept a shard that has moved")
+	}
+	b.expect("after one move", held, own[1:])
+}
+
+func TestTheOthersTakeOverFromARetiringNode(t *testing.T) {
+	b := newBench(t, 0, 2)
+	b.members[1] = Member{Retiring: true}
+	b.after(0)
+	b.after(settle)
+	b.expect("retiring", moved, share(1, 0, 1)[:movesAtOnce])
+
+	b = newBench(t, 0, 2)
+	b.members[0], b.members[1] = Member{Retiring: true}, Member{Retiring: true}
+	b.after(0)
+	b.after(time.Hour)
+	b.expect("when all retire", held, share(0, 0, 1))
+}
+
+func TestASilentNodeKeepsItsShardsForItsGrace(t *testing.T) {
+	b := newBench(t, 0, 2)
+	for range 2 { // coming back starts the grace anew
+		b.members[1] = Member{}
+		b.after(0)
+		delete(b.members, 1)
+		b.after(0)
+		b.after(DefaultGrace - 1)
+		b.expect("in its grace", held, share(0, 0, 1))
+	}
+	b.after(1)
+	b.after(settle)
+	b.expect("after its grace", replaced, share(1, 0, 1)) // such an order waits for peers to catch up from
+
+	b.members[1] = Member{}
+	b.after(0)
+	b.expect("back before anything was claimed", held, share(0, 0, 1))
+}
+
+func TestAMoveEndsWithItsSource(t *testing.T) {
+	b := newBench(t, 1, 1)
+	b.after(0)
+	b.after(settle)
+	delete(b.members, 0)
+	b.after(time.Second)
+	b.expect("in the source's grace", held, nil)
+}
+
+func TestAnOutrankedNodeWaitsToHearOfItsRival(t *testing.T) {
+	b, own := newBench(t, 0, 2), share(0, 0, 1)
+	b.Outrank(own[0], format.FirstEpoch+1)
+	b.after(0)
+	b.after(rivalHeard - 1)
+	b.expect("just outranked", held, own[1:])
+	b.after(1)
+	b.expect("with no word of a rival", held, own)
+}
+
+func TestShardsThatNobodyRemembersAreTakenLate(t *testing.T) {
+	b := newBench(t, 1, 1)
+	b.Table = NewTable(testShards)
+	b.after(0)
+	b.after(unheld - 1)
+	b.expect("while gossip may yet tell", held, nil)
+	b.after(1)
+	b.expect("afterwards", held, share(1, 0, 1))
+}
