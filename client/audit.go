@@ -83,7 +83,8 @@ func (a *audit) span(ctx context.Context, start, end Leaf, from, to uint64) erro
 			if err := a.header(h, before, start, end); err != nil {
 				return err
 			}
-			if before = h; h.Number == from || h.Number == to {
+			before = h
+			if h.Number == from || h.Number == to {
 				ends = append(ends, h.Leaf(a.client.net))
 			}
 		}
@@ -91,7 +92,8 @@ func (a *audit) span(ctx context.Context, start, end Leaf, from, to uint64) erro
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.ends = append(a.ends, ends...)
-	if a.done += min(to-from+1, auditSpan); a.progress != nil {
+	a.done += min(to-from+1, auditSpan)
+	if a.progress != nil {
 		a.progress(a.done, a.total)
 	}
 	return nil

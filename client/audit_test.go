@@ -47,7 +47,8 @@ func TestAnAuditorChecksRootsAndDisclosures(t *testing.T) {
 	if !shown.Balances.Of("USD").Equals64(200) {
 		t.Errorf("disclosed %v", shown.Balances)
 	}
-	if shown.Balances[0].Amount.Lo++; shown.Verify(w.Network, account, root) == nil {
+	shown.Balances[0].Amount.Lo++
+	if shown.Verify(w.Network, account, root) == nil {
 		t.Error("an inflated balance verified")
 	}
 	if _, err := w.client.Root(ctx, client.GenerateKey(), account); err == nil {

@@ -50,7 +50,8 @@ func (c *Client) rebuild(ctx context.Context, key Key, number uint64, progress f
 	target := page.Stretch.Headers[0]
 	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true}
 	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
-	if request.From = max(target.Checkpoint, 1); request.From < target.Number {
+	request.From = max(target.Checkpoint, 1)
+	if request.From < target.Number {
 		pages = c.walk(ctx, key, request, target.Number)
 	}
 	for page, err := range pages {

@@ -63,7 +63,8 @@ func (w *Writer) build(now time.Time) time.Duration {
 		err := w.store(next, tip, account, edits)
 		w.post(func() {
 			w.storing, w.storingNotes = false, false
-			if w.stored(refusals, err); next != nil {
+			w.stored(refusals, err)
+			if next != nil {
 				w.enqueue(next, err)
 			}
 		})
@@ -73,7 +74,8 @@ func (w *Writer) build(now time.Time) time.Duration {
 
 func (w *Writer) enqueue(p *pending, failure error) {
 	for i, payment := range p.payments {
-		if payment.NoteID = p.Paid[i].NoteID; failure != nil { // it may be on the disk all the same
+		payment.NoteID = p.Paid[i].NoteID
+		if failure != nil { // it may be on the disk all the same
 			w.till.tell(payment, inDoubt(payment.NoteID, failure))
 		}
 	}
@@ -147,7 +149,8 @@ func (w *Writer) draftPayments(now time.Time, p *pending) (unsure bool) {
 		if _, full := t.full[next.To]; full || len(p.payments) == min(w.options.MaxNotes, format.MaxOutputs) {
 			return false
 		}
-		if size += len(next.Memo) + seal.Overhead; size > format.MaxOutputBytes {
+		size += len(next.Memo) + seal.Overhead
+		if size > format.MaxOutputBytes {
 			return false
 		}
 		switch err := p.Balances.Debit(next.Asset, next.Amount); {

@@ -181,7 +181,8 @@ func (w *Writer) adopt() {
 		// Keys of beaten payments must be closed on disk before the head passes their numbers.
 		refusals, edits := w.takeUnstored()
 		err := w.book.write(append(edits, put(numbered(eventPrefix, c.rebuilt.Number), c.rebuilt.code))...)
-		if w.stored(refusals, err); err != nil {
+		w.stored(refusals, err)
+		if err != nil {
 			return
 		}
 		w.announce(c.rebuilt)
@@ -207,7 +208,8 @@ func (w *Writer) bind(bound *Account) {
 	case len(w.pipeline) > 0 && w.pipeline[0].Number == 1:
 		bound = w.pipeline[0].signed.Binding
 	}
-	if w.account = bound; wanted != nil && tip.Number > 0 && tip.Account != wanted.ID(w.client.net) {
+	w.account = bound
+	if wanted != nil && tip.Number > 0 && tip.Account != wanted.ID(w.client.net) {
 		w.halt(invalid(fmt.Errorf("the partition's chain began outside account %q, and cannot join it: use a new key", wanted.Name)))
 	}
 }

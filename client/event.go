@@ -45,7 +45,8 @@ func (e *Event) code(c *codec.Coder) {
 func codeIncoming(c *codec.Coder, n *Incoming) {
 	n.ID.Code(c)
 	signed := n.From != Address{}
-	if c.Bool(&signed); signed {
+	c.Bool(&signed)
+	if signed {
 		n.From.Code(c)
 	}
 	codec.Option(c, &n.Stamp)
@@ -93,7 +94,8 @@ func (w *Writer) Watch(ctx context.Context, after uint64) iter.Seq2[*Event, erro
 			var more bool
 			_, advanced := w.book.head()
 			ended := cmp.Or(context.Cause(ctx), w.Err())
-			if after, more = w.replay(after, yield); !more {
+			after, more = w.replay(after, yield)
+			if !more {
 				return
 			}
 			if ended != nil {
@@ -122,7 +124,8 @@ func (w *Writer) Refresh(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if headers = append(headers, stretch.Headers...); len(headers) >= open {
+		headers = append(headers, stretch.Headers...)
+		if len(headers) >= open {
 			break
 		}
 	}

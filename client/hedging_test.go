@@ -93,7 +93,8 @@ func overloaded() model {
 			return usual(false)
 		}
 		cost := modelGap * 3 / 4
-		if free = max(free, at); free >= troubleStarts && free < troubleStarts+500*ms {
+		free = max(free, at)
+		if free >= troubleStarts && free < troubleStarts+500*ms {
 			cost *= 3
 		}
 		free += cost
@@ -152,7 +153,8 @@ func simulate(t *testing.T, clients int, m model) (f figures) {
 					defer running.Done()
 					mu.Lock()
 					defer mu.Unlock()
-					if took = append(took, time.Since(sent)); r.Outcome != client.Saved {
+					took = append(took, time.Since(sent))
+					if r.Outcome != client.Saved {
 						f.unsaved++
 					}
 				})

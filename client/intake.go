@@ -162,7 +162,8 @@ func (in *intake) take(limit int) (notes []Incoming, sources []format.Source, we
 			sources[len(sources)-1].Count++
 		}
 		notes = append(notes, a.opened[:n]...)
-		if a.opened, a.places = a.opened[n:], a.places[n:]; len(a.opened) == 0 {
+		a.opened, a.places = a.opened[n:], a.places[n:]
+		if len(a.opened) == 0 {
 			in.queue = slices.Delete(in.queue, 0, 1)
 		}
 	}

@@ -85,7 +85,8 @@ func unseen(page *wire.Page, seen map[NoteID]struct{}, visit func(run int, note 
 	for i := range page.Runs {
 		for j := range page.Runs[i].Notes {
 			note, before := &page.Runs[i].Notes[j], len(seen)
-			if seen[note.ID] = struct{}{}; len(seen) > before {
+			seen[note.ID] = struct{}{}
+			if len(seen) > before {
 				visit(i, note)
 			}
 		}

@@ -103,7 +103,8 @@ func (w *Writer) admit(p *payment, done func(Result)) {
 
 // recall returns the stored outcome of a key that is not open.
 func (w *Writer) recall(p *payment) (result Result, known bool) {
-	if result, known = w.recallInherited(p); known || p.ID == "" {
+	result, known = w.recallInherited(p)
+	if known || p.ID == "" {
 		return result, known
 	}
 	var e entry
@@ -173,7 +174,8 @@ func (t *till) tell(p *payment, result Result) {
 		done(result)
 	}
 	t.waiters -= len(p.waiters)
-	if p.waiters, p.deadline = nil, (time.Time{}); result.Outcome != InDoubt {
+	p.waiters, p.deadline = nil, (time.Time{})
+	if result.Outcome != InDoubt {
 		delete(t.byID, p.ID)
 	}
 }

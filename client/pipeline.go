@@ -135,7 +135,8 @@ func (w *Writer) answered(s submission, reply codec.Value) {
 	} else if err := stretch.Verify(w.client.net, w.key.Address()); err != nil {
 		failure = err
 	} else if stretch.Headers[0].Number == s.Number {
-		if w.learn(stretch.Headers); current {
+		w.learn(stretch.Headers)
+		if current {
 			w.commits.observe(time.Since(s.sent))
 			w.client.pool.Served(s.operator, time.Since(s.sent))
 		}
@@ -169,7 +170,8 @@ func (w *Writer) failed(s submission, failure error) {
 		return
 	}
 	r.active = false
-	if r.failures++; !atOnce || r.failures > 1 {
+	r.failures++
+	if !atOnce || r.failures > 1 {
 		r.notBefore = time.Now().Add(link.Backoff(r.failures))
 	}
 	if problem.Reason == wire.Gap && !follows && r.failures > 2 {

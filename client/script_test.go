@@ -70,7 +70,8 @@ func (s *stage) serve(operator int, c *transport.Conn) {
 			}
 		}
 		var frame []byte
-		if frame, err = c.Read(); err == nil {
+		frame, err = c.Read()
+		if err == nil {
 			err = codec.Decode(frame, &requests)
 		}
 	}
@@ -120,7 +121,8 @@ func (s *stage) receipt(body codec.Value, signers int) codec.Value {
 func (s *stage) certify(partition format.Address, headers ...format.Header) *format.Stretch {
 	stretch := &format.Stretch{Headers: headers}
 	c := &stretch.Certificate
-	if c.Partition = partition; len(headers) > 0 {
+	c.Partition = partition
+	if len(headers) > 0 {
 		last := headers[len(headers)-1]
 		c.Number, c.Hash = last.Number, last.Hash(s.network)
 	}

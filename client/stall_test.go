@@ -20,7 +20,8 @@ func slowThenStalled(at time.Duration, operator int, write bool) time.Duration {
 func TestAPatientClientLeavesStalledOperatorsInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		got := simulate(t, 5, slowThenStalled)
-		if t.Logf("worst %v, %.1f%% extra attempts", got.worst.Round(ms), 100*got.extra); got.unsaved > 0 {
+		t.Logf("worst %v, %.1f%% extra attempts", got.worst.Round(ms), 100*got.extra)
+		if got.unsaved > 0 {
 			t.Errorf("%d notes timed out, though three operators were quick", got.unsaved)
 		}
 	})

@@ -71,7 +71,8 @@ func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
 // inherit stores the payouts of the transitions after base, up to head. It runs outside the loop.
 func (w *Writer) inherit(ctx context.Context, base, head uint64) error {
 	prepared, err := w.book.number(inheritedKey)
-	if base = max(base, prepared); err != nil || base >= head {
+	base = max(base, prepared)
+	if err != nil || base >= head {
 		return err
 	}
 	var mu sync.Mutex

@@ -27,7 +27,8 @@ func TestAStandbyPaysNoKeyAgain(t *testing.T) {
 	notes, results := map[client.NoteID]uint64{}, payAll(first, payee, count)
 	for i := range count {
 		r := expect(t, <-results, client.Saved)
-		if notes[r.NoteID] = r.Number; i == 10 {
+		notes[r.NoteID] = r.Number
+		if i == 10 {
 			must(standby.Prepare(ctx)) // while the first goes on paying
 		}
 	}

@@ -31,7 +31,8 @@ func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
 			s, ctx, key := newStage(t), t.Context(), client.GenerateKey()
 			attempts := 0
 			s.play(func(_ int, body codec.Value) codec.Value {
-				if attempts++; attempts == 1 {
+				attempts++
+				if attempts == 1 {
 					return c.first(s, body)
 				}
 				return decline(wire.NoMajority)
@@ -63,7 +64,8 @@ func TestASavedNoteIsSentAgainOnlyWithVia(t *testing.T) {
 		must(outbox.Send(t.Context(), "a", usd(key, 1)))
 		check(t, outbox.Close())
 	}
-	if s.play(nil); !slices.Equal(sentTo, []int{3, 1}) {
+	s.play(nil)
+	if !slices.Equal(sentTo, []int{3, 1}) {
 		t.Errorf("sent to %v", sentTo)
 	}
 }
@@ -80,7 +82,8 @@ func TestHedgesHaveABudget(t *testing.T) {
 	for range 100 {
 		expect(t, <-results, client.InDoubt)
 	}
-	if s.play(nil); attempts < 101 || attempts > 105 {
+	s.play(nil)
+	if attempts < 101 || attempts > 105 {
 		t.Errorf("100 notes took %d attempts", attempts)
 	}
 }
@@ -148,7 +151,8 @@ func TestAFullRecipientHoldsUpNobodyElse(t *testing.T) {
 	expect(t, <-stuck, client.Refused)
 	check(t, writer.Close())
 	// It may drop a transition that was in doubt only after a new claim, which must outrank no other writer.
-	if s.play(nil); !slices.ContainsFunc(*claims, func(c format.Claim) bool { return c == format.Claim{Counter: 1, Nonce: (*claims)[0].Nonce + 1} }) {
+	s.play(nil)
+	if !slices.ContainsFunc(*claims, func(c format.Claim) bool { return c == format.Claim{Counter: 1, Nonce: (*claims)[0].Nonce + 1} }) {
 		t.Errorf("claims: %v", *claims)
 	}
 }
@@ -177,7 +181,8 @@ func TestNotesThatAreRejectedAreFetchedAgain(t *testing.T) {
 		if slices.Contains(step.Consumed, spent.ID) {
 			return decline(wire.Spent).About(run.Notes[:1])
 		}
-		if run.Seq = 2; step.Sources[0].Seq != 2 {
+		run.Seq = 2
+		if step.Sources[0].Seq != 2 {
 			return decline(wire.UnknownNote).About(run.Notes[1:])
 		}
 		return nil

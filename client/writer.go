@@ -114,7 +114,8 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	}
 	w := &Writer{client: c, key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
 	w.route.operator = link.None
-	if w.book, w.pipeline, err = openBook(s, key.Address()); err == nil {
+	w.book, w.pipeline, err = openBook(s, key.Address())
+	if err == nil {
 		err = w.recoverPayments()
 	}
 	if err != nil {

@@ -133,7 +133,8 @@ func TestABeatenTransitionIsRefused(t *testing.T) {
 	check(t, older.Claim(ctx))
 	must(w.writer(w.client, desk, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 2)))
 	expect(t, result(older.Pay(ctx, "b", usd(bob, 1))), client.Refused)
-	if <-older.Done(); !errors.Is(older.Err(), client.ErrFenced) {
+	<-older.Done()
+	if !errors.Is(older.Err(), client.ErrFenced) {
 		t.Errorf("the older writer stopped with %v", older.Err())
 	}
 	w.expectBalance(desk, 8)
@@ -219,13 +220,15 @@ func TestEventsResumeAndTrim(t *testing.T) {
 	for i := range uint64(3) {
 		expect(t, w.client.SendNotes(ctx, client.Opaque(w.Network, desk.Address(), []byte{byte(i + 1)}))[0], client.Saved)
 		for event, err := range writer.Watch(ctx, i) {
-			if check(t, err); event.Number != i+1 || event.Received[0].Amount != i+1 || event.Received[0].Memo != nil {
+			check(t, err)
+			if event.Number != i+1 || event.Received[0].Amount != i+1 || event.Received[0].Memo != nil {
 				t.Fatalf("got %+v", event)
 			}
 			break
 		}
 	}
-	if cancel(); !errors.Is(<-followed, context.Canceled) {
+	cancel()
+	if !errors.Is(<-followed, context.Canceled) {
 		t.Error("Follow did not end with its context")
 	}
 	check(t, errors.Join(writer.SetBookmark(2), writer.Trim(1)))

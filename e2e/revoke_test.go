@@ -36,7 +36,8 @@ func (n *network) greet(operator, index int, tokenFile string) func() codec.Valu
 	return func() codec.Value {
 		var replies wire.Replies
 		frame, err := conn.Read()
-		if must(n.T, ctx.Err()); err != nil {
+		must(n.T, ctx.Err())
+		if err != nil {
 			return nil
 		}
 		must(n.T, codec.Decode(frame, &replies))

@@ -60,7 +60,8 @@ func (cl *cluster) start(c config, p peer, i int, cores, dir string) error {
 	if c.bin != "" {
 		argv[0] = c.bin
 	}
-	if argv[0], err = exec.LookPath(argv[0]); err != nil {
+	argv[0], err = exec.LookPath(argv[0])
+	if err != nil {
 		return err
 	}
 	logFile, err := os.Create(filepath.Join(dir, "log"))

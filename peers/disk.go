@@ -26,10 +26,12 @@ type diskPhase struct {
 
 func measureDisk(ctx context.Context, c config, dir string) (r diskResult, err error) {
 	r.Writers = c.writers
-	if r.Append, err = writeAndSync(ctx, c, dir, 4<<10, 0); err != nil {
+	r.Append, err = writeAndSync(ctx, c, dir, 4<<10, 0)
+	if err != nil {
 		return r, err
 	}
-	if r.Overwrite, err = writeAndSync(ctx, c, dir, 4<<10, 16<<20); err != nil {
+	r.Overwrite, err = writeAndSync(ctx, c, dir, 4<<10, 16<<20)
+	if err != nil {
 		return r, err
 	}
 	r.Sequential, err = writeAndSync(ctx, c, dir, 1<<20, 0)

@@ -61,13 +61,15 @@ func (e *etcdPeer) Command(i int, dir string) ([]string, error) {
 
 func (e *etcdPeer) Connect(ctx context.Context) (version string, err error) {
 	for i := range servers {
-		if e.clients[i], err = etcd.New(etcd.Config{Endpoints: []string{e.c.clientAddr(i)}, Logger: zap.NewNop()}); err != nil {
+		e.clients[i], err = etcd.New(etcd.Config{Endpoints: []string{e.c.clientAddr(i)}, Logger: zap.NewNop()})
+		if err != nil {
 			return "", err
 		}
 	}
 	err = until(ctx, time.Second, func(ctx context.Context) error {
 		t, v := e.poll(ctx)
-		if version = v; t == nil || len(t.followers) < servers-1 {
+		version = v
+		if t == nil || len(t.followers) < servers-1 {
 			return errors.New("cluster is incomplete")
 		}
 		e.begin(t)

@@ -66,7 +66,8 @@ func drive(ctx context.Context, c config, p peer, cl *cluster, l *ledger) (*resu
 	defer cancelCheck()
 	err := until(check, 20*time.Second, func(ctx context.Context) (err error) {
 		// A replica that is still catching up may answer, so ask again if short.
-		if r.Stored, err = p.Stored(ctx); err == nil && r.Stored < r.Sent-r.Unacked {
+		r.Stored, err = p.Stored(ctx)
+		if err == nil && r.Stored < r.Sent-r.Unacked {
 			err = fmt.Errorf("%d of %d acknowledged messages", r.Stored, r.Sent-r.Unacked)
 		}
 		return err

@@ -126,7 +126,8 @@ func (n *natsPeer) Connect(ctx context.Context) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if sub[i], err = n.dial(ctx, i); err != nil {
+		sub[i], err = n.dial(ctx, i)
+		if err != nil {
 			return "", err
 		}
 	}

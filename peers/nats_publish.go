@@ -40,7 +40,8 @@ func publishFast(ctx context.Context, js jetstream.JetStream, msgs []*nats.Msg) 
 }
 
 func (n *natsPeer) connectPublisher(ctx context.Context, server int) (err error) {
-	if n.pub[server], err = n.dial(ctx, server); err != nil {
+	n.pub[server], err = n.dial(ctx, server)
+	if err != nil {
 		return err
 	}
 	acks, err := n.pub[server].Conn().Subscribe(fmt.Sprintf("ack.%d.*", server), n.onAck)

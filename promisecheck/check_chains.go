@@ -90,7 +90,8 @@ func leavesAreCommitted(f *facts, complain complaint) {
 	for _, root := range f.Roots {
 		for desk, leaf := range root.Leaves {
 			want := f.link(desk, leaf.Number)
-			if want.Previous = 0; leaf != want {
+			want.Previous = 0
+			if leaf != want {
 				complain("the root at operator %d at %v has leaf %+v, which is not in chain %d", root.Operator, root.End, leaf, desk)
 			}
 		}

@@ -72,7 +72,8 @@ func judge(r *record, out io.Writer) (failed []string, err error) {
 		for _, c := range promise.checks {
 			count, examples := 0, ""
 			c.run(f, func(format string, args ...any) {
-				if count++; count <= examplesShown {
+				count++
+				if count <= examplesShown {
 					examples += "          " + fmt.Sprintf(format, args...) + "\n"
 				}
 			})

@@ -87,7 +87,8 @@ func (p *party) rival() *client.Writer {
 
 func (p *party) follow(ctx context.Context, w *client.Writer) {
 	p.followers.Go(func() {
-		if _ = w.Follow(ctx); w.Err() != nil {
+		_ = w.Follow(ctx)
+		if w.Err() != nil {
 			_ = w.Close() // fenced or crashed, as intended
 		}
 	})

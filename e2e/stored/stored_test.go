@@ -46,7 +46,8 @@ func TestTheStoredNetworkKeepsEverythingAndGoesOnTrading(t *testing.T) {
 	}
 	root := new(client.Root)
 	check(client.LoadProof(w.path("root.pem"), root))
-	if check(root.Verify(w.Network, w.account())); root.Height() != w.Height {
+	check(root.Verify(w.Network, w.account()))
+	if root.Height() != w.Height {
 		t.Errorf("the saved root has height %d, want %d", root.Height(), w.Height)
 	}
 	w.audit(nil)

@@ -73,7 +73,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *Re
 		return nil, nil, err
 	}
 	if options.Dir == "" {
-		if options.Dir, err = os.MkdirTemp("", "noterelay-bench-"); err != nil {
+		options.Dir, err = os.MkdirTemp("", "noterelay-bench-")
+		if err != nil {
 			return nil, nil, err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(options.Dir)) }()
@@ -92,7 +93,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *Re
 		r.Plan = w.Plan()
 		err = r.driveOwnNetwork(ctx, serverCPUs)
 	}
-	if err = errors.Join(err, context.Cause(ctx)); err != nil {
+	err = errors.Join(err, context.Cause(ctx))
+	if err != nil {
 		return nil, nil, err
 	}
 	return r.result(), r.record, nil
@@ -100,7 +102,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *Re
 
 func (r *run) driveOwnNetwork(ctx context.Context, cpus [][]int) (err error) {
 	if r.options.Program == "" {
-		if r.options.Program, err = os.Executable(); err != nil {
+		r.options.Program, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}

@@ -109,7 +109,8 @@ func TestTwoLoadProcessesDriveARunningNetwork(t *testing.T) {
 				}
 				mu.Lock()
 				defer mu.Unlock()
-				if acked += result.Acked; whole.Merge(record, 0) != nil {
+				acked += result.Acked
+				if whole.Merge(record, 0) != nil {
 					t.Error("the records do not merge")
 				}
 			})

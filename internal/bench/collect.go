@@ -102,7 +102,8 @@ func receive(ctx context.Context, c *client.Client, key client.Key, options clie
 	if err != nil {
 		return client.State{}, err
 	}
-	if err = w.Claim(ctx); err == nil {
+	err = w.Claim(ctx)
+	if err == nil {
 		err = w.Receive(ctx)
 	}
 	return w.State(), errors.Join(err, w.Close())

@@ -69,7 +69,8 @@ func (d *desk) takeOver(ctx context.Context, state string) {
 	})
 	s := &session{desk: d, state: state, client: d.run.newClient()}
 	var err error
-	if s.writer, err = s.client.OpenWriter(ctx, d.key, d.writerOptions(state)); err != nil {
+	s.writer, err = s.client.OpenWriter(ctx, d.key, d.writerOptions(state))
+	if err != nil {
 		s.client.Close()
 		d.failUnless(ctx.Err() != nil, err)
 		return
@@ -203,7 +204,8 @@ func (d *desk) begin(ctx context.Context, e workload.Event, number int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if e.Do == workload.DeskTwin {
-		if d.twins++; d.away == 0 {
+		d.twins++
+		if d.away == 0 {
 			d.takeOver(ctx, fmt.Sprint(d.stateDir(), "-twin-", number))
 		}
 		return

@@ -60,7 +60,8 @@ func (r *run) drain(ctx context.Context) error {
 		if err := r.readChain(ctx, i, o); err != nil {
 			return err
 		}
-		if r.record.Ends.Add(history.ChainEnd{Partition: o.party, Number: o.read}); o.drains && undrained == nil {
+		r.record.Ends.Add(history.ChainEnd{Partition: o.party, Number: o.read})
+		if o.drains && undrained == nil {
 			r.record.Drained.Add(o.party)
 		}
 		return nil

@@ -188,7 +188,8 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 	s := r.payer(q)
 	for i, p := range q.payments {
 		t, to := timing, q.Notes[i].To
-		if t.Desk = int16(to); q.Kind == workload.DeskToWallet {
+		t.Desk = int16(to)
+		if q.Kind == workload.DeskToWallet {
 			t.Desk = -1
 		}
 		if s == nil {
@@ -224,7 +225,8 @@ func (r *run) payer(q *request) *session {
 				return s
 			}
 		}
-		if desk++; try == 0 {
+		desk++
+		if try == 0 {
 			desk = rand.N(len(r.desks))
 		}
 		desk %= len(r.desks)

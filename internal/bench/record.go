@@ -170,7 +170,8 @@ func (t *trouble) warn(to string, err error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.warnings[to]++; t.warnings[to] == 1 {
+	t.warnings[to]++
+	if t.warnings[to] == 1 {
 		t.log("The first failure to %s: %v", to, err)
 	}
 }

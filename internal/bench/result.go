@@ -94,7 +94,8 @@ func (r *run) drainRate(result *Result) {
 	consumed, first, last := 0, history.Never, history.Time(0)
 	for t := range r.tallies.All() {
 		if at, ok := committed[t.Step]; ok && t.Partition == party && t.backlog > 0 {
-			if consumed += int(t.backlog); at != history.Never {
+			consumed += int(t.backlog)
+			if at != history.Never {
 				first, last = min(first, at), max(last, at)
 			}
 		}

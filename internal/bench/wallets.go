@@ -93,10 +93,12 @@ func (r *run) poll(ctx context.Context, wallet int) {
 	defer conn.calls.Done()
 	fetch := history.Fetch{Mailbox: history.PartyOf(key.Address()), Start: history.Now()}
 	for note, err := range conn.Inbox(ctx, key) {
-		if r.trouble.warn("poll a mailbox", err); err != nil {
+		r.trouble.warn("poll a mailbox", err)
+		if err != nil {
 			return
 		}
-		if fetch.Notes = append(fetch.Notes, history.IDOf(note.ID)); !r.Opaque {
+		fetch.Notes = append(fetch.Notes, history.IDOf(note.ID))
+		if !r.Opaque {
 			r.record.Deliveries.Add(deliveryOf(fetch.Mailbox, &note))
 		}
 	}

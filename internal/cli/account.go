@@ -52,7 +52,8 @@ marked, and commands will not write with it until it has joined.`,
 		if err != nil {
 			return err
 		}
-		if card.Address, err = prepareKey(cmd, *keyFile, card.Role); err != nil {
+		card.Address, err = prepareKey(cmd, *keyFile, card.Role)
+		if err != nil {
 			return flagError("key", err)
 		}
 		if err := files.CreateMember(out, card); err != nil {

@@ -59,7 +59,8 @@ func defaultStateDir() (string, error) {
 
 // loadFrom reads the file that a flag names, or else an environment variable.
 func loadFrom[T any](kind input[T], path, flag, variable string) (value T, err error) {
-	if path = cmp.Or(path, os.Getenv(variable)); path == "" {
+	path = cmp.Or(path, os.Getenv(variable))
+	if path == "" {
 		return value, badInput(fmt.Errorf("give --%s FILE, or set %s: %s, and 'noterelay dev up' makes one to try", flag, variable, kind.source))
 	}
 	value, err = kind.read(path)
@@ -112,7 +113,8 @@ func asClient(cmd *cobra.Command, run func(*session) error) *cobra.Command {
 func asKeyHolder(cmd *cobra.Command, whose string, run func(*session) error) *cobra.Command {
 	loadKey := addKeyFlag(cmd, whose)
 	return asClient(cmd, func(s *session) (err error) {
-		if s.key, err = loadKey(); err != nil {
+		s.key, err = loadKey()
+		if err != nil {
 			return err
 		}
 		return run(s)

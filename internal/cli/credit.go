@@ -56,7 +56,8 @@ func (s *session) applyCreditPolicy(options *client.WriterOptions) error {
 	if !stated && account == (client.Hash{}) {
 		return nil
 	}
-	if options.Accept = policy.Accept(account); stated {
+	options.Accept = policy.Accept(account)
+	if stated {
 		return nil
 	}
 	return s.askAboutStrangers(options.Accept)

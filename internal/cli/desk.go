@@ -55,17 +55,21 @@ idempotency key that the earlier one paid is not paid again.
 				progress(cmd, "Only this account's desks are credited. To credit a wallet's or a bank's notes, start with --credit-from ADDRESS.")
 			}
 		}
-		if cfg.Policy, _, err = s.creditPolicy(); err != nil {
+		cfg.Policy, _, err = s.creditPolicy()
+		if err != nil {
 			return err
 		}
-		if cfg.Writer, err = s.writerOptions(); err != nil {
+		cfg.Writer, err = s.writerOptions()
+		if err != nil {
 			return err
 		}
-		if cfg.SecretFile, err = filepath.Abs(cmp.Or(*secret, filepath.Join(cfg.Writer.State, "secrets", s.key.Address().String()))); err != nil {
+		cfg.SecretFile, err = filepath.Abs(cmp.Or(*secret, filepath.Join(cfg.Writer.State, "secrets", s.key.Address().String())))
+		if err != nil {
 			return err
 		}
 		cfg.Board = s.board(cfg.Writer.State)
-		if err = deskd.Run(cmd.Context(), cfg); errors.Is(err, deskd.ErrNoAccount) {
+		err = deskd.Run(cmd.Context(), cfg)
+		if errors.Is(err, deskd.ErrNoAccount) {
 			return badInput(fmt.Errorf("%w.\n%s. A wallet uses 'noterelay receive --follow' instead", err, howToJoin))
 		}
 		return err

@@ -70,7 +70,8 @@ func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape dev
 			return nil, badInput(err)
 		}
 		progress(cmd, "Creating a network in %s", dir)
-		if local, err = devnet.Create(ctx, dir, shape, detached); errors.Is(err, devnet.ErrOccupied) {
+		local, err = devnet.Create(ctx, dir, shape, detached)
+		if errors.Is(err, devnet.ErrOccupied) {
 			err = badInput(err)
 		}
 	}

@@ -81,7 +81,8 @@ func completeAddedNode(cmd *cobra.Command, config *nodeconf.File) error {
 		return err
 	}
 	asker.Listen, asker.Advertise, asker.Gossip, asker.Join = config.Listen.Address, config.Advertise.Address, config.Gossip.Address, []string{config.Join[0].Address}
-	if config.Index, err = node.FreeIndex(cmd.Context(), asker); err != nil {
+	config.Index, err = node.FreeIndex(cmd.Context(), asker)
+	if err != nil {
 		return flagError("join", err)
 	}
 	return nil

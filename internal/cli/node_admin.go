@@ -71,7 +71,8 @@ func nodeReadyCommand(path *string) *cobra.Command {
 			why := n.Ready(cmd.Context())
 			if why == nil {
 				holding, err := n.Holding(cmd.Context()) // unlike the view, it leaves no cached report behind
-				if err = cmp.Or(err, n.own(holding.Operator)); err != nil {
+				err = cmp.Or(err, n.own(holding.Operator))
+				if err != nil {
 					return err
 				}
 				return emit(cmd, map[string]bool{"ready": true}, "The node is ready.")

@@ -21,7 +21,8 @@ func withOutbox(cmd *cobra.Command, run func(*session, *client.Outbox) error) *c
 			return err
 		}
 		defer func() { _ = outbox.Close() }() // each change was synced as it was made
-		if err = run(s, outbox); errors.Is(err, client.ErrUnknownKey) {
+		err = run(s, outbox)
+		if errors.Is(err, client.ErrUnknownKey) {
 			return badInput(fmt.Errorf("%w\nGive the --id, --key and --state that it was sent with", err))
 		}
 		return err

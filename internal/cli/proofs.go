@@ -73,7 +73,8 @@ func saveCertificateCommand() *cobra.Command {
 	return asKeyHolder(cmd, "the writer, or of another member of its account", func(s *session) (err error) {
 		partition := s.key.Address()
 		if *of != "" {
-			if partition, err = client.ParseAddress(*of); err != nil {
+			partition, err = client.ParseAddress(*of)
+			if err != nil {
 				return flagError("partition", err)
 			}
 		}

@@ -118,7 +118,8 @@ func printConsumed(cmd *cobra.Command, writer *client.Writer, consume func(conte
 	}()
 	watchErr, printErr := printEvents(cmd, writer, writer.Watch(ctx, printed), &printed)
 	stop()
-	if err = <-consumed; printErr != nil {
+	err = <-consumed
+	if printErr != nil {
 		return printErr
 	} else if errors.Is(err, context.Canceled) {
 		err = watchErr // whichever of the two ended first knows why

@@ -111,10 +111,12 @@ func asPayer(cmd *cobra.Command, write func(s *session, id string, payment clien
 
 func parsePayment(to, amount, asset, memo string) (p client.Payment, err error) {
 	p.Asset, p.Memo = asset, []byte(memo)
-	if p.To, err = client.ParseAddress(to); err != nil {
+	p.To, err = client.ParseAddress(to)
+	if err != nil {
 		return p, flagError("to", err)
 	}
-	if p.Amount, err = strconv.ParseUint(amount, 10, 64); err != nil {
+	p.Amount, err = strconv.ParseUint(amount, 10, 64)
+	if err != nil {
 		return p, flagError("amount", fmt.Errorf("%.40q is not a whole number from 0 to %d: count in the asset's smallest unit", amount, uint64(math.MaxUint64)))
 	}
 	return p, badInput(p.Check())

@@ -136,7 +136,8 @@ func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
 		}
 		options, optionsErr := s.writerOptions()
 		var writer *client.Writer
-		if err = errors.Join(err, optionsErr); err == nil {
+		err = errors.Join(err, optionsErr)
+		if err == nil {
 			writer, err = s.OpenWriter(s.cmd.Context(), s.key, options)
 		}
 		if err != nil {

@@ -70,8 +70,11 @@ func describeNetwork(network *client.Network, operators []operatorReport, remark
 		}
 		if !o.Voting {
 			behind = append(behind, name+": "+state)
-		} else if voting++; o.Lag > 0 {
-			behind = append(behind, fmt.Sprintf("%s: %d entries", name, o.Lag))
+		} else {
+			voting++
+			if o.Lag > 0 {
+				behind = append(behind, fmt.Sprintf("%s: %d entries", name, o.Lag))
+			}
 		}
 	}
 	verdict := "There is a majority"

@@ -28,15 +28,18 @@ Anyone can found an account, so give --account, or check the id that is printed.
 	loadNetwork := addNetworkFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
 		var v evidence.Verifier
-		if v.Network, err = loadNetwork(); err != nil {
+		v.Network, err = loadNetwork()
+		if err != nil {
 			return err
 		}
 		if cmd.Flags().Changed("account") {
-			if v.Account, err = accountInput.read(*accountFile); err != nil {
+			v.Account, err = accountInput.read(*accountFile)
+			if err != nil {
 				return flagError("account", err)
 			}
 		}
-		if v.Root, err = loadRoot(*rootFile, v.Network, v.Account); err != nil {
+		v.Root, err = loadRoot(*rootFile, v.Network, v.Account)
+		if err != nil {
 			return err
 		}
 		for _, path := range paths {
@@ -56,9 +59,11 @@ type findingReport struct {
 
 func verifyFile(cmd *cobra.Command, v evidence.Verifier, path string) error {
 	proof, err := evidence.Load(path)
-	if err = badInput(err); err == nil {
+	err = badInput(err)
+	if err == nil {
 		var finding *evidence.Finding
-		if finding, err = v.Verify(proof); err == nil {
+		finding, err = v.Verify(proof)
+		if err == nil {
 			return emitFinding(cmd, path, "verified", finding)
 		}
 		err = fmt.Errorf("%s: %w\nDo not rely on it, unless it holds with the right --network, --account and --root", path, err)

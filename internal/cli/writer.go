@@ -13,7 +13,8 @@ import (
 
 // writerOptions returns what every writer of the command line has in common.
 func (s *session) writerOptions() (options client.WriterOptions, err error) {
-	if options.State, err = s.flags.stateDir(); err == nil {
+	options.State, err = s.flags.stateDir()
+	if err == nil {
 		options.State, err = filepath.Abs(options.State)
 	}
 	options.Progress = newMeter(s.cmd, "Rebuilding from the chain")
@@ -29,7 +30,8 @@ func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOp
 	}
 	options.PrivateIDs = true // a command's --id belongs to its --state
 	if accountFile != "" {
-		if options.Account, err = accountInput.read(accountFile); err != nil {
+		options.Account, err = accountInput.read(accountFile)
+		if err != nil {
 			return nil, flagError("account", err)
 		}
 	} else if err := s.keepDeskUnbegun(s.cmd.Context()); err != nil {

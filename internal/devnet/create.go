@@ -25,7 +25,8 @@ var ErrOccupied = errors.New("is in the way: use an empty folder")
 // It starts nothing, overwrites nothing, and removes what it made if it fails.
 func Create(ctx context.Context, dir string, shape Shape, options Options) (*Net, error) {
 	n, err := newNet(dir, options)
-	if err = errors.Join(err, shape.Check()); err != nil {
+	err = errors.Join(err, shape.Check())
+	if err != nil {
 		return nil, err
 	}
 	n.Shape = shape
@@ -79,7 +80,8 @@ func (n *Net) createOperators() (_ *format.Network, err error) {
 	keys := make([]format.Key, n.Shape.Operators)
 	cards := make([]format.Operator, len(keys))
 	for i := range keys {
-		if keys[i], err = newKey(n.OperatorKeyFile(i)); err != nil {
+		keys[i], err = newKey(n.OperatorKeyFile(i))
+		if err != nil {
 			return nil, err
 		}
 		cards[i] = format.Operator{Name: "operator-" + strconv.Itoa(i), Key: keys[i].Address()}

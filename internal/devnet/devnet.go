@@ -109,7 +109,8 @@ func Open(dir string, options Options) (*Net, error) {
 
 func newNet(dir string, options Options) (n *Net, err error) {
 	if options.Program == "" {
-		if options.Program, err = os.Executable(); err != nil {
+		options.Program, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -85,7 +85,8 @@ func (n *Net) Close() error { return n.Kill(context.Background(), n.Nodes()...) 
 
 func (n *Net) end(ctx context.Context, signal syscall.Signal, nodes []Node) error {
 	running, err := Running(nodes)
-	if err = errors.Join(err, n.Signal(signal, running...), n.Signal(syscall.SIGCONT, running...)); err != nil {
+	err = errors.Join(err, n.Signal(signal, running...), n.Signal(syscall.SIGCONT, running...))
+	if err != nil {
 		return err
 	}
 	return pause.Until(ctx, pollEvery, func() (bool, error) {

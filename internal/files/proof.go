@@ -44,7 +44,8 @@ func ReadAnyProof(path string, kinds ...codec.Value) (codec.Value, error) {
 	}
 	var labels []string
 	for _, proof := range kinds {
-		if labels = append(labels, proofLabel(proof)); block.Type != proofLabel(proof) {
+		labels = append(labels, proofLabel(proof))
+		if block.Type != proofLabel(proof) {
 			continue
 		}
 		if err := codec.Decode(block.Bytes, proof); err != nil {

@@ -20,7 +20,8 @@ func readLine(path, what string, parse func(line string) error) error {
 	}
 	found := false
 	for i, line := range strings.Split(string(text), "\n") {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
 			continue
 		}
 		if found {
@@ -51,7 +52,8 @@ func ReadKey(path string) (key format.Key, err error) {
 		if !found || err != nil || len(b) != 36 {
 			return fmt.Errorf("not a secret key: one is %q and 72 hexadecimal digits", keyPrefix)
 		}
-		if key = format.KeyFromSeed([32]byte(b)); !strings.EqualFold(keyLine(key), line) {
+		key = format.KeyFromSeed([32]byte(b))
+		if !strings.EqualFold(keyLine(key), line) {
 			return errors.New("the key is damaged: its checksum does not match")
 		}
 		return nil

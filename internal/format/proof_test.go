@@ -127,7 +127,8 @@ func TestAStretchIsConsecutiveHeadersOfOneChain(t *testing.T) {
 		"out of order":        func(s *Stretch) { slices.Reverse(s.Headers[:2]) },
 	} {
 		s := home.stretch(3)
-		if spoil(s); s.Verify(home.Network, alice.Address()) == nil {
+		spoil(s)
+		if s.Verify(home.Network, alice.Address()) == nil {
 			t.Errorf("%s: verified", name)
 		}
 	}
@@ -160,7 +161,8 @@ func everyByteCounts[T any, P codec.Pointer[T]](t *testing.T, v P, verify func(P
 	}
 	for i := range codec.Encode(v) {
 		changed, got := codec.Encode(v), P(new(T))
-		if changed[i] ^= 1; codec.Decode(changed, got) == nil && verify(got, home.Network) == nil {
+		changed[i] ^= 1
+		if codec.Decode(changed, got) == nil && verify(got, home.Network) == nil {
 			t.Errorf("%T verifies with byte %d changed", v, i)
 		}
 	}

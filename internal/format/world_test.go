@@ -29,7 +29,8 @@ func newWorld(name string) (w world) {
 		operators = append(operators, Operator{Key: w.keys[i].Address()})
 	}
 	var err error
-	if w.Network, err = NewNetwork(name, 1024, operators); err != nil {
+	w.Network, err = NewNetwork(name, 1024, operators)
+	if err != nil {
 		panic(err)
 	}
 	return w

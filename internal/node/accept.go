@@ -105,7 +105,8 @@ func (n *node) servePeer(ctx context.Context, conn *transport.Conn, from wire.No
 			conn.Prefer()
 		}
 		e := new(wire.Envelope)
-		if err = codec.Decode(frame, e); err == nil {
+		err = codec.Decode(frame, e)
+		if err == nil {
 			err = e.Check(n.Network, from.Operator)
 		}
 		if err != nil {

@@ -132,7 +132,8 @@ func (n *node) serveRetire(r *http.Request) (any, error) {
 func (n *node) serveRevoke(r *http.Request) (any, error) {
 	var entry revoke.Entry
 	body, err := io.ReadAll(io.LimitReader(r.Body, 1024))
-	if err = errors.Join(err, codec.Decode(body, &entry)); err != nil {
+	err = errors.Join(err, codec.Decode(body, &entry))
+	if err != nil {
 		return nil, err
 	}
 	if err := n.revoke(entry); err != nil {

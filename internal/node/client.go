@@ -94,7 +94,8 @@ func (c *client) readFrame(ctx context.Context) (frame []byte, release func(), e
 	var size, held int64
 	var deadline *time.Timer
 	frame, err = c.conn.ReadWithin(func(bytes int) error {
-		if size += int64(bytes); size <= smallFrame || size <= held {
+		size += int64(bytes)
+		if size <= smallFrame || size <= held {
 			return nil
 		}
 		c.conn.StepAside()
@@ -106,7 +107,8 @@ func (c *client) readFrame(ctx context.Context) (frame []byte, release func(), e
 		if err := c.acquireRoom(ctx, want); err != nil {
 			return err
 		}
-		if held = want; deadline == nil {
+		held = want
+		if deadline == nil {
 			deadline = time.AfterFunc(patience, func() { _ = c.conn.Close() })
 		}
 		return nil

@@ -30,7 +30,8 @@ type cluster struct {
 
 func newCluster(n *node) *cluster {
 	c := &cluster{node: n, members: map[uint32]placement.Member{n.Index: {Address: n.Advertise}}, replicas: -1, unsaved: true, changed: make(chan struct{}, 1)}
-	if c.entered = make(chan struct{}); n.Gossip == "" {
+	c.entered = make(chan struct{})
+	if n.Gossip == "" {
 		close(c.entered)
 	}
 	c.directory.init(n.Network)

@@ -181,7 +181,8 @@ func TestAWriteThatASiblingTookWithItIsInDoubt(t *testing.T) {
 	p, l := r.newPost(), r.first(0).open()
 	note := r.note(p.keyOn(1, 2), 8)
 	reply := l.call(nil, &wire.Send{Notes: []format.Note{note}})
-	if r.refused(reply, wire.InDoubt, "is down"); !slices.Equal(as[*wire.Problem](r, reply).Notes, []format.NoteID{note.ID}) {
+	r.refused(reply, wire.InDoubt, "is down")
+	if !slices.Equal(as[*wire.Problem](r, reply).Notes, []format.NoteID{note.ID}) {
 		t.Fatal("the doubt does not name the note")
 	}
 }
@@ -230,13 +231,15 @@ func TestNodesAddedAtOnceGetTheSmallestFreeNumbers(t *testing.T) {
 		config.Join = []string{r.machines[0][i].Gossip}
 		asking.Go(func() {
 			var err error
-			if numbers[i], err = node.FreeIndex(t.Context(), config); err != nil {
+			numbers[i], err = node.FreeIndex(t.Context(), config)
+			if err != nil {
 				t.Error(err)
 			}
 		})
 	}
 	asking.Wait()
-	if slices.Sort(numbers); !slices.Equal(numbers, []uint32{3, 4, 5}) {
+	slices.Sort(numbers)
+	if !slices.Equal(numbers, []uint32{3, 4, 5}) {
 		t.Errorf("they got %v", numbers)
 	}
 }

@@ -55,7 +55,8 @@ func nextRest(rest, most time.Duration, crowded bool) time.Duration {
 	if crowded {
 		return min(max(2*rest, leastRest), most)
 	}
-	if rest = rest * 7 / 8; rest < leastRest/2 {
+	rest = rest * 7 / 8
+	if rest < leastRest/2 {
 		return 0
 	}
 	return rest

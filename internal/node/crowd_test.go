@@ -24,7 +24,8 @@ func TestRestGrowsInACrowdAndEndsAfterIt(t *testing.T) {
 func TestASmallOperatorNeverRests(t *testing.T) {
 	var p pacer
 	p.rest.Store(int64(mostRest))
-	if p.adapt(8); p.rest.Load() != 0 {
+	p.adapt(8)
+	if p.rest.Load() != 0 {
 		t.Fatal("one of 8 nodes rests")
 	}
 }

@@ -65,7 +65,8 @@ func (d *directory) init(net *format.Network) {
 	d.addresses, d.operators = map[wire.NodeID]string{}, make([]foreign, len(net.Operators))
 	for i, operator := range net.Operators {
 		f := &d.operators[i]
-		if f.seeds = min(len(operator.Seeds), 255); f.seeds > 1 {
+		f.seeds = min(len(operator.Seeds), 255)
+		if f.seeds > 1 {
 			f.contact = firstSeed + uint32(rand.IntN(f.seeds))
 		}
 	}

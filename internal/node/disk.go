@@ -30,10 +30,12 @@ func (n *node) openDisk() (err error) {
 	if err := n.FS.MkdirAll(n.Data, 0o700); err != nil {
 		return err
 	}
-	if n.store, err = store.OpenFS(n.FS, filepath.Join(n.Data, storeFolder)); err != nil {
+	n.store, err = store.OpenFS(n.FS, filepath.Join(n.Data, storeFolder))
+	if err != nil {
 		return err
 	}
-	if n.witness, err = openWitness(n.Runtime, n.Data, n.identity()); err != nil {
+	n.witness, err = openWitness(n.Runtime, n.Data, n.identity())
+	if err != nil {
 		return errors.Join(err, n.store.Close())
 	}
 	return nil
@@ -121,7 +123,8 @@ func (n *node) watchDisk(ctx context.Context) error {
 		var lag uint64
 		if !n.inbox.run(ctx, func() {
 			n.core.SetSpace(space)
-			if current, wanted = n.core.Progress(); current < wanted {
+			current, wanted = n.core.Progress()
+			if current < wanted {
 				lag = n.core.Health().Lag
 			}
 		}) {
@@ -136,7 +139,8 @@ func (n *node) watchDisk(ctx context.Context) error {
 			n.Log.Info("voting", "shards", wanted)
 			err = n.removeDamaged()
 		}
-		if was, behind = space, current < wanted || wanted == 0; err != nil || !pause.For(ctx, 500*time.Millisecond) {
+		was, behind = space, current < wanted || wanted == 0
+		if err != nil || !pause.For(ctx, 500*time.Millisecond) {
 			return err
 		}
 	}

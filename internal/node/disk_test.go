@@ -197,10 +197,12 @@ func TestDiskThatForgotNeverVotes(t *testing.T) {
 			r.start(2)
 			p.send()
 			r.stop(0, 1, 2)
-			if r.ok(os.RemoveAll(m.Data)); c.restored {
+			r.ok(os.RemoveAll(m.Data))
+			if c.restored {
 				r.ok(os.CopyFS(m.Data, os.DirFS(backup)))
 			}
-			if m.DiskIsCurrent = c.statement; c.rebooted {
+			m.DiskIsCurrent = c.statement
+			if c.rebooted {
 				r.ok(os.RemoveAll(m.Runtime))
 			}
 			r.start(2, 3, 4)

@@ -154,7 +154,8 @@ func TestMailboxQuota(t *testing.T) {
 		return 0
 	}
 	heavy := r.first(0).open()
-	if fill(heavy); fill(r.first(0).open()) == 0 {
+	fill(heavy)
+	if fill(r.first(0).open()) == 0 {
 		t.Fatal("the heaviest sender left no room for another")
 	}
 	for fill(r.first(0).open()) > 0 {
@@ -186,7 +187,8 @@ func TestOverloadPushesBack(t *testing.T) {
 	for seen := int64(-1); seen != written.Load() || seen*size < 8<<20; time.Sleep(200 * time.Millisecond) {
 		seen = written.Load()
 	}
-	if enough.Store(true); written.Load()*size > bound {
+	enough.Store(true)
+	if written.Load()*size > bound {
 		t.Fatalf("a node with a stalled disk read %d MiB", written.Load()*size>>20)
 	}
 	resume()
@@ -199,7 +201,8 @@ func TestOverloadPushesBack(t *testing.T) {
 				saved, answered = append(saved, note.ID), answered+1
 			}
 		case *wire.Problem:
-			if answered += len(reply.Notes); reply.Reason == wire.InDoubt {
+			answered += len(reply.Notes)
+			if reply.Reason == wire.InDoubt {
 				saved = append(saved, reply.Notes...) // admitted, and no node has failed
 			}
 		}

@@ -112,7 +112,8 @@ func (ls *links) redirect(to wire.NodeID, addr string) {
 	if l := ls.byNode[to]; l != nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if signal(l.alive); l.conn != nil && l.addr != addr {
+		signal(l.alive)
+		if l.conn != nil && l.addr != addr {
 			_ = l.conn.Close()
 		}
 	}
@@ -130,7 +131,8 @@ func (ls *links) send(to wire.NodeID, e *wire.Envelope) {
 		l.mu.Lock()
 		l.frames, l.bytes = append(l.frames, frame{data, now}), l.bytes+len(*data)
 		l.mu.Unlock()
-		if signal(l.wake); len(rest.Messages) == 0 {
+		signal(l.wake)
+		if len(rest.Messages) == 0 {
 			return
 		}
 	}
@@ -206,7 +208,8 @@ func (l *link) run() {
 		l.mu.Unlock()
 		if err == nil {
 			began := time.Now()
-			if l.write(conn, idle); time.Since(began) > lastRedial {
+			l.write(conn, idle)
+			if time.Since(began) > lastRedial {
 				wait = firstRedial
 			}
 		} else {
@@ -219,7 +222,8 @@ func (l *link) run() {
 		case <-l.ctx.Done():
 		}
 		wait = min(2*wait, lastRedial)
-		if l.hasRoom(time.Now()); l.queued() {
+		l.hasRoom(time.Now())
+		if l.queued() {
 			signal(l.wake)
 		}
 	}
@@ -270,7 +274,8 @@ func (l *link) write(conn *transport.Conn, idle *time.Timer) {
 	for more := true; more; more = l.await(idle, broken) {
 		for data := l.next(); data != nil; data = l.next() {
 			err := conn.Write(*data)
-			if buffers.Put(data); err != nil {
+			buffers.Put(data)
+			if err != nil {
 				return
 			}
 		}

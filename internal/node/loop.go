@@ -56,7 +56,8 @@ func (n *node) turn(ctx context.Context, rounds chan<- closedRound, synced <-cha
 		}
 		n.pulse.turn.start()
 		now := time.Since(began)
-		if n.core.Advance(now); done {
+		n.core.Advance(now)
+		if done {
 			n.core.Synced()
 		}
 		n.takeInput()

@@ -106,7 +106,8 @@ func (c *client) count(r *wire.Reply) {
 		}
 	}
 	if since, timed := c.timed[r.ID]; timed {
-		if delete(c.timed, r.ID); latency != nil {
+		delete(c.timed, r.ID)
+		if latency != nil {
 			latency.Observe(time.Since(since).Seconds())
 		}
 	}

@@ -222,10 +222,12 @@ func (n *node) run(ctx context.Context) (err error) {
 
 func (n *node) startCore() (err error) {
 	cfg := n.protocolConfig()
-	if cfg.Witness, err = n.witness.read(); err != nil {
+	cfg.Witness, err = n.witness.read()
+	if err != nil {
 		return err
 	}
-	if n.core, err = protocol.Start(cfg); err != nil {
+	n.core, err = protocol.Start(cfg)
+	if err != nil {
 		return err
 	}
 	switch {

@@ -82,7 +82,8 @@ func (c *cluster) run(ctx context.Context) error {
 func (c *cluster) step(plan func(time.Duration) placement.Holdings, now time.Duration) (news placement.Holdings, table []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if news = plan(now); c.unsaved || len(news) > 0 {
+	news = plan(now)
+	if c.unsaved || len(news) > 0 {
 		c.core.SetHomes(c.self.Operator, c.planner.Table.Homes())
 		table, c.unsaved = codec.Encode((*placement.Holdings)(&c.planner.Table)), false
 	}

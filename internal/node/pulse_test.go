@@ -12,7 +12,8 @@ func TestOnlyANodeThatMovesAnswersPingsOutsideItsLoop(t *testing.T) {
 		if p.pong() != nil {
 			t.Errorf("a node that is stuck in a %s answered", name)
 		}
-		if step.stop(); p.pong() == nil {
+		step.stop()
+		if p.pong() == nil {
 			t.Errorf("a node whose %s has ended did not answer", name)
 		}
 	}

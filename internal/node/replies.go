@@ -177,7 +177,8 @@ func (c *client) nextFrame(written int64) (frame wire.Replies, bytes int64) {
 	for ; count < len(c.replies) && bytes < replyFrame; count++ {
 		bytes += weight(c.replies[count].Body)
 	}
-	if frame, c.replies = c.replies[:count], c.replies[count:]; count == 0 {
+	frame, c.replies = c.replies[:count], c.replies[count:]
+	if count == 0 {
 		frame, c.replies, c.writing = nil, nil, false
 	}
 	return frame, bytes

@@ -44,7 +44,8 @@ func (r *report) Code(c *codec.Coder) {
 func (r *report) add(more *report) {
 	r.Lag, r.RootAge, r.DiskFull = r.Lag+more.Lag, max(r.RootAge, more.RootAge), r.DiskFull || more.DiskFull
 	r.traffic.add(&more.traffic)
-	if r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest)); len(r.fullest) > 0 {
+	r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest))
+	if len(r.fullest) > 0 {
 		r.Deepest = r.fullest[0].Notes
 	}
 }

@@ -52,7 +52,8 @@ func (n *node) revoke(entries ...revoke.Entry) error {
 		n.Log.Info("revoked tokens", "new", len(added), "connections_closed", n.clients.expel(r.Set))
 		defer signal(r.changed)
 	}
-	if r.fresh = append(r.fresh, added...); len(added) == 0 && !r.unsaved {
+	r.fresh = append(r.fresh, added...)
+	if len(added) == 0 && !r.unsaved {
 		return refusal
 	}
 	err := r.Save(filepath.Join(n.Data, revokedFile))
@@ -128,7 +129,8 @@ func (n *node) offer(ctx context.Context, peer wire.NodeID, entries []revoke.Ent
 		r.mu.Lock()
 		r.held[peer] = answer.Digests
 		r.mu.Unlock()
-		if entries = r.Missing(answer.Digests); entries == nil {
+		entries = r.Missing(answer.Digests)
+		if entries == nil {
 			return
 		}
 	}

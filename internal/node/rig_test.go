@@ -106,7 +106,8 @@ func (r *rig) add(operator int) *machine {
 	}
 	r.machines[operator] = append(r.machines[operator], m)
 	r.Cleanup(func() {
-		if m.stop(); r.Failed() {
+		m.stop()
+		if r.Failed() {
 			r.Logf("node %d of operator %d ended with %v:\n%s", index, operator, m.err, m.log.String())
 		}
 	})

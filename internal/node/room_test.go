@@ -27,7 +27,8 @@ func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
 	if first, second := frames(format.Token{Rate: 1000}), frames(format.Token{ID: format.TokenID{1}, Rate: 1000}); first != 2 || second != 2 {
 		t.Errorf("two tokens got room for %d and %d frames", first, second)
 	}
-	if n.clients = newClients(); frames(format.Token{Rate: wholeRate})*wire.MaxFrame != frameRoom {
+	n.clients = newClients()
+	if frames(format.Token{Rate: wholeRate})*wire.MaxFrame != frameRoom {
 		t.Error("a token with a high rate cannot use all the room")
 	}
 }

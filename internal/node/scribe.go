@@ -19,7 +19,8 @@ type scribe struct {
 func (s *scribe) add(write func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queue = append(s.queue, write); !s.working {
+	s.queue = append(s.queue, write)
+	if !s.working {
 		s.working = true
 		go s.work()
 	}
@@ -34,7 +35,8 @@ func (s *scribe) work() {
 		} else {
 			relief.Reset(blockedAfter)
 		}
-		if write(); !relief.Stop() {
+		write()
+		if !relief.Stop() {
 			return
 		}
 	}
@@ -43,7 +45,8 @@ func (s *scribe) work() {
 func (s *scribe) next() (write func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.working = len(s.queue) > 0; s.working {
+	s.working = len(s.queue) > 0
+	if s.working {
 		write, s.queue[0], s.queue = s.queue[0], nil, s.queue[1:]
 	}
 	return write

@@ -90,7 +90,8 @@ func (n *node) gossipConfig() (*memberlist.Config, error) {
 	}
 	config, seed := memberlist.DefaultLANConfig(), n.Key.Seed()
 	config.Name, config.BindPort, config.AdvertisePort = nameOf(n.Index), bind.Port, bind.Port
-	if config.AdvertiseAddr = reach.IP.String(); bind.IP != nil && !bind.IP.IsUnspecified() {
+	config.AdvertiseAddr = reach.IP.String()
+	if bind.IP != nil && !bind.IP.IsUnspecified() {
 		config.BindAddr, config.AdvertiseAddr = bind.IP.String(), bind.IP.String()
 	}
 	config.TCPTimeout, config.PushPullInterval, config.DeadNodeReclaimTime = 2*time.Second, 10*time.Second, time.Second

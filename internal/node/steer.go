@@ -52,7 +52,8 @@ func (c *client) steer(r *wire.Request) bool {
 		if r.Key == nil {
 			break
 		}
-		if k.vote(&r.Key.Address); k.lead >= writerLead && k.calls%(writerLead/2) == 0 {
+		k.vote(&r.Key.Address)
+		if k.lead >= writerLead && k.calls%(writerLead/2) == 0 {
 			if address := c.cluster.holderOf(c.Network.ShardOf(k.key)); address != "" {
 				c.redirect(address)
 			}
@@ -162,7 +163,8 @@ func (c *cluster) burden() (b *burden, senders []*client) {
 // shed compares this node with one sibling at a time, while it has clients to spare.
 func (c *cluster) shed(ctx context.Context) {
 	for wait := shedEvery; pause.For(ctx, wait); {
-		if wait = shedEvery; c.clients.count() == 0 {
+		wait = shedEvery
+		if c.clients.count() == 0 {
 			wait = calmEvery
 			continue
 		}

@@ -36,7 +36,8 @@ func (x *index) home(hash uint32) int { return int(uint64(hash) * uint64(len(x.s
 func (x *index) after(at int) int { return (at + 1) & (len(x.slots) - 1) }
 
 func (x *index) add(s slot) {
-	if x.used++; 2*x.used > len(x.slots) {
+	x.used++
+	if 2*x.used > len(x.slots) {
 		old := x.slots
 		x.slots = make([]slot, max(2*len(old), firstSlots))
 		for _, s := range old {

@@ -39,7 +39,8 @@ func TestLargeLayersBehaveLikeAMap(t *testing.T) {
 	compare := func(from, to []byte) {
 		var got []string
 		s.Scan(from, to, func(key, value []byte) bool {
-			if got = append(got, string(key)); string(value) != want[string(key)] {
+			got = append(got, string(key))
+			if string(value) != want[string(key)] {
 				t.Fatalf("the scan has a wrong value for %q", key)
 			}
 			return true
@@ -57,7 +58,8 @@ func TestLargeLayersBehaveLikeAMap(t *testing.T) {
 			}
 			value := bytes.Repeat([]byte{byte(i)}, valueSizes[rng.IntN(1+rng.IntN(len(valueSizes)))])
 			_, present := want[string(key)]
-			switch want[string(key)] = string(value); {
+			want[string(key)] = string(value)
+			switch {
 			case rng.IntN(3) == 0:
 				s.Delete(key)
 				delete(want, string(key))
@@ -66,7 +68,8 @@ func TestLargeLayersBehaveLikeAMap(t *testing.T) {
 			default:
 				s.Insert(key, value)
 			}
-			if clear(value); i%100 == 0 {
+			clear(value)
+			if i%100 == 0 {
 				check(t, s.Seal().Sync())
 			}
 			if rng.IntN(1000) == 0 {
@@ -97,7 +100,8 @@ func TestWhatGetReturnedOutlastsLaterWrites(t *testing.T) {
 			got := s.Get(key)
 			s.Put(key, make([]byte, next))
 			s.Delete(key)
-			if s.Insert(key, make([]byte, size)); !bytes.Equal(got, first) {
+			s.Insert(key, make([]byte, size))
+			if !bytes.Equal(got, first) {
 				t.Errorf("a value of %d bytes changed under its reader, by a write of %d", size, next)
 			}
 		}
@@ -110,7 +114,8 @@ func TestKeysWithOneHashStayApart(t *testing.T) {
 	l.apply(kindInsert, a, a)
 	l.index.add(slot{hashOf(b), 1})
 	l.apply(kindPut, b, b)
-	if l.cancel(a); l.find(a) != nil || l.find(b) == nil || !bytes.Equal(l.valueOf(l.find(b)), b) {
+	l.cancel(a)
+	if l.find(a) != nil || l.find(b) == nil || !bytes.Equal(l.valueOf(l.find(b)), b) {
 		t.Errorf("the layer holds %q, want only b", keysOf(l, nil, nil))
 	}
 }

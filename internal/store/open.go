@@ -60,7 +60,8 @@ func (s *Store) load(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	if s.tables, err = openTables(&restingFS{fs, s.hurry}, dir, s.health, exists); err != nil {
+	s.tables, err = openTables(&restingFS{fs, s.hurry}, dir, s.health, exists)
+	if err != nil {
 		return err
 	}
 	files, err := s.log.list()

@@ -50,7 +50,8 @@ func (l *layer) enlist(id entryID, key []byte) {
 		g = l.makeRoom(groupOf(key))
 	}
 	l.entry(id).earlier, g.latest = g.latest, id
-	if g.unsorted++; g.unsorted >= maxUnsorted {
+	g.unsorted++
+	if g.unsorted >= maxUnsorted {
 		l.sort(g)
 	}
 }
@@ -113,7 +114,8 @@ func (c *cursor) seek(l *layer, from, to []byte) {
 func (c *cursor) next() {
 	for c.valid = false; !c.valid && (len(c.rest) > 0 || c.nextGroup()); c.rest = c.rest[1:] {
 		e := c.layer.entry(c.rest[0])
-		if c.key = c.layer.bytes(e.key); c.to != nil && bytes.Compare(c.key, c.to) >= 0 {
+		c.key = c.layer.bytes(e.key)
+		if c.to != nil && bytes.Compare(c.key, c.to) >= 0 {
 			return
 		}
 		c.value, c.valid = c.layer.valueOf(e), e.kind != kindNone

@@ -58,7 +58,8 @@ func (s *Store) Get(key []byte) []byte {
 
 func (s *Store) getStored(key []byte) []byte {
 	v := &s.view
-	if v.key = dataKey(v.key, key); v.recalled == nil {
+	v.key = dataKey(v.key, key)
+	if v.recalled == nil {
 		v.recalled = new([maxRecalled]recall)
 	}
 	r := &v.recalled[maphash.Bytes(hashSeed, key)%maxRecalled]
@@ -76,7 +77,8 @@ func (s *Store) getStored(key []byte) []byte {
 func (s *Store) lookUp(key []byte) []byte {
 	it := s.view.points[familyOf(key)]
 	if it == nil {
-		if it = s.newIter(&pebble.IterOptions{UseL6Filters: true}); s.view.points == nil {
+		it = s.newIter(&pebble.IterOptions{UseL6Filters: true})
+		if s.view.points == nil {
 			s.view.points = map[byte]*pebble.Iterator{}
 		}
 		s.view.points[familyOf(key)] = it
@@ -149,7 +151,8 @@ func (s *Store) seekStored(from, to []byte) *pebble.Iterator {
 		return nil
 	}
 	it := v.span
-	if v.span = nil; it == nil {
+	v.span = nil
+	if it == nil {
 		it = s.newIter(nil)
 	}
 	v.key = dataKey(v.key, from)

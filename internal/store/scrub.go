@@ -33,7 +33,8 @@ func (s *Store) Scrub(ctx context.Context) error {
 	if stop := p.stopped(); stop != nil {
 		return stop // the reads were cut short, so err says nothing about the files
 	}
-	if err = classify(err); errors.Is(err, ErrDamaged) {
+	err = classify(err)
+	if errors.Is(err, ErrDamaged) {
 		_ = s.fail(err)
 	}
 	return err
@@ -74,7 +75,8 @@ func (s *Store) scrubTables(p pacer) error {
 		err := s.tables.verify(name, p)
 		if errors.Is(err, os.ErrNotExist) {
 			var live []string
-			if live, err = s.tables.liveFiles(); slices.Contains(live, name) {
+			live, err = s.tables.liveFiles()
+			if slices.Contains(live, name) {
 				return damaged("%s is missing", name)
 			}
 		}

@@ -63,13 +63,15 @@ var _ kv.Map = (*Store)(nil)
 
 // enter takes the lock, unless the owner is calling from inside a Scan.
 func (s *Store) enter() {
-	if s.depth++; s.depth == 1 {
+	s.depth++
+	if s.depth == 1 {
 		s.mu.Lock()
 	}
 }
 
 func (s *Store) leave() {
-	if s.depth--; s.depth == 0 {
+	s.depth--
+	if s.depth == 0 {
 		s.mu.Unlock()
 	}
 }

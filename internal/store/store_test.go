@@ -176,7 +176,8 @@ func TestDeletedBacklogFreesTheDisk(t *testing.T) {
 	defer func() { check(t, s.Close()) }()
 	for _, write := range []func([]byte){func(key []byte) { s.Insert(key, make([]byte, size)) }, s.Delete} {
 		for i := range notes {
-			if write(fmt.Appendf(nil, "%08d", i)); i%500 == 499 {
+			write(fmt.Appendf(nil, "%08d", i))
+			if i%500 == 499 {
 				check(t, s.Seal().Sync())
 			}
 		}

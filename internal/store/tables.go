@@ -103,7 +103,8 @@ func (t *tables) readMark() (m mark, err error) {
 	} else if err != nil {
 		return m, err
 	}
-	if _, err = binary.Decode(value, binary.BigEndian, &m); err != nil {
+	_, err = binary.Decode(value, binary.BigEndian, &m)
+	if err != nil {
 		err = damaged("checkpoint: %w", err)
 	}
 	return m, errors.Join(err, closer.Close())
@@ -177,7 +178,8 @@ func (w *stager) start() error {
 
 func (w *stager) finish() error {
 	out := w.out
-	if w.out = nil; out == nil {
+	w.out = nil
+	if out == nil {
 		return nil
 	}
 	return out.Close()

@@ -134,7 +134,8 @@ func (c *Conn) ReadWithin(room func(bytes int) error) ([]byte, error) {
 		case h.Length > c.limit.Load()-int64(len(frame)):
 			err = fmt.Errorf("%w: the limit is %d bytes", ErrTooLarge, c.limit.Load())
 		default:
-			if err = room(int(h.Length)); err == nil {
+			err = room(int(h.Length))
+			if err == nil {
 				frame, err = c.appendPayload(frame, h)
 			}
 			if err == nil && h.Fin {

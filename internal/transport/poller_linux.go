@@ -143,7 +143,8 @@ func (p *poller) work() {
 				return // the rest are still ready, for the next goroutine to find
 			}
 		}
-		if p.stuck.Stop(); count == pollBatch {
+		p.stuck.Stop()
+		if count == pollBatch {
 			runtime.Gosched()
 		}
 	}
@@ -177,7 +178,8 @@ func (p *poller) attend(id int32) (polling bool) {
 	s.conn.socket.ready = false
 
 	p.mu.Lock()
-	if polling = p.serving == s; polling {
+	polling = p.serving == s
+	if polling {
 		p.serving = nil
 	}
 	p.mu.Unlock()

@@ -123,7 +123,8 @@ func TestServeFindsEveryFrameHoweverTheStreamIsCut(t *testing.T) {
 				var frames [][]byte
 				for range 1 + rng.IntN(6) {
 					frame := randomFrame(rng.IntN(1 << rng.IntN(15)))
-					if frames = append(frames, frame); rng.IntN(8) > 0 {
+					frames = append(frames, frame)
+					if rng.IntN(8) > 0 {
 						stream = append(stream, framed(ws.OpBinary, true, frame)...)
 						continue
 					}
@@ -335,7 +336,8 @@ func TestClosesAtAnyMomentLeaveNothingBehind(t *testing.T) {
 	}
 	sending.Wait()
 	eventually(t, "every handler returns", func() bool { return handlers.Load() == clients })
-	if s.stop(); len(shared.Load().seats) > 0 {
+	s.stop()
+	if len(shared.Load().seats) > 0 {
 		t.Errorf("the poller remembers %d connections", len(shared.Load().seats))
 	}
 	eventually(t, "all is released", func() bool { return descriptors() <= files && runtime.NumGoroutine() <= goroutines })

@@ -55,7 +55,8 @@ func TestAPreferredConnectionHidesItsTimeoutsFromTLS(t *testing.T) {
 		frame := bytes.Repeat([]byte{byte(size)}, size)
 		must(t, c.Write(frame))
 		echo, err := c.Read()
-		if must(t, err); !bytes.Equal(echo, frame) {
+		must(t, err)
+		if !bytes.Equal(echo, frame) {
 			t.Fatalf("a frame of %d bytes changed", size)
 		}
 	}

@@ -53,7 +53,8 @@ func (d *disk) attach(image *os.File) error {
 		if err != nil {
 			return err
 		}
-		if d.loop, err = os.OpenFile(fmt.Sprint("/dev/loop", number), os.O_RDWR, 0); err != nil {
+		d.loop, err = os.OpenFile(fmt.Sprint("/dev/loop", number), os.O_RDWR, 0)
+		if err != nil {
 			return err
 		}
 		var stat unix.Stat_t
@@ -118,7 +119,8 @@ func (d *disk) writeProbe(text string, flags int) error {
 func (r *rig) testPowerCut() error {
 	const kept, lost = "synced", "not synced"
 	err := each(r.disks[:], func(d *disk) error { return errors.Join(d.writeProbe(kept, os.O_SYNC), d.writeProbe(lost, 0)) })
-	if err = errors.Join(err, r.power(everyHost...)()); err != nil {
+	err = errors.Join(err, r.power(everyHost...)())
+	if err != nil {
 		return err
 	}
 	for _, d := range r.disks {

@@ -78,7 +78,8 @@ func (r *rig) outside() (err error) {
 }
 
 func (r *rig) inside() (err error) {
-	if r.bin, err = filepath.Abs(r.bin); err != nil {
+	r.bin, err = filepath.Abs(r.bin)
+	if err != nil {
 		return err
 	}
 	if err := os.Chdir(r.dir); err != nil {
@@ -109,7 +110,8 @@ func (r *rig) makeHosts() (err error) {
 		return err
 	}
 	for host := range hosts {
-		if r.disks[host], err = newDisk(fmt.Sprint("disks/", host)); err != nil {
+		r.disks[host], err = newDisk(fmt.Sprint("disks/", host))
+		if err != nil {
 			return err
 		}
 	}
@@ -135,7 +137,8 @@ func (r *rig) underLoad() error {
 	played := make(chan error)
 	go func() { played <- play(r.plan()) }()
 	_, err = io.Copy(os.Stdout, progress)
-	if err = errors.Join(err, load.Wait()); err != nil {
+	err = errors.Join(err, load.Wait())
+	if err != nil {
 		log.Print("FAILED: the check: ", err)
 	}
 	return errors.Join(err, <-played, r.do(all, running)(), r.do(spares, retired)())

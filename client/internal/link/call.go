@@ -67,7 +67,8 @@ func (c *call[R]) hear(a *attempt, body codec.Value) (bool, error) {
 			return true, err
 		}
 	}
-	if c.reply, c.operator = reply, a.operator; c.raced {
+	c.reply, c.operator = reply, a.operator
+	if c.raced {
 		c.crown(a)
 	}
 	c.end()

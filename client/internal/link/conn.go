@@ -88,7 +88,8 @@ func (c *conn) write(net *format.Network) {
 		size := 0
 		for i, out := range batch {
 			frame = append(frame, wire.Request{ID: out.id, Key: c.credential(net, out.key), Body: out.body})
-			if size += sizeOf(out.body); size < frameBytes && len(frame) < wire.MaxPerFrame && i < len(batch)-1 {
+			size += sizeOf(out.body)
+			if size < frameBytes && len(frame) < wire.MaxPerFrame && i < len(batch)-1 {
 				continue
 			}
 			codec.Borrow(frame.Code, func(encoded []byte) {

@@ -89,7 +89,8 @@ func (p *Pool) connect(peer *peer) (c *conn, err error) {
 		peer.seed++
 		address := seeds[peer.seed%len(seeds)]
 		p.mu.Unlock()
-		if c, err = p.connectTo(peer.operator, address); err == nil {
+		c, err = p.connectTo(peer.operator, address)
+		if err == nil {
 			break
 		}
 	}

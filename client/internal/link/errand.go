@@ -106,7 +106,8 @@ func (e *errand) advance() {
 }
 
 func (e *errand) end() {
-	if e.done = true; e.timer != nil {
+	e.done = true
+	if e.timer != nil {
 		e.timer.Stop()
 	}
 }

@@ -129,7 +129,8 @@ func (f *flight) takeReceipts(a *attempt, receipts *wire.Receipts) (failure erro
 		}
 		batch, err := saved.Path.Root(saved.ID)
 		if err == nil && (proved == nil || batch != *proved) {
-			if err = receipts.Proof.VerifyBatch(f.pool.Network, batch); err == nil {
+			err = receipts.Proof.VerifyBatch(f.pool.Network, batch)
+			if err == nil {
 				proved = new(batch)
 			}
 		}

@@ -28,7 +28,8 @@ func (p *Pool) follow(peer *peer, old *conn, address string) {
 	moved := false
 	p.change(func() {
 		peer.following, peer.followed = false, time.Now()
-		if moved = err == nil && peer.conn == old; moved {
+		moved = err == nil && peer.conn == old
+		if moved {
 			peer.conn, peer.heard, peer.asked = c, peer.followed, time.Time{}
 		}
 	})

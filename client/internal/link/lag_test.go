@@ -11,7 +11,8 @@ func TestOnlyALastingLagEarnsPatience(t *testing.T) {
 	for range 100 {
 		m.observe(2*time.Millisecond, now)
 	}
-	if m.observe(100*time.Millisecond, now); m.allowance(now) != 0 {
+	m.observe(100*time.Millisecond, now)
+	if m.allowance(now) != 0 {
 		t.Errorf("one late timer earns %v", m.allowance(now))
 	}
 	for range 100 {

@@ -161,7 +161,8 @@ func (p *Pool) Trouble() (hopeless bool, err error) {
 	refusals := 0
 	for _, peer := range p.peers {
 		problem, refused := errors.AsType[*wire.Problem](peer.err)
-		if refused = refused && final(problem); refused {
+		refused = refused && final(problem)
+		if refused {
 			refusals++
 		}
 		if refused || peer.err != nil && err == ErrUnreachable {

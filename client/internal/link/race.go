@@ -49,7 +49,8 @@ func (e *errand) race(now time.Time) {
 	if swift := e.pool.Swift(None); swift != None && e.launchOnceAt(now, swift) {
 		return
 	}
-	if e.rival = e.pool.nextRival(now, e.tried, e.rival); e.rival != None {
+	e.rival = e.pool.nextRival(now, e.tried, e.rival)
+	if e.rival != None {
 		e.launchOnceAt(now, e.rival)
 	}
 }

@@ -156,7 +156,8 @@ func (f *folder) Close() error {
 	}
 	f.closed = true
 	return f.guard(closePatience, func() (err error) {
-		if f.busy.Wait(); f.db != nil {
+		f.busy.Wait()
+		if f.db != nil {
 			err = f.db.Close()
 		}
 		return errors.Join(err, f.lock.Unlock())

@@ -53,11 +53,13 @@ func TestAFullDiskIsAnErrorAndLosesNothing(t *testing.T) {
 			}
 			if !c.reopens {
 				left := dir
-				if dir = t.TempDir(); os.CopyFS(dir, os.DirFS(left)) != nil {
+				dir = t.TempDir()
+				if os.CopyFS(dir, os.DirFS(left)) != nil {
 					t.Fatal("cannot copy the folder")
 				}
 			}
-			if s, err = Open(t.Context(), dir); err != nil {
+			s, err = Open(t.Context(), dir)
+			if err != nil {
 				t.Fatal(err)
 			}
 			for key := range saved {

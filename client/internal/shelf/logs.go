@@ -27,7 +27,8 @@ func (fs fusedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory
 }
 
 func (fs fusedFS) log(create func() (vfs.File, error)) (file vfs.File, err error) {
-	if fs.try(func() error { file, err = create(); return err }); file == nil || err != nil {
+	fs.try(func() error { file, err = create(); return err })
+	if file == nil || err != nil {
 		file, err = vfs.NewMem().Create("log", vfs.WriteCategoryUnspecified)
 	}
 	return fusedLog{file, fs.fuse}, err

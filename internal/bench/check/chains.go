@@ -180,7 +180,8 @@ func (c *checker) fateOf(step history.Step) fate {
 }
 
 func (c *checker) decide(t *signed) {
-	switch t.fate = c.fateOf(t.Step); {
+	t.fate = c.fateOf(t.Step)
+	switch {
 	case !t.toldRefused:
 	case t.fate == saved:
 		c.violate(RefusedAppeared, "%v was refused, and is committed", t.Step)

@@ -32,7 +32,8 @@ func (c *checker) spansWhere(spanOf func(*history.Fault) history.Span, wanted fu
 	times, faults := slices.Sorted(maps.Keys(edges)), map[uint8]int{}
 	for i, at := range times[:len(times)-1] {
 		for _, e := range edges[at] {
-			if faults[e.operator] += e.change; faults[e.operator] == 0 {
+			faults[e.operator] += e.change
+			if faults[e.operator] == 0 {
 				delete(faults, e.operator)
 			}
 		}
@@ -60,7 +61,8 @@ func (c *checker) leavesMajority(failed int) bool {
 func (c *checker) checkOutages() {
 	outages := c.spansWhere(func(f *history.Fault) history.Span { return f.Down },
 		func(down int) bool { return !c.leavesMajority(down) })
-	if c.report.Checked.Outages = len(outages); len(outages) == 0 {
+	c.report.Checked.Outages = len(outages)
+	if len(outages) == 0 {
 		return
 	}
 	during := func(start, end history.Time) bool {
@@ -128,7 +130,8 @@ func (c *checker) activity() (trying []history.Span, saves []history.Time) {
 	waits, savedAt := map[history.Time]history.Time{}, map[history.Time]bool{}
 	wait := func(start, end history.Time) { waits[start-start%tick] = max(waits[start-start%tick], end) }
 	for s := range c.rec.Sends.All() {
-		if wait(s.Start, s.End); s.Outcome == history.Saved {
+		wait(s.Start, s.End)
+		if s.Outcome == history.Saved {
 			savedAt[s.End-s.End%tick] = true
 		}
 	}

@@ -84,7 +84,8 @@ type Checked struct {
 func (c *checker) violate(rule Rule, detail string, args ...any) {
 	r := &c.report
 	r.Violations++
-	if r.Broken[rule]++; r.Broken[rule] <= examplesPerRule {
+	r.Broken[rule]++
+	if r.Broken[rule] <= examplesPerRule {
 		r.Examples = append(r.Examples, Violation{rule, promiseOf[rule], fmt.Sprintf(detail, args...)})
 	}
 }

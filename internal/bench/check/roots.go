@@ -53,8 +53,11 @@ func (c *checker) chainOfRoots(reads []root) (roots []root) {
 		sound := c.checkLeaves(r)
 		if !r.extends(last) {
 			c.violate(RootFork, "%v does not extend %v", r, last)
-		} else if last = r; sound {
-			roots = append(roots, r)
+		} else {
+			last = r
+			if sound {
+				roots = append(roots, r)
+			}
 		}
 	}
 	return roots

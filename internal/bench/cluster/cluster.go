@@ -66,13 +66,15 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 		starting.Command = c.command
 	}
 	var err error
-	if c.Net, err = devnet.Create(ctx, options.Dir, shape, starting); err != nil {
+	c.Net, err = devnet.Create(ctx, options.Dir, shape, starting)
+	if err != nil {
 		return nil, err
 	}
 	for _, node := range c.Nodes() {
 		m := &member{Node: node}
 		if w.NeedsMachine() {
-			if m.machine, err = faults.Open(conditionsFile(node)); err != nil {
+			m.machine, err = faults.Open(conditionsFile(node))
+			if err != nil {
 				return nil, errors.Join(err, c.Close())
 			}
 		}

@@ -100,7 +100,8 @@ func (p player) inflict(ctx context.Context, number int, e workload.Event) *floa
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = fmt.Errorf("operator %d never voted again after %q at %.1f s", *e.Operator, e.Do, e.At)
 	}
-	if p.report(err); err != nil {
+	p.report(err)
+	if err != nil {
 		return nil
 	}
 	fault.Impaired.To = history.At(voting)
@@ -127,7 +128,8 @@ func (p player) takeTurnToLoseData(ctx context.Context, e *workload.Event) bool 
 func (p player) dataIsBack(operator int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.lostData[operator]--; p.lostData[operator] == 0 {
+	p.lostData[operator]--
+	if p.lostData[operator] == 0 {
 		delete(p.lostData, operator)
 	}
 }

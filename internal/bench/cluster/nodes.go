@@ -103,7 +103,8 @@ func (c *Cluster) undo(ctx context.Context, e *workload.Event, targets []*member
 	var free []devnet.Node
 	for _, m := range targets {
 		m.events = slices.DeleteFunc(m.events, func(other *workload.Event) bool { return other == e })
-		if m.setConditions(); !m.under(killing...) && !m.under(workload.Pause) {
+		m.setConditions()
+		if !m.under(killing...) && !m.under(workload.Pause) {
 			free = append(free, m.Node)
 		}
 	}

@@ -101,7 +101,8 @@ func (r *Run) acks(f *Figures) []Point {
 				inTime++
 			}
 		}
-		if lag[at] = append(lag[at], t.Lag); t.Payer < 0 {
+		lag[at] = append(lag[at], t.Lag)
+		if t.Payer < 0 {
 			direct[at] = append(direct[at], took)
 		} else {
 			paid[at] = append(paid[at], took)

@@ -42,7 +42,8 @@ func Load(path string) (*Record, error) {
 		return nil, err
 	}
 	r, err := Read(f)
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return r, nil
@@ -151,7 +152,8 @@ func stored[T any, P codec.Pointer[T]](t *Table[T]) storedTable { return rowsOf[
 func (t rowsOf[T, P]) encode(number byte, emit func([]byte)) {
 	block := []byte{number}
 	for row := range t.All() {
-		if block = codec.Append(block, P(row)); len(block) > blockSize {
+		block = codec.Append(block, P(row))
+		if len(block) > blockSize {
 			emit(block)
 			block = block[:1]
 		}

@@ -32,7 +32,8 @@ func (w *Workload) drawSoak() (events []Event) {
 		if i%len(deck) == 0 {
 			d.Shuffle(len(deck), func(a, b int) { deck[a], deck[b] = deck[b], deck[a] })
 		}
-		if d.at = (d.at + w.Soak.MeanGap*Seconds(0.25+1.5*d.Float64())).rounded(); d.at >= w.Duration {
+		d.at = (d.at + w.Soak.MeanGap*Seconds(0.25+1.5*d.Float64())).rounded()
+		if d.at >= w.Duration {
 			return events
 		}
 		events = append(events, deck[i%len(deck)]()...)

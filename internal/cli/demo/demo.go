@@ -42,7 +42,8 @@ func Run(ctx context.Context, out io.Writer, keep bool) (summary Summary, err er
 	shape.Disposable = true
 	s := &show{out: out}
 	s.say("Starting %d operators, each a process with its own disk, and a treasury of %d desks.", shape.Operators, shape.Desks)
-	if s.local, err = devnet.Create(ctx, dir, shape, devnet.Options{}); err != nil {
+	s.local, err = devnet.Create(ctx, dir, shape, devnet.Options{})
+	if err != nil {
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, s.local.Close()) }()
@@ -51,11 +52,13 @@ func Run(ctx context.Context, out io.Writer, keep bool) (summary Summary, err er
 	if err := s.local.Up(starting); err != nil {
 		return summary, err
 	}
-	if s.market, err = openMarket(ctx, s.local); err != nil {
+	s.market, err = openMarket(ctx, s.local)
+	if err != nil {
 		return summary, err
 	}
 	defer s.close()
-	if s.auditor, err = client.LoadKey(s.local.AuditorKeyFile()); err != nil {
+	s.auditor, err = client.LoadKey(s.local.AuditorKeyFile())
+	if err != nil {
 		return summary, err
 	}
 	link, err := s.link()
@@ -66,7 +69,8 @@ func Run(ctx context.Context, out io.Writer, keep bool) (summary Summary, err er
 	if err := s.trade(ctx); err != nil {
 		return summary, err
 	}
-	if summary, err = s.check(ctx); err == nil && keep {
+	summary, err = s.check(ctx)
+	if err == nil && keep {
 		err = s.keepGoing(ctx, link)
 	}
 	return summary, err

@@ -123,7 +123,8 @@ func (m *market) sendOrders(senders []client.Key, due time.Time) {
 	for i := range notes {
 		order := client.Payment{To: m.keys[m.someDesk()].Address(), Asset: asset, Amount: 1 + rand.Uint64N(maxOrder), Memo: []byte("an order")}
 		var err error
-		if notes[i], err = client.Seal(m.traders.Network(), senders[rand.N(len(senders))], order); err != nil {
+		notes[i], err = client.Seal(m.traders.Network(), senders[rand.N(len(senders))], order)
+		if err != nil {
 			m.book.fail(err)
 			return
 		}

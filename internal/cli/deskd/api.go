@@ -131,7 +131,8 @@ func describe(w http.ResponseWriter, _ *http.Request) error {
 
 func (a *api) desk(w http.ResponseWriter, _ *http.Request) (err error) {
 	info := a.info
-	if info.Bookmark, err = a.writer.Bookmark(); err != nil {
+	info.Bookmark, err = a.writer.Bookmark()
+	if err != nil {
 		return err
 	}
 	info.Number = a.writer.State().Number

@@ -23,7 +23,8 @@ func BenchmarkPay(b *testing.B) {
 			w.send(w.bank, w.key, 1<<40)
 			d := w.start()
 			for event, err := range d.Events(b.Context(), 0, true) {
-				if check(b, err); len(event.Received) > 0 {
+				check(b, err)
+				if len(event.Received) > 0 {
 					break
 				}
 			}

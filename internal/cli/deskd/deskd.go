@@ -85,7 +85,8 @@ func (d *desk) run(ctx context.Context) (err error) {
 	d.Writer.Accept = d.Policy.Accept(d.info.Account)
 	d.Writer.OnSign = func(e *client.Event) { d.signed.Store(max(d.signed.Load(), e.Number)) }
 	d.Writer.OnCommit = d.mentionUntrusted
-	if d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer); err != nil {
+	d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer)
+	if err != nil {
 		return err
 	}
 	if err := d.writer.Claim(ctx); err != nil {
@@ -107,7 +108,8 @@ func (d *desk) check(ctx context.Context) (err error) {
 		return ErrNoAccount
 	}
 	d.info = Info{Address: d.Key.Address(), Account: head.Account}
-	if d.secret, err = loadSecret(d.SecretFile); err != nil {
+	d.secret, err = loadSecret(d.SecretFile)
+	if err != nil {
 		return invalid(err)
 	}
 	return nil
@@ -151,7 +153,8 @@ func (d *desk) serve(ctx context.Context, listener net.Listener) error {
 	goodbye, cancel := context.WithTimeout(context.Background(), goodbyeWait)
 	defer cancel()
 	_, _ = server.Shutdown(goodbye), server.Close() // callers that are cut off repeat their requests
-	if _ = group.Wait(); closeErr != nil {
+	_ = group.Wait()
+	if closeErr != nil {
 		return closeErr
 	}
 	return context.Cause(ctx)

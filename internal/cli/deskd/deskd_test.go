@@ -197,7 +197,8 @@ func TestADeskOutlastsAnOutage(t *testing.T) {
 	w.AwaitVoting()
 	w.send(w.bank, w.key, 5)
 	for event, err := range d.Events(t.Context(), 0, true) {
-		if check(t, err); event.Balances["USD"] == "1005" {
+		check(t, err)
+		if event.Balances["USD"] == "1005" {
 			return
 		}
 	}

@@ -44,10 +44,12 @@ func (o *order) payment() (p client.Payment, err error) {
 	if o.Text != "" && len(o.Bytes) > 0 {
 		return p, errors.New(`give "memo" or "memo_base64", not both`)
 	}
-	if p.Amount, err = strconv.ParseUint(o.Amount, 10, 64); err != nil {
+	p.Amount, err = strconv.ParseUint(o.Amount, 10, 64)
+	if err != nil {
 		return p, fmt.Errorf(`"amount" is %.40q: give a whole number of the asset's smallest unit, below 2^64, such as "125"`, o.Amount)
 	}
-	if p.To, err = client.ParseAddress(o.To); err != nil {
+	p.To, err = client.ParseAddress(o.To)
+	if err != nil {
 		return p, fmt.Errorf(`"to": %w`, err)
 	}
 	return p, nil

@@ -73,7 +73,8 @@ func survivesNoChange(t *testing.T, v Verifier, proof codec.Value) {
 	want := must(v.Verify(must(Load(path))))
 	for i := range codec.Encode(proof) {
 		data, changed := codec.Encode(proof), reflect.New(reflect.TypeOf(proof).Elem()).Interface().(codec.Value)
-		if data[i] ^= 1; codec.Decode(data, changed) != nil {
+		data[i] ^= 1
+		if codec.Decode(data, changed) != nil {
 			continue
 		}
 		if got, err := v.Verify(changed); err == nil && !reflect.DeepEqual(got, want) {

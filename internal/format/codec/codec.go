@@ -58,7 +58,8 @@ func Decode(data []byte, v Value) error { return new(Coder).Decode(data, v) }
 // Decode is the function Decode, reusing c.
 func (c *Coder) Decode(data []byte, v Value) error {
 	*c = Coder{buf: data, decoding: true}
-	if v.Code(c); c.err == nil && len(c.buf) > 0 {
+	v.Code(c)
+	if c.err == nil && len(c.buf) > 0 {
 		return fmt.Errorf("%d bytes follow the end", len(c.buf))
 	}
 	return c.err
@@ -137,7 +138,8 @@ func (c *Coder) Bool(p *bool) {
 	if *p {
 		v = 1
 	}
-	if v = c.uvarint(v, 1); c.decoding {
+	v = c.uvarint(v, 1)
+	if c.decoding {
 		*p = v == 1
 	}
 }
@@ -156,15 +158,19 @@ func (c *Coder) Bytes(p *[]byte, limit int) {
 	n := int(c.uvarint(uint64(len(*p)), uint64(limit)))
 	if !c.decoding {
 		c.buf = append(c.buf, *p...)
-	} else if *p = nil; n > 0 {
-		*p = c.take(n)
+	} else {
+		*p = nil
+		if n > 0 {
+			*p = c.take(n)
+		}
 	}
 }
 
 // Text codes a string as Bytes does.
 func (c *Coder) Text(p *string, limit int) {
 	b := []byte(*p)
-	if c.Bytes(&b, limit); c.decoding {
+	c.Bytes(&b, limit)
+	if c.decoding {
 		*p = string(b)
 	}
 }
@@ -198,7 +204,8 @@ func Uints[T ~uint64](c *Coder, p *[]T, limit int) {
 		c.buf = buf
 		return
 	}
-	if *p = nil; n > len(c.buf) {
+	*p = nil
+	if n > len(c.buf) {
 		c.Fail(errShort)
 	} else if n > 0 {
 		*p = make([]T, n)
@@ -230,7 +237,8 @@ func Ref[T any, P Pointer[T]](c *Coder, p *P) {
 // Option codes a Bool, and the Value if *p is not nil.
 func Option[T any, P Pointer[T]](c *Coder, p *P) {
 	present := *p != nil
-	if c.Bool(&present); present {
+	c.Bool(&present)
+	if present {
 		Ref(c, p)
 	} else if c.decoding {
 		*p = nil

@@ -99,7 +99,8 @@ func TestAppendingToDecodedBytesLeavesTheInputAlone(t *testing.T) {
 	if err := Decode(input, &v); err != nil {
 		t.Fatal(err)
 	}
-	if v.Bytes = append(v.Bytes, 0); !bytes.Equal(input, unhex(t, example)) {
+	v.Bytes = append(v.Bytes, 0)
+	if !bytes.Equal(input, unhex(t, example)) {
 		t.Errorf("the input is now %x", input)
 	}
 }

@@ -26,7 +26,8 @@ func (u *Union) Code(c *Coder, p *Value) {
 	if !member && !c.decoding {
 		panic(fmt.Sprintf("codec: %T is not in the union", *p))
 	}
-	if Uint(c, &tag); c.decoding {
+	Uint(c, &tag)
+	if c.decoding {
 		t, known := u.types[tag]
 		if !known {
 			c.Fail(fmt.Errorf("unknown message type %d", tag))

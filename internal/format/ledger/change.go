@@ -25,7 +25,8 @@ func (p *Payout) Code(c *codec.Coder) {
 type payoutList []Payout
 
 func (l *payoutList) Code(c *codec.Coder) {
-	if codec.List(c, (*[]Payout)(l), format.MaxOutputs); len(*l) == 0 {
+	codec.List(c, (*[]Payout)(l), format.MaxOutputs)
+	if len(*l) == 0 {
 		c.Fail(errors.New("an empty list of payouts must be left out"))
 	}
 }

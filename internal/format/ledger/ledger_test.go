@@ -44,7 +44,8 @@ func TestTheLargestStateFitsInAChange(t *testing.T) {
 		b = append(b, Balance{fmt.Sprintf("%032d", i), uint128.Max})
 	}
 	step := &format.Transition{Header: format.Header{Number: 1}}
-	if Record(net, key, step, nil, b, make([]Payout, format.MaxOutputs)...); len(step.Change) > format.MaxChange {
+	Record(net, key, step, nil, b, make([]Payout, format.MaxOutputs)...)
+	if len(step.Change) > format.MaxChange {
 		t.Errorf("a checkpoint has %d bytes", len(step.Change))
 	}
 	if err := b.Credit("one more", 1); !errors.Is(err, ErrOverflow) {
@@ -62,7 +63,8 @@ func TestEveryStateRebuildsFromItsCheckpoint(t *testing.T) {
 		}
 		step := &format.Transition{Header: format.Header{Number: number, Checkpoint: chain[number-1].Checkpoint}}
 		Record(net, key, step, before, state)
-		if chain = append(chain, step); step.Checkpoint < number {
+		chain = append(chain, step)
+		if step.Checkpoint < number {
 			deltas++
 		}
 		var rebuilt Balances

@@ -50,7 +50,8 @@ func (o *Opener) Open(notes []*format.Note) []Opened {
 	batch := ed25519.NewBatchVerifierWithCapacity(len(notes)).ForceNoPublicKeyExpansion()
 	for i, note := range notes {
 		plain, digest, err := o.decrypt(note)
-		if opened[i].Err = err; err == nil {
+		opened[i].Err = err
+		if err == nil {
 			opened[i].Content, signed = plain.Content, append(signed, i)
 			batch.AddWithOptions(plain.From[:], digest[:], plain.Signature[:], zip215)
 		}

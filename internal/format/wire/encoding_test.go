@@ -170,7 +170,8 @@ func runChecks(v codec.Value) {
 		}
 	case *Requests:
 		for _, r := range *v {
-			if runChecks(r.Body); r.Key != nil {
+			runChecks(r.Body)
+			if r.Key != nil {
 				new(format.Challenge).Accepts(home, r.Key)
 			}
 		}

@@ -81,7 +81,8 @@ func (k Cut) Number(i int) uint64 {
 func (k Cut) Root(net *format.Network, a *format.Account) *format.Root {
 	r := &format.Root{Account: a.ID(net), Leaves: make([]format.Leaf, len(k))}
 	for i := range k {
-		if r.Leaves[i].Partition = a.Partitions[i]; k.Number(i) > 0 {
+		r.Leaves[i].Partition = a.Partitions[i]
+		if k.Number(i) > 0 {
 			r.Leaves[i] = k[i].Headers[0].Leaf(net)
 		}
 	}

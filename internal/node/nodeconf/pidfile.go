@@ -17,10 +17,14 @@ func HoldPIDFile(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+	err = unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	if err != nil {
 		err = fmt.Errorf("lock %s: %w: is this node running already?", path, err)
-	} else if err = f.Truncate(0); err == nil {
-		_, err = fmt.Fprintln(f, os.Getpid())
+	} else {
+		err = f.Truncate(0)
+		if err == nil {
+			_, err = fmt.Fprintln(f, os.Getpid())
+		}
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())

@@ -147,7 +147,8 @@ type Offer struct {
 func (o *Offer) Code(c *codec.Coder) {
 	for i := range o.Digests {
 		filled := o.Digests[i] != format.Hash{}
-		if c.Bool(&filled); filled {
+		c.Bool(&filled)
+		if filled {
 			o.Digests[i].Code(c)
 		}
 	}
