@@ -7,13 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"noterelay.example/noterelay/client/internal/shelf"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// The keys of a writer's shelf.
+// The keys of a writer's store.
 const (
 	headKey     = "h" // a committed event, without its notes
 	bookmarkKey = "b"
@@ -30,11 +30,11 @@ func numbered(prefix string, number uint64) string {
 // A book is a writer's stored state. A commit costs no write of its own: the
 // head goes out with the next one, since the chain can always tell it again.
 type book struct {
-	shelf   shelf.Shelf
+	store   statestore.Store
 	trimmed atomic.Uint64
 
 	writing sync.Mutex
-	stored  uint64 // the number of the head on the shelf
+	stored  uint64 // the number of the head in the store
 
 	mu       sync.Mutex
 	last     *Event
@@ -57,8 +57,8 @@ func (e *entry) code(c *codec.Coder) {
 }
 
 // openBook returns the book, and the transitions that were not known to be committed.
-func openBook(s shelf.Shelf, partition Address) (*book, []*pending, error) {
-	b := &book{shelf: s, last: &Event{Header: Header{Partition: partition}}}
+func openBook(s statestore.Store, partition Address) (*book, []*pending, error) {
+	b := &book{store: s, last: &Event{Header: Header{Partition: partition}}}
 	_, headErr := get(s, headKey, b.last.code)
 	trimmed, err := b.number(trimmedKey)
 	if err := errors.Join(headErr, err); err != nil {
@@ -106,24 +106,24 @@ func (b *book) advance(e *Event) {
 }
 
 // write makes the edits and the head durable, with one sync.
-func (b *book) write(edits ...shelf.Edit) error {
+func (b *book) write(edits ...statestore.Edit) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	return b.writeLocked(edits)
 }
 
-func (b *book) writeLocked(edits []shelf.Edit) error {
+func (b *book) writeLocked(edits []statestore.Edit) error {
 	head, _ := b.head()
 	if head.Number > b.stored {
 		edits = append(edits, put(headKey, head.code))
 		for number := b.stored + 1; number <= min(head.Number, b.stored+2*wire.MaxPipeline); number++ {
-			edits = append(edits, shelf.Edit{Key: numbered(draftPrefix, number)})
+			edits = append(edits, statestore.Edit{Key: numbered(draftPrefix, number)})
 		}
 	}
 	if len(edits) == 0 {
 		return nil
 	}
-	if err := b.shelf.Apply(edits); err != nil {
+	if err := b.store.Apply(edits); err != nil {
 		return fmt.Errorf("write the state folder: %w", err)
 	}
 	b.stored = head.Number
@@ -139,13 +139,13 @@ func (b *book) trim(number uint64) error {
 		return nil
 	}
 	b.trimmed.Store(to)
-	return b.writeLocked([]shelf.Edit{putNumber(trimmedKey, to), {Key: numbered(eventPrefix, from), Until: numbered(eventPrefix, to+1)}})
+	return b.writeLocked([]statestore.Edit{putNumber(trimmedKey, to), {Key: numbered(eventPrefix, from), Until: numbered(eventPrefix, to+1)}})
 }
 
 // eventAfter returns the first event after a number below the head's.
 func (b *book) eventAfter(number uint64) (*Event, error) {
 	head, _ := b.head()
-	_, value, err := b.shelf.Next(numbered(eventPrefix, number+1), numbered(eventPrefix, head.Number+1))
+	_, value, err := b.store.Next(numbered(eventPrefix, number+1), numbered(eventPrefix, head.Number+1))
 	e := new(Event)
 	switch trimmed := b.trimmed.Load(); {
 	case err != nil:
@@ -162,20 +162,20 @@ func (b *book) eventAfter(number uint64) (*Event, error) {
 	return e, nil
 }
 
-func putNumber(key string, number uint64) shelf.Edit {
+func putNumber(key string, number uint64) statestore.Edit {
 	return put(key, func(c *codec.Coder) { codec.Uint(c, &number) })
 }
 
 func (b *book) number(key string) (number uint64, err error) {
-	_, err = get(b.shelf, key, func(c *codec.Coder) { codec.Uint(c, &number) })
+	_, err = get(b.store, key, func(c *codec.Coder) { codec.Uint(c, &number) })
 	return number, err
 }
 
 // putPending returns the edits that store a transition before it is sent.
-func putPending(p *pending) []shelf.Edit {
+func putPending(p *pending) []statestore.Edit {
 	draft := *p.signed
 	draft.Consumed = nil // the event has them
-	edits := []shelf.Edit{put(numbered(eventPrefix, p.Number), p.code), put(numbered(draftPrefix, p.Number), draft.Code)}
+	edits := []statestore.Edit{put(numbered(eventPrefix, p.Number), p.code), put(numbered(draftPrefix, p.Number), draft.Code)}
 	for i, paid := range p.Paid {
 		if paid.ID != "" {
 			e := entry{fingerprint: p.payments[i].fingerprint, note: paid.NoteID, number: p.Number}
@@ -186,11 +186,11 @@ func putPending(p *pending) []shelf.Edit {
 }
 
 // deletePending undoes putPending.
-func deletePending(p *pending) []shelf.Edit {
-	edits := []shelf.Edit{{Key: numbered(eventPrefix, p.Number)}, {Key: numbered(draftPrefix, p.Number)}}
+func deletePending(p *pending) []statestore.Edit {
+	edits := []statestore.Edit{{Key: numbered(eventPrefix, p.Number)}, {Key: numbered(draftPrefix, p.Number)}}
 	for _, paid := range p.Paid {
 		if paid.ID != "" {
-			edits = append(edits, shelf.Edit{Key: idPrefix + paid.ID})
+			edits = append(edits, statestore.Edit{Key: idPrefix + paid.ID})
 		}
 	}
 	return edits

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/client/internal/shelf"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
@@ -168,7 +168,7 @@ func (w *Writer) draftPayments(now time.Time, p *pending) (unsure bool) {
 }
 
 // takeUnstored returns what the next write must hold.
-func (w *Writer) takeUnstored() (refusals []*payment, edits []shelf.Edit) {
+func (w *Writer) takeUnstored() (refusals []*payment, edits []statestore.Edit) {
 	refusals, edits, w.till.refusals, w.unstored = w.till.refusals, w.unstored, nil, nil
 	for _, p := range refusals {
 		if p.ID != "" && p.refusal.Outcome == Refused {
@@ -195,7 +195,7 @@ func (w *Writer) stored(refusals []*payment, err error) {
 }
 
 // store signs a draft, if there is one, and writes it with the edits. It runs outside the loop.
-func (w *Writer) store(p *pending, tip *Event, account *Account, edits []shelf.Edit) error {
+func (w *Writer) store(p *pending, tip *Event, account *Account, edits []statestore.Edit) error {
 	if p != nil {
 		if err := w.sign(p, tip, account); err != nil {
 			return err

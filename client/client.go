@@ -25,7 +25,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/client/internal/shelf"
+	"noterelay.example/noterelay/client/internal/statestore"
 )
 
 const defaultTimeout = 5 * time.Second
@@ -104,12 +104,12 @@ func (c *Client) Connect(ctx context.Context) error { return c.pool.Connect(ctx)
 // Close drops the connections. Open calls end with ErrClosed; writes among them are in doubt.
 func (c *Client) Close() { c.pool.Close() }
 
-// openShelf opens the part of a state folder that belongs to this network, key and role.
-func (c *Client) openShelf(ctx context.Context, state string, key Key, role string) (shelf.Shelf, error) {
+// openStore opens the part of a state folder that belongs to this network, key and role.
+func (c *Client) openStore(ctx context.Context, state string, key Key, role string) (statestore.Store, error) {
 	if state == "" {
-		return shelf.InMemory(), nil
+		return statestore.InMemory(), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.pool.Timeout)
 	defer cancel()
-	return shelf.Open(ctx, filepath.Join(state, c.net.ID.String()[:16], key.Address().String(), role))
+	return statestore.Open(ctx, filepath.Join(state, c.net.ID.String()[:16], key.Address().String(), role))
 }

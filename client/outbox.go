@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"sync"
 
-	"noterelay.example/noterelay/client/internal/shelf"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// An outbox's shelf has a letter for each idempotency key, and a list of those in doubt.
+// An outbox's store has a letter for each idempotency key, and a list of those in doubt.
 const (
 	letterPrefix = "n"
 	doubtPrefix  = "d"
@@ -23,7 +23,7 @@ const (
 type Outbox struct {
 	client *Client
 	key    Key
-	shelf  shelf.Shelf
+	state  statestore.Store
 	busy   sync.Map // idempotency key to a channel that closes when its call ends
 }
 
@@ -58,11 +58,11 @@ func (l *letter) result() Result {
 // and writers may share. With "" it is in memory. While another process has
 // it open, OpenOutbox waits up to the timeout, and then returns ErrLocked.
 func (c *Client) OpenOutbox(ctx context.Context, key Key, state string) (*Outbox, error) {
-	s, err := c.openShelf(ctx, state, key, "outbox")
+	s, err := c.openStore(ctx, state, key, "outbox")
 	if err != nil {
 		return nil, err
 	}
-	return &Outbox{client: c, key: key, shelf: s}, nil
+	return &Outbox{client: c, key: key, state: s}, nil
 }
 
 // Send sends a direct note. The same id, the idempotency key, always means the
@@ -154,16 +154,16 @@ func (o *Outbox) conclude(id string, l *letter, result Result) Result {
 }
 
 func (o *Outbox) store(id string, l *letter) error {
-	listing := shelf.Edit{Key: doubtPrefix + id}
+	listing := statestore.Edit{Key: doubtPrefix + id}
 	if l.outcome == InDoubt {
 		listing.Value = []byte{1}
 	}
-	return o.shelf.Apply([]shelf.Edit{put(letterPrefix+id, l.code), listing})
+	return o.state.Apply([]statestore.Edit{put(letterPrefix+id, l.code), listing})
 }
 
 func (o *Outbox) load(id string) (*letter, error) {
 	l := new(letter)
-	found, err := get(o.shelf, letterPrefix+id, l.code)
+	found, err := get(o.state, letterPrefix+id, l.code)
 	if err == nil && !found {
 		err = fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
 	}
@@ -189,7 +189,7 @@ func (o *Outbox) Get(id string) (Sent, error) {
 // InDoubt lists the notes that are in doubt.
 func (o *Outbox) InDoubt() (list []Sent, err error) {
 	for from := doubtPrefix; ; {
-		key, listed, err := o.shelf.Next(from, doubtEnd)
+		key, listed, err := o.state.Next(from, doubtEnd)
 		if err != nil || listed == nil {
 			return list, err
 		}
@@ -202,4 +202,4 @@ func (o *Outbox) InDoubt() (list []Sent, err error) {
 }
 
 // Close releases the outbox. Its calls must have returned.
-func (o *Outbox) Close() error { return o.shelf.Close() }
+func (o *Outbox) Close() error { return o.state.Close() }

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/client/internal/shelf"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
@@ -40,7 +40,7 @@ var (
 	ErrAudit       = errors.New("the audit failed")
 	ErrTrimmed     = errors.New("the event log was trimmed past that transition")
 	ErrUnreachable = link.ErrUnreachable
-	ErrLocked      = shelf.ErrLocked
+	ErrLocked      = statestore.ErrLocked
 	ErrClosed      = link.ErrClosed
 )
 

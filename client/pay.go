@@ -108,7 +108,7 @@ func (w *Writer) recall(p *payment) (result Result, known bool) {
 		return result, known
 	}
 	var e entry
-	switch found, err := get(w.book.shelf, idPrefix+p.ID, e.code); {
+	switch found, err := get(w.book.store, idPrefix+p.ID, e.code); {
 	case err != nil:
 		return inDoubt(NoteID{}, err), true
 	case !found:
@@ -158,7 +158,7 @@ func (w *Writer) recoverPayments() error {
 				paid.Memo = p.signed.Outputs[i].Sealed
 			}
 			var e entry
-			if _, err := get(w.book.shelf, idPrefix+paid.ID, e.code); err != nil {
+			if _, err := get(w.book.store, idPrefix+paid.ID, e.code); err != nil {
 				return err
 			}
 			p.payments = append(p.payments, &payment{Outgoing: paid, fingerprint: e.fingerprint})

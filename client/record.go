@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"noterelay.example/noterelay/client/internal/shelf"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -18,15 +18,15 @@ type fields func(*codec.Coder)
 func (f fields) Code(c *codec.Coder) { f(c) }
 
 // put returns the edit that stores a record: the format version, and then its fields.
-func put(key string, record fields) shelf.Edit {
-	return shelf.Edit{Key: key, Value: codec.Encode(fields(func(c *codec.Coder) {
+func put(key string, record fields) statestore.Edit {
+	return statestore.Edit{Key: key, Value: codec.Encode(fields(func(c *codec.Coder) {
 		c.Fixed([]byte{format.Version})
 		record(c)
 	}))}
 }
 
-// get fills in a record, and reports whether the shelf has it.
-func get(s shelf.Shelf, key string, record fields) (bool, error) {
+// get fills in a record, and reports whether the store has it.
+func get(s statestore.Store, key string, record fields) (bool, error) {
 	value, err := s.Get(key)
 	if err != nil || value == nil {
 		return false, err

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"noterelay.example/noterelay/client/internal/shelf"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -19,7 +19,7 @@ import (
 // changes. A writer reads all that it missed before it signs anything, so a
 // payment that is repeated at a standby is found, and not made again.
 
-// payoutPrefix, and a Payout's Key, is the shelf's key of an inherited payout.
+// payoutPrefix, and a Payout's Key, is the store's key of an inherited payout.
 const payoutPrefix = "o"
 
 // inheritedKey holds the number up to which all payouts are known, if that is past the head.
@@ -102,7 +102,7 @@ func (w *Writer) inheritSpan(ctx context.Context, from, to uint64, progress func
 		if err != nil {
 			return err
 		}
-		var edits []shelf.Edit
+		var edits []statestore.Edit
 		count := min(uint64(len(page.Changes)), to-page.Stretch.Headers[0].Number+1)
 		for i := range count {
 			h := &page.Stretch.Headers[i]
@@ -114,7 +114,7 @@ func (w *Writer) inheritSpan(ctx context.Context, from, to uint64, progress func
 				edits = append(edits, put(payoutPrefix+string(payout.Key[:]), (&inherited{payout, h.Number}).code))
 			}
 		}
-		if err := w.book.shelf.Apply(edits); err != nil {
+		if err := w.book.store.Apply(edits); err != nil {
 			return err
 		}
 		progress(count)
@@ -142,7 +142,7 @@ func (w *Writer) recallInherited(p *payment) (result Result, known bool) {
 	}
 	var paid inherited
 	key := payoutKey(w.client.net, p.ID)
-	switch found, err := get(w.book.shelf, payoutPrefix+string(key[:]), paid.code); {
+	switch found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.code); {
 	case err != nil:
 		return inDoubt(NoteID{}, err), true
 	case !found:

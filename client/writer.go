@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/client/internal/shelf"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 )
 
@@ -88,10 +88,10 @@ type Writer struct {
 	pipeline     []*pending // signed and stored, in order, from the head on
 	route        route
 	till         till
-	unstored     []shelf.Edit // to go out with the next write
-	storing      bool         // a write is under way, perhaps of the next transition
-	storingNotes bool         // and that transition consumes notes
-	honoured     time.Time    // no other writer had claimed the chain by then
+	unstored     []statestore.Edit // to go out with the next write
+	storing      bool              // a write is under way, perhaps of the next transition
+	storingNotes bool              // and that transition consumes notes
+	honoured     time.Time         // no other writer had claimed the chain by then
 	lastPaid     time.Time
 	commits      commitTimes
 	lastMade     time.Time
@@ -108,7 +108,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 		return nil, invalid(err)
 	}
 	options.MaxNotes = min(cmp.Or(options.MaxNotes, format.MaxConsumed), format.MaxConsumed)
-	s, err := c.openShelf(ctx, options.State, key, "writer")
+	s, err := c.openStore(ctx, options.State, key, "writer")
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +201,7 @@ func (w *Writer) loop() {
 	if !w.crashed.Load() {
 		w.closeErr = w.book.write(w.unstored...)
 	}
-	w.closeErr = errors.Join(w.closeErr, w.book.shelf.Close())
+	w.closeErr = errors.Join(w.closeErr, w.book.store.Close())
 }
 
 // step does all that is due, and returns how soon to run again.

@@ -1,4 +1,4 @@
-package shelf
+package statestore
 
 import (
 	"bytes"
@@ -28,11 +28,11 @@ type folder struct {
 	lock   *flock.Flock
 }
 
-// Open opens or creates the shelf in dir. It waits for the folder's lock until ctx ends.
-// After a write has failed, so does every call, until the shelf is opened again.
-func Open(ctx context.Context, dir string) (Shelf, error) { return open(ctx, dir, vfs.Default) }
+// Open opens or creates the store in dir. It waits for the folder's lock until ctx ends.
+// After a write has failed, so does every call, until the store is opened again.
+func Open(ctx context.Context, dir string) (Store, error) { return open(ctx, dir, vfs.Default) }
 
-func open(ctx context.Context, dir string, fs vfs.FS) (Shelf, error) {
+func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
 	if err := makeFolder(dir); err != nil {
 		return nil, fmt.Errorf("make the state folder: %w", err)
 	}

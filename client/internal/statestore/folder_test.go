@@ -1,4 +1,4 @@
-package shelf
+package statestore
 
 import (
 	"errors"
@@ -82,7 +82,7 @@ func TestOpeningOnAFullDiskIsAnError(t *testing.T) {
 			dir, disk := t.TempDir(), fullFor(file, &full)
 			s, err := open(t.Context(), dir, disk)
 			if err != nil || errors.Join(s.Apply([]Edit{{Key: "k", Value: []byte{1}}}), s.Close()) != nil {
-				t.Fatal("cannot fill the shelf:", err)
+				t.Fatal("cannot fill the store:", err)
 			}
 			full.Store(true)
 			if _, err := open(t.Context(), dir, disk); !errors.Is(err, syscall.ENOSPC) {

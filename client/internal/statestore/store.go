@@ -1,5 +1,5 @@
-// Package shelf is a client's small ordered store, in a locked folder or in memory.
-package shelf
+// Package statestore is a client's small ordered store, in a locked folder or in memory.
+package statestore
 
 import (
 	"bytes"
@@ -12,19 +12,19 @@ import (
 // ErrLocked reports a folder that is open elsewhere.
 var ErrLocked = errors.New("the state folder is in use by another process")
 
-// A Shelf is an ordered map that is safe for concurrent use.
-type Shelf interface {
+// A Store is an ordered map that is safe for concurrent use.
+type Store interface {
 	// Get returns the value of key, or nil.
 	Get(key string) ([]byte, error)
 	// Next returns the first entry in [from, to), or a nil value.
 	Next(from, to string) (key string, value []byte, err error)
 	// Apply makes the edits, all or none, and returns once they are durable.
 	Apply(edits []Edit) error
-	// Close releases the shelf. Calls that race with it, or follow it, may fail but do no harm.
+	// Close releases the store. Calls that race with it, or follow it, may fail but do no harm.
 	Close() error
 }
 
-// An Edit sets Key to Value, which the shelf may keep. With a nil Value it
+// An Edit sets Key to Value, which the store may keep. With a nil Value it
 // deletes Key, or all of [Key, Until) if Until is set.
 type Edit struct {
 	Key, Until string
@@ -36,8 +36,8 @@ type memory struct {
 	entries btree.Map[string, []byte]
 }
 
-// InMemory returns a shelf that lasts as long as the process.
-func InMemory() Shelf { return &memory{} }
+// InMemory returns a store that lasts as long as the process.
+func InMemory() Store { return &memory{} }
 
 func (m *memory) Get(key string) ([]byte, error) {
 	m.mu.Lock()
