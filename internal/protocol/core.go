@@ -181,10 +181,10 @@ func (c *Core) Outrank(shard format.Shard, epoch format.Epoch) {
 }
 
 // Shard returns the node's replica of a shard, which the caller must not change, or nil.
-func (c *Core) Shard(id format.Shard) *host.Shard { return c.h.Shard(id) }
+func (c *Core) Shard(id format.Shard) *host.Replica { return c.h.Shard(id) }
 
 // Shards visits the node's replicas, which the caller must not change.
-func (c *Core) Shards(visit func(*host.Shard) bool) { c.h.Shards(visit) }
+func (c *Core) Shards(visit func(*host.Replica) bool) { c.h.Shards(visit) }
 
 // Progress counts the shards that this node should hold, and those of them that are current.
 func (c *Core) Progress() (current, wanted int) { return c.catchUp.Progress() }

@@ -57,7 +57,8 @@ func (c *Core) forward(to wire.NodeID, caller host.Caller, call *wire.Call) {
 		c.h.ReplyNow(caller, problem)
 		return
 	}
-	if c.h.TellNow(to, &wire.Forward{Call: *call}); caller.Conn != 0 { // outputs have their own retries
+	c.h.SendUnsynced(to, &wire.Forward{Call: *call})
+	if caller.Conn != 0 { // outputs have their own retries
 		c.await(c.sibling(to.Index), caller, call.Body)
 	}
 }
@@ -74,7 +75,8 @@ func (c *Core) await(s *sibling, caller host.Caller, body codec.Value) {
 		f.write = true
 	}
 	f.at = c.h.Now
-	if s.open[caller] = f; !s.sweeping {
+	s.open[caller] = f
+	if !s.sweeping {
 		s.sweeping = true
 		c.h.Repeat(forgetAfter/4, func() bool {
 			c.giveUp(s, c.h.Now-forgetAfter)
@@ -95,7 +97,8 @@ func (c *Core) onAnswer(from wire.NodeID, m *wire.Answer) {
 	if !found {
 		return
 	}
-	if f.notes = unanswered(f.notes, m.Body); len(f.notes) > 0 {
+	f.notes = unanswered(f.notes, m.Body)
+	if len(f.notes) > 0 {
 		open[caller] = f
 	} else {
 		delete(open, caller)

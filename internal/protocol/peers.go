@@ -26,14 +26,15 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 func (c *Core) freezeIfAsked(m *wire.Message) {
 	if ask, ok := m.Body.(*wire.AskFeed); ok && ask.Ticket != 0 && len(m.Epochs) > 0 {
 		if s := c.h.Shard(m.Shard); s != nil && ask.After.Epoch == s.Mine {
-			c.h.Bequeath(s, ask.Ticket)
+			c.h.FreezeFor(s, ask.Ticket)
 		}
 	}
 }
 
 // Lose takes the news that a peer's connection has ended.
 func (c *Core) Lose(from wire.NodeID) {
-	if c.h.Lose(from); !c.h.Others(from.Operator) {
+	c.h.Lose(from)
+	if !c.h.Others(from.Operator) {
 		c.giveUp(c.sibling(from.Index), c.h.Now)
 	}
 }
@@ -57,7 +58,7 @@ func (c *Core) dispatch(from wire.NodeID, m *wire.Message) {
 		c.onVoting(source, m.Body)
 	}
 	if !newest && c.h.Others(from.Operator) {
-		c.h.Send(s, from, &wire.Changed{}) // its epochs tell the sender that it is outranked
+		c.h.SendShard(s, from, &wire.Changed{}) // its epochs tell the sender that it is outranked
 	}
 }
 

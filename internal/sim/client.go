@@ -55,7 +55,8 @@ func (n *Node) serve(call *Call, frame []byte) {
 		err = wire.Check(n.w.Net, request.Body)
 	}
 	c := call.client
-	if n.w.noteCall(c, n, &request); err != nil {
+	n.w.noteCall(c, n, &request)
+	if err != nil {
 		n.deliver(call, wire.Reply{ID: request.ID, Body: wire.Problemf(wire.Invalid, "%v", err)})
 		return
 	}
@@ -69,7 +70,8 @@ func (n *Node) reply(a *wire.Answer) {
 	// A forwarder's doubt says no more than a lost connection does. What the holder says is seen as it leaves the holder.
 	p, failed := a.Body.(*wire.Problem)
 	doubt := failed && p.Reason == wire.InDoubt && p.Detail == protocol.SiblingDown
-	if call.watched.Told(a.Body, doubt); !doubt {
+	call.watched.Told(a.Body, doubt)
+	if !doubt {
 		call.watched.Answered(a.Body)
 	}
 }
@@ -81,7 +83,8 @@ func (n *Node) deliver(call *Call, reply wire.Reply) {
 		oracle.Fail("bad message", "a reply of node %v: %v", n, err)
 	}
 	n.w.carry(&call.client.in[n.place], false, func() {
-		if call.Replies = append(call.Replies, received.Body); call.OnReply != nil {
+		call.Replies = append(call.Replies, received.Body)
+		if call.OnReply != nil {
 			call.OnReply(received.Body)
 		}
 	})

@@ -67,7 +67,8 @@ func (n *Node) CrashAt(at Point, then func()) {
 			return false
 		}
 		n.note(pointNames[at])
-		if n.Crash(); then != nil {
+		n.Crash()
+		if then != nil {
 			n.w.After(0, then)
 		}
 		return true
@@ -111,7 +112,8 @@ func (n *Node) StallDisk() {
 // ResumeDisk ends a StallDisk.
 func (n *Node) ResumeDisk() {
 	fsync := n.fsync
-	if n.stalled, n.fsync = false, nil; fsync != nil {
+	n.stalled, n.fsync = false, nil
+	if fsync != nil {
 		n.note("resume disk")
 		n.w.Guard(fsync)
 	}

@@ -150,7 +150,8 @@ func (w *World) transmit(from, to *Node, e *wire.Envelope) {
 		for again := true; again; again = !once && w.Chance(w.Weather.Repeat) {
 			w.carry(&from.links[to.place], w.Weather.Reorder, func() { to.input(func() { to.receive(from, frame) }) })
 		}
-		if rest.Messages = left; len(left) == 0 {
+		rest.Messages = left
+		if len(left) == 0 {
 			return
 		}
 	}

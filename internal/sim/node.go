@@ -106,10 +106,12 @@ func (n *Node) start(trusted bool) {
 			panic(err)
 		}
 		n.Core, n.epoch = core, n.w.Now
-		if n.note("start " + kindNames[core.Verdict]); core.Verdict != wire.Current && n.Witnessed() && !n.swapped {
+		n.note("start " + kindNames[core.Verdict])
+		if core.Verdict != wire.Current && n.Witnessed() && !n.swapped {
 			oracle.Fail("false alarm", "node %v distrusts a disk that lost nothing", n)
 		}
-		if core.SetSpace(n.space); core.Verdict == wire.Current {
+		core.SetSpace(n.space)
+		if core.Verdict == wire.Current {
 			n.Durable.Believed()
 		}
 		for operator, homes := range n.homes {
@@ -126,7 +128,7 @@ func (n *Node) start(trusted bool) {
 func (n *Node) Up() bool { return n.Core != nil }
 
 // Replica returns the running process's replica of a shard, or nil.
-func (n *Node) Replica(id format.Shard) *host.Shard {
+func (n *Node) Replica(id format.Shard) *host.Replica {
 	if !n.Up() {
 		return nil
 	}
@@ -187,7 +189,8 @@ func (n *Node) input(step func()) {
 		n.backlog = append(n.backlog, step)
 	default:
 		n.Core.Advance(n.w.Now - n.epoch)
-		if step(); n.Up() {
+		step()
+		if n.Up() {
 			n.pump()
 		}
 	}
@@ -227,7 +230,8 @@ func (n *Node) closeRound() {
 	sealed := n.seal(round.Mail)
 	finish := func() {
 		if round.Wrote {
-			if n.witness, n.swapped = &round.Stamp, false; n.trips(AfterWitness) {
+			n.witness, n.swapped = &round.Stamp, false
+			if n.trips(AfterWitness) {
 				return
 			}
 		}
@@ -244,7 +248,8 @@ func (n *Node) closeRound() {
 		return
 	}
 	fsync := func() {
-		if n.sync(); !n.trips(AfterFsync) {
+		n.sync()
+		if !n.trips(AfterFsync) {
 			n.input(finish)
 		}
 	}

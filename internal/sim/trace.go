@@ -58,7 +58,8 @@ func name(body codec.Value) string {
 }
 
 func (w *World) noteMessage(from, to *Node, m *wire.Message) {
-	if w.Counts[name(m.Body)]++; w.Trace == nil {
+	w.Counts[name(m.Body)]++
+	if w.Trace == nil {
 		return
 	}
 	about := ""
@@ -86,7 +87,8 @@ func (w *World) noteCall(c *Client, n *Node, r *wire.Request) {
 }
 
 func (w *World) noteReply(n *Node, c *Client, r *wire.Reply) {
-	if w.Counts[name(r.Body)]++; w.Trace != nil {
+	w.Counts[name(r.Body)]++
+	if w.Trace != nil {
 		w.Logf("%v > client %s #%d %s%s", n, oracle.Short(c.Address), r.ID, name(r.Body), Describe(r.Body))
 	}
 }

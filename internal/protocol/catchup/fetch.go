@@ -23,7 +23,7 @@ func (u *CatchUp) sources(r *replica, holder wire.NodeID) []wire.NodeID {
 	if !u.h.Others(holder.Operator) {
 		return []wire.NodeID{holder}
 	}
-	nodes := u.h.Prompt(r.Shard)
+	nodes := u.h.Prompt(r.Replica)
 	if !slices.Contains(nodes, holder) {
 		nodes = append(nodes, holder)
 	}
@@ -31,17 +31,17 @@ func (u *CatchUp) sources(r *replica, holder wire.NodeID) []wire.NodeID {
 }
 
 // fetchLanes deals the lanes that are not being fetched yet to the sources. One that lacks its lane is soon dealt again.
-func (u *CatchUp) fetchLanes(r *replica, v *vouch) {
+func (u *CatchUp) fetchLanes(r *replica, v *peerState) {
 	sources := u.sources(r, v.node)
 	turn, dealt := u.h.Rand.IntN(len(sources)), 0
 	v.lanes = slices.DeleteFunc(v.lanes, func(p format.Position) bool {
 		if dealt == lanesAtOnce {
 			return false
 		}
-		held := u.lanes.Holds(r.Shard, p)
+		held := u.lanes.Holds(r.Replica, p)
 		if !held {
 			dealt++
-			u.lanes.Want(r.Shard, sources[(turn+dealt)%len(sources)], p)
+			u.lanes.Want(r.Replica, sources[(turn+dealt)%len(sources)], p)
 		}
 		return held
 	})
@@ -62,15 +62,16 @@ type fetch struct {
 func (u *CatchUp) fetchChains(r *replica, from host.Source, page *wire.Feed) {
 	f := &fetch{CatchUp: u, r: r, from: from, page: page, askAt: u.h.Now, giveUp: u.h.Now + wire.DoubtAfter}
 	for i := range page.Chains {
-		if c := &page.Chains[i]; u.h.ShardOf(c.Tail.Partition) == r.Shard {
-			u.chains.Note(r.Shard, c)
+		if c := &page.Chains[i]; u.h.ShardOf(c.Tail.Partition) == r.Replica {
+			u.chains.MergeSummary(r.Replica, c)
 			f.ahead = append(f.ahead, c)
 		}
 	}
 	if r.Current() { // what it lacks is most likely on its way
 		f.askAt += checkEvery
 	}
-	if r.peers[from.Operator].page = page; f.step() {
+	r.peers[from.Operator].page = page
+	if f.step() {
 		u.h.Repeat(checkEvery, f.step)
 	}
 }
@@ -113,13 +114,13 @@ func (f *fetch) want(c *wire.Summary) {
 	committed, p := f.chains.Committed(name), f.r.paces[name]
 	switch {
 	case c.Committed <= committed+longGap:
-		f.chains.Want(f.r.Shard, f.from.NodeID, c)
+		f.chains.Want(f.r.Replica, f.from.NodeID, c)
 	case p == nil:
 		f.r.paces[name] = &pace{committed, f.h.Now, fetchAgain}
 		sources := f.sources(f.r, f.from.NodeID)
-		f.chains.Want(f.r.Shard, sources[f.h.Rand.IntN(len(sources))], c)
+		f.chains.Want(f.r.Replica, sources[f.h.Rand.IntN(len(sources))], c)
 	case p.stalled(f.h.Now, committed):
-		f.chains.Want(f.r.Shard, f.from.NodeID, c)
+		f.chains.Want(f.r.Replica, f.from.NodeID, c)
 	}
 }
 

@@ -39,17 +39,17 @@ type CatchUp struct {
 type windows struct{ pages, records host.Window }
 
 type replica struct {
-	*host.Shard
+	*host.Replica
 	readers host.Tally[question] // how far each peer has read this replica's feed
 	peers   []reading            // by operator; this one's is the node that is handing over
 	queued  []question
 	paces   map[format.Address]*pace
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
-	vouched  host.Tally[*vouch]
-	recorded host.Tally[*vouch] // before its last leap: the peers that know its epoch
-	claimed  format.Epoch       // that they are for
-	leapt    int                // how often since its last claim
+	vouched  host.Tally[*peerState]
+	recorded host.Tally[*peerState] // before its last leap: the peers that know its epoch
+	claimed  format.Epoch           // that they are for
+	leapt    int                    // how often since its last claim
 	retryAt  time.Duration
 	copied   bool // in a planned move: the source has been read to its end once, and may now freeze
 	trusted  bool // by the administrator
@@ -74,8 +74,8 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 		shards: make([]*replica, h.Net.Shards), orders: make([]Order, h.Net.Shards),
 		windows: slices.Repeat([]windows{{host.Window{Host: h, Size: 64}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
-	h.Gossip(u.gossip)
-	h.OnEpoch = append(h.OnEpoch, func(s *host.Shard, operator uint8) {
+	h.AntiEntropy(u.gossip)
+	h.OnEpoch = append(h.OnEpoch, func(s *host.Replica, operator uint8) {
 		if order := &u.orders[s.ID]; !h.Others(operator) && order.Once && order.From == nil && s.Last != 0 {
 			order.Hold = false
 		}
@@ -100,18 +100,18 @@ func (u *CatchUp) release(r *replica, changed uint8) {
 	}
 }
 
-func (u *CatchUp) of(s *host.Shard) *replica {
-	if r := u.shards[s.ID]; r == nil || r.Shard != s {
-		u.shards[s.ID] = &replica{Shard: s, peers: make([]reading, u.h.Operators()), paces: map[format.Address]*pace{}}
+func (u *CatchUp) of(s *host.Replica) *replica {
+	if r := u.shards[s.ID]; r == nil || r.Replica != s {
+		u.shards[s.ID] = &replica{Replica: s, peers: make([]reading, u.h.Operators()), paces: map[format.Address]*pace{}}
 	}
 	return u.shards[s.ID]
 }
 
 // gossip prompts a peer that has more to read, or that may not know that another node has taken its place.
-func (u *CatchUp) gossip(s *host.Shard, home wire.NodeID) {
+func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 	read, known := u.of(s).readers.Get(s, home.Operator)
 	if end := u.feeds.End(s); (end.Seq > 0 && read.After != end || known && read.from != home) && u.h.Reach(home) {
-		u.h.Send(s, home, &wire.Changed{})
+		u.h.SendShard(s, home, &wire.Changed{})
 	}
 }
 
@@ -137,7 +137,7 @@ func (u *CatchUp) ask(r *replica, node wire.NodeID) {
 		if r.copied && !u.h.Others(node.Operator) {
 			m.Ticket = r.Ticket
 		}
-		u.h.Send(r.Shard, node, m)
+		u.h.SendShard(r.Replica, node, m)
 		return true
 	})
 }
@@ -157,7 +157,8 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 	}
 	r.queued = append(r.queued, q)
 	u.h.Background(func() (cost int) {
-		if r.queued = r.queued[1:]; s.Erased || s.Last == 0 {
+		r.queued = r.queued[1:]
+		if s.Erased || s.Last == 0 {
 			return 0
 		}
 		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last}}
@@ -169,7 +170,8 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 			}
 			return len(page.Chains) < wire.MaxFeedItems && len(page.Accounts) < pageAccounts
 		})
-		if page.Last = page.Through.Seq == u.feeds.Head(s); page.Last {
+		page.Last = page.Through.Seq == u.feeds.Head(s)
+		if page.Last {
 			page.Kind, page.Lanes = s.Kind, u.lanes.Beyond(s, from.Operator)
 			if u.h.Others(from.Operator) { // a sibling needs the plain epoch, to ask for the freeze
 				page.Through = u.feeds.End(s)
@@ -181,7 +183,7 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 				page.Kind = s.HeirKind
 			}
 		}
-		u.h.Send(s, from.NodeID, page)
+		u.h.SendShard(s, from.NodeID, page)
 		return (2 + 2*len(page.Chains) + 32*len(page.Accounts)) * host.KeyCost
 	})
 }
@@ -197,7 +199,7 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 		return
 	}
 	for i := range m.Accounts {
-		if u.h.ShardOf(m.Accounts[i].Account.ID(u.h.Net)) == r.Shard {
+		if u.h.ShardOf(m.Accounts[i].Account.ID(u.h.Net)) == r.Replica {
 			u.accounts.OnState(from, &m.Accounts[i])
 		}
 	}
@@ -206,7 +208,8 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 
 func (u *CatchUp) finishPage(r *replica, from host.Source, m *wire.Feed) {
 	reading := &r.peers[from.Operator]
-	if reading.page = nil; m.Through != m.After {
+	reading.page = nil
+	if m.Through != m.After {
 		u.h.Disk.Save(u.markKey(r, from.Operator), &m.Through)
 	}
 	u.windows[from.Operator].pages.Done(&reading.slot)

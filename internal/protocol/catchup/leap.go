@@ -20,13 +20,13 @@ const pastTheEnd = math.MaxUint64
 func (u *CatchUp) climb(r *replica) {
 	if !u.heard(r, r.record) {
 		u.askAround(r, &r.recorded, u.askToRecord)
-	} else if epoch := u.h.Leap(r.Shard); epoch != 0 {
-		u.h.Send(r.Shard, u.h.Self, askPastTheEnd(epoch)) // which arrives once the leap is durable
+	} else if epoch := u.h.Leap(r.Replica); epoch != 0 {
+		u.h.SendShard(r.Replica, u.h.Self, askPastTheEnd(epoch)) // which arrives once the leap is durable
 	}
 }
 
-func (r *replica) record(operator uint8) *vouch {
-	v, _ := r.recorded.Get(r.Shard, operator)
+func (r *replica) record(operator uint8) *peerState {
+	v, _ := r.recorded.Get(r.Replica, operator)
 	return v
 }
 
@@ -39,7 +39,7 @@ func (u *CatchUp) askToRecord(r *replica, node wire.NodeID) {
 		if r.Mine == 0 || r.leapt == leaps || !u.h.Reach(node) {
 			return false
 		}
-		u.h.Send(r.Shard, node, askPastTheEnd(r.Epochs[node.Operator]))
+		u.h.SendShard(r.Replica, node, askPastTheEnd(r.Epochs[node.Operator]))
 		return true
 	})
 }
@@ -47,8 +47,8 @@ func (u *CatchUp) askToRecord(r *replica, node wire.NodeID) {
 // answerRecord reads nothing, so it need not wait behind pages.
 func (u *CatchUp) answerRecord(from host.Source, m *wire.AskFeed) {
 	if r := u.of(from.Shard); from.NodeID != u.h.Self {
-		u.h.Send(r.Shard, from.NodeID, &wire.Feed{After: m.After, Through: m.After, Last: true, Kind: r.Kind})
-	} else if u.h.Land(r.Shard, m.After.Epoch) {
+		u.h.SendShard(r.Replica, from.NodeID, &wire.Feed{After: m.After, Through: m.After, Last: true, Kind: r.Kind})
+	} else if u.h.Land(r.Replica, m.After.Epoch) {
 		r.enter(r.leapt + 1)
 		r.retryAt = 0
 	}
@@ -57,6 +57,6 @@ func (u *CatchUp) answerRecord(from host.Source, m *wire.AskFeed) {
 func (u *CatchUp) onRecord(r *replica, from host.Source, m *wire.Feed) {
 	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
 	if m.Last && r.claimed == r.Mine && from.Epochs[u.h.Self.Operator] == r.Mine {
-		r.recorded.Add(from, &vouch{node: from.NodeID, kind: m.Kind})
+		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind})
 	}
 }

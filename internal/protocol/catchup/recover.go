@@ -19,8 +19,8 @@ type Order struct {
 	Replaces bool // the holder is silent, and is better left unfenced until there are peers to catch up from
 }
 
-// A vouch is what a peer held at the end of its feed.
-type vouch struct {
+// A peerState is what a peer held at the end of its feed.
+type peerState struct {
 	node   wire.NodeID
 	epoch  format.Epoch
 	kind   wire.Kind
@@ -32,9 +32,10 @@ type vouch struct {
 // current goes on until it is outranked, and any other rests.
 func (u *CatchUp) Place(id format.Shard, order Order) {
 	old := u.orders[id]
-	if u.orders[id] = order; (old.From == nil) != (order.From == nil) || old.From != nil && *old.From != *order.From {
+	u.orders[id] = order
+	if (old.From == nil) != (order.From == nil) || old.From != nil && *old.From != *order.From {
 		if r := u.shards[id]; r != nil {
-			r.vouched, r.copied = host.Tally[*vouch]{}, false
+			r.vouched, r.copied = host.Tally[*peerState]{}, false
 		}
 	}
 	if order.Hold && !u.h.Shard(id).Current() {
@@ -75,7 +76,7 @@ func (u *CatchUp) recover(r *replica, order Order) {
 	}
 	if r.Mine == 0 {
 		if u.h.Now >= r.retryAt && (!order.Replaces || u.peersVote(r)) {
-			u.h.ClaimEpoch(r.Shard)
+			u.h.ClaimEpoch(r.Replica)
 		}
 		return
 	}
@@ -85,7 +86,7 @@ func (u *CatchUp) recover(r *replica, order Order) {
 	}
 	if u.enough(r) {
 		r.trusted = false
-		u.h.SetKind(r.Shard, wire.Current)
+		u.h.SetKind(r.Replica, wire.Current)
 		return
 	}
 	u.askAround(r, &r.vouched, u.ask)
@@ -93,18 +94,18 @@ func (u *CatchUp) recover(r *replica, order Order) {
 
 // enter forgets the answers that were for an earlier epoch.
 func (r *replica) enter(leapt int) {
-	r.claimed, r.leapt, r.vouched, r.recorded = r.Mine, leapt, host.Tally[*vouch]{}, host.Tally[*vouch]{}
+	r.claimed, r.leapt, r.vouched, r.recorded = r.Mine, leapt, host.Tally[*peerState]{}, host.Tally[*peerState]{}
 }
 
 // askAround asks, now and then, the operators whose answer is missing or could be better.
-func (u *CatchUp) askAround(r *replica, answers *host.Tally[*vouch], ask func(*replica, wire.NodeID)) {
+func (u *CatchUp) askAround(r *replica, answers *host.Tally[*peerState], ask func(*replica, wire.NodeID)) {
 	if u.h.Now < r.retryAt {
 		return
 	}
 	r.retryAt = u.h.Now + askEvery
 	for operator := range u.h.Operators() {
 		// A peer that was not current may be by now, and so count for more.
-		if v, counts := answers.Get(r.Shard, operator); u.h.Others(operator) && (!counts || v.kind != wire.Current || u.h.Silent(v.node)) {
+		if v, counts := answers.Get(r.Replica, operator); u.h.Others(operator) && (!counts || v.kind != wire.Current || u.h.Silent(v.node)) {
 			ask(r, u.h.Home(operator, r.ID))
 		}
 	}
@@ -112,24 +113,24 @@ func (u *CatchUp) askAround(r *replica, answers *host.Tally[*vouch], ask func(*r
 
 // peersVote reports whether enough voting peers have just answered for a catch-up to finish.
 func (u *CatchUp) peersVote(r *replica) bool {
-	u.h.ProbeAll(r.Shard)
-	return u.h.Answering(r.Shard) > len(r.Epochs)-u.h.Net.Majority()
+	u.h.ProbeAll(r.Replica)
+	return u.h.Answering(r.Replica) > len(r.Epochs)-u.h.Net.Majority()
 }
 
 // onLastPage notes what a peer holds, if it knew this replica's epoch when it said so.
 func (u *CatchUp) onLastPage(r *replica, from host.Source, m *wire.Feed) {
 	if r.claimed == r.Mine && (from.Epochs[u.h.Self.Operator] == r.Mine || r.Mine == 0) {
-		r.vouched.Add(from, &vouch{from.NodeID, m.Through.Epoch, m.Kind, m.Ticket, m.Lanes})
+		r.vouched.Add(from, &peerState{from.NodeID, m.Through.Epoch, m.Kind, m.Ticket, m.Lanes})
 	}
 }
 
-// merged returns an operator's vouch, if this replica holds all of it. Otherwise it fetches more.
-func (u *CatchUp) merged(r *replica, operator uint8) *vouch {
-	v, counts := r.vouched.Get(r.Shard, operator)
+// merged returns an operator's state, if this replica holds all of it. Otherwise it fetches more.
+func (u *CatchUp) merged(r *replica, operator uint8) *peerState {
+	v, counts := r.vouched.Get(r.Replica, operator)
 	if !counts {
 		return nil
 	}
-	if !u.lanes.Holds(r.Shard, v.lanes...) {
+	if !u.lanes.Holds(r.Replica, v.lanes...) {
 		if !u.h.Silent(v.node) {
 			u.fetchLanes(r, v)
 		}
@@ -141,13 +142,13 @@ func (u *CatchUp) merged(r *replica, operator uint8) *vouch {
 
 // enough reports whether the replica has merged all that it may once have vouched for.
 func (u *CatchUp) enough(r *replica) bool {
-	return u.heard(r, func(operator uint8) *vouch { return u.merged(r, operator) })
+	return u.heard(r, func(operator uint8) *peerState { return u.merged(r, operator) })
 }
 
-// heard reports whether the vouches cover whatever is on a majority. Any n - majority + 1
+// heard reports whether the peers' states cover whatever is on a majority. Any n - majority + 1
 // of the other current replicas include one that has it. A disk that is not current
 // may be old, so those count only if all are heard and at most a minority are bad.
-func (u *CatchUp) heard(r *replica, of func(operator uint8) *vouch) bool {
+func (u *CatchUp) heard(r *replica, of func(operator uint8) *peerState) bool {
 	var heard [wire.Bad + 1]int
 	for operator := range u.h.Operators() {
 		if !u.h.Others(operator) {
@@ -169,24 +170,25 @@ func (u *CatchUp) heard(r *replica, of func(operator uint8) *vouch) bool {
 func (u *CatchUp) inherit(r *replica, source wire.NodeID) {
 	switch v := u.merged(r, source.Operator); {
 	case v == nil || v.node != source:
-		if _, copying := r.vouched.Get(r.Shard, source.Operator); !copying || u.h.Now >= r.retryAt {
+		if _, copying := r.vouched.Get(r.Replica, source.Operator); !copying || u.h.Now >= r.retryAt {
 			r.retryAt = u.h.Now + wire.DoubtAfter
 			u.ask(r, source)
 		}
 	case v.ticket == 0 || v.ticket != r.Ticket:
 		// A ticket from before a reboot inherits less. While the source is not frozen, no ticket has been used.
 		if r.Ticket == 0 || r.HeirKind != wire.Current && v.kind == wire.Current {
-			u.h.DrawTicket(r.Shard)
+			u.h.DrawTicket(r.Replica)
 		}
-		r.copied, r.vouched = true, host.Tally[*vouch]{}
+		r.copied, r.vouched = true, host.Tally[*peerState]{}
 		u.ask(r, source)
 	default:
 		// A source with nothing to leave may have a healthy heir elsewhere, which a claim would outrank.
-		if u.h.Inherit(r.Shard, v.epoch, v.kind); r.Mine == 0 && u.orders[r.ID].Once {
+		u.h.Inherit(r.Replica, v.epoch, v.kind)
+		if r.Mine == 0 && u.orders[r.ID].Once {
 			u.orders[r.ID].Hold = false
 		}
-		u.orders[r.ID].From, r.retryAt, r.copied, r.vouched = nil, 0, false, host.Tally[*vouch]{}
-		u.h.Broadcast(r.Shard, u.h.Others, &wire.Changed{}) // so that they learn at once where the shard is
+		u.orders[r.ID].From, r.retryAt, r.copied, r.vouched = nil, 0, false, host.Tally[*peerState]{}
+		u.h.Broadcast(r.Replica, u.h.Others, &wire.Changed{}) // so that they learn at once where the shard is
 	}
 }
 
@@ -206,7 +208,8 @@ func (u *CatchUp) Done() bool { return !u.ticking }
 func (u *CatchUp) Progress() (current, wanted int) {
 	for id, order := range u.orders {
 		if order.Hold {
-			if wanted++; u.h.Shard(format.Shard(id)).Current() {
+			wanted++
+			if u.h.Shard(format.Shard(id)).Current() {
 				current++
 			}
 		}

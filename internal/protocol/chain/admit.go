@@ -37,7 +37,7 @@ func inDoubt() *wire.Problem {
 }
 
 // Write takes a call from the holder of a chain's key: a transition, or with nil a claim.
-func (cs *Chains) Write(s *host.Shard, caller host.Caller, name format.Address, claim format.Claim, t *format.Transition) {
+func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address, claim format.Claim, t *format.Transition) {
 	q := &call{caller: caller, claim: claim, t: t, since: cs.h.Now}
 	if t != nil {
 		q.bytes = t.Size()
@@ -80,10 +80,11 @@ func (c *chain) resume() {
 }
 
 // await holds the queue until a wait for peers ends. If it fails, the calls expire in time.
-func (c *chain) await(wait func(*host.Shard, func(ok bool)), then func()) {
+func (c *chain) await(wait func(*host.Replica, func(ok bool)), then func()) {
 	c.gated = true
 	wait(c.shard, func(ok bool) {
-		if c.gated = false; ok {
+		c.gated = false
+		if ok {
 			then()
 			c.resume()
 		}

@@ -94,7 +94,7 @@ type chain struct {
 	*Chains
 	state
 	name  format.Address
-	shard *host.Shard
+	shard *host.Replica
 	tail  []*entry
 
 	// Loaded when first needed.
@@ -136,7 +136,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 			c.sweepSoon()
 		}
 	}
-	h.OnErase = append(h.OnErase, func(s *host.Shard) {
+	h.OnErase = append(h.OnErase, func(s *host.Replica) {
 		for _, c := range cs.loaded {
 			if c.shard == s {
 				c.forget()
@@ -180,7 +180,7 @@ func (cs *Chains) InUse(name format.Address) bool { return cs.loaded[name] != ni
 // Summary returns where this replica of a chain stands.
 func (cs *Chains) Summary(name format.Address) wire.Summary { return cs.peek(name).summary() }
 
-func (cs *Chains) get(s *host.Shard, name format.Address) *chain {
+func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 	c := cs.loaded[name]
 	if c == nil {
 		c = &chain{Chains: cs, state: *cs.peek(name), name: name, shard: s}
@@ -207,7 +207,8 @@ func (c *chain) stayLoaded() bool {
 		return !c.gone
 	}
 	if c.spent != nil && c.Merged < c.committed() {
-		if c.mergeSpent(c.committed()); c.merging {
+		c.mergeSpent(c.committed())
+		if c.merging {
 			c.touch()
 			return true
 		}
@@ -257,7 +258,8 @@ func (cs *Chains) Pending() bool { return len(cs.dirty) > 0 }
 // Flush ends the round: owners send what they appended, and every changed record is saved.
 func (cs *Chains) Flush() {
 	for _, c := range cs.dirty {
-		if c.unsaved = false; !c.gone {
+		c.unsaved = false
+		if !c.gone {
 			c.propose()
 			c.save()
 		}

@@ -18,7 +18,8 @@ func (c *chain) check(t *format.Transition) (*entry, *wire.Problem) {
 	}
 	previous, account := c.last(), t.Binding
 	if t.Number > 1 {
-		if account = c.binding(); t.Account != previous.Account {
+		account = c.binding()
+		if t.Account != previous.Account {
 			return nil, wire.Problemf(wire.Invalid, "a chain cannot change its account")
 		}
 	}
@@ -82,7 +83,8 @@ func (c *chain) notesAt(e *entry, source format.Source, parts map[format.Positio
 		return nil
 	}
 	ref := run.Ref()
-	if c.checked += ref.Bytes; int(source.Count) == len(run.Notes) {
+	c.checked += ref.Bytes
+	if int(source.Count) == len(run.Notes) {
 		e.whole = append(e.whole, ref)
 		return run.Notes
 	}

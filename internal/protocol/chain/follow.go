@@ -12,14 +12,14 @@ func (cs *Chains) OnPrepare(from host.Source, m *wire.Prepare) {
 	c.promise(m.Term)
 	page, _ := c.page(m.Committed)
 	page.Promised = c.Promise == m.Term
-	cs.h.Send(c.shard, from.NodeID, page)
+	cs.h.SendShard(c.shard, from.NodeID, page)
 }
 
 // OnAccept votes for the owner's log, if this replica can make its own the same.
 func (cs *Chains) OnAccept(from host.Source, m *wire.Accept) {
 	c := cs.get(from.Shard, m.Partition)
 	if m.Term.Compare(c.Promise) < 0 {
-		cs.h.Send(c.shard, from.NodeID, &wire.Tip{Summary: c.summary()})
+		cs.h.SendShard(c.shard, from.NodeID, &wire.Tip{Summary: c.summary()})
 		return
 	}
 	c.promise(m.Term)
@@ -33,7 +33,7 @@ func (cs *Chains) OnAccept(from host.Source, m *wire.Accept) {
 	}
 	vote := &wire.Vote{Ballot: m.Ballot, Claim: c.Claim}
 	cs.h.Attest(&vote.Attestation, c.shard.Epochs, vote.Statement(cs.h.Net))
-	cs.h.Send(c.shard, from.NodeID, vote)
+	cs.h.SendShard(c.shard, from.NodeID, vote)
 }
 
 // OnCertificate takes a certificate, or fetches the entries that it lacks for it.
@@ -49,8 +49,8 @@ func (cs *Chains) Covers(theirs *wire.Summary) bool {
 	return mine.committed() >= theirs.Committed && wire.CompareTails(&mine.Tail, &theirs.Tail) >= 0
 }
 
-// Note merges the promise and the claim in a peer's summary.
-func (cs *Chains) Note(s *host.Shard, theirs *wire.Summary) {
+// MergeSummary merges the promise and the claim in a peer's summary.
+func (cs *Chains) MergeSummary(s *host.Replica, theirs *wire.Summary) {
 	name := theirs.Tail.Partition
 	if mine := cs.peek(name); theirs.Promise.Compare(mine.Promise) > 0 || theirs.Claim.Compare(mine.Claim) > 0 {
 		c := cs.get(s, name)
@@ -61,7 +61,7 @@ func (cs *Chains) Note(s *host.Shard, theirs *wire.Summary) {
 
 // Want fetches a peer's state of a chain, unless this replica Covers it. If the
 // peer fails first, the caller must ask again.
-func (cs *Chains) Want(s *host.Shard, from wire.NodeID, theirs *wire.Summary) {
+func (cs *Chains) Want(s *host.Replica, from wire.NodeID, theirs *wire.Summary) {
 	if s.Erased || cs.Covers(theirs) {
 		return
 	}
@@ -70,7 +70,7 @@ func (cs *Chains) Want(s *host.Shard, from wire.NodeID, theirs *wire.Summary) {
 		if c.gone || cs.Covers(theirs) || !cs.h.Reach(from) {
 			return false
 		}
-		cs.h.Send(s, from, c.ask())
+		cs.h.SendShard(s, from, c.ask())
 		return true
 	})
 }
@@ -87,9 +87,9 @@ func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
 		}
 		c := cs.get(from.Shard, m.Partition)
 		page, cost := c.page(m.Committed)
-		cs.h.Send(c.shard, from.NodeID, page)
+		cs.h.SendShard(c.shard, from.NodeID, page)
 		if page.Certificate.Number == c.committed() && c.lead.waitsFor(c, from.Operator) {
-			cs.h.Send(c.shard, from.NodeID, c.accept(c.Tail.Number)) // the page is no request to vote
+			cs.h.SendShard(c.shard, from.NodeID, c.accept(c.Tail.Number)) // the page is no request to vote
 		}
 		return cost
 	})
@@ -128,7 +128,7 @@ func (c *chain) since(number uint64) (entries []*format.Transition) {
 func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 	c := cs.get(from.Shard, m.Tail.Partition)
 	before := c.committed()
-	cs.Note(c.shard, &m.Summary)
+	cs.MergeSummary(c.shard, &m.Summary)
 	if len(m.Certificate.Proof) > 0 {
 		c.learn(&m.Certificate, m.Entries)
 	}
@@ -143,7 +143,7 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 		c.onPromise(from)
 	case c.committed() == before:
 	case opening:
-		cs.h.Send(c.shard, from.NodeID, c.prepare())
+		cs.h.SendShard(c.shard, from.NodeID, c.prepare())
 	default:
 		cs.Want(c.shard, from.NodeID, &wire.Summary{Tail: m.Tail, Committed: m.Committed})
 	}

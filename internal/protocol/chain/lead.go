@@ -73,7 +73,8 @@ func (c *chain) prepare() *wire.Prepare { return &wire.Prepare{AskChain: *c.ask(
 // of them the log is the highest of theirs, and the term adopts it.
 func (c *chain) onPromise(from host.Source) {
 	l := c.lead
-	if l.promises.Add(from, struct{}{}); l.promises.Quorum(c.shard) == nil {
+	l.promises.Add(from, struct{}{})
+	if l.promises.Quorum(c.shard) == nil {
 		return
 	}
 	l.open, l.adopted, l.unsent = true, c.Tail.Number, true
@@ -111,7 +112,7 @@ func (cs *Chains) OnVote(from host.Source, m *wire.Vote) {
 		return
 	}
 	l := c.lead
-	cs.Note(c.shard, &wire.Summary{Tail: m.Ballot, Claim: m.Claim})
+	cs.MergeSummary(c.shard, &wire.Summary{Tail: m.Ballot, Claim: m.Claim})
 	if v, counts := l.latest.Get(c.shard, from.Operator); !counts || m.Number >= v.Number {
 		l.latest.Add(from, stance{m.Number, m.Claim})
 	}
@@ -166,7 +167,8 @@ func (c *chain) nudge() {
 // rescue finishes a tail whose writer and owner have both gone. It first asks
 // the peers, so that a replica that was only cut off does not disturb a live owner.
 func (c *chain) rescue(still time.Duration) {
-	if c.patience = still + c.h.Jitter(firstPatience) + time.Duration(c.h.Self.Operator)*tickEvery; !c.asked {
+	c.patience = still + c.h.Jitter(firstPatience) + time.Duration(c.h.Self.Operator)*tickEvery
+	if !c.asked {
 		c.asked = true
 		c.h.Broadcast(c.shard, c.h.Others, c.ask())
 		return

@@ -48,7 +48,8 @@ func (c *chain) spentSet() *spent.Set {
 // mergeSpent moves the ids up to a committed transition into the pages, in as many rounds as that takes.
 // The caller must have the chain's record saved.
 func (c *chain) mergeSpent(number uint64) {
-	if c.Top, c.merging = c.spentSet().Merge(number); !c.merging {
+	c.Top, c.merging = c.spentSet().Merge(number)
+	if !c.merging {
 		c.Merged = number
 		return
 	}
@@ -83,7 +84,8 @@ func (c *chain) last() *format.Header {
 		return &c.tail[len(c.tail)-1].Header
 	}
 	if c.head == nil {
-		if c.head = new(format.Header); c.committed() > 0 {
+		c.head = new(format.Header)
+		if c.committed() > 0 {
 			*c.head = c.load(c.name, c.committed()).Header
 		}
 	}
@@ -246,7 +248,8 @@ func (c *chain) commit(cert *format.Certificate) {
 	}
 	if len(done) > 0 {
 		head := done[len(done)-1].Header
-		if c.head = &head; head.Account != (format.Hash{}) {
+		c.head = &head
+		if head.Account != (format.Hash{}) {
 			c.OnCommit(c.head, c.binding())
 		}
 	}

@@ -49,7 +49,7 @@ func (cs *Chains) Change(name format.Address, number uint64) []byte {
 }
 
 // Account returns the account that a chain has committed to, or nil.
-func (cs *Chains) Account(s *host.Shard, name format.Address) *format.Account {
+func (cs *Chains) Account(s *host.Replica, name format.Address) *format.Account {
 	if cs.Committed(name) == 0 {
 		return nil
 	}
@@ -58,7 +58,7 @@ func (cs *Chains) Account(s *host.Shard, name format.Address) *format.Account {
 
 // Consumed returns the test for whether a committed transition of a chain consumed a note.
 // It is good until the chain next changes.
-func (cs *Chains) Consumed(s *host.Shard, name format.Address) func(format.NoteID) bool {
+func (cs *Chains) Consumed(s *host.Replica, name format.Address) func(format.NoteID) bool {
 	if cs.Committed(name) == 0 {
 		return func(format.NoteID) bool { return false }
 	}
@@ -68,7 +68,7 @@ func (cs *Chains) Consumed(s *host.Shard, name format.Address) func(format.NoteI
 }
 
 // Barrier calls done once this replica has committed all that was committed when it was called.
-func (cs *Chains) Barrier(s *host.Shard, name format.Address, done func(ok bool)) {
+func (cs *Chains) Barrier(s *host.Replica, name format.Address, done func(ok bool)) {
 	cs.tips.Start(cs.h, s, func(nonce uint64, _ *host.Poll[format.Ballot]) {
 		cs.h.Broadcast(s, host.All, &wire.AskTip{OfChain: wire.OfChain{Partition: name}, Nonce: nonce})
 	}, done)
@@ -76,13 +76,13 @@ func (cs *Chains) Barrier(s *host.Shard, name format.Address, done func(ok bool)
 
 // OnAskTip answers a Barrier's question.
 func (cs *Chains) OnAskTip(from host.Source, m *wire.AskTip) {
-	cs.h.Send(from.Shard, from.NodeID, &wire.Tip{Summary: cs.Summary(m.Partition), Nonce: m.Nonce})
+	cs.h.SendShard(from.Shard, from.NodeID, &wire.Tip{Summary: cs.Summary(m.Partition), Nonce: m.Nonce})
 }
 
 // OnTip takes an answer to a Barrier's question, or the refusal of an Accept.
 func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	name := m.Tail.Partition
-	cs.Note(from.Shard, &m.Summary)
+	cs.MergeSummary(from.Shard, &m.Summary)
 	if !cs.Covers(&m.Summary) { // it is most likely on its way
 		cs.h.After(2*retryPause, func() { cs.Want(from.Shard, from.NodeID, &m.Summary) })
 	}

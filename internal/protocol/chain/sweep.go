@@ -62,14 +62,16 @@ func (c *chain) sweepSoon() {
 }
 
 func (c *chain) sweep() (cost int) {
-	if c.sweeping = false; c.gone {
+	c.sweeping = false
+	if c.gone {
 		return 0
 	}
 	u := c.boxes.Usage(c.name)
 	var used []mailbox.Ref
 	front, waiting := u.End, 0
 	c.boxes.Scan(c.name, u.Front, u.End, func(r *mailbox.Stored) bool {
-		if c.sweeping = cost >= host.RoundBudget && len(used) > 0; c.sweeping || !c.allConsumed(r) {
+		c.sweeping = cost >= host.RoundBudget && len(used) > 0
+		if c.sweeping || !c.allConsumed(r) {
 			front = min(front, r.Arrival)
 			waiting++
 		} else {
@@ -78,7 +80,8 @@ func (c *chain) sweep() (cost int) {
 		cost += host.KeyCost + r.Size()/4
 		return !c.sweeping && waiting < sweepPast
 	})
-	if c.boxes.Remove(c.name, used, front); c.sweeping {
+	c.boxes.Remove(c.name, used, front)
+	if c.sweeping {
 		c.h.Background(c.sweep)
 	}
 	c.index()

@@ -36,11 +36,11 @@ type feed struct {
 // New opens the feeds.
 func New(h *host.Host) *Feeds {
 	f := &Feeds{h, make([]*feed, h.Net.Shards)}
-	h.OnErase = append(h.OnErase, func(s *host.Shard) { f.shards[s.ID] = nil })
+	h.OnErase = append(h.OnErase, func(s *host.Replica) { f.shards[s.ID] = nil })
 	return f
 }
 
-func (f *Feeds) of(s *host.Shard) *feed {
+func (f *Feeds) of(s *host.Replica) *feed {
 	if f.shards[s.ID] == nil {
 		fd := new(feed)
 		f.h.Disk.Load(host.TableFeedHead.Key(s.ID), &fd.head)
@@ -52,15 +52,16 @@ func (f *Feeds) of(s *host.Shard) *feed {
 }
 
 // Head is the place of the shard's latest item.
-func (f *Feeds) Head(s *host.Shard) uint64 { return uint64(f.of(s).head) }
+func (f *Feeds) Head(s *host.Replica) uint64 { return uint64(f.of(s).head) }
 
 // Touch notes that an item changed. *at is its place, 0 at first, which the caller stores with it.
-func (f *Feeds) Touch(s *host.Shard, item Item, at *uint64) {
+func (f *Feeds) Touch(s *host.Replica, item Item, at *uint64) {
 	fd := f.of(s)
 	if *at > fd.served { // every peer has yet to come to it
 		return
 	}
-	if f.enter(s, fd); *at != 0 {
+	f.enter(s, fd)
+	if *at != 0 {
 		f.h.Disk.Delete(host.TableFeed.Key(s.ID).Uint(*at))
 	}
 	fd.head++
@@ -70,7 +71,7 @@ func (f *Feeds) Touch(s *host.Shard, item Item, at *uint64) {
 }
 
 // Read visits the items past a mark, until visit returns false. It returns the place that it reached.
-func (f *Feeds) Read(s *host.Shard, mark wire.FeedMark, visit func(Item) bool) (through uint64) {
+func (f *Feeds) Read(s *host.Replica, mark wire.FeedMark, visit func(Item) bool) (through uint64) {
 	fd := f.of(s)
 	f.enter(s, fd)
 	after := fd.lives.place(mark)

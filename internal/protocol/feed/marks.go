@@ -20,10 +20,10 @@ type lives []wire.FeedMark
 
 func (l *lives) Code(c *codec.Coder) { codec.List(c, (*[]wire.FeedMark)(l), maxLives) }
 
-func livesKey(s *host.Shard) host.Key { return host.TableFeedHead.Key(s.ID).Uint(0) }
+func livesKey(s *host.Replica) host.Key { return host.TableFeedHead.Key(s.ID).Uint(0) }
 
 // enter must come before the feed grows or is read, in case the epoch has changed.
-func (f *Feeds) enter(s *host.Shard, fd *feed) {
+func (f *Feeds) enter(s *host.Replica, fd *feed) {
 	if last := len(fd.lives) - 1; last >= 0 {
 		if fd.lives[last].Epoch == s.Last {
 			return
@@ -35,7 +35,7 @@ func (f *Feeds) enter(s *host.Shard, fd *feed) {
 }
 
 // End returns the mark of another operator that has read the whole feed.
-func (f *Feeds) End(s *host.Shard) wire.FeedMark {
+func (f *Feeds) End(s *host.Replica) wire.FeedMark {
 	return wire.FeedMark{Epoch: s.Last | atEnd, Seq: f.Head(s)}
 }
 

@@ -48,8 +48,8 @@ type account struct {
 	*Accounts
 	state
 	id    format.Hash
-	shard *host.Shard
-	folder
+	shard *host.Replica
+	proposer
 
 	used          time.Duration
 	unsaved, gone bool
@@ -74,7 +74,7 @@ func New(h *host.Host, chains *chain.Chains, feeds *feed.Feeds) *Accounts {
 			})
 		}
 	}
-	h.OnErase = append(h.OnErase, func(s *host.Shard) {
+	h.OnErase = append(h.OnErase, func(s *host.Replica) {
 		for _, a := range as.loaded {
 			if a.shard == s {
 				a.forget()
@@ -85,7 +85,7 @@ func New(h *host.Host, chains *chain.Chains, feeds *feed.Feeds) *Accounts {
 }
 
 // get loads an account. One that is new here needs its descriptor, or the result is nil.
-func (as *Accounts) get(s *host.Shard, id format.Hash, descriptor *format.Account) *account {
+func (as *Accounts) get(s *host.Replica, id format.Hash, descriptor *format.Account) *account {
 	a := as.loaded[id]
 	if a == nil {
 		a = &account{Accounts: as, id: id, shard: s}
@@ -131,7 +131,8 @@ func (as *Accounts) Pending() bool { return len(as.dirty) > 0 }
 // Flush saves the changed accounts.
 func (as *Accounts) Flush() {
 	for _, a := range as.dirty {
-		if a.unsaved = false; a.gone {
+		a.unsaved = false
+		if a.gone {
 			continue
 		}
 		data := codec.Encode(&a.state)
@@ -143,7 +144,7 @@ func (as *Accounts) Flush() {
 }
 
 // State returns all that this replica holds of an account in its feed.
-func (as *Accounts) State(s *host.Shard, id format.Hash) wire.AccountState {
+func (as *Accounts) State(s *host.Replica, id format.Hash) wire.AccountState {
 	if a := as.loaded[id]; a != nil {
 		return a.AccountState
 	}
@@ -171,7 +172,8 @@ func (a *account) join(other wire.Cut) (same bool) {
 	joined, grew := make(wire.Cut, len(other)), false
 	same = true
 	for i := range other {
-		if joined[i] = a.Cut[i]; other.Number(i) > a.Cut.Number(i) {
+		joined[i] = a.Cut[i]
+		if other.Number(i) > a.Cut.Number(i) {
 			joined[i], grew = other[i], true
 		}
 		same = same && joined.Number(i) == other.Number(i)
@@ -205,12 +207,13 @@ func (as *Accounts) OnPropose(from host.Source, m *wire.Propose) {
 		return
 	}
 	a := as.get(from.Shard, m.Account.ID(as.h.Net), &m.Account)
-	if a.lastFold = as.h.Now; !a.join(m.Cut) {
+	a.lastFold = as.h.Now
+	if !a.join(m.Cut) {
 		state := a.AccountState
-		as.h.Send(a.shard, from.NodeID, &state)
+		as.h.SendShard(a.shard, from.NodeID, &state)
 		return
 	}
 	reply := &wire.Accepted{ID: a.id, Statement: m.Cut.Root(as.h.Net, &a.Account).Statement(as.h.Net)}
 	as.h.Attest(&reply.Attestation, a.shard.Epochs, reply.Statement)
-	as.h.Send(a.shard, from.NodeID, reply)
+	as.h.SendShard(a.shard, from.NodeID, reply)
 }

@@ -10,7 +10,7 @@ import (
 
 // Read replies with the highest root that a majority has, once a majority has
 // it. So no later read, at any operator, can return a lower one.
-func (as *Accounts) Read(s *host.Shard, caller host.Caller, descriptor *format.Account, diskFull bool) {
+func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format.Account, diskFull bool) {
 	id := descriptor.ID(as.h.Net)
 	if problem := as.admits(s, id, diskFull); problem != nil {
 		as.h.ReplyNow(caller, problem)
@@ -26,7 +26,8 @@ func (as *Accounts) Read(s *host.Shard, caller host.Caller, descriptor *format.A
 		as.h.Broadcast(s, host.All, a.askRank(nonce))
 	}, func(ok bool) {
 		root := as.roots[read]
-		if delete(as.roots, read); ok {
+		delete(as.roots, read)
+		if ok {
 			as.h.ReplyNow(caller, root)
 		} else {
 			as.h.ReplyNow(caller, host.NoMajority())
@@ -35,7 +36,7 @@ func (as *Accounts) Read(s *host.Shard, caller host.Caller, descriptor *format.A
 }
 
 // admits returns why a reader may not have an account loaded, or nil.
-func (as *Accounts) admits(s *host.Shard, id format.Hash, diskFull bool) *wire.Problem {
+func (as *Accounts) admits(s *host.Replica, id format.Hash, diskFull bool) *wire.Problem {
 	crowded := as.bytes >= maxLoaded
 	if as.loaded[id] != nil || !diskFull && !crowded {
 		return nil
@@ -57,11 +58,12 @@ func (a *account) askRank(nonce uint64) *wire.AskRank {
 func (as *Accounts) OnAskRank(from host.Source, m *wire.AskRank) {
 	reply := &wire.Rank{ID: m.ID, Nonce: m.Nonce}
 	if a := as.get(from.Shard, m.ID, nil); a != nil {
-		if reply.Rank = rank(a.Published); reply.Rank > m.Rank.Rank {
-			as.h.Send(a.shard, from.NodeID, a.news())
+		reply.Rank = rank(a.Published)
+		if reply.Rank > m.Rank.Rank {
+			as.h.SendShard(a.shard, from.NodeID, a.news())
 		}
 	}
-	as.h.Send(from.Shard, from.NodeID, reply)
+	as.h.SendShard(from.Shard, from.NodeID, reply)
 }
 
 // OnRank takes an answer to a read, and writes the root back to a replica that lacks it.
@@ -77,7 +79,8 @@ func (as *Accounts) OnRank(from host.Source, m *wire.Rank) {
 	root, majority := as.roots[m.Nonce], as.h.Net.Majority()
 	first := root == nil
 	if first {
-		if root = a.Published; root == nil || count(func(r uint64) bool { return r <= rank(root) }) < majority {
+		root = a.Published
+		if root == nil || count(func(r uint64) bool { return r <= rank(root) }) < majority {
 			return
 		}
 		as.roots[m.Nonce] = root

@@ -34,7 +34,7 @@ func (h *Host) noteVoter(from wire.NodeID, e *wire.Envelope) {
 		}
 		if s := h.Shard(id); s != nil && voted.Has(id) && e.Stamp.First() {
 			h.LearnEpoch(s, from.Operator, format.FirstEpoch+1)
-			h.Send(s, from, &wire.Changed{}) // its epochs tell a false disk that it is outranked
+			h.SendShard(s, from, &wire.Changed{}) // its epochs tell a false disk that it is outranked
 		}
 		voted.Add(id)
 	}

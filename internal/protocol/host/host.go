@@ -29,13 +29,13 @@ type Host struct {
 
 	// OnEpoch hooks run when an operator's replica starts a new life, and
 	// OnErase hooks when a shard's state in memory must be forgotten.
-	OnEpoch []func(*Shard, uint8)
-	OnErase []func(*Shard)
+	OnEpoch []func(*Replica, uint8)
+	OnErase []func(*Replica)
 
 	key             format.Key
 	record          diskRecord
 	boot            wire.DiskStamp
-	shards          []*Shard
+	shards          []*Replica
 	homes           [][]uint32 // by operator and shard; nil puts all on node 0
 	peers           map[wire.NodeID]*peer
 	gates           []gate
@@ -52,7 +52,7 @@ func New(net *format.Network, key format.Key, self wire.NodeID, disk kv.Map, ran
 	return &Host{
 		Net: net, Self: self, Disk: &Disk{m: disk}, Rand: random, key: key,
 		Session: random.Uint64() | 1, nonce: random.Uint64() >> 32,
-		shards: make([]*Shard, net.Shards),
+		shards: make([]*Replica, net.Shards),
 		homes:  make([][]uint32, len(net.Operators)),
 		peers:  map[wire.NodeID]*peer{},
 	}

@@ -11,7 +11,7 @@ func (m *meter) add(now time.Duration, n uint64, each, most time.Duration) {
 }
 
 // Repaired counts entries that a replica had missed, and has now fetched.
-func (h *Host) Repaired(s *Shard, entries uint64) {
+func (h *Host) Repaired(s *Replica, entries uint64) {
 	if s.Current() {
 		h.repairs.add(h.Now, entries, 500*time.Microsecond, 3*lagsOver)
 	}

@@ -56,14 +56,15 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	p := h.peer(from)
 	rolledBack := e.Boot.Disk == p.stamp.Disk && e.Boot.Counter < p.stamp.Counter
 	if e.Session != p.session && (rolledBack || h.foundedAgain(from, e)) {
-		h.Tell(from, &wire.Stale{Session: e.Session})
+		h.SendNode(from, &wire.Stale{Session: e.Session})
 		return false
 	}
 	if e.Session != p.session || e.Clock >= p.clock {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
 		p.unready = append(p.unready[:0], e.Unready...) // a copy, which lets the frame go
 	}
-	if p.owesSince = 0; e.Probe {
+	p.owesSince = 0
+	if e.Probe {
 		h.round.later.envelope(from)
 	}
 	if e.Echo > p.echo && h.Recent(e) {
@@ -95,7 +96,8 @@ func (h *Host) Probe(id wire.NodeID) {
 		return
 	}
 	h.round.later.envelope(id).Probe = true
-	if p.probed = max(h.Now, 1); p.owesSince == 0 {
+	p.probed = max(h.Now, 1)
+	if p.owesSince == 0 {
 		p.owesSince = p.probed
 	}
 }
@@ -119,10 +121,12 @@ func (h *Host) Votes(id wire.NodeID, shard format.Shard) bool {
 
 // HasMajority reports whether enough voting replicas have just answered this
 // node. A write admitted on any weaker evidence could only be left in doubt.
-func (h *Host) HasMajority(s *Shard) bool { return s.Current() && 1+h.Answering(s) >= h.Net.Majority() }
+func (h *Host) HasMajority(s *Replica) bool {
+	return s.Current() && 1+h.Answering(s) >= h.Net.Majority()
+}
 
 // Answering counts the other operators whose replicas can vote, and have just answered.
-func (h *Host) Answering(s *Shard) (count int) {
+func (h *Host) Answering(s *Replica) (count int) {
 	for operator := range h.Operators() {
 		if operator == h.Self.Operator {
 			continue
@@ -136,7 +140,7 @@ func (h *Host) Answering(s *Shard) (count int) {
 }
 
 // Prompt returns the other operators' voting replicas, but for those that answer far more slowly than the best.
-func (h *Host) Prompt(s *Shard) (nodes []wire.NodeID) {
+func (h *Host) Prompt(s *Replica) (nodes []wire.NodeID) {
 	best := silentAfter
 	for operator := range h.Operators() {
 		home := h.Home(operator, s.ID)
@@ -149,15 +153,16 @@ func (h *Host) Prompt(s *Shard) (nodes []wire.NodeID) {
 
 // A gate is a write that waits for a majority.
 type gate struct {
-	shard    *Shard
+	shard    *Replica
 	deadline time.Duration
 	then     func(ok bool)
 }
 
 // AwaitMajority probes a shard's replicas, and calls then when they answer or it gives up.
-func (h *Host) AwaitMajority(s *Shard, then func(ok bool)) {
+func (h *Host) AwaitMajority(s *Replica, then func(ok bool)) {
 	h.ProbeAll(s)
-	if h.gates = append(h.gates, gate{s, h.Now + wire.DeclineAfter, then}); h.probing {
+	h.gates = append(h.gates, gate{s, h.Now + wire.DeclineAfter, then})
+	if h.probing {
 		return
 	}
 	h.probing = true
@@ -172,7 +177,7 @@ func (h *Host) AwaitMajority(s *Shard, then func(ok bool)) {
 }
 
 // ProbeAll probes the nodes that hold a shard.
-func (h *Host) ProbeAll(s *Shard) {
+func (h *Host) ProbeAll(s *Replica) {
 	for operator := range h.Operators() {
 		h.Probe(h.Home(operator, s.ID))
 	}
@@ -190,8 +195,8 @@ func (h *Host) openGates() {
 	}
 }
 
-// Gossip calls visit about once a second for each current replica and each other operator.
-func (h *Host) Gossip(visit func(s *Shard, home wire.NodeID)) {
+// AntiEntropy calls visit about once a second for each current replica and each other operator.
+func (h *Host) AntiEntropy(visit func(s *Replica, home wire.NodeID)) {
 	slice := 0
 	var tick func()
 	tick = func() {

@@ -11,7 +11,7 @@ const askAgain = 100 * time.Millisecond
 // A Poll is a read that waits for a majority.
 type Poll[T any] struct {
 	Tally[T]
-	Shard *Shard
+	Shard *Replica
 	done  func(ok bool)
 }
 
@@ -22,7 +22,7 @@ type Polls[T any] struct {
 
 // Start opens a poll. It calls ask now and at intervals, until Finish or a
 // timeout, after which done says which it was.
-func (ps *Polls[T]) Start(h *Host, s *Shard, ask func(nonce uint64, p *Poll[T]), done func(ok bool)) {
+func (ps *Polls[T]) Start(h *Host, s *Replica, ask func(nonce uint64, p *Poll[T]), done func(ok bool)) {
 	if ps.open == nil {
 		ps.open = map[uint64]*Poll[T]{}
 	}
@@ -44,7 +44,7 @@ func (ps *Polls[T]) Start(h *Host, s *Shard, ask func(nonce uint64, p *Poll[T]),
 }
 
 // Get returns an open poll of the replica that a reply is about, or nil.
-func (ps *Polls[T]) Get(s *Shard, nonce uint64) *Poll[T] {
+func (ps *Polls[T]) Get(s *Replica, nonce uint64) *Poll[T] {
 	if p := ps.open[nonce]; p != nil && p.Shard == s {
 		return p
 	}

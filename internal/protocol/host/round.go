@@ -37,7 +37,8 @@ type outbox struct {
 func (o *outbox) envelope(to wire.NodeID) *wire.Envelope {
 	e := o.index[to]
 	if e == nil {
-		if e = new(wire.Envelope); o.index == nil {
+		e = new(wire.Envelope)
+		if o.index == nil {
 			o.index = map[wire.NodeID]*wire.Envelope{}
 		}
 		o.index[to] = e
@@ -83,33 +84,33 @@ func (h *Host) retract() {
 	}
 }
 
-// Tell queues a message that is not about one shard.
-func (h *Host) Tell(to wire.NodeID, body codec.Value) {
+// SendNode queues a message that is not about one shard.
+func (h *Host) SendNode(to wire.NodeID, body codec.Value) {
 	h.post(&h.round.later, to, wire.Message{Body: body})
 }
 
-// TellNow is Tell for a message that does not depend on this node's disk.
-func (h *Host) TellNow(to wire.NodeID, body codec.Value) {
+// SendUnsynced is SendNode for a message that does not depend on this node's disk.
+func (h *Host) SendUnsynced(to wire.NodeID, body codec.Value) {
 	h.post(&h.round.now, to, wire.Message{Body: body})
 }
 
-// Send queues a message about a shard. A replica with no epoch of its own speaks
+// SendShard queues a message about a shard. A replica with no epoch of its own speaks
 // only within its operator: others would take it for the one that has the epoch.
-func (h *Host) Send(s *Shard, to wire.NodeID, body codec.Value) {
+func (h *Host) SendShard(s *Replica, to wire.NodeID, body codec.Value) {
 	if !s.Erased && (s.Mine != 0 || to.Operator == h.Self.Operator) {
 		h.post(&h.round.later, to, wire.Message{Shard: s.ID, Epochs: s.Epochs, Body: body})
 	}
 }
 
 // SendTo sends to an operator's replica of the shard, but only from one that is current.
-func (h *Host) SendTo(s *Shard, operator uint8, body codec.Value) {
+func (h *Host) SendTo(s *Replica, operator uint8, body codec.Value) {
 	if s.Current() {
-		h.Send(s, h.Home(operator, s.ID), body)
+		h.SendShard(s, h.Home(operator, s.ID), body)
 	}
 }
 
 // Broadcast is SendTo for each operator, this one included, for which wanted holds.
-func (h *Host) Broadcast(s *Shard, wanted func(operator uint8) bool, body codec.Value) {
+func (h *Host) Broadcast(s *Replica, wanted func(operator uint8) bool, body codec.Value) {
 	for operator := range h.Operators() {
 		if wanted(operator) {
 			h.SendTo(s, operator, body)

@@ -8,8 +8,8 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A Shard is this node's replica of one shard. Only the methods of Host change it.
-type Shard struct {
+// A Replica is this node's replica of one shard. Only the methods of Host change it.
+type Replica struct {
 	ID     format.Shard
 	Kind   wire.Kind
 	Mine   format.Epoch // 0 if this replica has none yet, or is outranked
@@ -24,8 +24,8 @@ type Shard struct {
 
 	Inherited format.Epoch // the epoch that the source of the last move here froze in
 
-	Erased bool // its keys are being deleted, and nothing may use it
-	fresh  bool // Mine was claimed by this process, so a catch-up in it owes nothing to the disk's past
+	Erased            bool // its keys are being deleted, and nothing may use it
+	claimedSinceStart bool // Mine was claimed by this process, so a catch-up in it owes nothing to the disk's past
 
 	unsaved *bool // true until the round that took Mine is durable
 
@@ -33,7 +33,7 @@ type Shard struct {
 }
 
 // Code implements codec.Value.
-func (s *Shard) Code(c *codec.Coder) {
+func (s *Replica) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Kind)
 	codec.Uint(c, &s.Mine)
 	s.Epochs.Code(c)
@@ -46,13 +46,13 @@ func (s *Shard) Code(c *codec.Coder) {
 }
 
 // Current reports whether the replica may vote and answer. s may be nil.
-func (s *Shard) Current() bool { return s != nil && s.Kind == wire.Current }
+func (s *Replica) Current() bool { return s != nil && s.Kind == wire.Current }
 
 // Saved reports whether Mine is durable. Gossip of an epoch that a crash undid would come back to outrank the disk.
-func (s *Shard) Saved() bool { return s.unsaved == nil || !*s.unsaved }
+func (s *Replica) Saved() bool { return s.unsaved == nil || !*s.unsaved }
 
 // Shard returns the replica of a shard, or nil.
-func (h *Host) Shard(id format.Shard) *Shard {
+func (h *Host) Shard(id format.Shard) *Replica {
 	if s := h.shards[id]; s != nil && !s.Erased {
 		return s
 	}
@@ -60,10 +60,10 @@ func (h *Host) Shard(id format.Shard) *Shard {
 }
 
 // ShardOf returns the replica that holds a partition or an account, or nil.
-func (h *Host) ShardOf(name [32]byte) *Shard { return h.Shard(h.Net.ShardOf(name)) }
+func (h *Host) ShardOf(name [32]byte) *Replica { return h.Shard(h.Net.ShardOf(name)) }
 
 // Shards visits the node's replicas in order.
-func (h *Host) Shards(visit func(*Shard) bool) {
+func (h *Host) Shards(visit func(*Replica) bool) {
 	for _, s := range h.shards {
 		if s != nil && !s.Erased && !visit(s) {
 			return
@@ -71,7 +71,7 @@ func (h *Host) Shards(visit func(*Shard) bool) {
 	}
 }
 
-func (h *Host) saveShard(s *Shard) {
+func (h *Host) saveShard(s *Replica) {
 	record := *s
 	if s.Mine != 0 && s.leap != 0 {
 		record.become(h.Self.Operator, s.leap)
@@ -81,40 +81,40 @@ func (h *Host) saveShard(s *Shard) {
 }
 
 // AddShard creates an empty replica. It returns nil while an earlier one is being erased.
-func (h *Host) AddShard(id format.Shard) *Shard {
+func (h *Host) AddShard(id format.Shard) *Replica {
 	if h.shards[id] == nil {
-		h.shards[id] = &Shard{ID: id, Kind: wire.Bad, Epochs: slices.Repeat(format.Epochs{format.FirstEpoch}, len(h.Net.Operators))}
+		h.shards[id] = &Replica{ID: id, Kind: wire.Bad, Epochs: slices.Repeat(format.Epochs{format.FirstEpoch}, len(h.Net.Operators))}
 		h.saveShard(h.shards[id])
 	}
 	return h.Shard(id)
 }
 
 // SetKind records how far a replica can be trusted.
-func (h *Host) SetKind(s *Shard, kind wire.Kind) {
+func (h *Host) SetKind(s *Replica, kind wire.Kind) {
 	s.Kind = kind
 	h.saveShard(s)
 }
 
 // ClaimEpoch starts a new life of a replica that is not current. The peers must record it before it votes.
-func (h *Host) ClaimEpoch(s *Shard) {
+func (h *Host) ClaimEpoch(s *Replica) {
 	h.takeEpoch(s, h.drawEpoch(s, 1))
-	s.fresh = true
+	s.claimedSinceStart = true
 }
 
-func (h *Host) drawEpoch(s *Shard, step format.Epoch) format.Epoch {
+func (h *Host) drawEpoch(s *Replica, step format.Epoch) format.Epoch {
 	return (s.Epochs[h.Self.Operator]>>32+step)<<32 | format.Epoch(h.Rand.Uint32())
 }
 
-func (h *Host) takeEpoch(s *Shard, epoch format.Epoch) {
+func (h *Host) takeEpoch(s *Replica, epoch format.Epoch) {
 	s.become(h.Self.Operator, epoch)
 	if h.round.unsaved == nil {
 		h.round.unsaved = new(true)
 	}
-	s.Ticket, s.Heir, s.fresh, s.unsaved = 0, 0, false, h.round.unsaved
+	s.Ticket, s.Heir, s.claimedSinceStart, s.unsaved = 0, 0, false, h.round.unsaved
 	h.saveShard(s)
 }
 
-func (s *Shard) become(operator uint8, epoch format.Epoch) {
+func (s *Replica) become(operator uint8, epoch format.Epoch) {
 	s.Epochs = slices.Clone(s.Epochs)
 	s.Epochs[operator], s.Mine, s.Last, s.leap = epoch, epoch, epoch, 0
 }
@@ -124,7 +124,7 @@ func (s *Shard) become(operator uint8, epoch format.Epoch) {
 //
 // The replica takes the epoch only once it is durable. Placement gossips Mine
 // at any moment, and a leap that a crash undid would come back to outrank it.
-func (h *Host) Leap(s *Shard) format.Epoch {
+func (h *Host) Leap(s *Replica) format.Epoch {
 	if s.leap != 0 {
 		return 0
 	}
@@ -134,26 +134,26 @@ func (h *Host) Leap(s *Shard) format.Epoch {
 }
 
 // Land takes the epoch of a Leap that is durable, and reports whether it still stood.
-func (h *Host) Land(s *Shard, epoch format.Epoch) bool {
+func (h *Host) Land(s *Replica, epoch format.Epoch) bool {
 	if s.Mine == 0 || s.leap != epoch {
 		return false
 	}
 	s.become(h.Self.Operator, epoch)
-	s.fresh = true
+	s.claimedSinceStart = true
 	return true
 }
 
 // DrawTicket readies a replica to inherit.
-func (h *Host) DrawTicket(s *Shard) {
+func (h *Host) DrawTicket(s *Replica) {
 	s.Ticket, s.Heir, s.HeirKind = h.Rand.Uint64()|1, 0, wire.Current
 	h.saveShard(s)
 }
 
-// Bequeath freezes a replica for good, and leaves the very next epoch to the holder of a ticket.
+// FreezeFor freezes a replica for good, and leaves the very next epoch to the holder of a ticket.
 //
 // No peer records that epoch. It must stay this close to one that they did, so
 // that whoever replaces the source, or later the heir, outranks them both.
-func (h *Host) Bequeath(s *Shard, ticket uint64) {
+func (h *Host) FreezeFor(s *Replica, ticket uint64) {
 	if s.Mine != 0 {
 		s.Ticket, s.Heir, s.HeirKind = 0, ticket, s.Kind
 		h.LearnEpoch(s, h.Self.Operator, s.Mine+1)
@@ -161,8 +161,9 @@ func (h *Host) Bequeath(s *Shard, ticket uint64) {
 }
 
 // Inherit ends a move, once all of a source that froze in an epoch is here.
-func (h *Host) Inherit(s *Shard, frozen format.Epoch, kind wire.Kind) {
-	switch kind = max(kind, s.HeirKind); {
+func (h *Host) Inherit(s *Replica, frozen format.Epoch, kind wire.Kind) {
+	kind = max(kind, s.HeirKind)
+	switch {
 	case kind == wire.Bad || s.Epochs[h.Self.Operator] != frozen+1:
 		s.Ticket = 0
 		h.saveShard(s)
@@ -177,7 +178,7 @@ func (h *Host) Inherit(s *Shard, frozen format.Epoch, kind wire.Kind) {
 }
 
 // LearnEpoch raises an operator's epoch. A replica that is outranked stops.
-func (h *Host) LearnEpoch(s *Shard, operator uint8, epoch format.Epoch) {
+func (h *Host) LearnEpoch(s *Replica, operator uint8, epoch format.Epoch) {
 	if epoch <= s.Epochs[operator] {
 		return
 	}
@@ -194,7 +195,7 @@ func (h *Host) LearnEpoch(s *Shard, operator uint8, epoch format.Epoch) {
 
 // LearnEpochs merges the epochs in a message from an operator, and reports
 // whether the sender is in its newest known life.
-func (h *Host) LearnEpochs(s *Shard, from uint8, epochs format.Epochs) bool {
+func (h *Host) LearnEpochs(s *Replica, from uint8, epochs format.Epochs) bool {
 	for operator, epoch := range epochs {
 		h.LearnEpoch(s, uint8(operator), epoch)
 	}
@@ -202,7 +203,7 @@ func (h *Host) LearnEpochs(s *Shard, from uint8, epochs format.Epochs) bool {
 }
 
 // Erase deletes a replica that another node has taken over.
-func (h *Host) Erase(s *Shard) {
+func (h *Host) Erase(s *Replica) {
 	s.Kind, s.Mine, s.Ticket, s.Heir, s.Erased = wire.Bad, 0, 0, 0, true
 	h.saveShard(s)
 	for _, hook := range h.OnErase {
@@ -211,7 +212,7 @@ func (h *Host) Erase(s *Shard) {
 	h.eraseFrom(s, firstShardTable.Key(s.ID))
 }
 
-func (h *Host) eraseFrom(s *Shard, from Key) {
+func (h *Host) eraseFrom(s *Replica, from Key) {
 	const slice = 256
 	h.Background(func() int {
 		table := Table(from.b[0])

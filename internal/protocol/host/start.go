@@ -72,7 +72,8 @@ func (h *Host) Start(witness *wire.DiskStamp) (wire.Kind, error) {
 		return wire.Current, nil
 	}
 	h.Distrust(verdict)
-	if h.record.Previous = 0; witness != nil {
+	h.record.Previous = 0
+	if witness != nil {
 		h.record.Previous = witness.Disk
 	}
 	return verdict, nil
@@ -80,9 +81,10 @@ func (h *Host) Start(witness *wire.DiskStamp) (wire.Kind, error) {
 
 func (h *Host) loadShards() {
 	h.Disk.Scan(tableShard.Key(0), (tableShard + 1).Key(0), func(key, value []byte) bool {
-		s := &Shard{ID: format.Shard(key[1])<<8 | format.Shard(key[2])}
+		s := &Replica{ID: format.Shard(key[1])<<8 | format.Shard(key[2])}
 		MustDecode(value, s)
-		if h.shards[s.ID] = s; s.Erased {
+		h.shards[s.ID] = s
+		if s.Erased {
 			h.eraseFrom(s, firstShardTable.Key(s.ID))
 		}
 		return true
@@ -93,7 +95,7 @@ func (h *Host) loadShards() {
 // and the id are saved in one round, so a second restart cannot launder the disk.
 func (h *Host) Distrust(kind wire.Kind) {
 	for s := range h.Shards {
-		if s.Current() && s.fresh && !h.Trusted {
+		if s.Current() && s.claimedSinceStart && !h.Trusted {
 			continue // it has caught up since the start
 		}
 		s.HeirKind = max(s.HeirKind, kind)

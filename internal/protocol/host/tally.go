@@ -8,7 +8,7 @@ import (
 // A Source is the replica that a message came from.
 type Source struct {
 	wire.NodeID
-	Shard  *Shard        // this node's replica of the same shard
+	Shard  *Replica      // this node's replica of the same shard
 	Epochs format.Epochs // as the sender knew them; already merged into Shard
 }
 
@@ -30,7 +30,7 @@ func (t *Tally[T]) Add(from Source, value T) {
 }
 
 // Get returns an operator's reply, if it has one that counts.
-func (t *Tally[T]) Get(s *Shard, operator uint8) (value T, counts bool) {
+func (t *Tally[T]) Get(s *Replica, operator uint8) (value T, counts bool) {
 	if t.replies == nil || t.replies[operator].epoch < s.Epochs[operator] {
 		return value, false
 	}
@@ -38,7 +38,7 @@ func (t *Tally[T]) Get(s *Shard, operator uint8) (value T, counts bool) {
 }
 
 // Missing is the Broadcast filter for the operators whose reply is still needed.
-func (t *Tally[T]) Missing(s *Shard) func(uint8) bool {
+func (t *Tally[T]) Missing(s *Replica) func(uint8) bool {
 	return func(operator uint8) bool {
 		_, counts := t.Get(s, operator)
 		return !counts
@@ -46,7 +46,7 @@ func (t *Tally[T]) Missing(s *Shard) func(uint8) bool {
 }
 
 // Replies returns the replies that count, in operator order.
-func (t *Tally[T]) Replies(s *Shard) (values []T) {
+func (t *Tally[T]) Replies(s *Replica) (values []T) {
 	for operator := range t.replies {
 		if value, counts := t.Get(s, uint8(operator)); counts {
 			values = append(values, value)
@@ -56,7 +56,7 @@ func (t *Tally[T]) Replies(s *Shard) (values []T) {
 }
 
 // Quorum returns the replies that count if they are a majority's, and otherwise nil.
-func (t *Tally[T]) Quorum(s *Shard) []T {
+func (t *Tally[T]) Quorum(s *Replica) []T {
 	if values := t.Replies(s); len(values) > len(s.Epochs)/2 {
 		return values
 	}

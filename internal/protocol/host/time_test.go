@@ -23,12 +23,13 @@ func TestOnlyHeavyRepairOfACurrentReplicaIsLagging(t *testing.T) {
 		h := new(Host)
 		for range 100 {
 			h.Advance(h.Now + 10*time.Millisecond)
-			h.Repaired(&Shard{Kind: c.kind, Mine: 1}, c.entries)
+			h.Repaired(&Replica{Kind: c.kind, Mine: 1}, c.entries)
 		}
 		if h.Lagging() != c.lags {
 			t.Errorf("%s: lagging is %v", name, h.Lagging())
 		}
-		if h.Advance(h.Now + 2*lagsOver); h.Lagging() {
+		h.Advance(h.Now + 2*lagsOver)
+		if h.Lagging() {
 			t.Errorf("%s: it still turns clients away after the repair", name)
 		}
 	}

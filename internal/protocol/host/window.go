@@ -50,7 +50,8 @@ func (w *Window) fill() {
 		next := w.queue[0]
 		w.queue[0], w.queue = waiting{}, w.queue[1:]
 		s := next.slot
-		if s.queued = false; !next.ask() {
+		s.queued = false
+		if !next.ask() {
 			continue
 		}
 		s.open = true

@@ -21,7 +21,7 @@ type intake struct {
 }
 
 type group struct {
-	shard   *host.Shard
+	shard   *host.Replica
 	notes   []format.Note
 	callers []host.Caller
 	used    uint64 // of the mailbox, with these notes; 0 until looked up
@@ -36,8 +36,8 @@ func (l *Lanes) Young() int { return l.young + l.intake.bytes }
 // Admit takes notes into this node's lanes, or declines them. Each is answered once.
 func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, notes []format.Note) {
 	var full, unready []format.Note
-	var checked *host.Shard
-	waiting := map[*host.Shard]*[]format.Note{}
+	var checked *host.Replica
+	waiting := map[*host.Replica]*[]format.Note{}
 	for i := range notes {
 		n := &notes[i]
 		switch s := l.h.ShardOf(n.To); {
@@ -50,7 +50,8 @@ func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, notes []format.
 			*waiting[s] = append(*waiting[s], *n)
 			l.load += n.Size()
 		default:
-			if checked = s; !l.take(s, caller, sender, n) {
+			checked = s
+			if !l.take(s, caller, sender, n) {
 				full = append(full, *n)
 			}
 		}
@@ -71,10 +72,11 @@ func (l *Lanes) noRoom() *wire.Problem {
 }
 
 // hold returns a list of notes that will be admitted once the shard's majority answers.
-func (l *Lanes) hold(s *host.Shard, caller host.Caller, sender format.TokenID) *[]format.Note {
+func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID) *[]format.Note {
 	notes := new([]format.Note)
 	l.h.AwaitMajority(s, func(ok bool) {
-		if l.load -= format.SizeOf(*notes); ok {
+		l.load -= format.SizeOf(*notes)
+		if ok {
 			l.Admit(caller, sender, *notes)
 		} else {
 			l.h.ReplyNow(caller, host.NoMajority().About(*notes))
@@ -83,7 +85,7 @@ func (l *Lanes) hold(s *host.Shard, caller host.Caller, sender format.TokenID) *
 	return notes
 }
 
-func (l *Lanes) take(s *host.Shard, caller host.Caller, sender format.TokenID, n *format.Note) bool {
+func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID, n *format.Note) bool {
 	in := &l.intake
 	g := in.index[n.To]
 	if g == nil {
@@ -128,7 +130,8 @@ func (l *Lanes) appendAdmitted() {
 			if i < 0 {
 				i, open = len(open), append(open, &batch{route: slices.Clone(route)})
 			}
-			if open[i].add(run, g.shard, g.callers[:count], bytes); open[i].full() {
+			open[i].add(run, g.shard, g.callers[:count], bytes)
+			if open[i].full() {
 				l.send(open[i])
 				open = slices.Delete(open, i, i+1)
 			}
@@ -150,7 +153,7 @@ func runLength(notes []format.Note) (count, bytes int) {
 }
 
 // route appends the nodes that can vote in a shard. The others catch up by repair.
-func (l *Lanes) route(nodes []wire.NodeID, s *host.Shard) []wire.NodeID {
+func (l *Lanes) route(nodes []wire.NodeID, s *host.Replica) []wire.NodeID {
 	for operator := range l.h.Operators() {
 		if home := l.h.Home(operator, s.ID); l.h.Votes(home, s.ID) {
 			nodes = append(nodes, home)

@@ -42,11 +42,11 @@ type Lanes struct {
 }
 
 type shardLanes struct {
-	*host.Shard
-	names    []format.Lane                 // of the lanes, so that a search touches none of them
-	lanes    []*lane                       // in the order of their names
-	told     host.Tally[[]format.Position] // each operator's latest durable lengths, this one's included
-	barriers []uint64                      // nonces of the surveys that wait for entries
+	*host.Replica
+	names       []format.Lane                 // of the lanes, so that a search touches none of them
+	lanes       []*lane                       // in the order of their names
+	peerLengths host.Tally[[]format.Position] // each operator's latest durable lengths, this one's included
+	barriers    []uint64                      // nonces of the surveys that wait for entries
 }
 
 type lane struct {
@@ -68,16 +68,16 @@ func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 		h: h, boxes: boxes, shards: make([]*shardLanes, h.Net.Shards), batches: map[uint64]*batch{}, untaken: map[uint64]untaken{},
 		pulls: host.Window{Host: h, Size: 64},
 	}
-	h.OnErase = append(h.OnErase, func(s *host.Shard) { l.shards[s.ID] = nil })
-	h.Gossip(l.gossip)
+	h.OnErase = append(h.OnErase, func(s *host.Replica) { l.shards[s.ID] = nil })
+	h.AntiEntropy(l.gossip)
 	return l
 }
 
-func (l *Lanes) of(s *host.Shard) *shardLanes {
-	if sl := l.shards[s.ID]; sl != nil && sl.Shard == s {
+func (l *Lanes) of(s *host.Replica) *shardLanes {
+	if sl := l.shards[s.ID]; sl != nil && sl.Replica == s {
 		return sl
 	}
-	sl := &shardLanes{Shard: s}
+	sl := &shardLanes{Replica: s}
 	if !s.Erased {
 		l.h.Disk.ScanAll(host.TableLane.Key(s.ID), func(_, value []byte) {
 			var p format.Position
@@ -104,14 +104,15 @@ func (sl *shardLanes) lane(name format.Lane) *lane {
 func (ln *lane) end() format.Position { return format.Position{Lane: ln.name, Seq: ln.length} }
 
 func (l *Lanes) grow(ln *lane, length uint64) {
-	if ln.length = length; !ln.dirty {
+	ln.length = length
+	if !ln.dirty {
 		ln.dirty = true
 		l.dirty = append(l.dirty, ln)
 	}
 }
 
 // Lengths returns how much of each of a shard's lanes this replica holds.
-func (l *Lanes) Lengths(s *host.Shard) []format.Position {
+func (l *Lanes) Lengths(s *host.Replica) []format.Position {
 	lanes := l.of(s).lanes
 	lengths := make([]format.Position, 0, len(lanes))
 	for _, ln := range lanes {
@@ -132,7 +133,7 @@ func lengthIn(lengths []format.Position, name format.Lane) uint64 {
 }
 
 // Holds reports whether this replica's lanes reach all the positions.
-func (l *Lanes) Holds(s *host.Shard, positions ...format.Position) bool {
+func (l *Lanes) Holds(s *host.Replica, positions ...format.Position) bool {
 	sl := l.of(s)
 	for _, p := range positions {
 		if i, found := sl.find(p.Lane); !found || sl.lanes[i].length < p.Seq {
@@ -143,15 +144,16 @@ func (l *Lanes) Holds(s *host.Shard, positions ...format.Position) bool {
 }
 
 // Stable reports whether an entry that this replica holds is known to be on a majority.
-func (l *Lanes) Stable(s *host.Shard, p format.Position) bool {
+func (l *Lanes) Stable(s *host.Replica, p format.Position) bool {
 	sl := l.of(s)
 	ln := sl.lane(p.Lane)
 	if p.Seq > ln.stable {
 		var held []uint64
-		for _, lengths := range sl.told.Replies(s) {
+		for _, lengths := range sl.peerLengths.Replies(s) {
 			held = append(held, lengthIn(lengths, p.Lane))
 		}
-		if slices.Sort(held); len(held) >= l.h.Net.Majority() {
+		slices.Sort(held)
+		if len(held) >= l.h.Net.Majority() {
 			ln.stable = max(ln.stable, held[len(held)-l.h.Net.Majority()])
 		}
 	}
@@ -163,11 +165,13 @@ func (l *Lanes) Pending() bool { return len(l.intake.groups) > 0 || l.repaired }
 
 // Flush ends the round: it appends the admitted notes, signs for repaired batches, and saves the lengths.
 func (l *Lanes) Flush() {
-	if l.appendAdmitted(); l.repaired {
+	l.appendAdmitted()
+	if l.repaired {
 		l.unsigned, l.repaired = slices.DeleteFunc(l.unsigned, l.confirm), false
 	}
 	for _, ln := range l.dirty {
-		if ln.dirty = false; !ln.shard.Erased {
+		ln.dirty = false
+		if !ln.shard.Erased {
 			end := ln.end()
 			l.h.Disk.Save(host.TableLane.Key(ln.shard.ID).Lane(ln.name), &end)
 		}

@@ -20,14 +20,14 @@ const (
 type batch struct {
 	wire.Append
 	route   []wire.NodeID
-	shards  []*host.Shard // by run
-	callers []host.Caller // by note
+	shards  []*host.Replica // by run
+	callers []host.Caller   // by note
 	bytes   int
 	tree    format.Tree
 	held    []*wire.Held // by operator
 }
 
-func (b *batch) add(run format.Run, s *host.Shard, callers []host.Caller, bytes int) {
+func (b *batch) add(run format.Run, s *host.Replica, callers []host.Caller, bytes int) {
 	b.Runs, b.shards = append(b.Runs, run), append(b.shards, s)
 	b.callers, b.bytes = append(b.callers, callers...), b.bytes+bytes
 }
@@ -73,7 +73,8 @@ type untaken struct{ nodes, bytes int }
 
 func (l *Lanes) taken(id uint64, nodes int) {
 	u := l.untaken[id]
-	if u.nodes -= nodes; u.nodes > 0 {
+	u.nodes -= nodes
+	if u.nodes > 0 {
 		l.untaken[id] = u
 		return
 	}
@@ -84,7 +85,7 @@ func (l *Lanes) taken(id uint64, nodes int) {
 func (l *Lanes) offer(b *batch) {
 	for _, node := range b.route {
 		if !b.counts(node.Operator) && !l.h.Silent(node) {
-			l.h.Tell(node, &b.Append)
+			l.h.SendNode(node, &b.Append)
 		}
 	}
 }
@@ -94,13 +95,13 @@ type confirmation struct {
 	from   wire.NodeID
 	id     uint64
 	root   format.Hash
-	shards []*host.Shard
+	shards []*host.Replica
 	ends   []format.Position
 }
 
 // OnAppend stores the runs that come next in their lanes, and signs for the batch if it holds them all.
 func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
-	c := confirmation{from, m.ID, m.Root, make([]*host.Shard, len(m.Runs)), make([]format.Position, len(m.Runs))}
+	c := confirmation{from, m.ID, m.Root, make([]*host.Replica, len(m.Runs)), make([]format.Position, len(m.Runs))}
 	for i := range m.Runs {
 		r := &m.Runs[i]
 		s := l.h.ShardOf(r.Mailbox())
@@ -137,7 +138,7 @@ func (l *Lanes) confirm(c confirmation) bool {
 		m.Epochs[i] = s.Epochs
 	}
 	l.h.Attest(&m.Attestation, nil, format.HeldStatement(l.h.Net, c.root))
-	l.h.Tell(c.from, m)
+	l.h.SendNode(c.from, m)
 	return true
 }
 

@@ -14,16 +14,16 @@ import (
 const pullDelay = 20 * time.Millisecond
 
 // gossip surveys a peer that is not known to hold exactly what this replica does.
-func (l *Lanes) gossip(s *host.Shard, home wire.NodeID) {
+func (l *Lanes) gossip(s *host.Replica, home wire.NodeID) {
 	if lengths, differs := l.of(s).unlike(home.Operator); differs && l.h.Reach(home) {
-		l.h.Send(s, home, &wire.Survey{Lengths: wire.Lengths{Lanes: lengths}})
+		l.h.SendShard(s, home, &wire.Survey{Lengths: wire.Lengths{Lanes: lengths}})
 	}
 }
 
 // OnSurvey answers with this replica's lengths.
 func (l *Lanes) OnSurvey(from host.Source, m *wire.Survey) {
 	l.compare(from, m.Lanes)
-	l.h.Send(from.Shard, from.NodeID, &wire.Lengths{Nonce: m.Nonce, Lanes: l.of(from.Shard).answer(from.Operator, m.Lanes)})
+	l.h.SendShard(from.Shard, from.NodeID, &wire.Lengths{Nonce: m.Nonce, Lanes: l.of(from.Shard).answer(from.Operator, m.Lanes)})
 }
 
 // OnLengths takes the answer to a survey.
@@ -44,7 +44,7 @@ func (l *Lanes) compare(from host.Source, lengths []format.Position) {
 
 // Want fetches the entries up to these positions from a node that holds them.
 // If the node fails first, the caller must ask again.
-func (l *Lanes) Want(s *host.Shard, from wire.NodeID, positions ...format.Position) {
+func (l *Lanes) Want(s *host.Replica, from wire.NodeID, positions ...format.Position) {
 	sl := l.of(s)
 	for _, p := range positions {
 		ln := sl.lane(p.Lane)
@@ -64,7 +64,7 @@ func (l *Lanes) pull(ln *lane) {
 		if ln.length >= ln.wanted || l.Space == Critical || !l.h.Reach(ln.source) {
 			return false
 		}
-		l.h.Send(ln.shard.Shard, ln.source, &wire.AskRuns{After: ln.end()})
+		l.h.SendShard(ln.shard.Replica, ln.source, &wire.AskRuns{After: ln.end()})
 		return true
 	})
 }
@@ -89,7 +89,7 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 			cost += servingCost(&r.Run)
 			return true
 		})
-		l.h.Send(s, from.NodeID, page)
+		l.h.SendShard(s, from.NodeID, page)
 		return cost
 	})
 }
@@ -99,7 +99,7 @@ func servingCost(r *format.Run) int { return r.Size()/3 + host.KeyCost }
 
 // fitWindow keeps about the same work asked for, however small the pages. A wiped replica needs
 // a page of every lane of every past epoch, and few at a time would take thousands of round trips.
-func (l *Lanes) fitWindow(s *host.Shard, page *wire.Runs) {
+func (l *Lanes) fitWindow(s *host.Replica, page *wire.Runs) {
 	const work, fewest, most = 16 * host.RoundBudget, 64, 1024
 	cost := host.KeyCost
 	for i := range page.Runs {
@@ -131,14 +131,15 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 		l.repaired = true
 	}
 	l.fitWindow(from.Shard, m)
-	if l.pulls.Done(&ln.slot); grows {
+	l.pulls.Done(&ln.slot)
+	if grows {
 		l.pull(ln)
 	}
 }
 
 // Barrier calls done once this replica holds every entry that a majority held
 // when it was called, and knows which of them are on a majority.
-func (l *Lanes) Barrier(s *host.Shard, done func(ok bool)) {
+func (l *Lanes) Barrier(s *host.Replica, done func(ok bool)) {
 	sl := l.of(s)
 	l.surveys.Start(l.h, s, func(nonce uint64, p *host.Poll[[]format.Position]) {
 		if !slices.Contains(sl.barriers, nonce) {
@@ -157,13 +158,13 @@ func (l *Lanes) checkBarriers(sl *shardLanes) {
 	}
 	var passed []uint64
 	sl.barriers = slices.DeleteFunc(sl.barriers, func(nonce uint64) bool {
-		p := l.surveys.Get(sl.Shard, nonce)
+		p := l.surveys.Get(sl.Replica, nonce)
 		if p == nil {
 			return true
 		}
 		covered := 0
-		for _, lengths := range p.Replies(sl.Shard) {
-			if l.Holds(sl.Shard, lengths...) {
+		for _, lengths := range p.Replies(sl.Replica) {
+			if l.Holds(sl.Replica, lengths...) {
 				covered++
 			}
 		}

@@ -56,7 +56,8 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 	c.shard, c.from = c.shard+stepShards, format.Address{}
 	b.h.Disk.Scan(from, host.TableMailbox.Key(c.shard), func(key, value []byte) bool {
 		address := format.Address(host.FirstName(key))
-		if room--; room < 0 {
+		room--
+		if room < 0 {
 			c.shard, c.from = b.h.Net.ShardOf(address), address
 			return false
 		}
@@ -65,7 +66,8 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 		found = append(found, Depth{address, u.Notes})
 		return true
 	})
-	if wrapped = int(c.shard) >= b.h.Net.Shards; wrapped {
+	wrapped = int(c.shard) >= b.h.Net.Shards
+	if wrapped {
 		c.shard = 0
 	}
 	c.Fullest = Fullest(found)
@@ -74,8 +76,9 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 
 // fullestFresh samples the mailboxes whose notes are too new to be counted on disk.
 func (b *Boxes) fullestFresh() (found []Depth) {
-	for mailbox, box := range b.fresh.boxes {
-		if found = append(found, Depth{mailbox, box.notes}); len(found) == stepMailboxes {
+	for mailbox, box := range b.unfiled.boxes {
+		found = append(found, Depth{mailbox, box.notes})
+		if len(found) == stepMailboxes {
 			break
 		}
 	}

@@ -15,7 +15,7 @@ import (
 type Boxes struct {
 	h        *host.Host
 	arrivals host.Count // numbers the runs in the order that they reached this node
-	fresh    fresh
+	unfiled  unfiled
 	quota    quota
 	deepest  struct {
 		mailbox format.Address
@@ -34,7 +34,7 @@ func New(h *host.Host, quota uint64) *Boxes {
 	b := &Boxes{h: h}
 	b.quota.limit = quota
 	h.Disk.Load(host.TableArrivals.Key(0), &b.arrivals)
-	b.fresh.boxes, b.fresh.lanes = map[format.Address]*freshBox{}, make([][]freshLane, h.Net.Shards)
+	b.unfiled.boxes, b.unfiled.lanes = map[format.Address]*unfiledBox{}, make([][]unfiledLane, h.Net.Shards)
 	return b
 }
 
@@ -80,7 +80,7 @@ func entryKey(shard format.Shard, p format.Position) host.Key {
 // Usage returns what a mailbox holds.
 func (b *Boxes) Usage(mailbox format.Address) Usage {
 	u := b.filed(mailbox)
-	if box := b.fresh.boxes[mailbox]; box != nil {
+	if box := b.unfiled.boxes[mailbox]; box != nil {
 		if u.Notes == 0 {
 			u.Front = box.queue[0].order
 		}
@@ -90,19 +90,20 @@ func (b *Boxes) Usage(mailbox format.Address) Usage {
 }
 
 func (b *Boxes) filed(mailbox format.Address) Usage {
-	box := b.fresh.boxes[mailbox]
+	box := b.unfiled.boxes[mailbox]
 	if box != nil && box.filed != nil {
 		return *box.filed
 	}
 	stored := new(Usage)
-	if b.h.Disk.Load(b.key(host.TableMailbox, mailbox), stored); box != nil {
+	b.h.Disk.Load(b.key(host.TableMailbox, mailbox), stored)
+	if box != nil {
 		box.filed = stored
 	}
 	return *stored
 }
 
 func (b *Boxes) setUsage(mailbox format.Address, u Usage, first bool) {
-	if box := b.fresh.boxes[mailbox]; box != nil {
+	if box := b.unfiled.boxes[mailbox]; box != nil {
 		box.filed = nil
 	}
 	switch key := b.key(host.TableMailbox, mailbox); {
@@ -149,7 +150,7 @@ func (b *Boxes) load(at slot) *Stored {
 // Find returns a mailbox's run at a position.
 func (b *Boxes) Find(mailbox format.Address, p format.Position) (r Stored, found bool) {
 	shard := b.h.Net.ShardOf(mailbox)
-	if m, found := b.fresh.find(shard, p); found {
+	if m, found := b.unfiled.find(shard, p); found {
 		return Stored{*m.run(), m.arrival()}, m.run().Mailbox() == mailbox
 	}
 	var at slot
@@ -162,19 +163,19 @@ func (b *Boxes) Find(mailbox format.Address, p format.Position) (r Stored, found
 // ScanLane visits the runs that a lane still holds past a position, until visit returns false.
 func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*Stored) bool) {
 	after.Seq++
-	more, fresh := true, queue(nil)
-	if q := b.fresh.lane(shard, after.Lane); q != nil {
-		fresh = q.from(after.Seq)
+	more, unfiled := true, queue(nil)
+	if q := b.unfiled.lane(shard, after.Lane); q != nil {
+		unfiled = q.from(after.Seq)
 	}
 	b.h.Disk.Scan(entryKey(shard, after), host.TableEntry.Key(shard).Lane(after.Lane).End(), func(key, value []byte) bool {
 		var at slot
 		host.MustDecode(value, &at)
-		later := fresh.from(host.LastUint(key))
-		more, fresh = fresh[:len(fresh)-len(later)].visit(visit) && visit(b.load(at)), later
+		later := unfiled.from(host.LastUint(key))
+		more, unfiled = unfiled[:len(unfiled)-len(later)].visit(visit) && visit(b.load(at)), later
 		return more
 	})
 	if more {
-		fresh.visit(visit)
+		unfiled.visit(visit)
 	}
 }
 
@@ -189,7 +190,7 @@ func (b *Boxes) Scan(mailbox format.Address, from, to uint64, visit func(*Stored
 			return more
 		})
 	}
-	if box := b.fresh.boxes[mailbox]; more && box != nil {
+	if box := b.unfiled.boxes[mailbox]; more && box != nil {
 		box.from(from).visit(func(r *Stored) bool { return r.Arrival < to && visit(r) })
 	}
 }
@@ -207,11 +208,11 @@ func (r *Stored) Ref() Ref { return Ref{r.Position, r.Arrival, uint64(len(r.Note
 // Remove deletes runs that are held and wholly consumed. No run that stays arrived before front.
 func (b *Boxes) Remove(mailbox format.Address, refs []Ref, front uint64) {
 	refs = slices.DeleteFunc(refs, func(r Ref) bool {
-		m, fresh := b.fresh.find(b.h.Net.ShardOf(mailbox), r.Position)
-		if fresh {
+		m, unfiled := b.unfiled.find(b.h.Net.ShardOf(mailbox), r.Position)
+		if unfiled {
 			b.drop(m)
 		}
-		return fresh
+		return unfiled
 	})
 	if len(refs) == 0 && front == 0 {
 		return

@@ -54,7 +54,7 @@ type route struct{ from, to format.Address }
 // pending is a committed transition with outputs to deliver. The notes stay on disk.
 type pending struct {
 	source
-	shard   *host.Shard
+	shard   *host.Replica
 	due     time.Duration
 	pause   time.Duration
 	blocked []format.Address // the recipient of each output that was last refused for room
@@ -132,7 +132,7 @@ func (o *Outputs) Admits(t *format.Transition) *wire.Problem {
 }
 
 // Committed starts the delivery of a transition's outputs.
-func (o *Outputs) Committed(s *host.Shard, partition format.Address, number uint64, outputs []format.Note, owner bool) {
+func (o *Outputs) Committed(s *host.Replica, partition format.Address, number uint64, outputs []format.Note, owner bool) {
 	if len(outputs) == 0 {
 		return
 	}
@@ -142,7 +142,8 @@ func (o *Outputs) Committed(s *host.Shard, partition format.Address, number uint
 		return
 	}
 	p.due = o.h.Now + o.standbyTime(p)
-	if o.recent = append(o.recent, p.source); len(o.recent) == 1 {
+	o.recent = append(o.recent, p.source)
+	if len(o.recent) == 1 {
 		o.h.After(usualWait, o.watchRecent)
 	}
 }
@@ -158,7 +159,7 @@ func (o *Outputs) watchRecent() {
 	o.recent = o.recent[:0]
 }
 
-func (o *Outputs) track(s *host.Shard, at source) *pending {
+func (o *Outputs) track(s *host.Replica, at source) *pending {
 	if old := o.pending[at]; old != nil { // of a replica since erased
 		o.forget(old)
 	}
@@ -175,7 +176,8 @@ func (o *Outputs) forget(p *pending) {
 }
 
 func add[K comparable](counts map[K]int, key K, n int) {
-	if counts[key] += n; counts[key] == 0 {
+	counts[key] += n
+	if counts[key] == 0 {
 		delete(counts, key)
 	}
 }
@@ -236,7 +238,8 @@ func (o *Outputs) OnReply(r *wire.Reply) {
 		}
 		a.unanswered -= len(m.Notes)
 	case *wire.Problem:
-		if a.unanswered -= len(m.Notes); m.Reason == wire.MailboxFull {
+		a.unanswered -= len(m.Notes)
+		if m.Reason == wire.MailboxFull {
 			a.full = append(a.full, m.Notes...)
 		}
 	}
@@ -253,14 +256,16 @@ func (o *Outputs) settle(ticket uint64) {
 	}
 	delete(o.attempts, ticket)
 	p := a.pending
-	if o.sending -= a.bytes; o.pending[p.source] != p {
+	o.sending -= a.bytes
+	if o.pending[p.source] != p {
 		return
 	}
 	left := o.strike(p, func(n format.Note) bool { return a.saved[n.ID] })
 	news := &wire.Delivered{OfChain: wire.OfChain{Partition: p.partition}, Number: p.number}
 	var blocked []format.Address
 	for _, n := range left {
-		if news.Waiting = append(news.Waiting, n.Stamp.Index); slices.Contains(a.full, n.ID) {
+		news.Waiting = append(news.Waiting, n.Stamp.Index)
+		if slices.Contains(a.full, n.ID) {
 			blocked = append(blocked, n.To)
 		}
 	}

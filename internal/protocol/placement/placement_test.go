@@ -39,7 +39,8 @@ func TestOneMoreNodeMovesLittle(t *testing.T) {
 				moved++
 			}
 		}
-		if before = after; moved > shards/count+shards/8 {
+		before = after
+		if moved > shards/count+shards/8 {
 			t.Errorf("node %d moves %d shards", count, moved)
 		}
 	}
@@ -63,14 +64,16 @@ func TestMergeInAnyOrder(t *testing.T) {
 		one, other := NewTable(3), NewTable(3)
 		taken := one.Merge(news)
 		random.Shuffle(len(news), func(i, j int) { news[i], news[j] = news[j], news[i] })
-		if other.Merge(news); !slices.Equal(one, other) {
+		other.Merge(news)
+		if !slices.Equal(one, other) {
 			t.Fatalf("%v gave both %v and %v", news, one, other)
 		}
 		if again := one.Merge(news); len(again) > 0 {
 			t.Fatalf("%v would be gossiped for ever", again)
 		}
 		listener := NewTable(3)
-		if listener.Merge(taken); !slices.Equal(listener, one) {
+		listener.Merge(taken)
+		if !slices.Equal(listener, one) {
 			t.Fatalf("passing on %v does not give %v", taken, one)
 		}
 	}

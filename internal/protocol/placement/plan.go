@@ -28,7 +28,7 @@ type Member struct {
 
 // Replicas is the part of the protocol that a Planner steers.
 type Replicas interface {
-	Shard(format.Shard) *host.Shard
+	Shard(format.Shard) *host.Replica
 	Place(format.Shard, catchup.Order)
 	Outrank(format.Shard, format.Epoch)
 	Erase(format.Shard)
@@ -89,7 +89,7 @@ func (p *Planner) Settled() bool {
 type move struct{ source uint32 }
 
 // over reports whether a move is done, or no longer wanted, or can only go on as a catch-up.
-func (p *Planner) over(members map[uint32]Member, id format.Shard, s *host.Shard, m *move) bool {
+func (p *Planner) over(members map[uint32]Member, id format.Shard, s *host.Replica, m *move) bool {
 	if _, lives := members[m.source]; !lives || s.Current() || p.Table[id].Node != m.source {
 		return true
 	}
@@ -98,10 +98,10 @@ func (p *Planner) over(members map[uint32]Member, id format.Shard, s *host.Shard
 }
 
 // promised reports whether a source may have frozen for this replica, which alone can then go on without peers.
-func promised(s *host.Shard) bool { return s != nil && s.Ticket != 0 }
+func promised(s *host.Replica) bool { return s != nil && s.Ticket != 0 }
 
 // speaksFor reports whether a replica's epoch is news, and not just the claim of a leftover that was restarted.
-func (p *Planner) speaksFor(id format.Shard, s *host.Shard) bool {
+func (p *Planner) speaksFor(id format.Shard, s *host.Replica) bool {
 	return s.Current() || p.holds(id) || p.wanted[id] == p.Self || s.Inherited != 0 && s.Inherited >= p.Table[id].Epoch
 }
 
@@ -128,12 +128,14 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 		if !known {
 			since = now
 		}
-		if silent[held.Node] = since; now-since < p.Grace {
+		silent[held.Node] = since
+		if now-since < p.Grace {
 			nodes[held.Node] = true
 		}
 	}
 	sorted := slices.Sorted(maps.Keys(nodes))
-	if p.silent = silent; len(sorted) == 0 { // all retire, so none can
+	p.silent = silent
+	if len(sorted) == 0 { // all retire, so none can
 		sorted = slices.Sorted(maps.Keys(members))
 	}
 	if !slices.Equal(sorted, p.nodes) {
@@ -141,7 +143,7 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 	}
 }
 
-func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.Shard, s *host.Shard) catchup.Order {
+func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.Shard, s *host.Replica) catchup.Order {
 	held := p.Table[id]
 	hold := catchup.Order{Hold: true, Once: true}
 	if m := p.moving[id]; m != nil {
@@ -172,7 +174,7 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 }
 
 // awaitsRival reports whether an epoch that the table has yet to hear of has just outranked this node.
-func (p *Planner) awaitsRival(now time.Duration, id format.Shard, s *host.Shard) bool {
+func (p *Planner) awaitsRival(now time.Duration, id format.Shard, s *host.Replica) bool {
 	if s == nil || s.Mine != 0 || s.Epochs[p.Operator] <= p.Table[id].Epoch {
 		delete(p.outranked, id)
 		return false

@@ -19,11 +19,11 @@ type bench struct {
 	Planner
 	now     time.Duration
 	members map[uint32]Member
-	shards  [testShards]*host.Shard
+	shards  [testShards]*host.Replica
 	orders  [testShards]catchup.Order
 }
 
-func (b *bench) Shard(id format.Shard) *host.Shard      { return b.shards[id] }
+func (b *bench) Shard(id format.Shard) *host.Replica    { return b.shards[id] }
 func (b *bench) Place(id format.Shard, o catchup.Order) { b.orders[id] = o }
 func (b *bench) Erase(id format.Shard)                  { b.shards[id] = nil }
 
@@ -34,14 +34,15 @@ func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
 }
 
 func (b *bench) becomeCurrent(id format.Shard, epoch format.Epoch) {
-	b.shards[id] = &host.Shard{ID: id, Kind: wire.Current, Mine: epoch, Epochs: format.Epochs{epoch}}
+	b.shards[id] = &host.Replica{ID: id, Kind: wire.Current, Mine: epoch, Epochs: format.Epochs{epoch}}
 }
 
 // newBench returns node self of an operator that was founded with some nodes, all alive.
 func newBench(t *testing.T, self uint32, founders int) *bench {
 	b := &bench{T: t, Planner: Planner{Self: self, Grace: DefaultGrace, Table: First(testShards, founders)}, members: map[uint32]Member{self: {}}}
 	for _, held := range b.Table {
-		if b.members[held.Node] = (Member{}); held.Node == self {
+		b.members[held.Node] = (Member{})
+		if held.Node == self {
 			b.becomeCurrent(held.Shard, held.Epoch)
 		}
 	}
@@ -110,7 +111,8 @@ func TestAMoveWaitsWhileItsSourceCatchesUp(t *testing.T) {
 	b.after(settle)
 	id := b.ordered(moved)[0]
 	b.Table.Merge(Holdings{{id, format.FirstEpoch + 1, 0, false}})
-	if b.after(time.Second); b.orders[id].Hold {
+	b.after(time.Second)
+	if b.orders[id].Hold {
 		t.Fatal("it goes on freezing a source that has lost its disk")
 	}
 }
@@ -123,12 +125,14 @@ func TestARetiringNodeKeepsEachShardUntilItsHeirIsCurrent(t *testing.T) {
 	b.expect("with no heir", held, own)
 	claim := Holding{own[0], format.FirstEpoch + 1, 1, false}
 	b.Table.Merge(Holdings{claim})
-	if b.after(time.Second); b.shards[own[0]] == nil || b.shards[own[0]].Current() {
+	b.after(time.Second)
+	if b.shards[own[0]] == nil || b.shards[own[0]].Current() {
 		t.Fatal("a claimed shard must stop voting, and stay on the disk")
 	}
 	claim.Current = true
 	b.Table.Merge(Holdings{claim})
-	if b.after(time.Second); b.shards[own[0]] != nil {
+	b.after(time.Second)
+	if b.shards[own[0]] != nil {
 		t.Fatal("it kept a shard that has moved")
 	}
 	b.expect("after one move", held, own[1:])

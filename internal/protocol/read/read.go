@@ -41,7 +41,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, chains *chain.Ch
 }
 
 // onEpoch ends the fetches that wait on a shard that has moved away, where no note will arrive.
-func (rs *Reads) onEpoch(s *host.Shard, operator uint8) {
+func (rs *Reads) onEpoch(s *host.Replica, operator uint8) {
 	if rs.h.Others(operator) {
 		return
 	}
@@ -69,7 +69,7 @@ func (rs *Reads) orDecline(caller host.Caller, then func()) func(bool) {
 type fetch struct {
 	*Reads
 	wire.Fetch
-	shard   *host.Shard
+	shard   *host.Replica
 	caller  host.Caller
 	mailbox format.Address
 	began   time.Duration
@@ -77,7 +77,7 @@ type fetch struct {
 }
 
 // Fetch replies with the next page of a mailbox.
-func (rs *Reads) Fetch(s *host.Shard, caller host.Caller, mailbox format.Address, m *wire.Fetch) {
+func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, mailbox format.Address, m *wire.Fetch) {
 	f := &fetch{Reads: rs, Fetch: *m, shard: s, caller: caller, mailbox: mailbox, began: rs.h.Now, pause: stableAfter}
 	if f.Cursor.Session != f.session() {
 		f.Cursor = wire.Cursor{}
@@ -142,7 +142,8 @@ func (f *fetch) page() (page *wire.Page, blocked bool) {
 	consumed, bytes, runs := f.chains.Consumed(f.shard, f.mailbox), 0, 0
 	f.boxes.Scan(f.mailbox, f.Cursor.Next, f.Cursor.End, func(r *mailbox.Stored) bool {
 		blocked = !f.lanes.Stable(f.shard, r.Position)
-		if page.More = blocked || bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns; page.More {
+		page.More = blocked || bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns
+		if page.More {
 			page.Cursor.Next = r.Arrival
 			return false
 		}
@@ -156,7 +157,8 @@ func (f *fetch) page() (page *wire.Page, blocked bool) {
 		}
 		return true
 	})
-	if f.built += bytes; blocked && f.Wait { // a follower's next pass may as well take in all that has come by then
+	f.built += bytes
+	if blocked && f.Wait { // a follower's next pass may as well take in all that has come by then
 		page.Cursor.End = page.Cursor.Next
 	}
 	if len(page.Runs) < runs {
@@ -176,7 +178,8 @@ func (f *fetch) park(page *wire.Page) bool {
 	f.h.After(left, func() {
 		parked := f.parked[f.mailbox]
 		if i := slices.Index(parked, f); i >= 0 {
-			if f.parked[f.mailbox] = slices.Delete(parked, i, i+1); len(parked) == 1 {
+			f.parked[f.mailbox] = slices.Delete(parked, i, i+1)
+			if len(parked) == 1 {
 				delete(f.parked, f.mailbox)
 			}
 			f.h.Reply(f.caller, page)
@@ -200,14 +203,14 @@ func (rs *Reads) OnArrival(mailbox format.Address) {
 }
 
 // Chain replies with a page of a chain's history, if the reader may see it.
-func (rs *Reads) Chain(s *host.Shard, caller host.Caller, reader format.Address, m *wire.ReadChain) {
+func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader format.Address, m *wire.ReadChain) {
 	rs.chains.Barrier(s, m.Partition, rs.orDecline(caller, func() {
 		rs.inTurn(s, caller, func() { rs.h.Reply(caller, rs.history(s, reader, m)) })
 	}))
 }
 
 // history returns headers up to a certificate, and the changes of as many of them as fit.
-func (rs *Reads) history(s *host.Shard, reader format.Address, m *wire.ReadChain) codec.Value {
+func (rs *Reads) history(s *host.Replica, reader format.Address, m *wire.ReadChain) codec.Value {
 	reply := &wire.History{Head: rs.chains.Committed(m.Partition), Account: rs.chains.Account(s, m.Partition)}
 	if reader != m.Partition && (m.Changes || reply.Account == nil || !reply.Account.Admits(reader)) {
 		return wire.Problemf(wire.Denied, "this key may not read that chain")
@@ -233,7 +236,7 @@ func (rs *Reads) history(s *host.Shard, reader format.Address, m *wire.ReadChain
 }
 
 // Lookup replies with whether a note is consumed.
-func (rs *Reads) Lookup(s *host.Shard, caller host.Caller, m *wire.Lookup) {
+func (rs *Reads) Lookup(s *host.Replica, caller host.Caller, m *wire.Lookup) {
 	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(caller, func() {
 		rs.h.Reply(caller, &wire.Fate{Consumed: rs.chains.Consumed(s, m.Mailbox)(m.Note)})
 	}))

@@ -20,7 +20,7 @@ type turns struct {
 }
 
 type turn struct {
-	shard  *host.Shard
+	shard  *host.Replica
 	caller host.Caller
 	since  time.Duration
 	build  func()
@@ -33,7 +33,7 @@ func overloaded() *wire.Problem {
 }
 
 // inTurn calls build, which adds to built: at once if the round has room, and otherwise in a later one.
-func (rs *Reads) inTurn(s *host.Shard, caller host.Caller, build func()) {
+func (rs *Reads) inTurn(s *host.Replica, caller host.Caller, build func()) {
 	switch t := (turn{s, caller, rs.h.Now, build}); {
 	case len(rs.queue) == 0 && rs.built < roundBytes:
 		rs.take(t)
@@ -65,7 +65,8 @@ func (rs *Reads) Flush() {
 		t := rs.queue[0]
 		rs.queue[0], rs.queue = turn{}, rs.queue[1:]
 		conn := connection(t.caller)
-		if rs.waiting[conn]--; rs.waiting[conn] == 0 {
+		rs.waiting[conn]--
+		if rs.waiting[conn] == 0 {
 			delete(rs.waiting, conn)
 		}
 		rs.take(t)

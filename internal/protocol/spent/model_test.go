@@ -71,7 +71,8 @@ func (m *model) truncate() {
 
 func (m *model) merge() {
 	var more bool
-	if m.top, more = m.set.Merge(m.committed); !more {
+	m.top, more = m.set.Merge(m.committed)
+	if !more {
 		m.merged = m.committed
 	}
 }

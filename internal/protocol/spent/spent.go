@@ -177,7 +177,8 @@ func (s *Set) mergePage(ids []format.NoteID) (rest []format.NoteID) {
 	var old []byte
 	if s.top != (format.NoteID{}) {
 		p := s.page(slices.MinFunc([]format.NoteID{ids[0], s.top}, format.NoteID.Compare))
-		if old = p.ids; p.last() != s.top { // the last page also takes all that is beyond it
+		old = p.ids
+		if p.last() != s.top { // the last page also takes all that is beyond it
 			count := sort.Search(len(ids), func(i int) bool { return ids[i].Compare(p.last()) > 0 })
 			ids, rest = ids[:count], ids[count:]
 		}

@@ -38,7 +38,8 @@ func TestScatteredIDsMergeInSlicesAndSurviveARestart(t *testing.T) {
 		image.Close()
 		image.Sync()
 		_, more = set.Merge(2)
-		if image.Close(); len(image.Sync()) > 4*mergePages {
+		image.Close()
+		if len(image.Sync()) > 4*mergePages {
 			t.Fatal("a slice wrote too much")
 		}
 		if clashes := set.Spend(scattered, 4); len(clashes) != len(scattered) {

@@ -78,7 +78,8 @@ func run(t *testing.T, overlay, pkg, test string, args ...string) (output string
 	args = append([]string{"test", overlay, "-vet=off", "-count=1", "-v", "-run=^" + test + "$", "../" + pkg}, args...)
 	out, err := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
 	output = string(out)
-	if failed = strings.Contains(output, "--- FAIL: "+test+" "); !failed && !strings.Contains(output, "--- PASS: "+test+" ") {
+	failed = strings.Contains(output, "--- FAIL: "+test+" ")
+	if !failed && !strings.Contains(output, "--- PASS: "+test+" ") {
 		t.Fatalf("%s did not run to its end (%v):\n%s", test, err, output)
 	}
 	return strings.Join(complaint.FindAllString(output, -1), "\n"), failed

@@ -185,7 +185,8 @@ func (z *fuzzer) step() {
 	for _, n := range z.All() {
 		n.Core.Synced()
 		n.Core.Advance(z.now)
-		if z.post(n, n.Core.Urgent()); n.Core.Pending() {
+		z.post(n, n.Core.Urgent())
+		if n.Core.Pending() {
 			z.post(n, n.Core.Close().Mail)
 		}
 	}

@@ -155,7 +155,8 @@ func TestInventedAccountsAreCappedAndNotRevisited(t *testing.T) {
 	})
 	s.Hold(sim.Is[*wire.Feed])
 	n.Start()
-	if s.Run(time.Second); len(proposals.Held) > 0 {
+	s.Run(time.Second)
+	if len(proposals.Held) > 0 {
 		t.Error("a start went back to the invented accounts")
 	}
 	s.Root(n, desk)

@@ -46,7 +46,8 @@ func (o *Oracle) Arrived(s *Session, key format.Address, body codec.Value) *Call
 			o.transitions[hash] = &transition{Transition: m.Transition}
 		}
 		t := o.transitions[hash]
-		if t.attempts++; m.Claim.Compare(t.claim) > 0 {
+		t.attempts++
+		if m.Claim.Compare(t.claim) > 0 {
 			t.claim = m.Claim
 		}
 	case *wire.Fetch:
@@ -93,7 +94,8 @@ func (c *Call) Answered(reply codec.Value) {
 			o.vouched(o.notes[saved.ID])
 		}
 	case *format.Stretch:
-		if c.answer(format.NoteID{}, false); len(m.Headers) == 0 || m.Headers[0].Number != c.body.(*wire.Submit).Transition.Number {
+		c.answer(format.NoteID{}, false)
+		if len(m.Headers) == 0 || m.Headers[0].Number != c.body.(*wire.Submit).Transition.Number {
 			Fail("wrong reply", "a submit is answered by a stretch that starts elsewhere")
 		}
 		o.checkStretch(m, c.key)
@@ -106,7 +108,8 @@ func (c *Call) Answered(reply codec.Value) {
 		c.fresh("a chain's head", m.Head)
 	case *format.Root:
 		a := o.account(&c.body.(*wire.ReadRoot).Account)
-		if o.publish(a, m); m.Height() < c.floor {
+		o.publish(a, m)
+		if m.Height() < c.floor {
 			Fail("root went back", "a read returned height %d, after another had returned %d", m.Height(), c.floor)
 		}
 		a.read = max(a.read, m.Height())
@@ -126,7 +129,8 @@ func (c *Call) fresh(what string, got uint64) {
 // answer reports whether this is the first answer about a note, or with a zero id about the call.
 func (c *Call) answer(id format.NoteID, declined bool) bool {
 	before, again := c.answers[id]
-	if c.answers[id] = declined; again && before != declined {
+	c.answers[id] = declined
+	if again && before != declined {
 		Fail("two answers", "an attempt was both declined and admitted")
 	}
 	return !again
@@ -167,7 +171,8 @@ func (c *Call) page(m *wire.Page) {
 			if n.To != c.key || n.consumer > 0 && n.consumer <= m.Number {
 				Fail("wrong note delivered", "note %s is another mailbox's, or was consumed by %d <= %d", Short(n.ID), n.consumer, m.Number)
 			}
-			if c.o.vouched(n); c.pass != nil {
+			c.o.vouched(n)
+			if c.pass != nil {
 				c.pass.seen[n.ID] = true
 			}
 		}
@@ -175,7 +180,8 @@ func (c *Call) page(m *wire.Page) {
 	if c.pass == nil {
 		return
 	}
-	if c.pass.next = m.Cursor; m.More {
+	c.pass.next = m.Cursor
+	if m.More {
 		return
 	}
 	for _, n := range c.pass.owed {

@@ -33,7 +33,7 @@ type Replica struct {
 }
 
 type shardRecord struct {
-	host.Shard
+	host.Replica
 	rolledBack bool // the record is from a restored disk, so its kind means nothing
 
 	lostBefore format.Epoch // the highest claim that had gone with a disk when its catch-up began
@@ -58,7 +58,7 @@ func (r *Replica) Replaced() {
 	for i := range r.shards {
 		s := &r.shards[i]
 		s.Kind, s.rolledBack = wire.Bad, true
-		r.disk.Load(host.Table(tableShard).Key(format.Shard(i)), &s.Shard)
+		r.disk.Load(host.Table(tableShard).Key(format.Shard(i)), &s.Replica)
 		r.disk.ScanAll(host.TableRun.Key(format.Shard(i)), func(_, value []byte) { r.count(value, 1) })
 	}
 	r.disk.ScanAll(host.TableFresh.Key(0), func(_, value []byte) { r.countFresh(value, 1) })
@@ -132,22 +132,24 @@ func without(runs, others []format.Run) []format.Run {
 // setShard reports whether the replica has just become current.
 func (r *Replica) setShard(shard format.Shard, value []byte) bool {
 	s := &r.shards[shard]
-	old := s.Shard
-	if s.Shard = (host.Shard{Kind: wire.Bad}); value != nil {
-		host.MustDecode(value, &s.Shard)
+	old := s.Replica
+	s.Replica = (host.Replica{Kind: wire.Bad})
+	if value != nil {
+		host.MustDecode(value, &s.Replica)
 	}
 	claimed := &r.o.claimed[r.id.Operator][shard]
 	*claimed = max(*claimed, s.Mine)
 	r.checkRank(shard, &old)
 	reborn := s.Current() && (s.rolledBack || !old.Current() || old.Mine != s.Mine)
-	if s.rolledBack = false; reborn {
+	s.rolledBack = false
+	if reborn {
 		r.o.voted[r.id.Operator][shard] = max(r.o.voted[r.id.Operator][shard], s.Mine)
 	}
 	return reborn
 }
 
 // checkRank fails a catch-up that a late message from an earlier, lost disk could undo.
-func (r *Replica) checkRank(shard format.Shard, old *host.Shard) {
+func (r *Replica) checkRank(shard format.Shard, old *host.Replica) {
 	switch s := &r.shards[shard]; {
 	case old.Mine == 0 || old.Current() || s.rolledBack:
 		s.lostBefore = r.o.lost[r.id.Operator][shard]
@@ -171,7 +173,7 @@ func (r *Replica) Believed() {
 }
 
 // Shard returns the durable record of a shard. One that is not here is bad.
-func (r *Replica) Shard(id format.Shard) host.Shard { return r.shards[id].Shard }
+func (r *Replica) Shard(id format.Shard) host.Replica { return r.shards[id].Replica }
 
 // Holds reports whether the note's body is here.
 func (r *Replica) Holds(id format.NoteID) bool { return r.copies[id] > 0 }
@@ -181,7 +183,7 @@ func (r *Replica) Chain(name format.Address) wire.Summary { return r.chains.Summ
 
 // Account returns what this replica holds of an account.
 func (r *Replica) Account(id format.Hash) wire.AccountState {
-	return r.accounts.State(&host.Shard{ID: r.o.net.ShardOf(id)}, id)
+	return r.accounts.State(&host.Replica{ID: r.o.net.ShardOf(id)}, id)
 }
 
 // Entry returns the hash of a transition in this replica's log, committed or not, or zero.

@@ -17,7 +17,8 @@ func (c *Call) Told(reply codec.Value, forwardersDoubt bool) {
 		if c.doubted[id] && !forwardersDoubt {
 			Fail("two answers", "a forwarder passed on an answer after its own")
 		}
-		if c.owed[id]--; forwardersDoubt && c.owed[id] < 0 {
+		c.owed[id]--
+		if forwardersDoubt && c.owed[id] < 0 {
 			Fail("two answers", "a forwarder doubted what had been answered")
 		}
 		if forwardersDoubt {

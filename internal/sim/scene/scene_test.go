@@ -35,7 +35,8 @@ func TestHeldMessagesArriveWhenReleased(t *testing.T) {
 	acks := s.Hold(sim.Is[*wire.Held], sim.To(s.N[0]))
 	call := s.Offer(s.N[0], s.NewNote(s.Writer().Address, 0))
 	s.Until("four acknowledgments", func() bool { return len(acks.Held) == 4 })
-	if s.Run(100 * time.Millisecond); len(call.Replies) > 0 {
+	s.Run(100 * time.Millisecond)
+	if len(call.Replies) > 0 {
 		t.Fatal("a reply came without them")
 	}
 	acks.Release()
@@ -49,7 +50,8 @@ func TestWipedNodeCatchesUp(t *testing.T) {
 	note := s.Save(s.N[1], w.Address)
 	s.N[1].Wipe()
 	s.N[1].Start()
-	if s.Converge(); !s.N[1].Voting() || !s.N[1].Durable.Holds(note.ID) {
+	s.Converge()
+	if !s.N[1].Voting() || !s.N[1].Durable.Holds(note.ID) {
 		t.Fatal("the node is back without its note")
 	}
 }

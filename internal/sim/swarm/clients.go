@@ -14,7 +14,8 @@ func (r *run) startClients() {
 	p := &r.plan
 	for i := range p.Desks + p.Lone {
 		d := r.newDesk(r.NewKey())
-		if r.mailboxes = append(r.mailboxes, d.Address); i < p.Desks {
+		r.mailboxes = append(r.mailboxes, d.Address)
+		if i < p.Desks {
 			d.Account, r.account.Partitions = &r.account, append(r.account.Partitions, d.Address)
 		}
 	}
@@ -126,7 +127,8 @@ func (w *wallet) onReply(reply codec.Value) {
 		case *wire.Problem:
 			if m.Reason != wire.InDoubt && slices.Contains(m.Notes, p.ID) {
 				// Once the storm is over it insists, so that a network that refuses everything cannot pass.
-				if p.attempts--; p.attempts == 0 && w.storm {
+				p.attempts--
+				if p.attempts == 0 && w.storm {
 					w.Counts["note refused"]++
 					return true
 				}

@@ -100,7 +100,8 @@ func (d *desk) onClaimed(reply codec.Value) {
 func (d *desk) move() {
 	d.Counts["desk moved"]++
 	d.turn++
-	if d.tries, d.node = d.tries+1, d.anyNode(); !d.claimed {
+	d.tries, d.node = d.tries+1, d.anyNode()
+	if !d.claimed {
 		d.restart(0)
 	}
 	for _, t := range d.pipeline {
@@ -145,7 +146,8 @@ func (d *desk) onProblem(p *wire.Problem) {
 	case wire.Spent, wire.UnknownNote, wire.RecipientFull:
 		d.restart(pause)
 	default:
-		if d.turn++; p.Reason == wire.Gap && d.tries > 1 {
+		d.turn++
+		if p.Reason == wire.Gap && d.tries > 1 {
 			d.restart(pause)
 		} else {
 			d.later(pause, d.move)

@@ -62,7 +62,8 @@ func (r *run) undo(end func()) {
 // restart brings a node back, sometimes only to crash it again while it recovers.
 func (o *operator) restart(n *sim.Node) {
 	o.undo(func() {
-		if o.start(n); o.Chance(0.2) {
+		o.start(n)
+		if o.Chance(0.2) {
 			o.After(o.Within(pick(o.Rand, 0, 100*ms)), func() {
 				if o.storm {
 					o.Counts["crash after a start"]++
@@ -101,7 +102,8 @@ func (o *operator) blackout(*sim.Node) {
 
 func (o *operator) wipe(n *sim.Node) {
 	if o.mayDamage() {
-		if n.Wipe(); o.members != nil {
+		n.Wipe()
+		if o.members != nil {
 			o.members[n.ID.Index].table = placement.NewTable(o.Shards)
 		}
 		o.maybeReboot(n)

@@ -44,7 +44,8 @@ func (r *run) startOperators() {
 			home := o.nodes[shard%r.Nodes]
 			o.shards = append(o.shards, &spot{shard: format.Shard(shard), home: home, announced: home})
 		}
-		if r.operators = append(r.operators, o); r.plan.Planners {
+		r.operators = append(r.operators, o)
+		if r.plan.Planners {
 			o.startMembers()
 		} else if r.Nodes > 1 {
 			r.repeat(100*ms, o.tend)
@@ -83,12 +84,14 @@ func (o *operator) mayDamage() bool {
 	}
 	others := 0
 	for _, other := range o.operators {
-		if other.damaged = other.damaged && !other.settled(); other.damaged && other != o {
+		other.damaged = other.damaged && !other.settled()
+		if other.damaged && other != o {
 			others++
 		}
 	}
 	if others < o.Operators-o.Net.Majority() {
-		if o.damaged = true; o.moving() {
+		o.damaged = true
+		if o.moving() {
 			o.haunted = o.Now + 2*time.Second // a second on the source's clock, which may jump back
 		}
 	}

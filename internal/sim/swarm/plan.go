@@ -53,7 +53,8 @@ func newPlan(seed uint64) plan {
 	if p.Desks == 0 {
 		p.Lone = 1
 	}
-	if p.Planners = p.Nodes > 1 && r.IntN(6) == 0; p.Planners { // they think in seconds
+	p.Planners = p.Nodes > 1 && r.IntN(6) == 0
+	if p.Planners { // they think in seconds
 		p.Pace, p.Storm, p.FaultGap, p.Outage = 2*time.Second, pick[time.Duration](r, 4, 8, 16)*time.Second, pick(r, 300*ms, 1500*ms), pick(r, 300*ms, 5000*ms, 15000*ms)
 	}
 	switch r.IntN(250) { // the sizes at which replies, repair and feeds need several pages

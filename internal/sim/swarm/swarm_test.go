@@ -48,7 +48,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed := uint64(1); seed <= 12; seed++ {
 		first, second := sha256.New(), sha256.New()
 		traced, silent := swarm.Run(seed, first), swarm.Run(seed, nil)
-		if swarm.Run(seed, second); string(first.Sum(nil)) != string(second.Sum(nil)) {
+		swarm.Run(seed, second)
+		if string(first.Sum(nil)) != string(second.Sum(nil)) {
 			t.Errorf("seed %d gave two traces", seed)
 		}
 		if traced.Time != silent.Time || traced.Counts["Vote"] != silent.Counts["Vote"] {

@@ -45,7 +45,8 @@ func TestAWipedOrRolledBackDiskMakesNoMajority(t *testing.T) {
 			owner, old := s.Writer(), n[2].Snapshot()
 			note := s.saveOnThree(n[0], owner)
 			each(crash, n[0], n[1])
-			if n[2].RollBack(old); fault == "wiped" {
+			n[2].RollBack(old)
+			if fault == "wiped" {
 				n[2].Wipe()
 			}
 			n[2].Start()

@@ -52,63 +52,64 @@ type batch struct {
 
 func (t *batch) key() host.Key { return host.TableFresh.Key(0).Uint(t.first) }
 
-// A mention is a fresh run in a queue, under its seq or its arrival.
-type mention struct {
+// An indexEntry points to an unfiled run. A lane sorts its entries by seq, and a mailbox by arrival.
+type indexEntry struct {
 	order uint64
 	batch *batch
 	index int
 }
 
-func (m mention) run() *format.Run { return &m.batch.runs[m.index] }
-func (m mention) arrival() uint64  { return m.batch.first + uint64(m.index) }
+func (m indexEntry) run() *format.Run { return &m.batch.runs[m.index] }
+func (m indexEntry) arrival() uint64  { return m.batch.first + uint64(m.index) }
 
 // A queue is ascending. Removed runs stay in it until they are at its front.
-type queue []mention
+type queue []indexEntry
 
 func (q queue) from(order uint64) queue {
-	i, _ := slices.BinarySearchFunc(q, order, func(m mention, order uint64) int { return cmp.Compare(m.order, order) })
+	i, _ := slices.BinarySearchFunc(q, order, func(m indexEntry, order uint64) int { return cmp.Compare(m.order, order) })
 	return q[i:]
 }
 
 func (q *queue) trim() {
 	for len(*q) > 0 && (*q)[0].run().Notes == nil {
-		(*q)[0], *q = mention{}, (*q)[1:]
+		(*q)[0], *q = indexEntry{}, (*q)[1:]
 	}
 }
 
 func (q queue) visit(visit func(*Stored) bool) (more bool) {
 	var r Stored
 	for _, m := range q {
-		if r = (Stored{*m.run(), m.arrival()}); r.Notes != nil && !visit(&r) {
+		r = (Stored{*m.run(), m.arrival()})
+		if r.Notes != nil && !visit(&r) {
 			return false
 		}
 	}
 	return true
 }
 
-type freshBox struct {
+type unfiledBox struct {
 	queue
 	notes, bytes uint64
 	filed        *Usage // once it has been read
 }
 
-type freshLane struct {
+type unfiledLane struct {
 	name format.Lane
 	queue
 }
 
-// fresh holds the runs that are not filed yet. Each arrived after all the filed ones of its mailbox.
-type fresh struct {
+// unfiled holds the runs that are not filed yet. Each arrived after all the filed ones of its mailbox.
+type unfiled struct {
 	batches []*batch // oldest first
-	boxes   map[format.Address]*freshBox
-	lanes   [][]freshLane // by shard
+	boxes   map[format.Address]*unfiledBox
+	lanes   [][]unfiledLane // by shard
 	bytes   uint64
 	ticking bool
 
 	lastRuns int // in the last batch
 }
 
-func (f *fresh) lane(shard format.Shard, name format.Lane) *queue {
+func (f *unfiled) lane(shard format.Shard, name format.Lane) *queue {
 	lanes := f.lanes[shard]
 	for i := range lanes {
 		if lanes[i].name == name {
@@ -118,8 +119,8 @@ func (f *fresh) lane(shard format.Shard, name format.Lane) *queue {
 	return nil
 }
 
-// find returns the fresh run at a position.
-func (f *fresh) find(shard format.Shard, p format.Position) (m mention, found bool) {
+// find returns the unfiled run at a position.
+func (f *unfiled) find(shard format.Shard, p format.Position) (m indexEntry, found bool) {
 	if q := f.lane(shard, p.Lane); q != nil {
 		if rest := q.from(p.Seq); len(rest) > 0 && rest[0].order == p.Seq {
 			return rest[0], rest[0].run().Notes != nil
@@ -130,7 +131,7 @@ func (f *fresh) find(shard format.Shard, p format.Position) (m mention, found bo
 
 // Add stores a run that is new to this replica. It keeps the notes, which must not change.
 func (b *Boxes) Add(r *format.Run) {
-	f, mailbox := &b.fresh, r.Mailbox()
+	f, mailbox := &b.unfiled, r.Mailbox()
 	if len(f.batches) == 0 || f.batches[len(f.batches)-1].saved {
 		f.batches = append(f.batches, &batch{first: uint64(b.arrivals), born: b.h.Now, runs: make(Arrivals, 0, f.lastRuns*5/4+4)})
 	}
@@ -147,61 +148,66 @@ func (b *Boxes) Add(r *format.Run) {
 	t.runs = append(t.runs, *r)
 	t.left++
 	if box == nil {
-		box = new(freshBox)
+		box = new(unfiledBox)
 		f.boxes[mailbox] = box
 	}
 	size := uint64(r.Size())
-	box.queue = append(box.queue, mention{uint64(b.arrivals), t, index})
+	box.queue = append(box.queue, indexEntry{uint64(b.arrivals), t, index})
 	box.notes, box.bytes, f.bytes = box.notes+uint64(len(r.Notes)), box.bytes+size, f.bytes+size
 	b.arrivals++
 
 	shard := b.h.Net.ShardOf(mailbox)
 	q := f.lane(shard, r.Lane)
 	if q == nil {
-		f.lanes[shard] = append(f.lanes[shard], freshLane{name: r.Lane})
+		f.lanes[shard] = append(f.lanes[shard], unfiledLane{name: r.Lane})
 		q = f.lane(shard, r.Lane)
 	}
-	*q = append(*q, mention{r.Seq, t, index})
+	*q = append(*q, indexEntry{r.Seq, t, index})
 	b.OnArrival(mailbox)
 }
 
 // drop takes a run out of memory. Its record goes with the last of its runs,
 // so a crash may bring back some that were consumed, to be swept again.
-func (b *Boxes) drop(m mention) {
-	f, r := &b.fresh, m.run()
+func (b *Boxes) drop(m indexEntry) {
+	f, r := &b.unfiled, m.run()
 	mailbox, size := r.Mailbox(), uint64(r.Size())
 	box := f.boxes[mailbox]
 	box.notes, box.bytes, f.bytes = box.notes-uint64(len(r.Notes)), box.bytes-size, f.bytes-size
 	r.Notes = nil
-	if box.trim(); box.notes == 0 {
+	box.trim()
+	if box.notes == 0 {
 		delete(f.boxes, mailbox)
 	}
 	f.lane(b.h.Net.ShardOf(mailbox), r.Lane).trim()
-	if m.batch.left--; m.batch.left == 0 && m.batch.saved {
+	m.batch.left--
+	if m.batch.left == 0 && m.batch.saved {
 		b.h.Disk.Delete(m.batch.key())
 	}
 }
 
 // Flush saves the runs that were added in this round.
 func (b *Boxes) Flush() {
-	f := &b.fresh
+	f := &b.unfiled
 	if len(f.batches) == 0 || f.batches[len(f.batches)-1].saved {
 		return
 	}
 	t := f.batches[len(f.batches)-1]
-	if t.saved, f.lastRuns = true, len(t.runs); t.left > 0 {
+	t.saved, f.lastRuns = true, len(t.runs)
+	if t.left > 0 {
 		b.h.Disk.Insert(t.key(), &t.runs)
 	}
 	b.h.Disk.Save(host.TableArrivals.Key(0), &b.arrivals)
-	if b.fileOld(b.h.Now - fileAfter); !f.ticking {
+	b.fileOld(b.h.Now - fileAfter)
+	if !f.ticking {
 		b.fileLater()
 	}
 }
 
-// fileLater sleeps until the oldest fresh batch is due.
+// fileLater sleeps until the oldest unfiled batch is due.
 func (b *Boxes) fileLater() {
-	f := &b.fresh
-	if f.ticking = len(f.batches) > 0; f.ticking {
+	f := &b.unfiled
+	f.ticking = len(f.batches) > 0
+	if f.ticking {
 		b.h.After(max(fileEvery, f.batches[0].born+fileAfter-b.h.Now), func() {
 			b.fileOld(b.h.Now - fileAfter)
 			b.fileLater()
@@ -209,29 +215,29 @@ func (b *Boxes) fileLater() {
 	}
 }
 
-// fileOld files the runs that arrived before a time, and more while too many are fresh.
+// fileOld files the runs that arrived before a time, and more while too many are unfiled.
 func (b *Boxes) fileOld(before time.Duration) {
-	for f := &b.fresh; len(f.batches) > 0 && f.batches[0].saved; f.batches[0], f.batches = nil, f.batches[1:] {
+	for f := &b.unfiled; len(f.batches) > 0 && f.batches[0].saved; f.batches[0], f.batches = nil, f.batches[1:] {
 		t := f.batches[0]
 		if t.left > 0 && t.born >= before && f.bytes <= maxFreshBytes {
 			return
 		}
 		for i, r := range t.runs {
 			if r.Notes != nil {
-				b.drop(mention{batch: t, index: i})
+				b.drop(indexEntry{batch: t, index: i})
 				b.file(&r, t.first+uint64(i))
 			}
 		}
 	}
 }
 
-// FileAll files every fresh run, so that all of a shard is under its own keys.
+// FileAll files every unfiled run, so that all of a shard is under its own keys.
 func (b *Boxes) FileAll() {
 	b.Flush()
 	b.fileOld(b.h.Now + 1)
 }
 
-// Resume files the runs that were fresh when the node stopped.
+// Resume files the runs that were unfiled when the node stopped.
 func (b *Boxes) Resume() {
 	var firsts []uint64
 	b.h.Disk.ScanAll(host.TableFresh.Key(0), func(key, _ []byte) { firsts = append(firsts, host.LastUint(key)) })

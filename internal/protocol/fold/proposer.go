@@ -18,9 +18,9 @@ const (
 	pagesAtOnce  = 4               // of a chain's history, between two of its kept certificates
 )
 
-// folder is one replica's work on an account's next root. Turns only save work:
+// proposer is one replica's work on an account's next root. Turns only save work:
 // any number of folders may run at once.
-type folder struct {
+type proposer struct {
 	heads  []uint64 // the highest committed number heard of, by partition
 	looked time.Duration
 
@@ -51,7 +51,7 @@ func (as *Accounts) Moved(head *format.Header, descriptor *format.Account) {
 		as.told[m.ID] = true
 		as.h.After(time.Second, func() { delete(as.told, m.ID) })
 	}
-	as.h.Tell(home, m)
+	as.h.SendNode(home, m)
 }
 
 // OnMoved takes the news of a head.
@@ -81,7 +81,7 @@ func (a *account) lookAround() {
 
 func (a *account) askHeaders(i int, from uint64) {
 	partition := a.Account.Partitions[i]
-	a.h.Tell(a.h.Home(a.h.Self.Operator, a.h.Net.ShardOf(partition)), &wire.AskHeaders{ID: a.id, Partition: partition, From: from})
+	a.h.SendNode(a.h.Home(a.h.Self.Operator, a.h.Net.ShardOf(partition)), &wire.AskHeaders{ID: a.id, Partition: partition, From: from})
 }
 
 // OnAskHeaders answers with a chain's head, and its headers from a number unless that is 0.
@@ -98,7 +98,7 @@ func (as *Accounts) OnAskHeaders(from wire.NodeID, m *wire.AskHeaders) {
 			next = page.Certificate.Number + 1
 		}
 	}
-	as.h.Tell(from, reply)
+	as.h.SendNode(from, reply)
 }
 
 // OnHeaders takes the answer to AskHeaders.
@@ -108,9 +108,11 @@ func (as *Accounts) OnHeaders(m *wire.Headers) {
 		return
 	}
 	i := a.Account.Index(m.Partition)
-	if a.hear(i, m.Head); m.From > 0 && a.missing[i] {
+	a.hear(i, m.Head)
+	if m.From > 0 && a.missing[i] {
 		a.gathered[i] = m.Stretch
-		if delete(a.missing, i); len(a.missing) == 0 {
+		delete(a.missing, i)
+		if len(a.missing) == 0 {
 			a.fold()
 		}
 	}
@@ -132,7 +134,8 @@ func (a *account) wake() {
 	}
 	a.ticking, a.behindSince = true, a.h.Now
 	a.h.Repeat(turnLength/2, func() bool {
-		if a.ticking = !a.gone && a.behind(); !a.ticking || !a.shard.Current() {
+		a.ticking = !a.gone && a.behind()
+		if !a.ticking || !a.shard.Current() {
 			a.gathered, a.missing, a.proposal = nil, nil, nil
 		} else {
 			a.tick()
@@ -206,7 +209,8 @@ func trim(base wire.Cut, stretches []format.Stretch) wire.Cut {
 // propose asks everyone to sign the accepted cut, unless it is published already.
 func (a *account) propose() {
 	root := a.Cut.Root(a.h.Net, &a.Account)
-	if a.proposal = nil; rank(root) <= rank(a.Published) {
+	a.proposal = nil
+	if rank(root) <= rank(a.Published) {
 		return
 	}
 	a.began = a.h.Now
@@ -244,7 +248,8 @@ func (as *Accounts) OnAccepted(from host.Source, m *wire.Accepted) {
 	}
 	p := a.proposal
 	p.signed.Add(from, m.Attestation)
-	if p.root.Proof = p.signed.Quorum(a.shard); p.root.Proof != nil {
+	p.root.Proof = p.signed.Quorum(a.shard)
+	if p.root.Proof != nil {
 		a.proposal = nil
 		a.publish(p.root)
 		as.h.Broadcast(a.shard, as.h.Others, a.news())

@@ -15,7 +15,7 @@ func byLane(p format.Position, name format.Lane) int { return p.Lane.Compare(nam
 
 // hear adds to what an operator has told, which is kept in the order of the lanes' names.
 func (sl *shardLanes) hear(from host.Source, lengths []format.Position) {
-	told, _ := sl.told.Get(sl.Shard, from.Operator)
+	told, _ := sl.peerLengths.Get(sl.Replica, from.Operator)
 	for _, p := range lengths {
 		if i, found := slices.BinarySearchFunc(told, p.Lane, byLane); found {
 			told[i].Seq = max(told[i].Seq, p.Seq)
@@ -23,14 +23,15 @@ func (sl *shardLanes) hear(from host.Source, lengths []format.Position) {
 			told = slices.Insert(told, i, p)
 		}
 	}
-	sl.told.Add(from, told)
+	sl.peerLengths.Add(from, told)
 }
 
 // unlike returns this replica's lengths where they are not what an operator has
 // told, and reports whether there are any such lanes, even empty ones.
 func (sl *shardLanes) unlike(operator uint8) (lengths []format.Position, differs bool) {
 	sl.pair(operator, func(ln *lane, theirs uint64) {
-		if differs = differs || ln.length != theirs; ln.length != theirs && ln.length > 0 {
+		differs = differs || ln.length != theirs
+		if ln.length != theirs && ln.length > 0 {
 			lengths = append(lengths, ln.end())
 		}
 	})
@@ -53,7 +54,7 @@ func (sl *shardLanes) answer(operator uint8, asked []format.Position) (lengths [
 
 // pair visits each lane with the length that an operator has told. Each lane that was ever told of is among them.
 func (sl *shardLanes) pair(operator uint8, visit func(ln *lane, theirs uint64)) {
-	told, _ := sl.told.Get(sl.Shard, operator)
+	told, _ := sl.peerLengths.Get(sl.Replica, operator)
 	for _, ln := range sl.lanes {
 		theirs := uint64(0)
 		if len(told) > 0 && told[0].Lane == ln.name {
@@ -64,7 +65,7 @@ func (sl *shardLanes) pair(operator uint8, visit func(ln *lane, theirs uint64)) 
 }
 
 // Beyond returns this replica's lengths, less those that an operator's is known to reach.
-func (l *Lanes) Beyond(s *host.Shard, operator uint8) []format.Position {
+func (l *Lanes) Beyond(s *host.Replica, operator uint8) []format.Position {
 	if !l.h.Others(operator) { // a sibling has told nothing
 		return l.Lengths(s)
 	}

@@ -91,7 +91,8 @@ func (m *model) compareScan(what string, scan func(visit func(*Stored) bool), be
 	}
 	for _, limit := range []int{1, len(want) / 2, len(want) - 1} {
 		visits := 0
-		if scan(func(*Stored) bool { visits++; return visits < limit }); limit > 0 && visits > limit {
+		scan(func(*Stored) bool { visits++; return visits < limit })
+		if limit > 0 && visits > limit {
 			m.Fatalf("the scan of %s went on after it was stopped", what)
 		}
 	}
@@ -134,7 +135,8 @@ func TestFreshAndFiledRunsReadAsOneList(t *testing.T) {
 		m := newModel(t, seed, max(0, int(seed)/2-2))
 		steps := []func(){m.add, m.add, m.add, m.remove, m.remove, m.endRound}
 		for range 300 {
-			if steps[m.IntN(len(steps))](); m.IntN(40) == 0 {
+			steps[m.IntN(len(steps))]()
+			if m.IntN(40) == 0 {
 				m.restart()
 			}
 			m.compare()
@@ -156,9 +158,10 @@ func TestOnlyAnUnattendedMailboxsRunsAreFiledAtOnce(t *testing.T) {
 	m := newModel(t, 1, 4)
 	var filed, arrived int
 	m.boxes.OnFiled, m.boxes.OnArrival = func(*format.Run) { filed++ }, func(format.Address) { arrived++ }
-	for i, step := range []struct{ away, filed int }{{4, 1}, {0, 1}, {4, 1}} { // the last may not pass the fresh one
+	for i, step := range []struct{ away, filed int }{{4, 1}, {0, 1}, {4, 1}} { // the last may not pass the unfiled one
 		m.away = step.away
-		if m.addTo(0, format.Address{}); filed != step.filed || arrived != i+1 {
+		m.addTo(0, format.Address{})
+		if filed != step.filed || arrived != i+1 {
 			t.Fatalf("of %d runs, %d are filed and %d announced", i+1, filed, arrived)
 		}
 	}
@@ -167,7 +170,7 @@ func TestOnlyAnUnattendedMailboxsRunsAreFiledAtOnce(t *testing.T) {
 		for end := m.boxes.h.Now + 2*fileAfter; m.boxes.h.Now < end; {
 			m.boxes.h.Advance(m.boxes.h.Now + fileEvery)
 		}
-		if filed != arrived || m.boxes.fresh.ticking {
+		if filed != arrived || m.boxes.unfiled.ticking {
 			t.Fatalf("%d of %d runs are filed after a long wait, or the timer goes on", filed, arrived)
 		}
 		m.away = 0
@@ -183,7 +186,8 @@ func TestAConsumedRunComesBackBelowFiledOnes(t *testing.T) {
 	m.removeAt(0)
 	m.away = 4
 	m.addTo(0, format.Address{0})
-	if m.restart(); len(m.runs) != 3 {
+	m.restart()
+	if len(m.runs) != 3 {
 		t.Fatalf("%d runs after the restart, want 3", len(m.runs))
 	}
 	m.compare()
