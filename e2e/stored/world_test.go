@@ -80,7 +80,7 @@ func (w *world) reopen(quota uint64) {
 	for i := range operators {
 		keys = append(keys, w.key(fmt.Sprint("operator-", i)))
 	}
-	w.Cluster = testnet.Reopen(keys, w.place, func(c *node.Config) { c.MailboxQuota = quota })
+	w.Cluster = testnet.Reopen(must(client.LoadNetwork(w.path("network.toml"))).Name, keys, w.place, func(c *node.Config) { c.MailboxQuota = quota })
 	w.client = w.connect()
 }
 

@@ -49,15 +49,15 @@ func Start(operators int, changes ...func(*node.Config)) *Cluster {
 	for i := range keys {
 		keys[i] = format.GenerateKey()
 	}
-	return start(keys, true, changes)
+	return start("testnet", keys, true, changes)
 }
 
-// Reopen is Start for the network of an earlier Cluster with these keys, on new ports. A change must name each node's data folder.
-func Reopen(keys []format.Key, changes ...func(*node.Config)) *Cluster {
-	return start(keys, false, changes)
+// Reopen is Start for the network of an earlier Cluster with this name and these keys, on new ports. A change must name each node's data folder.
+func Reopen(name string, keys []format.Key, changes ...func(*node.Config)) *Cluster {
+	return start(name, keys, false, changes)
 }
 
-func start(keys []format.Key, found bool, changes []func(*node.Config)) *Cluster {
+func start(name string, keys []format.Key, found bool, changes []func(*node.Config)) *Cluster {
 	dir, err := os.MkdirTemp("", "testnet")
 	must(err)
 	c := &Cluster{dir: dir, Keys: keys}
@@ -69,7 +69,7 @@ func start(keys []format.Key, found bool, changes []func(*node.Config)) *Cluster
 		listeners = append(listeners, l)
 		cards = append(cards, format.Operator{Name: fmt.Sprint("operator ", i), Key: c.Keys[i].Address(), Seeds: []string{l.Addr().String()}})
 	}
-	c.Network, err = format.NewNetwork("testnet", shards, cards)
+	c.Network, err = format.NewNetwork(name, shards, cards)
 	must(err)
 	c.Token = format.IssueToken(c.Network, c.Keys[0], math.MaxUint32)
 	for i, card := range cards {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -15,7 +16,7 @@ const (
 	InDoubt       Reason = 1  // admitted, but not proved in time; repeat it
 	NoMajority    Reason = 2  // too few operators answer this one
 	NotReady      Reason = 3  // this operator is catching up, or another is taking the chain
-	Overloaded    Reason = 4  // slow down, and try again
+	Overloaded    Reason = 4  // up, but busy: try again after RetryAfter
 	RateLimited   Reason = 5  // the token is over its rate
 	MailboxFull   Reason = 6  // the recipient is at its quota, or this sender at its share of it
 	DiskFull      Reason = 7  // this operator takes only what frees room
@@ -36,7 +37,25 @@ type Problem struct {
 	Reason Reason
 	Detail string
 	Notes  []format.NoteID // for a Send, the notes that this answers
-	Claim  format.Claim
+	Claim  format.Claim    // for Fenced. Overloaded keeps its wait here, so that all problems have one shape.
+}
+
+// MaxRetryAfter is the longest wait that an operator may ask for.
+const MaxRetryAfter = time.Minute
+
+// Busy returns the Problem of an operator that is up, and has no room for a request just now.
+func Busy(retryAfter time.Duration, detail string) *Problem {
+	milliseconds := uint64(min(retryAfter, MaxRetryAfter).Milliseconds())
+	return &Problem{Reason: Overloaded, Detail: detail, Claim: format.Claim{Counter: milliseconds}}
+}
+
+// RetryAfter returns how long a busy operator asks its client to wait. It is 0 if it names no wait.
+func (p *Problem) RetryAfter() time.Duration {
+	if p.Reason != Overloaded {
+		return 0
+	}
+	milliseconds := min(p.Claim.Counter, uint64(MaxRetryAfter.Milliseconds()))
+	return time.Duration(milliseconds) * time.Millisecond
 }
 
 // Problemf returns a Problem with a formatted detail.
