@@ -59,7 +59,7 @@ func (s *Source) Code(c *codec.Coder) {
 type Transition struct {
 	Header
 	Signature Signature
-	Change    []byte   // encrypted to the writer
+	Change    []byte   // encrypted to the writer, after an optional Public part
 	Binding   *Account // in transition 1 of a chain that has an Account
 	Consumed  []NoteID
 	Sources   []Source // where to find Consumed; a hint, not signed
@@ -124,6 +124,9 @@ func (t *Transition) Check(net *Network) error {
 	if err := t.CheckCommitted(net); err != nil {
 		return err
 	}
+	if _, _, err := SplitChange(t.Change); err != nil {
+		return err
+	}
 	if t.PaidHash != t.paidHash(net) {
 		return errors.New("a transition's outputs do not match its header")
 	}
@@ -134,7 +137,7 @@ func (t *Transition) Check(net *Network) error {
 }
 
 // CheckCommitted is Check for a transition that a certificate covers. Such a one
-// has lost its sources, and the outputs that have reached their mailboxes.
+// has lost the outputs that have reached their mailboxes, and its sources unless its notes are kept.
 func (t *Transition) CheckCommitted(net *Network) error {
 	if err := t.CheckShape(net); err != nil {
 		return err
