@@ -49,13 +49,15 @@ type run struct {
 	refusals history.Table[refusal]
 	untimed  atomic.Int64
 
-	desks     []*desk
-	wallets   wallets
-	collector collector
-	writes    sync.WaitGroup // that await their outcome
+	desks      []*desk
+	wallets    wallets
+	walletKeys []client.Key // of the first wallets
+	collector  collector
+	writes     sync.WaitGroup // that await their outcome
 
 	prepared  atomic.Int64 // the Unix millisecond before which notes are funds and backlogs
 	start     time.Time
+	headroom  int // bytes of garbage between collections
 	clientCPU time.Duration
 	trouble   trouble
 }
@@ -85,7 +87,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *Re
 	if err != nil {
 		return nil, nil, err
 	}
-	defer calmCollector(headroom(w))()
+	r.headroom = headroom(w, parts)
+	defer calmCollector(r.headroom)()
 	if options.Target != nil {
 		r.Target, r.Plan = *options.Target, withoutNodeFaults(w).Plan()
 		err = r.drive(ctx)

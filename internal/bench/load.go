@@ -22,15 +22,41 @@ const (
 )
 
 const (
-	maxLead     = 3 * time.Second // how far the sealing keeps ahead of the clock
-	aheadBytes  = 1 << 30         // of notes that are sealed and not yet sent
-	batchNotes  = 16              // that a sealer takes at once
+	maxSealing  = 20 * time.Second // before the clock starts
+	maxLead     = 3 * time.Second  // how far the sealing keeps ahead of the clock
+	aheadBytes  = 2 << 30          // of notes that are sealed and not yet sent
+	batchNotes  = 16               // that a sealer takes at once
 	batchSpan   = 50 * time.Millisecond
 	noteBytes   = 500 // that a waiting note takes besides its payload
 	shortestNap = 50 * time.Microsecond
 )
 
 func (r *run) lead() time.Duration { return min(maxLead, r.Duration.Duration()/4) }
+
+// timeToSeal estimates from a sample how long the sealers need before the clock
+// starts. Wallets seal on their own machines, so that work should not be on the clock.
+func (r *run) timeToSeal() time.Duration {
+	sampled, bytes := 0, 0
+	m := r.newMaker()
+	began := time.Now()
+	for b := range r.batches {
+		for _, q := range b.planned {
+			m.ready(q, began)
+		}
+		sampled += b.notes
+		bytes += b.bytes
+		if time.Since(began) > 100*time.Millisecond {
+			break
+		}
+	}
+	if sampled == 0 {
+		return 0
+	}
+	samples := min(r.Offered()/float64(r.Parts*sampled), aheadBytes/float64(bytes))
+	const slack = 1.5 // all cores together are slower than one alone
+	needed := slack * samples * float64(time.Since(began)) / float64(runtime.GOMAXPROCS(0))
+	return min(time.Duration(needed), maxSealing)
+}
 
 // A batch is consecutive requests, which one sealer makes ready.
 type batch struct {

@@ -65,14 +65,15 @@ func (r *run) prepare(ctx context.Context) error {
 		}
 	}
 	r.options.Log("Funding %d desks and opening %d connections", len(r.keys), r.Connections/r.Parts)
-	for _, stage := range []func(context.Context) error{r.connectWallets, r.openDesks, r.sendBacklogs, r.fillStalledMailbox} {
+	for _, stage := range []func(context.Context) error{r.deriveWalletKeys, r.connectWallets, r.openDesks, r.sendBacklogs, r.fillStalledMailbox} {
 		if err := stage(ctx); err != nil {
 			return err
 		}
 	}
 	r.prepared.Store(time.Now().UnixMilli() + 1)
-	warmHeap(2 * headroom(r.Workload))
-	ready, err := meet(ctx, r, "ready", time.Now().UnixNano())
+	warmHeap(r.headroom)
+	sealing := r.timeToSeal()
+	ready, err := meet(ctx, r, "ready", time.Now().Add(sealing).UnixNano())
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"noterelay.example/noterelay/internal/bench/workload"
@@ -79,13 +80,30 @@ func checkFileLimit(connections, desks int) error {
 	return nil
 }
 
-// headroom is how much garbage the load process may make between collections, at the least.
-func headroom(w *workload.Workload) int {
-	busiest := float64(w.InFlight)
-	for _, step := range w.Rate {
-		busiest = max(busiest, step.NotesPerS)
+// A note, a poll or a handshake makes the load process allocate about this much.
+const (
+	garbagePerNote      = 12 << 10
+	garbagePerReconnect = 256 << 10
+)
+
+// headroom is how much garbage the load process may make between collections. One
+// process stands in for thousands of machines, and its collection would stall them
+// all at once. So this covers the whole run, if an eighth of the machine's memory does.
+func headroom(w *workload.Workload, parts int) int {
+	seconds := float64(w.Duration)
+	notes := w.Offered() + seconds*(w.PollsPerS+float64(w.InFlight))
+	garbage := notes*garbagePerNote + seconds*w.ReconnectsPerS*garbagePerReconnect
+	return int(min(garbage/float64(parts), float64(machineMemory()/8)))
+}
+
+// machineMemory returns the bytes of memory that are available, or 0 where the system does not say.
+func machineMemory() uint64 {
+	machine, _ := procfs.NewDefaultFS() // without it Meminfo fails
+	info, err := machine.Meminfo()
+	if err != nil || info.MemAvailableBytes == nil {
+		return 0
 	}
-	return min(runtime.GOMAXPROCS(0)*(64<<20), int(busiest)*(32<<10))
+	return *info.MemAvailableBytes
 }
 
 // calmCollector makes garbage collections rare while the heap is small. The

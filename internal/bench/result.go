@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"io"
 	"math"
 	"time"
@@ -33,6 +34,7 @@ type Result struct {
 	Unsupported []string       `json:"unsupported"`
 	Failures    []string       `json:"failures,omitempty"`
 	Warnings    map[string]int `json:"failed_to,omitempty"`
+	Declined    map[string]int `json:"declined,omitempty"`
 	Check       *check.Report  `json:"check,omitempty"`
 
 	Recoveries []cluster.Recovery `json:"recoveries,omitempty"`
@@ -70,6 +72,7 @@ func (r *run) result() *Result {
 		used := r.cluster.Usage()
 		result.ServerCPU, result.NodeRSSMiB = ratio(float64(used.CPU.Microseconds()), acked), ratio(float64(used.PeakRSS), mib)
 		result.NodeDiskMiB, result.NodeDiskAtEnd = ratio(float64(used.PeakDisk), mib), ratio(float64(used.LargestDisk), mib)
+		result.Declined = used.Declined
 		result.Recoveries = r.cluster.Recoveries()
 	}
 	if r.Parts == 1 {
@@ -104,6 +107,21 @@ func (r *run) drainRate(result *Result) {
 		result.DrainPerS = ratio(float64(r.backlogOf(largest.number)), last.Sub(back).Seconds())
 		result.DrainFirstMS = ratio(float64(first.Sub(back)), float64(time.Millisecond))
 	}
+}
+
+// Summary describes the run in a line, for people.
+func (result *Result) Summary() string {
+	figure := func(value *float64) string {
+		if value == nil {
+			return "unknown"
+		}
+		return fmt.Sprint(*value)
+	}
+	return fmt.Sprintf("%s: %d of %d saved, %.0f/s; ack p50 %.1f, p99 %.1f, worst window %.0f, stall %.0f, settle p99 %.0f, send lag p99 %.1f ms; "+
+		"node CPU %s µs a note, %s MiB; load process %s cores; declined %v; failed to %v",
+		result.Name, result.Acked, result.Offered, result.AckedPerS, result.Ack.P50, result.Ack.P99, result.WorstWindowP99,
+		result.LongestStall, result.Settle.P99, result.SendLag.P99,
+		figure(result.ServerCPU), figure(result.NodeRSSMiB), figure(result.ClientCores), result.Declined, result.Warnings)
 }
 
 // Plot draws the run's ack times, and the workload's events, as SVG.

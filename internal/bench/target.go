@@ -107,8 +107,6 @@ func (t *Target) key(role string, number int) client.Key {
 	}))
 }
 
-func (t *Target) walletKey(wallet int) client.Key { return t.key("wallet", wallet) }
-
 // meet hands a value to the run's other load processes, through a mailbox on the
 // network itself. It returns all their values, once each has come to this stage.
 func meet[T any](ctx context.Context, r *run, stage string, mine T) ([]T, error) {

@@ -32,6 +32,8 @@ type benchFlags struct {
 	history, plot, profiles, dir  string
 	duration                      time.Duration
 	seed                          uint64
+	rate                          float64
+	program                       string
 	network, token, account, keys string
 	run                           string
 	part, parts                   int
@@ -56,6 +58,8 @@ It exits 1 on a violation. With --network it drives a running network instead.`,
 	set.StringVar(&f.dir, "dir", "", "work in this new `folder`, and keep it with the nodes' logs (default a temporary one)")
 	set.DurationVar(&f.duration, "duration", 0, "run for this long instead of the workload's duration_s")
 	set.Uint64Var(&f.seed, "seed", 0, "use this seed instead of the workload's")
+	set.Float64Var(&f.rate, "rate", 0, "offer this many notes a second throughout, with polls and reconnects in proportion")
+	set.StringVar(&f.program, "program", "", "start the nodes from this noterelay `file`, such as an older release's")
 	set.StringVar(&f.network, "network", "", "drive the running network that this `file` describes")
 	set.StringVar(&f.token, "token", "", "its access token's `file`")
 	set.StringVar(&f.account, "account", "", "the `file` of an account kept for benchmarks, whose desks will be given play money")
@@ -67,6 +71,7 @@ It exits 1 on a violation. With --network it drives a running network instead.`,
 	cmd.MarkFlagsRequiredTogether("parts", "part", "run")
 	cmd.MarkFlagsMutuallyExclusive("network", "server-cpus")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.bench(cmd, args[0]) }
+	cmd.AddCommand(benchDrawCommand(), benchPlotCommand())
 	return cmd
 }
 
@@ -87,6 +92,7 @@ func (f *benchFlags) bench(cmd *cobra.Command, path string) error {
 		return err
 	}
 	failures := []error{json.NewEncoder(cmd.OutOrStdout()).Encode(result)}
+	progress(cmd, "%s", printableLines(result.Summary()))
 	if f.history != "" {
 		failures = append(failures, record.Save(f.history))
 	}
@@ -104,7 +110,7 @@ func (f *benchFlags) bench(cmd *cobra.Command, path string) error {
 }
 
 func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
-	options := bench.Options{Dir: f.dir, Profiles: f.profiles, Log: func(text string, args ...any) {
+	options := bench.Options{Program: f.program, Dir: f.dir, Profiles: f.profiles, Log: func(text string, args ...any) {
 		progress(cmd, "%s", printableLines(fmt.Sprintf(text, args...)))
 	}}
 	var serverErr, clientErr, targetErr error
@@ -152,6 +158,9 @@ func (f *benchFlags) workload(cmd *cobra.Command, path string, target *bench.Tar
 		}
 		if cmd.Flags().Changed("seed") {
 			w.Seed = f.seed
+		}
+		if cmd.Flags().Changed("rate") {
+			w.Hold(f.rate)
 		}
 		if target != nil {
 			target.Fit(w)

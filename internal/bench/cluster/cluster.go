@@ -59,6 +59,8 @@ type member struct {
 func Start(ctx context.Context, w *workload.Workload, record *history.Record, options Options) (*Cluster, error) {
 	c := &Cluster{options: options, workload: w, record: record, lostData: map[int]int{}}
 	c.meter.seen = map[process]time.Duration{}
+	c.meter.declined = map[declineKey]int{}
+	c.meter.usage.Declined = map[string]int{}
 	shape := devnet.DefaultShape()
 	shape.Operators, shape.NodesPerOperator, shape.Desks, shape.Disposable = w.Operators, w.NodesPerOperator, w.Desks, true
 	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs}

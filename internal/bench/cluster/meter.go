@@ -22,15 +22,17 @@ type Usage struct {
 	CPU         time.Duration // of all nodes, while the clock ran
 	PeakRSS     uint64        // of any one node, in bytes
 	PeakDisk    uint64
-	LargestDisk uint64 // at the last look
+	LargestDisk uint64         // at the last look
+	Declined    map[string]int // replies, by reason
 }
 
 // A meter adds up the usage of all the processes that have been nodes.
 type meter struct {
-	mu      sync.Mutex
-	usage   Usage
-	seen    map[process]time.Duration // CPU time at the last look
-	running bool
+	mu       sync.Mutex
+	usage    Usage
+	seen     map[process]time.Duration // CPU time at the last look
+	declined map[declineKey]int        // at the last look
+	running  bool
 }
 
 type process struct {
@@ -102,6 +104,7 @@ func (c *Cluster) Watch(ctx context.Context) {
 		running = workload.Seconds(every.Seconds()).Reach(ctx, time.Now())
 		c.meter.sample(c.members)
 		c.meter.sampleDisks(c.members)
+		c.meter.sampleDeclines(c.members)
 		for _, m := range c.members {
 			c.checkAlive(m)
 		}

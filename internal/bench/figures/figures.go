@@ -61,6 +61,7 @@ type Figures struct {
 type Point struct {
 	At    float64 `json:"at_s"`
 	Notes int     `json:"notes"`
+	Saved int     `json:"saved"` // notes that were acknowledged in this stretch, whenever they were due
 	P50   Millis  `json:"p50"`
 	P99   Millis  `json:"p99"`
 	Max   Millis  `json:"max"`
@@ -91,7 +92,7 @@ func (r *Run) acks(f *Figures) []Point {
 	grains := int((r.Clock.To.Sub(r.Clock.From) + grain - 1) / grain)
 	direct, paid, lag := make(samples, grains), make(samples, grains), make(samples, grains)
 	var outcomes [3]int
-	inTime := 0
+	inTime, saved := 0, make([]int, grains)
 	for t := range r.Timings.All() {
 		outcomes[t.Outcome]++
 		at, took := min(int(t.Due.Sub(r.Clock.From)/grain), grains-1), uint32(never)
@@ -99,6 +100,7 @@ func (r *Run) acks(f *Figures) []Point {
 			took = micros(t.End.Sub(t.Due))
 			if t.End <= r.Clock.To {
 				inTime++
+				saved[min(int(t.End.Sub(r.Clock.From)/grain), grains-1)]++
 			}
 		}
 		lag[at] = append(lag[at], t.Lag)
@@ -120,7 +122,7 @@ func (r *Run) acks(f *Figures) []Point {
 	f.Ack = all.percentiles()
 	f.AckedWithin1s = float64(all.upTo(micros(time.Second))) / float64(max(1, f.Offered))
 	f.WorstWindowP99 = worstWindow(grains, during)
-	return series(grains, during)
+	return series(grains, during, saved)
 }
 
 func worstWindow(grains int, during func(from, count int) samples) Millis {
@@ -135,12 +137,16 @@ func worstWindow(grains int, during func(from, count int) samples) Millis {
 }
 
 // series has a point for each second, or for as many as keep it short.
-func series(grains int, during func(from, count int) samples) (points []Point) {
+func series(grains int, during func(from, count int) samples, saved []int) (points []Point) {
 	const second = int(time.Second / grain)
 	width := second * ((grains + second*maxPoints - 1) / (second * maxPoints))
 	for from := 0; from < grains; from += width {
 		s := during(from, width)
-		points = append(points, Point{float64(from / second), s.upTo(never), s.quantile(0.5), s.quantile(0.99), s.quantile(1)})
+		point := Point{At: float64(from / second), Notes: s.upTo(never), P50: s.quantile(0.5), P99: s.quantile(0.99), Max: s.quantile(1)}
+		for _, count := range saved[from:min(from+width, grains)] {
+			point.Saved += count
+		}
+		points = append(points, point)
 	}
 	return points
 }

@@ -40,7 +40,7 @@ func TestAStallShowsInItsWindow(t *testing.T) {
 	if f.Ack.P99 != 2 || f.Ack.Max != 100 || f.WorstWindowP99 != 50 || f.LongestStall != 99 {
 		t.Errorf("got %+v", f)
 	}
-	if f.AckedPerS != 1000 || len(series) != 20 || series[9].Max != 100 || series[8].Max != 2 {
+	if f.AckedPerS != 1000 || len(series) != 20 || series[3].Saved != 1000 || series[9].Max != 100 || series[8].Max != 2 {
 		t.Errorf("got %v a second, and the series %v", f.AckedPerS, series)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/pause"
@@ -168,6 +169,33 @@ func (w *Workload) End(e Event) Seconds {
 		return w.Duration
 	}
 	return min(e.At+*e.For, w.Duration)
+}
+
+// Offered is about how many notes the rate steps offer. It is 0 for a closed loop.
+func (w *Workload) Offered() (notes float64) {
+	end := w.Duration
+	for _, step := range slices.Backward(w.Rate) {
+		if step.At < end {
+			notes += float64(end-step.At) * step.NotesPerS
+			end = step.At
+		}
+	}
+	return notes
+}
+
+// Hold replaces the rate steps with one steady rate. Polls and reconnects
+// keep the proportion to the notes that they had at the highest step.
+func (w *Workload) Hold(notesPerS float64) {
+	highest := 0.0
+	for _, step := range w.Rate {
+		highest = max(highest, step.NotesPerS)
+	}
+	if highest > 0 {
+		w.PollsPerS *= notesPerS / highest
+		w.ReconnectsPerS *= notesPerS / highest
+	}
+	w.InFlight = 0
+	w.Rate = []Step{{NotesPerS: notesPerS}}
 }
 
 // NeedsMachine reports whether the nodes need a faulty network or disk under them.

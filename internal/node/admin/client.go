@@ -44,6 +44,11 @@ func (c Client) View(ctx context.Context) (web.View, error) {
 	return decode[web.View](c.do(ctx, http.MethodGet, "/live.json", nil))
 }
 
+// Metrics returns the node's metrics, in Prometheus's text format.
+func (c Client) Metrics(ctx context.Context) ([]byte, error) {
+	return c.do(ctx, http.MethodGet, "/metrics", nil)
+}
+
 // Retire has the node hand its shards to the operator's other nodes.
 func (c Client) Retire(ctx context.Context) (Holding, error) {
 	return decode[Holding](c.do(ctx, http.MethodPost, "/retire", nil))
