@@ -227,7 +227,7 @@ func (w *Writer) sign(p *pending, tip *Event, account *Account) error {
 	if err := w.sealOutputs(p); err != nil {
 		return err
 	}
-	ledger.Record(net, w.key, t, tip.Balances, p.Balances, p.payouts(net)...)
+	ledger.Record(net, w.key, t, tip.Balances, ledger.Change{Balances: p.Balances, Payouts: p.payouts(net)}, format.MaxChange)
 	t.Sign(net, w.key)
 	p.Header, p.Hash = t.Header, t.Hash(net)
 	return nil

@@ -27,7 +27,8 @@ func TestARebuildGoesOnAfterTheChangesThatFitted(t *testing.T) {
 	for x.Number = 1; x.Number <= 5; x.Number++ {
 		before := append(ledger.Balances(nil), balances...)
 		check(t, balances.Credit(fmt.Sprint("B", x.Number), 1))
-		ledger.Record(s.network, key, x, before, balances)
+		x.Change = nil
+		ledger.Record(s.network, key, x, before, ledger.Change{Balances: balances}, format.MaxChange)
 		headers, changes = append(headers, x.Header), append(changes, x.Change)
 		x.Previous = x.Header.Hash(s.network)
 	}

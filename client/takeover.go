@@ -106,11 +106,11 @@ func (w *Writer) inheritSpan(ctx context.Context, from, to uint64, progress func
 		count := min(uint64(len(page.Changes)), to-page.Stretch.Headers[0].Number+1)
 		for i := range count {
 			h := &page.Stretch.Headers[i]
-			_, payouts, err := ledger.OpenChange(w.client.net, w.key, h, page.Changes[i])
+			change, err := ledger.OpenChange(w.client.net, w.key, h, page.Changes[i])
 			if err != nil {
 				return err
 			}
-			for _, payout := range payouts {
+			for _, payout := range change.Payouts {
 				edits = append(edits, put(payoutPrefix+string(payout.Key[:]), (&inherited{payout, h.Number}).code))
 			}
 		}

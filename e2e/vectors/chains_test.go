@@ -19,7 +19,7 @@ func history(key format.Key) (chain steps, want fields) {
 		before := slices.Clone(balances)
 		change()
 		t := &format.Transition{Header: format.Header{Partition: alice.Address(), Number: uint64(len(chain) + 1), Checkpoint: uint64(min(len(chain), 1))}}
-		ledger.Record(home, key, t, before, balances)
+		ledger.Record(home, key, t, before, ledger.Change{Balances: balances}, format.MaxChange)
 		chain = append(chain, t)
 	}
 	record(func() {
@@ -46,14 +46,14 @@ func histories() []vector {
 		bad("another transition's change", changed(alice, func(s steps) steps { s[2].Change = s[1].Change; return s }), "bad_change"),
 		bad("encrypted by another key", changed(bob, slices.Clone), "bad_change"),
 		bad("assets out of order", changed(alice, func(s steps) steps {
-			s[0].Checkpoint = 0
-			ledger.Record(home, alice, s[0], nil, ledger.Balances{{Asset: "B"}, {Asset: "A"}})
+			s[0].Checkpoint, s[0].Change = 0, nil
+			ledger.Record(home, alice, s[0], nil, ledger.Change{Balances: ledger.Balances{{Asset: "B"}, {Asset: "A"}}}, format.MaxChange)
 			return s[:1]
 		}), "bad_change"),
 		good("a change that lists paid keys", changed(alice, func(s steps) steps {
-			s[0].Checkpoint = 0
+			s[0].Checkpoint, s[0].Change = 0, nil
 			paid := []ledger.Payout{{Key: [16]byte{1}, Terms: [16]byte{2}, Note: format.NoteID{3}}, {Key: [16]byte{4}}}
-			ledger.Record(home, alice, s[0], nil, ledger.Balances{{Asset: "USD"}}, paid...)
+			ledger.Record(home, alice, s[0], nil, ledger.Change{Balances: ledger.Balances{{Asset: "USD"}}, Payouts: paid}, format.MaxChange)
 			return s[:1]
 		}), fields{"USD": "0"}),
 	}

@@ -48,7 +48,16 @@ func resealed(change func(plain []byte) []byte) string {
 	})
 }
 
+var bobsOutput = &seal.Origin{Partition: bob.Address(), Number: 300, Index: 1023, Note: format.NoteID{7}}
+
+func routed(route seal.Route) seal.Content {
+	content := dollars
+	content.Route = route
+	return content
+}
+
 func notes() []vector {
+	stamp := &format.Stamp{Partition: alice.Address(), Number: 2}
 	opens := func(name string, stamp *format.Stamp, content seal.Content) vector {
 		content.From = alice.Address()
 		return good(name, encode(sealed(bob, stamp, content)), contentFields(content))
@@ -82,7 +91,14 @@ func notes() []vector {
 		bad("a sender of small order", resealed(func([]byte) []byte {
 			return codec.Encode(sequence{&seal.Content{From: identity}, &format.Signature{1}})
 		}), "bad_content"),
+		bad("an empty route", resealed(func(plain []byte) []byte { return append(plain, 0, 0, 0, 0) }), "bad_content"),
 		bad("sealed again by its recipient", resealed(slices.Clone), "forged"),
 		bad("stamped by another partition", encode(sealed(bob, &format.Stamp{Partition: bob.Address(), Number: 1}, dollars)), "not_payer"),
+		opens("a return", stamp, routed(seal.Route{Returns: bobsOutput})),
+		opens("a part to pass on", stamp, routed(seal.Route{PassTo: new(alice.Address()), Whole: 1000})),
+		opens("the return of one that was passed on", stamp, routed(seal.Route{Returns: bobsOutput, For: &seal.Origin{Partition: alice.Address(), Number: 1}})),
+		bad("a direct note with a route", says(routed(seal.Route{Returns: bobsOutput})), "bad_content"),
+		bad("a return of nothing", encode(sealed(bob, stamp, seal.Content{Route: seal.Route{Returns: bobsOutput}})), "bad_content"),
+		bad("both to pass on and passed on", encode(sealed(bob, stamp, routed(seal.Route{PassTo: new(alice.Address()), For: bobsOutput}))), "bad_content"),
 	}
 }

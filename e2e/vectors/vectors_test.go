@@ -51,6 +51,8 @@ var kinds = map[string]kind{
 	"receipt":    {receipts, readReceipt},
 	"stretch":    {stretches, readStretch},
 	"balances":   {histories, readBalances},
+	"register":   {registers, readRegister},
+	"tag":        {tags, readTag},
 	"transition": {transitions, readTransition},
 	"requests":   {requests, readFrame[wire.Requests]},
 	"replies":    {replies, readFrame[wire.Replies]},
@@ -197,7 +199,11 @@ func readNote(_ *testing.T, input string) (fields, error) {
 }
 
 func contentFields(c seal.Content) fields {
-	return fields{"from": c.From.String(), "asset": c.Asset, "amount": fmt.Sprint(c.Amount), "memo": hex.EncodeToString(c.Memo)}
+	got := fields{"from": c.From.String(), "asset": c.Asset, "amount": fmt.Sprint(c.Amount), "memo": hex.EncodeToString(c.Memo)}
+	if c.Route != (seal.Route{}) {
+		got["route"] = encode(&c.Route)
+	}
+	return got
 }
 
 func readReceipt(_ *testing.T, input string) (fields, error) {

@@ -15,6 +15,7 @@ import (
 type networkFile struct {
 	Name      string         `toml:"name"`
 	Shards    int            `toml:"shards"`
+	Trusted   []format.Hash  `toml:"trusted_accounts,omitempty"`
 	Operators []operatorCard `toml:"operator"`
 }
 
@@ -72,12 +73,13 @@ func ReadNetwork(path string) (*format.Network, error) {
 	if file.Name == "" {
 		return nil, s.blame("", errors.New("the network has no name, which is part of its id: get a whole copy of the file"))
 	}
+	network.Trusted = file.Trusted
 	return network, nil
 }
 
 // WriteNetwork writes or replaces a network file.
 func WriteNetwork(path string, network *format.Network) error {
-	file := networkFile{Name: network.Name, Shards: network.Shards}
+	file := networkFile{Name: network.Name, Shards: network.Shards, Trusted: network.Trusted}
 	for _, op := range network.Operators {
 		file.Operators = append(file.Operators, operatorCard(op))
 	}

@@ -23,6 +23,8 @@ type Network struct {
 	Name      string
 	Shards    int
 	Operators []Operator
+	// Trusted lists the ids of the accounts whose desks' payments wallets credit. It is not part of the network's identity.
+	Trusted []Hash
 	Scheme
 
 	rounds *roundCache

@@ -1,5 +1,5 @@
-// Package ledger holds a partition's private state: its balances, the
-// encrypted changes that operators keep for it, and the sub-root that commits to it.
+// Package ledger holds a partition's private state: its balances and its register,
+// the encrypted changes that operators keep for it, and the sub-root that commits to it.
 // docs/sealing.md has the exact bytes.
 package ledger
 
@@ -18,7 +18,9 @@ import (
 // Limits of a partition's state. Together they keep a checkpoint within format.MaxChange.
 const (
 	MaxAsset  = 32 // bytes of an asset's name
-	MaxAssets = 16384
+	MaxAssets = 17408
+	// MaxOpenAssets is how many a partition that credits anyone lets strangers fill. The rest is for those whom it names.
+	MaxOpenAssets = 16384
 )
 
 // Why an amount cannot be booked.
@@ -81,6 +83,25 @@ func (b Balances) Of(asset string) uint128.Uint128 {
 		return b[i].Amount
 	}
 	return uint128.Zero
+}
+
+// Lists reports whether the asset was ever credited.
+func (b Balances) Lists(asset string) bool {
+	_, found := b.find(asset)
+	return found
+}
+
+// Lookalikes returns two assets whose names differ only in case, or nil.
+func (b Balances) Lookalikes() []string {
+	seen := make(map[string]string, len(b))
+	for _, entry := range b {
+		folded := strings.ToUpper(entry.Asset)
+		if first, found := seen[folded]; found {
+			return []string{first, entry.Asset}
+		}
+		seen[folded] = entry.Asset
+	}
+	return nil
 }
 
 func (b *Balances) set(entry Balance) {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 
 	"noterelay.example/noterelay/internal/format"
@@ -22,43 +21,70 @@ func (p *Payout) Code(c *codec.Coder) {
 	p.Note.Code(c)
 }
 
-type payoutList []Payout
+// MaxReason is the most bytes in the reason why a note was not credited.
+const MaxReason = 200
 
-func (l *payoutList) Code(c *codec.Coder) {
-	codec.List(c, (*[]Payout)(l), format.MaxOutputs)
-	if len(*l) == 0 {
-		c.Fail(errors.New("an empty list of payouts must be left out"))
-	}
+// Uncredited lists the notes of a transition that were not credited for one reason.
+type Uncredited struct {
+	Reason   string
+	Returned bool     // to their payers
+	Indexes  []uint64 // in the transition's Consumed
 }
 
-func encodeChange(entries Balances, payouts payoutList) []byte {
-	plain := codec.Encode(&entries)
-	if len(payouts) > 0 {
-		plain = append(plain, codec.Encode(&payouts)...)
-	}
-	return plain
+// Code implements codec.Value.
+func (u *Uncredited) Code(c *codec.Coder) {
+	c.Text(&u.Reason, MaxReason)
+	c.Bool(&u.Returned)
+	codec.Uints(c, &u.Indexes, format.MaxConsumed)
 }
 
-func decodeChange(plain []byte) (entries Balances, payouts payoutList, err error) {
-	rest, err := codec.DecodePrefix(plain, &entries)
-	if err == nil && len(rest) > 0 {
-		err = codec.Decode(rest, &payouts)
+// A Change is what a transition keeps at the operators for later writers of its chain.
+type Change struct {
+	// Balances holds all of them in a checkpoint, and otherwise those that changed.
+	Balances Balances
+	Payouts  []Payout
+	Edits    []Edit // to the register
+	// Registered says that the chain has a register. Without one, a lone chain's earlier changes need not be read.
+	Registered bool
+	// Uncredited lets a desk's standby tell what became of the notes that operators kept. It needs Registered.
+	Uncredited []Uncredited
+}
+
+// Code implements codec.Value. A change ends its input.
+func (ch *Change) Code(c *codec.Coder) {
+	ch.Balances.Code(c)
+	if !c.More() && len(ch.Payouts) == 0 && !ch.Registered {
+		return
 	}
-	return entries, payouts, err
+	// A list of payouts that ends the change is never empty. So an empty one says that the register's part follows.
+	var alone []Payout
+	if !ch.Registered {
+		alone = ch.Payouts
+	}
+	codec.List(c, &alone, format.MaxOutputs)
+	if len(alone) > 0 {
+		ch.Payouts = alone
+		return
+	}
+	ch.Registered = true
+	codec.List(c, &ch.Payouts, format.MaxOutputs)
+	codec.List(c, &ch.Edits, format.MaxChange)
+	codec.List(c, &ch.Uncredited, format.MaxConsumed)
 }
 
 // OpenChange checks the change of the transition with header h, and decrypts it.
-func OpenChange(net *format.Network, key format.Key, h *format.Header, change []byte) (entries Balances, payouts []Payout, err error) {
-	if format.ChangeHash(net, change) != h.ChangeHash || len(change) < changeSaltBytes {
-		return nil, nil, fmt.Errorf("transition %d has no state change that matches its header", h.Number)
+func OpenChange(net *format.Network, key format.Key, h *format.Header, whole []byte) (change Change, err error) {
+	_, sealed, err := format.SplitChange(whole)
+	if err != nil || format.ChangeHash(net, whole) != h.ChangeHash || len(sealed) < changeSaltBytes {
+		return Change{}, fmt.Errorf("transition %d has no state change that matches its header", h.Number)
 	}
-	aead, nonce := changeCipher(net, key, change[:changeSaltBytes])
-	plain, err := aead.Open(nil, nonce, change[changeSaltBytes:], nil)
+	aead, nonce := changeCipher(net, key, sealed[:changeSaltBytes])
+	plain, err := aead.Open(nil, nonce, sealed[changeSaltBytes:], nil)
 	if err == nil {
-		entries, payouts, err = decodeChange(plain)
+		err = codec.Decode(plain, &change)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("the state change of transition %d cannot be read: %w", h.Number, err)
+		return Change{}, fmt.Errorf("the state change of transition %d cannot be read: %w", h.Number, err)
 	}
-	return entries, payouts, nil
+	return change, nil
 }

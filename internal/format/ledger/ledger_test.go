@@ -44,7 +44,7 @@ func TestTheLargestStateFitsInAChange(t *testing.T) {
 		b = append(b, Balance{fmt.Sprintf("%032d", i), uint128.Max})
 	}
 	step := &format.Transition{Header: format.Header{Number: 1}}
-	Record(net, key, step, nil, b, make([]Payout, format.MaxOutputs)...)
+	Record(net, key, step, nil, Change{Balances: b, Payouts: make([]Payout, format.MaxOutputs)}, format.MaxChange)
 	if len(step.Change) > format.MaxChange {
 		t.Errorf("a checkpoint has %d bytes", len(step.Change))
 	}
@@ -62,7 +62,7 @@ func TestEveryStateRebuildsFromItsCheckpoint(t *testing.T) {
 			t.Fatal(err)
 		}
 		step := &format.Transition{Header: format.Header{Number: number, Checkpoint: chain[number-1].Checkpoint}}
-		Record(net, key, step, before, state)
+		Record(net, key, step, before, Change{Balances: state}, format.MaxChange)
 		chain = append(chain, step)
 		if step.Checkpoint < number {
 			deltas++
@@ -85,5 +85,20 @@ func TestEveryStateRebuildsFromItsCheckpoint(t *testing.T) {
 	}
 	if state.Apply(net, key, &chain[1].Header, chain[2].Change) == nil {
 		t.Error("a change was accepted for another header")
+	}
+}
+
+func TestACheckpointWaitsForRoom(t *testing.T) {
+	var before Balances
+	for i := range 1000 {
+		before = append(before, Balance{fmt.Sprintf("%032d", i), uint128.From64(1)})
+	}
+	after := append(slices.Clone(before), Balance{"USD", uint128.From64(1)})
+	for room, want := range map[int]uint64{1000: 1, format.MaxChange: 900} {
+		step := &format.Transition{Header: format.Header{Number: 900, Checkpoint: 1}}
+		Record(net, key, step, before, Change{Balances: after}, room)
+		if step.Checkpoint != want || len(step.Change) > room {
+			t.Errorf("with room for %d: checkpoint %d, and %d bytes", room, step.Checkpoint, len(step.Change))
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 const (
 	changeSaltBytes = 16
+	changeOverhead  = changeSaltBytes + 16 // with the cipher's tag
 	// A checkpoint follows at least as many changes as it has assets, divided by
 	// this. So checkpoints add a constant to each change, and a rebuild is short.
 	assetsPerChange = 4
@@ -36,36 +37,42 @@ func changeCipher(net *format.Network, key format.Key, salt []byte) (aead cipher
 	return aead, make([]byte, aead.NonceSize())
 }
 
-// Record fills in t's Change, Checkpoint and SubRoot for a step between two
-// states. On entry, t.Checkpoint is that of the transition before.
-func Record(net *format.Network, key format.Key, t *format.Transition, before, after Balances, payouts ...Payout) {
-	entries := after
+// Record fills in t's Change, Checkpoint and SubRoot. On entry, t.Checkpoint is that of the
+// transition before, t.Change holds the public part if there is one, and change.Balances holds
+// all the balances after t. A checkpoint that is due is put off while it would make t.Change longer than room.
+func Record(net *format.Network, key format.Key, t *format.Transition, before Balances, change Change, room int) {
+	after := change.Balances
+	var plain []byte
 	if t.Checkpoint == 0 || (t.Number-t.Checkpoint)*assetsPerChange >= uint64(len(after)) {
+		plain = codec.Encode(&change)
+	}
+	if t.Checkpoint == 0 || plain != nil && len(t.Change)+len(plain)+changeOverhead <= room {
 		t.Checkpoint = t.Number
 	} else {
-		entries = slices.DeleteFunc(slices.Clone(after), func(b Balance) bool {
+		change.Balances = slices.DeleteFunc(slices.Clone(after), func(b Balance) bool {
 			i, found := before.find(b.Asset)
 			return found && before[i] == b
 		})
+		plain = codec.Encode(&change)
 	}
 	salt := make([]byte, changeSaltBytes)
 	_, _ = rand.Read(salt) // documented never to fail
 	aead, nonce := changeCipher(net, key, salt)
-	t.Change = aead.Seal(salt, nonce, encodeChange(entries, payouts), nil)
+	t.Change = aead.Seal(append(t.Change, salt...), nonce, plain, nil)
 	t.ChangeHash = format.ChangeHash(net, t.Change)
 	t.SubRoot = Disclose(net, key, &t.Header, after).SubRoot(net)
 }
 
 // Apply replays the change of the transition with header h, in place.
 func (b *Balances) Apply(net *format.Network, key format.Key, h *format.Header, change []byte) error {
-	entries, _, err := OpenChange(net, key, h, change)
+	opened, err := OpenChange(net, key, h, change)
 	if err != nil {
 		return err
 	}
 	if h.Checkpoint == h.Number {
 		*b = nil
 	}
-	for _, entry := range entries {
+	for _, entry := range opened.Balances {
 		b.set(entry)
 	}
 	return nil

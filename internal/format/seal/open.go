@@ -74,6 +74,8 @@ func (o *Opener) decrypt(note *format.Note) (plain plaintext, digest format.Hash
 		return plain, digest, errUnreadable
 	case codec.Decode(encoded, &plain) != nil || ledger.CheckAsset(plain.Asset, plain.Amount) != nil || CheckAddress(plain.From) != nil:
 		return plain, digest, errMalformed
+	case !plain.Route.fits(note.Stamp, plain.Amount):
+		return plain, digest, errMalformed
 	case note.Stamp != nil && note.Stamp.Partition != plain.From:
 		return plain, digest, errNotPayer
 	}

@@ -18,7 +18,7 @@ import (
 const MaxMemo = 256 << 10
 
 // Overhead is the most that a sealed note adds to its memo.
-const Overhead = 192
+const Overhead = 384
 
 const (
 	kemID    = hpke.KEM_X25519_HKDF_SHA256
@@ -33,9 +33,10 @@ type Content struct {
 	Asset  string
 	Amount uint64
 	Memo   []byte
+	Route  Route
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. It leaves out the route, which follows the signature.
 func (m *Content) Code(c *codec.Coder) {
 	m.From.Code(c)
 	c.Text(&m.Asset, ledger.MaxAsset)
@@ -50,6 +51,7 @@ func (m *Content) digest(net *format.Network, envelope format.Hash, enc []byte) 
 		envelope.Code(c)
 		c.Fixed(enc)
 		m.Code(c)
+		m.Route.codeLast(c)
 	})
 }
 
@@ -61,6 +63,7 @@ type plaintext struct {
 func (p *plaintext) Code(c *codec.Coder) {
 	p.Content.Code(c)
 	p.Signature.Code(c)
+	p.Route.codeLast(c)
 }
 
 // ErrBadAddress reports an address that is no key's.

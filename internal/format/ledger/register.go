@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// A partition's register is a private map of all that it must remember besides its
+// balances. Each change lists its edits, so the key alone can rebuild it. This file
+// names the records: a key is a table's letter, and then the fields that pick one out.
+const (
+	policyTable   = 'p'
+	tagsTable     = 't'
+	returnedTable = 'r'
+	heldTable     = 'h'
+	owedTable     = 'o'
+	backingTable  = 'b'
+)
+
+const maxRecordKey = 128
+
+// An Edit sets a record of the register. One with no Value deletes it.
+type Edit struct {
+	Key   string
+	Value []byte
+}
+
+// Code implements codec.Value.
+func (e *Edit) Code(c *codec.Coder) {
+	c.Text(&e.Key, maxRecordKey)
+	c.Bytes(&e.Value, format.MaxChange)
+}
+
+// PolicyKey holds the Policy, if one was ever stated.
+const PolicyKey = string(policyTable)
+
+// MaxSenders is the most senders in a Policy.
+const MaxSenders = 1024
+
+// A Policy says whose notes a partition credits, besides the payments of the desks that it trusts.
+type Policy struct {
+	// Anyone lets whoever has a token add any amount to the balance.
+	Anyone bool
+	// Senders may add any amount, by a direct note or a payment.
+	Senders []format.Address
+}
+
+// Code implements codec.Value.
+func (p *Policy) Code(c *codec.Coder) {
+	c.Bool(&p.Anyone)
+	codec.List(c, &p.Senders, MaxSenders)
+}
+
+// Equal reports whether p and q list the same, in the same order.
+func (p *Policy) Equal(q *Policy) bool {
+	return p.Anyone == q.Anyone && slices.Equal(p.Senders, q.Senders)
+}
+
+// TagsKey holds a Tag for each output of a transition, one after another.
+func TagsKey(number uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte{tagsTable}, number))
+}
+
+// TagBytes is the length of a Tag.
+const TagBytes = 8
+
+// A Tag lets a payer recognise its own payment when that comes back. It can be
+// short because only the payer can compute it. A return's is zero, and matches nothing.
+type Tag [TagBytes]byte
+
+// TagOf returns the tag of an output that key paid.
+func TagOf(net *format.Network, key format.Key, id format.NoteID, to format.Address, asset string, amount uint64, route codec.Value) Tag {
+	seed := key.Seed()
+	digest := net.Digest("output tag", func(c *codec.Coder) {
+		c.Fixed(seed[:])
+		id.Code(c)
+		to.Code(c)
+		c.Text(&asset, MaxAsset)
+		codec.Uint(c, &amount)
+		route.Code(c)
+	})
+	digest[0] |= 1
+	return Tag(digest[:])
+}
+
+func appendOutput(key []byte, number uint64, index uint16) string {
+	return string(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(key, number), index))
+}
+
+// ReturnedKey is present once an output of this chain has come back.
+func ReturnedKey(number uint64, index uint16) string {
+	return appendOutput([]byte{returnedTable}, number, index)
+}
+
+// HeldPrefix begins every HeldKey.
+const HeldPrefix = string(heldTable)
+
+// HeldKey holds the return of a payer's output, while the payer's mailbox has no room for it.
+func HeldKey(payer format.Address, number uint64, index uint16) string {
+	return appendOutput(append([]byte{heldTable}, payer[:]...), number, index)
+}
+
+// OwedKey holds the Sum that a desk has paid a wallet, less what the wallet has spent or returned.
+// Half an address is enough: nobody can find a key that shares it with another's.
+func OwedKey(wallet format.Address, asset string) string {
+	return string(owedTable) + string(wallet[:16]) + asset
+}
+
+// A Sum is an amount that is recorded for a wallet.
+type Sum uint64
+
+// Code implements codec.Value.
+func (s *Sum) Code(c *codec.Coder) { codec.Uint(c, s) }
+
+// BackingKey holds a wallet's Backing for an asset.
+func BackingKey(asset string) string { return string(backingTable) + asset }
+
+// A Share is what one desk owes a wallet.
+type Share struct {
+	Desk   format.Address
+	Amount uint64
+}
+
+// Backing is a wallet's own record of the desks that owe it an asset.
+type Backing []Share
+
+// Code implements codec.Value.
+func (b *Backing) Code(c *codec.Coder) {
+	codec.Each(c, (*[]Share)(b), format.MaxPartitions, func(c *codec.Coder, s *Share) {
+		s.Desk.Code(c)
+		codec.Uint(c, &s.Amount)
+		if c.Decoding() && s.Amount == 0 {
+			c.Fail(errors.New("a share of nothing must be left out"))
+		}
+	})
+}

@@ -1,0 +1,63 @@
+package seal
+
+import (
+	"errors"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// An Origin names one output of a committed transition.
+type Origin struct {
+	Partition format.Address // that paid it
+	Number    uint64
+	Index     uint16
+	Note      format.NoteID
+}
+
+// Code implements codec.Value.
+func (o *Origin) Code(c *codec.Coder) {
+	o.Partition.Code(c)
+	codec.Uint(c, &o.Number)
+	codec.Uint(c, &o.Index)
+	o.Note.Code(c)
+}
+
+// A Route says how an output relates to other notes. That of a plain payment is zero.
+type Route struct {
+	// Returns is the payment that this note gives back. The other fields then repeat that payment's.
+	Returns *Origin
+	// PassTo asks the recipient, a desk, to pay this address out of what it owes the sender. It may be the desk's own.
+	PassTo *format.Address
+	// For is the wallet's note that a desk passes on with this one.
+	For *Origin
+	// Whole is the amount of the payment that this note is a part of, or 0 if it is all of it.
+	Whole uint64
+}
+
+// Code implements codec.Value.
+func (r *Route) Code(c *codec.Coder) {
+	codec.Option(c, &r.Returns)
+	codec.Option(c, &r.PassTo)
+	codec.Option(c, &r.For)
+	codec.Uint(c, &r.Whole)
+}
+
+// codeLast codes a route at the end of a plaintext, where a zero one takes no bytes.
+func (r *Route) codeLast(c *codec.Coder) {
+	if *r == (Route{}) && !c.More() {
+		return
+	}
+	r.Code(c)
+	if *r == (Route{}) {
+		c.Fail(errors.New("an empty route must be left out"))
+	}
+}
+
+// fits reports whether a note with this stamp and amount may have the route.
+func (r *Route) fits(stamp *format.Stamp, amount uint64) bool {
+	if *r == (Route{}) {
+		return true
+	}
+	return stamp != nil && amount > 0 && (r.PassTo == nil || r.For == nil)
+}
