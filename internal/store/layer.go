@@ -1,6 +1,9 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+	"hash/maphash"
+)
 
 // The kinds of write. Their numbers are stored in the log.
 const (
@@ -20,6 +23,7 @@ type entry struct {
 	key, value span
 	room       uint32  // for a later value in the same place
 	earlier    entryID // in its group, while it is not sorted
+	sameHash   entryID // the next older entry whose key has this hash
 	kind       byte
 }
 
@@ -35,10 +39,14 @@ type layer struct {
 	order
 	pages   []*[pageEntries]entry
 	entries entryID
-	index   index
+	byHash  map[uint32]entryID // the newest entry whose key has that hash
 }
 
-func newLayer() *layer { return new(layer) }
+func newLayer() *layer { return &layer{byHash: map[uint32]entryID{}} }
+
+var hashSeed = maphash.MakeSeed()
+
+func hashOf(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
 // size is about the memory that the layer takes.
 func (l *layer) size() int { return l.used + int(l.entries)*entryOverhead }
@@ -59,14 +67,13 @@ func (l *layer) valueOf(e *entry) []byte {
 func (l *layer) lend(e *entry) []byte { return bytes.Clone(l.valueOf(e)) }
 
 // search returns the key's entry, or nil.
-func (l *layer) search(key []byte, hash uint32) (found *entry) {
-	l.index.candidates(hash, func(id entryID) bool {
-		if e := l.entry(id); bytes.Equal(l.bytes(e.key), key) {
-			found = e
+func (l *layer) search(key []byte, hash uint32) *entry {
+	for id := l.byHash[hash]; id != 0; id = l.entry(id).sameHash {
+		if bytes.Equal(l.keyOf(id), key) {
+			return l.entry(id)
 		}
-		return found == nil
-	})
-	return found
+	}
+	return nil
 }
 
 // find returns the layer's word on a key, or nil if it has none.
@@ -84,7 +91,8 @@ func (l *layer) add(key []byte, hash uint32) *entry {
 	l.entries++
 	e := l.entry(l.entries)
 	e.key = l.store(key)
-	l.index.add(slot{hash, l.entries})
+	e.sameHash = l.byHash[hash]
+	l.byHash[hash] = l.entries
 	l.enlist(l.entries, key)
 	return e
 }
