@@ -5,21 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
-	"time"
-
-	"github.com/prometheus/procfs"
 
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/devnet/faults"
-	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 // killing lists the actions under which a node does not run.
@@ -64,7 +56,7 @@ func (c *Cluster) begin(ctx context.Context, number int, e *workload.Event, targ
 		m.setConditions()
 	}
 	if e.Do == workload.Pause {
-		return c.freeze(ctx, nodesOf(targets))
+		return c.Pause(ctx, nodesOf(targets)...)
 	}
 	if !slices.Contains(killing, e.Do) {
 		return nil
@@ -79,19 +71,15 @@ func (c *Cluster) begin(ctx context.Context, number int, e *workload.Event, targ
 // damage does to a dead node's files what the event says.
 func (m *member) damage(number int, e *workload.Event) error {
 	if e.LoseUnsynced {
-		config, err := nodeconf.Load(m.ConfigFile())
-		if err != nil {
-			return err
-		}
-		if err := os.RemoveAll(config.Resolve(config.Runtime)); err != nil {
+		if err := m.Reboot(); err != nil {
 			return err
 		}
 	}
 	switch e.Do {
 	case workload.Wipe:
-		return errors.Join(os.RemoveAll(m.DataDir()), os.Mkdir(m.DataDir(), 0o700))
+		return m.Wipe()
 	case workload.Rollback:
-		return errors.Join(os.RemoveAll(m.DataDir()), os.Rename(m.snapshotDir(number), m.DataDir()))
+		return m.Rollback(m.snapshotDir(number))
 	}
 	return nil
 }
@@ -115,28 +103,6 @@ func (c *Cluster) undo(ctx context.Context, e *workload.Event, targets []*member
 	return err
 }
 
-// freeze returns once no thread of the nodes runs. A thread that waits for the disk takes its time.
-func (c *Cluster) freeze(ctx context.Context, nodes []devnet.Node) error {
-	if err := c.Signal(syscall.SIGSTOP, nodes...); err != nil {
-		return err
-	}
-	for _, node := range nodes {
-		for !frozen(node) && ctx.Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-	}
-	return ctx.Err()
-}
-
-func frozen(node devnet.Node) bool {
-	pid, _ := node.PID()
-	threads, _ := procfs.AllThreads(pid) // a node that is down has none
-	return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
-		stat, err := thread.Stat()
-		return err == nil && !strings.Contains("TtZX", stat.State)
-	})
-}
-
 func (m *member) snapshotDir(number int) string {
 	return filepath.Join(m.Dir, fmt.Sprintf("snapshot-%d", number))
 }
@@ -146,7 +112,7 @@ func (c *Cluster) snapshot(ctx context.Context, number int, targets []*member) e
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, m := range targets {
-		err := errors.Join(c.freeze(ctx, []devnet.Node{m.Node}), copyData(m.DataDir(), m.snapshotDir(number)))
+		err := errors.Join(c.Pause(ctx, m.Node), m.CopyData(m.snapshotDir(number)))
 		if !m.under(workload.Pause) {
 			err = errors.Join(err, c.Signal(syscall.SIGCONT, m.Node))
 		}
@@ -155,33 +121,4 @@ func (c *Cluster) snapshot(ctx context.Context, number int, targets []*member) e
 		}
 	}
 	return nil
-}
-
-// copyData links the store's tables, which never change, to keep the freeze short.
-func copyData(from, to string) error {
-	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
-		source, target := filepath.Join(from, name), filepath.Join(to, name)
-		switch ext := filepath.Ext(name); {
-		case err != nil:
-			return err
-		case entry.IsDir():
-			return os.Mkdir(target, 0o700)
-		case ext == ".sst" || ext == ".blob":
-			return os.Link(source, target)
-		}
-		return copyFile(source, target)
-	})
-}
-
-func copyFile(from, to string) error {
-	source, err := os.Open(from)
-	if err != nil {
-		return err
-	}
-	target, err := os.Create(to)
-	if err == nil {
-		_, err = io.Copy(target, source)
-		err = errors.Join(err, target.Close())
-	}
-	return errors.Join(err, source.Close())
 }

@@ -1,0 +1,90 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"noterelay.example/noterelay/internal/node/nodeconf"
+)
+
+// Pause returns once no thread of the nodes runs. A thread that waits for the disk takes its time.
+func (n *Net) Pause(ctx context.Context, nodes ...Node) error {
+	if err := n.Signal(syscall.SIGSTOP, nodes...); err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		for !frozen(node) && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return ctx.Err()
+}
+
+func frozen(node Node) bool {
+	pid, _ := node.PID()
+	threads, _ := procfs.AllThreads(pid) // a node that is down has none
+	return !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && !strings.Contains("TtZX", stat.State)
+	})
+}
+
+// Reboot takes from a node that is down what a reboot would: its write counter.
+func (n Node) Reboot() error {
+	config, err := nodeconf.Load(n.ConfigFile())
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(config.Resolve(config.Runtime))
+}
+
+// Wipe empties the data folder of a node that is down.
+func (n Node) Wipe() error {
+	return errors.Join(os.RemoveAll(n.DataDir()), os.Mkdir(n.DataDir(), 0o700))
+}
+
+// Rollback puts a copy from CopyData in the place of the data folder of a node that is down.
+func (n Node) Rollback(copied string) error {
+	return errors.Join(os.RemoveAll(n.DataDir()), os.Rename(copied, n.DataDir()))
+}
+
+// CopyData copies the data folder of a node that is paused or down. It links the store's tables, which never change,
+// to keep the freeze short.
+func (n Node) CopyData(to string) error {
+	from := n.DataDir()
+	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		source, target := filepath.Join(from, name), filepath.Join(to, name)
+		switch ext := filepath.Ext(name); {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.Mkdir(target, 0o700)
+		case ext == ".sst" || ext == ".blob":
+			return os.Link(source, target)
+		}
+		return copyFile(source, target)
+	})
+}
+
+func copyFile(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	target, err := os.Create(to)
+	if err == nil {
+		_, err = io.Copy(target, source)
+		err = errors.Join(err, target.Close())
+	}
+	return errors.Join(err, source.Close())
+}
