@@ -93,9 +93,6 @@ func (d *disk) shutDown() error {
 // slow limits the reads, and the writes, that each of the hosts makes in a second. 0 lifts the limit.
 func (r *rig) slow(victims []int, perSecond int) step {
 	return func() error {
-		if r.cgroup == "" {
-			return nil
-		}
 		return each(victims, func(host int) error {
 			device := r.disks[host].device
 			rule := fmt.Appendf(nil, "%d:%d %d", unix.Major(device), unix.Minor(device), perSecond)
@@ -134,9 +131,6 @@ func (r *rig) testPowerCut() error {
 
 // testThrottle shows that a slow disk delays syncs.
 func (r *rig) testThrottle() error {
-	if r.cgroup == "" {
-		return nil
-	}
 	const perSecond = 30
 	err, begun := r.slow(two, perSecond)(), time.Now()
 	for range perSecond {

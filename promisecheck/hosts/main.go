@@ -64,10 +64,9 @@ func (r *rig) outside() (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(filepath.Join(r.dir, "disks"))) }()
 	cgroup, err := os.MkdirTemp(blkio, "promisecheck-")
 	if err != nil {
-		defer log.Print("NO DISK WAS SLOWED: ", err)
-	} else {
-		defer func() { err = errors.Join(err, os.Remove(cgroup)) }()
+		return fmt.Errorf("the plan needs slow disks, which need the blkio controller of cgroups version 1: %w", err)
 	}
+	defer func() { err = errors.Join(err, os.Remove(cgroup)) }()
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
 	cmd.Env = append(os.Environ(), insideSetting+"="+cgroup, "GOMAXPROCS=2")
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
@@ -96,10 +95,8 @@ func (r *rig) inside() (err error) {
 
 // isolate keeps the hosts' names and the write counters apart from the machine's.
 func (r *rig) isolate() error {
-	if r.cgroup != "" {
-		if err := os.WriteFile(r.cgroup+"/cgroup.procs", []byte("0"), 0); err != nil {
-			return err
-		}
+	if err := os.WriteFile(r.cgroup+"/cgroup.procs", []byte("0"), 0); err != nil {
+		return err
 	}
 	return errors.Join(syscall.Mount("proc", "/proc", "proc", 0, ""),
 		syscall.Mount("tmpfs", "/run", "tmpfs", 0, ""), syscall.Mount("tmpfs", "/dev/shm", "tmpfs", 0, ""))
