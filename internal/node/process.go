@@ -2,86 +2,118 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
+	"errors"
 	"fmt"
-	"sync/atomic"
-	"time"
+	"net"
 
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/internal/node/admin"
-	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/node/cluster"
+	"noterelay.example/noterelay/internal/node/disk"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/meter"
+	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/node/serve"
+	"noterelay.example/noterelay/internal/node/status"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/transport"
 )
-
-// A process is what outlasts a node that starts again on a damaged or a full disk.
-type process struct {
-	meter    *meter
-	running  atomic.Pointer[node] // nil until the disk is open
-	stopping atomic.Bool
-}
 
 // Run serves until ctx ends or the disk fails. A node outlives a damaged or a
 // full disk: it starts again by itself, and catches up before it votes.
 func Run(ctx context.Context, cfg Config) error {
-	p := &process{meter: newMeter()}
+	cfg, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	process := &status.Process{Meter: meter.New()}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	defer context.AfterFunc(ctx, func() { p.drain(life, cfg.StopWithin); end() })()
+	defer context.AfterFunc(ctx, func() {
+		defer end()
+		if n := process.Running.Load(); n != nil && cfg.StopWithin > 0 {
+			draining, cancel := context.WithTimeout(life, cfg.StopWithin)
+			defer cancel()
+			n.Server.Drain(draining)
+		}
+	})()
 	group, running := errgroup.WithContext(life)
 	if cfg.Admin != "" {
-		server, err := admin.Listen(cfg.Admin, p.adminRoutes(cfg))
+		server, err := admin.Listen(cfg.Admin, process.AdminRoutes(cfg.Network, admin.Secret(cfg.Network, cfg.Key, cfg.Index)))
 		if err != nil {
 			return fmt.Errorf("open the admin port: %w", err)
 		}
 		group.Go(func() error { return server.Serve(running) })
 	}
-	group.Go(func() error { return p.keepRunning(running, cfg) })
+	group.Go(func() error { return keepRunning(running, cfg, process) })
 	return group.Wait()
 }
 
-func (p *process) keepRunning(ctx context.Context, cfg Config) error {
+func keepRunning(ctx context.Context, cfg Config, process *status.Process) error {
 	for {
-		n, err := newNode(cfg)
-		if err != nil {
-			return err
-		}
-		n.process = p
-		if err := n.survive(ctx, n.run(ctx)); err != nil || ctx.Err() != nil {
+		err := runOnce(ctx, cfg, process)
+		err = cfg.forDisk().Recover(ctx, err)
+		if err != nil || ctx.Err() != nil {
 			return err
 		}
 		cfg.DiskIsCurrent = false
 	}
 }
 
-// lastMile lets the last answers arrive. Closing a socket with unread input discards its unsent output.
-const lastMile = 200 * time.Millisecond
+// runOnce is one start of the protocol on one store.
+func runOnce(ctx context.Context, cfg Config, process *status.Process) (err error) {
+	d, err := disk.Open(cfg.forDisk())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	l, err := loop.New(cfg.forProtocol(d), d, process.Meter)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return err
+	}
+	if cfg.Listener != nil {
+		listener = cfg.Listener(listener)
+	}
 
-// drain declines new requests, and waits until the writes under way are answered.
-// A request that crosses the final close is not admitted, but its client cannot tell.
-func (p *process) drain(ctx context.Context, within time.Duration) {
-	n := p.running.Load()
-	if n == nil || within == 0 {
-		return
-	}
-	p.stopping.Store(true)
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	for n.clients.count() > 0 && pause.For(ctx, 5*time.Millisecond) && n.clients.owedAnswers() {
-	}
-	if n.clients.count() > 0 {
-		pause.For(ctx, lastMile)
-	}
-}
+	group, ctx := errgroup.WithContext(ctx)
+	self, seed := cfg.self(), cfg.Key.Seed()
+	tlsKey := ed25519.NewKeyFromSeed(seed[:])
+	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Dial: cfg.Dial, Log: cfg.Log, Loop: l})
+	view := cluster.New(cfg.forCluster(), l, peers)
+	server := serve.New(serve.Config{
+		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, Log: cfg.Log,
+		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: revoke.NewSet(cfg.Network),
+	})
+	revocations := serve.LoadRevocations(server, cfg.Data)
+	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Revocations: revocations, Disk: d.Config})
+	server.Health = reports.PublicHealth
+	peers.Answer(peer.TopicLoad, server.AnswerLoad)
 
-func (cs *clients) owedAnswers() bool {
-	cs.mu.RLock()
-	defer cs.mu.RUnlock()
-	for _, c := range cs.byID {
-		c.mu.Lock()
-		owed := c.owed > 0 || len(c.timed) > 0 || c.writing
-		c.mu.Unlock()
-		if owed {
-			return true
+	accept := func(conn *transport.Conn) { server.Accept(ctx, conn) }
+	post := func(mail host.Mail) {
+		for _, letter := range mail.Peers {
+			peers.Send(letter.To, letter.Envelope)
 		}
+		server.Answer(mail.Answers)
 	}
-	return false
+	group.Go(func() error { return l.Run(ctx, post) })
+	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.MaxConnections, accept) })
+	group.Go(func() error { return serveWeb(ctx, cfg, reports.ServeView, accept) })
+	for _, task := range []func(context.Context) error{view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread} {
+		group.Go(func() error { return task(ctx) })
+	}
+	if cfg.Gossip != "" {
+		go server.Shed(ctx)
+	}
+	process.Running.Store(reports)
+	defer process.Running.Store(nil)
+	cfg.Log.Info("serving", "operator", self.Operator, "node", cfg.Index, "listen", cfg.Listen)
+	return group.Wait()
 }

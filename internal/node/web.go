@@ -12,25 +12,25 @@ import (
 )
 
 // serveWeb serves browsers. They are clients like any other, and can never be peers.
-func (n *node) serveWeb(ctx context.Context) error {
-	if n.Web == "" {
+func serveWeb(ctx context.Context, cfg Config, view http.HandlerFunc, accept func(*transport.Conn)) error {
+	if cfg.Web == "" {
 		return nil
 	}
-	listener, err := n.listenWeb()
+	listener, err := listenWeb(cfg)
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	pages := web.Handler(n.Network, http.HandlerFunc(n.serveView))
-	return transport.ServeWeb(ctx, listener, n.MaxConnections, pages, func(c *transport.Conn) { n.accept(ctx, c) })
+	pages := web.Handler(cfg.Network, view)
+	return transport.ServeWeb(ctx, listener, cfg.MaxConnections, pages, accept)
 }
 
-func (n *node) listenWeb() (net.Listener, error) {
-	if n.WebCert == "" && n.WebKey == "" {
-		return net.Listen("tcp", n.Web)
+func listenWeb(cfg Config) (net.Listener, error) {
+	if cfg.WebCert == "" && cfg.WebKey == "" {
+		return net.Listen("tcp", cfg.Web)
 	}
-	certificate, err := tls.LoadX509KeyPair(n.WebCert, n.WebKey)
+	certificate, err := tls.LoadX509KeyPair(cfg.WebCert, cfg.WebKey)
 	if err != nil {
 		return nil, err
 	}
-	return tls.Listen("tcp", n.Web, &tls.Config{Certificates: []tls.Certificate{certificate}})
+	return tls.Listen("tcp", cfg.Web, &tls.Config{Certificates: []tls.Certificate{certificate}})
 }

@@ -1,0 +1,239 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/protocol"
+)
+
+// Operators exchange only their placements: a node asks, and any node of the other operator answers.
+const (
+	askVoting     = 15 * time.Second // a shard's new holder makes itself known sooner
+	askCatchingUp = time.Second
+	askUnanswered = 400 * time.Millisecond
+)
+
+// A layout is an operator's placement as others see it.
+type layout struct {
+	Homes []uint32
+	Nodes []listing
+}
+
+type listing struct {
+	Index   uint32
+	Address string // empty means at the operator's seeds
+}
+
+func (l *layout) Code(c *codec.Coder) {
+	codec.Each(c, &l.Homes, format.MaxShards, codec.Uint)
+	codec.Each(c, &l.Nodes, format.MaxShards, func(c *codec.Coder, n *listing) {
+		codec.Uint(c, &n.Index)
+		c.Text(&n.Address, wire.MaxAddress)
+	})
+}
+
+// A directory holds what is known of the other operators.
+type directory struct {
+	mu        sync.Mutex
+	operators []foreign
+}
+
+type foreign struct {
+	seeds      int
+	layout     []byte
+	digest     format.Hash // of that
+	homes      []uint32
+	contact    uint32 // the node to ask
+	asked      time.Time
+	doubted    time.Time // since when its layout has seemed wrong, and not changed
+	unanswered int
+}
+
+func (d *directory) init(net *format.Network) {
+	d.operators = make([]foreign, len(net.Operators))
+	for i, operator := range net.Operators {
+		f := &d.operators[i]
+		f.seeds = min(len(operator.Seeds), peer.MaxSeeds)
+		if f.seeds > 1 {
+			f.contact = peer.Seed(rand.IntN(f.seeds))
+		}
+	}
+}
+
+// Contacts returns one node of each other operator.
+func (c *Cluster) Contacts() (nodes []wire.NodeID) {
+	d := &c.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, f := range d.operators {
+		if uint8(i) != c.Self.Operator {
+			nodes = append(nodes, wire.NodeID{Operator: uint8(i), Index: f.contact})
+		}
+	}
+	return nodes
+}
+
+// doubt notes whose layouts seem wrong. When two operators move a shard at once,
+// each new holder announces itself to the other's old one, so both must ask.
+func (d *directory) doubt(misplaced func(operator uint8) bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i := range d.operators {
+		if f := &d.operators[i]; !misplaced(uint8(i)) {
+			f.doubted = time.Time{}
+		} else if f.doubted.IsZero() {
+			f.doubted = time.Now()
+		}
+	}
+}
+
+// settled reports whether every layout seems right, and no question about one is open.
+func (d *directory) settled() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return !slices.ContainsFunc(d.operators, func(f foreign) bool { return f.unanswered > 0 || !f.doubted.IsZero() })
+}
+
+// askAround asks each other operator for its placement, when that is due.
+func (c *Cluster) askAround() {
+	c.mu.Lock()
+	every := askCatchingUp
+	if c.voting {
+		every = askVoting
+	}
+	c.mu.Unlock()
+	for _, operator := range c.askOperatorsDue(every) {
+		if siblings := c.Siblings(); len(siblings) > 0 {
+			c.peers.Notify(siblings[rand.IntN(len(siblings))], peer.TopicAskRelayed, []byte{operator})
+		}
+	}
+}
+
+// askOperatorsDue returns those that it asked, and that have never answered.
+func (c *Cluster) askOperatorsDue(every time.Duration) (unknown []uint8) {
+	d := &c.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i := range d.operators {
+		f, wait := &d.operators[i], every
+		if f.unanswered > 0 {
+			wait = min(askUnanswered*time.Duration(f.unanswered), 2*askCatchingUp)
+		} else if !f.doubted.IsZero() {
+			wait = min(wait, time.Since(f.doubted)/4, 2*askCatchingUp)
+		}
+		if uint8(i) == c.Self.Operator || time.Since(f.asked) < wait {
+			continue
+		}
+		if f.unanswered > 0 {
+			f.contact = f.anyNode(c.peers.Met(uint8(i)))
+		}
+		if f.unanswered > 1 && f.homes == nil {
+			unknown = append(unknown, uint8(i))
+		}
+		f.asked = time.Now()
+		f.unanswered++
+		c.peers.Notify(wire.NodeID{Operator: uint8(i), Index: f.contact}, peer.TopicAskLayout, slices.Clone(f.digest[:]))
+	}
+	return unknown
+}
+
+// anyNode draws a seed of an operator, a holder of its shards or, before its layout is known, a node that has dialled this one.
+func (f *foreign) anyNode(met []uint32) uint32 {
+	known := f.homes
+	if known == nil {
+		known = met
+	}
+	if len(known) > 0 && rand.IntN(2) == 0 {
+		return known[rand.IntN(len(known))]
+	} else if f.seeds > 1 {
+		return peer.Seed(rand.IntN(f.seeds))
+	}
+	return f.contact
+}
+
+// layout returns this operator's, encoded.
+func (c *Cluster) layout() []byte {
+	c.mu.Lock()
+	l := layout{Homes: c.planner.Table.Homes()}
+	c.mu.Unlock()
+	for _, index := range slices.Compact(slices.Sorted(slices.Values(l.Homes))) {
+		l.Nodes = append(l.Nodes, listing{index, c.peers.Address(wire.NodeID{Operator: c.Self.Operator, Index: index})})
+	}
+	return codec.Encode(&l)
+}
+
+func (c *Cluster) onAskLayout(from wire.NodeID, known []byte) {
+	data := c.layout()
+	if digest := sha256.Sum256(data); string(digest[:]) == string(known) {
+		data = nil
+	}
+	c.peers.Notify(from, peer.TopicLayout, data)
+}
+
+// onAskRelayed passes another operator's layout to a sibling, so that a new node needs none of that operator's seeds.
+func (c *Cluster) onAskRelayed(from wire.NodeID, data []byte) {
+	if known, valid := c.layoutAskedFor(from, data); valid && known != nil {
+		c.peers.Notify(from, peer.TopicRelayedLayout, append([]byte{data[0]}, known...))
+	}
+}
+
+func (c *Cluster) onRelayedLayout(from wire.NodeID, data []byte) {
+	if known, valid := c.layoutAskedFor(from, data); valid && known == nil {
+		c.onLayout(wire.NodeID{Operator: data[0]}, data[1:])
+	}
+}
+
+// layoutAskedFor returns what is known of the operator that a sibling's notice begins with.
+func (c *Cluster) layoutAskedFor(from wire.NodeID, data []byte) (known []byte, valid bool) {
+	if from.Operator != c.Self.Operator || len(data) == 0 || int(data[0]) >= len(c.Network.Operators) {
+		return nil, false
+	}
+	c.directory.mu.Lock()
+	defer c.directory.mu.Unlock()
+	return c.directory.operators[data[0]].layout, true
+}
+
+func (c *Cluster) onLayout(from wire.NodeID, data []byte) {
+	if from.Operator == c.Self.Operator {
+		return
+	}
+	if len(data) == 0 { // unchanged, but the protocol may since have been misled by a late message
+		c.directory.mu.Lock()
+		homes := c.directory.operators[from.Operator].homes
+		c.directory.mu.Unlock()
+		c.loop.Post(func(core *protocol.Core) { core.SetHomes(from.Operator, homes) })
+	}
+	var l layout
+	valid := codec.Decode(data, &l) == nil && len(l.Homes) == c.Network.Shards
+	complete := true
+	for _, n := range l.Nodes {
+		if valid && n.Address != "" {
+			c.peers.Learn(wire.NodeID{Operator: from.Operator, Index: n.Index}, n.Address)
+		}
+		complete = complete && (n.Address != "" || len(l.Nodes) == 1)
+	}
+	if valid {
+		c.loop.Post(func(core *protocol.Core) { core.SetHomes(from.Operator, l.Homes) })
+	}
+	c.mu.Lock()
+	own := c.anyShard
+	c.mu.Unlock()
+	c.directory.mu.Lock()
+	defer c.directory.mu.Unlock()
+	f := &c.directory.operators[from.Operator]
+	if complete { // otherwise the sender has yet to meet its siblings
+		f.unanswered = 0
+	}
+	if valid && complete { // from now on, ask a node that this one has a link to anyway
+		f.layout, f.digest = slices.Clone(data), sha256.Sum256(data)
+		f.homes, f.contact, f.doubted = l.Homes, l.Homes[own], time.Time{}
+	}
+}

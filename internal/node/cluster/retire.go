@@ -1,0 +1,46 @@
+package cluster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"noterelay.example/noterelay/internal/files"
+)
+
+const retiringFile = "retiring"
+
+// Retire has the siblings take this node's shards. It holds across restarts.
+func (c *Cluster) Retire() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for index, m := range c.members {
+		if index != c.Self.Index && !m.Retiring {
+			err := files.Replace(filepath.Join(c.Data, retiringFile), nil, 0o600)
+			c.retiring = c.retiring || err == nil
+			c.changed.Raise()
+			return err
+		}
+	}
+	return errors.New("the operator has no other node to take this one's shards; add one first")
+}
+
+func (c Config) wasRetiring() bool {
+	_, err := os.Stat(filepath.Join(c.Data, retiringFile))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Holding returns how many shards are still on this node, and whether it has retired.
+func (c *Cluster) Holding() (shards int, safeToStop bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.replicas, 0), c.retiring && c.replicas == 0
+}
+
+// Retiring reports whether the node is giving up its shards.
+func (c *Cluster) Retiring() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.retiring
+}

@@ -1,0 +1,214 @@
+package cluster
+
+import (
+	"context"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/memberlist"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/placement"
+)
+
+const (
+	newsPerPacket = 64
+	toldAtOnce    = 16 // siblings, from number 0 up, that get news without waiting for gossip
+)
+
+// A gossip message starts with its kind.
+const (
+	tagNews = iota
+	tagAskNumber
+	tagNumber
+)
+
+func tagged(tag byte, body codec.Value) []byte { return codec.Write([]byte{tag}, body.Code) }
+
+// siblings is the gossip among one operator's nodes: who lives, and who holds what.
+type siblings struct {
+	*Cluster
+	list      atomic.Pointer[memberlist.Memberlist] // nil while it is being made
+	queue     memberlist.TransmitLimitedQueue
+	taken     atomic.Bool // another node has this one's number
+	announced bool        // that this node is retiring
+
+	// Under the cluster's lock.
+	known        map[uint32]string // the gossip address of every node that has not retired
+	knownChanged bool
+	promised     map[uint32]promise
+}
+
+func nameOf(index uint32) string { return strconv.FormatUint(uint64(index), 10) }
+
+type memberCard placement.Member
+
+func (m *memberCard) Code(c *codec.Coder) {
+	c.Text(&m.Address, wire.MaxAddress)
+	c.Bool(&m.Retiring)
+}
+
+func joinSiblings(ctx context.Context, c *Cluster) (*siblings, error) {
+	g := &siblings{Cluster: c, known: map[uint32]string{}, promised: map[uint32]promise{}}
+	g.recall()
+	g.queue.RetransmitMult = 3
+	g.queue.NumNodes = func() int {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return len(c.members)
+	}
+	var list *memberlist.Memberlist
+	config, err := c.gossipConfig()
+	if err == nil {
+		config.Delegate, config.Events, config.Conflict = g, g, g
+		list, err = memberlist.Create(config)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("gossip on %s: %w", c.Gossip, err)
+	}
+	g.list.Store(list)
+	g.enter(ctx)
+	return g, nil
+}
+
+func (c Config) gossipConfig() (*memberlist.Config, error) {
+	bind, err := net.ResolveTCPAddr("tcp", c.Gossip)
+	if err != nil {
+		return nil, err
+	}
+	reach, err := net.ResolveTCPAddr("tcp", c.Advertise)
+	if err != nil || reach.IP == nil || reach.IP.IsUnspecified() {
+		return nil, fmt.Errorf("others cannot dial %q: set advertise to this node's host and port", c.Advertise)
+	}
+	config, seed := memberlist.DefaultLANConfig(), c.Key.Seed()
+	config.Name, config.BindPort, config.AdvertisePort = nameOf(c.Self.Index), bind.Port, bind.Port
+	config.AdvertiseAddr = reach.IP.String()
+	if bind.IP != nil && !bind.IP.IsUnspecified() {
+		config.BindAddr, config.AdvertiseAddr = bind.IP.String(), bind.IP.String()
+	}
+	config.TCPTimeout, config.PushPullInterval, config.DeadNodeReclaimTime = 2*time.Second, 10*time.Second, time.Second
+	// Half the usual pace, for an idle node's sake. Calls do not wait on gossip: a failed dial declines them at once.
+	config.ProbeInterval, config.ProbeTimeout, config.GossipInterval = 2*time.Second, time.Second, 400*time.Millisecond
+	config.EnableCompression = false // it costs more than the packets do
+	config.Logger = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
+	config.SecretKey, err = hkdf.Key(sha256.New, seed[:], c.Network.ID[:], "noterelay/1/gossip", 32)
+	return config, err
+}
+
+func (g *siblings) close() { _ = g.list.Load().Shutdown() } // no leaving: a node that stops keeps its shards for the grace period
+
+type broadcast []byte
+
+func (broadcast) Invalidates(memberlist.Broadcast) bool { return false }
+func (b broadcast) Message() []byte                     { return b }
+func (broadcast) Finished()                             {}
+func (broadcast) UniqueBroadcast()                      {}
+
+func (g *siblings) queueNews(news placement.Holdings) {
+	for part := range slices.Chunk(news, newsPerPacket) {
+		g.queue.QueueBroadcast(broadcast(tagged(tagNews, &part)))
+	}
+}
+
+// spread gossips this node's own news.
+func (g *siblings) spread(news placement.Holdings) {
+	g.queueNews(news)
+	g.tell(news)
+	g.remember()
+	if g.card().Retiring && !g.announced {
+		g.announced = true
+		_ = g.list.Load().UpdateNode(time.Nanosecond) // it times out at once, and the news goes on spreading
+	}
+}
+
+// tell hurries news to the first nodes, which are all of a small operator and the seeds of a large one.
+func (g *siblings) tell(news placement.Holdings) {
+	list := g.list.Load()
+	for part := range slices.Chunk(news, newsPerPacket) {
+		for index := range uint32(toldAtOnce) {
+			g.mu.Lock()
+			_, lives := g.members[index]
+			to := memberlist.Address{Addr: g.known[index], Name: nameOf(index)}
+			g.mu.Unlock()
+			if lives && index != g.Self.Index {
+				_ = list.SendToAddress(to, tagged(tagNews, &part)) // gossip makes up for a loss
+			}
+		}
+	}
+}
+
+func (g *siblings) card() *memberCard {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return &memberCard{Address: g.Advertise, Retiring: g.retiring}
+}
+
+// NodeMeta and the methods below are memberlist's delegates.
+func (g *siblings) NodeMeta(int) []byte { return codec.Encode(g.card()) }
+
+func (g *siblings) GetBroadcasts(overhead, limit int) [][]byte {
+	return g.queue.GetBroadcasts(overhead, limit)
+}
+
+func (g *siblings) NotifyMsg(data []byte) {
+	switch {
+	case len(data) == 0:
+	case data[0] == tagNews:
+		g.queueNews(g.read(data[1:]))
+	case data[0] == tagAskNumber:
+		g.onAskNumber(data[1:])
+	}
+}
+
+func (g *siblings) MergeRemoteState(data []byte, _ bool) { g.read(data) }
+
+func (g *siblings) read(data []byte) (news placement.Holdings) {
+	if codec.Decode(data, &news) != nil {
+		return nil
+	}
+	return g.merge(news)
+}
+
+func (g *siblings) LocalState(bool) []byte {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return codec.Encode((*placement.Holdings)(&g.planner.Table))
+}
+
+func (g *siblings) NotifyJoin(n *memberlist.Node) { g.NotifyUpdate(n) }
+
+func (g *siblings) NotifyUpdate(n *memberlist.Node) {
+	var card memberCard
+	index, err := strconv.ParseUint(n.Name, 10, 32)
+	if err != nil || codec.Decode(n.Meta, &card) != nil {
+		return
+	}
+	g.peers.Learn(wire.NodeID{Operator: g.Self.Operator, Index: uint32(index)}, card.Address)
+	defer g.arrivals.Add(1)
+	defer g.changed.Raise()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.knownChanged = g.knownChanged || g.known[uint32(index)] != n.Address()
+	g.members[uint32(index)], g.known[uint32(index)] = placement.Member(card), n.Address()
+}
+
+func (g *siblings) NotifyLeave(n *memberlist.Node) {
+	defer g.changed.Raise()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if index, err := strconv.ParseUint(n.Name, 10, 32); err == nil && uint32(index) != g.Self.Index {
+		if g.members[uint32(index)].Retiring {
+			delete(g.known, uint32(index))
+			g.knownChanged = true
+		}
+		delete(g.members, uint32(index))
+	}
+}

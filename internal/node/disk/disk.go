@@ -1,0 +1,151 @@
+// Package disk is a node's data folder: its store, the write counter that reveals
+// a restored copy, free space, and what to do about damage.
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/protocol/kv"
+	"noterelay.example/noterelay/internal/protocol/lane"
+	"noterelay.example/noterelay/internal/store"
+)
+
+const (
+	storeFolder   = "store"
+	damagedPrefix = "damaged-"
+
+	reserveBytes = 2 << 30 // kept free for the transitions that free more, or a quarter of a small disk
+	firstScrub   = time.Minute
+	scrubEvery   = 6 * time.Hour
+)
+
+// Config says where a node's data is.
+type Config struct {
+	FS       vfs.FS
+	Data     string
+	Runtime  string // the folder of the write counter; the machine's by default
+	Identity string // names the node, whatever its folders
+	Log      *slog.Logger
+
+	ScrubEvery time.Duration // for tests
+}
+
+// A Disk is an open data folder.
+type Disk struct {
+	Config
+	Store   *store.Store
+	counter *writeCounter
+}
+
+// Open opens the folder, and creates it if it is missing.
+func Open(cfg Config) (*Disk, error) {
+	if err := cfg.FS.MkdirAll(cfg.Data, 0o700); err != nil {
+		return nil, err
+	}
+	s, err := store.OpenFS(cfg.FS, filepath.Join(cfg.Data, storeFolder))
+	if err != nil {
+		return nil, err
+	}
+	counter, err := openWriteCounter(cfg.Runtime, cfg.Data, cfg.Identity)
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return &Disk{cfg, s, counter}, nil
+}
+
+// LastStamp returns the stamp of the last round that this machine saved, or nil if the write counter is gone.
+func (d *Disk) LastStamp() (*wire.DiskStamp, error) { return d.counter.read() }
+
+// Close closes the folder.
+func (d *Disk) Close() error { return errors.Join(d.Store.Close(), d.counter.file.Close()) }
+
+// Save makes a round durable, and then advances the write counter.
+func (d *Disk) Save(round store.Round, stamp wire.DiskStamp) error {
+	if err := round.Sync(); err != nil {
+		// After a failed fsync the cache may hold what the disk does not, so the next start must not vouch for it.
+		return errors.Join(fmt.Errorf("the disk failed: %w", err), d.counter.file.Truncate(0))
+	}
+	return d.counter.write(stamp)
+}
+
+// Guard turns the panic of a disk that cannot be read into an error.
+func Guard(run func() error) (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			failure, ok := r.(kv.Failure)
+			if !ok {
+				panic(r)
+			}
+			err = failure.Err
+		}
+	}()
+	return run()
+}
+
+// Recover deals with the error that ended a start of the node. It returns nil if the node can start again.
+func (d Config) Recover(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(err, kv.ErrInconsistent):
+		// A bug would strike every operator alike, and they must not all give up their data.
+		return fmt.Errorf("%w; the checksums hold, so this may be a bug: %s is left as it is, see the runbook", err, d.Data)
+	case errors.Is(err, store.ErrDamaged):
+		// It may hold the only copy of something, if more has failed than the promises cover.
+		aside := filepath.Join(d.Data, fmt.Sprint(damagedPrefix, time.Now().UnixNano()))
+		d.Log.Error("the data is damaged; setting it aside until a fresh copy is complete", "folder", aside, "error", err)
+		return d.FS.Rename(filepath.Join(d.Data, storeFolder), aside)
+	case errors.Is(err, syscall.ENOSPC):
+		d.Log.Error("the disk is full; waiting for room", "error", err)
+		for pause.For(ctx, time.Second) {
+			if space, err := d.Space(); err != nil || space != lane.Critical {
+				return err
+			}
+		}
+		return nil
+	}
+	return err
+}
+
+// Space says how full the disk is.
+func (d Config) Space() (lane.Space, error) {
+	usage, err := d.FS.GetDiskUsage(d.Data)
+	switch reserve := min(reserveBytes, usage.TotalBytes/4); {
+	case usage.AvailBytes < reserve/2:
+		return lane.Critical, err
+	case usage.AvailBytes < reserve:
+		return lane.Low, err
+	}
+	return lane.Roomy, err
+}
+
+// RemoveDamaged deletes the stores that Recover set aside. Call it once the node has caught up.
+func (d *Disk) RemoveDamaged() error {
+	names, err := d.FS.List(d.Data)
+	for _, name := range names {
+		if strings.HasPrefix(name, damagedPrefix) {
+			err = errors.Join(err, d.FS.RemoveAll(filepath.Join(d.Data, name)))
+		}
+	}
+	return err
+}
+
+// Scrub reads everything back now and then, so that damage is found while the peers still have their copies.
+func (d *Disk) Scrub(ctx context.Context) error {
+	for wait := cmp.Or(d.ScrubEvery, firstScrub); pause.For(ctx, wait); wait = cmp.Or(d.ScrubEvery, scrubEvery) {
+		if err := d.Store.Scrub(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package loop
+
+import (
+	"sync/atomic"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// After this long, only the loop may say that the node is alive.
+const (
+	stuckSync = 50 * time.Millisecond
+	stuckTurn = 150 * time.Millisecond // longer than an overloaded node's turns, so it waits for the disk
+)
+
+// liveness lets a ping be answered without queueing for the loop, so that clients
+// do not take a busy node for a frozen one, and make it worse by sending again.
+type liveness struct {
+	voting     atomic.Bool
+	sync, turn stopwatch
+}
+
+// pong returns the answer to a ping, or nil if the ping must wait for the loop.
+func (p *liveness) pong() *wire.Pong {
+	if p.sync.elapsed() > stuckSync || p.turn.elapsed() > stuckTurn {
+		return nil
+	}
+	return &wire.Pong{Voting: p.voting.Load()}
+}
+
+// A stopwatch shows other goroutines how long a step has been under way.
+type stopwatch struct{ started atomic.Int64 } // since processStart; 0 while stopped
+
+var processStart = time.Now()
+
+func (s *stopwatch) start() { s.started.Store(int64(max(time.Since(processStart), 1))) }
+func (s *stopwatch) stop()  { s.started.Store(0) }
+
+func (s *stopwatch) elapsed() time.Duration {
+	started := time.Duration(s.started.Load())
+	if started == 0 {
+		return 0
+	}
+	return time.Since(processStart) - started
+}
+
+// Pong returns the answer to a client's ping, or nil if the ping must wait for the loop.
+func (l *Loop) Pong() *wire.Pong { return l.liveness.pong() }
+
+// Voting reports whether the node was caught up in all its shards at the last turn.
+func (l *Loop) Voting() bool { return l.liveness.voting.Load() }

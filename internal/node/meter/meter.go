@@ -1,0 +1,148 @@
+// Package meter counts a node's traffic, for Prometheus and for the live page.
+package meter
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// The histograms' buckets run from a quarter of a millisecond to 16 s.
+const (
+	firstBucket = 0.00025
+	bucketRatio = math.Sqrt2
+	buckets     = 33
+)
+
+var reasonLabels = map[wire.Reason]string{
+	wire.InDoubt: "in_doubt", wire.NoMajority: "no_majority", wire.NotReady: "not_ready", wire.Overloaded: "overloaded",
+	wire.RateLimited: "rate_limited", wire.MailboxFull: "mailbox_full", wire.DiskFull: "disk_full", wire.Invalid: "invalid",
+	wire.Denied: "denied", wire.Fenced: "fenced", wire.Gap: "gap", wire.Spent: "spent", wire.UnknownNote: "unknown_note",
+	wire.RecipientFull: "recipient_full",
+}
+
+// A Meter counts by the frame and by the reply, never by the note.
+type Meter struct {
+	Registry           *prometheus.Registry
+	saved, committed   prometheus.Counter
+	declined           map[wire.Reason]prometheus.Counter
+	ack, commit, syncs prometheus.Histogram
+
+	mu     sync.Mutex
+	totals Traffic
+	read   time.Time
+}
+
+// New returns a meter with a registry of its own.
+func New() *Meter {
+	m := &Meter{Registry: prometheus.NewRegistry(), declined: map[wire.Reason]prometheus.Counter{}, read: time.Now()}
+	m.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	add := promauto.With(m.Registry)
+	histogram := func(name, help string) prometheus.Histogram {
+		return add.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBucket, bucketRatio, buckets)})
+	}
+	m.saved = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_notes_saved_total", Help: "Receipts given to this node's clients."})
+	m.committed = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_transitions_committed_total", Help: "Certificates given to this node's writers."})
+	m.ack = histogram("noterelay_ack_seconds", "From reading a frame of notes to the first receipt for its last send.")
+	m.commit = histogram("noterelay_commit_seconds", "From reading a transition to its certificate.")
+	m.syncs = histogram("noterelay_sync_seconds", "Writing and syncing one round.")
+	declined := add.NewCounterVec(prometheus.CounterOpts{Name: "noterelay_declined_total", Help: "Replies that decline a request."}, []string{"reason"})
+	for reason, label := range reasonLabels {
+		m.declined[reason] = declined.WithLabelValues(label)
+	}
+	return m
+}
+
+// Synced counts a round that took this long to write and sync.
+func (m *Meter) Synced(took time.Duration) { m.syncs.Observe(took.Seconds()) }
+
+// Replied counts a reply. Its request was read at began, which is zero if it was not timed.
+func (m *Meter) Replied(reply codec.Value, began time.Time) {
+	var latency prometheus.Histogram
+	switch r := reply.(type) {
+	case *wire.Receipts:
+		m.saved.Add(float64(len(r.Notes)))
+		latency = m.ack
+	case *format.Stretch:
+		m.committed.Inc()
+		latency = m.commit
+	case *wire.Problem:
+		if declined := m.declined[r.Reason]; declined != nil {
+			declined.Inc()
+		}
+	}
+	if latency != nil && !began.IsZero() {
+		latency.Observe(time.Since(began).Seconds())
+	}
+}
+
+// Traffic is a list of counts, or of their rates in thousandths a second, which add up across nodes.
+type Traffic [acksFrom + buckets]uint64
+
+// The places in a Traffic. The acks' buckets come last, each including those before it.
+const (
+	notesSaved = iota
+	transitionsCommitted
+	acksFrom
+)
+
+// Code implements codec.Value.
+func (t *Traffic) Code(c *codec.Coder) {
+	for i := range t {
+		codec.Uint(c, &t[i])
+	}
+}
+
+// Add adds another node's traffic.
+func (t *Traffic) Add(more *Traffic) {
+	for i := range t {
+		t[i] += more[i]
+	}
+}
+
+// Saved returns the notes saved a second.
+func (t *Traffic) Saved() float64 { return float64(t[notesSaved]) / 1000 }
+
+// Committed returns the transitions committed a second.
+func (t *Traffic) Committed() float64 { return float64(t[transitionsCommitted]) / 1000 }
+
+// AckMillis estimates a quantile within its bucket, or returns nil if there were no acks.
+func (t *Traffic) AckMillis(quantile float64) *float64 {
+	want, below := quantile*float64(t[len(t)-1]), 0.0
+	for i, count := range t[acksFrom:] {
+		if upTo := float64(count); upTo >= want && upTo > below {
+			return new(1000 * firstBucket * math.Pow(bucketRatio, float64(i)-(upTo-want)/(upTo-below)))
+		}
+		below = float64(count)
+	}
+	return nil
+}
+
+// Rates returns the traffic since the last call.
+func (m *Meter) Rates() (rates Traffic) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var saved, committed, ack dto.Metric
+	_ = cmp.Or(m.saved.Write(&saved), m.committed.Write(&committed), m.ack.Write(&ack)) // these kinds never fail
+	totals := Traffic{notesSaved: uint64(saved.Counter.GetValue()), transitionsCommitted: uint64(committed.Counter.GetValue())}
+	for i, bucket := range ack.Histogram.Bucket {
+		totals[acksFrom+i] = bucket.GetCumulativeCount()
+	}
+	totals[len(totals)-1] = ack.Histogram.GetSampleCount() // the slowest count too
+	now := time.Now()
+	for i := range rates {
+		rates[i] = uint64(1000 * float64(totals[i]-m.totals[i]) / now.Sub(m.read).Seconds())
+	}
+	m.totals, m.read = totals, now
+	return rates
+}

@@ -1,0 +1,69 @@
+package peer
+
+import (
+	"errors"
+	"math"
+	"sync"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// The network file lists an operator's seeds by address alone. To be sent anything, a seed needs
+// a name, so the last node numbers stand for them. Its answer comes under its real number.
+const (
+	MaxSeeds  = 255
+	firstSeed = math.MaxUint32 - MaxSeeds
+)
+
+// Seed returns the node number that stands for an operator's nth seed.
+func Seed(n int) uint32 { return firstSeed + uint32(n) }
+
+// An addressBook holds the addresses that nodes have given.
+type addressBook struct {
+	mu        sync.Mutex
+	addresses map[wire.NodeID]string
+}
+
+// Address returns the address that a node has given, or nothing.
+func (p *Peers) Address(id wire.NodeID) string {
+	p.book.mu.Lock()
+	defer p.book.mu.Unlock()
+	return p.book.addresses[id]
+}
+
+// Met returns the numbers of an operator's nodes that have given an address.
+func (p *Peers) Met(operator uint8) (nodes []uint32) {
+	p.book.mu.Lock()
+	defer p.book.mu.Unlock()
+	for id := range p.book.addresses {
+		if id.Operator == operator {
+			nodes = append(nodes, id.Index)
+		}
+	}
+	return nodes
+}
+
+// Learn notes a node's address.
+func (p *Peers) Learn(id wire.NodeID, addr string) {
+	p.book.mu.Lock()
+	old := p.book.addresses[id]
+	p.book.addresses[id] = addr
+	p.book.mu.Unlock()
+	if addr != old {
+		p.redirect(id, addr)
+	}
+}
+
+// whereToDial returns a node's address. One that has given none is at its operator's seeds.
+func (p *Peers) whereToDial(id wire.NodeID, attempt int) (string, error) {
+	seeds := p.cfg.Network.Operators[id.Operator].Seeds
+	switch addr := p.Address(id); {
+	case addr != "":
+		return addr, nil
+	case len(seeds) == 0 || id.Operator == p.cfg.Self.Operator:
+		return "", errors.New("its address is not known")
+	case id.Index >= firstSeed:
+		attempt = int(id.Index - firstSeed)
+	}
+	return seeds[attempt%len(seeds)], nil
+}

@@ -1,0 +1,123 @@
+package serve
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+const smallFrame = 16 << 10 // needs no share of the room for frames
+
+// A client is one connection with a valid token.
+type client struct {
+	server    *Server
+	id        uint64
+	conn      *transport.Conn
+	token     *format.Token
+	share     *share
+	challenge format.Challenge
+	keys      map[format.Credential]bool
+	expelled  atomic.Bool
+	affinity  affinity
+
+	mu      sync.Mutex
+	replies []wire.Reply
+	bytes   int64 // of the replies queued or being written
+	writing bool
+	open    map[uint64]time.Time // calls other than Send that await their reply
+	timed   map[uint64]time.Time // writes whose latency is measured
+	owed    int                  // notes that await their reply
+}
+
+func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, token *format.Token) {
+	c := &client{server: s, conn: conn, token: token, challenge: format.Challenge{Operator: s.Self.Operator}}
+	_, _ = rand.Read(c.challenge.Nonce[:]) // documented never to fail
+	problem := s.add(c)
+	if problem == nil {
+		problem = c.serve(ctx)
+		s.remove(c.id)
+	}
+	if problem != nil {
+		dismiss(conn, problem)
+	}
+}
+
+func (c *client) serve(ctx context.Context) (problem *wire.Problem) {
+	if c.conn.Write(codec.Encode(&wire.Replies{{Body: &wire.Welcome{Challenge: c.challenge}}})) != nil {
+		return nil
+	}
+	c.conn.SetReadLimit(wire.MaxFrame)
+	c.conn.Serve(func() (more bool) {
+		problem, more = c.serveFrame(ctx)
+		return more && ctx.Err() == nil
+	})
+	return problem
+}
+
+func (c *client) serveFrame(ctx context.Context) (problem *wire.Problem, more bool) {
+	frame, release, err := c.readFrame(ctx)
+	defer release()
+	if errors.Is(err, transport.ErrTooLarge) {
+		return wire.Problemf(wire.Invalid, "%v", err), false
+	} else if err != nil {
+		return nil, false
+	}
+	var requests wire.Requests
+	if err := codec.Decode(frame, &requests); err != nil {
+		return wire.Problemf(wire.Invalid, "a request is malformed or past a limit: %v", err), false
+	}
+	if c.expelled.Load() {
+		return nil, true // it has been told why, and is about to be closed
+	}
+	c.expect(requests)
+	for i := range requests {
+		if problem := c.take(ctx, &requests[i]); problem != nil {
+			if send, ok := requests[i].Body.(*wire.Send); ok {
+				problem = problem.About(send.Notes)
+			}
+			c.reply(wire.Reply{ID: requests[i].ID, Body: problem})
+		}
+	}
+	return nil, true
+}
+
+// readFrame buffers a large frame only within the token's and the node's room for them, and only for a while.
+func (c *client) readFrame(ctx context.Context) (frame []byte, release func(), err error) {
+	var size, held int64
+	var deadline *time.Timer
+	frame, err = c.conn.ReadWithin(func(bytes int) error {
+		size += int64(bytes)
+		if size <= smallFrame || size <= held {
+			return nil
+		}
+		c.conn.StepAside()
+		want := size
+		if size > int64(bytes) { // it comes in parts, and waiting for more while holding some could deadlock
+			c.releaseRoom(held)
+			held, want = 0, wire.MaxFrame
+		}
+		if err := c.acquireRoom(ctx, want); err != nil {
+			return err
+		}
+		held = want
+		if deadline == nil {
+			deadline = time.AfterFunc(patience, func() { _ = c.conn.Close() })
+		}
+		return nil
+	})
+	if deadline != nil {
+		deadline.Stop()
+	}
+	if held == 0 {
+		return frame, func() {}, err
+	}
+	return frame, func() { c.releaseRoom(held) }, err
+}

@@ -1,0 +1,177 @@
+package serve
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+const (
+	revokedFile = "revoked"
+
+	offerPatience = 2 * time.Second
+	firstReoffer  = 100 * time.Millisecond
+	lastReoffer   = 10 * time.Second
+	recheckEvery  = time.Minute // one peer that already agrees is asked again
+)
+
+// Revocations keeps the revoked tokens on disk, and spreads them to the peers.
+type Revocations struct {
+	*revoke.Set
+	server  *Server
+	path    string
+	changed pause.Signal
+
+	mu      sync.Mutex
+	fresh   []revoke.Entry // not offered yet
+	unsaved bool
+	held    map[wire.NodeID]revoke.Digests // by each peer, as far as is known
+}
+
+// LoadRevocations fills the server's revoked tokens from a data folder.
+func LoadRevocations(s *Server, folder string) *Revocations {
+	r := &Revocations{Set: s.Revoked, server: s, path: filepath.Join(folder, revokedFile), changed: pause.NewSignal(), held: map[wire.NodeID]revoke.Digests{}}
+	if err := r.Load(r.path); err != nil {
+		s.Log.Error("cannot read the revoked tokens; fetching them from the peers", "error", err)
+	}
+	s.Peers.Answer(peer.TopicRevocations, r.answerOffer)
+	return r
+}
+
+// Revoke takes entries from anyone, ends their tokens' connections, and saves the lists.
+func (r *Revocations) Revoke(entries ...revoke.Entry) error {
+	r.mu.Lock() // throughout, so that an entry that is already known is also saved
+	defer r.mu.Unlock()
+	added, refusal := r.Add(entries...)
+	if len(added) > 0 {
+		r.server.Log.Info("revoked tokens", "new", len(added), "connections_closed", r.server.expel())
+		defer r.changed.Raise()
+	}
+	r.fresh = append(r.fresh, added...)
+	if len(added) == 0 && !r.unsaved {
+		return refusal
+	}
+	err := r.Save(r.path)
+	r.unsaved = err != nil
+	return errors.Join(refusal, err)
+}
+
+// takeOffer reports whether all of a peer's entries are now on disk.
+func (r *Revocations) takeOffer(from wire.NodeID, offer *revoke.Offer) bool {
+	err := r.Revoke(offer.Entries...)
+	if err != nil {
+		r.server.Log.Warn("cannot keep a peer's revocations", "operator", from.Operator, "error", err)
+	}
+	return err == nil
+}
+
+func (r *Revocations) answerOffer(_ context.Context, from wire.NodeID, question []byte) codec.Value {
+	var offer revoke.Offer
+	if codec.Decode(question, &offer) != nil || !r.takeOffer(from, &offer) {
+		return nil
+	}
+	return &revoke.Offer{Digests: r.Digests(), Entries: r.Missing(offer.Digests)}
+}
+
+// Spread offers the lists to each peer that is not known to hold the same.
+func (r *Revocations) Spread(ctx context.Context) error {
+	rechecked := time.Now()
+	for wait := firstReoffer; ; wait = min(2*wait, lastReoffer) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.changed:
+			wait = firstReoffer
+		case <-time.After(wait):
+		}
+		peers := r.server.Cluster.Neighbours()
+		recheck := len(peers) > 0 && time.Since(rechecked) > recheckEvery
+		if recheck {
+			rechecked = time.Now()
+		}
+		due, fresh := r.due(peers, recheck)
+		var offers sync.WaitGroup
+		for _, peer := range due {
+			offers.Go(func() { r.offer(ctx, peer, fresh) })
+		}
+		offers.Wait()
+	}
+}
+
+// due returns the peers that need an offer, and takes the entries that are new since the last.
+func (r *Revocations) due(peers []wire.NodeID, recheck bool) (due []wire.NodeID, fresh []revoke.Entry) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if recheck {
+		delete(r.held, peers[rand.N(len(peers))])
+	}
+	own := r.Digests()
+	fresh, r.fresh = r.fresh[:min(len(r.fresh), revoke.MaxPerOperator)], nil
+	return slices.DeleteFunc(peers, func(peer wire.NodeID) bool {
+		held, known := r.held[peer]
+		return known && held == own
+	}), fresh
+}
+
+// offer sends the new entries, and then a whole list if those were not enough.
+func (r *Revocations) offer(ctx context.Context, to wire.NodeID, entries []revoke.Entry) {
+	for range 2 {
+		var answer revoke.Offer
+		if !r.server.Peers.Ask(ctx, to, peer.TopicRevocations, &revoke.Offer{Digests: r.Digests(), Entries: entries}, &answer, offerPatience) || !r.takeOffer(to, &answer) {
+			return
+		}
+		r.mu.Lock()
+		r.held[to] = answer.Digests
+		r.mu.Unlock()
+		entries = r.Missing(answer.Digests)
+		if entries == nil {
+			return
+		}
+	}
+}
+
+// Lacking lists the other operators that are not known to have saved this operator's whole list.
+func (r *Revocations) Lacking() (operators []int) {
+	self := r.server.Self.Operator
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own, has := r.Digests(), map[uint8]bool{self: true}
+	for peer, held := range r.held {
+		has[peer.Operator] = has[peer.Operator] || held[self] == own[self]
+	}
+	for operator := range r.server.Network.Operators {
+		if !has[uint8(operator)] {
+			operators = append(operators, operator)
+		}
+	}
+	return operators
+}
+
+// RevokedProblem is what the holder of a revoked token is told.
+func RevokedProblem() *wire.Problem {
+	return &wire.Problem{Reason: wire.Denied, Detail: wire.Revoked}
+}
+
+// expel ends the connections whose tokens are revoked, and counts them.
+func (s *Server) expel() (count int) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, c := range s.byID {
+		if s.Revoked.Has(revoke.NameOf(c.token)) && !c.expelled.Swap(true) {
+			c.reply(wire.Reply{Body: RevokedProblem()})
+			time.AfterFunc(time.Second, func() { _ = c.conn.Close() }) // closing at once could lose the message
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,124 @@
+// Package serve is a node's side of its clients' connections: it admits them, checks and prices their
+// requests, passes those to the loop, and writes the replies.
+package serve
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/cluster"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/meter"
+	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/node/revoke"
+)
+
+// Config is what a Server is made from.
+type Config struct {
+	Network        *format.Network
+	Self           wire.NodeID
+	MaxConnections int
+	Log            *slog.Logger
+	Meter          *meter.Meter
+	Loop           *loop.Loop
+	Peers          *peer.Peers
+	Cluster        *cluster.Cluster
+	Revoked        *revoke.Set
+}
+
+// A Server is the open client connections.
+type Server struct {
+	Config
+	// Health answers a client's Status. Set it before the first Accept.
+	Health func(context.Context) wire.Health
+
+	frameRoom   *semaphore.Weighted
+	replyWriter replyWriter
+	unread      atomic.Int64
+	stopping    atomic.Bool
+
+	mu     sync.RWMutex
+	byID   map[uint64]*client
+	local  map[uint64]chan codec.Value // the node's own calls
+	last   uint64
+	shares *lru.Cache[revoke.Name, *share]
+}
+
+// New returns a server with no connections.
+func New(cfg Config) *Server {
+	s := &Server{Config: cfg, frameRoom: semaphore.NewWeighted(frameRoom), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
+	s.shares, _ = lru.New[revoke.Name, *share](maxTokens) // fails only for a size below 1
+	s.last = rand.Uint64N(1 << 48)                        // so that an answer from before a restart finds nobody
+	return s
+}
+
+// add admits a client, or returns why not. The limit spans the node's ports.
+func (s *Server) add(c *client) *wire.Problem {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.byID) >= s.MaxConnections {
+		return wire.Problemf(wire.Overloaded, "this node serves %d connections at once; try another", s.MaxConnections)
+	}
+	if s.Revoked.Has(revoke.NameOf(c.token)) { // under the lock, so that expel misses nobody
+		return RevokedProblem()
+	}
+	c.share = s.share(c.token)
+	if most := connectionsFor(c.token, s.MaxConnections); c.share.connections >= most {
+		return wire.Problemf(wire.Overloaded, "the access token may have %d connections to one node", most)
+	}
+	s.last++
+	c.share.connections++
+	c.id, s.byID[s.last] = s.last, c
+	return nil
+}
+
+// addLocal returns a connection id for one call, and where its reply will come.
+func (s *Server) addLocal() (uint64, <-chan codec.Value) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last++
+	s.local[s.last] = make(chan codec.Value, 1)
+	return s.last, s.local[s.last]
+}
+
+func (s *Server) remove(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.byID[id]; c != nil {
+		c.share.connections--
+	}
+	delete(s.byID, id)
+	delete(s.local, id)
+}
+
+// Connections counts the clients.
+func (s *Server) Connections() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.byID)
+}
+
+// Call makes a client's call on the node's own behalf. The caller has checked that it may use the key.
+func Call[Reply codec.Value](ctx context.Context, s *Server, key *format.Address, body codec.Value) (reply Reply, err error) {
+	id, replies := s.addLocal()
+	defer s.remove(id)
+	s.Loop.Call(ctx, wire.Call{Conn: id, ID: 1, Key: key, Body: body}, callBytes, func() {})
+	select {
+	case <-ctx.Done():
+		return reply, ctx.Err()
+	case body := <-replies:
+		if problem, declined := body.(*wire.Problem); declined {
+			return reply, problem
+		}
+		return body.(Reply), nil
+	}
+}

@@ -1,0 +1,29 @@
+package serve
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
+	s := New(Config{})
+	frames := func(token format.Token) (count int) {
+		share := s.share(&token)
+		for ; share.frameRoom.TryAcquire(wire.MaxFrame); count++ {
+			share.frameRoom.Release(wire.MaxFrame)
+			if err := (&client{server: s, share: share}).acquireRoom(t.Context(), wire.MaxFrame); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return count
+	}
+	if first, second := frames(format.Token{Rate: 1000}), frames(format.Token{ID: format.TokenID{1}, Rate: 1000}); first != 2 || second != 2 {
+		t.Errorf("two tokens got room for %d and %d frames", first, second)
+	}
+	s = New(Config{})
+	if frames(format.Token{Rate: wholeRate})*wire.MaxFrame != frameRoom {
+		t.Error("a token with a high rate cannot use all the room")
+	}
+}

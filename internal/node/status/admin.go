@@ -1,0 +1,158 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/meter"
+	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/protocol"
+)
+
+const (
+	loopPatience   = 5 * time.Second // before a silent loop counts as stuck
+	spreadPatience = 3 * time.Second // for the other operators to save a revocation
+)
+
+// A Process is what outlasts a node that starts again on a damaged or a full disk.
+type Process struct {
+	Meter   *meter.Meter
+	Running atomic.Pointer[Node] // nil until the disk is open
+}
+
+// AdminRoutes serves the admin port. Requests that change the node must show the secret.
+func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
+	p.Meter.Registry.MustRegister(stateCollector{p})
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(p.Meter.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.HandleFunc("GET /healthz", check(p.alive))
+	mux.HandleFunc("GET /readyz", check(p.ready))
+	mux.Handle("GET /retire", p.route((*Node).serveHolding))
+	mux.Handle("POST /retire", admin.Require(secret, p.route((*Node).serveRetire)))
+	mux.Handle("POST /revoke", admin.Require(secret, p.route((*Node).serveRevoke)))
+	mux.Handle("GET /", web.Handler(net, p.route(func(n *Node, r *http.Request) (any, error) { return n.view(r), nil })))
+	return mux
+}
+
+func check(test func(context.Context) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := test(r.Context()); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(w, "ok\n")
+	}
+}
+
+// route serves JSON from the running node.
+func (p *Process) route(serve func(*Node, *http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if n := p.Running.Load(); n == nil {
+			http.Error(w, errNotRunning.Error(), http.StatusServiceUnavailable)
+		} else if answer, err := serve(n, r); err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+		} else {
+			web.WriteJSON(w, answer)
+		}
+	}
+}
+
+var errNotRunning = errors.New("the node is opening its disk, or waiting for room on it")
+
+// alive fails only if a restart could help.
+func (p *Process) alive(ctx context.Context) error {
+	if _, err := p.state(ctx); !errors.Is(err, errNotRunning) {
+		return err
+	}
+	return nil
+}
+
+func (p *Process) ready(ctx context.Context) error {
+	s, err := p.state(ctx)
+	if err != nil {
+		return err
+	}
+	return s.ready()
+}
+
+// A state is the figures of this node alone.
+type state struct {
+	*Node
+	report
+	current, wanted int
+}
+
+func (p *Process) state(ctx context.Context) (*state, error) {
+	s := &state{Node: p.Running.Load()}
+	if s.Node == nil {
+		return nil, errNotRunning
+	}
+	ctx, cancel := context.WithTimeout(ctx, loopPatience)
+	defer cancel()
+	read := func(core *protocol.Core) {
+		s.Health = s.Cluster.Health(core)
+		s.current, s.wanted = core.Progress()
+	}
+	if !s.Loop.Do(ctx, read) {
+		return nil, errors.New("the protocol's loop does not answer")
+	}
+	return s, nil
+}
+
+func (s *state) ready() error {
+	switch _, retired := s.Cluster.Holding(); {
+	case s.Server.Stopping():
+		return errors.New("stopping")
+	case retired:
+		return errors.New("retired")
+	case s.current < s.wanted:
+		return fmt.Errorf("catching up: %d of %d shards are current", s.current, s.wanted)
+	case s.wanted == 0 && !s.votes(&s.report): // with no shards of its own, a node can still forward
+		return errors.New("waiting for shards, or for the operator's other nodes")
+	case s.DiskFull:
+		return errors.New("the disk is nearly full, so new notes are declined")
+	}
+	return nil
+}
+
+func (n *Node) serveHolding(*http.Request) (any, error) {
+	shards, safe := n.Cluster.Holding()
+	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe}, nil
+}
+
+func (n *Node) serveRetire(r *http.Request) (any, error) {
+	if err := n.Cluster.Retire(); err != nil {
+		return nil, err
+	}
+	n.Log.Info("retiring")
+	return n.serveHolding(r)
+}
+
+func (n *Node) serveRevoke(r *http.Request) (any, error) {
+	var entry revoke.Entry
+	body, err := io.ReadAll(io.LimitReader(r.Body, 1024))
+	err = errors.Join(err, codec.Decode(body, &entry))
+	if err != nil {
+		return nil, err
+	}
+	if err := n.Revocations.Revoke(entry); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), spreadPatience)
+	defer cancel()
+	for len(n.Revocations.Lacking()) > 0 && pause.For(ctx, 20*time.Millisecond) {
+	}
+	return admin.Spread{Unconfirmed: n.Revocations.Lacking()}, nil
+}

@@ -1,0 +1,55 @@
+package status
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"noterelay.example/noterelay/internal/node/peer"
+)
+
+// stateCollector reads the node's state when it is scraped, so that nothing is kept up to date between scrapes.
+type stateCollector struct{ *Process }
+
+// Describe sends nothing, because which gauges exist depends on the state.
+func (stateCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c stateCollector) Collect(out chan<- prometheus.Metric) {
+	gauge := func(name, help string, value float64, labels prometheus.Labels) {
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("noterelay_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	}
+	s, err := c.state(context.Background())
+	gauge("ready", "Whether /readyz passes.", flag(err == nil && s.ready() == nil), nil)
+	if err != nil {
+		return
+	}
+	if fullest := s.Node.fullest(s.life); len(fullest) > 0 {
+		s.Deepest = fullest[0].Notes
+	}
+	gauge("shards_current", "Shards in which this node votes.", float64(s.current), nil)
+	gauge("shards_wanted", "Shards that this node should hold.", float64(s.wanted), nil)
+	gauge("lag_entries", "Lane entries that peers are known to hold, and this node lacks.", float64(s.Lag), nil)
+	gauge("deepest_mailbox_notes", "Notes waiting in this node's fullest mailbox.", float64(s.Deepest), nil)
+	gauge("root_age_seconds", "How long the oldest commit that is not in a root has waited.", float64(s.RootAge)/1000, nil)
+	gauge("connections", "Open client connections.", float64(s.Server.Connections()), nil)
+	gauge("connections_limit", "The most client connections.", float64(s.MaxConnections), nil)
+	gauge("revoked_tokens", "Revoked tokens that this node knows of.", float64(s.Revoked.Len()), nil)
+	gauge("disk_full", "Whether new notes are declined for lack of room.", flag(s.DiskFull), nil)
+	if usage, err := s.Disk.FS.GetDiskUsage(s.Disk.Data); err == nil {
+		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(usage.AvailBytes), nil)
+		gauge("disk_size_bytes", "The size of that disk.", float64(usage.TotalBytes), nil)
+	}
+	gauge("operators_needed", "How many operators make a majority.", float64(s.Network.Majority()), nil)
+	for i, r := range s.byOperator(&s.report, s.askOperators(s.life, peer.TopicHealth)) {
+		gauge("operator_voting", "Whether an operator answers this node, and is current in every shard.", flag(s.votes(r)),
+			prometheus.Labels{"operator": strconv.Itoa(i), "name": s.Network.Operators[i].Name})
+	}
+}
+
+func flag(set bool) float64 {
+	if set {
+		return 1
+	}
+	return 0
+}

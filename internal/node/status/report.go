@@ -1,0 +1,227 @@
+// Package status tells people how a node, its operator and the network are doing:
+// the reports, the metrics, the live page's figures and the admin port's routes.
+package status
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/disk"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/meter"
+	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/node/serve"
+	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
+	"noterelay.example/noterelay/internal/protocol/placement"
+)
+
+// Reports are made only when someone looks, and no oftener for many viewers than for one.
+const (
+	reportLife       = 800 * time.Millisecond
+	censusTime       = 10 * time.Millisecond // for one report
+	healthPatience   = 10 * time.Second
+	siblingPatience  = 300 * time.Millisecond
+	operatorPatience = 900 * time.Millisecond
+)
+
+// A report tells how a node, or a whole operator, is doing.
+type report struct {
+	wire.Health
+	traffic meter.Traffic
+	fullest []mailbox.Depth
+	behind  wire.ShardSet // of a node: its shards that it cannot vote in
+}
+
+func (r *report) Code(c *codec.Coder) {
+	r.Health.Code(c)
+	r.traffic.Code(c)
+	r.behind.Code(c)
+	codec.Each(c, &r.fullest, mailbox.Listed, func(c *codec.Coder, d *mailbox.Depth) {
+		d.Mailbox.Code(c)
+		codec.Uint(c, &d.Notes)
+	})
+}
+
+// add takes in the report of another node of the operator. The counts of nodes and shards already span them all.
+func (r *report) add(more *report) {
+	r.Lag, r.RootAge, r.DiskFull = r.Lag+more.Lag, max(r.RootAge, more.RootAge), r.DiskFull || more.DiskFull
+	r.traffic.Add(&more.traffic)
+	r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest))
+	if len(r.fullest) > 0 {
+		r.Deepest = r.fullest[0].Notes
+	}
+}
+
+// A memo keeps a value for reportLife, or until the version of what it describes changes.
+type memo[T any] struct {
+	mu      sync.Mutex
+	value   T
+	made    time.Time
+	version uint64
+}
+
+func (m *memo[T]) get(version uint64, build func() T) T {
+	asked := time.Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if version != m.version || asked.Sub(m.made) >= reportLife {
+		m.made, m.version = time.Now(), version
+		m.value = build()
+	}
+	return m.value
+}
+
+// Parts is what a running node is made of.
+type Parts struct {
+	serve.Config
+	Server      *serve.Server
+	Revocations *serve.Revocations
+	Disk        disk.Config
+}
+
+// A Node reports on one start of a node.
+type Node struct {
+	Parts
+	life context.Context // ends with that start
+
+	census            mailbox.Census // only the loop may touch it
+	counted           memo[[]mailbox.Depth]
+	waiting           atomic.Bool // the last report counted some notes
+	waitingChanges    atomic.Uint64
+	rates             memo[meter.Traffic]
+	siblings, foreign memo[map[wire.NodeID]*report]
+}
+
+// New answers the peers' questions about a node, until life ends.
+func New(life context.Context, parts Parts) *Node {
+	n := &Node{Parts: parts, life: life}
+	n.Peers.Answer(peer.TopicHealth, func(ctx context.Context, _ wire.NodeID, _ []byte) codec.Value {
+		if health := n.health(ctx); health != nil {
+			return &report{Health: *health}
+		}
+		return nil
+	})
+	n.Peers.Answer(peer.TopicNodeReport, func(ctx context.Context, _ wire.NodeID, _ []byte) codec.Value { return n.nodeReport(ctx) })
+	n.Peers.Answer(peer.TopicReport, func(ctx context.Context, _ wire.NodeID, _ []byte) codec.Value {
+		r := n.operatorReport(ctx)
+		r.fullest = nil // the asker holds the same mailboxes
+		return r
+	})
+	return n
+}
+
+// health asks the loop, and returns nil if that has ended.
+func (n *Node) health(ctx context.Context) *wire.Health {
+	ctx, cancel := context.WithTimeout(ctx, healthPatience)
+	defer cancel()
+	return loop.Get(ctx, n.Loop, func(core *protocol.Core) *wire.Health { return new(n.Cluster.Health(core)) })
+}
+
+// PublicHealth is what any client may learn of the operator.
+func (n *Node) PublicHealth(ctx context.Context) wire.Health {
+	health := n.operatorReport(ctx).Health
+	health.Deepest = web.Blur(health.Deepest)
+	return health
+}
+
+// fullest goes on with the census for one lap, or until its time is up.
+func (n *Node) fullest(ctx context.Context) []mailbox.Depth {
+	return n.counted.get(n.waitingChanges.Load(), func() (fullest []mailbox.Depth) {
+		for began, wrapped := time.Now(), false; !wrapped && time.Since(began) < censusTime; {
+			var step struct {
+				wrapped bool
+				fullest []mailbox.Depth
+			}
+			count := func(core *protocol.Core) {
+				step.wrapped = core.Count(&n.census)
+				step.fullest = n.census.Fullest
+			}
+			if !n.Loop.Do(ctx, count) {
+				break
+			}
+			wrapped, fullest = step.wrapped, step.fullest
+		}
+		return fullest
+	})
+}
+
+func (n *Node) nodeReport(ctx context.Context) *report {
+	r := &report{}
+	if health := n.health(ctx); health != nil {
+		r.Health = *health
+	}
+	waiting := r.Deepest > 0
+	if was := n.waiting.Swap(waiting); was != waiting { // or a count would come with no name
+		n.waitingChanges.Add(1)
+	}
+	r.add(&report{traffic: n.rates.get(0, n.Meter.Rates), fullest: n.fullest(ctx)})
+	r.behind = loop.Get(ctx, n.Loop, n.Cluster.Behind)
+	return r
+}
+
+func (n *Node) operatorReport(ctx context.Context) *report {
+	siblings := n.siblings.get(n.Peers.Doubts()+n.Cluster.Arrivals(), func() map[wire.NodeID]*report {
+		return n.gather(ctx, n.Cluster.Siblings(), peer.TopicNodeReport, siblingPatience)
+	})
+	r := n.nodeReport(ctx)
+	for _, sibling := range siblings {
+		r.add(sibling)
+	}
+	counts := loop.Get(ctx, n.Loop, func(core *protocol.Core) (h wire.Health) {
+		h.Nodes, h.Shards = n.Cluster.Count(core, func(held placement.Holding) bool { return n.confirms(siblings, held) })
+		return h
+	})
+	r.Nodes, r.Shards = counts.Nodes, counts.Shards
+	return r
+}
+
+// askOperators asks one node of each other operator.
+func (n *Node) askOperators(ctx context.Context, topic peer.Topic) map[wire.NodeID]*report {
+	return n.gather(ctx, n.Cluster.Contacts(), topic, operatorPatience)
+}
+
+// gather asks nodes at once, and leaves out those that do not answer in time.
+func (n *Node) gather(ctx context.Context, nodes []wire.NodeID, topic peer.Topic, within time.Duration) map[wire.NodeID]*report {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers := map[wire.NodeID]*report{}
+	for _, id := range nodes {
+		asking.Go(func() {
+			if r := new(report); n.Peers.Ask(ctx, id, topic, nil, r, within) {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[id] = r
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+// byOperator lists own and the others' reports. An operator that did not answer has nil.
+func (n *Node) byOperator(own *report, others map[wire.NodeID]*report) []*report {
+	all := make([]*report, len(n.Network.Operators))
+	all[n.Self.Operator] = own
+	for id, r := range others {
+		all[id.Operator] = r
+	}
+	return all
+}
+
+func (n *Node) votes(r *report) bool { return r != nil && int(r.Shards) == n.Network.Shards }
+
+// confirms reports whether a sibling's report agrees that it votes. One that is merely late
+// gets the benefit of the doubt, but a question is also lost when its node starts again.
+func (n *Node) confirms(reports map[wire.NodeID]*report, held placement.Holding) bool {
+	if r := reports[wire.NodeID{Operator: n.Self.Operator, Index: held.Node}]; r != nil {
+		return !r.behind.Has(held.Shard)
+	}
+	return !n.Peers.Doubted(held.Node)
+}
