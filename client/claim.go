@@ -67,7 +67,7 @@ func (w *Writer) startClaim() {
 	head, _ := w.book.head()
 	c := &catchUp{began: time.Now(), opening: w.claim.Counter == 0, operator: w.route.operator, known: []Leaf{{Number: head.Number, Hash: head.Hash}}}
 	if c.opening {
-		w.claim.Claim = format.Claim{Counter: 1, Nonce: rand.Uint64() >> 1}
+		w.claim.Claim = format.Claim{Counter: claimCounter(c.began), Nonce: rand.Uint64() >> 1}
 		c.operator = w.client.pool.Swift(c.operator)
 	}
 	w.claim.Nonce++
@@ -127,8 +127,18 @@ func (w *Writer) catchUp(c *catchUp) error {
 	return err
 }
 
+// claimCounter makes a writer's first claim the time at which it began. So of two writers the
+// later one wins, however their messages are delayed. Clocks decide nothing else: a claim
+// from a clock that runs ahead is outranked by one, like any other.
+func claimCounter(now time.Time) uint64 { return uint64(max(now.UnixMicro(), 1)) }
+
+// startedLater reports whether a rival's claim was made while this writer was making its own.
+func (c *catchUp) startedLater(rival format.Claim) bool {
+	return rival.Counter > claimCounter(c.began) && rival.Counter <= claimCounter(time.Now())
+}
+
 func (w *Writer) sendClaim(c *catchUp) (*wire.Claimed, error) {
-	for {
+	for outbids := 0; ; outbids++ {
 		call := link.Call{Body: &wire.Claim{Claim: c.claim}, Key: &w.key, Prefer: &c.operator}
 		claimed, operator, err := link.Do(w.life, w.client.pool, call, w.checkClaimed)
 		c.operator = operator
@@ -137,12 +147,17 @@ func (w *Writer) sendClaim(c *catchUp) (*wire.Claimed, error) {
 		case problem == nil || problem.Reason != wire.Fenced:
 			c.opening = c.opening && err != nil
 			return claimed, err
-		case !c.opening:
+		case !c.opening || c.startedLater(problem.Claim):
 			return nil, ErrFenced
 		case problem.Claim.Counter+1 <= c.claim.Counter:
 			return nil, errors.New("the chain's claim cannot be outranked")
 		}
 		c.claim.Counter = problem.Claim.Counter + 1
+		// A second refusal means that a rival with another clock is claiming too.
+		// One of the two must keep quiet until the other's claim is granted.
+		if outbids > 0 && !pause.For(w.life, rand.N(link.Backoff(outbids))) {
+			return nil, w.Err()
+		}
 	}
 }
 

@@ -152,7 +152,9 @@ func TestAFullRecipientHoldsUpNobodyElse(t *testing.T) {
 	check(t, writer.Close())
 	// It may drop a transition that was in doubt only after a new claim, which must outrank no other writer.
 	s.play(nil)
-	if !slices.ContainsFunc(*claims, func(c format.Claim) bool { return c == format.Claim{Counter: 1, Nonce: (*claims)[0].Nonce + 1} }) {
+	if !slices.ContainsFunc(*claims, func(c format.Claim) bool {
+		return c == format.Claim{Counter: (*claims)[0].Counter, Nonce: (*claims)[0].Nonce + 1}
+	}) {
 		t.Errorf("claims: %v", *claims)
 	}
 }

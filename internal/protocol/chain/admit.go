@@ -110,6 +110,8 @@ func (c *chain) step(q *call) bool {
 		return false
 	case q.t != nil && q.t.Number > c.Tail.Number:
 		return c.append(q)
+	case q.t == nil && q.claim != c.Claim && c.grantingClaim():
+		return false
 	}
 	// A repeat waits for the commit at its number, and so does a rival, to learn what beat it.
 	if q.t == nil {
@@ -119,6 +121,13 @@ func (c *chain) step(q *call) bool {
 	}
 	c.answerWaiters()
 	return true
+}
+
+// grantingClaim reports whether an admitted claim still waits for its votes. A higher one
+// must let it finish. Raising a claim takes a writer less time than a round of votes, so
+// two writers that start together would otherwise fence each other's claims for ever.
+func (c *chain) grantingClaim() bool {
+	return slices.ContainsFunc(c.waiters, func(w *call) bool { return w.t == nil })
 }
 
 func (c *chain) admit(q *call) {

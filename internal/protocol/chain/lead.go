@@ -131,6 +131,7 @@ func (cs *Chains) OnVote(from host.Source, m *wire.Vote) {
 		}
 	}
 	c.answerWaiters()
+	c.resume()
 }
 
 // stepDown gives up the term. Its calls go back to the writer, who picks the next owner.

@@ -66,6 +66,8 @@ var chains = []breakage{
 		edit{"protocol/chain/admit.go", "case q.claim.Compare(c.Claim) < 0 &&", "case false &&"}),
 	broken("promises do not report the claim", "TestOnlyANewerClaimFencesAWriter", "fenced writer committed",
 		edit{"protocol/chain/follow.go", "c.claim(theirs.Claim)", ""}),
+	broken("a higher claim does not let a lower one finish", "TestWritersThatOutbidEachOtherAtOneOperatorAreGranted", "a claim is granted",
+		edit{"protocol/chain/admit.go", " && c.grantingClaim():", " && false:"}),
 	broken("nobody finishes a stranded tail", "TestAStrandedTailFinishesWithoutItsWriterOrOwner", "the others finished the tail",
 		edit{"protocol/chain/lead.go", "c.rescue(still)", ""}),
 	broken("no index of tails", "TestAStrandedTailFinishesWithoutItsWriterOrOwner", "the others finished the tail",
