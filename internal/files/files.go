@@ -45,7 +45,41 @@ func ReplaceUnsynced(path string, data []byte, mode fs.FileMode) error {
 
 // Create is Replace for a file that must not exist yet. If it does, the error is fs.ErrExist.
 func Create(path string, data []byte, mode fs.FileMode) error {
-	return publish(path, data, mode, os.Link, (*os.File).Sync)
+	return publish(path, data, mode, renameToNew, (*os.File).Sync)
+}
+
+// renameToNew takes the name with an empty file, and then replaces that. A hard link would do
+// both at once, but FAT and some network file systems have none. A crash may leave the empty file.
+func renameToNew(from, to string) error {
+	taken, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_ = taken.Close() // nothing was written
+	if err := os.Rename(from, to); err != nil {
+		_ = os.Remove(to)
+		return err
+	}
+	return nil
+}
+
+// MakeFolder makes a private folder and its parents, so that they survive a power cut.
+func MakeFolder(dir string) error {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := MakeFolder(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	f, err := os.Open(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 func publish(path string, data []byte, mode fs.FileMode, place func(from, to string) error, sync func(*os.File) error) error {

@@ -72,14 +72,14 @@ func (s *Store) start() {
 func (s *Store) repeat(every time.Duration, early <-chan struct{}, work func() error) {
 	ticker := time.NewTicker(every)
 	defer ticker.Stop()
-	for s.failure() == nil {
+	for s.guard.Err() == nil {
 		select {
 		case <-s.running.Done():
 			return
 		case <-early:
 		case <-ticker.C:
 		}
-		_ = s.fail(work())
+		_ = s.guard.Fail(work())
 	}
 }
 
@@ -121,7 +121,7 @@ func (s *Store) checkpoint(f *frozenLayer) error {
 		case <-time.After(s.limits.tick):
 		case <-s.running.Done():
 			return nil
-		case <-s.failed:
+		case <-s.guard.Failed():
 			return nil
 		}
 	}

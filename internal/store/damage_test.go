@@ -91,8 +91,8 @@ func TestScrubLooksPastTheCache(t *testing.T) {
 
 	cancelled, cancel := context.WithCancel(context.Background())
 	cancel()
-	if err := s.Scrub(cancelled); !errors.Is(err, context.Canceled) || s.failure() != nil {
-		t.Errorf("a cancelled Scrub gave %v, and left the store with %v", err, s.failure())
+	if err := s.Scrub(cancelled); !errors.Is(err, context.Canceled) || s.guard.Err() != nil {
+		t.Errorf("a cancelled Scrub gave %v, and left the store with %v", err, s.guard.Err())
 	}
 
 	tables, err := s.tables.liveFiles()

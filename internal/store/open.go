@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/internal/pebbleguard"
 )
 
 // Open opens and locks the store in dir, creating it if it is absent.
@@ -33,14 +35,14 @@ func open(fs vfs.FS, dir string, lim limits) (*Store, error) {
 		return nil, fmt.Errorf("take its lock (is another node using it?): %w", err)
 	}
 	s := &Store{
-		health: newHealth(), limits: lim, lock: lock, log: &roundLog{fs: fs, dir: dir, frames: make(chan frame, 2)},
+		guard: pebbleguard.New(ErrDamaged), limits: lim, lock: lock, log: &roundLog{fs: fs, dir: dir, frames: make(chan frame, 2)},
 		synced: make(chan struct{}, 1), ripe: make(chan struct{}, 1),
 		active: newLayer(), started: time.Now(),
 	}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.close = sync.OnceValue(s.shutDown)
-	err = s.guard(func() error {
-		if s.fail(s.load(fs, dir)) == nil {
+	err = s.guard.Run(nil, func() error {
+		if s.guard.Fail(s.load(fs, dir)) == nil {
 			s.start()
 			return nil
 		}
@@ -60,7 +62,7 @@ func (s *Store) load(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	s.tables, err = openTables(&restingFS{fs, s.hurry}, dir, s.health, exists)
+	s.tables, err = openTables(&restingFS{fs, s.hurry}, dir, s.guard, exists)
 	if err != nil {
 		return err
 	}

@@ -33,9 +33,9 @@ func (s *Store) Scrub(ctx context.Context) error {
 	if stop := p.stopped(); stop != nil {
 		return stop // the reads were cut short, so err says nothing about the files
 	}
-	err = classify(err)
+	err = s.guard.Classify(err)
 	if errors.Is(err, ErrDamaged) {
-		_ = s.fail(err)
+		_ = s.guard.Fail(err)
 	}
 	return err
 }
@@ -106,9 +106,9 @@ func (t *tables) verify(name string, p pacer) error {
 	}
 	r, err := sstable.NewReader(p.ctx, readable, t.opts.MakeReaderOptions())
 	if err != nil {
-		return errors.Join(classify(err), readable.Close())
+		return errors.Join(p.store.guard.Classify(err), readable.Close())
 	}
-	return errors.Join(classify(r.ValidateBlockChecksums()), r.Close())
+	return errors.Join(p.store.guard.Classify(r.ValidateBlockChecksums()), r.Close())
 }
 
 // A pacer slows a scrub down, and ends it early.
@@ -123,7 +123,7 @@ func (p pacer) stopped() error {
 	case <-p.store.running.Done():
 		return errClosed
 	default:
-		return cmp.Or(p.store.failure(), p.ctx.Err())
+		return cmp.Or(p.store.guard.Err(), p.ctx.Err())
 	}
 }
 

@@ -24,12 +24,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"noterelay.example/noterelay/internal/pebbleguard"
 	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 // Store is a durable kv.Map. One goroutine, the owner, calls the Map methods and Seal.
 type Store struct {
-	*health
+	guard  *pebbleguard.Guard
 	limits limits
 	lock   io.Closer
 	log    *roundLog
@@ -113,7 +114,7 @@ func (s *Store) Seal() Round {
 	if behind != nil {
 		select {
 		case <-behind:
-		case <-s.failed:
+		case <-s.guard.Failed():
 		}
 	}
 	return r
@@ -146,14 +147,14 @@ func (s *Store) seal() (r Round, behind <-chan struct{}) {
 // order and one at a time, from any goroutine. After an error every Sync fails.
 func (r Round) Sync() error {
 	s := r.store
-	if err := s.failure(); err != nil || r.number == 0 {
+	if err := s.guard.Err(); err != nil || r.number == 0 {
 		return err
 	}
 	if next := s.durable.Load() + 1; r.number != next {
-		return s.fail(fmt.Errorf("round %d was synced when round %d was due", r.number, next))
+		return s.guard.Fail(fmt.Errorf("round %d was synced when round %d was due", r.number, next))
 	}
 	if err := s.log.append(r.number, r.startsLayer, r.writes); err != nil {
-		return s.fail(err)
+		return s.guard.Fail(err)
 	}
 	s.durable.Store(r.number)
 	poke(s.synced)
@@ -164,8 +165,8 @@ func (r Round) Sync() error {
 // An owner with nothing to write would not otherwise learn of a failure in the background.
 func (s *Store) Watch(ctx context.Context) error {
 	select {
-	case <-s.failed:
-		return s.failure()
+	case <-s.guard.Failed():
+		return s.guard.Err()
 	case <-ctx.Done():
 		return nil
 	}
@@ -184,7 +185,7 @@ func (s *Store) Close() error { return s.close() }
 
 func (s *Store) shutDown() error {
 	s.stop()
-	return s.guard(func() error {
+	return s.guard.Run(nil, func() error {
 		s.workers.Wait()
 		s.scrubs.Lock()
 		defer s.scrubs.Unlock()

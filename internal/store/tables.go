@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/internal/pebbleguard"
 )
 
 const (
@@ -59,9 +60,9 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return fs.FS.Create(name, category)
 }
 
-func tableOptions(fs vfs.FS, h *health) *pebble.Options {
+func tableOptions(fs vfs.FS, guard *pebbleguard.Guard) *pebble.Options {
 	opts := &pebble.Options{
-		FS: orderedFS{fs}, Logger: h, EventListener: h.listener(),
+		FS: orderedFS{fs}, Logger: guard, EventListener: guard.Listener(),
 		FormatMajorVersion:         pebble.FormatValueSeparation,
 		DisableWAL:                 true,
 		MemTableSize:               256 << 10, // never written to
@@ -81,14 +82,11 @@ func tableOptions(fs vfs.FS, h *health) *pebble.Options {
 	return opts
 }
 
-func openTables(fs vfs.FS, dir string, h *health, mustExist bool) (*tables, error) {
-	opts := tableOptions(fs, h)
+func openTables(fs vfs.FS, dir string, guard *pebbleguard.Guard, mustExist bool) (*tables, error) {
+	opts := tableOptions(fs, guard)
 	opts.ErrorIfNotExists = mustExist
-	db, err := pebble.Open(fs.PathJoin(dir, tablesDir), opts)
-	// An error that did not come from the system is Pebble's verdict on its files.
-	if err != nil && h.failure() == nil && (errors.Is(err, os.ErrNotExist) || !fromSystem(err)) {
-		return nil, damaged("%w", err)
-	} else if err != nil {
+	db, err := guard.Open(fs.PathJoin(dir, tablesDir), opts)
+	if err != nil {
 		return nil, err
 	}
 	return &tables{db: db, opts: opts, fs: fs, dir: dir}, nil

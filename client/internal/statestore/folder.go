@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,18 +15,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/pebbleguard"
 )
 
 // closePatience is how long Close waits for a Pebble that has failed, and may never return.
 const closePatience = 2 * time.Second
 
 type folder struct {
-	*fuse
+	guard  *pebbleguard.Guard
 	mu     sync.RWMutex // Pebble panics on use after Close
 	closed bool
 	busy   sync.WaitGroup // the opening and the writes, which may outlast their callers
 	db     *pebble.DB
-	lock   *flock.Flock
+	lock   *flock.Flock // nil in a snapshot
+
+	writing   sync.Mutex // keeps the counts in order
+	count     uint64
+	countFile *os.File // nil in a snapshot
 }
 
 // Open opens or creates the store in dir. It waits for the folder's lock until ctx ends.
@@ -33,46 +41,52 @@ type folder struct {
 func Open(ctx context.Context, dir string) (Store, error) { return open(ctx, dir, vfs.Default) }
 
 func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
-	if err := makeFolder(dir); err != nil {
+	if err := files.MakeFolder(dir); err != nil {
 		return nil, fmt.Errorf("make the state folder: %w", err)
 	}
-	f := &folder{fuse: newFuse(), lock: flock.New(filepath.Join(dir, "OWNER"))}
-	if _, err := f.lock.TryLockContext(ctx, 5*time.Millisecond); errors.Is(err, context.DeadlineExceeded) {
+	f := &folder{guard: pebbleguard.New(ErrDamaged), lock: flock.New(filepath.Join(dir, "OWNER"))}
+	_, err := f.lock.TryLockContext(ctx, 5*time.Millisecond)
+	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("%w: %s", ErrLocked, dir)
 	} else if err != nil {
 		return nil, err
 	}
-	options := &pebble.Options{FS: fusedFS{fs, f.fuse}, Logger: f.fuse, EventListener: f.listener(),
-		FormatMajorVersion: pebble.FormatValueSeparation, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if err := f.write(func() (err error) {
-		f.db, err = pebble.Open(dir, options)
-		return err
-	}); err != nil {
-		_ = f.Close() // it would only repeat err
+	f.countFile, err = os.OpenFile(filepath.Join(dir, countFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, errors.Join(err, f.lock.Unlock())
+	}
+	if err := f.load(dir, f.options(guardedFS{fs, f.guard})); err != nil {
 		return nil, fmt.Errorf("open the state in %s: %w", dir, err)
 	}
 	return f, nil
 }
 
-// makeFolder is os.MkdirAll that survives a power cut.
-func makeFolder(dir string) error {
-	parent := filepath.Dir(dir)
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
-		return err
-	}
-	if err := makeFolder(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	f, err := os.Open(parent)
+func (f *folder) options(fs vfs.FS) *pebble.Options {
+	options := &pebble.Options{FS: fs, Logger: f.guard, EventListener: f.guard.Listener(),
+		FormatMajorVersion: pebble.FormatValueSeparation, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return options
+}
+
+// load opens the database, and checks that it has lost nothing. If it fails, it closes the folder.
+func (f *folder) load(dir string, options *pebble.Options) error {
+	err := f.guarded(func() error {
+		durable, err := readCountFile(dir)
+		if err != nil {
+			return err
+		}
+		options.ErrorIfNotExists = durable > 0 // a new database would delete the old one's tables
+		f.db, err = f.guard.Open(dir, options)
+		if err != nil {
+			return err
+		}
+		return f.checkCount(durable)
+	})
 	if err != nil {
-		return err
+		_ = f.Close() // it would only repeat err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return err
 }
 
 func (f *folder) use(do func(*pebble.DB) error) error {
@@ -81,25 +95,29 @@ func (f *folder) use(do func(*pebble.DB) error) error {
 	if f.closed {
 		return os.ErrClosed
 	}
-	if err := f.err(); err != nil {
+	if err := f.guard.Err(); err != nil {
 		return err // Pebble would show what the failed write did not make durable
 	}
-	return do(f.db)
+	return f.guard.Classify(do(f.db))
 }
 
 func (f *folder) Get(key string) (value []byte, err error) {
 	err = f.use(func(db *pebble.DB) error {
-		lent, closer, err := db.Get([]byte(key))
-		if err != nil {
-			return err
-		}
-		value = bytes.Clone(lent)
-		return closer.Close()
+		value, err = get(db, key)
+		return err
 	})
+	return value, err
+}
+
+func get(db *pebble.DB, key string) ([]byte, error) {
+	lent, closer, err := db.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return value, err
+	value := bytes.Clone(lent)
+	return value, closer.Close()
 }
 
 func (f *folder) Next(from, to string) (key string, value []byte, err error) {
@@ -118,15 +136,27 @@ func (f *folder) Next(from, to string) (key string, value []byte, err error) {
 
 func (f *folder) Apply(edits []Edit) error {
 	return f.use(func(db *pebble.DB) error {
-		return f.write(func() error { return commit(db.NewBatch(), edits) })
+		return f.guarded(func() error {
+			f.writing.Lock()
+			defer f.writing.Unlock()
+			f.count++
+			count := encodeCount(f.count)
+			err := commit(db.NewBatch(), append(slices.Clip(edits), Edit{Key: countKey, Value: count}))
+			if err := f.guard.Fail(err); err != nil { // a failure of the log reaches only the guard
+				return err
+			}
+			_, _ = f.countFile.WriteAt(count, 0) // the file may lag
+			return nil
+		})
 	})
 }
 
-func (f *folder) write(do func() error) error {
+// guarded makes a call that writes, and stops waiting for it at the first failure.
+func (f *folder) guarded(call func() error) error {
 	f.busy.Add(1)
-	return f.guard(0, func() error {
+	return f.guard.Run(f.guard.Failed(), func() error {
 		defer f.busy.Done()
-		return do()
+		return call()
 	})
 }
 
@@ -155,11 +185,23 @@ func (f *folder) Close() error {
 		return nil
 	}
 	f.closed = true
-	return f.guard(closePatience, func() (err error) {
+	giveUp, closed := make(chan struct{}), make(chan struct{})
+	defer close(closed)
+	go func() {
+		select {
+		case <-closed:
+		case <-f.guard.Failed():
+			time.AfterFunc(closePatience, func() { close(giveUp) })
+		}
+	}()
+	return f.guard.Run(giveUp, func() (err error) {
 		f.busy.Wait()
 		if f.db != nil {
 			err = f.db.Close()
 		}
-		return errors.Join(err, f.lock.Unlock())
+		if f.lock != nil {
+			err = errors.Join(err, f.countFile.Close(), f.lock.Unlock())
+		}
+		return err
 	})
 }

@@ -12,6 +12,9 @@ import (
 // ErrLocked reports a folder that is open elsewhere.
 var ErrLocked = errors.New("the state folder is in use by another process")
 
+// ErrDamaged reports a folder that has lost or garbled something that was written to it.
+var ErrDamaged = errors.New("the state folder is damaged")
+
 // A Store is an ordered map that is safe for concurrent use.
 type Store interface {
 	// Get returns the value of key, or nil.
