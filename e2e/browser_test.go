@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
@@ -36,6 +37,19 @@ func newBrowser(t *testing.T) *browser {
 		closeTab()
 		stop()
 	})
+	return watch(t, ctx)
+}
+
+// newTab opens another tab with the same profile.
+func (b *browser) newTab() *browser {
+	b.Helper()
+	ctx, closeTab := chromedp.NewContext(b.ctx)
+	b.Cleanup(closeTab)
+	return watch(b.T, ctx)
+}
+
+func watch(t *testing.T, ctx context.Context) *browser {
+	t.Helper()
 	must(t, chromedp.Listen(ctx, func(event any) {
 		switch event := event.(type) {
 		case *runtime.EventExceptionThrown:
@@ -89,22 +103,76 @@ func (b *browser) shows(selector, want string) {
 	shown = true
 }
 
+// hides waits until what matches the selector shows nothing.
+func (b *browser) hides(selector string) {
+	b.Helper()
+	eventually(b.T, selector+" shows nothing", func() bool { return b.text(selector) == "" })
+}
+
+func (b *browser) count(selector string) int {
+	b.Helper()
+	return eval[int](b, fmt.Sprintf(`document.querySelectorAll(%q).length`, selector))
+}
+
+// phone gives the tab a phone's screen.
+func (b *browser) phone() {
+	b.Helper()
+	act(b, chromedp.EmulateViewport(390, 720))
+}
+
+// onScreen reports whether all of an element can be seen without scrolling.
+func (b *browser) onScreen(selector string) bool {
+	b.Helper()
+	return eval[bool](b, fmt.Sprintf(`{
+		const box = document.querySelector(%q).getBoundingClientRect();
+		box.height > 0 && box.top >= 0 && box.left >= 0 && box.bottom <= innerHeight && box.right <= innerWidth
+	}`, selector))
+}
+
+// doubleClick clicks twice on one spot, whatever the first click brings up there.
+func (b *browser) doubleClick(selector string) {
+	b.Helper()
+	act(b, chromedp.Steps(chromedp.WaitVisible(chromedp.CSS(selector)), chromedp.ScrollIntoView(chromedp.CSS(selector))))
+	spot := eval[[]float64](b, fmt.Sprintf(`{
+		const box = document.querySelector(%q).getBoundingClientRect();
+		[box.x + box.width / 2, box.y + box.height / 2]
+	}`, selector))
+	act(b, chromedp.Steps(chromedp.MouseClickXY(spot[0], spot[1]), chromedp.MouseClickXY(spot[0], spot[1], chromedp.ClickCount(2))))
+}
+
+// download clicks a button, and returns the path of the file that it saves.
+func (b *browser) download(selector string) string {
+	b.Helper()
+	dir := b.TempDir()
+	_, err := chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: dir})
+	must(b.T, err)
+	b.click(selector)
+	var saved []string
+	eventually(b.T, "a file is saved", func() bool {
+		saved, _ = filepath.Glob(filepath.Join(dir, "wallet-*.???")) // the pattern is well formed
+		return len(saved) == 1
+	})
+	return saved[0]
+}
+
 // fill types text into a field, in place of what it holds.
 func (b *browser) fill(selector, text string) {
 	b.Helper()
-	act(b, chromedp.WaitVisible(chromedp.CSS(selector)))
+	act(b, chromedp.WaitVisible(chromedp.CSS(selector+":enabled")))
 	eval[chromedp.Void](b, fmt.Sprintf(`document.querySelector(%q).value = ""`, selector))
 	act(b, chromedp.SendKeys(chromedp.CSS(selector), text))
 }
 
 func (b *browser) click(selector string) {
 	b.Helper()
-	act(b, chromedp.Steps(chromedp.WaitEnabled(chromedp.CSS(selector)), chromedp.Click(chromedp.CSS(selector))))
+	act(b, chromedp.WaitVisible(chromedp.CSS(selector+":not(:disabled)")))
+	act(b, chromedp.Click(chromedp.CSS(selector)))
 }
 
 // screenshot saves the whole page as a PNG in the test's artifact folder, which `go test -artifacts` keeps.
 func (b *browser) screenshot(name string) {
 	b.Helper()
+	equal(b.T, "the page fits the screen's width", eval[bool](b, "document.documentElement.scrollWidth <= innerWidth"), true)
 	image := act(b, chromedp.FullScreenshot(100))
 	must(b.T, os.WriteFile(filepath.Join(b.ArtifactDir(), name+".png"), image, 0o644))
 }

@@ -1,46 +1,88 @@
-// Draws the page. What others wrote reaches it only through textContent.
-import { toText, type Balances, type Incoming, type Network, type Outcome, type Sent, type Verdict } from "../src/index.js";
+// Draws what the page knows. A figure that is unknown or old says so.
+import {
+  toText,
+  Unanswered,
+  type Balances,
+  type Incoming,
+  type Network,
+  type OperatorState,
+  type Sent,
+  type Verdict,
+} from "../src/index.js";
+import { find, make, say, show, tell } from "./dom.js";
+import { formatMoney } from "./money.js";
+import type { Reading } from "./reading.js";
+import { counted, short, when, why, whyFailed } from "./words.js";
 
-/** The most notes in a list. */
-export const maxShown = 50;
+/** A payment, or a note that waits or was collected. */
+export type Entry = Sent | (Incoming & Partial<Verdict>);
 
-export function find<T extends HTMLElement = HTMLElement>(selector: string, within: ParentNode = document): T {
-  const found = within.querySelector<T>(selector);
-  if (!found) throw new Error(`the page lacks ${selector}`);
-  return found;
+/** The first of the waiting notes. */
+export interface Inbox {
+  notes: Incoming[];
+  more: boolean;
 }
 
-const make = (tag: string, properties: Partial<HTMLElement>) => Object.assign(document.createElement(tag), properties);
-
-export function tell(text: string, outcome: Outcome | "" = ""): void {
-  Object.assign(find("#notice"), { textContent: text, className: `notice ${outcome}` });
-}
-
-/** Leaves an unchanged list alone, so that a refresh takes away no focus or selection. */
-function show(selector: string, children: HTMLElement[]): void {
-  const parent = find(selector);
-  const same = parent.children.length === children.length && children.every((child, i) => child.isEqualNode(parent.children[i] ?? null));
-  if (!same) parent.replaceChildren(...children);
-}
-
-export const sum = (amount: bigint, asset: string): string => `${amount.toLocaleString()} ${asset}`;
-const short = (address: string) => `${address.slice(0, 10)}…${address.slice(-6)}`;
-
-export function showOperators(network: Network, voting: boolean[]): void {
-  const dots = network.operators.map(({ name }, i) => make("span", { title: name, className: voting[i] ? "up" : "" }));
-  const up = voting.filter(Boolean).length;
+export function showOperators(network: Network, readings: Reading<OperatorState>[]): void {
+  const states = readings.map((reading) => (reading.current ? reading.value : undefined));
+  const dots = network.operators.map(({ name }, i) => make("span", { title: name, className: states[i] ?? "" }));
   show("#operators", dots);
-  find("#majority").textContent = `${up} of ${voting.length} operators${up < network.majority ? ": too few to pay or read balances" : ""}`;
+  say("#majority", tally(states, network.majority));
 }
 
-export function showBalances(balances: Balances): void {
-  show(
-    "#balances",
-    [...balances].map(([asset, amount]) => make("li", { textContent: sum(amount, asset) })),
-  );
+function tally(states: (OperatorState | undefined)[], majority: number): string {
+  const count = (...wanted: typeof states) => states.filter((state) => wanted.includes(state)).length;
+  const up = count("voting", "busy");
+  if (up < majority && count("denying") > 0) return "Access token refused";
+  if (up < majority && up + count(undefined) >= majority) return "Asking the operators…";
+  const remark = up < majority ? ": too few" : count("busy") > 0 ? ", busy" : "";
+  return `${up} of ${states.length} operators${remark}`;
 }
 
-type Entry = Sent | (Incoming & Partial<Verdict>);
+/** Says when an old figure was true, and why there is no newer one. */
+function age({ current, value, at, error }: Reading<unknown>): string {
+  if (current) return "";
+  const since = new Date(at).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "medium" });
+  const cause = error ? whyFailed(error) : "Checking…";
+  const retrying = error instanceof Unanswered && !error.denied ? " The page keeps trying." : "";
+  return `${value === undefined ? "" : `As of ${since}. `}${cause}${retrying}`;
+}
+
+export function showBalances(reading: Reading<Balances>): void {
+  const { value, current, error } = reading;
+  const amounts = [...(value ?? [])].map(([asset, amount]) => formatMoney(amount, asset));
+  const instead = value ? "Nothing yet" : error ? "Balance unavailable" : "…";
+  const lines = (amounts.length > 0 ? amounts : [instead]).map((textContent) => make("li", { textContent }));
+  show("#balances", lines);
+  say("#balance-title", value && !current ? "Last known balance" : "Balance");
+  say("#balance-age", age(reading));
+  find(".purse").classList.toggle("old", !current);
+}
+
+export function showInbox(reading: Reading<Inbox>): void {
+  const { notes, more } = reading.value ?? { notes: [], more: false };
+  const unknown = reading.error ? "Waiting notes: unknown" : "Looking for notes…";
+  say("#waiting", reading.current ? summary(notes, more) : unknown);
+  find("#collect").hidden = !reading.current || notes.length === 0;
+  say("#inbox-state", reading.current && notes.length === 0 ? summary(notes, more) : age(reading));
+  show("#inbox", notes.map(row));
+  find("#inbox").classList.toggle("old", !reading.current);
+  find("#more-inbox").hidden = !more;
+}
+
+function summary(notes: Incoming[], more: boolean): string {
+  if (notes.length === 0) return "No notes are waiting.";
+  if (more) return `More than ${notes.length} notes are waiting`;
+  const totals: Balances = new Map();
+  for (const { asset, amount } of notes) if (amount > 0n) totals.set(asset, (totals.get(asset) ?? 0n) + amount);
+  const worth = [...totals].map(([asset, amount]) => `+${formatMoney(amount, asset)}`);
+  return `${counted(notes.length, "note")} waiting${worth.length > 0 && worth.length <= 3 ? `: ${worth.join(", ")}` : ""}`;
+}
+
+export function stateOf(entry: Entry): string {
+  const states = { saved: "to" in entry ? "Saved" : "Collected", refused: "Not paid", in_doubt: "In doubt" };
+  return entry.outcome ? states[entry.outcome] : "";
+}
 
 function row(entry: Entry): HTMLElement {
   const item = find("li", find<HTMLTemplateElement>("#note").content).cloneNode(true) as HTMLElement;
@@ -49,34 +91,27 @@ function row(entry: Entry): HTMLElement {
   const party = out ? entry.to : entry.from;
   const discarded = out ? undefined : entry.discarded;
   const sign = !out ? "+" : entry.direct || entry.outcome === "refused" ? "" : "−";
-  const state = { saved: out ? "Saved" : "Collected", refused: "Refused", in_doubt: "In doubt" };
-  const when = new Date(entry.time).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
-  const remarks = [when, entry.direct && "direct note", entry.reason, discarded];
-  set(".party", { textContent: discarded ? "Discarded" : `${out ? "To" : "From"} ${short(party)}`, title: party });
-  set(".sum", { textContent: discarded ? "" : sign + sum(entry.amount, entry.asset) });
+  const remarks = [when(entry.time), entry.direct && "direct note", entry.outcome === "refused" && why(entry), discarded];
+  set(".party", { textContent: discarded ? "Discarded" : `${out ? "To" : "From"} ${short(party)}` });
+  set(".sum", { textContent: discarded ? "" : sign + formatMoney(entry.amount, entry.asset) });
   set(".memo", { textContent: toText(entry.memo.subarray(0, 8000)) });
-  set(".hint", { textContent: remarks.filter(Boolean).join(" · ") });
-  if (entry.outcome) set(".state", { textContent: state[entry.outcome], className: `state ${entry.outcome}` });
-  if (entry.outcome !== "in_doubt") find(".retry", item).remove();
-  else if (out) find(".retry", item).dataset["id"] = entry.id;
+  set(".remarks", { textContent: remarks.filter(Boolean).join(" · ") });
+  set(".state", { textContent: stateOf(entry), className: `state ${entry.outcome ?? ""}` });
+  set(".address", { textContent: party || "unknown" });
+  set(".id", { textContent: entry.noteID ?? "none was made" });
   return item;
 }
 
-export function showInbox(notes: Incoming[]): void {
-  show("#inbox", notes.map(row));
-  const collect = find<HTMLButtonElement>("#collect");
-  collect.disabled = notes.length === 0;
-  collect.textContent = notes.length < maxShown ? "Collect" : "Collect these and more";
-}
+/** Shows the first of the entries, and warns while any is in doubt. */
+export function showActivity(entries: Entry[], limit: number): void {
+  show("#activity", entries.slice(0, limit).map(row));
+  find("#more-activity").hidden = entries.length <= limit;
+  say("#more-activity", `Show more (${entries.length - limit} older)`);
 
-/** Shows what is in doubt first, and then the newest. */
-export function showActivity(entries: Entry[]): void {
-  const open = (entry: Entry) => Number(entry.outcome === "in_doubt");
-  show(
-    "#activity",
-    entries
-      .sort((a, b) => open(b) - open(a) || b.time - a.time)
-      .slice(0, maxShown)
-      .map(row),
-  );
+  const doubtful = entries.filter((entry) => entry.outcome === "in_doubt");
+  const payments = doubtful.filter((entry) => "to" in entry);
+  const warnings = payments.map(({ amount, asset, to }) => `${formatMoney(amount, asset)} to ${short(to)} is not confirmed yet.`);
+  if (payments.length > 0) warnings.push("Do not pay again.");
+  if (doubtful.length > payments.length) warnings.push("A collection is not confirmed yet. Its notes are safe.");
+  tell("#doubts", doubtful.length > 0 ? `${warnings.join(" ")} This page keeps checking.` : "", "in_doubt");
 }

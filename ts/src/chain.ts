@@ -1,6 +1,6 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { encode } from "./codec.js";
-import { ask, Unanswered } from "./errand.js";
+import { ask, Unanswered } from "./request.js";
 import { check } from "./errors.js";
 import { Account, zeroHash, type Claim, type Header, type Stretch, type Transition } from "./format.js";
 import type { Key } from "./keys.js";

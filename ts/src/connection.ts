@@ -18,6 +18,10 @@ export interface Login {
 
 /** How long a greeting or a ping may go unanswered before the connection is given up. */
 const silenceMs = 5000;
+/** A connection that has carried no answer for this long is closed, so that a hidden tab holds no sockets. */
+const idleMs = 30_000;
+/** The most requests that a node lets await their reply. More wait their turn here. */
+const maxAwaited = 1024;
 /** This many of the largest notes still fit in a frame. */
 const requestsPerFrame = 24;
 
@@ -34,6 +38,7 @@ export class Connection {
   #lastID = 0n;
   #credential: Credential | undefined;
   #ping: Promise<boolean> | undefined;
+  #idle: ReturnType<typeof setTimeout> | undefined;
 
   constructor(login: Login, operator: number, url: string) {
     const socket = (this.#socket = login.dial(url));
@@ -72,13 +77,17 @@ export class Connection {
   /** Reports whether the node votes. Callers at the same time share one ping. */
   ping(): Promise<boolean> {
     return (this.#ping ??= this.#promptly(this.request({ type: "ping" }))
-      .then((reply) => reply.type === "pong" && reply.voting)
+      .then((reply) => {
+        if (reply.type === "problem") throw new Problem(reply);
+        return reply.type === "pong" && reply.voting;
+      })
       .finally(() => (this.#ping = undefined)));
   }
 
   close(cause: Error): void {
     if (this.closed) return;
     this.closed = cause;
+    clearTimeout(this.#idle);
     this.#socket.close();
     for (const { reject } of this.#waiting.values()) reject(cause);
     this.#waiting.clear();
@@ -94,8 +103,8 @@ export class Connection {
   }
 
   #flush(): void {
-    const queue = this.#queue;
-    this.#queue = [];
+    const awaited = this.#waiting.size - this.#queue.length;
+    const queue = this.#queue.splice(0, maxAwaited - awaited);
     while (queue.length > 0 && !this.closed) this.#socket.send(encode(Requests, queue.splice(0, requestsPerFrame)));
   }
 
@@ -111,7 +120,11 @@ export class Connection {
       const waiter = this.#waiting.get(id);
       this.#waiting.delete(id);
       if (waiter) waiter.resolve(body);
-      else if (id === 0n && body.type === "problem") this.close(new Error(body.detail));
+      else if (id === 0n && body.type === "problem") this.close(new Problem(body));
     }
+    if (this.closed) return;
+    this.#flush();
+    clearTimeout(this.#idle);
+    this.#idle = setTimeout(() => this.close(new Error("the node has been silent")), idleMs);
   }
 }

@@ -1,6 +1,6 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { ask } from "./errand.js";
+import { ask } from "./request.js";
 import { check, Rejected } from "./errors.js";
 import type { Note, Run } from "./format.js";
 import { formatAddress } from "./keys.js";

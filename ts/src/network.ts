@@ -25,11 +25,13 @@ function digest(network: Uint8Array, purpose: string, fields: Uint8Array[]): Uin
   return hash.digest();
 }
 
+const onLoopback = ({ hostname }: URL) => /^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname);
+
 /** Reports whether a URL would carry the access token to another machine in plain text. */
 function exposes(url: string): boolean {
   if (!URL.canParse(url)) return false; // a WebSocket refuses it
-  const { protocol, hostname } = new URL(url);
-  return ["ws:", "http:"].includes(protocol) && !/^(localhost|127(\.\d+){3}|\[::1\])$/.test(hostname);
+  const parsed = new URL(url);
+  return ["ws:", "http:"].includes(parsed.protocol) && !onLoopback(parsed);
 }
 
 /** A fixed set of operators, whose keys every proof is checked against. */
@@ -48,8 +50,15 @@ export class Network {
     check(bytesToHex(this.id) === id, "wrong_network", "the network's operators do not match its id");
   }
 
-  /** Reads a node's /network.json. Given the id to expect, it need not trust that node for the operators' keys. */
+  /**
+   * Reads a node's /network.json. The id to expect keeps that node from naming other operators.
+   * It may be left out only for this machine, and for the page's own origin, which already supplies the code.
+   */
   static async fetch(url: string | URL, id?: string): Promise<Network> {
+    const page = globalThis.location as Location | undefined;
+    const source = new URL(url, page?.href);
+    const advice = `give the network's id too, from its network file: ${source.host} could otherwise name any operators`;
+    check(id !== undefined || onLoopback(source) || source.origin === page?.origin, "wrong_network", advice);
     const response = await fetch(url, { signal: AbortSignal.timeout(10_000) });
     check(response.ok, "bad_reply", `${String(url)} answered with status ${response.status}`);
     const description = (await response.json()) as Description;

@@ -1,7 +1,7 @@
 // Gives each idempotency key one note, for good. The note is stored, as in doubt, before its first try.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { ask } from "./errand.js";
+import { ask } from "./request.js";
 import { check } from "./errors.js";
 import type { Note, Receipt, Transition } from "./format.js";
 import { formatAddress } from "./keys.js";

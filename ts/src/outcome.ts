@@ -1,5 +1,6 @@
-import { Unanswered } from "./errand.js";
-import { Rejected } from "./errors.js";
+import { Unanswered } from "./request.js";
+import { Rejected, type FailureClass } from "./errors.js";
+import { Reason } from "./wire.js";
 
 /**
  * How a write ended. Saved: a majority has it, and the proof was verified. Refused: it will never take effect.
@@ -7,20 +8,43 @@ import { Rejected } from "./errors.js";
  */
 export type Outcome = "saved" | "refused" | "in_doubt";
 
+/** What kept a write from being saved: the operators' answer, another device's write, or a rule that it breaks. */
+export type Obstacle = "busy" | "denied" | "recipient_full" | "no_answer" | "rival" | FailureClass;
+
+export function obstacleOf(error: Unanswered | Rejected): Obstacle {
+  if (error instanceof Rejected) return error.failure;
+  if (error.busy) return "busy";
+  switch (error.problem?.reason) {
+    case Reason.denied:
+      return "denied";
+    case Reason.mailboxFull:
+    case Reason.recipientFull:
+      return "recipient_full";
+    case Reason.fenced:
+      return "rival";
+    case Reason.invalid:
+      return "malformed";
+    default:
+      return "no_answer";
+  }
+}
+
 export interface Verdict {
   outcome: Outcome;
   /** Why it is not saved. */
   reason?: string | undefined;
+  /** The same, for a program. */
+  obstacle?: Obstacle | undefined;
 }
 
-export const saved: Verdict = { outcome: "saved", reason: undefined };
+export const saved: Verdict = { outcome: "saved", reason: undefined, obstacle: undefined };
 export const unproved: Verdict = { outcome: "in_doubt", reason: "no proof has come for it" };
 
 /** The verdict on a write that failed. It is refused only if no attempt, now or `earlier`, may have been admitted. */
 export function failed(error: unknown, earlier: boolean): Verdict {
   if (!(error instanceof Unanswered || error instanceof Rejected)) throw error;
   const doubt = earlier || (error instanceof Unanswered && error.doubt);
-  return { outcome: doubt ? "in_doubt" : "refused", reason: error.message };
+  return { outcome: doubt ? "in_doubt" : "refused", reason: error.message, obstacle: obstacleOf(error) };
 }
 
 /** The verdict on a write that failed before it was ever sent. */

@@ -23,9 +23,11 @@ function inGroups(write: (entries: [string, unknown][]) => Promise<void>): Store
   };
 }
 
-/** A store in IndexedDB, which an origin's tabs share safely. */
+/** A store in IndexedDB, which an origin's tabs share safely. It asks the browser not to evict it when space runs low. */
 export async function browserStore(database = "noterelay"): Promise<Store> {
   const db = await openDB(database, 1, { upgrade: (created) => void created.createObjectStore("values") });
+  // Some browsers ask the user, who may never answer. Workers cannot ask.
+  if ("persist" in navigator.storage) void navigator.storage.persist();
   const put = inGroups(async (entries) => {
     const write = db.transaction("values", "readwrite", { durability: "strict" }); // the default does not sync
     await Promise.all([write.done, ...entries.map(async ([name, value]) => write.store.put(value, name))]);

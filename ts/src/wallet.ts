@@ -1,14 +1,14 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
 import type { Socket } from "./connection.js";
-import { ask } from "./errand.js";
+import { ask } from "./request.js";
 import { formatAddress, parseAddress, type Key } from "./keys.js";
 import type { Balances } from "./ledger.js";
 import { openRuns, waitingRuns, type Incoming } from "./mailbox.js";
 import type { Network } from "./network.js";
 import { Outbox, type Sent } from "./outbox.js";
 import type { Verdict } from "./outcome.js";
-import { Pool } from "./pool.js";
+import { Pool, type OperatorState } from "./pool.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
 import { Writer, type Collected } from "./writer.js";
@@ -63,6 +63,15 @@ export class Wallet {
     return this.#outbox.retry(id);
   }
 
+  /** Repeats each write that is in doubt, oldest first, and returns those payments as they now stand. It starts nothing new. */
+  async settle(): Promise<Sent[]> {
+    const doubtful = (await this.sent()).filter((sent) => sent.outcome === "in_doubt").sort((a, b) => a.time - b.time);
+    const settled = [];
+    for (const { id } of doubtful) settled.push(await this.retry(id));
+    await this.#writer.settle();
+    return settled;
+  }
+
   /** Lists the stored payments, with those in doubt. */
   sent(): Promise<Sent[]> {
     return this.#outbox.list();
@@ -95,10 +104,16 @@ export class Wallet {
     return { number, balances };
   }
 
-  /** Reports for each operator whether it answers, and is caught up. */
-  voting(): Promise<boolean[]> {
-    const ping = this.#pool.links.map(async (link) => !this.#pool.closed && (await link.fresh()).ping());
-    return Promise.all(ping.map((pong) => pong.catch(() => false)));
+  /** Asks one operator how it is. */
+  async operatorState(operator: number): Promise<OperatorState> {
+    const link = this.#pool.links[operator];
+    return link && !this.#pool.closed ? link.state() : "silent";
+  }
+
+  /** Reports for each operator whether it answers, and is not catching up. */
+  async voting(): Promise<boolean[]> {
+    const states = await Promise.all(this.#pool.links.map((link) => this.operatorState(link.operator)));
+    return states.map((state) => state === "voting" || state === "busy");
   }
 
   close(): void {

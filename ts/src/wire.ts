@@ -40,6 +40,9 @@ export const Replies = list(struct({ id: u64, body: Reply }), 4096);
 /** The reasons of a problem that a client treats specially. */
 export const Reason = {
   inDoubt: 1,
+  overloaded: 4,
+  rateLimited: 5,
+  mailboxFull: 6,
   invalid: 8,
   denied: 9,
   fenced: 10,
@@ -58,5 +61,15 @@ export class Problem extends Error {
     super(reply.detail);
     this.reason = reply.reason;
     this.claim = reply.claim;
+  }
+
+  /** The operator is up, and asks for time. */
+  get busy(): boolean {
+    return this.reason === Reason.overloaded || this.reason === Reason.rateLimited;
+  }
+
+  /** How long an overloaded operator asks to be left alone, or 0 if it does not say. */
+  get retryAfterMs(): number {
+    return this.reason === Reason.overloaded ? Number(this.claim.counter) : 0;
   }
 }

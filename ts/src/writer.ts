@@ -13,7 +13,7 @@ import { hashOf } from "./proof.js";
 import { seal, type Payment } from "./seal.js";
 import type { Store } from "./store.js";
 
-const beaten: Verdict = { outcome: "refused", reason: "another transition was committed in its place" };
+const beaten: Verdict = { outcome: "refused", reason: "another device wrote with this key at the same moment", obstacle: "rival" };
 
 /** The notes that are now consumed. The verdict is on the rest, which wait for the next try. */
 export interface Collected extends Verdict {
@@ -80,6 +80,13 @@ export class Writer {
       } catch (error) {
         return { ...((await this.#collecting()) ? failed(error, true) : unsent(error)), notes };
       }
+    });
+  }
+
+  /** Learns the outcome of a collection that was left in doubt, and consumes nothing more. */
+  settle(): Promise<void> {
+    return this.store.exclusive("chain", async () => {
+      if (await this.#collecting()) await this.#settle(await this.chain.claim());
     });
   }
 

@@ -7,6 +7,7 @@ import { Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.
 const graceMs = 1000;
 /** Turning a chain to another operator costs a change of term, so it is worth waiting longer. */
 const chainPatience = 4;
+const maxPauseMs = 1000;
 /** Every operator would answer these alike. */
 const final: number[] = [Reason.invalid, Reason.fenced, Reason.spent, Reason.unknownNote, Reason.recipientFull];
 
@@ -26,6 +27,11 @@ export class Unanswered extends Error {
   get denied(): boolean {
     return this.problem?.reason === Reason.denied;
   }
+
+  /** The operators are up, and asked for more time than the request had. This is no outage. */
+  get busy(): boolean {
+    return this.problem?.busy ?? false;
+  }
 }
 
 /** Returns what `accept` makes of the first reply of this type that it does not throw on, or rejects with an Unanswered. */
@@ -34,13 +40,14 @@ export function ask<K extends Reply["type"], T>(pool: Pool, request: Request, ty
     check(reply.type === type, "bad_reply", `unexpected reply: ${reply.type}`);
     return accept(reply as ReplyOf<K>);
   };
-  return new Promise((resolve, reject) => new Errand(pool, request, acceptAny, resolve, reject).advance());
+  return new Promise((resolve, reject) => new OpenRequest(pool, request, acceptAny, resolve, reject).advance());
 }
 
-class Errand<T> {
+class OpenRequest<T> {
   readonly #deadline: number;
-  readonly #busy = new Set<Link>();
+  readonly #trying = new Set<Link>();
   readonly #denying = new Set<Link>();
+  #stayWith: Link | undefined; // it said that it is busy, and gets the next attempt
   #undeclined = 0; // attempts that were sent, and not declined
   #failures = 0;
   #cause = "no operator answered";
@@ -58,23 +65,35 @@ class Errand<T> {
     this.#deadline = performance.now() + pool.timeoutMs;
   }
 
+  /** Makes the next attempt, if one is due, and sets the timer that calls it again. */
   advance(): void {
     const left = this.#deadline - performance.now();
     if (this.pool.closed) return this.#giveUp("the wallet is closed");
     if (left <= 0) {
-      const hearOut = this.#undeclined > 0 && this.#busy.size > 0 && left > -graceMs;
+      const hearOut = this.#undeclined > 0 && this.#trying.size > 0 && left > -graceMs;
       return hearOut ? this.#after(20) : this.#giveUp(this.#cause);
     }
-    const patience = this.pool.patienceMs() * (["claim", "submit"].includes(this.request.type) ? chainPatience : 1);
-    const link = this.pool.pick((link) => this.#busy.has(link) || this.#denying.has(link));
+    const link = this.#stayWith ?? this.pool.pick((link) => this.#trying.has(link) || this.#denying.has(link));
+    const pause = link?.pause();
+    if (link && pause) {
+      // Another request may be the one that was told to wait. They all wait, and each draws its own jitter.
+      this.#blame(link, pause.problem);
+      return this.#after(Math.min(pause.ms * (1 + Math.random() / 2), left));
+    }
+    this.#stayWith = undefined;
     // Leaving a silent operator adds no load, so it needs no budget.
-    const alive = [...this.#busy].some((link) => link.heardWithin(patience));
+    const alive = [...this.#trying].some((link) => link.heardWithin(this.#patience(link)));
     if (link && (!alive || this.pool.spendHedge())) void this.#attempt(link);
-    this.#after(Math.min(patience * Math.max(this.#busy.size, 1), left));
+    const patience = [...this.#trying].reduce((sum, link) => sum + this.#patience(link), 0);
+    this.#after(Math.min(patience || maxPauseMs, left));
+  }
+
+  #patience(link: Link): number {
+    return link.patienceMs() * (["claim", "submit"].includes(this.request.type) ? chainPatience : 1);
   }
 
   async #attempt(link: Link): Promise<void> {
-    this.#busy.add(link);
+    this.#trying.add(link);
     try {
       const connection = await link.fresh();
       const sent = performance.now();
@@ -92,23 +111,37 @@ class Errand<T> {
     } catch (error) {
       if (!this.#over) this.#failed(link, error);
     } finally {
-      this.#busy.delete(link);
+      this.#trying.delete(link);
     }
   }
 
   #failed(link: Link, error: unknown): void {
     const problem = error instanceof Problem ? error : undefined;
-    // An operator's own answer says more than a failure to reach the next one.
-    if (problem || !this.#problem) [this.#problem, this.#cause] = [problem, `operator ${link.operator}: ${messageOf(error)}`];
+    this.#blame(link, error);
+    if (problem?.busy) {
+      // Every operator stores every write, so going to another would only add to the load of all.
+      link.heed(problem);
+      this.#stayWith = link;
+      return this.#after(0);
+    }
     if (problem?.reason === Reason.denied) this.#denying.add(link);
     if ((problem && final.includes(problem.reason)) || this.#denying.size >= this.pool.login.network.majority) {
       return this.#giveUp(this.#cause);
     }
     link.shun();
     // Each operator gets one try at once. After that, tries slow down.
-    const repeats = ++this.#failures - this.pool.links.length;
-    const pause = repeats < 0 ? 0 : Math.min(25 * 2 ** repeats, 400) * (0.5 + Math.random());
+    this.#failures++;
+    const repeats = this.#failures - this.pool.links.length;
+    const pause = repeats < 0 ? 0 : Math.min(25 * 2 ** repeats, maxPauseMs) * (0.5 + Math.random());
     this.#after(Math.min(pause, this.#deadline - performance.now()));
+  }
+
+  /** Keeps the best explanation so far. An operator's own answer says more than a failure to reach the next one. */
+  #blame(link: Link, error: unknown): void {
+    const problem = error instanceof Problem ? error : undefined;
+    if (this.#problem && !problem) return;
+    this.#problem = problem;
+    this.#cause = `operator ${link.operator}${problem?.busy ? " is busy" : ""}: ${messageOf(error)}`;
   }
 
   #after(ms: number): void {
@@ -118,6 +151,8 @@ class Errand<T> {
 
   #giveUp(cause: string): void {
     this.#end();
+    // One operator that is always busy must not hold the wallet for good, so the next request starts elsewhere.
+    if (this.#stayWith) this.pool.leave(this.#stayWith);
     this.reject(new Unanswered(cause, this.#undeclined > 0, this.#problem));
   }
 

@@ -1,0 +1,41 @@
+// Gets the key and the history out of the browser.
+import { Key, toText } from "../src/index.js";
+import { download, find, say } from "./dom.js";
+import type { Keyring } from "./keyring.js";
+import { decimal } from "./money.js";
+import type { Session } from "./session.js";
+import { stateOf, type Entry } from "./view.js";
+
+/** Quotes a cell. A spreadsheet would run a stranger's memo that starts like a formula, so such a one gets an apostrophe. */
+const cell = (text: string) => `"${text.replace(/^(?=\s*[=+\-@])/, "'").replaceAll('"', '""')}"`;
+
+function historyCSV(entries: Entry[]): string {
+  const rows = entries.map((entry) => [
+    new Date(entry.time).toISOString(),
+    ...("to" in entry ? ["out", entry.to] : ["in", entry.from]),
+    decimal(entry.amount, entry.asset),
+    entry.asset,
+    entry.direct ? "direct note" : "payment",
+    stateOf(entry),
+    toText(entry.memo),
+    entry.noteID ?? "",
+  ]);
+  const titles = ["time", "direction", "address", "amount", "asset", "kind", "state", "memo", "note id"];
+  return "\ufeff" + [titles, ...rows].map((row) => row.map(cell).join(",") + "\r\n").join("");
+}
+
+export async function wireBackup(session: Session, keyring: Keyring, keyFile: string): Promise<void> {
+  const { address } = session.wallet;
+  const name = `wallet-${address.slice(0, 10)}`;
+  for (const button of document.querySelectorAll<HTMLElement>(".save-key")) {
+    button.onclick = async () => {
+      download(`${name}.key`, keyFile.trim() + "\n");
+      await keyring.noteCopy(address);
+      find("#reminder").hidden = true;
+    };
+  }
+  find("#reveal").onclick = () => say("#exported", Key.parse(keyFile).export());
+  find("#backup").ontoggle = () => say("#exported", "");
+  find("#save-history").onclick = () => download(`${name}.csv`, historyCSV(session.activity));
+  find("#reminder").hidden = await keyring.hasCopy(address);
+}

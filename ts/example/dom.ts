@@ -1,0 +1,71 @@
+// Small helpers for the document. What others wrote reaches it only through textContent.
+import type { Outcome } from "../src/index.js";
+
+export function find<T extends HTMLElement = HTMLElement>(selector: string, within: ParentNode = document): T {
+  const found = within.querySelector<T>(selector);
+  if (!found) throw new Error(`the page lacks ${selector}`);
+  return found;
+}
+
+export const field = (id: string) => find<HTMLInputElement>(`#${id}`);
+
+export const make = (tag: string, properties: Partial<HTMLElement>) => Object.assign(document.createElement(tag), properties);
+
+/** Leaves unchanged text alone, so that it can be selected, and is not read out again. */
+export function say(selector: string, text: string): void {
+  const element = find(selector);
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/** Puts a message in one of the page's notices. An empty one hides it. */
+export function tell(selector: string, text: string, tone: Outcome | "" = ""): void {
+  say(selector, text);
+  find(selector).className = `notice ${tone}`;
+}
+
+const drawn = new Map<string, string>();
+
+/** Leaves an unchanged list alone, so that a refresh takes away no focus or selection, and closes no row. */
+export function show(selector: string, children: HTMLElement[]): void {
+  const markup = children.map((child) => child.outerHTML).join("");
+  if (drawn.get(selector) !== markup) find(selector).replaceChildren(...children);
+  drawn.set(selector, markup);
+}
+
+/** Runs a form's task, and locks the form meanwhile. What the task throws goes to the form's notice, until the next edit. */
+export function onSubmit(selector: string, task: (button: string | undefined) => Promise<void>): void {
+  const form = find(selector);
+  const fields = find<HTMLFieldSetElement>("fieldset", form);
+  const notice = `${selector} .notice`;
+  form.oninput = () => tell(notice, "");
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    tell(notice, "");
+    fields.disabled = true;
+    task(event.submitter?.id)
+      .catch((error: Error) => tell(notice, sentence(error.message), "refused"))
+      .finally(() => {
+        fields.disabled = false;
+        find(".notice", form).scrollIntoView({ block: "nearest" });
+      });
+  };
+}
+
+/** The client's messages are clauses. */
+export const sentence = (clause: string): string => clause.charAt(0).toUpperCase() + clause.slice(1) + (clause.endsWith(".") ? "" : ".");
+
+/** Drops the second click of a double click, which would land on whatever the first had brought up. */
+export function ignoreDoubleClicks(): void {
+  const ignore = (event: MouseEvent) => {
+    if (event.detail < 2 || !(event.target instanceof HTMLButtonElement)) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  document.addEventListener("click", ignore, { capture: true });
+}
+
+export function download(name: string, text: string): void {
+  const href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

@@ -1,0 +1,40 @@
+// Amounts as people write them. A note counts an asset's smallest unit, so 1250 USD in a note is 12.50 USD here.
+import { code } from "currency-codes";
+
+/** ISO 4217 says how many decimals a currency has. Browsers' own tables differ from it, and from each other. Other assets have none. */
+const decimalsOf = (asset: string): number => (code(asset)?.code === asset ? (code(asset)?.digits ?? 0) : 0);
+
+/** Writes an amount with no separators between thousands, as in 1250.00. */
+export function decimal(amount: bigint, asset: string): string {
+  const decimals = decimalsOf(asset);
+  const digits = amount.toString().padStart(decimals + 1, "0");
+  return decimals === 0 ? digits : `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}`;
+}
+
+export function formatMoney(amount: bigint, asset: string): string {
+  return `${decimal(amount, asset).replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"))} ${asset}`;
+}
+
+/** Reads an asset's name. One that differs from a known one only in case is taken for that one. */
+export function parseAsset(text: string, held: string[]): string {
+  const name = text.trim();
+  if (held.includes(name)) return name;
+  return held.find((asset) => asset.toUpperCase() === name.toUpperCase()) ?? code(name)?.code ?? name;
+}
+
+/** Reads 12.50, 12,50, 1,000 or 1 000.5, and returns smallest units. It refuses what two people would read differently. */
+export function parseAmount(text: string, asset: string): bigint {
+  const decimals = decimalsOf(asset);
+  const plain = text.normalize("NFKC").trim();
+  const example = decimal(1250n, asset);
+  const withPoint = /^(\d*|[1-9]\d{0,2}(?:[, ']\d{3})+)(?:\.(\d*))?$/.exec(plain);
+  const withComma = /^(\d+|[1-9]\d{0,2}(?:[. ']\d{3})+),(\d{1,2})$/.exec(plain);
+  const [, whole, fraction = ""] = withPoint ?? withComma ?? [];
+  if (whole === undefined || !/\d/.test(plain)) throw new Error(`Write the amount as a number, such as ${example}.`);
+  if (decimals >= 3 && /^\d+,\d{3}$/.test(plain)) throw new Error(`That comma can be read in two ways. Write it like ${example}.`);
+  if (fraction.length > decimals) throw new Error(`${asset} has ${decimals || "no"} decimals. Write it like ${example}.`);
+  const amount = BigInt(whole.replace(/\D/g, "") + fraction.padEnd(decimals, "0"));
+  if (amount === 0n) throw new Error("The amount must be more than 0.");
+  if (amount >= 2n ** 64n) throw new Error("The amount is more than one payment can hold.");
+  return amount;
+}

@@ -1,0 +1,51 @@
+/** How often a figure is read while the page is visible. */
+export const everyMs = 2000;
+/** A figure whose read began longer ago is no longer shown as current. */
+const currentMs = 2.5 * everyMs;
+
+/** A figure from the network, with its age and the last failure to read it. The page never shows one without asking `current`. */
+export class Reading<T> {
+  value: T | undefined;
+  /** When the read that gave the value began. This clock, unlike performance.now, goes on while a phone sleeps. */
+  at = 0;
+  error: unknown;
+  #outdated = false;
+  #reads = 0;
+  #running = false;
+
+  constructor(
+    private readonly read: () => Promise<T>,
+    private readonly changed: () => void,
+  ) {}
+
+  get current(): boolean {
+    return !this.#outdated && !this.error && Math.abs(Date.now() - this.at) < currentMs;
+  }
+
+  /** Reads again, unless a read is under way. */
+  poll(): void {
+    if (!this.#running) void this.#refresh();
+  }
+
+  /** Reads again after a write, and ignores any read that began before it. */
+  renew(): Promise<void> {
+    this.#outdated = true;
+    return this.#refresh();
+  }
+
+  async #refresh(): Promise<void> {
+    const number = ++this.#reads;
+    const began = Date.now();
+    this.#running = true;
+    const [result] = await Promise.allSettled([this.read()]);
+    if (number !== this.#reads) return;
+    this.#running = false;
+    if (result.status === "fulfilled") {
+      this.value = result.value;
+      this.at = began;
+      this.#outdated = false;
+    }
+    this.error = result.status === "rejected" ? result.reason : undefined;
+    this.changed();
+  }
+}
