@@ -90,7 +90,7 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 		return name, wire.Problemf(wire.Denied, "this call needs a key")
 	}
 	switch m := call.Body.(type) {
-	case *wire.Fetch, *wire.Claim:
+	case *wire.Fetch, *wire.ReadKept, *wire.Claim:
 		return *call.Key, nil
 	case *wire.Submit:
 		if m.Transition.Partition == *call.Key {
@@ -133,6 +133,8 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	switch m := call.Body.(type) {
 	case *wire.Fetch:
 		c.reads.Fetch(s, caller, name, m)
+	case *wire.ReadKept:
+		c.reads.Kept(s, caller, name, m)
 	case *wire.Claim:
 		c.chains.Write(s, caller, name, m.Claim, nil)
 	case *wire.Submit:

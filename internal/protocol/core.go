@@ -27,6 +27,7 @@
 package protocol
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -55,6 +56,7 @@ type Config struct {
 	Witness       *wire.DiskStamp // the last stamp given to the witness, or nil if that is gone
 	DiskIsCurrent bool            // the administrator says so
 	MailboxQuota  uint64          // bytes; 0 means mailbox.DefaultQuota
+	KeptLimit     uint64          // bytes of one chain's consumed notes; 0 means format.MaxKeptBytes
 }
 
 // A Core is the state of one node.
@@ -94,6 +96,7 @@ func Start(cfg Config) (*Core, error) {
 		cfg.MailboxQuota = mailbox.DefaultQuota
 	}
 	c := &Core{Verdict: verdict, h: h, boxes: mailbox.New(h, cfg.MailboxQuota), outputs: output.New(h), siblings: map[uint32]*sibling{}}
+	c.boxes.KeptLimit = cmp.Or(cfg.KeptLimit, format.MaxKeptBytes)
 	feeds := feed.New(h)
 	c.lanes = lane.New(h, c.boxes)
 	c.chains = chain.New(h, c.boxes, c.lanes, feeds, c.outputs)

@@ -108,6 +108,7 @@ type Writer struct {
 	Account *format.Account // that transition 1 binds; nil for a lone partition
 	Claim   format.Claim
 	Last    format.Header // that the next transition extends; zero at first
+	Keep    *format.Keep  // that the next transition asks for, or nil
 }
 
 // Next signs the transition after Last, and makes that Last. It consumes all
@@ -115,7 +116,7 @@ type Writer struct {
 func (wr *Writer) Next(runs []format.Run, pay ...format.Address) *format.Transition {
 	w := wr.w
 	w.serial++
-	t := &format.Transition{Change: binary.BigEndian.AppendUint64(nil, w.serial)}
+	t := &format.Transition{Change: binary.BigEndian.AppendUint64(format.Public{Keep: wr.Keep}.Bytes(), w.serial)}
 	t.Partition, t.Number, t.SubRoot = wr.Address, wr.Last.Number+1, format.ChangeHash(w.Net, t.Change)
 	if t.Number > 1 {
 		t.Previous, t.Account = wr.Last.Hash(w.Net), wr.Last.Account

@@ -67,7 +67,7 @@ func (n *Node) String() string { return fmt.Sprintf("n%d.%d", n.ID.Operator, n.I
 
 func (n *Node) config() protocol.Config {
 	return protocol.Config{
-		Network: n.w.Net, Key: n.key, Self: n.ID, Disk: &n.disk, Witness: n.witness, MailboxQuota: n.w.Quota,
+		Network: n.w.Net, Key: n.key, Self: n.ID, Disk: &n.disk, Witness: n.witness, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
 		Rand: rand.New(rand.NewPCG(n.w.Rand.Uint64(), 2)),
 	}
 }

@@ -26,6 +26,7 @@ type Config struct {
 	Nodes     int       // of each operator; default 1. At first, shard s is on node s mod Nodes.
 	Shards    int       // default 2
 	Quota     uint64    // of a mailbox, in bytes; default mailbox.DefaultQuota
+	KeptLimit uint64    // of a chain's consumed notes, in bytes; default format.MaxKeptBytes
 	Trace     io.Writer // gets a line for each step
 }
 

@@ -152,7 +152,7 @@ func (c *chain) admits(t *format.Transition) *wire.Problem {
 	if c.h.Now < c.restUntil {
 		return wire.Problemf(wire.Overloaded, "the chain's last transition was costly to check, and failed")
 	}
-	if c.lanes.Space != lane.Roomy && (len(t.Consumed) == 0 || t.Adds() > smallBytes) {
+	if c.lanes.Space != lane.Roomy && (len(t.Consumed) == 0 && !c.letsGo(t) || t.Adds() > smallBytes) {
 		return wire.Problemf(wire.DiskFull, "this operator's disk is full: it takes only small transitions that consume notes")
 	}
 	return c.outputs.Admits(t)

@@ -8,6 +8,7 @@
 //	admit.go   the writer's calls
 //	read.go    headers and barriers, for readers
 //	sweep.go   deleting consumed notes
+//	keep.go    keeping them until the writer has handled them
 package chain
 
 import (
@@ -64,6 +65,7 @@ type state struct {
 	Top      format.NoteID // their greatest
 	Waypoint uint64        // the cost of the entries since the last certificate that was kept
 	FeedAt   uint64
+	Kept     keeping
 }
 
 func (s *state) Code(c *codec.Coder) {
@@ -75,6 +77,7 @@ func (s *state) Code(c *codec.Coder) {
 	s.Top.Code(c)
 	codec.Uint(c, &s.Waypoint)
 	codec.Uint(c, &s.FeedAt)
+	s.Kept.Code(c)
 }
 
 func (s *state) committed() uint64 { return s.Certificate.Number }
@@ -108,6 +111,8 @@ type chain struct {
 	waiters  []*call // those admitted
 	barriers []uint64
 	pull     host.Slot
+
+	released uint64 // no sources are stored up to this transition; it only shortens a search
 
 	callBytes int           // of the transitions in queue and waiters
 	restUntil time.Duration // after a costly check that failed

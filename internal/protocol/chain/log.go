@@ -19,10 +19,11 @@ const (
 	mergeTransitions = 512   // and transitions that a restart would read again
 )
 
-// load reads a transition, with the outputs that are still waiting.
+// load reads a transition, with the outputs that are still waiting, and its sources if its notes are kept.
 func (cs *Chains) load(name format.Address, number uint64) *format.Transition {
 	t := cs.loadBare(name, number)
 	t.Outputs = cs.outputs.Load(name, number)
+	cs.loadSources(t)
 	t.Hash(cs.h.Net)
 	return t
 }
@@ -106,6 +107,7 @@ func (c *chain) push(e *entry) {
 	bare.Sources, bare.Outputs = nil, nil
 	c.h.Disk.Save(c.key(host.TableTransition, c.name).Uint(e.Number), &bare)
 	c.outputs.Store(c.name, e.Number, e.Outputs)
+	c.storeSources(e.Transition)
 	c.tail = append(c.tail, e)
 	c.Tail.Number, c.Tail.Hash = e.Number, e.Hash(c.h.Net)
 	c.moved()
@@ -123,6 +125,7 @@ func (c *chain) truncate(number uint64) {
 	for _, e := range c.tail[keep:] {
 		c.h.Disk.Delete(c.key(host.TableTransition, c.name).Uint(e.Number))
 		c.outputs.Drop(c.name, e.Number)
+		c.dropSources(e.Transition)
 	}
 	c.Tail.Number, c.Tail.Hash = number, c.hashAt(number)
 	c.tail, c.account = slices.Clip(c.tail[:keep]), nil
@@ -242,6 +245,9 @@ func (c *chain) commit(cert *format.Certificate) {
 	c.Certificate, c.tail = detach(cert), slices.Clone(c.tail[len(done):])
 	c.moved()
 	c.changed()
+	for _, e := range done { // before any is collected, since two may share a run
+		c.keep(e)
+	}
 	for _, e := range done {
 		c.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, c.lead != nil)
 		c.collect(e)

@@ -24,13 +24,16 @@ func (c *chain) collect(e *entry) {
 	if len(e.Consumed) == 0 {
 		return
 	}
+	c.sweepSoon()
+	if keeps(e.Transition) {
+		return
+	}
 	c.boxes.Remove(c.name, e.whole, 0)
 	for _, p := range e.part {
-		if r, found := c.boxes.Find(c.name, p); found && c.allConsumed(&r) {
-			c.boxes.Remove(c.name, []mailbox.Ref{r.Ref()}, 0)
+		if r, found := c.boxes.Find(c.name, p); found && !r.SetAside() && c.allConsumed(&r) {
+			c.discard([]mailbox.Ref{r.Ref()}, 0)
 		}
 	}
-	c.sweepSoon()
 }
 
 // Sweep has a mailbox searched for consumed notes, if its chain is in use.
@@ -80,10 +83,12 @@ func (c *chain) sweep() (cost int) {
 		cost += host.KeyCost + r.Size()/4
 		return !c.sweeping && waiting < sweepPast
 	})
-	c.boxes.Remove(c.name, used, front)
+	c.discard(used, front)
+	releaseCost, more := c.release()
+	c.sweeping = c.sweeping || more
 	if c.sweeping {
 		c.h.Background(c.sweep)
 	}
 	c.index()
-	return cost
+	return cost + releaseCost
 }

@@ -33,8 +33,10 @@ const (
 	TableSpent      Table = 'l' // address, last id: a page of spent ids
 	TableWaypoint   Table = 'm' // address, number: an older certificate
 	TableTransition Table = 'n' // address, number: a transition without its outputs
+	TableSources    Table = 'o' // address, number: the sources of a transition whose notes are kept
+	TableKept       Table = 'p' // address, lane, seq: a consumed run that is kept
 
-	firstShardTable, lastShardTable = TableLane, TableTransition
+	firstShardTable, lastShardTable = TableLane, TableKept
 )
 
 // A Key is built field by field, big-endian, so that keys sort as their fields do.

@@ -22,6 +22,9 @@ type Boxes struct {
 		notes   uint64
 	}
 
+	// KeptLimit is the most bytes of one chain's consumed notes that stay set aside.
+	KeptLimit uint64
+
 	// Attended says whether a mailbox's owner is at work on it.
 	Attended func(format.Address) bool
 	// OnArrival is told of each run that is added, and OnFiled of each that gets keys of its own.
@@ -139,7 +142,10 @@ func (b *Boxes) file(r *format.Run, arrival uint64) {
 	b.OnFiled(r)
 }
 
-func (b *Boxes) load(at slot) *Stored {
+func (b *Boxes) load(at slot, p format.Position) *Stored {
+	if at.Arrival == setAside {
+		return b.loadKept(at.Mailbox, p)
+	}
 	r := &Stored{Arrival: at.Arrival}
 	if !b.h.Disk.Load(b.key(host.TableRun, at.Mailbox).Uint(at.Arrival), &r.Run) {
 		host.Damaged("a lane points to a run that is gone")
@@ -157,7 +163,7 @@ func (b *Boxes) Find(mailbox format.Address, p format.Position) (r Stored, found
 	if !b.h.Disk.Load(entryKey(shard, p), &at) || at.Mailbox != mailbox {
 		return r, false
 	}
-	return *b.load(at), true
+	return *b.load(at, p), true
 }
 
 // ScanLane visits the runs that a lane still holds past a position, until visit returns false.
@@ -170,8 +176,9 @@ func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*
 	b.h.Disk.Scan(entryKey(shard, after), host.TableEntry.Key(shard).Lane(after.Lane).End(), func(key, value []byte) bool {
 		var at slot
 		host.MustDecode(value, &at)
-		later := unfiled.from(host.LastUint(key))
-		more, unfiled = unfiled[:len(unfiled)-len(later)].visit(visit) && visit(b.load(at)), later
+		p := format.Position{Lane: after.Lane, Seq: host.LastUint(key)}
+		later := unfiled.from(p.Seq)
+		more, unfiled = unfiled[:len(unfiled)-len(later)].visit(visit) && visit(b.load(at, p)), later
 		return more
 	})
 	if more {

@@ -246,8 +246,9 @@ func (b *Boxes) Resume() {
 		b.h.Disk.Load(t.key(), &t.runs)
 		b.h.Disk.Delete(t.key())
 		for i := range t.runs {
-			if len(t.runs[i].Notes) > 0 {
-				b.file(&t.runs[i], first+uint64(i))
+			// A run that was set aside is still in its round's record, and must not be stored twice.
+			if r := &t.runs[i]; len(r.Notes) > 0 && b.h.Disk.Get(entryKey(b.h.Net.ShardOf(r.Mailbox()), r.Position)) == nil {
+				b.file(r, first+uint64(i))
 			}
 		}
 	}

@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(notes, chains, outputs, roots, disks, moves)
+var breaks = slices.Concat(notes, kept, chains, outputs, roots, disks, moves)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -30,6 +30,23 @@ var notes = []breakage{
 		edit{"protocol/lane/receipt.go", "case r.Seq <= ln.length ||", "case r.Seq <= ln.length || !l.boxes.Room(r.Mailbox(), format.TokenID{}, new(uint64), r.Size()) ||"}),
 	broken("one sender may fill a mailbox", "TestTheHeaviestSenderIsRefusedFirst", "not a *wire.Receipts",
 		edit{"protocol/mailbox/quota.go", " || q.shares[mailbox][sender] > q.limit-used", ""}),
+}
+
+var kept = []breakage{
+	broken("consumed notes are never kept", "TestConsumedNotesAreKeptUntilTheChainLetsGo", "kept note deleted",
+		edit{"protocol/chain/keep.go", "return len(t.Consumed) > 0 && t.KeepsAfter() < t.Number", "return false"}),
+	broken("a sweep deletes a kept run that came late", "TestARunThatComesAfterItsCommitIsKept", "kept note deleted",
+		edit{"protocol/chain/keep.go", "number := c.boxes.KeptFor(c.name, r.Position)", "number := uint64(0)"}),
+	broken("catch-up leaves out what to keep", "TestKeptNotesOutliveEveryDiskThatHeldThem", "kept note deleted",
+		edit{"protocol/chain/log.go", "cs.loadSources(t)", ""}),
+	broken("a kept run leaves its lane", "TestKeptNotesOutliveEveryDiskThatHeldThem", "note",
+		edit{"protocol/lane/repair.go", "page.Runs = append(page.Runs, r.Run)", "if !r.SetAside() {\npage.Runs = append(page.Runs, r.Run)\n}"}),
+	broken("a shared run goes with its first transition", "TestASharedRunIsKeptForTheLastTransitionThatNeedsIt", "kept note deleted",
+		edit{"protocol/mailbox/kept.go", " || k.Number > number", ""}),
+	broken("a read of kept notes asks nobody for them", "TestAnOperatorThatMissedKeptNotesStillGivesThem", "kept note skipped",
+		edit{"protocol/read/kept.go", "rs.lanes.Barrier(s, rs.orDecline(caller, func() { rs.inTurn(s, caller, build) }))", "build()"}),
+	broken("a restart stores a kept run twice", "TestARestartKeepsARunOnceAndDropsItsCopies", "violation",
+		edit{"protocol/mailbox/unfiled.go", " && b.h.Disk.Get(entryKey(b.h.Net.ShardOf(r.Mailbox()), r.Position)) == nil", ""}),
 }
 
 var chains = []breakage{

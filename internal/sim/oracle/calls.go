@@ -57,6 +57,8 @@ func (o *Oracle) Arrived(s *Session, key format.Address, body codec.Value) *Call
 		if s.pass != nil && s.pass.next == m.Cursor {
 			c.pass = s.pass
 		}
+	case *wire.ReadKept:
+		c.floor = o.Head(key)
 	case *wire.ReadChain:
 		c.floor = o.Head(m.Partition)
 	case *wire.ReadRoot:
@@ -103,6 +105,8 @@ func (c *Call) Answered(reply codec.Value) {
 		c.claimed(m)
 	case *wire.Page:
 		c.page(m)
+	case *wire.KeptPage:
+		c.keptPage(m)
 	case *wire.History:
 		o.checkStretch(&m.Stretch, c.body.(*wire.ReadChain).Partition)
 		c.fresh("a chain's head", m.Head)

@@ -25,6 +25,7 @@ type chainTruth struct {
 	name   format.Address
 	log    []*transition // committed
 	fences []fence
+	letGo  uint64 // the notes that were consumed up to this transition need not be kept
 }
 
 func (o *Oracle) chain(name format.Address) *chainTruth {
@@ -108,6 +109,7 @@ func (o *Oracle) commit(c *chainTruth, t *transition) {
 	t.stored = true
 	t.checkAttempts()
 	c.log = append(c.log, t)
+	c.letGo = max(c.letGo, t.KeepsAfter())
 	for _, f := range c.fences {
 		f.check(t)
 	}

@@ -84,6 +84,7 @@ func (o *Oracle) deleted(r *Replica, run *format.Run) {
 		if n := &run.Notes[i]; r.holdsShard(n.To) && !o.Consumed(n.ID) {
 			Fail("note deleted", "node %v deleted note %s, which is not consumed", r.id, Short(n.ID))
 		}
+		o.checkDeletedKept(r, run, o.notes[run.Notes[i].ID])
 	}
 }
 
@@ -97,6 +98,7 @@ func (o *Oracle) vouched(n *note) {
 
 func (o *Oracle) checkSaved(n *note) {
 	if n.consumer > 0 {
+		o.checkStillKept(n)
 		return
 	}
 	if lacking := o.deniers(o.net.ShardOf(n.To), func(r *Replica) bool { return r.Holds(n.ID) }); lacking != nil {

@@ -3,6 +3,7 @@
 //
 //	replica.go  reading a node's durable disk
 //	notes.go    notes: saved on a majority, never from a refusal, deleted only when consumed
+//	kept.go     consumed notes: on a majority and readable until the chain lets go, and then deleted
 //	chains.go   commits: no fork, no gap, nothing consumed twice, fenced writers stay out
 //	roots.go    roots: committed, consistent, in one chain
 //	calls.go    replies: proofs hold, and reads are linearizable
@@ -31,6 +32,9 @@ func Fail(rule, detail string, args ...any) {
 
 // An Oracle knows the truth about one network.
 type Oracle struct {
+	// MayDropKept allows nodes to let go of kept notes early, as they do past their limit.
+	MayDropKept bool
+
 	net      *format.Network
 	replicas [][]*Replica     // by operator
 	voted    [][]format.Epoch // by operator and shard: the highest epoch that has been current

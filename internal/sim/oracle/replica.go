@@ -60,6 +60,7 @@ func (r *Replica) Replaced() {
 		s.Kind, s.rolledBack = wire.Bad, true
 		r.disk.Load(host.Table(tableShard).Key(format.Shard(i)), &s.Replica)
 		r.disk.ScanAll(host.TableRun.Key(format.Shard(i)), func(_, value []byte) { r.count(value, 1) })
+		r.disk.ScanAll(host.TableKept.Key(format.Shard(i)), func(key, value []byte) { r.count(keptRun(key, value), 1) })
 	}
 	r.disk.ScanAll(host.TableFresh.Key(0), func(_, value []byte) { r.countFresh(value, 1) })
 }
@@ -92,6 +93,9 @@ func (r *Replica) Wrote(writes []disk.Write) {
 		switch shard := format.Shard(w.Key[1])<<8 | format.Shard(w.Key[2]); host.Table(w.Key[0]) {
 		case host.TableRun:
 			added, removed = append(added, r.count(w.New, 1)), append(removed, r.count(w.Old, -1))
+		case host.TableKept:
+			added = append(added, r.count(keptRun([]byte(w.Key), w.New), 1))
+			removed = append(removed, r.count(keptRun([]byte(w.Key), w.Old), -1))
 		case host.TableFresh:
 			added, removed = append(added, r.countFresh(w.New, 1)...), append(removed, r.countFresh(w.Old, -1)...)
 		case tableShard:

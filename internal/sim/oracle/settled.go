@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -67,7 +68,7 @@ func (r *Replica) unconverged(shard format.Shard) error {
 		}
 	}
 	for _, n := range o.saved {
-		if o.net.ShardOf(n.To) == shard && n.consumer == 0 && !r.Holds(n.ID) {
+		if o.net.ShardOf(n.To) == shard && (n.consumer == 0 || o.owed(n)) && !r.Holds(n.ID) {
 			return fmt.Errorf("note %s is missing", Short(n.ID))
 		}
 	}
@@ -82,7 +83,7 @@ func (r *Replica) unconverged(shard format.Shard) error {
 	if r.Keys(host.TableFresh, 0) > 0 {
 		return errors.New("fresh runs are not filed yet")
 	}
-	return r.unswept(shard)
+	return cmp.Or(r.unswept(shard), r.unreleased(shard))
 }
 
 func (r *Replica) unswept(shard format.Shard) (err error) {

@@ -55,6 +55,10 @@ func (r *run) look(d *desk) {
 		return
 	}
 	c, n := r.NewClient(d.Key), r.anyNode()
+	if r.plan.Unhandled > 0 && r.Chance(0.5) {
+		c.Call(n, &wire.ReadKept{From: wire.KeptPlace{Number: r.Rand.Uint64N(d.Last.Number + 2), Source: r.Rand.Uint32N(2)}})
+		return
+	}
 	switch r.Rand.IntN(4) {
 	case 0:
 		c.Call(n, &wire.ReadChain{Partition: d.Address, From: r.Rand.Uint64N(d.Last.Number + 2), Changes: r.Chance(0.5)})

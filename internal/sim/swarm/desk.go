@@ -193,6 +193,7 @@ func (d *desk) write() {
 		if d.storm && len(runs) == 0 {
 			pay = append(pay, slices.Repeat(d.mailboxes[:1], d.plan.Payroll)...)
 		}
+		d.chooseKeep()
 		before := d.Writer
 		t := d.Next(runs, pay...)
 		if d.hostile && d.storm && d.Chance(0.4) {
@@ -200,6 +201,14 @@ func (d *desk) write() {
 		}
 		d.pipeline = append(d.pipeline, t)
 		d.submit(t)
+	}
+}
+
+// chooseKeep plays an application that handles notes late, and now and then all at once.
+func (d *desk) chooseKeep() {
+	d.Keep = nil
+	if lag := d.plan.Unhandled; lag > 0 && !d.Chance(0.03) {
+		d.Keep = &format.Keep{After: d.Last.Number - min(d.Last.Number, lag/2+d.Rand.Uint64N(lag))}
 	}
 }
 

@@ -28,6 +28,7 @@ type plan struct {
 	Pipeline, Burst, NoteSize   int
 	Pace, Hedge                 time.Duration // between a client's requests; before it turns to another operator
 	Dormant                     bool          // one mailbox is not read during the storm
+	Unhandled                   uint64        // desks have the notes of up to this many transitions kept
 	Minority                    bool          // the storm ends with as many operators down as may be
 }
 
@@ -74,6 +75,7 @@ func newPlan(seed uint64) plan {
 			p.Faults = append(p.Faults, f.name)
 		}
 	}
+	p.Unhandled = pick[uint64](r, 0, 0, 2, 10, 1000)
 	return p
 }
 

@@ -19,7 +19,7 @@ var paths = []string{
 	"replica bad to current", "replica unproven to current", "replica bad to unproven",
 	"move ended", "node replaced", "replica erased", "wrong view", "node retired or added", "bare majority",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
-	"note hedged", "note refused", "transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History",
+	"note hedged", "note refused", "transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage",
 }
 
 func TestSeeds(t *testing.T) {

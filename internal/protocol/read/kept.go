@@ -1,0 +1,20 @@
+package read
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+// Kept replies with a page of the consumed notes that a chain keeps.
+// This replica may have missed both the commits and their notes.
+func (rs *Reads) Kept(s *host.Replica, caller host.Caller, name format.Address, m *wire.ReadKept) {
+	build := func() {
+		page, cost := rs.chains.KeptPage(s, name, m.From)
+		rs.built += cost
+		rs.h.Reply(caller, page)
+	}
+	rs.chains.Barrier(s, name, rs.orDecline(caller, func() {
+		rs.lanes.Barrier(s, rs.orDecline(caller, func() { rs.inTurn(s, caller, build) }))
+	}))
+}
