@@ -1,0 +1,80 @@
+package admit
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A Class is a kind of work with a share of the node of its own.
+type Class uint8
+
+// The classes that finish work come first, and those that begin it last.
+const (
+	Transition Class = iota // consumes notes and pays
+	Drain                   // goes on reading a mailbox
+	Send
+	Claim
+	Read // a mailbox's first page, which is most often empty, and all other reads
+	classes
+)
+
+// A policy is how a class is treated while the node is short of time.
+type policy struct {
+	weight   time.Duration // its share, against the others' that have work waiting
+	patience time.Duration // how long its work may wait
+	writes   bool          // it adds to what the peers must take
+}
+
+// A refused transition or page holds up a whole desk, and a desk has only so many open. So those wait longest.
+var policies = [classes]policy{
+	Transition: {weight: 8, patience: time.Second, writes: true},
+	Drain:      {weight: 8, patience: time.Second},
+	Send:       {weight: 4, patience: 200 * time.Millisecond, writes: true},
+	Claim:      {weight: 1, patience: 500 * time.Millisecond, writes: true},
+	Read:       {weight: 1, patience: 200 * time.Millisecond},
+}
+
+// Rough costs in a node's CPU time. Only their ratios matter much.
+const (
+	noteCost      = 5 * time.Microsecond
+	consumedCost  = 2 * time.Microsecond
+	byteCost      = 2 * time.Nanosecond
+	signatureCost = 50 * time.Microsecond
+	requestBytes  = 512 // that a request holds in memory, besides its notes
+)
+
+// A Price is what a request asks of a node.
+type Price struct {
+	Class Class
+	Cost  time.Duration
+	Bytes int
+}
+
+// PriceOf prices a request. It checks nothing, and so costs next to nothing.
+func PriceOf(body codec.Value) Price {
+	p := Price{Class: Read, Cost: signatureCost, Bytes: requestBytes}
+	switch m := body.(type) {
+	case *wire.Send:
+		p.Class = Send
+		p.Cost = time.Duration(1+len(m.Notes)) * noteCost
+		p.Bytes += format.SizeOf(m.Notes)
+	case *wire.Submit:
+		p.Class = Transition
+		p.Cost += signatureCost + time.Duration(len(m.Transition.Outputs))*noteCost + time.Duration(len(m.Transition.Consumed))*consumedCost
+		p.Bytes += m.Transition.Size()
+	case *wire.Claim:
+		p.Class = Claim
+		p.Cost += signatureCost
+	case *wire.Fetch:
+		if m.Cursor.Session != 0 {
+			p.Class = Drain
+		}
+	case *wire.ReadRoot:
+		p.Bytes += m.Account.Size()
+	}
+	p.Cost += time.Duration(p.Bytes) * byteCost
+	return p
+}

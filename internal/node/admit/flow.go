@@ -1,0 +1,119 @@
+package admit
+
+import (
+	"container/heap"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+type flowID struct {
+	conn   uint64
+	token  format.TokenID
+	class  Class
+	ofConn bool
+}
+
+// A flow is the jobs of a class, of one token in it, or of one of that token's connections.
+//
+// The flows under one parent take turns by start-time fair queueing. Each has a place, which grows by the cost
+// of what it is served, and the lowest place goes next. A new flow starts at the place that was last served.
+// An empty one is forgotten only when its turn comes, so a pause does not wipe out what it has used.
+type flow[T any] struct {
+	id      flowID
+	parent  *flow[T]
+	place   time.Duration
+	arrival uint64 // among its parent's, which breaks ties
+	waiting int    // jobs, here or below
+
+	below    flows[T]
+	served   time.Duration // the place last served below
+	arrivals uint64
+
+	first, last *entry[T] // of a connection
+}
+
+func (q *Queue[T]) flowUnder(parent *flow[T], id flowID) *flow[T] {
+	f := q.flows[id]
+	if f == nil {
+		if q.flows == nil {
+			q.flows = map[flowID]*flow[T]{}
+		}
+		parent.arrivals++
+		f = &flow[T]{id: id, parent: parent, place: parent.served, arrival: parent.arrivals}
+		q.flows[id] = f
+		heap.Push(&parent.below, f)
+	}
+	return f
+}
+
+// nextUnder returns the flow whose turn it is. The parent must have a job waiting.
+func (q *Queue[T]) nextUnder(parent *flow[T]) *flow[T] {
+	for parent.below[0].waiting == 0 {
+		q.forget(heap.Pop(&parent.below).(*flow[T]))
+	}
+	return parent.below[0]
+}
+
+func (q *Queue[T]) forget(f *flow[T]) {
+	delete(q.flows, f.id)
+	for _, child := range f.below {
+		q.forget(child)
+	}
+}
+
+// charge moves back the flow below f that was just served.
+func (f *flow[T]) charge(cost time.Duration) {
+	f.served = f.below[0].place
+	f.below[0].place += cost
+	heap.Fix(&f.below, 0)
+}
+
+// forgetIdle forgets all flows below f, none of which has a job. Nobody is waiting, so nobody is owed a turn.
+func (q *Queue[T]) forgetIdle(f *flow[T]) {
+	for _, child := range f.below {
+		q.forget(child)
+	}
+	clear(f.below)
+	f.below = f.below[:0]
+}
+
+func (f *flow[T]) push(e *entry[T]) {
+	if f.first == nil {
+		f.first = e
+	} else {
+		f.last.next = e
+	}
+	f.last = e
+	for ; f != nil; f = f.parent {
+		f.waiting++
+	}
+}
+
+func (f *flow[T]) pop() {
+	f.first = f.first.next
+	if f.first == nil {
+		f.last = nil
+	}
+	for ; f != nil; f = f.parent {
+		f.waiting--
+	}
+}
+
+// flows is a heap.Interface.
+type flows[T any] []*flow[T]
+
+func (h flows[T]) Len() int      { return len(h) }
+func (h flows[T]) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *flows[T]) Push(f any)   { *h = append(*h, f.(*flow[T])) }
+
+func (h flows[T]) Less(i, j int) bool {
+	return h[i].place < h[j].place || h[i].place == h[j].place && h[i].arrival < h[j].arrival
+}
+
+func (h *flows[T]) Pop() any {
+	last := len(*h) - 1
+	f := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return f
+}

@@ -1,0 +1,142 @@
+// Package admit decides which of its clients' requests a node serves next, and which it refuses.
+// It has no clock and does no I/O, so the simulator can run it too.
+//
+// Every request waits in one Queue before any costly check. The node takes from it only as fast as
+// it finishes what it has already taken, so all overload shows in one place, as time spent here.
+// The Queue serves classes of work by their weights, a class's tokens equally, and a token's connections
+// equally. Whoever asks for less than a fair share hardly waits. A request that has waited past
+// its class's patience is refused, and told when to come back. See journal/admission.md.
+package admit
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+// MaxBytes bounds the waiting requests. Past it the oldest are refused early.
+const MaxBytes = 64 << 20
+
+// A Job is a request that waits.
+type Job[T any] struct {
+	Price
+	Token format.TokenID
+	Conn  uint64
+	Value T
+}
+
+type entry[T any] struct {
+	Job[T]
+	since        time.Duration
+	flow         *flow[T]
+	next         *entry[T] // of its flow
+	older, newer *entry[T] // of its class
+}
+
+type class[T any] struct {
+	flow[T]
+	oldest, newest *entry[T]
+	returns        returns
+}
+
+// A Queue is the waiting jobs. The zero Queue is empty.
+type Queue[T any] struct {
+	classes [classes]class[T]
+	flows   map[flowID]*flow[T]
+	served  time.Duration // the place of the class last served
+	count   int
+	bytes   int
+}
+
+// Len counts the waiting jobs.
+func (q *Queue[T]) Len() int { return q.count }
+
+// Push adds a job. The jobs of one connection and class are taken in order.
+func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
+	c := &q.classes[job.Class]
+	if c.oldest == nil { // a class saves nothing up while it is idle
+		c.place = max(c.place, q.served)
+		q.forgetIdle(&c.flow)
+	}
+	token := q.flowUnder(&c.flow, flowID{class: job.Class, token: job.Token})
+	if token.waiting == 0 {
+		q.forgetIdle(token)
+	}
+	conn := q.flowUnder(token, flowID{class: job.Class, token: job.Token, conn: job.Conn, ofConn: true})
+	e := &entry[T]{Job: job, since: now, flow: conn, older: c.newest}
+	conn.push(e)
+	if c.newest == nil {
+		c.oldest = e
+	} else {
+		c.newest.newer = e
+	}
+	c.newest = e
+	q.count++
+	q.bytes += job.Bytes
+}
+
+// Ready reports whether Take would return a job.
+func (q *Queue[T]) Ready(writes bool) bool { return q.nextClass(writes) != nil }
+
+// Take removes the job whose turn it is. Unless writes is set, it passes over those that would add to the peers' work.
+func (q *Queue[T]) Take(now time.Duration, writes bool) (job Job[T], found bool) {
+	c := q.nextClass(writes)
+	if c == nil {
+		return job, false
+	}
+	token := q.nextUnder(&c.flow)
+	conn := q.nextUnder(token)
+	job = q.remove(conn.first)
+	token.charge(job.Cost)
+	c.charge(job.Cost)
+	c.place = max(c.place, q.served) // nor while it is passed over
+	q.served = c.place
+	c.place += job.Cost / policies[job.Class].weight
+	c.returns.served(now, job.Cost)
+	return job, true
+}
+
+func (q *Queue[T]) nextClass(writes bool) (next *class[T]) {
+	for i := range q.classes {
+		c := &q.classes[i]
+		if c.oldest != nil && (writes || !policies[i].writes) && (next == nil || c.place < next.place) {
+			next = c
+		}
+	}
+	return next
+}
+
+// Refuse removes a job that has waited too long, or for which there is no room, and says when it should come again.
+func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Duration, found bool) {
+	var first *entry[T] // to run out of patience
+	var due time.Duration
+	for i := range q.classes {
+		if e := q.classes[i].oldest; e != nil && (first == nil || e.since+policies[i].patience < due) {
+			first, due = e, e.since+policies[i].patience
+		}
+	}
+	if first == nil || now < due && q.bytes <= MaxBytes {
+		return job, 0, false
+	}
+	job = q.remove(first)
+	return job, q.classes[job.Class].returns.book(now, job.Cost), true
+}
+
+// remove takes out an entry that is the first of its connection.
+func (q *Queue[T]) remove(e *entry[T]) Job[T] {
+	c := &q.classes[e.Class]
+	e.flow.pop()
+	if e.older == nil {
+		c.oldest = e.newer
+	} else {
+		e.older.newer = e.newer
+	}
+	if e.newer == nil {
+		c.newest = e.older
+	} else {
+		e.newer.older = e.older
+	}
+	q.count--
+	q.bytes -= e.Bytes
+	return e.Job
+}
