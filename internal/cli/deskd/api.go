@@ -1,7 +1,6 @@
 package deskd
 
 import (
-	"bytes"
 	"context"
 	"crypto/subtle"
 	_ "embed"
@@ -13,7 +12,8 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"unicode/utf8"
+
+	strictjson "github.com/go-json-experiment/json"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files/loopback"
@@ -32,16 +32,20 @@ type api struct {
 	secret  string
 	stop    func()
 	stopped context.Context
+	monitor *monitor
 }
 
 // A handler writes its reply, or returns an error for fail.
 type handler func(http.ResponseWriter, *http.Request) error
 
-const describeRoute = "GET /openapi.json"
+// unguarded lists the routes that need no secret. They tell no amounts, and a monitor that held the secret could spend.
+var unguarded = map[string]bool{"GET /openapi.json": true, "GET /healthz": true, "GET /metrics": true}
 
 func (a *api) routes() map[string]handler {
 	return map[string]handler{
-		describeRoute:       describe,
+		"GET /openapi.json": describe,
+		"GET /healthz":      a.health,
+		"GET /metrics":      a.metrics,
 		"GET /v1/desk":      a.desk,
 		"POST /v1/payments": a.pay,
 		"GET /v1/balances":  a.balances,
@@ -78,7 +82,7 @@ func (a *api) admit(r *http.Request) error {
 		return errForbidden
 	}
 	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if r.Pattern == describeRoute || strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(secret), []byte(a.secret)) == 1 {
+	if unguarded[r.Pattern] || strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(secret), []byte(a.secret)) == 1 {
 		return nil
 	}
 	return errUnauthorized
@@ -110,18 +114,21 @@ func readBody(w http.ResponseWriter, r *http.Request, value any) error {
 	if err != nil {
 		return invalid(fmt.Errorf("%w (the limit is %d bytes)", err, maxBody))
 	}
-	if !utf8.Valid(body) || !json.Valid(body) {
-		return invalid(errors.New("the body is not one JSON object in UTF-8"))
+	// Unlike encoding/json, this refuses a repeated name, a name in another case, and half of a
+	// surrogate pair. Each would let two different requests be taken for one.
+	err = strictjson.Unmarshal(body, value, strictjson.RejectUnknownMembers(true))
+	wrong, understood := errors.AsType[*strictjson.SemanticError](err)
+	switch {
+	case err == nil:
+		return nil
+	case !understood:
+		return invalid(fmt.Errorf("the body is not one JSON object in UTF-8: %w", err))
+	case errors.Is(err, strictjson.ErrUnknownName):
+		return invalid(fmt.Errorf("%.40q is not a field of this request: names are in lower case", wrong.JSONPointer.LastToken()))
+	case wrong.JSONPointer == "":
+		return invalid(errors.New("the body is not a JSON object"))
 	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(value)
-	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
-		return invalid(fmt.Errorf("%q must be a %s, not a %s", wrong.Field, wrong.Type, wrong.Value))
-	} else if err != nil {
-		return invalid(err)
-	}
-	return nil
+	return invalid(fmt.Errorf("%q has the wrong type or range: amounts are strings, such as \"125\", and a transition's number is a whole number", wrong.JSONPointer.LastToken()))
 }
 
 func describe(w http.ResponseWriter, _ *http.Request) error {
@@ -154,6 +161,7 @@ func (a *api) pay(w http.ResponseWriter, r *http.Request) error {
 		return invalid(err)
 	}
 	result, err := a.writer.Pay(r.Context(), o.ID, payment)
+	a.monitor.payments.WithLabelValues(result.Outcome.String()).Inc()
 	body := answer{Outcome: result.Outcome.String(), NoteID: result.NoteID, Number: result.Number}
 	switch {
 	case err == nil:
@@ -226,7 +234,9 @@ func (a *api) eventQuery(r *http.Request) (after uint64, follow bool, err error)
 		default:
 			bad = errors.ErrUnsupported
 		}
-		if bad != nil {
+		if len(values) > 1 {
+			err = fmt.Errorf("%.40q is given twice", name)
+		} else if bad != nil {
 			err = fmt.Errorf("%.40q=%.40q is not after=NUMBER or follow=false", name, values[0])
 		}
 	}

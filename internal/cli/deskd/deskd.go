@@ -57,6 +57,7 @@ type desk struct {
 // told to stop, or a newer writer takes over, which is client.ErrFenced.
 func Run(ctx context.Context, cfg Config) error {
 	d := &desk{Config: cfg, hints: rate.Sometimes{Interval: 10 * time.Second}}
+	d.monitor = newMonitor(&d.api)
 	d.stopped, d.stop = context.WithCancel(ctx)
 	defer d.stop()
 	if err := d.run(d.stopped); d.stopped.Err() == nil || !errors.Is(err, context.Cause(d.stopped)) {
@@ -84,7 +85,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 	defer func() { _ = listener.Close() }()
 	d.Writer.Accept = d.Policy.Accept(d.info.Account)
 	d.Writer.OnSign = func(e *client.Event) { d.signed.Store(max(d.signed.Load(), e.Number)) }
-	d.Writer.OnCommit = d.mentionUntrusted
+	d.Writer.OnCommit = d.committed
 	d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer)
 	if err != nil {
 		return err
@@ -92,6 +93,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 	if err := d.writer.Claim(ctx); err != nil {
 		return errors.Join(err, d.writer.Close())
 	}
+	d.monitor.heard()
 	return d.serve(ctx, listener)
 }
 
@@ -178,11 +180,20 @@ func (d *desk) announce(url string) error {
 func (d *desk) watchForRival(ctx context.Context) error {
 	for pause.For(ctx, rivalCheck) {
 		head, err := d.Client.Head(ctx, d.Key, d.Key.Address()) // an outage is for the writer to outlast
-		if err == nil && head.Number > max(d.signed.Load(), d.writer.State().Number) {
+		if err != nil {
+			continue
+		}
+		d.monitor.heard()
+		if head.Number > max(d.signed.Load(), d.writer.State().Number) {
 			return client.ErrFenced
 		}
 	}
 	return nil
+}
+
+func (d *desk) committed(e *client.Event) {
+	d.monitor.count(e)
+	d.mentionUntrusted(e)
 }
 
 func (d *desk) mentionUntrusted(e *client.Event) {

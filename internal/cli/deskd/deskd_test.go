@@ -66,14 +66,17 @@ func TestBadRequestsPayNothing(t *testing.T) {
 		strings.Replace(good, `"1"`, "1", 1), strings.Replace(good, `"nr`, `"nra`, 1), strings.Replace(good, "asset", "asest", 1),
 		strings.Replace(good, "USD", "U D", 1), strings.Replace(good, "{", `{"memo":"a","memo_base64":"YQ==",`, 1),
 		strings.Replace(good, "{", `{"memo":"`+strings.Repeat("x", client.MaxMemo+1)+`",`, 1), good + strings.Repeat(" ", maxBody),
+		w.order(`s\ud800`, "1"), strings.Replace(good, "}", `,"AMOUNT":"88"}`, 1), strings.Replace(good, "}", `,"amount":"88"}`, 1),
+		strings.Replace(good, `"id"`, `"ID"`, 1), strings.Replace(good, `"id":"a"`, `"id":null`, 1),
 	} {
 		d.ask(400, "POST /v1/payments", body)
 	}
-	for _, query := range []string{"after=x", "after=99", "follow=maybe", "since=1"} {
+	for _, query := range []string{"after=x", "after=99", "follow=maybe", "since=1", "after=3", "after=3&follow=false", "after=0&after=99"} {
 		d.ask(400, "GET /v1/events?"+query, "")
 	}
 	d.ask(400, "PUT /v1/bookmark", `{}`)
 	d.ask(400, "PUT /v1/bookmark", `{"number":99}`)
+	d.ask(400, "PUT /v1/bookmark", `{"number":1,"Number":2}`)
 	d.expectBalance(1000)
 }
 
@@ -84,12 +87,17 @@ func TestOnlyLocalProgramsWithTheSecretAreServed(t *testing.T) {
 		d.ask(403, route, w.order("a", "1"), "Origin", d.URL)
 		d.ask(403, route, w.order("a", "1"), "Sec-Fetch-Site", "same-site")
 		d.ask(403, route, w.order("a", "1"), "Host", "rebound.invalid")
-		if route != describeRoute {
+		if !unguarded[route] {
 			d.ask(401, route, w.order("a", "1"), "Authorization", "")
 			d.ask(401, route, w.order("a", "1"), "Authorization", "Bearer "+d.Secret[1:])
 		}
 	}
-	d.ask(200, describeRoute, "", "Authorization", "")
+	d.ask(200, "GET /openapi.json", "", "Authorization", "")
+	d.ask(204, "GET /healthz", "", "Authorization", "")
+	d.ask(200, "GET /metrics", "", "Authorization", "")
+	if len(unguarded) != 3 {
+		t.Errorf("these need no secret: %v", unguarded)
+	}
 	if mode := must(os.Stat(d.SecretFile)).Mode().Perm(); mode != 0o600 {
 		t.Errorf("the secret's mode is %v", mode)
 	}
@@ -193,12 +201,16 @@ func TestADeskOutlastsAnOutage(t *testing.T) {
 	if result, _ := d.Pay(t.Context(), "a", usd(w.other, 0)); result.Outcome == client.Saved {
 		t.Fatal("a payment was saved with no majority")
 	}
+	d.awaitMetric("noterelay_desk_healthy 0")
+	d.ask(503, "GET /healthz", "")
 	w.Restart(0, 1, 2)
 	w.AwaitVoting()
 	w.send(w.bank, w.key, 5)
 	for event, err := range d.Events(t.Context(), 0, true) {
 		check(t, err)
 		if event.Balances["USD"] == "1005" {
+			d.awaitMetric("noterelay_desk_healthy 1")
+			d.awaitMetric(`noterelay_desk_notes_total{credited="true"} 1`)
 			return
 		}
 	}

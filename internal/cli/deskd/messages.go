@@ -68,6 +68,7 @@ var (
 	errUnauthorized = errors.New("send the header 'Authorization: Bearer SECRET', with the contents of the desk's secret file")
 	errForbidden    = errors.New("the API serves programs on this machine, not web pages: use a loopback address, and send no Origin")
 	errNotFound     = errors.New("there is no such operation: GET /openapi.json lists them")
+	errCutOff       = errors.New("the desk has not heard from a majority of the operators lately: see 'noterelay status'")
 	errInternal     = errors.New("the desk failed")
 )
 
@@ -86,6 +87,7 @@ var failures = []struct {
 	{client.ErrOverdraft, "overdraft", http.StatusUnprocessableEntity},
 	{client.ErrRefused, "refused", http.StatusUnprocessableEntity},
 	{client.ErrTrimmed, "trimmed", http.StatusGone},
+	{errCutOff, "cut_off", http.StatusServiceUnavailable},
 	{errInternal, "internal", http.StatusInternalServerError},
 }
 

@@ -154,3 +154,19 @@ func (d *running) expectBalance(want uint64) {
 		d.w.Fatalf("the balance is %v, want %d", got, want)
 	}
 }
+
+// awaitMetric waits until /metrics has this line.
+func (d *running) awaitMetric(line string) {
+	d.w.Helper()
+	for end := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		body := must(d.open(d.w.Context(), http.MethodGet, "/metrics", nil))
+		text := string(must(io.ReadAll(body)))
+		check(d.w, body.Close())
+		if strings.Contains(text, "\n"+line+"\n") {
+			return
+		}
+		if time.Now().After(end) {
+			d.w.Fatalf("the metrics lack %q:\n%s", line, text)
+		}
+	}
+}

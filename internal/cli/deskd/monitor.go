@@ -1,0 +1,79 @@
+package deskd
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"noterelay.example/noterelay/client"
+)
+
+// cutOffAfter is how long a desk counts as healthy without word from a majority. It asks every rivalCheck.
+const cutOffAfter = 5 * time.Second
+
+// A monitor holds what /healthz and /metrics tell.
+type monitor struct {
+	registry  *prometheus.Registry
+	lastHeard atomic.Pointer[time.Time]
+
+	payments             *prometheus.CounterVec
+	credited, uncredited prometheus.Counter
+}
+
+// newMonitor returns the monitor of an api, whose writer must be open by the first scrape.
+func newMonitor(a *api) *monitor {
+	m := &monitor{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	add := promauto.With(prometheus.WrapRegistererWithPrefix("noterelay_desk_", m.registry))
+	gauge := func(name, help string, read func() uint64) {
+		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("healthy", "Whether /healthz passes.", func() uint64 {
+		if m.healthy() {
+			return 1
+		}
+		return 0
+	})
+	gauge("transition", "The number of the last committed transition.", func() uint64 { return a.writer.State().Number })
+
+	m.payments = add.NewCounterVec(prometheus.CounterOpts{Name: "payments_total", Help: "Requests to pay, repeated ones too."}, []string{"outcome"})
+	for _, outcome := range []client.Outcome{client.Saved, client.Refused, client.InDoubt} {
+		m.payments.WithLabelValues(outcome.String())
+	}
+	notes := add.NewCounterVec(prometheus.CounterOpts{Name: "notes_total", Help: "Notes consumed."}, []string{"credited"})
+	m.credited, m.uncredited = notes.WithLabelValues("true"), notes.WithLabelValues("false")
+	return m
+}
+
+// heard records that a majority has just answered.
+func (m *monitor) heard() { m.lastHeard.Store(new(time.Now())) }
+
+func (m *monitor) healthy() bool { return time.Since(*m.lastHeard.Load()) < cutOffAfter }
+
+func (m *monitor) count(e *client.Event) {
+	for i := range e.Received {
+		if e.Received[i].Discarded == "" {
+			m.credited.Inc()
+		} else {
+			m.uncredited.Inc()
+		}
+	}
+}
+
+func (a *api) health(w http.ResponseWriter, _ *http.Request) error {
+	if !a.monitor.healthy() {
+		return errCutOff
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (a *api) metrics(w http.ResponseWriter, r *http.Request) error {
+	promhttp.HandlerFor(a.monitor.registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	return nil
+}
