@@ -102,19 +102,21 @@ func (t *Transition) Adds() int { return len(t.Change) + SizeOf(t.Outputs) + t.B
 // Stamp returns the stamp that output i of this transition must carry.
 func (h *Header) Stamp(i int) *Stamp { return &Stamp{h.Account, h.Partition, h.Number, uint16(i)} }
 
-func (t *Transition) spentHash(net *Network) Hash {
-	return net.Digest("spent", func(c *codec.Coder) { codec.List(c, &t.Consumed, MaxConsumed) })
+// SpentHash commits to the ids that a transition consumes.
+func SpentHash(net *Network, consumed []NoteID) Hash {
+	return net.Digest("spent", func(c *codec.Coder) { codec.List(c, &consumed, MaxConsumed) })
 }
 
-func (t *Transition) paidHash(net *Network) Hash {
+// PaidHash commits to the ids of a transition's outputs.
+func PaidHash(net *Network, outputs []Note) Hash {
 	return net.Digest("paid", func(c *codec.Coder) {
-		codec.Each(c, &t.Outputs, MaxOutputs, func(c *codec.Coder, n *Note) { n.ID.Code(c) })
+		codec.Each(c, &outputs, MaxOutputs, func(c *codec.Coder, n *Note) { n.ID.Code(c) })
 	})
 }
 
 // Sign fills in the header's three hashes, and signs it.
 func (t *Transition) Sign(net *Network, key Key) {
-	t.ChangeHash, t.SpentHash, t.PaidHash = ChangeHash(net, t.Change), t.spentHash(net), t.paidHash(net)
+	t.ChangeHash, t.SpentHash, t.PaidHash = ChangeHash(net, t.Change), SpentHash(net, t.Consumed), PaidHash(net, t.Outputs)
 	t.hash = t.Header.Hash(net)
 	t.Signature = net.Sign(key, t.hash)
 }
@@ -127,7 +129,7 @@ func (t *Transition) Check(net *Network) error {
 	if _, _, err := SplitChange(t.Change); err != nil {
 		return err
 	}
-	if t.PaidHash != t.paidHash(net) {
+	if t.PaidHash != PaidHash(net, t.Outputs) {
 		return errors.New("a transition's outputs do not match its header")
 	}
 	if !net.Verify(t.Partition, t.Hash(net), t.Signature) {
@@ -142,7 +144,7 @@ func (t *Transition) CheckCommitted(net *Network) error {
 	if err := t.CheckShape(net); err != nil {
 		return err
 	}
-	if t.ChangeHash != ChangeHash(net, t.Change) || t.SpentHash != t.spentHash(net) {
+	if t.ChangeHash != ChangeHash(net, t.Change) || t.SpentHash != SpentHash(net, t.Consumed) {
 		return errors.New("a transition's body does not match its header")
 	}
 	return CheckNotes(net, t.Outputs)
