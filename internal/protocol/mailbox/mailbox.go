@@ -92,23 +92,12 @@ func (b *Boxes) Usage(mailbox format.Address) Usage {
 	return u
 }
 
-func (b *Boxes) filed(mailbox format.Address) Usage {
-	box := b.unfiled.boxes[mailbox]
-	if box != nil && box.filed != nil {
-		return *box.filed
-	}
-	stored := new(Usage)
-	b.h.Disk.Load(b.key(host.TableMailbox, mailbox), stored)
-	if box != nil {
-		box.filed = stored
-	}
-	return *stored
+func (b *Boxes) filed(mailbox format.Address) (u Usage) {
+	b.h.Disk.Load(b.key(host.TableMailbox, mailbox), &u)
+	return u
 }
 
 func (b *Boxes) setUsage(mailbox format.Address, u Usage, first bool) {
-	if box := b.unfiled.boxes[mailbox]; box != nil {
-		box.filed = nil
-	}
 	switch key := b.key(host.TableMailbox, mailbox); {
 	case u.Notes == 0:
 		b.h.Disk.Delete(key)

@@ -90,7 +90,6 @@ func (q queue) visit(visit func(*Stored) bool) (more bool) {
 type unfiledBox struct {
 	queue
 	notes, bytes uint64
-	filed        *Usage // once it has been read
 }
 
 type unfiledLane struct {
