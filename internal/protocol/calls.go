@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -9,18 +10,19 @@ import (
 	"noterelay.example/noterelay/internal/protocol/lane"
 )
 
-// A node stops reading from its clients at BusyLoad bytes of unanswered notes.
-// It stops sooner while any peer is just behind: queues between nodes would delay
-// the transitions that clear notes, so notes wait in their senders instead.
-// It cannot hold back what its siblings forward, so at maxLoad it declines.
+// The flow window bounds what the peers have yet to receive. These bound the notes that
+// are unanswered for any reason. A node cannot hold back what its siblings forward, so it declines that.
 const (
-	BusyLoad  = 8 << 20
-	busyYoung = 2 << 20
-	maxLoad   = 64 << 20
+	busyLoad = 16 << 20
+	maxLoad  = 64 << 20
+	maxFill  = 4
 )
 
-// Busy reports whether the node should take no more notes from clients for now.
-func (c *Core) Busy() bool { return c.lanes.Load() >= BusyLoad || c.lanes.Young() >= busyYoung }
+// Busy reports whether the node should hold back its clients' writes: a majority has yet to take those before them.
+func (c *Core) Busy() bool { return c.h.Fill() >= 1 || c.lanes.Load() >= busyLoad }
+
+// Backlog is how long the node's writes wait in the majority's queues.
+func (c *Core) Backlog() time.Duration { return c.h.Backlog() }
 
 // Voting reports whether the node is caught up in all its shards.
 func (c *Core) Voting() bool { return c.catchUp.Done() && !c.h.Lagging() }
@@ -114,8 +116,8 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	if m, ok := call.Body.(*wire.Send); ok {
 		if lagging {
 			c.h.ReplyNow(caller, host.NotReady().About(m.Notes))
-		} else if c.lanes.Load() >= maxLoad {
-			c.h.ReplyNow(caller, wire.Problemf(wire.Overloaded, "this operator has too many notes under way").About(m.Notes))
+		} else if c.lanes.Load() >= maxLoad || caller.Conn != 0 && caller.Node != c.h.Self && c.h.Fill() >= maxFill {
+			c.h.ReplyNow(caller, c.h.Busy().About(m.Notes))
 		} else {
 			c.lanes.Admit(caller, call.Sender, m.Notes)
 		}

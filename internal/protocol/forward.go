@@ -149,9 +149,8 @@ func (c *Core) giveUp(s *sibling, upTo time.Duration) {
 	}
 }
 
-// SetRest says how long the node rests between turns. Its siblings are then as slow, and outputs
-// that were sent again after the usual time, or by every stand-in, would only add to the crowd.
-func (c *Core) SetRest(rest time.Duration) { c.outputs.Slack = 60 * rest }
+// SetRest does nothing: the round trips that the node measures include its rests.
+func (c *Core) SetRest(time.Duration) {}
 
 // CannotDial takes the news that a node of this operator could not be dialled.
 func (c *Core) CannotDial(index uint32) {

@@ -31,6 +31,10 @@ func (c *Core) freezeIfAsked(m *wire.Message) {
 	}
 }
 
+// Alive takes a sign, from outside the protocol's mail, that a node runs and hears this one.
+// While a majority gives such signs, a call that waits too long is told Busy, and not NoMajority.
+func (c *Core) Alive(from wire.NodeID) { c.h.Beat(from) }
+
 // Lose takes the news that a peer's connection has ended.
 func (c *Core) Lose(from wire.NodeID) {
 	c.h.Lose(from)
@@ -129,6 +133,8 @@ func (c *Core) onVoting(from host.Source, body codec.Value) {
 		c.chains.OnAskTip(from, m)
 	case *wire.Tip:
 		c.chains.OnTip(from, m)
+	case *wire.AskDelivered:
+		c.outputs.OnAskDelivered(from, m)
 	case *wire.Delivered:
 		c.outputs.OnDelivered(from, m)
 	case *wire.Propose:

@@ -98,7 +98,7 @@ var peerBodies = codec.NewUnion(map[uint8]codec.Value{
 
 	20: &Survey{}, 21: &Lengths{}, 22: &AskRuns{}, 23: &Runs{},
 	30: &Prepare{}, 31: &Accept{}, 32: &Vote{}, 33: &Commit{}, 34: &AskChain{}, 35: &ChainState{},
-	36: &AskTip{}, 37: &Tip{}, 38: &Delivered{},
+	36: &AskTip{}, 37: &Tip{}, 38: &Delivered{}, 39: &AskDelivered{},
 	40: &Propose{}, 41: &Accepted{}, 42: &AccountState{}, 43: &AskRank{}, 44: &Rank{},
 	50: &Changed{}, 51: &AskFeed{}, 52: &Feed{},
 })

@@ -214,3 +214,15 @@ func (m *Delivered) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Number)
 	codec.Each(c, &m.Waiting, format.MaxOutputs, codec.Uint)
 }
+
+// AskDelivered asks for a Delivered, from a replica that knows all of a transition's outputs to be saved.
+type AskDelivered struct {
+	OfChain
+	Number uint64
+}
+
+// Code implements codec.Value.
+func (m *AskDelivered) Code(c *codec.Coder) {
+	m.Partition.Code(c)
+	codec.Uint(c, &m.Number)
+}

@@ -39,13 +39,16 @@ func inDoubt() *wire.Problem {
 // Write takes a call from the holder of a chain's key: a transition, or with nil a claim.
 func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address, claim format.Claim, t *format.Transition) {
 	q := &call{caller: caller, claim: claim, t: t, since: cs.h.Now}
+	cost := host.CallCost
 	if t != nil {
 		q.bytes = t.Size()
+		cost += q.bytes + host.NoteCost*len(t.Outputs)
 	}
 	if !cs.hasRoom(cs.loaded[name], q.bytes) {
-		cs.h.ReplyNow(caller, wire.Problemf(wire.Overloaded, "too many writes are under way"))
+		cs.h.ReplyNow(caller, cs.h.Busy())
 		return
 	}
+	cs.h.Spend(cost)
 	c := cs.get(s, name)
 	if len(c.tail)+len(c.queue)+len(c.waiters) == 0 {
 		c.moved()
@@ -209,13 +212,13 @@ func (c *chain) claimHolds() bool {
 
 func (c *chain) expireCalls() {
 	c.queue = slices.DeleteFunc(c.queue, func(q *call) bool {
-		limit, problem := wire.DeclineAfter, host.NoMajority
-		if c.h.HasMajority(c.shard) {
-			limit, problem = wire.DoubtAfter, host.NotReady
+		limit := wire.DeclineAfter
+		if c.h.Reachable(c.shard) {
+			limit = wire.DoubtAfter
 		}
 		expired := c.h.Now-q.since >= limit
 		if expired {
-			c.h.ReplyNow(c.end(q), problem())
+			c.h.ReplyNow(c.end(q), c.h.Unavailable(c.shard))
 		}
 		return expired
 	})

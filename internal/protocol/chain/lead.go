@@ -64,7 +64,7 @@ func (c *chain) openTerm() {
 	c.lead = &lead{term: format.Term{Counter: c.Promise.Counter + 1, Operator: c.h.Self.Operator, Nonce: c.h.Session}}
 	c.promise(c.lead.term)
 	c.moved()
-	c.h.Broadcast(c.shard, host.All, c.prepare())
+	c.h.Ask(c.shard, host.All, c.prepare())
 }
 
 func (c *chain) prepare() *wire.Prepare { return &wire.Prepare{AskChain: *c.ask(), Term: c.lead.term} }
@@ -100,7 +100,7 @@ func (c *chain) reminder() *wire.Accept {
 // propose sends what the owner appended in this round.
 func (c *chain) propose() {
 	if l := c.lead; l != nil && l.unsent {
-		c.h.Broadcast(c.shard, host.All, c.accept(l.proposed))
+		c.h.Ask(c.shard, host.All, c.accept(l.proposed))
 		l.proposed, l.unsent = c.Tail.Number, false
 	}
 }
@@ -154,13 +154,14 @@ func (c *chain) nudge() {
 	switch still := c.h.Now - c.progress; {
 	case len(c.tail)+len(c.waiters)+len(c.queue) == 0 || still < c.patience:
 	case c.lead != nil:
+		sent := c.progress
 		c.progress, c.patience = c.h.Now, min(2*c.patience, maxPatience)
 		if c.lead.open {
-			c.h.Broadcast(c.shard, func(operator uint8) bool { return c.lead.waitsFor(c, operator) }, c.reminder())
+			c.h.AskAgain(c.shard, sent, func(operator uint8) bool { return c.lead.waitsFor(c, operator) }, c.reminder())
 		} else {
-			c.h.Broadcast(c.shard, c.lead.promises.Missing(c.shard), c.prepare())
+			c.h.AskAgain(c.shard, sent, c.lead.promises.Missing(c.shard), c.prepare())
 		}
-	case len(c.tail) > 0 && still >= strandedAfter:
+	case len(c.tail) > 0 && still >= strandedAfter && c.h.Drained(c.shard, c.progress+strandedAfter/2):
 		c.rescue(still)
 	}
 }

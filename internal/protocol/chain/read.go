@@ -69,8 +69,8 @@ func (cs *Chains) Consumed(s *host.Replica, name format.Address) func(format.Not
 
 // Barrier calls done once this replica has committed all that was committed when it was called.
 func (cs *Chains) Barrier(s *host.Replica, name format.Address, done func(ok bool)) {
-	cs.tips.Start(cs.h, s, func(nonce uint64, _ *host.Poll[format.Ballot]) {
-		cs.h.Broadcast(s, host.All, &wire.AskTip{OfChain: wire.OfChain{Partition: name}, Nonce: nonce})
+	cs.tips.Start(cs.h, s, host.All, func(nonce uint64, wanted func(uint8) bool) {
+		cs.h.Broadcast(s, wanted, &wire.AskTip{OfChain: wire.OfChain{Partition: name}, Nonce: nonce})
 	}, done)
 }
 

@@ -37,6 +37,7 @@ type proposal struct {
 	root      *format.Root
 	statement format.Hash
 	message   *wire.Propose
+	sent      time.Duration
 	signed    host.Tally[format.Attestation]
 }
 
@@ -150,8 +151,8 @@ func (a *account) tick() {
 	place := time.Duration((uint64(a.h.Self.Operator) + operators - rank(a.Published)%operators) % operators)
 	switch waited := a.h.Now - a.began; {
 	case a.proposal != nil && waited >= proposeAgain:
+		a.h.AskAgain(a.shard, a.proposal.sent, a.proposal.signed.Missing(a.shard), a.proposal.message)
 		a.began = a.h.Now
-		a.h.Broadcast(a.shard, a.proposal.signed.Missing(a.shard), a.proposal.message)
 	case a.gathered != nil && waited >= gatherFor:
 		a.fold() // a partition that this operator cannot read holds up nobody
 	case a.proposal == nil && a.gathered == nil && a.h.Now >= max(a.lastFold+foldEvery, a.behindSince)+place*turnLength:
@@ -215,10 +216,10 @@ func (a *account) propose() {
 	}
 	a.began = a.h.Now
 	a.proposal = &proposal{
-		root: root, statement: root.Statement(a.h.Net),
+		sent: a.h.Now, root: root, statement: root.Statement(a.h.Net),
 		message: &wire.Propose{AccountState: wire.AccountState{Account: a.Account, Cut: a.Cut}},
 	}
-	a.h.Broadcast(a.shard, host.All, a.proposal.message)
+	a.h.Ask(a.shard, host.All, a.proposal.message)
 }
 
 // retry replaces a proposal that another has overtaken by their maximum. It

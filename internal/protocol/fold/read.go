@@ -21,16 +21,15 @@ func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format
 		a.lookAround()
 	}
 	var read uint64
-	as.reads.Start(as.h, s, func(nonce uint64, _ *host.Poll[uint64]) {
-		read = nonce
-		as.h.Broadcast(s, host.All, a.askRank(nonce))
+	read = as.reads.Start(as.h, s, host.All, func(nonce uint64, wanted func(uint8) bool) {
+		as.h.Broadcast(s, wanted, a.askRank(nonce))
 	}, func(ok bool) {
 		root := as.roots[read]
 		delete(as.roots, read)
 		if ok {
 			as.h.ReplyNow(caller, root)
 		} else {
-			as.h.ReplyNow(caller, host.NoMajority())
+			as.h.ReplyNow(caller, as.h.Unavailable(s))
 		}
 	})
 }

@@ -37,7 +37,10 @@ type Host struct {
 	boot            wire.DiskStamp
 	shards          []*Replica
 	homes           [][]uint32 // by operator and shard; nil puts all on node 0
-	peers           map[wire.NodeID]*peer
+	peers           [][]*peer  // by operator, in the order of their indexes
+	flow            flow
+	woke            time.Duration // when this node was last held up
+	closed          time.Duration // when the last round was
 	gates           []gate
 	probing         bool // for the gates
 	timers          timerHeap
@@ -54,7 +57,7 @@ func New(net *format.Network, key format.Key, self wire.NodeID, disk kv.Map, ran
 		Session: random.Uint64() | 1, nonce: random.Uint64() >> 32,
 		shards: make([]*Replica, net.Shards),
 		homes:  make([][]uint32, len(net.Operators)),
-		peers:  map[wire.NodeID]*peer{},
+		peers:  make([][]*peer, len(net.Operators)),
 	}
 }
 

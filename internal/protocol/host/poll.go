@@ -6,39 +6,83 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-const askAgain = 100 * time.Millisecond
+const (
+	askAgain  = 100 * time.Millisecond
+	pollSweep = 10 * time.Millisecond // polls that are due this close together share a timer
+)
 
 // A Poll is a read that waits for a majority.
 type Poll[T any] struct {
 	Tally[T]
 	Shard *Replica
-	done  func(ok bool)
+
+	nonce      uint64
+	began, due time.Duration
+	asked      []time.Duration // by operator: when it was last asked again
+	ask        Question
+	done       func(ok bool)
 }
+
+// A Question sends a poll's question to the operators for which wanted holds.
+type Question func(nonce uint64, wanted func(operator uint8) bool)
 
 // Polls holds the open polls of one kind, by nonce.
 type Polls[T any] struct {
 	open map[uint64]*Poll[T]
+	due  []uint64 // nonces, in the order of their next turn; most are closed by then
 }
 
-// Start opens a poll. It calls ask now and at intervals, until Finish or a
-// timeout, after which done says which it was.
-func (ps *Polls[T]) Start(h *Host, s *Replica, ask func(nonce uint64, p *Poll[T]), done func(ok bool)) {
+// Start opens a poll, and asks the operators for which first holds. It asks them all
+// at intervals, until Finish or a timeout, after which done says which it was.
+func (ps *Polls[T]) Start(h *Host, s *Replica, first func(operator uint8) bool, ask Question, done func(ok bool)) (nonce uint64) {
 	if ps.open == nil {
 		ps.open = map[uint64]*Poll[T]{}
 	}
-	nonce, p, began := h.Nonce(), &Poll[T]{Shard: s, done: done}, h.Now
-	ps.open[nonce] = p
-	ask(nonce, p)
-	h.Repeat(askAgain, func() bool {
-		if ps.open[nonce] == nil {
+	p := &Poll[T]{Shard: s, nonce: h.Nonce(), began: h.Now, due: h.Now + askAgain, ask: ask, done: done}
+	ps.open[p.nonce], ps.due = p, append(ps.due, p.nonce)
+	if len(ps.due) == 1 {
+		h.After(askAgain, func() { ps.sweep(h) })
+	}
+	ask(p.nonce, func(operator uint8) bool { return first(operator) && h.Reach(h.Home(operator, s.ID)) })
+	return p.nonce
+}
+
+// sweep gives the polls that are due their next turn.
+func (ps *Polls[T]) sweep(h *Host) {
+	for ; len(ps.due) > 0; ps.due = ps.due[1:] {
+		p := ps.open[ps.due[0]]
+		switch {
+		case p == nil:
+		case p.due > h.Now:
+			h.After(max(p.due-h.Now, pollSweep), func() { ps.sweep(h) })
+			return
+		case p.hopeless(h):
+			delete(ps.open, p.nonce)
+			p.done(false)
+		default:
+			p.again(h)
+			ps.due = append(ps.due, p.nonce)
+		}
+	}
+}
+
+func (p *Poll[T]) hopeless(h *Host) bool {
+	waited := h.Now - p.began
+	return !p.Shard.Current() || waited >= wire.DoubtAfter || waited >= wire.DeclineAfter && !h.Reachable(p.Shard)
+}
+
+// again repeats the question to the nodes whose queues do not hold it still.
+func (p *Poll[T]) again(h *Host) {
+	if p.asked == nil {
+		p.asked = make([]time.Duration, h.Operators())
+	}
+	p.due = h.Now + askAgain
+	p.ask(p.nonce, func(operator uint8) bool {
+		home := h.Home(operator, p.Shard.ID)
+		if !h.Received(home, max(p.began, p.asked[operator])) || !h.Reach(home) {
 			return false
 		}
-		if waited := h.Now - began; !s.Current() || waited >= wire.DoubtAfter || waited >= wire.DeclineAfter && p.Quorum(s) == nil {
-			delete(ps.open, nonce)
-			done(false)
-			return false
-		}
-		ask(nonce, p)
+		p.asked[operator] = h.Now
 		return true
 	})
 }
@@ -57,17 +101,4 @@ func (ps *Polls[T]) Finish(nonce uint64) {
 		delete(ps.open, nonce)
 		p.done(p.Shard.Current())
 	}
-}
-
-// Len is how many polls are open.
-func (ps *Polls[T]) Len() int { return len(ps.open) }
-
-// NoMajority is the reply to a call that found too few operators.
-func NoMajority() *wire.Problem {
-	return wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators")
-}
-
-// NotReady is the reply to a call for a shard that this operator cannot serve yet.
-func NotReady() *wire.Problem {
-	return wire.Problemf(wire.NotReady, "this operator is catching up")
 }

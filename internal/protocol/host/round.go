@@ -179,7 +179,7 @@ func (h *Host) Close() Round {
 	for _, letter := range r.later.Peers {
 		h.address(letter)
 	}
-	r.closed, r.own = r.own, nil
+	r.closed, r.own, h.closed = r.own, nil, h.Now
 	r.saving, r.unsaved = r.unsaved, nil
 	return Round{wrote, h.record.Stamp, r.later.take()}
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// A node whose timers fire this late was paused, or its loop was stuck.
+const heldUp = 200 * time.Millisecond
+
 type timer struct {
 	at   time.Duration
 	seq  uint64
@@ -50,6 +53,9 @@ func (h *Host) Repeat(d time.Duration, again func() bool) {
 
 // Advance moves the clock, never backwards, and fires the timers that are due.
 func (h *Host) Advance(now time.Duration) {
+	if now-max(h.NextTimer(), h.Now) > heldUp {
+		h.woke = now
+	}
 	h.Now = max(h.Now, now)
 	for h.timers.Len() > 0 && h.timers.timers[0].at <= h.Now {
 		heap.Pop(&h.timers).(func())()

@@ -17,7 +17,6 @@ const (
 type intake struct {
 	groups []*group
 	index  map[format.Address]*group
-	bytes  int
 }
 
 type group struct {
@@ -29,9 +28,6 @@ type group struct {
 
 // Load is the bytes that are admitted and not yet answered.
 func (l *Lanes) Load() int { return l.load }
-
-// Young is the bytes admitted in the last moments that some peer has yet to take.
-func (l *Lanes) Young() int { return l.young + l.intake.bytes }
 
 // Admit takes notes into this node's lanes, or declines them. Each is answered once.
 func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, notes []format.Note) {
@@ -79,7 +75,7 @@ func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID)
 		if ok {
 			l.Admit(caller, sender, *notes)
 		} else {
-			l.h.ReplyNow(caller, host.NoMajority().About(*notes))
+			l.h.ReplyNow(caller, l.h.Unavailable(s).About(*notes))
 		}
 	})
 	return notes
@@ -101,7 +97,8 @@ func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID,
 		in.index[n.To], in.groups = g, append(in.groups, g)
 	}
 	g.notes, g.callers = append(g.notes, *n), append(g.callers, caller)
-	l.load, in.bytes = l.load+n.Size(), in.bytes+n.Size()
+	l.load += n.Size()
+	l.h.Spend(host.NoteCost + n.Size())
 	return true
 }
 
@@ -141,7 +138,7 @@ func (l *Lanes) appendAdmitted() {
 	for _, b := range open {
 		l.send(b)
 	}
-	l.intake.groups, l.intake.bytes = nil, 0
+	l.intake.groups = nil
 	clear(l.intake.index)
 }
 

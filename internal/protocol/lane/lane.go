@@ -26,27 +26,28 @@ const (
 type Lanes struct {
 	Space Space
 
-	h        *host.Host
-	boxes    *mailbox.Boxes
-	shards   []*shardLanes
-	dirty    []*lane
-	intake   intake
-	batches  map[uint64]*batch
-	load     int // bytes admitted and not yet answered
-	young    int // bytes just sent, that some peer has yet to take
-	untaken  map[uint64]untaken
-	unsigned []confirmation
-	repaired bool // in this round, so some of those may be held now
-	pulls    host.Window
-	surveys  host.Polls[[]format.Position]
+	h         *host.Host
+	boxes     *mailbox.Boxes
+	shards    []*shardLanes
+	dirty     []*lane
+	intake    intake
+	batches   map[uint64]*batch
+	load      int // bytes admitted and not yet answered
+	unsigned  []confirmation
+	repaired  bool // in this round, so some of those may be held now
+	pulls     host.Window
+	surveys   host.Polls[[]format.Position]
+	surveying []*shardLanes // that are read in this round
 }
+
+type survey = host.Poll[[]format.Position]
 
 type shardLanes struct {
 	*host.Replica
 	names       []format.Lane                 // of the lanes, so that a search touches none of them
 	lanes       []*lane                       // in the order of their names
-	peerLengths host.Tally[[]format.Position] // each operator's latest durable lengths, this one's included
-	barriers    []uint64                      // nonces of the surveys that wait for entries
+	peerLengths host.Tally[[]format.Position] // each other operator's latest durable lengths
+	barriers
 }
 
 type lane struct {
@@ -65,7 +66,7 @@ type lane struct {
 // New opens the lanes, and starts comparing them with the peers'.
 func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 	l := &Lanes{
-		h: h, boxes: boxes, shards: make([]*shardLanes, h.Net.Shards), batches: map[uint64]*batch{}, untaken: map[uint64]untaken{},
+		h: h, boxes: boxes, shards: make([]*shardLanes, h.Net.Shards), batches: map[uint64]*batch{},
 		pulls: host.Window{Host: h, Size: 64},
 	}
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { l.shards[s.ID] = nil })
@@ -148,7 +149,7 @@ func (l *Lanes) Stable(s *host.Replica, p format.Position) bool {
 	sl := l.of(s)
 	ln := sl.lane(p.Lane)
 	if p.Seq > ln.stable {
-		var held []uint64
+		held := []uint64{ln.length} // which is durable by the time that a page leaves
 		for _, lengths := range sl.peerLengths.Replies(s) {
 			held = append(held, lengthIn(lengths, p.Lane))
 		}
@@ -160,10 +161,10 @@ func (l *Lanes) Stable(s *host.Replica, p format.Position) bool {
 	return p.Seq <= ln.stable
 }
 
-// Pending reports whether Flush has notes to append, or repaired batches to sign.
-func (l *Lanes) Pending() bool { return len(l.intake.groups) > 0 || l.repaired }
+// Pending reports whether Flush has notes to append, repaired batches to sign, or surveys to send.
+func (l *Lanes) Pending() bool { return len(l.intake.groups) > 0 || l.repaired || len(l.surveying) > 0 }
 
-// Flush ends the round: it appends the admitted notes, signs for repaired batches, and saves the lengths.
+// Flush ends the round: it appends the admitted notes, signs for repaired batches, saves the lengths, and sends the surveys.
 func (l *Lanes) Flush() {
 	l.appendAdmitted()
 	if l.repaired {
@@ -177,4 +178,5 @@ func (l *Lanes) Flush() {
 		}
 	}
 	l.dirty = l.dirty[:0]
+	l.startSurveys()
 }

@@ -10,9 +10,7 @@ import (
 )
 
 const (
-	// Links lose messages only when they break, and a quicker resend would feed an overload.
-	resendAfter = time.Second
-	youngFor    = 100 * time.Millisecond // a slower peer than this holds nobody back
+	resendAfter = time.Second // a peer that has passed a batch without signing is most likely fetching what came before it
 	maxUnsigned = 1024
 )
 
@@ -51,14 +49,12 @@ func (l *Lanes) send(b *batch) {
 	b.ID, b.tree, b.held = l.h.Nonce(), b.Tree(), make([]*wire.Held, l.h.Operators())
 	b.Root = b.tree.Root()
 	l.batches[b.ID] = b
-	l.offer(b)
-	id, began := b.ID, l.h.Now // the timers must not keep the notes alive
-	l.untaken[id], l.young = untaken{len(b.route), b.bytes}, l.young+b.bytes
-	l.h.After(youngFor, func() { l.taken(id, len(l.h.Net.Operators)) })
+	l.offer(b, func(wire.NodeID) bool { return true })
+	id, began := b.ID, l.h.Now // the timer must not keep the notes alive
 	l.h.Repeat(resendAfter, func() bool {
 		b := l.batches[id]
 		if b != nil && l.h.Now-began < wire.DoubtAfter {
-			l.offer(b)
+			l.offer(b, func(node wire.NodeID) bool { return l.h.Received(node, l.h.Now-resendAfter) })
 			return true
 		}
 		if b != nil {
@@ -68,23 +64,9 @@ func (l *Lanes) send(b *batch) {
 	})
 }
 
-// untaken is a young batch: how many nodes have yet to take it, and its size.
-type untaken struct{ nodes, bytes int }
-
-func (l *Lanes) taken(id uint64, nodes int) {
-	u := l.untaken[id]
-	u.nodes -= nodes
-	if u.nodes > 0 {
-		l.untaken[id] = u
-		return
-	}
-	l.young -= u.bytes
-	delete(l.untaken, id)
-}
-
-func (l *Lanes) offer(b *batch) {
+func (l *Lanes) offer(b *batch, wanted func(wire.NodeID) bool) {
 	for _, node := range b.route {
-		if !b.counts(node.Operator) && !l.h.Silent(node) {
+		if !b.counts(node.Operator) && wanted(node) && l.h.Offer(node) {
 			l.h.SendNode(node, &b.Append)
 		}
 	}
@@ -144,7 +126,6 @@ func (l *Lanes) confirm(c confirmation) bool {
 
 // OnHeld counts an acknowledgment, and hands out the receipts once a majority has signed.
 func (l *Lanes) OnHeld(from wire.NodeID, m *wire.Held) {
-	l.taken(m.ID, 1)
 	b := l.batches[m.ID]
 	if b == nil || m.Root != b.Root || len(m.Epochs) != len(b.shards) {
 		return

@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -11,6 +10,7 @@ import (
 )
 
 // A peer that seems ahead has usually just got an Append that is on its way here too.
+// So a pull waits this long, and as long again as the lane's writer takes to answer.
 const pullDelay = 20 * time.Millisecond
 
 // gossip surveys a peer that is not known to hold exactly what this replica does.
@@ -52,11 +52,19 @@ func (l *Lanes) Want(s *host.Replica, from wire.NodeID, positions ...format.Posi
 			continue
 		}
 		ln.wanted, ln.source, ln.due = p.Seq, from, true
-		l.h.After(pullDelay, func() {
+		l.h.After(pullDelay+l.appendDelay(s, p.Lane), func() {
 			ln.due = false
 			l.pull(ln)
 		})
 	}
+}
+
+// appendDelay is how long an Append of a lane may still be on its way to a replica.
+func (l *Lanes) appendDelay(s *host.Replica, name format.Lane) time.Duration {
+	if !s.Current() || name.Operator >= l.h.Operators() || name.Epoch != s.Epochs[name.Operator] {
+		return 0
+	}
+	return l.h.Delay(l.h.Home(name.Operator, s.ID))
 }
 
 func (l *Lanes) pull(ln *lane) {
@@ -134,47 +142,6 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 	l.pulls.Done(&ln.slot)
 	if grows {
 		l.pull(ln)
-	}
-}
-
-// Barrier calls done once this replica holds every entry that a majority held
-// when it was called, and knows which of them are on a majority.
-func (l *Lanes) Barrier(s *host.Replica, done func(ok bool)) {
-	sl := l.of(s)
-	l.surveys.Start(l.h, s, func(nonce uint64, p *host.Poll[[]format.Position]) {
-		if !slices.Contains(sl.barriers, nonce) {
-			sl.barriers = append(sl.barriers, nonce)
-		}
-		for to := range l.h.Operators() {
-			lengths, _ := sl.unlike(to)
-			l.h.SendTo(s, to, &wire.Survey{Lengths: wire.Lengths{Nonce: nonce, Lanes: lengths}})
-		}
-	}, done)
-}
-
-func (l *Lanes) checkBarriers(sl *shardLanes) {
-	if len(sl.barriers) == 0 {
-		return
-	}
-	var passed []uint64
-	sl.barriers = slices.DeleteFunc(sl.barriers, func(nonce uint64) bool {
-		p := l.surveys.Get(sl.Replica, nonce)
-		if p == nil {
-			return true
-		}
-		covered := 0
-		for _, lengths := range p.Replies(sl.Replica) {
-			if l.Holds(sl.Replica, lengths...) {
-				covered++
-			}
-		}
-		if covered >= l.h.Net.Majority() {
-			passed = append(passed, nonce)
-		}
-		return covered >= l.h.Net.Majority()
-	})
-	for _, nonce := range passed {
-		l.surveys.Finish(nonce)
 	}
 }
 

@@ -21,27 +21,31 @@ const (
 	// MaxWaiting is how many of a writer's transitions may have outputs waiting.
 	MaxWaiting = 16384
 
-	firstRetry = 250 * time.Millisecond
-	lastRetry  = 4 * time.Second
-	takeOver   = time.Second            // more, for each place in the order of stand-ins
-	usualWait  = 200 * time.Millisecond // by when nearly all are delivered; less than any retry
-	maxSending = 1 << 20                // bytes under way, past which retries wait: they must not feed an overload
+	firstRetry   = 250 * time.Millisecond
+	lastRetry    = 4 * time.Second
+	takeOver     = time.Second            // more, for each place in the order of stand-ins
+	usualWait    = 200 * time.Millisecond // by when nearly all are delivered; less than any retry
+	drainEvery   = 50 * time.Millisecond
+	maxResending = 1 << 20 // bytes of retries under way, past which the next ones wait their turn
+
+	// A delivery is a handful of round trips, and then the news of it.
+	deliveryTrips = 8
 )
 
 // Outputs is all the waiting outputs of a node.
 type Outputs struct {
 	// Send offers notes to their mailboxes, as a client does.
 	Send func(host.Caller, format.TokenID, []format.Note)
-	// Slack is added to the time that a delivery may take.
-	Slack time.Duration
 
-	h        *host.Host
-	pending  map[source]*pending
-	attempts map[uint64]*attempt
-	sending  int
-	recent   []source               // just committed, and without a timer of their own
-	waiting  map[format.Address]int // transitions, by writer
-	blocked  map[route]int          // outputs
+	h         *host.Host
+	pending   map[source]*pending
+	attempts  map[uint64]*attempt
+	committed func(format.Address) uint64
+	resending int                    // bytes
+	retries   []*pending             // that are due, and wait for room
+	recent    []source               // just committed, and without a timer of their own
+	waiting   map[format.Address]int // transitions, by writer
+	blocked   map[route]int          // outputs
 }
 
 type source struct {
@@ -54,18 +58,19 @@ type route struct{ from, to format.Address }
 // pending is a committed transition with outputs to deliver. The notes stay on disk.
 type pending struct {
 	source
-	shard   *host.Replica
-	due     time.Duration
-	pause   time.Duration
-	blocked []format.Address // the recipient of each output that was last refused for room
+	shard    *host.Replica
+	due      time.Duration
+	pause    time.Duration
+	standing bool             // by, for another replica
+	blocked  []format.Address // the recipient of each output that was last refused for room
 }
 
 type attempt struct {
 	*pending
-	saved      map[format.NoteID]bool
-	full       []format.NoteID
-	unanswered int
-	bytes      int
+	saved               map[format.NoteID]bool
+	full                []format.NoteID
+	outputs, unanswered int
+	bytes               int // if it is a retry
 }
 
 type notes []format.Note
@@ -82,6 +87,7 @@ func New(h *host.Host) *Outputs {
 
 // Resume finds the outputs that were waiting when the node stopped.
 func (o *Outputs) Resume(committed func(format.Address) uint64) {
+	o.committed = committed
 	for s := range o.h.Shards {
 		o.h.Disk.ScanAll(host.TableOutputs.Key(s.ID), func(key, _ []byte) {
 			if at := (source{host.FirstName(key), host.LastUint(key)}); at.number <= committed(at.partition) {
@@ -138,10 +144,10 @@ func (o *Outputs) Committed(s *host.Replica, partition format.Address, number ui
 	}
 	p := o.track(s, source{partition, number})
 	if owner {
-		o.send(p, outputs)
+		o.send(p, outputs, 0)
 		return
 	}
-	p.due = o.h.Now + o.standbyTime(p)
+	p.due, p.standing = o.h.Now+o.standbyTime(p), true
 	o.recent = append(o.recent, p.source)
 	if len(o.recent) == 1 {
 		o.h.After(usualWait, o.watchRecent)
@@ -193,14 +199,20 @@ func (o *Outputs) block(p *pending, recipients []format.Address) {
 }
 
 // standBy leaves the delivery to another replica, for a while.
-func (o *Outputs) standBy(p *pending) { o.retryIn(p, o.standbyTime(p)) }
+func (o *Outputs) standBy(p *pending) {
+	p.standing = true
+	o.retryIn(p, o.standbyTime(p))
+}
 
 func (o *Outputs) standbyTime(p *pending) time.Duration {
 	place := (uint64(o.h.Self.Operator) + uint64(p.shard.ID)) % uint64(o.h.Operators())
-	return p.pause + time.Duration(2+place)*(takeOver+o.Slack)/2
+	return p.pause + time.Duration(2+place)*o.patience()/2
 }
 
-func (o *Outputs) retryIn(p *pending, d time.Duration) {
+func (o *Outputs) patience() time.Duration { return takeOver + deliveryTrips*o.h.RoundTrip() }
+
+// after calls then in a while, unless the outputs are delivered or get another timer first.
+func (o *Outputs) after(p *pending, d time.Duration, then func()) {
 	due := o.h.Now + d
 	p.due = due
 	o.h.After(d, func() {
@@ -208,20 +220,68 @@ func (o *Outputs) retryIn(p *pending, d time.Duration) {
 		case o.pending[p.source] != p || p.due != due:
 		case p.shard.Erased:
 			o.forget(p)
-		case !p.shard.Current() || o.sending > maxSending:
+		case !p.shard.Current():
 			o.standBy(p)
 		default:
-			o.send(p, o.Load(p.partition, p.number))
+			then()
 		}
 	})
 }
 
-func (o *Outputs) send(p *pending, outputs []format.Note) {
+func (o *Outputs) retryIn(p *pending, d time.Duration) {
+	o.after(p, d, func() {
+		if p.standing {
+			o.h.Broadcast(p.shard, o.h.Others, &wire.AskDelivered{OfChain: wire.OfChain{Partition: p.partition}, Number: p.number})
+			o.takeOver(p, o.h.Now)
+		} else {
+			o.retry(p)
+		}
+	})
+}
+
+// takeOver sends the outputs once every live peer has had the question whether they are delivered.
+// The news may be in a slow queue, or have come before this replica knew of the commit.
+func (o *Outputs) takeOver(p *pending, asked time.Duration) {
+	if o.h.Drained(p.shard, asked) && o.h.Now > asked {
+		o.retry(p)
+	} else {
+		o.after(p, drainEvery, func() { o.takeOver(p, asked) })
+	}
+}
+
+// OnAskDelivered tells a stand-in if there is nothing left to deliver.
+func (o *Outputs) OnAskDelivered(from host.Source, m *wire.AskDelivered) {
+	if m.Number > 0 && m.Number <= o.committed(m.Partition) && o.h.Disk.Get(o.key(source{m.Partition, m.Number})) == nil {
+		o.h.SendShard(from.Shard, from.NodeID, &wire.Delivered{OfChain: m.OfChain, Number: m.Number})
+	}
+}
+
+func (o *Outputs) retry(p *pending) {
+	p.due, p.standing, o.retries = 0, false, append(o.retries, p)
+	o.resend()
+}
+
+// resend starts the retries that are due, as far as there is room.
+func (o *Outputs) resend() {
+	for len(o.retries) > 0 && o.resending < maxResending {
+		p := o.retries[0]
+		o.retries[0], o.retries = nil, o.retries[1:]
+		switch {
+		case o.pending[p.source] != p:
+		case !p.shard.Current():
+			o.standBy(p)
+		default:
+			outputs := o.Load(p.partition, p.number)
+			o.send(p, outputs, format.SizeOf(outputs))
+		}
+	}
+}
+
+func (o *Outputs) send(p *pending, outputs []format.Note, resent int) {
 	ticket := o.h.Nonce()
-	a := &attempt{pending: p, saved: make(map[format.NoteID]bool, len(outputs)), unanswered: len(outputs), bytes: format.SizeOf(outputs)}
-	o.attempts[ticket], p.due = a, 0
-	o.sending += a.bytes
-	o.h.After(wire.DoubtAfter+takeOver+o.Slack, func() { o.settle(ticket) }) // sooner, a slow answer would count for nothing
+	o.attempts[ticket] = &attempt{pending: p, saved: make(map[format.NoteID]bool, len(outputs)), outputs: len(outputs), unanswered: len(outputs), bytes: resent}
+	p.due, o.resending = 0, o.resending+resent
+	o.h.After(wire.DoubtAfter+o.patience(), func() { o.settle(ticket) }) // sooner, a slow answer would count for nothing
 	o.Send(host.Caller{Node: o.h.Self, ID: ticket}, format.TokenID(p.partition[:]), outputs)
 }
 
@@ -256,11 +316,17 @@ func (o *Outputs) settle(ticket uint64) {
 	}
 	delete(o.attempts, ticket)
 	p := a.pending
-	o.sending -= a.bytes
+	o.resending -= a.bytes
+	defer o.resend()
 	if o.pending[p.source] != p {
 		return
 	}
-	left := o.strike(p, func(n format.Note) bool { return a.saved[n.ID] })
+	var left []format.Note
+	if len(a.saved) == a.outputs { // as nearly always, and then they need not be read
+		o.finish(p)
+	} else {
+		left = o.strike(p, func(n format.Note) bool { return a.saved[n.ID] })
+	}
 	news := &wire.Delivered{OfChain: wire.OfChain{Partition: p.partition}, Number: p.number}
 	var blocked []format.Address
 	for _, n := range left {

@@ -14,7 +14,7 @@ func (rs *Reads) Kept(s *host.Replica, caller host.Caller, name format.Address, 
 		rs.built += cost
 		rs.h.Reply(caller, page)
 	}
-	rs.chains.Barrier(s, name, rs.orDecline(caller, func() {
-		rs.lanes.Barrier(s, rs.orDecline(caller, func() { rs.inTurn(s, caller, build) }))
+	rs.chains.Barrier(s, name, rs.orDecline(s, caller, func() {
+		rs.lanes.Barrier(s, rs.orDecline(s, caller, func() { rs.inTurn(s, caller, build) }))
 	}))
 }

@@ -56,12 +56,12 @@ func (rs *Reads) onEpoch(s *host.Replica, operator uint8) {
 }
 
 // orDecline returns what a barrier calls: then, or else a refusal of the call.
-func (rs *Reads) orDecline(caller host.Caller, then func()) func(bool) {
+func (rs *Reads) orDecline(s *host.Replica, caller host.Caller, then func()) func(bool) {
 	return func(ok bool) {
 		if ok {
 			then()
 		} else {
-			rs.h.ReplyNow(caller, host.NoMajority())
+			rs.h.ReplyNow(caller, rs.h.Unavailable(s))
 		}
 	}
 }
@@ -95,21 +95,49 @@ func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, mailbox format.Addre
 // session names one numbering of the arrivals. A shard that moves away and back gets another.
 func (f *fetch) session() uint64 { return f.h.Session + uint64(f.shard.Mine) }
 
+// survey begins a pass. Most first fetches are a wallet's poll, which finds nothing.
 func (f *fetch) survey() {
-	f.lanes.Barrier(f.shard, f.orDecline(f.caller, func() {
-		u := f.boxes.Usage(f.mailbox)
-		if f.Cursor.Next >= f.Cursor.End {
-			f.Cursor.End = u.End
-		}
-		if f.Cursor.Session != 0 || u.Notes == 0 {
-			f.serve()
-			return
-		}
-		f.chains.Barrier(f.shard, f.mailbox, f.orDecline(f.caller, func() {
+	if f.Cursor.Session == 0 && !f.chains.InUse(f.mailbox) && f.pause == stableAfter {
+		f.lanes.Glance(f.shard, f.surveyed)
+	} else {
+		f.lanes.Barrier(f.shard, f.surveyed)
+	}
+}
+
+func (f *fetch) surveyed(ok bool) {
+	if !ok {
+		f.h.ReplyNow(f.caller, f.h.Unavailable(f.shard))
+		return
+	}
+	u := f.boxes.Usage(f.mailbox)
+	if f.Cursor.Next >= f.Cursor.End {
+		f.Cursor.End = u.End
+	}
+	switch {
+	case u.Notes == 0:
+		f.serveNothing()
+	case f.Cursor.Session != 0:
+		f.serve()
+	default:
+		f.chains.Barrier(f.shard, f.mailbox, f.orDecline(f.shard, f.caller, func() {
 			f.Cursor.Session = f.session()
 			f.serve()
 		}))
-	}))
+	}
+}
+
+// serveNothing answers for an empty mailbox, without loading its chain or taking a turn.
+func (f *fetch) serveNothing() {
+	page := f.emptyPage()
+	if !f.Wait || !f.park(page) {
+		f.h.Reply(f.caller, page)
+	}
+}
+
+func (f *fetch) emptyPage() *wire.Page {
+	page := &wire.Page{Cursor: f.Cursor, Number: f.chains.Committed(f.mailbox)}
+	page.Cursor.Next = max(f.Cursor.Next, f.Cursor.End)
+	return page
 }
 
 func (f *fetch) serve() { f.inTurn(f.shard, f.caller, f.build) }
@@ -119,7 +147,7 @@ func (f *fetch) build() {
 	switch {
 	case len(page.Runs) > 0 || page.More && !blocked:
 	case blocked && f.h.Now-f.began >= wire.DoubtAfter:
-		f.h.ReplyNow(f.caller, host.NoMajority())
+		f.h.ReplyNow(f.caller, f.h.Unavailable(f.shard))
 		return
 	case blocked: // the survey has the peers fetch the run
 		f.Cursor, f.pause = page.Cursor, min(2*f.pause, 50*stableAfter)
@@ -137,8 +165,7 @@ func (f *fetch) build() {
 
 // page reads on from the cursor. It stops at a run not yet known to be on a majority.
 func (f *fetch) page() (page *wire.Page, blocked bool) {
-	page = &wire.Page{Cursor: f.Cursor, Number: f.chains.Committed(f.mailbox)}
-	page.Cursor.Next = max(f.Cursor.Next, f.Cursor.End)
+	page = f.emptyPage()
 	consumed, bytes, runs := f.chains.Consumed(f.shard, f.mailbox), 0, 0
 	f.boxes.Scan(f.mailbox, f.Cursor.Next, f.Cursor.End, func(r *mailbox.Stored) bool {
 		blocked = !f.lanes.Stable(f.shard, r.Position)
@@ -204,7 +231,7 @@ func (rs *Reads) OnArrival(mailbox format.Address) {
 
 // Chain replies with a page of a chain's history, if the reader may see it.
 func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader format.Address, m *wire.ReadChain) {
-	rs.chains.Barrier(s, m.Partition, rs.orDecline(caller, func() {
+	rs.chains.Barrier(s, m.Partition, rs.orDecline(s, caller, func() {
 		rs.inTurn(s, caller, func() { rs.h.Reply(caller, rs.history(s, reader, m)) })
 	}))
 }
@@ -237,7 +264,7 @@ func (rs *Reads) history(s *host.Replica, reader format.Address, m *wire.ReadCha
 
 // Lookup replies with whether a note is consumed.
 func (rs *Reads) Lookup(s *host.Replica, caller host.Caller, m *wire.Lookup) {
-	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(caller, func() {
+	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, func() {
 		rs.h.Reply(caller, &wire.Fate{Consumed: rs.chains.Consumed(s, m.Mailbox)(m.Note)})
 	}))
 }

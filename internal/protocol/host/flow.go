@@ -1,0 +1,125 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A node admits writes as TCP sends bytes. Work is in flight from its admission until a
+// majority has echoed past it, and no more may be in flight than the majority has taken
+// in the last moments: its base round trip and a half, and queueTarget. So the queues
+// between nodes stay that short at any distance and any speed, and the excess waits
+// outside, where it can still be refused for nothing.
+//
+// Work that the peers have received and cannot finish is not in flight, so one stuck
+// shard or chain holds up no other.
+const (
+	// NoteCost is what a note counts for besides its bytes, and CallCost a claim or a transition.
+	NoteCost = 1 << 10
+	CallCost = 4 << 10
+
+	queueTarget = 40 * time.Millisecond
+	longestSpan = 500 * time.Millisecond
+	leastWindow = 512 << 10
+)
+
+// flow is the work that this node has put in flight.
+type flow struct {
+	sent     []work // oldest first
+	inFlight int
+	taken    int // by the majority, and forgotten over span
+
+	// As of measured, unless an echo has come since.
+	measured                 time.Duration
+	stale                    bool
+	backlog, base, roundTrip time.Duration
+
+	values []time.Duration // saves allocations
+}
+
+type work struct {
+	at   time.Duration
+	cost int
+}
+
+// Spend puts work in flight.
+func (h *Host) Spend(cost int) {
+	f := &h.flow
+	h.measure()
+	f.inFlight += cost
+	if last := len(f.sent) - 1; last >= 0 && f.sent[last].at == h.Now && h.Now > h.closed {
+		f.sent[last].cost += cost
+	} else {
+		f.sent = append(f.sent, work{max(h.Now, h.closed+1), cost})
+	}
+}
+
+// Fill is the work in flight, as a share of what may be.
+func (h *Host) Fill() float64 {
+	h.measure()
+	return float64(h.flow.inFlight) / float64(max(h.flow.taken, leastWindow))
+}
+
+// Backlog is how much longer than its base round trip the majority takes to answer.
+func (h *Host) Backlog() time.Duration {
+	h.measure()
+	return h.flow.backlog
+}
+
+// RoundTrip is how long the majority has lately taken to answer.
+func (h *Host) RoundTrip() time.Duration {
+	h.measure()
+	return h.flow.roundTrip
+}
+
+// Busy is the reply to a call that the operators have no time for.
+func (h *Host) Busy() *wire.Problem {
+	return wire.Busy(min(queueTarget+h.Backlog(), time.Second), "the operators are busy")
+}
+
+// measure lands the work that the majority has echoed.
+func (h *Host) measure() {
+	f := &h.flow
+	if f.measured == h.Now && !f.stale {
+		return
+	}
+	lateness := h.ofMajority(func(p *peer) time.Duration { return p.lateness(h.Now) })
+	f.base = h.ofMajority(func(p *peer) time.Duration { return p.base() })
+	f.roundTrip = h.ofMajority(func(p *peer) time.Duration { return p.delay })
+	f.backlog = max(lateness-f.base, 0)
+
+	span := min(f.base*3/2+queueTarget, longestSpan)
+	f.taken -= int(float64(f.taken) * min(float64(h.Now-f.measured)/float64(span), 1))
+	for len(f.sent) > 0 && (lateness == 0 || f.sent[0].at < h.Now-lateness) && f.sent[0].at <= h.closed {
+		f.inFlight, f.taken = f.inFlight-f.sent[0].cost, f.taken+f.sent[0].cost
+		f.sent = f.sent[1:]
+	}
+	f.measured, f.stale = h.Now, false
+}
+
+// ofMajority returns the least value that a majority stays within. An operator counts with the worst
+// of its nodes that are alive and take this node's writes. Without a majority the result is 0:
+// writes then flow on, to be refused for that reason.
+func (h *Host) ofMajority(value func(*peer) time.Duration) time.Duration {
+	values := h.flow.values[:0]
+	for _, peers := range h.peers {
+		worst := time.Duration(-1)
+		for _, p := range peers {
+			if (len(p.owed) > 0 && p.asked >= p.owed[0] || p.asked != 0 && h.Now-p.asked < silentAfter) && h.alive(p) {
+				worst = max(worst, value(p))
+			}
+		}
+		if worst >= 0 {
+			values = append(values, worst)
+		}
+	}
+	h.flow.values = values
+	others := h.Net.Majority() - 1
+	if others == 0 || len(values) < others {
+		return 0
+	}
+	slices.Sort(values)
+	return values[others-1]
+}

@@ -1,0 +1,147 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+const (
+	justAnswered = 50 * time.Millisecond          // how long an answer lets writes in
+	aliveFor     = wire.DeclineAfter - probeEvery // how long a sign of life rules out NoMajority
+)
+
+// HasMajority reports whether enough voting replicas have just answered this
+// node. A write admitted on any weaker evidence could only be left in doubt.
+func (h *Host) HasMajority(s *Replica) bool {
+	return s.Current() && 1+h.Answering(s) >= h.Net.Majority()
+}
+
+// Answering counts the other operators whose replicas can vote, and have just answered.
+func (h *Host) Answering(s *Replica) int {
+	return h.countVoters(s, func(p *peer) bool { return p.answered != 0 && h.Now-p.answered <= justAnswered })
+}
+
+// Reachable reports whether a majority of a shard's voting replicas is alive, however slow.
+func (h *Host) Reachable(s *Replica) bool {
+	voters := h.countVoters(s, h.alive)
+	if s.Current() {
+		voters++
+	}
+	return voters >= h.Net.Majority()
+}
+
+func (h *Host) countVoters(s *Replica, counts func(*peer) bool) (count int) {
+	for operator := range h.Operators() {
+		if !h.Others(operator) {
+			continue
+		}
+		if p := h.peer(h.Home(operator, s.ID)); counts(p) && !p.unready.Has(s.ID) {
+			count++
+		}
+	}
+	return count
+}
+
+// alive reports whether a peer has lately shown that it hears this node. A node
+// that was itself held up has not been listening, and gives its peers time.
+func (h *Host) alive(p *peer) bool {
+	return p.alive != 0 && h.Now-max(p.alive, h.woke) < aliveFor
+}
+
+// Beat takes a sign, from outside the protocol's mail, that a node runs and hears this one.
+func (h *Host) Beat(id wire.NodeID) { h.peer(id).alive = max(h.Now, 1) }
+
+// Unavailable returns the reply to a call that has waited too long for a shard's peers.
+func (h *Host) Unavailable(s *Replica) *wire.Problem {
+	switch {
+	case !h.Reachable(s):
+		return wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators")
+	case !s.Current(), h.HasMajority(s) && h.Backlog() < probeEvery: // the peers are prompt, so one of them would do better
+		return NotReady()
+	}
+	return h.Busy()
+}
+
+// NotReady is the reply to a call for a shard that this operator cannot serve yet.
+func NotReady() *wire.Problem {
+	return wire.Problemf(wire.NotReady, "this operator is catching up")
+}
+
+// Prompt returns the other operators' voting replicas, but for those that answer far more slowly than the best.
+func (h *Host) Prompt(s *Replica) (nodes []wire.NodeID) {
+	best := silentAfter
+	for operator := range h.Operators() {
+		home := h.Home(operator, s.ID)
+		if p := h.peer(home); h.Others(operator) && h.Votes(home, s.ID) && p.answered != 0 && h.Now-p.answered < silentAfter {
+			nodes, best = append(nodes, home), min(best, p.delay)
+		}
+	}
+	return slices.DeleteFunc(nodes, func(id wire.NodeID) bool { return h.peer(id).delay > 3*best+justAnswered })
+}
+
+// Quickest is the Broadcast filter for the fewest other operators that make a majority
+// with this one, and answer soonest. While too few have answered lately, it is for all the others.
+func (h *Host) Quickest(s *Replica) func(operator uint8) bool {
+	var chosen uint64
+	for range h.Net.Majority() - 1 {
+		best, bestDelay := -1, silentAfter
+		for operator := range h.Operators() {
+			p := h.peer(h.Home(operator, s.ID))
+			delay := max(p.delay, p.lateness(h.Now))
+			if h.Others(operator) && chosen>>operator&1 == 0 && delay < bestDelay && h.alive(p) && !p.unready.Has(s.ID) {
+				best, bestDelay = int(operator), delay
+			}
+		}
+		if best < 0 {
+			return h.Others
+		}
+		chosen |= 1 << best
+	}
+	return func(operator uint8) bool { return chosen>>operator&1 == 1 }
+}
+
+// A gate is a write that waits for a majority.
+type gate struct {
+	shard    *Replica
+	deadline time.Duration
+	then     func(ok bool)
+}
+
+// AwaitMajority probes a shard's replicas, and calls then when they answer or it gives up.
+func (h *Host) AwaitMajority(s *Replica, then func(ok bool)) {
+	h.ProbeAll(s)
+	h.gates = append(h.gates, gate{s, h.Now + wire.DeclineAfter, then})
+	if h.probing {
+		return
+	}
+	h.probing = true
+	h.Repeat(probeEvery, func() bool {
+		h.openGates()
+		for _, g := range h.gates {
+			h.ProbeAll(g.shard)
+		}
+		h.probing = len(h.gates) > 0
+		return h.probing
+	})
+}
+
+// ProbeAll probes the nodes that hold a shard.
+func (h *Host) ProbeAll(s *Replica) {
+	for operator := range h.Operators() {
+		h.Probe(h.Home(operator, s.ID))
+	}
+}
+
+func (h *Host) openGates() {
+	gates := h.gates
+	h.gates = nil
+	for _, g := range gates {
+		if ok := h.HasMajority(g.shard); ok || h.Now >= g.deadline || !g.shard.Current() {
+			g.then(ok && h.Now < g.deadline+probeEvery)
+		} else {
+			h.gates = append(h.gates, g)
+		}
+	}
+}

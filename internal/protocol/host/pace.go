@@ -1,0 +1,169 @@
+package host
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// Every envelope carries its sender's clock, and echoes the latest that came the
+// other way. A link delivers in order, and a node answers a round's mail only once
+// that round is durable. So an echo of time t says that the peer has dealt with all
+// that was sent before t, or has lost it, however long its queues are.
+//
+// That tells a slow peer from a lost message without a timeout. Nothing is sent again
+// until the peer has echoed past the first copy, so a repeat never joins a queue that
+// still holds it. A slow peer only gets probes, which cost nothing.
+const (
+	probeEvery  = 100 * time.Millisecond // while an answer is owed
+	silentAfter = time.Second            // a peer that owes an answer this long gets only probes
+	baseSpan    = 2 * time.Second        // a link's base round trip is the shortest of this span and the last
+	maxOwed     = 1024
+)
+
+// A pace is how a peer keeps up with this node. Times are this node's, and zero means never.
+type pace struct {
+	echoed   time.Duration   // the latest time that it has echoed
+	owed     []time.Duration // when it was asked the questions that it has yet to echo, oldest first
+	probed   time.Duration
+	asked    time.Duration // when it was last sent a write
+	answered time.Duration // when it last echoed something recent
+	alive    time.Duration // when it last showed that it hears this node, however late
+
+	delay     time.Duration    // of its answers, smoothed
+	shortest  [2]time.Duration // of its answers, in this span and the last
+	spanBegan time.Duration
+}
+
+// base is the round trip to the peer with no queue on the way.
+func (p *pace) base() time.Duration { return min(p.shortest[0], p.shortest[1]) }
+
+// lateness is how long the peer's oldest question has waited.
+func (p *pace) lateness(now time.Duration) time.Duration {
+	if len(p.owed) == 0 {
+		return 0
+	}
+	return now - p.owed[0]
+}
+
+// hearEcho takes the peer's echo of a time.
+func (p *pace) hearEcho(sent, now time.Duration) {
+	p.echoed, p.alive = sent, max(now, 1)
+	if now-sent < silentAfter {
+		p.answered = p.alive
+	}
+	if len(p.owed) == 0 || p.owed[0] > sent { // no answer was due, so the peer may have sat on this one
+		return
+	}
+	for len(p.owed) > 0 && p.owed[0] <= sent {
+		p.owed = p.owed[1:]
+	}
+	took := now - sent
+	p.delay += (min(took, silentAfter) - p.delay) / 4
+	switch {
+	case p.spanBegan == 0:
+		p.delay, p.shortest, p.spanBegan = min(took, silentAfter), [2]time.Duration{took, took}, p.alive
+	case now-p.spanBegan > baseSpan:
+		p.shortest, p.spanBegan = [2]time.Duration{took, p.shortest[0]}, now
+	default:
+		p.shortest[0] = min(p.shortest[0], took)
+	}
+}
+
+// expect has a peer answer this round's envelope.
+func (h *Host) expect(id wire.NodeID, p *peer) {
+	e := h.round.later.envelope(id)
+	if e.Probe {
+		return
+	}
+	e.Probe, p.probed = true, max(h.Now, 1)
+	if p.owesSince == 0 {
+		p.owesSince = p.probed
+	}
+	if len(p.owed) < maxOwed {
+		p.owed = append(p.owed, h.Now)
+	}
+}
+
+// Probe asks a node for a sign of life, unless it was just asked.
+func (h *Host) Probe(id wire.NodeID) {
+	if p := h.peer(id); id != h.Self && (len(p.owed) == 0 || h.Now-p.probed >= probeEvery) {
+		h.expect(id, p)
+	}
+}
+
+// Silent reports whether a node has sent nothing at all since a probe, long ago.
+func (h *Host) Silent(id wire.NodeID) bool {
+	p := h.peer(id)
+	return p.owesSince != 0 && h.Now-p.owesSince > silentAfter
+}
+
+// Reach reports whether a node is worth a question, and has it answer. One that is
+// far behind is only probed. It fetches what it has missed once its queue is short.
+func (h *Host) Reach(id wire.NodeID) bool {
+	p := h.peer(id)
+	if p.lateness(h.Now) > silentAfter {
+		h.Probe(id)
+		return false
+	}
+	if id != h.Self {
+		h.expect(id, p)
+	}
+	return true
+}
+
+// Offer is Reach for a write. The nodes that are offered writes set the pace of admission.
+func (h *Host) Offer(id wire.NodeID) bool {
+	if h.Others(id.Operator) {
+		h.peer(id).asked = max(h.Now, 1)
+	}
+	return h.Reach(id)
+}
+
+// Received reports whether a node is past all that was sent to it up to a time. If not, it is probed.
+func (h *Host) Received(id wire.NodeID, sent time.Duration) bool {
+	if id == h.Self || h.peer(id).echoed >= sent {
+		return true
+	}
+	h.Probe(id)
+	return false
+}
+
+// Drained reports whether each of a shard's nodes that is alive has Received all up to a time.
+func (h *Host) Drained(s *Replica, sent time.Duration) bool {
+	drained := true
+	for operator := range h.Operators() {
+		if home := h.Home(operator, s.ID); !h.Received(home, sent) && h.alive(h.peer(home)) {
+			drained = false
+		}
+	}
+	return drained
+}
+
+// Ask is Broadcast for a request to vote.
+func (h *Host) Ask(s *Replica, wanted func(operator uint8) bool, body codec.Value) {
+	h.Broadcast(s, func(operator uint8) bool {
+		home := h.Home(operator, s.ID)
+		if !s.Current() || !wanted(operator) {
+			return false
+		}
+		if !h.Votes(home, s.ID) { // it may have caught up by the time that this arrives
+			return h.Reach(home)
+		}
+		return h.Offer(home)
+	}, body)
+}
+
+// AskAgain is Ask for the nodes that have Received the last request, and so have lost it or cannot act on it.
+func (h *Host) AskAgain(s *Replica, sent time.Duration, wanted func(operator uint8) bool, body codec.Value) {
+	h.Ask(s, func(operator uint8) bool { return wanted(operator) && h.Received(h.Home(operator, s.ID), sent) }, body)
+}
+
+// Delay is how long a node takes to answer at present, or 0 if it has not answered lately.
+func (h *Host) Delay(id wire.NodeID) time.Duration {
+	if p := h.peer(id); p.answered != 0 && h.Now-p.answered < silentAfter {
+		return p.delay
+	}
+	return 0
+}
