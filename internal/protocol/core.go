@@ -179,7 +179,7 @@ func (c *Core) Erase(shard format.Shard) {
 // Outrank says that another node of this operator has claimed a shard in an epoch.
 func (c *Core) Outrank(shard format.Shard, epoch format.Epoch) {
 	if s := c.h.Shard(shard); s != nil {
-		c.h.LearnEpoch(s, c.h.Self.Operator, epoch)
+		s.LearnEpoch(c.h.Self.Operator, epoch)
 	}
 }
 

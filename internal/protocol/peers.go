@@ -25,8 +25,8 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 // that held it may be long lost. A target that lives shows its ticket again.
 func (c *Core) freezeIfAsked(m *wire.Message) {
 	if ask, ok := m.Body.(*wire.AskFeed); ok && ask.Ticket != 0 && len(m.Epochs) > 0 {
-		if s := c.h.Shard(m.Shard); s != nil && ask.After.Epoch == s.Mine {
-			c.h.FreezeFor(s, ask.Ticket)
+		if s := c.h.Shard(m.Shard); s != nil && ask.After.Epoch == s.Mine() {
+			s.FreezeFor(ask.Ticket)
 		}
 	}
 }
@@ -54,7 +54,7 @@ func (c *Core) dispatch(from wire.NodeID, m *wire.Message) {
 	}
 	sibling := from != c.h.Self && from.Operator == c.h.Self.Operator
 	// Whatever a replica said in an earlier life, it may since have forgotten.
-	newest, source := c.h.LearnEpochs(s, from.Operator, m.Epochs), host.Source{NodeID: from, Shard: s, Epochs: m.Epochs}
+	newest, source := s.LearnEpochs(from.Operator, m.Epochs), host.Source{NodeID: from, Shard: s, Epochs: m.Epochs}
 	if newest && c.h.Others(from.Operator) {
 		c.h.LearnHome(from, s.ID)
 	}
@@ -62,7 +62,7 @@ func (c *Core) dispatch(from wire.NodeID, m *wire.Message) {
 		c.onVoting(source, m.Body)
 	}
 	if !newest && c.h.Others(from.Operator) {
-		c.h.SendShard(s, from, &wire.Changed{}) // its epochs tell the sender that it is outranked
+		c.h.SendShard(s, from, &wire.Outranked{})
 	}
 }
 
@@ -108,6 +108,10 @@ func (c *Core) onCopy(from host.Source, body codec.Value) (handled bool) {
 		c.catchUp.OnAskFeed(from, m)
 	case *wire.Feed:
 		c.catchUp.OnFeed(from, m)
+	case *wire.AskRecord:
+		c.catchUp.OnAskRecord(from)
+	case *wire.Record:
+		c.catchUp.OnRecord(from, m)
 	default:
 		return false
 	}

@@ -35,17 +35,17 @@ func (n *Node) note(event string) {
 func (n *Node) kinds() []wire.Kind {
 	kinds := make([]wire.Kind, n.w.Shards)
 	for shard := range kinds {
-		kinds[shard] = n.Durable.Shard(format.Shard(shard)).Kind
+		kinds[shard] = n.Durable.Shard(format.Shard(shard)).Kind()
 	}
 	return kinds
 }
 
 func (n *Node) noteKinds(before []wire.Kind) {
 	for shard, kind := range before {
-		if s := n.Durable.Shard(format.Shard(shard)); s.Kind != kind {
-			change := "replica " + kindNames[kind] + " to " + kindNames[s.Kind]
+		if s := n.Durable.Shard(format.Shard(shard)); s.Kind() != kind {
+			change := "replica " + kindNames[kind] + " to " + kindNames[s.Kind()]
 			n.w.Counts[change]++
-			n.w.Logf("%v s%d %s, epochs %s", n, shard, strings.ToUpper(change), Describe(s.Epochs))
+			n.w.Logf("%v s%d %s, epochs %s", n, shard, strings.ToUpper(change), Describe(s.Epochs()))
 		}
 	}
 }

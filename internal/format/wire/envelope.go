@@ -13,11 +13,16 @@ const MaxPeerFrame = 64 << 20
 
 // A DiskStamp counts the rounds that a disk has saved. Disk is drawn anew
 // whenever the disk's past is in doubt, so two histories never share one.
-// It is even on a first disk that has never been in doubt, and odd on all others.
 type DiskStamp struct{ Disk, Counter uint64 }
 
+// FirstDiskID makes the id of a disk that is founded. Only these are even, so the id tells a peer which sort it is.
+func FirstDiskID(random uint64) uint64 { return max(random&^1, 2) }
+
+// LaterDiskID makes the id of a disk whose past has been in doubt.
+func LaterDiskID(random uint64) uint64 { return random | 1 }
+
 // First reports whether the disk votes on the strength of its founding alone.
-func (s DiskStamp) First() bool { return s.Disk != 0 && s.Disk%2 == 0 }
+func (s DiskStamp) First() bool { return s.Disk == FirstDiskID(s.Disk) }
 
 // Code implements codec.Value.
 func (s *DiskStamp) Code(c *codec.Coder) {
@@ -100,7 +105,7 @@ var peerBodies = codec.NewUnion(map[uint8]codec.Value{
 	30: &Prepare{}, 31: &Accept{}, 32: &Vote{}, 33: &Commit{}, 34: &AskChain{}, 35: &ChainState{},
 	36: &AskTip{}, 37: &Tip{}, 38: &Delivered{}, 39: &AskDelivered{},
 	40: &Propose{}, 41: &Accepted{}, 42: &AccountState{}, 43: &AskRank{}, 44: &Rank{},
-	50: &Changed{}, 51: &AskFeed{}, 52: &Feed{},
+	50: &Changed{}, 51: &AskFeed{}, 52: &Feed{}, 53: &Outranked{}, 54: &AskRecord{}, 55: &Record{},
 })
 
 // Code implements codec.Value.

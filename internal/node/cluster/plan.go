@@ -119,7 +119,7 @@ func (c *Cluster) planAlone(core *protocol.Core, _ time.Duration) (news placemen
 		core.Place(id, catchup.Order{Hold: true})
 		held := placement.Holding{Shard: id, Node: c.Self.Index}
 		if s := core.Shard(id); s != nil {
-			held.Epoch, held.Current = s.Last, s.Current()
+			held.Epoch, held.Current = s.Last(), s.Current()
 		}
 		if c.planner.Table[id] != held {
 			c.planner.Table[id], c.unsaved = held, true

@@ -19,7 +19,7 @@ const (
 // sources returns the nodes to share a long fetch between: one that is known to
 // hold it all, and the prompt voters, which most likely do. Each serves only about
 // a page a round, so one alone would set the pace.
-func (u *CatchUp) sources(r *replica, holder wire.NodeID) []wire.NodeID {
+func (u *CatchUp) sources(r *shard, holder wire.NodeID) []wire.NodeID {
 	if !u.h.Others(holder.Operator) {
 		return []wire.NodeID{holder}
 	}
@@ -31,7 +31,7 @@ func (u *CatchUp) sources(r *replica, holder wire.NodeID) []wire.NodeID {
 }
 
 // fetchLanes deals the lanes that are not being fetched yet to the sources. One that lacks its lane is soon dealt again.
-func (u *CatchUp) fetchLanes(r *replica, v *peerState) {
+func (u *CatchUp) fetchLanes(r *shard, v *peerState) {
 	sources := u.sources(r, v.node)
 	turn, dealt := u.h.Rand.IntN(len(sources)), 0
 	v.lanes = slices.DeleteFunc(v.lanes, func(p format.Position) bool {
@@ -50,7 +50,7 @@ func (u *CatchUp) fetchLanes(r *replica, v *peerState) {
 // A fetch gets the chains that are ahead in one page.
 type fetch struct {
 	*CatchUp
-	r     *replica
+	r     *shard
 	from  host.Source
 	page  *wire.Feed
 	ahead []*wire.Summary
@@ -59,7 +59,7 @@ type fetch struct {
 }
 
 // fetchChains finishes a page once this replica covers all its chains, or drops it if they do not come.
-func (u *CatchUp) fetchChains(r *replica, from host.Source, page *wire.Feed) {
+func (u *CatchUp) fetchChains(r *shard, from host.Source, page *wire.Feed) {
 	f := &fetch{CatchUp: u, r: r, from: from, page: page, askAt: u.h.Now, giveUp: u.h.Now + wire.DoubtAfter}
 	for i := range page.Chains {
 		if c := &page.Chains[i]; u.h.ShardOf(c.Tail.Partition) == r.Replica {
@@ -89,7 +89,7 @@ func (f *fetch) step() (again bool) {
 	if reading.page != f.page {
 		return false
 	}
-	if f.r.Erased || f.h.Silent(f.from.NodeID) || f.h.Now >= f.giveUp {
+	if f.r.Erased() || f.h.Silent(f.from.NodeID) || f.h.Now >= f.giveUp {
 		reading.page = nil
 		return false
 	}

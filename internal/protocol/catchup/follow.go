@@ -29,7 +29,7 @@ type CatchUp struct {
 	lanes    *lane.Lanes
 	chains   *chain.Chains
 	accounts *fold.Accounts
-	shards   []*replica
+	shards   []*shard
 	orders   []Order
 	windows  []windows // by operator, so that a slow one holds up no other
 	ticking  bool
@@ -38,7 +38,8 @@ type CatchUp struct {
 // windows limit the questions that are out to one operator.
 type windows struct{ pages, records host.Window }
 
-type replica struct {
+// A shard is a replica, and how its catching up stands.
+type shard struct {
 	*host.Replica
 	readers host.Tally[question] // how far each peer has read this replica's feed
 	peers   []reading            // by operator; this one's is the node that is handing over
@@ -71,12 +72,12 @@ type reading struct {
 func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chains, accounts *fold.Accounts) *CatchUp {
 	u := &CatchUp{
 		h: h, feeds: feeds, lanes: lanes, chains: chains, accounts: accounts,
-		shards: make([]*replica, h.Net.Shards), orders: make([]Order, h.Net.Shards),
+		shards: make([]*shard, h.Net.Shards), orders: make([]Order, h.Net.Shards),
 		windows: slices.Repeat([]windows{{host.Window{Host: h, Size: 64}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
 	h.AntiEntropy(u.gossip)
 	h.OnEpoch = append(h.OnEpoch, func(s *host.Replica, operator uint8) {
-		if order := &u.orders[s.ID]; !h.Others(operator) && order.Once && order.From == nil && s.Last != 0 {
+		if order := &u.orders[s.ID]; !h.Others(operator) && order.Once && order.From == nil && s.Last() != 0 {
 			order.Hold = false
 		}
 		u.release(u.of(s), operator)
@@ -89,7 +90,7 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 
 // release frees the slots of the questions that an operator's new epoch has left with no answer to come.
 // A wiped node's first claim is often outranked in every shard, and each would hold its slots until they timed out.
-func (u *CatchUp) release(r *replica, changed uint8) {
+func (u *CatchUp) release(r *shard, changed uint8) {
 	for operator := range u.h.Operators() {
 		if u.h.Others(operator) && (operator == changed || !u.h.Others(changed)) {
 			reading := &r.peers[operator]
@@ -100,9 +101,9 @@ func (u *CatchUp) release(r *replica, changed uint8) {
 	}
 }
 
-func (u *CatchUp) of(s *host.Replica) *replica {
+func (u *CatchUp) of(s *host.Replica) *shard {
 	if r := u.shards[s.ID]; r == nil || r.Replica != s {
-		u.shards[s.ID] = &replica{Replica: s, peers: make([]reading, u.h.Operators()), paces: map[format.Address]*pace{}}
+		u.shards[s.ID] = &shard{Replica: s, peers: make([]reading, u.h.Operators()), paces: map[format.Address]*pace{}}
 	}
 	return u.shards[s.ID]
 }
@@ -118,24 +119,24 @@ func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 // OnChanged reads on in a peer's feed.
 func (u *CatchUp) OnChanged(from host.Source, _ *wire.Changed) { u.ask(u.of(from.Shard), from.NodeID) }
 
-func (u *CatchUp) markKey(r *replica, operator uint8) host.Key {
+func (u *CatchUp) markKey(r *shard, operator uint8) host.Key {
 	return host.TableFeedMark.Key(r.ID).Uint(uint64(operator))
 }
 
-func (u *CatchUp) mark(r *replica, operator uint8) (mark wire.FeedMark) {
+func (u *CatchUp) mark(r *shard, operator uint8) (mark wire.FeedMark) {
 	u.h.Disk.Load(u.markKey(r, operator), &mark)
 	return mark
 }
 
-func (u *CatchUp) ask(r *replica, node wire.NodeID) {
+func (u *CatchUp) ask(r *shard, node wire.NodeID) {
 	reading := &r.peers[node.Operator]
 	u.windows[node.Operator].pages.Ask(&reading.slot, func() bool {
-		if reading.page != nil || r.Erased || r.Mine == 0 && u.h.Others(node.Operator) || !u.h.Reach(node) {
+		if reading.page != nil || r.Erased() || r.Mine() == 0 && u.h.Others(node.Operator) || !u.h.Reach(node) {
 			return false
 		}
 		m := &wire.AskFeed{After: u.mark(r, node.Operator)}
 		if r.copied && !u.h.Others(node.Operator) {
-			m.Ticket = r.Ticket
+			m.Ticket = r.Ticket()
 		}
 		u.h.SendShard(r.Replica, node, m)
 		return true
@@ -145,10 +146,6 @@ func (u *CatchUp) ask(r *replica, node wire.NodeID) {
 // OnAskFeed serves a page of this replica's feed, behind live traffic.
 func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 	s, r, q := from.Shard, u.of(from.Shard), question{from.NodeID, *m}
-	if m.After.Seq == pastTheEnd {
-		u.answerRecord(from, m)
-		return
-	}
 	if u.h.Others(from.Operator) {
 		r.readers.Add(from, q)
 	}
@@ -158,10 +155,10 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 	r.queued = append(r.queued, q)
 	u.h.Background(func() (cost int) {
 		r.queued = r.queued[1:]
-		if s.Erased || s.Last == 0 {
+		if s.Erased() || s.Last() == 0 {
 			return 0
 		}
-		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last}}
+		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}}
 		page.Through.Seq = u.feeds.Read(s, m.After, func(item feed.Item) bool {
 			if item.Account {
 				page.Accounts = append(page.Accounts, u.accounts.State(s, item.Name))
@@ -172,15 +169,15 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 		})
 		page.Last = page.Through.Seq == u.feeds.Head(s)
 		if page.Last {
-			page.Kind, page.Lanes = s.Kind, u.lanes.Beyond(s, from.Operator)
+			page.Kind, page.Lanes = s.Kind(), u.lanes.Beyond(s, from.Operator)
 			if u.h.Others(from.Operator) { // a sibling needs the plain epoch, to ask for the freeze
 				page.Through = u.feeds.End(s)
 			}
-			if s.Mine == 0 {
+			if s.Mine() == 0 {
 				page.Ticket = m.Ticket
 			}
-			if page.Ticket != 0 && page.Ticket == s.Heir {
-				page.Kind = s.HeirKind
+			if page.Ticket != 0 && page.Ticket == s.Heir() {
+				page.Kind = s.HeirKind()
 			}
 		}
 		u.h.SendShard(s, from.NodeID, page)
@@ -191,10 +188,6 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 // OnFeed merges a page, fetches the chains that are ahead in it, and then moves the mark past it.
 func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	r := u.of(from.Shard)
-	if m.After.Seq == pastTheEnd {
-		u.onRecord(r, from, m)
-		return
-	}
 	if m.After != u.mark(r, from.Operator) {
 		return
 	}
@@ -206,7 +199,7 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	u.fetchChains(r, from, m)
 }
 
-func (u *CatchUp) finishPage(r *replica, from host.Source, m *wire.Feed) {
+func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed) {
 	reading := &r.peers[from.Operator]
 	reading.page = nil
 	if m.Through != m.After {

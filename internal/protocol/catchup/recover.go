@@ -6,6 +6,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
 const askEvery = 100 * time.Millisecond
@@ -63,9 +64,9 @@ func (u *CatchUp) Wake() {
 	})
 }
 
-func (u *CatchUp) recover(r *replica, order Order) {
-	if r.claimed != r.Mine {
-		if r.Mine == 0 { // outranked: let a rival for the shard finish, or learn that it has lost
+func (u *CatchUp) recover(r *shard, order Order) {
+	if r.claimed != r.Mine() {
+		if r.Mine() == 0 { // outranked: let a rival for the shard finish, or learn that it has lost
 			r.retryAt = u.h.Now + u.h.Jitter(askEvery)
 		}
 		r.enter(0)
@@ -74,31 +75,31 @@ func (u *CatchUp) recover(r *replica, order Order) {
 		u.inherit(r, wire.NodeID{Operator: u.h.Self.Operator, Index: *order.From})
 		return
 	}
-	if r.Mine == 0 {
+	if r.Mine() == 0 {
 		if u.h.Now >= r.retryAt && (!order.Replaces || u.peersVote(r)) {
-			u.h.ClaimEpoch(r.Replica)
+			r.Claim()
 		}
 		return
 	}
-	if r.leapt < leaps {
+	if r.leapt < replica.Leaps {
 		u.climb(r)
 		return
 	}
 	if u.enough(r) {
 		r.trusted = false
-		u.h.SetKind(r.Replica, wire.Current)
+		r.CaughtUp()
 		return
 	}
 	u.askAround(r, &r.vouched, u.ask)
 }
 
 // enter forgets the answers that were for an earlier epoch.
-func (r *replica) enter(leapt int) {
-	r.claimed, r.leapt, r.vouched, r.recorded = r.Mine, leapt, host.Tally[*peerState]{}, host.Tally[*peerState]{}
+func (r *shard) enter(leapt int) {
+	r.claimed, r.leapt, r.vouched, r.recorded = r.Mine(), leapt, host.Tally[*peerState]{}, host.Tally[*peerState]{}
 }
 
 // askAround asks, now and then, the operators whose answer is missing or could be better.
-func (u *CatchUp) askAround(r *replica, answers *host.Tally[*peerState], ask func(*replica, wire.NodeID)) {
+func (u *CatchUp) askAround(r *shard, answers *host.Tally[*peerState], ask func(*shard, wire.NodeID)) {
 	if u.h.Now < r.retryAt {
 		return
 	}
@@ -112,20 +113,20 @@ func (u *CatchUp) askAround(r *replica, answers *host.Tally[*peerState], ask fun
 }
 
 // peersVote reports whether enough voting peers have just answered for a catch-up to finish.
-func (u *CatchUp) peersVote(r *replica) bool {
+func (u *CatchUp) peersVote(r *shard) bool {
 	u.h.ProbeAll(r.Replica)
-	return u.h.Answering(r.Replica) > len(r.Epochs)-u.h.Net.Majority()
+	return u.h.Answering(r.Replica) > len(r.Epochs())-u.h.Net.Majority()
 }
 
 // onLastPage notes what a peer holds, if it knew this replica's epoch when it said so.
-func (u *CatchUp) onLastPage(r *replica, from host.Source, m *wire.Feed) {
-	if r.claimed == r.Mine && (from.Epochs[u.h.Self.Operator] == r.Mine || r.Mine == 0) {
+func (u *CatchUp) onLastPage(r *shard, from host.Source, m *wire.Feed) {
+	if r.claimed == r.Mine() && (from.Epochs[u.h.Self.Operator] == r.Mine() || r.Mine() == 0) {
 		r.vouched.Add(from, &peerState{from.NodeID, m.Through.Epoch, m.Kind, m.Ticket, m.Lanes})
 	}
 }
 
 // merged returns an operator's state, if this replica holds all of it. Otherwise it fetches more.
-func (u *CatchUp) merged(r *replica, operator uint8) *peerState {
+func (u *CatchUp) merged(r *shard, operator uint8) *peerState {
 	v, counts := r.vouched.Get(r.Replica, operator)
 	if !counts {
 		return nil
@@ -141,24 +142,24 @@ func (u *CatchUp) merged(r *replica, operator uint8) *peerState {
 }
 
 // enough reports whether the replica has merged all that it may once have vouched for.
-func (u *CatchUp) enough(r *replica) bool {
+func (u *CatchUp) enough(r *shard) bool {
 	return u.heard(r, func(operator uint8) *peerState { return u.merged(r, operator) })
 }
 
 // heard reports whether the peers' states cover whatever is on a majority. Any n - majority + 1
 // of the other current replicas include one that has it. A disk that is not current
 // may be old, so those count only if all are heard and at most a minority are bad.
-func (u *CatchUp) heard(r *replica, of func(operator uint8) *peerState) bool {
+func (u *CatchUp) heard(r *shard, of func(operator uint8) *peerState) bool {
 	var heard [wire.Bad + 1]int
 	for operator := range u.h.Operators() {
 		if !u.h.Others(operator) {
-			heard[r.Kind]++
+			heard[r.Kind()]++
 		} else if v := of(operator); v != nil {
 			heard[min(v.kind, wire.Bad)]++
 		}
 	}
-	all, minority := len(r.Epochs), len(r.Epochs)-u.h.Net.Majority()
-	if r.trusted && r.Kind == wire.Unproven && heard[wire.Current]+heard[wire.Unproven] >= u.h.Net.Majority() {
+	all, minority := len(r.Epochs()), len(r.Epochs())-u.h.Net.Majority()
+	if r.trusted && r.Kind() == wire.Unproven && heard[wire.Current]+heard[wire.Unproven] >= u.h.Net.Majority() {
 		return true
 	}
 	return heard[wire.Current] > minority || heard[wire.Current]+heard[wire.Unproven]+heard[wire.Bad] == all && heard[wire.Bad] <= minority
@@ -167,24 +168,24 @@ func (u *CatchUp) heard(r *replica, of func(operator uint8) *peerState) bool {
 // inherit moves a shard from another node of this operator: copy it, show a
 // ticket, which freezes the source for good, copy the rest, and take its kind.
 // It needs no other operator, so any number of them may rebalance at once.
-func (u *CatchUp) inherit(r *replica, source wire.NodeID) {
+func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
 	switch v := u.merged(r, source.Operator); {
 	case v == nil || v.node != source:
 		if _, copying := r.vouched.Get(r.Replica, source.Operator); !copying || u.h.Now >= r.retryAt {
 			r.retryAt = u.h.Now + wire.DoubtAfter
 			u.ask(r, source)
 		}
-	case v.ticket == 0 || v.ticket != r.Ticket:
+	case v.ticket == 0 || v.ticket != r.Ticket():
 		// A ticket from before a reboot inherits less. While the source is not frozen, no ticket has been used.
-		if r.Ticket == 0 || r.HeirKind != wire.Current && v.kind == wire.Current {
-			u.h.DrawTicket(r.Replica)
+		if r.Ticket() == 0 || r.HeirKind() != wire.Current && v.kind == wire.Current {
+			r.DrawTicket()
 		}
 		r.copied, r.vouched = true, host.Tally[*peerState]{}
 		u.ask(r, source)
 	default:
 		// A source with nothing to leave may have a healthy heir elsewhere, which a claim would outrank.
-		u.h.Inherit(r.Replica, v.epoch, v.kind)
-		if r.Mine == 0 && u.orders[r.ID].Once {
+		r.Inherit(v.epoch, v.kind)
+		if r.Mine() == 0 && u.orders[r.ID].Once {
 			u.orders[r.ID].Hold = false
 		}
 		u.orders[r.ID].From, r.retryAt, r.copied, r.vouched = nil, 0, false, host.Tally[*peerState]{}
@@ -197,7 +198,7 @@ func (u *CatchUp) inherit(r *replica, source wire.NodeID) {
 func (u *CatchUp) TrustDisk() {
 	u.h.Trusted = true
 	for s := range u.h.Shards {
-		u.of(s).trusted = s.Kind == wire.Unproven
+		u.of(s).trusted = s.Kind() == wire.Unproven
 	}
 }
 

@@ -32,7 +32,7 @@ func (cs *Chains) OnAccept(from host.Source, m *wire.Accept) {
 		return
 	}
 	vote := &wire.Vote{Ballot: m.Ballot, Claim: c.Claim}
-	cs.h.Attest(&vote.Attestation, c.shard.Epochs, vote.Statement(cs.h.Net))
+	cs.h.Attest(&vote.Attestation, c.shard.Epochs(), vote.Statement(cs.h.Net))
 	cs.h.SendShard(c.shard, from.NodeID, vote)
 }
 
@@ -62,7 +62,7 @@ func (cs *Chains) MergeSummary(s *host.Replica, theirs *wire.Summary) {
 // Want fetches a peer's state of a chain, unless this replica Covers it. If the
 // peer fails first, the caller must ask again.
 func (cs *Chains) Want(s *host.Replica, from wire.NodeID, theirs *wire.Summary) {
-	if s.Erased || cs.Covers(theirs) {
+	if s.Erased() || cs.Covers(theirs) {
 		return
 	}
 	c := cs.get(s, theirs.Tail.Partition)
@@ -82,7 +82,7 @@ func (c *chain) ask() *wire.AskChain {
 // OnAskChain serves a page of a chain, behind live traffic.
 func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
 	cs.h.Serve(func() int {
-		if from.Shard.Erased {
+		if from.Shard.Erased() {
 			return 0
 		}
 		c := cs.get(from.Shard, m.Partition)

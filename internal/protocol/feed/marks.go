@@ -25,18 +25,18 @@ func livesKey(s *host.Replica) host.Key { return host.TableFeedHead.Key(s.ID).Ui
 // enter must come before the feed grows or is read, in case the epoch has changed.
 func (f *Feeds) enter(s *host.Replica, fd *feed) {
 	if last := len(fd.lives) - 1; last >= 0 {
-		if fd.lives[last].Epoch == s.Last {
+		if fd.lives[last].Epoch == s.Last() {
 			return
 		}
 		fd.lives[last].Seq = uint64(fd.head)
 	}
-	fd.lives = append(fd.lives[max(0, len(fd.lives)+1-maxLives):], wire.FeedMark{Epoch: s.Last})
+	fd.lives = append(fd.lives[max(0, len(fd.lives)+1-maxLives):], wire.FeedMark{Epoch: s.Last()})
 	f.h.Disk.Save(livesKey(s), &fd.lives)
 }
 
 // End returns the mark of another operator that has read the whole feed.
 func (f *Feeds) End(s *host.Replica) wire.FeedMark {
-	return wire.FeedMark{Epoch: s.Last | atEnd, Seq: f.Head(s)}
+	return wire.FeedMark{Epoch: s.Last() | atEnd, Seq: f.Head(s)}
 }
 
 // place returns where the holder of a mark reads on.

@@ -89,7 +89,7 @@ func (as *Accounts) get(s *host.Replica, id format.Hash, descriptor *format.Acco
 	a := as.loaded[id]
 	if a == nil {
 		a = &account{Accounts: as, id: id, shard: s}
-		if s.Erased || !as.h.Disk.Load(a.key(), &a.state) && descriptor == nil {
+		if s.Erased() || !as.h.Disk.Load(a.key(), &a.state) && descriptor == nil {
 			return nil
 		}
 		if a.Cut == nil {
@@ -214,6 +214,6 @@ func (as *Accounts) OnPropose(from host.Source, m *wire.Propose) {
 		return
 	}
 	reply := &wire.Accepted{ID: a.id, Statement: m.Cut.Root(as.h.Net, &a.Account).Statement(as.h.Net)}
-	as.h.Attest(&reply.Attestation, a.shard.Epochs, reply.Statement)
+	as.h.Attest(&reply.Attestation, a.shard.Epochs(), reply.Statement)
 	as.h.SendShard(a.shard, from.NodeID, reply)
 }

@@ -33,8 +33,8 @@ func (h *Host) noteVoter(from wire.NodeID, e *wire.Envelope) {
 			continue
 		}
 		if s := h.Shard(id); s != nil && voted.Has(id) && e.Stamp.First() {
-			h.LearnEpoch(s, from.Operator, format.FirstEpoch+1)
-			h.SendShard(s, from, &wire.Changed{}) // its epochs tell a false disk that it is outranked
+			s.LearnEpoch(from.Operator, format.FirstEpoch+1)
+			h.SendShard(s, from, &wire.Outranked{}) // which only a false disk is
 		}
 		voted.Add(id)
 	}

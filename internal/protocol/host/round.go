@@ -63,7 +63,7 @@ type round struct {
 	unready      wire.ShardSet
 	unreadyKnown bool
 
-	unsaved, saving *bool // shared by the replicas that took an epoch in this round, and in the one being synced
+	afterSync, afterClosed []func() // wait for this round, and for the one being synced
 }
 
 func (h *Host) post(o *outbox, to wire.NodeID, m wire.Message) {
@@ -97,8 +97,8 @@ func (h *Host) SendUnsynced(to wire.NodeID, body codec.Value) {
 // SendShard queues a message about a shard. A replica with no epoch of its own speaks
 // only within its operator: others would take it for the one that has the epoch.
 func (h *Host) SendShard(s *Replica, to wire.NodeID, body codec.Value) {
-	if !s.Erased && (s.Mine != 0 || to.Operator == h.Self.Operator) {
-		h.post(&h.round.later, to, wire.Message{Shard: s.ID, Epochs: s.Epochs, Body: body})
+	if !s.Erased() && (s.Mine() != 0 || to.Operator == h.Self.Operator) {
+		h.post(&h.round.later, to, wire.Message{Shard: s.ID, Epochs: s.Epochs(), Body: body})
 	}
 }
 
@@ -159,7 +159,7 @@ func (h *Host) Urgent() Mail { return h.round.now.take() }
 // Pending reports whether a Close would do anything.
 func (h *Host) Pending() bool {
 	r := &h.round
-	return h.Disk.wrote || len(r.later.Peers)+len(r.later.Answers)+len(r.own)+len(h.jobs) > 0
+	return h.Disk.wrote || len(r.later.Peers)+len(r.later.Answers)+len(r.own)+len(r.afterSync)+len(h.jobs) > 0
 }
 
 // Close ends the round. It must not be called again before Synced.
@@ -180,15 +180,19 @@ func (h *Host) Close() Round {
 		h.address(letter)
 	}
 	r.closed, r.own, h.closed = r.own, nil, h.Now
-	r.saving, r.unsaved = r.unsaved, nil
+	r.afterClosed, r.afterSync = r.afterSync, nil
 	return Round{wrote, h.record.Stamp, r.later.take()}
 }
 
+// AfterSync calls then once all that has been written so far is durable.
+func (h *Host) AfterSync(then func()) { h.round.afterSync = append(h.round.afterSync, then) }
+
 // Synced takes the messages that the node sent itself in the round that is now durable.
 func (h *Host) Synced() []wire.Message {
-	if h.round.saving != nil {
-		*h.round.saving = false
+	for _, then := range h.round.afterClosed {
+		then()
 	}
+	h.round.afterClosed = nil
 	closed := h.round.closed
 	h.round.closed = nil
 	return closed

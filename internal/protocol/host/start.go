@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
 // A diskRecord says whose disk this is, and how many rounds it has saved.
@@ -32,12 +33,10 @@ func (h *Host) Found(shards []format.Shard) error {
 		return errors.New("this disk is already in use")
 	}
 	h.record = diskRecord{Version: format.Version, Network: h.Net.ID, Node: h.Self}
-	h.Distrust(wire.Current)
-	h.record.Stamp.Disk++ // even, as a first disk's id is
+	h.record.Stamp.Disk = wire.FirstDiskID(h.Rand.Uint64())
+	h.Disk.wrote = true
 	for _, id := range shards {
-		s := h.AddShard(id)
-		s.Mine, s.Last = format.FirstEpoch, format.FirstEpoch
-		h.SetKind(s, wire.Current)
+		h.AddShard(id).Found()
 	}
 	return nil
 }
@@ -68,7 +67,7 @@ func (h *Host) Start(witness *wire.DiskStamp) (wire.Kind, error) {
 	case witness.Disk == h.boot.Disk && witness.Counter <= h.boot.Counter:
 		return wire.Current, nil
 	case witness.Disk == h.record.Previous:
-		// The last start marked its shards, and died before it told the witness or anyone else.
+		// The last start distrusted its shards, and died before it told the witness or anyone else.
 		return wire.Current, nil
 	}
 	h.Distrust(verdict)
@@ -81,33 +80,28 @@ func (h *Host) Start(witness *wire.DiskStamp) (wire.Kind, error) {
 
 func (h *Host) loadShards() {
 	h.Disk.Scan(tableShard.Key(0), (tableShard + 1).Key(0), func(key, value []byte) bool {
-		s := &Replica{ID: format.Shard(key[1])<<8 | format.Shard(key[2])}
+		s := replica.Blank(h.holder(), format.Shard(key[1])<<8|format.Shard(key[2]))
 		MustDecode(value, s)
 		h.shards[s.ID] = s
-		if s.Erased {
+		if s.Erased() {
 			h.eraseFrom(s, firstShardTable.Key(s.ID))
 		}
 		return true
 	})
 }
 
-// Distrust lowers every replica to kind, and gives the disk a new id. The marks
+// Distrust lowers every replica to kind, and gives the disk a new id. The kinds
 // and the id are saved in one round, so a second restart cannot launder the disk.
 func (h *Host) Distrust(kind wire.Kind) {
 	for s := range h.Shards {
-		if s.Current() && s.claimedSinceStart && !h.Trusted {
-			continue // it has caught up since the start
-		}
-		s.HeirKind = max(s.HeirKind, kind)
-		h.SetKind(s, max(s.Kind, kind))
-		if s.Mine != 0 {
-			h.ClaimEpoch(s) // so that nothing it says now is taken for its past life's word
+		if !s.CaughtUpSinceStart() || h.Trusted {
+			s.Distrust(kind)
 		}
 	}
 	if kind == wire.Bad {
 		h.boot = wire.DiskStamp{}
 	}
 	h.record.Previous = h.record.Stamp.Disk
-	h.record.Stamp.Disk = h.Rand.Uint64() | 1
+	h.record.Stamp.Disk = wire.LaterDiskID(h.Rand.Uint64())
 	h.Disk.wrote = true
 }

@@ -31,7 +31,7 @@ func (t *Tally[T]) Add(from Source, value T) {
 
 // Get returns an operator's reply, if it has one that counts.
 func (t *Tally[T]) Get(s *Replica, operator uint8) (value T, counts bool) {
-	if t.replies == nil || t.replies[operator].epoch < s.Epochs[operator] {
+	if t.replies == nil || t.replies[operator].epoch < s.Epochs()[operator] {
 		return value, false
 	}
 	return t.replies[operator].value, true
@@ -57,7 +57,7 @@ func (t *Tally[T]) Replies(s *Replica) (values []T) {
 
 // Quorum returns the replies that count if they are a majority's, and otherwise nil.
 func (t *Tally[T]) Quorum(s *Replica) []T {
-	if values := t.Replies(s); len(values) > len(s.Epochs)/2 {
+	if values := t.Replies(s); len(values) > len(s.Epochs())/2 {
 		return values
 	}
 	return nil

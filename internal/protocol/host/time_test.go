@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
 func TestOnlyHeavyRepairOfACurrentReplicaIsLagging(t *testing.T) {
@@ -20,10 +21,13 @@ func TestOnlyHeavyRepairOfACurrentReplicaIsLagging(t *testing.T) {
 		"a new disk's":   {wire.Bad, 1000, false},
 		"nothing missed": {wire.Current, 0, false},
 	} {
-		h := new(Host)
+		h, s := new(Host), replica.New(&replica.Node{Save: func(*Replica) {}}, 0, 1)
+		if c.kind == wire.Current {
+			s.Found()
+		}
 		for range 100 {
 			h.Advance(h.Now + 10*time.Millisecond)
-			h.Repaired(&Replica{Kind: c.kind, Mine: 1}, c.entries)
+			h.Repaired(s, c.entries)
 		}
 		if h.Lagging() != c.lags {
 			t.Errorf("%s: lagging is %v", name, h.Lagging())

@@ -116,7 +116,7 @@ func (l *Lanes) appendAdmitted() {
 			continue
 		}
 		route = l.route(route[:0], g.shard)
-		own := l.of(g.shard).lane(format.Lane{Operator: l.h.Self.Operator, Epoch: g.shard.Mine})
+		own := l.of(g.shard).lane(format.Lane{Operator: l.h.Self.Operator, Epoch: g.shard.Mine()})
 		for len(g.notes) > 0 {
 			count, bytes := runLength(g.notes)
 			l.grow(own, own.length+1)

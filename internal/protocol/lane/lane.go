@@ -79,7 +79,7 @@ func (l *Lanes) of(s *host.Replica) *shardLanes {
 		return sl
 	}
 	sl := &shardLanes{Replica: s}
-	if !s.Erased {
+	if !s.Erased() {
 		l.h.Disk.ScanAll(host.TableLane.Key(s.ID), func(_, value []byte) {
 			var p format.Position
 			host.MustDecode(value, &p)
@@ -172,7 +172,7 @@ func (l *Lanes) Flush() {
 	}
 	for _, ln := range l.dirty {
 		ln.dirty = false
-		if !ln.shard.Erased {
+		if !ln.shard.Erased() {
 			end := ln.end()
 			l.h.Disk.Save(host.TableLane.Key(ln.shard.ID).Lane(ln.name), &end)
 		}

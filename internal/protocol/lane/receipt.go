@@ -38,7 +38,7 @@ func (b *batch) full() bool {
 func (b *batch) counts(operator uint8) bool {
 	m := b.held[operator]
 	for i, s := range b.shards {
-		if m == nil || m.Epochs[i][operator] < s.Epochs[operator] {
+		if m == nil || m.Epochs[i][operator] < s.Epochs()[operator] {
 			return false
 		}
 	}
@@ -87,10 +87,10 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 	for i := range m.Runs {
 		r := &m.Runs[i]
 		s := l.h.ShardOf(r.Mailbox())
-		if !s.Current() || r.Lane.Operator != from.Operator || r.Lane.Epoch < s.Epochs[from.Operator] {
+		if !s.Current() || r.Lane.Operator != from.Operator || r.Lane.Epoch < s.Epochs()[from.Operator] {
 			continue
 		}
-		l.h.LearnEpoch(s, from.Operator, r.Lane.Epoch)
+		s.LearnEpoch(from.Operator, r.Lane.Epoch)
 		c.shards[i], c.ends[i] = s, r.Position
 		switch ln := l.of(s).lane(r.Lane); {
 		case r.Seq <= ln.length || l.Space == Critical:
@@ -117,7 +117,7 @@ func (l *Lanes) confirm(c confirmation) bool {
 	}
 	m := &wire.Held{ID: c.id, Root: c.root, Epochs: make([]format.Epochs, len(c.shards))}
 	for i, s := range c.shards {
-		m.Epochs[i] = s.Epochs
+		m.Epochs[i] = s.Epochs()
 	}
 	l.h.Attest(&m.Attestation, nil, format.HeldStatement(l.h.Net, c.root))
 	l.h.SendNode(c.from, m)
@@ -132,10 +132,10 @@ func (l *Lanes) OnHeld(from wire.NodeID, m *wire.Held) {
 	}
 	b.held[from.Operator] = m
 	for i, s := range b.shards {
-		if s.Erased {
+		if s.Erased() {
 			return
 		}
-		l.h.LearnEpochs(s, from.Operator, m.Epochs[i])
+		s.LearnEpochs(from.Operator, m.Epochs[i])
 	}
 	var proof format.Proof
 	for operator := range l.h.Operators() {

@@ -61,7 +61,7 @@ func (l *Lanes) Want(s *host.Replica, from wire.NodeID, positions ...format.Posi
 
 // appendDelay is how long an Append of a lane may still be on its way to a replica.
 func (l *Lanes) appendDelay(s *host.Replica, name format.Lane) time.Duration {
-	if !s.Current() || name.Operator >= l.h.Operators() || name.Epoch != s.Epochs[name.Operator] {
+	if !s.Current() || name.Operator >= l.h.Operators() || name.Epoch != s.Epochs()[name.Operator] {
 		return 0
 	}
 	return l.h.Delay(l.h.Home(name.Operator, s.ID))
@@ -81,7 +81,7 @@ func (l *Lanes) pull(ln *lane) {
 func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 	l.h.Serve(func() (cost int) {
 		s := from.Shard
-		if s.Erased {
+		if s.Erased() {
 			return 0
 		}
 		page, sl := &wire.Runs{After: m.After}, l.of(s)

@@ -218,7 +218,7 @@ func (o *Outputs) after(p *pending, d time.Duration, then func()) {
 	o.h.After(d, func() {
 		switch {
 		case o.pending[p.source] != p || p.due != due:
-		case p.shard.Erased:
+		case p.shard.Erased():
 			o.forget(p)
 		case !p.shard.Current():
 			o.standBy(p)
@@ -350,7 +350,7 @@ func (o *Outputs) settle(ticket uint64) {
 
 // strike removes the delivered outputs, and returns the rest.
 func (o *Outputs) strike(p *pending, delivered func(format.Note) bool) []format.Note {
-	if p.shard.Erased {
+	if p.shard.Erased() {
 		o.forget(p)
 		return nil
 	}
@@ -366,7 +366,7 @@ func (o *Outputs) strike(p *pending, delivered func(format.Note) bool) []format.
 }
 
 func (o *Outputs) finish(p *pending) {
-	if !p.shard.Erased {
+	if !p.shard.Erased() {
 		o.Drop(p.partition, p.number)
 	}
 	o.forget(p)

@@ -57,8 +57,8 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 		if m := p.moving[id]; m != nil && p.over(members, id, s, m) {
 			delete(p.moving, id)
 		}
-		if s != nil && s.Mine != 0 && s.Saved() && p.moving[id] == nil && p.speaksFor(id, s) {
-			news = append(news, p.Table.Merge(Holdings{{id, s.Mine, p.Self, s.Current()}})...)
+		if s != nil && s.Mine() != 0 && s.Saved() && p.moving[id] == nil && p.speaksFor(id, s) {
+			news = append(news, p.Table.Merge(Holdings{{id, s.Mine(), p.Self, s.Current()}})...)
 		}
 		if held := p.Table[id]; s != nil {
 			replicas.Outrank(id, held.Epoch) // even by this node's own claim, if that went with a lost disk
@@ -94,15 +94,15 @@ func (p *Planner) over(members map[uint32]Member, id format.Shard, s *host.Repli
 		return true
 	}
 	// A source that is catching up has nothing to leave, and each ticket would freeze it again.
-	return !promised(s) && (p.wanted[id] != p.Self || !p.Table[id].Current || s != nil && s.Mine != 0)
+	return !promised(s) && (p.wanted[id] != p.Self || !p.Table[id].Current || s != nil && s.Mine() != 0)
 }
 
 // promised reports whether a source may have frozen for this replica, which alone can then go on without peers.
-func promised(s *host.Replica) bool { return s != nil && s.Ticket != 0 }
+func promised(s *host.Replica) bool { return s != nil && s.Ticket() != 0 }
 
 // speaksFor reports whether a replica's epoch is news, and not just the claim of a leftover that was restarted.
 func (p *Planner) speaksFor(id format.Shard, s *host.Replica) bool {
-	return s.Current() || p.holds(id) || p.wanted[id] == p.Self || s.Inherited != 0 && s.Inherited >= p.Table[id].Epoch
+	return s.Current() || p.holds(id) || p.wanted[id] == p.Self || s.Inherited() != 0 && s.Inherited() >= p.Table[id].Epoch
 }
 
 func (p *Planner) holds(id format.Shard) bool {
@@ -175,14 +175,14 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 
 // awaitsRival reports whether an epoch that the table has yet to hear of has just outranked this node.
 func (p *Planner) awaitsRival(now time.Duration, id format.Shard, s *host.Replica) bool {
-	if s == nil || s.Mine != 0 || s.Epochs[p.Operator] <= p.Table[id].Epoch {
+	if s == nil || s.Mine() != 0 || s.Epochs()[p.Operator] <= p.Table[id].Epoch {
 		delete(p.outranked, id)
 		return false
 	}
 	if _, known := p.outranked[id]; !known {
 		p.outranked[id] = now
 	}
-	if s.Heir != 0 { // to claim the shard back is to give up the replica, so the heir gets a holder's grace
+	if s.Heir() != 0 { // to claim the shard back is to give up the replica, so the heir gets a holder's grace
 		return now-p.outranked[id] < max(p.Grace, rivalHeard)
 	}
 	return now-p.outranked[id] < rivalHeard

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
 const testShards = 64
@@ -28,13 +30,17 @@ func (b *bench) Place(id format.Shard, o catchup.Order) { b.orders[id] = o }
 func (b *bench) Erase(id format.Shard)                  { b.shards[id] = nil }
 
 func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
-	if s := b.shards[id]; epoch > s.Epochs[0] {
-		s.Epochs[0], s.Mine, s.Kind = epoch, 0, wire.Bad
-	}
+	b.shards[id].LearnEpoch(0, epoch)
 }
 
 func (b *bench) becomeCurrent(id format.Shard, epoch format.Epoch) {
-	b.shards[id] = &host.Replica{ID: id, Kind: wire.Current, Mine: epoch, Epochs: format.Epochs{epoch}}
+	s := replica.New(&replica.Node{
+		Rand: rand.New(rand.NewPCG(1, 1)), Save: func(*host.Replica) {},
+		AfterSync: func(then func()) { then() }, OnEpoch: func(*host.Replica, uint8) {},
+	}, id, 1)
+	s.LearnEpoch(0, epoch)
+	s.Inherit(epoch-1, wire.Current)
+	b.shards[id] = s
 }
 
 // newBench returns node self of an operator that was founded with some nodes, all alive.

@@ -93,7 +93,7 @@ func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, mailbox format.Addre
 }
 
 // session names one numbering of the arrivals. A shard that moves away and back gets another.
-func (f *fetch) session() uint64 { return f.h.Session + uint64(f.shard.Mine) }
+func (f *fetch) session() uint64 { return f.h.Session + uint64(f.shard.Mine()) }
 
 // survey begins a pass. Most first fetches are a wallet's poll, which finds nothing.
 func (f *fetch) survey() {

@@ -157,7 +157,7 @@ func (z *fuzzer) lie() {
 		return
 	}
 	if s := p.To.Replica(m.Shard); s != nil && len(m.Epochs) > 0 { // or most would be dropped as old
-		m.Epochs = slices.Clone(s.Epochs)
+		m.Epochs = slices.Clone(s.Epochs())
 	}
 	z.spoil(m.Body)
 	z.deliver(p.From, p.To, &wire.Envelope{Messages: []wire.Message{m}})

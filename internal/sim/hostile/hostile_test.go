@@ -49,7 +49,7 @@ func TestAskingPastTheEndOfAChainDamagesNothing(t *testing.T) {
 	ask := wire.AskChain{OfChain: wire.OfChain{Partition: w.Address}, Committed: math.MaxUint64}
 	pages := s.Hold(sim.Is[*wire.ChainState], sim.From(n))
 	for _, body := range []codec.Value{&ask, &wire.Prepare{AskChain: ask, Term: format.Term{Counter: 9, Operator: 1}}} {
-		n.Core.Receive(s.N[1].ID, &wire.Envelope{Messages: []wire.Message{{Epochs: n.Replica(0).Epochs, Body: body}}})
+		n.Core.Receive(s.N[1].ID, &wire.Envelope{Messages: []wire.Message{{Epochs: n.Replica(0).Epochs(), Body: body}}})
 	}
 	s.Until("both are answered", func() bool { return len(pages.Held) >= 2 })
 }

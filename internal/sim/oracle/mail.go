@@ -65,7 +65,7 @@ func (r *Replica) checkRuns(runs []format.Run) {
 	for i := range runs {
 		run := &runs[i]
 		// An Append may be repeated after its replica is gone.
-		if shard := r.o.net.ShardOf(run.Mailbox()); r.shards[shard].held() && r.shards[shard].Last == run.Lane.Epoch {
+		if shard := r.o.net.ShardOf(run.Mailbox()); r.shards[shard].held() && r.shards[shard].Last() == run.Lane.Epoch {
 			r.checkNotes(run)
 			r.durable(r.Length(shard, run.Lane) >= run.Seq, "a lane entry")
 		}

@@ -74,7 +74,7 @@ func New(net *format.Network) *Oracle {
 // the operator is catching up or moving the shard, or has lost the disk.
 func (o *Oracle) Voter(operator uint8, shard format.Shard) *Replica {
 	for _, r := range o.replicas[operator] {
-		if s := &r.shards[shard]; s.Current() && !s.rolledBack && s.Mine == o.voted[operator][shard] {
+		if s := &r.shards[shard]; s.Current() && !s.rolledBack && s.Mine() == o.voted[operator][shard] {
 			return r
 		}
 	}

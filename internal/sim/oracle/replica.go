@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/fold"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
+	"noterelay.example/noterelay/internal/protocol/replica"
 	"noterelay.example/noterelay/internal/sim/disk"
 )
 
@@ -33,7 +34,7 @@ type Replica struct {
 }
 
 type shardRecord struct {
-	host.Replica
+	*host.Replica
 	rolledBack bool // the record is from a restored disk, so its kind means nothing
 
 	lostBefore format.Epoch // the highest claim that had gone with a disk when its catch-up began
@@ -52,13 +53,13 @@ func (o *Oracle) Watch(id wire.NodeID, image *disk.Image) *Replica {
 func (r *Replica) Replaced() {
 	for i := range r.shards {
 		lost := &r.o.lost[r.id.Operator][i]
-		*lost = max(*lost, r.shards[i].Last)
+		*lost = max(*lost, r.shards[i].Last())
 	}
 	r.shards, r.copies = make([]shardRecord, r.o.net.Shards), map[format.NoteID]int{}
 	for i := range r.shards {
 		s := &r.shards[i]
-		s.Kind, s.rolledBack = wire.Bad, true
-		r.disk.Load(host.Table(tableShard).Key(format.Shard(i)), &s.Replica)
+		s.Replica, s.rolledBack = replica.Blank(nil, format.Shard(i)), true
+		r.disk.Load(host.Table(tableShard).Key(format.Shard(i)), s.Replica)
 		r.disk.ScanAll(host.TableRun.Key(format.Shard(i)), func(_, value []byte) { r.count(value, 1) })
 		r.disk.ScanAll(host.TableKept.Key(format.Shard(i)), func(key, value []byte) { r.count(keptRun(key, value), 1) })
 	}
@@ -137,17 +138,17 @@ func without(runs, others []format.Run) []format.Run {
 func (r *Replica) setShard(shard format.Shard, value []byte) bool {
 	s := &r.shards[shard]
 	old := s.Replica
-	s.Replica = (host.Replica{Kind: wire.Bad})
+	s.Replica = replica.Blank(nil, shard)
 	if value != nil {
-		host.MustDecode(value, &s.Replica)
+		host.MustDecode(value, s.Replica)
 	}
 	claimed := &r.o.claimed[r.id.Operator][shard]
-	*claimed = max(*claimed, s.Mine)
-	r.checkRank(shard, &old)
-	reborn := s.Current() && (s.rolledBack || !old.Current() || old.Mine != s.Mine)
+	*claimed = max(*claimed, s.Mine())
+	r.checkRank(shard, old)
+	reborn := s.Current() && (s.rolledBack || !old.Current() || old.Mine() != s.Mine())
 	s.rolledBack = false
 	if reborn {
-		r.o.voted[r.id.Operator][shard] = max(r.o.voted[r.id.Operator][shard], s.Mine)
+		r.o.voted[r.id.Operator][shard] = max(r.o.voted[r.id.Operator][shard], s.Mine())
 	}
 	return reborn
 }
@@ -155,14 +156,14 @@ func (r *Replica) setShard(shard format.Shard, value []byte) bool {
 // checkRank fails a catch-up that a late message from an earlier, lost disk could undo.
 func (r *Replica) checkRank(shard format.Shard, old *host.Replica) {
 	switch s := &r.shards[shard]; {
-	case old.Mine == 0 || old.Current() || s.rolledBack:
+	case old.Mine() == 0 || old.Current() || s.rolledBack:
 		s.lostBefore = r.o.lost[r.id.Operator][shard]
-	case s.Current() && s.Mine != s.Inherited+1 && s.Mine < s.lostBefore: // an heir has not caught up
-		Fail("outranked by a lost disk", "node %v caught up in shard %d in epoch %d, below %d", r.id, shard, s.Mine, s.lostBefore)
+	case s.Current() && s.Mine() != s.Inherited()+1 && s.Mine() < s.lostBefore: // an heir has not caught up
+		Fail("outranked by a lost disk", "node %v caught up in shard %d in epoch %d, below %d", r.id, shard, s.Mine(), s.lostBefore)
 	}
 }
 
-func (s *shardRecord) held() bool { return s.Epochs != nil && !s.Erased }
+func (s *shardRecord) held() bool { return s.Epochs() != nil && !s.Erased() }
 
 func (r *Replica) holdsShard(name [32]byte) bool { return r.shards[r.o.net.ShardOf(name)].held() }
 
@@ -177,7 +178,7 @@ func (r *Replica) Believed() {
 }
 
 // Shard returns the durable record of a shard. One that is not here is bad.
-func (r *Replica) Shard(id format.Shard) host.Replica { return r.shards[id].Replica }
+func (r *Replica) Shard(id format.Shard) *host.Replica { return r.shards[id].Replica }
 
 // Holds reports whether the note's body is here.
 func (r *Replica) Holds(id format.NoteID) bool { return r.copies[id] > 0 }

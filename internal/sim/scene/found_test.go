@@ -15,7 +15,7 @@ import (
 func handOver(s *scene.Scene, from, to *sim.Node) {
 	from.Place(0, catchup.Order{})
 	to.Place(0, catchup.Order{Hold: true, From: &from.ID.Index})
-	s.Until("the move", func() bool { return to.Durable.Shard(0).Kind == wire.Current })
+	s.Until("the move", func() bool { return to.Durable.Shard(0).Kind() == wire.Current })
 }
 
 func TestHeirOfAReplacedNodeDoesNotOutrankTheReplacement(t *testing.T) {

@@ -101,7 +101,7 @@ func (r *run) unplaced() error {
 	for _, o := range r.operators {
 		for _, p := range o.shards {
 			for _, n := range o.nodes {
-				if s := n.Durable.Shard(p.shard); (n == p.home) != s.Current() || n != p.home && s.Epochs != nil {
+				if s := n.Durable.Shard(p.shard); (n == p.home) != s.Current() || n != p.home && s.Epochs() != nil {
 					return fmt.Errorf("shard %d belongs on %v, and %v has it as %s", p.shard, p.home, n, sim.Describe(s))
 				}
 			}

@@ -63,9 +63,9 @@ func (o *operator) settled() bool {
 			return true
 		}
 		// A sibling's claim counts as a loss until a catch-up has outranked it.
-		return p.home.Durable.Shard(p.shard).Mine < o.Oracle.Claimed(o.id, p.shard) ||
+		return p.home.Durable.Shard(p.shard).Mine() < o.Oracle.Claimed(o.id, p.shard) ||
 			slices.ContainsFunc(o.nodes, func(n *sim.Node) bool {
-				return n != p.home && (n.Durable.Shard(p.shard).Epochs != nil || n.Replica(p.shard) != nil || n.Stuck())
+				return n != p.home && (n.Durable.Shard(p.shard).Epochs() != nil || n.Replica(p.shard) != nil || n.Stuck())
 			})
 	})
 }
@@ -162,7 +162,7 @@ func (o *operator) dismiss(p *spot) {
 // tend finishes moves, spreads the news of them, and erases what they leave behind.
 func (o *operator) tend() {
 	for _, p := range o.shards {
-		if p.source != nil && (o.voting(p) || p.source.Durable.Shard(p.shard).Last == 0 || p.source.Durable.Shard(p.shard).Erased) {
+		if p.source != nil && (o.voting(p) || p.source.Durable.Shard(p.shard).Last() == 0 || p.source.Durable.Shard(p.shard).Erased()) {
 			o.Counts["move ended"]++
 			p.source = nil
 			p.home.Place(p.shard, catchup.Order{Hold: true})
@@ -171,7 +171,7 @@ func (o *operator) tend() {
 			p.home.Place(p.shard, catchup.Order{Hold: true})
 			pick(o.Rand, o.All()...).SetHome(p.shard, p.announced.ID) // operators go on exchanging placements
 		}
-		if p.announced != p.home && (p.source == nil || p.source.Durable.Shard(p.shard).Mine == 0) {
+		if p.announced != p.home && (p.source == nil || p.source.Durable.Shard(p.shard).Mine() == 0) {
 			o.announce(p)
 		}
 		if n := pick(o.Rand, o.nodes...); n != p.zombie && n.Replica(p.shard) != nil {
@@ -183,8 +183,8 @@ func (o *operator) tend() {
 // gossip tells a node of its siblings' epochs, and has it erase a replica that is no longer needed.
 func (o *operator) gossip(p *spot, n *sim.Node) {
 	for _, sibling := range o.nodes {
-		if s := sibling.Durable.Shard(p.shard); sibling != n && s.Mine != 0 {
-			n.Outrank(p.shard, s.Mine)
+		if s := sibling.Durable.Shard(p.shard); sibling != n && s.Mine() != 0 {
+			n.Outrank(p.shard, s.Mine())
 		}
 	}
 	if n != p.home && p.source == nil && o.voting(p) {

@@ -31,7 +31,7 @@ func TestAnUnprovenDiskWaitsForThreeCurrentPeers(t *testing.T) {
 	n[2].Start()
 	s.Heal()
 	s.neverVotes(n[2])
-	s.want(n[2].Replica(0).Kind == wire.Unproven, "the disk is unproven")
+	s.want(n[2].Replica(0).Kind() == wire.Unproven, "the disk is unproven")
 
 	n[1].Start()
 	s.untilVoting(n[2])
@@ -103,7 +103,7 @@ func TestAPeerThatSawALaterCounterMarksTheDiskBad(t *testing.T) {
 	n[2].RollBack(old)
 	n[2].PowerCut()
 	n[2].Start()
-	s.Until("the disk is bad", func() bool { return n[2].Durable.Shard(0).Kind == wire.Bad })
+	s.Until("the disk is bad", func() bool { return n[2].Durable.Shard(0).Kind() == wire.Bad })
 }
 
 func TestASecondRestartDoesNotLaunderADisk(t *testing.T) {

@@ -44,7 +44,7 @@ func TestAnHeirIsNotTakenForASecondFirstDisk(t *testing.T) {
 	s.untilVoting(spare[0])
 	each(start, n[1], n[2]) // too few to catch up from
 	s.waiting(spare[0], owner, old, s.Save(spare[0], owner.Address))
-	s.want(spare[0].Replica(0).Mine == format.FirstEpoch+1, "the heir has kept its epoch")
+	s.want(spare[0].Replica(0).Mine() == format.FirstEpoch+1, "the heir has kept its epoch")
 }
 
 // To the other two, this is three lost disks, and any of those may have voted.

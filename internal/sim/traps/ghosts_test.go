@@ -10,6 +10,9 @@ import (
 	"noterelay.example/noterelay/internal/sim"
 )
 
+// claims matches the messages in which a replica that is catching up tells of its epoch.
+func claims(p sim.Packet) bool { return sim.Is[*wire.AskRecord](p) || sim.Is[*wire.AskFeed](p) }
+
 func TestALateClaimFromALostDiskOutranksNobody(t *testing.T) {
 	for heard := range 3 {
 		t.Run(fmt.Sprint("after ", heard, " epochs that were heard"), func(t *testing.T) {
@@ -17,7 +20,7 @@ func TestALateClaimFromALostDiskOutranksNobody(t *testing.T) {
 			owner := s.Writer()
 			note := s.Save(n[0], owner.Address)
 			epochs := map[format.Epoch]bool{}
-			late := s.Hold(sim.From(n[0]), sim.Is[*wire.AskFeed], func(p sim.Packet) bool {
+			late := s.Hold(sim.From(n[0]), claims, func(p sim.Packet) bool {
 				epochs[p.Epochs[0]] = true
 				return len(epochs) > heard
 			})
@@ -76,7 +79,7 @@ func TestAReplacedNodeThatRebootsDoesNotOutrankItsReplacement(t *testing.T) {
 
 func TestALeapThatAPowerCutUndidOutranksNobody(t *testing.T) {
 	s, n := five(t)
-	answers := s.Hold(sim.To(n[0]), sim.Is[*wire.Feed])
+	answers := s.Hold(sim.To(n[0]), sim.Is[*wire.Record])
 	n[0].PowerCut()
 	n[0].Start()
 	s.Until("the peers have recorded its claim", func() bool { return len(answers.Held) == 4 })
@@ -84,7 +87,7 @@ func TestALeapThatAPowerCutUndidOutranksNobody(t *testing.T) {
 	n[0].StallDisk()
 	answers.Release()
 	s.Run(moment)
-	gossiped := n[0].Replica(0).Mine // as placement does, at any moment
+	gossiped := n[0].Replica(0).Mine() // as placement does, at any moment
 
 	each(powerCut, n[:3]...)
 	each(wipe, n[3:]...)

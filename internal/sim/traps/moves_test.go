@@ -72,7 +72,7 @@ func TestAMoveDoesNotLaunderAnUnprovenDisk(t *testing.T) {
 	n[0].Start()
 	move(n[0], spare[0])
 	s.neverVotes(spare[0])
-	s.want(spare[0].Replica(0).Kind == wire.Unproven, "the target inherited the source's kind")
+	s.want(spare[0].Replica(0).Kind() == wire.Unproven, "the target inherited the source's kind")
 }
 
 func TestANoteRetriedWhileItsShardMovesInBothOperatorsIsConsumedOnce(t *testing.T) {
@@ -143,7 +143,7 @@ func TestATargetThatRebootsBeforeTheFreezeStillInheritsACurrentShard(t *testing.
 		return ok && ask.Ticket != 0 && !rebooted
 	})
 	move(n[0], spare[0])
-	s.Until("the target has a ticket", func() bool { return spare[0].Durable.Shard(0).Ticket != 0 })
+	s.Until("the target has a ticket", func() bool { return spare[0].Durable.Shard(0).Ticket() != 0 })
 	spare[0].PowerCut()
 	each(crash, n[1], n[2]) // so it cannot catch up from its peers
 	rebooted = true

@@ -125,7 +125,7 @@ func votes(n *sim.Node) bool { return n.Replica(0).Current() }
 func (s stage) untilVoting(nodes ...*sim.Node) {
 	s.t.Helper()
 	for _, n := range nodes {
-		s.Until(n.String()+" votes", func() bool { return votes(n) && n.Durable.Shard(0).Kind == wire.Current })
+		s.Until(n.String()+" votes", func() bool { return votes(n) && n.Durable.Shard(0).Kind() == wire.Current })
 	}
 }
 

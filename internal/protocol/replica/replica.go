@@ -1,0 +1,177 @@
+// Package replica holds what a node knows of its own copy of one shard: how far
+// the copy can be trusted, and which life of its operator it speaks for. Other
+// packages read that, and change it only by the steps drawn here.
+//
+// A replica has a kind. Only a current one votes and answers clients.
+//
+//	       Found, Inherit
+//	             |
+//	             v       Distrust: the write counter is gone
+//	   +---> CURRENT ------------------------------------> UNPROVEN
+//	   |      |   ^                                         |    |
+//	   |      |   +------------- CaughtUp ------------------+    |
+//	CaughtUp  |                                                  |
+//	   |      |  Distrust: the disk is known to be old.          |
+//	   |      v  LearnEpoch, FreezeFor: it is outranked.         |
+//	   +---- BAD <-----------------------------------------------+
+//	          ^
+//	          +---- New
+//
+// A replica also has an epoch, which names one life of its operator in the shard.
+// Every message carries the newest epoch that its sender knows of each operator,
+// and a reply stops counting once its sender is known to have a newer one. So a
+// replica that may have forgotten something first takes a new epoch, and has its
+// peers record it. Then nothing that it said before can complete a majority.
+//
+// An epoch's high half is a count. Its low half is random, so that two rivals
+// never take the same one. These steps raise it:
+//
+//	Claim    count + 1     at a start that cannot prove its disk, or after being outranked
+//	Leap     count + 256   twice in a catch-up, each time once enough peers have recorded the last
+//	Inherit  epoch + 1     in a planned move, which no peer records
+//
+// A replica that hears of a higher epoch of its own operator is outranked: some
+// other disk has spoken for the operator since. It turns bad, and has no epoch
+// until it claims one.
+//
+// These always hold, and are checked at each step:
+//
+//	Mine is 0, or it is both Last and the operator's entry in Epochs.
+//	A replica with no epoch is bad.
+//	A replica that is frozen for an heir has no epoch, and no ticket of its own.
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A Node is what a replica needs of the node that holds it.
+type Node struct {
+	Operator  uint8
+	Rand      *rand.Rand
+	Save      func(*Replica)                   // writes a record in the present round
+	AfterSync func(then func())                // calls then once that round is durable
+	OnEpoch   func(r *Replica, operator uint8) // follows each epoch that is learnt
+}
+
+// A Replica is one node's copy of one shard.
+type Replica struct {
+	ID format.Shard
+
+	node *Node
+
+	// These are stored.
+	kind      wire.Kind
+	mine      format.Epoch
+	epochs    format.Epochs // never changed in place, since messages share it
+	last      format.Epoch
+	ticket    uint64       // on the target of a planned move
+	heir      uint64       // on its source: the ticket that it froze for
+	heirKind  wire.Kind    // on both: the best kind that can be inherited
+	inherited format.Epoch // that the source of the last move here froze in
+	erased    bool
+
+	claimedSinceStart bool         // by this process, so a catch-up in that epoch owes nothing to the disk's past
+	unsaved           int          // epochs taken in rounds that are not durable yet
+	leap              format.Epoch // is stored in place of mine, and taken once that is durable
+}
+
+// New makes and saves an empty replica.
+func New(node *Node, id format.Shard, operators int) *Replica {
+	r := &Replica{ID: id, node: node, kind: wire.Bad, epochs: slices.Repeat(format.Epochs{format.FirstEpoch}, operators)}
+	r.save()
+	return r
+}
+
+// Blank returns a replica for a stored record to be decoded into. Until then it is bad, and has no epochs.
+// One with a nil node can only be read.
+func Blank(node *Node, id format.Shard) *Replica { return &Replica{ID: id, node: node, kind: wire.Bad} }
+
+// Code implements codec.Value.
+func (r *Replica) Code(c *codec.Coder) {
+	codec.Uint(c, &r.kind)
+	codec.Uint(c, &r.mine)
+	r.epochs.Code(c)
+	codec.Uint(c, &r.last)
+	codec.Uint(c, &r.ticket)
+	codec.Uint(c, &r.heir)
+	codec.Uint(c, &r.heirKind)
+	codec.Uint(c, &r.inherited)
+	c.Bool(&r.erased)
+}
+
+// Current reports whether the replica may vote and answer. r may be nil.
+func (r *Replica) Current() bool { return r != nil && r.kind == wire.Current }
+
+// Kind says how far the replica can be trusted.
+func (r *Replica) Kind() wire.Kind { return r.kind }
+
+// Mine is the replica's epoch. It is 0 if the replica has none yet, or is outranked.
+func (r *Replica) Mine() format.Epoch { return r.mine }
+
+// Last is the last epoch that the replica had, which names its feed.
+func (r *Replica) Last() format.Epoch { return r.last }
+
+// Epochs is the newest known epoch of each operator. The caller may keep it, and must not change it.
+func (r *Replica) Epochs() format.Epochs { return r.epochs }
+
+// Erased reports whether the replica's keys are being deleted, so that nothing may use it.
+func (r *Replica) Erased() bool { return r.erased }
+
+// Saved reports whether Mine is durable. Gossip of an epoch that a crash undid would come back to outrank the disk.
+func (r *Replica) Saved() bool { return r.unsaved == 0 }
+
+// Found makes a new replica one of its operator's first, which vote at once.
+func (r *Replica) Found() {
+	r.assert(r.last == 0, "only a new replica is founded")
+	r.kind, r.mine, r.last = wire.Current, format.FirstEpoch, format.FirstEpoch
+	r.save()
+}
+
+// CaughtUp lets a replica vote, once it has merged all that it may have vouched for in earlier lives.
+func (r *Replica) CaughtUp() {
+	r.kind = wire.Current
+	r.save()
+}
+
+// CaughtUpSinceStart reports whether the replica votes on the strength of what this process has heard from its peers.
+func (r *Replica) CaughtUpSinceStart() bool { return r.Current() && r.claimedSinceStart }
+
+// Distrust lowers the replica to kind, since its disk may be old.
+func (r *Replica) Distrust(kind wire.Kind) {
+	r.kind, r.heirKind = max(r.kind, kind), max(r.heirKind, kind)
+	r.save()
+	if r.mine != 0 {
+		r.Claim() // so that nothing it says now is taken for its past life's word
+	}
+}
+
+// Erase gives the replica up for good.
+func (r *Replica) Erase() {
+	r.kind, r.mine, r.ticket, r.heir, r.erased = wire.Bad, 0, 0, 0, true
+	r.save()
+}
+
+func (r *Replica) save() {
+	r.assert(r.mine == 0 || r.mine == r.last && r.mine == r.epochs[r.node.Operator], "its epoch is its operator's newest")
+	r.assert(r.mine != 0 || r.kind == wire.Bad, "with no epoch it is bad")
+	r.assert(r.heir == 0 || r.mine == 0 && r.ticket == 0, "once frozen it has no epoch and no ticket")
+	record := *r
+	if r.mine != 0 && r.leap != 0 {
+		record.become(r.leap)
+	}
+	r.node.Save(&record)
+}
+
+// assert stops the node before a broken rule reaches its disk.
+func (r *Replica) assert(holds bool, rule string) {
+	if !holds {
+		panic(fmt.Sprintf("the replica of shard %d breaks a rule (%s): %+v", r.ID, rule, *r))
+	}
+}
