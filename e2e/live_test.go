@@ -11,6 +11,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node/web"
 )
 
@@ -63,9 +64,13 @@ func TestLivePageWithOnlyAToken(t *testing.T) {
 	n.transfer("send", n.wallet, n.desk(0), 5)
 
 	b.open("http://" + n.settings(0).Web.Address)
-	b.fill("#token", "wrong")
-	b.click("#entry button")
-	b.shows("#trouble", "not an access token")
+	b.phone()
+	for text, answer := range map[string]string{"wrong": "not an access token", strings.ReplaceAll(readText(t, n.wallet), "\n", " "): "secret key"} {
+		b.fill("#token", text)
+		b.click("#entry button")
+		b.shows("#mistake", answer)
+		equal(t, "what the page sends", eval[string](b, "sessionStorage.token"), "")
+	}
 	b.screenshot("locked")
 	b.fill("#token", strings.TrimSpace(string(readTree(t, filepath.Join(n.dir, "token")))))
 	b.click("#entry button")
@@ -73,17 +78,18 @@ func TestLivePageWithOnlyAToken(t *testing.T) {
 	b.shows("#locked", "desks and auditors")
 	b.shows("#operators", name)
 
-	n.kill(3, 4)
+	n.kill(1, 4)
 	b.shows("#verdict", "Majority: 3 of 5")
 	b.shows("#operators", "no answer")
 	b.screenshot("token")
 	n.kill(0)
 	b.shows("#trouble", "does not answer")
-	b.click("#trouble a")
-	b.shows("#source", "operator-1")
+	b.screenshot("lost")
+	b.click("#trouble a") // not operator 1, which the page saw go down
+	b.shows("#source", name)
 	b.shows("#verdict", "No majority: 2 of 5")
 
-	b.open("http://" + n.settings(1).Admin.Address)
+	b.open("http://" + n.settings(2).Admin.Address)
 	b.shows("#mailboxes", n.address(n.desk(0)))
 }
 
@@ -105,8 +111,10 @@ func TestLiveFiguresShowEachViewerTheirShare(t *testing.T) {
 	token, err := client.LoadToken(filepath.Join(n.dir, "token"))
 	must(t, err)
 	url := "http://" + n.settings(0).Web.Address + "/live.json"
+	ticket, err := web.FetchTicket(t.Context(), c.Network(), token, time.Hour)
+	must(t, err)
 	look := func(pass *web.Pass) (view web.View, text string) {
-		parts := regexp.MustCompile(`#token=([^&]*)(?:&pass=)?(.*)`).FindStringSubmatch(web.Link(c.Network().Operators[0], token, pass))
+		parts := regexp.MustCompile(`#token=([^&]*)(?:&pass=)?(.*)`).FindStringSubmatch(web.Link(c.Network().Operators[0], ticket, pass))
 		_, text = request(t, "GET", url, "Authorization", "Bearer "+parts[1], "Noterelay-Pass", parts[2])
 		return objects[web.View](t, text)[0], text
 	}
@@ -115,17 +123,18 @@ func TestLiveFiguresShowEachViewerTheirShare(t *testing.T) {
 
 	later := time.Now().Add(time.Hour)
 	eventually(t, "an auditor sees the root, and the treasury's mailbox alone", func() bool {
-		view, text := look(web.NewPass(c.Network(), auditor, desk, later))
+		view, text := look(web.NewPass(c.Network(), auditor, desk, &token, later))
 		return view.Root != nil && strings.Contains(text, `[{"notes":123,"address":"`+desk.String()+`","desk":1},{"notes":110}]`)
 	})
-	forged := web.NewPass(c.Network(), stranger, desk, later)
+	forged := web.NewPass(c.Network(), stranger, desk, &token, later)
 	forged.Reader = auditor.Address()
 	for why, pass := range map[string]*web.Pass{
-		"":              nil,
-		"may not read":  web.NewPass(c.Network(), stranger, desk, later),
-		"in no account": web.NewPass(c.Network(), stranger, stranger.Address(), later),
-		"expired":       web.NewPass(c.Network(), auditor, desk, time.Now().Add(-time.Second)),
-		"damaged":       forged,
+		"":                     nil,
+		"may not read":         web.NewPass(c.Network(), stranger, desk, &token, later),
+		"in no account":        web.NewPass(c.Network(), stranger, stranger.Address(), &token, later),
+		"expired":              web.NewPass(c.Network(), auditor, desk, &token, time.Now().Add(-time.Second)),
+		"another access token": web.NewPass(c.Network(), auditor, desk, &format.Token{}, later),
+		"damaged":              forged,
 	} {
 		view, text := look(pass)
 		if view.Root != nil || !strings.Contains(view.RootError, why) || !strings.Contains(text, `[{"notes":120},{"notes":110}]`) || strings.Contains(text, `mailbox":123`) {

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node/web"
 )
 
@@ -16,27 +17,38 @@ func liveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "live [--account FILE --key FILE]",
 		Short: "Print links to the operators' live pages",
-		Long: `Print a link to each operator's live page. A link holds the access token, so keep it private.
-With the key of a desk or an auditor, it also holds a pass that shows the account's
-root for a while. The key itself stays on this machine.`,
+		Long: `Print a link to each operator's live page. A link holds a ticket, which shows the page and
+can do nothing else. With the key of a desk or an auditor, it also holds a pass that shows
+the account's root and its desks' mailboxes. The token and the key are not in the link.
+Revoking the token ends the link early.`,
 		Example: "  noterelay live --account net/treasury.toml --key net/auditor.key",
 	}
 	accountFile := cmd.Flags().String("account", "", "the `file` of the account to show")
 	keyFile := cmd.Flags().String("key", "", "the key `file` of one of its desks or auditors")
-	life := cmd.Flags().Duration("for", 12*time.Hour, "how long the pass lasts")
+	life := cmd.Flags().Duration("for", 12*time.Hour, "how long the link lasts")
 	cmd.MarkFlagsRequiredTogether("account", "key")
 	return asClient(cmd, func(s *session) error {
 		token, err := loadFrom(tokenInput, s.flags.token, "token", tokenVariable)
-		var pass *web.Pass
-		if err == nil && *keyFile != "" {
-			pass, err = s.viewPass(*accountFile, *keyFile, *life)
+		if err != nil {
+			return err
 		}
+		if *life < time.Second || *life > web.MaxTicketLife {
+			return flagError("for", fmt.Errorf("give a time from 1s to %v, such as 1h", web.MaxTicketLife))
+		}
+		var pass *web.Pass
+		if *keyFile != "" {
+			pass, err = s.viewPass(*accountFile, *keyFile, &token, *life)
+		}
+		if err != nil {
+			return err
+		}
+		ticket, err := web.FetchTicket(cmd.Context(), s.Network(), token, *life)
 		if err != nil {
 			return err
 		}
 		printed := false
 		for i, operator := range s.Network().Operators {
-			if link := web.Link(operator, token, pass); link != "" && (!cmd.Flags().Changed("via") || i == s.flags.via) {
+			if link := web.Link(operator, ticket, pass); link != "" && (!cmd.Flags().Changed("via") || i == s.flags.via) {
 				printed = true
 				if err := emit(cmd, map[string]any{"operator": i, "name": operator.Name, "url": link}, printable(operator.Name)+"\t"+link); err != nil {
 					return err
@@ -44,28 +56,31 @@ root for a while. The key itself stays on this machine.`,
 			}
 		}
 		if !printed {
-			return errors.New("the network file gives no web address that is wss:// or on loopback; an operator's own page is on its admin port")
+			return web.ErrNoPage
 		}
 		return nil
 	})
 }
 
-func (s *session) viewPass(accountFile, keyFile string, life time.Duration) (*web.Pass, error) {
+func (s *session) viewPass(accountFile, keyFile string, token *format.Token, life time.Duration) (*web.Pass, error) {
 	account, accountErr := accountInput.read(accountFile)
 	key, keyErr := keyInput.read(keyFile)
 	if err := errors.Join(flagError("account", accountErr), flagError("key", keyErr)); err != nil {
 		return nil, err
 	}
-	if life <= 0 {
-		return nil, flagError("for", errors.New("give a positive time, such as 1h"))
+	if !account.Admits(key.Address()) {
+		return nil, flagError("key", fmt.Errorf("%s is not the key of a desk or an auditor of %s", keyFile, accountFile))
 	}
+	expires := time.Now().Add(life)
 	root, err := s.Root(s.cmd.Context(), key, account)
 	if err != nil {
-		return nil, err
+		// The page is needed most in an outage. Any desk that has written will do, so guess the key's own or the first.
+		progress(s.cmd, "The root cannot be read now, and the page will show it once it can: %s", printable(err.Error()))
+		return web.NewPass(s.Network(), key, account.Partitions[max(account.Index(key.Address()), 0)], token, expires), nil
 	}
 	bound := slices.IndexFunc(root.Leaves, func(l client.Leaf) bool { return l.Number > 0 })
 	if bound < 0 {
 		return nil, fmt.Errorf("no desk of %s is in its root yet; try again once one has written", accountFile)
 	}
-	return web.NewPass(s.Network(), key, root.Leaves[bound].Partition, time.Now().Add(life)), nil
+	return web.NewPass(s.Network(), key, root.Leaves[bound].Partition, token, expires), nil
 }

@@ -92,7 +92,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: revoke.NewSet(cfg.Network),
 	})
 	revocations := serve.LoadRevocations(server, cfg.Data)
-	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Revocations: revocations, Disk: d.Config})
+	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Revocations: revocations, Disk: d.Config, Key: cfg.Key})
 	server.Health = reports.PublicHealth
 	peers.Answer(peer.TopicLoad, server.AnswerLoad)
 
@@ -105,7 +105,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	}
 	group.Go(func() error { return l.Run(ctx, post) })
 	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.MaxConnections, accept) })
-	group.Go(func() error { return serveWeb(ctx, cfg, reports.ServeView, accept) })
+	group.Go(func() error { return serveWeb(ctx, cfg, reports.WebRoutes(), accept) })
 	for _, task := range []func(context.Context) error{view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread} {
 		group.Go(func() error { return task(ctx) })
 	}

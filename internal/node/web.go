@@ -12,7 +12,7 @@ import (
 )
 
 // serveWeb serves browsers. They are clients like any other, and can never be peers.
-func serveWeb(ctx context.Context, cfg Config, view http.HandlerFunc, accept func(*transport.Conn)) error {
+func serveWeb(ctx context.Context, cfg Config, figures http.Handler, accept func(*transport.Conn)) error {
 	if cfg.Web == "" {
 		return nil
 	}
@@ -20,7 +20,7 @@ func serveWeb(ctx context.Context, cfg Config, view http.HandlerFunc, accept fun
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	pages := web.Handler(cfg.Network, view)
+	pages := web.Handler(cfg.Network, figures)
 	return transport.ServeWeb(ctx, listener, cfg.MaxConnections, pages, accept)
 }
 

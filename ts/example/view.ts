@@ -24,7 +24,8 @@ export interface Inbox {
 }
 
 export function showOperators(network: Network, readings: Reading<OperatorState>[]): void {
-  const states = readings.map((reading) => (reading.current ? reading.value : undefined));
+  // Silence takes seconds to establish, so it stands until the operator answers.
+  const states = readings.map(({ current, value }) => (current || value === "silent" ? value : undefined));
   const dots = network.operators.map(({ name }, i) => make("span", { title: name, className: states[i] ?? "" }));
   show("#operators", dots);
   say("#majority", tally(states, network.majority));

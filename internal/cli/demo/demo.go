@@ -61,7 +61,7 @@ func Run(ctx context.Context, out io.Writer, keep bool) (summary Summary, err er
 	if err != nil {
 		return summary, err
 	}
-	link, err := s.link()
+	link, err := s.link(ctx)
 	if err != nil {
 		return summary, err
 	}

@@ -18,10 +18,18 @@ const (
 )
 
 // link returns the live page's address, with the auditor's pass.
-func (s *show) link() (string, error) {
+func (s *show) link(ctx context.Context) (string, error) {
 	token, err := files.ReadToken(s.local.TokenFile())
+	if err != nil {
+		return "", err
+	}
 	network := s.watcher.Network()
-	return web.Link(network.Operators[host], token, web.NewPass(network, s.auditor, s.account.Partitions[0], time.Now().Add(passLife))), err
+	ticket, err := web.FetchTicket(ctx, network, token, passLife)
+	if err != nil {
+		return "", err
+	}
+	pass := web.NewPass(network, s.auditor, s.account.Partitions[0], &token, time.Now().Add(passLife))
+	return web.Link(network.Operators[host], ticket, pass), nil
 }
 
 // keepGoing restarts the victim, and trades until ctx ends. Desks take turns to rest, so that mailboxes fill and drain.

@@ -42,7 +42,7 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	mux.Handle("GET /retire", p.route((*Node).serveHolding))
 	mux.Handle("POST /retire", admin.Require(secret, p.route((*Node).serveRetire)))
 	mux.Handle("POST /revoke", admin.Require(secret, p.route((*Node).serveRevoke)))
-	mux.Handle("GET /", web.Handler(net, p.route(func(n *Node, r *http.Request) (any, error) { return n.view(r), nil })))
+	mux.Handle("GET /", web.Handler(net, p.route(func(n *Node, _ *http.Request) (any, error) { return n.view(), nil })))
 	return mux
 }
 

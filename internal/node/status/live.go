@@ -1,8 +1,10 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -11,34 +13,13 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/peer"
-	"noterelay.example/noterelay/internal/node/revoke"
 	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/web"
 )
 
-// ServeView serves the live page's figures to the holder of a token.
-func (n *Node) ServeView(w http.ResponseWriter, r *http.Request) {
-	token, err := web.TokenOf(r)
-	if err == nil {
-		err = token.Verify(n.Network)
-	}
-	switch {
-	case err != nil:
-		http.Error(w, err.Error(), http.StatusUnauthorized)
-	case n.Revoked.Has(revoke.NameOf(token)):
-		http.Error(w, serve.RevokedProblem().Error(), http.StatusUnauthorized)
-	case !n.Server.Allow(token):
-		http.Error(w, "the access token is over its rate", http.StatusTooManyRequests)
-	default:
-		view := n.view(r)
-		view.Redact()
-		web.WriteJSON(w, view)
-	}
-}
-
-// view is all that the operator's administrator may see, and the root if the request has a pass for it.
+// view is all that the operator's administrator may see.
 // It runs under the node's context, since a viewer who leaves must not spoil the shared reports.
-func (n *Node) view(r *http.Request) *web.View {
+func (n *Node) view() *web.View {
 	ctx := n.life
 	view := &web.View{Network: n.Network.Name, Operator: int(n.Self.Operator), Needed: n.Network.Majority(), Shards: n.Network.Shards}
 	own := n.operatorReport(ctx)
@@ -55,19 +36,17 @@ func (n *Node) view(r *http.Request) *web.View {
 	}
 	view.Saved, view.Committed = total.Saved(), total.Committed()
 	view.AckP50, view.AckP99 = total.AckMillis(0.5), total.AckMillis(0.99)
+	view.Counted = n.votes(own) && !own.partial
 	view.Mailboxes = []web.Mailbox{}
 	for _, depth := range own.fullest {
 		view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depth.Notes, Address: &depth.Mailbox})
-	}
-	if err := n.addRoot(r, view); err != nil {
-		view.RootError = err.Error()
 	}
 	return view
 }
 
 // addRoot reads the root as the pass's signer, so the protocol's own rules decide whether it may.
-func (n *Node) addRoot(r *http.Request, view *web.View) error {
-	pass, err := web.PassOf(r, n.Network, time.Now())
+func (n *Node) addRoot(r *http.Request, token *format.Token, view *web.View) error {
+	pass, err := web.PassOf(r, n.Network, token, time.Now())
 	if pass == nil {
 		return err
 	}
@@ -87,11 +66,37 @@ func (n *Node) addRoot(r *http.Request, view *web.View) error {
 	for _, leaf := range root.Leaves {
 		view.Root.Numbers = append(view.Root.Numbers, leaf.Number)
 	}
-	for i, box := range view.Mailboxes {
+	n.addDesks(view, root)
+	return nil
+}
+
+// addDesks lists every desk of the account that has notes waiting, however many deeper mailboxes there are.
+func (n *Node) addDesks(view *web.View, root *format.Root) {
+	places := map[format.Address]int{}
+	for i, leaf := range root.Leaves {
 		// Anyone can list an address in an account. Only a chain that has bound itself is in the root.
-		if desk := slices.IndexFunc(root.Leaves, func(l format.Leaf) bool { return l.Partition == *box.Address && l.Number > 0 }); desk >= 0 {
-			view.Mailboxes[i].Desk = &desk
+		if leaf.Number > 0 {
+			places[leaf.Partition] = i
 		}
 	}
-	return nil
+	view.Mailboxes = slices.DeleteFunc(view.Mailboxes, func(box web.Mailbox) bool {
+		_, isDesk := places[*box.Address]
+		return isDesk
+	})
+	desks := slices.SortedFunc(maps.Keys(places), format.Address.Compare)
+	depths, complete := n.depths(n.life, desks)
+	view.Counted = view.Counted && complete
+	for _, desk := range desks {
+		if depths[desk] > 0 {
+			view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depths[desk], Address: &desk, Desk: new(places[desk])})
+		}
+	}
+	// Strangers' depths are compared as the viewer sees them, or their order among the desks would tell more.
+	seen := func(box web.Mailbox) uint64 {
+		if box.Desk == nil {
+			return web.Blur(box.Notes)
+		}
+		return box.Notes
+	}
+	slices.SortStableFunc(view.Mailboxes, func(a, b web.Mailbox) int { return cmp.Compare(seen(b), seen(a)) })
 }

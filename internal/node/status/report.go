@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/disk"
@@ -17,6 +18,7 @@ import (
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 	"noterelay.example/noterelay/internal/protocol/placement"
@@ -29,6 +31,8 @@ const (
 	healthPatience   = 10 * time.Second
 	siblingPatience  = 300 * time.Millisecond
 	operatorPatience = 900 * time.Millisecond
+	silenceLimit     = 2 * time.Second // after which a sibling that answers no report is not counted
+	ratesEvery       = time.Second
 )
 
 // A report tells how a node, or a whole operator, is doing.
@@ -37,16 +41,14 @@ type report struct {
 	traffic meter.Traffic
 	fullest []mailbox.Depth
 	behind  wire.ShardSet // of a node: its shards that it cannot vote in
+	partial bool          // of this operator, and not sent: one of its nodes did not answer
 }
 
 func (r *report) Code(c *codec.Coder) {
 	r.Health.Code(c)
 	r.traffic.Code(c)
 	r.behind.Code(c)
-	codec.Each(c, &r.fullest, mailbox.Listed, func(c *codec.Coder, d *mailbox.Depth) {
-		d.Mailbox.Code(c)
-		codec.Uint(c, &d.Notes)
-	})
+	(*depthList)(&r.fullest).Code(c)
 }
 
 // add takes in the report of another node of the operator. The counts of nodes and shards already span them all.
@@ -84,6 +86,7 @@ type Parts struct {
 	Server      *serve.Server
 	Revocations *serve.Revocations
 	Disk        disk.Config
+	Key         format.Key // the operator's, which signs tickets
 }
 
 // A Node reports on one start of a node.
@@ -95,26 +98,37 @@ type Node struct {
 	counted           memo[[]mailbox.Depth]
 	waiting           atomic.Bool // the last report counted some notes
 	waitingChanges    atomic.Uint64
-	rates             memo[meter.Traffic]
+	rates             atomic.Pointer[meter.Traffic] // of the last second
+	silent            sync.Map                      // from a sibling's number to when it began to leave reports unanswered
 	siblings, foreign memo[map[wire.NodeID]*report]
 }
 
 // New answers the peers' questions about a node, until life ends.
 func New(life context.Context, parts Parts) *Node {
 	n := &Node{Parts: parts, life: life}
+	n.rates.Store(new(meter.Traffic))
+	go n.sampleRates()
 	n.Peers.Answer(peer.TopicHealth, func(ctx context.Context, _ wire.NodeID, _ []byte) codec.Value {
 		if health := n.health(ctx); health != nil {
 			return &report{Health: *health}
 		}
 		return nil
 	})
-	n.Peers.Answer(peer.TopicNodeReport, func(ctx context.Context, _ wire.NodeID, _ []byte) codec.Value { return n.nodeReport(ctx) })
+	n.Peers.Answer(peer.TopicNodeReport, n.answerSibling)
 	n.Peers.Answer(peer.TopicReport, func(ctx context.Context, _ wire.NodeID, _ []byte) codec.Value {
 		r := n.operatorReport(ctx)
 		r.fullest = nil // the asker holds the same mailboxes
 		return r
 	})
 	return n
+}
+
+// sampleRates runs even while nobody looks, so that a first look sees the last second and not an average since the look before.
+func (n *Node) sampleRates() {
+	n.Meter.Rates()
+	for pause.For(n.life, ratesEvery) {
+		n.rates.Store(new(n.Meter.Rates()))
+	}
 }
 
 // health asks the loop, and returns nil if that has ended.
@@ -148,7 +162,11 @@ func (n *Node) fullest(ctx context.Context) []mailbox.Depth {
 			}
 			wrapped, fullest = step.wrapped, step.fullest
 		}
-		return fullest
+		var found []format.Address
+		for _, depth := range fullest {
+			found = append(found, depth.Mailbox)
+		}
+		return mailbox.Fullest(n.ownDepths(ctx, found))
 	})
 }
 
@@ -161,16 +179,17 @@ func (n *Node) nodeReport(ctx context.Context) *report {
 	if was := n.waiting.Swap(waiting); was != waiting { // or a count would come with no name
 		n.waitingChanges.Add(1)
 	}
-	r.add(&report{traffic: n.rates.get(0, n.Meter.Rates), fullest: n.fullest(ctx)})
+	r.add(&report{traffic: *n.rates.Load(), fullest: n.fullest(ctx)})
 	r.behind = loop.Get(ctx, n.Loop, n.Cluster.Behind)
 	return r
 }
 
 func (n *Node) operatorReport(ctx context.Context) *report {
 	siblings := n.siblings.get(n.Peers.Doubts()+n.Cluster.Arrivals(), func() map[wire.NodeID]*report {
-		return n.gather(ctx, n.Cluster.Siblings(), peer.TopicNodeReport, siblingPatience)
+		return n.askSiblings(ctx)
 	})
 	r := n.nodeReport(ctx)
+	r.partial = len(siblings) < len(n.Cluster.Siblings())
 	for _, sibling := range siblings {
 		r.add(sibling)
 	}
@@ -182,19 +201,33 @@ func (n *Node) operatorReport(ctx context.Context) *report {
 	return r
 }
 
+// askSiblings gathers the reports of the operator's other nodes, and notes which are silent.
+func (n *Node) askSiblings(ctx context.Context) map[wire.NodeID]*report {
+	siblings := n.Cluster.Siblings()
+	reports := n.gather(ctx, siblings, peer.TopicNodeReport, nil, siblingPatience)
+	for _, id := range siblings {
+		if reports[id] == nil {
+			n.silent.LoadOrStore(id.Index, time.Now())
+		} else {
+			n.silent.Delete(id.Index)
+		}
+	}
+	return reports
+}
+
 // askOperators asks one node of each other operator.
 func (n *Node) askOperators(ctx context.Context, topic peer.Topic) map[wire.NodeID]*report {
-	return n.gather(ctx, n.Cluster.Contacts(), topic, operatorPatience)
+	return n.gather(ctx, n.Cluster.Contacts(), topic, nil, operatorPatience)
 }
 
 // gather asks nodes at once, and leaves out those that do not answer in time.
-func (n *Node) gather(ctx context.Context, nodes []wire.NodeID, topic peer.Topic, within time.Duration) map[wire.NodeID]*report {
+func (n *Node) gather(ctx context.Context, nodes []wire.NodeID, topic peer.Topic, question codec.Value, within time.Duration) map[wire.NodeID]*report {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	answers := map[wire.NodeID]*report{}
 	for _, id := range nodes {
 		asking.Go(func() {
-			if r := new(report); n.Peers.Ask(ctx, id, topic, nil, r, within) {
+			if r := new(report); n.Peers.Ask(ctx, id, topic, question, r, within) {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[id] = r
@@ -218,10 +251,14 @@ func (n *Node) byOperator(own *report, others map[wire.NodeID]*report) []*report
 func (n *Node) votes(r *report) bool { return r != nil && int(r.Shards) == n.Network.Shards }
 
 // confirms reports whether a sibling's report agrees that it votes. One that is merely late
-// gets the benefit of the doubt, but a question is also lost when its node starts again.
+// gets the benefit of the doubt for a moment, but a question is also lost when its node starts again.
 func (n *Node) confirms(reports map[wire.NodeID]*report, held placement.Holding) bool {
 	if r := reports[wire.NodeID{Operator: n.Self.Operator, Index: held.Node}]; r != nil {
 		return !r.behind.Has(held.Shard)
+	}
+	since, silent := n.silent.Load(held.Node)
+	if silent && time.Since(since.(time.Time)) > silenceLimit {
+		return false
 	}
 	return !n.Peers.Doubted(held.Node)
 }

@@ -15,7 +15,9 @@ type View struct {
 	AckP50    *float64 `json:"ack_p50_ms"` // null with no traffic
 	AckP99    *float64 `json:"ack_p99_ms"`
 
-	Mailboxes []Mailbox `json:"deepest_mailboxes"`
+	// Counted says that the mailboxes were counted in every shard. Otherwise some are missing, or deeper than they seem.
+	Counted   bool      `json:"mailboxes_counted"`
+	Mailboxes []Mailbox `json:"deepest_mailboxes"` // and all of the viewer's desks that have notes waiting
 	Root      *Root     `json:"root,omitempty"`
 	RootError string    `json:"root_error,omitempty"`
 }
@@ -34,7 +36,7 @@ type Operator struct {
 	Saved    float64 `json:"saved_per_s"`
 }
 
-// A Mailbox is one of the deepest.
+// A Mailbox is one in which notes wait.
 type Mailbox struct {
 	Notes   uint64          `json:"notes"`
 	Address *format.Address `json:"address,omitempty"`

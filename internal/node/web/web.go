@@ -20,26 +20,36 @@ var page embed.FS
 // livePolicy lets the live page load only its own files. The wallet states its own.
 const livePolicy = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'"
 
+// The routes that a running node answers.
+const (
+	ViewRoute   = "GET /live.json"
+	TicketRoute = "POST /ticket"
+)
+
 type operatorCard struct {
 	Name string         `json:"name"`
 	Key  format.Address `json:"key"`
 	Web  []string       `json:"web"`
 }
 
-// Handler serves the pages of one node. The live page gets its figures, a View, from view.
-func Handler(network *format.Network, view http.Handler) http.Handler {
+// Handler serves the pages of one node. It leaves the live page's View, and tickets for it, to figures.
+func Handler(network *format.Network, figures http.Handler) http.Handler {
 	live, _ := fs.Sub(page, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", withHeader("Content-Security-Policy", livePolicy, http.FileServerFS(live)))
 	mux.Handle("GET /wallet/", http.FileServerFS(ts.Wallet))
-	mux.Handle("GET /live.json", view)
+	mux.Handle(ViewRoute, figures)
+	mux.Handle(TicketRoute, figures)
 	mux.HandleFunc("GET /network.json", func(w http.ResponseWriter, _ *http.Request) {
 		var cards []operatorCard
 		for _, o := range network.Operators {
 			cards = append(cards, operatorCard{o.Name, o.Key, slices.DeleteFunc(append([]string{}, o.Web...), loopback.Exposes)})
 		}
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		WriteJSON(w, map[string]any{"id": network.ID, "name": network.Name, "shards": network.Shards, "operators": cards})
+		WriteJSON(w, map[string]any{
+			"id": network.ID, "name": network.Name, "shards": network.Shards, "operators": cards,
+			"trusted_accounts": append([]format.Hash{}, network.Trusted...),
+		})
 	})
 	return withHeader("X-Frame-Options", "DENY", withHeader("X-Content-Type-Options", "nosniff", mux))
 }

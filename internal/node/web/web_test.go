@@ -11,11 +11,11 @@ import (
 
 func TestNoTokenIsLedToAPlainAddress(t *testing.T) {
 	const plain, secure = "ws://plain.example/relay", "wss://secure.example/relay"
-	if link := Link(format.Operator{Web: []string{plain}}, format.Token{}, nil); link != "" {
+	if link := Link(format.Operator{Web: []string{plain}}, &Ticket{}, nil); link != "" {
 		t.Errorf("linked to %s", link)
 	}
 	both := format.Operator{Web: []string{plain, secure}}
-	if link := Link(both, format.Token{}, nil); !strings.HasPrefix(link, "https://secure.example/#token=") {
+	if link := Link(both, &Ticket{}, nil); !strings.HasPrefix(link, "https://secure.example/#token=") {
 		t.Errorf("linked to %s", link)
 	}
 	answer := httptest.NewRecorder()

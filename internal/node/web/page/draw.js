@@ -25,21 +25,30 @@ export function verdict(tone, text) {
 
 function standing(operator, shards) {
   if (!operator.answers) return ["bad", "no answer"];
-  if (!operator.voting) return ["warn", `catching up, ${Math.floor((100 * operator.current_shards) / shards)}% of shards`];
+  if (!operator.voting) return ["warn", `not voting: ${Math.floor((100 * operator.current_shards) / shards)}% of shards are ready`];
   return operator.disk_full ? ["warn", "voting, disk full"] : ["good", "voting"];
 }
 
-function drawOperators(view) {
-  const voting = view.operators.filter((operator) => operator.voting).length;
-  const tally = `${voting} of ${view.operators.length} operators vote`;
+const voters = (view) => view.operators.filter((operator) => operator.voting);
+
+function drawVerdict(view) {
+  const voting = voters(view).length, all = view.operators.length;
+  const full = voters(view).filter((operator) => operator.disk_full).length;
+  const tally = `${voting} of ${all} operators vote`;
   if (voting < view.needed) verdict("bad", `No majority: ${tally}, and writes need ${view.needed}`);
-  else verdict(voting < view.operators.length ? "warn" : "good", `Majority: ${tally}`);
+  else if (voting - full < view.needed) verdict("bad", `New notes are refused: ${full} of ${all} operators' disks are full`);
+  else verdict(voting - full < all ? "warn" : "good", `Majority: ${tally}${full ? `, ${full} with a full disk` : ""}`);
+}
+
+function drawOperators(view) {
   list($("#operators"), "#operator", view.operators, (card, operator) => {
     const [tone, state] = standing(operator, view.shards);
     card.className = `card ${tone}`;
     say($("h3", card), operator.name);
     say($(".state", card), state);
     const figures = { lag: count(operator.lag), age: time(operator.root_age_ms), rate: count(operator.saved_per_s), nodes: count(operator.nodes) };
+    // An operator cannot tell what it lacks in shards that it has not caught up in.
+    if (!operator.voting) figures.lag = figures.age = "unknown";
     for (const [name, text] of Object.entries(figures)) say($(`.${name}`, card), operator.answers ? text : "–");
   });
 }
@@ -53,8 +62,25 @@ function drawTraffic(view, samples) {
   plot($("#latency"), samples, { first: "ack_p50_ms", second: "ack_p99_ms" });
 }
 
-function drawMailboxes(mailboxes) {
-  $("#drained").hidden = mailboxes.length > 0;
+// The last views that could tell. They stay on the page, marked with their time, while newer ones cannot.
+const known = { mailboxes: null, root: null };
+const clock = (view) => new Date(view.at).toLocaleTimeString();
+
+// uncounted says why a view's mailboxes are not the network's, or returns "" if they are.
+function uncounted(view) {
+  if (!view.mailboxes_counted) return "This operator is catching up, or one of its nodes does not answer.";
+  if (voters(view).length < view.needed) return "There is no majority.";
+  return view.root_error && known.root ? "The account cannot be read." : "";
+}
+
+function drawMailboxes(view) {
+  const why = uncounted(view);
+  if (!why) known.mailboxes = view;
+  const mailboxes = (known.mailboxes ?? view).deepest_mailboxes;
+  const instead = known.mailboxes ? `As of ${clock(known.mailboxes)}.` : mailboxes.length > 0 ? "Only what this operator holds." : "Unknown.";
+  say($("#uncounted"), why && `${instead} ${why}`);
+  $("#mailboxes").classList.toggle("stale", Boolean(why));
+  $("#drained").hidden = Boolean(why) || mailboxes.length > 0;
   list($("#mailboxes"), "#mailbox", mailboxes, (row, box) => {
     say($("span", row), box.desk === undefined ? (box.address ?? "a mailbox") : `desk ${box.desk}`);
     say($("b", row), count(box.notes));
@@ -63,15 +89,19 @@ function drawMailboxes(mailboxes) {
   });
 }
 
-function drawRoot({ root, root_error: error }, before) {
+function drawRoot(view, before) {
+  if (view.root || !view.root_error) known.root = view.root ? view : null;
+  const root = known.root?.root, error = view.root_error;
   $("#locked").hidden = Boolean(root || error);
   $("#fold").hidden = !root;
-  say($("#root-error"), error ? `Cannot read the root: ${error}` : "");
+  $("#fold").classList.toggle("stale", Boolean(error));
+  say($("#root-error"), error ? `${root ? `As of ${clock(known.root)}. ` : ""}Cannot read the root: ${error}` : "");
   say($("#account"), root ? `${root.account}: ${root.numbers.length} partitions under one root` : "Account");
   if (!root) return;
   say($("#height"), count(root.height));
   say($("#hash"), root.hash);
   const longest = Math.max(1, ...root.numbers);
+  $("#partitions").style.setProperty("--digits", count(longest).length);
   list($("#partitions"), "#partition", root.numbers, (tile, number, desk) => {
     say($("small", tile), String(desk));
     say($("b", tile), count(number));
@@ -81,11 +111,16 @@ function drawRoot({ root, root_error: error }, before) {
   });
 }
 
+// drawAge names the source of the figures, and gives their age in milliseconds unless that is null.
+export function drawAge(view, age) {
+  say($("#source"), `as seen by ${view.operators[view.operator].name}${age === null ? "" : `, ${count(age / 1000)} s ago`}`);
+}
+
 export function draw(view, samples) {
   say($("#network"), view.network);
-  say($("#source"), `as seen by ${view.operators[view.operator].name}`);
+  drawVerdict(view);
   drawOperators(view);
   drawTraffic(view, samples);
-  drawMailboxes(view.deepest_mailboxes);
+  drawMailboxes(view);
   drawRoot(view, samples.at(-2)?.root);
 }

@@ -1,17 +1,32 @@
 // Asks the node for a view once a second, while the page is visible.
-import { $, draw, say, verdict } from "./draw.js";
+import { $, draw, drawAge, say, verdict } from "./draw.js";
 import { SPAN } from "./plot.js";
 
 const EVERY = 1000, PATIENCE = 5000;
-let samples = null; // the first view's rates span the time since anyone last looked, so it is not plotted
-let network = null;
+const OLD = 2500; // a view of this age is no longer shown as current
+// Only these are ever sent. Anything else could be a secret key that was pasted by mistake.
+const TOKEN = /^nr(token|view)1\.[\w-]+$/, PASS = /^[\w-]+$/;
 
-// A link's token and pass move to this tab's storage, out of the address bar and any screenshot.
+let samples = []; // the last minute's views, each with its time
+let network = null;
+let failure = null; // why the last request brought no view
+
+// A link's ticket and pass move to this tab's storage, out of the address bar and any screenshot.
 function takeLink() {
   const link = new URLSearchParams(location.hash.slice(1));
   if (!link.has("token")) return;
-  for (const name of ["token", "pass"]) sessionStorage[name] = (link.get(name) ?? "").replace(/[^\w.-]/g, "");
+  sessionStorage.token = link.get("token").match(TOKEN)?.[0] ?? "";
+  sessionStorage.pass = link.get("pass")?.match(PASS)?.[0] ?? "";
   history.replaceState(null, "", location.pathname);
+}
+
+function takeToken(event) {
+  event.preventDefault();
+  const text = $("#token").value.trim();
+  const mistake = text.includes("nrsecret") ? "That is a secret key. It was not sent anywhere." : "That is not an access token.";
+  say($("#mistake"), TOKEN.test(text) ? "" : `${mistake} A token starts with "nrtoken1."`);
+  sessionStorage.token = TOKEN.test(text) ? text : "";
+  $("#token").value = "";
 }
 
 function trouble(text) {
@@ -19,21 +34,28 @@ function trouble(text) {
   say($("#trouble"), text);
 }
 
-// offerOthers links to the other operators' pages, with the same access.
+// offerOthers links to the other operators' pages, with the same access. Those that last answered come first.
 function offerOthers() {
-  for (const { name, web } of network?.operators ?? []) {
-    const page = web[0] && new URL("./", web[0].replace(/^ws/, "http"));
-    if (!page || page.host === location.host) continue;
+  const last = samples.at(-1);
+  const others = (network?.operators ?? []).map((operator, i) => ({ ...last?.operators[i], ...operator }));
+  const rank = ({ answers, voting }) => (voting ? 0 : answers ? 1 : 2);
+  for (const { name, web, answers } of others.sort((a, b) => rank(a) - rank(b))) {
+    const page = web.map((url) => new URL("./", url.replace(/^ws/, "http"))).find(({ host }) => host !== location.host);
+    if (!page) continue;
     page.hash = new URLSearchParams({ token: sessionStorage.token ?? "", pass: sessionStorage.pass ?? "" });
-    $("#trouble").append(Object.assign(document.createElement("a"), { href: page, textContent: name }));
+    const textContent = answers === false ? `${name} (was down)` : name;
+    $("#trouble").append(Object.assign(document.createElement("a"), { href: page, textContent }));
   }
 }
 
-function show(view) {
-  const at = performance.now();
-  samples = samples ? [...samples.filter((sample) => at - sample.at < SPAN), { ...view, at }] : [];
-  trouble("");
-  draw(view, samples);
+// showAge runs between views too, so that figures grow old while the node is silent or the tab hidden.
+function showAge() {
+  const last = samples.at(-1);
+  const age = last ? Date.now() - last.at : 0;
+  const old = Boolean(failure) || age > OLD;
+  $("main").classList.toggle("stale", old);
+  if (last) drawAge(last, old ? age : null);
+  if (old) verdict(failure?.tone ?? "", failure?.text ?? "Waiting for new figures");
 }
 
 async function refresh() {
@@ -41,26 +63,30 @@ async function refresh() {
   const response = await fetch("live.json", { headers, signal: AbortSignal.timeout(PATIENCE) });
   const locked = response.status === 401;
   $("#entry").hidden = !locked;
-  $("main").className = response.ok ? "" : "stale";
-  $("main").hidden = locked || (!response.ok && !samples);
-  if (response.ok) return show(await response.json());
-  verdict("", locked ? "Needs a token" : "No figures");
-  trouble(locked && !sessionStorage.token ? "" : await response.text());
+  $("main").hidden = locked || (!response.ok && samples.length === 0);
+  if (!response.ok) {
+    failure = { tone: "", text: locked ? "Needs a token" : "No figures" };
+    return trouble(locked && !sessionStorage.token ? "" : await response.text());
+  }
+  // Unlike performance.now, this clock goes on while the device sleeps.
+  const view = { ...(await response.json()), at: Date.now() };
+  samples = [...samples.filter((sample) => view.at - sample.at < SPAN), view];
+  failure = null;
+  trouble("");
+  draw(view, samples);
 }
 
 function lost() {
-  $("main").className = "stale";
-  verdict("bad", "This node does not answer");
+  failure = { tone: "bad", text: "This node does not answer" };
   if ($("#trouble a")) return;
   trouble("This node does not answer, and the page keeps trying. The network may be fine.");
   offerOthers();
 }
 
-$("#entry").addEventListener("submit", (event) => {
-  event.preventDefault();
-  sessionStorage.token = $("#token").value.replace(/[^\w.-]/g, "");
-});
+$("#entry").addEventListener("submit", takeToken);
 addEventListener("hashchange", takeLink);
+document.addEventListener("visibilitychange", showAge);
+setInterval(showAge, 250);
 takeLink();
 
 for (;;) {
@@ -72,5 +98,6 @@ for (;;) {
     console.warn(error);
     lost();
   }
+  showAge();
   await pause;
 }

@@ -1,0 +1,59 @@
+package status
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/node/serve"
+	"noterelay.example/noterelay/internal/node/web"
+)
+
+// WebRoutes serves the live page's figures to the holder of a token or a ticket, and tickets to the holder of a token.
+func (n *Node) WebRoutes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(web.ViewRoute, n.admit(web.ViewerOf, n.serveView))
+	mux.Handle(web.TicketRoute, n.admit(web.TokenOf, n.serveTicket))
+	return mux
+}
+
+// admit passes on the requests whose token is good, is not revoked and is within its rate.
+func (n *Node) admit(
+	tokenOf func(*http.Request, *format.Network) (*format.Token, error),
+	next func(http.ResponseWriter, *http.Request, *format.Token),
+) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		token, err := tokenOf(r, n.Network)
+		switch {
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+		case n.Revoked.Has(revoke.NameOf(token)):
+			http.Error(w, serve.RevokedProblem().Error(), http.StatusUnauthorized)
+		case !n.Server.Allow(token):
+			http.Error(w, "the access token is over its rate", http.StatusTooManyRequests)
+		default:
+			next(w, r, token)
+		}
+	}
+}
+
+func (n *Node) serveView(w http.ResponseWriter, r *http.Request, token *format.Token) {
+	view := n.view()
+	if err := n.addRoot(r, token, view); err != nil {
+		view.RootError = err.Error()
+	}
+	view.Redact()
+	web.WriteJSON(w, view)
+}
+
+func (n *Node) serveTicket(w http.ResponseWriter, r *http.Request, token *format.Token) {
+	life, err := time.ParseDuration(r.URL.Query().Get("for"))
+	if err != nil || life <= 0 || life > web.MaxTicketLife {
+		http.Error(w, fmt.Sprintf("ask for a time of at most %v, as in ?for=1h", web.MaxTicketLife), http.StatusBadRequest)
+		return
+	}
+	_, _ = io.WriteString(w, web.NewTicket(n.Network, n.Key, *token, time.Now().Add(life)).String())
+}

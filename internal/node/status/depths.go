@@ -1,0 +1,61 @@
+package status
+
+import (
+	"context"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
+)
+
+type addressList []format.Address
+
+func (l *addressList) Code(c *codec.Coder) {
+	codec.List(c, (*[]format.Address)(l), format.MaxPartitions)
+}
+
+type depthList []mailbox.Depth
+
+func (l *depthList) Code(c *codec.Coder) {
+	codec.Each(c, (*[]mailbox.Depth)(l), format.MaxPartitions, func(c *codec.Coder, d *mailbox.Depth) {
+		d.Mailbox.Code(c)
+		codec.Uint(c, &d.Notes)
+	})
+}
+
+// answerSibling returns this node's report. If the question lists mailboxes, the report holds their depths and nothing else.
+func (n *Node) answerSibling(ctx context.Context, _ wire.NodeID, question []byte) codec.Value {
+	if len(question) == 0 {
+		return n.nodeReport(ctx)
+	}
+	var mailboxes addressList
+	if codec.Decode(question, &mailboxes) != nil {
+		return nil
+	}
+	return &report{fullest: n.ownDepths(ctx, mailboxes)}
+}
+
+func (n *Node) ownDepths(ctx context.Context, mailboxes []format.Address) []mailbox.Depth {
+	return loop.Get(ctx, n.Loop, func(core *protocol.Core) []mailbox.Depth { return core.Depths(mailboxes) })
+}
+
+// depths asks all of the operator's nodes after some mailboxes, and leaves out the empty ones. It is complete if all answered.
+func (n *Node) depths(ctx context.Context, mailboxes addressList) (depths map[format.Address]uint64, complete bool) {
+	siblings := n.Cluster.Siblings()
+	reports := n.gather(ctx, siblings, peer.TopicNodeReport, &mailboxes, siblingPatience)
+	found := n.ownDepths(ctx, mailboxes)
+	for _, r := range reports {
+		found = append(found, r.fullest...)
+	}
+	depths = map[format.Address]uint64{}
+	for _, d := range found {
+		if d.Notes > depths[d.Mailbox] { // two nodes hold a shard while it moves
+			depths[d.Mailbox] = d.Notes
+		}
+	}
+	return depths, len(reports) == len(siblings)
+}

@@ -1,0 +1,93 @@
+package web
+
+import (
+	"encoding/base64"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// MaxTicketLife is the longest that a ticket lasts.
+const MaxTicketLife = 31 * 24 * time.Hour
+
+const ticketPrefix = "nrview1."
+
+// A Ticket shows the live page for a while, and can do nothing else. So a link need not hold an access token.
+// Any operator gives one to a token's holder, and all honour it until that token is revoked.
+type Ticket struct {
+	Token     format.Token // without its signature, which is its secret
+	Expires   uint64       // Unix seconds
+	Signer    uint8
+	Signature format.Signature
+}
+
+// NewTicket signs a ticket with an operator's key. The caller has verified the token.
+func NewTicket(net *format.Network, key format.Key, token format.Token, expires time.Time) *Ticket {
+	token.Signature = format.Signature{}
+	t := &Ticket{Token: token, Expires: uint64(expires.Unix()), Signer: uint8(net.OperatorOf(key.Address()))}
+	t.Signature = net.Sign(key, net.Digest("ticket", t.codeGrant))
+	return t
+}
+
+func (t *Ticket) codeGrant(c *codec.Coder) {
+	codec.Uint(c, &t.Token.Operator)
+	c.Fixed(t.Token.ID[:])
+	codec.Uint(c, &t.Token.Rate)
+	codec.Uint(c, &t.Expires)
+	codec.Uint(c, &t.Signer)
+}
+
+// Code implements codec.Value.
+func (t *Ticket) Code(c *codec.Coder) {
+	t.codeGrant(c)
+	t.Signature.Code(c)
+}
+
+func (t *Ticket) String() string {
+	return ticketPrefix + base64.RawURLEncoding.EncodeToString(codec.Encode(t))
+}
+
+func parseTicket(net *format.Network, text string) (*Ticket, error) {
+	t := new(Ticket)
+	data, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, ticketPrefix))
+	wellFormed := err == nil && codec.Decode(data, t) == nil && int(t.Signer) < len(net.Operators)
+	if !wellFormed || !net.Verify(net.Operators[t.Signer].Key, net.Digest("ticket", t.codeGrant), t.Signature) {
+		return nil, errors.New("the link is damaged, or for another network; 'noterelay live' makes a new one")
+	}
+	return t, nil
+}
+
+func bearer(r *http.Request) string {
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
+// TokenOf returns a request's access token, verified. It may have been revoked.
+func TokenOf(r *http.Request, net *format.Network) (*format.Token, error) {
+	if bearer(r) == "" {
+		return nil, errors.New("the figures need an access token")
+	}
+	token := new(format.Token)
+	if err := token.UnmarshalText([]byte(bearer(r))); err != nil {
+		return nil, err
+	}
+	return token, token.Verify(net)
+}
+
+// ViewerOf is TokenOf, but also takes a ticket that has not expired. It then returns the ticket's token, with no signature.
+func ViewerOf(r *http.Request, net *format.Network) (*format.Token, error) {
+	if !strings.HasPrefix(bearer(r), ticketPrefix) {
+		return TokenOf(r, net)
+	}
+	ticket, err := parseTicket(net, bearer(r))
+	if err != nil {
+		return nil, err
+	}
+	if ticket.Expires <= uint64(time.Now().Unix()) {
+		return nil, errors.New("the link has expired; 'noterelay live' makes a new one")
+	}
+	return &ticket.Token, nil
+}
