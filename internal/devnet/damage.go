@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/store"
 )
 
 // Pause returns once no thread of the nodes runs. A thread that waits for the disk takes its time.
@@ -69,6 +70,8 @@ func (n Node) CopyData(to string) error {
 			return err
 		case entry.IsDir():
 			return os.Mkdir(target, 0o700)
+		case entry.Name() == store.BallastFile:
+			return nil
 		case ext == ".sst" || ext == ".blob":
 			return os.Link(source, target)
 		}

@@ -5,23 +5,6 @@ import (
 	"time"
 )
 
-// limits say when the active layer is frozen.
-type limits struct {
-	layerBytes int           // bounds memory
-	logBytes   int           // bounds the time a restart takes
-	age        time.Duration // bounds how long a quiet store keeps its log
-	cooling    time.Duration
-	tick       time.Duration
-}
-
-var defaultLimits = limits{
-	layerBytes: 96 << 20,
-	logBytes:   256 << 20,
-	age:        10 * time.Second,
-	cooling:    time.Second,
-	tick:       250 * time.Millisecond,
-}
-
 // maxOverlap is how many checkpoints may await compaction. Each slows every read of the tables.
 const maxOverlap = 24
 
@@ -66,6 +49,7 @@ func (s *Store) advance(now time.Time) {
 // start begins the background work, which goes on until the store closes or fails.
 func (s *Store) start() {
 	s.workers.Go(func() { s.repeat(s.limits.tick, s.ripe, s.maintain) })
+	s.workers.Go(func() { s.repeat(2*s.limits.tick, nil, s.keepRoom) })
 	s.workers.Go(func() { s.repeat(s.limits.age, nil, func() error { return s.tables.reclaim(s.running) }) })
 }
 
@@ -115,7 +99,8 @@ func (s *Store) countOverlap() int32 {
 func (s *Store) hurry() bool { return s.crowded.Load() || s.overlap.Load() >= maxOverlap/2 }
 
 func (s *Store) checkpoint(f *frozenLayer) error {
-	for s.durable.Load() < f.mark.Needs || s.countOverlap() >= maxOverlap {
+	// Short of room, the compaction that this would wait for may need this layer's deletes first.
+	for s.durable.Load() < f.mark.Needs || s.countOverlap() >= maxOverlap && !s.room.short() {
 		select {
 		case <-s.synced:
 		case <-time.After(s.limits.tick):

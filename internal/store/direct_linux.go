@@ -7,3 +7,6 @@ import (
 
 // bypassCache asks for direct I/O. It only makes syncs cheaper, so a file system may decline.
 func bypassCache(f vfs.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
+
+// allocate gives a file that much space on the disk, without writing it.
+func allocate(fd uintptr, size int64) error { return unix.Fallocate(int(fd), 0, 0, size) }

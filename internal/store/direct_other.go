@@ -2,6 +2,12 @@
 
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 func bypassCache(vfs.File) {}
+
+func allocate(uintptr, int64) error { return errors.ErrUnsupported }

@@ -17,9 +17,9 @@ const testDir = "node/store"
 
 var (
 	// busy limits make a checkpoint every few rounds.
-	busy = limits{layerBytes: 16 << 10, logBytes: 32 << 10, age: 20 * time.Millisecond, cooling: 2 * time.Millisecond, tick: time.Millisecond}
+	busy = limits{layerBytes: 16 << 10, logBytes: 32 << 10, age: 20 * time.Millisecond, cooling: 2 * time.Millisecond, tick: time.Millisecond, tableBytes: 8 << 20}
 	// still limits leave every round in the log.
-	still = limits{layerBytes: 1 << 28, logBytes: 1 << 28, age: time.Hour, cooling: time.Hour, tick: time.Hour}
+	still = limits{layerBytes: 1 << 28, logBytes: 1 << 28, age: time.Hour, cooling: time.Hour, tick: time.Hour, tableBytes: 8 << 20}
 )
 
 type failer interface {
@@ -36,6 +36,7 @@ func check(t failer, err error) {
 
 func mustOpen(t failer, fs vfs.FS, lim limits) *Store {
 	t.Helper()
+	check(t, makeDir(fs, testDir))
 	s, err := open(fs, testDir, lim)
 	check(t, err)
 	return s

@@ -15,11 +15,15 @@ import (
 
 // Open opens and locks the store in dir, creating it if it is absent.
 // The error wraps ErrDamaged if the store's files are corrupt.
-func Open(dir string) (*Store, error) { return OpenFS(vfs.Default, dir) }
+func Open(dir string) (*Store, error) { return OpenFS(vfs.Default, dir, Budget{}) }
 
-// OpenFS is Open on another file system.
-func OpenFS(fs vfs.FS, dir string) (*Store, error) {
-	s, err := open(fs, dir, defaultLimits)
+// OpenFS is Open on another file system, and within a budget.
+func OpenFS(fs vfs.FS, dir string, budget Budget) (*Store, error) {
+	if err := makeDir(fs, dir); err != nil {
+		return nil, fmt.Errorf("create store %s: %w", dir, err)
+	}
+	usage, _ := fs.GetDiskUsage(dir) // a size of 0 is unknown
+	s, err := open(fs, dir, fit(budget, usage.TotalBytes))
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", dir, err)
 	}
@@ -27,15 +31,12 @@ func OpenFS(fs vfs.FS, dir string) (*Store, error) {
 }
 
 func open(fs vfs.FS, dir string, lim limits) (*Store, error) {
-	if err := makeDir(fs, dir); err != nil {
-		return nil, err
-	}
 	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
 	if err != nil {
 		return nil, fmt.Errorf("take its lock (is another node using it?): %w", err)
 	}
 	s := &Store{
-		guard: pebbleguard.New(ErrDamaged), limits: lim, lock: lock, log: &roundLog{fs: fs, dir: dir, frames: make(chan frame, 2)},
+		guard: pebbleguard.New(ErrDamaged), limits: lim, room: room{fs, dir, lim}, lock: lock, log: &roundLog{fs: fs, dir: dir, frames: make(chan frame, 2)},
 		synced: make(chan struct{}, 1), ripe: make(chan struct{}, 1),
 		active: newLayer(), started: time.Now(),
 	}
@@ -62,7 +63,10 @@ func (s *Store) load(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	s.tables, err = openTables(&restingFS{fs, s.hurry}, dir, s.guard, exists)
+	if err := s.room.dropBallastIfShort(); err != nil {
+		return err
+	}
+	s.tables, err = openTables(&yieldingFS{&restingFS{fs, s.hurry}, s.room}, dir, s.guard, s.limits, exists)
 	if err != nil {
 		return err
 	}

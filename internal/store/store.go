@@ -7,10 +7,11 @@
 //
 //	store.go, read.go              the map, and its rounds
 //	layer.go, arena.go, spare.go   the layer in memory
-//	index.go, order.go             its keys, by hash and in order
+//	order.go                       its keys in order
 //	log.go, frame.go               the log
 //	tables.go, checkpoint.go       the tables, and moving a layer into them
 //	rest.go, reclaim.go            pacing table writes, and getting space back
+//	limits.go, room.go             fitting the machine, and a disk that is nearly full
 //	open.go, format.go             starting, and recovering from the log
 //	failure.go, scrub.go           errors and damage
 package store
@@ -32,6 +33,7 @@ import (
 type Store struct {
 	guard  *pebbleguard.Guard
 	limits limits
+	room   room
 	lock   io.Closer
 	log    *roundLog
 	tables *tables

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -19,7 +20,6 @@ import (
 const (
 	tablesDir  = "tables"
 	stagingDir = "staging" // table files that Pebble has not taken over yet
-	tableSize  = 8 << 20
 
 	// In Pebble, the map's keys follow dataPrefix, and the mark sorts before them.
 	markKey    = "c"
@@ -45,6 +45,8 @@ type tables struct {
 	opts *pebble.Options
 	fs   vfs.FS
 	dir  string // the store's
+
+	tableBytes int
 }
 
 // orderedFS syncs a directory before Pebble puts a marker in it. A marker names the
@@ -60,18 +62,19 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return fs.FS.Create(name, category)
 }
 
-func tableOptions(fs vfs.FS, guard *pebbleguard.Guard) *pebble.Options {
+func tableOptions(fs vfs.FS, guard *pebbleguard.Guard, lim limits) *pebble.Options {
 	opts := &pebble.Options{
 		FS: orderedFS{fs}, Logger: guard, EventListener: guard.Listener(),
 		FormatMajorVersion:         pebble.FormatValueSeparation,
 		DisableWAL:                 true,
 		MemTableSize:               256 << 10, // never written to
-		CacheSize:                  48 << 20,
-		LBaseMaxBytes:              256 << 20,
+		CacheSize:                  lim.cacheBytes,
+		MaxOpenFiles:               lim.openTables,
+		LBaseMaxBytes:              lim.baseBytes,
 		MaxManifestFileSize:        4 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 1 },
 	}
-	opts.TargetFileSizes[0] = tableSize / 2
+	opts.TargetFileSizes[0] = int64(lim.tableBytes / 2)
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	opts.Levels[0].BlockSize = 8 << 10
 	// Notes are ciphertext.
@@ -82,14 +85,14 @@ func tableOptions(fs vfs.FS, guard *pebbleguard.Guard) *pebble.Options {
 	return opts
 }
 
-func openTables(fs vfs.FS, dir string, guard *pebbleguard.Guard, mustExist bool) (*tables, error) {
-	opts := tableOptions(fs, guard)
+func openTables(fs vfs.FS, dir string, guard *pebbleguard.Guard, lim limits, mustExist bool) (*tables, error) {
+	opts := tableOptions(fs, guard, lim)
 	opts.ErrorIfNotExists = mustExist
 	db, err := guard.Open(fs.PathJoin(dir, tablesDir), opts)
 	if err != nil {
 		return nil, err
 	}
-	return &tables{db: db, opts: opts, fs: fs, dir: dir}, nil
+	return &tables{db: db, opts: opts, fs: fs, dir: dir, tableBytes: lim.tableBytes}, nil
 }
 
 var errNoMark = damaged("the tables hold no checkpoint")
@@ -114,7 +117,11 @@ func (t *tables) absorb(l *layer, m mark) error {
 	if err := errors.Join(t.fs.RemoveAll(dir), t.fs.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
-	w := stager{tables: t, dir: dir}
+	stored, err := t.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	w := stager{tables: t, dir: dir, stored: stored}
 	value, err := binary.Append(nil, binary.BigEndian, m)
 	if err == nil {
 		err = w.add([]byte(markKey), value)
@@ -125,7 +132,7 @@ func (t *tables) absorb(l *layer, m mark) error {
 		key = dataKey(key, c.key)
 		err = w.add(key, c.value)
 	}
-	if err := errors.Join(err, w.finish()); err != nil {
+	if err := errors.Join(err, w.finish(), stored.Close()); err != nil {
 		return err
 	}
 	return t.db.Ingest(context.Background(), w.paths)
@@ -136,6 +143,7 @@ type stager struct {
 	tables *tables
 	dir    string
 	paths  []string
+	stored *pebble.Iterator // over the tables as they are
 	out    *sstable.Writer
 	family byte
 	size   int
@@ -145,16 +153,31 @@ type stager struct {
 // byte go to different files, so that each family is compacted at its own pace.
 func (w *stager) add(key, value []byte) error {
 	family := familyOf(key)
-	if w.out == nil || w.size >= tableSize || family != w.family && w.size >= tableSize/32 {
+	if w.out == nil || w.size >= w.tables.tableBytes || family != w.family && w.size >= w.tables.tableBytes/32 {
 		if err := w.start(); err != nil {
 			return err
 		}
 	}
 	w.family, w.size = family, w.size+len(key)+len(value)
 	if value == nil {
-		return w.out.Delete(key)
+		return w.delete(key)
 	}
 	return w.out.Set(key, value)
+}
+
+// delete writes a deletion that says how many bytes it frees. Without that, Pebble guesses from
+// the average size of a value, and large notes among small keys would stay on the disk.
+func (w *stager) delete(key []byte) error {
+	freed := len(key)
+	if w.stored.SeekGE(key) && bytes.Equal(w.stored.Key(), key) {
+		value := w.stored.LazyValue()
+		freed += value.Len()
+	}
+	if err := w.stored.Error(); err != nil {
+		return err
+	}
+	deletion := pebble.MakeInternalKey(key, 0, pebble.InternalKeyKindDeleteSized)
+	return w.out.Raw().Add(deletion, binary.AppendUvarint(nil, uint64(freed)), false)
 }
 
 func (w *stager) start() error {

@@ -37,6 +37,7 @@ type Config struct {
 	Data     string
 	Runtime  string // the folder of the write counter; the machine's by default
 	Identity string // names the node, whatever its folders
+	Budget   store.Budget
 	Log      *slog.Logger
 
 	ScrubEvery time.Duration // for tests
@@ -51,10 +52,7 @@ type Disk struct {
 
 // Open opens the folder, and creates it if it is missing.
 func Open(cfg Config) (*Disk, error) {
-	if err := cfg.FS.MkdirAll(cfg.Data, 0o700); err != nil {
-		return nil, err
-	}
-	s, err := store.OpenFS(cfg.FS, filepath.Join(cfg.Data, storeFolder))
+	s, err := store.OpenFS(cfg.FS, filepath.Join(cfg.Data, storeFolder), cfg.Budget)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// A Budget is what the store's process may use. 0 means no limit.
+type Budget struct {
+	Memory int64 // bytes
+	Files  int   // open at once
+}
+
+// limits size the parts of a store.
+type limits struct {
+	// The active layer is frozen at any of these three.
+	layerBytes int           // bounds memory
+	logBytes   int           // bounds the time a restart takes
+	age        time.Duration // bounds how long a quiet store keeps its log
+
+	cooling time.Duration
+	tick    time.Duration
+
+	tableBytes int   // of a table file that a checkpoint writes
+	baseBytes  int64 // of the first level below the checkpoints, which one compaction may rewrite whole
+	cacheBytes int64
+	openTables int
+}
+
+// fit returns the limits for a budget and a disk of that many bytes, or 0 if its size is unknown.
+// On a small disk they keep the log and a compaction within the quarter that a node leaves free.
+func fit(budget Budget, diskBytes uint64) limits {
+	disk := int64(cmp.Or(min(diskBytes, math.MaxInt64), math.MaxInt64))
+	memory := cmp.Or(budget.Memory, math.MaxInt64)
+	layer := int(min(96<<20, disk/64, memory/12))
+	return limits{
+		layerBytes: layer,
+		logBytes:   int(min(256<<20, disk/40)),
+		age:        10 * time.Second,
+		cooling:    time.Second,
+		tick:       250 * time.Millisecond,
+		tableBytes: layer / 12,
+		baseBytes:  min(256<<20, disk/32),
+		cacheBytes: CacheBytes(memory),
+		openTables: OpenTables(cmp.Or(budget.Files, math.MaxInt)),
+	}
+}
+
+// CacheBytes is the memory that a store takes outside Go's heap, in a process that may use that much.
+func CacheBytes(memory int64) int64 { return min(48<<20, memory/16) }
+
+// OpenTables is how many tables a store keeps open, in a process that may open that many files.
+func OpenTables(files int) int { return min(1000, files/4) }
+
+// workingRoom is the free space that a log file and two checkpoints need.
+func (l limits) workingRoom() uint64 { return uint64(l.logBytes + 2*l.layerBytes) }

@@ -1,0 +1,107 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tightFS reports as much free space as a test says.
+type tightFS struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (fs *tightFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.free.Load(), TotalBytes: 1 << 40}, nil
+}
+
+func TestLargeValuesAmongSmallOnesLeaveTheDisk(t *testing.T) {
+	const large, small = 40, 20_000
+	lim := busy
+	lim.layerBytes, lim.logBytes = 32<<20, 32<<20
+	s := mustOpen(t, vfs.NewMem(), lim)
+	defer func() { check(t, s.Close()) }()
+	stored := func() uint64 { return s.tables.db.Metrics().Table.Local.LiveSize }
+	key := func(i int) []byte { return fmt.Appendf(nil, "%08d", i) }
+	for i := range small {
+		size := 4
+		if i%(small/large) == 0 {
+			size = 250_000
+		}
+		s.Insert(key(i), make([]byte, size))
+	}
+	check(t, s.Seal().Sync())
+	eventually(t, "the tables hold the values", func() bool { return stored() > large*250_000 })
+	for i := 0; i < small; i += small / large {
+		s.Delete(key(i))
+	}
+	check(t, s.Seal().Sync())
+	eventually(t, "the large values are gone", func() bool { return stored() < 1<<20 })
+	if left := len(contents(s)); left != small-large {
+		t.Errorf("%d keys are left", left)
+	}
+}
+
+func TestACompactionWithoutRoomWaitsAndTheStoreGoesOn(t *testing.T) {
+	fs, h := &tightFS{FS: vfs.NewMem()}, newHistory(1)
+	s := mustOpen(t, fs, busy)
+	rounds := 0
+	eventually(t, "more checkpoints wait than a roomy store allows", func() bool {
+		check(t, h.round(s).Sync())
+		rounds++
+		return s.countOverlap() > maxOverlap
+	})
+	h.verify(t, s, rounds)
+	fs.free.Store(1 << 40)
+	eventually(t, "they are compacted", func() bool { return s.countOverlap() < maxOverlap/2 })
+	h.verify(t, s, rounds)
+	check(t, s.Close())
+}
+
+func TestTheBallastHoldsRoomUntilTheDiskIsNearlyFull(t *testing.T) {
+	fs, dir := &tightFS{FS: vfs.Default}, t.TempDir()
+	fs.free.Store(1 << 40)
+	s, err := open(fs, dir, busy)
+	check(t, err)
+	held := func() uint64 {
+		info, err := os.Stat(filepath.Join(dir, BallastFile))
+		if errors.Is(err, os.ErrNotExist) {
+			return 0
+		}
+		check(t, err)
+		return 512 * uint64(info.Sys().(*syscall.Stat_t).Blocks)
+	}
+	s.Put([]byte("key"), make([]byte, 1<<20))
+	check(t, s.Seal().Sync())
+	eventually(t, "the ballast takes real space", func() bool { return held() >= busy.workingRoom()*3/4 })
+	check(t, s.Close())
+
+	fs.free.Store(0)
+	slow := busy
+	slow.tick = time.Hour // so that only the start can drop it
+	s, err = open(fs, dir, slow)
+	check(t, err)
+	if held() != 0 || len(s.Get([]byte("key"))) != 1<<20 {
+		t.Errorf("a start on a full disk left a ballast of %d bytes, or lost the value", held())
+	}
+	check(t, s.Close())
+}
+
+func TestLimitsFitASmallMachine(t *testing.T) {
+	const disk, memory = 400 << 20, 256 << 20
+	small, large := fit(Budget{Memory: memory, Files: 256}, disk), fit(Budget{}, 0)
+	if small.workingRoom() > disk/16 || 3*small.layerBytes+int(small.cacheBytes) > memory/2 || small.openTables != 64 {
+		t.Errorf("a small machine gets %+v", small)
+	}
+	if large.layerBytes != 96<<20 || large.logBytes != 256<<20 || large.openTables != 1000 {
+		t.Errorf("a large machine gets %+v", large)
+	}
+}
