@@ -10,16 +10,22 @@ import (
 func (n *Node) Crash() {
 	if n.Up() {
 		n.note("crash")
-		n.Core, n.process = nil, process{life: n.life + 1}
-		n.disk.Reset(&n.disk.Durable)
+		n.end()
 	}
 }
 
-// PowerCut is a Crash that also loses the witness.
+func (n *Node) end() {
+	n.Core, n.process = nil, process{life: n.life + 1}
+	n.disk.Reset(&n.disk.Durable)
+}
+
+// PowerCut is a Crash that also loses the witness, unless that is durable. After a Stop, it is a reboot.
 func (n *Node) PowerCut() {
 	n.Crash()
 	n.note("power cut")
-	n.witness = nil
+	if !n.DurableCounter {
+		n.witness = nil
+	}
 }
 
 // Wipe crashes the node and empties its disk.

@@ -22,6 +22,8 @@ type Node struct {
 	Core    *protocol.Core  // nil while the node is down
 	Durable *oracle.Replica // reads what a crash would leave
 
+	DurableCounter bool // its witness outlasts a PowerCut
+
 	w       *World
 	place   int // in World.nodes
 	key     format.Key
@@ -37,15 +39,16 @@ type Node struct {
 
 // process is what a crash ends.
 type process struct {
-	life    uint64
-	epoch   time.Duration // the world's time at which the node's clock read zero
-	timer   time.Duration // when the next Advance is scheduled, or 0
-	busy    bool          // a round is open
-	paused  bool
-	backlog []func()
-	stalled bool
-	fsync   func() // that waits for the stall to end
-	trap    func(Point) bool
+	life     uint64
+	epoch    time.Duration // the world's time at which the node's clock read zero
+	timer    time.Duration // when the next Advance is scheduled, or 0
+	busy     bool          // a round is open
+	paused   bool
+	stopping bool
+	backlog  []func()
+	stalled  bool
+	fsync    func() // that waits for the stall to end
+	trap     func(Point) bool
 }
 
 func (w *World) newNode(place int, key format.Key) *Node {

@@ -44,6 +44,9 @@ func (n *Node) noteKinds(before []wire.Kind) {
 	for shard, kind := range before {
 		if s := n.Durable.Shard(format.Shard(shard)); s.Kind() != kind {
 			change := "replica " + kindNames[kind] + " to " + kindNames[s.Kind()]
+			if s.Marked() {
+				change = "replica marked"
+			}
 			n.w.Counts[change]++
 			n.w.Logf("%v s%d %s, epochs %s", n, shard, strings.ToUpper(change), Describe(s.Epochs()))
 		}

@@ -1,6 +1,11 @@
 package wire
 
-import "noterelay.example/noterelay/internal/format/codec"
+import (
+	"math/bits"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
 
 // These messages are about the epochs that every Message carries.
 
@@ -19,7 +24,48 @@ func (*AskRecord) Code(*codec.Coder) {}
 // Record says that the epochs in its message are on the sender's disk, and how far that disk can be trusted.
 type Record struct {
 	Kind Kind
+	Mark MarkState
+
+	AgreesToMerge bool // its administrator consents to a catch-up from too many bad disks
+}
+
+// A MarkState is how far a replica is with the mark of its clean stop. It is zero if there is no mark.
+type MarkState struct {
+	Referees  OperatorSet // that the mark names
+	Recorders OperatorSet // that have recorded the replica's present epoch
 }
 
 // Code implements codec.Value.
-func (m *Record) Code(c *codec.Coder) { codec.Uint(c, &m.Kind) }
+func (m *Record) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Kind)
+	codec.Uint(c, &m.Mark.Referees)
+	codec.Uint(c, &m.Mark.Recorders)
+	c.Bool(&m.AgreesToMerge)
+}
+
+// An OperatorSet has a bit for each operator.
+type OperatorSet uint32
+
+// AllOperators returns a network's whole set.
+func AllOperators(net *format.Network) OperatorSet { return 1<<len(net.Operators) - 1 }
+
+// With returns the set and one more.
+func (s OperatorSet) With(operator uint8) OperatorSet { return s | 1<<operator }
+
+// Without returns the set less one.
+func (s OperatorSet) Without(operator uint8) OperatorSet { return s &^ (1 << operator) }
+
+// Has reports whether an operator is in the set.
+func (s OperatorSet) Has(operator uint8) bool { return s == s.With(operator) }
+
+// Len counts the set.
+func (s OperatorSet) Len() int { return bits.OnesCount32(uint32(s)) }
+
+// All visits the set in order.
+func (s OperatorSet) All(visit func(operator uint8) bool) {
+	for operator := range uint8(format.MaxOperators) {
+		if s.Has(operator) && !visit(operator) {
+			return
+		}
+	}
+}

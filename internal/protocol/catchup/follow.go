@@ -33,6 +33,9 @@ type CatchUp struct {
 	orders   []Order
 	windows  []windows // by operator, so that a slow one holds up no other
 	ticking  bool
+
+	stop        *stop         // nil until the node is told to stop
+	agreedUntil time.Duration // by the administrator, to a merge of all disks
 }
 
 // windows limit the questions that are out to one operator.
@@ -47,13 +50,16 @@ type shard struct {
 	paces   map[format.Address]*pace
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
-	vouched  host.Tally[*peerState]
-	recorded host.Tally[*peerState] // before its last leap: the peers that know its epoch
-	claimed  format.Epoch           // that they are for
-	leapt    int                    // how often since its last claim
-	retryAt  time.Duration
-	copied   bool // in a planned move: the source has been read to its end once, and may now freeze
-	trusted  bool // by the administrator
+	vouched    host.Tally[*peerState]
+	recorded   host.Tally[*peerState] // before its last leap: the peers that know its epoch
+	claimed    format.Epoch           // that they are for
+	leapt      int                    // how often since its last claim
+	enteredAt  time.Duration          // that epoch
+	retryAt    time.Duration
+	dropMarkAt time.Duration // unless 0, when to catch up instead of waiting for its referees
+	allAgreed  bool          // every peer has consented to a merge of all disks
+	copied     bool          // in a planned move: the source has been read to its end once, and may now freeze
+	trusted    bool          // by the administrator
 }
 
 // A question is a node's request for a page.

@@ -13,7 +13,7 @@ func (u *CatchUp) climb(r *shard) {
 		return
 	}
 	r.Leap(func() {
-		r.enter(r.leapt + 1)
+		u.enter(r, r.leapt+1)
 		r.retryAt = 0
 	})
 }
@@ -35,7 +35,8 @@ func (u *CatchUp) askToRecord(r *shard, node wire.NodeID) {
 
 // OnAskRecord answers at once: the asker's epoch is saved in this round, and nothing has to be read.
 func (u *CatchUp) OnAskRecord(from host.Source) {
-	u.h.SendShard(from.Shard, from.NodeID, &wire.Record{Kind: from.Shard.Kind()})
+	r := u.of(from.Shard)
+	u.h.SendShard(r.Replica, from.NodeID, &wire.Record{Kind: r.Kind(), Mark: r.markState(), AgreesToMerge: u.agreesToMerge()})
 }
 
 // OnRecord notes a peer that knows this replica's epoch.
@@ -43,6 +44,7 @@ func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 	r := u.of(from.Shard)
 	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
 	if r.claimed == r.Mine() && from.Epochs[u.h.Self.Operator] == r.Mine() {
-		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind})
+		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, agrees: m.AgreesToMerge})
+		r.allAgreed = r.allAgreed || r.recorders(func(v *peerState) bool { return v.agrees }).Len() == len(r.Epochs())-1
 	}
 }

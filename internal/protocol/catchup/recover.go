@@ -20,13 +20,17 @@ type Order struct {
 	Replaces bool // the holder is silent, and is better left unfenced until there are peers to catch up from
 }
 
-// A peerState is what a peer held at the end of its feed.
+// A peerState is what a peer held at the end of its feed, or said in a Record.
 type peerState struct {
 	node   wire.NodeID
 	epoch  format.Epoch
 	kind   wire.Kind
 	ticket uint64
 	lanes  []format.Position // less some that this replica is known to reach
+
+	epochs format.Epochs
+	mark   wire.MarkState
+	agrees bool // to a merge of all disks
 }
 
 // Place gives this node an order for a shard. Without Hold, a replica that is
@@ -65,11 +69,14 @@ func (u *CatchUp) Wake() {
 }
 
 func (u *CatchUp) recover(r *shard, order Order) {
+	if u.stop != nil && u.stop.ended {
+		return
+	}
 	if r.claimed != r.Mine() {
 		if r.Mine() == 0 { // outranked: let a rival for the shard finish, or learn that it has lost
 			r.retryAt = u.h.Now + u.h.Jitter(askEvery)
 		}
-		r.enter(0)
+		u.enter(r, 0)
 	}
 	if order.From != nil {
 		u.inherit(r, wire.NodeID{Operator: u.h.Self.Operator, Index: *order.From})
@@ -81,12 +88,16 @@ func (u *CatchUp) recover(r *shard, order Order) {
 		}
 		return
 	}
+	if r.Marked() {
+		u.resume(r)
+		return
+	}
 	if r.leapt < replica.Leaps {
 		u.climb(r)
 		return
 	}
 	if u.enough(r) {
-		r.trusted = false
+		r.trusted, r.allAgreed = false, false
 		r.CaughtUp()
 		return
 	}
@@ -94,7 +105,8 @@ func (u *CatchUp) recover(r *shard, order Order) {
 }
 
 // enter forgets the answers that were for an earlier epoch.
-func (r *shard) enter(leapt int) {
+func (u *CatchUp) enter(r *shard, leapt int) {
+	r.enteredAt, r.dropMarkAt = u.h.Now, 0
 	r.claimed, r.leapt, r.vouched, r.recorded = r.Mine(), leapt, host.Tally[*peerState]{}, host.Tally[*peerState]{}
 }
 
@@ -106,7 +118,8 @@ func (u *CatchUp) askAround(r *shard, answers *host.Tally[*peerState], ask func(
 	r.retryAt = u.h.Now + askEvery
 	for operator := range u.h.Operators() {
 		// A peer that was not current may be by now, and so count for more.
-		if v, counts := answers.Get(r.Replica, operator); u.h.Others(operator) && (!counts || v.kind != wire.Current || u.h.Silent(v.node)) {
+		v, counts := answers.Get(r.Replica, operator)
+		if u.h.Others(operator) && (!counts || v.kind != wire.Current || u.h.Silent(v.node) || u.agreesToMerge() && !r.allAgreed) {
 			ask(r, u.h.Home(operator, r.ID))
 		}
 	}
@@ -121,7 +134,7 @@ func (u *CatchUp) peersVote(r *shard) bool {
 // onLastPage notes what a peer holds, if it knew this replica's epoch when it said so.
 func (u *CatchUp) onLastPage(r *shard, from host.Source, m *wire.Feed) {
 	if r.claimed == r.Mine() && (from.Epochs[u.h.Self.Operator] == r.Mine() || r.Mine() == 0) {
-		r.vouched.Add(from, &peerState{from.NodeID, m.Through.Epoch, m.Kind, m.Ticket, m.Lanes})
+		r.vouched.Add(from, &peerState{node: from.NodeID, epoch: m.Through.Epoch, kind: m.Kind, ticket: m.Ticket, lanes: m.Lanes})
 	}
 }
 
@@ -148,7 +161,8 @@ func (u *CatchUp) enough(r *shard) bool {
 
 // heard reports whether the peers' states cover whatever is on a majority. Any n - majority + 1
 // of the other current replicas include one that has it. A disk that is not current
-// may be old, so those count only if all are heard and at most a minority are bad.
+// may be old, so those count only if all are heard and at most a minority are bad,
+// or every administrator accepts what more may have lost.
 func (u *CatchUp) heard(r *shard, of func(operator uint8) *peerState) bool {
 	var heard [wire.Bad + 1]int
 	for operator := range u.h.Operators() {
@@ -162,7 +176,10 @@ func (u *CatchUp) heard(r *shard, of func(operator uint8) *peerState) bool {
 	if r.trusted && r.Kind() == wire.Unproven && heard[wire.Current]+heard[wire.Unproven] >= u.h.Net.Majority() {
 		return true
 	}
-	return heard[wire.Current] > minority || heard[wire.Current]+heard[wire.Unproven]+heard[wire.Bad] == all && heard[wire.Bad] <= minority
+	if heard[wire.Current]+heard[wire.Unproven]+heard[wire.Bad] == all && (heard[wire.Bad] <= minority || r.allAgreed && u.agreesToMerge()) {
+		return true
+	}
+	return heard[wire.Current] > minority
 }
 
 // inherit moves a shard from another node of this operator: copy it, show a

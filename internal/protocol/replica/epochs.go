@@ -45,20 +45,26 @@ func (r *Replica) become(epoch format.Epoch) {
 }
 
 // Leap saves a far higher epoch, unless it is doing so already. Enough peers must have recorded the present one.
-//
-// The replica takes the epoch only once it is durable, and then calls landed. Placement gossips
-// Mine at any moment, and a leap that a crash undid would come back to outrank it.
 func (r *Replica) Leap(landed func()) {
+	r.assert(!r.Marked(), "a catch-up begins by dropping the mark")
+	r.leapBy(catchUpLeap, func() {
+		r.claimedSinceStart = true
+		landed()
+	})
+}
+
+// leapBy takes the new epoch only once it is durable, and then calls landed. Placement gossips
+// Mine at any moment, and a leap that a crash undid would come back to outrank it.
+func (r *Replica) leapBy(step uint64, landed func()) {
 	if r.leap != 0 {
 		return
 	}
-	epoch := r.draw(catchUpLeap)
+	epoch := r.draw(step)
 	r.leap = epoch
 	r.save()
 	r.node.AfterSync(func() {
 		if r.mine != 0 && r.leap == epoch {
 			r.become(epoch)
-			r.claimedSinceStart = true
 			landed()
 		}
 	})
@@ -73,6 +79,7 @@ func (r *Replica) LearnEpoch(operator uint8, epoch format.Epoch) {
 	r.epochs[operator] = epoch
 	if operator == r.node.Operator {
 		r.kind, r.mine = wire.Bad, 0
+		r.mark = stopMark{}
 	}
 	r.save()
 	r.node.OnEpoch(r, operator)

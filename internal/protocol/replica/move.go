@@ -50,6 +50,6 @@ func (r *Replica) Inherit(frozen format.Epoch, kind wire.Kind) {
 	default:
 		r.Claim()
 	}
-	r.kind, r.inherited = kind, frozen
+	r.kind, r.inherited, r.mark = kind, frozen, stopMark{}
 	r.save()
 }

@@ -6,10 +6,11 @@
 //
 //	       Found, Inherit
 //	             |
-//	             v       Distrust: the write counter is gone
+//	             |       MarkStop: a clean stop, which leaves a mark.
+//	             v       Distrust: the write counter is gone.
 //	   +---> CURRENT ------------------------------------> UNPROVEN
 //	   |      |   ^                                         |    |
-//	   |      |   +------------- CaughtUp ------------------+    |
+//	   |      |   +---- CaughtUp, or Resume with a mark ----+    |
 //	CaughtUp  |                                                  |
 //	   |      |  Distrust: the disk is known to be old.          |
 //	   |      v  LearnEpoch, FreezeFor: it is outranked.         |
@@ -28,6 +29,7 @@
 //
 //	Claim    count + 1     at a start that cannot prove its disk, or after being outranked
 //	Leap     count + 256   twice in a catch-up, each time once enough peers have recorded the last
+//	Resume   count + 192   twice, in spending a mark: see stopMark
 //	Inherit  epoch + 1     in a planned move, which no peer records
 //
 // A replica that hears of a higher epoch of its own operator is outranked: some
@@ -38,6 +40,7 @@
 //
 //	Mine is 0, or it is both Last and the operator's entry in Epochs.
 //	A replica with no epoch is bad.
+//	A replica with a mark is unproven.
 //	A replica that is frozen for an heir has no epoch, and no ticket of its own.
 package replica
 
@@ -76,6 +79,7 @@ type Replica struct {
 	heirKind  wire.Kind    // on both: the best kind that can be inherited
 	inherited format.Epoch // that the source of the last move here froze in
 	erased    bool
+	mark      stopMark
 
 	claimedSinceStart bool         // by this process, so a catch-up in that epoch owes nothing to the disk's past
 	unsaved           int          // epochs taken in rounds that are not durable yet
@@ -104,6 +108,7 @@ func (r *Replica) Code(c *codec.Coder) {
 	codec.Uint(c, &r.heirKind)
 	codec.Uint(c, &r.inherited)
 	c.Bool(&r.erased)
+	r.mark.code(c)
 }
 
 // Current reports whether the replica may vote and answer. r may be nil.
@@ -146,6 +151,7 @@ func (r *Replica) CaughtUpSinceStart() bool { return r.Current() && r.claimedSin
 // Distrust lowers the replica to kind, since its disk may be old.
 func (r *Replica) Distrust(kind wire.Kind) {
 	r.kind, r.heirKind = max(r.kind, kind), max(r.heirKind, kind)
+	r.doubtMark()
 	r.save()
 	if r.mine != 0 {
 		r.Claim() // so that nothing it says now is taken for its past life's word
@@ -155,6 +161,7 @@ func (r *Replica) Distrust(kind wire.Kind) {
 // Erase gives the replica up for good.
 func (r *Replica) Erase() {
 	r.kind, r.mine, r.ticket, r.heir, r.erased = wire.Bad, 0, 0, 0, true
+	r.mark = stopMark{}
 	r.save()
 }
 
@@ -162,6 +169,7 @@ func (r *Replica) save() {
 	r.assert(r.mine == 0 || r.mine == r.last && r.mine == r.epochs[r.node.Operator], "its epoch is its operator's newest")
 	r.assert(r.mine != 0 || r.kind == wire.Bad, "with no epoch it is bad")
 	r.assert(r.heir == 0 || r.mine == 0 && r.ticket == 0, "once frozen it has no epoch and no ticket")
+	r.assert(!r.Marked() || r.kind == wire.Unproven, "with a mark it is unproven")
 	record := *r
 	if r.mine != 0 && r.leap != 0 {
 		record.become(r.leap)

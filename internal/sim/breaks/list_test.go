@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(notes, kept, chains, outputs, roots, disks, moves)
+var breaks = slices.Concat(notes, kept, chains, outputs, roots, disks, reboots, moves)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -141,7 +141,7 @@ var disks = []breakage{
 	broken("unproven disks vouch", "TestThreeUnprovenDisksCannotVouchForAWipedOne", "note lost",
 		edit{"protocol/catchup/recover.go", "heard[wire.Current] > minority", "heard[wire.Current]+heard[wire.Unproven] > minority"}),
 	broken("bad disks vouch if all are heard", "TestEmptyDisksNeverLookLikeANewNetwork", "note lost",
-		edit{"protocol/catchup/recover.go", " && heard[wire.Bad] <= minority", ""}),
+		edit{"protocol/catchup/recover.go", "heard[wire.Bad] <= minority", "true"}),
 	broken("the statement clears a bad disk", "TestTheAdministratorsStatementDoesNotClearABadDisk", "note lost",
 		edit{"protocol/core.go", "c.catchUp.TrustDisk()", "for s := range h.Shards {\ns.CaughtUp()\n}"}),
 	broken("no epoch check on acknowledgments", "TestAnAcknowledgmentFromBeforeAWipeIsVoid", "note lost",

@@ -23,6 +23,9 @@ type operator struct {
 	damaged   bool          // it has lost data, or given up a replica, and has not settled since
 	haunted   time.Duration // unless 0, that was during a move, whose request to freeze counts until then
 	snapshots map[*sim.Node][]*disk.Image
+	images    map[*sim.Node][]*disk.Image // taken at clean stops
+
+	stoppedCleanly bool // at some time, so that a snapshot may hold a mark
 }
 
 // A spot is where an operator wants one shard.
@@ -38,7 +41,10 @@ func (r *run) startOperators() {
 	for id := range r.Operators {
 		o := &operator{
 			run: r, id: uint8(id), nodes: r.All()[id*r.Nodes:][:r.Nodes],
-			snapshots: map[*sim.Node][]*disk.Image{},
+			snapshots: map[*sim.Node][]*disk.Image{}, images: map[*sim.Node][]*disk.Image{},
+		}
+		for _, n := range o.nodes {
+			n.DurableCounter = r.Chance(0.1)
 		}
 		for shard := range r.Shards {
 			home := o.nodes[shard%r.Nodes]
@@ -72,9 +78,9 @@ func (o *operator) settled() bool {
 
 func (o *operator) voting(p *spot) bool { return o.Oracle.Voter(o.id, p.shard) == p.home.Durable }
 
-// lostWitness reports whether a node that looks current on disk is about to learn that it cannot prove it.
-func (o *operator) lostWitness() bool {
-	return slices.ContainsFunc(o.nodes, func(n *sim.Node) bool { return !n.Witnessed() })
+// aboutToWait reports whether a node that looks current on disk is about to stop, or to learn that it cannot prove it.
+func (o *operator) aboutToWait() bool {
+	return slices.ContainsFunc(o.nodes, func(n *sim.Node) bool { return !n.Witnessed() || n.Stopping() })
 }
 
 // mayDamage reports whether the operator may lose data now, and takes it that it will.
@@ -106,8 +112,8 @@ func (o *operator) start(n *sim.Node) {
 	if n.Up() {
 		return
 	}
-	// The administrator's statement is only as good as its truth.
-	if !n.Witnessed() && o.members == nil && !o.damaged && !o.moving() && o.Chance(0.15) {
+	// The administrator's statement is only as good as its truth, and it spends no mark.
+	if !n.Witnessed() && o.members == nil && !o.damaged && !o.moving() && !o.stoppedCleanly && o.Chance(0.15) {
 		o.Counts["start trusted"]++
 		n.StartTrusted()
 	} else {
@@ -122,6 +128,9 @@ func (o *operator) repair() {
 		n.Resume()
 		n.ResumeDisk()
 		n.SetSpace(lane.Roomy)
+		if n.Stopping() {
+			n.Crash()
+		}
 		o.start(n)
 		for _, other := range o.operators {
 			for _, p := range other.shards {

@@ -66,7 +66,7 @@ func Run(seed uint64, trace io.Writer) Result {
 func (r *run) withMajority() {
 	order := slices.Clone(r.operators)
 	r.Rand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	order = slices.DeleteFunc(order, func(o *operator) bool { return !o.settled() || o.lostWitness() })
+	order = slices.DeleteFunc(order, func(o *operator) bool { return !o.settled() || o.aboutToWait() })
 	if !r.plan.Minority || len(order) < r.Net.Majority() {
 		return
 	}
@@ -88,6 +88,9 @@ func (r *run) withMajority() {
 		}
 	}
 	r.work("no progress")
+	if !r.plan.Planners && r.Chance(0.3) { // a move that a reboot interrupts ends in a catch-up
+		r.rebootInPeace()
+	}
 }
 
 func (r *run) withAll() {

@@ -1,0 +1,114 @@
+package catchup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/replica"
+)
+
+const (
+	// A node goes on voting through its roll call, so peers that stop at about the same time see each other.
+	shortRollCall = 300 * time.Millisecond
+	longRollCall  = time.Second // while too few have answered, or a mark from the last stop is half spent
+	callEvery     = 50 * time.Millisecond
+)
+
+// A stop is a clean stop that is under way.
+type stop struct {
+	began   time.Duration
+	present []wire.OperatorSet // by shard: the other operators that have answered as voters since
+
+	wanted bool // the node has no more use for its votes
+	ended  bool // and they have ended, so nothing may bring them back
+	saved  bool
+}
+
+// CallRoll begins a clean stop, by finding out which peers vote. It leaves marks only if marks is set.
+func (u *CatchUp) CallRoll(marks bool) {
+	if u.stop != nil {
+		return
+	}
+	s := &stop{began: u.h.Now, present: make([]wire.OperatorSet, u.h.Net.Shards)}
+	u.stop = s
+	step := func() bool {
+		complete := u.noteWhoIsPresent()
+		waited := u.h.Now - s.began
+		if !s.wanted || waited < shortRollCall || !complete && waited < longRollCall {
+			return true
+		}
+		s.ended = true
+		if marks {
+			u.markAll()
+		}
+		u.h.AfterSync(func() { s.saved = true })
+		return false
+	}
+	step()
+	u.h.Repeat(callEvery, step)
+}
+
+// Stop ends the node's voting once the roll call is over.
+func (u *CatchUp) Stop() { u.stop.wanted = true }
+
+// Stopped reports whether the outcome of Stop is durable.
+func (u *CatchUp) Stopped() bool { return u.stop != nil && u.stop.saved }
+
+// noteWhoIsPresent probes the peers, and reports whether nothing is worth waiting for.
+func (u *CatchUp) noteWhoIsPresent() (complete bool) {
+	complete = true
+	for s := range u.h.Shards {
+		u.h.ProbeAll(s)
+		present := &u.stop.present[s.ID]
+		for operator := range u.h.Operators() {
+			home := u.h.Home(operator, s.ID)
+			if at, ever := u.h.LastEcho(home); u.h.Others(operator) && ever && at >= u.stop.began && u.h.Votes(home, s.ID) {
+				*present = present.With(operator)
+			}
+		}
+		if s.Spending() || s.Current() && present.Len()+1 < u.h.Net.Majority() {
+			complete = false
+		}
+	}
+	return complete
+}
+
+func (u *CatchUp) markAll() {
+	for s := range u.h.Shards {
+		if referees := u.chooseReferees(s); s.Current() && referees != 0 {
+			s.MarkStop(referees)
+		}
+	}
+}
+
+// chooseReferees names the peers that are likeliest to be there at the next start. It returns none if it knows too few.
+func (u *CatchUp) chooseReferees(s *host.Replica) wire.OperatorSet {
+	net, referees := u.h.Net, u.stop.present[s.ID]
+	if peers := len(net.Operators) - 1; referees.Len() >= replica.Quorum(net, peers) {
+		return wire.AllOperators(net).Without(u.h.Self.Operator) // no more need answer, and there is more choice
+	}
+	// The last to stop have too few peers left, and name those that stopped just before them. A peer
+	// that has never answered will not do: this may be a second first disk, which only peers can tell.
+	type candidate struct {
+		operator uint8
+		heard    time.Duration
+	}
+	var absent []candidate
+	for operator := range u.h.Operators() {
+		if at, ever := u.h.LastEcho(u.h.Home(operator, s.ID)); ever && u.h.Others(operator) && !referees.Has(operator) {
+			absent = append(absent, candidate{operator, at})
+		}
+	}
+	missing := max(net.Majority()-1-referees.Len(), 0)
+	if len(absent) < missing {
+		return 0
+	}
+	slices.SortStableFunc(absent, func(a, b candidate) int { return cmp.Compare(b.heard, a.heard) })
+	for _, c := range absent[:missing] {
+		referees = referees.With(c.operator)
+	}
+	return referees
+}

@@ -1,0 +1,27 @@
+package breaks
+
+var reboots = []breakage{
+	broken("a mark alone proves a disk", "TestAReplayedImageVouchesForNothing", "does not vote",
+		edit{"protocol/replica/stop.go", "if r.sinceStop() < Leaps*resumeLeap {", "if false {"},
+		edit{"protocol/catchup/resume.go", "if u.refereesAgree(r) {", "if true {"}),
+	broken("a restart leaves its mark unspent", "TestAReplayedImageVouchesForNothing", "note lost",
+		edit{"protocol/replica/stop.go", "if r.sinceStop() < Leaps*resumeLeap {", "if r.sinceStop() < Leaps*resumeLeap && !r.mark.proven {"}),
+	broken("a half-spent mark outlasts a reboot", "TestAnImageOfAHalfSpentMarkVouchesForNothing", "note lost",
+		edit{"protocol/replica/stop.go", " || r.sinceStop() >= maxReboots", ""}),
+	broken("a referee counts without a quorum of its own", "TestARestoredRefereeDoesNotVouchForAnImage", "note lost",
+		edit{"protocol/catchup/resume.go", "group = group.Without(operator)", "if operator == self {\nreturn 0\n}"}),
+	broken("any two referees are a quorum", "TestTwoImagesAndAnOperatorThatSleptMakeNoMajority", "note lost",
+		edit{"protocol/replica/stop.go", "(referees+minority+1)/2", "minority"}),
+	broken("a reboot leaves a mark proven", "TestOnlyAProvenDiskSpendsItsMarkAtTwoPeers", "note lost",
+		edit{"protocol/replica/stop.go", "r.mark.proven = false", ""}),
+	broken("a proven disk passes its referees by", "TestAProvenDiskWaitsForOneOfItsReferees", "does not vote",
+		edit{"protocol/catchup/resume.go", "(current&referees).Len() > spare", "spare >= 0"}),
+	broken("a mark leaps as far as a catch-up", "TestAMarkedReplicaNeverOvertakesItsReplacement", "note lost",
+		edit{"protocol/replica/stop.go", "resumeLeap = 192", "resumeLeap = 300"}),
+	broken("a mark names peers that never met the disk", "TestACleanStopDoesNotLaunderASecondFirstDisk", "it has caught up",
+		edit{"protocol/host/echo.go", "sent != 0", "true"}),
+	broken("a merge needs no peer's consent", "TestThreeRestoredDisksAreMergedOnlyIfAllFiveAgree", "does not vote",
+		edit{"protocol/catchup/recover.go", "r.allAgreed && u.agreesToMerge()", "u.agreesToMerge()"}),
+	broken("a merge needs only the peers' consent", "TestThreeRestoredDisksAreMergedOnlyIfAllFiveAgree", "does not vote",
+		edit{"protocol/catchup/recover.go", "r.allAgreed && u.agreesToMerge()", "r.allAgreed"}),
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/protocol"
+)
+
+// Stop tells the process to stop cleanly. Once it has ended, Stop calls then, which may be nil.
+// If it crashes first, then is never called.
+func (n *Node) Stop(then func()) {
+	if !n.Up() || n.stopping {
+		return
+	}
+	n.note("stop")
+	n.stopping = true
+	n.Steer(func(core *protocol.Core) {
+		core.CallRoll(n.DurableCounter)
+		core.Stop()
+	})
+	n.exitOnceStopped(then)
+}
+
+func (n *Node) exitOnceStopped(then func()) {
+	n.after(5*time.Millisecond, func() {
+		if !n.Core.Stopped() || n.paused {
+			n.exitOnceStopped(then)
+			return
+		}
+		n.note("stopped")
+		n.end()
+		if then != nil {
+			then()
+		}
+	})
+}
+
+// Stopping reports whether the process has been told to stop.
+func (n *Node) Stopping() bool { return n.stopping }

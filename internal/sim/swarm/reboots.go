@@ -1,0 +1,73 @@
+package swarm
+
+import (
+	"slices"
+
+	"noterelay.example/noterelay/internal/sim"
+)
+
+// reboot stops a node cleanly, and takes an image of it. Then it starts again, most often with no write counter.
+func (o *operator) reboot(n *sim.Node) {
+	o.stoppedCleanly = true
+	n.Stop(func() {
+		o.images[n] = append(o.images[n], n.Snapshot())
+		if o.Chance(0.8) {
+			n.PowerCut()
+		}
+		o.restart(n)
+	})
+}
+
+// rebootMany reboots several nodes, at once or in quick succession.
+func (o *operator) rebootMany(*sim.Node) {
+	share, spread := pick(o.Rand, 0.5, 0.8, 1), pick(o.Rand, 0, 0, 1500*ms)
+	for _, n := range o.All() {
+		if o.Chance(share) {
+			o.After(o.Within(spread), func() {
+				if o.storm {
+					o.operators[n.ID.Operator].reboot(n)
+				}
+			})
+		}
+	}
+}
+
+// replayImages puts back images of cleanly stopped machines, on as many operators as may lose data.
+// Often some other operators fail at that moment, since they may be the ones that know better.
+func (o *operator) replayImages(*sim.Node) {
+	outage := pick(o.Rand, 0, 0.5)
+	for _, i := range o.Rand.Perm(len(o.All())) {
+		n := o.All()[i]
+		owner := o.operators[n.ID.Operator]
+		if images := owner.images[n]; len(images) > 0 && o.Chance(0.7) && owner.mayDamage() {
+			o.Counts["image replayed"]++
+			n.RollBack(pick(o.Rand, images[len(images)-1], pick(o.Rand, images...)))
+			n.PowerCut()
+			owner.restart(n)
+		} else if o.Chance(outage) {
+			owner.crash(n)
+		}
+	}
+}
+
+// rebootInPeace reboots some nodes of a bare majority, which must come back with no help from the other operators.
+func (r *run) rebootInPeace() {
+	r.Run(r.plan.Weather.Link.Rare) // a peer behind a link that the storm still holds up looks down, and is not named
+	r.Logf("REBOOTS IN A BARE MAJORITY")
+	r.Counts["reboot in a bare majority"]++
+	nodes := slices.DeleteFunc(slices.Clone(r.reachable), func(*sim.Node) bool { return r.Chance(0.3) })
+	r.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	inTurn := r.Chance(0.5)
+	for _, n := range nodes {
+		n.Stop(n.PowerCut)
+		if inTurn {
+			r.RunUntil(patience, func() bool { return !n.Up() })
+		}
+	}
+	r.RunUntil(patience, func() bool { return !slices.ContainsFunc(nodes, (*sim.Node).Up) })
+	for _, n := range nodes {
+		n.Start()
+		r.Run(r.Within(500 * ms))
+	}
+	r.work("no progress after reboots")
+}

@@ -1,0 +1,333 @@
+package traps
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/disk"
+	"noterelay.example/noterelay/internal/sim/scene"
+)
+
+// stop stops nodes cleanly, all at once.
+func (s stage) stop(nodes ...*sim.Node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		n.Stop(nil)
+	}
+	s.Until("they have stopped", func() bool { return !slices.ContainsFunc(nodes, (*sim.Node).Up) })
+}
+
+// boot starts a machine that has lost its write counter.
+func boot(n *sim.Node) {
+	n.PowerCut()
+	n.Start()
+}
+
+// replay boots a machine from an image.
+func replay(n *sim.Node, image *disk.Image) {
+	n.RollBack(image)
+	boot(n)
+}
+
+// saveWithout saves a note while two operators are down. They stay so.
+func (s stage) saveWithout(via *sim.Node, down ...*sim.Node) {
+	s.t.Helper()
+	each(crash, down...)
+	s.Save(via, s.Writer().Address)
+}
+
+// nextEpoch lets a replica go on until it has saved another epoch, and cuts it off before anyone hears of it.
+func (s stage) nextEpoch(n *sim.Node) {
+	s.t.Helper()
+	before := n.Durable.Shard(0).Mine()
+	s.Until(n.String()+" saves another epoch", func() bool { return n.Durable.Shard(0).Mine() != before })
+	s.Isolate(n)
+}
+
+func TestCleanRebootsNeedNoOperatorThatWasDown(t *testing.T) {
+	for _, c := range []struct{ down, rebooted int }{{0, 5}, {1, 2}, {1, 3}, {1, 4}, {2, 1}, {2, 2}, {2, 3}} {
+		for _, order := range []string{"together", "in turn"} {
+			t.Run(fmt.Sprintf("%d down and %d rebooted %s", c.down, c.rebooted, order), func(t *testing.T) {
+				s, n := five(t)
+				owner := s.Writer()
+				s.stop(n[:c.down]...)
+				note := s.Save(n[4], owner.Address)
+				for range 2 {
+					rebooted := n[5-c.rebooted:]
+					if order == "in turn" {
+						each(func(n *sim.Node) { s.stop(n) }, rebooted...)
+					}
+					s.stop(rebooted...)
+					each(boot, rebooted...)
+					s.untilVoting(rebooted...)
+				}
+				s.waiting(n[4], owner, note, s.Save(n[4], owner.Address))
+			})
+		}
+	}
+}
+
+func TestAnyFourReturnFromARebootOfAll(t *testing.T) {
+	for missing := range 5 {
+		s := stage{scene.New(t, sim.Config{Nodes: 2, Shards: 4}), t}
+		s.stop(s.All()...)
+		back := slices.DeleteFunc(slices.Clone(s.All()), func(n *sim.Node) bool { return int(n.ID.Operator) == missing })
+		each(boot, back...)
+		for _, n := range back {
+			s.Until(n.String()+" votes", n.Voting)
+		}
+		s.Save(back[0], s.Writer().Address)
+	}
+}
+
+func TestAMarkOutlastsRebootsWhileItsRefereesAreAway(t *testing.T) {
+	s, n := five(t)
+	each(crash, n[3:]...)
+	s.stop(n[:3]...)
+	for range 3 {
+		each(boot, n[0], n[1])
+		s.neverVotes(n[0])
+		s.stop(n[0])
+	}
+	wait := n[1].Core.Waiting()
+	s.want(wait != nil && wait.Referees == 0b00101 && wait.Quorum == 2 && wait.Silent.Has(2), "it says for whom it waits")
+	each(boot, n[0], n[2])
+	s.untilVoting(n[:3]...)
+	s.want(n[1].Core.Waiting() == nil, "it waits no more")
+}
+
+func TestACrashAtAnyStepOfARebootCostsOnlyTime(t *testing.T) {
+	for _, point := range []sim.Point{sim.BeforeFsync, sim.AfterFsync, sim.AfterWitness} {
+		for after := time.Duration(0); after < time.Second; after += 20 * time.Millisecond {
+			s, n := five(t)
+			owner := s.Writer()
+			note := s.saveOnThree(n[0], owner)
+			n[0].CrashAt(point, nil) // as it saves its mark
+			s.stop(n[0])
+			n[0].Start()
+			s.untilVoting(n[0])
+
+			s.stop(n[:3]...)
+			each(boot, n[:3]...)
+			s.Run(after)
+			n[0].CrashAt(point, n[0].Start)
+			s.Run(2 * time.Second)
+			n[0].Disarm()
+			s.untilVoting(n[:3]...)
+			s.waiting(n[0], owner, note)
+		}
+	}
+}
+
+func TestAReplayedImageVouchesForNothing(t *testing.T) {
+	for name, comeBack := range map[string]func(*sim.Node){
+		"a reboot":  boot,
+		"a restart": start,
+		"a wipe":    func(n *sim.Node) { n.Wipe(); n.Start() },
+	} {
+		t.Run("after "+name, func(t *testing.T) {
+			s, n := five(t)
+			each(crash, n[3:]...)
+			s.stop(n[0])
+			image := n[0].Snapshot()
+			each(start, n[3:]...)
+			comeBack(n[0])
+			s.untilVoting(n[0])
+			s.saveWithout(n[0], n[1], n[2])
+
+			each(crash, n[3:]...)
+			each(start, n[1], n[2]) // the two that its mark names, and that lack the note
+			replay(n[0], image)
+			s.neverVotes(n[0])
+			s.want(n[0].Replica(0).Kind() == wire.Bad, "the image is bad")
+			n[3].Start()
+			s.untilVoting(n[0])
+		})
+	}
+}
+
+func TestAnImageOfAHalfSpentMarkVouchesForNothing(t *testing.T) {
+	for epochs := 1; epochs <= 3; epochs++ {
+		s, n := five(t)
+		s.stop(n[0])
+		boot(n[0])
+		for range epochs {
+			s.Heal()
+			s.nextEpoch(n[0])
+		}
+		image := n[0].Snapshot()
+		s.Heal()
+		s.untilVoting(n[0])
+		s.saveWithout(n[0], n[1], n[2])
+
+		s.Hold(sim.Is[*wire.Feed]) // so it cannot catch up
+		each(restart, n[1:]...)    // which forget how many rounds it saved
+		replay(n[0], image)
+		s.neverVotes(n[0])
+	}
+}
+
+func TestARestoredRefereeDoesNotVouchForAnImage(t *testing.T) {
+	s, n := five(t)
+	each(crash, n[3:]...)
+	s.stop(n[0]) // it names 1 and 2
+	n[2].Crash() // and 2 hears no more
+	each(start, n[3:]...)
+	s.stop(n[1])
+	images := []*disk.Image{n[0].Snapshot(), n[1].Snapshot()}
+	each(boot, n[0], n[1])
+	s.untilVoting(n[0], n[1])
+	s.saveWithout(n[0], n[1])
+
+	each(crash, n[3:]...)
+	replay(n[0], images[0])
+	replay(n[1], images[1])
+	n[2].Start()
+	s.neverVotes(n[0])
+}
+
+func TestTwoImagesAndAnOperatorThatSleptMakeNoMajority(t *testing.T) {
+	s, n := five(t)
+	s.stop(n...)
+	images := []*disk.Image{n[0].Snapshot(), n[1].Snapshot()}
+	each(boot, n[:4]...)
+	s.untilVoting(n[:4]...)
+	s.Save(n[0], s.Writer().Address)
+
+	each(crash, n...)
+	replay(n[0], images[0])
+	replay(n[1], images[1])
+	boot(n[4])
+	s.neverVotes(n[0])
+}
+
+func TestOnlyAProvenDiskSpendsItsMarkAtTwoPeers(t *testing.T) {
+	s, n := five(t)
+	s.stop(n[0])
+	image := n[0].Snapshot()
+	each(crash, n[1], n[2])
+	n[0].Start()
+	s.untilVoting(n[0])
+	s.Save(n[0], s.Writer().Address)
+
+	each(crash, n[3:]...)
+	each(start, n[1], n[2])
+	replay(n[0], image)
+	s.neverVotes(n[0])
+}
+
+// Were it to vote with the other two, an image of its stop would find both its referees none the wiser.
+func TestAProvenDiskWaitsForOneOfItsReferees(t *testing.T) {
+	s, n := five(t)
+	each(crash, n[3:]...)
+	s.stop(n[0])
+	each(crash, n[1], n[2])
+	each(start, n[0], n[3], n[4])
+	s.neverVotes(n[0])
+	n[4].Crash()
+	n[1].Start()
+	s.untilVoting(n[0])
+}
+
+func TestAMarkedReplicaNeverOvertakesItsReplacement(t *testing.T) {
+	s, n, spare := pairs(t)
+	s.stop(n[0])
+	n[0].Start()
+	s.nextEpoch(n[0]) // its first leap
+	replace(spare[0])
+	for range 3 {
+		s.Heal()
+		s.Isolate(n[0])
+		s.nextEpoch(spare[0])
+	}
+	s.Heal()
+	s.Isolate(spare[0])
+	s.nextEpoch(n[0]) // it is outranked, or else makes its last leap
+	s.Heal()
+	s.Isolate(n[0])
+	s.untilVoting(spare[0])
+	s.saveWithout(spare[0], n[1], n[2])
+
+	s.Hold(sim.Is[*wire.Feed], sim.To(n[0])) // so it cannot catch up
+	each(start, n[1], n[2])
+	s.Heal()
+	s.neverVotes(n[0])
+}
+
+func TestACleanStopDoesNotLaunderASecondFirstDisk(t *testing.T) {
+	s, n := five(t)
+	note := s.Save(n[0], s.Writer().Address)
+	s.Converge()
+	n[0].FoundAgain()
+	s.Isolate(n[0])
+	n[0].Start()
+	s.stop(n[0])
+	s.Heal()
+	boot(n[0])
+	s.untilVoting(n[0])
+	s.want(n[0].Durable.Holds(note.ID), "it has caught up")
+}
+
+func TestAMarkedReplicaCatchesUpIfItsRefereesLostPower(t *testing.T) {
+	s, n := five(t)
+	s.stop(n[0])
+	each(boot, n...)
+	s.untilVoting(n...)
+}
+
+func TestTheAdministratorsStatementEndsTheWaitForReferees(t *testing.T) {
+	s, n := five(t)
+	s.stop(n...)
+	each((*sim.Node).StartTrusted, n[:3]...)
+	s.untilVoting(n[:3]...)
+}
+
+func TestADurableCounterProvesADiskAfterAnyStop(t *testing.T) {
+	s, n := five(t)
+	for _, node := range n {
+		node.DurableCounter = true
+	}
+	s.stop(n...)
+	image := n[2].Snapshot()
+	each(boot, n[:3]...)
+	owner := s.Writer()
+	note := s.Save(n[0], owner.Address)
+
+	each(powerCut, n...)
+	each(start, n[2:]...)
+	s.waiting(n[4], owner, note)
+	replay(n[2], image)
+	s.neverVotes(n[2])
+}
+
+func TestThreeRestoredDisksAreMergedOnlyIfAllFiveAgree(t *testing.T) {
+	agree := func(n *sim.Node) { n.Steer(func(core *protocol.Core) { core.AgreeToMerge(2 * ages) }) }
+	for _, last := range []int{0, 4} {
+		s, n := five(t)
+		w := s.Writer()
+		old := []*disk.Image{n[0].Snapshot(), n[1].Snapshot(), n[2].Snapshot()}
+		rival, committed := s.twin(w).Next(nil), w.Next(nil)
+		s.Commit(n[0], w, committed)
+		note := s.Save(n[0], w.Address)
+		s.Converge()
+		for i, image := range old {
+			n[i].RollBack(image)
+			n[i].Start()
+		}
+		each(agree, slices.Delete(slices.Clone(n), last, last+1)...)
+		s.neverVotes(n[0])
+		wait := n[0].Core.Waiting()
+		s.want(wait != nil && wait.Bad == 0b00110 && wait.Voting == 0b11000, "it says which disks are bad")
+
+		agree(n[last])
+		s.untilVoting(n...)
+		each(crash, n[3:]...)
+		s.beaten(n[0], w, rival, committed)
+		s.waiting(n[0], w, note)
+	}
+}
