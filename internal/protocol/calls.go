@@ -116,7 +116,7 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	if m, ok := call.Body.(*wire.Send); ok {
 		if lagging {
 			c.h.ReplyNow(caller, host.NotReady().About(m.Notes))
-		} else if c.lanes.Load() >= maxLoad || caller.Conn != 0 && caller.Node != c.h.Self && c.h.Fill() >= maxFill {
+		} else if c.lanes.Load() >= c.h.Fit(maxLoad) || caller.Conn != 0 && caller.Node != c.h.Self && c.h.Fill() >= maxFill {
 			c.h.ReplyNow(caller, c.h.Busy().About(m.Notes))
 		} else {
 			c.lanes.Admit(caller, call.Sender, m.Notes)
@@ -138,9 +138,9 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	case *wire.ReadKept:
 		c.reads.Kept(s, caller, name, m)
 	case *wire.Claim:
-		c.chains.Write(s, caller, name, m.Claim, nil)
+		c.chains.Write(s, caller, call.Sender, name, m.Claim, nil)
 	case *wire.Submit:
-		c.chains.Write(s, caller, name, m.Claim, m.Transition)
+		c.chains.Write(s, caller, call.Sender, name, m.Claim, m.Transition)
 	case *wire.ReadChain:
 		c.reads.Chain(s, caller, *call.Key, m)
 	case *wire.Lookup:

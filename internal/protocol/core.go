@@ -55,6 +55,7 @@ type Config struct {
 
 	Witness       *wire.DiskStamp // the last stamp given to the witness, or nil if that is gone
 	DiskIsCurrent bool            // the administrator says so
+	Memory        int             // bytes that the node may use; 0 for no limit
 	MailboxQuota  uint64          // bytes; 0 means mailbox.DefaultQuota
 	KeptLimit     uint64          // bytes of one chain's consumed notes; 0 means format.MaxKeptBytes
 }
@@ -92,6 +93,7 @@ func Start(cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.Memory = cfg.Memory
 	if cfg.MailboxQuota == 0 {
 		cfg.MailboxQuota = mailbox.DefaultQuota
 	}
@@ -148,7 +150,10 @@ func (c *Core) Synced() {
 }
 
 // SetSpace says how much room the disk has left.
-func (c *Core) SetSpace(space lane.Space) { c.lanes.Space = space }
+func (c *Core) SetSpace(space lane.Space) {
+	c.lanes.Space = space
+	c.h.Full = space == lane.Critical
+}
 
 // SetHomes gives the node that holds each of an operator's shards. Until then it is node 0.
 func (c *Core) SetHomes(operator uint8, homes []uint32) { c.h.SetHomes(operator, homes) }
@@ -203,6 +208,9 @@ func (c *Core) Health() wire.Health {
 	}
 	return health
 }
+
+// AccountMemory is about how many bytes the accounts in memory take.
+func (c *Core) AccountMemory() int { return c.accounts.Memory() }
 
 // Certificate returns the last certificate that this node has of a chain, durable or not.
 func (c *Core) Certificate(name format.Address) *format.Certificate {

@@ -16,6 +16,7 @@ import (
 type Client struct {
 	Key     format.Key
 	Address format.Address
+	Token   format.TokenID
 
 	w       *World
 	conn    uint64
@@ -26,7 +27,8 @@ type Client struct {
 // NewClient returns a client. Two with one key are twins.
 func (w *World) NewClient(key format.Key) *Client {
 	w.serial++
-	return &Client{Key: key, Address: key.Address(), w: w, conn: w.serial, out: make([]link, len(w.nodes)), in: make([]link, len(w.nodes))}
+	address := key.Address()
+	return &Client{Key: key, Address: address, Token: format.TokenID(address[:]), w: w, conn: w.serial, out: make([]link, len(w.nodes)), in: make([]link, len(w.nodes))}
 }
 
 // A Call is one request, sent once.
@@ -61,7 +63,7 @@ func (n *Node) serve(call *Call, frame []byte) {
 		return
 	}
 	call.watched = n.w.Oracle.Arrived(&c.session, c.Address, request.Body)
-	n.Core.Call(&wire.Call{Conn: c.conn, ID: request.ID, Sender: format.TokenID(c.Address[:]), Key: &c.Address, Body: request.Body})
+	n.Core.Call(&wire.Call{Conn: c.conn, ID: request.ID, Sender: c.Token, Key: &c.Address, Body: request.Body})
 }
 
 func (n *Node) reply(a *wire.Answer) {

@@ -12,10 +12,12 @@ import (
 const (
 	formatFile    = "FORMAT"
 	formatPattern = "noterelay store %d\n"
-	formatVersion = 1
+
+	// Each version only adds to the one before. The number keeps an older program from a store that it would misread.
+	formatVersion = 2
 )
 
-// readFormat reports whether dir holds a store, and refuses one of another version.
+// readFormat reports whether dir holds a store. It refuses one of a later version, and raises an earlier one.
 func readFormat(fs vfs.FS, dir string) (exists bool, err error) {
 	f, err := fs.Open(fs.PathJoin(dir, formatFile))
 	if errors.Is(err, os.ErrNotExist) {
@@ -31,8 +33,11 @@ func readFormat(fs vfs.FS, dir string) (exists bool, err error) {
 	if _, err := fmt.Sscanf(string(text), formatPattern, &version); err != nil {
 		return false, damaged("%s holds %q", formatFile, text)
 	}
-	if version != formatVersion {
-		return false, fmt.Errorf("the store has format %d, but this program reads only format %d", version, formatVersion)
+	if version < 1 || version > formatVersion {
+		return false, fmt.Errorf("the store has format %d, but this program reads only formats 1 to %d", version, formatVersion)
+	}
+	if version < formatVersion {
+		return true, writeFormat(fs, dir)
 	}
 	return true, nil
 }

@@ -162,9 +162,9 @@ func TestRealDirectory(t *testing.T) {
 	}
 	check(t, s.Close())
 
-	check(t, os.WriteFile(filepath.Join(dir, formatFile), fmt.Appendf(nil, formatPattern, 2), 0o600))
-	if _, err := Open(dir); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 2") {
-		t.Errorf("got %v, want a refusal of format 2", err)
+	check(t, os.WriteFile(filepath.Join(dir, formatFile), fmt.Appendf(nil, formatPattern, 3), 0o600))
+	if _, err := Open(dir); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 3") {
+		t.Errorf("got %v, want a refusal of format 3", err)
 	}
 }
 

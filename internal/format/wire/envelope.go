@@ -55,6 +55,7 @@ type Envelope struct {
 	Clock    uint64    // means nothing to the receiver, which echoes it
 	Echo     uint64
 	Probe    bool      // answer, even with nothing to say
+	Full     bool      // the sender's disk stores no more notes
 	Unready  ShardSet  // that the sender cannot vote in, whether or not it holds them
 	Messages []Message // up to the end of the frame
 }
@@ -67,6 +68,7 @@ func (e *Envelope) Code(c *codec.Coder) {
 	codec.Uint(c, &e.Clock)
 	codec.Uint(c, &e.Echo)
 	c.Bool(&e.Probe)
+	c.Bool(&e.Full)
 	e.Unready.Code(c)
 	for i := 0; i < len(e.Messages) || c.More(); i++ {
 		if c.Decoding() {

@@ -25,6 +25,7 @@ const (
 // A call is a writer's Claim, or with a transition its Submit.
 type call struct {
 	caller   host.Caller
+	token    format.TokenID
 	claim    format.Claim
 	t        *format.Transition
 	bytes    int
@@ -37,8 +38,8 @@ func inDoubt() *wire.Problem {
 }
 
 // Write takes a call from the holder of a chain's key: a transition, or with nil a claim.
-func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address, claim format.Claim, t *format.Transition) {
-	q := &call{caller: caller, claim: claim, t: t, since: cs.h.Now}
+func (cs *Chains) Write(s *host.Replica, caller host.Caller, token format.TokenID, name format.Address, claim format.Claim, t *format.Transition) {
+	q := &call{caller: caller, token: token, claim: claim, t: t, since: cs.h.Now}
 	cost := host.CallCost
 	if t != nil {
 		q.bytes = t.Size()
@@ -50,6 +51,10 @@ func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address
 	}
 	cs.h.Spend(cost)
 	c := cs.get(s, name)
+	if problem := c.affordChain(token); problem != nil {
+		cs.h.ReplyNow(caller, problem)
+		return
+	}
 	if len(c.tail)+len(c.queue)+len(c.waiters) == 0 {
 		c.moved()
 	}
@@ -60,11 +65,11 @@ func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address
 
 // hasRoom reports whether a call fits. c is nil if its chain is not loaded.
 func (cs *Chains) hasRoom(c *chain, bytes int) bool {
-	if bytes > smallBytes && cs.allCallBytes+bytes > maxAllCallBytes {
+	if bytes > smallBytes && cs.allCallBytes+bytes > max(cs.h.Fit(maxAllCallBytes), wire.MaxFrame) {
 		return false
 	}
 	if c == nil {
-		return len(cs.loaded) < maxLoaded
+		return len(cs.loaded) < cs.h.Fit(maxLoaded*loadedBytes)/loadedBytes
 	}
 	return len(c.queue)+len(c.waiters) < maxCalls && c.callBytes+bytes <= maxCallBytes
 }
@@ -151,24 +156,24 @@ func (c *chain) tailBytes() (bytes int) {
 }
 
 // admits returns why a transition is not worth checking now, or nil.
-func (c *chain) admits(t *format.Transition) *wire.Problem {
+func (c *chain) admits(t *format.Transition, token format.TokenID) *wire.Problem {
 	if c.h.Now < c.restUntil {
 		return wire.Problemf(wire.Overloaded, "the chain's last transition was costly to check, and failed")
 	}
 	if c.lanes.Space != lane.Roomy && (len(t.Consumed) == 0 && !c.letsGo(t) || t.Adds() > smallBytes) {
 		return wire.Problemf(wire.DiskFull, "this operator's disk is full: it takes only small transitions that consume notes")
 	}
-	return c.outputs.Admits(t)
+	return c.outputs.Admits(t, token)
 }
 
 func (c *chain) append(q *call) bool {
 	if len(c.tail) >= wire.MaxTail || c.tailBytes() >= maxTailBytes {
 		return false
 	}
-	problem, checked := c.admits(q.t), c.checked
+	problem, checked := c.admits(q.t, q.token), c.checked
 	var e *entry
 	if problem == nil {
-		e, problem = c.check(q.t)
+		e, problem = c.checkAndCharge(q)
 	}
 	switch {
 	case problem == nil:

@@ -6,6 +6,7 @@
 //	follow.go  promises, votes, and merging a peer's state
 //	lead.go    a term's owner
 //	admit.go   the writer's calls
+//	room.go    which of them a low disk takes
 //	read.go    headers and barriers, for readers
 //	sweep.go   deleting consumed notes
 //	keep.go    keeping them until the writer has handled them
@@ -29,7 +30,9 @@ const (
 	tickEvery   = 50 * time.Millisecond // while a chain has work
 	unloadAfter = time.Second           // without any: most wallets write once and leave
 	keepTerm    = time.Minute           // for the owner of a bound chain: a desk comes back, and a new term costs a round trip
+
 	maxLoaded   = 200_000
+	loadedBytes = 4 << 10 // of memory, for a wallet's chain
 )
 
 // Chains is all the chains of a node. Only those in use are in memory.
@@ -46,6 +49,8 @@ type Chains struct {
 	dirty   []*chain
 	pulls   host.Window
 	tips    host.Polls[format.Ballot]
+
+	added map[format.TokenID]int // bytes, since the disk became low
 
 	allCallBytes int    // of the transitions in every chain's calls
 	checked      uint64 // bytes of notes that checks have ever read
@@ -89,6 +94,7 @@ func (s *state) summary() wire.Summary {
 // An entry is an uncommitted transition.
 type entry struct {
 	*format.Transition
+	token format.TokenID    // that submitted it here; zero at the other replicas
 	whole []mailbox.Ref     // runs that it consumes entirely
 	part  []format.Position // and in part
 }
@@ -204,10 +210,13 @@ func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 // recent reports whether it is too soon to unload the chain. A rest is kept only in memory.
 func (c *chain) recent() bool {
 	idle := c.h.Now - c.used
-	return idle < unloadAfter || c.account != nil && c.lead != nil && idle < keepTerm || c.h.Now < c.restUntil
+	return idle < unloadAfter || c.lead != nil && idle < keepTerm && c.last().Account != (format.Hash{}) || c.h.Now < c.restUntil
 }
 
 func (c *chain) stayLoaded() bool {
+	if c.h.Now-c.used >= unloadAfter {
+		c.account = nil // it can be large, and is soon read again
+	}
 	if c.gone || c.ticking || c.sweeping || c.merging || c.unsaved || c.gated || c.pull.Busy() || c.recent() {
 		return !c.gone
 	}

@@ -249,7 +249,7 @@ func (c *chain) commit(cert *format.Certificate) {
 		c.keep(e)
 	}
 	for _, e := range done {
-		c.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, c.lead != nil)
+		c.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, e.token, c.lead != nil)
 		c.collect(e)
 	}
 	if len(done) > 0 {

@@ -8,16 +8,10 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/feed"
 	"noterelay.example/noterelay/internal/protocol/host"
-)
-
-const (
-	unloadAfter = time.Minute
-	maxLoaded   = 32 << 20 // bytes of accounts in memory, after which readers cannot add blank ones
 )
 
 // Accounts is all the accounts of a node. Only those in use are in memory.
@@ -26,22 +20,11 @@ type Accounts struct {
 	chains *chain.Chains
 	feeds  *feed.Feeds
 	loaded map[format.Hash]*account
-	bytes  int // of those loaded
+	memory int // bytes, of those loaded
 	dirty  []*account
 	reads  host.Polls[uint64]
 	roots  map[uint64]*format.Root // what each read will return, once it has chosen
 	told   map[format.Hash]bool    // accounts whose folder has lately been sent the descriptor
-}
-
-// state is an account's record on disk.
-type state struct {
-	wire.AccountState
-	FeedAt uint64
-}
-
-func (s *state) Code(c *codec.Coder) {
-	s.AccountState.Code(c)
-	codec.Uint(c, &s.FeedAt)
 }
 
 type account struct {
@@ -51,6 +34,9 @@ type account struct {
 	shard *host.Replica
 	proposer
 
+	onDisk *onDisk // nil until it is first saved
+
+	bytes         int // of memory
 	used          time.Duration
 	unsaved, gone bool
 }
@@ -88,33 +74,36 @@ func New(h *host.Host, chains *chain.Chains, feeds *feed.Feeds) *Accounts {
 func (as *Accounts) get(s *host.Replica, id format.Hash, descriptor *format.Account) *account {
 	a := as.loaded[id]
 	if a == nil {
-		a = &account{Accounts: as, id: id, shard: s}
-		if s.Erased() || !as.h.Disk.Load(a.key(), &a.state) && descriptor == nil {
-			return nil
-		}
-		if a.Cut == nil {
-			a.Account, a.Cut = *descriptor, make(wire.Cut, len(descriptor.Partitions))
-			a.changed()
-		}
-		a.heads = make([]uint64, len(a.Cut))
-		as.loaded[id], as.bytes = a, as.bytes+a.Account.Size()
-		as.h.Repeat(unloadAfter, func() bool {
-			if !a.gone && !a.unsaved && !a.ticking && as.h.Now-a.used >= unloadAfter {
-				a.forget()
-			}
-			return !a.gone
-		})
-		a.lookAround()
+		a = as.open(s, id, descriptor)
 	}
-	a.used = as.h.Now
+	if a != nil {
+		a.used = as.h.Now
+	}
 	return a
 }
 
-func (a *account) key() host.Key { return host.TableAccount.Key(a.shard.ID).Name(a.id) }
-
-func (a *account) forget() {
-	a.gone, a.bytes = true, a.bytes-a.Account.Size()
-	delete(a.loaded, a.id)
+func (as *Accounts) open(s *host.Replica, id format.Hash, descriptor *format.Account) *account {
+	if s.Erased() {
+		return nil
+	}
+	stored, found := load(as.h.Disk, s.ID, id)
+	if !found && descriptor == nil {
+		return nil
+	}
+	as.evict()
+	a := &account{Accounts: as, state: stored, id: id, shard: s}
+	if found {
+		a.onDisk = a.numbers()
+	} else {
+		a.Account, a.Cut = *descriptor, make(wire.Cut, len(descriptor.Partitions))
+		a.changed()
+	}
+	a.heads = make([]uint64, len(a.Cut))
+	as.loaded[id] = a
+	a.weigh()
+	as.h.Repeat(unloadAfter, a.stayLoaded)
+	a.lookAround()
+	return a
 }
 
 func (a *account) changed() {
@@ -132,15 +121,13 @@ func (as *Accounts) Pending() bool { return len(as.dirty) > 0 }
 func (as *Accounts) Flush() {
 	for _, a := range as.dirty {
 		a.unsaved = false
-		if a.gone {
-			continue
+		if !a.gone {
+			a.save()
+			a.weigh()
 		}
-		data := codec.Encode(&a.state)
-		as.h.Disk.Put(a.key(), data)
-		a.state = state{} // decoded again, so that it keeps no frame alive
-		host.MustDecode(data, &a.state)
 	}
 	as.dirty = nil
+	as.evict()
 }
 
 // State returns all that this replica holds of an account in its feed.
@@ -148,8 +135,7 @@ func (as *Accounts) State(s *host.Replica, id format.Hash) wire.AccountState {
 	if a := as.loaded[id]; a != nil {
 		return a.AccountState
 	}
-	var stored state
-	as.h.Disk.Load(host.TableAccount.Key(s.ID).Name(id), &stored)
+	stored, _ := load(as.h.Disk, s.ID, id)
 	return stored.AccountState
 }
 

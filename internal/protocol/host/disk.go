@@ -12,7 +12,7 @@ import (
 // A Table is the first byte of a key. The shard follows, and then the fields listed here.
 type Table byte
 
-// The tables of format version 1.
+// The tables. Format version 1 has those up to TableTransition.
 const (
 	tableNode     Table = 'A' // the node's record; operator: the shards that its nodes voted in when met; operator, index: the disk that it had then
 	TableArrivals Table = 'B' // how many runs have arrived, in all shards
@@ -26,7 +26,7 @@ const (
 	TableChain      Table = 'e' // address: promise, claim, tail and certificate
 	TableTail       Table = 'f' // address: present while the chain has uncommitted entries, or a sweep due
 	TableOutputs    Table = 'g' // address, number: the outputs not yet delivered
-	TableAccount    Table = 'h' // account id: accepted cut and published root
+	TableAccount    Table = 'h' // account id: its descriptor, with the accepted cut and published root as they first were
 	TableFeed       Table = 'i' // seq: the chain or account that changed
 	TableFeedHead   Table = 'j' // the last seq; 0: where it stood as each epoch ended
 	TableFeedMark   Table = 'k' // operator: how much of its feed is merged
@@ -35,8 +35,9 @@ const (
 	TableTransition Table = 'n' // address, number: a transition without its outputs
 	TableSources    Table = 'o' // address, number: the sources of a transition whose notes are kept
 	TableKept       Table = 'p' // address, lane, seq: a consumed run that is kept
+	TableFolded     Table = 'q' // account id: its root's proof; account id, index: that partition's accepted and published leaf
 
-	firstShardTable, lastShardTable = TableLane, TableKept
+	firstShardTable, lastShardTable = TableLane, TableFolded
 )
 
 // A Key is built field by field, big-endian, so that keys sort as their fields do.

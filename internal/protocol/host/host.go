@@ -25,6 +25,9 @@ type Host struct {
 	Session uint64        // names this start of the process
 	Now     time.Duration // since that start; only progress depends on it
 
+	Memory int  // bytes that the node may use; 0 for no limit
+	Full   bool // its disk stores no more notes
+
 	Trusted bool // the administrator has vouched for the disk
 
 	// OnEpoch hooks run when an operator's replica starts a new life, and

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -11,6 +12,8 @@ import (
 const (
 	maxRunBytes   = 256 << 10
 	maxBatchBytes = 1 << 20
+
+	roomNewsWithin = 100 * time.Millisecond
 )
 
 // intake holds the round's admitted notes by mailbox, so that each mailbox gets one run.
@@ -31,7 +34,12 @@ func (l *Lanes) Load() int { return l.load }
 
 // Admit takes notes into this node's lanes, or declines them. Each is answered once.
 func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, notes []format.Note) {
-	var full, unready []format.Note
+	l.admit(caller, sender, notes, false)
+}
+
+// admit is Admit, and knows whether the peers have been asked about their room since the notes came.
+func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.Note, askedForRoom bool) {
+	var full, fullElsewhere, unready []format.Note
 	var checked *host.Replica
 	waiting := map[*host.Replica]*[]format.Note{}
 	for i := range notes {
@@ -41,10 +49,13 @@ func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, notes []format.
 			unready = append(unready, *n)
 		case s != checked && (waiting[s] != nil || !l.h.HasMajority(s)):
 			if waiting[s] == nil {
-				waiting[s] = l.hold(s, caller, sender)
+				waiting[s] = l.hold(s, caller, sender, askedForRoom)
 			}
 			*waiting[s] = append(*waiting[s], *n)
 			l.load += n.Size()
+		case s != checked && !l.h.MajorityHasRoom(s):
+			l.h.ProbeAll(s)
+			fullElsewhere = append(fullElsewhere, *n)
 		default:
 			checked = s
 			if !l.take(s, caller, sender, n) {
@@ -55,9 +66,23 @@ func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, notes []format.
 	if len(unready) > 0 {
 		l.h.ReplyNow(caller, host.NotReady().About(unready))
 	}
+	if len(fullElsewhere) > 0 && askedForRoom {
+		l.h.ReplyNow(caller, wire.Problemf(wire.DiskFull, "too many operators' disks are full").About(fullElsewhere))
+	} else if len(fullElsewhere) > 0 {
+		l.awaitRoom(caller, sender, fullElsewhere)
+	}
 	if len(full) > 0 {
 		l.h.ReplyNow(caller, l.noRoom().About(full))
 	}
+}
+
+// awaitRoom gives the peers a moment to answer a probe, since what is known of their disks may be old.
+func (l *Lanes) awaitRoom(caller host.Caller, sender format.TokenID, notes []format.Note) {
+	l.load += format.SizeOf(notes)
+	l.h.After(roomNewsWithin+l.h.RoundTrip(), func() {
+		l.load -= format.SizeOf(notes)
+		l.admit(caller, sender, notes, true)
+	})
 }
 
 func (l *Lanes) noRoom() *wire.Problem {
@@ -68,12 +93,12 @@ func (l *Lanes) noRoom() *wire.Problem {
 }
 
 // hold returns a list of notes that will be admitted once the shard's majority answers.
-func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID) *[]format.Note {
+func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID, askedForRoom bool) *[]format.Note {
 	notes := new([]format.Note)
 	l.h.AwaitMajority(s, func(ok bool) {
 		l.load -= format.SizeOf(*notes)
 		if ok {
-			l.Admit(caller, sender, *notes)
+			l.admit(caller, sender, *notes, askedForRoom)
 		} else {
 			l.h.ReplyNow(caller, l.h.Unavailable(s).About(*notes))
 		}

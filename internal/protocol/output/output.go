@@ -20,6 +20,8 @@ const (
 	MaxBlocked = 256
 	// MaxWaiting is how many of a writer's transitions may have outputs waiting.
 	MaxWaiting = 16384
+	// MaxWaitingOfToken is how many may at one owner, over all the partitions that one token writes.
+	MaxWaitingOfToken = 4 * MaxWaiting
 
 	firstRetry   = 250 * time.Millisecond
 	lastRetry    = 4 * time.Second
@@ -45,6 +47,7 @@ type Outputs struct {
 	retries   []*pending             // that are due, and wait for room
 	recent    []source               // just committed, and without a timer of their own
 	waiting   map[format.Address]int // transitions, by writer
+	ofToken   map[format.TokenID]int // the same, by the token that submitted them
 	blocked   map[route]int          // outputs
 }
 
@@ -58,6 +61,10 @@ type route struct{ from, to format.Address }
 // pending is a committed transition with outputs to deliver. The notes stay on disk.
 type pending struct {
 	source
+	// Partitions cost nothing, so a mailbox charges outputs to the token that submitted them. Only the
+	// owner knows that, until it restarts. All other attempts share the zero token, and so one share.
+	token format.TokenID
+
 	shard    *host.Replica
 	due      time.Duration
 	pause    time.Duration
@@ -81,7 +88,7 @@ func (n *notes) Code(c *codec.Coder) { codec.List(c, (*[]format.Note)(n), format
 func New(h *host.Host) *Outputs {
 	return &Outputs{
 		h: h, pending: map[source]*pending{}, attempts: map[uint64]*attempt{},
-		waiting: map[format.Address]int{}, blocked: map[route]int{},
+		waiting: map[format.Address]int{}, ofToken: map[format.TokenID]int{}, blocked: map[route]int{},
 	}
 }
 
@@ -91,7 +98,7 @@ func (o *Outputs) Resume(committed func(format.Address) uint64) {
 	for s := range o.h.Shards {
 		o.h.Disk.ScanAll(host.TableOutputs.Key(s.ID), func(key, _ []byte) {
 			if at := (source{host.FirstName(key), host.LastUint(key)}); at.number <= committed(at.partition) {
-				o.standBy(o.track(s, at))
+				o.standBy(o.track(s, at, format.TokenID{}))
 			}
 		})
 	}
@@ -121,9 +128,9 @@ func (o *Outputs) Load(partition format.Address, number uint64) []format.Note {
 }
 
 // Admits returns why a transition's outputs cannot be taken on, or nil.
-func (o *Outputs) Admits(t *format.Transition) *wire.Problem {
-	if len(t.Outputs) > 0 && o.waiting[t.Partition] >= MaxWaiting {
-		return wire.Problemf(wire.Overloaded, "too many of the partition's payments wait for delivery")
+func (o *Outputs) Admits(t *format.Transition, token format.TokenID) *wire.Problem {
+	if len(t.Outputs) > 0 && (o.waiting[t.Partition] >= MaxWaiting || o.ofToken[token] >= MaxWaitingOfToken) {
+		return wire.Problemf(wire.Overloaded, "too many of the partition's or the token's payments wait for delivery")
 	}
 	var refused []format.Note
 	for _, n := range t.Outputs {
@@ -138,11 +145,11 @@ func (o *Outputs) Admits(t *format.Transition) *wire.Problem {
 }
 
 // Committed starts the delivery of a transition's outputs.
-func (o *Outputs) Committed(s *host.Replica, partition format.Address, number uint64, outputs []format.Note, owner bool) {
+func (o *Outputs) Committed(s *host.Replica, partition format.Address, number uint64, outputs []format.Note, token format.TokenID, owner bool) {
 	if len(outputs) == 0 {
 		return
 	}
-	p := o.track(s, source{partition, number})
+	p := o.track(s, source{partition, number}, token)
 	if owner {
 		o.send(p, outputs, 0)
 		return
@@ -165,13 +172,14 @@ func (o *Outputs) watchRecent() {
 	o.recent = o.recent[:0]
 }
 
-func (o *Outputs) track(s *host.Replica, at source) *pending {
+func (o *Outputs) track(s *host.Replica, at source, token format.TokenID) *pending {
 	if old := o.pending[at]; old != nil { // of a replica since erased
 		o.forget(old)
 	}
-	p := &pending{source: at, shard: s, pause: firstRetry}
+	p := &pending{source: at, token: token, shard: s, pause: firstRetry}
 	o.pending[at] = p
 	o.waiting[at.partition]++
+	o.ofToken[token]++
 	return p
 }
 
@@ -179,6 +187,7 @@ func (o *Outputs) forget(p *pending) {
 	o.block(p, nil)
 	delete(o.pending, p.source)
 	add(o.waiting, p.partition, -1)
+	add(o.ofToken, p.token, -1)
 }
 
 func add[K comparable](counts map[K]int, key K, n int) {
@@ -282,7 +291,7 @@ func (o *Outputs) send(p *pending, outputs []format.Note, resent int) {
 	o.attempts[ticket] = &attempt{pending: p, saved: make(map[format.NoteID]bool, len(outputs)), outputs: len(outputs), unanswered: len(outputs), bytes: resent}
 	p.due, o.resending = 0, o.resending+resent
 	o.h.After(wire.DoubtAfter+o.patience(), func() { o.settle(ticket) }) // sooner, a slow answer would count for nothing
-	o.Send(host.Caller{Node: o.h.Self, ID: ticket}, format.TokenID(p.partition[:]), outputs)
+	o.Send(host.Caller{Node: o.h.Self, ID: ticket}, p.token, outputs)
 }
 
 // OnReply takes an answer to Send.

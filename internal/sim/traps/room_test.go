@@ -1,6 +1,7 @@
 package traps
 
 import (
+	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
@@ -72,4 +73,77 @@ func TestFullDisksRefuseSendsAndKeepConsuming(t *testing.T) {
 	each(func(n *sim.Node) { n.SetSpace(lane.Low) }, n...)
 	n[0].SetSpace(lane.Roomy)
 	s.Save(n[0], w.Address) // the others still store what it admits
+}
+
+func TestFullDisksStartNoChainThatHasNothingToConsume(t *testing.T) {
+	s, n := five(t)
+	idle, paid, known := s.Writer(), s.Writer(), s.Writer()
+	s.Save(n[0], paid.Address)
+	s.Claim(n[0], known)
+	each(func(n *sim.Node) { n.SetSpace(lane.Low) }, n...)
+	s.fails(idle.Call(n[0], &wire.Claim{Claim: format.Claim{Counter: 1}}), wire.DiskFull)
+	s.Claim(n[0], paid)
+	s.Claim(n[1], known)
+}
+
+func TestOnFullDisksATokenCannotAddMuchMoreThanItFrees(t *testing.T) {
+	s, n := five(t)
+	greedy, other := s.Writer(), s.Writer()
+	const tries, changeBytes = 100, 60 << 10
+	for range tries {
+		s.Save(n[0], greedy.Address)
+	}
+	s.saved(s.Offer(n[0], s.NewNote(greedy.Address, 2*changeBytes)))
+	s.Save(n[0], other.Address)
+	runs := s.Fetch(n[0], greedy.Client)
+	each(func(n *sim.Node) { n.SetSpace(lane.Low) }, n...)
+
+	consume := func(run int) (saved bool) {
+		twin := s.twin(greedy)
+		next := twin.Next(runs[run : run+1])
+		next.Change = make([]byte, changeBytes)
+		next.Sign(s.Net, greedy.Key)
+		_, saved = s.Await(greedy.Submit(n[0], next)).(*format.Stretch)
+		if saved {
+			greedy.Last = next.Header
+		}
+		return saved
+	}
+	taken := 0
+	for taken < tries && consume(taken) {
+		taken++
+	}
+	s.want(taken > 0 && taken*changeBytes <= 4<<20, "small notes paid for large changes only up to the allowance")
+	s.want(consume(tries), "a transition that frees room is still taken")
+	s.Commit(n[0], other, other.Next(s.Fetch(n[0], other.Client)))
+}
+
+func TestWaitingPaymentsDoNotFillTheDisksThatHaveRoom(t *testing.T) {
+	s, n := five(t)
+	w, payee := s.Writer(), s.Writer()
+	each(func(n *sim.Node) { n.SetSpace(lane.Critical) }, n[:3]...)
+	paid := w.Next(nil, payee.Address)
+	s.Commit(n[3], w, paid)
+	s.Run(6 * ages)
+	for _, roomy := range n[3:] {
+		own := format.Lane{Operator: roomy.ID.Operator, Epoch: format.FirstEpoch}
+		s.want(roomy.Durable.Length(0, own) == 0, "no copy is admitted that cannot get a receipt")
+	}
+	s.fails(s.Offer(n[4], s.NewNote(payee.Address, 0)), wire.DiskFull)
+
+	n[0].SetSpace(lane.Roomy)
+	s.Run(ages)
+	s.waiting(n[4], payee, paid.Outputs...)
+}
+
+func TestOneTokensManyPartitionsShareItsPartOfAMailbox(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{Quota: quota})
+	owner, heavy, light := s.Writer(), s.Writer(), s.Writer()
+	for range 20 {
+		wallet := s.Writer()
+		wallet.Token = heavy.Token
+		s.Commit(n[0], wallet, wallet.Next(nil, slices.Repeat([]format.Address{owner.Address}, 8)...))
+	}
+	s.Run(moment)
+	s.saved(light.Call(n[0], &wire.Send{Notes: []format.Note{s.NewNote(owner.Address, 128)}}))
 }

@@ -1,0 +1,25 @@
+package host
+
+// Fit returns a limit on memory, in bytes, lowered to a tenth of what the node may use if that is less.
+func (h *Host) Fit(bytes int) int {
+	if h.Memory == 0 {
+		return bytes
+	}
+	return min(bytes, h.Memory/10)
+}
+
+// MajorityHasRoom reports whether a note could get a receipt, as far as the operators' disks go.
+// If not, each attempt would only leave another copy on the disks that still have room.
+func (h *Host) MajorityHasRoom(s *Replica) bool {
+	full, able := 0, 1
+	for operator := range h.Operators() {
+		switch home := h.Home(operator, s.ID); {
+		case !h.Others(operator):
+		case h.peer(home).full:
+			full++
+		case !h.Silent(home) && h.Votes(home, s.ID):
+			able++
+		}
+	}
+	return full == 0 || able >= h.Net.Majority()
+}

@@ -1,0 +1,14 @@
+package breaks
+
+var room = []breakage{
+	broken("a low disk starts any chain", "TestFullDisksStartNoChainThatHasNothingToConsume", "not a *wire.Problem",
+		edit{"protocol/chain/room.go", "c.boxes.Usage(c.name).Notes == 0", "false"}),
+	broken("a low disk gives no end of allowance", "TestOnFullDisksATokenCannotAddMuchMoreThanItFrees", "only up to the allowance",
+		edit{"protocol/chain/room.go", "added+bytes > allowance", "false"}),
+	broken("notes are admitted whatever the peers' room", "TestWaitingPaymentsDoNotFillTheDisksThatHaveRoom", "no copy is admitted",
+		edit{"protocol/host/room.go", "return full == 0 ||", "return full >= 0 ||"}),
+	broken("outputs are charged to their partition", "TestOneTokensManyPartitionsShareItsPartOfAMailbox", "not a *wire.Receipts",
+		edit{"protocol/output/output.go", "ID: ticket}, p.token,", "ID: ticket}, format.TokenID(p.partition[:]),"}),
+	broken("a fold's leaves are not saved", "TestAFoldWritesOnlyTheLeavesThatChanged", "not durable",
+		edit{"protocol/fold/stored.go", "if now.accepted[i] != a.onDisk.accepted[i] || now", "if now"}),
+}
