@@ -10,7 +10,7 @@
 //   - An auditor calls [Client.Root] and [Client.Audit].
 //
 // Every write ends in one of three ways: [Saved], [Refused] or [InDoubt]. Repeat
-// one that is in doubt with the same idempotency key and the same state folder.
+// one that is in doubt with the same idempotency key.
 package client
 
 import (
@@ -111,5 +111,9 @@ func (c *Client) openStore(ctx context.Context, state string, key Key, role stri
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.pool.Timeout)
 	defer cancel()
-	return statestore.Open(ctx, filepath.Join(state, c.net.ID.String()[:16], key.Address().String(), role))
+	return statestore.Open(ctx, c.storePath(state, key, role))
+}
+
+func (c *Client) storePath(state string, key Key, role string) string {
+	return filepath.Join(state, c.net.ID.String()[:16], key.Address().String(), role)
 }

@@ -1,6 +1,13 @@
 package client
 
-import "context"
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
 
 // A Fate is what became of a note.
 type Fate string
@@ -14,8 +21,11 @@ const (
 
 // Fate asks what became of a note, whether it was sent or paid.
 func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
-	if sent.Outcome == Refused {
+	if sent.Outcome == Refused || sent.NoteID == (NoteID{}) {
 		return Unknown, nil
+	}
+	if sent.To == (Address{}) {
+		return Unknown, fmt.Errorf("note %v is saved, but only the state folder that paid it knows where to ask whether it was consumed", sent.NoteID)
 	}
 	switch consumed, err := c.Consumed(ctx, sent.To, sent.NoteID); {
 	case consumed:
@@ -27,11 +37,81 @@ func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 	}
 }
 
-// Fate asks what became of the note sent under id.
+// Fate asks what became of the note sent under id, from this folder or another.
 func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
-	sent, err := o.Get(id)
+	sent, err := o.Find(ctx, id)
 	if err != nil {
 		return Unknown, err
 	}
 	return o.client.Fate(ctx, sent)
+}
+
+// Find is Get that asks the operators too, unless this folder knows that the note was saved.
+func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
+	here, hereErr := o.Get(id)
+	if here.Outcome == Saved || hereErr != nil && !errors.Is(hereErr, ErrUnknownKey) {
+		return here, hereErr
+	}
+	anywhere, err := o.client.Find(ctx, o.key, id)
+	if hereErr == nil && (errors.Is(err, ErrUnknownKey) || err == nil && anywhere.NoteID == here.NoteID) {
+		return here, nil
+	}
+	return anywhere, err
+}
+
+// Find asks the operators what key sent or paid under id, from any state folder. It may read
+// the key's whole chain. The Sent's To is zero if they do not know in which mailbox the note is.
+// They know nothing of a direct note under a key from NewID: that is ErrUnknownKey.
+func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
+	record, err := c.readRecord(ctx, key, id)
+	if err != nil {
+		return Sent{}, err
+	}
+	sent := Sent{ID: id}
+	if record != nil {
+		sent.To, sent.Result = record.To, inDoubt(record.Note, errors.New("it was begun, and is not known to be saved"))
+		if record.Saved {
+			sent.Result = Result{Outcome: Saved, NoteID: record.Note}
+		}
+		if record.Saved || !record.Paid {
+			return sent, nil
+		}
+	}
+	sent.NoteID = NoteID{} // only the payout names a payment's note
+	header, note, err := c.findPayout(ctx, key, id)
+	switch {
+	case err != nil:
+		return Sent{}, err
+	case header != nil:
+		sent.Result = Result{Outcome: Saved, NoteID: note, Number: header.Number}
+		if header.Account == (Hash{}) { // a wallet may have paid through a desk
+			sent.To = Address{}
+		}
+	case record == nil:
+		return Sent{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
+	}
+	return sent, nil
+}
+
+// findPayout returns the transition of key's chain that paid id, or nil.
+func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, NoteID, error) {
+	wanted := payoutKey(c.net, id)
+	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, 0) {
+		if err != nil {
+			return nil, NoteID{}, err
+		}
+		for i, sealed := range page.Changes {
+			header := &page.Stretch.Headers[i]
+			change, err := ledger.OpenChange(c.net, key, header, sealed)
+			if err != nil {
+				return nil, NoteID{}, err
+			}
+			for _, payout := range change.Payouts {
+				if payout.Key == wanted {
+					return header, payout.Note, nil
+				}
+			}
+		}
+	}
+	return nil, NoteID{}, nil
 }

@@ -2,20 +2,27 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/seal"
 )
 
-// An outbox's store has a letter for each idempotency key, and a list of those in doubt.
+// The keys of an outbox's store. An idempotency key follows each prefix.
 const (
-	letterPrefix = "n"
-	doubtPrefix  = "d"
-	doubtEnd     = "e"
+	letterPrefix     = "n"
+	letterEnd        = "o"
+	doubtPrefix      = "d" // lists the letters in doubt
+	doubtEnd         = "e"
+	unrecordedPrefix = "u" // a letter's payment, until the operators have recorded its key
+	reservedPrefix   = "r"
+	earlierKey       = "v"
 )
 
 // An Outbox sends one key's direct notes, and stores each before its first try.
@@ -23,6 +30,7 @@ const (
 type Outbox struct {
 	client *Client
 	key    Key
+	folder string
 	state  statestore.Store
 	busy   sync.Map // idempotency key to a channel that closes when its call ends
 }
@@ -34,6 +42,7 @@ type letter struct {
 	outcome     Outcome
 	receipt     Receipt
 	reason      string
+	unrecorded  *Payment // while it is set, the note has not left, and another folder's may take its place
 }
 
 func (l *letter) code(c *codec.Coder) {
@@ -62,18 +71,18 @@ func (c *Client) OpenOutbox(ctx context.Context, key Key, state string) (*Outbox
 	if err != nil {
 		return nil, err
 	}
-	return &Outbox{client: c, key: key, state: s}, nil
+	return &Outbox{client: c, key: key, folder: state, state: s}, nil
 }
 
-// Send sends a direct note. The same id, the idempotency key, always means the
-// same note; "" draws a new id. The error is the Result's. Bad input is
-// ErrInvalid or ErrKeyReused.
+// Send sends a direct note. The same id, the idempotency key, means the same note in any
+// state folder; "" is NewID(). A refusal speaks for this folder: another may have sent the
+// note. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
 func (o *Outbox) Send(ctx context.Context, id string, p Payment) (Result, error) {
 	if err := errors.Join(p.Check(), checkID(id)); err != nil {
 		return refused(NoteID{}, err).pair()
 	}
 	if id == "" {
-		id = rand.Text()
+		id = NewID()
 	}
 	return o.alone(ctx, id, func(l *letter, err error) Result {
 		fingerprint := p.fingerprint(o.client.net)
@@ -120,32 +129,107 @@ func (o *Outbox) alone(ctx context.Context, id string, do func(*letter, error) R
 
 // sendFirst stores the note as in doubt, which records every attempt before it is made.
 func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fingerprint Hash) Result {
-	note, err := p.seal(o.client.net, o.key, nil)
-	l := &letter{fingerprint: fingerprint, note: note, outcome: InDoubt}
+	if reserved, err := o.state.Get(reservedPrefix + id); err != nil {
+		return inDoubt(NoteID{}, err)
+	} else if reserved != nil {
+		return usedOtherwise(id, true)
+	}
+	l := &letter{fingerprint: fingerprint, outcome: InDoubt}
+	created, drawn := keyed.TimeOf(id)
+	if !drawn {
+		created, l.unrecorded = time.Now(), &p
+	}
+	var err error
+	l.note, err = o.seal(id, &p, created)
 	if err == nil {
 		err = o.store(id, l)
 	}
 	if err != nil {
-		return inDoubt(note.ID, err)
+		return inDoubt(l.note.ID, err)
 	}
-	return o.conclude(id, l, o.client.sendNotes(ctx, []Note{note}, false)[0])
+	if drawn {
+		return o.post(ctx, id, l, false)
+	}
+	first, failure := o.client.recordFirstUse(ctx, o.key, id, l.record())
+	if first == nil {
+		return o.conclude(id, l, failure)
+	}
+	return o.follow(ctx, id, l, first, first.Note != l.note.ID)
+}
+
+func (o *Outbox) seal(id string, p *Payment, created time.Time) (Note, error) {
+	note := format.NewNote(p.To, created, nil)
+	err := seal.Keyed(o.client.net, o.key, &note, seal.Content{Asset: p.Asset, Amount: p.Amount, Memo: p.Memo}, id)
+	return note, err
+}
+
+func (l *letter) record() *keyed.Record {
+	return &keyed.Record{Terms: l.fingerprint, To: l.note.To, Note: l.note.ID, Saved: l.outcome == Saved}
 }
 
 func (o *Outbox) sendAgain(ctx context.Context, id string, l *letter) Result {
-	if l.outcome == Refused || l.outcome == Saved && !o.client.via {
+	switch {
+	case l.unrecorded != nil && l.outcome == InDoubt:
+		first, err := o.client.putRecord(ctx, o.key, id, l.record())
+		if err != nil {
+			return inDoubt(l.note.ID, err)
+		}
+		return o.follow(ctx, id, l, first, true)
+	case l.unrecorded != nil && l.outcome == Refused: // that stands, unless another folder has used the key
+		first, _ := o.client.readRecord(ctx, o.key, id)
+		if first == nil || first.Note == l.note.ID {
+			return l.result()
+		}
+		return o.follow(ctx, id, l, first, true)
+	case l.outcome == Refused, l.outcome == Saved && !o.client.via:
 		return l.result()
 	}
-	result := o.client.sendNotes(ctx, []Note{l.note}, true)[0]
-	if l.outcome == Saved && result.Outcome != Saved {
+	return o.post(ctx, id, l, true)
+}
+
+// follow sends the note that the key's record names, which may be another folder's.
+func (o *Outbox) follow(ctx context.Context, id string, l *letter, first *keyed.Record, again bool) Result {
+	if first.Paid || first.Terms != l.fingerprint {
+		// The letter goes, so that the key's first payment can still be repeated here.
+		if err := o.apply(statestore.Edit{Key: letterPrefix + id}, statestore.Edit{Key: doubtPrefix + id}, statestore.Edit{Key: unrecordedPrefix + id}); err != nil {
+			return inDoubt(NoteID{}, err)
+		}
+		if first.Paid {
+			return usedOtherwise(id, true)
+		}
+		return keyReused(id)
+	}
+	note, err := o.seal(id, l.unrecorded, first.Note.Time())
+	if err != nil {
+		return inDoubt(first.Note, err)
+	}
+	if note.ID == first.Note {
+		l.note, l.unrecorded = note, nil
+		return o.post(ctx, id, l, again)
+	}
+	// An earlier release sealed the note at random, so only its folder has the bytes.
+	l.note = Note{ID: first.Note, To: first.To}
+	if !first.Saved {
+		if consumed, err := o.client.Consumed(ctx, first.To, first.Note); !consumed {
+			return inDoubt(first.Note, errors.Join(err, errors.New("only the state folder that first sent it can send it again")))
+		}
+	}
+	return o.conclude(id, l, Result{Outcome: Saved, NoteID: first.Note})
+}
+
+// post sends a letter's note. Again says that it may have been sent before, from anywhere.
+func (o *Outbox) post(ctx context.Context, id string, l *letter, again bool) Result {
+	result := o.client.sendNotes(ctx, []Note{l.note}, again)[0]
+	switch {
+	case l.outcome != Saved:
+		return o.conclude(id, l, result)
+	case result.Outcome != Saved:
 		return l.result()
 	}
-	return o.conclude(id, l, result)
+	return result
 }
 
 func (o *Outbox) conclude(id string, l *letter, result Result) Result {
-	if result.Outcome == l.outcome {
-		return result
-	}
 	l.outcome, l.receipt, l.reason = result.Outcome, result.Receipt, result.reason()
 	if err := o.store(id, l); err != nil && result.Outcome == Refused {
 		return inDoubt(l.note.ID, err) // the key is still open, so a retry could send it
@@ -154,18 +238,29 @@ func (o *Outbox) conclude(id string, l *letter, result Result) Result {
 }
 
 func (o *Outbox) store(id string, l *letter) error {
-	listing := statestore.Edit{Key: doubtPrefix + id}
+	listing, unrecorded := statestore.Edit{Key: doubtPrefix + id}, statestore.Edit{Key: unrecordedPrefix + id}
 	if l.outcome == InDoubt {
 		listing.Value = []byte{1}
 	}
-	return o.state.Apply([]statestore.Edit{put(letterPrefix+id, l.code), listing})
+	if l.unrecorded != nil {
+		unrecorded = put(unrecorded.Key, l.unrecorded.code)
+	}
+	return o.apply(put(letterPrefix+id, l.code), listing, unrecorded)
 }
 
+func (o *Outbox) apply(edits ...statestore.Edit) error { return o.state.Apply(edits) }
+
 func (o *Outbox) load(id string) (*letter, error) {
-	l := new(letter)
+	l, payment := new(letter), new(Payment)
 	found, err := get(o.state, letterPrefix+id, l.code)
-	if err == nil && !found {
-		err = fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
+	if err != nil {
+		return l, err
+	} else if !found {
+		return l, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
+	}
+	found, err = get(o.state, unrecordedPrefix+id, payment.code)
+	if found {
+		l.unrecorded = payment
 	}
 	return l, err
 }
@@ -199,6 +294,17 @@ func (o *Outbox) InDoubt() (list []Sent, err error) {
 		}
 		list, from = append(list, sent), key+"\x00"
 	}
+}
+
+// InDoubtAs returns the key from NewID under which p is in doubt, or "".
+func (o *Outbox) InDoubtAs(p Payment) (string, error) {
+	list, err := o.InDoubt()
+	for _, sent := range list {
+		if l, err := o.load(sent.ID); err != nil || isDrawn(sent.ID) && l.fingerprint == p.fingerprint(o.client.net) {
+			return sent.ID, err
+		}
+	}
+	return "", err
 }
 
 // Close releases the outbox. Its calls must have returned.

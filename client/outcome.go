@@ -41,6 +41,7 @@ var (
 	ErrTrimmed     = errors.New("the event log was trimmed past that transition")
 	ErrUnreachable = link.ErrUnreachable
 	ErrLocked      = statestore.ErrLocked
+	ErrDamaged     = statestore.ErrDamaged
 	ErrClosed      = link.ErrClosed
 )
 

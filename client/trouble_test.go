@@ -17,6 +17,7 @@ import (
 var brief = client.Options{Timeout: time.Second}
 
 func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
+	id := client.NewID()
 	for name, c := range map[string]struct {
 		first func(*stage, codec.Value) codec.Value
 		want  client.Outcome
@@ -38,13 +39,13 @@ func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
 				return decline(wire.NoMajority)
 			})
 			outbox := must(s.connect(brief).OpenOutbox(ctx, key, ""))
-			first := expect(t, result(outbox.Send(ctx, "a", usd(key, 1))), c.want)
-			expect(t, result(outbox.Retry(ctx, "a")), c.want)
+			first := expect(t, result(outbox.Send(ctx, id, usd(key, 1))), c.want)
+			expect(t, result(outbox.Retry(ctx, id)), c.want)
 			if listed := must(outbox.InDoubt()); (len(listed) == 1) != (c.want == client.InDoubt) {
 				t.Errorf("in doubt: %v", listed)
 			}
 			s.play(func(_ int, body codec.Value) codec.Value { return s.receipt(body, 3) })
-			last := result(outbox.Retry(ctx, "a"))
+			last := result(outbox.Retry(ctx, id))
 			if (last.Outcome == client.Saved) != (c.want == client.InDoubt) || last.NoteID != first.NoteID || len(must(outbox.InDoubt())) > 0 {
 				t.Errorf("once the network is back: %v", last.Err)
 			}
@@ -53,6 +54,7 @@ func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
 }
 
 func TestASavedNoteIsSentAgainOnlyWithVia(t *testing.T) {
+	id := client.NewID()
 	s, key, state := newStage(t), client.GenerateKey(), t.TempDir()
 	var sentTo []int
 	s.play(func(operator int, body codec.Value) codec.Value {
@@ -61,7 +63,7 @@ func TestASavedNoteIsSentAgainOnlyWithVia(t *testing.T) {
 	})
 	for _, via := range [][]int{{3}, nil, {1}} {
 		outbox := must(s.connect(patient, via...).OpenOutbox(t.Context(), key, state))
-		must(outbox.Send(t.Context(), "a", usd(key, 1)))
+		must(outbox.Send(t.Context(), id, usd(key, 1)))
 		check(t, outbox.Close())
 	}
 	s.play(nil)

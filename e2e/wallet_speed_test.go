@@ -79,7 +79,7 @@ func measureGo(n *network, payer, payee string, load walletLoad) timing {
 		workers.Go(func() {
 			for i := int(next.Add(1)) - 1; i < load.Count; i = int(next.Add(1)) - 1 {
 				start := time.Now()
-				if _, err := write(ctx, fmt.Sprint(i), payment); err != nil {
+				if _, err := write(ctx, client.NewID(), payment); err != nil {
 					n.Error(err)
 				}
 				latencies[i] = since(start)

@@ -48,6 +48,8 @@ var kinds = map[string]kind{
 	"token":      {tokens, readToken},
 	"signature":  {signatures, readSignature},
 	"note":       {notes, readNote},
+	"keyed":      {keyedNotes, readKeyedNote},
+	"record":     {records, readRecord},
 	"receipt":    {receipts, readReceipt},
 	"stretch":    {stretches, readStretch},
 	"balances":   {histories, readBalances},

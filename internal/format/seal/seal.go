@@ -3,8 +3,10 @@
 package seal
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
+	"io"
 
 	"github.com/cloudflare/circl/hpke"
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -87,8 +89,29 @@ func CheckAddress(a format.Address) error {
 
 // Seal completes a note from format.NewNote. The content's From becomes from's address.
 func Seal(net *format.Network, from format.Key, note *format.Note, content Content) error {
+	return sealWith(rand.Reader, net, from, note, content)
+}
+
+// Keyed is Seal that always makes the same bytes from the same arguments.
+//
+// HPKE's key and nonce follow from its random input, so that input is a digest of all that
+// the plaintext depends on. Two notes that share a key and a nonce are then the same note.
+func Keyed(net *format.Network, from format.Key, note *format.Note, content Content, id string) error {
+	content.From = from.Address()
+	seed, envelope := from.Seed(), note.Envelope(net)
+	random := net.Digest("keyed note", func(c *codec.Coder) {
+		c.Fixed(seed[:])
+		c.Text(&id, len(id))
+		envelope.Code(c)
+		content.Code(c)
+		content.Route.codeLast(c)
+	})
+	return sealWith(bytes.NewReader(random[:]), net, from, note, content)
+}
+
+func sealWith(random io.Reader, net *format.Network, from format.Key, note *format.Note, content Content) error {
 	envelope := note.Envelope(net)
-	enc, sealer, err := setup(note.To, envelope)
+	enc, sealer, err := setup(random, note.To, envelope)
 	if err != nil {
 		return err
 	}
@@ -103,7 +126,7 @@ func Seal(net *format.Network, from format.Key, note *format.Note, content Conte
 	return nil
 }
 
-func setup(to format.Address, envelope format.Hash) (enc []byte, sealer hpke.Sealer, err error) {
+func setup(random io.Reader, to format.Address, envelope format.Hash) (enc []byte, sealer hpke.Sealer, err error) {
 	p, err := point(to)
 	if err != nil {
 		return nil, nil, err
@@ -116,5 +139,5 @@ func setup(to format.Address, envelope format.Hash) (enc []byte, sealer hpke.Sea
 	if err != nil {
 		return nil, nil, err
 	}
-	return sender.Setup(rand.Reader)
+	return sender.Setup(random)
 }

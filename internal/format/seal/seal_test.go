@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"crypto/rand"
 	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
@@ -37,7 +38,7 @@ func open(key format.Key, note *format.Note) Opened {
 // reseal encrypts a plaintext as it is, the way that anyone who knows it could.
 func reseal(t *testing.T, note format.Note, plain func(enc []byte) plaintext) *format.Note {
 	t.Helper()
-	enc, sealer, err := setup(note.To, note.Envelope(net))
+	enc, sealer, err := setup(rand.Reader, note.To, note.Envelope(net))
 	if err != nil {
 		t.Fatal(err)
 	}

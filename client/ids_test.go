@@ -1,0 +1,88 @@
+package client_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+)
+
+// outbox opens key's outbox in a folder of its own, as on another machine.
+func (w *world) outbox(c *client.Client, key client.Key) *client.Outbox {
+	outbox := must(c.OpenOutbox(w.t.Context(), key, w.t.TempDir()))
+	w.t.Cleanup(func() { check(w.t, outbox.Close()) })
+	return outbox
+}
+
+func (w *world) expectWaiting(key client.Key, want int) {
+	w.t.Helper()
+	if got := len(collect(w.client.Inbox(w.t.Context(), key))); got != want {
+		w.t.Fatalf("%d notes wait, want %d", got, want)
+	}
+}
+
+func TestMachinesThatRaceWithOneIDSendOneNote(t *testing.T) {
+	w, alice := newWorld(t), client.GenerateKey()
+	for _, id := range []string{"rent", client.NewID()} {
+		bob, results := client.GenerateKey(), make([]client.Result, 5)
+		var group sync.WaitGroup
+		for i := range results {
+			outbox := w.outbox(w.connect(patient, i), alice)
+			group.Go(func() { results[i] = result(outbox.Send(t.Context(), id, usd(bob, 7))) })
+		}
+		group.Wait()
+		for _, r := range results {
+			expect(t, r, client.Saved)
+			check(t, r.Receipt.Verify(w.Network, results[0].NoteID))
+		}
+		w.expectWaiting(bob, 1)
+	}
+}
+
+func TestAnIDKeepsItsFirstUseOnEveryMachine(t *testing.T) {
+	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
+	home, away := w.outbox(w.client, alice), w.outbox(w.client, alice)
+	sent := must(home.Send(ctx, "sent", usd(bob, 7)))
+	if _, pay := home.Reserve(ctx, "paid", usd(bob, 7)); !pay {
+		t.Fatal("a new id was not reserved")
+	}
+	for _, outbox := range []*client.Outbox{home, away} {
+		expect(t, result(outbox.Send(ctx, "sent", usd(bob, 8))), client.Refused, client.ErrKeyReused)
+		expect(t, result(outbox.Send(ctx, "paid", usd(bob, 7))), client.Refused, client.ErrKeyReused)
+		for id, amount := range map[string]uint64{"sent": 7, "paid": 8} {
+			if r, pay := outbox.Reserve(ctx, id, usd(bob, amount)); pay || !errors.Is(r.Err, client.ErrKeyReused) {
+				t.Errorf("reserving %q gave %v", id, r.Err)
+			}
+		}
+		if _, pay := outbox.Reserve(ctx, "paid", usd(bob, 7)); !pay {
+			t.Error("a payment cannot be repeated")
+		}
+	}
+	if found := must(away.Find(ctx, "sent")); found.NoteID != sent.NoteID || found.To != bob.Address() {
+		t.Errorf("found %v", found)
+	}
+	if _, err := away.Find(ctx, "never"); !errors.Is(err, client.ErrUnknownKey) {
+		t.Errorf("an unused id: %v", err)
+	}
+	if must(away.Send(ctx, "sent", usd(bob, 7))).NoteID != sent.NoteID {
+		t.Error("the repeat is another note")
+	}
+	w.expectWaiting(bob, 1)
+}
+
+func TestARefusalGivesWayToWhatAnotherMachineSent(t *testing.T) {
+	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
+	sent, state := must(w.outbox(w.client, alice).Send(ctx, "a", usd(bob, 7))), t.TempDir()
+	attempt := func(c *client.Client) client.Result {
+		outbox := must(c.OpenOutbox(ctx, alice, state))
+		defer func() { check(t, outbox.Close()) }()
+		return result(outbox.Send(ctx, "a", usd(bob, 7)))
+	}
+	w.Stop(0)
+	expect(t, attempt(w.connect(hasty, 0)), client.Refused)
+	if expect(t, attempt(w.client), client.Saved).NoteID != sent.NoteID {
+		t.Error("the repeat is another note")
+	}
+	w.expectWaiting(bob, 1)
+}

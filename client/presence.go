@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+)
+
+// A Presence says where a key's long-running writer was last started. Programs on other machines
+// read it before they fence that writer. It is only advice, and outlasts a writer that is killed.
+// The zero value says that none runs.
+type Presence struct {
+	Host  string
+	State string // the writer's folder
+	Since time.Time
+}
+
+func (p *Presence) code(c *codec.Coder) {
+	c.Text(&p.Host, MaxMemo)
+	if p.Host == "" {
+		return
+	}
+	c.Text(&p.State, MaxMemo)
+	since := uint64(p.Since.UnixMicro())
+	codec.Uint(c, &since)
+	p.Since = time.UnixMicro(int64(since))
+}
+
+// Presence reads what UpdatePresence last stored for key.
+func (c *Client) Presence(ctx context.Context, key Key) (p Presence, err error) {
+	_, err = c.readSide(ctx, keyed.SideKey(c.net, key, "presence"), fields(p.code))
+	return p, err
+}
+
+// UpdatePresence stores what update makes of key's presence, unless it returns false. Only holders of key can read it.
+func (c *Client) UpdatePresence(ctx context.Context, key Key, update func(*Presence) bool) error {
+	side := keyed.SideKey(c.net, key, "presence")
+	for {
+		var p Presence
+		last, err := c.readSide(ctx, side, fields(p.code))
+		if err != nil || !update(&p) {
+			return err
+		}
+		won, err := c.appendSide(ctx, side, last, fields(p.code))
+		if err != nil || won != nil {
+			return err
+		}
+	}
+}

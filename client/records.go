@@ -1,0 +1,97 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"noterelay.example/noterelay/client/internal/statestore"
+)
+
+// Records are what a key's Writer had stored when they were opened. They only read,
+// so they can be used while the Writer runs, in this process or another.
+type Records struct {
+	client *Client
+	key    Key
+	book   *book
+	open   []*pending // stored, and not known to be committed
+}
+
+// OpenRecords reads the part of the folder state that key's Writer keeps.
+func (c *Client) OpenRecords(ctx context.Context, key Key, state string) (*Records, error) {
+	store := statestore.InMemory()
+	if state != "" {
+		var err error
+		store, err = statestore.OpenSnapshot(ctx, c.storePath(state, key, "writer"))
+		if err != nil {
+			return nil, err
+		}
+	}
+	book, open, err := openBook(store, key.Address())
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return &Records{client: c, key: key, book: book, open: open}, nil
+}
+
+// Refresh asks the operators which of the last transitions were committed, so that Events yields them.
+func (r *Records) Refresh(ctx context.Context) error {
+	if len(r.open) == 0 {
+		return nil
+	}
+	for stretch, err := range r.client.Headers(ctx, r.key, r.key.Address(), r.open[0].Number) {
+		if err != nil {
+			return err
+		}
+		for i := range stretch.Headers {
+			if len(r.open) == 0 || stretch.Headers[i].Hash(r.client.net) != r.open[0].Hash {
+				return nil
+			}
+			r.book.advance(r.open[0].Event)
+			r.open = r.open[1:]
+		}
+	}
+	return nil
+}
+
+// Number returns the number of the last transition that is known to be committed.
+func (r *Records) Number() uint64 {
+	head, _ := r.book.head()
+	return head.Number
+}
+
+// Events yields the committed events after transition number after, as far as they are kept.
+func (r *Records) Events(after uint64) iter.Seq2[*Event, error] {
+	return func(yield func(*Event, error) bool) {
+		for after := max(after, r.book.trimmed.Load()); after < r.Number(); {
+			e, err := r.book.eventAfter(after)
+			if !yield(e, err) || err != nil {
+				return
+			}
+			after = e.Number
+		}
+	}
+}
+
+// InDoubtAs returns the key from NewID under which p is in a transition that is not known to be committed, or "".
+func (r *Records) InDoubtAs(p Payment) string {
+	for _, transition := range r.open {
+		for _, paid := range transition.Paid {
+			if isDrawn(paid.ID) && paid.fingerprint(r.client.net) == p.fingerprint(r.client.net) {
+				return paid.ID
+			}
+		}
+	}
+	return ""
+}
+
+// Knows reports whether the Writer has paid under id, or tried to.
+func (r *Records) Knows(id string) (bool, error) {
+	key := payoutKey(r.client.net, id)
+	own, ownErr := r.book.store.Get(idPrefix + id)
+	inherited, err := r.book.store.Get(payoutPrefix + string(key[:]))
+	return own != nil || inherited != nil, errors.Join(ownErr, err)
+}
+
+// Close releases the records.
+func (r *Records) Close() error { return r.book.store.Close() }

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A side chain keeps a small value at the operators, for all machines that hold a key.
+// Its writers share one claim, so none fences another, and of two transitions
+// with one number the operators commit exactly one.
+var sideClaim = format.Claim{Counter: 1}
+
+// readSide fills in a side chain's last value, and returns its header. That is zero if the chain is empty.
+func (c *Client) readSide(ctx context.Context, side Key, value codec.Value) (*Header, error) {
+	page, err := c.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), Changes: true}, 0)
+	if err != nil || len(page.Stretch.Headers) == 0 {
+		return &Header{}, err
+	}
+	last := &page.Stretch.Headers[0]
+	return last, keyed.Open(c.net, side, last, page.Changes[0], value)
+}
+
+// appendSide puts value on a side chain after last, and returns its header, or nil if another value got there first.
+func (c *Client) appendSide(ctx context.Context, side Key, last *Header, value codec.Value) (*Header, error) {
+	t, err := keyed.Next(c.net, side, last, value)
+	if err != nil {
+		return nil, err
+	}
+	call := link.Call{Body: &wire.Submit{Claim: sideClaim, Transition: t}, Key: &side}
+	committed, _, err := link.Do(ctx, c.pool, call, func(s *Stretch) error {
+		if len(s.Headers) == 0 || s.Headers[0].Number != t.Number {
+			return errors.New("it answered for another transition")
+		}
+		return s.Verify(c.net, side.Address())
+	})
+	if err != nil || committed.Headers[0].Hash(c.net) != t.Hash(c.net) {
+		return nil, err
+	}
+	return &t.Header, nil
+}

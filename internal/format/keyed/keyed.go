@@ -1,0 +1,96 @@
+// Package keyed has the formats that make an idempotency key mean one note on any
+// machine that holds the sender's key. docs/sealing.md has the exact bytes.
+package keyed
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/seal"
+)
+
+var drawn = regexp.MustCompile(`^nrid1\.([0-9a-f]{12})[0-9a-f]{32}$`)
+
+// DrawID returns a new idempotency key that carries its time.
+func DrawID(now time.Time) string {
+	var random [16]byte
+	_, _ = rand.Read(random[:]) // documented never to fail
+	return fmt.Sprintf("nrid1.%012x%x", now.UnixMilli(), random)
+}
+
+// TimeOf returns the time that id carries, if DrawID could have made it.
+func TimeOf(id string) (time.Time, bool) {
+	match := drawn.FindStringSubmatch(id)
+	if match == nil {
+		return time.Time{}, false
+	}
+	milliseconds, _ := strconv.ParseInt(match[1], 16, 64) // twelve digits always fit
+	return time.UnixMilli(milliseconds), true
+}
+
+// SideKey returns the key of a side chain: one that holds a small value for owner, and no balance.
+// Nobody else can find or write it, and writing it does not disturb the writer of owner's own chain.
+func SideKey(net *format.Network, owner format.Key, name string) format.Key {
+	seed := owner.Seed()
+	return format.KeyFromSeed(net.Digest("side chain", func(c *codec.Coder) {
+		c.Fixed(seed[:])
+		c.Text(&name, len(name))
+	}))
+}
+
+// RecordKey returns the key of the side chain whose transition 1 holds an idempotency key's Record.
+func RecordKey(net *format.Network, owner format.Key, id string) format.Key {
+	return SideKey(net, owner, "id "+id)
+}
+
+// Next returns the transition that puts value on a side chain after last, which is zero for an empty one.
+func Next(net *format.Network, side format.Key, last *format.Header, value codec.Value) (*format.Transition, error) {
+	note := format.NewNote(side.Address(), time.UnixMilli(0), nil)
+	if err := seal.Seal(net, side, &note, seal.Content{Memo: codec.Encode(value)}); err != nil {
+		return nil, err
+	}
+	t := &format.Transition{Header: format.Header{Partition: side.Address(), Number: last.Number + 1}, Change: note.Sealed}
+	if last.Number > 0 {
+		t.Previous = last.Hash(net)
+	}
+	t.Sign(net, side)
+	return t, nil
+}
+
+// Open reads the value in the change of a side chain's transition.
+func Open(net *format.Network, side format.Key, h *format.Header, change []byte, value codec.Value) error {
+	if format.ChangeHash(net, change) != h.ChangeHash {
+		return errors.New("the state change of a side chain does not match its header")
+	}
+	note := format.NewNote(side.Address(), time.UnixMilli(0), nil)
+	note.Sealed = change
+	opened := seal.NewOpener(net, side).Open([]*format.Note{&note})[0]
+	if opened.Err != nil {
+		return fmt.Errorf("the value on a side chain cannot be read: %w", opened.Err)
+	}
+	return codec.Decode(opened.Memo, value)
+}
+
+// A Record says what an idempotency key was first used for.
+type Record struct {
+	Paid  bool        // a payment from the balance, and not a direct note
+	Terms format.Hash // the digest of the payment
+	To    format.Address
+	Note  format.NoteID // for a payment that was not made yet, random bytes by which a writer knows its own record
+	Saved bool          // the note was saved before the key was recorded
+}
+
+// Code implements codec.Value.
+func (r *Record) Code(c *codec.Coder) {
+	c.Bool(&r.Paid)
+	r.Terms.Code(c)
+	r.To.Code(c)
+	r.Note.Code(c)
+	c.Bool(&r.Saved)
+}
