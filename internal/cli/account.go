@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -118,7 +121,7 @@ An account never changes: another desk or auditor means another account, and new
 		}
 		id := account.ID(network)
 		return emit(cmd, map[string]any{"id": id, "members": members},
-			fmt.Sprintf("Account %q has the id %v.\n\n%s\nSend %s to every member. Each desk consents with 'noterelay account join'.", *name, id, table, printable(out)))
+			fmt.Sprintf("Account %q has the id %v.\n\n%s\nSend %s to every member. Each desk consents with 'noterelay account join', and needs the id from you.", *name, id, table, printable(out)))
 	}
 	return cmd
 }
@@ -149,7 +152,9 @@ func accountJoinCommand() *cobra.Command {
 		Short: "Consent to an account, by binding this desk's chain to it for good",
 		Long: `Consent to an account. This commits the desk's transition 1, which binds its chain
 to the account for good, and lets the members read its headers, but not its notes or
-balances. It must be the key's first write. Repeating it is safe, and fences no writer.`,
+balances. It must be the key's first write. Repeating it is safe, and fences no writer.
+
+At a terminal it asks for the account's id, unless --expect gives it. A script should give it too.`,
 		Example: "  noterelay account join --account treasury.toml --key fx.key",
 	}
 	expect := cmd.Flags().String("expect", "", "join only if the account has this `id`, as 'account found' printed it")
@@ -161,7 +166,7 @@ balances. It must be the key's first write. Repeating it is safe, and fences no 
 		if account.Index(s.key.Address()) < 0 {
 			return flagError("key", errors.New("this is an auditor's key, and only desks join"))
 		}
-		if err := s.join(account); err != nil {
+		if err := s.join(account, cmd.Flags().Changed("expect")); err != nil {
 			return err
 		}
 		return emit(cmd, map[string]any{"id": id, "address": s.key.Address()},
@@ -169,7 +174,7 @@ balances. It must be the key's first write. Repeating it is safe, and fences no 
 	})
 }
 
-func (s *session) join(account *client.Account) error {
+func (s *session) join(account *client.Account, expected bool) error {
 	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
 	switch {
 	case err != nil || head.Account == account.ID(s.Network()):
@@ -182,6 +187,11 @@ func (s *session) join(account *client.Account) error {
 		return exitWith(statusRefused, fmt.Errorf(`this key's chain already began %s, and can never join %q.
 If --account and --key are the right files, make a card with a new key, and found the account again before any other desk joins.
 This key keeps its balance, and can pay it to the new one`, how, account.Name))
+	}
+	if !expected {
+		if err := s.confirmJoin(account); err != nil {
+			return err
+		}
 	}
 	options, err := s.writerOptions()
 	if err != nil {
@@ -197,6 +207,33 @@ This key keeps its balance, and can pay it to the new one`, how, account.Name))
 	}
 	return nil
 }
+
+// confirmJoin asks a person at a terminal to check the account, since joining cannot be undone. A script is not asked.
+func (s *session) confirmJoin(account *client.Account) error {
+	if !isTerminal(s.cmd.InOrStdin()) || !isTerminal(s.cmd.ErrOrStderr()) {
+		return nil
+	}
+	id := account.ID(s.Network()).String()
+	progress(s.cmd, "This binds the key for good to %q, an account of %d desks and %d auditors.\n"+
+		"Get its id from the founder by another way than the file, and type at least the first %d digits:",
+		account.Name, len(account.Partitions), len(account.Auditors), confirmDigits)
+	typed := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(s.cmd.InOrStdin()).ReadString('\n') // at the end of input, what came counts
+		typed <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case <-s.cmd.Context().Done():
+		return context.Cause(s.cmd.Context())
+	case answer := <-typed:
+		if len(answer) < confirmDigits || !strings.HasPrefix(id, answer) {
+			return badInput(fmt.Errorf("this account's id is %s, so the key has not joined: compare the file with the founder's", id))
+		}
+		return nil
+	}
+}
+
+const confirmDigits = 16
 
 func accountShowCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files"
 )
 
 func rootCommand() *cobra.Command {
@@ -45,7 +47,8 @@ func rootCommand() *cobra.Command {
 
 type auditReport struct {
 	OK     bool   `json:"ok"`
-	Height uint64 `json:"height"` // up to which the account is verified
+	Height uint64 `json:"height"`          // up to which the account is verified
+	First  bool   `json:"first,omitempty"` // there was no earlier root, so a rollback would not show
 }
 
 func auditCommand() *cobra.Command {
@@ -54,38 +57,95 @@ func auditCommand() *cobra.Command {
 		Short: "Check an account's latest root and every transition under it",
 		Long: `Check an account's latest root, with no desk's secret: the certificates, that it
 is a consistent cut, and that each chain descends with no gap from the root that
-the last audit saved in --state, or from the start. A failed audit exits with 1.`,
+the last audit saved in --state, or from the start. A failed audit exits with 1.
+
+Only an earlier root can show that the network was rolled back. So this user's last
+audited root is checked too, whatever --state is. On a new machine, give --since.`,
 		Example: "  noterelay audit --account net/treasury.toml --key net/auditor.key",
 	}
-	return asAccountReader(cmd, audit)
+	since := cmd.Flags().String("since", "", "also require the account to descend from the root in this `file`, from 'noterelay save root'")
+	return asAccountReader(cmd, func(s *session, account *client.Account) error { return s.audit(account, *since) })
 }
 
-func audit(s *session, account *client.Account) error {
+// auditFiles returns where audited roots are kept: in --state, and in the user's default folder.
+func (s *session) auditFiles(account *client.Account) (paths []string, err error) {
 	state, err := s.flags.stateDir()
+	name := filepath.Join("audits", account.ID(s.Network()).String()+".root")
+	paths = append(paths, filepath.Join(state, name))
+	if usual, err := defaultStateDir(); err == nil && usual != state {
+		paths = append(paths, filepath.Join(usual, name))
+	}
+	return paths, err
+}
+
+// earlierRoots returns the root saved in each file, or nil if there is none.
+func earlierRoots(paths []string) (roots []*client.Root, err error) {
+	for _, path := range paths {
+		root := new(client.Root)
+		err := client.LoadProof(path, root)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) && len(roots) > 0 {
+			root = nil
+		} else if err != nil {
+			return nil, fmt.Errorf("read the last audit's root: %w\nRestore the file, or remove it to audit from the start", err)
+		}
+		roots = append(roots, root)
+	}
+	return roots, nil
+}
+
+func (s *session) audit(account *client.Account, sinceFile string) error {
+	paths, err := s.auditFiles(account)
 	if err != nil {
 		return err
 	}
-	saved := filepath.Join(state, "audits", account.ID(s.Network()).String()+".root")
-	since, verified := &client.Root{}, uint64(0)
-	if err := client.LoadProof(saved, since); errors.Is(err, fs.ErrNotExist) {
-		since = nil
-	} else if err != nil {
-		return fmt.Errorf("read the last audit's root: %w\nRestore the file, or remove it to audit from the start", err)
-	} else {
-		verified = since.Height()
-	}
-	root, err := s.Audit(s.cmd.Context(), s.key, account, since, newMeter(s.cmd, "Checking transitions"))
-	if errors.Is(err, client.ErrAudit) {
-		return errors.Join(err, emit(s.cmd, auditReport{false, verified}, "The audit failed."))
-	} else if err != nil {
+	earlier, earlierErr := earlierRoots(paths)
+	given, err := loadRoot("since", sinceFile, s.Network(), account)
+	if err := errors.Join(earlierErr, err); err != nil {
 		return err
 	}
-	if err := errors.Join(os.MkdirAll(filepath.Dir(saved), 0o700), client.SaveProof(saved, root)); err != nil {
-		return fmt.Errorf("save the audited root: %w", err)
+	// The audit starts from --state's root, or from nothing. Each other root only has to be an ancestor too.
+	report, starts := auditReport{First: true}, earlier[:1:1]
+	for i, root := range append(earlier, given) {
+		report.First = report.First && root == nil
+		if i > 0 && root != nil && (starts[0] == nil || !slices.Equal(root.Leaves, starts[0].Leaves)) {
+			starts = append(starts, root)
+		}
+	}
+	if starts[0] != nil {
+		report.Height = starts[0].Height()
+	}
+	var root *client.Root
+	for _, since := range slices.Backward(starts) {
+		root, err = s.Audit(s.cmd.Context(), s.key, account, since, newMeter(s.cmd, "Checking transitions"))
+		if errors.Is(err, client.ErrAudit) {
+			err = fmt.Errorf("%w\nEarlier roots are kept in %s", err, strings.Join(paths, " and "))
+			return errors.Join(err, emit(s.cmd, report, "The audit failed."))
+		} else if err != nil {
+			return err
+		}
+	}
+	if err := s.saveAudited(paths, root); err != nil {
+		return err
 	}
 	if root.Height() == 0 {
 		progress(s.cmd, "The root is empty, so nothing was checked. Either no desk has joined ('noterelay account join'), or --account is not the file that they joined. A new root takes a moment.")
+	} else if report.First {
+		progress(s.cmd, "This is the first audit here, so it cannot show a rollback. To check against a root that was saved elsewhere, give --since FILE.")
 	}
-	return emit(s.cmd, auditReport{true, root.Height()},
-		fmt.Sprintf("The audit passed: %d partitions, from height %d to %d.", len(root.Leaves), verified, root.Height()))
+	text := fmt.Sprintf("The audit passed: %d partitions, from height %d to %d.", len(root.Leaves), report.Height, root.Height())
+	report.OK, report.Height = true, root.Height()
+	return emit(s.cmd, report, text)
+}
+
+// saveAudited needs only the first file, since a service may have no home to write to.
+func (s *session) saveAudited(paths []string, root *client.Root) error {
+	for i, path := range paths {
+		err := errors.Join(files.MakeFolder(filepath.Dir(path)), client.SaveProof(path, root))
+		if err != nil && i == 0 {
+			return fmt.Errorf("save the audited root: %w", err)
+		} else if err != nil {
+			progress(s.cmd, "An audit with another --state will not know of this one: %s", printable(err.Error()))
+		}
+	}
+	return nil
 }

@@ -68,7 +68,7 @@ idempotency key that the earlier one paid is not paid again.
 			return err
 		}
 		cfg.Board = s.board(cfg.Writer.State)
-		err = deskd.Run(cmd.Context(), cfg)
+		err = s.runDesk(cfg)
 		if errors.Is(err, deskd.ErrNoAccount) {
 			return badInput(fmt.Errorf("%w.\n%s. A wallet uses 'noterelay receive --follow' instead", err, howToJoin))
 		}

@@ -60,6 +60,7 @@ func explain(err error) error {
 	}{
 		{client.ErrKeyReused, statusBadInput, "Repeat the first command exactly, or choose a new --id."},
 		{client.ErrInvalid, statusBadInput, "The command's --help says what it takes."},
+		{client.ErrDamaged, statusFailed, damagedAdvice},
 		{client.ErrLocked, statusFailed, "Another command is using this key's state. Stop it, or wait longer with --timeout."},
 		{client.ErrFenced, statusFailed, "Run one writer for each key. To take the partition back, run this again."},
 		{client.ErrOverdraft, statusRefused, "'noterelay balance' shows what is there, and 'noterelay receive' credits waiting notes."},
@@ -77,5 +78,8 @@ func explain(err error) error {
 	}
 	return err
 }
+
+const damagedAdvice = `Restore that folder from a backup or move it aside, and repeat the command with the same --id.
+Balances and ids are kept by the operators, so nothing is paid twice. Only the folder had its statement and its list of notes in doubt.`
 
 const seeStatus = "'noterelay status' shows which operators answer."

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -19,8 +21,26 @@ func addKeyFlag(cmd *cobra.Command, whose string) func() (client.Key, error) {
 		if errors.Is(err, fs.ErrNotExist) {
 			err = fmt.Errorf("%w ('noterelay keygen' makes a new key)", err)
 		}
+		if err == nil {
+			makePrivate(cmd, *path)
+		}
 		return key, flagError("key", err)
 	}
+}
+
+// makePrivate closes a key file that every user of the machine may read, as a copy or a checkout leaves it.
+// Access for its group stays, since somebody may have chosen that.
+func makePrivate(cmd *cobra.Command, path string) {
+	const others = 0o007
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Mode().Perm()&others == 0 || runtime.GOOS == "windows" {
+		return
+	}
+	if err := os.Chmod(path, 0o600); err != nil {
+		progress(cmd, "Every user of this machine can use the key in %q, and its mode could not be changed: %s", path, printable(err.Error()))
+		return
+	}
+	progress(cmd, "Every user of this machine could use the key in %q. Now only its owner can.", path)
 }
 
 func emitAddress(cmd *cobra.Command, key client.Key) error {

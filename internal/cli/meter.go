@@ -48,10 +48,15 @@ func (m *meter) report(done, total uint64) {
 	}
 }
 
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
 func (m *meter) show(now time.Time, percent int) {
 	m.shown = true
-	out, isFile := m.cmd.ErrOrStderr().(*os.File)
-	if !isFile || !term.IsTerminal(int(out.Fd())) {
+	out := m.cmd.ErrOrStderr()
+	if !isTerminal(out) {
 		progress(m.cmd, "%s: %d%%", m.label, percent)
 		m.due = now.Add(meterLogEvery)
 		return

@@ -23,7 +23,7 @@ func withOutbox(cmd *cobra.Command, run func(*session, *client.Outbox) error) *c
 		defer func() { _ = outbox.Close() }() // each change was synced as it was made
 		err = run(s, outbox)
 		if errors.Is(err, client.ErrUnknownKey) {
-			return badInput(fmt.Errorf("%w\nGive the --id, --key and --state that it was sent with", err))
+			return badInput(fmt.Errorf("%w\nGive the --id and --key that it was used with. If 'send' drew the id, give its --state too, or repeat that command", err))
 		}
 		return err
 	})
@@ -101,52 +101,4 @@ as a second note. It exits with 4 if some are still in doubt.`,
 		}
 		return err
 	})
-}
-
-func fateCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "fate --key FILE --id KEY",
-		Short: "Ask what became of a note: unknown, waiting or consumed",
-		Long: `Ask what became of the note that 'send' or 'pay' made under an idempotency key.
-
-  consumed  the recipient has committed a transition that took it
-  waiting   it is saved, and will stay until the recipient takes it
-  unknown   it is not consumed, and not known to be saved: it was refused, or is in doubt`,
-		Example: "  noterelay fate --key wallet.key --id order-17",
-	}
-	id := cmd.Flags().String("id", "", "the idempotency `key` that it was sent or paid under (required)")
-	require(cmd, "id")
-	return withOutbox(cmd, func(s *session, outbox *client.Outbox) error {
-		sent, err := outbox.Get(*id)
-		if errors.Is(err, client.ErrUnknownKey) {
-			sent, err = s.findPaid(*id)
-		}
-		if err != nil {
-			return err
-		}
-		fate, err := s.Fate(cmd.Context(), sent)
-		if err != nil {
-			return err
-		}
-		if fate == client.Unknown && sent.Outcome == client.InDoubt {
-			progress(cmd, "It is in doubt. 'noterelay outbox retry' settles it.")
-		}
-		return emit(cmd, map[string]any{"fate": fate, "id": *id, "outcome": sent.Outcome, "note_id": sent.NoteID, "to": sent.To},
-			fmt.Sprintf("%s\t%v", fate, sent.NoteID))
-	})
-}
-
-// findPaid looks for a committed payment in the writer's events.
-func (s *session) findPaid(id string) (client.Sent, error) {
-	for event, err := range s.history(0) {
-		if err != nil {
-			return client.Sent{}, err
-		}
-		for _, paid := range event.Paid {
-			if paid.ID == id {
-				return client.Sent{ID: id, To: paid.To, Result: client.Result{Outcome: client.Saved, NoteID: paid.NoteID}}, nil
-			}
-		}
-	}
-	return client.Sent{}, fmt.Errorf("%w: %.80q\nIf 'pay' left it in doubt, repeat that command to settle it", client.ErrUnknownKey, id)
 }

@@ -3,9 +3,11 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode/utf16"
 
 	"github.com/spf13/cobra"
 )
@@ -20,13 +22,34 @@ func wantsJSON(cmd *cobra.Command) bool {
 // whose tabs separate columns.
 func emit(cmd *cobra.Command, value any, text string) error {
 	if wantsJSON(cmd) {
-		return json.NewEncoder(cmd.OutOrStdout()).Encode(value)
+		return writeJSON(cmd.OutOrStdout(), value)
 	}
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	if _, err := fmt.Fprintln(table, strings.TrimSuffix(text, "\n")); err != nil {
 		return err
 	}
 	return table.Flush()
+}
+
+// writeJSON prints value as one line that is safe for a terminal. Package json leaves
+// DEL, C1 and direction controls raw. They can only be inside strings, where an escape means the same.
+func writeJSON(w io.Writer, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	var safe strings.Builder
+	for _, r := range string(text) {
+		if strconv.IsPrint(r) {
+			safe.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&safe, `\u%04x`, unit)
+		}
+	}
+	_, err = fmt.Fprintln(w, safe.String())
+	return err
 }
 
 // progress tells the user what is going on, on standard error.

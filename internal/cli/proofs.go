@@ -108,7 +108,7 @@ func saveRootCommand() *cobra.Command {
 func asProver(cmd *cobra.Command, prove func(*session, *client.Root, *evidence.Inclusion) (codec.Value, error)) *cobra.Command {
 	rootFile, save := cmd.Flags().String("root", "", "a `file` from 'noterelay save root' (default the latest root)"), addSaver(cmd)
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
-		root, err := loadRoot(*rootFile, s.Network(), account)
+		root, err := loadRoot("root", *rootFile, s.Network(), account)
 		if root == nil && err == nil {
 			root, err = s.Root(cmd.Context(), s.key, account)
 		}
@@ -127,8 +127,8 @@ func asProver(cmd *cobra.Command, prove func(*session, *client.Root, *evidence.I
 	})
 }
 
-// loadRoot reads and verifies the root that --root names, or returns nil. The account may be nil.
-func loadRoot(path string, network *client.Network, account *client.Account) (*client.Root, error) {
+// loadRoot reads and verifies the root that a flag names, or returns nil. The account may be nil.
+func loadRoot(flag, path string, network *client.Network, account *client.Account) (*client.Root, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -137,7 +137,7 @@ func loadRoot(path string, network *client.Network, account *client.Account) (*c
 	if err == nil {
 		_, err = evidence.Verifier{Network: network, Account: account}.Verify(root)
 	}
-	return root, flagError("root", err)
+	return root, flagError(flag, err)
 }
 
 func proveCommand() *cobra.Command {

@@ -69,7 +69,8 @@ func receiveCommand() *cobra.Command {
 		Long: `Consume the notes that wait, and print each once its consumption is committed.
 Notes that an earlier run with this --state committed but did not get to print
 come first. If 'desk run' runs for the key, it does the consuming. Otherwise this
-command becomes the partition's writer, and stops any earlier one.
+command becomes the partition's writer, and stops any earlier one, but a desk
+that runs on another machine only with --take-over.
 
 ` + creditHelp + `
 If neither is given and such a note waits, this consumes nothing, and exits with 2.
@@ -78,6 +79,7 @@ A wallet credits every note unless one is given.`,
 	}
 	follow := cmd.Flags().Bool("follow", false, "keep consuming notes as they arrive, until interrupted")
 	account := addBindingFlag(cmd)
+	addTakeOverFlag(cmd)
 	addCreditFlag(cmd)
 	return asKeyHolder(cmd, "the recipient", func(s *session) error {
 		if desk, err := s.findDesk(); err != nil {
@@ -87,6 +89,9 @@ A wallet credits every note unless one is given.`,
 				progress(cmd, "A desk is running, so its own --credit-from applies.")
 			}
 			return s.receiveAtDesk(desk, *follow)
+		}
+		if err := s.spareRunningDesk(); err != nil {
+			return err
 		}
 		writer, err := s.openWriter(*account, s.applyCreditPolicy)
 		if err != nil {

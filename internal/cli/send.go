@@ -1,8 +1,7 @@
 package cli
 
 import (
-	"cmp"
-	"crypto/rand"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -14,7 +13,8 @@ import (
 )
 
 const outcomesHelp = `It ends as saved (exit status 0), refused (3: it will never take effect) or in
-doubt (4: repeat it with the same --id and --state, which never pays twice).`
+doubt (4: repeat it with the same --id). One --id never pays twice, on any
+machine, whether it is given to 'send' or 'pay'.`
 
 func sendCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -28,14 +28,57 @@ same bytes again.
 		Example: `  noterelay send --key wallet.key --to "$(noterelay address --key net/desks/0.key)" \
       --amount 125 --asset USD --memo "order 17" --id order-17`,
 	}
-	return asPayer(cmd, func(s *session, id string, payment client.Payment) (client.Result, error) {
-		outbox, err := s.openOutbox()
-		if err != nil {
-			return client.Result{}, notAttempted{err}
-		}
-		defer func() { _ = outbox.Close() }() // what matters was synced before Send returned
-		return outbox.Send(s.cmd.Context(), id, payment)
-	})
+	return asPayer(cmd, (*session).send)
+}
+
+func (s *session) send(o order) (client.Result, error) {
+	outbox, err := s.openOutbox()
+	if err != nil {
+		return client.Result{}, notAttempted{err}
+	}
+	defer func() { _ = outbox.Close() }() // what matters was synced before Send returned
+	if err := s.checkSend(outbox, o); err != nil {
+		return client.Result{}, notAttempted{err}
+	}
+	result, err := outbox.Send(s.cmd.Context(), o.id, o.Payment)
+	if err == nil {
+		s.recordEarlierIDs(outbox)
+	}
+	return result, err
+}
+
+// checkSend finds the repeats that the outbox and the operators would not.
+func (s *session) checkSend(outbox *client.Outbox, o order) error {
+	if o.drawn {
+		earlier, err := outbox.InDoubtAs(o.Payment)
+		return errors.Join(err, mayBeARepeatOf(earlier))
+	}
+	if _, err := outbox.Get(o.id); !errors.Is(err, client.ErrUnknownKey) {
+		return err
+	}
+	paid, err := s.writerKnows(o.id)
+	if paid {
+		return fmt.Errorf("%w: %q was given to 'pay'", client.ErrKeyReused, o.id)
+	}
+	return err
+}
+
+// mayBeARepeatOf stops a command with no --id, if the same payment is in doubt under an earlier drawn one.
+func mayBeARepeatOf(earlier string) error {
+	if earlier == "" {
+		return nil
+	}
+	return badInput(fmt.Errorf("the same payment is in doubt from an earlier run, so this one made none.\n"+
+		"To settle that one, add --id %s. To make a second, give an --id of your own", earlier))
+}
+
+// recordEarlierIDs takes at most one timeout, and the next command goes on from there.
+func (s *session) recordEarlierIDs(outbox *client.Outbox) {
+	ctx, cancel := context.WithTimeout(s.cmd.Context(), s.flags.timeout)
+	defer cancel()
+	if err := outbox.RecordEarlierIDs(ctx); err != nil {
+		progress(s.cmd, "Keep this --state: the operators have not yet recorded all its earlier ids (%s)", printable(err.Error()))
+	}
 }
 
 // openOutbox waits its turn for as long as it takes, since each send holds the outbox for a bounded time.
@@ -53,59 +96,43 @@ func (s *session) openOutbox() (*client.Outbox, error) {
 	}
 }
 
-func payCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "pay --key FILE --to ADDRESS --amount N --asset NAME",
-		Short: "Pay from the key's balance",
-		Long: `Pay from the key's balance: one committed transition debits it and outputs the
-note. If 'desk run' runs for the key, it makes the payment. Otherwise this command
-becomes the partition's writer, and stops any earlier one.
-
-` + outcomesHelp,
-		Example: `  noterelay pay --key net/desks/0.key --to "$(noterelay address --key wallet.key)" \
-      --amount 25 --asset USD --id refund-17`,
-	}
-	account := addBindingFlag(cmd)
-	return asPayer(cmd, func(s *session, id string, payment client.Payment) (client.Result, error) {
-		if desk, err := s.findDesk(); err != nil {
-			return client.Result{}, notAttempted{err}
-		} else if desk != nil {
-			return desk.Pay(s.cmd.Context(), id, payment)
-		}
-		writer, err := s.openWriter(*account)
-		if err != nil {
-			return client.Result{}, notAttempted{err}
-		}
-		defer func() { _ = writer.Close() }() // what matters was synced before Pay returned
-		return writer.Pay(s.cmd.Context(), id, payment)
-	})
-}
-
 // notAttempted is an error that came before the write, which therefore has no outcome.
 type notAttempted struct{ error }
 
 func (e notAttempted) Unwrap() error { return e.error }
 
+// An order is what 'send' or 'pay' was asked to do.
+type order struct {
+	client.Payment
+	id    string
+	drawn bool // no --id was given, so nothing can have used this one
+}
+
 // asPayer gives cmd the flags of a payment, and reports the outcome of write.
-func asPayer(cmd *cobra.Command, write func(s *session, id string, payment client.Payment) (client.Result, error)) *cobra.Command {
+func asPayer(cmd *cobra.Command, write func(*session, order) (client.Result, error)) *cobra.Command {
 	var to, amount, asset, memo, id string
 	cmd.Flags().StringVar(&to, "to", "", "the recipient's `address` (required)")
 	cmd.Flags().StringVar(&amount, "amount", "", "a whole `number` of the asset's smallest unit (required)")
 	cmd.Flags().StringVar(&asset, "asset", "", "the asset's `name`, such as USD (required)")
 	cmd.Flags().StringVar(&memo, "memo", "", "`text` that only the recipient can read")
-	cmd.Flags().StringVar(&id, "id", "", "an idempotency `key`: the same one means the same note (default a random one)")
+	cmd.Flags().StringVar(&id, "id", "", "an idempotency `key`: the same one means the same note (default a new one, so each run pays)")
 	require(cmd, "to", "amount", "asset")
 	return asKeyHolder(cmd, "the sender", func(s *session) error {
 		payment, err := parsePayment(to, amount, asset, memo)
 		if err != nil {
 			return err
 		}
-		id := cmp.Or(id, rand.Text()) // so that even this write can be repeated
-		result, err := write(s, id, payment)
+		o := order{Payment: payment, id: id, drawn: !cmd.Flags().Changed("id")}
+		if o.drawn {
+			o.id = client.NewID() // so that even this write can be repeated
+		} else if id == "" {
+			return flagError("id", errors.New("it is empty, as from a variable that is not set: give one, or leave the flag out"))
+		}
+		result, err := write(s, o)
 		if errors.As(err, &notAttempted{}) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrKeyReused) {
 			return err
 		}
-		return reportOutcome(cmd, id, result, err)
+		return reportOutcome(cmd, o, result, err)
 	})
 }
 
@@ -122,12 +149,12 @@ func parsePayment(to, amount, asset, memo string) (p client.Payment, err error) 
 	return p, badInput(p.Check())
 }
 
-func reportOutcome(cmd *cobra.Command, id string, result client.Result, cause error) error {
+func reportOutcome(cmd *cobra.Command, o order, result client.Result, cause error) error {
 	report := struct {
 		Outcome client.Outcome `json:"outcome"`
 		NoteID  string         `json:"note_id"` // empty if it was refused before a note was made
 		ID      string         `json:"id"`
-	}{Outcome: result.Outcome, ID: id}
+	}{Outcome: result.Outcome, ID: o.id}
 	if result.NoteID != (client.NoteID{}) {
 		report.NoteID = result.NoteID.String()
 	}
@@ -139,8 +166,12 @@ func reportOutcome(cmd *cobra.Command, id string, result client.Result, cause er
 	case client.Saved:
 		return nil
 	case client.Refused:
-		return exitWith(statusRefused, fmt.Errorf("%w\nIt will never take effect. A new try needs a new --id", cause))
+		advice := "It will never take effect. A new try needs a new --id"
+		if !o.drawn && !errors.Is(cause, client.ErrOverdraft) {
+			advice += ".\nIf this one was also used with another --state, first ask 'noterelay fate' what became of that"
+		}
+		return exitWith(statusRefused, fmt.Errorf("%w\n%s", cause, advice))
 	default:
-		return exitWith(statusInDoubt, fmt.Errorf("%w\nIt may take effect. To settle it, repeat the command with --id %q", cause, id))
+		return exitWith(statusInDoubt, fmt.Errorf("%w\nIt may take effect. To settle it, repeat the command with --id %q", cause, o.id))
 	}
 }

@@ -2,10 +2,8 @@ package cli
 
 import (
 	"encoding/csv"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"iter"
 	"regexp"
 	"strconv"
 
@@ -96,7 +94,7 @@ formula gets an apostrophe in front. JSON has the exact text.`,
 		case *asCSV && wantsJSON(cmd):
 			return badInput(errors.New("give --json or --csv, not both"))
 		case wantsJSON(cmd):
-			write = func(e entry) error { return json.NewEncoder(cmd.OutOrStdout()).Encode(e) }
+			write = func(e entry) error { return writeJSON(cmd.OutOrStdout(), e) }
 		case *asCSV:
 			write = func(e entry) error { return table.WriteAll([][]string{e.record()}) }
 			if err := table.WriteAll([][]string{csvColumns}); err != nil {
@@ -120,46 +118,27 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 			empty = false
 		}
 	}
-	if empty {
-		progress(s.cmd, "No notes are on record. A statement needs the --state that the key's writer used.")
+	if !empty {
+		return nil
 	}
+	if after > 0 {
+		return s.checkCursor(after)
+	}
+	progress(s.cmd, noRecord)
 	return nil
 }
 
-// history yields the key's committed events, from its running desk or else from its state folder.
-func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
-	return func(yield func(*deskd.Event, error) bool) {
-		desk, err := s.findDesk()
-		if desk != nil && err == nil && s.mayRead(desk) {
-			desk.Events(s.cmd.Context(), after, false)(yield)
-			return
-		}
-		options, optionsErr := s.writerOptions()
-		var writer *client.Writer
-		err = errors.Join(err, optionsErr)
-		if err == nil {
-			writer, err = s.OpenWriter(s.cmd.Context(), s.key, options)
-		}
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		defer func() { _ = writer.Close() }() // what Refresh learned can be learned again
-		if err := writer.Refresh(s.cmd.Context()); err != nil {
-			progress(s.cmd, "The last notes before a crash may be missing: %s", printable(err.Error()))
-		}
-		for event, err := range writer.Events(max(after, writer.Trimmed())) {
-			if err != nil {
-				yield(nil, err)
-			} else if !yield(deskd.EventOf(event), nil) {
-				return
-			}
-		}
-	}
-}
+const noRecord = "No notes are on record. A statement needs the --state that the key's writer used."
 
-// mayRead reports whether the desk's record is the one wanted. Naming another folder with --state asks for that one's.
-func (s *session) mayRead(desk *deskd.Remote) bool {
-	options, err := s.writerOptions()
-	return s.flags.state == "" || err == nil && options.State == desk.State
+// checkCursor tells being up to date from a number that this chain, or this folder, has not reached.
+func (s *session) checkCursor(after uint64) error {
+	for _, err := range s.history(after - 1) {
+		return err // the record reaches it
+	}
+	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
+	if err == nil && after > head.Number {
+		return flagError("after", fmt.Errorf("the chain ends at transition %d, before %d: is this the right --key and --network?", head.Number, after))
+	}
+	progress(s.cmd, noRecord)
+	return err
 }

@@ -19,7 +19,9 @@ func verifyCommand() *cobra.Command {
 It needs only the network file: no key, no token and no connection. It exits with 1
 if a proof does not hold.
 
-Anyone can found an account, so give --account, or check the id that is printed.`,
+Anyone can found an account, and a balance can move between two roots. So disclosures
+of different desks must be against one root. Without --account or --root, a disclosure
+must be of an account that the network file trusts, if it names any.`,
 		Example: "  noterelay verify --network net/network.toml --account net/treasury.toml --root monday.root desk.balance",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -38,12 +40,13 @@ Anyone can found an account, so give --account, or check the id that is printed.
 				return flagError("account", err)
 			}
 		}
-		v.Root, err = loadRoot(*rootFile, v.Network, v.Account)
+		v.Root, err = loadRoot("root", *rootFile, v.Network, v.Account)
 		if err != nil {
 			return err
 		}
+		set := evidence.Set{Verifier: v}
 		for _, path := range paths {
-			err = errors.Join(err, verifyFile(cmd, v, path))
+			err = errors.Join(err, verifyFile(cmd, &set, path))
 		}
 		return err
 	}
@@ -57,13 +60,16 @@ type findingReport struct {
 	*evidence.Finding
 }
 
-func verifyFile(cmd *cobra.Command, v evidence.Verifier, path string) error {
+func verifyFile(cmd *cobra.Command, set *evidence.Set, path string) error {
 	proof, err := evidence.Load(path)
 	err = badInput(err)
 	if err == nil {
 		var finding *evidence.Finding
-		finding, err = v.Verify(proof)
+		finding, err = set.Add(proof)
 		if err == nil {
+			if finding.Account != (client.Hash{}) && !set.Vouches(finding.Account) {
+				progress(cmd, "Anyone can found an account, and nothing says that the one in %q is yours: give --account.", path)
+			}
 			return emitFinding(cmd, path, "verified", finding)
 		}
 		err = fmt.Errorf("%s: %w\nDo not rely on it, unless it holds with the right --network, --account and --root", path, err)

@@ -4,14 +4,30 @@ import (
 	"bytes"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
-// deskMark is a comment, so that it travels with the key and leaves it the same key.
+// deskMark is the comment that marked a desk's key before deskSuffix did.
 const deskMark = "# role: desk"
 
 // MarkDeskKey notes in a key's file that the key must not write before it has joined an account.
-func MarkDeskKey(path string) error { return addMark(path, deskMark, "") }
+func MarkDeskKey(path string) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	text, err := ReadText(path)
+	if err != nil || deskLine.Match(text) {
+		return err
+	}
+	return Replace(path, secretLine.ReplaceAll(text, []byte("${0}"+deskSuffix)), 0o600)
+}
+
+var (
+	secretLine = regexp.MustCompile(`(?m)^\s*` + regexp.QuoteMeta(keyPrefix) + `\w+`)
+	deskLine   = regexp.MustCompile(secretLine.String() + regexp.QuoteMeta(deskSuffix))
+)
 
 // addMark puts a line at the top of a key file, unless one starts with this mark.
 func addMark(path, mark, value string) error {
@@ -29,7 +45,7 @@ func addMark(path, mark, value string) error {
 // IsDeskKey reports whether MarkDeskKey marked a key's file.
 func IsDeskKey(path string) (bool, error) {
 	text, err := ReadText(path)
-	return bytes.Contains(text, []byte(deskMark)), err
+	return deskLine.Match(text) || bytes.Contains(text, []byte(deskMark)), err
 }
 
 // creditMark travels with the key too, so that a standby credits what the desk did.

@@ -12,6 +12,9 @@ import (
 
 const keyPrefix = "nrsecret1."
 
+// deskSuffix ends the line of a desk's key, so that a copy of that line alone is still a desk's.
+const deskSuffix = ".desk"
+
 // readLine parses the one line of a file that is neither blank nor a comment.
 func readLine(path, what string, parse func(line string) error) error {
 	text, err := ReadText(path)
@@ -47,6 +50,7 @@ func keyLine(key format.Key) string {
 // ReadKey reads a key file. Its errors never quote the file.
 func ReadKey(path string) (key format.Key, err error) {
 	err = readLine(path, "key", func(line string) error {
+		line = strings.TrimSuffix(line, deskSuffix)
 		digits, found := strings.CutPrefix(line, keyPrefix)
 		b, err := hex.DecodeString(digits)
 		if !found || err != nil || len(b) != 36 {

@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// shop makes a key for notes to wait at.
+func (n *network) shop() string {
+	n.run("keygen", "--out", "shop.key").exits(0)
+	return "shop.key"
+}
+
+// waiting checks that exactly these notes come to wait for key.
+func (n *network) waiting(key string, ids ...string) {
+	n.Helper()
+	eventually(n.T, "the notes arrive", func() bool { return len(n.inbox(key)) >= len(ids) })
+	sameNotes(n.T, n.inbox(key), ids...)
+}
+
+// fundWallet gives the wallet a balance, in the folder state.
+func (n *network) fundWallet(amount uint64, state string) {
+	n.run("keygen", "--out", "bank.key").exits(0)
+	n.transfer("send", "bank.key", n.wallet, amount)
+	n.client("receive", "--key", n.wallet, "--credit-from", n.address("bank.key"), "--state", state).exits(0)
+}
+
+func TestARunWithNoIDDoesNotRepeatOneInDoubt(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.shop()
+	n.kill(0, 1, 2)
+	sending := n.startTransfer("send", n.wallet, shop, 5, "--state", "mine")
+	eventually(t, "the note is in the outbox's log", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(n.home, "mine", "*", "*", "outbox", "*.log"))
+		return len(logs) > 0 && strings.Contains(readText(t, logs[0]), "dnrid1.")
+	})
+	must(t, sending.cmd.Process.Kill())
+	sending.wait()
+	n.restart(0, 1, 2)
+	_, advice, _ := strings.Cut(n.startTransfer("send", n.wallet, shop, 5, "--state", "mine").wait().exits(2, "in doubt").stderr, "add --id ")
+	id, _, _ := strings.Cut(advice, ". ")
+	settled := n.transfer("send", n.wallet, shop, 5, "--state", "mine", "--id", id)
+	equal(t, "its note from another folder", n.transfer("send", n.wallet, shop, 5, "--state", "other", "--id", id), settled)
+	n.waiting(shop, settled, n.transfer("send", n.wallet, shop, 5, "--state", "mine"))
+}
+
+func TestReadersAnswerBesideAFollower(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.shop()
+	n.fundWallet(100, "home")
+	n.env = append(n.env, "NOTERELAY_STATE=home")
+	paid := n.transfer("pay", n.wallet, shop, 7, "--id", "lunch")
+	follower := n.startClient("receive", "--key", n.wallet, "--follow")
+	for range 2 {
+		refund := n.transfer("send", "bank.key", n.wallet, 1)
+		eventually(t, "the follower prints it", func() bool { return strings.Contains(follower.line(), refund) })
+		statement := n.client("statement", "--key", n.wallet).exits(0).stdout
+		equal(t, "the statement has both notes", strings.Contains(statement, paid) && strings.Contains(statement, refund), true)
+		equal(t, "fate", n.fate(n.wallet, "lunch"), "waiting")
+	}
+	_, end := n.balance(n.wallet)
+	equal(t, "a statement from the end", n.client("statement", "--key", n.wallet, "--after", fmt.Sprint(end)).exits(0).stdout, "")
+	n.client("statement", "--key", n.wallet, "--after", "5000").exits(2, fmt.Sprint("ends at transition ", end))
+}

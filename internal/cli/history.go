@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"iter"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
+)
+
+// withRecords reads what the key's writer has stored, whether or not it runs.
+func (s *session) withRecords(read func(*client.Records) error) error {
+	state, err := s.flags.stateDir()
+	if err != nil {
+		return err
+	}
+	records, err := s.OpenRecords(s.cmd.Context(), s.key, state)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = records.Close() }() // they only read
+	return read(records)
+}
+
+func (s *session) writerKnows(id string) (known bool, err error) {
+	err = s.withRecords(func(records *client.Records) error {
+		known, err = records.Knows(id)
+		return err
+	})
+	return known, err
+}
+
+// history yields the key's committed events, from its running desk or else from its state folder.
+func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
+	return func(yield func(*deskd.Event, error) bool) {
+		desk, err := s.findDesk()
+		if desk != nil && err == nil && s.mayRead(desk) {
+			desk.Events(s.cmd.Context(), after, false)(yield)
+			return
+		}
+		err = s.withRecords(func(records *client.Records) error {
+			if err := records.Refresh(s.cmd.Context()); err != nil {
+				progress(s.cmd, "The last notes may be missing: %s", printable(err.Error()))
+			}
+			for event, err := range records.Events(after) {
+				if err != nil || !yield(deskd.EventOf(event), nil) {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+// mayRead reports whether the desk's record is the one wanted. Naming another folder with --state asks for that one's.
+func (s *session) mayRead(desk *deskd.Remote) bool {
+	options, err := s.writerOptions()
+	return s.flags.state == "" || err == nil && options.State == desk.State
+}

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
+)
+
+// A running desk says where it runs, at the operators, so that a one-shot command
+// on another machine does not fence it by accident.
+
+const takeOverFlag = "take-over"
+
+// withdrawPatience keeps an outage from holding up a desk's exit.
+const withdrawPatience = time.Second
+
+var errDeskRunsElsewhere = errors.New("writing from here would stop this key's desk")
+
+func addTakeOverFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool(takeOverFlag, false, "write even if that stops a desk that runs on another machine")
+}
+
+// spareRunningDesk returns errDeskRunsElsewhere if a desk may be running, unless --take-over is given.
+func (s *session) spareRunningDesk() error {
+	if takeOver, _ := s.cmd.Flags().GetBool(takeOverFlag); takeOver {
+		return s.UpdatePresence(s.cmd.Context(), s.key, func(p *client.Presence) bool {
+			announced := p.Host != ""
+			*p = client.Presence{}
+			return announced
+		})
+	}
+	desk, err := s.Presence(s.cmd.Context(), s.key)
+	if err != nil || desk.Host == "" || s.diedHere(desk) {
+		return err
+	}
+	return badInput(fmt.Errorf("%w, which started on %q at %s with --state %q, and has not been stopped.\n"+
+		"Run this command there. If that desk is gone, or should stop, add --%s",
+		errDeskRunsElsewhere, desk.Host, desk.Since.UTC().Format(timeLayout), desk.State, takeOverFlag))
+}
+
+func (s *session) diedHere(desk client.Presence) bool {
+	if desk.Host != hostName() {
+		return false
+	}
+	if _, err := os.Stat(desk.State + "/."); errors.Is(err, os.ErrPermission) { // another user's
+		return false
+	}
+	ctx, cancel := context.WithTimeout(s.cmd.Context(), s.flags.timeout)
+	defer cancel()
+	running, err := deskd.NewBoard(s.Network(), s.key.Address(), desk.State).Find(ctx)
+	return running == nil && err == nil
+}
+
+func hostName() string {
+	if name, _ := os.Hostname(); name != "" {
+		return name
+	}
+	return "a machine with no name"
+}
+
+// runDesk is deskd.Run that announces the desk for as long as it serves.
+func (s *session) runDesk(cfg deskd.Config) error {
+	here := client.Presence{Host: hostName(), State: cfg.Writer.State, Since: time.UnixMicro(time.Now().UnixMicro())}
+	ready, announced := cfg.Ready, false
+	cfg.Ready = func(endpoint deskd.Endpoint, info deskd.Info) {
+		announced = true
+		err := s.UpdatePresence(s.cmd.Context(), s.key, func(p *client.Presence) bool {
+			*p = here
+			return true
+		})
+		if err != nil {
+			cfg.Log.Warn("commands on other machines will not know of this desk, and would fence it", "error", err)
+		}
+		ready(endpoint, info)
+	}
+	err := deskd.Run(s.cmd.Context(), cfg)
+	if announced && !errors.Is(err, client.ErrFenced) { // a desk that fenced it may have announced itself first
+		ctx, cancel := context.WithTimeout(context.Background(), withdrawPatience)
+		defer cancel()
+		_ = s.UpdatePresence(ctx, s.key, func(p *client.Presence) bool { // if it fails, the desk counts as killed
+			ours := *p == here
+			*p = client.Presence{}
+			return ours
+		})
+	}
+	return err
+}
