@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/node/admin"
@@ -42,8 +43,16 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	mux.Handle("GET /retire", p.route((*Node).serveHolding))
 	mux.Handle("POST /retire", admin.Require(secret, p.route((*Node).serveRetire)))
 	mux.Handle("POST /revoke", admin.Require(secret, p.route((*Node).serveRevoke)))
-	mux.Handle("GET /", web.Handler(net, p.route(func(n *Node, _ *http.Request) (any, error) { return n.view(), nil })))
+	mux.Handle("GET /", web.Handler(net, p.route(func(n *Node, r *http.Request) (any, error) { return viewFor(r, n.view()), nil })))
 	return mux
+}
+
+// viewFor keeps mailboxes' addresses on this machine, since the port may be open to a whole network for its metrics.
+func viewFor(r *http.Request, view *web.View) *web.View {
+	if !loopback.Is(r.RemoteAddr) {
+		view.Redact()
+	}
+	return view
 }
 
 func check(test func(context.Context) error) http.HandlerFunc {
