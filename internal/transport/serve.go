@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -24,6 +25,7 @@ const (
 	// dial others, and unpaced, that would make all of them slow.
 	handshakesPerCore = 400
 	handshakeBurst    = 64
+	maxWorkers        = 4
 	// acceptPause is the wait after a failed accept, such as for lack of files.
 	acceptPause = 50 * time.Millisecond
 )
@@ -45,7 +47,7 @@ func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, maxConn
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
-	defer s.poller.close()
+	defer s.closePollers()
 	defer s.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -75,7 +77,8 @@ type server struct {
 	handle           func(*Conn)
 	anonymous, keyed *semaphore.Weighted
 	opening          lobby
-	poller           *poller
+	pollers          []*poller
+	accepted         atomic.Uint64
 	running          sync.WaitGroup
 }
 
@@ -91,18 +94,32 @@ func newServer(self ed25519.PrivateKey, maxConns int, handle func(*Conn)) (*serv
 		return nil, err
 	}
 	config.ClientAuth = tls.RequestClientCert
-	poller, err := newPoller()
-	if err != nil {
-		return nil, err
-	}
-	return &server{
-		poller:    poller,
+	s := &server{
 		config:    config,
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(maxConns)),
 		keyed:     semaphore.NewWeighted(maxKeyedConns),
 		opening:   lobby{size: maxConns + maxKeyedConns},
-	}, nil
+	}
+	for range Workers() {
+		p, err := newPoller()
+		if err != nil {
+			s.closePollers()
+			return nil, err
+		}
+		s.pollers = append(s.pollers, p)
+	}
+	return s, nil
+}
+
+// Workers is how many goroutines should share the reading of a node's clients, and how many the writing.
+// Each is a fifth or so of a node's work. More than are needed would only find less to do each time that they wake.
+func Workers() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), maxWorkers) }
+
+func (s *server) closePollers() {
+	for _, p := range s.pollers {
+		p.close()
+	}
 }
 
 // open takes an accepted socket through its handshakes and starts its handler.
@@ -151,6 +168,6 @@ func (s *server) handshake(sock *socket) (c *Conn, place *semaphore.Weighted, er
 		return ws.HandshakeHeaderString(""), nil
 	}}.Upgrade(&cappedStream{stream, maxUpgradeBytes})
 	c = newConn(sock, stream, stream, ws.StateServerSide, peer)
-	c.poller = s.poller
+	c.poller = s.pollers[s.accepted.Add(1)%uint64(len(s.pollers))]
 	return c, place, err
 }
