@@ -25,7 +25,7 @@ func nodeCommand() *cobra.Command {
 		Short:   "Run one of an operator's nodes",
 		Example: "  noterelay node run --config node.toml",
 	}
-	addConfigured(cmd, nodeInitCommand, nodeRunCommand, nodeReadyCommand, nodeStatusCommand, nodeRetireCommand)
+	addConfigured(cmd, nodeInitCommand, nodeRunCommand, nodeReadyCommand, nodeStatusCommand, nodeMayRestartCommand, nodeRecoverCommand, nodeRetireCommand)
 	cmd.AddCommand(nodeAddCommand())
 	return cmd
 }
@@ -47,10 +47,11 @@ func nodeRunCommand(path *string) *cobra.Command {
 		Short: "Serve until SIGTERM or Ctrl-C",
 		Long: `Serve until SIGTERM or Ctrl-C, and log to standard error, one JSON object a line.
 
-A node that cannot prove that its disk is current, as after a reboot, catches up
-from the other operators before it votes. If too few of them can help, you may
-state that it is current with --disk-is-current. Never do so for a restored disk:
-it may have forgotten a write that it confirmed.`,
+After a clean stop, a node votes again once the operators that were up confirm that
+its disk is no old image. After a power cut, it catches up from the others first.
+If too few of them can help, you may state that the disk is current with
+--disk-is-current. Never do so for a restored disk: it may have forgotten a write
+that it confirmed. And never restore a copy made at the stop before such a start.`,
 		Example: "  noterelay node run --config node.toml",
 	}
 	current := cmd.Flags().Bool("disk-is-current", false, "state, for this start, that the disk is the one that the node last wrote")
@@ -99,7 +100,7 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 	config := node.Config{
 		Index: file.Index, Listen: file.Listen.Address, Advertise: file.Advertise.Address, Gossip: file.Gossip.Address,
 		Web: file.Web.Address, WebCert: file.Resolve(file.WebCert), WebKey: file.Resolve(file.WebKey), Admin: file.Admin.Address,
-		Data: file.Resolve(file.Data), Runtime: file.Resolve(file.Runtime),
+		Data: file.Resolve(file.Data), Runtime: file.Resolve(file.Runtime), DurableCounter: file.Resolve(file.DurableCounter),
 		MailboxQuota: file.MailboxQuota, MaxConnections: int(file.MaxConnections),
 		Grace: time.Duration(file.GraceSeconds) * time.Second, StopWithin: stopWithin,
 		Log: slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: file.LogLevel.Level})),

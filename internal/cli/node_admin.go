@@ -92,7 +92,7 @@ func nodeReadyCommand(path *string) *cobra.Command {
 func nodeStatusCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "status --config FILE",
-		Short:   "Show the network as this node sees it, and which mailboxes are deepest",
+		Short:   "Show the network as this node sees it, for whom it waits, and which mailboxes are deepest",
 		Example: "  noterelay node status --config node.toml",
 	}
 	return asAdmin(cmd, path, func(n *managedNode) error {
@@ -110,13 +110,24 @@ func nodeStatusCommand(path *string) *cobra.Command {
 			operators = append(operators, report)
 		}
 		text := describeNetwork(n.config.Network, operators, "")
+		wait, err := n.Waiting(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if wait != nil {
+			text += "\n" + printable(wait.Text) + "\n" + printable(wait.Advice) + "\n"
+		}
 		if len(view.Mailboxes) > 0 {
 			text += "\nWAITING\tMAILBOX\n"
 		}
 		for _, box := range view.Mailboxes {
 			text += fmt.Sprintf("%d\t%v\n", box.Notes, box.Address)
 		}
-		return emit(cmd, view, text)
+		answer := struct {
+			web.View
+			Waiting *admin.Wait `json:"waiting,omitempty"`
+		}{view, wait}
+		return emitStatus(cmd, answer, text, len(view.Operators)-len(notVoting(view, -1)) >= view.Needed)
 	})
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -33,7 +34,8 @@ func statusCommand() *cobra.Command {
 		Short: "Show whether there is a majority, and how each operator is doing",
 		Long: `Show whether there is a majority, who lags, how deep the deepest mailbox is, and how
 old the roots are. An operator votes when it is reachable and caught up in every
-shard. The exit status is 0 with or without a majority.
+shard. Without a majority the exit status is 3, so a probe can use it. With --json
+it is 0, and the field "majority" tells.
 
 A token does not tell whose mailbox that is. Operators see it with 'node status',
 and an account's desks and auditors see their own with 'live'.`,
@@ -50,8 +52,17 @@ and an account's desks and auditors see their own with 'live'.`,
 			}
 			operators = append(operators, report)
 		}
-		return emit(cmd, map[string]any{"majority": status.Majority, "operators": operators}, describeNetwork(network, operators, "ROUND TRIP"))
+		answer := map[string]any{"majority": status.Majority, "operators": operators}
+		return emitStatus(cmd, answer, describeNetwork(network, operators, "ROUND TRIP"), status.Majority)
 	})
+}
+
+// emitStatus is emit, and then fails if there is no majority. A program that asks for JSON reads that for itself.
+func emitStatus(cmd *cobra.Command, value any, text string, majority bool) error {
+	if err := emit(cmd, value, text); err != nil || majority || wantsJSON(cmd) {
+		return err
+	}
+	return exitWith(statusRefused, errors.New("there is no majority, so writes are refused"))
 }
 
 // describeNetwork gives the answers first, and then a table. The remarks' column may have no title.
@@ -59,11 +70,12 @@ func describeNetwork(network *client.Network, operators []operatorReport, remark
 	table := "OPERATOR\tNAME\tSTATE\tNODES\tLAG\tDEEPEST MAILBOX\tROOT AGE\t" + remarks + "\n"
 	var voting, answering int
 	var deepest, age uint64
-	var behind []string
+	var behind, silent []string
 	for _, o := range operators {
 		name, state := printable(o.Name), o.state(network.Shards)
 		if o.Error != "" {
 			table += fmt.Sprintf("%d\t%s\t%s\t-\t-\t-\t-\t%s\n", o.Operator, name, state, printable(o.Error))
+			silent = append(silent, name)
 		} else {
 			table += fmt.Sprintf("%d\t%s\t%s\t%d\t%d\t%d\t%v\t%s\n", o.Operator, name, state, o.Nodes, o.Lag, o.Deepest, millis(o.RootAgeMS), o.remark)
 			answering, deepest, age = answering+1, max(deepest, o.Deepest), max(age, o.RootAgeMS)
@@ -86,15 +98,22 @@ func describeNetwork(network *client.Network, operators []operatorReport, remark
 		text += fmt.Sprintf("Behind:\t%s\nDeepest mailbox:\t%d waiting\nRoots:\t%v behind the commits\n", cmp.Or(strings.Join(behind, "; "), "nobody"), deepest, millis(age))
 	}
 	if voting < network.Majority() && slices.ContainsFunc(operators, operatorReport.hasNothing) {
-		text += nobodyToCopy
+		text += adviceOnWaiting(silent)
 	}
 	return text + "\n" + table
 }
 
-const nobodyToCopy = `
-An operator with no current shards needs others that vote, to catch up from. In docs/runbook.md, see
-"A new network never votes" if 'noterelay node init' was skipped, and "Power cut" after an outage.
+// adviceOnWaiting is for operators that run and do not vote. Only their own nodes know exactly whom they need.
+func adviceOnWaiting(silent []string) string {
+	text := "\nAn operator with no current shards waits for others."
+	if len(silent) > 0 {
+		text += " These do not answer, so have them start their nodes: " + strings.Join(silent, ", ") + "."
+	}
+	return text + `
+On a node that waits, 'noterelay node status' says for whom. In docs/runbook.md, see "Reboots" or
+"Power cut" after an outage, and "A new network never votes" if 'noterelay node init' was skipped.
 `
+}
 
 func (o operatorReport) hasNothing() bool { return o.Error == "" && !o.Voting && o.Shards == 0 }
 

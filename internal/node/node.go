@@ -50,13 +50,14 @@ type Config struct {
 	WebCert, WebKey string // PEM files, which make that HTTPS
 	Admin           string // host:port for metrics, health and administration; empty for none
 
-	Data          string
-	Runtime       string // the folder of the write counter; the machine's by default
-	DiskIsCurrent bool   // the administrator's statement
+	Data           string
+	Runtime        string // the folder of the write counter; the machine's by default
+	DurableCounter string // a folder for it that outlasts the machine, and that no restore reaches; empty for none
+	DiskIsCurrent  bool   // the administrator's statement
 
 	MailboxQuota   uint64
 	MaxConnections int
-	StopWithin     time.Duration // for answering the writes under way, once told to stop
+	StopWithin     time.Duration // for answering the writes under way, once told to stop; with 0 it stops as if killed
 	Log            *slog.Logger
 	Machine
 }
@@ -95,7 +96,8 @@ func (cfg Config) forDisk() disk.Config {
 	for _, operator := range cfg.Network.Operators {
 		identity += fmt.Sprint(operator.Seeds)
 	}
-	return disk.Config{FS: cfg.FS, Data: cfg.Data, Runtime: cfg.Runtime, Identity: identity, Log: cfg.Log, ScrubEvery: cfg.ScrubEvery}
+	return disk.Config{FS: cfg.FS, Data: cfg.Data, Runtime: cfg.Runtime, DurableCounter: cfg.DurableCounter,
+		Identity: identity, Log: cfg.Log, ScrubEvery: cfg.ScrubEvery}
 }
 
 func (cfg Config) forCluster() cluster.Config {

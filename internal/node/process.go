@@ -32,15 +32,13 @@ func Run(ctx context.Context, cfg Config) error {
 	process := &status.Process{Meter: meter.New()}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
+	group, running := errgroup.WithContext(life)
 	defer context.AfterFunc(ctx, func() {
 		defer end()
 		if n := process.Running.Load(); n != nil && cfg.StopWithin > 0 {
-			draining, cancel := context.WithTimeout(life, cfg.StopWithin)
-			defer cancel()
-			n.Server.Drain(draining)
+			stopCleanly(running, cfg, n)
 		}
 	})()
-	group, running := errgroup.WithContext(life)
 	if cfg.Admin != "" {
 		server, err := admin.Listen(cfg.Admin, process.AdminRoutes(cfg.Network, admin.Secret(cfg.Network, cfg.Key, cfg.Index)))
 		if err != nil {
@@ -106,7 +104,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	group.Go(func() error { return l.Run(ctx, post) })
 	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.MaxConnections, accept) })
 	group.Go(func() error { return serveWeb(ctx, cfg, reports.WebRoutes(), accept) })
-	for _, task := range []func(context.Context) error{view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread} {
+	for _, task := range []func(context.Context) error{view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread, reports.LogWaits} {
 		group.Go(func() error { return task(ctx) })
 	}
 	if cfg.Gossip != "" {

@@ -30,6 +30,13 @@ type Spread struct {
 	Unconfirmed []int `json:"unconfirmed"` // the operators that have not said that they saved it
 }
 
+// A Wait says why a node cannot vote yet.
+type Wait struct {
+	For    []int  `json:"operators"`
+	Text   string `json:"why"`
+	Advice string `json:"what_to_do"`
+}
+
 // A Client talks to one node's admin port.
 type Client struct{ Address, Secret string }
 
@@ -42,6 +49,17 @@ func (c Client) Ready(ctx context.Context) error {
 // View returns the live page's figures, with the mailboxes' addresses.
 func (c Client) View(ctx context.Context) (web.View, error) {
 	return decode[web.View](c.do(ctx, http.MethodGet, "/live.json", nil))
+}
+
+// Waiting returns for whom the node waits before it can vote, or nil.
+func (c Client) Waiting(ctx context.Context) (*Wait, error) {
+	return decode[*Wait](c.do(ctx, http.MethodGet, "/waiting", nil))
+}
+
+// AgreeToRecover gives the node's consent, for some seconds, to a merge of too many old disks.
+func (c Client) AgreeToRecover(ctx context.Context) error {
+	_, err := c.do(ctx, http.MethodPost, "/recover", nil)
+	return err
 }
 
 // Metrics returns the node's metrics, in Prometheus's text format.

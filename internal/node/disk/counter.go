@@ -15,35 +15,85 @@ import (
 )
 
 // A writeCounter remembers, outside the data folder, the last round that the disk
-// saved. It is never synced, so it is good only until the machine stops: its
-// file is named after this boot.
-type writeCounter struct{ file *os.File }
+// saved. A disk that is behind it has been restored.
+//
+// By default it is never synced, so it is good only until the machine stops, and
+// its file is named after this boot. A durable one is synced after each round, and
+// so also proves the disk after a power cut, with no help from any peer. That costs a
+// second fsync before any vote leaves, and it is sound only on a volume that is never
+// restored, which the node cannot check. So it is off unless the operator names such
+// a folder. Turn it on where operators may lose power together. See journal/reboots.md.
+type writeCounter struct {
+	file    *os.File
+	durable bool
+}
 
-// openWriteCounter opens the counter of a data folder. The node is named by identity, whatever its folders.
-func openWriteCounter(runtime, data, identity string) (*writeCounter, error) {
+// openWriteCounter opens the counter of a data folder.
+func openWriteCounter(cfg Config) (*writeCounter, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return nil, fmt.Errorf("a node runs on Linux only: %w", err)
 	}
 	machine := filepath.Join("/dev/shm", fmt.Sprintf("noterelay-%d", os.Getuid()))
-	data, dataErr := filepath.Abs(data)
-	runtime, runtimeErr := filepath.Abs(cmp.Or(runtime, machine))
-	if err := cmp.Or(dataErr, runtimeErr, makeOwnFolder(machine, 0o700)); err != nil {
+	data, dataErr := filepath.Abs(cfg.Data)
+	folder, folderErr := filepath.Abs(cmp.Or(cfg.DurableCounter, cfg.Runtime, machine))
+	if err := cmp.Or(dataErr, folderErr, makeOwnFolder(machine, 0o700)); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(runtime, 0o700); err != nil {
+	w := &writeCounter{durable: cfg.DurableCounter != ""}
+	path := fileFor(folder, "counter", string(boot)+data)
+	if w.durable {
+		path, err = fileFor(folder, "durable-counter", data), checkDurableFolder(cfg, folder, data)
+	} else {
+		err = os.MkdirAll(folder, 0o700)
+	}
+	if err != nil {
 		return nil, err
 	}
-	named := func(folder, kind, subject string) string {
-		name := sha256.Sum256(append(boot, subject...))
-		return filepath.Join(folder, fmt.Sprintf("%s-%x", kind, name[:12]))
-	}
-	counter := named(runtime, "counter", data)
-	if err := becomeLatest(counter, named(machine, "latest", identity)); err != nil {
+	if err := becomeLatest(path, fileFor(machine, "latest", string(boot)+cfg.Identity)); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(counter, os.O_RDWR|os.O_CREATE, 0o600)
-	return &writeCounter{file}, err
+	w.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err == nil && w.durable { // or a power cut could undo the last process's last write, or the removal above
+		err = errors.Join(w.sync(), syncFolder(folder))
+	}
+	return w, err
+}
+
+func fileFor(folder, kind, subject string) string {
+	name := sha256.Sum256([]byte(subject))
+	return filepath.Join(folder, fmt.Sprintf("%s-%x", kind, name[:12]))
+}
+
+// checkDurableFolder catches the plainest mistakes. It makes no folder, since a missing one may be a volume that is not mounted.
+func checkDurableFolder(cfg Config, folder, data string) error {
+	folder, err := filepath.EvalSymlinks(folder)
+	if err != nil {
+		return fmt.Errorf("durable_counter must be a folder that exists, on a volume of its own: %w", err)
+	}
+	data, err = filepath.EvalSymlinks(data)
+	if err != nil {
+		return err
+	}
+	if within, _ := filepath.Rel(data, folder); filepath.IsLocal(within) {
+		return fmt.Errorf("durable_counter (%s) is inside the data folder, so a restore would take it back too: give it a volume of its own", folder)
+	}
+	var folderStat, dataStat syscall.Stat_t
+	if err := cmp.Or(syscall.Stat(folder, &folderStat), syscall.Stat(data, &dataStat)); err != nil {
+		return err
+	}
+	if folderStat.Dev == dataStat.Dev {
+		cfg.Log.Warn("durable_counter is on the data's file system; never restore that as a whole, or an old disk will vote", "folder", folder)
+	}
+	return nil
+}
+
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // becomeLatest notes which counter a node uses. If it has used another since this one,
@@ -89,6 +139,18 @@ func (w *writeCounter) write(s wire.DiskStamp) error {
 	var b [16]byte
 	binary.BigEndian.PutUint64(b[:], s.Disk)
 	binary.BigEndian.PutUint64(b[8:], s.Counter)
-	_, err := w.file.WriteAt(b[:], 0)
-	return err
+	if _, err := w.file.WriteAt(b[:], 0); err != nil {
+		return err
+	}
+	return w.sync()
+}
+
+// forget empties the counter, so that it vouches for no disk.
+func (w *writeCounter) forget() error { return errors.Join(w.file.Truncate(0), w.sync()) }
+
+func (w *writeCounter) sync() error {
+	if !w.durable {
+		return nil
+	}
+	return dataSync(w.file)
 }

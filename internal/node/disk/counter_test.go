@@ -1,9 +1,13 @@
 package disk
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 func TestTheCountersDefaultFolderMustBePrivate(t *testing.T) {
@@ -28,5 +32,47 @@ func TestTheCountersDefaultFolderMustBePrivate(t *testing.T) {
 				t.Errorf("got %v, want usable: %v", err, c.usable)
 			}
 		})
+	}
+}
+
+func TestADurableCounterNeedsAFolderOutsideTheData(t *testing.T) {
+	data, elsewhere := t.TempDir(), t.TempDir()
+	link := filepath.Join(elsewhere, "link")
+	if err := os.Symlink(data, link); err != nil {
+		t.Fatal(err)
+	}
+	for folder, want := range map[string]string{
+		data: "inside the data folder", link: "inside the data folder", filepath.Join(elsewhere, "unmounted"): "must be a folder that exists",
+	} {
+		_, err := openWriteCounter(Config{Data: data, DurableCounter: folder, Identity: data})
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", folder, err, want)
+		}
+	}
+}
+
+func TestADurableCounterThatMissedAStartVouchesForNothing(t *testing.T) {
+	data := t.TempDir()
+	durable := Config{Data: data, DurableCounter: t.TempDir(), Identity: data, Log: slog.New(slog.DiscardHandler)}
+	// start returns what the counter held, and then advances it.
+	start := func(cfg Config) *wire.DiskStamp {
+		w, err := openWriteCounter(cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = w.file.Close() }()
+		stamp, err := w.read()
+		if err != nil || w.write(wire.DiskStamp{Disk: 3, Counter: 7}) != nil {
+			t.Fatal("the counter cannot be used")
+		}
+		return stamp
+	}
+	start(durable)
+	if stamp := start(durable); stamp == nil || stamp.Counter != 7 {
+		t.Errorf("it kept %v", stamp)
+	}
+	start(Config{Data: data, Runtime: t.TempDir(), Identity: data})
+	if stamp := start(durable); stamp != nil {
+		t.Errorf("it still vouches for %v", stamp)
 	}
 }

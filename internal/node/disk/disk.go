@@ -40,6 +40,8 @@ type Config struct {
 	Budget   store.Budget
 	Log      *slog.Logger
 
+	DurableCounter string // a folder that takes the place of Runtime, and outlasts a power cut
+
 	ScrubEvery time.Duration // for tests
 }
 
@@ -56,7 +58,7 @@ func Open(cfg Config) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	counter, err := openWriteCounter(cfg.Runtime, cfg.Data, cfg.Identity)
+	counter, err := openWriteCounter(cfg)
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -73,7 +75,7 @@ func (d *Disk) Close() error { return errors.Join(d.Store.Close(), d.counter.fil
 func (d *Disk) Save(round store.Round, stamp wire.DiskStamp) error {
 	if err := round.Sync(); err != nil {
 		// After a failed fsync the cache may hold what the disk does not, so the next start must not vouch for it.
-		return errors.Join(fmt.Errorf("the disk failed: %w", err), d.counter.file.Truncate(0))
+		return errors.Join(fmt.Errorf("the disk failed: %w", err), d.counter.forget())
 	}
 	return d.counter.write(stamp)
 }

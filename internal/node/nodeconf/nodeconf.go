@@ -40,9 +40,10 @@ type File struct {
 	WebBehindProxy bool     `toml:"web_behind_proxy" comment:"Serve plain HTTP off loopback, where only a proxy that adds TLS can reach it."`
 	Admin          Endpoint `toml:"admin" comment:"The host:port for /metrics, /healthz, /readyz and the node commands. Anyone who reaches it can\nsee which mailboxes are deepest, so keep it on loopback. Empty means none."`
 
-	Data    string `toml:"data" comment:"The data folder. A node that finds it empty catches up before it votes."`
-	Runtime string `toml:"runtime" comment:"The folder of the write counter, which reveals a restored disk. Never back it up.\nEmpty means the machine's runtime folder."`
-	PIDFile string `toml:"pid_file" comment:"A file that holds the node's pid, and is locked while it runs. Empty means none."`
+	Data           string `toml:"data" comment:"The data folder. A node that finds it empty catches up before it votes."`
+	Runtime        string `toml:"runtime" comment:"The folder of the write counter, which reveals a restored disk. Never back it up.\nEmpty means the machine's runtime folder."`
+	DurableCounter string `toml:"durable_counter" comment:"A folder for the write counter that outlasts a power cut, in place of runtime. It costs a second fsync for each write.\nIt must be on a volume of its own, which no backup, snapshot or restore ever touches. Empty means none."`
+	PIDFile        string `toml:"pid_file" comment:"A file that holds the node's pid, and is locked while it runs. Empty means none."`
 
 	MailboxQuota   uint64 `toml:"mailbox_quota" comment:"The bytes that may wait in one mailbox. 0 means the default."`
 	MaxConnections uint32 `toml:"max_connections" comment:"The clients served at once. 0 means the default."`

@@ -42,6 +42,8 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	mux.HandleFunc("GET /readyz", check(p.ready))
 	mux.Handle("GET /retire", p.route((*Node).serveHolding))
 	mux.Handle("POST /retire", admin.Require(secret, p.route((*Node).serveRetire)))
+	mux.Handle("GET /waiting", p.route((*Node).serveWait))
+	mux.Handle("POST /recover", admin.Require(secret, p.route((*Node).serveRecover)))
 	mux.Handle("POST /revoke", admin.Require(secret, p.route((*Node).serveRevoke)))
 	mux.Handle("GET /", web.Handler(net, p.route(func(n *Node, r *http.Request) (any, error) { return viewFor(r, n.view()), nil })))
 	return mux

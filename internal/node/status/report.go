@@ -101,6 +101,7 @@ type Node struct {
 	rates             atomic.Pointer[meter.Traffic] // of the last second
 	silent            sync.Map                      // from a sibling's number to when it began to leave reports unanswered
 	siblings, foreign memo[map[wire.NodeID]*report]
+	agreed            sync.Once // to a recovery, which is logged
 }
 
 // New answers the peers' questions about a node, until life ends.

@@ -1,0 +1,165 @@
+package e2e
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/node/nodeconf"
+)
+
+// machines is a network whose nodes are stopped, rebooted and imaged as machines are.
+type machines struct {
+	*network
+	local *devnet.Net
+}
+
+func newMachines(t *testing.T) machines {
+	n := newNetwork(t)
+	local, err := devnet.Open(n.dir, devnet.Options{})
+	must(t, err)
+	return machines{n, local}
+}
+
+// stop sends SIGTERM to these operators at once, and waits until they are gone.
+func (m machines) stop(operators ...int) {
+	m.Helper()
+	must(m.T, m.local.Stop(m.Context(), m.local.Operators(operators...)...))
+}
+
+// boot starts operators that are down, without their write counters.
+func (m machines) boot(operators ...int) {
+	m.Helper()
+	for _, node := range m.local.Operators(operators...) {
+		must(m.T, node.Reboot())
+	}
+	m.restart(operators...)
+}
+
+func (m machines) image(operator int) string {
+	m.Helper()
+	image := filepath.Join(m.TempDir(), "image")
+	must(m.T, m.local.Node(operator, 0).CopyData(image))
+	return image
+}
+
+func (m machines) ask(operator int, command string, flags ...string) result {
+	return m.run(append([]string{"node", command, "--config", m.local.Node(operator, 0).ConfigFile()}, flags...)...)
+}
+
+// awaitWait waits until a node's status and its log both say something of its wait.
+func (m machines) awaitWait(operator int, says string) {
+	m.Helper()
+	log := filepath.Join(filepath.Dir(m.local.Node(operator, 0).ConfigFile()), "node.log")
+	eventually(m.T, "the status and the log say: "+says, func() bool {
+		return strings.Contains(m.ask(operator, "status").stdout, says) && strings.Contains(readText(m.T, log), says)
+	})
+}
+
+func (m machines) pay() string {
+	m.Helper()
+	return m.transfer("send", m.wallet, m.desk(0), 1)
+}
+
+func TestWritesResumeAfterCleanReboots(t *testing.T) {
+	for name, c := range map[string]struct {
+		down  []int
+		stops [][]int // in this order; those in one list at once
+		back  []int
+	}{
+		"one down and two at once":       {[]int{4}, [][]int{{0, 1}}, []int{0, 1}},
+		"two down and one":               {[]int{3, 4}, [][]int{{0}}, []int{0}},
+		"one down and the rest at once":  {[]int{4}, [][]int{{0, 1, 2, 3}}, []int{0, 1, 2, 3}},
+		"two down and the rest in turn":  {[]int{3, 4}, [][]int{{0}, {1}, {2}}, []int{0, 1, 2}},
+		"all at once and one stays down": {nil, [][]int{{0, 1, 2, 3, 4}}, []int{1, 2, 3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachines(t)
+			m.stop(c.down...)
+			before := m.pay()
+			for _, together := range c.stops {
+				m.stop(together...)
+			}
+			began := time.Now()
+			m.boot(c.back...)
+			after := m.pay()
+			t.Logf("a note was saved %v after the first start", time.Since(began).Round(time.Millisecond))
+			m.receive(m.desk(0), before, after)
+		})
+	}
+}
+
+func TestAReplayedImageOfAStoppedMachineVouchesForNothing(t *testing.T) {
+	m := newMachines(t)
+	m.kill(3, 4)
+	m.stop(0)
+	image := m.image(0)
+	m.boot(0)
+	m.awaitVoters(0, 1, 2)
+	m.restart(3, 4)
+	m.kill(1, 2)
+	note := m.pay()
+
+	m.kill(0, 3, 4) // all that have the note
+	m.restart(1, 2)
+	must(t, m.local.Node(0, 0).Rollback(image))
+	m.boot(0)
+	m.awaitWait(0, "Its disk is empty or old")
+	m.awaitVoters(1, 2)
+	m.client("inbox", "--key", m.desk(0), "--timeout", "3s").exits(3) // and not an empty mailbox
+
+	m.restart(3)
+	m.awaitVoters(0, 1, 2, 3)
+	m.receive(m.desk(0), note)
+}
+
+func TestANodeSaysWhetherItMayRestartAndForWhomItWaits(t *testing.T) {
+	m := newMachines(t)
+	status := func() result {
+		return m.run("status", "--timeout", "2s", "--network", m.local.NetworkFile(), "--token", m.local.TokenFile())
+	}
+	m.stop(4)
+	m.ask(0, "may-restart").exits(0)
+	m.stop(3)
+	eventually(t, "it may not restart", func() bool { return strings.Contains(m.ask(0, "may-restart").stdout, "NOT safe") })
+	m.ask(0, "may-restart").exits(1, "no majority")
+	status().exits(0)
+
+	m.stop(0, 1)
+	m.boot(0)
+	m.awaitWait(0, "This node waits for operator 1 (")
+	status().exits(3, "no majority")
+	m.ask(0, "status").exits(3, "no majority")
+	waiting := object[struct{ Waiting struct{ Operators []int } }](m.ask(0, "status", "--json").exits(0)).Waiting
+	equal(t, "the operators that it waits for", fmt.Sprint(waiting.Operators), "[1]")
+	m.boot(1)
+	m.pay()
+}
+
+func TestADurableCounterOutlastsAPowerCutAndRevealsARestore(t *testing.T) {
+	m := newMachines(t)
+	m.stop(0, 1, 2, 3, 4)
+	for _, node := range m.local.Nodes() {
+		config, err := nodeconf.Load(node.ConfigFile())
+		must(t, err)
+		config.DurableCounter = t.TempDir()
+		must(t, config.Save(node.ConfigFile()))
+	}
+	m.boot(0, 1, 2, 3, 4)
+	m.awaitVoters(0, 1, 2, 3, 4)
+	before := m.pay()
+
+	m.kill(0, 1, 2, 3, 4)
+	image := m.image(0)
+	m.boot(0, 1, 2)
+	m.receive(m.desk(0), before, m.pay())
+
+	m.kill(0, 1, 2)
+	must(t, m.local.Node(0, 0).Rollback(image))
+	m.boot(0, 3, 4)
+	m.awaitWait(0, "Its disk is empty or old")
+	m.awaitVoters(3, 4)
+}

@@ -1,0 +1,107 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/catchup"
+)
+
+const (
+	consentLasts = 10 * time.Second // 'node recover' renews it while it runs
+	remindEvery  = 30 * time.Second // of a wait that has not changed
+)
+
+// wait says for whom the node waits before it can vote, or returns nil.
+func (n *Node) wait(ctx context.Context) *admin.Wait {
+	w := loop.Get(ctx, n.Loop, (*protocol.Core).Waiting)
+	if w == nil {
+		return nil
+	}
+	return describeWait(n.Network, n.Self.Operator, w)
+}
+
+func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait {
+	others := wire.AllOperators(net).Without(self)
+	minority := len(net.Operators) - net.Majority()
+	bad := w.Bad
+	if w.Kind == wire.Bad {
+		bad = bad.With(self)
+	}
+	catchUp := fmt.Sprintf("%d other operators that vote, or all of them running", minority+1)
+
+	var awaited wire.OperatorSet
+	var why, advice string
+	switch {
+	case bad.Len() > minority:
+		awaited = others
+		why = fmt.Sprintf("The disks of %s are empty or old, which is more than may be lost at once.", names(net, bad))
+		advice = `Delete nothing. In docs/runbook.md, see "Too many old disks", or "A new network never votes" if 'noterelay node init' was skipped.`
+	case w.Referees != 0:
+		// A referee that answers and does not vote is waiting too, perhaps for an operator that this node did not name.
+		awaited = w.Silent & w.Referees
+		if awaited == 0 {
+			awaited = w.Silent
+		}
+		why = fmt.Sprintf("It stopped cleanly, and %d of %s must confirm that its disk is no old image.", w.Quorum, names(net, w.Referees))
+		advice = `Have them start their nodes. Failing that it needs ` + catchUp + `: see "Reboots" in docs/runbook.md.`
+	case w.Kind == wire.Bad:
+		awaited = w.Silent
+		why = "Its disk is empty or old, so it needs " + catchUp + "."
+		advice = `Have them start their nodes. In docs/runbook.md, see "Lost disk".`
+	default:
+		awaited = w.Silent
+		why = "It cannot prove that its disk is the latest, so it needs " + catchUp + "."
+		advice = `Have them start their nodes. If one stays down, see "Power cut" in docs/runbook.md.`
+	}
+	if awaited == 0 { // all answer, so they are only slow
+		return nil
+	}
+	wait := &admin.Wait{Text: fmt.Sprintf("This node waits for %s. %s", names(net, awaited), why), Advice: advice}
+	for operator := range awaited.All {
+		wait.For = append(wait.For, int(operator))
+	}
+	return wait
+}
+
+func names(net *format.Network, operators wire.OperatorSet) string {
+	var list []string
+	for operator := range operators.All {
+		list = append(list, fmt.Sprintf("%d (%s)", operator, net.Operators[operator].Name))
+	}
+	if len(list) == 1 {
+		return "operator " + list[0]
+	}
+	return "operators " + strings.Join(list, ", ")
+}
+
+// LogWaits logs for whom the node waits, whenever that changes and now and then, until ctx ends.
+func (n *Node) LogWaits(ctx context.Context) error {
+	var last string
+	var loggedAt time.Time
+	for pause.For(ctx, time.Second) {
+		w := n.wait(ctx)
+		if w != nil && (w.Text != last || time.Since(loggedAt) >= remindEvery) {
+			n.Log.Warn("cannot vote yet", "waits_for", w.For, "why", w.Text, "what_to_do", w.Advice)
+			last, loggedAt = w.Text, time.Now()
+		}
+	}
+	return nil
+}
+
+func (n *Node) serveWait(r *http.Request) (any, error) { return n.wait(r.Context()), nil }
+
+func (n *Node) serveRecover(r *http.Request) (any, error) {
+	n.Loop.Post(func(core *protocol.Core) { core.AgreeToMerge(consentLasts) })
+	n.agreed.Do(func() { n.Log.Warn("the administrator agrees to a recovery from too many old disks") })
+	return n.serveWait(r)
+}
