@@ -12,12 +12,12 @@ func TestADeskWithNoAcceptConsumesNothing(t *testing.T) {
 	account := &client.Account{Partitions: []client.Address{key.Address()}}
 	w.send(usd(key, 5))
 
-	founder := w.writer(w.client, key, client.WriterOptions{Account: account})
+	founder := w.open(w.client, key, client.WriterOptions{Account: account})
 	if err := founder.Receive(ctx); !errors.Is(err, client.ErrInvalid) {
 		t.Fatalf("a new desk got %v", err)
 	}
 	check(t, w.writer(w.client, key, client.WriterOptions{Account: account}).Claim(ctx))
-	standby := w.writer(w.client, key, client.WriterOptions{}) // learns its account from the chain
+	standby := w.open(w.client, key, client.WriterOptions{}) // learns its account from the chain
 	if err := standby.Follow(ctx); !errors.Is(err, client.ErrInvalid) || !errors.Is(standby.Err(), client.ErrInvalid) {
 		t.Fatalf("a standby got %v, and stopped with %v", err, standby.Err())
 	}

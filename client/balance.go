@@ -48,7 +48,11 @@ func (c *Client) rebuild(ctx context.Context, key Key, number uint64, progress f
 		return &Event{Header: Header{Partition: key.Address()}}, err
 	}
 	target := page.Stretch.Headers[0]
-	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true}
+	last, err := ledger.OpenChange(c.net, key, &target, page.Changes[0])
+	if err != nil {
+		return nil, err
+	}
+	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true, registered: last.Registered}
 	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
 	request.From = max(target.Checkpoint, 1)
 	if request.From < target.Number {

@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 
+	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -21,6 +23,9 @@ const (
 	eventPrefix = "e" // and a number: an event, written before its transition is sent
 	draftPrefix = "p" // and a number past the head: the signed transition
 	idPrefix    = "k" // and an idempotency key: an entry
+
+	recordPrefix = "R" // and a key of the register: its value, as the chain has it
+	inheritedKey = "i" // the number up to which the register and all payouts are stored, if that is past the head
 )
 
 func numbered(prefix string, number uint64) string {
@@ -30,11 +35,13 @@ func numbered(prefix string, number uint64) string {
 // A book is a writer's stored state. A commit costs no write of its own: the
 // head goes out with the next one, since the chain can always tell it again.
 type book struct {
-	store   statestore.Store
-	trimmed atomic.Uint64
+	store    statestore.Store
+	trimmed  atomic.Uint64
+	register *register.Register
 
-	writing sync.Mutex
-	stored  uint64 // the number of the head in the store
+	writing   sync.Mutex
+	stored    uint64 // the number of the head in the store
+	inherited uint64 // and how far the register there reaches
 
 	mu       sync.Mutex
 	last     *Event
@@ -66,6 +73,9 @@ func openBook(s statestore.Store, partition Address) (*book, []*pending, error) 
 	}
 	b.stored = b.last.Number
 	b.trimmed.Store(trimmed)
+	if err := b.openRegister(); err != nil {
+		return nil, nil, err
+	}
 	var pipeline []*pending
 	for number := b.stored + 1; ; number++ {
 		p := &pending{Event: new(Event), signed: new(format.Transition)}
@@ -78,6 +88,26 @@ func openBook(s statestore.Store, partition Address) (*book, []*pending, error) 
 		p.signed.Consumed = p.consumed()
 		pipeline = append(pipeline, p)
 	}
+}
+
+func (b *book) openRegister() error {
+	inherited, err := b.number(inheritedKey)
+	if err != nil {
+		return err
+	}
+	b.inherited = max(inherited, b.stored)
+	b.register, err = register.Open(storedRecords{b.store}, b.inherited)
+	return err
+}
+
+// storedRecords is the register's part of a store.
+type storedRecords struct{ store statestore.Store }
+
+func (s storedRecords) Get(key string) ([]byte, error) { return s.store.Get(recordPrefix + key) }
+
+func (s storedRecords) Next(from, to string) (string, []byte, error) {
+	key, value, err := s.store.Next(recordPrefix+from, recordPrefix+to)
+	return strings.TrimPrefix(key, recordPrefix), value, err
 }
 
 func errMissingEvent(number uint64) error {
@@ -96,6 +126,7 @@ func (b *book) head() (*Event, <-chan struct{}) {
 
 // advance records that a stored event is committed.
 func (b *book) advance(e *Event) {
+	b.register.Learn(e.Number, e.edits)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.last = &Event{Header: e.Header, Hash: e.Hash, Balances: e.Balances}
@@ -105,7 +136,7 @@ func (b *book) advance(e *Event) {
 	}
 }
 
-// write makes the edits and the head durable, with one sync.
+// write makes the edits, the head and the register durable, with one sync.
 func (b *book) write(edits ...statestore.Edit) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
@@ -120,14 +151,23 @@ func (b *book) writeLocked(edits []statestore.Edit) error {
 			edits = append(edits, statestore.Edit{Key: numbered(draftPrefix, number)})
 		}
 	}
-	if len(edits) == 0 {
+	// The register is read after the head, and learns of a commit before it. So it is never stored behind the head.
+	return b.register.Flush(func(records register.Edits, known uint64) error {
+		for key, value := range records {
+			edits = append(edits, statestore.Edit{Key: recordPrefix + key, Value: value})
+		}
+		if known > max(head.Number, b.inherited) {
+			edits = append(edits, putNumber(inheritedKey, known))
+		}
+		if len(edits) == 0 {
+			return nil
+		}
+		if err := b.store.Apply(edits); err != nil {
+			return fmt.Errorf("write the state folder: %w", err)
+		}
+		b.stored, b.inherited = head.Number, known
 		return nil
-	}
-	if err := b.store.Apply(edits); err != nil {
-		return fmt.Errorf("write the state folder: %w", err)
-	}
-	b.stored = head.Number
-	return nil
+	})
 }
 
 func (b *book) trim(number uint64) error {

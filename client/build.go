@@ -1,15 +1,12 @@
 package client
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/ledger"
-	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -58,7 +55,7 @@ func (w *Writer) build(now time.Time) time.Duration {
 	}
 	refusals, edits := w.takeUnstored()
 	account := w.account
-	w.storing, w.storingNotes = true, next != nil && len(next.Received) > 0
+	w.storing, w.storingNotes = true, next != nil && next.receives()
 	go func() {
 		err := w.store(next, tip, account, edits)
 		w.post(func() {
@@ -89,15 +86,15 @@ func (w *Writer) due(now time.Time) time.Duration {
 	if !w.writable() || len(w.pipeline) == wire.MaxPipeline || w.till.hearingOut {
 		return never
 	}
-	wait := never
+	wait := w.untilRelease(now)
 	if queued := len(w.till.queue); queued > 0 {
-		wait = w.commits.spacing() - now.Sub(w.lastPaid)
+		wait = min(wait, w.commits.spacing()-now.Sub(w.lastPaid))
 		if queued >= min(w.options.MaxNotes, format.MaxOutputs) && len(w.till.full) == 0 {
 			return 0
 		}
 	}
 	switch waiting, urgent := w.intake.waiting(w.options.MaxNotes); {
-	case w.mustBind(), waiting && w.roomForNotes() && urgent:
+	case w.mustWrite(now), waiting && w.roomForNotes() && urgent:
 		return 0
 	case waiting && w.roomForNotes():
 		return min(wait, consumeEvery-now.Sub(w.lastMade))
@@ -115,49 +112,50 @@ func (w *Writer) roomForNotes() bool {
 
 // draft books the next transition's notes and payments, or returns nil if it would be empty.
 func (w *Writer) draft(now time.Time, tip *Event) *pending {
-	p := &pending{Event: &Event{Balances: slices.Clone(tip.Balances)}, signed: new(format.Transition), made: now}
+	d := w.beginDraft(now, tip)
+	p := &pending{Event: d.Event, signed: new(format.Transition), made: now, lowDisks: d.lowDisks, statesPolicy: w.duties.policyDue}
 	if w.roomForNotes() {
-		p.Received, p.signed.Sources, p.weight = w.intake.take(w.options.MaxNotes)
-	}
-	for i := range p.Received {
-		if note := &p.Received[i]; note.Discarded == "" {
-			if err := p.Balances.Credit(note.Asset, note.Amount); err != nil {
-				note.Discarded = err.Error()
-			}
-		}
+		d.Received = slices.Grow(d.Received, min(w.options.MaxNotes, w.intake.waitingCount()))
+		p.signed.Sources, p.weight = w.intake.take(w.options.MaxNotes, d.consume)
 	}
 	unsure := false
 	if len(w.till.queue) > 0 {
 		w.lastPaid = now
-		unsure = w.draftPayments(now, p)
+		unsure = w.draftPayments(now, d, p)
 	}
-	if len(p.Received)+len(p.payments) == 0 && !w.mustBind() {
+	if d.err != nil {
+		w.halt(d.err)
+		w.till.queue = append(p.payments, w.till.queue...)
+		return nil
+	}
+	if len(p.Received)+len(p.Paid)+len(p.Relayed) == 0 && !w.mustWrite(now) {
 		if unsure && len(w.pipeline) == 0 { // no commit is coming to show that the claim stands
 			w.claim.held, w.claim.probing = false, true
 		}
 		return nil
 	}
 	w.lastMade = now
+	w.endDraft(now, d)
 	return p
 }
 
 // draftPayments reports whether an overdraft was left waiting, since a newer writer may have paid it.
-func (w *Writer) draftPayments(now time.Time, p *pending) (unsure bool) {
-	t, size := &w.till, 0
+func (w *Writer) draftPayments(now time.Time, d *draft, p *pending) (unsure bool) {
+	t, room := &w.till, true
 	maps.DeleteFunc(t.full, func(_ Address, until time.Time) bool { return now.After(until) })
 	t.queue = slices.DeleteFunc(t.queue, func(next *payment) bool {
-		if _, full := t.full[next.To]; full || len(p.payments) == min(w.options.MaxNotes, format.MaxOutputs) {
+		if _, full := t.full[next.To]; full || !room || len(p.payments) == w.options.MaxNotes {
 			return false
 		}
-		size += len(next.Memo) + seal.Overhead
-		if size > format.MaxOutputBytes {
+		var err error
+		room, err = d.pay(next.Outgoing)
+		switch {
+		case !room:
 			return false
-		}
-		switch err := p.Balances.Debit(next.Asset, next.Amount); {
 		case err == nil:
-			p.payments, p.Paid = append(p.payments, next), append(p.Paid, next.Outgoing)
+			p.payments = append(p.payments, next)
 		case len(next.waiters) > 0 && !w.sure(next):
-			unsure, size = true, size-len(next.Memo)-seal.Overhead
+			unsure = true
 			return false
 		default:
 			w.refuse(next, err)
@@ -209,44 +207,4 @@ func (w *Writer) store(p *pending, tip *Event, account *Account, edits []statest
 		return ErrClosed
 	}
 	return w.book.write(edits...)
-}
-
-func (w *Writer) sign(p *pending, tip *Event, account *Account) error {
-	net, t := w.client.net, p.signed
-	t.Header = Header{Partition: tip.Partition, Number: tip.Number + 1, Previous: tip.Hash, Account: tip.Account, Checkpoint: tip.Checkpoint}
-	if t.Number == 1 {
-		t.Account, t.Binding = accountID(net, account), account
-	}
-	var stamps []*Stamp
-	for i := range p.Received {
-		if stamp := p.Received[i].Stamp; stamp != nil {
-			stamps = append(stamps, stamp)
-		}
-	}
-	t.Marks, t.Consumed = account.NextMarks(t.Account, tip.Marks, stamps), p.consumed()
-	if err := w.sealOutputs(p); err != nil {
-		return err
-	}
-	ledger.Record(net, w.key, t, tip.Balances, ledger.Change{Balances: p.Balances, Payouts: p.payouts(net)}, format.MaxChange)
-	t.Sign(net, w.key)
-	p.Header, p.Hash = t.Header, t.Hash(net)
-	return nil
-}
-
-func (w *Writer) sealOutputs(p *pending) error {
-	t := p.signed
-	t.Outputs = make([]Note, len(p.Paid))
-	failures := make([]error, len(p.Paid))
-	inParallel(len(p.Paid), 4, func(from, to int) {
-		for i := from; i < to; i++ {
-			paid := &p.Paid[i]
-			if w.options.Opaque {
-				t.Outputs[i], paid.Memo = opaque(w.client.net, paid.To, t.Stamp(i), paid.Memo), nil
-			} else {
-				t.Outputs[i], failures[i] = paid.seal(w.client.net, w.key, t.Stamp(i))
-			}
-			paid.NoteID = t.Outputs[i].ID
-		}
-	})
-	return errors.Join(failures...)
 }

@@ -28,11 +28,12 @@ type claimState struct {
 }
 
 // Claim fences any earlier writer, catches up with the chain, and returns once
-// the binding and any transitions left by a crash are settled.
+// the binding, the policy and any transitions left by a crash are settled.
 func (w *Writer) Claim(ctx context.Context) error {
 	var target *uint64
 	return w.await(ctx, func() bool {
-		if !w.claim.held || w.mustBind() {
+		w.duties.policyUrgent = true
+		if !w.claim.held || w.mustWrite(time.Now()) || target == nil && w.storing {
 			return false
 		}
 		if target == nil {
@@ -117,12 +118,7 @@ func (w *Writer) catchUp(c *catchUp) error {
 			c.headers = append(c.headers, page.Stretch.Headers...)
 		}
 	}
-	if c.account != nil {
-		if err := w.inherit(w.life, base, head.Number); err != nil {
-			return err
-		}
-	}
-	c.rebuilt, err = w.client.rebuild(w.life, w.key, head.Number, w.caughtUpTo)
+	c.rebuilt, err = w.takeOver(head.Number)
 	c.operator = w.client.pool.Swift(c.operator) // the reads may have found a faster one to write through
 	return err
 }
@@ -213,6 +209,7 @@ func (w *Writer) adopt() {
 		w.restartIntake()
 	}
 	w.bind(c.account)
+	w.reviewDuties()
 }
 
 func (w *Writer) bind(bound *Account) {

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
@@ -16,17 +17,25 @@ type Event struct {
 	Hash     Hash       // of the Header
 	Received []Incoming // every note consumed, discarded ones too
 	Paid     []Outgoing
+	// Relayed holds the outputs that no caller asked for, and that debit nothing:
+	// returns, and wallets' payments that a desk passed on.
+	Relayed  []Outgoing
 	Balances Balances // afterwards
 	// Rebuilt marks the last of some transitions that were written with other
 	// state. Their balances were rebuilt from the key; their notes are not known.
 	Rebuilt bool
+
+	edits      register.Edits
+	registered bool // its change says that the chain has a register
 }
 
 // An Outgoing is a payment in a transition.
 type Outgoing struct {
 	ID     string // the idempotency key
-	NoteID NoteID
+	NoteID NoteID // of the first part, if there are any
 	Payment
+	Parts []Part // of a wallet's payment that goes through desks
+	Route Route  // of a relayed note
 }
 
 func (e *Event) code(c *codec.Coder) {
@@ -40,6 +49,34 @@ func (e *Event) code(c *codec.Coder) {
 	})
 	e.Balances.Code(c)
 	c.Bool(&e.Rebuilt)
+	if !c.Decoding() || c.More() { // an event of an earlier release ends here
+		e.codeRoutes(c)
+	}
+}
+
+// codeRoutes codes what events have gained since their first format.
+func (e *Event) codeRoutes(c *codec.Coder) {
+	for i := range e.Received {
+		note := &e.Received[i]
+		plain := note.Route == Route{} && !note.Returned
+		c.Bool(&plain)
+		if !plain {
+			note.Route.Code(c)
+			c.Bool(&note.Returned)
+		}
+	}
+	for i := range e.Paid {
+		codec.Each(c, &e.Paid[i].Parts, anyLength, func(c *codec.Coder, part *Part) {
+			part.Via.Code(c)
+			codec.Uint(c, &part.Amount)
+			part.NoteID.Code(c)
+		})
+	}
+	codec.Each(c, &e.Relayed, anyLength, func(c *codec.Coder, out *Outgoing) {
+		out.NoteID.Code(c)
+		out.code(c)
+		out.Route.Code(c)
+	})
 }
 
 func codeIncoming(c *codec.Coder, n *Incoming) {

@@ -34,8 +34,8 @@ func Example() {
 	sent, err := outbox.Send(ctx, "deposit-1", client.Payment{To: deskKey.Address(), Asset: "USD", Amount: 125})
 	fmt.Println(sent.Outcome, err)
 
-	accept := client.AcceptFrom(client.Hash{}, alice.Address()) // a desk in an account gives account.ID(c.Network())
-	desk := must(c.OpenWriter(ctx, deskKey, client.WriterOptions{State: state, Accept: accept}))
+	credit := &client.Policy{Senders: []client.Address{alice.Address()}}
+	desk := must(c.OpenWriter(ctx, deskKey, client.WriterOptions{State: state, Credit: credit}))
 	if err := desk.Receive(ctx); err != nil {
 		log.Fatal(err)
 	}
@@ -60,7 +60,7 @@ func ExampleWriter_Watch() {
 	key := client.GenerateKey()
 	c.SendNotes(ctx, must(client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: key.Address(), Memo: []byte("buy 10")})))
 
-	desk := must(c.OpenWriter(ctx, key, client.WriterOptions{State: state}))
+	desk := must(c.OpenWriter(ctx, key, client.WriterOptions{State: state, Credit: &client.Policy{}}))
 	go func() { _ = desk.Follow(ctx) }() // Watch reports why the writer stopped
 
 	// An application with a database saves the number there, in the same transaction as its work.

@@ -147,34 +147,41 @@ func (in *intake) waiting(limit int) (waiting, urgent bool) {
 	return in.count > 0, in.urgent || in.count >= limit || in.weight >= intakeWeight
 }
 
-// take removes up to limit notes for a transition.
-func (in *intake) take(limit int) (notes []Incoming, sources []format.Source, weight int) {
+// waitingCount returns how many notes wait.
+func (in *intake) waitingCount() int {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	notes = slices.Grow(notes, min(limit, in.count))
-	for len(in.queue) > 0 && len(notes) < limit {
+	return in.count
+}
+
+// take offers up to limit notes to consume, in order, and removes them until it declines one.
+func (in *intake) take(limit int, consume func(*Incoming) bool) (sources []format.Source, weight int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for ; len(in.queue) > 0 && limit > 0; limit-- {
 		a := in.queue[0]
-		n := min(len(a.opened), limit-len(notes))
-		for _, place := range a.places[:n] {
-			if len(sources) == 0 || sources[len(sources)-1].Position != place {
-				sources = append(sources, format.Source{Position: place})
-			}
-			sources[len(sources)-1].Count++
+		heft, place := weigh(a.opened[:1]), a.places[0]
+		if !consume(&a.opened[0]) {
+			in.urgent = true // the transition is full, so the next need not wait to fill
+			break
 		}
-		notes = append(notes, a.opened[:n]...)
-		a.opened, a.places = a.opened[n:], a.places[n:]
+		if len(sources) == 0 || sources[len(sources)-1].Position != place {
+			sources = append(sources, format.Source{Position: place})
+		}
+		sources[len(sources)-1].Count++
+		in.count, weight = in.count-1, weight+heft
+		a.opened, a.places = a.opened[1:], a.places[1:]
 		if len(a.opened) == 0 {
 			in.queue = slices.Delete(in.queue, 0, 1)
 		}
 	}
-	weight = weigh(notes)
-	in.count, in.weight = in.count-len(notes), in.weight-weight
+	in.weight -= weight
 	in.urgent = in.urgent && in.count > 0
 	select {
 	case in.room <- struct{}{}:
 	default:
 	}
-	return notes, sources, weight
+	return sources, weight
 }
 
 // committed keeps ids out until a page shows that its operator knows of this transition.

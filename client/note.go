@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,10 +78,29 @@ type Incoming struct {
 	Asset  string
 	Amount uint64
 	Memo   []byte
-	// Discarded says why the note credits nothing: it cannot be opened, or the
-	// application turned it down. It is empty for a good note.
+	// Route marks a return, or a wallet's payment that goes through a desk. Anyone can write one:
+	// believe Returns only if the note was credited, and read For through Payer.
+	Route
+	// Discarded says why the note credits nothing, such as that it cannot be opened, or
+	// that its sender is not trusted. It is empty for a good note.
 	Discarded string
+	// Returned says that the note went back to its payer, who can read Discarded.
+	Returned bool
+
+	asSent *Incoming // what Accept was given, until the note is booked
 }
+
+// Payer returns whose money the note carries. That is a wallet if a desk of
+// one of these accounts passed the note on, and otherwise it is From.
+func (n *Incoming) Payer(trusted ...Hash) Address {
+	if n.For != nil && n.Returns == nil && slices.Contains(trusted, n.Stamp.Account) && n.Stamp.Account != (Hash{}) {
+		return n.For.Partition
+	}
+	return n.From
+}
+
+// PassedOn reports whether the note carried a wallet's money, which this desk paid on to another address.
+func (n *Incoming) PassedOn() bool { return n.Discarded == reasonPassedOn }
 
 // Direct reports whether the note was sent from outside any chain, so that nothing here backs its amount.
 func (n *Incoming) Direct() bool { return n.Stamp == nil }
@@ -114,7 +134,7 @@ func openAll(opener func() *seal.Opener, notes []*Note) []Incoming {
 	inParallel(len(notes), 32, func(from, to int) {
 		for i, opened := range opener().Open(notes[from:to]) {
 			note := notes[from+i]
-			incoming[from+i] = Incoming{ID: note.ID, From: opened.From, Stamp: note.Stamp, Asset: opened.Asset, Amount: opened.Amount, Memo: opened.Memo}
+			incoming[from+i] = Incoming{ID: note.ID, From: opened.From, Stamp: note.Stamp, Asset: opened.Asset, Amount: opened.Amount, Memo: opened.Memo, Route: opened.Route}
 			if opened.Err != nil {
 				incoming[from+i].Discarded = opened.Err.Error()
 			}

@@ -33,8 +33,8 @@ type till struct {
 }
 
 // Pay debits the partition and pays a note, in a transition shared with other
-// payments. The same id, the idempotency key, pays once; "" keeps no key. A
-// chain that is bound to an account carries its keys, so they outlive the state
+// payments. The same id, the idempotency key, pays once; "" keeps no key. The
+// chain carries its keys, so they outlive the state
 // folder, and a writer that cannot rule out another folder's payment answers
 // InDoubt in place of Refused. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
 func (w *Writer) Pay(ctx context.Context, id string, p Payment) (Result, error) {

@@ -25,6 +25,9 @@ type pending struct {
 	weight   int       // of its notes
 	made     time.Time // zero if an earlier process made it
 
+	lowDisks     bool // it was kept small
+	statesPolicy bool
+
 	round    int // of the route, when it was last sent
 	sent     time.Time
 	open     int  // attempts not yet answered
@@ -244,20 +247,13 @@ func (w *Writer) weed(now time.Time) {
 	if p.rejected.Reason == wire.Spent {
 		w.intake.committed(p.Number, p.rejected.Notes)
 	}
-	for _, paid := range p.Paid {
-		if p.rejected.Reason == wire.DiskFull || p.rejected.Reason == wire.RecipientFull && slices.Contains(p.rejected.Notes, paid.NoteID) {
-			if w.till.full == nil {
-				w.till.full = map[Address]time.Time{}
-			}
-			w.till.full[paid.To] = now.Add(fullPause)
-		}
-	}
+	w.avoid(now, p)
 	w.drop(i, nil)
 }
 
 // drop forgets the pipeline from index i on, which can never commit. Its notes
 // are fetched again. Its payments go back in the queue, or are refused for cause.
-// One that is awaited, and whose key the chain carries, always goes back: the next claim tells if it was paid.
+// One that is awaited, and has a key, always goes back: the next claim tells if it was paid.
 func (w *Writer) drop(i int, cause error) {
 	var again []*payment
 	notes := false
@@ -265,7 +261,7 @@ func (w *Writer) drop(i int, cause error) {
 		w.unstored = append(w.unstored, deletePending(p)...)
 		notes = notes || len(p.Received) > 0
 		for _, payment := range p.payments {
-			if carried := payment.ID != "" && p.signed.Account != (Hash{}); cause == nil || carried && len(payment.waiters) > 0 {
+			if cause == nil || payment.ID != "" && len(payment.waiters) > 0 {
 				again = append(again, payment)
 			} else {
 				w.refuse(payment, cause)
@@ -279,6 +275,7 @@ func (w *Writer) drop(i int, cause error) {
 		}
 	}
 	w.till.queue = append(again, w.till.queue...)
+	w.reviewDuties()
 	if notes {
 		w.restartIntake()
 	}

@@ -50,6 +50,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	defer box.close()
 	operator := make(chan int, 1)
 	if err := w.await(ctx, func() bool {
+		w.duties.policyUrgent = w.duties.policyUrgent || follow
 		ready := w.claim.held && w.mayReceive()
 		if ready {
 			operator <- w.route.operator
@@ -88,7 +89,15 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 // drained reports whether every note taken in so far is committed.
 func (w *Writer) drained() bool {
 	waiting, _ := w.intake.waiting(1)
-	return !waiting && !w.storingNotes && !slices.ContainsFunc(w.pipeline, func(p *pending) bool { return len(p.Received) > 0 })
+	now := time.Now()
+	w.duties.policyUrgent = true
+	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0
+	return !due && !w.storingNotes && !slices.ContainsFunc(w.pipeline, (*pending).receives)
+}
+
+// receives reports whether the transition does any of what Receive waits for.
+func (p *pending) receives() bool {
+	return len(p.Received)+len(p.Relayed) > 0 || p.statesPolicy
 }
 
 // fetch keeps one page ahead of the one being opened.
@@ -129,7 +138,6 @@ func (w *Writer) open(a *arrivals, opener func() *seal.Opener) {
 		note := &a.opened[i]
 		if w.options.Accept != nil && note.Discarded == "" {
 			w.decide(note)
-			note.ID, note.Stamp = a.sealed[i].ID, a.sealed[i].Stamp
 		}
 		if w.options.Opaque {
 			note.Memo = nil

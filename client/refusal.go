@@ -5,22 +5,15 @@ import (
 	"fmt"
 )
 
-// A refusal tells the caller to pay under a new idempotency key. On a chain that
-// carries its keys, that is safe only if no other state folder paid the old one.
+// A refusal tells the caller to pay under a new idempotency key. That is safe
+// only if no other state folder paid the old one.
 // A writer may be fenced and not have heard, so it knows this only once a majority
 // has honoured its claim after the request came: by a commit, or by a new claim.
-
-// shared reports whether p's key may be one that another state folder has paid.
-func (w *Writer) shared(p *payment) bool {
-	head, _ := w.book.head()
-	lone := head.Number > 0 && head.Account == (Hash{})
-	return p.ID != "" && !lone
-}
 
 // sure reports whether the writer knows that no other folder had paid p when it was last asked for.
 // With nobody waiting it cannot: the caller may have gone on to a standby.
 func (w *Writer) sure(p *payment) bool {
-	return !w.shared(p) || w.writable() && len(p.waiters) > 0 && w.honoured.After(p.asked)
+	return p.ID == "" || w.writable() && len(p.waiters) > 0 && w.honoured.After(p.asked)
 }
 
 // refuse ends a payment that is in no live transition. Its callers hear once that is stored.

@@ -82,14 +82,12 @@ func TestWritesOutliveAnyTwoOperators(t *testing.T) {
 func TestWithoutAMajorityWritesAreRefusedForGood(t *testing.T) {
 	w, ctx, state := newWorld(t), t.Context(), t.TempDir()
 	alice, bob := w.funded(10), client.GenerateKey()
-	earlier := w.writer(w.client, alice, client.WriterOptions{State: state}) // the folder learns that the chain is lone
-	check(t, errors.Join(earlier.Claim(ctx), earlier.Close()))
 	w.Stop(0, 1, 2)
 	w.eventually("the majority to be missed", func() bool {
 		return w.connect(hasty, 3).SendNotes(ctx, client.Opaque(w.Network, alice.Address(), []byte{1}))[0].Outcome == client.Refused
 	})
 	attempt := func(c *client.Client) {
-		outbox, writer := must(c.OpenOutbox(ctx, alice, state)), w.writer(c, alice, client.WriterOptions{State: state})
+		outbox, writer := must(c.OpenOutbox(ctx, alice, state)), w.writer(c, alice, client.WriterOptions{State: state, PrivateIDs: true})
 		expect(t, result(outbox.Send(ctx, "a", usd(bob, 1))), client.Refused, client.ErrRefused)
 		expect(t, result(writer.Pay(ctx, "a", usd(bob, 1))), client.Refused, client.ErrRefused)
 		check(t, errors.Join(outbox.Close(), writer.Close()))

@@ -9,15 +9,17 @@ import (
 
 func TestASoleWriterWithDefaultOptionsGetsTrueOutcomes(t *testing.T) {
 	for name, c := range map[string]struct {
-		fund   func(*world, uint64) client.Key
-		outage client.Outcome // a desk cannot rule out a standby
+		fund    func(*world, uint64) client.Key
+		private bool
+		outage  client.Outcome // only private ids rule out another state folder
 	}{
-		"a desk":   {(*world).desk, client.InDoubt},
-		"a wallet": {(*world).funded, client.Refused},
+		"a desk":                    {(*world).desk, false, client.InDoubt},
+		"a wallet":                  {(*world).funded, false, client.InDoubt},
+		"a wallet with private ids": {(*world).funded, true, client.Refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, ctx := newWorld(t), t.Context()
-			key, payee, options := c.fund(w, 50), client.GenerateKey(), client.WriterOptions{State: t.TempDir(), Accept: client.AcceptAll}
+			key, payee, options := c.fund(w, 50), client.GenerateKey(), client.WriterOptions{State: t.TempDir(), PrivateIDs: c.private}
 			writer := w.writer(w.client, key, options)
 			expect(t, result(writer.Pay(ctx, "first", usd(payee, 51))), client.Refused, client.ErrOverdraft)
 

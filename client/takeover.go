@@ -9,21 +9,19 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A desk's chain carries the idempotency keys that it paid, inside its encrypted
-// changes. A writer reads all that it missed before it signs anything, so a
-// payment that is repeated at a standby is found, and not made again.
+// A chain carries the idempotency keys that it paid, and the edits of its register, inside
+// its encrypted changes. A writer reads all that it missed before it signs anything. So a payment
+// that is repeated at a standby is not made again, and the standby credits what the last writer would.
 
 // payoutPrefix, and a Payout's Key, is the store's key of an inherited payout.
 const payoutPrefix = "o"
-
-// inheritedKey holds the number up to which all payouts are known, if that is past the head.
-const inheritedKey = "i"
 
 // A span's pages are read one after another, and its last page is partly wasted.
 // So spans are short until every reader has one.
@@ -48,62 +46,82 @@ func payoutKey(net *Network, id string) [16]byte {
 	return [16]byte(digest[:])
 }
 
-// payouts returns what a transition records of its payments. A lone partition's records nothing.
+// payouts returns what a transition records of its payments.
 func (p *pending) payouts(net *Network) (payouts []ledger.Payout) {
 	for i, paid := range p.Paid {
-		if paid.ID != "" && p.signed.Account != (Hash{}) {
+		if paid.ID != "" {
 			payouts = append(payouts, ledger.Payout{Key: payoutKey(net, paid.ID), Terms: [16]byte(p.payments[i].fingerprint[:]), Note: paid.NoteID})
 		}
 	}
 	return payouts
 }
 
-// Prepare reads the idempotency keys that other writers have paid, and returns the
-// number of the last transition read. It fences nobody, and shortens a later takeover.
+// Prepare reads the idempotency keys and the records that other writers have put in the chain, and
+// returns the number of the last transition read. It fences nobody, and shortens a later takeover.
 func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
 	head, err := w.client.Head(ctx, w.key, w.key.Address())
-	if err != nil || head.Account == (Hash{}) {
+	if err != nil {
 		return 0, err
 	}
-	return head.Number, w.inherit(ctx, w.State().Number, head.Number)
+	return head.Number, w.inherit(ctx, head.Number)
 }
 
-// inherit stores the payouts of the transitions after base, up to head. It runs outside the loop.
-func (w *Writer) inherit(ctx context.Context, base, head uint64) error {
-	prepared, err := w.book.number(inheritedKey)
-	base = max(base, prepared)
-	if err != nil || base >= head {
-		return err
+// takeOver reads all that the writer must know of a chain that ends in another writer's transition. It runs outside the loop.
+func (w *Writer) takeOver(head uint64) (*Event, error) {
+	e, err := w.client.rebuild(w.life, w.key, head, w.caughtUpTo)
+	if err != nil || e.Account == (Hash{}) && !e.registered {
+		return e, err
+	}
+	return e, w.inherit(w.life, head)
+}
+
+// inherit stores the payouts and the edits of the transitions up to head.
+func (w *Writer) inherit(ctx context.Context, head uint64) error {
+	base := w.book.register.Known()
+	if base >= head {
+		return nil
 	}
 	var mu sync.Mutex
 	var done uint64
+	progress := func(count uint64) {
+		mu.Lock()
+		defer mu.Unlock()
+		done += count
+		w.caughtUpTo(done, head-base)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(auditReaders)
-	span := min(max((head-base)/auditReaders+1, minInheritSpan), maxInheritSpan)
-	for from := base + 1; from <= head && ctx.Err() == nil; from += span {
-		group.Go(func() error {
-			return w.inheritSpan(ctx, from, min(from+span-1, head), func(count uint64) {
-				mu.Lock()
-				defer mu.Unlock()
-				done += count
-				w.caughtUpTo(done, head-base)
-			})
-		})
+	length := min(max((head-base)/auditReaders+1, minInheritSpan), maxInheritSpan)
+	turn := make(chan struct{})
+	close(turn)
+	for from := base + 1; from <= head && ctx.Err() == nil; from += length {
+		s := &span{from: from, to: min(from+length-1, head), turn: turn, ended: make(chan struct{})}
+		turn = s.ended
+		group.Go(func() error { return w.inheritSpan(ctx, s, progress) })
 	}
 	interrupted := context.Cause(ctx)
-	if err := cmp.Or(group.Wait(), interrupted); err != nil {
-		return err
-	}
-	return w.book.write(putNumber(inheritedKey, head))
+	return cmp.Or(group.Wait(), interrupted)
 }
 
-func (w *Writer) inheritSpan(ctx context.Context, from, to uint64, progress func(count uint64)) error {
-	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: from, Changes: true}, to) {
+// A span is a part of a chain. Spans are read at the same time, but a later edit
+// replaces an earlier one, so each keeps its edits until the span before it has ended.
+type span struct {
+	from, to    uint64
+	turn, ended chan struct{}
+}
+
+// maxSpanEdits is how many edits a span keeps before it stops reading, and waits for its turn.
+const maxSpanEdits = 1 << 15
+
+func (w *Writer) inheritSpan(ctx context.Context, s *span, progress func(count uint64)) error {
+	var kept []register.Edits // of the transitions from s.from on
+	keptEdits := 0
+	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: s.from, Changes: true}, s.to) {
 		if err != nil {
 			return err
 		}
-		var edits []statestore.Edit
-		count := min(uint64(len(page.Changes)), to-page.Stretch.Headers[0].Number+1)
+		var payouts []statestore.Edit
+		count := min(uint64(len(page.Changes)), s.to-page.Stretch.Headers[0].Number+1)
 		for i := range count {
 			h := &page.Stretch.Headers[i]
 			change, err := ledger.OpenChange(w.client.net, w.key, h, page.Changes[i])
@@ -111,15 +129,43 @@ func (w *Writer) inheritSpan(ctx context.Context, from, to uint64, progress func
 				return err
 			}
 			for _, payout := range change.Payouts {
-				edits = append(edits, put(payoutPrefix+string(payout.Key[:]), (&inherited{payout, h.Number}).code))
+				payouts = append(payouts, put(payoutPrefix+string(payout.Key[:]), (&inherited{payout, h.Number}).code))
+			}
+			kept, keptEdits = append(kept, editsOf(change)), keptEdits+len(change.Edits)
+		}
+		// The register's number vouches for the payouts too, so they are stored first.
+		if len(payouts) > 0 {
+			if err := w.book.store.Apply(payouts); err != nil {
+				return err
 			}
 		}
-		if err := w.book.store.Apply(edits); err != nil {
-			return err
-		}
 		progress(count)
+		if keptEdits > maxSpanEdits {
+			if err := w.learnInTurn(ctx, s, kept); err != nil {
+				return err
+			}
+			kept, keptEdits = nil, 0
+		}
 	}
-	return nil
+	err := w.learnInTurn(ctx, s, kept)
+	if err == nil {
+		close(s.ended)
+	}
+	return err
+}
+
+// learnInTurn stores the edits of a span's first transitions, and takes those off the span.
+func (w *Writer) learnInTurn(ctx context.Context, s *span, edits []register.Edits) error {
+	select {
+	case <-s.turn:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for _, e := range edits {
+		w.book.register.Learn(s.from, e)
+		s.from++
+	}
+	return w.book.write()
 }
 
 // caughtUpTo reports a step of a catch-up, which gives those who wait for it more time.

@@ -198,7 +198,7 @@ func TestNotesThatAreRejectedAreFetchedAgain(t *testing.T) {
 		}
 		return chain(operator, body)
 	})
-	writer := must(s.connect(patient).OpenWriter(t.Context(), desk, client.WriterOptions{}))
+	writer := must(s.connect(patient).OpenWriter(t.Context(), desk, client.WriterOptions{Accept: client.AcceptAll}))
 	check(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
 	if state := writer.State(); state.Number != 1 || !state.Balances.Of("USD").Equals64(2) {
 		t.Errorf("got %v", state)

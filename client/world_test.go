@@ -79,7 +79,15 @@ func (w *world) connect(options client.Options, via ...int) *client.Client {
 	return c
 }
 
+// writer opens a writer that credits every note, unless the options say whom.
 func (w *world) writer(c *client.Client, key client.Key, options client.WriterOptions) *client.Writer {
+	if options.Accept == nil && options.Credit == nil {
+		options.Accept = client.AcceptAll
+	}
+	return w.open(c, key, options)
+}
+
+func (w *world) open(c *client.Client, key client.Key, options client.WriterOptions) *client.Writer {
 	writer := must(c.OpenWriter(w.t.Context(), key, options))
 	w.t.Cleanup(func() { check(w.t, writer.Close()) })
 	return writer

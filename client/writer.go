@@ -19,28 +19,33 @@ import (
 //
 //	writer.go    the loop, which owns the chain
 //	claim.go     fencing other writers, and catching up with what they wrote
-//	takeover.go  the idempotency keys that they paid
+//	takeover.go  the idempotency keys that they paid, and their edits of the register
 //	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go
-//	accept.go    which of them are credited
+//	policy.go    whom to credit; duties.go records that, and sends held returns
 //	pay.go       open payments and their deadlines
 //	refusal.go   when one may be refused, and not left in doubt
-//	build.go     drafting, signing and storing the next transition
+//	build.go     when the next transition is made; draft*.go book its money, and sign.go seals it
 //	pipeline.go  sending transitions until they commit
 //	book.go      what is stored; event.go reads it back
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
 type WriterOptions struct {
 	// State is a folder that keys, networks and outboxes may share. With "" the
-	// state is in memory: balances survive at the operators, but events do not, nor a lone partition's idempotency keys.
+	// state is in memory: balances survive at the operators with the idempotency keys, but events do not.
 	State string
 	// Account binds a new chain to an account. A chain that is already bound needs none.
 	Account *Account
 	// PrivateIDs declares that an idempotency key given to this state folder is given to no other.
-	// Without a majority, a bound chain's keyed payment is then refused, and not in doubt, unless the writer is fenced.
+	// Without a majority, a keyed payment is then refused, and not in doubt, unless the writer is fenced.
 	PrivateIDs bool
-	// Accept decides whether an opened note is credited, or consumed as discarded.
-	// A chain that is bound to an account needs one, such as AcceptFrom's: without it,
-	// Receive and Follow stop the writer with ErrInvalid. On a lone chain, nil accepts all.
+	// Credit says whose notes are credited. The chain records it, so nil means what the last writer stated.
+	// If none did, a wallet credits the desks of the network's Trusted accounts. For a desk,
+	// or with no such account, Receive and Follow stop the writer with ErrNoPolicy.
+	Credit *Policy
+	// ChoosePolicy is Credit for a program whose choice depends on the recorded policy, which may be nil. It is called once.
+	ChoosePolicy func(recorded *Policy) *Policy
+	// Accept replaces the policy: it decides whether an opened note is credited. A payment that it turns down
+	// goes back to its payer, with Discarded as the reason. It is not asked about returns, and a standby does not inherit it.
 	// It may change the note, say to drop a Memo from the event log.
 	// It may see a note again that was not committed, so act on events instead.
 	Accept func(*Incoming) bool
@@ -88,6 +93,7 @@ type Writer struct {
 	pipeline     []*pending // signed and stored, in order, from the head on
 	route        route
 	till         till
+	duties       duties
 	unstored     []statestore.Edit // to go out with the next write
 	storing      bool              // a write is under way, perhaps of the next transition
 	storingNotes bool              // and that transition consumes notes
@@ -104,7 +110,7 @@ type Writer struct {
 // Claim, Pay, Receive or Follow claims the chain. While another process has
 // the state open, it waits up to the timeout, and then returns ErrLocked.
 func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions) (*Writer, error) {
-	if err := options.check(key); err != nil {
+	if err := errors.Join(options.check(key), options.checkPolicy()); err != nil {
 		return nil, invalid(err)
 	}
 	options.MaxNotes = min(cmp.Or(options.MaxNotes, format.MaxConsumed), format.MaxConsumed)
@@ -116,7 +122,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w.route.operator = link.None
 	w.book, w.pipeline, err = openBook(s, key.Address())
 	if err == nil {
-		err = w.recoverPayments()
+		err = errors.Join(w.recoverPayments(), w.recoverEdits())
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())

@@ -117,7 +117,8 @@ func TestANewerWriterFencesTheOlder(t *testing.T) {
 	newer := w.writer(w.connect(patient), desk, client.WriterOptions{})
 	check(t, newer.Claim(ctx))
 
-	expect(t, result(older.Pay(ctx, "b", usd(bob, 2))), client.Refused, client.ErrFenced)
+	expect(t, result(older.Pay(ctx, "b", usd(bob, 2))), client.InDoubt, client.ErrFenced) // the newer writer may have paid it
+	expect(t, result(older.Pay(ctx, "", usd(bob, 2))), client.Refused, client.ErrFenced)
 	if err := older.Follow(ctx); !errors.Is(err, client.ErrFenced) {
 		t.Errorf("the older writer goes on: %v", err)
 	}
@@ -132,7 +133,7 @@ func TestABeatenTransitionIsRefused(t *testing.T) {
 	older := w.writer(w.client, desk, client.WriterOptions{})
 	check(t, older.Claim(ctx))
 	must(w.writer(w.client, desk, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 2)))
-	expect(t, result(older.Pay(ctx, "b", usd(bob, 1))), client.Refused)
+	expect(t, result(older.Pay(ctx, "", usd(bob, 1))), client.Refused)
 	<-older.Done()
 	if !errors.Is(older.Err(), client.ErrFenced) {
 		t.Errorf("the older writer stopped with %v", older.Err())
@@ -140,7 +141,7 @@ func TestABeatenTransitionIsRefused(t *testing.T) {
 	w.expectBalance(desk, 8)
 }
 
-func TestAStoredPaymentThatAStandbyBeatIsRefused(t *testing.T) {
+func TestAStoredPaymentThatAStandbyBeatIsNotPaidAgain(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
 	desk, bob := w.funded(10), client.GenerateKey()
 	options := client.WriterOptions{State: t.TempDir()}
@@ -154,9 +155,11 @@ func TestAStoredPaymentThatAStandbyBeatIsRefused(t *testing.T) {
 	first.Crash()
 	w.Stop(0)
 
-	must(w.writer(w.client, desk, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 1)))
+	paid := must(w.writer(w.client, desk, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 1)))
 	back := w.writer(w.client, desk, options)
-	expect(t, result(back.Pay(ctx, "a", usd(bob, 1))), client.Refused)
+	if again := must(back.Pay(ctx, "a", usd(bob, 1))); again.NoteID != paid.NoteID {
+		t.Errorf("the repeat names note %v, and the standby paid %v", again.NoteID, paid.NoteID)
+	}
 	must(back.Pay(ctx, "b", usd(bob, 4)))
 	w.expectBalance(desk, 5)
 	if events := collect(back.Events(1)); len(events) != 2 || !events[0].Rebuilt || events[1].Paid[0].ID != "b" {

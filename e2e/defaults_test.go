@@ -34,14 +34,17 @@ func TestReceiveCreditsWhatARunningDeskWould(t *testing.T) {
 	sameNotes(t, objects[note](t, got.stdout), deposit)
 	equal(t, "fx's balance", n.dollars(fx), "100")
 
-	// A colleague's payment needs no flag. An outsider's is no better than a direct note.
+	// A colleague's payment needs no flag. An outsider's goes back, and both sides see that.
 	n.receive(rates, n.transfer("pay", fx, rates, 30))
 	n.fund(n.wallet, 9)
-	n.transfer("pay", n.wallet, rates, 9)
+	payment := n.transfer("pay", n.wallet, rates, 9, "--id", "order")
 	eventually(t, "the payment arrives", func() bool { return len(n.inbox(rates)) == 1 })
-	n.client("receive", "--key", rates).exits(2, "--credit-from")
-	equal(t, "the notes credited", n.client("receive", "--key", rates, "--credit-from", "none").exits(0, "credits nothing").stdout, "")
+	equal(t, "the notes credited", n.client("receive", "--key", rates).exits(0, "credits nothing", "went back").stdout, "")
 	equal(t, "rates' balance", n.dollars(rates), "30")
+	eventually(t, "the return arrives", func() bool { return len(n.inbox(n.wallet)) == 1 })
+	equal(t, "the note that came back", object[map[string]any](n.client("receive", "--key", n.wallet).exits(0))["returns"], any(payment))
+	equal(t, "the wallet's balance", n.dollars(n.wallet), "9")
+	equal(t, "returned", object[map[string]any](n.client("fate", "--key", n.wallet, "--id", "order").exits(0))["returned"], true)
 
 	// The key file speaks for every writer.
 	path := filepath.Join(n.home, rates)

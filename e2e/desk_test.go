@@ -14,8 +14,8 @@ func TestTheTreasuryGuide(t *testing.T) {
 }
 
 func TestTheDesksGuide(t *testing.T) {
-	got := runGuide(t, "docs/desks.md", `"memo":"opening deposit"`, ",paid,", `{"number":4,"balances":{"USD":"700"}}`)
-	equal(t, "answers that name the first payment's transition", strings.Count(got.stdout, `"number":3}`), 2)
+	got := runGuide(t, "docs/desks.md", `"memo":"opening deposit"`, ",paid,", `{"number":5,"balances":{"USD":"700"}}`)
+	equal(t, "answers that name the first payment's transition", strings.Count(got.stdout, `"number":4}`), 2)
 }
 
 func TestTheSendersGuide(t *testing.T) {
@@ -85,7 +85,7 @@ func TestADeskCannotBeginOutsideItsAccountByMistake(t *testing.T) {
 	found := n.sub("account", "found", "--name", "t", "--out", "t.toml", "new.card", "used.card").exits(0)
 	equal(t, "the cards in another order", n.sub("account", "found", "--name", "t", "--out", "u.toml", "used.card", "new.card").stdout, found.stdout)
 
-	deposit := n.transfer("send", n.wallet, "new.key", 5)
+	deposit := n.transfer("send", n.desk(0), "new.key", 5)
 	n.client("receive", "--key", "new.key").exits(2, "account join")
 	n.startTransfer("pay", "new.key", n.wallet, 0).wait().exits(2, "account join")
 	n.sub("desk", "run", "--key", "new.key").exits(2, "account join")

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -180,6 +181,13 @@ func (n *network) transfer(command, from, to string, amount uint64, flags ...str
 // fund gives a key a balance.
 func (n *network) fund(key string, amount uint64) {
 	n.Helper()
+	if !strings.Contains(key, "desks") {
+		path := key
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(n.home, key)
+		}
+		must(n.T, os.WriteFile(path, []byte(readText(n.T, path)+"\n# credit-from: "+n.address(n.wallet)+"\n"), 0o600))
+	}
 	n.receive(key, n.transfer("send", n.wallet, key, amount))
 }
 

@@ -28,6 +28,7 @@ func balanceCommand() *cobra.Command {
 		if len(state.Balances) == 0 {
 			lines = append(lines, "  nothing")
 		}
+		warnOfLookalikes(cmd, state.Balances)
 		return emit(cmd, state, strings.Join(lines, "\n"))
 	})
 }
@@ -38,4 +39,10 @@ func (s *session) balance() (client.State, error) {
 		return desk.Balance(s.cmd.Context())
 	}
 	return s.Balance(s.cmd.Context(), s.key)
+}
+
+func warnOfLookalikes(cmd *cobra.Command, balances client.Balances) {
+	if names := balances.Lookalikes(); names != nil {
+		progress(cmd, "Warning: %q and %q differ only in case, and are two assets with two balances. Ask the senders to use one spelling.", names[0], names[1])
+	}
 }

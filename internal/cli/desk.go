@@ -43,26 +43,24 @@ idempotency key that the earlier one paid is not paid again.
 	secret := cmd.Flags().String("secret", "", "the `file` of the API's bearer secret, made if it is missing (default one in --state)")
 	addCreditFlag(cmd)
 	return asKeyHolder(cmd, "the desk", func(s *session) (err error) {
+		stated, err := s.statedPolicy()
+		if err != nil {
+			return err
+		}
+		stated.desk = true
 		cfg := deskd.Config{Client: s.Client, Timeout: s.flags.timeout, Key: s.key, Listen: *listen,
 			Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 		cfg.Ready = func(endpoint deskd.Endpoint, info deskd.Info) {
 			if err := emitDesk(cmd, endpoint, info); err != nil {
 				cfg.Log.Warn("could not print the API's address", "error", err)
 			}
-			if cfg.Policy.Anyone {
-				progress(cmd, "Every note is credited, whoever signed it. To narrow that, start with --credit-from ADDRESS or none.")
-			} else if len(cfg.Policy.Senders) == 0 {
-				progress(cmd, "Only this account's desks are credited. To credit a wallet's or a bank's notes, start with --credit-from ADDRESS.")
-			}
-		}
-		cfg.Policy, _, err = s.creditPolicy()
-		if err != nil {
-			return err
+			progress(cmd, "%s", describePolicy(stated.chosen))
 		}
 		cfg.Writer, err = s.writerOptions()
 		if err != nil {
 			return err
 		}
+		cfg.Writer.ChoosePolicy = stated.choose
 		cfg.SecretFile, err = filepath.Abs(cmp.Or(*secret, filepath.Join(cfg.Writer.State, "secrets", s.key.Address().String())))
 		if err != nil {
 			return err

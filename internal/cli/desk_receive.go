@@ -60,7 +60,7 @@ func (s *session) backlog() (map[client.NoteID]bool, uint64, error) {
 func (s *session) printDeskEvents(ctx context.Context, desk *deskd.Remote, after uint64, last func(*deskd.Event) bool) error {
 	for event, err := range desk.Events(ctx, after, true) {
 		for i := 0; err == nil && i < len(event.Received); i++ {
-			err = emitNote(s.cmd, event.Received[i].Incoming())
+			err = emitNote(s.cmd, event.Received[i], false)
 		}
 		if err == nil && len(event.Received) > 0 {
 			err = desk.SetBookmark(s.cmd.Context(), event.Number)

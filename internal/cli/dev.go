@@ -50,6 +50,7 @@ on, and nodes.json. It can be copied elsewhere and started there.`,
 			if err := local.Up(ctx); err != nil {
 				return fmt.Errorf("%w\nNodes that started are left running: stop them with 'noterelay dev down --dir %s'", err, *dir)
 			}
+			progress(cmd, "The desks' key files say \"credit-from: anyone\", so any sender can add to their balances. Wallets credit only what the desks pay.")
 			return emit(cmd, map[string]any{"dir": local.Dir, "network": local.NetworkFile(), "token": local.TokenFile(), "account": local.AccountFile()},
 				fmt.Sprintf("%d operators are serving %d desks. To use them:\n  export %s=%q %s=%q",
 					local.Shape.Operators, local.Shape.Desks, networkVariable, local.NetworkFile(), tokenVariable, local.TokenFile()))

@@ -42,7 +42,7 @@ func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
 				progress(s.cmd, "The last notes may be missing: %s", printable(err.Error()))
 			}
 			for event, err := range records.Events(after) {
-				if err != nil || !yield(deskd.EventOf(event), nil) {
+				if err != nil || !yield(deskd.EventOf(event, s.Network().Trusted...), nil) {
 					return err
 				}
 			}

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,7 +21,7 @@ func networkCommand() *cobra.Command {
 		Short:   "Found a network from its operators' cards, or show one",
 		Example: "  noterelay network found --name coop --out network.toml cards/*.toml",
 	}
-	cmd.AddCommand(networkFoundCommand(), &cobra.Command{
+	cmd.AddCommand(networkFoundCommand(), networkTrustCommand(), &cobra.Command{
 		Use:     "show FILE",
 		Short:   "Print a network's id and its operators",
 		Example: "  noterelay network show network.toml",
@@ -71,6 +74,34 @@ order of the cards does not matter, so each founder can run it and compare the i
 	return cmd
 }
 
+func networkTrustCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "trust --account FILE",
+		Short: "Name an account in the network file, so that wallets credit its desks' payments",
+		Long: `Add an account to the network file's trusted_accounts. A wallet that uses the file then
+credits what that account's desks pay it. The network keeps its id. Give the new file to
+wallets, and to the operators, whose wallet page reads it when their nodes start.`,
+		Example: "  noterelay network trust --network network.toml --account treasury.toml",
+	}
+	accountFile, loadNetwork := cmd.Flags().String("account", "", "the account's `file` (required)"), addNetworkFlag(cmd)
+	require(cmd, "account")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		network, networkErr := loadNetwork()
+		account, accountErr := accountInput.read(*accountFile)
+		if err := errors.Join(networkErr, flagError("account", accountErr)); err != nil {
+			return err
+		}
+		if id := account.ID(network); !slices.Contains(network.Trusted, id) {
+			network.Trusted = append(network.Trusted, id)
+		}
+		if err := files.WriteNetwork(cmp.Or(cmd.Flag("network").Value.String(), os.Getenv(networkVariable)), network); err != nil {
+			return err
+		}
+		return emitNetwork(cmd, network)
+	}
+	return cmd
+}
+
 func readCards(paths []string) (cards []format.Operator, err error) {
 	for _, path := range paths {
 		card, err := operatorInput.read(path)
@@ -94,5 +125,8 @@ func emitNetwork(cmd *cobra.Command, network *format.Network) error {
 		operators = append(operators, map[string]any{"operator": i, "name": o.Name, "key": o.Key, "seeds": o.Seeds})
 		text += fmt.Sprintf("%d\t%s\t%v\t%s\n", i, printable(o.Name), o.Key, printable(strings.Join(o.Seeds, " ")))
 	}
-	return emit(cmd, map[string]any{"id": network.ID, "name": network.Name, "shards": network.Shards, "operators": operators}, text)
+	for _, account := range network.Trusted {
+		text += fmt.Sprintf("\nWallets credit the desks of account %v", account)
+	}
+	return emit(cmd, map[string]any{"id": network.ID, "trusted_accounts": append([]format.Hash{}, network.Trusted...), "name": network.Name, "shards": network.Shards, "operators": operators}, text)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
 )
 
 func inboxCommand() *cobra.Command {
@@ -21,7 +22,7 @@ func inboxCommand() *cobra.Command {
 		empty := true
 		for note, err := range s.Inbox(cmd.Context(), s.key) {
 			if err == nil {
-				err = emitNote(cmd, note)
+				err = emitNote(cmd, deskd.ReceivedOf(&note, s.Network().Trusted...), false)
 			}
 			if err != nil {
 				return err
@@ -35,31 +36,59 @@ func inboxCommand() *cobra.Command {
 	})
 }
 
-func emitNote(cmd *cobra.Command, note client.Incoming) error {
-	if note.Discarded != "" {
-		claim := ""
-		if note.From != (client.Address{}) {
-			claim = fmt.Sprintf(" (%d %s from %v)", note.Amount, printable(note.Asset), note.From)
+// A printedNote is a note as inbox and receive print it.
+type printedNote struct {
+	NoteID client.NoteID  `json:"note_id"`
+	Amount uint64         `json:"amount,string"`
+	Asset  string         `json:"asset"`
+	Memo   string         `json:"memo"`
+	From   client.Address `json:"from"`
+	Direct bool           `json:"direct"`
+	deskd.Route
+	Claimed uint64 `json:"claimed_amount,string,omitempty"` // of a direct note that was not credited
+}
+
+// emitNote prints a note. One that credits nothing is only mentioned on standard
+// error, so that no script counts it. But a wallet's direct note is still a message, of amount 0.
+func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
+	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0}
+	text := fmt.Sprintf("%d %s  %s", note.Amount, printable(note.Asset), describeOrigin(note))
+	if !note.Credited {
+		mentionUncredited(cmd, note)
+		if !wallet || !note.Direct || note.From == (client.Address{}) {
+			return nil
 		}
-		progress(cmd, "Note %v credits nothing: %s%s", note.ID, printable(note.Discarded), claim)
-		return nil
+		printed.Amount, printed.Claimed = 0, note.Amount
+		text = fmt.Sprintf("message from %v", note.From)
 	}
-	kind := "paid"
-	if note.Direct() {
-		kind = "direct"
+	text += fmt.Sprintf("  note %v", note.NoteID)
+	if printed.Memo != "" {
+		text += fmt.Sprintf("\n  memo: %q", printed.Memo)
 	}
-	text := fmt.Sprintf("%d %s  %s from %v  note %v", note.Amount, printable(note.Asset), kind, note.From, note.ID)
-	if len(note.Memo) > 0 {
-		text += fmt.Sprintf("\n  memo: %q", note.Memo)
+	return emit(cmd, printed, text)
+}
+
+func describeOrigin(note deskd.Received) string {
+	switch {
+	case note.Direct:
+		return fmt.Sprintf("direct from %v", note.From)
+	case note.Returns != (client.NoteID{}):
+		return fmt.Sprintf("return of note %v from %v", note.Returns, note.From)
+	case note.PassTo != (client.Address{}):
+		return fmt.Sprintf("paid from %v to %v", note.From, note.PassTo)
 	}
-	return emit(cmd, struct {
-		NoteID client.NoteID  `json:"note_id"`
-		Amount uint64         `json:"amount,string"`
-		Asset  string         `json:"asset"`
-		Memo   string         `json:"memo"`
-		From   client.Address `json:"from"`
-		Direct bool           `json:"direct"`
-	}{note.ID, note.Amount, note.Asset, string(note.Memo), note.From, note.Direct()}, text)
+	return fmt.Sprintf("paid from %v", note.From)
+}
+
+func mentionUncredited(cmd *cobra.Command, note deskd.Received) {
+	claim, fate := "", ""
+	if note.From != (client.Address{}) {
+		claim = fmt.Sprintf(" (%d %s from %v)", note.Amount, printable(note.Asset), note.From)
+	}
+	if note.Returned {
+		fate = ". It went back to its payer."
+	}
+	progress(cmd, "Note %v credits nothing: %s%s%s", note.NoteID, printable(note.Reason), claim, fate)
 }
 
 func receiveCommand() *cobra.Command {
@@ -73,8 +102,7 @@ command becomes the partition's writer, and stops any earlier one, but a desk
 that runs on another machine only with --take-over.
 
 ` + creditHelp + `
-If neither is given and such a note waits, this consumes nothing, and exits with 2.
-A wallet credits every note unless one is given.`,
+If a desk names nobody and such a direct note waits, this consumes nothing, and exits with 2.`,
 		Example: "  noterelay receive --key net/desks/0.key --follow",
 	}
 	follow := cmd.Flags().Bool("follow", false, "keep consuming notes as they arrive, until interrupted")
@@ -93,15 +121,26 @@ A wallet credits every note unless one is given.`,
 		if err := s.spareRunningDesk(); err != nil {
 			return err
 		}
-		writer, err := s.openWriter(*account, s.applyCreditPolicy)
+		stated, err := s.statedPolicy()
+		if err != nil {
+			return err
+		}
+		writer, err := s.openWriter(*account, func(options *client.WriterOptions) error {
+			options.ChoosePolicy = stated.choose
+			return nil
+		})
 		if err != nil {
 			return err
 		}
 		defer func() { _ = writer.Close() }() // commits and the bookmark are synced as they happen
-		if !*follow {
-			return printConsumed(cmd, writer, writer.Receive)
+		if err := s.checkWhomToCredit(writer, stated, *account != ""); err != nil {
+			return err
 		}
-		if err := printConsumed(cmd, writer, writer.Follow); cmd.Context().Err() == nil {
+		defer func() { warnOfLookalikes(cmd, writer.State().Balances) }()
+		if !*follow {
+			return s.printConsumed(writer, writer.Receive)
+		}
+		if err := s.printConsumed(writer, writer.Follow); cmd.Context().Err() == nil {
 			return err
 		}
 		return nil // an interrupt is how following ends
@@ -110,18 +149,18 @@ A wallet credits every note unless one is given.`,
 
 // printConsumed runs consume, and prints the notes of the commits past the
 // writer's bookmark. The bookmark moves after printing, so a crash can repeat a line but not lose one.
-func printConsumed(cmd *cobra.Command, writer *client.Writer, consume func(context.Context) error) error {
+func (s *session) printConsumed(writer *client.Writer, consume func(context.Context) error) error {
 	printed, err := writer.Bookmark()
 	if err != nil {
 		return err
 	}
-	ctx, stop := context.WithCancel(cmd.Context())
+	ctx, stop := context.WithCancel(s.cmd.Context())
 	consumed := make(chan error, 1)
 	go func() {
 		consumed <- consume(ctx)
 		stop()
 	}()
-	watchErr, printErr := printEvents(cmd, writer, writer.Watch(ctx, printed), &printed)
+	watchErr, printErr := s.printEvents(writer, writer.Watch(ctx, printed), &printed)
 	stop()
 	err = <-consumed
 	if printErr != nil {
@@ -129,17 +168,17 @@ func printConsumed(cmd *cobra.Command, writer *client.Writer, consume func(conte
 	} else if errors.Is(err, context.Canceled) {
 		err = watchErr // whichever of the two ended first knows why
 	}
-	readErr, printErr := printEvents(cmd, writer, writer.Events(printed), &printed)
+	readErr, printErr := s.printEvents(writer, writer.Events(printed), &printed)
 	return errors.Join(err, readErr, printErr)
 }
 
-func printEvents(cmd *cobra.Command, writer *client.Writer, events iter.Seq2[*client.Event, error], printed *uint64) (readErr, printErr error) {
+func (s *session) printEvents(writer *client.Writer, events iter.Seq2[*client.Event, error], printed *uint64) (readErr, printErr error) {
 	for event, err := range events {
 		if err != nil {
 			return err, nil
 		}
-		for _, note := range event.Received {
-			if err := emitNote(cmd, note); err != nil {
+		for _, note := range deskd.EventOf(event, s.Network().Trusted...).Received {
+			if err := emitNote(s.cmd, note, event.Account == (client.Hash{})); err != nil {
 				return nil, err
 			}
 		}

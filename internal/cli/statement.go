@@ -20,10 +20,12 @@ type entry struct {
 	Number uint64 `json:"number"`
 	Kind   string `json:"kind"`
 	*deskd.Note
-	Party  string `json:"counterparty,omitempty"`
-	ID     string `json:"id,omitempty"`
-	Direct bool   `json:"direct,omitempty"`
-	Reason string `json:"reason,omitempty"`
+	Party    string `json:"counterparty,omitempty"`
+	ID       string `json:"id,omitempty"`
+	Direct   bool   `json:"direct,omitempty"`
+	Reason   string `json:"reason,omitempty"`
+	Returned bool   `json:"returned,omitempty"`
+	deskd.Route
 }
 
 func entriesOf(event *deskd.Event) (entries []entry) {
@@ -31,7 +33,7 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 		entries = append(entries, entry{Number: event.Number, Kind: "gap", Reason: "transitions up to this one were written with another --state, whose statement has their notes"})
 	}
 	for _, n := range event.Received {
-		e := entry{Number: event.Number, Kind: "received", Note: &n.Note, Direct: n.Direct, Reason: n.Reason}
+		e := entry{Number: event.Number, Kind: "received", Note: &n.Note, Direct: n.Direct, Reason: n.Reason, Returned: n.Returned, Route: n.Route}
 		if n.From != (client.Address{}) {
 			e.Party = n.From.String()
 		}
@@ -44,6 +46,19 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 		entries = append(entries, entry{Number: event.Number, Kind: "paid", Note: &n.Note, Party: n.To.String(), ID: n.ID})
 	}
 	return entries
+}
+
+// remark says in words what JSON says in fields.
+func (e entry) remark() string {
+	switch {
+	case e.Returned:
+		return e.Reason + "; it went back to its payer"
+	case e.Reason == "" && e.Returns != (client.NoteID{}):
+		return fmt.Sprintf("the return of note %v", e.Returns)
+	case e.Reason == "" && e.Whole > 0:
+		return fmt.Sprintf("a part of a payment of %d", e.Whole)
+	}
+	return e.Reason
 }
 
 var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason"}
@@ -60,7 +75,7 @@ func (e entry) record() []string {
 		return []string{number, e.Kind, "", "", "", "", "", "", "", "", cell(e.Reason)}
 	}
 	return []string{number, e.Kind, e.Time.Format(timeLayout), strconv.FormatUint(e.Amount, 10), cell(e.Asset),
-		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), e.NoteID.String(), cell(string(e.Raw())), cell(e.Reason)}
+		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), e.NoteID.String(), cell(string(e.Raw())), cell(e.remark())}
 }
 
 func (e entry) String() string {
@@ -68,8 +83,8 @@ func (e entry) String() string {
 	if e.Note != nil {
 		text += fmt.Sprintf("  %s  %d %s  %.18s…  %q", e.Time.Format(timeLayout), e.Amount, printable(e.Asset), e.Party, e.Raw())
 	}
-	if e.Reason != "" {
-		text += "  (" + printable(e.Reason) + ")"
+	if remark := e.remark(); remark != "" {
+		text += "  (" + printable(remark) + ")"
 	}
 	return text
 }

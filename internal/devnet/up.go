@@ -17,7 +17,7 @@ import (
 
 // Up starts every node, waits until all operators vote, and binds the desks if that is yet to do.
 func (n *Net) Up(ctx context.Context) error {
-	if err := errors.Join(n.creditAnyone(), n.Start(ctx, n.Nodes()...)); err != nil {
+	if err := errors.Join(n.creditAnyone(), n.trustTreasury(), n.Start(ctx, n.Nodes()...)); err != nil {
 		return err
 	}
 	if err := n.WaitServing(ctx); err != nil {
@@ -34,6 +34,20 @@ func (n *Net) creditAnyone() error {
 		}
 	}
 	return nil
+}
+
+// trustTreasury has wallets credit the desks' payments. It also reaches the network file of an older folder.
+func (n *Net) trustTreasury() error {
+	network, err := files.ReadNetwork(n.NetworkFile())
+	if err != nil || len(network.Trusted) > 0 {
+		return err
+	}
+	account, err := files.ReadAccount(n.AccountFile())
+	if err != nil {
+		return err
+	}
+	network.Trusted = []client.Hash{account.ID(network)}
+	return files.WriteNetwork(n.NetworkFile(), network)
 }
 
 // Client returns a new client of the network. Call it after Start, which may change the ports.

@@ -48,19 +48,39 @@ func IsDeskKey(path string) (bool, error) {
 	return deskLine.Match(text) || bytes.Contains(text, []byte(deskMark)), err
 }
 
-// creditMark travels with the key too, so that a standby credits what the desk did.
+// creditMark travels with the key too, and tells a chain whom to credit.
 const creditMark = "# credit-from:"
 
-// CreditedSenders returns the words of a key file's credit-from lines.
+var (
+	creditLine = regexp.MustCompile(`(?i)^#\s*credit[\s_-]*from\s*[:=](.*)`)
+	// A comment is taken for a slip if it names someone, or has the shape of a setting.
+	addressLine = regexp.MustCompile(`(?i)^#\s*address:`)
+	likeCredit  = regexp.MustCompile(`(?i)\bnr[a-z2-7]{50,}|credit[\s_-]*(from|form)|[:=]\s*(anyone|none)$`)
+)
+
+// CreditedSenders returns the words of a key file's credit-from lines. A comment that looks
+// like a slip is an error, since a deposit that is consumed and not credited cannot go back.
 func CreditedSenders(path string) (senders []string, err error) {
 	text, err := ReadText(path)
-	for line := range strings.Lines(string(text)) {
-		if listed, found := strings.CutPrefix(strings.TrimSpace(line), creditMark); found {
-			senders = append(senders, strings.Fields(listed)...)
+	for i, line := range strings.Split(string(text), "\n") {
+		line = strings.TrimSpace(line)
+		if match := creditLine.FindStringSubmatch(line); match != nil {
+			listed := strings.Fields(strings.ReplaceAll(match[1], ",", " "))
+			if len(listed) == 0 {
+				return nil, fmt.Errorf("%s:%d: this line names nobody: add an address, or the word anyone or none", path, i+1)
+			}
+			senders = append(senders, listed...)
+		} else if strings.HasPrefix(line, "#") && likeCredit.MatchString(line) && !addressLine.MatchString(line) {
+			return nil, fmt.Errorf("%s:%d: this comment looks like a setting, and is not one: write \"%s ADDRESS\", or delete it", path, i+1, creditMark)
 		}
 	}
 	return senders, err
 }
 
 // CreditAnyone notes in a key's file that it credits every note, unless the file says otherwise.
-func CreditAnyone(path string) error { return addMark(path, creditMark, " anyone") }
+func CreditAnyone(path string) error {
+	if senders, err := CreditedSenders(path); err != nil || len(senders) > 0 {
+		return err
+	}
+	return addMark(path, creditMark, " anyone")
+}

@@ -36,11 +36,10 @@ type Config struct {
 	Client     *client.Client
 	Timeout    time.Duration // the client's
 	Key        client.Key
-	Writer     client.WriterOptions // the desk sets Accept, OnSign and OnCommit
-	Policy     Policy
-	Listen     string // a loopback host:port
-	SecretFile string // made if it is missing
-	Board      Board  // the first folder must be writable
+	Writer     client.WriterOptions // the desk sets OnSign and OnCommit
+	Listen     string               // a loopback host:port
+	SecretFile string               // made if it is missing
+	Board      Board                // the first folder must be writable
 	Log        *slog.Logger
 	Ready      func(Endpoint, Info) // called once the desk is the writer, and serves
 }
@@ -51,6 +50,7 @@ type desk struct {
 	pins   []pin
 	signed atomic.Uint64 // the highest number that this process signed
 	hints  rate.Sometimes
+	assets int // how many the last commit left
 }
 
 // Run takes over the key's partition, and serves until ctx ends, the API is
@@ -83,7 +83,6 @@ func (d *desk) run(ctx context.Context) (err error) {
 		return invalid(fmt.Errorf("%w: choose another port", err))
 	}
 	defer func() { _ = listener.Close() }()
-	d.Writer.Accept = d.Policy.Accept(d.info.Account)
 	d.Writer.OnSign = func(e *client.Event) { d.signed.Store(max(d.signed.Load(), e.Number)) }
 	d.Writer.OnCommit = d.committed
 	d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer)
@@ -193,16 +192,24 @@ func (d *desk) watchForRival(ctx context.Context) error {
 
 func (d *desk) committed(e *client.Event) {
 	d.monitor.count(e)
-	d.mentionUntrusted(e)
+	d.mentionOddNotes(e)
 }
 
-func (d *desk) mentionUntrusted(e *client.Event) {
+// mentionOddNotes logs, now and then, what a person should look at.
+func (d *desk) mentionOddNotes(e *client.Event) {
 	for i := range e.Received {
-		if note := &e.Received[i]; note.Discarded == untrusted {
+		if note := &e.Received[i]; note.Discarded != "" && !note.PassedOn() {
 			d.hints.Do(func() {
-				d.Log.Warn("consumed a note without crediting it; the statement lists all such", "from", note.From, "note", note.ID, "reason", untrusted)
+				d.Log.Warn("consumed a note without crediting it; the statement lists all such",
+					"from", note.From, "note", note.ID, "reason", note.Discarded, "returned", note.Returned)
 			})
-			return
+			break
+		}
+	}
+	if len(e.Balances) != d.assets {
+		d.assets = len(e.Balances)
+		if names := e.Balances.Lookalikes(); names != nil {
+			d.Log.Warn("two assets' names differ only in case, and each has its own balance", "assets", names)
 		}
 	}
 }

@@ -119,6 +119,7 @@ type Event struct {
 	Hash     client.Hash `json:"hash"`
 	Received []Received  `json:"received"`
 	Paid     []Paid      `json:"paid"`
+	Relayed  []Relayed   `json:"relayed,omitempty"`
 	Rebuilt  bool        `json:"rebuilt"` // see client.Event
 }
 
@@ -139,6 +140,29 @@ func noteOf(id client.NoteID, amount uint64, asset string, memo []byte) Note {
 
 var lastTime = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)
 
+// A Route is what a note says about other notes. A plain one says nothing.
+type Route struct {
+	Returns client.NoteID  `json:"returns,omitzero"`      // the payment that it gives back
+	PassTo  client.Address `json:"pass_to,omitzero"`      // whom a wallet asks the desk to pay
+	Via     client.Address `json:"via,omitzero"`          // the desk that passed it on
+	For     client.NoteID  `json:"for_note_id,omitzero"`  // and the wallet's own note
+	Whole   uint64         `json:"whole,string,omitzero"` // the amount of the payment that it is a part of
+}
+
+func routeOf(r client.Route) Route {
+	route := Route{Whole: r.Whole}
+	if r.Returns != nil {
+		route.Returns = r.Returns.Note
+	}
+	if r.PassTo != nil {
+		route.PassTo = *r.PassTo
+	}
+	if r.For != nil {
+		route.For = r.For.Note
+	}
+	return route
+}
+
 // Received is a consumed note.
 type Received struct {
 	Note
@@ -146,36 +170,61 @@ type Received struct {
 	Direct   bool           `json:"direct"`
 	Credited bool           `json:"credited"`
 	Reason   string         `json:"reason,omitempty"` // why not
+	Returned bool           `json:"returned,omitempty"`
+	PassedOn bool           `json:"passed_on,omitempty"`
+	Route
+}
+
+// ReceivedOf returns a note as the API tells it. If a desk of these accounts passed it on, it is from the wallet.
+func ReceivedOf(n *client.Incoming, trusted ...client.Hash) Received {
+	r := Received{
+		Note: noteOf(n.ID, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...), Direct: n.Direct(),
+		Credited: n.Discarded == "", Reason: n.Discarded, Returned: n.Returned, PassedOn: n.PassedOn(), Route: routeOf(n.Route),
+	}
+	if r.From != n.From {
+		r.Via = n.From
+	} else if !r.PassedOn {
+		r.For = client.NoteID{} // nothing vouches for it
+	}
+	if !r.Credited && !r.PassedOn {
+		r.Returns = client.NoteID{} // the payment did not come back
+	}
+	return r
+}
+
+// Relayed is a note that the writer paid by itself, and that debits nothing: a return, or a wallet's payment passed on.
+type Relayed struct {
+	Note
+	To client.Address `json:"to"`
+	Route
 }
 
 // Paid is a note that the desk paid.
 type Paid struct {
 	Note
-	ID string         `json:"id"`
-	To client.Address `json:"to"`
+	ID    string         `json:"id"`
+	To    client.Address `json:"to"`
+	Parts []client.Part  `json:"-"` // only a wallet's payment has any
 }
 
-// EventOf returns an event as the API tells it.
-func EventOf(e *client.Event) *Event {
-	event := &Event{stateOf(e.Number, e.Balances), e.Hash, make([]Received, len(e.Received)), make([]Paid, len(e.Paid)), e.Rebuilt}
-	for i, n := range e.Received {
-		event.Received[i] = Received{noteOf(n.ID, n.Amount, n.Asset, n.Memo), n.From, n.Direct(), n.Discarded == "", n.Discarded}
+// EventOf returns an event as the API tells it. A wallet's needs the accounts that the wallet trusts.
+func EventOf(e *client.Event, trusted ...client.Hash) *Event {
+	event := &Event{State: stateOf(e.Number, e.Balances), Hash: e.Hash, Received: make([]Received, len(e.Received)), Paid: make([]Paid, len(e.Paid)), Rebuilt: e.Rebuilt}
+	if e.Account != (client.Hash{}) {
+		trusted = []client.Hash{e.Account}
+	}
+	for i := range e.Received {
+		event.Received[i] = ReceivedOf(&e.Received[i], trusted...)
+	}
+	for _, n := range e.Relayed {
+		event.Relayed = append(event.Relayed, Relayed{noteOf(n.NoteID, n.Amount, n.Asset, n.Memo), n.To, routeOf(n.Route)})
 	}
 	for i, n := range e.Paid {
-		event.Paid[i] = Paid{noteOf(n.NoteID, n.Amount, n.Asset, n.Memo), n.ID, n.To}
+		event.Paid[i] = Paid{noteOf(n.NoteID, n.Amount, n.Asset, n.Memo), n.ID, n.To, n.Parts}
 	}
 	return event
 }
 
 type bookmark struct {
 	Number *uint64 `json:"number"`
-}
-
-// Incoming returns the note as the client library has it. Its stamp only says that there is one.
-func (r *Received) Incoming() client.Incoming {
-	note := client.Incoming{ID: r.NoteID, From: r.From, Asset: r.Asset, Amount: r.Amount, Memo: r.Raw(), Discarded: r.Reason}
-	if !r.Direct {
-		note.Stamp = &client.Stamp{Partition: r.From}
-	}
-	return note
 }

@@ -54,7 +54,7 @@ func newWorld(t testing.TB) *world {
 	account := &client.Account{Partitions: []client.Address{w.key.Address(), w.other.Address()}}
 	for _, key := range []client.Key{w.key, w.other} {
 		w.send(w.bank, key, 1000)
-		writer := must(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Account: account, Accept: client.AcceptAll}))
+		writer := must(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Account: account, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}}))
 		check(t, errors.Join(writer.Claim(t.Context()), writer.Receive(t.Context()), writer.Close()))
 	}
 	return w
@@ -76,8 +76,8 @@ type running struct {
 }
 
 func (w *world) config(state string) Config {
-	return Config{Client: w.client, Timeout: time.Minute, Key: w.key, Writer: client.WriterOptions{State: state},
-		Policy: must(ParsePolicy([]string{w.bank.Address().String()})), Listen: "127.0.0.1:0", SecretFile: filepath.Join(state, "secret"),
+	return Config{Client: w.client, Timeout: time.Minute, Key: w.key, Writer: client.WriterOptions{State: state, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}},
+		Listen: "127.0.0.1:0", SecretFile: filepath.Join(state, "secret"),
 		Board: NewBoard(w.Network, w.key.Address(), state), Log: slog.New(slog.DiscardHandler)}
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"lukechampine.com/uint128"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -38,8 +40,11 @@ func (e *Edit) Code(c *codec.Coder) {
 // PolicyKey holds the Policy, if one was ever stated.
 const PolicyKey = string(policyTable)
 
-// MaxSenders is the most senders in a Policy.
-const MaxSenders = 1024
+// Limits of a Policy.
+const (
+	MaxSenders = 1024
+	MaxLabel   = 32
+)
 
 // A Policy says whose notes a partition credits, besides the payments of the desks that it trusts.
 type Policy struct {
@@ -47,17 +52,22 @@ type Policy struct {
 	Anyone bool
 	// Senders may add any amount, by a direct note or a payment.
 	Senders []format.Address
+	// Label is for the program that stated the policy, and changes no rule. It has at most MaxLabel bytes.
+	Label string
 }
 
 // Code implements codec.Value.
 func (p *Policy) Code(c *codec.Coder) {
 	c.Bool(&p.Anyone)
 	codec.List(c, &p.Senders, MaxSenders)
+	if p.Label != "" || c.More() {
+		c.Text(&p.Label, MaxLabel)
+	}
 }
 
 // Equal reports whether p and q list the same, in the same order.
 func (p *Policy) Equal(q *Policy) bool {
-	return p.Anyone == q.Anyone && slices.Equal(p.Senders, q.Senders)
+	return p.Anyone == q.Anyone && slices.Equal(p.Senders, q.Senders) && p.Label == q.Label
 }
 
 // TagsKey holds a Tag for each output of a transition, one after another.
@@ -96,8 +106,11 @@ func ReturnedKey(number uint64, index uint16) string {
 	return appendOutput([]byte{returnedTable}, number, index)
 }
 
-// HeldPrefix begins every HeldKey.
-const HeldPrefix = string(heldTable)
+// Every HeldKey begins with HeldPrefix, and comes before HeldEnd.
+const (
+	HeldPrefix = string(heldTable)
+	HeldEnd    = string(heldTable + 1)
+)
 
 // HeldKey holds the return of a payer's output, while the payer's mailbox has no room for it.
 func HeldKey(payer format.Address, number uint64, index uint16) string {
@@ -111,10 +124,13 @@ func OwedKey(wallet format.Address, asset string) string {
 }
 
 // A Sum is an amount that is recorded for a wallet.
-type Sum uint64
+type Sum uint128.Uint128
 
 // Code implements codec.Value.
-func (s *Sum) Code(c *codec.Coder) { codec.Uint(c, s) }
+func (s *Sum) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Lo)
+	codec.Uint(c, &s.Hi)
+}
 
 // BackingKey holds a wallet's Backing for an asset.
 func BackingKey(asset string) string { return string(backingTable) + asset }

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"noterelay.example/noterelay/client/internal/register"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+)
+
+// What a draft may hold. Its size counts its change and the outputs that its notes cause.
+const (
+	maxRelayed = format.MaxOutputs / 2 // so that junk cannot crowd out payments
+	// Each limit leaves room for the step that passes it.
+	maxSizeForNotes    = format.MaxChange * 3 / 4
+	maxSizeForPayments = format.MaxChange * 7 / 8
+	lowDiskSize        = 32 << 10 // operators that are short of space take transitions of up to 64 KiB
+
+	balanceBytes = 21  // in a change, besides the asset's name
+	paymentBytes = 128 // in a change: a payout, a tag and a balance
+	outputBytes  = seal.Overhead + 128
+)
+
+// A draft books one transition's notes and payments, and so holds all the rules about money.
+// It has no clock, and reads only the register. docs/money.md explains the rules.
+type draft struct {
+	*Event
+	terms
+
+	size        int
+	outputs     int
+	sealedBytes int
+	holds       bool  // it put a return in the register
+	err         error // of a read, which spoils the draft
+}
+
+// terms is what a draft must know of its writer.
+type terms struct {
+	net       *Network
+	key       Key
+	account   *Account // nil for a wallet
+	accountID Hash
+	policy    *Policy // nil if Accept has judged the notes already
+	opaque    bool
+	lowDisks  bool
+	// recorded reads the register as the transitions before this one leave it.
+	recorded func(key string) ([]byte, error)
+	// blocked reports a mailbox that has no room for a return, or for a payment that is passed on.
+	blocked func(Address) bool
+}
+
+func newDraft(t terms, balances Balances) *draft {
+	return &draft{Event: &Event{Balances: slices.Clone(balances), edits: register.Edits{}}, terms: t}
+}
+
+func (d *draft) get(key string) []byte {
+	value, edited := d.edits[key]
+	if edited {
+		return value
+	}
+	value, err := d.recorded(key)
+	d.err = cmp.Or(d.err, err)
+	return value
+}
+
+// load fills in a record, and reports whether there is one.
+func (d *draft) load(key string, record codec.Value) bool {
+	value := d.get(key)
+	if value == nil {
+		return false
+	}
+	if err := codec.Decode(value, record); err != nil {
+		d.err = cmp.Or(d.err, fmt.Errorf("the register's record %q is damaged: %w", key, err))
+	}
+	return d.err == nil
+}
+
+// set edits a record. A nil value deletes it.
+func (d *draft) set(key string, value []byte) {
+	old, edited := d.edits[key]
+	if !edited {
+		d.size += len(key) + 4
+	}
+	d.edits[key], d.size = value, d.size+len(value)-len(old)
+}
+
+func (d *draft) isColleague(a Address) bool { return d.account != nil && d.account.Index(a) >= 0 }
+
+// hasRoom reports whether one more note fits, whatever becomes of it.
+func (d *draft) hasRoom() bool {
+	if d.lowDisks {
+		return d.size < lowDiskSize
+	}
+	return d.size < maxSizeForNotes && len(d.Relayed) < maxRelayed
+}
+
+// consume books a note: it is credited, passed on, sent back or, if it is direct, only reported.
+// It returns false, and changes nothing, if the note must wait for the next transition.
+func (d *draft) consume(note *Incoming) bool {
+	if len(d.Received) > 0 && (!d.hasRoom() || note.PassTo != nil && d.size+len(note.Memo) > maxSizeForNotes) {
+		return false
+	}
+	sent := cmp.Or(note.asSent, note) // Accept may have changed it
+	switch {
+	case note.Discarded != "" || note.Amount == 0 && note.PassTo == nil:
+	case note.Returns != nil:
+		note.Discarded = d.takeBack(note)
+	case note.PassTo != nil:
+		note.From, note.Asset, note.Amount = sent.From, sent.Asset, sent.Amount
+		note.Discarded = d.redeem(note, sent.Memo)
+	default:
+		note.Discarded = d.creditIfTrusted(note)
+	}
+	if note.Discarded != "" {
+		note.Discarded = strings.ToValidUTF8(note.Discarded[:min(len(note.Discarded), ledger.MaxReason)], "")
+		note.From, note.Asset, note.Amount = sent.From, sent.Asset, sent.Amount
+		d.size += len(note.Discarded) + 8
+		d.sendBack(note)
+	}
+	note.asSent = nil
+	d.Received = append(d.Received, *note)
+	return true
+}
+
+// Why a note is not credited. A payer reads the reason in its return.
+const (
+	reasonUntrusted  = "the recipient does not credit this sender"
+	reasonDeskDirect = "a direct note from a desk debits nothing, so it is only a message"
+	reasonManyAssets = "the recipient holds too many assets to take another from a stranger"
+)
+
+// creditIfTrusted credits a plain note, or returns why not.
+func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
+	byDesk := !note.Direct() && note.Stamp.Account != (Hash{})
+	named := byDesk && d.trustsAccount(note.Stamp.Account) || d.lists(note.From)
+	switch {
+	case d.policy != nil && note.Direct() && d.isColleague(note.From):
+		return reasonDeskDirect
+	case d.policy != nil && !named && !d.policy.Anyone:
+		return reasonUntrusted
+	case !named && len(d.Balances) >= ledger.MaxOpenAssets && !d.Balances.Lists(note.Asset):
+		return reasonManyAssets
+	}
+	reason = d.credit(note)
+	if reason == "" && byDesk && named && d.account == nil {
+		d.addBacking(note.From, note.Asset, note.Amount)
+	}
+	return reason
+}
+
+func (d *draft) trustsAccount(id Hash) bool {
+	if d.account != nil {
+		return id == d.accountID
+	}
+	return slices.Contains(d.net.Trusted, id)
+}
+
+func (d *draft) lists(sender Address) bool {
+	if d.policy == nil {
+		return false
+	}
+	_, found := slices.BinarySearchFunc(d.policy.Senders, sender, Address.Compare)
+	return found
+}
+
+func (d *draft) credit(note *Incoming) (reason string) {
+	if err := d.Balances.Credit(note.Asset, note.Amount); err != nil {
+		return err.Error()
+	}
+	d.size += len(note.Asset) + balanceBytes
+	return ""
+}
+
+// relay adds an output that no caller asked for.
+func (d *draft) relay(out Outgoing) {
+	d.Relayed = append(d.Relayed, out)
+	d.outputs++
+	d.sealedBytes += len(out.Memo) + seal.Overhead
+	d.size += len(out.Memo) + outputBytes
+}
+
+// pay books a payment. It returns false, and changes nothing, if the payment must wait for the next transition.
+func (d *draft) pay(out Outgoing) (fits bool, err error) {
+	out.Parts = d.split(out.Payment)
+	notes := max(len(out.Parts), 1)
+	sealedBytes := notes * (len(out.Memo) + seal.Overhead)
+	switch {
+	case sealedBytes > format.MaxOutputBytes:
+		return true, fmt.Errorf("the money is with %d desks, and so many copies of the memo pass the limit of %d bytes: shorten it", notes, format.MaxOutputBytes)
+	case d.outputs+notes > format.MaxOutputs || d.sealedBytes+sealedBytes > format.MaxOutputBytes || d.size > maxSizeForPayments:
+		return false, nil
+	}
+	if err := d.Balances.Debit(out.Asset, out.Amount); err != nil {
+		return true, err
+	}
+	d.spendBacking(out.Asset, out.Parts)
+	d.owe(out.To, out.Asset, out.Amount)
+	d.Paid = append(d.Paid, out)
+	d.outputs, d.sealedBytes, d.size = d.outputs+notes, d.sealedBytes+sealedBytes, d.size+notes*paymentBytes
+	return true, nil
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+)
+
+// Nobody can believe a wallet's own balance, since only the wallet writes it. So a desk
+// records what it has paid each wallet, and the wallet spends that money through that desk.
+// Each figure has one writer, so no two payments can both spend it, whatever the wallet runs.
+
+const (
+	reasonPassedOn   = "it was passed on"
+	reasonNotOwed    = "the desk does not owe the sender that much"
+	reasonBadPayee   = "the address to pay is not a usable key"
+	reasonPayeeFull  = "the mailbox of the address to pay is full"
+	reasonMemoTooBig = "the operators' disks are too full for so long a memo"
+)
+
+// keepsRecordOf reports whether this is a desk, and the address is outside its account.
+func (d *draft) keepsRecordOf(a Address) bool {
+	return d.account != nil && !d.opaque && !d.isColleague(a)
+}
+
+func (d *draft) owed(wallet Address, asset string) Amount {
+	var sum ledger.Sum
+	d.load(ledger.OwedKey(wallet, asset), &sum)
+	return Amount(sum)
+}
+
+func (d *draft) setOwed(wallet Address, asset string, sum Amount) {
+	var value []byte
+	if !sum.IsZero() {
+		value = codec.Encode((*ledger.Sum)(&sum))
+	}
+	d.set(ledger.OwedKey(wallet, asset), value)
+}
+
+func (d *draft) owes(wallet Address, asset string, amount uint64) bool {
+	return d.keepsRecordOf(wallet) && d.owed(wallet, asset).Cmp64(amount) >= 0
+}
+
+// owe records a desk's payment to a wallet.
+func (d *draft) owe(wallet Address, asset string, amount uint64) {
+	if amount > 0 && d.keepsRecordOf(wallet) {
+		d.setOwed(wallet, asset, d.owed(wallet, asset).AddWrap64(amount))
+	}
+}
+
+// settle undoes owe, for an amount that the desk owes.
+func (d *draft) settle(wallet Address, asset string, amount uint64) {
+	if d.owes(wallet, asset, amount) {
+		d.setOwed(wallet, asset, d.owed(wallet, asset).Sub64(amount))
+	}
+}
+
+// redeem spends what the desk owes a note's sender: it credits the note, or passes it on.
+// It returns why the note is not credited.
+func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
+	payee := *note.PassTo
+	switch {
+	case !d.owes(note.From, note.Asset, note.Amount):
+		return reasonNotOwed
+	case payee == d.key.Address():
+		reason = d.credit(note)
+		if reason == "" {
+			d.settle(note.From, note.Asset, note.Amount)
+		}
+		return reason
+	case seal.CheckAddress(payee) != nil:
+		return reasonBadPayee
+	case d.blocked(payee):
+		return reasonPayeeFull
+	case d.lowDisks && len(memo) > lowDiskSize/2:
+		return reasonMemoTooBig
+	}
+	d.settle(note.From, note.Asset, note.Amount)
+	d.owe(payee, note.Asset, note.Amount)
+	d.relay(Outgoing{
+		Payment: Payment{To: payee, Asset: note.Asset, Amount: note.Amount, Memo: memo},
+		Route:   Route{For: note.origin(), Whole: note.Whole},
+	})
+	note.Memo = nil // it is not for this desk's software
+	return reasonPassedOn
+}
+
+// passBack gives a wallet its money again, after the address that it paid has returned it.
+func (d *draft) passBack(note *Incoming) {
+	payee := note.From
+	d.owe(note.For.Partition, note.Asset, note.Amount)
+	d.giveBack(note, Route{Returns: note.For, PassTo: &payee, Whole: note.Whole}, note.Memo[:min(len(note.Memo), ledger.MaxReason)])
+}
+
+// A Part is one note of a wallet's payment. It goes to a desk that owes the wallet money, and that desk pays the recipient.
+type Part struct {
+	Via    Address
+	Amount uint64
+	NoteID NoteID
+}
+
+func (d *draft) backing(asset string) (backing ledger.Backing) {
+	d.load(ledger.BackingKey(asset), &backing)
+	return backing
+}
+
+func (d *draft) setBacking(asset string, backing ledger.Backing) {
+	var value []byte
+	if len(backing) > 0 {
+		value = codec.Encode(&backing)
+	}
+	d.set(ledger.BackingKey(asset), value)
+}
+
+// addBacking has a wallet remember that a desk owes it more.
+func (d *draft) addBacking(desk Address, asset string, amount uint64) {
+	backing := d.backing(asset)
+	i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Desk == desk })
+	if i >= 0 {
+		backing[i].Amount += min(amount, math.MaxUint64-backing[i].Amount)
+	} else if len(backing) < format.MaxPartitions {
+		backing = append(backing, ledger.Share{Desk: desk, Amount: amount})
+	}
+	d.setBacking(asset, backing)
+}
+
+// split chooses the desks that a wallet's payment goes through: one if it can, and else as few as it can.
+// If they do not cover it, it returns nil. The payment is then one plain note, so that it is credited or returned whole.
+func (d *draft) split(p Payment) (parts []Part) {
+	if d.account != nil || d.opaque || p.Amount == 0 {
+		return nil
+	}
+	backing := d.backing(p.Asset)
+	slices.SortStableFunc(backing, func(a, b ledger.Share) int { return cmp.Compare(a.Amount, b.Amount) })
+	i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Amount >= p.Amount && s.Desk == p.To })
+	if i < 0 {
+		i = slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Amount >= p.Amount })
+	}
+	if i >= 0 {
+		return []Part{{Via: backing[i].Desk, Amount: p.Amount}}
+	}
+	left := p.Amount
+	for _, share := range slices.Backward(backing) {
+		part := Part{Via: share.Desk, Amount: min(share.Amount, left)}
+		parts, left = append(parts, part), left-part.Amount
+		if left == 0 {
+			return parts
+		}
+	}
+	return nil
+}
+
+func (d *draft) spendBacking(asset string, parts []Part) {
+	if len(parts) == 0 {
+		return
+	}
+	backing := d.backing(asset)
+	for _, part := range parts {
+		i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Desk == part.Via })
+		backing[i].Amount -= part.Amount
+	}
+	d.setBacking(asset, slices.DeleteFunc(backing, func(s ledger.Share) bool { return s.Amount == 0 }))
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+)
+
+const (
+	reasonNeverPaid     = "it returns a payment that this key did not make"
+	reasonReturnedTwice = "it returns a payment that has already come back"
+	reasonAlreadySpent  = "it returns a payment whose money its sender has already spent"
+)
+
+// sendBack returns an uncredited payment to its payer. A direct note debited
+// nobody, one that cannot be opened has no amount, and a return must not bounce.
+func (d *draft) sendBack(note *Incoming) {
+	if note.Direct() || note.Amount == 0 || note.Returns != nil || note.PassedOn() || d.opaque {
+		return
+	}
+	route := note.Route
+	route.Returns = note.origin()
+	d.giveBack(note, route, []byte(note.Discarded))
+	note.Returned = true
+}
+
+// giveBack pays a note's amount to the partition that route.Returns names. If that one's mailbox
+// is full, operators would refuse the whole transition, so the return waits in the register.
+func (d *draft) giveBack(note *Incoming, route Route, reason []byte) {
+	origin := route.Returns
+	out := Outgoing{Payment: Payment{To: origin.Partition, Asset: note.Asset, Amount: note.Amount, Memo: reason}, Route: route}
+	if d.blocked(out.To) {
+		d.set(ledger.HeldKey(out.To, origin.Number, origin.Index), codec.Encode(heldReturn(&out)))
+		d.holds = true
+		return
+	}
+	d.relay(out)
+}
+
+func heldReturn(out *Outgoing) fields {
+	return func(c *codec.Coder) {
+		out.code(c)
+		out.Route.Code(c)
+	}
+}
+
+// release sends the return that is held under key, if it still is.
+func (d *draft) release(key string) {
+	var out Outgoing
+	if d.load(key, heldReturn(&out)) {
+		d.set(key, nil)
+		d.relay(out)
+	}
+}
+
+// takeBack credits a return, or says why not.
+//
+// The register has tags only for this chain's own transitions, so a match shows that the payment was made
+// to this sender, for this amount. A draft that was signed and dropped left no tag. One that is still
+// in the pipeline has, but this transition descends from it, and cannot commit without it.
+func (d *draft) takeBack(note *Incoming) (reason string) {
+	origin, paidRoute := note.Returns, note.Route
+	paidRoute.Returns = nil
+	tags, at := d.get(ledger.TagsKey(origin.Number)), int(origin.Index)*ledger.TagBytes
+	tag := ledger.TagOf(d.net, d.key, origin.Note, note.From, note.Asset, note.Amount, &paidRoute)
+	returnedKey := ledger.ReturnedKey(origin.Number, origin.Index)
+	switch {
+	case origin.Partition != d.key.Address() || at >= len(tags) || ledger.Tag(tags[at:]) != tag:
+		return reasonNeverPaid
+	case d.get(returnedKey) != nil:
+		return reasonReturnedTwice
+	case d.keepsRecordOf(note.From) && !d.owes(note.From, note.Asset, note.Amount):
+		return reasonAlreadySpent
+	}
+	if note.For != nil {
+		d.passBack(note)
+		reason = reasonPassedOn
+	} else if problem := d.credit(note); problem != "" {
+		return problem
+	}
+	d.set(returnedKey, []byte{1})
+	d.settle(note.From, note.Asset, note.Amount)
+	if note.PassTo != nil {
+		d.addBacking(note.From, note.Asset, note.Amount)
+	}
+	return reason
+}
+
+// An Origin names one output: the partition that paid it, the transition's number, its place there, and its id.
+type Origin = seal.Origin
+
+// A Route marks an output as a return, or as a wallet's payment that goes through a desk. That of a plain note is zero.
+type Route = seal.Route
+
+func (n *Incoming) origin() *Origin {
+	return &Origin{Partition: n.From, Number: n.Stamp.Number, Index: n.Stamp.Index, Note: n.ID}
+}

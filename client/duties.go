@@ -1,0 +1,181 @@
+package client
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/register"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+const (
+	// blockedFor is how long returns to a full mailbox are held, before the next try. Each try may cost the whole pipeline.
+	blockedFor = 30 * time.Second
+	// lowDisksFor is how long transitions stay small, after operators refused one for lack of space.
+	lowDisksFor = 10 * time.Second
+)
+
+// duties is what a writer must put in transitions though no caller asks: its policy, and the returns that it holds.
+type duties struct {
+	chosen       bool
+	wanted       *Policy // as this writer states it, if it does
+	policy       *Policy // in force; nil if none was ever stated
+	policyDue    bool    // it is not in the chain or the pipeline
+	policyUrgent bool    // it must not wait for a transition that notes or payments cause
+
+	releaseAt     time.Time // when to look for held returns; zero if there are none
+	blocked       map[Address]time.Time
+	lowDisksUntil time.Time
+}
+
+// recorded reads the register as the pipeline leaves it.
+func (w *Writer) recorded(key string) ([]byte, error) {
+	for _, p := range slices.Backward(w.pipeline) {
+		if value, edited := p.edits[key]; edited {
+			return value, nil
+		}
+	}
+	return w.book.register.Get(key)
+}
+
+// reviewDuties is called after a claim, and whenever transitions leave the pipeline uncommitted.
+func (w *Writer) reviewDuties() {
+	recorded, policyErr := readPolicy(w.recorded)
+	held, heldErr := w.nextHeld(ledger.HeldPrefix)
+	if err := cmp.Or(policyErr, heldErr); err != nil {
+		w.halt(err)
+		return
+	}
+	w.choosePolicy(recorded)
+	wanted := w.duties.wanted
+	w.duties.policy = cmp.Or(wanted, recorded)
+	w.duties.policyDue = wanted != nil && (recorded == nil || !wanted.Equal(recorded))
+	if held != "" || len(w.pipeline) > 0 {
+		w.duties.releaseAt = time.Now()
+	}
+}
+
+// mustWrite reports whether a transition is due even with no note or payment. A lone chain is not
+// begun for its policy alone, since a key whose chain has begun can never join an account.
+func (w *Writer) mustWrite(now time.Time) bool {
+	return w.mustBind() || w.duties.policyDue && w.duties.policyUrgent && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
+}
+
+// untilRelease returns how long until held returns should be tried.
+func (w *Writer) untilRelease(now time.Time) time.Duration {
+	if w.duties.releaseAt.IsZero() || !w.roomForNotes() {
+		return never
+	}
+	return w.duties.releaseAt.Sub(now)
+}
+
+// beginDraft returns the draft of the transition after tip, with the duties that are due.
+func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
+	maps.DeleteFunc(w.duties.blocked, func(_ Address, until time.Time) bool { return !now.Before(until) })
+	t := terms{
+		net: w.client.net, key: w.key, account: w.account, accountID: tip.Account, opaque: w.options.Opaque,
+		lowDisks: now.Before(w.duties.lowDisksUntil), recorded: w.recorded,
+		blocked: func(a Address) bool { return !w.duties.blocked[a].IsZero() },
+	}
+	if tip.Number == 0 {
+		t.accountID = accountID(t.net, w.account)
+	}
+	if w.options.Accept == nil {
+		t.policy = cmp.Or(w.duties.policy, &Policy{})
+	}
+	d := newDraft(t, tip.Balances)
+	if w.duties.policyDue {
+		d.set(ledger.PolicyKey, codec.Encode(w.duties.policy))
+	}
+	if w.untilRelease(now) <= 0 {
+		w.releaseHeld(now, d)
+	}
+	return d
+}
+
+// endDraft notes that a draft will be signed.
+func (w *Writer) endDraft(now time.Time, d *draft) {
+	w.duties.policyDue = false
+	if d.holds && w.duties.releaseAt.IsZero() {
+		w.duties.releaseAt = now.Add(blockedFor)
+	}
+}
+
+// releaseHeld sends the held returns of the payers that are not known to be full.
+func (w *Writer) releaseHeld(now time.Time, d *draft) {
+	more := len(w.pipeline) > 0 // which may hold some
+	for from := ledger.HeldPrefix; d.hasRoom(); {
+		key, err := w.nextHeld(from)
+		d.err = cmp.Or(d.err, err)
+		if key == "" {
+			w.duties.releaseAt = time.Time{}
+			if more {
+				w.duties.releaseAt = now.Add(blockedFor)
+			}
+			return
+		}
+		payer := Address([]byte(key[len(ledger.HeldPrefix):]))
+		if d.blocked(payer) {
+			more, from = true, ledger.HeldPrefix+string(payer[:])+"\xff\xff\xff\xff\xff\xff\xff\xff\xff"
+		} else {
+			d.release(key)
+			from = key + "\x00"
+		}
+	}
+}
+
+func (w *Writer) nextHeld(from string) (string, error) {
+	return w.book.register.NextKey(from, ledger.HeldEnd)
+}
+
+// avoid keeps out of the next transitions what made operators reject p.
+func (w *Writer) avoid(now time.Time, p *pending) {
+	lowDisks := p.rejected.Reason == wire.DiskFull
+	full := func(id NoteID) bool {
+		return p.rejected.Reason == wire.RecipientFull && slices.Contains(p.rejected.Notes, id)
+	}
+	if lowDisks {
+		w.duties.lowDisksUntil = now.Add(lowDisksFor)
+	}
+	for _, paid := range p.Paid {
+		if lowDisks || full(paid.NoteID) || slices.ContainsFunc(paid.Parts, func(part Part) bool { return full(part.NoteID) }) {
+			setUntil(&w.till.full, paid.To, now.Add(fullPause))
+		}
+	}
+	for _, out := range p.Relayed {
+		if full(out.NoteID) || lowDisks && len(p.Received) == 0 {
+			setUntil(&w.duties.blocked, out.To, now.Add(blockedFor))
+		}
+	}
+}
+
+func setUntil(times *map[Address]time.Time, a Address, until time.Time) {
+	if *times == nil {
+		*times = map[Address]time.Time{}
+	}
+	(*times)[a] = until
+}
+
+// recoverEdits reads the edits of the transitions that the last process left, from their own changes.
+func (w *Writer) recoverEdits() error {
+	for _, p := range w.pipeline {
+		change, err := ledger.OpenChange(w.client.net, w.key, &p.Header, p.signed.Change)
+		if err != nil {
+			return err
+		}
+		p.edits, p.registered = editsOf(change), change.Registered
+	}
+	return nil
+}
+
+func editsOf(change ledger.Change) register.Edits {
+	edits := make(register.Edits, len(change.Edits))
+	for _, e := range change.Edits {
+		edits[e.Key] = e.Value
+	}
+	return edits
+}

@@ -1,0 +1,118 @@
+// Package register keeps a writer's copy of its chain's register: the private map
+// that each transition may edit. The package ledger says what the records mean.
+package register
+
+import (
+	"maps"
+	"sync"
+)
+
+// Edits are the records that one transition sets. A nil value deletes its record.
+type Edits map[string][]byte
+
+// A Store holds the records that are written. A missing one has a nil value.
+type Store interface {
+	Get(key string) ([]byte, error)
+	// Next returns the first record in [from, to).
+	Next(from, to string) (key string, value []byte, err error)
+}
+
+// A Register is the map after some committed transition. It is safe for concurrent use.
+//
+// Learning of a commit costs no write. The edits wait in memory for the writer's
+// next one, since the chain can always tell them again.
+type Register struct {
+	store Store
+
+	mu      sync.Mutex
+	known   uint64 // the last transition whose edits it has
+	used    bool
+	waiting Edits // for the next Flush
+	writing Edits // in the Flush under way
+}
+
+// end is past every key, since a table's letter is ASCII.
+const end = "\xff"
+
+// Open returns the register whose store holds the edits up to transition known.
+func Open(store Store, known uint64) (*Register, error) {
+	_, first, err := store.Next("", end)
+	return &Register{store: store, known: known, used: first != nil, waiting: Edits{}}, err
+}
+
+// Learn applies the edits of a committed transition, unless it has them already.
+// The caller must leave out no earlier transition that has edits.
+func (r *Register) Learn(number uint64, edits Edits) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if number > r.known {
+		r.known, r.used = number, r.used || len(edits) > 0
+		maps.Copy(r.waiting, edits)
+	}
+}
+
+// Known returns the number of the last transition learned.
+func (r *Register) Known() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.known
+}
+
+// Used reports whether the chain has a register at all.
+func (r *Register) Used() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.used
+}
+
+// Flush has write put the waiting edits into the store, with the number that they reach. Calls must not overlap.
+func (r *Register) Flush(write func(edits Edits, known uint64) error) error {
+	r.mu.Lock()
+	edits, known := r.waiting, r.known
+	r.writing, r.waiting = edits, Edits{}
+	r.mu.Unlock()
+
+	err := write(edits, known)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		maps.Copy(edits, r.waiting)
+		r.waiting = edits
+	}
+	r.writing = nil
+	return err
+}
+
+// Get returns a record's value, or nil.
+func (r *Register) Get(key string) ([]byte, error) {
+	r.mu.Lock()
+	value, found := r.waiting[key]
+	if !found {
+		value, found = r.writing[key]
+	}
+	r.mu.Unlock()
+	if found {
+		return value, nil
+	}
+	return r.store.Get(key)
+}
+
+// NextKey returns the first key in [from, to), or "". It may be that of a record that was just deleted.
+func (r *Register) NextKey(from, to string) (string, error) {
+	first := ""
+	r.mu.Lock()
+	for _, edits := range []Edits{r.waiting, r.writing} {
+		for key := range edits {
+			if from <= key && key < to {
+				first, to = key, key
+			}
+		}
+	}
+	r.mu.Unlock()
+	key, value, err := r.store.Next(from, to)
+	if value != nil {
+		first = key
+	}
+	return first, err
+}

@@ -1,0 +1,124 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// A Policy says whose notes a partition credits. Under any policy, a desk credits
+// what its account's desks pay and what it owes to wallets, and a wallet credits
+// what the desks of the network's Trusted accounts pay. The zero Policy adds nobody.
+type Policy = ledger.Policy
+
+// Policy returns the policy in the chain, or nil if none was ever stated.
+// It is as new as the last Claim or Prepare.
+func (w *Writer) Policy() (*Policy, error) { return readPolicy(w.book.register.Get) }
+
+func readPolicy(get func(key string) ([]byte, error)) (*Policy, error) {
+	value, err := get(ledger.PolicyKey)
+	if err != nil || value == nil {
+		return nil, err
+	}
+	policy := new(Policy)
+	return policy, codec.Decode(value, policy)
+}
+
+// sortedPolicy returns the one form in which a policy is recorded.
+func sortedPolicy(p *Policy) *Policy {
+	if p == nil {
+		return nil
+	}
+	senders := slices.SortedFunc(slices.Values(p.Senders), Address.Compare)
+	return &Policy{Anyone: p.Anyone, Senders: slices.Compact(senders), Label: p.Label}
+}
+
+func (o *WriterOptions) checkPolicy() error {
+	stated := o.Credit != nil || o.ChoosePolicy != nil
+	if stated && (o.Accept != nil || o.Opaque) || o.Credit != nil && o.ChoosePolicy != nil {
+		return errors.New("WriterOptions.Credit and ChoosePolicy exclude each other, Accept and Opaque")
+	}
+	return checkLimits(o.Credit)
+}
+
+func checkLimits(p *Policy) error {
+	if p != nil && (len(p.Senders) > ledger.MaxSenders || len(p.Label) > ledger.MaxLabel) {
+		return fmt.Errorf("a policy has at most %d senders, and a label of at most %d bytes", ledger.MaxSenders, ledger.MaxLabel)
+	}
+	return nil
+}
+
+// choosePolicy settles, at the first claim, which policy this writer states.
+func (w *Writer) choosePolicy(recorded *Policy) {
+	if w.duties.chosen || !w.claim.held {
+		return
+	}
+	wanted := w.options.Credit
+	if w.options.ChoosePolicy != nil {
+		wanted = w.options.ChoosePolicy(recorded)
+	}
+	if err := checkLimits(wanted); err != nil {
+		w.halt(invalid(err))
+	}
+	w.duties.chosen, w.duties.wanted = true, sortedPolicy(wanted)
+}
+
+// AcceptFrom returns a WriterOptions.Accept that credits messages, the notes of these senders,
+// what the desks of the account with this id paid, and what a wallet spends of the money that
+// this desk owes it. The zero id is no account. Prefer WriterOptions.Credit, which a standby inherits.
+func AcceptFrom(account Hash, senders ...Address) func(*Incoming) bool {
+	trusted := make(map[Address]bool, len(senders))
+	for _, sender := range senders {
+		trusted[sender] = true
+	}
+	return func(note *Incoming) bool {
+		colleague := account != (Hash{}) && !note.Direct() && note.Stamp.Account == account
+		return note.Amount == 0 || trusted[note.From] || colleague || note.PassTo != nil
+	}
+}
+
+// AcceptAll is a WriterOptions.Accept that lets anyone with a token add any amount to the balance.
+func AcceptAll(*Incoming) bool { return true }
+
+// ErrNoPolicy stops a writer that was asked to consume, and does not know whom to credit. It is also ErrInvalid.
+var ErrNoPolicy = errors.New("nothing says whose notes this key credits, so none was consumed")
+
+var (
+	errDeskHasNoPolicy   = invalid(fmt.Errorf("%w: set WriterOptions.Credit, or Accept", ErrNoPolicy))
+	errWalletHasNoPolicy = invalid(fmt.Errorf("%w: name the treasury under trusted_accounts in the network file, or set WriterOptions.Credit", ErrNoPolicy))
+)
+
+// mayReceive stops a writer that has no rule for what to credit. Either guess would be
+// for good: strangers mint value, or deposits, which cannot go back, are spent and not credited.
+// An opaque note has no amount unless Accept gives it one.
+func (w *Writer) mayReceive() bool {
+	switch {
+	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque:
+	case w.account != nil:
+		w.halt(errDeskHasNoPolicy)
+	case len(w.client.net.Trusted) == 0:
+		w.halt(errWalletHasNoPolicy)
+	}
+	return w.Err() == nil
+}
+
+// decide lets the application judge a note. A return is the writer's own money, so that is not judged.
+func (w *Writer) decide(note *Incoming) {
+	if note.Returns != nil {
+		return
+	}
+	sent := *note
+	if !w.options.Accept(note) {
+		note.Discarded = cmp.Or(note.Discarded, "the application turned it down")
+	} else if err := ledger.CheckAsset(note.Asset, note.Amount); err != nil {
+		note.Discarded = err.Error()
+	}
+	note.ID, note.Stamp, note.Route, note.Returned = sent.ID, sent.Stamp, sent.Route, false
+	if note.PassTo != nil || note.From != sent.From || note.Asset != sent.Asset || note.Amount != sent.Amount {
+		note.asSent = &Incoming{From: sent.From, Asset: sent.Asset, Amount: sent.Amount, Memo: sent.Memo}
+	}
+}
