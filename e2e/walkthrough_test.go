@@ -16,10 +16,9 @@ func TestTheWalkthrough(t *testing.T) {
 	printed := func(label string) string { return regexp.MustCompile(label + `: +(\S+)`).FindStringSubmatch(shown)[1] }
 
 	b.open(printed("Page"))
-	b.fill("#token", printed("Token"))
-	b.click("#open")
+	b.opens("new", printed("Token"), "")
 	b.shows("#majority", "4 of 5")
-	b.pays("#send", printed("To"), "1000", "", "Saved")
+	b.pays("#send", printed("To"), "10.00", "", "Saved")
 
 	u.env = append(u.env, "WALLET="+b.text("#address"), "NOTERELAY_NETWORK=acme/network.toml", "NOTERELAY_TOKEN=desks.token")
 	u.followPart(page, after, `{"USD":"1000"}`, `"outcome":"saved"`, "USD  250", "The audit passed",
