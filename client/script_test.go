@@ -44,7 +44,7 @@ func newStageOn(t *testing.T, listen func() net.Listener) *stage {
 	for i, l := range listeners {
 		seed := s.keys[i].Seed()
 		serving.Go(func() {
-			_ = transport.Serve(t.Context(), l, ed25519.NewKeyFromSeed(seed[:]), 100, func(c *transport.Conn) { s.serve(i, c) })
+			_ = transport.Serve(t.Context(), l, ed25519.NewKeyFromSeed(seed[:]), transport.Room{Clients: 100, Handshakes: 4096}, func(c *transport.Conn) { s.serve(i, c) })
 		})
 	}
 	return s

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -46,6 +47,7 @@ func nodeRunCommand(path *string) *cobra.Command {
 		Use:   "run --config FILE",
 		Short: "Serve until SIGTERM or Ctrl-C",
 		Long: `Serve until SIGTERM or Ctrl-C, and log to standard error, one JSON object a line.
+SIGHUP reloads the web certificate.
 
 After a clean stop, a node votes again once the operators that were up confirm that
 its disk is no old image. After a power cut, it catches up from the others first.
@@ -81,7 +83,15 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	if key, err := os.Stat(file.Resolve(file.Key)); err == nil && key.Mode().Perm()&0o077 != 0 {
 		config.Log.Warn("other users may be able to read the operator's key; run chmod 600 on it", "file", file.Resolve(file.Key))
 	}
-	go node.TuneMemory(cmd.Context())
+	config.Limits, err = node.ProcessLimits()
+	if err != nil {
+		return badInput(err)
+	}
+	go config.TuneMemory(cmd.Context())
+	hangUps := make(chan os.Signal, 1)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	defer signal.Stop(hangUps)
+	config.Reload = hangUps
 	config.Log.Info("starting", "version", buildVersion().Version, "listen", config.Listen, "data", config.Data)
 	if err := node.Run(cmd.Context(), config); errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("%w\nThis node may be running already. If another program or node has the port, choose a free one in %s", err, path)

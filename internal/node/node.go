@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,9 +47,10 @@ type Config struct {
 	Join      []string      // the gossip addresses of some of them
 	Grace     time.Duration // that a silent one keeps its shards
 
-	Web             string // host:port for browsers; empty for none
-	WebCert, WebKey string // PEM files, which make that HTTPS
-	Admin           string // host:port for metrics, health and administration; empty for none
+	Web             string           // host:port for browsers; empty for none
+	WebCert, WebKey string           // PEM files, which make that HTTPS
+	Reload          <-chan os.Signal // has them read again
+	Admin           string           // host:port for metrics, health and administration; empty for none
 
 	Data           string
 	Runtime        string // the folder of the write counter; the machine's by default
@@ -56,9 +58,10 @@ type Config struct {
 	DiskIsCurrent  bool   // the administrator's statement
 
 	MailboxQuota   uint64
-	MaxConnections int
-	StopWithin     time.Duration // for answering the writes under way, once told to stop; with 0 it stops as if killed
-	Log            *slog.Logger
+	MaxConnections int // lowered to what the limits allow
+	Limits
+	StopWithin time.Duration // for answering the writes under way, once told to stop; with 0 it stops as if killed
+	Log        *slog.Logger
 	Machine
 }
 
@@ -81,6 +84,7 @@ func (cfg Config) withDefaults() (Config, error) {
 	}
 	cfg.Grace = cmp.Or(cfg.Grace, placement.DefaultGrace)
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
+	cfg.MaxConnections = cfg.room().Clients
 	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	return cfg, nil
@@ -97,7 +101,7 @@ func (cfg Config) forDisk() disk.Config {
 		identity += fmt.Sprint(operator.Seeds)
 	}
 	return disk.Config{FS: cfg.FS, Data: cfg.Data, Runtime: cfg.Runtime, DurableCounter: cfg.DurableCounter,
-		Identity: identity, Log: cfg.Log, ScrubEvery: cfg.ScrubEvery}
+		Identity: identity, Budget: cfg.forStore(), Log: cfg.Log, ScrubEvery: cfg.ScrubEvery}
 }
 
 func (cfg Config) forCluster() cluster.Config {
@@ -112,7 +116,7 @@ func (cfg Config) forProtocol(d *disk.Disk) protocol.Config {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	return protocol.Config{
 		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Disk: d.Store, Rand: rand.New(rand.NewChaCha8(seed)),
-		DiskIsCurrent: cfg.DiskIsCurrent, MailboxQuota: cfg.MailboxQuota,
+		DiskIsCurrent: cfg.DiskIsCurrent, MailboxQuota: cfg.MailboxQuota, Memory: int(cfg.Memory),
 	}
 }
 

@@ -102,7 +102,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 		server.Answer(mail.Answers)
 	}
 	group.Go(func() error { return l.Run(ctx, post) })
-	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.MaxConnections, accept) })
+	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.room(), accept) })
 	group.Go(func() error { return serveWeb(ctx, cfg, reports.WebRoutes(), accept) })
 	for _, task := range []func(context.Context) error{view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread, reports.LogWaits} {
 		group.Go(func() error { return task(ctx) })
@@ -112,6 +112,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	}
 	process.Running.Store(reports)
 	defer process.Running.Store(nil)
-	cfg.Log.Info("serving", "operator", self.Operator, "node", cfg.Index, "listen", cfg.Listen)
+	cfg.Log.Info("serving", "operator", self.Operator, "node", cfg.Index, "listen", cfg.Listen,
+		"max_connections", cfg.MaxConnections, "memory_limit_mib", cfg.Memory>>20, "open_files_limit", cfg.Files)
 	return group.Wait()
 }

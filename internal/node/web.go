@@ -16,21 +16,22 @@ func serveWeb(ctx context.Context, cfg Config, figures http.Handler, accept func
 	if cfg.Web == "" {
 		return nil
 	}
-	listener, err := listenWeb(cfg)
+	listener, err := listenWeb(ctx, cfg)
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
 	pages := web.Handler(cfg.Network, figures)
-	return transport.ServeWeb(ctx, listener, cfg.MaxConnections, pages, accept)
+	return transport.ServeWeb(ctx, listener, cfg.room(), pages, accept)
 }
 
-func listenWeb(cfg Config) (net.Listener, error) {
+func listenWeb(ctx context.Context, cfg Config) (net.Listener, error) {
 	if cfg.WebCert == "" && cfg.WebKey == "" {
 		return net.Listen("tcp", cfg.Web)
 	}
-	certificate, err := tls.LoadX509KeyPair(cfg.WebCert, cfg.WebKey)
-	if err != nil {
+	c := &certificate{certFile: cfg.WebCert, keyFile: cfg.WebKey}
+	if err := c.load(); err != nil {
 		return nil, err
 	}
-	return tls.Listen("tcp", cfg.Web, &tls.Config{Certificates: []tls.Certificate{certificate}})
+	go c.reloadOn(ctx, cfg.Reload, cfg.Log)
+	return tls.Listen("tcp", cfg.Web, &tls.Config{GetCertificate: c.get})
 }

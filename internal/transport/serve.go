@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxKeyedConns is the room kept for dialers that present a certificate.
-	maxKeyedConns = 4096
 	// A second's handshakes take at most a sixth of the cores. Clients that find a node slow
 	// dial others, and unpaced, that would make all of them slow.
 	handshakesPerCore = 400
@@ -30,20 +28,27 @@ const (
 	acceptPause = 50 * time.Millisecond
 )
 
+// Room is how many sockets a port may hold at once.
+type Room struct {
+	Clients    int // anonymous connections
+	Peers      int // those whose dialers presented a certificate
+	Handshakes int // sockets that are neither yet
+}
+
 var rejectFull = ws.RejectConnectionError(
 	ws.RejectionStatus(http.StatusServiceUnavailable), ws.RejectionReason(ErrFull.Error()))
 
 // Serve accepts connections on l and calls handle for each in a goroutine of
 // its own. A connection is closed when handle returns or ctx ends.
 //
-// At most maxConns anonymous connections are served at once; further dialers
-// get ErrFull. Dialers with a key have 4096 places of their own, so handle
+// At most room.Clients anonymous connections are served at once; further dialers
+// get ErrFull. Dialers with a key have places of their own, so handle
 // should return at once for a key that it does not know.
 //
 // Serve closes l and returns once all handlers have: nil after ctx ends, or an
 // error if someone else closed l.
-func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, maxConns int, handle func(*Conn)) error {
-	s, err := newServer(self, maxConns, handle)
+func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, room Room, handle func(*Conn)) error {
+	s, err := newServer(self, room, handle)
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
@@ -82,12 +87,12 @@ type server struct {
 	running          sync.WaitGroup
 }
 
-func newServer(self ed25519.PrivateKey, maxConns int, handle func(*Conn)) (*server, error) {
+func newServer(self ed25519.PrivateKey, room Room, handle func(*Conn)) (*server, error) {
 	if self == nil {
 		return nil, errors.New("a server needs a key")
 	}
-	if maxConns < 1 {
-		return nil, fmt.Errorf("connection limit is %d, want at least 1", maxConns)
+	if room.Clients < 1 {
+		return nil, fmt.Errorf("connection limit is %d, want at least 1", room.Clients)
 	}
 	config, err := tlsConfig(self)
 	if err != nil {
@@ -97,9 +102,9 @@ func newServer(self ed25519.PrivateKey, maxConns int, handle func(*Conn)) (*serv
 	s := &server{
 		config:    config,
 		handle:    handle,
-		anonymous: semaphore.NewWeighted(int64(maxConns)),
-		keyed:     semaphore.NewWeighted(maxKeyedConns),
-		opening:   lobby{size: maxConns + maxKeyedConns},
+		anonymous: semaphore.NewWeighted(int64(room.Clients)),
+		keyed:     semaphore.NewWeighted(int64(room.Peers)),
+		opening:   lobby{size: room.Handshakes},
 	}
 	for range Workers() {
 		p, err := newPoller()

@@ -53,13 +53,17 @@ type testServer struct {
 	stop func() // returns when Serve has
 }
 
+const maxKeyedConns = 4096
+
+func roomFor(clients int) Room { return Room{clients, maxKeyedConns, clients + maxKeyedConns} }
+
 func serve(t testing.TB, l net.Listener, maxConns int, handle func(*Conn)) testServer {
 	public, private := newKey(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := Serve(ctx, l, private, maxConns, handle); err != nil {
+		if err := Serve(ctx, l, private, roomFor(maxConns), handle); err != nil {
 			t.Errorf("Serve: %v", err)
 		}
 	}()
@@ -239,9 +243,9 @@ func TestServeEndsAfterItsHandlers(t *testing.T) {
 func TestServeRefusesBadSettings(t *testing.T) {
 	_, key := newKey(t)
 	for name, err := range map[string]error{
-		"no key":    Serve(t.Context(), listen(t), nil, 1, echo),
-		"short key": Serve(t.Context(), listen(t), key[:32], 1, echo),
-		"no room":   Serve(t.Context(), listen(t), key, 0, echo),
+		"no key":    Serve(t.Context(), listen(t), nil, roomFor(1), echo),
+		"short key": Serve(t.Context(), listen(t), key[:32], roomFor(1), echo),
+		"no room":   Serve(t.Context(), listen(t), key, roomFor(0), echo),
 	} {
 		if err == nil {
 			t.Errorf("%s: accepted", name)

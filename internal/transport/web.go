@@ -18,20 +18,20 @@ const RelayPath = "/relay"
 // ServeWeb is Serve for browsers: it serves frames at RelayPath, and pages at
 // every other path. For HTTPS, l is a TLS listener. A request for a page has
 // the time and the room of a handshake. ServeWeb closes l.
-func ServeWeb(ctx context.Context, l net.Listener, maxConns int, pages http.Handler, handle func(*Conn)) error {
-	room, relay := semaphore.NewWeighted(int64(maxConns)), Handler(handle)
+func ServeWeb(ctx context.Context, l net.Listener, room Room, pages http.Handler, handle func(*Conn)) error {
+	places, relay := semaphore.NewWeighted(int64(room.Clients)), Handler(handle)
 	mux := http.NewServeMux()
 	mux.Handle("/", pages)
 	mux.HandleFunc(RelayPath, func(w http.ResponseWriter, r *http.Request) {
-		if !room.TryAcquire(1) {
+		if !places.TryAcquire(1) {
 			http.Error(w, ErrFull.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		defer room.Release(1)
+		defer places.Release(1)
 		relay.ServeHTTP(w, r)
 	})
 	server := &http.Server{
-		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(&lobby{size: maxConns + maxKeyedConns}),
+		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(&lobby{size: room.Handshakes}),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    log.New(io.Discard, "", 0), // strangers' failed handshakes
 	}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"noterelay.example/noterelay/internal/store"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+const (
+	leastMemory = 128 << 20
+	leastFiles  = 256
+
+	otherFiles      = 48       // logs, listeners, pollers and the admin port's connections
+	mostPeerSockets = 4096     // that peers have dialled
+	connectionBytes = 24 << 10 // of memory, for one that is idle
+)
+
+// Limits are what the machine lets a node use. 0 means no limit.
+type Limits struct {
+	Memory int64 // bytes
+	Files  int   // open at once
+}
+
+// ProcessLimits returns this process's limit of open files, and the least of
+// its GOMEMLIMIT, its container's memory and its machine's. Call it before TuneMemory.
+func ProcessLimits() (Limits, error) {
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return Limits{}, err
+	}
+	l := Limits{Memory: debug.SetMemoryLimit(-1), Files: int(min(files.Cur, math.MaxInt32))}
+	for _, provider := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+		if bytes, err := provider(); err == nil { // otherwise there is no such limit
+			l.Memory = min(l.Memory, int64(min(bytes, math.MaxInt64)))
+		}
+	}
+	switch {
+	case l.Memory < leastMemory:
+		return l, fmt.Errorf("a node needs %d MiB of memory, and GOMEMLIMIT or its container allows %d MiB", leastMemory>>20, l.Memory>>20)
+	case l.Files < leastFiles:
+		return l, fmt.Errorf("a node needs %d open files, and may have %d: raise ulimit -n, or LimitNOFILE", leastFiles, l.Files)
+	}
+	return l, nil
+}
+
+func (l Limits) forStore() store.Budget { return store.Budget{Memory: l.Memory, Files: l.Files} }
+
+// room shares out the files that the store leaves, so that no number of sockets can keep it from opening one.
+//
+// A sixth is for the sockets that peers dial, and as many for those that this node does. The rest is
+// split between the main port and the browsers', if there is one. On each, a fifth is for handshakes.
+func (cfg Config) room() transport.Room {
+	files := cmp.Or(cfg.Files, math.MaxInt32)
+	sockets := files - store.OpenTables(files) - otherFiles
+	peers := min(sockets/6, mostPeerSockets)
+	perPort := sockets - 2*peers
+	if cfg.Web != "" {
+		perPort /= 2
+	}
+	affordable := int(cmp.Or(cfg.Memory, math.MaxInt64) / 6 / connectionBytes)
+	clients := min(cfg.MaxConnections, perPort*4/5, affordable)
+	return transport.Room{Clients: clients, Peers: peers, Handshakes: min(perPort/5, clients+peers, affordable/2)}
+}
