@@ -6,9 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"strings"
 	"testing"
-	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
@@ -167,48 +166,48 @@ func TestMailboxQuota(t *testing.T) {
 	r.await("there is room again", func() bool { _, saved := heavy.send(r.note(key, size)).(*wire.Receipts); return saved })
 }
 
+// A node whose disk has stalled is offered twice what it may hold. It must decline the rest, keep none of
+// those, and save all that it did not decline.
 func TestOverloadPushesBack(t *testing.T) {
 	const size, bound = 256 << 10, 64 << 20
+	const offered = 2 * bound / size
 	r, key := newRig(t, oneEach, alone), format.GenerateKey()
 	m := r.first(0)
-	l, resume := m.open(), m.disk.stall()
+	l := m.open()
+	as[*wire.Receipts](r, l.send(r.note(format.GenerateKey(), 8)))
+	resume := m.disk.stall()
 	defer resume()
-	var written atomic.Int64
-	var enough atomic.Bool
-	flooded := make(chan error, 1)
-	go func() {
-		var err error
-		for err == nil && !enough.Load() && written.Load()*size <= bound {
-			err = l.conn.Write(codec.Encode(&wire.Requests{l.request(nil, &wire.Send{Notes: []format.Note{r.note(key, size)}})}))
-			written.Add(1)
-		}
-		flooded <- err
-	}()
-	for seen := int64(-1); seen != written.Load() || seen*size < 8<<20; time.Sleep(200 * time.Millisecond) {
-		seen = written.Load()
+	for range offered {
+		l.write(&wire.Requests{l.request(nil, &wire.Send{Notes: []format.Note{r.note(key, size)}})})
 	}
-	enough.Store(true)
-	if written.Load()*size > bound {
-		t.Fatalf("a node with a stalled disk read %d MiB", written.Load()*size>>20)
-	}
-	resume()
-	r.ok(<-flooded)
-	var saved []format.NoteID
-	for answered := 0; answered < int(written.Load()); {
+	// A repeated id is declined as soon as it is read, which marks the end of the flood among the replies.
+	marker := l.request(nil, &wire.Lookup{})
+	l.write(&wire.Requests{marker, marker})
+
+	var kept []format.NoteID
+	for answered, marked := 0, false; answered < offered || !marked; {
 		switch reply := l.next().(type) {
 		case *wire.Receipts:
 			for _, note := range reply.Notes {
-				saved, answered = append(saved, note.ID), answered+1
+				kept = append(kept, note.ID)
 			}
+			answered += len(reply.Notes)
 		case *wire.Problem:
 			answered += len(reply.Notes)
-			if reply.Reason == wire.InDoubt {
-				saved = append(saved, reply.Notes...) // admitted, and no node has failed
+			if reply.Reason == wire.InDoubt { // admitted, and no node has failed
+				kept = append(kept, reply.Notes...)
+			}
+			if strings.Contains(reply.Detail, "its own id") {
+				marked = true
+				if held := (offered - answered + len(kept)) * size; held > bound {
+					t.Fatalf("a node with a stalled disk held %d MiB", held>>20)
+				}
+				resume()
 			}
 		}
 	}
-	r.expectInbox(r.connect(client.Options{Timeout: rigPatience, Via: []int{0}}), key, saved...)
-	as[*wire.Receipts](r, l.send(r.note(key, 8)))
+	r.expectInbox(r.connect(client.Options{Timeout: rigPatience, Via: []int{0}}), key, kept...)
+	as[*wire.Receipts](r, m.open().send(r.note(key, 8)))
 }
 
 func TestReaderThatStopsIsDropped(t *testing.T) {

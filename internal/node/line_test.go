@@ -129,7 +129,11 @@ func (l *line) submit(key format.Key, t *format.Transition) codec.Value {
 func (l *line) awaitEnd() {
 	l.Helper()
 	began := time.Now()
-	if frame, err := l.conn.Read(); err == nil || time.Since(began) > rigPatience/2 {
+	frame, err := l.conn.Read()
+	for err == nil && len(frame) == 0 { // a heartbeat
+		frame, err = l.conn.Read()
+	}
+	if err == nil || time.Since(began) > rigPatience/2 {
 		l.Fatalf("the connection went on: %x", frame)
 	}
 }

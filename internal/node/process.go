@@ -101,10 +101,10 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 		}
 		server.Answer(mail.Answers)
 	}
-	group.Go(func() error { return l.Run(ctx, post) })
+	group.Go(func() error { return l.Run(ctx, loop.Hooks{Post: post, Admit: server.Admit}) })
 	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.room(), accept) })
 	group.Go(func() error { return serveWeb(ctx, cfg, reports.WebRoutes(), accept) })
-	for _, task := range []func(context.Context) error{view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread, reports.LogWaits} {
+	for _, task := range []func(context.Context) error{server.Run, view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread, reports.LogWaits} {
 		group.Go(func() error { return task(ctx) })
 	}
 	if cfg.Gossip != "" {

@@ -149,9 +149,6 @@ func (c *Core) giveUp(s *sibling, upTo time.Duration) {
 	}
 }
 
-// SetRest does nothing: the round trips that the node measures include its rests.
-func (c *Core) SetRest(time.Duration) {}
-
 // CannotDial takes the news that a node of this operator could not be dialled.
 func (c *Core) CannotDial(index uint32) {
 	s := c.sibling(index)

@@ -15,7 +15,7 @@ import (
 )
 
 // MaxBytes bounds the waiting requests. Past it the oldest are refused early.
-const MaxBytes = 64 << 20
+const MaxBytes = 32 << 20
 
 // A Job is a request that waits.
 type Job[T any] struct {
@@ -50,6 +50,9 @@ type Queue[T any] struct {
 
 // Len counts the waiting jobs.
 func (q *Queue[T]) Len() int { return q.count }
+
+// Full reports whether jobs must be refused for lack of room.
+func (q *Queue[T]) Full() bool { return q.bytes > MaxBytes }
 
 // Push adds a job. The jobs of one connection and class are taken in order.
 func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
@@ -115,7 +118,7 @@ func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Durati
 			first, due = e, e.since+policies[i].patience
 		}
 	}
-	if first == nil || now < due && q.bytes <= MaxBytes {
+	if first == nil || now < due && !q.Full() {
 		return job, 0, false
 	}
 	job = q.remove(first)

@@ -2,7 +2,10 @@ package loop
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -11,87 +14,118 @@ import (
 	"noterelay.example/noterelay/internal/protocol"
 )
 
-// Bytes that may wait for the loop. A reader that finds no room stops reading,
-// which pushes back on its sender, and readers get room in the order that they asked.
 const (
-	peerRoom  = wire.MaxPeerFrame
-	sendRoom  = wire.MaxFrame
-	otherRoom = 2 * wire.MaxFrame
+	// mailRoom is the bytes of peers' mail that may wait. A reader that finds no room
+	// stops reading, and readers get room in the order that they asked.
+	mailRoom = 16 << 20
+	// callWindow is the cost of the calls that may be on their way to the protocol. It is just
+	// enough to keep the loop fed: all others wait in the admission queue, which can still refuse them.
+	callWindow = 10 * time.Millisecond
 )
 
-// An input is an envelope, a call or a function for the loop.
-type input struct {
+// A letter is a peer's envelope, or with none the end of its connection.
+type letter struct {
 	from     wire.NodeID
 	envelope *wire.Envelope
-	call     wire.Call
-	do       func(*protocol.Core)
 	bytes    int64
 }
 
-type queue struct {
-	room   *semaphore.Weighted
-	inputs []input
+// A Batch is checked calls, and the cost that was reserved for them.
+type Batch struct {
+	Calls []wire.Call
+	Cost  time.Duration
 }
 
-// An inbox carries input to the loop. Sends have their own queue, so that
-// holding them back never holds back the work that lightens the load.
+// An inbox carries input to the loop.
 type inbox struct {
-	wake pause.Signal
+	wake     pause.Signal
+	mailRoom *semaphore.Weighted
+	reserved atomic.Int64 // of callWindow
+	busy     atomic.Bool  // the protocol wants no more writes for now
+	soon     atomic.Bool  // the loop will look before it closes its next round, and a call can wait for that
 
-	mu                  sync.Mutex
-	peers, calls, sends queue
-	soon                bool // the loop will look before it closes its next round, and a call can wait for that
+	tasks fifo[func(*protocol.Core)]
+	mail  fifo[letter]
+	calls fifo[Batch]
 }
 
 func newInbox() *inbox {
-	in := &inbox{wake: pause.NewSignal()}
-	in.peers.room, in.calls.room, in.sends.room = semaphore.NewWeighted(peerRoom), semaphore.NewWeighted(otherRoom), semaphore.NewWeighted(sendRoom)
-	return in
+	return &inbox{wake: pause.NewSignal(), mailRoom: semaphore.NewWeighted(mailRoom)}
 }
 
-// push waits for room, and reports whether there was any before ctx ended.
-func (in *inbox) push(ctx context.Context, q *queue, item input) bool {
-	return q.room.Acquire(ctx, item.bytes) == nil && in.add(q, item)
+// A fifo is a queue that any goroutine may use.
+type fifo[T any] struct {
+	mu    sync.Mutex
+	items []T
+	head  int
 }
 
-// offer is push without the wait.
-func (in *inbox) offer(q *queue, item input) bool {
-	return q.room.TryAcquire(item.bytes) && in.add(q, item)
-}
-
-func (in *inbox) add(q *queue, item input) bool {
-	in.mu.Lock()
-	q.inputs = append(q.inputs, item)
-	soon := in.soon && q != &in.peers
-	in.mu.Unlock()
-	if !soon {
-		in.wake.Raise()
+func (q *fifo[T]) push(item T) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.head > 0 && len(q.items) == cap(q.items) {
+		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
 	}
-	return true
+	q.items = append(q.items, item)
+}
+
+func (q *fifo[T]) pop() (item T, found bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.head == len(q.items) {
+		return item, false
+	}
+	item, q.items[q.head] = q.items[q.head], item
+	q.head++
+	return item, true
+}
+
+func (q *fifo[T]) len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.items) - q.head
 }
 
 // Receive passes a peer's envelope of this size to the protocol. It waits for room, and reports whether there was any before ctx ended.
 func (l *Loop) Receive(ctx context.Context, from wire.NodeID, e *wire.Envelope, bytes int64) bool {
-	return l.inbox.push(ctx, &l.inbox.peers, input{from: from, envelope: e, bytes: bytes})
+	bytes = min(bytes, mailRoom)
+	if l.inbox.mailRoom.Acquire(ctx, bytes) != nil {
+		return false
+	}
+	l.inbox.mail.push(letter{from, e, bytes})
+	l.inbox.wake.Raise()
+	return true
 }
 
 // Lose tells the protocol that a peer's connection has ended.
-func (l *Loop) Lose(from wire.NodeID) { l.inbox.add(&l.inbox.peers, input{from: from}) }
+func (l *Loop) Lose(from wire.NodeID) {
+	l.inbox.mail.push(letter{from: from})
+	l.inbox.wake.Raise()
+}
 
-// Call passes a client's call of this size to the protocol. If there is no room, it calls beforeWait and waits.
-func (l *Loop) Call(ctx context.Context, call wire.Call, bytes int64, beforeWait func()) {
-	in, q := input{call: call, bytes: bytes}, &l.inbox.calls
-	if _, send := call.Body.(*wire.Send); send {
-		q = &l.inbox.sends
-	}
-	if !l.inbox.offer(q, in) {
-		beforeWait()
-		l.inbox.push(ctx, q, in)
+// Room reports whether the loop wants more calls, and whether writes may be among them.
+func (l *Loop) Room() (calls, writes bool) {
+	return time.Duration(l.inbox.reserved.Load()) < callWindow, !l.inbox.busy.Load()
+}
+
+// Reserve takes room for calls that are about to be checked. Call gives it back.
+func (l *Loop) Reserve(cost time.Duration) { l.inbox.reserved.Add(int64(cost)) }
+
+// Call passes a batch to the protocol. It never waits.
+func (l *Loop) Call(batch Batch) {
+	l.inbox.calls.push(batch)
+	if !l.inbox.soon.Load() || time.Duration(l.inbox.reserved.Load()) >= callWindow/2 {
+		l.inbox.wake.Raise()
 	}
 }
 
-// Post has the loop call do at its next turn. It never waits. The Core must not be kept after do returns.
-func (l *Loop) Post(do func(*protocol.Core)) { l.inbox.add(&l.inbox.calls, input{do: do}) }
+// Post has the loop call do at its next turn, ahead of all other input. It never waits. The Core must not be kept after do returns.
+func (l *Loop) Post(do func(*protocol.Core)) {
+	l.inbox.tasks.push(do)
+	if !l.inbox.soon.Load() {
+		l.inbox.wake.Raise()
+	}
+}
 
 // Do is Post that waits for do, and reports whether it ran before ctx ended.
 func (l *Loop) Do(ctx context.Context, do func(*protocol.Core)) bool {
@@ -100,6 +134,7 @@ func (l *Loop) Do(ctx context.Context, do func(*protocol.Core)) bool {
 		do(core)
 		close(done)
 	})
+	l.inbox.wake.Raise()
 	select {
 	case <-done:
 		return true
@@ -115,32 +150,4 @@ func Get[T any](ctx context.Context, l *Loop, get func(*protocol.Core) T) (zero 
 		return value
 	}
 	return zero
-}
-
-// drain hands a queue's inputs to handle, until it returns false.
-func (in *inbox) drain(q *queue, handle func(*input) bool) {
-	in.mu.Lock()
-	inputs := q.inputs
-	in.mu.Unlock()
-	count, bytes := 0, int64(0)
-	for ; count < len(inputs) && handle(&inputs[count]); count++ {
-		bytes += inputs[count].bytes
-	}
-	if count == 0 {
-		return
-	}
-	in.mu.Lock()
-	left := copy(q.inputs, q.inputs[count:])
-	clear(q.inputs[left:])
-	q.inputs = q.inputs[:left]
-	in.mu.Unlock()
-	q.room.Release(bytes)
-}
-
-// expect says whether the loop will look again soon, and reports whether calls or sends are waiting.
-func (in *inbox) expect(soon bool) (calls, sends bool) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.soon = soon
-	return len(in.calls.inputs) > 0, len(in.sends.inputs) > 0
 }

@@ -49,3 +49,8 @@ func (l *Loop) Pong() *wire.Pong { return l.liveness.pong() }
 
 // Voting reports whether the node was caught up in all its shards at the last turn.
 func (l *Loop) Voting() bool { return l.liveness.voting.Load() }
+
+// Stalled returns how long the turn or the sync that is under way has taken, whichever is longer.
+func (l *Loop) Stalled() time.Duration {
+	return max(l.liveness.sync.elapsed(), l.liveness.turn.elapsed())
+}

@@ -15,12 +15,24 @@ import (
 	"noterelay.example/noterelay/internal/store"
 )
 
+// How long one turn may spend on each kind of input.
+const (
+	mailTime = 3 * time.Millisecond
+	callTime = 2 * time.Millisecond
+)
+
+// Hooks are how the loop reaches the parts above it. They must not block.
+type Hooks struct {
+	Post  func(host.Mail) // sends mail
+	Admit func()          // is called after each turn, when Room may have changed
+}
+
 // A Loop drives the protocol on one open disk.
 type Loop struct {
 	core  *protocol.Core
 	disk  *disk.Disk
 	meter *meter.Meter
-	post  func(host.Mail)
+	hooks Hooks
 
 	inbox    *inbox
 	liveness liveness
@@ -55,9 +67,9 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	return l, nil
 }
 
-// Run takes turns until ctx ends or the disk fails. It gives all mail to post, which must not block.
-func (l *Loop) Run(ctx context.Context, post func(host.Mail)) error {
-	l.post = post
+// Run takes turns until ctx ends or the disk fails.
+func (l *Loop) Run(ctx context.Context, hooks Hooks) error {
+	l.hooks = hooks
 	rounds, synced := make(chan closedRound, 1), make(chan error, 1)
 	go l.syncRounds(rounds, synced)
 	defer func() {
@@ -89,26 +101,46 @@ func (l *Loop) takeTurns(ctx context.Context, rounds chan<- closedRound, synced 
 			l.throttle.wait(ctx)
 		}
 		now := time.Since(began)
-		l.turn(now, durable, rounds)
-		timer.Reset(l.nextTurn(now) - time.Since(began))
+		inputIsLeft := l.turn(now, durable, rounds)
+		timer.Reset(l.nextTurn(now, inputIsLeft) - time.Since(began))
 	}
 }
 
-// turn does the three duties that package protocol lists.
-func (l *Loop) turn(now time.Duration, durable bool, rounds chan<- closedRound) {
+// turn is one pass of the loop, and does the three duties that package protocol lists.
+//
+// First it gives the protocol the time, which fires its timers, and the news that the last round is
+// durable. Then it feeds input, in this order: other parts' tasks, which are few and short; the peers'
+// mail, which finishes work that some node has admitted; and clients' calls, which begin new work.
+// Mail and calls each have a few milliseconds, and the rest waits for the next turn. While mail is left
+// over, calls get a single batch, so a node that falls behind admits little but still serves its clients.
+// Whatever does not rest on this node's disk is sent at once.
+//
+// Last, it closes a round: all that the protocol has written and queued since the last one. The syncer
+// makes that durable and only then sends its mail. Only one round is with the syncer at a time,
+// and turns go on meanwhile, so the slower the disk, the more each round holds.
+//
+// It reports whether it ran out of time with input left.
+func (l *Loop) turn(now time.Duration, durable bool, rounds chan<- closedRound) (inputIsLeft bool) {
 	l.liveness.turn.start()
 	defer l.liveness.turn.stop()
 	l.core.Advance(now)
 	if durable {
 		l.core.Synced()
 	}
-	l.takeInput()
-	l.post(l.core.Urgent())
+
+	l.takeTasks()
+	mailIsLeft := l.takeMail()
+	callsAreLeft := l.takeCalls(mailIsLeft)
+	l.hooks.Post(l.core.Urgent())
+
 	if !l.syncing && l.spacing.due(now) && l.core.Pending() {
 		rounds <- l.closeRound(now)
-		l.post(l.core.Urgent())
+		l.hooks.Post(l.core.Urgent())
 	}
 	l.liveness.voting.Store(l.core.Voting())
+	l.inbox.busy.Store(l.core.Busy())
+	l.hooks.Admit()
+	return mailIsLeft || callsAreLeft
 }
 
 func (l *Loop) closeRound(now time.Duration) closedRound {
@@ -123,45 +155,62 @@ func (l *Loop) closeRound(now time.Duration) closedRound {
 }
 
 // nextTurn returns when the loop must look again, if nothing wakes it.
-func (l *Loop) nextTurn(now time.Duration) time.Duration {
-	next := l.core.NextTimer()
+func (l *Loop) nextTurn(now time.Duration, inputIsLeft bool) time.Duration {
 	spaced := !l.syncing && !l.spacing.due(now)
-	calls, sends := l.inbox.expect(l.syncing || spaced)
-	switch {
+	l.inbox.soon.Store(l.syncing || spaced)
+	switch next := l.core.NextTimer(); {
+	case inputIsLeft:
+		return 0
 	case l.syncing:
 		return next
 	case spaced:
 		return min(next, l.spacing.next)
-	case calls || sends && !l.core.Busy():
+	case l.inbox.calls.len()+l.inbox.tasks.len() > 0: // it came while soon was set
 		return 0
+	default:
+		return next
 	}
-	return next
 }
 
-func (l *Loop) takeInput() {
-	l.inbox.drain(&l.inbox.peers, func(in *input) bool {
-		if in.envelope == nil {
-			l.core.Lose(in.from)
-		} else {
-			l.core.Receive(in.from, in.envelope)
-		}
-		return true
-	})
-	l.inbox.drain(&l.inbox.calls, func(in *input) bool {
-		if in.do != nil {
-			in.do(l.core)
-		} else {
-			l.core.Call(&in.call)
-		}
-		return true
-	})
-	l.inbox.drain(&l.inbox.sends, func(in *input) bool {
-		if l.core.Busy() {
+func (l *Loop) takeTasks() {
+	for range l.inbox.tasks.len() {
+		do, _ := l.inbox.tasks.pop()
+		do(l.core)
+	}
+}
+
+// takeMail reports whether it ran out of time.
+func (l *Loop) takeMail() (left bool) {
+	for began := time.Now(); time.Since(began) < mailTime; {
+		next, found := l.inbox.mail.pop()
+		if !found {
 			return false
 		}
-		l.core.Call(&in.call)
-		return true
-	})
+		if next.envelope == nil {
+			l.core.Lose(next.from)
+		} else {
+			l.core.Receive(next.from, next.envelope)
+		}
+		l.inbox.mailRoom.Release(next.bytes)
+	}
+	return true
+}
+
+// takeCalls takes one batch, and more only while time is left and no mail is behind. It reports whether it ran out of time.
+func (l *Loop) takeCalls(mailIsBehind bool) (left bool) {
+	for began := time.Now(); ; {
+		batch, found := l.inbox.calls.pop()
+		if !found {
+			return false
+		}
+		for i := range batch.Calls {
+			l.core.Call(&batch.Calls[i])
+		}
+		l.Reserve(-batch.Cost)
+		if mailIsBehind || time.Since(began) >= callTime {
+			return true
+		}
+	}
 }
 
 // syncRounds makes each round durable, and only then sends its mail.
@@ -175,7 +224,7 @@ func (l *Loop) syncRounds(rounds <-chan closedRound, synced chan<- error) {
 			l.meter.Synced(time.Since(began))
 		}
 		if err == nil {
-			l.post(round.Mail)
+			l.hooks.Post(round.Mail)
 		}
 		synced <- err
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/protocol"
 )
 
 // Waking, syncing and signing cost the same for one note as for fifty. Many nodes on one machine
@@ -86,10 +85,4 @@ func (p *throttle) waitsForCores() bool {
 }
 
 // Throttle sets the rest between turns, for an operator of this many nodes. Only one goroutine may call it.
-func (l *Loop) Throttle(nodes int) {
-	was := l.throttle.rest.Load()
-	l.throttle.adapt(nodes)
-	if rest := l.throttle.rest.Load(); rest != was {
-		l.Post(func(core *protocol.Core) { core.SetRest(time.Duration(rest)) })
-	}
-}
+func (l *Loop) Throttle(nodes int) { l.throttle.adapt(nodes) }

@@ -18,17 +18,14 @@ import (
 	"noterelay.example/noterelay/internal/transport"
 )
 
-// A link drops what its peer does not take in time. The protocol repairs any loss.
 const (
-	maxQueued   = 48 << 20
-	staleAfter  = time.Second
-	staleCall   = 5 * time.Second // between siblings, where nothing is sent again
-	peerFrame   = 256 << 10       // where an envelope is cut
-	firstRedial = 10 * time.Millisecond
-	lastRedial  = 500 * time.Millisecond
-	unackedFor  = 3 * time.Second // before a connection counts as broken
-	idleLink    = 5 * time.Minute
-	idleAside   = 20 * time.Second // for a link that has carried only notices, as a seed's do to every node that starts
+	peerFrame    = 256 << 10 // where an envelope is cut
+	maxKeptFrame = 4 << 20
+	firstRedial  = 10 * time.Millisecond
+	lastRedial   = 500 * time.Millisecond
+	unackedFor   = 3 * time.Second // before a connection counts as broken
+	idleLink     = 5 * time.Minute
+	idleAside    = 20 * time.Second // for a link that has carried only notices, as a seed's do to every node that starts
 )
 
 // dialPeer gives up early on data that is not acknowledged. After a cut, TCP's
@@ -45,28 +42,22 @@ func dialPeer(ctx context.Context, _ int, addr string) (net.Conn, error) {
 	return d.DialContext(ctx, "tcp", addr)
 }
 
-// A link is the way to one peer. It is dialled when first needed, and only written to.
+// A link is the way to one peer. It is dialled when first needed.
+// Envelopes go out over it in order, and only heartbeats come back.
 type link struct {
 	peers       *Peers
 	to          wire.NodeID
 	wake, alive pause.Signal
+	frame       []byte      // only the link's goroutine touches it
 	working     atomic.Bool // it has carried the protocol's messages
 
-	mu      sync.Mutex
-	frames  []frame
-	bytes   int
+	mu sync.Mutex
+	outbox
 	closed  bool
 	failing bool   // the last dial did
 	addr    string // last dialled
 	conn    *transport.Conn
 }
-
-type frame struct {
-	data   *[]byte
-	queued time.Time
-}
-
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (p *Peers) get(to wire.NodeID) *link {
 	p.mu.Lock()
@@ -103,65 +94,11 @@ func (p *Peers) redirect(to wire.NodeID, addr string) {
 	}
 }
 
-// Send queues an envelope. It never blocks on the peer.
-func (p *Peers) Send(to wire.NodeID, e *wire.Envelope) {
-	l, now := p.get(to), time.Now()
-	if !l.working.Load() && !onlyNotice(e) {
-		l.working.Store(true)
-	}
-	for rest := *e; l.hasRoom(now); {
-		data := buffers.Get().(*[]byte)
-		*data, rest.Messages = rest.Frame((*data)[:0], peerFrame)
-		l.mu.Lock()
-		l.frames, l.bytes = append(l.frames, frame{data, now}), l.bytes+len(*data)
-		l.mu.Unlock()
-		l.wake.Raise()
-		if len(rest.Messages) == 0 {
-			return
-		}
-	}
-}
-
-func onlyNotice(e *wire.Envelope) (only bool) {
-	if len(e.Messages) == 1 {
-		_, only = e.Messages[0].Body.(*wire.Notice)
-	}
-	return only
-}
-
 func (l *link) idleAfter() time.Duration {
 	if l.working.Load() {
 		return idleLink
 	}
 	return idleAside
-}
-
-func (l *link) hasRoom(now time.Time) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	stale := staleAfter
-	if l.to.Operator == l.peers.cfg.Self.Operator && !l.failing {
-		stale = staleCall
-	}
-	for len(l.frames) > 0 && now.Sub(l.frames[0].queued) > stale {
-		buffers.Put(l.pop())
-	}
-	return l.bytes < maxQueued && !l.closed
-}
-
-func (l *link) pop() *[]byte {
-	data := l.frames[0].data
-	l.frames[0], l.frames, l.bytes = frame{}, l.frames[1:], l.bytes-len(*data)
-	return data
-}
-
-func (l *link) next() *[]byte {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.frames) == 0 {
-		return nil
-	}
-	return l.pop()
 }
 
 // await waits for something to send, and reports whether it came. An idle link ends.
@@ -208,17 +145,10 @@ func (l *link) run() {
 		case <-l.peers.ctx.Done():
 		}
 		wait = min(2*wait, lastRedial)
-		l.hasRoom(time.Now())
-		if l.queued() {
+		if l.expire() {
 			l.wake.Raise()
 		}
 	}
-}
-
-func (l *link) queued() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.frames) > 0
 }
 
 func (l *link) dial(attempt int) (*transport.Conn, error) {
@@ -254,19 +184,31 @@ func (l *link) dial(attempt int) (*transport.Conn, error) {
 func (l *link) write(conn *transport.Conn, idle *time.Timer) {
 	broken := make(chan struct{})
 	go func() {
-		_, _ = conn.Read() // the peer says nothing here, unless it is to end the connection
+		l.readHeartbeats(conn)
 		close(broken)
 	}()
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(l.peers.ctx, func() { _ = conn.Close() })()
 	for more := true; more; more = l.await(idle, broken) {
-		for data := l.next(); data != nil; data = l.next() {
-			err := conn.Write(*data)
-			buffers.Put(data)
-			if err != nil {
+		for e := l.next(); e != nil; e = l.next() {
+			if l.writeEnvelope(conn, *e) != nil {
 				return
 			}
 		}
 		idle.Reset(l.idleAfter())
+	}
+}
+
+// writeEnvelope encodes into the link's own buffer, since fresh memory is slow to touch.
+func (l *link) writeEnvelope(conn *transport.Conn, rest wire.Envelope) error {
+	for {
+		l.frame, rest.Messages = rest.Frame(l.frame[:0], peerFrame)
+		err := conn.Write(l.frame)
+		if cap(l.frame) > maxKeptFrame {
+			l.frame = nil
+		}
+		if err != nil || len(rest.Messages) == 0 {
+			return err
+		}
 	}
 }

@@ -28,11 +28,6 @@ func (p *Peers) Handle(topic Topic, handle func(from wire.NodeID, data []byte)) 
 	p.handlers[topic] = handle
 }
 
-// Notify sends a notice, which may be lost.
-func (p *Peers) Notify(to wire.NodeID, topic Topic, data []byte) {
-	p.Send(to, &wire.Envelope{Messages: []wire.Message{{Body: &wire.Notice{Topic: topic, Data: data}}}})
-}
-
 func (p *Peers) takeNotices(from wire.NodeID, e *wire.Envelope) {
 	for _, m := range e.Messages {
 		if notice, ok := m.Body.(*wire.Notice); ok && p.handlers[notice.Topic] != nil {

@@ -37,6 +37,7 @@ type Peers struct {
 	opened    chan struct{}
 	book      addressBook
 	questions questions
+	hearings  sync.Map // from wire.NodeID to *hearing
 	handlers  map[Topic]func(from wire.NodeID, data []byte)
 
 	mu     sync.Mutex
@@ -71,11 +72,15 @@ func (p *Peers) Serve(conn *transport.Conn, hello *wire.Peer, crowded func() boo
 		defer p.doubt(from.Index)
 	}
 	defer p.cfg.Loop.Lose(from)
+	h := new(hearing)
+	p.hearings.Store(from, h)
+	defer p.hearings.CompareAndDelete(from, h)
 	for {
 		frame, err := conn.Read()
 		if err != nil {
 			return nil // peers come and go
 		}
+		h.beat(conn, p.cfg.Loop)
 		if !sibling && crowded() {
 			conn.Prefer()
 		}

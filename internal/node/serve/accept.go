@@ -68,7 +68,7 @@ func (s *Server) greet(conn *transport.Conn, frame []byte, hello *wire.Hello) *w
 	case hello.Token == nil:
 		err = errors.New("a client needs an access token")
 	default:
-		err = hello.Token.Verify(s.Network)
+		err = s.verify(hello.Token)
 	}
 	if err != nil {
 		return wire.Problemf(wire.Denied, "%v", err)
@@ -86,4 +86,16 @@ func dismiss(conn *transport.Conn, problem *wire.Problem) {
 	if _, err := conn.Read(); errors.Is(err, transport.ErrTooLarge) {
 		time.Sleep(time.Second)
 	}
+}
+
+// verify checks a token's signature once, however often its clients connect.
+func (s *Server) verify(token *format.Token) error {
+	if _, known := s.tokens.Get(*token); known {
+		return nil
+	}
+	err := token.Verify(s.Network)
+	if err == nil {
+		s.tokens.Add(*token, struct{}{})
+	}
+	return err
 }

@@ -24,11 +24,12 @@ type client struct {
 	token     *format.Token
 	share     *share
 	challenge format.Challenge
-	keys      map[format.Credential]bool
+	gone      atomic.Bool // so its waiting requests are dropped
 	expelled  atomic.Bool
 	affinity  affinity
 
 	mu      sync.Mutex
+	keys    map[format.Credential]bool
 	replies []wire.Reply
 	bytes   int64 // of the replies queued or being written
 	writing bool
@@ -43,6 +44,7 @@ func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, token *f
 	problem := s.add(c)
 	if problem == nil {
 		problem = c.serve(ctx)
+		c.gone.Store(true)
 		s.remove(c.id)
 	}
 	if problem != nil {
@@ -79,13 +81,11 @@ func (c *client) serveFrame(ctx context.Context) (problem *wire.Problem, more bo
 	}
 	c.expect(requests)
 	for i := range requests {
-		if problem := c.take(ctx, &requests[i]); problem != nil {
-			if send, ok := requests[i].Body.(*wire.Send); ok {
-				problem = problem.About(send.Notes)
-			}
-			c.reply(wire.Reply{ID: requests[i].ID, Body: problem})
+		if problem := c.take(&requests[i]); problem != nil {
+			c.decline(&requests[i], problem)
 		}
 	}
+	c.server.Admit()
 	return nil, true
 }
 

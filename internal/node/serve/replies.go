@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -36,34 +35,8 @@ func (s *Server) Answer(answers []wire.Answer) {
 	}
 }
 
-// weight is about the size of a reply, and never far below it.
-func weight(body codec.Value) (bytes int64) {
-	switch m := body.(type) {
-	case *wire.Page:
-		for i := range m.Runs {
-			bytes += int64(m.Runs[i].Size())
-		}
-	case *wire.History:
-		for _, change := range m.Changes {
-			bytes += int64(len(change))
-		}
-		bytes += weight(&m.Stretch)
-	case *format.Stretch:
-		for i := range m.Headers {
-			bytes += int64(256 + 4*len(m.Headers[i].Marks))
-		}
-	case *format.Root:
-		bytes = int64(128 * len(m.Leaves))
-	case *wire.Receipts:
-		bytes = int64(448 * len(m.Notes))
-	case *wire.Problem:
-		bytes = int64(32 * len(m.Notes))
-	}
-	return bytes + 1024
-}
-
 func (c *client) reply(r wire.Reply) {
-	bytes := weight(r.Body)
+	bytes := int64(wire.SizeOf(r.Body))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.bytes > maxUnread || c.bytes > littleUnread && c.server.unread.Load() > maxAllUnread {
@@ -78,7 +51,7 @@ func (c *client) reply(r wire.Reply) {
 		if c.bytes > littleUnread {
 			go c.write()
 		} else {
-			c.server.replyWriter.add(c.write)
+			c.server.replyWriters[c.id%uint64(len(c.server.replyWriters))].add(c.write)
 		}
 	}
 }
@@ -101,7 +74,7 @@ func (c *client) nextFrame(written int64) (frame wire.Replies, bytes int64) {
 	c.bytes -= written
 	count := 0
 	for ; count < len(c.replies) && bytes < replyFrame; count++ {
-		bytes += weight(c.replies[count].Body)
+		bytes += int64(wire.SizeOf(c.replies[count].Body))
 	}
 	frame, c.replies = c.replies[:count], c.replies[count:]
 	if count == 0 {

@@ -7,89 +7,97 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/loop"
 )
 
-const (
-	callBytes = 512 // what a call counts for, besides its notes
-	maxKeys   = 64  // whose credentials a connection remembers
-)
+const maxKeys = 64 // whose credentials a connection remembers
 
-// take answers a request or passes it to the loop, or returns why not.
-func (c *client) take(ctx context.Context, r *wire.Request) *wire.Problem {
+// take answers a request or queues it for admission, or returns why not. It does nothing costly.
+func (c *client) take(r *wire.Request) *wire.Problem {
 	if c.steer(r) {
 		return nil
 	}
 	if c.server.Stopping() {
 		return wire.Problemf(wire.NotReady, "this node is stopping")
 	}
-	units, bytes := price(r.Body)
-	if _, ping := r.Body.(*wire.Ping); ping {
+	_, ping := r.Body.(*wire.Ping)
+	if ping {
 		if pong := c.server.Loop.Pong(); pong != nil {
 			c.reply(wire.Reply{ID: r.ID, Body: pong})
 			return nil
 		}
-	} else if !c.share.allow(units) {
-		return wire.Problemf(wire.RateLimited, "the access token allows %d notes or requests a second, of up to %d KiB each", c.token.Rate, unitBytes>>10)
 	}
-	if problem := c.check(r); problem != nil {
-		return problem
+	if _, send := r.Body.(*wire.Send); !send && !c.begin(r.ID) {
+		return wire.Problemf(wire.Overloaded, "a connection may have %d requests open, each with its own id", wire.MaxOpen)
 	}
-	if _, status := r.Body.(*wire.Status); status {
-		c.answerStatus(ctx, r.ID)
+	if ping { // its answer will show that the disk moves again
+		c.server.Loop.Call(loop.Batch{Calls: []wire.Call{c.callOf(r)}})
 	} else {
-		c.pass(ctx, r, bytes)
+		c.server.enqueue(c, r)
 	}
 	return nil
 }
 
-// price returns what a request takes of its token's rate, and of the inbox.
-func price(body codec.Value) (units int, bytes int64) {
-	switch m := body.(type) {
-	case *wire.Send:
-		bytes = min(int64(format.SizeOf(m.Notes)), wire.MaxFrame)
-		return max(len(m.Notes), int(bytes)/unitBytes), bytes
-	case *wire.Submit:
-		return max(1+len(m.Transition.Outputs), m.Transition.Adds()/unitBytes), int64(m.Transition.Size())
-	case *wire.ReadRoot:
-		return max(1, m.Account.Size()/unitBytes), callBytes
+func (c *client) decline(r *wire.Request, problem *wire.Problem) {
+	if send, ok := r.Body.(*wire.Send); ok {
+		problem = problem.About(send.Notes)
 	}
-	return 1, callBytes
+	c.reply(wire.Reply{ID: r.ID, Body: problem})
 }
 
+// units returns what a request takes of its token's rate.
+func units(body codec.Value) int {
+	switch m := body.(type) {
+	case *wire.Send:
+		return max(len(m.Notes), format.SizeOf(m.Notes)/unitBytes)
+	case *wire.Submit:
+		return max(1+len(m.Transition.Outputs), m.Transition.Adds()/unitBytes)
+	case *wire.ReadRoot:
+		return max(1, m.Account.Size()/unitBytes)
+	}
+	return 1
+}
+
+// check charges the token for an admitted request, and makes the costly checks.
 func (c *client) check(r *wire.Request) *wire.Problem {
+	if !c.share.allow(units(r.Body)) {
+		return wire.Problemf(wire.RateLimited, "the access token allows %d notes or requests a second, of up to %d KiB each", c.token.Rate, unitBytes>>10)
+	}
 	if r.Key != nil && !c.holds(r.Key) {
 		return wire.Problemf(wire.Denied, "the credential does not answer this connection's challenge")
 	}
 	if err := wire.Check(c.server.Network, r.Body); err != nil {
 		return wire.Problemf(wire.Invalid, "%v", err)
 	}
-	if _, send := r.Body.(*wire.Send); !send && !c.begin(r.ID) {
-		return wire.Problemf(wire.Overloaded, "a connection may have %d requests open, each with its own id", wire.MaxOpen)
-	}
 	return nil
 }
 
 func (c *client) answerStatus(ctx context.Context, id uint64) {
-	c.conn.StepAside()
 	health := c.server.Health(ctx)
 	c.reply(wire.Reply{ID: id, Body: &health})
 }
 
-func (c *client) pass(ctx context.Context, r *wire.Request, bytes int64) {
+func (c *client) callOf(r *wire.Request) wire.Call {
 	call := wire.Call{Conn: c.id, ID: r.ID, Sender: c.token.ID, Body: r.Body}
 	if r.Key != nil {
 		call.Key = &r.Key.Address
 	}
-	c.server.Loop.Call(ctx, call, bytes, c.conn.StepAside)
+	return call
 }
 
+// holds reports whether a credential answers the connection's challenge.
 func (c *client) holds(k *format.Credential) bool {
-	if c.keys[*k] {
+	c.mu.Lock()
+	known := c.keys[*k]
+	c.mu.Unlock()
+	if known {
 		return true
 	}
 	if !c.challenge.Accepts(c.server.Network, k) {
 		return false
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.keys == nil || len(c.keys) >= maxKeys {
 		c.keys = map[format.Credential]bool{}
 	}

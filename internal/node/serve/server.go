@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
@@ -20,6 +21,8 @@ import (
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/transport"
 )
 
 // Config is what a Server is made from.
@@ -41,10 +44,12 @@ type Server struct {
 	// Health answers a client's Status. Set it before the first Accept.
 	Health func(context.Context) wire.Health
 
-	frameRoom   *semaphore.Weighted
-	replyWriter replyWriter
-	unread      atomic.Int64
-	stopping    atomic.Bool
+	frameRoom    *semaphore.Weighted
+	admission    admission
+	replyWriters []replyWriter
+	tokens       *lru.Cache[format.Token, struct{}] // whose signatures have been checked
+	unread       atomic.Int64
+	stopping     atomic.Bool
 
 	mu     sync.RWMutex
 	byID   map[uint64]*client
@@ -56,6 +61,9 @@ type Server struct {
 // New returns a server with no connections.
 func New(cfg Config) *Server {
 	s := &Server{Config: cfg, frameRoom: semaphore.NewWeighted(frameRoom), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
+	s.admission.began, s.admission.wake = time.Now(), pause.NewSignal()
+	s.replyWriters = make([]replyWriter, transport.Workers())
+	s.tokens, _ = lru.New[format.Token, struct{}](maxTokens)
 	s.shares, _ = lru.New[revoke.Name, *share](maxTokens) // fails only for a size below 1
 	s.last = rand.Uint64N(1 << 48)                        // so that an answer from before a restart finds nobody
 	return s
@@ -111,7 +119,7 @@ func (s *Server) Connections() int {
 func Call[Reply codec.Value](ctx context.Context, s *Server, key *format.Address, body codec.Value) (reply Reply, err error) {
 	id, replies := s.addLocal()
 	defer s.remove(id)
-	s.Loop.Call(ctx, wire.Call{Conn: id, ID: 1, Key: key, Body: body}, callBytes, func() {})
+	s.Loop.Call(loop.Batch{Calls: []wire.Call{{Conn: id, ID: 1, Key: key, Body: body}}})
 	select {
 	case <-ctx.Done():
 		return reply, ctx.Err()

@@ -1,0 +1,59 @@
+package peer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+// A busy peer's envelopes come late, and it must not be taken for dead. So a node that reads a link answers
+// with heartbeats over the same connection. That direction carries nothing else, and neither end's loop is
+// involved, so no backlog delays them. They are sent only while frames come often: an idle link costs nothing.
+const (
+	heartbeatEvery = 50 * time.Millisecond
+	inUseWithin    = 300 * time.Millisecond
+	downAfter      = time.Second // in one turn or one sync
+	heardWithin    = 2 * time.Second
+)
+
+// A hearing is the reading end of a peer's link.
+type hearing struct {
+	lastFrame atomic.Pointer[time.Time]
+	lastBeat  time.Time
+}
+
+// beat is called for each frame that is read.
+func (h *hearing) beat(conn *transport.Conn, l *loop.Loop) {
+	now := time.Now()
+	last := h.lastFrame.Swap(&now)
+	if last != nil && now.Sub(*last) < inUseWithin && now.Sub(h.lastBeat) >= heartbeatEvery && l.Stalled() < downAfter {
+		h.lastBeat = now
+		_ = conn.Write(nil) // the next read fails too
+	}
+}
+
+// readHeartbeats returns when the connection ends. Anything but a heartbeat is the peer's reason for ending it.
+func (l *link) readHeartbeats(conn *transport.Conn) {
+	for {
+		frame, err := conn.Read()
+		if err != nil || len(frame) > 0 {
+			return
+		}
+		if l.peers.hears(l.to) { // a peer whose own link is cut is of no use
+			l.peers.cfg.Loop.Post(func(core *protocol.Core) { core.Alive(l.to) })
+		}
+	}
+}
+
+func (p *Peers) hears(from wire.NodeID) bool {
+	h, found := p.hearings.Load(from)
+	if !found {
+		return false
+	}
+	last := h.(*hearing).lastFrame.Load()
+	return last != nil && time.Since(*last) < heardWithin
+}

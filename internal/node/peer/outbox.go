@@ -1,0 +1,106 @@
+package peer
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// The protocol sends a peer only probes once that is a second behind, so a link to a live peer loses nothing.
+// These limits are for a peer that is down, and for the memory of a node whose peer is very slow.
+const (
+	maxQueued     = 48 << 20
+	maxNotices    = 256
+	staleWhenDown = time.Second
+	staleAfter    = 5 * time.Second
+)
+
+// An outbox is what waits for a link. It is encoded only when its turn comes, by the link's own goroutine.
+type outbox struct {
+	notices []queued // go first
+	mail    []queued
+	bytes   int // of the mail
+}
+
+type queued struct {
+	envelope *wire.Envelope
+	bytes    int
+	since    time.Time
+}
+
+// Send queues the protocol's envelope, which must not change afterwards. It never blocks on the peer.
+func (p *Peers) Send(to wire.NodeID, e *wire.Envelope) {
+	l, item := p.get(to), queued{e, sizeOf(e), time.Now()}
+	l.working.Store(true)
+	l.mu.Lock()
+	l.dropStale(item.since)
+	if l.bytes < maxQueued {
+		l.mail = append(l.mail, item)
+		l.bytes += item.bytes
+	}
+	l.mu.Unlock()
+	l.wake.Raise()
+}
+
+// Notify sends a notice, which may be lost. It goes ahead of the protocol's envelopes.
+func (p *Peers) Notify(to wire.NodeID, topic Topic, data []byte) {
+	e := &wire.Envelope{Messages: []wire.Message{{Body: &wire.Notice{Topic: topic, Data: data}}}}
+	l := p.get(to)
+	l.mu.Lock()
+	if len(l.notices) < maxNotices {
+		l.notices = append(l.notices, queued{envelope: e, since: time.Now()})
+	}
+	l.mu.Unlock()
+	l.wake.Raise()
+}
+
+// sizeOf is about the size of an envelope.
+func sizeOf(e *wire.Envelope) (bytes int) {
+	for i := range e.Messages {
+		bytes += wire.SizeOf(e.Messages[i].Body)
+	}
+	return bytes
+}
+
+// dropStale needs the link's lock.
+func (l *link) dropStale(now time.Time) {
+	limit := staleAfter
+	if l.failing {
+		limit = staleWhenDown
+	}
+	for len(l.mail) > 0 && now.Sub(l.mail[0].since) > limit {
+		l.bytes -= shift(&l.mail).bytes
+	}
+	for len(l.notices) > 0 && now.Sub(l.notices[0].since) > limit {
+		shift(&l.notices)
+	}
+}
+
+// expire drops what is stale, and reports whether anything is left.
+func (l *link) expire() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dropStale(time.Now())
+	return len(l.mail)+len(l.notices) > 0
+}
+
+// next takes the next envelope to write, or nil.
+func (l *link) next() *wire.Envelope {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case len(l.notices) > 0:
+		return shift(&l.notices).envelope
+	case len(l.mail) > 0:
+		item := shift(&l.mail)
+		l.bytes -= item.bytes
+		return item.envelope
+	}
+	return nil
+}
+
+func shift(list *[]queued) (first queued) {
+	first, (*list)[0] = (*list)[0], first
+	*list = (*list)[1:]
+	return first
+}
