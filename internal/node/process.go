@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 
 	"golang.org/x/sync/errgroup"
@@ -83,10 +85,10 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	group, ctx := errgroup.WithContext(ctx)
 	self, seed := cfg.self(), cfg.Key.Seed()
 	tlsKey := ed25519.NewKeyFromSeed(seed[:])
-	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Dial: cfg.Dial, Log: cfg.Log, Loop: l})
+	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Dial: cfg.Dial, Log: cfg.Log, Loop: l, QueueBytes: cfg.queueBytes()})
 	view := cluster.New(cfg.forCluster(), l, peers)
 	server := serve.New(serve.Config{
-		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, Log: cfg.Log,
+		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
 		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: revoke.NewSet(cfg.Network),
 	})
 	revocations := serve.LoadRevocations(server, cfg.Data)
@@ -116,3 +118,6 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 		"max_connections", cfg.MaxConnections, "memory_limit_mib", cfg.Memory>>20, "open_files_limit", cfg.Files)
 	return group.Wait()
 }
+
+// queueBytes is the most memory that any one queue may take.
+func (cfg Config) queueBytes() int64 { return cmp.Or(cfg.Memory, math.MaxInt64) / 10 }

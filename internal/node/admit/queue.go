@@ -9,12 +9,13 @@
 package admit
 
 import (
+	"cmp"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
 )
 
-// MaxBytes bounds the waiting requests. Past it the oldest are refused early.
+// MaxBytes bounds the waiting requests by default. Past it the oldest are refused early.
 const MaxBytes = 32 << 20
 
 // A Job is a request that waits.
@@ -41,6 +42,8 @@ type class[T any] struct {
 
 // A Queue is the waiting jobs. The zero Queue is empty.
 type Queue[T any] struct {
+	Room int // in bytes; 0 means MaxBytes
+
 	classes [classes]class[T]
 	flows   map[flowID]*flow[T]
 	served  time.Duration // the place of the class last served
@@ -52,7 +55,7 @@ type Queue[T any] struct {
 func (q *Queue[T]) Len() int { return q.count }
 
 // Full reports whether jobs must be refused for lack of room.
-func (q *Queue[T]) Full() bool { return q.bytes > MaxBytes }
+func (q *Queue[T]) Full() bool { return q.bytes > cmp.Or(q.Room, MaxBytes) }
 
 // Push adds a job. The jobs of one connection and class are taken in order.
 func (q *Queue[T]) Push(now time.Duration, job Job[T]) {

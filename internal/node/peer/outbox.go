@@ -34,7 +34,7 @@ func (p *Peers) Send(to wire.NodeID, e *wire.Envelope) {
 	l.working.Store(true)
 	l.mu.Lock()
 	l.dropStale(item.since)
-	if l.bytes < maxQueued {
+	if int64(l.bytes) < min(maxQueued, p.cfg.QueueBytes) {
 		l.mail = append(l.mail, item)
 		l.bytes += item.bytes
 	}

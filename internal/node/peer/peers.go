@@ -28,6 +28,8 @@ type Config struct {
 	Dial      func(ctx context.Context, operator int, addr string) (net.Conn, error)
 	Log       *slog.Logger
 	Loop      *loop.Loop
+
+	QueueBytes int64 // lowers the limit of each link's queue, on a small machine
 }
 
 // Peers is the ways to and from the other nodes.

@@ -39,7 +39,7 @@ func (c *client) reply(r wire.Reply) {
 	bytes := int64(wire.SizeOf(r.Body))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.bytes > maxUnread || c.bytes > littleUnread && c.server.unread.Load() > maxAllUnread {
+	if c.bytes > maxUnread || c.bytes > littleUnread && c.server.unread.Load() > min(maxAllUnread, c.server.QueueBytes) {
 		_ = c.conn.Close()
 		return
 	}

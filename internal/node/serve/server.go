@@ -16,6 +16,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/node/cluster"
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
@@ -30,6 +31,7 @@ type Config struct {
 	Network        *format.Network
 	Self           wire.NodeID
 	MaxConnections int
+	QueueBytes     int64 // lowers the limit of each queue, on a small machine
 	Log            *slog.Logger
 	Meter          *meter.Meter
 	Loop           *loop.Loop
@@ -60,8 +62,9 @@ type Server struct {
 
 // New returns a server with no connections.
 func New(cfg Config) *Server {
-	s := &Server{Config: cfg, frameRoom: semaphore.NewWeighted(frameRoom), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
+	s := &Server{Config: cfg, frameRoom: semaphore.NewWeighted(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame)), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
 	s.admission.began, s.admission.wake = time.Now(), pause.NewSignal()
+	s.admission.queue.Room = int(min(admit.MaxBytes, cfg.QueueBytes))
 	s.replyWriters = make([]replyWriter, transport.Workers())
 	s.tokens, _ = lru.New[format.Token, struct{}](maxTokens)
 	s.shares, _ = lru.New[revoke.Name, *share](maxTokens) // fails only for a size below 1
