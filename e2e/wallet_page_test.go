@@ -52,8 +52,7 @@ func (b *browser) opens(choice, token, keyFile string) {
 // fundedPage opens the network's wallet on a phone, with 100.00 USD that desk 0 has paid it.
 func fundedPage(t *testing.T) (*network, *browser) {
 	n, b := walletPage(t)
-	n.fund(n.desk(0), 100_000)
-	n.receive(n.wallet, n.transfer("pay", n.desk(0), n.wallet, 10_000))
+	n.receive(n.wallet, n.payWallet(0, 10_000))
 	b.phone()
 	b.opens("restore", n.token(), n.wallet)
 	b.shows("#balances", "100.00 USD")

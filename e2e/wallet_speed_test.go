@@ -36,8 +36,8 @@ func (m timing) String() string {
 // TestWalletSpeed runs the same loads through both clients, and checks that every payment arrives. With -v it prints their speeds.
 func TestWalletSpeed(t *testing.T) {
 	n, b := walletPage(t)
-	payer, payee, scale := n.desk(0), n.desk(1), *walletScale
-	n.fund(payer, 1<<32)
+	payer, payee, scale := n.wallet, n.desk(0), *walletScale
+	n.receive(payer, n.payWallet(0, 1<<32))
 	made := 0
 	for _, load := range []walletLoad{
 		{"warm-up", 2 * scale, 8, 256, false},

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,6 +39,22 @@ func walletPage(t *testing.T) (*network, *browser) {
 	return n, b
 }
 
+// payWallet has a desk pay the network's wallet, and waits until the note has arrived.
+func (n *network) payWallet(desk int, amount uint64) string {
+	n.Helper()
+	n.fund(n.desk(desk), amount)
+	return n.arrives(n.wallet, n.transfer("pay", n.desk(desk), n.wallet, amount))
+}
+
+// arrives waits until a note is in a key's mailbox, and returns its id.
+func (n *network) arrives(key, id string) string {
+	n.Helper()
+	eventually(n.T, "the note arrives", func() bool {
+		return slices.ContainsFunc(n.inbox(key), func(got note) bool { return got.NoteID == id })
+	})
+	return id
+}
+
 // script calls a function of testdata/wallet.js, for a key that pays the owner of another.
 func script[T any](n *network, b *browser, function, key, payee string, args ...any) T {
 	n.Helper()
@@ -50,7 +67,7 @@ func script[T any](n *network, b *browser, function, key, payee string, args ...
 
 func TestTheBrowserClientSettlesWritesLeftInDoubt(t *testing.T) {
 	n, b := walletPage(t)
-	n.transfer("send", n.desk(0), n.wallet, 100)
+	n.payWallet(0, 100)
 	equal(t, "outcomes", script[string](n, b, "doubts", n.wallet, n.desk(0)), `collection lost: in_doubt
 answer lost: in_doubt
 collected again: saved 100
@@ -60,10 +77,10 @@ payment lost: in_doubt
 payment lost, again: saved
 overtaken: in_doubt
 the next: saved
-overtaken, again: refused
+overtaken, again: saved
 ignored by one operator: saved
 two tabs: saved,saved`)
-	n.holds(n.wallet, 100-1-2-8-32-16)
+	n.holds(n.wallet, 100-1-2-4-8-32-16)
 }
 
 func TestTheBrowserClientLeavesADesksChainAlone(t *testing.T) {
@@ -75,16 +92,16 @@ func TestTheBrowserClientLeavesADesksChainAlone(t *testing.T) {
 	}
 }
 
-// A desk's chain has all that a wallet's may lack: an account, marks, and changes that are not checkpoints.
-func TestTheBrowserClientContinuesADesksChain(t *testing.T) {
+// The Go client's chain has what the browser's lacks: changes that are not checkpoints. It also says whom to credit.
+func TestTheBrowserClientContinuesTheGoClientsChain(t *testing.T) {
 	n, b := walletPage(t)
 	c := n.library()
-	desk, err := client.LoadKey(n.desk(0))
+	wallet, err := client.LoadKey(n.wallet)
 	must(t, err)
 	send := func(count, memo int, asset func(i int) string) {
 		var notes []client.Note
 		for i := range count {
-			note, err := client.Seal(c.Network(), desk, client.Payment{To: desk.Address(), Asset: asset(i), Amount: 1, Memo: make([]byte, memo)})
+			note, err := client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: wallet.Address(), Asset: asset(i), Amount: 1, Memo: make([]byte, memo)})
 			must(t, err)
 			notes = append(notes, note)
 		}
@@ -93,18 +110,15 @@ func TestTheBrowserClientContinuesADesksChain(t *testing.T) {
 		}
 	}
 	send(20, 0, func(i int) string { return fmt.Sprint("A", i) })
-	n.client("receive", "--key", n.desk(0)).exits(0)
-	n.fund(n.desk(0), 1000)
+	n.client("receive", "--key", n.wallet, "--credit-from", "anyone").exits(0)
+	n.receive(n.wallet, n.payWallet(0, 1000))
 
-	n.fund(n.desk(1), 500)
-	n.transfer("pay", n.desk(1), n.desk(0), 500)
+	n.payWallet(1, 500)
 	send(10, client.MaxMemo, func(int) string { return "USD" }) // several pages
-	must(t, c.SendNotes(t.Context(), client.Opaque(c.Network(), desk.Address(), []byte("junk")))[0].Err)
-	eventually(t, "the output arrives", func() bool { return len(n.inbox(n.desk(0))) >= 11 })
+	must(t, c.SendNotes(t.Context(), client.Opaque(c.Network(), wallet.Address(), []byte("junk")))[0].Err)
 
-	equal(t, "the browser's account", script[string](n, b, "collectAndPay", n.desk(0), n.desk(1)), "saved 12, discarded 1, saved, 21 assets, 1509 USD")
-	n.holds(n.desk(0), 1509)
-	n.settle()
+	equal(t, "the browser's account", script[string](n, b, "collectAndPay", n.wallet, n.desk(1)), "saved 12, discarded 1, saved, 21 assets, 1509 USD")
+	n.holds(n.wallet, 1509)
 }
 
 func TestTheWalletsGuide(t *testing.T) {

@@ -11,7 +11,7 @@
     let stored = false;
     const put = async (name, value) => {
       await store.put(name, value);
-      stored = true; // the next large frame is the transition
+      stored ||= Boolean(value.transition ?? value.header); // the next large frame is the transition
     };
     const dial = (url) => {
       const socket = new WebSocket(url);
@@ -58,7 +58,7 @@
     await lose("overtaken", 4n, false);
     log.push("the next: " + (await wallet.pay("next", dollars(8n))).outcome);
     await retry("overtaken");
-    log.push("ignored by one operator: " + (await (await ignoredOnce(login)).pay("ignored", dollars(32n))).outcome);
+    log.push("ignored by one operator: " + (await (await ignoredOnce(login)).pay(relay.newID(), dollars(32n))).outcome);
     const tabs = await Promise.all([open(login), open(login)]);
     log.push("two tabs: " + (await Promise.all(tabs.map((tab) => tab.pay("shared", dollars(16n))))).map((sent) => sent.outcome));
     return log.join("\n");
@@ -71,7 +71,7 @@
   }
 
   async function collectAndPay(login) {
-    const wallet = await open(login, { takeOverDesk: true });
+    const wallet = await open(login);
     const { outcome, notes } = await wallet.collect();
     const paid = await wallet.pay("back", { to: login.to, asset: "USD", amount: 1n });
     const { balances } = await wallet.balance();
@@ -79,15 +79,32 @@
     return `${outcome} ${notes.length}, discarded ${discarded}, ${paid.outcome}, ${balances.size} assets, ${balances.get("USD")} USD`;
   }
 
+  // Makes one call as a device that has nothing but the key, and returns what JSON can hold of its result.
+  async function fresh(login, method, id, amount) {
+    const wallet = await open(login, { store: relay.memoryStore() });
+    const result = await wallet[method](id, { to: login.to, asset: "USD", amount: BigInt(amount) }).catch((error) => ({ outcome: error.failure }));
+    wallet.close();
+    return { outcome: result.outcome, note_id: result.noteID };
+  }
+
+  // Two devices with one key each pay five times, all at once. One id is the same on both.
+  async function race(login) {
+    const devices = await Promise.all([0, 1].map(() => open(login, { store: relay.memoryStore() })));
+    const ids = () => ["on both", relay.newID(), relay.newID(), relay.newID(), relay.newID()];
+    const payments = devices.flatMap((device) => ids().map((id) => device.pay(id, { to: login.to, asset: "USD", amount: 1n })));
+    return (await Promise.all(payments)).map((sent) => sent.outcome);
+  }
+
   // The twin of measureGo.
-  async function measure(login, { Name, Count, AtOnce, Pay, MemoBytes }) {
-    const wallet = await open(login, { takeOverDesk: true });
+  async function measure(login, { Count, AtOnce, Pay, MemoBytes }) {
+    const wallet = await open(login);
     const payment = { to: login.to, asset: "USD", amount: 1n, memo: new Uint8Array(MemoBytes) };
     const latencies = [];
     let next = 0;
     const work = async () => {
       while (next < Count) {
-        const [id, start] = [`${Name} ${next++}`, performance.now()];
+        const [id, start] = [relay.newID(), performance.now()];
+        next++;
         const sent = await (Pay ? wallet.pay(id, payment) : wallet.send(id, payment));
         if (sent.outcome !== "saved") throw new Error(`${id}: ${sent.outcome}: ${sent.reason}`);
         latencies.push(performance.now() - start);
@@ -101,5 +118,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, writeByDefault, collectAndPay, measure };
+  window.scripts = { doubts, writeByDefault, collectAndPay, fresh, race, measure };
 })();

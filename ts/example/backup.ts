@@ -1,10 +1,10 @@
 // Gets the key and the history out of the browser.
 import { Key, toText } from "../src/index.js";
+import { describe, effectOf, stateOf, type Entry } from "./activity.js";
 import { download, find, say } from "./dom.js";
 import type { Keyring } from "./keyring.js";
 import { decimal } from "./money.js";
 import type { Session } from "./session.js";
-import { stateOf, type Entry } from "./view.js";
 
 /** Quotes a cell. A spreadsheet would run a stranger's memo that starts like a formula, so such a one gets an apostrophe. */
 const cell = (text: string) => `"${text.replace(/^(?=\s*[=+\-@])/, "'").replaceAll('"', '""')}"`;
@@ -12,15 +12,16 @@ const cell = (text: string) => `"${text.replace(/^(?=\s*[=+\-@])/, "'").replaceA
 function historyCSV(entries: Entry[]): string {
   const rows = entries.map((entry) => [
     new Date(entry.time).toISOString(),
-    ...("to" in entry ? ["out", entry.to] : ["in", entry.from]),
-    decimal(entry.amount, entry.asset),
+    describe(entry).party,
+    decimal(effectOf(entry) > 0n ? entry.amount : 0n, entry.asset),
+    decimal(effectOf(entry) < 0n ? entry.amount : 0n, entry.asset),
     entry.asset,
-    entry.direct ? "direct note" : "payment",
+    describe(entry).remark,
     stateOf(entry),
     toText(entry.memo),
     entry.noteID ?? "",
   ]);
-  const titles = ["time", "direction", "address", "amount", "asset", "kind", "state", "memo", "note id"];
+  const titles = ["time", "address", "credited", "debited", "asset", "remark", "state", "memo", "note id"];
   return "\ufeff" + [titles, ...rows].map((row) => row.map(cell).join(",") + "\r\n").join("");
 }
 

@@ -1,5 +1,6 @@
 // The form that pays, with a review before anything is sent.
-import { formatAddress, fromText, parseAddress, toText, type Payment, type Sent } from "../src/index.js";
+import { formatAddress, fromText, newID, parseAddress, toText, type Payment, type Sent } from "../src/index.js";
+import { combine } from "./activity.js";
 import { field, find, onSubmit, say, tell } from "./dom.js";
 import { formatMoney, parseAmount, parseAsset } from "./money.js";
 import type { Session } from "./session.js";
@@ -25,9 +26,11 @@ function checkFunds({ balances }: Session, { asset, amount }: Payment): void {
 
 /** Returns a warning if the payment repeats a recent one, and throws if that one may still go through. */
 async function checkRepeat({ wallet }: Session, { to, asset, amount }: Payment): Promise<string> {
-  const alike = (await wallet.sent()).filter((sent) => sent.to === to && sent.asset === asset && sent.amount === amount);
+  const alike = combine(await wallet.sent(), await wallet.received())
+    .filter((entry) => "to" in entry)
+    .filter((sent) => sent.to === to && sent.asset === asset && sent.amount === amount);
   if (alike.some((sent) => sent.outcome === "in_doubt")) throw new Error("The same payment is still being confirmed. Wait for that one.");
-  const last = alike.reduce((time, sent) => (sent.outcome === "saved" ? Math.max(time, sent.time) : time), 0);
+  const last = alike.reduce((time, sent) => (sent.outcome === "saved" && !sent.cameBack ? Math.max(time, sent.time) : time), 0);
   return Date.now() - last < lookBackMs ? `You already paid this address the same amount, on ${when(last)}.` : "";
 }
 
@@ -35,7 +38,7 @@ async function checkRepeat({ wallet }: Session, { to, asset, amount }: Payment):
 function review({ to, asset, amount, memo }: Required<Payment>, direct: boolean, warning: string): Promise<boolean> {
   say("#review-title", direct ? "Send this direct note?" : "Pay this from your balance?");
   say("#review-sum", formatMoney(amount, asset));
-  const meaning = direct ? " A direct note debits nothing, and its recipient decides what it is worth." : "";
+  const meaning = direct ? " A direct note debits nothing, and most recipients take it only as a message." : "";
   say("#review-units", `That is ${amount} of its smallest unit.${meaning}`);
   say("#review-to", to);
   say("#review-memo", toText(memo));
@@ -67,7 +70,7 @@ export function wirePayment(session: Session): void {
     if (!direct) checkFunds(session, payment);
     if (!(await review(payment, direct, warning))) return;
     tell(notice, "Sending…");
-    const id = crypto.randomUUID();
+    const id = newID();
     const sent = await session.write(() => (direct ? session.wallet.send(id, payment) : session.wallet.pay(id, payment)));
     if (sent.outcome !== "refused") field("amount").value = field("memo").value = "";
     doubtful = sent.outcome === "in_doubt" ? sent : undefined;

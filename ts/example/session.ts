@@ -1,8 +1,9 @@
 // An open wallet: what the page knows of it, and the loop that keeps that fresh and settles its doubts.
 import { Unanswered, type Balances, type Network, type OperatorState, type Wallet } from "../src/index.js";
+import { combine, type Entry } from "./activity.js";
 import { find, tell } from "./dom.js";
 import { everyMs, Reading } from "./reading.js";
-import { showActivity, showBalances, showInbox, showOperators, type Entry, type Inbox } from "./view.js";
+import { showActivity, showBalances, showInbox, showOperators, type Inbox } from "./view.js";
 import { whyFailed } from "./words.js";
 
 /** How many rows a list starts with, and grows by. */
@@ -85,9 +86,8 @@ export class Session {
   }
 
   async #readActivity(): Promise<void> {
-    const open = (entry: Entry) => Number(entry.outcome === "in_doubt");
-    const entries = await Promise.all([this.wallet.sent(), this.wallet.received()]);
-    this.activity = entries.flat().sort((a, b) => open(b) - open(a) || b.time - a.time);
+    const [sent, received] = await Promise.all([this.wallet.sent(), this.wallet.received()]);
+    this.activity = combine(sent, received);
     showActivity(this.activity, this.#rows.activity);
     this.onActivity();
   }

@@ -1,21 +1,10 @@
 // Draws what the page knows. A figure that is unknown or old says so.
-import {
-  toText,
-  Unanswered,
-  type Balances,
-  type Incoming,
-  type Network,
-  type OperatorState,
-  type Sent,
-  type Verdict,
-} from "../src/index.js";
+import { toText, Unanswered, type Balances, type Incoming, type Network, type OperatorState } from "../src/index.js";
 import { find, make, say, show, tell } from "./dom.js";
+import { describe, stateOf, toneOf, type Entry } from "./activity.js";
 import { formatMoney } from "./money.js";
 import type { Reading } from "./reading.js";
-import { counted, short, when, why, whyFailed } from "./words.js";
-
-/** A payment, or a note that waits or was collected. */
-export type Entry = Sent | (Incoming & Partial<Verdict>);
+import { counted, short, when, whyFailed } from "./words.js";
 
 /** The first of the waiting notes. */
 export interface Inbox {
@@ -75,29 +64,20 @@ function summary(notes: Incoming[], more: boolean): string {
   if (notes.length === 0) return "No notes are waiting.";
   if (more) return `More than ${notes.length} notes are waiting`;
   const totals: Balances = new Map();
-  for (const { asset, amount } of notes) if (amount > 0n) totals.set(asset, (totals.get(asset) ?? 0n) + amount);
+  for (const { asset, amount, discarded } of notes) if (amount > 0n && !discarded) totals.set(asset, (totals.get(asset) ?? 0n) + amount);
   const worth = [...totals].map(([asset, amount]) => `+${formatMoney(amount, asset)}`);
   return `${counted(notes.length, "note")} waiting${worth.length > 0 && worth.length <= 3 ? `: ${worth.join(", ")}` : ""}`;
-}
-
-export function stateOf(entry: Entry): string {
-  const states = { saved: "to" in entry ? "Saved" : "Collected", refused: "Not paid", in_doubt: "In doubt" };
-  return entry.outcome ? states[entry.outcome] : "";
 }
 
 function row(entry: Entry): HTMLElement {
   const item = find("li", find<HTMLTemplateElement>("#note").content).cloneNode(true) as HTMLElement;
   const set = (selector: string, properties: Partial<HTMLElement>) => Object.assign(find(selector, item), properties);
-  const out = "to" in entry;
-  const party = out ? entry.to : entry.from;
-  const discarded = out ? undefined : entry.discarded;
-  const sign = !out ? "+" : entry.direct || entry.outcome === "refused" ? "" : "−";
-  const remarks = [when(entry.time), entry.direct && "direct note", entry.outcome === "refused" && why(entry), discarded];
-  set(".party", { textContent: discarded ? "Discarded" : `${out ? "To" : "From"} ${short(party)}` });
-  set(".sum", { textContent: discarded ? "" : sign + formatMoney(entry.amount, entry.asset) });
+  const { party, title, sum, remark } = describe(entry);
+  set(".party", { textContent: title });
+  set(".sum", { textContent: sum });
   set(".memo", { textContent: toText(entry.memo.subarray(0, 8000)) });
-  set(".remarks", { textContent: remarks.filter(Boolean).join(" · ") });
-  set(".state", { textContent: stateOf(entry), className: `state ${entry.outcome ?? ""}` });
+  set(".remarks", { textContent: [when(entry.time), remark].filter(Boolean).join(" · ") });
+  set(".state", { textContent: stateOf(entry), className: `state ${toneOf(entry)}` });
   set(".address", { textContent: party || "unknown" });
   set(".id", { textContent: entry.noteID ?? "none was made" });
   return item;

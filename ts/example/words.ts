@@ -13,6 +13,7 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   denied: "The operators no longer accept your access token. Enter another under “Key and token”.",
   recipient_full: "The recipient has too many notes waiting.",
   rival: "This wallet was used on another device at the same moment.",
+  no_policy: "This network names no treasury to trust, so nothing can be collected. Tell your operator.",
   overdraft: "The balance is too low.",
 };
 

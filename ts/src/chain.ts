@@ -1,8 +1,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
-import { encode } from "./codec.js";
 import { ask, Unanswered } from "./request.js";
 import { check } from "./errors.js";
-import { Account, zeroHash, type Claim, type Header, type Stretch, type Transition } from "./format.js";
+import { zeroHash, type Claim, type Header, type Stretch, type Transition } from "./format.js";
 import type { Key } from "./keys.js";
 import { emptyHead, replay, type Head, type Step } from "./ledger.js";
 import type { Network } from "./network.js";
@@ -12,48 +11,44 @@ import { Reason, type ReplyOf } from "./wire.js";
 
 /** How often to outrank a rival before giving way to it. */
 const maxOutbids = 5;
+const deskKey = "this is a desk's key, and a wallet does not write a desk's chain: use the noterelay command";
 
 /** One key's chain at the operators. All that it returns is verified. */
 export class Chain {
   readonly #net: Network;
-  readonly #key: Key;
-  #claim: Claim = { counter: 0n, nonce: crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0n };
+  #claim: Claim;
   #lone = false; // the chain began outside any account
   #known = 0n; // the highest number seen committed; an operator that shows less is behind
 
   constructor(
     private readonly pool: Pool,
-    private readonly takeOverDesk: boolean,
+    private readonly key: Key,
+    claim: Claim = { counter: 0n, nonce: crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0n },
   ) {
-    ({ network: this.#net, key: this.#key } = pool.login);
+    this.#net = pool.login.network;
+    this.#claim = claim;
   }
 
   /** Rebuilds the state after a transition, or for 0 the last, from the key alone. It disturbs no writer. */
   async head(number = 0n): Promise<Head> {
-    const steps = await this.#read(number);
-    const header = steps[0]?.header;
-    if (!header) return emptyHead();
-    const since = header.checkpoint < header.number ? await this.#walk(header) : steps.slice(0, 1);
-    const balances = replay(this.#net, this.#key, since);
-    return {
-      number: header.number,
-      hash: hashOf(this.#net, header),
-      accountID: header.account,
-      account: undefined,
-      marks: header.marks,
-      balances,
-    };
+    const [last] = await this.read(number);
+    if (!last) return emptyHead();
+    const { header } = last;
+    const since = [];
+    for await (const step of this.steps(header.checkpoint || 1n, header.number - 1n)) since.push(step);
+    const bound = !equalBytes(header.account, zeroHash);
+    return { number: header.number, hash: hashOf(this.#net, header), bound, ...replay(this.#net, this.key, [...since, last]) };
   }
 
   /** Becomes the chain's writer. Nothing proposed before can then commit past the head that it returns. */
   async claim(): Promise<Head> {
     await this.#refuseDesk();
     for (let outbids = 0; ; outbids++) {
-      const claim = (this.#claim = { ...this.#claim, counter: this.#claim.counter + 1n });
+      this.#claim = { ...this.#claim, counter: this.#claim.counter + 1n };
+      const claim = this.#claim;
       try {
-        const { head, account } = await ask(this.pool, { type: "claim", claim }, "claimed", (reply) => this.#checkClaimed(reply));
-        const { number } = head.certificate.ballot;
-        return number === 0n ? emptyHead() : { ...(await this.head(number)), account };
+        const number = await ask(this.pool, { type: "claim", claim }, "claimed", (reply) => this.#checkClaimed(reply));
+        return number === 0n ? emptyHead() : await this.head(number);
       } catch (error) {
         if (!(error instanceof Unanswered) || error.problem?.reason !== Reason.fenced || outbids === maxOutbids) throw error;
         check(error.problem.claim.counter < 2n ** 63n, "bad_reply", "the chain's claim cannot be outranked");
@@ -62,18 +57,18 @@ export class Chain {
     }
   }
 
-  /** A wallet would fence the running desk, credit strangers, and pay ids of which a standby cannot learn. */
+  /** A wallet would fence the running desk, and would not keep its record of what it owes to wallets. */
   async #refuseDesk(): Promise<void> {
-    if (this.#lone || this.takeOverDesk) return;
-    const header = (await this.#read(0n))[0]?.header;
-    const desk = header ? !equalBytes(header.account, zeroHash) : this.#key.forDesk;
-    check(!desk, "desk_key", "this is a desk's key, and a wallet does not write a desk's chain: use the noterelay command");
+    if (this.#lone) return;
+    const header = (await this.read(0n))[0]?.header;
+    const desk = header ? !equalBytes(header.account, zeroHash) : this.key.forDesk;
+    check(!desk, "desk_key", deskKey);
     this.#lone = header !== undefined;
   }
 
   /** Proposes a transition under the last claim. It reports whether that one, and not a rival, is certified at its number. */
   submit(transition: Transition): Promise<boolean> {
-    return ask(this.pool, { type: "submit", claim: this.#claim, transition }, "stretch", (stretch) => {
+    return ask(this.pool, { type: "submit", claim: this.#claim, transition, signer: this.key }, "stretch", (stretch) => {
       const first = this.#verify(stretch);
       check(first.number === transition.header.number, "bad_reply", "it answered for another transition");
       return this.#same(first, transition.header);
@@ -82,7 +77,7 @@ export class Chain {
 
   /** Reports whether a header is the one committed at its number, which the chain must have reached. */
   async holds(header: Header): Promise<boolean> {
-    const [step] = await this.#read(header.number);
+    const [step] = await this.read(header.number);
     check(step, "broken_chain", `the chain lacks transition ${header.number}`);
     return this.#same(step.header, header);
   }
@@ -92,30 +87,26 @@ export class Chain {
   }
 
   #verify(stretch: Stretch): Header {
-    const first = verifyStretch(this.#net, this.#key.address, stretch);
+    const first = verifyStretch(this.#net, this.key.address, stretch);
     if (stretch.certificate.ballot.number > this.#known) this.#known = stretch.certificate.ballot.number;
     return first;
   }
 
-  #checkClaimed(claimed: ReplyOf<"claimed">): ReplyOf<"claimed"> {
-    const { head, account } = claimed;
+  /** Returns the number of the claimed chain's last transition. */
+  #checkClaimed({ head }: ReplyOf<"claimed">): bigint {
     const { ballot } = head.certificate;
     check(ballot.number >= this.#known, "bad_reply", "it left out committed transitions");
-    if (ballot.number === 0n && equalBytes(ballot.partition, this.#key.address)) {
-      verifyCertificate(this.#net, head.certificate);
-    } else {
-      const id = account ? this.#net.digest("account", encode(Account, account)) : zeroHash;
-      check(equalBytes(this.#verify(head).account, id), "bad_reply", "it named an account that the chain is not bound to");
-    }
-    return claimed;
+    if (ballot.number === 0n && equalBytes(ballot.partition, this.key.address)) verifyCertificate(this.#net, head.certificate);
+    else check(equalBytes(this.#verify(head).account, zeroHash), "desk_key", deskKey); // it has joined an account just now
+    return ballot.number;
   }
 
   /** Returns one page of the chain. From 0 asks for the last transition alone. */
-  #read(from: bigint): Promise<Step[]> {
+  read(from: bigint): Promise<Step[]> {
     const reached = from > 0n ? from : this.#known;
     return ask(
       this.pool,
-      { type: "readChain", partition: this.#key.address, from, changes: true },
+      { type: "readChain", partition: this.key.address, from, changes: true, signer: this.key },
       "history",
       ({ stretch, changes, head }) => {
         if (stretch.headers.length === 0 && reached === 0n && head === 0n) return [];
@@ -131,11 +122,12 @@ export class Chain {
     );
   }
 
-  /** Returns the steps from a header's checkpoint up to it. */
-  async #walk({ checkpoint, number }: Header): Promise<Step[]> {
-    const steps: Step[] = [];
-    const first = checkpoint > 0n ? checkpoint : 1n;
-    for (let from = first; from <= number; from = first + BigInt(steps.length)) steps.push(...(await this.#read(from)));
-    return steps.filter((step) => step.header.number <= number);
+  /** Yields the transitions from one number to another, which the chain must have reached. */
+  async *steps(from: bigint, to: bigint): AsyncGenerator<Step> {
+    while (from <= to) {
+      const page = await this.read(from);
+      yield* page.filter((step) => step.header.number <= to);
+      from += BigInt(page.length);
+    }
   }
 }

@@ -34,8 +34,8 @@ class Input {
     return new Uint8Array(this.data.subarray(this.at, (this.at += count)));
   }
 
-  get ended(): boolean {
-    return this.at === this.data.length;
+  get left(): number {
+    return this.data.length - this.at;
   }
 
   byte(): number {
@@ -54,7 +54,7 @@ export function encode<T>(codec: Codec<T>, value: T): Uint8Array<ArrayBuffer> {
 export function decode<T>(codec: Codec<T>, data: Uint8Array): T {
   const input = new Input(data);
   const value = codec.read(input);
-  check(input.ended, "malformed", "bytes follow the end");
+  check(input.left === 0, "malformed", "bytes follow the end");
   return value;
 }
 
@@ -143,13 +143,16 @@ export function option<T>(codec: Codec<T>): Codec<T | undefined> {
   };
 }
 
+/** Takes all the bytes that are left. */
+export const rest: Codec<Uint8Array> = { write: (out, value) => out.put(value), read: (input) => input.take(input.left) };
+
 /** A last field that is either there or left out, with no flag. */
 export function trailing<T>(codec: Codec<T>): Codec<T | undefined> {
   return {
     write(out, value) {
       if (value !== undefined) codec.write(out, value);
     },
-    read: (input) => (input.ended ? undefined : codec.read(input)),
+    read: (input) => (input.left === 0 ? undefined : codec.read(input)),
   };
 }
 

@@ -36,11 +36,16 @@ export class Connection {
   readonly #waiting = new Map<bigint, { resolve: (reply: Reply) => void; reject: (error: Error) => void }>();
   #queue: Of<typeof Requests> = [];
   #lastID = 0n;
-  #credential: Credential | undefined;
+  #challenge: Uint8Array = new Uint8Array(); // its digest, once the node has greeted
+  readonly #credentials = new WeakMap<Key, Credential>();
   #ping: Promise<boolean> | undefined;
   #idle: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(login: Login, operator: number, url: string) {
+  constructor(
+    private readonly login: Login,
+    operator: number,
+    url: string,
+  ) {
     const socket = (this.#socket = login.dial(url));
     socket.binaryType = "arraybuffer";
     socket.onopen = () => socket.send(encode(Hello, { version: 1, network: login.network.id, token: login.token, peer: false }));
@@ -52,7 +57,7 @@ export class Connection {
     });
   }
 
-  async #greet({ network, key }: Login, operator: number): Promise<void> {
+  async #greet({ network }: Login, operator: number): Promise<void> {
     const reply = await this.#promptly(this.#replyTo(0n));
     if (reply.type === "problem") throw new Problem(reply);
     // Signing another operator's challenge would let this one log in there.
@@ -61,7 +66,13 @@ export class Connection {
       "bad_reply",
       "the node sent no welcome in its operator's name",
     );
-    this.#credential = { address: key.address, signature: key.sign(network.digest("login", encode(Challenge, reply.challenge))) };
+    this.#challenge = network.digest("login", encode(Challenge, reply.challenge));
+  }
+
+  #credential(key: Key): Credential {
+    const credential = this.#credentials.get(key) ?? { address: key.address, signature: key.sign(this.#challenge) };
+    this.#credentials.set(key, credential);
+    return credential;
   }
 
   /** Sends a request. It rejects only when the connection ends, which leaves the request in doubt. */
@@ -69,7 +80,7 @@ export class Connection {
     if (this.closed) return Promise.reject(this.closed);
     const id = ++this.#lastID;
     // Operators are not told who sends a note, or who asks after one.
-    const key = ["ping", "send", "lookup"].includes(body.type) ? undefined : this.#credential;
+    const key = ["ping", "send", "lookup"].includes(body.type) ? undefined : this.#credential(body.signer ?? this.login.key);
     if (this.#queue.push({ id, key, body }) === 1) queueMicrotask(() => this.#flush());
     return this.#replyTo(id);
   }

@@ -22,6 +22,7 @@ export type FailureClass =
   | "id_reused"
   | "unknown_id"
   | "desk_key"
+  | "no_policy"
   | "bad_reply";
 
 /** Input, from the caller or from an operator, that breaks a rule. */

@@ -53,18 +53,19 @@ export class Key {
 
   /** Reads a key file of the command line, or its one line. */
   static parse(text: string): Key {
-    const line = text.replace(/^\s*#.*$/gm, "").trim();
+    const marked = text.replace(/^\s*#.*$/gm, "").trim();
+    const line = marked.replace(/\.desk$/, "");
     const message = 'not a secret key: one is "nrsecret1." and 72 hexadecimal digits';
     const bytes = rejectAs("malformed", message, () => hexToBytes(line.slice(10)));
     check(line.startsWith("nrsecret1.") && bytes.length === 36, "malformed", message);
-    const key = new Key(bytes.slice(0, 32), text.includes("# role: desk"));
+    const key = new Key(bytes.slice(0, 32), line !== marked || text.includes("# role: desk"));
     check(equalBytes(key.address.subarray(0, 4), bytes.subarray(32)), "checksum", "the key is damaged: its checksum does not match");
     return key;
   }
 
   /** Returns the line that `parse` and the command line read. */
   export(): string {
-    return "nrsecret1." + bytesToHex(concatBytes(this.#seed, this.address.subarray(0, 4)));
+    return "nrsecret1." + bytesToHex(concatBytes(this.#seed, this.address.subarray(0, 4))) + (this.forDesk ? ".desk" : "");
   }
 
   seed(): Uint8Array {

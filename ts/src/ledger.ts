@@ -2,14 +2,33 @@
 import { gcm } from "@noble/ciphers/aes.js";
 import { equalBytes } from "@noble/curves/utils.js";
 import { concatBytes, randomBytes } from "@noble/hashes/utils.js";
-import { decode, encode, fixed, list, mapped, maxU64, struct, text, trailing, u64 } from "./codec.js";
+import {
+  bool,
+  bytes,
+  decode,
+  encode,
+  fixed,
+  fromText,
+  list,
+  mapped,
+  maxU64,
+  rest,
+  struct,
+  text,
+  trailing,
+  u64,
+  u8,
+  type Of,
+} from "./codec.js";
 import { check, rejectAs } from "./errors.js";
-import { Change, NoteIDs, zeroHash, type Account, type Header, type Note, type Transition } from "./format.js";
+import { Change, NoteID, NoteIDs, zeroHash, type Header, type Transition } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
 import { hashOf } from "./proof.js";
 
-const maxAssets = 16384;
+const maxAssets = 17408;
+/** How many assets a wallet that credits anyone lets strangers fill. The rest is for those whom it names. */
+export const maxOpenAssets = 16384;
 const saltBytes = 16;
 
 /** Amounts by asset, in each one's smallest unit. */
@@ -26,9 +45,42 @@ const Balances = mapped(
     [...balances].sort(([a], [b]) => (a < b ? -1 : 1)).map(([asset, amount]) => ({ asset, low: amount & maxU64, high: amount >> 64n })),
 );
 
-// The idempotency keys that a desk's transition paid. A wallet writes none, and skips those that it reads.
-const Payouts = list(fixed(64), 1024);
-const Plaintext = struct({ entries: Balances, payouts: trailing(Payouts) });
+/** Records that an idempotency key was paid, by the starts of its digest and the payment's. */
+const Payout = struct({ key: fixed(16), terms: fixed(16), note: NoteID });
+export type Payout = Of<typeof Payout>;
+const Payouts = list(Payout, 1024);
+
+/** Sets a record of the register, or with an empty value deletes it. */
+const Edit = struct({ key: bytes(128), value: bytes(2 ** 20) });
+export type Edit = Of<typeof Edit>;
+
+// Only a desk lists the notes that it did not credit.
+const Uncredited = struct({ reason: bytes(200), returned: bool, places: list(u64, 8192) });
+const RegisterPart = struct({ payouts: Payouts, edits: list(Edit, 2 ** 20), uncredited: list(Uncredited, 8192) });
+
+/** What a transition keeps at the operators for later writers of its chain. */
+export interface StateChange {
+  /** All of them in a checkpoint, and otherwise those that changed. */
+  balances: Balances;
+  payouts: Payout[];
+  /** Undefined while the chain has no register. */
+  edits: Edit[] | undefined;
+}
+
+const Plaintext = mapped(
+  struct({ balances: Balances, alone: trailing(Payouts), register: trailing(RegisterPart) }),
+  ({ balances, alone, register }): StateChange => {
+    // A list of payouts that ends the change is never empty. So an empty one says that the register's part follows.
+    check((alone?.length === 0) === (register !== undefined), "malformed", "a state change has none of its three forms");
+    return { balances, payouts: register?.payouts ?? alone ?? [], edits: register?.edits };
+  },
+  // A wallet's payout always comes with an edit: the tags of its outputs.
+  ({ balances, payouts, edits }) => ({ balances, alone: edits && [], register: edits && { payouts, edits, uncredited: [] } }),
+);
+
+// A desk's change may begin with a part that operators can read.
+const publicPrefix = fromText("noterelay/public");
+const WithPublicPart = struct({ prefix: fixed(16), fields: list(struct({ tag: u8, value: bytes(256) }), 16), encrypted: rest });
 
 /** Adds to a balance in place, and reports whether there was room. */
 export function credit(balances: Balances, asset: string, amount: bigint): boolean {
@@ -48,7 +100,7 @@ export function debit(balances: Balances, asset: string, amount: bigint): void {
 // Each salt gives a key of its own, so the nonce can be zero.
 const cipher = (net: Network, key: Key, salt: Uint8Array) => gcm(net.digest("change key", key.seed(), salt), new Uint8Array(12));
 
-const changeHash = (net: Network, change: Uint8Array) => net.digest("change", encode(Change, change));
+export const changeHash = (net: Network, change: Uint8Array) => net.digest("change", encode(Change, change));
 
 function subRoot(net: Network, key: Key, header: Pick<Header, "number" | "changeHash">, balances: Balances): Uint8Array {
   const salt = net.digest("sub-root salt", key.seed(), header.changeHash);
@@ -61,65 +113,43 @@ export interface Step {
   change: Uint8Array;
 }
 
-/** Returns the balances after steps that start at a checkpoint, checked against the last one's sub-root. */
-export function replay(net: Network, key: Key, steps: Step[]): Balances {
+/** Checks a change against its header, and decrypts it. */
+export function openChange(net: Network, key: Key, { header, change }: Step): StateChange {
+  const unreadable = `the state change of transition ${header.number} cannot be read`;
+  check(equalBytes(changeHash(net, change), header.changeHash), "bad_change", unreadable);
+  return rejectAs("bad_change", unreadable, () => {
+    const encrypted = equalBytes(change.subarray(0, saltBytes), publicPrefix) ? decode(WithPublicPart, change).encrypted : change;
+    return decode(Plaintext, cipher(net, key, encrypted.subarray(0, saltBytes)).decrypt(encrypted.subarray(saltBytes)));
+  });
+}
+
+/** Returns the state after steps that start at a checkpoint, checked against the last one's sub-root. */
+export function replay(net: Network, key: Key, steps: Step[]): Pick<Head, "balances" | "registered"> {
   const balances: Balances = new Map();
-  for (const { header, change } of steps) {
-    const unreadable = `the state change of transition ${header.number} cannot be read`;
-    check(equalBytes(changeHash(net, change), header.changeHash), "bad_change", unreadable);
-    const { entries, payouts } = rejectAs("bad_change", unreadable, () =>
-      decode(Plaintext, cipher(net, key, change.subarray(0, saltBytes)).decrypt(change.subarray(saltBytes))),
-    );
-    check(payouts?.length !== 0, "bad_change", unreadable); // an empty list must be left out
-    if (header.checkpoint === header.number) balances.clear();
-    for (const [asset, amount] of entries) balances.set(asset, amount);
+  let registered = false;
+  for (const step of steps) {
+    const change = openChange(net, key, step);
+    if (step.header.checkpoint === step.header.number) balances.clear();
+    for (const [asset, amount] of change.balances) balances.set(asset, amount);
+    registered = change.edits !== undefined;
   }
   const last = steps.at(-1)?.header;
   check(!last || equalBytes(subRoot(net, key, last, balances), last.subRoot), "wrong_sub_root", "the balances do not match their sub-root");
-  return balances;
+  return { balances, registered };
 }
 
 /** A chain's last committed transition, and the state after it. An empty chain has number 0. */
 export interface Head {
   number: bigint;
   hash: Uint8Array;
-  accountID: Uint8Array;
-  account: Account | undefined;
-  marks: bigint[];
   balances: Balances;
+  /** The chain has a register. Until it has, its earlier changes need not be read. */
+  registered: boolean;
+  /** It is a desk's chain, in an account. */
+  bound: boolean;
 }
 
-export const emptyHead = (): Head => ({
-  number: 0n,
-  hash: zeroHash,
-  accountID: zeroHash,
-  account: undefined,
-  marks: [],
-  balances: new Map(),
-});
-
-function nextMarks({ account, accountID, marks }: Head, consumed: Note[]): bigint[] {
-  return (account?.partitions ?? []).map((partition, i) =>
-    consumed.reduce((mark, { stamp }) => {
-      const counts = stamp && equalBytes(stamp.account, accountID) && equalBytes(stamp.partition, partition);
-      return counts && stamp.number > mark ? stamp.number : mark;
-    }, marks[i] ?? 0n),
-  );
-}
-
-/** What a transition does. */
-export interface Draft {
-  consumed: Note[];
-  sources: Transition["sources"];
-  outputs: Note[];
-  balances: Balances;
-}
-
-/** Encrypts the whole state: a wallet holds few assets, so each of its transitions is a checkpoint. */
-function checkpoint(net: Network, key: Key, balances: Balances): Uint8Array {
-  const salt = randomBytes(saltBytes);
-  return concatBytes(salt, cipher(net, key, salt).encrypt(encode(Balances, balances)));
-}
+export const emptyHead = (): Head => ({ number: 0n, hash: zeroHash, balances: new Map(), registered: false, bound: false });
 
 type Unsigned = Omit<Transition, "header" | "signature"> & { header: Omit<Header, "changeHash" | "spentHash" | "paidHash"> };
 
@@ -135,18 +165,29 @@ export function signTransition(net: Network, key: Key, body: Unsigned): Transiti
   return { ...body, header, signature: key.sign(hashOf(net, header)) };
 }
 
-/** Makes the transition that follows a head. */
-export function nextTransition(net: Network, key: Key, head: Head, { consumed, sources, outputs, balances }: Draft): Transition {
-  const change = checkpoint(net, key, balances);
+/** Makes the transition that follows a head, and the head after it. A wallet holds few assets, so each is a checkpoint. */
+export function nextTransition(
+  net: Network,
+  key: Key,
+  head: Head,
+  state: StateChange,
+  notes: Pick<Transition, "consumed" | "sources" | "outputs">,
+): { transition: Transition; next: Head } {
+  const salt = randomBytes(saltBytes);
+  const change = concatBytes(salt, cipher(net, key, salt).encrypt(encode(Plaintext, state)));
   const number = head.number + 1n;
   const header = {
     partition: key.address,
     number,
     previous: head.hash,
-    account: head.accountID,
-    subRoot: subRoot(net, key, { number, changeHash: changeHash(net, change) }, balances),
-    marks: nextMarks(head, consumed),
+    account: zeroHash,
+    subRoot: subRoot(net, key, { number, changeHash: changeHash(net, change) }, state.balances),
+    marks: [],
     checkpoint: number,
   };
-  return signTransition(net, key, { header, change, binding: undefined, consumed: consumed.map((note) => note.id), sources, outputs });
+  const transition = signTransition(net, key, { header, change, binding: undefined, ...notes });
+  return {
+    transition,
+    next: { number, hash: hashOf(net, transition.header), balances: state.balances, registered: state.edits !== undefined, bound: false },
+  };
 }

@@ -1,11 +1,11 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { ask } from "./request.js";
 import { check, Rejected } from "./errors.js";
 import type { Note, Run } from "./format.js";
 import { formatAddress } from "./keys.js";
 import type { Pool } from "./pool.js";
-import { checkNoteID, opener } from "./seal.js";
+import { ask } from "./request.js";
+import { checkNoteID, opener, timeOf, type Content } from "./seal.js";
 import type { ReplyOf } from "./wire.js";
 
 /** About 2,000 of the smallest notes, well within what one transition may consume. */
@@ -18,16 +18,37 @@ export interface Incoming {
   time: number;
   /** Nothing backs a direct note's amount. Any other was paid by its sender's chain. */
   direct: boolean;
+  /** Who signed it. */
   from: string;
   asset: string;
   amount: bigint;
   memo: Uint8Array;
-  /** Why the note credits nothing. */
+  /** Why its amount is not credited. */
   discarded?: string;
+  /** It is not credited, and goes back to its sender. */
+  returned?: boolean;
+  /** The note id of this wallet's own payment, which it brings back. Its memo says why. */
+  returns?: string;
+  /** The wallet whose payment the desk `from` passes on. */
+  payer?: string;
+}
+
+/** A waiting note, and what it says, or why it cannot be opened. */
+export interface Waiting {
+  position: Run["position"];
+  note: Note;
+  content: Content | Rejected;
+}
+
+/** Returns what a note says, with no verdict on it unless it cannot be opened. */
+export function describe({ note, content }: Waiting): Incoming {
+  const known = { noteID: bytesToHex(note.id), time: timeOf(note.id), direct: !note.stamp };
+  if (content instanceof Error) return { ...known, from: "", asset: "", amount: 0n, memo: new Uint8Array(), discarded: content.message };
+  return { ...known, from: formatAddress(content.from), asset: content.asset, amount: content.amount, memo: content.memo };
 }
 
 /** Yields each waiting note once, a page at a time. None was consumed by transition `floor` or before. */
-export async function* waitingRuns(pool: Pool, floor: bigint): AsyncGenerator<Run[]> {
+export async function* waitingPages(pool: Pool, floor: bigint): AsyncGenerator<Waiting[]> {
   const seen = new Set<string>();
   const isNew = ({ id }: Note) => seen.size < seen.add(bytesToHex(id)).size;
   for (let more = true, cursor = { session: 0n, next: 0n, end: 0n }; more;) {
@@ -35,8 +56,8 @@ export async function* waitingRuns(pool: Pool, floor: bigint): AsyncGenerator<Ru
       checkPage(pool, page, floor),
     );
     ({ more, cursor } = page);
-    const runs = page.runs.map((run) => ({ ...run, notes: run.notes.filter(isNew) })).filter((run) => run.notes.length > 0);
-    if (runs.length > 0) yield runs;
+    const notes = page.runs.flatMap(({ position, notes }) => notes.filter(isNew).map((note) => ({ position, note })));
+    if (notes.length > 0) yield await openAll(pool, notes);
   }
 }
 
@@ -49,19 +70,11 @@ function checkPage({ login }: Pool, page: ReplyOf<"page">, floor: bigint): Reply
   return page;
 }
 
-/** Opens a page's notes. One that cannot be opened comes back as discarded. */
-export async function openRuns({ login }: Pool, runs: Run[]): Promise<Incoming[]> {
+async function openAll({ login }: Pool, notes: Omit<Waiting, "content">[]): Promise<Waiting[]> {
   const open = await opener(login.network, login.key);
-  const describe = async (note: Note): Promise<Incoming> => {
-    const noteID = bytesToHex(note.id);
-    const known = { noteID, time: parseInt(noteID.slice(0, 12), 16), direct: !note.stamp };
-    try {
-      const content = await open(note);
-      return { ...known, ...content, from: formatAddress(content.from) };
-    } catch (error) {
-      if (!(error instanceof Rejected)) throw error;
-      return { ...known, from: "", asset: "", amount: 0n, memo: new Uint8Array(), discarded: error.message };
-    }
+  const keepRejection = (error: unknown) => {
+    if (error instanceof Rejected) return error;
+    throw error;
   };
-  return Promise.all(runs.flatMap((run) => run.notes).map(describe));
+  return Promise.all(notes.map(async (sealed) => ({ ...sealed, content: await open(sealed.note).catch(keepRejection) })));
 }

@@ -12,6 +12,8 @@ export interface Description {
   name: string;
   shards: number;
   operators: { name: string; key: string; web?: string[] | null }[];
+  /** The ids of the accounts whose desks wallets credit. The network's id does not cover them. */
+  trusted_accounts?: string[];
 }
 
 const Identity = struct({ name: text(2 ** 20), shards: u32, keys: list(Address, 31) });
@@ -40,9 +42,13 @@ export class Network {
   readonly name: string;
   readonly operators: { name: string; key: Uint8Array; web: string[] }[];
   readonly majority: number;
+  readonly trustedAccounts: string[];
 
   /** Checks that the description has the id that it states. */
-  constructor({ id, name, shards, operators }: Description) {
+  constructor({ id, name, shards, operators, trusted_accounts: trusted = [] }: Description) {
+    const wellFormed = Array.isArray(trusted) && trusted.every((account) => /^[0-9a-f]{64}$/i.test(account));
+    check(wellFormed, "malformed", "trusted accounts are a list of ids, each of 64 hexadecimal digits");
+    this.trustedAccounts = trusted.map((account) => account.toLowerCase());
     this.name = name;
     this.operators = operators.map((o) => ({ name: o.name, key: parseAddress(o.key), web: (o.web ?? []).filter((url) => !exposes(url)) }));
     this.majority = Math.floor(operators.length / 2) + 1;
@@ -51,18 +57,19 @@ export class Network {
   }
 
   /**
-   * Reads a node's /network.json. The id to expect keeps that node from naming other operators.
-   * It may be left out only for this machine, and for the page's own origin, which already supplies the code.
+   * Reads a node's /network.json. Only this machine, and the page's own origin, which supplies its code, are taken at their word.
+   * Any other node could name its own operators and its own treasury, so give the id and the trusted accounts from the network file.
    */
-  static async fetch(url: string | URL, id?: string): Promise<Network> {
+  static async fetch(url: string | URL, id?: string, trustedAccounts?: string[]): Promise<Network> {
     const page = globalThis.location as Location | undefined;
     const source = new URL(url, page?.href);
-    const advice = `give the network's id too, from its network file: ${source.host} could otherwise name any operators`;
-    check(id !== undefined || onLoopback(source) || source.origin === page?.origin, "wrong_network", advice);
+    const believed = onLoopback(source) || source.origin === page?.origin;
+    check(believed || id, "wrong_network", `give the network's id too: ${source.host} could otherwise name any operators`);
     const response = await fetch(url, { signal: AbortSignal.timeout(10_000) });
     check(response.ok, "bad_reply", `${String(url)} answered with status ${response.status}`);
     const description = (await response.json()) as Description;
-    return new Network({ ...description, id: id ?? description.id });
+    const offered = believed ? description.trusted_accounts : undefined;
+    return new Network({ ...description, id: id ?? description.id, trusted_accounts: trustedAccounts ?? offered ?? [] });
   }
 
   digest(purpose: string, ...fields: Uint8Array[]): Uint8Array {

@@ -1,16 +1,19 @@
-// Gives each idempotency key one note, for good. The note is stored, as in doubt, before its first try.
+// Gives each idempotency key one payment, for good. It is stored, as in doubt, before its first try.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { ask } from "./request.js";
-import { check } from "./errors.js";
-import type { Note, Receipt, Transition } from "./format.js";
-import { formatAddress } from "./keys.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
+import { check, Rejected } from "./errors.js";
+import { type Note, type Receipt, type Transition } from "./format.js";
+import { drawnAt, RecordChain, termsOf, type IDRecord, type Order } from "./keyed.js";
+import { formatAddress, parseAddress } from "./keys.js";
 import { failed, saved, unproved, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { verifyReceipt } from "./proof.js";
-import { checkPayment, seal, type Payment } from "./seal.js";
+import { ask, Unanswered } from "./request.js";
+import { noRoute } from "./route.js";
+import { checkPayment, seal, timeOf, type Payment } from "./seal.js";
 import type { Store } from "./store.js";
-import type { Writer } from "./writer.js";
+import type { Part, Writer } from "./writer.js";
 
 /** A payment, and what is known of it. */
 export interface Sent extends Required<Payment>, Verdict {
@@ -20,25 +23,37 @@ export interface Sent extends Required<Payment>, Verdict {
   time: number;
   /** A direct note debits nothing. Any other is an output of this wallet's chain. */
   direct: boolean;
-  /** Absent if it was refused before a note was made. */
+  /** Absent if no note was made. It may change until the payment is saved. */
   noteID?: string;
   /** Of a saved direct note. */
   receipt?: Receipt;
+  /** Of a payment from the balance that was made through this store. */
+  parts?: Part[];
 }
 
-/** A stored payment. While it is in doubt, it has the exact bytes to repeat. */
+/** A stored payment. One in doubt has its note or its last transition, once that may have left. */
 interface Letter {
   sent: Sent;
   note?: Note;
   transition?: Transition;
 }
 
+const reused = "the id was already used for a different payment";
+
 const samePayment = (a: Sent, b: Sent) =>
   a.direct === b.direct && a.to === b.to && a.asset === b.asset && a.amount === b.amount && equalBytes(a.memo, b.memo);
+
+const orderOf = (sent: Sent): Order => ({ ...sent, to: parseAddress(sent.to) });
+
+/** Asks whether a mailbox's owner has consumed a note. The answer is one operator's word. */
+export function isConsumed(pool: Pool, mailbox: Uint8Array, note: Uint8Array): Promise<boolean> {
+  return ask(pool, { type: "lookup", mailbox, note }, "fate", (fate) => fate.consumed);
+}
 
 export class Outbox {
   constructor(
     private readonly pool: Pool,
+    private readonly chain: Chain,
     private readonly writer: Writer,
     private readonly store: Store,
   ) {}
@@ -46,12 +61,13 @@ export class Outbox {
   async post(id: string, payment: Payment, direct: boolean): Promise<Sent> {
     check(typeof id === "string" && /^[ -~]{1,256}$/.test(id), "bad_payment", "an id is 1 to 256 printable ASCII characters");
     const to = formatAddress(checkPayment(payment));
+    const mints = direct && payment.amount > 0n && this.pool.login.key.forDesk;
+    check(!mints, "desk_key", "this is a desk's key, and a direct note would not debit the desk: pay with the noterelay command");
     const memo = new Uint8Array(payment.memo ?? []);
     const sent = { id, time: Date.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
     return this.#alone(id, (letter) => {
-      if (!letter) return direct ? this.#send(sent) : this.#pay(sent);
-      check(samePayment(letter.sent, sent), "id_reused", "the id was already used for a different payment");
-      return this.#repeat(letter);
+      check(!letter || samePayment(letter.sent, sent), "id_reused", reused);
+      return letter ? this.#repeat(letter) : this.#attempt({ sent }, false);
     });
   }
 
@@ -70,25 +86,94 @@ export class Outbox {
     return this.store.exclusive(id, async () => task((await this.store.get(id)) as Letter | undefined));
   }
 
-  async #send(sent: Sent): Promise<Sent> {
-    const note = await seal(this.pool.login.network, this.pool.login.key, sent);
-    sent.noteID = bytesToHex(note.id);
-    await this.store.put(sent.id, { sent, note } satisfies Letter);
-    return this.#conclude(sent, await this.#offer(note, false));
+  async #repeat(letter: Letter): Promise<Sent> {
+    const { sent } = letter;
+    const open = sent.outcome === "in_doubt" || (sent.outcome === "refused" && (await this.#usedElsewhere(sent)));
+    return open ? this.#attempt({ ...letter, sent: { ...sent, ...unproved } }, true) : sent;
   }
 
-  async #pay(sent: Sent): Promise<Sent> {
-    const verdict = await this.writer.pay(sent, (transition) => {
-      for (const output of transition.outputs) sent.noteID = bytesToHex(output.id);
+  /** A refusal stands, unless the operators show that another device has used the id. */
+  async #usedElsewhere(sent: Sent): Promise<boolean> {
+    try {
+      if (!sent.direct) return (await this.writer.paidAs(sent.id, orderOf(sent), await this.chain.head())) !== undefined;
+      const record = drawnAt(sent.id) === undefined ? await new RecordChain(this.pool, sent.id).read() : undefined;
+      return record !== undefined && bytesToHex(record.note) !== sent.noteID;
+    } catch (error) {
+      if (error instanceof Unanswered) return false;
+      throw error;
+    }
+  }
+
+  /** Takes a letter as far as it will go. `again` says that it may have taken effect before. */
+  async #attempt(letter: Letter, again: boolean): Promise<Sent> {
+    const verdict = await (letter.sent.direct ? this.#send(letter, again) : this.#pay(letter, again));
+    const sent = { ...letter.sent, ...verdict };
+    if (sent.obstacle === "id_reused") {
+      await this.store.delete(sent.id); // so that the id's first payment can still be repeated here
+      throw new Rejected("id_reused", reused);
+    }
+    // A refusal counts only once it is stored: until then a retry could still send the note.
+    if (sent.outcome !== "in_doubt") await this.store.put(sent.id, { sent } satisfies Letter);
+    return sent;
+  }
+
+  async #send(letter: Letter, again: boolean): Promise<Verdict> {
+    if (letter.note) return this.#offer(letter.note, again);
+    const { sent } = letter;
+    const { network, key } = this.pool.login;
+    const sealAt = (time: number) => seal(network, key, { ...orderOf(sent), route: noRoute }, { time, id: sent.id });
+    let note = await sealAt(drawnAt(sent.id) ?? sent.time);
+    sent.noteID = bytesToHex(note.id);
+
+    const first = await this.#record(sent, note.id, again);
+    if ("outcome" in first) return first;
+    const theirs = !equalBytes(first.note, note.id);
+    if (theirs) {
+      note = await sealAt(timeOf(first.note));
+      sent.noteID = bytesToHex(first.note);
+    }
+    if (!equalBytes(first.note, note.id)) return this.#fateOfRandom(first);
+    await this.store.put(sent.id, { sent, note } satisfies Letter);
+    return this.#offer(note, again || theirs);
+  }
+
+  /** An earlier release sealed the id's note at random, so only its own state has the bytes. */
+  async #fateOfRandom({ to, note, saved: isSaved }: IDRecord): Promise<Verdict> {
+    const consumed = isSaved || (await isConsumed(this.pool, to, note).catch(() => false));
+    return consumed ? saved : { outcome: "in_doubt", reason: "only the state folder that first sent it can send it again" };
+  }
+
+  async #pay(letter: Letter, again: boolean): Promise<Verdict & Pick<Sent, "noteID">> {
+    const { sent, transition } = letter;
+    let tried = again;
+    if (!transition) {
+      const nonce = randomBytes(32); // in place of a note's id, it tells this record from another device's
+      const first = await this.#record(sent, nonce, again);
+      if ("outcome" in first) return first;
+      if (first.saved) return { ...saved, noteID: bytesToHex(first.note) };
+      tried ||= !equalBytes(first.note, nonce);
+    }
+    const verdict = await this.writer.pay(sent.id, orderOf(sent), { tried, header: transition?.header }, (transition, parts) => {
+      Object.assign(sent, { parts, noteID: parts[0]?.noteID });
       return this.store.put(sent.id, { sent, transition } satisfies Letter);
     });
-    return this.#conclude(sent, verdict);
+    if (verdict.noteID && verdict.noteID !== sent.noteID) delete sent.parts; // another device's transition paid it
+    return verdict;
   }
 
-  async #repeat({ sent, note, transition }: Letter): Promise<Sent> {
-    if (note) return this.#conclude(sent, await this.#offer(note, true));
-    if (transition) return this.#conclude(sent, await this.writer.repeat(transition));
-    return sent;
+  /** Records an id at the operators, unless it was drawn. It returns the record that stands if that is of this payment, and else a verdict. */
+  async #record(sent: Sent, note: Uint8Array, again: boolean): Promise<IDRecord | Verdict> {
+    const order = orderOf(sent);
+    const wanted = { paid: !sent.direct, terms: termsOf(this.pool.login.network, order), to: order.to, note, saved: false };
+    if (drawnAt(sent.id) !== undefined) return wanted;
+    await this.store.put(sent.id, { sent } satisfies Letter);
+    try {
+      const first = await new RecordChain(this.pool, sent.id).put(wanted);
+      check(first.paid === wanted.paid && equalBytes(first.terms, wanted.terms), "id_reused", reused);
+      return first;
+    } catch (error) {
+      return failed(error, again);
+    }
   }
 
   #offer(note: Note, again: boolean): Promise<Verdict & Pick<Sent, "receipt">> {
@@ -98,12 +183,5 @@ export class Outbox {
       verifyReceipt(this.pool.login.network, note.id, receipt);
       return { ...saved, receipt };
     }).catch((error: unknown) => failed(error, again));
-  }
-
-  /** A refusal counts only once it is stored: until then a retry could still send the note. */
-  async #conclude(before: Sent, verdict: Verdict): Promise<Sent> {
-    const sent = { ...before, ...verdict };
-    if (sent.outcome !== "in_doubt") await this.store.put(sent.id, { sent } satisfies Letter);
-    return sent;
   }
 }

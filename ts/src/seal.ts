@@ -1,23 +1,24 @@
 // Seals and opens notes, as docs/sealing.md describes.
 import { Aes128Gcm, CipherSuite, DhkemX25519HkdfSha256, HkdfSha256 } from "@hpke/core";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { equalBytes, numberToBytesBE } from "@noble/curves/utils.js";
+import { bytesToNumberBE, equalBytes, numberToBytesBE } from "@noble/curves/utils.js";
 import { concatBytes } from "@noble/hashes/utils.js";
-import { bytes, decode, encode, maxU64, option, struct, text, u64, type Of } from "./codec.js";
+import { bytes, decode, encode, maxU64, option, struct, text, trailing, u64, type Of } from "./codec.js";
 import { check, rejectAs, Rejected } from "./errors.js";
 import { Address, Sealed, Signature, Stamp, type Note } from "./format.js";
 import { parseAddress, usable, verifySignature, type Key } from "./keys.js";
 import type { Network } from "./network.js";
+import { isPlain, noRoute, Route } from "./route.js";
 
 const suite = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfSha256(), aead: new Aes128Gcm() });
 
-const maxMemo = 262144;
+export const maxMemo = 262144;
 const timeBytes = 6;
 const encBytes = 32;
 
 const Content = struct({ from: Address, asset: text(32), amount: u64, memo: bytes(maxMemo) });
-export type Content = Of<typeof Content>;
-const Plaintext = struct({ content: Content, signature: Signature });
+export type Content = Of<typeof Content> & { route: Route };
+const Plaintext = struct({ content: Content, signature: Signature, route: trailing(Route) });
 
 /** What a note is to say, and to whom. The amount is in the asset's smallest unit. */
 export interface Payment {
@@ -48,20 +49,38 @@ function idOf(net: Network, note: Note): Uint8Array {
   return concatBytes(note.id.subarray(0, timeBytes), hash.subarray(0, 32 - timeBytes));
 }
 
+/** Returns the Unix milliseconds at the start of a note's id. */
+export const timeOf = (id: Uint8Array): number => Number(bytesToNumberBE(id.subarray(0, timeBytes)));
+
 export function checkNoteID(net: Network, note: Note): void {
   check(equalBytes(idOf(net, note), note.id), "wrong_id", "a note's id does not match its content or this network");
 }
 
-/** Makes a direct note, or with a stamp an output. Each call makes another note, so never call it to retry. */
-export async function seal(net: Network, from: Key, payment: Payment, stamp?: Stamp): Promise<Note> {
-  const open = { id: numberToBytesBE(Date.now(), timeBytes), to: checkPayment(payment), stamp };
+interface SealOptions {
+  /** Makes it an output. */
+  stamp?: Stamp;
+  time?: number;
+  /** An idempotency key. With one, the same content and time give the same note. Without, each call makes another. */
+  id?: string;
+}
+
+export async function seal(
+  net: Network,
+  from: Key,
+  { to, asset, amount, memo, route: anyRoute }: Omit<Content, "from"> & { to: Uint8Array },
+  { stamp, time = Date.now(), id }: SealOptions,
+): Promise<Note> {
+  const open = { id: numberToBytesBE(time, timeBytes), to, stamp };
   const info = net.digest("envelope", openFields(open));
-  const recipientPublicKey = await suite.kem.deserializePublicKey(ed25519.utils.toMontgomery(open.to));
-  const sender = await suite.createSenderContext({ recipientPublicKey, info });
+  const content = { from: from.address, asset, amount, memo };
+  const route = isPlain(anyRoute) ? undefined : anyRoute;
+  const recipientPublicKey = await suite.kem.deserializePublicKey(ed25519.utils.toMontgomery(to));
+  const derived =
+    id === undefined ? {} : { ekm: net.digest("keyed note", from.seed(), encode(text(256), id), info, encode(Content, content)) };
+  const sender = await suite.createSenderContext({ recipientPublicKey, info, ...derived });
   const enc = new Uint8Array(sender.enc);
-  const content = { from: from.address, asset: payment.asset, amount: payment.amount, memo: payment.memo ?? new Uint8Array() };
-  const signature = from.sign(net.digest("content", info, enc, encode(Content, content)));
-  const body = await sender.seal(encode(Plaintext, { content, signature }));
+  const signature = from.sign(net.digest("content", info, enc, encode(Content, content), encode(trailing(Route), route)));
+  const body = await sender.seal(encode(Plaintext, { content, signature, route }));
   const note = { ...open, sealed: concatBytes(enc, new Uint8Array(body)) };
   return { ...note, id: idOf(net, note) };
 }
@@ -82,11 +101,13 @@ export async function opener(net: Network, key: Key): Promise<(note: Note) => Pr
       throw new Rejected("unreadable", "it is not sealed to this key");
     });
     const malformed = "its content is malformed";
-    const { content, signature } = rejectAs("bad_content", malformed, () => decode(Plaintext, new Uint8Array(plain)));
+    const { content, signature, route } = rejectAs("bad_content", malformed, () => decode(Plaintext, new Uint8Array(plain)));
     check(validAsset(content.asset, content.amount) && usable(content.from), "bad_content", malformed);
+    const routeFits = !route || (!isPlain(route) && note.stamp && content.amount > 0n && !(route.passTo && route.for));
+    check(routeFits, "bad_content", malformed);
     check(!note.stamp || equalBytes(note.stamp.partition, content.from), "not_payer", "it is not signed by the partition that paid it");
-    const signed = net.digest("content", info, enc, encode(Content, content));
+    const signed = net.digest("content", info, enc, encode(Content, content), encode(trailing(Route), route));
     check(verifySignature(content.from, signed, signature), "forged", "its sender's signature does not hold");
-    return content;
+    return { ...content, route: route ?? noRoute };
   };
 }

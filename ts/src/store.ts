@@ -41,7 +41,7 @@ export async function browserStore(database = "noterelay"): Promise<Store> {
   };
 }
 
-/** A store that ends with the process. After a restart, repeating an id makes a second payment. */
+/** A store that ends with the process. It forgets the history and what is in doubt, but the operators remember each id. */
 export function memoryStore(): Store {
   const values = new Map<string, unknown>();
   const turns = new Map<string, Promise<unknown>>();

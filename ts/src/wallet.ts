@@ -1,14 +1,15 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
 import type { Socket } from "./connection.js";
-import { ask } from "./request.js";
+import { check } from "./errors.js";
 import { formatAddress, parseAddress, type Key } from "./keys.js";
 import type { Balances } from "./ledger.js";
-import { openRuns, waitingRuns, type Incoming } from "./mailbox.js";
+import type { Incoming } from "./mailbox.js";
 import type { Network } from "./network.js";
-import { Outbox, type Sent } from "./outbox.js";
+import { isConsumed, Outbox, type Sent } from "./outbox.js";
 import type { Verdict } from "./outcome.js";
 import { Pool, type OperatorState } from "./pool.js";
+import { maxSenders, type Policy } from "./register.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
 import { Writer, type Collected } from "./writer.js";
@@ -22,10 +23,24 @@ export interface WalletOptions {
   store: Store;
   /** How long each request keeps trying. The default is 5,000. */
   timeoutMs?: number;
-  /** Lets `pay` and `collect` write a desk's chain, which fences the desk. Its standby will not know these ids. */
-  takeOverDesk?: boolean;
+  /**
+   * Whose notes to credit, besides what the desks of the network's trusted accounts pay. Each may add any amount.
+   * The next transition records it in the chain. Left out, the chain's own list holds.
+   */
+  creditFrom?: string[] | "anyone";
   /** Replaces `new WebSocket(url)`. */
   dial?: (url: string) => Socket;
+}
+
+function policyOf(creditFrom: string[] | "anyone"): Policy {
+  if (creditFrom === "anyone") return { anyone: true, senders: [], label: undefined };
+  check(
+    Array.isArray(creditFrom) && creditFrom.length <= maxSenders,
+    "malformed",
+    `creditFrom is "anyone", or at most ${maxSenders} addresses`,
+  );
+  const senders = new Set(creditFrom.map((address) => bytesToHex(parseAddress(address))));
+  return { anyone: false, senders: [...senders].sort().map(hexToBytes), label: undefined };
 }
 
 /**
@@ -39,21 +54,21 @@ export class Wallet {
   readonly #writer: Writer;
   readonly #outbox: Outbox;
 
-  constructor({ network, token, key, store, timeoutMs = 5000, takeOverDesk = false, dial = (url) => new WebSocket(url) }: WalletOptions) {
+  constructor({ network, token, key, store, timeoutMs = 5000, creditFrom, dial = (url) => new WebSocket(url) }: WalletOptions) {
     this.address = formatAddress(key.address);
     const own = within(store, `${bytesToHex(network.id)}/${this.address}/`);
     this.#pool = new Pool({ network, token: network.parseToken(token), key, dial }, timeoutMs);
-    this.#chain = new Chain(this.#pool, takeOverDesk);
-    this.#writer = new Writer(this.#pool, this.#chain, own);
-    this.#outbox = new Outbox(this.#pool, this.#writer, within(own, "sent/"));
+    this.#chain = new Chain(this.#pool, key);
+    this.#writer = new Writer(this.#pool, this.#chain, own, creditFrom === undefined ? undefined : policyOf(creditFrom));
+    this.#outbox = new Outbox(this.#pool, this.#chain, this.#writer, within(own, "sent/"));
   }
 
-  /** Sends a direct note, which debits nothing. The same id always means the same note. */
+  /** Sends a direct note, which debits nothing. The same id means the same note, on any device. */
   send(id: string, payment: Payment): Promise<Sent> {
     return this.#outbox.post(id, payment, true);
   }
 
-  /** Pays from the balance, in a transition of this key's chain. The same id pays once. */
+  /** Pays from the balance, in a transition of this key's chain. The same id pays once, from any device. */
   pay(id: string, payment: Payment): Promise<Sent> {
     return this.#outbox.post(id, payment, false);
   }
@@ -77,18 +92,20 @@ export class Wallet {
     return this.#outbox.list();
   }
 
-  /** Asks whether the recipient has consumed a payment's note. The answer is one operator's word. */
-  async consumed({ to, noteID }: Pick<Sent, "to" | "noteID">): Promise<boolean> {
+  /** Asks whether a payment's notes are consumed, by its recipient or by the desks that pass it on. The answer is one operator's word. */
+  async consumed({ to, noteID, parts }: Pick<Sent, "to" | "noteID" | "parts">): Promise<boolean> {
     if (!noteID) return false;
-    return ask(this.#pool, { type: "lookup", mailbox: parseAddress(to), note: hexToBytes(noteID) }, "fate", (fate) => fate.consumed);
+    const notes = parts ?? [{ via: to, noteID }];
+    const fates = await Promise.all(notes.map(({ via, noteID }) => isConsumed(this.#pool, parseAddress(via), hexToBytes(noteID))));
+    return fates.every(Boolean);
   }
 
-  /** Yields the waiting notes, oldest first, and consumes nothing. */
-  async *inbox(): AsyncGenerator<Incoming> {
-    for await (const runs of waitingRuns(this.#pool, 0n)) yield* await openRuns(this.#pool, runs);
+  /** Yields the waiting notes, oldest first, as `collect` would book them. It consumes nothing. */
+  inbox(): AsyncGenerator<Incoming> {
+    return this.#writer.preview();
   }
 
-  /** Consumes the waiting notes, and credits them. */
+  /** Consumes the waiting notes. It credits those that it trusts, and returns the other payments. */
   collect(): Promise<Collected> {
     return this.#writer.collect();
   }

@@ -1,6 +1,7 @@
 // The client protocol's messages, as docs/encoding.md lists them.
 import { bool, list, option, struct, text, u32, u64, u8, union, type Of } from "./codec.js";
 import * as f from "./format.js";
+import type { Key } from "./keys.js";
 
 export const Hello = struct({ version: u8, network: f.Hash, token: option(f.Token), peer: bool });
 
@@ -17,7 +18,8 @@ const Request = union({
   lookup: struct({ mailbox: f.Address, note: f.NoteID }),
   status: struct({}),
 });
-export type Request = Of<typeof Request>;
+/** One that needs a key is made with the wallet's own, unless it names a `signer`. */
+export type Request = Of<typeof Request> & { signer?: Key };
 export const Requests = list(struct({ id: u64, key: option(f.Credential), body: Request }), 4096);
 
 const Reply = union({
@@ -56,11 +58,13 @@ export class Problem extends Error {
   override name = "Problem";
   readonly reason: number;
   readonly claim: f.Claim;
+  readonly notes: Uint8Array[];
 
   constructor(reply: ReplyOf<"problem">) {
     super(reply.detail);
     this.reason = reply.reason;
     this.claim = reply.claim;
+    this.notes = reply.notes;
   }
 
   /** The operator is up, and asks for time. */

@@ -2,16 +2,28 @@
 //
 // Each write begins with a new claim. That lets tabs and devices take turns with one key, and it
 // settles every doubt: a transition proposed earlier is by then committed, or never will be unless it is sent again.
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
-import type { Header, Run, Transition } from "./format.js";
-import { credit, debit, nextTransition, type Head } from "./ledger.js";
-import { openRuns, waitingRuns, type Incoming } from "./mailbox.js";
+import { Draft, type Terms } from "./draft.js";
+import { check } from "./errors.js";
+import type { Header, Transition } from "./format.js";
+import { payoutOf, type Order } from "./keyed.js";
+import { formatAddress } from "./keys.js";
+import { openChange, type Head } from "./ledger.js";
+import { describe, waitingPages, type Incoming, type Waiting } from "./mailbox.js";
 import { failed, saved, unproved, unsent, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { hashOf } from "./proof.js";
-import { seal, type Payment } from "./seal.js";
+import { applyChange, emptyRegister, type Policy, type Register } from "./register.js";
+import { Unanswered } from "./request.js";
 import type { Store } from "./store.js";
+import { Reason } from "./wire.js";
+
+/** How often a write begins again after another device's has come between. */
+const maxRounds = 6;
+/** The register is stored again once it has advanced by this many transitions. */
+const storeEvery = 32n;
 
 const beaten: Verdict = { outcome: "refused", reason: "another device wrote with this key at the same moment", obstacle: "rival" };
 
@@ -20,67 +32,148 @@ export interface Collected extends Verdict {
   notes: Incoming[];
 }
 
+/** One note of a payment. It goes to the recipient, or to a desk that passes it on. */
+export interface Part {
+  via: string;
+  amount: bigint;
+  noteID: string;
+}
+
 /** The notes of one transition, stored before it is sent, because operators delete what is consumed. */
 interface Batch {
   header: Header;
   notes: Incoming[];
 }
 
+type Signed = Awaited<ReturnType<Draft["sign"]>>;
+
 export class Writer {
+  #register: Register | undefined;
+  #stored = 0n;
+
   constructor(
     private readonly pool: Pool,
     private readonly chain: Chain,
     private readonly store: Store,
+    private readonly policy: Policy | undefined,
   ) {}
 
-  /** Pays in a new transition, which `keep` must store before it is sent. */
-  pay(payment: Payment, keep: (transition: Transition) => Promise<void>): Promise<Verdict> {
-    return this.store.exclusive("chain", async () => {
-      let transition;
+  /**
+   * Pays, unless the chain shows that the id is paid. `keep` must store each transition before it is sent,
+   * and `earlier.header` is of the last that it stored. The verdict has the note's id if the chain had it.
+   */
+  pay(
+    id: string,
+    order: Order,
+    earlier: { tried: boolean; header: Header | undefined },
+    keep: (transition: Transition, parts: Part[]) => Promise<void>,
+  ): Promise<Verdict & { noteID?: string }> {
+    let doubt = earlier.tried;
+    return this.#inRounds(async () => {
+      let signed;
       try {
-        transition = await this.#payment(await this.chain.claim(), payment);
+        const head = await this.chain.claim();
+        const noteID = await this.paidAs(id, order, head);
+        if (noteID) return { ...saved, noteID };
+        // A transition from before chains recorded their ids is known only by its header.
+        if (earlier.header && (await this.#committed(earlier.header, head))) return saved;
+        doubt = false;
+        const draft = await this.#draft(head);
+        draft.pay(order, payoutOf(this.pool.login.network, id, order));
+        signed = await draft.sign();
       } catch (error) {
-        return unsent(error);
+        return doubt ? failed(error, true) : unsent(error);
       }
-      await keep(transition);
-      return this.#submit(transition);
+      const { transition, amounts } = signed;
+      const parts = transition.outputs.map((note, i) => ({
+        via: formatAddress(note.to),
+        amount: amounts[i] ?? 0n,
+        noteID: bytesToHex(note.id),
+      }));
+      await keep(transition, parts);
+      const verdict = await this.#submit(signed);
+      doubt = verdict.outcome === "in_doubt";
+      return verdict;
     });
   }
 
-  /** Settles a stored transition that is in doubt, by sending the same bytes again if its number is still free. */
-  repeat(transition: Transition): Promise<Verdict> {
-    return this.store.exclusive("chain", async () => {
-      try {
-        const head = await this.chain.claim();
-        if (head.number >= transition.header.number) return (await this.chain.holds(transition.header)) ? saved : beaten;
-      } catch (error) {
-        return failed(error, true);
-      }
-      return this.#submit(transition);
-    });
+  /** Returns the id of the note that paid an id, if any device has paid it up to this head. */
+  async paidAs(id: string, order: Order, head: Head): Promise<string | undefined> {
+    if (head.bound) return undefined;
+    const { key, terms } = payoutOf(this.pool.login.network, id, order);
+    const payout = (await this.#registerAt(head)).payouts.get(bytesToHex(key));
+    check(!payout || equalBytes(payout.terms, terms), "id_reused", "the id was already used for a different payment");
+    return payout && bytesToHex(payout.note);
+  }
+
+  /** Yields the waiting notes as a collection would book them. */
+  async *preview(): AsyncGenerator<Incoming> {
+    let book: ((waiting: Waiting) => Incoming) | undefined;
+    for await (const page of waitingPages(this.pool, 0n)) {
+      book ??= await this.#booker();
+      yield* page.map(book);
+    }
+  }
+
+  async #booker(): Promise<(waiting: Waiting) => Incoming> {
+    const head = await this.chain.head();
+    if (head.bound) return describe; // a desk has rules of its own
+    const draft = await this.#draft(head);
+    return (waiting) => draft.consume(waiting);
   }
 
   /** Consumes all that waits, and first settles a collection that was left in doubt. */
-  collect(): Promise<Collected> {
-    return this.store.exclusive("chain", async () => {
-      const notes: Incoming[] = [];
+  async collect(): Promise<Collected> {
+    const notes: Incoming[] = [];
+    const blocked = new Set<string>();
+    const verdict = await this.#inRounds(async () => {
       try {
-        let head = await this.chain.claim();
-        notes.push(...(await this.#settle(head)));
-        for await (const runs of waitingRuns(this.pool, head.number)) {
-          const { transition, batch, next } = await this.#consumption(head, runs);
-          await this.store.put("collecting", batch);
-          const verdict = await this.#submit(transition);
-          if (verdict.outcome === "refused") await this.store.delete("collecting");
-          if (verdict.outcome !== "saved") return { ...verdict, notes };
-          notes.push(...(await this.#file(batch)));
-          head = next;
+        for (;;) {
+          const before = blocked.size;
+          const verdict = await this.#consumeAll(notes, blocked);
+          if (blocked.size === before) return verdict;
         }
-        return { ...saved, notes };
       } catch (error) {
-        return { ...((await this.#collecting()) ? failed(error, true) : unsent(error)), notes };
+        return (await this.#collecting()) ? failed(error, true) : unsent(error);
       }
     });
+    return { ...verdict, notes };
+  }
+
+  /** Adds what it consumes to `notes`. It stops early if it finds a payer's mailbox full, and adds that to `blocked`. */
+  async #consumeAll(notes: Incoming[], blocked: Set<string>): Promise<Verdict> {
+    let head = await this.chain.claim();
+    notes.push(...(await this.#settle(head)));
+    let draft = await this.#draft(head, blocked);
+    const advice = "name the treasury under trusted_accounts in the network file, or give the wallet creditFrom";
+    const knowsWhom = draft.policy !== undefined || this.pool.login.network.trustedAccounts.length > 0;
+    check(knowsWhom, "no_policy", `nothing says whose notes this wallet credits, so none was consumed: ${advice}`);
+
+    let booked: Incoming[] = [];
+    const commit = async () => {
+      const signed = await draft.sign();
+      const batch = { header: signed.transition.header, notes: booked };
+      await this.store.put("collecting", batch);
+      const verdict = await this.#submit(signed, blocked);
+      if (verdict.outcome === "refused") await this.store.delete("collecting");
+      if (verdict.outcome !== "saved") return verdict;
+      notes.push(...(await this.#file(batch)));
+      head = signed.next;
+      draft = await this.#draft(head, blocked);
+      booked = [];
+      return verdict;
+    };
+
+    for await (const page of waitingPages(this.pool, head.number)) {
+      for (const waiting of page) {
+        booked.push(draft.consume(waiting));
+        if (draft.hasRoom && waiting !== page.at(-1)) continue;
+        const verdict = await commit();
+        if (verdict.outcome !== "saved") return verdict;
+      }
+    }
+    draft.releaseHeld();
+    return draft.isEmpty ? saved : commit();
   }
 
   /** Learns the outcome of a collection that was left in doubt, and consumes nothing more. */
@@ -101,14 +194,59 @@ export class Writer {
     ];
   }
 
+  /** Runs a write alone among this store's tabs, and again after a random pause whenever another device overtakes it. */
+  #inRounds<T extends Verdict>(write: () => Promise<T>): Promise<T> {
+    return this.store.exclusive("chain", async () => {
+      for (let round = 1; ; round++) {
+        const verdict = await write();
+        if (verdict.obstacle !== "rival" || round === maxRounds) return verdict;
+        await new Promise((resume) => setTimeout(resume, 50 * 2 ** round * Math.random()));
+      }
+    });
+  }
+
+  async #draft(head: Head, blocked = new Set<string>()): Promise<Draft> {
+    const { network, key } = this.pool.login;
+    const terms: Terms = { network, key, policy: this.policy, blocked };
+    return new Draft(terms, head, await this.#registerAt(head));
+  }
+
+  /**
+   * Reads the changes that the register lacks. It may end up past the head, if a reader has seen further,
+   * but then the head's next number is taken, and nothing that is drafted on it can commit.
+   */
+  #registerAt(head: Head): Promise<Register> {
+    const { network, key } = this.pool.login;
+    return this.store.exclusive("register", async () => {
+      if (!this.#register) {
+        this.#register = ((await this.store.get("register")) as Register | undefined) ?? emptyRegister();
+        this.#stored = this.#register.number;
+      }
+      const register = this.#register;
+      if (!head.registered && register.number < head.number) register.number = head.number;
+      for await (const step of this.chain.steps(register.number + 1n, head.number)) {
+        applyChange(register, step.header.number, openChange(network, key, step));
+      }
+      if (register.number - this.#stored >= storeEvery) {
+        this.#stored = register.number;
+        await this.store.put("register", register);
+      }
+      return register;
+    });
+  }
+
   async #collecting(): Promise<Batch | undefined> {
     return (await this.store.get("collecting")) as Batch | undefined;
+  }
+
+  async #committed(header: Header, head: Head): Promise<boolean> {
+    return head.number >= header.number && this.chain.holds(header);
   }
 
   async #settle(head: Head): Promise<Incoming[]> {
     const batch = await this.#collecting();
     if (!batch) return [];
-    if (head.number >= batch.header.number && (await this.chain.holds(batch.header))) return this.#file(batch);
+    if (await this.#committed(batch.header, head)) return this.#file(batch);
     await this.store.delete("collecting");
     return [];
   }
@@ -119,37 +257,17 @@ export class Writer {
     return batch.notes;
   }
 
-  async #payment(head: Head, payment: Payment): Promise<Transition> {
-    const { network, key } = this.pool.login;
-    const balances = new Map(head.balances);
-    debit(balances, payment.asset, payment.amount);
-    const output = await seal(network, key, payment, {
-      account: head.accountID,
-      partition: key.address,
-      number: head.number + 1n,
-      index: 0,
-    });
-    return nextTransition(network, key, head, { consumed: [], sources: [], outputs: [output], balances });
-  }
-
-  async #consumption(head: Head, runs: Run[]): Promise<{ transition: Transition; batch: Batch; next: Head }> {
-    const { network, key } = this.pool.login;
-    const balances = new Map(head.balances);
-    const notes = await openRuns(this.pool, runs);
-    for (const note of notes) {
-      if (!credit(balances, note.asset, note.amount)) note.discarded = "the balances cannot hold the amount";
+  /** Submits a transition. If it is refused for outputs to full mailboxes, it adds those to `blocked`. */
+  async #submit({ transition, change }: Signed, blocked?: Set<string>): Promise<Verdict> {
+    try {
+      if (!(await this.chain.submit(transition))) return beaten;
+    } catch (error) {
+      const problem = error instanceof Unanswered ? error.problem : undefined;
+      const full = problem?.reason === Reason.recipientFull ? problem.notes.map(bytesToHex) : [];
+      for (const { id, to } of transition.outputs) if (full.includes(bytesToHex(id))) blocked?.add(bytesToHex(to));
+      return failed(error, false);
     }
-    const sources = runs.map(({ position, notes }) => ({ position, count: notes.length }));
-    const transition = nextTransition(network, key, head, { consumed: runs.flatMap((run) => run.notes), sources, outputs: [], balances });
-    const { header } = transition;
-    const next = { ...head, number: header.number, hash: hashOf(network, header), marks: header.marks, balances };
-    return { transition, batch: { header, notes }, next };
-  }
-
-  #submit(transition: Transition): Promise<Verdict> {
-    return this.chain.submit(transition).then(
-      (ours) => (ours ? saved : beaten),
-      (error: unknown) => failed(error, false),
-    );
+    if (this.#register) applyChange(this.#register, transition.header.number, change);
+    return saved;
   }
 }

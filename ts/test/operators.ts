@@ -5,7 +5,7 @@ import { base64urlnopad } from "@scure/base";
 import { decode, encode } from "../src/codec.js";
 import type { Socket } from "../src/connection.js";
 import { Epochs, Grant, Token, type Note } from "../src/format.js";
-import { Replies, Requests, type Reply } from "../src/wire.js";
+import { Reason, Replies, Requests, type Reply, type ReplyOf } from "../src/wire.js";
 import { home, keyOf } from "./world.js";
 
 const grant = { operator: 0, id: new Uint8Array(16), rate: 100 };
@@ -23,17 +23,31 @@ export function receiptOf({ id }: Note, signers = [0, 1, 2]): Reply {
   return { type: "receipts", proof, notes: [{ id, path }] };
 }
 
-export const problem = (reason: number): Reply => ({ type: "problem", reason, detail: "no", notes: [], claim: { counter: 0n, nonce: 0n } });
+export const problem = (reason: number): ReplyOf<"problem"> => ({
+  type: "problem",
+  reason,
+  detail: "no",
+  notes: [],
+  claim: { counter: 0n, nonce: 0n },
+});
+
+export const busy = (retryAfterMs: number): Reply => ({
+  ...problem(Reason.overloaded),
+  claim: { counter: BigInt(retryAfterMs), nonce: 0n },
+});
 
 export class Operators {
+  /** How many sockets were opened to them. */
+  dials = 0;
   /** The notes that they were sent. */
-  readonly attempts: { operator: number; noteID: string; signed: boolean }[] = [];
+  readonly attempts: { operator: number; noteID: string; signed: boolean; at: number }[] = [];
   /** Answers a note, given how many attempts came before. */
   answer: (note: Note, before: number) => Answer = (note) => receiptOf(note);
   greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) } });
 
   readonly dial = (url: string): Socket => {
     const operator = Number(url);
+    this.dials++;
     const emit = (handler: unknown, event: object) => setImmediate(() => (handler as (event: object) => void)(event));
     const reply = (id: bigint, body: Answer) => {
       if (body === "hang up") emit(socket.onclose, {});
@@ -45,7 +59,7 @@ export class Operators {
       for (const { id, key, body } of greeted ? decode(Requests, frame) : []) {
         const note = body.type === "send" ? body.notes[0] : undefined;
         reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });
-        if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined });
+        if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });
       }
       greeted = true;
     };

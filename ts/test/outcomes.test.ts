@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { formatAddress, memoryStore, Network, Wallet, type Payment, type Store } from "../src/index.js";
+import { formatAddress, Key, memoryStore, Network, newID, Wallet, type Payment, type Sent, type Store } from "../src/index.js";
 import { Reason } from "../src/wire.js";
-import { Operators, problem, receiptOf, token, type Answer } from "./operators.js";
+import { busy, Operators, problem, receiptOf, token, type Answer } from "./operators.js";
 import { alice, bob, description, home } from "./world.js";
 
 const payment = { to: formatAddress(bob.address), asset: "USD", amount: 5n };
+/** A drawn id needs no record at the operators, so they see only its note. */
+const id = newID();
 const noMajority = problem(2);
 /** For a test that ends by running out of time. The others never do. */
 const briefly = 1000;
@@ -34,7 +36,7 @@ for (const [trouble, answer] of Object.entries(troubles)) {
   test(`the same note goes to other operators when one ${trouble}`, async (t) => {
     const { wallet, operators } = open(t);
     operators.answer = (note, before) => (before < 2 ? answer : receiptOf(note));
-    const sent = await wallet.send("a", payment);
+    const sent = await wallet.send(id, payment);
     assert.equal(sent.outcome, "saved");
     assert.deepEqual(new Set(operators.attempts.map((a) => a.noteID)), new Set([sent.noteID]));
     assert(new Set(operators.attempts.map((a) => a.operator)).size >= 2);
@@ -44,22 +46,22 @@ for (const [trouble, answer] of Object.entries(troubles)) {
   test(`a note that all others decline is ${trouble === "declines" ? "refused" : "in doubt"} if one ${trouble}`, async (t) => {
     const { wallet, operators } = open(t, briefly);
     operators.answer = (_, before) => (before === 0 ? answer : noMajority);
-    assert.equal((await wallet.send("a", payment)).outcome, trouble === "declines" ? "refused" : "in_doubt");
+    assert.equal((await wallet.send(id, payment)).outcome, trouble === "declines" ? "refused" : "in_doubt");
   });
 }
 
 test("a receipt of too few operators saves nothing", async (t) => {
   const { wallet, operators } = open(t, briefly);
   operators.answer = (note) => receiptOf(note, [0, 1]);
-  assert.equal((await wallet.send("a", payment)).outcome, "in_doubt");
+  assert.equal((await wallet.send(id, payment)).outcome, "in_doubt");
 });
 
 test("a refusal closes the id", async (t) => {
   const { wallet, operators } = open(t);
   operators.answer = () => problem(Reason.invalid);
-  assert.equal((await wallet.send("a", payment)).outcome, "refused");
+  assert.equal((await wallet.send(id, payment)).outcome, "refused");
   operators.answer = (note) => receiptOf(note);
-  assert.equal((await wallet.send("a", payment)).outcome, "refused");
+  assert.equal((await wallet.send(id, payment)).outcome, "refused");
   assert.equal(operators.attempts.length, 1);
 });
 
@@ -67,31 +69,31 @@ test("after a crash a note is in doubt, whoever declines, until the same bytes a
   const crashed = open(t);
   await new Promise<void>((admitted) => {
     crashed.operators.answer = () => (admitted(), "silence");
-    void crashed.wallet.send("a", payment);
+    void crashed.wallet.send(id, payment);
   });
   const { wallet, operators } = open(t, 60_000, crashed.store);
   const [stored] = await wallet.sent();
   assert.equal(stored?.outcome, "in_doubt");
   crashed.wallet.close();
   operators.answer = () => problem(Reason.invalid);
-  assert.equal((await wallet.retry("a")).outcome, "in_doubt");
+  assert.equal((await wallet.retry(id)).outcome, "in_doubt");
   operators.answer = (note) => receiptOf(note);
-  const sent = await wallet.send("a", payment);
+  const sent = await wallet.send(id, payment);
   assert.deepEqual([sent.outcome, sent.noteID], ["saved", crashed.operators.attempts[0]?.noteID]);
 });
 
 test("a note that cannot be stored is not sent", async (t) => {
   const { wallet, operators } = open(t, 60_000, { ...memoryStore(), put: () => Promise.reject(new Error("disk full")) });
-  await assert.rejects(wallet.send("a", payment), /disk full/);
+  await assert.rejects(wallet.send(id, payment), /disk full/);
   assert.deepEqual(operators.attempts, []);
 });
 
 test("one id makes one note, for one payment", async (t) => {
   const { wallet, operators } = open(t);
-  await Promise.all([wallet.send("a", payment), wallet.send("a", { ...payment, to: payment.to.toUpperCase() })]);
+  await Promise.all([wallet.send(id, payment), wallet.send(id, { ...payment, to: payment.to.toUpperCase() })]);
   assert.equal(new Set(operators.attempts.map((a) => a.noteID)).size, 1);
-  await assert.rejects(wallet.send("a", { ...payment, amount: 6n }), { failure: "id_reused" });
-  await assert.rejects(wallet.pay("a", payment), { failure: "id_reused" });
+  await assert.rejects(wallet.send(id, { ...payment, amount: 6n }), { failure: "id_reused" });
+  await assert.rejects(wallet.pay(id, payment), { failure: "id_reused" });
   await assert.rejects(wallet.retry("b"), { failure: "unknown_id" });
 });
 
@@ -99,14 +101,14 @@ test("nothing goes to a node that greets in another operator's name", async (t) 
   const { wallet, operators } = open(t, briefly);
   const { greet } = operators;
   operators.greet = (operator) => greet((operator + 1) % 5);
-  assert.equal((await wallet.send("a", payment)).outcome, "refused");
+  assert.equal((await wallet.send(id, payment)).outcome, "refused");
   assert.deepEqual(operators.attempts, []);
 });
 
 test("a revoked token is refused without waiting for the timeout", { timeout: 30_000 }, async (t) => {
   const { wallet, operators } = open(t);
   operators.greet = () => problem(Reason.denied);
-  assert.equal((await wallet.send("a", payment)).outcome, "refused");
+  assert.equal((await wallet.send(id, payment)).outcome, "refused");
   await assert.rejects(wallet.balance(), { denied: true });
 });
 
@@ -121,11 +123,74 @@ test("bad input stores and sends nothing", async (t) => {
     { memo: "text" },
     { memo: new Uint8Array(262145) },
   ];
-  for (const change of changes) await assert.rejects(wallet.send("a", { ...payment, ...change } as Payment), { failure: "bad_payment" });
+  for (const change of changes) await assert.rejects(wallet.send(id, { ...payment, ...change } as Payment), { failure: "bad_payment" });
   await assert.rejects(wallet.send("", payment), { failure: "bad_payment" });
   assert.deepEqual([await wallet.sent(), operators.attempts], [[], []]);
 });
 
 test("a description with other operators does not pass for the network", () => {
   assert.throws(() => new Network({ ...description, operators: description.operators.toReversed() }), { failure: "wrong_network" });
+});
+
+test("a busy operator keeps its client, which waits as long as it asks", async (t) => {
+  const { wallet, operators } = open(t);
+  operators.answer = (note, before) => (before < 3 ? busy(200) : receiptOf(note));
+  assert.equal((await wallet.send(id, payment)).outcome, "saved");
+  const { attempts } = operators;
+  // A slow machine may hedge before the first answer, so the operator that was asked last is the one judged.
+  const times = attempts.filter(({ operator }) => operator === attempts.at(-1)?.operator).map(({ at }) => at);
+  assert(times.length >= 2 && times.slice(1).every((at, i) => at - (times[i] ?? 0) >= 200), `attempts at ${times.join()}`);
+});
+
+test("a network that stays busy is no outage, and gets few attempts on one socket", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const { wallet, operators } = open(t, 5000);
+  operators.answer = () => busy(0);
+  let sent: Sent | undefined;
+  void wallet.send(id, payment).then((result) => (sent = result));
+  while (!sent) {
+    for (let turn = 0; turn < 20; turn++) await new Promise(setImmediate);
+    if (operators.attempts.length === 0) continue; // it is still sealing
+    now += 10;
+    t.mock.timers.tick(10);
+  }
+  assert.deepEqual([sent.outcome, sent.obstacle, operators.dials], ["refused", "busy", 1]);
+  assert(operators.attempts.length <= 9, `${operators.attempts.length} attempts`);
+});
+
+test("an operator that is too busy to greet counts as up, and is not dialled again at once", async (t) => {
+  const { wallet, operators } = open(t);
+  operators.greet = () => busy(60_000);
+  assert.deepEqual([await wallet.operatorState(0), await wallet.operatorState(0), operators.dials], ["busy", "busy", 1]);
+  assert.deepEqual(await wallet.voting(), [true, true, true, true, true]);
+});
+
+test("a drawn id gives the same note from a store that has forgotten it", async (t) => {
+  const [first, second] = [await open(t).wallet.send(id, payment), await open(t).wallet.send(id, payment)];
+  assert.deepEqual([second.outcome, second.noteID], ["saved", first.noteID]);
+});
+
+test("a desk's key sends no money by a direct note", async (t) => {
+  const wallet = new Wallet({
+    network: home,
+    token,
+    key: Key.parse(Key.parse(`# role: desk\n${alice.export()}`).export()),
+    store: memoryStore(),
+    dial: new Operators().dial,
+  });
+  t.after(() => wallet.close());
+  await assert.rejects(wallet.send(id, payment), { failure: "desk_key" });
+  assert.equal((await wallet.send(id, { ...payment, amount: 0n })).outcome, "saved");
+});
+
+test("another machine names neither the operators nor the treasury", async (t) => {
+  const [theirs, ours] = ["11".repeat(32), "22".repeat(32)];
+  t.mock.method(globalThis, "fetch", () => Promise.resolve(Response.json({ ...description, trusted_accounts: [theirs] })));
+  const url = "https://relay.example/network.json";
+  await assert.rejects(Network.fetch(url), { failure: "wrong_network" });
+  assert.deepEqual((await Network.fetch(url, description.id)).trustedAccounts, []);
+  assert.deepEqual((await Network.fetch(url, description.id, [ours])).trustedAccounts, [ours]);
+  assert.deepEqual((await Network.fetch("http://127.0.0.1:1/network.json")).trustedAccounts, [theirs]);
 });

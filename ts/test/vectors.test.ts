@@ -3,13 +3,16 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
-import { decode, encode, list, struct, type Codec } from "../src/codec.js";
+import { decode, encode, list, struct, text, u64, type Codec } from "../src/codec.js";
 import { check } from "../src/errors.js";
 import * as f from "../src/format.js";
 import { formatAddress, Key, verifySignature } from "../src/keys.js";
-import { replay, signTransition } from "../src/ledger.js";
+import { drawnAt, openRecord, Order, recordKey } from "../src/keyed.js";
+import { openChange, replay, signTransition } from "../src/ledger.js";
 import { hashOf, verifyReceipt, verifyStretch } from "../src/proof.js";
-import { checkNoteID, checkPayment, opener } from "../src/seal.js";
+import { applyChange, emptyRegister, tagOf } from "../src/register.js";
+import { isPlain, noRoute, Route } from "../src/route.js";
+import { checkNoteID, checkPayment, opener, seal } from "../src/seal.js";
 import { Replies, Requests } from "../src/wire.js";
 import { alice, bob, home } from "./world.js";
 
@@ -17,6 +20,8 @@ type Fields = Record<string, string>;
 type Vector = { name: string; input: string; want?: Fields; failure?: string };
 
 const read = <T>(codec: Codec<T>, input: string) => decode(codec, hexToBytes(input));
+
+const Steps = list(struct({ header: f.Header, change: f.Change }), 1024);
 
 function roundTrip<T>(codec: Codec<T>, input: string): void {
   assert.equal(bytesToHex(encode(codec, read(codec, input))), input);
@@ -37,8 +42,9 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
     const note = read(f.Note, input);
     checkNoteID(home, note);
     const open = await opener(home, bob);
-    const { from, asset, amount, memo } = await open(note);
-    return { from: formatAddress(from), asset, amount: String(amount), memo: bytesToHex(memo) };
+    const { from, asset, amount, memo, route } = await open(note);
+    const fields = { from: formatAddress(from), asset, amount: String(amount), memo: bytesToHex(memo) };
+    return isPlain(route) ? fields : { ...fields, route: bytesToHex(encode(Route, route)) };
   },
   receipt(input) {
     const { id, receipt } = read(struct({ id: f.NoteID, receipt: f.Receipt }), input);
@@ -46,8 +52,28 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
   },
   stretch: (input) => ({ first: bytesToHex(hashOf(home, verifyStretch(home, alice.address, read(f.Stretch, input)))) }),
   balances(input) {
-    const balances = replay(home, alice, read(list(struct({ header: f.Header, change: f.Change }), 1024), input));
+    const { balances } = replay(home, alice, read(Steps, input));
     return Object.fromEntries([...balances].map(([asset, amount]) => [asset, String(amount)]));
+  },
+  register(input) {
+    const register = emptyRegister();
+    for (const step of read(Steps, input)) applyChange(register, step.header.number, openChange(home, alice, step));
+    return Object.fromEntries([...register.records].map(([key, value]) => [key, bytesToHex(value)]));
+  },
+  tag(input) {
+    const output = read(struct({ id: f.NoteID, to: f.Address, asset: text(32), amount: u64, route: Route }), input);
+    return { tag: bytesToHex(tagOf(home, alice, output.id, output)) };
+  },
+  async keyed(input) {
+    const { id, time, order } = read(struct({ id: text(256), time: u64, order: Order }), input);
+    checkPayment({ ...order, to: formatAddress(order.to) });
+    const note = await seal(home, alice, { ...order, route: noRoute }, { id, time: drawnAt(id) ?? Number(time) });
+    return { note: bytesToHex(encode(f.Note, note)), side: formatAddress(recordKey(home, alice, id).address) };
+  },
+  async record(input) {
+    const { id, transition } = read(struct({ id: text(256), transition: f.Transition }), input);
+    const { paid, terms, to, note, saved } = await openRecord(home, recordKey(home, alice, id), transition);
+    return { paid: String(paid), terms: bytesToHex(terms), to: formatAddress(to), note: bytesToHex(note), saved: String(saved) };
   },
   transition(input) {
     const { header, signature } = signTransition(home, alice, read(f.Transition, input));
@@ -70,7 +96,7 @@ for (const [kind, run] of Object.entries(kinds)) {
   for (const { name, input, want, failure } of vectors) {
     test(`${kind}: ${name}`, async () => {
       if (failure) await assert.rejects(async () => run(input), { failure });
-      else assert.deepEqual(await run(input), want);
+      else assert.deepEqual((await run(input)) ?? {}, want ?? {});
     });
   }
 }

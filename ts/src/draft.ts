@@ -1,0 +1,238 @@
+// Books one transition's notes and payments, and so holds all of a wallet's rules about money. It does no I/O.
+import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { encode, fromText, maxU64 } from "./codec.js";
+import { check } from "./errors.js";
+import { zeroHash, type Note, type Stamp, type Transition } from "./format.js";
+import { formatAddress, type Key } from "./keys.js";
+import { credit, debit, maxOpenAssets, nextTransition, type Balances, type Head, type StateChange } from "./ledger.js";
+import { describe, type Incoming, type Waiting } from "./mailbox.js";
+import type { Network } from "./network.js";
+import { Backing, Edits, maxDesks, Outgoing, Policy, records, tagBytes, tagOf, type Register } from "./register.js";
+import { noRoute, type Origin } from "./route.js";
+import { seal, type Content } from "./seal.js";
+
+const maxConsumed = 8192;
+const maxReturns = 512;
+/** With the most balances, this keeps a change within its limit. */
+const maxEditBytes = 64 * 1024;
+const maxOutputBytes = 4 * 2 ** 20;
+/** At least what sealing adds to a memo. */
+const sealBytes = 512;
+
+/** Why a note is not credited. A payer reads the reason in its return. */
+const reasons = {
+  untrusted: "the recipient does not credit this sender",
+  notADesk: "the recipient is a wallet, and passes no payment on",
+  manyAssets: "the recipient holds too many assets to take another from a stranger",
+  overflow: "the balances cannot hold the amount",
+  neverPaid: "it returns a payment that this key did not make",
+  returnedTwice: "it returns a payment that has already come back",
+};
+
+/** What a draft must know of its writer. */
+export interface Terms {
+  network: Network;
+  key: Key;
+  /** Replaces the policy in the chain. */
+  policy: Policy | undefined;
+  /** The addresses, in hexadecimal, whose mailboxes have no room for a return. */
+  blocked: Set<string>;
+}
+
+export class Draft {
+  readonly policy: Policy | undefined;
+  readonly #balances: Balances;
+  readonly #edits: Edits;
+  readonly #consumed: Waiting[] = [];
+  readonly #outputs: Outgoing[] = [];
+  #payout: { key: Uint8Array; terms: Uint8Array } | undefined;
+
+  constructor(
+    private readonly terms: Terms,
+    private readonly head: Head,
+    register: Register,
+  ) {
+    this.#balances = new Map(head.balances);
+    this.#edits = new Edits(register);
+    const recorded = this.#edits.read(records.policy, Policy);
+    const same = (a: Policy, b: Policy) => equalBytes(encode(Policy, a), encode(Policy, b));
+    if (terms.policy && !(recorded && same(terms.policy, recorded))) this.#edits.set(records.policy, encode(Policy, terms.policy));
+    this.policy = terms.policy ?? recorded;
+  }
+
+  /** Whether one more note fits, whatever becomes of it. */
+  get hasRoom(): boolean {
+    return this.#consumed.length < maxConsumed && this.#outputs.length < maxReturns && this.#edits.size < maxEditBytes;
+  }
+
+  get isEmpty(): boolean {
+    return this.#consumed.length === 0 && this.#outputs.length === 0;
+  }
+
+  /** Books a note: it is credited, or sent back, or only reported. */
+  consume(waiting: Waiting): Incoming {
+    this.#consumed.push(waiting);
+    const { note, content } = waiting;
+    const incoming = describe(waiting);
+    if (content instanceof Error) return incoming;
+
+    const { route } = content;
+    const discarded = route.returns ? this.#takeBack(content, route.returns) : this.#creditIfTrusted(content, note.stamp);
+    if (discarded) {
+      // A direct note debited nobody, and a return must not bounce.
+      if (note.stamp && !route.returns) this.#sendBack(content, { ...note.stamp, note: note.id }, discarded);
+      return { ...incoming, discarded, returned: Boolean(note.stamp && !route.returns) };
+    }
+    if (route.returns) return { ...incoming, returns: bytesToHex(route.returns.note) };
+    // Anyone can write a route, so only a trusted desk is believed about whose payment it passes on.
+    if (route.for && this.#isTrustedDesk(content.from, note.stamp)) return { ...incoming, payer: formatAddress(route.for.partition) };
+    return incoming;
+  }
+
+  #lists(sender: Uint8Array): boolean {
+    return this.policy?.senders.some((listed) => equalBytes(listed, sender)) ?? false;
+  }
+
+  #isTrustedDesk(sender: Uint8Array, stamp: Stamp | undefined): boolean {
+    if (!stamp || equalBytes(stamp.account, zeroHash)) return false; // a direct note, or a wallet's payment
+    return this.terms.network.trustedAccounts.includes(bytesToHex(stamp.account)) || this.#lists(sender);
+  }
+
+  /** Credits a note that is no return, or says why not. */
+  #creditIfTrusted({ from, asset, amount, route }: Content, stamp: Stamp | undefined): string | undefined {
+    if (amount === 0n) return undefined;
+    if (route.passTo) return reasons.notADesk;
+    const byDesk = this.#isTrustedDesk(from, stamp);
+    const named = byDesk || this.#lists(from);
+    if (!named && !this.policy?.anyone) return reasons.untrusted;
+    if (!named && this.#balances.size >= maxOpenAssets && !this.#balances.has(asset)) return reasons.manyAssets;
+    if (!credit(this.#balances, asset, amount)) return reasons.overflow;
+    if (byDesk) this.#addBacking(from, asset, amount);
+    return undefined;
+  }
+
+  /** Credits a return, or says why not. Only this key can make a tag, so a match shows that it paid this sender this amount. */
+  #takeBack({ from, asset, amount, route }: Content, { partition, number, index, note }: Origin): string | undefined {
+    const { network, key } = this.terms;
+    const recorded = this.#edits.get(records.tags(number)).subarray(index * tagBytes, (index + 1) * tagBytes);
+    const tag = tagOf(network, key, note, { to: from, asset, amount, route: { ...route, returns: undefined } });
+    if (!equalBytes(partition, key.address) || !equalBytes(recorded, tag)) return reasons.neverPaid;
+    if (this.#edits.get(records.returned(number, index)).length > 0) return reasons.returnedTwice;
+    if (!credit(this.#balances, asset, amount)) return reasons.overflow;
+    this.#edits.set(records.returned(number, index), Uint8Array.of(1));
+    if (route.passTo) this.#addBacking(from, asset, amount);
+    return undefined;
+  }
+
+  /** If the payer's mailbox is full, operators would refuse the whole transition, so the return waits in the register. */
+  #sendBack({ from, asset, amount, route }: Content, origin: Origin, reason: string): void {
+    const output = { to: from, asset, amount, memo: fromText(reason), route: { ...route, returns: origin } };
+    if (this.terms.blocked.has(bytesToHex(from)))
+      this.#edits.set(records.held(from, origin.number, origin.index), encode(Outgoing, output));
+    else this.#outputs.push(output);
+  }
+
+  /** Sends the returns that were held back, unless their mailboxes are still known to be full. */
+  releaseHeld(): void {
+    for (const key of this.#edits.held()) {
+      const output = this.#edits.read(key, Outgoing);
+      if (!output || !this.hasRoom || this.terms.blocked.has(bytesToHex(output.to))) continue;
+      this.#edits.set(key);
+      this.#outputs.push(output);
+    }
+  }
+
+  #backing(asset: string): Backing {
+    return this.#edits.read(records.backing(asset), Backing) ?? [];
+  }
+
+  #setBacking(asset: string, backing: Backing): void {
+    const left = backing.filter(({ amount }) => amount > 0n);
+    this.#edits.set(records.backing(asset), left.length > 0 ? encode(Backing, left) : undefined);
+  }
+
+  #addBacking(desk: Uint8Array, asset: string, amount: bigint): void {
+    const backing = this.#backing(asset);
+    const share = backing.find((share) => equalBytes(share.desk, desk));
+    if (share) share.amount = least(share.amount + amount, maxU64);
+    else if (backing.length < maxDesks) backing.push({ desk, amount });
+    this.#setBacking(asset, backing);
+  }
+
+  /**
+   * Books the draft's one payment. Nobody can believe a wallet's own balance, so it goes through the desks
+   * that owe the wallet money, and they pay the recipient. If they do not cover it, it is one plain note.
+   */
+  pay(payment: Omit<Outgoing, "route">, payout: { key: Uint8Array; terms: Uint8Array }): void {
+    const { to, asset, amount, memo } = payment;
+    debit(this.#balances, asset, amount);
+    this.#payout = payout;
+    const backing = this.#backing(asset);
+    const parts = takeShares(backing, to, amount);
+    if (parts.length === 0) return void this.#outputs.push({ ...payment, route: noRoute });
+
+    const fits = parts.length * (memo.length + sealBytes) <= maxOutputBytes;
+    check(fits, "bad_payment", `the money is with ${parts.length} desks, and each gets a copy of the memo: shorten it`);
+    this.#setBacking(asset, backing);
+    const route = { ...noRoute, passTo: to, whole: parts.length > 1 ? amount : 0n };
+    for (const part of parts) this.#outputs.push({ to: part.desk, asset, amount: part.amount, memo, route });
+  }
+
+  /** Seals the outputs, and returns the signed transition with its change and the head that it makes. */
+  async sign(): Promise<{ transition: Transition; change: StateChange; next: Head; amounts: bigint[] }> {
+    const { network, key } = this.terms;
+    const number = this.head.number + 1n;
+    const outputs: Note[] = [];
+    const tags = [];
+    for (const [index, output] of this.#outputs.entries()) {
+      const note = await seal(network, key, output, { stamp: { account: zeroHash, partition: key.address, number, index } });
+      outputs.push(note);
+      tags.push(tagOf(network, key, note.id, output));
+    }
+    if (tags.length > 0) this.#edits.set(records.tags(number), concatBytes(...tags));
+
+    const edits = this.#edits.list();
+    const change = {
+      balances: this.#balances,
+      payouts: this.#payout && outputs[0] ? [{ ...this.#payout, note: outputs[0].id }] : [],
+      edits: this.head.registered || edits.length > 0 ? edits : undefined,
+    };
+    const consumed = this.#consumed.map(({ note }) => note.id);
+    const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs });
+    return { ...made, change, amounts: this.#outputs.map(({ amount }) => amount) };
+  }
+}
+
+const least = (a: bigint, b: bigint) => (a < b ? a : b);
+
+/**
+ * Takes an amount out of the backing, in place, and returns the shares taken: from one desk if that can be, and else
+ * from as few as can be. The recipient is preferred, and then the smallest share. It takes nothing if all fall short.
+ */
+function takeShares(backing: Backing, to: Uint8Array, amount: bigint): Backing {
+  if (backing.reduce((sum, share) => sum + share.amount, 0n) < amount) return [];
+  const ascending = backing.toSorted((a, b) => Number(a.amount - b.amount));
+  const enough = ascending.filter((share) => share.amount >= amount);
+  const single = enough.find((share) => equalBytes(share.desk, to)) ?? enough[0];
+  const taken = [];
+  let left = amount;
+  for (const share of single ? [single] : ascending.toReversed()) {
+    const part = least(share.amount, left);
+    if (part > 0n) taken.push({ desk: share.desk, amount: part });
+    share.amount -= part;
+    left -= part;
+  }
+  return taken;
+}
+
+/** Names the runs that the notes came in. The notes of one run share one position object. */
+function sourcesOf(consumed: Waiting[]): Transition["sources"] {
+  const sources: Transition["sources"] = [];
+  for (const { position } of consumed) {
+    const last = sources.at(-1);
+    if (last?.position === position) last.count++;
+    else sources.push({ position, count: 1 });
+  }
+  return sources;
+}

@@ -1,0 +1,103 @@
+// A chain's register: all that its writer must remember besides balances. docs/sealing.md lists the records.
+import { numberToBytesBE } from "@noble/curves/utils.js";
+import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
+import { bool, bytes, decode, encode, fromText, list, struct, text, trailing, u64, type Codec, type Of } from "./codec.js";
+import { Address } from "./format.js";
+import type { Key } from "./keys.js";
+import type { Edit, Payout, StateChange } from "./ledger.js";
+import type { Network } from "./network.js";
+import { Route } from "./route.js";
+import { maxMemo } from "./seal.js";
+
+export const maxSenders = 1024;
+export const maxDesks = 1024;
+export const tagBytes = 8;
+
+/** Whom a chain credits, besides the desks of the trusted accounts. */
+export const Policy = struct({ anyone: bool, senders: list(Address, maxSenders), label: trailing(text(32)) });
+export type Policy = Of<typeof Policy>;
+
+/** Which desks owe this wallet how much of one asset. */
+export const Backing = list(struct({ desk: Address, amount: u64 }), maxDesks);
+export type Backing = Of<typeof Backing>;
+
+/** An output before it is sealed. A return waits in the register in this form while its payer's mailbox is full. */
+export const Outgoing = struct({ to: Address, asset: text(32), amount: u64, memo: bytes(maxMemo), route: Route });
+export type Outgoing = Of<typeof Outgoing>;
+
+const name = (table: string, ...fields: Uint8Array[]) => bytesToHex(concatBytes(fromText(table), ...fields));
+const heldPrefix = name("h");
+const place = (number: bigint, index: number) => [numberToBytesBE(number, 8), numberToBytesBE(index, 2)];
+
+/** The records' keys, in hexadecimal. */
+export const records = {
+  policy: name("p"),
+  tags: (number: bigint) => name("t", numberToBytesBE(number, 8)),
+  returned: (number: bigint, index: number) => name("r", ...place(number, index)),
+  held: (payer: Uint8Array, number: bigint, index: number) => name("h", payer, ...place(number, index)),
+  backing: (asset: string) => name("b", fromText(asset)),
+};
+
+const Tagged = struct({ to: Address, asset: text(32), amount: u64, route: Route });
+
+/** Returns what lets a payer recognise its own payment when that comes back. A return's is zero, and matches nothing. */
+export function tagOf(net: Network, key: Key, id: Uint8Array, output: Of<typeof Tagged>): Uint8Array {
+  if (output.route.returns) return new Uint8Array(tagBytes);
+  const digest = net.digest("output tag", key.seed(), id, encode(Tagged, output));
+  return digest.slice(0, tagBytes).map((byte, i) => (i === 0 ? byte | 1 : byte));
+}
+
+/** The records and the payouts of a chain, up to a transition. It is plain data, so that a store can keep it. */
+export interface Register {
+  number: bigint;
+  records: Map<string, Uint8Array>;
+  /** By the digest of their idempotency key, in hexadecimal. */
+  payouts: Map<string, Payout>;
+}
+
+export const emptyRegister = (): Register => ({ number: 0n, records: new Map(), payouts: new Map() });
+
+/** Takes in a transition's change, if that is the register's next. */
+export function applyChange(register: Register, number: bigint, { payouts, edits = [] }: StateChange): void {
+  if (number !== register.number + 1n) return;
+  for (const payout of payouts) register.payouts.set(bytesToHex(payout.key), payout);
+  for (const { key, value } of edits) {
+    if (value.length > 0) register.records.set(bytesToHex(key), value);
+    else register.records.delete(bytesToHex(key));
+  }
+  register.number = number;
+}
+
+/** One transition's edits, over the register as the transitions before it leave it. */
+export class Edits {
+  /** About how many bytes they add to the change. */
+  size = 0;
+  readonly #values = new Map<string, Uint8Array>();
+
+  constructor(private readonly register: Register) {}
+
+  /** A missing record is empty. */
+  get(key: string): Uint8Array {
+    return this.#values.get(key) ?? this.register.records.get(key) ?? new Uint8Array();
+  }
+
+  read<T>(key: string, codec: Codec<T>): T | undefined {
+    const value = this.get(key);
+    return value.length > 0 ? decode(codec, value) : undefined;
+  }
+
+  /** With no value, it deletes the record. */
+  set(key: string, value: Uint8Array = new Uint8Array()): void {
+    this.size += value.length - (this.#values.get(key)?.length ?? -key.length);
+    this.#values.set(key, value);
+  }
+
+  /** Lists the keys of the returns that earlier transitions held back. */
+  held(): string[] {
+    return [...this.register.records.keys()].filter((key) => key.startsWith(heldPrefix));
+  }
+
+  list(): Edit[] {
+    return [...this.#values].map(([key, value]) => ({ key: hexToBytes(key), value }));
+  }
+}

@@ -1,0 +1,160 @@
+// The rules about money, on a chain that lives in memory.
+import { bytesToHex } from "@noble/hashes/utils.js";
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Draft, type Terms } from "../src/draft.js";
+import { zeroHash, type Note } from "../src/format.js";
+import { formatAddress, Network, type Incoming, type Key } from "../src/index.js";
+import { emptyHead, maxOpenAssets, openChange, replay } from "../src/ledger.js";
+import type { Waiting } from "../src/mailbox.js";
+import { applyChange, emptyRegister, type Policy } from "../src/register.js";
+import { noRoute, type Route } from "../src/route.js";
+import { opener, type Content } from "../src/seal.js";
+import { alice, bob, description, keyOf } from "./world.js";
+
+const treasury = new Uint8Array(32).fill(7);
+const network = new Network({ ...description, trusted_accounts: [bytesToHex(treasury)] });
+const [desk, otherDesk] = [keyOf(0x70), keyOf(0x71)];
+const anyone: Policy = { anyone: true, senders: [], label: undefined };
+const position = { operator: 0, epoch: 1n, entry: 1n };
+let made = 0;
+
+/** A note for Alice. With an account it is an output. */
+function noteFrom(sender: Key, amount: bigint, account?: Uint8Array, more: Partial<Content> = {}): Waiting {
+  const stamp = account && { account, partition: sender.address, number: BigInt(++made), index: 0 };
+  const note = { id: crypto.getRandomValues(new Uint8Array(32)), to: alice.address, stamp, sealed: new Uint8Array() };
+  return { position, note, content: { from: sender.address, asset: "USD", amount, memo: new Uint8Array(), route: noRoute, ...more } };
+}
+
+class Ledger {
+  head = emptyHead();
+  outputs: Note[] = [];
+  readonly register = emptyRegister();
+
+  /** Commits a draft, and reads it back from its bytes as another device would. */
+  async write<T>(book: (draft: Draft) => T, terms: Partial<Terms> = {}): Promise<T> {
+    const draft = new Draft({ network, key: alice, policy: undefined, blocked: new Set(), ...terms }, this.head, this.register);
+    const result = book(draft);
+    const { transition, next } = await draft.sign();
+    this.head = { ...next, ...replay(network, alice, [transition]) };
+    applyChange(this.register, next.number, openChange(network, alice, transition));
+    this.outputs = transition.outputs;
+    return result;
+  }
+
+  consume(notes: Waiting[], terms: Partial<Terms> = {}): Promise<Incoming[]> {
+    return this.write((draft) => notes.map((note) => draft.consume(note)), terms);
+  }
+
+  pay(to: Key, amount: bigint): Promise<void> {
+    const payout = { key: new Uint8Array(16), terms: new Uint8Array(16) };
+    return this.write((draft) => draft.pay({ to: to.address, asset: "USD", amount, memo: new Uint8Array() }, payout));
+  }
+
+  async opened(by: Key, index = 0): Promise<Content> {
+    const output = this.outputs[index];
+    assert(output, "the transition lacks that output");
+    return (await opener(network, by))(output);
+  }
+
+  /** The return that a recipient would make of an output. */
+  async returnBy(recipient: Key): Promise<Waiting> {
+    const { amount, route } = await this.opened(recipient);
+    const [output] = this.outputs;
+    assert(output?.stamp);
+    return noteFrom(recipient, amount, zeroHash, { route: { ...route, returns: { ...output.stamp, note: output.id } } });
+  }
+
+  get dollars(): bigint {
+    return this.head.balances.get("USD") ?? 0n;
+  }
+}
+
+test("a stranger's direct note is a message, and a stranger's payment goes back", async () => {
+  const ledger = new Ledger();
+  const payment = noteFrom(bob, 20n, new Uint8Array(32).fill(9));
+  const notes = await ledger.consume([noteFrom(desk, 1n, treasury), noteFrom(bob, 300n), noteFrom(desk, 4000n), payment]);
+  assert.equal(ledger.dollars, 1n);
+  assert.deepEqual(
+    notes.map((note) => note.returned),
+    [undefined, false, false, true],
+  );
+  assert.equal(ledger.outputs.length, 1);
+  const { amount, route } = await ledger.opened(bob);
+  assert.deepEqual([amount, route.returns?.note], [20n, payment.note.id]);
+});
+
+test("listed senders stay in the chain", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(bob, 1n)], { policy: { ...anyone, anyone: false, senders: [bob.address] } });
+  await ledger.consume([noteFrom(bob, 20n), noteFrom(otherDesk, 300n)]);
+  assert.equal(ledger.dollars, 21n);
+});
+
+test("a return is credited once, only as it was paid, and never bounces", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(desk, 100n, treasury)]);
+  await ledger.pay(bob, 30n);
+  const real = await ledger.returnBy(desk);
+  const content = real.content as Content;
+  const route: Route = { ...content.route, passTo: undefined };
+  const forged = [{ amount: 31n }, { asset: "EUR" }, { from: bob.address }, { route }].map((change) => ({
+    ...real,
+    content: { ...content, ...change },
+  }));
+  const notes = await ledger.consume([...forged, real, real], { policy: anyone });
+  assert.deepEqual(
+    notes.map((note) => note.returns !== undefined),
+    [false, false, false, false, true, false],
+  );
+  await ledger.consume([real]);
+  assert.deepEqual([ledger.dollars, ledger.outputs], [100n, []]);
+  await ledger.pay(bob, 100n);
+  assert.deepEqual((await ledger.opened(desk)).route.passTo, bob.address, "the desk owes all of it again");
+});
+
+test("a payment goes through as few desks as it can", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(desk, 50n, treasury), noteFrom(otherDesk, 20n, treasury), noteFrom(bob, 500n)], { policy: anyone });
+  await ledger.pay(bob, 71n);
+  assert.deepEqual((await ledger.opened(bob)).route, noRoute, "the desks do not cover it");
+  await ledger.pay(bob, 5n);
+  assert.equal((await ledger.opened(otherDesk)).amount, 5n);
+  await ledger.pay(desk, 5n);
+  assert.equal((await ledger.opened(desk)).amount, 5n);
+  await ledger.pay(bob, 55n);
+  const parts = [await ledger.opened(desk, 0), await ledger.opened(otherDesk, 1)];
+  assert.deepEqual(
+    parts.map(({ amount, route }) => `${amount} of ${route.whole}`),
+    ["45 of 55", "10 of 55"],
+  );
+});
+
+test("only a trusted desk is believed about whose payment it passes on", async () => {
+  const route = { ...noRoute, for: { partition: bob.address, number: 1n, index: 0, note: zeroHash } };
+  const notes = await new Ledger().consume([noteFrom(desk, 1n, treasury, { route }), noteFrom(otherDesk, 1n, zeroHash, { route })], {
+    policy: anyone,
+  });
+  assert.deepEqual(
+    notes.map((note) => note.payer),
+    [formatAddress(bob.address), undefined],
+  );
+});
+
+test("junk assets leave room for a desk's", async () => {
+  const ledger = new Ledger();
+  const junk = Array.from({ length: maxOpenAssets }, (_, i) => noteFrom(bob, 1n, undefined, { asset: `junk${i}` }));
+  while (junk.length > 0) await ledger.consume(junk.splice(0, 8192), { policy: anyone });
+  const notes = await ledger.consume([noteFrom(bob, 1n, zeroHash), noteFrom(desk, 20n, treasury)]);
+  assert.deepEqual([notes[0]?.returned, ledger.dollars], [true, 20n]);
+});
+
+test("a return to a full mailbox waits in the chain, and leaves once", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(bob, 20n, zeroHash)], { blocked: new Set([bytesToHex(bob.address)]) });
+  assert.equal(ledger.outputs.length, 0);
+  await ledger.write((draft) => draft.releaseHeld());
+  assert.equal((await ledger.opened(bob)).amount, 20n);
+  await ledger.write((draft) => draft.releaseHeld());
+  assert.equal(ledger.outputs.length, 0);
+});

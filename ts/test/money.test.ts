@@ -1,0 +1,41 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { formatMoney, parseAmount, parseAsset } from "../example/money.js";
+
+test("amounts are read as people write them", () => {
+  const cents = {
+    "12.50": 1250n,
+    "12.5": 1250n,
+    "12,50": 1250n,
+    "1,000": 100000n,
+    "5 ": 500n,
+    ".07": 7n,
+    "1\u202f000,5": 100050n,
+    "1.234,56": 123456n,
+  };
+  for (const [text, amount] of Object.entries(cents)) assert.equal(parseAmount(text, "USD"), amount, text);
+  assert.equal(parseAmount("１,２５０", "JPY"), 1250n);
+  assert.equal(parseAmount("1.250", "KWD"), 1250n);
+  assert.equal(parseAmount("18446744073709551615", "points"), 2n ** 64n - 1n);
+});
+
+test("an amount that is unclear, or that no note can hold, is refused", () => {
+  const texts = ["", ".", "0", "0.00", "-5", "1e3", "1.000", "0,500", "12,3456", "1,00,0", "1 2", "$5", "184467440737095516.16"];
+  for (const text of texts) assert.throws(() => parseAmount(text, "USD"), Error, text);
+  assert.throws(() => parseAmount("1,250", "KWD"), /two ways/);
+  assert.throws(() => parseAmount("1.5", "points"), /no decimals/);
+});
+
+test("amounts are shown exactly", () => {
+  assert.equal(formatMoney(1250n, "USD"), "12.50 USD");
+  assert.equal(formatMoney(5n, "USD"), "0.05 USD");
+  assert.equal(formatMoney(2n ** 64n, "USD"), "184,467,440,737,095,516.16 USD");
+  assert.equal(formatMoney(1250n, "JPY"), "1,250 JPY");
+  assert.equal(formatMoney(1250n, "usd"), "1,250 usd");
+});
+
+test("an asset's case does not begin a second balance", () => {
+  assert.equal(parseAsset(" usd", []), "USD");
+  assert.equal(parseAsset("usd", ["USD", "usd"]), "usd");
+  assert.equal(parseAsset("POINTS", ["points"]), "points");
+});
