@@ -86,3 +86,21 @@ func TestARefusalGivesWayToWhatAnotherMachineSent(t *testing.T) {
 	}
 	w.expectWaiting(bob, 1)
 }
+
+func TestRecordsShowThePaymentThatACrashLeftOpen(t *testing.T) {
+	w, ctx, state, bob := newWorld(t), t.Context(), t.TempDir(), client.GenerateKey()
+	key, id := client.GenerateKey(), client.NewID()
+	writer := w.writer(w.client, key, client.WriterOptions{State: state})
+	paid := must(writer.Pay(ctx, id, usd(bob, 0)))
+	writer.Crash()
+
+	records := must(w.client.OpenRecords(ctx, key, state))
+	defer func() { check(t, records.Close()) }()
+	if records.InDoubtAs(usd(bob, 0)) != id || records.InDoubtAs(usd(key, 0)) != "" || !must(records.Knows(id)) {
+		t.Error("the open payment is not told from another")
+	}
+	check(t, records.Refresh(ctx))
+	if events := collect(records.Events(0)); len(events) != 1 || events[0].Paid[0].NoteID != paid.NoteID {
+		t.Errorf("the events are %v", events)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
@@ -217,14 +218,19 @@ func (s *session) confirmJoin(account *client.Account) error {
 	progress(s.cmd, "This binds the key for good to %q, an account of %d desks and %d auditors.\n"+
 		"Get its id from the founder by another way than the file, and type at least the first %d digits:",
 		account.Name, len(account.Partitions), len(account.Auditors), confirmDigits)
+	return expectTyped(s.cmd.Context(), s.cmd.InOrStdin(), id)
+}
+
+// expectTyped reads one line, which must be the start of an account's id.
+func expectTyped(ctx context.Context, input io.Reader, id string) error {
 	typed := make(chan string, 1)
 	go func() {
-		line, _ := bufio.NewReader(s.cmd.InOrStdin()).ReadString('\n') // at the end of input, what came counts
+		line, _ := bufio.NewReader(input).ReadString('\n') // at the end of input, what came counts
 		typed <- strings.ToLower(strings.TrimSpace(line))
 	}()
 	select {
-	case <-s.cmd.Context().Done():
-		return context.Cause(s.cmd.Context())
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	case answer := <-typed:
 		if len(answer) < confirmDigits || !strings.HasPrefix(id, answer) {
 			return badInput(fmt.Errorf("this account's id is %s, so the key has not joined: compare the file with the founder's", id))

@@ -47,15 +47,15 @@ func (s *session) reserve(o order) (result client.Result, pay bool, err error) {
 	if err != nil {
 		return result, false, notAttempted{err}
 	}
-	if known {
-		return result, true, nil
-	}
 	outbox, err := s.openOutbox()
 	if err != nil {
 		return result, false, notAttempted{err}
 	}
 	defer func() { _ = outbox.Close() }() // each change was synced as it was made
-	result, pay = outbox.Reserve(s.cmd.Context(), o.id, o.Payment)
+	pay = known // then the writer has the answer
+	if !known {
+		result, pay = outbox.Reserve(s.cmd.Context(), o.id, o.Payment)
+	}
 	if pay {
 		s.recordEarlierIDs(outbox)
 	}

@@ -78,8 +78,11 @@ func (g *Guard) Failed() <-chan struct{} { return g.intact.Done() }
 // Run makes a call that uses Pebble, records its error, and returns the first failure.
 // It stops waiting for the call if Pebble is parked, or once giveUp, which may be nil, is closed.
 func (g *Guard) Run(giveUp <-chan struct{}, call func() error) error {
-	done := make(chan error, 1)
-	go func() { done <- g.Fail(call()) }()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = g.Fail(call())
+	}()
 	select {
 	case <-done:
 	case <-g.parked:

@@ -1,11 +1,11 @@
 package seal
 
 import (
-	"crypto/rand"
 	"bytes"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hpke"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/sha512"
 	"errors"
