@@ -9,6 +9,7 @@ import (
 	"lukechampine.com/uint128"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 var (
@@ -101,4 +102,18 @@ func TestACheckpointWaitsForRoom(t *testing.T) {
 			t.Errorf("with room for %d: checkpoint %d, and %d bytes", room, step.Checkpoint, len(step.Change))
 		}
 	}
+}
+
+// FuzzChange checks that a change's plaintext has one encoding.
+func FuzzChange(f *testing.F) {
+	balances, payouts := Balances{{"USD", uint128.From64(5)}}, make([]Payout, 1)
+	f.Add(codec.Encode(&Change{Balances: balances}))
+	f.Add(codec.Encode(&Change{Balances: balances, Payouts: payouts}))
+	f.Add(codec.Encode(&Change{balances, payouts, []Edit{{PolicyKey, []byte{1, 0}}}, true, []Uncredited{{"no", true, []uint64{1}}}}))
+	f.Fuzz(func(t *testing.T, plain []byte) {
+		var change Change
+		if codec.Decode(plain, &change) == nil && !slices.Equal(codec.Encode(&change), plain) {
+			t.Errorf("%x decodes, and encodes as %x", plain, codec.Encode(&change))
+		}
+	})
 }

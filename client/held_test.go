@@ -1,0 +1,81 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/protocol/output"
+)
+
+func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
+	const count = output.MaxBlocked + 50
+	tr := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 256 << 10 }), 1)
+	desk, payer := tr.desks[0], tr.funded(10*count)
+	filler := tr.connect(hasty)
+	for size := 16 << 10; size >= 16; size /= 2 {
+		for i := 0; filler.SendNotes(t.Context(), client.Opaque(tr.Network, payer.Address(), fmt.Appendf(make([]byte, size), "%d", i)))[0].Err == nil; {
+			i++
+		}
+	}
+	// Operators take returns for a full mailbox only until they see that so many wait.
+	held := 0
+	for round := 0; held == 0; round++ {
+		if round == 10 {
+			t.Fatal("the operators never refused a return")
+		}
+		writer := tr.writer(tr.client, payer, client.WriterOptions{})
+		results := make(chan client.Result, count)
+		for range count {
+			writer.PayAsync("", usd(desk, 1), func(r client.Result) { results <- r })
+		}
+		for range count {
+			expect(t, <-results, client.Saved)
+		}
+		tr.receiveWith(desk, client.WriterOptions{OnCommit: func(e *client.Event) { held += len(e.Received) - len(e.Relayed) }}, count)
+	}
+	if waiting := collect(tr.client.Inbox(t.Context(), desk)); len(waiting) > 0 {
+		t.Fatalf("%d notes were left in the desk's mailbox", len(waiting))
+	}
+	// The payer makes room, and a standby with the key alone sends what was held.
+	tr.eventually("every return", func() bool {
+		tr.receive(desk, 0)
+		tr.receive(payer, 0)
+		return must(tr.client.Balance(t.Context(), payer)).Balances.Of("USD").Equals64(10 * count)
+	})
+	tr.expectBalance(desk, deposit)
+}
+
+func TestLowDisksGetSmallTransitions(t *testing.T) {
+	const assets, payments = 2500, 400
+	var low atomic.Bool
+	tr := newTreasury(newWorld(t, func(c *node.Config) { c.FS = fillingDisk{vfs.Default, &low} }), 1)
+	desk, outsider := tr.desks[0], client.GenerateKey()
+	var notes []client.Note
+	for i := range assets {
+		notes = append(notes, must(client.Seal(tr.Network, tr.bank, client.Payment{To: desk.Address(), Asset: fmt.Sprintf("%032d", i), Amount: 1})))
+	}
+	for _, r := range tr.client.SendNotes(t.Context(), notes...) {
+		expect(t, r, client.Saved)
+	}
+	tr.forge(outsider, slices.Repeat([]forgery{{to: desk.Address(), amount: 1}}, payments)...)
+	tr.inbox(desk, assets+payments)
+	low.Store(true)
+	tr.eventually("every disk is low", func() bool {
+		return !slices.ContainsFunc(tr.client.Status(t.Context()).Operators, func(o client.OperatorStatus) bool { return !o.Health.DiskFull })
+	})
+	tr.receive(desk, assets+payments)
+	if held := len(must(tr.client.Balance(t.Context(), desk)).Balances); held != assets+1 {
+		t.Errorf("the desk holds %d assets", held)
+	}
+	low.Store(false)
+	tr.eventually("every return", func() bool {
+		tr.receive(desk, 0)
+		return len(collect(tr.client.Inbox(t.Context(), outsider))) == payments
+	})
+}
