@@ -94,7 +94,7 @@ func (r *Records) earlierPayments(progress *earlierProgress, batch map[string]*k
 			return err
 		}
 		for _, paid := range e.Paid {
-			if paid.ID != "" && !isDrawn(paid.ID) {
+			if paid.ID != "" && !isDrawn(paid.ID) && len(paid.Parts) == 0 { // a chain that pays in parts carries its keys
 				batch[paid.ID] = &keyed.Record{Paid: true, Terms: paid.fingerprint(r.client.net), To: paid.To, Note: paid.NoteID, Saved: true}
 			}
 		}

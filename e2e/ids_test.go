@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,6 +27,50 @@ func (n *network) fundWallet(amount uint64, state string) {
 	n.run("keygen", "--out", "bank.key").exits(0)
 	n.transfer("send", "bank.key", n.wallet, amount)
 	n.client("receive", "--key", n.wallet, "--credit-from", n.address("bank.key"), "--state", state).exits(0)
+}
+
+func TestOneIDIsOneNoteInEveryFolderAndForBothCommands(t *testing.T) {
+	n := newNetwork(t)
+	shop, desk := n.shop(), n.desk(0)
+	n.fund(desk, 100)
+	n.fundWallet(100, "home")
+	var notes []string
+	for _, c := range []struct{ command, other, key string }{{"send", "pay", n.wallet}, {"pay", "send", n.wallet}, {"pay", "send", desk}} {
+		id := "rent by " + c.command
+		first := n.transfer(c.command, c.key, shop, 7, "--id", id, "--state", "home")
+		for _, state := range []string{"away", "home"} {
+			n.startTransfer(c.other, c.key, shop, 7, "--id", id, "--state", state).wait().exits(2, "already used")
+			n.startTransfer(c.command, c.key, shop, 8, "--id", id, "--state", state).wait().exits(2, "already used")
+			equal(t, "the repeat's note", n.transfer(c.command, c.key, shop, 7, "--id", id, "--state", state), first)
+		}
+		n.startTransfer(c.command, c.key, shop, 7, "--id", "").wait().exits(2, "--id", "empty")
+		if asked := n.client("fate", "--key", c.key, "--id", id, "--state", "third"); !strings.Contains(asked.stdout+asked.stderr, first) {
+			t.Errorf("fate does not name the note: %v", asked)
+		}
+		notes = append(notes, first)
+	}
+	n.waiting(shop, notes...)
+	n.holds(n.wallet, 93)
+	n.holds(desk, 93)
+}
+
+func TestADamagedFolderIsExplainedAndANewOnePaysNothingTwice(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.shop()
+	n.fundWallet(100, "pay")
+	var notes []string
+	for command, role := range map[string]string{"send": "outbox", "pay": "writer"} {
+		flags := []string{"--id", "rent-" + command, "--state", command}
+		notes = append(notes, n.transfer(command, n.wallet, shop, 7, flags...))
+		logs, _ := filepath.Glob(filepath.Join(n.home, command, "*", "*", role, "*.log"))
+		for _, path := range logs {
+			must(t, os.WriteFile(path, bytes.ReplaceAll([]byte(readText(t, path)), []byte("rent-"), []byte("rant-")), 0o600))
+		}
+		n.startTransfer(command, n.wallet, shop, 7, flags...).wait().exits(1, "damaged", "aside")
+		must(t, os.RemoveAll(filepath.Join(n.home, command)))
+		equal(t, "the repeat's note", n.transfer(command, n.wallet, shop, 7, flags...), notes[len(notes)-1])
+	}
+	n.waiting(shop, notes...)
 }
 
 func TestARunWithNoIDDoesNotRepeatOneInDoubt(t *testing.T) {
