@@ -52,7 +52,8 @@ func (s *session) reserve(o order) (result client.Result, pay bool, err error) {
 		return result, false, notAttempted{err}
 	}
 	defer func() { _ = outbox.Close() }() // each change was synced as it was made
-	pay = known // then the writer has the answer
+	// The writer has the answer for an id that it knows.
+	pay = known
 	if !known {
 		result, pay = outbox.Reserve(s.cmd.Context(), o.id, o.Payment)
 	}
