@@ -109,7 +109,7 @@ func (c *Core) onCopy(from host.Source, body codec.Value) (handled bool) {
 	case *wire.Feed:
 		c.catchUp.OnFeed(from, m)
 	case *wire.AskRecord:
-		c.catchUp.OnAskRecord(from)
+		c.catchUp.OnAskRecord(from, m)
 	case *wire.Record:
 		c.catchUp.OnRecord(from, m)
 	default:

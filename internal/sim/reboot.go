@@ -3,7 +3,9 @@ package sim
 import (
 	"time"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/sim/disk"
 )
 
 // Stop tells the process to stop cleanly. Once it has ended, Stop calls then, which may be nil.
@@ -37,3 +39,22 @@ func (n *Node) exitOnceStopped(then func()) {
 
 // Stopping reports whether the process has been told to stop.
 func (n *Node) Stopping() bool { return n.stopping }
+
+// A Machine is a disk with its own witness. Two of them can take turns as one node.
+type Machine struct {
+	image   *disk.Image
+	witness *wire.DiskStamp
+}
+
+// Unplug crashes the node, and returns its machine.
+func (n *Node) Unplug() Machine {
+	n.Crash()
+	return Machine{n.Snapshot(), n.witness}
+}
+
+// Plug starts the node on a machine.
+func (n *Node) Plug(m Machine) {
+	n.RollBack(m.image)
+	n.witness = m.witness
+	n.Start()
+}

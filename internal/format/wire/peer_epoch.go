@@ -16,16 +16,19 @@ type Outranked struct{}
 func (*Outranked) Code(*codec.Coder) {}
 
 // AskRecord asks the receiver to save the sender's epoch, and to say so.
-type AskRecord struct{}
+type AskRecord struct {
+	Spends format.Epoch // unless 0, the epoch of the stop whose mark the sender is spending
+}
 
 // Code implements codec.Value.
-func (*AskRecord) Code(*codec.Coder) {}
+func (m *AskRecord) Code(c *codec.Coder) { codec.Uint(c, &m.Spends) }
 
 // Record says that the epochs in its message are on the sender's disk, and how far that disk can be trusted.
 type Record struct {
 	Kind Kind
 	Mark MarkState
 
+	SpentByRival  bool // another machine has begun to spend the asker's mark here
 	AgreesToMerge bool // its administrator consents to a catch-up from too many bad disks
 }
 
@@ -40,6 +43,7 @@ func (m *Record) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Kind)
 	codec.Uint(c, &m.Mark.Referees)
 	codec.Uint(c, &m.Mark.Recorders)
+	c.Bool(&m.SpentByRival)
 	c.Bool(&m.AgreesToMerge)
 }
 

@@ -28,15 +28,17 @@ func (u *CatchUp) askToRecord(r *shard, node wire.NodeID) {
 		if r.Mine() == 0 || r.leapt == replica.Leaps || !u.h.Reach(node) {
 			return false
 		}
-		u.h.SendShard(r.Replica, node, &wire.AskRecord{})
+		u.h.SendShard(r.Replica, node, &wire.AskRecord{Spends: r.Spends()})
 		return true
 	})
 }
 
-// OnAskRecord answers at once: the asker's epoch is saved in this round, and nothing has to be read.
-func (u *CatchUp) OnAskRecord(from host.Source) {
+// OnAskRecord answers at once: the asker's epoch is saved in this round, and no page has to be read.
+func (u *CatchUp) OnAskRecord(from host.Source, m *wire.AskRecord) {
 	r := u.of(from.Shard)
-	u.h.SendShard(r.Replica, from.NodeID, &wire.Record{Kind: r.Kind(), Mark: r.markState(), AgreesToMerge: u.agreesToMerge()})
+	u.h.SendShard(r.Replica, from.NodeID, &wire.Record{
+		Kind: r.Kind(), Mark: r.markState(), SpentByRival: u.spentByRival(r, from, m), AgreesToMerge: u.agreesToMerge(),
+	})
 }
 
 // OnRecord notes a peer that knows this replica's epoch.
@@ -44,7 +46,7 @@ func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 	r := u.of(from.Shard)
 	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
 	if r.claimed == r.Mine() && from.Epochs[u.h.Self.Operator] == r.Mine() {
-		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, agrees: m.AgreesToMerge})
+		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival, agrees: m.AgreesToMerge})
 		r.allAgreed = r.allAgreed || r.recorders(func(v *peerState) bool { return v.agrees }).Len() == len(r.Epochs())-1
 	}
 }

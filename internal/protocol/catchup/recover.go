@@ -30,6 +30,7 @@ type peerState struct {
 
 	epochs format.Epochs
 	mark   wire.MarkState
+	rival  bool // has spent this replica's mark there
 	agrees bool // to a merge of all disks
 }
 

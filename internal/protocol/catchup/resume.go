@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
@@ -81,6 +82,20 @@ func (u *CatchUp) group(r *shard, current wire.OperatorSet) wire.OperatorSet {
 	return group
 }
 
+// spentByRival notes the first machine that spends a peer's mark here, and reports whether the asker is another.
+func (u *CatchUp) spentByRival(r *shard, from host.Source, m *wire.AskRecord) bool {
+	if m.Spends == 0 {
+		return false
+	}
+	key, asker := u.markKey(r, from.Operator).Uint(0), replica.SpenderOf(m.Spends, from.Epochs[from.Operator])
+	var first replica.Spender
+	if u.h.Disk.Load(key, &first) && first.SameMark(asker) {
+		return first != asker
+	}
+	u.h.Disk.Save(key, &asker)
+	return false
+}
+
 // markState is what the replica tells its peers of its mark.
 func (r *shard) markState() wire.MarkState {
 	if !r.Marked() {
@@ -92,7 +107,7 @@ func (r *shard) markState() wire.MarkState {
 // recorders returns the peers that have recorded the replica's present epoch, and whose answer passes a test.
 func (r *shard) recorders(passes func(*peerState) bool) (set wire.OperatorSet) {
 	for operator := range uint8(len(r.Epochs())) {
-		if v := r.record(operator); v != nil && r.claimed == r.Mine() && passes(v) {
+		if v := r.record(operator); v != nil && !v.rival && r.claimed == r.Mine() && passes(v) {
 			set = set.With(operator)
 		}
 	}

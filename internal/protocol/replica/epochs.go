@@ -47,19 +47,18 @@ func (r *Replica) become(epoch format.Epoch) {
 // Leap saves a far higher epoch, unless it is doing so already. Enough peers must have recorded the present one.
 func (r *Replica) Leap(landed func()) {
 	r.assert(!r.Marked(), "a catch-up begins by dropping the mark")
-	r.leapBy(catchUpLeap, func() {
+	r.leapTo(r.draw(catchUpLeap), func() {
 		r.claimedSinceStart = true
 		landed()
 	})
 }
 
-// leapBy takes the new epoch only once it is durable, and then calls landed. Placement gossips
+// leapTo takes the new epoch only once it is durable, and then calls landed. Placement gossips
 // Mine at any moment, and a leap that a crash undid would come back to outrank it.
-func (r *Replica) leapBy(step uint64, landed func()) {
+func (r *Replica) leapTo(epoch format.Epoch, landed func()) {
 	if r.leap != 0 {
 		return
 	}
-	epoch := r.draw(step)
 	r.leap = epoch
 	r.save()
 	r.node.AfterSync(func() {

@@ -72,12 +72,45 @@ func (r *Replica) sinceStop() uint64 { return count(r.mine) - count(r.mark.epoch
 // or after the last leap the vote. The referees must have recorded the present epoch.
 func (r *Replica) Resume(landed func()) {
 	r.assert(r.Marked(), "only a marked replica resumes")
-	if r.sinceStop() < Leaps*resumeLeap {
-		r.leapBy(resumeLeap, landed)
-		return
+	switch r.sinceStop() / resumeLeap {
+	case 0:
+		r.leapTo(r.draw(resumeLeap), landed)
+	case 1:
+		r.leapTo(r.mine+resumeLeap<<32, landed) // the low half stays, and names the spender
+	default:
+		r.kind, r.mark = wire.Current, stopMark{}
+		r.save()
 	}
-	r.kind, r.mark = wire.Current, stopMark{}
-	r.save()
+}
+
+// Spends returns the epoch of the stop whose mark the replica is spending, or 0.
+func (r *Replica) Spends() format.Epoch {
+	if !r.Spending() {
+		return 0
+	}
+	return r.mark.epoch
+}
+
+// A Spender is what a peer keeps of the first machine that it saw spend a mark.
+//
+// Two machines that boot from one image at the same moment could pass each stage in
+// turn, and the higher one would then vote without what the lower one had voted for.
+// So a peer answers for the first alone. Any two sets of peers that suffice share one.
+type Spender struct {
+	stop format.Epoch
+	name uint32
+}
+
+// SpenderOf names the machine that spends the mark of a stop, and has come to an epoch.
+func SpenderOf(stop, epoch format.Epoch) Spender { return Spender{stop, uint32(epoch)} }
+
+// SameMark reports whether both spend one mark.
+func (s Spender) SameMark(other Spender) bool { return s.stop == other.stop }
+
+// Code implements codec.Value.
+func (s *Spender) Code(c *codec.Coder) {
+	codec.Uint(c, &s.stop)
+	codec.Uint(c, &s.name)
 }
 
 // DropMark leaves the replica unproven, like one that lost power.

@@ -63,8 +63,10 @@ func TestCleanRebootsNeedNoOperatorThatWasDown(t *testing.T) {
 						each(func(n *sim.Node) { s.stop(n) }, rebooted...)
 					}
 					s.stop(rebooted...)
+					began := s.Now
 					each(boot, rebooted...)
 					s.untilVoting(rebooted...)
+					s.want(s.Now-began < 5*time.Second, "they vote within five simulated seconds")
 				}
 				s.waiting(n[4], owner, note, s.Save(n[4], owner.Address))
 			})
@@ -163,6 +165,11 @@ func TestAnImageOfAHalfSpentMarkVouchesForNothing(t *testing.T) {
 		image := n[0].Snapshot()
 		s.Heal()
 		s.untilVoting(n[0])
+		for _, peer := range n[1:] { // so all that they know of the mark is the epoch that it led to
+			peer.Wipe()
+			peer.Start()
+			s.untilVoting(peer)
+		}
 		s.saveWithout(n[0], n[1], n[2])
 
 		s.Hold(sim.Is[*wire.Feed]) // so it cannot catch up
@@ -256,6 +263,41 @@ func TestAMarkedReplicaNeverOvertakesItsReplacement(t *testing.T) {
 	s.Hold(sim.Is[*wire.Feed], sim.To(n[0])) // so it cannot catch up
 	each(start, n[1], n[2])
 	s.Heal()
+	s.neverVotes(n[0])
+}
+
+func TestOnlyOneOfTwoMachinesFromOneImageSpendsItsMark(t *testing.T) {
+	s, n := five(t)
+	s.stop(n[0])
+	image := n[0].Snapshot()
+	var machines [2]sim.Machine
+	for i := range machines {
+		s.Isolate(n[0])
+		replay(n[0], image)
+		for range i { // so the second's epochs are the higher at each step
+			s.Run(moment)
+			boot(n[0])
+		}
+		s.Run(moment)
+		machines[i] = n[0].Unplug()
+	}
+	for range 2 { // each makes a leap, and nobody hears of it before the other's turn
+		for i := range machines {
+			s.Heal()
+			n[0].Plug(machines[i])
+			s.nextEpoch(n[0])
+			s.Run(moment)
+			machines[i] = n[0].Unplug()
+		}
+	}
+	s.Heal()
+	n[0].Plug(machines[0])
+	s.untilVoting(n[0])
+	s.saveWithout(n[0], n[1], n[2])
+
+	s.Hold(sim.Is[*wire.Feed]) // so it cannot catch up
+	each(start, n[1], n[2])
+	n[0].Plug(machines[1])
 	s.neverVotes(n[0])
 }
 
