@@ -50,7 +50,8 @@ func TestOperatorsGuide(t *testing.T) {
 
 func TestRunbookDrills(t *testing.T) {
 	runGuide(t, "docs/runbook.md", `"before the drills"`, `"after the upgrade"`, `"while a disk is lost"`,
-		`"after the backup"`, `"after a power cut"`, `"with two still dark"`)
+		`"with three back from a reboot"`, `"after the backup"`, `"before the mistake"`, `"after the recovery"`,
+		`"after a power cut"`, `"with two still dark"`)
 }
 
 func (n *network) nodeConfig(operator, index int) string {

@@ -1,0 +1,78 @@
+# Reboots
+
+## The problem
+
+The write counter was in `/dev/shm`, so a reboot left a disk unproven, and it needed three current peers or all five. With one operator down, two clean
+reboots at once froze all writes. So did two down and one reboot. The only way out was `--disk-is-current`, which can lose notes.
+
+A stopped machine and an image of it are the same bytes. So whatever lets the first vote must be known to somebody else when the second comes.
+The designs below were argued, and only the chosen one was built. The simulator checks it.
+
+| option | verdict |
+| --- | --- |
+| A mark on the disk | An image has it too. The break "a mark alone proves a disk" shows it. |
+| The live majority records who is out, and a reboot merges from all of that view | It would cover power cuts too. But readmitting an operator needs three of the view: with A, B and C in it, B, C and D could not carry on. |
+| The mark names the peers that were up, and is spent at all of them | The first plan. See below. |
+| **The mark names referees, and is spent at a quorum whose own word is checked** | Chosen. |
+
+## What was wrong with "all the peers that were up"
+
+| hole | answer |
+| --- | --- |
+| All five reboot and one stays down: everyone waits for it. | With three or four up, any three are a quorum. |
+| The last to stop name one peer, or none. Restore that one too, and nobody knows. | They name the two that they last heard from. |
+| A catch-up is recorded by three of four, so by only one of two referees. If that one is restored too, both say yes. | A referee counts only if it is current, or marked with a quorum of its own. Each answer lists who has answered its sender, and the asker works out the largest such group. |
+| A restart whose counter matches votes at once, and leaves the image's mark unspent. | Every start spends it. |
+| A second first disk stops before any peer has met it, reboots, and is no longer known by its id. | A mark names only peers that have answered this process. |
+| Two machines boot from one image, and pass each stage in turn. An epoch keeps only the maximum, so neither sees the other. | A peer keeps the first spender of a mark, and answers for no other. |
+
+Spending is a leap of the epoch, and no record of its own, because catch-ups already carry epochs to a peer that has lost its disk. The leap is 192, not
+256. With equal leaps a returning node could overtake the sibling that had replaced it, and vote without that one's notes.
+
+The first version also had a spending replica count only referees that had begun to spend. No scenario could show the need. The whole group has recorded
+the epoch, so a member that is put back hears it again from its own referees. The rule went.
+
+## What it costs
+
+After a clean stop of all five, not every three can resume, even with their counters. Before, any three could, if nothing had rebooted. This cannot be avoided.
+If A, B and C may come back from a reboot by themselves, then A must not vote with D and E alone, or B and C could not tell A from its image.
+A stop cannot know whether a reboot will follow. A node whose counter matches needs the least that is safe: two current peers, with one in every quorum.
+
+For the same reason, when five stop in turn the last three are all needed.
+
+A stop takes 0.3 s longer, so that nodes which are told at once see each other. It takes 1 s if fewer than two peers answer.
+
+Real processes with 1,024 shards, from the first start to a saved note. One run each of `go test ./e2e -run WritesResume -v`, on a busy machine:
+
+| case | seconds |
+| --- | ---: |
+| one down, two reboot at once | 0.21 |
+| two down, one reboots | 0.20 |
+| one down, the other four reboot at once | 0.74 |
+| two down, the other three reboot in turn | 0.99 |
+| all five stop at once, and four return | 1.01 |
+
+## A durable counter
+
+It is a 16-byte file, written and synced with `fdatasync` after the round's own sync and before its mail.
+
+Syncing both at once would hide the cost. But a power cut could then leave the counter a round ahead of the disk, which is just what a restore by one round
+looks like. The node would be unproven after the very fault that the counter is for. That was not built.
+
+One run each of `peak.json` for 10 s at `d36e723`, on one shared virtual disk of a busy machine, gave an ack p50 of 10.6 ms without it and 28.3 ms with it.
+For the second, a patch made each node's `runtime` folder its durable one. Such figures are noisy.
+
+So it is off by default: it slows every write, and only the operator knows which volume is never restored.
+
+## Three old disks
+
+| option | verdict |
+| --- | --- |
+| An offline tool that merges five data folders | Operators would have to ship their disks, and it would be a second copy of the merge. |
+| A signed order in a file | It could be used again, after a later loss that nobody had agreed to. |
+| **Consent in memory, renewed by a running command** | The catch-up from all five disks was there already. Consent only lifts its limit of two bad ones. Links are authenticated with the operators' keys. |
+
+## What the simulator found
+
+The first 5,000 seeds with reboots and images passed. One later seed stalled: a link that the storm had held up for 1.5 s hid a live peer through a whole
+roll call, and the node named a dead one. No node can tell those apart. The act that reboots a bare majority now waits out the storm's delays first.
