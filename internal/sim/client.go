@@ -107,10 +107,11 @@ func (w *World) newNote(to format.Address, size int, stamp *format.Stamp) format
 // A Writer builds the transitions of one chain. A copy builds a rival branch.
 type Writer struct {
 	*Client
-	Account *format.Account // that transition 1 binds; nil for a lone partition
-	Claim   format.Claim
-	Last    format.Header // that the next transition extends; zero at first
-	Keep    *format.Keep  // that the next transition asks for, or nil
+	Account  *format.Account // that transition 1 binds; nil for a lone partition
+	Claim    format.Claim
+	NoteSize int           // of its outputs
+	Last     format.Header // that the next transition extends; zero at first
+	Keep     *format.Keep  // that the next transition asks for, or nil
 }
 
 // Next signs the transition after Last, and makes that Last. It consumes all
@@ -134,7 +135,7 @@ func (wr *Writer) Next(runs []format.Run, pay ...format.Address) *format.Transit
 	}
 	t.Marks = wr.Account.NextMarks(t.Account, wr.Last.Marks, stamps)
 	for i, to := range pay {
-		t.Outputs = append(t.Outputs, w.newNote(to, 0, t.Stamp(i)))
+		t.Outputs = append(t.Outputs, w.newNote(to, wr.NoteSize, t.Stamp(i)))
 	}
 	t.Sign(w.Net, wr.Key)
 	wr.Last = t.Header

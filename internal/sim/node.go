@@ -68,6 +68,9 @@ func (w *World) newNode(place int, key format.Key) *Node {
 
 func (n *Node) String() string { return fmt.Sprintf("n%d.%d", n.ID.Operator, n.ID.Index) }
 
+// Key returns the key of the node's operator.
+func (n *Node) Key() format.Key { return n.key }
+
 func (n *Node) config() protocol.Config {
 	return protocol.Config{
 		Network: n.w.Net, Key: n.key, Self: n.ID, Disk: &n.disk, Witness: n.witness, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
