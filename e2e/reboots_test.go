@@ -17,8 +17,11 @@ type machines struct {
 	local *devnet.Net
 }
 
-func newMachines(t *testing.T) machines {
-	n := newNetwork(t)
+func newMachines(t *testing.T, flags ...string) machines {
+	u := newUser(t)
+	n := &network{u, filepath.Join(u.home, "net"), filepath.Join(u.home, "wallet.key")}
+	n.run("keygen", "--out", n.wallet).exits(0)
+	n.up(append(flags, "--desks", "1")...)
 	local, err := devnet.Open(n.dir, devnet.Options{})
 	must(t, err)
 	return machines{n, local}
@@ -90,6 +93,16 @@ func TestWritesResumeAfterCleanReboots(t *testing.T) {
 			m.receive(m.desk(0), before, after)
 		})
 	}
+}
+
+func TestOperatorsOfTwoNodesResumeAfterCleanReboots(t *testing.T) {
+	m := newMachines(t, "--nodes-per-operator", "2")
+	m.stop(3, 4)
+	before := m.pay()
+	m.stop(0, 1, 2)
+	m.boot(0, 1, 2)
+	m.awaitVoters(0, 1, 2)
+	m.receive(m.desk(0), before, m.pay())
 }
 
 func TestAReplayedImageOfAStoppedMachineVouchesForNothing(t *testing.T) {

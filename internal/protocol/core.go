@@ -2,7 +2,8 @@
 // sockets, files or clocks inside. The node wires it to real ones, and the
 // simulator to fake ones.
 //
-//	host     disk, clock, peers, shards and epochs, as the rules see them
+//	host     disk, clock and peers, as the rules see them
+//	replica  a shard's kind and epoch here, and the steps that change them
 //	lane     admitting and replicating notes; receipts
 //	mailbox  where notes wait
 //	chain    terms, votes and certificates

@@ -62,7 +62,7 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	case l.core.Verdict == wire.Bad:
 		d.Log.Warn("the data folder is empty, or older than what this machine saved; catching up before voting")
 	case l.core.Verdict == wire.Unproven && !cfg.DiskIsCurrent:
-		d.Log.Warn("the write counter is gone, so the data folder may be old; catching up before voting")
+		d.Log.Warn("the write counter is gone, so the data folder may be old; checking with the other operators before voting")
 	}
 	return l, nil
 }

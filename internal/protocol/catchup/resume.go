@@ -19,6 +19,7 @@ func (u *CatchUp) resume(r *shard) {
 			u.enter(r, 0)
 			r.retryAt = 0
 		})
+		r.trusted = r.trusted && !r.Current() // the statement is about this return alone
 		return
 	}
 	switch {

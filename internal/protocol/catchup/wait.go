@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -30,31 +31,32 @@ func (u *CatchUp) Waiting() *Wait {
 		if u.h.Now-r.enteredAt < resumeFor { // the answers may be on their way
 			continue
 		}
-		answer := func(operator uint8) *peerState {
-			v := r.record(operator)
-			if r.leapt == replica.Leaps {
-				v, _ = r.vouched.Get(s, operator)
-			}
-			if u.h.Silent(u.h.Home(operator, s.ID)) {
-				return nil
-			}
-			return v
-		}
-		if w := u.describe(r, answer); !u.heard(r, answer) && (r.leapt < replica.Leaps || w.Silent != 0) {
-			return w
+		if !u.heard(r, func(operator uint8) *peerState { return u.outlook(r, operator) }) {
+			return u.describe(r)
 		}
 	}
 	return nil
 }
 
-func (u *CatchUp) describe(r *shard, answer func(operator uint8) *peerState) *Wait {
+// outlook returns what a peer has answered, or is about to. It is nil if the peer is silent.
+func (u *CatchUp) outlook(r *shard, operator uint8) *peerState {
+	home := u.h.Home(operator, r.ID)
+	switch {
+	case u.h.Silent(home):
+		return nil
+	case u.h.Votes(home, r.ID):
+		return &peerState{kind: wire.Current}
+	}
+	vouched, _ := r.vouched.Get(r.Replica, operator)
+	return cmp.Or(vouched, r.record(operator), &peerState{kind: wire.Unproven})
+}
+
+func (u *CatchUp) describe(r *shard) *Wait {
 	w := &Wait{Kind: r.Kind(), Referees: r.Referees(), Quorum: replica.Quorum(u.h.Net, r.Referees().Len())}
 	for operator := range wire.AllOperators(u.h.Net).Without(u.h.Self.Operator).All {
-		home, v := u.h.Home(operator, r.ID), answer(operator)
-		switch {
-		case u.h.Silent(home):
-			w.Silent = w.Silent.With(operator)
+		switch v := u.outlook(r, operator); {
 		case v == nil:
+			w.Silent = w.Silent.With(operator)
 		case v.kind == wire.Current:
 			w.Voting = w.Voting.With(operator)
 		case v.kind == wire.Bad:

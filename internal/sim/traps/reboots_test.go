@@ -103,6 +103,20 @@ func TestAMarkOutlastsRebootsWhileItsRefereesAreAway(t *testing.T) {
 	s.want(n[1].Core.Waiting() == nil, "it waits no more")
 }
 
+func TestAReplicaThatIsOnlyCopyingWaitsForNobody(t *testing.T) {
+	s, n := five(t)
+	s.Hold(sim.Is[*wire.Feed])
+	n[4].Crash()
+	n[0].Wipe()
+	n[0].Start()
+	s.neverVotes(n[0])
+	s.want(n[0].Core.Waiting() == nil, "three peers are enough")
+	n[3].Crash()
+	s.Run(ages)
+	wait := n[0].Core.Waiting()
+	s.want(wait != nil && wait.Silent == 0b11000, "two are not")
+}
+
 func TestACrashAtAnyStepOfARebootCostsOnlyTime(t *testing.T) {
 	for _, point := range []sim.Point{sim.BeforeFsync, sim.AfterFsync, sim.AfterWitness} {
 		for after := time.Duration(0); after < time.Second; after += 20 * time.Millisecond {
