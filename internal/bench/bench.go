@@ -47,12 +47,14 @@ type run struct {
 	timings  history.Table[figures.Timing]
 	tallies  history.Table[tally]
 	refusals history.Table[refusal]
+	hops     history.Table[hop]
 	untimed  atomic.Int64
 
 	desks      []*desk
 	wallets    wallets
 	walletKeys []client.Key // of the first wallets
 	collector  collector
+	shoppers   []shopper
 	writes     sync.WaitGroup // that await their outcome
 
 	prepared  atomic.Int64 // the Unix millisecond before which notes are funds and backlogs
@@ -220,6 +222,7 @@ func (r *run) newClient(adjust ...func(*client.Options)) *client.Client {
 }
 
 func (r *run) closeClients() {
+	r.closeShoppers()
 	for _, d := range r.desks {
 		if d != nil {
 			d.leave(true)

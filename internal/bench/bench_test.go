@@ -129,3 +129,26 @@ func targetOf(t *testing.T, net *devnet.Net, run string, part int) *Target {
 	}
 	return target
 }
+
+func TestRetailSurvivesFaultsOfDesks(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"name": "retail", "duration_s": 3, "desks": 4, "wallets": 50, "shoppers": 20, "unbacked_share": 0.2,
+		"connections": 4, "rate": [{"notes_per_s": 100}], "mix": {"wallet_pays": 0.8, "desk_to_wallet": 0.2}, "events": [
+		{"at_s": 0.5, "do": "desk_wipe", "desk": 0, "for_s": 0.5},
+		{"at_s": 1, "do": "desk_twin", "desk": 1, "for_s": 1},
+		{"at_s": 1, "do": "kill", "operator": 0, "for_s": 1},
+		{"at_s": 2, "do": "desk_crash", "desk": 2}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, _, err := Run(t.Context(), w, Options{Program: program, Log: t.Logf})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if *result.Violations != 0 || len(result.Failures) != 0 || len(result.Unsupported) != 0 {
+		t.Fatalf("violations %v, failures %v, unsupported %v", result.Check.Examples, result.Failures, result.Unsupported)
+	}
+	// Most payments of wallets make a second note, and each of those must have been consumed too.
+	if seen := result.Check.Checked; result.Consumed < 200 || seen.Drained < result.Consumed+100 || seen.Undecided != 0 {
+		t.Errorf("%d payments were consumed, and the checker saw %+v", result.Consumed, seen)
+	}
+}

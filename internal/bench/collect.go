@@ -90,7 +90,11 @@ func (r *run) collect(ctx context.Context) {
 
 // receiveAsWallet is a wallet's whole session. It starts with its key alone.
 func (r *run) receiveAsWallet(ctx context.Context, wallet int) error {
-	conn, key := r.wallets.use(wallet, 1), r.walletKey(wallet)
+	return r.receiveAs(ctx, wallet, r.walletKey(wallet))
+}
+
+func (r *run) receiveAs(ctx context.Context, connection int, key client.Key) error {
+	conn := r.wallets.use(connection, 1)
 	defer conn.calls.Done()
 	_, err := receive(ctx, conn.Client, key, r.recording(key, ""))
 	return err

@@ -40,6 +40,10 @@ func (r *run) owners(ctx context.Context) (desks, all []*owner) {
 		all = append(all, &owner{key: r.walletKey(wallet), drains: r.Parts == 1,
 			receive: func(ctx context.Context) error { return r.receiveAsWallet(ctx, wallet) }})
 	}
+	r.closeShoppers()
+	for i, s := range r.shoppers {
+		all = append(all, &owner{key: s.key, drains: true, receive: func(ctx context.Context) error { return r.receiveAs(ctx, i, s.key) }})
+	}
 	for _, o := range all {
 		o.party = history.PartyOf(o.key.Address())
 	}
@@ -79,6 +83,9 @@ func (r *run) emptyAll(ctx context.Context, desks, all []*owner) error {
 		return err
 	}
 	for before, since := -1, time.Now(); ; {
+		if len(r.shoppers) > 0 { // consuming their notes makes more
+			owed, _ = r.outputsOwed(ctx) // a single load process meets nobody, so it cannot fail
+		}
 		lacking, missing := r.lackingOutputs(all, owed)
 		if missing != before {
 			before, since = missing, time.Now()

@@ -17,6 +17,7 @@ const (
 	openLoopStream = iota
 	pollStream
 	reconnectStream
+	shopperStream
 	backlogStream    = 1 << 20
 	closedLoopStream = 1 << 21
 )

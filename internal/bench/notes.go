@@ -100,9 +100,12 @@ func (r *run) send(q *request, due time.Time, done func()) {
 	r.writes.Add(len(q.Notes))
 	timing := figures.Timing{Due: history.At(due), Lag: uint32(time.Since(due).Microseconds()), Payer: -1}
 	finish := func() { done(); r.writes.Done() }
-	if q.Kind == workload.WalletToDesk {
+	switch q.Kind {
+	case workload.WalletToDesk:
 		r.post(q, timing, finish)
-	} else {
+	case workload.WalletPays:
+		r.shop(q, timing, finish)
+	default:
 		r.pay(q, timing, finish)
 	}
 }
@@ -185,7 +188,11 @@ func (r *run) attempt(wallet int, post poster, notes []client.Note, rows []histo
 }
 
 func (r *run) pay(q *request, timing figures.Timing, finish func()) {
-	s := r.payer(q)
+	payee := -1
+	if q.Kind == workload.DeskToDesk {
+		payee = q.Notes[0].To
+	}
+	s := r.anyPayer(q.From, payee)
 	for i, p := range q.payments {
 		t, to := timing, q.Notes[i].To
 		t.Desk = int16(to)
@@ -198,10 +205,8 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 			continue
 		}
 		s.writer.PayAsync("", p, func(result client.Result) {
-			t.End, t.ID, t.Payer, t.Outcome = history.Now(), history.IDOf(result.NoteID), int16(s.desk.number), outcomes[result.Outcome]
-			if t.Outcome == history.Refused && result.NoteID != (client.NoteID{}) {
-				r.refusals.Add(refusal{t.ID, t.End})
-			}
+			t.Payer = int16(s.desk.number)
+			r.notePayment(&t, result)
 			if t.Outcome != history.Saved && s.doomed.Load() {
 				r.untimed.Add(1)
 			} else {
@@ -216,11 +221,17 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 	}
 }
 
-// payer returns the planned desk's session or, if that desk is away, another's. It is nil if all are.
-func (r *run) payer(q *request) *session {
-	desk := q.From
+func (r *run) notePayment(t *figures.Timing, result client.Result) {
+	t.End, t.ID, t.Outcome = history.Now(), history.IDOf(result.NoteID), outcomes[result.Outcome]
+	if t.Outcome == history.Refused && result.NoteID != (client.NoteID{}) {
+		r.refusals.Add(refusal{t.ID, t.End})
+	}
+}
+
+// anyPayer returns a desk's session or, if that desk is away, that of another but the payee. It is nil if all are.
+func (r *run) anyPayer(desk, payee int) *session {
 	for try := range 1 + len(r.desks) {
-		if d := r.desks[desk]; d != nil && (q.Kind != workload.DeskToDesk || desk != q.Notes[0].To) {
+		if d := r.desks[desk]; d != nil && desk != payee {
 			if s := d.paying.Load(); s != nil {
 				return s
 			}

@@ -65,7 +65,7 @@ func (r *run) prepare(ctx context.Context) error {
 		}
 	}
 	r.options.Log("Funding %d desks and opening %d connections", len(r.keys), r.Connections/r.Parts)
-	for _, stage := range []func(context.Context) error{r.deriveWalletKeys, r.connectWallets, r.openDesks, r.sendBacklogs, r.fillStalledMailbox} {
+	for _, stage := range []func(context.Context) error{r.deriveWalletKeys, r.connectWallets, r.openDesks, r.openShoppers, r.sendBacklogs, r.fillStalledMailbox} {
 		if err := stage(ctx); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -44,16 +45,17 @@ type tally struct {
 
 // recording returns the options of a writer whose every step goes into the record.
 func (r *run) recording(key client.Key, state string) client.WriterOptions {
-	mailbox := history.PartyOf(key.Address())
+	mailbox, desk := history.PartyOf(key.Address()), r.Account.Index(key.Address()) >= 0
 	return client.WriterOptions{
 		State: state, Opaque: r.Opaque, MaxNotes: r.MaxNotesPerTransition,
 		Accept: func(n *client.Incoming) bool {
-			if r.Opaque && !n.Direct() {
+			if r.Opaque && !n.Direct() || n.For != nil {
 				n.Memo = nil // as in the payer's event; the note's id vouches for the bytes
 			}
 			r.record.Deliveries.Add(deliveryOf(mailbox, n))
 			n.Memo = nil // it has been dealt with, so the event log need not keep it
-			return true
+			// Of a wallet's payments, a desk takes only those that a desk's record backs.
+			return !desk || n.Direct() || n.Stamp.Account != (client.Hash{}) || n.PassTo != nil
 		},
 		OnSign: r.recordSigned,
 		OnCommit: func(e *client.Event) {
@@ -65,13 +67,17 @@ func (r *run) recording(key client.Key, state string) client.WriterOptions {
 func (r *run) recordSigned(e *client.Event) {
 	t := history.Transition{
 		Step: stepOf(e), At: history.Now(), Balances: sumsOf(e.Balances),
-		Consumed: make([]history.ID, len(e.Received)), Outputs: make([]history.Note, len(e.Paid)),
+		Consumed: make([]history.ID, len(e.Received)), Outputs: make([]history.Note, 0, len(e.Paid)+len(e.Relayed)),
 	}
 	count, prepared := tally{Step: t.Step}, r.prepared.Load()
 	for i := range e.Received {
 		n := &e.Received[i]
 		t.Consumed[i] = history.IDOf(n.ID)
-		if n.Discarded != "" {
+		if n.Returned && n.PassTo != nil {
+			r.trouble.fail(fmt.Errorf("note %v spent what a desk had paid, and was sent back: %s", n.ID, n.Discarded))
+		}
+		// A note that is sent back or passed on counts as credited and paid, so the checker sees that the two amounts agree.
+		if n.Discarded != "" && !n.Returned && !n.PassedOn() {
 			// Every note here is good, so the checker will find this one altered.
 			t.Discarded = append(t.Discarded, t.Consumed[i])
 			r.record.Deliveries.Add(deliveryOf(t.Partition, n))
@@ -84,12 +90,29 @@ func (r *run) recordSigned(e *client.Event) {
 			count.backlog++
 		}
 	}
-	for i := range e.Paid {
-		t.Outputs[i] = noteOf(e.Paid[i].NoteID, &e.Paid[i].Payment)
-	}
+	r.recordOutputs(&t, e)
 	r.record.Signed.Add(t)
 	if count.outputs+count.backlog > 0 {
 		r.tallies.Add(count)
+	}
+}
+
+func (r *run) recordOutputs(t *history.Transition, e *client.Event) {
+	for i := range e.Paid {
+		paid := &e.Paid[i]
+		if len(paid.Parts) == 0 {
+			t.Outputs = append(t.Outputs, noteOf(paid.NoteID, &paid.Payment))
+		}
+		for _, part := range paid.Parts {
+			t.Outputs = append(t.Outputs, noteOf(part.NoteID, &client.Payment{To: part.Via, Asset: paid.Asset, Amount: part.Amount, Memo: paid.Memo}))
+		}
+	}
+	for i := range e.Relayed {
+		out := &e.Relayed[i]
+		t.Outputs = append(t.Outputs, noteOf(out.NoteID, &out.Payment))
+		if out.Route.For != nil {
+			r.hops.Add(hop{t.Step, history.IDOf(out.Route.For.Note), history.IDOf(out.NoteID)})
+		}
 	}
 }
 

@@ -55,6 +55,7 @@ func (r *run) result() *Result {
 		Name: r.Name, Seed: r.Seed, Duration: r.Duration, Untimed: r.untimed.Load(),
 		Unsupported: append([]string{}, r.Unsupported...), Failures: r.trouble.failures, Warnings: r.trouble.warnings,
 	}
+	r.followHops()
 	seen := figures.Run{Clock: history.Span{From: history.At(r.start), To: history.At(r.end())}, Timings: &r.timings, Record: r.record}
 	for i, d := range r.desks {
 		seen.Desks = append(seen.Desks, figures.Desk{Party: history.PartyOf(r.Account.Partitions[i]), Remote: d == nil})

@@ -13,6 +13,7 @@ type sweep struct {
 	members []*chain
 	reached []uint64
 	ledger  ledger
+	owed    map[debt]int64
 }
 
 // checkCuts judges a chain of roots, lowest first.
@@ -39,7 +40,7 @@ func (c *checker) checkCuts(roots []root) {
 }
 
 func (c *checker) newSweep(leaves []history.Leaf) *sweep {
-	s := &sweep{checker: c, place: map[history.Party]int{}}
+	s := &sweep{checker: c, place: map[history.Party]int{}, owed: map[debt]int64{}}
 	for i, leaf := range leaves {
 		ch := c.chain(leaf.Partition)
 		s.place[leaf.Partition] = i
@@ -71,6 +72,7 @@ func (s *sweep) advance(r root) {
 			s.reached[i]++
 			if t := ch.links[s.reached[i]].body; t != nil {
 				s.include(t, r)
+				s.checkBacking(t)
 				s.ledger.balances[i] = t.Balances
 			}
 		}

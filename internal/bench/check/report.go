@@ -31,6 +31,8 @@ const (
 	InconsistentCut Rule = "inconsistent-cut" // a root holds a consumption and not its payment
 	WrongMarks      Rule = "wrong-marks"      // a header's marks are not its notes' origins
 	NotConserved    Rule = "not-conserved"    // a root's balances and notes in flight do not add up
+	Unbacked        Rule = "unbacked"         // a desk took more from a wallet than it had paid that wallet
+	Burned          Rule = "burned"           // a payment was consumed, and neither credited nor sent on
 
 	RefusedAppeared Rule = "refused-appeared" // a refused write took effect
 	HalfApplied     Rule = "half-applied"     // an output appeared, and its transition never committed
@@ -42,7 +44,7 @@ var promiseOf = map[Rule]int{
 	Lost: 1, LostCommit: 1,
 	Skipped: 2, ConsumedTwice: 2, Invented: 2, Altered: 2, Misdelivered: 2,
 	Fork: 3, Gap: 3, Unsigned: 3, Balance: 3,
-	UncommittedLeaf: 4, RootFork: 4, RootWentBack: 4, InconsistentCut: 4, WrongMarks: 4, NotConserved: 4,
+	UncommittedLeaf: 4, RootFork: 4, RootWentBack: 4, InconsistentCut: 4, WrongMarks: 4, NotConserved: 4, Unbacked: 4, Burned: 4,
 	RefusedAppeared: 5, HalfApplied: 5, NoMajority: 5, Stalled: 5,
 }
 

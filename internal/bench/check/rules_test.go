@@ -35,6 +35,21 @@ var breaches = []struct {
 		w.send(a, 1)
 		w.Drained.Add(a.party)
 	}},
+	{"a wallet spends its wages twice", []Rule{Unbacked}, func(w *world, a, _ *writer) {
+		wages, first, second := w.note(w.wallet, 5), w.note(a, 5), w.note(a, 5)
+		w.step(a, notes(w.send(a, 10)), wages)
+		w.step(w.wallet, notes(wages, w.send(w.wallet, 5)), first, second)
+		w.step(a, notes(first, second))
+		w.readRoot(2, 0)
+	}},
+	{"a payment is consumed for nothing", []Rule{Burned}, func(w *world, a, b *writer) {
+		payment := w.note(b, 4)
+		w.step(a, notes(w.send(a, 10)), payment)
+		p := w.draft(b, notes(payment))
+		p.Discarded, p.Accepted, p.Balances = p.Consumed, nil, nil
+		w.commit(b, p)
+		w.readRoot(1, 1)
+	}},
 	{"a committed output vanishes", []Rule{Lost}, func(w *world, a, b *writer) {
 		w.step(a, notes(w.send(a, 1)), w.note(b, 1))
 		w.Drained.Add(a.party, b.party)

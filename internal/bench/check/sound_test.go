@@ -46,8 +46,9 @@ var allowed = map[string]story{
 		p.At = w.tick()
 		w.commit(a, p)
 	},
-	"a desk discards a payment from another": func(w *world, a, b *writer) {
-		p := w.draft(b, w.step(a, notes(w.send(a, 5)), w.note(b, 2)).Outputs)
+	"a desk discards a direct note": func(w *world, a, b *writer) {
+		w.step(a, notes(w.send(a, 5)))
+		p := w.draft(b, notes(w.send(b, 2)))
 		p.Discarded, p.Accepted, p.Balances = p.Consumed, nil, nil
 		w.commit(b, p)
 		w.readRoot(1, 0)

@@ -90,3 +90,39 @@ func (g *ledger) held() history.Sums {
 	}
 	return total
 }
+
+// A debt is what one desk has paid one wallet of an asset, less what it has taken from that wallet.
+type debt struct {
+	desk, wallet history.Party
+	asset        history.Asset
+}
+
+// checkBacking keeps each desk's debts a second time, from the senders' amounts alone. A
+// return is an output like any other, so a payment that is sent back leaves its debt as it was.
+func (s *sweep) checkBacking(t *signed) {
+	for i := range t.Outputs {
+		n := &t.Outputs[i]
+		if _, colleague := s.place[n.To]; !colleague {
+			s.owed[debt{t.Partition, n.To, n.Asset}] += int64(n.Amount)
+		}
+	}
+	discarded := setOf(t.Discarded)
+	for _, n := range t.spent {
+		if n == nil || n.consumer != t || n.origin == nil || n.Amount == 0 {
+			continue
+		}
+		if discarded[n.ID] {
+			s.violate(Burned, "%v consumed note %v, a payment of %d, and neither credited it nor sent it on", t.Step, n.ID, n.Amount)
+			continue
+		}
+		if _, colleague := s.payerOf(n); colleague {
+			continue
+		}
+		d := debt{t.Partition, n.origin.Partition, n.Asset}
+		s.owed[d] -= int64(n.Amount)
+		if s.owed[d] < 0 {
+			s.violate(Unbacked, "with note %v, %v took %d more from %v than that desk had paid it", n.ID, t.Step, -s.owed[d], d.wallet)
+			s.owed[d] = 0
+		}
+	}
+}

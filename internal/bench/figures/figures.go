@@ -13,10 +13,13 @@ type Timing struct {
 	Due, End history.Time
 	ID       history.ID
 	Lag      uint32 // microseconds from Due until the client library had the note
-	Payer    int16  // the desk that paid it, or -1 for a direct note
+	Payer    int16  // the desk that paid it, -1 for a direct note, or PaidByWallet
 	Desk     int16  // the recipient, or -1 for a wallet
 	Outcome  history.Outcome
 }
+
+// PaidByWallet is the Payer of a payment from a wallet's chain.
+const PaidByWallet = -2
 
 // A Desk is what the figures need to know of a desk.
 type Desk struct {
@@ -104,7 +107,7 @@ func (r *Run) acks(f *Figures) []Point {
 			}
 		}
 		lag[at] = append(lag[at], t.Lag)
-		if t.Payer < 0 {
+		if t.Payer == -1 {
 			direct[at] = append(direct[at], took)
 		} else {
 			paid[at] = append(paid[at], took)

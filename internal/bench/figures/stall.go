@@ -50,9 +50,11 @@ func (r *Run) longestStall(commits []commit) (longest time.Duration) {
 		return chains[p]
 	}
 	for t := range r.Timings.All() {
-		if t.Payer < 0 {
+		switch t.Payer {
+		case PaidByWallet: // its transition counts below
+		case -1:
 			mailboxes[t.Desk].add(t.Due, t.End, t.Outcome == history.Saved)
-		} else {
+		default:
 			chain(r.Desks[t.Payer].Party).add(t.Due, t.End, t.Outcome == history.Saved)
 		}
 	}

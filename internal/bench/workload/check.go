@@ -71,9 +71,13 @@ func (w *Workload) checkRate(p *problems) {
 
 func (w *Workload) checkNotes(p *problems) {
 	m := w.Mix
-	p.unless(min(m.WalletToDesk, m.DeskToWallet, m.DeskToDesk) >= 0 && m.WalletToDesk+m.DeskToWallet+m.DeskToDesk > 0,
+	p.unless(min(m.WalletToDesk, m.DeskToWallet, m.DeskToDesk, m.WalletPays) >= 0 && m.WalletToDesk+m.DeskToWallet+m.DeskToDesk+m.WalletPays > 0,
 		"mix needs a share above 0, and none below")
 	p.unless(m.DeskToDesk == 0 || w.Desks > 1, "mix.desk_to_desk needs two desks")
+	p.unless(m.WalletPays == 0 || w.Shoppers > 0 && !w.Opaque, "mix.wallet_pays needs shoppers, and sealed notes")
+	p.unless(m.WalletPays == 0 || w.ReconnectsPerS == 0, "mix.wallet_pays excludes reconnects_per_s, since shoppers keep their connections")
+	within(p, "shoppers", w.Shoppers, 0, 1_000_000)
+	within(p, "unbacked_share", w.UnbackedShare, 0, 1)
 	within(p, "desk_zipf", w.DeskZipf, 0, 10)
 	within(p, "wallet_zipf", w.WalletZipf, 0, 10)
 	least := 0

@@ -16,13 +16,14 @@ const (
 	WalletToDesk Kind = iota
 	DeskToWallet
 	DeskToDesk
+	WalletPays // from a shopper to a desk
 )
 
 // A Request is the notes that one sender offers at one moment.
 type Request struct {
 	Due   time.Duration // since the clock started; 0 in a closed loop
 	Kind  Kind
-	From  int // a wallet or a desk
+	From  int // a wallet, a shopper or a desk
 	Notes []Note
 }
 
@@ -64,7 +65,7 @@ type Plan struct {
 
 // Plan prepares the workload's traffic.
 func (w *Workload) Plan() *Plan {
-	shares := []float64{w.Mix.WalletToDesk, w.Mix.DeskToWallet, w.Mix.DeskToDesk}
+	shares := []float64{w.Mix.WalletToDesk, w.Mix.DeskToWallet, w.Mix.DeskToDesk, w.Mix.WalletPays}
 	return &Plan{
 		Workload: w,
 		kinds:    newWeights(len(shares), func(k int) float64 { return shares[k] / float64(w.batch(Kind(k))) }),
@@ -75,8 +76,11 @@ func (w *Workload) Plan() *Plan {
 }
 
 func (w *Workload) batch(k Kind) int {
-	if k == WalletToDesk {
+	switch k {
+	case WalletToDesk:
 		return w.NotesPerRequest
+	case WalletPays:
+		return 1
 	}
 	return w.DeskNotesPerRequest
 }
@@ -115,9 +119,12 @@ func (s *Source) Desk() int {
 func (s *Source) Request() Request {
 	w := s.plan
 	r := Request{Kind: Kind(w.kinds.draw(s.Rand))}
-	if r.Kind == WalletToDesk {
+	switch r.Kind {
+	case WalletToDesk:
 		r.From = s.Wallet()
-	} else {
+	case WalletPays:
+		r.From = s.IntN(w.Shoppers)
+	default:
 		r.From = s.Desk()
 	}
 	r.Notes = make([]Note, w.batch(r.Kind))
@@ -134,6 +141,8 @@ func (s *Source) note(r Request) Note {
 		n.To = s.Desk()
 		n.Duplicate = s.Float64() < s.plan.DuplicateShare
 		n.Late = s.Float64() < s.plan.LateDuplicates.Share
+	case WalletPays:
+		n.To = s.Desk()
 	case DeskToWallet:
 		n.To = s.Wallet()
 	case DeskToDesk:

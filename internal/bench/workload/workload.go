@@ -33,6 +33,8 @@ type Workload struct {
 	NodesPerOperator int     `json:"nodes_per_operator"`
 	Desks            int     `json:"desks"`
 	Wallets          int     `json:"wallets"`
+	Shoppers         int     `json:"shoppers,omitempty"`
+	UnbackedShare    float64 `json:"unbacked_share,omitempty"`
 
 	Rate       []Step    `json:"rate"`
 	InFlight   int       `json:"in_flight"`
@@ -73,11 +75,12 @@ type Step struct {
 	HotDesk   int     `json:"hot_desk"` // swaps popularity with desk 0
 }
 
-// Mix holds the shares of the three kinds of note.
+// Mix holds the shares of the kinds of note.
 type Mix struct {
 	WalletToDesk float64 `json:"wallet_to_desk"`
 	DeskToWallet float64 `json:"desk_to_wallet"`
 	DeskToDesk   float64 `json:"desk_to_desk"`
+	WalletPays   float64 `json:"wallet_pays,omitempty"`
 }
 
 // A Payload is one size of note, and how often it is drawn.

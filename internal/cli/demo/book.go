@@ -16,7 +16,8 @@ type book struct {
 	unanswered int
 	outcomes   []client.Result
 	consumed   map[client.NoteID]int // how many times
-	deposited  uint64                // by the direct notes that were consumed
+	passedOn   int                   // wallets' payments, by the desk that owed the money
+	sentBack   int
 	recent     window
 	failure    error
 }
@@ -46,8 +47,21 @@ func (b *book) committed(event *client.Event) {
 	defer b.mu.Unlock()
 	for _, note := range event.Received {
 		b.consumed[note.ID]++
-		if note.Direct() {
-			b.deposited += note.Amount
+		if note.PassedOn() {
+			b.passedOn++
+		} else if note.Returned {
+			b.sentBack++
+		}
+	}
+	// No caller waits for these notes, and each must be consumed once all the same.
+	for _, out := range event.Relayed {
+		b.outcomes = append(b.outcomes, client.Result{Outcome: client.Saved, NoteID: out.NoteID})
+	}
+	for _, paid := range event.Paid {
+		for _, part := range paid.Parts {
+			if part.NoteID != paid.NoteID {
+				b.outcomes = append(b.outcomes, client.Result{Outcome: client.Saved, NoteID: part.NoteID})
+			}
 		}
 	}
 }
@@ -70,16 +84,16 @@ func (b *book) forget() error {
 // totals is the book added up.
 type totals struct {
 	Summary
-	unanswered int
-	waiting    int // saved, and not yet consumed
-	deposited  uint64
-	failure    error // a client that stopped, or a broken promise
+	unanswered         int
+	waiting            int // saved, and not yet consumed
+	passedOn, sentBack int
+	failure            error // a client that stopped, or a broken promise
 }
 
 func (b *book) totals() totals {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	t := totals{Summary: Summary{Consumed: len(b.consumed)}, unanswered: b.unanswered, deposited: b.deposited, failure: b.failure}
+	t := totals{Summary: Summary{Consumed: len(b.consumed)}, unanswered: b.unanswered, passedOn: b.passedOn, sentBack: b.sentBack, failure: b.failure}
 	for _, result := range b.outcomes {
 		times, allowed := b.consumed[result.NoteID], 1
 		switch result.Outcome {

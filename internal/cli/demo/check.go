@@ -37,10 +37,20 @@ func (s *show) check(ctx context.Context) (Summary, error) {
 	if err != nil {
 		return total.Summary, err
 	}
-	if !held.Equals64(total.deposited) {
-		return total.Summary, fmt.Errorf("the desks hold %v cents, but the wallets paid in %d", held, total.deposited)
+	var inWallets client.Amount
+	for _, wallet := range s.wallets {
+		inWallets = inWallets.Add(wallet.State().Balances.Of(asset))
 	}
-	s.say("  ok  the %d balances, disclosed against that root, add up to the %d cents that wallets paid in", len(s.desks), total.deposited)
+	deposited := uint64(deposit * len(s.desks))
+	if !held.Add(inWallets).Equals64(deposited) {
+		return total.Summary, fmt.Errorf("the desks hold %v cents and the wallets %v, but the bank paid in %d", held, inWallets, deposited)
+	}
+	s.say("  ok  the %d balances, disclosed against that root, and the wallets' add up to the %d cents that the bank paid in", len(s.desks), deposited)
+
+	if left := s.forger.State().Balances.Of(asset); !left.Equals64(deposit) {
+		return total.Summary, fmt.Errorf("the forger has %v of its %d made-up cents", left, deposit)
+	}
+	s.say("  ok  desks passed on %d payments of wallets that they had paid, and sent all %d of a forger's back", total.passedOn, total.sentBack)
 	return total.Summary, nil
 }
 

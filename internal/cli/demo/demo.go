@@ -94,13 +94,14 @@ func (s *show) trade(ctx context.Context) error {
 			s.goOnline(desk)
 		}
 	}
+	s.book.takeRecent() // the opening is no part of the figures
 	defer s.startTraffic()()
 	s.began = time.Now()
 	for _, act := range []struct {
 		title string
 		start func() error
 	}{
-		{fmt.Sprintf("Wallets pay desks, and desks pay each other. Desk %d is offline, so its notes wait.", offlineDesk),
+		{fmt.Sprintf("Desks pay wallets, which spend that at any desk. One wallet has made its money up. Desk %d is offline, so its notes wait.", offlineDesk),
 			func() error { return nil }},
 		{fmt.Sprintf("Killing operator %d with SIGKILL. There is no election to wait for.", victim),
 			func() error { return s.local.Kill(ctx, s.local.Operators(victim)...) }},

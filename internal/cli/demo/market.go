@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/devnet"
@@ -14,12 +17,15 @@ import (
 
 // The traffic is light enough for five nodes and all the clients to share two cores.
 const (
-	asset         = "USD"
-	wallets       = 100
-	tickEvery     = 20 * time.Millisecond
-	ordersPerTick = 4
-	maxOrder      = 50_000 // cents
-	maxPayment    = 100
+	asset      = "USD"
+	wallets    = 100
+	tickEvery  = 20 * time.Millisecond
+	forgeEvery = 25 // ticks
+
+	// In cents.
+	deposit  = 100_000_000 // that the bank gives each desk
+	wages    = 50_000
+	maxOrder = 2_000
 )
 
 // A market is the wallets and desks, which use only the public client library.
@@ -29,6 +35,9 @@ type market struct {
 	account *client.Account
 	keys    []client.Key
 	desks   []*client.Writer
+	wallets []wallet
+	forger  wallet
+	bank    client.Key
 	book    *book
 
 	ctx       context.Context
@@ -37,8 +46,13 @@ type market struct {
 	online    map[int]context.CancelFunc
 }
 
+type wallet struct {
+	*client.Writer
+	address client.Address
+}
+
 func openMarket(ctx context.Context, local *devnet.Net) (*market, error) {
-	m := &market{book: newBook(), online: map[int]context.CancelFunc{}}
+	m := &market{bank: client.GenerateKey(), book: newBook(), online: map[int]context.CancelFunc{}}
 	var failures [3]error
 	m.account, failures[0] = client.LoadAccount(local.AccountFile())
 	m.watcher, failures[1] = local.Client(client.Options{Timeout: patience})
@@ -47,34 +61,81 @@ func openMarket(ctx context.Context, local *devnet.Net) (*market, error) {
 		return nil, err
 	}
 	m.ctx, m.cancel = context.WithCancel(ctx)
-	for desk := range local.Shape.Desks {
-		if err := m.openDesk(local.DeskKeyFile(desk)); err != nil {
-			m.close()
-			return nil, err
-		}
+	if err := m.open(local); err != nil {
+		m.close()
+		return nil, err
 	}
 	return m, nil
 }
 
-func (m *market) openDesk(keyFile string) error {
-	key, err := client.LoadKey(keyFile)
-	if err != nil {
+// open has the bank fund the desks, and the desks pay the wallets their first wages.
+func (m *market) open(local *devnet.Net) error {
+	m.keys, m.desks = make([]client.Key, local.Shape.Desks), make([]*client.Writer, local.Shape.Desks)
+	var desks errgroup.Group
+	for desk := range m.desks {
+		desks.Go(func() (err error) {
+			m.keys[desk], err = client.LoadKey(local.DeskKeyFile(desk))
+			if err == nil {
+				m.desks[desk], err = m.openFunded(m.keys[desk], m.bank)
+			}
+			return err
+		})
+	}
+	if err := desks.Wait(); err != nil {
 		return err
 	}
-	writer, err := m.traders.OpenWriter(m.ctx, key, client.WriterOptions{Accept: client.AcceptAll, OnCommit: m.book.committed})
-	if err != nil {
-		return err
+	for range wallets {
+		key := client.GenerateKey()
+		writer, err := m.traders.OpenWriter(m.ctx, key, client.WriterOptions{OnCommit: m.book.committed})
+		if err != nil {
+			return err
+		}
+		m.wallets = append(m.wallets, wallet{writer, key.Address()})
+		m.follow(m.ctx, writer)
+		m.pay(m.desks[m.someDesk()], key.Address(), wages, "wages", time.Now())
 	}
-	m.keys, m.desks = append(m.keys, key), append(m.desks, writer)
-	return nil
+	key := client.GenerateKey()
+	writer, err := m.openFunded(key, key)
+	m.forger = wallet{writer, key.Address()}
+	if err == nil {
+		m.follow(m.ctx, writer)
+	}
+	return err
+}
+
+// openFunded opens a writer that credits one sender, and has that sender make a deposit.
+func (m *market) openFunded(key, sender client.Key) (*client.Writer, error) {
+	note, err := client.Seal(m.traders.Network(), sender, client.Payment{To: key.Address(), Asset: asset, Amount: deposit})
+	if err != nil {
+		return nil, err
+	}
+	m.book.offer(1)
+	due := time.Now()
+	sent := m.traders.SendNotes(m.ctx, note)[0]
+	m.book.answered(sent, due)
+	if sent.Err != nil {
+		return nil, sent.Err
+	}
+	credit := &client.Policy{Senders: []client.Address{sender.Address()}}
+	writer, err := m.traders.OpenWriter(m.ctx, key, client.WriterOptions{Credit: credit, OnCommit: m.book.committed})
+	if err != nil {
+		return nil, err
+	}
+	return writer, writer.Receive(m.ctx)
 }
 
 func (m *market) close() {
 	m.cancel()
 	m.traders.Close()
 	m.watcher.Close()
-	for _, desk := range m.desks {
-		desk.Crash() // their state is in memory
+	writers := append(slices.Clone(m.desks), m.forger.Writer)
+	for _, wallet := range m.wallets {
+		writers = append(writers, wallet.Writer)
+	}
+	for _, writer := range writers {
+		if writer != nil {
+			writer.Crash() // their state is in memory
+		}
 	}
 	m.following.Wait()
 }
@@ -82,9 +143,13 @@ func (m *market) close() {
 func (m *market) goOnline(desk int) {
 	ctx, stop := context.WithCancel(m.ctx)
 	m.online[desk] = stop
+	m.follow(ctx, m.desks[desk])
+}
+
+func (m *market) follow(ctx context.Context, writer *client.Writer) {
 	m.following.Go(func() {
-		if err := m.desks[desk].Follow(ctx); ctx.Err() == nil {
-			m.book.fail(fmt.Errorf("desk %d stopped: %w", desk, err))
+		if err := writer.Follow(ctx); ctx.Err() == nil {
+			m.book.fail(fmt.Errorf("a desk or a wallet stopped: %w", err))
 		}
 	})
 }
@@ -93,22 +158,17 @@ func (m *market) goOffline(desk int) { m.online[desk]() }
 
 // startTraffic offers notes at a steady rate, whether or not they are answered, until stop is called.
 func (m *market) startTraffic() (stop func()) {
-	senders := make([]client.Key, wallets)
-	for i := range senders {
-		senders[i] = client.GenerateKey()
-	}
 	ctx, cancel := context.WithCancel(m.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
 		ticks := time.NewTicker(tickEvery)
 		defer ticks.Stop()
-		for {
+		for tick := 0; ; tick++ {
 			select {
 			case <-ctx.Done():
 				return
 			case due := <-ticks.C:
-				m.sendOrders(senders, due)
-				m.payAnotherDesk(due)
+				m.payOnce(tick, due)
 			}
 		}
 	})
@@ -118,28 +178,24 @@ func (m *market) startTraffic() (stop func()) {
 // someDesk favours low numbers.
 func (m *market) someDesk() int { return rand.N(1 + rand.N(len(m.desks))) }
 
-func (m *market) sendOrders(senders []client.Key, due time.Time) {
-	notes := make([]client.Note, ordersPerTick)
-	for i := range notes {
-		order := client.Payment{To: m.keys[m.someDesk()].Address(), Asset: asset, Amount: 1 + rand.Uint64N(maxOrder), Memo: []byte("an order")}
-		var err error
-		notes[i], err = client.Seal(m.traders.Network(), senders[rand.N(len(senders))], order)
-		if err != nil {
-			m.book.fail(err)
-			return
-		}
+// payOnce makes one tick's payments.
+func (m *market) payOnce(tick int, due time.Time) {
+	shopper, shop, amount := m.wallets[rand.N(wallets)], m.keys[m.someDesk()].Address(), 1+rand.Uint64N(maxOrder)
+	payer := m.desks[m.someDesk()]
+	switch {
+	case tick%forgeEvery == 0:
+		m.pay(m.forger.Writer, shop, amount, "a forged order", due)
+	case shopper.State().Balances.Of(asset).Cmp64(5*maxOrder) >= 0: // the margin covers payments that are not committed yet
+		m.pay(shopper.Writer, shop, amount, "an order", due)
 	}
-	m.book.offer(len(notes))
-	m.traders.Post(notes, func(_ int, result client.Result) { m.book.answered(result, due) })
+	if tick%2 == 0 {
+		m.pay(payer, shopper.address, 2*amount, "wages", due)
+	} else {
+		m.pay(payer, shop, amount, "a settlement", due)
+	}
 }
 
-func (m *market) payAnotherDesk(due time.Time) {
-	from, to := m.someDesk(), m.someDesk()
-	// The margin covers payments that are not committed yet.
-	if from == to || m.desks[from].State().Balances.Of(asset).Cmp64(maxOrder) < 0 {
-		return
-	}
-	payment := client.Payment{To: m.keys[to].Address(), Asset: asset, Amount: 1 + rand.Uint64N(maxPayment), Memo: []byte("a settlement")}
+func (m *market) pay(from *client.Writer, to client.Address, amount uint64, memo string, due time.Time) {
 	m.book.offer(1)
-	m.desks[from].PayAsync("", payment, func(result client.Result) { m.book.answered(result, due) })
+	from.PayAsync("", client.Payment{To: to, Asset: asset, Amount: amount, Memo: []byte(memo)}, func(result client.Result) { m.book.answered(result, due) })
 }
