@@ -218,7 +218,7 @@ func putPending(p *pending) []statestore.Edit {
 	edits := []statestore.Edit{put(numbered(eventPrefix, p.Number), p.code), put(numbered(draftPrefix, p.Number), draft.Code)}
 	for i, paid := range p.Paid {
 		if paid.ID != "" {
-			e := entry{fingerprint: p.payments[i].fingerprint, note: paid.NoteID, number: p.Number}
+			e := entry{fingerprint: p.payments[i].Terms, note: paid.NoteID, number: p.Number}
 			edits = append(edits, put(idPrefix+paid.ID, e.code))
 		}
 	}

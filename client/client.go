@@ -26,6 +26,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/pool"
 )
 
 const defaultTimeout = 5 * time.Second
@@ -39,7 +40,8 @@ type Options struct {
 	// Via limits the client to these operators. Outbox.Send then really sends a saved note again.
 	Via []int
 	// ResendEvery, if set, also resends an unanswered note through the next
-	// operator at this interval, at most Resends times, outside the hedging budget.
+	// operator at this interval, at most Resends times, outside the hedging budget,
+	// unless its operator has said that it is busy.
 	ResendEvery time.Duration
 	Resends     int
 	// Dial replaces the TCP dialer. TLS runs on top of it.
@@ -75,11 +77,11 @@ func New(network *Network, token Token, options Options) (*Client, error) {
 			operators = append(operators, i)
 		}
 	}
-	pool := link.New(link.Config{
-		Network: network, Token: token, Operators: link.Spread(operators), Dial: options.Dial,
+	config := pool.Config{
+		Network: network, Operators: link.Spread(operators),
 		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends,
-	})
-	return &Client{net: network, pool: pool, via: len(options.Via) > 0}, nil
+	}
+	return &Client{net: network, pool: link.New(config, token, options.Dial), via: len(options.Via) > 0}, nil
 }
 
 // Load is New for a network file and a token file.

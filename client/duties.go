@@ -34,8 +34,8 @@ type duties struct {
 
 // recorded reads the register as the pipeline leaves it.
 func (w *Writer) recorded(key string) ([]byte, error) {
-	for _, p := range slices.Backward(w.pipeline) {
-		if value, edited := p.edits[key]; edited {
+	for _, t := range slices.Backward(w.core.Pipeline()) {
+		if value, edited := pendingOf(t).edits[key]; edited {
 			return value, nil
 		}
 	}
@@ -47,15 +47,15 @@ func (w *Writer) reviewDuties() {
 	recorded, policyErr := readPolicy(w.recorded)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
 	if err := cmp.Or(policyErr, heldErr); err != nil {
-		w.halt(err)
+		w.core.Stop(err)
 		return
 	}
 	w.choosePolicy(recorded)
 	wanted := w.duties.wanted
 	w.duties.policy = cmp.Or(wanted, recorded)
 	w.duties.policyDue = wanted != nil && (recorded == nil || !wanted.Equal(recorded))
-	if held != "" || len(w.pipeline) > 0 {
-		w.duties.releaseAt = time.Now()
+	if held != "" || len(w.core.Pipeline()) > 0 {
+		w.duties.releaseAt = w.core.Now
 	}
 }
 
@@ -107,7 +107,7 @@ func (w *Writer) endDraft(now time.Time, d *draft) {
 
 // releaseHeld sends the held returns of the payers that are not known to be full.
 func (w *Writer) releaseHeld(now time.Time, d *draft) {
-	more := len(w.pipeline) > 0 // which may hold some
+	more := len(w.core.Pipeline()) > 0 // which may hold some
 	for from := ledger.HeldPrefix; d.hasRoom(); {
 		key, err := w.nextHeld(from)
 		d.err = cmp.Or(d.err, err)
@@ -133,43 +133,33 @@ func (w *Writer) nextHeld(from string) (string, error) {
 }
 
 // avoid keeps out of the next transitions what made operators reject p.
-func (w *Writer) avoid(now time.Time, p *pending) {
-	lowDisks := p.rejected.Reason == wire.DiskFull
+func (w *Writer) avoid(now time.Time, p *pending, rejected *wire.Problem) {
+	lowDisks := rejected.Reason == wire.DiskFull
 	full := func(id NoteID) bool {
-		return p.rejected.Reason == wire.RecipientFull && slices.Contains(p.rejected.Notes, id)
+		return rejected.Reason == wire.RecipientFull && slices.Contains(rejected.Notes, id)
 	}
 	if lowDisks {
 		w.duties.lowDisksUntil = now.Add(lowDisksFor)
 	}
 	for _, paid := range p.Paid {
 		if lowDisks || full(paid.NoteID) || slices.ContainsFunc(paid.Parts, func(part Part) bool { return full(part.NoteID) }) {
-			setUntil(&w.till.full, paid.To, now.Add(fullPause))
+			w.core.Postpone(paid.To)
 		}
 	}
 	for _, out := range p.Relayed {
 		if full(out.NoteID) || lowDisks && len(p.Received) == 0 {
-			setUntil(&w.duties.blocked, out.To, now.Add(blockedFor))
+			w.duties.blocked[out.To] = now.Add(blockedFor)
 		}
 	}
 }
 
-func setUntil(times *map[Address]time.Time, a Address, until time.Time) {
-	if *times == nil {
-		*times = map[Address]time.Time{}
-	}
-	(*times)[a] = until
-}
-
-// recoverEdits reads the edits of the transitions that the last process left, from their own changes.
-func (w *Writer) recoverEdits() error {
-	for _, p := range w.pipeline {
-		change, err := ledger.OpenChange(w.client.net, w.key, &p.Header, p.signed.Change)
-		if err != nil {
-			return err
-		}
+// recoverEdits reads the edits of a transition that the last process left, from its own change.
+func (w *Writer) recoverEdits(p *pending) error {
+	change, err := ledger.OpenChange(w.client.net, w.key, &p.Header, p.signed.Change)
+	if err == nil {
 		p.edits, p.registered = editsOf(change), change.Registered
 	}
-	return nil
+	return err
 }
 
 func editsOf(change ledger.Change) register.Edits {

@@ -153,7 +153,7 @@ func (w *Writer) Watch(ctx context.Context, after uint64) iter.Seq2[*Event, erro
 func (w *Writer) Refresh(ctx context.Context) error {
 	var open int
 	var from uint64
-	if !w.inLoop(func() { open, from = len(w.pipeline), w.State().Number+1 }) || open == 0 {
+	if !w.inLoop(func() { open, from = len(w.core.Pipeline()), w.State().Number+1 }) || open == 0 {
 		return w.Err()
 	}
 	var headers []Header
@@ -166,7 +166,7 @@ func (w *Writer) Refresh(ctx context.Context) error {
 			break
 		}
 	}
-	w.inLoop(func() { w.learn(headers) })
+	w.inLoop(func() { w.core.Learn(headers) })
 	return w.Err()
 }
 

@@ -67,8 +67,8 @@ func (w *Writer) restartIntake() {
 	for _, s := range in.spent {
 		keep(s.ids)
 	}
-	for _, p := range w.pipeline {
-		keep(p.signed.Consumed)
+	for _, t := range w.core.Pipeline() {
+		keep(t.Signed.Consumed)
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/clientcore/retry"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -17,7 +19,9 @@ type mailbox struct {
 	operator int
 	cursor   wire.Cursor
 	front    wire.Cursor // after the first page of a backlog
-	drain    *link.Pool  // connections for a backlog, so that full pages delay no write
+	size     retry.PageSize
+	behind   bool       // the last page was cut short for its size, and not for notes still on their way
+	drain    *link.Pool // connections for a backlog, so that full pages delay no write
 }
 
 // next returns a page that knows of all that the chain consumed up to floor.
@@ -26,25 +30,28 @@ func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	if m.drain != nil {
 		pool = m.drain
 	}
-	call := link.Call{Body: &wire.Fetch{Cursor: m.cursor, Wait: wait}, Key: &m.key, Prefer: &m.operator}
+	fetch := &wire.Fetch{Cursor: m.cursor, Wait: wait, MaxBytes: uint32(m.size.Bytes())}
+	began := time.Now()
+	call := link.Call{Body: fetch, Key: &m.key, Prefer: &m.operator}
 	page, operator, err := link.Do(ctx, pool, call, func(page *wire.Page) error { return m.check(page, floor) })
 	if err != nil {
 		return nil, err
 	}
 	m.operator, m.cursor = operator, page.Cursor
-	if backlog(page) && m.drain == nil {
+	size := sizeOf(page)
+	m.behind = page.More && (size == 0 || size >= m.size.Bytes()/4)
+	m.size.Observe(size, time.Since(began))
+	if page.More && size >= wire.MaxPageBytes/4 && m.drain == nil {
 		m.drain = m.pool.Aside(m.pool.Operators...)
 	}
 	return page, nil
 }
 
-// backlog reports whether a page was cut short for its size, and not for notes still on their way.
-func backlog(page *wire.Page) bool {
-	size := 0
+func sizeOf(page *wire.Page) (bytes int) {
 	for i := range page.Runs {
-		size += page.Runs[i].Size()
+		bytes += page.Runs[i].Size()
 	}
-	return page.More && (size == 0 || size >= wire.MaxPageBytes/4)
+	return bytes
 }
 
 func (m *mailbox) check(page *wire.Page, floor uint64) error {

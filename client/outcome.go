@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
@@ -33,13 +34,14 @@ var (
 	ErrInDoubt = errors.New("in doubt")
 
 	ErrInvalid     = errors.New("invalid input")
-	ErrKeyReused   = errors.New("the idempotency key was already used for a different payment")
+	ErrKeyReused   = writer.ErrKeyReused
 	ErrUnknownKey  = errors.New("no note was sent under this idempotency key")
 	ErrOverdraft   = ledger.ErrOverdraft
-	ErrFenced      = errors.New("a newer writer has claimed this partition, so this one has stopped")
+	ErrFenced      = writer.ErrFenced
 	ErrAudit       = errors.New("the audit failed")
 	ErrTrimmed     = errors.New("the event log was trimmed past that transition")
 	ErrUnreachable = link.ErrUnreachable
+	ErrBusy        = link.ErrBusy // the operators, or this writer, are up and have no room just now
 	ErrLocked      = statestore.ErrLocked
 	ErrDamaged     = statestore.ErrDamaged
 	ErrClosed      = link.ErrClosed
@@ -65,11 +67,24 @@ func inDoubt(id NoteID, cause error) Result {
 func invalid(err error) error { return fmt.Errorf("%w: %w", ErrInvalid, err) }
 
 // refusedBefore is the result of repeating an idempotency key that a refusal closed.
-func refusedBefore(id NoteID, reason string) Result {
-	return refused(id, fmt.Errorf("%s (an earlier answer, which closed this idempotency key; use a new one)", reason))
+func refusedBefore(id NoteID, reason string) Result { return refused(id, closedKey(reason)) }
+
+func closedKey(reason string) error {
+	return fmt.Errorf("%s (an earlier answer, which closed this idempotency key; use a new one)", reason)
 }
 
-func keyReused(id string) Result { return refused(NoteID{}, fmt.Errorf("%w: %q", ErrKeyReused, id)) }
+func keyReused(id string) Result { return resultOf(writer.KeyReused(id)) }
+
+// resultOf returns the public form of a payment's result.
+func resultOf(r writer.Result) Result {
+	switch r.Outcome {
+	case writer.Saved:
+		return Result{Outcome: Saved, NoteID: r.NoteID, Number: r.Number}
+	case writer.Refused:
+		return refused(r.NoteID, r.Cause)
+	}
+	return inDoubt(r.NoteID, r.Cause)
+}
 
 func (r Result) pair() (Result, error) { return r, r.Err }
 

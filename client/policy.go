@@ -54,7 +54,7 @@ func checkLimits(p *Policy) error {
 
 // choosePolicy settles, at the first claim, which policy this writer states.
 func (w *Writer) choosePolicy(recorded *Policy) {
-	if w.duties.chosen || !w.claim.held {
+	if w.duties.chosen || !w.core.Writable() {
 		return
 	}
 	wanted := w.options.Credit
@@ -62,7 +62,7 @@ func (w *Writer) choosePolicy(recorded *Policy) {
 		wanted = w.options.ChoosePolicy(recorded)
 	}
 	if err := checkLimits(wanted); err != nil {
-		w.halt(invalid(err))
+		w.core.Stop(invalid(err))
 	}
 	w.duties.chosen, w.duties.wanted = true, sortedPolicy(wanted)
 }
@@ -99,9 +99,9 @@ func (w *Writer) mayReceive() bool {
 	switch {
 	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque:
 	case w.account != nil:
-		w.halt(errDeskHasNoPolicy)
+		w.core.Stop(errDeskHasNoPolicy)
 	case len(w.client.net.Trusted) == 0:
-		w.halt(errWalletHasNoPolicy)
+		w.core.Stop(errWalletHasNoPolicy)
 	}
 	return w.Err() == nil
 }

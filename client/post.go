@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -41,7 +41,7 @@ func (c *Client) post(notes []Note, again bool, done func(int, Result)) (abort f
 	if len(notes) > 0 && c.checkNotes(notes) != nil {
 		return c.postGood(notes, again, done)
 	}
-	return c.pool.Post(notes, again, func(i int, v link.Verdict) {
+	return c.pool.Post(notes, again, func(i int, v pool.Verdict) {
 		switch id := notes[i].ID; {
 		case v.Err == nil:
 			done(i, Result{Outcome: Saved, NoteID: id, Receipt: v.Receipt})

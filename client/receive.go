@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/seal"
@@ -51,9 +50,9 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	operator := make(chan int, 1)
 	if err := w.await(ctx, func() bool {
 		w.duties.policyUrgent = w.duties.policyUrgent || follow
-		ready := w.claim.held && w.mayReceive()
+		ready := w.core.Writable() && w.mayReceive()
 		if ready {
-			operator <- w.route.operator
+			operator <- w.core.Operator()
 		}
 		return ready
 	}); err != nil {
@@ -89,10 +88,10 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 // drained reports whether every note taken in so far is committed.
 func (w *Writer) drained() bool {
 	waiting, _ := w.intake.waiting(1)
-	now := time.Now()
+	now := w.core.Now
 	w.duties.policyUrgent = true
 	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0
-	return !due && !w.storingNotes && !slices.ContainsFunc(w.pipeline, (*pending).receives)
+	return !due && !w.anyPending((*pending).receives)
 }
 
 // receives reports whether the transition does any of what Receive waits for.
@@ -118,7 +117,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 		if !page.More && !follow {
 			return nil
 		}
-		if follow && !backlog(page) {
+		if follow && !box.behind {
 			pause.For(ctx, pollEvery-time.Since(began))
 		}
 	}

@@ -3,14 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -50,7 +49,7 @@ func payoutKey(net *Network, id string) [16]byte {
 func (p *pending) payouts(net *Network) (payouts []ledger.Payout) {
 	for i, paid := range p.Paid {
 		if paid.ID != "" {
-			payouts = append(payouts, ledger.Payout{Key: payoutKey(net, paid.ID), Terms: [16]byte(p.payments[i].fingerprint[:]), Note: paid.NoteID})
+			payouts = append(payouts, ledger.Payout{Key: payoutKey(net, paid.ID), Terms: [16]byte(p.payments[i].Terms[:]), Note: paid.NoteID})
 		}
 	}
 	return payouts
@@ -170,44 +169,23 @@ func (w *Writer) learnInTurn(ctx context.Context, s *span, edits []register.Edit
 
 // caughtUpTo reports a step of a catch-up, which gives those who wait for it more time.
 func (w *Writer) caughtUpTo(done, total uint64) {
-	w.post(func() {
-		w.progress = time.Now()
-		for _, p := range w.till.queue {
-			w.renew(p)
-		}
-	})
+	w.post(w.core.Advanced)
 	if w.options.Progress != nil {
 		w.options.Progress(done, total)
 	}
 }
 
-// recallInherited returns the outcome of a key that another writer paid.
-func (w *Writer) recallInherited(p *payment) (result Result, known bool) {
-	if p.ID == "" {
-		return result, false
-	}
+// Inherited implements writer.Host.
+func (w host) Inherited(p *writer.Payment) (writer.Result, bool) {
 	var paid inherited
 	key := payoutKey(w.client.net, p.ID)
 	switch found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.code); {
 	case err != nil:
-		return inDoubt(NoteID{}, err), true
+		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
 	case !found:
-		return result, false
-	case paid.Terms != [16]byte(p.fingerprint[:]):
-		return keyReused(p.ID), true
+		return writer.Result{}, false
+	case paid.Terms != [16]byte(p.Terms[:]):
+		return writer.KeyReused(p.ID), true
 	}
-	return Result{Outcome: Saved, NoteID: paid.Note, Number: paid.number}, true
-}
-
-// settleInherited answers the open payments that the catch-up found to be made already.
-func (w *Writer) settleInherited() {
-	settle := func(p *payment) bool {
-		result, known := w.recallInherited(p)
-		if known {
-			w.till.tell(p, result)
-			delete(w.till.byID, p.ID) // even if in doubt, since it leaves the till
-		}
-		return known
-	}
-	w.till.queue, w.till.refusals = slices.DeleteFunc(w.till.queue, settle), slices.DeleteFunc(w.till.refusals, settle)
+	return writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.number}, true
 }

@@ -5,27 +5,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 )
 
-// A Writer's parts:
+// A Writer's decisions are made by internal/clientcore/writer, which knows nothing of money, disks or sockets:
+// claiming, when a transition is made, sending it, and whether a payment is refused or in doubt. These files are its host:
 //
-//	writer.go    the loop, which owns the chain
-//	claim.go     fencing other writers, and catching up with what they wrote
+//	writer.go    the loop, which owns the state machine
+//	claim.go     catching up with what other writers wrote
 //	takeover.go  the idempotency keys that they paid, and their edits of the register
 //	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go
 //	policy.go    whom to credit; duties.go records that, and sends held returns
-//	pay.go       open payments and their deadlines
-//	refusal.go   when one may be refused, and not left in doubt
-//	build.go     when the next transition is made; draft*.go book its money, and sign.go seals it
-//	pipeline.go  sending transitions until they commit
+//	pay.go       taking payments, and the outcomes of earlier ones
+//	build.go     the next transition; draft*.go book its money, and sign.go seals it
+//	pipeline.go  transitions that have committed or were dropped
 //	book.go      what is stored; event.go reads it back
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
@@ -88,23 +90,29 @@ type Writer struct {
 	posted chan struct{}
 
 	// The loop's own.
-	account      *Account
-	claim        claimState
-	pipeline     []*pending // signed and stored, in order, from the head on
-	route        route
-	till         till
-	duties       duties
-	unstored     []statestore.Edit // to go out with the next write
-	storing      bool              // a write is under way, perhaps of the next transition
-	storingNotes bool              // and that transition consumes notes
-	honoured     time.Time         // no other writer had claimed the chain by then
-	lastPaid     time.Time
-	commits      commitTimes
-	lastMade     time.Time
-	progress     time.Time // of the last commit, or step of a rebuild
-	watchers     []*watcher
-	closing      time.Time // when Close was called
+	core     *writer.Machine
+	account  *Account
+	duties   duties
+	unstored []statestore.Edit // to go out with the next write
+	lastMade time.Time
+	watchers []*watcher
 }
+
+// A host is a Writer as its state machine sees it.
+type host struct{ *Writer }
+
+// Operators implements writer.Host.
+func (w host) Operators(call func(*pool.Pool)) { w.client.pool.With(call) }
+
+// Later implements writer.Host.
+func (w host) Later(job func()) {
+	if !w.crashed.Load() {
+		w.post(job)
+	}
+}
+
+// Stopped implements writer.Host.
+func (w host) Stopped(cause error) { w.halt(cause) }
 
 // OpenWriter opens the state of key's partition, and sends nothing: the first
 // Claim, Pay, Receive or Follow claims the chain. While another process has
@@ -119,17 +127,29 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 		return nil, err
 	}
 	w := &Writer{client: c, key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
-	w.route.operator = link.None
-	w.book, w.pipeline, err = openBook(s, key.Address())
-	if err == nil {
-		err = errors.Join(w.recoverPayments(), w.recoverEdits())
-	}
-	if err != nil {
+	w.duties.blocked = map[Address]time.Time{}
+	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	w.life, w.halt = context.WithCancelCause(context.Background())
 	go w.loop()
 	return w, nil
+}
+
+// load reads the stored state, and makes the state machine.
+func (w *Writer) load(s statestore.Store) error {
+	book, left, err := openBook(s, w.key.Address())
+	if err != nil {
+		return err
+	}
+	w.book = book
+	pipeline, err := w.recoverPipeline(left)
+	config := writer.Config{
+		Network: w.client.net, Key: w.key, Timeout: w.client.pool.Timeout,
+		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs,
+	}
+	w.core = writer.New(config, host{w}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), pipeline)
+	return err
 }
 
 func (o *WriterOptions) check(key Key) error {
@@ -176,13 +196,17 @@ func (w *Writer) runJobs(last bool) {
 	jobs := w.jobs
 	w.jobs, w.gone = nil, last
 	w.mu.Unlock()
+	w.core.Now = time.Now()
+	if err := w.Err(); err != nil {
+		w.core.Stop(err)
+	}
 	for _, job := range jobs {
 		job()
 	}
 }
 
 // never is how soon a part of the loop with nothing to do wants to run again.
-const never = time.Hour
+const never = writer.Never
 
 func (w *Writer) loop() {
 	defer close(w.exited)
@@ -194,46 +218,26 @@ func (w *Writer) loop() {
 		case <-w.posted:
 		case <-timer.C:
 		case <-halted:
-			halted, w.till.nextExpiry = nil, time.Now()
+			halted = nil
 		}
 		w.runJobs(false)
 		if !w.crashed.Load() {
-			timer.Reset(w.step(time.Now()))
+			timer.Reset(min(w.core.Step(), w.watch()))
 		}
 	}
 	w.halt(ErrClosed)
 	w.runJobs(true)
-	w.abandonPayments()
+	w.core.Abandon()
 	if !w.crashed.Load() {
 		w.closeErr = w.book.write(w.unstored...)
 	}
 	w.closeErr = errors.Join(w.closeErr, w.book.store.Close())
 }
 
-// step does all that is due, and returns how soon to run again.
-func (w *Writer) step(now time.Time) time.Duration {
-	wait := never
-	if !w.storing { // these change the pipeline's end, which a write under way builds on
-		w.adopt()
-		w.watch(now) // build may give the claim up again
-		w.weed(now)
-		wait = w.expire(now)
-		w.startClaim()
-		wait = min(wait, w.build(now))
-	}
-	if !w.closing.IsZero() {
-		wait = min(wait, link.Grace/4)
-	}
-	return min(wait, w.carry(now), w.watch(now))
-}
-
-// finished reports whether the loop may end. Transitions in flight get a moment to commit.
+// finished reports whether the loop may end.
 func (w *Writer) finished() bool {
-	if w.storing || w.closing.IsZero() && !w.crashed.Load() {
-		return false
-	}
-	flying := len(w.pipeline) > 0 && w.writable() && w.route.failures == 0 && time.Since(w.closing) < link.Grace
-	return w.crashed.Load() || w.till.waiters == 0 && !flying
+	_, storing := w.core.Storing()
+	return w.core.Finished() || w.crashed.Load() && !storing
 }
 
 // A watcher waits for a condition of the loop's state, for as long as the chain makes progress.
@@ -245,7 +249,10 @@ type watcher struct {
 
 func (w *Writer) await(ctx context.Context, holds func() bool) error {
 	watcher := &watcher{holds, time.Now(), make(chan error, 1)}
-	w.post(func() { w.watchers, w.claim.wanted = append(w.watchers, watcher), true })
+	w.post(func() {
+		w.watchers = append(w.watchers, watcher)
+		w.core.Claim()
+	})
 	select {
 	case err := <-watcher.ended:
 		return err
@@ -256,10 +263,11 @@ func (w *Writer) await(ctx context.Context, holds func() bool) error {
 	}
 }
 
-func (w *Writer) watch(now time.Time) time.Duration {
-	wait := never
+// watch ends the watchers that it can, and returns how soon to look again.
+func (w *Writer) watch() time.Duration {
+	now, wait := w.core.Now, never
 	w.watchers = slices.DeleteFunc(w.watchers, func(watcher *watcher) bool {
-		switch left := w.client.pool.Timeout - min(now.Sub(watcher.began), now.Sub(w.progress)); {
+		switch left := w.client.pool.Timeout - min(now.Sub(watcher.began), now.Sub(w.core.Progress())); {
 		case w.Err() != nil:
 			watcher.ended <- w.Err()
 		case watcher.holds():
@@ -283,7 +291,7 @@ func (w *Writer) Err() error { return context.Cause(w.life) }
 
 // Close waits for the outcomes of open payments, stops the writer and releases its state.
 func (w *Writer) Close() error {
-	w.post(func() { w.closing = time.Now() })
+	w.post(w.core.Close)
 	<-w.exited
 	return w.closeErr
 }

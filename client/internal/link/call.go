@@ -2,83 +2,72 @@ package link
 
 import (
 	"context"
+	"fmt"
 
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A Call is a request with one reply, that is safe to repeat.
-type Call struct {
-	Body    codec.Value
-	Key     *format.Key
-	Prefer  *int // an operator to stay with, or None
-	OneDial bool // give up as soon as a dial fails
-}
+type Call = pool.Call
 
-type call[R codec.Value] struct {
-	errand
-	body     codec.Value
-	check    func(R) error
-	ended    chan struct{}
-	reply    R
+type outcome struct {
+	reply    codec.Value
 	operator int
 	err      error
 }
 
 // Do returns the first reply that passes check, which may be nil, and the operator that sent it.
-func Do[R codec.Value](ctx context.Context, p *Pool, request Call, check func(R) error) (R, int, error) {
-	c := &call[R]{body: request.Body, check: check, ended: make(chan struct{}), operator: None}
-	c.errand = errand{pool: p, task: c, key: request.Key, prefer: None, oneDial: request.OneDial}
-	if request.Prefer != nil {
-		c.prefer = *request.Prefer
+func Do[R codec.Value](ctx context.Context, p *Pool, call Call, check func(R) error) (R, int, error) {
+	var none R
+	if ctx.Err() != nil {
+		return none, None, context.Cause(ctx)
 	}
-	switch body := request.Body.(type) {
-	case *wire.Fetch:
-		c.longPoll = body.Wait
-	case *wire.ReadChain:
-		c.raced, c.rival, c.prefer = true, None, p.Swift(c.prefer)
-	}
-	if ctx.Err() == nil {
-		c.start()
-	}
-	select {
-	case <-c.ended:
-	case <-ctx.Done():
-		c.abort(context.Cause(ctx))
-	}
-	return c.reply, c.operator, c.err
-}
-
-func (c *call[R]) request(*attempt) codec.Value { return c.body }
-
-func (c *call[R]) hear(a *attempt, body codec.Value) (bool, error) {
-	if problem, ok := body.(*wire.Problem); ok && final(problem) {
-		c.operator = a.operator
-		c.errand.giveUp(problem)
-		return true, nil
-	}
-	reply, ok := body.(R)
-	if !ok {
-		return true, Failure(body)
-	}
-	if c.check != nil {
-		if err := c.check(reply); err != nil {
-			return true, err
+	outcomes := make(chan outcome, 1)
+	var calling *pool.Calling
+	p.With(func(core *pool.Pool) {
+		calling = core.Call(call, func(reply codec.Value, operator int, err error) { outcomes <- outcome{reply, operator, err} })
+	})
+	for {
+		var o outcome
+		select {
+		case o = <-outcomes:
+		case <-ctx.Done():
+			p.With(func(*pool.Pool) { calling.Abort(context.Cause(ctx)) })
+			o = <-outcomes
 		}
+		if o.err != nil {
+			return none, o.operator, o.err
+		}
+		reply, expected := o.reply.(R)
+		var wrong error
+		if !expected {
+			wrong = fmt.Errorf("unexpected reply %T", o.reply)
+		} else if check != nil {
+			wrong = check(reply)
+		}
+		if wrong == nil {
+			return reply, o.operator, nil
+		}
+		p.With(func(*pool.Pool) { calling.Reject(wrong) })
 	}
-	c.reply, c.operator = reply, a.operator
-	if c.raced {
-		c.crown(a)
-	}
-	c.end()
-	close(c.ended)
-	return true, nil
 }
 
-func (c *call[R]) refusable() bool { return false }
+// Connect waits for one operator, and then dials a spare in the background.
+func (p *Pool) Connect(ctx context.Context) error {
+	_, _, err := Do[*wire.Pong](ctx, p, Call{Body: &wire.Ping{}}, nil)
+	p.With((*pool.Pool).Tidy)
+	return err
+}
 
-func (c *call[R]) giveUp(cause error) {
-	c.err = cause
-	close(c.ended)
+// Post sends well-formed notes, and reports on each once. Again says that they
+// may have been sent before. The function returned gives up on them.
+func (p *Pool) Post(notes []format.Note, again bool, report func(int, pool.Verdict)) (abort func(error)) {
+	var posting *pool.Posting
+	p.With(func(core *pool.Pool) {
+		posting = core.Post(notes, again, func(i int, v pool.Verdict) { p.verdicts = append(p.verdicts, verdict{v, i, report}) })
+	})
+	return func(cause error) { p.With(func(*pool.Pool) { posting.Abort(cause) }) }
 }

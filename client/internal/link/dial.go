@@ -7,140 +7,126 @@ import (
 	"net"
 	"time"
 
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
 )
 
-// dial starts connecting to a peer that is down, unless that has begun.
-func (p *Pool) dial(peer *peer, now time.Time) {
-	if peer.dialing.IsZero() && p.life.Err() == nil {
-		peer.dialing = now
-		go p.serve(peer)
-	}
+// dial starts a connection for the state machine.
+func (p *Pool) dial(state *pool.Conn) pool.Socket {
+	ctx, cancel := context.WithCancel(p.life)
+	c := &conn{pool: p, state: state, cancel: cancel, queued: make(chan struct{}, 1)}
+	go func() {
+		err := c.serve(ctx)
+		p.With(func(*pool.Pool) { state.Closed(err) })
+	}()
+	return c
 }
 
 // serve is the whole life of one connection.
-func (p *Pool) serve(peer *peer) {
-	c, err := p.connect(peer)
-	p.change(func() {
-		now := time.Now()
-		if err != nil {
-			peer.fail(now, err)
-		} else {
-			if peer.failures > 0 { // it has just come back, and has catching up to do
-				peer.shun(now, time.Second)
-			}
-			peer.conn, peer.heard, peer.used, peer.failures, peer.err = c, now, now, 0, nil
-		}
-		peer.dialing = time.Time{}
-	})
-	if err == nil {
-		p.attend(peer, c)
+func (c *conn) serve(ctx context.Context) error {
+	if err := c.connect(ctx); err != nil {
+		return err
 	}
+	context.AfterFunc(ctx, c.closeSocket)
+	c.line.watch = func() { c.pool.With(func(*pool.Pool) { c.state.Receiving() }) }
+	c.pool.With(func(*pool.Pool) { c.state.Opened() })
+	go c.write()
+	return c.read()
 }
 
-// attend serves an open connection until it ends.
-func (p *Pool) attend(peer *peer, c *conn) {
-	c.redirect = func(address string) { p.redirected(peer, c, address) }
-	stop := context.AfterFunc(p.life, c.close)
-	defer stop()
-	go c.write(p.Network)
-	err := c.read(func() { p.hear(peer, c) })
-	c.close()
-	p.change(func() {
-		if peer.conn == c {
-			peer.fail(time.Now(), err)
-		}
-	})
-	c.abandon()
-}
-
-func (peer *peer) fail(now time.Time, err error) {
-	peer.conn, peer.asked, peer.failed, peer.err = nil, time.Time{}, now, err
-	peer.failures++
-}
-
-// hear records a sign of life.
-func (p *Pool) hear(peer *peer, c *conn) {
-	p.mu.Lock()
-	now := time.Now()
-	asked := peer.asked
-	if peer.conn == c {
-		if p.quiet(peer, now) { // after a freeze it has a backlog to work through
-			peer.shun(now, min(now.Sub(asked), 2*time.Second))
-			p.pace.observe(now.Sub(asked)) // and if it was only starved, the client was too hasty
-		}
-		peer.heard, peer.asked = now, time.Time{}
+// connect tries the address that it was given, or else each of the operator's seeds once.
+func (c *conn) connect(ctx context.Context) error {
+	addresses := c.pool.Network.Operators[c.state.Operator].Seeds
+	if c.state.Address != "" {
+		addresses = []string{c.state.Address}
 	}
-	p.mu.Unlock()
-	if !asked.IsZero() {
-		p.change(func() {})
-	}
-}
-
-// connect tries each of the operator's seeds once.
-func (p *Pool) connect(peer *peer) (c *conn, err error) {
-	seeds := p.Network.Operators[peer.operator].Seeds
-	err = errors.New("the network file lists no seeds for it")
-	for range seeds {
-		p.mu.Lock()
-		peer.seed++
-		address := seeds[peer.seed%len(seeds)]
-		p.mu.Unlock()
-		c, err = p.connectTo(peer.operator, address)
+	err := errors.New("the network file lists no seeds for it")
+	first := int(c.pool.seed.Add(1) >> 1)
+	for i := range addresses {
+		err = c.connectTo(ctx, addresses[(first+i)%len(addresses)])
 		if err == nil {
 			break
 		}
 	}
-	return c, err
+	return err
 }
 
-func (p *Pool) connectTo(operator int, address string) (*conn, error) {
-	p.mu.Lock()
-	ctx, cancel := context.WithTimeout(p.life, p.seedPatience(operator))
-	p.mu.Unlock()
+func (c *conn) connectTo(ctx context.Context, address string) (err error) {
+	p, operator := c.pool, c.state.Operator
+	ctx, cancel := context.WithTimeout(ctx, c.state.DialTime)
 	defer cancel()
 	connect := func(ctx context.Context) (net.Conn, error) {
-		if p.Dial != nil {
-			return p.Dial(ctx, operator, address)
+		raw, err := p.dialer(ctx, operator, address)
+		if err != nil {
+			return nil, err
 		}
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+		p.With(func(*pool.Pool) { c.state.Reached() })
+		c.line = &line{Conn: raw}
+		return c.line, nil
 	}
-	socket, err := transport.DialWith(ctx, connect, address, p.Network.Operators[operator].Key[:], nil)
+	c.socket, err = transport.DialWith(ctx, connect, address, p.Network.Operators[operator].Key[:], nil)
+	if errors.Is(err, transport.ErrFull) {
+		return wire.Busy(0, err.Error())
+	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	c := newConn(socket)
-	stop := context.AfterFunc(ctx, c.close)
-	c.challenge, err = p.greet(socket, operator)
+	socket := c.socket
+	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
+	err = c.greet()
 	if !stop() {
 		err = fmt.Errorf("greet %s: %w", address, ctx.Err())
 	}
 	if err != nil {
-		c.close()
-		return nil, err
+		c.closeSocket()
 	}
-	return c, nil
+	return err
 }
 
-func (p *Pool) greet(socket *transport.Conn, operator int) (format.Challenge, error) {
-	socket.SetReadLimit(wire.MaxFrame)
-	if err := socket.Write(codec.Encode(&wire.Hello{Version: format.Version, Network: p.Network.ID, Token: &p.Token})); err != nil {
-		return format.Challenge{}, err
+func (c *conn) greet() error {
+	c.socket.SetReadLimit(wire.MaxFrame)
+	hello := &wire.Hello{Version: format.Version, Network: c.pool.Network.ID, Token: &c.pool.token}
+	if err := c.socket.Write(codec.Encode(hello)); err != nil {
+		return err
 	}
-	replies, err := readReplies(socket)
+	replies, err := c.readReplies()
 	if err != nil {
-		return format.Challenge{}, err
+		return err
 	}
 	for _, reply := range replies {
-		if problem, ok := reply.Body.(*wire.Problem); ok {
-			return format.Challenge{}, problem
+		if welcome, ok := reply.Body.(*wire.Welcome); ok && int(welcome.Challenge.Operator) == c.state.Operator {
+			c.challenge = welcome.Challenge
+			return c.socket.Write(codec.Encode(&wire.Requests{{ID: wire.Steerable, Body: &wire.Ping{}}}))
 		}
-		if welcome, ok := reply.Body.(*wire.Welcome); ok && int(welcome.Challenge.Operator) == operator {
-			return welcome.Challenge, socket.Write(codec.Encode(&wire.Requests{{ID: wire.Steerable, Body: &wire.Ping{}}}))
+		if problem, ok := reply.Body.(*wire.Problem); ok {
+			return problem
 		}
 	}
-	return format.Challenge{}, errors.New("the node sent no welcome in its operator's name")
+	return errors.New("the node sent no welcome in its operator's name")
+}
+
+// watchEvery is how often a line reports on a frame that is still coming in.
+const watchEvery = 5 * time.Millisecond
+
+// A line lies under TLS, and sees the bytes of a frame long before the frame is whole. It is its reader's alone.
+type line struct {
+	net.Conn
+	watch    func()
+	reported time.Time // or when the frame's first bytes came; zero between frames
+}
+
+func (l *line) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	switch {
+	case n == 0 || l.watch == nil:
+	case l.reported.IsZero():
+		l.reported = time.Now()
+	case time.Since(l.reported) >= watchEvery:
+		l.reported = time.Now()
+		l.watch()
+	}
+	return n, err
 }

@@ -1,11 +1,9 @@
-// Package link is a client's view of the operators: which to dial, which to
-// trust with a request now, and when to turn to another. journal/hedging.md has the reasons.
+// Package link runs a pool of operators (internal/clientcore/pool, which makes
+// every decision) on real sockets and the real clock, for any number of goroutines.
 package link
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -13,58 +11,47 @@ import (
 	"sync/atomic"
 	"time"
 
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Why a request ended without an answer.
 var (
-	ErrUnreachable = errors.New("no operator answered")
-	ErrTimeout     = errors.New("out of time")
-	ErrClosed      = errors.New("the client or writer is closed")
+	ErrUnreachable = pool.ErrUnreachable
+	ErrBusy        = pool.ErrBusy
+	ErrTimeout     = pool.ErrTimeout
+	ErrClosed      = pool.ErrClosed
 )
 
 // None stands for no operator.
-const None = -1
+const None = pool.None
 
-// A Set of operators has bit i for operator i.
-type Set uint32
+// Grace is how long past its deadline a write waits to hear its last attempt declined.
+const Grace = pool.Grace
 
-// Has reports whether the operator is in the set.
-func (s Set) Has(operator int) bool { return s>>operator&1 == 1 }
-
-// Config is what a Pool needs to know.
-type Config struct {
-	Network     *format.Network
-	Token       format.Token
-	Operators   []int // in order of preference
-	Timeout     time.Duration
-	ResendEvery time.Duration
-	Resends     int
-	Dial        func(ctx context.Context, operator int, address string) (net.Conn, error)
-}
-
-// A Waker waits for an operator to become usable.
-type Waker interface{ Wake() }
+// A Dialer opens the connection that TLS then runs on.
+type Dialer func(ctx context.Context, operator int, address string) (net.Conn, error)
 
 // A Pool holds one client's connections. It is safe for concurrent use.
 type Pool struct {
-	Config
-	life context.Context
-	end  context.CancelFunc
+	pool.Config
+	token  format.Token
+	dialer Dialer
+	seed   atomic.Uint32 // counts up; picks the seed to dial next
+	life   context.Context
+	end    context.CancelFunc
 
-	mu       sync.Mutex // never held while calling out
-	peers    []*peer    // in order of preference
-	waiting  map[Waker]struct{}
-	pace     pace
-	races    races
-	lastID   uint64
-	nextTidy time.Time
-	lone     bool // keeps no spare connection
-	reposts  reposts
-	blamed   error // the last failed attempt
-	blamedAt time.Time
+	mu       sync.Mutex
+	core     *pool.Pool
+	timer    *time.Timer
+	due      time.Time // of the timer; zero if it is stopped
+	verdicts []verdict // to report once the lock is released
+}
+
+type verdict struct {
+	pool.Verdict
+	index  int
+	report func(int, pool.Verdict)
 }
 
 var nextHome atomic.Uint32
@@ -82,27 +69,30 @@ func Spread(operators []int) []int {
 	return order
 }
 
-// New returns a pool that has dialled nothing yet.
-func New(config Config) *Pool { return newPool(context.Background(), config) }
-
-func newPool(parent context.Context, config Config) *Pool {
-	p := &Pool{Config: config, waiting: map[Waker]struct{}{}, pace: pace{hedges: firstHedges}}
-	p.life, p.end = context.WithCancel(parent)
-	for _, operator := range config.Operators {
-		p.peers = append(p.peers, &peer{operator: operator, seed: rand.IntN(1 << 20)})
+// New returns a pool that has dialled nothing yet. With a nil dialer it uses TCP.
+func New(config pool.Config, token format.Token, dialer Dialer) *Pool {
+	if dialer == nil {
+		dialer = func(ctx context.Context, _ int, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
 	}
-	context.AfterFunc(p.life, func() { p.change(func() {}) })
+	return newPool(context.Background(), config, token, dialer)
+}
+
+func newPool(parent context.Context, config pool.Config, token format.Token, dialer Dialer) *Pool {
+	p := &Pool{Config: config, token: token, dialer: dialer}
+	p.seed.Store(rand.Uint32())
+	p.life, p.end = context.WithCancel(parent)
+	p.core = pool.New(config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), p.dial)
+	context.AfterFunc(p.life, func() { p.With((*pool.Pool).Close) })
 	return p
 }
 
 // Aside returns a pool with connections of its own to these operators, and no spare. It closes with p.
 func (p *Pool) Aside(operators ...int) *Pool {
 	config := p.Config
-	config.Operators = operators
-	aside := newPool(p.life, config)
-	aside.lone = true
-	aside.pace.mean = max(p.Patience(), bulkPace) // it makes no writes to learn from
-	return aside
+	config.Operators, config.Bulk = operators, true
+	return newPool(p.life, config, p.token, p.dialer)
 }
 
 // Close drops the connections, and ends all that is open with ErrClosed.
@@ -111,77 +101,48 @@ func (p *Pool) Close() { p.end() }
 // Life ends when the pool is closed.
 func (p *Pool) Life() context.Context { return p.life }
 
-func (p *Pool) peer(operator int) *peer { return p.peers[slices.Index(p.Operators, operator)] }
-
-// change makes a change that may let waiters go on, and wakes them.
-func (p *Pool) change(do func()) {
+// With makes one call of the state machine. Its callbacks run under the pool's lock.
+func (p *Pool) With(call func(*pool.Pool)) {
 	p.mu.Lock()
-	do()
-	var waiting map[Waker]struct{}
-	if len(p.waiting) > 0 {
-		waiting, p.waiting = p.waiting, map[Waker]struct{}{}
-	}
-	p.mu.Unlock()
-	for w := range waiting {
-		w.Wake()
-	}
-}
-
-// Send queues a request for an operator from Pick, and reports whether it did.
-// It then calls hear with each reply, or with nil if the connection is lost first.
-func (p *Pool) Send(operator int, key *format.Key, body codec.Value, hear func(codec.Value)) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	peer := p.peer(operator)
-	if peer.conn == nil || p.life.Err() != nil {
-		return false
-	}
-	peer.used = time.Now()
-	p.lastID++
-	return peer.conn.enqueue(p.lastID, key, body, hear)
-}
-
-// Connect waits for one operator, and then dials a spare in the background.
-func (p *Pool) Connect(ctx context.Context) error {
-	_, _, err := Do[*wire.Pong](ctx, p, Call{Body: &wire.Ping{}}, nil)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.tidy(time.Now())
-	return err
-}
-
-// Trouble explains why no operator can be reached. It is hopeless if the operators refuse this client.
-func (p *Pool) Trouble() (hopeless bool, err error) {
+	now := time.Now()
+	p.core.Now, p.core.Lag = now, ownLag.allowance(now.Sub(processStart))
 	if p.life.Err() != nil {
-		return true, ErrClosed
+		p.core.Close()
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	err = ErrUnreachable
-	refusals := 0
-	for _, peer := range p.peers {
-		problem, refused := errors.AsType[*wire.Problem](peer.err)
-		refused = refused && final(problem)
-		if refused {
-			refusals++
-		}
-		if refused || peer.err != nil && err == ErrUnreachable {
-			err = fmt.Errorf("%w: operator %d: %w", ErrUnreachable, peer.operator, peer.err)
-		}
+	call(p.core)
+	p.setTimer(now, p.core.Step())
+	verdicts := p.verdicts
+	p.verdicts = nil
+	p.mu.Unlock()
+	for i := range verdicts {
+		v := &verdicts[i]
+		v.report(v.index, v.Verdict)
 	}
-	return refusals > len(p.peers)/2, err
+}
+
+func (p *Pool) setTimer(now, due time.Time) {
+	switch {
+	case due.Equal(p.due):
+	case due.IsZero():
+		p.timer.Stop()
+	case p.timer == nil:
+		p.timer = time.AfterFunc(due.Sub(now), p.onTimer)
+	default:
+		p.timer.Reset(due.Sub(now))
+	}
+	p.due = due
+}
+
+func (p *Pool) onTimer() {
+	p.With(func(core *pool.Pool) {
+		if late := core.Now.Sub(p.due); late >= 0 && !p.due.IsZero() {
+			ownLag.observe(late, core.Now.Sub(processStart))
+		}
+	})
 }
 
 // Explain returns the likeliest reason that requests are not getting through.
-func (p *Pool) Explain() error {
-	hopeless, err := p.Trouble()
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !hopeless && time.Since(p.blamedAt) < p.Timeout {
-		err = p.blamed
-	}
-	if hopeless {
-		return err
-	}
-	return timeout{err}
+func (p *Pool) Explain() (err error) {
+	p.With(func(core *pool.Pool) { err = core.Explain() })
+	return err
 }

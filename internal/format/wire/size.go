@@ -32,7 +32,9 @@ func SizeOf(body codec.Value) (bytes int) {
 	case *Send:
 		bytes = format.SizeOf(m.Notes)
 	case *Submit:
-		bytes = m.Transition.Size()
+		bytes = m.Transition.Size() + 10*len(m.Transition.Marks)
+	case *ReadRoot:
+		bytes = 32 * (len(m.Account.Partitions) + len(m.Account.Auditors))
 	case *Forward:
 		return SizeOf(m.Body)
 	case *Answer:

@@ -1,0 +1,209 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// The hedging budget.
+const (
+	hedgeShare  = 0.05 // earned by each write that is saved
+	firstHedges = 2
+	maxHedges   = 4
+)
+
+var errLate = errors.New("it did not answer in time")
+
+// An Attempt is one request to one operator.
+type Attempt struct {
+	Operator int
+	Sent     time.Time
+
+	conn  *Conn
+	kind  retry.Kind
+	bytes int
+	size  int // the notes of a Send; for any other request, 1
+	left  int // those not answered yet
+	hear  func(*Attempt, Answer)
+}
+
+// An Answer is a reply to an Attempt, or the news that none will come.
+type Answer struct {
+	Reply   codec.Value  // nil if there is none that can be trusted
+	Failure error        // nil unless Reply is nil or a Problem
+	Action  retry.Action // to take about the Failure
+}
+
+// Pick returns the operator for a writer's claim or pipeline, which is prefer if that one will do.
+// With None it returns how soon to ask again, unless it wakes w before.
+func (p *Pool) Pick(prefer int, w *Waiter) (operator int, wait time.Duration) {
+	o := p.pick(prefer, 0, w)
+	if o == nil {
+		return None, p.LookEvery()
+	}
+	if opens := o.gates[chainClass].opens; opens.After(p.Now) {
+		return None, opens.Sub(p.Now)
+	}
+	return o.number, 0
+}
+
+// Send makes one attempt, and calls hear with each answer. It returns nil if the connection is gone or full.
+func (p *Pool) Send(operator int, key *format.Key, body codec.Value, hear func(*Attempt, Answer)) *Attempt {
+	c := p.operator(operator).conn
+	a := &Attempt{Operator: operator, Sent: p.Now, conn: c, kind: retry.KindOf(body), bytes: wire.SizeOf(body), size: 1, hear: hear}
+	switch {
+	case c == nil:
+		return nil
+	case a.kind == retry.Notes:
+		a.size = len(body.(*wire.Send).Notes)
+	case c.calls >= wire.MaxOpen-8: // the rest is room for pings
+		return nil
+	default:
+		c.calls++
+	}
+	a.left = a.size
+	p.serial++
+	c.open[p.serial], c.used, a.gate().sent = a, p.Now, p.Now
+	c.bytes += a.bytes
+	a.count(a.left)
+	c.socket.Write(p.serial, key, body)
+	return a
+}
+
+func (a *Attempt) gate() *gate { return &a.conn.owner.gates[classOf(a.kind)] }
+
+// count adds to the load on the attempt's gate. A long poll that waits is no load.
+func (a *Attempt) count(n int) {
+	if a.kind != retry.LongPoll {
+		a.conn.load[classOf(a.kind)] += n
+	}
+}
+
+// answer matches a reply to its attempt. With a failure, the reply is missing or cannot be trusted.
+func (c *Conn) answer(id uint64, reply codec.Value, failure error) {
+	a := c.open[id]
+	if a == nil {
+		return
+	}
+	if failure != nil {
+		reply = nil
+	} else if problem, ok := reply.(*wire.Problem); ok {
+		failure = problem
+	}
+	answered := a.left
+	if listed := notesIn(reply); a.kind == retry.Notes && listed > 0 {
+		answered = min(listed, a.left)
+	}
+	a.left -= answered
+	a.count(-answered)
+	if a.left == 0 {
+		delete(c.open, id)
+		c.bytes -= a.bytes
+		if a.kind != retry.Notes {
+			c.calls--
+		}
+	}
+	answer := Answer{Reply: reply}
+	if failure == nil {
+		a.served(answered)
+	} else {
+		answer.Action, answer.Failure = a.failed(failure)
+	}
+	a.hear(a, answer)
+	a.gate().stir()
+}
+
+// notesIn counts the notes that a reply to a Send answers. With 0 it answers all the rest.
+func notesIn(reply codec.Value) int {
+	switch reply := reply.(type) {
+	case *wire.Receipts:
+		return len(reply.Notes)
+	case *wire.Problem:
+		return len(reply.Notes)
+	}
+	return 0
+}
+
+func (a *Attempt) served(count int) {
+	p := a.conn.pool
+	a.gate().widen(count)
+	if a.left == 0 && (a.kind == retry.Notes || a.kind == retry.Chain) {
+		a.conn.owner.observe(p.since(a.Sent))
+		p.hedges = min(p.hedges+hedgeShare, maxHedges)
+	}
+}
+
+// failed learns from a failure, and returns what to do about it, and the failure with its operator's name.
+func (a *Attempt) failed(cause error) (retry.Action, error) {
+	p, o, g := a.conn.pool, a.conn.owner, a.gate()
+	failure := fmt.Errorf("operator %d: %w", a.Operator, cause)
+	problem, declined := cause.(*wire.Problem)
+	if declined && saysBusy(problem) {
+		failure = fmt.Errorf("%w: %w", ErrBusy, failure)
+		g.noteBusy(problem.RetryAfter())
+	}
+	p.blamed, p.blamedAt = failure, p.Now
+	action := retry.Decide(retry.Situation{Kind: a.kind, Failure: cause, Unserved: g.busyFor()})
+	if declined && (action == retry.Hold || action == retry.Leave) {
+		g.narrow(a, problem.RetryAfter(), failure)
+	}
+	if action == retry.Leave {
+		g.busySince = time.Time{}
+		o.shun(time.Second)
+	}
+	return action, failure
+}
+
+// Blame is for a caller that finds fault with an answer, or with the lack of one. It makes the operator a last resort.
+func (p *Pool) Blame(operator int, cause error) error {
+	p.blamed, p.blamedAt = fmt.Errorf("operator %d: %w", operator, cause), p.Now
+	p.operator(operator).shun(time.Second)
+	return p.blamed
+}
+
+// Judge returns what to do about a writer's attempt that has been unanswered for this long, and when to ask again.
+func (p *Pool) Judge(a *Attempt, age time.Duration) (retry.Action, time.Duration) {
+	s, wait := a.situation(age)
+	return a.judge(s), wait
+}
+
+// judge asks the policy. An operator that is left although it answers pings becomes a last resort.
+func (a *Attempt) judge(s retry.Situation) retry.Action {
+	action := retry.Decide(s)
+	if action == retry.Leave && !s.Silent {
+		_ = a.conn.pool.Blame(a.Operator, errLate) // Explain will tell
+	}
+	return action
+}
+
+// longPollPing is how much silence makes a long poll ping its operator.
+const longPollPing = 400 * time.Millisecond
+
+// situation pings the operator of an attempt that is late, to tell a slow one from one that is gone.
+// It returns what is known, and how soon that may change.
+func (a *Attempt) situation(age time.Duration) (retry.Situation, time.Duration) {
+	c, o, p := a.conn, a.conn.owner, a.conn.pool
+	age = min(age, p.since(c.receiving)) // its answer may be behind the one that is coming in
+	s := retry.Situation{
+		Kind: a.kind, Age: age, Timeout: p.Timeout, MayHedge: p.hedges >= 1,
+		Patience: o.patience(), Busy: o.busy(), Unserved: min(age, p.since(a.gate().served)),
+	}
+	wait := o.pingAfter()
+	if a.kind == retry.LongPoll {
+		wait = max(wait, longPollPing)
+	}
+	if age < wait {
+		return s, wait - age
+	}
+	s.Silent = c.closed || !c.alive(wait)
+	if !s.Silent && !c.asked.IsZero() {
+		wait = min(wait, o.silenceLimit()-p.since(c.asked))
+	}
+	return s, wait
+}

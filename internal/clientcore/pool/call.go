@@ -1,0 +1,68 @@
+package pool
+
+import (
+	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// A Call is a request with one reply, that is safe to repeat.
+type Call struct {
+	Body    codec.Value
+	Key     *format.Key
+	Prefer  *int // an operator to stay with, or None
+	OneDial bool // give up as soon as a dial fails
+}
+
+// A Calling is a Call under way.
+type Calling struct {
+	retrier
+	body     codec.Value
+	report   func(reply codec.Value, operator int, err error)
+	answered int // the operator whose reply was reported
+}
+
+// Call starts a call. It reports the first reply that is no Problem, or else why there is none.
+func (p *Pool) Call(call Call, report func(reply codec.Value, operator int, err error)) *Calling {
+	c := &Calling{body: call.Body, report: report}
+	c.retrier = retrier{pool: p, task: c, kind: retry.KindOf(call.Body), key: call.Key, prefer: None, oneDial: call.OneDial}
+	if call.Prefer != nil {
+		c.prefer = *call.Prefer
+	}
+	if c.kind == retry.History {
+		c.prefer = p.Swift(c.prefer)
+	}
+	c.start()
+	return c
+}
+
+// Reject says that the reported reply is wrong. The call goes on at another operator, and reports again.
+func (c *Calling) Reject(cause error) {
+	c.open = nil
+	c.failed(c.answered, c.pool.Blame(c.answered, cause), retry.Leave)
+	c.resume()
+}
+
+// Abort ends the call with this error, unless it has reported.
+func (c *Calling) Abort(cause error) { c.giveUp(cause) }
+
+func (c *Calling) request() (codec.Value, func(*Attempt)) { return c.body, func(*Attempt) {} }
+
+func (c *Calling) take(a *Attempt, answer Answer) {
+	switch {
+	case answer.Failure == nil:
+		c.answered = a.Operator
+		c.crown(a)
+		c.end()
+		c.report(answer.Reply, a.Operator, nil)
+	case answer.Action == retry.Stop:
+		c.end()
+		c.report(nil, a.Operator, answer.Reply.(error))
+	}
+}
+
+func (c *Calling) absorb(task, int) bool { return false }
+
+func (c *Calling) refusable() bool { return c.kind == retry.Chain }
+
+func (c *Calling) abandon(cause error) { c.report(nil, None, cause) }

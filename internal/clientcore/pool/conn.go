@@ -1,0 +1,206 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+const (
+	followEvery = time.Second // a redirect, at the most, for one operator
+	// lingerFor is how long a connection that was replaced may wait for its answers.
+	lingerFor = wire.FetchWait + wire.DoubtAfter + time.Second
+	// slowestLine is the bytes a second that a working line is taken to carry, at the least.
+	slowestLine = 64 << 10
+)
+
+var (
+	errSilent = errors.New("it stopped answering")
+	errUnused = errors.New("the connection is no longer needed")
+)
+
+// A Socket is the driver's end of a Conn. Its methods must not block, or call the pool.
+type Socket interface {
+	Write(id uint64, key *format.Key, body codec.Value)
+	Close()
+}
+
+// A Conn is one connection, from the start of its dial.
+type Conn struct {
+	Operator int
+	Address  string        // of the node to dial; "" means each of the operator's seeds in turn
+	DialTime time.Duration // to give each address
+
+	pool   *Pool
+	owner  *operator
+	socket Socket
+	closed bool
+	linger timer
+
+	began     time.Time
+	roundTrip time.Duration // of the dial's first step; 0 until then
+	heard     time.Time
+	asked     time.Time // when it was pinged; zero once heard
+	receiving time.Time // when a part of a long reply last came
+	used      time.Time
+
+	open  map[uint64]*Attempt
+	calls int          // the open requests that count against wire.MaxOpen
+	bytes int          // of the open requests
+	load  [classes]int // what of them counts against each gate's window
+}
+
+// startDial begins a connection, which takes the place of the operator's present one when it opens.
+func (o *operator) startDial(address string) {
+	p := o.pool
+	c := &Conn{Operator: o.number, Address: address, DialTime: o.dialTime(), pool: p, owner: o, began: p.Now, open: map[uint64]*Attempt{}}
+	c.linger.fire = func() { c.Closed(errSilent) }
+	o.dialing, p.lastDial = c, p.Now
+	p.conns = append(p.conns, c)
+	c.socket = p.dial(c)
+}
+
+// Reached says that the node's machine has accepted the connection. A frozen node's does so too.
+func (c *Conn) Reached() {
+	if c.roundTrip == 0 {
+		c.roundTrip = max(c.pool.since(c.began), 1)
+		c.pool.wakeAll()
+	}
+}
+
+// Opened says that the node has welcomed the client.
+func (c *Conn) Opened() {
+	if c.closed {
+		return
+	}
+	p, o := c.pool, c.owner
+	if o.failures > 0 { // it has just come back, and has catching up to do
+		o.shun(time.Second)
+	}
+	old := o.conn
+	o.conn, o.dialing, o.failures, o.err = c, nil, 0, nil
+	c.heard, c.used = p.Now, p.Now
+	if old != nil {
+		p.after(lingerFor, &old.linger)
+		old.closeIfDone()
+	}
+	p.wakeAll()
+}
+
+func (c *Conn) closeIfDone() {
+	if c.owner.conn != c && len(c.open) == 0 {
+		c.Closed(errUnused)
+	}
+}
+
+// Closed says that the dial or the connection has failed. No open request will be answered.
+func (c *Conn) Closed(cause error) {
+	if c.closed {
+		return
+	}
+	p, o := c.pool, c.owner
+	c.closed = true
+	c.socket.Close()
+	p.cancel(&c.linger)
+	p.conns = slices.DeleteFunc(p.conns, func(other *Conn) bool { return other == c })
+	inUse := o.conn == c || o.conn == nil && o.dialing == c
+	if o.conn == c {
+		o.conn = nil
+		o.dropHeld()
+	}
+	if o.dialing == c {
+		o.dialing, o.dialEnded = nil, p.Now
+	}
+	if inUse && cause != errUnused {
+		o.failures++
+		o.dialEnded, o.err = p.Now, cause
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.open)) {
+		c.answer(id, nil, fmt.Errorf("the connection was lost: %s", cause.Error())) // a node's last words answer no request
+	}
+	p.wakeAll()
+}
+
+// Receiving says that a part of a reply has come. On a slow line, a page takes seconds.
+func (c *Conn) Receiving() {
+	c.receiving = c.pool.Now
+	c.hear()
+}
+
+// Heard takes a reply. If its proofs do not hold, invalid says why; see CheckReply.
+func (c *Conn) Heard(reply wire.Reply, invalid error) {
+	if c.closed {
+		return
+	}
+	c.hear()
+	o := c.owner
+	switch body := reply.Body.(type) {
+	case *wire.Problem:
+		if reply.ID == 0 { // it is about the connection, which the node is closing
+			c.Closed(body)
+			return
+		}
+	case *wire.Pong:
+		if !body.Voting {
+			o.shun(time.Second)
+		}
+	case *wire.Redirect:
+		// This connection serves until the new one is open, so a node that cannot be reached costs nothing.
+		if o.conn == c && o.dialing == nil && c.pool.since(o.followed) > followEvery {
+			o.followed = c.pool.Now
+			o.startDial(body.Address)
+		}
+		return
+	}
+	c.answer(reply.ID, reply.Body, invalid)
+	c.closeIfDone()
+}
+
+// hear records a sign of life.
+func (c *Conn) hear() {
+	p, o := c.pool, c.owner
+	if c.silent() && o.conn == c {
+		silence := p.since(c.asked)
+		o.shun(min(silence, 2*time.Second)) // after a freeze it has a backlog to work through
+		if silence < time.Second {          // it was only starved, as the others may be, and the client was too hasty
+			for _, each := range p.operators {
+				each.observe(silence)
+			}
+		}
+	}
+	pinged := !c.asked.IsZero()
+	c.heard, c.asked = p.Now, time.Time{}
+	if pinged {
+		p.wakeAll()
+	}
+}
+
+// silent reports whether a ping has gone unanswered for longer than a whole write usually takes.
+func (c *Conn) silent() bool {
+	return !c.asked.IsZero() && c.pool.since(c.asked) >= c.owner.silenceLimit()
+}
+
+// alive pings if nothing was heard for this long, and reports whether the node may be alive.
+func (c *Conn) alive(quiet time.Duration) bool {
+	p := c.pool
+	if !c.closed && c.asked.IsZero() && p.since(c.heard) >= quiet {
+		c.asked = p.Now
+		p.serial++
+		c.socket.Write(p.serial, nil, &wire.Ping{})
+	}
+	return !c.silent()
+}
+
+// deadFor reports whether a ping has waited this long, besides the time that the requests before it may need.
+func (c *Conn) deadFor(d time.Duration) bool {
+	return c.silent() && c.pool.since(c.asked) > d+c.uploadTime()
+}
+
+// uploadTime is the longest that the open requests may need to reach the node.
+func (c *Conn) uploadTime() time.Duration { return time.Duration(c.bytes) * time.Second / slowestLine }

@@ -1,0 +1,195 @@
+package pool
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A class of requests shares a gate. A node gives each a share of its own, so it may be too busy for one alone.
+type class uint8
+
+const (
+	notesClass class = iota
+	chainClass
+	readClass
+	classes
+)
+
+func classOf(kind retry.Kind) class {
+	switch kind {
+	case retry.Notes:
+		return notesClass
+	case retry.Chain:
+		return chainClass
+	}
+	return readClass
+}
+
+// The bounds of a window, in notes or in requests. A writer bounds its own pipeline.
+var (
+	narrowest = [classes]int{notesClass: 16, chainClass: wire.MaxOpen, readClass: 2}
+	widest    = [classes]int{notesClass: 1 << 16, chainClass: wire.MaxOpen, readClass: wire.MaxOpen / 2}
+)
+
+const widenEvery = 8
+
+// A gate holds one class of requests back from a busy operator.
+//
+// A refusal costs a node about half as much as a save, so a client must not find out by asking
+// whether there is room for each of its requests. One "busy" shuts the gate for the wait that it names,
+// to new requests too, and halves the window: how much may be unanswered at once. What is
+// served widens the window again, by an eighth in a round trip. So what a client offers follows what it is granted,
+// however much it has waiting. What waited leaves in order, and notes leave together.
+// An operator that cannot serve at all shuts the gate in the same way, so an outage costs few requests.
+type gate struct {
+	owner *operator
+	class class
+
+	window    int
+	earned    int       // served since the window last grew
+	shut      time.Time // when it last shut
+	opens     time.Time
+	streak    int       // times that it has shut since a request was served
+	busySince time.Time // when it first said "busy" since then
+	cause     error     // the last answer that it shut for
+	served    time.Time
+	sent      time.Time // when a request last passed
+
+	held  []*retrier
+	timer timer
+}
+
+func saysBusy(problem *wire.Problem) bool {
+	return problem.Reason == wire.Overloaded || problem.Reason == wire.RateLimited
+}
+
+// noteBusy takes the answer "busy".
+func (g *gate) noteBusy(retryAfter time.Duration) {
+	o, p := g.owner, g.owner.pool
+	if g.busySince.IsZero() || !o.busy() {
+		g.busySince = p.Now
+	}
+	if until := p.Now.Add(retryAfter + busyMemory); until.After(o.busyUntil) {
+		o.busyUntil = until
+	}
+}
+
+// narrow takes an answer that turns an attempt down for the operator's own reasons.
+func (g *gate) narrow(a *Attempt, retryAfter time.Duration, cause error) {
+	p := g.owner.pool
+	g.cause = cause
+	if a.Sent.Before(g.shut) { // it was on its way when the gate last shut, so it is no news
+		return
+	}
+	g.streak++
+	g.window = max(min(g.window, a.conn.load[g.class]+a.size)/2, narrowest[g.class])
+	g.shut, g.opens = p.Now, p.Now.Add(max(p.jitter(retryAfter), retry.Backoff(p.random, g.streak)))
+}
+
+// widen takes the news that this many notes or requests were served.
+func (g *gate) widen(count int) {
+	g.earned += count
+	g.window = min(g.window+g.earned/widenEvery, widest[g.class])
+	g.earned %= widenEvery
+	g.streak, g.busySince, g.served = 0, time.Time{}, g.owner.pool.Now
+}
+
+// busyFor returns how long the operator has been busy and served nothing.
+func (g *gate) busyFor() time.Duration {
+	if g.busySince.IsZero() {
+		return 0
+	}
+	return g.owner.pool.since(g.busySince)
+}
+
+// room returns how much may be sent now.
+func (g *gate) room() int {
+	if g.owner.conn == nil || g.opens.After(g.owner.pool.Now) {
+		return 0
+	}
+	return g.window - g.owner.conn.load[g.class]
+}
+
+// passes reports whether a request may be sent now, without overtaking one that waits.
+func (g *gate) passes() bool { return len(g.held) == 0 && g.room() > 0 }
+
+// hold keeps a request until there is room.
+func (g *gate) hold(r *retrier) {
+	r.heldBy = g
+	g.held = append(g.held, r)
+	if g.timer.place == 0 {
+		g.stir()
+	}
+}
+
+// stir has the gate look for room, once the pool's present call has done its work.
+func (g *gate) stir() {
+	if len(g.held) == 0 {
+		return
+	}
+	if g.timer.fire == nil {
+		g.timer.fire = g.release
+	}
+	g.owner.pool.after(0, &g.timer)
+}
+
+// release sends the requests that there is room for.
+func (g *gate) release() {
+	o, p := g.owner, g.owner.pool
+	if !o.answers() || o.isShunned() && g.anotherIsOpen() {
+		g.dropHeld()
+		return
+	}
+	if g.clogged() {
+		o.conn.Closed(errLate)
+		return
+	}
+	for len(g.held) > 0 && g.room() > 0 {
+		r := g.next()
+		if r.done || r.expired() {
+			r.wake()
+			continue
+		}
+		for len(g.held) > 0 && (g.held[0].done || r.task.absorb(g.held[0].task, g.room())) {
+			g.next()
+		}
+		r.send(o)
+		r.wake()
+	}
+	if len(g.held) == 0 {
+		return
+	}
+	wait := heardWithin
+	if g.opens.After(p.Now) {
+		wait = min(wait, g.opens.Sub(p.Now))
+	}
+	p.after(wait, &g.timer)
+}
+
+// clogged reports whether the window is taken up by requests that the node should long have answered.
+func (g *gate) clogged() bool {
+	c := g.owner.conn
+	waited := min(c.pool.since(g.sent), c.pool.since(c.receiving))
+	return c.load[g.class] >= g.window && waited > lingerFor+c.uploadTime()
+}
+
+// anotherIsOpen reports whether what waits here could go to another operator now.
+func (g *gate) anotherIsOpen() bool {
+	other := g.owner.pool.choose(None, 0)
+	return other != nil && other != g.owner && other.gates[g.class].room() > 0
+}
+
+func (g *gate) next() *retrier {
+	r := g.held[0]
+	g.held[0], g.held = nil, g.held[1:]
+	r.heldBy = nil
+	return r
+}
+
+func (g *gate) dropHeld() {
+	for len(g.held) > 0 {
+		g.next().wake()
+	}
+}

@@ -1,0 +1,119 @@
+package pool
+
+import (
+	"cmp"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/retry"
+)
+
+const (
+	bulkPatience = 600 * time.Millisecond
+	busyPatience = 300 * time.Millisecond // for a ping, at an operator that has said it is busy
+	busyMemory   = time.Second            // after its wait has ended
+
+	seedTime = 1500 * time.Millisecond // before trying the operator's next seed
+	deadTime = 20 * time.Second        // of silence, before a dial or a connection is given up
+)
+
+// An operator is what a pool knows of one.
+type operator struct {
+	pool   *Pool
+	number int
+
+	conn      *Conn // nil while it is down
+	dialing   *Conn
+	dialEnded time.Time // when a dial or a connection last failed
+	failures  int       // of them, in a row
+	err       error     // the last of them
+	followed  time.Time // when it last redirected the client
+
+	pace      retry.Pace
+	gates     [classes]gate
+	busyUntil time.Time
+	shunned   time.Time // until when it is only a last resort
+	raced     time.Time // when it was last made a rival
+}
+
+func newOperator(p *Pool, number int) *operator {
+	o := &operator{pool: p, number: number}
+	for class := range classes {
+		o.gates[class] = gate{owner: o, class: class, window: widest[class]}
+	}
+	return o
+}
+
+// patience is how long a write may take here before it counts as late.
+func (o *operator) patience() time.Duration {
+	p := o.pool
+	patience := o.pace.Patience()
+	if !o.pace.Known() { // what a slow operator has taught must not slow the search for the next
+		patience = min(cmp.Or(p.quickest(), retry.FirstPatience), retry.FirstPatience)
+		if o.conn != nil {
+			patience = max(patience, 3*o.conn.roundTrip)
+		}
+	}
+	if p.Bulk {
+		patience = max(patience, bulkPatience)
+	}
+	return min(patience+p.Lag, retry.MaxPatience)
+}
+
+// quickest returns the least patience that any operator has taught, or 0.
+func (p *Pool) quickest() (least time.Duration) {
+	for _, o := range p.operators {
+		if o.pace.Known() && (least == 0 || o.pace.Patience() < least) {
+			least = o.pace.Patience()
+		}
+	}
+	return least
+}
+
+// pingAfter is how long a request may go unanswered before the operator is pinged.
+func (o *operator) pingAfter() time.Duration {
+	patience := o.patience()
+	return min(max(patience/2, o.pace.Usual()), patience)
+}
+
+// silenceLimit is how long a ping may go unanswered.
+func (o *operator) silenceLimit() time.Duration {
+	limit := o.patience() * 2 / 3
+	if o.busy() {
+		return max(limit, busyPatience)
+	}
+	return limit
+}
+
+// observe learns the time of a write. One stall must not blunt the next failover.
+func (o *operator) observe(took time.Duration) {
+	o.pace.Observe(min(took, 2*max(o.patience(), o.pace.Patience())))
+}
+
+// busy reports whether the operator has said so lately, of any request.
+func (o *operator) busy() bool { return o.pool.Now.Before(o.busyUntil) }
+
+// dialTime is how long to wait for one node's welcome. It grows with the pace,
+// or an overload would have every client dial again at once.
+func (o *operator) dialTime() time.Duration {
+	if len(o.pool.Network.Operators[o.number].Seeds) > 1 {
+		return seedTime + 4*o.patience()
+	}
+	return deadTime
+}
+
+// shun makes the operator a last resort for about this long.
+func (o *operator) shun(d time.Duration) {
+	until := o.pool.Now.Add(o.pool.jitter(d))
+	if until.After(o.shunned) {
+		o.shunned = until
+	}
+}
+
+func (o *operator) isShunned() bool { return o.pool.Now.Before(o.shunned) }
+
+// dropHeld has the requests that wait at its gates pick an operator again.
+func (o *operator) dropHeld() {
+	for class := range o.gates {
+		o.gates[class].dropHeld()
+	}
+}

@@ -1,0 +1,165 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/retry"
+)
+
+const (
+	heardWithin = 500 * time.Millisecond // an operator heard this recently needs no ping
+
+	// A dial has this long before the next operator is dialled as well.
+	reachGrace     = 80 * time.Millisecond // to reach the machine
+	handshakeGrace = 25 * time.Millisecond // and once it has, at the least, for the node's welcome
+
+	surplusDialEvery = time.Second // for a client that holds more sockets than operators may be down
+	replaceAfter     = time.Second // of silence, if no other operator will do
+
+	firstTidy   = 700 * time.Millisecond
+	tidyEvery   = 2 * time.Second // so a lost operator's clients replace their spares over seconds
+	surplusIdle = 5 * time.Second
+)
+
+// pick returns an operator that was just heard from, outside avoid, and prefer if that one is in good standing.
+// If it returns nil, it is pinging or dialling: ask again when it wakes w, or after LookEvery.
+func (p *Pool) pick(prefer int, avoid set, w *Waiter) *operator {
+	if p.closed {
+		return nil
+	}
+	if p.nextTidy.IsZero() { // a client that makes one call needs no spare
+		p.nextTidy = p.Now.Add(p.jitter(firstTidy))
+	} else if p.Now.After(p.nextTidy) {
+		p.Tidy()
+	}
+	o := p.choose(prefer, avoid)
+	if o != nil && o.ready() {
+		return o
+	}
+	p.await(w)
+	return nil
+}
+
+// LookEvery is how soon to try again when no operator could be picked.
+func (p *Pool) LookEvery() time.Duration {
+	return (max(p.quickest(), retry.MinPatience) + p.Lag) / 4
+}
+
+// choose returns the operator to use, or to wait for. It tries the cheapest ways first.
+func (p *Pool) choose(prefer int, avoid set) *operator {
+	welcome := func(o *operator) bool { return !avoid.has(o.number) && !o.isShunned() }
+	if prefer != None && welcome(p.operator(prefer)) && p.operator(prefer).rouse() {
+		return p.operator(prefer)
+	}
+	for _, suits := range []func(*operator) bool{(*operator).ready, (*operator).answers, (*operator).rouse} {
+		for _, o := range p.operators {
+			if welcome(o) && suits(o) {
+				return o
+			}
+		}
+	}
+	lastResorts := slices.SortedStableFunc(slices.Values(p.operators), func(a, b *operator) int { return a.shunned.Compare(b.shunned) })
+	for _, o := range lastResorts {
+		if !avoid.has(o.number) && o.rouse() {
+			return o
+		}
+	}
+	p.replaceDeadLink()
+	return nil
+}
+
+func (o *operator) ready() bool {
+	return o.conn != nil && o.pool.since(o.conn.heard) < heardWithin && !o.conn.silent()
+}
+
+// answers pings a connected operator if need be, and reports whether it may be alive.
+func (o *operator) answers() bool { return o.conn != nil && o.conn.alive(heardWithin) }
+
+// rouse pings or dials as needed, and reports whether the operator is ready or worth waiting for.
+func (o *operator) rouse() bool {
+	p := o.pool
+	if o.conn != nil {
+		return o.answers()
+	}
+	if o.mayDial(1) {
+		o.startDial("")
+	}
+	return o.dialing != nil && o.failures == 0 && p.since(o.dialing.began) < o.dialing.grace()
+}
+
+// mayDial reports whether a dial may start, after this many backoffs if the last one failed.
+// Some one of a minority and one more operators is up. So a client that holds that many sockets
+// and still finds none that will do is more likely in an overload, which handshakes would feed.
+func (o *operator) mayDial(backoffs time.Duration) bool {
+	p := o.pool
+	enough := len(p.Network.Operators) - p.Network.Majority() + 1
+	switch {
+	case o.dialing != nil:
+		return false
+	case len(p.conns) >= enough && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
+		return false
+	}
+	return p.since(o.dialEnded) > backoffs*retry.Backoff(p.random, o.failures+2)
+}
+
+// grace is how long a dial may take before another starts beside it.
+func (c *Conn) grace() time.Duration {
+	p := c.pool
+	grace := reachGrace
+	if c.roundTrip != 0 {
+		grace = max(handshakeGrace, 6*c.roundTrip)
+	}
+	grace = max(grace, p.quickest()*2/3) + p.Lag
+	// Each earlier dial that hangs makes it longer, or one slow handshake would set off four more.
+	for _, earlier := range p.conns[:slices.Index(p.conns, c)] {
+		if earlier.owner.dialing == earlier && earlier.owner.failures == 0 {
+			grace *= 3
+		}
+	}
+	return grace
+}
+
+// replaceDeadLink dials again the operator that has been silent longest. A firewall or a change of
+// network can kill a connection and tell neither end. The old one lingers, in case it was only slow.
+func (p *Pool) replaceDeadLink() {
+	var oldest *Conn
+	for _, o := range p.operators {
+		c := o.conn
+		if c != nil && c.deadFor(replaceAfter) && o.mayDial(1) && (oldest == nil || c.asked.Before(oldest.asked)) {
+			oldest = c
+		}
+	}
+	if oldest != nil {
+		oldest.owner.startDial("")
+	}
+}
+
+// Tidy keeps the two most preferred live operators connected, which is also how a client
+// finds that one is back. It drops other connections once they are idle, and any that is dead.
+func (p *Pool) Tidy() {
+	p.nextTidy = p.Now.Add(p.jitter(tidyEvery))
+	live := 0
+	for _, o := range p.operators {
+		c := o.conn
+		switch {
+		case c != nil && c.deadFor(deadTime):
+			c.Closed(errSilent)
+		case p.Bulk, p.closed:
+		case live == 2:
+			if c != nil && len(c.open) == 0 && p.since(c.used) > surplusIdle {
+				c.Closed(errUnused)
+			}
+		case c == nil:
+			if o.mayDial(8) {
+				o.startDial("")
+			}
+			if o.failures == 0 && (o.dialing == nil || p.since(o.dialing.began) < tidyEvery/2) {
+				live++
+			}
+		case live == 0 && !o.isShunned() && !o.answers(), c.silent():
+		default:
+			live++
+		}
+	}
+}

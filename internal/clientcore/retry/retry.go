@@ -1,0 +1,136 @@
+// Package retry is a client's one policy for a request that is late or has failed.
+// Notes, reads and transitions all go through Decide. journal/hedging.md has the reasons.
+package retry
+
+import (
+	"errors"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+const (
+	// stallAfter is how long an operator that answers pings may finish nothing.
+	stallAfter = time.Second
+	// BusyLimit is how long a busy operator may finish nothing, before another is tried.
+	BusyLimit = 2 * time.Second
+	// RaceAfter is the age at which a read of history is also asked of another operator.
+	RaceAfter = 100 * time.Millisecond
+)
+
+// A Kind of request says what it costs to ask a second operator.
+type Kind uint8
+
+// The kinds of request.
+const (
+	Notes    Kind = iota // every operator stores each further copy
+	Chain                // a claim or a transition, which costs a change of term
+	Read                 // a fetch starts again from the front
+	LongPoll             // a read that the operator may hold for wire.FetchWait
+	History              // costs only the page
+)
+
+// KindOf returns the kind of a request's body.
+func KindOf(body codec.Value) Kind {
+	switch body := body.(type) {
+	case *wire.Send:
+		return Notes
+	case *wire.Claim, *wire.Submit:
+		return Chain
+	case *wire.ReadChain:
+		return History
+	case *wire.Fetch:
+		if body.Wait {
+			return LongPoll
+		}
+	}
+	return Read
+}
+
+// A Situation is all that is known of a request's newest attempt.
+type Situation struct {
+	Kind    Kind
+	Failure error         // nil while the attempt is unanswered
+	Age     time.Duration // of the attempt
+	Earlier int           // attempts of the same request that are still open
+
+	// Of the attempt's operator.
+	Patience time.Duration // about the p99 of its writes
+	Silent   bool          // it has not answered a ping in time
+	Busy     bool          // it said so lately
+	Unserved time.Duration // for how long it has finished nothing, although it was asked
+
+	Timeout     time.Duration // of the whole request
+	MayHedge    bool          // the budget has a hedge left
+	ResendEvery time.Duration // that the application asked for; 0 if none is left
+}
+
+// An Action is what to do about an attempt.
+type Action uint8
+
+// The actions.
+const (
+	Wait   Action = iota // for its answer
+	Hedge                // ask another operator too, and pay for it from the budget
+	Resend               // ask another too, because the application said so
+	Race                 // ask another too, to find out whether it is faster
+	Leave                // turn to another operator
+	Hold                 // ask the same operator again, once its wait is over
+	Pause                // ask again after a pause: another operator would say the same
+	Stop                 // no operator will ever take it
+)
+
+// Decide returns what to do.
+func Decide(s Situation) Action {
+	if s.Failure != nil {
+		return afterFailure(s)
+	}
+	return whileUnanswered(s)
+}
+
+func afterFailure(s Situation) Action {
+	problem, answered := errors.AsType[*wire.Problem](s.Failure)
+	if !answered {
+		return Leave
+	}
+	switch problem.Reason {
+	case wire.Invalid, wire.Denied, wire.Fenced:
+		return Stop
+	case wire.MailboxFull, wire.RecipientFull, wire.Spent, wire.Gap:
+		return Pause
+	case wire.Overloaded, wire.RateLimited:
+		// Every operator stores every write, so the others are most likely just as busy.
+		if s.Unserved+problem.RetryAfter() < BusyLimit {
+			return Hold
+		}
+	}
+	return Leave
+}
+
+func whileUnanswered(s Situation) Action {
+	age := s.Age
+	if s.Kind == LongPoll {
+		age -= wire.FetchWait
+	}
+	// Each further copy waits longer. If many operators seem to fail, they are more likely overloaded.
+	doubling := min(s.Earlier, 4)
+	stalled := max(stallAfter, min(6*s.Patience, s.Timeout/4))
+	switch {
+	case s.Silent && s.Age >= s.Patience/2<<(2*doubling):
+		return Leave // this adds no load, so it needs no budget
+	case age >= (wire.DoubtAfter+s.Patience)<<doubling:
+		return Leave // a running node would have answered by now
+	case s.Kind == Chain, s.Busy:
+		return Wait
+	case s.Kind == Notes && s.ResendEvery > 0 && age >= s.ResendEvery:
+		return Resend
+	case age >= stalled<<doubling && s.Unserved >= stallAfter:
+		return Leave
+	case s.Kind == Notes && s.MayHedge && age >= s.Patience<<doubling:
+		return Hedge
+	case s.Kind == History && age >= RaceAfter:
+		return Race
+	}
+	return Wait
+}

@@ -1,0 +1,141 @@
+package writer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+const (
+	// Each transition costs every node about as much as 20 notes, so a writer
+	// spaces them out. The first after a pause never waits.
+	payEvery = 5 * time.Millisecond
+	// fullPause is how long payments to a full recipient stay out of transitions.
+	fullPause = 500 * time.Millisecond
+)
+
+// A Draft is a transition that the host is putting together.
+type Draft interface {
+	// Pay books a payment, or returns why it is refused. If it does not fit, it waits for the next transition.
+	Pay(*Payment) (fits bool, err error)
+	// End returns the transition, which is not signed yet, or nil if there is no call for one.
+	End() (*Transition, error)
+}
+
+// A write is what the host is storing.
+type write struct {
+	transition *Transition
+	refusals   []*Payment
+}
+
+// Storing reports whether the host's Store is under way, and returns its transition, which may be nil.
+func (m *Machine) Storing() (*Transition, bool) {
+	if m.write == nil {
+		return nil, false
+	}
+	return m.write.transition, true
+}
+
+// Postpone keeps payments to an address out of transitions for a moment, since operators have no room for them.
+func (m *Machine) Postpone(to format.Address) {
+	if m.payments.postponed == nil {
+		m.payments.postponed = map[format.Address]time.Time{}
+	}
+	m.payments.postponed[to] = m.Now.Add(fullPause)
+}
+
+// build starts the next write if one is due: a transition, refusals, or both.
+func (m *Machine) build() time.Duration {
+	var next *Transition
+	wait := m.due()
+	if wait <= 0 {
+		next, wait = m.draft(), payEvery
+	}
+	if next == nil && len(m.payments.refusals) == 0 {
+		return wait
+	}
+	m.write = &write{next, m.payments.takeRefusals()}
+	m.host.Store(next, m.write.refusals)
+	return Never
+}
+
+// Stored ends the host's Store. The host has signed the transition by now, and set its Hash and its payments' NoteIDs.
+func (m *Machine) Stored(err error) {
+	done := m.write
+	m.write = nil
+	m.tellRefusals(done.refusals, err)
+	switch t := done.transition; {
+	case t == nil:
+	case err == nil:
+		m.pipeline = append(m.pipeline, t)
+	default: // it may be on the disk all the same
+		for _, p := range t.Payments {
+			m.payments.tell(p, Result{Outcome: InDoubt, NoteID: p.NoteID, Cause: err})
+		}
+	}
+}
+
+// due returns how long until the next transition should be made.
+func (m *Machine) due() time.Duration {
+	if !m.Writable() || len(m.pipeline) >= m.route.depth || m.payments.hearingOut {
+		return Never
+	}
+	switch queued := len(m.payments.queue); {
+	case queued == 0:
+		return m.host.Due()
+	case queued >= min(m.MaxPayments, format.MaxOutputs) && len(m.payments.postponed) == 0:
+		return 0
+	}
+	return min(m.host.Due(), payEvery-m.since(m.lastPaid))
+}
+
+// draft has the host book the next transition, or returns nil if it would be empty.
+func (m *Machine) draft() *Transition {
+	d := m.host.Draft()
+	payments, unsure := m.draftPayments(d)
+	t, err := d.End()
+	switch {
+	case err != nil:
+		m.payments.queue = append(payments, m.payments.queue...)
+		m.Stop(err)
+		return nil
+	case t != nil:
+		t.Payments, t.made = payments, m.moment()
+	case unsure && len(m.pipeline) == 0: // no commit is coming to show that the claim stands
+		m.claimAgain()
+		m.claim.probing = true
+	}
+	return t
+}
+
+// draftPayments takes payments from the queue. With unsure, it left an overdraft waiting, since a newer writer may have paid it.
+func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
+	open, fits := &m.payments, true
+	if len(open.queue) == 0 {
+		return nil, false
+	}
+	m.lastPaid = m.Now
+	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
+	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
+		if !fits || len(booked) == m.MaxPayments || !open.postponed[p.To].IsZero() {
+			return false
+		}
+		var err error
+		fits, err = d.Pay(p)
+		switch {
+		case !fits:
+			return false
+		case err == nil:
+			booked = append(booked, p)
+		case len(p.waiters) > 0 && !m.sure(p):
+			unsure = true
+			return false
+		default:
+			m.refuse(p, err)
+		}
+		return true
+	})
+	return booked, unsure
+}

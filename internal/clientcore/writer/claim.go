@@ -1,0 +1,270 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// ErrFenced is why a writer stops when another has claimed its chain.
+var ErrFenced = errors.New("a newer writer has claimed this partition, so this one has stopped")
+
+// A phase is how far a claim has come.
+type phase uint8
+
+const (
+	unclaimed phase = iota
+	bidding         // the claim is being sent
+	reading         // it was granted, and the host reads what other writers wrote
+	caughtUp        // that has ended, and waits for a write under way
+	held
+)
+
+// claimState is the writer's standing with the operators. journal/rival-writers.md has the reasons.
+//
+// A new writer's counter is the time at which it began. It outranks any claim that was there
+// before, and gives way to one that began later. Once granted, it never raises its counter again.
+//
+// A claim also settles every doubt: once it holds, nothing proposed earlier can
+// still commit. So a writer that must know claims again, raising only the nonce.
+// That outranks its own last claim, and never a newer writer's.
+type claimState struct {
+	format.Claim
+	phase   phase
+	wanted  bool
+	granted bool // at some time
+	outbids int
+	probing bool // renewed with an empty pipeline, only to learn that it stands
+
+	began   time.Time
+	made    moment
+	known   []format.Leaf // the head, and then the pipeline, as they were then
+	attempt *pool.Attempt
+	catchUp *CatchUp
+}
+
+// A CatchUp is what a writer learns of its chain when its claim is granted.
+type CatchUp struct {
+	Head     uint64
+	Account  *format.Account // that the chain is bound to
+	From, To uint64          // the headers that Read must fetch; none if From > To
+
+	// Read sets these.
+	Headers []format.Header
+	Found   any // for Rebuild
+
+	foreign bool // another writer signed the head
+}
+
+// Claim has the writer claim the chain, if it has not. A payment does so too.
+func (m *Machine) Claim() { m.claim.wanted = true }
+
+// Writable reports whether the writer holds the chain, and so may sign and send.
+func (m *Machine) Writable() bool { return m.claim.phase == held && m.err == nil }
+
+// claimAgain gives up a claim that holds.
+func (m *Machine) claimAgain() {
+	if m.claim.phase == held {
+		m.claim.phase = unclaimed
+	}
+}
+
+// counterAt returns the counter of a writer that begins at this time. Clocks decide
+// only which rival wins: a claim from a clock that runs ahead is outranked like any other.
+func counterAt(t time.Time) uint64 { return uint64(max(t.UnixMicro(), 1)) }
+
+func (m *Machine) beginClaim() {
+	c := &m.claim
+	if !c.wanted || c.phase != unclaimed || m.err != nil {
+		return
+	}
+	if !c.granted {
+		c.Claim = format.Claim{Counter: counterAt(m.Now), Nonce: m.random.Uint64() >> 1}
+		m.preferSwift()
+	}
+	c.Nonce++
+	c.phase, c.began, c.made = bidding, m.Now, m.moment()
+	c.known = []format.Leaf{m.host.Head()}
+	for _, t := range m.pipeline {
+		t.doubt = true
+		c.known = append(c.known, format.Leaf{Number: t.Signed.Number, Hash: t.Hash})
+	}
+	m.unsend(0)
+	m.route.picked = false
+}
+
+// preferSwift turns to an operator that reads of history have shown to be far faster.
+func (m *Machine) preferSwift() {
+	m.host.Operators(func(p *pool.Pool) { m.route.operator = p.Swift(m.route.operator) })
+}
+
+// sendClaim keeps one attempt of the claim open, and returns how soon to look again.
+func (m *Machine) sendClaim() (wait time.Duration) {
+	c, r := &m.claim, &m.route
+	if c.phase != bidding || m.err != nil {
+		return Never
+	}
+	m.host.Operators(func(p *pool.Pool) {
+		if c.attempt != nil {
+			var action retry.Action
+			action, wait = p.Judge(c.attempt, m.since(c.attempt.Sent))
+			if action == retry.Wait {
+				return
+			}
+			c.attempt = nil
+		}
+		r.picked = false
+		wait = m.pickRoute(p)
+		if !r.picked {
+			return
+		}
+		claim := c.Claim
+		c.attempt = p.Send(r.operator, &m.Key, &wire.Claim{Claim: claim}, func(a *pool.Attempt, answer pool.Answer) {
+			m.host.Later(func() { m.claimAnswered(claim, a, answer) })
+		})
+		wait = p.LookEvery()
+	})
+	return wait
+}
+
+func (m *Machine) claimAnswered(claim format.Claim, a *pool.Attempt, answer pool.Answer) {
+	c := &m.claim
+	if c.phase != bidding || claim != c.Claim {
+		return
+	}
+	if answer.Failure == nil {
+		claimed, err := m.checkClaimed(answer)
+		if err == nil {
+			c.attempt, c.granted, m.route.operator = nil, true, a.Operator
+			m.compare(claimed)
+			return
+		}
+		answer = m.blame(a, err)
+	}
+	switch problem := problemOf(answer); {
+	case problem.Reason == wire.Fenced:
+		c.attempt = nil
+		m.outbid(problem.Claim)
+	case answer.Action == retry.Stop:
+		m.Stop(problem)
+	case a == c.attempt:
+		c.attempt = nil
+		m.routeFailed(answer.Action)
+	}
+}
+
+// outbid answers a rival's claim with a higher one, unless the rival is the newer writer.
+func (m *Machine) outbid(rival format.Claim) {
+	c := &m.claim
+	beganLater := rival.Counter > counterAt(c.began) && rival.Counter <= counterAt(m.Now)
+	switch {
+	case c.granted || beganLater:
+		m.Stop(ErrFenced)
+	case rival.Counter+1 <= c.Counter:
+		m.Stop(errors.New("the chain's claim cannot be outranked"))
+	case c.outbids > 0:
+		// A second refusal means that a rival with another clock is claiming too.
+		// One of the two must keep quiet until the other's claim is granted.
+		m.route.notBefore = m.Now.Add(time.Duration(m.random.Int64N(int64(retry.Backoff(m.random, c.outbids)))))
+	}
+	c.Counter = rival.Counter + 1
+	c.outbids++
+}
+
+func (m *Machine) checkClaimed(answer pool.Answer) (*wire.Claimed, error) {
+	claimed, ok := answer.Reply.(*wire.Claimed)
+	if !ok {
+		return nil, fmt.Errorf("unexpected reply %T", answer.Reply)
+	}
+	head, partition := &claimed.Head, m.Key.Address()
+	if len(head.Headers) == 0 && head.Certificate.Number == 0 && head.Certificate.Partition == partition {
+		claimed.Account = nil
+		return claimed, head.Certificate.Verify(m.Network)
+	}
+	if err := head.Verify(m.Network, partition); err != nil {
+		return nil, err
+	}
+	var account format.Hash
+	if claimed.Account != nil {
+		account = claimed.Account.ID(m.Network)
+	}
+	if head.Headers[0].Account != account {
+		return nil, errors.New("it named an account that the chain is not bound to")
+	}
+	return claimed, nil
+}
+
+// compare finds out whether the chain ends in a transition that this writer knows, and otherwise has the rest read.
+func (m *Machine) compare(claimed *wire.Claimed) {
+	c, head := &m.claim, claimed.Head.Certificate
+	base, tip := c.known[0], c.known[len(c.known)-1]
+	c.catchUp = &CatchUp{Head: head.Number, Account: claimed.Account}
+	switch {
+	case slices.ContainsFunc(c.known, func(known format.Leaf) bool { return known.Number == head.Number && known.Hash == head.Hash }):
+		c.phase, c.catchUp.Headers = caughtUp, claimed.Head.Headers
+	case head.Number <= base.Number:
+		m.Stop(fmt.Errorf("the state folder has transition %d, which the network's chain does not: was the network restored from an old copy?", base.Number))
+	default:
+		c.phase, c.catchUp.foreign = reading, true
+		c.catchUp.From, c.catchUp.To = base.Number+1, min(head.Number, tip.Number)
+		m.host.Read(c.catchUp)
+	}
+}
+
+// CaughtUp ends the host's Read. After an outage the writer claims and reads again.
+func (m *Machine) CaughtUp(err error) {
+	switch {
+	case err == nil:
+		m.claim.phase = caughtUp
+		m.preferSwift()
+	case errors.Is(err, pool.ErrTimeout):
+		m.claim.phase = bidding
+		m.routeFailed(retry.Pause)
+	default:
+		m.Stop(err)
+	}
+}
+
+// Advanced reports a step of the host's Read, which gives the payments that wait for it more time.
+func (m *Machine) Advanced() {
+	m.progress = m.Now
+	for _, p := range m.payments.queue {
+		m.renew(p)
+	}
+}
+
+// adopt brings the writer's state up to a finished catch-up.
+func (m *Machine) adopt() {
+	c := &m.claim
+	if c.phase != caughtUp {
+		return
+	}
+	found := c.catchUp
+	c.phase, c.catchUp = unclaimed, nil
+	m.Learn(found.Headers)
+	m.dropBeaten()
+	if found.foreign {
+		m.settleInherited()
+		// Keys of beaten payments must be closed on disk before the head passes their numbers.
+		refusals := m.payments.takeRefusals()
+		err := m.host.Rebuild(found, refusals)
+		m.tellRefusals(refusals, err)
+		if err != nil {
+			return
+		}
+	}
+	for _, t := range m.pipeline {
+		t.open, t.doubt, t.Rejected = 0, false, nil
+	}
+	unchanged := c.probing && !found.foreign
+	c.phase, c.probing = held, false
+	m.route.picked, m.route.failures, m.route.notBefore = false, 0, time.Time{}
+	m.progress, m.confirmedAt = m.Now, c.made
+	m.host.Claimed(found, unchanged)
+}

@@ -1,0 +1,244 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/format"
+)
+
+// A writer takes no further payment while this much is open.
+const (
+	MaxOpenPayments = 1 << 17
+	MaxOpenBytes    = 64 << 20
+)
+
+// expiryStep spaces out the searches for payments that are out of time, since each looks at all.
+const expiryStep = 10 * time.Millisecond
+
+// ErrKeyReused is the cause for a payment that differs from the first under its key.
+var ErrKeyReused = errors.New("the idempotency key was already used for a different payment")
+
+var (
+	errFull   = fmt.Errorf("%w: the writer has too many payments open, and has not taken this one", pool.ErrBusy)
+	errQueued = fmt.Errorf("%w: the writer did not get to the payment in time", pool.ErrBusy)
+)
+
+// An Outcome is how a payment ended.
+type Outcome uint8
+
+// The three outcomes.
+const (
+	InDoubt Outcome = iota
+	Saved
+	Refused
+)
+
+// A Result is the answer to one request for a payment.
+type Result struct {
+	Outcome Outcome
+	NoteID  format.NoteID // zero if no note was made
+	Number  uint64        // of the transition that holds a saved payment
+	Cause   error         // nil if and only if it is saved
+}
+
+// KeyReused is the result of a payment whose key belongs to another. It leaves the key as it was.
+func KeyReused(id string) Result {
+	return Result{Outcome: Refused, Cause: fmt.Errorf("%w: %q", ErrKeyReused, id)}
+}
+
+// NotTaken is the result of a payment that a writer did not take. Another may have paid its key, and that stays open.
+func NotTaken(id string, cause error) Result {
+	if id == "" {
+		return Result{Outcome: Refused, Cause: cause}
+	}
+	return Result{Outcome: InDoubt, Cause: cause}
+}
+
+// A Payment lasts from Pay until it is saved or refused.
+type Payment struct {
+	Content any         // the host's
+	ID      string      // the idempotency key, or ""
+	Terms   format.Hash // the same for a repeat, and for no other payment
+	To      format.Address
+	Bytes   int
+	NoteID  format.NoteID // in the transition that last held it
+	Refusal Result        // decided, and told once it is stored
+
+	asked    moment    // when a caller last asked for it
+	deadline time.Time // zero while it is in doubt and nobody waits
+	waiters  []func(Result)
+}
+
+// Each open payment is in the queue, in refusals, in the write under way, or in the pipeline.
+type openPayments struct {
+	byID     map[string]*Payment
+	queue    []*Payment
+	refusals []*Payment
+
+	count, bytes int
+	waiters      int
+	nextExpiry   time.Time // no deadline is much earlier; zero if there is none
+	hearingOut   bool      // an expired payment may yet be refused, if no new attempt is made
+	postponed    map[format.Address]time.Time
+}
+
+// Pay takes a request for a payment, and calls done once.
+func (m *Machine) Pay(p *Payment, done func(Result)) {
+	open := &m.payments
+	earlier := open.byID[p.ID]
+	switch {
+	case m.Closing():
+		done(NotTaken(p.ID, pool.ErrClosed))
+		return
+	case earlier != nil && earlier.Terms != p.Terms:
+		done(KeyReused(p.ID))
+		return
+	case earlier != nil:
+		p = earlier
+	default:
+		if result, ended := m.admit(p); ended {
+			done(result)
+			return
+		}
+	}
+	p.waiters, p.asked = append(p.waiters, done), m.moment()
+	open.waiters++
+	m.Claim()
+	m.renew(p)
+}
+
+// admit queues a payment that is not open, unless its result is known at once.
+func (m *Machine) admit(p *Payment) (result Result, ended bool) {
+	open := &m.payments
+	if p.ID != "" {
+		result, ended = m.host.Recall(p)
+	}
+	if ended {
+		return result, true
+	}
+	if open.count >= MaxOpenPayments || open.bytes >= MaxOpenBytes {
+		return NotTaken(p.ID, errFull), true
+	}
+	open.track(p)
+	open.queue = append(open.queue, p)
+	return result, false
+}
+
+func (open *openPayments) track(p *Payment) {
+	open.count++
+	open.bytes += p.Bytes
+	if p.ID != "" {
+		open.byID[p.ID] = p
+	}
+}
+
+// tell answers those who wait for a payment, which stays open.
+func (open *openPayments) tell(p *Payment, result Result) {
+	for _, done := range p.waiters {
+		done(result)
+	}
+	open.waiters -= len(p.waiters)
+	p.waiters, p.deadline = nil, time.Time{}
+}
+
+// end is tell for a payment that the writer now forgets.
+func (open *openPayments) end(p *Payment, result Result) {
+	open.count--
+	open.bytes -= p.Bytes
+	delete(open.byID, p.ID)
+	open.tell(p, result)
+}
+
+// settleInherited answers the open payments that a catch-up found to be made already.
+func (m *Machine) settleInherited() {
+	open := &m.payments
+	settle := func(p *Payment) bool {
+		if p.ID == "" {
+			return false
+		}
+		result, known := m.host.Inherited(p)
+		if known {
+			open.end(p, result)
+		}
+		return known
+	}
+	open.queue, open.refusals = slices.DeleteFunc(open.queue, settle), slices.DeleteFunc(open.refusals, settle)
+}
+
+func (m *Machine) renew(p *Payment) {
+	p.deadline = m.Now.Add(m.Timeout)
+	m.payments.expireBy(m.deadlineOf(p))
+}
+
+// deadlineOf is now for all that a stopped writer holds.
+func (m *Machine) deadlineOf(p *Payment) time.Time {
+	if m.err != nil && p.deadline.After(m.Now) {
+		p.deadline = m.Now
+	}
+	return p.deadline
+}
+
+func (open *openPayments) expireBy(when time.Time) {
+	if open.nextExpiry.IsZero() || when.Before(open.nextExpiry) {
+		open.nextExpiry = when
+	}
+}
+
+// expire ends the waits that are out of time, and returns how soon more will be.
+func (m *Machine) expire() time.Duration {
+	open := &m.payments
+	if !open.nextExpiry.IsZero() && !m.Now.Before(open.nextExpiry) {
+		cause := m.whyLate()
+		open.nextExpiry, open.hearingOut = time.Time{}, false
+		m.expireSigned(cause)
+		open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
+			expired := m.expired(p)
+			if expired {
+				m.refuse(p, cause)
+			}
+			return expired
+		})
+	}
+	if open.nextExpiry.IsZero() {
+		return Never
+	}
+	return open.nextExpiry.Sub(m.Now)
+}
+
+// whyLate returns the likeliest reason that a payment is out of time.
+func (m *Machine) whyLate() (cause error) {
+	if m.err != nil {
+		return m.err
+	}
+	m.host.Operators(func(p *pool.Pool) { cause = p.Explain() })
+	moving := m.Writable() && m.route.failures == 0 && m.since(m.progress) < m.Timeout/2
+	if moving && len(m.payments.postponed) == 0 {
+		return errQueued
+	}
+	return cause
+}
+
+// expired reports whether p is out of time, and otherwise schedules the next look.
+func (m *Machine) expired(p *Payment) bool {
+	deadline := m.deadlineOf(p)
+	if left := deadline.Sub(m.Now); left > 0 {
+		m.payments.expireBy(m.Now.Add(max(left, expiryStep)))
+		return false
+	}
+	return !deadline.IsZero()
+}
+
+// Abandon answers whoever still waits, when the host ends without waiting for the writer to be Finished.
+func (m *Machine) Abandon() {
+	all := slices.Concat(m.payments.queue, m.payments.refusals)
+	for _, t := range m.pipeline {
+		all = append(all, t.Payments...)
+	}
+	for _, p := range all {
+		m.payments.tell(p, Result{Outcome: InDoubt, NoteID: p.NoteID, Cause: pool.ErrClosed})
+	}
+}

@@ -1,0 +1,80 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+
+	"noterelay.example/noterelay/internal/clientcore/pool"
+)
+
+// A refusal says that a payment will never take effect, and tells the caller to pay under a new idempotency key.
+// Two things must hold for that. No operator may hold a transition that pays it: see expireSigned. And no other
+// state folder may have paid its key. A writer may be fenced and not have heard, so it knows this only once
+// a majority has honoured its claim after the request came: by a commit, or by a new claim.
+
+// sure reports whether the writer knows that no other folder had paid p when it was last asked for.
+// With nobody waiting it cannot: the caller may have gone on to a standby.
+func (m *Machine) sure(p *Payment) bool {
+	return p.ID == "" || m.Writable() && len(p.waiters) > 0 && m.confirmedAt > p.asked
+}
+
+// refuse ends a payment that is in no live transition. Its callers hear once that is stored.
+// If another folder may have paid it, they hear that it is in doubt, and its key stays open.
+func (m *Machine) refuse(p *Payment, cause error) {
+	switch {
+	case m.sure(p):
+		p.Refusal = Result{Outcome: Refused, NoteID: p.NoteID, Cause: cause}
+	case m.PrivateIDs && !errors.Is(cause, ErrFenced) && !errors.Is(cause, errBeaten):
+		cause = fmt.Errorf("%w; this answer is for this state folder alone, so ask any other that was given the same id", cause)
+		p.Refusal = Result{Outcome: Refused, NoteID: p.NoteID, Cause: cause}
+	default:
+		p.Refusal = Result{Outcome: InDoubt, Cause: fmt.Errorf("%w; this writer has not paid it, and cannot tell whether another has", cause)}
+	}
+	m.payments.refusals = append(m.payments.refusals, p)
+}
+
+func (open *openPayments) takeRefusals() []*Payment {
+	refusals := open.refusals
+	open.refusals = nil
+	return refusals
+}
+
+// tellRefusals reports the refusals of a finished write. A failed one stops the writer.
+func (m *Machine) tellRefusals(refusals []*Payment, err error) {
+	if err != nil {
+		m.Stop(err)
+	}
+	for _, p := range refusals {
+		if err != nil {
+			m.payments.tell(p, Result{Outcome: InDoubt, NoteID: p.NoteID, Cause: err})
+		} else {
+			m.payments.end(p, p.Refusal)
+		}
+	}
+}
+
+// expireSigned handles the payments in the pipeline that are out of time. One can be refused only
+// if its transition, or one that it descends from, is unheld. While an answer may still make it so,
+// the writer hears the open attempts out, and makes no new ones.
+func (m *Machine) expireSigned(cause error) {
+	unheld, hopeful := -1, false
+	for i, t := range m.pipeline {
+		if t.unheld() && unheld < 0 {
+			unheld = i
+		}
+		hopeful = hopeful || !t.doubt
+		for _, p := range t.Payments {
+			switch {
+			case !m.expired(p):
+			case unheld >= 0:
+				m.drop(unheld, nil)
+				return
+			case (hopeful || m.err != nil) && m.since(p.deadline) < pool.Grace:
+				m.payments.hearingOut = true
+				m.payments.expireBy(m.Now.Add(expiryStep))
+			default:
+				m.payments.tell(p, Result{Outcome: InDoubt, NoteID: p.NoteID, Cause: cause})
+			}
+		}
+	}
+}
