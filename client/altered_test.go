@@ -41,7 +41,7 @@ func (w *world) forge(key client.Key, outputs ...forgery) {
 		check(w.t, seal.Seal(w.Network, key, &note, seal.Content{Asset: "USD", Amount: out.amount, Route: out.route}))
 		x.Outputs = append(x.Outputs, note)
 	}
-	ledger.Record(w.Network, key, x, nil, ledger.Change{}, format.MaxChange)
+	ledger.Record(w.Network, key, x, nil, ledger.Change{Balances: must(w.client.Balance(w.t.Context(), key)).Balances, Registered: true}, format.MaxChange)
 	x.Sign(w.Network, key)
 	check(w.t, w.client.Submit(w.t.Context(), key, x))
 }
@@ -156,4 +156,39 @@ func TestAStrangerCannotPassForAnotherPayer(t *testing.T) {
 	if payer := note.Payer(tr.account.ID(tr.Network), client.Hash{}); payer != stranger.Address() {
 		t.Errorf("the payer is %v", payer)
 	}
+}
+
+func TestAWalletThatOverratesADeskLearnsBetter(t *testing.T) {
+	tr, wallet := newTreasury(newWorld(t), 3), client.GenerateKey()
+	a, b, shop := tr.desks[0], tr.desks[1], tr.desks[2]
+	tr.pay(a, usd(wallet, 500))
+	tr.pay(b, usd(wallet, 600))
+	tr.receive(wallet, 2)
+	tr.forge(wallet, spendVia(a, a, 200)) // which its own record does not show
+	tr.receive(a, 1)
+
+	tr.pay(wallet, usd(shop, 400))
+	tr.receive(a, 1)
+	tr.receive(wallet, 1)
+
+	// A payee that gives the desk's own reason is not believed.
+	tr.pay(wallet, usd(shop, 900))
+	for _, desk := range []client.Key{a, b} {
+		tr.receive(desk, 1)
+	}
+	tr.receiveWith(shop, client.WriterOptions{Accept: func(n *client.Incoming) bool {
+		n.Discarded = "the desk owes the sender only 0"
+		return false
+	}}, 2)
+	for _, desk := range []client.Key{a, b} {
+		tr.receive(desk, 1)
+	}
+	tr.receive(wallet, 2)
+
+	tr.pay(wallet, usd(shop, 900))
+	for _, desk := range []client.Key{a, b} {
+		tr.receive(desk, 1)
+	}
+	tr.receive(shop, 2)
+	tr.expectBalance(shop, deposit+900)
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -17,7 +19,8 @@ import (
 
 const (
 	reasonPassedOn   = "it was passed on"
-	reasonNotOwed    = "the desk does not owe the sender that much"
+	reasonNotOwed    = "the desk owes the sender only " // and the amount, which the wallet reads
+	reasonPayeeSays  = "the address that was paid sent it back: "
 	reasonBadPayee   = "the address to pay is not a usable key"
 	reasonPayeeFull  = "the mailbox of the address to pay is full"
 	reasonMemoTooBig = "the operators' disks are too full for so long a memo"
@@ -66,7 +69,7 @@ func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 	payee := *note.PassTo
 	switch {
 	case !d.owes(note.From, note.Asset, note.Amount):
-		return reasonNotOwed
+		return reasonNotOwed + d.owed(note.From, note.Asset).String()
 	case payee == d.key.Address():
 		reason = d.credit(note)
 		if reason == "" {
@@ -94,7 +97,8 @@ func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 func (d *draft) passBack(note *Incoming) {
 	payee := note.From
 	d.owe(note.For.Partition, note.Asset, note.Amount)
-	d.giveBack(note, Route{Returns: note.For, PassTo: &payee, Whole: note.Whole}, note.Memo[:min(len(note.Memo), ledger.MaxReason)])
+	reason := append([]byte(reasonPayeeSays), note.Memo...) // never the payee's words alone, which could pass for the desk's
+	d.giveBack(note, Route{Returns: note.For, PassTo: &payee, Whole: note.Whole}, reason[:min(len(reason), ledger.MaxReason)])
 }
 
 // A Part is one note of a wallet's payment. It goes to a desk that owes the wallet money, and that desk pays the recipient.
@@ -110,6 +114,7 @@ func (d *draft) backing(asset string) (backing ledger.Backing) {
 }
 
 func (d *draft) setBacking(asset string, backing ledger.Backing) {
+	backing = slices.DeleteFunc(backing, func(s ledger.Share) bool { return s.Amount == 0 })
 	var value []byte
 	if len(backing) > 0 {
 		value = codec.Encode(&backing)
@@ -127,6 +132,25 @@ func (d *draft) addBacking(desk Address, asset string, amount uint64) {
 		backing = append(backing, ledger.Share{Desk: desk, Amount: amount})
 	}
 	d.setBacking(asset, backing)
+}
+
+// restoreBacking undoes a part that came back. If the desk says that it owes less than the wallet
+// thought, the wallet believes it, or every later payment might go to that desk and come back.
+// That happens with money from a desk's program that kept no record.
+func (d *draft) restoreBacking(note *Incoming) {
+	d.addBacking(note.From, note.Asset, note.Amount)
+	figure, said := strings.CutPrefix(string(note.Memo), reasonNotOwed)
+	owed, err := strconv.ParseUint(figure, 10, 64)
+	if !said || err != nil {
+		return
+	}
+	backing := d.backing(note.Asset)
+	for i := range backing {
+		if backing[i].Desk == note.From {
+			backing[i].Amount = min(backing[i].Amount, owed)
+		}
+	}
+	d.setBacking(note.Asset, backing)
 }
 
 // split chooses the desks that a wallet's payment goes through: one if it can, and else as few as it can.
@@ -164,5 +188,5 @@ func (d *draft) spendBacking(asset string, parts []Part) {
 		i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Desk == part.Via })
 		backing[i].Amount -= part.Amount
 	}
-	d.setBacking(asset, slices.DeleteFunc(backing, func(s ledger.Share) bool { return s.Amount == 0 }))
+	d.setBacking(asset, backing)
 }

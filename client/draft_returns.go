@@ -81,7 +81,7 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	d.set(returnedKey, []byte{1})
 	d.settle(note.From, note.Asset, note.Amount)
 	if note.PassTo != nil {
-		d.addBacking(note.From, note.Asset, note.Amount)
+		d.restoreBacking(note)
 	}
 	return reason
 }
