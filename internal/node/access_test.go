@@ -106,9 +106,9 @@ func TestAnotherNetwork(t *testing.T) {
 	r, key := newRig(t, oneEach, alone), format.GenerateKey()
 	twin, err := format.NewNetwork("the same operators' other network", rigShards, r.net.Operators)
 	r.ok(err)
-	m, foreign := r.first(0), &rig{T: t, net: twin, keys: r.keys}
+	m, foreign := r.first(0), &rig{T: t, net: twin, Cluster: r.Cluster}
 	r.refused(m.greet(nil, foreign.hello(r.token(9), nil)).next(), wire.Denied, "another network")
-	r.refused(m.greet(tlsKey(r.keys[1]), foreign.hello(nil, &wire.Peer{NodeID: wire.NodeID{Operator: 1}})).next(), wire.Denied, "another network")
+	r.refused(m.greet(tlsKey(r.Keys[1]), foreign.hello(nil, &wire.Peer{NodeID: wire.NodeID{Operator: 1}})).next(), wire.Denied, "another network")
 	r.refused(m.greet(nil, r.hello(foreign.token(9), nil)).next(), wire.Denied, "not issued")
 
 	l := m.open()
@@ -131,7 +131,7 @@ func TestWrongHello(t *testing.T) {
 	r.refused(m.greet(nil, r.hello(raised, nil)).next(), wire.Denied, "not issued")
 	r.refused(m.greet(nil, wire.Hello{Version: format.Version + 1}).next(), wire.Invalid, "version")
 	r.refused(m.greet(nil, r.hello(r.token(9), second)).next(), wire.Denied, "operator's key")
-	r.refused(m.greet(tlsKey(r.keys[1]), r.hello(nil, second)).next(), wire.Denied, "operator's key")
+	r.refused(m.greet(tlsKey(r.Keys[1]), r.hello(nil, second)).next(), wire.Denied, "operator's key")
 	r.refused(m.pose(wire.NodeID{}).next(), wire.Denied, "another node")
 	outsider, err := m.dial(tlsKey(format.GenerateKey()))
 	r.ok(err)
@@ -162,7 +162,7 @@ func (r *rig) standIn(operator uint8, acks *atomic.Bool) {
 	listener, err := net.Listen("tcp", r.first(int(operator)).Listen)
 	r.ok(err)
 	serving.Go(func() {
-		_ = transport.Serve(ctx, listener, tlsKey(r.keys[operator]), transport.Room{Clients: 1, Peers: 4096, Handshakes: 4096}, func(conn *transport.Conn) {
+		_ = transport.Serve(ctx, listener, tlsKey(r.Keys[operator]), transport.Room{Clients: 1, Peers: 4096, Handshakes: 4096}, func(conn *transport.Conn) {
 			conn.SetReadLimit(wire.MaxPeerFrame)
 			for frame, err := conn.Read(); err == nil; frame, err = conn.Read() {
 				var e wire.Envelope
@@ -184,17 +184,17 @@ func (r *rig) standIn(operator uint8, acks *atomic.Bool) {
 }
 
 func (r *rig) held(operator uint8, batch *wire.Append) *wire.Held {
-	first := slices.Repeat(format.Epochs{format.FirstEpoch}, len(r.keys))
+	first := slices.Repeat(format.Epochs{format.FirstEpoch}, len(r.Keys))
 	held := &wire.Held{ID: batch.ID, Root: batch.Root, Epochs: slices.Repeat([]format.Epochs{first}, len(batch.Runs))}
 	held.Attestation.Operator = operator
 	leaf := held.Attestation.Leaf(r.net, format.HeldStatement(r.net, batch.Root))
-	format.SignRound(r.net, r.keys[operator], []format.Hash{leaf}, []*format.Attestation{&held.Attestation})
+	format.SignRound(r.net, r.Keys[operator], []format.Hash{leaf}, []*format.Attestation{&held.Attestation})
 	return held
 }
 
 func TestAnOperatorCountsOnce(t *testing.T) {
 	r, key := newRig(t, oneEach, alone), format.GenerateKey()
-	r.stop(1, 2, 3, 4)
+	r.Stop(1, 2, 3, 4)
 	l := r.first(0).open()
 	send := func() codec.Value { return l.call(nil, &wire.Send{Notes: []format.Note{r.note(key, 8)}}) }
 	var first, second atomic.Bool

@@ -53,11 +53,11 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 		t.Fatal("an operator's only node retired")
 	}
 	p.during(func() {
-		r.add(0).start()
-		r.add(0).start()
+		r.add(0).Start()
+		r.add(0).Start()
 		r.awaitPlacement(0, 0, 1, 2)
 		r.machines[0][1].retire()
-		r.machines[0][1].stop()
+		r.machines[0][1].Stop()
 		r.ok(os.RemoveAll(r.machines[0][1].Data))
 		r.awaitPlacement(0, 0, 2)
 	})
@@ -68,10 +68,10 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 func TestABareMajorityRebalancesAtOnce(t *testing.T) {
 	r := newRig(t, oneEach)
 	p := r.newPost()
-	r.stop(3, 4)
+	r.Stop(3, 4)
 	p.during(func() {
 		for operator := range 3 {
-			r.add(operator).start()
+			r.add(operator).Start()
 		}
 		for operator := range 3 {
 			r.awaitPlacement(operator, 0, 1)
@@ -87,14 +87,14 @@ func TestOperatorsOfUnequalSize(t *testing.T) {
 	r := newRig(t, []int{1, 2, 3, 4, 6})
 	p := r.newPost()
 	p.expectAll(0, 1, 2, 3, 4)
-	r.stop(0, 1)
+	r.Stop(0, 1)
 	p.send()
 	for _, key := range p.keys {
 		if consumed := r.consume(key); consumed != 2 {
 			t.Fatalf("consumed %d notes of 2", consumed)
 		}
 	}
-	r.start(0, 1)
+	r.Restart(0, 1)
 	clear(p.waiting)
 	p.expectAll(0, 1)
 }
@@ -103,7 +103,7 @@ func TestLostSeedIsReplaced(t *testing.T) {
 	r := newRig(t, []int{3, 1, 1, 1, 1}, shortGrace)
 	p := r.newPost()
 	p.during(func() {
-		r.first(0).stop()
+		r.first(0).Stop()
 		r.awaitPlacement(0, 1, 2)
 	})
 	p.expectRepaired(0)
@@ -111,11 +111,11 @@ func TestLostSeedIsReplaced(t *testing.T) {
 	// Both were told only of node 0, and a restart forgets all gossip.
 	rest := r.machines[0][1:]
 	for _, m := range rest {
-		m.stop()
+		m.Stop()
 	}
 	for _, m := range rest {
 		m.Grace = time.Hour
-		m.start()
+		m.Start()
 	}
 	r.awaitPlacement(0, 1, 2)
 	p.expectAll(0)
@@ -125,9 +125,9 @@ func TestReplacedNodeComesBack(t *testing.T) {
 	r := newRig(t, []int{2, 1, 1, 1, 1}, shortGrace)
 	p, m := r.newPost(), r.machines[0][1]
 	p.during(func() {
-		m.stop()
+		m.Stop()
 		r.awaitPlacement(0, 0)
-		m.start()
+		m.Start()
 		r.awaitPlacement(0, 0, 1)
 	})
 	p.expectRepaired(0)
@@ -136,17 +136,17 @@ func TestReplacedNodeComesBack(t *testing.T) {
 func TestStatusKnowsOfAWipedSibling(t *testing.T) {
 	r := newRig(t, []int{3, 1, 1, 1, 1})
 	p, m := r.newPost(), r.machines[0][2]
-	r.stop(1, 2) // so that it cannot catch up
-	m.stop()
+	r.Stop(1, 2) // so that it cannot catch up
+	m.Stop()
 	r.ok(os.RemoveAll(m.Data))
-	m.start()
+	m.Start()
 	m.awaitLog("serving")
 	for range 10 {
 		if r.status(0).Voting {
 			t.Fatal("an operator with an empty node is said to vote")
 		}
 	}
-	r.start(1, 2)
+	r.Restart(1, 2)
 	p.expectRepaired(0)
 }
 
@@ -163,12 +163,12 @@ func TestCallsForADeadSiblingAreDeclined(t *testing.T) {
 	p, l, m := r.newPost(), r.first(0).open(), r.machines[0][1]
 	key := p.keyOn(1, 2)
 	l.waitFor(key)
-	m.stop()
+	m.Stop()
 	r.refused(l.next(), wire.NotReady, "is down")
 	r.refused(l.call(nil, &wire.Lookup{Mailbox: key.Address()}), wire.NotReady, "is down")
 	r.await("the operator knows", func() bool { return !r.status(0).Voting })
 	r.refused(l.call(nil, &wire.Send{Notes: []format.Note{r.note(key, 8)}}), wire.NotReady, "is down")
-	m.start()
+	m.Start()
 	p.expectAll(0)
 }
 
@@ -211,11 +211,11 @@ func TestAWaitingFetchEndsWhenItsShardMoves(t *testing.T) {
 func TestAPeerCountsOnlyInItsOwnShards(t *testing.T) {
 	r := newRig(t, []int{1, 2, 1, 1, 1})
 	p := r.newPost()
-	r.stop(0, 1, 3, 4)
+	r.Stop(0, 1, 3, 4)
 	lost := r.first(1)
 	r.ok(os.Remove(lost.Data + "/placement")) // nor can anyone tell it where the rest are
-	lost.start()
-	r.start(0)
+	lost.Start()
+	r.Restart(0)
 	l := r.first(0).open()
 	as[*wire.Receipts](r, l.send(r.note(p.keyOn(0, 2), 8)))
 	r.refused(l.call(nil, &wire.Send{Notes: []format.Note{r.note(p.keyOn(1, 2), 8)}}), wire.NoMajority, "")
@@ -248,11 +248,11 @@ func TestASecondNodeWithTheSameNumberWaits(t *testing.T) {
 	r := newRig(t, []int{2, 1, 1, 1, 1})
 	p, twin := r.newPost(), r.add(0)
 	twin.Index = 1
-	twin.start()
+	twin.Start()
 	twin.awaitLog("has the same index")
 	p.expectRepaired(0)
-	r.start(1, 2)
-	r.machines[0][1].stop()
+	r.Restart(1, 2)
+	r.machines[0][1].Stop()
 	twin.awaitLog("msg=voting")
 	p.expectRepaired(0)
 }
@@ -263,7 +263,7 @@ func TestStatusDoubtsASiblingThatDroppedItsConnectionAndIsSilent(t *testing.T) {
 		r.awaitVoting(0)
 	}
 	m := r.machines[0][2]
-	m.stop()
+	m.Stop()
 	silent, err := net.Listen("tcp", m.Listen) // so that dialling it does not fail
 	r.ok(err)
 	r.await("the operator is said not to vote", func() bool { return !r.status(0).Voting })
@@ -273,6 +273,6 @@ func TestStatusDoubtsASiblingThatDroppedItsConnectionAndIsSilent(t *testing.T) {
 		}
 	}
 	r.ok(silent.Close())
-	m.start()
+	m.Start()
 	r.awaitVoting(0)
 }

@@ -40,7 +40,7 @@ func (p *post) expectNoMajority() {
 func (p *post) expectRepaired(operator int) {
 	p.Helper()
 	p.awaitVoting(operator)
-	p.stop((operator+1)%5, (operator+2)%5) // so that nothing works without its vote
+	p.Stop((operator+1)%5, (operator+2)%5) // so that nothing works without its vote
 	p.send()
 	p.expectAll(operator)
 }
@@ -48,25 +48,20 @@ func (p *post) expectRepaired(operator int) {
 func TestFailedSyncStopsTheNode(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	p, m := r.newPost(), r.first(2)
-	r.stop(3, 4)
+	r.Stop(3, 4)
 	m.disk.syncFails.Store(true)
 	hasty := r.connect(client.Options{Timeout: time.Second})
 	r.await("the node stops", func() bool {
 		if hasty.SendNotes(t.Context(), r.note(format.GenerateKey(), 8))[0].Outcome == client.Saved {
 			t.Fatal("a note was acknowledged that only two operators had synced")
 		}
-		select {
-		case <-m.ended:
-			return true
-		default:
-			return false
-		}
+		return !m.Running()
 	})
-	if !errors.Is(m.err, syscall.EIO) {
-		t.Fatalf("the node ended with %v", m.err)
+	if !errors.Is(m.Err(), syscall.EIO) {
+		t.Fatalf("the node ended with %v", m.Err())
 	}
 	m.disk.syncFails.Store(false)
-	r.start(2, 3, 4)
+	r.Restart(2, 3, 4)
 	m.awaitLog(saysUnproven)
 	p.expectRepaired(2)
 }
@@ -108,18 +103,18 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 			p.waiting[note.To] = append(p.waiting[note.To], note.ID)
 			as[*wire.Receipts](r, l.send(r.note(format.GenerateKey(), 8))) // or the damage would look like a torn write
 			if c.files == tables {                                         // a start moves the log there
-				r.stop(0)
-				r.start(0)
+				r.Stop(0)
+				r.Restart(0)
 				r.awaitVoting(0)
 			}
 			if !c.running {
-				r.stop(0)
+				r.Stop(0)
 			}
 			if !m.flip(c.files, note.Sealed[8000:8032]) {
 				t.Fatal("the note is not in", c.files)
 			}
 			if !c.running {
-				r.start(0)
+				r.Restart(0)
 				p.expectAll(0)
 			}
 			m.awaitLog(saysDamaged)
@@ -192,11 +187,11 @@ func TestDiskThatForgotNeverVotes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, oneEach, alone)
 			p, m, backup := r.newPost(), r.first(2), t.TempDir()
-			r.stop(2, 3, 4)
+			r.Stop(2, 3, 4)
 			r.ok(os.CopyFS(backup, os.DirFS(m.Data)))
-			r.start(2)
+			r.Restart(2)
 			p.send()
-			r.stop(0, 1, 2)
+			r.Stop(0, 1, 2)
 			r.ok(os.RemoveAll(m.Data))
 			if c.restored {
 				r.ok(os.CopyFS(m.Data, os.DirFS(backup)))
@@ -205,15 +200,15 @@ func TestDiskThatForgotNeverVotes(t *testing.T) {
 			if c.rebooted {
 				r.ok(os.RemoveAll(m.Runtime))
 			}
-			r.start(2, 3, 4)
+			r.Restart(2, 3, 4)
 			m.awaitLog(c.says)
 			p.expectNoMajority()
-			r.stop(2)
-			r.start(2) // a second start does not launder it
+			r.Stop(2)
+			r.Restart(2) // a second start does not launder it
 			p.expectNoMajority()
-			r.start(0, 1)
+			r.Restart(0, 1)
 			r.awaitVoting(2)
-			r.stop(0, 1)
+			r.Stop(0, 1)
 			p.expectAll(2, 3)
 		})
 	}
@@ -228,25 +223,25 @@ func TestACounterThatWasLeftBehindVouchesForNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, oneEach, alone)
 			p, m, backup := r.newPost(), r.first(2), t.TempDir()
-			r.stop(2)
+			r.Stop(2)
 			r.ok(os.CopyFS(backup, os.DirFS(m.Data)))
 			old := *path(m)
 			*path(m) = old + "-moved"
-			r.start(2)
+			r.Restart(2)
 			r.awaitVoting(2)
-			r.stop(3, 4)
+			r.Stop(3, 4)
 			p.send()
-			r.stop(0, 1, 2)
+			r.Stop(0, 1, 2)
 			*path(m) = old
 			r.ok(errors.Join(os.RemoveAll(m.Data), os.CopyFS(m.Data, os.DirFS(backup))))
-			m.log.Reset()
-			r.start(2, 3, 4)
+			m.ClearLog()
+			r.Restart(2, 3, 4)
 			m.awaitLog("serving")
 			if !m.logged(saysUnproven) {
 				t.Fatal("the old disk passed for current")
 			}
 			p.expectNoMajority()
-			r.start(0, 1)
+			r.Restart(0, 1)
 			p.expectRepaired(2)
 		})
 	}
@@ -255,20 +250,20 @@ func TestACounterThatWasLeftBehindVouchesForNothing(t *testing.T) {
 func TestAdministratorsStatement(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	p, m := r.newPost(), r.first(2)
-	r.stop(2, 3, 4)
+	r.Stop(2, 3, 4)
 	r.ok(os.RemoveAll(m.Runtime))
-	r.start(2)
+	r.Restart(2)
 	p.expectNoMajority()
-	r.stop(2)
+	r.Stop(2)
 	m.DiskIsCurrent = true
-	r.start(2)
+	r.Restart(2)
 	p.send()
 	p.expectAll(2)
 }
 
 func TestAnothersDataIsRefused(t *testing.T) {
 	r := newRig(t, oneEach, alone)
-	r.stop(0, 1)
+	r.Stop(0, 1)
 	config := r.first(0).Config
 	if node.Init(config, 1) == nil {
 		t.Error("a first disk was made twice")
@@ -277,6 +272,6 @@ func TestAnothersDataIsRefused(t *testing.T) {
 	if err := node.Run(t.Context(), config); err == nil {
 		t.Error("a node ran on another operator's data")
 	}
-	r.start(0, 1)
+	r.Restart(0, 1)
 	r.awaitVoting(0, 1)
 }

@@ -20,16 +20,16 @@ func (m *machine) foundAgain(nodes int) {
 func TestSecondFirstDiskMakesNoMajority(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	p := r.newPost()
-	r.stop(0, 1)
+	r.Stop(0, 1)
 	p.expectAll(2) // so 3 and 4 have met its disk
-	r.stop(3, 4)
-	r.start(0, 1)
+	r.Stop(3, 4)
+	r.Restart(0, 1)
 	p.send() // which they miss
-	r.stop(0, 1, 2)
+	r.Stop(0, 1, 2)
 	r.first(2).foundAgain(1)
-	r.start(2, 3, 4)
+	r.Restart(2, 3, 4)
 	p.expectNoMajority()
-	r.start(0, 1)
+	r.Restart(0, 1)
 	p.expectRepaired(2)
 }
 
@@ -37,14 +37,14 @@ func TestOperatorFoundedAgainWithMoreNodesLosesNothing(t *testing.T) {
 	r := newRig(t, oneEach)
 	r.client = r.connect(client.Options{Timeout: rigPatience, Via: []int{2}})
 	p := r.newPost()
-	r.stop(0, 1)
+	r.Stop(0, 1)
 	p.expectAll(3, 4) // so they have met its disk, and hold its lanes
-	r.stop(2)
-	r.start(0, 1)
+	r.Stop(2)
+	r.Restart(0, 1)
 	p.expectAll(0, 1)
 	r.first(2).foundAgain(2)
 	r.add(2).foundAgain(2) // no peer has met a node of this number
-	r.start(2)
+	r.Restart(2)
 	p.send()
 	p.expectAll(0)
 	p.expectRepaired(2)
@@ -52,13 +52,13 @@ func TestOperatorFoundedAgainWithMoreNodesLosesNothing(t *testing.T) {
 
 func TestFirstNodesWithUnequalCountsLoseNothing(t *testing.T) {
 	r := newRig(t, []int{1, 1, 2, 1, 1})
-	r.stop(0, 1, 2, 3, 4)
+	r.Stop(0, 1, 2, 3, 4)
 	for _, machines := range r.machines {
 		for _, m := range machines {
 			m.foundAgain(int(m.Index) + 1) // so node 0 takes node 1's shards for its own
 		}
 	}
-	r.start(0, 1, 2, 3, 4)
+	r.Restart(0, 1, 2, 3, 4)
 	r.awaitVoting(0, 1, 3, 4)
 	p := r.newPost()
 	for _, m := range r.machines[2] {

@@ -91,7 +91,7 @@ func TestFrameTooLarge(t *testing.T) {
 func TestOpenRequests(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	l, lookups := r.first(0).open(), wire.Requests{}
-	r.stop(1, 2, 3, 4) // so that each stays open for a while
+	r.Stop(1, 2, 3, 4) // so that each stays open for a while
 	for range wire.MaxOpen + 1 {
 		lookups = append(lookups, l.request(nil, &wire.Lookup{}))
 	}
@@ -110,8 +110,8 @@ func TestConnections(t *testing.T) {
 	if _, err := m.dial(nil); !errors.Is(err, transport.ErrFull) {
 		t.Fatalf("a fourth client got %v", err)
 	}
-	r.stop(1, 2, 3, 4)
-	r.start(1, 2) // peers still get in
+	r.Stop(1, 2, 3, 4)
+	r.Restart(1, 2) // peers still get in
 	as[*wire.Receipts](r, lines[0].send(r.note(key, 8)))
 	r.ok(lines[1].conn.Close())
 	as[*wire.Pong](r, m.open().call(nil, &wire.Ping{}))

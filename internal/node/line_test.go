@@ -64,7 +64,7 @@ func (m *machine) openWith(token *format.Token) *line {
 
 // pose connects as a node of an operator, with its key.
 func (m *machine) pose(id wire.NodeID) *line {
-	return m.greet(tlsKey(m.rig.keys[id.Operator]), m.rig.hello(nil, &wire.Peer{NodeID: id}))
+	return m.greet(tlsKey(m.rig.Keys[id.Operator]), m.rig.hello(nil, &wire.Peer{NodeID: id}))
 }
 
 func (l *line) write(frame codec.Value) {

@@ -59,7 +59,7 @@ func TestAReaderOfOneMailboxEndsUpAtItsNode(t *testing.T) {
 		return s.count(nodes[2].Listen).Load() == 1 && s.count(nodes[0].Listen).Load()+s.count(nodes[1].Listen).Load() == 0
 	})
 	nodes[2].retire()
-	nodes[2].stop()
+	nodes[2].Stop()
 	r.expectInbox(c, key, p.waiting[key.Address()]...)
 }
 
@@ -80,7 +80,7 @@ func TestSendersSpreadToANewNodeAndLeaveWhenItRetires(t *testing.T) {
 	for range 80 {
 		r.ok(s.client(r).Connect(t.Context()))
 	}
-	added.start()
+	added.Start()
 	r.await("a part of the clients is at the new node", func() bool { return s.count(added.Listen).Load() >= 8 })
 	added.retire()
 	r.await("they have left it", func() bool { return s.count(added.Listen).Load() == 0 })
@@ -97,8 +97,8 @@ func TestANewNodeNeedsNoSeedOfAnotherOperator(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}}
 	p.expectAll(0, 1)
-	r.machines[1][0].stop()
-	r.machines[1][1].stop()
-	added.start()
+	r.machines[1][0].Stop()
+	r.machines[1][1].Stop()
+	added.Start()
 	r.await("the new node has found operator 1's last node", reached.Load)
 }

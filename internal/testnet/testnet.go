@@ -4,13 +4,14 @@ package testnet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -18,24 +19,25 @@ import (
 	"noterelay.example/noterelay/internal/node"
 )
 
-const shards = 16
-
-// A Cluster has one node for each operator. Its methods panic if the machine
-// fails them. One goroutine at a time may control an operator.
+// A Cluster is a network of nodes, each at a loopback address of its own. Its methods
+// panic if the machine fails them. One goroutine at a time may control an operator.
 type Cluster struct {
 	Network *format.Network
 	Token   format.Token
 	Keys    []format.Key // the operators'
+	Nodes   [][]*Node    // by operator
 
-	dir       string
-	operators []*operator
+	dir, subnet string
 }
 
-type operator struct {
-	gate
-	config node.Config
-	stop   func() // nil while stopped
-}
+// Clusters take subnets in turn, so that no two of a process share one. Processes differ in their ports too.
+const subnets = 100 * 256
+
+var (
+	firstSubnet = rand.Int64N(subnets)
+	clusters    atomic.Int64
+	firstPort   = 10_000 + 3*(os.Getpid()%7000)
+)
 
 func must(err error) {
 	if err != nil {
@@ -43,91 +45,104 @@ func must(err error) {
 	}
 }
 
-// Start creates a network, and returns once all its operators vote. Each change adjusts every node's settings.
-func Start(operators int, changes ...func(*node.Config)) *Cluster {
-	keys := make([]format.Key, operators)
-	for i := range keys {
-		keys[i] = format.GenerateKey()
+// NewKeys returns a key for each operator.
+func NewKeys(operators int) (keys []format.Key) {
+	for range operators {
+		keys = append(keys, format.GenerateKey())
 	}
-	return start("testnet", keys, true, changes)
+	return keys
 }
 
-// Reopen is Start for the network of an earlier Cluster with this name and these keys, on new ports. A change must name each node's data folder.
+// New returns a network with no nodes yet. The first nodes of each operator, as many as seeds says, will be its seeds.
+func New(name string, shards int, keys []format.Key, seeds func(operator int) int) *Cluster {
+	dir, err := os.MkdirTemp("", "testnet")
+	must(err)
+	subnet := (firstSubnet + clusters.Add(1)) % subnets
+	c := &Cluster{Keys: keys, Nodes: make([][]*Node, len(keys)), dir: dir, subnet: fmt.Sprintf("127.%d.%d.", 128+subnet/256, subnet%256)}
+	cards := make([]format.Operator, len(keys))
+	for i, key := range keys {
+		cards[i] = format.Operator{Name: fmt.Sprint("operator ", i), Key: key.Address()}
+		for index := range seeds(i) {
+			cards[i].Seeds = append(cards[i].Seeds, c.address(i, index, 0))
+		}
+	}
+	c.Network, err = format.NewNetwork(name, shards, cards)
+	must(err)
+	c.Token = format.IssueToken(c.Network, keys[0], math.MaxUint32)
+	return c
+}
+
+func (c *Cluster) address(operator, index, port int) string {
+	return net.JoinHostPort(fmt.Sprint(c.subnet, 1+32*operator+index), fmt.Sprint(firstPort+port))
+}
+
+// Add configures an operator's next node, which knows only of node 0.
+func (c *Cluster) Add(operator int) *Node {
+	index := len(c.Nodes[operator])
+	dir := filepath.Join(c.dir, fmt.Sprint(operator, "-", index))
+	n := &Node{Config: node.Config{
+		Network: c.Network, Key: c.Keys[operator], Index: uint32(index), Data: filepath.Join(dir, "data"), Runtime: filepath.Join(dir, "runtime"),
+		Listen: c.address(operator, index, 0), Admin: c.address(operator, index, 2),
+		Gossip: c.address(operator, index, 1), Join: []string{c.address(operator, 0, 1)},
+	}}
+	n.Log = slog.New(slog.NewTextHandler(n, nil))
+	c.Nodes[operator] = append(c.Nodes[operator], n)
+	return n
+}
+
+// Alone makes a node its operator's only one.
+func Alone(c *node.Config) { c.Gossip, c.Join = "", nil }
+
+// Start creates a network with one node for each operator, and returns once all vote. Each change adjusts every node's settings.
+func Start(operators int, changes ...func(*node.Config)) *Cluster {
+	return start("testnet", NewKeys(operators), true, changes)
+}
+
+// Reopen is Start for the network of an earlier Cluster with this name and these keys, at new addresses. A change must name each node's data folder.
 func Reopen(name string, keys []format.Key, changes ...func(*node.Config)) *Cluster {
 	return start(name, keys, false, changes)
 }
 
 func start(name string, keys []format.Key, found bool, changes []func(*node.Config)) *Cluster {
-	dir, err := os.MkdirTemp("", "testnet")
-	must(err)
-	c := &Cluster{dir: dir, Keys: keys}
-	var cards []format.Operator
-	var listeners []net.Listener
+	const shards = 16
+	c := New(name, shards, keys, func(int) int { return 1 })
 	for i := range keys {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		must(err)
-		listeners = append(listeners, l)
-		cards = append(cards, format.Operator{Name: fmt.Sprint("operator ", i), Key: c.Keys[i].Address(), Seeds: []string{l.Addr().String()}})
-	}
-	c.Network, err = format.NewNetwork(name, shards, cards)
-	must(err)
-	c.Token = format.IssueToken(c.Network, c.Keys[0], math.MaxUint32)
-	for i, card := range cards {
-		o := &operator{config: node.Config{
-			Network: c.Network, Key: c.Keys[i], Listen: "127.0.0.1:0", Advertise: card.Seeds[0], Log: slog.New(slog.DiscardHandler),
-			Data: filepath.Join(dir, fmt.Sprint("data", i)), Runtime: filepath.Join(dir, fmt.Sprint("runtime", i)),
-		}}
+		n := c.Add(i)
+		Alone(&n.Config)
 		for _, change := range changes {
-			change(&o.config)
+			change(&n.Config)
 		}
 		if found {
-			must(node.Init(o.config, 1))
+			must(node.Init(n.Config, 1))
 		}
-		c.operators = append(c.operators, o)
 	}
-	for i, o := range c.operators {
-		o.run(listeners[i])
+	for i := range keys {
+		c.Restart(i)
 	}
 	c.AwaitVoting()
 	return c
 }
 
-// run serves on a port that is already bound, so that no other test can take it first.
-func (o *operator) run(l net.Listener) {
-	config := o.config
-	config.Listener = func(unused net.Listener) net.Listener {
-		must(unused.Close())
-		return gatedListener{l, &o.gate}
-	}
-	config.Dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {
-		return o.guard(new(net.Dialer).DialContext(ctx, "tcp", address))
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		if err := node.Run(ctx, config); !errors.Is(err, context.Canceled) {
-			must(err)
-		}
-		_ = l.Close()
-	}()
-	o.stop = func() {
-		cancel()
-		<-ended
-	}
+// Votes reports whether an operator says that it votes.
+func (c *Cluster) Votes(ctx context.Context, operator int) bool {
+	asker := c.Client(client.Options{Via: []int{operator}})
+	defer asker.Close()
+	return asker.Status(ctx).Operators[operator].Voting
 }
 
 // AwaitVoting returns once every operator that is neither stopped nor frozen votes.
 func (c *Cluster) AwaitVoting() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	for i, o := range c.operators {
-		asker := c.Client(client.Options{Via: []int{i}})
-		for o.stop != nil && o.frozen.Load() == nil && !asker.Status(ctx).Operators[i].Voting {
+	for i, nodes := range c.Nodes {
+		first := nodes[0]
+		for first.Running() && first.gate.frozen.Load() == nil && !c.Votes(ctx, i) {
 			must(ctx.Err())
 			time.Sleep(5 * time.Millisecond)
 		}
-		asker.Close()
+		if !first.Running() {
+			must(first.Err())
+		}
 	}
 }
 
@@ -138,44 +153,35 @@ func (c *Cluster) Client(options client.Options) *client.Client {
 	return result
 }
 
-// Stop stops operators, and keeps their data.
-func (c *Cluster) Stop(operators ...int) {
+func (c *Cluster) each(operators []int, do func(*Node)) {
 	for _, i := range operators {
-		if o := c.operators[i]; o.stop != nil {
-			o.stop()
-			o.stop = nil
-			o.thaw()
+		for _, n := range c.Nodes[i] {
+			do(n)
 		}
 	}
 }
 
+// Stop stops operators, and keeps their data.
+func (c *Cluster) Stop(operators ...int) { c.each(operators, (*Node).Stop) }
+
 // Restart starts stopped operators again.
-func (c *Cluster) Restart(operators ...int) {
-	for _, i := range operators {
-		l, err := net.Listen("tcp", c.operators[i].config.Advertise)
-		must(err)
-		c.operators[i].run(l)
-	}
-}
+func (c *Cluster) Restart(operators ...int) { c.each(operators, (*Node).Start) }
 
 // Freeze holds up all that operators read and write, and keeps their connections open.
 func (c *Cluster) Freeze(operators ...int) {
-	for _, i := range operators {
-		c.operators[i].frozen.CompareAndSwap(nil, new(make(chan struct{})))
-	}
+	c.each(operators, func(n *Node) { n.gate.frozen.CompareAndSwap(nil, new(make(chan struct{}))) })
 }
 
 // Thaw undoes Freeze.
-func (c *Cluster) Thaw(operators ...int) {
-	for _, i := range operators {
-		c.operators[i].thaw()
-	}
-}
+func (c *Cluster) Thaw(operators ...int) { c.each(operators, func(n *Node) { n.gate.thaw() }) }
 
-// Close stops the network and deletes its data.
+// Close stops the network and deletes its data. It panics if a node's last start failed.
 func (c *Cluster) Close() {
-	for i := range c.operators {
+	for i, nodes := range c.Nodes {
 		c.Stop(i)
+		for _, n := range nodes {
+			must(n.Err())
+		}
 	}
 	must(os.RemoveAll(c.dir))
 }
