@@ -137,11 +137,12 @@ func (f *folder) Next(from, to string) (key string, value []byte, err error) {
 func (f *folder) Apply(edits []Edit) error {
 	return f.use(func(db *pebble.DB) error {
 		return f.guarded(func() error {
-			f.writing.Lock()
-			defer f.writing.Unlock()
-			f.count++
-			count := encodeCount(f.count)
-			err := commit(db.NewBatch(), append(slices.Clip(edits), Edit{Key: countKey, Value: count}))
+			batch := db.NewBatch()
+			count, err := f.begin(batch, edits)
+			if err == nil {
+				err = batch.SyncWait() // outside the lock, so that concurrent writes share a sync
+			}
+			err = errors.Join(err, batch.Close())
 			if err := f.guard.Fail(err); err != nil { // a failure of the log reaches only the guard
 				return err
 			}
@@ -149,6 +150,18 @@ func (f *folder) Apply(edits []Edit) error {
 			return nil
 		})
 	})
+}
+
+// begin gives a write its count and its place in the log.
+func (f *folder) begin(batch *pebble.Batch, edits []Edit) (count []byte, err error) {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.count++
+	count = encodeCount(f.count)
+	if err := fill(batch, append(slices.Clip(edits), Edit{Key: countKey, Value: count})); err != nil {
+		return nil, err
+	}
+	return count, f.db.ApplyNoSyncWait(batch, pebble.Sync)
 }
 
 // guarded makes a call that writes, and stops waiting for it at the first failure.
@@ -160,7 +173,7 @@ func (f *folder) guarded(call func() error) error {
 	})
 }
 
-func commit(batch *pebble.Batch, edits []Edit) (err error) {
+func fill(batch *pebble.Batch, edits []Edit) (err error) {
 	for _, e := range edits {
 		switch {
 		case e.Value != nil:
@@ -171,10 +184,10 @@ func commit(batch *pebble.Batch, edits []Edit) (err error) {
 			err = batch.DeleteRange([]byte(e.Key), []byte(e.Until), nil)
 		}
 		if err != nil {
-			return errors.Join(err, batch.Close())
+			return err
 		}
 	}
-	return errors.Join(batch.Commit(pebble.Sync), batch.Close())
+	return nil
 }
 
 // Close keeps the folder locked for as long as Pebble may still write to it.
