@@ -1,9 +1,6 @@
 package store
 
-import (
-	"bytes"
-	"hash/maphash"
-)
+import "bytes"
 
 // The kinds of write. Their numbers are stored in the log.
 const (
@@ -23,7 +20,6 @@ type entry struct {
 	key, value span
 	room       uint32  // for a later value in the same place
 	earlier    entryID // in its group, while it is not sorted
-	sameHash   entryID // the next older entry whose key has this hash
 	kind       byte
 }
 
@@ -39,14 +35,10 @@ type layer struct {
 	order
 	pages   []*[pageEntries]entry
 	entries entryID
-	byHash  map[uint32]entryID // the newest entry whose key has that hash
+	index   index
 }
 
-func newLayer() *layer { return &layer{byHash: map[uint32]entryID{}} }
-
-var hashSeed = maphash.MakeSeed()
-
-func hashOf(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
+func newLayer() *layer { return new(layer) }
 
 // size is about the memory that the layer takes.
 func (l *layer) size() int { return l.used + int(l.entries)*entryOverhead }
@@ -67,13 +59,14 @@ func (l *layer) valueOf(e *entry) []byte {
 func (l *layer) lend(e *entry) []byte { return bytes.Clone(l.valueOf(e)) }
 
 // search returns the key's entry, or nil.
-func (l *layer) search(key []byte, hash uint32) *entry {
-	for id := l.byHash[hash]; id != 0; id = l.entry(id).sameHash {
-		if bytes.Equal(l.keyOf(id), key) {
-			return l.entry(id)
+func (l *layer) search(key []byte, hash uint32) (found *entry) {
+	l.index.candidates(hash, func(id entryID) bool {
+		if e := l.entry(id); bytes.Equal(l.bytes(e.key), key) {
+			found = e
 		}
-	}
-	return nil
+		return found == nil
+	})
+	return found
 }
 
 // find returns the layer's word on a key, or nil if it has none.
@@ -91,8 +84,7 @@ func (l *layer) add(key []byte, hash uint32) *entry {
 	l.entries++
 	e := l.entry(l.entries)
 	e.key = l.store(key)
-	e.sameHash = l.byHash[hash]
-	l.byHash[hash] = l.entries
+	l.index.add(slot{hash, l.entries})
 	l.enlist(l.entries, key)
 	return e
 }

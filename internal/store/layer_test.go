@@ -112,7 +112,7 @@ func TestWhatGetReturnedOutlastsLaterWrites(t *testing.T) {
 func TestKeysWithOneHashStayApart(t *testing.T) {
 	l, a, b := newLayer(), []byte("a"), []byte("b")
 	l.apply(kindInsert, a, a)
-	l.byHash[hashOf(b)] = 1
+	l.index.add(slot{hashOf(b), 1})
 	l.apply(kindPut, b, b)
 	l.cancel(a)
 	if l.find(a) != nil || l.find(b) == nil || !bytes.Equal(l.valueOf(l.find(b)), b) {

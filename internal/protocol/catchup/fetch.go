@@ -62,13 +62,16 @@ type fetch struct {
 func (u *CatchUp) fetchChains(r *shard, from host.Source, page *wire.Feed) {
 	f := &fetch{CatchUp: u, r: r, from: from, page: page, askAt: u.h.Now, giveUp: u.h.Now + wire.DoubtAfter}
 	for i := range page.Chains {
-		if c := &page.Chains[i]; u.h.ShardOf(c.Tail.Partition) == r.Replica {
-			u.chains.MergeSummary(r.Replica, c)
+		switch c := &page.Chains[i]; {
+		case u.h.ShardOf(c.Tail.Partition) != r.Replica:
+		case u.chains.MergeSummary(r.Replica, c):
+			delete(r.paces, c.Tail.Partition)
+		default:
 			f.ahead = append(f.ahead, c)
 		}
 	}
 	if r.Current() { // what it lacks is most likely on its way
-		f.askAt += checkEvery
+		f.askAt += checkEvery + u.h.RoundTrip()
 	}
 	r.peers[from.Operator].page = page
 	if f.step() {

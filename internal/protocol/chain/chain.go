@@ -49,6 +49,7 @@ type Chains struct {
 	dirty   []*chain
 	pulls   host.Window
 	tips    host.Polls[format.Ballot]
+	start   recordStart // saves allocations
 
 	added map[format.TokenID]int // bytes, since the disk became low
 
@@ -188,8 +189,35 @@ func (cs *Chains) stored(name format.Address) *state {
 // InUse reports whether anything has touched a chain lately.
 func (cs *Chains) InUse(name format.Address) bool { return cs.loaded[name] != nil }
 
-// Summary returns where this replica of a chain stands.
-func (cs *Chains) Summary(name format.Address) wire.Summary { return cs.peek(name).summary() }
+// Summary returns where this replica of a chain stands. Peers and polls ask about
+// every wallet, so it loads no chain, and decodes only the start of a record.
+func (cs *Chains) Summary(name format.Address) wire.Summary {
+	if c := cs.loaded[name]; c != nil {
+		return c.summary()
+	}
+	data := cs.h.Disk.Get(cs.key(host.TableChain, name))
+	if data == nil {
+		return wire.Summary{Tail: format.Ballot{Partition: name}}
+	}
+	if _, err := codec.DecodePrefix(data, &cs.start); err != nil {
+		host.Damaged("the record of a chain: %v", err)
+	}
+	return cs.start.Summary
+}
+
+// recordStart is a stored state, up to the proof of its certificate.
+type recordStart struct {
+	wire.Summary
+	certified format.Ballot
+}
+
+func (r *recordStart) Code(c *codec.Coder) {
+	r.Tail.Code(c)
+	r.Promise.Code(c)
+	r.Claim.Code(c)
+	r.certified.Code(c)
+	r.Committed = r.certified.Number
+}
 
 func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 	c := cs.loaded[name]

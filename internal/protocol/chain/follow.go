@@ -45,18 +45,24 @@ func (cs *Chains) OnCertificate(from host.Source, m *wire.Commit) {
 
 // Covers reports whether this replica holds all that a peer's summary says it does.
 func (cs *Chains) Covers(theirs *wire.Summary) bool {
-	mine := cs.peek(theirs.Tail.Partition)
-	return mine.committed() >= theirs.Committed && wire.CompareTails(&mine.Tail, &theirs.Tail) >= 0
+	mine := cs.Summary(theirs.Tail.Partition)
+	return covers(&mine, theirs)
 }
 
-// MergeSummary merges the promise and the claim in a peer's summary.
-func (cs *Chains) MergeSummary(s *host.Replica, theirs *wire.Summary) {
+func covers(mine, theirs *wire.Summary) bool {
+	return mine.Committed >= theirs.Committed && wire.CompareTails(&mine.Tail, &theirs.Tail) >= 0
+}
+
+// MergeSummary merges the promise and the claim in a peer's summary, and reports whether this replica Covers the rest.
+func (cs *Chains) MergeSummary(s *host.Replica, theirs *wire.Summary) (covered bool) {
 	name := theirs.Tail.Partition
-	if mine := cs.peek(name); theirs.Promise.Compare(mine.Promise) > 0 || theirs.Claim.Compare(mine.Claim) > 0 {
+	mine := cs.Summary(name)
+	if theirs.Promise.Compare(mine.Promise) > 0 || theirs.Claim.Compare(mine.Claim) > 0 {
 		c := cs.get(s, name)
 		c.promise(theirs.Promise)
 		c.claim(theirs.Claim)
 	}
+	return covers(&mine, theirs)
 }
 
 // Want fetches a peer's state of a chain, unless this replica Covers it. If the

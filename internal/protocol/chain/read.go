@@ -10,7 +10,7 @@ import (
 )
 
 // Committed returns the number of the last transition that this replica knows to be committed.
-func (cs *Chains) Committed(name format.Address) uint64 { return cs.peek(name).committed() }
+func (cs *Chains) Committed(name format.Address) uint64 { return cs.Summary(name).Committed }
 
 // certificateFrom returns the first kept certificate that covers number, or else the last.
 func (cs *Chains) certificateFrom(name format.Address, number uint64) *format.Certificate {
@@ -82,9 +82,8 @@ func (cs *Chains) OnAskTip(from host.Source, m *wire.AskTip) {
 // OnTip takes an answer to a Barrier's question, or the refusal of an Accept.
 func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	name := m.Tail.Partition
-	cs.MergeSummary(from.Shard, &m.Summary)
-	if !cs.Covers(&m.Summary) { // it is most likely on its way
-		cs.h.After(2*retryPause, func() { cs.Want(from.Shard, from.NodeID, &m.Summary) })
+	if !cs.MergeSummary(from.Shard, &m.Summary) { // it is most likely on its way
+		cs.h.After(2*retryPause+cs.h.RoundTrip(), func() { cs.Want(from.Shard, from.NodeID, &m.Summary) })
 	}
 	p := cs.tips.Get(from.Shard, m.Nonce)
 	if p == nil {
