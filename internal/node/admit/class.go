@@ -25,16 +25,16 @@ const (
 type policy struct {
 	weight   time.Duration // its share, against the others' that have work waiting
 	patience time.Duration // how long its work may wait
-	writes   bool          // it adds to what the peers must take
+	paced    bool          // it waits while the peers are behind. A poll costs them too, and would otherwise crowd out the writes.
 }
 
 // A refused transition or page holds up a whole desk, and a desk has only so many open. So those wait longest.
 var policies = [classes]policy{
-	Transition: {weight: 8, patience: time.Second, writes: true},
+	Transition: {weight: 8, patience: time.Second, paced: true},
 	Drain:      {weight: 8, patience: time.Second},
-	Send:       {weight: 4, patience: 200 * time.Millisecond, writes: true},
-	Claim:      {weight: 1, patience: 500 * time.Millisecond, writes: true},
-	Read:       {weight: 1, patience: 200 * time.Millisecond},
+	Send:       {weight: 4, patience: 200 * time.Millisecond, paced: true},
+	Claim:      {weight: 1, patience: 500 * time.Millisecond, paced: true},
+	Read:       {weight: 1, patience: 200 * time.Millisecond, paced: true},
 }
 
 // Rough costs in a node's CPU time. Only their ratios matter much.

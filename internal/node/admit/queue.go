@@ -105,7 +105,7 @@ func (q *Queue[T]) Take(now time.Duration, writes bool) (job Job[T], found bool)
 func (q *Queue[T]) nextClass(writes bool) (next *class[T]) {
 	for i := range q.classes {
 		c := &q.classes[i]
-		if c.oldest != nil && (writes || !policies[i].writes) && (next == nil || c.place < next.place) {
+		if c.oldest != nil && (writes || !policies[i].paced) && (next == nil || c.place < next.place) {
 			next = c
 		}
 	}

@@ -68,11 +68,12 @@ func TestClassesShareByWeight(t *testing.T) {
 	}
 }
 
-func TestReadsGoOnWhileWritesAreHeld(t *testing.T) {
+func TestOnlyDrainsGoOnWhileWritesAreHeld(t *testing.T) {
 	var q Queue[int]
 	q.Push(0, job(Transition, 1, 1, ms))
 	q.Push(0, job(Read, 1, 1, ms))
-	if j, found := q.Take(0, false); !found || j.Class != Read || q.Ready(false) || !q.Ready(true) {
+	q.Push(0, job(Drain, 1, 1, ms))
+	if j, found := q.Take(0, false); !found || j.Class != Drain || q.Ready(false) || !q.Ready(true) {
 		t.Errorf("took %+v, and left %d", j, q.Len())
 	}
 }

@@ -69,7 +69,9 @@ func (cs *Chains) Consumed(s *host.Replica, name format.Address) func(format.Not
 
 // Barrier calls done once this replica has committed all that was committed when it was called.
 func (cs *Chains) Barrier(s *host.Replica, name format.Address, done func(ok bool)) {
-	cs.tips.Start(cs.h, s, host.All, func(nonce uint64, wanted func(uint8) bool) {
+	quickest := cs.h.Quickest(s)
+	first := func(operator uint8) bool { return !cs.h.Others(operator) || quickest(operator) }
+	cs.tips.Start(cs.h, s, first, func(nonce uint64, wanted func(uint8) bool) {
 		cs.h.Broadcast(s, wanted, &wire.AskTip{OfChain: wire.OfChain{Partition: name}, Nonce: nonce})
 	}, done)
 }

@@ -16,9 +16,10 @@ import (
 // Work that the peers have received and cannot finish is not in flight, so one stuck
 // shard or chain holds up no other.
 const (
-	// NoteCost is what a note counts for besides its bytes, and CallCost a claim or a transition.
+	// NoteCost is what a note counts for besides its bytes, CallCost a claim or a transition, and ReadCost a survey.
 	NoteCost = 1 << 10
-	CallCost = 4 << 10
+	CallCost = 8 << 10
+	ReadCost = 256
 
 	queueTarget = 40 * time.Millisecond
 	longestSpan = 500 * time.Millisecond
