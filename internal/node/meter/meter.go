@@ -90,6 +90,7 @@ func (m *Meter) Replied(reply codec.Value, began time.Time) {
 type Traffic [acksFrom + buckets]uint64
 
 // The places in a Traffic. The acks' buckets come last, each including those before it.
+// A certificate counts as an ack, since it is all that a payment from a balance gets.
 const (
 	notesSaved = iota
 	transitionsCommitted
@@ -132,13 +133,13 @@ func (t *Traffic) AckMillis(quantile float64) *float64 {
 func (m *Meter) Rates() (rates Traffic) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var saved, committed, ack dto.Metric
-	_ = cmp.Or(m.saved.Write(&saved), m.committed.Write(&committed), m.ack.Write(&ack)) // these kinds never fail
+	var saved, committed, ack, commit dto.Metric
+	_ = cmp.Or(m.saved.Write(&saved), m.committed.Write(&committed), m.ack.Write(&ack), m.commit.Write(&commit)) // these kinds never fail
 	totals := Traffic{notesSaved: uint64(saved.Counter.GetValue()), transitionsCommitted: uint64(committed.Counter.GetValue())}
 	for i, bucket := range ack.Histogram.Bucket {
-		totals[acksFrom+i] = bucket.GetCumulativeCount()
+		totals[acksFrom+i] = bucket.GetCumulativeCount() + commit.Histogram.Bucket[i].GetCumulativeCount()
 	}
-	totals[len(totals)-1] = ack.Histogram.GetSampleCount() // the slowest count too
+	totals[len(totals)-1] = ack.Histogram.GetSampleCount() + commit.Histogram.GetSampleCount() // the slowest count too
 	now := time.Now()
 	for i := range rates {
 		rates[i] = uint64(1000 * float64(totals[i]-m.totals[i]) / now.Sub(m.read).Seconds())

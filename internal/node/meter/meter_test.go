@@ -13,7 +13,7 @@ func TestQuantilesSpanNodesAndForgetThePast(t *testing.T) {
 		quick.ack.Observe(0.003)
 	}
 	for range 50 {
-		slow.ack.Observe(0.2)
+		slow.commit.Observe(0.2)
 	}
 	quick.read, slow.read = time.Now().Add(-time.Minute), time.Now().Add(-time.Minute)
 	total, more := quick.Rates(), slow.Rates()
