@@ -18,7 +18,8 @@
 //
 //  1. Give it the time with Advance, at least when NextTimer says, and its input
 //     with Call and Receive. All input must have passed wire's Check.
-//  2. Send what Urgent returns, at any time.
+//  2. Send what Urgent returns, at any time. To save an acknowledgment one
+//     fsync, call SendAhead first, whenever Unsent.
 //  3. When Pending, and no round is open, call Close. If the round wrote, make
 //     the disk durable, and then give the round's stamp to the witness. Send the
 //     round's mail, and call Synced. Input may go on meanwhile.
@@ -126,6 +127,20 @@ func (c *Core) NextTimer() time.Duration { return c.h.NextTimer() }
 
 // Urgent takes the mail that need not wait for the disk.
 func (c *Core) Urgent() host.Mail { return c.h.Urgent() }
+
+// Unsent reports whether there are admitted writes that the peers have not been sent.
+func (c *Core) Unsent() bool { return c.lanes.Unsent() || c.chains.Unsent() }
+
+// SendAhead makes those writes urgent mail. Once it has been called, the next start takes new lanes.
+func (c *Core) SendAhead() {
+	if c.h.GoAhead() {
+		c.lanes.Append()
+		c.chains.Propose()
+	}
+}
+
+// LeftLanes reports whether any start on this disk has had to take new lanes.
+func (c *Core) LeftLanes() bool { return c.h.Salt() != 0 }
 
 // Pending reports whether there is a round to Close.
 func (c *Core) Pending() bool {

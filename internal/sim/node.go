@@ -49,6 +49,8 @@ type process struct {
 	stalled  bool
 	fsync    func() // that waits for the stall to end
 	trap     func(Point) bool
+
+	sendingAhead bool // that is scheduled
 }
 
 func (w *World) newNode(place int, key format.Key) *Node {
@@ -214,7 +216,8 @@ func (n *Node) after(d time.Duration, step func()) {
 
 // pump does what the owner of a Core must, after each input.
 func (n *Node) pump() {
-	n.post(n.Core.Urgent())
+	n.postUrgent()
+	n.sendAheadSoon()
 	if !n.busy && n.Core.Pending() {
 		n.busy = true
 		n.after(time.Microsecond+n.w.Within(n.w.Weather.Gather), func() { n.input(n.closeRound) })
@@ -233,6 +236,7 @@ func (n *Node) pump() {
 func (n *Node) closeRound() {
 	round := n.Core.Close()
 	n.disk.Close()
+	n.postUrgent()
 	sealed := n.seal(round.Mail)
 	finish := func() {
 		if round.Wrote {

@@ -34,11 +34,15 @@ type Config struct {
 type World struct {
 	Config
 	Weather Weather // may be changed at any time
-	Net     *format.Network
-	Oracle  *oracle.Oracle
-	Rand    *rand.Rand
-	Now     time.Duration
-	Counts  map[string]int // how often each kind of message, reply and fault occurred
+
+	// Ahead is the longest that admitted writes gather before they leave ahead of their node's fsync. With 0, none is told to.
+	Ahead time.Duration
+
+	Net    *format.Network
+	Oracle *oracle.Oracle
+	Rand   *rand.Rand
+	Now    time.Duration
+	Counts map[string]int // how often each kind of message, reply and fault occurred
 
 	nodes  []*Node
 	events eventHeap

@@ -15,6 +15,7 @@ const (
 // Append holds the next entries of the sender's own lanes, in any shards.
 type Append struct {
 	ID   uint64
+	Salt uint64 // what the lanes' names add to the sender's epochs
 	Runs []format.Run
 	Root format.Hash // of the notes' ids; not sent, but set by Check
 }
@@ -22,8 +23,12 @@ type Append struct {
 // Code implements codec.Value.
 func (m *Append) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Salt)
 	codec.List(c, &m.Runs, MaxSendNotes)
 }
+
+// EpochOf returns the epoch in which the sender wrote a run.
+func (m *Append) EpochOf(r *format.Run) format.Epoch { return r.Lane.Epoch - format.Epoch(m.Salt) }
 
 // Tree returns the tree of the notes' ids, in order.
 func (m *Append) Tree() format.Tree {

@@ -39,6 +39,8 @@ type Loop struct {
 	throttle throttle
 	spacing  spacing
 	syncing  bool // a round is with the syncer
+
+	nextAhead time.Duration // when admitted writes may next be sent ahead
 }
 
 type closedRound struct {
@@ -113,7 +115,7 @@ func (l *Loop) takeTurns(ctx context.Context, rounds chan<- closedRound, synced 
 // mail, which finishes work that some node has admitted; and clients' calls, which begin new work.
 // Mail and calls each have a few milliseconds, and the rest waits for the next turn. While mail is left
 // over, calls get a single batch, so a node that falls behind admits little but still serves its clients.
-// Whatever does not rest on this node's disk is sent at once.
+// Whatever does not rest on this node's disk is sent at once, and admitted writes about every millisecond.
 //
 // Last, it closes a round: all that the protocol has written and queued since the last one. The syncer
 // makes that durable and only then sends its mail. Only one round is with the syncer at a time,
@@ -131,6 +133,7 @@ func (l *Loop) turn(now time.Duration, durable bool, rounds chan<- closedRound) 
 	l.takeTasks()
 	mailIsLeft := l.takeMail()
 	callsAreLeft := l.takeCalls(mailIsLeft)
+	l.sendAhead(now)
 	l.hooks.Post(l.core.Urgent())
 
 	if !l.syncing && l.spacing.due(now) && l.core.Pending() {
@@ -151,25 +154,27 @@ func (l *Loop) closeRound(now time.Duration) closedRound {
 	l.syncing = true
 	l.liveness.sync.start()
 	l.spacing.closed(now)
+	l.nextAhead = now + aheadSpacing // closing has sent them too
 	return round
 }
 
 // nextTurn returns when the loop must look again, if nothing wakes it.
 func (l *Loop) nextTurn(now time.Duration, inputIsLeft bool) time.Duration {
-	spaced := !l.syncing && !l.spacing.due(now)
-	l.inbox.soon.Store(l.syncing || spaced)
-	switch next := l.core.NextTimer(); {
-	case inputIsLeft:
-		return 0
-	case l.syncing:
-		return next
-	case spaced:
-		return min(next, l.spacing.next)
-	case l.inbox.calls.len()+l.inbox.tasks.len() > 0: // it came while soon was set
-		return 0
-	default:
-		return next
+	next, soon := l.core.NextTimer(), l.syncing || !l.spacing.due(now)
+	if !l.syncing && !l.spacing.due(now) {
+		next = min(next, l.spacing.next)
 	}
+	if l.sendsAhead(now) {
+		soon = soon && now < l.nextAhead
+		if soon {
+			next = min(next, l.nextAhead)
+		}
+	}
+	l.inbox.soon.Store(soon)
+	if inputIsLeft || !soon && l.inbox.calls.len()+l.inbox.tasks.len() > 0 { // it may have come while soon was set
+		return 0
+	}
+	return next
 }
 
 func (l *Loop) takeTasks() {

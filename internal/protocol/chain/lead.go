@@ -2,6 +2,7 @@ package chain
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -97,11 +98,28 @@ func (c *chain) reminder() *wire.Accept {
 	return c.accept(0)
 }
 
-// propose sends what the owner appended in this round.
+// Unsent reports whether Propose has work.
+func (cs *Chains) Unsent() bool { return slices.ContainsFunc(cs.dirty, (*chain).unsent) }
+
+func (c *chain) unsent() bool { return !c.gone && c.lead != nil && c.lead.unsent }
+
+// Propose has every owner send what it has appended.
+func (cs *Chains) Propose() {
+	for _, c := range cs.dirty {
+		c.propose()
+	}
+}
+
 func (c *chain) propose() {
-	if l := c.lead; l != nil && l.unsent {
-		c.h.Ask(c.shard, host.All, c.accept(l.proposed))
-		l.proposed, l.unsent = c.Tail.Number, false
+	if !c.unsent() {
+		return
+	}
+	m := c.accept(c.lead.proposed)
+	c.lead.proposed, c.lead.unsent = c.Tail.Number, false
+	if c.shard.Current() {
+		c.h.AskAhead(c.shard, m)
+		// Its own vote waits for this round, like any other mail.
+		c.OnAccept(host.Source{NodeID: c.h.Self, Shard: c.shard, Epochs: c.shard.Epochs()}, m)
 	}
 }
 

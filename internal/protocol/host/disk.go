@@ -18,6 +18,7 @@ const (
 	TableArrivals Table = 'B' // how many runs have arrived, in all shards
 	tableShard    Table = 'C' // a shard's kind and epochs
 	TableFresh    Table = 'D' // arrival: one round's runs, until they are consumed or filed
+	TableOwnLanes Table = 'E' // which lanes the node writes to, once it has sent ahead
 
 	TableLane       Table = 'a' // lane: its length
 	TableEntry      Table = 'b' // lane, seq: where the run is in its mailbox

@@ -3,7 +3,8 @@
 //
 // Work goes in rounds. The rules write to the disk and queue messages, and no
 // queued message leaves before the round's writes are durable. So a rule never
-// waits for an fsync, and never tells anyone of a thing that a crash can undo.
+// waits for an fsync, and never vouches for a thing that a crash can undo.
+// Only requests to store something may leave sooner: see ahead.go.
 package host
 
 import (
@@ -38,6 +39,8 @@ type Host struct {
 	key             format.Key
 	record          diskRecord
 	boot            wire.DiskStamp
+	lanes           LaneRecord
+	ahead           bool // that record is durable, and says so
 	shards          []*Replica
 	homes           [][]uint32 // by operator and shard; nil puts all on node 0
 	peers           [][]*peer  // by operator, in the order of their indexes

@@ -143,16 +143,24 @@ func (h *Host) Drained(s *Replica, sent time.Duration) bool {
 
 // Ask is Broadcast for a request to vote.
 func (h *Host) Ask(s *Replica, wanted func(operator uint8) bool, body codec.Value) {
-	h.Broadcast(s, func(operator uint8) bool {
-		home := h.Home(operator, s.ID)
-		if !s.Current() || !wanted(operator) {
-			return false
+	h.Broadcast(s, func(operator uint8) bool { return s.Current() && wanted(operator) && h.offerVote(s, operator) }, body)
+}
+
+// AskAhead is Ask for the other operators, by SendAhead. The replica must be current.
+func (h *Host) AskAhead(s *Replica, body codec.Value) {
+	for operator := range h.Operators() {
+		if h.Others(operator) && h.offerVote(s, operator) {
+			h.SendAhead(h.Home(operator, s.ID), wire.Message{Shard: s.ID, Epochs: s.Epochs(), Body: body})
 		}
-		if !h.Votes(home, s.ID) { // it may have caught up by the time that this arrives
-			return h.Reach(home)
-		}
-		return h.Offer(home)
-	}, body)
+	}
+}
+
+func (h *Host) offerVote(s *Replica, operator uint8) bool {
+	home := h.Home(operator, s.ID)
+	if !h.Votes(home, s.ID) { // it may have caught up by the time that this arrives
+		return h.Reach(home)
+	}
+	return h.Offer(home)
 }
 
 // AskAgain is Ask for the nodes that have Received the last request, and so have lost it or cannot act on it.

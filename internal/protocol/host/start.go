@@ -59,6 +59,7 @@ func (h *Host) Start(witness *wire.DiskStamp) (wire.Kind, error) {
 	h.boot = h.record.Stamp
 	// A disk may be a round ahead of the witness, which must then hear of it before anyone else does.
 	h.Disk.wrote = witness == nil || *witness != h.boot
+	h.loadLanes()
 	verdict := wire.Bad
 	switch {
 	case !found:

@@ -16,7 +16,7 @@ const (
 	roomNewsWithin = 100 * time.Millisecond
 )
 
-// intake holds the round's admitted notes by mailbox, so that each mailbox gets one run.
+// intake holds the admitted notes by mailbox, so that each mailbox gets one run.
 type intake struct {
 	groups []*group
 	index  map[format.Address]*group
@@ -127,9 +127,12 @@ func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID,
 	return true
 }
 
-// appendAdmitted writes the round's notes to this node's lanes. Runs that go to
+// Unsent reports whether any admitted notes are in no lane yet.
+func (l *Lanes) Unsent() bool { return len(l.intake.groups) > 0 }
+
+// Append writes the admitted notes to this node's lanes, and sends them. Runs that go to
 // the same nodes share a batch, and so a message and a signature.
-func (l *Lanes) appendAdmitted() {
+func (l *Lanes) Append() {
 	var open []*batch
 	var route []wire.NodeID
 	for _, g := range l.intake.groups {
@@ -141,7 +144,7 @@ func (l *Lanes) appendAdmitted() {
 			continue
 		}
 		route = l.route(route[:0], g.shard)
-		own := l.of(g.shard).lane(format.Lane{Operator: l.h.Self.Operator, Epoch: g.shard.Mine()})
+		own := l.of(g.shard).lane(l.h.OwnLane(g.shard))
 		for len(g.notes) > 0 {
 			count, bytes := runLength(g.notes)
 			l.grow(own, own.length+1)

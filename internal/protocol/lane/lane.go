@@ -52,6 +52,7 @@ type shardLanes struct {
 
 type lane struct {
 	name   format.Lane
+	epoch  format.Epoch // of its writer, as far as is known
 	shard  *shardLanes
 	length uint64 // every entry up to here is held, or consumed
 	stable uint64 // every entry up to here is known to be on a majority
@@ -97,7 +98,7 @@ func (sl *shardLanes) find(name format.Lane) (int, bool) {
 func (sl *shardLanes) lane(name format.Lane) *lane {
 	i, found := sl.find(name)
 	if !found {
-		sl.names, sl.lanes = slices.Insert(sl.names, i, name), slices.Insert(sl.lanes, i, &lane{name: name, shard: sl})
+		sl.names, sl.lanes = slices.Insert(sl.names, i, name), slices.Insert(sl.lanes, i, &lane{name: name, epoch: name.Epoch, shard: sl})
 	}
 	return sl.lanes[i]
 }
@@ -162,11 +163,11 @@ func (l *Lanes) Stable(s *host.Replica, p format.Position) bool {
 }
 
 // Pending reports whether Flush has notes to append, repaired batches to sign, or surveys to send.
-func (l *Lanes) Pending() bool { return len(l.intake.groups) > 0 || l.repaired || len(l.surveying) > 0 }
+func (l *Lanes) Pending() bool { return l.Unsent() || l.repaired || len(l.surveying) > 0 }
 
 // Flush ends the round: it appends the admitted notes, signs for repaired batches, saves the lengths, and sends the surveys.
 func (l *Lanes) Flush() {
-	l.appendAdmitted()
+	l.Append()
 	if l.repaired {
 		l.unsigned, l.repaired = slices.DeleteFunc(l.unsigned, l.confirm), false
 	}

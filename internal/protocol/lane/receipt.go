@@ -47,10 +47,11 @@ func (b *batch) counts(operator uint8) bool {
 
 func (l *Lanes) send(b *batch) {
 	b.ID, b.tree, b.held = l.h.Nonce(), b.Tree(), make([]*wire.Held, l.h.Operators())
-	b.Root = b.tree.Root()
+	b.Root, b.Salt = b.tree.Root(), l.h.Salt()
 	l.batches[b.ID] = b
 	l.offer(b, func(wire.NodeID) bool { return true })
-	id, began := b.ID, l.h.Now // the timer must not keep the notes alive
+	l.OnAppend(l.h.Self, &b.Append) // its own signature waits for this round, like any other mail
+	id, began := b.ID, l.h.Now      // the timer must not keep the notes alive
 	l.h.Repeat(resendAfter, func() bool {
 		b := l.batches[id]
 		if b != nil && l.h.Now-began < wire.DoubtAfter {
@@ -66,8 +67,8 @@ func (l *Lanes) send(b *batch) {
 
 func (l *Lanes) offer(b *batch, wanted func(wire.NodeID) bool) {
 	for _, node := range b.route {
-		if !b.counts(node.Operator) && wanted(node) && l.h.Offer(node) {
-			l.h.SendNode(node, &b.Append)
+		if l.h.Others(node.Operator) && !b.counts(node.Operator) && wanted(node) && l.h.Offer(node) {
+			l.h.SendAhead(node, wire.Message{Body: &b.Append})
 		}
 	}
 }
@@ -86,13 +87,15 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 	c := confirmation{from, m.ID, m.Root, make([]*host.Replica, len(m.Runs)), make([]format.Position, len(m.Runs))}
 	for i := range m.Runs {
 		r := &m.Runs[i]
-		s := l.h.ShardOf(r.Mailbox())
-		if !s.Current() || r.Lane.Operator != from.Operator || r.Lane.Epoch < s.Epochs()[from.Operator] {
+		s, epoch := l.h.ShardOf(r.Mailbox()), m.EpochOf(r)
+		if !s.Current() || r.Lane.Operator != from.Operator || epoch < s.Epochs()[from.Operator] {
 			continue
 		}
-		s.LearnEpoch(from.Operator, r.Lane.Epoch)
+		s.LearnEpoch(from.Operator, epoch)
 		c.shards[i], c.ends[i] = s, r.Position
-		switch ln := l.of(s).lane(r.Lane); {
+		ln := l.of(s).lane(r.Lane)
+		ln.epoch = epoch
+		switch {
 		case r.Seq <= ln.length || l.Space == Critical:
 		case r.Seq == ln.length+1:
 			l.grow(ln, r.Seq)

@@ -52,7 +52,7 @@ func (l *Lanes) Want(s *host.Replica, from wire.NodeID, positions ...format.Posi
 			continue
 		}
 		ln.wanted, ln.source, ln.due = p.Seq, from, true
-		l.h.After(pullDelay+l.appendDelay(s, p.Lane), func() {
+		l.h.After(pullDelay+l.appendDelay(s, ln), func() {
 			ln.due = false
 			l.pull(ln)
 		})
@@ -60,11 +60,12 @@ func (l *Lanes) Want(s *host.Replica, from wire.NodeID, positions ...format.Posi
 }
 
 // appendDelay is how long an Append of a lane may still be on its way to a replica.
-func (l *Lanes) appendDelay(s *host.Replica, name format.Lane) time.Duration {
-	if !s.Current() || name.Operator >= l.h.Operators() || name.Epoch != s.Epochs()[name.Operator] {
+func (l *Lanes) appendDelay(s *host.Replica, ln *lane) time.Duration {
+	writer := ln.name.Operator
+	if !s.Current() || writer >= l.h.Operators() || ln.epoch != s.Epochs()[writer] {
 		return 0
 	}
-	return l.h.Delay(l.h.Home(name.Operator, s.ID))
+	return l.h.Delay(l.h.Home(writer, s.ID))
 }
 
 func (l *Lanes) pull(ln *lane) {
@@ -137,6 +138,9 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 		l.grow(ln, m.Through)
 		l.checkBarriers(ln.shard)
 		l.repaired = true
+	}
+	if from.NodeID == ln.source && m.After.Seq == ln.length && m.Through <= ln.length && !ln.due {
+		ln.wanted = 0 // it has no more: a writer that sent ahead may have lost the rest in a crash
 	}
 	l.fitWindow(from.Shard, m)
 	l.pulls.Done(&ln.slot)

@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(notes, kept, chains, outputs, roots, disks, reboots, moves, room)
+var breaks = slices.Concat(notes, ahead, kept, chains, outputs, roots, disks, reboots, moves, room)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -24,8 +24,8 @@ var notes = []breakage{
 	broken("a cursor is good at any operator", "TestNoNoteIsSkippedBetweenPages", "note skipped",
 		edit{"protocol/read/read.go", "return f.h.Session + uint64(f.shard.Mine())", "return 1"}),
 	broken("a lane's name outlives a rollback", "TestARestartKeepsItsLaneAndARollbackDoesNot", "only the rollback began a lane",
-		edit{"protocol/lane/admit.go", "Epoch: g.shard.Mine()}", "Epoch: format.FirstEpoch}"},
-		edit{"protocol/lane/receipt.go", " || r.Lane.Epoch < s.Epochs()[from.Operator]", ""}),
+		edit{"protocol/host/ahead.go", "Epoch: s.Mine() +", "Epoch: format.FirstEpoch +"},
+		edit{"protocol/lane/receipt.go", " || epoch < s.Epochs()[from.Operator]", ""}),
 	broken("followers refuse for a quota", "TestOnlyTheAdmittingOperatorRefusesForAQuota", "not a *wire.Receipts",
 		edit{"protocol/lane/receipt.go", "case r.Seq <= ln.length ||", "case r.Seq <= ln.length || !l.boxes.Room(r.Mailbox(), format.TokenID{}, new(uint64), r.Size()) ||"}),
 	broken("one sender may fill a mailbox", "TestTheHeaviestSenderIsRefusedFirst", "not a *wire.Receipts",

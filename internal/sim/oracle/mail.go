@@ -5,6 +5,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 // Sent takes a message as it leaves the node. All that it vouches for must be durable by now.
@@ -16,7 +17,9 @@ func (r *Replica) Sent(m *wire.Message) {
 	switch b := m.Body.(type) {
 	case *wire.Append:
 		o.batches[b.Tree().Root()] = b.Runs
-		r.checkRuns(b.Runs)
+		if !r.willLeave(b.Salt) {
+			r.checkRuns(b)
+		}
 	case *wire.Held:
 		r.checkHeld(b)
 	case *wire.Lengths:
@@ -61,11 +64,18 @@ func (r *Replica) checkHeld(m *wire.Held) {
 	}
 }
 
-func (r *Replica) checkRuns(runs []format.Run) {
-	for i := range runs {
-		run := &runs[i]
+// willLeave reports whether a start from this disk would leave the lanes with a salt. Only then may an Append be ahead of it.
+func (r *Replica) willLeave(salt uint64) bool {
+	var lanes host.LaneRecord
+	r.disk.Load(host.TableOwnLanes.Key(0), &lanes)
+	return lanes.Ahead && lanes.Salt == salt
+}
+
+func (r *Replica) checkRuns(m *wire.Append) {
+	for i := range m.Runs {
+		run := &m.Runs[i]
 		// An Append may be repeated after its replica is gone.
-		if shard := r.o.net.ShardOf(run.Mailbox()); r.shards[shard].held() && r.shards[shard].Last() == run.Lane.Epoch {
+		if shard := r.o.net.ShardOf(run.Mailbox()); r.shards[shard].held() && r.shards[shard].Last() == m.EpochOf(run) {
 			r.checkNotes(run)
 			r.durable(r.Length(shard, run.Lane) >= run.Seq, "a lane entry")
 		}

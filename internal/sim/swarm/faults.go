@@ -18,6 +18,7 @@ var faults = []struct {
 }{
 	{"crash", false, (*operator).crash},
 	{"crash in a round", false, (*operator).crashInRound},
+	{"crash ahead of the disk", false, (*operator).crashAhead},
 	{"power cut", false, (*operator).powerCut},
 	{"blackout", false, (*operator).blackout},
 	{"wipe", false, (*operator).wipe},
@@ -40,6 +41,7 @@ var faults = []struct {
 
 // strike keeps the plan's faults coming for as long as the storm lasts.
 func (r *run) strike() {
+	r.Ahead = pick(r.Rand, 0, ms/10, ms, 3*ms)
 	var chosen []func(*operator, *sim.Node)
 	for _, f := range faults {
 		if slices.Contains(r.plan.Faults, f.name) && (r.Nodes > 1 || !f.needsNodes) {
@@ -73,6 +75,16 @@ func (o *operator) restart(n *sim.Node) {
 					o.crashInRound(n)
 				}
 			})
+		}
+	})
+}
+
+// crashAhead lets a node send for a moment what its disk will never hold.
+func (o *operator) crashAhead(n *sim.Node) {
+	n.StallDisk()
+	o.After(o.Within(pick(o.Rand, 10*ms, 100*ms)), func() {
+		if o.storm {
+			o.crash(n)
 		}
 	})
 }

@@ -1,0 +1,18 @@
+package breaks
+
+var ahead = []breakage{
+	broken("a start keeps the lanes that it sent ahead in", "TestACrashAheadOfTheDiskReusesNoPlaceInALane", "lane conflict",
+		edit{"protocol/host/ahead.go", "Salt: h.Rand.Uint64()", "Salt: h.lanes.Salt"}),
+	broken("a node sends ahead before it has saved that it will", "TestNothingLeavesAheadUntilThatIsSaved", "not durable",
+		edit{"protocol/host/ahead.go", "h.AfterSync(func() { h.ahead = true })", "h.ahead = true"}),
+	broken("a node's own receipt counts before its fsync", "TestANodeThatSendsAheadSignsOnlyAfterItsFsync", "note lost",
+		edit{"protocol/core.go", "return c.h.Close()", "defer c.Synced()\nreturn c.h.Close()"}),
+	broken("a node's own vote counts before its fsync", "TestAnOwnerThatSendsAheadVotesOnlyAfterItsFsync", "commit lost",
+		edit{"protocol/core.go", "return c.h.Close()", "defer c.Synced()\nreturn c.h.Close()"}),
+	broken("a restarted owner goes on in its term", "TestACrashAheadOfTheDiskPutsNoSecondBranchIntoATerm", "not a *format.Stretch",
+		edit{"protocol/chain/lead.go", "c.promise(c.lead.term)", "if c.Tail.Number > 0 && c.Promise.Operator == c.h.Self.Operator {\nc.lead.term, c.lead.open = c.Promise, true\nc.lead.votes = map[uint64]*host.Tally[format.Attestation]{}\nreturn\n}\nc.promise(c.lead.term)"}),
+	broken("mail leaves ahead to a peer that has not judged the disk", "TestAFalseDiskSendsNothingAheadToThoseWhoKnowIt", "is offered nothing",
+		edit{"protocol/host/ahead.go", " && h.peer(to).echoed != 0", ""}),
+	broken("every start leaves its lanes", "TestOnlyAStartThatSentAheadCostsALane", "one lane more",
+		edit{"protocol/host/ahead.go", "if h.lanes.Ahead {\n\t\th.lanes =", "if true {\n\t\th.lanes ="}),
+}
