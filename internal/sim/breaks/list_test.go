@@ -93,7 +93,7 @@ var chains = []breakage{
 
 var outputs = []breakage{
 	broken("outputs leave before the commit", "TestABeatenTransitionPaysNobody", "output before commit",
-		edit{"protocol/chain/log.go", "c.tail = append(c.tail, e)", "c.tail = append(c.tail, e)\nc.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, true)"}),
+		edit{"protocol/chain/log.go", "c.tail = append(c.tail, e)", "c.tail = append(c.tail, e)\nc.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, e.token, true)"}),
 	broken("a restart forgets unsent outputs", "TestOutputsOutliveTheOperatorThatWasDeliveringThem", "a fetch through n4.0 gave",
 		edit{"protocol/core.go", "c.outputs.Resume(c.chains.Committed)", ""}),
 	broken("an output for a full mailbox is dropped", "TestAFullRecipientDelaysNoOtherPayment", "note lost",
