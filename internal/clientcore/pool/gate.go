@@ -33,7 +33,10 @@ var (
 	widest    = [classes]int{notesClass: 1 << 16, chainClass: wire.MaxOpen, readClass: wire.MaxOpen / 2}
 )
 
-const widenEvery = 8
+const (
+	widenEvery = 8
+	dropEvery  = 100 * time.Millisecond // at the most, since a request that has tried the others comes straight back
+)
 
 // A gate holds one class of requests back from a busy operator.
 //
@@ -57,8 +60,9 @@ type gate struct {
 	served    time.Time
 	sent      time.Time // when a request last passed
 
-	held  []*retrier
-	timer timer
+	held    []*retrier
+	dropped time.Time // when they were last sent to pick again
+	timer   timer
 }
 
 func saysBusy(problem *wire.Problem) bool {
@@ -138,7 +142,7 @@ func (g *gate) stir() {
 // release sends the requests that there is room for.
 func (g *gate) release() {
 	o, p := g.owner, g.owner.pool
-	if !o.answers() || o.isShunned() && g.anotherIsOpen() {
+	if !o.answers() || o.isShunned() && p.since(g.dropped) >= dropEvery && g.anotherIsOpen() {
 		g.dropHeld()
 		return
 	}
@@ -189,6 +193,7 @@ func (g *gate) next() *retrier {
 }
 
 func (g *gate) dropHeld() {
+	g.dropped = g.owner.pool.Now
 	for len(g.held) > 0 {
 		g.next().wake()
 	}
