@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -52,7 +53,8 @@ func (c *Client) rebuild(ctx context.Context, key Key, number uint64, progress f
 	if err != nil {
 		return nil, err
 	}
-	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true, registered: last.Registered}
+	public, _, _ := format.SplitChange(page.Changes[0]) // OpenChange has read it
+	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true, registered: last.Registered, keep: public.Keep}
 	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
 	request.From = max(target.Checkpoint, 1)
 	if request.From < target.Number {

@@ -15,7 +15,7 @@ const consumeEvery = 80 * time.Millisecond
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
 	now := w.core.Now
-	wait := w.untilRelease(now)
+	wait := min(w.untilRelease(now), w.untilBookmark(now))
 	switch waiting, urgent := w.intake.waiting(w.options.MaxNotes); {
 	case w.mustWrite(now), waiting && w.roomForNotes() && urgent:
 		return 0
@@ -59,11 +59,13 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 // End implements writer.Draft.
 func (d drafting) End() (*writer.Transition, error) {
 	w, p, now := d.writer, d.pending, d.writer.core.Now
-	if d.draft.err != nil || len(p.Received)+len(p.Paid)+len(p.Relayed) == 0 && !w.mustWrite(now) {
+	empty := len(p.Received)+len(p.Paid)+len(p.Relayed) == 0
+	if d.draft.err != nil || empty && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
 		return nil, d.draft.err
 	}
 	w.lastMade = now
 	w.endDraft(now, d.draft)
+	w.askToKeep(p.signed)
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }
 

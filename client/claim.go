@@ -51,18 +51,13 @@ func (w *Writer) catchUp(c *writer.CatchUp) (err error) {
 			c.Headers = append(c.Headers, page.Stretch.Headers...)
 		}
 	}
-	c.Found, err = w.takeOver(c.Head)
+	c.Found, err = w.takeOver(w.State().Number, c.Head)
 	return err
 }
 
 // Rebuild implements writer.Host.
 func (w host) Rebuild(c *writer.CatchUp, refusals []*writer.Payment) error {
-	rebuilt := c.Found.(*Event)
-	err := w.book.write(append(w.takeUnstored(refusals), put(numbered(eventPrefix, rebuilt.Number), rebuilt.code))...)
-	if err == nil {
-		w.announce(rebuilt)
-	}
-	return err
+	return w.adoptRecovered(c.Found.(*recovered), w.takeUnstored(refusals))
 }
 
 // Claimed implements writer.Host.
@@ -91,6 +86,9 @@ func (w *Writer) bind(bound *Account) {
 		bound = pipeline[0].Signed.Binding
 	}
 	w.account = bound
+	if bound == nil && w.options.KeepUnhandled {
+		w.core.Stop(errKeepNeedsAccount)
+	}
 	if wanted != nil && tip.Number > 0 && tip.Account != wanted.ID(w.client.net) {
 		w.core.Stop(invalid(fmt.Errorf("the partition's chain began outside account %q, and cannot join it: use a new key", wanted.Name)))
 	}

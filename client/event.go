@@ -3,11 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/register"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
@@ -24,9 +24,13 @@ type Event struct {
 	// Rebuilt marks the last of some transitions that were written with other
 	// state. Their balances were rebuilt from the key; their notes are not known.
 	Rebuilt bool
+	// PaidElsewhere says that a writer with other state paid or returned something, in this transition or
+	// since the event before. Paid and Relayed do not list that. Unless Rebuilt is set too, no received note is missing.
+	PaidElsewhere bool
 
 	edits      register.Edits
-	registered bool // its change says that the chain has a register
+	registered bool         // its change says that the chain has a register
+	keep       *format.Keep // what its change asks of operators; known only of a rebuilt event
 }
 
 // An Outgoing is a payment in a transition.
@@ -51,6 +55,7 @@ func (e *Event) code(c *codec.Coder) {
 	c.Bool(&e.Rebuilt)
 	if !c.Decoding() || c.More() { // an event of an earlier release ends here
 		e.codeRoutes(c)
+		c.Bool(&e.PaidElsewhere)
 	}
 }
 
@@ -168,17 +173,6 @@ func (w *Writer) Refresh(ctx context.Context) error {
 	}
 	w.inLoop(func() { w.core.Learn(headers) })
 	return w.Err()
-}
-
-// Bookmark returns the number last given to SetBookmark, or 0.
-func (w *Writer) Bookmark() (uint64, error) { return w.book.number(bookmarkKey) }
-
-// SetBookmark durably notes how far an application with no store of its own has handled events.
-func (w *Writer) SetBookmark(number uint64) error {
-	if head, _ := w.book.head(); number > head.Number {
-		return invalid(fmt.Errorf("transition %d is not committed", number))
-	}
-	return w.book.write(putNumber(bookmarkKey, number))
 }
 
 // Trim deletes the committed events up to and including this number.

@@ -62,6 +62,7 @@ func (w host) Committed(t *writer.Transition) {
 }
 
 func (w *Writer) announce(e *Event) {
+	w.keeper.committed(e)
 	if w.options.OnCommit != nil {
 		w.options.OnCommit(e)
 	}

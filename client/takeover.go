@@ -66,12 +66,15 @@ func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
 }
 
 // takeOver reads all that the writer must know of a chain that ends in another writer's transition. It runs outside the loop.
-func (w *Writer) takeOver(head uint64) (*Event, error) {
+func (w *Writer) takeOver(base, head uint64) (*recovered, error) {
 	e, err := w.client.rebuild(w.life, w.key, head, w.caughtUpTo)
-	if err != nil || e.Account == (Hash{}) && !e.registered {
-		return e, err
+	if err == nil && (e.Account != (Hash{}) || e.registered) {
+		err = w.inherit(w.life, head)
 	}
-	return e, w.inherit(w.life, head)
+	if err != nil {
+		return nil, err
+	}
+	return w.recoverEvents(base, e)
 }
 
 // inherit stores the payouts and the edits of the transitions up to head.

@@ -28,6 +28,7 @@ import (
 //	pay.go       taking payments, and the outcomes of earlier ones
 //	build.go     the next transition; draft*.go book its money, and sign.go seals it
 //	pipeline.go  transitions that have committed or were dropped
+//	keep.go      which consumed notes operators keep; recover.go reads them at a takeover
 //	book.go      what is stored; event.go reads it back
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
@@ -54,6 +55,13 @@ type WriterOptions struct {
 	// Opaque neither seals nor opens: a Memo is a note's raw bytes. Accept sees
 	// them and may set Asset and Amount. The event log does not keep them.
 	Opaque bool
+	// KeepUnhandled has operators keep a desk's consumed notes until SetBookmark passes them,
+	// so that a writer which takes over has their events. All later writers of the chain go on doing so.
+	// It is off by default, since it costs operators a second write of each note and needs a bookmark.
+	// Turn it on unless a note is safe once OnCommit has seen it. See journal/unhandled-notes.md.
+	KeepUnhandled bool
+	// MaxUnhandled bounds what is kept, in bytes. Past it the oldest notes are let go. 0 means DefaultMaxUnhandled.
+	MaxUnhandled uint64
 	// MaxNotes caps the notes that one transition consumes, and those that it pays.
 	MaxNotes int
 	// Progress is told how far a rebuild from the key has come, in transitions.
@@ -76,6 +84,7 @@ type Writer struct {
 	options WriterOptions
 	book    *book
 	intake  intake
+	keeper  keeper
 
 	life      context.Context // ends when the writer stops writing
 	halt      context.CancelCauseFunc
@@ -118,7 +127,7 @@ func (w host) Stopped(cause error) { w.halt(cause) }
 // Claim, Pay, Receive or Follow claims the chain. While another process has
 // the state open, it waits up to the timeout, and then returns ErrLocked.
 func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions) (*Writer, error) {
-	if err := errors.Join(options.check(key), options.checkPolicy()); err != nil {
+	if err := errors.Join(options.check(key), options.checkPolicy(), options.checkKeep()); err != nil {
 		return nil, invalid(err)
 	}
 	options.MaxNotes = min(cmp.Or(options.MaxNotes, format.MaxConsumed), format.MaxConsumed)
@@ -149,7 +158,7 @@ func (w *Writer) load(s statestore.Store) error {
 		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs,
 	}
 	w.core = writer.New(config, host{w}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), pipeline)
-	return err
+	return errors.Join(err, w.openKeeper())
 }
 
 func (o *WriterOptions) check(key Key) error {

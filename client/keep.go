@@ -1,0 +1,186 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// DefaultMaxUnhandled is the default of WriterOptions.MaxUnhandled. It holds about 200,000 short notes.
+const DefaultMaxUnhandled = 128 << 20
+
+// Besides its notes, an unhandled transition weighs what a takeover spends on reading it and on holding its balances.
+const (
+	transitionWeight = 2 << 10
+	balanceWeight    = 64
+)
+
+// Unhandled describes the consumed notes past the bookmark, which operators keep for a standby.
+type Unhandled struct {
+	Notes  uint64
+	Bytes  uint64 // as they count toward Limit
+	Limit  uint64
+	Unkept uint64 // notes that operators were told to delete unhandled, since the writer was opened
+}
+
+// Unhandled returns what operators keep for this writer's chain.
+func (w *Writer) Unhandled() Unhandled {
+	k := &w.keeper
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return Unhandled{k.notes, k.bytes(), k.limit, k.unkept}
+}
+
+// A keeper decides which consumed notes operators must keep: those past the bookmark,
+// or the newest of them if they weigh too much. It counts only committed transitions.
+// Later ones are kept in any case, so a transition that is dropped needs nothing undone.
+type keeper struct {
+	mu    sync.Mutex
+	on    bool
+	limit uint64
+
+	head     uint64
+	bookmark uint64
+	after    uint64 // what was consumed up to this transition is let go; after <= head
+
+	kept   []keptEvent // the transitions past after that consumed notes
+	notes  uint64      // in kept
+	weight uint64      // of kept
+	unkept uint64
+	news   bool // notes were handled, and no transition says so yet
+}
+
+type keptEvent struct{ number, notes, weight uint64 }
+
+func (k *keeper) bytes() uint64 { return k.weight + (k.head-k.after)*transitionWeight }
+
+// letGo moves after on, and returns how many notes that frees.
+func (k *keeper) letGo(number uint64) (notes uint64) {
+	k.after, k.head = max(k.after, number), max(k.head, number)
+	for ; len(k.kept) > 0 && k.kept[0].number <= number; k.kept = k.kept[1:] {
+		notes += k.kept[0].notes
+		k.weight -= k.kept[0].weight
+	}
+	k.notes -= notes
+	return notes
+}
+
+// committed takes each event, in order.
+func (k *keeper) committed(e *Event) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.on || e.Rebuilt {
+		k.letGo(e.Number)
+		return
+	}
+	k.head = max(k.head, e.Number)
+	if len(e.Received) > 0 && e.Number > k.after {
+		kept := keptEvent{e.Number, uint64(len(e.Received)), uint64(weigh(e.Received) + len(e.Balances)*balanceWeight)}
+		k.kept, k.notes, k.weight = append(k.kept, kept), k.notes+kept.notes, k.weight+kept.weight
+	}
+	for k.bytes() > k.limit {
+		k.unkept += k.letGo(k.after + 1)
+	}
+}
+
+// handled takes a new bookmark.
+func (k *keeper) handled(number uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.bookmark = number
+	if k.letGo(number) > 0 {
+		k.news = true
+	}
+}
+
+// hasNews reports whether a transition is worth writing for the bookmark alone. Without
+// one, a standby would give notes again that were handled long before it took over.
+func (k *keeper) hasNews() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.news
+}
+
+// ask returns what the next transition asks of operators, or nil.
+func (k *keeper) ask() *format.Keep {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.news = false
+	if !k.on {
+		return nil
+	}
+	return &format.Keep{After: k.after, Bookmark: k.bookmark}
+}
+
+// inherit takes on what another writer last asked for, so that a writer which only pays lets go of nothing.
+// It returns the bookmark, which is the higher of the two writers'.
+func (k *keeper) inherit(keep *format.Keep) (bookmark uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.on = true
+	k.bookmark = max(k.bookmark, keep.Bookmark)
+	k.letGo(max(keep.After, k.bookmark))
+	return k.bookmark
+}
+
+// keptKey is present once the chain keeps notes. It holds the After of this folder's last transition.
+const keptKey = "u"
+
+var errKeepNeedsAccount = invalid(errors.New("WriterOptions.KeepUnhandled needs a chain that is bound to an account"))
+
+func (o *WriterOptions) checkKeep() error {
+	if o.MaxUnhandled > format.MaxKeptBytes/2 {
+		return fmt.Errorf("WriterOptions.MaxUnhandled is at most %d", format.MaxKeptBytes/2)
+	}
+	return nil
+}
+
+// openKeeper works out from the stored events what is kept.
+func (w *Writer) openKeeper() error {
+	k, head := &w.keeper, w.State().Number
+	k.limit = cmp.Or(w.options.MaxUnhandled, DefaultMaxUnhandled)
+	after := head
+	keeping, err := get(w.book.store, keptKey, func(c *codec.Coder) { codec.Uint(c, &after) })
+	if err != nil {
+		return err
+	}
+	k.on = keeping || w.options.KeepUnhandled
+	k.letGo(min(max(after, w.Trimmed()), head))
+	for e, err := range w.Events(k.after) {
+		if err != nil {
+			return err
+		}
+		k.committed(e)
+	}
+	bookmark, err := w.Bookmark()
+	k.handled(bookmark)
+	k.unkept = 0 // an earlier process counted them
+	return err
+}
+
+// bookmarkAfter is how long a moved bookmark waits for a transition that is made anyway.
+const bookmarkAfter = 500 * time.Millisecond
+
+// untilBookmark returns how long until a transition is due for the bookmark alone.
+func (w *Writer) untilBookmark(now time.Time) time.Duration {
+	switch {
+	case !w.keeper.hasNews():
+		return never
+	case w.core.Closing():
+		return 0
+	}
+	return bookmarkAfter - now.Sub(w.lastMade)
+}
+
+// askToKeep begins a transition's change with what it asks of operators, and has that stored with it.
+func (w *Writer) askToKeep(t *format.Transition) {
+	if keep := w.keeper.ask(); keep != nil {
+		t.Change = format.Public{Keep: keep}.Bytes()
+		w.unstored = append(w.unstored, putNumber(keptKey, keep.After))
+	}
+}

@@ -1,0 +1,164 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+)
+
+// A keepingDesk is a key whose chain is bound to an account, and whose writers have unhandled notes kept.
+type keepingDesk struct {
+	*world
+	key     client.Key
+	options client.WriterOptions
+}
+
+func newKeepingDesk(t *testing.T) *keepingDesk {
+	d := &keepingDesk{world: newWorld(t), key: client.GenerateKey()}
+	d.options = client.WriterOptions{Account: &client.Account{Partitions: []client.Address{d.key.Address()}}, Accept: client.AcceptAll, KeepUnhandled: true}
+	return d
+}
+
+func (d *keepingDesk) claim(options client.WriterOptions) *client.Writer {
+	writer := d.writer(d.client, d.key, options)
+	check(d.t, writer.Claim(d.t.Context()))
+	return writer
+}
+
+// order has a writer consume one note for each memo, and returns the chain's number.
+func (d *keepingDesk) order(writer *client.Writer, memos ...string) uint64 {
+	for _, memo := range memos {
+		d.send(client.Payment{To: d.key.Address(), Asset: "USD", Amount: 10, Memo: []byte(memo)})
+		check(d.t, writer.Receive(d.t.Context()))
+	}
+	return writer.State().Number
+}
+
+// expectStory checks a writer's events past its bookmark: their memos, and what they say is missing.
+func (d *keepingDesk) expectStory(writer *client.Writer, want ...string) {
+	d.t.Helper()
+	var story []string
+	for _, e := range collect(writer.Events(must(writer.Bookmark()))) {
+		if e.Rebuilt {
+			story = append(story, "gap")
+		}
+		if e.PaidElsewhere {
+			story = append(story, "paid elsewhere")
+		}
+		for _, note := range e.Received {
+			story = append(story, string(note.Memo))
+		}
+	}
+	if !slices.Equal(story, want) {
+		d.t.Fatalf("the events tell %q, want %q", story, want)
+	}
+}
+
+func TestAStandbyHasTheUnhandledEventsAsTheyWere(t *testing.T) {
+	d := newKeepingDesk(t)
+	picky := d.options
+	picky.Accept = func(note *client.Incoming) bool { return string(note.Memo) != "unwanted" }
+	first := d.claim(picky)
+	handled := d.order(first, "handled")
+	check(t, first.SetBookmark(handled))
+	d.order(first, "wanted", "unwanted")
+	expect(t, d.client.SendNotes(t.Context(), client.Opaque(d.Network, d.key.Address(), []byte("junk")))[0], client.Saved)
+	check(t, first.Receive(t.Context()))
+	withNotes := func(w *client.Writer) (notes [][]client.Incoming, balances []client.Balances) {
+		for _, e := range collect(w.Events(handled)) {
+			if len(e.Received) > 0 {
+				notes, balances = append(notes, e.Received), append(balances, e.Balances)
+			}
+		}
+		return notes, balances
+	}
+	notes, balances := withNotes(first)
+	first.Crash()
+
+	contrary := d.options // its own opinion must not rewrite history
+	contrary.Accept = func(note *client.Incoming) bool { return string(note.Memo) == "unwanted" }
+	standby := d.claim(contrary)
+	d.expectStory(standby, "wanted", "unwanted", "")
+	if gotNotes, gotBalances := withNotes(standby); !reflect.DeepEqual(gotNotes, notes) || !reflect.DeepEqual(gotBalances, balances) {
+		t.Errorf("the standby has\n%+v %v, and the first had\n%+v %v", gotNotes, gotBalances, notes, balances)
+	}
+	if got := standby.Unhandled().Notes; got != 3 {
+		t.Errorf("%d notes are unhandled, want 3", got)
+	}
+}
+
+func TestAnIdleDesksBookmarkReachesItsStandby(t *testing.T) {
+	d := newKeepingDesk(t)
+	first := d.claim(d.options)
+	handled := d.order(first, "a", "b")
+	check(t, first.SetBookmark(handled))
+	d.eventually("a transition for the bookmark", func() bool { return first.State().Number == handled+1 })
+	check(t, first.SetBookmark(handled+1)) // which frees no note, and so causes no other
+	check(t, first.Close())
+
+	standby := d.claim(d.options)
+	d.expectStory(standby)
+	if bookmark, number := must(standby.Bookmark()), standby.State().Number; bookmark != handled || number != handled+1 {
+		t.Errorf("the bookmark is %d of %d, want %d of %d", bookmark, number, handled, handled+1)
+	}
+}
+
+func TestRestartsAndOtherWritersLetGoOfNothing(t *testing.T) {
+	d := newKeepingDesk(t)
+	home, plain := d.options, client.WriterOptions{Accept: client.AcceptAll}
+	home.State = t.TempDir()
+	first := d.claim(home)
+	d.order(first, "a")
+	first.Crash()
+
+	plain.State = home.State
+	restarted := d.claim(plain)
+	d.order(restarted, "b")
+	check(t, restarted.Close())
+
+	plain.State = ""
+	elsewhere := d.claim(plain)
+	expect(t, result(elsewhere.Pay(t.Context(), "p", usd(client.GenerateKey(), 1))), client.Saved)
+	d.order(elsewhere, "c")
+
+	d.expectStory(d.claim(home), "a", "b", "paid elsewhere", "c")
+	d.expectStory(d.claim(d.options), "a", "b", "paid elsewhere", "c")
+}
+
+func TestSoftwareThatNeverSaysHandledKeepsWorking(t *testing.T) {
+	d := newKeepingDesk(t)
+	d.options.MaxUnhandled = 9 << 10 // three transitions of one note
+	first := d.claim(d.options)
+	for i := range 8 {
+		d.order(first, fmt.Sprint(i))
+	}
+	if got := first.Unhandled(); got.Notes != 3 || got.Unkept != 5 || got.Bytes > got.Limit {
+		t.Errorf("got %+v", got)
+	}
+	d.expectStory(d.claim(d.options), "gap", "4", "5", "6", "7") // the last transition was made before it counted
+	d.expectBalance(d.key, 80)
+}
+
+func TestLongUnhandledNotesComeInPages(t *testing.T) {
+	d := newKeepingDesk(t)
+	first := d.claim(d.options)
+	long := client.Payment{To: d.key.Address(), Memo: make([]byte, client.MaxMemo)}
+	d.send(slices.Repeat([]client.Payment{long}, 24)...)
+	check(t, first.Receive(t.Context()))
+	d.Stop(0, 1)
+	if got := d.claim(d.options).Unhandled().Notes; got != 24 {
+		t.Errorf("the standby has %d notes, want 24", got)
+	}
+}
+
+func TestOnlyADeskHasNotesKept(t *testing.T) {
+	w := newWorld(t)
+	writer := w.writer(w.client, client.GenerateKey(), client.WriterOptions{KeepUnhandled: true})
+	if err := writer.Claim(t.Context()); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a lone chain: %v", err)
+	}
+}

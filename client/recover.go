@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A writer that takes over makes the earlier writers' unhandled events again. Operators kept
+// the notes, and each transition's change says which of them were not credited.
+// It holds the claim meanwhile, so no transition can let go of the notes under it.
+
+// recovered is what a takeover learns of the transitions that it missed.
+type recovered struct {
+	keep   *format.Keep // that the last of them asked for, or nil
+	events []*Event     // in order, up to the chain's head
+}
+
+// recoverEvents returns the events after base, given the chain's head as rebuilt. It runs outside the loop.
+func (w *Writer) recoverEvents(base uint64, head *Event) (*recovered, error) {
+	keep := head.keep
+	if keep == nil || max(base, keep.After) >= head.Number {
+		return &recovered{keep, []*Event{head}}, nil
+	}
+	r, from := &recovered{keep: keep}, max(base, keep.After)
+	start := new(Event)
+	if from > 0 {
+		var err error
+		start, err = w.client.rebuild(w.life, w.key, from, nil)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if from > base {
+		r.events = append(r.events, start)
+	}
+	events, err := w.replayKept(start, head.Number)
+	if err != nil {
+		return nil, err
+	}
+	r.events = append(r.events, events...)
+	r.events[len(r.events)-1].registered = head.registered
+	return r, nil
+}
+
+// replayKept returns an event for each transition after start that consumed notes, and for the one numbered end.
+func (w *Writer) replayKept(start *Event, end uint64) (events []*Event, err error) {
+	net, balances, paid := w.client.net, slices.Clone(start.Balances), false
+	noNotes, noOutputs := format.SpentHash(net, nil), format.PaidHash(net, nil)
+	kept := keptReader{pool: w.client.pool, key: w.key, next: wire.KeptPlace{Number: start.Number + 1}}
+	opener := lazyOpener(net, w.key)
+	for page, err := range w.client.walk(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: start.Number + 1, Changes: true}, end) {
+		if err != nil {
+			return nil, err
+		}
+		for i := 0; i < len(page.Changes) && page.Stretch.Headers[i].Number <= end; i++ {
+			h := &page.Stretch.Headers[i]
+			if err := balances.Apply(net, w.key, h, page.Changes[i]); err != nil {
+				return nil, err
+			}
+			paid = paid || h.PaidHash != noOutputs
+			if h.SpentHash == noNotes && h.Number < end {
+				continue
+			}
+			e := &Event{Header: *h, Hash: h.Hash(net), Balances: slices.Clone(balances), PaidElsewhere: paid}
+			if h.SpentHash != noNotes {
+				if err := w.recoverNotes(e, page.Changes[i], &kept, opener); err != nil {
+					return nil, err
+				}
+			}
+			events, paid = append(events, e), false
+		}
+		w.caughtUpTo(min(page.Stretch.Headers[len(page.Changes)-1].Number, end)-start.Number, end-start.Number)
+	}
+	return events, nil
+}
+
+// recoverNotes fills in what a transition received. If operators lack any of it, the event is marked as rebuilt.
+func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener func() *seal.Opener) error {
+	notes, err := kept.notesOf(w.life, e.Number)
+	if err != nil {
+		return err
+	}
+	a := &arrivals{sealed: notes}
+	w.open(a, opener)
+	e.Received = a.opened
+	if format.SpentHash(w.client.net, e.consumed()) != e.SpentHash {
+		e.Received, e.Rebuilt = nil, true
+		return nil
+	}
+	opened, err := ledger.OpenChange(w.client.net, w.key, &e.Header, change)
+	if err != nil {
+		return err
+	}
+	return restoreVerdicts(e, opened.Uncredited)
+}
+
+// restoreVerdicts replaces what this writer would make of each note with what the earlier one did.
+func restoreVerdicts(e *Event, uncredited []ledger.Uncredited) error {
+	for i := range e.Received {
+		e.Received[i].Discarded = ""
+	}
+	for _, group := range uncredited {
+		for _, i := range group.Indexes {
+			if i >= uint64(len(e.Received)) {
+				return fmt.Errorf("the change of transition %d names a note that it did not consume", e.Number)
+			}
+			e.Received[i].Discarded, e.Received[i].Returned = group.Reason, group.Returned
+		}
+	}
+	for i := range e.Received {
+		note := &e.Received[i]
+		if sent := note.asSent; sent != nil && (note.Discarded != "" || note.PassTo != nil) {
+			note.From, note.Asset, note.Amount = sent.From, sent.Asset, sent.Amount
+		}
+		note.asSent = nil
+	}
+	return nil
+}
+
+// A keptReader pages through a chain's kept notes.
+type keptReader struct {
+	pool  *link.Pool
+	key   Key
+	next  wire.KeptPlace // zero after the last page
+	parts []wire.KeptPart
+}
+
+// notesOf returns the kept notes of a transition. The numbers must ascend from call to call.
+func (r *keptReader) notesOf(ctx context.Context, number uint64) (notes []*Note, err error) {
+	for {
+		for ; len(r.parts) > 0 && r.parts[0].Number <= number; r.parts = r.parts[1:] {
+			for i := range r.parts[0].Notes {
+				notes = append(notes, &r.parts[0].Notes[i])
+			}
+		}
+		if len(r.parts) > 0 || r.next.Number == 0 || r.next.Number > number {
+			return notes, nil
+		}
+		page, _, err := link.Do(ctx, r.pool, link.Call{Body: &wire.ReadKept{From: r.next}, Key: &r.key}, r.check)
+		if err != nil {
+			return nil, err
+		}
+		r.parts, r.next = page.Parts, page.Next
+	}
+}
+
+func (r *keptReader) check(page *wire.KeptPage) error {
+	if next := page.Next; next.Number > 0 && (next.Number < r.next.Number || next.Number == r.next.Number && next.Source <= r.next.Source) {
+		return errors.New("its page of kept notes leads nowhere")
+	}
+	for _, part := range page.Parts {
+		if err := format.CheckNotes(r.pool.Network, part.Notes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptRecovered stores and announces the events that the writer does not have yet. The edits are stored with them.
+func (w *Writer) adoptRecovered(r *recovered, edits []statestore.Edit) error {
+	head, _ := w.book.head()
+	events := slices.DeleteFunc(r.events, func(e *Event) bool { return e.Number <= head.Number })
+	for _, e := range events {
+		edits = append(edits, put(numbered(eventPrefix, e.Number), e.code))
+	}
+	if r.keep != nil {
+		edits = append(edits, putNumber(keptKey, r.keep.After), putNumber(bookmarkKey, w.keeper.inherit(r.keep)))
+	}
+	if err := w.book.write(edits...); err != nil {
+		return err
+	}
+	for _, e := range events {
+		w.announce(e)
+	}
+	return nil
+}
