@@ -15,27 +15,28 @@ var (
 	errDeskStalled = errors.New("the desk has not consumed the waiting notes yet: see its log, and 'noterelay status'")
 )
 
-// receiveAtDesk is receive while a desk does the consuming: it prints the notes past the bookmark.
+// receiveAtDesk is receive while a desk does the consuming: it prints what the desk has consumed.
 func (s *session) receiveAtDesk(desk *deskd.Remote, follow bool) error {
 	info, err := desk.Info(s.cmd.Context())
 	if err != nil {
 		return err
 	}
+	after := s.firstPlace(info.Bookmark, info.Cursor)
 	if follow {
-		if err := s.printDeskEvents(s.cmd.Context(), desk, info.Bookmark, func(*deskd.Event) bool { return false }); s.cmd.Context().Err() == nil {
+		if err := s.printDeskEvents(s.cmd.Context(), desk, after, func(*deskd.Event) bool { return false }); s.cmd.Context().Err() == nil {
 			return err
 		}
 		return nil // an interrupt is how following ends
 	}
 	waiting, number, err := s.backlog()
-	if err != nil || len(waiting) == 0 && number <= info.Bookmark {
+	if err != nil || len(waiting) == 0 && number <= after {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(s.cmd.Context())
 	defer cancel(nil)
 	stall := time.AfterFunc(s.flags.timeout, func() { cancel(errDeskStalled) })
 	defer stall.Stop()
-	return s.printDeskEvents(ctx, desk, info.Bookmark, func(event *deskd.Event) bool {
+	return s.printDeskEvents(ctx, desk, after, func(event *deskd.Event) bool {
 		stall.Reset(s.flags.timeout)
 		for _, note := range event.Received {
 			delete(waiting, note.NoteID)
@@ -58,12 +59,16 @@ func (s *session) backlog() (map[client.NoteID]bool, uint64, error) {
 }
 
 func (s *session) printDeskEvents(ctx context.Context, desk *deskd.Remote, after uint64, last func(*deskd.Event) bool) error {
+	setPlace := desk.SetCursor
+	if s.handles() {
+		setPlace = desk.SetBookmark
+	}
 	for event, err := range desk.Events(ctx, after, true) {
 		for i := 0; err == nil && i < len(event.Received); i++ {
 			err = emitNote(s.cmd, event.Received[i], false)
 		}
 		if err == nil && len(event.Received) > 0 {
-			err = desk.SetBookmark(s.cmd.Context(), event.Number)
+			err = setPlace(s.cmd.Context(), event.Number)
 		}
 		if err != nil {
 			return cmp.Or(context.Cause(ctx), err)

@@ -101,11 +101,15 @@ come first. If 'desk run' runs for the key, it does the consuming. Otherwise thi
 command becomes the partition's writer, and stops any earlier one, but a desk
 that runs on another machine only with --take-over.
 
+This only looks: it keeps its own place, and leaves the bookmark of a desk's software
+where it is, unless --handled is given. It prints no note that the bookmark has passed.
+
 ` + creditHelp + `
 If a desk names nobody and such a direct note waits, this consumes nothing, and exits with 2.`,
 		Example: "  noterelay receive --key net/desks/0.key --follow",
 	}
 	follow := cmd.Flags().Bool("follow", false, "keep consuming notes as they arrive, until interrupted")
+	cmd.Flags().Bool(handledFlag, false, "move the desk's bookmark past the printed notes, so that operators stop keeping them")
 	account := addBindingFlag(cmd)
 	addTakeOverFlag(cmd)
 	addCreditFlag(cmd)
@@ -132,7 +136,7 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 		if err != nil {
 			return err
 		}
-		defer func() { _ = writer.Close() }() // commits and the bookmark are synced as they happen
+		defer func() { _ = writer.Close() }() // commits and the cursor are synced as they happen
 		if err := s.checkWhomToCredit(writer, stated, *account != ""); err != nil {
 			return err
 		}
@@ -147,13 +151,34 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 	})
 }
 
-// printConsumed runs consume, and prints the notes of the commits past the
-// writer's bookmark. The bookmark moves after printing, so a crash can repeat a line but not lose one.
+const handledFlag = "handled"
+
+// handles reports whether printing a note counts as handling it.
+func (s *session) handles() bool {
+	handled, _ := s.cmd.Flags().GetBool(handledFlag) // false for a command without the flag
+	return handled
+}
+
+// firstPlace returns the number after which receive prints. A note that was only looked at is still to be handled.
+func (s *session) firstPlace(bookmark, cursor uint64) uint64 {
+	if s.handles() {
+		return bookmark
+	}
+	return max(bookmark, cursor)
+}
+
+// printConsumed runs consume, and prints the notes of the commits that are
+// new to this command. Its place moves after printing, so a crash can repeat a line but not lose one.
 func (s *session) printConsumed(writer *client.Writer, consume func(context.Context) error) error {
-	printed, err := writer.Bookmark()
+	bookmark, err := writer.Bookmark()
 	if err != nil {
 		return err
 	}
+	cursor, err := writer.Cursor()
+	if err != nil {
+		return err
+	}
+	printed := s.firstPlace(bookmark, cursor)
 	ctx, stop := context.WithCancel(s.cmd.Context())
 	consumed := make(chan error, 1)
 	go func() {
@@ -173,6 +198,10 @@ func (s *session) printConsumed(writer *client.Writer, consume func(context.Cont
 }
 
 func (s *session) printEvents(writer *client.Writer, events iter.Seq2[*client.Event, error], printed *uint64) (readErr, printErr error) {
+	setPlace := writer.SetCursor
+	if s.handles() {
+		setPlace = writer.SetBookmark
+	}
 	for event, err := range events {
 		if err != nil {
 			return err, nil
@@ -184,7 +213,7 @@ func (s *session) printEvents(writer *client.Writer, events iter.Seq2[*client.Ev
 		}
 		*printed = event.Number
 		if len(event.Received) > 0 {
-			if err := writer.SetBookmark(event.Number); err != nil {
+			if err := setPlace(event.Number); err != nil {
 				return nil, err
 			}
 		}

@@ -32,6 +32,9 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 	if joined := event.Number == 1 && len(event.Balances) == 0; event.Rebuilt && !joined {
 		entries = append(entries, entry{Number: event.Number, Kind: "gap", Reason: "transitions up to this one were written with another --state, whose statement has their notes"})
 	}
+	if event.PaidElsewhere && !event.Rebuilt {
+		entries = append(entries, entry{Number: event.Number, Kind: "gap", Reason: "payments up to this transition were made with another --state, whose statement has them"})
+	}
 	for _, n := range event.Received {
 		e := entry{Number: event.Number, Kind: "received", Note: &n.Note, Direct: n.Direct, Reason: n.Reason, Returned: n.Returned, Route: n.Route}
 		if n.From != (client.Address{}) {
@@ -94,8 +97,8 @@ func statementCommand() *cobra.Command {
 		Use:   "statement --key FILE [--json | --csv]",
 		Short: "List the notes that the key received and paid, with their memos",
 		Long: `List the notes that the key received and paid, oldest first, with their memos.
-Operators delete a note once it is consumed, so this reads the writer's --state, or
-asks the running desk. It consumes nothing, and fences no writer.
+Operators keep no such record, so this reads the writer's --state, or asks the
+running desk. It consumes nothing, and fences no writer.
 
 In CSV, control characters are escaped, and text that a spreadsheet would take for a
 formula gets an apostrophe in front. JSON has the exact text.`,

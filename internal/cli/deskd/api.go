@@ -50,7 +50,8 @@ func (a *api) routes() map[string]handler {
 		"POST /v1/payments": a.pay,
 		"GET /v1/balances":  a.balances,
 		"GET /v1/events":    a.events,
-		"PUT /v1/bookmark":  a.setBookmark,
+		"PUT /v1/bookmark":  a.setPlace((*client.Writer).SetBookmark),
+		"PUT /v1/cursor":    a.setPlace((*client.Writer).SetCursor),
 		"POST /v1/stop":     a.shutDown,
 	}
 }
@@ -142,6 +143,10 @@ func (a *api) desk(w http.ResponseWriter, _ *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
+	info.Cursor, err = a.writer.Cursor()
+	if err != nil {
+		return err
+	}
 	info.Number = a.writer.State().Number
 	return reply(w, info)
 }
@@ -175,18 +180,21 @@ func (a *api) pay(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (a *api) setBookmark(w http.ResponseWriter, r *http.Request) error {
-	var mark bookmark
-	if err := readBody(w, r, &mark); err != nil {
-		return err
+// setPlace returns the handler that stores a place in the events.
+func (a *api) setPlace(set func(*client.Writer, uint64) error) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		var mark bookmark
+		if err := readBody(w, r, &mark); err != nil {
+			return err
+		}
+		if mark.Number == nil {
+			return invalid(errors.New(`"number" is missing`))
+		}
+		if err := set(a.writer, *mark.Number); err != nil {
+			return err
+		}
+		return reply(w, mark)
 	}
-	if mark.Number == nil {
-		return invalid(errors.New(`"number" is missing`))
-	}
-	if err := a.writer.SetBookmark(*mark.Number); err != nil {
-		return err
-	}
-	return reply(w, mark)
 }
 
 func (a *api) shutDown(w http.ResponseWriter, _ *http.Request) error {

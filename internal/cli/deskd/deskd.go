@@ -25,6 +25,7 @@ import (
 const (
 	handoverWait = 500 * time.Millisecond // for a desk that need not stop, since the claim fences it
 	rivalCheck   = time.Second
+	warnEvery    = 10 * time.Minute
 	goodbyeWait  = 200 * time.Millisecond // for the last answers to leave
 )
 
@@ -36,7 +37,7 @@ type Config struct {
 	Client     *client.Client
 	Timeout    time.Duration // the client's
 	Key        client.Key
-	Writer     client.WriterOptions // the desk sets OnSign and OnCommit
+	Writer     client.WriterOptions // the desk sets OnSign, OnCommit and KeepUnhandled
 	Listen     string               // a loopback host:port
 	SecretFile string               // made if it is missing
 	Board      Board                // the first folder must be writable
@@ -51,12 +52,16 @@ type desk struct {
 	signed atomic.Uint64 // the highest number that this process signed
 	hints  rate.Sometimes
 	assets int // how many the last commit left
+
+	unkept               uint64 // as of the last commit
+	nearLimit, overLimit rate.Sometimes
 }
 
 // Run takes over the key's partition, and serves until ctx ends, the API is
 // told to stop, or a newer writer takes over, which is client.ErrFenced.
 func Run(ctx context.Context, cfg Config) error {
 	d := &desk{Config: cfg, hints: rate.Sometimes{Interval: 10 * time.Second}}
+	d.nearLimit.Interval, d.overLimit.Interval = warnEvery, warnEvery
 	d.monitor = newMonitor(&d.api)
 	d.stopped, d.stop = context.WithCancel(ctx)
 	defer d.stop()
@@ -85,6 +90,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 	defer func() { _ = listener.Close() }()
 	d.Writer.OnSign = func(e *client.Event) { d.signed.Store(max(d.signed.Load(), e.Number)) }
 	d.Writer.OnCommit = d.committed
+	d.Writer.KeepUnhandled = true
 	d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer)
 	if err != nil {
 		return err
@@ -193,6 +199,25 @@ func (d *desk) watchForRival(ctx context.Context) error {
 func (d *desk) committed(e *client.Event) {
 	d.monitor.count(e)
 	d.mentionOddNotes(e)
+	d.mentionUnhandled()
+}
+
+const sayHandled = "have the software PUT /v1/bookmark once it has handled an event"
+
+// mentionUnhandled warns, now and then, that a failover would lose notes or soon will.
+func (d *desk) mentionUnhandled() {
+	switch u := d.writer.Unhandled(); {
+	case u.Unkept > d.unkept:
+		d.unkept = u.Unkept
+		d.overLimit.Do(func() {
+			d.Log.Warn("too many notes are unhandled, so operators no longer keep the oldest, and a standby would lack them; "+sayHandled,
+				"kept", u.Notes, "not_kept", u.Unkept)
+		})
+	case u.Notes > 0 && u.Unkept == 0 && u.Bytes > u.Limit/2:
+		d.nearLimit.Do(func() {
+			d.Log.Warn("unhandled notes fill over half of what operators keep for a standby; "+sayHandled, "kept", u.Notes)
+		})
+	}
 }
 
 // mentionOddNotes logs, now and then, what a person should look at.

@@ -97,6 +97,7 @@ type Info struct {
 	Account  client.Hash    `json:"account"`
 	Number   uint64         `json:"number"`
 	Bookmark uint64         `json:"bookmark"`
+	Cursor   uint64         `json:"cursor"`
 }
 
 // A State is the desk's balances after a committed transition.
@@ -121,6 +122,8 @@ type Event struct {
 	Paid     []Paid      `json:"paid"`
 	Relayed  []Relayed   `json:"relayed,omitempty"`
 	Rebuilt  bool        `json:"rebuilt"` // see client.Event
+
+	PaidElsewhere bool `json:"paid_elsewhere,omitempty"`
 }
 
 // A Note is what received and paid notes have in common.
@@ -210,6 +213,7 @@ type Paid struct {
 // EventOf returns an event as the API tells it. A wallet's needs the accounts that the wallet trusts.
 func EventOf(e *client.Event, trusted ...client.Hash) *Event {
 	event := &Event{State: stateOf(e.Number, e.Balances), Hash: e.Hash, Received: make([]Received, len(e.Received)), Paid: make([]Paid, len(e.Paid)), Rebuilt: e.Rebuilt}
+	event.PaidElsewhere = e.PaidElsewhere
 	if e.Account != (client.Hash{}) {
 		trusted = []client.Hash{e.Account}
 	}

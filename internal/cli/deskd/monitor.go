@@ -40,6 +40,11 @@ func newMonitor(a *api) *monitor {
 		return 0
 	})
 	gauge("transition", "The number of the last committed transition.", func() uint64 { return a.writer.State().Number })
+	gauge("unhandled_notes", "Consumed notes past the bookmark that operators keep for a standby.", func() uint64 { return a.writer.Unhandled().Notes })
+	gauge("unhandled_bytes", "What is past the bookmark, as it counts toward the limit.", func() uint64 { return a.writer.Unhandled().Bytes })
+	gauge("unhandled_limit_bytes", "The most that operators are asked to keep.", func() uint64 { return a.writer.Unhandled().Limit })
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "unkept_notes_total", Help: "Unhandled notes that passed the limit, and that a standby would lack."},
+		func() float64 { return float64(a.writer.Unhandled().Unkept) })
 
 	m.payments = add.NewCounterVec(prometheus.CounterOpts{Name: "payments_total", Help: "Requests to pay, repeated ones too."}, []string{"outcome"})
 	for _, outcome := range []client.Outcome{client.Saved, client.Refused, client.InDoubt} {

@@ -133,6 +133,11 @@ func (r *Remote) SetBookmark(ctx context.Context, number uint64) error {
 	return r.call(ctx, http.MethodPut, "/v1/bookmark", bookmark{&number}, nil)
 }
 
+// SetCursor is client.Writer.SetCursor at the desk.
+func (r *Remote) SetCursor(ctx context.Context, number uint64) error {
+	return r.call(ctx, http.MethodPut, "/v1/cursor", bookmark{&number}, nil)
+}
+
 // Events yields the committed events after a number. With follow, it ends only when the desk or ctx does.
 func (r *Remote) Events(ctx context.Context, after uint64, follow bool) iter.Seq2[*Event, error] {
 	return func(yield func(*Event, error) bool) {

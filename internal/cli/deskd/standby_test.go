@@ -1,0 +1,95 @@
+package deskd
+
+import (
+	"log/slog"
+	"maps"
+	"strings"
+	"sync"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+)
+
+// awaitNote waits until the desk has consumed a note of this amount, and returns that transition's number.
+func (d *running) awaitNote(amount uint64) uint64 {
+	d.w.Helper()
+	for event, err := range d.Events(d.w.Context(), 0, true) {
+		check(d.w, err)
+		for _, note := range event.Received {
+			if note.Amount == amount {
+				return event.Number
+			}
+		}
+	}
+	d.w.Fatal("the desk ended:", d.ended())
+	return 0
+}
+
+func TestAStandbyListsTheOrdersThatWereNotHandled(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	first := w.start()
+	w.send(w.bank, w.key, 1)
+	handled := first.awaitNote(1)
+	check(t, first.SetBookmark(ctx, handled))
+	first.ask(200, "POST /v1/payments", w.order("a", "300"))
+	w.send(w.bank, w.key, 2)
+	w.send(client.GenerateKey(), w.key, 3)
+	check(t, first.SetCursor(ctx, max(first.awaitNote(2), first.awaitNote(3)))) // a look handles nothing
+	first.ask(200, "PUT /v1/cursor", `{"number":1}`)
+	first.ask(400, "PUT /v1/cursor", `{"number":99}`)
+
+	standby := w.start()
+	if got := must(standby.Info(ctx)).Bookmark; got != handled {
+		t.Fatalf("the standby's bookmark is %d, want %d", got, handled)
+	}
+	credited, paid := map[uint64]bool{}, false
+	for event, err := range standby.Events(ctx, handled, false) {
+		check(t, err)
+		if event.Rebuilt {
+			t.Errorf("event %d says that notes are missing", event.Number)
+		}
+		paid = paid || event.PaidElsewhere
+		for _, note := range event.Received {
+			credited[note.Amount] = note.Credited
+		}
+	}
+	if !maps.Equal(credited, map[uint64]bool{2: true, 3: false}) || !paid {
+		t.Errorf("credited %v, paid elsewhere: %t", credited, paid)
+	}
+	standby.ask(200, "GET /v1/events?follow=false", "")
+	standby.awaitMetric("noterelay_desk_unhandled_notes 2")
+	check(t, standby.SetBookmark(ctx, must(standby.Info(ctx)).Number))
+	standby.awaitMetric("noterelay_desk_unhandled_notes 0")
+}
+
+type logText struct {
+	sync.Mutex
+	text strings.Builder
+}
+
+func (l *logText) Write(line []byte) (int, error) {
+	l.Lock()
+	defer l.Unlock()
+	return l.text.Write(line)
+}
+
+func TestSoftwareThatNeverSetsTheBookmarkIsWarned(t *testing.T) {
+	w := newWorld(t)
+	var log logText
+	cfg := w.config(t.TempDir())
+	cfg.Writer.MaxUnhandled, cfg.Log = 12<<10, slog.New(slog.NewTextHandler(&log, nil)) // four transitions of one note
+	d := w.run(cfg)
+	for amount := uint64(1); amount <= 7; amount++ {
+		w.send(w.bank, w.key, amount)
+		d.awaitNote(amount)
+	}
+	d.expectBalance(1028)
+	d.awaitMetric("noterelay_desk_unkept_notes_total 3")
+	log.Lock()
+	defer log.Unlock()
+	for _, warning := range []string{"fill over half", "no longer keep the oldest"} {
+		if strings.Count(log.text.String(), warning) != 1 {
+			t.Errorf("the log does not say %q once:\n%s", warning, &log.text)
+		}
+	}
+}
