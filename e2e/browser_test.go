@@ -150,7 +150,8 @@ func (b *browser) download(selector string) string {
 	var saved []string
 	eventually(b.T, "a file is saved", func() bool {
 		saved, _ = filepath.Glob(filepath.Join(dir, "wallet-*.???")) // the pattern is well formed
-		return len(saved) == 1
+		// The browser may make an empty file of that name first, and move the download over it.
+		return len(saved) == 1 && readText(b.T, saved[0]) != ""
 	})
 	return saved[0]
 }

@@ -69,6 +69,10 @@ func TestLivePageKeepsWhatItKnewAndMarksItAsOld(t *testing.T) {
 	b := phoneAt(t, n.liveLink())
 	b.shows("#mailboxes", "desk 1\n1")
 	b.screenshot("desks")
+	eventually(t, "direct notes are counted", func() bool {
+		n.leave(c, n.deskAddress(2), 1)
+		return b.text("#saved") != "0"
+	})
 
 	n.signal(syscall.SIGSTOP, 0)
 	b.shows("#source", " s ago")

@@ -45,7 +45,7 @@ func TestLivePageFollowsTheDemo(t *testing.T) {
 		return value
 	}
 	height := number("#height")
-	eventually(t, "notes are saved, and the root advances", func() bool { return number("#saved") > 0 && number("#height") > height })
+	eventually(t, "transitions are committed, and the root advances", func() bool { return number("#committed") > 0 && number("#height") > height })
 	eventually(t, "both plots have lines", func() bool {
 		return eval[bool](b, `["throughput", "latency"].every(id => document.querySelector("#" + id + " polyline")?.points.length > 2)`)
 	})

@@ -124,6 +124,9 @@ func TestTheWalletPagePaysAndCollectsWhileAnOperatorIsDown(t *testing.T) {
 	n.transfer("pay", n.desk(0), key, 75, "--memo", "Dividend, first quarter")
 	b.shows("#inbox", "Dividend")
 	b.screenshot("phone")
+	act(b, chromedp.EmulateViewport(1200, 800))
+	b.screenshot("desktop")
+	b.phone()
 
 	n.kill(1, 2)
 	b.shows("#majority", "too few")
@@ -174,12 +177,13 @@ func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 	n, b := fundedPage(t)
 	desk := n.address(n.desk(0))
 
-	// The transition is held back until three operators are frozen. So it is admitted, and cannot be proved.
+	// The transition is held back until three operators are frozen. Its operator may admit it or decline it,
+	// and that answer is lost.
 	eval[chromedp.Void](b, `{
 		const send = WebSocket.prototype.send;
 		WebSocket.prototype.send = function (frame) {
 			if (frame.length < 500) return send.call(this, frame);
-			window.release ??= () => { WebSocket.prototype.send = send; this.send(frame) };
+			window.release ??= () => { WebSocket.prototype.send = send; this.onmessage = null; this.send(frame) };
 		};
 	}`)
 	b.enters("#pay", desk, "40", "Order 19")
@@ -202,6 +206,24 @@ func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 	b.hides("#doubts")
 	b.shows("#balances", "60.00 USD")
 	n.holds(n.wallet, 6000)
+}
+
+func TestTheWalletPageDoesNotTakeBusyForAnOutage(t *testing.T) {
+	n, b := fundedPage(t)
+	// Every frame is answered by a Problem of reason 4, which asks for a wait of 100 ms.
+	eval[chromedp.Void](b, `{
+		window.realSend = WebSocket.prototype.send;
+		WebSocket.prototype.send = function () { this.onmessage({ data: Uint8Array.of(1, 0, 2, 4, 0, 0, 100, 0).buffer }) };
+	}`)
+	b.shows("#majority", "5 of 5 operators, busy")
+	b.shows("#balance-age", "The network is busy")
+	b.shows("#balances", "100.00 USD")
+	b.pays("#pay", n.address(n.desk(0)), "1", "", "Nothing was paid. The network is busy")
+	b.screenshot("busy")
+	eval[chromedp.Void](b, "void (WebSocket.prototype.send = realSend)")
+	b.hides("#balance-age")
+	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
+	n.holds(n.wallet, 9900)
 }
 
 func TestTheWalletPageSaysThatItsTokenIsRevoked(t *testing.T) {

@@ -65,6 +65,14 @@ func TestTwoBrowsersTakeTurnsWithOneKey(t *testing.T) {
 	n.holds(n.wallet, 100-9)
 }
 
+func TestTheBrowserClientResumesFromAStoredRegister(t *testing.T) {
+	n, b := walletPage(t)
+	n.receive(n.wallet, n.payWallet(0, 55))
+	n.receive(n.wallet, n.payWallet(1, 45))
+	// The forty small payments leave desk 1 owing 5.
+	equal(t, "the last payment's parts", script[string](n, b, "resume", n.wallet, n.newWallet("friend.key")), "saved 55,5")
+}
+
 func TestTheBrowserClientPaysThroughTheDesksThatOweIt(t *testing.T) {
 	n, b := walletPage(t)
 	friend := n.newWallet("friend.key")

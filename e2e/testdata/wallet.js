@@ -95,6 +95,15 @@
     return (await Promise.all(payments)).map((sent) => sent.outcome);
   }
 
+  // Writes a chain so long that the store keeps its register, and goes on from that with a second wallet.
+  async function resume(login) {
+    const payment = { to: login.to, asset: "USD", amount: 1n };
+    const first = await open(login);
+    for (let i = 0; i < 40; i++) await first.pay(relay.newID(), payment);
+    const { outcome, parts } = await (await open(login)).pay(relay.newID(), { ...payment, amount: 60n });
+    return `${outcome} ${parts.map(({ amount }) => amount)}`;
+  }
+
   // The twin of measureGo.
   async function measure(login, { Count, AtOnce, Pay, MemoBytes }) {
     const wallet = await open(login);
@@ -118,5 +127,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, writeByDefault, collectAndPay, fresh, race, measure };
+  window.scripts = { doubts, writeByDefault, collectAndPay, fresh, race, resume, measure };
 })();

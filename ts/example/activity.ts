@@ -24,12 +24,16 @@ export function effectOf(entry: Entry): bigint {
 export function stateOf(entry: Entry): string {
   if (entry.outcome === undefined) return "";
   if (entry.outcome !== "saved") return entry.outcome === "refused" ? "Not paid" : "In doubt";
-  if (!("to" in entry)) return entry.returned ? "Sent back" : "Collected";
+  if (!("to" in entry)) return entry.returned ? "Sent back" : entry.discarded ? "Not credited" : "Collected";
   if (!entry.cameBack) return "Saved";
   return entry.cameBack < entry.amount ? "Part came back" : "Came back";
 }
 
-export const toneOf = (entry: Entry): string => ("to" in entry && entry.cameBack ? "refused" : (entry.outcome ?? ""));
+/** Returns the class that colours the state. Only what went as its owner meant is green. */
+export function toneOf(entry: Entry): string {
+  if ("to" in entry) return entry.cameBack ? "refused" : entry.outcome;
+  return entry.discarded && entry.outcome === "saved" ? "" : (entry.outcome ?? "");
+}
 
 export function describe(entry: Entry): { party: string; title: string; sum: string; remark: string } {
   const money = formatMoney(entry.amount, entry.asset);

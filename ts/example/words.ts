@@ -9,7 +9,7 @@ export const counted = (count: number, noun: string): string => `${count} ${noun
 
 export const obstacles: Partial<Record<Obstacle, string>> = {
   busy: "The network is busy.",
-  no_answer: "Too few operators can be reached.",
+  no_answer: "Too few operators answered in time.",
   denied: "The operators no longer accept your access token. Enter another under “Key and token”.",
   recipient_full: "The recipient has too many notes waiting.",
   rival: "This wallet was used on another device at the same moment.",

@@ -1,7 +1,7 @@
 // Books one transition's notes and payments, and so holds all of a wallet's rules about money. It does no I/O.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
-import { encode, fromText, maxU64 } from "./codec.js";
+import { encode, fromText, maxU64, toText } from "./codec.js";
 import { check } from "./errors.js";
 import { zeroHash, type Note, type Stamp, type Transition } from "./format.js";
 import { formatAddress, type Key } from "./keys.js";
@@ -113,7 +113,7 @@ export class Draft {
   }
 
   /** Credits a return, or says why not. Only this key can make a tag, so a match shows that it paid this sender this amount. */
-  #takeBack({ from, asset, amount, route }: Content, { partition, number, index, note }: Origin): string | undefined {
+  #takeBack({ from, asset, amount, memo, route }: Content, { partition, number, index, note }: Origin): string | undefined {
     const { network, key } = this.terms;
     const recorded = this.#edits.get(records.tags(number)).subarray(index * tagBytes, (index + 1) * tagBytes);
     const tag = tagOf(network, key, note, { to: from, asset, amount, route: { ...route, returns: undefined } });
@@ -121,7 +121,7 @@ export class Draft {
     if (this.#edits.get(records.returned(number, index)).length > 0) return reasons.returnedTwice;
     if (!credit(this.#balances, asset, amount)) return reasons.overflow;
     this.#edits.set(records.returned(number, index), Uint8Array.of(1));
-    if (route.passTo) this.#addBacking(from, asset, amount);
+    if (route.passTo) this.#addBacking(from, asset, amount, owedIn(memo));
     return undefined;
   }
 
@@ -152,11 +152,11 @@ export class Draft {
     this.#edits.set(records.backing(asset), left.length > 0 ? encode(Backing, left) : undefined);
   }
 
-  #addBacking(desk: Uint8Array, asset: string, amount: bigint): void {
+  #addBacking(desk: Uint8Array, asset: string, amount: bigint, atMost = maxU64): void {
     const backing = this.#backing(asset);
     const share = backing.find((share) => equalBytes(share.desk, desk));
-    if (share) share.amount = least(share.amount + amount, maxU64);
-    else if (backing.length < maxDesks) backing.push({ desk, amount });
+    if (share) share.amount = least(share.amount + amount, atMost);
+    else if (backing.length < maxDesks) backing.push({ desk, amount: least(amount, atMost) });
     this.#setBacking(asset, backing);
   }
 
@@ -202,6 +202,12 @@ export class Draft {
     const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs });
     return { ...made, change, amounts: this.#outputs.map(({ amount }) => amount) };
   }
+}
+
+/** Returns what a desk's return says that it owes. A wallet believes it, or every later payment might go to that desk and come back. */
+function owedIn(memo: Uint8Array): bigint | undefined {
+  const figure = /^the desk owes the sender only (\d{1,20})$/.exec(toText(memo))?.[1];
+  return figure === undefined ? undefined : least(BigInt(figure), maxU64);
 }
 
 const least = (a: bigint, b: bigint) => (a < b ? a : b);

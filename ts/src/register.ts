@@ -40,9 +40,9 @@ export const records = {
 
 const Tagged = struct({ to: Address, asset: text(32), amount: u64, route: Route });
 
-/** Returns what lets a payer recognise its own payment when that comes back. A return's is zero, and matches nothing. */
+/** Returns what lets a payer recognise its own payment when that comes back. That of a return or a message is zero, and matches nothing. */
 export function tagOf(net: Network, key: Key, id: Uint8Array, output: Of<typeof Tagged>): Uint8Array {
-  if (output.route.returns) return new Uint8Array(tagBytes);
+  if (output.route.returns || output.amount === 0n) return new Uint8Array(tagBytes);
   const digest = net.digest("output tag", key.seed(), id, encode(Tagged, output));
   return digest.slice(0, tagBytes).map((byte, i) => (i === 0 ? byte | 1 : byte));
 }

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Draft, type Terms } from "../src/draft.js";
 import { zeroHash, type Note } from "../src/format.js";
-import { formatAddress, Network, type Incoming, type Key } from "../src/index.js";
+import { formatAddress, fromText, Network, type Incoming, type Key } from "../src/index.js";
 import { emptyHead, maxOpenAssets, openChange, replay } from "../src/ledger.js";
 import type { Waiting } from "../src/mailbox.js";
 import { applyChange, emptyRegister, type Policy } from "../src/register.js";
@@ -111,6 +111,16 @@ test("a return is credited once, only as it was paid, and never bounces", async 
   assert.deepEqual([ledger.dollars, ledger.outputs], [100n, []]);
   await ledger.pay(bob, 100n);
   assert.deepEqual((await ledger.opened(desk)).route.passTo, bob.address, "the desk owes all of it again");
+});
+
+test("a desk that owes less than the wallet thought is believed", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(desk, 50n, treasury), noteFrom(otherDesk, 80n, treasury)]);
+  await ledger.pay(bob, 30n);
+  const back = await ledger.returnBy(desk);
+  await ledger.consume([{ ...back, content: { ...(back.content as Content), memo: fromText("the desk owes the sender only 7") } }]);
+  await ledger.pay(bob, 30n);
+  assert.equal((await ledger.opened(otherDesk)).amount, 30n);
 });
 
 test("a payment goes through as few desks as it can", async () => {
