@@ -3,9 +3,11 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 )
@@ -161,4 +163,42 @@ func TestOnlyADeskHasNotesKept(t *testing.T) {
 	if err := writer.Claim(t.Context()); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("a lone chain: %v", err)
 	}
+}
+
+// The software handles some of its events. Its desk then crashes in mid-work, and another folder takes over.
+func TestNoOrderIsLostInAnyRunOfFailovers(t *testing.T) {
+	d, random := newKeepingDesk(t), rand.New(rand.NewPCG(1, 2))
+	folders := []string{t.TempDir(), t.TempDir(), ""}
+	unseen := map[client.NoteID]bool{}
+	handle := func(writer *client.Writer, all bool) {
+		for _, e := range collect(writer.Events(must(writer.Bookmark()))) {
+			if !all && random.IntN(3) == 0 {
+				return
+			}
+			for _, note := range e.Received {
+				delete(unseen, note.ID)
+			}
+			check(t, writer.SetBookmark(e.Number))
+		}
+	}
+	options := d.options
+	options.MaxNotes = 2
+	for range 20 {
+		for _, note := range d.send(slices.Repeat([]client.Payment{usd(d.key, 1)}, 5)...) {
+			unseen[note.ID] = true
+		}
+		options.State = folders[random.IntN(len(folders))]
+		writer := d.claim(options)
+		go func() { _ = writer.Receive(t.Context()) }() // the crash ends it
+		time.Sleep(time.Duration(random.IntN(30)) * time.Millisecond)
+		handle(writer, false)
+		writer.Crash()
+	}
+	last := d.claim(d.options)
+	check(t, last.Receive(t.Context()))
+	handle(last, true)
+	if len(unseen) > 0 {
+		t.Errorf("the software never saw %d of 100 orders", len(unseen))
+	}
+	d.expectBalance(d.key, 100)
 }

@@ -1,0 +1,26 @@
+package e2e
+
+import "testing"
+
+func TestALookWithReceiveHandlesNothing(t *testing.T) {
+	n := newNetwork(t)
+	key := n.desk(0)
+	receive := func(flags ...string) []note {
+		return objects[note](t, n.client("receive", append([]string{"--key", key}, flags...)...).exits(0).stdout)
+	}
+	first := n.startDesk(key, "--state", "first", "--credit-from", "anyone")
+	seenAtTheDesk := n.transfer("send", n.wallet, key, 1)
+	sameNotes(t, receive(), seenAtTheDesk)
+	must(t, first.cmd.Process.Kill())
+	first.wait()
+	seenWithNoDesk := n.transfer("send", n.wallet, key, 2)
+	sameNotes(t, receive("--state", "first", "--take-over"), seenWithNoDesk)
+
+	n.startDesk(key, "--state", "standby")
+	sameNotes(t, objects[note](t, n.client("statement", "--key", key).exits(0).stdout), seenAtTheDesk, seenWithNoDesk)
+	sameNotes(t, receive(), seenAtTheDesk, seenWithNoDesk)
+	sameNotes(t, receive("--handled"), seenAtTheDesk, seenWithNoDesk)
+
+	n.startDesk(key, "--state", "third") // the standby tells the operators its bookmark as it stops
+	sameNotes(t, receive())
+}
