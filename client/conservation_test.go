@@ -61,6 +61,7 @@ func (e *economy) someDesk() client.Key { return e.desks[e.random.IntN(len(e.des
 // start gives a party a new writer, with the policy in its chain, a new one, or a whim of its application.
 func (e *economy) start(p *party) {
 	options := client.WriterOptions{State: p.state, MaxNotes: e.random.IntN(4), OnCommit: e.count}
+	options.KeepUnhandled = p.desk && e.random.IntN(2) == 0
 	switch e.random.IntN(4) {
 	case 0:
 		options.Credit = &client.Policy{Senders: []client.Address{e.bank.Address(), e.someone().key.Address()}}

@@ -66,7 +66,7 @@ func (e *Event) codeRoutes(c *codec.Coder) {
 		plain := note.Route == Route{} && !note.Returned
 		c.Bool(&plain)
 		if !plain {
-			note.Route.Code(c)
+			(*Route).Code(&note.Route, c)
 			c.Bool(&note.Returned)
 		}
 	}

@@ -121,6 +121,9 @@ func restoreVerdicts(e *Event, uncredited []ledger.Uncredited) error {
 		if sent := note.asSent; sent != nil && (note.Discarded != "" || note.PassTo != nil) {
 			note.From, note.Asset, note.Amount = sent.From, sent.Asset, sent.Amount
 		}
+		if note.PassedOn() && note.Returns == nil {
+			note.Memo = nil // as in the first writer's event
+		}
 		note.asSent = nil
 	}
 	return nil

@@ -64,7 +64,7 @@ func (m *monitor) count(e *client.Event) {
 	for i := range e.Received {
 		if e.Received[i].Discarded == "" {
 			m.credited.Inc()
-		} else {
+		} else if !e.Received[i].PassedOn() {
 			m.uncredited.Inc()
 		}
 	}
