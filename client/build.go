@@ -57,10 +57,10 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 }
 
 // End implements writer.Draft.
-func (d drafting) End() (*writer.Transition, error) {
+func (d drafting) End(needed bool) (*writer.Transition, error) {
 	w, p, now := d.writer, d.pending, d.writer.core.Now
 	empty := len(p.Received)+len(p.Paid)+len(p.Relayed) == 0
-	if d.draft.err != nil || empty && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
+	if d.draft.err != nil || empty && !needed && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
 		return nil, d.draft.err
 	}
 	w.lastMade = now

@@ -40,13 +40,14 @@ var Calm = Weather{Link: Delay{Least: time.Millisecond}, Fsync: Delay{Least: tim
 
 // A link is one direction between a sender and a node.
 type link struct {
-	cut  bool
-	last time.Duration // the latest arrival scheduled
+	cut    bool
+	stream bool          // it loses no single frame: see Socket
+	last   time.Duration // the latest arrival scheduled
 }
 
 // carry schedules an arrival over a link, unless it is lost.
 func (w *World) carry(l *link, reorder bool, arrive func()) {
-	if l.cut || w.Chance(w.Weather.Loss) {
+	if l.cut || !l.stream && w.Chance(w.Weather.Loss) {
 		return
 	}
 	at := w.Now + w.Weather.Link.draw(w)

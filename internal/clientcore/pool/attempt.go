@@ -141,7 +141,7 @@ func (a *Attempt) served(count int) {
 
 // failed learns from a failure, and returns what to do about it, and the failure with its operator's name.
 func (a *Attempt) failed(cause error) (retry.Action, error) {
-	p, o, g := a.conn.pool, a.conn.owner, a.gate()
+	p, g := a.conn.pool, a.gate()
 	failure := fmt.Errorf("operator %d: %w", a.Operator, cause)
 	problem, declined := cause.(*wire.Problem)
 	if declined && saysBusy(problem) {
@@ -155,9 +155,17 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 	}
 	if action == retry.Leave {
 		g.busySince = time.Time{}
-		o.shun(time.Second)
+		a.leave()
 	}
 	return action, failure
+}
+
+// leave makes the attempt's operator a last resort for as long as it takes to fail in the same way at every other
+// that may be down. Any shorter, and a client could go back and forth between two that are cut off.
+func (a *Attempt) leave() {
+	p := a.conn.pool
+	each := min(p.since(a.Sent), wire.DoubtAfter) + retry.MaxBackoff
+	a.conn.owner.shun(time.Duration(max(p.minority(), 1)) * each)
 }
 
 // Blame is for a caller that finds fault with an answer, or with the lack of one. It makes the operator a last resort.
@@ -178,6 +186,7 @@ func (a *Attempt) judge(s retry.Situation) retry.Action {
 	action := retry.Decide(s)
 	if action == retry.Leave && !s.Silent {
 		_ = a.conn.pool.Blame(a.Operator, errLate) // Explain will tell
+		a.leave()
 	}
 	return action
 }

@@ -93,11 +93,10 @@ func (o *operator) rouse() bool {
 // and still finds none that will do is more likely in an overload, which handshakes would feed.
 func (o *operator) mayDial(backoffs time.Duration) bool {
 	p := o.pool
-	enough := len(p.Network.Operators) - p.Network.Majority() + 1
 	switch {
 	case o.dialing != nil:
 		return false
-	case len(p.conns) >= enough && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
+	case len(p.conns) > p.minority() && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
 		return false
 	}
 	return p.since(o.dialEnded) > backoffs*retry.Backoff(p.random, o.failures+2)

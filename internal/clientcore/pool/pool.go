@@ -100,6 +100,9 @@ func (p *Pool) operator(number int) *operator {
 	return p.operators[slices.Index(p.Operators, number)]
 }
 
+// minority is how many operators may be down.
+func (p *Pool) minority() int { return len(p.Network.Operators) - p.Network.Majority() }
+
 func (p *Pool) since(t time.Time) time.Duration { return p.Now.Sub(t) }
 
 func (p *Pool) jitter(d time.Duration) time.Duration { return retry.Jitter(p.random, d) }

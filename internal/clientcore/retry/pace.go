@@ -37,9 +37,12 @@ func (p *Pace) Observe(took time.Duration) {
 	p.mean += (took - p.mean) / 8
 }
 
+// MaxBackoff is the longest that Backoff returns.
+const MaxBackoff = 600 * time.Millisecond
+
 // Backoff is the pause after this many failures in a row.
 func Backoff(r *rand.Rand, failures int) time.Duration {
-	return Jitter(r, min(5*time.Millisecond<<min(failures, 7), 400*time.Millisecond))
+	return Jitter(r, min(5*time.Millisecond<<min(failures, 7), MaxBackoff*2/3))
 }
 
 // Jitter returns between d and 1.5 d.

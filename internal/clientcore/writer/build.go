@@ -20,8 +20,8 @@ const (
 type Draft interface {
 	// Pay books a payment, or returns why it is refused. If it does not fit, it waits for the next transition.
 	Pay(*Payment) (fits bool, err error)
-	// End returns the transition, which is not signed yet, or nil if there is no call for one.
-	End() (*Transition, error)
+	// End returns the transition, which is not signed yet, or nil if it is empty and not needed.
+	End(needed bool) (*Transition, error)
 }
 
 // A write is what the host is storing.
@@ -95,7 +95,8 @@ func (m *Machine) due() time.Duration {
 func (m *Machine) draft() *Transition {
 	d := m.host.Draft()
 	payments, unsure := m.draftPayments(d)
-	t, err := d.End()
+	keyWaits := func(p *Payment) bool { return p.ID != "" && len(p.waiters) > 0 }
+	t, err := d.End(len(m.pipeline) == 0 && m.mustExtend() && slices.ContainsFunc(m.payments.queue, keyWaits))
 	switch {
 	case err != nil:
 		m.payments.queue = append(payments, m.payments.queue...)

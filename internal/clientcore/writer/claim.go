@@ -250,6 +250,7 @@ func (m *Machine) adopt() {
 	m.Learn(found.Headers)
 	m.dropBeaten()
 	if found.foreign {
+		m.extended = false
 		m.settleInherited()
 		// Keys of beaten payments must be closed on disk before the head passes their numbers.
 		refusals := m.payments.takeRefusals()

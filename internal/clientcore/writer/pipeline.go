@@ -166,7 +166,7 @@ func (m *Machine) commit(n int) {
 			m.payments.end(p, Result{Outcome: Saved, NoteID: p.NoteID, Number: t.Signed.Number})
 		}
 		m.confirmedAt = max(m.confirmedAt, t.made)
-		m.progress = m.Now
+		m.progress, m.extended = m.Now, t.made != 0
 		m.route.committed()
 	}
 	m.pipeline = slices.Delete(m.pipeline, 0, n)

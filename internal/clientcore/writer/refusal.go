@@ -11,11 +11,20 @@ import (
 // Two things must hold for that. No operator may hold a transition that pays it: see expireSigned. And no other
 // state folder may have paid its key. A writer may be fenced and not have heard, so it knows this only once
 // a majority has honoured its claim after the request came: by a commit, or by a new claim.
+//
+// Another folder may also hold a signed transition for the key, which it sends when it is next opened. Only a
+// transition in its place rules that out. So a writer commits one, empty if need be, before it first refuses a key.
+// It does not begin a chain for that alone, since a key whose chain has begun can never join an account.
 
 // sure reports whether the writer knows that no other folder had paid p when it was last asked for.
 // With nobody waiting it cannot: the caller may have gone on to a standby.
 func (m *Machine) sure(p *Payment) bool {
-	return p.ID == "" || m.Writable() && len(p.waiters) > 0 && m.confirmedAt > p.asked
+	return p.ID == "" || m.Writable() && len(p.waiters) > 0 && m.confirmedAt > p.asked && !m.mustExtend()
+}
+
+// mustExtend reports whether another folder's transition could still follow the head.
+func (m *Machine) mustExtend() bool {
+	return !m.extended && !m.PrivateIDs && m.host.Head().Number > 0
 }
 
 // refuse ends a payment that is in no live transition. Its callers hear once that is stored.

@@ -88,6 +88,7 @@ type Machine struct {
 
 	moments     moment
 	confirmedAt moment    // no other writer had claimed the chain by then
+	extended    bool      // the head is a transition that this process made
 	progress    time.Time // of the last commit, or step of a catch-up
 	closing     time.Time // when Close was called
 }

@@ -10,6 +10,7 @@ type note struct {
 	format.Note
 	attempts int    // sends that reached a node, and were not declined
 	entries  int    // places in lanes
+	refused  bool   // its sender was told so by the client
 	saved    bool   // it has a receipt, or was delivered
 	consumer uint64 // the committed transition that consumed it
 }
@@ -69,6 +70,7 @@ func (o *Oracle) arrived(r *Replica, run *format.Run) {
 	for i := range run.Notes {
 		n := o.known(&run.Notes[i])
 		n.entries++
+		n.checkRefusal()
 		n.checkAttempts()
 	}
 }

@@ -8,6 +8,7 @@
 //	roots.go    roots: committed, consistent, in one chain
 //	calls.go    replies: proofs hold, and reads are linearizable
 //	mail.go     peer messages: what they attest is durable
+//	outcomes.go what clients report: saved and refused are true, and a key pays once
 //	settled.go  what is left to do once the faults have ended
 package oracle
 
@@ -50,6 +51,7 @@ type Oracle struct {
 	accounts    map[format.Hash]*accountTruth
 	accountList []*accountTruth
 	batches     map[format.Hash][]format.Run
+	pays        map[format.Hash][]Paid // by transition
 	proposals   map[format.Hash]*format.Root
 }
 
@@ -59,8 +61,8 @@ func New(net *format.Network) *Oracle {
 		net: net, replicas: make([][]*Replica, len(net.Operators)),
 		notes: map[format.NoteID]*note{}, entries: map[entry]entryTruth{},
 		chains: map[format.Address]*chainTruth{}, transitions: map[format.Hash]*transition{},
-		accounts: map[format.Hash]*accountTruth{},
-		batches:  map[format.Hash][]format.Run{}, proposals: map[format.Hash]*format.Root{},
+		accounts: map[format.Hash]*accountTruth{}, pays: map[format.Hash][]Paid{},
+		batches: map[format.Hash][]format.Run{}, proposals: map[format.Hash]*format.Root{},
 	}
 	for range net.Operators {
 		o.voted = append(o.voted, make([]format.Epoch, net.Shards))

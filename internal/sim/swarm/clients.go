@@ -1,36 +1,41 @@
 package swarm
 
 import (
-	"fmt"
-	"slices"
-
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
 )
 
+// A client is anything that must have finished its work once the storm is over.
+type client interface{ unfinished() error }
+
 func (r *run) startClients() {
 	p := &r.plan
 	for i := range p.Desks + p.Lone {
-		d := r.newDesk(r.NewKey())
-		r.mailboxes = append(r.mailboxes, d.Address)
+		owner := &role{run: r, partition: &partition{key: r.NewKey()}, dormant: i == 0 && p.Dormant}
+		r.roles, r.mailboxes = append(r.roles, owner), append(r.mailboxes, owner.key.Address())
 		if i < p.Desks {
-			d.Account, r.account.Partitions = &r.account, append(r.account.Partitions, d.Address)
+			owner.binding, r.account.Partitions = &r.account, append(r.account.Partitions, owner.key.Address())
 		}
 	}
-	owners := r.desks
-	owners[0].dormant = p.Dormant
+	owners := r.roles
 	for range p.Twins {
-		original := pick(r.Rand, owners...)
-		twin := r.newDesk(original.Key)
-		twin.Account, twin.twin = original.Account, true
+		r.roles = append(r.roles, &role{run: r, partition: pick(r.Rand, owners...).partition, twin: true})
 	}
-	r.desks[len(r.desks)-1].hostile = p.Hostile
+	for i, role := range r.roles {
+		if p.Hostile && i == len(r.roles)-1 {
+			r.clients = append(r.clients, role.playHostile())
+		} else {
+			r.clients = append(r.clients, role.playLive())
+		}
+	}
+	for _, owner := range owners {
+		r.clients = append(r.clients, owner.startOrders())
+	}
 	for range p.Wallets {
-		w := &wallet{run: r, Client: r.NewClient(r.NewKey())}
-		r.wallets = append(r.wallets, w)
-		r.repeat(2*p.Pace, w.pay)
+		r.clients = append(r.clients, r.newWallet())
 	}
 	for range p.Crowd {
 		w := &sim.Writer{Client: r.NewClient(r.NewKey())}
@@ -45,26 +50,27 @@ func (r *run) startClients() {
 // readRoot reads while there is news to read. The oracle judges the reply.
 func (r *run) readRoot() {
 	if r.storm || r.Oracle.Unfolded() != nil {
-		r.desks[0].Call(r.anyNode(), &wire.ReadRoot{Account: r.account})
+		r.NewClient(r.roles[0].key).Call(r.anyNode(), &wire.ReadRoot{Account: r.account})
 	}
 }
 
 // look makes a one-off read of a partition, as a new process with its key.
-func (r *run) look(d *desk) {
+func (r *run) look(d *role) {
 	if !r.busy {
 		return
 	}
-	c, n := r.NewClient(d.Key), r.anyNode()
+	c, n := r.NewClient(d.key), r.anyNode()
+	head := r.Oracle.Head(c.Address)
 	if r.plan.Unhandled > 0 && r.Chance(0.5) {
-		c.Call(n, &wire.ReadKept{From: wire.KeptPlace{Number: r.Rand.Uint64N(d.Last.Number + 2), Source: r.Rand.Uint32N(2)}})
+		c.Call(n, &wire.ReadKept{From: wire.KeptPlace{Number: r.Rand.Uint64N(head + 2), Source: r.Rand.Uint32N(2)}})
 		return
 	}
 	switch r.Rand.IntN(4) {
 	case 0:
-		c.Call(n, &wire.ReadChain{Partition: d.Address, From: r.Rand.Uint64N(d.Last.Number + 2), Changes: r.Chance(0.5)})
+		c.Call(n, &wire.ReadChain{Partition: c.Address, From: r.Rand.Uint64N(head + 2), Changes: r.Chance(0.5)})
 	case 1:
 		if len(d.history) > 0 {
-			c.Call(n, &wire.Lookup{Mailbox: d.Address, Note: d.history[len(d.history)-1].Notes[0].ID})
+			c.Call(n, &wire.Lookup{Mailbox: c.Address, Note: d.history[len(d.history)-1].Notes[0].ID})
 		}
 	default:
 		r.fetchOnce(c, n, &wire.Fetch{MaxBytes: pick[uint32](r.Rand, 0, 1, 600)})
@@ -82,69 +88,22 @@ func (r *run) fetchOnce(c *sim.Client, n *sim.Node, m *wire.Fetch) {
 	}
 }
 
-// A wallet sends direct notes, and hedges: with no answer, the same bytes go to another operator.
-type wallet struct {
-	*run
-	*sim.Client
-	open []*payment
+// newProcess returns a process of the client library. Most clocks are right, and some are far off.
+func (r *run) newProcess(key format.Key, config pool.Config) *sim.Process {
+	config.Timeout = r.plan.Timeout
+	process := r.NewProcess(key, config)
+	process.Skew = pick(r.Rand, 0, 0, r.Within(r.plan.Skew), -r.Within(r.plan.Skew))
+	return process
 }
 
-type payment struct {
-	format.Note
-	attempts int // that were not declined
-}
-
-func (w *wallet) pay() {
-	if !w.busy || len(w.open) > 4*w.plan.Burst {
+// breakLinks has a process's connections fail now and then, during the storm.
+func (r *run) breakLinks(process func() *sim.Process) {
+	if r.plan.LinkLife == 0 {
 		return
 	}
-	batch := make([]*payment, 1+w.Rand.IntN(w.plan.Burst))
-	for i := range batch {
-		batch[i] = &payment{Note: w.NewNote(pick(w.Rand, w.mailboxes...), w.plan.NoteSize)}
-	}
-	w.open = append(w.open, batch...)
-	w.send(batch, 0)
-}
-
-func (w *wallet) send(batch []*payment, try int) {
-	batch = slices.DeleteFunc(batch, func(p *payment) bool { return !slices.Contains(w.open, p) })
-	if len(batch) == 0 {
-		return
-	}
-	m := new(wire.Send)
-	for _, p := range batch {
-		p.attempts++
-		m.Notes = append(m.Notes, p.Note)
-	}
-	if try > 0 {
-		w.Counts["note hedged"]++
-	}
-	w.Call(w.anyNode(), m).OnReply = w.onReply
-	w.After(w.backoff(try), func() { w.send(batch, try+1) })
-}
-
-func (w *wallet) onReply(reply codec.Value) {
-	w.open = slices.DeleteFunc(w.open, func(p *payment) bool {
-		switch m := reply.(type) {
-		case *wire.Receipts:
-			return slices.ContainsFunc(m.Notes, func(s wire.Saved) bool { return s.ID == p.ID })
-		case *wire.Problem:
-			if m.Reason != wire.InDoubt && slices.Contains(m.Notes, p.ID) {
-				// Once the storm is over it insists, so that a network that refuses everything cannot pass.
-				p.attempts--
-				if p.attempts == 0 && w.storm {
-					w.Counts["note refused"]++
-					return true
-				}
-			}
+	r.repeat(r.plan.LinkLife, func() {
+		if r.storm {
+			process().BreakLinks()
 		}
-		return false
 	})
-}
-
-func (w *wallet) unfinished() error {
-	if len(w.open) > 0 {
-		return fmt.Errorf("a wallet has %d notes without a receipt", len(w.open))
-	}
-	return nil
 }

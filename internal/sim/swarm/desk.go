@@ -2,241 +2,154 @@ package swarm
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/desk"
 	"noterelay.example/noterelay/internal/sim/oracle"
 )
 
-// A desk reads a mailbox and writes its chain. It stays with one node, and moves
-// with its whole pipeline when that one goes quiet or declines.
-type desk struct {
-	*run
-	sim.Writer
-	twin, hostile, dormant bool // during the storm; after it, a twin stops and the others behave
+// takeoverTime is how long rivals may keep a chain from moving, on a calm network.
+const takeoverTime = 3 * time.Second
 
-	node     *sim.Node
-	turn     int // replies and timers of an earlier turn are ignored
-	tries    int // turns since the last progress
-	claimed  bool
-	pipeline []*format.Transition
-	whims    int  // transitions to write even with nothing to consume
-	cheated  bool // the pipeline holds a transition that must be refused
-
-	reading int // as turn, for fetches
-	inbox   []format.Run
-	taken   map[format.NoteID]bool
-	history []format.Run // all that it has tried to consume
+// A liveDesk runs the client library's writer, and starts it again when it has been fenced or has crashed.
+type liveDesk struct {
+	*role
+	inbox
+	process *desk.Desk
+	folder  *desk.Folder
+	onKill  []func()
 }
 
-func (r *run) newDesk(key format.Key) *desk {
-	d := &desk{run: r, Writer: sim.Writer{Client: r.NewClient(key), Claim: format.Claim{Nonce: r.Rand.Uint64N(1000)}}, node: r.anyNode()}
+func (r *role) playLive() *liveDesk {
+	d := &liveDesk{role: r, folder: desk.NewFolder()}
 	r.desks = append(r.desks, d)
-	r.After(0, func() { d.restart(0) })
+	d.start()
+	r.breakLinks(func() *sim.Process { return d.process.Process })
 	r.repeat(4*r.plan.Pace, func() {
-		if r.busy {
-			d.whims = r.Rand.IntN(2 + r.plan.Pipeline/2)
+		switch {
+		case d.stopped():
+			d.kill()
+		case r.storm && r.plan.Crashes && r.Chance(0.3):
+			d.restart()
+		case r.busy:
+			d.process.Whims = r.Rand.IntN(2 + r.plan.Pipeline/2)
+			d.process.Do(func() {})
 		}
-		d.write()
 	})
 	return d
 }
 
-func (r *run) backoff(try int) time.Duration {
-	d := min(r.plan.Hedge<<min(try, 8), time.Second)
-	return d + r.Within(d/2)
-}
-
-func (d *desk) stopped() bool { return d.twin && !d.storm }
-
-// later runs step after a pause, unless the turn has ended.
-func (d *desk) later(pause time.Duration, step func()) {
-	turn := d.turn
-	d.After(pause, func() {
-		if d.turn == turn && !d.stopped() {
-			step()
-		}
+func (d *liveDesk) start() {
+	d.inbox = newInbox(d.role)
+	d.process = desk.Start(d.World, d.newProcess(d.key, pool.Config{}), d.folder, desk.Config{
+		Account: d.binding, Timeout: d.plan.Timeout, MaxPayments: max(d.plan.Burst, d.plan.Payroll),
+		Mailbox: d, Keep: d.chooseKeep, OnStop: d.fenced,
+		Overdraws: func(*oracle.Order) bool { return d.storm && d.Chance(0.05) },
 	})
+	d.process.Do(d.process.Core.Claim)
 }
 
-func (d *desk) request(body codec.Value, then func(codec.Value)) {
-	turn := d.turn
-	d.Call(d.node, body).OnReply = func(reply codec.Value) {
-		if d.turn == turn && !d.stopped() {
-			then(reply)
-		}
+func (d *liveDesk) fenced(error) {
+	d.Counts["desk fenced"]++
+	d.process.Later(d.Within(6*d.plan.Pace), d.restart)
+}
+
+func (d *liveDesk) kill() {
+	d.process.Kill()
+	callers := d.onKill
+	d.onKill = nil
+	for _, tell := range callers {
+		tell()
 	}
 }
 
-// restart forgets the pipeline, as a new process would, and asks where the chain stands.
-func (d *desk) restart(pause time.Duration) {
-	d.turn++
+func (d *liveDesk) restart() {
+	d.kill()
+	if d.plan.Crashes && d.Chance(0.2) {
+		d.folder = desk.NewFolder()
+	}
+	if !d.stopped() {
+		d.start()
+	}
+}
+
+// Restart implements desk.Mailbox.
+func (d *liveDesk) Restart(dropped []format.NoteID) {
+	for _, id := range dropped {
+		delete(d.taken, id)
+	}
+	for _, t := range d.process.Core.Pipeline() {
+		for _, id := range t.Signed.Consumed {
+			d.taken[id] = true
+		}
+	}
+	d.runs = nil
 	d.reading++
-	d.claimed, d.pipeline, d.inbox, d.cheated = false, nil, nil, false
-	d.later(pause, func() {
-		d.request(&wire.Claim{Claim: d.Claim}, d.onClaimed)
-		d.later(d.backoff(d.tries), d.move)
-	})
+	d.fetch(d.reading, d.process.Core.Operator(), wire.Cursor{})
 }
 
-func (d *desk) onClaimed(reply codec.Value) {
-	m, ok := reply.(*wire.Claimed)
-	if !ok {
-		d.onProblem(reply.(*wire.Problem))
-		return
-	}
-	d.turn++
-	d.claimed, d.tries, d.Last, d.taken = true, 0, format.Header{}, map[format.NoteID]bool{}
-	if len(m.Head.Headers) > 0 {
-		d.Last = m.Head.Headers[0]
-	}
-	d.fetch(d.node, wire.Cursor{})
-}
-
-func (d *desk) move() {
-	d.Counts["desk moved"]++
-	d.turn++
-	d.tries, d.node = d.tries+1, d.anyNode()
-	if !d.claimed {
-		d.restart(0)
-	}
-	for _, t := range d.pipeline {
-		d.submit(t)
-	}
-}
-
-func (d *desk) submit(t *format.Transition) {
-	d.request(&wire.Submit{Claim: d.Claim, Transition: t}, func(reply codec.Value) {
-		m, ok := reply.(*format.Stretch)
-		switch {
-		case !slices.Contains(d.pipeline, t):
-		case !ok:
-			d.onProblem(reply.(*wire.Problem))
-		case m.Headers[0].Hash(d.Net) != t.Hash(d.Net):
-			d.Counts["transition beaten"]++
-			d.restart(0)
-		default:
-			d.Counts["transition committed"]++
-			d.tries, d.pipeline = 0, d.pipeline[slices.Index(d.pipeline, t)+1:]
-			d.write()
-		}
-	})
-	d.later(d.backoff(d.tries), func() {
-		if slices.Contains(d.pipeline, t) {
-			d.move()
-		}
-	})
-}
-
-func (d *desk) onProblem(p *wire.Problem) {
-	pause := d.backoff(d.tries) / 4
-	switch p.Reason {
-	case wire.Fenced:
-		d.Claim.Counter = p.Claim.Counter + 1
-		d.restart(d.Within(6 * d.plan.Pace))
-	case wire.Invalid, wire.Denied:
-		if !d.cheated {
-			oracle.Fail("honest writer refused", "%v", p)
-		}
-		d.restart(pause)
-	case wire.Spent, wire.UnknownNote, wire.RecipientFull:
-		d.restart(pause)
-	default:
-		d.turn++
-		if p.Reason == wire.Gap && d.tries > 1 {
-			d.restart(pause)
-		} else {
-			d.later(pause, d.move)
-		}
-	}
-}
-
-func (d *desk) fetch(n *sim.Node, cursor wire.Cursor) {
-	d.reading++
-	reading := d.reading
-	elsewhere := func() {
-		if d.reading == reading && !d.stopped() {
-			d.fetch(d.anyNode(), cursor)
-		}
-	}
-	d.After(2*time.Second, elsewhere)
-	if d.dormant && d.storm {
-		return
-	}
-	d.Call(n, &wire.Fetch{Cursor: cursor, Wait: true}).OnReply = func(reply codec.Value) {
-		if page, ok := reply.(*wire.Page); !ok {
-			d.After(d.plan.Pace, elsewhere)
-		} else if d.reading == reading && !d.stopped() {
-			d.inbox = append(d.inbox, page.Runs...)
-			d.fetch(n, page.Cursor)
-			d.write()
-		}
-	}
-}
-
-// write fills the pipeline.
-func (d *desk) write() {
-	for d.claimed && !d.stopped() && len(d.pipeline) < d.plan.Pipeline {
-		runs := d.take()
-		if len(runs) == 0 && d.whims == 0 {
-			return
-		}
-		d.whims = max(d.whims-1, 0)
-		var pay []format.Address
-		for d.busy && d.Chance(0.3) {
-			pay = append(pay, pick(d.Rand, d.mailboxes...))
-		}
-		if d.storm && len(runs) == 0 {
-			pay = append(pay, slices.Repeat(d.mailboxes[:1], d.plan.Payroll)...)
-		}
-		d.chooseKeep()
-		before := d.Writer
-		t := d.Next(runs, pay...)
-		if d.hostile && d.storm && d.Chance(0.4) {
-			d.cheat(before, t)
-		}
-		d.pipeline = append(d.pipeline, t)
-		d.submit(t)
-	}
-}
-
-// chooseKeep plays an application that handles notes late, and now and then all at once.
-func (d *desk) chooseKeep() {
-	d.Keep = nil
-	if lag := d.plan.Unhandled; lag > 0 && !d.Chance(0.03) {
-		d.Keep = &format.Keep{After: d.Last.Number - min(d.Last.Number, lag/2+d.Rand.Uint64N(lag))}
-	}
-}
-
-// take picks notes from the inbox, sometimes only part of a run.
-func (d *desk) take() (runs []format.Run) {
-	for len(d.inbox) > 0 && (len(runs) == 0 || d.Chance(0.7)) {
-		run := d.inbox[0]
-		if split := 1 + d.Rand.IntN(4*len(run.Notes)); split < len(run.Notes) {
-			run.Notes, d.inbox[0].Notes = run.Notes[:split], run.Notes[split:]
-		} else {
-			d.inbox = d.inbox[1:]
-		}
-		run.Notes = slices.DeleteFunc(run.Notes, func(n format.Note) bool {
-			seen := d.taken[n.ID]
-			d.taken[n.ID] = true
-			return seen
+// fetch follows the mailbox, for as long as this process and this reading last.
+func (d *liveDesk) fetch(reading, operator int, cursor wire.Cursor) {
+	process := d.process
+	again := func(pause time.Duration) {
+		process.Later(pause, func() {
+			if d.reading == reading {
+				d.fetch(reading, operator, cursor)
+			}
 		})
-		if len(run.Notes) > 0 {
-			runs = append(runs, run)
-		}
 	}
-	d.history = append(d.history, runs...)
-	return runs
+	if d.dormant && d.storm {
+		again(d.plan.Pace)
+		return
+	}
+	call := pool.Call{Body: &wire.Fetch{Cursor: cursor, Wait: true}, Key: &d.key, Prefer: &operator}
+	process.Operators(func(p *pool.Pool) {
+		p.Call(call, func(reply codec.Value, from int, _ error) {
+			if page, ok := reply.(*wire.Page); ok && d.reading == reading {
+				operator, cursor, d.runs = from, page.Cursor, append(d.runs, page.Runs...)
+				process.Do(func() {})
+			}
+			again(0)
+		})
+	})
 }
 
-func (d *desk) unfinished() error {
-	if !d.twin && (!d.claimed || len(d.pipeline) > 0) {
-		return fmt.Errorf("desk %s has %d transitions uncommitted; claimed: %t", oracle.Short(d.Address), len(d.pipeline), d.claimed)
+func (d *liveDesk) unfinished() error {
+	core := d.process.Core
+	if !d.twin && (!core.Writable() || len(core.Pipeline()) > 0) {
+		return fmt.Errorf("desk %s has %d transitions uncommitted; writable: %t", oracle.Short(d.key.Address()), len(core.Pipeline()), core.Writable())
 	}
 	return nil
+}
+
+// takeOverTwice starts two standbys of one desk at the same moment, now that all is calm. One of them must soon be writing.
+func (r *run) takeOverTwice() {
+	owner := r.roles[0]
+	if r.plan.Twins == 0 || len(owner.desks) == 0 || owner.desks[0].twin {
+		return
+	}
+	r.Logf("TWO STANDBYS")
+	r.Counts["rival takeover"]++
+	owner.desks[0].kill()
+	var standbys []*desk.Desk
+	for range 2 {
+		config := desk.Config{Account: owner.binding, Timeout: r.plan.Timeout}
+		standby := desk.Start(r.World, r.newProcess(owner.key, pool.Config{}), desk.NewFolder(), config)
+		standby.Whims = 1
+		standby.Do(standby.Core.Claim)
+		standbys = append(standbys, standby)
+	}
+	head := r.Oracle.Head(owner.key.Address())
+	if !r.RunUntil(takeoverTime, func() bool { return r.Oracle.Head(owner.key.Address()) > head }) && r.Err() == nil {
+		oracle.Fail("rivals stall a chain", "neither of two standbys has committed in %v", takeoverTime)
+	}
+	for _, standby := range standbys {
+		standby.Kill()
+	}
+	owner.desks[0].start()
 }

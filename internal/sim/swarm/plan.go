@@ -27,6 +27,9 @@ type plan struct {
 	Hostile                     bool
 	Pipeline, Burst, NoteSize   int
 	Pace, Hedge                 time.Duration // between a client's requests; before it turns to another operator
+	Timeout                     time.Duration // of the client library
+	Skew, LinkLife              time.Duration // of its clocks, and between failures of its connections, at most
+	Crashes                     bool          // its desks crash, and some lose their state folders
 	Dormant                     bool          // one mailbox is not read during the storm
 	Unhandled                   uint64        // desks have the notes of up to this many transitions kept
 	Minority                    bool          // the storm ends with as many operators down as may be
@@ -76,6 +79,8 @@ func newPlan(seed uint64) plan {
 		}
 	}
 	p.Unhandled = pick[uint64](r, 0, 0, 2, 10, 1000)
+	p.Timeout, p.Skew = pick(r, 200*ms, 1000*ms, 5000*ms), pick(r, 0, 100*ms, time.Hour)
+	p.LinkLife, p.Crashes = pick(r, 0, 2*p.Pace, 8*p.Pace), r.IntN(2) == 0
 	return p
 }
 

@@ -37,8 +37,8 @@ type run struct {
 
 	account   format.Account
 	mailboxes []format.Address
-	desks     []*desk
-	wallets   []*wallet
+	roles     []*role
+	clients   []client
 	operators []*operator
 }
 
@@ -101,6 +101,7 @@ func (r *run) withAll() {
 		o.repair()
 	}
 	r.work("no progress after repair")
+	r.takeOverTwice()
 	r.await("no convergence", func() error { return cmp.Or(r.unfinished(), r.Oracle.Unconverged(), r.unplaced()) })
 }
 
@@ -113,13 +114,8 @@ func (r *run) work(rule string) {
 }
 
 func (r *run) unfinished() error {
-	for _, w := range r.wallets {
-		if err := w.unfinished(); err != nil {
-			return err
-		}
-	}
-	for _, d := range r.desks {
-		if err := d.unfinished(); err != nil {
+	for _, c := range r.clients {
+		if err := c.unfinished(); err != nil {
 			return err
 		}
 	}
@@ -142,5 +138,5 @@ func (r *run) repeat(gap time.Duration, step func()) {
 	})
 }
 
-// anyNode picks a node for a client. Once the storm is over, clients have learnt which ones answer.
+// anyNode picks a node for a scripted client. Once the storm is over, clients have learnt which ones answer.
 func (r *run) anyNode() *sim.Node { return pick(r.Rand, r.reachable...) }

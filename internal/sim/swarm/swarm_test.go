@@ -20,7 +20,8 @@ var paths = []string{
 	"replica bad to current", "replica unproven to current", "replica bad to unproven",
 	"move ended", "node replaced", "replica erased", "wrong view", "node retired or added", "bare majority",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
-	"note hedged", "note refused", "transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage",
+	"note sent again", "note refused", "payment refused", "payment in doubt", "desk fenced", "desk rebuilt", "transition recovered", "rival takeover",
+	"transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage",
 }
 
 func TestSeeds(t *testing.T) {

@@ -1,0 +1,27 @@
+package breaks
+
+var clients = []breakage{
+	broken("a client refuses an unanswered note", "TestANoteThatWasAdmittedOrIsUnansweredIsNeverRefused", "false refusal",
+		edit{"clientcore/pool/send.go", " || n.open > 0", ""}),
+	broken("a client forgets that a note was admitted", "TestANoteThatWasAdmittedOrIsUnansweredIsNeverRefused", "false refusal",
+		edit{"clientcore/pool/send.go", "n.doubt = true", ""}),
+	broken("a writer drops an unanswered transition", "TestAPaymentThatWasAdmittedOrIsUnansweredIsNeverRefused", "false refusal",
+		edit{"clientcore/writer/pipeline.go", "t.open == 0 && !t.doubt", "!t.doubt"}),
+	broken("a writer forgets that a transition was admitted", "TestAPaymentThatWasAdmittedOrIsUnansweredIsNeverRefused", "false refusal",
+		edit{"clientcore/writer/pipeline.go", "t.doubt = true", ""}),
+	broken("a writer refuses a key on an old claim", "TestAFencedWriterCannotRefuseWhatItsSuccessorPaid", "false refusal",
+		edit{"clientcore/writer/refusal.go", " && m.confirmedAt > p.asked", ""}),
+	broken("a standby refuses a key before it has written", "TestAnOldFolderCannotPayWhatAStandbyRefused", "false refusal",
+		edit{"clientcore/writer/refusal.go", "return !m.extended &&", "return false &&"}),
+	broken("a standby pays its queue without looking", "TestAStandbyFindsAKeyThatWasPaidAfterItWasAsked", "paid twice",
+		edit{"clientcore/writer/claim.go", "m.settleInherited()", ""}),
+	broken("any certificate commits a transition", "TestABeatenTransitionIsNotReportedAsSaved", "false saved",
+		edit{"clientcore/writer/pipeline.go", "case m.pipeline[at].Hash == h.Hash(m.Network):", "case true:"}),
+	broken("a slow writer outranks a later one", "TestAWriterGivesWayToOneThatBeganLater", "second is saved",
+		edit{"clientcore/writer/claim.go", "case c.granted || beganLater:", "case c.granted || beganLater && false:"}),
+	broken("rivals outbid each other with no pause", "TestRivalsWithWrongClocksDoNotStallAChain", "one of the two has written",
+		edit{"clientcore/writer/claim.go", "case c.outbids > 0:", "case false:"},
+		edit{"protocol/chain/admit.go", " && c.grantingClaim():", " && false:"}),
+	broken("an operator that is cut off is soon forgiven", "TestAWriterGetsPastTwoOperatorsThatAreCutOff", "first is saved",
+		edit{"clientcore/pool/attempt.go", "time.Duration(max(p.minority(), 1)) * each", "each / 4"}),
+}

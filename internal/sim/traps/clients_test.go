@@ -1,0 +1,167 @@
+package traps
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/desk"
+	"noterelay.example/noterelay/internal/sim/oracle"
+)
+
+// These scenarios run the client library's own state machines. The oracle judges each outcome that they report.
+
+// process returns a client that uses these operators, in this order.
+func (s stage) process(key format.Key, timeout time.Duration, operators ...int) *sim.Process {
+	return s.NewProcess(key, pool.Config{Operators: operators, Timeout: timeout})
+}
+
+// desk starts a writer with an empty folder.
+func (s stage) desk(key format.Key, config desk.Config, operators ...int) *desk.Desk {
+	config.MaxPayments = 8
+	if config.Timeout == 0 {
+		config.Timeout = time.Second
+	}
+	return desk.Start(s.World, s.process(key, config.Timeout, operators...), desk.NewFolder(), config)
+}
+
+// pay waits for the answer to an order, which is asked for under its name as the key.
+func (s stage) pay(d *desk.Desk, order *oracle.Order) writer.Result {
+	s.t.Helper()
+	var result *writer.Result
+	d.Pay(order, true, d.Key.Address(), func(r writer.Result) { result = &r })
+	s.Until("an answer for "+order.Name, func() bool { return result != nil })
+	return *result
+}
+
+func (s stage) paid(d *desk.Desk, name string) {
+	s.t.Helper()
+	s.want(s.pay(d, &oracle.Order{Name: name}).Outcome == writer.Saved, name+" is saved")
+}
+
+// post waits for the verdict on a new note.
+func (s stage) post(p *sim.Process) pool.Verdict {
+	s.t.Helper()
+	note := s.NewNote(p.Key.Address(), 0)
+	var verdict *pool.Verdict
+	p.Operators(func(operators *pool.Pool) {
+		operators.Post([]format.Note{note}, false, func(_ int, v pool.Verdict) { verdict = &v })
+	})
+	s.Until("a verdict", func() bool { return verdict != nil })
+	if verdict.Err != nil && !verdict.Doubt {
+		s.Guard(func() { s.Oracle.NoteRefused(&note) })
+	}
+	return *verdict
+}
+
+func TestANoteThatWasAdmittedOrIsUnansweredIsNeverRefused(t *testing.T) {
+	s, _ := five(t)
+	s.Hold(sim.Is[*wire.Held])
+	s.want(s.post(s.process(s.NewKey(), time.Second, 0)).Doubt, "with no answer, it is in doubt")
+	s.After(time.Second, func() { s.Isolate(s.N[0]) })
+	s.want(s.post(s.process(s.NewKey(), 4*time.Second, 0)).Doubt, "admitted and then declined, it is in doubt")
+}
+
+func TestAPaymentThatWasAdmittedOrIsUnansweredIsNeverRefused(t *testing.T) {
+	for _, timeout := range []time.Duration{time.Second, 4 * time.Second} {
+		s, n := five(t)
+		d, order := s.desk(s.NewKey(), desk.Config{Timeout: timeout}, 0), &oracle.Order{Name: "rent"}
+		s.paid(d, "first")
+		votes, outcome := s.Hold(sim.Is[*wire.Vote]), writer.Saved
+		d.Pay(order, false, d.Key.Address(), func(r writer.Result) { outcome = r.Outcome })
+		s.Run(moment)
+		s.Isolate(n[0])
+		s.Run(ages)
+		votes.Release()
+		s.Until("the others commit it", func() bool { return s.Oracle.Head(d.Key.Address()) == 2 })
+		s.want(outcome == writer.InDoubt, "it was in doubt")
+	}
+}
+
+func TestAFencedWriterCannotRefuseWhatItsSuccessorPaid(t *testing.T) {
+	s, _ := five(t)
+	key, order := s.NewKey(), &oracle.Order{Name: "rent"}
+	old := s.desk(key, desk.Config{Overdraws: func(o *oracle.Order) bool { return o == order }}, 0)
+	s.paid(old, "first")
+	s.want(s.pay(s.desk(key, desk.Config{}, 1), order).Outcome == writer.Saved, "the standby pays")
+	s.want(s.pay(old, order).Outcome == writer.InDoubt, "the old writer cannot tell")
+	s.want(errors.Is(old.Core.Err(), writer.ErrFenced), "it has stopped")
+}
+
+func TestAStandbyFindsAKeyThatWasPaidAfterItWasAsked(t *testing.T) {
+	s, _ := five(t)
+	key, order := s.NewKey(), &oracle.Order{Name: "rent"}
+	first := s.pay(s.desk(key, desk.Config{}, 0), order)
+	s.want(s.pay(s.desk(key, desk.Config{}, 1), order) == first, "the standby reports the first payment")
+}
+
+func TestABeatenTransitionIsNotReportedAsSaved(t *testing.T) {
+	s, _ := five(t)
+	key := s.NewKey()
+	old := s.desk(key, desk.Config{}, 0)
+	s.paid(old, "first")
+	s.paid(s.desk(key, desk.Config{}, 1), "second")
+	s.want(s.pay(old, &oracle.Order{Name: "third"}).Outcome != writer.Saved, "the old writer pays no more")
+}
+
+// The standby makes no transition for the order, so the old folder's would still extend the chain.
+func TestAnOldFolderCannotPayWhatAStandbyRefused(t *testing.T) {
+	s, n := five(t)
+	key, order, folder := s.NewKey(), &oracle.Order{Name: "rent"}, desk.NewFolder()
+	config := desk.Config{Timeout: time.Second, MaxPayments: 1}
+	old := desk.Start(s.World, s.process(key, time.Second, 0), folder, config)
+	s.paid(old, "first")
+	n[0].Crash()
+	old.Pay(order, true, key.Address(), func(writer.Result) {})
+	s.Run(moment)
+	old.Kill()
+
+	standby := s.desk(key, desk.Config{Overdraws: func(*oracle.Order) bool { return true }}, 1)
+	s.want(s.pay(standby, order).Outcome == writer.Refused, "the standby refuses")
+	s.paid(desk.Start(s.World, s.process(key, time.Second, 2), folder, config), "last")
+}
+
+func TestAWriterGivesWayToOneThatBeganLater(t *testing.T) {
+	s, n := five(t)
+	key := s.NewKey()
+	n[0].Pause()
+	earlier := s.desk(key, desk.Config{}, 0)
+	earlier.Do(earlier.Core.Claim)
+	s.Run(moment)
+	later := s.desk(key, desk.Config{}, 1)
+	s.paid(later, "first")
+	n[0].Resume()
+	s.Run(ages)
+	s.paid(later, "second")
+}
+
+// Clocks that are behind the chain's counter leave the two to outbid each other, at one operator or at two.
+func TestRivalsWithWrongClocksDoNotStallAChain(t *testing.T) {
+	s, _ := five(t)
+	key := s.NewKey()
+	ahead := s.desk(key, desk.Config{}, 0)
+	ahead.Skew = time.Hour
+	s.paid(ahead, "first")
+	for round := range 20 {
+		head := s.Oracle.Head(key.Address())
+		for operator := range 2 {
+			rival := s.desk(key, desk.Config{}, 1+operator*(round%2))
+			rival.Whims = 1
+			rival.Do(rival.Core.Claim)
+		}
+		s.Run(time.Second)
+		s.want(s.Oracle.Head(key.Address()) > head, "one of the two has written")
+	}
+}
+
+func TestAWriterGetsPastTwoOperatorsThatAreCutOff(t *testing.T) {
+	s, n := five(t)
+	s.Isolate(n[0], n[1])
+	s.Run(ages)
+	s.paid(s.desk(s.NewKey(), desk.Config{Timeout: 2 * time.Second}, 0, 1, 2, 3, 4), "first")
+}
