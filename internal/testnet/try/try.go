@@ -1,0 +1,48 @@
+// Package try is the few helpers that nearly every test needs.
+package try
+
+import (
+	"errors"
+	"iter"
+	"time"
+)
+
+// A Test is a *testing.T, a *testing.B, or a property test's stand-in for one.
+type Test interface {
+	Helper()
+	Fatalf(format string, args ...any)
+}
+
+// Value returns the result of a call that only prepares a test, and panics if that failed.
+func Value[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// All is Value for each item of a sequence.
+func All[T any](sequence iter.Seq2[T, error]) (all []T) {
+	for item, err := range sequence {
+		all = append(all, Value(item, err))
+	}
+	return all
+}
+
+// OK ends the test if there is an error.
+func OK(t Test, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatalf("%v", err)
+	}
+}
+
+// Until waits for a condition. It ends the test after a time that a slow machine will not reach.
+func Until(t Test, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
