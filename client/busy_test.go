@@ -219,3 +219,28 @@ func TestAClientOutlivesAnyNumberOfDeadLinks(t *testing.T) {
 		})
 	}
 }
+
+func TestAFullWriterSaysSoAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, key := newPipedStage(t), client.GenerateKey()
+		s.chain(key, func(*format.Transition) codec.Value { return nil })
+		s.delay = func(int, codec.Value) time.Duration { return 10 * ms }
+		writer := must(s.client().OpenWriter(t.Context(), key, client.WriterOptions{Opaque: true}))
+		defer writer.Crash()
+		const fit = 64 << 20 / client.MaxMemo
+		long, results := client.Payment{To: key.Address(), Memo: make([]byte, client.MaxMemo)}, make(chan client.Result, fit)
+		for range fit {
+			writer.PayAsync("", long, func(r client.Result) { results <- r })
+		}
+		began := time.Now()
+		expect(t, result(writer.Pay(t.Context(), "", long)), client.Refused, client.ErrBusy)
+		expect(t, result(writer.Pay(t.Context(), "a", long)), client.InDoubt, client.ErrBusy)
+		if time.Since(began) > 0 {
+			t.Error("it waited for the network")
+		}
+		for range fit {
+			expect(t, <-results, client.Saved)
+		}
+		must(writer.Pay(t.Context(), "a", long))
+	})
+}

@@ -53,6 +53,10 @@ func explain(err error) error {
 		}
 		return fmt.Errorf("%w\nCheck that --token and --key belong with this --network", err)
 	}
+	lateAdvice := seeStatus
+	if errors.Is(err, client.ErrBusy) {
+		lateAdvice = "Nothing is down. Wait a little, or allow more time with --timeout."
+	}
 	for _, kind := range []struct {
 		is     error
 		status int
@@ -65,8 +69,9 @@ func explain(err error) error {
 		{client.ErrFenced, statusFailed, "Run one writer for each key. To take the partition back, run this again."},
 		{client.ErrOverdraft, statusRefused, "'noterelay balance' shows what is there, and 'noterelay receive' credits waiting notes."},
 		{client.ErrAudit, statusFailed, "Keep the --state folder, which holds the last good root, and tell the operators."},
-		{client.ErrInDoubt, statusInDoubt, seeStatus},
-		{client.ErrRefused, statusRefused, seeStatus},
+		{client.ErrInDoubt, statusInDoubt, lateAdvice},
+		{client.ErrRefused, statusRefused, lateAdvice},
+		{client.ErrBusy, statusRefused, lateAdvice},
 		{client.ErrUnreachable, statusRefused, seeStatus},
 	} {
 		if errors.Is(err, kind.is) {

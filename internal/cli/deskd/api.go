@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	strictjson "github.com/go-json-experiment/json"
 
@@ -25,6 +26,12 @@ var openAPI []byte
 // maxBody fits the longest memo with every byte escaped.
 const maxBody = 6*client.MaxMemo + 4096
 
+// Open requests to pay count their bodies and requestBytes each, up to maxOpenBytes in all.
+const (
+	requestBytes = 8 << 10
+	maxOpenBytes = 64 << 20
+)
+
 // An api serves one writer over HTTP.
 type api struct {
 	writer  *client.Writer
@@ -33,6 +40,8 @@ type api struct {
 	stop    func()
 	stopped context.Context
 	monitor *monitor
+
+	openBytes atomic.Int64
 }
 
 // A handler writes its reply, or returns an error for fail.
@@ -101,6 +110,9 @@ func fail(w http.ResponseWriter, body answer, err error) {
 			if kind.is == errUnauthorized {
 				w.Header().Set("WWW-Authenticate", "Bearer")
 			}
+			if kind.is == errFull || errors.Is(err, client.ErrBusy) {
+				w.Header().Set("Retry-After", "1")
+			}
 			w.WriteHeader(kind.status)
 			_ = reply(w, body)
 			return
@@ -157,6 +169,17 @@ func (a *api) balances(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (a *api) pay(w http.ResponseWriter, r *http.Request) error {
+	size := requestBytes + int64(maxBody)
+	if r.ContentLength >= 0 {
+		size = min(size, requestBytes+r.ContentLength)
+	}
+	if a.openBytes.Add(size) > maxOpenBytes {
+		a.openBytes.Add(-size)
+		_, _ = io.CopyN(io.Discard, r.Body, maxBody)               // or a caller that is still writing would miss the answer
+		fail(w, answer{Outcome: client.InDoubt.String()}, errFull) // an earlier request may have paid its id
+		return nil
+	}
+	defer a.openBytes.Add(-size)
 	var o order
 	if err := readBody(w, r, &o); err != nil {
 		return err

@@ -185,11 +185,10 @@ func (d *desk) announce(url string) error {
 func (d *desk) watchForRival(ctx context.Context) error {
 	for pause.For(ctx, rivalCheck) {
 		head, err := d.Client.Head(ctx, d.Key, d.Key.Address()) // an outage is for the writer to outlast
-		if err != nil {
-			continue
+		if err == nil || errors.Is(err, client.ErrBusy) {       // a busy network is not a lost one
+			d.monitor.heard()
 		}
-		d.monitor.heard()
-		if head.Number > max(d.signed.Load(), d.writer.State().Number) {
+		if err == nil && head.Number > max(d.signed.Load(), d.writer.State().Number) {
 			return client.ErrFenced
 		}
 	}

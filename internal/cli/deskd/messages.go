@@ -69,6 +69,7 @@ var (
 	errForbidden    = errors.New("the API serves programs on this machine, not web pages: use a loopback address, and send no Origin")
 	errNotFound     = errors.New("there is no such operation: GET /openapi.json lists them")
 	errCutOff       = errors.New("the desk has not heard from a majority of the operators lately: see 'noterelay status'")
+	errFull         = errors.New("the desk has too many requests open, and has not taken this one: repeat it in a moment")
 	errInternal     = errors.New("the desk failed")
 )
 
@@ -88,6 +89,7 @@ var failures = []struct {
 	{client.ErrRefused, "refused", http.StatusUnprocessableEntity},
 	{client.ErrTrimmed, "trimmed", http.StatusGone},
 	{errCutOff, "cut_off", http.StatusServiceUnavailable},
+	{errFull, "busy", http.StatusServiceUnavailable},
 	{errInternal, "internal", http.StatusInternalServerError},
 }
 

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -18,7 +17,7 @@ const (
 	maxHedges   = 4
 )
 
-var errLate = errors.New("it did not answer in time")
+var errLate = fmt.Errorf("%w in time: it answers only pings", ErrUnreachable)
 
 // An Attempt is one request to one operator.
 type Attempt struct {

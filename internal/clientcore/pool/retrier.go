@@ -131,7 +131,7 @@ func (r *retrier) lastCause() error {
 	_, trouble := r.pool.Trouble()
 	for _, a := range r.open {
 		if a.conn.heard.After(a.Sent) && !a.conn.silent() && !errors.Is(trouble, ErrBusy) {
-			trouble = fmt.Errorf("operator %d: %w", a.Operator, errLate)
+			trouble = fmt.Errorf("%w in time: operator %d answers only pings", ErrUnreachable, a.Operator)
 		}
 	}
 	return cmp.Or(r.cause, trouble)
