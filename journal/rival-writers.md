@@ -20,6 +20,9 @@ The docs say that the newer writer wins. In fact the slower one did. Pauses betw
 The simulator ran a desk of its own, and not the client. That desk waited a random time of up to six paces after each refusal, which is
 the very cure that the client lacked. Its twins also stopped when the faults did, and progress was only demanded after that.
 
+It now runs the client's own writer, and ends a seed that has twins by starting two standbys at once. With the pause and the owner's rule
+both taken out, 400 seeds were enough to report `rivals stall a chain`. The late bidder is caught only by a scenario.
+
 ## What was tried
 
 | change | stalled, of 480 |
