@@ -52,6 +52,9 @@ Real processes with 1,024 shards, from the first start to a saved note. One run 
 | two down, the other three reboot in turn | 0.99 |
 | all five stop at once, and four return | 1.01 |
 
+Under 5,000 notes/s, one run took the first three cases in a row. The nodes were ready 0.3, 0.8 and 1.4 s after their starts, and the longest stall was 1.9 s.
+All 120,000 notes were saved, and the checker found no violation.
+
 ## A durable counter
 
 It is a 16-byte file, written and synced with `fdatasync` after the round's own sync and before its mail.
@@ -59,8 +62,16 @@ It is a 16-byte file, written and synced with `fdatasync` after the round's own 
 Syncing both at once would hide the cost. But a power cut could then leave the counter a round ahead of the disk, which is just what a restore by one round
 looks like. The node would be unproven after the very fault that the counter is for. That was not built.
 
-One run each of `peak.json` for 10 s at `d36e723`, on one shared virtual disk of a busy machine, gave an ack p50 of 10.6 ms without it and 28.3 ms with it.
-For the second, a patch made each node's `runtime` folder its durable one. Such figures are noisy.
+`go test ./internal/node/disk -bench Counter` gives what it adds to a round: 1.1 µs by default, and 0.26 to 0.36 ms when durable, in three runs on a
+shared virtual disk. A note's acknowledgment waits for two rounds in a row.
+
+Whole networks, for 10 s each in alternating runs at `d36e723`. A patch made each node's `runtime` folder its durable one, so all ten files were on that one disk.
+The load average was 28 to 74, and the noise is as large as the effect. The table has the acknowledgments' p50 and p99, in ms.
+
+| load | default | durable |
+| --- | --- | --- |
+| `peak.json` | 10.6, 55; 33.9, 335 | 28.3, 144; 52.8, 314 |
+| the same at 1,000 notes/s, with 200 connections | 5.6, 14; 6.4, 22 | 6.9, 24; 5.8, 14 |
 
 So it is off by default: it slows every write, and only the operator knows which volume is never restored.
 
@@ -76,3 +87,7 @@ So it is off by default: it slows every write, and only the operator knows which
 
 The first 5,000 seeds with reboots and images passed. One later seed stalled: a link that the storm had held up for 1.5 s hid a live peer through a whole
 roll call, and the node named a dead one. No node can tell those apart. The act that reboots a bare majority now waits out the storm's delays first.
+
+Passing seeds said less than it seemed. Of nine breaks of these rules, 1,500 seeds caught one, since an old image did harm only if it lacked a note that a bare majority had.
+So the oracle now fails any old image that votes by its mark, and `TestRandomStopsAndImagesNeverLetAnOldImageVote` takes 100 random steps with nothing but stops, boots, cuts and images.
+2,000 such walks pass, and 600 catch three of the nine. The others need a longer chain of steps, or a second node, and only their scenarios catch them.

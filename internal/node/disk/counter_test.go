@@ -76,3 +76,23 @@ func TestADurableCounterThatMissedAStartVouchesForNothing(t *testing.T) {
 		t.Errorf("it still vouches for %v", stamp)
 	}
 }
+
+// BenchmarkCounter measures what the counter adds to each round. TMPDIR chooses the volume.
+func BenchmarkCounter(b *testing.B) {
+	data := b.TempDir()
+	for name, cfg := range map[string]Config{"default": {Runtime: b.TempDir()}, "durable": {DurableCounter: b.TempDir()}} {
+		b.Run(name, func(b *testing.B) {
+			cfg.Data, cfg.Identity, cfg.Log = data, data, slog.New(slog.DiscardHandler)
+			w, err := openWriteCounter(cfg)
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer func() { _ = w.file.Close() }()
+			for round := uint64(0); b.Loop(); round++ {
+				if err := w.write(wire.DiskStamp{Disk: 3, Counter: round}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

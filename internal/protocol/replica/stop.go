@@ -60,6 +60,9 @@ func (r *Replica) Marked() bool { return r.mark.referees != 0 }
 // Referees returns the operators that the mark names.
 func (r *Replica) Referees() wire.OperatorSet { return r.mark.referees }
 
+// StoppedIn returns the epoch of the stop that left the mark.
+func (r *Replica) StoppedIn() format.Epoch { return r.mark.epoch }
+
 // Proven reports whether the write counter shows that a marked replica is no image.
 func (r *Replica) Proven() bool { return r.mark.proven }
 

@@ -30,12 +30,14 @@ type Replica struct {
 	accounts *fold.Accounts
 
 	shards []shardRecord
+	stops  []stop // on this disk, and on those that it replaced
 	copies map[format.NoteID]int
 }
 
 type shardRecord struct {
 	*host.Replica
 	rolledBack bool // the record is from a restored disk, so its kind means nothing
+	oldImage   bool // and its mark is of a stop that was past by then
 
 	lostBefore format.Epoch // the highest claim that had gone with a disk when its catch-up began
 }
@@ -60,6 +62,7 @@ func (r *Replica) Replaced() {
 		s := &r.shards[i]
 		s.Replica, s.rolledBack = replica.Blank(nil, format.Shard(i)), true
 		r.disk.Load(host.Table(tableShard).Key(format.Shard(i)), s.Replica)
+		s.oldImage = r.holdsOldMark(format.Shard(i))
 		r.disk.ScanAll(host.TableRun.Key(format.Shard(i)), func(_, value []byte) { r.count(value, 1) })
 		r.disk.ScanAll(host.TableKept.Key(format.Shard(i)), func(key, value []byte) { r.count(keptRun(key, value), 1) })
 	}
@@ -146,6 +149,7 @@ func (r *Replica) setShard(shard format.Shard, value []byte) bool {
 	*claimed = max(*claimed, s.Mine())
 	r.checkRank(shard, old)
 	reborn := s.Current() && (s.rolledBack || !old.Current() || old.Mine() != s.Mine())
+	r.checkMark(shard, old, reborn)
 	s.rolledBack = false
 	if reborn {
 		r.o.voted[r.id.Operator][shard] = max(r.o.voted[r.id.Operator][shard], s.Mine())
