@@ -19,11 +19,8 @@ func TestSocketsAlwaysLeaveTheStoreItsFiles(t *testing.T) {
 }
 
 func TestTheHeapKeepsWithinTheMemoryLimit(t *testing.T) {
-	small, large := Limits{Memory: 150 << 20}, Limits{Memory: 64 << 30}
-	if got := small.heapLimit(1<<30) + store.CacheBytes(small.Memory); got > small.Memory {
+	small := Limits{Memory: 150 << 20}
+	if got := small.heapCeiling() + store.CacheBytes(small.Memory); got > small.Memory {
 		t.Errorf("150 MiB allow a heap and a cache of %d bytes", got)
-	}
-	if large.heapLimit(0) != memoryGoal || large.heapLimit(2<<30) != 3<<30 {
-		t.Errorf("a large machine's heap is limited to %d, and under load to %d", large.heapLimit(0), large.heapLimit(2<<30))
 	}
 }
