@@ -2,6 +2,7 @@ package format
 
 import (
 	"crypto/sha256"
+	"math/bits"
 
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -9,34 +10,51 @@ import (
 // A Tree is an RFC 6962 Merkle tree over 32-byte leaves, with all its levels.
 // Every note has a path, and transparency-dev/merkle allocates for each hash, which
 // made it five times slower. The tests hold this code to that library's results.
-type Tree struct{ levels [][]Hash }
+type Tree struct {
+	leaves int
+	hashes []Hash // level after level, from the leaves up
+}
 
 // NewTree builds the tree over at least one leaf.
 func NewTree[L ~[32]byte](leaves []L) Tree {
-	level := make([]Hash, len(leaves))
-	for i, leaf := range leaves {
-		level[i] = hashLeaf(leaf)
+	hashes := make([]Hash, 0, 2*len(leaves)+height(len(leaves)))
+	for _, leaf := range leaves {
+		hashes = append(hashes, hashLeaf(leaf))
 	}
-	t := Tree{[][]Hash{level}}
-	for ; len(level) > 1; t.levels = append(t.levels, level) {
-		below := level
-		level = make([]Hash, (len(below)+1)/2)
-		level[len(level)-1] = below[len(below)-1] // an odd one moves up unchanged
-		for i := range len(below) / 2 {
-			level[i] = hashPair(&below[2*i], &below[2*i+1])
-		}
+	for size := len(leaves); size > 1; size = (size + 1) / 2 {
+		hashes = appendParents(hashes, hashes[len(hashes)-size:])
 	}
-	return t
+	return Tree{len(leaves), hashes}
 }
 
+// RootOf returns the root of the Tree over these leaves, and overwrites them.
+func RootOf(leaves []Hash) Hash {
+	for i := range leaves {
+		leaves[i] = hashLeaf(leaves[i])
+	}
+	for len(leaves) > 1 {
+		leaves = appendParents(leaves[:0], leaves)
+	}
+	return leaves[0]
+}
+
+func appendParents(parents, level []Hash) []Hash {
+	for ; len(level) > 1; level = level[2:] {
+		parents = append(parents, hashPair(&level[0], &level[1]))
+	}
+	return append(parents, level...) // an odd one moves up unchanged
+}
+
+func height(leaves int) int { return bits.Len(uint(leaves - 1)) }
+
 // Root returns the tree's hash.
-func (t Tree) Root() Hash { return t.levels[len(t.levels)-1][0] }
+func (t Tree) Root() Hash { return t.hashes[len(t.hashes)-1] }
 
 // Path returns the proof that leaf i is in the tree.
 func (t Tree) Path(i int) Path {
-	p := Path{Index: uint32(i), Size: uint32(len(t.levels[0])), Siblings: make([]byte, 0, 32*(len(t.levels)-1))}
-	for _, level := range t.levels {
-		if i^1 < len(level) {
+	p := Path{Index: uint32(i), Size: uint32(t.leaves), Siblings: make([]byte, 0, 32*height(t.leaves))}
+	for level, size := t.hashes, t.leaves; size > 1; level, size = level[size:], (size+1)/2 {
+		if i^1 < size {
 			p.Siblings = append(p.Siblings, level[i^1][:]...)
 		}
 		i /= 2

@@ -5,6 +5,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,6 +22,10 @@ type Coder struct {
 	buf      []byte
 	decoding bool
 	err      error
+
+	// The last list that SharedUints decoded, and its bytes.
+	shared      any
+	sharedBytes []byte
 }
 
 var errShort = errors.New("input ends early")
@@ -185,10 +190,12 @@ func Each[T any](c *Coder, p *[]T, limit int, item func(*Coder, *T)) {
 		return
 	}
 	// A count is only a claim, so memory follows the input that is really there.
-	*p = slices.Grow([]T(nil), min(n, len(c.buf), 512))
+	*p = nil
+	if n > 0 {
+		*p = make([]T, 0, min(n, len(c.buf), 512))
+	}
 	for i := 0; i < n && c.err == nil; i++ {
-		var zero T
-		*p = append(*p, zero)
+		*p = slices.Grow(*p, 1)[:i+1] // fresh memory is zero
 		item(c, &(*p)[i])
 	}
 }
@@ -212,6 +219,24 @@ func Uints[T ~uint64](c *Coder, p *[]T, limit int) {
 	}
 	for i := range *p {
 		(*p)[i] = T(c.uvarint(0, math.MaxUint64))
+	}
+}
+
+// SharedUints is Uints for lists that are never changed in place, and mostly alike.
+// One with the same bytes as the last that c decoded shares its memory.
+func SharedUints[T ~uint64](c *Coder, p *[]T, limit int) {
+	if !c.decoding || len(c.buf) == 0 || c.buf[0] == 0 { // an empty list costs nothing anyway
+		Uints(c, p, limit)
+		return
+	}
+	if last, ok := c.shared.([]T); ok && len(last) <= limit && bytes.HasPrefix(c.buf, c.sharedBytes) {
+		*p, c.buf = last, c.buf[len(c.sharedBytes):]
+		return
+	}
+	input := c.buf
+	Uints(c, p, limit)
+	if c.err == nil {
+		c.shared, c.sharedBytes = *p, input[:len(input)-len(c.buf)]
 	}
 }
 

@@ -31,18 +31,20 @@ func (m *Append) Code(c *codec.Coder) {
 func (m *Append) EpochOf(r *format.Run) format.Epoch { return r.Lane.Epoch - format.Epoch(m.Salt) }
 
 // Tree returns the tree of the notes' ids, in order.
-func (m *Append) Tree() format.Tree {
+func (m *Append) Tree() format.Tree { return format.NewTree(m.ids()) }
+
+func (m *Append) ids() []format.Hash {
 	count := 0
 	for i := range m.Runs {
 		count += len(m.Runs[i].Notes)
 	}
-	ids := make([]format.NoteID, 0, count)
+	ids := make([]format.Hash, 0, count)
 	for _, r := range m.Runs {
 		for i := range r.Notes {
-			ids = append(ids, r.Notes[i].ID)
+			ids = append(ids, format.Hash(r.Notes[i].ID))
 		}
 	}
-	return format.NewTree(ids)
+	return ids
 }
 
 // Check checks the notes, and sets Root.
@@ -53,7 +55,7 @@ func (m *Append) Check(net *format.Network) error {
 	m.Root = format.Hash{}
 	err := checkRuns(net, m.Runs)
 	if err == nil {
-		m.Root = m.Tree().Root()
+		m.Root = format.RootOf(m.ids())
 	}
 	return err
 }

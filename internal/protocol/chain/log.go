@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/spent"
 )
@@ -267,7 +266,10 @@ func (c *chain) commit(cert *format.Certificate) {
 }
 
 // detach copies a certificate, so that keeping it does not keep the frames that it came in.
-func detach(cert *format.Certificate) (copied format.Certificate) {
-	host.MustDecode(codec.Encode(cert), &copied)
-	return copied
+func detach(cert *format.Certificate) format.Certificate {
+	proof := slices.Clone(cert.Proof)
+	for i := range proof {
+		proof[i].Path.Siblings = slices.Clone(proof[i].Path.Siblings)
+	}
+	return format.Certificate{Ballot: cert.Ballot, Proof: proof}
 }

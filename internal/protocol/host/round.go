@@ -167,15 +167,16 @@ func (h *Host) Close() Round {
 	r := &h.round
 	if len(r.leaves) > 0 {
 		format.SignRound(h.Net, h.key, r.leaves, r.attestations)
-		r.leaves, r.attestations = r.leaves[:0], nil
+		r.attestations = nil
 	}
 	wrote := h.Disk.wrote
 	if wrote {
-		h.rounds.add(h.Now, 1, 10*time.Millisecond, 2*time.Second)
+		h.rounds.add(h.Now, uint64(max(len(r.leaves), 1)), 10*time.Millisecond, 2*time.Second)
 		h.record.Stamp.Counter++
 		h.Disk.Save(tableNode.Key(0), &h.record)
 		h.Disk.wrote = false
 	}
+	r.leaves = r.leaves[:0]
 	for _, letter := range r.later.Peers {
 		h.address(letter)
 	}

@@ -221,10 +221,11 @@ func (b *Boxes) fileOld(before time.Duration) {
 		if t.left > 0 && t.born >= before && f.bytes <= maxFreshBytes {
 			return
 		}
-		for i, r := range t.runs {
-			if r.Notes != nil {
+		for i := 0; t.left > 0; i++ {
+			if t.runs[i].Notes != nil {
+				run := t.runs[i] // dropping it empties the original
 				b.drop(indexEntry{batch: t, index: i})
-				b.file(&r, t.first+uint64(i))
+				b.file(&run, t.first+uint64(i))
 			}
 		}
 	}
