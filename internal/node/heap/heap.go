@@ -7,6 +7,7 @@ package heap
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -23,7 +24,7 @@ const (
 
 	busyRate     = 24 << 20 // bytes allocated a second
 	garbageFor   = 10       // seconds between a busy node's collections, if there is room
-	touchedFor   = 2        // seconds of allocation that are ready ahead
+	touchedFor   = 4        // seconds of allocation that are ready ahead
 	lookEvery    = 100 * time.Millisecond
 	forgetsShare = 128 // of the rate at each look, which halves it in 9 s
 )
@@ -33,7 +34,8 @@ type usage struct {
 	live      int64 // at the last collection
 	resident  int64
 	allocated int64 // ever
-	rate      int64 // allocated a second: the most lately
+	recent    int64 // allocated in about the last second
+	rate      int64 // the highest of those, lately
 	at        time.Time
 }
 
@@ -41,7 +43,7 @@ type usage struct {
 func Tune(ctx context.Context, ceiling int64) {
 	region := reserve(min(ceiling, softLimit))
 	ownPercent := os.Getenv("GOGC") == ""
-	u := usage{}.next()
+	var u usage
 	var percent, limit int64
 	for more := true; more; more = pause.For(ctx, lookEvery) {
 		u = u.next()
@@ -72,8 +74,10 @@ func (u usage) next() usage {
 	metrics.Read(samples)
 	read := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	next := usage{live: read(0), allocated: read(1), resident: read(2) - read(3), at: time.Now()}
-	rate := float64(next.allocated-u.allocated) / max(next.at.Sub(u.at), lookEvery).Seconds()
-	next.rate = max(int64(rate), u.rate-u.rate/forgetsShare)
+	if !u.at.IsZero() {
+		next.recent = int64(float64(u.recent)*math.Exp(-next.at.Sub(u.at).Seconds())) + next.allocated - u.allocated
+		next.rate = max(next.recent, u.rate-u.rate/forgetsShare)
+	}
 	return next
 }
 
