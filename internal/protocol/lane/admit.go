@@ -53,7 +53,7 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 			}
 			*waiting[s] = append(*waiting[s], *n)
 			l.load += n.Size()
-		case s != checked && !l.h.MajorityHasRoom(s):
+		case s != checked && l.Space == Roomy && !l.h.MajorityHasRoom(s):
 			l.h.ProbeAll(s)
 			fullElsewhere = append(fullElsewhere, *n)
 		default:
