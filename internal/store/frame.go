@@ -9,6 +9,8 @@ import (
 	"io"
 	"slices"
 	"unsafe"
+
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 // A log file holds one frame per round, each padded to whole blocks so that a
@@ -37,13 +39,36 @@ func padded(n int) int { return (n + blockSize - 1) &^ (blockSize - 1) }
 type frame []byte
 
 func (f *frame) add(kind byte, key, value []byte) {
-	if need := padded(len(*f) + 1 + 2*binary.MaxVarintLen32 + len(key) + len(value)); need > cap(*f) {
-		*f = append(alignedBuffer(2 * need)[:0], *f...)
+	if need := len(*f) + 1 + 2*binary.MaxVarintLen32 + len(key) + len(value); need > cap(*f) {
+		f.move(need)
 	}
 	b := binary.AppendUvarint(append(*f, kind), uint64(len(key)))
 	b = binary.AppendUvarint(b, uint64(len(value)))
 	*f = append(append(b, key...), value...)
 }
+
+// addEncoded is add for a value of unknown size, which it returns. It leaves room
+// for the longest form of that number, and fills it in once the value is there.
+func (f *frame) addEncoded(kind byte, key []byte, value kv.Encoder) (size int) {
+	const lengthSize = binary.MaxVarintLen32
+	room := cap(*f)
+	b := binary.AppendUvarint(append(*f, kind), uint64(len(key)))
+	at := len(b)
+	b = append(append(b, make([]byte, lengthSize)...), key...)
+	*f = value(b)
+	size = len(*f) - len(b)
+	for i := range lengthSize {
+		(*f)[at+i] = byte(size>>(7*i)) | 0x80
+	}
+	(*f)[at+lengthSize-1] &^= 0x80
+	if cap(*f) != room { // append has moved it to memory that is not aligned
+		f.move(len(*f))
+	}
+	return size
+}
+
+// move takes the frame to a buffer of whole blocks, with room for twice that many bytes.
+func (f *frame) move(need int) { *f = append(alignedBuffer(2 * padded(need))[:0], *f...) }
 
 func alignedBuffer(n int) []byte {
 	buf := make([]byte, n+blockSize)

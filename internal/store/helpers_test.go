@@ -100,6 +100,8 @@ func (h *history) round(s *Store) Round {
 		_, present := state[key]
 		state[key] = string(value)
 		switch {
+		case !present && len(value)%3 == 0:
+			s.InsertLent([]byte(key), func(buf []byte) []byte { return append(buf, value...) })
 		case !present:
 			s.Insert([]byte(key), value)
 		case h.rng.IntN(4) == 0:

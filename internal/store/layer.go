@@ -1,6 +1,10 @@
 package store
 
-import "bytes"
+import (
+	"bytes"
+
+	"noterelay.example/noterelay/internal/protocol/kv"
+)
 
 // The kinds of write. Their numbers are stored in the log.
 const (
@@ -21,6 +25,13 @@ type entry struct {
 	room       uint32  // for a later value in the same place
 	earlier    entryID // in its group, while it is not sorted
 	kind       byte
+	lent       bool // its value is in the layer's map of those
+}
+
+// A lentValue takes no room in the arena. It counts all the same, for the memory that it keeps alive.
+type lentValue struct {
+	encode kv.Encoder
+	size   int
 }
 
 // An entryID counts from 1.
@@ -36,9 +47,10 @@ type layer struct {
 	pages   []*[pageEntries]entry
 	entries entryID
 	index   index
+	lent    map[*entry]lentValue
 }
 
-func newLayer() *layer { return new(layer) }
+func newLayer() *layer { return &layer{lent: map[*entry]lentValue{}} }
 
 // size is about the memory that the layer takes.
 func (l *layer) size() int { return l.used + int(l.entries)*entryOverhead }
@@ -52,11 +64,14 @@ func (l *layer) valueOf(e *entry) []byte {
 	if e.kind == kindDelete {
 		return nil
 	}
+	if e.lent {
+		return l.lent[e].encode(make([]byte, 0, l.lent[e].size))
+	}
 	return l.bytes(e.value)
 }
 
-// lend is valueOf for a reader that keeps it.
-func (l *layer) lend(e *entry) []byte { return bytes.Clone(l.valueOf(e)) }
+// copyOf is valueOf for a reader that keeps it.
+func (l *layer) copyOf(e *entry) []byte { return bytes.Clone(l.valueOf(e)) }
 
 // search returns the key's entry, or nil.
 func (l *layer) search(key []byte, hash uint32) (found *entry) {
@@ -111,7 +126,19 @@ func (l *layer) apply(kind byte, key, value []byte) {
 	l.setValue(e, value)
 }
 
+func (l *layer) insertLent(key []byte, value lentValue) {
+	l.apply(kindInsert, key, nil)
+	e := l.find(key)
+	e.lent, l.lent[e] = true, value
+	l.used += value.size
+}
+
 func (l *layer) setValue(e *entry, value []byte) {
+	if e.lent {
+		l.used -= l.lent[e].size
+		delete(l.lent, e)
+		e.lent = false
+	}
 	if e.value.alone() {
 		l.release(e.value)
 		e.value, e.room = span{}, 0

@@ -46,11 +46,11 @@ func (s *Store) Get(key []byte) []byte {
 	s.enter()
 	defer s.leave()
 	if e := s.active.find(key); e != nil {
-		return s.active.lend(e)
+		return s.active.copyOf(e)
 	}
 	if s.frozen != nil {
 		if e := s.frozen.find(key); e != nil {
-			return s.frozen.lend(e)
+			return s.frozen.copyOf(e)
 		}
 	}
 	return s.getStored(key)

@@ -85,20 +85,32 @@ func (s *Store) Put(key, value []byte) { s.write(kindPut, key, value) }
 // Insert implements kv.Map.
 func (s *Store) Insert(key, value []byte) { s.write(kindInsert, key, value) }
 
+// InsertLent implements kv.Map. The value is encoded straight into the log's frame, and again only if it is read or outlives its layer.
+func (s *Store) InsertLent(key []byte, value kv.Encoder) {
+	s.enter()
+	defer s.leave()
+	size := s.openFrame().addEncoded(kindInsert, key, value)
+	s.active.insertLent(key, lentValue{value, size})
+}
+
 // Delete implements kv.Map.
 func (s *Store) Delete(key []byte) { s.write(kindDelete, key, nil) }
 
 func (s *Store) write(kind byte, key, value []byte) {
 	s.enter()
 	defer s.leave()
-	if len(s.open) == 0 {
-		s.open = s.log.newFrame()
-	}
-	s.open.add(kind, key, value)
+	s.openFrame().add(kind, key, value)
 	if f := s.frozen; kind == kindDelete && f != nil && f.cooling && s.active.find(key) == nil && f.cancel(key) {
 		return
 	}
 	s.active.apply(kind, key, value)
+}
+
+func (s *Store) openFrame() *frame {
+	if len(s.open) == 0 {
+		s.open = s.log.newFrame()
+	}
+	return &s.open
 }
 
 // Round is the writes between two calls of Seal. A crash keeps all of them or none.

@@ -18,9 +18,15 @@ type Map interface {
 	Put(key, value []byte)
 	// Insert is Put for a key known to be absent, which lets a Delete that follows soon cancel it.
 	Insert(key, value []byte)
+	// InsertLent is Insert for a large value that is soon deleted, and that the caller has in memory anyway.
+	// The Map may keep the encoder in place of a copy.
+	InsertLent(key []byte, value Encoder)
 	// Delete removes key, if it is there.
 	Delete(key []byte)
 }
+
+// An Encoder appends a value to a buffer. Any goroutine may call it at any time, and gets the same bytes.
+type Encoder func(buf []byte) []byte
 
 // Failure is the panic value of a Map whose disk failed or is damaged.
 type Failure struct{ Err error }

@@ -193,7 +193,8 @@ func (b *Boxes) Flush() {
 	t := f.batches[len(f.batches)-1]
 	t.saved, f.lastRuns = true, len(t.runs)
 	if t.left > 0 {
-		b.h.Disk.Insert(t.key(), &t.runs)
+		record := slices.Clone(t.runs) // dropping a run changes the batch
+		b.h.Disk.InsertLent(t.key(), &record)
 	}
 	b.h.Disk.Save(host.TableArrivals.Key(0), &b.arrivals)
 	b.fileOld(b.h.Now - fileAfter)

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 type pair struct{ key, value []byte }
@@ -44,6 +46,9 @@ func (m *Image) Put(key, value []byte) { m.set(slices.Clone(key), slices.Clone(v
 // Insert implements kv.Map.
 func (m *Image) Insert(key, value []byte) { m.Put(key, value) }
 
+// InsertLent implements kv.Map.
+func (m *Image) InsertLent(key []byte, value kv.Encoder) { m.Insert(key, value(nil)) }
+
 // Delete implements kv.Map.
 func (m *Image) Delete(key []byte) { m.set(key, nil) }
 
@@ -80,6 +85,7 @@ type Disk struct {
 
 	live         Image
 	open, closed []Write
+	lent         map[string]kv.Encoder
 }
 
 // Get implements kv.Map.
@@ -106,10 +112,23 @@ func (d *Disk) Insert(key, value []byte) {
 	d.Put(key, value)
 }
 
+// InsertLent implements kv.Map.
+func (d *Disk) InsertLent(key []byte, value kv.Encoder) {
+	d.Insert(key, value(nil))
+	if d.lent == nil {
+		d.lent = map[string]kv.Encoder{}
+	}
+	d.lent[string(key)] = value
+}
+
 // Delete implements kv.Map.
 func (d *Disk) Delete(key []byte) { d.write(key, nil) }
 
 func (d *Disk) write(key, value []byte) {
+	if lent := d.lent[string(key)]; lent != nil && !bytes.Equal(lent(nil), d.Get(key)) {
+		panic(fmt.Sprintf("the value that was lent for %q has changed", key))
+	}
+	delete(d.lent, string(key))
 	key, value = slices.Clone(key), slices.Clone(value)
 	d.open = append(d.open, Write{key, d.live.set(key, value), value})
 }
