@@ -103,7 +103,7 @@ func (l *line) insist(credential *format.Credential, body codec.Value) (reply co
 	l.await("the call is decided", func() bool {
 		reply = l.call(credential, body)
 		problem, failed := reply.(*wire.Problem)
-		return !failed || problem.Reason > wire.NotReady
+		return !failed || problem.Reason > wire.NotReady && problem.RetryAfter() == 0
 	})
 	return reply
 }

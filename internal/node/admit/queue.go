@@ -24,11 +24,11 @@ type Job[T any] struct {
 	Token format.TokenID
 	Conn  uint64
 	Value T
+	Since time.Duration // when it was pushed
 }
 
 type entry[T any] struct {
 	Job[T]
-	since        time.Duration
 	flow         *flow[T]
 	next         *entry[T] // of its flow
 	older, newer *entry[T] // of its class
@@ -47,6 +47,8 @@ type Queue[T any] struct {
 	classes [classes]class[T]
 	flows   map[flowID]*flow[T]
 	served  time.Duration // the place of the class last served
+	elastic allowance
+	refused *flow[T] // the connection whose job was last refused, until it has none left
 	count   int
 	bytes   int
 }
@@ -59,6 +61,7 @@ func (q *Queue[T]) Full() bool { return q.bytes > cmp.Or(q.Room, MaxBytes) }
 
 // Push adds a job. The jobs of one connection and class are taken in order.
 func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
+	job.Since = now
 	c := &q.classes[job.Class]
 	if c.oldest == nil { // a class saves nothing up while it is idle
 		c.place = max(c.place, q.served)
@@ -69,7 +72,7 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 		q.forgetIdle(token)
 	}
 	conn := q.flowUnder(token, flowID{class: job.Class, token: job.Token, conn: job.Conn, ofConn: true})
-	e := &entry[T]{Job: job, since: now, flow: conn, older: c.newest}
+	e := &entry[T]{Job: job, flow: conn, older: c.newest}
 	conn.push(e)
 	if c.newest == nil {
 		c.oldest = e
@@ -82,11 +85,11 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 }
 
 // Ready reports whether Take would return a job.
-func (q *Queue[T]) Ready(writes bool) bool { return q.nextClass(writes) != nil }
+func (q *Queue[T]) Ready(now time.Duration, load Load) bool { return q.nextClass(now, load) != nil }
 
-// Take removes the job whose turn it is. Unless writes is set, it passes over those that would add to the peers' work.
-func (q *Queue[T]) Take(now time.Duration, writes bool) (job Job[T], found bool) {
-	c := q.nextClass(writes)
+// Take removes the job whose turn it is. It passes over the classes that the load leaves no room for.
+func (q *Queue[T]) Take(now time.Duration, load Load) (job Job[T], found bool) {
+	c := q.nextClass(now, load)
 	if c == nil {
 		return job, false
 	}
@@ -99,13 +102,14 @@ func (q *Queue[T]) Take(now time.Duration, writes bool) (job Job[T], found bool)
 	q.served = c.place
 	c.place += job.Cost / policies[job.Class].weight
 	c.returns.served(now, job.Cost)
+	q.elastic.served(now, policies[job.Class], job.Cost)
 	return job, true
 }
 
-func (q *Queue[T]) nextClass(writes bool) (next *class[T]) {
+func (q *Queue[T]) nextClass(now time.Duration, load Load) (next *class[T]) {
 	for i := range q.classes {
 		c := &q.classes[i]
-		if c.oldest != nil && (writes || !policies[i].paced) && (next == nil || c.place < next.place) {
+		if c.oldest != nil && q.elastic.permits(now, policies[i], load) && (next == nil || c.place < next.place) {
 			next = c
 		}
 	}
@@ -113,19 +117,31 @@ func (q *Queue[T]) nextClass(writes bool) (next *class[T]) {
 }
 
 // Refuse removes a job that has waited too long, or for which there is no room, and says when it should come again.
+// The jobs behind it on its connection follow it. Their client must hold back anyway, and one write then answers them all.
 func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Duration, found bool) {
-	var first *entry[T] // to run out of patience
+	if q.refused == nil || q.refused.first == nil {
+		q.refused = q.overdue(now)
+	}
+	if q.refused == nil {
+		return job, 0, false
+	}
+	job = q.remove(q.refused.first)
+	return job, q.classes[job.Class].returns.book(now, job.Cost), true
+}
+
+// overdue returns the connection of the job that is next to run out of patience, if it has or the queue is full.
+func (q *Queue[T]) overdue(now time.Duration) *flow[T] {
+	var first *entry[T]
 	var due time.Duration
 	for i := range q.classes {
-		if e := q.classes[i].oldest; e != nil && (first == nil || e.since+policies[i].patience < due) {
-			first, due = e, e.since+policies[i].patience
+		if e := q.classes[i].oldest; e != nil && (first == nil || e.Since+policies[i].patience < due) {
+			first, due = e, e.Since+policies[i].patience
 		}
 	}
 	if first == nil || now < due && !q.Full() {
-		return job, 0, false
+		return nil
 	}
-	job = q.remove(first)
-	return job, q.classes[job.Class].returns.book(now, job.Cost), true
+	return first.flow
 }
 
 // remove takes out an entry that is the first of its connection.

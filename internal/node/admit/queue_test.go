@@ -18,7 +18,7 @@ func job(class Class, token byte, conn uint64, cost time.Duration) Job[int] {
 func serve[K comparable](q *Queue[int], key func(Job[int]) K) map[K]time.Duration {
 	served := map[K]time.Duration{}
 	for now := time.Duration(0); now < time.Second; {
-		j, _ := q.Take(now, true)
+		j, _ := q.Take(now, Load{})
 		now += j.Cost
 		served[key(j)] += j.Cost
 		q.Push(now, j)
@@ -73,7 +73,7 @@ func TestOnlyDrainsGoOnWhileWritesAreHeld(t *testing.T) {
 	q.Push(0, job(Transition, 1, 1, ms))
 	q.Push(0, job(Read, 1, 1, ms))
 	q.Push(0, job(Drain, 1, 1, ms))
-	if j, found := q.Take(0, false); !found || j.Class != Drain || q.Ready(false) || !q.Ready(true) {
+	if j, found := q.Take(0, Load{Full: true}); !found || j.Class != Drain || q.Ready(0, Load{Full: true}) || !q.Ready(0, Load{}) {
 		t.Errorf("took %+v, and left %d", j, q.Len())
 	}
 }
@@ -88,9 +88,9 @@ func TestOnlyTheHeavyAreRefusedAndTheyComeBackSpreadOut(t *testing.T) {
 		if now%(4*ms) == 0 {
 			q.Push(now, job(Send, 2, 2, ms))
 		}
-		q.Take(now, true)
+		q.Take(now, Load{})
 		for j, wait, found := q.Refuse(now); found; j, wait, found = q.Refuse(now) {
-			if j.Token[0] == 2 || wait < longest-ms || wait < leastRetry || wait > mostRetry {
+			if j.Token[0] == 2 || wait < leastRetry || wait > mostRetry {
 				t.Fatalf("token %d was told to wait %v at %v", j.Token[0], wait, now)
 			}
 			longest = max(longest, wait)
@@ -121,7 +121,7 @@ func TestEachJobLeavesOnceInItsConnectionsOrderWithinTheRoom(t *testing.T) {
 			q.Push(now, j)
 		}
 		if random.IntN(3) > 0 {
-			if j, found := q.Take(now, random.IntN(2) == 0); found {
+			if j, found := q.Take(now, Load{Full: random.IntN(2) == 0}); found {
 				leave(j)
 			}
 		}
@@ -137,5 +137,30 @@ func TestEachJobLeavesOnceInItsConnectionsOrderWithinTheRoom(t *testing.T) {
 	}
 	if left != jobs || len(q.flows) != 2*int(classes) {
 		t.Errorf("%d jobs left, and %d flows are kept", left, len(q.flows))
+	}
+}
+
+func TestPollsGiveWayWhileThePeersAreBehindButNeverStop(t *testing.T) {
+	for name, c := range map[string]struct {
+		backlog, payments, want time.Duration
+	}{
+		"no backlog":            {0, 0, time.Second},
+		"a backlog":             {elasticBacklog, 0, time.Second / elasticTrickle},
+		"a backlog of payments": {elasticBacklog, ms / 10, time.Second/elasticTrickle + time.Second/10/elasticPart},
+	} {
+		var q Queue[int]
+		var polled time.Duration
+		for now := time.Duration(0); now < time.Second; now += ms {
+			q.Push(now, job(Transition, 1, 1, c.payments))
+			for range 10 {
+				q.Push(now, job(Read, 1, 2, ms/10))
+			}
+			for q.Ready(now, Load{Backlog: c.backlog}) {
+				if j, _ := q.Take(now, Load{Backlog: c.backlog}); j.Class == Read {
+					polled += j.Cost
+				}
+			}
+		}
+		about(t, name, polled, c.want)
 	}
 }

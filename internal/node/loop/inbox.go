@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 )
@@ -42,7 +43,8 @@ type inbox struct {
 	mailRoom *semaphore.Weighted
 	reserved atomic.Int64 // of callWindow
 	busy     atomic.Bool  // the protocol wants no more writes for now
-	soon     atomic.Bool  // the loop will look before it closes its next round, and a call can wait for that
+	backlog  atomic.Int64
+	soon     atomic.Bool // the loop will look before it closes its next round, and a call can wait for that
 
 	tasks fifo[func(*protocol.Core)]
 	mail  fifo[letter]
@@ -103,9 +105,10 @@ func (l *Loop) Lose(from wire.NodeID) {
 	l.inbox.wake.Raise()
 }
 
-// Room reports whether the loop wants more calls, and whether writes may be among them.
-func (l *Loop) Room() (calls, writes bool) {
-	return time.Duration(l.inbox.reserved.Load()) < callWindow, !l.inbox.busy.Load()
+// Room reports whether the loop wants more calls, and how the operators are keeping up.
+func (l *Loop) Room() (calls bool, load admit.Load) {
+	load = admit.Load{Full: l.inbox.busy.Load(), Backlog: time.Duration(l.inbox.backlog.Load())}
+	return time.Duration(l.inbox.reserved.Load()) < callWindow, load
 }
 
 // Reserve takes room for calls that are about to be checked. Call gives it back.

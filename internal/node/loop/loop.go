@@ -104,7 +104,9 @@ func (l *Loop) takeTurns(ctx context.Context, rounds chan<- closedRound, synced 
 		}
 		now := time.Since(began)
 		inputIsLeft := l.turn(now, durable, rounds)
-		timer.Reset(l.nextTurn(now, inputIsLeft) - time.Since(began))
+		ended := time.Since(began)
+		l.meter.Turned(ended - now)
+		timer.Reset(l.nextTurn(now, inputIsLeft) - ended)
 	}
 }
 
@@ -142,6 +144,7 @@ func (l *Loop) turn(now time.Duration, durable bool, rounds chan<- closedRound) 
 	}
 	l.liveness.voting.Store(l.core.Voting())
 	l.inbox.busy.Store(l.core.Busy())
+	l.inbox.backlog.Store(int64(l.core.Backlog()))
 	l.hooks.Admit()
 	return mailIsLeft || callsAreLeft
 }
@@ -153,8 +156,8 @@ func (l *Loop) closeRound(now time.Duration) closedRound {
 	}
 	l.syncing = true
 	l.liveness.sync.start()
-	l.spacing.closed(now)
-	l.nextAhead = now + aheadSpacing // closing has sent them too
+	l.spacing.closed(now, l.core.Backlog())
+	l.nextAhead = now + l.spacing.ahead() // closing has sent them too
 	return round
 }
 

@@ -37,6 +37,7 @@ type Meter struct {
 	saved, committed   prometheus.Counter
 	declined           map[wire.Reason]prometheus.Counter
 	ack, commit, syncs prometheus.Histogram
+	waits, turns       prometheus.Histogram
 
 	mu     sync.Mutex
 	totals Traffic
@@ -56,6 +57,8 @@ func New() *Meter {
 	m.ack = histogram("noterelay_ack_seconds", "From reading a frame of notes to the first receipt for its last send.")
 	m.commit = histogram("noterelay_commit_seconds", "From reading a transition to its certificate.")
 	m.syncs = histogram("noterelay_sync_seconds", "Writing and syncing one round.")
+	m.waits = histogram("noterelay_admission_wait_seconds", "How long the first request of each batch waited to be admitted.")
+	m.turns = histogram("noterelay_turn_seconds", "One turn of the loop. The rate of its sum is the share of the time that the loop is busy.")
 	declined := add.NewCounterVec(prometheus.CounterOpts{Name: "noterelay_declined_total", Help: "Replies that decline a request."}, []string{"reason"})
 	for reason, label := range reasonLabels {
 		m.declined[reason] = declined.WithLabelValues(label)
@@ -65,6 +68,12 @@ func New() *Meter {
 
 // Synced counts a round that took this long to write and sync.
 func (m *Meter) Synced(took time.Duration) { m.syncs.Observe(took.Seconds()) }
+
+// Admitted counts a request that waited this long for admission.
+func (m *Meter) Admitted(waited time.Duration) { m.waits.Observe(waited.Seconds()) }
+
+// Turned counts a turn of the loop.
+func (m *Meter) Turned(took time.Duration) { m.turns.Observe(took.Seconds()) }
 
 // Replied counts a reply. Its request was read at began, which is zero if it was not timed.
 func (m *Meter) Replied(reply codec.Value, began time.Time) {

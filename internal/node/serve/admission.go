@@ -84,8 +84,8 @@ func (s *Server) Admit() {
 
 // admissible needs the admission's lock.
 func (s *Server) admissible() bool {
-	calls, writes := s.Loop.Room()
-	return calls && s.admission.queue.Ready(writes)
+	calls, load := s.Loop.Room()
+	return calls && s.admission.queue.Ready(time.Since(s.admission.began), load)
 }
 
 func (s *Server) runChecker(ctx context.Context) {
@@ -115,14 +115,17 @@ func (s *Server) takeBatch(b *batch) {
 	a := &s.admission
 	*b = batch{requests: b.requests[:0]}
 	now := time.Since(a.began)
-	_, writes := s.Loop.Room()
+	_, load := s.Loop.Room()
 	for b.cost < batchCost {
-		job, found := a.queue.Take(now, writes)
+		job, found := a.queue.Take(now, load)
 		if !found {
 			break
 		}
 		if job.Value.client.gone.Load() {
 			continue
+		}
+		if len(b.requests) == 0 {
+			s.Meter.Admitted(now - job.Since)
 		}
 		b.requests = append(b.requests, job.Value)
 		b.cost += job.Cost
@@ -161,6 +164,7 @@ func (s *Server) check(ctx context.Context, b *batch) {
 
 func (s *Server) refuseOnTime() {
 	s.refuse()
+	s.Admit()
 	a := &s.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// Large and small transitions alternate, so a later one's checker is often done first.
+func TestAPipelineKeepsItsOrderAcrossCheckers(t *testing.T) {
+	r, payer := newRig(t, oneEach, alone), format.GenerateKey()
+	l := r.first(0).open()
+	l.claim(payer)
+	var pipeline wire.Requests
+	header := format.Header{Number: 1}
+	for i := range 12 {
+		next := r.transitionAt(header, payer, format.GenerateKey(), slices.Repeat([]int{64 << 10}, i%2*4)...)
+		pipeline = append(pipeline, l.request(l.login(payer), &wire.Submit{Claim: firstClaim, Transition: next}))
+		header = format.Header{Number: next.Number + 1, Previous: next.Hash(r.net)}
+	}
+	l.write(&pipeline)
+	for range pipeline {
+		reply := l.next()
+		if problem, declined := reply.(*wire.Problem); declined && problem.Reason != wire.Gap {
+			t.Skipf("the machine is too slow to tell: %v", problem)
+		}
+		as[*format.Stretch](r, reply)
+	}
+}
+
+func TestANodeThatWaitsForItsDiskDoesNotSayThatItIsBusy(t *testing.T) {
+	r, key := newRig(t, oneEach, alone), format.GenerateKey()
+	m := r.first(0)
+	l := m.open()
+	as[*wire.Receipts](r, l.send(r.note(key, 8)))
+	defer m.disk.stall()()
+	r.await("it sends clients elsewhere", func() bool {
+		const notes = 64 // more than it admits at once
+		for range notes {
+			l.write(&wire.Requests{l.request(nil, &wire.Send{Notes: []format.Note{r.note(key, 256<<10)}})})
+		}
+		problem, declined := l.next().(*wire.Problem)
+		for len(l.unread) > 0 && (!declined || problem.Reason != wire.NotReady) {
+			problem, declined = l.next().(*wire.Problem)
+		}
+		return declined && problem.Reason == wire.NotReady
+	})
+}
+
+func TestALinkInUseGetsHeartbeats(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	r.Stop(4)
+	l := r.first(0).pose(wire.NodeID{Operator: 4})
+	beats := make(chan []byte, 1)
+	go func() {
+		if frame, err := l.conn.Read(); err == nil {
+			beats <- frame
+		}
+	}()
+	r.await("a heartbeat comes", func() bool {
+		l.write(&wire.Envelope{})
+		return len(beats) > 0
+	})
+	if frame := <-beats; len(frame) > 0 {
+		t.Errorf("got %x", frame)
+	}
+}

@@ -1,0 +1,39 @@
+package admit
+
+import "time"
+
+// Load is how the operators are keeping up, as the protocol reports it.
+type Load struct {
+	Full    bool          // as many writes are in flight as the majority can take
+	Backlog time.Duration // that the majority's answers spend in queues
+}
+
+// A poll or a claim costs the peers more than it does this node, and nothing limits how many are in flight. So they
+// could keep every queue between nodes long, and a desk with a few transitions at a time would get little done.
+// Once the backlog shows, such elastic work gets only a part of what the other classes are served, and a trickle.
+const (
+	elasticBacklog = 20 * time.Millisecond
+	elasticPart    = 8  // one in this many, of the others' cost
+	elasticTrickle = 50 // and of the time that passes
+	elasticBurst   = 2 * time.Millisecond
+)
+
+// An allowance is the cost that elastic work may have while the peers are behind.
+type allowance struct{ left, at time.Duration }
+
+func (a *allowance) permits(now time.Duration, p policy, load Load) bool {
+	if p.paced && load.Full {
+		return false
+	}
+	return !p.elastic || load.Backlog < elasticBacklog || a.left+(now-a.at)/elasticTrickle > 0
+}
+
+func (a *allowance) served(now time.Duration, p policy, cost time.Duration) {
+	a.left = min(a.left+(now-a.at)/elasticTrickle, elasticBurst)
+	a.at = now
+	if p.elastic {
+		a.left = max(a.left-cost, -elasticBurst)
+	} else {
+		a.left += cost / elasticPart
+	}
+}
