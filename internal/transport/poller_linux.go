@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"os"
 	"runtime"
 	"sync"
@@ -200,4 +201,19 @@ func (p *poller) relieve(s *polled) {
 		p.serving = nil
 		go p.work()
 	}
+}
+
+// hungUp reports whether the other end has closed a connection.
+func hungUp(conn net.Conn) (closed bool) {
+	tcp, ok := conn.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+			closed = ready > 0
+		})
+	}
+	return closed
 }

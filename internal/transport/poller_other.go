@@ -2,7 +2,10 @@
 
 package transport
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // Nodes run on Linux. Elsewhere each connection reads for itself.
 type poller struct{}
@@ -15,3 +18,5 @@ func (*poller) serve(_ *Conn, _ syscall.RawConn, step func() bool) {
 	for step() {
 	}
 }
+
+func hungUp(net.Conn) bool { return false }

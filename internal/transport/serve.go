@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// A second's handshakes take at most a sixth of the cores. Clients that find a node slow
+	// A second's handshakes take at most about a fifth of the cores. Clients that find a node slow
 	// dial others, and unpaced, that would make all of them slow.
 	handshakesPerCore = 400
 	handshakeBurst    = 64
@@ -62,10 +62,12 @@ func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, room Ro
 	})
 	pace := rate.NewLimiter(rate.Limit(handshakesPerCore*runtime.GOMAXPROCS(0)), handshakeBurst)
 	for {
-		_ = pace.Wait(ctx) // once ctx ends, so does Accept
 		raw, err := l.Accept()
 		switch {
+		case err == nil && hungUp(raw): // it gave up while it waited, and must not delay those behind it
+			_ = raw.Close()
 		case err == nil:
+			_ = pace.Wait(ctx) // once ctx ends, so does the handshake
 			s.running.Go(func() { s.open(ctx, newSocket(raw)) })
 		case ctx.Err() != nil:
 			return nil
@@ -82,6 +84,7 @@ type server struct {
 	handle           func(*Conn)
 	anonymous, keyed *semaphore.Weighted
 	opening          lobby
+	computing        turns
 	pollers          []*poller
 	accepted         atomic.Uint64
 	running          sync.WaitGroup
@@ -104,6 +107,7 @@ func newServer(self ed25519.PrivateKey, room Room, handle func(*Conn)) (*server,
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
+		computing: make(turns, Workers()),
 		opening:   lobby{size: room.Handshakes},
 	}
 	for range Workers() {
@@ -153,6 +157,7 @@ func (s *server) open(ctx context.Context, raw *socket) {
 
 // handshake also returns the limit it took a place from, even when it fails.
 func (s *server) handshake(sock *socket) (c *Conn, place *semaphore.Weighted, err error) {
+	defer sock.takeTurns(s.computing)()
 	stream := tls.Server(sock, s.config)
 	if err := stream.Handshake(); err != nil {
 		return nil, nil, err

@@ -27,6 +27,8 @@ type socket struct {
 	peeking bool   // Read fails at once
 	aside   func() // is called before a Read that may wait
 
+	turns turns // nil once the handshake is over
+
 	mu       sync.Mutex // TLS also writes while it reads, to send alerts
 	gathered *bufio.Writer
 }
@@ -44,7 +46,28 @@ func (s *socket) stepAside() {
 	}
 }
 
+// turns has a place for each handshake that may compute at once. A burst of them
+// would otherwise all be ready to run, and the node's own few goroutines would wait behind them.
+type turns chan struct{}
+
+func (t turns) take() { t <- struct{}{} }
+func (t turns) give() { <-t }
+
+// takeTurns makes the socket's user hold a place, except while it reads or writes, until done is called.
+func (s *socket) takeTurns(t turns) (done func()) {
+	t.take()
+	s.turns = t
+	return func() {
+		s.turns = nil
+		t.give()
+	}
+}
+
 func (s *socket) Write(p []byte) (int, error) {
+	if s.turns != nil {
+		s.turns.give()
+		defer s.turns.take()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gathered != nil {
@@ -76,6 +99,10 @@ const (
 )
 
 func (s *socket) Read(p []byte) (int, error) {
+	if s.turns != nil {
+		s.turns.give()
+		defer s.turns.take()
+	}
 	if s.peeking {
 		return 0, os.ErrDeadlineExceeded // which TLS survives
 	}
