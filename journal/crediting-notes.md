@@ -15,3 +15,31 @@ keeps the sender and the amount, and a listed key can send the same again. Value
 **The Go library** credited everything when `Accept` was nil, on a desk's chain too. Taking the daemon's rule as its default would have
 had existing programs spend their deposits uncredited, with no error. Stopping only at an outsider's note would pass in tests, and let
 a stranger stop the desk later. So a bound chain with no `Accept` stops at its first `Receive` or `Follow`, before it reads a note.
+
+## Returns
+
+**Problem.** The price above was too high. A user's trial paid 200 from a wallet to a desk: saved, consumed, debited, and credited nowhere.
+A forgotten flag, a slip in a comment, or 16,384 junk assets did the same. And a wallet credited whatever a stranger wrote.
+
+An ordinary refund would turn invented money into a desk's payment, so a return is marked, and only the payer credits it. How does a payer with only its key check one?
+
+| option | verdict |
+| --- | --- |
+| The return carries the payer's own signature | It proves that the note was signed, not that it was committed. It also needs the whole memo. |
+| Open the header's hash of the outputs | The recipient knows one id, and the hash needs all. |
+| Ask the operators for the transition at each return | A read in the middle of drafting, which any stranger can cause. "Not returned before" still needs a record. |
+| Record each output's id, recipient and amount | About 70 bytes a payment, at every operator, for good. |
+| Record a tag of 8 bytes, keyed with the payer's seed | Chosen. Unkeyed, a recipient could search for a second match offline. |
+
+Only the last was built. The tags, the policy and all later records share one mechanism: a private map whose edits are in the change.
+Putting the policy in every checkpoint was the other choice, but a desk with few assets makes every transition a checkpoint.
+
+**A full payer.** Leaving its notes in the mailbox would let it fill that mailbox. So they are consumed, and the return waits in the map.
+
+**Flag, key file or chain.** "The key file beats the chain" has a standby undo the flag that the desk ran with. "The chain beats the key file" ignores an
+edit, and burns the new bank's deposit. So the chain remembers a digest of the lines that it has seen, and the newest word wins.
+
+**Assets that differ in case** get a warning. Turning `usd` away would burn a direct deposit, and junk `usd` that came first would block `USD`.
+
+**Do the tests notice?** Five faults were put in by hand, and each failed a test: no return, a return credited twice, a return of spent money,
+a draft that ignores the pipeline's edits, and a takeover that drops edits. The two random economies then passed 15 seeds each.
