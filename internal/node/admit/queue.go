@@ -37,6 +37,7 @@ type entry[T any] struct {
 type class[T any] struct {
 	flow[T]
 	oldest, newest *entry[T]
+	bytes          int
 	returns        returns
 }
 
@@ -82,6 +83,7 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 	c.newest = e
 	q.count++
 	q.bytes += job.Bytes
+	c.bytes += job.Bytes
 }
 
 // Ready reports whether Take would return a job.
@@ -129,19 +131,23 @@ func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Durati
 	return job, q.classes[job.Class].returns.book(now, job.Cost), true
 }
 
-// overdue returns the connection of the job that is next to run out of patience, if it has or the queue is full.
+// overdue returns a connection whose first job has run out of patience. In a full queue it is that of the oldest
+// job of the class that holds most, so that a few large requests cannot push out everyone's small ones.
 func (q *Queue[T]) overdue(now time.Duration) *flow[T] {
-	var first *entry[T]
-	var due time.Duration
+	largest := &q.classes[0]
 	for i := range q.classes {
-		if e := q.classes[i].oldest; e != nil && (first == nil || e.Since+policies[i].patience < due) {
-			first, due = e, e.Since+policies[i].patience
+		c := &q.classes[i]
+		if c.oldest != nil && now-c.oldest.Since >= policies[i].patience {
+			return c.oldest.flow
+		}
+		if c.bytes > largest.bytes {
+			largest = c
 		}
 	}
-	if first == nil || now < due && !q.Full() {
-		return nil
+	if q.Full() {
+		return largest.oldest.flow
 	}
-	return first.flow
+	return nil
 }
 
 // remove takes out an entry that is the first of its connection.
@@ -160,5 +166,6 @@ func (q *Queue[T]) remove(e *entry[T]) Job[T] {
 	}
 	q.count--
 	q.bytes -= e.Bytes
+	c.bytes -= e.Bytes
 	return e.Job
 }

@@ -164,3 +164,20 @@ func TestPollsGiveWayWhileThePeersAreBehindButNeverStop(t *testing.T) {
 		about(t, name, polled, c.want)
 	}
 }
+
+func TestAFullQueueRefusesTheConnectionThatFillsIt(t *testing.T) {
+	q := Queue[int]{Room: 1 << 20}
+	small, large := job(Send, 1, 1, ms), job(Transition, 2, 2, ms)
+	small.Bytes, large.Bytes = 1<<10, 400<<10
+	for _, j := range []Job[int]{small, large, large, large} {
+		q.Push(0, j)
+	}
+	for range 3 {
+		if j, _, found := q.Refuse(0); !found || j.Class != Transition {
+			t.Fatalf("refused %+v", j)
+		}
+	}
+	if j, _, found := q.Refuse(0); found {
+		t.Errorf("refused %+v too", j)
+	}
+}
