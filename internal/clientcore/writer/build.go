@@ -8,13 +8,8 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
-const (
-	// Each transition costs every node about as much as 20 notes, so a writer
-	// spaces them out. The first after a pause never waits.
-	payEvery = 5 * time.Millisecond
-	// fullPause is how long payments to a full recipient stay out of transitions.
-	fullPause = 500 * time.Millisecond
-)
+// fullPause is how long payments to a full recipient stay out of transitions.
+const fullPause = 500 * time.Millisecond
 
 // A Draft is a transition that the host is putting together.
 type Draft interface {
@@ -88,7 +83,7 @@ func (m *Machine) due() time.Duration {
 	case queued >= min(m.MaxPayments, format.MaxOutputs) && len(m.payments.postponed) == 0:
 		return 0
 	}
-	return min(m.host.Due(), payEvery-m.since(m.lastPaid))
+	return min(m.host.Due(), m.route.delay.spacing()-m.since(m.lastPaid))
 }
 
 // draft has the host book the next transition, or returns nil if it would be empty.

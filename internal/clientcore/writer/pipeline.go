@@ -99,6 +99,7 @@ func (m *Machine) answered(t *Transition, claim format.Claim, a *pool.Attempt, a
 			err = stretch.Verify(m.Network, m.Key.Address())
 		}
 		if err == nil {
+			m.route.delay.observe(m.since(a.Sent))
 			m.Learn(stretch.Headers)
 			return
 		}

@@ -22,6 +22,7 @@ type route struct {
 	// raise that again. Payments gather meanwhile, so it gets fewer and fuller ones.
 	depth   int
 	commits int
+	delay   commitDelay
 }
 
 const (
@@ -48,6 +49,7 @@ func (m *Machine) pickRoute(p *pool.Pool) time.Duration {
 	}
 	if operator != r.operator {
 		m.unsend(0)
+		r.delay = commitDelay{}
 	}
 	r.operator, r.picked = operator, true
 	return 0
