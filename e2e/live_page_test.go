@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,6 +16,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // liveLink returns operator 0's link for the auditor.
@@ -23,8 +26,13 @@ func (n *network) liveLink(flags ...string) string {
 	return objects[struct{ URL string }](n.T, n.client("live", append(access, flags...)...).exits(0).stdout)[0].URL
 }
 
-// phoneAt opens a link on a phone.
+// phoneAt opens a link on a phone, once its node listens.
 func phoneAt(t *testing.T, link string) *browser {
+	address := try.Value(url.Parse(link)).Host
+	eventually(t, "the node listens", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
 	b := newBrowser(t)
 	b.phone()
 	b.open(link)
