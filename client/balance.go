@@ -54,7 +54,7 @@ func (c *Client) rebuild(ctx context.Context, key Key, number uint64, progress f
 		return nil, err
 	}
 	public, _, _ := format.SplitChange(page.Changes[0]) // OpenChange has read it
-	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true, registered: last.Registered, keep: public.Keep}
+	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true, registered: last.Registered, keep: public.Keep, custody: public.Custody}
 	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
 	request.From = max(target.Checkpoint, 1)
 	if request.From < target.Number {
@@ -74,7 +74,7 @@ func (c *Client) rebuild(ctx context.Context, key Key, number uint64, progress f
 		}
 	}
 	if ledger.Disclose(c.net, key, &target, e.Balances).SubRoot(c.net) != target.SubRoot {
-		return nil, fmt.Errorf("the balances rebuilt for transition %d do not match its sub-root", target.Number)
+		return nil, fmt.Errorf("transition %d: %w: the balances do not match its sub-root", target.Number, ledger.ErrUnreadable)
 	}
 	return e, nil
 }

@@ -65,7 +65,8 @@ func (d drafting) End(needed bool) (*writer.Transition, error) {
 	}
 	w.lastMade = now
 	w.endDraft(now, d.draft)
-	w.askToKeep(p.signed)
+	p.custody = w.nextCustody()
+	p.signed.Change = format.Public{Keep: w.askToKeep(), Custody: p.custody}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }
 

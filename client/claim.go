@@ -15,7 +15,7 @@ import (
 func (w *Writer) Claim(ctx context.Context) error {
 	var target *uint64
 	return w.await(ctx, func() bool {
-		w.duties.policyUrgent = true
+		w.urgePolicy()
 		pipeline := w.core.Pipeline()
 		_, storing := w.core.Storing()
 		if !w.core.Writable() || w.mustWrite(w.core.Now) || target == nil && storing {
@@ -66,6 +66,7 @@ func (w host) Claimed(c *writer.CatchUp, unchanged bool) {
 		w.restartIntake()
 	}
 	w.bind(c.Account)
+	w.checkRecovery()
 	w.reviewDuties()
 	w.watch() // now, because an overdraft may have the writer give the claim up again at once
 }

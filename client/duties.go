@@ -59,10 +59,19 @@ func (w *Writer) reviewDuties() {
 	}
 }
 
+// urgePolicy has a due policy written without waiting for notes or payments.
+// Watchers call it after the loop's step, so it asks for another.
+func (w *Writer) urgePolicy() {
+	if !w.duties.policyUrgent {
+		w.duties.policyUrgent = true
+		w.post(nil)
+	}
+}
+
 // mustWrite reports whether a transition is due even with no note or payment. A lone chain is not
 // begun for its policy alone, since a key whose chain has begun can never join an account.
 func (w *Writer) mustWrite(now time.Time) bool {
-	return w.mustBind() || w.duties.policyDue && w.duties.policyUrgent && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
+	return w.mustBind() || w.mustNameRecovery() || w.duties.policyDue && w.duties.policyUrgent && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 
 // untilRelease returns how long until held returns should be tried.

@@ -29,8 +29,9 @@ type Event struct {
 	PaidElsewhere bool
 
 	edits      register.Edits
-	registered bool         // its change says that the chain has a register
-	keep       *format.Keep // what its change asks of operators; known only of a rebuilt event
+	registered bool           // its change says that the chain has a register
+	keep       *format.Keep   // what its change asks of operators; known only of a rebuilt event
+	custody    format.Custody // that its change states
 }
 
 // An Outgoing is a payment in a transition.
@@ -56,6 +57,9 @@ func (e *Event) code(c *codec.Coder) {
 	if !c.Decoding() || c.More() { // an event of an earlier release ends here
 		e.codeRoutes(c)
 		c.Bool(&e.PaidElsewhere)
+	}
+	if c.More() || !c.Decoding() && e.custody != (format.Custody{}) {
+		e.custody.Code(c)
 	}
 }
 

@@ -103,7 +103,7 @@ func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, N
 		for i, sealed := range page.Changes {
 			header := &page.Stretch.Headers[i]
 			change, err := ledger.OpenChange(c.net, key, header, sealed)
-			if err != nil {
+			if err != nil && !spoiled(key, err) {
 				return nil, NoteID{}, err
 			}
 			for _, payout := range change.Payouts {

@@ -177,10 +177,11 @@ func (w *Writer) untilBookmark(now time.Time) time.Duration {
 	return bookmarkAfter - now.Sub(w.lastMade)
 }
 
-// askToKeep begins a transition's change with what it asks of operators, and has that stored with it.
-func (w *Writer) askToKeep(t *format.Transition) {
-	if keep := w.keeper.ask(); keep != nil {
-		t.Change = format.Public{Keep: keep}.Bytes()
+// askToKeep returns what the next transition asks of operators, or nil, and has that stored with it.
+func (w *Writer) askToKeep() *format.Keep {
+	keep := w.keeper.ask()
+	if keep != nil {
 		w.unstored = append(w.unstored, putNumber(keptKey, keep.After))
 	}
+	return keep
 }

@@ -49,7 +49,9 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	defer box.close()
 	operator := make(chan int, 1)
 	if err := w.await(ctx, func() bool {
-		w.duties.policyUrgent = w.duties.policyUrgent || follow
+		if follow {
+			w.urgePolicy()
+		}
 		ready := w.core.Writable() && w.mayReceive()
 		if ready {
 			operator <- w.core.Operator()
@@ -89,7 +91,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 func (w *Writer) drained() bool {
 	waiting, _ := w.intake.waiting(1)
 	now := w.core.Now
-	w.duties.policyUrgent = true
+	w.urgePolicy()
 	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0
 	return !due && !w.anyPending((*pending).receives)
 }

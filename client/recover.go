@@ -47,7 +47,8 @@ func (w *Writer) recoverEvents(base uint64, head *Event) (*recovered, error) {
 		return nil, err
 	}
 	r.events = append(r.events, events...)
-	r.events[len(r.events)-1].registered = head.registered
+	last := r.events[len(r.events)-1]
+	last.registered, last.custody = head.registered, head.custody
 	return r, nil
 }
 

@@ -74,7 +74,11 @@ func (w *Writer) takeOver(base, head uint64) (*recovered, error) {
 	if err != nil {
 		return nil, err
 	}
-	return w.recoverEvents(base, e)
+	found, err := w.recoverEvents(base, e)
+	if spoiled(w.key, err) {
+		return &recovered{e.keep, []*Event{e}}, nil
+	}
+	return found, err
 }
 
 // inherit stores the payouts and the edits of the transitions up to head.
@@ -127,7 +131,7 @@ func (w *Writer) inheritSpan(ctx context.Context, s *span, progress func(count u
 		for i := range count {
 			h := &page.Stretch.Headers[i]
 			change, err := ledger.OpenChange(w.client.net, w.key, h, page.Changes[i])
-			if err != nil {
+			if err != nil && !spoiled(w.key, err) {
 				return err
 			}
 			for _, payout := range change.Payouts {

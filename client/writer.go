@@ -29,6 +29,7 @@ import (
 //	build.go     the next transition; draft*.go book its money, and sign.go seals it
 //	pipeline.go  transitions that have committed or were dropped
 //	keep.go      which consumed notes operators keep; recover.go reads them at a takeover
+//	custody.go   the recovery key that the chain names
 //	book.go      what is stored; event.go reads it back
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
@@ -38,6 +39,8 @@ type WriterOptions struct {
 	State string
 	// Account binds a new chain to an account. A chain that is already bound needs none.
 	Account *Account
+	// Recovery is the address of a RecoveryKey's Secret. Claim has a desk's chain name it, for good. Later writers need none.
+	Recovery Address
 	// PrivateIDs declares that an idempotency key given to this state folder is given to no other.
 	// Without a majority, a keyed payment is then refused, and not in doubt, unless the writer is fenced.
 	PrivateIDs bool

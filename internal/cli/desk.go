@@ -20,7 +20,7 @@ func deskCommand() *cobra.Command {
 		Short:   "Run a desk, with a local HTTP API for trading software",
 		Example: "  noterelay desk run --key net/desks/0.key --listen 127.0.0.1:7500 --secret desk.secret",
 	}
-	cmd.AddCommand(deskRunCommand(), deskStatusCommand(), deskStopCommand(), deskPrepareCommand())
+	cmd.AddCommand(deskRunCommand(), deskStatusCommand(), deskStopCommand(), deskPrepareCommand(), deskProtectCommand(), deskRecoverCommand())
 	return cmd
 }
 

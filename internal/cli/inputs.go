@@ -33,7 +33,7 @@ func (in input[T]) read(path string) (T, error) {
 	if err == nil {
 		return value, nil
 	}
-	if strings.HasPrefix(path, "nrtoken1.") || strings.HasPrefix(path, "nrsecret1.") {
+	if strings.HasPrefix(path, "nrtoken1.") || strings.HasPrefix(path, "nrsecret") || strings.HasPrefix(path, "nrrecovery1.") {
 		// The usual error would copy the secret into a log.
 		return value, fmt.Errorf("give the name of a file that holds %s, and not the text itself", in.name)
 	}
@@ -60,7 +60,7 @@ func identify(path string) string {
 		return ""
 	}
 	for _, kind := range []interface{ nameIf(string) string }{
-		networkInput, tokenInput, keyInput, accountInput, memberInput, operatorInput, configInput,
+		networkInput, tokenInput, keyInput, recoveryInput, accountInput, memberInput, operatorInput, configInput,
 	} {
 		if name := kind.nameIf(path); name != "" {
 			return name

@@ -43,14 +43,21 @@ func readLine(path, what string, parse func(line string) error) error {
 
 // keyLine ends in the start of the key's address, so that a damaged file is not taken for another key.
 func keyLine(key format.Key) string {
+	if key.Custody().Generation > 0 {
+		return replacementLine(key)
+	}
 	seed, address := key.Seed(), key.Address()
 	return keyPrefix + hex.EncodeToString(append(seed[:], address[:4]...))
 }
 
 // ReadKey reads a key file. Its errors never quote the file.
 func ReadKey(path string) (key format.Key, err error) {
-	err = readLine(path, "key", func(line string) error {
+	err = readLine(path, "key", func(line string) (err error) {
 		line = strings.TrimSuffix(line, deskSuffix)
+		if digits, found := strings.CutPrefix(line, replacementPrefix); found {
+			key, err = parseReplacement(digits)
+			return err
+		}
 		digits, found := strings.CutPrefix(line, keyPrefix)
 		b, err := hex.DecodeString(digits)
 		if !found || err != nil || len(b) != 36 {

@@ -64,7 +64,10 @@ func (n *Network) ShardOf(name [32]byte) Shard {
 }
 
 // A Key is the secret behind an Address.
-type Key struct{ private ed25519.PrivateKey }
+type Key struct {
+	private  ed25519.PrivateKey
+	replaced *replacement // nil unless it came from a recovery
+}
 
 // GenerateKey returns a new random key.
 func GenerateKey() Key {
@@ -74,7 +77,7 @@ func GenerateKey() Key {
 }
 
 // KeyFromSeed returns the key with this Ed25519 seed.
-func KeyFromSeed(seed [32]byte) Key { return Key{ed25519.NewKeyFromSeed(seed[:])} }
+func KeyFromSeed(seed [32]byte) Key { return Key{private: ed25519.NewKeyFromSeed(seed[:])} }
 
 // Seed returns the key's secret.
 func (k Key) Seed() [32]byte { return [32]byte(k.private) }

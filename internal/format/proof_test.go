@@ -207,7 +207,7 @@ func TestACredentialIsGoodOnOneConnection(t *testing.T) {
 		"on another connection": (&Challenge{1, Hash{3}}).Accepts(home.Network, answer),
 		"at another operator":   (&Challenge{2, Hash{2}}).Accepts(home.Network, answer),
 		"in another network":    challenge.Accepts(abroad.Network, answer),
-		"for another address":   challenge.Accepts(home.Network, &Credential{bob.Address(), answer.Signature}),
+		"for another address":   challenge.Accepts(home.Network, &Credential{Address: bob.Address(), Signature: answer.Signature}),
 	} {
 		if accepted {
 			t.Errorf("accepted %s", name)

@@ -16,7 +16,8 @@ const publicPrefix = "noterelay/public"
 
 // The tags of a public part's fields, and its limits. Readers skip tags that they do not know.
 const (
-	tagKeep = 1
+	tagKeep    = 1
+	tagCustody = 2
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -25,7 +26,8 @@ const (
 // Public is the part of a transition's Change that operators can read. It is
 // optional, and comes before the encrypted part. ChangeHash covers both.
 type Public struct {
-	Keep *Keep // nil lets operators delete every note that the chain has consumed
+	Keep    *Keep   // nil lets operators delete every note that the chain has consumed
+	Custody Custody // zero until the chain names a recovery key
 }
 
 // Keep asks operators to hold on to consumed notes, for a writer that takes over.
@@ -56,18 +58,26 @@ func (l *publicFields) Code(c *codec.Coder) {
 
 // Bytes returns what a Change begins with, which is nothing for the zero Public.
 func (p Public) Bytes() []byte {
-	if p.Keep == nil {
+	var fields publicFields
+	if p.Keep != nil {
+		fields = append(fields, publicField{tagKeep, codec.Encode(p.Keep)})
+	}
+	if p.Custody != (Custody{}) {
+		fields = append(fields, publicField{tagCustody, codec.Encode(&p.Custody)})
+	}
+	if fields == nil {
 		return nil
 	}
-	return codec.Append([]byte(publicPrefix), &publicFields{{tagKeep, codec.Encode(p.Keep)}})
+	return codec.Append([]byte(publicPrefix), &fields)
 }
 
 // SplitChange returns the two parts of a transition's Change.
-func SplitChange(change []byte) (p Public, encrypted []byte, err error) {
+func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 	rest, found := bytes.CutPrefix(change, []byte(publicPrefix))
 	if !found {
-		return p, change, nil
+		return Public{}, change, nil
 	}
+	var p Public
 	var fields publicFields
 	encrypted, err = codec.DecodePrefix(rest, &fields)
 	for i := 0; err == nil && i < len(fields); i++ {
@@ -77,6 +87,8 @@ func SplitChange(change []byte) (p Public, encrypted []byte, err error) {
 		case f.tag == tagKeep:
 			p.Keep = new(Keep)
 			err = codec.Decode(f.value, p.Keep)
+		case f.tag == tagCustody:
+			err = codec.Decode(f.value, &p.Custody)
 		}
 	}
 	if err != nil {
@@ -88,7 +100,7 @@ func SplitChange(change []byte) (p Public, encrypted []byte, err error) {
 // KeepsAfter returns the number up to which the chain's consumed notes may be
 // deleted, once t is committed. That is t's own unless it asks for some to be kept.
 func (t *Transition) KeepsAfter() uint64 {
-	p, _, _ := SplitChange(t.Change) // Check refuses a part that cannot be read
+	p := t.Public()
 	if p.Keep == nil {
 		return t.Number
 	}

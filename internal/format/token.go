@@ -75,6 +75,7 @@ func (t *Token) UnmarshalText(text []byte) error {
 type Credential struct {
 	Address   Address
 	Signature Signature
+	Custody   Custody // of a key that came from a recovery; a request codes it after the rest
 }
 
 // Code implements codec.Value.
@@ -98,10 +99,10 @@ func (x *Challenge) Code(c *codec.Coder) {
 
 // Answer returns key's credential for the challenge's connection.
 func (x *Challenge) Answer(net *Network, key Key) *Credential {
-	return &Credential{key.Address(), net.Sign(key, net.Digest("login", x.Code))}
+	return &Credential{key.Address(), net.Sign(key.Signer(), net.Digest("login", x.Code)), key.Custody()}
 }
 
 // Accepts reports whether k answers the challenge.
 func (x *Challenge) Accepts(net *Network, k *Credential) bool {
-	return net.Verify(k.Address, net.Digest("login", x.Code), k.Signature)
+	return k.Custody.Signed(net, k.Address, net.Digest("login", x.Code), k.Signature)
 }

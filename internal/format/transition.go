@@ -118,7 +118,7 @@ func PaidHash(net *Network, outputs []Note) Hash {
 func (t *Transition) Sign(net *Network, key Key) {
 	t.ChangeHash, t.SpentHash, t.PaidHash = ChangeHash(net, t.Change), SpentHash(net, t.Consumed), PaidHash(net, t.Outputs)
 	t.hash = t.Header.Hash(net)
-	t.Signature = net.Sign(key, t.hash)
+	t.Signature = net.Sign(key.Signer(), t.hash)
 }
 
 // Check checks all that can be known of a proposed transition from it alone.
@@ -126,16 +126,14 @@ func (t *Transition) Check(net *Network) error {
 	if err := t.CheckCommitted(net); err != nil {
 		return err
 	}
-	if _, _, err := SplitChange(t.Change); err != nil {
+	public, _, err := SplitChange(t.Change)
+	if err != nil {
 		return err
 	}
 	if t.PaidHash != PaidHash(net, t.Outputs) {
 		return errors.New("a transition's outputs do not match its header")
 	}
-	if !net.Verify(t.Partition, t.Hash(net), t.Signature) {
-		return errors.New("a transition is not signed by its partition's key")
-	}
-	return nil
+	return t.checkSigner(net, &public.Custody)
 }
 
 // CheckCommitted is Check for a transition that a certificate covers. Such a one

@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 )
@@ -132,17 +133,18 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 		c.h.ReplyNow(caller, problem)
 		return
 	}
+	custody := call.KeyCustody()
 	switch m := call.Body.(type) {
 	case *wire.Fetch:
-		c.reads.Fetch(s, caller, name, m)
+		c.reads.Fetch(s, caller, name, custody, m)
 	case *wire.ReadKept:
-		c.reads.Kept(s, caller, name, m)
+		c.reads.Kept(s, caller, name, custody, m)
 	case *wire.Claim:
-		c.chains.Write(s, caller, call.Sender, name, m.Claim, nil)
+		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, nil)
 	case *wire.Submit:
-		c.chains.Write(s, caller, call.Sender, name, m.Claim, m.Transition)
+		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, m.Transition)
 	case *wire.ReadChain:
-		c.reads.Chain(s, caller, *call.Key, m)
+		c.reads.Chain(s, caller, *call.Key, custody, m)
 	case *wire.Lookup:
 		c.reads.Lookup(s, caller, m)
 	case *wire.ReadRoot:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -62,8 +63,9 @@ func (n *Node) serve(call *Call, frame []byte) {
 		n.deliver(call, wire.Reply{ID: request.ID, Body: wire.Problemf(wire.Invalid, "%v", err)})
 		return
 	}
-	call.watched = n.w.Oracle.Arrived(&c.session, c.Address, request.Body)
-	n.Core.Call(&wire.Call{Conn: c.conn, ID: request.ID, Sender: c.Token, Key: &c.Address, Body: request.Body})
+	call.watched = n.w.Oracle.Arrived(&c.session, c.Key, request.Body)
+	custody := c.Key.Custody()
+	n.Core.Call(&wire.Call{Conn: c.conn, ID: request.ID, Sender: c.Token, Key: &c.Address, Custody: &custody, Body: request.Body})
 }
 
 func (n *Node) reply(a *wire.Answer) {
@@ -109,9 +111,10 @@ type Writer struct {
 	*Client
 	Account  *format.Account // that transition 1 binds; nil for a lone partition
 	Claim    format.Claim
-	NoteSize int           // of its outputs
-	Last     format.Header // that the next transition extends; zero at first
-	Keep     *format.Keep  // that the next transition asks for, or nil
+	NoteSize int            // of its outputs
+	Last     format.Header  // that the next transition extends; zero at first
+	Keep     *format.Keep   // that the next transition asks for, or nil
+	Recovery format.Address // that the next transition names, unless the key came from a recovery
 }
 
 // Next signs the transition after Last, and makes that Last. It consumes all
@@ -119,7 +122,8 @@ type Writer struct {
 func (wr *Writer) Next(runs []format.Run, pay ...format.Address) *format.Transition {
 	w := wr.w
 	w.serial++
-	t := &format.Transition{Change: binary.BigEndian.AppendUint64(format.Public{Keep: wr.Keep}.Bytes(), w.serial)}
+	public := format.Public{Keep: wr.Keep, Custody: cmp.Or(wr.Key.Custody(), format.Custody{Recovery: wr.Recovery})}
+	t := &format.Transition{Change: binary.BigEndian.AppendUint64(public.Bytes(), w.serial)}
 	t.Partition, t.Number, t.SubRoot = wr.Address, wr.Last.Number+1, format.ChangeHash(w.Net, t.Change)
 	if t.Number > 1 {
 		t.Previous, t.Account = wr.Last.Hash(w.Net), wr.Last.Account

@@ -96,13 +96,14 @@ func (c *conn) credential(key *format.Key) *format.Credential {
 	if key == nil {
 		return nil
 	}
-	credential := c.credentials[key.Address()]
+	signer := key.Signer().Address()
+	credential := c.credentials[signer]
 	if credential == nil {
 		if c.credentials == nil || len(c.credentials) == maxCredentials {
 			c.credentials = map[format.Address]*format.Credential{}
 		}
 		credential = c.challenge.Answer(c.pool.Network, *key)
-		c.credentials[key.Address()] = credential
+		c.credentials[signer] = credential
 	}
 	return credential
 }

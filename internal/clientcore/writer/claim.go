@@ -77,7 +77,10 @@ func (m *Machine) claimAgain() {
 
 // counterAt returns the counter of a writer that begins at this time. Clocks decide
 // only which rival wins: a claim from a clock that runs ahead is outranked like any other.
-func counterAt(t time.Time) uint64 { return uint64(max(t.UnixMicro(), 1)) }
+func (m *Machine) counterAt(t time.Time) uint64 {
+	custody := m.Key.Custody()
+	return custody.FirstCounter() + uint64(max(t.UnixMicro(), 1))
+}
 
 func (m *Machine) beginClaim() {
 	c := &m.claim
@@ -85,7 +88,7 @@ func (m *Machine) beginClaim() {
 		return
 	}
 	if !c.granted {
-		c.Claim = format.Claim{Counter: counterAt(m.Now), Nonce: m.random.Uint64() >> 1}
+		c.Claim = format.Claim{Counter: m.counterAt(m.Now), Nonce: m.random.Uint64() >> 1}
 		m.preferSwift()
 	}
 	c.Nonce++
@@ -162,7 +165,7 @@ func (m *Machine) claimAnswered(claim format.Claim, a *pool.Attempt, answer pool
 // outbid answers a rival's claim with a higher one, unless the rival is the newer writer.
 func (m *Machine) outbid(rival format.Claim) {
 	c := &m.claim
-	beganLater := rival.Counter > counterAt(c.began) && rival.Counter <= counterAt(m.Now)
+	beganLater := rival.Counter > m.counterAt(c.began) && rival.Counter <= m.counterAt(m.Now)
 	switch {
 	case c.granted || beganLater:
 		m.Stop(ErrFenced)

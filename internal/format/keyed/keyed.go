@@ -37,7 +37,7 @@ func TimeOf(id string) (time.Time, bool) {
 // SideKey returns the key of a side chain: one that holds a small value for owner, and no balance.
 // Nobody else can find or write it, and writing it does not disturb the writer of owner's own chain.
 func SideKey(net *format.Network, owner format.Key, name string) format.Key {
-	seed := owner.Seed()
+	seed := owner.Signer().Seed() // which a thief of an earlier key lacks
 	return format.KeyFromSeed(net.Digest("side chain", func(c *codec.Coder) {
 		c.Fixed(seed[:])
 		c.Text(&name, len(name))

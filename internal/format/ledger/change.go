@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 
 	"noterelay.example/noterelay/internal/format"
@@ -72,11 +73,17 @@ func (ch *Change) Code(c *codec.Coder) {
 	codec.List(c, &ch.Uncredited, format.MaxConsumed)
 }
 
+// ErrUnreadable reports a state change that its writer did commit, and that makes no sense.
+var ErrUnreadable = errors.New("its state change cannot be read")
+
 // OpenChange checks the change of the transition with header h, and decrypts it.
 func OpenChange(net *format.Network, key format.Key, h *format.Header, whole []byte) (change Change, err error) {
 	_, sealed, err := format.SplitChange(whole)
-	if err != nil || format.ChangeHash(net, whole) != h.ChangeHash || len(sealed) < changeSaltBytes {
+	if err != nil || format.ChangeHash(net, whole) != h.ChangeHash {
 		return Change{}, fmt.Errorf("transition %d has no state change that matches its header", h.Number)
+	}
+	if len(sealed) < changeSaltBytes {
+		return Change{}, fmt.Errorf("transition %d: %w", h.Number, ErrUnreadable)
 	}
 	aead, nonce := changeCipher(net, key, sealed[:changeSaltBytes])
 	plain, err := aead.Open(nil, nonce, sealed[changeSaltBytes:], nil)
@@ -84,7 +91,7 @@ func OpenChange(net *format.Network, key format.Key, h *format.Header, whole []b
 		err = codec.Decode(plain, &change)
 	}
 	if err != nil {
-		return Change{}, fmt.Errorf("the state change of transition %d cannot be read: %w", h.Number, err)
+		return Change{}, fmt.Errorf("transition %d: %w: %w", h.Number, ErrUnreadable, err)
 	}
 	return change, nil
 }

@@ -93,6 +93,9 @@ func fillFields(t *rapid.T, v reflect.Value) {
 			fill(t, value, false)
 		}
 	}
+	if custody, ok := v.Addr().Interface().(*format.Custody); ok {
+		custody.Generation = max(custody.Generation, 1) // generation 0 has no signer
+	}
 }
 
 func TestEveryMessageSurvivesItsEncoding(t *testing.T) {

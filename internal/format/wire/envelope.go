@@ -164,7 +164,16 @@ type Call struct {
 	Conn, ID uint64 // for the reply; connection 0 is the node itself, delivering outputs
 	Sender   format.TokenID
 	Key      *format.Address
+	Custody  *format.Custody // if the key came from a recovery
 	Body     codec.Value
+}
+
+// KeyCustody returns the custody of the call's key, which is zero unless that came from a recovery.
+func (m *Call) KeyCustody() format.Custody {
+	if m.Custody == nil {
+		return format.Custody{}
+	}
+	return *m.Custody
 }
 
 // Forward passes a call to the node of the same operator that holds its shard.
@@ -177,6 +186,7 @@ func (m *Forward) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
 	c.Fixed(m.Sender[:])
 	codec.Option(c, &m.Key)
+	codec.Option(c, &m.Custody)
 	requestBodies.Code(c, &m.Body)
 }
 

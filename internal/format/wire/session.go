@@ -7,6 +7,8 @@
 package wire
 
 import (
+	"errors"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
@@ -96,8 +98,41 @@ var requestBodies = codec.NewUnion(map[uint8]codec.Value{
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.ID)
-	codec.Option(c, &r.Key)
+	r.codeKey(c)
 	requestBodies.Code(c, &r.Body)
+}
+
+// The kinds of a request's key.
+const (
+	noKey uint8 = iota
+	plainKey
+	replacementKey
+)
+
+func (r *Request) codeKey(c *codec.Coder) {
+	kind := noKey
+	switch {
+	case r.Key == nil:
+	case r.Key.Custody.Generation == 0:
+		kind = plainKey
+	default:
+		kind = replacementKey
+	}
+	codec.Uint(c, &kind)
+	switch {
+	case kind > replacementKey:
+		c.Fail(errors.New("a request has an unknown kind of key"))
+	case kind != noKey:
+		codec.Ref(c, &r.Key)
+	case c.Decoding():
+		r.Key = nil
+	}
+	if kind == replacementKey {
+		r.Key.Custody.Code(c)
+		if r.Key.Custody.Generation == 0 {
+			c.Fail(errors.New("a replacement key has generation 0"))
+		}
+	}
 }
 
 // Requests is a frame from a client. A node takes them in order.

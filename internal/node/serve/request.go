@@ -81,6 +81,9 @@ func (c *client) callOf(r *wire.Request) wire.Call {
 	call := wire.Call{Conn: c.id, ID: r.ID, Sender: c.token.ID, Body: r.Body}
 	if r.Key != nil {
 		call.Key = &r.Key.Address
+		if r.Key.Custody.Generation > 0 {
+			call.Custody = &r.Key.Custody
+		}
 	}
 	return call
 }

@@ -22,15 +22,22 @@ const (
 	freeCheckBytes = 32 << 20
 )
 
+// A Writer is who makes a call.
+type Writer struct {
+	Token   format.TokenID
+	Custody format.Custody
+	Claim   format.Claim
+}
+
 // A call is a writer's Claim, or with a transition its Submit.
 type call struct {
-	caller   host.Caller
-	token    format.TokenID
-	claim    format.Claim
+	caller host.Caller
+	Writer
 	t        *format.Transition
 	bytes    int
 	since    time.Duration
 	surveyed bool // this replica has caught up on the lanes since the call came
+	current  bool // and on the chain
 }
 
 func inDoubt() *wire.Problem {
@@ -38,8 +45,8 @@ func inDoubt() *wire.Problem {
 }
 
 // Write takes a call from the holder of a chain's key: a transition, or with nil a claim.
-func (cs *Chains) Write(s *host.Replica, caller host.Caller, token format.TokenID, name format.Address, claim format.Claim, t *format.Transition) {
-	q := &call{caller: caller, token: token, claim: claim, t: t, since: cs.h.Now}
+func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address, writer Writer, t *format.Transition) {
+	q := &call{caller: caller, Writer: writer, t: t, since: cs.h.Now}
 	cost := host.CallCost
 	if t != nil {
 		q.bytes = t.Size()
@@ -51,7 +58,7 @@ func (cs *Chains) Write(s *host.Replica, caller host.Caller, token format.TokenI
 	}
 	cs.h.Spend(cost)
 	c := cs.get(s, name)
-	if problem := c.affordChain(token); problem != nil {
+	if problem := c.affordChain(q.Token); problem != nil {
 		cs.h.ReplyNow(caller, problem)
 		return
 	}
@@ -101,11 +108,20 @@ func (c *chain) await(wait func(*host.Replica, func(ok bool)), then func()) {
 
 // step reports whether it has answered or admitted the call.
 func (c *chain) step(q *call) bool {
+	if c.unsureOfCustody(q) {
+		barrier := func(s *host.Replica, done func(ok bool)) { c.Barrier(s, c.name, done) }
+		c.await(barrier, func() { q.current = true })
+		return false
+	}
+	if problem := c.deniesWriter(q); problem != nil {
+		c.h.ReplyNow(c.end(q), problem)
+		return true
+	}
 	switch {
 	case q.t != nil && q.t.Number <= c.committed():
 		c.h.ReplyNow(c.end(q), c.Stretch(c.name, q.t.Number))
 		return true
-	case q.claim.Compare(c.Claim) < 0 && (q.t == nil || q.t.Number > c.Tail.Number):
+	case q.Claim.Compare(c.Claim) < 0 && (q.t == nil || q.t.Number > c.Tail.Number):
 		c.h.ReplyNow(c.end(q), c.fenced())
 		return true
 	case !c.h.HasMajority(c.shard):
@@ -118,7 +134,7 @@ func (c *chain) step(q *call) bool {
 		return false
 	case q.t != nil && q.t.Number > c.Tail.Number:
 		return c.append(q)
-	case q.t == nil && q.claim != c.Claim && c.grantingClaim():
+	case q.t == nil && q.Claim != c.Claim && c.grantingClaim():
 		return false
 	}
 	// A repeat waits for the commit at its number, and so does a rival, to learn what beat it.
@@ -139,7 +155,7 @@ func (c *chain) grantingClaim() bool {
 }
 
 func (c *chain) admit(q *call) {
-	c.claim(q.claim)
+	c.claim(q.Claim)
 	c.waiters, c.lead.unsent = append(c.waiters, q), true
 	c.touch()
 }
@@ -170,7 +186,7 @@ func (c *chain) append(q *call) bool {
 	if len(c.tail) >= wire.MaxTail || c.tailBytes() >= maxTailBytes {
 		return false
 	}
-	problem, checked := c.admits(q.t, q.token), c.checked
+	problem, checked := c.admits(q.t, q.Token), c.checked
 	var e *entry
 	if problem == nil {
 		e, problem = c.checkAndCharge(q)
@@ -195,7 +211,7 @@ func (c *chain) answerWaiters() {
 		switch {
 		case w.t != nil && w.t.Number <= c.committed():
 			c.h.ReplyNow(c.end(w), c.Stretch(c.name, w.t.Number))
-		case w.t == nil && w.claim != c.Claim:
+		case w.t == nil && w.Claim != c.Claim:
 			c.h.ReplyNow(c.end(w), c.fenced())
 		case w.t == nil && c.claimHolds():
 			c.h.Reply(c.end(w), &wire.Claimed{Head: *c.Stretch(c.name, max(c.committed(), 1)), Account: c.binding()})

@@ -6,6 +6,7 @@
 //	follow.go  promises, votes, and merging a peer's state
 //	lead.go    a term's owner
 //	admit.go   the writer's calls
+//	custody.go which key may make them
 //	room.go    which of them a low disk takes
 //	read.go    headers and barriers, for readers
 //	sweep.go   deleting consumed notes
@@ -108,7 +109,7 @@ type chain struct {
 	tail  []*entry
 
 	// Loaded when first needed.
-	head    *format.Header
+	head    *head
 	account *format.Account
 	spent   *spent.Set
 

@@ -23,6 +23,10 @@ func (c *chain) check(t *format.Transition) (*entry, *wire.Problem) {
 			return nil, wire.Problemf(wire.Invalid, "a chain cannot change its account")
 		}
 	}
+	public, before := t.Public(), c.lastPublic()
+	if !public.Custody.Follows(&before.Custody) {
+		return nil, wire.Problemf(wire.Invalid, "a chain cannot drop or change its recovery key, or go back to an earlier key")
+	}
 	if clashes := c.spentSet().Spend(t.Consumed, t.Number); clashes != nil {
 		return nil, &wire.Problem{Reason: wire.Spent, Notes: clashes, Detail: "the transition consumes notes that are spent"}
 	}

@@ -83,11 +83,32 @@ func (c *chain) last() *format.Header {
 	if len(c.tail) > 0 {
 		return &c.tail[len(c.tail)-1].Header
 	}
-	if c.head == nil {
-		c.head = new(format.Header)
-		if c.committed() > 0 {
-			*c.head = c.load(c.name, c.committed()).Header
-		}
+	return &c.committedHead().Header
+}
+
+// lastPublic returns the public part of the log's last change.
+func (c *chain) lastPublic() format.Public {
+	if len(c.tail) > 0 {
+		return c.tail[len(c.tail)-1].Public()
+	}
+	return c.committedHead().public
+}
+
+// A head is what a chain remembers of its last committed transition.
+type head struct {
+	format.Header
+	public format.Public
+}
+
+func headOf(t *format.Transition) *head { return &head{t.Header, t.Public()} }
+
+func (c *chain) committedHead() *head {
+	switch {
+	case c.head != nil:
+	case c.committed() > 0:
+		c.head = headOf(c.loadBare(c.name, c.committed()))
+	default:
+		c.head = new(head)
 	}
 	return c.head
 }
@@ -252,10 +273,9 @@ func (c *chain) commit(cert *format.Certificate) {
 		c.collect(e)
 	}
 	if len(done) > 0 {
-		head := done[len(done)-1].Header
-		c.head = &head
-		if head.Account != (format.Hash{}) {
-			c.OnCommit(c.head, c.binding())
+		c.head = headOf(done[len(done)-1].Transition)
+		if c.head.Account != (format.Hash{}) {
+			c.OnCommit(&c.head.Header, c.binding())
 		}
 	}
 	if !c.merging && (c.spentSet().Recent() >= mergeIDs || c.committed()-c.Merged >= mergeTransitions) {

@@ -53,11 +53,11 @@ func (c *chain) checkAndCharge(q *call) (*entry, *wire.Problem) {
 	if problem != nil {
 		return nil, problem
 	}
-	if problem := c.afford(q.token, e.growth()); problem != nil {
+	if problem := c.afford(q.Token, e.growth()); problem != nil {
 		c.spentSet().Unspend(c.Tail.Number)
 		return nil, problem
 	}
-	e.token = q.token
+	e.token = q.Token
 	return e, nil
 }
 

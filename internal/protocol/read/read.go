@@ -72,13 +72,14 @@ type fetch struct {
 	shard   *host.Replica
 	caller  host.Caller
 	mailbox format.Address
+	custody format.Custody
 	began   time.Duration
 	pause   time.Duration
 }
 
 // Fetch replies with the next page of a mailbox.
-func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, mailbox format.Address, m *wire.Fetch) {
-	f := &fetch{Reads: rs, Fetch: *m, shard: s, caller: caller, mailbox: mailbox, began: rs.h.Now, pause: stableAfter}
+func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, mailbox format.Address, custody format.Custody, m *wire.Fetch) {
+	f := &fetch{Reads: rs, Fetch: *m, shard: s, caller: caller, mailbox: mailbox, custody: custody, began: rs.h.Now, pause: stableAfter}
 	if f.Cursor.Session != f.session() {
 		f.Cursor = wire.Cursor{}
 	}
@@ -143,6 +144,10 @@ func (f *fetch) emptyPage() *wire.Page {
 func (f *fetch) serve() { f.inTurn(f.shard, f.caller, f.build) }
 
 func (f *fetch) build() {
+	if problem := f.chains.DeniesOwner(f.shard, f.mailbox, &f.custody); problem != nil {
+		f.h.ReplyNow(f.caller, problem)
+		return
+	}
 	page, blocked := f.page()
 	switch {
 	case len(page.Runs) > 0 || page.More && !blocked:
@@ -230,17 +235,22 @@ func (rs *Reads) OnArrival(mailbox format.Address) {
 }
 
 // Chain replies with a page of a chain's history, if the reader may see it.
-func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader format.Address, m *wire.ReadChain) {
+func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader format.Address, custody format.Custody, m *wire.ReadChain) {
 	rs.chains.Barrier(s, m.Partition, rs.orDecline(s, caller, func() {
-		rs.inTurn(s, caller, func() { rs.h.Reply(caller, rs.history(s, reader, m)) })
+		rs.inTurn(s, caller, func() { rs.h.Reply(caller, rs.history(s, reader, &custody, m)) })
 	}))
 }
 
 // history returns headers up to a certificate, and the changes of as many of them as fit.
-func (rs *Reads) history(s *host.Replica, reader format.Address, m *wire.ReadChain) codec.Value {
+func (rs *Reads) history(s *host.Replica, reader format.Address, custody *format.Custody, m *wire.ReadChain) codec.Value {
 	reply := &wire.History{Head: rs.chains.Committed(m.Partition), Account: rs.chains.Account(s, m.Partition)}
 	if reader != m.Partition && (m.Changes || reply.Account == nil || !reply.Account.Admits(reader)) {
 		return wire.Problemf(wire.Denied, "this key may not read that chain")
+	}
+	if m.Changes {
+		if problem := rs.chains.DeniesOwner(s, reader, custody); problem != nil {
+			return problem
+		}
 	}
 	next, bytes := m.From, 0
 	if next == 0 {

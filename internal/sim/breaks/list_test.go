@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(clients, notes, ahead, kept, chains, outputs, roots, disks, reboots, moves, room)
+var breaks = slices.Concat(clients, notes, ahead, kept, chains, outputs, roots, disks, reboots, moves, room, custody)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -80,7 +80,7 @@ var chains = []breakage{
 	broken("a dropped tail has late copies swept", "TestADroppedTailDeletesNoLateCopyOfItsNotes", "note deleted",
 		edit{"protocol/chain/log.go", "c.spentSet().Unspend(number)", ""}),
 	broken("no fence", "TestOnlyANewerClaimFencesAWriter", "fenced writer committed",
-		edit{"protocol/chain/admit.go", "case q.claim.Compare(c.Claim) < 0 &&", "case false &&"}),
+		edit{"protocol/chain/admit.go", "case q.Claim.Compare(c.Claim) < 0 &&", "case false &&"}),
 	broken("promises do not report the claim", "TestOnlyANewerClaimFencesAWriter", "fenced writer committed",
 		edit{"protocol/chain/follow.go", "c.claim(theirs.Claim)", ""}),
 	broken("a higher claim does not let a lower one finish", "TestWritersThatOutbidEachOtherAtOneOperatorAreGranted", "a claim is granted",

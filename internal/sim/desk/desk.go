@@ -29,11 +29,13 @@ type Mailbox interface {
 // Config describes a Desk.
 type Config struct {
 	Account     *format.Account // that a new chain is bound to, or nil
+	Recovery    format.Address  // that the chain names, if any
 	Timeout     time.Duration
 	MaxPayments int
 	Mailbox     Mailbox                         // nil if the desk only pays
 	Keep        func(after uint64) *format.Keep // optional
 	Overdraws   func(*oracle.Order) bool        // optional
+	Ousted      func(format.Key) bool           // optional: whether operators may deny the key
 	OnStop      func(cause error)               // optional
 }
 
@@ -55,7 +57,7 @@ type Desk struct {
 // Start opens a state folder in a new process. The desk sends nothing until it claims or pays.
 func Start(w *sim.World, process *sim.Process, folder *Folder, config Config) *Desk {
 	d := &Desk{Process: process, Config: config, w: w, folder: folder, head: folder.head}
-	d.signer = sim.Writer{Client: w.NewClient(process.Key), Account: config.Account}
+	d.signer = sim.Writer{Client: w.NewClient(process.Key), Account: config.Account, Recovery: config.Recovery}
 	limits := writer.Config{Network: w.Net, Key: process.Key, Timeout: config.Timeout, MaxPayments: config.MaxPayments}
 	d.Core = writer.New(limits, host{d}, w.NewRand(), folder.left(w))
 	return d
@@ -106,7 +108,7 @@ func (d host) Later(job func()) { d.Do(job) }
 
 func (d host) Stopped(cause error) {
 	d.w.Logf("desk %s stops: %v", oracle.Short(d.signer.Address), cause)
-	if !errors.Is(cause, writer.ErrFenced) {
+	if !errors.Is(cause, writer.ErrFenced) && (d.Ousted == nil || !d.Ousted(d.Key)) {
 		oracle.Fail("honest writer refused", "%v", cause)
 	}
 	if d.OnStop != nil {

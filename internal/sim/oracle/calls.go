@@ -19,19 +19,22 @@ type pass struct {
 // A Call is a request that has reached a node. Reads are held to the moments
 // at which they arrive and their replies leave, the tightest that a client could see.
 type Call struct {
-	o       *Oracle
-	key     format.Address
-	body    codec.Value
-	pass    *pass
-	floor   uint64 // what was true when it arrived: a head, a height, or 1 for a consumed note
-	answers map[format.NoteID]bool
-	owed    map[format.NoteID]int  // answers that the client still awaits
-	doubted map[format.NoteID]bool // by a forwarder
+	o        *Oracle
+	key      format.Address
+	body     codec.Value
+	pass     *pass
+	outdated bool   // its key had been replaced when it arrived, or was never the desk's
+	floor    uint64 // what was true when it arrived: a head, a height, or 1 for a consumed note
+	answers  map[format.NoteID]bool
+	owed     map[format.NoteID]int  // answers that the client still awaits
+	doubted  map[format.NoteID]bool // by a forwarder
 }
 
 // Arrived takes a request that has passed wire's Check.
-func (o *Oracle) Arrived(s *Session, key format.Address, body codec.Value) *Call {
+func (o *Oracle) Arrived(s *Session, holder format.Key, body codec.Value) *Call {
+	key := holder.Address()
 	c := &Call{o: o, key: key, body: body, answers: map[format.NoteID]bool{}, owed: map[format.NoteID]int{}, doubted: map[format.NoteID]bool{}}
+	c.outdated = o.outdated(holder)
 	for _, id := range subjects(body) {
 		c.owed[id]++
 	}
@@ -84,6 +87,7 @@ func (o *Oracle) newPass(mailbox format.Address) *pass {
 // Answered takes a reply as it leaves the node that made it.
 func (c *Call) Answered(reply codec.Value) {
 	o := c.o
+	c.checkCustody(reply)
 	switch m := reply.(type) {
 	case *wire.Problem:
 		c.problem(m)

@@ -124,6 +124,7 @@ func (o *Oracle) commit(c *chainTruth, t *transition) {
 		n.consumer = t.Number
 	}
 	o.checkMarks(c, t)
+	c.checkCustody(t)
 	o.checkOrders(t)
 	for i := range t.Outputs {
 		o.note(&t.Outputs[i])

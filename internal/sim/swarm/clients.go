@@ -18,6 +18,7 @@ func (r *run) startClients() {
 		r.roles, r.mailboxes = append(r.roles, owner), append(r.mailboxes, owner.key.Address())
 		if i < p.Desks {
 			owner.binding, r.account.Partitions = &r.account, append(r.account.Partitions, owner.key.Address())
+			owner.planRecoveries()
 		}
 	}
 	owners := r.roles

@@ -32,6 +32,7 @@ type plan struct {
 	Crashes                     bool          // its desks crash, and some lose their state folders
 	Dormant                     bool          // one mailbox is not read during the storm
 	Unhandled                   uint64        // desks have the notes of up to this many transitions kept
+	Recoveries                  bool          // desks have recovery keys, and use them
 	Minority                    bool          // the storm ends with as many operators down as may be
 }
 
@@ -81,6 +82,7 @@ func newPlan(seed uint64) plan {
 	p.Unhandled = pick[uint64](r, 0, 0, 2, 10, 1000)
 	p.Timeout, p.Skew = pick(r, 200*ms, 1000*ms, 5000*ms), pick(r, 0, 100*ms, time.Hour)
 	p.LinkLife, p.Crashes = pick(r, 0, 2*p.Pace, 8*p.Pace), r.IntN(2) == 0
+	p.Recoveries = r.IntN(3) == 0 && !p.Hostile
 	return p
 }
 

@@ -15,10 +15,11 @@ type role struct {
 
 // A partition is what its writers share.
 type partition struct {
-	key     format.Key
-	binding *format.Account // nil for a lone one
-	history []format.Run    // all that they have tried to consume
-	desks   []*liveDesk
+	key      format.Key
+	binding  *format.Account // nil for a lone one
+	history  []format.Run    // all that they have tried to consume
+	desks    []*liveDesk
+	recovery *format.RecoveryKey // nil if the chain names none
 }
 
 func (r *role) stopped() bool { return r.twin && !r.storm }

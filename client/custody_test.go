@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// protect gives a desk a recovery key.
+func (w *world) protect(desk client.Key) client.RecoveryKey {
+	w.t.Helper()
+	recovery := client.NewRecoveryKey(desk)
+	writer := w.open(w.client, desk, client.WriterOptions{Recovery: recovery.Secret.Address()})
+	check(w.t, errors.Join(writer.Claim(w.t.Context()), writer.Close()))
+	return recovery
+}
+
+func expectDenied(t *testing.T, err error) {
+	t.Helper()
+	problem, _ := errors.AsType[*client.Problem](err)
+	if problem == nil || problem.Reason != wire.Denied {
+		t.Fatalf("got %v, want a denial", err)
+	}
+}
+
+func TestARecoveredDeskKeepsItsMoneyAndItsDebts(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	stolen, shop, wallet, stranger := tr.desks[0], tr.desks[1], client.GenerateKey(), client.GenerateKey()
+	recovery := tr.protect(stolen)
+	tr.pay(stolen, usd(wallet, 100))
+	tr.receive(wallet, 1)
+	tr.pay(stolen, usd(stranger, 7))
+	thief := tr.open(tr.client, stolen, client.WriterOptions{Credit: &client.Policy{Anyone: true}})
+	check(t, thief.Claim(t.Context()))
+
+	path := filepath.Join(t.TempDir(), "new.key")
+	check(t, client.SaveKey(path, must(tr.client.Recover(t.Context(), recovery))))
+	key := must(client.LoadKey(path))
+	if r, _ := thief.Pay(t.Context(), "", usd(stranger, 1)); r.Outcome == client.Saved {
+		t.Fatal("the thief still pays")
+	}
+	_, err := tr.client.Balance(t.Context(), stolen)
+	expectDenied(t, err)
+	if err := tr.open(tr.client, key, client.WriterOptions{}).Receive(t.Context()); !errors.Is(err, client.ErrNoPolicy) {
+		t.Fatalf("the thief's policy stands: %v", err)
+	}
+
+	tr.pay(wallet, usd(shop, 30))
+	tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 1)
+	tr.receive(shop, 1)
+	tr.expectBalance(shop, deposit+30)
+	tr.pay(key, usd(wallet, 5))
+	tr.receive(wallet, 1)
+	tr.expectBalance(wallet, 75)
+
+	third := must(tr.client.Recover(t.Context(), recovery))
+	_, err = tr.client.Balance(t.Context(), key)
+	expectDenied(t, err)
+	tr.expectBalance(third, deposit-112)
+	must(tr.client.Audit(t.Context(), shop, tr.account, nil, nil))
+}
+
+func TestARecoveryPassesOverAThiefsGarbage(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	stolen := tr.desks[0]
+	recovery := tr.protect(stolen)
+	public := format.Public{Keep: &format.Keep{}, Custody: format.Custody{Recovery: recovery.Secret.Address()}}
+	for _, garbage := range []string{"short", "long enough to have a salt and a tag, and no sense"} {
+		last := must(tr.client.Head(t.Context(), stolen, stolen.Address()))
+		x := &format.Transition{Header: last, Change: append(public.Bytes(), garbage...)}
+		x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
+		x.Sign(tr.Network, stolen)
+		check(t, tr.client.Submit(t.Context(), stolen, x))
+	}
+	key := must(tr.client.Recover(t.Context(), recovery))
+	tr.pay(key, usd(client.GenerateKey(), 1))
+	tr.expectBalance(key, deposit-1)
+}
+
+func TestAStateFolderOutlivesItsKey(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	key, recovery, state := tr.desks[0], client.NewRecoveryKey(tr.desks[0]), t.TempDir()
+	for step := range 4 {
+		options := client.WriterOptions{State: state}
+		if step == 0 {
+			options.Recovery = recovery.Secret.Address()
+		}
+		if step == 2 {
+			key = must(tr.client.Recover(t.Context(), recovery))
+		}
+		writer := tr.open(tr.client, key, options)
+		expect(t, result(writer.Pay(t.Context(), "once", usd(tr.bank, 10))), client.Saved)
+		expect(t, result(writer.Pay(t.Context(), "", usd(tr.bank, 1))), client.Saved)
+		check(t, writer.Close())
+	}
+	tr.expectBalance(key, deposit-14)
+}
+
+func TestOnlyTheNamedRecoveryKeyCounts(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, other := tr.desks[0], client.NewRecoveryKey(tr.desks[0])
+	if _, err := tr.client.Recover(t.Context(), other); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("a chain with no recovery key: %v", err)
+	}
+	tr.protect(desk)
+	_, err := tr.client.Recover(t.Context(), other)
+	expectDenied(t, err)
+	for _, key := range []client.Key{desk, client.GenerateKey()} {
+		writer := tr.open(tr.client, key, client.WriterOptions{Recovery: other.Secret.Address()})
+		if err := writer.Claim(t.Context()); !errors.Is(err, client.ErrInvalid) {
+			t.Fatalf("naming a second recovery key, or a wallet's: %v", err)
+		}
+	}
+}

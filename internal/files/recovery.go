@@ -1,0 +1,86 @@
+package files
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// The prefixes of a recovery key, and of a key that one has made.
+const (
+	recoveryPrefix    = "nrrecovery1."
+	replacementPrefix = "nrsecret2."
+)
+
+const checksumBytes = 4
+
+// twoKeys is what both kinds of line hold: the address's key, and then the recovery key or the signer.
+type twoKeys struct {
+	first, second [32]byte
+	custody       *format.Custody // of a signer
+}
+
+func (k *twoKeys) Code(c *codec.Coder) {
+	c.Fixed(k.first[:])
+	c.Fixed(k.second[:])
+	if k.custody != nil {
+		k.custody.Code(c)
+	}
+}
+
+func (k *twoKeys) line(prefix string) string {
+	data := codec.Encode(k)
+	sum := sha256.Sum256(data)
+	return prefix + hex.EncodeToString(append(data, sum[:checksumBytes]...))
+}
+
+func (k *twoKeys) parse(digits string) error {
+	data, err := hex.DecodeString(digits)
+	end := max(len(data)-checksumBytes, 0)
+	sum := sha256.Sum256(data[:end])
+	if err != nil || !bytes.Equal(data[end:], sum[:checksumBytes]) || codec.Decode(data[:end], k) != nil {
+		return errors.New("the key is damaged: its checksum does not match")
+	}
+	return nil
+}
+
+func replacementLine(key format.Key) string {
+	custody := key.Custody()
+	keys := twoKeys{key.Seed(), key.Signer().Seed(), &custody}
+	return keys.line(replacementPrefix)
+}
+
+func parseReplacement(digits string) (format.Key, error) {
+	keys := twoKeys{custody: new(format.Custody)}
+	if err := keys.parse(digits); err != nil {
+		return format.Key{}, err
+	}
+	return format.KeyFromSeed(keys.first).WithSigner(format.KeyFromSeed(keys.second), *keys.custody), nil
+}
+
+// ReadRecoveryKey reads a recovery key's file. Its errors never quote the file.
+func ReadRecoveryKey(path string) (format.RecoveryKey, error) {
+	var keys twoKeys
+	err := readLine(path, "recovery key", func(line string) error {
+		digits, found := strings.CutPrefix(line, recoveryPrefix)
+		if !found {
+			return fmt.Errorf("not a recovery key: one starts with %q", recoveryPrefix)
+		}
+		return keys.parse(digits)
+	})
+	return format.RecoveryKey{Desk: format.KeyFromSeed(keys.first), Secret: format.KeyFromSeed(keys.second)}, err
+}
+
+// WriteRecoveryKey creates a file that only its owner can read. It never overwrites: the error is then fs.ErrExist.
+func WriteRecoveryKey(path string, key format.RecoveryKey) error {
+	keys := twoKeys{first: key.Desk.Seed(), second: key.Secret.Seed()}
+	text := fmt.Sprintf("# A noterelay recovery key. Whoever holds it controls the desk for good, so keep it offline.\n# address: %s\n%s\n",
+		key.Desk.Address(), keys.line(recoveryPrefix))
+	return Create(path, []byte(text), 0o600)
+}

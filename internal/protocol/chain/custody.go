@@ -1,0 +1,64 @@
+package chain
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+// A desk's transitions can name a recovery key, which may replace the desk's key. Each transition
+// repeats the custody in force, so the log alone says who may act for the chain.
+//
+// A replacement first claims the chain. A claim carries its key's generation in its highest bits,
+// so that claim fences the old key like any other writer, and the old key can never outrank it.
+// The replacement's first transition then states the new custody, and ends the old key's reads too.
+
+func replaced() *wire.Problem {
+	return wire.Problemf(wire.Denied, "this key has been replaced, or does not come from the desk's recovery key")
+}
+
+// custody returns the custody of the last committed transition.
+func (c *chain) custody() *format.Custody { return &c.committedHead().public.Custody }
+
+// admitted reports whether a key of this custody may act for a chain with the one in force.
+func admitted(key, inForce *format.Custody) bool {
+	if key.Generation == 0 {
+		return inForce.Generation == 0
+	}
+	return key.Recovery == inForce.Recovery && key.Generation >= inForce.Generation
+}
+
+// DeniesOwner returns why a key with a chain's address may not read its notes and changes, or nil.
+func (cs *Chains) DeniesOwner(s *host.Replica, name format.Address, key *format.Custody) *wire.Problem {
+	// A generation's claim comes before its transitions. So the usual chain need not be loaded.
+	if key.Generation == 0 && cs.Summary(name).Claim.Generation() == 0 {
+		return nil
+	}
+	inForce := cs.get(s, name).custody()
+	if *inForce == (format.Custody{}) || admitted(key, inForce) {
+		return nil
+	}
+	return replaced()
+}
+
+// unsureOfCustody reports whether a call depends on a recovery key that this replica may have missed.
+// A claim spreads and is never undone, so one wrong claim of a high generation would lock the desk out.
+func (c *chain) unsureOfCustody(q *call) bool {
+	high := q.Custody.Generation > 0 || q.Claim.Generation() > 0
+	return high && !q.current && *c.custody() == format.Custody{}
+}
+
+// deniesWriter returns why a call's key may not make it, or nil.
+func (c *chain) deniesWriter(q *call) *wire.Problem {
+	inForce := c.custody()
+	named := *inForce != format.Custody{} || q.t != nil && q.t.Public().Custody != format.Custody{}
+	switch {
+	case !admitted(&q.Custody, inForce):
+		return replaced()
+	case named && q.Claim.Generation() != q.Custody.Generation:
+		return wire.Problemf(wire.Denied, "the claim is not of this key's generation: the key is being replaced, or a thief has used it")
+	case q.t != nil && q.t.Public().Custody.Generation > q.Custody.Generation:
+		return wire.Problemf(wire.Denied, "a transition must be submitted with the key that signed it")
+	}
+	return nil
+}
