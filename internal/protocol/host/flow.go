@@ -23,7 +23,14 @@ const (
 
 	queueTarget = 40 * time.Millisecond
 	longestSpan = 500 * time.Millisecond
-	leastWindow = 512 << 10
+
+	// A node may always have its allowance in flight, so that a burst need not wait for the window to grow.
+	// On a slow link that alone makes a long queue, so it shrinks with the backlog, and grows back slowly.
+	mostAllowance  = 512 << 10
+	leastAllowance = 32 << 10
+	allowanceGrows = 2 * time.Second // from least to most
+
+	baseSlack = 10 * time.Millisecond
 )
 
 // flow is the work that this node has put in flight.
@@ -31,6 +38,10 @@ type flow struct {
 	sent     []work // oldest first
 	inFlight int
 	taken    int // by the majority, and forgotten over span
+	forgone  int // of the allowance
+
+	proved   time.Duration // the base, as of the last time that nothing was in flight
+	draining bool
 
 	// As of measured, unless an echo has come since.
 	measured                 time.Duration
@@ -60,7 +71,12 @@ func (h *Host) Spend(cost int) {
 // Fill is the work in flight, as a share of what may be.
 func (h *Host) Fill() float64 {
 	h.measure()
-	return float64(h.flow.inFlight) / float64(max(h.flow.taken, leastWindow))
+	f := &h.flow
+	fill := float64(f.inFlight) / float64(max(f.taken, mostAllowance-f.forgone))
+	if f.draining || len(h.gates) > 0 && f.backlog > queueTarget { // writes at the gate are not counted, and would all leave at once
+		return max(fill, 1)
+	}
+	return fill
 }
 
 // Backlog is how much longer than its base round trip the majority takes to answer.
@@ -92,12 +108,42 @@ func (h *Host) measure() {
 	f.backlog = max(lateness-f.base, 0)
 
 	span := min(f.base*3/2+queueTarget, longestSpan)
-	f.taken -= int(float64(f.taken) * min(float64(h.Now-f.measured)/float64(span), 1))
+	f.age(h.Now-f.measured, span)
 	for len(f.sent) > 0 && (lateness == 0 || f.sent[0].at < h.Now-lateness) && f.sent[0].at <= h.closed {
-		f.inFlight, f.taken = f.inFlight-f.sent[0].cost, f.taken+f.sent[0].cost
-		f.sent = f.sent[1:]
+		landed := f.sent[0]
+		f.sent, f.inFlight = f.sent[1:], f.inFlight-landed.cost
+		f.taken += part(landed.cost, span, h.Now-landed.at) // a burst lands at once, however long it took
 	}
+	f.checkBase()
 	f.measured, f.stale = h.Now, false
+}
+
+// part returns the share of an amount that one time is of another, and at most all of it.
+func part(amount int, some, whole time.Duration) int {
+	if some >= whole {
+		return amount
+	}
+	return int(float64(amount) * float64(some) / float64(whole))
+}
+
+// age lets some time pass for the window and the allowance.
+func (f *flow) age(passed, span time.Duration) {
+	f.taken -= part(f.taken, passed, span)
+	if f.backlog > 2*queueTarget {
+		f.forgone += part(mostAllowance-leastAllowance-f.forgone, passed, span)
+	} else {
+		f.forgone = max(f.forgone-part(mostAllowance, passed, allowanceGrows), 0)
+	}
+}
+
+// checkBase tells a longer way from a standing queue. A queue that passed for distance would
+// widen the window, and so grow without end. So when the base rises, the node lets its work
+// in flight drain once. If the queue was its own, the next answer brings the base down again.
+func (f *flow) checkBase() {
+	if f.base != 0 && (f.base < f.proved || f.inFlight == 0 || !f.draining && f.inFlight < leastAllowance) {
+		f.proved = f.base
+	}
+	f.draining = f.base > f.proved+baseSlack
 }
 
 // ofMajority returns the least value that a majority stays within. An operator counts with the worst

@@ -130,11 +130,17 @@ func (h *Host) Received(id wire.NodeID, sent time.Duration) bool {
 	return false
 }
 
-// Drained reports whether each of a shard's nodes that is alive has Received all up to a time.
+// Behind reports whether a node is alive, and has not yet Received all up to a time.
+// Its echo follows its own mail, so all that it sent before then may still be on its way too.
+func (h *Host) Behind(id wire.NodeID, sent time.Duration) bool {
+	return !h.Received(id, sent) && h.alive(h.peer(id))
+}
+
+// Drained reports whether none of a shard's nodes is Behind a time.
 func (h *Host) Drained(s *Replica, sent time.Duration) bool {
 	drained := true
 	for operator := range h.Operators() {
-		if home := h.Home(operator, s.ID); !h.Received(home, sent) && h.alive(h.peer(home)) {
+		if h.Behind(h.Home(operator, s.ID), sent) {
 			drained = false
 		}
 	}
@@ -166,12 +172,4 @@ func (h *Host) offerVote(s *Replica, operator uint8) bool {
 // AskAgain is Ask for the nodes that have Received the last request, and so have lost it or cannot act on it.
 func (h *Host) AskAgain(s *Replica, sent time.Duration, wanted func(operator uint8) bool, body codec.Value) {
 	h.Ask(s, func(operator uint8) bool { return wanted(operator) && h.Received(h.Home(operator, s.ID), sent) }, body)
-}
-
-// Delay is how long a node takes to answer at present, or 0 if it has not answered lately.
-func (h *Host) Delay(id wire.NodeID) time.Duration {
-	if p := h.peer(id); p.answered != 0 && h.Now-p.answered < silentAfter {
-		return p.delay
-	}
-	return 0
 }

@@ -10,8 +10,10 @@ import (
 )
 
 // A peer that seems ahead has usually just got an Append that is on its way here too.
-// So a pull waits this long, and as long again as the lane's writer takes to answer.
-const pullDelay = 20 * time.Millisecond
+const (
+	pullDelay        = 20 * time.Millisecond
+	longestPullDelay = time.Second
+)
 
 // gossip surveys a peer that is not known to hold exactly what this replica does.
 func (l *Lanes) gossip(s *host.Replica, home wire.NodeID) {
@@ -52,20 +54,25 @@ func (l *Lanes) Want(s *host.Replica, from wire.NodeID, positions ...format.Posi
 			continue
 		}
 		ln.wanted, ln.source, ln.due = p.Seq, from, true
-		l.h.After(pullDelay+l.appendDelay(s, ln), func() {
-			ln.due = false
-			l.pull(ln)
-		})
+		l.pullSoon(ln, l.h.Now)
 	}
 }
 
-// appendDelay is how long an Append of a lane may still be on its way to a replica.
-func (l *Lanes) appendDelay(s *host.Replica, ln *lane) time.Duration {
-	writer := ln.name.Operator
-	if !s.Current() || writer >= l.h.Operators() || ln.epoch != s.Epochs()[writer] {
-		return 0
-	}
-	return l.h.Delay(l.h.Home(writer, s.ID))
+// pullSoon fetches what a lane lacks, once nothing that its writer sent before a time can still be on its way.
+func (l *Lanes) pullSoon(ln *lane, since time.Duration) {
+	l.h.After(pullDelay, func() {
+		if ln.length < ln.wanted && l.h.Now-since < longestPullDelay && l.mayStillCome(ln, since) {
+			l.pullSoon(ln, since)
+			return
+		}
+		ln.due = false
+		l.pull(ln)
+	})
+}
+
+func (l *Lanes) mayStillCome(ln *lane, since time.Duration) bool {
+	s, writer := ln.shard.Replica, ln.name.Operator
+	return s.Current() && writer < l.h.Operators() && ln.epoch == s.Epochs()[writer] && l.h.Behind(l.h.Home(writer, s.ID), since)
 }
 
 func (l *Lanes) pull(ln *lane) {
