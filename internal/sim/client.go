@@ -46,8 +46,9 @@ type Call struct {
 func (c *Client) Call(n *Node, body codec.Value) *Call {
 	w, call := c.w, &Call{Node: n, client: c}
 	w.calls = append(w.calls, call)
-	frame := codec.Encode(&wire.Request{ID: uint64(len(w.calls)), Body: body})
-	w.carry(&c.out[n.place], false, func() { n.input(func() { n.serve(call, frame) }) })
+	request := &wire.Request{ID: uint64(len(w.calls)), Body: body}
+	frame := codec.Encode(request)
+	w.carry(&c.out[n.place], false, func() { n.takeCall(call, request, func() { n.serve(call, frame) }) })
 	return call
 }
 

@@ -43,14 +43,17 @@ type link struct {
 	cut    bool
 	stream bool          // it loses no single frame: see Socket
 	last   time.Duration // the latest arrival scheduled
+	free   time.Duration // when Hardware has sent all that waits
 }
 
 // carry schedules an arrival over a link, unless it is lost.
-func (w *World) carry(l *link, reorder bool, arrive func()) {
+func (w *World) carry(l *link, reorder bool, arrive func()) { w.carryFar(l, 0, reorder, arrive) }
+
+func (w *World) carryFar(l *link, transit time.Duration, reorder bool, arrive func()) {
 	if l.cut || !l.stream && w.Chance(w.Weather.Loss) {
 		return
 	}
-	at := w.Now + w.Weather.Link.draw(w)
+	at := w.Now + transit + w.Weather.Link.draw(w)
 	if !reorder {
 		at = max(at, l.last)
 		l.last = at
@@ -148,8 +151,11 @@ func (w *World) transmit(from, to *Node, e *wire.Envelope) {
 	once := slices.ContainsFunc(e.Messages, func(m wire.Message) bool { return Is[*wire.Forward](Packet{Message: m}) })
 	for rest := *e; ; {
 		frame, left := rest.Frame(nil, cmp.Or(w.Weather.FrameSize, wire.MaxPeerFrame))
+		messages := rest.Messages[:len(rest.Messages)-len(left)]
 		for again := true; again; again = !once && w.Chance(w.Weather.Repeat) {
-			w.carry(&from.links[to.place], w.Weather.Reorder, func() { to.input(func() { to.receive(from, frame) }) })
+			w.carryFar(&from.links[to.place], from.transit(to, len(frame)), w.Weather.Reorder, func() {
+				to.takeMail(messages, func() { to.receive(from, frame) })
+			})
 		}
 		rest.Messages = left
 		if len(left) == 0 {

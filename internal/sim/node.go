@@ -24,16 +24,17 @@ type Node struct {
 
 	DurableCounter bool // its witness outlasts a PowerCut
 
-	w       *World
-	place   int // in World.nodes
-	key     format.Key
-	disk    disk.Disk
-	witness *wire.DiskStamp
-	swapped bool // the disk was wiped or rolled back since the witness last heard
-	orders  []catchup.Order
-	homes   [][]uint32
-	space   lane.Space
-	links   []link // to each node
+	w        *World
+	place    int // in World.nodes
+	key      format.Key
+	disk     disk.Disk
+	witness  *wire.DiskStamp
+	swapped  bool // the disk was wiped or rolled back since the witness last heard
+	orders   []catchup.Order
+	homes    [][]uint32
+	space    lane.Space
+	links    []link    // to each node
+	hardware *Hardware // or nil, if work is free
 	process
 }
 
@@ -49,6 +50,7 @@ type process struct {
 	stalled  bool
 	fsync    func() // that waits for the stall to end
 	trap     func(Point) bool
+	cpu      cpu
 
 	sendingAhead bool // that is scheduled
 }
