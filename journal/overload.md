@@ -1,0 +1,70 @@
+# Overload: the protocol's side
+
+The node's admission queue and the client's retries are separate pieces. This entry is about the rules between nodes.
+
+## The problem
+
+At `e5b2282`, a few seconds past the limit made the network save almost nothing, and it stayed that way. Healthy operators answered "no majority".
+
+We ran `pay-run`, `overload` and `far-apart` on a throwaway build that printed, each second, the loop's time by kind of input, queue depths,
+refusals, terms, repairs and resends. The machine was shared, so read the counts and not the speeds. Figures are for one node.
+
+| cause | evidence | guessed? |
+| --- | --- | --- |
+| **A survey storm.** A poll cost ten messages, and a late one was repeated every 100 ms, to every peer. | `pay-run`: 27,000 surveys a second before the burst, and 140,000 to 290,000 in it. Rounds fell from 400 a second to between 1 and 4. `far-apart`: from 10,000 to 98,000. | Only the cost of a poll. The repeats were the killer. |
+| **Turns had no bound**, and a sign of life counted for 50 ms. | Turns of 100 to 550 ms. Nearly every write waited at the majority gate (16,000 a second in `overload`), and up to 27,000 calls a second heard "no majority". | Partly. The signs waited behind turns, and not behind bytes. |
+| **Dead work.** A full queue parked the readers, so the node served sends that their senders had given up, and did not answer pings. | Frames waited up to 11 s. Handshakes rose from 50 a second to 650. | Yes |
+| **First touches of memory** | In a later profile, copying into and clearing fresh pages, and giving them back, was 17% of the CPU. Single inputs took 50 to 100 ms. | No |
+| Links drop frames, and repair adds to the queue | Disproved as a trigger. Links held 2 to 17 MB. Repair was 0 until a killed node came back. | Wrong |
+| Late writers change terms | Minor: 1 to 15 desks' terms a second. | Overrated |
+
+## The design
+
+Envelopes already carried a clock and its echo. Since links keep their order, an echo is an acknowledgment of everything before it, and so gives three things for nothing:
+
+1. **A loss detector.** Nothing is repeated until the peer has echoed past it. This covers surveys, appends, accepts, proposals, stranded tails, pulls and outputs' stand-ins, which each had a timeout of their own.
+2. **A window**, as in TCP: no more in flight than the majority took in the last 1.5 base round trips and 40 ms. It replaces the 2 MiB of "young" notes and `Outputs.Slack`.
+3. **The difference between busy and gone**, together with the links' heartbeats.
+
+Options that we dropped on paper:
+
+| option | why not |
+| --- | --- |
+| Stop while the oldest batch is late | One stuck shard or chain would stop the whole node. An echo passes stuck work. |
+| Count a call until it is answered | The same: a writer with a stuck 16 MiB tail would close the window for everyone. |
+| Push every lane's length to every peer, so that a poll needs only an echo | In a payday that is four updates for each note, which is more than the polls cost. |
+
+## What failed
+
+The first window passed with the CPU as the limit, and collapsed on the simulator's 7 Mbit/s links (capacity about 500 notes a second). Each row adds to the last.
+
+| change | saved in each second at five times capacity | slowest receipt |
+| --- | --- | --- |
+| first window | 299, 508, 90 | 3.4 s |
+| The floor of 512 KiB shrinks under a backlog, and a rising base drains the window | 346, 428, 371 | 2.9 s |
+| Work that lands late counts for less | 489, 288, 121 | 2.4 s |
+| A pull waits for the writer's echo | 489, 288, 121 | 2.4 s |
+| Writes at the majority gate close the window | 482, 535, 467 | 0.54 s |
+
+The last was the main fault, and we guessed three others first. Writes at the gate were not in flight, so the window looked open, and 1.5 MB then left at once.
+
+At first only writes waited for the window. Polls then took the peers' time, and the window shrank around them.
+
+## Each change's gain
+
+Clean 32-core machine, `pay-run` cut to 17 or 18 s. Single runs unless a range is given.
+
+| change | before | after |
+| --- | --- | --- |
+| Echoes, the window and cheaper polls (`8d1aca7`), with the old node and client | `pay-run` stalled for 51 s, with 81% acknowledged (the full 25 s) | All acknowledged, ack p99 8.4 to 11.4 s, longest stall 6.7 s. A first run on a cold machine did not end in 55 s. |
+| Polls wait for the window too, and a chain's barrier asks only a majority (`839a231`, with the next row's commit) | `overload`: 73,000 saved a second from 5 to 12 s, p99 under 100 ms from 23 s. `pay-run`: 92% acknowledged, on a noisier host. | 91,000, and from 19 s. `pay-run`: all. |
+
+The loop's time for one operation, from `go test ./internal/protocol -bench .` on the shared machine (noise about 10%):
+
+| change | payment to an absent wallet | a wallet collects |
+| --- | --- | --- |
+| before | 8.3 µs | 110 µs |
+| A flat index for the store's layer, and summaries that decode no certificate (`e8b39de`) | 7.4 µs | 105 µs |
+| A heap in huge pages, tried by itself | 8.1 to 6.8 µs | 118 to 102 µs |
+
+An empty poll costs the five loops 7 µs in all. In the first trace it cost about 44 µs, with the tracing's own cost.
