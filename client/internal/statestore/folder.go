@@ -64,6 +64,7 @@ func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
 func (f *folder) options(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{FS: fs, Logger: f.guard, EventListener: f.guard.Listener(),
 		FormatMajorVersion: pebble.FormatValueSeparation, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
+	options.CacheSize = 64 << 20 // filled only as needed; the memtables count against it, and would take all of the default
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
