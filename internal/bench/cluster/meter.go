@@ -15,6 +15,7 @@ import (
 
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/bench/workload"
+	"noterelay.example/noterelay/internal/store"
 )
 
 // Usage is what the nodes used.
@@ -86,10 +87,10 @@ func (m *meter) sampleDisks(members []*member) {
 	m.usage.PeakDisk, m.usage.LargestDisk = max(m.usage.PeakDisk, largest), largest
 }
 
-// allocated adds up the blocks of a folder's files, which come and go meanwhile.
+// allocated adds up the blocks of a folder's files, which come and go meanwhile. The ballast holds no data.
 func allocated(dir string) (size uint64) {
 	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
+		if err == nil && info.Name() != store.BallastFile {
 			size += 512 * uint64(info.Sys().(*syscall.Stat_t).Blocks)
 		}
 		return nil
