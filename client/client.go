@@ -103,6 +103,19 @@ func (c *Client) Network() *Network { return c.net }
 // Connect dials now, and a spare operator too, so that the first call does not wait. It is optional.
 func (c *Client) Connect(ctx context.Context) error { return c.pool.Connect(ctx) }
 
+// Refresh asks every operator for the network's handovers, so that Network has the present keys. Calls
+// that verify proofs learn them by themselves. It fails only if no operator answers.
+func (c *Client) Refresh(ctx context.Context) error {
+	var failures []error
+	for _, operator := range c.Status(ctx).Operators {
+		if operator.Err == nil {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("operator %d: %w", operator.Operator, operator.Err))
+	}
+	return errors.Join(failures...)
+}
+
 // Close drops the connections. Open calls end with ErrClosed; writes among them are in doubt.
 func (c *Client) Close() { c.pool.Close() }
 

@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/nodeconf"
 )
@@ -118,23 +117,27 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 	for _, sibling := range file.Join {
 		config.Join = append(config.Join, sibling.Address)
 	}
-	config.Network, config.Key, err = loadOperator(file.Resolve(file.Network), file.Resolve(file.Key))
-	return file, config, err
+	err = loadOperator(&config, file.Resolve(file.Network), file.Resolve(file.Key))
+	return file, config, badInput(err)
 }
 
 // operatorOf returns the number of the operator whose node this is.
 func operatorOf(config node.Config) int { return config.Network.OperatorOf(config.Key.Address()) }
 
-// loadOperator reads a network, and the key of one of its operators.
-func loadOperator(networkFile, keyFile string) (*format.Network, format.Key, error) {
+// loadOperator gives a configuration its network, and the key of one of the present operators.
+func loadOperator(config *node.Config, networkFile, keyFile string) error {
 	network, networkErr := networkInput.read(networkFile)
 	if errors.Is(networkErr, fs.ErrNotExist) {
 		networkErr = fmt.Errorf("%w ('noterelay network found' makes it from the operators' cards)", networkErr)
 	}
 	key, keyErr := keyInput.read(keyFile)
-	err := errors.Join(networkErr, keyErr)
-	if err == nil && network.OperatorOf(key.Address()) < 0 {
-		err = fmt.Errorf("%s is not the key of any operator in %s: check that the network was founded with your card", keyFile, networkFile)
+	if err := errors.Join(networkErr, keyErr); err != nil {
+		return err
 	}
-	return network, key, badInput(err)
+	config.Network, config.Key = network, key
+	_ = config.RecallHandovers() // the node itself logs a failure, and learns them again
+	if network.OperatorOf(key.Address()) < 0 {
+		return fmt.Errorf("%s is not the key of any operator in %s: check that the network was founded with your card, or run 'noterelay seat take'", keyFile, networkFile)
+	}
+	return config.CheckSeat()
 }

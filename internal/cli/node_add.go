@@ -61,7 +61,7 @@ func completeAddedNode(cmd *cobra.Command, config *nodeconf.File) error {
 	config.Key, failures[0] = filepath.Abs(config.Key)
 	config.Network, failures[1] = filepath.Abs(config.Network)
 	var asker node.Config
-	asker.Network, asker.Key, failures[2] = loadOperator(config.Network, config.Key)
+	failures[2] = badInput(loadOperator(&asker, config.Network, config.Key))
 	if err := errors.Join(failures[:]...); err != nil {
 		return err
 	}

@@ -134,7 +134,7 @@ func nodeStatusCommand(path *string) *cobra.Command {
 // isOnlySeed reports whether the network file names no other way to an operator of several nodes.
 func (n *managedNode) isOnlySeed() bool {
 	c := &n.config
-	seeds := c.Network.Operators[operatorOf(n.config)].Seeds
+	seeds := c.Network.Seat(operatorOf(n.config)).Seeds
 	return c.Gossip != "" && !slices.ContainsFunc(seeds, func(seed string) bool { return seed != c.Listen && seed != c.Advertise })
 }
 

@@ -76,6 +76,9 @@ func foundingMark(configFile string, config node.Config) string {
 // networkHasBegun asks the operators for signs of a majority, now or in the past.
 // From then on, an empty data folder may be one that has forgotten a vote.
 func networkHasBegun(ctx context.Context, config node.Config) (bool, error) {
+	if !config.Founder() {
+		return true, nil
+	}
 	c, err := client.New(config.Network, format.IssueToken(config.Network, config.Key, 100), client.Options{})
 	if err != nil {
 		return false, err

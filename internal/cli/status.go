@@ -45,7 +45,7 @@ and an account's desks and auditors see their own with 'live'.`,
 		status, network := s.Status(cmd.Context()), s.Network()
 		var operators []operatorReport
 		for _, o := range status.Operators {
-			report := operatorReport{o.Operator, network.Operators[o.Operator].Name, o.Voting, o.Health.Nodes, o.Health.Shards,
+			report := operatorReport{o.Operator, network.Seat(o.Operator).Name, o.Voting, o.Health.Nodes, o.Health.Shards,
 				o.Health.Lag, o.Health.Deepest, o.Health.RootAge, o.Health.DiskFull, "", o.RoundTrip.Round(100 * time.Microsecond).String()}
 			if o.Err != nil {
 				report.Error = o.Err.Error()

@@ -101,7 +101,7 @@ of it when it is back. Repeating the command is safe, and shows who has confirme
 		if err != nil {
 			return err
 		}
-		operators := n.config.Network.Operators
+		operators := n.config.Network.Seats()
 		text := fmt.Sprintf("Revoked token %s. %d of %d operators have saved that.", id, len(operators)-len(spread.Unconfirmed), len(operators))
 		for _, i := range spread.Unconfirmed {
 			text += fmt.Sprintf("\n%s has not confirmed, and will learn of it from any other.", printable(operators[i].Name))
@@ -127,7 +127,7 @@ func (n *managedNode) tokenName(file, id string) (revoke.Name, error) {
 		err = token.Verify(network)
 	}
 	if err == nil && token.Operator != name.Operator {
-		err = fmt.Errorf("%s issued this token, and only they can revoke it", network.Operators[token.Operator].Name)
+		err = fmt.Errorf("%s issued this token, and only they can revoke it", network.Seat(int(token.Operator)).Name)
 	}
 	return revoke.NameOf(&token), flagError("token", err)
 }

@@ -16,7 +16,14 @@ type networkFile struct {
 	Name      string         `toml:"name"`
 	Shards    int            `toml:"shards"`
 	Trusted   []format.Hash  `toml:"trusted_accounts,omitempty"`
-	Operators []operatorCard `toml:"operator"`
+	Operators []seatCard     `toml:"operator"`
+	Handovers []handoverCard `toml:"handover,omitempty"`
+}
+
+// A seatCard is a seat's present holder. The founder's key stays, since the network's id covers it.
+type seatCard struct {
+	operatorCard
+	FoundingKey *format.Address `toml:"founding_key,omitempty"`
 }
 
 type operatorCard struct {
@@ -60,7 +67,11 @@ func ReadNetwork(path string) (*format.Network, error) {
 		if err := card.check(s); err != nil {
 			return nil, err
 		}
-		operators, keys = append(operators, format.Operator(card)), append(keys, card.Key)
+		founder := format.Operator(card.operatorCard)
+		if card.FoundingKey != nil {
+			founder.Key = *card.FoundingKey
+		}
+		operators, keys = append(operators, founder), append(keys, founder.Key)
 	}
 	network, err := format.NewNetwork(file.Name, file.Shards, operators)
 	if err != nil {
@@ -74,14 +85,39 @@ func ReadNetwork(path string) (*format.Network, error) {
 		return nil, s.blame("", errors.New("the network has no name, which is part of its id: get a whole copy of the file"))
 	}
 	network.Trusted = file.Trusted
-	return network, nil
+	return network, file.handOver(network, s)
+}
+
+// handOver takes a network from its founders to the operators that the file lists.
+func (file *networkFile) handOver(network *format.Network, s source) error {
+	for _, card := range file.Handovers {
+		if err := network.Adopt(card.handover()); err != nil {
+			return s.blame(card.Key.String(), err)
+		}
+	}
+	for seat, card := range file.Operators {
+		if card.FoundingKey == nil && network.Tenure(seat).Since == 0 {
+			continue
+		}
+		if err := network.Readdress(seat, format.Operator(card.operatorCard)); err != nil {
+			return s.blame(card.Key.String(), err)
+		}
+	}
+	return nil
 }
 
 // WriteNetwork writes or replaces a network file.
 func WriteNetwork(path string, network *format.Network) error {
 	file := networkFile{Name: network.Name, Shards: network.Shards, Trusted: network.Trusted}
-	for _, op := range network.Operators {
-		file.Operators = append(file.Operators, operatorCard(op))
+	for seat, holder := range network.Seats() {
+		card := seatCard{operatorCard: operatorCard(holder)}
+		if founder := network.Operators[seat].Key; founder != holder.Key {
+			card.FoundingKey = &founder
+		}
+		file.Operators = append(file.Operators, card)
+	}
+	for _, h := range network.Handovers() {
+		file.Handovers = append(file.Handovers, cardOf(h))
 	}
 	return writeTOML(path, "A noterelay network. A change to its name, shards or keys makes it another network.", file)
 }

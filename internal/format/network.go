@@ -16,17 +16,19 @@ type Operator struct {
 	Web   []string // ws:// or wss:// URLs for browsers; nor are these
 }
 
-// A Network is a fixed set of operators. It is safe for concurrent use, and
-// remembers recently verified signatures, so a process should share one.
+// A Network is a fixed number of seats, each held by one operator. It is safe for concurrent
+// use. It learns of handovers and remembers verified signatures, so a process should share one.
 type Network struct {
-	ID        Hash // of the name, the shard count and the operators' keys
-	Name      string
-	Shards    int
+	ID     Hash // of the name, the shard count and the founders' keys
+	Name   string
+	Shards int
+	// Operators lists the founders, by seat. Seat and Seats return who holds the seats now.
 	Operators []Operator
 	// Trusted lists the ids of the accounts whose desks' payments wallets credit. It is not part of the network's identity.
 	Trusted []Hash
 	Scheme
 
+	seats  *seats
 	rounds *roundCache
 }
 
@@ -45,7 +47,7 @@ func NewNetwork(name string, shards int, operators []Operator) (*Network, error)
 		}
 		keys = append(keys, op.Key)
 	}
-	n := &Network{Name: name, Shards: shards, Operators: operators, Scheme: newZIP215(), rounds: new(roundCache)}
+	n := &Network{Name: name, Shards: shards, Operators: operators, Scheme: newZIP215(), seats: foundSeats(operators), rounds: new(roundCache)}
 	count := uint32(shards)
 	n.ID = n.Digest("network", func(c *codec.Coder) {
 		c.Text(&name, len(name))
@@ -53,11 +55,6 @@ func NewNetwork(name string, shards int, operators []Operator) (*Network, error)
 		codec.List(c, &keys, MaxOperators)
 	})
 	return n, nil
-}
-
-// OperatorOf returns the number of the operator with this key, or -1.
-func (n *Network) OperatorOf(key Address) int {
-	return slices.IndexFunc(n.Operators, func(o Operator) bool { return o.Key == key })
 }
 
 // Majority is how many operators make a quorum.

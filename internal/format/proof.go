@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"noterelay.example/noterelay/internal/format/codec"
@@ -60,20 +61,33 @@ func SignRound(net *Network, key Key, leaves []Hash, attestations []*Attestation
 
 var errBadPath = errors.New("a Merkle path is malformed")
 
-// Verify checks that the operator attested statement.
+// Verify checks that the operator attested statement, with the key that holds its seat now.
 func (a *Attestation) Verify(net *Network, statement Hash) error {
-	if int(a.Operator) >= len(net.Operators) {
-		return errNoSuchOperator
-	}
-	root, err := a.Path.Root(a.Leaf(net, statement))
-	if err == nil && !net.rounds.verify(net, signedRound{a.Operator, root, a.Signature}) {
-		return fmt.Errorf("operator %d's signature does not hold", a.Operator)
+	held, err := a.signedIn(net, net.roster(), statement)
+	if err == nil && held.last != always.last {
+		return fmt.Errorf("operator %d signed with a key that has been replaced", a.Operator)
 	}
 	return err
 }
 
+// signedIn finds which of its seat's keys attested statement, and returns that key's generations.
+func (a *Attestation) signedIn(net *Network, r *roster, statement Hash) (span, error) {
+	if int(a.Operator) >= len(net.Operators) {
+		return span{}, errNoSuchOperator
+	}
+	root, err := a.Path.Root(a.Leaf(net, statement))
+	if err != nil {
+		return span{}, err
+	}
+	n := net.rounds.signer(net, r.tenures[a.Operator], root, a.Signature)
+	if n < 0 {
+		return span{}, fmt.Errorf("operator %d's signature does not hold", a.Operator)
+	}
+	return r.spanOf(a.Operator, n), nil
+}
+
 type signedRound struct {
-	operator  uint8
+	key       Address
 	root      Hash
 	signature Signature
 }
@@ -86,18 +100,24 @@ type roundCache [2048]struct {
 	taken bool
 }
 
-func (c *roundCache) verify(net *Network, r signedRound) bool {
-	place := &c[int(binary.LittleEndian.Uint16(r.signature[:]))%len(c)]
+// signer returns the index of the tenure whose key signed a round, or -1.
+func (c *roundCache) signer(net *Network, tenures []*Tenure, root Hash, signature Signature) int {
+	place := &c[int(binary.LittleEndian.Uint16(signature[:]))%len(c)]
 	place.Lock()
 	defer place.Unlock()
-	if place.taken && place.good == r {
-		return true
+	for i, t := range tenures {
+		if place.taken && place.good == (signedRound{t.Key, root, signature}) {
+			return i
+		}
 	}
-	holds := net.Verify(net.Operators[r.operator].Key, net.Digest("round", r.root.Code), r.signature)
-	if holds {
-		place.good, place.taken = r, true
+	digest := net.Digest("round", root.Code)
+	for i, t := range slices.Backward(tenures) {
+		if net.Verify(t.Key, digest, signature) {
+			place.good, place.taken = signedRound{t.Key, root, signature}, true
+			return i
+		}
 	}
-	return holds
+	return -1
 }
 
 // A Proof is a majority's attestations of one statement, in operator order.
@@ -106,25 +126,32 @@ type Proof []Attestation
 // Code implements codec.Value.
 func (p *Proof) Code(c *codec.Coder) { codec.List(c, (*[]Attestation)(p), MaxOperators) }
 
-// verify checks that a majority of distinct operators attested statement.
-func (p Proof) verify(net *Network, statement Hash) error {
+// Verify checks that a majority of distinct operators attested statement, with keys that held their seats
+// in one and the same generation. Otherwise keys that leak over the years would add up to a majority.
+func (p Proof) Verify(net *Network, statement Hash) error {
 	if len(p) < net.Majority() {
 		return fmt.Errorf("a proof needs %d operators, and has %d", net.Majority(), len(p))
 	}
+	roster, together := net.roster(), always
 	for i := range p {
 		if i > 0 && p[i].Operator <= p[i-1].Operator {
 			return errors.New("a proof repeats an operator, or is out of order")
 		}
-		if err := p[i].Verify(net, statement); err != nil {
+		held, err := p[i].signedIn(net, roster, statement)
+		if err != nil {
 			return err
 		}
+		together = together.within(held)
+	}
+	if together.first > together.last {
+		return errors.New("a proof's keys never held their seats at the same time")
 	}
 	return nil
 }
 
 // verifyVotes also checks that no signer knew another to have started a new life.
 func (p Proof) verifyVotes(net *Network, statement Hash) error {
-	if err := p.verify(net, statement); err != nil {
+	if err := p.Verify(net, statement); err != nil {
 		return err
 	}
 	for _, a := range p {
@@ -168,5 +195,5 @@ func (r *Receipt) Verify(net *Network, id NoteID) error {
 
 // VerifyBatch is the half of Receipt.Verify that all the notes of a batch share.
 func (p Proof) VerifyBatch(net *Network, batch Hash) error {
-	return p.verify(net, HeldStatement(net, batch))
+	return p.Verify(net, HeldStatement(net, batch))
 }

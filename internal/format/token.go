@@ -3,7 +3,6 @@ package format
 import (
 	"crypto/rand"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -46,12 +45,9 @@ func (t *Token) Sign(net *Network, key Key) {
 	t.Signature = net.Sign(key, net.Digest("token", t.codeGrant))
 }
 
-// Verify checks that an operator of this network issued the token.
+// Verify checks that an operator of this network issued the token, with its present key.
 func (t *Token) Verify(net *Network) error {
-	if int(t.Operator) >= len(net.Operators) || !net.Verify(net.Operators[t.Operator].Key, net.Digest("token", t.codeGrant), t.Signature) {
-		return errors.New("the access token was not issued by an operator of this network")
-	}
-	return nil
+	return net.checkIssuer(t.Operator, net.Digest("token", t.codeGrant), t.Signature)
 }
 
 const tokenPrefix = "nrtoken1."

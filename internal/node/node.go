@@ -76,8 +76,12 @@ type Machine struct {
 
 // withDefaults checks a configuration, and fills in what it leaves out.
 func (cfg Config) withDefaults() (Config, error) {
-	if cfg.Network.OperatorOf(cfg.Key.Address()) < 0 {
-		return cfg, errors.New("the key is not that of any operator in the network file")
+	cfg.Log = cmp.Or(cfg.Log, slog.Default())
+	if err := cfg.RecallHandovers(); err != nil {
+		cfg.Log.Error("cannot use the saved handovers; learning them from the peers", "error", err)
+	}
+	if err := cfg.CheckSeat(); err != nil {
+		return cfg, err
 	}
 	if cfg.Gossip != "" {
 		cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
@@ -86,7 +90,6 @@ func (cfg Config) withDefaults() (Config, error) {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.MaxConnections = cfg.room().Clients
 	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
-	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	return cfg, nil
 }
 
@@ -126,6 +129,9 @@ func Init(cfg Config, nodes int) (err error) {
 	cfg, err = cfg.withDefaults()
 	if err != nil {
 		return err
+	}
+	if !cfg.Founder() {
+		return errors.New("a seat's later holder has no first disk: run its node, and it catches up")
 	}
 	if int(cfg.Index) >= nodes {
 		return fmt.Errorf("node %d is not one of the first %d: start it without this step, and it will take its share", cfg.Index, nodes)

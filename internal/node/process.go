@@ -85,7 +85,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	group, ctx := errgroup.WithContext(ctx)
 	self, seed := cfg.self(), cfg.Key.Seed()
 	tlsKey := ed25519.NewKeyFromSeed(seed[:])
-	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Dial: cfg.Dial, Log: cfg.Log, Loop: l, QueueBytes: cfg.queueBytes()})
+	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Data: cfg.Data, Dial: cfg.Dial, Log: cfg.Log, Loop: l, QueueBytes: cfg.queueBytes()})
 	view := cluster.New(cfg.forCluster(), l, peers)
 	server := serve.New(serve.Config{
 		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
@@ -106,7 +106,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	group.Go(func() error { return l.Run(ctx, loop.Hooks{Post: post, Admit: server.Admit}) })
 	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.room(), accept) })
 	group.Go(func() error { return serveWeb(ctx, cfg, reports.WebRoutes(), accept) })
-	for _, task := range []func(context.Context) error{server.Run, view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread, reports.LogWaits} {
+	for _, task := range []func(context.Context) error{server.Run, view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread, reports.LogWaits, cfg.holdSeat} {
 		group.Go(func() error { return task(ctx) })
 	}
 	if cfg.Gossip != "" {

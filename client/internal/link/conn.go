@@ -122,6 +122,9 @@ func (c *conn) read() error {
 	var invalid []error
 	for {
 		replies, err := c.readReplies()
+		if err == nil {
+			err = c.learnHandovers(replies)
+		}
 		if err != nil {
 			return err
 		}

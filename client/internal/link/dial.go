@@ -27,9 +27,11 @@ func (p *Pool) dial(state *pool.Conn) pool.Socket {
 
 // serve is the whole life of one connection.
 func (c *conn) serve(ctx context.Context) error {
+	holder := c.pool.Network.Tenure(c.state.Operator)
 	if err := c.connect(ctx); err != nil {
 		return err
 	}
+	defer context.AfterFunc(holder.Lasts, c.closeSocket)() // the next dial finds the seat's new holder
 	context.AfterFunc(ctx, c.closeSocket)
 	c.line.watch = func() { c.pool.With(func(*pool.Pool) { c.state.Receiving() }) }
 	c.pool.With(func(*pool.Pool) { c.state.Opened() })
@@ -39,7 +41,7 @@ func (c *conn) serve(ctx context.Context) error {
 
 // connect tries the address that it was given, or else each of the operator's seeds once.
 func (c *conn) connect(ctx context.Context) error {
-	addresses := c.pool.Network.Operators[c.state.Operator].Seeds
+	addresses := c.pool.Network.Seat(c.state.Operator).Seeds
 	if c.state.Address != "" {
 		addresses = []string{c.state.Address}
 	}
@@ -67,7 +69,7 @@ func (c *conn) connectTo(ctx context.Context, address string) (err error) {
 		c.line = &line{Conn: raw}
 		return c.line, nil
 	}
-	c.socket, err = transport.DialWith(ctx, connect, address, p.Network.Operators[operator].Key[:], nil)
+	c.socket, err = transport.DialWith(ctx, connect, address, p.Network.Tenure(operator).Key[:], nil)
 	if errors.Is(err, transport.ErrFull) {
 		return wire.Busy(0, err.Error())
 	}
@@ -99,7 +101,7 @@ func (c *conn) greet() error {
 	for _, reply := range replies {
 		if welcome, ok := reply.Body.(*wire.Welcome); ok && int(welcome.Challenge.Operator) == c.state.Operator {
 			c.challenge = welcome.Challenge
-			return c.socket.Write(codec.Encode(&wire.Requests{{ID: wire.Steerable, Body: &wire.Ping{}}}))
+			return c.socket.Write(codec.Encode(&wire.Requests{{ID: wire.Steerable, Body: &wire.Ping{}}, {ID: wire.Following, Body: &wire.Ping{}}}))
 		}
 		if problem, ok := reply.Body.(*wire.Problem); ok {
 			return problem

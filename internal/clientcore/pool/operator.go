@@ -95,7 +95,7 @@ func (o *operator) busy() bool { return o.pool.Now.Before(o.busyUntil) }
 // dialTime is how long to wait for one node's welcome. It grows with the pace,
 // or an overload would have every client dial again at once.
 func (o *operator) dialTime() time.Duration {
-	if len(o.pool.Network.Operators[o.number].Seeds) > 1 {
+	if len(o.pool.Network.Seat(o.number).Seeds) > 1 {
 		return seedTime + 4*o.patience()
 	}
 	return deadTime

@@ -55,6 +55,8 @@ type Hello struct {
 	Network format.Hash
 	Token   *format.Token // from a client
 	Peer    *Peer         // from a node, which TLS has shown to hold that operator's key
+
+	Handover *format.Handover // that gave a node's key its seat; with none, the frame ends before it
 }
 
 // Code implements codec.Value.
@@ -63,6 +65,9 @@ func (m *Hello) Code(c *codec.Coder) {
 	m.Network.Code(c)
 	codec.Option(c, &m.Token)
 	codec.Option(c, &m.Peer)
+	if m.Handover != nil || c.More() {
+		codec.Ref(c, &m.Handover)
+	}
 }
 
 // Welcome accepts a client. The client must check that the challenge names the operator it dialled.
@@ -152,7 +157,7 @@ type Reply struct {
 var replyBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Welcome{}, 2: &Problem{}, 3: &Pong{}, 4: &Receipts{}, 5: &Page{}, 6: &Claimed{},
 	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{}, 12: &Redirect{},
-	13: &KeptPage{},
+	13: &KeptPage{}, 14: &format.Handovers{},
 })
 
 // Code implements codec.Value.

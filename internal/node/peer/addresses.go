@@ -56,7 +56,7 @@ func (p *Peers) Learn(id wire.NodeID, addr string) {
 
 // whereToDial returns a node's address. One that has given none is at its operator's seeds.
 func (p *Peers) whereToDial(id wire.NodeID, attempt int) (string, error) {
-	seeds := p.cfg.Network.Operators[id.Operator].Seeds
+	seeds := p.cfg.Network.Seat(int(id.Operator)).Seeds
 	switch addr := p.Address(id); {
 	case addr != "":
 		return addr, nil

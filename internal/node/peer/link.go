@@ -49,6 +49,7 @@ type link struct {
 	to          wire.NodeID
 	wake, alive pause.Signal
 	frame       []byte      // only the link's goroutine touches it
+	told        int         // the handovers that its connection has carried; likewise
 	working     atomic.Bool // it has carried the protocol's messages
 
 	mu sync.Mutex
@@ -162,7 +163,7 @@ func (l *link) dial(attempt int) (*transport.Conn, error) {
 		return nil, err
 	}
 	connect := func(ctx context.Context) (net.Conn, error) { return l.peers.cfg.Dial(ctx, int(l.to.Operator), addr) }
-	conn, err := transport.DialWith(l.peers.ctx, connect, addr, l.peers.cfg.Network.Operators[l.to.Operator].Key[:], l.peers.cfg.Key)
+	conn, err := transport.DialWith(l.peers.ctx, connect, addr, l.peers.cfg.Network.Tenure(int(l.to.Operator)).Key[:], l.peers.cfg.Key)
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +174,8 @@ func (l *link) dial(attempt int) (*transport.Conn, error) {
 		_ = conn.Close() // so the hello fails
 	}
 	self := &wire.Peer{NodeID: l.peers.cfg.Self, Address: l.peers.cfg.Advertise}
-	if err := conn.Write(codec.Encode(&wire.Hello{Version: format.Version, Network: l.peers.cfg.Network.ID, Peer: self})); err != nil {
+	hello := &wire.Hello{Version: format.Version, Network: l.peers.cfg.Network.ID, Peer: self, Handover: l.peers.ownHandover()}
+	if err := conn.Write(codec.Encode(hello)); err != nil {
 		_ = conn.Close()
 		return nil, err
 	}
@@ -189,9 +191,10 @@ func (l *link) write(conn *transport.Conn, idle *time.Timer) {
 	}()
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(l.peers.ctx, func() { _ = conn.Close() })()
-	for more := true; more; more = l.await(idle, broken) {
+	l.told = 0
+	for more := true; more && l.tellHandovers(conn) == nil; more = l.await(idle, broken) {
 		for e := l.next(); e != nil; e = l.next() {
-			if l.writeEnvelope(conn, *e) != nil {
+			if l.tellHandovers(conn) != nil || l.writeEnvelope(conn, *e) != nil {
 				return
 			}
 		}

@@ -13,6 +13,8 @@ const (
 	TopicAskRelayed    Topic = 3 // of a sibling, about an operator whose seeds do not answer
 	TopicRelayedLayout Topic = 4
 
+	topicHandovers Topic = 5
+
 	// Questions, and their answers.
 	topicAnswer      Topic = 16
 	TopicRevocations Topic = 17

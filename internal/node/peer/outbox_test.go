@@ -11,7 +11,11 @@ import (
 
 // unopened returns peers that never dial, so all that is sent stays queued.
 func unopened(t *testing.T, queueBytes int64) (*Peers, *link) {
-	p := New(t.Context(), Config{QueueBytes: queueBytes})
+	net, err := format.NewNetwork("test", 1, []format.Operator{{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := New(t.Context(), Config{Network: net, QueueBytes: queueBytes})
 	l := &link{peers: p}
 	p.byNode[wire.NodeID{}] = l
 	return p, l

@@ -25,6 +25,7 @@ type Config struct {
 	Self      wire.NodeID
 	Key       ed25519.PrivateKey
 	Advertise string // where the others dial this node
+	Data      string // the folder that keeps the handovers
 	Dial      func(ctx context.Context, operator int, addr string) (net.Conn, error)
 	Log       *slog.Logger
 	Loop      *loop.Loop
@@ -39,6 +40,7 @@ type Peers struct {
 	opened    chan struct{}
 	book      addressBook
 	questions questions
+	handovers handovers
 	hearings  sync.Map // from wire.NodeID to *hearing
 	handlers  map[Topic]func(from wire.NodeID, data []byte)
 
@@ -54,19 +56,22 @@ func New(ctx context.Context, cfg Config) *Peers {
 	p := &Peers{cfg: cfg, ctx: ctx, opened: make(chan struct{}), byNode: map[wire.NodeID]*link{}, handlers: map[Topic]func(wire.NodeID, []byte){}}
 	p.book.addresses = map[wire.NodeID]string{}
 	p.questions.room = semaphore.NewWeighted(maxAnswering)
+	p.handovers.settled = cfg.Network.Generation()
 	p.Handle(topicAnswer, p.onAnswer)
+	p.Handle(topicHandovers, p.onHandovers)
 	return p
 }
 
 // Open lets the links dial. Call it once no other running node can have this one's number.
 func (p *Peers) Open() { close(p.opened) }
 
-// Serve reads the connection of a peer that has proved who it is, until that ends.
+// Serve reads the connection of a peer that has proved who it is, until that ends or the peer's key is replaced.
 // While crowded holds, the connection is read ahead of the clients'.
-func (p *Peers) Serve(conn *transport.Conn, hello *wire.Peer, crowded func() bool) error {
+func (p *Peers) Serve(conn *transport.Conn, hello *wire.Peer, tenure *format.Tenure, crowded func() bool) error {
 	from := hello.NodeID
 	sibling := from.Operator == p.cfg.Self.Operator
 	conn.SetReadLimit(wire.MaxPeerFrame)
+	defer context.AfterFunc(tenure.Lasts, func() { _ = conn.Close() })()
 	p.Learn(from, hello.Address)
 	p.heard(from)
 	if sibling { // it may have just started, or be about to die
@@ -79,7 +84,7 @@ func (p *Peers) Serve(conn *transport.Conn, hello *wire.Peer, crowded func() boo
 	defer p.hearings.CompareAndDelete(from, h)
 	for {
 		frame, err := conn.Read()
-		if err != nil {
+		if err != nil || tenure.Lasts.Err() != nil {
 			return nil // peers come and go
 		}
 		h.beat(conn, p.cfg.Loop)

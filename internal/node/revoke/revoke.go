@@ -51,7 +51,7 @@ func Sign(net *format.Network, key format.Key, name Name) Entry {
 }
 
 func (e *Entry) valid(net *format.Network) bool {
-	return int(e.Operator) < len(net.Operators) && net.Verify(net.Operators[e.Operator].Key, net.Digest("revocation", e.Name.Code), e.Signature)
+	return int(e.Operator) < len(net.Operators) && net.Verify(net.Tenure(int(e.Operator)).Key, net.Digest("revocation", e.Name.Code), e.Signature)
 }
 
 // Digests sums up each operator's list. Equal lists have equal digests.
@@ -65,6 +65,8 @@ type Set struct {
 	names   map[Name]bool
 	lists   [format.MaxOperators][]Entry
 	digests Digests
+
+	checkedIn int // the generation in which DropLapsed last looked
 }
 
 // NewSet returns an empty set.
@@ -122,6 +124,28 @@ func (s *Set) insert(e Entry) error {
 		s.digests[e.Operator][i] ^= b // in any order; only the list's own operator could craft a collision
 	}
 	return nil
+}
+
+// DropLapsed empties the lists of keys that have been replaced, and reports whether there were any. Those keys' tokens
+// have lapsed anyway, and the seat's new holder starts a list of its own. Call it before Add, so that no list has two signers.
+func (s *Set) DropLapsed() (dropped bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	generation := s.net.Generation()
+	if generation == s.checkedIn {
+		return false
+	}
+	s.checkedIn = generation
+	for operator, list := range s.lists {
+		if len(list) == 0 || list[0].valid(s.net) {
+			continue
+		}
+		for _, e := range list {
+			delete(s.names, e.Name)
+		}
+		s.lists[operator], s.digests[operator], dropped = nil, format.Hash{}, true
+	}
+	return dropped
 }
 
 // Missing returns one list that a copy with these digests may lack part of. It

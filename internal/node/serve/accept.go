@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -20,60 +19,46 @@ const manyClients = 128
 
 // Accept serves a new connection, of a client or of a peer, until it ends.
 func (s *Server) Accept(ctx context.Context, conn *transport.Conn) {
-	if key := conn.PeerKey(); key != nil && !s.isOperator(key) {
-		return
-	}
 	deadline := time.AfterFunc(patience, func() { _ = conn.Close() })
 	frame, err := conn.Read()
 	if !deadline.Stop() || err != nil {
 		return
 	}
 	var hello wire.Hello
-	switch problem := s.greet(conn, frame, &hello); {
+	switch tenure, problem := s.greet(conn, frame, &hello); {
+	case conn.PeerKey() != nil && !s.Network.InOffice(format.Address(conn.PeerKey())):
+		// A key that holds no seat is owed no answer. It was heard out in case it brought its handover.
 	case problem != nil:
 		dismiss(conn, problem)
 	case hello.Peer != nil:
 		crowded := func() bool { return s.Connections() >= manyClients }
-		if err := s.Peers.Serve(conn, hello.Peer, crowded); err != nil {
+		if err := s.Peers.Serve(conn, hello.Peer, tenure, crowded); err != nil {
 			s.Log.Warn("dropped a peer's connection", "operator", hello.Peer.Operator, "node", hello.Peer.Index, "error", err)
 		}
 	default:
-		s.serveClient(ctx, conn, hello.Token)
+		s.serveClient(ctx, conn, hello.Token, tenure)
 	}
 }
 
-func (s *Server) isOperator(key []byte) bool {
-	for _, operator := range s.Network.Operators {
-		if bytes.Equal(key, operator.Key[:]) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Server) greet(conn *transport.Conn, frame []byte, hello *wire.Hello) *wire.Problem {
-	err := codec.Decode(frame, hello)
-	switch operators := s.Network.Operators; {
+// greet reads a hello. It returns the tenure that the connection rests on: that of the peer's key, or of the key behind the token.
+func (s *Server) greet(conn *transport.Conn, frame []byte, hello *wire.Hello) (*format.Tenure, *wire.Problem) {
+	switch err := codec.Decode(frame, hello); {
 	case hello.Version != format.Version:
-		return wire.Problemf(wire.Invalid, "this node speaks version %d of the protocol, not %d", format.Version, hello.Version)
+		return nil, wire.Problemf(wire.Invalid, "this node speaks version %d of the protocol, not %d", format.Version, hello.Version)
 	case err != nil:
-		return wire.Problemf(wire.Invalid, "the hello is malformed: %v", err)
+		return nil, wire.Problemf(wire.Invalid, "the hello is malformed: %v", err)
 	case hello.Network != s.Network.ID:
-		return wire.Problemf(wire.Denied, "this node belongs to another network; check the network file")
+		return nil, wire.Problemf(wire.Denied, "this node belongs to another network; check the network file")
 	case hello.Peer != nil:
-		if op := int(hello.Peer.Operator); op >= len(operators) || !bytes.Equal(conn.PeerKey(), operators[op].Key[:]) || hello.Peer.NodeID == s.Self {
-			return wire.Problemf(wire.Denied, "a peer must hold its operator's key, and be another node")
-		}
-		return nil
+		return s.seatOfPeer(conn, hello)
 	case hello.Token == nil:
-		err = errors.New("a client needs an access token")
-	default:
-		err = s.verify(hello.Token)
+		return nil, wire.Problemf(wire.Denied, "a client needs an access token")
 	}
+	issuer, err := s.verify(hello.Token)
 	if err != nil {
-		return wire.Problemf(wire.Denied, "%v", err)
+		return nil, wire.Problemf(wire.Denied, "%v", err)
 	}
-	return nil
+	return issuer, nil
 }
 
 // dismiss tells a connection why it ends. Closing at once could lose the message.
@@ -88,14 +73,20 @@ func dismiss(conn *transport.Conn, problem *wire.Problem) {
 	}
 }
 
-// verify checks a token's signature once, however often its clients connect.
-func (s *Server) verify(token *format.Token) error {
-	if _, known := s.tokens.Get(*token); known {
-		return nil
+// verify checks a token's signature once, however often its clients connect. It returns the tenure that the token lapses with.
+func (s *Server) verify(token *format.Token) (*format.Tenure, error) {
+	for {
+		if issuer, known := s.tokens.Get(*token); known && issuer.Lasts.Err() == nil {
+			return issuer, nil
+		}
+		generation := s.Network.Generation()
+		if err := token.Verify(s.Network); err != nil {
+			return nil, err
+		}
+		issuer := s.Network.Tenure(int(token.Operator))
+		if int(issuer.Since) <= generation { // otherwise the seat changed hands just now, and either key may have signed
+			s.tokens.Add(*token, issuer)
+			return issuer, nil
+		}
 	}
-	err := token.Verify(s.Network)
-	if err == nil {
-		s.tokens.Add(*token, struct{}{})
-	}
-	return err
 }

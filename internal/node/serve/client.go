@@ -36,14 +36,17 @@ type client struct {
 	open    map[uint64]time.Time // calls other than Send that await their reply
 	timed   map[uint64]time.Time // writes whose latency is measured
 	owed    int                  // notes that await their reply
+
+	following bool // it has asked to be told of handovers
+	told      int  // and has been told of this many
 }
 
-func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, token *format.Token) {
+func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, token *format.Token, issuer *format.Tenure) {
 	c := &client{server: s, conn: conn, token: token, challenge: format.Challenge{Operator: s.Self.Operator}}
 	_, _ = rand.Read(c.challenge.Nonce[:]) // documented never to fail
 	problem := s.add(c)
 	if problem == nil {
-		problem = c.serve(ctx)
+		problem = c.serve(ctx, issuer)
 		c.gone.Store(true)
 		s.remove(c.id)
 	}
@@ -52,10 +55,11 @@ func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, token *f
 	}
 }
 
-func (c *client) serve(ctx context.Context) (problem *wire.Problem) {
+func (c *client) serve(ctx context.Context, issuer *format.Tenure) (problem *wire.Problem) {
 	if c.conn.Write(codec.Encode(&wire.Replies{{Body: &wire.Welcome{Challenge: c.challenge}}})) != nil {
 		return nil
 	}
+	defer c.expelWhenLapsed(issuer)()
 	c.conn.SetReadLimit(wire.MaxFrame)
 	c.conn.Serve(func() (more bool) {
 		problem, more = c.serveFrame(ctx)
@@ -81,6 +85,9 @@ func (c *client) serveFrame(ctx context.Context) (problem *wire.Problem, more bo
 	}
 	c.expect(requests)
 	for i := range requests {
+		if c.follow(&requests[i]) {
+			continue
+		}
 		if problem := c.take(&requests[i]); problem != nil {
 			c.decline(&requests[i], problem)
 		}

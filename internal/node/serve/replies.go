@@ -36,9 +36,17 @@ func (s *Server) Answer(answers []wire.Answer) {
 }
 
 func (c *client) reply(r wire.Reply) {
-	bytes := int64(wire.SizeOf(r.Body))
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.following && c.told < c.server.Network.Generation() {
+		c.tellHandovers()
+	}
+	c.queue(r)
+}
+
+// queue needs the client's lock.
+func (c *client) queue(r wire.Reply) {
+	bytes := int64(wire.SizeOf(r.Body))
 	if c.bytes > maxUnread || c.bytes > littleUnread && c.server.unread.Load() > min(maxAllUnread, c.server.QueueBytes) {
 		_ = c.conn.Close()
 		return

@@ -52,6 +52,7 @@ func LoadRevocations(s *Server, folder string) *Revocations {
 func (r *Revocations) Revoke(entries ...revoke.Entry) error {
 	r.mu.Lock() // throughout, so that an entry that is already known is also saved
 	defer r.mu.Unlock()
+	r.unsaved = r.DropLapsed() || r.unsaved
 	added, refusal := r.Add(entries...)
 	if len(added) > 0 {
 		r.server.Log.Info("revoked tokens", "new", len(added), "connections_closed", r.server.expel())
@@ -167,9 +168,7 @@ func (s *Server) expel() (count int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, c := range s.byID {
-		if s.Revoked.Has(revoke.NameOf(c.token)) && !c.expelled.Swap(true) {
-			c.reply(wire.Reply{Body: RevokedProblem()})
-			time.AfterFunc(time.Second, func() { _ = c.conn.Close() }) // closing at once could lose the message
+		if s.Revoked.Has(revoke.NameOf(c.token)) && c.expel(RevokedProblem()) {
 			count++
 		}
 	}

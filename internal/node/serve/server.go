@@ -49,7 +49,7 @@ type Server struct {
 	frameRoom    *semaphore.Weighted
 	admission    admission
 	replyWriters []replyWriter
-	tokens       *lru.Cache[format.Token, struct{}] // whose signatures have been checked
+	tokens       *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
 	unread       atomic.Int64
 	stopping     atomic.Bool
 
@@ -66,7 +66,7 @@ func New(cfg Config) *Server {
 	s.admission.began, s.admission.wake = time.Now(), pause.NewSignal()
 	s.admission.queue.Room = int(min(admit.MaxBytes, cfg.QueueBytes))
 	s.replyWriters = make([]replyWriter, transport.Workers())
-	s.tokens, _ = lru.New[format.Token, struct{}](maxTokens)
+	s.tokens, _ = lru.New[format.Token, *format.Tenure](maxTokens)
 	s.shares, _ = lru.New[revoke.Name, *share](maxTokens) // fails only for a size below 1
 	s.last = rand.Uint64N(1 << 48)                        // so that an answer from before a restart finds nobody
 	return s

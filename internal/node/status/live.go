@@ -26,7 +26,7 @@ func (n *Node) view() *web.View {
 	others := n.foreign.get(0, func() map[wire.NodeID]*report { return n.askOperators(ctx, peer.TopicReport) })
 	var total meter.Traffic
 	for i, report := range n.byOperator(own, others) {
-		operator := web.Operator{Name: n.Network.Operators[i].Name, Answers: report != nil, Voting: n.votes(report)}
+		operator := web.Operator{Name: n.Network.Seat(i).Name, Answers: report != nil, Voting: n.votes(report)}
 		if report != nil {
 			operator.Nodes, operator.Shards, operator.Lag, operator.RootAge = report.Nodes, report.Shards, report.Lag, report.RootAge
 			operator.Deepest, operator.DiskFull, operator.Saved = report.Deepest, report.DiskFull, report.traffic.Saved()

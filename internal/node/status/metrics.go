@@ -43,7 +43,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("operators_needed", "How many operators make a majority.", float64(s.Network.Majority()), nil)
 	for i, r := range s.byOperator(&s.report, s.askOperators(s.life, peer.TopicHealth)) {
 		gauge("operator_voting", "Whether an operator answers this node, and is current in every shard.", flag(s.votes(r)),
-			prometheus.Labels{"operator": strconv.Itoa(i), "name": s.Network.Operators[i].Name})
+			prometheus.Labels{"operator": strconv.Itoa(i), "name": s.Network.Seat(i).Name})
 	}
 }
 

@@ -76,7 +76,7 @@ func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait 
 func names(net *format.Network, operators wire.OperatorSet) string {
 	var list []string
 	for operator := range operators.All {
-		list = append(list, fmt.Sprintf("%d (%s)", operator, net.Operators[operator].Name))
+		list = append(list, fmt.Sprintf("%d (%s)", operator, net.Seat(int(operator)).Name))
 	}
 	if len(list) == 1 {
 		return "operator " + list[0]

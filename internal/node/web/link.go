@@ -53,7 +53,7 @@ func Link(operator format.Operator, ticket *Ticket, pass *Pass) string {
 // FetchTicket asks every operator for a ticket, and returns the first. It needs no majority.
 func FetchTicket(ctx context.Context, net *format.Network, token format.Token, life time.Duration) (*Ticket, error) {
 	var pages []*url.URL
-	for _, operator := range net.Operators {
+	for _, operator := range net.Seats() {
 		pages = append(pages, pagesOf(operator)...)
 	}
 	if len(pages) == 0 {

@@ -55,7 +55,7 @@ func parseTicket(net *format.Network, text string) (*Ticket, error) {
 	t := new(Ticket)
 	data, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, ticketPrefix))
 	wellFormed := err == nil && codec.Decode(data, t) == nil && int(t.Signer) < len(net.Operators)
-	if !wellFormed || !net.Verify(net.Operators[t.Signer].Key, net.Digest("ticket", t.codeGrant), t.Signature) {
+	if !wellFormed || !net.Verify(net.Tenure(int(t.Signer)).Key, net.Digest("ticket", t.codeGrant), t.Signature) {
 		return nil, errors.New("the link is damaged, or for another network; 'noterelay live' makes a new one")
 	}
 	return t, nil

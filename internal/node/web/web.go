@@ -4,6 +4,7 @@ package web
 
 import (
 	"embed"
+	"encoding/hex"
 	"encoding/json"
 	"io/fs"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/ts"
 )
 
@@ -26,6 +28,7 @@ const (
 	TicketRoute = "POST /ticket"
 )
 
+// An operatorCard is a seat's present name and URLs, and its founder's key, which the network's id covers.
 type operatorCard struct {
 	Name string         `json:"name"`
 	Key  format.Address `json:"key"`
@@ -42,13 +45,15 @@ func Handler(network *format.Network, figures http.Handler) http.Handler {
 	mux.Handle(TicketRoute, figures)
 	mux.HandleFunc("GET /network.json", func(w http.ResponseWriter, _ *http.Request) {
 		var cards []operatorCard
-		for _, o := range network.Operators {
-			cards = append(cards, operatorCard{o.Name, o.Key, slices.DeleteFunc(append([]string{}, o.Web...), loopback.Exposes)})
+		handovers := network.Handovers()
+		for seat, o := range network.Seats() {
+			cards = append(cards, operatorCard{o.Name, network.Operators[seat].Key, slices.DeleteFunc(append([]string{}, o.Web...), loopback.Exposes)})
 		}
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		WriteJSON(w, map[string]any{
 			"id": network.ID, "name": network.Name, "shards": network.Shards, "operators": cards,
 			"trusted_accounts": append([]format.Hash{}, network.Trusted...),
+			"handovers":        hex.EncodeToString(codec.Encode(&handovers)),
 		})
 	})
 	return withHeader("X-Frame-Options", "DENY", withHeader("X-Content-Type-Options", "nosniff", mux))

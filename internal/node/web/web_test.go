@@ -18,8 +18,12 @@ func TestNoTokenIsLedToAPlainAddress(t *testing.T) {
 	if link := Link(both, &Ticket{}, nil); !strings.HasPrefix(link, "https://secure.example/#token=") {
 		t.Errorf("linked to %s", link)
 	}
+	network, err := format.NewNetwork("test", 1, []format.Operator{both})
+	if err != nil {
+		t.Fatal(err)
+	}
 	answer := httptest.NewRecorder()
-	Handler(&format.Network{Operators: []format.Operator{both}}, http.NotFoundHandler()).ServeHTTP(answer, httptest.NewRequest("GET", "/network.json", nil))
+	Handler(network, http.NotFoundHandler()).ServeHTTP(answer, httptest.NewRequest("GET", "/network.json", nil))
 	if text := answer.Body.String(); strings.Contains(text, plain) || !strings.Contains(text, secure) {
 		t.Errorf("wallets are told %s", text)
 	}

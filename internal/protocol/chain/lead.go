@@ -140,6 +140,10 @@ func (cs *Chains) OnVote(from host.Source, m *wire.Vote) {
 		}
 		l.votes[m.Number].Add(from, m.Attestation)
 		if proof := l.votes[m.Number].Quorum(c.shard); proof != nil {
+			if !cs.h.Coherent(proof, func() format.Hash { return m.Statement(cs.h.Net) }) {
+				c.stepDown() // the next term gathers fresh votes
+				return
+			}
 			commit := &wire.Commit{Certificate: format.Certificate{Ballot: m.Ballot, Proof: proof}}
 			maps.DeleteFunc(l.votes, func(number uint64, _ *host.Tally[format.Attestation]) bool { return number <= m.Number })
 			cs.h.Broadcast(c.shard, cs.h.Others, commit)

@@ -250,6 +250,10 @@ func (as *Accounts) OnAccepted(from host.Source, m *wire.Accepted) {
 	p := a.proposal
 	p.signed.Add(from, m.Attestation)
 	p.root.Proof = p.signed.Quorum(a.shard)
+	if p.root.Proof != nil && !as.h.Coherent(p.root.Proof, func() format.Hash { return p.statement }) {
+		a.propose() // for fresh signatures
+		return
+	}
 	if p.root.Proof != nil {
 		a.proposal = nil
 		a.publish(p.root)

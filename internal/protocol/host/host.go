@@ -54,6 +54,7 @@ type Host struct {
 	round           round
 	repairs, rounds meter
 	nonce           uint64
+	firstGeneration int // of the network, when this process started
 }
 
 // New returns the host of a node. Call Start or Found on it next.

@@ -45,7 +45,7 @@ func (h *Host) Found(shards []format.Shard) error {
 // machine last saw it save, or nil if that is gone. It returns the verdict.
 func (h *Host) Start(witness *wire.DiskStamp) (wire.Kind, error) {
 	want := diskRecord{Version: format.Version, Network: h.Net.ID, Node: h.Self}
-	h.record = want
+	h.record, h.firstGeneration = want, h.Net.Generation()
 	data := h.Disk.Get(tableNode.Key(0))
 	if data != nil && data[0] != format.Version {
 		return 0, fmt.Errorf("the data folder has format version %d, and this program reads version %d", data[0], format.Version)

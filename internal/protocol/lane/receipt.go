@@ -149,6 +149,10 @@ func (l *Lanes) OnHeld(from wire.NodeID, m *wire.Held) {
 	if len(proof) < l.h.Net.Majority() {
 		return
 	}
+	if !l.h.Coherent(proof, func() format.Hash { return format.HeldStatement(l.h.Net, b.Root) }) {
+		l.doubt(b)
+		return
+	}
 	replies := map[host.Caller]*wire.Receipts{}
 	l.finish(b, func(i int, caller host.Caller, id format.NoteID) {
 		r := replies[caller]

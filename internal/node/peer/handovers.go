@@ -1,0 +1,122 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+// Handovers need no gossip of their own. A new holder shows its handover in each Hello, and a
+// link tells all that its node knows before it carries anything else. So a node never meets a
+// proof by a key that it has not heard of.
+
+const handoversFile = "handovers"
+
+// RecallHandovers teaches a network the handovers that a node has saved in its data folder.
+func RecallHandovers(net *format.Network, folder string) error {
+	path := filepath.Join(folder, handoversFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var saved format.Handovers
+	if err == nil {
+		err = codec.Decode(data, &saved)
+	}
+	if err == nil {
+		err = net.Adopt(saved...)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// handovers is how far this node has acted on the network's.
+type handovers struct {
+	mu      sync.Mutex
+	settled int
+}
+
+// Adopt verifies handovers from anyone. It saves those that are new, and has the links pass them on.
+func (p *Peers) Adopt(offered ...format.Handover) error {
+	refusal := p.cfg.Network.Adopt(offered...)
+	p.handovers.mu.Lock()
+	defer p.handovers.mu.Unlock()
+	known := p.cfg.Network.Handovers()
+	if len(known) == p.handovers.settled {
+		return refusal
+	}
+	if err := files.Replace(filepath.Join(p.cfg.Data, handoversFile), codec.Encode(&known), 0o644); err != nil {
+		p.cfg.Log.Error("cannot save the handovers; the peers will tell them again after a restart", "error", err)
+	}
+	for _, h := range known[p.handovers.settled:] {
+		p.cfg.Log.Info("a seat was handed over", "number", h.Generation, "operator", h.Seat, "name", h.Holder.Name, "key", h.Holder.Key)
+		p.forgetNodesOf(h.Seat)
+	}
+	p.handovers.settled = len(known)
+	return refusal
+}
+
+// forgetNodesOf sends the links to a seat to its new holder's seeds. Each first tells the old holder, so that it stops.
+func (p *Peers) forgetNodesOf(seat uint8) {
+	p.book.mu.Lock()
+	maps.DeleteFunc(p.book.addresses, func(id wire.NodeID, _ string) bool { return id.Operator == seat })
+	p.book.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, l := range p.byNode {
+		l.wake.Raise()
+	}
+}
+
+func (p *Peers) onHandovers(from wire.NodeID, data []byte) {
+	var offered format.Handovers
+	err := codec.Decode(data, &offered)
+	if err == nil {
+		err = p.Adopt(offered...)
+	}
+	if err != nil {
+		p.cfg.Log.Error("a peer sent handovers that do not hold", "operator", from.Operator, "error", err)
+	}
+}
+
+// ownHandover returns the handover that gave this node's key its seat, or nil for a founder.
+func (p *Peers) ownHandover() *format.Handover {
+	since := p.cfg.Network.Tenure(int(p.cfg.Self.Operator)).Since
+	if since == 0 {
+		return nil
+	}
+	return &p.cfg.Network.Handovers()[since-1]
+}
+
+var errHandedOver = errors.New("the peer's seat was handed over")
+
+// tellHandovers writes the handovers, if there are more than this connection has carried.
+// It fails if the node at the other end no longer holds its seat.
+func (l *link) tellHandovers(conn *transport.Conn) error {
+	net := l.peers.cfg.Network
+	known := net.Handovers()
+	if len(known) == l.told {
+		return nil
+	}
+	l.told = len(known)
+	notice := &wire.Notice{Topic: topicHandovers, Data: codec.Encode(&known)}
+	if err := l.writeEnvelope(conn, wire.Envelope{Messages: []wire.Message{{Body: notice}}}); err != nil {
+		return err
+	}
+	if !net.InOffice(format.Address(conn.PeerKey())) {
+		return errHandedOver
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package serve
+
+import (
+	"context"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+// seatOfPeer checks that a connection holds the key of the seat that its hello names, and returns that tenure.
+func (s *Server) seatOfPeer(conn *transport.Conn, hello *wire.Hello) (*format.Tenure, *wire.Problem) {
+	denied := wire.Problemf(wire.Denied, "a peer must hold its operator's key, and be another node")
+	if int(hello.Peer.Operator) >= len(s.Network.Operators) || hello.Peer.NodeID == s.Self || conn.PeerKey() == nil {
+		return nil, denied
+	}
+	if hello.Handover != nil {
+		_ = s.Peers.Adopt(*hello.Handover) // if it does not hold, then neither does the key below
+	}
+	tenure := s.Network.Tenure(int(hello.Peer.Operator))
+	if tenure.Key != format.Address(conn.PeerKey()) {
+		return nil, denied
+	}
+	return tenure, nil
+}
+
+// follow answers a client's request to be told of handovers, and reports whether r was that.
+func (c *client) follow(r *wire.Request) bool {
+	if _, ping := r.Body.(*wire.Ping); !ping || r.ID != wire.Following {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.following {
+		c.following = true
+		c.tellHandovers()
+	}
+	return true
+}
+
+// tellHandovers needs the client's lock.
+func (c *client) tellHandovers() {
+	known := c.server.Network.Handovers()
+	c.told = len(known)
+	c.queue(wire.Reply{ID: wire.Following, Body: &known})
+}
+
+// expelWhenLapsed ends the connection once the key that signed its token has lost its seat.
+func (c *client) expelWhenLapsed(issuer *format.Tenure) (stop func() bool) {
+	return context.AfterFunc(issuer.Lasts, func() {
+		c.expel(wire.Problemf(wire.Denied, "%v", format.ErrTokenLapsed))
+	})
+}
+
+// expel tells the client why its connection ends, and reports whether it had not been told before.
+func (c *client) expel(why *wire.Problem) bool {
+	if c.expelled.Swap(true) {
+		return false
+	}
+	c.reply(wire.Reply{Body: why})
+	time.AfterFunc(time.Second, func() { _ = c.conn.Close() }) // closing at once could lose the message
+	return true
+}
