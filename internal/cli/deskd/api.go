@@ -2,7 +2,6 @@ package deskd
 
 import (
 	"context"
-	"crypto/subtle"
 	_ "embed"
 	"encoding/json"
 	"errors"
@@ -11,13 +10,10 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync/atomic"
 
-	strictjson "github.com/go-json-experiment/json"
-
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/files/loopback"
+	"noterelay.example/noterelay/internal/cli/localapi"
 )
 
 //go:embed openapi.json
@@ -70,9 +66,7 @@ func (a *api) handler() http.Handler {
 	routes["/"] = func(http.ResponseWriter, *http.Request) error { return errNotFound }
 	for route, handle := range routes {
 		mux.HandleFunc(route, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Type", "application/json")
-			w.Header().Set("Cache-Control", "no-store")
-			w.Header().Set("X-Content-Type-Options", "nosniff")
+			localapi.SetHeaders(w)
 			err := a.admit(r)
 			if err == nil {
 				err = handle(w, r)
@@ -85,14 +79,12 @@ func (a *api) handler() http.Handler {
 	return mux
 }
 
-// admit keeps out web pages, also those whose own name resolves to loopback, and then checks the secret.
+// admit keeps out web pages, and then checks the secret.
 func (a *api) admit(r *http.Request) error {
-	site := r.Header.Get("Sec-Fetch-Site")
-	if !loopback.Is(r.Host) || r.Header.Get("Origin") != "" || site != "" && site != "none" {
+	switch {
+	case localapi.FromWebPage(r):
 		return errForbidden
-	}
-	scheme, secret, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if unguarded[r.Pattern] || strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare([]byte(secret), []byte(a.secret)) == 1 {
+	case unguarded[r.Pattern] || localapi.Shows(r, a.secret):
 		return nil
 	}
 	return errUnauthorized
@@ -123,25 +115,10 @@ func fail(w http.ResponseWriter, body answer, err error) {
 func invalid(err error) error { return fmt.Errorf("%w: %w", client.ErrInvalid, err) }
 
 func readBody(w http.ResponseWriter, r *http.Request, value any) error {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
-	if err != nil {
-		return invalid(fmt.Errorf("%w (the limit is %d bytes)", err, maxBody))
+	if err := localapi.ReadBody(w, r, maxBody, value); err != nil {
+		return invalid(err)
 	}
-	// Unlike encoding/json, this refuses a repeated name, a name in another case, and half of a
-	// surrogate pair. Each would let two different requests be taken for one.
-	err = strictjson.Unmarshal(body, value, strictjson.RejectUnknownMembers(true))
-	wrong, understood := errors.AsType[*strictjson.SemanticError](err)
-	switch {
-	case err == nil:
-		return nil
-	case !understood:
-		return invalid(fmt.Errorf("the body is not one JSON object in UTF-8: %w", err))
-	case errors.Is(err, strictjson.ErrUnknownName):
-		return invalid(fmt.Errorf("%.40q is not a field of this request: names are in lower case", wrong.JSONPointer.LastToken()))
-	case wrong.JSONPointer == "":
-		return invalid(errors.New("the body is not a JSON object"))
-	}
-	return invalid(fmt.Errorf("%q has the wrong type or range: amounts are strings, such as \"125\", and a transition's number is a whole number", wrong.JSONPointer.LastToken()))
+	return nil
 }
 
 func describe(w http.ResponseWriter, _ *http.Request) error {

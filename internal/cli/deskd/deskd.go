@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
@@ -18,7 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/files/loopback"
+	"noterelay.example/noterelay/internal/cli/localapi"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -104,8 +103,8 @@ func (d *desk) run(ctx context.Context) (err error) {
 
 // check finds what would stop this desk, before it stops another.
 func (d *desk) check(ctx context.Context) (err error) {
-	if !loopback.Is(d.Listen) {
-		return invalid(fmt.Errorf("the API has no TLS, so it listens on loopback only, such as 127.0.0.1:7500, and not on %q", d.Listen))
+	if err := localapi.CheckListen(d.Listen); err != nil {
+		return invalid(err)
 	}
 	head, err := d.Client.Head(ctx, d.Key, d.Key.Address())
 	if err != nil {
@@ -115,7 +114,7 @@ func (d *desk) check(ctx context.Context) (err error) {
 		return ErrNoAccount
 	}
 	d.info = Info{Address: d.Key.Address(), Account: head.Account}
-	d.secret, err = loadSecret(d.SecretFile)
+	d.secret, err = localapi.LoadSecret(d.SecretFile)
 	if err != nil {
 		return invalid(err)
 	}
@@ -148,8 +147,7 @@ func (d *desk) relieve(ctx context.Context) error {
 }
 
 func (d *desk) serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{Handler: d.handler(), ReadHeaderTimeout: 10 * time.Second, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(d.Log.Handler(), slog.LevelWarn)}
+	server := localapi.NewServer(d.handler(), d.Log)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return d.writer.Follow(ctx) })

@@ -1,4 +1,4 @@
-package deskd
+package localapi
 
 import (
 	"crypto/rand"
@@ -16,8 +16,8 @@ import (
 
 var bearerSecret = regexp.MustCompile(`^[A-Za-z0-9._~+/=-]{26,512}$`)
 
-// loadSecret reads the API's secret, and first makes one if the file is missing.
-func loadSecret(path string) (string, error) {
+// LoadSecret reads an API's secret, and first makes one if the file is missing.
+func LoadSecret(path string) (string, error) {
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), files.Create(path, []byte(rand.Text()+"\n"), 0o600)); err != nil {
 			return "", err
@@ -29,11 +29,11 @@ func loadSecret(path string) (string, error) {
 	}
 	secret := strings.TrimSpace(string(text))
 	if !bearerSecret.MatchString(secret) {
-		return "", fmt.Errorf("%s is not one line of 26 to 512 letters and digits: name a new file, and the desk makes a secret", path)
+		return "", fmt.Errorf("%s is not one line of 26 to 512 letters and digits: name a new file, and a secret is made", path)
 	}
 	info, err := os.Stat(path)
 	if err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
-		err = fmt.Errorf("others can use %s, and with it spend the desk's balance: run chmod 600 on it", path)
+		err = fmt.Errorf("others can use %s, and with it the API: run chmod 600 on it", path)
 	}
 	return secret, err
 }
