@@ -54,6 +54,7 @@ type entry struct {
 	note        NoteID
 	number      uint64 // saved once the head reaches it; 0 if refused
 	reason      string
+	further     []NoteID // of a batch, after note
 }
 
 func (e *entry) code(c *codec.Coder) {
@@ -61,6 +62,9 @@ func (e *entry) code(c *codec.Coder) {
 	e.note.Code(c)
 	codec.Uint(c, &e.number)
 	c.Text(&e.reason, anyLength)
+	if c.More() || len(e.further) > 0 {
+		codec.List(c, &e.further, MaxBatch)
+	}
 }
 
 // openBook returns the book, and the transitions that were not known to be committed.
@@ -216,11 +220,15 @@ func putPending(p *pending) []statestore.Edit {
 	draft := *p.signed
 	draft.Consumed = nil // the event has them
 	edits := []statestore.Edit{put(numbered(eventPrefix, p.Number), p.code), put(numbered(draftPrefix, p.Number), draft.Code)}
-	for i, paid := range p.Paid {
-		if paid.ID != "" {
-			e := entry{fingerprint: p.payments[i].Terms, note: paid.NoteID, number: p.Number}
-			edits = append(edits, put(idPrefix+paid.ID, e.code))
+	for i, batch := range p.batches() {
+		if batch[0].ID == "" {
+			continue
 		}
+		e := entry{fingerprint: p.payments[i].Terms, note: batch[0].NoteID, number: p.Number}
+		for _, paid := range batch[1:] {
+			e.further = append(e.further, paid.NoteID)
+		}
+		edits = append(edits, put(idPrefix+batch[0].ID, e.code))
 	}
 	return edits
 }

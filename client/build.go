@@ -53,7 +53,7 @@ func (w host) Draft() writer.Draft {
 
 // Pay implements writer.Draft.
 func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
-	return d.draft.pay(*p.Content.(*Outgoing))
+	return d.draft.payAll(p.Content.([]Outgoing))
 }
 
 // End implements writer.Draft.
@@ -83,8 +83,8 @@ func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 		w.post(func() {
 			if t != nil {
 				t.Hash = p.Hash
-				for i, payment := range t.Payments {
-					payment.NoteID = p.Paid[i].NoteID
+				for i, batch := range p.batches() {
+					t.Payments[i].NoteID = batch[0].NoteID
 				}
 			}
 			w.core.Stored(err)

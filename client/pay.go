@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
 )
@@ -29,42 +30,59 @@ func (w *Writer) Pay(ctx context.Context, id string, p Payment) (Result, error) 
 
 // PayAsync is Pay that returns at once. It calls done once, from any goroutine; done must not block.
 func (w *Writer) PayAsync(id string, p Payment, done func(Result)) {
-	check := p.Check
-	if w.options.Opaque {
-		check = p.checkContent
-	}
-	if err := errors.Join(check(), checkID(id)); err != nil {
+	if err := errors.Join(w.checkPayment(p), checkID(id)); err != nil {
 		done(refused(NoteID{}, err))
 		return
 	}
 	p.Memo = bytes.Clone(p.Memo)
-	next := newPayment(Outgoing{ID: id, Payment: p})
-	if id != "" {
-		next.Terms = p.fingerprint(w.client.net)
+	w.submit([]Outgoing{{ID: id, Payment: p}}, done)
+}
+
+func (w *Writer) checkPayment(p Payment) error {
+	if w.options.Opaque {
+		return p.checkContent()
+	}
+	return p.Check()
+}
+
+// submit gives the state machine a batch, which is most often of one payment.
+func (w *Writer) submit(batch []Outgoing, done func(Result)) {
+	next := newPayment(batch)
+	if next.ID != "" {
+		next.Terms = termsOf(w.client.net, batch)
 	}
 	tell := func(r writer.Result) { done(resultOf(r)) }
 	if w.crashed.Load() || !w.post(func() { w.core.Pay(next, tell) }) {
-		tell(writer.NotTaken(id, ErrClosed))
+		tell(writer.NotTaken(next.ID, ErrClosed))
 	}
 }
 
-func newPayment(out Outgoing) *writer.Payment {
-	return &writer.Payment{Content: &out, ID: out.ID, To: out.To, Bytes: len(out.Memo), NoteID: out.NoteID}
+func newPayment(batch []Outgoing) *writer.Payment {
+	first := &batch[0]
+	p := &writer.Payment{Content: batch, ID: first.ID, To: first.To, Bytes: len(first.Memo), NoteID: first.NoteID}
+	for _, out := range batch[1:] {
+		p.AlsoTo = append(p.AlsoTo, out.To)
+		p.Bytes += len(out.Memo) + outputBytes // so that batches cannot hold more memory than lone payments
+	}
+	return p
 }
 
 // Recall implements writer.Host.
-func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
-	if result, known := w.Inherited(p); known {
+func (w host) Recall(p *writer.Payment) (writer.Result, bool) { return w.recall(p.ID, &p.Terms) }
+
+// recall returns the result of an id that is not open. With nil terms, it is for whatever the id was used for.
+func (w *Writer) recall(id string, terms *Hash) (writer.Result, bool) {
+	if result, known := w.inheritedResult(id, terms); known {
 		return result, true
 	}
 	var e entry
-	switch found, err := get(w.book.store, idPrefix+p.ID, e.code); {
+	switch found, err := get(w.book.store, idPrefix+id, e.code); {
 	case err != nil:
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
 	case !found:
 		return writer.Result{}, false
-	case e.fingerprint != p.Terms:
-		return writer.KeyReused(p.ID), true
+	case terms != nil && e.fingerprint != *terms:
+		return writer.KeyReused(id), true
 	case e.number == 0:
 		return writer.Result{Outcome: writer.Refused, NoteID: e.note, Cause: closedKey(e.reason)}, true
 	}
@@ -73,15 +91,19 @@ func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
 
 // recoverPayments reopens the payments of a transition that the last process left.
 func (w *Writer) recoverPayments(p *pending) error {
-	for i, paid := range p.Paid {
-		if paid.Memo == nil && w.options.Opaque {
-			paid.Memo = p.signed.Outputs[i].Sealed
+	outputs := p.signed.Outputs
+	for _, batch := range p.batches() {
+		batch = slices.Clone(batch)
+		if w.options.Opaque { // its events keep no memos
+			for i := range batch {
+				batch[i].Memo, outputs = outputs[0].Sealed, outputs[1:]
+			}
 		}
 		var e entry
-		if _, err := get(w.book.store, idPrefix+paid.ID, e.code); err != nil {
+		if _, err := get(w.book.store, idPrefix+batch[0].ID, e.code); err != nil {
 			return err
 		}
-		payment := newPayment(paid)
+		payment := newPayment(batch)
 		payment.Terms = e.fingerprint
 		p.payments = append(p.payments, payment)
 	}

@@ -60,10 +60,13 @@ func (r *Records) Number() uint64 {
 	return head.Number
 }
 
+// Trimmed returns the number up to which events were deleted.
+func (r *Records) Trimmed() uint64 { return r.book.trimmed.Load() }
+
 // Events yields the committed events after transition number after, as far as they are kept.
 func (r *Records) Events(after uint64) iter.Seq2[*Event, error] {
 	return func(yield func(*Event, error) bool) {
-		for after := max(after, r.book.trimmed.Load()); after < r.Number(); {
+		for after := max(after, r.Trimmed()); after < r.Number(); {
 			e, err := r.book.eventAfter(after)
 			if !yield(e, err) || err != nil {
 				return

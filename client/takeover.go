@@ -47,9 +47,11 @@ func payoutKey(net *Network, id string) [16]byte {
 
 // payouts returns what a transition records of its payments.
 func (p *pending) payouts(net *Network) (payouts []ledger.Payout) {
-	for i, paid := range p.Paid {
-		if paid.ID != "" {
-			payouts = append(payouts, ledger.Payout{Key: payoutKey(net, paid.ID), Terms: [16]byte(p.payments[i].Terms[:]), Note: paid.NoteID})
+	for i, batch := range p.batches() {
+		for j, paid := range batch {
+			if paid.ID != "" {
+				payouts = append(payouts, ledger.Payout{Key: batchKey(net, paid.ID, j), Terms: [16]byte(p.payments[i].Terms[:]), Note: paid.NoteID})
+			}
 		}
 	}
 	return payouts
@@ -184,15 +186,20 @@ func (w *Writer) caughtUpTo(done, total uint64) {
 
 // Inherited implements writer.Host.
 func (w host) Inherited(p *writer.Payment) (writer.Result, bool) {
+	return w.inheritedResult(p.ID, &p.Terms)
+}
+
+// inheritedResult returns the result of an id that the chain records. With nil terms, it is for whatever the id paid.
+func (w *Writer) inheritedResult(id string, terms *Hash) (writer.Result, bool) {
 	var paid inherited
-	key := payoutKey(w.client.net, p.ID)
+	key := payoutKey(w.client.net, id)
 	switch found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.code); {
 	case err != nil:
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
 	case !found:
 		return writer.Result{}, false
-	case paid.Terms != [16]byte(p.Terms[:]):
-		return writer.KeyReused(p.ID), true
+	case terms != nil && paid.Terms != [16]byte(terms[:]):
+		return writer.KeyReused(id), true
 	}
 	return writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.number}, true
 }

@@ -79,3 +79,41 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is near max_connections."}
+
+  # Desks, scraped as the job "noterelay-desk". Give a desk and its standbys the same label "desk".
+  # docs/desk-service.md says what to do for each.
+  - name: noterelay-desk
+    rules:
+      - alert: NoterelayDeskDown
+        expr: max by (desk) (up{job="noterelay-desk"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Desk {{ $labels.desk }} runs on none of its machines."}
+
+      - alert: NoterelayDeskCutOff
+        expr: noterelay_desk_healthy == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No majority of the operators answers desk {{ $labels.desk }}."}
+
+      - alert: NoterelayDeskPaymentsInDoubt
+        expr: increase(noterelay_desk_payments_total{outcome="in_doubt"}[2m]) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Desk {{ $labels.desk }} keeps leaving payments in doubt."}
+
+      - alert: NoterelayDeskUnhandledNotes
+        expr: noterelay_desk_unhandled_bytes / noterelay_desk_unhandled_limit_bytes > 0.5 and noterelay_desk_unhandled_notes > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The software of desk {{ $labels.desk }} is far behind with its bookmark."}
+
+      - alert: NoterelayDeskUnkeptNotes
+        expr: increase(noterelay_desk_unkept_notes_total[10m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "Only the disk of desk {{ $labels.desk }} has some of its unhandled notes."}
+
+      - alert: NoterelayDeskUncreditedNotes
+        expr: increase(noterelay_desk_notes_total{credited="false"}[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Desk {{ $labels.desk }} did not credit some notes. Its statement lists them."}

@@ -20,7 +20,7 @@ func deskCommand() *cobra.Command {
 		Short:   "Run a desk, with a local HTTP API for trading software",
 		Example: "  noterelay desk run --key net/desks/0.key --listen 127.0.0.1:7500 --secret desk.secret",
 	}
-	cmd.AddCommand(deskRunCommand(), deskStatusCommand(), deskStopCommand(), deskPrepareCommand(), deskProtectCommand(), deskRecoverCommand())
+	cmd.AddCommand(deskRunCommand(), deskStatusCommand(), deskStopCommand(), deskPrepareCommand(), deskPromoteCommand(), deskProtectCommand(), deskRecoverCommand())
 	return cmd
 }
 
@@ -41,6 +41,8 @@ idempotency key that the earlier one paid is not paid again.
 	}
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the API's loopback `host:port`; port 0 picks a free one")
 	secret := cmd.Flags().String("secret", "", "the `file` of the API's bearer secret, made if it is missing (default one in --state)")
+	history := cmd.Flags().Uint32("max-history-mib", 0, "delete the oldest handled events, and so their statement, to keep about this many `MiB` (default: keep all)")
+	cmd.Flags().Bool(yieldFlag, false, "exit with 5 if the desk was last started elsewhere, or once it is fenced; for a service that restarts")
 	addCreditFlag(cmd)
 	return asKeyHolder(cmd, "the desk", func(s *session) (err error) {
 		stated, err := s.statedPolicy()
@@ -48,7 +50,7 @@ idempotency key that the earlier one paid is not paid again.
 			return err
 		}
 		stated.desk = true
-		cfg := deskd.Config{Client: s.Client, Timeout: s.flags.timeout, Key: s.key, Listen: *listen,
+		cfg := deskd.Config{Client: s.Client, Timeout: s.flags.timeout, Key: s.key, Listen: *listen, MaxHistory: uint64(*history) << 20,
 			Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
 		cfg.Ready = func(endpoint deskd.Endpoint, info deskd.Info) {
 			if err := emitDesk(cmd, endpoint, info); err != nil {

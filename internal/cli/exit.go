@@ -15,6 +15,7 @@ const (
 	statusBadInput = 2
 	statusRefused  = 3
 	statusInDoubt  = 4
+	statusYielded  = 5 // only with --yield
 )
 
 // An exitError is an error with its exit status.

@@ -93,8 +93,13 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 			if paid.ID != id {
 				continue
 			}
-			found.Sent = client.Sent{ID: id, To: paid.To, Result: client.Result{Outcome: client.Saved, NoteID: paid.NoteID}}
-			found.parts, notes[paid.NoteID] = paid.Parts, true
+			if len(notes) == 0 { // a batch has more
+				found.Sent = client.Sent{ID: id, To: paid.To, Result: client.Result{Outcome: client.Saved, NoteID: paid.NoteID}}
+			}
+			if len(paid.Parts) == 0 {
+				paid.Parts = []client.Part{{Via: paid.To, NoteID: paid.NoteID}}
+			}
+			found.parts = append(found.parts, paid.Parts...)
 			for _, part := range paid.Parts {
 				notes[part.NoteID] = true
 			}

@@ -34,12 +34,20 @@ func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
 	return func(yield func(*deskd.Event, error) bool) {
 		desk, err := s.findDesk()
 		if desk != nil && err == nil && s.mayRead(desk) {
-			desk.Events(s.cmd.Context(), after, false)(yield)
+			info, err := desk.Info(s.cmd.Context())
+			if err != nil {
+				yield(nil, err)
+			} else if yieldDeleted(after, info.Trimmed, yield) {
+				desk.Events(s.cmd.Context(), max(after, info.Trimmed), false)(yield)
+			}
 			return
 		}
 		err = s.withRecords(func(records *client.Records) error {
 			if err := records.Refresh(s.cmd.Context()); err != nil {
 				progress(s.cmd, "The last notes may be missing: %s", printable(err.Error()))
+			}
+			if !yieldDeleted(after, records.Trimmed(), yield) {
+				return nil
 			}
 			for event, err := range records.Events(after) {
 				if err != nil || !yield(deskd.EventOf(event, s.Network().Trusted...), nil) {
@@ -52,6 +60,11 @@ func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
 			yield(nil, err)
 		}
 	}
+}
+
+// yieldDeleted yields a stand-in if some of the events that were asked for are gone, and reports whether to go on.
+func yieldDeleted(after, trimmed uint64, yield func(*deskd.Event, error) bool) bool {
+	return after >= trimmed || yield(&deskd.Event{State: deskd.State{Number: trimmed}, Deleted: true}, nil)
 }
 
 // mayRead reports whether the desk's record is the one wanted. Naming another folder with --state asks for that one's.

@@ -29,6 +29,9 @@ type entry struct {
 }
 
 func entriesOf(event *deskd.Event) (entries []entry) {
+	if event.Deleted {
+		return []entry{{Number: event.Number, Kind: "gap", Reason: "transitions up to this one were handled, and then deleted to keep the folder small"}}
+	}
 	if joined := event.Number == 1 && len(event.Balances) == 0; event.Rebuilt && !joined {
 		entries = append(entries, entry{Number: event.Number, Kind: "gap", Reason: "transitions up to this one were written with another --state, whose statement has their notes"})
 	}

@@ -16,7 +16,10 @@ import (
 // A running desk says where it runs, at the operators, so that a one-shot command
 // on another machine does not fence it by accident.
 
-const takeOverFlag = "take-over"
+const (
+	takeOverFlag = "take-over"
+	yieldFlag    = "yield"
+)
 
 // withdrawPatience keeps an outage from holding up a desk's exit.
 const withdrawPatience = time.Second
@@ -67,15 +70,17 @@ func hostName() string {
 
 // runDesk is deskd.Run that announces the desk for as long as it serves.
 func (s *session) runDesk(cfg deskd.Config) error {
-	here := client.Presence{Host: hostName(), State: cfg.Writer.State, Since: time.UnixMicro(time.Now().UnixMicro())}
+	here := presenceHere(cfg.Writer.State)
+	yields, _ := s.cmd.Flags().GetBool(yieldFlag)
+	if yields {
+		if err := s.yieldToOther(here); err != nil {
+			return err
+		}
+	}
 	ready, announced := cfg.Ready, false
 	cfg.Ready = func(endpoint deskd.Endpoint, info deskd.Info) {
 		announced = true
-		err := s.UpdatePresence(s.cmd.Context(), s.key, func(p *client.Presence) bool {
-			*p = here
-			return true
-		})
-		if err != nil {
+		if err := s.announce(here); err != nil {
 			cfg.Log.Warn("commands on other machines will not know of this desk, and would fence it", "error", err)
 		}
 		ready(endpoint, info)
@@ -90,5 +95,51 @@ func (s *session) runDesk(cfg deskd.Config) error {
 			return ours
 		})
 	}
+	if yields && errors.Is(err, client.ErrFenced) {
+		return exitWith(statusYielded, err)
+	}
 	return err
+}
+
+func presenceHere(state string) client.Presence {
+	return client.Presence{Host: hostName(), State: state, Since: time.UnixMicro(time.Now().UnixMicro())}
+}
+
+// yieldToOther fails if the desk was last started, or promoted, in another place and has not been stopped there.
+func (s *session) yieldToOther(here client.Presence) error {
+	last, err := s.Presence(s.cmd.Context(), s.key)
+	if err != nil || last.Host == "" || last.Host == here.Host && last.State == here.State {
+		return err
+	}
+	return exitWith(statusYielded, fmt.Errorf("since %s the desk belongs on %q with --state %q.\n"+
+		"To move it here, run 'noterelay desk promote' with this --state, and start it again",
+		last.Since.UTC().Format(timeLayout), last.Host, last.State))
+}
+
+func deskPromoteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "promote --key FILE",
+		Short: "Say that the desk now belongs on this machine, with this --state",
+		Long: `Say that the desk now belongs on this machine, with this --state. 'desk run --yield' then
+starts here, and nowhere else. This stops no desk: starting the new one does.`,
+		Example: "  noterelay desk promote --key net/desks/0.key --state standby",
+	}
+	return asKeyHolder(cmd, "the desk", func(s *session) error {
+		options, err := s.writerOptions()
+		if err != nil {
+			return err
+		}
+		here := presenceHere(options.State)
+		if err := s.announce(here); err != nil {
+			return err
+		}
+		return emit(cmd, map[string]string{"host": here.Host, "state": here.State}, "The desk now belongs here. Start it.")
+	})
+}
+
+func (s *session) announce(here client.Presence) error {
+	return s.UpdatePresence(s.cmd.Context(), s.key, func(p *client.Presence) bool {
+		*p = here
+		return true
+	})
 }

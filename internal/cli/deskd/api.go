@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -19,8 +18,8 @@ import (
 //go:embed openapi.json
 var openAPI []byte
 
-// maxBody fits the longest memo with every byte escaped.
-const maxBody = 6*client.MaxMemo + 4096
+// maxBody fits the longest memo with every byte escaped, and the rest of the longest batch.
+const maxBody = 6*client.MaxMemo + 4096 + 512*client.MaxBatch
 
 // Open requests to pay count their bodies and requestBytes each, up to maxOpenBytes in all.
 const (
@@ -52,7 +51,9 @@ func (a *api) routes() map[string]handler {
 		"GET /healthz":      a.health,
 		"GET /metrics":      a.metrics,
 		"GET /v1/desk":      a.desk,
-		"POST /v1/payments": a.pay,
+		"POST /v1/payments": a.limited(a.pay),
+		"POST /v1/batches":  a.limited(a.payAll),
+		"GET /v1/payments":  a.lookUp,
 		"GET /v1/balances":  a.balances,
 		"GET /v1/events":    a.events,
 		"PUT /v1/bookmark":  a.setPlace((*client.Writer).SetBookmark),
@@ -136,48 +137,13 @@ func (a *api) desk(w http.ResponseWriter, _ *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
-	info.Number = a.writer.State().Number
+	info.Number, info.Trimmed = a.writer.State().Number, a.writer.Trimmed()
 	return reply(w, info)
 }
 
 func (a *api) balances(w http.ResponseWriter, _ *http.Request) error {
 	state := a.writer.State()
 	return reply(w, stateOf(state.Number, state.Balances))
-}
-
-func (a *api) pay(w http.ResponseWriter, r *http.Request) error {
-	size := requestBytes + int64(maxBody)
-	if r.ContentLength >= 0 {
-		size = min(size, requestBytes+r.ContentLength)
-	}
-	if a.openBytes.Add(size) > maxOpenBytes {
-		a.openBytes.Add(-size)
-		_, _ = io.CopyN(io.Discard, r.Body, maxBody)               // or a caller that is still writing would miss the answer
-		fail(w, answer{Outcome: client.InDoubt.String()}, errFull) // an earlier request may have paid its id
-		return nil
-	}
-	defer a.openBytes.Add(-size)
-	var o order
-	if err := readBody(w, r, &o); err != nil {
-		return err
-	}
-	payment, err := o.payment()
-	if err != nil {
-		return invalid(err)
-	}
-	result, err := a.writer.Pay(r.Context(), o.ID, payment)
-	a.monitor.payments.WithLabelValues(result.Outcome.String()).Inc()
-	body := answer{Outcome: result.Outcome.String(), NoteID: result.NoteID, Number: result.Number}
-	switch {
-	case err == nil:
-		return reply(w, body)
-	case errors.Is(err, client.ErrKeyReused), errors.Is(err, client.ErrInvalid):
-		return err
-	case result.Outcome == client.InDoubt && errors.Is(err, client.ErrFenced):
-		err = fmt.Errorf("%w: repeat the request at the desk that took over", err)
-	}
-	fail(w, body, err)
-	return nil
 }
 
 // setPlace returns the handler that stores a place in the events.

@@ -42,6 +42,10 @@ type Config struct {
 	Board      Board                // the first folder must be writable
 	Log        *slog.Logger
 	Ready      func(Endpoint, Info) // called once the desk is the writer, and serves
+	// MaxHistory bounds the stored events that are handled, in bytes, so that the state folder stops growing with them.
+	// It is off by default, since they are the only copy of the statement. Set it if the software keeps
+	// its own record of what it handles. See journal/desk-service.md.
+	MaxHistory uint64
 }
 
 type desk struct {
@@ -152,6 +156,9 @@ func (d *desk) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return d.writer.Follow(ctx) })
 	group.Go(func() error { return d.watchForRival(ctx) })
+	if d.MaxHistory > 0 {
+		group.Go(func() error { return d.writer.LimitEvents(ctx, d.MaxHistory) })
+	}
 	group.Go(func() error { return d.announce("http://" + listener.Addr().String()) })
 	<-ctx.Done()
 	closeErr := d.writer.Close() // which answers the open payments

@@ -29,18 +29,26 @@ func (m Memo) Raw() []byte { return append([]byte(m.Text), m.Bytes...) }
 
 // An order is the body of a request to pay.
 type order struct {
-	ID     string `json:"id"`
+	ID string `json:"id"`
+	terms
+}
+
+// A batch is the body of a request to pay several payments together.
+type batch struct {
+	ID       string  `json:"id"`
+	Payments []terms `json:"payments"`
+}
+
+// terms are one payment, as a request spells it.
+type terms struct {
 	To     string `json:"to"`
 	Amount string `json:"amount"`
 	Asset  string `json:"asset"`
 	Memo
 }
 
-func (o *order) payment() (p client.Payment, err error) {
+func (o *terms) payment() (p client.Payment, err error) {
 	p.Asset, p.Memo = o.Asset, o.Raw()
-	if o.ID == "" {
-		return p, errors.New(`"id" is missing: give each payment an idempotency key of its own`)
-	}
 	if o.Text != "" && len(o.Bytes) > 0 {
 		return p, errors.New(`give "memo" or "memo_base64", not both`)
 	}
@@ -57,11 +65,12 @@ func (o *order) payment() (p client.Payment, err error) {
 
 // An answer tells how a payment ended, or why a request failed.
 type answer struct {
-	Outcome string        `json:"outcome,omitempty"`
-	NoteID  client.NoteID `json:"note_id,omitzero"`
-	Number  uint64        `json:"number,omitempty"`
-	Code    string        `json:"code,omitempty"`
-	Error   string        `json:"error,omitempty"`
+	Outcome string          `json:"outcome,omitempty"`
+	NoteID  client.NoteID   `json:"note_id,omitzero"`
+	NoteIDs []client.NoteID `json:"note_ids,omitempty"`
+	Number  uint64          `json:"number,omitempty"`
+	Code    string          `json:"code,omitempty"`
+	Error   string          `json:"error,omitempty"`
 }
 
 var (
@@ -82,6 +91,7 @@ var failures = []struct {
 	{errUnauthorized, "unauthorized", http.StatusUnauthorized},
 	{errForbidden, "forbidden", http.StatusForbidden},
 	{errNotFound, "not_found", http.StatusNotFound},
+	{client.ErrUnknownKey, "unknown_id", http.StatusNotFound},
 	{client.ErrKeyReused, "id_reused", http.StatusConflict},
 	{client.ErrInDoubt, "in_doubt", http.StatusServiceUnavailable},
 	{client.ErrInvalid, "invalid", http.StatusBadRequest},
@@ -100,6 +110,7 @@ type Info struct {
 	Number   uint64         `json:"number"`
 	Bookmark uint64         `json:"bookmark"`
 	Cursor   uint64         `json:"cursor"`
+	Trimmed  uint64         `json:"trimmed"`
 }
 
 // A State is the desk's balances after a committed transition.
@@ -126,6 +137,8 @@ type Event struct {
 	Rebuilt  bool        `json:"rebuilt"` // see client.Event
 
 	PaidElsewhere bool `json:"paid_elsewhere,omitempty"`
+	// Deleted marks a stand-in for the events up to its number, which the folder no longer has. The API sends none.
+	Deleted bool `json:"-"`
 }
 
 // A Note is what received and paid notes have in common.

@@ -92,7 +92,7 @@ func (r *Remote) Pay(ctx context.Context, id string, p client.Payment) (client.R
 		return client.Result{}, invalid(errors.New("the idempotency key is not UTF-8"))
 	}
 	var saved answer
-	err := r.call(ctx, http.MethodPost, "/v1/payments", order{id, p.To.String(), strconv.FormatUint(p.Amount, 10), p.Asset, memoOf(p.Memo)}, &saved)
+	err := r.call(ctx, http.MethodPost, "/v1/payments", order{id, terms{p.To.String(), strconv.FormatUint(p.Amount, 10), p.Asset, memoOf(p.Memo)}}, &saved)
 	result := client.Result{Outcome: client.Saved, NoteID: saved.NoteID, Number: saved.Number}
 	if f, answered := errors.AsType[*failure](err); answered {
 		result = client.Result{Outcome: client.InDoubt, NoteID: f.NoteID, Err: err}

@@ -41,6 +41,8 @@ func (m *Machine) Postpone(to format.Address) {
 	m.payments.postponed[to] = m.Now.Add(fullPause)
 }
 
+func (open *openPayments) isPostponed(to format.Address) bool { return !open.postponed[to].IsZero() }
+
 // build starts the next write if one is due: a transition, refusals, or both.
 func (m *Machine) build() time.Duration {
 	var next *Transition
@@ -115,7 +117,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 	m.lastPaid = m.Now
 	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
 	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
-		if !fits || len(booked) == m.MaxPayments || !open.postponed[p.To].IsZero() {
+		if !fits || len(booked) == m.MaxPayments || open.isPostponed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isPostponed) {
 			return false
 		}
 		var err error

@@ -64,6 +64,7 @@ type Payment struct {
 	ID      string      // the idempotency key, or ""
 	Terms   format.Hash // the same for a repeat, and for no other payment
 	To      format.Address
+	AlsoTo  []format.Address // the further recipients of a batch
 	Bytes   int
 	NoteID  format.NoteID // in the transition that last held it
 	Refusal Result        // decided, and told once it is stored
@@ -110,6 +111,9 @@ func (m *Machine) Pay(p *Payment, done func(Result)) {
 	m.Claim()
 	m.renew(p)
 }
+
+// IsOpen reports whether a payment under this idempotency key is neither saved nor refused yet.
+func (m *Machine) IsOpen(id string) bool { return m.payments.byID[id] != nil }
 
 // admit queues a payment that is not open, unless its result is known at once.
 func (m *Machine) admit(p *Payment) (result Result, ended bool) {

@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+)
+
+// fundedDesk returns the key of a new account's desk, whose committed balance is amount.
+func (w *world) fundedDesk(amount uint64) client.Key {
+	key := client.GenerateKey()
+	w.send(usd(key, amount))
+	writer := w.writer(w.client, key, client.WriterOptions{Account: &client.Account{Partitions: []client.Address{key.Address()}}})
+	check(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
+	return key
+}
+
+func settled(s client.Settlement, _ error) client.Result { return s.Result }
+
+func (w *world) expectInbox(key client.Key, want ...client.NoteID) {
+	w.t.Helper()
+	var got []client.NoteID
+	w.eventually("the payments to arrive", func() bool {
+		got = nil
+		for _, note := range collect(w.client.Inbox(w.t.Context(), key)) {
+			got = append(got, note.ID)
+		}
+		return len(got) >= len(want)
+	})
+	if len(got) != len(want) || slices.ContainsFunc(want, func(id client.NoteID) bool { return !slices.Contains(got, id) }) {
+		w.t.Fatalf("the inbox holds %v, want %v", got, want)
+	}
+}
+
+func TestABatchCommitsTogetherOrNotAtAll(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	desk, ann, ben := w.fundedDesk(100), client.GenerateKey(), client.GenerateKey()
+	writer := w.writer(w.client, desk, client.WriterOptions{})
+
+	expect(t, settled(writer.PayAll(ctx, "too much", usd(ann, 60), usd(ben, 41))), client.Refused, client.ErrOverdraft)
+	w.expectBalance(desk, 100)
+	first := must(writer.PayAll(ctx, "both", usd(ann, 60), usd(ben, 30), usd(ann, 1)))
+	event := collect(writer.Events(first.Number - 1))[0]
+	if len(event.Paid) != 3 || len(first.NoteIDs) != 3 || event.Paid[1].NoteID != first.NoteIDs[1] {
+		t.Fatalf("the event paid %v, and the answer was %v", event.Paid, first)
+	}
+	w.expectInbox(ann, first.NoteIDs[0], first.NoteIDs[2])
+	w.expectInbox(ben, first.NoteIDs[1])
+
+	for _, payments := range [][]client.Payment{nil, slices.Repeat([]client.Payment{usd(ann, 0)}, client.MaxBatch+1), {usd(ann, 1), {}},
+		{{To: ann.Address(), Memo: make([]byte, client.MaxMemo)}, {To: ben.Address(), Memo: []byte{1}}}} {
+		expect(t, settled(writer.PayAll(ctx, "bad", payments...)), client.Refused, client.ErrInvalid)
+	}
+	expect(t, settled(writer.PayAll(ctx, "", usd(ann, 1), usd(ann, 1))), client.Refused, client.ErrInvalid)
+	w.expectBalance(desk, 9)
+
+	wallet := w.writer(w.client, w.funded(5), client.WriterOptions{})
+	expect(t, settled(wallet.PayAll(ctx, "a wallet's", usd(ann, 1), usd(ben, 1))), client.Refused)
+}
+
+func TestARefusedBatchLeavesTheDeskOwingNothing(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	desk, ann := w.fundedDesk(100), client.GenerateKey()
+	writer := w.writer(w.client, desk, client.WriterOptions{})
+	expect(t, settled(writer.PayAll(ctx, "too much", usd(ann, 60), usd(ann, 41))), client.Refused, client.ErrOverdraft)
+	must(writer.PayAll(ctx, "both", usd(ann, 10), usd(ann, 20)))
+
+	// The wallet spends all that the batch paid it, in one note, and the desk credits it.
+	wallet := w.open(w.client, ann, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{desk.Address()}}})
+	w.eventually("the wallet's money", func() bool {
+		check(t, wallet.Receive(ctx))
+		return wallet.State().Balances.Of("USD").Equals64(30)
+	})
+	must(wallet.Pay(ctx, "", usd(desk, 30)))
+	w.eventually("the desk's money", func() bool {
+		check(t, writer.Receive(ctx))
+		return writer.State().Balances.Of("USD").Equals64(100)
+	})
+}
+
+func TestABatchPaysOnceAcrossRestartsAndTakeovers(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	desk, ann, state := w.fundedDesk(100), client.GenerateKey(), t.TempDir()
+	payments := []client.Payment{usd(ann, 1), usd(ann, 2), usd(ann, 3)}
+
+	// The first process dies with the batch signed, stored and unanswered.
+	doomed := w.writer(w.connect(hasty), desk, client.WriterOptions{State: state})
+	w.eventually("the claim", func() bool { return doomed.Claim(ctx) == nil })
+	w.Freeze(0, 1, 2, 3, 4)
+	expect(t, settled(doomed.PayAll(ctx, "x", payments...)), client.InDoubt)
+	expect(t, must(doomed.Lookup("x")).Result, client.InDoubt)
+	doomed.Crash()
+	w.Thaw(0, 1, 2, 3, 4)
+
+	var first client.Settlement
+	for _, state := range []string{state, state, t.TempDir()} {
+		writer := w.writer(w.client, desk, client.WriterOptions{State: state})
+		got := must(writer.PayAll(ctx, "x", payments...))
+		if first.NoteIDs == nil {
+			first = got
+		}
+		for _, s := range []client.Settlement{got, must(writer.Lookup("x"))} {
+			if s.Number != first.Number || !slices.Equal(s.NoteIDs, first.NoteIDs) {
+				t.Fatalf("got %v, and at first %v", s, first)
+			}
+		}
+		expect(t, settled(writer.PayAll(ctx, "x", payments[:2]...)), client.Refused, client.ErrKeyReused)
+		expect(t, settled(writer.PayAll(ctx, "x", payments[2], payments[1], payments[0])), client.Refused, client.ErrKeyReused)
+		expect(t, result(writer.Pay(ctx, "x", payments[0])), client.Refused, client.ErrKeyReused)
+		check(t, writer.Close())
+	}
+	w.expectBalance(desk, 94)
+	w.expectInbox(ann, first.NoteIDs...)
+}
+
+func TestBatchesAreNeverSplitBetweenTransitions(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	desk, ann := w.fundedDesk(10_000), client.GenerateKey()
+	writer := w.writer(w.client, desk, client.WriterOptions{})
+	const size = 250 // a transition holds four, and has room for part of a fifth
+	var callers sync.WaitGroup
+	for i := range 6 {
+		callers.Go(func() {
+			must(writer.PayAll(ctx, fmt.Sprint("batch ", i), slices.Repeat([]client.Payment{usd(ann, 1)}, size)...))
+		})
+		callers.Go(func() { must(writer.Pay(ctx, fmt.Sprint("lone ", i), usd(ann, 1))) })
+	}
+	callers.Wait()
+	for _, event := range collect(writer.Events(0)) {
+		notes := map[string][]client.NoteID{}
+		for _, paid := range event.Paid {
+			notes[paid.ID] = append(notes[paid.ID], paid.NoteID)
+		}
+		for id, want := range notes {
+			if got := must(writer.Lookup(id)); !slices.Equal(got.NoteIDs, want) || len(want) != 1 && len(want) != size {
+				t.Errorf("%s has %d notes in transition %d, and %d by lookup", id, len(want), event.Number, len(got.NoteIDs))
+			}
+		}
+	}
+	w.expectBalance(desk, 10_000-6*size-6)
+}

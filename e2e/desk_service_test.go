@@ -1,0 +1,63 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestTheDeskServiceGuide(t *testing.T) {
+	got := runGuide(t, "docs/desk-service.md", `"outcome":"saved"`, `"note_ids":[`, "desk promote")
+	equal(t, "desks that yielded", strings.Count(got.stdout, "exit 5"), 2)
+}
+
+func TestADeskThatYieldsRestartsOnlyInItsOwnPlace(t *testing.T) {
+	n := newNetwork(t)
+	n.fund(n.desk(0), 5)
+	main, standby := filepath.Join(n.home, "main"), filepath.Join(n.home, "standby")
+	staysOut := func(state string) {
+		n.sub("desk", "run", "--yield", "--key", n.desk(0), "--state", state).exits(5, "desk promote")
+	}
+	first := n.startDesk(n.desk(0), "--yield", "--state", main)
+	must(t, first.cmd.Process.Kill())
+	first.wait()
+	staysOut(standby)
+
+	again := n.startDesk(n.desk(0), "--yield", "--state", main)
+	url := object[struct{ URL string }](n.sub("desk", "status", "--key", n.desk(0)).exits(0)).URL
+	_, metrics := request(t, "GET", url+"/metrics")
+	for _, name := range regexp.MustCompile(`noterelay_desk_\w+`).FindAllString(string(readTree(t, "../deploy/alerts.yml")), -1) {
+		if !regexp.MustCompile("\n" + name + "[ {]").MatchString(metrics) {
+			t.Errorf("an alert uses %s, which is not served", name)
+		}
+	}
+
+	other := n.elsewhere("standby machine")
+	other.startDesk(n.desk(0), "--state", standby)
+	other.transfer("pay", n.desk(0), n.wallet, 1, "--state", standby)
+	again.wait().exits(5)
+	staysOut(main)
+
+	unit, err := os.ReadFile("../deploy/noterelay-desk.service")
+	must(t, err)
+	if !regexp.MustCompile(`(?s)desk run --yield .*\nRestartPreventExitStatus=2 5\n`).Match(unit) {
+		t.Error("the unit would restart a desk that has yielded")
+	}
+}
+
+func TestAStatementSaysWhereHistoryWasDeleted(t *testing.T) {
+	n := newNetwork(t)
+	n.startDesk(n.desk(0), "--max-history-mib", "1")
+	for range 10 {
+		n.transfer("send", n.wallet, n.desk(0), 1, "--memo", strings.Repeat("x", 120_000))
+	}
+	n.client("receive", "--key", n.desk(0), "--handled").exits(0)
+	hasGap := func() bool {
+		return strings.Contains(n.client("statement", "--key", n.desk(0)).exits(0).stdout, "deleted to keep")
+	}
+	eventually(t, "the running desk's statement has a gap", hasGap)
+	n.sub("desk", "stop", "--key", n.desk(0)).exits(0)
+	equal(t, "a gap in the folder's statement", hasGap(), true)
+}
