@@ -76,7 +76,15 @@ func (r *rig) call(n *node, key format.Address, body codec.Value, then func(code
 	r.calls++
 	call := &wire.Call{Conn: 1, ID: r.calls, Key: &key, Body: body}
 	r.waiting[call.ID] = then
+	r.foresee(n, &key, body)
 	n.input = append(n.input, func() { n.Call(call) })
+}
+
+// foresee does what other goroutines do for the loop.
+func (r *rig) foresee(n *node, key *format.Address, body codec.Value) {
+	f := protocol.Foresight{Net: r.world.Net}
+	f.Add(key, body)
+	n.store.Foresee(f.Keys)
 }
 
 func (r *rig) anyNode() *node { return r.nodes[r.world.Rand.IntN(len(r.nodes))] }
@@ -110,6 +118,9 @@ func (r *rig) post(from *node, mail host.Mail) {
 		e, to := new(wire.Envelope), r.nodes[letter.To.Operator]
 		r.must(codec.Decode(codec.Encode(letter.Envelope), e))
 		r.must(e.Check(r.world.Net, from.id.Operator))
+		for _, m := range e.Messages {
+			r.foresee(to, nil, m.Body)
+		}
 		to.input = append(to.input, func() { to.Receive(from.id, e) })
 	}
 	for _, a := range mail.Answers {

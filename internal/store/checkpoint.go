@@ -117,6 +117,7 @@ func (s *Store) checkpoint(f *frozenLayer) error {
 	s.mu.Lock()
 	old := s.view
 	s.frozen, s.view = nil, view{}
+	s.foreseen.Store(new(foreseen))
 	s.mu.Unlock()
 	close(f.absorbed)
 	return errors.Join(err, old.close())

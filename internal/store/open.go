@@ -40,6 +40,7 @@ func open(fs vfs.FS, dir string, lim limits) (*Store, error) {
 		synced: make(chan struct{}, 1), ripe: make(chan struct{}, 1),
 		active: newLayer(), started: time.Now(),
 	}
+	s.foreseen.Store(new(foreseen))
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.close = sync.OnceValue(s.shutDown)
 	err = s.guard.Run(nil, func() error {

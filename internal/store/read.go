@@ -59,6 +59,9 @@ func (s *Store) Get(key []byte) []byte {
 func (s *Store) getStored(key []byte) []byte {
 	v := &s.view
 	v.key = dataKey(v.key, key)
+	if r := s.foreseen.Load().find(v.key); r != nil {
+		return r.value
+	}
 	if v.recalled == nil {
 		v.recalled = new([maxRecalled]recall)
 	}
@@ -83,13 +86,17 @@ func (s *Store) lookUp(key []byte) []byte {
 		}
 		s.view.points[familyOf(key)] = it
 	}
+	value, err := seek(it, key)
+	s.must(err)
+	return value
+}
+
+func seek(it *pebble.Iterator, key []byte) ([]byte, error) {
 	if !it.SeekPrefixGE(key) {
-		s.must(it.Error())
-		return nil
+		return nil, it.Error()
 	}
 	value, err := it.ValueAndErr()
-	s.must(err)
-	return bytes.Clone(value)
+	return bytes.Clone(value), err
 }
 
 func (s *Store) newIter(opts *pebble.IterOptions) *pebble.Iterator {

@@ -38,16 +38,17 @@ type Store struct {
 	log    *roundLog
 	tables *tables
 
-	durable atomic.Uint64   // the last round that was synced
-	crowded atomic.Bool     // a checkpoint is due, and the last is not done
-	overlap atomic.Int32    // checkpoints that await compaction
-	synced  chan struct{}   // poked when durable grows
-	ripe    chan struct{}   // poked when the frozen layer stops cooling
-	running context.Context // ends at Close
-	stop    func()
-	workers sync.WaitGroup
-	close   func() error
-	scrubs  sync.RWMutex // read-locked by every Scrub
+	durable  atomic.Uint64 // the last round that was synced
+	crowded  atomic.Bool   // a checkpoint is due, and the last is not done
+	foreseen atomic.Pointer[foreseen]
+	overlap  atomic.Int32    // checkpoints that await compaction
+	synced   chan struct{}   // poked when durable grows
+	ripe     chan struct{}   // poked when the frozen layer stops cooling
+	running  context.Context // ends at Close
+	stop     func()
+	workers  sync.WaitGroup
+	close    func() error
+	scrubs   sync.RWMutex // read-locked by every Scrub and Foresee
 
 	depth int // how many of the owner's calls are under way
 
@@ -194,7 +195,7 @@ func poke(c chan<- struct{}) {
 }
 
 // Close releases the store, and returns the error that failed it, if any. Rounds
-// that were not synced are lost. Only Scrub may still be running; Close ends it.
+// that were not synced are lost. Only Scrub and Foresee may still be running; Close ends them.
 func (s *Store) Close() error { return s.close() }
 
 func (s *Store) shutDown() error {

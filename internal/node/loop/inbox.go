@@ -90,6 +90,7 @@ func (q *fifo[T]) len() int {
 
 // Receive passes a peer's envelope of this size to the protocol. It waits for room, and reports whether there was any before ctx ended.
 func (l *Loop) Receive(ctx context.Context, from wire.NodeID, e *wire.Envelope, bytes int64) bool {
+	l.foreseeMail(e)
 	bytes = min(bytes, mailRoom)
 	if l.inbox.mailRoom.Acquire(ctx, bytes) != nil {
 		return false
@@ -114,8 +115,9 @@ func (l *Loop) Room() (calls bool, load admit.Load) {
 // Reserve takes room for calls that are about to be checked. Call gives it back.
 func (l *Loop) Reserve(cost time.Duration) { l.inbox.reserved.Add(int64(cost)) }
 
-// Call passes a batch to the protocol. It never waits.
+// Call passes a batch to the protocol. It never waits for the loop.
 func (l *Loop) Call(batch Batch) {
+	l.foreseeCalls(batch.Calls)
 	l.inbox.calls.push(batch)
 	if !l.inbox.soon.Load() || time.Duration(l.inbox.reserved.Load()) >= callWindow/2 {
 		l.inbox.wake.Raise()

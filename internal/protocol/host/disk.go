@@ -76,6 +76,9 @@ func (k Key) Lane(l format.Lane) Key {
 	return k.Uint(uint64(l.Epoch))
 }
 
+// Bytes returns the key as it is stored.
+func (k *Key) Bytes() []byte { return k.b[:k.n] }
+
 // End returns the first key past all that begin with k.
 func (k Key) End() Key {
 	for ; k.b[k.n-1] == 0xff; k.n-- {

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Each key is left alone until it is only in the tables, and then read, while others keep looking all of them up.
+func TestForeseeingChangesNoRead(t *testing.T) {
+	s := mustOpen(t, vfs.NewMem(), busy)
+	keys := [][]byte{[]byte("a"), []byte("b"), []byte("c")}
+	var foreseers sync.WaitGroup
+	for range 2 {
+		foreseers.Go(func() {
+			for s.running.Err() == nil {
+				s.Foresee(slices.Values(keys))
+			}
+		})
+	}
+	defer foreseers.Wait()
+	defer func() { check(t, s.Close()) }()
+
+	for turn := range 30 {
+		key, want := keys[turn%len(keys)], strconv.Itoa(turn)
+		if turn%4 == 3 {
+			want = ""
+			s.Delete(key)
+		} else {
+			s.Put(key, []byte(want))
+		}
+		check(t, s.Seal().Sync())
+		eventually(t, "the key is foreseen in the tables", func() bool {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return s.frozen == nil && s.logged == 0 && s.foreseen.Load().find(dataKey(nil, key)) != nil
+		})
+		if got := string(s.Get(key)); got != want {
+			t.Fatalf("key %s is %q, and not %q", key, got, want)
+		}
+	}
+}
