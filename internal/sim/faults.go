@@ -47,6 +47,7 @@ func (n *Node) replaceDisk(fault string, image *disk.Image) {
 	n.Crash()
 	n.note(fault)
 	n.disk.Reset(image)
+	n.readFile()
 	n.swapped = true
 	n.Durable.Replaced()
 }

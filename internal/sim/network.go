@@ -120,7 +120,7 @@ func (n *Node) post(mail host.Mail) {
 		for i := range letter.Envelope.Messages {
 			n.observe(to, &letter.Envelope.Messages[i])
 		}
-		n.w.transmit(n, to, n.w.intercept(n, to, letter.Envelope))
+		n.w.transmit(n, to, n.postmark(to), n.w.intercept(n, to, letter.Envelope))
 	}
 	for i := range mail.Answers {
 		n.reply(&mail.Answers[i])
@@ -147,14 +147,14 @@ func (n *Node) observe(to *Node, m *wire.Message) {
 	}
 }
 
-func (w *World) transmit(from, to *Node, e *wire.Envelope) {
+func (w *World) transmit(from, to *Node, mark postmark, e *wire.Envelope) {
 	once := slices.ContainsFunc(e.Messages, func(m wire.Message) bool { return Is[*wire.Forward](Packet{Message: m}) })
 	for rest := *e; ; {
 		frame, left := rest.Frame(nil, cmp.Or(w.Weather.FrameSize, wire.MaxPeerFrame))
 		messages := rest.Messages[:len(rest.Messages)-len(left)]
 		for again := true; again; again = !once && w.Chance(w.Weather.Repeat) {
 			w.carryFar(&from.links[to.place], from.transit(to, len(frame)), w.Weather.Reorder, func() {
-				to.takeMail(messages, func() { to.receive(from, frame) })
+				to.takeMail(messages, func() { to.receive(from, mark, frame) })
 			})
 		}
 		rest.Messages = left
@@ -164,11 +164,14 @@ func (w *World) transmit(from, to *Node, e *wire.Envelope) {
 	}
 }
 
-func (n *Node) receive(from *Node, frame []byte) {
+func (n *Node) receive(from *Node, mark postmark, frame []byte) {
+	if !n.admits(mark) {
+		return
+	}
 	e := new(wire.Envelope)
 	err := codec.Decode(frame, e)
 	if err == nil {
-		err = e.Check(n.w.Net, from.ID.Operator)
+		err = e.Check(n.net, from.ID.Operator)
 	}
 	if err != nil {
 		oracle.Fail("bad message", "node %v rejects an envelope from %v: %v", n, from, err)

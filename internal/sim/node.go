@@ -27,6 +27,8 @@ type Node struct {
 	w        *World
 	place    int // in World.nodes
 	key      format.Key
+	net      *format.Network  // with the handovers that it knows of
+	file     format.Handovers // those in its network file, which outlast its disk
 	disk     disk.Disk
 	witness  *wire.DiskStamp
 	swapped  bool // the disk was wiped or rolled back since the witness last heard
@@ -60,6 +62,7 @@ func (w *World) newNode(place int, key format.Key) *Node {
 		ID: wire.NodeID{Operator: uint8(place / w.Nodes), Index: uint32(place % w.Nodes)}, w: w, place: place, key: key,
 		orders: make([]catchup.Order, w.Shards), links: make([]link, w.Operators*w.Nodes),
 	}
+	n.readFile()
 	n.Durable = w.Oracle.Watch(n.ID, &n.disk.Durable)
 	homes := make([]uint32, w.Shards)
 	for shard := range homes {
@@ -77,7 +80,7 @@ func (n *Node) Key() format.Key { return n.key }
 
 func (n *Node) config() protocol.Config {
 	return protocol.Config{
-		Network: n.w.Net, Key: n.key, Self: n.ID, Disk: &n.disk, Witness: n.witness, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
+		Network: n.net, Key: n.key, Self: n.ID, Disk: &n.disk, Witness: n.witness, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
 		Rand: rand.New(rand.NewPCG(n.w.Rand.Uint64(), 2)),
 	}
 }

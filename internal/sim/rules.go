@@ -37,6 +37,7 @@ type Rule struct {
 	w         *World
 	matches   []Match
 	envelopes []wire.Envelope // that each came in
+	marks     []postmark      // likewise
 }
 
 // Hold holds back, from now on, each message for which all the matches hold.
@@ -56,9 +57,9 @@ func (r *Rule) Release() {
 	r.Stop()
 	r.w.Logf("release %d messages", len(r.Held))
 	for i, p := range r.Held {
-		r.w.transmit(p.From, p.To, &r.envelopes[i])
+		r.w.transmit(p.From, p.To, r.marks[i], &r.envelopes[i])
 	}
-	r.Held, r.envelopes = nil, nil
+	r.Held, r.envelopes, r.marks = nil, nil, nil
 }
 
 func (r *Rule) take(p Packet, e *wire.Envelope) bool {
@@ -68,6 +69,7 @@ func (r *Rule) take(p Packet, e *wire.Envelope) bool {
 	alone := *e
 	alone.Messages = []wire.Message{p.Message}
 	r.Held, r.envelopes = append(r.Held, p), append(r.envelopes, alone)
+	r.marks = append(r.marks, p.From.postmark(p.To))
 	return true
 }
 

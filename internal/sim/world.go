@@ -44,6 +44,7 @@ type World struct {
 	Now    time.Duration
 	Counts map[string]int // how often each kind of message, reply and fault occurred
 
+	keys   []format.Key // that hold the seats now
 	nodes  []*Node
 	events eventHeap
 	rules  []*Rule
@@ -66,7 +67,7 @@ func New(cfg Config) *World {
 		panic(err)
 	}
 	net.Scheme = labels{}
-	w.Net, w.Oracle = net, oracle.New(net)
+	w.Net, w.Oracle, w.keys = net, oracle.New(net), keys
 	for i := range cfg.Operators * cfg.Nodes {
 		w.nodes = append(w.nodes, w.newNode(i, keys[i/cfg.Nodes]))
 	}

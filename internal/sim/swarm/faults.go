@@ -37,6 +37,7 @@ var faults = []struct {
 	{"rebalance", true, (*operator).rebalance},
 	{"replace", true, (*operator).replace},
 	{"wrong view", true, (*operator).mislead},
+	{"handover", false, (*operator).handOver},
 }
 
 // strike keeps the plan's faults coming for as long as the storm lasts.

@@ -131,6 +131,7 @@ func (o *operator) repair() {
 		if n.Stopping() {
 			n.Crash()
 		}
+		o.mendKeys(n)
 		o.start(n)
 		for _, other := range o.operators {
 			for _, p := range other.shards {

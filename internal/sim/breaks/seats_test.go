@@ -1,0 +1,28 @@
+package breaks
+
+var seats = []breakage{
+	broken("a proof may mix generations", "TestRetiredKeysAddUpToNoMajority", "make no proof",
+		edit{"format/proof.go", "if together.first > together.last {", "if false {"}),
+	broken("a replaced key votes", "TestRetiredKeysAddUpToNoMajority", "cannot vote",
+		edit{"format/proof.go", "held.last != always.last", "held.last < held.first"}),
+	broken("a replaced key issues tokens", "TestRetiredKeysAddUpToNoMajority", "token lapses",
+		edit{"format/seats.go", "return ErrTokenLapsed", "return nil"}),
+	broken("old proofs need present keys", "TestANewHolderCatchesUpOnWhatTheOldKeySigned", "violation",
+		edit{"format/proof.go", "together = together.within(held)", "together = together.within(held).within(span{uint32(len(roster.handovers)), always.last})"}),
+	broken("a receipt is made of two generations", "TestNoReceiptMixesGenerations", "bad receipt",
+		edit{"protocol/lane/receipt.go", "if !l.h.Coherent(", "if false && !l.h.Coherent("}),
+	broken("a certificate is made of two generations", "TestNoCertificateMixesGenerations", "at the same time",
+		edit{"protocol/chain/lead.go", "if !cs.h.Coherent(", "if false && !cs.h.Coherent("}),
+	broken("a root is made of two generations", "TestNoRootMixesGenerations", "at the same time",
+		edit{"protocol/fold/proposer.go", "&& !as.h.Coherent(", "&& false && !as.h.Coherent("}),
+	broken("a minority hands a seat over", "TestOnlyAMajorityOfTheOthersHandsASeatOver", "too few",
+		edit{"format/seats.go", "len(h.Consents) < n.Majority()", "len(h.Consents) < n.Majority()-1"}),
+	broken("a seat signs its own handover", "TestOnlyAMajorityOfTheOthersHandsASeatOver", "a seat has no say",
+		edit{"format/handover.go", "if consent.Seat == h.Seat {", "if false {"}),
+	broken("founders sign every handover", "TestOnlyAMajorityOfTheOthersHandsASeatOver", "a replaced key has no say",
+		edit{"format/handover.go", "r.present(int(consent.Seat)).Key", "net.Operators[consent.Seat].Key"}),
+	broken("an operator leaves a draft that could pass", "TestAnOperatorLeavesOnlyALostDraft", "could complete",
+		edit{"format/handover.go", "left < net.Majority()", "left <= net.Majority()"}),
+	broken("the signers of two drafts change places", "TestAnOperatorLeavesOnlyALostDraft", "only one is left",
+		edit{"format/handover.go", "earlierID[:]) < 0", "earlierID[:]) != 0"}),
+}
