@@ -40,8 +40,8 @@ type flow struct {
 	taken    int // by the majority, and forgotten over span
 	forgone  int // of the allowance
 
-	proved   time.Duration // the base, as of the last time that nothing was in flight
-	draining bool
+	proved    time.Duration // the base, as of the last drain
+	drainUpTo time.Duration // no writes are admitted until the work up to this time has landed; or 0
 
 	// As of measured, unless an echo has come since.
 	measured                 time.Duration
@@ -73,7 +73,7 @@ func (h *Host) Fill() float64 {
 	h.measure()
 	f := &h.flow
 	fill := float64(f.inFlight) / float64(max(f.taken, mostAllowance-f.forgone))
-	if f.draining || len(h.gates) > 0 && f.backlog > queueTarget { // writes at the gate are not counted, and would all leave at once
+	if f.drainUpTo != 0 || len(h.gates) > 0 && f.backlog > queueTarget { // writes at the gate are not counted, and would all leave at once
 		return max(fill, 1)
 	}
 	return fill
@@ -140,10 +140,16 @@ func (f *flow) age(passed, span time.Duration) {
 // widen the window, and so grow without end. So when the base rises, the node lets its work
 // in flight drain once. If the queue was its own, the next answer brings the base down again.
 func (f *flow) checkBase() {
-	if f.base != 0 && (f.base < f.proved || f.inFlight == 0 || !f.draining && f.inFlight < leastAllowance) {
+	switch {
+	case f.drainUpTo != 0 && len(f.sent) > 0 && f.sent[0].at <= f.drainUpTo: // later work is what cannot be held back
+	case f.drainUpTo != 0:
+		f.proved, f.drainUpTo = max(f.base, f.proved), 0
+	case f.base == 0:
+	case f.base < f.proved || f.inFlight < leastAllowance:
 		f.proved = f.base
+	case f.base > f.proved+baseSlack:
+		f.drainUpTo = f.sent[len(f.sent)-1].at
 	}
-	f.draining = f.base > f.proved+baseSlack
 }
 
 // ofMajority returns the least value that a majority stays within. An operator counts with the worst

@@ -180,3 +180,24 @@ func TestAStandInThatMissedTheNewsSendsNoSecondCopy(t *testing.T) {
 		t.Errorf("the payment came %d times", len(runs))
 	}
 }
+
+func TestLosingTheNearOperatorsCostsOnlyTheLongerWay(t *testing.T) {
+	c := newCrowd(t, func(operator int) sim.Hardware {
+		return sim.Hardware{Place: time.Duration(operator) * 10 * time.Millisecond}
+	})
+	c.nodes = c.N[:1]
+	var follow func() // as desks do: such fetches are never held back, so something is always in flight
+	follow = func() {
+		c.clients[0].Call(c.N[0], &wire.Fetch{Cursor: wire.Cursor{Session: 1}})
+		c.After(5*time.Millisecond, follow)
+	}
+	follow()
+	c.offer(300, time.Second)
+	each(crash, c.N[1], c.N[2])
+	after := c.offer(300, 6*time.Second)
+	c.Run(time.Second)
+	c.onlyBusy(after)
+	if after.saved < after.sent*9/10 {
+		t.Errorf("%d of %d notes were saved", after.saved, after.sent)
+	}
+}
