@@ -44,6 +44,8 @@ type Options struct {
 	// unless its operator has said that it is busy.
 	ResendEvery time.Duration
 	Resends     int
+	// Holder is the key that the token is bound to, if it is bound. Each connection shows it.
+	Holder *Key
 	// Dial replaces the TCP dialer. TLS runs on top of it.
 	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
 }
@@ -66,6 +68,9 @@ func New(network *Network, token Token, options Options) (*Client, error) {
 	if err := token.Verify(network); err != nil {
 		return nil, invalid(err)
 	}
+	if token.Bound() && (options.Holder == nil || options.Holder.Address() != token.Holder) {
+		return nil, invalid(fmt.Errorf("the access token works only with the key of %v", token.Holder))
+	}
 	for _, operator := range options.Via {
 		if operator < 0 || operator >= len(network.Operators) {
 			return nil, invalid(fmt.Errorf("there is no operator %d: they are numbered 0 to %d", operator, len(network.Operators)-1))
@@ -81,7 +86,7 @@ func New(network *Network, token Token, options Options) (*Client, error) {
 		Network: network, Operators: link.Spread(operators),
 		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends,
 	}
-	return &Client{net: network, pool: link.New(config, token, options.Dial), via: len(options.Via) > 0}, nil
+	return &Client{net: network, pool: link.New(config, link.Access{Token: token, Holder: options.Holder}, options.Dial), via: len(options.Via) > 0}, nil
 }
 
 // Load is New for a network file and a token file.

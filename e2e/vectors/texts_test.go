@@ -2,6 +2,7 @@ package vectors
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"math/big"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 var (
@@ -79,13 +81,54 @@ func tokens() []vector {
 		return string(value(token.MarshalText()))
 	}
 	keep := func(*format.Token) {}
-	return []vector{
+	return append([]vector{
 		good("issued", issue(home, keep), fields{"operator": "3", "rate": "300"}),
 		bad("of another network", issue(abroad, keep), "wrong_network"),
 		bad("its rate raised", issue(home, func(t *format.Token) { t.Rate++ }), "wrong_network"),
 		bad("of no operator", issue(home, func(t *format.Token) { t.Operator = 5 }), "wrong_network"),
 		bad("cut short", issue(home, keep)[:49], "malformed"),
 		bad("no prefix", issue(home, keep)[9:], "malformed"),
+	}, limitedTokens()...)
+}
+
+// limitedTokens has Bob as an issuer, and Alice as a holder.
+func limitedTokens() []vector {
+	const expires = 2_000_000_000
+	text := func(t format.Token) string { return string(value(t.MarshalText())) }
+	signed := func(t format.Token, key format.Key, change func(*format.Token)) string {
+		change(&t)
+		t.Sign(home, key)
+		return text(t)
+	}
+	want := func(expires int, holder string) fields {
+		return fields{"operator": "3", "rate": "300", "expires": fmt.Sprint(expires), "holder": holder}
+	}
+	plain, holder := format.Token{Operator: 3, ID: format.TokenID{7}, Rate: 300}, alice.Address()
+	delegation := format.Delegate(home, operatorKey(3), bob.Address(), 300, expires)
+	delegated := delegation.Issue(home, bob, holder, expires-1)
+	overstepped := func(name string, change func(*format.Token)) vector {
+		return bad(name, signed(delegated, bob, change), "wrong_network")
+	}
+	rebound := delegated
+	rebound.Holder, rebound.ID = bob.Address(), format.DelegatedID(home, bob.Address(), bob.Address())
+	plain.Sign(home, operatorKey(3))
+	noLimits := slices.Concat([]byte{127, 0}, make([]byte, 32), []byte{0}, codec.Encode(&plain))
+	return []vector{
+		good("expiring", signed(plain, operatorKey(3), func(t *format.Token) { t.Expires = expires }), want(expires, "")),
+		good("bound", signed(plain, operatorKey(3), func(t *format.Token) { t.Holder = holder }), want(0, holder.String())),
+		good("delegated", text(delegated), want(expires-1, holder.String())),
+		bad("its holder changed", text(rebound), "wrong_network"),
+		bad("signed by another issuer", signed(delegated, alice, func(*format.Token) {}), "wrong_network"),
+		overstepped("over its delegation's rate", func(t *format.Token) { t.Rate++ }),
+		overstepped("outlasting its delegation", func(t *format.Token) { t.Expires = expires + 1 }),
+		overstepped("delegated for ever", func(t *format.Token) { t.Expires = 0 }),
+		overstepped("delegated to a bearer", func(t *format.Token) {
+			t.Holder, t.ID = format.Address{}, format.DelegatedID(home, bob.Address(), format.Address{})
+		}),
+		overstepped("delegated under another's id", func(t *format.Token) { t.ID = plain.ID }),
+		overstepped("delegated in another operator's name", func(t *format.Token) { t.Operator = 2 }),
+		overstepped("its delegation's rate raised", func(t *format.Token) { t.Delegation.Rate++ }),
+		bad("marked, with no limits", "nrtoken1."+base64.RawURLEncoding.EncodeToString(noLimits), "malformed"),
 	}
 }
 

@@ -172,7 +172,13 @@ func readToken(_ *testing.T, input string) (fields, error) {
 	if err := token.UnmarshalText([]byte(input)); err != nil {
 		return nil, err
 	}
-	return fields{"operator": fmt.Sprint(token.Operator), "rate": fmt.Sprint(token.Rate)}, token.Verify(home)
+	got := fields{"operator": fmt.Sprint(token.Operator), "rate": fmt.Sprint(token.Rate)}
+	if token.Bound() {
+		got["expires"], got["holder"] = fmt.Sprint(token.Expires), token.Holder.String()
+	} else if token.Expires != 0 {
+		got["expires"], got["holder"] = fmt.Sprint(token.Expires), ""
+	}
+	return got, token.Verify(home)
 }
 
 var errSignature = errors.New("the signature does not hold")

@@ -83,8 +83,25 @@ func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 		}
 		options.Via = []int{f.via}
 	}
+	if token.Bound() {
+		holder, err := holderOf(cmd, token)
+		if err != nil {
+			return nil, err
+		}
+		options.Holder = &holder
+	}
 	c, err := client.New(network, token, options)
 	return c, badInput(err)
+}
+
+// holderOf reads the command's --key, for a token that is bound to an address.
+func holderOf(cmd *cobra.Command, token client.Token) (client.Key, error) {
+	flag := cmd.Flag("key")
+	if flag == nil || !flag.Changed {
+		return client.Key{}, flagError("token", fmt.Errorf("it works only for commands that are given the --key of %v", token.Holder))
+	}
+	key, err := keyInput.read(flag.Value.String())
+	return key, flagError("key", err)
 }
 
 // A session is what a client command works with.

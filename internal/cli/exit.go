@@ -49,7 +49,7 @@ func flagError(flag string, err error) error {
 func explain(err error) error {
 	problem, declined := errors.AsType[*client.Problem](err)
 	if declined && problem.Reason == wire.Denied {
-		if problem.Detail == wire.Revoked {
+		if problem.Detail == wire.Revoked || problem.Detail == wire.Expired {
 			return err // it says what to do
 		}
 		return fmt.Errorf("%w\nCheck that --token and --key belong with this --network", err)

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +27,8 @@ func tokenCommand() *cobra.Command {
 		Short:   "Issue and revoke access tokens, which every operator honours",
 		Example: "  noterelay token issue --config node.toml --out desk-7.token",
 	}
-	addConfigured(cmd, tokenIssueCommand, tokenRevokeCommand)
+	addConfigured(cmd, tokenIssueCommand, tokenDelegateCommand, tokenRevokeCommand)
+	cmd.AddCommand(tokenServeCommand())
 	return cmd
 }
 
@@ -39,10 +42,17 @@ and added to ` + issuedName + ` beside the configuration.`,
 	}
 	out := cmd.Flags().String("out", "", "the token `file` to create (required)")
 	rate := cmd.Flags().Uint32("rate", 1000, "the notes and other requests a second that each node allows it")
+	life := cmd.Flags().Duration("for", 0, "how long it lasts, such as 720h (default: until it is revoked)")
+	cmd.Flags().String("address", "", "bind it to this `address`, so that it works only with that key")
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *rate == 0 {
 			return flagError("rate", errors.New("give at least 1"))
+		}
+		expires, lifeErr := expiryOf(cmd, *life)
+		holder, holderErr := addressFlag(cmd, "address")
+		if err := errors.Join(lifeErr, holderErr); err != nil {
+			return err
 		}
 		_, config, err := loadNode(cmd, *path)
 		if err != nil {
@@ -52,6 +62,8 @@ and added to ` + issuedName + ` beside the configuration.`,
 			return err
 		}
 		token := format.IssueToken(config.Network, config.Key, *rate)
+		token.Expires, token.Holder = expires, holder
+		token.Sign(config.Network, config.Key)
 		id := hex.EncodeToString(token.ID[:])
 		if err := appendLine(issuedFile(*path), fmt.Sprintf("%s %s rate=%d %q", time.Now().UTC().Format(time.RFC3339), id, *rate, *out)); err != nil {
 			return err
@@ -77,25 +89,32 @@ func appendLine(path, line string) error {
 
 func tokenRevokeCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "revoke --config FILE {--token FILE | --id ID}",
+		Use:   "revoke --config FILE {--token FILE | --id ID | --issuer ADDRESS [--address ADDRESS]}",
 		Short: "Revoke one of this operator's tokens at every operator, for good",
 		Long: `Revoke one of this operator's tokens, for good. The running node saves that and tells
 the others, and each closes the token's connections. An operator that is down learns
-of it when it is back. Repeating the command is safe, and shows who has confirmed.`,
+of it when it is back. Repeating the command is safe, and shows who has confirmed.
+
+--issuer revokes every token that an issuer has made or will make. With --address,
+it revokes only those for that address.`,
 		Example: "  noterelay token revoke --config node.toml --token desk-7.token",
 	}
 	file := cmd.Flags().String("token", "", "the token's `file`")
 	id := cmd.Flags().String("id", "", "the token's id, from "+issuedName)
-	cmd.MarkFlagsOneRequired("token", "id")
-	cmd.MarkFlagsMutuallyExclusive("token", "id")
+	issuer := cmd.Flags().String("issuer", "", "the `address` of an issuer that this operator delegated to")
+	cmd.Flags().String("address", "", "with --issuer, the `address` whose tokens to revoke")
+	cmd.MarkFlagsOneRequired("token", "id", "issuer")
+	cmd.MarkFlagsMutuallyExclusive("token", "id", "issuer")
+	cmd.MarkFlagsMutuallyExclusive("token", "id", "address")
 	return asAdmin(cmd, path, func(n *managedNode) error {
-		name, err := n.tokenName(*file, *id)
+		name, err := n.tokenName(cmd, *file, *id)
 		if err != nil {
 			return err
 		}
 		id := hex.EncodeToString(name.ID[:])
-		if issued, _ := os.ReadFile(issuedFile(*path)); *file == "" && !bytes.Contains(issued, []byte(id)) {
-			progress(cmd, "Warning: %s does not list this id. Check it, since a mistyped id revokes nothing.", issuedFile(*path))
+		issued, _ := os.ReadFile(issuedFile(*path))
+		if listed := cmp.Or(strings.ToLower(*issuer), id); *file == "" && !bytes.Contains(issued, []byte(listed)) {
+			progress(cmd, "Warning: %s does not list this id or issuer. Check it, since a wrong one revokes nothing.", issuedFile(*path))
 		}
 		spread, err := n.Revoke(cmd.Context(), revoke.Sign(n.config.Network, n.config.Key, name))
 		if err != nil {
@@ -110,10 +129,19 @@ of it when it is back. Repeating the command is safe, and shows who has confirme
 	})
 }
 
-// tokenName names one of the operator's own tokens, from its file or else its id.
-func (n *managedNode) tokenName(file, id string) (revoke.Name, error) {
+// tokenName names one of the operator's own tokens, from its file, its issuer or its id.
+func (n *managedNode) tokenName(cmd *cobra.Command, file, id string) (revoke.Name, error) {
 	network := n.config.Network
 	name := revoke.Name{Operator: uint8(operatorOf(n.config))}
+	if cmd.Flags().Changed("issuer") {
+		issuer, issuerErr := addressFlag(cmd, "issuer")
+		holder, holderErr := addressFlag(cmd, "address")
+		name.ID = format.IssuerID(issuer)
+		if cmd.Flags().Changed("address") {
+			name.ID = format.DelegatedID(network, issuer, holder)
+		}
+		return name, errors.Join(issuerErr, holderErr)
+	}
 	if file == "" {
 		digits, err := hex.DecodeString(id)
 		if err != nil || len(digits) != len(name.ID) {

@@ -3,17 +3,22 @@ package format
 import (
 	"crypto/rand"
 	"encoding/base64"
-	"fmt"
-	"strings"
+	"errors"
 
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// A Token lets its bearer use the network. Any one operator issues it, and all honour it.
+// A Token lets its bearer use the network. Any one operator issues it, itself or through a Delegation, and all honour it.
 type Token struct {
-	Operator  uint8
-	ID        TokenID
-	Rate      uint32 // notes and other requests a second, at each node
+	Operator uint8
+	ID       TokenID
+	Rate     uint32 // notes and other requests a second, at each node
+
+	// Its limits. A token with none is a plain one, which has a shorter encoding.
+	Expires    Expiry
+	Holder     Address    // whose key a connection must show; zero for a bearer's token
+	Delegation Delegation // zero if the operator's own key signed
+
 	Signature Signature
 }
 
@@ -28,10 +33,45 @@ func IssueToken(net *Network, key Key, rate uint32) Token {
 	return token
 }
 
+// Bound reports whether the token works only with its holder's key.
+func (t *Token) Bound() bool { return t.Holder != Address{} }
+
+// Delegated reports whether an issuer signed the token.
+func (t *Token) Delegated() bool { return t.Delegation != Delegation{} }
+
+func (t *Token) limited() bool { return t.Expires != 0 || t.Bound() || t.Delegated() }
+
+// limitedMark begins a token that has limits, where a plain one has its operator's number.
+const limitedMark = 127
+
 func (t *Token) codeGrant(c *codec.Coder) {
-	codec.Uint(c, &t.Operator)
+	first := t.Operator
+	if t.limited() {
+		first = limitedMark
+	}
+	codec.Uint(c, &first)
+	if c.Decoding() {
+		*t = Token{Operator: first}
+	}
+	if first == limitedMark {
+		t.codeLimits(c)
+		codec.Uint(c, &t.Operator)
+	}
 	c.Fixed(t.ID[:])
 	codec.Uint(c, &t.Rate)
+}
+
+func (t *Token) codeLimits(c *codec.Coder) {
+	codec.Uint(c, &t.Expires)
+	t.Holder.Code(c)
+	delegated := t.Delegated()
+	c.Bool(&delegated)
+	if delegated {
+		t.Delegation.Code(c)
+	}
+	if c.Decoding() && (!t.limited() || delegated != t.Delegated()) {
+		c.Fail(errors.New("a token is not in its shortest form"))
+	}
 }
 
 // Code implements codec.Value.
@@ -40,14 +80,24 @@ func (t *Token) Code(c *codec.Coder) {
 	t.Signature.Code(c)
 }
 
-// Sign signs the token with its operator's key.
+// Sign signs the token with its operator's key, or its issuer's.
 func (t *Token) Sign(net *Network, key Key) {
 	t.Signature = net.Sign(key, net.Digest("token", t.codeGrant))
 }
 
-// Verify checks that an operator of this network issued the token, with its present key.
+// Verify checks that an operator of this network issued the token with its present key, or let its issuer do so. It may have expired.
 func (t *Token) Verify(net *Network) error {
-	return net.checkIssuer(t.Operator, net.Digest("token", t.codeGrant), t.Signature)
+	d, digest := &t.Delegation, net.Digest("token", t.codeGrant)
+	if !t.Delegated() {
+		return net.checkIssuer(t.Operator, digest, t.Signature)
+	}
+	if err := d.Verify(net); err != nil {
+		return err
+	}
+	if !d.allows(net, t) || !net.Verify(d.Issuer, digest, t.Signature) {
+		return errors.New("the access token was not issued under the delegation that it shows")
+	}
+	return nil
 }
 
 const tokenPrefix = "nrtoken1."
@@ -59,12 +109,7 @@ func (t Token) MarshalText() ([]byte, error) {
 
 // UnmarshalText reads what MarshalText wrote.
 func (t *Token) UnmarshalText(text []byte) error {
-	digits, found := strings.CutPrefix(strings.TrimSpace(string(text)), tokenPrefix)
-	b, err := base64.RawURLEncoding.DecodeString(digits)
-	if !found || err != nil || codec.Decode(b, t) != nil {
-		return fmt.Errorf("not an access token: one is a single line that starts with %q", tokenPrefix)
-	}
-	return nil
+	return decodeLine(text, tokenPrefix, "an access token", t)
 }
 
 // A Credential shows, on one connection, that the client holds an address's key.

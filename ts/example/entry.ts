@@ -1,5 +1,5 @@
 // The first screen, which unlocks, makes or restores a key, and takes a token.
-import { Key, type Network, type Store } from "../src/index.js";
+import { holderOf, Key, type Network, type Store } from "../src/index.js";
 import { field, find, onSubmit, say } from "./dom.js";
 import { addressOf, type Keyring } from "./keyring.js";
 import { short } from "./words.js";
@@ -12,19 +12,28 @@ export interface Login {
   token: string;
 }
 
-async function storedToken(network: Network, store: Store): Promise<string | undefined> {
-  const token = (await store.get("token")) as string;
-  try {
-    network.parseToken(token);
-    return token;
-  } catch {
-    return undefined; // none, or one of a network that was at this address before
+const tokenKey = (holder: string | undefined) => (holder ? `token/${holder}` : "token");
+
+/** Returns the token that is bound to the address, or else one that is bound to none. */
+async function storedToken(network: Network, store: Store, address?: string): Promise<string | undefined> {
+  for (const holder of [address, undefined]) {
+    const token = (await store.get(tokenKey(holder))) as string;
+    try {
+      network.parseToken(token);
+      return token;
+    } catch {
+      // none, or one of a network that was at this address before
+    }
   }
+  return undefined;
 }
 
-export async function saveToken(network: Network, store: Store, token: string): Promise<void> {
-  network.parseToken(token);
-  await store.put("token", token);
+/** Stores a token. With an address, it must work with that key, and replaces the one that the key had. */
+export async function saveToken(network: Network, store: Store, token: string, address?: string): Promise<void> {
+  const holder = holderOf(network.parseToken(token));
+  if (address && holder && holder !== address) throw new Error(`That token is for another address, ${short(holder)}.`);
+  await store.put(tokenKey(holder), token);
+  if (address && !holder) await store.put(tokenKey(address), "");
 }
 
 /** Forgets the unlocked key, and goes back to the first screen. */
@@ -35,25 +44,43 @@ export function lock(): void {
 
 /** Returns the key and the token. A key stays unlocked until its tab closes, so that a reload asks nothing. */
 export async function enter(network: Network, store: Store, keyring: Keyring): Promise<Login> {
-  const token = await storedToken(network, store);
-  const keyFile = sessionStorage.getItem("key");
-  const addresses = await keyring.addresses();
-  if (token && keyFile && addresses.includes(addressOf(keyFile))) return { keyFile, token };
+  const unlocked = sessionStorage.getItem("key");
+  const stillHere = unlocked && (await keyring.addresses()).includes(addressOf(unlocked));
+  const keyFile = stillHere ? unlocked : await askForKey(network, store, keyring);
+  const address = addressOf(keyFile);
+  return { keyFile, token: (await storedToken(network, store, address)) ?? (await askForToken(network, store, address)) };
+}
 
-  const unencrypted = await keyring.unencrypted();
+async function askForKey(network: Network, store: Store, keyring: Keyring): Promise<string> {
+  const [addresses, unencrypted] = [await keyring.addresses(), await keyring.unencrypted()];
   offerChoices(addresses, unencrypted);
   say("#network", network.name);
-  find("#token-entry").hidden = token !== undefined;
+  find("#token-entry").hidden = (await storedToken(network, store, addresses[0])) !== undefined;
   find("#setup").hidden = false;
-  const login = await new Promise<Login>((done) =>
+  const keyFile = await new Promise<string>((done) =>
     onSubmit("#setup", async () => {
-      if (!token) await saveToken(network, store, field("token").value);
-      done({ keyFile: await chosenKey(keyring, unencrypted), token: token ?? field("token").value });
+      if (field("token").value.trim()) await saveToken(network, store, field("token").value);
+      done(await chosenKey(keyring, unencrypted));
     }),
   );
-  sessionStorage.setItem("key", login.keyFile);
+  sessionStorage.setItem("key", keyFile);
   find("#setup").remove(); // with the secrets that were typed into it
-  return login;
+  return keyFile;
+}
+
+/** A token that is bound to an address can only be asked for once there is a key. */
+async function askForToken(network: Network, store: Store, address: string): Promise<string> {
+  say("#signup-address", address);
+  find("#signup").hidden = false;
+  find("#signup-lock").onclick = lock;
+  const token = await new Promise<string>((done) =>
+    onSubmit("#signup", async () => {
+      await saveToken(network, store, field("signup-token").value, address);
+      done(field("signup-token").value);
+    }),
+  );
+  find("#signup").remove();
+  return token;
 }
 
 function offerChoices(addresses: string[], unencrypted: string | undefined): void {

@@ -48,7 +48,7 @@ async function main(): Promise<void> {
   await wireBackup(session, keyring, keyFile);
   find("#lock").onclick = lock;
   onSubmit("#retoken", async () => {
-    await saveToken(network, store, field("new-token").value);
+    await saveToken(network, store, field("new-token").value, session.wallet.address);
     location.reload();
   });
   session.start();

@@ -1,8 +1,9 @@
 import { decode, encode, type Of } from "./codec.js";
 import { check, Rejected } from "./errors.js";
-import { Challenge, type Credential, type Token } from "./format.js";
+import { Challenge, type Credential } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
+import { holderOf, type Token } from "./token.js";
 import { Hello, Problem, Replies, Requests, type Reply, type Request } from "./wire.js";
 
 /** The part of a WebSocket that a connection uses. */
@@ -57,7 +58,7 @@ export class Connection {
     });
   }
 
-  async #greet({ network }: Login, operator: number): Promise<void> {
+  async #greet({ network, token, key }: Login, operator: number): Promise<void> {
     const reply = await this.#promptly(this.#replyTo(0n));
     if (reply.type === "problem") throw new Problem(reply);
     // Signing another operator's challenge would let this one log in there.
@@ -67,6 +68,10 @@ export class Connection {
       "the node sent no welcome in its operator's name",
     );
     this.#challenge = network.digest("login", encode(Challenge, reply.challenge));
+    if (holderOf(token)) {
+      // The first request must show the key that the token is bound to. Nobody waits for its pong.
+      this.#socket.send(encode(Requests, [{ id: ++this.#lastID, key: this.#credential(key), body: { type: "ping" } }]));
+    }
   }
 
   #credential(key: Key): Credential {

@@ -4,6 +4,7 @@ export type FailureClass =
   | "checksum"
   | "unusable_address"
   | "wrong_network"
+  | "wrong_holder"
   | "wrong_id"
   | "unreadable"
   | "bad_content"

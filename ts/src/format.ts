@@ -65,9 +65,6 @@ export type Certificate = Of<typeof Certificate>;
 export const Stretch = struct({ headers: list(Header, 1024), certificate: Certificate });
 export type Stretch = Of<typeof Stretch>;
 
-export const Grant = struct({ operator: u8, id: fixed(16), rate: u32 });
-export const Token = struct({ grant: Grant, signature: Signature });
-export type Token = Of<typeof Token>;
 export const Challenge = struct({ operator: u8, nonce: Hash });
 export type Challenge = Of<typeof Challenge>;
 export const Credential = struct({ address: Address, signature: Signature });

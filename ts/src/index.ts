@@ -14,5 +14,6 @@ export type { OperatorState } from "./pool.js";
 export { verifyReceipt } from "./proof.js";
 export type { Payment } from "./seal.js";
 export { browserStore, memoryStore, type Store } from "./store.js";
+export { expiryOf, holderOf } from "./token.js";
 export { Wallet, type WalletOptions } from "./wallet.js";
 export type { Collected, Part } from "./writer.js";

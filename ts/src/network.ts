@@ -1,10 +1,10 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { base64urlnopad } from "@scure/base";
-import { decode, encode, fromText, list, struct, text, u32 } from "./codec.js";
-import { check, rejectAs } from "./errors.js";
-import { Address, Grant, Token, zeroHash } from "./format.js";
-import { parseAddress, verifySignature } from "./keys.js";
+import { encode, fromText, list, struct, text, u32 } from "./codec.js";
+import { check } from "./errors.js";
+import { Address, zeroHash } from "./format.js";
+import { parseAddress } from "./keys.js";
+import { parseToken, type Token } from "./token.js";
 
 /** What a node serves at /network.json. */
 export interface Description {
@@ -78,13 +78,6 @@ export class Network {
 
   /** Reads an access token, and checks that one of the operators issued it. */
   parseToken(line: string): Token {
-    const digits = /^nrtoken1\.(.*)$/.exec(line.trim())?.[1] ?? "";
-    const token = rejectAs("malformed", 'not an access token: one is a single line that starts with "nrtoken1."', () =>
-      decode(Token, base64urlnopad.decode(digits)),
-    );
-    const issuer = this.operators[token.grant.operator];
-    const issued = issuer && verifySignature(issuer.key, this.digest("token", encode(Grant, token.grant)), token.signature);
-    check(issued, "wrong_network", "the access token was not issued by an operator of this network");
-    return token;
+    return parseToken(this, line);
   }
 }

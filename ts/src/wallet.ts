@@ -12,11 +12,12 @@ import { Pool, type OperatorState } from "./pool.js";
 import { maxSenders, type Policy } from "./register.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
+import { holderOf } from "./token.js";
 import { Writer, type Collected } from "./writer.js";
 
 export interface WalletOptions {
   network: Network;
-  /** An access token from any operator. */
+  /** An access token from any operator. One that is bound to an address must be bound to the key's. */
   token: string;
   key: Key;
   /** Keys and networks may share one. */
@@ -57,7 +58,10 @@ export class Wallet {
   constructor({ network, token, key, store, timeoutMs = 5000, creditFrom, dial = (url) => new WebSocket(url) }: WalletOptions) {
     this.address = formatAddress(key.address);
     const own = within(store, `${bytesToHex(network.id)}/${this.address}/`);
-    this.#pool = new Pool({ network, token: network.parseToken(token), key, dial }, timeoutMs);
+    const access = network.parseToken(token);
+    const holder = holderOf(access) ?? this.address;
+    check(holder === this.address, "wrong_holder", `the access token works only with the key of ${holder}`);
+    this.#pool = new Pool({ network, token: access, key, dial }, timeoutMs);
     this.#chain = new Chain(this.#pool, key);
     this.#writer = new Writer(this.#pool, this.#chain, own, creditFrom === undefined ? undefined : policyOf(creditFrom));
     this.#outbox = new Outbox(this.#pool, this.#chain, this.#writer, within(own, "sent/"));

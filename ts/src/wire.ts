@@ -2,8 +2,9 @@
 import { bool, list, option, struct, text, u32, u64, u8, union, type Of } from "./codec.js";
 import * as f from "./format.js";
 import type { Key } from "./keys.js";
+import { Token } from "./token.js";
 
-export const Hello = struct({ version: u8, network: f.Hash, token: option(f.Token), peer: bool });
+export const Hello = struct({ version: u8, network: f.Hash, token: option(Token), peer: bool });
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 

@@ -4,7 +4,8 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { base64urlnopad } from "@scure/base";
 import { decode, encode } from "../src/codec.js";
 import type { Socket } from "../src/connection.js";
-import { Epochs, Grant, Token, type Note } from "../src/format.js";
+import { Epochs, type Note } from "../src/format.js";
+import { Grant, Token } from "../src/token.js";
 import { Reason, Replies, Requests, type Reply, type ReplyOf } from "../src/wire.js";
 import { home, keyOf } from "./world.js";
 

@@ -14,6 +14,7 @@ import { applyChange, emptyRegister, tagOf } from "../src/register.js";
 import { isPlain, noRoute, Route } from "../src/route.js";
 import { checkNoteID, checkPayment, opener, seal } from "../src/seal.js";
 import { Replies, Requests } from "../src/wire.js";
+import { expiryOf, holderOf } from "../src/token.js";
 import { alice, bob, home } from "./world.js";
 
 type Fields = Record<string, string>;
@@ -31,8 +32,10 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
   address: (to) => ({ key: bytesToHex(checkPayment({ to, asset: "", amount: 0n })) }),
   key: (input) => ({ address: formatAddress(Key.parse(input).address) }),
   token(input) {
-    const { operator, rate } = home.parseToken(input).grant;
-    return { operator: String(operator), rate: String(rate) };
+    const token = home.parseToken(input);
+    const { operator, rate, limits } = token.grant;
+    const fields = { operator: String(operator), rate: String(rate) };
+    return limits ? { ...fields, expires: String((expiryOf(token) ?? 0) / 1000), holder: holderOf(token) ?? "" } : fields;
   },
   signature(input) {
     const { address, digest, signature } = read(struct({ address: f.Address, digest: f.Hash, signature: f.Signature }), input);

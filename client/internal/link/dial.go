@@ -90,7 +90,7 @@ func (c *conn) connectTo(ctx context.Context, address string) (err error) {
 
 func (c *conn) greet() error {
 	c.socket.SetReadLimit(wire.MaxFrame)
-	hello := &wire.Hello{Version: format.Version, Network: c.pool.Network.ID, Token: &c.pool.token}
+	hello := &wire.Hello{Version: format.Version, Network: c.pool.Network.ID, Token: &c.pool.access.Token}
 	if err := c.socket.Write(codec.Encode(hello)); err != nil {
 		return err
 	}
@@ -101,13 +101,22 @@ func (c *conn) greet() error {
 	for _, reply := range replies {
 		if welcome, ok := reply.Body.(*wire.Welcome); ok && int(welcome.Challenge.Operator) == c.state.Operator {
 			c.challenge = welcome.Challenge
-			return c.socket.Write(codec.Encode(&wire.Requests{{ID: wire.Steerable, Body: &wire.Ping{}}, {ID: wire.Following, Body: &wire.Ping{}}}))
+			return c.socket.Write(codec.Encode(c.firstFrame()))
 		}
 		if problem, ok := reply.Body.(*wire.Problem); ok {
 			return problem
 		}
 	}
 	return errors.New("the node sent no welcome in its operator's name")
+}
+
+// firstFrame asks for redirects and handovers, and shows the key that the token is bound to.
+func (c *conn) firstFrame() *wire.Requests {
+	frame := wire.Requests{{ID: wire.Steerable, Body: &wire.Ping{}}, {ID: wire.Following, Body: &wire.Ping{}}}
+	if c.pool.access.Token.Bound() {
+		frame[0].Key = c.credential(c.pool.access.Holder)
+	}
+	return &frame
 }
 
 // watchEvery is how often a line reports on a frame that is still coming in.

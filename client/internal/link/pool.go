@@ -32,10 +32,16 @@ const Grace = pool.Grace
 // A Dialer opens the connection that TLS then runs on.
 type Dialer func(ctx context.Context, operator int, address string) (net.Conn, error)
 
+// Access is what a client shows to be served.
+type Access struct {
+	Token  format.Token
+	Holder *format.Key // if the token is bound
+}
+
 // A Pool holds one client's connections. It is safe for concurrent use.
 type Pool struct {
 	pool.Config
-	token  format.Token
+	access Access
 	dialer Dialer
 	seed   atomic.Uint32 // counts up; picks the seed to dial next
 	life   context.Context
@@ -70,17 +76,17 @@ func Spread(operators []int) []int {
 }
 
 // New returns a pool that has dialled nothing yet. With a nil dialer it uses TCP.
-func New(config pool.Config, token format.Token, dialer Dialer) *Pool {
+func New(config pool.Config, access Access, dialer Dialer) *Pool {
 	if dialer == nil {
 		dialer = func(ctx context.Context, _ int, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	return newPool(context.Background(), config, token, dialer)
+	return newPool(context.Background(), config, access, dialer)
 }
 
-func newPool(parent context.Context, config pool.Config, token format.Token, dialer Dialer) *Pool {
-	p := &Pool{Config: config, token: token, dialer: dialer}
+func newPool(parent context.Context, config pool.Config, access Access, dialer Dialer) *Pool {
+	p := &Pool{Config: config, access: access, dialer: dialer}
 	p.seed.Store(rand.Uint32())
 	p.life, p.end = context.WithCancel(parent)
 	p.core = pool.New(config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), p.dial)
@@ -92,7 +98,7 @@ func newPool(parent context.Context, config pool.Config, token format.Token, dia
 func (p *Pool) Aside(operators ...int) *Pool {
 	config := p.Config
 	config.Operators, config.Bulk = operators, true
-	return newPool(p.life, config, p.token, p.dialer)
+	return newPool(p.life, config, p.access, p.dialer)
 }
 
 // Close drops the connections, and ends all that is open with ErrClosed.

@@ -32,6 +32,9 @@ const (
 // Revoked is the detail of the Denied that a revoked token gets.
 const Revoked = "the access token is revoked; ask its operator for a new one"
 
+// Expired is the detail of the Denied that a token gets from its expiry on.
+const Expired = "the access token has expired; ask its issuer for a new one"
+
 // A Problem is the reply to a request that failed.
 type Problem struct {
 	Reason Reason

@@ -72,11 +72,16 @@ type Set struct {
 // NewSet returns an empty set.
 func NewSet(net *format.Network) *Set { return &Set{net: net, names: map[Name]bool{}} }
 
-// Has reports whether a token is revoked.
+// Has reports whether a name is revoked.
 func (s *Set) Has(name Name) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.names[name]
+}
+
+// Bars reports whether a token is revoked, by itself or with all of its issuer's.
+func (s *Set) Bars(t *format.Token) bool {
+	return s.Has(NameOf(t)) || t.Delegated() && s.Has(Name{t.Operator, format.IssuerID(t.Delegation.Issuer)})
 }
 
 // Len counts the revoked tokens.

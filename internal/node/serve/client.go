@@ -44,22 +44,39 @@ type client struct {
 func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, token *format.Token, issuer *format.Tenure) {
 	c := &client{server: s, conn: conn, token: token, challenge: format.Challenge{Operator: s.Self.Operator}}
 	_, _ = rand.Read(c.challenge.Nonce[:]) // documented never to fail
-	problem := s.add(c)
-	if problem == nil {
-		problem = c.serve(ctx, issuer)
-		c.gone.Store(true)
-		s.remove(c.id)
-	}
-	if problem != nil {
+	if problem := c.serve(ctx, issuer); problem != nil {
 		dismiss(conn, problem)
 	}
 }
 
+// welcome sends the challenge. If that fails, so does the next read.
+func (c *client) welcome() {
+	_ = c.conn.Write(codec.Encode(&wire.Replies{{Body: &wire.Welcome{Challenge: c.challenge}}}))
+}
+
+// serve returns the problem that ends the connection, if the client should hear of one.
 func (c *client) serve(ctx context.Context, issuer *format.Tenure) (problem *wire.Problem) {
-	if c.conn.Write(codec.Encode(&wire.Replies{{Body: &wire.Welcome{Challenge: c.challenge}}})) != nil {
-		return nil
+	var first wire.Requests
+	if c.token.Bound() {
+		first, problem = c.meetHolder()
+	}
+	if problem == nil {
+		problem = c.server.add(c)
+	}
+	if problem != nil {
+		return problem
+	}
+	defer c.server.remove(c.id)
+	defer c.gone.Store(true)
+	if c.token.Bound() {
+		c.takeAll(first)
+	} else {
+		c.welcome()
 	}
 	defer c.expelWhenLapsed(issuer)()
+	if c.token.Expires != 0 {
+		defer time.AfterFunc(time.Until(c.token.Expires.Time()), func() { c.expel(expiredProblem()) }).Stop()
+	}
 	c.conn.SetReadLimit(wire.MaxFrame)
 	c.conn.Serve(func() (more bool) {
 		problem, more = c.serveFrame(ctx)
@@ -83,6 +100,11 @@ func (c *client) serveFrame(ctx context.Context) (problem *wire.Problem, more bo
 	if c.expelled.Load() {
 		return nil, true // it has been told why, and is about to be closed
 	}
+	c.takeAll(requests)
+	return nil, true
+}
+
+func (c *client) takeAll(requests wire.Requests) {
 	c.expect(requests)
 	for i := range requests {
 		if c.follow(&requests[i]) {
@@ -93,7 +115,6 @@ func (c *client) serveFrame(ctx context.Context) (problem *wire.Problem, more bo
 		}
 	}
 	c.server.Admit()
-	return nil, true
 }
 
 // readFrame buffers a large frame only within the token's and the node's room for them, and only for a while.

@@ -168,7 +168,7 @@ func (s *Server) expel() (count int) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, c := range s.byID {
-		if s.Revoked.Has(revoke.NameOf(c.token)) && c.expel(RevokedProblem()) {
+		if s.Revoked.Bars(c.token) && c.expel(RevokedProblem()) {
 			count++
 		}
 	}

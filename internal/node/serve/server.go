@@ -72,19 +72,34 @@ func New(cfg Config) *Server {
 	return s
 }
 
-// add admits a client, or returns why not. The limit spans the node's ports.
-func (s *Server) add(c *client) *wire.Problem {
+// mayAdd returns why add would not admit a client just now, or nil.
+func (s *Server) mayAdd(c *client) *wire.Problem {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.findRoom(c)
+}
+
+// findRoom gives a client its token's share, or returns why it is not admitted. It needs the lock, so that expel misses nobody.
+func (s *Server) findRoom(c *client) *wire.Problem {
 	if len(s.byID) >= s.MaxConnections {
 		return wire.Problemf(wire.Overloaded, "this node serves %d connections at once; try another", s.MaxConnections)
 	}
-	if s.Revoked.Has(revoke.NameOf(c.token)) { // under the lock, so that expel misses nobody
-		return RevokedProblem()
+	if problem := s.Lapsed(c.token); problem != nil {
+		return problem
 	}
 	c.share = s.share(c.token)
 	if most := connectionsFor(c.token, s.MaxConnections); c.share.connections >= most {
 		return wire.Problemf(wire.Overloaded, "the access token may have %d connections to one node", most)
+	}
+	return nil
+}
+
+// add admits a client, or returns why not. The limit spans the node's ports.
+func (s *Server) add(c *client) *wire.Problem {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if problem := s.findRoom(c); problem != nil {
+		return problem
 	}
 	s.last++
 	c.share.connections++

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/node/revoke"
-	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/web"
 )
 
@@ -20,18 +18,20 @@ func (n *Node) WebRoutes() http.Handler {
 	return mux
 }
 
-// admit passes on the requests whose token is good, is not revoked and is within its rate.
+// admit passes on the requests whose token is good, has not lapsed and is within its rate.
 func (n *Node) admit(
 	tokenOf func(*http.Request, *format.Network) (*format.Token, error),
 	next func(http.ResponseWriter, *http.Request, *format.Token),
 ) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		token, err := tokenOf(r, n.Network)
-		switch {
-		case err != nil:
+		if err != nil {
 			http.Error(w, err.Error(), http.StatusUnauthorized)
-		case n.Revoked.Has(revoke.NameOf(token)):
-			http.Error(w, serve.RevokedProblem().Error(), http.StatusUnauthorized)
+			return
+		}
+		switch lapsed := n.Server.Lapsed(token); {
+		case lapsed != nil:
+			http.Error(w, lapsed.Error(), http.StatusUnauthorized)
 		case !n.Server.Allow(token):
 			http.Error(w, "the access token is over its rate", http.StatusTooManyRequests)
 		default:

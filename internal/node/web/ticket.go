@@ -19,15 +19,18 @@ const ticketPrefix = "nrview1."
 // A Ticket shows the live page for a while, and can do nothing else. So a link need not hold an access token.
 // Any operator gives one to a token's holder, and all honour it until that token is revoked.
 type Ticket struct {
-	Token     format.Token // without its signature, which is its secret
+	Token     format.Token // only its name and its rate: its signature is its secret
 	Expires   uint64       // Unix seconds
 	Signer    uint8
 	Signature format.Signature
 }
 
-// NewTicket signs a ticket with an operator's key. The caller has verified the token.
+// NewTicket signs a ticket with an operator's key. It ends with the token at the latest. The caller has verified the token.
 func NewTicket(net *format.Network, key format.Key, token format.Token, expires time.Time) *Ticket {
-	token.Signature = format.Signature{}
+	if token.Expires.Passed(expires) {
+		expires = token.Expires.Time()
+	}
+	token = format.Token{Operator: token.Operator, ID: token.ID, Rate: token.Rate}
 	t := &Ticket{Token: token, Expires: uint64(expires.Unix()), Signer: uint8(net.OperatorOf(key.Address()))}
 	t.Signature = net.Sign(key, net.Digest("ticket", t.codeGrant))
 	return t
@@ -65,7 +68,7 @@ func bearer(r *http.Request) string {
 	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 }
 
-// TokenOf returns a request's access token, verified. It may have been revoked.
+// TokenOf returns a request's access token, verified. It may have expired, or been revoked.
 func TokenOf(r *http.Request, net *format.Network) (*format.Token, error) {
 	if bearer(r) == "" {
 		return nil, errors.New("the figures need an access token")
@@ -73,6 +76,9 @@ func TokenOf(r *http.Request, net *format.Network) (*format.Token, error) {
 	token := new(format.Token)
 	if err := token.UnmarshalText([]byte(bearer(r))); err != nil {
 		return nil, err
+	}
+	if token.Bound() { // a request cannot show its key
+		return nil, errors.New("the live page takes no token that is bound to an address")
 	}
 	return token, token.Verify(net)
 }

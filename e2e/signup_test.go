@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node/web"
+)
+
+func TestTheSignUpGuide(t *testing.T) {
+	got := runGuide(t, "docs/signup.md", "saved", "the access token is revoked", "shut out")
+	equal(t, "a warning of an unknown issuer", strings.Contains(got.stderr, "does not list"), false)
+}
+
+// issue returns the file of a new token of operator 0.
+func (n *network) issue(name string, flags ...string) string {
+	n.Helper()
+	path := filepath.Join(n.home, name)
+	n.run(append([]string{"token", "issue", "--config", n.nodeConfig(0, 0), "--out", path}, flags...)...).exits(0)
+	return path
+}
+
+func TestCommandsKeepToATokensLimits(t *testing.T) {
+	n := newNetwork(t)
+	bound := n.issue("bound", "--address", n.address(n.wallet))
+	n.client("inbox", "--token", bound, "--key", n.wallet).exits(0)
+	n.client("inbox", "--token", bound, "--key", n.desk(0)).exits(2, "only with the key")
+	n.client("status", "--token", bound).exits(2, "--key")
+	n.run("token", "issue", "--config", n.nodeConfig(0, 0), "--out", "none", "--for", "0").exits(2, "--for")
+
+	brief := n.issue("brief", "--for", "1s")
+	eventually(t, "the token expires", func() bool {
+		return strings.Contains(n.client("inbox", "--token", brief, "--key", n.wallet).stderr, "has expired")
+	})
+
+	network := n.library().Network()
+	ticketFor := func(file string) (client.Token, *web.Ticket, error) {
+		token, err := files.ReadToken(file)
+		must(t, err)
+		ticket, err := web.FetchTicket(t.Context(), network, token, 24*time.Hour)
+		return token, ticket, err
+	}
+	for _, file := range []string{bound, brief} {
+		if _, _, err := ticketFor(file); err == nil {
+			t.Errorf("%s got a ticket for the live page", file)
+		}
+	}
+	token, ticket, err := ticketFor(n.issue("hour", "--for", "1h"))
+	must(t, err)
+	equal(t, "the ticket's end", format.Expiry(ticket.Expires), token.Expires)
+}
+
+func TestTheWalletPageSignsUp(t *testing.T) {
+	n, b := walletPage(t)
+	operator, err := client.LoadKey(n.settings(0).Resolve(n.settings(0).Key))
+	must(t, err)
+	network, issuer, expires := n.library().Network(), client.GenerateKey(), format.ExpiryAt(time.Now().Add(time.Hour))
+	delegation := format.Delegate(network, operator, issuer.Address(), 50, expires)
+	tokenFor := func(address string) string {
+		holder, err := client.ParseAddress(address)
+		must(t, err)
+		text, err := delegation.Issue(network, issuer, holder, expires).MarshalText()
+		must(t, err)
+		return string(text)
+	}
+	n.receive(n.wallet, n.payWallet(0, 10_000))
+
+	b.phone()
+	b.opens("restore", "", n.wallet)
+	b.shows("#signup-address", n.address(n.wallet))
+	b.screenshot("signup")
+	b.fill("#signup-token", tokenFor(n.address(n.desk(0))))
+	b.click("#signup-open")
+	b.shows("#signup .notice", "another address")
+	b.fill("#signup-token", tokenFor(n.address(n.wallet)))
+	b.click("#signup-open")
+	b.shows("#balances", "100.00 USD")
+	b.pays("#pay", n.address(n.desk(0)), "1.25", "", "Saved")
+	b.open(eval[string](b, "location.href"))
+	b.shows("#balances", "98.75 USD")
+}
