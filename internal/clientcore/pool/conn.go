@@ -80,8 +80,8 @@ func (c *Conn) Opened() {
 		return
 	}
 	p, o := c.pool, c.owner
-	if o.failures > 0 { // it has just come back, and has catching up to do
-		o.shun(time.Second)
+	if o.failures > 0 {
+		o.cameBack(p.since(o.downSince))
 	}
 	old := o.conn
 	o.conn, o.dialing, o.failures, o.err = c, nil, 0, nil
@@ -118,6 +118,9 @@ func (c *Conn) Closed(cause error) {
 		o.dialing, o.dialEnded = nil, p.Now
 	}
 	if inUse && cause != errUnused {
+		if o.failures == 0 {
+			o.downSince = p.Now
+		}
 		o.failures++
 		o.dialEnded, o.err = p.Now, cause
 	}
@@ -167,8 +170,8 @@ func (c *Conn) hear() {
 	p, o := c.pool, c.owner
 	if c.silent() && o.conn == c {
 		silence := p.since(c.asked)
-		o.shun(min(silence, 2*time.Second)) // after a freeze it has a backlog to work through
-		if silence < time.Second {          // it was only starved, as the others may be, and the client was too hasty
+		o.cameBack(silence)
+		if silence < time.Second { // it was only starved, as the others may be, and the client was too hasty
 			for _, each := range p.operators {
 				each.observe(silence)
 			}

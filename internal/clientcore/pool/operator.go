@@ -12,6 +12,8 @@ const (
 	busyPatience = 300 * time.Millisecond // for a ping, at an operator that has said it is busy
 	busyMemory   = time.Second            // after its wait has ended
 
+	returnSpread = 6 * time.Second
+
 	seedTime = 1500 * time.Millisecond // before trying the operator's next seed
 	deadTime = 20 * time.Second        // of silence, before a dial or a connection is given up
 )
@@ -26,6 +28,7 @@ type operator struct {
 	dialEnded time.Time // when a dial or a connection last failed
 	failures  int       // of them, in a row
 	err       error     // the last of them
+	downSince time.Time // the first of them
 	followed  time.Time // when it last redirected the client
 
 	pace      retry.Pace
@@ -107,6 +110,12 @@ func (o *operator) shun(d time.Duration) {
 	if until.After(o.shunned) {
 		o.shunned = until
 	}
+}
+
+// cameBack gives an operator that was away time to catch up, and has its clients return a few at a time.
+func (o *operator) cameBack(away time.Duration) {
+	spread := o.pool.random.Int64N(int64(min(away, returnSpread)) + 1)
+	o.shun(min(away, time.Second) + time.Duration(spread))
 }
 
 func (o *operator) isShunned() bool { return o.pool.Now.Before(o.shunned) }

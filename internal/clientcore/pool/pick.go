@@ -150,7 +150,7 @@ func (p *Pool) Tidy() {
 				c.Closed(errUnused)
 			}
 		case c == nil:
-			if o.mayDial(8) {
+			if o.mayDial(16) {
 				o.startDial("")
 			}
 			if o.failures == 0 && (o.dialing == nil || p.since(o.dialing.began) < tidyEvery/2) {
