@@ -123,7 +123,9 @@ func TestBusyIsNeverReportedAsAnOutage(t *testing.T) {
 		}
 		calls.Wait()
 		s.play(func(int, codec.Value) codec.Value { return nil })
-		t.Logf("%d requests and %d dials", requests, s.dials.Load())
+		if requests > 400 || s.dials.Load() > 3 {
+			t.Errorf("300 calls took %d requests and %d dials", requests, s.dials.Load())
+		}
 	})
 }
 

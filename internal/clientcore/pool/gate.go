@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
@@ -113,16 +115,24 @@ func (g *gate) room() int {
 	if g.owner.conn == nil || g.opens.After(g.owner.pool.Now) {
 		return 0
 	}
-	return g.window - g.owner.conn.load[g.class]
+	load := g.owner.conn.load[g.class]
+	room := g.window - load
+	// A node spends far more on a request than on one more note in it. So while it is busy,
+	// notes gather until the last request is answered, unless the window has room for a full one.
+	if g.class == notesClass && g.owner.busy() && load > 0 && room < batchNotes {
+		return 0
+	}
+	return room
 }
 
 // passes reports whether a request may be sent now, without overtaking one that waits.
 func (g *gate) passes() bool { return len(g.held) == 0 && g.room() > 0 }
 
-// hold keeps a request until there is room.
+// hold keeps a request until there is room. The oldest goes first, however often it was turned down.
 func (g *gate) hold(r *retrier) {
 	r.heldBy = g
-	g.held = append(g.held, r)
+	at := sort.Search(len(g.held), func(i int) bool { return g.held[i].began.After(r.began) })
+	g.held = slices.Insert(g.held, at, r)
 	if g.timer.place == 0 {
 		g.stir()
 	}
@@ -176,7 +186,7 @@ func (g *gate) release() {
 func (g *gate) clogged() bool {
 	c := g.owner.conn
 	waited := min(c.pool.since(g.sent), c.pool.since(c.receiving))
-	return c.load[g.class] >= g.window && waited > lingerFor+c.uploadTime()
+	return c.load[g.class] > 0 && g.room() <= 0 && waited > lingerFor+c.uploadTime()
 }
 
 // anotherIsOpen reports whether what waits here could go to another operator now.

@@ -14,8 +14,9 @@ const (
 	reachGrace     = 80 * time.Millisecond // to reach the machine
 	handshakeGrace = 25 * time.Millisecond // and once it has, at the least, for the node's welcome
 
-	surplusDialEvery = time.Second // for a client that holds more sockets than operators may be down
-	replaceAfter     = time.Second // of silence, if no other operator will do
+	surplusDialEvery = time.Second      // for a client that holds more sockets than operators may be down
+	busyDialEvery    = 10 * time.Second // for one that has a spare, and has been told "busy"
+	replaceAfter     = time.Second      // of silence, if no other operator will do
 
 	firstTidy   = 700 * time.Millisecond
 	tidyEvery   = 2 * time.Second // so a lost operator's clients replace their spares over seconds
@@ -98,9 +99,13 @@ func (o *operator) mayDial(backoffs time.Duration) bool {
 		return false
 	case len(p.conns) > p.minority() && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
 		return false
+	case len(p.conns) > 1 && p.since(p.lastDial) < busyDialEvery && slices.ContainsFunc(p.operators, (*operator).upAndBusy):
+		return false
 	}
 	return p.since(o.dialEnded) > backoffs*retry.Backoff(p.random, o.failures+2)
 }
+
+func (o *operator) upAndBusy() bool { return o.busy() && o.conn != nil && !o.conn.silent() }
 
 // grace is how long a dial may take before another starts beside it.
 func (c *Conn) grace() time.Duration {
