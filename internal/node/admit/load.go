@@ -6,13 +6,14 @@ import "time"
 type Load struct {
 	Full    bool          // as many writes are in flight as the majority can take
 	Backlog time.Duration // that the majority's answers spend in queues
+	Spare   bool          // this node has time to spare, so a backlog is more likely a slow disk's or a slow line's
 }
 
 // A poll or a claim costs the peers more than it does this node, and nothing limits how many are in flight. So they
 // could keep every queue between nodes long, and a desk with a few transitions at a time would get little done.
 // Once the backlog shows, such elastic work gets only a part of what the other classes are served, and a trickle.
 const (
-	elasticBacklog = 20 * time.Millisecond
+	elasticBacklog = 8 * time.Millisecond
 	elasticPart    = 8  // one in this many, of the others' cost
 	elasticTrickle = 50 // and of the time that passes
 	elasticBurst   = 2 * time.Millisecond
@@ -25,7 +26,7 @@ func (a *allowance) permits(now time.Duration, p policy, load Load) bool {
 	if p.paced && load.Full {
 		return false
 	}
-	return !p.elastic || load.Backlog < elasticBacklog || a.left+(now-a.at)/elasticTrickle > 0
+	return !p.elastic || load.Spare || load.Backlog < elasticBacklog || a.left+(now-a.at)/elasticTrickle > 0
 }
 
 func (a *allowance) served(now time.Duration, p policy, cost time.Duration) {

@@ -22,6 +22,8 @@ const (
 	// callWindow is the cost of the calls that may be on their way to the protocol. It is just
 	// enough to keep the loop fed: all others wait in the admission queue, which can still refuse them.
 	callWindow = 10 * time.Millisecond
+	// sparePercent is the share of the time spent in turns, under which the loop is not what makes work wait.
+	sparePercent = 50
 )
 
 // A letter is a peer's envelope, or with none the end of its connection.
@@ -109,6 +111,7 @@ func (l *Loop) Lose(from wire.NodeID) {
 // Room reports whether the loop wants more calls, and how the operators are keeping up.
 func (l *Loop) Room() (calls bool, load admit.Load) {
 	load = admit.Load{Full: l.inbox.busy.Load(), Backlog: time.Duration(l.inbox.backlog.Load())}
+	load.Spare = l.liveness.turn.percent.Load() < sparePercent
 	return time.Duration(l.inbox.reserved.Load()) < callWindow, load
 }
 

@@ -28,13 +28,28 @@ func (p *liveness) pong() *wire.Pong {
 	return &wire.Pong{Voting: p.voting.Load()}
 }
 
-// A stopwatch shows other goroutines how long a step has been under way.
-type stopwatch struct{ started atomic.Int64 } // since processStart; 0 while stopped
+// A stopwatch shows other goroutines how long a step has been under way, and how much of the time such steps take.
+type stopwatch struct {
+	started atomic.Int64 // since processStart; 0 while stopped
+	percent atomic.Int64 // of the last lap
+
+	lapBegan, inLap time.Duration
+}
+
+const lap = 100 * time.Millisecond
 
 var processStart = time.Now()
 
 func (s *stopwatch) start() { s.started.Store(int64(max(time.Since(processStart), 1))) }
-func (s *stopwatch) stop()  { s.started.Store(0) }
+
+func (s *stopwatch) stop() {
+	now := time.Since(processStart)
+	s.inLap += now - time.Duration(s.started.Swap(0))
+	if length := now - s.lapBegan; length >= lap {
+		s.percent.Store(int64(100 * s.inLap / length))
+		s.lapBegan, s.inLap = now, 0
+	}
+}
 
 func (s *stopwatch) elapsed() time.Duration {
 	started := time.Duration(s.started.Load())

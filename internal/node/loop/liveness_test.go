@@ -18,3 +18,12 @@ func TestOnlyANodeThatMovesAnswersPingsOutsideItsLoop(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopwatchShowsTheShareOfItsLastLap(t *testing.T) {
+	s := stopwatch{lapBegan: time.Since(processStart) - 4*time.Hour}
+	s.started.Store(int64(time.Since(processStart) - 3*time.Hour - time.Minute))
+	s.stop()
+	if percent := s.percent.Load(); percent != 75 {
+		t.Errorf("got %d%%", percent)
+	}
+}
