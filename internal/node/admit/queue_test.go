@@ -142,11 +142,13 @@ func TestEachJobLeavesOnceInItsConnectionsOrderWithinTheRoom(t *testing.T) {
 
 func TestPollsGiveWayWhileThePeersAreBehindButNeverStop(t *testing.T) {
 	for name, c := range map[string]struct {
-		backlog, payments, want time.Duration
+		load           Load
+		payments, want time.Duration
 	}{
-		"no backlog":            {0, 0, time.Second},
-		"a backlog":             {elasticBacklog, 0, time.Second / elasticTrickle},
-		"a backlog of payments": {elasticBacklog, ms / 10, time.Second/elasticTrickle + time.Second/10/elasticPart},
+		"no backlog":            {Load{}, 0, time.Second},
+		"a slow disk":           {Load{Backlog: time.Second, Spare: true}, 0, time.Second},
+		"a backlog":             {Load{Backlog: elasticBacklog}, 0, time.Second / elasticTrickle},
+		"a backlog of payments": {Load{Backlog: elasticBacklog}, ms / 10, time.Second/elasticTrickle + time.Second/10/elasticPart},
 	} {
 		var q Queue[int]
 		var polled time.Duration
@@ -155,8 +157,8 @@ func TestPollsGiveWayWhileThePeersAreBehindButNeverStop(t *testing.T) {
 			for range 10 {
 				q.Push(now, job(Read, 1, 2, ms/10))
 			}
-			for q.Ready(now, Load{Backlog: c.backlog}) {
-				if j, _ := q.Take(now, Load{Backlog: c.backlog}); j.Class == Read {
+			for q.Ready(now, c.load) {
+				if j, _ := q.Take(now, c.load); j.Class == Read {
 					polled += j.Cost
 				}
 			}
