@@ -43,9 +43,9 @@ Both builds have the protocol's flow window and the old client, which ignores th
 | the same: "no majority" | 36,981 | 0 |
 | the same: p99 in the last second | many never acknowledged | 5.3 s |
 
-The old client was refused 5.7 million times in that run, and reading and answering took two thirds of a core on each node. With the client
-that waits as told there were 150,000 refusals, and the p99 was under 100 ms from 11 s on. **So a refusal is not far cheaper than a save.** Both cost a read
-and a write on a socket, and for one small note those are half of the work. Refusals are cheap only because they are rare.
+The old client was refused 5.7 million times in that run, and reading and answering took two thirds of a core on the node that was profiled. In a later run, with the client
+that waits as told, there were 150,000 refusals, and the p99 was under 100 ms from 11 s on. **So a refusal is not far cheaper than a save.** Both cost a read
+and a write on a socket. Refusals are cheap only because they are rare.
 
 **Polls and claims give way.** `pay-run.json`, 15 s, unpinned:
 
