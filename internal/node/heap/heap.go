@@ -33,6 +33,7 @@ const (
 type usage struct {
 	live      int64 // at the last collection
 	resident  int64
+	touched   int64 // of the region
 	allocated int64 // ever
 	recent    int64 // allocated in about the last second
 	rate      int64 // the highest of those, lately
@@ -47,6 +48,7 @@ func Tune(ctx context.Context, ceiling int64) {
 	var percent, limit int64
 	for more := true; more; more = pause.For(ctx, lookEvery) {
 		u = u.next()
+		u.touched = region.touched
 		// Each of these stops the world, so they are called only for a change that matters.
 		if next := u.limit(ceiling); next != limit {
 			limit = next
@@ -58,7 +60,7 @@ func Tune(ctx context.Context, ceiling int64) {
 		}
 		switch {
 		case u.rate >= busyRate:
-			region.touch(min(u.resident+touchedFor*u.rate, u.goal(ceiling)), lookEvery)
+			region.touch(min(u.resident+touchedFor*u.rate, u.wanted(ceiling)), lookEvery)
 		case u.rate < busyRate/2 && region.touched > 0:
 			region.release()
 			u = usage{}.next() // releasing allocates, which is no load
@@ -85,14 +87,23 @@ func (u usage) next() usage {
 // bounded queue, and under a fixed limit the collector would then take the CPU needed to empty them.
 func (u usage) limit(ceiling int64) int64 { return min(ceiling, max(softLimit, u.live*3/2)) }
 
-// goal is the size at which the heap is collected. It keeps clear of the limit,
+// wanted is the size at which the heap is best collected. It keeps clear of the limit,
 // near which Go hands back free pages after every collection, and then faults them in again.
-func (u usage) goal(ceiling int64) int64 {
+func (u usage) wanted(ceiling int64) int64 {
 	goal := quietGrowth * u.live
 	if u.rate >= busyRate {
 		goal = max(goal, u.live+garbageFor*u.rate)
 	}
 	return min(goal, u.limit(ceiling)/8*7)
+}
+
+// goal is the size at which the heap is collected. Where fresh pages are slow to come,
+// as in some virtual machines, a busy node collects early and does not run into them.
+func (u usage) goal(ceiling int64) int64 {
+	if u.touched == 0 {
+		return u.wanted(ceiling)
+	}
+	return min(u.wanted(ceiling), max(u.touched, 2*u.live))
 }
 
 // percent is the GOGC that gives the goal. A heap that has outgrown the goal is left to the limit.

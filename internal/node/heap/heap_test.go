@@ -22,6 +22,7 @@ func TestOnlyABusyNodeGetsRoom(t *testing.T) {
 		{usage{live: 10 * mib, rate: 20 * mib}, softLimit, 400},
 		{usage{live: 10 * mib, rate: 30 * mib}, softLimit, 3000},
 		{usage{live: 110 * mib, rate: 200 * mib}, softLimit, 600},
+		{usage{live: 110 * mib, rate: 200 * mib, touched: 330 * mib}, softLimit, 200},
 		{usage{live: 2048 * mib, rate: 200 * mib}, 3072 * mib, 50},
 	} {
 		if limit, percent := c.usage.limit(ceiling), c.usage.percent(ceiling); limit != c.limit || percent != c.percent {
