@@ -24,8 +24,8 @@ func (c *chain) collect(e *entry) {
 	if len(e.Consumed) == 0 {
 		return
 	}
-	c.sweepSoon()
 	if keeps(e.Transition) {
+		c.sweepSoon()
 		return
 	}
 	c.boxes.Remove(c.name, e.whole, 0)
@@ -33,6 +33,9 @@ func (c *chain) collect(e *entry) {
 		if r, found := c.boxes.Find(c.name, p); found && !r.SetAside() && c.allConsumed(&r) {
 			c.discard([]mailbox.Ref{r.Ref()}, 0)
 		}
+	}
+	if !c.sweeping && c.boxes.Usage(c.name).Notes > 0 { // a wallet has mostly emptied its mailbox
+		c.sweepSoon()
 	}
 }
 

@@ -99,16 +99,18 @@ func (h *Host) Silent(id wire.NodeID) bool {
 	return p.owesSince != 0 && h.Now-p.owesSince > silentAfter
 }
 
+// KeepsUp reports whether a node is less than a second behind.
+func (h *Host) KeepsUp(id wire.NodeID) bool { return h.peer(id).lateness(h.Now) <= silentAfter }
+
 // Reach reports whether a node is worth a question, and has it answer. One that is
 // far behind is only probed. It fetches what it has missed once its queue is short.
 func (h *Host) Reach(id wire.NodeID) bool {
-	p := h.peer(id)
-	if p.lateness(h.Now) > silentAfter {
+	if !h.KeepsUp(id) {
 		h.Probe(id)
 		return false
 	}
 	if id != h.Self {
-		h.expect(id, p)
+		h.expect(id, h.peer(id))
 	}
 	return true
 }
