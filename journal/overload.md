@@ -48,6 +48,10 @@ The first window passed with the CPU as the limit, and collapsed on the simulato
 
 The last was the main fault, and we guessed three others first. Writes at the gate were not in flight, so the window looked open, and 1.5 MB then left at once.
 
+The drain had a fault of its own. It ended when nothing was in flight, but desks' fetches are never held back. So in `far-apart` at a quarter of its rate, three nodes
+admitted almost nothing for 3 s after they lost a near peer: the worst window's p99 was 5.9 s. With a drain that ends when the earlier work has landed, it was 226 ms
+(shared machine, with other changes between the two runs). In the simulator, that change alone took the notes saved from 422 of 1,782 to all.
+
 At first only writes waited for the window. Polls then took the peers' time, and the window shrank around them.
 
 ## Each change's gain
@@ -66,5 +70,9 @@ The loop's time for one operation, from `go test ./internal/protocol -bench .` o
 | before | 8.3 µs | 110 µs |
 | A flat index for the store's layer, and summaries that decode no certificate (`e8b39de`) | 7.4 µs | 105 µs |
 | A heap in huge pages, tried by itself | 8.1 to 6.8 µs | 118 to 102 µs |
+| Wallets' records are read ahead of the loop, on other cores (`90a4577`; a longer run, with larger tables) | 12.6 to 9.5 µs | not measured |
+| No `Commit` for a first claim, and no sweep of an emptied mailbox (`f6a6dad`) | | 128 to 120 µs, which is within the noise |
+
+A collection's profile is flat. Its largest part is the feeds, at 27%: each of four peers lists the chain to each replica, which looks it up.
 
 An empty poll costs the five loops 7 µs in all. In the first trace it cost about 44 µs, with the tracing's own cost.
