@@ -25,7 +25,7 @@ const (
 func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Root, progress func(done, total uint64)) (*Root, error) {
 	if since == nil {
 		since = &Root{}
-		for _, partition := range account.Partitions {
+		for _, partition := range account.Founded().Partitions {
 			since.Leaves = append(since.Leaves, Leaf{Partition: partition})
 		}
 	} else if err := c.verifySaved(ctx, account, since); err != nil {
@@ -38,11 +38,17 @@ func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Ro
 	if !covers(root.Leaves, since.Leaves) {
 		return nil, fmt.Errorf("%w: the latest root, of height %d, does not descend from the saved one, of height %d", ErrAudit, root.Height(), since.Height())
 	}
-	a := &audit{client: c, key: key, root: root, progress: progress, total: root.Height() - since.Height()}
+	if err := c.auditAmendments(ctx, key, account, root); err != nil {
+		return nil, err
+	}
+	a := &audit{founders: len(account.Founded().Partitions), client: c, key: key, root: root, progress: progress, total: root.Height() - since.Height()}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(auditReaders)
-	for i, start := range since.Leaves {
-		end := root.Leaves[i]
+	for i, end := range root.Leaves {
+		start := Leaf{Partition: end.Partition} // of a desk that has joined since
+		if i < len(since.Leaves) {
+			start = since.Leaves[i]
+		}
 		// Spans overlap by one header, which is what links them.
 		for from := start.Number + 1; from <= end.Number && ctx.Err() == nil; from += auditSpan {
 			group.Go(func() error { return a.span(ctx, start, end, from, min(from+auditSpan, end.Number)) })
@@ -62,6 +68,7 @@ type audit struct {
 	client   *Client
 	key      Key
 	root     *Root
+	founders int
 	progress func(done, total uint64)
 
 	mu          sync.Mutex
@@ -105,7 +112,7 @@ func (a *audit) header(h, before *Header, start, end Leaf) error {
 	switch {
 	case h.Number == start.Number+1 && h.Previous != start.Hash:
 		return errFork(h.Partition, h.Number)
-	case h.Account != a.root.Account || len(h.Marks) != len(a.root.Leaves):
+	case h.Account != a.root.Account || len(h.Marks) < a.founders:
 		fault = "is not bound to the account"
 	case before != nil && lowersMark(h, before):
 		fault = "lowers a dependency mark"
@@ -121,7 +128,7 @@ func (a *audit) header(h, before *Header, start, end Leaf) error {
 
 func lowersMark(h, before *Header) bool {
 	for i, mark := range before.Marks {
-		if h.Marks[i] < mark {
+		if i >= len(h.Marks) || h.Marks[i] < mark {
 			return true
 		}
 	}

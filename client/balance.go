@@ -54,7 +54,7 @@ func (c *Client) rebuild(ctx context.Context, key Key, number uint64, progress f
 		return nil, err
 	}
 	public, _, _ := format.SplitChange(page.Changes[0]) // OpenChange has read it
-	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true, registered: last.Registered, keep: public.Keep, custody: public.Custody}
+	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true, registered: last.Registered, keep: public.Keep, custody: public.Custody, roster: public.Roster}
 	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
 	request.From = max(target.Checkpoint, 1)
 	if request.From < target.Number {

@@ -133,7 +133,7 @@ func (b *book) advance(e *Event) {
 	b.register.Learn(e.Number, e.edits)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.last = &Event{Header: e.Header, Hash: e.Hash, Balances: e.Balances, custody: e.custody}
+	b.last = &Event{Header: e.Header, Hash: e.Hash, Balances: e.Balances, custody: e.custody, roster: e.roster}
 	if b.advanced != nil {
 		close(b.advanced)
 		b.advanced = nil

@@ -66,7 +66,12 @@ func (d drafting) End(needed bool) (*writer.Transition, error) {
 	w.lastMade = now
 	w.endDraft(now, d.draft)
 	p.custody = w.nextCustody()
-	p.signed.Change = format.Public{Keep: w.askToKeep(), Custody: p.custody}.Bytes()
+	var carries bool
+	p.roster, carries = w.tip().roster.Next(w.tip().Number+1, d.draft.account)
+	if carries {
+		p.signed.Binding = d.draft.account
+	}
+	p.signed.Change = format.Public{Keep: w.askToKeep(), Custody: p.custody, Roster: p.roster}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }
 
@@ -77,7 +82,7 @@ func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 		p = pendingOf(t)
 		p.payments = t.Payments
 	}
-	tip, account, edits := w.tip(), w.account, w.takeUnstored(refusals)
+	tip, account, edits := w.tip(), w.account.Load(), w.takeUnstored(refusals)
 	go func() {
 		err := w.store(p, tip, account, edits)
 		w.post(func() {

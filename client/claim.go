@@ -28,7 +28,7 @@ func (w *Writer) Claim(ctx context.Context) error {
 	})
 }
 
-func (w *Writer) mustBind() bool { return w.account != nil && w.tip().Number == 0 }
+func (w *Writer) mustBind() bool { return w.account.Load() != nil && w.tip().Number == 0 }
 
 // passing reports whether an error is an outage, which trying again may outlast.
 func passing(err error) bool { return errors.Is(err, link.ErrTimeout) }
@@ -43,6 +43,10 @@ func (w host) Read(c *writer.CatchUp) {
 
 // catchUp reads what the writer does not know of its chain. It runs outside the loop.
 func (w *Writer) catchUp(c *writer.CatchUp) (err error) {
+	if !c.Foreign {
+		w.glanceAtAccount(c.Account)
+		return nil
+	}
 	if c.From <= c.To {
 		for page, err := range w.client.walk(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: c.From}, c.To) {
 			if err != nil {
@@ -51,7 +55,7 @@ func (w *Writer) catchUp(c *writer.CatchUp) (err error) {
 			c.Headers = append(c.Headers, page.Stretch.Headers...)
 		}
 	}
-	c.Found, err = w.takeOver(w.State().Number, c.Head)
+	c.Found, err = w.takeOver(w.State().Number, c.Head, c.Account)
 	return err
 }
 
@@ -86,7 +90,13 @@ func (w *Writer) bind(bound *Account) {
 	case len(pipeline) > 0 && pipeline[0].Signed.Number == 1:
 		bound = pipeline[0].Signed.Binding
 	}
-	w.account = bound
+	for _, t := range pipeline {
+		bound = bound.Newer(t.Signed.Binding)
+	}
+	w.account.Store(bound.Newer(w.account.Load()))
+	if bound != nil {
+		w.following.Do(func() { go w.followAccount() })
+	}
 	if bound == nil && w.options.KeepUnhandled {
 		w.core.Stop(errKeepNeedsAccount)
 	}

@@ -70,8 +70,8 @@ func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error)
 	if err != nil {
 		return Key{}, err
 	}
-	won, err := c.submitOnce(ctx, key, claim, t)
-	if err == nil && !won {
+	committed, err := c.submitOnce(ctx, key, claim, t)
+	if err == nil && committed.Headers[0].Hash(c.net) != t.Hash(c.net) {
 		err = errors.New("another recovery of this desk was under way")
 	}
 	return key, err
@@ -129,7 +129,7 @@ func (w *Writer) checkRecovery() {
 	named := w.tip().custody.Recovery
 	switch wanted := w.options.Recovery; {
 	case wanted == Address{}:
-	case w.account == nil:
+	case w.account.Load() == nil:
 		w.core.Stop(invalid(errors.New("only a desk's chain can have a recovery key")))
 	case named != Address{} && named != wanted:
 		w.core.Stop(invalid(errors.New("the desk's chain names another recovery key, and that cannot be changed")))

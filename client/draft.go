@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -190,6 +191,8 @@ func (d *draft) pay(out Outgoing) (fits bool, err error) {
 	notes := max(len(out.Parts), 1)
 	sealedBytes := notes * (len(out.Memo) + seal.Overhead)
 	switch {
+	case d.account.HasLeft(out.To):
+		return true, errors.New(reasonPayeeLeft)
 	case sealedBytes > format.MaxOutputBytes:
 		return true, fmt.Errorf("the money is with %d desks, and so many copies of the memo pass the limit of %d bytes: shorten it", notes, format.MaxOutputBytes)
 	case d.outputs+notes > format.MaxOutputs || d.sealedBytes+sealedBytes > format.MaxOutputBytes || d.size > maxSizeForPayments:

@@ -22,6 +22,7 @@ const (
 	reasonNotOwed    = "the desk owes the sender only " // and the amount, which the wallet reads
 	reasonPayeeSays  = "the address that was paid sent it back: "
 	reasonBadPayee   = "the address to pay is not a usable key"
+	reasonPayeeLeft  = "the desk to pay has left the account"
 	reasonPayeeFull  = "the mailbox of the address to pay is full"
 	reasonMemoTooBig = "the operators' disks are too full for so long a memo"
 )
@@ -78,6 +79,8 @@ func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 		return reason
 	case seal.CheckAddress(payee) != nil:
 		return reasonBadPayee
+	case d.account.HasLeft(payee):
+		return reasonPayeeLeft
 	case d.blocked(payee):
 		return reasonPayeeFull
 	case d.lowDisks && len(memo) > lowDiskSize/2:

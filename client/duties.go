@@ -86,12 +86,12 @@ func (w *Writer) untilRelease(now time.Time) time.Duration {
 func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	maps.DeleteFunc(w.duties.blocked, func(_ Address, until time.Time) bool { return !now.Before(until) })
 	t := terms{
-		net: w.client.net, key: w.key, account: w.account, accountID: tip.Account, opaque: w.options.Opaque,
+		net: w.client.net, key: w.key, account: w.account.Load(), accountID: tip.Account, opaque: w.options.Opaque,
 		lowDisks: now.Before(w.duties.lowDisksUntil), recorded: w.recorded,
 		blocked: func(a Address) bool { return !w.duties.blocked[a].IsZero() },
 	}
 	if tip.Number == 0 {
-		t.accountID = accountID(t.net, w.account)
+		t.accountID = accountID(t.net, w.account.Load())
 	}
 	if w.options.Accept == nil {
 		t.policy = cmp.Or(w.duties.policy, &Policy{})

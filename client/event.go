@@ -29,9 +29,10 @@ type Event struct {
 	PaidElsewhere bool
 
 	edits      register.Edits
-	registered bool           // its change says that the chain has a register
-	keep       *format.Keep   // what its change asks of operators; known only of a rebuilt event
-	custody    format.Custody // that its change states
+	registered bool               // its change says that the chain has a register
+	keep       *format.Keep       // what its change asks of operators; known only of a rebuilt event
+	custody    format.Custody     // that its change states
+	roster     format.RosterPlace // likewise
 }
 
 // An Outgoing is a payment in a transition.
@@ -58,8 +59,11 @@ func (e *Event) code(c *codec.Coder) {
 		e.codeRoutes(c)
 		c.Bool(&e.PaidElsewhere)
 	}
-	if c.More() || !c.Decoding() && e.custody != (format.Custody{}) {
+	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0) {
 		e.custody.Code(c)
+	}
+	if c.More() || !c.Decoding() && e.roster.Version > 0 {
+		e.roster.Code(c)
 	}
 }
 

@@ -98,7 +98,7 @@ var (
 func (w *Writer) mayReceive() bool {
 	switch {
 	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque:
-	case w.account != nil:
+	case w.account.Load() != nil:
 		w.core.Stop(errDeskHasNoPolicy)
 	case len(w.client.net.Trusted) == 0:
 		w.core.Stop(errWalletHasNoPolicy)

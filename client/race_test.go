@@ -38,6 +38,7 @@ func newModelDesk(t *testing.T, transitions int) *modelDesk {
 		return d.pipes[len(d.pipes)-1]
 	})
 	d.network.Scheme, d.account = freeSignatures{}, &client.Account{Partitions: []client.Address{d.key.Address()}}
+	d.unamended = client.Address(d.account.ID(d.network))
 	d.play(d.operate)
 	first := d.open(d.client())
 	for range transitions {

@@ -110,7 +110,12 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 		if err != nil {
 			return err
 		}
-		if a := w.intake.sift(pass, page); len(a.sealed) > 0 {
+		a := w.intake.sift(pass, page)
+		if err := w.meetSenders(ctx, a); err != nil {
+			w.inLoop(w.restartIntake) // which lets these notes through again
+			return err
+		}
+		if len(a.sealed) > 0 {
 			pages <- a
 		}
 		if w.options.Draining != nil {

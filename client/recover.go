@@ -48,7 +48,7 @@ func (w *Writer) recoverEvents(base uint64, head *Event) (*recovered, error) {
 	}
 	r.events = append(r.events, events...)
 	last := r.events[len(r.events)-1]
-	last.registered, last.custody = head.registered, head.custody
+	last.registered, last.custody, last.roster = head.registered, head.custody, head.roster
 	return r, nil
 }
 

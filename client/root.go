@@ -45,7 +45,7 @@ func (c *Client) Root(ctx context.Context, key Key, account *Account) (*Root, er
 // covers reports whether no leaf went back, or changed in place.
 func covers(later, earlier []Leaf) bool {
 	for i, leaf := range earlier {
-		if later[i].Number <= leaf.Number && later[i] != leaf {
+		if i >= len(later) || later[i].Number <= leaf.Number && later[i] != leaf {
 			return false
 		}
 	}

@@ -17,6 +17,8 @@ import (
 
 // A stage is five scripted operators, for answers that real nodes give only by chance, or never.
 type stage struct {
+	unamended format.Address // the id of an account that has no amendments to read
+
 	t       *testing.T
 	network *format.Network
 	keys    []format.Key
@@ -83,7 +85,11 @@ func (s *stage) answer(operator int, body codec.Value) (reply codec.Value, delay
 	if s.delay != nil {
 		delay = s.delay(operator, body)
 	}
-	switch body.(type) {
+	switch m := body.(type) {
+	case *wire.ReadChain:
+		if m.Partition == s.unamended {
+			return decline(wire.Denied), delay
+		}
 	case *wire.Hello:
 		return &wire.Welcome{Challenge: format.Challenge{Operator: uint8(operator)}}, delay
 	case *wire.Ping:

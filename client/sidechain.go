@@ -32,15 +32,15 @@ func (c *Client) appendSide(ctx context.Context, side Key, last *Header, value c
 	if err != nil {
 		return nil, err
 	}
-	won, err := c.submitOnce(ctx, side, sideClaim, t)
-	if !won {
+	committed, err := c.submitOnce(ctx, side, sideClaim, t)
+	if err != nil || committed.Headers[0].Hash(c.net) != t.Hash(c.net) {
 		return nil, err
 	}
 	return &t.Header, nil
 }
 
-// submitOnce proposes a transition without a Writer, and reports whether it is the one that was committed at its number.
-func (c *Client) submitOnce(ctx context.Context, key Key, claim format.Claim, t *format.Transition) (won bool, err error) {
+// submitOnce proposes a transition without a Writer, and returns the headers from the one that was committed at its number.
+func (c *Client) submitOnce(ctx context.Context, key Key, claim format.Claim, t *format.Transition) (*Stretch, error) {
 	call := link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}
 	committed, _, err := link.Do(ctx, c.pool, call, func(s *Stretch) error {
 		if len(s.Headers) == 0 || s.Headers[0].Number != t.Number {
@@ -48,5 +48,5 @@ func (c *Client) submitOnce(ctx context.Context, key Key, claim format.Claim, t 
 		}
 		return s.Verify(c.net, t.Partition)
 	})
-	return err == nil && committed.Headers[0].Hash(c.net) == t.Hash(c.net), err
+	return committed, err
 }

@@ -14,7 +14,7 @@ func (w *Writer) sign(p *pending, tip *Event, account *Account) error {
 	net, t := w.client.net, p.signed
 	t.Header = Header{Partition: tip.Partition, Number: tip.Number + 1, Previous: tip.Hash, Account: tip.Account, Checkpoint: tip.Checkpoint}
 	if t.Number == 1 {
-		t.Account, t.Binding = accountID(net, account), account
+		t.Account = accountID(net, account)
 	}
 	var stamps []*Stamp
 	for i := range p.Received {

@@ -68,8 +68,11 @@ func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
 }
 
 // takeOver reads all that the writer must know of a chain that ends in another writer's transition. It runs outside the loop.
-func (w *Writer) takeOver(base, head uint64) (*recovered, error) {
+func (w *Writer) takeOver(base, head uint64, account *Account) (*recovered, error) {
 	e, err := w.client.rebuild(w.life, w.key, head, w.caughtUpTo)
+	var glance sync.WaitGroup // only now, since the first read has found out which operator is fast
+	glance.Go(func() { w.glanceAtAccount(account) })
+	defer glance.Wait()
 	if err == nil && (e.Account != (Hash{}) || e.registered) {
 		err = w.inherit(w.life, head)
 	}

@@ -219,6 +219,7 @@ func TestAnAuditFindsBrokenHistories(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t)
+			s.unamended = client.Address(account.ID(s.network))
 			var headers []format.Header
 			var previous format.Hash
 			for number := uint64(1); number <= length; number++ {

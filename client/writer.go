@@ -30,6 +30,7 @@ import (
 //	pipeline.go  transitions that have committed or were dropped
 //	keep.go      which consumed notes operators keep; recover.go reads them at a takeover
 //	custody.go   the recovery key that the chain names
+//	colleagues.go  keeping up with the account's amendments
 //	book.go      what is stored; event.go reads it back
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
@@ -101,9 +102,12 @@ type Writer struct {
 	gone   bool // the loop takes no more jobs
 	posted chan struct{}
 
+	// account is the latest known version of a desk's. Only the loop stores it.
+	account   atomic.Pointer[Account]
+	following sync.Once
+
 	// The loop's own.
 	core     *writer.Machine
-	account  *Account
 	duties   duties
 	unstored []statestore.Edit // to go out with the next write
 	lastMade time.Time

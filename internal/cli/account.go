@@ -20,14 +20,15 @@ import (
 func accountCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "account",
-		Short: "Found an account from the public cards of its desks and auditors",
+		Short: "Found an account from its members' public cards, or change its members",
 		Long: `Found an account without sharing a secret. Each desk and auditor makes a card,
 anyone founds the account from the cards, and each desk consents by joining it.`,
 		Example: `  noterelay account card --role desk --name fx --key fx.key --out fx.card
   noterelay account found --name treasury --out treasury.toml *.card
   noterelay account join --account treasury.toml --key fx.key`,
 	}
-	cmd.AddCommand(memberCardCommand(), accountFoundCommand(), accountJoinCommand(), accountShowCommand())
+	cmd.AddCommand(memberCardCommand(), accountFoundCommand(), accountJoinCommand(), accountShowCommand(),
+		accountProposeCommand(), accountSignCommand(), accountApplyCommand())
 	return cmd
 }
 
@@ -91,7 +92,7 @@ func accountFoundCommand() *cobra.Command {
 		Short: "Join public cards into an account file",
 		Long: `Join public cards into an account file, and print the account's id. The same name
 and cards, in any order, give the same id, so each desk can check the founder's work.
-An account never changes: another desk or auditor means another account, and new desk keys.`,
+Later, 'account propose' changes its members, and the id and this file stay as they are.`,
 		Example: "  noterelay account found --network network.toml --name treasury --out treasury.toml *.card",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -171,7 +172,7 @@ At a terminal it asks for the account's id, unless --expect gives it. A script s
 			return err
 		}
 		return emit(cmd, map[string]any{"id": id, "address": s.key.Address()},
-			fmt.Sprintf("This desk has joined account %q (%v): %d desks, %d auditors.", account.Name, id, len(account.Partitions), len(account.Auditors)))
+			fmt.Sprintf("This desk has joined account %q (%v): %d desks, %d auditors.", account.Name, id, len(account.Partitions)-len(account.Roster().Left), len(account.Auditors)))
 	})
 }
 
@@ -254,19 +255,27 @@ func accountShowCommand() *cobra.Command {
 			return err
 		}
 		var desks []map[string]any
-		text, joined := "", 0
-		for _, leaf := range root.Leaves {
+		text, joined, roster := "", 0, account.Roster()
+		for i, desk := range account.Partitions {
+			if account.HasLeft(desk) {
+				text += fmt.Sprintf("desk\t%v\thas left\n", desk)
+				continue
+			}
 			state := "has not joined"
-			if leaf.Number > 0 {
+			if root.Number(i) > 0 {
 				state, joined = "joined", joined+1
 			}
-			desks = append(desks, map[string]any{"address": leaf.Partition, "joined": leaf.Number > 0})
-			text += fmt.Sprintf("desk\t%v\t%s\n", leaf.Partition, state)
+			desks = append(desks, map[string]any{"address": desk, "joined": root.Number(i) > 0})
+			text += fmt.Sprintf("desk\t%v\t%s\n", desk, state)
 		}
 		for _, auditor := range account.Auditors {
 			text += fmt.Sprintf("auditor\t%v\n", auditor)
 		}
-		return emit(cmd, map[string]any{"id": root.Account, "name": account.Name, "complete": joined == len(desks), "desks": desks, "auditors": append([]client.Address{}, account.Auditors...)},
-			fmt.Sprintf("Account %q (%v): %d of %d desks have joined.\n\n%s", account.Name, root.Account, joined, len(desks), text))
+		report := map[string]any{
+			"id": root.Account, "name": account.Name, "complete": joined == len(desks), "desks": desks, "auditors": append([]client.Address{}, account.Auditors...),
+			"version": roster.Version, "threshold": roster.Threshold, "left": append([]client.Address{}, roster.Left...),
+		}
+		return emit(cmd, report, fmt.Sprintf("Account %q (%v): %d of %d desks have joined. A change needs %d to sign.\n\n%s",
+			account.Name, root.Account, joined, len(desks), roster.Threshold, text))
 	})
 }

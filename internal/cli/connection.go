@@ -138,7 +138,7 @@ func asKeyHolder(cmd *cobra.Command, whose string, run func(*session) error) *co
 	})
 }
 
-// asAccountReader is asKeyHolder for a command that also needs --account.
+// asAccountReader is asKeyHolder for a command that also needs --account. It runs with the account's latest version.
 func asAccountReader(cmd *cobra.Command, run func(*session, *client.Account) error) *cobra.Command {
 	path := cmd.Flags().String("account", "", "the account's `file` (required)")
 	require(cmd, "account")
@@ -147,10 +147,14 @@ func asAccountReader(cmd *cobra.Command, run func(*session, *client.Account) err
 		if err != nil {
 			return flagError("account", err)
 		}
-		if !account.Admits(s.key.Address()) {
+		latest, err := s.Latest(cmd.Context(), s.key, account)
+		if err != nil {
+			return err
+		}
+		if !latest.Admits(s.key.Address()) {
 			return flagError("key", fmt.Errorf("%s does not list %v: use the key of one of its desks or auditors", *path, s.key.Address()))
 		}
-		return run(s, account)
+		return run(s, latest)
 	})
 }
 

@@ -68,6 +68,13 @@ func (s *session) viewPass(accountFile, keyFile string, token *format.Token, lif
 	if err := errors.Join(flagError("account", accountErr), flagError("key", keyErr)); err != nil {
 		return nil, err
 	}
+	if !account.Admits(key.Address()) { // it may have joined since
+		latest, err := s.Latest(s.cmd.Context(), key, account)
+		if err != nil {
+			return nil, err
+		}
+		account = latest
+	}
 	if !account.Admits(key.Address()) {
 		return nil, flagError("key", fmt.Errorf("%s is not the key of a desk or an auditor of %s", keyFile, accountFile))
 	}

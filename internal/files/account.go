@@ -22,7 +22,7 @@ func ReadAccount(path string) (*format.Account, error) {
 	if err != nil {
 		return nil, err
 	}
-	account := format.Account(file)
+	account := format.Account{Name: file.Name, Partitions: file.Partitions, Auditors: file.Auditors}
 	if len(account.Partitions) == 0 {
 		return nil, s.blame("partitions", errors.New("the account lists no partitions"))
 	}
@@ -35,12 +35,13 @@ func ReadAccount(path string) (*format.Account, error) {
 	return &account, nil
 }
 
-// WriteAccount writes or replaces an account file.
+// WriteAccount writes or replaces an account file. That holds the account as it was founded.
 func WriteAccount(path string, account *format.Account) error {
 	if err := account.Check(); err != nil {
 		return err
 	}
-	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile(*account))
+	founded := account.Founded()
+	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile{founded.Name, founded.Partitions, founded.Auditors})
 }
 
 // repeated returns an address that is listed twice, or "".

@@ -11,21 +11,16 @@ import (
 // An Account lists the partitions that are folded into one root, and who else may read it.
 type Account struct {
 	Name       string
-	Partitions []Address
+	Partitions []Address // in the order of their leaves, with those that have left
 	Auditors   []Address
+
+	amended *amended // nil in the account as it was founded; see roster.go
 }
 
 const maxAccountName = 256
 
-// Code implements codec.Value.
-func (a *Account) Code(c *codec.Coder) {
-	c.Text(&a.Name, maxAccountName)
-	codec.List(c, &a.Partitions, MaxPartitions)
-	codec.List(c, &a.Auditors, MaxAuditors)
-}
-
-// ID is the hash that chains bind themselves to.
-func (a *Account) ID(net *Network) Hash { return net.Digest("account", a.Code) }
+// ID is the hash that chains bind themselves to. Amendments do not change it.
+func (a *Account) ID(net *Network) Hash { return net.Digest("account", a.Founded().Code) }
 
 // Size is about what a replica keeps for the account, with its cut and root. It is 0 for nil.
 func (a *Account) Size() int {
@@ -40,7 +35,7 @@ func (a *Account) Index(partition Address) int { return slices.Index(a.Partition
 
 // Admits reports whether reader may see the account's roots and headers.
 func (a *Account) Admits(reader Address) bool {
-	return a.Index(reader) >= 0 || slices.Contains(a.Auditors, reader)
+	return (a.Index(reader) >= 0 || slices.Contains(a.Auditors, reader)) && !a.HasLeft(reader)
 }
 
 // Check checks the account's limits, and that no partition is listed twice.
@@ -49,10 +44,14 @@ func (a *Account) Check() error {
 		return fmt.Errorf("an account has 1 to %d partitions, at most %d auditors and a name of at most %d bytes",
 			MaxPartitions, MaxAuditors, maxAccountName)
 	}
-	if len(slices.Compact(slices.SortedFunc(slices.Values(a.Partitions), Address.Compare))) != len(a.Partitions) {
+	if repeats(a.Partitions) {
 		return errors.New("an account lists a partition twice")
 	}
 	return nil
+}
+
+func repeats(list []Address) bool {
+	return len(slices.Compact(slices.SortedFunc(slices.Values(list), Address.Compare))) != len(list)
 }
 
 // NextMarks returns the only valid marks for a transition that follows one with
@@ -101,7 +100,7 @@ func (h *Header) Leaf(net *Network) Leaf { return Leaf{h.Partition, h.Number, h.
 // cut is consistent if this holds for the header of each of its leaves.
 func (h *Header) Within(leaves []Leaf) bool {
 	for i, mark := range h.Marks {
-		if i >= len(leaves) || mark > leaves[i].Number {
+		if mark > 0 && (i >= len(leaves) || mark > leaves[i].Number) {
 			return false
 		}
 	}
@@ -111,7 +110,7 @@ func (h *Header) Within(leaves []Leaf) bool {
 // A Root is a consistent cut of an account's partitions, published by a majority.
 type Root struct {
 	Account Hash
-	Leaves  []Leaf // in the account's order
+	Leaves  []Leaf // in the account's order; see Account.Trim
 	Proof   Proof
 }
 
@@ -120,6 +119,23 @@ func (r *Root) Code(c *codec.Coder) {
 	r.Account.Code(c)
 	codec.List(c, &r.Leaves, MaxPartitions)
 	r.Proof.Code(c)
+}
+
+// Trim returns the leaves that a root holds, given one for each partition. It leaves out the empty
+// ones at the end that are not founders', so that an amendment alone does not change the root.
+func (a *Account) Trim(leaves []Leaf) []Leaf {
+	for len(leaves) > len(a.Founded().Partitions) && leaves[len(leaves)-1].Number == 0 {
+		leaves = leaves[:len(leaves)-1]
+	}
+	return leaves
+}
+
+// Number returns the number of leaf i, which is 0 past the last.
+func (r *Root) Number(i int) uint64 {
+	if i >= len(r.Leaves) {
+		return 0
+	}
+	return r.Leaves[i].Number
 }
 
 // Height is the sum of the leaves' numbers.
@@ -156,9 +172,10 @@ func (r *Root) Statement(net *Network) Hash {
 // VerifyRoot checks that a majority attested a RootStatement.
 func (p Proof) VerifyRoot(net *Network, statement Hash) error { return p.verifyVotes(net, statement) }
 
-// Verify checks that r is a published root of the account.
+// Verify checks that r is a published root of the account, in any of its versions.
 func (r *Root) Verify(net *Network, a *Account) error {
-	listed := slices.EqualFunc(r.Leaves, a.Partitions, func(l Leaf, p Address) bool { return l.Partition == p })
+	shared := min(len(r.Leaves), len(a.Partitions))
+	listed := shared >= len(a.Founded().Partitions) && slices.EqualFunc(r.Leaves[:shared], a.Partitions[:shared], func(l Leaf, p Address) bool { return l.Partition == p })
 	if r.Account != a.ID(net) || !listed || len(r.Leaves) == 0 {
 		return errors.New("the root is of another account")
 	}

@@ -72,6 +72,11 @@ func (k *Custody) Follows(previous *Custody) bool {
 	return *k == *previous || k.Recovery == previous.Recovery && k.Generation > previous.Generation
 }
 
+// AtLeast reports whether k comes from a recovery key, in a generation from this one on. The address's own key is generation 0 of any.
+func (k *Custody) AtLeast(recovery Address, generation uint16) bool {
+	return k.Generation >= generation && (k.Generation == 0 || k.Recovery == recovery)
+}
+
 // FirstCounter returns the lowest counter of this generation's claims.
 func (k *Custody) FirstCounter() uint64 { return uint64(k.Generation) << generationShift }
 

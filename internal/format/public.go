@@ -18,6 +18,7 @@ const publicPrefix = "noterelay/public"
 const (
 	tagKeep    = 1
 	tagCustody = 2
+	tagRoster  = 3
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -28,6 +29,7 @@ const (
 type Public struct {
 	Keep    *Keep   // nil lets operators delete every note that the chain has consumed
 	Custody Custody // zero until the chain names a recovery key
+	Roster  RosterPlace
 }
 
 // Keep asks operators to hold on to consumed notes, for a writer that takes over.
@@ -65,6 +67,9 @@ func (p Public) Bytes() []byte {
 	if p.Custody != (Custody{}) {
 		fields = append(fields, publicField{tagCustody, codec.Encode(&p.Custody)})
 	}
+	if p.Roster != (RosterPlace{}) {
+		fields = append(fields, publicField{tagRoster, codec.Encode(&p.Roster)})
+	}
 	if fields == nil {
 		return nil
 	}
@@ -89,6 +94,8 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 			err = codec.Decode(f.value, p.Keep)
 		case f.tag == tagCustody:
 			err = codec.Decode(f.value, &p.Custody)
+		case f.tag == tagRoster:
+			err = codec.Decode(f.value, &p.Roster)
 		}
 	}
 	if err != nil {

@@ -60,7 +60,7 @@ type Transition struct {
 	Header
 	Signature Signature
 	Change    []byte   // encrypted to the writer, after an optional Public part
-	Binding   *Account // in transition 1 of a chain that has an Account
+	Binding   *Account // in transition 1 of a chain that has an Account, and in one that moves on to a later version
 	Consumed  []NoteID
 	Sources   []Source // where to find Consumed; a hint, not signed
 	Outputs   []Note
@@ -133,6 +133,10 @@ func (t *Transition) Check(net *Network) error {
 	if t.PaidHash != PaidHash(net, t.Outputs) {
 		return errors.New("a transition's outputs do not match its header")
 	}
+	if t.Amends() {
+		_, err := OpenAmendment(net, &t.Header, t.Change)
+		return err
+	}
 	return t.checkSigner(net, &public.Custody)
 }
 
@@ -158,8 +162,9 @@ func (t *Transition) CheckShape(net *Network) error {
 }
 
 func (t *Transition) checkBinding(net *Network) error {
-	if (t.Binding != nil) != (t.Number == 1 && t.Account != Hash{}) {
-		return errors.New("transition 1, and no other, must carry the account that the chain is bound to")
+	place := t.Public().Roster
+	if (t.Binding != nil) != (t.Number == 1 && t.Account != Hash{} || place.Number == t.Number) {
+		return errors.New("transition 1 must carry the account that the chain is bound to, and no other unless it states a new version")
 	}
 	if t.Binding == nil {
 		return nil
@@ -167,7 +172,10 @@ func (t *Transition) checkBinding(net *Network) error {
 	if t.Binding.ID(net) != t.Account || t.Binding.Index(t.Partition) < 0 {
 		return errors.New("a chain can be bound only to an account that lists it")
 	}
-	return t.Binding.Check()
+	if t.Binding.Version() != place.Version {
+		return errors.New("a transition carries another version of its account than it states")
+	}
+	return t.Binding.Verify(net)
 }
 
 func (t *Transition) checkSources() error {

@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
+	"noterelay.example/noterelay/internal/protocol/read"
 )
 
 // The flow window bounds what the peers have yet to receive. These bound the notes that
@@ -96,6 +97,9 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 	case *wire.Fetch, *wire.ReadKept, *wire.Claim:
 		return *call.Key, nil
 	case *wire.Submit:
+		if m.Transition.Amends() && m.Claim == (format.Claim{}) { // the desks' signatures are its key, and nobody may fence them
+			return m.Transition.Partition, nil
+		}
 		if m.Transition.Partition == *call.Key {
 			return *call.Key, nil
 		}
@@ -103,10 +107,12 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 	case *wire.ReadChain:
 		return m.Partition, nil // the chain itself says who may read it
 	case *wire.ReadRoot:
+		return m.Account.ID(c.h.Net), nil // its amendments say who may read it
+	case *wire.Close:
 		if m.Account.Admits(*call.Key) {
-			return m.Account.ID(c.h.Net), nil
+			return m.Desk, nil
 		}
-		return name, wire.Problemf(wire.Denied, "only an account's members and auditors read its roots")
+		return name, wire.Problemf(wire.Denied, "only an account's members and auditors close its chains")
 	}
 	return name, wire.Problemf(wire.Invalid, "this node does not serve that call")
 }
@@ -143,11 +149,16 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, nil)
 	case *wire.Submit:
 		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, m.Transition)
+	case *wire.Close:
+		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Claim: format.Closing, Closes: m.Account.ID(c.h.Net)}, nil)
 	case *wire.ReadChain:
-		c.reads.Chain(s, caller, *call.Key, custody, m)
+		c.reads.Chain(s, caller, read.Reader{Address: *call.Key, Custody: custody}, m)
 	case *wire.Lookup:
 		c.reads.Lookup(s, caller, m)
 	case *wire.ReadRoot:
-		c.accounts.Read(s, caller, &m.Account, c.lanes.Space != lane.Roomy)
+		reader := read.Reader{Address: *call.Key, Custody: custody}
+		c.accounts.Read(s, caller, &m.Account, c.lanes.Space != lane.Roomy, func(root *format.Root) {
+			c.reads.AsMember(caller, reader, &m.Account, func() { c.h.ReplyNow(caller, root) })
+		})
 	}
 }

@@ -110,7 +110,7 @@ func Start(cfg Config) (*Core, error) {
 
 	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.reads.OnArrival, c.chains.OnFiled
 	c.boxes.Resume()
-	c.chains.OnCommit = c.accounts.Moved
+	c.chains.OnCommit, c.chains.OnAmend = c.accounts.Moved, c.accounts.Amended
 	c.outputs.Send = c.send
 	c.outputs.Resume(c.chains.Committed)
 	if cfg.DiskIsCurrent {

@@ -71,7 +71,7 @@ func (c *Core) await(s *sibling, caller host.Caller, body codec.Value) {
 		for i := range m.Notes {
 			f.notes = append(f.notes, m.Notes[i].ID)
 		}
-	case *wire.Claim, *wire.Submit:
+	case *wire.Claim, *wire.Submit, *wire.Close:
 		f.write = true
 	}
 	f.at = c.h.Now

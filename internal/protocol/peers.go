@@ -84,6 +84,10 @@ func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 		c.serve(host.Caller{Node: from, Conn: m.Conn, ID: m.ID}, &m.Call)
 	case *wire.Answer:
 		c.onAnswer(from, m)
+	case *wire.AskRoster:
+		c.reads.OnAskRoster(from, m)
+	case *wire.Roster:
+		c.reads.OnRoster(m)
 	case *wire.Moved:
 		c.accounts.OnMoved(m)
 	case *wire.AskHeaders:

@@ -110,12 +110,13 @@ func (w *World) newNote(to format.Address, size int, stamp *format.Stamp) format
 // A Writer builds the transitions of one chain. A copy builds a rival branch.
 type Writer struct {
 	*Client
-	Account  *format.Account // that transition 1 binds; nil for a lone partition
+	Account  *format.Account // that the next transition follows; nil for a lone partition
 	Claim    format.Claim
-	NoteSize int            // of its outputs
-	Last     format.Header  // that the next transition extends; zero at first
-	Keep     *format.Keep   // that the next transition asks for, or nil
-	Recovery format.Address // that the next transition names, unless the key came from a recovery
+	NoteSize int                // of its outputs
+	Last     format.Header      // that the next transition extends; zero at first
+	Roster   format.RosterPlace // that Last states
+	Keep     *format.Keep       // that the next transition asks for, or nil
+	Recovery format.Address     // that the next transition names, unless the key came from a recovery
 }
 
 // Next signs the transition after Last, and makes that Last. It consumes all
@@ -124,11 +125,15 @@ func (wr *Writer) Next(runs []format.Run, pay ...format.Address) *format.Transit
 	w := wr.w
 	w.serial++
 	public := format.Public{Keep: wr.Keep, Custody: cmp.Or(wr.Key.Custody(), format.Custody{Recovery: wr.Recovery})}
+	var carries bool
+	public.Roster, carries = wr.Roster.Next(wr.Last.Number+1, wr.Account)
+	wr.Roster = public.Roster
 	t := &format.Transition{Change: binary.BigEndian.AppendUint64(public.Bytes(), w.serial)}
 	t.Partition, t.Number, t.SubRoot = wr.Address, wr.Last.Number+1, format.ChangeHash(w.Net, t.Change)
 	if t.Number > 1 {
 		t.Previous, t.Account = wr.Last.Hash(w.Net), wr.Last.Account
-	} else if wr.Account != nil {
+	}
+	if carries {
 		t.Binding, t.Account = wr.Account, wr.Account.ID(w.Net)
 	}
 	var stamps []*format.Stamp

@@ -36,7 +36,7 @@ func KindOf(body codec.Value) Kind {
 	switch body := body.(type) {
 	case *wire.Send:
 		return Notes
-	case *wire.Claim, *wire.Submit:
+	case *wire.Claim, *wire.Submit, *wire.Close:
 		return Chain
 	case *wire.ReadChain:
 		return History

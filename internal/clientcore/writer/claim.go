@@ -59,7 +59,7 @@ type CatchUp struct {
 	Headers []format.Header
 	Found   any // for Rebuild
 
-	foreign bool // another writer signed the head
+	Foreign bool // another writer signed the head; otherwise Read need only look at the Account
 }
 
 // Claim has the writer claim the chain, if it has not. A payment does so too.
@@ -200,21 +200,29 @@ func (m *Machine) checkClaimed(answer pool.Answer) (*wire.Claimed, error) {
 	if head.Headers[0].Account != account {
 		return nil, errors.New("it named an account that the chain is not bound to")
 	}
+	if claimed.Account.Version() > 0 {
+		return claimed, claimed.Account.Verify(m.Network)
+	}
 	return claimed, nil
 }
 
 // compare finds out whether the chain ends in a transition that this writer knows, and otherwise has the rest read.
 func (m *Machine) compare(claimed *wire.Claimed) {
 	c, head := &m.claim, claimed.Head.Certificate
+	first := m.confirmedAt == 0
 	base, tip := c.known[0], c.known[len(c.known)-1]
 	c.catchUp = &CatchUp{Head: head.Number, Account: claimed.Account}
 	switch {
 	case slices.ContainsFunc(c.known, func(known format.Leaf) bool { return known.Number == head.Number && known.Hash == head.Hash }):
 		c.phase, c.catchUp.Headers = caughtUp, claimed.Head.Headers
+		if first && claimed.Account != nil { // the account may have changed, though the chain has not
+			c.phase, c.catchUp.From = reading, head.Number+1
+			m.host.Read(c.catchUp)
+		}
 	case head.Number <= base.Number:
 		m.Stop(fmt.Errorf("the state folder has transition %d, which the network's chain does not: was the network restored from an old copy?", base.Number))
 	default:
-		c.phase, c.catchUp.foreign = reading, true
+		c.phase, c.catchUp.Foreign = reading, true
 		c.catchUp.From, c.catchUp.To = base.Number+1, min(head.Number, tip.Number)
 		m.host.Read(c.catchUp)
 	}
@@ -252,7 +260,7 @@ func (m *Machine) adopt() {
 	c.phase, c.catchUp = unclaimed, nil
 	m.Learn(found.Headers)
 	m.dropBeaten()
-	if found.foreign {
+	if found.Foreign {
 		m.extended = false
 		m.settleInherited()
 		// Keys of beaten payments must be closed on disk before the head passes their numbers.
@@ -266,7 +274,7 @@ func (m *Machine) adopt() {
 	for _, t := range m.pipeline {
 		t.open, t.doubt, t.Rejected = 0, false, nil
 	}
-	unchanged := c.probing && !found.foreign
+	unchanged := c.probing && !found.Foreign
 	c.phase, c.probing = held, false
 	m.route.picked, m.route.failures, m.route.notBefore = false, 0, time.Time{}
 	m.progress, m.confirmedAt = m.Now, c.made

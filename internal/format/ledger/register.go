@@ -117,6 +117,12 @@ func HeldKey(payer format.Address, number uint64, index uint16) string {
 	return appendOutput(append([]byte{heldTable}, payer[:]...), number, index)
 }
 
+// Every OwedKey is at least OwedPrefix, and below OwedEnd.
+const (
+	OwedPrefix = string(owedTable)
+	OwedEnd    = string(owedTable + 1)
+)
+
 // OwedKey holds the Sum that a desk has paid a wallet, less what the wallet has spent or returned.
 // Half an address is enough: nobody can find a key that shares it with another's.
 func OwedKey(wallet format.Address, asset string) string {

@@ -113,7 +113,7 @@ func (d *Disclosure) Verify(net *format.Network, account *format.Account, root *
 	if err := root.Verify(net, account); err != nil {
 		return err
 	}
-	switch i := account.Index(d.Partition); {
+	switch i := slices.IndexFunc(root.Leaves, func(l format.Leaf) bool { return l.Partition == d.Partition }); {
 	case i < 0:
 		return errors.New("the disclosed partition is not in the account")
 	case root.Leaves[i].Number != d.Number:

@@ -187,7 +187,7 @@ type ReadRoot struct{ Account format.Account }
 func (m *ReadRoot) Code(c *codec.Coder) { m.Account.Code(c) }
 
 // Check checks the account.
-func (m *ReadRoot) Check(*format.Network) error { return m.Account.Check() }
+func (m *ReadRoot) Check(net *format.Network) error { return m.Account.Verify(net) }
 
 // Lookup asks for a note's Fate. It needs no key: only the two parties know the id.
 type Lookup struct {

@@ -31,7 +31,7 @@ func (m *Moved) Check(net *format.Network) error {
 	if m.Account.ID(net) != m.ID {
 		return errors.New("a descriptor is of another account")
 	}
-	return m.Account.Check()
+	return m.Account.Verify(net)
 }
 
 // AskHeaders asks a node of the same operator for a chain's committed headers.
@@ -69,9 +69,9 @@ type Cut []format.Stretch
 // Code implements codec.Value.
 func (k *Cut) Code(c *codec.Coder) { codec.List(c, (*[]format.Stretch)(k), format.MaxPartitions) }
 
-// Number returns the number of leaf i.
+// Number returns the number of leaf i, which is 0 past the last.
 func (k Cut) Number(i int) uint64 {
-	if len(k[i].Headers) == 0 {
+	if i >= len(k) || len(k[i].Headers) == 0 {
 		return 0
 	}
 	return k[i].Headers[0].Number
@@ -86,6 +86,7 @@ func (k Cut) Root(net *format.Network, a *format.Account) *format.Root {
 			r.Leaves[i] = k[i].Headers[0].Leaf(net)
 		}
 	}
+	r.Leaves = a.Trim(r.Leaves)
 	return r
 }
 
@@ -127,9 +128,12 @@ func (m *AccountState) subject(net *format.Network) [32]byte { return m.Account.
 
 // Check checks the cut and the root.
 func (m *AccountState) Check(net *format.Network) error {
-	err := m.Account.Check()
+	err := m.Account.Verify(net)
 	if err == nil && len(m.Cut) > 0 {
 		err = m.Cut.check(net, &m.Account)
+	}
+	if err == nil && m.Published != nil && len(m.Published.Leaves) > len(m.Account.Partitions) {
+		err = errors.New("a root does not fit its account")
 	}
 	if err == nil && m.Published != nil {
 		err = m.Published.Verify(net, &m.Account)

@@ -33,6 +33,8 @@ func SizeOf(body codec.Value) (bytes int) {
 		bytes = format.SizeOf(m.Notes)
 	case *Submit:
 		bytes = m.Transition.Size() + 10*len(m.Transition.Marks)
+	case *Close:
+		bytes = m.Account.Size()
 	case *ReadRoot:
 		bytes = 32 * (len(m.Account.Partitions) + len(m.Account.Auditors))
 	case *Forward:

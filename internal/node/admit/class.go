@@ -66,9 +66,15 @@ func PriceOf(body codec.Value) Price {
 		p.Class = Transition
 		p.Cost += signatureCost + time.Duration(len(m.Transition.Outputs))*noteCost + time.Duration(len(m.Transition.Consumed))*consumedCost
 		p.Bytes += m.Transition.Size()
+		if m.Transition.Amends() { // each approval has a signature, and takes at least this many bytes
+			p.Cost += signatureCost * time.Duration(min(len(m.Transition.Change)/96, 3*format.MaxPartitions))
+		}
 	case *wire.Claim:
 		p.Class = Claim
 		p.Cost += signatureCost
+	case *wire.Close:
+		p.Class = Claim
+		p.Bytes += m.Account.Size()
 	case *wire.Fetch:
 		if m.Cursor.Session != 0 {
 			p.Class = Drain

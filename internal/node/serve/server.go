@@ -134,10 +134,10 @@ func (s *Server) Connections() int {
 }
 
 // Call makes a client's call on the node's own behalf. The caller has checked that it may use the key.
-func Call[Reply codec.Value](ctx context.Context, s *Server, key *format.Address, body codec.Value) (reply Reply, err error) {
+func Call[Reply codec.Value](ctx context.Context, s *Server, key *format.Address, custody *format.Custody, body codec.Value) (reply Reply, err error) {
 	id, replies := s.addLocal()
 	defer s.remove(id)
-	s.Loop.Call(loop.Batch{Calls: []wire.Call{{Conn: id, ID: 1, Key: key, Body: body}}})
+	s.Loop.Call(loop.Batch{Calls: []wire.Call{{Conn: id, ID: 1, Key: key, Custody: custody, Body: body}}})
 	select {
 	case <-ctx.Done():
 		return reply, ctx.Err()

@@ -52,13 +52,13 @@ func (n *Node) addRoot(r *http.Request, token *format.Token, view *web.View) err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), operatorPatience)
 	defer cancel()
-	chain, err := serve.Call[*wire.History](ctx, n.Server, &pass.Reader, &wire.ReadChain{Partition: pass.Partition})
+	chain, err := serve.Call[*wire.History](ctx, n.Server, &pass.Reader, &pass.Custody, &wire.ReadChain{Partition: pass.Partition})
 	if err != nil {
 		return err
 	} else if chain.Account == nil {
 		return errors.New("the pass's partition is in no account")
 	}
-	root, err := serve.Call[*format.Root](ctx, n.Server, &pass.Reader, &wire.ReadRoot{Account: *chain.Account})
+	root, err := serve.Call[*format.Root](ctx, n.Server, &pass.Reader, &pass.Custody, &wire.ReadRoot{Account: *chain.Account})
 	if err != nil {
 		return err
 	}

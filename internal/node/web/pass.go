@@ -21,12 +21,13 @@ type Pass struct {
 	Token     revoke.Name    // the only one that it works with, so that revoking the token withdraws it
 	Expires   uint64         // Unix seconds
 	Signature format.Signature
+	Custody   format.Custody // of a reader whose key came from a recovery
 }
 
 // NewPass signs a pass with the key of a member or an auditor.
 func NewPass(net *format.Network, key format.Key, partition format.Address, token *format.Token, expires time.Time) *Pass {
-	p := &Pass{Reader: key.Address(), Partition: partition, Token: revoke.NameOf(token), Expires: uint64(expires.Unix())}
-	p.Signature = net.Sign(key, net.Digest("view", p.codeGrant))
+	p := &Pass{Reader: key.Address(), Partition: partition, Token: revoke.NameOf(token), Expires: uint64(expires.Unix()), Custody: key.Custody()}
+	p.Signature = net.Sign(key.Signer(), net.Digest("view", p.codeGrant))
 	return p
 }
 
@@ -41,6 +42,9 @@ func (p *Pass) codeGrant(c *codec.Coder) {
 func (p *Pass) Code(c *codec.Coder) {
 	p.codeGrant(c)
 	p.Signature.Code(c)
+	if c.More() || p.Custody.Generation > 0 {
+		p.Custody.Code(c)
+	}
 }
 
 // PassOf returns a request's pass, if it has one, and that is signed, is for this token and has not expired.
@@ -50,7 +54,7 @@ func PassOf(r *http.Request, net *format.Network, token *format.Token, now time.
 		return nil, nil
 	}
 	data, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || codec.Decode(data, p) != nil || !net.Verify(p.Reader, net.Digest("view", p.codeGrant), p.Signature) {
+	if err != nil || codec.Decode(data, p) != nil || !p.Custody.Signed(net, p.Reader, net.Digest("view", p.codeGrant), p.Signature) {
 		return nil, errors.New("the link's pass is damaged, or for another network; 'noterelay live' makes a new one")
 	}
 	if p.Token != revoke.NameOf(token) {

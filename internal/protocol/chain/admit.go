@@ -27,6 +27,7 @@ type Writer struct {
 	Token   format.TokenID
 	Custody format.Custody
 	Claim   format.Claim
+	Closes  format.Hash // the account that the desk has left, with the claim format.Closing
 }
 
 // A call is a writer's Claim, or with a transition its Submit.
@@ -161,6 +162,9 @@ func (c *chain) admit(q *call) {
 }
 
 func (c *chain) fenced() *wire.Problem {
+	if c.Claim == format.Closing {
+		return wire.Problemf(wire.Denied, "this desk has left its account, and its chain is closed")
+	}
 	return &wire.Problem{Reason: wire.Fenced, Claim: c.Claim, Detail: "a newer writer has claimed the partition"}
 }
 

@@ -7,6 +7,7 @@
 //	lead.go    a term's owner
 //	admit.go   the writer's calls
 //	custody.go which key may make them
+//	roster.go  amendments, and the version of its account that a chain follows
 //	room.go    which of them a low disk takes
 //	read.go    headers and barriers, for readers
 //	sweep.go   deleting consumed notes
@@ -40,6 +41,8 @@ const (
 type Chains struct {
 	// OnCommit is told the new head of a chain that is bound to an account.
 	OnCommit func(*format.Header, *format.Account)
+	// OnAmend is told the id of an account whose amendment has committed.
+	OnAmend func(format.Hash)
 
 	h       *host.Host
 	boxes   *mailbox.Boxes

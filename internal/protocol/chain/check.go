@@ -16,26 +16,28 @@ func (c *chain) check(t *format.Transition) (*entry, *wire.Problem) {
 	if t.Number != c.Tail.Number+1 || t.Previous != c.Tail.Hash {
 		return nil, wire.Problemf(wire.Gap, "transition %d does not extend the chain, which ends at %d", t.Number, c.Tail.Number)
 	}
-	previous, account := c.last(), t.Binding
-	if t.Number > 1 {
-		account = c.binding()
-		if t.Account != previous.Account {
-			return nil, wire.Problemf(wire.Invalid, "a chain cannot change its account")
-		}
+	previous := c.last()
+	if t.Number > 1 && t.Account != previous.Account {
+		return nil, wire.Problemf(wire.Invalid, "a chain cannot change its account")
 	}
 	public, before := t.Public(), c.lastPublic()
 	if !public.Custody.Follows(&before.Custody) {
 		return nil, wire.Problemf(wire.Invalid, "a chain cannot drop or change its recovery key, or go back to an earlier key")
+	}
+	account, problem := c.accountAfter(t, public.Roster, before.Roster)
+	if problem != nil {
+		return nil, problem
 	}
 	if clashes := c.spentSet().Spend(t.Consumed, t.Number); clashes != nil {
 		return nil, &wire.Problem{Reason: wire.Spent, Notes: clashes, Detail: "the transition consumes notes that are spent"}
 	}
 	e := &entry{Transition: t}
 	stamps, unknown := c.locate(e)
-	var problem *wire.Problem
 	switch {
 	case len(unknown) > 0:
 		problem = &wire.Problem{Reason: wire.UnknownNote, Notes: unknown, Detail: "the transition consumes notes that are not in its mailbox"}
+	case fromNewcomer(account, t.Account, stamps):
+		problem = wire.Problemf(wire.Invalid, "the transition consumes a payment of a desk that joined the account since: upgrade this desk's program")
 	case !slices.Equal(t.Marks, account.NextMarks(t.Account, previous.Marks, stamps)):
 		problem = wire.Problemf(wire.Invalid, "the transition's marks are not those of the notes that it consumes")
 	default:

@@ -22,10 +22,7 @@ func (c *chain) custody() *format.Custody { return &c.committedHead().public.Cus
 
 // admitted reports whether a key of this custody may act for a chain with the one in force.
 func admitted(key, inForce *format.Custody) bool {
-	if key.Generation == 0 {
-		return inForce.Generation == 0
-	}
-	return key.Recovery == inForce.Recovery && key.Generation >= inForce.Generation
+	return key.AtLeast(inForce.Recovery, inForce.Generation)
 }
 
 // DeniesOwner returns why a key with a chain's address may not read its notes and changes, or nil.
@@ -53,6 +50,11 @@ func (c *chain) deniesWriter(q *call) *wire.Problem {
 	inForce := c.custody()
 	named := *inForce != format.Custody{} || q.t != nil && q.t.Public().Custody != format.Custody{}
 	switch {
+	case q.closes():
+		return c.deniesClosing(q)
+	case q.Claim == format.Closing: // it would be let through after a real closing
+		return wire.Problemf(wire.Denied, "that claim is for closing a chain")
+	case q.t != nil && q.t.Amends():
 	case !admitted(&q.Custody, inForce):
 		return replaced()
 	case named && q.Claim.Generation() != q.Custody.Generation:

@@ -113,10 +113,10 @@ func (c *chain) committedHead() *head {
 	return c.head
 }
 
-// binding returns the account that the log is bound to, or nil.
+// binding returns the account that the log is bound to, in the version that it follows, or nil.
 func (c *chain) binding() *format.Account {
 	if c.account == nil && c.last().Account != (format.Hash{}) {
-		c.account = c.load(c.name, 1).Binding
+		c.account = c.loadBare(c.name, max(c.lastPublic().Roster.Number, 1)).Binding
 	}
 	return c.account
 }
@@ -129,6 +129,9 @@ func (c *chain) push(e *entry) {
 	c.outputs.Store(c.name, e.Number, e.Outputs)
 	c.storeSources(e.Transition)
 	c.tail = append(c.tail, e)
+	if e.Binding != nil {
+		c.account = nil
+	}
 	c.Tail.Number, c.Tail.Hash = e.Number, e.Hash(c.h.Net)
 	c.moved()
 	c.changed()
@@ -276,6 +279,8 @@ func (c *chain) commit(cert *format.Certificate) {
 		c.head = headOf(done[len(done)-1].Transition)
 		if c.head.Account != (format.Hash{}) {
 			c.OnCommit(&c.head.Header, c.binding())
+		} else if done[0].Amends() {
+			c.OnAmend(format.Hash(c.name))
 		}
 	}
 	if !c.merging && (c.spentSet().Recent() >= mergeIDs || c.committed()-c.Merged >= mergeTransitions) {

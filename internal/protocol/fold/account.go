@@ -76,8 +76,12 @@ func (as *Accounts) get(s *host.Replica, id format.Hash, descriptor *format.Acco
 	if a == nil {
 		a = as.open(s, id, descriptor)
 	}
-	if a != nil {
-		a.used = as.h.Now
+	if a == nil {
+		return nil
+	}
+	a.used = as.h.Now
+	if a.adopt(descriptor) {
+		a.lookAround()
 	}
 	return a
 }
@@ -155,9 +159,9 @@ func rank(r *format.Root) uint64 {
 // join raises the accepted cut to the maximum of itself and another, which is
 // consistent because both are. It reports whether the result is the other.
 func (a *account) join(other wire.Cut) (same bool) {
-	joined, grew := make(wire.Cut, len(other)), false
+	joined, grew := make(wire.Cut, len(a.Cut)), false
 	same = true
-	for i := range other {
+	for i := range joined {
 		joined[i] = a.Cut[i]
 		if other.Number(i) > a.Cut.Number(i) {
 			joined[i], grew = other[i], true

@@ -71,9 +71,10 @@ func (a *account) hear(i int, number uint64) {
 	}
 }
 
-// lookAround asks for every head, in case news of one was lost.
+// lookAround asks for every head and amendment, in case news of one was lost.
 func (a *account) lookAround() {
 	a.looked = a.h.Now
+	a.adopt(a.chains.Amended(a.id))
 	for i := range a.Cut {
 		a.askHeaders(i, 0)
 	}
@@ -122,7 +123,7 @@ func (as *Accounts) OnHeaders(m *wire.Headers) {
 // behind reports whether this replica knows of anything that its published root lacks.
 func (a *account) behind() bool {
 	for i, head := range a.heads {
-		if a.Published == nil || max(head, a.Cut.Number(i)) > a.Published.Leaves[i].Number {
+		if a.Published == nil || max(head, a.Cut.Number(i)) > a.Published.Number(i) {
 			return true
 		}
 	}
@@ -234,7 +235,7 @@ func (a *account) retry() {
 		return
 	}
 	for i := range a.Cut {
-		if a.Cut.Number(i) > p.root.Leaves[i].Number {
+		if a.Cut.Number(i) > p.root.Number(i) {
 			a.propose()
 			return
 		}

@@ -8,9 +8,9 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// Read replies with the highest root that a majority has, once a majority has
+// Read calls found with the highest root that a majority has, once a majority has
 // it. So no later read, at any operator, can return a lower one.
-func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format.Account, diskFull bool) {
+func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format.Account, diskFull bool, found func(*format.Root)) {
 	id := descriptor.ID(as.h.Net)
 	if problem := as.admits(s, id, diskFull); problem != nil {
 		as.h.ReplyNow(caller, problem)
@@ -27,7 +27,7 @@ func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format
 		root := as.roots[read]
 		delete(as.roots, read)
 		if ok {
-			as.h.ReplyNow(caller, root)
+			found(root)
 		} else {
 			as.h.ReplyNow(caller, as.h.Unavailable(s))
 		}

@@ -7,7 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// An account is written whole only once, when it is new. A fold changes few of its leaves, so
+// An account is written whole only when it is new or amended. A fold changes few of its leaves, so
 // from then on each leaf that changes has a key of its own, and so has the root's proof.
 // Loading lays those over the first record.
 
@@ -45,10 +45,13 @@ func (l *leafRecord) Code(c *codec.Coder) {
 }
 
 // onDisk is the numbers of each partition's leaves, as they were last saved.
-type onDisk struct{ accepted, published []uint64 }
+type onDisk struct {
+	version             uint64
+	accepted, published []uint64
+}
 
 func (s *state) numbers() *onDisk {
-	numbers := &onDisk{make([]uint64, len(s.Cut)), make([]uint64, len(s.Cut))}
+	numbers := &onDisk{s.Account.Version(), make([]uint64, len(s.Cut)), make([]uint64, len(s.Cut))}
 	for i := range s.Cut {
 		numbers.accepted[i], numbers.published[i] = s.Cut.Number(i), s.publishedLeaf(i).Number
 	}
@@ -56,7 +59,7 @@ func (s *state) numbers() *onDisk {
 }
 
 func (s *state) publishedLeaf(i int) format.Leaf {
-	if s.Published == nil {
+	if s.Published == nil || i >= len(s.Published.Leaves) {
 		return format.Leaf{Partition: s.Account.Partitions[i]}
 	}
 	return s.Published.Leaves[i]
@@ -84,21 +87,23 @@ func load(disk *host.Disk, shard format.Shard, id format.Hash) (s state, found b
 	})
 	s.FeedAt = root.FeedAt
 	if len(root.Proof) > 0 {
-		s.Published = &format.Root{Account: id, Leaves: leaves, Proof: root.Proof}
+		s.Published = &format.Root{Account: id, Leaves: s.Account.Trim(leaves), Proof: root.Proof}
 	}
 	return s, true
 }
 
 // save writes what has changed. It keeps what it wrote in place of the original, which would keep a whole frame alive.
 func (a *account) save() {
-	if a.onDisk == nil {
+	if a.onDisk == nil || a.onDisk.version != a.Account.Version() {
 		a.state = store(a.h.Disk, host.TableAccount.Key(a.shard.ID).Name(a.id), &a.state)
+	}
+	if a.onDisk == nil {
 		a.onDisk = a.numbers()
 		return
 	}
 	key, now := host.TableFolded.Key(a.shard.ID).Name(a.id), a.numbers()
 	a.Cut = append(wire.Cut(nil), a.Cut...) // a message may still hold the old one
-	for i := range a.Cut {
+	for i := range a.onDisk.accepted {      // any further leaves are in the whole record
 		if now.accepted[i] != a.onDisk.accepted[i] || now.published[i] != a.onDisk.published[i] {
 			a.Cut[i] = store(a.h.Disk, key.Uint(uint64(i)), &leafRecord{a.Cut[i], a.publishedLeaf(i)}).Accepted
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -31,11 +30,17 @@ type Reads struct {
 	chains *chain.Chains
 	parked map[format.Address][]*fetch
 	turns
+
+	rosters      map[uint64]func(*wire.Roster) // that await a sibling's answer, by nonce
+	rostersAsked uint64
 }
 
 // New returns the reads of a node.
 func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, chains *chain.Chains) *Reads {
-	rs := &Reads{h, boxes, lanes, chains, map[format.Address][]*fetch{}, turns{waiting: map[host.Caller]int{}}}
+	rs := &Reads{
+		h: h, boxes: boxes, lanes: lanes, chains: chains, parked: map[format.Address][]*fetch{},
+		turns: turns{waiting: map[host.Caller]int{}}, rosters: map[uint64]func(*wire.Roster){},
+	}
 	h.OnEpoch = append(h.OnEpoch, rs.onEpoch)
 	return rs
 }
@@ -234,24 +239,9 @@ func (rs *Reads) OnArrival(mailbox format.Address) {
 	}
 }
 
-// Chain replies with a page of a chain's history, if the reader may see it.
-func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader format.Address, custody format.Custody, m *wire.ReadChain) {
-	rs.chains.Barrier(s, m.Partition, rs.orDecline(s, caller, func() {
-		rs.inTurn(s, caller, func() { rs.h.Reply(caller, rs.history(s, reader, &custody, m)) })
-	}))
-}
-
 // history returns headers up to a certificate, and the changes of as many of them as fit.
-func (rs *Reads) history(s *host.Replica, reader format.Address, custody *format.Custody, m *wire.ReadChain) codec.Value {
+func (rs *Reads) history(s *host.Replica, m *wire.ReadChain) *wire.History {
 	reply := &wire.History{Head: rs.chains.Committed(m.Partition), Account: rs.chains.Account(s, m.Partition)}
-	if reader != m.Partition && (m.Changes || reply.Account == nil || !reply.Account.Admits(reader)) {
-		return wire.Problemf(wire.Denied, "this key may not read that chain")
-	}
-	if m.Changes {
-		if problem := rs.chains.DeniesOwner(s, reader, custody); problem != nil {
-			return problem
-		}
-	}
 	next, bytes := m.From, 0
 	if next == 0 {
 		next = max(reply.Head, 1)

@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(clients, notes, ahead, kept, chains, outputs, roots, disks, reboots, moves, overload, room, custody, seats)
+var breaks = slices.Concat(clients, notes, ahead, kept, chains, outputs, roots, disks, reboots, moves, overload, room, custody, members, seats)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -113,7 +113,7 @@ var roots = []breakage{
 		edit{"protocol/chain/check.go", "t.Account != previous.Account", "false"}),
 	broken("replicas sign any cut", "TestRivalFoldersPublishOneChainOfRoots", "roots diverge",
 		edit{"protocol/fold/account.go", "if !a.join(m.Cut) {", "if !a.join(m.Cut) && false {"},
-		edit{"protocol/fold/proposer.go", "if a.Cut.Number(i) > p.root.Leaves[i].Number {", "if i < 0 {"}),
+		edit{"protocol/fold/proposer.go", "if a.Cut.Number(i) > p.root.Number(i) {", "if i < 0 {"}),
 	broken("no write-back", "TestAReadWritesBackTheRootThatItReturns", "root went back",
 		edit{"protocol/fold/read.go", "return r >= rank(root)", "return true"}),
 	broken("a root is read from one operator", "TestARootIsReadFromAMajorityOrNotAtAll", "root went back",

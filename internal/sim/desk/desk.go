@@ -36,6 +36,7 @@ type Config struct {
 	Keep        func(after uint64) *format.Keep // optional
 	Overdraws   func(*oracle.Order) bool        // optional
 	Ousted      func(format.Key) bool           // optional: whether operators may deny the key
+	Latest      func() *format.Account          // optional: Account with its amendments
 	OnStop      func(cause error)               // optional
 }
 
@@ -138,6 +139,10 @@ func (d host) Inherited(p *writer.Payment) (writer.Result, bool) {
 
 // Read asks the network for a page, so that it takes the time that it would, and may fail. The oracle supplies the rest.
 func (d host) Read(c *writer.CatchUp) {
+	if !c.Foreign {
+		d.Do(func() { d.Core.CaughtUp(nil) })
+		return
+	}
 	o, name := d.w.Oracle, d.signer.Address
 	read := func(err error) {
 		if err == nil {
@@ -203,9 +208,16 @@ func (d *draft) End(needed bool) (*writer.Transition, error) {
 		return nil, nil
 	}
 	d.Whims = max(d.Whims-1, 0)
-	d.signer.Last = d.head
+	last := d.w.Oracle.Committed(d.signer.Address, d.head.Number)
 	if pipeline := d.Core.Pipeline(); len(pipeline) > 0 {
-		d.signer.Last = pipeline[len(pipeline)-1].Signed.Header
+		last = pipeline[len(pipeline)-1].Signed
+	}
+	d.signer.Last, d.signer.Roster = format.Header{}, format.RosterPlace{}
+	if last != nil {
+		d.signer.Last, d.signer.Roster = last.Header, last.Public().Roster
+	}
+	if d.Latest != nil {
+		d.signer.Account = d.Latest()
 	}
 	if d.Keep != nil {
 		d.signer.Keep = d.Keep(d.signer.Last.Number)

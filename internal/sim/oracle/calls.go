@@ -24,6 +24,7 @@ type Call struct {
 	body     codec.Value
 	pass     *pass
 	outdated bool   // its key had been replaced when it arrived, or was never the desk's
+	outsider bool   // it reads an account that had shut its key out when it arrived
 	floor    uint64 // what was true when it arrived: a head, a height, or 1 for a consumed note
 	answers  map[format.NoteID]bool
 	owed     map[format.NoteID]int  // answers that the client still awaits
@@ -35,6 +36,7 @@ func (o *Oracle) Arrived(s *Session, holder format.Key, body codec.Value) *Call 
 	key := holder.Address()
 	c := &Call{o: o, key: key, body: body, answers: map[format.NoteID]bool{}, owed: map[format.NoteID]int{}, doubted: map[format.NoteID]bool{}}
 	c.outdated = o.outdated(holder)
+	c.outsider = o.outsider(holder, body)
 	for _, id := range subjects(body) {
 		c.owed[id]++
 	}
@@ -88,6 +90,7 @@ func (o *Oracle) newPass(mailbox format.Address) *pass {
 func (c *Call) Answered(reply codec.Value) {
 	o := c.o
 	c.checkCustody(reply)
+	c.checkMember(reply)
 	switch m := reply.(type) {
 	case *wire.Problem:
 		c.problem(m)
@@ -104,7 +107,7 @@ func (c *Call) Answered(reply codec.Value) {
 		if len(m.Headers) == 0 || m.Headers[0].Number != c.body.(*wire.Submit).Transition.Number {
 			Fail("wrong reply", "a submit is answered by a stretch that starts elsewhere")
 		}
-		o.checkStretch(m, c.key)
+		o.checkStretch(m, c.body.(*wire.Submit).Transition.Partition)
 	case *wire.Claimed:
 		c.claimed(m)
 	case *wire.Page:
@@ -163,8 +166,9 @@ func (c *Call) problem(p *wire.Problem) {
 }
 
 func (c *Call) claimed(m *wire.Claimed) {
-	c.o.checkStretch(&m.Head, c.key)
-	truth, f := c.o.chain(c.key), fence{c.body.(*wire.Claim).Claim, m.Head.Certificate.Number}
+	name, claim := c.claim()
+	c.o.checkStretch(&m.Head, name)
+	truth, f := c.o.chain(name), fence{claim, m.Head.Certificate.Number}
 	truth.fences = append(truth.fences, f)
 	for _, t := range truth.log {
 		f.check(t)

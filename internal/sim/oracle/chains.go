@@ -22,10 +22,11 @@ type fence struct {
 }
 
 type chainTruth struct {
-	name   format.Address
-	log    []*transition // committed
-	fences []fence
-	letGo  uint64 // the notes that were consumed up to this transition need not be kept
+	name    format.Address
+	log     []*transition   // committed
+	account *format.Account // the version that the log follows
+	fences  []fence
+	letGo   uint64 // the notes that were consumed up to this transition need not be kept
 }
 
 func (o *Oracle) chain(name format.Address) *chainTruth {
@@ -125,6 +126,7 @@ func (o *Oracle) commit(c *chainTruth, t *transition) {
 	}
 	o.checkMarks(c, t)
 	c.checkCustody(t)
+	o.checkAmendment(t)
 	o.checkOrders(t)
 	for i := range t.Outputs {
 		o.note(&t.Outputs[i])
@@ -132,7 +134,7 @@ func (o *Oracle) commit(c *chainTruth, t *transition) {
 }
 
 func (f fence) check(t *transition) {
-	if t.Number > f.head && t.claim.Compare(f.claim) < 0 {
+	if t.Number > f.head && (t.claim.Compare(f.claim) < 0 || f.claim == format.Closing) {
 		Fail("fenced writer committed", "transition %d of %s has claim %v, after claim %v held at %d", t.Number, Short(t.Partition), t.claim, f.claim, f.head)
 	}
 }
@@ -146,7 +148,7 @@ func (o *Oracle) checkMarks(c *chainTruth, t *transition) {
 	if first.Binding == nil {
 		return
 	}
-	o.account(first.Binding)
+	account := o.followed(c, t)
 	t.needs = map[format.Address]uint64{}
 	if t.Number > 1 {
 		for partition, number := range c.log[t.Number-2].needs {
@@ -158,7 +160,8 @@ func (o *Oracle) checkMarks(c *chainTruth, t *transition) {
 			t.needs[s.Partition] = max(t.needs[s.Partition], s.Number)
 		}
 	}
-	if !slices.EqualFunc(t.Marks, first.Binding.Partitions, func(mark uint64, p format.Address) bool { return mark == t.needs[p] }) {
+	unmarked := slices.ContainsFunc(o.account(account).Partitions, func(p format.Address) bool { return t.needs[p] > 0 && account.Index(p) < 0 })
+	if unmarked || !slices.EqualFunc(t.Marks, account.Partitions, func(mark uint64, p format.Address) bool { return mark == t.needs[p] }) {
 		Fail("wrong marks", "transition %d of %s has marks %v", t.Number, Short(c.name), t.Marks)
 	}
 }

@@ -40,10 +40,12 @@ func (c *chainTruth) checkCustody(t *transition) {
 func (c *Call) checkCustody(reply codec.Value) {
 	served := false
 	switch m := reply.(type) {
-	case *wire.Claimed, *wire.KeptPage:
+	case *wire.Claimed:
+		_, served = c.body.(*wire.Claim)
+	case *wire.KeptPage:
 		served = true
 	case *wire.History:
-		served = len(m.Changes) > 0
+		served = len(m.Changes) > 0 && m.Stretch.Certificate.Partition == c.key
 	case *wire.Page:
 		served = len(m.Runs) > 0 && c.body.(*wire.Fetch).Cursor == wire.Cursor{}
 	}

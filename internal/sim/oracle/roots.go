@@ -19,12 +19,18 @@ func (o *Oracle) account(descriptor *format.Account) *accountTruth {
 		o.accounts[id] = &accountTruth{Account: descriptor, id: id}
 		o.accountList = append(o.accountList, o.accounts[id])
 	}
+	o.accounts[id].Account = o.accounts[id].Newer(descriptor)
 	return o.accounts[id]
 }
 
 // below reports whether a is no further than b in any partition.
 func below(a, b *format.Root) bool {
-	return slices.EqualFunc(a.Leaves, b.Leaves, func(x, y format.Leaf) bool { return x.Number <= y.Number })
+	for i, leaf := range a.Leaves {
+		if leaf.Number > b.Number(i) {
+			return false
+		}
+	}
+	return true
 }
 
 // publish checks a root that a node shows as published.
@@ -53,10 +59,10 @@ func (o *Oracle) checkLeaf(a *accountTruth, root *format.Root, leaf format.Leaf)
 		Fail("uncommitted leaf", "a root folds transition %d of %s", leaf.Number, Short(leaf.Partition))
 	}
 	needs := o.chain(leaf.Partition).log[leaf.Number-1].needs
-	for _, other := range root.Leaves {
-		if needs[other.Partition] > other.Number {
+	for i, other := range a.Partitions {
+		if needs[other] > root.Number(i) {
 			Fail("inconsistent cut", "a root folds %d of %s, which consumed from %d of %s, and only %d of that",
-				leaf.Number, Short(leaf.Partition), needs[other.Partition], Short(other.Partition), other.Number)
+				leaf.Number, Short(leaf.Partition), needs[other], Short(other), root.Number(i))
 		}
 	}
 }

@@ -46,6 +46,9 @@ func (r *run) startClients() {
 	if p.Desks > 0 {
 		r.repeat(2*p.Pace, r.readRoot)
 	}
+	if p.Amendments {
+		r.startAmending(owners[:p.Desks])
+	}
 }
 
 // readRoot reads while there is news to read. The oracle judges the reply.

@@ -27,7 +27,7 @@ func (p *partition) recoveryAddress() format.Address {
 }
 
 // ousted reports whether a key is no longer the partition's.
-func (p *partition) ousted(key format.Key) bool { return key.Custody() != p.key.Custody() }
+func (p *partition) ousted(key format.Key) bool { return p.leaving || key.Custody() != p.key.Custody() }
 
 // replaceKey restarts the desk with its next key. Its twins run on with the old one, as a thief would, until they are stopped.
 func (r *role) replaceKey() {

@@ -48,7 +48,7 @@ func (d *liveDesk) start() {
 	d.inbox = newInbox(d.role)
 	d.process = desk.Start(d.World, d.newProcess(d.key, pool.Config{}), d.folder, desk.Config{
 		Account: d.binding, Recovery: d.recoveryAddress(), Timeout: d.plan.Timeout, MaxPayments: max(d.plan.Burst, d.plan.Payroll),
-		Mailbox: d, Keep: d.chooseKeep, OnStop: d.fenced, Ousted: d.ousted,
+		Mailbox: d, Keep: d.chooseKeep, OnStop: d.fenced, Ousted: d.ousted, Latest: d.latestAccount,
 		Overdraws: func(*oracle.Order) bool { return d.storm && d.Chance(0.05) },
 	})
 	d.process.Do(d.process.Core.Claim)
@@ -138,7 +138,7 @@ func (r *run) takeOverTwice() {
 	owner.desks[0].kill()
 	var standbys []*desk.Desk
 	for range 2 {
-		config := desk.Config{Account: owner.binding, Recovery: owner.recoveryAddress(), Timeout: r.plan.Timeout}
+		config := desk.Config{Account: owner.binding, Latest: owner.latestAccount, Recovery: owner.recoveryAddress(), Timeout: r.plan.Timeout}
 		standby := desk.Start(r.World, r.newProcess(owner.key, pool.Config{}), desk.NewFolder(), config)
 		standby.Whims = 1
 		standby.Do(standby.Core.Claim)

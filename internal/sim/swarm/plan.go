@@ -33,6 +33,7 @@ type plan struct {
 	Dormant                     bool          // one mailbox is not read during the storm
 	Unhandled                   uint64        // desks have the notes of up to this many transitions kept
 	Recoveries                  bool          // desks have recovery keys, and use them
+	Amendments                  bool          // desks join the account, and leave it
 	Minority                    bool          // the storm ends with as many operators down as may be
 }
 
@@ -83,6 +84,7 @@ func newPlan(seed uint64) plan {
 	p.Timeout, p.Skew = pick(r, 200*ms, 1000*ms, 5000*ms), pick(r, 0, 100*ms, time.Hour)
 	p.LinkLife, p.Crashes = pick(r, 0, 2*p.Pace, 8*p.Pace), r.IntN(2) == 0
 	p.Recoveries = r.IntN(3) == 0 && !p.Hostile
+	p.Amendments = r.IntN(3) == 0 && !p.Hostile && p.Desks > 0
 	return p
 }
 

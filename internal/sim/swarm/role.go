@@ -18,6 +18,7 @@ type partition struct {
 	key      format.Key
 	binding  *format.Account // nil for a lone one
 	history  []format.Run    // all that they have tried to consume
+	leaving  bool            // its account is to remove it
 	desks    []*liveDesk
 	recovery *format.RecoveryKey // nil if the chain names none
 }

@@ -36,6 +36,7 @@ type run struct {
 	reachable []*sim.Node
 
 	account   format.Account
+	amended   *format.Account // its latest version, if it has another
 	mailboxes []format.Address
 	roles     []*role
 	clients   []client

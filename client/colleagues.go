@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+// A desk's writer keeps up with its account's amendments, so that it pays no desk that has left, and can consume
+// what a new one pays. It asks at its first claim, every rosterEvery, and when a note comes from an unknown colleague.
+// Its next transition then carries the newer account. Only such a note has to wait for the answer.
+const (
+	rosterEvery    = 2 * time.Second
+	rosterPatience = time.Second // at the first claim
+)
+
+// refreshAccount reads the account's amendments. It runs outside the loop.
+func (w *Writer) refreshAccount(ctx context.Context, known *Account) (*Account, error) {
+	latest, err := w.client.Latest(ctx, w.key, known)
+	if err == nil && latest.Version() > known.Version() {
+		w.inLoop(func() { w.account.Store(latest.Newer(w.account.Load())) })
+	}
+	return latest, err
+}
+
+// glanceAtAccount is refreshAccount for a claim, which goes on without an answer.
+func (w *Writer) glanceAtAccount(known *Account) {
+	if known != nil {
+		ctx, cancel := context.WithTimeout(w.life, min(rosterPatience, w.client.pool.Timeout/4))
+		defer cancel()
+		_, _ = w.refreshAccount(ctx, known)
+	}
+}
+
+func (w *Writer) followAccount() {
+	for pause.For(w.life, rosterEvery) {
+		_, _ = w.refreshAccount(w.life, w.account.Load()) // an outage is for the writes to report
+	}
+}
+
+// meetSenders makes sure that the writer knows each desk of its account that has paid one of these notes.
+// A stamp that the latest amendments do not explain is an operator's forgery, and its note is left out.
+func (w *Writer) meetSenders(ctx context.Context, a *arrivals) (err error) {
+	account := w.account.Load()
+	if account == nil {
+		return nil
+	}
+	id := account.ID(w.client.net)
+	unknown := func(note *Note) bool {
+		return note.Stamp != nil && note.Stamp.Account == id && account.Index(note.Stamp.Partition) < 0
+	}
+	if !slices.ContainsFunc(a.sealed, unknown) {
+		return nil
+	}
+	account, err = w.refreshAccount(ctx, account)
+	if err != nil {
+		return err
+	}
+	for i := len(a.sealed) - 1; i >= 0; i-- {
+		if unknown(a.sealed[i]) {
+			a.sealed, a.places = slices.Delete(a.sealed, i, i+1), slices.Delete(a.places, i, i+1)
+		}
+	}
+	return nil
+}
+
+// Owes reports whether a desk has paid money outside its account that can still be spent through it.
+// It is as new as the last Claim or Prepare.
+func (w *Writer) Owes() (bool, error) {
+	key, err := w.book.register.NextKey(ledger.OwedPrefix, ledger.OwedEnd)
+	return key != "", err
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+type (
+	// A Roster is what amendments have made of an account's members.
+	Roster = format.Roster
+	// A NewKey records in a Roster that a desk's key was replaced.
+	NewKey = format.NewKey
+	// A Proposal is an account and its next Roster. Make one with Account.Propose, and have desks Sign it.
+	Proposal = format.Proposal
+	// An Approval is one desk's signature of a Proposal.
+	Approval = format.Approval
+)
+
+// ErrSuperseded reports a proposal whose account has been amended in another way since. Propose it again.
+var ErrSuperseded = errors.New("another change of the account came first")
+
+func denied(err error) bool {
+	problem, _ := errors.AsType[*Problem](err)
+	return problem != nil && problem.Reason == wire.Denied
+}
+
+// Latest returns an account with all its amendments, verified.
+// Operators tell only its members of those, so for any other key it returns account itself.
+func (c *Client) Latest(ctx context.Context, key Key, account *Account) (*Account, error) {
+	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: Address(account.ID(c.net)), Changes: true}, 0)
+	switch {
+	case denied(err):
+		return account, nil
+	case err != nil:
+		return nil, err
+	case len(page.Stretch.Headers) == 0:
+		return account, nil
+	}
+	// The certificate vouches for the signatures, which an audit checks again.
+	m, err := format.DecodeAmendment(page.Changes[0])
+	if err != nil {
+		return nil, err
+	}
+	latest := account.With(m.Roster, page.Stretch)
+	return account.Newer(latest), latest.Verify(c.net)
+}
+
+// Amend commits a proposal that enough desks have signed, closes the chains of the desks that have left,
+// and returns the amended account. The key may be any that stays a member.
+// After an error other than ErrInvalid or ErrSuperseded, call it again: a desk that left can pay until its chain is closed.
+func (c *Client) Amend(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
+	amendment := format.Amendment{Proposal: *p, Approvals: approvals}
+	if err := amendment.Check(c.net); err != nil {
+		return nil, invalid(err)
+	}
+	custody := key.Custody()
+	if !p.Account.With(p.Roster, Stretch{}).AdmitsKey(key.Address(), &custody) {
+		return nil, invalid(errors.New("a change must be applied with a key that stays in the account"))
+	}
+	if err := c.CheckLeavers(ctx, key, p); err != nil {
+		return nil, err
+	}
+	t := amendment.Transition(c.net)
+	committed, err := c.submitOnce(ctx, key, format.Claim{}, t)
+	if err != nil {
+		return nil, err
+	}
+	if committed.Headers[0].SubRoot != t.SubRoot {
+		return nil, ErrSuperseded
+	}
+	account := p.Account.With(p.Roster, *committed)
+	for _, desk := range p.Roster.Left {
+		call := link.Call{Body: &wire.Close{Account: *account, Desk: desk}, Key: &key}
+		_, _, closeErr := link.Do[*wire.Claimed](ctx, c.pool, call, nil)
+		err = cmp.Or(err, closeErr)
+	}
+	return account, err
+}
+
+// Leavers returns the desks that a proposal removes.
+func Leavers(p *Proposal) []Address {
+	return slices.DeleteFunc(slices.Clone(p.Roster.Left), p.Account.HasLeft)
+}
+
+// CheckLeavers returns an ErrInvalid if a proposal removes a desk that has not bound its chain to the account.
+// Such a chain could not be closed, and the desk could still bind it afterwards.
+func (c *Client) CheckLeavers(ctx context.Context, key Key, p *Proposal) error {
+	for _, desk := range Leavers(p) {
+		head, err := c.Head(ctx, key, desk)
+		if err != nil && !denied(err) {
+			return err
+		}
+		if head.Account != p.Account.ID(c.net) {
+			return invalid(fmt.Errorf("%v cannot leave: it has never joined, or this key is not a member's", desk))
+		}
+	}
+	return nil
+}
+
+// auditAmendments checks that enough desks signed each amendment, and that they account for all of a root's leaves.
+func (c *Client) auditAmendments(ctx context.Context, key Key, account *Account, root *Root) error {
+	partitions := account.Founded().Partitions
+	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: Address(root.Account), From: 1, Changes: true}, 0) {
+		if denied(err) { // there are none
+			break
+		}
+		if err != nil {
+			return err
+		}
+		for i, change := range page.Changes {
+			m, err := format.OpenAmendment(c.net, &page.Stretch.Headers[i], change)
+			if err != nil {
+				return fmt.Errorf("%w: amendment %d: %w", ErrAudit, page.Stretch.Headers[i].Number, err)
+			}
+			partitions = account.With(m.Roster, Stretch{}).Partitions
+		}
+	}
+	for i, leaf := range root.Leaves {
+		if i >= len(partitions) || leaf.Partition != partitions[i] {
+			return fmt.Errorf("%w: the root has a leaf for %s, which no amendment has added", ErrAudit, leaf.Partition)
+		}
+	}
+	return nil
+}

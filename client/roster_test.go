@@ -1,0 +1,132 @@
+package client_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+)
+
+func (tr *treasury) approve(p *client.Proposal, signers ...client.Key) (approvals []client.Approval) {
+	for _, key := range signers {
+		approvals = append(approvals, p.Sign(tr.Network, key))
+	}
+	return approvals
+}
+
+// amend commits a change that needs two desks from then on.
+func (tr *treasury) amend(change func(*client.Roster), signers ...client.Key) *client.Account {
+	tr.t.Helper()
+	p := must(tr.client.Latest(tr.t.Context(), signers[0], tr.account)).Propose()
+	p.Roster.Threshold = 2
+	change(&p.Roster)
+	return must(tr.client.Amend(tr.t.Context(), signers[0], p, tr.approve(p, signers...)))
+}
+
+// audit audits with the account as it was founded, once a root has all that these desks have committed.
+func (tr *treasury) audit(since *client.Root, desks ...client.Key) (root *client.Root) {
+	tr.t.Helper()
+	height := uint64(0)
+	for _, desk := range desks {
+		height += must(tr.client.Head(tr.t.Context(), desks[0], desk.Address())).Number
+	}
+	tr.eventually("a root of every commit", func() bool {
+		root = must(tr.client.Audit(tr.t.Context(), desks[0], tr.account, since, nil))
+		return root.Height() == height
+	})
+	return root
+}
+
+func TestANewDeskTradesWithDesksAndWalletsThatNeverHeardOfIt(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	newcomer, wallet := client.GenerateKey(), client.GenerateKey()
+	before := tr.audit(nil, tr.desks...)
+	running := tr.open(tr.client, tr.desks[1], client.WriterOptions{})
+	check(t, running.Claim(t.Context()))
+
+	account := tr.amend(func(r *client.Roster) { r.Joined = append(r.Joined, newcomer.Address()) }, tr.desks...)
+	tr.pay(tr.desks[0], usd(newcomer, 100))
+	tr.receiveWith(newcomer, client.WriterOptions{Account: account, Credit: &client.Policy{}}, 1)
+	tr.pay(newcomer, usd(wallet, 30))
+	tr.pay(newcomer, usd(tr.desks[1], 5))
+	tr.receive(wallet, 1)
+	tr.pay(wallet, usd(tr.desks[1], 20))
+	tr.receive(newcomer, 1)
+	tr.eventually("both payments", func() bool {
+		check(t, running.Receive(t.Context()))
+		return running.State().Balances.Of("USD").Equals64(deposit + 25)
+	})
+
+	root := tr.audit(before, newcomer, tr.desks[0], tr.desks[1])
+	check(t, must(tr.client.Disclose(t.Context(), newcomer, root)).Verify(tr.Network, tr.account, root))
+	check(t, before.Verify(tr.Network, account))
+}
+
+func TestADeskThatLeftIsNotPaidAndPaysNoMore(t *testing.T) {
+	tr := newTreasury(newWorld(t), 3)
+	stayer, leaver, wallet, state := tr.desks[0], tr.desks[2], client.GenerateKey(), t.TempDir()
+	writer := tr.open(tr.client, stayer, client.WriterOptions{State: state})
+	expect(t, result(writer.Pay(t.Context(), "", usd(wallet, 50))), client.Saved)
+	check(t, writer.Close())
+	tr.receive(wallet, 1)
+	tr.pay(leaver, usd(stayer, 7))
+	tr.amend(func(r *client.Roster) { r.Left = append(r.Left, leaver.Address()) }, tr.desks...)
+
+	closed := tr.open(tr.client, leaver, client.WriterOptions{})
+	expectDenied(t, closed.Claim(t.Context()))
+	_, err := tr.client.Root(t.Context(), leaver, tr.account)
+	expectDenied(t, err)
+
+	writer = tr.open(tr.client, stayer, client.WriterOptions{State: state})
+	expect(t, result(writer.Pay(t.Context(), "", usd(leaver, 1))), client.Refused)
+	check(t, writer.Close())
+	tr.pay(wallet, usd(leaver, 10))
+	tr.receive(stayer, 2)
+	if back := tr.receive(wallet, 1)[0]; !strings.Contains(string(back.Memo), "has left") {
+		t.Fatalf("the wallet got %+v", back)
+	}
+	tr.expectBalance(wallet, 50)
+	tr.expectBalance(stayer, deposit-50+7)
+	tr.audit(nil, tr.desks...)
+}
+
+func TestOneOfTwoRivalChangesWins(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	var rivals [2]*client.Proposal
+	for i := range rivals {
+		rivals[i] = tr.account.Propose()
+		rivals[i].Roster.Joined = []client.Address{client.GenerateKey().Address()}
+	}
+	apply := func(p *client.Proposal, signers ...client.Key) error {
+		_, err := tr.client.Amend(t.Context(), signers[0], p, tr.approve(p, signers...))
+		return err
+	}
+	check(t, apply(rivals[0], tr.desks...))
+	check(t, apply(rivals[0], tr.desks[1], tr.desks[0]))
+	if err := apply(rivals[1], tr.desks...); !errors.Is(err, client.ErrSuperseded) {
+		t.Fatalf("the second change: %v", err)
+	}
+	unbound := must(tr.client.Latest(t.Context(), tr.desks[0], tr.account)).Propose()
+	unbound.Roster.Left = unbound.Roster.Joined
+	if err := apply(unbound, tr.desks...); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("removing a desk whose chain could not be closed: %v", err)
+	}
+}
+
+func TestARecoveredDeskOfAnAmendedAccountGoesOn(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	stolen, recovery := tr.desks[0], tr.protect(tr.desks[0])
+	tr.amend(func(r *client.Roster) { r.Joined = []client.Address{client.GenerateKey().Address()} }, tr.desks...)
+	tr.pay(stolen, usd(tr.desks[1], 1))
+	key := must(tr.client.Recover(t.Context(), recovery))
+	tr.amend(func(r *client.Roster) {
+		r.NewKeys = []client.NewKey{{Desk: key.Address(), Recovery: recovery.Secret.Address(), Generation: 1}}
+	}, key, tr.desks[1])
+	tr.pay(key, usd(tr.desks[1], 1))
+	tr.audit(nil, key, tr.desks[1])
+	for _, desk := range tr.desks {
+		_, err := tr.client.Head(t.Context(), stolen, desk.Address())
+		expectDenied(t, err)
+	}
+}

@@ -1,0 +1,263 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files"
+)
+
+const abandonFlag = "abandon"
+
+func accountProposeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "propose --account FILE --key FILE --out FILE",
+		Short: "Write a change of an account's members, for its desks to sign",
+		Long: `Write a change of an account's members. Nothing changes until enough desks have signed
+it with 'account sign', and someone runs 'account apply'.
+
+An account's first change needs every desk, and must give --threshold.`,
+		Example: "  noterelay account propose --account treasury.toml --key fx.key --add loans.card --out loans.change",
+	}
+	threshold := cmd.Flags().Uint16("threshold", 0, "how many desks must sign later changes")
+	cards := cmd.Flags().StringArray("add", nil, "add the desk or auditor of this card `file`; may be repeated")
+	removed := cmd.Flags().StringArray("remove", nil, "remove the desk or auditor with this `address`; may be repeated")
+	newKey := cmd.Flags().Bool("new-key", false, "take the vote and the reads from the keys that --key has replaced")
+	newFile := addNewFileFlag(cmd, "change")
+	return asAccountReader(cmd, func(s *session, account *client.Account) error {
+		p := account.Propose()
+		if cmd.Flags().Changed("threshold") {
+			p.Roster.Threshold = *threshold
+		} else if account.Version() == 0 {
+			return flagError("threshold", errors.New("an account's first change must say how many desks sign later ones, such as a majority"))
+		}
+		out, err := newFile()
+		err = errors.Join(err, flagError("add", addMembers(p, *cards)), flagError("remove", removeMembers(p, *removed)))
+		if err == nil && *newKey {
+			err = flagError("new-key", recordNewKey(p, s.key))
+		}
+		if err == nil {
+			err = badInput(p.Check(s.Network()))
+		}
+		if err == nil {
+			err = s.CheckLeavers(cmd.Context(), s.key, p)
+		}
+		if err == nil {
+			err = flagError("out", files.Create(out, files.ProofText(p), 0o644))
+		}
+		if err != nil {
+			return err
+		}
+		return emitProposal(s, p, fmt.Sprintf("It needs the signatures of %d desks: send them %s.", account.Roster().Threshold, printable(out)))
+	})
+}
+
+func addMembers(p *client.Proposal, cards []string) error {
+	members, err := readMembers(cards)
+	for _, m := range members {
+		switch {
+		case p.Account.Index(m.Address) >= 0 || p.Account.Admits(m.Address):
+			return fmt.Errorf("%v is in the account, or has left it: a new member needs a new key", m.Address)
+		case m.Role == files.RoleDesk:
+			p.Roster.Joined = append(p.Roster.Joined, m.Address)
+		default:
+			p.Roster.Auditors = append(p.Roster.Auditors, m.Address)
+		}
+	}
+	return err
+}
+
+func removeMembers(p *client.Proposal, addresses []string) error {
+	for _, text := range addresses {
+		address, err := client.ParseAddress(text)
+		switch {
+		case err != nil:
+			return err
+		case !p.Account.Admits(address):
+			return fmt.Errorf("%v is not a member of the account", address)
+		case p.Account.Index(address) >= 0:
+			p.Roster.Left = append(p.Roster.Left, address)
+		}
+		p.Roster.Auditors = slices.DeleteFunc(p.Roster.Auditors, func(a client.Address) bool { return a == address })
+	}
+	return nil
+}
+
+func recordNewKey(p *client.Proposal, key client.Key) error {
+	custody := key.Custody()
+	if custody.Generation == 0 {
+		return errors.New("give as --key the key that 'noterelay desk recover' wrote")
+	}
+	others := slices.DeleteFunc(p.Roster.NewKeys, func(k client.NewKey) bool { return k.Desk == key.Address() })
+	p.Roster.NewKeys = append(others, client.NewKey{Desk: key.Address(), Recovery: custody.Recovery, Generation: custody.Generation})
+	return nil
+}
+
+// emitProposal prints every difference that a proposal makes, since people sign on the strength of this.
+func emitProposal(s *session, p *client.Proposal, next string) error {
+	before, after := p.Account.Roster(), p.Roster
+	changes := slices.Concat(
+		describeNew("desk %v joins", after.Joined, before.Joined),
+		describeNew("desk %v leaves", after.Left, before.Left),
+		describeNew("auditor %v joins", after.Auditors, before.Auditors),
+		describeNew("auditor %v leaves", before.Auditors, after.Auditors),
+		describeNew("no longer: %v", before.NewKeys, after.NewKeys),
+		describeNew("%v", after.NewKeys, before.NewKeys),
+		[]string{fmt.Sprintf("%d desks must sign later changes", after.Threshold)},
+	)
+	id := p.Account.ID(s.Network())
+	return emit(s.cmd, map[string]any{"id": id, "version": after.Version, "changes": changes},
+		fmt.Sprintf("Change %d of account %q (%v):\n  %s\n%s", after.Version, p.Account.Name, id, strings.Join(changes, "\n  "), next))
+}
+
+// describeNew returns a line for each of items that is not among the old ones.
+func describeNew[T comparable](layout string, items, old []T) (lines []string) {
+	for _, item := range items {
+		if !slices.Contains(old, item) {
+			lines = append(lines, fmt.Sprintf(layout, item))
+		}
+	}
+	return lines
+}
+
+// addChangeFlag adds a required --change, and returns the function that reads and checks its file.
+func addChangeFlag(cmd *cobra.Command) func(*session, *client.Account) (*client.Proposal, error) {
+	path := cmd.Flags().String("change", "", "the `file` from 'account propose' (required)")
+	require(cmd, "change")
+	return func(s *session, account *client.Account) (*client.Proposal, error) {
+		p := new(client.Proposal)
+		err := files.ReadProof(*path, p)
+		if err == nil {
+			err = p.Check(s.Network())
+		}
+		if err == nil && p.Account.ID(s.Network()) != account.ID(s.Network()) {
+			err = errors.New("this is a change of another account")
+		}
+		return p, flagError("change", err)
+	}
+}
+
+func accountSignCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sign --account FILE --key FILE --change FILE --out FILE",
+		Short: "Show a change of an account's members, and sign it as a desk",
+		Long: `Show a change, and write this desk's signature of it. Nothing is sent, and a running desk
+is not disturbed. Read what is printed before you pass the signature on: it cannot be withdrawn.
+
+A desk cannot sign its own leaving while it has money, waiting notes or debts to wallets.`,
+		Example: "  noterelay account sign --account treasury.toml --key fx.key --change loans.change --out fx.approval",
+	}
+	readChange, newFile := addChangeFlag(cmd), addNewFileFlag(cmd, "signature")
+	abandon := cmd.Flags().Bool(abandonFlag, false, "leave even if money is lost with this desk")
+	return asAccountReader(cmd, func(s *session, account *client.Account) error {
+		p, changeErr := readChange(s, account)
+		out, outErr := newFile()
+		if err := errors.Join(changeErr, outErr); err != nil {
+			return err
+		}
+		if p.Roster.Version <= account.Version() {
+			return flagError("change", errors.New("the account has changed since this was proposed"))
+		}
+		approval := p.Sign(s.Network(), s.key)
+		if err := p.CheckApproval(s.Network(), &approval); err != nil {
+			return flagError("key", err)
+		}
+		if !*abandon && slices.Contains(client.Leavers(p), s.key.Address()) {
+			if err := s.checkWoundUp(); err != nil {
+				return err
+			}
+		}
+		if err := files.Create(out, files.ProofText(&approval), 0o644); err != nil {
+			return flagError("out", err)
+		}
+		return emitProposal(s, p, fmt.Sprintf("If you agree, send %s to whoever applies the change.", printable(out)))
+	})
+}
+
+// checkWoundUp returns an error if closing this desk's chain would strand any money.
+func (s *session) checkWoundUp() error {
+	ctx := s.cmd.Context()
+	stranded := func(what string) error {
+		return exitWith(statusRefused, fmt.Errorf("this desk %s, which would be lost for good if it left.\nSettle that first, or add --%s", what, abandonFlag))
+	}
+	for _, err := range s.Inbox(ctx, s.key) {
+		if err != nil {
+			return err
+		}
+		return stranded("has waiting notes")
+	}
+	state, err := s.Balance(ctx, s.key)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(state.Balances, func(b client.Balance) bool { return !b.Amount.IsZero() }) {
+		return stranded("has a balance")
+	}
+	reader, err := s.OpenWriter(ctx, s.key, client.WriterOptions{})
+	if err != nil {
+		return err
+	}
+	_, readErr := reader.Prepare(ctx)
+	owes, owesErr := reader.Owes()
+	err = errors.Join(readErr, owesErr, reader.Close())
+	if err == nil && owes {
+		return stranded("has paid wallets or a bank money that they can spend only through it")
+	}
+	return err
+}
+
+func accountApplyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "apply --account FILE --key FILE --change FILE SIGNATURE...",
+		Short: "Commit a signed change of an account's members",
+		Long: `Commit a change that enough desks have signed, and close the chains of the desks that
+leave. Any member that stays may do this, while the desks run. Repeating it is safe.`,
+		Example: "  noterelay account apply --account treasury.toml --key fx.key --change loans.change *.approval",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	readChange := addChangeFlag(cmd)
+	abandon := cmd.Flags().Bool(abandonFlag, false, "remove a desk that has not signed, and lose its balance and what it owes to wallets")
+	return asAccountReader(cmd, func(s *session, account *client.Account) error {
+		p, err := readChange(s, account)
+		if err != nil {
+			return err
+		}
+		approvals, err := readApprovals(s.Network(), p, cmd.Flags().Args())
+		if err != nil {
+			return badInput(err)
+		}
+		for _, desk := range client.Leavers(p) {
+			if !*abandon && !slices.ContainsFunc(approvals, func(c client.Approval) bool { return c.Desk == desk }) {
+				return badInput(fmt.Errorf("%v has not signed its leaving, so its balance and what it owes to wallets may be lost for good.\nGet its signature, or add --%s", desk, abandonFlag))
+			}
+		}
+		_, err = s.Amend(cmd.Context(), s.key, p, approvals)
+		switch {
+		case errors.Is(err, client.ErrSuperseded):
+			return exitWith(statusRefused, fmt.Errorf("%w: propose this one again", err))
+		case errors.Is(err, client.ErrInvalid):
+			return err
+		case err != nil:
+			return exitWith(statusInDoubt, fmt.Errorf("%w\nRepeat this command. Until it succeeds, a desk that leaves may still pay", err))
+		}
+		return emitProposal(s, p, "It is in force.")
+	})
+}
+
+func readApprovals(network *client.Network, p *client.Proposal, paths []string) ([]client.Approval, error) {
+	approvals := make([]client.Approval, len(paths))
+	for i, path := range paths {
+		if err := files.ReadProof(path, &approvals[i]); err != nil {
+			return nil, err
+		}
+		if err := p.CheckApproval(network, &approvals[i]); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return approvals, nil
+}

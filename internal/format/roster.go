@@ -1,0 +1,205 @@
+package format
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// A Roster is what an account's amendments have made of its members. Version 0 is the account as it was founded.
+type Roster struct {
+	Version   uint64
+	Threshold uint16    // how many desks must sign the next amendment
+	Joined    []Address // their leaves follow the founders', in this order
+	Left      []Address // they keep their leaves
+	Auditors  []Address
+	NewKeys   []NewKey
+}
+
+// Code implements codec.Value.
+func (r *Roster) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Version)
+	codec.Uint(c, &r.Threshold)
+	codec.List(c, &r.Joined, MaxPartitions)
+	codec.List(c, &r.Left, MaxPartitions)
+	codec.List(c, &r.Auditors, MaxAuditors)
+	codec.List(c, &r.NewKeys, MaxPartitions)
+}
+
+// Digest is what desks sign to give the account with this id the roster.
+func (r *Roster) Digest(net *Network, id Hash) Hash {
+	return net.Digest("roster", func(c *codec.Coder) {
+		id.Code(c)
+		r.Code(c)
+	})
+}
+
+// A NewKey takes the vote and the reads of a desk from its keys before a generation.
+type NewKey struct {
+	Desk, Recovery Address
+	Generation     uint16
+}
+
+// Code implements codec.Value.
+func (k *NewKey) Code(c *codec.Coder) {
+	k.Desk.Code(c)
+	k.Recovery.Code(c)
+	codec.Uint(c, &k.Generation)
+}
+
+func (k NewKey) String() string {
+	return fmt.Sprintf("desk %v votes and reads only with generation %d or later of recovery key %v", k.Desk, k.Generation, k.Recovery)
+}
+
+// amended is the part of an Account that its amendments have added.
+type amended struct {
+	founded *Account
+	roster  Roster
+	proof   Stretch // begins with the header of the amendment that made the roster
+}
+
+// Founded returns the account as it was founded, which is what its id is the hash of.
+func (a *Account) Founded() *Account {
+	if a.amended == nil {
+		return a
+	}
+	return a.amended.founded
+}
+
+// Roster returns a copy of the account's roster. In version 0, every desk must sign.
+func (a *Account) Roster() Roster {
+	if a.amended == nil {
+		return Roster{Threshold: uint16(len(a.Partitions)), Auditors: slices.Clone(a.Auditors)}
+	}
+	r := a.amended.roster
+	r.Joined, r.Left = slices.Clone(r.Joined), slices.Clone(r.Left)
+	r.Auditors, r.NewKeys = slices.Clone(r.Auditors), slices.Clone(r.NewKeys)
+	return r
+}
+
+// Version counts the account's amendments. It is 0 for nil.
+func (a *Account) Version() uint64 {
+	if a == nil || a.amended == nil {
+		return 0
+	}
+	return a.amended.roster.Version
+}
+
+// Newer returns the later of two versions of one account, or a if they are the same.
+func (a *Account) Newer(b *Account) *Account {
+	if b.Version() > a.Version() {
+		return b
+	}
+	return a
+}
+
+// HasLeft reports whether an amendment has removed a desk.
+func (a *Account) HasLeft(desk Address) bool {
+	return a != nil && a.amended != nil && slices.Contains(a.amended.roster.Left, desk)
+}
+
+// AdmitsKey is Admits for one of a member's keys, which an amendment may have declared to be replaced.
+func (a *Account) AdmitsKey(reader Address, key *Custody) bool {
+	if a.amended != nil {
+		for _, least := range a.amended.roster.NewKeys {
+			if least.Desk == reader && !key.AtLeast(least.Recovery, least.Generation) {
+				return false
+			}
+		}
+	}
+	return a.Admits(reader)
+}
+
+// With returns the account under a roster. Proof must begin with the header of the amendment that made it.
+func (a *Account) With(roster Roster, proof Stretch) *Account {
+	founded := a.Founded()
+	return &Account{
+		Name: founded.Name, Partitions: slices.Concat(founded.Partitions, roster.Joined), Auditors: roster.Auditors,
+		amended: &amended{founded, roster, proof},
+	}
+}
+
+// amendedMark begins an amended account, where any other has the length of its name.
+const amendedMark = maxAccountName + 1
+
+// Code implements codec.Value.
+func (a *Account) Code(c *codec.Coder) {
+	first := uint64(len(a.Name))
+	if a.amended != nil {
+		first = amendedMark
+	}
+	codec.Uint(c, &first)
+	if c.Decoding() && first == amendedMark {
+		parts := amended{founded: new(Account)}
+		parts.code(c)
+		*a = *parts.founded.With(parts.roster, parts.proof)
+		return
+	}
+	if c.Decoding() {
+		a.amended = nil
+	}
+	if a.amended != nil {
+		a.amended.code(c)
+	} else {
+		a.codeFounded(c, first)
+	}
+}
+
+func (m *amended) code(c *codec.Coder) {
+	nameLength := uint64(len(m.founded.Name))
+	codec.Uint(c, &nameLength)
+	m.founded.codeFounded(c, nameLength)
+	m.roster.Code(c)
+	m.proof.Code(c)
+}
+
+// codeFounded codes what follows the length of the name.
+func (a *Account) codeFounded(c *codec.Coder, nameLength uint64) {
+	switch {
+	case !c.Decoding():
+		c.Fixed([]byte(a.Name))
+	case nameLength > maxAccountName:
+		c.Fail(fmt.Errorf("%d is over the limit of %d", nameLength, maxAccountName))
+	default:
+		name := make([]byte, nameLength)
+		c.Fixed(name)
+		a.Name = string(name)
+	}
+	codec.List(c, &a.Partitions, MaxPartitions)
+	codec.List(c, &a.Auditors, MaxAuditors)
+}
+
+// Verify is Check, and also checks that the operators have committed the account's roster.
+func (a *Account) Verify(net *Network) error {
+	if err := a.Check(); err != nil || a.amended == nil {
+		return err
+	}
+	id, m := a.ID(net), a.amended
+	if err := m.proof.Verify(net, Address(id)); err != nil {
+		return err
+	}
+	if m.proof.Headers[0].SubRoot != m.roster.Digest(net, id) {
+		return errors.New("an account's roster is not the one that was committed")
+	}
+	return nil
+}
+
+// A RosterPlace says which version of its account a chain follows, and which of its transitions carries that.
+// It is zero while the chain follows version 0, which transition 1 carries.
+type RosterPlace struct{ Version, Number uint64 }
+
+// Code implements codec.Value.
+func (p *RosterPlace) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Version)
+	codec.Uint(c, &p.Number)
+}
+
+// Next returns the place that transition number states if it follows the account, and whether it must carry that.
+func (p RosterPlace) Next(number uint64, account *Account) (next RosterPlace, carries bool) {
+	if account.Version() > p.Version {
+		return RosterPlace{account.Version(), number}, true
+	}
+	return p, number == 1 && account != nil
+}
