@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -107,10 +108,14 @@ func (n *Incoming) Direct() bool { return n.Stamp == nil }
 
 // Seal makes a direct note. Each call makes a different note, so keep it for retries.
 func Seal(network *Network, from Key, p Payment) (Note, error) {
-	if err := p.Check(); err != nil {
+	if err := p.checkContent(); err != nil {
 		return Note{}, err
 	}
-	return p.seal(network, from, nil)
+	note, err := p.seal(network, from, nil)
+	if errors.Is(err, seal.ErrBadAddress) { // sealing decodes the address anyway
+		return Note{}, invalid(err)
+	}
+	return note, err
 }
 
 // Opaque makes a direct note of bytes that are not sealed. It keeps body.

@@ -20,8 +20,9 @@ var (
 	errNotPayer   = errors.New("it is not signed by the partition that paid it")
 )
 
-// zip215 is the rule of format.Network.Verify. Under it, a batch and single checks agree.
-var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+// usableSigner is ZIP 215, the rule of format.Network.Verify, under which a batch and single checks agree.
+// It also refuses the keys that CheckAddress does, so that a sender's key is decoded only once.
+var usableSigner = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true, AllowNonCanonicalR: true}}
 
 // An Opener opens one key's notes. It is safe for concurrent use.
 type Opener struct {
@@ -53,26 +54,30 @@ func (o *Opener) Open(notes []*format.Note) []Opened {
 		opened[i].Err = err
 		if err == nil {
 			opened[i].Content, signed = plain.Content, append(signed, i)
-			batch.AddWithOptions(plain.From[:], digest[:], plain.Signature[:], zip215)
+			batch.AddWithOptions(plain.From[:], digest[:], plain.Signature[:], usableSigner)
 		}
 	}
 	_, valid := batch.Verify(rand.Reader)
 	for j, i := range signed {
-		if !valid[j] {
+		switch {
+		case valid[j]:
+		case CheckAddress(opened[i].From) != nil:
+			opened[i] = Opened{Err: errMalformed}
+		default:
 			opened[i] = Opened{Err: errForged}
 		}
 	}
 	return opened
 }
 
-// decrypt checks all but the signature, and returns the digest that it must sign.
+// decrypt checks all but the signature and its key, and returns the digest that it must sign.
 func (o *Opener) decrypt(note *format.Note) (plain plaintext, digest format.Hash, err error) {
 	envelope := note.Envelope(o.net)
 	encoded, err := o.unseal(note.Sealed, envelope)
 	switch {
 	case err != nil:
 		return plain, digest, errUnreadable
-	case codec.Decode(encoded, &plain) != nil || ledger.CheckAsset(plain.Asset, plain.Amount) != nil || CheckAddress(plain.From) != nil:
+	case codec.Decode(encoded, &plain) != nil || ledger.CheckAsset(plain.Asset, plain.Amount) != nil:
 		return plain, digest, errMalformed
 	case !plain.Route.fits(note.Stamp, plain.Amount):
 		return plain, digest, errMalformed
