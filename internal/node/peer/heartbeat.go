@@ -14,7 +14,7 @@ import (
 // with heartbeats over the same connection. That direction carries nothing else, and neither end's loop is
 // involved, so no backlog delays them. They are sent only while frames come often: an idle link costs nothing.
 const (
-	heartbeatEvery = 50 * time.Millisecond
+	heartbeatEvery = 150 * time.Millisecond
 	inUseWithin    = 300 * time.Millisecond
 	downAfter      = time.Second // in one turn or one sync
 	heardWithin    = 2 * time.Second

@@ -87,7 +87,9 @@ func (p *Peers) Serve(conn *transport.Conn, hello *wire.Peer, tenure *format.Ten
 		if err != nil || tenure.Lasts.Err() != nil {
 			return nil // peers come and go
 		}
-		h.beat(conn, p.cfg.Loop)
+		if !sibling { // only other operators make a majority
+			h.beat(conn, p.cfg.Loop)
+		}
 		if !sibling && crowded() {
 			conn.Prefer()
 		}
