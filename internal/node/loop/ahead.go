@@ -10,7 +10,7 @@ const (
 
 // sendsAhead reports whether admitted writes may leave before their round. A crowded machine has no CPU for that.
 func (l *Loop) sendsAhead(now time.Duration) bool {
-	return (!l.core.LeftLanes() || now >= aheadAfterRestart) && l.throttle.rest.Load() == 0
+	return (!l.core.LeftLanes() || now >= aheadAfterRestart) && l.throttle.crowdRest.Load() == 0
 }
 
 // sendAhead passes the admitted writes to the peers, if that is due.

@@ -84,6 +84,7 @@ func (l *Loop) Run(ctx context.Context, hooks Hooks) error {
 
 func (l *Loop) takeTurns(ctx context.Context, rounds chan<- closedRound, synced <-chan error) error {
 	began, timer := time.Now(), time.NewTimer(0)
+	inputIsLeft := false
 	for {
 		runtime.Gosched() // or the loop and the syncer hand a core back and forth while readers wait
 		durable := false
@@ -99,11 +100,11 @@ func (l *Loop) takeTurns(ctx context.Context, rounds chan<- closedRound, synced 
 			l.syncing, durable = false, true
 			l.liveness.sync.stop()
 		}
-		if !l.syncing {
-			l.throttle.wait(ctx)
+		if !inputIsLeft { // a full turn gains nothing by waiting
+			l.throttle.wait(ctx, l.syncing)
 		}
 		now := time.Since(began)
-		inputIsLeft := l.turn(now, durable, rounds)
+		inputIsLeft = l.turn(now, durable, rounds)
 		ended := time.Since(began)
 		l.meter.Turned(ended - now)
 		timer.Reset(l.nextTurn(now, inputIsLeft) - ended)
@@ -197,6 +198,7 @@ func (l *Loop) takeMail() (left bool) {
 		if next.envelope == nil {
 			l.core.Lose(next.from)
 		} else {
+			l.throttle.countAwaited(next.envelope)
 			l.core.Receive(next.from, next.envelope)
 		}
 		l.inbox.mailRoom.Release(next.bytes)
@@ -214,6 +216,7 @@ func (l *Loop) takeCalls(mailIsBehind bool) (left bool) {
 		for i := range batch.Calls {
 			l.core.Call(&batch.Calls[i])
 		}
+		l.throttle.awaited.Add(int64(len(batch.Calls)))
 		l.Reserve(-batch.Cost)
 		if mailIsBehind || time.Since(began) >= callTime {
 			return true
