@@ -47,7 +47,7 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 		switch s := l.h.ShardOf(n.To); {
 		case !s.Current():
 			unready = append(unready, *n)
-		case s != checked && (waiting[s] != nil || !l.h.HasMajority(s)):
+		case s != checked && (waiting[s] != nil || !l.mayAdmit(s, caller)):
 			if waiting[s] == nil {
 				waiting[s] = l.hold(s, caller, sender, askedForRoom)
 			}
@@ -74,6 +74,13 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 	if len(full) > 0 {
 		l.h.ReplyNow(caller, l.noRoom().About(full))
 	}
+}
+
+// mayAdmit reports whether a note need not wait for a probe. A client's note does unless a majority has just
+// answered, so that it can be refused for certain. An output is never refused, only sent again, and on a
+// quiet node its probe would cost as many frames as its delivery.
+func (l *Lanes) mayAdmit(s *host.Replica, caller host.Caller) bool {
+	return l.h.HasMajority(s) || caller.Conn == 0 && l.h.Reachable(s)
 }
 
 // awaitRoom gives the peers a moment to answer a probe, since what is known of their disks may be old.
