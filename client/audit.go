@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -28,7 +27,7 @@ func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Ro
 		for _, partition := range account.Founded().Partitions {
 			since.Leaves = append(since.Leaves, Leaf{Partition: partition})
 		}
-	} else if err := c.verifySaved(ctx, account, since); err != nil {
+	} else if err := c.VerifySaved(ctx, func() error { return since.Verify(c.net, account) }); err != nil {
 		return nil, invalid(fmt.Errorf("the saved root: %w", err))
 	}
 	root, err := c.Root(ctx, key, account)
@@ -144,18 +143,6 @@ func (a *audit) checkJoints() error {
 			return errFork(leaf.Partition, leaf.Number+1)
 		}
 		hashes[place] = leaf.Hash
-	}
-	return nil
-}
-
-// verifySaved checks a root from an earlier run, which a key that is newer than the network file may have signed.
-func (c *Client) verifySaved(ctx context.Context, account *Account, saved *Root) error {
-	if saved.Verify(c.net, account) == nil {
-		return nil
-	}
-	unreachable := c.Refresh(ctx)
-	if err := saved.Verify(c.net, account); err != nil {
-		return errors.Join(err, unreachable)
 	}
 	return nil
 }

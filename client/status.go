@@ -28,8 +28,23 @@ type OperatorStatus struct {
 	Err       error // why it did not answer
 }
 
-// Status asks every operator at once, and waits at most 2 s for each.
+// Status asks every operator at once, and waits at most 2 s for each. If they tell of a handover, it asks again.
 func (c *Client) Status(ctx context.Context) Status {
+	known := c.net.Generation()
+	operators := c.askOperators(ctx)
+	if c.net.Generation() > known { // some were asked at a seat's old holder
+		operators = c.askOperators(ctx)
+	}
+	voting := 0
+	for _, operator := range operators {
+		if operator.Voting {
+			voting++
+		}
+	}
+	return Status{voting >= c.net.Majority(), operators}
+}
+
+func (c *Client) askOperators(ctx context.Context) []OperatorStatus {
 	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errors.New("it did not answer in time"))
 	defer cancel()
 	operators := make([]OperatorStatus, len(c.net.Operators))
@@ -38,13 +53,7 @@ func (c *Client) Status(ctx context.Context) Status {
 		asking.Go(func() { operators[i] = c.statusOf(ctx, i) })
 	}
 	asking.Wait()
-	voting := 0
-	for _, operator := range operators {
-		if operator.Voting {
-			voting++
-		}
-	}
-	return Status{voting >= c.net.Majority(), operators}
+	return operators
 }
 
 func (c *Client) statusOf(ctx context.Context, operator int) OperatorStatus {

@@ -11,7 +11,7 @@ import (
 )
 
 type (
-	// A Network is a fixed set of operators. It remembers verified signatures, so a process should share one.
+	// A Network is a fixed number of operators. It learns of their handovers and remembers verified signatures, so a process should share one.
 	Network = format.Network
 	// An Operator is one organisation's name, key and seed addresses.
 	Operator = format.Operator

@@ -99,7 +99,7 @@ func (s *session) audit(account *client.Account, sinceFile string) error {
 		return err
 	}
 	earlier, earlierErr := earlierRoots(paths)
-	given, err := loadRoot("since", sinceFile, s.Network(), account)
+	given, err := s.loadRoot("since", sinceFile, account)
 	if err := errors.Join(earlierErr, err); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -49,7 +50,7 @@ func flagError(flag string, err error) error {
 func explain(err error) error {
 	problem, declined := errors.AsType[*client.Problem](err)
 	if declined && problem.Reason == wire.Denied {
-		if problem.Detail == wire.Revoked || problem.Detail == wire.Expired {
+		if problem.Detail == wire.Revoked || problem.Detail == wire.Expired || problem.Detail == format.ErrTokenLapsed.Error() {
 			return err // it says what to do
 		}
 		return fmt.Errorf("%w\nCheck that --token and --key belong with this --network", err)

@@ -60,7 +60,7 @@ func identify(path string) string {
 		return ""
 	}
 	for _, kind := range []interface{ nameIf(string) string }{
-		networkInput, tokenInput, keyInput, recoveryInput, accountInput, memberInput, operatorInput, configInput,
+		networkInput, tokenInput, keyInput, recoveryInput, accountInput, memberInput, operatorInput, configInput, handoverInput,
 	} {
 		if name := kind.nameIf(path); name != "" {
 			return name

@@ -42,12 +42,13 @@ Revoking the token ends the link early.`,
 		if err != nil {
 			return err
 		}
+		_ = s.Refresh(cmd.Context()) // so that no link leads to a seat's old holder; if no operator answers, the next call says so
 		ticket, err := web.FetchTicket(cmd.Context(), s.Network(), token, *life)
 		if err != nil {
 			return err
 		}
 		printed := false
-		for i, operator := range s.Network().Operators {
+		for i, operator := range s.Network().Seats() {
 			if link := web.Link(operator, ticket, pass); link != "" && (!cmd.Flags().Changed("via") || i == s.flags.via) {
 				printed = true
 				if err := emit(cmd, map[string]any{"operator": i, "name": operator.Name, "url": link}, printable(operator.Name)+"\t"+link); err != nil {

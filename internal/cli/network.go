@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,7 +19,7 @@ func networkCommand() *cobra.Command {
 		Short:   "Found a network from its operators' cards, or show one",
 		Example: "  noterelay network found --name coop --out network.toml cards/*.toml",
 	}
-	cmd.AddCommand(networkFoundCommand(), networkTrustCommand(), &cobra.Command{
+	cmd.AddCommand(networkFoundCommand(), networkTrustCommand(), networkUpdateCommand(), &cobra.Command{
 		Use:     "show FILE",
 		Short:   "Print a network's id and its operators",
 		Example: "  noterelay network show network.toml",
@@ -94,10 +92,7 @@ wallets, and to the operators, whose wallet page reads it when their nodes start
 		if id := account.ID(network); !slices.Contains(network.Trusted, id) {
 			network.Trusted = append(network.Trusted, id)
 		}
-		if err := files.WriteNetwork(cmp.Or(cmd.Flag("network").Value.String(), os.Getenv(networkVariable)), network); err != nil {
-			return err
-		}
-		return emitNetwork(cmd, network)
+		return rewriteNetwork(cmd, network)
 	}
 	return cmd
 }
@@ -121,12 +116,15 @@ func emitNetwork(cmd *cobra.Command, network *format.Network) error {
 	var operators []map[string]any
 	text := fmt.Sprintf("Network %s, with %d shards. Writes need %d of its %d operators.\nIts id is %v\n\nOPERATOR\tNAME\tKEY\tSEEDS\n",
 		printable(network.Name), network.Shards, network.Majority(), len(network.Operators), network.ID)
-	for i, o := range network.Operators {
+	for i, o := range network.Seats() {
 		operators = append(operators, map[string]any{"operator": i, "name": o.Name, "key": o.Key, "seeds": o.Seeds})
 		text += fmt.Sprintf("%d\t%s\t%v\t%s\n", i, printable(o.Name), o.Key, printable(strings.Join(o.Seeds, " ")))
+	}
+	for _, h := range network.Handovers() {
+		text += fmt.Sprintf("\nHandover %d gave seat %d to %s.", h.Generation, h.Seat, printable(h.Holder.Name))
 	}
 	for _, account := range network.Trusted {
 		text += fmt.Sprintf("\nWallets credit the desks of account %v", account)
 	}
-	return emit(cmd, map[string]any{"id": network.ID, "trusted_accounts": append([]format.Hash{}, network.Trusted...), "name": network.Name, "shards": network.Shards, "operators": operators}, text)
+	return emit(cmd, map[string]any{"id": network.ID, "trusted_accounts": append([]format.Hash{}, network.Trusted...), "name": network.Name, "shards": network.Shards, "operators": operators, "handovers": network.Generation()}, text)
 }

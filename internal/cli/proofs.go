@@ -20,7 +20,11 @@ func addSaver(cmd *cobra.Command) func(*session, codec.Value) error {
 		if err != nil {
 			return err
 		}
-		finding, err := evidence.Verifier{Network: s.Network()}.Verify(proof)
+		var finding *evidence.Finding
+		err = s.VerifySaved(cmd.Context(), func() (err error) {
+			finding, err = evidence.Verifier{Network: s.Network()}.Verify(proof)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -108,7 +112,7 @@ func saveRootCommand() *cobra.Command {
 func asProver(cmd *cobra.Command, prove func(*session, *client.Root, *evidence.Inclusion) (codec.Value, error)) *cobra.Command {
 	rootFile, save := cmd.Flags().String("root", "", "a `file` from 'noterelay save root' (default the latest root)"), addSaver(cmd)
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
-		root, err := loadRoot("root", *rootFile, s.Network(), account)
+		root, err := s.loadRoot("root", *rootFile, account)
 		if root == nil && err == nil {
 			root, err = s.Root(cmd.Context(), s.key, account)
 		}
@@ -138,6 +142,15 @@ func loadRoot(flag, path string, network *client.Network, account *client.Accoun
 		_, err = evidence.Verifier{Network: network, Account: account}.Verify(root)
 	}
 	return root, flagError(flag, err)
+}
+
+// loadRoot is the same for a command that can ask the operators for keys that its network file lacks.
+func (s *session) loadRoot(flag, path string, account *client.Account) (root *client.Root, err error) {
+	err = s.VerifySaved(s.cmd.Context(), func() (err error) {
+		root, err = loadRoot(flag, path, s.Network(), account)
+		return err
+	})
+	return root, err
 }
 
 func proveCommand() *cobra.Command {

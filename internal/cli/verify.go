@@ -72,7 +72,8 @@ func verifyFile(cmd *cobra.Command, set *evidence.Set, path string) error {
 			}
 			return emitFinding(cmd, path, "verified", finding)
 		}
-		err = fmt.Errorf("%s: %w\nDo not rely on it, unless it holds with the right --network, --account and --root", path, err)
+		err = fmt.Errorf("%s: %w\nDo not rely on it, unless it holds with the right --network, --account and --root. "+
+			"If an operator has been replaced, run 'noterelay network update' first", path, err)
 	}
 	return errors.Join(err, emit(cmd, findingReport{File: path, Error: err.Error()}, printable(path)+": NOT verified"))
 }

@@ -4,7 +4,7 @@ import { Challenge, type Credential } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
 import { holderOf, type Token } from "./token.js";
-import { Hello, Problem, Replies, Requests, type Reply, type Request } from "./wire.js";
+import { following, Hello, Problem, Replies, Requests, type Reply, type Request } from "./wire.js";
 
 /** The part of a WebSocket that a connection uses. */
 export type Socket = Pick<WebSocket, "binaryType" | "onopen" | "onmessage" | "onclose" | "onerror" | "send" | "close">;
@@ -72,6 +72,7 @@ export class Connection {
       // The first request must show the key that the token is bound to. Nobody waits for its pong.
       this.#socket.send(encode(Requests, [{ id: ++this.#lastID, key: this.#credential(key), body: { type: "ping" } }]));
     }
+    this.#socket.send(encode(Requests, [{ id: following, key: undefined, body: { type: "ping" } }]));
   }
 
   #credential(key: Key): Credential {
@@ -129,8 +130,9 @@ export class Connection {
     let replies;
     try {
       replies = decode(Replies, new Uint8Array(frame));
+      for (const { body } of replies) if (body.type === "handovers") this.login.network.adopt(body.handovers);
     } catch {
-      return this.close(new Rejected("bad_reply", "the node sent a malformed frame"));
+      return this.close(new Rejected("bad_reply", "the node sent a malformed frame, or a handover that does not hold"));
     }
     for (const { id, body } of replies) {
       const waiter = this.#waiting.get(id);

@@ -1,9 +1,10 @@
 import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { encode, fromText, list, struct, text, u32 } from "./codec.js";
-import { check } from "./errors.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { decode, encode, fromText, list, struct, text, toText, u32 } from "./codec.js";
+import { check, rejectAs } from "./errors.js";
 import { Address, zeroHash } from "./format.js";
 import { parseAddress } from "./keys.js";
+import { Handovers, Seats, type Handover } from "./seats.js";
 import { parseToken, type Token } from "./token.js";
 
 /** What a node serves at /network.json. */
@@ -11,9 +12,12 @@ export interface Description {
   id: string;
   name: string;
   shards: number;
+  /** Each seat's present name and URLs, and its founder's key. */
   operators: { name: string; key: string; web?: string[] | null }[];
   /** The ids of the accounts whose desks wallets credit. The network's id does not cover them. */
   trusted_accounts?: string[];
+  /** The handovers so far, encoded, in hexadecimal. They lead from the founders' keys to the present ones. */
+  handovers?: string;
 }
 
 const Identity = struct({ name: text(2 ** 20), shards: u32, keys: list(Address, 31) });
@@ -36,16 +40,18 @@ function exposes(url: string): boolean {
   return ["ws:", "http:"].includes(parsed.protocol) && !onLoopback(parsed);
 }
 
-/** A fixed set of operators, whose keys every proof is checked against. */
+/** A fixed number of seats, whose keys every proof is checked against. It learns of handovers from any node. */
 export class Network {
   readonly id: Uint8Array;
   readonly name: string;
+  /** Who holds each seat now. */
   readonly operators: { name: string; key: Uint8Array; web: string[] }[];
+  readonly seats: Seats;
   readonly majority: number;
   readonly trustedAccounts: string[];
 
   /** Checks that the description has the id that it states. */
-  constructor({ id, name, shards, operators, trusted_accounts: trusted = [] }: Description) {
+  constructor({ id, name, shards, operators, trusted_accounts: trusted = [], handovers = "00" }: Description) {
     const wellFormed = Array.isArray(trusted) && trusted.every((account) => /^[0-9a-f]{64}$/i.test(account));
     check(wellFormed, "malformed", "trusted accounts are a list of ids, each of 64 hexadecimal digits");
     this.trustedAccounts = trusted.map((account) => account.toLowerCase());
@@ -54,6 +60,21 @@ export class Network {
     this.majority = Math.floor(operators.length / 2) + 1;
     this.id = digest(zeroHash, "network", [encode(Identity, { name, shards, keys: this.operators.map((o) => o.key) })]);
     check(bytesToHex(this.id) === id, "wrong_network", "the network's operators do not match its id");
+    this.seats = new Seats(this.operators.map((o) => o.key));
+    for (const handover of rejectAs("malformed", "the handovers are malformed", () => decode(Handovers, hexToBytes(handovers)))) {
+      this.seats.adopt(this, handover);
+    }
+    // The description's names and URLs are newer than those that were signed.
+    for (const [seat, operator] of this.operators.entries()) operator.key = this.seats.tenuresOf(seat)[0]?.key ?? operator.key;
+  }
+
+  /** Verifies handovers, which may come from anyone, and takes on those that are new. */
+  adopt(handovers: Handover[]): void {
+    for (const handover of handovers) {
+      if (!this.seats.adopt(this, handover)) continue;
+      const { seat, name, key, web } = handover.terms;
+      this.operators[seat] = { name: toText(name), key, web: web.map(toText).filter((url) => !exposes(url)) };
+    }
   }
 
   /**

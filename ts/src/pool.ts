@@ -17,6 +17,7 @@ export type OperatorState = "voting" | "catching_up" | "busy" | "denying" | "sil
 export class Link {
   shunnedUntil = 0;
   #connection: Connection | undefined;
+  #dialled: Uint8Array | undefined; // the key of the seat's holder, when the connection was made
   #dials = 0;
   #usualMs = 30;
   #busy: { problem: Problem; until: number; backoffMs: number } | undefined;
@@ -24,13 +25,15 @@ export class Link {
   constructor(
     private readonly login: Login,
     readonly operator: number,
-    private readonly urls: string[],
   ) {}
 
   /** Returns a connection to a node that has just been heard from. */
   async fresh(): Promise<Connection> {
+    const { key, web = [] } = this.login.network.operators[this.operator] ?? {};
+    if (key !== this.#dialled) this.#connection?.close(new Error("the operator has been replaced"));
     if (!this.#connection || this.#connection.closed) {
-      const url = this.urls[this.#dials++ % this.urls.length];
+      this.#dialled = key;
+      const url = web[this.#dials++ % web.length];
       if (url === undefined) throw new Error("the network lists no web URL for it that is wss:// or on loopback");
       this.#connection = new Connection(this.login, this.operator, url);
     }
@@ -102,7 +105,7 @@ export class Pool {
     readonly login: Login,
     readonly timeoutMs: number,
   ) {
-    this.links = login.network.operators.map(({ web }, operator) => new Link(login, operator, web));
+    this.links = login.network.operators.map((_, operator) => new Link(login, operator));
     this.#favourite = Math.floor(Math.random() * this.links.length);
   }
 

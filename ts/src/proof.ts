@@ -36,13 +36,16 @@ function signedRound(key: Uint8Array, round: Uint8Array, signature: Uint8Array):
 function verifyProof(net: Network, statement: Uint8Array, proof: Proof): void {
   check(proof.length >= net.majority, "too_few_signers", `a proof needs ${net.majority} operators, and has ${proof.length}`);
   let before = -1;
+  let [first, last] = [0, Infinity]; // the generations that had all the keys so far
   for (const { operator, epochs, path, signature } of proof) {
-    const signer = net.operators[operator];
-    check(signer && operator > before, "bad_signer", "a proof's operators are unknown, repeated or out of order");
+    const tenures = net.seats.tenuresOf(operator);
+    check(tenures.length > 0 && operator > before, "bad_signer", "a proof's operators are unknown, repeated or out of order");
     const root = rootOf(net.digest("attestation", statement, encode(Epochs, epochs)), path);
-    check(signedRound(signer.key, net.digest("round", root), signature), "bad_signature", `operator ${operator}'s signature does not hold`);
-    before = operator;
+    const signer = tenures.find(({ key }) => signedRound(key, net.digest("round", root), signature));
+    check(signer, "bad_signature", `operator ${operator}'s signature does not hold`);
+    [before, first, last] = [operator, Math.max(first, signer.first), Math.min(last, signer.last)];
   }
+  check(first <= last, "bad_signer", "a proof's keys never held their seats at the same time");
 }
 
 /** Checks that a majority of operators saved the note with this id. */

@@ -2,9 +2,13 @@
 import { bool, list, option, struct, text, u32, u64, u8, union, type Of } from "./codec.js";
 import * as f from "./format.js";
 import type { Key } from "./keys.js";
+import { Handovers } from "./seats.js";
 import { Token } from "./token.js";
 
 export const Hello = struct({ version: u8, network: f.Hash, token: option(Token), peer: bool });
+
+/** The id of a ping that asks to be told of handovers: at once, and ahead of any reply that a newer key has signed. */
+export const following = 2n ** 63n + 1n;
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 
@@ -35,6 +39,10 @@ const Reply = union({
   root: f.Root,
   fate: struct({ consumed: bool }),
   health: struct({ nodes: u32, shards: u32, lag: u64, deepest: u64, rootAge: u64, diskFull: bool }),
+  // A wallet asks for neither of the next two. They keep the tags in step.
+  redirect: struct({}),
+  keptPage: struct({}),
+  handovers: struct({ handovers: Handovers }),
 });
 export type Reply = Of<typeof Reply>;
 export type ReplyOf<T extends Reply["type"]> = Extract<Reply, { type: T }>;

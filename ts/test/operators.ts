@@ -16,11 +16,11 @@ export const token =
 /** An answer to a note: a reply, none, or the end of the connection. */
 export type Answer = Reply | "silence" | "hang up";
 
-export function receiptOf({ id }: Note, signers = [0, 1, 2]): Reply {
+export function receiptOf({ id }: Note, signers = [0, 1, 2], keyOfSeat = keyOf): Reply {
   const path = { index: 0, size: 1, siblings: new Uint8Array() };
   const rootOf = (leaf: Uint8Array) => sha256(concatBytes(Uint8Array.of(0), leaf));
   const round = home.digest("round", rootOf(home.digest("attestation", home.digest("held", rootOf(id)), encode(Epochs, []))));
-  const proof = signers.map((operator) => ({ operator, epochs: [], path, signature: keyOf(operator).sign(round) }));
+  const proof = signers.map((operator) => ({ operator, epochs: [], path, signature: keyOfSeat(operator).sign(round) }));
   return { type: "receipts", proof, notes: [{ id, path }] };
 }
 

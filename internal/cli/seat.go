@@ -1,0 +1,228 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/node/nodeconf"
+)
+
+var handoverInput = input[format.Handover]{"a handover", "'noterelay seat propose' makes one", files.ReadHandover}
+
+func seatCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "seat",
+		Short:   "Replace an operator or its key, by the other operators' signatures",
+		Example: "  noterelay seat propose --replace ember --card fjord/card.toml --out handover.toml",
+	}
+	cmd.AddCommand(seatProposeCommand(), seatTakeCommand())
+	addConfigured(cmd, seatSignCommand)
+	return cmd
+}
+
+func seatProposeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "propose --replace OPERATOR --card FILE --out FILE",
+		Short: "Draft the handover of one operator's seat to a new key",
+		Long: `Draft the handover of one operator's seat to the key on a card, which 'noterelay operator new'
+makes. It needs no secret. Pass the draft around the other operators, for 'noterelay seat sign'.`,
+		Example: "  noterelay seat propose --network network.toml --replace ember --card fjord/card.toml --out handover.toml",
+	}
+	replace := cmd.Flags().String("replace", "", "the name or the number of the `operator` that holds the seat now (required)")
+	cardFile := cmd.Flags().String("card", "", "the new holder's card `file` (required)")
+	out := cmd.Flags().String("out", "", "the handover `file` to create (required)")
+	loadNetwork := addNetworkFlag(cmd)
+	require(cmd, "replace", "card", "out")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		network, networkErr := loadNetwork()
+		card, cardErr := operatorInput.read(*cardFile)
+		if err := errors.Join(networkErr, flagError("card", cardErr)); err != nil {
+			return err
+		}
+		seat := seatNamed(network, *replace)
+		if seat < 0 {
+			return flagError("replace", fmt.Errorf("no operator is called %q: 'noterelay network show' lists them", *replace))
+		}
+		draft := format.Handover{Generation: uint32(network.Generation() + 1), Seat: uint8(seat), Holder: card}
+		if err := checkDraft(network, draft); err != nil {
+			return badInput(err)
+		}
+		if err := makeRoomFor(filepath.Dir(*out), *out); err != nil {
+			return err
+		}
+		if err := files.WriteHandover(*out, draft); err != nil {
+			return err
+		}
+		return emitDraft(cmd, network, draft)
+	}
+	return cmd
+}
+
+// seatNamed returns the seat of the operator with this name or number, or -1.
+func seatNamed(network *format.Network, name string) int {
+	seat := slices.IndexFunc(network.Seats(), func(o format.Operator) bool { return o.Name == name })
+	number, err := strconv.Atoi(name)
+	if seat < 0 && err == nil && number < len(network.Operators) {
+		return number
+	}
+	return seat
+}
+
+// checkDraft adds to the format's rules those that spare people a mistake.
+func checkDraft(network *format.Network, draft format.Handover) error {
+	if int(draft.Generation) != network.Generation()+1 {
+		return fmt.Errorf("this is handover number %d, and the network's next is number %d as far as is known here: "+
+			"'noterelay network update' brings a network file up to date", draft.Generation, network.Generation()+1)
+	}
+	for seat, holder := range network.Seats() {
+		if holder.Name == draft.Holder.Name && seat != int(draft.Seat) {
+			return fmt.Errorf("%q holds seat %d already, and an operator may hold only one", holder.Name, seat)
+		}
+	}
+	return cmp.Or(files.CheckOperator(draft.Holder), draft.CheckDraft(network))
+}
+
+func emitDraft(cmd *cobra.Command, network *format.Network, draft format.Handover) error {
+	text := fmt.Sprintf("Handover %d gives seat %d, which %s holds, to %s at %s, with the key\n%v\nIts id is %v\nIt has %d of the %d signatures that it needs.",
+		draft.Generation, draft.Seat, printable(network.Seat(int(draft.Seat)).Name), printable(draft.Holder.Name),
+		printable(strings.Join(draft.Holder.Seeds, " ")), draft.Holder.Key, draft.ID(network), len(draft.Consents), network.Majority())
+	if len(draft.Consents) >= network.Majority() {
+		text += "\nNext, the new holder runs 'noterelay seat take'."
+	}
+	return emit(cmd, map[string]any{
+		"id": draft.ID(network), "number": draft.Generation, "seat": draft.Seat, "name": draft.Holder.Name, "key": draft.Holder.Key,
+		"signatures": len(draft.Consents), "needed": network.Majority(),
+	}, text)
+}
+
+func seatSignCommand(path *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sign --config FILE --handover FILE --expect ID",
+		Short: "Add this operator's signature to a handover",
+		Long: `Add this operator's signature to a handover's file. A signature cannot be taken back, so
+get the handover's id from its new holder over a channel that you trust.
+
+An operator signs one handover of each number. The record of that is kept beside its key,
+so always sign on the same machine. The node must be running, and a majority must be
+voting without the seat, or its new holder could not catch up.`,
+		Example: "  noterelay seat sign --config node.toml --handover handover.toml --expect 3f9a…",
+	}
+	file := cmd.Flags().String("handover", "", "the handover's `file`, which is rewritten (required)")
+	expect := cmd.Flags().String("expect", "", "the handover's `id`, as 'seat propose' printed it (required)")
+	require(cmd, "handover", "expect")
+	return asAdmin(cmd, path, func(n *managedNode) error {
+		network := n.config.Network
+		draft, err := handoverInput.read(*file)
+		if err == nil {
+			err = checkDraft(network, draft)
+		}
+		if err != nil {
+			return flagError("handover", err)
+		}
+		if !strings.EqualFold(strings.TrimSpace(*expect), draft.ID(network).String()) {
+			return flagError("expect", fmt.Errorf("%s is not the handover with that id, so nothing was signed", *file))
+		}
+		if int(draft.Seat) == operatorOf(n.config) {
+			return badInput(errors.New("a seat has no say in its own handover: the other operators sign it"))
+		}
+		view, err := n.view(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if absent := notVoting(view, int(draft.Seat)); len(view.Operators)-1-len(absent) < view.Needed {
+			return fmt.Errorf("too few operators would be left to vote, so nothing was signed. Not voting: %s", strings.Join(absent, ", "))
+		}
+		if err := recordSigning(*path, network, draft); err != nil {
+			return err
+		}
+		draft.Sign(network, n.config.Key)
+		if err := files.WriteHandover(*file, draft); err != nil {
+			return err
+		}
+		return emitDraft(cmd, network, draft)
+	})
+}
+
+// recordSigning durably notes that an operator is about to sign a draft, unless it has signed a rival.
+func recordSigning(configFile string, network *format.Network, draft format.Handover) error {
+	config, err := configInput.read(configFile)
+	if err != nil {
+		return err
+	}
+	record := filepath.Join(filepath.Dir(config.Resolve(config.Key)), fmt.Sprintf("signed-handover-%.16s.toml", network.ID))
+	lock, err := nodeconf.HoldPIDFile(record + ".lock")
+	if err != nil {
+		return fmt.Errorf("another handover may be being signed: %w", err)
+	}
+	defer func() { _ = lock.Close() }()
+	earlier, err := files.ReadHandover(record)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err == nil && !draft.MayFollow(network, &earlier) {
+		return badInput(fmt.Errorf("this operator has signed another handover number %d, which gives seat %d to %q, as %s records.\n"+
+			"Two of one number could split the network. See \"Two rival drafts\" in docs/seats.md",
+			earlier.Generation, earlier.Seat, earlier.Holder.Name, record))
+	}
+	return files.WriteHandover(record, draft)
+}
+
+func seatTakeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "take --handover FILE",
+		Short: "Add a signed handover to the new holder's network file",
+		Long: `Add a handover that has all its signatures to a network file. The handover takes effect when
+the new holder's node first runs with that file: it tells the other nodes, and they tell clients.`,
+		Example: "  noterelay seat take --network network.toml --handover handover.toml",
+	}
+	file, loadNetwork := cmd.Flags().String("handover", "", "the handover's `file` (required)"), addNetworkFlag(cmd)
+	require(cmd, "handover")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		network, networkErr := loadNetwork()
+		handover, handoverErr := handoverInput.read(*file)
+		if err := errors.Join(networkErr, flagError("handover", handoverErr)); err != nil {
+			return err
+		}
+		if err := network.Adopt(handover); err != nil {
+			return flagError("handover", err)
+		}
+		return rewriteNetwork(cmd, network)
+	}
+	return cmd
+}
+
+func networkUpdateCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "update",
+		Short: "Add to a network file the handovers that the operators know of",
+		Long: `Ask the operators for their handovers, verify them, and add them to the network file.
+Clients learn of them by themselves each time they connect. The file needs them to verify
+a later proof offline, or to accept a token from a later key.`,
+		Example: "  noterelay network update --network network.toml --token desk-7.token",
+	}
+	return asClient(cmd, func(s *session) error {
+		if err := s.Refresh(cmd.Context()); err != nil {
+			return err
+		}
+		return rewriteNetwork(cmd, s.Network())
+	})
+}
+
+// rewriteNetwork replaces the network file that a command has read.
+func rewriteNetwork(cmd *cobra.Command, network *format.Network) error {
+	if err := files.WriteNetwork(cmp.Or(cmd.Flag("network").Value.String(), os.Getenv(networkVariable)), network); err != nil {
+		return err
+	}
+	return emitNetwork(cmd, network)
+}
