@@ -3,7 +3,8 @@
 //
 // A connection opens with a Hello. A node answers a client's with a Replies
 // frame holding a Welcome or a Problem. After that the client sends Requests
-// frames and the node sends Replies frames. A peer sends only Envelopes.
+// frames and the node sends Replies frames. A peer sends only Envelopes,
+// and is answered only with empty frames, as heartbeats.
 package wire
 
 import (
