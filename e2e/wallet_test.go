@@ -33,10 +33,14 @@ func (n *network) library() *client.Client {
 // walletPage opens the wallet page that operator 0 serves.
 func walletPage(t *testing.T) (*network, *browser) {
 	n := newNetwork(t)
-	b := newBrowser(t)
+	return n, n.openWalletPage()
+}
+
+func (n *network) openWalletPage() *browser {
+	b := newBrowser(n.T)
 	site := strings.Replace(n.library().Network().Operators[0].Web[0], "ws://", "http://", 1)
 	b.open(strings.TrimSuffix(site, "/relay") + "/wallet/")
-	return n, b
+	return b
 }
 
 // payWallet has a desk pay the network's wallet, and waits until the note has arrived.

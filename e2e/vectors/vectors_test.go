@@ -46,6 +46,7 @@ var kinds = map[string]kind{
 	"address":    {addresses, readAddress},
 	"key":        {keys, readKey},
 	"token":      {tokens, readToken},
+	"directory":  {directories, readDirectory},
 	"signature":  {signatures, readSignature},
 	"note":       {notes, readNote},
 	"keyed":      {keyedNotes, readKeyedNote},
@@ -62,17 +63,17 @@ var kinds = map[string]kind{
 
 // classes tells the Go errors apart by their words.
 var classes = map[string][]string{
-	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token"},
+	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token", "not a directory"},
 	"checksum":         {"checksum"},
 	"unusable_address": {"not a usable public key"},
-	"wrong_network":    {"was not issued"},
+	"wrong_network":    {"trusted_accounts", "was not issued"},
 	"wrong_id":         {"id does not match"},
 	"unreadable":       {"not sealed to this key"},
 	"bad_content":      {"content is malformed"},
 	"forged":           {"sender's signature"},
 	"not_payer":        {"partition that paid it"},
 	"bad_path":         {"Merkle path"},
-	"too_few_signers":  {"a proof needs"},
+	"too_few_signers":  {"the directory needs", "a proof needs"},
 	"bad_signer":       {"repeats an operator", "not in this network"},
 	"bad_signature":    {"0's signature", "2's signature", "4's signature", errSignature.Error()},
 	"bad_epochs":       {"epoch"},

@@ -78,6 +78,10 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 		}
 		defer func() { _ = held.Close() }()
 	}
+	config.Directory, err = servedDirectory(config.Network, file.Resolve(file.Directory))
+	if err != nil {
+		return err
+	}
 	adjust(&config)
 	if key, err := os.Stat(file.Resolve(file.Key)); err == nil && key.Mode().Perm()&0o077 != 0 {
 		config.Log.Warn("other users may be able to read the operator's key; run chmod 600 on it", "file", file.Resolve(file.Key))

@@ -50,6 +50,7 @@ type Config struct {
 	Web             string           // host:port for browsers; empty for none
 	WebCert, WebKey string           // PEM files, which make that HTTPS
 	Reload          <-chan os.Signal // has them read again
+	Directory       []byte           // what it serves as /directory.json; nil for none
 	Admin           string           // host:port for metrics, health and administration; empty for none
 
 	Data           string

@@ -20,7 +20,7 @@ func serveWeb(ctx context.Context, cfg Config, figures http.Handler, accept func
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	pages := web.Handler(cfg.Network, figures)
+	pages := web.WithDirectory(web.Handler(cfg.Network, figures), cfg.Directory)
 	return transport.ServeWeb(ctx, listener, cfg.room(), pages, accept)
 }
 

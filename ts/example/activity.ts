@@ -1,7 +1,8 @@
 // What a payment or a note means for its owner. No amount is shown as money unless the balance has it.
 import type { Incoming, Sent, Verdict } from "../src/index.js";
 import { formatMoney } from "./money.js";
-import { short, why } from "./words.js";
+import { nameOf } from "./names.js";
+import { why } from "./words.js";
 
 /** A payment with how much of it has come back, or a note that waits or was collected. */
 export type Entry = (Sent & { cameBack?: bigint }) | (Incoming & Partial<Verdict>);
@@ -41,15 +42,15 @@ export function describe(entry: Entry): { party: string; title: string; sum: str
   const sum = effect === 0n ? "" : (effect > 0n ? "+" : "−") + money;
   if ("to" in entry) {
     const remarks = [effect === 0n && `${money}${entry.direct ? ", as a direct note" : ""}`, entry.outcome === "refused" && why(entry)];
-    return { party: entry.to, title: `To ${short(entry.to)}`, sum, remark: remarks.filter(Boolean).join(" · ") };
+    return { party: entry.to, title: `To ${nameOf(entry.to)}`, sum, remark: remarks.filter(Boolean).join(" · ") };
   }
   const party = entry.payer ?? entry.from;
   if (!party) return { party, title: "An unreadable note", sum, remark: entry.discarded ?? "" };
-  if (entry.returns) return { party, title: "Your payment came back", sum, remark: `from ${short(party)}` };
-  const title = `${entry.direct && effect === 0n ? "Message from" : "From"} ${short(party)}`;
+  if (entry.returns) return { party, title: "Your payment came back", sum, remark: `from ${nameOf(party)}` };
+  const title = `${entry.direct && effect === 0n ? "Message from" : "From"} ${nameOf(party)}`;
   if (entry.discarded) {
     const fate = entry.returned ? "is not credited, and goes back" : "is not credited";
     return { party, title, sum, remark: `Its claim of ${money} ${fate}: ${entry.discarded}` };
   }
-  return { party, title, sum, remark: entry.payer ? `through desk ${short(entry.from)}` : "" };
+  return { party, title, sum, remark: entry.payer ? `through desk ${nameOf(entry.from)}` : "" };
 }

@@ -1,8 +1,18 @@
 // Amounts as people write them. A note counts an asset's smallest unit, so 1250 USD in a note is 12.50 USD here.
 import { code } from "currency-codes";
 
-/** ISO 4217 says how many decimals a currency has. Browsers' own tables differ from it, and from each other. Other assets have none. */
-const decimalsOf = (asset: string): number => (code(asset)?.code === asset ? (code(asset)?.digits ?? 0) : 0);
+let signedDecimals = new Map<string, number>();
+
+/** Takes the decimals in the treasury's signed directory. */
+export function useDecimals(decimals: Map<string, number>): void {
+  signedDecimals = decimals;
+}
+
+/** For an asset that the directory lacks, ISO 4217 says. Browsers' own tables differ from it, and from each other. Other assets have none. */
+function decimalsOf(asset: string): number {
+  const currency = code(asset);
+  return signedDecimals.get(asset) ?? (currency?.code === asset ? currency.digits : 0);
+}
 
 /** Writes an amount with no separators between thousands, as in 1250.00. */
 export function decimal(amount: bigint, asset: string): string {
@@ -18,8 +28,9 @@ export function formatMoney(amount: bigint, asset: string): string {
 /** Reads an asset's name. One that differs from a known one only in case is taken for that one. */
 export function parseAsset(text: string, held: string[]): string {
   const name = text.trim();
-  if (held.includes(name)) return name;
-  return held.find((asset) => asset.toUpperCase() === name.toUpperCase()) ?? code(name)?.code ?? name;
+  const known = [...held, ...signedDecimals.keys()];
+  if (known.includes(name)) return name;
+  return known.find((asset) => asset.toUpperCase() === name.toUpperCase()) ?? code(name)?.code ?? name;
 }
 
 /** Reads 12.50, 12,50, 1,000 or 1 000.5, and returns smallest units. It refuses what two people would read differently. */

@@ -1,9 +1,11 @@
 // The wallet page: an example of the client.
-import { browserStore, Key, messageOf, Network, Wallet } from "../src/index.js";
+import { browserStore, fetchDirectory, Key, messageOf, Network, Wallet } from "../src/index.js";
 import { wireBackup } from "./backup.js";
 import { field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
 import { enter, lock, saveToken } from "./entry.js";
 import { Keyring } from "./keyring.js";
+import { useDecimals } from "./money.js";
+import { useNames } from "./names.js";
 import { wirePayment } from "./payment.js";
 import { Session } from "./session.js";
 import { counted, why } from "./words.js";
@@ -38,6 +40,9 @@ async function main(): Promise<void> {
   if (!isSecureContext) throw new Error("The wallet needs HTTPS, or a page on localhost: browsers offer no cryptography elsewhere.");
   ignoreDoubleClicks();
   const [network, store] = await Promise.all([Network.fetch("../network.json"), browserStore()]);
+  const directory = await fetchDirectory(network, "../directory.json");
+  useDecimals(directory.decimals);
+  useNames(directory.names);
   const keyring = new Keyring(store);
   const { keyFile, token } = await enter(network, store, keyring);
   const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), store }));

@@ -3,6 +3,7 @@ import { formatAddress, fromText, newID, parseAddress, toText, type Payment, typ
 import { combine } from "./activity.js";
 import { field, find, onSubmit, say, tell } from "./dom.js";
 import { formatMoney, parseAmount, parseAsset } from "./money.js";
+import { whoIs } from "./names.js";
 import type { Session } from "./session.js";
 import { outcomeOf, when } from "./words.js";
 
@@ -40,6 +41,7 @@ function review({ to, asset, amount, memo }: Required<Payment>, direct: boolean,
   say("#review-sum", formatMoney(amount, asset));
   const meaning = direct ? " A direct note debits nothing, and most recipients take it only as a message." : "";
   say("#review-units", `That is ${amount} of its smallest unit.${meaning}`);
+  say("#review-who", whoIs(to));
   say("#review-to", to);
   say("#review-memo", toText(memo));
   tell("#review-warning", warning, "in_doubt");

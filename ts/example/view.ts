@@ -3,8 +3,9 @@ import { toText, Unanswered, type Balances, type Incoming, type Network, type Op
 import { find, make, say, show, tell } from "./dom.js";
 import { describe, stateOf, toneOf, type Entry } from "./activity.js";
 import { formatMoney } from "./money.js";
+import { nameOf } from "./names.js";
 import type { Reading } from "./reading.js";
-import { counted, short, when, whyFailed } from "./words.js";
+import { counted, when, whyFailed } from "./words.js";
 
 /** The first of the waiting notes. */
 export interface Inbox {
@@ -91,7 +92,7 @@ export function showActivity(entries: Entry[], limit: number): void {
 
   const doubtful = entries.filter((entry) => entry.outcome === "in_doubt");
   const payments = doubtful.filter((entry) => "to" in entry);
-  const warnings = payments.map(({ amount, asset, to }) => `${formatMoney(amount, asset)} to ${short(to)} is not confirmed yet.`);
+  const warnings = payments.map(({ amount, asset, to }) => `${formatMoney(amount, asset)} to ${nameOf(to)} is not confirmed yet.`);
   if (payments.length > 0) warnings.push("Do not pay again.");
   if (doubtful.length > payments.length) warnings.push("A collection is not confirmed yet. Its notes are safe.");
   tell("#doubts", doubtful.length > 0 ? `${warnings.join(" ")} This page keeps checking.` : "", "in_doubt");

@@ -1,5 +1,6 @@
 // The noterelay client for browsers. docs/wallets.md is its guide.
 export { fromText, toText } from "./codec.js";
+export { fetchDirectory, parseDirectory, type Directory } from "./directory.js";
 export { Unanswered } from "./request.js";
 export { messageOf, Rejected, type FailureClass } from "./errors.js";
 export type { Receipt } from "./format.js";

@@ -14,8 +14,10 @@ import { applyChange, emptyRegister, tagOf } from "../src/register.js";
 import { isPlain, noRoute, Route } from "../src/route.js";
 import { checkNoteID, checkPayment, opener, seal } from "../src/seal.js";
 import { Replies, Requests } from "../src/wire.js";
+import { parseDirectory } from "../src/directory.js";
+import { Network } from "../src/network.js";
 import { expiryOf, holderOf } from "../src/token.js";
-import { alice, bob, home } from "./world.js";
+import { alice, bob, description, home, keyOf } from "./world.js";
 
 type Fields = Record<string, string>;
 type Vector = { name: string; input: string; want?: Fields; failure?: string };
@@ -36,6 +38,12 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
     const { operator, rate, limits } = token.grant;
     const fields = { operator: String(operator), rate: String(rate) };
     return limits ? { ...fields, expires: String((expiryOf(token) ?? 0) / 1000), holder: holderOf(token) ?? "" } : fields;
+  },
+  directory(input) {
+    const founders = [alice, bob, keyOf(0), keyOf(1)].map((key) => key.address);
+    const account = home.digest("account", encode(text(256), "treasury"), encode(list(f.Address, 4), founders), Uint8Array.of(0));
+    const { names, decimals } = parseDirectory(new Network({ ...description, trusted_accounts: [bytesToHex(account)] }), input);
+    return Object.fromEntries([...names, ...decimals].map(([key, value]) => [key, String(value)]));
   },
   signature(input) {
     const { address, digest, signature } = read(struct({ address: f.Address, digest: f.Hash, signature: f.Signature }), input);

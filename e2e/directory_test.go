@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
+
+func TestTheDirectoryGuide(t *testing.T) {
+	runGuide(t, "docs/directory.md", "2 of the 2 signatures", `"name": "Bullion desk"`)
+}
+
+func TestTheWalletPageShowsSignedNamesAndDecimals(t *testing.T) {
+	n := newNetwork(t)
+	network, file := filepath.Join(n.dir, "network.toml"), filepath.Join(n.home, "directory.json")
+	directory := func(args ...string) result {
+		return n.run(append([]string{"directory", "--network", network}, args...)...)
+	}
+	n.run("account", "card", "--role", "desk", "--name", "<b>Harbour</b>", "--key", n.desk(0), "--out", "harbour.card").exits(0)
+	directory("draft", "--account", filepath.Join(n.dir, "treasury.toml"), "--asset", "USD=3", "--out", file, "harbour.card").exits(0)
+	directory("sign", "--key", n.wallet, file).exits(2, "founded")
+	directory("sign", "--key", n.desk(0), file).exits(0)
+	directory("show", file).exits(1, "and has 1")
+
+	n.receive(n.wallet, n.payWallet(0, 10_000))
+	n.kill(0)
+	settings := n.settings(0)
+	settings.Directory = file
+	must(t, settings.Save(n.nodeConfig(0, 0)))
+	n.run("node", "run", "--config", n.nodeConfig(0, 0)).exits(2, "and has 1")
+	directory("sign", "--key", n.desk(1), file).exits(0)
+	n.restart(0)
+
+	b := n.openWalletPage()
+	b.phone()
+	b.opens("restore", n.token(), n.wallet)
+	b.shows("#balances", "10.000 USD")
+	b.enters("#pay", n.address(n.desk(1)), "1", "")
+	b.shows("#review-who", "not in the treasury's directory")
+	eval[chromedp.Void](b, `document.querySelector("#review").close()`)
+
+	eventually(t, "the form is free again", func() bool { return eval[bool](b, `!document.querySelector("#payment fieldset").disabled`) })
+	eval[chromedp.Void](b, `{ const menu = document.querySelector("#desks"); menu.selectedIndex = 1; menu.onchange() }`)
+	b.fill("#amount", "1.25")
+	b.screenshot("directory")
+	b.click("#pay")
+	b.shows("#review-who", "<b>Harbour</b>, a desk")
+	b.shows("#review-units", "1250 of")
+	b.click("#confirm")
+	b.shows("#activity", "To <b>Harbour</b>")
+	b.shows("#balances", "8.750 USD")
+}

@@ -1,0 +1,163 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
+)
+
+var directoryInput = input[*format.Directory]{"a directory of desks", "'noterelay directory draft' makes it", files.ReadDirectory}
+
+func directoryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "directory",
+		Short:   "Sign the desks' names and the assets' decimals, which the wallet page shows",
+		Example: "  noterelay directory draft --account treasury.toml --asset GOLD=3 --out directory.json *.card",
+	}
+	cmd.AddCommand(directoryDraftCommand(), directorySignCommand(), directoryShowCommand())
+	return cmd
+}
+
+func directoryDraftCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "draft --account FILE --out FILE [--asset NAME=DECIMALS]... [CARD...]",
+		Short:   "Write an unsigned directory, with the names on the desks' cards",
+		Example: "  noterelay directory draft --account treasury.toml --asset USD=2 --asset GOLD=3 --out directory.json *.card",
+		Args:    cobra.ArbitraryArgs,
+	}
+	newFile, loadNetwork := addNewFileFlag(cmd, "directory"), addNetworkFlag(cmd)
+	accountFile := cmd.Flags().String("account", "", "the account's `file` (required)")
+	assets := cmd.Flags().StringArray("asset", nil, "an asset's `NAME=DECIMALS`, as often as needed")
+	require(cmd, "account")
+	cmd.RunE = func(cmd *cobra.Command, cards []string) error {
+		out, outErr := newFile()
+		network, networkErr := loadNetwork()
+		account, accountErr := accountInput.read(*accountFile)
+		desks, desksErr := namedDesks(cards)
+		listed, assetsErr := parseAssets(*assets)
+		if err := errors.Join(outErr, networkErr, flagError("account", accountErr), badInput(desksErr), flagError("asset", assetsErr)); err != nil {
+			return err
+		}
+		directory := &format.Directory{Account: account, Desks: desks, Assets: listed}
+		if err := directory.Check(); err != nil {
+			return badInput(err)
+		}
+		if err := files.WriteDirectory(out, directory); err != nil {
+			return flagError("out", err)
+		}
+		return emitDirectory(cmd, network, directory)
+	}
+	return cmd
+}
+
+// namedDesks passes over auditors' cards, so that it can take all that the account was founded from.
+func namedDesks(paths []string) (desks []format.NamedDesk, err error) {
+	for _, path := range paths {
+		card, err := memberInput.read(path)
+		if err != nil {
+			return nil, err
+		}
+		if card.Role == files.RoleDesk {
+			desks = append(desks, format.NamedDesk{Name: card.Name, Address: card.Address})
+		}
+	}
+	return desks, nil
+}
+
+func parseAssets(pairs []string) (assets []format.Asset, err error) {
+	for _, pair := range pairs {
+		name, digits, _ := strings.Cut(pair, "=")
+		decimals, err := strconv.ParseUint(digits, 10, 8)
+		if err != nil {
+			return nil, fmt.Errorf("%.80q is not a name and its decimals, such as USD=2", pair)
+		}
+		assets = append(assets, format.Asset{Name: name, Decimals: uint8(decimals)})
+	}
+	return assets, nil
+}
+
+func directorySignCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "sign --key FILE DIRECTORY",
+		Short:   "Add a founding desk's signature to a directory's file",
+		Example: "  noterelay directory sign --key fx.key directory.json",
+	}
+	loadKey := addKeyFlag(cmd, "a desk that founded the account")
+	return withDirectory(cmd, func(network *format.Network, path string, directory *format.Directory) error {
+		key, err := loadKey()
+		if err != nil {
+			return err
+		}
+		if err := directory.Sign(network, key); err != nil {
+			return flagError("key", err)
+		}
+		if err := files.WriteDirectory(path, directory); err != nil {
+			return err
+		}
+		return emitDirectory(cmd, network, directory)
+	})
+}
+
+func directoryShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "show DIRECTORY",
+		Short:   "Print a directory, and exit with 1 if wallets would not believe it",
+		Example: "  noterelay directory show directory.json",
+	}
+	return withDirectory(cmd, func(network *format.Network, _ string, directory *format.Directory) error {
+		return errors.Join(emitDirectory(cmd, network, directory), directory.Verify(network))
+	})
+}
+
+// withDirectory makes cmd read the network, and the directory that its one argument names.
+func withDirectory(cmd *cobra.Command, run func(network *format.Network, path string, directory *format.Directory) error) *cobra.Command {
+	loadNetwork := addNetworkFlag(cmd)
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		network, networkErr := loadNetwork()
+		directory, directoryErr := directoryInput.read(args[0])
+		if err := errors.Join(networkErr, badInput(directoryErr)); err != nil {
+			return err
+		}
+		return run(network, args[0], directory)
+	}
+	return cmd
+}
+
+func emitDirectory(cmd *cobra.Command, network *format.Network, d *format.Directory) error {
+	signed, needed := d.Signers(network)
+	account := d.Account.ID(network)
+	text := fmt.Sprintf("The directory of account %v\n", account)
+	for _, desk := range d.Desks {
+		text += fmt.Sprintf("  %s\t%v\n", printable(desk.Name), desk.Address)
+	}
+	for _, asset := range d.Assets {
+		text += fmt.Sprintf("  %s\t%d decimals\n", asset.Name, asset.Decimals)
+	}
+	text += fmt.Sprintf("It has %d of the %d signatures that it needs.", signed, needed)
+	return emit(cmd, map[string]any{
+		"account": account, "desks": append([]format.NamedDesk{}, d.Desks...), "assets": append([]format.Asset{}, d.Assets...),
+		"signed": signed, "needed": needed,
+	}, text)
+}
+
+// servedDirectory returns the text that a node serves, which is nil if its configuration names no file.
+func servedDirectory(network *format.Network, path string) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
+	directory, err := directoryInput.read(path)
+	if err != nil {
+		return nil, badInput(err)
+	}
+	if err := directory.Verify(network); err != nil {
+		return nil, badInput(fmt.Errorf("%s: %w", path, err))
+	}
+	return files.DirectoryText(directory)
+}

@@ -1,0 +1,76 @@
+package files
+
+import (
+	"encoding/hex"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+// A directory's file is JSON, so that its signers and a browser read the same text.
+type directoryFile struct {
+	Desks   []format.NamedDesk `json:"desks"`
+	Assets  []format.Asset     `json:"assets"`
+	Account struct {
+		Name       string           `json:"name"`
+		Partitions []format.Address `json:"partitions"`
+		Auditors   []format.Address `json:"auditors"`
+	} `json:"account"`
+	Signatures map[format.Address]string `json:"signatures"`
+}
+
+// ReadDirectory reads a directory's file. It checks all but the signatures.
+func ReadDirectory(path string) (*format.Directory, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	d, err := ParseDirectory(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return d, nil
+}
+
+// ParseDirectory is ReadDirectory for the file's text.
+func ParseDirectory(text []byte) (*format.Directory, error) {
+	var file directoryFile
+	if err := json.Unmarshal(text, &file, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("not a directory of desks: %w", err)
+	}
+	d := &format.Directory{
+		Account: &format.Account{Name: file.Account.Name, Partitions: file.Account.Partitions, Auditors: file.Account.Auditors},
+		Desks:   file.Desks, Assets: file.Assets, Signatures: map[format.Address]format.Signature{},
+	}
+	for desk, digits := range file.Signatures {
+		signature, err := hex.DecodeString(digits)
+		if err != nil || len(signature) != len(format.Signature{}) {
+			return nil, fmt.Errorf("the signature of %v is not 128 hexadecimal digits", desk)
+		}
+		d.Signatures[desk] = format.Signature(signature)
+	}
+	return d, d.Check()
+}
+
+// DirectoryText returns the text of a directory's file.
+func DirectoryText(d *format.Directory) ([]byte, error) {
+	file := directoryFile{Desks: d.Desks, Assets: d.Assets, Signatures: map[format.Address]string{}}
+	file.Account.Name, file.Account.Partitions, file.Account.Auditors = d.Account.Name, d.Account.Partitions, d.Account.Auditors
+	for desk, signature := range d.Signatures {
+		file.Signatures[desk] = hex.EncodeToString(signature[:])
+	}
+	text, err := json.Marshal(file, json.Deterministic(true), jsontext.WithIndent("  "))
+	return append(text, '\n'), err
+}
+
+// WriteDirectory writes or replaces a directory's file.
+func WriteDirectory(path string, d *format.Directory) error {
+	text, err := DirectoryText(d)
+	if err != nil {
+		return err
+	}
+	return Replace(path, text, 0o644)
+}

@@ -1,0 +1,25 @@
+// What the treasury's signed directory calls its desks.
+import { field, find } from "./dom.js";
+import { short } from "./words.js";
+
+let names = new Map<string, string>();
+
+/** Returns a desk's name, and for any other address its two ends. */
+export const nameOf = (address: string): string => names.get(address) ?? short(address);
+
+/** Says who an address is, for someone who is about to pay it. Without a directory there is nothing to say. */
+export function whoIs(address: string): string {
+  const name = names.get(address);
+  if (name) return `${name}, a desk in the treasury's signed directory`;
+  return names.size > 0 ? "This address is not in the treasury's directory of desks." : "";
+}
+
+/** Takes the directory's names, and offers those desks in the form that pays. */
+export function useNames(signed: Map<string, string>): void {
+  names = signed;
+  const menu = find<HTMLSelectElement>("#desks");
+  menu.append(...[...names].map(([address, name]) => new Option(name, address)));
+  menu.onchange = () => (field("to").value = menu.value);
+  field("to").addEventListener("input", () => (menu.value = ""));
+  find("#desks-entry").hidden = names.size === 0;
+}
