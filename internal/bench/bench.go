@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -191,6 +192,8 @@ func (r *run) end() time.Time { return r.start.Add(r.Duration.Duration()) }
 
 // measure follows the load process itself while the clock runs.
 func (r *run) measure(ctx context.Context) {
+	pause.For(ctx, time.Until(r.start.Add(-r.lead()/3)))
+	runtime.GC() // of the garbage that sealing has made, so that the clock starts with all the headroom
 	pause.For(ctx, time.Until(r.start))
 	r.options.Log("Running %s for %v", r.Name, r.Duration.Duration())
 	clock := func() {

@@ -82,18 +82,18 @@ func checkFileLimit(connections, desks int) error {
 
 // A note, a poll or a handshake makes the load process allocate about this much.
 const (
-	garbagePerNote      = 12 << 10
+	garbagePerNote      = 16 << 10
 	garbagePerReconnect = 256 << 10
 )
 
 // headroom is how much garbage the load process may make between collections. One
 // process stands in for thousands of machines, and its collection would stall them
-// all at once. So this covers the whole run, if an eighth of the machine's memory does.
+// all at once. So this covers the whole run, if a sixth of the machine's memory does.
 func headroom(w *workload.Workload, parts int) int {
 	seconds := float64(w.Duration)
 	notes := w.Offered() + seconds*(w.PollsPerS+float64(w.InFlight))
 	garbage := notes*garbagePerNote + seconds*w.ReconnectsPerS*garbagePerReconnect
-	return int(min(garbage/float64(parts), float64(machineMemory()/8)))
+	return int(min(garbage/float64(parts), float64(machineMemory()/6)))
 }
 
 // machineMemory returns the bytes of memory that are available, or 0 where the system does not say.
