@@ -9,6 +9,7 @@ import (
 	"context"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -18,7 +19,7 @@ import (
 
 const (
 	// softLimit is where the collector starts to work harder. With the store's cache it is under 1 GiB.
-	softLimit = 880 << 20
+	softLimit = 870 << 20
 	// quietGrowth is how many times its live size a heap may reach at any load.
 	quietGrowth = 5
 
@@ -29,35 +30,34 @@ const (
 	forgetsShare = 128 // of the rate at each look, which halves it in 9 s
 )
 
-// A usage is the heap at one look. All are bytes.
+// A usage is the heap at one look. Sizes are bytes.
 type usage struct {
-	live      int64 // at the last collection
+	at     time.Time
+	cycles int64 // of the collector, so far
+	live   int64 // at the last of them
+	added  int64 // since then
+
 	resident  int64
 	touched   int64 // of the region
 	allocated int64 // ever
 	recent    int64 // allocated in about the last second
 	rate      int64 // the highest of those, lately
-	at        time.Time
 }
 
 // Tune steers the collector until ctx ends. Go's memory stays within ceiling. An administrator's GOGC is left as it is.
+//
+// Go starts a collection as late as it can, and then makes whoever allocates help to finish it
+// in time: the loop, and the readers. So while a node is busy, Tune starts each one itself,
+// well short of the limit, which is all that Go then aims at.
 func Tune(ctx context.Context, ceiling int64) {
 	region := reserve(min(ceiling, softLimit))
-	ownPercent := os.Getenv("GOGC") == ""
+	steers := os.Getenv("GOGC") == ""
+	setLimit, setPercent := ifChanged(debug.SetMemoryLimit), ifChanged(debug.SetGCPercent)
 	var u usage
-	var percent, limit int64
 	for more := true; more; more = pause.For(ctx, lookEvery) {
 		u = u.next()
 		u.touched = region.touched
-		// Each of these stops the world, so they are called only for a change that matters.
-		if next := u.limit(ceiling); next != limit {
-			limit = next
-			debug.SetMemoryLimit(limit)
-		}
-		if next := u.percent(ceiling); ownPercent && (next > percent*17/16 || next < percent*15/16) {
-			percent = next
-			debug.SetGCPercent(int(percent))
-		}
+		setLimit(u.limit(ceiling))
 		switch {
 		case u.rate >= busyRate:
 			region.touch(min(u.resident+touchedFor*u.rate, u.wanted(ceiling)), lookEvery)
@@ -65,21 +65,48 @@ func Tune(ctx context.Context, ceiling int64) {
 			region.release()
 			u = usage{}.next() // releasing allocates, which is no load
 		}
+		switch {
+		case !steers:
+		case u.touched == 0:
+			setPercent(100 * (quietGrowth - 1))
+		default:
+			setPercent(-1)
+			if u.live+u.added >= u.goal(ceiling) {
+				runtime.GC()
+			}
+		}
+	}
+}
+
+// ifChanged spares the calls of a setting that would change nothing, since each stops the world.
+func ifChanged[T comparable](set func(T) T) func(T) {
+	var last T
+	return func(value T) {
+		if value != last {
+			last = value
+			set(value)
+		}
 	}
 }
 
 func (u usage) next() usage {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
 	read := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	next := usage{live: read(0), allocated: read(1), resident: read(2) - read(3), at: time.Now()}
-	if !u.at.IsZero() {
-		next.recent = int64(float64(u.recent)*math.Exp(-next.at.Sub(u.at).Seconds())) + next.allocated - u.allocated
-		next.rate = max(next.recent, u.rate-u.rate/forgetsShare)
+	next := usage{at: time.Now(), cycles: read(0), live: read(1), allocated: read(2), resident: read(3) - read(4)}
+	if u.at.IsZero() {
+		return next
 	}
+	fresh := next.allocated - u.allocated
+	next.added = fresh
+	if next.cycles == u.cycles {
+		next.added += u.added
+	}
+	next.recent = int64(float64(u.recent)*math.Exp(-next.at.Sub(u.at).Seconds())) + fresh
+	next.rate = max(next.recent, u.rate-u.rate/forgetsShare)
 	return next
 }
 
@@ -87,27 +114,12 @@ func (u usage) next() usage {
 // bounded queue, and under a fixed limit the collector would then take the CPU needed to empty them.
 func (u usage) limit(ceiling int64) int64 { return min(ceiling, max(softLimit, u.live*3/2)) }
 
-// wanted is the size at which the heap is best collected. It keeps clear of the limit,
+// wanted is the size at which a busy node's heap is best collected. It keeps clear of the limit,
 // near which Go hands back free pages after every collection, and then faults them in again.
 func (u usage) wanted(ceiling int64) int64 {
-	goal := quietGrowth * u.live
-	if u.rate >= busyRate {
-		goal = max(goal, u.live+garbageFor*u.rate)
-	}
-	return min(goal, u.limit(ceiling)/8*7)
+	return min(max(quietGrowth*u.live, u.live+garbageFor*u.rate), u.limit(ceiling)/6*5)
 }
 
-// goal is the size at which the heap is collected. Where fresh pages are slow to come,
-// as in some virtual machines, a busy node collects early and does not run into them.
-func (u usage) goal(ceiling int64) int64 {
-	if u.touched == 0 {
-		return u.wanted(ceiling)
-	}
-	return min(u.wanted(ceiling), max(u.touched, 2*u.live))
-}
-
-// percent is the GOGC that gives the goal. A heap that has outgrown the goal is left to the limit.
-func (u usage) percent(ceiling int64) int64 {
-	u.live = max(u.live, 4<<20) // Go takes no heap for smaller
-	return max(100*(u.goal(ceiling)-u.live)/u.live, 50)
-}
+// goal is the size at which it is collected. Where fresh pages are slow to come, as in some virtual
+// machines, that is sooner. A heap that has next to no room to grow is left to the limit.
+func (u usage) goal(ceiling int64) int64 { return max(min(u.wanted(ceiling), u.touched), 2*u.live) }
