@@ -200,9 +200,80 @@ The old build's first and third runs lost much CPU to other tenants.
 
 With opaque notes `bursts` had a p99 of 69 ms. So its seconds with sealed notes are probably the load process's, which seals and opens for every client.
 
-## What to try next
+## Sending ahead of the fsync
 
-1. Fewer live objects for each connection. They are the largest share of what the collector still marks.
-2. Send an append before the local fsync ends. That needs a lane for each start.
-3. File a note for an absent wallet without reading its mailbox's usage and its chain. Those lookups grow with the tables.
+We had concluded that 15 ms was out of reach, from a flat profile. Tracing acknowledgments across the processes showed that the
+median was waits: two rounds and two fsyncs in a row. So an `Append` or an `Accept` now leaves every 1.25 ms, ahead of its
+sender's fsync, and a node signs for its own write in the round that stores it, not in the next (`08c91d0`).
+
+The hard part is a crash between the send and the fsync. Peers then hold entries that their writer has forgotten.
+
+| way to make that safe | verdict |
+| --- | --- |
+| A durable lease on entry numbers, which a start skips past | Unsound. A gap in a lane means "consumed", so the writer would tell others that acknowledged notes are gone. |
+| The start fetches its own lane back, and goes on from the longest copy | Unsound. An entry may be only on a disk that is restored later, or in a message that is still on its way. |
+| A new epoch at each start | Sound, but the node must catch up first. A prototype took 5 to 9 s to vote, against 0.8. |
+| **New lanes after a start that sent ahead** (kept) | A random salt is added to the epoch in the lane's name. `Position` keeps its bytes, and the node votes at once. |
+
+A reboot already cost each shard a lane, and now a crash does too. A restarted node waits 30 s before it sends ahead, so a loop
+of crashes costs none. We first gave the early envelopes a session for the receiver to check. Sending only to peers that have answered does the same with no new field.
+
+## The heap
+
+Huge pages had been dropped twice: touched at the start they made an idle node large, and touched at first use they stalled it. Now a
+goroutine touches them ahead of the allocator, in proportion to the rate of allocation, and a quiet node hands them back (`7d241a5`).
+In a test of the package alone, 780 MiB fell to 20 MiB some 35 s after the load ended. An idle node holds 80 MiB.
+
+A page that the virtual machine has never used is several times slower to touch. On a crowded host the allocator overtook that goroutine, and
+a run collapsed with half its CPU in page faults. So the heap now grows only into what has been touched (`18288a6`).
+
+## What each change gave
+
+`peak.json` for 10 s, three rounds in turn, with the same load process, on a machine of their own. The host was in its slow state, as in all runs below.
+The first row's first run met memory that had never been used.
+
+| nodes | ack p50, ms | ack p99, ms | CPU, µs a note |
+| --- | --- | --- | --- |
+| before (`5968372`) | 51, 16, 21 | 968, 75, 270 | 209, 196, 196 |
+| the heap, fewer allocations (`65e35ca`), one copy of a round's runs (`b004267`), and that hour's work on overload | 16, 13, 18 | 142, 54, 84 | 190, 185, 182 |
+| and sending ahead every 1.25 ms (kept) | 9.4, 11.9, 10.4 | 61, 56, 50 | 189, 193, 191 |
+| the same, every 2.5 ms | 10.9, 10.1, 10.9 | 45, 52, 53 | 189, 190, 186 |
+| every 1.25 ms, in a profile-guided build | 10.0, 10.1, 12.1 | 53, 56, 64 | 192, 193, 196 |
+
+The changes in the second row were not timed apart. The profile-guided build gained nothing for the second time, and was dropped.
+
+Logging each collection, checkpoint and slow turn then explained nearly every bad second:
+
+| what happened in that second | its ack p99, ms |
+| --- | --- |
+| nothing | 19 to 25 |
+| a checkpoint | 23 to 28 |
+| the nodes collected, every 3.6 s | 50 to 64, and once 231 |
+| the load process collected | 58 to 262 |
+
+A collection is only 30 ms of marking. But the cores are 80% busy without it, so the queue that it leaves takes long to empty.
+
+| tried, in runs of 11 s | ack p99 of each run, ms |
+| --- | --- |
+| Go's own pacing. Goroutines that allocate were drafted for 3 to 19 ms of the marking. | 165; and 169, 75, 59 in runs of 14 s |
+| Starting each collection early (kept). That fell to about 1 ms. | 54, 56 |
+| Stopping the world to mark, for 14 to 18 ms. Dropped: no better, and the pause grows with the connections. | 55 |
+| Three scheduler slots on two cores. Dropped. | 91 |
+
+## Conclusion
+
+RESULTS
+
+**The roofline** is about 15 µs a note for each node, estimated from unit costs on the host's fast state: 4.8 for notes in full batches, 3.3 for
+clients' frames, 2.8 for 400 rounds a second, 2.1 for desks' and wallets' signatures, 1.0 for filing and 0.6 for handshakes. The same build costs about a quarter more in the slow state.
+A node spends 38 there, so it is **about twice the roofline, and no nearer than before**. What this work saved went into sending ahead, and into transitions:
+desks now make 4,600 a second, to cut a payment's wait. In a profile, system calls are a fifth of a node's CPU, signatures a seventh, and nothing else is over a tenth.
+
+Wrong guesses: that huge pages would cut the CPU by a sixth, as they did for the loop alone (the whole second row gave about 6%); and that checkpoints made the bad seconds.
+
+What is left to try:
+
+1. Frames outside the collected heap. They are a quarter of a node's 170 MB of garbage a second, and nothing else is over 7%. Notes point into them, so each needs a count of its users.
+2. Fewer transitions at the same wait for a payment. Each costs every node a signature, a vote, a certificate and a commit.
+3. Fewer live objects. A node has about 100,000, for its connections and for 5,000 lanes, and marking them is bound by cache misses.
 4. Check a backlog's ids without reading the bodies on every follower.
