@@ -54,18 +54,19 @@ func (s *Set) Recent() int { return len(s.recent) }
 
 // Has reports whether a transition up to number consumed id. All that were merged count.
 func (s *Set) Has(id format.NoteID, number uint64) bool {
-	if recent := s.from(id); len(recent) > 0 && recent[0].id == id {
-		return recent[0].by <= number
+	if i := below(s.recent, &id); i < len(s.recent) && s.recent[i].id == id {
+		return s.recent[i].by <= number
 	}
 	return s.paged(id)
 }
 
-// from returns the recent entries from id on.
-func (s *Set) from(id format.NoteID) []entry {
-	if len(s.recent) == 0 || s.recent[len(s.recent)-1].id.Compare(id) < 0 {
-		return nil
+// below counts the entries that are less than id. Most ids belong near the end, so it searches from there in growing steps.
+func below(entries []entry, id *format.NoteID) int {
+	from, to := len(entries), len(entries)
+	for step := 1; from > 0 && entries[from-1].id.Compare(*id) >= 0; step *= 2 {
+		from, to = max(from-step, 0), from-1
 	}
-	return s.recent[sort.Search(len(s.recent), func(i int) bool { return s.recent[i].id.Compare(id) >= 0 }):]
+	return from + sort.Search(to-from, func(i int) bool { return entries[from+i].id.Compare(*id) >= 0 })
 }
 
 func (s *Set) paged(id format.NoteID) bool {
@@ -118,18 +119,17 @@ func (s *Set) Spend(ids []format.NoteID, number uint64) (clashes []format.NoteID
 		return nil
 	}
 	ids = sorted(ids)
-	recent := s.from(ids[0])
-	for i, id := range ids {
-		for len(recent) > 0 && recent[0].id.Compare(id) < 0 {
-			recent = recent[1:]
-		}
-		if len(recent) > 0 && recent[0].id == id || i > 0 && ids[i-1] == id || s.paged(id) {
+	at := len(s.recent)
+	for i, id := range slices.Backward(ids) {
+		at = below(s.recent[:at], &id)
+		if at < len(s.recent) && s.recent[at].id == id || i > 0 && ids[i-1] == id || s.paged(id) {
 			clashes = append(clashes, id)
 		}
 	}
 	if len(clashes) == 0 {
 		s.insert(ids, number)
 	}
+	slices.Reverse(clashes)
 	return clashes
 }
 
@@ -140,13 +140,10 @@ func (s *Set) Restore(ids []format.NoteID, number uint64) { s.insert(sorted(ids)
 func (s *Set) insert(ids []format.NoteID, number uint64) {
 	old := len(s.recent)
 	s.recent = slices.Grow(s.recent, len(ids))[:old+len(ids)]
-	for to := len(s.recent) - 1; len(ids) > 0; to-- {
-		if last := ids[len(ids)-1]; old > 0 && s.recent[old-1].id.Compare(last) > 0 {
-			old--
-			s.recent[to] = s.recent[old]
-		} else {
-			s.recent[to], ids = entry{last, number}, ids[:len(ids)-1]
-		}
+	for i, id := range slices.Backward(ids) {
+		at := below(s.recent[:old], &id)
+		copy(s.recent[at+i+1:], s.recent[at:old])
+		s.recent[at+i], old = entry{id, number}, at
 	}
 }
 
