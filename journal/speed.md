@@ -262,7 +262,7 @@ A collection is only 30 ms of marking. But the cores are 80% busy without it, so
 
 ## Conclusion
 
-RESULTS
+**The goals of 15 ms and 110 µs are missed.** On the slow host the peak has a p99 of about 55 ms, and 20 ms in a second without a collection.
 
 **The roofline** is about 15 µs a note for each node, estimated from unit costs on the host's fast state: 4.8 for notes in full batches, 3.3 for
 clients' frames, 2.8 for 400 rounds a second, 2.1 for desks' and wallets' signatures, 1.0 for filing and 0.6 for handshakes. The same build costs about a quarter more in the slow state.
