@@ -26,6 +26,8 @@ Five seats stay, and so does the id. A handover, signed by three of the other fo
   check a round. One handover cannot cause it, so only a process that has seen two checks.
 - **"Sign one of each number" can deadlock for ever:** two drafts with two signatures each. Letting a signer leave a lost draft is unsafe by itself, since both
   pairs can change places. Moves therefore go only to a lower id. A test walks every order of signing three drafts. Four drafts with one signature each are still stuck.
+- **A client can be ahead of a node.** An amended account carries a certificate, and a node that had not heard called it `Invalid`, which stops a desk.
+  A seed found it. The first guess, that the simulator's snapshots lacked the saved handovers, was true and was not the cause. The answer is now `NotReady`.
 - **Saved proofs are read before connecting.** An auditor with an old file failed on its own last root. It now asks for handovers first.
 - **`status` with an old file** showed the new holder as silent, having dialled the old one. It now asks again.
 

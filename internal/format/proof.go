@@ -59,6 +59,9 @@ func SignRound(net *Network, key Key, leaves []Hash, attestations []*Attestation
 	}
 }
 
+// ErrUnknownSigner means that an attestation is forged, or else by a key whose handover is not known here.
+var ErrUnknownSigner = errors.New("signature does not hold")
+
 var errBadPath = errors.New("a Merkle path is malformed")
 
 // Verify checks that the operator attested statement, with the key that holds its seat now.
@@ -81,7 +84,7 @@ func (a *Attestation) signedIn(net *Network, r *roster, statement Hash) (span, e
 	}
 	n := net.rounds.signer(net, r.tenures[a.Operator], root, a.Signature)
 	if n < 0 {
-		return span{}, fmt.Errorf("operator %d's signature does not hold", a.Operator)
+		return span{}, fmt.Errorf("operator %d's %w", a.Operator, ErrUnknownSigner)
 	}
 	return r.spanOf(a.Operator, n), nil
 }

@@ -56,12 +56,12 @@ func (n *Node) serve(call *Call, frame []byte) {
 	var request wire.Request
 	err := codec.Decode(frame, &request)
 	if err == nil {
-		err = wire.Check(n.w.Net, request.Body)
+		err = wire.Check(n.net, request.Body)
 	}
 	c := call.client
 	n.w.noteCall(c, n, &request)
 	if err != nil {
-		n.deliver(call, wire.Reply{ID: request.ID, Body: wire.Problemf(wire.Invalid, "%v", err)})
+		n.deliver(call, wire.Reply{ID: request.ID, Body: wire.Refusal(err)})
 		return
 	}
 	call.watched = n.w.Oracle.Arrived(&c.session, c.Key, request.Body)

@@ -38,7 +38,11 @@ func (n *Node) FoundAgain() {
 }
 
 // Snapshot copies what is durable on the disk.
-func (n *Node) Snapshot() *disk.Image { return n.disk.Durable.Clone() }
+func (n *Node) Snapshot() *disk.Image {
+	image := n.disk.Durable.Clone()
+	n.imaged[image] = n.net.Handovers()
+	return image
+}
 
 // RollBack crashes the node and restores a Snapshot. The witness stays, unless there is a PowerCut too.
 func (n *Node) RollBack(snapshot *disk.Image) { n.replaceDisk("roll back", snapshot) }
@@ -48,6 +52,7 @@ func (n *Node) replaceDisk(fault string, image *disk.Image) {
 	n.note(fault)
 	n.disk.Reset(image)
 	n.readFile()
+	n.adopt(n.imaged[image])
 	n.swapped = true
 	n.Durable.Replaced()
 }

@@ -27,8 +27,9 @@ type Node struct {
 	w        *World
 	place    int // in World.nodes
 	key      format.Key
-	net      *format.Network  // with the handovers that it knows of
-	file     format.Handovers // those in its network file, which outlast its disk
+	net      *format.Network                  // with the handovers that it knows of
+	file     format.Handovers                 // those in its network file, which outlast its disk
+	imaged   map[*disk.Image]format.Handovers // those that each snapshot of its data folder holds
 	disk     disk.Disk
 	witness  *wire.DiskStamp
 	swapped  bool // the disk was wiped or rolled back since the witness last heard
@@ -62,6 +63,7 @@ func (w *World) newNode(place int, key format.Key) *Node {
 		ID: wire.NodeID{Operator: uint8(place / w.Nodes), Index: uint32(place % w.Nodes)}, w: w, place: place, key: key,
 		orders: make([]catchup.Order, w.Shards), links: make([]link, w.Operators*w.Nodes),
 	}
+	n.imaged = map[*disk.Image]format.Handovers{}
 	n.readFile()
 	n.Durable = w.Oracle.Watch(n.ID, &n.disk.Durable)
 	homes := make([]uint32, w.Shards)

@@ -67,7 +67,7 @@ func (c *client) check(r *wire.Request) *wire.Problem {
 		return wire.Problemf(wire.Denied, "the credential does not answer this connection's challenge")
 	}
 	if err := wire.Check(c.server.Network, r.Body); err != nil {
-		return wire.Problemf(wire.Invalid, "%v", err)
+		return wire.Refusal(err)
 	}
 	return nil
 }

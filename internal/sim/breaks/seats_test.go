@@ -15,6 +15,8 @@ var seats = []breakage{
 		edit{"protocol/chain/lead.go", "if !cs.h.Coherent(", "if false && !cs.h.Coherent("}),
 	broken("a root is made of two generations", "TestNoRootMixesGenerations", "at the same time",
 		edit{"protocol/fold/proposer.go", "&& !as.h.Coherent(", "&& false && !as.h.Coherent("}),
+	broken("a proof by an unknown key is invalid", "TestANodeThatHasNotHeardDoesNotCallANewProofInvalid", "gave reason 8",
+		edit{"format/wire/handovers.go", "return Problemf(NotReady,", "return Problemf(Invalid,"}),
 	broken("a minority hands a seat over", "TestOnlyAMajorityOfTheOthersHandsASeatOver", "too few",
 		edit{"format/seats.go", "len(h.Consents) < n.Majority()", "len(h.Consents) < n.Majority()-1"}),
 	broken("a seat signs its own handover", "TestOnlyAMajorityOfTheOthersHandsASeatOver", "a seat has no say",

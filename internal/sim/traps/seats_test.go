@@ -181,3 +181,16 @@ func TestAnOperatorLeavesOnlyALostDraft(t *testing.T) {
 	low.Sign(s.Net, n[4].Key())
 	s.want(low.MayFollow(s.Net, &high) && !high.MayFollow(s.Net, &low), "of two stuck drafts, only one is left")
 }
+
+func TestANodeThatHasNotHeardDoesNotCallANewProofInvalid(t *testing.T) {
+	s, n := five(t)
+	desks := boundDesks(s.Scene, 2)
+	s.Isolate(n[3], n[4])
+	s.rotate(n[1])
+	desks[0].Account = amend(s.Scene, desks[0].Account, joins(s.Writer()), desks...)
+	carrier := desks[0].Next(nil)
+	s.fails(desks[0].Submit(n[4], carrier), wire.NotReady)
+	s.Heal()
+	s.Commit(n[0], desks[0], carrier)
+	s.rootReaches(n[4], desks[0], 3)
+}
