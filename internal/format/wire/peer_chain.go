@@ -43,12 +43,14 @@ func CompareTails(a, b *format.Ballot) int {
 type AskChain struct {
 	OfChain
 	Committed uint64
+	Series    bool // several pages may answer it
 }
 
 // Code implements codec.Value.
 func (m *AskChain) Code(c *codec.Coder) {
 	m.Partition.Code(c)
 	codec.Uint(c, &m.Committed)
+	c.Bool(&m.Series)
 }
 
 // Prepare is an AskChain that first asks for a promise to refuse older terms.
@@ -69,6 +71,7 @@ func (m *Prepare) owner() uint8 { return m.Term.Operator }
 type ChainState struct {
 	Summary
 	Promised    bool                 // this answers the Prepare of Summary.Promise
+	More        bool                 // the next page is on its way, unasked
 	Entries     []*format.Transition // committed, ending at the certificate
 	Certificate format.Certificate   // without a proof if nothing was ever committed
 	Uncommitted []*format.Transition // the tail, if the certificate is the last
@@ -82,6 +85,7 @@ func codeTransitions(c *codec.Coder, p *[]*format.Transition, limit int) {
 func (m *ChainState) Code(c *codec.Coder) {
 	m.Summary.Code(c)
 	c.Bool(&m.Promised)
+	c.Bool(&m.More)
 	codeTransitions(c, &m.Entries, format.MaxHeaders)
 	m.Certificate.Code(c)
 	codeTransitions(c, &m.Uncommitted, format.MaxHeaders)

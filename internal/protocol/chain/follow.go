@@ -68,6 +68,10 @@ func (cs *Chains) MergeSummary(s *host.Replica, theirs *wire.Summary) (covered b
 // Want fetches a peer's state of a chain, unless this replica Covers it. If the
 // peer fails first, the caller must ask again.
 func (cs *Chains) Want(s *host.Replica, from wire.NodeID, theirs *wire.Summary) {
+	cs.want(s, from, theirs, false)
+}
+
+func (cs *Chains) want(s *host.Replica, from wire.NodeID, theirs *wire.Summary, series bool) {
 	if s.Erased() || cs.Covers(theirs) {
 		return
 	}
@@ -76,7 +80,9 @@ func (cs *Chains) Want(s *host.Replica, from wire.NodeID, theirs *wire.Summary) 
 		if c.gone || cs.Covers(theirs) || !cs.h.Reach(from) {
 			return false
 		}
-		cs.h.SendShard(s, from, c.ask())
+		question := c.ask()
+		question.Series = series
+		cs.h.SendShard(s, from, question)
 		return true
 	})
 }
@@ -85,17 +91,41 @@ func (c *chain) ask() *wire.AskChain {
 	return &wire.AskChain{OfChain: wire.OfChain{Partition: c.name}, Committed: c.committed()}
 }
 
-// OnAskChain serves a page of a chain, behind live traffic.
+// A page ends at a kept certificate, and so holds few transitions. One for each round trip
+// would make a long chain take minutes, so a replica that has just had a page asks for a series.
+// A first question, or one that is repeated, gets a single page, so that a slow queue is not filled with copies.
+const (
+	seriesPages = 16
+	seriesBytes = 1 << 20
+)
+
+// OnAskChain serves pages of a chain, behind live traffic.
 func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
+	pages := 1
+	if m.Series {
+		pages = seriesPages
+	}
+	cs.serveSeries(from, m.Partition, m.Committed, pages, seriesBytes)
+}
+
+// serveSeries serves the page that follows a number, and then queues the next, while pages and bytes are left.
+func (cs *Chains) serveSeries(to host.Source, name format.Address, after uint64, pages, bytes int) {
 	cs.h.Serve(func() int {
-		if from.Shard.Erased() {
+		if to.Shard.Erased() {
 			return 0
 		}
-		c := cs.get(from.Shard, m.Partition)
-		page, cost := c.page(m.Committed)
-		cs.h.SendShard(c.shard, from.NodeID, page)
-		if page.Certificate.Number == c.committed() && c.lead.waitsFor(c, from.Operator) {
-			cs.h.SendShard(c.shard, from.NodeID, c.accept(c.Tail.Number)) // the page is no request to vote
+		c := cs.get(to.Shard, name)
+		page, cost := c.page(after)
+		for _, t := range page.Entries {
+			bytes -= t.Size()
+		}
+		last := page.Certificate.Number == c.committed()
+		page.More = !last && pages > 1 && bytes > 0
+		cs.h.SendShard(c.shard, to.NodeID, page)
+		if page.More {
+			cs.serveSeries(to, name, page.Certificate.Number, pages-1, bytes)
+		} else if last && c.lead.waitsFor(c, to.Operator) {
+			cs.h.SendShard(c.shard, to.NodeID, c.accept(c.Tail.Number)) // the page is no request to vote
 		}
 		return cost
 	})
@@ -142,6 +172,10 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 		c.follow(&m.Tail, m.Uncommitted, m.Tail.Number, &from)
 	}
 	cs.h.Repaired(c.shard, c.committed()-before)
+	if m.More {
+		cs.pulls.Extend(&c.pull)
+		return
+	}
 	cs.pulls.Done(&c.pull)
 	covered := cs.Covers(&m.Summary)
 	switch opening := m.Promised && c.lead != nil && c.lead.term == m.Promise && !c.lead.open; {
@@ -151,6 +185,6 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 	case opening:
 		cs.h.SendShard(c.shard, from.NodeID, c.prepare())
 	default:
-		cs.Want(c.shard, from.NodeID, &wire.Summary{Tail: m.Tail, Committed: m.Committed})
+		cs.want(c.shard, from.NodeID, &wire.Summary{Tail: m.Tail, Committed: m.Committed}, true)
 	}
 }

@@ -55,13 +55,18 @@ func (w *Window) fill() {
 			continue
 		}
 		s.open = true
-		s.turn++
 		w.open++
-		turn := s.turn
-		w.Host.After(askTimeout, func() {
-			if s.turn == turn {
-				w.Done(s)
-			}
-		})
+		w.Extend(s)
 	}
+}
+
+// Extend starts an open slot's timeout anew, because more of the answer is to come.
+func (w *Window) Extend(s *Slot) {
+	s.turn++
+	turn := s.turn
+	w.Host.After(askTimeout, func() {
+		if s.turn == turn {
+			w.Done(s)
+		}
+	})
 }

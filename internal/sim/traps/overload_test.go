@@ -201,3 +201,39 @@ func TestLosingTheNearOperatorsCostsOnlyTheLongerWay(t *testing.T) {
 		t.Errorf("%d of %d notes were saved", after.saved, after.sent)
 	}
 }
+
+// The majority sets the pace, so the slowest two fall ever further behind. Their catching up must not take the others' time.
+func TestALongOverloadOfUnequalMachinesKeepsItsRate(t *testing.T) {
+	c := newCrowd(t, func(operator int) sim.Hardware {
+		unequal := machine
+		unequal.Note += machine.Note * time.Duration(operator) / 8
+		return unequal
+	})
+	best := 0
+	for range 6 {
+		span := c.offer(2500, time.Second)
+		t.Logf("%+v", *span)
+		best = max(best, span.saved)
+		if span.saved < best*8/10 {
+			t.Errorf("a collapse: %d notes saved in a second, after %d", span.saved, best)
+		}
+	}
+}
+
+func TestALongChainComesManyPagesARoundTrip(t *testing.T) {
+	const transitions, roundTrip = 4000, 100 * time.Millisecond
+	s, n := fiveWith(t, sim.Config{Trace: io.Discard})
+	desk := s.Writer()
+	for range transitions {
+		s.Commit(n[0], desk, desk.Next(nil))
+	}
+	each(wipe, n[4])
+	s.Weather.Link.Least = roundTrip / 2
+	began := s.Now
+	n[4].Start()
+	s.untilVoting(n[4])
+	// With a page of 64 for each round trip, the chain alone would take 62 of them.
+	if trips := (s.Now - began) / roundTrip; trips > 30 {
+		t.Errorf("the catch-up took %d round trips", trips)
+	}
+}
