@@ -69,6 +69,16 @@ so the seconds were spent before the busiest desk submitted.
 
 That is no gain. The first stays, because the transitions behind a refused one could only fail after a signature check.
 
+**Wider rounds were taken out again** (they are in `6365a62`). On `pay-run.json`, 15 s, they saved no CPU and added to the wait. The runs took turns,
+and the host was disturbed during the first two. They are of a later commit than the table above.
+
+| rounds | direct notes' p99, ms | payments' p99, ms | mean ack at one node, 3 s windows of the payday, ms | node CPU a note, µs |
+| --- | --- | --- | --- | --- |
+| up to 10 ms apart | 1,153; 272 | 3,059; 1,235 | 96 to 116; 35 to 50 | 363; 336 |
+| 2.5 ms apart (chosen) | 450; 158 | 1,598; 647 | 25 to 35; 25 to 50 | 339; 346 |
+
+A busy loop closes fewer rounds by itself: about 145 a second in these runs, against 400 at the peak.
+
 **Not measured alone:** heartbeats, several pollers, the bounds on handshakes, and remembering verified tokens.
 
 ## Choices that were not built twice

@@ -3,6 +3,8 @@ package loop
 import "time"
 
 const (
+	// Each sending costs a write to every peer, so writes gather this long first.
+	aheadSpacing = roundSpacing / 2
 	// A start that sends ahead costs every shard a lane for good. So a restarted node first runs this long,
 	// and one that keeps crashing adds none.
 	aheadAfterRestart = 30 * time.Second
@@ -17,6 +19,6 @@ func (l *Loop) sendsAhead(now time.Duration) bool {
 func (l *Loop) sendAhead(now time.Duration) {
 	if l.sendsAhead(now) && now >= l.nextAhead && l.core.Unsent() {
 		l.core.SendAhead()
-		l.nextAhead = now + l.spacing.ahead()
+		l.nextAhead = now + aheadSpacing
 	}
 }

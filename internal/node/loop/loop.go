@@ -157,8 +157,8 @@ func (l *Loop) closeRound(now time.Duration) closedRound {
 	}
 	l.syncing = true
 	l.liveness.sync.start()
-	l.spacing.closed(now, l.core.Backlog())
-	l.nextAhead = now + l.spacing.ahead() // closing has sent them too
+	l.spacing.closed(now)
+	l.nextAhead = now + aheadSpacing // closing has sent them too
 	return round
 }
 
