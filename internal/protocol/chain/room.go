@@ -53,7 +53,7 @@ func (c *chain) checkAndCharge(q *call) (*entry, *wire.Problem) {
 	if problem != nil {
 		return nil, problem
 	}
-	if problem := c.afford(q.Token, e.growth()); problem != nil {
+	if problem := c.afford(q.Token, c.growth(e)); problem != nil {
 		c.spentSet().Unspend(c.Tail.Number)
 		return nil, problem
 	}
@@ -61,11 +61,39 @@ func (c *chain) checkAndCharge(q *call) (*entry, *wire.Problem) {
 	return e, nil
 }
 
-// growth is about what committing the entry adds to the disk, less the runs that it uses up.
-func (e *entry) growth() int {
+// growth is about what committing an entry adds to a low disk, less what it frees.
+// A run that is kept counts as freed when it is let go, and not when it is consumed.
+func (c *chain) growth(e *entry) int {
+	if c.lanes.Space == lane.Roomy {
+		return 0
+	}
 	bytes := chainBytes/2 + e.Adds() + 8*len(e.Marks) + 2*len(format.NoteID{})*len(e.Consumed)
-	for _, run := range e.whole {
-		bytes -= int(run.Bytes)
+	if !keeps(e.Transition) {
+		for _, run := range e.whole {
+			bytes -= int(run.Bytes)
+		}
+	}
+	return bytes - c.bytesLetGo(e.Transition)
+}
+
+// bytesLetGo counts the kept notes that a transition is the first to let go of. It stops at about the allowance.
+func (c *chain) bytesLetGo(t *format.Transition) (bytes int) {
+	after := c.Kept.After
+	for _, e := range c.tail {
+		after = max(after, e.KeepsAfter())
+	}
+	counted := map[format.Position]bool{}
+	upTo := t.KeepsAfter()
+	for number, sources := c.nextKept(after + 1); number > 0 && number <= upTo; number, sources = c.nextKept(number + 1) {
+		for _, source := range sources {
+			if bytes >= allowance {
+				return bytes
+			}
+			if !counted[source.Position] {
+				counted[source.Position] = true
+				bytes += c.boxes.KeptBytes(c.name, source.Position, upTo)
+			}
+		}
 	}
 	return bytes
 }

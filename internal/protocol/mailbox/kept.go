@@ -41,6 +41,16 @@ func (b *Boxes) KeptFor(mailbox format.Address, p format.Position) uint64 {
 	return k.Number
 }
 
+// KeptBytes returns what would be freed at a position if the transitions up to a number were released.
+func (b *Boxes) KeptBytes(mailbox format.Address, p format.Position, upTo uint64) int {
+	var k Kept
+	b.h.Disk.Load(b.keptKey(mailbox, p), &k)
+	if k.Number > upTo {
+		return 0
+	}
+	return format.SizeOf(k.Notes)
+}
+
 // Keep records that a committed transition wants the run at a position kept. If the
 // run is here and consumed says so of it, Keep sets it aside, and returns its bytes.
 func (b *Boxes) Keep(mailbox format.Address, p format.Position, number uint64, consumed func(*Stored) bool) (added uint64) {

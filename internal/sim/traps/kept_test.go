@@ -185,3 +185,47 @@ func TestFullDisksTakeTheTransitionThatLetsGo(t *testing.T) {
 	s.Converge()
 	s.kept(n[1], w)
 }
+
+const bulkyChange = 60 << 10
+
+// takesBulky reports whether a node commits a writer's next transition, which has a large change.
+func (s stage) takesBulky(n *sim.Node, w *sim.Writer, runs ...format.Run) bool {
+	t := s.twin(w).Next(runs)
+	t.Change = append(t.Change, make([]byte, bulkyChange)...)
+	t.Sign(s.Net, w.Key)
+	_, saved := s.Await(w.Submit(n, t)).(*format.Stretch)
+	if saved {
+		w.Last = t.Header
+	}
+	return saved
+}
+
+// useAllowance fills the disks, and has a writer consume a run at a time in bulky transitions. It counts those that are taken.
+func (s stage) useAllowance(w *sim.Writer, noteSize int) (taken int) {
+	for range 100 {
+		s.saved(s.Offer(s.N[0], s.NewNote(w.Address, noteSize)))
+	}
+	runs := s.Fetch(s.N[0], w.Client)
+	each(func(n *sim.Node) { n.SetSpace(lane.Low) }, s.N...)
+	for taken < len(runs) && s.takesBulky(s.N[0], w, runs[taken]) {
+		taken++
+	}
+	return taken
+}
+
+func TestOnFullDisksNotesThatAreKeptPayForNothing(t *testing.T) {
+	s, _ := five(t)
+	taken := s.useAllowance(s.keeper(), 2*bulkyChange)
+	s.want(taken > 0 && taken*bulkyChange <= 4<<20, "the changes stayed within the allowance")
+}
+
+func TestOnFullDisksATokenPastItsAllowanceCanStillLetGo(t *testing.T) {
+	s, n := five(t)
+	w := s.keeper()
+	s.saved(s.Offer(n[0], s.NewNote(w.Address, 3*bulkyChange/2)))
+	s.consumeAll(n[0], w)
+	s.useAllowance(w, 0)
+	s.want(!s.takesBulky(n[0], w), "the allowance is used up")
+	w.Keep.After = 1
+	s.want(s.takesBulky(n[0], w), "a transition that frees more than it adds is taken")
+}
