@@ -65,7 +65,7 @@ func PriceOf(body codec.Value) Price {
 	case *wire.Submit:
 		p.Class = Transition
 		p.Cost += signatureCost + time.Duration(len(m.Transition.Outputs))*noteCost + time.Duration(len(m.Transition.Consumed))*consumedCost
-		p.Bytes += m.Transition.Size()
+		p.Bytes += m.Transition.Size() + m.Transition.Binding.Size() + 8*len(m.Transition.Marks)
 		if m.Transition.Amends() { // each approval has a signature, and takes at least this many bytes
 			p.Cost += signatureCost * time.Duration(min(len(m.Transition.Change)/96, 3*format.MaxPartitions))
 		}
