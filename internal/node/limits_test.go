@@ -185,8 +185,10 @@ func TestOverloadPushesBack(t *testing.T) {
 	l.write(&wire.Requests{marker, marker})
 
 	var kept []format.NoteID
-	for answered, marked := 0, false; answered < offered || !marked; {
+	for answered, lookups := 0, 0; answered < offered || lookups < 2; {
 		switch reply := l.next().(type) {
+		case *wire.Fate:
+			lookups++
 		case *wire.Receipts:
 			for _, note := range reply.Notes {
 				kept = append(kept, note.ID)
@@ -194,11 +196,13 @@ func TestOverloadPushesBack(t *testing.T) {
 			answered += len(reply.Notes)
 		case *wire.Problem:
 			answered += len(reply.Notes)
+			if len(reply.Notes) == 0 {
+				lookups++
+			}
 			if reply.Reason == wire.InDoubt { // admitted, and no node has failed
 				kept = append(kept, reply.Notes...)
 			}
 			if strings.Contains(reply.Detail, "its own id") {
-				marked = true
 				if held := (offered - answered + len(kept)) * size; held > bound {
 					t.Fatalf("a node with a stalled disk held %d MiB", held>>20)
 				}
@@ -207,7 +211,7 @@ func TestOverloadPushesBack(t *testing.T) {
 		}
 	}
 	r.expectInbox(r.connect(client.Options{Timeout: rigPatience, Via: []int{0}}), key, kept...)
-	as[*wire.Receipts](r, m.open().send(r.note(key, 8)))
+	as[*wire.Receipts](r, l.send(r.note(key, 8)))
 }
 
 func TestReaderThatStopsIsDropped(t *testing.T) {

@@ -129,7 +129,7 @@ func (o *operator) wipe(n *sim.Node) {
 func (o *operator) rollBack(n *sim.Node) {
 	o.snapshots[n] = append(o.snapshots[n], n.Snapshot())
 	o.undo(func() {
-		if o.mayDamage() {
+		if !o.imagesVoid && o.mayDamage() {
 			n.RollBack(pick(o.Rand, o.snapshots[n]...))
 			o.maybeReboot(n)
 		}

@@ -26,6 +26,7 @@ type operator struct {
 	images    map[*sim.Node][]*disk.Image // taken at clean stops
 
 	stoppedCleanly bool // at some time, so that a snapshot may hold a mark
+	imagesVoid     bool // it has since started on the administrator's statement, which spends no mark
 }
 
 // A spot is where an operator wants one shard.
@@ -112,8 +113,12 @@ func (o *operator) start(n *sim.Node) {
 	if n.Up() {
 		return
 	}
-	// The administrator's statement is only as good as its truth, and it spends no mark.
-	if !n.Witnessed() && o.members == nil && !o.damaged && !o.moving() && !o.stoppedCleanly && o.Chance(0.15) {
+	// The administrator's statement is only as good as its truth.
+	if !n.Witnessed() && o.members == nil && !o.damaged && !o.moving() && o.Chance(0.15) {
+		if o.stoppedCleanly { // the runbook has its images destroyed
+			o.Counts["start trusted after a clean stop"]++
+			o.imagesVoid = true
+		}
 		o.Counts["start trusted"]++
 		n.StartTrusted()
 	} else {

@@ -39,7 +39,7 @@ func (o *operator) replayImages(*sim.Node) {
 	for _, i := range o.Rand.Perm(len(o.All())) {
 		n := o.All()[i]
 		owner := o.operators[n.ID.Operator]
-		if images := owner.images[n]; len(images) > 0 && o.Chance(0.7) && owner.mayDamage() {
+		if images := owner.images[n]; len(images) > 0 && !owner.imagesVoid && o.Chance(0.7) && owner.mayDamage() {
 			o.Counts["image replayed"]++
 			n.RollBack(pick(o.Rand, images[len(images)-1], pick(o.Rand, images...)))
 			n.PowerCut()
