@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,6 +49,7 @@ func (w host) Draft() writer.Draft {
 		d.Received = slices.Grow(d.Received, min(w.options.MaxNotes, w.intake.waitingCount()))
 		p.signed.Sources, p.weight = w.intake.take(w.options.MaxNotes, d.consume)
 	}
+	w.prefetch(d)
 	return drafting{w.Writer, d, p}
 }
 
@@ -83,18 +85,34 @@ func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 		p.payments = t.Payments
 	}
 	tip, account, edits := w.tip(), w.account.Load(), w.takeUnstored(refusals)
+	earlier, ended := w.lastWrite, make(chan error, 1)
+	w.lastWrite = ended
 	go func() {
-		err := w.store(p, tip, account, edits)
-		w.post(func() {
-			if t != nil {
-				t.Hash = p.Hash
-				for i, batch := range p.batches() {
-					t.Payments[i].NoteID = batch[0].NoteID
-				}
-			}
-			w.core.Stored(err)
-		})
+		signed, err := w.prepare(p, tip, account)
+		if err == nil {
+			w.post(func() { w.signed(t) })
+		}
+		if earlier != nil {
+			err = cmp.Or(<-earlier, err)
+		}
+		if err == nil {
+			err = w.store(append(edits, signed...))
+		}
+		w.post(func() { w.core.Stored(err) })
+		ended <- err
 	}()
+}
+
+// signed tells the state machine what signing has decided. t is nil for a write of refusals alone.
+func (w *Writer) signed(t *writer.Transition) {
+	if t != nil {
+		p := pendingOf(t)
+		t.Hash = p.Hash
+		for i, batch := range p.batches() {
+			t.Payments[i].NoteID = batch[0].NoteID
+		}
+	}
+	w.core.Signed()
 }
 
 // takeUnstored returns what the next write must hold.
@@ -110,17 +128,21 @@ func (w *Writer) takeUnstored(refusals []*writer.Payment) []statestore.Edit {
 	return edits
 }
 
-// store signs a draft, if there is one, and writes it with the edits. It runs outside the loop.
-func (w *Writer) store(p *pending, tip *Event, account *Account, edits []statestore.Edit) error {
-	if p != nil {
-		if err := w.sign(p, tip, account); err != nil {
-			return err
-		}
-		if w.options.OnSign != nil {
-			w.options.OnSign(p.Event)
-		}
-		edits = append(edits, putPending(p)...)
+// prepare signs a draft, if there is one, and returns the edits that store it. It runs outside the loop.
+func (w *Writer) prepare(p *pending, tip *Event, account *Account) ([]statestore.Edit, error) {
+	if p == nil {
+		return nil, nil
 	}
+	if err := w.sign(p, tip, account); err != nil {
+		return nil, err
+	}
+	if w.options.OnSign != nil {
+		w.options.OnSign(p.Event)
+	}
+	return putPending(p), nil
+}
+
+func (w *Writer) store(edits []statestore.Edit) error {
 	if w.crashed.Load() {
 		return ErrClosed
 	}

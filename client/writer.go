@@ -107,11 +107,12 @@ type Writer struct {
 	following sync.Once
 
 	// The loop's own.
-	core     *writer.Machine
-	duties   duties
-	unstored []statestore.Edit // to go out with the next write
-	lastMade time.Time
-	watchers []*watcher
+	core      *writer.Machine
+	duties    duties
+	unstored  []statestore.Edit // to go out with the next write
+	lastMade  time.Time
+	lastWrite chan error // gets its result; nil before the first
+	watchers  []*watcher
 }
 
 // A host is a Writer as its state machine sees it.

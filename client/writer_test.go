@@ -175,16 +175,18 @@ func TestTwinsConserveValue(t *testing.T) {
 	for i := range 3 {
 		all = append(all, payAll(w.writer(w.connect(patient, i), desk, client.WriterOptions{MaxNotes: 1}), bob, each))
 	}
-	count := map[client.Outcome]uint64{}
+	saved := map[client.NoteID]bool{} // the twins share their keys, so several may report one note
 	for _, results := range all {
 		for range each {
-			count[(<-results).Outcome]++
+			if r := <-results; r.Outcome == client.Saved {
+				saved[r.NoteID] = true
+			}
 		}
 	}
 	last := w.writer(w.client, desk, client.WriterOptions{})
 	check(t, last.Claim(t.Context()))
-	if paid := 1000 - last.State().Balances.Of("USD").Lo; paid < count[client.Saved] || paid > count[client.Saved]+count[client.InDoubt] {
-		t.Errorf("%d were paid, with the outcomes %v", paid, count)
+	if paid := 1000 - last.State().Balances.Of("USD").Lo; paid != each || len(saved) != each {
+		t.Errorf("%d keys made %d payments, and %d notes were reported as saved", each, paid, len(saved))
 	}
 }
 

@@ -19,19 +19,36 @@ type Draft interface {
 	End(needed bool) (*Transition, error)
 }
 
-// A write is what the host is storing.
+// A write is what the host is signing or storing.
+//
+// A writer may draft and sign the next transition while the last one is written. That is all that
+// overlaps: whatever else changes the pipeline waits until no write is under way, and no new one overtakes it.
 type write struct {
 	transition *Transition
 	refusals   []*Payment
+	signed     bool
 }
 
-// Storing reports whether the host's Store is under way, and returns its transition, which may be nil.
+// Storing reports whether any Store is under way, and returns the transition that is being signed, or nil.
 func (m *Machine) Storing() (*Transition, bool) {
-	if m.write == nil {
-		return nil, false
+	for _, w := range m.writes {
+		if !w.signed {
+			return w.transition, true
+		}
 	}
-	return m.write.transition, true
+	return nil, len(m.writes) > 0
 }
+
+// mayOverlap reports whether the next write may begin beside the one under way.
+// That pays only for a backlog. With less waiting it would just make more and smaller transitions.
+func (m *Machine) mayOverlap() bool {
+	backlog := len(m.payments.queue) >= min(m.MaxPayments, format.MaxOutputs)/4+1
+	return backlog && len(m.writes) == 1 && m.writes[0].signed && m.Writable() &&
+		!m.expiring() && !slices.ContainsFunc(m.pipeline, (*Transition).doomed)
+}
+
+// Queued returns the payments that wait for a transition, oldest first.
+func (m *Machine) Queued() []*Payment { return m.payments.queue }
 
 // Postpone keeps payments to an address out of transitions for a moment, since operators have no room for them.
 func (m *Machine) Postpone(to format.Address) {
@@ -53,21 +70,33 @@ func (m *Machine) build() time.Duration {
 	if next == nil && len(m.payments.refusals) == 0 {
 		return wait
 	}
-	m.write = &write{next, m.payments.takeRefusals()}
-	m.host.Store(next, m.write.refusals)
+	w := &write{transition: next, refusals: m.payments.takeRefusals()}
+	m.writes = append(m.writes, w)
+	m.host.Store(next, w.refusals)
 	return Never
 }
 
-// Stored ends the host's Store. The host has signed the transition by now, and set its Hash and its payments' NoteIDs.
+// Signed says that the newest Store has signed its transition, if it has one, and set its Hash and its payments' NoteIDs.
+func (m *Machine) Signed() {
+	w := m.writes[len(m.writes)-1]
+	w.signed = true
+	if t := w.transition; t != nil {
+		t.unstored = true
+		m.pipeline = append(m.pipeline, t)
+	}
+}
+
+// Stored ends the oldest Store. Only one that fails may come without Signed.
 func (m *Machine) Stored(err error) {
-	done := m.write
-	m.write = nil
+	done := m.writes[0]
+	m.writes = slices.Delete(m.writes, 0, 1)
 	m.tellRefusals(done.refusals, err)
 	switch t := done.transition; {
 	case t == nil:
 	case err == nil:
-		m.pipeline = append(m.pipeline, t)
-	default: // it may be on the disk all the same
+		t.unstored = false
+	default:
+		t.doubt = true // it may be on the disk all the same
 		for _, p := range t.Payments {
 			m.payments.tell(p, Result{Outcome: InDoubt, NoteID: p.NoteID, Cause: err})
 		}
@@ -92,8 +121,7 @@ func (m *Machine) due() time.Duration {
 func (m *Machine) draft() *Transition {
 	d := m.host.Draft()
 	payments, unsure := m.draftPayments(d)
-	keyWaits := func(p *Payment) bool { return p.ID != "" && len(p.waiters) > 0 }
-	t, err := d.End(len(m.pipeline) == 0 && m.mustExtend() && slices.ContainsFunc(m.payments.queue, keyWaits))
+	t, err := d.End(m.needsEmpty())
 	switch {
 	case err != nil:
 		m.payments.queue = append(payments, m.payments.queue...)
@@ -101,7 +129,7 @@ func (m *Machine) draft() *Transition {
 		return nil
 	case t != nil:
 		t.Payments, t.made = payments, m.moment()
-	case unsure && len(m.pipeline) == 0: // no commit is coming to show that the claim stands
+	case unsure && len(m.pipeline) == 0 && !m.mustExtend(): // no commit is coming to show that the claim stands
 		m.claimAgain()
 		m.claim.probing = true
 	}

@@ -192,10 +192,15 @@ func (open *openPayments) expireBy(when time.Time) {
 	}
 }
 
+// expiring reports whether a payment may be out of time.
+func (m *Machine) expiring() bool {
+	return !m.payments.nextExpiry.IsZero() && !m.Now.Before(m.payments.nextExpiry)
+}
+
 // expire ends the waits that are out of time, and returns how soon more will be.
 func (m *Machine) expire() time.Duration {
 	open := &m.payments
-	if !open.nextExpiry.IsZero() && !m.Now.Before(open.nextExpiry) {
+	if m.expiring() {
 		cause := m.whyLate()
 		open.nextExpiry, open.hearingOut = time.Time{}, false
 		m.expireSigned(cause)

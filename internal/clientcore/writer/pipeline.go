@@ -26,6 +26,8 @@ type Transition struct {
 	open    int           // attempts not yet answered
 	doubt   bool          // an attempt may have been admitted
 	beaten  bool
+
+	unstored bool // it must not be sent yet, or a crash would forget a payment that was made
 }
 
 // unheld reports whether no operator can ever commit it, unless it is sent again.
@@ -33,7 +35,7 @@ func (t *Transition) unheld() bool { return t.open == 0 && !t.doubt }
 
 func (t *Transition) doomed() bool { return t.beaten || t.Rejected != nil }
 
-// Pipeline returns the transitions that are stored and not known to be committed, in order.
+// Pipeline returns the transitions that are signed and not known to be committed, in order.
 func (m *Machine) Pipeline() []*Transition { return m.pipeline }
 
 // unsend has the pipeline sent again from index i on.
@@ -67,7 +69,7 @@ func (m *Machine) sendPipeline() (wait time.Duration) {
 			}
 		}
 		for _, t := range m.pipeline[:min(len(m.pipeline), r.depth)] {
-			if r.picked && t.attempt == nil {
+			if r.picked && t.attempt == nil && !t.unstored {
 				m.submit(p, t)
 			}
 		}
@@ -123,7 +125,9 @@ func (m *Machine) failed(at int, a *pool.Attempt, answer pool.Answer) {
 		}
 	case wire.Invalid, wire.Denied:
 		m.Stop(answer.Failure)
-	case wire.Spent, wire.UnknownNote, wire.RecipientFull, wire.DiskFull:
+	case wire.DiskFull:
+		t.Rejected, m.disksFull = problem, m.Now
+	case wire.Spent, wire.UnknownNote, wire.RecipientFull:
 		t.Rejected = problem
 	}
 	if a != t.attempt {

@@ -3,6 +3,8 @@ package writer
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
 )
@@ -16,6 +18,8 @@ import (
 // transition in its place rules that out. So a writer commits one, empty if need be, before it first refuses a key.
 // It does not begin a chain for that alone, since a key whose chain has begun can never join an account.
 
+const disksFullFor = 3 * time.Second // after an operator said so
+
 // sure reports whether the writer knows that no other folder had paid p when it was last asked for.
 // With nobody waiting it cannot: the caller may have gone on to a standby.
 func (m *Machine) sure(p *Payment) bool {
@@ -25,6 +29,13 @@ func (m *Machine) sure(p *Payment) bool {
 // mustExtend reports whether another folder's transition could still follow the head.
 func (m *Machine) mustExtend() bool {
 	return !m.extended && !m.PrivateIDs && m.host.Head().Number > 0
+}
+
+// needsEmpty reports whether a transition is needed only so that a key can be refused.
+// Operators with full disks would reject it, and with it the notes that are consumed after it.
+func (m *Machine) needsEmpty() bool {
+	keyWaits := func(p *Payment) bool { return p.ID != "" && len(p.waiters) > 0 }
+	return len(m.pipeline) == 0 && m.mustExtend() && m.since(m.disksFull) > disksFullFor && slices.ContainsFunc(m.payments.queue, keyWaits)
 }
 
 // refuse ends a payment that is in no live transition. Its callers hear once that is stored.

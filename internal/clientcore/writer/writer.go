@@ -53,7 +53,8 @@ type Host interface {
 	Due() time.Duration
 	// Draft begins the next transition.
 	Draft() Draft
-	// Store starts to sign t, which may be nil, and to make it durable with the refusals. It ends with a call of Stored.
+	// Store starts to sign t, which may be nil, and to make it durable with the refusals. It calls Signed, and then Stored.
+	// Writes must reach the disk in order, and none after one that failed.
 	Store(t *Transition, refusals []*Payment)
 	// Committed says that t is the new Head.
 	Committed(t *Transition)
@@ -81,14 +82,15 @@ type Machine struct {
 
 	claim    claimState
 	route    route
-	pipeline []*Transition // signed and stored, in order, from the head on
+	pipeline []*Transition // signed, in order, from the head on
 	payments openPayments
-	write    *write // under way
+	writes   []*write // under way, oldest first
 	lastPaid time.Time
 
 	moments     moment
 	confirmedAt moment    // no other writer had claimed the chain by then
 	extended    bool      // the head is a transition that this process made
+	disksFull   time.Time // when an operator last said so
 	progress    time.Time // of the last commit, or step of a catch-up
 	closing     time.Time // when Close was called
 }
@@ -111,14 +113,16 @@ func New(config Config, host Host, random *rand.Rand, left []*Transition) *Machi
 // Step does all that is due, and returns how soon to call it again.
 func (m *Machine) Step() time.Duration {
 	wait := Never
-	if m.write == nil { // these change the pipeline's end, which a write under way builds on
+	if len(m.writes) == 0 { // these change the pipeline's end, which a write under way builds on
 		m.adopt()
 		m.dropBeaten()
 		m.dropRejected()
 		wait = m.expire()
+	}
+	if len(m.writes) == 0 || m.mayOverlap() {
 		wait = min(wait, m.build())
 	}
-	if m.write == nil {
+	if len(m.writes) == 0 {
 		m.beginClaim()
 	}
 	if m.Closing() {
@@ -161,7 +165,7 @@ func (m *Machine) Closing() bool { return !m.closing.IsZero() }
 // Finished reports whether a closed writer has no more to do. Transitions in flight get a moment to commit.
 func (m *Machine) Finished() bool {
 	flying := len(m.pipeline) > 0 && m.Writable() && m.route.failures == 0 && m.since(m.closing) < pool.Grace
-	return m.Closing() && m.write == nil && m.payments.waiters == 0 && !flying
+	return m.Closing() && len(m.writes) == 0 && m.payments.waiters == 0 && !flying
 }
 
 // Progress returns when the writer last committed, claimed, or came a step further in a catch-up.

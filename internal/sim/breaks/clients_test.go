@@ -17,6 +17,8 @@ var clients = []breakage{
 		edit{"clientcore/writer/claim.go", "m.settleInherited()", ""}),
 	broken("any certificate commits a transition", "TestABeatenTransitionIsNotReportedAsSaved", "false saved",
 		edit{"clientcore/writer/pipeline.go", "case m.pipeline[at].Hash == h.Hash(m.Network):", "case true:"}),
+	broken("a transition is sent before it is stored", "TestATransitionIsOnTheWritersDiskBeforeItIsSent", "nothing was sent",
+		edit{"clientcore/writer/pipeline.go", " && !t.unstored", ""}),
 	broken("a slow writer outranks a later one", "TestAWriterGivesWayToOneThatBeganLater", "second is saved",
 		edit{"clientcore/writer/claim.go", "case c.granted || beganLater:", "case c.granted || beganLater && false:"}),
 	broken("rivals outbid each other with no pause", "TestRivalsWithWrongClocksDoNotStallAChain", "one of the two has written",

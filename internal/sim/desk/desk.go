@@ -51,8 +51,9 @@ type Desk struct {
 	signer   sim.Writer
 	folder   *Folder
 	head     format.Header
-	unstored []func() // edits of the folder, to go out with the next write
-	turn     int      // of the timer that counts
+	unstored []func()      // edits of the folder, to go out with the next write
+	synced   time.Duration // when the last write will have ended
+	turn     int           // of the timer that counts
 }
 
 // Start opens a state folder in a new process. The desk sends nothing until it claims or pays.
@@ -236,11 +237,11 @@ func (d host) Store(t *writer.Transition, refusals []*writer.Payment) {
 		}
 		d.w.Oracle.Signed(t.Hash, paid)
 	}
-	sync := d.write(t, refusals)
-	d.Process.Later(d.w.Within(d.w.Weather.Fsync.Spread), func() {
-		sync()
-		d.Process.Later(d.w.Weather.Fsync.Least, func() { d.Do(func() { d.Core.Stored(nil) }) })
-	})
+	sync, disk := d.write(t, refusals), d.w.Weather.Fsync
+	d.Do(d.Core.Signed)
+	d.synced = max(d.synced, d.w.Now) + disk.Least + d.w.Within(disk.Spread)
+	d.Process.Later(d.synced-d.w.Now-disk.Least/2, sync)
+	d.Process.Later(d.synced-d.w.Now, func() { d.Do(func() { d.Core.Stored(nil) }) })
 }
 
 func (d host) Committed(t *writer.Transition) {
@@ -274,13 +275,13 @@ func (d host) Dropped(dropped []*writer.Transition) {
 
 // write returns the step that makes a write durable, with the head and the edits that waited for it.
 func (d *Desk) write(t *writer.Transition, refusals []*writer.Payment) (sync func()) {
-	edits := d.unstored
+	edits, head := d.unstored, d.head
 	d.unstored = nil
 	return func() {
 		for _, edit := range edits {
 			edit()
 		}
-		d.folder.put(d.head, t, refusals)
+		d.folder.put(head, t, refusals)
 	}
 }
 

@@ -126,6 +126,19 @@ func TestAnOldFolderCannotPayWhatAStandbyRefused(t *testing.T) {
 	s.paid(desk.Start(s.World, s.process(key, time.Second, 2), folder, config), "last")
 }
 
+func TestATransitionIsOnTheWritersDiskBeforeItIsSent(t *testing.T) {
+	s, n := five(t)
+	d := s.desk(s.NewKey(), desk.Config{}, 0)
+	s.paid(d, "first")
+	s.Weather.Fsync.Least = time.Second
+	d.Pay(&oracle.Order{Name: "second"}, true, d.Key.Address(), func(writer.Result) {})
+	s.Run(moment)
+	s.Weather = sim.Calm
+	d.Kill()
+	s.Run(ages)
+	s.want(n[0].Durable.Chain(d.Key.Address()).Tail.Number == 1, "nothing was sent")
+}
+
 func TestAWriterGivesWayToOneThatBeganLater(t *testing.T) {
 	s, n := five(t)
 	key := s.NewKey()
