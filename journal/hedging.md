@@ -1,5 +1,7 @@
 # Hedging
 
+The policy below was later made one function, with a patience for each operator: see [client-core.md](client-core.md).
+
 ## The problem
 
 A client must leave a frozen operator within tens of milliseconds, because nothing else will notice for it. But every extra attempt is stored by all five operators, so resending during an overload deepens it. From one late note, the two cases look the same.
