@@ -119,11 +119,11 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 
 // serve answers a call here. It never forwards, so a wrong view of placement costs a retry.
 func (c *Core) serve(caller host.Caller, call *wire.Call) {
-	lagging := c.h.Lagging() && caller.Conn != 0
+	lagging := c.h.Lagging() && caller.IsClient()
 	if m, ok := call.Body.(*wire.Send); ok {
 		if lagging {
 			c.h.ReplyNow(caller, host.NotReady().About(m.Notes))
-		} else if c.lanes.Load() >= c.h.Fit(maxLoad) || caller.Conn != 0 && caller.Node != c.h.Self && c.h.Fill() >= maxFill {
+		} else if c.lanes.Load() >= c.h.Fit(maxLoad) || caller.IsClient() && caller.Node != c.h.Self && c.h.Fill() >= maxFill {
 			c.h.ReplyNow(caller, c.h.Busy().About(m.Notes))
 		} else {
 			c.lanes.Admit(caller, call.Sender, m.Notes)

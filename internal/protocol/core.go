@@ -21,7 +21,7 @@
 //  2. Send what Urgent returns, at any time. To save an acknowledgment one
 //     fsync, call SendAhead first, whenever Unsent.
 //  3. When Pending, and no round is open, call Close. If the round wrote, make
-//     the disk durable, and then give the round's stamp to the witness. Send the
+//     the disk durable, and then give the round's stamp to the write counter. Send the
 //     round's mail, and call Synced. Input may go on meanwhile.
 //
 // Peers' envelopes may be lost, repeated, late or reordered, except that a
@@ -55,7 +55,7 @@ type Config struct {
 	Disk    kv.Map
 	Rand    *rand.Rand // seeded anew at each start
 
-	Witness       *wire.DiskStamp // the last stamp given to the witness, or nil if that is gone
+	WriteCounter  *wire.DiskStamp // the last stamp given to the write counter, or nil if that is gone
 	DiskIsCurrent bool            // the administrator says so
 	Memory        int             // bytes that the node may use; 0 for no limit
 	MailboxQuota  uint64          // bytes; 0 means mailbox.DefaultQuota
@@ -91,7 +91,7 @@ func Found(cfg Config, shards []format.Shard) (host.Round, error) {
 // Start resumes a node from whatever its disk holds. It catches up in no shard until Place says so.
 func Start(cfg Config) (*Core, error) {
 	h := host.New(cfg.Network, cfg.Key, cfg.Self, cfg.Disk, cfg.Rand)
-	verdict, err := h.Start(cfg.Witness)
+	verdict, err := h.Start(cfg.WriteCounter)
 	if err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func newRig(b *testing.B) *rig {
 		}
 		founding, err := protocol.Found(cfg, all)
 		r.must(err)
-		cfg.Witness = &founding.Stamp
+		cfg.WriteCounter = &founding.Stamp
 		n.Core, err = protocol.Start(cfg)
 		r.must(err)
 		r.nodes = append(r.nodes, n)

@@ -58,7 +58,7 @@ func (c *Core) forward(to wire.NodeID, caller host.Caller, call *wire.Call) {
 		return
 	}
 	c.h.SendUnsynced(to, &wire.Forward{Call: *call})
-	if caller.Conn != 0 { // outputs have their own retries
+	if caller.IsClient() { // outputs have their own retries
 		c.await(c.sibling(to.Index), caller, call.Body)
 	}
 }
@@ -88,7 +88,7 @@ func (c *Core) await(s *sibling, caller host.Caller, body codec.Value) {
 
 // onAnswer passes a sibling's answer on to the caller, unless this node has answered for it.
 func (c *Core) onAnswer(from wire.NodeID, m *wire.Answer) {
-	if m.Conn == 0 {
+	if m.Conn == wire.OutputsConn {
 		c.outputs.OnReply(&m.Reply)
 		return
 	}

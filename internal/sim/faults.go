@@ -6,7 +6,7 @@ import (
 	"noterelay.example/noterelay/internal/sim/disk"
 )
 
-// Crash kills the process. A round that is not durable yet is lost, and the witness stays.
+// Crash kills the process. A round that is not durable yet is lost, and the write counter stays.
 func (n *Node) Crash() {
 	if n.Up() {
 		n.note("crash")
@@ -19,12 +19,12 @@ func (n *Node) end() {
 	n.disk.Reset(&n.disk.Durable)
 }
 
-// PowerCut is a Crash that also loses the witness, unless that is durable. After a Stop, it is a reboot.
+// PowerCut is a Crash that also loses the write counter, unless that is durable. After a Stop, it is a reboot.
 func (n *Node) PowerCut() {
 	n.Crash()
 	n.note("power cut")
 	if !n.DurableCounter {
-		n.witness = nil
+		n.counter = nil
 	}
 }
 
@@ -44,7 +44,7 @@ func (n *Node) Snapshot() *disk.Image {
 	return image
 }
 
-// RollBack crashes the node and restores a Snapshot. The witness stays, unless there is a PowerCut too.
+// RollBack crashes the node and restores a Snapshot. The write counter stays, unless there is a PowerCut too.
 func (n *Node) RollBack(snapshot *disk.Image) { n.replaceDisk("roll back", snapshot) }
 
 func (n *Node) replaceDisk(fault string, image *disk.Image) {
@@ -63,11 +63,11 @@ type Point uint8
 // The points at which CrashAt can strike. The round's mail has not left at any of them.
 const (
 	BeforeFsync  Point = iota // the round is lost
-	AfterFsync                // it is durable, and the witness has not heard
-	AfterWitness              // the witness has heard
+	AfterFsync                // it is durable, and the write counter has not heard
+	AfterCounter              // the write counter has heard
 )
 
-var pointNames = [...]string{"crash before fsync", "crash after fsync", "crash after witness"}
+var pointNames = [...]string{"crash before fsync", "crash after fsync", "crash after the write counter"}
 
 // CrashAt crashes a running node when it next reaches a point, and then calls then, which may be nil.
 func (n *Node) CrashAt(at Point, then func()) {
@@ -141,5 +141,5 @@ func (n *Node) JumpClock(d time.Duration) {
 	n.tell(func() {})
 }
 
-// Witnessed reports whether the machine has a witness: it has saved a round since its last PowerCut.
-func (n *Node) Witnessed() bool { return n.witness != nil }
+// HasCounter reports whether the machine has a write counter: it has saved a round since its last PowerCut.
+func (n *Node) HasCounter() bool { return n.counter != nil }

@@ -132,14 +132,14 @@ func (n *Node) observe(to *Node, m *wire.Message) {
 	n.w.noteMessage(n, to, m)
 	switch b := m.Body.(type) {
 	case *wire.Forward:
-		if send, ok := b.Body.(*wire.Send); ok && b.Conn == 0 { // the commit itself may not be durable yet
+		if send, ok := b.Body.(*wire.Send); ok && b.Conn == wire.OutputsConn { // the commit itself may not be durable yet
 			for i := range send.Notes {
 				n.w.Oracle.Certified(n.Core.Certificate(send.Notes[i].Stamp.Partition))
 			}
 			n.w.Oracle.Paying(send.Notes)
 		}
 	case *wire.Answer:
-		if b.Conn != 0 {
+		if b.Conn != wire.OutputsConn {
 			n.w.calls[b.ID-1].watched.Answered(b.Body)
 		}
 	default:

@@ -22,7 +22,7 @@ type Node struct {
 	Core    *protocol.Core  // nil while the node is down
 	Durable *oracle.Replica // reads what a crash would leave
 
-	DurableCounter bool // its witness outlasts a PowerCut
+	DurableCounter bool // its write counter outlasts a PowerCut
 
 	w        *World
 	place    int // in World.nodes
@@ -31,8 +31,8 @@ type Node struct {
 	file     format.Handovers                 // those in its network file, which outlast its disk
 	imaged   map[*disk.Image]format.Handovers // those that each snapshot of its data folder holds
 	disk     disk.Disk
-	witness  *wire.DiskStamp
-	swapped  bool // the disk was wiped or rolled back since the witness last heard
+	counter  *wire.DiskStamp
+	swapped  bool // the disk was wiped or rolled back since the write counter last heard
 	orders   []catchup.Order
 	homes    [][]uint32
 	space    lane.Space
@@ -82,7 +82,7 @@ func (n *Node) Key() format.Key { return n.key }
 
 func (n *Node) config() protocol.Config {
 	return protocol.Config{
-		Network: n.net, Key: n.key, Self: n.ID, Disk: &n.disk, Witness: n.witness, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
+		Network: n.net, Key: n.key, Self: n.ID, Disk: &n.disk, WriteCounter: n.counter, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
 		Rand: rand.New(rand.NewPCG(n.w.Rand.Uint64(), 2)),
 	}
 }
@@ -100,7 +100,7 @@ func (n *Node) found() {
 	}
 	n.disk.Close()
 	n.Durable.Wrote(n.disk.Sync())
-	n.witness = &round.Stamp
+	n.counter = &round.Stamp
 }
 
 // Start starts a node that is down.
@@ -122,7 +122,7 @@ func (n *Node) start(trusted bool) {
 		}
 		n.Core, n.epoch = core, n.w.Now
 		n.note("start " + kindNames[core.Verdict])
-		if core.Verdict != wire.Current && n.Witnessed() && !n.swapped {
+		if core.Verdict != wire.Current && n.HasCounter() && !n.swapped {
 			oracle.Fail("false alarm", "node %v distrusts a disk that lost nothing", n)
 		}
 		core.SetSpace(n.space)
@@ -247,8 +247,8 @@ func (n *Node) closeRound() {
 	sealed := n.seal(round.Mail)
 	finish := func() {
 		if round.Wrote {
-			n.witness, n.swapped = &round.Stamp, false
-			if n.trips(AfterWitness) {
+			n.counter, n.swapped = &round.Stamp, false
+			if n.trips(AfterCounter) {
 				return
 			}
 		}

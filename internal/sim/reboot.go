@@ -40,21 +40,21 @@ func (n *Node) exitOnceStopped(then func()) {
 // Stopping reports whether the process has been told to stop.
 func (n *Node) Stopping() bool { return n.stopping }
 
-// A Machine is a disk with its own witness. Two of them can take turns as one node.
+// A Machine is a disk with its own write counter. Two of them can take turns as one node.
 type Machine struct {
 	image   *disk.Image
-	witness *wire.DiskStamp
+	counter *wire.DiskStamp
 }
 
 // Unplug crashes the node, and returns its machine.
 func (n *Node) Unplug() Machine {
 	n.Crash()
-	return Machine{n.Snapshot(), n.witness}
+	return Machine{n.Snapshot(), n.counter}
 }
 
 // Plug starts the node on a machine.
 func (n *Node) Plug(m Machine) {
 	n.RollBack(m.image)
-	n.witness = m.witness
+	n.counter = m.counter
 	n.Start()
 }

@@ -160,9 +160,12 @@ type Stale struct{ Session uint64 }
 // Code implements codec.Value.
 func (m *Stale) Code(c *codec.Coder) { codec.Uint(c, &m.Session) }
 
+// OutputsConn stands for a connection in the calls that a node makes itself, to deliver a transition's outputs. No client has it.
+const OutputsConn = 0
+
 // A Call is a client's request, once its token and its key have been checked.
 type Call struct {
-	Conn, ID uint64 // for the reply; connection 0 is the node itself, delivering outputs
+	Conn, ID uint64 // for the reply
 	Sender   format.TokenID
 	Key      *format.Address
 	Custody  *format.Custody // if the key came from a recovery

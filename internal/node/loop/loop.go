@@ -52,7 +52,7 @@ type closedRound struct {
 func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	l := &Loop{disk: d, meter: m, inbox: newInbox()}
 	err := disk.Guard(func() (err error) {
-		cfg.Witness, err = d.LastStamp()
+		cfg.WriteCounter, err = d.LastStamp()
 		if err == nil {
 			l.core, err = protocol.Start(cfg)
 		}

@@ -80,7 +80,7 @@ func (p *throttle) countAwaited(e *wire.Envelope) {
 		case *wire.Accept, *wire.Moved:
 			count++
 		case *wire.Forward:
-			if m.Conn != 0 {
+			if m.Conn != wire.OutputsConn {
 				count++
 			}
 		case *wire.Append:

@@ -24,7 +24,7 @@ type Accounts struct {
 	dirty  []*account
 	reads  host.Polls[uint64]
 	roots  map[uint64]*format.Root // what each read will return, once it has chosen
-	told   map[format.Hash]bool    // accounts whose folder has lately been sent the descriptor
+	told   map[format.Hash]bool    // accounts whose proposer has lately been sent the descriptor
 }
 
 type account struct {

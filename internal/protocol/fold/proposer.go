@@ -19,7 +19,7 @@ const (
 )
 
 // proposer is one replica's work on an account's next root. Turns only save work:
-// any number of folders may run at once.
+// any number of proposers may run at once.
 type proposer struct {
 	heads  []uint64 // the highest committed number heard of, by partition
 	looked time.Duration
@@ -41,7 +41,7 @@ type proposal struct {
 	signed    host.Tally[format.Attestation]
 }
 
-// Moved tells this operator's folder that a chain has a new head.
+// Moved tells this operator's proposer that a chain has a new head.
 func (as *Accounts) Moved(head *format.Header, descriptor *format.Account) {
 	m := &wire.Moved{ID: head.Account, Partition: head.Partition, Number: head.Number}
 	home := as.h.Home(as.h.Self.Operator, as.h.Net.ShardOf(m.ID))
@@ -224,7 +224,7 @@ func (a *account) propose() {
 }
 
 // retry replaces a proposal that another has overtaken by their maximum. It
-// adds no fresh heads, so rival folders meet after a few rounds.
+// adds no fresh heads, so rival proposers meet after a few rounds.
 func (a *account) retry() {
 	p := a.proposal
 	if p == nil {

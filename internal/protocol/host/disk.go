@@ -17,7 +17,7 @@ const (
 	tableNode     Table = 'A' // the node's record; operator: the shards that its nodes voted in when met; operator, index: the disk that it had then
 	TableArrivals Table = 'B' // how many runs have arrived, in all shards
 	tableShard    Table = 'C' // a shard's kind and epochs
-	TableFresh    Table = 'D' // arrival: one round's runs, until they are consumed or filed
+	TableUnfiled  Table = 'D' // arrival: one round's runs, until they are consumed or filed
 	TableOwnLanes Table = 'E' // which lanes the node writes to, once it has sent ahead
 
 	TableLane       Table = 'a' // lane: its length

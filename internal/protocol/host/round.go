@@ -20,7 +20,7 @@ type Letter struct {
 }
 
 // A Round is the outcome of all input since the last one. If it Wrote, the
-// caller must first make the disk durable, and then give Stamp to the witness.
+// caller must first make the disk durable, and then give Stamp to the write counter.
 // Only then may it send the mail.
 type Round struct {
 	Wrote bool
@@ -130,9 +130,12 @@ type Caller struct {
 	Conn, ID uint64
 }
 
+// IsClient reports whether a client made the call, and not a node that delivers outputs.
+func (c Caller) IsClient() bool { return c.Conn != wire.OutputsConn }
+
 func (h *Host) answer(o *outbox, to Caller, body codec.Value) {
 	a := wire.Answer{Conn: to.Conn, Reply: wire.Reply{ID: to.ID, Body: body}}
-	if to.Node == h.Self && to.Conn != 0 {
+	if to.Node == h.Self && to.IsClient() {
 		o.Answers = append(o.Answers, a)
 		return
 	}

@@ -16,7 +16,7 @@ type diskRecord struct {
 	Network  format.Hash
 	Node     wire.NodeID
 	Stamp    wire.DiskStamp
-	Previous uint64 // the witness's disk id when Stamp.Disk was drawn
+	Previous uint64 // the write counter's disk id when Stamp.Disk was drawn
 }
 
 func (r *diskRecord) Code(c *codec.Coder) {
@@ -41,9 +41,9 @@ func (h *Host) Found(shards []format.Shard) error {
 	return nil
 }
 
-// Start loads the disk, and judges it by the witness: the stamp that the
+// Start loads the disk, and judges it by the write counter: the stamp that the
 // machine last saw it save, or nil if that is gone. It returns the verdict.
-func (h *Host) Start(witness *wire.DiskStamp) (wire.Kind, error) {
+func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 	want := diskRecord{Version: format.Version, Network: h.Net.ID, Node: h.Self}
 	h.record, h.firstGeneration = want, h.Net.Generation()
 	data := h.Disk.Get(tableNode.Key(0))
@@ -57,24 +57,24 @@ func (h *Host) Start(witness *wire.DiskStamp) (wire.Kind, error) {
 	}
 	h.loadShards()
 	h.boot = h.record.Stamp
-	// A disk may be a round ahead of the witness, which must then hear of it before anyone else does.
-	h.Disk.wrote = witness == nil || *witness != h.boot
+	// A disk may be a round ahead of the write counter, which must then hear of it before anyone else does.
+	h.Disk.wrote = counter == nil || *counter != h.boot
 	h.loadLanes()
 	verdict := wire.Bad
 	switch {
 	case !found:
-	case witness == nil:
+	case counter == nil:
 		verdict = wire.Unproven
-	case witness.Disk == h.boot.Disk && witness.Counter <= h.boot.Counter:
+	case counter.Disk == h.boot.Disk && counter.Counter <= h.boot.Counter:
 		return wire.Current, nil
-	case witness.Disk == h.record.Previous:
-		// The last start distrusted its shards, and died before it told the witness or anyone else.
+	case counter.Disk == h.record.Previous:
+		// The last start distrusted its shards, and died before it told the write counter or anyone else.
 		return wire.Current, nil
 	}
 	h.Distrust(verdict)
 	h.record.Previous = 0
-	if witness != nil {
-		h.record.Previous = witness.Disk
+	if counter != nil {
+		h.record.Previous = counter.Disk
 	}
 	return verdict, nil
 }

@@ -80,7 +80,7 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 // answered, so that it can be refused for certain. An output is never refused, only sent again, and on a
 // quiet node its probe would cost as many frames as its delivery.
 func (l *Lanes) mayAdmit(s *host.Replica, caller host.Caller) bool {
-	return l.h.HasMajority(s) || caller.Conn == 0 && l.h.Reachable(s)
+	return l.h.HasMajority(s) || !caller.IsClient() && l.h.Reachable(s)
 }
 
 // awaitRoom gives the peers a moment to answer a probe, since what is known of their disks may be old.

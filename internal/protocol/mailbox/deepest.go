@@ -47,7 +47,7 @@ type Census struct {
 func (b *Boxes) Count(c *Census) (wrapped bool) {
 	found := append(slices.Clone(c.Fullest), Depth{Mailbox: b.deepest.mailbox})
 	if c.shard == 0 {
-		found = append(found, b.fullestFresh()...)
+		found = append(found, b.fullestUnfiled()...)
 	}
 	for i := range found {
 		found[i].Notes = b.Usage(found[i].Mailbox).Notes
@@ -74,8 +74,8 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 	return wrapped
 }
 
-// fullestFresh samples the mailboxes whose notes are too new to be counted on disk.
-func (b *Boxes) fullestFresh() (found []Depth) {
+// fullestUnfiled samples the mailboxes whose notes are too new to be counted on disk.
+func (b *Boxes) fullestUnfiled() (found []Depth) {
 	for mailbox, box := range b.unfiled.boxes {
 		found = append(found, Depth{mailbox, box.notes})
 		if len(found) == stepMailboxes {

@@ -14,9 +14,9 @@ import (
 // as one Arrivals record and indexed in memory, and only those that linger are
 // filed under keys of their own. A run that nobody is about to read is filed at once.
 const (
-	fileAfter     = 800 * time.Millisecond
-	fileEvery     = 10 * time.Millisecond
-	maxFreshBytes = 96 << 20
+	fileAfter       = 800 * time.Millisecond
+	fileEvery       = 10 * time.Millisecond
+	maxUnfiledBytes = 96 << 20
 )
 
 // Arrivals is the record of the runs that arrived in one round. Its key ends in the first one's number.
@@ -50,7 +50,7 @@ type batch struct {
 	saved bool
 }
 
-func (t *batch) key() host.Key { return host.TableFresh.Key(0).Uint(t.first) }
+func (t *batch) key() host.Key { return host.TableUnfiled.Key(0).Uint(t.first) }
 
 // An indexEntry points to an unfiled run. A lane sorts its entries by seq, and a mailbox by arrival.
 type indexEntry struct {
@@ -219,7 +219,7 @@ func (b *Boxes) fileLater() {
 func (b *Boxes) fileOld(before time.Duration) {
 	for f := &b.unfiled; len(f.batches) > 0 && f.batches[0].saved; f.batches[0], f.batches = nil, f.batches[1:] {
 		t := f.batches[0]
-		if t.left > 0 && t.born >= before && f.bytes <= maxFreshBytes {
+		if t.left > 0 && t.born >= before && f.bytes <= maxUnfiledBytes {
 			return
 		}
 		for i := 0; t.left > 0; i++ {
@@ -241,7 +241,7 @@ func (b *Boxes) FileAll() {
 // Resume files the runs that were unfiled when the node stopped.
 func (b *Boxes) Resume() {
 	var firsts []uint64
-	b.h.Disk.ScanAll(host.TableFresh.Key(0), func(key, _ []byte) { firsts = append(firsts, host.LastUint(key)) })
+	b.h.Disk.ScanAll(host.TableUnfiled.Key(0), func(key, _ []byte) { firsts = append(firsts, host.LastUint(key)) })
 	for _, first := range firsts {
 		t := &batch{first: first}
 		b.h.Disk.Load(t.key(), &t.runs)

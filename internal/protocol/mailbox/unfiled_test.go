@@ -130,7 +130,7 @@ func newModel(t *testing.T, seed uint64, away int) *model {
 	return m
 }
 
-func TestFreshAndFiledRunsReadAsOneList(t *testing.T) {
+func TestUnfiledAndFiledRunsReadAsOneList(t *testing.T) {
 	for seed := range uint64(14) {
 		m := newModel(t, seed, max(0, int(seed)/2-2))
 		steps := []func(){m.add, m.add, m.add, m.remove, m.remove, m.endRound}

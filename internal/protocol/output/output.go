@@ -291,7 +291,7 @@ func (o *Outputs) send(p *pending, outputs []format.Note, resent int) {
 	o.attempts[ticket] = &attempt{pending: p, saved: make(map[format.NoteID]bool, len(outputs)), outputs: len(outputs), unanswered: len(outputs), bytes: resent}
 	p.due, o.resending = 0, o.resending+resent
 	o.h.After(wire.DoubtAfter+o.patience(), func() { o.settle(ticket) }) // sooner, a slow answer would count for nothing
-	o.Send(host.Caller{Node: o.h.Self, ID: ticket}, p.token, outputs)
+	o.Send(host.Caller{Node: o.h.Self, Conn: wire.OutputsConn, ID: ticket}, p.token, outputs)
 }
 
 // OnReply takes an answer to Send.

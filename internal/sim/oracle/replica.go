@@ -66,10 +66,10 @@ func (r *Replica) Replaced() {
 		r.disk.ScanAll(host.TableRun.Key(format.Shard(i)), func(_, value []byte) { r.count(value, 1) })
 		r.disk.ScanAll(host.TableKept.Key(format.Shard(i)), func(key, value []byte) { r.count(keptRun(key, value), 1) })
 	}
-	r.disk.ScanAll(host.TableFresh.Key(0), func(_, value []byte) { r.countFresh(value, 1) })
+	r.disk.ScanAll(host.TableUnfiled.Key(0), func(_, value []byte) { r.countUnfiled(value, 1) })
 }
 
-func (r *Replica) countFresh(value []byte, by int) (runs mailbox.Arrivals) {
+func (r *Replica) countUnfiled(value []byte, by int) (runs mailbox.Arrivals) {
 	if value != nil {
 		host.MustDecode(value, &runs)
 	}
@@ -100,8 +100,8 @@ func (r *Replica) Wrote(writes []disk.Write) {
 		case host.TableKept:
 			added = append(added, r.count(keptRun([]byte(w.Key), w.New), 1))
 			removed = append(removed, r.count(keptRun([]byte(w.Key), w.Old), -1))
-		case host.TableFresh:
-			added, removed = append(added, r.countFresh(w.New, 1)...), append(removed, r.countFresh(w.Old, -1)...)
+		case host.TableUnfiled:
+			added, removed = append(added, r.countUnfiled(w.New, 1)...), append(removed, r.countUnfiled(w.Old, -1)...)
 		case tableShard:
 			if r.setShard(shard, w.New) {
 				reborn = append(reborn, shard)

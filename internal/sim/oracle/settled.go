@@ -80,8 +80,8 @@ func (r *Replica) unconverged(shard format.Shard) error {
 	if r.Keys(host.TableTail, shard)+r.Keys(host.TableOutputs, shard) > 0 {
 		return fmt.Errorf("%d tails and %d transitions' outputs are left", r.Keys(host.TableTail, shard), r.Keys(host.TableOutputs, shard))
 	}
-	if r.Keys(host.TableFresh, 0) > 0 {
-		return errors.New("fresh runs are not filed yet")
+	if r.Keys(host.TableUnfiled, 0) > 0 {
+		return errors.New("some runs are not filed yet")
 	}
 	return cmp.Or(r.unswept(shard), r.unreleased(shard))
 }

@@ -99,7 +99,7 @@ func (o *operator) crash(n *sim.Node) {
 }
 
 func (o *operator) crashInRound(n *sim.Node) {
-	n.CrashAt(pick(o.Rand, sim.BeforeFsync, sim.AfterFsync, sim.AfterWitness), func() { o.restart(n) })
+	n.CrashAt(pick(o.Rand, sim.BeforeFsync, sim.AfterFsync, sim.AfterCounter), func() { o.restart(n) })
 }
 
 func (o *operator) powerCut(n *sim.Node) {

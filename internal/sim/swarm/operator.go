@@ -81,7 +81,7 @@ func (o *operator) voting(p *spot) bool { return o.Oracle.Voter(o.id, p.shard) =
 
 // aboutToWait reports whether a node that looks current on disk is about to stop, or to learn that it cannot prove it.
 func (o *operator) aboutToWait() bool {
-	return slices.ContainsFunc(o.nodes, func(n *sim.Node) bool { return !n.Witnessed() || n.Stopping() })
+	return slices.ContainsFunc(o.nodes, func(n *sim.Node) bool { return !n.HasCounter() || n.Stopping() })
 }
 
 // mayDamage reports whether the operator may lose data now, and takes it that it will.
@@ -114,7 +114,7 @@ func (o *operator) start(n *sim.Node) {
 		return
 	}
 	// The administrator's statement is only as good as its truth.
-	if !n.Witnessed() && o.members == nil && !o.damaged && !o.moving() && o.Chance(0.15) {
+	if !n.HasCounter() && o.members == nil && !o.damaged && !o.moving() && o.Chance(0.15) {
 		if o.stoppedCleanly { // the runbook has its images destroyed
 			o.Counts["start trusted after a clean stop"]++
 			o.imagesVoid = true

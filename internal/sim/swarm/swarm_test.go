@@ -16,7 +16,7 @@ var seeds = flag.Uint64("seeds", 1000, "run the seeds from 1 to this")
 var paths = []string{
 	"start unproven", "start bad", "start trusted", "Stale", "blackout", "wipe", "roll back",
 	"replica marked", "image replayed", "reboot in a bare majority", "start trusted after a clean stop",
-	"crash before fsync", "crash after fsync", "crash after witness", "crash after a start",
+	"crash before fsync", "crash after fsync", "crash after the write counter", "crash after a start",
 	"replica bad to current", "replica unproven to current", "replica bad to unproven",
 	"move ended", "node replaced", "replica erased", "wrong view", "node retired or added", "bare majority",
 	"handover", "mail from a key with no seat", "mail between nodes that lack a handover",

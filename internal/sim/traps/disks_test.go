@@ -107,7 +107,7 @@ func TestAPeerThatSawALaterCounterMarksTheDiskBad(t *testing.T) {
 }
 
 func TestASecondRestartDoesNotLaunderADisk(t *testing.T) {
-	for _, point := range []sim.Point{sim.BeforeFsync, sim.AfterFsync, sim.AfterWitness} {
+	for _, point := range []sim.Point{sim.BeforeFsync, sim.AfterFsync, sim.AfterCounter} {
 		t.Run(fmt.Sprint("point ", point), func(t *testing.T) {
 			s, n := five(t)
 			old := n[2].Snapshot()
@@ -194,14 +194,14 @@ func TestAnOutrankedCatchUpDoesNotWaitOutItsQuestions(t *testing.T) {
 	}
 }
 
-func TestARoundThatTheWitnessMissedIsWitnessedBeforeItIsUsed(t *testing.T) {
+func TestARoundThatTheWriteCounterMissedIsCountedBeforeItIsUsed(t *testing.T) {
 	s, n := five(t)
 	s.Save(n[0], s.Writer().Address)
 	s.Converge()
 	old := n[2].Snapshot()
 	n[2].CrashAt(sim.AfterFsync, nil)
 	s.Writer().Call(n[2], &wire.Claim{Claim: format.Claim{Counter: 1}}) // a promise, which a start need not tidy
-	s.Until("it dies a round ahead of its witness", func() bool { return !n[2].Up() })
+	s.Until("it dies a round ahead of its write counter", func() bool { return !n[2].Up() })
 	s.Isolate(n[2])
 	n[2].Start()
 	s.Await(s.Writer().Call(n[2], &wire.Ping{})) // it has answered from that disk, and written nothing new

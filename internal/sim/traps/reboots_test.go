@@ -118,7 +118,7 @@ func TestAReplicaThatIsOnlyCopyingWaitsForNobody(t *testing.T) {
 }
 
 func TestACrashAtAnyStepOfARebootCostsOnlyTime(t *testing.T) {
-	for _, point := range []sim.Point{sim.BeforeFsync, sim.AfterFsync, sim.AfterWitness} {
+	for _, point := range []sim.Point{sim.BeforeFsync, sim.AfterFsync, sim.AfterCounter} {
 		for after := time.Duration(0); after < time.Second; after += 20 * time.Millisecond {
 			s, n := five(t)
 			owner := s.Writer()

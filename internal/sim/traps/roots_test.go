@@ -77,7 +77,7 @@ func TestAChainCannotLeaveItsAccountToShedItsMarks(t *testing.T) {
 	s.fails(desk.Submit(n[0], escape), wire.Invalid)
 }
 
-// A folder that chased dependencies upward would never finish here: each head depends on a newer one.
+// A proposer that chased dependencies upward would never finish here: each head depends on a newer one.
 func TestRootsAdvanceWhileDesksPayEachOtherWithoutPause(t *testing.T) {
 	s, n := five(t)
 	desks := s.Desks(3) // the third is offline throughout
@@ -105,7 +105,7 @@ func TestARootOmitsAnUncommittedTail(t *testing.T) {
 	s.want(root.Leaves[0].Number == 1 && root.Leaves[1].Number == 2, "the root folds only what is certified")
 }
 
-func TestRivalFoldersPublishOneChainOfRoots(t *testing.T) {
+func TestRivalProposersPublishOneChainOfRoots(t *testing.T) {
 	s, n := five(t)
 	a, b := s.twoDesks()
 	s.noRepair()
