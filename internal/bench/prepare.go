@@ -21,7 +21,7 @@ import (
 const (
 	funds        = math.MaxUint64 / 2 // more than a desk can pay in any run
 	backlogBatch = 256                // notes in one request
-	atOnce       = 256                // jobs of the preparation or the drain
+	atOnce       = 1024               // jobs of the preparation or the drain
 )
 
 // each runs job for 0 to count-1, many at once, and returns the first error.
