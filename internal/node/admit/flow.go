@@ -25,6 +25,7 @@ type flow[T any] struct {
 	place   time.Duration
 	arrival uint64 // among its parent's, which breaks ties
 	waiting int    // jobs, here or below
+	bytes   int    // of those
 
 	below    flows[T]
 	served   time.Duration // the place last served below
@@ -87,16 +88,19 @@ func (f *flow[T]) push(e *entry[T]) {
 	f.last = e
 	for ; f != nil; f = f.parent {
 		f.waiting++
+		f.bytes += e.Bytes
 	}
 }
 
 func (f *flow[T]) pop() {
+	bytes := f.first.Bytes
 	f.first = f.first.next
 	if f.first == nil {
 		f.last = nil
 	}
 	for ; f != nil; f = f.parent {
 		f.waiting--
+		f.bytes -= bytes
 	}
 }
 

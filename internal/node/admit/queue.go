@@ -15,7 +15,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
-// MaxBytes bounds the waiting requests by default. Past it the oldest are refused early.
+// MaxBytes bounds the waiting requests by default. Past it some are refused early.
 const MaxBytes = 32 << 20
 
 // A Job is a request that waits.
@@ -37,7 +37,6 @@ type entry[T any] struct {
 type class[T any] struct {
 	flow[T]
 	oldest, newest *entry[T]
-	bytes          int
 	returns        returns
 }
 
@@ -83,7 +82,6 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 	c.newest = e
 	q.count++
 	q.bytes += job.Bytes
-	c.bytes += job.Bytes
 }
 
 // Ready reports whether Take would return a job.
@@ -131,8 +129,10 @@ func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Durati
 	return job, q.classes[job.Class].returns.book(now, job.Cost), true
 }
 
-// overdue returns a connection whose first job has run out of patience. In a full queue it is that of the oldest
-// job of the class that holds most, so that a few large requests cannot push out everyone's small ones.
+// overdue returns a connection whose first job has run out of patience. In a full queue it looks in the class
+// that holds most, so that a few large requests cannot push out everyone's small ones. There it takes the oldest
+// job's connection, unless the newest job's token holds more. The newest is what filled the queue, so that
+// finds a flood without a search of all tokens.
 func (q *Queue[T]) overdue(now time.Duration) *flow[T] {
 	largest := &q.classes[0]
 	for i := range q.classes {
@@ -144,10 +144,14 @@ func (q *Queue[T]) overdue(now time.Duration) *flow[T] {
 			largest = c
 		}
 	}
-	if q.Full() {
-		return largest.oldest.flow
+	if !q.Full() {
+		return nil
 	}
-	return nil
+	oldest, newest := largest.oldest.flow, largest.newest.flow
+	if newest.parent.bytes > oldest.parent.bytes {
+		return newest
+	}
+	return oldest
 }
 
 // remove takes out an entry that is the first of its connection.
@@ -166,6 +170,5 @@ func (q *Queue[T]) remove(e *entry[T]) Job[T] {
 	}
 	q.count--
 	q.bytes -= e.Bytes
-	c.bytes -= e.Bytes
 	return e.Job
 }

@@ -183,3 +183,21 @@ func TestAFullQueueRefusesTheConnectionThatFillsIt(t *testing.T) {
 		t.Errorf("refused %+v too", j)
 	}
 }
+
+func TestAFullQueueSparesAnOlderTokenOfTheSameClass(t *testing.T) {
+	q := Queue[int]{Room: 1 << 20}
+	small, large := job(Transition, 1, 1, ms), job(Transition, 2, 2, ms)
+	small.Bytes, large.Bytes = 1<<10, 400<<10
+	q.Push(0, small)
+	for range 10 {
+		q.Push(0, large)
+		for j, _, found := q.Refuse(0); found; j, _, found = q.Refuse(0) {
+			if j.Token == small.Token {
+				t.Fatal("a desk's transition made room for a flood")
+			}
+		}
+		if q.Full() {
+			t.Fatal("the queue stays full")
+		}
+	}
+}
