@@ -40,11 +40,28 @@ func (f *facts) eachGap(times map[stream][]moment, visit func(s stream, gap span
 		slices.Sort(list)
 		for i := 1; i < len(list); i++ {
 			gap := span{list[i-1], list[i]}
-			length := gap.End - gap.Start
-			for _, o := range f.Outages {
-				length -= max(0, min(gap.End, o.End+recovery)-max(gap.Start, o.Start-edge))
-			}
-			visit(s, gap, length)
+			visit(s, gap, f.unexcused(gap))
+		}
+	}
+}
+
+// unexcused is the length of a gap, less what outages excuse.
+func (f *facts) unexcused(gap span) moment {
+	length := gap.End - gap.Start
+	for _, o := range f.Outages {
+		length -= max(0, min(gap.End, o.End+recovery)-max(gap.Start, o.Start-edge))
+	}
+	return length
+}
+
+// No outage excuses three operators that should vote without the others.
+func bareMajoritiesServe(f *facts, complain complaint) {
+	for _, bare := range f.Bare {
+		served := slices.ContainsFunc(f.Writes, func(w write) bool {
+			return w.Outcome == saved && !w.Repeat && bare.Start < w.Start && w.End < min(bare.End, bare.Start+longestStall)
+		})
+		if !served {
+			complain("three operators saved nothing %s, at %v", bare.What, bare.Start)
 		}
 	}
 }

@@ -26,11 +26,16 @@ type node struct {
 }
 
 func (d devnet) dev(args ...string) error {
-	args = append(append([]string{"dev"}, args...), "--dir", d.dir)
-	if output, err := exec.Command(d.program, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("noterelay %v: %w: %s", args, err, output)
+	_, err := d.command(append(append([]string{"dev"}, args...), "--dir", d.dir)...)
+	return err
+}
+
+func (d devnet) command(args ...string) (string, error) {
+	output, err := exec.Command(d.program, args...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("noterelay %v: %w: %s", args, err, output)
 	}
-	return nil
+	return string(output), nil
 }
 
 func (d devnet) nodes() (nodes []node, err error) {

@@ -15,10 +15,10 @@ import (
 
 // localOptions size a run on a network of its own.
 type localOptions struct {
-	program      string
-	nodes        int // of each operator
-	rounds       int // each has every fault once
-	rate         float64
+	program string
+	nodes   int // of each operator
+	rounds  int // each has every fault once
+	loadOptions
 	seed         uint64
 	hold, outage time.Duration
 }
@@ -44,7 +44,7 @@ func local(ctx context.Context, dir string, o localOptions) (_ *record, err erro
 		return nil, err
 	}
 	s := &saboteur{devnet: net, localOptions: o, run: r, random: rand.New(rand.NewPCG(o.seed, 0))}
-	return r.record, r.execute(ctx, o.rate, func() error { return s.play(ctx) })
+	return r.record, r.execute(ctx, o.loadOptions, func() error { return s.play(ctx) })
 }
 
 func (s *saboteur) play(ctx context.Context) error {
@@ -67,6 +67,9 @@ func (s *saboteur) play(ctx context.Context) error {
 		{"churn", minority, s.churn},
 		{"pause a majority", all - minority, s.pause},
 		{"reboot all", all, func(o []int) { s.crash(o, reboot) }},
+		{"reboot cleanly", all, func(o []int) { s.rebootCleanly(ctx, o) }},
+		{"replay an image", all, func(o []int) { s.replayImage(ctx, o) }},
+		{"replace an operator", all, func(o []int) { s.replace(ctx, o) }},
 	}
 	s.recover(ctx)
 	for range s.rounds {

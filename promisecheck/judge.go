@@ -24,6 +24,7 @@ var promises = []struct {
 		{"receipts verify", receiptsVerify},
 		{"inboxes miss nothing", inboxesMissNothing},
 		{"delivered notes stay", deliveredNotesStay},
+		{"bursts lose nothing", burstsLoseNothing},
 	}},
 	{"2. A note is delivered at least once, and consumed at most once.", []check{
 		{"all is consumed", allIsConsumed},
@@ -33,6 +34,11 @@ var promises = []struct {
 		{"nobody overdraws", nobodyOverdraws},
 		{"stamps name the payer", stampsNameThePayer},
 		{"fates are true", fatesAreTrue},
+		{"one id is one note", oneIDIsOneNote},
+		{"value is conserved", valueIsConserved},
+		{"deals reach the software", dealsReachTheSoftware},
+		{"unwanted payments go back", unwantedPaymentsGoBack},
+		{"new desks trade", newDesksTrade},
 	}},
 	{"3. A chain has no gaps or forks. A conflicting transition is refused, never merged.", []check{
 		{"chains link up", chainsLinkUp},
@@ -42,6 +48,9 @@ var promises = []struct {
 		{"the fenced stay fenced", theFencedStayFenced},
 		{"twins do not lock a chain", twinsDoNotLockAChain},
 		{"event logs are whole", eventLogsAreWhole},
+		{"one twin wins", oneTwinWins},
+		{"recoveries stop the thief", recoveriesStopTheThief},
+		{"leavers pay nobody", leaversPayNobody},
 	}},
 	{"4. A published root folds only committed sub-roots. Roots may lag, but never go back.", []check{
 		{"leaves are committed", leavesAreCommitted},
@@ -51,6 +60,9 @@ var promises = []struct {
 	}},
 	{"5. With a majority, writes continue. Without one they are refused, not half-applied.", []check{
 		{"writes continue", writesContinue},
+		{"bare majorities serve", bareMajoritiesServe},
+		{"busy is not an outage", busyIsNotAnOutage},
+		{"latency returns", latencyReturns},
 		{"outages refuse", outagesRefuse},
 		{"outages leave keys open", outagesLeaveKeysOpen},
 		{"refusals are final", refusalsAreFinal},
@@ -101,6 +113,7 @@ func (f *facts) counts() map[string]int {
 		"audits": f.Audits, "outages": len(f.Outages), "transitions signed": len(f.Steps),
 		"seconds of load": int((f.Load.End - f.Load.Start) / second), "reads of a fate": len(f.Fates), "event logs": len(f.EventLogs),
 	}
+	f.countStories(counts)
 	for _, h := range f.Holdings {
 		counts["balances from "+h.By]++
 	}
@@ -128,11 +141,36 @@ func (f *facts) counts() map[string]int {
 	return counts
 }
 
+func (f *facts) countStories(counts map[string]int) {
+	counts["desks that joined, recovered and left"] = len(f.Careers)
+	counts["ids from two folders"] = len(f.IDs.Arrived)
+	counts["standbys"] = f.Market.Standbys
+	counts["races of twins"] = len(f.Market.Races)
+	for _, d := range f.Market.Deals {
+		switch {
+		case d.Outcome != saved:
+			counts["deals, "+d.Outcome]++
+		case d.unwanted():
+			counts["deals to send back"]++
+		case d.From >= firstWallet:
+			counts["deals from wallets"]++
+		default:
+			counts["deals from desks and the bank"]++
+		}
+	}
+	if f.Burst != nil {
+		before, after := f.latencyAroundBurst()
+		counts["burst: µs of a send before"], counts["burst: µs of a send after"] = int(before), int(after)
+		counts["burst: saved"], counts["burst: busy"], counts["burst: timed out otherwise"] = f.Burst.Saved, f.Burst.Busy, f.Burst.Late
+	}
+}
+
 func thereIsEvidence(f *facts, complain complaint) {
 	counts := f.counts()
 	for _, name := range []string{
 		"notes acknowledged", "notes consumed", "notes paid", "repeats", "reads of a root", "reads of an inbox", "audits",
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
+		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
 	} {
 		if counts[name] == 0 {
 			complain("the record has no %s", name)

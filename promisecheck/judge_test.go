@@ -40,6 +40,29 @@ func honest() *record {
 		Inboxes:   []inboxRead{{span: at(7, 8), Partition: 2, Serials: []uint64{3}}},
 		Chains:    [][]link{{a1, a2}, {b1}, {v1}},
 		Endings:   []ending{{0, 0, a2, 93, 0}, {0, 1, b1, 7, 0}, {0, 2, v1, 50, 0}},
+		Bare:      []fault{{at(2, 5), "after a reboot"}},
+		Burst:     &burstRecord{span: at(-8, -5), Saved: 1, Busy: 1},
+		Careers:   []career{{Joined: startingCapital, Recovered: startingCapital, Bequeathed: partingPayment}},
+		IDs: idRecord{
+			Sent:    []keyedNote{{1, 1, 41, saved}, {1, 2, 0, refused}, {2, 1, 0, refused}},
+			Arrived: []keyedNote{{1, 1, 41, ""}},
+		},
+		Market: honestMarket(),
+	}
+}
+
+// In honestMarket, a standby shows a deposit again, a wallet pays in two parts, and a payment goes back.
+func honestMarket() marketRecord {
+	return marketRecord{
+		Deals: []deal{
+			{1, outside, 0, 100, saved}, {2, 0, firstWallet, 30, saved}, {3, firstWallet, 1, 10, saved},
+			{4, 0, pickyWallet, 5, saved}, {5, 0, 1, 9, refused},
+		},
+		Arrivals: []arrival{
+			{0, 51, 1, 100, true, false}, {0, 51, 1, 100, true, false}, {firstWallet, 52, 2, 30, true, false},
+			{1, 53, 3, 4, true, false}, {1, 54, 3, 6, true, false}, {pickyWallet, 55, 4, 5, false, false}, {0, 56, 0, 5, true, true},
+		},
+		Races: []race{{at(1, 2), 1}}, Standbys: 1, Balances: []uint64{70, 10, 0, 20, 0, 0, 0, 0},
 	}
 }
 
@@ -106,6 +129,33 @@ var doctorings = []struct {
 	{"event logs are whole", "a repeated event", func(r *record) { r.EventLogs[0] = []tag{11, 11, 12} }},
 	{"outages leave keys open", "a default writer's refusal", func(r *record) { r.Plain, r.Writes[3].From = []int{0}, 0 }},
 	{"payments are whole", "another note", func(r *record) { r.Writes[1].PaidAs = 999 }},
+	{"bursts lose nothing", "a lost note", func(r *record) { r.Burst.Lost = 1 }},
+	{"bursts lose nothing", "a refused note", func(r *record) { r.Burst.Ghosts = 1 }},
+	{"busy is not an outage", "in the burst", func(r *record) { r.Burst.Unreachable = []string{"no majority"} }},
+	{"busy is not an outage", "in the load", func(r *record) { r.Writes[3].Unreachable = true }},
+	{"latency returns", "slow sends", func(r *record) { r.Burst.span, r.Writes[2].span = at(1, 2), at(8, 12) }},
+	{"latency returns", "failed sends", func(r *record) { r.Burst.span = at(1, 6) }},
+	{"bare majorities serve", "a stop", func(r *record) { r.Bare[0].span = at(11, 17) }},
+	{"one id is one note", "two notes", func(r *record) { r.IDs.Arrived = append(r.IDs.Arrived, r.IDs.Arrived[0]) }},
+	{"one id is one note", "other terms saved", func(r *record) { r.IDs.Sent[1] = keyedNote{1, 2, 41, saved} }},
+	{"one id is one note", "another note named", func(r *record) { r.IDs.Sent[0].Note++ }},
+	{"one id is one note", "a refused note", func(r *record) { r.IDs.Arrived = append(r.IDs.Arrived, keyedNote{ID: 2}) }},
+	{"value is conserved", "money from nowhere", func(r *record) { r.Market.Balances[1]++ }},
+	{"value is conserved", "a return kept", func(r *record) { r.Market.Balances[0], r.Market.Balances[pickyWallet] = 65, 5 }},
+	{"deals reach the software", "a note that a standby lacks", func(r *record) { r.Market.Arrivals = r.Market.Arrivals[2:] }},
+	{"deals reach the software", "a deposit made twice", func(r *record) { r.Market.Arrivals[1].Note++ }},
+	{"deals reach the software", "a lost part", func(r *record) { r.Market.Arrivals[4].Credited = false }},
+	{"deals reach the software", "a refused deal", func(r *record) { r.Market.Deals[2].Outcome = refused }},
+	{"unwanted payments go back", "no return", func(r *record) { r.Market.Arrivals = r.Market.Arrivals[:6] }},
+	{"unwanted payments go back", "two returns", func(r *record) { r.Market.Arrivals[1] = arrival{0, 57, 0, 5, true, true} }},
+	{"one twin wins", "both fenced", func(r *record) { r.Market.Races[0].Survivors = 0 }},
+	{"one twin wins", "a long duel", func(r *record) { r.Market.Races[0].span = at(50, 61) }},
+	{"new desks trade", "its payment is sent back", func(r *record) { r.Careers[0].Bequeathed = 0 }},
+	{"recoveries stop the thief", "a payment", func(r *record) { r.Careers[0].ThiefPaid = true }},
+	{"recoveries stop the thief", "a read", func(r *record) { r.Careers[0].ThiefRead = true }},
+	{"recoveries stop the thief", "a smaller balance", func(r *record) { r.Careers[0].Recovered-- }},
+	{"leavers pay nobody", "a payment", func(r *record) { r.Careers[0].LeaverPaid = true }},
+	{"there is evidence", "no market", func(r *record) { r.Market = marketRecord{} }},
 	{"there is evidence", "no roots", func(r *record) { r.Roots = nil }},
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -25,17 +24,19 @@ const (
 // A run is one load on one network. Its keys are fresh, so runs can share a network.
 type run struct {
 	*record
-	network *client.Network
-	token   client.Token
-	scratch string
-	account *client.Account
-	auditor client.Key
-	keys    []client.Key
-	index   map[client.Address]int
-	via     []*client.Client // each talks to one operator
-	parties []*party
+	networkFile string
+	network     *client.Network
+	token       client.Token
+	scratch     string
+	account     *client.Account
+	auditor     client.Key
+	keys        []client.Key
+	index       map[client.Address]int
+	via         []*client.Client // each talks to one operator
+	parties     []*party
 
 	serial   atomic.Uint64
+	folders  atomic.Uint64
 	open     sync.WaitGroup // writes with no answer yet
 	doubtful []func()       // each repeats a write that is in doubt
 }
@@ -54,19 +55,15 @@ func newRun(networkFile, tokenFile, scratch string) (*run, error) {
 			Operators: len(network.Operators), Desks: desks, Vaults: vaults,
 			Plain: []int{desks - 4, desks - 3}, Contested: []int{desks - 2, desks - 1}, EventLogs: map[int][]tag{},
 		},
-		network: network, token: token, scratch: scratch, auditor: client.GenerateKey(), index: map[client.Address]int{},
+		networkFile: networkFile, network: network, token: token, scratch: scratch, auditor: client.GenerateKey(), index: map[client.Address]int{},
 	}
-	for range desks + vaults {
+	r.account, r.keys = r.newAccount(desks)
+	for range vaults {
 		r.keys = append(r.keys, client.GenerateKey())
 	}
-	slices.SortFunc(r.keys, func(a, b client.Key) int { return a.Address().Compare(b.Address()) })
-	r.account = &client.Account{Name: "promisecheck", Auditors: []client.Address{r.auditor.Address()}}
 	for i, key := range r.keys {
 		r.index[key.Address()] = i
 		r.parties = append(r.parties, &party{run: r, number: i, client: r.dial()})
-		if i < desks {
-			r.account.Partitions = append(r.account.Partitions, key.Address())
-		}
 	}
 	for operator := range r.Operators {
 		r.via = append(r.via, r.dial(operator))
@@ -120,8 +117,13 @@ func offer(ctx context.Context, rate float64, do func(due int)) {
 	})
 }
 
-// execute keeps the network under load while during runs, and then drains it.
-func (r *run) execute(ctx context.Context, rate float64, during func() error) error {
+type loadOptions struct {
+	rate  float64 // notes a second
+	burst int     // notes
+}
+
+// execute keeps the network under load while during runs and through a burst, and then drains it.
+func (r *run) execute(ctx context.Context, o loadOptions, during func() error) error {
 	defer r.close()
 	for _, p := range r.parties[:desks] {
 		if err := p.reopen().Claim(ctx); err != nil {
@@ -134,10 +136,10 @@ func (r *run) execute(ctx context.Context, rate float64, during func() error) er
 	for range wallets {
 		c, key := r.dial(), client.GenerateKey()
 		defer c.Close()
-		workers.Go(func() { offer(load, rate*0.7/wallets, func(due int) { r.send(c, key, due) }) })
+		workers.Go(func() { offer(load, o.rate*0.7/wallets, func(due int) { r.send(c, key, due) }) })
 	}
 	for _, p := range r.parties[:desks] {
-		workers.Go(func() { p.trade(load, rate*0.3/desks) })
+		workers.Go(func() { p.trade(load, o.rate*0.3/desks) })
 	}
 	for operator := range r.Operators {
 		workers.Go(func() { every(load, 200*time.Millisecond, func() { _, _ = r.readRoot(load, operator) }) })
@@ -147,8 +149,14 @@ func (r *run) execute(ctx context.Context, rate float64, during func() error) er
 	workers.Go(func() {
 		every(load, time.Second, func() { r.readBalances(load, rand.IntN(r.Operators), rand.IntN(desks)) })
 	})
-	workers.Go(func() { every(load, time.Second, func() { r.repeatDoubtful(int(rate)) }) })
+	workers.Go(func() { every(load, time.Second, func() { r.repeatDoubtful(int(o.rate)) }) })
+	workers.Go(func() { r.tell(ctx, load, "the market", r.runMarket) })
+	workers.Go(func() { r.tell(ctx, load, "ids from two folders", r.shareIDs) })
+	workers.Go(func() { r.tell(ctx, load, "changes of members", r.followCareers) })
 	err := during()
+	if err == nil && o.burst > 0 {
+		err = r.burst(ctx, o.burst)
+	}
 	r.Load.End = now()
 	stop()
 	workers.Wait()
@@ -182,6 +190,7 @@ func (r *run) begin(w write) func(client.Result) {
 		}
 		if result.Err != nil {
 			w.Killed = result.Outcome == client.InDoubt && errors.Is(result.Err, client.ErrClosed)
+			w.Unreachable = errors.Is(result.Err, client.ErrUnreachable)
 			w.Err = result.Err.Error()
 		}
 		add(r.record, &r.Writes, w)

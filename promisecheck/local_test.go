@@ -9,7 +9,7 @@ import (
 
 func TestThePromisesHoldThroughEveryLocalFault(t *testing.T) {
 	if testing.Short() {
-		t.Skip("runs five nodes for about a minute")
+		t.Skip("runs five nodes for about two minutes")
 	}
 	dir := t.TempDir()
 	program := filepath.Join(dir, "noterelay")
@@ -17,7 +17,7 @@ func TestThePromisesHoldThroughEveryLocalFault(t *testing.T) {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
 	r, err := local(t.Context(), dir, localOptions{
-		program: program, nodes: 1, rounds: 1, rate: 200, seed: 1, hold: 500 * time.Millisecond, outage: 9 * time.Second,
+		program: program, nodes: 1, rounds: 1, loadOptions: loadOptions{rate: 200, burst: 20_000}, seed: 1, hold: 500 * time.Millisecond, outage: 9 * time.Second,
 	})
 	if err != nil {
 		t.Error(err)

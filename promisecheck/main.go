@@ -48,10 +48,10 @@ func verdict(r *record) error {
 }
 
 // loadCommand makes a command that produces a record in a new folder, and judges it.
-func loadCommand(use, short string, rate *float64, produce func(ctx context.Context, dir string) (*record, error)) *cobra.Command {
+func loadCommand(use, short string, o *loadOptions, produce func(ctx context.Context, dir string) (*record, error)) *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: func(cmd *cobra.Command, _ []string) error {
-		if *rate < 100 {
+		if o.rate < 100 {
 			return errors.New("--rate must be at least 100, or an idle desk looks like a stall")
 		}
 		if dir == "" {
@@ -67,13 +67,14 @@ func loadCommand(use, short string, rate *float64, produce func(ctx context.Cont
 		return errors.Join(err, r.save(filepath.Join(dir, "record.json.gz")), verdict(r))
 	}}
 	cmd.Flags().StringVar(&dir, "dir", "", "a new `folder` for the record and the run's other files (required)")
-	cmd.Flags().Float64Var(rate, "rate", 1000, "notes a second")
+	cmd.Flags().Float64Var(&o.rate, "rate", 1000, "notes a second")
+	cmd.Flags().IntVar(&o.burst, "burst", 1_000_000, "notes to offer at once after the faults, which stay in their mailboxes; 0 for none")
 	return cmd
 }
 
 func localCommand() *cobra.Command {
 	var o localOptions
-	cmd := loadCommand("local --dir FOLDER", "Start a network on this machine, and break it under load", &o.rate,
+	cmd := loadCommand("local --dir FOLDER", "Start a network on this machine, and break it under load", &o.loadOptions,
 		func(ctx context.Context, dir string) (*record, error) { return local(ctx, dir, o) })
 	flags := cmd.Flags()
 	flags.StringVar(&o.program, "noterelay", "noterelay", "the `program` under test")
@@ -88,21 +89,18 @@ func localCommand() *cobra.Command {
 func remoteCommand() *cobra.Command {
 	var (
 		network, token, outages string
-		rate                    float64
+		o                       loadOptions
 		duration                time.Duration
 	)
-	cmd := loadCommand("remote --dir FOLDER --network FILE --token FILE", "Load a running network, whose faults come from outside", &rate,
+	cmd := loadCommand("remote --dir FOLDER --network FILE --token FILE", "Load a running network, whose faults come from outside", &o,
 		func(ctx context.Context, dir string) (*record, error) {
 			r, err := newRun(network, token, filepath.Join(dir, "state"))
 			if err != nil {
 				return nil, err
 			}
-			return r.record, r.execute(ctx, rate, func() (err error) {
+			return r.record, r.execute(ctx, o, func() (err error) {
 				log.Print("the load has begun")
-				select {
-				case <-ctx.Done():
-				case <-time.After(duration):
-				}
+				rest(ctx, duration)
 				if outages != "" {
 					r.Outages, err = readOutages(outages)
 				}

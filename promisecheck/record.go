@@ -58,6 +58,8 @@ type write struct {
 	Number  uint64 `json:",omitempty"` // of a saved payment's transition
 	PaidAs  tag    `json:",omitempty"` // a saved payment's note
 	Err     string `json:",omitempty"`
+
+	Unreachable bool `json:",omitempty"` // the error said that no majority could be reached
 }
 
 // A step is a transition as its writer signed it. It may never commit.
@@ -127,7 +129,7 @@ type ending struct {
 	Waiting             int
 }
 
-// A fault is what the local mode did to the network. No check reads it.
+// A fault is what the local mode did to the network.
 type fault struct {
 	span
 	What string
@@ -142,6 +144,7 @@ type record struct {
 	Load                     span
 	Outages                  []span // when there was certainly no majority
 	Faults                   []fault
+	Bare                     []fault // when just three operators were up, and one had lately come back
 	Writes                   []write
 	Steps                    []step
 	Sightings                []sighting
@@ -155,6 +158,10 @@ type record struct {
 	Unfinished               []string // what the drain could not do
 	Chains                   [][]link // read after the drain
 	Endings                  []ending
+	Market                   marketRecord
+	IDs                      idRecord
+	Careers                  []career
+	Burst                    *burstRecord
 
 	mu sync.Mutex
 }

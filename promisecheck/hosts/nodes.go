@@ -162,6 +162,7 @@ func (n *node) end(signal syscall.Signal) error {
 	return nil
 }
 
+func stop(n *node) error   { return n.end(syscall.SIGTERM) }
 func kill(n *node) error   { return n.end(syscall.SIGKILL) }
 func resume(n *node) error { return n.process.Signal(syscall.SIGCONT) }
 

@@ -17,7 +17,7 @@ const (
 	hosts       = 2 * operators
 	all         = "..[012]" // nodes are chosen by a pattern over their names
 	spares      = "[123].3"
-	length      = 450 * time.Second
+	length      = 520 * time.Second
 	outagesFile = "outages.txt"
 )
 
@@ -77,6 +77,14 @@ func (r *rig) plan() []event {
 		at(392, "both come back", heal, r.do("0.2", reboot, start)),
 		at(425, "two operators lose power", settled, r.power(2, 3, 4, 5)),
 		at(434, "they boot", r.do("[12].[012]", reboot, start)),
+
+		at(450, "operator 4 stops for an image, and boots once 3 is dead", settled,
+			r.do("4.[012]", stop, backUp, reboot), r.do("3.[012]", kill), r.do("4.[012]", start, ready)),
+		at(460, "operator 2 dies", r.do("2.[012]", kill)),
+		at(464, "operator 0 stops, loses power and boots, with two down", r.do("0.[012]", stop), r.power(0, 1), r.do("0.[012]", reboot, start, ready)),
+		at(478, "the last three die, and 4's image boots beside 2 and 3", r.do("[014].[012]", kill), markOutage,
+			r.do("4.[012]", wipe, restore, reboot), r.do("[234].[012]", start)),
+		at(492, "operators 0 and 1 start", markOutage, r.do("[01].[012]", start)),
 	}
 }
 

@@ -1,0 +1,127 @@
+package main
+
+// Each trader ends with what it was paid, less what it paid. So the sum is what the bank put in.
+func valueIsConserved(f *facts, complain complaint) {
+	want := map[int]int64{}
+	for _, d := range f.Market.Deals {
+		if d.Outcome == saved && !d.unwanted() {
+			want[d.From] -= int64(d.Amount)
+			want[d.To] += int64(d.Amount)
+		}
+	}
+	for trader, balance := range f.Market.Balances {
+		if int64(balance) != want[trader] {
+			complain("trader %d holds %d, and its deals add up to %d", trader, balance, want[trader])
+		}
+	}
+}
+
+// credits lists each credited note once, since a standby may show one again.
+func (m *marketRecord) credits() (credits []arrival) {
+	seen := map[arrival]bool{}
+	for _, a := range m.Arrivals {
+		if a.Credited && !seen[a] {
+			seen[a] = true
+			credits = append(credits, a)
+		}
+	}
+	return credits
+}
+
+// The recipient's software sees all of each saved deal, though desks lose their folders. It sees nothing of others.
+func dealsReachTheSoftware(f *facts, complain complaint) {
+	type delivery struct {
+		trader int
+		serial uint64
+	}
+	credited := map[delivery]uint64{}
+	for _, a := range f.Market.credits() {
+		if !a.Return {
+			credited[delivery{a.Trader, a.Serial}] += a.Amount
+		}
+	}
+	for _, d := range f.Market.Deals {
+		var want uint64
+		if d.Outcome == saved && !d.unwanted() {
+			want = d.Amount
+		}
+		if got := credited[delivery{d.To, d.Serial}]; got != want {
+			complain("the recipient's software saw %d credited of %+v", got, d)
+		}
+	}
+}
+
+func unwantedPaymentsGoBack(f *facts, complain complaint) {
+	var want, got [traders]uint64
+	for _, d := range f.Market.Deals {
+		if d.Outcome == saved && d.unwanted() {
+			want[d.From] += d.Amount
+		}
+	}
+	for _, a := range f.Market.credits() {
+		if a.Return {
+			got[a.Trader] += a.Amount
+		}
+	}
+	if got != want {
+		complain("the traders got back %v, and their unwanted payments add up to %v", got, want)
+	}
+}
+
+func oneTwinWins(f *facts, complain complaint) {
+	for _, r := range f.Market.Races {
+		if r.Survivors != 1 || f.unexcused(r.span) > longestStall {
+			complain("of the twins that started at %v, %d went on, and none paid before %v", r.Start, r.Survivors, r.End)
+		}
+	}
+}
+
+// At most one note arrives under an id. It is the one that every saved answer named, and some answer did.
+func oneIDIsOneNote(f *facts, complain complaint) {
+	arrived := map[uint64]keyedNote{}
+	for _, n := range f.IDs.Arrived {
+		if _, twice := arrived[n.ID]; twice {
+			complain("two notes arrived under id %d", n.ID)
+		}
+		arrived[n.ID] = n
+	}
+	allowed := map[uint64]bool{}
+	for _, n := range f.IDs.Sent {
+		got := arrived[n.ID]
+		if n.Outcome == saved && (got.Note != n.Note || got.Amount != n.Amount) {
+			complain("%+v was reported, and %+v arrived", n, got)
+		}
+		if n.Outcome != refused {
+			allowed[n.ID] = true
+		}
+	}
+	for id := range arrived {
+		if !allowed[id] {
+			complain("a note arrived under id %d, which both folders refused", id)
+		}
+	}
+}
+
+func newDesksTrade(f *facts, complain complaint) {
+	for _, c := range f.Careers {
+		if c.Joined != startingCapital || c.Bequeathed != partingPayment {
+			complain("the desk that joined after %v was credited %d, and its own payment with %d", c.Start, c.Joined, c.Bequeathed)
+		}
+	}
+}
+
+func recoveriesStopTheThief(f *facts, complain complaint) {
+	for _, c := range f.Careers {
+		if c.ThiefPaid || c.ThiefRead || c.Recovered != c.Joined {
+			complain("a recovery left the old key some power, or changed the balance: %+v", c)
+		}
+	}
+}
+
+func leaversPayNobody(f *facts, complain complaint) {
+	for _, c := range f.Careers {
+		if c.LeaverPaid {
+			complain("a desk paid after it had left, at %v", c.End)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/client"
+)
+
+const (
+	startingCapital = 100 // a founder pays it to the desk that joins
+	partingPayment  = 60  // that desk pays it to the other founder, and abandons the rest
+)
+
+// A career is what was seen of one desk that joined an account, recovered from a stolen key, and left.
+type career struct {
+	span
+	Joined, Recovered uint64 // its balances
+	Bequeathed        uint64 // what a founder credited of its parting payment
+	ThiefPaid         bool   // the old key's payment was saved after the recovery
+	ThiefRead         bool
+	LeaverPaid        bool
+}
+
+// A firm is a small account that changes its members. After its first error it does nothing.
+type firm struct {
+	*run
+	ctx      context.Context
+	client   *client.Client
+	account  *client.Account
+	founders []client.Key
+	writers  []*client.Writer
+	root     *client.Root
+	err      error
+}
+
+func (r *run) followCareers(ctx, load context.Context) error {
+	c := r.dial()
+	defer c.Close()
+	for load.Err() == nil {
+		f := &firm{run: r, ctx: ctx, client: c}
+		f.account, f.founders = r.newAccount(2)
+		seen := f.followCareer()
+		for _, w := range f.writers {
+			w.Crash()
+		}
+		if f.err != nil {
+			return f.err
+		}
+		add(r.record, &r.Careers, seen)
+		rest(load, time.Second)
+	}
+	return nil
+}
+
+func (f *firm) followCareer() (seen career) {
+	seen.Start = now()
+	bank, key := client.GenerateKey(), client.GenerateKey()
+	recovery := client.NewRecoveryKey(key)
+	deposits := must(f.client.OpenOutbox(f.ctx, bank, ""))
+	defer func() { _ = deposits.Close() }() // it is in memory
+	patron := f.open(f.founders[0], client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{bank.Address()}}})
+	heir := f.open(f.founders[1], client.WriterOptions{})
+	f.transfer(deposits.Send, patron, f.founders[0], startingCapital)
+	f.audit()
+
+	f.amend(func(roster *client.Roster) { roster.Threshold, roster.Joined = 2, []client.Address{key.Address()} })
+	thief := f.open(key, client.WriterOptions{Recovery: recovery.Secret.Address()})
+	seen.Joined = f.transfer(patron.Pay, thief, key, startingCapital)
+	f.audit()
+
+	var newKey client.Key
+	f.do("recover the key", func() (err error) {
+		newKey, err = f.client.Recover(f.ctx, recovery)
+		return err
+	})
+	if f.err != nil {
+		return seen
+	}
+	theft := client.Payment{To: bank.Address(), Asset: asset, Amount: 1}
+	_, err := thief.Pay(f.ctx, "theft", theft)
+	seen.ThiefPaid = err == nil
+	_, err = f.client.Balance(f.ctx, key)
+	seen.ThiefRead = err == nil
+	owner := f.open(newKey, client.WriterOptions{})
+	seen.Recovered = owner.State().Balances.Of(asset).Lo
+	seen.Bequeathed = f.transfer(owner.Pay, heir, f.founders[1], partingPayment)
+
+	f.amend(func(roster *client.Roster) { roster.Left = []client.Address{key.Address()} })
+	_, err = owner.Pay(f.ctx, "too late", theft)
+	seen.LeaverPaid = err == nil
+	f.audit()
+	seen.End = now()
+	return seen
+}
+
+func (f *firm) do(what string, try func() error) {
+	if f.err != nil {
+		return
+	}
+	if err := persist(f.ctx, try); err != nil {
+		f.err = fmt.Errorf("%s: %w", what, err)
+	}
+}
+
+func (f *firm) open(key client.Key, options client.WriterOptions) *client.Writer {
+	options.Account = f.account
+	if options.Credit == nil {
+		options.Credit = &client.Policy{}
+	}
+	w := must(f.client.OpenWriter(context.Background(), key, options))
+	f.writers = append(f.writers, w)
+	f.do("claim a chain", func() error { return w.Claim(f.ctx) })
+	return w
+}
+
+// transfer pays a desk, has it consume the note, and returns its balance.
+func (f *firm) transfer(pay func(context.Context, string, client.Payment) (client.Result, error), w *client.Writer, to client.Key, amount uint64) uint64 {
+	var result client.Result
+	f.do("pay a desk", func() error {
+		id := client.NewID()
+		result = decide(f.ctx, func() (client.Result, error) {
+			return pay(f.ctx, id, client.Payment{To: to.Address(), Asset: asset, Amount: amount})
+		})
+		return result.Err
+	})
+	f.do("consume a payment", func() error {
+		consumed, err := f.client.Consumed(f.ctx, to.Address(), result.NoteID)
+		if err == nil && !consumed {
+			err = errors.New("it waits")
+		}
+		return errors.Join(err, w.Receive(f.ctx))
+	})
+	return w.State().Balances.Of(asset).Lo
+}
+
+// amend has both founders sign a change.
+func (f *firm) amend(change func(*client.Roster)) {
+	proposal := f.account.Propose()
+	change(&proposal.Roster)
+	approvals := []client.Approval{proposal.Sign(f.network, f.founders[0]), proposal.Sign(f.network, f.founders[1])}
+	f.do("change the members", func() error {
+		amended, err := f.client.Amend(f.ctx, f.founders[0], proposal, approvals)
+		if err == nil {
+			f.account = amended
+		}
+		return err
+	})
+}
+
+// audit uses the account as it was founded, since an auditor's file does not change.
+func (f *firm) audit() {
+	f.do("audit", func() error {
+		root, err := f.client.Audit(f.ctx, f.auditor, f.account.Founded(), f.root, nil)
+		if errors.Is(err, client.ErrAudit) {
+			add(f.record, &f.BadAudits, fmt.Sprintf("an account that changes its members, at %v: %v", now(), err))
+			return nil
+		}
+		if err == nil {
+			f.root = root
+		}
+		return err
+	})
+}
