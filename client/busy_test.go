@@ -129,6 +129,46 @@ func TestBusyIsNeverReportedAsAnOutage(t *testing.T) {
 	})
 }
 
+// No operator says "busy" here. They only answer later and later, or not at all.
+func TestATimeoutIsBusyOnlyIfTheQueueMoves(t *testing.T) {
+	for name, test := range map[string]struct {
+		served    int
+		want, not error
+	}{
+		"it moves":        {40, client.ErrBusy, client.ErrUnreachable},
+		"it stands still": {0, client.ErrUnreachable, client.ErrBusy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, requests := newPipedStage(t), 0
+				s.delay = func(_ int, body codec.Value) time.Duration {
+					if _, write := body.(*wire.Send); write {
+						return time.Duration(requests) * 100 * ms
+					}
+					return ms
+				}
+				s.play(func(_ int, body codec.Value) codec.Value {
+					requests++
+					if requests > test.served {
+						return nil
+					}
+					return s.receipts(body)
+				})
+				c := s.client(0)
+				for i := range 40 {
+					c.Post([]client.Note{s.note(i)}, func(int, client.Result) {})
+					time.Sleep(10 * ms)
+				}
+				last := c.SendNotes(t.Context(), s.note(40))[0]
+				expect(t, last, client.InDoubt, test.want)
+				if errors.Is(last.Err, test.not) {
+					t.Errorf("got %v", last.Err)
+				}
+			})
+		})
+	}
+}
+
 func TestALateWriterStaysWithAnOperatorThatAnswersPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, key, submits := newPipedStage(t), client.GenerateKey(), 0

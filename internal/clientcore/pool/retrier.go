@@ -134,6 +134,12 @@ func (r *retrier) lastCause() error {
 			trouble = fmt.Errorf("%w in time: operator %d answers only pings", ErrUnreachable, a.Operator)
 		}
 	}
+	// A request can time out in a queue that is moving, before any operator has said "busy".
+	for _, o := range r.pool.operators {
+		if o.answers() && o.gates[classOf(r.kind)].served.After(r.began) && !errors.Is(trouble, ErrBusy) {
+			trouble = fmt.Errorf("%w: operator %d is still serving other requests", ErrBusy, o.number)
+		}
+	}
 	return cmp.Or(r.cause, trouble)
 }
 
