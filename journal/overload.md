@@ -76,3 +76,9 @@ The loop's time for one operation, from `go test ./internal/protocol -bench .` o
 A collection's profile is flat. Its largest part is the feeds, at 27%: each of four peers lists the chain to each replica, which looks it up.
 
 An empty poll costs the five loops 7 µs in all. In the first trace it cost about 44 µs, with the tracing's own cost.
+
+## Catching up
+
+A wiped replica got one page of a chain, 64 transitions, for each round trip. Now a question that follows a page is answered by up to 16.
+In the simulator, with 4,000 transitions, it votes after 10 round trips and not 72. Answering every question so was no good:
+when pages took seconds, each repeated question brought a whole series again.
