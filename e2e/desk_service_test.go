@@ -9,7 +9,12 @@ import (
 )
 
 func TestTheDeskServiceGuide(t *testing.T) {
-	got := runGuide(t, "docs/desk-service.md", `"outcome":"saved"`, `"note_ids":[`, "desk promote")
+	got := runGuide(t, "docs/desk-service.md", "desk promote", `{"number":4,"balances":{"USD":"750"}}`,
+		"USD  750", "has been replaced", "The old key is stopped.", "The audit passed")
+	answers := regexp.MustCompile(`\{"outcome":"saved".*`).FindAllString(got.stdout, -1)
+	if len(answers) != 2 || answers[0] != answers[1] {
+		t.Errorf("wanted one answer from both the desk and its standby in %v", got)
+	}
 	equal(t, "desks that yielded", strings.Count(got.stdout, "exit 5"), 2)
 }
 

@@ -10,16 +10,23 @@ import (
 )
 
 func TestTheTreasuryGuide(t *testing.T) {
-	runGuide(t, "docs/treasury.md", "The audit passed", "fx.balance: verified disclosure", "750 USD", "verified receipt", "verified certificate")
+	runGuide(t, "docs/treasury.md",
+		"The audit passed: 2 partitions", "operator-4", "&pass=",
+		"fx.balance: verified disclosure", "750 USD", "verified receipt", "verified certificate",
+		"2 of the 2 signatures", `"name": "Bullion desk"`,
+		"It is in force.", "has left", "A change needs 3", "It reads no more.", "The audit passed: 4 partitions")
 }
 
 func TestTheDesksGuide(t *testing.T) {
-	got := runGuide(t, "docs/desks.md", `"memo":"opening deposit"`, ",paid,", `{"number":5,"balances":{"USD":"700"}}`)
+	got := runGuide(t, "docs/desks.md", `"memo":"opening deposit"`, `"note_ids":[`, ",paid,", `{"number":6,"balances":{"USD":"400"}}`)
 	equal(t, "answers that name the first payment's transition", strings.Count(got.stdout, `"number":4}`), 2)
 }
 
+// The rest of the page needs Node.js, and has a test of its own.
 func TestTheSendersGuide(t *testing.T) {
-	runGuide(t, "docs/senders.md", "waiting  ", "consumed  ", "No notes are in doubt", "verified receipt")
+	const page = "docs/wallets.md"
+	sending := between(t, readText(t, "../"+page), "# Wallets", "## The wallet page")
+	newUser(t).followPart(page, sending, "waiting  ", "consumed  ", "No notes are in doubt", "verified receipt")
 }
 
 // sub runs a subcommand that is a client.

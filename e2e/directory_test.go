@@ -7,10 +7,6 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-func TestTheDirectoryGuide(t *testing.T) {
-	runGuide(t, "docs/directory.md", "2 of the 2 signatures", `"name": "Bullion desk"`)
-}
-
 func TestTheWalletPageShowsSignedNamesAndDecimals(t *testing.T) {
 	n := newNetwork(t)
 	network, file := filepath.Join(n.dir, "network.toml"), filepath.Join(n.home, "directory.json")

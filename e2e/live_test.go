@@ -15,8 +15,6 @@ import (
 	"noterelay.example/noterelay/internal/node/web"
 )
 
-func TestLiveGuide(t *testing.T) { runGuide(t, "docs/live.md", "operator-4", "&pass=") }
-
 func TestLivePageFollowsTheDemo(t *testing.T) {
 	u := newUser(t)
 	b := newBrowser(t)

@@ -15,10 +15,6 @@ import (
 
 var foundingDesks = flag.Int("founding-desks", 4, "how many desks trade while the members change")
 
-func TestTheMembersGuide(t *testing.T) {
-	runGuide(t, "docs/members.md", "It is in force.", "has left", "A change needs 3", "It reads no more.", "The audit passed: 4 partitions")
-}
-
 // member runs an account command with a key.
 func (n *network) member(key, command string, flags ...string) result {
 	n.Helper()

@@ -13,7 +13,7 @@ import (
 	"noterelay.example/noterelay/client"
 )
 
-var walletScale = flag.Int("wallet-scale", 1, "multiplies the notes of TestWalletSpeed; docs/wallets.md uses 100")
+var walletScale = flag.Int("wallet-scale", 1, "multiplies the notes of TestWalletSpeed; journal/measurements.md uses 100")
 
 // A walletLoad is Count payments by one key, AtOnce at a time.
 type walletLoad struct {

@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is `e3b260b21105e474b4e16a5155d5d1e9a68974d3`. It ran in turn with `554dd3d`, with the machine and command
+The baseline is commit `e3b260b`. It ran in turn with `554dd3d`, with the machine and command
 of [docs/performance.md](../docs/performance.md), which has that commit's figures. [speed.md](speed.md) has the path between them.
 Times are in ms. Other tenants took much CPU during run 1 (the cores waited 937 s for the host), and almost none in runs 2 and 3.
 

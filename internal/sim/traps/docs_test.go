@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func TestThePromisesPageNamesOnlyTestsThatExist(t *testing.T) {
+func TestTheTestingPageNamesOnlyTestsThatExist(t *testing.T) {
 	const root = "../../.."
 	read := func(path string) string {
 		data, err := os.ReadFile(path)
@@ -24,9 +24,9 @@ func TestThePromisesPageNamesOnlyTestsThatExist(t *testing.T) {
 			sources.WriteString(read(path))
 		}
 	}
-	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w*`).FindAllString(read(filepath.Join(root, "docs/promises.md")), -1) {
+	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w*`).FindAllString(read(filepath.Join(root, "docs/testing.md")), -1) {
 		if !strings.Contains(sources.String(), "func "+name+"(") {
-			t.Errorf("docs/promises.md names %s, which does not exist", name)
+			t.Errorf("docs/testing.md names %s, which does not exist", name)
 		}
 	}
 }
