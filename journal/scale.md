@@ -1,6 +1,6 @@
-# What 1,000 nodes cost
+# What many nodes cost
 
-Unless a row says otherwise, runs had 5 x 200 nodes on ten 8-core virtual machines, `churn.json`'s traffic with no faults, and 15 s on the
+Up to "Rests that follow the load", and unless a row says otherwise, runs had 5 x 200 nodes on ten 8-core virtual machines, `churn.json`'s traffic with no faults, and 15 s on the
 clock. Each is one run. [docs/scaling.md](../docs/scaling.md) has the current figures.
 
 ## The cost is in waking up
@@ -58,3 +58,146 @@ those that the workload had killed, and that the interrupt kept from starting ag
 
 We guessed that the planner, which walked 1,024 shards five times a second, was the idle cost. It was under a tenth of it. The rest is
 timers, of gossip, the store and the runtime, at several context switches each. An idle node now plans once a second, and gossips at half the usual pace. The median was 0.85% of a core with 100 nodes to a machine, and is 0.51% with 200.
+
+## Rests that follow the load
+
+From here on the machines are those of [docs/scaling.md](../docs/scaling.md#figures). On 240 cores, 1,000 nodes took 40,000 notes/s at once, but with a median of 249 ms
+on machines that were 60% busy. Every node had backed off alike, though most held only wallets, for whose outputs no client waits.
+
+Each row is 15 s of `churn.json`'s traffic without faults, on fresh nodes. The first row followed a run at 10,000 notes/s. The trials' builds were not kept.
+
+| policy | threads | ack p50 | p99 of the last five seconds, each | root lag p99 |
+| --- | --- | --- | --- | --- |
+| All rest alike (`6365a62`) | 2 | 249 | 365 to 496 | 1.7 s |
+| Rest once a thread waits 0.5 ms for each wake-up, divided by the node's awaited writes; outputs without a probe | 2 | 199 | 536 to 2,058 | 9.9 s |
+| The same at 1.5 ms, with rounds 10 ms apart | 2 | 264 | 1,374 to 4,904 | 11.3 s |
+| The old signal, with a threshold that rises with awaited writes, up to 5-fold; fewer heartbeats; turns 10 ms apart | 1 | 130 | 689 to 3,339 | 2.4 s |
+| Up to 10-fold, turns 5 ms apart | 1 | 90 | 244 to 693 | 0.9 s |
+| Up to 20-fold, turns 10 ms apart | 1 | 80 | 150 to 265 | 0.9 s |
+| The same, with a burst of turns, and no rest while input is left | 1 | 85 | 135 to 326 | 0.8 s |
+| The same (**kept**, `195aff6`) | 2 | 82 | 209 to 460 | 0.9 s |
+| Up to 40-fold, turns 6 and rounds 10 ms apart | 1 | 79 | 129 to 1,592 | 1.1 s |
+
+The second and third rows were our wrong guess: that the old signal was too eager. Without it a node that held only wallets took 7% of a core, and there are some 650 of them.
+The folder must count as awaited too, or roots lag. The heartbeats (`1177f48`) and the outputs' probe (`5a52c7c`) were **not measured apart** from the rests.
+
+The p99 of all 15 s did not improve: it was 1.2 s before, and 1.0 to 3.1 s in the last four rows. The first seconds decide it, when every seed and every owner of a chain dials 199 siblings.
+
+### Spacing the turns of a few nodes
+
+Eight nodes an operator, opaque notes, the same machines. The later build also has the heartbeats and the probe.
+
+| notes/s | before (`e77a952`): median node's cores, ack p50 | with turns 1.75 ms apart |
+| --- | --- | --- |
+| 10,000 | 0.9, 10 ms | 0.7, 15 ms |
+| 39,000 | 1.2, 15 ms | 1.0, 19 ms |
+| 40,000 | 1.1, 14 ms | 0.9, 18 ms |
+
+So a fifth of the CPU costs 4 to 5 ms, and a node's cost still follows its load only weakly. At 100,000 notes/s on four nodes, three sets of machines each tried four spacings:
+
+| turns, rounds apart in ms | ack p99 | median machine's cores |
+| --- | --- | --- |
+| 0, 2.5 | 198, 245, 763 | 2.6, 2.7, 2.6 |
+| 1, 2.5 | 234, 258, 427 | 2.5, 2.5, 2.5 |
+| 2.5, 5 | 1,788, 283, 166 | 2.4, 2.4, 2.4 |
+| 1, 8 | 161, 170, 131 | 2.5, 2.5, 2.5 |
+
+The last row looked best, but a fourth pair went the other way (229 against 177), so rounds were left alone. Placing shards by load was not built.
+
+### What did not help
+
+- **Passing senders on when their writes wait 20 ms**, whatever the node's CPU. With 16 nodes, the p99 at 250,000, 300,000 and 400,000 notes/s was 145, 2,338 and 1,418 ms with it, and 129, 374 and 2,048 without.
+- **Spreading the load** of four nodes at 100,000 notes/s from 5 machines to 16 left the median at 58 and 62 ms. The busiest nodes' loops were two thirds busy, and their syncs took 5 to 8 ms.
+
+### A desk's cryptography
+
+On a busy machine, sealing took 120 to 130 µs and opening about 100. The parts, timed alone:
+
+| step | µs | other libraries |
+| --- | --- | --- |
+| X25519, in both | 38 | The standard library takes 70, and curve25519-voi 65, or 32 and a conversion on the Edwards curve. |
+| The ephemeral key, in sealing | 23 | curve25519-voi takes 13. |
+| Signing; checking in a batch (from the profile) | 14; 23 | |
+| Decoding an address | 5.6 | |
+
+Opening and `Seal` each decoded an address twice, and now do so once (`c91a5d4`). **That gain is below the noise:** the best of twelve runs opened a note in 69 µs before and 72 after.
+Neither HPKE library lets a sender use another X25519. Writing HPKE ourselves might save a quarter of sealing, which we judged not worth the risk.
+
+### Clocks
+
+Four of 140 records had `root-went-back` under `--skew 100ms`, all from one set of load machines. Two of their clocks then measured 122 to 141 ms apart.
+No part's own reads went back, and all four records pass with a skew of 110 ms or more.
+
+## Earlier figures
+
+Machines were 8-core AMD EPYC virtual machines, up to ten for nodes and up to four for load. Their speed differed by up to a factor of 2.
+Their network ran through tunnels in user space, which had a round trip of 2 to 3 ms and took up to 1.5 cores of each machine.
+Each figure is one run, and a percentile is that of the worst load process. The checker found no violation in any run of this section.
+
+Each load machine ran the command of [a running network](../docs/bench.md#a-running-network). Nodes were added, retired and killed from outside `bench`.
+
+### Adding nodes
+
+`peak.json`'s traffic for 8 s at each rate, as ack p99 in ms. Every note was acknowledged. There was one seed, and each node had cores of
+its own, but **an operator's nodes shared machines**: one machine in the first table, and two in the second.
+
+| one core a node (`3d4e9ed`) | 5,000/s | 10,000/s | 20,000/s | 40,000/s | held within 50 ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 node | 66 | 134 | 335 | 11,829 | none |
+| 2 | 21 | 29 | 59 | 151 | 10,000/s |
+| 4 | 22 | 29 | 37 | 133 | 20,000/s |
+| 8 | 41 | 43 | 60 | 190 | 10,000/s |
+
+| two cores a node (`c8b7ccf`) | 10,000/s | 20,000/s | 30,000/s | 45,000/s | 60,000/s |
+| --- | --- | --- | --- | --- | --- |
+| 1 node | 47 | 93 | | | |
+| 4 | 40 | 41 | 50 | 66 | 84 |
+
+The target is 1.6 times the rate for each doubling, up to 400,000 notes/s. The gain holds up to four nodes. Eight fill their one machine,
+tunnel included, and the load machines were 60 to 70% busy at the highest rates. So these runs do not show where the design stops.
+
+**One desk** that takes all the traffic, as direct notes, with one 8-core node an operator (`3d4e9ed`): ack p99 was 20 ms at 20,000 notes/s, 35 ms at
+40,000 and 367 ms at 60,000. There the desk's own machine was 87% busy and no node used 2 cores, so the shard's ceiling is at least 40,000 notes/s.
+
+### Changing an operator under load
+
+`peak.json` at 40,000 notes/s, with 5 x 2 nodes. Every note was acknowledged. The target is an ack p99 of 50 ms, which these machines missed between the changes too.
+
+| run | ack p50, p99, max in ms | result |
+| --- | --- | --- |
+| One operator grows to 4 nodes at 10 s, and retires the two at 28 s (`c8b7ccf`). | 17, 68, 196 | Growing took 6.7 s, and retiring 7.4 s. |
+| All five do that at once (`c8b7ccf`). | 23, 160, 857 | Six of the ten new nodes had their share within 17 s, when retiring began. Retiring took up to 14 s. The longest stall was 1.0 s. |
+| One node is killed for good at 5 s (`d0a227a`). | 18, 109, 381 | Its 520 shards were back on five operators 85 s later, the 60 s grace included. |
+
+### Operators of 1, 3, 10, 50 and 200 nodes
+
+On five machines, at 5,000 notes/s for 30 s (`d0a227a`). Every note was acknowledged.
+
+| workload | ack p50, p99, max in ms | root lag p99 |
+| --- | --- | --- |
+| `peak.json` | 20, 387, 1,532 | 0.5 s |
+| `peak-two-lost.json`: the 3 nodes killed, the 50 frozen | 53, 416, 2,414 | 1.8 s |
+
+### 1,000 nodes
+
+`churn.json`, whole, with its rate changed. The targets at 40,000 notes/s are every note acknowledged, an ack p99 of 100 ms, 99.5% within 1 s, and a root lag p99 of 2 s.
+
+| nodes' hardware | notes/s | acknowledged | ack p50, p99 | within 1 s | root lag p99 |
+| --- | --- | --- | --- | --- | --- |
+| ten machines, `GOMAXPROCS=1` (`e38de87`) | 10,000 | all 1,200,000 | 113 ms, 828 ms | 99.2% | 1.4 s |
+| ten machines, `GOMAXPROCS=2` (just before `e38de87`) | 40,000 | **60.5%** | 26 s, never | 19% | 141 s |
+| one 32-core machine, with the load (`3d4e9ed`) | 4,000 | **99.1%** | 629 ms, 30 s | 69% | 46 s |
+
+Both misses had their cores full; the sections above say with what. Senders give up after 30 s. On the one machine every second's
+p99 was under 10 s until the lost operator's 200 nodes started again together. That left 2,784 notes refused and 1,584 in doubt. To repeat that run:
+
+```sh
+jq '.rate[0].notes_per_s = 4000' workloads/churn.json > churn4k.json && noterelay bench churn4k.json
+```
+
+**Idle**, on five machines with `GOMAXPROCS=1` and 8 seeds an operator, for 30 s, starting 15 s after all were ready (`3d4e9ed`):
+
+| of one node | median | p99 | largest | target |
+| --- | --- | --- | --- | --- |
+| CPU, in percent of a core | 0.51 | **1.15** | **1.45** | 1 |
+| memory in MiB | 48 | 90 | **103** | 100 |
