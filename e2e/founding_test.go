@@ -26,7 +26,7 @@ for name in acme birch; do noterelay node init --config $name/node.toml; done
 		return !strings.Contains(status, "no answer") && strings.Contains(status, "2 of 5") && strings.Contains(status, "A new network never votes")
 	})
 
-	section := between(t, readText(t, "../docs/runbook.md"), "## A new network never votes", "\n## ")
+	section := between(t, readText(t, "../docs/runbook.md"), "## A new network never votes", "Use the `data` path")
 	u.runScript("the repair", each+`cd $name; kill $(cat pid); until grep -q '"stopped"' node.log; do sleep 0.1; done
 `+between(t, section, "```console\n", "```")+"cd ..; done").exits(0)
 
