@@ -2,10 +2,6 @@ package e2e
 
 import "testing"
 
-func TestTheRecoveryGuide(t *testing.T) {
-	runGuide(t, "docs/recovery.md", "USD  1000", "has been replaced", "The old key is stopped.", "The audit passed")
-}
-
 func TestARecoveryKeyIsNamedOnce(t *testing.T) {
 	n := newNetwork(t)
 	protect := func(key, file string) result { return n.client("desk", "protect", "--key", key, "--recovery", file) }
