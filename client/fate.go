@@ -20,8 +20,9 @@ const (
 )
 
 // Fate asks what became of a note, whether it was sent or paid.
+// It asks about a refused one too, since another state folder may have sent the same note.
 func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
-	if sent.Outcome == Refused || sent.NoteID == (NoteID{}) {
+	if sent.NoteID == (NoteID{}) {
 		return Unknown, nil
 	}
 	if sent.To == (Address{}) {

@@ -104,3 +104,21 @@ func TestRecordsShowThePaymentThatACrashLeftOpen(t *testing.T) {
 		t.Errorf("the events are %v", events)
 	}
 }
+
+func TestFateFindsARefusedNoteThatAnotherMachineSent(t *testing.T) {
+	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
+	id, state := client.NewID(), t.TempDir()
+	w.Stop(0)
+	cutOff := must(w.connect(hasty, 0).OpenOutbox(ctx, alice, state))
+	expect(t, result(cutOff.Send(ctx, id, usd(bob, 7))), client.Refused)
+	check(t, cutOff.Close())
+
+	expect(t, result(w.outbox(w.client, alice).Send(ctx, id, usd(bob, 7))), client.Saved)
+	check(t, w.writer(w.client, bob, client.WriterOptions{}).Receive(ctx))
+
+	home := must(w.client.OpenOutbox(ctx, alice, state))
+	defer func() { check(t, home.Close()) }()
+	if fate := must(home.Fate(ctx, id)); fate != client.Consumed {
+		t.Errorf("the note was consumed, and its fate is %q", fate)
+	}
+}

@@ -40,10 +40,13 @@ If a payment is saved, but only another state folder knows its mailbox, this say
 		if err != nil {
 			return err
 		}
-		if fate == client.Consumed {
+		switch {
+		case fate == client.Consumed:
 			sent.Outcome = client.Saved
-		} else if sent.Outcome == client.InDoubt {
+		case sent.Outcome == client.InDoubt:
 			progress(cmd, "It is in doubt. Repeating its command with this --id settles it.")
+		case sent.Outcome == client.Refused:
+			progress(cmd, "It was refused here. If this --id was also used with another --state, ask there: the note may be waiting.")
 		}
 		text := fmt.Sprintf("%s\t%v", fate, sent.NoteID)
 		answer := map[string]any{"fate": fate, "id": *id, "outcome": sent.Outcome, "note_id": sent.NoteID, "to": sent.To}
