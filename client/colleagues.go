@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -67,9 +68,10 @@ func (w *Writer) meetSenders(ctx context.Context, a *arrivals) (err error) {
 	return nil
 }
 
-// Owes reports whether a desk has paid money outside its account that can still be spent through it.
-// It is as new as the last Claim or Prepare.
+// Owes reports whether a desk has paid money outside its account that can still be spent through it,
+// or holds a return for a payer whose mailbox is full. It is as new as the last Claim or Prepare.
 func (w *Writer) Owes() (bool, error) {
-	key, err := w.book.register.NextKey(ledger.OwedPrefix, ledger.OwedEnd)
-	return key != "", err
+	owed, owedErr := w.book.register.NextKey(ledger.OwedPrefix, ledger.OwedEnd)
+	held, heldErr := w.nextHeld(ledger.HeldPrefix)
+	return owed != "" || held != "", errors.Join(owedErr, heldErr)
 }

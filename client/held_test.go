@@ -42,6 +42,9 @@ func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
 	if waiting := collect(tr.client.Inbox(t.Context(), desk)); len(waiting) > 0 {
 		t.Fatalf("%d notes were left in the desk's mailbox", len(waiting))
 	}
+	if !tr.owes(desk) {
+		t.Error("the desk could leave its account with the returns that it holds")
+	}
 	// The payer makes room, and a standby with the key alone sends what was held.
 	tr.eventually("every return", func() bool {
 		tr.receive(desk, 0)
@@ -49,6 +52,15 @@ func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
 		return must(tr.client.Balance(t.Context(), payer)).Balances.Of("USD").Equals64(10 * count)
 	})
 	tr.expectBalance(desk, deposit)
+	if tr.owes(desk) {
+		t.Error("the desk still owes, after every return")
+	}
+}
+
+func (w *world) owes(desk client.Key) bool {
+	reader := w.open(w.client, desk, client.WriterOptions{})
+	must(reader.Prepare(w.t.Context()))
+	return must(reader.Owes())
 }
 
 func TestLowDisksGetSmallTransitions(t *testing.T) {

@@ -206,7 +206,7 @@ func (s *session) checkWoundUp() error {
 	owes, owesErr := reader.Owes()
 	err = errors.Join(readErr, owesErr, reader.Close())
 	if err == nil && owes {
-		return stranded("has paid wallets or a bank money that they can spend only through it")
+		return stranded("has paid wallets or a bank money that they can spend only through it, or holds returns for full mailboxes")
 	}
 	return err
 }
