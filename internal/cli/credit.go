@@ -30,11 +30,12 @@ func addCreditFlag(cmd *cobra.Command) {
 type statedPolicy struct {
 	flag, keyFile *client.Policy // nil if it says nothing
 	desk          bool
+	recovered     bool // the key has replaced another, and the chain then forgot its policy
 	chosen        *client.Policy
 }
 
 func (s *session) statedPolicy() (*statedPolicy, error) {
-	stated := new(statedPolicy)
+	stated := &statedPolicy{recovered: s.key.Custody().Generation > 0}
 	words, err := s.cmd.Flags().GetStringSlice(creditFlag)
 	if err == nil {
 		stated.flag, err = parsePolicy(words)
@@ -97,7 +98,7 @@ func (p *statedPolicy) choose(recorded *client.Policy) *client.Policy {
 		}
 	case p.keyFile != nil && (recorded == nil || recorded.Label != p.keyFile.Label):
 		p.chosen = p.keyFile
-	case recorded == nil && p.desk:
+	case recorded == nil && p.desk && !p.recovered:
 		p.chosen = new(client.Policy)
 	default:
 		p.chosen = recorded
@@ -114,6 +115,10 @@ func describePolicy(policy *client.Policy) string {
 	}
 	return fmt.Sprintf("Besides this account's desks, these senders are credited: %v", policy.Senders)
 }
+
+// A recovered desk gets no default, under which it would consume its bank's deposits and not credit them.
+var errPolicyForgotten = badInput(fmt.Errorf("%w.\nThe chain forgot that when the desk's key was replaced. "+
+	"Repeat this with --credit-from and each address that you trust, or with --credit-from none", client.ErrNoPolicy))
 
 // checkWhomToCredit keeps a forgotten flag from spending a deposit, which cannot be undone. It fences nobody.
 func (s *session) checkWhomToCredit(writer *client.Writer, stated *statedPolicy, joining bool) error {
@@ -134,6 +139,8 @@ func (s *session) checkWhomToCredit(writer *client.Writer, stated *statedPolicy,
 	switch recorded, err := writer.Policy(); {
 	case err != nil:
 		return err
+	case recorded == nil && stated.recovered:
+		return errPolicyForgotten
 	case recorded == nil && !stated.desk:
 		return badInput(fmt.Errorf("%w.\nGet a network file that names the treasury, or add it with 'noterelay network trust --account FILE'.\n"+
 			"Or repeat this with --credit-from and each address that you trust", client.ErrNoPolicy))

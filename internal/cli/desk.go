@@ -69,8 +69,11 @@ idempotency key that the earlier one paid is not paid again.
 		}
 		cfg.Board = s.board(cfg.Writer.State)
 		err = s.runDesk(cfg)
-		if errors.Is(err, deskd.ErrNoAccount) {
+		switch {
+		case errors.Is(err, deskd.ErrNoAccount):
 			return badInput(fmt.Errorf("%w.\n%s. A wallet uses 'noterelay receive --follow' instead", err, howToJoin))
+		case errors.Is(err, client.ErrNoPolicy):
+			return errPolicyForgotten
 		}
 		return err
 	})

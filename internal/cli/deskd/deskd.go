@@ -98,11 +98,23 @@ func (d *desk) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := d.writer.Claim(ctx); err != nil {
+	if err := d.claim(ctx); err != nil {
 		return errors.Join(err, d.writer.Close())
 	}
 	d.monitor.heard()
 	return d.serve(ctx, listener)
+}
+
+// claim makes the desk its chain's writer. It fails if the desk would not know whom to credit.
+func (d *desk) claim(ctx context.Context) error {
+	if err := d.writer.Claim(ctx); err != nil {
+		return err
+	}
+	policy, err := d.writer.Policy()
+	if err == nil && policy == nil && d.Writer.Accept == nil {
+		return client.ErrNoPolicy
+	}
+	return err
 }
 
 // check finds what would stop this desk, before it stops another.
