@@ -61,7 +61,7 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 // End implements writer.Draft.
 func (d drafting) End(needed bool) (*writer.Transition, error) {
 	w, p, now := d.writer, d.pending, d.writer.core.Now
-	empty := len(p.Received)+len(p.Paid)+len(p.Relayed) == 0
+	empty := len(p.Received)+len(p.Paid)+len(p.Relayed) == 0 && !d.draft.releases
 	if d.draft.err != nil || empty && !needed && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
 		return nil, d.draft.err
 	}

@@ -116,8 +116,10 @@ func (c *Client) lastReadable(ctx context.Context, key Key, number uint64) (Bala
 
 // spoiled reports whether an error comes from a change that a thief may have written, which a recovered desk does without.
 func spoiled(key Key, err error) bool {
-	return key.Custody().Generation > 0 && errors.Is(err, ledger.ErrUnreadable)
+	return wasRecovered(key) && errors.Is(err, ledger.ErrUnreadable)
 }
+
+func wasRecovered(key Key) bool { return key.Custody().Generation > 0 }
 
 // mustNameRecovery reports whether the writer has a recovery key that the chain has yet to name.
 func (w *Writer) mustNameRecovery() bool {

@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -79,6 +80,46 @@ func TestARecoveryPassesOverAThiefsGarbage(t *testing.T) {
 	key := must(tr.client.Recover(t.Context(), recovery))
 	tr.pay(key, usd(client.GenerateKey(), 1))
 	tr.expectBalance(key, deposit-1)
+}
+
+func TestNoRecordOfAThiefStopsARecoveredDesk(t *testing.T) {
+	wallet, shortTags := client.GenerateKey(), uint64(1000)
+	heldFor := func(to client.Address) ledger.Edit {
+		return ledger.Edit{Key: ledger.HeldKey(to, 1, 0), Value: client.HeldReturn(client.Payment{To: to, Asset: "USD", Amount: 5})}
+	}
+	for name, edit := range map[string]ledger.Edit{
+		"a debt that is no sum":        {Key: ledger.OwedKey(wallet.Address(), "USD"), Value: []byte{0xff}},
+		"a held return with no payer":  {Key: ledger.HeldPrefix, Value: []byte{1}},
+		"a held return with no sense":  {Key: ledger.HeldKey(wallet.Address(), 1, 0), Value: []byte{1}},
+		"a held return to no key":      heldFor(client.Address{}),
+		"tags that end in part of one": {Key: ledger.TagsKey(shortTags), Value: []byte{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTreasury(newWorld(t), 1)
+			stolen := tr.desks[0]
+			recovery := tr.protect(stolen)
+			last := must(tr.client.Head(t.Context(), stolen, stolen.Address()))
+			x := &format.Transition{Header: last, Change: format.Public{Custody: format.Custody{Recovery: recovery.Secret.Address()}}.Bytes()}
+			x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
+			change := ledger.Change{Balances: must(tr.client.Balance(t.Context(), stolen)).Balances, Registered: true, Edits: []ledger.Edit{edit}}
+			ledger.Record(tr.Network, stolen, x, nil, change, format.MaxChange)
+			x.Sign(tr.Network, stolen)
+			check(t, tr.client.Submit(t.Context(), stolen, x))
+			origin := &client.Origin{Partition: stolen.Address(), Number: shortTags}
+			tr.forge(client.GenerateKey(), forgery{stolen.Address(), 5, client.Route{Returns: origin}})
+
+			key := must(tr.client.Recover(t.Context(), recovery))
+			tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 1)
+			tr.pay(key, usd(wallet, 10))
+			tr.receive(wallet, 1)
+			tr.pay(wallet, usd(key, 10))
+			tr.receive(key, 1)
+			tr.expectBalance(key, deposit)
+			if tr.owes(key) {
+				t.Error("the thief's record is still a debt")
+			}
+		})
+	}
 }
 
 func TestAStateFolderOutlivesItsKey(t *testing.T) {

@@ -37,6 +37,7 @@ type draft struct {
 	outputs     int
 	sealedBytes int
 	holds       bool  // it put a return in the register
+	releases    bool  // it took one out
 	err         error // of a read, which spoils the draft
 }
 
@@ -69,16 +70,18 @@ func (d *draft) get(key string) []byte {
 	return value
 }
 
-// load fills in a record, and reports whether there is one.
+// load fills in a record, and reports whether there is one. A recovered desk does
+// without one that makes no sense, or a thief could have stopped it for good.
 func (d *draft) load(key string, record codec.Value) bool {
 	value := d.get(key)
 	if value == nil {
 		return false
 	}
-	if err := codec.Decode(value, record); err != nil {
+	err := codec.Decode(value, record)
+	if err != nil && !wasRecovered(d.key) {
 		d.err = cmp.Or(d.err, fmt.Errorf("the register's record %q is damaged: %w", key, err))
 	}
-	return d.err == nil
+	return err == nil && d.err == nil
 }
 
 // set edits a record. A nil value deletes it.

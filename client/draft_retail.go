@@ -34,7 +34,9 @@ func (d *draft) keepsRecordOf(a Address) bool {
 
 func (d *draft) owed(wallet Address, asset string) Amount {
 	var sum ledger.Sum
-	d.load(ledger.OwedKey(wallet, asset), &sum)
+	if !d.load(ledger.OwedKey(wallet, asset), &sum) {
+		return Amount{}
+	}
 	return Amount(sum)
 }
 

@@ -27,14 +27,17 @@ func (d *draft) sendBack(note *Incoming) {
 // giveBack pays a note's amount to the partition that route.Returns names. If that one's mailbox
 // is full, operators would refuse the whole transition, so the return waits in the register.
 func (d *draft) giveBack(note *Incoming, route Route, reason []byte) {
-	origin := route.Returns
-	out := Outgoing{Payment: Payment{To: origin.Partition, Asset: note.Asset, Amount: note.Amount, Memo: reason}, Route: route}
+	out := Outgoing{Payment: Payment{To: route.Returns.Partition, Asset: note.Asset, Amount: note.Amount, Memo: reason}, Route: route}
 	if d.blocked(out.To) {
-		d.set(ledger.HeldKey(out.To, origin.Number, origin.Index), codec.Encode(heldReturn(&out)))
+		d.set(heldKeyOf(&out), codec.Encode(heldReturn(&out)))
 		d.holds = true
 		return
 	}
 	d.relay(out)
+}
+
+func heldKeyOf(out *Outgoing) string {
+	return ledger.HeldKey(out.To, out.Route.Returns.Number, out.Route.Returns.Index)
 }
 
 func heldReturn(out *Outgoing) fields {
@@ -45,12 +48,17 @@ func heldReturn(out *Outgoing) fields {
 }
 
 // release sends the return that is held under key, if it still is.
+// It only deletes a record that giveBack could not have made, which a thief of an earlier key may have left.
 func (d *draft) release(key string) {
+	if d.get(key) == nil {
+		return
+	}
 	var out Outgoing
-	if d.load(key, heldReturn(&out)) {
-		d.set(key, nil)
+	if d.load(key, heldReturn(&out)) && out.Check() == nil && out.Route.Returns != nil && key == heldKeyOf(&out) {
 		d.relay(out)
 	}
+	d.set(key, nil)
+	d.releases = true
 }
 
 // takeBack credits a return, or says why not.
@@ -65,7 +73,7 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	tag := ledger.TagOf(d.net, d.key, origin.Note, note.From, note.Asset, note.Amount, &paidRoute)
 	returnedKey := ledger.ReturnedKey(origin.Number, origin.Index)
 	switch {
-	case origin.Partition != d.key.Address() || at >= len(tags) || ledger.Tag(tags[at:]) != tag:
+	case origin.Partition != d.key.Address() || at+ledger.TagBytes > len(tags) || ledger.Tag(tags[at:]) != tag:
 		return reasonNeverPaid
 	case d.get(returnedKey) != nil:
 		return reasonReturnedTwice

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -127,12 +128,13 @@ func (w *Writer) releaseHeld(now time.Time, d *draft) {
 			}
 			return
 		}
-		payer := Address([]byte(key[len(ledger.HeldPrefix):]))
+		var payer Address
+		copy(payer[:], key[len(ledger.HeldPrefix):])
+		from = key + "\x00"
 		if d.blocked(payer) {
-			more, from = true, ledger.HeldPrefix+string(payer[:])+"\xff\xff\xff\xff\xff\xff\xff\xff\xff"
+			more, from = true, max(from, ledger.HeldKey(payer, math.MaxUint64, math.MaxUint16))
 		} else {
 			d.release(key)
-			from = key + "\x00"
 		}
 	}
 }

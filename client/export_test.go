@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -13,5 +14,16 @@ import (
 func (c *Client) Submit(ctx context.Context, key Key, t *format.Transition) error {
 	claim := format.Claim{Counter: uint64(time.Now().UnixMicro())}
 	_, _, err := link.Do[*Stretch](ctx, c.pool, link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}, nil)
+	return err
+}
+
+// HeldReturn returns the register's record of a return that waits for room.
+func HeldReturn(p Payment) []byte {
+	return codec.Encode(heldReturn(&Outgoing{Payment: p, Route: Route{Returns: &Origin{Partition: p.To}}}))
+}
+
+// ReadAmendments is the read behind Latest, with its denial.
+func (c *Client) ReadAmendments(ctx context.Context, key Key, account *Account) error {
+	_, err := c.readChain(ctx, key, wire.ReadChain{Partition: Address(account.ID(c.net)), Changes: true}, 0)
 	return err
 }
