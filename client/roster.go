@@ -108,7 +108,7 @@ func (c *Client) CheckLeavers(ctx context.Context, key Key, p *Proposal) error {
 func (c *Client) auditAmendments(ctx context.Context, key Key, account *Account, root *Root) error {
 	partitions := account.Founded().Partitions
 	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: Address(root.Account), From: 1, Changes: true}, 0) {
-		if denied(err) { // there are none
+		if denied(err) { // there are none, and the operator has yet to hear of the account
 			break
 		}
 		if err != nil {

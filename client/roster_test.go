@@ -130,3 +130,10 @@ func TestARecoveredDeskOfAnAmendedAccountGoesOn(t *testing.T) {
 		expectDenied(t, err)
 	}
 }
+
+func TestOnlyAStrangerIsDeniedAnAccountWithNoAmendments(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	tr.audit(nil, tr.desks...)
+	check(t, tr.client.ReadAmendments(t.Context(), tr.desks[1], tr.account))
+	expectDenied(t, tr.client.ReadAmendments(t.Context(), client.GenerateKey(), tr.account))
+}

@@ -105,7 +105,7 @@ func Start(cfg Config) (*Core, error) {
 	c.lanes = lane.New(h, c.boxes)
 	c.chains = chain.New(h, c.boxes, c.lanes, feeds, c.outputs)
 	c.accounts = fold.New(h, c.chains, feeds)
-	c.reads = read.New(h, c.boxes, c.lanes, c.chains)
+	c.reads = read.New(h, c.boxes, c.lanes, c.chains, c.accounts)
 	c.catchUp = catchup.New(h, feeds, c.lanes, c.chains, c.accounts)
 
 	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.reads.OnArrival, c.chains.OnFiled

@@ -95,3 +95,12 @@ func (as *Accounts) OnRank(from host.Source, m *wire.Rank) {
 	as.h.Broadcast(a.shard, lacks, a.news())
 	as.h.Broadcast(a.shard, lacks, a.askRank(m.Nonce))
 }
+
+// Lists reports whether this replica knows of an account that has an address as a member.
+func (as *Accounts) Lists(s *host.Replica, id format.Hash, member format.Address) bool {
+	if as.admits(s, id, false) != nil {
+		return false
+	}
+	a := as.get(s, id, nil)
+	return a != nil && a.Account.Admits(member)
+}

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
+	"noterelay.example/noterelay/internal/protocol/fold"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
@@ -24,11 +25,12 @@ const (
 
 // Reads is the open reads of a node.
 type Reads struct {
-	h      *host.Host
-	boxes  *mailbox.Boxes
-	lanes  *lane.Lanes
-	chains *chain.Chains
-	parked map[format.Address][]*fetch
+	h        *host.Host
+	boxes    *mailbox.Boxes
+	lanes    *lane.Lanes
+	chains   *chain.Chains
+	accounts *fold.Accounts
+	parked   map[format.Address][]*fetch
 	turns
 
 	rosters      map[uint64]func(*wire.Roster) // that await a sibling's answer, by nonce
@@ -36,9 +38,9 @@ type Reads struct {
 }
 
 // New returns the reads of a node.
-func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, chains *chain.Chains) *Reads {
+func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, chains *chain.Chains, accounts *fold.Accounts) *Reads {
 	rs := &Reads{
-		h: h, boxes: boxes, lanes: lanes, chains: chains, parked: map[format.Address][]*fetch{},
+		h: h, boxes: boxes, lanes: lanes, chains: chains, accounts: accounts, parked: map[format.Address][]*fetch{},
 		turns: turns{waiting: map[host.Caller]int{}}, rosters: map[uint64]func(*wire.Roster){},
 	}
 	h.OnEpoch = append(h.OnEpoch, rs.onEpoch)

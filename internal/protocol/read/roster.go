@@ -93,6 +93,8 @@ func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader Reader, m *wi
 		switch {
 		case amended != nil && amended.AdmitsKey(reader.Address, &reader.Custody):
 			serve()
+		case rs.chains.Committed(m.Partition) == 0 && rs.accounts.Lists(s, format.Hash(m.Partition), reader.Address):
+			serve() // an empty page, since every desk keeps asking for amendments, and a denial should mean trouble
 		case bound != nil && !m.Changes:
 			rs.AsMember(caller, reader, bound, serve)
 		default:
