@@ -1,6 +1,6 @@
 # Earlier runs of the independent check
 
-[The check](../docs/independent-check.md) has the latest results. These runs used fewer checks, and the first 450 s of the hosts' plan.
+These are the runs of [the independent check](../promisecheck/README.md). The early ones used fewer checks, and the first 450 s of the hosts' plan.
 
 ## A burst was reported as an outage, at commit `9d8cc21`
 
