@@ -26,6 +26,7 @@ type economy struct {
 	parties  []*party
 	altered  *client.Key // a wallet that follows no rule, if there is one
 	deposits uint64
+	alsoAct  func(*party) // after each act, if it is set
 
 	running                    sync.WaitGroup
 	writers                    []*client.Writer
@@ -150,6 +151,9 @@ func (e *economy) trade() {
 			e.Stop(down)
 		}
 		e.act()
+		if e.alsoAct != nil {
+			e.alsoAct(e.someone())
+		}
 	}
 	for _, writer := range e.writers {
 		writer.Crash()
