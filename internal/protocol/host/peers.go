@@ -116,7 +116,9 @@ func (h *Host) AntiEntropy(visit func(s *Replica, home wire.NodeID)) {
 		for s := range h.Shards {
 			for operator := range h.Operators() {
 				if (step > 1 || int(s.ID)%gossipSlices == slice) && s.Current() && h.Others(operator) {
-					visit(s, h.Home(operator, s.ID))
+					home := h.Home(operator, s.ID)
+					h.announceSeat(home)
+					visit(s, home)
 				}
 			}
 		}

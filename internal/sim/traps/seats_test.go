@@ -84,6 +84,17 @@ func TestANodeThatWasDownLearnsFromTheNewHolderAlone(t *testing.T) {
 	s.Save(n[1], s.Writer().Address)
 }
 
+func TestANewHolderWithNothingToSayMakesItselfKnown(t *testing.T) {
+	s, n := five(t)
+	desk := s.Writer()
+	s.Isolate(n[0]) // so that its first word is lost
+	s.rotate(n[0])
+	s.Commit(n[1], desk, desk.Next(nil))
+	s.Run(ages)
+	s.Heal()
+	s.Until("the new holder has the chain", func() bool { return n[0].Core.Certificate(desk.Address).Number == 1 })
+}
+
 func TestAMarkIsSpentUnderANewKey(t *testing.T) {
 	s, n := five(t)
 	note := s.Save(n[0], s.Writer().Address)
