@@ -237,10 +237,13 @@ func (o *Outputs) after(p *pending, d time.Duration, then func()) {
 	})
 }
 
+// retryIn sends the outputs again in a while, and first asks whether that is still needed. A peer tells
+// of a delivery only once, so a replica that was cut off would otherwise go on offering what the others
+// have delivered. Only a stand-in waits for the answers, so that a slow peer delays no other retry.
 func (o *Outputs) retryIn(p *pending, d time.Duration) {
 	o.after(p, d, func() {
+		o.h.Broadcast(p.shard, o.h.Others, &wire.AskDelivered{OfChain: wire.OfChain{Partition: p.partition}, Number: p.number})
 		if p.standing {
-			o.h.Broadcast(p.shard, o.h.Others, &wire.AskDelivered{OfChain: wire.OfChain{Partition: p.partition}, Number: p.number})
 			o.takeOver(p, o.h.Now)
 		} else {
 			o.retry(p)
@@ -258,7 +261,7 @@ func (o *Outputs) takeOver(p *pending, asked time.Duration) {
 	}
 }
 
-// OnAskDelivered tells a stand-in if there is nothing left to deliver.
+// OnAskDelivered tells a peer if there is nothing left to deliver.
 func (o *Outputs) OnAskDelivered(from host.Source, m *wire.AskDelivered) {
 	if m.Number > 0 && m.Number <= o.committed(m.Partition) && o.h.Disk.Get(o.key(source{m.Partition, m.Number})) == nil {
 		o.h.SendShard(from.Shard, from.NodeID, &wire.Delivered{OfChain: m.OfChain, Number: m.Number})

@@ -78,3 +78,23 @@ func TestWaitingOutputsCountAgainstOneRecipientOnly(t *testing.T) {
 	s.Run(moment)
 	s.waiting(n[1], other, paid.Outputs...)
 }
+
+func TestAnOwnerThatMissedADeliveryStopsOfferingIt(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{Quota: quota})
+	desk, full := s.Writer(), s.Writer()
+	s.brim(n[0], full.Address)
+	paid := desk.Next(nil, full.Address)
+	s.Commit(n[0], desk, paid)
+	s.Run(moment)
+
+	s.Isolate(n[0])
+	s.Commit(n[1], full, full.Next(s.Fetch(n[1], full.Client)))
+	s.Run(ages)
+	s.waiting(n[1], full, paid.Outputs...) // from a stand-in
+	s.Commit(n[1], full, full.Next(s.Fetch(n[1], full.Client)))
+	s.Run(ages)
+	s.brim(n[1], full.Address) // so the owner's own copy will never fit
+
+	s.Heal()
+	s.Converge()
+}
