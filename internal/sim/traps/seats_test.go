@@ -95,6 +95,16 @@ func TestANewHolderWithNothingToSayMakesItselfKnown(t *testing.T) {
 	s.Until("the new holder has the chain", func() bool { return n[0].Core.Certificate(desk.Address).Number == 1 })
 }
 
+func TestARebootedNodeCatchesUpFromAnIdleNewHolder(t *testing.T) {
+	s, n := five(t)
+	each(crash, n[1:]...)
+	s.rotate(n[0])
+	s.Run(ages) // whatever it sent as it started is lost
+	n[1].PowerCut()
+	each(start, n[1], n[2], n[3]) // operator 1 needs the other three, and nobody knows the new key to dial
+	s.untilVoting(n[1])
+}
+
 func TestAMarkIsSpentUnderANewKey(t *testing.T) {
 	s, n := five(t)
 	note := s.Save(n[0], s.Writer().Address)
