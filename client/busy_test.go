@@ -130,13 +130,14 @@ func TestBusyIsNeverReportedAsAnOutage(t *testing.T) {
 }
 
 // No operator says "busy" here. They only answer later and later, or not at all.
-func TestATimeoutIsBusyOnlyIfTheQueueMoves(t *testing.T) {
+func TestATimeoutIsBusyOnlyIfAQueueExplainsIt(t *testing.T) {
 	for name, test := range map[string]struct {
-		served    int
-		want, not error
+		ahead, served int
+		want, not     error
 	}{
-		"it moves":        {40, client.ErrBusy, client.ErrUnreachable},
-		"it stands still": {0, client.ErrUnreachable, client.ErrBusy},
+		"it moves":        {40, 40, client.ErrBusy, client.ErrUnreachable},
+		"it stands still": {40, 0, client.ErrUnreachable, client.ErrBusy},
+		"it is very long": {1000, 0, client.ErrBusy, client.ErrUnreachable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -155,11 +156,11 @@ func TestATimeoutIsBusyOnlyIfTheQueueMoves(t *testing.T) {
 					return s.receipts(body)
 				})
 				c := s.client(0)
-				for i := range 40 {
+				for i := range test.ahead {
 					c.Post([]client.Note{s.note(i)}, func(int, client.Result) {})
-					time.Sleep(10 * ms)
+					time.Sleep(400 * ms / time.Duration(test.ahead))
 				}
-				last := c.SendNotes(t.Context(), s.note(40))[0]
+				last := c.SendNotes(t.Context(), s.note(test.ahead))[0]
 				expect(t, last, client.InDoubt, test.want)
 				if errors.Is(last.Err, test.not) {
 					t.Errorf("got %v", last.Err)

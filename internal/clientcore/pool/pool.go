@@ -31,6 +31,9 @@ import (
 // None stands for no operator.
 const None = -1
 
+// starvedLag is the lateness past which a client cannot tell a silent operator from its own shortage of CPU.
+const starvedLag = 200 * time.Millisecond
+
 // A set of operators has bit i for operator i.
 type set uint32
 
@@ -72,6 +75,8 @@ type Pool struct {
 	reposts  reposts
 	blamed   error // the last failed attempt
 	blamedAt time.Time
+
+	starvedAt time.Time // when the client last ran more than starvedLag late
 }
 
 // New returns a pool that has dialled nothing yet. It calls dial to start a connection,
@@ -135,6 +140,9 @@ func (p *Pool) Step() time.Time {
 		t := p.timers[0]
 		if t.at.After(p.Now) {
 			return t.at
+		}
+		if max(p.Lag, p.since(t.at)) > starvedLag {
+			p.starvedAt = p.Now
 		}
 		p.cancel(t)
 		t.fire()

@@ -19,6 +19,8 @@ const Grace = wire.DeclineAfter + 300*time.Millisecond
 // longestReply is how long past its deadline a read waits, while its reply is coming in.
 const longestReply = wire.MaxFrame / slowestLine * time.Second
 
+var errQueued = fmt.Errorf("%w: it waited behind other requests, at an operator or in this program", ErrBusy)
+
 // A task is what a retrier tries to get done.
 type task interface {
 	// request returns what is left to ask for, and a function to call if that is sent.
@@ -134,13 +136,31 @@ func (r *retrier) lastCause() error {
 			trouble = fmt.Errorf("%w in time: operator %d answers only pings", ErrUnreachable, a.Operator)
 		}
 	}
-	// A request can time out in a queue that is moving, before any operator has said "busy".
-	for _, o := range r.pool.operators {
-		if o.answers() && o.gates[classOf(r.kind)].served.After(r.began) && !errors.Is(trouble, ErrBusy) {
-			trouble = fmt.Errorf("%w: operator %d is still serving other requests", ErrBusy, o.number)
-		}
+	if !errors.Is(trouble, ErrBusy) && !r.pool.declinedLately() && slices.ContainsFunc(r.pool.operators, r.queuedFor) {
+		trouble = errQueued
 	}
 	return cmp.Or(r.cause, trouble)
+}
+
+// queuedFor reports whether the request has most likely spent its time in a queue for this operator.
+// That can happen before any has said "busy", and in the client's own process.
+func (r *retrier) queuedFor(o *operator) bool {
+	p, class := r.pool, classOf(r.kind)
+	switch {
+	case o.conn == nil:
+		return false
+	case p.starvedAt.After(r.began): // its answers may be waiting to be read
+		return true
+	case o.conn.heard.Sub(r.began) < p.Timeout/2:
+		return false
+	}
+	return r.tried == 0 || o.gates[class].served.After(r.began) || o.conn.load[class] > batchNotes
+}
+
+// declinedLately reports whether the last failure was an operator's word that it cannot serve, as in an outage.
+func (p *Pool) declinedLately() bool {
+	problem, answered := errors.AsType[*wire.Problem](p.blamed)
+	return answered && !saysBusy(problem) && p.since(p.blamedAt) < p.Timeout
 }
 
 // pursue makes an attempt if one is called for, and returns how soon to look again.
