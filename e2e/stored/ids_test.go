@@ -7,7 +7,7 @@ import (
 )
 
 func TestIDsOfAStoredOutboxOutliveItsFolder(t *testing.T) {
-	w, ctx := copyOf(t, fixture), t.Context()
+	w, ctx := copyOf(t, format1), t.Context()
 	w.reopen(0)
 	defer w.Close()
 	repeated := 0
@@ -34,7 +34,7 @@ func TestIDsOfAStoredOutboxOutliveItsFolder(t *testing.T) {
 }
 
 func TestIDsThatAWalletPaidOutliveItsFolder(t *testing.T) {
-	w, ctx := copyOf(t, fixture), t.Context()
+	w, ctx := copyOf(t, format1), t.Context()
 	w.reopen(0)
 	defer w.Close()
 	n := note{ID: "never reserved", From: "wallet", To: "late", Amount: 0}

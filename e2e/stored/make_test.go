@@ -32,7 +32,7 @@ func TestMakeAStoredNetwork(t *testing.T) {
 	w.reopen(smallQuota) // a start moves the log into table files
 	w.leaveWorkUnderWay()
 	check(os.WriteFile(w.path("record.json"), append(must(json.MarshalIndent(w.record, "", " ")), '\n'), 0o644))
-	checkTables(copyOf(t, w.dir))
+	checkTables(copyOf(t, w.dir), tablesOf[format2])
 }
 
 func (w *world) found() {
@@ -54,7 +54,9 @@ func (w *world) found() {
 }
 
 func (w *world) tradeForLong() {
-	fx, rates := w.writer("fx", w.account()), w.writer("rates", w.account())
+	fx := w.writer("fx", w.account())
+	keeping := client.WriterOptions{State: w.path("state"), Account: w.account(), Accept: client.AcceptAll, KeepUnhandled: true}
+	rates := must(w.client.OpenWriter(w.t.Context(), w.key("rates"), keeping))
 	w.deposit("deposit", "fx", 10_000)
 	w.receive(fx, "fx")
 	for i := range uint64(waypointAfter) {

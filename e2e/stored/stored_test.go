@@ -11,9 +11,16 @@ import (
 	"noterelay.example/noterelay/internal/store"
 )
 
-func TestTheStoredNetworkHasEveryTable(t *testing.T) { checkTables(copyOf(t, fixture)) }
+// tablesOf lists the stored networks, with the tables of each one's format.
+var tablesOf = map[string]string{format1: "ABCDabcdefghijklmn", format2: "ABCDEabcdefghijklmnopq"}
 
-func checkTables(w *world) {
+func TestEachStoredNetworkHasEveryTable(t *testing.T) {
+	for folder, tables := range tablesOf {
+		t.Run(filepath.Base(folder), func(t *testing.T) { checkTables(copyOf(t, folder), tables) })
+	}
+}
+
+func checkTables(w *world, want string) {
 	found := map[byte]bool{}
 	for i := range operators {
 		dir := w.path(fmt.Sprintf("nodes/%d/store", i))
@@ -29,13 +36,18 @@ func checkTables(w *world) {
 		})
 		check(s.Close())
 	}
-	if got, want := string(slices.Sorted(maps.Keys(found))), "ABCDabcdefghijklmn"; got != want {
+	if got := string(slices.Sorted(maps.Keys(found))); got != want {
 		w.t.Errorf("the nodes have the tables %s, want %s", got, want)
 	}
 }
 
-func TestTheStoredNetworkKeepsEverythingAndGoesOnTrading(t *testing.T) {
-	w := copyOf(t, fixture)
+func TestEachStoredNetworkKeepsEverythingAndGoesOnTrading(t *testing.T) {
+	for folder := range tablesOf {
+		t.Run(filepath.Base(folder), func(t *testing.T) { keepsEverything(t, copyOf(t, folder)) })
+	}
+}
+
+func keepsEverything(t *testing.T, w *world) {
 	w.reopen(0)
 	defer w.Close()
 	if stored := must(client.LoadNetwork(w.path("network.toml"))); stored.ID != w.Network.ID {

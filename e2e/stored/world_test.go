@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	fixture   = "../../testdata/format1"
+	format1   = "../../testdata/format1"
+	format2   = "../../testdata/format2"
 	operators = 5
 )
 

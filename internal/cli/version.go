@@ -8,17 +8,19 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/store"
 )
 
 type versionInfo struct {
 	Version string `json:"version"`
 	Format  int    `json:"format"`
+	Store   int    `json:"store_format"`
 	Go      string `json:"go"`
 }
 
 // buildVersion reads the tag or commit that the Go tool stamped into the program.
 func buildVersion() versionInfo {
-	info := versionInfo{"(devel)", format.Version, runtime.Version()}
+	info := versionInfo{"(devel)", format.Version, store.FormatVersion, runtime.Version()}
 	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
 		info.Version = build.Main.Version
 	}
@@ -32,7 +34,7 @@ func versionCommand() *cobra.Command {
 		Example: "  noterelay version",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			info := buildVersion()
-			return emit(cmd, info, fmt.Sprintf("noterelay %s (format %d, %s)", info.Version, info.Format, info.Go))
+			return emit(cmd, info, fmt.Sprintf("noterelay %s (format %d, store format %d, %s)", info.Version, info.Format, info.Store, info.Go))
 		},
 	}
 }

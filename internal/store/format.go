@@ -13,8 +13,9 @@ const (
 	formatFile    = "FORMAT"
 	formatPattern = "noterelay store %d\n"
 
-	// Each version only adds to the one before. The number keeps an older program from a store that it would misread.
-	formatVersion = 2
+	// FormatVersion is what this program writes. Each version only adds to the one before.
+	// The number keeps an older program from a store that it would misread.
+	FormatVersion = 2
 )
 
 // readFormat reports whether dir holds a store. It refuses one of a later version, and raises an earlier one.
@@ -33,10 +34,10 @@ func readFormat(fs vfs.FS, dir string) (exists bool, err error) {
 	if _, err := fmt.Sscanf(string(text), formatPattern, &version); err != nil {
 		return false, damaged("%s holds %q", formatFile, text)
 	}
-	if version < 1 || version > formatVersion {
-		return false, fmt.Errorf("the store has format %d, but this program reads only formats 1 to %d", version, formatVersion)
+	if version < 1 || version > FormatVersion {
+		return false, fmt.Errorf("the store has format %d, but this program reads only formats 1 to %d", version, FormatVersion)
 	}
-	if version < formatVersion {
+	if version < FormatVersion {
 		return true, writeFormat(fs, dir)
 	}
 	return true, nil
@@ -49,7 +50,7 @@ func writeFormat(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(f, formatPattern, formatVersion)
+	_, err = fmt.Fprintf(f, formatPattern, FormatVersion)
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
