@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestADeskWithNoAcceptConsumesNothing(t *testing.T) {
@@ -16,14 +17,14 @@ func TestADeskWithNoAcceptConsumesNothing(t *testing.T) {
 	if err := founder.Receive(ctx); !errors.Is(err, client.ErrInvalid) {
 		t.Fatalf("a new desk got %v", err)
 	}
-	check(t, w.writer(w.client, key, client.WriterOptions{Account: account}).Claim(ctx))
+	try.OK(t, w.writer(w.client, key, client.WriterOptions{Account: account}).Claim(ctx))
 	standby := w.open(w.client, key, client.WriterOptions{}) // learns its account from the chain
 	if err := standby.Follow(ctx); !errors.Is(err, client.ErrInvalid) || !errors.Is(standby.Err(), client.ErrInvalid) {
 		t.Fatalf("a standby got %v, and stopped with %v", err, standby.Err())
 	}
 	w.expectBalance(key, 0)
 
-	check(t, w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll}).Receive(ctx))
+	try.OK(t, w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll}).Receive(ctx))
 	w.expectBalance(key, 5)
 }
 

@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A forgery is an output of a wallet whose software was altered. It debits nothing.
@@ -31,25 +32,25 @@ func returnOf(note client.Incoming) forgery {
 // forge commits one transition of a lone chain, with whatever outputs it is given.
 func (w *world) forge(key client.Key, outputs ...forgery) {
 	w.t.Helper()
-	last := must(w.client.Head(w.t.Context(), key, key.Address()))
+	last := try.Value(w.client.Head(w.t.Context(), key, key.Address()))
 	x := &format.Transition{Header: format.Header{Partition: key.Address(), Number: last.Number + 1}}
 	if last.Number > 0 {
 		x.Previous = last.Hash(w.Network)
 	}
 	for i, out := range outputs {
 		note := format.NewNote(out.to, time.Now(), x.Stamp(i))
-		check(w.t, seal.Seal(w.Network, key, &note, seal.Content{Asset: "USD", Amount: out.amount, Route: out.route}))
+		try.OK(w.t, seal.Seal(w.Network, key, &note, seal.Content{Asset: "USD", Amount: out.amount, Route: out.route}))
 		x.Outputs = append(x.Outputs, note)
 	}
-	ledger.Record(w.Network, key, x, nil, ledger.Change{Balances: must(w.client.Balance(w.t.Context(), key)).Balances, Registered: true}, format.MaxChange)
+	ledger.Record(w.Network, key, x, nil, ledger.Change{Balances: try.Value(w.client.Balance(w.t.Context(), key)).Balances, Registered: true}, format.MaxChange)
 	x.Sign(w.Network, key)
-	check(w.t, w.client.Submit(w.t.Context(), key, x))
+	try.OK(w.t, w.client.Submit(w.t.Context(), key, x))
 }
 
 func (w *world) inbox(key client.Key, count int) (notes []client.Incoming) {
 	w.t.Helper()
 	w.eventually("the notes", func() bool {
-		notes = collect(w.client.Inbox(w.t.Context(), key))
+		notes = try.All(w.client.Inbox(w.t.Context(), key))
 		return len(notes) >= count
 	})
 	return notes
@@ -109,10 +110,10 @@ func TestTheReturnOfADroppedPaymentIsNotCredited(t *testing.T) {
 	older := w.writer(w.client, payer, client.WriterOptions{State: state, OnSign: func(e *client.Event) {
 		dropped = client.Origin{Partition: payer.Address(), Number: e.Number, Note: e.Paid[0].NoteID}
 	}})
-	check(t, older.Claim(ctx))
+	try.OK(t, older.Claim(ctx))
 	w.pay(payer, usd(payee, 60)) // the same payment at the same place, with another id
 	expect(t, result(older.Pay(ctx, "", usd(payee, 60))), client.Refused)
-	check(t, older.Close())
+	try.OK(t, older.Close())
 
 	w.forge(payee, forgery{payer.Address(), 60, client.Route{Returns: &dropped}})
 	w.receiveWith(payer, client.WriterOptions{State: state, Accept: client.AcceptAll}, 1)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // fundedDesk returns the key of a new account's desk, whose committed balance is amount.
@@ -15,7 +16,7 @@ func (w *world) fundedDesk(amount uint64) client.Key {
 	key := client.GenerateKey()
 	w.send(usd(key, amount))
 	writer := w.writer(w.client, key, client.WriterOptions{Account: &client.Account{Partitions: []client.Address{key.Address()}}})
-	check(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
+	try.OK(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
 	return key
 }
 
@@ -26,7 +27,7 @@ func (w *world) expectInbox(key client.Key, want ...client.NoteID) {
 	var got []client.NoteID
 	w.eventually("the payments to arrive", func() bool {
 		got = nil
-		for _, note := range collect(w.client.Inbox(w.t.Context(), key)) {
+		for _, note := range try.All(w.client.Inbox(w.t.Context(), key)) {
 			got = append(got, note.ID)
 		}
 		return len(got) >= len(want)
@@ -43,8 +44,8 @@ func TestABatchCommitsTogetherOrNotAtAll(t *testing.T) {
 
 	expect(t, settled(writer.PayAll(ctx, "too much", usd(ann, 60), usd(ben, 41))), client.Refused, client.ErrOverdraft)
 	w.expectBalance(desk, 100)
-	first := must(writer.PayAll(ctx, "both", usd(ann, 60), usd(ben, 30), usd(ann, 1)))
-	event := collect(writer.Events(first.Number - 1))[0]
+	first := try.Value(writer.PayAll(ctx, "both", usd(ann, 60), usd(ben, 30), usd(ann, 1)))
+	event := try.All(writer.Events(first.Number - 1))[0]
 	if len(event.Paid) != 3 || len(first.NoteIDs) != 3 || event.Paid[1].NoteID != first.NoteIDs[1] {
 		t.Fatalf("the event paid %v, and the answer was %v", event.Paid, first)
 	}
@@ -67,17 +68,17 @@ func TestARefusedBatchLeavesTheDeskOwingNothing(t *testing.T) {
 	desk, ann := w.fundedDesk(100), client.GenerateKey()
 	writer := w.writer(w.client, desk, client.WriterOptions{})
 	expect(t, settled(writer.PayAll(ctx, "too much", usd(ann, 60), usd(ann, 41))), client.Refused, client.ErrOverdraft)
-	must(writer.PayAll(ctx, "both", usd(ann, 10), usd(ann, 20)))
+	try.Value(writer.PayAll(ctx, "both", usd(ann, 10), usd(ann, 20)))
 
 	// The wallet spends all that the batch paid it, in one note, and the desk credits it.
 	wallet := w.open(w.client, ann, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{desk.Address()}}})
 	w.eventually("the wallet's money", func() bool {
-		check(t, wallet.Receive(ctx))
+		try.OK(t, wallet.Receive(ctx))
 		return wallet.State().Balances.Of("USD").Equals64(30)
 	})
-	must(wallet.Pay(ctx, "", usd(desk, 30)))
+	try.Value(wallet.Pay(ctx, "", usd(desk, 30)))
 	w.eventually("the desk's money", func() bool {
-		check(t, writer.Receive(ctx))
+		try.OK(t, writer.Receive(ctx))
 		return writer.State().Balances.Of("USD").Equals64(100)
 	})
 }
@@ -92,18 +93,18 @@ func TestABatchPaysOnceAcrossRestartsAndTakeovers(t *testing.T) {
 	w.eventually("the claim", func() bool { return doomed.Claim(ctx) == nil })
 	w.Freeze(0, 1, 2, 3, 4)
 	expect(t, settled(doomed.PayAll(ctx, "x", payments...)), client.InDoubt)
-	expect(t, must(doomed.Lookup("x")).Result, client.InDoubt)
+	expect(t, try.Value(doomed.Lookup("x")).Result, client.InDoubt)
 	doomed.Crash()
 	w.Thaw(0, 1, 2, 3, 4)
 
 	var first client.Settlement
 	for _, state := range []string{state, state, t.TempDir()} {
 		writer := w.writer(w.client, desk, client.WriterOptions{State: state})
-		got := must(writer.PayAll(ctx, "x", payments...))
+		got := try.Value(writer.PayAll(ctx, "x", payments...))
 		if first.NoteIDs == nil {
 			first = got
 		}
-		for _, s := range []client.Settlement{got, must(writer.Lookup("x"))} {
+		for _, s := range []client.Settlement{got, try.Value(writer.Lookup("x"))} {
 			if s.Number != first.Number || !slices.Equal(s.NoteIDs, first.NoteIDs) {
 				t.Fatalf("got %v, and at first %v", s, first)
 			}
@@ -111,7 +112,7 @@ func TestABatchPaysOnceAcrossRestartsAndTakeovers(t *testing.T) {
 		expect(t, settled(writer.PayAll(ctx, "x", payments[:2]...)), client.Refused, client.ErrKeyReused)
 		expect(t, settled(writer.PayAll(ctx, "x", payments[2], payments[1], payments[0])), client.Refused, client.ErrKeyReused)
 		expect(t, result(writer.Pay(ctx, "x", payments[0])), client.Refused, client.ErrKeyReused)
-		check(t, writer.Close())
+		try.OK(t, writer.Close())
 	}
 	w.expectBalance(desk, 94)
 	w.expectInbox(ann, first.NoteIDs...)
@@ -125,18 +126,18 @@ func TestBatchesAreNeverSplitBetweenTransitions(t *testing.T) {
 	var callers sync.WaitGroup
 	for i := range 6 {
 		callers.Go(func() {
-			must(writer.PayAll(ctx, fmt.Sprint("batch ", i), slices.Repeat([]client.Payment{usd(ann, 1)}, size)...))
+			try.Value(writer.PayAll(ctx, fmt.Sprint("batch ", i), slices.Repeat([]client.Payment{usd(ann, 1)}, size)...))
 		})
-		callers.Go(func() { must(writer.Pay(ctx, fmt.Sprint("lone ", i), usd(ann, 1))) })
+		callers.Go(func() { try.Value(writer.Pay(ctx, fmt.Sprint("lone ", i), usd(ann, 1))) })
 	}
 	callers.Wait()
-	for _, event := range collect(writer.Events(0)) {
+	for _, event := range try.All(writer.Events(0)) {
 		notes := map[string][]client.NoteID{}
 		for _, paid := range event.Paid {
 			notes[paid.ID] = append(notes[paid.ID], paid.NoteID)
 		}
 		for id, want := range notes {
-			if got := must(writer.Lookup(id)); !slices.Equal(got.NoteIDs, want) || len(want) != 1 && len(want) != size {
+			if got := try.Value(writer.Lookup(id)); !slices.Equal(got.NoteIDs, want) || len(want) != 1 && len(want) != size {
 				t.Errorf("%s has %d notes in transition %d, and %d by lookup", id, len(want), event.Number, len(got.NoteIDs))
 			}
 		}

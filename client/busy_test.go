@@ -15,6 +15,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A pipedStage is a stage with no sockets, for a virtual clock.
@@ -106,7 +107,7 @@ func TestBusyIsNeverReportedAsAnOutage(t *testing.T) {
 		s, key, requests := newPipedStage(t), client.GenerateKey(), 0
 		s.play(func(int, codec.Value) codec.Value { requests++; return wire.Busy(100*ms, "no room") })
 		c := s.client()
-		writer := must(c.OpenWriter(t.Context(), key, client.WriterOptions{}))
+		writer := try.Value(c.OpenWriter(t.Context(), key, client.WriterOptions{}))
 		defer writer.Crash()
 		var calls sync.WaitGroup
 		for i := range 100 {
@@ -180,9 +181,9 @@ func TestALateWriterStaysWithAnOperatorThatAnswersPings(t *testing.T) {
 			}
 			return ms
 		}
-		writer := must(s.client().OpenWriter(t.Context(), key, client.WriterOptions{}))
+		writer := try.Value(s.client().OpenWriter(t.Context(), key, client.WriterOptions{}))
 		defer writer.Crash()
-		must(writer.Pay(t.Context(), "", usd(key, 0)))
+		try.Value(writer.Pay(t.Context(), "", usd(key, 0)))
 		s.play(nil)
 		if submits != 1 {
 			t.Errorf("it sent the transition %d times", submits)
@@ -221,7 +222,7 @@ func TestABacklogDrainsOnASlowLine(t *testing.T) {
 					page.More = int(page.Cursor.Next) < len(runs)
 					return page
 				})
-				got := len(collect(s.client().Inbox(t.Context(), key)))
+				got := len(try.All(s.client().Inbox(t.Context(), key)))
 				s.play(nil)
 				if got != count || served != count {
 					t.Errorf("it got %d notes, and asked for %d", got, served)
@@ -268,7 +269,7 @@ func TestAFullWriterSaysSoAtOnce(t *testing.T) {
 		s, key := newPipedStage(t), client.GenerateKey()
 		s.chain(key, func(*format.Transition) codec.Value { return nil })
 		s.delay = func(int, codec.Value) time.Duration { return 10 * ms }
-		writer := must(s.client().OpenWriter(t.Context(), key, client.WriterOptions{Opaque: true}))
+		writer := try.Value(s.client().OpenWriter(t.Context(), key, client.WriterOptions{Opaque: true}))
 		defer writer.Crash()
 		const fit = 64 << 20 / client.MaxMemo
 		long, results := client.Payment{To: key.Address(), Memo: make([]byte, client.MaxMemo)}, make(chan client.Result, fit)
@@ -284,6 +285,6 @@ func TestAFullWriterSaysSoAtOnce(t *testing.T) {
 		for range fit {
 			expect(t, <-results, client.Saved)
 		}
-		must(writer.Pay(t.Context(), "a", long))
+		try.Value(writer.Pay(t.Context(), "a", long))
 	})
 }

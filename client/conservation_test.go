@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var economies = flag.Int("economies", 2, "how many seeds the tests of random economies run")
@@ -70,7 +71,7 @@ func (e *economy) start(p *party) {
 		trusted := client.AcceptFrom(e.account.ID(e.Network), e.bank.Address())
 		options.Accept = func(n *client.Incoming) bool { return trusted(n) && (n.Direct() || n.Amount%2 == 0) }
 	}
-	writer := must(e.client.OpenWriter(e.t.Context(), p.key, options))
+	writer := try.Value(e.client.OpenWriter(e.t.Context(), p.key, options))
 	p.writer, e.writers = writer, append(e.writers, writer)
 	e.running.Go(func() { _ = writer.Follow(context.Background()) }) // it ends when it is crashed or fenced
 }
@@ -92,7 +93,7 @@ func (e *economy) count(event *client.Event) {
 
 func (e *economy) copyOf(folder string) string {
 	dir := e.t.TempDir()
-	check(e.t, os.CopyFS(dir, os.DirFS(folder)))
+	try.OK(e.t, os.CopyFS(dir, os.DirFS(folder)))
 	return dir
 }
 
@@ -134,7 +135,7 @@ func (e *economy) cheat(p *party) {
 	for range 2 {
 		outputs = append(outputs, spendVia(e.someDesk(), e.someone().key, 1+e.random.Uint64N(40)))
 	}
-	if notes := collect(e.client.Inbox(e.t.Context(), *e.altered)); len(notes) > 0 {
+	if notes := try.All(e.client.Inbox(e.t.Context(), *e.altered)); len(notes) > 0 {
 		outputs = append(outputs, returnOf(notes[e.random.IntN(len(notes))]))
 	}
 	e.forge(*e.altered, outputs...)
@@ -164,16 +165,16 @@ func (e *economy) trade() {
 	e.AwaitVoting()
 	for _, p := range e.parties { // a claim settles what the crash left in doubt
 		writer := e.open(e.client, p.key, client.WriterOptions{})
-		check(e.t, writer.Claim(e.t.Context()))
-		check(e.t, writer.Close())
+		try.OK(e.t, writer.Claim(e.t.Context()))
+		try.OK(e.t, writer.Close())
 	}
 }
 
 // money adds up the parties' balances, and the payments and deposits in their mailboxes.
 func (e *economy) money() (held, inFlight uint64) {
 	for _, p := range e.parties {
-		held += must(e.client.Balance(e.t.Context(), p.key)).Balances.Of("USD").Lo
-		for _, n := range collect(e.client.Inbox(e.t.Context(), p.key)) {
+		held += try.Value(e.client.Balance(e.t.Context(), p.key)).Balances.Of("USD").Lo
+		for _, n := range try.All(e.client.Inbox(e.t.Context(), p.key)) {
 			if !n.Direct() || n.From == e.bank.Address() {
 				inFlight += n.Amount
 			}

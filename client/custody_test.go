@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // protect gives a desk a recovery key.
@@ -16,7 +17,7 @@ func (w *world) protect(desk client.Key) client.RecoveryKey {
 	w.t.Helper()
 	recovery := client.NewRecoveryKey(desk)
 	writer := w.open(w.client, desk, client.WriterOptions{Recovery: recovery.Secret.Address()})
-	check(w.t, errors.Join(writer.Claim(w.t.Context()), writer.Close()))
+	try.OK(w.t, errors.Join(writer.Claim(w.t.Context()), writer.Close()))
 	return recovery
 }
 
@@ -36,11 +37,11 @@ func TestARecoveredDeskKeepsItsMoneyAndItsDebts(t *testing.T) {
 	tr.receive(wallet, 1)
 	tr.pay(stolen, usd(stranger, 7))
 	thief := tr.open(tr.client, stolen, client.WriterOptions{Credit: &client.Policy{Anyone: true}})
-	check(t, thief.Claim(t.Context()))
+	try.OK(t, thief.Claim(t.Context()))
 
 	path := filepath.Join(t.TempDir(), "new.key")
-	check(t, client.SaveKey(path, must(tr.client.Recover(t.Context(), recovery))))
-	key := must(client.LoadKey(path))
+	try.OK(t, client.SaveKey(path, try.Value(tr.client.Recover(t.Context(), recovery))))
+	key := try.Value(client.LoadKey(path))
 	if r, _ := thief.Pay(t.Context(), "", usd(stranger, 1)); r.Outcome == client.Saved {
 		t.Fatal("the thief still pays")
 	}
@@ -58,11 +59,11 @@ func TestARecoveredDeskKeepsItsMoneyAndItsDebts(t *testing.T) {
 	tr.receive(wallet, 1)
 	tr.expectBalance(wallet, 75)
 
-	third := must(tr.client.Recover(t.Context(), recovery))
+	third := try.Value(tr.client.Recover(t.Context(), recovery))
 	_, err = tr.client.Balance(t.Context(), key)
 	expectDenied(t, err)
 	tr.expectBalance(third, deposit-112)
-	must(tr.client.Audit(t.Context(), shop, tr.account, nil, nil))
+	try.Value(tr.client.Audit(t.Context(), shop, tr.account, nil, nil))
 }
 
 func TestARecoveryPassesOverAThiefsGarbage(t *testing.T) {
@@ -71,13 +72,13 @@ func TestARecoveryPassesOverAThiefsGarbage(t *testing.T) {
 	recovery := tr.protect(stolen)
 	public := format.Public{Keep: &format.Keep{}, Custody: format.Custody{Recovery: recovery.Secret.Address()}}
 	for _, garbage := range []string{"short", "long enough to have a salt and a tag, and no sense"} {
-		last := must(tr.client.Head(t.Context(), stolen, stolen.Address()))
+		last := try.Value(tr.client.Head(t.Context(), stolen, stolen.Address()))
 		x := &format.Transition{Header: last, Change: append(public.Bytes(), garbage...)}
 		x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
 		x.Sign(tr.Network, stolen)
-		check(t, tr.client.Submit(t.Context(), stolen, x))
+		try.OK(t, tr.client.Submit(t.Context(), stolen, x))
 	}
-	key := must(tr.client.Recover(t.Context(), recovery))
+	key := try.Value(tr.client.Recover(t.Context(), recovery))
 	tr.pay(key, usd(client.GenerateKey(), 1))
 	tr.expectBalance(key, deposit-1)
 }
@@ -98,17 +99,17 @@ func TestNoRecordOfAThiefStopsARecoveredDesk(t *testing.T) {
 			tr := newTreasury(newWorld(t), 1)
 			stolen := tr.desks[0]
 			recovery := tr.protect(stolen)
-			last := must(tr.client.Head(t.Context(), stolen, stolen.Address()))
+			last := try.Value(tr.client.Head(t.Context(), stolen, stolen.Address()))
 			x := &format.Transition{Header: last, Change: format.Public{Custody: format.Custody{Recovery: recovery.Secret.Address()}}.Bytes()}
 			x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
-			change := ledger.Change{Balances: must(tr.client.Balance(t.Context(), stolen)).Balances, Registered: true, Edits: []ledger.Edit{edit}}
+			change := ledger.Change{Balances: try.Value(tr.client.Balance(t.Context(), stolen)).Balances, Registered: true, Edits: []ledger.Edit{edit}}
 			ledger.Record(tr.Network, stolen, x, nil, change, format.MaxChange)
 			x.Sign(tr.Network, stolen)
-			check(t, tr.client.Submit(t.Context(), stolen, x))
+			try.OK(t, tr.client.Submit(t.Context(), stolen, x))
 			origin := &client.Origin{Partition: stolen.Address(), Number: shortTags}
 			tr.forge(client.GenerateKey(), forgery{stolen.Address(), 5, client.Route{Returns: origin}})
 
-			key := must(tr.client.Recover(t.Context(), recovery))
+			key := try.Value(tr.client.Recover(t.Context(), recovery))
 			tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 1)
 			tr.pay(key, usd(wallet, 10))
 			tr.receive(wallet, 1)
@@ -131,12 +132,12 @@ func TestAStateFolderOutlivesItsKey(t *testing.T) {
 			options.Recovery = recovery.Secret.Address()
 		}
 		if step == 2 {
-			key = must(tr.client.Recover(t.Context(), recovery))
+			key = try.Value(tr.client.Recover(t.Context(), recovery))
 		}
 		writer := tr.open(tr.client, key, options)
 		expect(t, result(writer.Pay(t.Context(), "once", usd(tr.bank, 10))), client.Saved)
 		expect(t, result(writer.Pay(t.Context(), "", usd(tr.bank, 1))), client.Saved)
-		check(t, writer.Close())
+		try.OK(t, writer.Close())
 	}
 	tr.expectBalance(key, deposit-14)
 }

@@ -9,13 +9,14 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // connect stands in for client.Load("network.toml", "token", client.Options{}),
 // with a throwaway network and state folder.
 func connect() (c *client.Client, state string, cleanUp func()) {
 	cluster := testnet.Start(5)
-	c, state = cluster.Client(patient), must(os.MkdirTemp("", "state"))
+	c, state = cluster.Client(patient), try.Value(os.MkdirTemp("", "state"))
 	return c, state, func() {
 		c.Close()
 		cluster.Close()
@@ -30,12 +31,12 @@ func Example() {
 	ctx := context.Background()
 	alice, deskKey, bob := client.GenerateKey(), client.GenerateKey(), client.GenerateKey()
 
-	outbox := must(c.OpenOutbox(ctx, alice, state))
+	outbox := try.Value(c.OpenOutbox(ctx, alice, state))
 	sent, err := outbox.Send(ctx, "deposit-1", client.Payment{To: deskKey.Address(), Asset: "USD", Amount: 125})
 	fmt.Println(sent.Outcome, err)
 
 	credit := &client.Policy{Senders: []client.Address{alice.Address()}}
-	desk := must(c.OpenWriter(ctx, deskKey, client.WriterOptions{State: state, Credit: credit}))
+	desk := try.Value(c.OpenWriter(ctx, deskKey, client.WriterOptions{State: state, Credit: credit}))
 	if err := desk.Receive(ctx); err != nil {
 		log.Fatal(err)
 	}
@@ -58,13 +59,13 @@ func ExampleWriter_Watch() {
 	defer cleanUp()
 	ctx := context.Background()
 	key := client.GenerateKey()
-	c.SendNotes(ctx, must(client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: key.Address(), Memo: []byte("buy 10")})))
+	c.SendNotes(ctx, try.Value(client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: key.Address(), Memo: []byte("buy 10")})))
 
-	desk := must(c.OpenWriter(ctx, key, client.WriterOptions{State: state, Credit: &client.Policy{}}))
+	desk := try.Value(c.OpenWriter(ctx, key, client.WriterOptions{State: state, Credit: &client.Policy{}}))
 	go func() { _ = desk.Follow(ctx) }() // Watch reports why the writer stopped
 
 	// An application with a database saves the number there, in the same transaction as its work.
-	for event, err := range desk.Watch(ctx, must(desk.Bookmark())) {
+	for event, err := range desk.Watch(ctx, try.Value(desk.Bookmark())) {
 		if err != nil {
 			log.Fatal(err)
 		}
@@ -86,13 +87,13 @@ func ExampleClient_Audit() {
 	ctx := context.Background()
 	deskKey, auditor := client.GenerateKey(), client.GenerateKey()
 	account := &client.Account{Name: "treasury", Partitions: []client.Address{deskKey.Address()}, Auditors: []client.Address{auditor.Address()}}
-	desk := must(c.OpenWriter(ctx, deskKey, client.WriterOptions{Account: account}))
+	desk := try.Value(c.OpenWriter(ctx, deskKey, client.WriterOptions{Account: account}))
 	if err := errors.Join(desk.Claim(ctx), desk.Close()); err != nil {
 		log.Fatal(err)
 	}
 
-	root := must(c.Audit(ctx, auditor, account, nil, nil)) // pass this root to the next audit
-	disclosure := must(c.Disclose(ctx, deskKey, root))
+	root := try.Value(c.Audit(ctx, auditor, account, nil, nil)) // pass this root to the next audit
+	disclosure := try.Value(c.Disclose(ctx, deskKey, root))
 	fmt.Println(disclosure.Verify(c.Network(), account, root), disclosure.Balances.Of("USD"))
 	// Output: <nil> 0
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A hangUp is a connection whose other end closes just after it has answered:
@@ -58,7 +59,7 @@ func TestAReceiptOutlivesAFailedWrite(t *testing.T) {
 		conn.Conn, err = net.Dial("tcp", address)
 		return conn, err
 	}}, 0)
-	note := func() client.Note { return must(client.Seal(w.Network, bob, usd(bob, 1))) }
+	note := func() client.Note { return try.Value(client.Seal(w.Network, bob, usd(bob, 1))) }
 	expect(t, c.SendNotes(t.Context(), note())[0], client.Saved)
 
 	conn.armed.Store(true)

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/protocol/output"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
@@ -39,7 +40,7 @@ func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
 		}
 		tr.receiveWith(desk, client.WriterOptions{OnCommit: func(e *client.Event) { held += len(e.Received) - len(e.Relayed) }}, count)
 	}
-	if waiting := collect(tr.client.Inbox(t.Context(), desk)); len(waiting) > 0 {
+	if waiting := try.All(tr.client.Inbox(t.Context(), desk)); len(waiting) > 0 {
 		t.Fatalf("%d notes were left in the desk's mailbox", len(waiting))
 	}
 	if !tr.owes(desk) {
@@ -49,7 +50,7 @@ func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
 	tr.eventually("every return", func() bool {
 		tr.receive(desk, 0)
 		tr.receive(payer, 0)
-		return must(tr.client.Balance(t.Context(), payer)).Balances.Of("USD").Equals64(10 * count)
+		return try.Value(tr.client.Balance(t.Context(), payer)).Balances.Of("USD").Equals64(10 * count)
 	})
 	tr.expectBalance(desk, deposit)
 	if tr.owes(desk) {
@@ -59,8 +60,8 @@ func TestAFullPayerBlocksNoMailboxAndLosesNothing(t *testing.T) {
 
 func (w *world) owes(desk client.Key) bool {
 	reader := w.open(w.client, desk, client.WriterOptions{})
-	must(reader.Prepare(w.t.Context()))
-	return must(reader.Owes())
+	try.Value(reader.Prepare(w.t.Context()))
+	return try.Value(reader.Owes())
 }
 
 func TestLowDisksGetSmallTransitions(t *testing.T) {
@@ -70,7 +71,7 @@ func TestLowDisksGetSmallTransitions(t *testing.T) {
 	desk, outsider := tr.desks[0], client.GenerateKey()
 	var notes []client.Note
 	for i := range assets {
-		notes = append(notes, must(client.Seal(tr.Network, tr.bank, client.Payment{To: desk.Address(), Asset: fmt.Sprintf("%032d", i), Amount: 1})))
+		notes = append(notes, try.Value(client.Seal(tr.Network, tr.bank, client.Payment{To: desk.Address(), Asset: fmt.Sprintf("%032d", i), Amount: 1})))
 	}
 	for _, r := range tr.client.SendNotes(t.Context(), notes...) {
 		expect(t, r, client.Saved)
@@ -82,12 +83,12 @@ func TestLowDisksGetSmallTransitions(t *testing.T) {
 		return !slices.ContainsFunc(tr.client.Status(t.Context()).Operators, func(o client.OperatorStatus) bool { return !o.Health.DiskFull })
 	})
 	tr.receive(desk, assets+payments)
-	if held := len(must(tr.client.Balance(t.Context(), desk)).Balances); held != assets+1 {
+	if held := len(try.Value(tr.client.Balance(t.Context(), desk)).Balances); held != assets+1 {
 		t.Errorf("the desk holds %d assets", held)
 	}
 	low.Store(false)
 	tr.eventually("every return", func() bool {
 		tr.receive(desk, 0)
-		return len(collect(tr.client.Inbox(t.Context(), outsider))) == payments
+		return len(try.All(tr.client.Inbox(t.Context(), outsider))) == payments
 	})
 }

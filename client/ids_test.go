@@ -6,18 +6,19 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // outbox opens key's outbox in a folder of its own, as on another machine.
 func (w *world) outbox(c *client.Client, key client.Key) *client.Outbox {
-	outbox := must(c.OpenOutbox(w.t.Context(), key, w.t.TempDir()))
-	w.t.Cleanup(func() { check(w.t, outbox.Close()) })
+	outbox := try.Value(c.OpenOutbox(w.t.Context(), key, w.t.TempDir()))
+	w.t.Cleanup(func() { try.OK(w.t, outbox.Close()) })
 	return outbox
 }
 
 func (w *world) expectWaiting(key client.Key, want int) {
 	w.t.Helper()
-	if got := len(collect(w.client.Inbox(w.t.Context(), key))); got != want {
+	if got := len(try.All(w.client.Inbox(w.t.Context(), key))); got != want {
 		w.t.Fatalf("%d notes wait, want %d", got, want)
 	}
 }
@@ -34,7 +35,7 @@ func TestMachinesThatRaceWithOneIDSendOneNote(t *testing.T) {
 		group.Wait()
 		for _, r := range results {
 			expect(t, r, client.Saved)
-			check(t, r.Receipt.Verify(w.Network, results[0].NoteID))
+			try.OK(t, r.Receipt.Verify(w.Network, results[0].NoteID))
 		}
 		w.expectWaiting(bob, 1)
 	}
@@ -43,7 +44,7 @@ func TestMachinesThatRaceWithOneIDSendOneNote(t *testing.T) {
 func TestAnIDKeepsItsFirstUseOnEveryMachine(t *testing.T) {
 	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
 	home, away := w.outbox(w.client, alice), w.outbox(w.client, alice)
-	sent := must(home.Send(ctx, "sent", usd(bob, 7)))
+	sent := try.Value(home.Send(ctx, "sent", usd(bob, 7)))
 	if _, pay := home.Reserve(ctx, "paid", usd(bob, 7)); !pay {
 		t.Fatal("a new id was not reserved")
 	}
@@ -59,13 +60,13 @@ func TestAnIDKeepsItsFirstUseOnEveryMachine(t *testing.T) {
 			t.Error("a payment cannot be repeated")
 		}
 	}
-	if found := must(away.Find(ctx, "sent")); found.NoteID != sent.NoteID || found.To != bob.Address() {
+	if found := try.Value(away.Find(ctx, "sent")); found.NoteID != sent.NoteID || found.To != bob.Address() {
 		t.Errorf("found %v", found)
 	}
 	if _, err := away.Find(ctx, "never"); !errors.Is(err, client.ErrUnknownKey) {
 		t.Errorf("an unused id: %v", err)
 	}
-	if must(away.Send(ctx, "sent", usd(bob, 7))).NoteID != sent.NoteID {
+	if try.Value(away.Send(ctx, "sent", usd(bob, 7))).NoteID != sent.NoteID {
 		t.Error("the repeat is another note")
 	}
 	w.expectWaiting(bob, 1)
@@ -73,10 +74,10 @@ func TestAnIDKeepsItsFirstUseOnEveryMachine(t *testing.T) {
 
 func TestARefusalGivesWayToWhatAnotherMachineSent(t *testing.T) {
 	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
-	sent, state := must(w.outbox(w.client, alice).Send(ctx, "a", usd(bob, 7))), t.TempDir()
+	sent, state := try.Value(w.outbox(w.client, alice).Send(ctx, "a", usd(bob, 7))), t.TempDir()
 	attempt := func(c *client.Client) client.Result {
-		outbox := must(c.OpenOutbox(ctx, alice, state))
-		defer func() { check(t, outbox.Close()) }()
+		outbox := try.Value(c.OpenOutbox(ctx, alice, state))
+		defer func() { try.OK(t, outbox.Close()) }()
 		return result(outbox.Send(ctx, "a", usd(bob, 7)))
 	}
 	w.Stop(0)
@@ -91,16 +92,16 @@ func TestRecordsShowThePaymentThatACrashLeftOpen(t *testing.T) {
 	w, ctx, state, bob := newWorld(t), t.Context(), t.TempDir(), client.GenerateKey()
 	key, id := client.GenerateKey(), client.NewID()
 	writer := w.writer(w.client, key, client.WriterOptions{State: state})
-	paid := must(writer.Pay(ctx, id, usd(bob, 0)))
+	paid := try.Value(writer.Pay(ctx, id, usd(bob, 0)))
 	writer.Crash()
 
-	records := must(w.client.OpenRecords(ctx, key, state))
-	defer func() { check(t, records.Close()) }()
-	if records.InDoubtAs(usd(bob, 0)) != id || records.InDoubtAs(usd(key, 0)) != "" || !must(records.Knows(id)) {
+	records := try.Value(w.client.OpenRecords(ctx, key, state))
+	defer func() { try.OK(t, records.Close()) }()
+	if records.InDoubtAs(usd(bob, 0)) != id || records.InDoubtAs(usd(key, 0)) != "" || !try.Value(records.Knows(id)) {
 		t.Error("the open payment is not told from another")
 	}
-	check(t, records.Refresh(ctx))
-	if events := collect(records.Events(0)); len(events) != 1 || events[0].Paid[0].NoteID != paid.NoteID {
+	try.OK(t, records.Refresh(ctx))
+	if events := try.All(records.Events(0)); len(events) != 1 || events[0].Paid[0].NoteID != paid.NoteID {
 		t.Errorf("the events are %v", events)
 	}
 }
@@ -109,16 +110,16 @@ func TestFateFindsARefusedNoteThatAnotherMachineSent(t *testing.T) {
 	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
 	id, state := client.NewID(), t.TempDir()
 	w.Stop(0)
-	cutOff := must(w.connect(hasty, 0).OpenOutbox(ctx, alice, state))
+	cutOff := try.Value(w.connect(hasty, 0).OpenOutbox(ctx, alice, state))
 	expect(t, result(cutOff.Send(ctx, id, usd(bob, 7))), client.Refused)
-	check(t, cutOff.Close())
+	try.OK(t, cutOff.Close())
 
 	expect(t, result(w.outbox(w.client, alice).Send(ctx, id, usd(bob, 7))), client.Saved)
-	check(t, w.writer(w.client, bob, client.WriterOptions{}).Receive(ctx))
+	try.OK(t, w.writer(w.client, bob, client.WriterOptions{}).Receive(ctx))
 
-	home := must(w.client.OpenOutbox(ctx, alice, state))
-	defer func() { check(t, home.Close()) }()
-	if fate := must(home.Fate(ctx, id)); fate != client.Consumed {
+	home := try.Value(w.client.OpenOutbox(ctx, alice, state))
+	defer func() { try.OK(t, home.Close()) }()
+	if fate := try.Value(home.Fate(ctx, id)); fate != client.Consumed {
 		t.Errorf("the note was consumed, and its fate is %q", fate)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A keepingDesk is a key whose chain is bound to an account, and whose writers have unhandled notes kept.
@@ -27,7 +28,7 @@ func newKeepingDesk(t *testing.T) *keepingDesk {
 
 func (d *keepingDesk) claim(options client.WriterOptions) *client.Writer {
 	writer := d.writer(d.client, d.key, options)
-	check(d.t, writer.Claim(d.t.Context()))
+	try.OK(d.t, writer.Claim(d.t.Context()))
 	return writer
 }
 
@@ -35,7 +36,7 @@ func (d *keepingDesk) claim(options client.WriterOptions) *client.Writer {
 func (d *keepingDesk) order(writer *client.Writer, memos ...string) uint64 {
 	for _, memo := range memos {
 		d.send(client.Payment{To: d.key.Address(), Asset: "USD", Amount: 10, Memo: []byte(memo)})
-		check(d.t, writer.Receive(d.t.Context()))
+		try.OK(d.t, writer.Receive(d.t.Context()))
 	}
 	return writer.State().Number
 }
@@ -44,7 +45,7 @@ func (d *keepingDesk) order(writer *client.Writer, memos ...string) uint64 {
 func (d *keepingDesk) expectStory(writer *client.Writer, want ...string) {
 	d.t.Helper()
 	var story []string
-	for _, e := range collect(writer.Events(must(writer.Bookmark()))) {
+	for _, e := range try.All(writer.Events(try.Value(writer.Bookmark()))) {
 		if e.Rebuilt {
 			story = append(story, "gap")
 		}
@@ -66,12 +67,12 @@ func TestAStandbyHasTheUnhandledEventsAsTheyWere(t *testing.T) {
 	picky.Accept = func(note *client.Incoming) bool { return string(note.Memo) != "unwanted" }
 	first := d.claim(picky)
 	handled := d.order(first, "handled")
-	check(t, first.SetBookmark(handled))
+	try.OK(t, first.SetBookmark(handled))
 	d.order(first, "wanted", "unwanted")
 	expect(t, d.client.SendNotes(t.Context(), client.Opaque(d.Network, d.key.Address(), []byte("junk")))[0], client.Saved)
-	check(t, first.Receive(t.Context()))
+	try.OK(t, first.Receive(t.Context()))
 	withNotes := func(w *client.Writer) (notes [][]client.Incoming, balances []client.Balances) {
-		for _, e := range collect(w.Events(handled)) {
+		for _, e := range try.All(w.Events(handled)) {
 			if len(e.Received) > 0 {
 				notes, balances = append(notes, e.Received), append(balances, e.Balances)
 			}
@@ -97,14 +98,14 @@ func TestAnIdleDesksBookmarkReachesItsStandby(t *testing.T) {
 	d := newKeepingDesk(t)
 	first := d.claim(d.options)
 	handled := d.order(first, "a", "b")
-	check(t, first.SetBookmark(handled))
+	try.OK(t, first.SetBookmark(handled))
 	d.eventually("a transition for the bookmark", func() bool { return first.State().Number == handled+1 })
-	check(t, first.SetBookmark(handled+1)) // which frees no note, and so causes no other
-	check(t, first.Close())
+	try.OK(t, first.SetBookmark(handled+1)) // which frees no note, and so causes no other
+	try.OK(t, first.Close())
 
 	standby := d.claim(d.options)
 	d.expectStory(standby)
-	if bookmark, number := must(standby.Bookmark()), standby.State().Number; bookmark != handled || number != handled+1 {
+	if bookmark, number := try.Value(standby.Bookmark()), standby.State().Number; bookmark != handled || number != handled+1 {
 		t.Errorf("the bookmark is %d of %d, want %d of %d", bookmark, number, handled, handled+1)
 	}
 }
@@ -120,7 +121,7 @@ func TestRestartsAndOtherWritersLetGoOfNothing(t *testing.T) {
 	plain.State = home.State
 	restarted := d.claim(plain)
 	d.order(restarted, "b")
-	check(t, restarted.Close())
+	try.OK(t, restarted.Close())
 
 	plain.State = ""
 	elsewhere := d.claim(plain)
@@ -150,7 +151,7 @@ func TestLongUnhandledNotesComeInPages(t *testing.T) {
 	first := d.claim(d.options)
 	long := client.Payment{To: d.key.Address(), Memo: make([]byte, client.MaxMemo)}
 	d.send(slices.Repeat([]client.Payment{long}, 24)...)
-	check(t, first.Receive(t.Context()))
+	try.OK(t, first.Receive(t.Context()))
 	d.Stop(0, 1)
 	if got := d.claim(d.options).Unhandled().Notes; got != 24 {
 		t.Errorf("the standby has %d notes, want 24", got)
@@ -171,14 +172,14 @@ func TestNoOrderIsLostInAnyRunOfFailovers(t *testing.T) {
 	folders := []string{t.TempDir(), t.TempDir(), ""}
 	unseen := map[client.NoteID]bool{}
 	handle := func(writer *client.Writer, all bool) {
-		for _, e := range collect(writer.Events(must(writer.Bookmark()))) {
+		for _, e := range try.All(writer.Events(try.Value(writer.Bookmark()))) {
 			if !all && random.IntN(3) == 0 {
 				return
 			}
 			for _, note := range e.Received {
 				delete(unseen, note.ID)
 			}
-			check(t, writer.SetBookmark(e.Number))
+			try.OK(t, writer.SetBookmark(e.Number))
 		}
 	}
 	options := d.options
@@ -195,7 +196,7 @@ func TestNoOrderIsLostInAnyRunOfFailovers(t *testing.T) {
 		writer.Crash()
 	}
 	last := d.claim(d.options)
-	check(t, last.Receive(t.Context()))
+	try.OK(t, last.Receive(t.Context()))
 	handle(last, true)
 	if len(unseen) > 0 {
 		t.Errorf("the software never saw %d of 100 orders", len(unseen))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A mixedEconomy's desks also pay batches, trim their events, and have their keys replaced.
@@ -28,7 +29,7 @@ func (e *mixedEconomy) deskAct(p *party) {
 	case dice < 4:
 		e.replaceKey(p)
 	case dice < 10:
-		check(e.t, p.writer.Trim(p.writer.State().Number))
+		try.OK(e.t, p.writer.Trim(p.writer.State().Number))
 	case dice < 60:
 		e.payBatch(p, e.random.Uint64N(20))
 	}
@@ -36,7 +37,7 @@ func (e *mixedEconomy) deskAct(p *party) {
 
 // replaceKey leaves the earlier key's writer running, as a thief would.
 func (e *mixedEconomy) replaceKey(p *party) {
-	p.key = must(e.client.Recover(e.t.Context(), e.recoveries[p]))
+	p.key = try.Value(e.client.Recover(e.t.Context(), e.recoveries[p]))
 	e.receiveWith(p.key, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{e.bank.Address()}}}, 0)
 	p.writer.Crash()
 	e.start(p)

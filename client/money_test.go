@@ -8,6 +8,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A treasury is a world with desks that a bank has funded, and that wallets trust.
@@ -36,19 +37,19 @@ func newTreasury(w *world, desks int) *treasury {
 
 func (w *world) sendFrom(from client.Key, p client.Payment) {
 	w.t.Helper()
-	expect(w.t, w.client.SendNotes(w.t.Context(), must(client.Seal(w.Network, from, p)))[0], client.Saved)
+	expect(w.t, w.client.SendNotes(w.t.Context(), try.Value(client.Seal(w.Network, from, p)))[0], client.Saved)
 }
 
 // receiveWith waits for so many notes, and consumes them with a writer that has the key alone.
 func (w *world) receiveWith(key client.Key, options client.WriterOptions, count int) (notes []client.Incoming) {
 	w.t.Helper()
-	w.eventually("the notes", func() bool { return len(collect(w.client.Inbox(w.t.Context(), key))) >= count })
+	w.eventually("the notes", func() bool { return len(try.All(w.client.Inbox(w.t.Context(), key))) >= count })
 	writer := w.open(w.client, key, options)
-	check(w.t, writer.Receive(w.t.Context()))
-	for _, event := range collect(writer.Events(0)) {
+	try.OK(w.t, writer.Receive(w.t.Context()))
+	for _, event := range try.All(writer.Events(0)) {
 		notes = append(notes, event.Received...)
 	}
-	check(w.t, writer.Close())
+	try.OK(w.t, writer.Close())
 	return notes[len(notes)-count:]
 }
 
@@ -62,7 +63,7 @@ func (w *world) pay(from client.Key, p client.Payment) client.NoteID {
 	w.t.Helper()
 	writer := w.open(w.client, from, client.WriterOptions{})
 	paid := expect(w.t, result(writer.Pay(w.t.Context(), "", p)), client.Saved)
-	check(w.t, writer.Close())
+	try.OK(w.t, writer.Close())
 	return paid.NoteID
 }
 
@@ -108,7 +109,7 @@ func TestAStandbyCreditsWhomTheDeskDid(t *testing.T) {
 
 	// A policy is recorded even if no note comes. A colleague's direct note is never money.
 	changed := tr.open(tr.client, desk, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{newBank.Address(), tr.desks[1].Address()}}})
-	check(t, changed.Claim(t.Context()))
+	try.OK(t, changed.Claim(t.Context()))
 	changed.Crash()
 	tr.sendFrom(tr.bank, usd(desk, 300))
 	tr.sendFrom(newBank, usd(desk, 4000))
@@ -151,7 +152,7 @@ func TestJunkAssetsBlockNoRealOne(t *testing.T) {
 	tr.pay(tr.desks[0], usd(wallet, 900))
 	tr.receiveWith(wallet, client.WriterOptions{Credit: &client.Policy{Anyone: true}}, 1)
 	tr.expectBalance(wallet, 900)
-	if assets := len(must(tr.client.Balance(t.Context(), wallet)).Balances); assets != ledger.MaxOpenAssets+1 {
+	if assets := len(try.Value(tr.client.Balance(t.Context(), wallet)).Balances); assets != ledger.MaxOpenAssets+1 {
 		t.Errorf("the wallet holds %d assets", assets)
 	}
 }
@@ -226,10 +227,10 @@ func TestAPaymentThatWasPassedOnComesAllTheWayBack(t *testing.T) {
 func TestAWalletsKeysOutliveItsStateFolder(t *testing.T) {
 	w := newWorld(t)
 	wallet, bill := w.funded(1000), usd(client.GenerateKey(), 120)
-	first := must(w.writer(w.client, wallet, client.WriterOptions{}).Pay(t.Context(), "bill", bill))
+	first := try.Value(w.writer(w.client, wallet, client.WriterOptions{}).Pay(t.Context(), "bill", bill))
 	w.send(usd(wallet, 1))
 	w.receiveWith(wallet, client.WriterOptions{Accept: client.AcceptAll}, 1)
-	if again := must(w.writer(w.client, wallet, client.WriterOptions{}).Pay(t.Context(), "bill", bill)); again.NoteID != first.NoteID {
+	if again := try.Value(w.writer(w.client, wallet, client.WriterOptions{}).Pay(t.Context(), "bill", bill)); again.NoteID != first.NoteID {
 		t.Errorf("paid %v, and then %v", first.NoteID, again.NoteID)
 	}
 	w.expectBalance(wallet, 881)

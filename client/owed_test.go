@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var paidWallets = flag.Int("wallets", 3000, "how many wallets a desk pays before its standby takes over")
@@ -53,7 +54,7 @@ func TestAStandbyKnowsWhatTheDeskOwesEveryWallet(t *testing.T) {
 
 	began := time.Now()
 	standby := tr.open(tr.client, desk, client.WriterOptions{State: t.TempDir()})
-	check(t, standby.Claim(t.Context()))
+	try.OK(t, standby.Claim(t.Context()))
 	t.Logf("taking over %d wallets in %d transitions took %v on %d cores", len(wallets), standby.State().Number, time.Since(began), runtime.GOMAXPROCS(0))
 
 	const samples = 20
@@ -61,6 +62,6 @@ func TestAStandbyKnowsWhatTheDeskOwesEveryWallet(t *testing.T) {
 		tr.forge(wallets[i*(len(wallets)-1)/(samples-1)], spendVia(desk, desk, 6), spendVia(desk, desk, 5), spendVia(desk, desk, 1))
 	}
 	tr.inbox(desk, 3*samples)
-	check(t, standby.Receive(t.Context()))
+	try.OK(t, standby.Receive(t.Context()))
 	tr.expectBalance(desk, deposit+5*samples)
 }

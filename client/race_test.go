@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // As measured on real nodes, with and without a disk that takes 30 operations a second.
@@ -42,7 +43,7 @@ func newModelDesk(t *testing.T, transitions int) *modelDesk {
 	d.play(d.operate)
 	first := d.open(d.client())
 	for range transitions {
-		must(first.Pay(t.Context(), "", usd(d.key, 0)))
+		try.Value(first.Pay(t.Context(), "", usd(d.key, 0)))
 	}
 	return d
 }
@@ -74,7 +75,7 @@ func (d *modelDesk) client() *client.Client {
 }
 
 func (d *modelDesk) open(c *client.Client) *client.Writer {
-	w := must(c.OpenWriter(d.t.Context(), d.key, client.WriterOptions{Account: d.account}))
+	w := try.Value(c.OpenWriter(d.t.Context(), d.key, client.WriterOptions{Account: d.account}))
 	d.t.Cleanup(w.Crash)
 	return w
 }
@@ -103,7 +104,7 @@ func (d *modelDesk) slowDown(count int) {
 // takeOver returns how long a writer with only the key takes to commit a payment, and how many pages it asks for.
 func (d *modelDesk) takeOver(c *client.Client) (took time.Duration, reads int) {
 	began := time.Now()
-	must(d.open(c).Pay(d.t.Context(), "", usd(d.key, 0)))
+	try.Value(d.open(c).Pay(d.t.Context(), "", usd(d.key, 0)))
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	took, reads, d.reads = time.Since(began), d.reads, 0

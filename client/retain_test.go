@@ -13,6 +13,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestLimitingEventsKeepsTheUnhandledAndEveryID(t *testing.T) {
@@ -23,9 +24,9 @@ func TestLimitingEventsKeepsTheUnhandledAndEveryID(t *testing.T) {
 	payment.Memo = make([]byte, 10_000)
 	var numbers []uint64
 	for i := range 10 {
-		numbers = append(numbers, must(writer.Pay(ctx, fmt.Sprint(i), payment)).Number)
+		numbers = append(numbers, try.Value(writer.Pay(ctx, fmt.Sprint(i), payment)).Number)
 	}
-	check(t, writer.SetBookmark(numbers[2]))
+	try.OK(t, writer.SetBookmark(numbers[2]))
 	limiting, stop := context.WithCancel(ctx)
 	ended := make(chan error)
 	go func() { ended <- writer.LimitEvents(limiting, 35_000) }()
@@ -33,19 +34,19 @@ func TestLimitingEventsKeepsTheUnhandledAndEveryID(t *testing.T) {
 	if got := writer.Trimmed(); got != numbers[2] {
 		t.Fatalf("trimmed to %d, with the bookmark at %d", got, numbers[2])
 	}
-	check(t, writer.SetBookmark(numbers[9]))
+	try.OK(t, writer.SetBookmark(numbers[9]))
 	w.eventually("another trim", func() bool { return writer.Trimmed() > numbers[2] })
-	if kept := collect(writer.Events(writer.Trimmed())); len(kept) != 3 {
+	if kept := try.All(writer.Events(writer.Trimmed())); len(kept) != 3 {
 		t.Fatalf("%d events are kept, and three fit the limit", len(kept))
 	}
 	stop()
 	if err := <-ended; !errors.Is(err, context.Canceled) {
 		t.Errorf("the limit ended with %v", err)
 	}
-	check(t, writer.Close())
+	try.OK(t, writer.Close())
 
 	writer = w.writer(w.client, desk, client.WriterOptions{State: state})
-	if again := must(writer.Pay(ctx, "0", payment)); again.Number != numbers[0] {
+	if again := try.Value(writer.Pay(ctx, "0", payment)); again.Number != numbers[0] {
 		t.Errorf("a deleted payment was made again, in transition %d", again.Number)
 	}
 	if _, err := writer.Lookup("never"); !errors.Is(err, client.ErrUnknownKey) {
@@ -63,14 +64,14 @@ func BenchmarkFolder(b *testing.B) {
 			c, key, state := cluster.Client(patient), client.GenerateKey(), b.TempDir()
 			defer c.Close()
 			account := &client.Account{Partitions: []client.Address{key.Address()}}
-			writer := must(c.OpenWriter(b.Context(), key, client.WriterOptions{State: state, Account: account}))
+			writer := try.Value(c.OpenWriter(b.Context(), key, client.WriterOptions{State: state, Account: account}))
 			go func() { _ = writer.LimitEvents(b.Context(), limit) }() // it ends with the writer
 			for b.Loop() {
 				payThousand(writer)
-				must(0, writer.SetBookmark(writer.State().Number))
+				try.Value(0, writer.SetBookmark(writer.State().Number))
 			}
 			time.Sleep(5 * time.Second) // for the last trim, and the compactions that follow it
-			must(0, writer.Close())
+			try.Value(0, writer.Close())
 			b.ReportMetric(float64(folderBytes(state))/float64(1000*b.N), "bytes/payment")
 		})
 	}
@@ -84,7 +85,7 @@ func payThousand(writer *client.Writer) {
 		_, _ = rand.Read(memo) // documented never to fail
 		paid.Add(1)
 		writer.PayAsync(rand.Text(), client.Payment{To: to, Memo: memo}, func(r client.Result) {
-			must(0, r.Err)
+			try.Value(0, r.Err)
 			paid.Done()
 		})
 	}
@@ -92,7 +93,7 @@ func payThousand(writer *client.Writer) {
 }
 
 func folderBytes(dir string) (bytes int64) {
-	must(0, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+	try.Value(0, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			bytes += info.Size()
 		}

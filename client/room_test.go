@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestARebuildGoesOnAfterTheChangesThatFitted(t *testing.T) {
@@ -22,11 +23,11 @@ func TestARebuildGoesOnAfterTheChangesThatFitted(t *testing.T) {
 	var changes [][]byte
 	x := &format.Transition{Header: format.Header{Partition: key.Address()}}
 	for i := range 500 { // so many that the later changes are not checkpoints
-		check(t, balances.Credit(fmt.Sprint("A", i), 1))
+		try.OK(t, balances.Credit(fmt.Sprint("A", i), 1))
 	}
 	for x.Number = 1; x.Number <= 5; x.Number++ {
 		before := append(ledger.Balances(nil), balances...)
-		check(t, balances.Credit(fmt.Sprint("B", x.Number), 1))
+		try.OK(t, balances.Credit(fmt.Sprint("B", x.Number), 1))
 		x.Change = nil
 		ledger.Record(s.network, key, x, before, ledger.Change{Balances: balances}, format.MaxChange)
 		headers, changes = append(headers, x.Header), append(changes, x.Change)
@@ -36,7 +37,7 @@ func TestARebuildGoesOnAfterTheChangesThatFitted(t *testing.T) {
 		i := min(body.(*wire.ReadChain).From-1, 4) // from 0 is the last
 		return &wire.History{Stretch: *s.certify(key.Address(), headers[i:]...), Changes: changes[i:min(i+2, 5)], Head: 5}
 	})
-	if state := must(s.connect(patient).Balance(t.Context(), key)); x.Checkpoint != 1 || len(state.Balances) != 505 {
+	if state := try.Value(s.connect(patient).Balance(t.Context(), key)); x.Checkpoint != 1 || len(state.Balances) != 505 {
 		t.Errorf("got %d assets, from checkpoint %d", len(state.Balances), x.Checkpoint)
 	}
 }
@@ -77,7 +78,7 @@ func TestAPaymentThatFullDisksRefuseHoldsUpNoConsumption(t *testing.T) {
 	paid := make(chan client.Result)
 	go func() { paid <- result(writer.Pay(t.Context(), "a", usd(client.GenerateKey(), 1))) }()
 	<-signed
-	check(t, writer.Receive(t.Context()))
+	try.OK(t, writer.Receive(t.Context()))
 	low.Store(false)
 	expect(t, <-paid, client.Saved)
 	w.expectBalance(desk, 14)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func (tr *treasury) approve(p *client.Proposal, signers ...client.Key) (approvals []client.Approval) {
@@ -18,10 +19,10 @@ func (tr *treasury) approve(p *client.Proposal, signers ...client.Key) (approval
 // amend commits a change that needs two desks from then on.
 func (tr *treasury) amend(change func(*client.Roster), signers ...client.Key) *client.Account {
 	tr.t.Helper()
-	p := must(tr.client.Latest(tr.t.Context(), signers[0], tr.account)).Propose()
+	p := try.Value(tr.client.Latest(tr.t.Context(), signers[0], tr.account)).Propose()
 	p.Roster.Threshold = 2
 	change(&p.Roster)
-	return must(tr.client.Amend(tr.t.Context(), signers[0], p, tr.approve(p, signers...)))
+	return try.Value(tr.client.Amend(tr.t.Context(), signers[0], p, tr.approve(p, signers...)))
 }
 
 // audit audits with the account as it was founded, once a root has all that these desks have committed.
@@ -29,10 +30,10 @@ func (tr *treasury) audit(since *client.Root, desks ...client.Key) (root *client
 	tr.t.Helper()
 	height := uint64(0)
 	for _, desk := range desks {
-		height += must(tr.client.Head(tr.t.Context(), desks[0], desk.Address())).Number
+		height += try.Value(tr.client.Head(tr.t.Context(), desks[0], desk.Address())).Number
 	}
 	tr.eventually("a root of every commit", func() bool {
-		root = must(tr.client.Audit(tr.t.Context(), desks[0], tr.account, since, nil))
+		root = try.Value(tr.client.Audit(tr.t.Context(), desks[0], tr.account, since, nil))
 		return root.Height() == height
 	})
 	return root
@@ -43,7 +44,7 @@ func TestANewDeskTradesWithDesksAndWalletsThatNeverHeardOfIt(t *testing.T) {
 	newcomer, wallet := client.GenerateKey(), client.GenerateKey()
 	before := tr.audit(nil, tr.desks...)
 	running := tr.open(tr.client, tr.desks[1], client.WriterOptions{})
-	check(t, running.Claim(t.Context()))
+	try.OK(t, running.Claim(t.Context()))
 
 	account := tr.amend(func(r *client.Roster) { r.Joined = append(r.Joined, newcomer.Address()) }, tr.desks...)
 	tr.pay(tr.desks[0], usd(newcomer, 100))
@@ -54,13 +55,13 @@ func TestANewDeskTradesWithDesksAndWalletsThatNeverHeardOfIt(t *testing.T) {
 	tr.pay(wallet, usd(tr.desks[1], 20))
 	tr.receive(newcomer, 1)
 	tr.eventually("both payments", func() bool {
-		check(t, running.Receive(t.Context()))
+		try.OK(t, running.Receive(t.Context()))
 		return running.State().Balances.Of("USD").Equals64(deposit + 25)
 	})
 
 	root := tr.audit(before, newcomer, tr.desks[0], tr.desks[1])
-	check(t, must(tr.client.Disclose(t.Context(), newcomer, root)).Verify(tr.Network, tr.account, root))
-	check(t, before.Verify(tr.Network, account))
+	try.OK(t, try.Value(tr.client.Disclose(t.Context(), newcomer, root)).Verify(tr.Network, tr.account, root))
+	try.OK(t, before.Verify(tr.Network, account))
 }
 
 func TestADeskThatLeftIsNotPaidAndPaysNoMore(t *testing.T) {
@@ -68,7 +69,7 @@ func TestADeskThatLeftIsNotPaidAndPaysNoMore(t *testing.T) {
 	stayer, leaver, wallet, state := tr.desks[0], tr.desks[2], client.GenerateKey(), t.TempDir()
 	writer := tr.open(tr.client, stayer, client.WriterOptions{State: state})
 	expect(t, result(writer.Pay(t.Context(), "", usd(wallet, 50))), client.Saved)
-	check(t, writer.Close())
+	try.OK(t, writer.Close())
 	tr.receive(wallet, 1)
 	tr.pay(leaver, usd(stayer, 7))
 	tr.amend(func(r *client.Roster) { r.Left = append(r.Left, leaver.Address()) }, tr.desks...)
@@ -80,7 +81,7 @@ func TestADeskThatLeftIsNotPaidAndPaysNoMore(t *testing.T) {
 
 	writer = tr.open(tr.client, stayer, client.WriterOptions{State: state})
 	expect(t, result(writer.Pay(t.Context(), "", usd(leaver, 1))), client.Refused)
-	check(t, writer.Close())
+	try.OK(t, writer.Close())
 	tr.pay(wallet, usd(leaver, 10))
 	tr.receive(stayer, 2)
 	if back := tr.receive(wallet, 1)[0]; !strings.Contains(string(back.Memo), "has left") {
@@ -102,12 +103,12 @@ func TestOneOfTwoRivalChangesWins(t *testing.T) {
 		_, err := tr.client.Amend(t.Context(), signers[0], p, tr.approve(p, signers...))
 		return err
 	}
-	check(t, apply(rivals[0], tr.desks...))
-	check(t, apply(rivals[0], tr.desks[1], tr.desks[0]))
+	try.OK(t, apply(rivals[0], tr.desks...))
+	try.OK(t, apply(rivals[0], tr.desks[1], tr.desks[0]))
 	if err := apply(rivals[1], tr.desks...); !errors.Is(err, client.ErrSuperseded) {
 		t.Fatalf("the second change: %v", err)
 	}
-	unbound := must(tr.client.Latest(t.Context(), tr.desks[0], tr.account)).Propose()
+	unbound := try.Value(tr.client.Latest(t.Context(), tr.desks[0], tr.account)).Propose()
 	unbound.Roster.Left = unbound.Roster.Joined
 	if err := apply(unbound, tr.desks...); !errors.Is(err, client.ErrInvalid) {
 		t.Fatalf("removing a desk whose chain could not be closed: %v", err)
@@ -119,7 +120,7 @@ func TestARecoveredDeskOfAnAmendedAccountGoesOn(t *testing.T) {
 	stolen, recovery := tr.desks[0], tr.protect(tr.desks[0])
 	tr.amend(func(r *client.Roster) { r.Joined = []client.Address{client.GenerateKey().Address()} }, tr.desks...)
 	tr.pay(stolen, usd(tr.desks[1], 1))
-	key := must(tr.client.Recover(t.Context(), recovery))
+	key := try.Value(tr.client.Recover(t.Context(), recovery))
 	tr.amend(func(r *client.Roster) {
 		r.NewKeys = []client.NewKey{{Desk: key.Address(), Recovery: recovery.Secret.Address(), Generation: 1}}
 	}, key, tr.desks[1])
@@ -134,6 +135,6 @@ func TestARecoveredDeskOfAnAmendedAccountGoesOn(t *testing.T) {
 func TestOnlyAStrangerIsDeniedAnAccountWithNoAmendments(t *testing.T) {
 	tr := newTreasury(newWorld(t), 2)
 	tr.audit(nil, tr.desks...)
-	check(t, tr.client.ReadAmendments(t.Context(), tr.desks[1], tr.account))
+	try.OK(t, tr.client.ReadAmendments(t.Context(), tr.desks[1], tr.account))
 	expectDenied(t, tr.client.ReadAmendments(t.Context(), client.GenerateKey(), tr.account))
 }

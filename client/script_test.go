@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet/try"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -29,7 +30,7 @@ type stage struct {
 }
 
 func newStage(t *testing.T) *stage {
-	return newStageOn(t, func() net.Listener { return must(net.Listen("tcp", "127.0.0.1:0")) })
+	return newStageOn(t, func() net.Listener { return try.Value(net.Listen("tcp", "127.0.0.1:0")) })
 }
 
 func newStageOn(t *testing.T, listen func() net.Listener) *stage {
@@ -40,7 +41,7 @@ func newStageOn(t *testing.T, listen func() net.Listener) *stage {
 		s.keys, listeners = append(s.keys, format.GenerateKey()), append(listeners, listen())
 		cards = append(cards, format.Operator{Key: s.keys[i].Address(), Seeds: []string{listeners[i].Addr().String()}})
 	}
-	s.network = must(format.NewNetwork("stage", 1, cards))
+	s.network = try.Value(format.NewNetwork("stage", 1, cards))
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	for i, l := range listeners {
@@ -102,7 +103,7 @@ func (s *stage) connect(options client.Options, via ...int) *client.Client {
 	var token format.Token
 	token.Sign(s.network, s.keys[0])
 	options.Via = via
-	c := must(client.New(s.network, token, options))
+	c := try.Value(client.New(s.network, token, options))
 	context.AfterFunc(s.t.Context(), c.Close)
 	return c
 }

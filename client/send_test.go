@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestAnIdempotencyKeyMeansOneNote(t *testing.T) {
@@ -14,39 +15,39 @@ func TestAnIdempotencyKeyMeansOneNote(t *testing.T) {
 	payment := usd(bob, 7)
 	payment.Memo = bytes.Repeat([]byte{0xff}, client.MaxMemo)
 
-	outbox := must(w.connect(patient, 0).OpenOutbox(ctx, alice, state))
-	first := must(outbox.Send(ctx, "a", payment))
-	check(t, first.Receipt.Verify(w.Network, first.NoteID))
+	outbox := try.Value(w.connect(patient, 0).OpenOutbox(ctx, alice, state))
+	first := try.Value(outbox.Send(ctx, "a", payment))
+	try.OK(t, first.Receipt.Verify(w.Network, first.NoteID))
 	if _, err := w.connect(hasty).OpenOutbox(ctx, alice, state); !errors.Is(err, client.ErrLocked) {
 		t.Errorf("a second opening: %v", err)
 	}
-	check(t, outbox.Close())
+	try.OK(t, outbox.Close())
 
-	outbox = must(w.connect(patient, 1).OpenOutbox(ctx, alice, state))
-	defer func() { check(t, outbox.Close()) }()
-	again := must(outbox.Send(ctx, "a", payment))
+	outbox = try.Value(w.connect(patient, 1).OpenOutbox(ctx, alice, state))
+	defer func() { try.OK(t, outbox.Close()) }()
+	again := try.Value(outbox.Send(ctx, "a", payment))
 	if again.NoteID != first.NoteID {
 		t.Error("a repeat through another operator made another note")
 	}
 	expect(t, result(outbox.Send(ctx, "a", usd(bob, 8))), client.Refused, client.ErrKeyReused)
 
-	inbox := collect(w.client.Inbox(ctx, bob))
+	inbox := try.All(w.client.Inbox(ctx, bob))
 	if len(inbox) != 1 || inbox[0].From != alice.Address() || !inbox[0].Direct() || !bytes.Equal(inbox[0].Memo, payment.Memo) {
 		t.Fatalf("the inbox has %d notes, or a wrong one", len(inbox))
 	}
-	if fate := must(outbox.Fate(ctx, "a")); fate != client.Waiting {
+	if fate := try.Value(outbox.Fate(ctx, "a")); fate != client.Waiting {
 		t.Errorf("fate %v", fate)
 	}
-	check(t, w.writer(w.client, bob, client.WriterOptions{}).Receive(ctx))
+	try.OK(t, w.writer(w.client, bob, client.WriterOptions{}).Receive(ctx))
 	w.expectBalance(bob, 7)
-	if fate := must(outbox.Fate(ctx, "a")); fate != client.Consumed {
+	if fate := try.Value(outbox.Fate(ctx, "a")); fate != client.Consumed {
 		t.Errorf("fate %v", fate)
 	}
 }
 
 func TestBadNotesAreRefusedAndTheRestSaved(t *testing.T) {
 	w, bob := newWorld(t), client.GenerateKey()
-	good := must(client.Seal(w.Network, bob, usd(bob, 1)))
+	good := try.Value(client.Seal(w.Network, bob, usd(bob, 1)))
 	forged := good
 	forged.ID[31]++
 	results := w.client.SendNotes(t.Context(), forged, good, client.Opaque(w.Network, bob.Address(), make([]byte, 1<<20)))
@@ -68,7 +69,7 @@ func TestWritesOutliveAnyTwoOperators(t *testing.T) {
 		w.Freeze(i)
 		w.Stop(next)
 		w.send(usd(bob, 1))
-		must(writer.Pay(t.Context(), "", usd(bob, 1)))
+		try.Value(writer.Pay(t.Context(), "", usd(bob, 1)))
 		if status := w.connect(patient, (i+2)%5, (i+3)%5, (i+4)%5, next).Status(t.Context()); status.Operators[next].Voting {
 			t.Error("a stopped operator is said to vote")
 		}
@@ -76,7 +77,7 @@ func TestWritesOutliveAnyTwoOperators(t *testing.T) {
 		w.Restart(next)
 		w.AwaitVoting()
 	}
-	w.eventually("ten notes", func() bool { return len(collect(w.client.Inbox(t.Context(), bob))) == 10 })
+	w.eventually("ten notes", func() bool { return len(try.All(w.client.Inbox(t.Context(), bob))) == 10 })
 }
 
 func TestWithoutAMajorityWritesAreRefusedForGood(t *testing.T) {
@@ -87,16 +88,16 @@ func TestWithoutAMajorityWritesAreRefusedForGood(t *testing.T) {
 		return w.connect(hasty, 3).SendNotes(ctx, client.Opaque(w.Network, alice.Address(), []byte{1}))[0].Outcome == client.Refused
 	})
 	attempt := func(c *client.Client) {
-		outbox, writer := must(c.OpenOutbox(ctx, alice, state)), w.writer(c, alice, client.WriterOptions{State: state, PrivateIDs: true})
+		outbox, writer := try.Value(c.OpenOutbox(ctx, alice, state)), w.writer(c, alice, client.WriterOptions{State: state, PrivateIDs: true})
 		expect(t, result(outbox.Send(ctx, "a", usd(bob, 1))), client.Refused, client.ErrRefused)
 		expect(t, result(writer.Pay(ctx, "a", usd(bob, 1))), client.Refused, client.ErrRefused)
-		check(t, errors.Join(outbox.Close(), writer.Close()))
+		try.OK(t, errors.Join(outbox.Close(), writer.Close()))
 	}
 	attempt(w.connect(hasty))
 	w.Restart(0, 1, 2)
 	w.AwaitVoting()
 	attempt(w.client)
-	if inbox := collect(w.client.Inbox(ctx, bob)); len(inbox) > 0 {
+	if inbox := try.All(w.client.Inbox(ctx, bob)); len(inbox) > 0 {
 		t.Errorf("%d refused notes appeared", len(inbox))
 	}
 	w.expectBalance(alice, 10)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestASoleWriterWithDefaultOptionsGetsTrueOutcomes(t *testing.T) {
@@ -32,13 +33,13 @@ func TestASoleWriterWithDefaultOptionsGetsTrueOutcomes(t *testing.T) {
 				t.Fatalf("the outcomes are %v", counts)
 			}
 			w.send(usd(key, 100))
-			check(t, writer.Receive(ctx))
-			check(t, writer.Close())
+			try.OK(t, writer.Receive(ctx))
+			try.OK(t, writer.Close())
 
 			w.Stop(0, 1, 2)
 			writer = w.writer(w.connect(hasty), key, options)
 			expect(t, result(writer.Pay(ctx, "outage", usd(payee, 1))), c.outage)
-			check(t, writer.Close())
+			try.OK(t, writer.Close())
 
 			// Each answer still holds, now that the balance would cover every payment.
 			w.Restart(0, 1, 2)
@@ -60,7 +61,7 @@ func TestASoleWriterWithDefaultOptionsGetsTrueOutcomes(t *testing.T) {
 				expect(t, result(writer.Pay(ctx, "outage", usd(payee, 1))), settled)
 			}
 			w.expectBalance(key, uint64(150-paid))
-			w.eventually("the notes arrive", func() bool { return len(collect(w.client.Inbox(ctx, payee))) == paid })
+			w.eventually("the notes arrive", func() bool { return len(try.All(w.client.Inbox(ctx, payee))) == paid })
 		})
 	}
 }
@@ -69,6 +70,6 @@ func TestAnOverdraftOfANewChainIsRefused(t *testing.T) {
 	w := newWorld(t)
 	writer := w.writer(w.client, client.GenerateKey(), client.WriterOptions{})
 	results := payAll(writer, client.GenerateKey(), 1)
-	check(t, writer.Close())
+	try.OK(t, writer.Close())
 	expect(t, <-results, client.Refused, client.ErrOverdraft)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A desk with a backlog is asked every 20 ms for a payment that only the backlog can fund.
@@ -14,13 +15,13 @@ func TestOverdraftsDoNotStarveFollow(t *testing.T) {
 	key, payee := w.desk(1), client.GenerateKey()
 	sender, notes := client.GenerateKey(), make([]client.Note, 2000)
 	for i := range notes {
-		notes[i] = must(client.Seal(w.Network, sender, usd(key, 100)))
+		notes[i] = try.Value(client.Seal(w.Network, sender, usd(key, 100)))
 	}
 	for _, r := range w.client.SendNotes(ctx, notes...) {
-		check(t, r.Err)
+		try.OK(t, r.Err)
 	}
 	writer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll})
-	check(t, writer.Claim(ctx))
+	try.OK(t, writer.Claim(ctx))
 	go func() { _ = writer.Follow(ctx) }()
 	saved, ticker := make(chan struct{}, 1), time.NewTicker(20*time.Millisecond)
 	defer ticker.Stop()

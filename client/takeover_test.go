@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // desk returns the key of an account's only desk, with a committed balance.
@@ -14,7 +15,7 @@ func (w *world) desk(amount uint64) client.Key {
 	key := client.GenerateKey()
 	w.send(usd(key, amount))
 	writer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll, Account: &client.Account{Partitions: []client.Address{key.Address()}}})
-	check(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
+	try.OK(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
 	return key
 }
 
@@ -29,7 +30,7 @@ func TestAStandbyPaysNoKeyAgain(t *testing.T) {
 		r := expect(t, <-results, client.Saved)
 		notes[r.NoteID] = r.Number
 		if i == 10 {
-			must(standby.Prepare(ctx)) // while the first goes on paying
+			try.Value(standby.Prepare(ctx)) // while the first goes on paying
 		}
 	}
 	results = payAll(standby, payee, count) // most are queued before it has claimed the chain
@@ -82,8 +83,8 @@ func TestOnlyAWriterThatCanKnowRefusesAKey(t *testing.T) {
 	// The old writer has not heard of the takeover, and by its own books cannot afford the payment.
 	w.send(usd(key, 10))
 	newer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll})
-	check(t, newer.Receive(ctx))
-	paid := must(newer.Pay(ctx, "a", usd(payee, 15)))
+	try.OK(t, newer.Receive(ctx))
+	paid := try.Value(newer.Pay(ctx, "a", usd(payee, 15)))
 	for range 2 {
 		expect(t, result(old.Pay(ctx, "a", usd(payee, 15))), client.InDoubt, client.ErrFenced)
 	}
@@ -93,14 +94,14 @@ func TestOnlyAWriterThatCanKnowRefusesAKey(t *testing.T) {
 	standby := w.writer(w.connect(hasty), key, client.WriterOptions{State: state})
 	expect(t, result(standby.Pay(ctx, "a", usd(payee, 15))), client.InDoubt)
 	expect(t, result(standby.Pay(ctx, "", usd(payee, 1))), client.Refused)
-	check(t, standby.Close())
+	try.OK(t, standby.Close())
 	private := w.writer(w.connect(hasty), key, client.WriterOptions{PrivateIDs: true})
 	expect(t, result(private.Pay(ctx, "b", usd(payee, 1))), client.Refused)
-	check(t, private.Close())
+	try.OK(t, private.Close())
 
 	w.Restart(0, 1, 2)
 	standby = w.writer(w.client, key, client.WriterOptions{State: state})
-	if again := must(standby.Pay(ctx, "a", usd(payee, 15))); again.NoteID != paid.NoteID {
+	if again := try.Value(standby.Pay(ctx, "a", usd(payee, 15))); again.NoteID != paid.NoteID {
 		t.Errorf("paid %v, and then %v", paid.NoteID, again.NoteID)
 	}
 	w.expectBalance(key, 5)
@@ -113,7 +114,7 @@ func TestADrainReportsItsProgress(t *testing.T) {
 	}
 	var shares []float64
 	writer := w.writer(w.client, key, client.WriterOptions{Draining: func(done, total uint64) { shares = append(shares, float64(done)/float64(total)) }})
-	check(t, writer.Receive(t.Context()))
+	try.OK(t, writer.Receive(t.Context()))
 	if len(shares) < 3 || shares[1] <= 0 || shares[1] >= 1 || shares[len(shares)-1] != 1 {
 		t.Errorf("progress went %v", shares)
 	}
@@ -123,14 +124,14 @@ func TestACrashedFolderYieldsItsLastEventWithoutFencing(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
 	key, payee, state := w.desk(10), client.GenerateKey(), t.TempDir()
 	first := w.writer(w.client, key, client.WriterOptions{State: state})
-	paid := must(first.Pay(ctx, "last", usd(payee, 1)))
+	paid := try.Value(first.Pay(ctx, "last", usd(payee, 1)))
 	first.Crash()
 	standby := w.writer(w.client, key, client.WriterOptions{})
-	check(t, standby.Claim(ctx))
+	try.OK(t, standby.Claim(ctx))
 
 	reader := w.writer(w.client, key, client.WriterOptions{State: state})
-	check(t, reader.Refresh(ctx))
-	if events := collect(reader.Events(paid.Number - 1)); len(events) != 1 || events[0].Paid[0].NoteID != paid.NoteID {
+	try.OK(t, reader.Refresh(ctx))
+	if events := try.All(reader.Events(paid.Number - 1)); len(events) != 1 || events[0].Paid[0].NoteID != paid.NoteID {
 		t.Errorf("got %v", events)
 	}
 	expect(t, result(standby.Pay(ctx, "next", usd(payee, 1))), client.Saved)

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // brief leaves time for a few attempts, even on a slow machine.
@@ -38,15 +39,15 @@ func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
 				}
 				return decline(wire.NoMajority)
 			})
-			outbox := must(s.connect(brief).OpenOutbox(ctx, key, ""))
+			outbox := try.Value(s.connect(brief).OpenOutbox(ctx, key, ""))
 			first := expect(t, result(outbox.Send(ctx, id, usd(key, 1))), c.want)
 			expect(t, result(outbox.Retry(ctx, id)), c.want)
-			if listed := must(outbox.InDoubt()); (len(listed) == 1) != (c.want == client.InDoubt) {
+			if listed := try.Value(outbox.InDoubt()); (len(listed) == 1) != (c.want == client.InDoubt) {
 				t.Errorf("in doubt: %v", listed)
 			}
 			s.play(func(_ int, body codec.Value) codec.Value { return s.receipt(body, 3) })
 			last := result(outbox.Retry(ctx, id))
-			if (last.Outcome == client.Saved) != (c.want == client.InDoubt) || last.NoteID != first.NoteID || len(must(outbox.InDoubt())) > 0 {
+			if (last.Outcome == client.Saved) != (c.want == client.InDoubt) || last.NoteID != first.NoteID || len(try.Value(outbox.InDoubt())) > 0 {
 				t.Errorf("once the network is back: %v", last.Err)
 			}
 		})
@@ -62,9 +63,9 @@ func TestASavedNoteIsSentAgainOnlyWithVia(t *testing.T) {
 		return s.receipt(body, 3)
 	})
 	for _, via := range [][]int{{3}, nil, {1}} {
-		outbox := must(s.connect(patient, via...).OpenOutbox(t.Context(), key, state))
-		must(outbox.Send(t.Context(), id, usd(key, 1)))
-		check(t, outbox.Close())
+		outbox := try.Value(s.connect(patient, via...).OpenOutbox(t.Context(), key, state))
+		try.Value(outbox.Send(t.Context(), id, usd(key, 1)))
+		try.OK(t, outbox.Close())
 	}
 	s.play(nil)
 	if !slices.Equal(sentTo, []int{3, 1}) {
@@ -93,8 +94,8 @@ func TestHedgesHaveABudget(t *testing.T) {
 func TestAnySeedWillDo(t *testing.T) {
 	s, key := newStage(t), client.GenerateKey()
 	s.play(func(_ int, body codec.Value) codec.Value { return s.receipt(body, 3) })
-	mute := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer func() { check(t, mute.Close()) }()
+	mute := try.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { try.OK(t, mute.Close()) }()
 	seeds := &s.network.Operators[0].Seeds
 	*seeds = append(*seeds, mute.Addr().String(), s.network.Operators[1].Seeds[0]) // one never answers, and one has the wrong key
 	var results []chan []client.Result
@@ -146,12 +147,12 @@ func TestAFullRecipientHoldsUpNobodyElse(t *testing.T) {
 		}
 		return decline(wire.RecipientFull).About(step.Outputs[i : i+1])
 	})
-	writer := must(s.connect(client.Options{Timeout: 2 * time.Second}).OpenWriter(t.Context(), desk, client.WriterOptions{}))
+	writer := try.Value(s.connect(client.Options{Timeout: 2 * time.Second}).OpenWriter(t.Context(), desk, client.WriterOptions{}))
 	stuck := make(chan client.Result, 1)
 	writer.PayAsync("a", usd(full, 0), func(r client.Result) { stuck <- r })
-	must(writer.Pay(t.Context(), "b", usd(other, 0)))
+	try.Value(writer.Pay(t.Context(), "b", usd(other, 0)))
 	expect(t, <-stuck, client.Refused)
-	check(t, writer.Close())
+	try.OK(t, writer.Close())
 	// It may drop a transition that was in doubt only after a new claim, which must outrank no other writer.
 	s.play(nil)
 	if !slices.ContainsFunc(*claims, func(c format.Claim) bool {
@@ -165,8 +166,8 @@ func TestAPaymentInDoubtKeepsItsNoteAcrossARestart(t *testing.T) {
 	s, desk, options := newStage(t), client.GenerateKey(), client.WriterOptions{State: t.TempDir()}
 	pay := func(id string, answer codec.Value) client.Result {
 		s.chain(desk, func(*format.Transition) codec.Value { return answer })
-		writer := must(s.connect(brief).OpenWriter(t.Context(), desk, options))
-		defer func() { check(t, writer.Close()) }()
+		writer := try.Value(s.connect(brief).OpenWriter(t.Context(), desk, options))
+		defer func() { try.OK(t, writer.Close()) }()
 		return result(writer.Pay(t.Context(), id, usd(desk, 0)))
 	}
 	expect(t, pay("declined", decline(wire.NoMajority)), client.Refused)
@@ -179,7 +180,7 @@ func TestAPaymentInDoubtKeepsItsNoteAcrossARestart(t *testing.T) {
 
 func TestNotesThatAreRejectedAreFetchedAgain(t *testing.T) {
 	s, desk := newStage(t), client.GenerateKey()
-	spent, moved := must(client.Seal(s.network, desk, usd(desk, 1))), must(client.Seal(s.network, desk, usd(desk, 2)))
+	spent, moved := try.Value(client.Seal(s.network, desk, usd(desk, 1))), try.Value(client.Seal(s.network, desk, usd(desk, 2)))
 	run := format.Run{Position: format.Position{Seq: 1}, Notes: []format.Note{spent, moved}}
 	s.chain(desk, func(step *format.Transition) codec.Value {
 		if slices.Contains(step.Consumed, spent.ID) {
@@ -198,8 +199,8 @@ func TestNotesThatAreRejectedAreFetchedAgain(t *testing.T) {
 		}
 		return chain(operator, body)
 	})
-	writer := must(s.connect(patient).OpenWriter(t.Context(), desk, client.WriterOptions{Accept: client.AcceptAll}))
-	check(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
+	writer := try.Value(s.connect(patient).OpenWriter(t.Context(), desk, client.WriterOptions{Accept: client.AcceptAll}))
+	try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
 	if state := writer.State(); state.Number != 1 || !state.Balances.Of("USD").Equals64(2) {
 		t.Errorf("got %v", state)
 	}
@@ -247,7 +248,7 @@ func TestAnAuditFindsBrokenHistories(t *testing.T) {
 				}
 				return
 			}
-			check(t, err)
+			try.OK(t, err)
 			s.play(func(int, codec.Value) codec.Value { return rootAt(latest - 1) })
 			if _, err := c.Root(t.Context(), key, account); err == nil {
 				t.Error("the client returned a lower root")

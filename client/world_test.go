@@ -3,13 +3,13 @@ package client_test
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"testing"
 	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // patient keeps a slow machine from turning a success into a timeout. Hasty is for writes that must fail.
@@ -17,27 +17,6 @@ var (
 	patient = client.Options{Timeout: time.Minute}
 	hasty   = client.Options{Timeout: 300 * time.Millisecond}
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func collect[T any](sequence iter.Seq2[T, error]) (all []T) {
-	for item, err := range sequence {
-		all = append(all, must(item, err))
-	}
-	return all
-}
 
 func expect(t *testing.T, r client.Result, outcome client.Outcome, causes ...error) client.Result {
 	t.Helper()
@@ -88,8 +67,8 @@ func (w *world) writer(c *client.Client, key client.Key, options client.WriterOp
 }
 
 func (w *world) open(c *client.Client, key client.Key, options client.WriterOptions) *client.Writer {
-	writer := must(c.OpenWriter(w.t.Context(), key, options))
-	w.t.Cleanup(func() { check(w.t, writer.Close()) })
+	writer := try.Value(c.OpenWriter(w.t.Context(), key, options))
+	w.t.Cleanup(func() { try.OK(w.t, writer.Close()) })
 	return writer
 }
 
@@ -97,7 +76,7 @@ func (w *world) send(payments ...client.Payment) (notes []client.Note) {
 	w.t.Helper()
 	from := client.GenerateKey()
 	for _, p := range payments {
-		notes = append(notes, must(client.Seal(w.Network, from, p)))
+		notes = append(notes, try.Value(client.Seal(w.Network, from, p)))
 	}
 	for _, r := range w.client.SendNotes(w.t.Context(), notes...) {
 		expect(w.t, r, client.Saved)
@@ -110,24 +89,20 @@ func (w *world) funded(amount uint64) client.Key {
 	key := client.GenerateKey()
 	w.send(usd(key, amount))
 	writer := w.writer(w.client, key, client.WriterOptions{})
-	check(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
+	try.OK(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
 	return key
 }
 
 func (w *world) expectBalance(key client.Key, want uint64) {
 	w.t.Helper()
-	if got := must(w.client.Balance(w.t.Context(), key)).Balances.Of("USD"); !got.Equals64(want) {
+	if got := try.Value(w.client.Balance(w.t.Context(), key)).Balances.Of("USD"); !got.Equals64(want) {
 		w.t.Fatalf("the balance is %v, want %d", got, want)
 	}
 }
 
 func (w *world) eventually(what string, holds func() bool) {
 	w.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			w.t.Fatal("gave up waiting for", what)
-		}
-	}
+	try.Until(w.t, what, holds)
 }
 
 // payAll makes n payments of 1 at once, with the idempotency keys 0 to n-1.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestReceiveCreditsOnlyWhatIsAccepted(t *testing.T) {
@@ -20,18 +21,18 @@ func TestReceiveCreditsOnlyWhatIsAccepted(t *testing.T) {
 		expect(t, r, client.Saved)
 	}
 	writer := w.writer(w.client, desk, client.WriterOptions{MaxNotes: 7, Accept: func(n *client.Incoming) bool { return n.Amount != 666 }})
-	check(t, errors.Join(writer.Receive(ctx), writer.Receive(ctx)))
+	try.OK(t, errors.Join(writer.Receive(ctx), writer.Receive(ctx)))
 	w.expectBalance(desk, 300)
 
 	consumed, discarded := 0, 0
-	for i, event := range collect(writer.Events(0)) {
+	for i, event := range try.All(writer.Events(0)) {
 		if event.Number != uint64(i+1) || len(event.Received) > 7 {
 			t.Fatalf("event %d has number %d and %d notes", i, event.Number, len(event.Received))
 		}
 		consumed += len(event.Received)
 		discarded += len(slices.DeleteFunc(event.Received, func(n client.Incoming) bool { return n.Discarded == "" }))
 	}
-	if left := collect(w.client.Inbox(ctx, desk)); consumed != 302 || discarded != 2 || len(left) != 0 {
+	if left := try.All(w.client.Inbox(ctx, desk)); consumed != 302 || discarded != 2 || len(left) != 0 {
 		t.Errorf("%d consumed, %d discarded, %d left", consumed, discarded, len(left))
 	}
 }
@@ -43,7 +44,7 @@ func TestPaymentsAreCheckedAndMadeOnce(t *testing.T) {
 	var first client.Result
 	for round := range 2 {
 		writer := w.writer(w.client, desk, options)
-		paid := must(writer.Pay(ctx, "a", usd(bob, 6)))
+		paid := try.Value(writer.Pay(ctx, "a", usd(bob, 6)))
 		if round == 0 {
 			first = paid
 		} else if paid.NoteID != first.NoteID || paid.Number != first.Number {
@@ -51,11 +52,11 @@ func TestPaymentsAreCheckedAndMadeOnce(t *testing.T) {
 		}
 		expect(t, result(writer.Pay(ctx, "a", usd(bob, 1))), client.Refused, client.ErrKeyReused)
 		expect(t, result(writer.Pay(ctx, fmt.Sprint(round), usd(bob, 5))), client.Refused, client.ErrOverdraft)
-		check(t, writer.Close())
+		try.OK(t, writer.Close())
 	}
 	w.expectBalance(desk, 4)
 	var inbox []client.Incoming
-	w.eventually("the output", func() bool { inbox = collect(w.client.Inbox(ctx, bob)); return len(inbox) > 0 })
+	w.eventually("the output", func() bool { inbox = try.All(w.client.Inbox(ctx, bob)); return len(inbox) > 0 })
 	if n := inbox[0]; len(inbox) != 1 || n.ID != first.NoteID || n.Direct() || n.From != desk.Address() || n.Amount != 6 {
 		t.Errorf("the inbox holds %+v", inbox)
 	}
@@ -88,11 +89,11 @@ func TestCrashesLoseAndRepeatNothing(t *testing.T) {
 			}
 			continue
 		}
-		check(t, <-received)
+		try.OK(t, <-received)
 		for range payments {
 			expect(t, <-results, client.Saved)
 		}
-		for _, event := range collect(writer.Events(0)) {
+		for _, event := range try.All(writer.Events(0)) {
 			for _, note := range event.Received {
 				seen[note.ID]++
 			}
@@ -106,24 +107,24 @@ func TestCrashesLoseAndRepeatNothing(t *testing.T) {
 		t.Errorf("the events hold %d notes, %d of them distinct", handled, len(seen))
 	}
 	w.expectBalance(desk, deposits)
-	w.eventually("the outputs", func() bool { return len(collect(w.client.Inbox(t.Context(), bob))) == payments })
+	w.eventually("the outputs", func() bool { return len(try.All(w.client.Inbox(t.Context(), bob))) == payments })
 }
 
 func TestANewerWriterFencesTheOlder(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
 	desk, bob := w.funded(10), client.GenerateKey()
 	older := w.writer(w.client, desk, client.WriterOptions{})
-	must(older.Pay(ctx, "a", usd(bob, 1)))
+	try.Value(older.Pay(ctx, "a", usd(bob, 1)))
 	newer := w.writer(w.connect(patient), desk, client.WriterOptions{})
-	check(t, newer.Claim(ctx))
+	try.OK(t, newer.Claim(ctx))
 
 	expect(t, result(older.Pay(ctx, "b", usd(bob, 2))), client.InDoubt, client.ErrFenced) // the newer writer may have paid it
 	expect(t, result(older.Pay(ctx, "", usd(bob, 2))), client.Refused, client.ErrFenced)
 	if err := older.Follow(ctx); !errors.Is(err, client.ErrFenced) {
 		t.Errorf("the older writer goes on: %v", err)
 	}
-	must(older.Pay(ctx, "a", usd(bob, 1)))
-	must(newer.Pay(ctx, "c", usd(bob, 4)))
+	try.Value(older.Pay(ctx, "a", usd(bob, 1)))
+	try.Value(newer.Pay(ctx, "c", usd(bob, 4)))
 	w.expectBalance(desk, 5)
 }
 
@@ -131,8 +132,8 @@ func TestABeatenTransitionIsRefused(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
 	desk, bob := w.funded(10), client.GenerateKey()
 	older := w.writer(w.client, desk, client.WriterOptions{})
-	check(t, older.Claim(ctx))
-	must(w.writer(w.client, desk, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 2)))
+	try.OK(t, older.Claim(ctx))
+	try.Value(w.writer(w.client, desk, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 2)))
 	expect(t, result(older.Pay(ctx, "", usd(bob, 1))), client.Refused)
 	<-older.Done()
 	if !errors.Is(older.Err(), client.ErrFenced) {
@@ -155,14 +156,14 @@ func TestAStoredPaymentThatAStandbyBeatIsNotPaidAgain(t *testing.T) {
 	first.Crash()
 	w.Stop(0)
 
-	paid := must(w.writer(w.client, desk, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 1)))
+	paid := try.Value(w.writer(w.client, desk, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 1)))
 	back := w.writer(w.client, desk, options)
-	if again := must(back.Pay(ctx, "a", usd(bob, 1))); again.NoteID != paid.NoteID {
+	if again := try.Value(back.Pay(ctx, "a", usd(bob, 1))); again.NoteID != paid.NoteID {
 		t.Errorf("the repeat names note %v, and the standby paid %v", again.NoteID, paid.NoteID)
 	}
-	must(back.Pay(ctx, "b", usd(bob, 4)))
+	try.Value(back.Pay(ctx, "b", usd(bob, 4)))
 	w.expectBalance(desk, 5)
-	if events := collect(back.Events(1)); len(events) != 2 || !events[0].Rebuilt || events[1].Paid[0].ID != "b" {
+	if events := try.All(back.Events(1)); len(events) != 2 || !events[0].Rebuilt || events[1].Paid[0].ID != "b" {
 		t.Errorf("got %d events", len(events))
 	}
 }
@@ -184,7 +185,7 @@ func TestTwinsConserveValue(t *testing.T) {
 		}
 	}
 	last := w.writer(w.client, desk, client.WriterOptions{})
-	check(t, last.Claim(t.Context()))
+	try.OK(t, last.Claim(t.Context()))
 	if paid := 1000 - last.State().Balances.Of("USD").Lo; paid != each || len(saved) != each {
 		t.Errorf("%d keys made %d payments, and %d notes were reported as saved", each, paid, len(saved))
 	}
@@ -198,12 +199,12 @@ func TestAKeyAloneRebuildsManyAssets(t *testing.T) {
 	}
 	w.send(payments...)
 	first := w.writer(w.client, desk, client.WriterOptions{MaxNotes: 1})
-	check(t, first.Receive(ctx))
+	try.OK(t, first.Receive(ctx))
 
 	var steps uint64
 	second := w.writer(w.client, desk, client.WriterOptions{Progress: func(done, _ uint64) { steps = done }})
-	check(t, second.Claim(ctx))
-	got, events := second.State(), collect(second.Events(0))
+	try.OK(t, second.Claim(ctx))
+	got, events := second.State(), try.All(second.Events(0))
 	if got.Number != 105 || !slices.Equal(got.Balances, first.State().Balances) || got.Balances.Of("A7").String() != "36893488147419103230" {
 		t.Errorf("rebuilt as %v", got)
 	}
@@ -225,7 +226,7 @@ func TestEventsResumeAndTrim(t *testing.T) {
 	for i := range uint64(3) {
 		expect(t, w.client.SendNotes(ctx, client.Opaque(w.Network, desk.Address(), []byte{byte(i + 1)}))[0], client.Saved)
 		for event, err := range writer.Watch(ctx, i) {
-			check(t, err)
+			try.OK(t, err)
 			if event.Number != i+1 || event.Received[0].Amount != i+1 || event.Received[0].Memo != nil {
 				t.Fatalf("got %+v", event)
 			}
@@ -236,11 +237,11 @@ func TestEventsResumeAndTrim(t *testing.T) {
 	if !errors.Is(<-followed, context.Canceled) {
 		t.Error("Follow did not end with its context")
 	}
-	check(t, errors.Join(writer.SetBookmark(2), writer.Trim(1)))
+	try.OK(t, errors.Join(writer.SetBookmark(2), writer.Trim(1)))
 	writer.Crash()
 
 	writer = w.writer(w.client, desk, options)
-	if rest := collect(writer.Events(must(writer.Bookmark()))); len(rest) != 1 || rest[0].Number != 3 || writer.Trimmed() != 1 {
+	if rest := try.All(writer.Events(try.Value(writer.Bookmark()))); len(rest) != 1 || rest[0].Number != 3 || writer.Trimmed() != 1 {
 		t.Errorf("resumed with %d events, trimmed to %d", len(rest), writer.Trimmed())
 	}
 	var err error

@@ -1,6 +1,10 @@
 package e2e
 
-import "testing"
+import (
+	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
+)
 
 func TestALookWithReceiveHandlesNothing(t *testing.T) {
 	n := newNetwork(t)
@@ -11,7 +15,7 @@ func TestALookWithReceiveHandlesNothing(t *testing.T) {
 	first := n.startDesk(key, "--state", "first", "--credit-from", "anyone")
 	seenAtTheDesk := n.transfer("send", n.wallet, key, 1)
 	sameNotes(t, receive(), seenAtTheDesk)
-	must(t, first.cmd.Process.Kill())
+	try.OK(t, first.cmd.Process.Kill())
 	first.wait()
 	seenWithNoDesk := n.transfer("send", n.wallet, key, 2)
 	sameNotes(t, receive("--state", "first", "--take-over"), seenWithNoDesk)

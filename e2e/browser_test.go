@@ -13,6 +13,8 @@ import (
 	"github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A browser is one tab of a headless Chromium with a profile of its own.
@@ -50,7 +52,7 @@ func (b *browser) newTab() *browser {
 
 func watch(t *testing.T, ctx context.Context) *browser {
 	t.Helper()
-	must(t, chromedp.Listen(ctx, func(event any) {
+	try.OK(t, chromedp.Listen(ctx, func(event any) {
 		switch event := event.(type) {
 		case *runtime.EventExceptionThrown:
 			t.Errorf("the page threw: %v", event.ExceptionDetails)
@@ -69,7 +71,7 @@ func act[T any](b *browser, action chromedp.Action[T]) T {
 	ctx, cancel := context.WithTimeout(b.ctx, patience)
 	defer cancel()
 	value, err := chromedp.Run(ctx, action)
-	must(b.T, err)
+	try.OK(b.T, err)
 	return value
 }
 
@@ -145,7 +147,7 @@ func (b *browser) download(selector string) string {
 	b.Helper()
 	dir := b.TempDir()
 	_, err := chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: dir})
-	must(b.T, err)
+	try.OK(b.T, err)
 	b.click(selector)
 	var saved []string
 	eventually(b.T, "a file is saved", func() bool {
@@ -175,5 +177,5 @@ func (b *browser) screenshot(name string) {
 	b.Helper()
 	equal(b.T, "the page fits the screen's width", eval[bool](b, "document.documentElement.scrollWidth <= innerWidth"), true)
 	image := act(b, chromedp.FullScreenshot(100))
-	must(b.T, os.WriteFile(filepath.Join(b.ArtifactDir(), name+".png"), image, 0o644))
+	try.OK(b.T, os.WriteFile(filepath.Join(b.ArtifactDir(), name+".png"), image, 0o644))
 }

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 const smallChurn = `{
@@ -26,7 +27,7 @@ const smallChurn = `{
 
 func TestChurnLosesNothing(t *testing.T) {
 	u := newUser(t)
-	must(t, os.WriteFile(filepath.Join(u.home, "churn.json"), []byte(smallChurn), 0o600))
+	try.OK(t, os.WriteFile(filepath.Join(u.home, "churn.json"), []byte(smallChurn), 0o600))
 	got := object[struct {
 		Offered, Acked int
 		Violations     *int
@@ -43,18 +44,18 @@ func TestAPausedNodeThatWasReplacedIsHarmless(t *testing.T) {
 	t.Parallel()
 	ctx := t.Context()
 	net, err := devnet.Create(ctx, t.TempDir(), devnet.Shape{Operators: 5, NodesPerOperator: 2, Desks: 1, Shards: shards, Disposable: true}, devnet.Options{Program: program})
-	must(t, err)
-	defer func() { must(t, net.Close()) }()
+	try.OK(t, err)
+	defer func() { try.OK(t, net.Close()) }()
 	stays, paused := net.Node(0, 0), net.Node(0, 1)
 	config, err := nodeconf.Load(stays.ConfigFile())
-	must(t, err)
+	try.OK(t, err)
 	config.GraceSeconds = 1
-	must(t, config.Save(stays.ConfigFile()))
-	must(t, net.Up(ctx))
+	try.OK(t, config.Save(stays.ConfigFile()))
+	try.OK(t, net.Up(ctx))
 
 	connect := func(via ...int) *client.Client {
 		c, err := net.Client(client.Options{Timeout: patience, Via: via})
-		must(t, err)
+		try.OK(t, err)
 		t.Cleanup(c.Close)
 		return c
 	}
@@ -65,11 +66,11 @@ func TestAPausedNodeThatWasReplacedIsHarmless(t *testing.T) {
 	}
 	send := func(c *client.Client) {
 		for _, key := range mailboxes {
-			must(t, c.SendNotes(ctx, client.Opaque(c.Network(), key.Address(), []byte(client.GenerateKey().Address().String())))[0].Err)
+			try.OK(t, c.SendNotes(ctx, client.Opaque(c.Network(), key.Address(), []byte(client.GenerateKey().Address().String())))[0].Err)
 		}
 	}
 	operatorKey, err := files.ReadKey(net.OperatorKeyFile(0))
-	must(t, err)
+	try.OK(t, err)
 	control := admin.Client{Address: config.Admin.Address, Secret: admin.Secret(anyone.Network(), operatorKey, 0)}
 	holdsAll := func() bool {
 		holding, err := control.Holding(ctx)
@@ -77,11 +78,11 @@ func TestAPausedNodeThatWasReplacedIsHarmless(t *testing.T) {
 	}
 
 	send(anyone)
-	must(t, net.Signal(syscall.SIGSTOP, paused))
+	try.OK(t, net.Signal(syscall.SIGSTOP, paused))
 	eventually(t, "the sibling has taken over", func() bool { return holdsAll() && control.Ready(ctx) == nil })
 	send(anyone)
-	must(t, net.Kill(ctx, net.Operators(3, 4)...)) // from here on, nothing works without operator 0
-	must(t, net.Signal(syscall.SIGCONT, paused))
+	try.OK(t, net.Kill(ctx, net.Operators(3, 4)...)) // from here on, nothing works without operator 0
+	try.OK(t, net.Signal(syscall.SIGCONT, paused))
 	own := connect(0)
 	send(own)
 	eventually(t, "the paused node has its share again", func() bool { return !holdsAll() })
@@ -89,7 +90,7 @@ func TestAPausedNodeThatWasReplacedIsHarmless(t *testing.T) {
 	for _, key := range mailboxes {
 		count := 0
 		for _, err := range own.Inbox(ctx, key) {
-			must(t, err)
+			try.OK(t, err)
 			count++
 		}
 		equal(t, "waiting notes", count, 4)

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // newDesk returns the key of a desk made as in production.
@@ -48,7 +50,7 @@ func TestReceiveCreditsWhatARunningDeskWould(t *testing.T) {
 
 	// The key file speaks for every writer.
 	path := filepath.Join(n.home, rates)
-	must(t, os.WriteFile(path, []byte(readText(t, path)+"\n# credit-from: "+n.address(bank)+"\n"), 0o600))
+	try.OK(t, os.WriteFile(path, []byte(readText(t, path)+"\n# credit-from: "+n.address(bank)+"\n"), 0o600))
 	for _, want := range []string{"31", "32"} {
 		n.transfer("send", n.wallet, rates, 7000)
 		n.transfer("send", bank, rates, 1)
@@ -72,7 +74,7 @@ func TestAWalletThatNamesItsSendersTrustsNoOtherWallet(t *testing.T) {
 
 func TestAnOlderLocalNetworksDesksStillCreditAnyone(t *testing.T) {
 	n := newNetwork(t)
-	must(t, os.WriteFile(n.desk(0), []byte(strings.Replace(readText(t, n.desk(0)), "# credit-from: anyone\n", "", 1)), 0o600))
+	try.OK(t, os.WriteFile(n.desk(0), []byte(strings.Replace(readText(t, n.desk(0)), "# credit-from: anyone\n", "", 1)), 0o600))
 	n.run("dev", "up", "--dir", n.dir).exits(0)
 	n.fund(n.desk(0), 5)
 	equal(t, "balance", n.dollars(n.desk(0)), "5")
@@ -84,13 +86,13 @@ func TestInitMakesNoSecondFirstDisk(t *testing.T) {
 	withoutItsMark := func(what string) {
 		marks, _ := filepath.Glob(filepath.Join(filepath.Dir(config), "founded-*"))
 		equal(t, "marks", len(marks), 1)
-		must(t, os.Remove(marks[0]))
+		try.OK(t, os.Remove(marks[0]))
 		equal(t, "a disk is made "+what, object[map[string]any](n.run("node", "init", "--json", "--config", config).exits(0))["created"], false)
 	}
 	sent := n.transfer("send", n.wallet, n.desk(0), 5)
 	eventually(t, "operator 3 reports the note", func() bool { return strings.Contains(n.client("status", "--via", "3").stdout, `"deepest_mailbox":1`) })
 	n.kill(2)
-	must(t, os.RemoveAll(data))
+	try.OK(t, os.RemoveAll(data))
 	withoutItsMark("beside a majority")
 
 	n.kill(0, 1)

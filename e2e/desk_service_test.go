@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheDeskServiceGuide(t *testing.T) {
@@ -26,7 +28,7 @@ func TestADeskThatYieldsRestartsOnlyInItsOwnPlace(t *testing.T) {
 		n.sub("desk", "run", "--yield", "--key", n.desk(0), "--state", state).exits(5, "desk promote")
 	}
 	first := n.startDesk(n.desk(0), "--yield", "--state", main)
-	must(t, first.cmd.Process.Kill())
+	try.OK(t, first.cmd.Process.Kill())
 	first.wait()
 	staysOut(standby)
 
@@ -46,7 +48,7 @@ func TestADeskThatYieldsRestartsOnlyInItsOwnPlace(t *testing.T) {
 	staysOut(main)
 
 	unit, err := os.ReadFile("../deploy/noterelay-desk.service")
-	must(t, err)
+	try.OK(t, err)
 	if !regexp.MustCompile(`(?s)desk run --yield .*\nRestartPreventExitStatus=2 5\n`).Match(unit) {
 		t.Error("the unit would restart a desk that has yielded")
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheTreasuryGuide(t *testing.T) {
@@ -62,21 +64,21 @@ func TestCommandsGoThroughADeskAndAStandbyPaysNothingTwice(t *testing.T) {
 	n.startTransfer("pay", key, n.wallet, 71).wait().exits(3, "too low")
 	equal(t, "fate", n.fate(key, "a"), "waiting")
 	rows, err := csv.NewReader(strings.NewReader(n.client("statement", "--key", key, "--json=false", "--csv").exits(0).stdout)).ReadAll()
-	must(t, err)
+	try.OK(t, err)
 	equal(t, "rows", len(rows), 3)
 	equal(t, "the memo's cell", rows[1][9], `'=HYPERLINK("x")\x1b[2J`)
 	n.sub("desk", "status", "--key", key).exits(0)
 
-	must(t, first.cmd.Process.Signal(syscall.SIGSTOP))
+	try.OK(t, first.cmd.Process.Signal(syscall.SIGSTOP))
 	standby := n.startDesk(key, "--state", "standby")
 	equal(t, "the note of the repeated id", n.transfer("pay", key, n.wallet, 30, "--id", "a"), paid)
 	n.transfer("pay", key, n.wallet, 1)
 	equal(t, "balance", object[balance](n.client("balance", "--key", key).exits(0)).Balances["USD"], "69")
-	must(t, first.cmd.Process.Signal(syscall.SIGCONT))
+	try.OK(t, first.cmd.Process.Signal(syscall.SIGCONT))
 	first.wait()
 	equal(t, "the memo in the first folder", objects[note](t, n.client("statement", "--key", key, "--state", "first").exits(0).stdout)[0].Memo, memo)
 
-	must(t, standby.cmd.Process.Kill())
+	try.OK(t, standby.cmd.Process.Kill())
 	standby.wait()
 	equal(t, "the note of the id, with no desk", n.transfer("pay", key, n.wallet, 30, "--id", "a"), paid)
 	n.sub("desk", "stop", "--key", key).exits(1, "desk run")
@@ -125,7 +127,7 @@ func TestANoteInDoubtIsListedAndRetried(t *testing.T) {
 		}
 		return false
 	})
-	must(t, sending.cmd.Process.Kill())
+	try.OK(t, sending.cmd.Process.Kill())
 	sending.wait()
 	n.env = append(n.env, "NOTERELAY_STATE=mine")
 	stuck := object[outcome](n.sub("outbox", "list", "--key", n.wallet).exits(0))

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheWalletPageShowsSignedNamesAndDecimals(t *testing.T) {
@@ -23,7 +25,7 @@ func TestTheWalletPageShowsSignedNamesAndDecimals(t *testing.T) {
 	n.kill(0)
 	settings := n.settings(0)
 	settings.Directory = file
-	must(t, settings.Save(n.nodeConfig(0, 0)))
+	try.OK(t, settings.Save(n.nodeConfig(0, 0)))
 	n.run("node", "run", "--config", n.nodeConfig(0, 0)).exits(2, "and has 1")
 	directory("sign", "--key", n.desk(1), file).exits(0)
 	n.restart(0)

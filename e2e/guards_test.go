@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // elsewhere returns the same network as seen by a user with other folders.
@@ -40,7 +42,7 @@ func TestAnAuditWithANewFolderStillSeesARollback(t *testing.T) {
 	n := newNetwork(t)
 	nodes := filepath.Join(n.dir, "operators")
 	n.down()
-	must(t, os.CopyFS(filepath.Join(n.home, "backup"), os.DirFS(nodes)))
+	try.OK(t, os.CopyFS(filepath.Join(n.home, "backup"), os.DirFS(nodes)))
 	n.up()
 	n.fund(n.desk(0), 5)
 	n.settle()
@@ -48,10 +50,10 @@ func TestAnAuditWithANewFolderStillSeesARollback(t *testing.T) {
 
 	// A copy in another place is a network that was restored from the backup.
 	n.down()
-	must(t, os.RemoveAll(nodes))
+	try.OK(t, os.RemoveAll(nodes))
 	n.dir = filepath.Join(n.home, "restored")
-	must(t, os.Rename(filepath.Join(n.home, "net"), n.dir))
-	must(t, os.Rename(filepath.Join(n.home, "backup"), filepath.Join(n.dir, "operators")))
+	try.OK(t, os.Rename(filepath.Join(n.home, "net"), n.dir))
+	try.OK(t, os.Rename(filepath.Join(n.home, "backup"), filepath.Join(n.dir, "operators")))
 	n.up()
 	n.account("audit", "--state", "new").exits(1, "audit failed")
 	laptop := n.elsewhere("laptop")
@@ -85,10 +87,10 @@ func TestDisclosuresVerifyTogetherOnlyAgainstOneRoot(t *testing.T) {
 func TestAKeyRestoredFromItsLineIsStillADesksAndPrivate(t *testing.T) {
 	n := newNetwork(t)
 	text, restored := readText(t, filepath.Join(n.home, n.newDesk("fx"))), filepath.Join(n.home, "restored.key")
-	must(t, os.WriteFile(restored, []byte(text[strings.Index(text, "nrsecret1."):]), 0o600))
-	must(t, os.Chmod(restored, 0o644))
+	try.OK(t, os.WriteFile(restored, []byte(text[strings.Index(text, "nrsecret1."):]), 0o600))
+	try.OK(t, os.Chmod(restored, 0o644))
 	n.client("receive", "--key", restored, "--credit-from", "anyone").exits(2, "account join", "only its owner")
 	info, err := os.Stat(restored)
-	must(t, err)
+	try.OK(t, err)
 	equal(t, "mode", info.Mode().Perm(), 0o600)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var (
@@ -62,7 +63,7 @@ func (u *user) movePorts(script string) string {
 		_, port, _ := strings.Cut(address, ":")
 		if moved[port] == "" {
 			free, err := devnet.FreeAddresses(u.Context(), 1)
-			must(u.T, err)
+			try.OK(u.T, err)
 			moved[port] = free[0]
 		}
 		return moved[port]
@@ -76,14 +77,14 @@ func (u *user) runScript(name, script string) result {
 	var outputs [2]*os.File
 	for i := range outputs {
 		file, err := os.CreateTemp(u.TempDir(), "")
-		must(u.T, err)
+		try.OK(u.T, err)
 		defer func() { _ = file.Close() }()
 		outputs[i] = file
 	}
 	cmd := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = u.home, u.env, outputs[0], outputs[1]
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	must(u.T, cmd.Start())
+	try.OK(u.T, cmd.Start())
 	u.Cleanup(func() {
 		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) // fails if no job is left
 		u.stopLocalNetworks()
@@ -92,7 +93,7 @@ func (u *user) runScript(name, script string) result {
 	var printed [2]string
 	for i, file := range outputs {
 		text, err := os.ReadFile(file.Name())
-		must(u.T, err)
+		try.OK(u.T, err)
 		printed[i] = string(text)
 	}
 	return result{u.T, name, cmd.ProcessState.ExitCode(), printed[0], printed[1]}
@@ -104,7 +105,7 @@ func (u *user) stopLocalNetworks() {
 		if err != nil {
 			return nil // not a network's folder
 		}
-		must(u.T, local.Close())
+		try.OK(u.T, local.Close())
 		return fs.SkipDir
 	})
 }

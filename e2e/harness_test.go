@@ -16,6 +16,8 @@ import (
 	"time"
 
 	_ "noterelay.example/noterelay/internal/cli" // so that a change to the program voids cached results
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // patience bounds each wait. It is only ever used up by a failing test.
@@ -78,9 +80,9 @@ func (u *user) startProgram(name string, args ...string) *process {
 	p := &process{t: u.T, cmd: exec.CommandContext(ctx, name, args...)}
 	p.cmd.Dir, p.cmd.Env, p.cmd.Stderr = u.home, u.env, &p.stderr
 	stdout, err := p.cmd.StdoutPipe()
-	must(u.T, err)
+	try.OK(u.T, err)
 	p.stdout = bufio.NewReader(stdout)
-	must(u.T, p.cmd.Start())
+	try.OK(u.T, p.cmd.Start())
 	return p
 }
 
@@ -145,13 +147,6 @@ func object[T any](r result) T {
 		r.t.Fatalf("wanted one JSON object from %v", r)
 	}
 	return values[0]
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func equal[T comparable](t *testing.T, what string, got, want T) {

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // shop makes a key for notes to wait at.
@@ -64,10 +66,10 @@ func TestADamagedFolderIsExplainedAndANewOnePaysNothingTwice(t *testing.T) {
 		notes = append(notes, n.transfer(command, n.wallet, shop, 7, flags...))
 		logs, _ := filepath.Glob(filepath.Join(n.home, command, "*", "*", role, "*.log"))
 		for _, path := range logs {
-			must(t, os.WriteFile(path, bytes.ReplaceAll([]byte(readText(t, path)), []byte("rent-"), []byte("rant-")), 0o600))
+			try.OK(t, os.WriteFile(path, bytes.ReplaceAll([]byte(readText(t, path)), []byte("rent-"), []byte("rant-")), 0o600))
 		}
 		n.startTransfer(command, n.wallet, shop, 7, flags...).wait().exits(1, "damaged", "aside")
-		must(t, os.RemoveAll(filepath.Join(n.home, command)))
+		try.OK(t, os.RemoveAll(filepath.Join(n.home, command)))
 		equal(t, "the repeat's note", n.transfer(command, n.wallet, shop, 7, flags...), notes[len(notes)-1])
 	}
 	n.waiting(shop, notes...)
@@ -82,7 +84,7 @@ func TestARunWithNoIDDoesNotRepeatOneInDoubt(t *testing.T) {
 		logs, _ := filepath.Glob(filepath.Join(n.home, "mine", "*", "*", "outbox", "*.log"))
 		return len(logs) > 0 && strings.Contains(readText(t, logs[0]), "dnrid1.")
 	})
-	must(t, sending.cmd.Process.Kill())
+	try.OK(t, sending.cmd.Process.Kill())
 	sending.wait()
 	n.restart(0, 1, 2)
 	_, advice, _ := strings.Cut(n.startTransfer("send", n.wallet, shop, 5, "--state", "mine").wait().exits(2, "in doubt").stderr, "add --id ")

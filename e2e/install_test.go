@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // The guide clones a fresh commit of the working tree, so an embedded file that Git ignores fails it.
@@ -15,7 +17,7 @@ func TestInstallGuide(t *testing.T) {
 	}
 	u := newUser(t)
 	tree, err := filepath.Abs("..")
-	must(t, err)
+	try.OK(t, err)
 	origin := filepath.Join(t.TempDir(), "origin.git")
 	u.env = os.Environ() // whose PATH lacks the program under test
 	modules := strings.TrimSpace(u.startProgram("go", "env", "GOMODCACHE").wait().exits(0).stdout)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var (
@@ -37,7 +39,7 @@ func TestEveryLinkInTheDocsResolves(t *testing.T) {
 func pagesIn(t *testing.T, pattern string) []string {
 	t.Helper()
 	pages, err := filepath.Glob(pattern)
-	must(t, err)
+	try.OK(t, err)
 	if len(pages) == 0 {
 		t.Fatalf("no pages match %s", pattern)
 	}

@@ -43,7 +43,7 @@ func phoneAt(t *testing.T, link string) *browser {
 func (n *network) leave(c *client.Client, to client.Address, count int) {
 	n.Helper()
 	for _, result := range c.SendNotes(n.Context(), sealed(n.T, c, to, count)...) {
-		must(n.T, result.Err)
+		try.OK(n.T, result.Err)
 	}
 }
 
@@ -53,8 +53,8 @@ func (n *network) sendThroughAll(to client.Address) {
 	note := sealed(t, n.library(), to, 1)
 	for operator := range 5 {
 		via, err := client.Load(filepath.Join(n.dir, "network.toml"), filepath.Join(n.dir, "token"), client.Options{Timeout: patience, Via: []int{operator}})
-		must(t, err)
-		must(t, via.SendNotes(t.Context(), note...)[0].Err)
+		try.OK(t, err)
+		try.OK(t, via.SendNotes(t.Context(), note...)[0].Err)
 		via.Close()
 	}
 }
@@ -62,7 +62,7 @@ func (n *network) sendThroughAll(to client.Address) {
 func (n *network) deskAddress(desk int) client.Address {
 	n.Helper()
 	key, err := client.LoadKey(n.desk(desk))
-	must(n.T, err)
+	try.OK(n.T, err)
 	return key.Address()
 }
 
@@ -114,7 +114,7 @@ func TestLivePageOfAWipedNodeKnowsNoDepths(t *testing.T) {
 	n := newNetwork(t)
 	n.leave(n.library(), n.deskAddress(0), 10)
 	n.kill(0, 1, 2, 3)
-	must(t, os.RemoveAll(n.nodes()[0].DataDir))
+	try.OK(t, os.RemoveAll(n.nodes()[0].DataDir))
 	n.restart(0) // it cannot catch up from one peer
 	b := phoneAt(t, "http://"+n.settings(0).Web.Address+"/#token="+n.token())
 	b.shows("#uncounted", "Unknown")
@@ -137,8 +137,8 @@ func TestLivePageShowsAFrozenNodeOfAnOperator(t *testing.T) {
 	eventually(t, "all desks are listed", listsAll)
 	for _, node := range n.nodes() {
 		if node.Operator == 0 && node.Node == 1 {
-			must(t, syscall.Kill(node.PID, syscall.SIGSTOP))
-			t.Cleanup(func() { must(t, syscall.Kill(node.PID, syscall.SIGCONT)) })
+			try.OK(t, syscall.Kill(node.PID, syscall.SIGSTOP))
+			t.Cleanup(func() { try.OK(t, syscall.Kill(node.PID, syscall.SIGCONT)) })
 		}
 	}
 	b.shows("#uncounted", "one of its nodes does not answer")
@@ -189,13 +189,13 @@ func TestALiveLinkOnlyShowsThePageAndEndsWithItsToken(t *testing.T) {
 	says(answer("POST", "/ticket?for=1h", ticket), "^401 not an access token")
 	says(answer("POST", "/ticket?for=9000h", n.token()), "^400")
 	says(answer("GET", "/live.json", ticket[:20]+strings.Repeat("A", 10)+ticket[30:]), "^401 .*damaged")
-	must(t, os.WriteFile(filepath.Join(n.home, "ticket"), []byte(ticket), 0o600))
+	try.OK(t, os.WriteFile(filepath.Join(n.home, "ticket"), []byte(ticket), 0o600))
 	n.client("status", "--token", "ticket").exits(2, "not an access token")
 
 	token, err := client.LoadToken(tokenFile)
-	must(t, err)
+	try.OK(t, err)
 	brief, err := web.FetchTicket(t.Context(), n.library().Network(), token, time.Nanosecond)
-	must(t, err)
+	try.OK(t, err)
 	says(answer("GET", "/live.json", brief.String()), "^401 .*expired")
 
 	n.run("token", "revoke", "--config", issuer, "--id", id).exits(0)

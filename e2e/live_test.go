@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestLivePageFollowsTheDemo(t *testing.T) {
@@ -39,7 +40,7 @@ func TestLivePageFollowsTheDemo(t *testing.T) {
 	b.shows("#p99", "s")
 	number := func(selector string) int {
 		value, err := strconv.Atoi(strings.ReplaceAll(b.text(selector), ",", ""))
-		must(t, err)
+		try.OK(t, err)
 		return value
 	}
 	height := number("#height")
@@ -57,7 +58,7 @@ func TestLivePageWithOnlyAToken(t *testing.T) {
 	n.down()
 	relay := n.library().Network()
 	relay.Operators[2].Name = name
-	must(t, files.WriteNetwork(filepath.Join(n.dir, "network.toml"), relay))
+	try.OK(t, files.WriteNetwork(filepath.Join(n.dir, "network.toml"), relay))
 	n.up()
 	n.transfer("send", n.wallet, n.desk(0), 5)
 
@@ -96,7 +97,7 @@ func TestLiveFiguresShowEachViewerTheirShare(t *testing.T) {
 	c := n.library()
 	key := func(path string) client.Key {
 		key, err := client.LoadKey(path)
-		must(t, err)
+		try.OK(t, err)
 		return key
 	}
 	desk, stranger, auditor := key(n.desk(1)).Address(), key(n.wallet), key(filepath.Join(n.dir, "auditor.key"))
@@ -107,10 +108,10 @@ func TestLiveFiguresShowEachViewerTheirShare(t *testing.T) {
 	}
 	n.settle()
 	token, err := client.LoadToken(filepath.Join(n.dir, "token"))
-	must(t, err)
+	try.OK(t, err)
 	url := "http://" + n.settings(0).Web.Address + "/live.json"
 	ticket, err := web.FetchTicket(t.Context(), c.Network(), token, time.Hour)
-	must(t, err)
+	try.OK(t, err)
 	look := func(pass *web.Pass) (view web.View, text string) {
 		parts := regexp.MustCompile(`#token=([^&]*)(?:&pass=)?(.*)`).FindStringSubmatch(web.Link(c.Network().Operators[0], ticket, pass))
 		_, text = request(t, "GET", url, "Authorization", "Bearer "+parts[1], "Noterelay-Pass", parts[2])

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var foundingDesks = flag.Int("founding-desks", 4, "how many desks trade while the members change")
@@ -79,9 +80,9 @@ type trader struct {
 // trade starts a desk that pays 1 to each of these in turn. Every payment must be saved.
 func (f *floor) trade(keyFile string, payees ...client.Address) trader {
 	key, err := client.LoadKey(keyFile)
-	must(f.T, err)
+	try.OK(f.T, err)
 	writer, err := f.client.OpenWriter(f.Context(), key, client.WriterOptions{Credit: &client.Policy{}})
-	must(f.T, err)
+	try.OK(f.T, err)
 	f.busy.Go(func() { _ = writer.Follow(f.Context()) }) // the balances tell whether it consumed everything
 	ctx, cancel := context.WithCancel(f.Context())
 	var paying sync.WaitGroup
@@ -119,7 +120,7 @@ func TestDesksJoinLeaveAndRecoverUnderLoad(t *testing.T) {
 	n.run("keygen", "--out", n.wallet).exits(0)
 	n.up("--desks", fmt.Sprint(*foundingDesks))
 	c, err := client.Load(filepath.Join(n.dir, "network.toml"), filepath.Join(n.dir, "token"), client.Options{Timeout: patience})
-	must(t, err)
+	try.OK(t, err)
 	f := &floor{network: n, client: c}
 	t.Cleanup(func() {
 		c.Close()
@@ -131,7 +132,7 @@ func TestDesksJoinLeaveAndRecoverUnderLoad(t *testing.T) {
 	for i := range *foundingDesks {
 		n.fund(n.desk(i), funds)
 		address, err := client.ParseAddress(n.address(n.desk(i)))
-		must(t, err)
+		try.OK(t, err)
 		keys, addresses = append(keys, n.desk(i)), append(addresses, address)
 	}
 	leaver, robbed, stayers := 0, 1, addresses[1:]
@@ -178,7 +179,7 @@ func TestDesksJoinLeaveAndRecoverUnderLoad(t *testing.T) {
 	eventually(t, "the balances add up", func() bool {
 		var total uint64
 		for _, desk := range traders {
-			must(t, desk.Err())
+			try.OK(t, desk.Err())
 			total += desk.State().Balances.Of("USD").Lo
 		}
 		return total == uint64(*foundingDesks)*funds-7

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheMoneyGuide(t *testing.T) {
@@ -20,7 +22,7 @@ func TestAWalletNeedsSomeoneToTrust(t *testing.T) {
 			lines[i] = ""
 		}
 	}
-	must(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o644))
+	try.OK(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o644))
 	n.fund(n.desk(0), 5)
 	wages := n.transfer("pay", n.desk(0), n.wallet, 5)
 	n.client("receive", "--key", n.wallet).exits(2, "network trust", "none was consumed")
@@ -45,7 +47,7 @@ func TestTheNewestWordOnWhomToCreditWins(t *testing.T) {
 		n.client("receive", append(flags, "--key", desk, "--state", t.TempDir())...).exits(0)
 		equal(t, "balance", n.dollars(desk), want)
 	}
-	write := func(line string) { must(t, os.WriteFile(desk, []byte(line+"\r\n"+secret), 0o600)) }
+	write := func(line string) { try.OK(t, os.WriteFile(desk, []byte(line+"\r\n"+secret), 0o600)) }
 
 	expect("1", "--credit-from", bank)
 	expect("2") // the key file still says anyone, as it did when the flag was given

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // The JSON of the commands, spelt out again so that a renamed field fails a test.
@@ -100,8 +101,8 @@ func (n *network) logNodesIfFailed() {
 func (n *network) nodes() (nodes []listing) {
 	n.Helper()
 	text, err := os.ReadFile(filepath.Join(n.dir, "nodes.json"))
-	must(n.T, err)
-	must(n.T, json.Unmarshal(text, &nodes))
+	try.OK(n.T, err)
+	try.OK(n.T, json.Unmarshal(text, &nodes))
 	return nodes
 }
 
@@ -111,11 +112,11 @@ func (n *network) kill(operators ...int) {
 	for _, node := range n.nodes() {
 		if slices.Contains(operators, node.Operator) {
 			equal(n.T, "the node has a pid", node.PID > 0, true)
-			must(n.T, syscall.Kill(node.PID, syscall.SIGKILL))
+			try.OK(n.T, syscall.Kill(node.PID, syscall.SIGKILL))
 		}
 	}
 	local, err := devnet.Open(n.dir, devnet.Options{})
-	must(n.T, err)
+	try.OK(n.T, err)
 	eventually(n.T, "the killed nodes are gone", func() bool {
 		running, err := devnet.Running(local.Operators(operators...))
 		return err == nil && len(running) == 0
@@ -186,7 +187,7 @@ func (n *network) fund(key string, amount uint64) {
 		if !filepath.IsAbs(path) {
 			path = filepath.Join(n.home, key)
 		}
-		must(n.T, os.WriteFile(path, []byte(readText(n.T, path)+"\n# credit-from: "+n.address(n.wallet)+"\n"), 0o600))
+		try.OK(n.T, os.WriteFile(path, []byte(readText(n.T, path)+"\n# credit-from: "+n.address(n.wallet)+"\n"), 0o600))
 	}
 	n.receive(key, n.transfer("send", n.wallet, key, amount))
 }
@@ -220,7 +221,7 @@ func (n *network) balance(key string, flags ...string) (dollars, number uint64) 
 	if text, ok := got.Balances["USD"]; ok {
 		var err error
 		dollars, err = strconv.ParseUint(text, 10, 64)
-		must(n.T, err)
+		try.OK(n.T, err)
 	}
 	return dollars, got.Number
 }

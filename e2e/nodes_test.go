@@ -28,11 +28,12 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func (n *network) clientVia(operator int, timeout time.Duration) *client.Client {
 	c, err := client.Load(filepath.Join(n.dir, "network.toml"), filepath.Join(n.dir, "token"), client.Options{Via: []int{operator}, Timeout: timeout})
-	must(n.T, err)
+	try.OK(n.T, err)
 	n.Cleanup(c.Close)
 	return c
 }
@@ -42,7 +43,7 @@ func sealed(t *testing.T, c *client.Client, to client.Address, count int) []clie
 	for i := range notes {
 		var err error
 		notes[i], err = client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: to})
-		must(t, err)
+		try.OK(t, err)
 	}
 	return notes
 }
@@ -71,7 +72,7 @@ func TestAddedNodeTakesItsShareAndRetires(t *testing.T) {
 	serves(2)
 
 	ports, err := devnet.FreeAddresses(t.Context(), 4)
-	must(t, err)
+	try.OK(t, err)
 	add := func(join, listen string) *process {
 		return n.start("node", "add", "--dir", "added", "--key", "net/operators/0/operator.key", "--network", "net/network.toml",
 			"--join", join, "--listen", listen, "--gossip", ports[1], "--admin", ports[2])
@@ -83,7 +84,7 @@ func TestAddedNodeTakesItsShareAndRetires(t *testing.T) {
 
 	n.run("node", "retire", "--config", "added/node.toml").exits(0, "Shards still on this node")
 	n.run("node", "ready", "--config", "added/node.toml", "--timeout", "0").exits(1, "retired")
-	must(t, added.cmd.Process.Signal(syscall.SIGTERM))
+	try.OK(t, added.cmd.Process.Signal(syscall.SIGTERM))
 	added.wait().exits(0)
 	serves(2)
 }
@@ -92,7 +93,7 @@ func TestGracefulStopAnswersEveryNoteItAdmitted(t *testing.T) {
 	n := newNetwork(t)
 	c := n.clientVia(0, 5*time.Second) // with no other operator to give the receipts
 	desk, err := client.LoadKey(n.desk(0))
-	must(t, err)
+	try.OK(t, err)
 	var saved atomic.Int64
 	var senders sync.WaitGroup
 	for range 16 {
@@ -103,7 +104,7 @@ func TestGracefulStopAnswersEveryNoteItAdmitted(t *testing.T) {
 		})
 	}
 	eventually(t, "notes flow", func() bool { return saved.Load() > 200 })
-	must(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGTERM))
+	try.OK(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGTERM))
 	senders.Wait()
 	equal(t, "notes in the mailbox, against receipts", len(n.inbox(n.desk(0))), int(saved.Load()))
 }
@@ -113,11 +114,11 @@ func selfSigned(t *testing.T, path string) *x509.CertPool {
 	public, private, _ := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
-	must(t, err)
+	try.OK(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)
-	must(t, err)
+	try.OK(t, err)
 	text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	must(t, os.WriteFile(path, text, 0o600))
+	try.OK(t, os.WriteFile(path, text, 0o600))
 	pool := x509.NewCertPool()
 	pool.AppendCertsFromPEM(text)
 	return pool
@@ -129,10 +130,10 @@ func TestBrowserPortHasTLSAndTheSameChecks(t *testing.T) {
 	config := n.settings(0)
 	config.MaxConnections, config.WebCert, config.WebKey = 2, filepath.Join(n.home, "web.pem"), filepath.Join(n.home, "web.pem")
 	dialer := ws.Dialer{TLSConfig: &tls.Config{RootCAs: selfSigned(t, config.WebCert)}}
-	must(t, config.Save(n.nodeConfig(0, 0)))
+	try.OK(t, config.Save(n.nodeConfig(0, 0)))
 	n.restart(0)
 	token, err := client.LoadToken(filepath.Join(n.dir, "token"))
-	must(t, err)
+	try.OK(t, err)
 	id := n.library().Network().ID
 	greet := func(hello wire.Hello) (net.Conn, string) {
 		var conn net.Conn
@@ -142,11 +143,11 @@ func TestBrowserPortHasTLSAndTheSameChecks(t *testing.T) {
 		})
 		t.Cleanup(func() { _ = conn.Close() })
 		hello.Version, hello.Network = format.Version, id
-		must(t, wsutil.WriteClientBinary(conn, codec.Encode(&hello)))
+		try.OK(t, wsutil.WriteClientBinary(conn, codec.Encode(&hello)))
 		frame, err := wsutil.ReadServerBinary(conn)
-		must(t, err)
+		try.OK(t, err)
 		var replies wire.Replies
-		must(t, codec.Decode(frame, &replies))
+		try.OK(t, codec.Decode(frame, &replies))
 		return conn, fmt.Sprintf("%T %[1]v", replies[0].Body)
 	}
 
@@ -166,7 +167,7 @@ func TestBrowserPortHasTLSAndTheSameChecks(t *testing.T) {
 	if !regexp.MustCompile(`(?s)Welcome.*serves 2 connections`).MatchString(answer + next) {
 		t.Fatalf("wanted one place left, got %s and %s", answer, next)
 	}
-	must(t, first.Close())
+	try.OK(t, first.Close())
 	eventually(t, "the freed place is given out", func() bool {
 		_, answer := greet(wire.Hello{Token: &token})
 		return strings.Contains(answer, "Welcome")

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestOperatorsGuide(t *testing.T) {
@@ -25,7 +26,7 @@ func TestOperatorsGuide(t *testing.T) {
 	}
 	for _, secret := range []string{"acme", "acme/operator.key", "acme/data", "alice.token"} {
 		info, err := os.Stat(filepath.Join(u.home, secret))
-		must(t, err)
+		try.OK(t, err)
 		equal(t, "others' access to "+secret, info.Mode().Perm()&0o077, 0)
 	}
 
@@ -62,7 +63,7 @@ func (n *network) nodeConfig(operator, index int) string {
 func (n *network) settings(operator int) *nodeconf.File {
 	n.Helper()
 	config, err := nodeconf.Load(n.nodeConfig(operator, 0))
-	must(n.T, err)
+	try.OK(n.T, err)
 	return config
 }
 
@@ -70,16 +71,16 @@ func (n *network) settings(operator int) *nodeconf.File {
 func request(t *testing.T, method, url string, headers ...string) (int, string) {
 	t.Helper()
 	r, err := http.NewRequestWithContext(t.Context(), method, url, nil)
-	must(t, err)
+	try.OK(t, err)
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
 	r.Host, r.Close = r.Header.Get("Host"), true
 	response, err := http.DefaultClient.Do(r)
-	must(t, err)
+	try.OK(t, err)
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)
-	must(t, err)
+	try.OK(t, err)
 	return response.StatusCode, string(body)
 }
 
@@ -105,7 +106,7 @@ func TestMetricsFollowTheNetworkAndCoverTheAlerts(t *testing.T) {
 	}
 
 	n.kill(0, 3, 4)
-	must(t, os.RemoveAll(n.nodes()[0].DataDir))
+	try.OK(t, os.RemoveAll(n.nodes()[0].DataDir))
 	n.restart(0)
 	n.run("node", "ready", "--config", n.nodeConfig(0, 0), "--timeout", "0").exits(1, "not ready")
 	n.awaitVoters(1, 2)

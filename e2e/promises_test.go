@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestNoteSentThroughTwoOperatorsIsConsumedOnce(t *testing.T) {
@@ -164,7 +166,7 @@ func TestFollowEndsCleanlyOnInterrupt(t *testing.T) {
 	follow := n.startClient("receive", "--key", n.desk(0), "--follow")
 	id := n.transfer("send", n.wallet, n.desk(0), 10)
 	sameNotes(t, objects[note](t, follow.line()), id)
-	must(t, follow.cmd.Process.Signal(os.Interrupt))
+	try.OK(t, follow.cmd.Process.Signal(os.Interrupt))
 	follow.wait().exits(0)
 	n.receive(n.desk(0))
 }
@@ -190,7 +192,7 @@ func TestNodesHoldNoMemoOrAmount(t *testing.T) {
 	memo := "memo-" + rand.Text()
 	n.receive(n.desk(0), n.transfer("send", n.wallet, n.desk(0), sent, "--memo", memo))
 	waiting, err := hex.DecodeString(n.transfer("pay", n.desk(0), n.desk(1), paid, "--memo", memo))
-	must(t, err)
+	try.OK(t, err)
 	eventually(t, "the output arrives", func() bool { return len(n.inbox(n.desk(1))) == 1 })
 	nodes := n.nodes()
 	n.kill(0, 1, 2, 3, 4) // so that nothing is compacted or compressed away
@@ -218,7 +220,7 @@ func TestNodesHoldNoMemoOrAmount(t *testing.T) {
 }
 
 func readTree(t *testing.T, dir string) (all []byte) {
-	must(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	try.OK(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
@@ -233,7 +235,7 @@ func TestWipedOperatorDoesNotMakeAMajority(t *testing.T) {
 	n := newNetwork(t)
 	id := n.transfer("send", n.wallet, n.desk(0), 9)
 	n.kill(0, 1, 2)
-	must(t, os.RemoveAll(n.nodes()[2].DataDir))
+	try.OK(t, os.RemoveAll(n.nodes()[2].DataDir))
 	n.restart(2)
 	n.startTransfer("send", n.wallet, n.desk(0), 1, "--timeout", "3s").wait().exits(3)
 	n.awaitVoters(3, 4)

@@ -9,6 +9,7 @@ import (
 
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // machines is a network whose nodes are stopped, rebooted and imaged as machines are.
@@ -23,21 +24,21 @@ func newMachines(t *testing.T, flags ...string) machines {
 	n.run("keygen", "--out", n.wallet).exits(0)
 	n.up(append(flags, "--desks", "1")...)
 	local, err := devnet.Open(n.dir, devnet.Options{})
-	must(t, err)
+	try.OK(t, err)
 	return machines{n, local}
 }
 
 // stop sends SIGTERM to these operators at once, and waits until they are gone.
 func (m machines) stop(operators ...int) {
 	m.Helper()
-	must(m.T, m.local.Stop(m.Context(), m.local.Operators(operators...)...))
+	try.OK(m.T, m.local.Stop(m.Context(), m.local.Operators(operators...)...))
 }
 
 // boot starts operators that are down, without their write counters.
 func (m machines) boot(operators ...int) {
 	m.Helper()
 	for _, node := range m.local.Operators(operators...) {
-		must(m.T, node.Reboot())
+		try.OK(m.T, node.Reboot())
 	}
 	m.restart(operators...)
 }
@@ -45,7 +46,7 @@ func (m machines) boot(operators ...int) {
 func (m machines) image(operator int) string {
 	m.Helper()
 	image := filepath.Join(m.TempDir(), "image")
-	must(m.T, m.local.Node(operator, 0).CopyData(image))
+	try.OK(m.T, m.local.Node(operator, 0).CopyData(image))
 	return image
 }
 
@@ -118,7 +119,7 @@ func TestAReplayedImageOfAStoppedMachineVouchesForNothing(t *testing.T) {
 
 	m.kill(0, 3, 4) // all that have the note
 	m.restart(1, 2)
-	must(t, m.local.Node(0, 0).Rollback(image))
+	try.OK(t, m.local.Node(0, 0).Rollback(image))
 	m.boot(0)
 	m.awaitWait(0, "Its disk is empty or old")
 	m.awaitVoters(1, 2)
@@ -157,9 +158,9 @@ func TestADurableCounterOutlastsAPowerCutAndRevealsARestore(t *testing.T) {
 	m.stop(0, 1, 2, 3, 4)
 	for _, node := range m.local.Nodes() {
 		config, err := nodeconf.Load(node.ConfigFile())
-		must(t, err)
+		try.OK(t, err)
 		config.DurableCounter = t.TempDir()
-		must(t, config.Save(node.ConfigFile()))
+		try.OK(t, config.Save(node.ConfigFile()))
 	}
 	m.boot(0, 1, 2, 3, 4)
 	m.awaitVoters(0, 1, 2, 3, 4)
@@ -171,7 +172,7 @@ func TestADurableCounterOutlastsAPowerCutAndRevealsARestore(t *testing.T) {
 	m.receive(m.desk(0), before, m.pay())
 
 	m.kill(0, 1, 2)
-	must(t, m.local.Node(0, 0).Rollback(image))
+	try.OK(t, m.local.Node(0, 0).Rollback(image))
 	m.boot(0, 3, 4)
 	m.awaitWait(0, "Its disk is empty or old")
 	m.awaitVoters(3, 4)

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestAHangUpRenewsTheWebCertificateAndKillsNothing(t *testing.T) {
@@ -16,7 +18,7 @@ func TestAHangUpRenewsTheWebCertificateAndKillsNothing(t *testing.T) {
 	config, path := n.settings(0), filepath.Join(n.home, "web.pem")
 	config.WebCert, config.WebKey = path, path
 	selfSigned(t, path)
-	must(t, config.Save(n.nodeConfig(0, 0)))
+	try.OK(t, config.Save(n.nodeConfig(0, 0)))
 	n.restart(0)
 	serves := func(trusted *x509.CertPool) bool {
 		conn, err := tls.Dial("tcp", config.Web.Address, &tls.Config{RootCAs: trusted})
@@ -25,12 +27,12 @@ func TestAHangUpRenewsTheWebCertificateAndKillsNothing(t *testing.T) {
 
 	renewed := selfSigned(t, path)
 	equal(t, "the new certificate is served before the signal", serves(renewed), false)
-	must(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGHUP))
+	try.OK(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGHUP))
 	eventually(t, "the new certificate is served", func() bool { return serves(renewed) })
 
-	must(t, os.WriteFile(path, []byte("half a file"), 0o600))
-	must(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGHUP))
-	must(t, syscall.Kill(n.nodes()[1].PID, syscall.SIGHUP)) // it has no certificate
+	try.OK(t, os.WriteFile(path, []byte("half a file"), 0o600))
+	try.OK(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGHUP))
+	try.OK(t, syscall.Kill(n.nodes()[1].PID, syscall.SIGHUP)) // it has no certificate
 	eventually(t, "the log names the bad file", func() bool {
 		return strings.Contains(readText(t, filepath.Join(n.nodes()[0].DataDir, "..", "node.log")), "cannot reload the web certificate")
 	})

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/testnet/try"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -21,9 +22,9 @@ func (n *network) greet(operator, index int, tokenFile string) func() codec.Valu
 	n.Helper()
 	relay := n.library().Network()
 	token, err := files.ReadToken(filepath.Join(n.home, tokenFile))
-	must(n.T, err)
+	try.OK(n.T, err)
 	config, err := nodeconf.Load(n.nodeConfig(operator, index))
-	must(n.T, err)
+	try.OK(n.T, err)
 	ctx, cancel := context.WithTimeout(n.Context(), patience)
 	n.Cleanup(cancel)
 	var conn *transport.Conn
@@ -32,15 +33,15 @@ func (n *network) greet(operator, index int, tokenFile string) func() codec.Valu
 		return err == nil
 	})
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	must(n.T, conn.Write(codec.Encode(&wire.Hello{Version: format.Version, Network: relay.ID, Token: &token})))
+	try.OK(n.T, conn.Write(codec.Encode(&wire.Hello{Version: format.Version, Network: relay.ID, Token: &token})))
 	return func() codec.Value {
 		var replies wire.Replies
 		frame, err := conn.Read()
-		must(n.T, ctx.Err())
+		try.OK(n.T, ctx.Err())
 		if err != nil {
 			return nil
 		}
-		must(n.T, codec.Decode(frame, &replies))
+		try.OK(n.T, codec.Decode(frame, &replies))
 		return replies[0].Body
 	}
 }
@@ -75,7 +76,7 @@ func TestRevocationReachesEveryNodeAndLasts(t *testing.T) {
 
 	n.kill(1) // the issuer is gone, and forgets
 	for _, node := range n.nodes()[3:6] {
-		must(t, os.RemoveAll(node.DataDir))
+		try.OK(t, os.RemoveAll(node.DataDir))
 	}
 	n.restart(4, 1)
 	for node := range 5 * 3 {

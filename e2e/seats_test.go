@@ -15,6 +15,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestSeatsGuide(t *testing.T) {
@@ -44,10 +45,10 @@ func (n *network) networkFile() string { return filepath.Join(n.dir, "network.to
 func (n *network) propose(name, seat string) draft {
 	n.Helper()
 	free, err := devnet.FreeAddresses(n.Context(), 3)
-	must(n.T, err)
+	try.OK(n.T, err)
 	n.run("operator", "new", "--dir", name, "--name", name, "--seed", free[0], "--admin", free[1], "--web", "ws://"+free[2]+"/relay").exits(0)
 	own := filepath.Join(name, "network.toml")
-	must(n.T, os.WriteFile(filepath.Join(n.home, own), []byte(readText(n.T, n.networkFile())), 0o600))
+	try.OK(n.T, os.WriteFile(filepath.Join(n.home, own), []byte(readText(n.T, n.networkFile())), 0o600))
 	d := draft{network: n, name: name, file: name + ".handover"}
 	proposed := n.run("seat", "propose", "--json", "--network", own, "--replace", seat, "--card", filepath.Join(name, "card.toml"), "--out", d.file)
 	d.id = object[struct{ ID string }](proposed.exits(0)).ID
@@ -131,19 +132,19 @@ func (n *network) trade(c *client.Client, account *client.Account) (saved *atomi
 	}
 	for i := range 3 {
 		key, err := client.LoadKey(n.desk(i))
-		must(n.T, err)
+		try.OK(n.T, err)
 		desk, err := c.OpenWriter(n.Context(), key, client.WriterOptions{Account: account, Credit: &client.Policy{Anyone: true}})
-		must(n.T, err)
+		try.OK(n.T, err)
 		n.Cleanup(func() { _ = desk.Close() })
 		go func() { _ = desk.Follow(n.Context()) }() // a failure shows in Pay
 		next, err := client.ParseAddress(n.address(n.desk((i + 1) % 3)))
-		must(n.T, err)
+		try.OK(n.T, err)
 		repeat(func(id string) (client.Result, error) {
 			return desk.Pay(n.Context(), id, client.Payment{To: next, Memo: []byte(id)})
 		})
 		for range 4 {
 			outbox, err := c.OpenOutbox(n.Context(), client.GenerateKey(), "")
-			must(n.T, err)
+			try.OK(n.T, err)
 			repeat(func(id string) (client.Result, error) {
 				return outbox.Send(n.Context(), id, client.Payment{To: key.Address(), Asset: "USD", Amount: 1})
 			})
@@ -161,7 +162,7 @@ func TestAnOperatorIsReplacedUnderLoad(t *testing.T) {
 	n := newNetwork(t)
 	founding, accountFile := readText(t, n.networkFile()), filepath.Join(n.dir, "treasury.toml")
 	account, err := client.LoadAccount(accountFile)
-	must(t, err)
+	try.OK(t, err)
 	auditor := []string{"--account", accountFile, "--key", filepath.Join(n.dir, "auditor.key")}
 	asAuditor := func(command ...string) result {
 		return n.run(append(append(command, auditor...), "--network", n.networkFile(), "--token", filepath.Join(n.dir, "token"), "--timeout", patience.String())...)
@@ -202,7 +203,7 @@ func TestTheBrowserClientLearnsOfAHandover(t *testing.T) {
 	n, b := walletPage(t)
 	n.payWallet(0, 100)
 	login, err := json.Marshal([]string{readText(t, filepath.Join(n.dir, "token")), readText(t, n.wallet), n.address(n.desk(0))})
-	must(t, err)
+	try.OK(t, err)
 	eval[chromedp.Void](b, fmt.Sprintf(`(async () => {
 		const [token, secret, to] = %s;
 		const relay = await import("/wallet/noterelay.js");

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheSignUpGuide(t *testing.T) {
@@ -44,7 +45,7 @@ func TestCommandsKeepToATokensLimits(t *testing.T) {
 	network := n.library().Network()
 	ticketFor := func(file string) (client.Token, *web.Ticket, error) {
 		token, err := files.ReadToken(file)
-		must(t, err)
+		try.OK(t, err)
 		ticket, err := web.FetchTicket(t.Context(), network, token, 24*time.Hour)
 		return token, ticket, err
 	}
@@ -54,21 +55,21 @@ func TestCommandsKeepToATokensLimits(t *testing.T) {
 		}
 	}
 	token, ticket, err := ticketFor(n.issue("hour", "--for", "1h"))
-	must(t, err)
+	try.OK(t, err)
 	equal(t, "the ticket's end", format.Expiry(ticket.Expires), token.Expires)
 }
 
 func TestTheWalletPageSignsUp(t *testing.T) {
 	n, b := walletPage(t)
 	operator, err := client.LoadKey(n.settings(0).Resolve(n.settings(0).Key))
-	must(t, err)
+	try.OK(t, err)
 	network, issuer, expires := n.library().Network(), client.GenerateKey(), format.ExpiryAt(time.Now().Add(time.Hour))
 	delegation := format.Delegate(network, operator, issuer.Address(), 50, expires)
 	tokenFor := func(address string) string {
 		holder, err := client.ParseAddress(address)
-		must(t, err)
+		try.OK(t, err)
 		text, err := delegation.Issue(network, issuer, holder, expires).MarshalText()
-		must(t, err)
+		try.OK(t, err)
 		return string(text)
 	}
 	n.receive(n.wallet, n.payWallet(0, 10_000))

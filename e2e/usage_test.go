@@ -9,12 +9,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestReadmeWalkthrough(t *testing.T) {
 	u := newUser(t)
 	readme, err := os.ReadFile("../README.md")
-	must(t, err)
+	try.OK(t, err)
 	script := regexp.MustCompile("(?s)```sh\n(noterelay dev up.*?)```").FindSubmatch(readme)
 	if script == nil {
 		t.Fatal("the README has no walkthrough")
@@ -50,7 +52,7 @@ func TestDemoChecksItselfAndCleansUp(t *testing.T) {
 		line = demo.line()
 	}
 	nodes := (&network{user: u, dir: leftovers()[0]}).nodes()
-	must(t, demo.cmd.Process.Signal(os.Interrupt))
+	try.OK(t, demo.cmd.Process.Signal(os.Interrupt))
 	demo.wait().exits(1, "interrupted")
 	equal(t, "folders left after Ctrl-C", len(leftovers()), 0)
 	for _, node := range nodes {
@@ -70,12 +72,12 @@ func TestCopiedNetworkRunsBesideTheOriginal(t *testing.T) {
 	originals := n.nodes()
 	signalAll := func(signal syscall.Signal) {
 		for _, node := range originals {
-			must(t, syscall.Kill(node.PID, signal))
+			try.OK(t, syscall.Kill(node.PID, signal))
 		}
 	}
 	copied := &network{n.user, filepath.Join(n.home, "a copy"), n.wallet}
 	signalAll(syscall.SIGSTOP) // a steady disk, with live pids in the folder
-	must(t, os.CopyFS(copied.dir, os.DirFS(n.dir)))
+	try.OK(t, os.CopyFS(copied.dir, os.DirFS(n.dir)))
 	signalAll(syscall.SIGCONT)
 
 	copied.down()
@@ -95,7 +97,7 @@ func TestDownAndUpKeepPortsAndData(t *testing.T) {
 	n := newNetwork(t)
 	n.fund(n.desk(0), 8)
 	ports := readTree(t, filepath.Join(n.dir, "network.toml"))
-	must(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGSTOP))
+	try.OK(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGSTOP))
 	n.down()
 	for _, node := range n.nodes() {
 		equal(t, "pid of a stopped node", node.PID, 0)

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheWalkthrough(t *testing.T) {
@@ -41,7 +43,7 @@ echo $! > a/pid`)).exits(0)
 	u.run("node", "ready", "--config", "a/node.toml", "--timeout", "0").exits(1, "node status")
 	u.runScript("stopping", `kill $(cat a/pid); until grep -q '"stopped"' a/log; do sleep 0.1; done`).exits(0)
 	u.run("node", "init", "--config", "a/node.toml").exits(1, "keep the folder", "A new network never votes")
-	must(t, os.RemoveAll(filepath.Join(u.home, "a", "data"))) // harmless only because no other node has met it
+	try.OK(t, os.RemoveAll(filepath.Join(u.home, "a", "data"))) // harmless only because no other node has met it
 	u.runScript("the repair", "noterelay node init --config a/node.toml\nnoterelay node run --config a/node.toml &").exits(0)
 	u.run("node", "ready", "--config", "a/node.toml").exits(0)
 

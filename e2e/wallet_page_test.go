@@ -13,6 +13,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 const passphrase = "correct horse"
@@ -24,7 +25,7 @@ func (n *network) signal(signal syscall.Signal, operators ...int) {
 	n.Helper()
 	for _, node := range n.nodes() {
 		if slices.Contains(operators, node.Operator) {
-			must(n.T, syscall.Kill(node.PID, signal))
+			try.OK(n.T, syscall.Kill(node.PID, signal))
 			n.Cleanup(func() { _ = syscall.Kill(node.PID, syscall.SIGCONT) }) // fails if it has ended
 		}
 	}
@@ -92,7 +93,7 @@ func TestTheWalletPagePaysAndCollectsWhileAnOperatorIsDown(t *testing.T) {
 	b.shows("#balances", "Nothing yet")
 	b.screenshot("new")
 	key := b.download("#reminder button")
-	must(t, os.Chmod(key, 0o600))
+	try.OK(t, os.Chmod(key, 0o600))
 	b.hides("#reminder")
 	equal(t, "the backup's address", n.address(key), address)
 
@@ -266,7 +267,7 @@ func TestTheWalletPageKeepsEveryKeyEncrypted(t *testing.T) {
 	n.run("keygen", "--out", "other.key").exits(0)
 	other := filepath.Join(n.home, "other.key")
 	windows := filepath.Join(n.home, "windows.key")
-	must(t, os.WriteFile(windows, []byte("\ufeff"+strings.ReplaceAll(readText(t, other)+"\n", "\n", "\r\n")), 0o600))
+	try.OK(t, os.WriteFile(windows, []byte("\ufeff"+strings.ReplaceAll(readText(t, other)+"\n", "\n", "\r\n")), 0o600))
 	tab := b.newTab()
 	tab.open(eval[string](b, "location.href"))
 	tab.fill("#passphrase", "a wrong guess")
@@ -288,15 +289,15 @@ func TestTheWalletPageReachesEveryNote(t *testing.T) {
 	n, b := fundedPage(t)
 	c := n.library()
 	wallet, err := client.LoadKey(n.wallet)
-	must(t, err)
+	try.OK(t, err)
 	var notes []client.Note
 	for i := range count {
 		note, err := client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: wallet.Address(), Memo: fmt.Appendf(nil, `=SUM("%d")`, i)})
-		must(t, err)
+		try.OK(t, err)
 		notes = append(notes, note)
 	}
 	for _, result := range c.SendNotes(t.Context(), notes...) {
-		must(t, result.Err)
+		try.OK(t, result.Err)
 	}
 	b.shows("#waiting", "More than 50")
 	b.click("#more-inbox")

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var walletScale = flag.Int("wallet-scale", 1, "multiplies the notes of TestWalletSpeed; journal/measurements.md uses 100")
@@ -56,19 +57,19 @@ func TestWalletSpeed(t *testing.T) {
 func measureGo(n *network, payer, payee string, load walletLoad) timing {
 	ctx, c := n.Context(), n.library()
 	key, err := client.LoadKey(payer)
-	must(n.T, err)
+	try.OK(n.T, err)
 	to, err := client.ParseAddress(n.address(payee))
-	must(n.T, err)
+	try.OK(n.T, err)
 	outbox, err := c.OpenOutbox(ctx, key, n.TempDir())
-	must(n.T, err)
+	try.OK(n.T, err)
 	writer, err := c.OpenWriter(ctx, key, client.WriterOptions{State: n.TempDir()})
-	must(n.T, err)
-	defer func() { must(n.T, errors.Join(outbox.Close(), writer.Close())) }()
+	try.OK(n.T, err)
+	defer func() { try.OK(n.T, errors.Join(outbox.Close(), writer.Close())) }()
 	write := outbox.Send
 	if load.Pay {
 		write = writer.Pay
 	}
-	must(n.T, c.Connect(ctx))
+	try.OK(n.T, c.Connect(ctx))
 
 	since := func(start time.Time) float64 { return time.Since(start).Seconds() * 1000 }
 	payment := client.Payment{To: to, Asset: "USD", Amount: 1, Memo: make([]byte, load.MemoBytes)}

@@ -13,19 +13,20 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func readText(t *testing.T, path string) string {
 	t.Helper()
 	text, err := os.ReadFile(path)
-	must(t, err)
+	try.OK(t, err)
 	return strings.TrimSpace(string(text))
 }
 
 func (n *network) library() *client.Client {
 	n.Helper()
 	c, err := client.Load(filepath.Join(n.dir, "network.toml"), filepath.Join(n.dir, "token"), client.Options{Timeout: patience})
-	must(n.T, err)
+	try.OK(n.T, err)
 	n.Cleanup(c.Close)
 	return c
 }
@@ -64,7 +65,7 @@ func script[T any](n *network, b *browser, function, key, payee string, args ...
 	n.Helper()
 	login := map[string]string{"token": readText(n.T, filepath.Join(n.dir, "token")), "secret": readText(n.T, key), "to": n.address(payee)}
 	list, err := json.Marshal(append([]any{login}, args...))
-	must(n.T, err)
+	try.OK(n.T, err)
 	eval[chromedp.Void](b, readText(n.T, "testdata/wallet.js"))
 	return eval[T](b, fmt.Sprintf("scripts.%s(...%s)", function, list))
 }
@@ -101,16 +102,16 @@ func TestTheBrowserClientContinuesTheGoClientsChain(t *testing.T) {
 	n, b := walletPage(t)
 	c := n.library()
 	wallet, err := client.LoadKey(n.wallet)
-	must(t, err)
+	try.OK(t, err)
 	send := func(count, memo int, asset func(i int) string) {
 		var notes []client.Note
 		for i := range count {
 			note, err := client.Seal(c.Network(), client.GenerateKey(), client.Payment{To: wallet.Address(), Asset: asset(i), Amount: 1, Memo: make([]byte, memo)})
-			must(t, err)
+			try.OK(t, err)
 			notes = append(notes, note)
 		}
 		for _, result := range c.SendNotes(t.Context(), notes...) {
-			must(t, result.Err)
+			try.OK(t, result.Err)
 		}
 	}
 	send(20, 0, func(i int) string { return fmt.Sprint("A", i) })
@@ -119,7 +120,7 @@ func TestTheBrowserClientContinuesTheGoClientsChain(t *testing.T) {
 
 	n.payWallet(1, 500)
 	send(10, client.MaxMemo, func(int) string { return "USD" }) // several pages
-	must(t, c.SendNotes(t.Context(), client.Opaque(c.Network(), wallet.Address(), []byte("junk")))[0].Err)
+	try.OK(t, c.SendNotes(t.Context(), client.Opaque(c.Network(), wallet.Address(), []byte("junk")))[0].Err)
 
 	equal(t, "the browser's account", script[string](n, b, "collectAndPay", n.wallet, n.desk(1)), "saved 12, discarded 1, saved, 21 assets, 1509 USD")
 	n.holds(n.wallet, 1509)

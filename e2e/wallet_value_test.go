@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func (n *network) newWallet(name string) string {
@@ -159,7 +161,7 @@ func TestTheWalletPageOpensWhatTheFirstReleaseStored(t *testing.T) {
 	page := eval[string](b, "location.href")
 	b.open(strings.Replace(page, "wallet/", "network.json", 1)) // the same origin, with no policy against other code
 	args, err := json.Marshal([]string{readText(t, "testdata/first-client.js"), n.token(), readText(t, n.wallet), n.address(n.desk(1))})
-	must(t, err)
+	try.OK(t, err)
 	equal(t, "outcomes", eval[string](b, fmt.Sprintf("(%s)(...%s)", firstRelease, args)), "saved saved in_doubt in_doubt in_doubt")
 
 	b.open(page)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestIDsOfAStoredOutboxOutliveItsFolder(t *testing.T) {
@@ -15,14 +16,14 @@ func TestIDsOfAStoredOutboxOutliveItsFolder(t *testing.T) {
 		if !n.Direct {
 			continue
 		}
-		stored := must(w.client.OpenOutbox(ctx, w.key(n.From), w.path("state")))
+		stored := try.Value(w.client.OpenOutbox(ctx, w.key(n.From), w.path("state")))
 		check(stored.RecordEarlierIDs(ctx))
 		check(stored.Close())
-		fresh := must(w.client.OpenOutbox(ctx, w.key(n.From), ""))
-		if got := must(fresh.Send(ctx, n.ID, w.payment(n))); got.NoteID.String() != n.NoteID {
+		fresh := try.Value(w.client.OpenOutbox(ctx, w.key(n.From), ""))
+		if got := try.Value(fresh.Send(ctx, n.ID, w.payment(n))); got.NoteID.String() != n.NoteID {
 			t.Errorf("%s made a second note", n.ID)
 		}
-		if must(fresh.Fate(ctx, n.ID)) == client.Unknown {
+		if try.Value(fresh.Fate(ctx, n.ID)) == client.Unknown {
 			t.Errorf("the fate of %s is unknown", n.ID)
 		}
 		repeated++
@@ -38,13 +39,13 @@ func TestIDsThatAWalletPaidOutliveItsFolder(t *testing.T) {
 	w.reopen(0)
 	defer w.Close()
 	n := note{ID: "never reserved", From: "wallet", To: "late", Amount: 0}
-	writer := must(w.client.OpenWriter(ctx, w.key(n.From), client.WriterOptions{State: w.path("state")}))
-	paid := must(writer.Pay(ctx, n.ID, w.payment(n)))
+	writer := try.Value(w.client.OpenWriter(ctx, w.key(n.From), client.WriterOptions{State: w.path("state")}))
+	paid := try.Value(writer.Pay(ctx, n.ID, w.payment(n)))
 	check(writer.Close())
-	outbox := must(w.client.OpenOutbox(ctx, w.key(n.From), w.path("state")))
+	outbox := try.Value(w.client.OpenOutbox(ctx, w.key(n.From), w.path("state")))
 	check(outbox.RecordEarlierIDs(ctx))
 	check(outbox.Close())
-	got, pay := must(w.client.OpenOutbox(ctx, w.key(n.From), "")).Reserve(ctx, n.ID, w.payment(n))
+	got, pay := try.Value(w.client.OpenOutbox(ctx, w.key(n.From), "")).Reserve(ctx, n.ID, w.payment(n))
 	if pay || got.Outcome != client.Saved || got.NoteID != paid.NoteID {
 		t.Errorf("a new folder would pay again: %v", got)
 	}

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/testnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var makeIn = flag.String("make", "", "store a network in this new folder")
@@ -31,7 +32,7 @@ func TestMakeAStoredNetwork(t *testing.T) {
 	w.Close()
 	w.reopen(smallQuota) // a start moves the log into table files
 	w.leaveWorkUnderWay()
-	check(os.WriteFile(w.path("record.json"), append(must(json.MarshalIndent(w.record, "", " ")), '\n'), 0o644))
+	check(os.WriteFile(w.path("record.json"), append(try.Value(json.MarshalIndent(w.record, "", " ")), '\n'), 0o644))
 	checkTables(copyOf(t, w.dir), tablesOf[format2])
 }
 
@@ -56,7 +57,7 @@ func (w *world) found() {
 func (w *world) tradeForLong() {
 	fx := w.writer("fx", w.account())
 	keeping := client.WriterOptions{State: w.path("state"), Account: w.account(), Accept: client.AcceptAll, KeepUnhandled: true}
-	rates := must(w.client.OpenWriter(w.t.Context(), w.key("rates"), keeping))
+	rates := try.Value(w.client.OpenWriter(w.t.Context(), w.key("rates"), keeping))
 	w.deposit("deposit", "fx", 10_000)
 	w.receive(fx, "fx")
 	for i := range uint64(waypointAfter) {

@@ -9,6 +9,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/store"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // tablesOf lists the stored networks, with the tables of each one's format.
@@ -25,11 +26,11 @@ func checkTables(w *world, want string) {
 	for i := range operators {
 		dir := w.path(fmt.Sprintf("nodes/%d/store", i))
 		for _, pattern := range []string{"*.log", "tables/*.sst"} {
-			if len(must(filepath.Glob(filepath.Join(dir, pattern)))) == 0 {
+			if len(try.Value(filepath.Glob(filepath.Join(dir, pattern)))) == 0 {
 				w.t.Errorf("operator %d has no %s", i, pattern)
 			}
 		}
-		s := must(store.Open(dir))
+		s := try.Value(store.Open(dir))
 		s.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
 			found[key[0]] = true
 			return true
@@ -50,7 +51,7 @@ func TestEachStoredNetworkKeepsEverythingAndGoesOnTrading(t *testing.T) {
 func keepsEverything(t *testing.T, w *world) {
 	w.reopen(0)
 	defer w.Close()
-	if stored := must(client.LoadNetwork(w.path("network.toml"))); stored.ID != w.Network.ID {
+	if stored := try.Value(client.LoadNetwork(w.path("network.toml"))); stored.ID != w.Network.ID {
 		t.Fatal("the network file names another network")
 	}
 	for i := range operators {
@@ -87,9 +88,9 @@ func (w *world) checkOperator(c *client.Client) {
 	for _, name := range []string{"fx", "rates", "wallet", "late"} {
 		want := w.notesTo(name, false)
 		w.eventually(name+"'s waiting notes", func() bool { // one was still on its way from its payer
-			return slices.Equal(describe(collect(c.Inbox(w.t.Context(), w.key(name)))), want)
+			return slices.Equal(describe(try.All(c.Inbox(w.t.Context(), w.key(name)))), want)
 		})
-		if got := must(c.Balance(w.t.Context(), w.key(name))).Balances.Of("USD"); !got.Equals64(w.Balances[name]) {
+		if got := try.Value(c.Balance(w.t.Context(), w.key(name))).Balances.Of("USD"); !got.Equals64(w.Balances[name]) {
 			w.t.Errorf("%s has %v, want %d", name, got, w.Balances[name])
 		}
 	}
@@ -98,14 +99,14 @@ func (w *world) checkOperator(c *client.Client) {
 // checkEvents finds every consumed note in its recipient's state folder, and spent at the operators.
 func (w *world) checkEvents(writer *client.Writer, name string) {
 	var received []client.Incoming
-	for _, event := range collect(writer.Events(0)) {
+	for _, event := range try.All(writer.Events(0)) {
 		received = append(received, event.Received...)
 	}
 	if got, want := describe(received), w.notesTo(name, true); !slices.Equal(got, want) {
 		w.t.Errorf("%s consumed %v, want %v", name, got, want)
 	}
 	for _, n := range received {
-		if !must(w.client.Consumed(w.t.Context(), w.key(name).Address(), n.ID)) {
+		if !try.Value(w.client.Consumed(w.t.Context(), w.key(name).Address(), n.ID)) {
 			w.t.Errorf("%s is not spent", n.Memo)
 		}
 	}
@@ -119,7 +120,7 @@ func (w *world) repeatEveryWrite(writers map[string]*client.Writer) {
 		if n.Direct {
 			id = w.send(resender, n)
 		} else {
-			id = must(writers[n.From].Pay(w.t.Context(), n.ID, w.payment(n))).NoteID
+			id = try.Value(writers[n.From].Pay(w.t.Context(), n.ID, w.payment(n))).NoteID
 		}
 		if id.String() != n.NoteID {
 			w.t.Errorf("%s made a second note", n.ID)
@@ -129,10 +130,10 @@ func (w *world) repeatEveryWrite(writers map[string]*client.Writer) {
 
 // checkStandby has a writer with only the key find an old payment in the chain.
 func (w *world) checkStandby() {
-	standby := must(w.client.OpenWriter(w.t.Context(), w.key("fx"), client.WriterOptions{}))
+	standby := try.Value(w.client.OpenWriter(w.t.Context(), w.key("fx"), client.WriterOptions{}))
 	defer func() { check(standby.Close()) }()
 	n := w.Notes[slices.IndexFunc(w.Notes, func(n note) bool { return n.From == "fx" })]
-	if must(standby.Pay(w.t.Context(), n.ID, w.payment(n))).NoteID.String() != n.NoteID {
+	if try.Value(standby.Pay(w.t.Context(), n.ID, w.payment(n))).NoteID.String() != n.NoteID {
 		w.t.Errorf("a standby paid %s again", n.ID)
 	}
 }

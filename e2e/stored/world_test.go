@@ -3,7 +3,6 @@ package stored
 import (
 	"encoding/json"
 	"fmt"
-	"iter"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 const (
@@ -36,22 +36,10 @@ type note struct {
 	Direct, Consumed bool
 }
 
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
 func check(err error) {
 	if err != nil {
 		panic(err)
 	}
-}
-
-func collect[T any](sequence iter.Seq2[T, error]) (all []T) {
-	for item, err := range sequence {
-		all = append(all, must(item, err))
-	}
-	return all
 }
 
 // A world is a stored network's folder, and its nodes while they run.
@@ -66,10 +54,12 @@ type world struct {
 func (w *world) path(name string) string { return filepath.Join(w.dir, name) }
 
 func (w *world) key(name string) client.Key {
-	return must(client.LoadKey(w.path("keys/" + name + ".key")))
+	return try.Value(client.LoadKey(w.path("keys/" + name + ".key")))
 }
 
-func (w *world) account() *client.Account { return must(client.LoadAccount(w.path("treasury.toml"))) }
+func (w *world) account() *client.Account {
+	return try.Value(client.LoadAccount(w.path("treasury.toml")))
+}
 
 func (w *world) place(c *node.Config) {
 	c.Data = w.path(fmt.Sprint("nodes/", c.Network.OperatorOf(c.Key.Address())))
@@ -81,18 +71,18 @@ func (w *world) reopen(quota uint64) {
 	for i := range operators {
 		keys = append(keys, w.key(fmt.Sprint("operator-", i)))
 	}
-	w.Cluster = testnet.Reopen(must(client.LoadNetwork(w.path("network.toml"))).Name, keys, w.place, func(c *node.Config) { c.MailboxQuota = quota })
+	w.Cluster = testnet.Reopen(try.Value(client.LoadNetwork(w.path("network.toml"))).Name, keys, w.place, func(c *node.Config) { c.MailboxQuota = quota })
 	w.client = w.connect()
 }
 
 func (w *world) connect(via ...int) *client.Client {
-	c := must(client.New(w.Network, must(client.LoadToken(w.path("token"))), client.Options{Timeout: time.Minute, Via: via}))
+	c := try.Value(client.New(w.Network, try.Value(client.LoadToken(w.path("token"))), client.Options{Timeout: time.Minute, Via: via}))
 	w.t.Cleanup(c.Close)
 	return c
 }
 
 func (w *world) writer(name string, account *client.Account) *client.Writer {
-	return must(w.client.OpenWriter(w.t.Context(), w.key(name), client.WriterOptions{State: w.path("state"), Account: account, Accept: client.AcceptAll}))
+	return try.Value(w.client.OpenWriter(w.t.Context(), w.key(name), client.WriterOptions{State: w.path("state"), Account: account, Accept: client.AcceptAll}))
 }
 
 func (w *world) payment(n note) client.Payment {
@@ -101,9 +91,9 @@ func (w *world) payment(n note) client.Payment {
 
 // send sends a direct note through its sender's outbox, and returns its id.
 func (w *world) send(c *client.Client, n note) client.NoteID {
-	outbox := must(c.OpenOutbox(w.t.Context(), w.key(n.From), w.path("state")))
+	outbox := try.Value(c.OpenOutbox(w.t.Context(), w.key(n.From), w.path("state")))
 	defer func() { check(outbox.Close()) }()
-	return must(outbox.Send(w.t.Context(), n.ID, w.payment(n))).NoteID
+	return try.Value(outbox.Send(w.t.Context(), n.ID, w.payment(n))).NoteID
 }
 
 func (w *world) deposit(id, to string, amount uint64) {
@@ -113,7 +103,7 @@ func (w *world) deposit(id, to string, amount uint64) {
 }
 
 func (w *world) pay(writer *client.Writer, n note) {
-	n.NoteID = must(writer.Pay(w.t.Context(), n.ID, w.payment(n))).NoteID.String()
+	n.NoteID = try.Value(writer.Pay(w.t.Context(), n.ID, w.payment(n))).NoteID.String()
 	w.Notes = append(w.Notes, n)
 	w.Balances[n.From] -= n.Amount
 }
@@ -135,9 +125,9 @@ func (w *world) receive(writer *client.Writer, name string) {
 // audit waits for a root that holds both desks' last transitions.
 func (w *world) audit(since *client.Root) (root *client.Root) {
 	ctx := w.t.Context()
-	height := must(w.client.Balance(ctx, w.key("fx"))).Number + must(w.client.Balance(ctx, w.key("rates"))).Number
+	height := try.Value(w.client.Balance(ctx, w.key("fx"))).Number + try.Value(w.client.Balance(ctx, w.key("rates"))).Number
 	w.eventually("the root", func() bool {
-		root = must(w.client.Audit(ctx, w.key("auditor"), w.account(), since, nil))
+		root = try.Value(w.client.Audit(ctx, w.key("auditor"), w.account(), since, nil))
 		return root.Height() == height
 	})
 	return root
@@ -145,17 +135,13 @@ func (w *world) audit(since *client.Root) (root *client.Root) {
 
 func (w *world) eventually(what string, holds func() bool) {
 	w.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			w.t.Fatal("gave up waiting for", what)
-		}
-	}
+	try.Until(w.t, what, holds)
 }
 
 // copyOf returns a copy of a stored network, since opening one changes it.
 func copyOf(t *testing.T, dir string) *world {
 	w := &world{t: t, dir: t.TempDir()}
 	check(os.CopyFS(w.dir, os.DirFS(dir)))
-	check(json.Unmarshal(must(os.ReadFile(w.path("record.json"))), &w.record))
+	check(json.Unmarshal(try.Value(os.ReadFile(w.path("record.json"))), &w.record))
 	return w
 }

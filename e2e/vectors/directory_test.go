@@ -7,6 +7,7 @@ import (
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // directoryAccount has four founders, so a directory needs three. The last two have the keys of operators 0 and 1.
@@ -28,7 +29,7 @@ func directories() []vector {
 		for _, key := range signers {
 			must(d.Sign(home, key))
 		}
-		return string(value(files.DirectoryText(d)))
+		return string(try.Value(files.DirectoryText(d)))
 	}
 	signed := text(account, founders[:3]...)
 	return []vector{

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 type idempotencyKey string
@@ -72,7 +73,7 @@ func readKeyedNote(_ *testing.T, input string) (fields, error) {
 func records() []vector {
 	id, other := idempotencyKey("order-17"), idempotencyKey("order-18")
 	next := func(r keyed.Record) *format.Transition {
-		return value(keyed.Next(home, keyed.RecordKey(home, alice, string(id)), &format.Header{}, &r))
+		return try.Value(keyed.Next(home, keyed.RecordKey(home, alice, string(id)), &format.Header{}, &r))
 	}
 	sent := keyed.Record{Terms: format.Hash{1}, To: bob.Address(), Note: format.NoteID{2}}
 	paid := keyed.Record{Paid: true, Terms: format.Hash{3}, To: bob.Address()}

@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var (
@@ -36,15 +37,15 @@ func altered(change func(*format.Note)) string {
 func bobsHPKEKey() hpke.PrivateKey {
 	seed := bob.Seed()
 	scalar := sha512.Sum512(seed[:])
-	return value(hpke.NewDHKEMPrivateKey(value(ecdh.X25519().NewPrivateKey(scalar[:32]))))
+	return try.Value(hpke.NewDHKEMPrivateKey(try.Value(ecdh.X25519().NewPrivateKey(scalar[:32]))))
 }
 
 // resealed opens a good note as Bob, and seals what change makes of its plaintext.
 func resealed(change func(plain []byte) []byte) string {
 	return altered(func(note *format.Note) {
 		key, info := bobsHPKEKey(), note.Envelope(home)
-		plain := value(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), info[:], note.Sealed))
-		note.Sealed = value(hpke.Seal(key.PublicKey(), hpke.HKDFSHA256(), hpke.AES128GCM(), info[:], change(plain)))
+		plain := try.Value(hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), info[:], note.Sealed))
+		note.Sealed = try.Value(hpke.Seal(key.PublicKey(), hpke.HKDFSHA256(), hpke.AES128GCM(), info[:], change(plain)))
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var (
@@ -25,7 +26,7 @@ func network(name string) *format.Network {
 	for i := range uint8(5) {
 		operators = append(operators, format.Operator{Key: operatorKey(i).Address()})
 	}
-	return value(format.NewNetwork(name, 1024, operators))
+	return try.Value(format.NewNetwork(name, 1024, operators))
 }
 
 func good(name, input string, want fields) vector {
@@ -78,7 +79,7 @@ func tokens() []vector {
 		token := format.Token{Operator: 3, ID: format.TokenID{7}, Rate: 300}
 		token.Sign(net, operatorKey(3))
 		change(&token)
-		return string(value(token.MarshalText()))
+		return string(try.Value(token.MarshalText()))
 	}
 	keep := func(*format.Token) {}
 	return append([]vector{
@@ -94,7 +95,7 @@ func tokens() []vector {
 // limitedTokens has Bob as an issuer, and Alice as a holder.
 func limitedTokens() []vector {
 	const expires = 2_000_000_000
-	text := func(t format.Token) string { return string(value(t.MarshalText())) }
+	text := func(t format.Token) string { return string(try.Value(t.MarshalText())) }
 	signed := func(t format.Token, key format.Key, change func(*format.Token)) string {
 		change(&t)
 		t.Sign(home, key)
@@ -155,7 +156,7 @@ func signatures() []vector {
 }
 
 func plusOrder(signature format.Signature) format.Signature {
-	order := value(hex.DecodeString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed"))
+	order := try.Value(hex.DecodeString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed"))
 	s := signature[32:]
 	slices.Reverse(s)
 	new(big.Int).Add(new(big.Int).SetBytes(s), new(big.Int).SetBytes(order)).FillBytes(s)

@@ -22,6 +22,7 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var update = flag.Bool("update", false, "write the vectors anew")
@@ -100,10 +101,10 @@ func TestVectors(t *testing.T) {
 			path := filepath.Join("..", "..", "testdata", "vectors", name+".json")
 			if *update {
 				cryptotest.SetGlobalRandom(t, 1)
-				must(os.WriteFile(path, append(value(json.MarshalIndent(kind.make(), "", "  ")), '\n'), 0o644))
+				must(os.WriteFile(path, append(try.Value(json.MarshalIndent(kind.make(), "", "  ")), '\n'), 0o644))
 			}
 			var vectors []vector
-			must(json.Unmarshal(value(os.ReadFile(path)), &vectors))
+			must(json.Unmarshal(try.Value(os.ReadFile(path)), &vectors))
 			bad := 0
 			for _, v := range vectors {
 				got, err := kind.read(t, v.Input)
@@ -127,11 +128,6 @@ func must(err error) {
 	}
 }
 
-func value[T any](v T, err error) T {
-	must(err)
-	return v
-}
-
 // sequence codes values one after another.
 type sequence []codec.Value
 
@@ -144,7 +140,7 @@ func (s sequence) Code(c *codec.Coder) {
 func encode(values ...codec.Value) string { return hex.EncodeToString(codec.Encode(sequence(values))) }
 
 func decode(input string, values ...codec.Value) error {
-	if err := codec.Decode(value(hex.DecodeString(input)), sequence(values)); err != nil {
+	if err := codec.Decode(try.Value(hex.DecodeString(input)), sequence(values)); err != nil {
 		return fmt.Errorf("cannot decode: %w", err)
 	}
 	return nil
@@ -263,7 +259,7 @@ func readBalances(_ *testing.T, input string) (fields, error) {
 		return nil, errSubRoot
 	}
 	got := fields{}
-	return got, json.Unmarshal(value(balances.MarshalJSON()), &got)
+	return got, json.Unmarshal(try.Value(balances.MarshalJSON()), &got)
 }
 
 // readTransition signs the input anew, as Alice.

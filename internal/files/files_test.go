@@ -10,20 +10,14 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // notepad rewrites a file as a Windows editor would.
 func notepad(t *testing.T, path string) string {
 	text, err := os.ReadFile(path)
-	must(t, err)
-	must(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o600))
+	try.OK(t, err)
+	try.OK(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(string(text), "\n", "\r\n")), 0o600))
 	return path
 }
 
@@ -31,21 +25,21 @@ func TestFilesSurviveAWindowsEditor(t *testing.T) {
 	dir, key := t.TempDir(), format.GenerateKey()
 	in := func(name string) string { return filepath.Join(dir, name) }
 	network, err := format.NewNetwork("n", 8, []format.Operator{{Name: "one", Key: key.Address(), Seeds: []string{"[::1]:7000"}}})
-	must(t, err)
+	try.OK(t, err)
 	account := &format.Account{Name: "t", Partitions: []format.Address{{1}, {2}}, Auditors: []format.Address{{3}}}
 	token, receipt := format.Token{Rate: 7}, &format.Receipt{Path: format.Path{Index: 1, Size: 2}}
-	must(t, errors.Join(WriteNetwork(in("n"), network), WriteAccount(in("a"), account), WriteKey(in("k"), key), WriteToken(in("t"), token), WriteProof(in("p"), receipt)))
+	try.OK(t, errors.Join(WriteNetwork(in("n"), network), WriteAccount(in("a"), account), WriteKey(in("k"), key), WriteToken(in("t"), token), WriteProof(in("p"), receipt)))
 
 	gotNetwork, err := ReadNetwork(notepad(t, in("n")))
-	must(t, err)
+	try.OK(t, err)
 	gotAccount, err := ReadAccount(notepad(t, in("a")))
-	must(t, err)
+	try.OK(t, err)
 	gotKey, err := ReadKey(notepad(t, in("k")))
-	must(t, err)
+	try.OK(t, err)
 	gotToken, err := ReadToken(notepad(t, in("t")))
-	must(t, err)
+	try.OK(t, err)
 	var gotReceipt format.Receipt
-	must(t, ReadProof(notepad(t, in("p")), &gotReceipt))
+	try.OK(t, ReadProof(notepad(t, in("p")), &gotReceipt))
 	if !reflect.DeepEqual([]any{gotNetwork.ID, gotNetwork.Operators, gotAccount, gotKey, gotToken, gotReceipt.Path}, []any{network.ID, network.Operators, account, key, token, receipt.Path}) {
 		t.Error("a file read back differently")
 	}
@@ -56,12 +50,12 @@ func TestFilesSurviveAWindowsEditor(t *testing.T) {
 
 func TestAKeyIsPrivateAndNeverOverwritten(t *testing.T) {
 	path, key := filepath.Join(t.TempDir(), "key"), format.GenerateKey()
-	must(t, WriteKey(path, key))
+	try.OK(t, WriteKey(path, key))
 	if err := WriteKey(path, format.GenerateKey()); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("second write: %v", err)
 	}
 	info, err := os.Stat(path)
-	must(t, err)
+	try.OK(t, err)
 	got, err := ReadKey(path)
 	if entries, _ := os.ReadDir(filepath.Dir(path)); err != nil || got.Address() != key.Address() || info.Mode().Perm() != 0o600 || len(entries) != 1 {
 		t.Errorf("error %v, mode %v, %d files", err, info.Mode(), len(entries))
@@ -98,7 +92,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{member, "role = 'desk'", "no address"},
 	} {
 		path := filepath.Join(t.TempDir(), "f")
-		must(t, os.WriteFile(path, []byte(c.text), 0o600))
+		try.OK(t, os.WriteFile(path, []byte(c.text), 0o600))
 		if err := c.read(path); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%q: got %v, want %q", c.text, err, c.want)
 		}

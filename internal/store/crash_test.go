@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A crash is a disk after a power cut, and the last round known to be durable before it.
@@ -71,8 +73,8 @@ func TestCrashKeepsAPrefixOfRounds(t *testing.T) {
 				rounds <- h.round(s)
 			}
 			close(rounds)
-			check(t, <-done)
-			check(t, s.Close())
+			try.OK(t, <-done)
+			try.OK(t, s.Close())
 		})
 		if len(crashes) < 20 {
 			t.Fatalf("only %d crashes", len(crashes))
@@ -88,12 +90,12 @@ func recoverAndCrashAgain(t *testing.T, h *history, c crash, seed uint64) {
 		durable.Store(int64(c.durable))
 		s := mustOpen(t, fs, busy)
 		durable.Store(int64(h.verify(t, s, c.durable))) // what recovery showed must stay
-		check(t, s.Close())
+		try.OK(t, s.Close())
 	})
 	for _, c := range again {
 		s := mustOpen(t, c.fs, busy)
 		h.verify(t, s, c.durable)
-		check(t, s.Close())
+		try.OK(t, s.Close())
 	}
 }
 
@@ -116,7 +118,7 @@ func failOnce(t *testing.T, file string, kinds []errorfs.OpKind, errno syscall.E
 		}
 		return nil
 	})), busy)
-	eventually(t, "a Sync fails", func() bool {
+	try.Until(t, "a Sync fails", func() bool {
 		if durable == 20 {
 			armed.Store(true)
 		}
@@ -133,5 +135,5 @@ func failOnce(t *testing.T, file string, kinds []errorfs.OpKind, errno syscall.E
 	}
 	s = mustOpen(t, disk.CrashClone(vfs.CrashCloneCfg{}), busy)
 	h.verify(t, s, durable)
-	check(t, s.Close())
+	try.OK(t, s.Close())
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 const damageRounds = 10
@@ -16,7 +18,7 @@ func logged(t *testing.T) (fs *vfs.MemFS, s *Store, h *history, starts []int) {
 	fs, h, starts = vfs.NewCrashableMem(), newHistory(1), []int{0}
 	s = mustOpen(t, fs, still)
 	for range damageRounds {
-		check(t, h.round(s).Sync())
+		try.OK(t, h.round(s).Sync())
 		starts = append(starts, int(s.log.liveFiles()[0].used))
 	}
 	return fs, s, h, starts[:damageRounds]
@@ -25,8 +27,8 @@ func logged(t *testing.T) (fs *vfs.MemFS, s *Store, h *history, starts []int) {
 // tabled returns a closed store whose rounds are all in the tables, and its largest table.
 func tabled(t *testing.T) (fs *vfs.MemFS, h *history, table string) {
 	fs, s, h, _ := logged(t)
-	check(t, s.Close())
-	check(t, mustOpen(t, fs, still).Close())
+	try.OK(t, s.Close())
+	try.OK(t, mustOpen(t, fs, still).Close())
 	return fs, h, slices.MaxFunc(filesIn(t, fs, testDir+"/"+tablesDir, ".sst"), func(a, b string) int {
 		return len(fileData(t, fs, a)) - len(fileData(t, fs, b))
 	})
@@ -34,7 +36,7 @@ func tabled(t *testing.T) (fs *vfs.MemFS, h *history, table string) {
 
 func fileData(t *testing.T, fs *vfs.MemFS, path string) []byte {
 	data, err := fs.UnsafeGetFileDataBuffer(path)
-	check(t, err)
+	try.OK(t, err)
 	return data
 }
 
@@ -59,9 +61,9 @@ func TestFlippedBitInTheLog(t *testing.T) {
 				wantDamaged(t, "Open", err)
 				continue
 			}
-			check(t, err) // the last round looks torn
+			try.OK(t, err) // the last round looks torn
 			h.verify(t, s, damageRounds-1)
-			check(t, s.Close())
+			try.OK(t, s.Close())
 		}
 	}
 }
@@ -87,7 +89,7 @@ func TestScrubLooksPastTheCache(t *testing.T) {
 	fs, h, _ := tabled(t)
 	s := mustOpen(t, fs, still)
 	h.verify(t, s, damageRounds)
-	check(t, s.Scrub(context.Background()))
+	try.OK(t, s.Scrub(context.Background()))
 
 	cancelled, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -96,7 +98,7 @@ func TestScrubLooksPastTheCache(t *testing.T) {
 	}
 
 	tables, err := s.tables.liveFiles()
-	check(t, err)
+	try.OK(t, err)
 	fileData(t, fs, tables[0])[10] ^= 1
 	wantDamaged(t, "Scrub", s.Scrub(context.Background()))
 	wantDamaged(t, "Close", s.Close())
@@ -112,9 +114,9 @@ func TestScrubDuringCheckpointsFindsNothing(t *testing.T) {
 		done <- err
 	}()
 	for range 500 {
-		check(t, h.round(s).Sync())
+		try.OK(t, h.round(s).Sync())
 	}
-	check(t, s.Close())
+	try.OK(t, s.Close())
 	if err := <-done; !errors.Is(err, errClosed) {
 		t.Errorf("Scrub gave %v", err)
 	}
@@ -126,7 +128,7 @@ func TestMissingFilesAreDamage(t *testing.T) {
 		if lost != "the largest table" {
 			path = fs.PathJoin(testDir, lost)
 		}
-		check(t, fs.RemoveAll(path))
+		try.OK(t, fs.RemoveAll(path))
 		_, err := open(fs, testDir, still)
 		wantDamaged(t, "Open without "+lost, err)
 	}

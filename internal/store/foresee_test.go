@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // Each key is left alone until it is only in the tables, and then read, while others keep looking all of them up.
@@ -22,7 +24,7 @@ func TestForeseeingChangesNoRead(t *testing.T) {
 		})
 	}
 	defer foreseers.Wait()
-	defer func() { check(t, s.Close()) }()
+	defer func() { try.OK(t, s.Close()) }()
 
 	for turn := range 30 {
 		key, want := keys[turn%len(keys)], strconv.Itoa(turn)
@@ -32,8 +34,8 @@ func TestForeseeingChangesNoRead(t *testing.T) {
 		} else {
 			s.Put(key, []byte(want))
 		}
-		check(t, s.Seal().Sync())
-		eventually(t, "the key is foreseen in the tables", func() bool {
+		try.OK(t, s.Seal().Sync())
+		try.Until(t, "the key is foreseen in the tables", func() bool {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			return s.frozen == nil && s.logged == 0 && s.foreseen.Load().find(dataKey(nil, key)) != nil

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"noterelay.example/noterelay/internal/protocol/kv"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 const testDir = "node/store"
@@ -27,28 +28,12 @@ type failer interface {
 	Fatalf(format string, args ...any)
 }
 
-func check(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("%v", err)
-	}
-}
-
 func mustOpen(t failer, fs vfs.FS, lim limits) *Store {
 	t.Helper()
-	check(t, makeDir(fs, testDir))
+	try.OK(t, makeDir(fs, testDir))
 	s, err := open(fs, testDir, lim)
-	check(t, err)
+	try.OK(t, err)
 	return s
-}
-
-func eventually(t failer, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", what)
-		}
-	}
 }
 
 func contents(s *Store) map[string]string {
@@ -73,7 +58,7 @@ func failureOf(read func()) (err error) {
 
 func filesIn(t failer, fs vfs.FS, dir, suffix string) (paths []string) {
 	names, err := fs.List(dir)
-	check(t, err)
+	try.OK(t, err)
 	for _, name := range names {
 		if strings.HasSuffix(name, suffix) {
 			paths = append(paths, fs.PathJoin(dir, name))

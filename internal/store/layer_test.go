@@ -14,6 +14,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var valueSizes = []int{1, 2, 40, 41, 700, aloneOver, aloneOver + 1, 3 * aloneOver}
@@ -70,25 +72,25 @@ func TestLargeLayersBehaveLikeAMap(t *testing.T) {
 			}
 			clear(value)
 			if i%100 == 0 {
-				check(t, s.Seal().Sync())
+				try.OK(t, s.Seal().Sync())
 			}
 			if rng.IntN(1000) == 0 {
 				compare(crowdedKey(rng), crowdedKey(rng))
 			}
 		}
 		compare(nil, []byte{0xff})
-		check(t, s.Seal().Sync())
+		try.OK(t, s.Seal().Sync())
 		if f := s.frozen; f != nil && !f.cooling {
-			check(t, s.checkpoint(f))
+			try.OK(t, s.checkpoint(f))
 		} else {
 			now = now.Add(2 * still.age)
 			s.advance(now)
 		}
 	}
-	check(t, s.Close())
+	try.OK(t, s.Close())
 	s = openStepped(t, fs)
 	compare(nil, []byte{0xff})
-	check(t, s.Close())
+	try.OK(t, s.Close())
 }
 
 func TestWhatGetReturnedOutlastsLaterWrites(t *testing.T) {
@@ -106,7 +108,7 @@ func TestWhatGetReturnedOutlastsLaterWrites(t *testing.T) {
 			}
 		}
 	}
-	check(t, s.Close())
+	try.OK(t, s.Close())
 }
 
 func TestKeysWithOneHashStayApart(t *testing.T) {
@@ -204,11 +206,11 @@ func TestRoundsThatAwaitTheirSyncKeepTheirFrames(t *testing.T) {
 		sealed <- h.round(s)
 	}
 	close(sealed)
-	check(t, <-synced)
-	check(t, s.Close())
+	try.OK(t, <-synced)
+	try.OK(t, s.Close())
 	s = mustOpen(t, fs, still)
 	h.verify(t, s, rounds)
-	check(t, s.Close())
+	try.OK(t, s.Close())
 }
 
 func TestASpareChunkFitsEverySizeOfItsClass(t *testing.T) {

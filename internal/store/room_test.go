@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // tightFS reports as much free space as a test says.
@@ -28,7 +30,7 @@ func TestLargeValuesAmongSmallOnesLeaveTheDisk(t *testing.T) {
 	lim := busy
 	lim.layerBytes, lim.logBytes = 32<<20, 32<<20
 	s := mustOpen(t, vfs.NewMem(), lim)
-	defer func() { check(t, s.Close()) }()
+	defer func() { try.OK(t, s.Close()) }()
 	stored := func() uint64 { return s.tables.db.Metrics().Table.Local.LiveSize }
 	key := func(i int) []byte { return fmt.Appendf(nil, "%08d", i) }
 	for i := range small {
@@ -38,13 +40,13 @@ func TestLargeValuesAmongSmallOnesLeaveTheDisk(t *testing.T) {
 		}
 		s.Insert(key(i), make([]byte, size))
 	}
-	check(t, s.Seal().Sync())
-	eventually(t, "the tables hold the values", func() bool { return stored() > large*250_000 })
+	try.OK(t, s.Seal().Sync())
+	try.Until(t, "the tables hold the values", func() bool { return stored() > large*250_000 })
 	for i := 0; i < small; i += small / large {
 		s.Delete(key(i))
 	}
-	check(t, s.Seal().Sync())
-	eventually(t, "the large values are gone", func() bool { return stored() < 1<<20 })
+	try.OK(t, s.Seal().Sync())
+	try.Until(t, "the large values are gone", func() bool { return stored() < 1<<20 })
 	if left := len(contents(s)); left != small-large {
 		t.Errorf("%d keys are left", left)
 	}
@@ -54,45 +56,45 @@ func TestACompactionWithoutRoomWaitsAndTheStoreGoesOn(t *testing.T) {
 	fs, h := &tightFS{FS: vfs.NewMem()}, newHistory(1)
 	s := mustOpen(t, fs, busy)
 	rounds := 0
-	eventually(t, "more checkpoints wait than a roomy store allows", func() bool {
-		check(t, h.round(s).Sync())
+	try.Until(t, "more checkpoints wait than a roomy store allows", func() bool {
+		try.OK(t, h.round(s).Sync())
 		rounds++
 		return s.countOverlap() > maxOverlap
 	})
 	h.verify(t, s, rounds)
 	fs.free.Store(1 << 40)
-	eventually(t, "they are compacted", func() bool { return s.countOverlap() < maxOverlap/2 })
+	try.Until(t, "they are compacted", func() bool { return s.countOverlap() < maxOverlap/2 })
 	h.verify(t, s, rounds)
-	check(t, s.Close())
+	try.OK(t, s.Close())
 }
 
 func TestTheBallastHoldsRoomUntilTheDiskIsNearlyFull(t *testing.T) {
 	fs, dir := &tightFS{FS: vfs.Default}, t.TempDir()
 	fs.free.Store(1 << 40)
 	s, err := open(fs, dir, busy)
-	check(t, err)
+	try.OK(t, err)
 	held := func() uint64 {
 		info, err := os.Stat(filepath.Join(dir, BallastFile))
 		if errors.Is(err, os.ErrNotExist) {
 			return 0
 		}
-		check(t, err)
+		try.OK(t, err)
 		return 512 * uint64(info.Sys().(*syscall.Stat_t).Blocks)
 	}
 	s.Put([]byte("key"), make([]byte, 1<<20))
-	check(t, s.Seal().Sync())
-	eventually(t, "the ballast takes real space", func() bool { return held() >= busy.workingRoom()*3/4 })
-	check(t, s.Close())
+	try.OK(t, s.Seal().Sync())
+	try.Until(t, "the ballast takes real space", func() bool { return held() >= busy.workingRoom()*3/4 })
+	try.OK(t, s.Close())
 
 	fs.free.Store(0)
 	slow := busy
 	slow.tick = time.Hour // so that only the start can drop it
 	s, err = open(fs, dir, slow)
-	check(t, err)
+	try.OK(t, err)
 	if held() != 0 || len(s.Get([]byte("key"))) != 1<<20 {
 		t.Errorf("a start on a full disk left a ballast of %d bytes, or lost the value", held())
 	}
-	check(t, s.Close())
+	try.OK(t, s.Close())
 }
 
 func TestLimitsFitASmallMachine(t *testing.T) {

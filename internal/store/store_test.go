@@ -18,6 +18,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // model drives a store and a plain map side by side, and steps through checkpoints by hand.
@@ -74,9 +76,9 @@ func (m *model) Scan(t *rapid.T) {
 // Advance moves the next checkpoint one stage on.
 func (m *model) Advance(t *rapid.T) {
 	s := m.store
-	check(t, s.Seal().Sync())
+	try.OK(t, s.Seal().Sync())
 	if f := s.frozen; f != nil && !f.cooling {
-		check(t, s.checkpoint(f))
+		try.OK(t, s.checkpoint(f))
 		return
 	}
 	m.now = m.now.Add(2 * still.age)
@@ -84,7 +86,7 @@ func (m *model) Advance(t *rapid.T) {
 }
 
 func (m *model) Reopen(t *rapid.T) {
-	check(t, errors.Join(m.store.Seal().Sync(), m.store.Close()))
+	try.OK(t, errors.Join(m.store.Seal().Sync(), m.store.Close()))
 	m.store = openStepped(t, m.fs)
 }
 
@@ -112,7 +114,7 @@ func TestBehavesLikeAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{fs: vfs.NewMem(), now: time.Now(), want: map[string]string{}}
 		m.store = openStepped(t, m.fs)
-		defer func() { check(t, m.store.Close()) }()
+		defer func() { try.OK(t, m.store.Close()) }()
 		for range 2 {
 			t.Repeat(rapid.StateMachineActions(m))
 		}
@@ -124,19 +126,19 @@ func TestKeyDeletedWhileCoolingSkipsTheTables(t *testing.T) {
 	s := openStepped(t, fs)
 	s.Insert([]byte("brief"), []byte("x"))
 	s.Insert([]byte("kept"), []byte("x"))
-	check(t, s.Seal().Sync())
+	try.OK(t, s.Seal().Sync())
 	s.advance(time.Now().Add(still.age))
 	s.Delete([]byte("brief"))
-	check(t, s.Seal().Sync())
+	try.OK(t, s.Seal().Sync())
 	s.advance(time.Now().Add(still.age + still.cooling))
-	check(t, s.checkpoint(s.frozen))
+	try.OK(t, s.checkpoint(s.frozen))
 	if len(keysOf(s.active, nil, nil)) != 0 || !maps.Equal(contents(s), map[string]string{"kept": "x"}) {
 		t.Errorf("%d entries in memory, and the store holds %q", len(keysOf(s.active, nil, nil)), contents(s))
 	}
-	check(t, s.Close())
+	try.OK(t, s.Close())
 
 	// Without the round that deleted it, the tables are a state that never existed.
-	check(t, fs.Remove(s.log.path(2)))
+	try.OK(t, fs.Remove(s.log.path(2)))
 	if _, err := open(fs, testDir, still); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v, want ErrDamaged", err)
 	}
@@ -145,24 +147,24 @@ func TestKeyDeletedWhileCoolingSkipsTheTables(t *testing.T) {
 func TestRealDirectory(t *testing.T) {
 	dir, big := filepath.Join(t.TempDir(), "new", "store"), bytes.Repeat([]byte("note"), keptFrameSize/3)
 	s, err := Open(dir)
-	check(t, err)
+	try.OK(t, err)
 	if _, err := Open(dir); err == nil || errors.Is(err, ErrDamaged) {
 		t.Errorf("a second Open gave %v, want a lock error", err)
 	}
 	for _, value := range [][]byte{[]byte("small"), big} {
 		s.Put([]byte("key"), value)
-		check(t, s.Seal().Sync())
+		try.OK(t, s.Seal().Sync())
 	}
-	check(t, errors.Join(s.Scrub(context.Background()), s.Close(), s.Close()))
+	try.OK(t, errors.Join(s.Scrub(context.Background()), s.Close(), s.Close()))
 
 	s, err = Open(dir)
-	check(t, err)
+	try.OK(t, err)
 	if !bytes.Equal(s.Get([]byte("key")), big) {
 		t.Error("the value did not survive a restart")
 	}
-	check(t, s.Close())
+	try.OK(t, s.Close())
 
-	check(t, os.WriteFile(filepath.Join(dir, formatFile), fmt.Appendf(nil, formatPattern, 3), 0o600))
+	try.OK(t, os.WriteFile(filepath.Join(dir, formatFile), fmt.Appendf(nil, formatPattern, 3), 0o600))
 	if _, err := Open(dir); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 3") {
 		t.Errorf("got %v, want a refusal of format 3", err)
 	}
@@ -173,16 +175,16 @@ func TestDeletedBacklogFreesTheDisk(t *testing.T) {
 	fs, lim := vfs.NewMem(), busy
 	lim.layerBytes, lim.logBytes = 1<<20, 2<<20
 	s := mustOpen(t, fs, lim)
-	defer func() { check(t, s.Close()) }()
+	defer func() { try.OK(t, s.Close()) }()
 	for _, write := range []func([]byte){func(key []byte) { s.Insert(key, make([]byte, size)) }, s.Delete} {
 		for i := range notes {
 			write(fmt.Appendf(nil, "%08d", i))
 			if i%500 == 499 {
-				check(t, s.Seal().Sync())
+				try.OK(t, s.Seal().Sync())
 			}
 		}
 	}
-	eventually(t, "the log is gone and the tables are small", func() bool {
+	try.Until(t, "the log is gone and the tables are small", func() bool {
 		m := s.tables.db.Metrics()
 		return len(filesIn(t, fs, testDir, ".log")) == 0 && m.Table.Local.LiveSize+m.Table.ZombieSize < notes*size/10
 	})
@@ -201,7 +203,7 @@ func TestSealWaitsForASlowCheckpoint(t *testing.T) {
 	slow.Store(true)
 	for i := 0; stalls.Load() < 3; i++ {
 		s.Insert(fmt.Append(nil, i), make([]byte, 1000))
-		check(t, s.Seal().Sync())
+		try.OK(t, s.Seal().Sync())
 		s.mu.Lock()
 		held := s.active.size()
 		s.mu.Unlock()
@@ -209,7 +211,7 @@ func TestSealWaitsForASlowCheckpoint(t *testing.T) {
 			t.Fatalf("the active layer holds %d bytes", held)
 		}
 	}
-	check(t, s.Close())
+	try.OK(t, s.Close())
 }
 
 func TestAnIdleOwnerLearnsOfAFailedCheckpoint(t *testing.T) {
@@ -222,10 +224,10 @@ func TestAnIdleOwnerLearnsOfAFailedCheckpoint(t *testing.T) {
 	})), busy)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	check(t, s.Watch(ended))
+	try.OK(t, s.Watch(ended))
 	full.Store(true)
 	s.Put([]byte("key"), []byte("x"))
-	check(t, s.Seal().Sync())
+	try.OK(t, s.Seal().Sync())
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if err := s.Watch(ctx); !errors.Is(err, syscall.ENOSPC) || !errors.Is(s.Close(), syscall.ENOSPC) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/gobwas/ws"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // openAsBrowser connects to a Handler from a foreign origin, and sends the
@@ -21,11 +23,11 @@ func openAsBrowser(t *testing.T, handle func(*Conn), frames ...ws.Frame) net.Con
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig
 	dialer := ws.Dialer{TLSConfig: config, Header: ws.HandshakeHeaderString("Origin: https://wallet.example\r\n")}
 	c, _, _, err := dialer.Dial(t.Context(), strings.Replace(server.URL, "https", "wss", 1))
-	must(t, err)
+	try.OK(t, err)
 	t.Cleanup(func() { _ = c.Close() })
 	for _, f := range frames {
 		_, err := c.Write(ws.MustCompileFrame(ws.MaskFrame(f)))
-		must(t, err)
+		try.OK(t, err)
 	}
 	return c
 }
@@ -40,7 +42,7 @@ func TestBrowserFragmentsPingsAndCloses(t *testing.T) {
 	want := slices.Concat(ws.MustCompileFrame(ws.NewPongFrame([]byte("hello"))),
 		ws.MustCompileFrame(ws.NewBinaryFrame(sent)), ws.MustCompileFrame(ws.NewCloseFrame(nil)))
 	got, err := io.ReadAll(c)
-	must(t, err)
+	try.OK(t, err)
 	if !bytes.Equal(got, want) {
 		t.Fatalf("got %d bytes that are not a pong, the echo and a close (%d bytes)", len(got), len(want))
 	}
@@ -69,8 +71,8 @@ func TestPlainRequestIsRefused(t *testing.T) {
 	server := httptest.NewServer(Handler(func(*Conn) { t.Error("handler ran") }))
 	defer server.Close()
 	response, err := server.Client().Get(server.URL)
-	must(t, err)
-	must(t, response.Body.Close())
+	try.OK(t, err)
+	try.OK(t, response.Body.Close())
 	if response.StatusCode != http.StatusBadRequest {
 		t.Fatalf("status = %d, want 400", response.StatusCode)
 	}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // readsCounted is a listener that counts the reads on its connections.
@@ -39,8 +41,8 @@ func TestADialerThatHasGivenUpCostsNoHandshake(t *testing.T) {
 	const dialers = 100
 	for range dialers {
 		c, err := net.Dial("tcp", l.Addr().String())
-		must(t, err)
-		must(t, c.Close())
+		try.OK(t, err)
+		try.OK(t, c.Close())
 	}
 	serve(t, l, 1, func(c *Conn) { _, _ = c.Read() }).dial(t, nil)
 	if reads := l.reads.Load(); reads >= dialers/2 {
@@ -53,12 +55,12 @@ func TestSilentDialersHoldNoTurnToCompute(t *testing.T) {
 	var silent []net.Conn
 	for range 2 * maxWorkers {
 		c, err := net.Dial("tcp", s.addr)
-		must(t, err)
+		try.OK(t, err)
 		t.Cleanup(func() { _ = c.Close() })
 		silent = append(silent, c)
 	}
 	s.dial(t, nil)
-	must(t, silent[0].SetReadDeadline(time.Now().Add(time.Millisecond)))
+	try.OK(t, silent[0].SetReadDeadline(time.Now().Add(time.Millisecond)))
 	_, err := silent[0].Read(make([]byte, 1))
 	wantError(t, err, os.ErrDeadlineExceeded) // so the dial did not have to wait for its end
 }

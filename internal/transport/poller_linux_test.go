@@ -17,6 +17,8 @@ import (
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 const patience = 20 * time.Second
@@ -63,12 +65,12 @@ type rawClient struct {
 func (s testServer) dialRaw(t *testing.T) rawClient {
 	t.Helper()
 	tcp, err := net.Dial("tcp", s.addr)
-	must(t, err)
-	must(t, tcp.SetDeadline(time.Now().Add(patience)))
+	try.OK(t, err)
+	try.OK(t, tcp.SetDeadline(time.Now().Add(patience)))
 	t.Cleanup(func() { _ = tcp.Close() })
 	chopped := &chopper{Conn: tcp}
 	c, err := DialWith(t.Context(), func(context.Context) (net.Conn, error) { return chopped, nil }, s.addr, s.key, nil)
-	must(t, err)
+	try.OK(t, err)
 	c.SetReadLimit(1 << 20)
 	return rawClient{c, chopped}
 }
@@ -165,14 +167,14 @@ func TestFramesBeforeACloseAreServed(t *testing.T) {
 			if name == "TCP" {
 				c.send(t, c.tcp.held.Next(1<<10))
 			}
-			must(t, hangUp(c))
+			try.OK(t, hangUp(c))
 			if c.tcp.held.Len() > 0 { // in one packet with the frames
-				must(t, c.tcp.SetWriteDeadline(time.Time{})) // TLS has set one
+				try.OK(t, c.tcp.SetWriteDeadline(time.Time{})) // TLS has set one
 				c.send(t, c.tcp.held.Bytes())
 			}
 			c.expect(t, []byte("a"), []byte("b"))
 			_, err := io.Copy(io.Discard, c.tcp.Conn)
-			must(t, err)
+			try.OK(t, err)
 		})
 	}
 }
@@ -221,9 +223,9 @@ func TestSlowClientsAndStepsHoldUpNobody(t *testing.T) {
 		for frame := make([]byte, 1<<20); deaf.Write(frame) == nil; {
 		}
 	}()
-	must(t, blocked.Write([]byte("wait")))
+	try.OK(t, blocked.Write([]byte("wait")))
 	<-s.waiting
-	must(t, blocked.Write([]byte("next")))
+	try.OK(t, blocked.Write([]byte("next")))
 
 	roundTrip(t, s.polledClient(t).Conn, 8)
 	s.release()
@@ -248,11 +250,11 @@ func TestUnreadBytesDoNotKeepThePollerAwake(t *testing.T) {
 				})(c)
 				rest()
 			}).polledClient(t)
-			must(t, c.Write([]byte(frame)))
+			try.OK(t, c.Write([]byte(frame)))
 			served := <-idle
-			must(t, c.Write([]byte("unread")))
+			try.OK(t, c.Write([]byte("unread")))
 			raw, err := served.socket.Conn.(syscall.Conn).SyscallConn()
-			must(t, err)
+			try.OK(t, err)
 			eventually(t, "the bytes arrive", func() (arrived bool) {
 				_ = raw.Control(func(fd uintptr) { n, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ); arrived = n > 0 })
 				return arrived
@@ -279,7 +281,7 @@ func TestAReadThatWaitsLeavesThePollerFirst(t *testing.T) {
 		})
 	}).dialRaw(t)
 	for range 2 {
-		must(t, c.Write(nil))
+		try.OK(t, c.Write(nil))
 		_, _ = c.Read()
 	}
 	if <-kept {
@@ -291,14 +293,14 @@ func TestAReadThatWaitsLeavesThePollerFirst(t *testing.T) {
 func TestAStepThatWaitsWhileItsSocketClosesHoldsUpNobody(t *testing.T) {
 	s := newStage(t)
 	c := s.polledClient(t)
-	must(t, c.Write([]byte("wait")))
+	try.OK(t, c.Write([]byte("wait")))
 	p := (<-s.waiting).poller
 	eventually(t, "the step is left to itself, and yet polled", func() bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		return p.serving == nil && p.control(unix.EPOLL_CTL_ADD, p.seats[1]) == nil
 	})
-	must(t, c.Write([]byte("unread")))
+	try.OK(t, c.Write([]byte("unread")))
 	eventually(t, "the bytes arrive", func() bool { return p.ready() > 0 })
 	roundTrip(t, s.polledClient(t).Conn, 8)
 }
@@ -306,10 +308,10 @@ func TestAStepThatWaitsWhileItsSocketClosesHoldsUpNobody(t *testing.T) {
 func TestClosesAtAnyMomentLeaveNothingBehind(t *testing.T) {
 	descriptors := func() int {
 		open, err := os.ReadDir("/proc/self/fd")
-		must(t, err)
+		try.OK(t, err)
 		return len(open)
 	}
-	must(t, listen(t).Close()) // Go's own poller has descriptors too
+	try.OK(t, listen(t).Close()) // Go's own poller has descriptors too
 	files, goroutines := descriptors(), runtime.NumGoroutine()
 	var handlers atomic.Int32
 	var shared atomic.Pointer[poller]

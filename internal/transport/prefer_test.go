@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // A stuttering connection times out as often as a reader allows, and then gives a few bytes.
@@ -53,14 +55,14 @@ func TestAPreferredConnectionHidesItsTimeoutsFromTLS(t *testing.T) {
 	c.SetReadLimit(1 << 20)
 	for _, size := range []int{1, 3 * recordSize, 500} {
 		frame := bytes.Repeat([]byte{byte(size)}, size)
-		must(t, c.Write(frame))
+		try.OK(t, c.Write(frame))
 		echo, err := c.Read()
-		must(t, err)
+		try.OK(t, err)
 		if !bytes.Equal(echo, frame) {
 			t.Fatalf("a frame of %d bytes changed", size)
 		}
 	}
-	must(t, c.Close())
+	try.OK(t, c.Close())
 	if err := <-ended; err == nil || errors.Is(err, os.ErrDeadlineExceeded) || l.timeouts.Load() < looks {
 		t.Errorf("the reader ended with %v, after %d timeouts", err, l.timeouts.Load())
 	}

@@ -16,20 +16,15 @@ import (
 	"time"
 
 	"github.com/gobwas/ws"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func newKey(t testing.TB) (ed25519.PublicKey, ed25519.PrivateKey) {
 	t.Helper()
 	public, private, err := ed25519.GenerateKey(nil)
-	must(t, err)
+	try.OK(t, err)
 	return public, private
-}
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func wantError(t *testing.T, got, want error) {
@@ -42,7 +37,7 @@ func wantError(t *testing.T, got, want error) {
 func listen(t testing.TB) net.Listener {
 	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	try.OK(t, err)
 	t.Cleanup(func() { _ = l.Close() })
 	return l
 }
@@ -75,7 +70,7 @@ func serve(t testing.TB, l net.Listener, maxConns int, handle func(*Conn)) testS
 func (s testServer) dial(t testing.TB, self ed25519.PrivateKey) *Conn {
 	t.Helper()
 	c, err := Dial(t.Context(), s.addr, s.key, self)
-	must(t, err)
+	try.OK(t, err)
 	t.Cleanup(func() { _ = c.Close() })
 	return c
 }
@@ -100,9 +95,9 @@ func roundTrip(t *testing.T, c *Conn, size int) {
 	t.Helper()
 	sent := randomFrame(size)
 	c.SetReadLimit(size)
-	must(t, c.Write(sent))
+	try.OK(t, c.Write(sent))
 	got, err := c.Read()
-	must(t, err)
+	try.OK(t, err)
 	if !bytes.Equal(got, sent) || cap(got) != size {
 		t.Fatalf("a frame of %d bytes came back changed: length %d, capacity %d", size, len(got), cap(got))
 	}
@@ -124,7 +119,7 @@ func TestBothEndsLearnTheProvenKey(t *testing.T) {
 	}{{nil, nil}, {private, public}} {
 		c := s.dial(t, dialer.self)
 		seen, err := c.Read()
-		must(t, err)
+		try.OK(t, err)
 		if !bytes.Equal(seen, dialer.want) || !c.PeerKey().Equal(s.key) {
 			t.Fatalf("server saw %x, want %x; dialer saw %x, want %x", seen, dialer.want, c.PeerKey(), s.key)
 		}
@@ -147,7 +142,7 @@ func TestClaimedKeyMustBeHeld(t *testing.T) {
 	_, claimed := newKey(t)
 	_, held := newKey(t)
 	config, err := pinnedConfig(s.key, claimed)
-	must(t, err)
+	try.OK(t, err)
 	config.Certificates[0].PrivateKey = held
 	if _, err := requestUpgrade(tls.Client(dialTCP(t, s.addr), config), s.addr); err == nil {
 		t.Fatal("connected with someone else's certificate")
@@ -157,7 +152,7 @@ func TestClaimedKeyMustBeHeld(t *testing.T) {
 func dialTCP(t *testing.T, addr string) net.Conn {
 	t.Helper()
 	raw, err := net.Dial("tcp", addr)
-	must(t, err)
+	try.OK(t, err)
 	t.Cleanup(func() { _ = raw.Close() })
 	return raw
 }
@@ -165,7 +160,7 @@ func dialTCP(t *testing.T, addr string) net.Conn {
 func TestDefaultReadLimit(t *testing.T) {
 	c := serve(t, listen(t), 1, echo).dial(t, nil)
 	for size, want := range []error{nil, ErrTooLarge} {
-		must(t, c.Write(randomFrame(DefaultReadLimit+size)))
+		try.OK(t, c.Write(randomFrame(DefaultReadLimit+size)))
 		_, err := c.Read()
 		wantError(t, err, want)
 	}
@@ -179,11 +174,11 @@ func TestFullServerRefusesClientsButNotNodes(t *testing.T) {
 	_, node := newKey(t)
 	roundTrip(t, s.dial(t, node), 10)
 
-	must(t, first.Close())
+	try.OK(t, first.Close())
 	for deadline := time.Now().Add(time.Minute); errors.Is(err, ErrFull) && time.Now().Before(deadline); {
 		_, err = Dial(t.Context(), s.addr, s.key, nil)
 	}
-	must(t, err)
+	try.OK(t, err)
 }
 
 func TestSilentSocketsDoNotKeepDialersOut(t *testing.T) {
@@ -198,7 +193,7 @@ func TestSilentSocketsDoNotKeepDialersOut(t *testing.T) {
 func TestLongUpgradeRequestIsRefused(t *testing.T) {
 	s := serve(t, listen(t), 1, func(*Conn) { t.Error("handler ran") })
 	config, err := pinnedConfig(s.key, nil)
-	must(t, err)
+	try.OK(t, err)
 	padding := ws.HandshakeHeaderString("Padding: " + strings.Repeat("x", 4*maxUpgradeBytes) + "\r\n")
 	if _, _, err := (ws.Dialer{Header: padding}).Upgrade(tls.Client(dialTCP(t, s.addr), config), &url.URL{Host: s.addr}); err == nil {
 		t.Fatal("upgraded")
@@ -214,9 +209,9 @@ func TestCloseUnblocksCallsToAFrozenPeer(t *testing.T) {
 	results := make(chan error)
 	go func() { results <- c.Write(make([]byte, 128<<20)) }()
 	_, err := c.Read()
-	must(t, err)
+	try.OK(t, err)
 	go func() { _, err := c.Read(); results <- err }()
-	must(t, c.Close())
+	try.OK(t, c.Close())
 	wantError(t, <-results, net.ErrClosed)
 	wantError(t, <-results, net.ErrClosed)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // BenchmarkPay pays through the API from callers that each wait for their answer,
@@ -23,7 +24,7 @@ func BenchmarkPay(b *testing.B) {
 			w.send(w.bank, w.key, 1<<40)
 			d := w.start()
 			for event, err := range d.Events(b.Context(), 0, true) {
-				check(b, err)
+				try.OK(b, err)
 				if len(event.Received) > 0 {
 					break
 				}
@@ -36,7 +37,7 @@ func BenchmarkPay(b *testing.B) {
 			b.ReportMetric(waits[b.N*99/100].Seconds()*1000, "p99-ms")
 
 			began := time.Now()
-			last := must(w.start().Pay(b.Context(), "last", usd(w.other, 1)))
+			last := try.Value(w.start().Pay(b.Context(), "last", usd(w.other, 1)))
 			b.ReportMetric(time.Since(began).Seconds()*1000, "takeover-ms")
 			b.ReportMetric(float64(last.Number), "transitions")
 		})
@@ -53,7 +54,7 @@ func payFrom(b *testing.B, d *running, callers int) []time.Duration {
 		group.Go(func() {
 			for i := int(taken.Add(1)) - 1; i < b.N; i = int(taken.Add(1)) - 1 {
 				began := time.Now()
-				must(d.Pay(b.Context(), fmt.Sprint(i), payment))
+				try.Value(d.Pay(b.Context(), fmt.Sprint(i), payment))
 				waits[i] = time.Since(began)
 			}
 		})

@@ -12,10 +12,11 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheDescriptionListsExactlyTheRoutesAndCodes(t *testing.T) {
-	check(t, spec().Validate(t.Context()))
+	try.OK(t, spec().Validate(t.Context()))
 	var described []string
 	for path, item := range spec().Paths.Map() {
 		for method := range item.Operations() {
@@ -54,7 +55,7 @@ func TestAnIDPaysOnce(t *testing.T) {
 		t.Errorf("the desk says %v", got)
 	}
 	d.ask(204, "POST /v1/stop", "")
-	check(t, d.ended())
+	try.OK(t, d.ended())
 }
 
 func TestBadRequestsPayNothing(t *testing.T) {
@@ -98,7 +99,7 @@ func TestOnlyLocalProgramsWithTheSecretAreServed(t *testing.T) {
 	if len(unguarded) != 3 {
 		t.Errorf("these need no secret: %v", unguarded)
 	}
-	if mode := must(os.Stat(d.SecretFile)).Mode().Perm(); mode != 0o600 {
+	if mode := try.Value(os.Stat(d.SecretFile)).Mode().Perm(); mode != 0o600 {
 		t.Errorf("the secret's mode is %v", mode)
 	}
 
@@ -107,7 +108,7 @@ func TestOnlyLocalProgramsWithTheSecretAreServed(t *testing.T) {
 	if err := Run(t.Context(), cfg); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("listening beyond loopback: %v", err)
 	}
-	check(t, os.Chmod(d.SecretFile, 0o640))
+	try.OK(t, os.Chmod(d.SecretFile, 0o640))
 	if err := Run(t.Context(), w.config(d.State)); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("a secret that others can read: %v", err)
 	}
@@ -122,16 +123,16 @@ func TestOnlyTheAccountAndListedSendersAreCredited(t *testing.T) {
 	w.send(w.other, w.key, 300) // a fellow desk's direct note debits nothing either
 	w.send(stranger, stranger, 4000)
 	for amount, from := range map[uint64]client.Key{4000: stranger, 500: w.other} {
-		writer := must(w.client.OpenWriter(ctx, from, client.WriterOptions{Accept: client.AcceptAll}))
-		check(t, writer.Receive(ctx))
-		must(writer.Pay(ctx, "", usd(w.key, amount)))
-		check(t, writer.Close())
+		writer := try.Value(w.client.OpenWriter(ctx, from, client.WriterOptions{Accept: client.AcceptAll}))
+		try.OK(t, writer.Receive(ctx))
+		try.Value(writer.Pay(ctx, "", usd(w.key, amount)))
+		try.OK(t, writer.Close())
 	}
-	check(t, w.client.SendNotes(ctx, client.Opaque(w.Network, w.key.Address(), []byte("junk")))[0].Err)
+	try.OK(t, w.client.SendNotes(ctx, client.Opaque(w.Network, w.key.Address(), []byte("junk")))[0].Err)
 
 	credited := map[uint64]bool{}
 	for event, err := range d.Events(ctx, 0, true) {
-		check(t, err)
+		try.OK(t, err)
 		for _, note := range event.Received {
 			credited[note.Amount] = note.Credited
 		}
@@ -150,14 +151,14 @@ func TestTheStreamResumesAfterARestart(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
 	cfg, binary := w.config(t.TempDir()), client.Payment{To: w.other.Address(), Memo: []byte{0xff, 0}}
 	first := w.run(cfg)
-	seen := must(first.Pay(ctx, "a", usd(w.other, 1))).Number
-	must(first.Pay(ctx, "b", binary))
+	seen := try.Value(first.Pay(ctx, "a", usd(w.other, 1))).Number
+	try.Value(first.Pay(ctx, "b", binary))
 	second := w.run(cfg) // which needs the first to let go of the folder
-	check(t, first.ended())
-	must(second.Pay(ctx, "c", usd(w.other, 1)))
+	try.OK(t, first.ended())
+	try.Value(second.Pay(ctx, "c", usd(w.other, 1)))
 	var paid []Paid
 	for event, err := range second.Events(ctx, seen, false) {
-		check(t, err)
+		try.OK(t, err)
 		paid = append(paid, event.Paid...)
 	}
 	if len(paid) != 2 || paid[0].ID != "b" || paid[1].ID != "c" || !bytes.Equal(paid[0].Raw(), binary.Memo) {
@@ -207,7 +208,7 @@ func TestADeskOutlastsAnOutage(t *testing.T) {
 	w.AwaitVoting()
 	w.send(w.bank, w.key, 5)
 	for event, err := range d.Events(t.Context(), 0, true) {
-		check(t, err)
+		try.OK(t, err)
 		if event.Balances["USD"] == "1005" {
 			d.awaitMetric("noterelay_desk_healthy 1")
 			d.awaitMetric(`noterelay_desk_notes_total{credited="true"} 1`)

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestAFullDeskSaysSoAndLeavesTheIDOpen(t *testing.T) {
@@ -14,10 +16,10 @@ func TestAFullDeskSaysSoAndLeavesTheIDOpen(t *testing.T) {
 	d := w.start()
 	var callers []net.Conn // that announce the longest body, and never send it
 	for range maxOpenBytes / (maxBody + requestBytes) {
-		caller := must(net.Dial("tcp", strings.TrimPrefix(d.URL, "http://")))
-		must(fmt.Fprintf(caller, "POST /v1/payments HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n"+
+		caller := try.Value(net.Dial("tcp", strings.TrimPrefix(d.URL, "http://")))
+		try.Value(fmt.Fprintf(caller, "POST /v1/payments HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n"+
 			"Expect: 100-continue\r\n\r\n", d.Secret, maxBody))
-		must(caller.Read(make([]byte, 100))) // the desk has begun to read it
+		try.Value(caller.Read(make([]byte, 100))) // the desk has begun to read it
 		callers = append(callers, caller)
 	}
 	long := w.order("a", "300")
@@ -28,13 +30,13 @@ func TestAFullDeskSaysSoAndLeavesTheIDOpen(t *testing.T) {
 	d.expectBalance(1000)
 
 	for _, caller := range callers {
-		check(t, caller.Close())
+		try.OK(t, caller.Close())
 	}
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		request := must(http.NewRequest("POST", d.URL+"/v1/payments", strings.NewReader(long)))
+		request := try.Value(http.NewRequest("POST", d.URL+"/v1/payments", strings.NewReader(long)))
 		request.Header.Set("Authorization", "Bearer "+d.Secret)
-		response := must(http.DefaultClient.Do(request))
-		check(t, response.Body.Close())
+		response := try.Value(http.DefaultClient.Do(request))
+		try.OK(t, response.Body.Close())
 		if response.StatusCode == http.StatusOK {
 			break
 		}

@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // awaitNote waits until the desk has consumed a note of this amount, and returns that transition's number.
 func (d *running) awaitNote(amount uint64) uint64 {
 	d.w.Helper()
 	for event, err := range d.Events(d.w.Context(), 0, true) {
-		check(d.w, err)
+		try.OK(d.w, err)
 		for _, note := range event.Received {
 			if note.Amount == amount {
 				return event.Number
@@ -30,21 +31,21 @@ func TestAStandbyListsTheOrdersThatWereNotHandled(t *testing.T) {
 	first := w.start()
 	w.send(w.bank, w.key, 1)
 	handled := first.awaitNote(1)
-	check(t, first.SetBookmark(ctx, handled))
+	try.OK(t, first.SetBookmark(ctx, handled))
 	first.ask(200, "POST /v1/payments", w.order("a", "300"))
 	w.send(w.bank, w.key, 2)
 	w.send(client.GenerateKey(), w.key, 3)
-	check(t, first.SetCursor(ctx, max(first.awaitNote(2), first.awaitNote(3)))) // a look handles nothing
+	try.OK(t, first.SetCursor(ctx, max(first.awaitNote(2), first.awaitNote(3)))) // a look handles nothing
 	first.ask(200, "PUT /v1/cursor", `{"number":1}`)
 	first.ask(400, "PUT /v1/cursor", `{"number":99}`)
 
 	standby := w.start()
-	if got := must(standby.Info(ctx)).Bookmark; got != handled {
+	if got := try.Value(standby.Info(ctx)).Bookmark; got != handled {
 		t.Fatalf("the standby's bookmark is %d, want %d", got, handled)
 	}
 	credited, paid := map[uint64]bool{}, false
 	for event, err := range standby.Events(ctx, handled, false) {
-		check(t, err)
+		try.OK(t, err)
 		if event.Rebuilt {
 			t.Errorf("event %d says that notes are missing", event.Number)
 		}
@@ -58,7 +59,7 @@ func TestAStandbyListsTheOrdersThatWereNotHandled(t *testing.T) {
 	}
 	standby.ask(200, "GET /v1/events?follow=false", "")
 	standby.awaitMetric("noterelay_desk_unhandled_notes 2")
-	check(t, standby.SetBookmark(ctx, must(standby.Info(ctx)).Number))
+	try.OK(t, standby.SetBookmark(ctx, try.Value(standby.Info(ctx)).Number))
 	standby.awaitMetric("noterelay_desk_unhandled_notes 0")
 }
 

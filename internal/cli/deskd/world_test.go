@@ -20,23 +20,10 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-var spec = sync.OnceValue(func() *openapi3.T { return must(openapi3.NewLoader().LoadFromData(openAPI)) })
+var spec = sync.OnceValue(func() *openapi3.T { return try.Value(openapi3.NewLoader().LoadFromData(openAPI)) })
 
 // A world is five real operators, an account of two desks, and a bank whose notes the desks credit.
 type world struct {
@@ -54,8 +41,8 @@ func newWorld(t testing.TB) *world {
 	account := &client.Account{Partitions: []client.Address{w.key.Address(), w.other.Address()}}
 	for _, key := range []client.Key{w.key, w.other} {
 		w.send(w.bank, key, 1000)
-		writer := must(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Account: account, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}}))
-		check(t, errors.Join(writer.Claim(t.Context()), writer.Receive(t.Context()), writer.Close()))
+		writer := try.Value(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Account: account, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}}))
+		try.OK(t, errors.Join(writer.Claim(t.Context()), writer.Receive(t.Context()), writer.Close()))
 	}
 	return w
 }
@@ -65,7 +52,7 @@ func usd(to client.Key, amount uint64) client.Payment {
 }
 
 func (w *world) send(from, to client.Key, amount uint64) {
-	check(w, w.client.SendNotes(w.Context(), must(client.Seal(w.Network, from, usd(to, amount))))[0].Err)
+	try.OK(w, w.client.SendNotes(w.Context(), try.Value(client.Seal(w.Network, from, usd(to, amount))))[0].Err)
 }
 
 // A running is a desk of a world.
@@ -92,7 +79,7 @@ func (w *world) run(cfg Config) *running {
 	case err := <-ended:
 		w.Fatal("the desk ended:", err)
 	}
-	d := &running{must(cfg.Board.Find(ctx)), w, sync.OnceValue(func() error { return <-ended })}
+	d := &running{try.Value(cfg.Board.Find(ctx)), w, sync.OnceValue(func() error { return <-ended })}
 	w.Cleanup(func() { cancel(); _ = d.ended() })
 	return d
 }
@@ -104,20 +91,20 @@ func (w *world) start() *running { return w.run(w.config(w.TempDir())) }
 func (d *running) ask(status int, route, body string, headers ...string) (fields map[string]any) {
 	d.w.Helper()
 	method, path, _ := strings.Cut(route, " ")
-	request := must(http.NewRequest(method, d.URL+path, strings.NewReader(body)))
+	request := try.Value(http.NewRequest(method, d.URL+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+d.Secret)
 	request.Header.Set("Content-Type", "application/json")
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
 	request.Host = request.Header.Get("Host")
-	response := must(http.DefaultClient.Do(request))
-	text := must(io.ReadAll(response.Body))
-	check(d.w, response.Body.Close())
+	response := try.Value(http.DefaultClient.Do(request))
+	text := try.Value(io.ReadAll(response.Body))
+	try.OK(d.w, response.Body.Close())
 	if response.StatusCode != status {
 		d.w.Fatalf("%s %.200s %v: got %s %s, want %d", route, body, headers, response.Status, text, status)
 	}
-	request.Body = must(request.GetBody())
+	request.Body = try.Value(request.GetBody())
 	d.w.conforms(request, response, text)
 	_ = json.Unmarshal(text, &fields) // not every answer is one object
 	return fields
@@ -125,21 +112,21 @@ func (d *running) ask(status int, route, body string, headers ...string) (fields
 
 func (w *world) conforms(request *http.Request, response *http.Response, text []byte) {
 	w.Helper()
-	route, _, err := must(legacy.NewRouter(spec())).FindRoute(request)
-	check(w, err)
+	route, _, err := try.Value(legacy.NewRouter(spec())).FindRoute(request)
+	try.OK(w, err)
 	stream := response.Header.Get("Content-Type") == "application/x-ndjson"
 	options := &openapi3filter.Options{IncludeResponseStatus: true, ExcludeResponseBody: stream, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
 	input := &openapi3filter.RequestValidationInput{Request: request, Route: route, Options: options}
 	if response.StatusCode == http.StatusOK {
-		check(w, openapi3filter.ValidateRequest(w.Context(), input))
+		try.OK(w, openapi3filter.ValidateRequest(w.Context(), input))
 	}
-	check(w, openapi3filter.ValidateResponse(w.Context(), &openapi3filter.ResponseValidationInput{
+	try.OK(w, openapi3filter.ValidateResponse(w.Context(), &openapi3filter.ResponseValidationInput{
 		RequestValidationInput: input, Status: response.StatusCode, Header: response.Header, Body: io.NopCloser(bytes.NewReader(text)), Options: options}))
 	if stream {
 		schema := route.Operation.Responses.Status(response.StatusCode).Value.Content.Get("application/x-ndjson").Schema.Value
 		for line := range bytes.Lines(text) {
 			var event any
-			check(w, errors.Join(json.Unmarshal(line, &event), schema.VisitJSON(event)))
+			try.OK(w, errors.Join(json.Unmarshal(line, &event), schema.VisitJSON(event)))
 		}
 	}
 }
@@ -150,7 +137,7 @@ func (w *world) order(id, amount string) string {
 
 func (d *running) expectBalance(want uint64) {
 	d.w.Helper()
-	if got := must(d.Balance(d.w.Context())).Balances.Of("USD"); !got.Equals64(want) {
+	if got := try.Value(d.Balance(d.w.Context())).Balances.Of("USD"); !got.Equals64(want) {
 		d.w.Fatalf("the balance is %v, want %d", got, want)
 	}
 }
@@ -159,9 +146,9 @@ func (d *running) expectBalance(want uint64) {
 func (d *running) awaitMetric(line string) {
 	d.w.Helper()
 	for end := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		body := must(d.open(d.w.Context(), http.MethodGet, "/metrics", nil))
-		text := string(must(io.ReadAll(body)))
-		check(d.w, body.Close())
+		body := try.Value(d.open(d.w.Context(), http.MethodGet, "/metrics", nil))
+		text := string(try.Value(io.ReadAll(body)))
+		try.OK(d.w, body.Close())
 		if strings.Contains(text, "\n"+line+"\n") {
 			return
 		}

@@ -12,14 +12,8 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/testnet"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // gather returns a verifier for a real account and root, and each kind of proof that it accepts.
 func gather(t *testing.T) (Verifier, *NoteReceipt, *format.Stretch, []codec.Value) {
@@ -28,18 +22,18 @@ func gather(t *testing.T) (Verifier, *NoteReceipt, *format.Stretch, []codec.Valu
 	c := cluster.Client(client.Options{Timeout: time.Minute})
 	defer c.Close()
 	account := &client.Account{Partitions: []client.Address{{1}, key.Address(), {2}}}
-	sent := c.SendNotes(ctx, must(client.Seal(c.Network(), key, client.Payment{To: key.Address(), Asset: "USD", Amount: 7})))[0]
-	writer := must(c.OpenWriter(ctx, key, client.WriterOptions{Account: account, Accept: client.AcceptAll}))
-	must(0, errors.Join(sent.Err, writer.Receive(ctx), writer.Close()))
-	root := must(c.Root(ctx, key, account))
+	sent := c.SendNotes(ctx, try.Value(client.Seal(c.Network(), key, client.Payment{To: key.Address(), Asset: "USD", Amount: 7})))[0]
+	writer := try.Value(c.OpenWriter(ctx, key, client.WriterOptions{Account: account, Accept: client.AcceptAll}))
+	try.Value(0, errors.Join(sent.Err, writer.Receive(ctx), writer.Close()))
+	root := try.Value(c.Root(ctx, key, account))
 	for root.Height() < writer.State().Number {
-		root = must(c.Root(ctx, key, account))
+		root = try.Value(c.Root(ctx, key, account))
 	}
 	var certificate *format.Stretch
 	for stretch, err := range c.Headers(ctx, key, key.Address(), 0) {
-		certificate = must(stretch, err)
+		certificate = try.Value(stretch, err)
 	}
-	inclusion, opening := must(Include(c.Network(), root, key.Address())), must(c.Disclose(ctx, key, root))
+	inclusion, opening := try.Value(Include(c.Network(), root, key.Address())), try.Value(c.Disclose(ctx, key, root))
 	return Verifier{c.Network(), account, root}, &NoteReceipt{sent.NoteID, sent.Receipt}, certificate,
 		[]codec.Value{root, inclusion, &Balance{*inclusion, opening.Salt, opening.Balances}, opening}
 }
@@ -61,7 +55,7 @@ func TestProofsHoldOnlyAsTheyWereMade(t *testing.T) {
 	for _, proof := range append(ofRoot[:3:3], receipt, certificate) {
 		survivesNoChange(t, loose, proof)
 	}
-	if got := must(loose.Verify(ofRoot[2])).Balances.Of("USD"); !got.Equals64(7) {
+	if got := try.Value(loose.Verify(ofRoot[2])).Balances.Of("USD"); !got.Equals64(7) {
 		t.Errorf("disclosed %v", got)
 	}
 }
@@ -69,8 +63,8 @@ func TestProofsHoldOnlyAsTheyWereMade(t *testing.T) {
 // survivesNoChange checks that a saved proof holds, and that no flipped bit makes it show something else.
 func survivesNoChange(t *testing.T, v Verifier, proof codec.Value) {
 	path := filepath.Join(t.TempDir(), "proof")
-	must(0, files.WriteProof(path, proof))
-	want := must(v.Verify(must(Load(path))))
+	try.Value(0, files.WriteProof(path, proof))
+	want := try.Value(v.Verify(try.Value(Load(path))))
 	for i := range codec.Encode(proof) {
 		data, changed := codec.Encode(proof), reflect.New(reflect.TypeOf(proof).Elem()).Interface().(codec.Value)
 		data[i] ^= 1

@@ -10,18 +10,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-func must(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+	"noterelay.example/noterelay/internal/testnet/try"
+)
 
 func machine(t *testing.T, c Conditions) *Machine {
 	m, err := Open(filepath.Join(t.TempDir(), "conditions"))
-	must(t, err)
+	try.OK(t, err)
 	m.Set(c)
 	return m
 }
@@ -29,27 +24,27 @@ func machine(t *testing.T, c Conditions) *Machine {
 func TestOnlySyncedWritesReachTheRealDisk(t *testing.T) {
 	fs, path := machine(t, Conditions{}).Disk(), filepath.Join(t.TempDir(), "log")
 	f, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
-	must(t, err)
+	try.OK(t, err)
 	_, first := io.WriteString(f, "kept")
-	must(t, first, f.Sync())
+	try.OK(t, first, f.Sync())
 	_, second := io.WriteString(f, " lost")
-	must(t, second, f.Close(), fs.Rename(path+".new", path))
+	try.OK(t, second, f.Close(), fs.Rename(path+".new", path))
 
 	if text, _ := os.ReadFile(path); string(text) != "kept" {
 		t.Errorf("a power cut would leave %q", text)
 	}
 	f, err = fs.Open(path)
-	must(t, err)
+	try.OK(t, err)
 	if text, _ := io.ReadAll(f); string(text) != "kept lost" {
 		t.Errorf("the running program reads %q", text)
 	}
-	must(t, f.Close())
+	try.OK(t, f.Close())
 }
 
 // echo returns a connection from m to a server that repeats what it is sent.
 func echo(t *testing.T, m *Machine) net.Conn {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
+	try.OK(t, err)
 	go func() {
 		if conn, err := l.Accept(); err == nil {
 			_, _ = io.Copy(conn, conn)
@@ -57,8 +52,8 @@ func echo(t *testing.T, m *Machine) net.Conn {
 		}
 	}()
 	conn, err := m.Dial(t.Context(), 0, l.Addr().String())
-	must(t, err)
-	t.Cleanup(func() { must(t, conn.Close(), l.Close()) })
+	try.OK(t, err)
+	t.Cleanup(func() { try.OK(t, conn.Close(), l.Close()) })
 	return conn
 }
 
@@ -73,12 +68,12 @@ func roundTrip(conn net.Conn) error {
 func TestAnIsolatedMachineIsSilentUntilHealed(t *testing.T) {
 	m := machine(t, Conditions{Isolated: true})
 	conn := echo(t, m)
-	must(t, conn.SetDeadline(time.Now().Add(50*time.Millisecond)))
+	try.OK(t, conn.SetDeadline(time.Now().Add(50*time.Millisecond)))
 	if err := roundTrip(conn); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("got %v, want a timeout", err)
 	}
 	m.Set(Conditions{})
-	must(t, conn.SetDeadline(time.Time{}), roundTrip(conn))
+	try.OK(t, conn.SetDeadline(time.Time{}), roundTrip(conn))
 }
 
 func TestARoundTripTakesAtLeastItsTime(t *testing.T) {
@@ -86,7 +81,7 @@ func TestARoundTripTakesAtLeastItsTime(t *testing.T) {
 	m.RoundTripMS = []float64{40}
 	conn := echo(t, m)
 	began := time.Now()
-	must(t, roundTrip(conn))
+	try.OK(t, roundTrip(conn))
 	if took := time.Since(began); took < 40*time.Millisecond {
 		t.Errorf("took %v", took)
 	}
