@@ -21,9 +21,10 @@ const (
 // A burstRecord sums up the answers to far more notes than the network can take at once.
 type burstRecord struct {
 	span
-	Saved, Busy, Late int
-	Unreachable       []string // one such error of each client that had any
-	Lost, Ghosts      int      // saved notes that are not in their inbox, and refused ones that are
+	Saved, Busy  int
+	Other        map[string]int // counts each further error
+	Unreachable  []string       // one such error of each client that had any
+	Lost, Ghosts int            // saved notes that are not in their inbox, and refused ones that are
 }
 
 // A flooder is one client of a burst. It sends to itself.
@@ -50,7 +51,7 @@ func (r *run) burst(ctx context.Context, count int) error {
 	calm := time.Duration(burstCalm) * time.Microsecond
 	rest(ctx, calm)
 	log.Print("the burst begins")
-	b := &burstRecord{span: span{Start: now()}}
+	b := &burstRecord{span: span{Start: now()}, Other: map[string]int{}}
 	var answers sync.WaitGroup
 	for _, f := range flooders {
 		answers.Go(f.flood)
@@ -110,7 +111,7 @@ func (f *flooder) count(ctx context.Context, b *burstRecord) error {
 		case errors.Is(result.Err, client.ErrBusy):
 			b.Busy++
 		default:
-			b.Late++
+			b.Other[result.Err.Error()]++
 		}
 		if result.Outcome == client.Saved && !arrived[f.notes[i].ID] {
 			b.Lost++

@@ -1,6 +1,12 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
+
+// noMajority is in an operator's answer that too few others are up.
+const noMajority = "cannot reach a majority"
 
 // All operators are up during a burst, so nobody may be told that they are out of reach.
 func busyIsNotAnOutage(f *facts, complain complaint) {
@@ -8,8 +14,13 @@ func busyIsNotAnOutage(f *facts, complain complaint) {
 		return
 	}
 	each(f.Burst.Unreachable, complain)
+	for text, count := range f.Burst.Other {
+		if strings.Contains(text, noMajority) {
+			complain("%d notes of the burst ended %q", count, text)
+		}
+	}
 	for _, w := range f.Writes {
-		if w.Unreachable && w.Start > f.Burst.Start {
+		if (w.Unreachable || strings.Contains(w.Err, noMajority)) && w.Start > f.Burst.Start {
 			complain("note %d from %d, tried at %v with all operators up: %q", w.Serial, w.From, w.Start, w.Err)
 		}
 	}

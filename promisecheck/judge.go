@@ -161,7 +161,10 @@ func (f *facts) countStories(counts map[string]int) {
 	if f.Burst != nil {
 		before, after := f.latencyAroundBurst()
 		counts["burst: µs of a send before"], counts["burst: µs of a send after"] = int(before), int(after)
-		counts["burst: saved"], counts["burst: busy"], counts["burst: timed out otherwise"] = f.Burst.Saved, f.Burst.Busy, f.Burst.Late
+		counts["burst: saved"], counts["burst: busy"] = f.Burst.Saved, f.Burst.Busy
+		for text, count := range f.Burst.Other {
+			counts[fmt.Sprintf("burst: %q", text)] = count
+		}
 	}
 }
 

@@ -59,7 +59,7 @@ type write struct {
 	PaidAs  tag    `json:",omitempty"` // a saved payment's note
 	Err     string `json:",omitempty"`
 
-	Unreachable bool `json:",omitempty"` // the error said that no majority could be reached
+	Unreachable bool `json:",omitempty"` // the error said that no operator answered
 }
 
 // A step is a transition as its writer signed it. It may never commit.
