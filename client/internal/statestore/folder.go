@@ -45,7 +45,10 @@ func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
 		return nil, fmt.Errorf("make the state folder: %w", err)
 	}
 	f := &folder{guard: pebbleguard.New(ErrDamaged), lock: flock.New(filepath.Join(dir, "OWNER"))}
-	_, err := f.lock.TryLockContext(ctx, 5*time.Millisecond)
+	locked, err := f.lock.TryLock() // even if making the folder used up the time: a free folder is not "in use"
+	if err == nil && !locked {
+		_, err = f.lock.TryLockContext(ctx, 5*time.Millisecond)
+	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return nil, fmt.Errorf("%w: %s", ErrLocked, dir)
 	} else if err != nil {
