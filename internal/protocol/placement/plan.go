@@ -65,11 +65,19 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 		}
 		order := p.order(now, members, id, s)
 		replicas.Place(id, order)
-		if held := p.Table[id]; s != nil && !order.Hold && !promised(s) && held.Current && held.Node != p.Self && p.wanted[id] != p.Self {
+		if s != nil && !order.Hold && p.leftOver(id, s) {
 			replicas.Erase(id)
 		}
 	}
 	return news
+}
+
+// leftOver reports whether a sibling has what this replica had. The table cannot say so while the replica has
+// news for it: a restarted node announces a shard that had just moved here only once its new epoch is saved.
+func (p *Planner) leftOver(id format.Shard, s *host.Replica) bool {
+	held := p.Table[id]
+	hasNews := s.Mine() > held.Epoch && p.speaksFor(id, s)
+	return !promised(s) && !hasNews && held.Current && held.Node != p.Self && p.wanted[id] != p.Self
 }
 
 // Moving reports whether a shard is on its way here from a sibling.

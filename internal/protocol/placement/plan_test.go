@@ -144,6 +144,30 @@ func TestARetiringNodeKeepsEachShardUntilItsHeirIsCurrent(t *testing.T) {
 	b.expect("after one move", held, own[1:])
 }
 
+func TestARestartedHeirKeepsAShardThatItHasYetToAnnounce(t *testing.T) {
+	b, id := newBench(t, 1, 2), share(0, 0, 1)[0] // one that is wanted back on its source
+	var syncs []func()
+	s := replica.New(&replica.Node{
+		Rand: rand.New(rand.NewPCG(1, 1)), Save: func(*host.Replica) {},
+		AfterSync: func(then func()) { syncs = append(syncs, then) }, OnEpoch: func(*host.Replica, uint8) {},
+	}, id, 1)
+	s.LearnEpoch(0, format.FirstEpoch+1)
+	s.Inherit(format.FirstEpoch, wire.Current)
+	s.Distrust(wire.Unproven)
+	b.shards[id] = s
+	b.after(0)
+	if b.shards[id] == nil {
+		t.Fatal("it erased its operator's only good replica")
+	}
+	for _, synced := range syncs {
+		synced()
+	}
+	b.after(time.Second)
+	if held := b.Table[id]; held.Node != 1 || held.Epoch != s.Mine() {
+		t.Fatalf("the table has %v", held)
+	}
+}
+
 func TestTheOthersTakeOverFromARetiringNode(t *testing.T) {
 	b := newBench(t, 0, 2)
 	b.members[1] = Member{Retiring: true}
