@@ -93,8 +93,17 @@ func (m *Machine) expireSigned(cause error) {
 				m.payments.hearingOut = true
 				m.payments.expireBy(m.Now.Add(expiryStep))
 			default:
+				m.stopHoping(i)
 				m.payments.tell(p, Result{Outcome: InDoubt, NoteID: p.NoteID, Cause: cause})
 			}
 		}
+	}
+}
+
+// stopHoping counts the unanswered attempts up to index i as in doubt, so that they are heard out only once.
+// Otherwise callers who ask again in turn would keep the writer listening to a silent operator for ever.
+func (m *Machine) stopHoping(i int) {
+	for _, t := range m.pipeline[:i+1] {
+		t.doubt = true
 	}
 }

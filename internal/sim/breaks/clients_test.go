@@ -9,6 +9,8 @@ var clients = []breakage{
 		edit{"clientcore/writer/pipeline.go", "t.open == 0 && !t.doubt", "!t.doubt"}),
 	broken("a writer forgets that a transition was admitted", "TestAPaymentThatWasAdmittedOrIsUnansweredIsNeverRefused", "false refusal",
 		edit{"clientcore/writer/pipeline.go", "t.doubt = true", ""}),
+	broken("a writer hears a silent operator out again and again", "TestCallersWhoAskAgainDoNotKeepAWriterListeningForEver", "all are paid",
+		edit{"clientcore/writer/refusal.go", "m.stopHoping(i)", ""}),
 	broken("a writer refuses a key on an old claim", "TestAFencedWriterCannotRefuseWhatItsSuccessorPaid", "false refusal",
 		edit{"clientcore/writer/refusal.go", " && m.confirmedAt > p.asked", ""}),
 	broken("a standby refuses a key before it has written", "TestAnOldFolderCannotPayWhatAStandbyRefused", "false refusal",

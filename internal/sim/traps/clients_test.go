@@ -2,6 +2,7 @@ package traps
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/desk"
 	"noterelay.example/noterelay/internal/sim/oracle"
@@ -81,6 +83,40 @@ func TestAPaymentThatWasAdmittedOrIsUnansweredIsNeverRefused(t *testing.T) {
 		s.Until("the others commit it", func() bool { return s.Oracle.Head(d.Key.Address()) == 2 })
 		s.want(outcome == writer.InDoubt, "it was in doubt")
 	}
+}
+
+func TestCallersWhoAskAgainDoNotKeepAWriterListeningForEver(t *testing.T) {
+	s, n, spare := pairs(t)
+	spare[0].Crash() // so that the writer dials the other node
+	d := s.desk(s.NewKey(), desk.Config{}, 0, 1)
+	s.paid(d, "first")
+	spare[0].Start()
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	n[0].Steer(func(c *protocol.Core) { c.SetHomes(0, []uint32{spare[0].ID.Index}) })
+	s.Hold(sim.Is[*wire.Forward], sim.From(n[0])) // it still answers pings, but no call
+	s.Isolate(n[1], spare[1])
+	const callers = 6
+	paid := 0
+	for i := range callers {
+		order := &oracle.Order{Name: fmt.Sprint("order ", i)}
+		pause := time.Duration(i) * 200 * time.Millisecond // once, so that one caller or another is always out of time
+		var ask func()
+		ask = func() {
+			d.Pay(order, true, d.Key.Address(), func(r writer.Result) {
+				if r.Outcome == writer.Saved {
+					paid++
+					return
+				}
+				s.After(pause, ask)
+				pause = 0
+			})
+		}
+		s.After(time.Duration(i)*150*time.Millisecond, ask)
+	}
+	s.After(4*time.Second, s.Heal)
+	s.Run(9 * time.Second) // less than the silent node waits for its sibling
+	s.want(paid == callers, "all are paid")
 }
 
 func TestAFencedWriterCannotRefuseWhatItsSuccessorPaid(t *testing.T) {
