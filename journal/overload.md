@@ -82,3 +82,41 @@ An empty poll costs the five loops 7 µs in all. In the first trace it cost abou
 A wiped replica got one page of a chain, 64 transitions, for each round trip. Now a question that follows a page is answered by up to 16.
 In the simulator, with 4,000 transitions, it votes after 10 round trips and not 72. Answering every question so was no good:
 when pages took seconds, each repeated question brought a whole series again.
+
+## The three workloads, beside the release
+
+`a085706` against `e5b2282`, each with its own client and load process, in turn on a clean 32-core machine. `overload` had `--server-cpus 0-9 --client-cpus 10-31`,
+and the others were unpinned. In the first two runs of `a085706` the machine's cores waited about 110 to 125 s in all for their host, and in the third 17 s.
+No run that ended had a violation. At `a085706` no node answered "no majority".
+
+| workload | commit | run | acknowledged | worst 5 s window, ack p99 | longest stall | worst second's p99 late in the run |
+| --- | --- | --- | --- | --- | --- | --- |
+| `overload` | `e5b2282` | 1 | no result within 90 s | | | |
+| | | 2 | 94.4% | unbounded | 27.9 s | unbounded |
+| | | 3 | 92.8% | unbounded | 20.3 s | unbounded |
+| | `a085706` | 1 | all | 4.2 s | 1.2 s | 44 ms from 20 s |
+| | | 2 | all | 3.4 s | 0.3 s | 46 ms |
+| | | 3 | all | 3.0 s | 0.3 s | 58 ms |
+| `pay-run` | `e5b2282` | 1 | 63.8% | unbounded | 53.5 s | |
+| | | 2 | 64.5% | unbounded | 49.6 s | |
+| | | 3 | 63.0% | unbounded | 39.4 s | |
+| | `a085706` | 1 | all | 13.9 s | 0.8 s | |
+| | | 2 | all | 13.1 s | 1.0 s | |
+| | | 3 | all | 8.0 s | 0.4 s | |
+| `far-apart` | `e5b2282` | 1 and 3 | no result within 135 s | | | |
+| | | 2 | 99.6% | unbounded | 84.8 s | 29.6 s from 32 s |
+| | `a085706` | 1 | all | 9.7 s | 2.4 s | 2.1 s from 32 s |
+| | | 2 | all | 2.7 s | 1.2 s | 230 ms |
+| | | 3 | all | 2.2 s | 0.8 s | 180 ms |
+
+"Unbounded" means that over 1% of the notes were never acknowledged.
+
+`overload` meets its goal of 100 ms from 20 s on. `pay-run` misses its 250 ms, and `far-apart` its 400 and 150 ms.
+
+## What is left
+
+- **`pay-run`'s payments.** Direct notes had a p99 of 265 to 539 ms, and payments fell behind from second 8. One run at `e77a952`, cut to 18 s, had a worst window of 1.4 s.
+  So something since may have made it worse. We have not bisected that.
+- **`far-apart`** is slowest from 20 to 28 s, and in some runs that begins before the two operators return. We have not traced it.
+  A round serves the same share of pages to a lagging peer however busy the node is. A smaller share under a backlog is untried.
+- The loop is still one goroutine, and a wallet's collection costs every node's loop over 100 µs.
