@@ -57,3 +57,21 @@ Two seeds stranded a shard on a later tree, and both were real.
 - **93805.** A node died between an fsync and telling the write counter, restarted, and answered from that round without
   writing again. A rollback of that one round then passed for current, and only a peer's memory caught it. That could
   have lost a vote. A start that finds the disk ahead of the counter now updates the counter before it speaks.
+
+## With the real client, reboots and handovers
+
+100,000 seeds take about a minute on twenty 8-core machines. Three sweeps were needed, and each fault now has a scripted test.
+
+| commit | failed | what went wrong | fix |
+| --- | --- | --- | --- |
+| `c4420e5` | 8 | A seat's new holder that held nothing had no mail to send, so no peer learnt its key. | It probes each peer until it hears from it (`0ea4f77`). |
+| | | A retry waited for outputs that had already been delivered. | It asks whether they were (`2c41581`). |
+| `c93dff8` | 2 | **A desk froze with a majority up.** One attempt was never answered. A writer stops sending while it hears an attempt out, in the hope of refusing cleanly, and callers who asked again in turn kept it listening for ever. | An attempt is heard out once, and is then in doubt. |
+| | | **A node erased its operator's only good replica.** It lost power just after a shard had moved to it. At its first step the new epoch was not yet saved, so not announced, and the older table said that the source still held the shard. | A replica with news for the table is not a leftover. |
+| `84f4629` | 0 | | |
+
+The first guess for the last one was to keep any replica whose epoch is above the table's. That would keep every restarted leftover for good,
+since a restart claims a new epoch.
+
+The frozen desk took five tries to script. A paused operator does not show it, because its connection is closed. It needs a node that answers
+pings while its sibling is silent, and callers whose waits overlap with no gap.
