@@ -41,3 +41,40 @@ clients to wait for up to 4 s, and made polls and claims give way while sends st
 - All 32 acknowledged every note, with no violation.
 - All recovered: in the last 6 s the worst p99 was 254 ms. The worst 5 s of any run was 3,715 ms, in seed 26.
 - Seven runs saw "no majority". In six an operator was cut off, and said so truly. In seed 9 one was only slow, and 50 calls were told so. That one is wrong, and was not traced.
+
+## Did `pay-run` get worse?
+
+One short run at `e77a952` had a worst window of 1.4 s, and the three at `a085706` had 8 to 14 s. So five builds ran in turn on each of five 8-core
+machines, at a third of the rate for 16 s. That overloads such a machine, and every run still acknowledged every note. The worst window, in seconds:
+
+| build | machine 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| `e77a952` | 16.0 | 11.9 | 15.2 | 12.7 | 17.8 |
+| before `eee7d5c` | 14.9 | 10.7 | 13.9 | 11.8 | 14.7 |
+| `eee7d5c` | 21.5 | 10.6 | 14.4 | 14.8 | 15.1 |
+| `561ad42` | 16.4 | 11.0 | 13.9 | 12.4 | 15.5 |
+| after `84f4629` | 14.9 | 10.6 | 13.5 | 14.0 | 17.2 |
+
+The last is no worse than the first where CPU is the limit. The host's speed is the likelier cause, but a limit that shows only on 32 cores is not ruled out.
+
+## Thirty minutes, far apart
+
+`endurance.json` at `160dcd8`, with an 8-core machine for each operator and six for the load. Of 19,590,000 notes, 19,027,101 were acknowledged.
+No node's counter showed a "no majority". The figures are those of the worst load process, over stretches of 15 s.
+
+| from, s | notes/s | what happened | ack p50, ms | ack p99, ms |
+| --- | --- | --- | --- | --- |
+| 0 | 8,000 | | 51 to 53 | 78 to 105 |
+| 90 | 40,000 | | 112 to 238 | 906 to 5,059 |
+| 480 | 5,000 | One operator is wiped, and votes 54 s later. | 56 to 62 | 101 to 117 |
+| 840 | 40,000 | Two operators are lost from 855 and 865 s, until 885 s. | 274 to 26,335 | over 1% timed out |
+| 900 | 9,000 | The backlog clears. | 23,405, and 66 from 1,005 s | 165 from 1,005 s |
+| 1,200 | 20,000 | | 118 to 183 | 378 to 926 |
+| 1,650 | 40,000 | No fault. | 427 to 9,937 | over 1% timed out |
+| 1,710 | 5,000 | The backlog clears. | 757, and 86 at the end | 452 at the end |
+
+It came back by itself each time, which `e5b2282` did not. But the first peak was already at the limit, and the limit fell as the stores grew to 6 GB.
+
+The same aged network was then given the peak again, and sampled for 4 s. The one node whose counters were read spent all of that time in turns of its
+loop. Every node used 3 of its 8 cores, wrote about 120 MB a second, and made about 1,300 reads a second from its disk. So the limit is the single loop.
+How much of its time is waiting for those reads was not measured. The next things to try are a loop for each group of shards, and taking every read off the loop.

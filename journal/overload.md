@@ -116,7 +116,7 @@ No run that ended had a violation. At `a085706` no node answered "no majority".
 ## What is left
 
 - **`pay-run`'s payments.** Direct notes had a p99 of 265 to 539 ms, and payments fell behind from second 8. One run at `e77a952`, cut to 18 s, had a worst window of 1.4 s.
-  So something since may have made it worse. We have not bisected that.
+  [A comparison on smaller machines](beyond-capacity.md#did-pay-run-get-worse) found no commit that made it worse.
 - **`far-apart`** is slowest from 20 to 28 s, and in some runs that begins before the two operators return. We have not traced it.
   A round serves the same share of pages to a lagging peer however busy the node is. A smaller share under a backlog is untried.
 - The loop is still one goroutine, and a wallet's collection costs every node's loop over 100 µs.
