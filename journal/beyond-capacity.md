@@ -60,7 +60,7 @@ The last is no worse than the first where CPU is the limit. The host's speed is 
 ## Thirty minutes, far apart
 
 `endurance.json` at `160dcd8`, with an 8-core machine for each operator and six for the load. Of 19,590,000 notes, 19,027,101 were acknowledged.
-No node's counter showed a "no majority". The figures are those of the worst load process, over stretches of 15 s.
+The checker found no violation, and no node's counter showed a "no majority". The figures are those of the worst load process, over stretches of 15 s.
 
 | from, s | notes/s | what happened | ack p50, ms | ack p99, ms |
 | --- | --- | --- | --- | --- |
