@@ -11,6 +11,21 @@ rest matched `ErrUnreachable`, at 22 of the 32 clients. Those notes had timed ou
 pings busy, but then a desk would call a stuck network healthy. So a timeout is busy only if an operator has served that client since the call began.
 The next burst had 698,024 saved, 301,976 busy, and no other error.
 
+That was only half of it. On ten hosts, where the load has four cores, 16 clients still blamed the operators, and so did 2 on 15 machines at `85d4d60`. All other checks passed in both.
+Those clients had thousands of notes waiting, ran hundreds of milliseconds late, and had often never sent the note. Judging by the mean lateness of timers left 2 clients wrong, since punctual timers dilute a long stall.
+Since `3dba7c1`, one timer that is 200 ms late, or a long queue at an operator that is heard from, makes the timeout busy, unless an operator has said that it cannot serve.
+The clients are still slow in such a burst: with two or three cores they saved 117,334 and 209,623 of the million.
+
+| run | acknowledged | longest stall | verdict |
+| --- | --- | --- | --- |
+| ten hosts, `c93dff8` | 525,983 of 566,097 | 4.1 s | All 41 pass |
+| 15 machines, `ec85eb4` | 1,371,702 of 1,504,510 | 2.7 s | All 41 pass |
+
+## The new faults bite
+
+A node built with the break "a mark alone proves a disk" failed 19 checks in a local run that began with the replayed image: 279 writes or roots were answered
+wrongly in an outage, and 90 notes were never consumed. With `KeepUnhandled` off, the market's software missed 76 deals in 10 s.
+
 ## One machine, at commit `7ba6ae7`
 
 All three runs of `hosts`, with power cuts and slow disks, on 8 cores of one virtual machine that was busy with other work.
