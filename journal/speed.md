@@ -262,11 +262,20 @@ A collection is only 30 ms of marking. But the cores are 80% busy without it, so
 
 ## Conclusion
 
-**The goals of 15 ms and 110 µs are missed.** On the slow host the peak has a p99 of about 55 ms, and 20 ms in a second without a collection.
+**The goals of 15 ms and 110 µs are missed, and the full run's p99 did not improve.** In turn with `e5b2282`, the release (`84f4629`) had a p99 of 108, 78 and 72 ms,
+against 84, 68 and 66. Its best seconds had 20 to 33 ms, against 29 to 39. It settled 326k, 336k and 298k notes/s in `versus.json`, against 293k, 323k and 311k.
+
+So the gains above, from runs of 10 s, did not carry over to the release in runs of 30 s. We did not find out why. The release also has
+admission, retail money and more transitions, and its bad seconds grow more frequent late in a run. The cores also waited longer for the host
+in its turns: 61, 42 and 13 s, against 23, 2 and 2 s in turns under half as long.
+
+The larger heap has a price. `hot-desk.json` now takes about 1,115 MiB a node, over its target, where earlier runs took 945.
+
+Searching recent spent ids from their end halved that step in a benchmark of its own, from 33-37 to 17-19 ms for 60,000 ids. It was not timed alone in a network.
 
 **The roofline** is about 15 µs a note for each node, estimated from unit costs on the host's fast state: 4.8 for notes in full batches, 3.3 for
 clients' frames, 2.8 for 400 rounds a second, 2.1 for desks' and wallets' signatures, 1.0 for filing and 0.6 for handshakes. The same build costs about a quarter more in the slow state.
-A node spends 38 there, so it is **about twice the roofline, and no nearer than before**. What this work saved went into sending ahead, and into transitions:
+A node spends 38 to 40 there, so it is **about twice the roofline, and no nearer than before**. What this work saved went into sending ahead, and into transitions:
 desks now make 4,600 a second, to cut a payment's wait. In a profile, system calls are a fifth of a node's CPU, signatures a seventh, and nothing else is over a tenth.
 
 Wrong guesses: that huge pages would cut the CPU by a sixth, as they did for the loop alone (the whole second row gave about 6%); and that checkpoints made the bad seconds.
