@@ -65,3 +65,11 @@ That run had eight desks, and 21 of today's 29 checks.
 
 At that commit, a twin that had no majority, or had been fenced, reported a repeated payment as refused although the earlier writer
 had paid it. Such a writer now [answers in doubt](../docs/client.md#outcomes). The runs on one machine pass that check.
+
+## On two cores
+
+At `84f4629` the local check failed once, while it shared two cores with the end-to-end tests. For about a minute its client heard nothing in time from an
+operator that was up, and three desks saved nothing for 29 to 53 s. No promise about notes or money was broken. Alone on two cores it passed six runs of six.
+
+The likely cause is the machine's scheduler: every detached node has a session of its own, Linux shares CPU between sessions, and the check's client
+shares one session with all other tests. That was not confirmed by a trace. The test is unchanged, and the test command now runs one package at a time.
