@@ -81,7 +81,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} is near max_connections."}
 
   # Desks, scraped as the job "noterelay-desk". Give a desk and its standbys the same label "desk".
-  # docs/desk-service.md says what to do for each.
+  # docs/desks.md says what to do for each.
   - name: noterelay-desk
     rules:
       - alert: NoterelayDeskDown

@@ -20,7 +20,9 @@ func TestTheTreasuryGuide(t *testing.T) {
 }
 
 func TestTheDesksGuide(t *testing.T) {
-	got := runGuide(t, "docs/desks.md", `"memo":"opening deposit"`, `"note_ids":[`, ",paid,", `{"number":6,"balances":{"USD":"400"}}`)
+	const page = "docs/desks.md"
+	api := between(t, readText(t, "../"+page), "## Start it", "## Keep a desk running")
+	got := newUser(t).followPart(page, api, `"memo":"opening deposit"`, `"note_ids":[`, ",paid,", `{"number":6,"balances":{"USD":"400"}}`)
 	equal(t, "answers that name the first payment's transition", strings.Count(got.stdout, `"number":4}`), 2)
 }
 

@@ -17,7 +17,10 @@ import (
 
 func TestOperatorsGuide(t *testing.T) {
 	u := newUser(t)
-	got := u.follow("docs/operators.md", "saved", "5 of 5 operators have saved that", "token is revoked", "shut out",
+	const page = "docs/operators.md"
+	text := readText(t, "../"+page)
+	handovers := between(t, text, "## 8.", "To stop this page's network") // TestSeatsGuide follows these
+	got := u.followPart(page, strings.Replace(text, handovers, "", 1), "saved", "5 of 5 operators have saved that", "token is revoked", "shut out",
 		"There is a majority: 5 of 5", "/#token=", "safe to switch off", "125")
 	ids := regexp.MustCompile(`Its id is (\w+)`).FindAllString(got.stdout, -1)
 	equal(t, "founders with the same id", strings.Count(got.stdout, ids[0]), 5)

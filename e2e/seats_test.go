@@ -20,8 +20,10 @@ import (
 
 func TestSeatsGuide(t *testing.T) {
 	u := newUser(t)
-	founding := between(t, readText(t, "../docs/operators.md"), "## 1.", "Only its issuer")
-	got := u.followPart("docs/seats.md", founding+readText(t, "../docs/seats.md"),
+	const page = "docs/operators.md"
+	text := readText(t, "../"+page)
+	founding, handovers := between(t, text, "## 1.", "Only its issuer"), between(t, text, "## 8.", "To stop this page's network")
+	got := u.followPart(page, founding+handovers,
 		"It has 3 of the 3 signatures", "Handover 1 gave seat 4 to fjord", "Handover 2 gave seat 3 to delta", "There is a majority: 5 of 5")
 	equal(t, "notes saved", strings.Count(got.stdout, "saved"), 2)
 	eventually(t, "the old holder has stopped, and says why", func() bool {

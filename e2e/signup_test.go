@@ -16,7 +16,7 @@ import (
 func TestTheSignUpGuide(t *testing.T) {
 	const page = "docs/operators.md"
 	text := readText(t, "../"+page)
-	founding, signUp := between(t, text, "## 1.", "## 4."), between(t, text, "## 7.", "## On a server")
+	founding, signUp := between(t, text, "## 1.", "## 4."), between(t, text, "## 7.", "## 8.")
 	got := newUser(t).followPart(page, founding+signUp, "saved", "the access token is revoked", "shut out")
 	equal(t, "a warning of an unknown issuer", strings.Contains(got.stderr, "does not list"), false)
 }

@@ -34,7 +34,7 @@ The client is the failure detector, so its [hedging](hedging.md) sets the stall.
 | One message, `ChainState`, with one merge rule. | Separate code for promises, repair and catch-up | A tail is only replaced by a higher one, which is safe at any time. The rare paths run the code that the common one tests. | Merged entries skip the check of their notes. |
 | No operator forwards chain writes to another. | Forwarding to the term's owner | An attempt is answered by the operator that got it, and no write waits on an owner that has died. | The writer must stay with one operator. Rivals at two operators duel, and back off. |
 
-[trust.md](../docs/trust.md) lists what a lying operator can do with what its peers believe.
+[trust.md](../docs/promises.md#one-lying-operator) lists what a lying operator can do with what its peers believe.
 
 ## Old lanes
 

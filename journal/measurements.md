@@ -123,7 +123,7 @@ Both runs were on a 32-core AMD EPYC virtual machine shared with other tenants.
 
 ## A node's disk and memory
 
-The bytes kept for each note, in [the sizing table](../docs/limits.md#sizing-a-node), are the size of one node's tables a minute after a restart, over the notes of a `bench` run of `workloads/peak.json` with
+The bytes kept for each note, in [the sizing table](../docs/performance.md#what-to-buy), are the size of one node's tables a minute after a restart, over the notes of a `bench` run of `workloads/peak.json` with
 `wallet_collect_share` set to 1, so that every note was consumed. There was one run at each rate: 200,000 notes at 1,000 a second, and
 600,000 at 40,000 a second, whose wallets collected afterwards. Nothing deletes old transitions.
 

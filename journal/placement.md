@@ -1,7 +1,7 @@
 # Placement and routing within an operator
 
 An operator spreads 1,024 shards over 1 to 200 nodes, with no master, and changes that number while it serves.
-[docs/scaling.md](../docs/scaling.md) has the current runs and their hardware, [scale.md](scale.md) what 1,000 nodes cost,
+[earlier-runs.md](earlier-runs.md#many-nodes) has later runs and their hardware, [scale.md](scale.md) what 1,000 nodes cost,
 and [catch-up.md](catch-up.md) the planned move and its bugs. An option marked "argued" was not built.
 
 ## Which node holds a shard

@@ -1,7 +1,7 @@
 # What many nodes cost
 
 Up to "Rests that follow the load", and unless a row says otherwise, runs had 5 x 200 nodes on ten 8-core virtual machines, `churn.json`'s traffic with no faults, and 15 s on the
-clock. Each is one run. [docs/scaling.md](../docs/scaling.md) has the current figures.
+clock. Each is one run. [docs/performance.md](../docs/performance.md) has the current figures.
 
 ## The cost is in waking up
 
@@ -61,7 +61,7 @@ timers, of gossip, the store and the runtime, at several context switches each. 
 
 ## Rests that follow the load
 
-From here on the machines are those of [docs/scaling.md](../docs/scaling.md#figures). On 240 cores, 1,000 nodes took 40,000 notes/s at once, but with a median of 249 ms
+From here on the machines are those of [these runs](earlier-runs.md#many-nodes). On 240 cores, 1,000 nodes took 40,000 notes/s at once, but with a median of 249 ms
 on machines that were 60% busy. Every node had backed off alike, though most held only wallets, for whose outputs no client waits.
 
 Each row is 15 s of `churn.json`'s traffic without faults, on fresh nodes. The first row followed a run at 10,000 notes/s. The trials' builds were not kept.
@@ -134,7 +134,7 @@ Machines were 8-core AMD EPYC virtual machines, up to ten for nodes and up to fo
 Their network ran through tunnels in user space, which had a round trip of 2 to 3 ms and took up to 1.5 cores of each machine.
 Each figure is one run, and a percentile is that of the worst load process. The checker found no violation in any run of this section.
 
-Each load machine ran the command of [a running network](../docs/bench.md#a-running-network). Nodes were added, retired and killed from outside `bench`.
+Each load machine ran the command of [a running network](../workloads/README.md#a-running-network). Nodes were added, retired and killed from outside `bench`.
 
 ### Adding nodes
 

@@ -92,7 +92,7 @@ func (s *saboteur) replace(ctx context.Context, operators []int) {
 
 var handoverID = regexp.MustCompile(`Its id is (\S+)`)
 
-// handOver follows docs/seats.md. The new holder takes over the old one's folder and addresses.
+// handOver follows docs/operators.md. The new holder takes over the old one's folder and addresses.
 func (d devnet) handOver(seat int, seeds []string, signers []int) error {
 	name := fmt.Sprint("successor-", int64(now()))
 	home := filepath.Join(d.dir, name)

@@ -1,5 +1,5 @@
 // Package bench runs a workload through the public client library, records all
-// that the clients see, and has the record checked. docs/bench.md is its manual.
+// that the clients see, and has the record checked. workloads/README.md is its manual.
 package bench
 
 import (

@@ -13,7 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/bench/workload"
 )
 
-// A Result is a run's line of JSON. docs/bench.md defines each field. A figure that was not measured is nil.
+// A Result is a run's line of JSON. workloads/README.md defines each field. A figure that was not measured is nil.
 type Result struct {
 	Name     string           `json:"name"`
 	Seed     uint64           `json:"seed"`

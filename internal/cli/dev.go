@@ -37,7 +37,8 @@ func devUpCommand(dir *string) *cobra.Command {
 
 Each node is a process on a free loopback port, and runs until 'dev down'. The
 folder gets network.toml, token, treasury.toml, auditor.key, desks/0.key and so
-on, and nodes.json. It can be copied elsewhere and started there.`,
+on, and nodes.json. A stopped network can be copied elsewhere and started there.
+The copy has the same id, so give its clients a --state of their own.`,
 		Example: `  noterelay dev up --dir net
   export NOTERELAY_NETWORK=$PWD/net/network.toml NOTERELAY_TOKEN=$PWD/net/token`,
 		RunE: func(cmd *cobra.Command, _ []string) error {

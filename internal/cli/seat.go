@@ -172,7 +172,7 @@ func recordSigning(configFile string, network *format.Network, draft format.Hand
 	}
 	if err == nil && !draft.MayFollow(network, &earlier) {
 		return badInput(fmt.Errorf("this operator has signed another handover number %d, which gives seat %d to %q, as %s records.\n"+
-			"Two of one number could split the network. See \"Two rival drafts\" in docs/seats.md",
+			"Two of one number could split the network. See \"Two rival drafts\" in docs/runbook.md",
 			earlier.Generation, earlier.Seat, earlier.Holder.Name, record))
 	}
 	return files.WriteHandover(record, draft)

@@ -1,5 +1,5 @@
 // Package check judges a run against the relay's promises, from the clients'
-// record alone. docs/testing.md describes each rule.
+// record alone. report.go lists the rules.
 //
 // It reports only what no correct network could have caused. Where the record
 // leaves a write in doubt, both fates are allowed.

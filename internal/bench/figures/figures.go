@@ -36,7 +36,7 @@ type Run struct {
 	Record  *history.Record
 }
 
-// Figures are those of a run's results that its clients can see. docs/bench.md defines each.
+// Figures are those of a run's results that its clients can see. workloads/README.md defines each.
 type Figures struct {
 	Offered  int `json:"offered"`
 	Acked    int `json:"acked"`

@@ -1,5 +1,5 @@
 // Package workload reads benchmark descriptions, and turns them into seeded
-// plans of traffic and faults. docs/bench.md lists the keys.
+// plans of traffic and faults. workloads/README.md lists the keys.
 package workload
 
 import (

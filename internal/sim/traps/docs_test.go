@@ -24,9 +24,9 @@ func TestTheTestingPageNamesOnlyTestsThatExist(t *testing.T) {
 			sources.WriteString(read(path))
 		}
 	}
-	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w*`).FindAllString(read(filepath.Join(root, "docs/testing.md")), -1) {
+	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w*`).FindAllString(read(filepath.Join(root, "internal/sim/README.md")), -1) {
 		if !strings.Contains(sources.String(), "func "+name+"(") {
-			t.Errorf("docs/testing.md names %s, which does not exist", name)
+			t.Errorf("internal/sim/README.md names %s, which does not exist", name)
 		}
 	}
 }
