@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 
-	"github.com/cloudflare/circl/kem"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
@@ -26,16 +25,14 @@ var usableSigner = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrd
 
 // An Opener opens one key's notes. It is safe for concurrent use.
 type Opener struct {
-	net     *format.Network
-	private kem.PrivateKey
+	net *format.Network
+	key *keyPair
 }
 
 // NewOpener returns the opener of key's notes.
 func NewOpener(net *format.Network, key format.Key) *Opener {
 	seed := key.Seed()
-	private, _ := kemID.Scheme().UnmarshalBinaryPrivateKey(x25519.EdPrivateKeyToX25519(seed[:])) // fails only for a bad size
-	private.Public()                                                                             // fills a cache that has no lock
-	return &Opener{net, private}
+	return &Opener{net, newKeyPair(secret(x25519.EdPrivateKeyToX25519(seed[:])))}
 }
 
 // Opened is a note's content, or why it has none.
@@ -91,13 +88,9 @@ func (o *Opener) unseal(sealed []byte, envelope format.Hash) ([]byte, error) {
 	if len(sealed) < encBytes {
 		return nil, errUnreadable
 	}
-	receiver, err := suite.NewReceiver(o.private, envelope[:])
-	if err != nil {
-		return nil, err
+	opener, ok := recipientBox(o.key, [encBytes]byte(sealed), envelope[:])
+	if !ok {
+		return nil, errUnreadable
 	}
-	opener, err := receiver.Setup(sealed[:encBytes])
-	if err != nil {
-		return nil, err
-	}
-	return opener.Open(sealed[encBytes:], nil)
+	return opener.open(sealed[encBytes:])
 }

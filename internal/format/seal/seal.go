@@ -3,12 +3,10 @@
 package seal
 
 import (
-	"bytes"
 	"crypto/rand"
 	"errors"
-	"io"
 
-	"github.com/cloudflare/circl/hpke"
+	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
 	"noterelay.example/noterelay/internal/format"
@@ -21,13 +19,6 @@ const MaxMemo = 256 << 10
 
 // Overhead is the most that a sealed note adds to its memo.
 const Overhead = 384
-
-const (
-	kemID    = hpke.KEM_X25519_HKDF_SHA256
-	encBytes = 32
-)
-
-var suite = hpke.NewSuite(kemID, hpke.KDF_HKDF_SHA256, hpke.AEAD_AES128GCM)
 
 // Content is what a note says.
 type Content struct {
@@ -89,7 +80,9 @@ func CheckAddress(a format.Address) error {
 
 // Seal completes a note from format.NewNote. The content's From becomes from's address.
 func Seal(net *format.Network, from format.Key, note *format.Note, content Content) error {
-	return sealWith(rand.Reader, net, from, note, content)
+	var random secret
+	_, _ = rand.Read(random[:]) // documented never to fail
+	return sealWith(random, net, from, note, content)
 }
 
 // Keyed is Seal that always makes the same bytes from the same arguments.
@@ -106,10 +99,10 @@ func Keyed(net *format.Network, from format.Key, note *format.Note, content Cont
 		content.Code(c)
 		content.Route.codeLast(c)
 	})
-	return sealWith(bytes.NewReader(random[:]), net, from, note, content)
+	return sealWith(random, net, from, note, content)
 }
 
-func sealWith(random io.Reader, net *format.Network, from format.Key, note *format.Note, content Content) error {
+func sealWith(random secret, net *format.Network, from format.Key, note *format.Note, content Content) error {
 	envelope := note.Envelope(net)
 	enc, sealer, err := setup(random, note.To, envelope)
 	if err != nil {
@@ -117,27 +110,19 @@ func sealWith(random io.Reader, net *format.Network, from format.Key, note *form
 	}
 	content.From = from.Address()
 	plain := plaintext{content, net.Sign(from, content.digest(net, envelope, enc))}
-	sealed, err := sealer.Seal(codec.Encode(&plain), nil)
-	if err != nil {
-		return err
-	}
-	note.Sealed = append(enc, sealed...)
+	codec.Borrow(plain.Code, func(encoded []byte) { note.Sealed = sealer.seal(enc, encoded) })
 	note.Identify(net)
 	return nil
 }
 
-func setup(random io.Reader, to format.Address, envelope format.Hash) (enc []byte, sealer hpke.Sealer, err error) {
+func setup(random secret, to format.Address, envelope format.Hash) (enc []byte, sealer *box, err error) {
 	p, err := point(to)
 	if err != nil {
 		return nil, nil, err
 	}
-	public, err := kemID.Scheme().UnmarshalBinaryPublicKey(new(curve.MontgomeryPoint).SetEdwards(p)[:])
-	if err != nil {
-		return nil, nil, err
+	enc, sealer, ok := senderBox(random, x25519.Key(*new(curve.MontgomeryPoint).SetEdwards(p)), envelope[:])
+	if !ok {
+		return nil, nil, ErrBadAddress
 	}
-	sender, err := suite.NewSender(public, envelope[:])
-	if err != nil {
-		return nil, nil, err
-	}
-	return sender.Setup(random)
+	return enc, sealer, nil
 }

@@ -10,6 +10,7 @@ import (
 	"crypto/sha512"
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -38,15 +39,11 @@ func open(key format.Key, note *format.Note) Opened {
 // reseal encrypts a plaintext as it is, the way that anyone who knows it could.
 func reseal(t *testing.T, note format.Note, plain func(enc []byte) plaintext) *format.Note {
 	t.Helper()
-	enc, sealer, err := setup(rand.Reader, note.To, note.Envelope(net))
+	enc, sealer, err := setup(secret([]byte(rand.Text()+rand.Text())), note.To, note.Envelope(net))
 	if err != nil {
 		t.Fatal(err)
 	}
-	body, err := sealer.Seal(codec.Encode(new(plain(enc))), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	note.Sealed = append(enc, body...)
+	note.Sealed = sealer.seal(enc, codec.Encode(new(plain(enc))))
 	return &note
 }
 
@@ -143,13 +140,18 @@ func BenchmarkSeal(b *testing.B) {
 	}
 }
 
-func BenchmarkOpen32(b *testing.B) {
-	var notes []*format.Note
-	for range 32 {
-		notes = append(notes, sealed(b, nil, Content{Asset: "USD", Amount: 5, Memo: make([]byte, 256)}))
-	}
-	opener := NewOpener(net, bob)
-	for b.Loop() {
-		opener.Open(notes)
+func BenchmarkOpen(b *testing.B) {
+	for _, count := range []int{1, 32, 128, 256} {
+		var notes []*format.Note
+		for range count {
+			notes = append(notes, sealed(b, nil, Content{Asset: "USD", Amount: 5, Memo: make([]byte, 256)}))
+		}
+		opener := NewOpener(net, bob)
+		b.Run(strconv.Itoa(count), func(b *testing.B) {
+			for b.Loop() {
+				opener.Open(notes)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/note")
+		})
 	}
 }

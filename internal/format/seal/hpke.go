@@ -1,0 +1,121 @@
+package seal
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"crypto/subtle"
+
+	"github.com/cloudflare/circl/dh/x25519"
+)
+
+// This file is RFC 9180's base mode for one message, with X25519, HKDF-SHA256 and AES-128-GCM.
+// The curve, the hash and the cipher are the libraries'. Only the derivation of keys is written out: general
+// HPKE libraries allocate for each of its hashes, which was a quarter of the time to open a note, and
+// nearly all the garbage. The tests hold this code to the results of two of them.
+
+// Each derivation names the version and the algorithms.
+const (
+	kemSuite  = "HPKE-v1KEM\x00\x20"
+	hpkeSuite = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x01"
+
+	encBytes   = x25519.Size
+	keyBytes   = 16
+	nonceBytes = 12
+)
+
+// A secret is an output of HKDF, or one of its salts. RFC 5869 reads an empty salt as the zero value.
+type secret = [sha256.Size]byte
+
+var noPresharedKey = extract(secret{}, hpkeSuite, "psk_id_hash", nil)
+
+// A keyPair is an X25519 key.
+type keyPair struct{ private, public x25519.Key }
+
+func newKeyPair(private x25519.Key) *keyPair {
+	pair := &keyPair{private: private}
+	x25519.KeyGen(&pair.public, &pair.private)
+	return pair
+}
+
+// A box encrypts or decrypts one message. Using it for two would repeat its nonce.
+type box struct {
+	aead  cipher.AEAD
+	nonce secret
+}
+
+// senderBox is the RFC's SetupBaseS, with its random input given.
+func senderBox(random secret, recipient x25519.Key, info []byte) (enc []byte, b *box, ok bool) {
+	seed := extract(secret{}, kemSuite, "dkp_prk", random[:])
+	ephemeral := newKeyPair(expand(seed, kemSuite, "sk", nil, x25519.Size))
+	var shared x25519.Key
+	if !x25519.Shared(&shared, &ephemeral.private, &recipient) {
+		return nil, nil, false
+	}
+	return bytes.Clone(ephemeral.public[:]), newBox(shared, ephemeral.public, recipient, info), true
+}
+
+// recipientBox is the RFC's SetupBaseR.
+func recipientBox(recipient *keyPair, enc x25519.Key, info []byte) (b *box, ok bool) {
+	var shared x25519.Key
+	if !x25519.Shared(&shared, &recipient.private, &enc) {
+		return nil, false
+	}
+	return newBox(shared, enc, recipient.public, info), true
+}
+
+// newBox is the RFC's ExtractAndExpand, and then its KeySchedule.
+func newBox(shared, enc, recipient x25519.Key, info []byte) *box {
+	keys := append(append(make([]byte, 0, 2*x25519.Size), enc[:]...), recipient[:]...)
+	agreed := expand(extract(secret{}, kemSuite, "eae_prk", shared[:]), kemSuite, "shared_secret", keys, sha256.Size)
+
+	const baseMode = 0
+	infoHash := extract(secret{}, hpkeSuite, "info_hash", info)
+	context := append(make([]byte, 0, 1+2*sha256.Size), baseMode)
+	context = append(append(context, noPresharedKey[:]...), infoHash[:]...)
+	root := extract(agreed, hpkeSuite, "secret", nil)
+	key := expand(root, hpkeSuite, "key", context, keyBytes)
+
+	block, _ := aes.NewCipher(key[:keyBytes]) // fails only for another size of key
+	aead, _ := cipher.NewGCM(block)           // or of block
+	return &box{aead, expand(root, hpkeSuite, "base_nonce", context, nonceBytes)}
+}
+
+// seal appends the ciphertext to out.
+func (b *box) seal(out, plain []byte) []byte {
+	return b.aead.Seal(out, b.nonce[:nonceBytes], plain, nil)
+}
+
+func (b *box) open(sealed []byte) ([]byte, error) {
+	return b.aead.Open(nil, b.nonce[:nonceBytes], sealed, nil)
+}
+
+// extract is the RFC's LabeledExtract.
+func extract(salt secret, suite, label string, input []byte) secret {
+	return hmac(salt, []byte(suite), []byte(label), input)
+}
+
+// expand is the RFC's LabeledExpand, for at most one block. Its result is the first size bytes.
+func expand(key secret, suite, label string, info []byte, size byte) secret {
+	const firstBlock = 1
+	return hmac(key, []byte{0, size}, []byte(suite), []byte(label), info, []byte{firstBlock})
+}
+
+// hmac is HMAC-SHA256 of the joined parts, on the stack.
+func hmac(key secret, parts ...[]byte) secret {
+	inner := sha256.Sum256(padded(make([]byte, 0, 3*sha256.BlockSize), key, 0x36, parts...))
+	return sha256.Sum256(padded(make([]byte, 0, 2*sha256.BlockSize), key, 0x5c, inner[:]))
+}
+
+// padded fills an empty buffer with a block of the key and the pad, and then the parts.
+func padded(buffer []byte, key secret, pad byte, parts ...[]byte) []byte {
+	for range sha256.BlockSize {
+		buffer = append(buffer, pad)
+	}
+	subtle.XORBytes(buffer, buffer[:len(key)], key[:])
+	for _, part := range parts {
+		buffer = append(buffer, part...)
+	}
+	return buffer
+}
