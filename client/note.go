@@ -133,10 +133,22 @@ func lazyOpener(net *Network, key Key) func() *seal.Opener {
 	return sync.OnceValue(func() *seal.Opener { return seal.NewOpener(net, key) })
 }
 
-// openAll opens notes on all cores.
+// Notes are opened in chunks, whose signatures are checked together. A larger chunk is cheaper, and a smaller is done sooner.
+const minOpenChunk, maxOpenChunk = 32, 128
+
+// openers has a place for each chunk that the process may be opening. It leaves a third of the cores free:
+// Go looks at its sockets only every 10 ms while all are busy, so a backlog would slow every payment.
+var openers = sync.OnceValue(func() chan struct{} {
+	cores := runtime.GOMAXPROCS(0)
+	return make(chan struct{}, cores-cores/3)
+})
+
+// openAll opens notes on most of the cores.
 func openAll(opener func() *seal.Opener, notes []*Note) []Incoming {
-	incoming := make([]Incoming, len(notes))
-	inParallel(len(notes), 32, func(from, to int) {
+	incoming, places := make([]Incoming, len(notes)), openers()
+	inParallel(len(notes), min(max(len(notes)/cap(places), minOpenChunk), maxOpenChunk), func(from, to int) {
+		places <- struct{}{}
+		defer func() { <-places }()
 		for i, opened := range opener().Open(notes[from:to]) {
 			note := notes[from+i]
 			incoming[from+i] = Incoming{ID: note.ID, From: opened.From, Stamp: note.Stamp, Asset: opened.Asset, Amount: opened.Amount, Memo: opened.Memo, Route: opened.Route}
