@@ -15,6 +15,7 @@ import (
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/node/heap"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -71,7 +72,7 @@ func (r *run) prepare(ctx context.Context) error {
 		}
 	}
 	r.prepared.Store(time.Now().UnixMilli() + 1)
-	warmHeap(r.headroom)
+	heap.Warm(int64(r.headroom)) // page faults on the clock cost more than the notes do
 	sealing := r.timeToSeal()
 	ready, err := meet(ctx, r, "ready", time.Now().Add(sealing).UnixNano())
 	if err != nil {

@@ -1,8 +1,6 @@
 package bench
 
 import (
-	"bytes"
-	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -111,18 +109,6 @@ func machineMemory() uint64 {
 func calmCollector(headroom int) (release func()) {
 	ballast := make([]byte, headroom)
 	return func() { runtime.KeepAlive(ballast) }
-}
-
-// warmHeap has the kernel map memory now. Page faults on the clock cost more than the notes do.
-func warmHeap(size int) {
-	const piece = 1 << 20
-	pieces := make([][]byte, size/piece)
-	_ = each(context.Background(), len(pieces), func(_ context.Context, i int) error {
-		pieces[i] = bytes.Repeat([]byte{1}, piece)
-		return nil
-	})
-	clear(pieces)
-	runtime.GC()
 }
 
 // nap sleeps in the kernel, since the runtime's timers can be a millisecond late.
