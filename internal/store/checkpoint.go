@@ -71,7 +71,7 @@ func (s *Store) repeat(every time.Duration, early <-chan struct{}, work func() e
 func (s *Store) maintain() error {
 	s.mu.Lock()
 	now := time.Now()
-	if len(s.open) == 0 {
+	if s.open == nil {
 		s.advance(now)
 	}
 	f := s.frozen

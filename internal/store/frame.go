@@ -35,40 +35,30 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func padded(n int) int { return (n + blockSize - 1) &^ (blockSize - 1) }
 
-// A frame is a round's writes so far, after room for the header, in memory that direct I/O accepts.
+// A frame is a round's writes, after room for the header, in memory that direct I/O accepts.
 type frame []byte
 
-func (f *frame) add(kind byte, key, value []byte) {
-	if need := len(*f) + 1 + 2*binary.MaxVarintLen32 + len(key) + len(value); need > cap(*f) {
-		f.move(need)
-	}
-	b := binary.AppendUvarint(append(*f, kind), uint64(len(key)))
+func appendWrite(b []byte, kind byte, key, value []byte) []byte {
+	b = binary.AppendUvarint(append(b, kind), uint64(len(key)))
 	b = binary.AppendUvarint(b, uint64(len(value)))
-	*f = append(append(b, key...), value...)
+	return append(append(b, key...), value...)
 }
 
-// addEncoded is add for a value of unknown size, which it returns. It leaves room
-// for the longest form of that number, and fills it in once the value is there.
-func (f *frame) addEncoded(kind byte, key []byte, value kv.Encoder) (size int) {
+// appendEncoded is appendWrite for a value of unknown size. It leaves room for
+// the longest form of that number, and fills it in once the value is there.
+func appendEncoded(b []byte, kind byte, key []byte, value kv.Encoder) []byte {
 	const lengthSize = binary.MaxVarintLen32
-	room := cap(*f)
-	b := binary.AppendUvarint(append(*f, kind), uint64(len(key)))
+	b = binary.AppendUvarint(append(b, kind), uint64(len(key)))
 	at := len(b)
 	b = append(append(b, make([]byte, lengthSize)...), key...)
-	*f = value(b)
-	size = len(*f) - len(b)
+	before := len(b)
+	b = value(b)
 	for i := range lengthSize {
-		(*f)[at+i] = byte(size>>(7*i)) | 0x80
+		b[at+i] = byte((len(b)-before)>>(7*i)) | 0x80
 	}
-	(*f)[at+lengthSize-1] &^= 0x80
-	if cap(*f) != room { // append has moved it to memory that is not aligned
-		f.move(len(*f))
-	}
-	return size
+	b[at+lengthSize-1] &^= 0x80
+	return b
 }
-
-// move takes the frame to a buffer of whole blocks, with room for twice that many bytes.
-func (f *frame) move(need int) { *f = append(alignedBuffer(2 * padded(need))[:0], *f...) }
 
 func alignedBuffer(n int) []byte {
 	buf := make([]byte, n+blockSize)

@@ -7,16 +7,14 @@ import (
 
 // recode decodes a round's writes, and encodes them again.
 func recode(writes []byte) ([]byte, error) {
-	var again frame
-	err := decodeWrites(writes, again.add)
+	var again []byte
+	err := decodeWrites(writes, func(kind byte, key, value []byte) { again = appendWrite(again, kind, key, value) })
 	return again, err
 }
 
 func FuzzDecodeWrites(f *testing.F) {
-	var seed frame
-	seed.add(kindPut, []byte("key"), []byte("value"))
-	seed.add(kindDelete, []byte("gone"), nil)
-	f.Add([]byte(seed))
+	seed := appendWrite(nil, kindPut, []byte("key"), []byte("value"))
+	f.Add(appendWrite(seed, kindDelete, []byte("gone"), nil))
 	f.Fuzz(func(t *testing.T, writes []byte) {
 		once, err := recode(writes)
 		if err != nil {

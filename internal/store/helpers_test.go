@@ -86,7 +86,7 @@ func (h *history) round(s *Store) Round {
 		state[key] = string(value)
 		switch {
 		case !present && len(value)%3 == 0:
-			s.InsertLent([]byte(key), func(buf []byte) []byte { return append(buf, value...) })
+			s.InsertLent([]byte(key), h.rng.IntN(2*len(value)), func(buf []byte) []byte { return append(buf, value...) })
 		case !present:
 			s.Insert([]byte(key), value)
 		case h.rng.IntN(4) == 0:

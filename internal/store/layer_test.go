@@ -174,19 +174,33 @@ func TestALayersSizeIsAboutItsMemory(t *testing.T) {
 }
 
 func TestAReusedFrameKeepsNothingOfItsLastRound(t *testing.T) {
-	l := roundLog{frames: make(chan frame, 1)}
-	old, unused := l.newFrame(), l.newFrame()
-	old.add(kindPut, []byte("key"), bytes.Repeat([]byte("secret"), blockSize))
-	old.finish(salt{1}, 1)
-	l.reuse(old)
-	reused := l.newFrame()
-	reused.add(kindDelete, []byte("key"), nil)
-	unused.add(kindDelete, []byte("key"), nil)
+	used, unused := &roundLog{drafts: make(chan *draft, 1)}, new(roundLog)
+	d := used.newDraft()
+	d.add(kindPut, []byte("key"), bytes.Repeat([]byte("secret"), blockSize))
+	d.lend([]byte("lent"), lentValue{func(b []byte) []byte { return append(b, "secret"...) }, 6})
+	old := used.encode(1, d)
+	deletion := func(l *roundLog) []byte {
+		d := l.newDraft()
+		d.add(kindDelete, []byte("key"), nil)
+		return l.encode(2, d)
+	}
+	reused := deletion(used)
 	if &reused[0] != &old[0] || uintptr(unsafe.Pointer(&reused[0]))%blockSize != 0 {
 		t.Error("the frame is a new one, or not aligned")
 	}
-	if !bytes.Equal(reused.finish(salt{2}, 2), unused.finish(salt{2}, 2)) {
+	if !bytes.Equal(reused, deletion(unused)) {
 		t.Error("it differs from a new frame with the same writes")
+	}
+}
+
+func TestAFrameIsAlignedWhateverItsLenderSaid(t *testing.T) {
+	for _, size := range []int{1, blockSize, 3 * blockSize, 100_000} {
+		var d draft
+		d.lend([]byte("key"), lentValue{func(b []byte) []byte { return append(b, make([]byte, size)...) }, 1})
+		written := d.frame(nil).finish(salt{}, 1)
+		if len(written) < size || len(written)%blockSize != 0 || uintptr(unsafe.Pointer(&written[0]))%blockSize != 0 {
+			t.Errorf("a value of %d bytes is in a frame of %d at %p", size, len(written), written)
+		}
 	}
 }
 

@@ -27,7 +27,8 @@ type roundLog struct {
 	dir  string
 	salt salt
 
-	frames chan frame // written, and free for later rounds
+	drafts chan *draft // written, and free for later rounds
+	frame  frame       // the last one, whose memory the next will use
 
 	mu    sync.Mutex
 	out   vfs.File  // the last live file; read without mu only while a round is added to it
@@ -40,14 +41,13 @@ func (l *roundLog) path(first uint64) string {
 }
 
 // append writes and syncs a round. The first round of a layer starts a new file.
-func (l *roundLog) append(round uint64, startsLayer bool, writes frame) error {
+func (l *roundLog) append(round uint64, startsLayer bool, d *draft) error {
 	if startsLayer {
 		if err := l.startFile(round); err != nil {
 			return err
 		}
 	}
-	n, err := l.out.Write(writes.finish(l.salt, round))
-	l.reuse(writes)
+	n, err := l.out.Write(l.encode(round, d))
 	if err != nil {
 		return err
 	}
@@ -62,22 +62,29 @@ func (l *roundLog) append(round uint64, startsLayer bool, writes frame) error {
 	return nil
 }
 
-func (l *roundLog) newFrame() frame {
+func (l *roundLog) newDraft() *draft {
 	select {
-	case f := <-l.frames:
-		return f[:headerSize]
+	case d := <-l.drafts:
+		return d
 	default:
-		return alignedBuffer(blockSize)[:headerSize]
+		return new(draft)
 	}
 }
 
-func (l *roundLog) reuse(f frame) {
+// encode returns a round as it is written, valid until the next call. It takes the draft over.
+func (l *roundLog) encode(round uint64, d *draft) []byte {
+	f := d.frame(l.frame)
 	if cap(f) <= keptFrameSize {
+		l.frame = f
+	}
+	if cap(d.writes) <= keptFrameSize {
+		d.reset()
 		select {
-		case l.frames <- f:
+		case l.drafts <- d:
 		default:
 		}
 	}
+	return f.finish(l.salt, round)
 }
 
 func (l *roundLog) startFile(first uint64) error {

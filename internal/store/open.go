@@ -36,7 +36,7 @@ func open(fs vfs.FS, dir string, lim limits) (*Store, error) {
 		return nil, fmt.Errorf("take its lock (is another node using it?): %w", err)
 	}
 	s := &Store{
-		guard: pebbleguard.New(ErrDamaged), limits: lim, room: room{fs, dir, lim}, lock: lock, log: &roundLog{fs: fs, dir: dir, frames: make(chan frame, 2)},
+		guard: pebbleguard.New(ErrDamaged), limits: lim, room: room{fs, dir, lim}, lock: lock, log: &roundLog{fs: fs, dir: dir, drafts: make(chan *draft, 2)},
 		synced: make(chan struct{}, 1), ripe: make(chan struct{}, 1),
 		active: newLayer(), started: time.Now(),
 	}

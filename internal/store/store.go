@@ -8,7 +8,7 @@
 //	store.go, read.go              the map, and its rounds
 //	layer.go, arena.go, spare.go   the layer in memory
 //	order.go                       its keys in order
-//	log.go, frame.go               the log
+//	log.go, draft.go, frame.go     the log
 //	tables.go, checkpoint.go       the tables, and moving a layer into them
 //	rest.go, reclaim.go            pacing table writes, and getting space back
 //	limits.go, room.go             fitting the machine, and a disk that is nearly full
@@ -54,7 +54,7 @@ type Store struct {
 
 	// The checkpointer takes mu only for moments, and never around I/O.
 	mu      sync.Mutex
-	open    frame     // the writes since the last Seal
+	open    *draft    // the writes since the last Seal, or nil
 	sealed  uint64    // the last round; empty rounds have no number
 	active  *layer    // includes the open writes
 	logged  int       // about how many bytes of log the active layer has
@@ -86,11 +86,11 @@ func (s *Store) Put(key, value []byte) { s.write(kindPut, key, value) }
 // Insert implements kv.Map.
 func (s *Store) Insert(key, value []byte) { s.write(kindInsert, key, value) }
 
-// InsertLent implements kv.Map. The value is encoded straight into the log's frame, and again only if it is read or outlives its layer.
-func (s *Store) InsertLent(key []byte, value kv.Encoder) {
+// InsertLent implements kv.Map. The value is encoded when its round is synced, and again only if it is read or outlives its layer.
+func (s *Store) InsertLent(key []byte, size int, value kv.Encoder) {
 	s.enter()
 	defer s.leave()
-	size := s.openFrame().addEncoded(kindInsert, key, value)
+	s.openDraft().lend(key, lentValue{value, size})
 	s.active.insertLent(key, lentValue{value, size})
 }
 
@@ -100,18 +100,18 @@ func (s *Store) Delete(key []byte) { s.write(kindDelete, key, nil) }
 func (s *Store) write(kind byte, key, value []byte) {
 	s.enter()
 	defer s.leave()
-	s.openFrame().add(kind, key, value)
+	s.openDraft().add(kind, key, value)
 	if f := s.frozen; kind == kindDelete && f != nil && f.cooling && s.active.find(key) == nil && f.cancel(key) {
 		return
 	}
 	s.active.apply(kind, key, value)
 }
 
-func (s *Store) openFrame() *frame {
-	if len(s.open) == 0 {
-		s.open = s.log.newFrame()
+func (s *Store) openDraft() *draft {
+	if s.open == nil {
+		s.open = s.log.newDraft()
 	}
-	return &s.open
+	return s.open
 }
 
 // Round is the writes between two calls of Seal. A crash keeps all of them or none.
@@ -119,7 +119,7 @@ type Round struct {
 	store       *Store
 	number      uint64
 	startsLayer bool
-	writes      frame
+	writes      *draft
 }
 
 // Seal closes the writes made since the last Seal into a round. It blocks only
@@ -138,7 +138,7 @@ func (s *Store) Seal() Round {
 func (s *Store) seal() (r Round, behind <-chan struct{}) {
 	s.enter()
 	defer s.leave()
-	if len(s.open) == 0 {
+	if s.open == nil {
 		return Round{store: s}, nil
 	}
 	s.sealed++
@@ -148,7 +148,7 @@ func (s *Store) seal() (r Round, behind <-chan struct{}) {
 	if r.startsLayer {
 		s.started = now
 	}
-	s.logged += padded(len(r.writes))
+	s.logged += padded(r.writes.size())
 	s.advance(now)
 	s.crowded.Store(s.full())
 	// Waiting for a checkpoint that itself waits for a Sync could deadlock the owner.

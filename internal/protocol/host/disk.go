@@ -139,10 +139,10 @@ func (d *Disk) Insert(k Key, v codec.Value) {
 	d.m.Insert(d.bytes(k), d.encode(v))
 }
 
-// InsertLent is Insert for a large value that will never change, and is soon deleted.
-func (d *Disk) InsertLent(k Key, v codec.Value) {
+// InsertLent is Insert for a large value of about this size, which will never change and is soon deleted.
+func (d *Disk) InsertLent(k Key, size int, v codec.Value) {
 	d.wrote = true
-	d.m.InsertLent(d.bytes(k), func(buf []byte) []byte { return codec.Append(buf, v) })
+	d.m.InsertLent(d.bytes(k), size, func(buf []byte) []byte { return codec.Append(buf, v) })
 }
 
 // Delete removes k.

@@ -19,8 +19,8 @@ type Map interface {
 	// Insert is Put for a key known to be absent, which lets a Delete that follows soon cancel it.
 	Insert(key, value []byte)
 	// InsertLent is Insert for a large value that is soon deleted, and that the caller has in memory anyway.
-	// The Map may keep the encoder in place of a copy.
-	InsertLent(key []byte, value Encoder)
+	// The Map may keep the encoder in place of a copy. The size is a guess, best on the high side.
+	InsertLent(key []byte, size int, value Encoder)
 	// Delete removes key, if it is there.
 	Delete(key []byte)
 }

@@ -41,6 +41,14 @@ func (a *Arrivals) Code(c *codec.Coder) {
 	})
 }
 
+// size is a little more than that of the record's encoding.
+func (a Arrivals) size() (size int) {
+	for i := range a {
+		size += a[i].Size() + 8
+	}
+	return size
+}
+
 // A batch is an Arrivals record in memory. A run that is removed has no notes.
 type batch struct {
 	first uint64
@@ -194,7 +202,7 @@ func (b *Boxes) Flush() {
 	t.saved, f.lastRuns = true, len(t.runs)
 	if t.left > 0 {
 		record := slices.Clone(t.runs) // dropping a run changes the batch
-		b.h.Disk.InsertLent(t.key(), &record)
+		b.h.Disk.InsertLent(t.key(), record.size(), &record)
 	}
 	b.h.Disk.Save(host.TableArrivals.Key(0), &b.arrivals)
 	b.fileOld(b.h.Now - fileAfter)

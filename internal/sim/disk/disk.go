@@ -47,7 +47,7 @@ func (m *Image) Put(key, value []byte) { m.set(slices.Clone(key), slices.Clone(v
 func (m *Image) Insert(key, value []byte) { m.Put(key, value) }
 
 // InsertLent implements kv.Map.
-func (m *Image) InsertLent(key []byte, value kv.Encoder) { m.Insert(key, value(nil)) }
+func (m *Image) InsertLent(key []byte, _ int, value kv.Encoder) { m.Insert(key, value(nil)) }
 
 // Delete implements kv.Map.
 func (m *Image) Delete(key []byte) { m.set(key, nil) }
@@ -113,7 +113,7 @@ func (d *Disk) Insert(key, value []byte) {
 }
 
 // InsertLent implements kv.Map.
-func (d *Disk) InsertLent(key []byte, value kv.Encoder) {
+func (d *Disk) InsertLent(key []byte, _ int, value kv.Encoder) {
 	d.Insert(key, value(nil))
 	if d.lent == nil {
 		d.lent = map[string]kv.Encoder{}
