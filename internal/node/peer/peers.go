@@ -80,8 +80,7 @@ func (p *Peers) Serve(conn *transport.Conn, hello *wire.Peer, tenure *format.Ten
 	}
 	defer p.cfg.Loop.Lose(from)
 	h := new(hearing)
-	p.hearings.Store(from, h)
-	defer p.hearings.CompareAndDelete(from, h)
+	p.hearings.Store(from, h) // it outlasts the connection, which the peer may be dialling again
 	for {
 		frame, err := conn.Read()
 		if err != nil || tenure.Lasts.Err() != nil {

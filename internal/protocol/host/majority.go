@@ -24,8 +24,11 @@ func (h *Host) Answering(s *Replica) int {
 }
 
 // Reachable reports whether a majority of a shard's voting replicas is alive, however slow.
-func (h *Host) Reachable(s *Replica) bool {
-	voters := h.countVoters(s, h.alive)
+func (h *Host) Reachable(s *Replica) bool { return h.makeMajority(s, h.alive) }
+
+// makeMajority reports whether this replica, if it votes, and the voters that count are a majority.
+func (h *Host) makeMajority(s *Replica, counts func(*peer) bool) bool {
+	voters := h.countVoters(s, counts)
 	if s.Current() {
 		voters++
 	}
@@ -47,17 +50,26 @@ func (h *Host) countVoters(s *Replica, counts func(*peer) bool) (count int) {
 // alive reports whether a peer has lately shown that it hears this node. A node
 // that was itself held up has not been listening, and gives its peers time.
 func (h *Host) alive(p *peer) bool {
-	return p.alive != 0 && h.Now-max(p.alive, h.woke) < aliveFor
+	return p.connected && h.Now-max(p.lastSign, h.woke) < aliveFor
+}
+
+// mayBeThere reports whether a peer has yet to fail the one test of being gone: a question that
+// it leaves unanswered, with no sign of life meanwhile. A broken connection proves
+// nothing, since it is dialled again, and nor does the silence of a peer that was not asked.
+func (h *Host) mayBeThere(p *peer) bool {
+	return h.alive(p) || min(p.lateness(h.Now), h.Now-p.lastSign) < aliveFor
 }
 
 // Beat takes a sign, from outside the protocol's mail, that a node runs and hears this one.
-func (h *Host) Beat(id wire.NodeID) { h.peer(id).alive = max(h.Now, 1) }
+func (h *Host) Beat(id wire.NodeID) { h.peer(id).showLife(h.Now) }
 
 // Unavailable returns the reply to a call that has waited too long for a shard's peers.
 func (h *Host) Unavailable(s *Replica) *wire.Problem {
 	switch {
-	case !h.Reachable(s):
+	case !h.makeMajority(s, h.mayBeThere):
 		return wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators")
+	case s.Current() && !h.Reachable(s):
+		return wire.Problemf(wire.NotReady, "this operator is reconnecting to the others")
 	case !s.Current(), h.HasMajority(s) && h.Backlog() < probeEvery: // the peers are prompt, so one of them would do better
 		return NotReady()
 	}

@@ -29,7 +29,9 @@ type pace struct {
 	probed   time.Duration
 	asked    time.Duration // when it was last sent a write
 	answered time.Duration // when it last echoed something recent
-	alive    time.Duration // when it last showed that it hears this node, however late
+
+	lastSign  time.Duration // when it last showed that it hears this node, however late
+	connected bool          // it has done so since its connection last ended
 
 	delay     time.Duration    // of its answers, smoothed
 	shortest  [2]time.Duration // of its answers, in this span and the last
@@ -47,11 +49,14 @@ func (p *pace) lateness(now time.Duration) time.Duration {
 	return now - p.owed[0]
 }
 
+func (p *pace) showLife(now time.Duration) { p.lastSign, p.connected = max(now, 1), true }
+
 // hearEcho takes the peer's echo of a time.
 func (p *pace) hearEcho(sent, now time.Duration) {
-	p.echoed, p.alive = sent, max(now, 1)
+	p.echoed = sent
+	p.showLife(now)
 	if now-sent < silentAfter {
-		p.answered = p.alive
+		p.answered = p.lastSign
 	}
 	if len(p.owed) == 0 || p.owed[0] > sent { // no answer was due, so the peer may have sat on this one
 		return
@@ -63,7 +68,7 @@ func (p *pace) hearEcho(sent, now time.Duration) {
 	p.delay += (min(took, silentAfter) - p.delay) / 4
 	switch {
 	case p.spanBegan == 0:
-		p.delay, p.shortest, p.spanBegan = min(took, silentAfter), [2]time.Duration{took, took}, p.alive
+		p.delay, p.shortest, p.spanBegan = min(took, silentAfter), [2]time.Duration{took, took}, p.lastSign
 	case now-p.spanBegan > baseSpan:
 		p.shortest, p.spanBegan = [2]time.Duration{took, p.shortest[0]}, now
 	default:

@@ -85,7 +85,7 @@ func (h *Host) Recent(e *wire.Envelope) bool { return h.clock()-e.Echo < uint64(
 // Lose voids a node's last answer, so that no write is admitted on the word of one that has just died.
 func (h *Host) Lose(id wire.NodeID) {
 	p := h.peer(id)
-	p.answered, p.alive, h.flow.stale = 0, 0, true
+	p.answered, p.connected, h.flow.stale = 0, false, true
 }
 
 // HearStale acts on a peer's word that this start found an old disk, or a second first one.

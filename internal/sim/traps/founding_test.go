@@ -19,7 +19,7 @@ func (s stage) refound(lost, next *sim.Node) {
 	next.Place(0, catchup.Order{Hold: true})
 	next.FoundAgain()
 	next.Start()
-	s.fails(s.Offer(next, s.NewNote(owner.Address, 0)), wire.NoMajority) // the peers would sign, and store nothing
+	s.fails(s.Offer(next, s.NewNote(owner.Address, 0)), wire.NotReady) // the peers would sign, and store nothing
 	s.untilVoting(next)
 	fresh := s.Save(next, owner.Address)
 	s.waiting(s.N[0], owner, old, fresh)
