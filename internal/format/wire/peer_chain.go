@@ -39,17 +39,21 @@ func CompareTails(a, b *format.Ballot) int {
 	return cmp.Or(a.Term.Compare(b.Term), cmp.Compare(a.Number, b.Number))
 }
 
-// AskChain asks for a ChainState with the entries past Committed.
+// AskChain asks for a ChainState with the entries past Committed, less those that the asker holds.
 type AskChain struct {
 	OfChain
 	Committed uint64
-	Series    bool // several pages may answer it
+	Last      uint64      // the number of the last entry in the asker's log
+	LastHash  format.Hash // and its hash
+	Series    bool        // several pages may answer it
 }
 
 // Code implements codec.Value.
 func (m *AskChain) Code(c *codec.Coder) {
 	m.Partition.Code(c)
 	codec.Uint(c, &m.Committed)
+	codec.Uint(c, &m.Last)
+	m.LastHash.Code(c)
 	c.Bool(&m.Series)
 }
 

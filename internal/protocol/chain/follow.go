@@ -10,7 +10,7 @@ import (
 func (cs *Chains) OnPrepare(from host.Source, m *wire.Prepare) {
 	c := cs.get(from.Shard, m.Partition)
 	c.promise(m.Term)
-	page, _ := c.page(m.Committed)
+	page, _ := c.page(m.Committed, &m.AskChain)
 	page.Promised = c.Promise == m.Term
 	cs.h.SendShard(c.shard, from.NodeID, page)
 }
@@ -88,7 +88,7 @@ func (cs *Chains) want(s *host.Replica, from wire.NodeID, theirs *wire.Summary, 
 }
 
 func (c *chain) ask() *wire.AskChain {
-	return &wire.AskChain{OfChain: wire.OfChain{Partition: c.name}, Committed: c.committed()}
+	return &wire.AskChain{OfChain: wire.OfChain{Partition: c.name}, Committed: c.committed(), Last: c.Tail.Number, LastHash: c.Tail.Hash}
 }
 
 // A page ends at a kept certificate, and so holds few transitions. One for each round trip
@@ -105,17 +105,17 @@ func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
 	if m.Series {
 		pages = seriesPages
 	}
-	cs.serveSeries(from, m.Partition, m.Committed, pages, seriesBytes)
+	cs.serveSeries(from, m, m.Committed, pages, seriesBytes)
 }
 
 // serveSeries serves the page that follows a number, and then queues the next, while pages and bytes are left.
-func (cs *Chains) serveSeries(to host.Source, name format.Address, after uint64, pages, bytes int) {
+func (cs *Chains) serveSeries(to host.Source, m *wire.AskChain, after uint64, pages, bytes int) {
 	cs.h.Serve(func() int {
 		if to.Shard.Erased() {
 			return 0
 		}
-		c := cs.get(to.Shard, name)
-		page, cost := c.page(after)
+		c := cs.get(to.Shard, m.Partition)
+		page, cost := c.page(after, m)
 		for _, t := range page.Entries {
 			bytes -= t.Size()
 		}
@@ -123,7 +123,7 @@ func (cs *Chains) serveSeries(to host.Source, name format.Address, after uint64,
 		page.More = !last && pages > 1 && bytes > 0
 		cs.h.SendShard(c.shard, to.NodeID, page)
 		if page.More {
-			cs.serveSeries(to, name, page.Certificate.Number, pages-1, bytes)
+			cs.serveSeries(to, m, page.Certificate.Number, pages-1, bytes)
 		} else if last && c.lead.waitsFor(c, to.Operator) {
 			cs.h.SendShard(c.shard, to.NodeID, c.accept(c.Tail.Number)) // the page is no request to vote
 		}
@@ -133,18 +133,33 @@ func (cs *Chains) serveSeries(to host.Source, name format.Address, after uint64,
 
 // page returns the committed entries past after, up to the next certificate
 // that was kept. If that is the last, the tail follows.
-func (c *chain) page(after uint64) (page *wire.ChainState, cost int) {
+//
+// It leaves out the entries that the asker holds. A replica on a slow link often lacks only the
+// certificate of a large transition, and copies of that from every peer would keep the link slow for ever.
+func (c *chain) page(after uint64, m *wire.AskChain) (page *wire.ChainState, cost int) {
 	after = min(after, c.committed())
+	held := after
+	if m.Last > after && c.hadEntry(m.Last, m.LastHash) {
+		held = m.Last
+	}
 	page = &wire.ChainState{Summary: c.summary(), Certificate: *c.certificateFrom(c.name, after+1)}
-	for number := after + 1; number <= page.Certificate.Number; number++ {
+	for number := held + 1; number <= page.Certificate.Number; number++ {
 		t := c.load(c.name, number)
 		page.Entries = append(page.Entries, t)
 		cost += t.Size() + 2*host.KeyCost
 	}
 	if page.Certificate.Number == c.committed() {
-		page.Uncommitted = c.since(c.committed())
+		page.Uncommitted = c.since(held)
 	}
 	return page, cost
+}
+
+// hadEntry is holds for any entry of the log, however long ago it was committed.
+func (c *chain) hadEntry(number uint64, hash format.Hash) bool {
+	if number < c.committed() {
+		return c.header(c.name, number+1).Previous == hash
+	}
+	return c.holds(number, hash)
 }
 
 // since returns the tail's entries past number.

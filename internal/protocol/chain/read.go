@@ -35,12 +35,18 @@ func (cs *Chains) Stretch(name format.Address, from uint64) *format.Stretch {
 	}
 	s.Headers = make([]format.Header, s.Certificate.Number-from+1)
 	for i := range s.Headers {
-		data := cs.h.Disk.Get(cs.key(host.TableTransition, name).Uint(from + uint64(i)))
-		if _, err := codec.DecodePrefix(data, &s.Headers[i]); err != nil {
-			host.Damaged("a header of a chain: %v", err)
-		}
+		s.Headers[i] = cs.header(name, from+uint64(i))
 	}
 	return s
+}
+
+// header reads only the header of a transition.
+func (cs *Chains) header(name format.Address, number uint64) (header format.Header) {
+	data := cs.h.Disk.Get(cs.key(host.TableTransition, name).Uint(number))
+	if _, err := codec.DecodePrefix(data, &header); err != nil {
+		host.Damaged("a header of a chain: %v", err)
+	}
+	return header
 }
 
 // Change returns the encrypted state change of a committed transition.
