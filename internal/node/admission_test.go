@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node"
 )
 
 // Large and small transitions alternate, so a later one's checker is often done first.
@@ -31,22 +33,19 @@ func TestAPipelineKeepsItsOrderAcrossCheckers(t *testing.T) {
 }
 
 func TestANodeThatWaitsForItsDiskDoesNotSayThatItIsBusy(t *testing.T) {
-	r, key := newRig(t, oneEach, alone), format.GenerateKey()
-	m := r.first(0)
-	l := m.open()
-	as[*wire.Receipts](r, l.send(r.note(key, 8)))
-	defer m.disk.stall()()
-	r.await("it sends clients elsewhere", func() bool {
-		const notes = 64 // more than it admits at once
-		for range notes {
-			l.write(&wire.Requests{l.request(nil, &wire.Send{Notes: []format.Note{r.note(key, 256<<10)}})})
-		}
-		problem, declined := l.next().(*wire.Problem)
-		for len(l.unread) > 0 && (!declined || problem.Reason != wire.NotReady) {
-			problem, declined = l.next().(*wire.Problem)
-		}
-		return declined && problem.Reason == wire.NotReady
+	const memory = 20 << 20 // of which waiting requests may take a tenth
+	r, key := newRig(t, oneEach, alone, func(c *node.Config) { c.Memory = memory }), format.GenerateKey()
+	l, tooMany := r.first(0).open(), &wire.Send{}
+	for format.SizeOf(tooMany.Notes) <= memory/10 {
+		tooMany.Notes = append(tooMany.Notes, r.note(key, 256<<10))
+	}
+	r.first(0).hangInSync()
+	var reply codec.Value
+	r.await("the request finds no room", func() bool { // unless a checker takes it in that very moment
+		reply = l.callOnce(nil, tooMany)
+		return turnedAway(reply)
 	})
+	r.refused(reply, wire.NotReady, saysStalled)
 }
 
 func TestALinkInUseGetsHeartbeats(t *testing.T) {

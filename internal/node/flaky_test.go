@@ -1,12 +1,16 @@
 package node_test
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"noterelay.example/noterelay/internal/format"
 )
 
 const gib = 1 << 30
@@ -17,6 +21,7 @@ type flakyDisk struct {
 	free      atomic.Uint64 // of 100 GiB; at 0, writes fail
 	syncFails atomic.Bool
 	stalled   sync.RWMutex
+	logSyncs  atomic.Int32 // under way, or held up
 }
 
 func newFlakyDisk() *flakyDisk {
@@ -29,6 +34,10 @@ func newFlakyDisk() *flakyDisk {
 func (d *flakyDisk) inject(op errorfs.Op) error {
 	switch op.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData:
+		if strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, "/store") { // a new log file syncs its folder
+			d.logSyncs.Add(1)
+			defer d.logSyncs.Add(-1)
+		}
 		d.stalled.RLock()
 		defer d.stalled.RUnlock()
 		if d.syncFails.Load() {
@@ -50,4 +59,19 @@ func (d *flakyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func (d *flakyDisk) stall() (resume func()) {
 	d.stalled.Lock()
 	return sync.OnceFunc(d.stalled.Unlock)
+}
+
+// hangInSync returns once the node's round has waited a second for the disk. It goes on waiting until resume is called.
+func (m *machine) hangInSync() (resume func()) {
+	r := m.rig
+	r.Helper()
+	resume = m.disk.stall()
+	r.Cleanup(resume)
+	elsewhere := r.first(int(r.net.OperatorOf(m.Key.Address())+1) % len(r.machines)).open()
+	r.await("the node syncs a round", func() bool {
+		elsewhere.send(r.note(format.GenerateKey(), 8))
+		return m.disk.logSyncs.Load() > 0
+	})
+	time.Sleep(time.Second)
+	return resume
 }

@@ -63,7 +63,7 @@ func TestCountsPastALimit(t *testing.T) {
 }
 
 func TestLargestTransition(t *testing.T) {
-	r, payer, payee := newRig(t, oneEach, alone), format.GenerateKey(), format.GenerateKey()
+	r, payer, payee := newSoleRig(t, oneEach, alone), format.GenerateKey(), format.GenerateKey()
 	l, sizes := r.first(0).open(), slices.Repeat([]int{format.MaxOutputBytes / format.MaxOutputs}, format.MaxOutputs)
 	l.claim(payer)
 	sizes[0]++
@@ -88,18 +88,41 @@ func TestFrameTooLarge(t *testing.T) {
 	as[*wire.Pong](r, r.first(0).open().call(nil, &wire.Ping{}))
 }
 
+// A ping stays open for exactly as long as the disk hangs. Any other request would end by itself.
 func TestOpenRequests(t *testing.T) {
 	r := newRig(t, oneEach, alone)
-	l, lookups := r.first(0).open(), wire.Requests{}
-	r.Stop(1, 2, 3, 4) // so that each stays open for a while
-	for range wire.MaxOpen + 1 {
-		lookups = append(lookups, l.request(nil, &wire.Lookup{}))
-	}
-	l.write(&lookups)
-	r.refused(l.next(), wire.Overloaded, "1024 requests open")
+	l, pings := r.first(0).open(), wire.Requests{}
+	resume := r.first(0).hangInSync()
 	for range wire.MaxOpen {
-		r.refused(l.next(), wire.NoMajority, "")
+		pings = append(pings, l.request(nil, &wire.Ping{}))
 	}
+	l.write(&pings)
+	r.refused(l.callOnce(nil, &wire.Lookup{}), wire.Overloaded, "1024 requests open")
+	resume()
+	for range wire.MaxOpen {
+		as[*wire.Pong](r, l.next())
+	}
+	as[*wire.Fate](r, l.insist(nil, &wire.Lookup{}))
+}
+
+func TestEveryOpenRequestHearsThatThereIsNoMajority(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	l, left := r.first(0).open(), wire.MaxOpen
+	r.Stop(1, 2, 3, 4)
+	r.await("all are admitted", func() bool {
+		var lookups wire.Requests
+		for range left {
+			lookups = append(lookups, l.request(nil, &wire.Lookup{}))
+		}
+		l.write(&lookups)
+		for range lookups {
+			if reply := l.next(); !turnedAway(reply) {
+				r.refused(reply, wire.NoMajority, "")
+				left--
+			}
+		}
+		return left == 0
+	})
 	as[*wire.Pong](r, l.call(nil, &wire.Ping{}))
 }
 
@@ -171,7 +194,7 @@ func TestMailboxQuota(t *testing.T) {
 func TestOverloadPushesBack(t *testing.T) {
 	const size, bound = 256 << 10, 64 << 20
 	const offered = 2 * bound / size
-	r, key := newRig(t, oneEach, alone), format.GenerateKey()
+	r, key := newSoleRig(t, oneEach, alone), format.GenerateKey()
 	m := r.first(0)
 	l := m.open()
 	as[*wire.Receipts](r, l.send(r.note(format.GenerateKey(), 8)))
@@ -224,7 +247,7 @@ func TestReaderThatStopsIsDropped(t *testing.T) {
 	login := stalled.login(key)
 	r.await("the reader is dropped", func() bool {
 		as[*wire.Receipts](r, other.send(r.note(format.GenerateKey(), 8)))
-		return stalled.conn.Write(codec.Encode(&wire.Requests{stalled.request(login, &wire.Fetch{})})) != nil
+		return stalled.tryWrite(&wire.Requests{stalled.request(login, &wire.Fetch{})}) != nil
 	})
 	r.expectInbox(r.client, key, saved...)
 }

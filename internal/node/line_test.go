@@ -16,6 +16,7 @@ import (
 type line struct {
 	*rig
 	conn      *transport.Conn
+	deadline  *time.Timer // closes the connection, if one read or write outlasts the rig's patience
 	challenge format.Challenge
 	last      uint64
 	unread    wire.Replies
@@ -35,8 +36,9 @@ func (m *machine) dial(self ed25519.PrivateKey) (*line, error) {
 	}
 	conn.SetReadLimit(wire.MaxFrame)
 	deadline := time.AfterFunc(rigPatience, func() { _ = conn.Close() })
+	deadline.Stop()
 	m.rig.Cleanup(func() { deadline.Reset(0) })
-	return &line{rig: m.rig, conn: conn}, nil
+	return &line{rig: m.rig, conn: conn, deadline: deadline}, nil
 }
 
 func (m *machine) greet(self ed25519.PrivateKey, hello wire.Hello) (l *line) {
@@ -69,7 +71,13 @@ func (m *machine) pose(id wire.NodeID) *line {
 
 func (l *line) write(frame codec.Value) {
 	l.Helper()
-	l.ok(l.conn.Write(codec.Encode(frame)))
+	l.ok(l.tryWrite(frame))
+}
+
+func (l *line) tryWrite(frame codec.Value) error {
+	l.deadline.Reset(rigPatience)
+	defer l.deadline.Stop()
+	return l.conn.Write(codec.Encode(frame))
 }
 
 func (l *line) request(credential *format.Credential, body codec.Value) wire.Request {
@@ -79,6 +87,8 @@ func (l *line) request(credential *format.Credential, body codec.Value) wire.Req
 
 func (l *line) next() codec.Value {
 	l.Helper()
+	l.deadline.Reset(rigPatience)
+	defer l.deadline.Stop()
 	for len(l.unread) == 0 {
 		frame, err := l.conn.Read()
 		l.ok(err)
@@ -91,10 +101,32 @@ func (l *line) next() codec.Value {
 
 func (l *line) login(key format.Key) *format.Credential { return l.challenge.Answer(l.net, key) }
 
-func (l *line) call(credential *format.Credential, body codec.Value) codec.Value {
+// callOnce returns the first reply that comes after a request.
+func (l *line) callOnce(credential *format.Credential, body codec.Value) codec.Value {
 	l.Helper()
 	l.write(&wire.Requests{l.request(credential, body)})
 	return l.next()
+}
+
+// The details of the two answers to a request that waited too long for admission, and so was never looked at.
+const (
+	saysBusy    = "this operator is busy"
+	saysStalled = "this node is waiting for its disk"
+)
+
+func turnedAway(reply codec.Value) bool {
+	problem, failed := reply.(*wire.Problem)
+	return failed && (problem.Detail == saysBusy || problem.Detail == saysStalled)
+}
+
+// call returns the node's answer to a request, the first time that it admits it.
+func (l *line) call(credential *format.Credential, body codec.Value) (reply codec.Value) {
+	l.Helper()
+	l.await("the call is admitted", func() bool {
+		reply = l.callOnce(credential, body)
+		return !turnedAway(reply)
+	})
+	return reply
 }
 
 // insist repeats a call for as long as a slow machine could explain its failure.
@@ -129,6 +161,7 @@ func (l *line) submit(key format.Key, t *format.Transition) codec.Value {
 func (l *line) awaitEnd() {
 	l.Helper()
 	began := time.Now()
+	l.deadline.Reset(rigPatience)
 	frame, err := l.conn.Read()
 	for err == nil && len(frame) == 0 { // a heartbeat
 		frame, err = l.conn.Read()

@@ -27,6 +27,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/cluster"
+	"noterelay.example/noterelay/internal/node/cputime"
 	"noterelay.example/noterelay/internal/node/disk"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/placement"
@@ -71,6 +72,7 @@ type Machine struct {
 	FS       vfs.FS
 	Dial     func(ctx context.Context, operator int, addr string) (net.Conn, error)
 	Listener func(net.Listener) net.Listener
+	CPUTime  func() time.Duration // that this node has used, where it shares its process
 
 	ScrubEvery time.Duration
 }
@@ -91,6 +93,9 @@ func (cfg Config) withDefaults() (Config, error) {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.MaxConnections = cfg.room().Clients
 	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	if cfg.CPUTime == nil {
+		cfg.CPUTime = cputime.Used
+	}
 	return cfg, nil
 }
 
@@ -111,7 +116,7 @@ func (cfg Config) forDisk() disk.Config {
 func (cfg Config) forCluster() cluster.Config {
 	return cluster.Config{
 		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Advertise: cfg.Advertise,
-		Gossip: cfg.Gossip, Join: cfg.Join, Grace: cfg.Grace, Data: cfg.Data, Log: cfg.Log,
+		Gossip: cfg.Gossip, Join: cfg.Join, Grace: cfg.Grace, Data: cfg.Data, Log: cfg.Log, CPUTime: cfg.CPUTime,
 	}
 }
 
@@ -144,7 +149,7 @@ func Init(cfg Config, nodes int) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, d.Close()) }()
+	defer func() { err = errors.Join(err, d.Close(err)) }()
 	shards, err := cfg.forCluster().Found(nodes)
 	if err != nil {
 		return err

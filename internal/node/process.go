@@ -69,7 +69,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, d.Close()) }()
+	defer func() { err = errors.Join(err, d.Close(err)) }()
 	l, err := loop.New(cfg.forProtocol(d), d, process.Meter)
 	if err != nil {
 		return err

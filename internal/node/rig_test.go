@@ -39,9 +39,19 @@ var alone = testnet.Alone
 
 var oneEach = []int{1, 1, 1, 1, 1}
 
+// All rigs share one heap and one collector, so more of them at once only starve each other, however many cores there are.
+var rigsAtOnce = make(chan struct{}, 6)
+
 // newRig starts operators of these sizes, and returns once all vote. Their first two nodes are their seeds.
 func newRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
 	t.Parallel()
+	rigsAtOnce <- struct{}{}
+	t.Cleanup(func() { <-rigsAtOnce })
+	return newSoleRig(t, sizes, changes...)
+}
+
+// newSoleRig is newRig for a test that moves so many bytes that no other should run beside it.
+func newSoleRig(t *testing.T, sizes []int, changes ...func(*node.Config)) *rig {
 	cluster := testnet.New("rig", rigShards, testnet.NewKeys(len(sizes)), func(operator int) int { return min(sizes[operator], 2) })
 	t.Cleanup(cluster.Close)
 	r := &rig{T: t, Cluster: cluster, net: cluster.Network, changes: changes, machines: make([][]*machine, len(sizes))}

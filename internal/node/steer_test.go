@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/node"
@@ -74,8 +75,11 @@ func TestARedirectThatCannotBeFollowedCostsNothing(t *testing.T) {
 	r.expectInbox(c, key, p.waiting[key.Address()]...)
 }
 
+// idle keeps a node from taking the whole process's work for its own. Busy nodes share out CPU, and not clients.
+func idle(c *node.Config) { c.CPUTime = func() time.Duration { return 0 } }
+
 func TestSendersSpreadToANewNodeAndLeaveWhenItRetires(t *testing.T) {
-	r := newRig(t, oneEach)
+	r := newRig(t, oneEach, idle)
 	s, added := new(switchboard), r.add(0)
 	for range 80 {
 		r.ok(s.client(r).Connect(t.Context()))

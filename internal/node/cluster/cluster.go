@@ -30,6 +30,7 @@ type Config struct {
 	Grace     time.Duration // that a silent one keeps its shards
 	Data      string
 	Log       *slog.Logger
+	CPUTime   func() time.Duration // used so far
 }
 
 // A Cluster is that view.

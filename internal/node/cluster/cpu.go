@@ -3,8 +3,6 @@ package cluster
 import (
 	"sync/atomic"
 	"time"
-
-	"noterelay.example/noterelay/internal/node/cputime"
 )
 
 const gaugeEvery = 125 * time.Millisecond
@@ -16,9 +14,9 @@ type cpuGauge struct {
 	read       time.Time
 }
 
-func (g *cpuGauge) update(now time.Time) {
+func (g *cpuGauge) update(now time.Time, cpuTime func() time.Duration) {
 	if since := now.Sub(g.read); since >= gaugeEvery {
-		used := cputime.Used()
+		used := cpuTime()
 		g.millicores.Store((g.millicores.Load() + uint32(1000*(used-g.used)/since)) / 2)
 		g.used, g.read = used, now
 	}

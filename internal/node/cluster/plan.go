@@ -74,7 +74,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 				c.Log.Warn("cannot save the placement", "error", err)
 			}
 		}
-		c.cpu.update(time.Now())
+		c.cpu.update(time.Now(), c.CPUTime)
 		c.rest(ctx, time.Since(stirred) < briskFor)
 	}
 }

@@ -68,8 +68,13 @@ func Open(cfg Config) (*Disk, error) {
 // LastStamp returns the stamp of the last round that this machine saved, or nil if the write counter is gone.
 func (d *Disk) LastStamp() (*wire.DiskStamp, error) { return d.counter.read() }
 
-// Close closes the folder.
-func (d *Disk) Close() error { return errors.Join(d.Store.Close(), d.counter.file.Close()) }
+// Close closes the folder. It takes the error that stopped the node, if one did.
+func (d *Disk) Close(cause error) (err error) {
+	if errors.Is(cause, syscall.EIO) { // as in Save, for a sync that failed in the background
+		err = d.counter.forget()
+	}
+	return errors.Join(err, d.Store.Close(), d.counter.file.Close())
+}
 
 // Save makes a round durable, and then advances the write counter.
 func (d *Disk) Save(round store.Round, stamp wire.DiskStamp) error {
