@@ -127,10 +127,10 @@ func (o *operator) wipe(n *sim.Node) {
 }
 
 func (o *operator) rollBack(n *sim.Node) {
-	o.snapshots[n] = append(o.snapshots[n], n.Snapshot())
+	o.takeSnapshot(n)
 	o.undo(func() {
-		if !o.imagesVoid && o.mayDamage() {
-			n.RollBack(pick(o.Rand, o.snapshots[n]...))
+		if len(o.snapshots[n]) > 0 && o.mayDamage() {
+			n.RollBack(pick(o.Rand, o.snapshots[n]...).Image)
 			o.maybeReboot(n)
 		}
 	})

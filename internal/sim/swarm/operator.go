@@ -22,11 +22,15 @@ type operator struct {
 
 	damaged   bool          // it has lost data, or given up a replica, and has not settled since
 	haunted   time.Duration // unless 0, that was during a move, whose request to freeze counts until then
-	snapshots map[*sim.Node][]*disk.Image
+	snapshots map[*sim.Node][]snapshot
 	images    map[*sim.Node][]*disk.Image // taken at clean stops
+	trusted   map[*sim.Node]bool          // it has started on the administrator's statement since its last clean stop
+}
 
-	stoppedCleanly bool // at some time, so that a snapshot may hold a mark
-	imagesVoid     bool // it has since started on the administrator's statement, which spends no mark
+// A snapshot is a copy of a disk, taken at any moment.
+type snapshot struct {
+	*disk.Image
+	marked bool // by a clean stop
 }
 
 // A spot is where an operator wants one shard.
@@ -42,7 +46,7 @@ func (r *run) startOperators() {
 	for id := range r.Operators {
 		o := &operator{
 			run: r, id: uint8(id), nodes: r.All()[id*r.Nodes:][:r.Nodes],
-			snapshots: map[*sim.Node][]*disk.Image{}, images: map[*sim.Node][]*disk.Image{},
+			snapshots: map[*sim.Node][]snapshot{}, images: map[*sim.Node][]*disk.Image{}, trusted: map[*sim.Node]bool{},
 		}
 		for _, n := range o.nodes {
 			n.DurableCounter = r.Chance(0.1)
@@ -115,10 +119,7 @@ func (o *operator) start(n *sim.Node) {
 	}
 	// The administrator's statement is only as good as its truth.
 	if !n.HasCounter() && o.members == nil && !o.damaged && !o.moving() && o.Chance(0.15) {
-		if o.stoppedCleanly { // the runbook has its images destroyed
-			o.Counts["start trusted after a clean stop"]++
-			o.imagesVoid = true
-		}
+		o.destroyMarkedCopies(n)
 		o.Counts["start trusted"]++
 		n.StartTrusted()
 	} else {

@@ -8,14 +8,33 @@ import (
 
 // reboot stops a node cleanly, and takes an image of it. Then it starts again, most often with no write counter.
 func (o *operator) reboot(n *sim.Node) {
-	o.stoppedCleanly = true
 	n.Stop(func() {
+		o.trusted[n] = false
 		o.images[n] = append(o.images[n], n.Snapshot())
 		if o.Chance(0.8) {
 			n.PowerCut()
 		}
 		o.restart(n)
 	})
+}
+
+// destroyMarkedCopies does what the runbook asks before a start on the administrator's statement. That start
+// spends no mark, so this node's copies with one would pass for current. Its other copies, and later ones, stay in play.
+func (o *operator) destroyMarkedCopies(n *sim.Node) {
+	if len(o.images[n]) > 0 {
+		o.Counts["start trusted after a clean stop"]++
+	}
+	o.images[n] = nil
+	o.snapshots[n] = slices.DeleteFunc(o.snapshots[n], func(s snapshot) bool { return s.marked })
+	o.trusted[n] = true
+}
+
+// takeSnapshot copies a disk, unless it still holds a mark that a trusted start has passed over.
+func (o *operator) takeSnapshot(n *sim.Node) {
+	marked := slices.ContainsFunc(o.shards, func(p *spot) bool { return n.Durable.Shard(p.shard).Marked() })
+	if !marked || !o.trusted[n] {
+		o.snapshots[n] = append(o.snapshots[n], snapshot{n.Snapshot(), marked})
+	}
 }
 
 // rebootMany reboots several nodes, at once or in quick succession.
@@ -39,7 +58,7 @@ func (o *operator) replayImages(*sim.Node) {
 	for _, i := range o.Rand.Perm(len(o.All())) {
 		n := o.All()[i]
 		owner := o.operators[n.ID.Operator]
-		if images := owner.images[n]; len(images) > 0 && !owner.imagesVoid && o.Chance(0.7) && owner.mayDamage() {
+		if images := owner.images[n]; len(images) > 0 && o.Chance(0.7) && owner.mayDamage() {
 			o.Counts["image replayed"]++
 			n.RollBack(pick(o.Rand, images[len(images)-1], pick(o.Rand, images...)))
 			n.PowerCut()
