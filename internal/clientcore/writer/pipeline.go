@@ -23,6 +23,7 @@ type Transition struct {
 
 	made    moment        // zero if an earlier process made it
 	attempt *pool.Attempt // the one that the writer waits for; nil if it is to be sent
+	bytes   int           // 0 until it is needed
 	open    int           // attempts not yet answered
 	doubt   bool          // an attempt may have been admitted
 	beaten  bool
@@ -68,13 +69,28 @@ func (m *Machine) sendPipeline() (wait time.Duration) {
 				wait = again
 			}
 		}
-		for _, t := range m.pipeline[:min(len(m.pipeline), r.depth)] {
+		for _, t := range m.sendable() {
 			if r.picked && t.attempt == nil && !t.unstored {
 				m.submit(p, t)
 			}
 		}
 	})
 	return wait
+}
+
+// sendable returns the front of the pipeline, as far as it may be in flight.
+func (m *Machine) sendable() []*Transition {
+	bytes := 0
+	for i, t := range m.pipeline {
+		if t.bytes == 0 {
+			t.bytes = t.Signed.Size()
+		}
+		bytes += t.bytes
+		if i == m.route.depth || i >= minDepth && bytes > maxFlightBytes {
+			return m.pipeline[:i]
+		}
+	}
+	return m.pipeline
 }
 
 func (m *Machine) submit(p *pool.Pool, t *Transition) {

@@ -29,6 +29,9 @@ const (
 	minDepth    = 2
 	maxDepth    = wire.MaxPipeline
 	deepenEvery = 4 // commits
+
+	// More would only wait at a busy operator, until that refused it and all had to be sent again.
+	maxFlightBytes = 8 << 20
 )
 
 // Operator returns the operator that the writer calls, or pool.None.
