@@ -64,7 +64,7 @@ func (u *CatchUp) fetchChains(r *shard, from host.Source, page *wire.Feed) {
 	for i := range page.Chains {
 		switch c := &page.Chains[i]; {
 		case u.h.ShardOf(c.Tail.Partition) != r.Replica:
-		case u.chains.MergeSummary(r.Replica, c):
+		case u.feeds.Had(r.Replica, c), u.chains.MergeSummary(r.Replica, c):
 			delete(r.paces, c.Tail.Partition)
 		default:
 			f.ahead = append(f.ahead, c)

@@ -165,10 +165,13 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 			return 0
 		}
 		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}}
-		page.Through.Seq = u.feeds.Read(s, m.After, func(item feed.Item) bool {
-			if item.Account {
+		page.Through.Seq = u.feeds.Read(s, m.After, func(item feed.Item, summary *wire.Summary) bool {
+			switch {
+			case item.Account:
 				page.Accounts = append(page.Accounts, u.accounts.State(s, item.Name))
-			} else {
+			case summary != nil:
+				page.Chains = append(page.Chains, *summary)
+			default:
 				page.Chains = append(page.Chains, u.chains.Summary(item.Name))
 			}
 			return len(page.Chains) < wire.MaxFeedItems && len(page.Accounts) < pageAccounts

@@ -271,7 +271,7 @@ func (c *chain) forget() {
 
 // changed queues the chain's record for the end of the round, and tells the feed.
 func (c *chain) changed() {
-	c.feeds.Touch(c.shard, feed.Item{Name: c.name}, &c.FeedAt)
+	c.feeds.TouchChain(c.shard, c.summary(), &c.FeedAt)
 	c.touch()
 }
 

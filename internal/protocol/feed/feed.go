@@ -4,6 +4,7 @@
 package feed
 
 import (
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -31,6 +32,7 @@ type feed struct {
 	head   host.Count
 	served uint64 // no peer has read past this
 	lives  lives
+	recent
 }
 
 // New opens the feeds.
@@ -54,39 +56,78 @@ func (f *Feeds) of(s *host.Replica) *feed {
 // Head is the place of the shard's latest item.
 func (f *Feeds) Head(s *host.Replica) uint64 { return uint64(f.of(s).head) }
 
-// Touch notes that an item changed. *at is its place, 0 at first, which the caller stores with it.
-func (f *Feeds) Touch(s *host.Replica, item Item, at *uint64) {
+// TouchAccount notes that an account changed. *at is its place, 0 at first, which the caller stores with it.
+func (f *Feeds) TouchAccount(s *host.Replica, id format.Hash, at *uint64) {
+	f.touch(s, &entry{Item: Item{Account: true, Name: id}}, at)
+}
+
+// TouchChain is TouchAccount for a chain. It must follow every change of the chain's summary.
+func (f *Feeds) TouchChain(s *host.Replica, summary wire.Summary, at *uint64) {
+	f.touch(s, &entry{Item: Item{Name: summary.Tail.Partition}, summary: summary}, at)
+}
+
+func (f *Feeds) touch(s *host.Replica, e *entry, at *uint64) {
 	fd := f.of(s)
+	old := fd.at(*at)
 	if *at > fd.served { // every peer has yet to come to it
+		if old != nil {
+			*old = *e
+		}
 		return
 	}
 	f.enter(s, fd)
+	if old != nil {
+		old.moved = true
+	}
 	if *at != 0 {
 		f.h.Disk.Delete(host.TableFeed.Key(s.ID).Uint(*at))
 	}
 	fd.head++
+	fd.add(e)
 	*at = uint64(fd.head)
-	f.h.Disk.Insert(host.TableFeed.Key(s.ID).Uint(*at), &item)
+	f.h.Disk.Insert(host.TableFeed.Key(s.ID).Uint(*at), &fd.at(*at).Item)
 	f.h.Disk.Save(host.TableFeedHead.Key(s.ID), &fd.head)
 }
 
-// Read visits the items past a mark, until visit returns false. It returns the place that it reached.
-func (f *Feeds) Read(s *host.Replica, mark wire.FeedMark, visit func(Item) bool) (through uint64) {
+// A Visitor is given an item, and a chain's summary if that is at hand. It reports whether it wants more.
+type Visitor func(Item, *wire.Summary) bool
+
+// Read visits the items past a mark. It returns the place that it reached.
+func (f *Feeds) Read(s *host.Replica, mark wire.FeedMark, visit Visitor) (through uint64) {
 	fd := f.of(s)
 	f.enter(s, fd)
-	after := fd.lives.place(mark)
-	through = uint64(fd.head)
-	if prefix := host.TableFeed.Key(s.ID); after < through {
-		f.h.Disk.Scan(prefix.Uint(after+1), prefix.End(), func(key, value []byte) bool {
-			var item Item
-			host.MustDecode(value, &item)
-			more := visit(item)
-			if !more {
-				through = host.LastUint(key)
-			}
-			return more
-		})
+	switch after := fd.lives.place(mark); {
+	case after >= uint64(fd.head):
+		through = uint64(fd.head)
+	case fd.at(after+1) != nil:
+		through = fd.readRecent(after, visit)
+	default:
+		through = f.readStored(s, after, visit)
 	}
 	fd.served = max(fd.served, through)
+	return through
+}
+
+func (fd *feed) readRecent(after uint64, visit Visitor) (through uint64) {
+	for through = after + 1; through <= uint64(fd.head); through++ {
+		if e := fd.at(through); !e.moved && !visit(e.Item, &e.summary) {
+			return through
+		}
+	}
+	return uint64(fd.head)
+}
+
+func (f *Feeds) readStored(s *host.Replica, after uint64, visit Visitor) (through uint64) {
+	through = f.Head(s)
+	prefix := host.TableFeed.Key(s.ID)
+	f.h.Disk.Scan(prefix.Uint(after+1), prefix.End(), func(key, value []byte) bool {
+		var item Item
+		host.MustDecode(value, &item)
+		more := visit(item, nil)
+		if !more {
+			through = host.LastUint(key)
+		}
+		return more
+	})
 	return through
 }

@@ -111,7 +111,7 @@ func (as *Accounts) open(s *host.Replica, id format.Hash, descriptor *format.Acc
 }
 
 func (a *account) changed() {
-	a.feeds.Touch(a.shard, feed.Item{Account: true, Name: a.id}, &a.FeedAt)
+	a.feeds.TouchAccount(a.shard, a.id, &a.FeedAt)
 	if !a.unsaved {
 		a.unsaved = true
 		a.dirty = append(a.dirty, a)

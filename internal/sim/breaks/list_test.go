@@ -169,6 +169,10 @@ var disks = []breakage{
 		edit{"protocol/feed/marks.go", "return min(mark.Seq, life.Seq)", "return mark.Seq"}),
 	broken("a mark from midway outlasts its epoch", "TestAMarkMidwayInARolledBackFeedSkipsNothing", "the feed names the chain",
 		edit{"protocol/feed/marks.go", "case mark.Epoch == life.Epoch|atEnd:", "case mark.Epoch|atEnd == life.Epoch|atEnd:"}),
+	broken("a feed in memory misses a change", "TestAFeedInMemoryTellsAChainsLatestState", "the feed names the chain",
+		edit{"protocol/feed/feed.go", "*old = *e", ""}),
+	broken("any state of a chain passes for a peer's", "TestAFeedInMemoryTellsAChainsLatestState", "the feed names the chain",
+		edit{"protocol/feed/recent.go", " && fd.entries[i].summary == *theirs", " && i >= 0"}),
 }
 
 var moves = []breakage{
