@@ -33,7 +33,7 @@ type policy struct {
 var policies = [classes]policy{
 	Transition: {weight: 8, patience: time.Second, paced: true},
 	Drain:      {weight: 8, patience: time.Second},
-	Send:       {weight: 4, patience: 200 * time.Millisecond, paced: true},
+	Send:       {weight: 8, patience: 200 * time.Millisecond, paced: true},
 	Claim:      {weight: 1, patience: 500 * time.Millisecond, paced: true, elastic: true},
 	Read:       {weight: 1, patience: 200 * time.Millisecond, paced: true, elastic: true},
 }
@@ -41,6 +41,7 @@ var policies = [classes]policy{
 // Rough costs in a node's CPU time. Only their ratios matter much.
 const (
 	noteCost      = 5 * time.Microsecond
+	outputCost    = 3 * noteCost // it is agreed in its payer's chain, and then delivered as a note
 	consumedCost  = 2 * time.Microsecond
 	byteCost      = 2 * time.Nanosecond
 	signatureCost = 50 * time.Microsecond
@@ -64,7 +65,7 @@ func PriceOf(body codec.Value) Price {
 		p.Bytes += format.SizeOf(m.Notes)
 	case *wire.Submit:
 		p.Class = Transition
-		p.Cost += signatureCost + time.Duration(len(m.Transition.Outputs))*noteCost + time.Duration(len(m.Transition.Consumed))*consumedCost
+		p.Cost += signatureCost + time.Duration(len(m.Transition.Outputs))*outputCost + time.Duration(len(m.Transition.Consumed))*consumedCost
 		p.Bytes += m.Transition.Size() + m.Transition.Binding.Size() + 8*len(m.Transition.Marks)
 		if m.Transition.Amends() { // each approval has a signature, and takes at least this many bytes
 			p.Cost += signatureCost * time.Duration(min(len(m.Transition.Change)/96, 3*format.MaxPartitions))

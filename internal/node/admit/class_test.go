@@ -25,3 +25,21 @@ func TestNoRequestIsPricedBelowItsSize(t *testing.T) {
 		}
 	}
 }
+
+// A payment costs a node about three direct notes. If payments were served as if they cost one,
+// they would crowd the direct notes out of an overloaded node, and it would save far fewer notes in all.
+func TestPaymentsDoNotCrowdOutDirectNotes(t *testing.T) {
+	const count = 200
+	var q Queue[int]
+	q.Push(0, Job[int]{Price: PriceOf(&wire.Send{Notes: make([]format.Note, count)})})
+	q.Push(0, Job[int]{Price: PriceOf(&wire.Submit{Transition: &format.Transition{Outputs: make([]format.Note, count)}})})
+	taken := map[Class]int{}
+	for range 1000 {
+		j, _ := q.Take(0, Load{})
+		taken[j.Class]++
+		q.Push(0, j)
+	}
+	if direct, paid := taken[Send], taken[Transition]; direct < 2*paid || direct > 4*paid {
+		t.Errorf("served %d direct notes for %d payments, want about three for one", direct*count, paid*count)
+	}
+}
