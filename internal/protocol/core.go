@@ -216,7 +216,7 @@ func (c *Core) Progress() (current, wanted int) { return c.catchUp.Progress() }
 // Health describes this node alone.
 func (c *Core) Health() wire.Health {
 	health := wire.Health{Nodes: 1, Lag: c.lanes.Lag(), RootAge: uint64(c.accounts.RootAge().Milliseconds()), DiskFull: c.lanes.Space != lane.Roomy}
-	_, health.Deepest = c.boxes.Deepest()
+	health.Deepest = c.boxes.Deepest().Notes
 	for s := range c.h.Shards {
 		if s.Current() {
 			health.Shards++

@@ -37,12 +37,15 @@ type rig struct {
 	nodes   []*node
 	now     time.Duration
 	busy    time.Duration
+	blind   bool // nothing is read ahead, as on a node with few cores
 	calls   uint64
 	waiting map[uint64]func(codec.Value)
 }
 
-func newRig(b *testing.B) *rig {
-	r := &rig{B: b, world: sim.New(sim.Config{Shards: shards}), waiting: map[uint64]func(codec.Value){}}
+func newRig(b *testing.B) *rig { return newRigOf(b, 5) }
+
+func newRigOf(b *testing.B, operators int) *rig {
+	r := &rig{B: b, world: sim.New(sim.Config{Operators: operators, Shards: shards}), waiting: map[uint64]func(codec.Value){}}
 	all := make([]format.Shard, shards)
 	for i := range all {
 		all[i] = format.Shard(i)
@@ -82,6 +85,9 @@ func (r *rig) call(n *node, key format.Address, body codec.Value, then func(code
 
 // foresee does what other goroutines do for the loop.
 func (r *rig) foresee(n *node, key *format.Address, body codec.Value) {
+	if r.blind {
+		return
+	}
 	f := protocol.Foresight{Net: r.world.Net}
 	f.Add(key, body)
 	n.store.Foresee(f.Keys)

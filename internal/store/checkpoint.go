@@ -20,6 +20,10 @@ type frozenLayer struct {
 	since    time.Time
 	cooling  bool
 	absorbed chan struct{} // closed when the tables hold the layer
+
+	// The whole values of the keys that it adds to. They are set before the tables change,
+	// because from then on a read could not tell whether the tables have the addition yet.
+	sums *layer
 }
 
 func (s *Store) full() bool {
@@ -110,10 +114,17 @@ func (s *Store) checkpoint(f *frozenLayer) error {
 			return nil
 		}
 	}
-	if err := s.tables.absorb(f.layer, f.mark); err != nil {
+	files, err := s.tables.stage(f.layer, f.mark)
+	if err != nil {
 		return err
 	}
-	err := s.log.retire() // first, so that the next layer finds the spare
+	s.mu.Lock()
+	f.sums = files.sums
+	s.mu.Unlock()
+	if err := s.tables.ingest(files); err != nil {
+		return err
+	}
+	err = s.log.retire() // first, so that the next layer finds the spare
 	s.mu.Lock()
 	old := s.view
 	s.frozen, s.view = nil, view{}

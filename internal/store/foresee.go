@@ -50,17 +50,20 @@ func (s *Store) Foresee(keys iter.Seq[[]byte]) {
 		}
 		var err error
 		if it == nil {
-			it, err = s.tables.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+			it, err = s.tables.db.NewIter(pointOptions)
 			if err != nil {
 				return
 			}
 		}
 		value, err := seek(it, key)
+		if b, found := bodyAt(value, s.log.salt); found {
+			value, err = b.read(it)
+		}
 		if err != nil {
 			break
 		}
 		if len(value) <= recalledSize {
-			f.slot(key).Store(&recall{bytes.Clone(key), value})
+			f.slot(key).Store(&recall{bytes.Clone(key), bytes.Clone(value)})
 		}
 	}
 	if it != nil {

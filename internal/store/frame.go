@@ -82,7 +82,7 @@ func decodeWrites(b []byte, apply func(kind byte, key, value []byte)) error {
 		keyLen, n := binary.Uvarint(b[1:])
 		valueLen, m := binary.Uvarint(b[1+max(n, 0):])
 		b = b[1+max(n, 0)+max(m, 0):]
-		if kind < kindPut || kind > kindDelete || n <= 0 || m <= 0 || keyLen > uint64(len(b)) || valueLen > uint64(len(b))-keyLen {
+		if kind < kindPut || kind > kindAdd || n <= 0 || m <= 0 || keyLen > uint64(len(b)) || valueLen > uint64(len(b))-keyLen {
 			return damaged("malformed write in the log")
 		}
 		apply(kind, b[:keyLen], b[keyLen:keyLen+valueLen])

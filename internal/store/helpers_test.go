@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -96,6 +97,8 @@ func (h *history) round(s *Store) Round {
 			delete(state, key)
 		}
 	}
+	s.Add([]byte("tally"), []byte{1, 1, 1, 2}) // a replay must count each round once
+	state["tally"] = string(binary.AppendUvarint(binary.AppendUvarint([]byte{1, 1}, uint64(len(h.states))), uint64(2*len(h.states))))
 	state["round"] = fmt.Sprint(len(h.states))
 	s.Put([]byte("round"), []byte(state["round"]))
 	h.states = append(h.states, state)

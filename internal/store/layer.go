@@ -12,6 +12,7 @@ const (
 	kindPut    byte = 1
 	kindInsert byte = 2 // in a layer: nothing below holds the key, so a delete needs no marker
 	kindDelete byte = 3
+	kindAdd    byte = 4 // the value is a tally, to be added to what lies below
 )
 
 const (
@@ -48,6 +49,7 @@ type layer struct {
 	entries entryID
 	index   index
 	lent    map[*entry]lentValue
+	sum     []byte // saves allocations
 }
 
 func newLayer() *layer { return &layer{lent: map[*entry]lentValue{}} }
@@ -114,6 +116,9 @@ func (l *layer) apply(kind byte, key, value []byte) {
 	switch { // only the layer's first write to a key knows what lies below
 	case e.kind == kindNone:
 		e.kind = kind
+	case kind == kindAdd && e.kind != kindDelete:
+		l.sum = kv.Sum(l.sum[:0], l.valueOf(e), value)
+		value = l.sum
 	case e.kind == kindInsert && kind == kindDelete:
 		l.forget(e)
 		return

@@ -93,6 +93,7 @@ func (l *layer) position(sorted []entryID, key []byte) int {
 // A cursor walks a layer's entries in a range. The zero cursor is at its end.
 type cursor struct {
 	key, value []byte
+	kind       byte
 	valid      bool
 
 	layer *layer
@@ -118,7 +119,7 @@ func (c *cursor) next() {
 		if c.to != nil && bytes.Compare(c.key, c.to) >= 0 {
 			return
 		}
-		c.value, c.valid = c.layer.valueOf(e), e.kind != kindNone
+		c.value, c.kind, c.valid = c.layer.valueOf(e), e.kind, e.kind != kindNone
 	}
 }
 

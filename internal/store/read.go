@@ -6,6 +6,8 @@ import (
 	"hash/maphash"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 const (
@@ -26,6 +28,7 @@ type view struct {
 type iterators struct {
 	points map[byte]*pebble.Iterator // by a key's first byte, so that each stays among its own files
 	span   *pebble.Iterator          // nil while a Scan uses it
+	bodies *pebble.Iterator
 }
 
 // A recall is a recent lookup. One request asks about an absent wallet many times.
@@ -35,8 +38,10 @@ func (its iterators) close() (err error) {
 	for _, it := range its.points {
 		err = errors.Join(err, it.Close())
 	}
-	if its.span != nil {
-		err = errors.Join(err, its.span.Close())
+	for _, it := range []*pebble.Iterator{its.span, its.bodies} {
+		if it != nil {
+			err = errors.Join(err, it.Close())
+		}
 	}
 	return err
 }
@@ -45,15 +50,32 @@ func (its iterators) close() (err error) {
 func (s *Store) Get(key []byte) []byte {
 	s.enter()
 	defer s.leave()
-	if e := s.active.find(key); e != nil {
-		return s.active.copyOf(e)
+	e := s.active.find(key)
+	switch {
+	case e == nil:
+		return s.getFrozen(key)
+	case e.kind == kindAdd:
+		return kv.Sum(nil, s.getFrozen(key), s.active.valueOf(e))
 	}
-	if s.frozen != nil {
-		if e := s.frozen.find(key); e != nil {
-			return s.frozen.copyOf(e)
-		}
+	return s.active.copyOf(e)
+}
+
+// getFrozen is Get without the active layer.
+func (s *Store) getFrozen(key []byte) []byte {
+	f := s.frozen
+	if f == nil {
+		return s.getStored(key)
 	}
-	return s.getStored(key)
+	e := f.find(key)
+	switch {
+	case e == nil:
+		return s.getStored(key)
+	case e.kind != kindAdd:
+		return f.copyOf(e)
+	case f.sums != nil:
+		return f.sums.copyOf(f.sums.find(key))
+	}
+	return kv.Sum(nil, s.getStored(key), f.valueOf(e))
 }
 
 func (s *Store) getStored(key []byte) []byte {
@@ -76,27 +98,43 @@ func (s *Store) getStored(key []byte) []byte {
 	return value
 }
 
-// lookUp uses an iterator because Pebble's own Get skips the bottom level's Bloom filters.
+// pointOptions are for looking up single keys. That takes an iterator, because Pebble's own Get skips the bottom level's Bloom filters.
+var pointOptions = &pebble.IterOptions{UseL6Filters: true}
+
 func (s *Store) lookUp(key []byte) []byte {
 	it := s.view.points[familyOf(key)]
 	if it == nil {
-		it = s.newIter(&pebble.IterOptions{UseL6Filters: true})
+		it = s.newIter(pointOptions)
 		if s.view.points == nil {
 			s.view.points = map[byte]*pebble.Iterator{}
 		}
 		s.view.points[familyOf(key)] = it
 	}
-	value, err := seek(it, key)
+	stored, err := seek(it, key)
+	s.must(err)
+	return bytes.Clone(s.follow(stored))
+}
+
+// follow returns the map's value for a stored one, valid until the next call.
+func (s *Store) follow(stored []byte) []byte {
+	b, found := bodyAt(stored, s.log.salt)
+	if !found {
+		return stored
+	}
+	if s.view.bodies == nil {
+		s.view.bodies = s.newIter(nil)
+	}
+	value, err := b.read(s.view.bodies)
 	s.must(err)
 	return value
 }
 
+// seek returns what the tables hold at a key, valid until the iterator moves.
 func seek(it *pebble.Iterator, key []byte) ([]byte, error) {
 	if !it.SeekPrefixGE(key) {
 		return nil, it.Error()
 	}
-	value, err := it.ValueAndErr()
-	return bytes.Clone(value), err
+	return it.ValueAndErr()
 }
 
 func (s *Store) newIter(opts *pebble.IterOptions) *pebble.Iterator {
@@ -137,17 +175,23 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 
 // least returns the smallest key under the cursors, and its newest value.
 func (s *Store) least(layers *[2]cursor, stored *pebble.Iterator) (key, value []byte, ok bool) {
+	var first *cursor
 	for i := range layers {
-		if c := &layers[i]; c.valid && (!ok || bytes.Compare(c.key, key) < 0) {
-			key, value, ok = c.key, c.value, true
+		if c := &layers[i]; c.valid && (first == nil || bytes.Compare(c.key, first.key) < 0) {
+			first = c
 		}
 	}
-	if stored != nil && stored.Valid() && (!ok || bytes.Compare(stored.Key()[1:], key) < 0) {
+	switch {
+	case stored != nil && stored.Valid() && (first == nil || bytes.Compare(stored.Key()[1:], first.key) < 0):
 		value, err := stored.ValueAndErr()
 		s.must(err)
-		return stored.Key()[1:], value, true
+		return stored.Key()[1:], bytes.Clone(s.follow(value)), true // the visit may follow another pointer
+	case first == nil:
+		return nil, nil, false
+	case first.kind == kindAdd:
+		return first.key, s.Get(first.key), true
 	}
-	return key, value, ok
+	return first.key, first.value, true
 }
 
 // seekStored returns an iterator at the tables' first key in [from, to), or nil if

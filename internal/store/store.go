@@ -9,7 +9,9 @@
 //	layer.go, arena.go, spare.go   the layer in memory
 //	order.go                       its keys in order
 //	log.go, draft.go, frame.go     the log
-//	tables.go, checkpoint.go       the tables, and moving a layer into them
+//	tables.go, bodies.go           the tables, and how they hold large values
+//	checkpoint.go, absorb.go       moving a layer into them
+//	foresee.go                     reading them ahead of the owner
 //	rest.go, reclaim.go            pacing table writes, and getting space back
 //	limits.go, room.go             fitting the machine, and a disk that is nearly full
 //	open.go, format.go             starting, and recovering from the log
@@ -93,6 +95,9 @@ func (s *Store) InsertLent(key []byte, size int, value kv.Encoder) {
 	s.openDraft().lend(key, lentValue{value, size})
 	s.active.insertLent(key, lentValue{value, size})
 }
+
+// Add implements kv.Map. It reads nothing: the sum is worked out by a later read, or by the checkpoint.
+func (s *Store) Add(key, tally []byte) { s.write(kindAdd, key, tally) }
 
 // Delete implements kv.Map.
 func (s *Store) Delete(key []byte) { s.write(kindDelete, key, nil) }

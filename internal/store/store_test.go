@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
+	"noterelay.example/noterelay/internal/protocol/kv"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -37,6 +39,7 @@ var anyKey = rapid.Custom(func(t *rapid.T) []byte {
 
 func (m *model) Write(t *rapid.T) {
 	key, value := anyKey.Draw(t, "key"), rapid.SliceOfN(rapid.Byte(), 1, 3).Draw(t, "value")
+	value = bytes.Repeat(value, rapid.SampledFrom([]int{1, bodyOver}).Draw(t, "repeats"))
 	if _, present := m.want[string(key)]; !present && rapid.Bool().Draw(t, "insert") {
 		m.store.Insert(key, value)
 	} else {
@@ -44,6 +47,19 @@ func (m *model) Write(t *rapid.T) {
 	}
 	m.want[string(key)] = string(value)
 	clear(key)
+}
+
+func (m *model) Add(t *rapid.T) {
+	key, tally := anyKey.Draw(t, "key"), rapid.SliceOfN(rapid.ByteMax(0x7f), 4, 4).Draw(t, "tally")
+	var old []byte
+	if value, present := m.want[string(key)]; present {
+		old = []byte(value)
+	}
+	if len(old) >= bodyOver {
+		t.Skip("that is no tally")
+	}
+	m.store.Add(key, tally)
+	m.want[string(key)] = string(kv.Sum(nil, old, tally))
 }
 
 func (m *model) Delete(t *rapid.T) {
@@ -88,6 +104,22 @@ func (m *model) Advance(t *rapid.T) {
 func (m *model) Reopen(t *rapid.T) {
 	try.OK(t, errors.Join(m.store.Seal().Sync(), m.store.Close()))
 	m.store = openStepped(t, m.fs)
+	if pointers, bodies := countBodies(t, m.store); pointers != bodies {
+		t.Fatalf("the tables hold %d bodies for %d pointers", bodies, pointers)
+	}
+}
+
+func countBodies(t failer, s *Store) (pointers, bodies int) {
+	it := s.newIter(nil)
+	for it.First(); it.Valid(); it.Next() {
+		if it.Key()[0] == bodyPrefix {
+			bodies++
+		} else if _, found := bodyAt(it.Value(), s.log.salt); found {
+			pointers++
+		}
+	}
+	try.OK(t, it.Close())
+	return pointers, bodies
 }
 
 func (m *model) Check(t *rapid.T) {
@@ -142,6 +174,29 @@ func TestKeyDeletedWhileCoolingSkipsTheTables(t *testing.T) {
 	if _, err := open(fs, testDir, still); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v, want ErrDamaged", err)
 	}
+}
+
+// The owner reads all the while, so some reads come just as the tables take an addition over.
+func TestAnAdditionCountsOnceAtEveryMoment(t *testing.T) {
+	lim := busy
+	lim.age, lim.cooling = time.Millisecond, 0
+	s, key := mustOpen(t, vfs.NewMem(), lim), []byte("tally")
+	for count := range byte(100) {
+		s.Add(key, []byte{100 - count, count, 1, 0})
+		try.OK(t, s.Seal().Sync())
+		for absorbed := false; !absorbed; runtime.Gosched() {
+			s.mu.Lock()
+			absorbed = s.frozen == nil && s.logged == 0
+			s.view.recalled = nil
+			try.OK(t, s.view.close())
+			s.view.iterators = iterators{}
+			s.mu.Unlock()
+			if got, want := s.Get(key), []byte{100 - count, count, count + 1, 0}; !bytes.Equal(got, want) {
+				t.Fatalf("the tally is %v, want %v", got, want)
+			}
+		}
+	}
+	try.OK(t, s.Close())
 }
 
 func TestRealDirectory(t *testing.T) {

@@ -125,7 +125,7 @@ func (c *chain) binding() *format.Account {
 func (c *chain) push(e *entry) {
 	bare := *e.Transition
 	bare.Sources, bare.Outputs = nil, nil
-	c.h.Disk.Save(c.key(host.TableTransition, c.name).Uint(e.Number), &bare)
+	c.h.Disk.Insert(c.key(host.TableTransition, c.name).Uint(e.Number), &bare)
 	c.outputs.Store(c.name, e.Number, e.Outputs)
 	c.storeSources(e.Transition)
 	c.tail = append(c.tail, e)

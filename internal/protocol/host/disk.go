@@ -134,15 +134,24 @@ func (d *Disk) encode(v codec.Value) []byte {
 }
 
 // Insert is Save for a key known to be absent.
-func (d *Disk) Insert(k Key, v codec.Value) {
+func (d *Disk) Insert(k Key, v codec.Value) { d.InsertBytes(k, d.encode(v)) }
+
+// InsertBytes is Put for a key known to be absent.
+func (d *Disk) InsertBytes(k Key, data []byte) {
 	d.wrote = true
-	d.m.Insert(d.bytes(k), d.encode(v))
+	d.m.Insert(d.bytes(k), data)
 }
 
 // InsertLent is Insert for a large value of about this size, which will never change and is soon deleted.
 func (d *Disk) InsertLent(k Key, size int, v codec.Value) {
 	d.wrote = true
 	d.m.InsertLent(d.bytes(k), size, func(buf []byte) []byte { return codec.Append(buf, v) })
+}
+
+// Add adds v to the tally at k, without reading it. The fields of v must be those of a tally: see kv.Sum.
+func (d *Disk) Add(k Key, v codec.Value) {
+	d.wrote = true
+	d.m.Add(d.bytes(k), d.encode(v))
 }
 
 // Delete removes k.

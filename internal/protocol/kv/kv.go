@@ -21,6 +21,8 @@ type Map interface {
 	// InsertLent is Insert for a large value that is soon deleted, and that the caller has in memory anyway.
 	// The Map may keep the encoder in place of a copy. The size is a guess, best on the high side.
 	InsertLent(key []byte, size int, value Encoder)
+	// Add sets key to the Sum of its value, if it has one, and a tally. Unlike a Get and a Put, it need not wait for the disk.
+	Add(key, tally []byte)
 	// Delete removes key, if it is there.
 	Delete(key []byte)
 }

@@ -35,6 +35,19 @@ func Fullest(depths []Depth) []Depth {
 	return depths[:min(len(depths), Listed)]
 }
 
+// Deepest returns the fullest mailbox that it has seen grow. It looks at those of the last few
+// runs that were filed, so it soon finds one that gets a large share of them.
+func (b *Boxes) Deepest() Depth {
+	deepest := Depth{b.deepest, b.filed(b.deepest).Notes}
+	for _, mailbox := range b.lately {
+		if notes := b.filed(mailbox).Notes; notes > deepest.Notes {
+			deepest = Depth{mailbox, notes}
+		}
+	}
+	b.deepest = deepest.Mailbox
+	return deepest
+}
+
 // A Census finds the fullest mailboxes when someone asks, so that saving a note pays nothing for it.
 type Census struct {
 	Fullest []Depth
@@ -45,7 +58,7 @@ type Census struct {
 
 // Count takes one step of a census, and reports whether that passed the last mailbox.
 func (b *Boxes) Count(c *Census) (wrapped bool) {
-	found := append(slices.Clone(c.Fullest), Depth{Mailbox: b.deepest.mailbox})
+	found := append(slices.Clone(c.Fullest), b.Deepest())
 	if c.shard == 0 {
 		found = append(found, b.fullestUnfiled()...)
 	}

@@ -17,10 +17,8 @@ type Boxes struct {
 	arrivals host.Count // numbers the runs in the order that they reached this node
 	unfiled  unfiled
 	quota    quota
-	deepest  struct {
-		mailbox format.Address
-		notes   uint64
-	}
+	lately   [8]format.Address // the mailboxes of some runs that were just filed
+	deepest  format.Address
 
 	// KeptLimit is the most bytes of one chain's consumed notes that stay set aside.
 	KeptLimit uint64
@@ -41,7 +39,7 @@ func New(h *host.Host, quota uint64) *Boxes {
 	return b
 }
 
-// Usage is what a mailbox holds. On disk it counts the filed runs, and is absent if there are none.
+// Usage is what a mailbox holds. On disk it is a tally of the filed runs, and is absent if there are none.
 type Usage struct {
 	Front, End   uint64 // Front <= each run's arrival < End
 	Notes, Bytes uint64
@@ -97,35 +95,11 @@ func (b *Boxes) filed(mailbox format.Address) (u Usage) {
 	return u
 }
 
-func (b *Boxes) setUsage(mailbox format.Address, u Usage, first bool) {
-	switch key := b.key(host.TableMailbox, mailbox); {
-	case u.Notes == 0:
-		b.h.Disk.Delete(key)
-	case first:
-		b.h.Disk.Insert(key, &u)
-	default:
-		b.h.Disk.Save(key, &u)
-	}
-	if u.Notes > b.deepest.notes || mailbox == b.deepest.mailbox {
-		b.deepest.mailbox, b.deepest.notes = mailbox, u.Notes
-	}
-}
-
-// Deepest returns the fullest mailbox that has changed lately, and its notes.
-func (b *Boxes) Deepest() (format.Address, uint64) { return b.deepest.mailbox, b.deepest.notes }
-
-// file gives a run keys of its own.
+// file gives a run keys of its own. It reads nothing, since most mailboxes are in no cache.
 func (b *Boxes) file(r *format.Run, arrival uint64) {
 	at := slot{r.Mailbox(), arrival}
-	u := b.filed(at.Mailbox)
-	first := u.Notes == 0
-	if first {
-		u.Front = at.Arrival
-	}
-	// After a crash, a run may come back that arrived before some filed ones.
-	u.Front, u.End = min(u.Front, at.Arrival), max(u.End, at.Arrival+1)
-	u.Notes, u.Bytes = u.Notes+uint64(len(r.Notes)), u.Bytes+uint64(r.Size())
-	b.setUsage(at.Mailbox, u, first)
+	b.h.Disk.Add(b.key(host.TableMailbox, at.Mailbox), &Usage{arrival, arrival + 1, uint64(len(r.Notes)), uint64(r.Size())})
+	b.lately[arrival%uint64(len(b.lately))] = at.Mailbox
 	b.h.Disk.Insert(b.key(host.TableRun, at.Mailbox).Uint(at.Arrival), r)
 	b.h.Disk.Insert(entryKey(b.h.Net.ShardOf(at.Mailbox), r.Position), &at)
 	b.OnFiled(r)
@@ -177,18 +151,30 @@ func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*
 
 // Scan visits a mailbox's runs that arrived in [from, to), until visit returns false. It must not change their notes.
 func (b *Boxes) Scan(mailbox format.Address, from, to uint64, visit func(*Stored) bool) {
-	more, prefix := true, b.key(host.TableRun, mailbox)
-	if u := b.filed(mailbox); max(from, u.Front) < min(to, u.End) {
-		b.h.Disk.Scan(prefix.Uint(max(from, u.Front)), prefix.Uint(min(to, u.End)), func(key, value []byte) bool {
-			r := &Stored{Arrival: host.LastUint(key)}
-			host.MustDecode(slices.Clone(value), &r.Run)
-			more = visit(r)
-			return more
-		})
-	}
+	u := b.filed(mailbox)
+	more := b.scanFiled(mailbox, max(from, u.Front), min(to, u.End), visit)
 	if box := b.unfiled.boxes[mailbox]; more && box != nil {
 		box.from(from).visit(func(r *Stored) bool { return r.Arrival < to && visit(r) })
 	}
+}
+
+func (b *Boxes) scanFiled(mailbox format.Address, from, to uint64, visit func(*Stored) bool) (more bool) {
+	if from >= to {
+		return true
+	}
+	prefix := b.key(host.TableRun, mailbox)
+	if from+1 == to { // as in most wallets, and a lookup costs far less than a scan
+		r := &Stored{Arrival: from}
+		return !b.h.Disk.Load(prefix.Uint(from), &r.Run) || visit(r)
+	}
+	more = true
+	b.h.Disk.Scan(prefix.Uint(from), prefix.Uint(to), func(key, value []byte) bool {
+		r := &Stored{Arrival: host.LastUint(key)}
+		host.MustDecode(slices.Clone(value), &r.Run)
+		more = visit(r)
+		return more
+	})
+	return more
 }
 
 // A Ref is enough of a Stored to delete it, without its bodies.
@@ -223,5 +209,9 @@ func (b *Boxes) Remove(mailbox format.Address, refs []Ref, front uint64) {
 		u.Notes, u.Bytes = u.Notes-r.Notes, u.Bytes-r.Bytes
 	}
 	u.Front = max(u.Front, front)
-	b.setUsage(mailbox, u, false)
+	if key := b.key(host.TableMailbox, mailbox); u.Notes == 0 {
+		b.h.Disk.Delete(key)
+	} else {
+		b.h.Disk.Save(key, &u)
+	}
 }

@@ -170,10 +170,11 @@ func (s *Set) Merge(number uint64) (top format.NoteID, more bool) {
 }
 
 // mergePage merges the first ids into the page where they belong, and returns the rest.
+// Ids that are above all the pages, as a wallet's nearly always are, get new ones and cost no read.
 func (s *Set) mergePage(ids []format.NoteID) (rest []format.NoteID) {
 	var old []byte
-	if s.top != (format.NoteID{}) {
-		p := s.page(slices.MinFunc([]format.NoteID{ids[0], s.top}, format.NoteID.Compare))
+	if s.top != (format.NoteID{}) && ids[0].Compare(s.top) <= 0 {
+		p := s.page(ids[0])
 		old = p.ids
 		if p.last() != s.top { // the last page also takes all that is beyond it
 			count := sort.Search(len(ids), func(i int) bool { return ids[i].Compare(p.last()) > 0 })
@@ -197,7 +198,7 @@ func (s *Set) mergePage(ids []format.NoteID) (rest []format.NoteID) {
 	pages := (count + pageIDs - 1) / pageIDs // of equal size, so that none is left nearly empty
 	for i := range pages {
 		p := page{ids: merged[i*count/pages*idSize : (i+1)*count/pages*idSize]}
-		s.disk.Put(s.prefix.Name(p.last()), p.ids)
+		s.disk.InsertBytes(s.prefix.Name(p.last()), p.ids)
 		s.top = slices.MaxFunc([]format.NoteID{s.top, p.last()}, format.NoteID.Compare)
 	}
 	return rest

@@ -49,6 +49,9 @@ func (m *Image) Insert(key, value []byte) { m.Put(key, value) }
 // InsertLent implements kv.Map.
 func (m *Image) InsertLent(key []byte, _ int, value kv.Encoder) { m.Insert(key, value(nil)) }
 
+// Add implements kv.Map.
+func (m *Image) Add(key, tally []byte) { m.Put(key, kv.Sum(nil, m.Get(key), tally)) }
+
 // Delete implements kv.Map.
 func (m *Image) Delete(key []byte) { m.set(key, nil) }
 
@@ -120,6 +123,9 @@ func (d *Disk) InsertLent(key []byte, _ int, value kv.Encoder) {
 	}
 	d.lent[string(key)] = value
 }
+
+// Add implements kv.Map.
+func (d *Disk) Add(key, tally []byte) { d.Put(key, kv.Sum(nil, d.Get(key), tally)) }
 
 // Delete implements kv.Map.
 func (d *Disk) Delete(key []byte) { d.write(key, nil) }
