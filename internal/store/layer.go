@@ -50,6 +50,7 @@ type layer struct {
 	index   index
 	lent    map[*entry]lentValue
 	sum     []byte // saves allocations
+	warmed  byte   // keeps the compiler from dropping the reads in warm
 }
 
 func newLayer() *layer { return &layer{lent: map[*entry]lentValue{}} }

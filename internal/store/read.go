@@ -50,6 +50,9 @@ func (its iterators) close() (err error) {
 func (s *Store) Get(key []byte) []byte {
 	s.enter()
 	defer s.leave()
+	if s.queue.mayHold(key) {
+		s.applyQueue()
+	}
 	e := s.active.find(key)
 	switch {
 	case e == nil:
@@ -150,6 +153,7 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	}
 	s.enter()
 	defer s.leave()
+	s.applyQueue()
 	var layers [2]cursor // newest first
 	layers[0].seek(s.active, from, to)
 	if s.frozen != nil {

@@ -5,7 +5,7 @@
 // left of it moves into Pebble tables in the background: a checkpoint. A read looks
 // at the active layer, the frozen one and the tables, in that order.
 //
-//	store.go, read.go              the map, and its rounds
+//	store.go, queue.go, read.go    the map, and its rounds
 //	layer.go, arena.go, spare.go   the layer in memory
 //	order.go                       its keys in order
 //	log.go, draft.go, frame.go     the log
@@ -56,9 +56,10 @@ type Store struct {
 
 	// The checkpointer takes mu only for moments, and never around I/O.
 	mu      sync.Mutex
-	open    *draft    // the writes since the last Seal, or nil
-	sealed  uint64    // the last round; empty rounds have no number
-	active  *layer    // includes the open writes
+	open    *draft // the writes since the last Seal, or nil
+	sealed  uint64 // the last round; empty rounds have no number
+	queue   queue
+	active  *layer    // includes the open writes, except for those in the queue
 	logged  int       // about how many bytes of log the active layer has
 	started time.Time // when it got its first round, or else when it was made
 	frozen  *frozenLayer
@@ -92,6 +93,7 @@ func (s *Store) Insert(key, value []byte) { s.write(kindInsert, key, value) }
 func (s *Store) InsertLent(key []byte, size int, value kv.Encoder) {
 	s.enter()
 	defer s.leave()
+	s.applyQueue()
 	s.openDraft().lend(key, lentValue{value, size})
 	s.active.insertLent(key, lentValue{value, size})
 }
@@ -101,16 +103,6 @@ func (s *Store) Add(key, tally []byte) { s.write(kindAdd, key, tally) }
 
 // Delete implements kv.Map.
 func (s *Store) Delete(key []byte) { s.write(kindDelete, key, nil) }
-
-func (s *Store) write(kind byte, key, value []byte) {
-	s.enter()
-	defer s.leave()
-	s.openDraft().add(kind, key, value)
-	if f := s.frozen; kind == kindDelete && f != nil && f.cooling && s.active.find(key) == nil && f.cancel(key) {
-		return
-	}
-	s.active.apply(kind, key, value)
-}
 
 func (s *Store) openDraft() *draft {
 	if s.open == nil {
@@ -146,6 +138,7 @@ func (s *Store) seal() (r Round, behind <-chan struct{}) {
 	if s.open == nil {
 		return Round{store: s}, nil
 	}
+	s.applyQueue()
 	s.sealed++
 	r = Round{store: s, number: s.sealed, startsLayer: s.logged == 0, writes: s.open}
 	s.open = nil
