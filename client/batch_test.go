@@ -90,7 +90,7 @@ func TestABatchPaysOnceAcrossRestartsAndTakeovers(t *testing.T) {
 
 	// The first process dies with the batch signed, stored and unanswered.
 	doomed := w.writer(w.connect(hasty), desk, client.WriterOptions{State: state})
-	w.eventually("the claim", func() bool { return doomed.Claim(ctx) == nil })
+	w.eventually("a first payment", func() bool { return result(doomed.Pay(ctx, "first", usd(desk, 0))).Err == nil })
 	w.Freeze(0, 1, 2, 3, 4)
 	expect(t, settled(doomed.PayAll(ctx, "x", payments...)), client.InDoubt)
 	expect(t, try.Value(doomed.Lookup("x")).Result, client.InDoubt)

@@ -50,11 +50,15 @@ func (w host) Draft() writer.Draft {
 		p.signed.Sources, p.weight = w.intake.take(w.options.MaxNotes, d.consume)
 	}
 	w.prefetch(d)
+	w.reserveQueued()
 	return drafting{w.Writer, d, p}
 }
 
 // Pay implements writer.Draft.
 func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
+	if !d.writer.mayPay(p) {
+		return false, nil // those behind it wait too, so that payments keep their order
+	}
 	return d.draft.payAll(p.Content.([]Outgoing))
 }
 

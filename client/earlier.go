@@ -53,7 +53,7 @@ func (o *Outbox) RecordEarlierIDs(ctx context.Context) error {
 		group.SetLimit(earlierBatch)
 		for id, record := range batch {
 			group.Go(func() error {
-				_, err := o.client.appendSide(ctx, keyed.RecordKey(o.client.net, o.key, id), &Header{}, record)
+				_, err := o.client.appendSide(ctx, o.recordKey(id), &Header{}, record)
 				return err
 			})
 		}
@@ -79,7 +79,7 @@ func (o *Outbox) earlierLetters(progress *earlierProgress, batch map[string]*key
 		if err != nil {
 			return err
 		}
-		if l.outcome != Refused && l.unrecorded == nil && !isDrawn(id) {
+		if l.outcome != Refused && l.unrecorded == nil && !isSendID(id) {
 			batch[id] = l.record()
 		}
 		progress.letter = id + "\x00"
@@ -94,7 +94,7 @@ func (r *Records) earlierPayments(progress *earlierProgress, batch map[string]*k
 			return err
 		}
 		for _, paid := range e.Paid {
-			if paid.ID != "" && !isDrawn(paid.ID) && len(paid.Parts) == 0 { // a chain that pays in parts carries its keys
+			if paid.ID != "" && !keyed.IsPayID(paid.ID) && len(paid.Parts) == 0 { // a chain that pays in parts carries its keys
 				batch[paid.ID] = &keyed.Record{Paid: true, Terms: paid.fingerprint(r.client.net), To: paid.To, Note: paid.NoteID, Saved: true}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -26,4 +27,18 @@ func HeldReturn(p Payment) []byte {
 func (c *Client) ReadAmendments(ctx context.Context, key Key, account *Account) error {
 	_, err := c.readChain(ctx, key, wire.ReadChain{Partition: Address(account.ID(c.net)), Changes: true}, 0)
 	return err
+}
+
+// PayAsBefore is Pay as the first release did it for a wallet: only the state folder learns of the id.
+func (w *Writer) PayAsBefore(id string, p Payment) Result {
+	results := make(chan writer.Result, 1)
+	w.post(func() {
+		w.core.Pay(newPayment([]Outgoing{{Payment: p}}), func(r writer.Result) {
+			e, _ := w.book.eventAfter(r.Number - 1)
+			e.Paid[0].ID = id
+			w.unstored = append(w.unstored, put(numbered(eventPrefix, r.Number), e.code))
+			results <- r
+		})
+	})
+	return resultOf(<-results)
 }

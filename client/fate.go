@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -64,7 +65,7 @@ func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
 // the key's whole chain. The Sent's To is zero if they do not know in which mailbox the note is.
 // They know nothing of a direct note under a key from NewID: that is ErrUnknownKey.
 func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
-	record, err := c.readRecord(ctx, key, id)
+	record, err := c.readRecord(ctx, keyed.RecordKey(c.net, key, id))
 	if err != nil {
 		return Sent{}, err
 	}

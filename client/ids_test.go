@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"errors"
 	"sync"
 	"testing"
 
@@ -41,37 +40,6 @@ func TestMachinesThatRaceWithOneIDSendOneNote(t *testing.T) {
 	}
 }
 
-func TestAnIDKeepsItsFirstUseOnEveryMachine(t *testing.T) {
-	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
-	home, away := w.outbox(w.client, alice), w.outbox(w.client, alice)
-	sent := try.Value(home.Send(ctx, "sent", usd(bob, 7)))
-	if _, pay := home.Reserve(ctx, "paid", usd(bob, 7)); !pay {
-		t.Fatal("a new id was not reserved")
-	}
-	for _, outbox := range []*client.Outbox{home, away} {
-		expect(t, result(outbox.Send(ctx, "sent", usd(bob, 8))), client.Refused, client.ErrKeyReused)
-		expect(t, result(outbox.Send(ctx, "paid", usd(bob, 7))), client.Refused, client.ErrKeyReused)
-		for id, amount := range map[string]uint64{"sent": 7, "paid": 8} {
-			if r, pay := outbox.Reserve(ctx, id, usd(bob, amount)); pay || !errors.Is(r.Err, client.ErrKeyReused) {
-				t.Errorf("reserving %q gave %v", id, r.Err)
-			}
-		}
-		if _, pay := outbox.Reserve(ctx, "paid", usd(bob, 7)); !pay {
-			t.Error("a payment cannot be repeated")
-		}
-	}
-	if found := try.Value(away.Find(ctx, "sent")); found.NoteID != sent.NoteID || found.To != bob.Address() {
-		t.Errorf("found %v", found)
-	}
-	if _, err := away.Find(ctx, "never"); !errors.Is(err, client.ErrUnknownKey) {
-		t.Errorf("an unused id: %v", err)
-	}
-	if try.Value(away.Send(ctx, "sent", usd(bob, 7))).NoteID != sent.NoteID {
-		t.Error("the repeat is another note")
-	}
-	w.expectWaiting(bob, 1)
-}
-
 func TestARefusalGivesWayToWhatAnotherMachineSent(t *testing.T) {
 	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
 	sent, state := try.Value(w.outbox(w.client, alice).Send(ctx, "a", usd(bob, 7))), t.TempDir()
@@ -90,7 +58,7 @@ func TestARefusalGivesWayToWhatAnotherMachineSent(t *testing.T) {
 
 func TestRecordsShowThePaymentThatACrashLeftOpen(t *testing.T) {
 	w, ctx, state, bob := newWorld(t), t.Context(), t.TempDir(), client.GenerateKey()
-	key, id := client.GenerateKey(), client.NewID()
+	key, id := client.GenerateKey(), client.NewPayID()
 	writer := w.writer(w.client, key, client.WriterOptions{State: state})
 	paid := try.Value(writer.Pay(ctx, id, usd(bob, 0)))
 	writer.Crash()

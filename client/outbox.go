@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -21,7 +22,7 @@ const (
 	doubtPrefix      = "d" // lists the letters in doubt
 	doubtEnd         = "e"
 	unrecordedPrefix = "u" // a letter's payment, until the operators have recorded its key
-	reservedPrefix   = "r"
+	senderKey        = "s" // set once checkNotDesk has passed
 	earlierKey       = "v"
 )
 
@@ -76,13 +77,17 @@ func (c *Client) OpenOutbox(ctx context.Context, key Key, state string) (*Outbox
 
 // Send sends a direct note. The same id, the idempotency key, means the same note in any
 // state folder; "" is NewID(). A refusal speaks for this folder: another may have sent the
-// note. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
+// note. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused, as for an id that Writer.Pay has used.
+// A desk's key sends an amount only under an id from NewID, since all others are kept for its payments.
 func (o *Outbox) Send(ctx context.Context, id string, p Payment) (Result, error) {
 	if err := errors.Join(p.Check(), checkID(id)); err != nil {
 		return refused(NoteID{}, err).pair()
 	}
 	if id == "" {
 		id = NewID()
+	}
+	if keyed.IsPayID(id) {
+		return refused(NoteID{}, usedOtherwise(id, true)).pair()
 	}
 	return o.alone(ctx, id, func(l *letter, err error) Result {
 		fingerprint := p.fingerprint(o.client.net)
@@ -129,11 +134,6 @@ func (o *Outbox) alone(ctx context.Context, id string, do func(*letter, error) R
 
 // sendFirst stores the note as in doubt, which records every attempt before it is made.
 func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fingerprint Hash) Result {
-	if reserved, err := o.state.Get(reservedPrefix + id); err != nil {
-		return inDoubt(NoteID{}, err)
-	} else if reserved != nil {
-		return usedOtherwise(id, true)
-	}
 	l := &letter{fingerprint: fingerprint, outcome: InDoubt}
 	created, drawn := keyed.TimeOf(id)
 	if !drawn {
@@ -150,11 +150,7 @@ func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fingerprin
 	if drawn {
 		return o.post(ctx, id, l, false)
 	}
-	first, failure := o.client.recordFirstUse(ctx, o.key, id, l.record())
-	if first == nil {
-		return o.conclude(id, l, failure)
-	}
-	return o.follow(ctx, id, l, first, first.Note != l.note.ID)
+	return o.recordFirstUse(ctx, id, l)
 }
 
 func (o *Outbox) seal(id string, p *Payment, created time.Time) (Note, error) {
@@ -170,13 +166,9 @@ func (l *letter) record() *keyed.Record {
 func (o *Outbox) sendAgain(ctx context.Context, id string, l *letter) Result {
 	switch {
 	case l.unrecorded != nil && l.outcome == InDoubt:
-		first, err := o.client.putRecord(ctx, o.key, id, l.record())
-		if err != nil {
-			return inDoubt(l.note.ID, err)
-		}
-		return o.follow(ctx, id, l, first, true)
+		return o.recordAgain(ctx, id, l)
 	case l.unrecorded != nil && l.outcome == Refused: // that stands, unless another folder has used the key
-		first, _ := o.client.readRecord(ctx, o.key, id)
+		first, _ := o.client.readRecord(ctx, o.recordKey(id))
 		if first == nil || first.Note == l.note.ID {
 			return l.result()
 		}
@@ -189,15 +181,11 @@ func (o *Outbox) sendAgain(ctx context.Context, id string, l *letter) Result {
 
 // follow sends the note that the key's record names, which may be another folder's.
 func (o *Outbox) follow(ctx context.Context, id string, l *letter, first *keyed.Record, again bool) Result {
-	if first.Paid || first.Terms != l.fingerprint {
-		// The letter goes, so that the key's first payment can still be repeated here.
-		if err := o.apply(statestore.Edit{Key: letterPrefix + id}, statestore.Edit{Key: doubtPrefix + id}, statestore.Edit{Key: unrecordedPrefix + id}); err != nil {
-			return inDoubt(NoteID{}, err)
-		}
-		if first.Paid {
-			return usedOtherwise(id, true)
-		}
-		return keyReused(id)
+	switch {
+	case first.Paid:
+		return o.forget(id, usedOtherwise(id, true))
+	case first.Terms != l.fingerprint:
+		return o.forget(id, writer.KeyReused(id).Cause)
 	}
 	note, err := o.seal(id, l.unrecorded, first.Note.Time())
 	if err != nil {
@@ -215,6 +203,15 @@ func (o *Outbox) follow(ctx context.Context, id string, l *letter, first *keyed.
 		}
 	}
 	return o.conclude(id, l, Result{Outcome: Saved, NoteID: first.Note})
+}
+
+// forget refuses a letter that has not left, and deletes it, so that the key's first use can still be repeated here.
+func (o *Outbox) forget(id string, cause error) Result {
+	err := o.apply(statestore.Edit{Key: letterPrefix + id}, statestore.Edit{Key: doubtPrefix + id}, statestore.Edit{Key: unrecordedPrefix + id})
+	if err != nil {
+		return inDoubt(NoteID{}, err)
+	}
+	return refused(NoteID{}, cause)
 }
 
 // post sends a letter's note. Again says that it may have been sent before, from anywhere.
@@ -300,7 +297,7 @@ func (o *Outbox) InDoubt() (list []Sent, err error) {
 func (o *Outbox) InDoubtAs(p Payment) (string, error) {
 	list, err := o.InDoubt()
 	for _, sent := range list {
-		if l, err := o.load(sent.ID); err != nil || isDrawn(sent.ID) && l.fingerprint == p.fingerprint(o.client.net) {
+		if l, err := o.load(sent.ID); err != nil || isSendID(sent.ID) && l.fingerprint == p.fingerprint(o.client.net) {
 			return sent.ID, err
 		}
 	}

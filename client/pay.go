@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format/keyed"
 )
 
 // Pay debits the partition and pays a note, in a transition shared with other
@@ -14,6 +16,7 @@ import (
 // chain carries its keys, so they outlive the state
 // folder, and a writer that cannot rule out another folder's payment answers
 // InDoubt in place of Refused. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
+// No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewPayID.
 // A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
 func (w *Writer) Pay(ctx context.Context, id string, p Payment) (Result, error) {
 	results := make(chan Result, 1)
@@ -48,6 +51,10 @@ func (w *Writer) checkPayment(p Payment) error {
 // submit gives the state machine a batch, which is most often of one payment.
 func (w *Writer) submit(batch []Outgoing, done func(Result)) {
 	next := newPayment(batch)
+	if isSendID(next.ID) {
+		done(refused(NoteID{}, fmt.Errorf("%w: draw a payment's id with NewPayID", usedOtherwise(next.ID, false))))
+		return
+	}
 	if next.ID != "" {
 		next.Terms = termsOf(w.client.net, batch)
 	}
@@ -60,6 +67,7 @@ func (w *Writer) submit(batch []Outgoing, done func(Result)) {
 func newPayment(batch []Outgoing) *writer.Payment {
 	first := &batch[0]
 	p := &writer.Payment{Content: batch, ID: first.ID, To: first.To, Bytes: len(first.Memo), NoteID: first.NoteID}
+	p.Reserved = p.ID == "" || keyed.IsPayID(p.ID)
 	for _, out := range batch[1:] {
 		p.AlsoTo = append(p.AlsoTo, out.To)
 		p.Bytes += len(out.Memo) + outputBytes // so that batches cannot hold more memory than lone payments

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format/keyed"
 )
 
 // Records are what a key's Writer had stored when they were opened. They only read,
@@ -76,11 +77,11 @@ func (r *Records) Events(after uint64) iter.Seq2[*Event, error] {
 	}
 }
 
-// InDoubtAs returns the key from NewID under which p is in a transition that is not known to be committed, or "".
+// InDoubtAs returns the key from NewPayID under which p is in a transition that is not known to be committed, or "".
 func (r *Records) InDoubtAs(p Payment) string {
 	for _, transition := range r.open {
 		for _, paid := range transition.Paid {
-			if isDrawn(paid.ID) && paid.fingerprint(r.client.net) == p.fingerprint(r.client.net) {
+			if keyed.IsPayID(paid.ID) && paid.fingerprint(r.client.net) == p.fingerprint(r.client.net) {
 				return paid.ID
 			}
 		}

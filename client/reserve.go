@@ -2,86 +2,135 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 
-	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
 
-// A reservation is an idempotency key that an outbox has left to a payment from the balance.
-type reservation struct {
-	fingerprint Hash
-	attempt     NoteID // random, to know this folder's record from another's
-	refusal     string // why it could not be recorded at the operators
+// A chain knows the idempotency keys of its payments, but not those of direct notes. So a writer
+// reserves each key, with the record that an Outbox would write for it, and only the first of the two stands.
+//
+// That is a write for each payment, which a desk cannot afford. So a desk reserves all keys at once, with
+// one record, and no Outbox of its key sends money under one after that. If an Outbox has sent money before,
+// it has taken that record, and the desk reserves its keys one by one as a wallet does.
+
+// maxReserving is how many records a writer asks for at once.
+const maxReserving = 64
+
+var errDeskSends = invalid(errors.New("this is a desk's key, whose ids are kept for payments from its balance. " +
+	"A direct note would not debit the desk: pay the amount instead"))
+
+// A reach is which keys a desk has reserved.
+type reach uint8
+
+const (
+	unasked reach = iota
+	everyKey
+	oneByOne
+)
+
+// reserving is the loop's state of a writer's reservations.
+type reserving struct {
+	reach reach
+	asked map[*writer.Payment]bool
 }
 
-func (r *reservation) code(c *codec.Coder) {
-	r.fingerprint.Code(c)
-	r.attempt.Code(c)
-	c.Text(&r.refusal, anyLength)
+// mayPay reports whether no Outbox can send money under a payment's key.
+func (w *Writer) mayPay(p *writer.Payment) bool {
+	return p.Reserved || w.reserving.reach == everyKey
 }
 
-// Reserve keeps id for a payment that Writer.Pay is about to make, so that no Outbox of this key
-// sends a direct note under it. A program needs it only if one id might go to both Send and Pay.
-// If pay is false, the payment must not be made, and the Result is its outcome.
-func (o *Outbox) Reserve(ctx context.Context, id string, p Payment) (result Result, pay bool) {
-	if err := errors.Join(p.Check(), checkID(id)); err != nil {
-		return refused(NoteID{}, err), false
+// reserveQueued starts to reserve the keys of the first payments that wait for that.
+func (w *Writer) reserveQueued() {
+	r := &w.reserving
+	if r.reach == everyKey {
+		return
 	}
-	if id == "" {
-		return Result{}, true
-	}
-	result = o.alone(ctx, id, func(_ *letter, err error) Result {
-		if err == nil {
-			return usedOtherwise(id, false)
-		} else if !errors.Is(err, ErrUnknownKey) {
-			return inDoubt(NoteID{}, err)
+	for _, p := range w.core.Queued() {
+		mustAskReach := r.reach == unasked && w.account.Load() != nil
+		switch {
+		case len(r.asked) >= maxReserving, mustAskReach && len(r.asked) > 0:
+			return
+		case p.Reserved || r.asked[p]:
+		case mustAskReach:
+			w.ask(p, w.reserveAll)
+		default:
+			w.ask(p, w.reserveOne)
 		}
-		result, pay = o.reserve(ctx, id, p)
-		return result
-	})
-	return result, pay
+	}
 }
 
-func (o *Outbox) reserve(ctx context.Context, id string, p Payment) (result Result, pay bool) {
-	wanted := &keyed.Record{Paid: true, Terms: p.fingerprint(o.client.net), To: p.To}
-	first, r := wanted, reservation{fingerprint: wanted.Terms}
-	_, _ = rand.Read(r.attempt[:]) // documented never to fail
-	found, err := get(o.state, reservedPrefix+id, r.code)
-	wanted.Note = r.attempt
+// ask runs a call for a payment outside the loop, and in the loop the step that it returns.
+// After an outage the next draft asks again, until the payment is out of time.
+func (w *Writer) ask(p *writer.Payment, call func(*writer.Payment) (then func(), err error)) {
+	w.reserving.asked[p] = true
+	go func() {
+		then, err := call(p)
+		host{w}.Later(func() {
+			delete(w.reserving.asked, p)
+			switch {
+			case err == nil:
+				then()
+			case !passing(err) && w.Err() == nil:
+				w.core.Withdraw(p, writer.NotTaken(p.ID, err))
+			}
+		})
+	}()
+}
+
+func (w *Writer) reserveAll(*writer.Payment) (then func(), err error) {
+	side := keyed.AllIDsKey(w.client.net, w.key)
+	first, err := w.client.readRecord(w.life, side)
+	if err == nil && first == nil {
+		first, err = w.client.putRecord(w.life, side, &keyed.Record{Paid: true})
+	}
+	return func() {
+		w.reserving.reach = oneByOne
+		if first.Paid {
+			w.reserving.reach = everyKey
+		}
+	}, err
+}
+
+func (w *Writer) reserveOne(p *writer.Payment) (then func(), err error) {
+	wanted := &keyed.Record{Paid: true, Terms: p.Terms, To: p.To}
+	first, err := w.client.putRecord(w.life, keyed.RecordKey(w.client.net, w.key, p.ID), wanted)
+	return func() {
+		switch {
+		case !first.Paid:
+			w.core.Withdraw(p, writer.Result{Outcome: writer.Refused, Cause: usedOtherwise(p.ID, false)})
+		case first.Terms != p.Terms:
+			w.core.Withdraw(p, writer.KeyReused(p.ID))
+		case first.Saved: // by a release whose chains did not carry a wallet's keys
+			w.core.Withdraw(p, writer.Result{Outcome: writer.Saved, NoteID: first.Note})
+		default:
+			p.Reserved = true
+		}
+	}, err
+}
+
+// checkNotDesk returns errDeskSends for an amount, unless this key's writers will always reserve their keys one by one.
+func (o *Outbox) checkNotDesk(ctx context.Context, p *Payment) error {
+	if known, err := o.state.Get(senderKey); err != nil || known != nil || p.Amount == 0 {
+		return err
+	}
+	head, err := o.client.Head(ctx, o.key, o.key.Address())
+	if err != nil {
+		return err
+	}
+	var first *keyed.Record
+	side := keyed.AllIDsKey(o.client.net, o.key)
+	if head.Account == (Hash{}) {
+		first, err = o.client.putRecord(ctx, side, &keyed.Record{})
+	} else { // the desk may not have asked yet, or may have paid before there were records
+		first, err = o.client.readRecord(ctx, side)
+	}
 	switch {
 	case err != nil:
-		return inDoubt(NoteID{}, err), false
-	case r.fingerprint != wanted.Terms:
-		return keyReused(id), false
-	case found && r.refusal == "":
-		return Result{}, true
-	case found: // the refusal stands, unless another folder has used the key
-		first, _ = o.client.readRecord(ctx, o.key, id)
-		if first == nil || first.Note == r.attempt {
-			return refusedBefore(NoteID{}, r.refusal), false
-		}
-	case !isDrawn(id):
-		first, result = o.client.recordFirstUse(ctx, o.key, id, wanted)
-		result.NoteID = NoteID{}
+		return err
+	case first == nil || first.Paid:
+		return errDeskSends
 	}
-	switch {
-	case first == nil && result.Outcome == InDoubt:
-		return result, false
-	case first == nil:
-		r.refusal = result.reason()
-	case !first.Paid:
-		return usedOtherwise(id, false), false
-	case first.Terms != wanted.Terms:
-		return keyReused(id), false
-	case first.Saved:
-		return Result{Outcome: Saved, NoteID: first.Note}, false
-	default:
-		r.refusal = ""
-	}
-	if err := o.apply(put(reservedPrefix+id, r.code)); err != nil {
-		return inDoubt(NoteID{}, err), false
-	}
-	return result, first != nil
+	return o.apply(putNumber(senderKey, 1))
 }

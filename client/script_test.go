@@ -91,6 +91,10 @@ func (s *stage) answer(operator int, body codec.Value) (reply codec.Value, delay
 		if m.Partition == s.unamended {
 			return decline(wire.Denied), delay
 		}
+	case *wire.Submit:
+		if m.Claim == (format.Claim{Counter: 1}) { // an id's record, which always stands
+			return s.certify(m.Transition.Partition, m.Transition.Header), delay
+		}
 	case *wire.Hello:
 		return &wire.Welcome{Challenge: format.Challenge{Operator: uint8(operator)}}, delay
 	case *wire.Ping:

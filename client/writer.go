@@ -26,6 +26,7 @@ import (
 //	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go
 //	policy.go    whom to credit; duties.go records that, and sends held returns
 //	pay.go       taking payments, and the outcomes of earlier ones
+//	reserve.go   keeping their idempotency keys apart from those of direct notes
 //	build.go     the next transition; draft*.go book its money, and sign.go seals it
 //	pipeline.go  transitions that have committed or were dropped
 //	keep.go      which consumed notes operators keep; recover.go reads them at a takeover
@@ -109,6 +110,7 @@ type Writer struct {
 	// The loop's own.
 	core      *writer.Machine
 	duties    duties
+	reserving reserving
 	unstored  []statestore.Edit // to go out with the next write
 	lastMade  time.Time
 	lastWrite chan error // gets its result; nil before the first
@@ -144,6 +146,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 		return nil, err
 	}
 	w := &Writer{client: c, key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
+	w.reserving.asked = map[*writer.Payment]bool{}
 	w.duties.blocked = map[Address]time.Time{}
 	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())

@@ -41,7 +41,11 @@ func TestOneIDIsOneNoteInEveryFolderAndForBothCommands(t *testing.T) {
 		id := "rent by " + c.command
 		first := n.transfer(c.command, c.key, shop, 7, "--id", id, "--state", "home")
 		for _, state := range []string{"away", "home"} {
-			n.startTransfer(c.other, c.key, shop, 7, "--id", id, "--state", state).wait().exits(2, "already used")
+			why := "already used"
+			if c.key == desk && state == "away" {
+				why = "a desk's key"
+			}
+			n.startTransfer(c.other, c.key, shop, 7, "--id", id, "--state", state).wait().exits(2, why)
 			n.startTransfer(c.command, c.key, shop, 8, "--id", id, "--state", state).wait().exits(2, "already used")
 			equal(t, "the repeat's note", n.transfer(c.command, c.key, shop, 7, "--id", id, "--state", state), first)
 		}
@@ -54,6 +58,20 @@ func TestOneIDIsOneNoteInEveryFolderAndForBothCommands(t *testing.T) {
 	n.waiting(shop, notes...)
 	n.holds(n.wallet, 93)
 	n.holds(desk, 93)
+}
+
+func TestARunningDeskPaysNoIDThatItsKeySent(t *testing.T) {
+	n := newNetwork(t)
+	shop, desk := n.shop(), n.desk(0)
+	n.fund(desk, 100)
+	n.startDesk(desk, "--state", "running")
+	n.startTransfer("send", desk, shop, 7, "--id", "rent", "--state", "away").wait().exits(2, "a desk's key", "pay")
+	paid := n.transfer("pay", desk, shop, 7, "--id", "rent", "--state", "running")
+	n.startTransfer("send", desk, shop, 7, "--id", "rent", "--state", "away").wait().exits(2, "a desk's key")
+
+	sent := object[map[string]string](n.startTransfer("send", desk, shop, 7, "--state", "away").wait().exits(0))
+	n.startTransfer("pay", desk, shop, 7, "--id", sent["id"], "--state", "running").wait().exits(2, "already used")
+	n.waiting(shop, paid, sent["note_id"])
 }
 
 func TestADamagedFolderIsExplainedAndANewOnePaysNothingTwice(t *testing.T) {

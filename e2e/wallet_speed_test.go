@@ -65,9 +65,9 @@ func measureGo(n *network, payer, payee string, load walletLoad) timing {
 	writer, err := c.OpenWriter(ctx, key, client.WriterOptions{State: n.TempDir()})
 	try.OK(n.T, err)
 	defer func() { try.OK(n.T, errors.Join(outbox.Close(), writer.Close())) }()
-	write := outbox.Send
+	write, drawID := outbox.Send, client.NewID
 	if load.Pay {
-		write = writer.Pay
+		write, drawID = writer.Pay, client.NewPayID
 	}
 	try.OK(n.T, c.Connect(ctx))
 
@@ -80,7 +80,7 @@ func measureGo(n *network, payer, payee string, load walletLoad) timing {
 		workers.Go(func() {
 			for i := int(next.Add(1)) - 1; i < load.Count; i = int(next.Add(1)) - 1 {
 				start := time.Now()
-				if _, err := write(ctx, client.NewID(), payment); err != nil {
+				if _, err := write(ctx, drawID(), payment); err != nil {
 					n.Error(err)
 				}
 				latencies[i] = since(start)

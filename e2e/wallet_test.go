@@ -97,6 +97,13 @@ func TestTheBrowserClientLeavesADesksChainAlone(t *testing.T) {
 	}
 }
 
+func TestTheBrowserClientSendsNoMoneyUnderADesksIDs(t *testing.T) {
+	n, b := walletPage(t)
+	equal(t, "a desk's send", script[string](n, b, "sendUnmarked", n.desk(0), n.wallet), "desk_key")
+	equal(t, "a wallet's send", script[string](n, b, "sendUnmarked", n.wallet, n.desk(0)), "saved")
+	equal(t, "notes from the desk", len(n.inbox(n.wallet)), 0)
+}
+
 // The Go client's chain has what the browser's lacks: changes that are not checkpoints. It also says whom to credit.
 func TestTheBrowserClientContinuesTheGoClientsChain(t *testing.T) {
 	n, b := walletPage(t)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -120,7 +121,7 @@ func (f *firm) open(key client.Key, options client.WriterOptions) *client.Writer
 func (f *firm) transfer(pay func(context.Context, string, client.Payment) (client.Result, error), w *client.Writer, to client.Key, amount uint64) uint64 {
 	var result client.Result
 	f.do("pay a desk", func() error {
-		id := client.NewID()
+		id := rand.Text()
 		result = decide(f.ctx, func() (client.Result, error) {
 			return pay(f.ctx, id, client.Payment{To: to.Address(), Asset: asset, Amount: amount})
 		})

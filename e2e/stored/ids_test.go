@@ -33,20 +33,3 @@ func TestIDsOfAStoredOutboxOutliveItsFolder(t *testing.T) {
 	}
 	w.checkOperator(w.client)
 }
-
-func TestIDsThatAWalletPaidOutliveItsFolder(t *testing.T) {
-	w, ctx := copyOf(t, format1), t.Context()
-	w.reopen(0)
-	defer w.Close()
-	n := note{ID: "never reserved", From: "wallet", To: "late", Amount: 0}
-	writer := try.Value(w.client.OpenWriter(ctx, w.key(n.From), client.WriterOptions{State: w.path("state")}))
-	paid := try.Value(writer.Pay(ctx, n.ID, w.payment(n)))
-	check(writer.Close())
-	outbox := try.Value(w.client.OpenOutbox(ctx, w.key(n.From), w.path("state")))
-	check(outbox.RecordEarlierIDs(ctx))
-	check(outbox.Close())
-	got, pay := try.Value(w.client.OpenOutbox(ctx, w.key(n.From), "")).Reserve(ctx, n.ID, w.payment(n))
-	if pay || got.Outcome != client.Saved || got.NoteID != paid.NoteID {
-		t.Errorf("a new folder would pay again: %v", got)
-	}
-}

@@ -58,10 +58,19 @@
     await lose("overtaken", 4n, false);
     log.push("the next: " + (await wallet.pay("next", dollars(8n))).outcome);
     await retry("overtaken");
-    log.push("ignored by one operator: " + (await (await ignoredOnce(login)).pay(relay.newID(), dollars(32n))).outcome);
+    log.push("ignored by one operator: " + (await (await ignoredOnce(login)).pay(relay.newPayID(), dollars(32n))).outcome);
     const tabs = await Promise.all([open(login), open(login)]);
     log.push("two tabs: " + (await Promise.all(tabs.map((tab) => tab.pay("shared", dollars(16n))))).map((sent) => sent.outcome));
     return log.join("\n");
+  }
+
+  // The key is made from its seed alone, so that only its chain shows it to be a desk's.
+  async function sendUnmarked(login) {
+    const wallet = await open(login, { key: new relay.Key(relay.Key.parse(login.secret).seed()) });
+    return wallet.send("rent", { to: login.to, asset: "USD", amount: 1n }).then(
+      ({ outcome }) => outcome,
+      ({ failure }) => failure,
+    );
   }
 
   async function writeByDefault(login) {
@@ -90,7 +99,7 @@
   // Two devices with one key each pay five times, all at once. One id is the same on both.
   async function race(login) {
     const devices = await Promise.all([0, 1].map(() => open(login, { store: relay.memoryStore() })));
-    const ids = () => ["on both", relay.newID(), relay.newID(), relay.newID(), relay.newID()];
+    const ids = () => ["on both", relay.newPayID(), relay.newPayID(), relay.newPayID(), relay.newPayID()];
     const payments = devices.flatMap((device) => ids().map((id) => device.pay(id, { to: login.to, asset: "USD", amount: 1n })));
     return (await Promise.all(payments)).map((sent) => sent.outcome);
   }
@@ -99,8 +108,8 @@
   async function resume(login) {
     const payment = { to: login.to, asset: "USD", amount: 1n };
     const first = await open(login);
-    for (let i = 0; i < 40; i++) await first.pay(relay.newID(), payment);
-    const { outcome, parts } = await (await open(login)).pay(relay.newID(), { ...payment, amount: 60n });
+    for (let i = 0; i < 40; i++) await first.pay(relay.newPayID(), payment);
+    const { outcome, parts } = await (await open(login)).pay(relay.newPayID(), { ...payment, amount: 60n });
     return `${outcome} ${parts.map(({ amount }) => amount)}`;
   }
 
@@ -112,7 +121,7 @@
     let next = 0;
     const work = async () => {
       while (next < Count) {
-        const [id, start] = [relay.newID(), performance.now()];
+        const [id, start] = [Pay ? relay.newPayID() : relay.newID(), performance.now()];
         next++;
         const sent = await (Pay ? wallet.pay(id, payment) : wallet.send(id, payment));
         if (sent.outcome !== "saved") throw new Error(`${id}: ${sent.outcome}: ${sent.reason}`);
@@ -127,5 +136,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, writeByDefault, collectAndPay, fresh, race, resume, measure };
+  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, measure };
 })();

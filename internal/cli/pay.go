@@ -24,7 +24,7 @@ that runs elsewhere only with --take-over.
 	}
 	account := addBindingFlag(cmd)
 	addTakeOverFlag(cmd)
-	return asPayer(cmd, func(s *session, o order) (client.Result, error) {
+	return asPayer(cmd, client.NewPayID, func(s *session, o order) (client.Result, error) {
 		desk, err := s.findDesk()
 		if err != nil {
 			return client.Result{}, notAttempted{err}
@@ -33,34 +33,29 @@ that runs elsewhere only with --take-over.
 			return desk.Pay(s.cmd.Context(), o.id, o.Payment)
 		}
 		if !o.drawn {
-			if result, pay, err := s.reserve(o); !pay {
-				return result, err
+			if err := s.checkNotSent(o.id); err != nil {
+				return client.Result{}, notAttempted{err}
 			}
 		}
 		return s.payAsWriter(o, *account)
 	})
 }
 
-// reserve keeps 'send' from using the order's id. If pay is false, the command ends with the result.
-func (s *session) reserve(o order) (result client.Result, pay bool, err error) {
-	known, err := s.writerKnows(o.id)
-	if err != nil {
-		return result, false, notAttempted{err}
-	}
+// checkNotSent looks for a direct note that an earlier release sent under id, of which the operators have no record yet.
+func (s *session) checkNotSent(id string) error {
 	outbox, err := s.openOutbox()
 	if err != nil {
-		return result, false, notAttempted{err}
+		return err
 	}
 	defer func() { _ = outbox.Close() }() // each change was synced as it was made
-	// The writer has the answer for an id that it knows.
-	pay = known
-	if !known {
-		result, pay = outbox.Reserve(s.cmd.Context(), o.id, o.Payment)
+	switch sent, err := outbox.Get(id); {
+	case err == nil && sent.Outcome != client.Refused:
+		return fmt.Errorf("%w: %q was given to 'send'", client.ErrKeyReused, id)
+	case err != nil && !errors.Is(err, client.ErrUnknownKey):
+		return err
 	}
-	if pay {
-		s.recordEarlierIDs(outbox)
-	}
-	return result, pay, result.Err
+	s.recordEarlierIDs(outbox)
+	return nil
 }
 
 func (s *session) payAsWriter(o order, accountFile string) (client.Result, error) {
@@ -81,6 +76,9 @@ func (s *session) payAsWriter(o order, accountFile string) (client.Result, error
 		if err != nil {
 			return client.Result{}, notAttempted{err}
 		}
+	}
+	if earlier, _ := writer.Lookup(o.id); earlier.Outcome == client.Refused {
+		_, _ = writer.Prepare(s.cmd.Context()) // the refusal stands, unless another folder has paid the id since
 	}
 	return writer.Pay(s.cmd.Context(), o.id, o.Payment)
 }

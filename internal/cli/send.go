@@ -22,13 +22,13 @@ func sendCommand() *cobra.Command {
 		Short: "Send a direct note, which debits no balance",
 		Long: `Send a direct note: value or an order from outside. It debits no balance, and
 the recipient sees who signed it. With --via, a repeated --id really sends the
-same bytes again.
+same bytes again. A desk's key sends no amount with an --id: use 'pay'.
 
 ` + outcomesHelp,
 		Example: `  noterelay send --key wallet.key --to "$(noterelay address --key net/desks/0.key)" \
       --amount 125 --asset USD --memo "order 17" --id order-17`,
 	}
-	return asPayer(cmd, (*session).send)
+	return asPayer(cmd, client.NewID, (*session).send)
 }
 
 func (s *session) send(o order) (client.Result, error) {
@@ -109,7 +109,7 @@ type order struct {
 }
 
 // asPayer gives cmd the flags of a payment, and reports the outcome of write.
-func asPayer(cmd *cobra.Command, write func(*session, order) (client.Result, error)) *cobra.Command {
+func asPayer(cmd *cobra.Command, drawID func() string, write func(*session, order) (client.Result, error)) *cobra.Command {
 	var to, amount, asset, memo, id string
 	cmd.Flags().StringVar(&to, "to", "", "the recipient's `address` (required)")
 	cmd.Flags().StringVar(&amount, "amount", "", "a whole `number` of the asset's smallest unit (required)")
@@ -124,7 +124,7 @@ func asPayer(cmd *cobra.Command, write func(*session, order) (client.Result, err
 		}
 		o := order{Payment: payment, id: id, drawn: !cmd.Flags().Changed("id")}
 		if o.drawn {
-			o.id = client.NewID() // so that even this write can be repeated
+			o.id = drawID() // so that even this write can be repeated
 		} else if id == "" {
 			return flagError("id", errors.New("it is empty, as from a variable that is not set: give one, or leave the flag out"))
 		}

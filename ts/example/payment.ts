@@ -1,5 +1,5 @@
 // The form that pays, with a review before anything is sent.
-import { formatAddress, fromText, newID, parseAddress, toText, type Payment, type Sent } from "../src/index.js";
+import { formatAddress, fromText, newID, newPayID, parseAddress, toText, type Payment, type Sent } from "../src/index.js";
 import { combine } from "./activity.js";
 import { field, find, onSubmit, say, tell } from "./dom.js";
 import { formatMoney, parseAmount, parseAsset } from "./money.js";
@@ -72,8 +72,7 @@ export function wirePayment(session: Session): void {
     if (!direct) checkFunds(session, payment);
     if (!(await review(payment, direct, warning))) return;
     tell(notice, "Sending…");
-    const id = newID();
-    const sent = await session.write(() => (direct ? session.wallet.send(id, payment) : session.wallet.pay(id, payment)));
+    const sent = await session.write(() => (direct ? session.wallet.send(newID(), payment) : session.wallet.pay(newPayID(), payment)));
     if (sent.outcome !== "refused") field("amount").value = field("memo").value = "";
     doubtful = sent.outcome === "in_doubt" ? sent : undefined;
     report(sent);

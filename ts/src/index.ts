@@ -4,7 +4,7 @@ export { fetchDirectory, parseDirectory, type Directory } from "./directory.js";
 export { Unanswered } from "./request.js";
 export { messageOf, Rejected, type FailureClass } from "./errors.js";
 export type { Receipt } from "./format.js";
-export { newID } from "./keyed.js";
+export { newID, newPayID } from "./keyed.js";
 export { formatAddress, Key, parseAddress } from "./keys.js";
 export type { Balances } from "./ledger.js";
 export type { Incoming } from "./mailbox.js";

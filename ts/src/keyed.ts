@@ -16,7 +16,12 @@ import type { Pool } from "./pool.js";
 import { noRoute } from "./route.js";
 import { maxMemo, opener, seal } from "./seal.js";
 
-/** Draws an idempotency key. A payment under one takes one write, and under any other two. */
+/** Draws an idempotency key for `pay`, which then takes one write and not two. `send` turns it down. */
+export const newPayID = (): string => `nrpay1.${bytesToHex(randomBytes(16))}`;
+
+export const isPayID = (id: string): boolean => /^nrpay1\.[0-9a-f]{32}$/.test(id);
+
+/** Draws an idempotency key for `send`, which then takes one write and not two. `pay` turns it down. */
 export const newID = (): string => `nrid1.${Date.now().toString(16).padStart(12, "0")}${bytesToHex(randomBytes(16))}`;
 
 /** Returns the time that an id carries, if `newID` could have made it. */
@@ -39,8 +44,20 @@ export function payoutOf(net: Network, id: string, order: Order): { key: Uint8Ar
 const IDRecord = struct({ paid: bool, terms: Hash, to: Address, note: NoteID, saved: bool });
 export type IDRecord = Of<typeof IDRecord>;
 
-export function recordKey(net: Network, owner: Key, id: string): Key {
-  return new Key(net.digest("side chain", owner.seed(), encode(text(1024), `id ${id}`)));
+const sideKey = (net: Network, owner: Key, name: string) => new Key(net.digest("side chain", owner.seed(), encode(text(1024), name)));
+
+export const recordKey = (net: Network, owner: Key, id: string): Key => sideKey(net, owner, `id ${id}`);
+
+/**
+ * Reports whether this key's writers will always look at an id's record before they pay it. A desk does not,
+ * unless its key has sent money before it first paid. A record for all ids says which of the two came first.
+ */
+export async function sharesIDs(pool: Pool, chain: Chain): Promise<boolean> {
+  const all = new RecordChain(pool, sideKey(pool.login.network, pool.login.key, "ids"));
+  const [last] = await chain.read(0n);
+  const isDesk = last !== undefined && !equalBytes(last.header.account, zeroHash);
+  const first = await (isDesk ? all.read() : all.put({ paid: false, terms: zeroHash, to: zeroHash, note: zeroHash, saved: false }));
+  return first?.paid === false;
 }
 
 export async function openRecord(net: Network, side: Key, { header, change }: Step): Promise<IDRecord> {
@@ -50,15 +67,15 @@ export async function openRecord(net: Network, side: Key, { header, change }: St
   return decode(IDRecord, memo);
 }
 
-/** The side chain that holds one id's record. */
+/** The side chain that holds one record. */
 export class RecordChain {
   readonly #net: Network;
   readonly #side: Key;
   readonly #chain: Chain;
 
-  constructor(pool: Pool, id: string) {
+  constructor(pool: Pool, side: Key) {
     this.#net = pool.login.network;
-    this.#side = recordKey(this.#net, pool.login.key, id);
+    this.#side = side;
     // All writers share this claim, so none fences another, and the operators commit exactly one record.
     this.#chain = new Chain(pool, this.#side, { counter: 1n, nonce: 0n });
   }

@@ -4,7 +4,7 @@ import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { check, Rejected } from "./errors.js";
 import { type Note, type Receipt, type Transition } from "./format.js";
-import { drawnAt, RecordChain, termsOf, type IDRecord, type Order } from "./keyed.js";
+import { drawnAt, isPayID, RecordChain, recordKey, sharesIDs, termsOf, type IDRecord, type Order } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import { failed, saved, unproved, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
@@ -39,6 +39,7 @@ interface Letter {
 }
 
 const reused = "the id was already used for a different payment";
+const deskSends = "this is a desk's key, and a direct note would not debit the desk: pay with the noterelay command";
 
 const samePayment = (a: Sent, b: Sent) =>
   a.direct === b.direct && a.to === b.to && a.asset === b.asset && a.amount === b.amount && equalBytes(a.memo, b.memo);
@@ -51,6 +52,8 @@ export function isConsumed(pool: Pool, mailbox: Uint8Array, note: Uint8Array): P
 }
 
 export class Outbox {
+  #sharesIDs = false; // once that is known, it holds for good
+
   constructor(
     private readonly pool: Pool,
     private readonly chain: Chain,
@@ -62,7 +65,8 @@ export class Outbox {
     check(typeof id === "string" && /^[ -~]{1,256}$/.test(id), "bad_payment", "an id is 1 to 256 printable ASCII characters");
     const to = formatAddress(checkPayment(payment));
     const mints = direct && payment.amount > 0n && this.pool.login.key.forDesk;
-    check(!mints, "desk_key", "this is a desk's key, and a direct note would not debit the desk: pay with the noterelay command");
+    check(!mints, "desk_key", deskSends);
+    check(direct ? !isPayID(id) : drawnAt(id) === undefined, "id_reused", "an id from newID is for send, and one from newPayID for pay");
     const memo = new Uint8Array(payment.memo ?? []);
     const sent = { id, time: Date.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
     return this.#alone(id, (letter) => {
@@ -96,7 +100,7 @@ export class Outbox {
   async #usedElsewhere(sent: Sent): Promise<boolean> {
     try {
       if (!sent.direct) return (await this.writer.paidAs(sent.id, orderOf(sent), await this.chain.head())) !== undefined;
-      const record = drawnAt(sent.id) === undefined ? await new RecordChain(this.pool, sent.id).read() : undefined;
+      const record = drawnAt(sent.id) === undefined ? await this.#recordOf(sent.id).read() : undefined;
       return record !== undefined && bytesToHex(record.note) !== sent.noteID;
     } catch (error) {
       if (error instanceof Unanswered) return false;
@@ -108,9 +112,9 @@ export class Outbox {
   async #attempt(letter: Letter, again: boolean): Promise<Sent> {
     const verdict = await (letter.sent.direct ? this.#send(letter, again) : this.#pay(letter, again));
     const sent = { ...letter.sent, ...verdict };
-    if (sent.obstacle === "id_reused") {
+    if (sent.obstacle === "id_reused" || (sent.direct && sent.obstacle === "desk_key")) {
       await this.store.delete(sent.id); // so that the id's first payment can still be repeated here
-      throw new Rejected("id_reused", reused);
+      throw new Rejected(sent.obstacle, sent.reason ?? reused);
     }
     // A refusal counts only once it is stored: until then a retry could still send the note.
     if (sent.outcome !== "in_doubt") await this.store.put(sent.id, { sent } satisfies Letter);
@@ -165,15 +169,24 @@ export class Outbox {
   async #record(sent: Sent, note: Uint8Array, again: boolean): Promise<IDRecord | Verdict> {
     const order = orderOf(sent);
     const wanted = { paid: !sent.direct, terms: termsOf(this.pool.login.network, order), to: order.to, note, saved: false };
-    if (drawnAt(sent.id) !== undefined) return wanted;
+    if (drawnAt(sent.id) !== undefined || isPayID(sent.id)) return wanted;
     await this.store.put(sent.id, { sent } satisfies Letter);
     try {
-      const first = await new RecordChain(this.pool, sent.id).put(wanted);
+      if (sent.direct && sent.amount > 0n) {
+        this.#sharesIDs ||= await sharesIDs(this.pool, this.chain);
+        check(this.#sharesIDs, "desk_key", deskSends);
+      }
+      const first = await this.#recordOf(sent.id).put(wanted);
       check(first.paid === wanted.paid && equalBytes(first.terms, wanted.terms), "id_reused", reused);
       return first;
     } catch (error) {
       return failed(error, again);
     }
+  }
+
+  #recordOf(id: string): RecordChain {
+    const { network, key } = this.pool.login;
+    return new RecordChain(this.pool, recordKey(network, key, id));
   }
 
   #offer(note: Note, again: boolean): Promise<Verdict & Pick<Sent, "receipt">> {

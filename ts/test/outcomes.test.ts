@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { formatAddress, Key, memoryStore, Network, newID, Wallet, type Payment, type Sent, type Store } from "../src/index.js";
+import { formatAddress, Key, memoryStore, Network, newID, newPayID, Wallet, type Payment, type Sent, type Store } from "../src/index.js";
 import { Reason } from "../src/wire.js";
 import { busy, Operators, problem, receiptOf, token, type Answer } from "./operators.js";
 import { alice, bob, description, home } from "./world.js";
@@ -95,6 +95,13 @@ test("one id makes one note, for one payment", async (t) => {
   await assert.rejects(wallet.send(id, { ...payment, amount: 6n }), { failure: "id_reused" });
   await assert.rejects(wallet.pay(id, payment), { failure: "id_reused" });
   await assert.rejects(wallet.retry("b"), { failure: "unknown_id" });
+});
+
+test("a drawn id serves only send, or only pay, in any store", async (t) => {
+  const { wallet, operators } = open(t);
+  await assert.rejects(wallet.pay(newID(), payment), { failure: "id_reused" });
+  await assert.rejects(wallet.send(newPayID(), payment), { failure: "id_reused" });
+  assert.deepEqual([await wallet.sent(), operators.attempts], [[], []]);
 });
 
 test("nothing goes to a node that greets in another operator's name", async (t) => {

@@ -120,8 +120,8 @@ func (m *Machine) due() time.Duration {
 // draft has the host book the next transition, or returns nil if it would be empty.
 func (m *Machine) draft() *Transition {
 	d := m.host.Draft()
-	payments, unsure := m.draftPayments(d)
-	t, err := d.End(m.needsEmpty())
+	payments, unsure, fits := m.draftPayments(d)
+	t, err := d.End(fits && m.needsEmpty())
 	switch {
 	case err != nil:
 		m.payments.queue = append(payments, m.payments.queue...)
@@ -137,10 +137,11 @@ func (m *Machine) draft() *Transition {
 }
 
 // draftPayments takes payments from the queue. With unsure, it left an overdraft waiting, since a newer writer may have paid it.
-func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
+// Without fits, it stopped at one that the host could not take yet.
+func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) {
 	open, fits := &m.payments, true
 	if len(open.queue) == 0 {
-		return nil, false
+		return nil, false, fits
 	}
 	m.lastPaid = m.Now
 	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
@@ -163,5 +164,5 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 		}
 		return true
 	})
-	return booked, unsure
+	return booked, unsure, fits
 }

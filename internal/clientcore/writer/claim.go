@@ -260,6 +260,9 @@ func (m *Machine) adopt() {
 	c.phase, c.catchUp = unclaimed, nil
 	m.Learn(found.Headers)
 	m.dropBeaten()
+	if found.Head == 0 {
+		m.dropFirstKeys()
+	}
 	if found.Foreign {
 		m.extended = false
 		m.settleInherited()

@@ -69,6 +69,8 @@ type Payment struct {
 	NoteID  format.NoteID // in the transition that last held it
 	Refusal Result        // decided, and told once it is stored
 
+	Reserved bool // for the host: its key can go to nothing outside the chain
+
 	asked    moment    // when a caller last asked for it
 	deadline time.Time // zero while it is in doubt and nobody waits
 	waiters  []func(Result)
@@ -130,6 +132,15 @@ func (m *Machine) admit(p *Payment) (result Result, ended bool) {
 	open.track(p)
 	open.queue = append(open.queue, p)
 	return result, false
+}
+
+// Withdraw ends a payment with the host's result, if it is still queued. That leaves its key as it was.
+func (m *Machine) Withdraw(p *Payment, result Result) {
+	open := &m.payments
+	if at := slices.Index(open.queue, p); at >= 0 {
+		open.queue = slices.Delete(open.queue, at, at+1)
+		open.end(p, result)
+	}
 }
 
 func (open *openPayments) track(p *Payment) {

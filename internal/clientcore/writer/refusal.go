@@ -17,6 +17,7 @@ import (
 // Another folder may also hold a signed transition for the key, which it sends when it is next opened. Only a
 // transition in its place rules that out. So a writer commits one, empty if need be, before it first refuses a key.
 // It does not begin a chain for that alone, since a key whose chain has begun can never join an account.
+// There the other folder gives way instead: see dropFirstKeys.
 
 const disksFullFor = 3 * time.Second // after an operator said so
 
@@ -28,7 +29,18 @@ func (m *Machine) sure(p *Payment) bool {
 
 // mustExtend reports whether another folder's transition could still follow the head.
 func (m *Machine) mustExtend() bool {
-	return !m.extended && !m.PrivateIDs && m.host.Head().Number > 0
+	return !m.extended && m.host.Head().Number > 0
+}
+
+// dropFirstKeys forgets the keyed payments that an earlier process left for a chain that has still not begun.
+// Another folder may have refused those keys since, with no transition to show for it. The claim has just
+// ruled out that they commit, so they are paid only if they are asked for again.
+func (m *Machine) dropFirstKeys() {
+	unasked := func(p *Payment) bool { return p.ID != "" && len(p.waiters) == 0 }
+	i := slices.IndexFunc(m.pipeline, func(t *Transition) bool { return t.made == 0 && slices.ContainsFunc(t.Payments, unasked) })
+	if i >= 0 {
+		m.drop(i, errBeaten) // which leaves the keys open
+	}
 }
 
 // needsEmpty reports whether a transition is needed only so that a key can be refused.

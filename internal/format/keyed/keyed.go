@@ -17,11 +17,20 @@ import (
 
 var drawn = regexp.MustCompile(`^nrid1\.([0-9a-f]{12})[0-9a-f]{32}$`)
 
-// DrawID returns a new idempotency key that carries its time.
-func DrawID(now time.Time) string {
-	var random [16]byte
-	_, _ = rand.Read(random[:]) // documented never to fail
-	return fmt.Sprintf("nrid1.%012x%x", now.UnixMilli(), random)
+var drawnToPay = regexp.MustCompile(`^nrpay1\.[0-9a-f]{32}$`)
+
+// DrawPayID returns a new idempotency key for a payment from a balance.
+func DrawPayID() string { return fmt.Sprintf("nrpay1.%x", random()) }
+
+// IsPayID reports whether DrawPayID could have made id.
+func IsPayID(id string) bool { return drawnToPay.MatchString(id) }
+
+// DrawID returns a new idempotency key for a direct note. It carries its time.
+func DrawID(now time.Time) string { return fmt.Sprintf("nrid1.%012x%x", now.UnixMilli(), random()) }
+
+func random() (bytes [16]byte) {
+	_, _ = rand.Read(bytes[:]) // documented never to fail
+	return bytes
 }
 
 // TimeOf returns the time that id carries, if DrawID could have made it.
@@ -48,6 +57,10 @@ func SideKey(net *format.Network, owner format.Key, name string) format.Key {
 func RecordKey(net *format.Network, owner format.Key, id string) format.Key {
 	return SideKey(net, owner, "id "+id)
 }
+
+// AllIDsKey returns the key of the side chain whose transition 1 holds a Record for all of owner's idempotency keys.
+// With Paid, a desk keeps them for its payments. Without, each key's own Record decides. Its other fields are zero.
+func AllIDsKey(net *format.Network, owner format.Key) format.Key { return SideKey(net, owner, "ids") }
 
 // Next returns the transition that puts value on a side chain after last, which is zero for an empty one.
 func Next(net *format.Network, side format.Key, last *format.Header, value codec.Value) (*format.Transition, error) {
@@ -82,7 +95,7 @@ type Record struct {
 	Paid  bool        // a payment from the balance, and not a direct note
 	Terms format.Hash // the digest of the payment
 	To    format.Address
-	Note  format.NoteID // for a payment that was not made yet, random bytes by which a writer knows its own record
+	Note  format.NoteID // for a payment that was not made yet, any bytes by which a writer knows its own record
 	Saved bool          // the note was saved before the key was recorded
 }
 

@@ -15,6 +15,8 @@ var clients = []breakage{
 		edit{"clientcore/writer/refusal.go", " && m.confirmedAt > p.asked", ""}),
 	broken("a standby refuses a key before it has written", "TestAnOldFolderCannotPayWhatAStandbyRefused", "false refusal",
 		edit{"clientcore/writer/refusal.go", "return !m.extended &&", "return false &&"}),
+	broken("an old folder begins a chain with a key", "TestAnOldFolderCannotBeginAChainWithWhatAStandbyRefused", "false refusal",
+		edit{"clientcore/writer/claim.go", "m.dropFirstKeys()", ""}),
 	broken("a standby pays its queue without looking", "TestAStandbyFindsAKeyThatWasPaidAfterItWasAsked", "paid twice",
 		edit{"clientcore/writer/claim.go", "m.settleInherited()", ""}),
 	broken("any certificate commits a transition", "TestABeatenTransitionIsNotReportedAsSaved", "false saved",

@@ -96,7 +96,7 @@ func (d *Desk) Pay(order *oracle.Order, keyed bool, to format.Address, done func
 			case writer.Saved:
 				order.Saved(result.NoteID, result.Number)
 			case writer.Refused:
-				order.Refused(!keyed || d.head.Number > 0)
+				order.Refused()
 			}
 			done(result)
 		})

@@ -61,12 +61,10 @@ func (order *Order) Saved(note format.NoteID, number uint64) {
 	}
 }
 
-// Refused takes a writer's word that the order is not paid. With forGood it holds it to that from now on.
-// That is promised for all but a keyed payment on a chain that has not begun.
-func (order *Order) Refused(forGood bool) {
+// Refused takes a writer's word that the order is not paid. It holds it to that from now on.
+func (order *Order) Refused() {
 	order.refused = true
 	order.checkRefusal()
-	order.refused = forGood
 }
 
 func (order *Order) checkRefusal() {

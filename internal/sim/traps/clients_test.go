@@ -147,11 +147,23 @@ func TestABeatenTransitionIsNotReportedAsSaved(t *testing.T) {
 
 // The standby makes no transition for the order, so the old folder's would still extend the chain.
 func TestAnOldFolderCannotPayWhatAStandbyRefused(t *testing.T) {
+	refuseWhatAnOldFolderHolds(t, func(s stage, old *desk.Desk) { s.paid(old, "first") })
+}
+
+// Here the standby may not write a transition to rule the old one out, since that would begin the chain.
+func TestAnOldFolderCannotBeginAChainWithWhatAStandbyRefused(t *testing.T) {
+	refuseWhatAnOldFolderHolds(t, func(s stage, old *desk.Desk) {
+		old.Do(old.Core.Claim)
+		s.Run(ages)
+	})
+}
+
+func refuseWhatAnOldFolderHolds(t *testing.T, begin func(stage, *desk.Desk)) {
 	s, n := five(t)
 	key, order, folder := s.NewKey(), &oracle.Order{Name: "rent"}, desk.NewFolder()
 	config := desk.Config{Timeout: time.Second, MaxPayments: 1}
 	old := desk.Start(s.World, s.process(key, time.Second, 0), folder, config)
-	s.paid(old, "first")
+	begin(s, old)
 	n[0].Crash()
 	old.Pay(order, true, key.Address(), func(writer.Result) {})
 	s.Run(moment)
