@@ -154,9 +154,8 @@ func (l *Lanes) Append() {
 		own := l.of(g.shard).lane(l.h.OwnLane(g.shard))
 		for len(g.notes) > 0 {
 			count, bytes := runLength(g.notes)
-			l.grow(own, own.length+1)
-			run := format.Run{Position: own.end(), Notes: g.notes[:count]}
-			l.boxes.Add(&run)
+			run := format.Run{Position: format.Position{Lane: own.name, Seq: own.length + 1}, Notes: g.notes[:count]}
+			l.add(own, &run)
 
 			i := slices.IndexFunc(open, func(b *batch) bool { return slices.Equal(b.route, route) })
 			if i < 0 {

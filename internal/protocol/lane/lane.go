@@ -55,6 +55,7 @@ type lane struct {
 	epoch  format.Epoch // of its writer, as far as is known
 	shard  *shardLanes
 	length uint64 // every entry up to here is held, or consumed
+	saved  uint64 // the length in its record
 	stable uint64 // every entry up to here is known to be on a majority
 	dirty  bool
 
@@ -71,6 +72,7 @@ func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 		pulls: host.Window{Host: h, Size: 64},
 	}
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { l.shards[s.ID] = nil })
+	boxes.OnUnfile = l.onUnfile
 	h.AntiEntropy(l.gossip)
 	return l
 }
@@ -81,11 +83,7 @@ func (l *Lanes) of(s *host.Replica) *shardLanes {
 	}
 	sl := &shardLanes{Replica: s}
 	if !s.Erased() {
-		l.h.Disk.ScanAll(host.TableLane.Key(s.ID), func(_, value []byte) {
-			var p format.Position
-			host.MustDecode(value, &p)
-			sl.lane(p.Lane).length = p.Seq
-		})
+		l.restore(sl)
 		l.shards[s.ID] = sl
 	}
 	return sl
@@ -104,14 +102,6 @@ func (sl *shardLanes) lane(name format.Lane) *lane {
 }
 
 func (ln *lane) end() format.Position { return format.Position{Lane: ln.name, Seq: ln.length} }
-
-func (l *Lanes) grow(ln *lane, length uint64) {
-	ln.length = length
-	if !ln.dirty {
-		ln.dirty = true
-		l.dirty = append(l.dirty, ln)
-	}
-}
 
 // Lengths returns how much of each of a shard's lanes this replica holds.
 func (l *Lanes) Lengths(s *host.Replica) []format.Position {
@@ -174,8 +164,7 @@ func (l *Lanes) Flush() {
 	for _, ln := range l.dirty {
 		ln.dirty = false
 		if !ln.shard.Erased() {
-			end := ln.end()
-			l.h.Disk.Save(host.TableLane.Key(ln.shard.ID).Lane(ln.name), &end)
+			l.save(ln)
 		}
 	}
 	l.dirty = l.dirty[:0]

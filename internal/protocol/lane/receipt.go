@@ -98,8 +98,7 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		switch {
 		case r.Seq <= ln.length || l.Space == Critical:
 		case r.Seq == ln.length+1:
-			l.grow(ln, r.Seq)
-			l.boxes.Add(r)
+			l.add(ln, r)
 			l.checkBarriers(ln.shard)
 		default:
 			// Only the lane's own writer can answer with no gap before its next Append.
@@ -161,7 +160,11 @@ func (l *Lanes) OnHeld(from wire.NodeID, m *wire.Held) {
 			replies[caller] = r
 			l.h.ReplyNow(caller, r)
 		}
-		r.Notes = append(r.Notes, wire.Saved{ID: id, Path: b.tree.Path(i)})
+		saved := wire.Saved{ID: id}
+		if caller.IsClient() { // nobody checks an output's receipt
+			saved.Path = b.tree.Path(i)
+		}
+		r.Notes = append(r.Notes, saved)
 	})
 }
 

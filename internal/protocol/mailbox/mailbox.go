@@ -28,6 +28,8 @@ type Boxes struct {
 	// OnArrival is told of each run that is added, and OnFiled of each that gets keys of its own.
 	OnArrival func(format.Address)
 	OnFiled   func(*format.Run)
+	// OnUnfile is told of each filed run that is about to be deleted.
+	OnUnfile func(format.Shard, format.Position)
 }
 
 // New opens the mailboxes, each of which may hold quota bytes. Set the hooks, and then call Resume.
@@ -129,6 +131,17 @@ func (b *Boxes) Find(mailbox format.Address, p format.Position) (r Stored, found
 	return *b.load(at, p), true
 }
 
+// LastFiled returns the number of the last filed run of a lane, if that is past a position, and otherwise the position's.
+func (b *Boxes) LastFiled(shard format.Shard, p format.Position) uint64 {
+	last := p.Seq
+	p.Seq++
+	b.h.Disk.Scan(entryKey(shard, p), host.TableEntry.Key(shard).Lane(p.Lane).End(), func(key, _ []byte) bool {
+		last = host.LastUint(key)
+		return true
+	})
+	return last
+}
+
 // ScanLane visits the runs that a lane still holds past a position, until visit returns false.
 func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*Stored) bool) {
 	after.Seq++
@@ -204,6 +217,7 @@ func (b *Boxes) Remove(mailbox format.Address, refs []Ref, front uint64) {
 		return
 	}
 	for _, r := range refs {
+		b.OnUnfile(b.h.Net.ShardOf(mailbox), r.Position)
 		b.h.Disk.Delete(b.key(host.TableRun, mailbox).Uint(r.Arrival))
 		b.h.Disk.Delete(entryKey(b.h.Net.ShardOf(mailbox), r.Position))
 		u.Notes, u.Bytes = u.Notes-r.Notes, u.Bytes-r.Bytes

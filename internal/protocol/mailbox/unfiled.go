@@ -137,7 +137,8 @@ func (f *unfiled) find(shard format.Shard, p format.Position) (m indexEntry, fou
 }
 
 // Add stores a run that is new to this replica. It keeps the notes, which must not change.
-func (b *Boxes) Add(r *format.Run) {
+// It reports whether it filed the run at once.
+func (b *Boxes) Add(r *format.Run) (filed bool) {
 	f, mailbox := &b.unfiled, r.Mailbox()
 	if len(f.batches) == 0 || f.batches[len(f.batches)-1].saved {
 		f.batches = append(f.batches, &batch{first: uint64(b.arrivals), born: b.h.Now, runs: make(Arrivals, 0, f.lastRuns*5/4+4)})
@@ -150,7 +151,7 @@ func (b *Boxes) Add(r *format.Run) {
 		b.file(r, uint64(b.arrivals))
 		b.arrivals++
 		b.OnArrival(mailbox)
-		return
+		return true
 	}
 	t.runs = append(t.runs, *r)
 	t.left++
@@ -171,6 +172,7 @@ func (b *Boxes) Add(r *format.Run) {
 	}
 	*q = append(*q, indexEntry{r.Seq, t, index})
 	b.OnArrival(mailbox)
+	return false
 }
 
 // drop takes a run out of memory. Its record goes with the last of its runs,

@@ -30,6 +30,7 @@ const mailboxes, lanes = 3, 2
 func (m *model) open(filed func(*format.Run)) {
 	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, &m.image, m.Rand), DefaultQuota)
 	m.boxes.Attended = func(format.Address) bool { return m.away == 0 || m.IntN(4) >= m.away }
+	m.boxes.OnUnfile = func(format.Shard, format.Position) {}
 	m.boxes.OnArrival, m.boxes.OnFiled = func(format.Address) {}, filed
 	m.boxes.Resume()
 }

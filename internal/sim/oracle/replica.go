@@ -207,7 +207,14 @@ func (r *Replica) Entry(name format.Address, number uint64) format.Hash {
 // Length returns how much of a lane this replica holds.
 func (r *Replica) Length(shard format.Shard, lane format.Lane) uint64 {
 	var end format.Position
-	r.disk.Load(host.TableLane.Key(shard).Lane(lane), &end)
+	if !r.disk.Load(host.TableLane.Key(shard).Lane(lane), &end) {
+		return 0
+	}
+	entries := host.TableEntry.Key(shard).Lane(lane)
+	r.disk.Scan(entries.Uint(end.Seq+1), entries.End(), func(key, _ []byte) bool {
+		end.Seq = host.LastUint(key)
+		return true
+	})
 	return end.Seq
 }
 

@@ -1,0 +1,54 @@
+package lane
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+// A batch of payments makes hundreds of lanes one entry longer, and saving each length would be a
+// fourth key for each note. But a run that is filed at once has a key in its lane, which shows the
+// length just as well. So a lane's record may lag behind such keys, and is saved before one is deleted.
+const maxUnsaved = 32 // entries, which a start must read
+
+func (l *Lanes) restore(sl *shardLanes) {
+	l.h.Disk.ScanAll(host.TableLane.Key(sl.ID), func(_, value []byte) {
+		var p format.Position
+		host.MustDecode(value, &p)
+		sl.lane(p.Lane).saved = p.Seq
+	})
+	for _, ln := range sl.lanes {
+		ln.length = l.boxes.LastFiled(sl.ID, format.Position{Lane: ln.name, Seq: ln.saved})
+	}
+}
+
+// add stores the run that comes next in a lane.
+func (l *Lanes) add(ln *lane, r *format.Run) {
+	ln.length = r.Seq
+	filed := l.boxes.Add(r)
+	if !filed || ln.saved == 0 || ln.length-ln.saved > maxUnsaved {
+		l.grow(ln, r.Seq)
+	}
+}
+
+// grow sets a lane's length, and has the round save it.
+func (l *Lanes) grow(ln *lane, length uint64) {
+	ln.length = length
+	if !ln.dirty {
+		ln.dirty = true
+		l.dirty = append(l.dirty, ln)
+	}
+}
+
+// onUnfile must come before the keys of a filed run are deleted.
+func (l *Lanes) onUnfile(shard format.Shard, p format.Position) {
+	ln := l.of(l.h.Shard(shard)).lane(p.Lane)
+	if ln.saved < p.Seq {
+		l.save(ln)
+	}
+}
+
+func (l *Lanes) save(ln *lane) {
+	end := ln.end()
+	l.h.Disk.Save(host.TableLane.Key(ln.shard.ID).Lane(ln.name), &end)
+	ln.saved = ln.length
+}
