@@ -8,7 +8,6 @@ import (
 	"math"
 	"runtime/pprof"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -122,12 +121,14 @@ func BenchmarkAgeing(b *testing.B) {
 	t := &town{rig: newRigOf(b, 1), collectors: map[int]*collector{}}
 	t.blind = true
 	t.desk = t.newWriter()
-	t.measure("new", 15*time.Second)
+	t.measure("new", 10*time.Second)
 	began := time.Now()
 	for range *age / 500 {
 		t.pay(500)
 		t.round()
 	}
-	b.Log(strconv.Itoa(*age), "payments took", time.Since(began).Round(time.Second))
-	t.measure("old", 40*time.Second)
+	b.Log(*age, "payments took", time.Since(began).Round(time.Second))
+	t.measure("old", 30*time.Second)
+	t.blind = false
+	t.measure("foreseen", 20*time.Second)
 }

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/kv"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/store"
 )
@@ -88,9 +89,7 @@ func (r *rig) foresee(n *node, key *format.Address, body codec.Value) {
 	if r.blind {
 		return
 	}
-	f := protocol.Foresight{Net: r.world.Net}
-	f.Add(key, body)
-	n.store.Foresee(f.Keys)
+	n.store.Foresee(func(reader kv.Reader) { protocol.Foresee(&host.Foresight{Net: r.world.Net, Reader: reader}, key, body) })
 }
 
 func (r *rig) anyNode() *node { return r.nodes[r.world.Rand.IntN(len(r.nodes))] }

@@ -4,74 +4,63 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
-// A Foresight lists the keys that a Core will most likely read when it handles some input. Most wallets are in no
-// node's memory, so those reads are the loop's largest cost, and other goroutines can make them ahead of it.
-type Foresight struct {
-	Net       *format.Network
-	mailboxes []format.Address
-	chains    []format.Address
-}
-
-// Add takes the body of a call or of a peer's message, which must have passed wire's Check.
-func (f *Foresight) Add(key *format.Address, body codec.Value) {
+// Foresee makes the reads that a Core will most likely make for the body of a call or of a peer's message,
+// which must have passed wire's Check. Most wallets are in no node's memory, so in an old store
+// those reads would be the loop's largest cost. Any goroutine may call it. The key is the caller's, or nil.
+func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 	switch m := body.(type) {
-	case *wire.Append:
-		f.addRuns(m.Runs)
-	case *wire.Runs:
-		f.addRuns(m.Runs)
 	case *wire.Send:
-		f.addNotes(m.Notes)
+		foreseeAdmission(f, m.Notes)
 	case *wire.Submit:
-		f.addNotes(m.Transition.Outputs)
+		foreseeAdmission(f, m.Transition.Outputs)
+		foreseeConsumption(f, m.Transition)
+	case *wire.Accept:
+		for _, t := range m.Entries {
+			foreseeConsumption(f, t)
+		}
 	case *wire.Fetch:
+		if key != nil && m.Cursor.Session == 0 { // a later page is mostly a desk's, whose notes are in memory
+			f.Touch(f.Key(host.TableChain, *key))
+			mailbox.ForeseeScan(f, *key)
+		}
+	case *wire.Claim:
 		if key != nil {
-			f.addWallet(*key)
+			chain.Foresee(f, *key)
 		}
+	case *wire.ReadChain:
+		chain.Foresee(f, m.Partition)
 	case *wire.Prepare:
-		f.chains = append(f.chains, m.Partition)
+		chain.Foresee(f, m.Partition)
 	case *wire.AskTip:
-		f.chains = append(f.chains, m.Partition)
+		f.Touch(f.Key(host.TableChain, m.Partition))
 	case *wire.Feed:
-		for i := range m.Chains {
-			f.chains = append(f.chains, m.Chains[i].Tail.Partition)
-		}
-	}
-}
-
-func (f *Foresight) addRuns(runs []format.Run) {
-	for i := range runs {
-		f.addWallet(runs[i].Mailbox())
-	}
-}
-
-func (f *Foresight) addNotes(notes []format.Note) {
-	for i := range notes {
-		f.addWallet(notes[i].To)
-	}
-}
-
-func (f *Foresight) addWallet(name format.Address) {
-	if last := len(f.mailboxes) - 1; last < 0 || f.mailboxes[last] != name {
-		f.mailboxes, f.chains = append(f.mailboxes, name), append(f.chains, name)
-	}
-}
-
-// Keys yields the keys, table by table. Each is valid only until the next.
-func (f *Foresight) Keys(yield func([]byte) bool) {
-	var key host.Key
-	table := func(t host.Table, names []format.Address) bool {
-		for _, name := range names {
-			key = t.Key(f.Net.ShardOf(name)).Name(name)
-			if !yield(key.Bytes()) {
-				return false
+		if !m.Last { // a feed's last places are compared in memory
+			for i := range m.Chains {
+				f.Touch(f.Key(host.TableChain, m.Chains[i].Tail.Partition))
 			}
 		}
-		return true
 	}
-	_ = table(host.TableMailbox, f.mailboxes) && table(host.TableChain, f.chains)
+}
+
+func foreseeAdmission(f *host.Foresight, notes []format.Note) {
+	for i := range notes {
+		if i == 0 || notes[i].To != notes[i-1].To {
+			f.Touch(f.Key(host.TableMailbox, notes[i].To))
+		}
+	}
+}
+
+// foreseeConsumption leaves out the desks, which are in memory.
+func foreseeConsumption(f *host.Foresight, t *format.Transition) {
+	if t.Account == (format.Hash{}) && len(t.Sources) > 0 {
+		f.Touch(f.Key(host.TableMailbox, t.Partition))
+		mailbox.ForeseeFind(f, t.Partition, t.Sources)
+	}
 }
 
 // Network returns the node's network. It never changes, so any goroutine may ask.

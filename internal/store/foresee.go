@@ -3,10 +3,11 @@ package store
 import (
 	"bytes"
 	"hash/maphash"
-	"iter"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 const foreseenSlots = 1 << 15
@@ -22,7 +23,7 @@ func (f *foreseen) slot(key []byte) *atomic.Pointer[recall] {
 	return &f[maphash.Bytes(hashSeed, key)%foreseenSlots]
 }
 
-// find takes a key with its dataPrefix.
+// find takes a key as Pebble has it.
 func (f *foreseen) find(key []byte) *recall {
 	if r := f.slot(key).Load(); r != nil && bytes.Equal(r.key, key) {
 		return r
@@ -30,9 +31,9 @@ func (f *foreseen) find(key []byte) *recall {
 	return nil
 }
 
-// Foresee looks keys up in the tables, so that the owner's Get of them will be quick. It is for other
-// goroutines, which have time to spare. It changes no result, and leaves any error for the owner to meet.
-func (s *Store) Foresee(keys iter.Seq[[]byte]) {
+// Foresee lends a reader of the tables alone, after whose reads the owner's own are quick. It is for other goroutines,
+// which have time to spare. It changes no result. At an error it finds nothing, and leaves that for the owner to meet.
+func (s *Store) Foresee(read func(kv.Reader)) {
 	if !s.scrubs.TryRLock() {
 		return // the store is closing
 	}
@@ -40,33 +41,84 @@ func (s *Store) Foresee(keys iter.Seq[[]byte]) {
 	if s.running.Err() != nil {
 		return
 	}
-	f := s.foreseen.Load()
-	var it *pebble.Iterator
-	var key []byte
-	for name := range keys {
-		key = dataKey(key, name)
-		if f.find(key) != nil {
-			continue
-		}
-		var err error
-		if it == nil {
-			it, err = s.tables.db.NewIter(pointOptions)
-			if err != nil {
-				return
-			}
-		}
-		value, err := seek(it, key)
-		if b, found := bodyAt(value, s.log.salt); found {
-			value, err = b.read(it)
-		}
-		if err != nil {
-			break
-		}
-		if len(value) <= recalledSize {
-			f.slot(key).Store(&recall{bytes.Clone(key), bytes.Clone(value)})
-		}
+	r := &foreseer{store: s, seen: s.foreseen.Load()}
+	read(r)
+	if r.points != nil {
+		_ = r.points.Close() // which repeats the error of a seek
 	}
-	if it != nil {
-		_ = it.Close() // which repeats the error of a seek
+}
+
+type foreseer struct {
+	store  *Store
+	seen   *foreseen
+	points *pebble.Iterator
+	key    []byte
+}
+
+// Get keeps a small value for the owner. A larger one is at least in Pebble's cache.
+func (r *foreseer) Get(name []byte) []byte {
+	r.key = dataKey(r.key, name)
+	if known := r.seen.find(r.key); known != nil {
+		return known.value
 	}
+	if !r.open() {
+		return nil
+	}
+	stored, err := seek(r.points, r.key)
+	if err != nil {
+		return nil
+	}
+	value, err := r.follow(stored)
+	if err != nil {
+		return nil
+	}
+	return r.keep(r.key, value)
+}
+
+// keep returns a copy of the value.
+func (r *foreseer) keep(key, value []byte) []byte {
+	value = bytes.Clone(value)
+	if len(value) <= recalledSize {
+		r.seen.slot(key).Store(&recall{bytes.Clone(key), value})
+	}
+	return value
+}
+
+// Scan brings a range into Pebble's cache, and keeps its bodies for the owner.
+func (r *foreseer) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(from, to) >= 0 || !r.open() {
+		return
+	}
+	it, err := r.points.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{LowerBound: dataKey(nil, from), UpperBound: dataKey(nil, to)}})
+	if err != nil {
+		return
+	}
+	for more := it.First(); more; {
+		value, err := r.follow(it.Value())
+		more = err == nil && visit(it.Key()[1:], value) && it.Next()
+	}
+	_ = it.Close()
+}
+
+func (r *foreseer) open() bool {
+	if r.points == nil {
+		r.points, _ = r.store.tables.db.NewIter(pointOptions) // nil at an error
+	}
+	return r.points != nil
+}
+
+func (r *foreseer) follow(stored []byte) ([]byte, error) {
+	b, found := bodyAt(stored, r.store.log.salt)
+	if !found {
+		return stored, nil
+	}
+	key := b.appendKey(nil)
+	if known := r.seen.find(key); known != nil {
+		return known.value, nil
+	}
+	value, err := b.read(r.points)
+	if err != nil {
+		return nil, err
+	}
+	return r.keep(key, value), nil
 }

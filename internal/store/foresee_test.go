@@ -1,13 +1,14 @@
 package store
 
 import (
-	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"noterelay.example/noterelay/internal/protocol/kv"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -19,7 +20,12 @@ func TestForeseeingChangesNoRead(t *testing.T) {
 	for range 2 {
 		foreseers.Go(func() {
 			for s.running.Err() == nil {
-				s.Foresee(slices.Values(keys))
+				s.Foresee(func(r kv.Reader) {
+					r.Scan(nil, []byte{0xff}, func(_, _ []byte) bool { return true })
+					for _, key := range keys {
+						r.Get(key)
+					}
+				})
 			}
 		})
 	}
@@ -28,10 +34,14 @@ func TestForeseeingChangesNoRead(t *testing.T) {
 
 	for turn := range 30 {
 		key, want := keys[turn%len(keys)], strconv.Itoa(turn)
-		if turn%4 == 3 {
+		switch {
+		case turn%4 == 3:
 			want = ""
 			s.Delete(key)
-		} else {
+		case s.Get(key) == nil:
+			want = strings.Repeat(want, bodyOver+1)
+			s.Insert(key, []byte(want))
+		default:
 			s.Put(key, []byte(want))
 		}
 		try.OK(t, s.Seal().Sync())
@@ -40,8 +50,8 @@ func TestForeseeingChangesNoRead(t *testing.T) {
 			defer s.mu.Unlock()
 			return s.frozen == nil && s.logged == 0 && s.foreseen.Load().find(dataKey(nil, key)) != nil
 		})
-		if got := string(s.Get(key)); got != want {
-			t.Fatalf("key %s is %q, and not %q", key, got, want)
+		if got := string(s.Get(key)); got != want || contents(s)[string(key)] != want {
+			t.Fatalf("key %s is %q, and %q in a scan, and not %q", key, got, contents(s)[string(key)], want)
 		}
 	}
 }

@@ -124,6 +124,9 @@ func (s *Store) follow(stored []byte) []byte {
 	if !found {
 		return stored
 	}
+	if r := s.foreseen.Load().find(b.appendKey(nil)); r != nil {
+		return r.value
+	}
 	if s.view.bodies == nil {
 		s.view.bodies = s.newIter(nil)
 	}

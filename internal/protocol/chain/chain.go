@@ -11,7 +11,9 @@
 //	room.go    which of them a low disk takes
 //	read.go    headers and barriers, for readers
 //	sweep.go   deleting consumed notes
+//	tops.go    knowing without a read that a note is not one of them
 //	keep.go    keeping them until the writer has handled them
+//	foresee.go what other goroutines can read ahead
 package chain
 
 import (
@@ -53,6 +55,7 @@ type Chains struct {
 	dirty   []*chain
 	pulls   host.Window
 	tips    host.Polls[format.Ballot]
+	tops    tops
 	start   recordStart // saves allocations
 
 	added map[format.TokenID]int // bytes, since the disk became low
@@ -152,6 +155,8 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 			c.sweepSoon()
 		}
 	}
+	cs.tops.shards = make([]*[topsPerShard]uint64, h.Net.Shards)
+	cs.readTops(host.TableChain.Key(0))
 	h.OnErase = append(h.OnErase, func(s *host.Replica) {
 		for _, c := range cs.loaded {
 			if c.shard == s {
@@ -260,6 +265,7 @@ func (c *chain) stayLoaded() bool {
 		}
 		c.save()
 	}
+	c.raiseTop(c.name, &c.state)
 	c.forget()
 	return false
 }

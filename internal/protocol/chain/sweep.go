@@ -49,7 +49,7 @@ func (cs *Chains) Sweep(name format.Address) {
 // OnFiled has a run swept if it may be a late copy of consumed notes.
 func (cs *Chains) OnFiled(r *format.Run) {
 	name := r.Mailbox()
-	if cs.loaded[name] == nil {
+	if cs.loaded[name] == nil && !cs.aboveTop(name, r.Notes[0].ID) {
 		if s := cs.stored(name); s != nil && (s.Merged < s.committed() || r.Notes[0].ID.Compare(s.Top) <= 0) {
 			cs.get(cs.h.ShardOf(name), name)
 		}

@@ -1,0 +1,75 @@
+package chain
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+const (
+	topsPerShard = 1024
+	readTopsStep = 64 // records
+	readTopsGap  = 10 * time.Millisecond
+)
+
+// tops bounds the ids that the chains on disk have consumed. Ids begin with their time, so a new note is
+// nearly always above its mailbox's bound, and is then known to be unspent without reading the chain's record.
+//
+// Many chains share a bound, which only ever rises. One that is too high costs a read, and nothing else.
+// A chain raises its bound when it leaves memory, and a start reads all the records, a few at a time.
+type tops struct {
+	shards []*[topsPerShard]uint64
+	unread format.Shard // the first shard whose records the start has not finished
+}
+
+func topOf(id format.NoteID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+// slotOf takes a part of the address that does not choose its shard.
+func slotOf(name format.Address) uint16 { return binary.BigEndian.Uint16(name[16:]) % topsPerShard }
+
+// raiseTop makes the bound cover a chain's record.
+func (cs *Chains) raiseTop(name format.Address, s *state) {
+	if s.committed() == 0 {
+		return
+	}
+	top := topOf(s.Top)
+	if s.Merged < s.committed() { // its record does not say what it consumed last
+		top = math.MaxUint64
+	}
+	shard := &cs.tops.shards[cs.h.Net.ShardOf(name)]
+	if *shard == nil {
+		*shard = new([topsPerShard]uint64)
+	}
+	(*shard)[slotOf(name)] = max((*shard)[slotOf(name)], top)
+}
+
+// aboveTop reports whether a chain that is not in memory has surely not consumed an id.
+func (cs *Chains) aboveTop(name format.Address, id format.NoteID) bool {
+	shard := cs.h.Net.ShardOf(name)
+	bounds := cs.tops.shards[shard]
+	return shard < cs.tops.unread && (bounds == nil || topOf(id) > bounds[slotOf(name)])
+}
+
+// readTops raises the bounds for a few records, from a key on, and goes on after a pause.
+func (cs *Chains) readTops(from host.Key) {
+	left := readTopsStep
+	cs.tops.unread = format.Shard(cs.h.Net.Shards)
+	cs.h.Disk.Scan(from, host.TableChain.Key(cs.tops.unread), func(key, value []byte) bool {
+		name := format.Address(host.FirstName(key))
+		left--
+		if left < 0 {
+			cs.tops.unread = cs.h.Net.ShardOf(name)
+			cs.h.After(readTopsGap, func() { cs.readTops(cs.key(host.TableChain, name)) })
+			return false
+		}
+		if cs.loaded[name] == nil {
+			var s state
+			host.MustDecode(value, &s)
+			cs.raiseTop(name, &s)
+		}
+		return true
+	})
+}
