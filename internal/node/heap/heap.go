@@ -14,12 +14,16 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"noterelay.example/noterelay/internal/pause"
 )
 
 const (
-	// softLimit is where the collector starts to work harder. With the store's cache it is under 1 GiB.
-	softLimit = 870 << 20
+	// The process aims to stay within budget, which leaves a margin under 1 GiB. Go gets what is left of it
+	// beside the program and Pebble's memory, but never less than leastLimit.
+	budget     = 980 << 20
+	leastLimit = 640 << 20
 	// quietGrowth is how many times its live size a heap may reach at any load.
 	quietGrowth = 5
 
@@ -27,7 +31,7 @@ const (
 	garbageFor   = 10       // seconds between a busy node's collections, if there is room
 	touchedFor   = 4        // seconds of allocation that are ready ahead
 	lookEvery    = 100 * time.Millisecond
-	forgetsShare = 128 // of the rate at each look, which halves it in 9 s
+	forgetsShare = 128 // of a peak at each look, which halves it in 9 s
 )
 
 // A usage is the heap at one look. Sizes are bytes.
@@ -39,6 +43,7 @@ type usage struct {
 
 	resident  int64
 	touched   int64 // of the region
+	outside   int64 // of Go's memory, at the most lately
 	allocated int64 // ever
 	recent    int64 // allocated in about the last second
 	rate      int64 // the highest of those, lately
@@ -50,20 +55,19 @@ type usage struct {
 // in time: the loop, and the readers. So while a node is busy, Tune starts each one itself,
 // well short of the limit, which is all that Go then aims at.
 func Tune(ctx context.Context, ceiling int64) {
-	region := reserve(min(ceiling, softLimit))
+	region := reserve(min(ceiling, budget))
 	steers := os.Getenv("GOGC") == ""
 	setLimit, setPercent := ifChanged(debug.SetMemoryLimit), ifChanged(debug.SetGCPercent)
 	var u usage
 	for more := true; more; more = pause.For(ctx, lookEvery) {
-		u = u.next()
-		u.touched = region.touched
+		u = u.next(region.touched)
 		setLimit(u.limit(ceiling))
 		switch {
 		case u.rate >= busyRate:
 			region.touch(min(u.resident+touchedFor*u.rate, u.wanted(ceiling)), lookEvery)
 		case u.rate < busyRate/2 && region.touched > 0:
 			region.release()
-			u = usage{}.next() // releasing allocates, which is no load
+			u = usage{}.next(0) // releasing allocates, which is no load
 		}
 		switch {
 		case !steers:
@@ -89,14 +93,15 @@ func ifChanged[T comparable](set func(T) T) func(T) {
 	}
 }
 
-func (u usage) next() usage {
+func (u usage) next(touched int64) usage {
 	samples := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
 	read := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
-	next := usage{at: time.Now(), cycles: read(0), live: read(1), allocated: read(2), resident: read(3) - read(4)}
+	next := usage{at: time.Now(), cycles: read(0), live: read(1), allocated: read(2), resident: read(3) - read(4), touched: touched}
+	next.outside = max(processResident()-max(next.resident, touched), u.outside-u.outside/forgetsShare)
 	if u.at.IsZero() {
 		return next
 	}
@@ -110,9 +115,19 @@ func (u usage) next() usage {
 	return next
 }
 
-// limit stays well above the live heap, as far as the ceiling allows. An overload fills every
+// processResident returns all the memory that the process holds, or 0 where the system does not say.
+func processResident() int64 {
+	self, _ := procfs.Self() // without it Stat fails
+	stat, _ := self.Stat()
+	return int64(stat.ResidentMemory())
+}
+
+// limit is where the collector starts to work harder. It stays well above the live heap, as far as the ceiling allows. An overload fills every
 // bounded queue, and under a fixed limit the collector would then take the CPU needed to empty them.
-func (u usage) limit(ceiling int64) int64 { return min(ceiling, max(softLimit, u.live*3/2)) }
+func (u usage) limit(ceiling int64) int64 {
+	const step = 16 << 20 // since each change stops the world
+	return min(ceiling, max((budget-u.outside)/step*step, leastLimit, u.live*3/2))
+}
 
 // wanted is the size at which a busy node's heap is best collected. It keeps clear of the limit,
 // near which Go hands back free pages after every collection, and then faults them in again.
