@@ -36,8 +36,10 @@ func newPipedStage(t *testing.T) *pipedStage {
 	return s
 }
 
-func (s *pipedStage) client(via ...int) *client.Client {
-	return s.connect(client.Options{Dial: func(_ context.Context, operator int, _ string) (net.Conn, error) {
+func (s *pipedStage) client(via ...int) *client.Client { return s.connect(client.Options{}, via...) }
+
+func (s *pipedStage) connect(options client.Options, via ...int) *client.Client {
+	options.Dial = func(_ context.Context, operator int, _ string) (net.Conn, error) {
 		s.dials.Add(1)
 		ours, theirs := net.Pipe()
 		s.pipes[operator].conns <- theirs
@@ -45,7 +47,8 @@ func (s *pipedStage) client(via ...int) *client.Client {
 			ours = s.line(ours)
 		}
 		return ours, nil
-	}}, via...)
+	}
+	return s.stage.connect(options, via...)
 }
 
 func (s *pipedStage) note(i int) client.Note {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -14,7 +15,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// brief leaves time for a few attempts, even on a slow machine.
+// brief leaves time for a few attempts. Use it on a virtual clock.
 var brief = client.Options{Timeout: time.Second}
 
 func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
@@ -29,27 +30,28 @@ func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
 		"two signatures": {func(s *stage, body codec.Value) codec.Value { return s.receipt(body, 2) }, client.InDoubt},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, ctx, key := newStage(t), t.Context(), client.GenerateKey()
-			attempts := 0
-			s.play(func(_ int, body codec.Value) codec.Value {
-				attempts++
-				if attempts == 1 {
-					return c.first(s, body)
+			synctest.Test(t, func(t *testing.T) {
+				s, ctx, key := newPipedStage(t), t.Context(), client.GenerateKey()
+				attempts := 0
+				s.play(func(_ int, body codec.Value) codec.Value {
+					attempts++
+					if attempts == 1 {
+						return c.first(s.stage, body)
+					}
+					return decline(wire.NoMajority)
+				})
+				outbox := try.Value(s.connect(brief).OpenOutbox(ctx, key, ""))
+				first := expect(t, result(outbox.Send(ctx, id, usd(key, 1))), c.want)
+				expect(t, result(outbox.Retry(ctx, id)), c.want)
+				if listed := try.Value(outbox.InDoubt()); (len(listed) == 1) != (c.want == client.InDoubt) {
+					t.Errorf("in doubt: %v", listed)
 				}
-				return decline(wire.NoMajority)
+				s.play(func(_ int, body codec.Value) codec.Value { return s.receipt(body, 3) })
+				last := result(outbox.Retry(ctx, id))
+				if (last.Outcome == client.Saved) != (c.want == client.InDoubt) || last.NoteID != first.NoteID || len(try.Value(outbox.InDoubt())) > 0 {
+					t.Errorf("once the network is back: %v", last.Err)
+				}
 			})
-			outbox := try.Value(s.connect(brief).OpenOutbox(ctx, key, ""))
-			first := expect(t, result(outbox.Send(ctx, id, usd(key, 1))), c.want)
-			expect(t, result(outbox.Retry(ctx, id)), c.want)
-			if listed := try.Value(outbox.InDoubt()); (len(listed) == 1) != (c.want == client.InDoubt) {
-				t.Errorf("in doubt: %v", listed)
-			}
-			s.play(func(_ int, body codec.Value) codec.Value { return s.receipt(body, 3) })
-			last := result(outbox.Retry(ctx, id))
-			if (last.Outcome == client.Saved) != (c.want == client.InDoubt) || last.NoteID != first.NoteID || len(try.Value(outbox.InDoubt())) > 0 {
-				t.Errorf("once the network is back: %v", last.Err)
-			}
 		})
 	}
 }
@@ -74,21 +76,23 @@ func TestASavedNoteIsSentAgainOnlyWithVia(t *testing.T) {
 }
 
 func TestHedgesHaveABudget(t *testing.T) {
-	s, key := newStage(t), client.GenerateKey()
-	attempts := 0
-	s.play(func(int, codec.Value) codec.Value { attempts++; return nil }) // alive, and saving nothing
-	c := s.connect(client.Options{Timeout: 900 * time.Millisecond}, 0, 1)
-	results := make(chan client.Result)
-	for i := range 100 {
-		c.Post([]client.Note{client.Opaque(s.network, key.Address(), []byte{byte(i)})}, func(_ int, r client.Result) { results <- r })
-	}
-	for range 100 {
-		expect(t, <-results, client.InDoubt)
-	}
-	s.play(nil)
-	if attempts < 101 || attempts > 105 {
-		t.Errorf("100 notes took %d attempts", attempts)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s, key := newPipedStage(t), client.GenerateKey()
+		attempts := 0
+		s.play(func(int, codec.Value) codec.Value { attempts++; return nil }) // alive, and saving nothing
+		c := s.connect(client.Options{Timeout: 900 * time.Millisecond}, 0, 1)
+		results := make(chan client.Result)
+		for i := range 100 {
+			c.Post([]client.Note{client.Opaque(s.network, key.Address(), []byte{byte(i)})}, func(_ int, r client.Result) { results <- r })
+		}
+		for range 100 {
+			expect(t, <-results, client.InDoubt)
+		}
+		s.play(nil)
+		if attempts < 101 || attempts > 105 {
+			t.Errorf("100 notes took %d attempts", attempts)
+		}
+	})
 }
 
 func TestAnySeedWillDo(t *testing.T) {
@@ -135,47 +139,51 @@ func (s *stage) chain(key client.Key, judge func(*format.Transition) codec.Value
 }
 
 func TestAFullRecipientHoldsUpNobodyElse(t *testing.T) {
-	s, desk, full, other := newStage(t), client.GenerateKey(), client.GenerateKey(), client.GenerateKey()
-	doubted := false
-	claims, _ := s.chain(desk, func(step *format.Transition) codec.Value {
-		i := slices.IndexFunc(step.Outputs, func(n format.Note) bool { return n.To == full.Address() })
-		if i < 0 {
-			return nil
-		} else if !doubted {
-			doubted = true
-			return decline(wire.InDoubt)
+	synctest.Test(t, func(t *testing.T) {
+		s, desk, full, other := newPipedStage(t), client.GenerateKey(), client.GenerateKey(), client.GenerateKey()
+		doubted := false
+		claims, _ := s.chain(desk, func(step *format.Transition) codec.Value {
+			i := slices.IndexFunc(step.Outputs, func(n format.Note) bool { return n.To == full.Address() })
+			if i < 0 {
+				return nil
+			} else if !doubted {
+				doubted = true
+				return decline(wire.InDoubt)
+			}
+			return decline(wire.RecipientFull).About(step.Outputs[i : i+1])
+		})
+		writer := try.Value(s.connect(client.Options{Timeout: 2 * time.Second}).OpenWriter(t.Context(), desk, client.WriterOptions{}))
+		stuck := make(chan client.Result, 1)
+		writer.PayAsync("a", usd(full, 0), func(r client.Result) { stuck <- r })
+		try.Value(writer.Pay(t.Context(), "b", usd(other, 0)))
+		expect(t, <-stuck, client.Refused)
+		try.OK(t, writer.Close())
+		// It may drop a transition that was in doubt only after a new claim, which must outrank no other writer.
+		s.play(nil)
+		if !slices.ContainsFunc(*claims, func(c format.Claim) bool {
+			return c == format.Claim{Counter: (*claims)[0].Counter, Nonce: (*claims)[0].Nonce + 1}
+		}) {
+			t.Errorf("claims: %v", *claims)
 		}
-		return decline(wire.RecipientFull).About(step.Outputs[i : i+1])
 	})
-	writer := try.Value(s.connect(client.Options{Timeout: 2 * time.Second}).OpenWriter(t.Context(), desk, client.WriterOptions{}))
-	stuck := make(chan client.Result, 1)
-	writer.PayAsync("a", usd(full, 0), func(r client.Result) { stuck <- r })
-	try.Value(writer.Pay(t.Context(), "b", usd(other, 0)))
-	expect(t, <-stuck, client.Refused)
-	try.OK(t, writer.Close())
-	// It may drop a transition that was in doubt only after a new claim, which must outrank no other writer.
-	s.play(nil)
-	if !slices.ContainsFunc(*claims, func(c format.Claim) bool {
-		return c == format.Claim{Counter: (*claims)[0].Counter, Nonce: (*claims)[0].Nonce + 1}
-	}) {
-		t.Errorf("claims: %v", *claims)
-	}
 }
 
 func TestAPaymentInDoubtKeepsItsNoteAcrossARestart(t *testing.T) {
-	s, desk, options := newStage(t), client.GenerateKey(), client.WriterOptions{State: t.TempDir()}
-	pay := func(id string, answer codec.Value) client.Result {
-		s.chain(desk, func(*format.Transition) codec.Value { return answer })
-		writer := try.Value(s.connect(brief).OpenWriter(t.Context(), desk, options))
-		defer func() { try.OK(t, writer.Close()) }()
-		return result(writer.Pay(t.Context(), id, usd(desk, 0)))
-	}
-	expect(t, pay("declined", decline(wire.NoMajority)), client.Refused)
-	first := expect(t, pay("a", decline(wire.InDoubt)), client.InDoubt)
-	if again := expect(t, pay("a", nil), client.Saved); again.NoteID != first.NoteID || again.Number != 1 {
-		t.Errorf("first %v, then %v", first, again)
-	}
-	expect(t, pay("declined", nil), client.Refused)
+	synctest.Test(t, func(t *testing.T) {
+		s, desk, options := newPipedStage(t), client.GenerateKey(), client.WriterOptions{State: t.TempDir()}
+		pay := func(id string, answer codec.Value) client.Result {
+			s.chain(desk, func(*format.Transition) codec.Value { return answer })
+			writer := try.Value(s.connect(brief).OpenWriter(t.Context(), desk, options))
+			defer func() { try.OK(t, writer.Close()) }()
+			return result(writer.Pay(t.Context(), id, usd(desk, 0)))
+		}
+		expect(t, pay("declined", decline(wire.NoMajority)), client.Refused)
+		first := expect(t, pay("a", decline(wire.InDoubt)), client.InDoubt)
+		if again := expect(t, pay("a", nil), client.Saved); again.NoteID != first.NoteID || again.Number != 1 {
+			t.Errorf("first %v, then %v", first, again)
+		}
+		expect(t, pay("declined", nil), client.Refused)
+	})
 }
 
 func TestNotesThatAreRejectedAreFetchedAgain(t *testing.T) {
@@ -219,43 +227,45 @@ func TestAnAuditFindsBrokenHistories(t *testing.T) {
 		"other account": func(h *format.Header) { h.Account = format.Hash{} },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStage(t)
-			s.unamended = client.Address(account.ID(s.network))
-			var headers []format.Header
-			var previous format.Hash
-			for number := uint64(1); number <= length; number++ {
-				h := format.Header{Partition: key.Address(), Number: number, Previous: previous, Account: account.ID(s.network), Marks: make([]uint64, 2)}
-				spoil(&h)
-				headers, previous = append(headers, h), h.Hash(s.network)
-			}
-			rootAt := func(number int) *format.Root {
-				return s.root(account, headers[number-1].Leaf(s.network), format.Leaf{Partition: other.Address()})
-			}
-			latest := length
-			s.play(func(_ int, body codec.Value) codec.Value {
-				read, ok := body.(*wire.ReadChain)
-				if !ok {
-					return rootAt(latest)
+			synctest.Test(t, func(t *testing.T) {
+				s := newPipedStage(t)
+				s.unamended = client.Address(account.ID(s.network))
+				var headers []format.Header
+				var previous format.Hash
+				for number := uint64(1); number <= length; number++ {
+					h := format.Header{Partition: key.Address(), Number: number, Previous: previous, Account: account.ID(s.network), Marks: make([]uint64, 2)}
+					spoil(&h)
+					headers, previous = append(headers, h), h.Hash(s.network)
 				}
-				end := min((read.From+1022)/1024*1024+1, length) // pages end at 1, 1025, ..., 8193
-				return &wire.History{Stretch: *s.certify(key.Address(), headers[read.From-1:end]...), Head: length}
+				rootAt := func(number int) *format.Root {
+					return s.root(account, headers[number-1].Leaf(s.network), format.Leaf{Partition: other.Address()})
+				}
+				latest := length
+				s.play(func(_ int, body codec.Value) codec.Value {
+					read, ok := body.(*wire.ReadChain)
+					if !ok {
+						return rootAt(latest)
+					}
+					end := min((read.From+1022)/1024*1024+1, length) // pages end at 1, 1025, ..., 8193
+					return &wire.History{Stretch: *s.certify(key.Address(), headers[read.From-1:end]...), Head: length}
+				})
+				c := s.connect(client.Options{Timeout: 2 * time.Second})
+				root, err := c.Audit(t.Context(), key, account, nil, nil)
+				if name != "sound" {
+					if !errors.Is(err, client.ErrAudit) {
+						t.Errorf("got %v", err)
+					}
+					return
+				}
+				try.OK(t, err)
+				s.play(func(int, codec.Value) codec.Value { return rootAt(latest - 1) })
+				if _, err := c.Root(t.Context(), key, account); err == nil {
+					t.Error("the client returned a lower root")
+				}
+				if _, err := s.connect(patient).Audit(t.Context(), key, account, root, nil); !errors.Is(err, client.ErrAudit) {
+					t.Errorf("a root that went back: %v", err)
+				}
 			})
-			c := s.connect(client.Options{Timeout: 2 * time.Second})
-			root, err := c.Audit(t.Context(), key, account, nil, nil)
-			if name != "sound" {
-				if !errors.Is(err, client.ErrAudit) {
-					t.Errorf("got %v", err)
-				}
-				return
-			}
-			try.OK(t, err)
-			s.play(func(int, codec.Value) codec.Value { return rootAt(latest - 1) })
-			if _, err := c.Root(t.Context(), key, account); err == nil {
-				t.Error("the client returned a lower root")
-			}
-			if _, err := s.connect(patient).Audit(t.Context(), key, account, root, nil); !errors.Is(err, client.ErrAudit) {
-				t.Errorf("a root that went back: %v", err)
-			}
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -86,10 +87,22 @@ func (b *browser) open(url string) {
 	act(b, chromedp.Navigate(url))
 }
 
-// text returns the visible text of all that match a CSS selector.
+// pageGone matches Chromium's answers to a question that a page's reload has cut short.
+var pageGone = regexp.MustCompile("target navigated|context was destroyed|Cannot find context")
+
+// text returns the visible text of all that match a CSS selector. If the page is reloading, it reads the new one.
 func (b *browser) text(selector string) string {
 	b.Helper()
-	return eval[string](b, fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText ?? e.textContent).join("\n")`, selector))
+	read := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.innerText ?? e.textContent).join("\n")`, selector)
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	for {
+		text, err := chromedp.Run(ctx, chromedp.Evaluate[string](read))
+		if err == nil || !pageGone.MatchString(err.Error()) {
+			try.OK(b.T, err)
+			return text
+		}
+	}
 }
 
 // shows waits until what matches the selector shows this text.

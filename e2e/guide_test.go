@@ -72,7 +72,7 @@ func (u *user) movePorts(script string) string {
 
 // runScript sends the output to files, since a background job would hold a pipe open.
 func (u *user) runScript(name, script string) result {
-	ctx, cancel := context.WithTimeout(u.Context(), 4*patience)
+	ctx, cancel := context.WithTimeout(u.Context(), 4*patience+u.compiling)
 	defer cancel()
 	var outputs [2]*os.File
 	for i := range outputs {

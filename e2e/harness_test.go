@@ -44,12 +44,14 @@ type user struct {
 	*testing.T
 	home string
 	env  []string
+
+	compiling time.Duration // that a guide may take besides, to build the program
 }
 
 func newUser(t *testing.T) *user {
 	t.Parallel()
 	home := t.TempDir()
-	return &user{t, home, []string{"HOME=" + home, "PATH=" + filepath.Dir(program) + ":" + os.Getenv("PATH")}}
+	return &user{T: t, home: home, env: []string{"HOME=" + home, "PATH=" + filepath.Dir(program) + ":" + os.Getenv("PATH")}}
 }
 
 // A process is a run of the program that a test started.

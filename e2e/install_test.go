@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -16,6 +17,7 @@ func TestInstallGuide(t *testing.T) {
 		t.Skip("this test builds the program twice")
 	}
 	u := newUser(t)
+	u.compiling = 15 * time.Minute // twice, and with nothing cached
 	tree, err := filepath.Abs("..")
 	try.OK(t, err)
 	origin := filepath.Join(t.TempDir(), "origin.git")
