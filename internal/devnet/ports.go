@@ -9,14 +9,24 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+
+	"github.com/prometheus/procfs"
 )
 
-// Ports come from below every system's ephemeral range, so that no outgoing
-// connection takes the port of a node that is down.
 const (
-	firstPort = 10000
-	portCount = 32768 - firstPort
+	firstPort      = 10000
+	usualEphemeral = 32768 // no system's ephemeral range begins lower, unless it was set to
+	fewestPorts    = 4000  // for the largest network
 )
+
+// portsBelow counts the ports to use, given the system's ephemeral range if that is known. They lie
+// below it if there is room, so that no outgoing connection takes the port of a node that is down or starting.
+func portsBelow(ephemeral []int) uint64 {
+	if len(ephemeral) == 0 || ephemeral[0] < firstPort+fewestPorts {
+		return usualEphemeral - firstPort
+	}
+	return uint64(min(ephemeral[0], usualEphemeral) - firstPort)
+}
 
 // FreeAddresses returns count loopback addresses that nothing listens on.
 // All networks of one user take them in turn from one counter, so a new network
@@ -32,6 +42,9 @@ func FreeAddresses(ctx context.Context, count int) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	system, _ := procfs.NewDefaultFS() // without it the range is unknown
+	ephemeral, _ := system.SysctlInts("net.ipv4.ip_local_port_range")
+	portCount := portsBelow(ephemeral)
 	next, err := strconv.ParseUint(string(text), 10, 16)
 	if err != nil {
 		next = rand.Uint64N(portCount)
