@@ -80,7 +80,7 @@ func (c *client) serve(ctx context.Context, issuer *format.Tenure) (problem *wir
 	c.conn.SetReadLimit(wire.MaxFrame)
 	c.conn.Serve(func() (more bool) {
 		problem, more = c.serveFrame(ctx)
-		return more && ctx.Err() == nil
+		return more && ctx.Err() == nil && c.awaitReader(ctx)
 	})
 	return problem
 }

@@ -1,11 +1,16 @@
 package serve
 
 import (
+	"context"
+	"time"
+
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
 )
 
-// A client that does not read its replies is dropped once they pass these sizes.
+// A client that does not read its replies is dropped once they pass these sizes. Well before that, the
+// node stops taking its requests: see awaitReader.
 const (
 	maxUnread    = 32 << 20  // its own
 	maxAllUnread = 192 << 20 // everyone's, if it has more than a little
@@ -44,10 +49,47 @@ func (c *client) reply(r wire.Reply) {
 	c.queue(r)
 }
 
+// weightOf is about how much memory a queued reply holds.
+func weightOf(body codec.Value) int64 {
+	if problem, declined := body.(*wire.Problem); declined { // a burst gets one for each note, so a safe guess would soon add up
+		return int64(256 + 32*len(problem.Notes))
+	}
+	return int64(wire.SizeOf(body))
+}
+
+// fills reports whether the unread replies take more than one such part of their room. It needs the client's lock.
+func (c *client) fills(parts int64) bool {
+	allRoom := min(maxAllUnread, c.server.QueueBytes)
+	return c.bytes > maxUnread/parts || c.bytes > littleUnread && c.server.unread.Load() > allRoom/parts
+}
+
+// awaitReader holds back the next requests of a client that is behind with its replies, and reports whether it caught up.
+// A client in a burst writes faster than it reads. To drop it would leave all its open notes in doubt, even
+// those that were declined. The rest of the room is for the replies to the requests that were taken already.
+func (c *client) awaitReader(ctx context.Context) bool {
+	behind := func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.fills(3)
+	}
+	if !behind() {
+		return true
+	}
+	c.conn.StepAside()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for behind() {
+		if !pause.For(ctx, 5*time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
 // queue needs the client's lock.
 func (c *client) queue(r wire.Reply) {
-	bytes := int64(wire.SizeOf(r.Body))
-	if c.bytes > maxUnread || c.bytes > littleUnread && c.server.unread.Load() > min(maxAllUnread, c.server.QueueBytes) {
+	bytes := weightOf(r.Body)
+	if c.fills(1) {
 		_ = c.conn.Close()
 		return
 	}
@@ -82,7 +124,7 @@ func (c *client) nextFrame(written int64) (frame wire.Replies, bytes int64) {
 	c.bytes -= written
 	count := 0
 	for ; count < len(c.replies) && bytes < replyFrame; count++ {
-		bytes += int64(wire.SizeOf(c.replies[count].Body))
+		bytes += weightOf(c.replies[count].Body)
 	}
 	frame, c.replies = c.replies[:count], c.replies[count:]
 	if count == 0 {
