@@ -57,8 +57,8 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 		if m := p.moving[id]; m != nil && p.over(members, id, s, m) {
 			delete(p.moving, id)
 		}
-		if s != nil && s.Mine() != 0 && s.Saved() && p.moving[id] == nil && p.speaksFor(id, s) {
-			news = append(news, p.Table.Merge(Holdings{{id, s.Mine(), p.Self, s.Current()}})...)
+		if s != nil && s.Saved() && p.moving[id] == nil && p.hasNews(id, s) {
+			news = append(news, p.Table.Merge(Holdings{p.holding(id, s)})...)
 		}
 		if held := p.Table[id]; s != nil {
 			replicas.Outrank(id, held.Epoch) // even by this node's own claim, if that went with a lost disk
@@ -72,12 +72,21 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 	return news
 }
 
+// holding returns what a replica would announce.
+func (p *Planner) holding(id format.Shard, s *host.Replica) Holding {
+	return Holding{Shard: id, Epoch: s.Mine(), Node: p.Self, Current: s.Current()}
+}
+
+// hasNews reports whether a replica has something to announce that the table lacks.
+func (p *Planner) hasNews(id format.Shard, s *host.Replica) bool {
+	return s.Mine() != 0 && p.holding(id, s).after(p.Table[id]) && p.speaksFor(id, s)
+}
+
 // leftOver reports whether a sibling has what this replica had. The table cannot say so while the replica has
 // news for it: a restarted node announces a shard that had just moved here only once its new epoch is saved.
 func (p *Planner) leftOver(id format.Shard, s *host.Replica) bool {
 	held := p.Table[id]
-	hasNews := s.Mine() > held.Epoch && p.speaksFor(id, s)
-	return !promised(s) && !hasNews && held.Current && held.Node != p.Self && p.wanted[id] != p.Self
+	return !promised(s) && !p.hasNews(id, s) && held.Current && held.Node != p.Self && p.wanted[id] != p.Self
 }
 
 // Moving reports whether a shard is on its way here from a sibling.
