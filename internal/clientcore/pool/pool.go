@@ -31,7 +31,7 @@ import (
 // None stands for no operator.
 const None = -1
 
-// starvedLag is the lateness past which a client cannot tell a silent operator from its own shortage of CPU.
+// starvedLag is the lateness past which a client allows for its own shortage of CPU, before it calls an operator silent.
 const starvedLag = 200 * time.Millisecond
 
 // A set of operators has bit i for operator i.
@@ -76,7 +76,8 @@ type Pool struct {
 	blamed   error // the last failed attempt
 	blamedAt time.Time
 
-	starvedAt time.Time // when the client last ran more than starvedLag late
+	starvedAt  time.Time     // when the client last ran more than starvedLag late
+	starvedFor time.Duration // how long that may have held up an answer
 }
 
 // New returns a pool that has dialled nothing yet. It calls dial to start a connection,
@@ -141,7 +142,8 @@ func (p *Pool) Step() time.Time {
 		if t.at.After(p.Now) {
 			return t.at
 		}
-		if max(p.Lag, p.since(t.at)) > starvedLag {
+		if late := p.since(t.at); max(p.Lag, late) > starvedLag {
+			p.starvedFor = max(p.ownDelay(), p.Lag, 4*late) // a round trip waits for the CPU several times
 			p.starvedAt = p.Now
 		}
 		p.cancel(t)

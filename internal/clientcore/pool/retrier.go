@@ -19,8 +19,6 @@ const Grace = wire.DeclineAfter + 300*time.Millisecond
 // longestReply is how long past its deadline a read waits, while its reply is coming in.
 const longestReply = wire.MaxFrame / slowestLine * time.Second
 
-var errQueued = fmt.Errorf("%w: it waited behind other requests, at an operator or in this program", ErrBusy)
-
 // A task is what a retrier tries to get done.
 type task interface {
 	// request returns what is left to ask for, and a function to call if that is sent.
@@ -136,31 +134,7 @@ func (r *retrier) lastCause() error {
 			trouble = fmt.Errorf("%w in time: operator %d answers only pings", ErrUnreachable, a.Operator)
 		}
 	}
-	if !errors.Is(trouble, ErrBusy) && !r.pool.declinedLately() && slices.ContainsFunc(r.pool.operators, r.queuedFor) {
-		trouble = errQueued
-	}
 	return cmp.Or(r.cause, trouble)
-}
-
-// queuedFor reports whether the request has most likely spent its time in a queue for this operator.
-// That can happen before any has said "busy", and in the client's own process.
-func (r *retrier) queuedFor(o *operator) bool {
-	p, class := r.pool, classOf(r.kind)
-	switch {
-	case o.conn == nil:
-		return false
-	case p.starvedAt.After(r.began): // its answers may be waiting to be read
-		return true
-	case o.conn.heard.Sub(r.began) < p.Timeout/2:
-		return false
-	}
-	return r.tried == 0 || o.gates[class].served.After(r.began) || o.conn.load[class] > batchNotes
-}
-
-// declinedLately reports whether the last failure was an operator's word that it cannot serve, as in an outage.
-func (p *Pool) declinedLately() bool {
-	problem, answered := errors.AsType[*wire.Problem](p.blamed)
-	return answered && !saysBusy(problem) && p.since(p.blamedAt) < p.Timeout
 }
 
 // pursue makes an attempt if one is called for, and returns how soon to look again.
@@ -236,7 +210,7 @@ func (r *retrier) checkHopeless() {
 		return
 	}
 	hopeless, err := r.pool.Trouble()
-	if hopeless || r.oneDial && err != ErrUnreachable {
+	if hopeless || r.oneDial && err != ErrUnreachable && err != errQueued {
 		r.giveUp(err)
 	}
 }

@@ -15,8 +15,8 @@ type silentSocket struct{}
 func (silentSocket) Write(uint64, *format.Key, codec.Value) {}
 func (silentSocket) Close()                                 {}
 
-func TestAClientThatRunsLateDoesNotBlameASilentOperator(t *testing.T) {
-	for stepEvery, want := range map[time.Duration]error{time.Millisecond: ErrUnreachable, time.Second: ErrBusy} {
+func TestAClientBlamesASilentOperatorUnlessItsOwnDelayExplainsThat(t *testing.T) {
+	for stepEvery, want := range map[time.Duration]error{time.Millisecond: ErrUnreachable, 300 * time.Millisecond: ErrUnreachable, time.Second: ErrBusy} {
 		network, err := format.NewNetwork("test", 1, []format.Operator{{Name: "a", Key: format.GenerateKey().Address(), Seeds: []string{"a:1"}}})
 		if err != nil {
 			t.Fatal(err)

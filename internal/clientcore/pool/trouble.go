@@ -3,6 +3,8 @@ package pool
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -15,6 +17,8 @@ var (
 	ErrTimeout     = errors.New("out of time")
 	ErrClosed      = errors.New("the client or writer is closed")
 )
+
+var errQueued = fmt.Errorf("%w: it waited behind other requests, at an operator or in this program", ErrBusy)
 
 // timeout marks the last failure of a request that ran out of time as ErrTimeout.
 type timeout struct{ error }
@@ -44,10 +48,39 @@ func (p *Pool) Trouble() (hopeless bool, err error) {
 			busy = fmt.Errorf("%w: operator %d", ErrBusy, o.number)
 		}
 	}
+	if busy == nil && !p.declinedLately() && slices.ContainsFunc(p.operators, (*operator).hasQueue) {
+		busy = errQueued
+	}
 	if refusals == 0 && busy != nil {
 		return false, busy
 	}
 	return refusals > len(p.operators)/2, err
+}
+
+// hasQueue reports whether requests have most likely spent their time in a queue for this operator.
+// That can happen before it has said "busy", and in the client's own process.
+func (o *operator) hasQueue() bool {
+	p, c := o.pool, o.conn
+	lately, ownDelay := p.Timeout/2, p.ownDelay()
+	if c == nil || p.since(c.heard) > lately+ownDelay { // the client's own delay does not explain this silence
+		return false
+	}
+	served := func(g gate) bool { return p.since(g.served) < lately }
+	return ownDelay > 0 || c.load[notesClass] > batchNotes || c.calls >= wire.MaxOpen/2 || slices.ContainsFunc(o.gates[:], served)
+}
+
+// ownDelay is how long an answer may wait to be read in a client that is short of CPU, or 0 if it is not.
+func (p *Pool) ownDelay() time.Duration {
+	if p.since(p.starvedAt) > p.Timeout {
+		return 0
+	}
+	return p.starvedFor
+}
+
+// declinedLately reports whether the last failure was an operator's word that it cannot serve, as in an outage.
+func (p *Pool) declinedLately() bool {
+	problem, answered := errors.AsType[*wire.Problem](p.blamed)
+	return answered && !saysBusy(problem) && p.since(p.blamedAt) < p.Timeout
 }
 
 // Explain returns the likeliest reason that requests are not getting through.
@@ -56,7 +89,8 @@ func (p *Pool) Explain() error {
 	if hopeless {
 		return err
 	}
-	if p.since(p.blamedAt) < p.Timeout && !errors.Is(err, ErrBusy) {
+	saidBusy := errors.Is(err, ErrBusy) && err != errQueued
+	if p.since(p.blamedAt) < p.Timeout && !saidBusy {
 		err = p.blamed
 	}
 	return timeout{err}
