@@ -20,7 +20,10 @@ So the rules about money and the state folder are still outside the simulator.
 | A standby refused a key and wrote nothing. The old folder was then opened, and sent its stored transition, which paid that key. | `false refusal`, in a scenario written on suspicion. 400 seeds do not find it. | A writer commits a transition before it first refuses a key. |
 
 The last cure had a fault of its own. With full disks the empty transition was rejected, and took the notes behind it along each time, so a test hung in about one run of 12.
-It is now left out while disks are full, and the key stays in doubt. The hole remains on a chain that has not begun, because beginning it would keep its key from ever joining an account.
+It is now left out while disks are full, and the key stays in doubt. A chain that has not begun gets no empty transition, since its key could then never join an account.
+The oracle excused a false refusal there, and a scenario showed one once it no longer did. So there the old folder gives way: its claim settles that its stored
+transition has not committed, and it drops the keyed payments that nobody has asked for again. Doing that on every chain would make the empty transition needless,
+but a desk that restarts would then no longer finish what it had signed.
 
 ## Overload
 
@@ -49,6 +52,14 @@ so it says that only to its heaviest desks. The others went on making 3,000 tran
 | **chosen**: grows with the queue (`dd6b242`) | 8.6 s, 7.9 s | 169,000, 168,000 | 0.16 s, 0.12 s |
 
 Every note was saved in all four. A later run of the chosen spacing, with other changes, gave 12.7 s, 262,000 and 0.05 s.
+
+**A burst lost its connections.** Of a million notes from 32 clients, up to 47,716 ended in doubt with "the connection was lost". Each note was posted by itself, and
+each refusal counted as 1 KiB of unread replies, so about 190,000 of them would fill the room of all clients together. After that the node closed any connection with 64 KiB unread.
+A test that reads late showed such a close on one connection. Declining more could not help, as the refusals were what filled the room. The node now stops reading
+a connection at a third of the room, for up to 10 s, and a refusal counts as 288 bytes. That test's 262,144 requests are all answered. The million was not run again.
+
+**Busy or silent.** A request that timed out was called busy whenever the client had once run 200 ms late, even if no operator had said a word. That guess is now in
+`Trouble`, so writers share it, and a client's own delay excuses only a silence of up to four times that delay, on top of half the timeout.
 
 ## Patience
 

@@ -34,6 +34,26 @@ so these only show that the record adds some milliseconds. Bytes at the operator
 | before (`e5b2282`) | 39, 37 ms | 42, 35 ms |
 | with records | 36, 30 ms | 46, 39 ms |
 
+## Between `send` and `pay`
+
+At first only the `pay` command wrote a record, and only when no desk ran. A running desk, its API and `Writer.Pay` paid an id that a direct note had
+used, and a recipient that lists the sender credited both. Three tests showed that before anything was changed.
+
+| option | verdict |
+| --- | --- |
+| Every writer records every id | Right, and chosen for wallets. For a desk it is a second write, and a chain at each operator, for every payment. |
+| A desk only reads the record | Still a round trip for each payment, and a `send` can come between the read and the commit. |
+| A desk's key never sends money | Almost enough. The key may have sent before it joined, or while it joins. |
+| **One record for all of a key's ids** | Chosen. A desk or a sender takes it, whichever comes first. A desk that has it pays with no further write, and its key sends no money under a named id. One that lost it records each id, as a wallet does. |
+
+Only the last was built. It costs a desk's process one or two calls before its first payment, and a sender's folder two or three before its first note. Neither was timed.
+
+A drawn id has no record, so nothing could keep it from both uses. There are now two forms, and each call turns down the other's.
+`Outbox.Reserve` went, with its own store of refusals, since the writer decides those outcomes already.
+
+A wrong guess: a payment that waited for its record looked to the writer like one that waited to be refused, which would have cost an empty transition.
+That was found by reading. What is left: a desk does not look for direct notes that the first release sent from its key, when the two kinds of id were apart.
+
 ## Damage
 
 Pebble cannot tell a flipped bit in its last log block from a torn write. Each batch now stores a count, which is copied to a plain
