@@ -21,7 +21,10 @@ const (
 )
 
 // Busy reports whether the node should hold back its clients' writes: a majority has yet to take those before them.
-func (c *Core) Busy() bool { return c.h.Fill() >= 1 || c.lanes.Load() >= busyLoad }
+// A node that lags declines them all, and does so at once.
+func (c *Core) Busy() bool {
+	return !c.h.Lagging() && (c.h.Fill() >= 1 || c.lanes.Load() >= busyLoad)
+}
 
 // Backlog is how long the node's writes wait in the majority's queues.
 func (c *Core) Backlog() time.Duration { return c.h.Backlog() }

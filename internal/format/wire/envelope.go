@@ -56,6 +56,7 @@ type Envelope struct {
 	Echo     uint64
 	Probe    bool      // answer, even with nothing to say
 	Full     bool      // the sender's disk stores no more notes
+	Lagging  bool      // it is fetching much that it missed, and can sign for little
 	Unready  ShardSet  // that the sender cannot vote in, whether or not it holds them
 	Messages []Message // up to the end of the frame
 }
@@ -69,6 +70,7 @@ func (e *Envelope) Code(c *codec.Coder) {
 	codec.Uint(c, &e.Echo)
 	c.Bool(&e.Probe)
 	c.Bool(&e.Full)
+	c.Bool(&e.Lagging)
 	e.Unready.Code(c)
 	for i := 0; i < len(e.Messages) || c.More(); i++ {
 		if c.Decoding() {

@@ -114,16 +114,23 @@ func (m *Lengths) Code(c *codec.Coder) {
 type Survey struct{ Lengths }
 
 // AskRuns asks for the entries of a lane that follow a position.
-type AskRuns struct{ After format.Position }
+type AskRuns struct {
+	After   format.Position
+	Further uint8 // pages that may follow the first unasked
+}
 
 // Code implements codec.Value.
-func (m *AskRuns) Code(c *codec.Coder) { m.After.Code(c) }
+func (m *AskRuns) Code(c *codec.Coder) {
+	m.After.Code(c)
+	codec.Uint(c, &m.Further)
+}
 
 // Runs holds a lane's entries from After to Through. Those left out are wholly consumed.
 type Runs struct {
 	After   format.Position
 	Through uint64
 	Runs    []format.Run
+	More    bool // the next page follows unasked
 }
 
 // Code implements codec.Value.
@@ -131,6 +138,7 @@ func (m *Runs) Code(c *codec.Coder) {
 	m.After.Code(c)
 	codec.Uint(c, &m.Through)
 	codec.List(c, &m.Runs, MaxPageRuns)
+	c.Bool(&m.More)
 }
 
 // Check checks the notes, and that the runs are in order and in range.

@@ -28,6 +28,7 @@ func (cs *Chains) OnAccept(from host.Source, m *wire.Accept) {
 		return
 	}
 	if !c.follow(&m.Ballot, m.Entries, m.Adopted, &from) {
+		c.moved() // the owner lives, so a tail that stands still here is not stranded
 		c.h.After(retryPause, func() { cs.Want(c.shard, from.NodeID, &wire.Summary{Tail: m.Ballot}) })
 		return
 	}
@@ -108,9 +109,15 @@ func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
 	cs.serveSeries(from, m, m.Committed, pages, seriesBytes)
 }
 
+type pageAsked struct {
+	by    wire.NodeID
+	asked wire.AskChain
+	after uint64
+}
+
 // serveSeries serves the page that follows a number, and then queues the next, while pages and bytes are left.
 func (cs *Chains) serveSeries(to host.Source, m *wire.AskChain, after uint64, pages, bytes int) {
-	cs.h.Serve(func() int {
+	cs.h.ServePage(pageAsked{to.NodeID, *m, after}, func() int {
 		if to.Shard.Erased() {
 			return 0
 		}
@@ -186,7 +193,7 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 	if m.Certificate.Number == m.Committed && wire.CompareTails(&m.Tail, &c.Tail) > 0 {
 		c.follow(&m.Tail, m.Uncommitted, m.Tail.Number, &from)
 	}
-	cs.h.Repaired(c.shard, c.committed()-before)
+	cs.h.Missed(c.shard, c.committed()-before)
 	if m.More {
 		cs.pulls.Extend(&c.pull)
 		return

@@ -193,6 +193,7 @@ func (c *chain) nudge() {
 		} else {
 			c.h.AskAgain(c.shard, sent, c.lead.promises.Missing(c.shard), c.prepare())
 		}
+	case c.h.Lagging(): // the tail was most likely finished without this replica
 	case len(c.tail) > 0 && still >= strandedAfter && c.h.Drained(c.shard, c.progress+strandedAfter/2):
 		c.rescue(still)
 	}

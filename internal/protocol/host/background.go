@@ -5,18 +5,10 @@ package host
 const (
 	KeyCost     = 2 << 10
 	RoundBudget = 256 << 10
-	maxJobs     = 1 << 16
 )
 
 // Background queues a job, which returns its cost.
 func (h *Host) Background(job func() int) { h.jobs = append(h.jobs, job) }
-
-// Serve queues a job that a peer asked for, unless too many wait. The peer will ask again.
-func (h *Host) Serve(job func() int) {
-	if len(h.jobs) < maxJobs {
-		h.Background(job)
-	}
-}
 
 // RunBackground does one round's share of the queued jobs.
 func (h *Host) RunBackground() {

@@ -9,9 +9,13 @@ import (
 
 // A node admits writes as TCP sends bytes. Work is in flight from its admission until a
 // majority has echoed past it, and no more may be in flight than the majority has taken
-// in the last moments: its base round trip and a half, and queueTarget. So the queues
+// in the last moments: its base round trip and a half, and usualQueue. So the queues
 // between nodes stay that short at any distance and any speed, and the excess waits
 // outside, where it can still be refused for nothing.
+//
+// A healthy peer stalls now and then, for a collection or a slow fsync. Each stall would shut so short
+// a window and shrink it, and it would take many round trips to open again. So the span has some
+// slack besides, which is withdrawn once a queue has stood for longer than a stall would.
 //
 // Work that the peers have received and cannot finish is not in flight, so one stuck
 // shard or chain holds up no other.
@@ -21,8 +25,12 @@ const (
 	CallCost = 8 << 10
 	ReadCost = 256
 
-	queueTarget = 40 * time.Millisecond
+	usualQueue  = 40 * time.Millisecond
 	longestSpan = 500 * time.Millisecond
+
+	mostSlack    = 160 * time.Millisecond
+	longestStall = 250 * time.Millisecond
+	slackGrows   = 4 * time.Second // from none to most
 
 	// A node may always have its allowance in flight, so that a burst need not wait for the window to grow.
 	// On a slow link that alone makes a long queue, so it shrinks with the backlog, and grows back slowly.
@@ -40,6 +48,9 @@ type flow struct {
 	taken    int // by the majority, and forgotten over span
 	forgone  int // of the allowance
 
+	withdrawn time.Duration // of the slack
+	stood     time.Duration // how long the backlog has been high
+
 	proved    time.Duration // the base, as of the last drain
 	drainUpTo time.Duration // no writes are admitted until the work up to this time has landed; or 0
 
@@ -48,7 +59,7 @@ type flow struct {
 	stale                    bool
 	backlog, base, roundTrip time.Duration
 
-	values []time.Duration // saves allocations
+	values []time.Duration // of the operators that were last counted
 }
 
 type work struct {
@@ -73,7 +84,7 @@ func (h *Host) Fill() float64 {
 	h.measure()
 	f := &h.flow
 	fill := float64(f.inFlight) / float64(max(f.taken, mostAllowance-f.forgone))
-	if f.drainUpTo != 0 || len(h.gates) > 0 && f.backlog > queueTarget { // writes at the gate are not counted, and would all leave at once
+	if f.drainUpTo != 0 || len(h.gates) > 0 && f.backlog > usualQueue { // writes at the gate are not counted, and would all leave at once
 		return max(fill, 1)
 	}
 	return fill
@@ -93,7 +104,7 @@ func (h *Host) RoundTrip() time.Duration {
 
 // Busy is the reply to a call that the operators have no time for.
 func (h *Host) Busy() *wire.Problem {
-	return wire.Busy(min(queueTarget+h.Backlog(), time.Second), "the operators are busy")
+	return wire.Busy(min(usualQueue+h.Backlog(), time.Second), "the operators are busy")
 }
 
 // measure lands the work that the majority has echoed.
@@ -102,17 +113,21 @@ func (h *Host) measure() {
 	if f.measured == h.Now && !f.stale {
 		return
 	}
+	counted := len(f.values)
 	lateness := h.ofMajority(func(p *peer) time.Duration { return p.lateness(h.Now) })
 	f.base = h.ofMajority(func(p *peer) time.Duration { return p.base() })
 	f.roundTrip = h.ofMajority(func(p *peer) time.Duration { return p.delay })
 	f.backlog = max(lateness-f.base, 0)
 
-	span := min(f.base*3/2+queueTarget, longestSpan)
+	span := f.span(mostSlack - f.withdrawn)
 	f.age(h.Now-f.measured, span)
 	for len(f.sent) > 0 && (lateness == 0 || f.sent[0].at < h.Now-lateness) && f.sent[0].at <= h.closed {
 		landed := f.sent[0]
 		f.sent, f.inFlight = f.sent[1:], f.inFlight-landed.cost
 		f.taken += part(landed.cost, span, h.Now-landed.at) // a burst lands at once, however long it took
+	}
+	if len(f.values) != counted { // an operator has come or gone, which explains any change of the base
+		f.proved = f.base
 	}
 	f.checkBase()
 	f.measured, f.stale = h.Now, false
@@ -126,13 +141,24 @@ func part(amount int, some, whole time.Duration) int {
 	return int(float64(amount) * float64(some) / float64(whole))
 }
 
-// age lets some time pass for the window and the allowance.
+// span is the moments that the window remembers.
+func (f *flow) span(slack time.Duration) time.Duration {
+	return min(f.base*3/2+usualQueue+slack, longestSpan)
+}
+
+// age lets some time pass for the window, its slack and the allowance.
 func (f *flow) age(passed, span time.Duration) {
 	f.taken -= part(f.taken, passed, span)
-	if f.backlog > 2*queueTarget {
-		f.forgone += part(mostAllowance-leastAllowance-f.forgone, passed, span)
+	if f.backlog > 2*usualQueue {
+		f.forgone += part(mostAllowance-leastAllowance-f.forgone, passed, f.span(0))
+		f.stood += passed
 	} else {
+		f.stood = 0
+		f.withdrawn = max(f.withdrawn-passed/(slackGrows/mostSlack), 0)
 		f.forgone = max(f.forgone-part(mostAllowance, passed, allowanceGrows), 0)
+	}
+	if f.stood > longestStall {
+		f.withdrawn = mostSlack
 	}
 }
 
@@ -155,12 +181,28 @@ func (f *flow) checkBase() {
 // ofMajority returns the least value that a majority stays within. An operator counts with the worst
 // of its nodes that are alive and take this node's writes. Without a majority the result is 0:
 // writes then flow on, to be refused for that reason.
+//
+// A node that lags echoes promptly, but can sign for little. So it counts only if there is no majority without it.
 func (h *Host) ofMajority(value func(*peer) time.Duration) time.Duration {
+	others := h.Net.Majority() - 1
+	values := h.ofOperators(value, false)
+	if len(values) < others {
+		values = h.ofOperators(value, true)
+	}
+	if others == 0 || len(values) < others {
+		return 0
+	}
+	slices.Sort(values)
+	return values[others-1]
+}
+
+func (h *Host) ofOperators(value func(*peer) time.Duration, laggards bool) []time.Duration {
 	values := h.flow.values[:0]
 	for _, peers := range h.peers {
 		worst := time.Duration(-1)
 		for _, p := range peers {
-			if (len(p.owed) > 0 && p.asked >= p.owed[0] || p.asked != 0 && h.Now-p.asked < silentAfter) && h.alive(p) {
+			takesWrites := len(p.owed) > 0 && p.asked >= p.owed[0] || p.asked != 0 && h.Now-p.asked < silentAfter
+			if takesWrites && h.alive(p) && (laggards || !p.lagging) {
 				worst = max(worst, value(p))
 			}
 		}
@@ -169,10 +211,5 @@ func (h *Host) ofMajority(value func(*peer) time.Duration) time.Duration {
 		}
 	}
 	h.flow.values = values
-	others := h.Net.Majority() - 1
-	if others == 0 || len(values) < others {
-		return 0
-	}
-	slices.Sort(values)
-	return values[others-1]
+	return values
 }

@@ -46,11 +46,13 @@ type Host struct {
 	peers           [][]*peer  // by operator, in the order of their indexes
 	flow            flow
 	woke            time.Duration // when this node was last held up
+	thawed          time.Duration // and when for over a second
 	closed          time.Duration // when the last round was
 	gates           []gate
 	probing         bool // for the gates
 	timers          timerHeap
 	jobs            []func() int
+	pages           pages
 	round           round
 	repairs, rounds meter
 	nonce           uint64

@@ -10,8 +10,8 @@ func (m *meter) add(now time.Duration, n uint64, each, most time.Duration) {
 	m.until = min(max(m.until, now)+time.Duration(min(n, uint64(most/each)))*each, now+most)
 }
 
-// Repaired counts entries that a replica had missed, and has now fetched.
-func (h *Host) Repaired(s *Replica, entries uint64) {
+// Missed counts entries that a replica lacks, as it fetches them or finds that they must wait.
+func (h *Host) Missed(s *Replica, entries uint64) {
 	if s.Current() {
 		h.repairs.add(h.Now, entries, 500*time.Microsecond, 3*lagsOver)
 	}
@@ -19,6 +19,13 @@ func (h *Host) Repaired(s *Replica, entries uint64) {
 
 const lagsOver = 150 * time.Millisecond
 
-// Lagging reports whether the node is fetching thousands of missed entries a second.
+// Lagging reports whether the node misses thousands of entries a second, or has just woken.
 // It still votes, but another operator would serve a client much sooner.
-func (h *Host) Lagging() bool { return h.repairs.until > h.Now+lagsOver }
+func (h *Host) Lagging() bool { return h.repairs.until > h.Now+lagsOver || h.waking() }
+
+// waking holds after a freeze so long that the peers stopped sending writes, until the node has worked
+// through its stale mail. The calls in its sockets have gone to other operators since. To serve them
+// would save each note twice, and take desks' chains back from the operators that they have turned to.
+func (h *Host) waking() bool {
+	return h.thawed != 0 && h.Now-h.thawed < max(2*lagsOver, h.Backlog())
+}

@@ -104,8 +104,10 @@ func (h *Host) Silent(id wire.NodeID) bool {
 	return p.owesSince != 0 && h.Now-p.owesSince > silentAfter
 }
 
-// KeepsUp reports whether a node is less than a second behind.
-func (h *Host) KeepsUp(id wire.NodeID) bool { return h.peer(id).lateness(h.Now) <= silentAfter }
+// KeepsUp reports whether a node is less than a second behind. The time that this one was frozen is not held against it.
+func (h *Host) KeepsUp(id wire.NodeID) bool {
+	return min(h.peer(id).lateness(h.Now), h.Now-h.thawed) <= silentAfter
+}
 
 // Reach reports whether a node is worth a question, and has it answer. One that is
 // far behind is only probed. It fetches what it has missed once its queue is short.

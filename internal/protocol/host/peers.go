@@ -22,6 +22,7 @@ type peer struct {
 	stamp     wire.DiskStamp
 	unready   wire.ShardSet
 	full      bool          // its disk stores no more notes
+	lagging   bool          // it is fetching much that it missed
 	clock     uint64        // its latest, to echo
 	owesSince time.Duration // it was probed then, and has sent nothing since; or zero
 	pace
@@ -43,7 +44,7 @@ func (h *Host) clock() uint64 { return h.Session>>2 + uint64(h.Now) }
 func (h *Host) address(l Letter) {
 	e := l.Envelope
 	e.Session, e.Boot, e.Stamp = h.Session, h.boot, h.record.Stamp
-	e.Full = h.Full
+	e.Full, e.Lagging = h.Full, h.Lagging()
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
 }
 
@@ -63,7 +64,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	}
 	if e.Session != p.session || e.Clock >= p.clock {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
-		p.full = e.Full
+		p.full, p.lagging = e.Full, e.Lagging
 		p.unready = append(p.unready[:0], e.Unready...) // a copy, which lets the frame go
 	}
 	p.owesSince = 0

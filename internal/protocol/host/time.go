@@ -53,8 +53,12 @@ func (h *Host) Repeat(d time.Duration, again func() bool) {
 
 // Advance moves the clock, never backwards, and fires the timers that are due.
 func (h *Host) Advance(now time.Duration) {
-	if now-max(h.NextTimer(), h.Now) > heldUp {
+	late := now - max(h.NextTimer(), h.Now)
+	if late > heldUp {
 		h.woke = now
+	}
+	if late > silentAfter {
+		h.thawed = now
 	}
 	h.Now = max(h.Now, now)
 	for h.timers.Len() > 0 && h.timers.timers[0].at <= h.Now {

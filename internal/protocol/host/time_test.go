@@ -27,7 +27,7 @@ func TestOnlyHeavyRepairOfACurrentReplicaIsLagging(t *testing.T) {
 		}
 		for range 100 {
 			h.Advance(h.Now + 10*time.Millisecond)
-			h.Repaired(s, c.entries)
+			h.Missed(s, c.entries)
 		}
 		if h.Lagging() != c.lags {
 			t.Errorf("%s: lagging is %v", name, h.Lagging())

@@ -15,6 +15,10 @@ const (
 	longestPullDelay = time.Second
 )
 
+// A busy lane can grow by more than a page in a long round trip. So a replica that has just had a page
+// asks for a series. Any other question gets a single page, so that a slow queue is not filled with copies.
+const seriesPages = 8
+
 // gossip surveys a peer that is not known to hold exactly what this replica does.
 func (l *Lanes) gossip(s *host.Replica, home wire.NodeID) {
 	if lengths, differs := l.of(s).unlike(home.Operator); differs && l.h.Reach(home) {
@@ -66,7 +70,7 @@ func (l *Lanes) pullSoon(ln *lane, since time.Duration) {
 			return
 		}
 		ln.due = false
-		l.pull(ln)
+		l.pullPages(ln, 1)
 	})
 }
 
@@ -75,19 +79,34 @@ func (l *Lanes) mayStillCome(ln *lane, since time.Duration) bool {
 	return s.Current() && writer < l.h.Operators() && ln.epoch == s.Epochs()[writer] && l.h.Behind(l.h.Home(writer, s.ID), since)
 }
 
+// pull fetches the gap that an Append has shown.
 func (l *Lanes) pull(ln *lane) {
+	if l.pulls.Crowded() { // however slowly the pages come
+		l.h.Missed(ln.shard.Replica, 1)
+	}
+	l.pullPages(ln, 1)
+}
+
+func (l *Lanes) pullPages(ln *lane, pages int) {
 	l.pulls.Ask(&ln.slot, func() bool {
 		if ln.length >= ln.wanted || l.Space == Critical || !l.h.Reach(ln.source) {
 			return false
 		}
-		l.h.SendShard(ln.shard.Replica, ln.source, &wire.AskRuns{After: ln.end()})
+		further := min(pages, l.pulls.Share()) - 1
+		l.h.SendShard(ln.shard.Replica, ln.source, &wire.AskRuns{After: ln.end(), Further: uint8(further)})
 		return true
 	})
 }
 
-// OnAskRuns serves a page of a lane, behind live traffic.
+type pageAsked struct {
+	by    wire.NodeID
+	shard *host.Replica
+	after format.Position
+}
+
+// OnAskRuns serves pages of a lane, behind live traffic.
 func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
-	l.h.Serve(func() (cost int) {
+	l.h.ServePage(pageAsked{from.NodeID, from.Shard, m.After}, func() (cost int) {
 		s := from.Shard
 		if s.Erased() {
 			return 0
@@ -98,31 +117,43 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 		}
 		l.boxes.ScanLane(s.ID, m.After, func(r *mailbox.Stored) bool {
 			if cost >= host.RoundBudget {
-				page.Through = r.Seq - 1
+				page.Through, page.More = r.Seq-1, m.Further > 0 && l.h.KeepsUp(from.NodeID)
 				return false
 			}
 			page.Runs = append(page.Runs, r.Run)
 			cost += servingCost(&r.Run)
 			return true
 		})
-		l.h.SendShard(s, from.NodeID, page)
+		l.sendPage(from, page)
+		if page.More {
+			l.OnAskRuns(from, &wire.AskRuns{After: format.Position{Lane: m.After.Lane, Seq: page.Through}, Further: m.Further - 1})
+		}
 		return cost
 	})
+}
+
+// sendPage keeps a page of this node's own lane in order with its Appends. If those overtook
+// it, the peer would drop them for the gap, and in a busy lane would never be level again.
+// Such a page may leave ahead as they do: it holds the same runs, and vouches for nothing.
+func (l *Lanes) sendPage(to host.Source, page *wire.Runs) {
+	s := to.Shard
+	if s.Current() && l.h.Others(to.Operator) && page.After.Lane == l.h.OwnLane(s) {
+		l.h.SendAhead(to.NodeID, wire.Message{Shard: s.ID, Epochs: s.Epochs(), Body: page})
+	} else {
+		l.h.SendShard(s, to.NodeID, page)
+	}
 }
 
 // A body is only copied, which is cheaper than most work on bytes.
 func servingCost(r *format.Run) int { return r.Size()/3 + host.KeyCost }
 
-// fitWindow keeps about the same work asked for, however small the pages. A wiped replica needs
-// a page of every lane of every past epoch, and few at a time would take thousands of round trips.
-func (l *Lanes) fitWindow(s *host.Replica, page *wire.Runs) {
+// fitWindow keeps about the same work asked for, however small the pages. A node that was away needs
+// a page of every lane of every shard, and few at a time would take hundreds of round trips.
+func (l *Lanes) fitWindow(page *wire.Runs) {
 	const work, fewest, most = 16 * host.RoundBudget, 64, 1024
 	cost := host.KeyCost
 	for i := range page.Runs {
 		cost += servingCost(&page.Runs[i])
-	}
-	if s.Current() { // it votes already, so live traffic comes first
-		cost = work / fewest * 2
 	}
 	mean := (31*work/l.pulls.Size + cost) / 32
 	l.pulls.Size = min(max(work/mean, fewest), most)
@@ -141,7 +172,7 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 				l.boxes.Add(r)
 			}
 		}
-		l.h.Repaired(from.Shard, m.Through-ln.length)
+		l.h.Missed(from.Shard, m.Through-ln.length)
 		l.grow(ln, m.Through)
 		l.checkBarriers(ln.shard)
 		l.repaired = true
@@ -149,10 +180,14 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 	if from.NodeID == ln.source && m.After.Seq == ln.length && m.Through <= ln.length && !ln.due {
 		ln.wanted = 0 // it has no more: a writer that sent ahead may have lost the rest in a crash
 	}
-	l.fitWindow(from.Shard, m)
+	l.fitWindow(m)
+	if grows && m.More {
+		l.pulls.Extend(&ln.slot)
+		return
+	}
 	l.pulls.Done(&ln.slot)
 	if grows {
-		l.pull(ln)
+		l.pullPages(ln, seriesPages)
 	}
 }
 

@@ -1,11 +1,15 @@
 package traps
 
 import (
+	"io"
 	"testing"
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
 )
 
 func TestBrokenConnectionsToLivePeersAreNotCalledNoMajority(t *testing.T) {
@@ -32,4 +36,88 @@ func TestPeersThatHadNoTimeToAnswerAreNotCalledNoMajority(t *testing.T) {
 		n[0].Outrank(replica.ID, replica.Mine()+1<<32) // as when the shard moves to another node
 	}
 	s.fails(fetch, wire.NotReady)
+}
+
+// farCrowd is a crowd whose operators stand 20 ms apart in a line, and whose work is free.
+func farCrowd(t *testing.T) *crowd {
+	return newCrowd(t, func(operator int) sim.Hardware {
+		return sim.Hardware{Place: time.Duration(operator) * 20 * time.Millisecond}
+	})
+}
+
+func TestANodeThatMissedSomeOfABusyLaneIsSoonLevel(t *testing.T) {
+	c := farCrowd(t)
+	c.Weather.Fsync.Least = 10 * time.Millisecond
+	c.nodes, c.to = c.N[:1], c.to[:1]
+	c.offer(1000, 300*time.Millisecond)
+	c.Cut(c.N[0], c.N[4])
+	c.offer(1000, 50*time.Millisecond)
+	c.Heal()
+	c.offer(1000, 1500*time.Millisecond)
+	before := c.Counts["Runs"]
+	c.offer(1000, time.Second)
+	if pages := c.Counts["Runs"] - before; pages > 0 {
+		t.Errorf("it is still fetching: %d pages in a second", pages)
+	}
+}
+
+func TestANodeThatMissedALittleOfEveryLaneNeedsFewRoundTrips(t *testing.T) {
+	const shards, roundTrip = 512, 100 * time.Millisecond
+	s := stage{scene.New(t, sim.Config{Shards: shards, Trace: io.Discard}), t}
+	s.Trace = nil
+	oneForEach := func() {
+		notes := make([]format.Note, shards)
+		for i := range notes {
+			notes[i] = s.NewNote(s.NewKey().Address(), 0)
+		}
+		for _, n := range s.N[:4] {
+			s.saved(s.Offer(n, notes...))
+		}
+	}
+	s.N[4].Crash()
+	oneForEach()
+	s.Weather.Link.Least = roundTrip / 2
+	s.N[4].Start()
+	began := s.Now
+	s.Run(time.Second + 2*roundTrip) // in which it compares every shard
+	s.Until("it is level", func() bool { return s.N[4].Core.Health().Lag == 0 })
+	if trips := (s.Now - began) / roundTrip; trips > 15 {
+		t.Errorf("it took %d round trips", trips)
+	}
+}
+
+func TestAWokenNodeLeavesAChainToItsNewOwner(t *testing.T) {
+	s, n := five(t)
+	desk := s.Writer()
+	s.Commit(n[1], desk, desk.Next(nil))
+	n[4].Pause()
+	stale := desk.Submit(n[4], desk.Next(nil))
+	s.Run(3 * time.Second)
+	terms := s.Counts["Prepare"]
+	n[4].Resume()
+	s.fails(stale, wire.NotReady)
+	s.Run(time.Second)
+	s.want(s.Counts["Prepare"] == terms, "it opens no term")
+	s.Save(n[4], desk.Address)
+}
+
+func TestAReplicaThatIsBehindTakesNoChainFromALiveOwner(t *testing.T) {
+	s, n := five(t)
+	desk := s.Writer()
+	slowPages, missed := s.noRepair(), s.Hold(sim.To(n[4]), sim.Is[*wire.Commit])
+	s.Commit(n[0], desk, desk.Next(nil)) // which stays in its tail
+	s.Run(moment)
+	s.Cut(n[0], n[4])
+	s.Commit(n[0], desk, desk.Next(nil))
+	s.Run(moment)
+	s.Heal()
+	missed.Stop()
+	terms := s.Counts["Prepare"]
+	for range 5 * time.Second / moment {
+		s.Commit(n[0], desk, desk.Next(nil))
+		s.Run(moment)
+	}
+	s.want(s.Counts["Prepare"] == terms, "it opens no term")
+	slowPages.Stop()
+	s.Converge()
 }
