@@ -53,18 +53,43 @@ func (c *Client) Latest(ctx context.Context, key Key, account *Account) (*Accoun
 }
 
 // Amend commits a proposal that enough desks have signed, closes the chains of the desks that have left,
-// and returns the amended account. The key may be any that stays a member.
-// After an error other than ErrInvalid or ErrSuperseded, call it again: a desk that left can pay until its chain is closed.
+// and returns the amended account. The key may be any member's. But a change that removes a desk needs
+// that desk's key, and the desk must have nothing left: otherwise the error is ErrStranded.
+// After an error other than that, ErrInvalid or ErrSuperseded, call it again, with any key
+// that stays: a desk that left can pay until its chain is closed.
 func (c *Client) Amend(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
+	return c.amend(ctx, key, p, approvals, false)
+}
+
+// AmendAndAbandon is Amend that removes desks whatever they hold. Their money is lost, and so is what they owe to wallets.
+func (c *Client) AmendAndAbandon(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
+	return c.amend(ctx, key, p, approvals, true)
+}
+
+// checkAmend finds what should stop a proposal from being submitted with this key.
+func (c *Client) checkAmend(ctx context.Context, key Key, p *Proposal, abandon bool) error {
+	custody, leavers := key.Custody(), Leavers(p)
+	stays := p.Account.With(p.Roster, Stretch{}).AdmitsKey(key.Address(), &custody)
+	isSoleLeaver := slices.Equal(leavers, []Address{key.Address()})
+	if !stays && !isSoleLeaver {
+		return invalid(errors.New("a change must be applied with a key that stays in the account, or by the one desk that leaves"))
+	}
+	if err := c.CheckLeavers(ctx, key, p); err != nil || abandon || len(leavers) == 0 {
+		return err
+	}
+	latest, err := c.Latest(ctx, key, &p.Account)
+	if err != nil || latest.Version() >= p.Roster.Version { // then this call can only close chains
+		return err
+	}
+	return c.checkNothingStranded(ctx, key, p)
+}
+
+func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Approval, abandon bool) (*Account, error) {
 	amendment := format.Amendment{Proposal: *p, Approvals: approvals}
 	if err := amendment.Check(c.net); err != nil {
 		return nil, invalid(err)
 	}
-	custody := key.Custody()
-	if !p.Account.With(p.Roster, Stretch{}).AdmitsKey(key.Address(), &custody) {
-		return nil, invalid(errors.New("a change must be applied with a key that stays in the account"))
-	}
-	if err := c.CheckLeavers(ctx, key, p); err != nil {
+	if err := c.checkAmend(ctx, key, p, abandon); err != nil {
 		return nil, err
 	}
 	t := amendment.Transition(c.net)
@@ -76,32 +101,16 @@ func (c *Client) Amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 		return nil, ErrSuperseded
 	}
 	account := p.Account.With(p.Roster, *committed)
-	for _, desk := range p.Roster.Left {
+	toClose := p.Roster.Left
+	if account.HasLeft(key.Address()) { // it may close no chain but its own
+		toClose = []Address{key.Address()}
+	}
+	for _, desk := range toClose {
 		call := link.Call{Body: &wire.Close{Account: *account, Desk: desk}, Key: &key}
 		_, _, closeErr := link.Do[*wire.Claimed](ctx, c.pool, call, nil)
 		err = cmp.Or(err, closeErr)
 	}
 	return account, err
-}
-
-// Leavers returns the desks that a proposal removes.
-func Leavers(p *Proposal) []Address {
-	return slices.DeleteFunc(slices.Clone(p.Roster.Left), p.Account.HasLeft)
-}
-
-// CheckLeavers returns an ErrInvalid if a proposal removes a desk that has not bound its chain to the account.
-// Such a chain could not be closed, and the desk could still bind it afterwards.
-func (c *Client) CheckLeavers(ctx context.Context, key Key, p *Proposal) error {
-	for _, desk := range Leavers(p) {
-		head, err := c.Head(ctx, key, desk)
-		if err != nil && !denied(err) {
-			return err
-		}
-		if head.Account != p.Account.ID(c.net) {
-			return invalid(fmt.Errorf("%v cannot leave: it has never joined, or this key is not a member's", desk))
-		}
-	}
-	return nil
 }
 
 // auditAmendments checks that enough desks signed each amendment, and that they account for all of a root's leaves.

@@ -22,7 +22,7 @@ func (tr *treasury) amend(change func(*client.Roster), signers ...client.Key) *c
 	p := try.Value(tr.client.Latest(tr.t.Context(), signers[0], tr.account)).Propose()
 	p.Roster.Threshold = 2
 	change(&p.Roster)
-	return try.Value(tr.client.Amend(tr.t.Context(), signers[0], p, tr.approve(p, signers...)))
+	return try.Value(tr.client.AmendAndAbandon(tr.t.Context(), signers[0], p, tr.approve(p, signers...)))
 }
 
 // audit audits with the account as it was founded, once a root has all that these desks have committed.
@@ -90,6 +90,38 @@ func TestADeskThatLeftIsNotPaidAndPaysNoMore(t *testing.T) {
 	tr.expectBalance(wallet, 50)
 	tr.expectBalance(stayer, deposit-50+7)
 	tr.audit(nil, tr.desks...)
+}
+
+func TestADeskLeavesOnlyWhenNothingIsLeft(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 3), t.Context()
+	stayer, leaver := tr.desks[0], tr.desks[2]
+	tr.pay(leaver, usd(stayer, deposit))
+	try.OK(t, tr.client.CheckWoundUp(ctx, leaver))
+	p := tr.account.Propose()
+	p.Roster.Threshold, p.Roster.Left = 2, []client.Address{leaver.Address()}
+	approvals := tr.approve(p, tr.desks...)
+	expectStranded := func(key client.Key, advice string) {
+		t.Helper()
+		if _, err := tr.client.Amend(ctx, key, p, approvals); !errors.Is(err, client.ErrStranded) || !strings.Contains(err.Error(), advice) {
+			t.Fatalf("got %v, want the advice %q", err, advice)
+		}
+	}
+
+	// This comes after the desk has signed.
+	tr.pay(stayer, usd(leaver, 5))
+	tr.expectPaid(leaver, 1)
+	expectStranded(stayer, "have that desk apply")
+	expectStranded(leaver, "Consume them")
+	tr.receive(leaver, 1)
+	expectStranded(leaver, "Pay it to a desk that stays")
+	tr.pay(leaver, usd(stayer, 5))
+
+	for _, key := range []client.Key{leaver, leaver, stayer} {
+		try.Value(tr.client.Amend(ctx, key, p, approvals))
+		expectDenied(t, tr.open(tr.client, leaver, client.WriterOptions{}).Claim(ctx))
+	}
+	tr.receive(stayer, 2)
+	tr.expectBalance(stayer, 2*deposit)
 }
 
 func TestOneOfTwoRivalChangesWins(t *testing.T) {

@@ -56,7 +56,8 @@ func TestLeavingGuardsTheMoney(t *testing.T) {
 	sign(n.desk(1), "1").exits(0)
 
 	apply := func(args ...string) result { return n.member(n.desk(0), "apply", append(args, "--change", "exit")...) }
-	apply("0", "1").exits(2, "--abandon")
+	apply("0", "1").exits(3, "have that desk apply", "--abandon")
+	n.member(n.desk(2), "apply", "--change", "exit", "0", "1").exits(3, "has paid wallets", "--abandon")
 	apply("0", "--abandon").exits(2, "needs 2")
 	apply("0", "adopt1", "--abandon").exits(2, "not of this proposal")
 	apply("0", "1", "--abandon").exits(0)
@@ -157,7 +158,7 @@ func TestDesksJoinLeaveAndRecoverUnderLoad(t *testing.T) {
 	traders = append(traders, f.trade(newcomer, stayers...))
 	f.goOn()
 
-	n.change("exit", []string{newcomer, keys[2], keys[leaver]}, "--remove", addresses[leaver].String())
+	n.change("exit", []string{keys[leaver], newcomer, keys[2]}, "--remove", addresses[leaver].String())
 	f.goOn()
 
 	traders[robbed].stop()

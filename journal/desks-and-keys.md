@@ -41,3 +41,13 @@ adds a round trip to a majority to each read of a root or of another desk's chai
 
 A wallet's claim on a desk that leaves is not moved to another desk. A wallet chooses its desk from its own records, so that needs a new kind of note in both wallets.
 Until then the commands refuse to strand money unless told to.
+
+That guard was at first in `account sign` alone. A payment that came between the signature and `apply` was lost with no warning, and `Amend` in Go checked nothing.
+
+| option | verdict |
+| --- | --- |
+| The signature names the desk's last transition | It misses notes that wait for a desk that has stopped. |
+| Operators refuse to close a chain whose mailbox holds notes | The change is in force by then, and they cannot see a balance. |
+| **The desk that leaves applies the change** | Chosen. `Amend` looks at its mailbox, balance and debts just before it submits. Operators let a desk that has left close its own chain. |
+
+What reaches the desk after that look is still lost: other desks' payments for about 2 s, and direct notes for good.

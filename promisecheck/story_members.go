@@ -143,7 +143,7 @@ func (f *firm) amend(change func(*client.Roster)) {
 	change(&proposal.Roster)
 	approvals := []client.Approval{proposal.Sign(f.network, f.founders[0]), proposal.Sign(f.network, f.founders[1])}
 	f.do("change the members", func() error {
-		amended, err := f.client.Amend(f.ctx, f.founders[0], proposal, approvals)
+		amended, err := f.client.AmendAndAbandon(f.ctx, f.founders[0], proposal, approvals)
 		if err == nil {
 			f.account = amended
 		}

@@ -168,8 +168,8 @@ A desk cannot sign its own leaving while it has money, waiting notes or debts to
 			return flagError("key", err)
 		}
 		if !*abandon && slices.Contains(client.Leavers(p), s.key.Address()) {
-			if err := s.checkWoundUp(); err != nil {
-				return err
+			if err := s.CheckWoundUp(cmd.Context(), s.key); err != nil {
+				return adviseOnLeaving(err)
 			}
 		}
 		if err := files.Create(out, files.ProofText(&approval), 0o644); err != nil {
@@ -179,36 +179,12 @@ A desk cannot sign its own leaving while it has money, waiting notes or debts to
 	})
 }
 
-// checkWoundUp returns an error if closing this desk's chain would strand any money.
-func (s *session) checkWoundUp() error {
-	ctx := s.cmd.Context()
-	stranded := func(what string) error {
-		return exitWith(statusRefused, fmt.Errorf("this desk %s, which would be lost for good if it left.\nSettle that first, or add --%s", what, abandonFlag))
-	}
-	for _, err := range s.Inbox(ctx, s.key) {
-		if err != nil {
-			return err
-		}
-		return stranded("has waiting notes")
-	}
-	state, err := s.Balance(ctx, s.key)
-	if err != nil {
+// adviseOnLeaving makes a refusal of client.ErrStranded.
+func adviseOnLeaving(err error) error {
+	if !errors.Is(err, client.ErrStranded) {
 		return err
 	}
-	if slices.ContainsFunc(state.Balances, func(b client.Balance) bool { return !b.Amount.IsZero() }) {
-		return stranded("has a balance")
-	}
-	reader, err := s.OpenWriter(ctx, s.key, client.WriterOptions{})
-	if err != nil {
-		return err
-	}
-	_, readErr := reader.Prepare(ctx)
-	owes, owesErr := reader.Owes()
-	err = errors.Join(readErr, owesErr, reader.Close())
-	if err == nil && owes {
-		return stranded("has paid wallets or a bank money that they can spend only through it, or holds returns for full mailboxes")
-	}
-	return err
+	return exitWith(statusRefused, fmt.Errorf("%w.\nNothing has changed. To give that money up instead, add --%s", err, abandonFlag))
 }
 
 func accountApplyCommand() *cobra.Command {
@@ -216,12 +192,15 @@ func accountApplyCommand() *cobra.Command {
 		Use:   "apply --account FILE --key FILE --change FILE SIGNATURE...",
 		Short: "Commit a signed change of an account's members",
 		Long: `Commit a change that enough desks have signed, and close the chains of the desks that
-leave. Any member that stays may do this, while the desks run. Repeating it is safe.`,
+leave. Any member may do this, while the desks run. Repeating it is safe.
+
+A change that removes a desk is applied by that desk, since only its key can see that it
+has no money, waiting notes or debts to wallets left.`,
 		Example: "  noterelay account apply --account treasury.toml --key fx.key --change loans.change *.approval",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	readChange := addChangeFlag(cmd)
-	abandon := cmd.Flags().Bool(abandonFlag, false, "remove a desk that has not signed, and lose its balance and what it owes to wallets")
+	abandon := cmd.Flags().Bool(abandonFlag, false, "remove a desk whatever it holds, and lose its balance and what it owes to wallets")
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
 		p, err := readChange(s, account)
 		if err != nil {
@@ -231,19 +210,20 @@ leave. Any member that stays may do this, while the desks run. Repeating it is s
 		if err != nil {
 			return badInput(err)
 		}
-		for _, desk := range client.Leavers(p) {
-			if !*abandon && !slices.ContainsFunc(approvals, func(c client.Approval) bool { return c.Desk == desk }) {
-				return badInput(fmt.Errorf("%v has not signed its leaving, so its balance and what it owes to wallets may be lost for good.\nGet its signature, or add --%s", desk, abandonFlag))
-			}
+		amend := s.Amend
+		if *abandon {
+			amend = s.AmendAndAbandon
 		}
-		_, err = s.Amend(cmd.Context(), s.key, p, approvals)
+		_, err = amend(cmd.Context(), s.key, p, approvals)
 		switch {
+		case errors.Is(err, client.ErrStranded):
+			return adviseOnLeaving(err)
 		case errors.Is(err, client.ErrSuperseded):
 			return exitWith(statusRefused, fmt.Errorf("%w: propose this one again", err))
 		case errors.Is(err, client.ErrInvalid):
 			return err
 		case err != nil:
-			return exitWith(statusInDoubt, fmt.Errorf("%w\nRepeat this command. Until it succeeds, a desk that leaves may still pay", err))
+			return exitWith(statusInDoubt, fmt.Errorf("%w\nRepeat this command, with a key that stays if a desk has left. Until it succeeds, a desk that leaves may still pay", err))
 		}
 		return emitProposal(s, p, "It is in force.")
 	})

@@ -112,7 +112,7 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 	case *wire.ReadRoot:
 		return m.Account.ID(c.h.Net), nil // its amendments say who may read it
 	case *wire.Close:
-		if m.Account.Admits(*call.Key) {
+		if m.Account.Admits(*call.Key) || *call.Key == m.Desk {
 			return m.Desk, nil
 		}
 		return name, wire.Problemf(wire.Denied, "only an account's members and auditors close its chains")
