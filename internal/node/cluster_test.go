@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -275,4 +276,35 @@ func TestStatusDoubtsASiblingThatDroppedItsConnectionAndIsSilent(t *testing.T) {
 	r.ok(silent.Close())
 	m.Start()
 	r.awaitVoting(0)
+}
+
+// A lateConn holds back each write while late is set.
+type lateConn struct {
+	net.Conn
+	late *atomic.Bool
+}
+
+func (c lateConn) Write(p []byte) (int, error) {
+	if c.late.Load() {
+		time.Sleep(400 * time.Millisecond) // longer than a status waits for a sibling
+	}
+	return c.Conn.Write(p)
+}
+
+func TestStatusCountsASiblingWhoseReportsAreAllLate(t *testing.T) {
+	var late atomic.Bool
+	r := newRig(t, []int{3, 1, 1, 1, 1}, func(c *node.Config) {
+		if c.Index == 2 {
+			c.Dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+				return lateConn{conn, &late}, err
+			}
+		}
+	})
+	late.Store(true)
+	for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(50 * time.Millisecond) { // past the limit on silence, at each seed
+		r.status(0)
+	}
+	r.awaitVoting(0)
+	late.Store(false)
 }

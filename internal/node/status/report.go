@@ -99,7 +99,7 @@ type Node struct {
 	waiting           atomic.Bool // the last report counted some notes
 	waitingChanges    atomic.Uint64
 	rates             atomic.Pointer[meter.Traffic] // of the last second
-	silent            sync.Map                      // from a sibling's number to when it began to leave reports unanswered
+	silent            sync.Map                      // the nodes that left their last question unanswered for silenceLimit
 	siblings, foreign memo[map[wire.NodeID]*report]
 	agreed            sync.Once // to a recovery, which is logged
 }
@@ -149,45 +149,50 @@ func (n *Node) PublicHealth(ctx context.Context) wire.Health {
 // fullest goes on with the census for one lap, or until its time is up.
 func (n *Node) fullest(ctx context.Context) []mailbox.Depth {
 	return n.counted.get(n.waitingChanges.Load(), func() (fullest []mailbox.Depth) {
-		for began, wrapped := time.Now(), false; !wrapped && time.Since(began) < censusTime; {
+		for began, done := time.Now(), false; !done; {
 			var step struct {
-				wrapped bool
-				fullest []mailbox.Depth
+				done   bool
+				depths []mailbox.Depth
 			}
 			count := func(core *protocol.Core) {
-				step.wrapped = core.Count(&n.census)
-				step.fullest = n.census.Fullest
+				step.done = core.Count(&n.census) || time.Since(began) >= censusTime
+				if step.done {
+					step.depths = core.Depths(addressesOf(n.census.Fullest))
+				}
 			}
 			if !n.Loop.Do(ctx, count) {
 				break
 			}
-			wrapped, fullest = step.wrapped, step.fullest
+			done, fullest = step.done, step.depths
 		}
-		var found []format.Address
-		for _, depth := range fullest {
-			found = append(found, depth.Mailbox)
-		}
-		return mailbox.Fullest(n.ownDepths(ctx, found))
+		return mailbox.Fullest(fullest)
 	})
 }
 
-func (n *Node) nodeReport(ctx context.Context) *report {
-	r := &report{}
-	if health := n.health(ctx); health != nil {
-		r.Health = *health
+func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
+	for _, depth := range depths {
+		mailboxes = append(mailboxes, depth.Mailbox)
 	}
+	return mailboxes
+}
+
+// nodeReport takes as few turns of the loop as it can. On a crowded machine
+// a node rests between turns, and its report must still come within siblingPatience.
+func (n *Node) nodeReport(ctx context.Context) *report {
+	r := loop.Get(ctx, n.Loop, func(core *protocol.Core) report {
+		return report{Health: n.Cluster.Health(core), behind: n.Cluster.Behind(core)}
+	})
 	waiting := r.Deepest > 0
 	if was := n.waiting.Swap(waiting); was != waiting { // or a count would come with no name
 		n.waitingChanges.Add(1)
 	}
 	r.add(&report{traffic: *n.rates.Load(), fullest: n.fullest(ctx)})
-	r.behind = loop.Get(ctx, n.Loop, n.Cluster.Behind)
-	return r
+	return &r
 }
 
 func (n *Node) operatorReport(ctx context.Context) *report {
 	siblings := n.siblings.get(n.Peers.Doubts()+n.Cluster.Arrivals(), func() map[wire.NodeID]*report {
-		return n.askSiblings(ctx)
+		return n.gather(ctx, n.Cluster.Siblings(), peer.TopicNodeReport, nil, siblingPatience)
 	})
 	r := n.nodeReport(ctx)
 	r.partial = len(siblings) < len(n.Cluster.Siblings())
@@ -202,41 +207,41 @@ func (n *Node) operatorReport(ctx context.Context) *report {
 	return r
 }
 
-// askSiblings gathers the reports of the operator's other nodes, and notes which are silent.
-func (n *Node) askSiblings(ctx context.Context) map[wire.NodeID]*report {
-	siblings := n.Cluster.Siblings()
-	reports := n.gather(ctx, siblings, peer.TopicNodeReport, nil, siblingPatience)
-	for _, id := range siblings {
-		if reports[id] == nil {
-			n.silent.LoadOrStore(id.Index, time.Now())
-		} else {
-			n.silent.Delete(id.Index)
-		}
-	}
-	return reports
-}
-
 // askOperators asks one node of each other operator.
 func (n *Node) askOperators(ctx context.Context, topic peer.Topic) map[wire.NodeID]*report {
 	return n.gather(ctx, n.Cluster.Contacts(), topic, nil, operatorPatience)
 }
 
 // gather asks nodes at once, and leaves out those that do not answer in time.
+// It listens on for the late ones, to tell a slow node from a silent one.
 func (n *Node) gather(ctx context.Context, nodes []wire.NodeID, topic peer.Topic, question codec.Value, within time.Duration) map[wire.NodeID]*report {
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	answers := map[wire.NodeID]*report{}
-	for _, id := range nodes {
-		asking.Go(func() {
-			if r := new(report); n.Peers.Ask(ctx, id, topic, question, r, within) {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[id] = r
-			}
-		})
+	type answer struct {
+		from   wire.NodeID
+		report *report
 	}
-	asking.Wait()
-	return answers
+	answers := make(chan answer, len(nodes))
+	for _, id := range nodes {
+		go func() {
+			if r := new(report); n.Peers.Ask(n.life, id, topic, question, r, silenceLimit) {
+				n.silent.Delete(id)
+				answers <- answer{id, r}
+			} else {
+				n.silent.Store(id, true)
+			}
+		}()
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	reports := map[wire.NodeID]*report{}
+	for range nodes {
+		select {
+		case a := <-answers:
+			reports[a.from] = a.report
+		case <-ctx.Done():
+			return reports
+		}
+	}
+	return reports
 }
 
 // byOperator lists own and the others' reports. An operator that did not answer has nil.
@@ -252,14 +257,12 @@ func (n *Node) byOperator(own *report, others map[wire.NodeID]*report) []*report
 func (n *Node) votes(r *report) bool { return r != nil && int(r.Shards) == n.Network.Shards }
 
 // confirms reports whether a sibling's report agrees that it votes. One that is merely late
-// gets the benefit of the doubt for a moment, but a question is also lost when its node starts again.
+// is taken at the gossip's word, unless it may have died or started again.
 func (n *Node) confirms(reports map[wire.NodeID]*report, held placement.Holding) bool {
-	if r := reports[wire.NodeID{Operator: n.Self.Operator, Index: held.Node}]; r != nil {
+	sibling := wire.NodeID{Operator: n.Self.Operator, Index: held.Node}
+	if r := reports[sibling]; r != nil {
 		return !r.behind.Has(held.Shard)
 	}
-	since, silent := n.silent.Load(held.Node)
-	if silent && time.Since(since.(time.Time)) > silenceLimit {
-		return false
-	}
-	return !n.Peers.Doubted(held.Node)
+	_, silent := n.silent.Load(sibling)
+	return !silent && !n.Peers.Doubted(held.Node)
 }
