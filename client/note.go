@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -8,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -138,17 +141,20 @@ const minOpenChunk, maxOpenChunk = 32, 128
 
 // openers has a place for each chunk that the process may be opening. It leaves a third of the cores free:
 // Go looks at its sockets only every 10 ms while all are busy, so a backlog would slow every payment.
-var openers = sync.OnceValue(func() chan struct{} {
+// It is no channel, since one that is first used under testing/synctest would crash the next test.
+var openers = sync.OnceValues(func() (*semaphore.Weighted, int) {
 	cores := runtime.GOMAXPROCS(0)
-	return make(chan struct{}, cores-cores/3)
+	count := cores - cores/3
+	return semaphore.NewWeighted(int64(count)), count
 })
 
 // openAll opens notes on most of the cores.
 func openAll(opener func() *seal.Opener, notes []*Note) []Incoming {
-	incoming, places := make([]Incoming, len(notes)), openers()
-	inParallel(len(notes), min(max(len(notes)/cap(places), minOpenChunk), maxOpenChunk), func(from, to int) {
-		places <- struct{}{}
-		defer func() { <-places }()
+	incoming := make([]Incoming, len(notes))
+	places, count := openers()
+	inParallel(len(notes), min(max(len(notes)/count, minOpenChunk), maxOpenChunk), func(from, to int) {
+		_ = places.Acquire(context.Background(), 1) // fails only if its context ends
+		defer places.Release(1)
 		for i, opened := range opener().Open(notes[from:to]) {
 			note := notes[from+i]
 			incoming[from+i] = Incoming{ID: note.ID, From: opened.From, Stamp: note.Stamp, Asset: opened.Asset, Amount: opened.Amount, Memo: opened.Memo, Route: opened.Route}
