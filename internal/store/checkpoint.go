@@ -30,6 +30,12 @@ func (s *Store) full() bool {
 	return s.active.size() >= s.limits.layerBytes || s.logged >= s.limits.logBytes
 }
 
+// pressed reports whether the checkpoint under way has no time to lose. Lent values
+// do not count: most of them will be gone soon, and cooling is for just those.
+func (s *Store) pressed() bool {
+	return s.full() || s.frozen != nil && s.active.size()-s.active.lentBytes >= s.limits.layerBytes*2/5
+}
+
 // overfull is where the owner has to wait for the checkpoint under way.
 func (s *Store) overfull() bool {
 	return s.active.size() >= s.limits.layerBytes*5/4 || s.logged >= 2*s.limits.logBytes
@@ -44,7 +50,7 @@ func (s *Store) advance(now time.Time) {
 			since: now, cooling: true, absorbed: make(chan struct{}),
 		}
 		s.active, s.logged, s.started = newLayer(), 0, now
-	case f != nil && f.cooling && (s.full() || now.Sub(f.since) >= s.limits.cooling):
+	case f != nil && f.cooling && (s.pressed() || now.Sub(f.since) >= s.limits.cooling):
 		f.cooling, f.mark.Needs = false, s.sealed
 		poke(s.ripe)
 	}

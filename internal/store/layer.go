@@ -23,8 +23,7 @@ const (
 // An entry is the net effect of a layer's writes to one key.
 type entry struct {
 	key, value span
-	room       uint32  // for a later value in the same place
-	earlier    entryID // in its group, while it is not sorted
+	room       uint32 // for a later value in the same place
 	kind       byte
 	lent       bool // its value is in the layer's map of those
 }
@@ -45,18 +44,19 @@ type entryID uint32
 type layer struct {
 	arena
 	order
-	pages   []*[pageEntries]entry
-	entries entryID
-	index   index
-	lent    map[*entry]lentValue
-	sum     []byte // saves allocations
-	warmed  byte   // keeps the compiler from dropping the reads in warm
+	pages     []*[pageEntries]entry
+	entries   entryID
+	index     index
+	lent      map[*entry]lentValue
+	lentBytes int
+	sum       []byte // saves allocations
+	warmed    byte   // keeps the compiler from dropping the reads in warm
 }
 
 func newLayer() *layer { return &layer{lent: map[*entry]lentValue{}} }
 
 // size is about the memory that the layer takes.
-func (l *layer) size() int { return l.used + int(l.entries)*entryOverhead }
+func (l *layer) size() int { return l.used + l.lentBytes + int(l.entries)*entryOverhead }
 
 func (l *layer) entry(id entryID) *entry { return &l.pages[(id-1)/pageEntries][(id-1)%pageEntries] }
 
@@ -136,12 +136,12 @@ func (l *layer) insertLent(key []byte, value lentValue) {
 	l.apply(kindInsert, key, nil)
 	e := l.find(key)
 	e.lent, l.lent[e] = true, value
-	l.used += value.size
+	l.lentBytes += value.size
 }
 
 func (l *layer) setValue(e *entry, value []byte) {
 	if e.lent {
-		l.used -= l.lent[e].size
+		l.lentBytes -= l.lent[e].size
 		delete(l.lent, e)
 		e.lent = false
 	}

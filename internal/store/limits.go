@@ -41,7 +41,7 @@ func fit(budget Budget, diskBytes uint64) limits {
 		cooling:    time.Second,
 		tick:       250 * time.Millisecond,
 		tableBytes: layer / 12,
-		baseBytes:  min(256<<20, disk/32),
+		baseBytes:  min(64<<20, disk/32),
 		cacheBytes: CacheBytes(memory),
 		openTables: OpenTables(cmp.Or(budget.Files, math.MaxInt)),
 	}

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 )
@@ -17,10 +19,9 @@ type order struct {
 type block [256]group
 
 type group struct {
-	mu       sync.Mutex // the owner and the checkpointer may both sort a frozen layer
-	sorted   []entryID
-	latest   entryID // of the rest
-	unsorted int
+	mu     sync.Mutex // the owner and the checkpointer may both sort a frozen layer
+	ids    []entryID
+	sorted int // how many of them, from the first
 }
 
 func groupOf(key []byte) uint32 {
@@ -49,39 +50,61 @@ func (l *layer) enlist(id entryID, key []byte) {
 	if g == nil {
 		g = l.makeRoom(groupOf(key))
 	}
-	l.entry(id).earlier, g.latest = g.latest, id
-	g.unsorted++
-	if g.unsorted >= maxUnsorted {
+	g.ids = append(g.ids, id)
+	if len(g.ids)-g.sorted >= maxUnsorted {
 		l.sort(g)
 	}
+}
+
+// A sortItem has the start of an entry's key as a number, which decides most comparisons.
+type sortItem struct {
+	start uint64
+	key   span
+	id    entryID
 }
 
 // sort returns a group's entries in the order of their keys.
 func (l *layer) sort(g *group) []entryID {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.unsorted == 0 {
-		return g.sorted
+	old := g.sorted
+	if old == len(g.ids) {
+		return g.ids
 	}
-	added := make([]entryID, g.unsorted)
-	for ; g.latest != 0; g.latest = l.entry(g.latest).earlier {
-		g.unsorted--
-		added[g.unsorted] = g.latest
+	// Each of these passes misses the cache at every step, but no step waits for the one before.
+	added := make([]sortItem, len(g.ids)-old)
+	for i, id := range g.ids[old:] {
+		added[i] = sortItem{key: l.entry(id).key, id: id}
 	}
-	slices.SortFunc(added, func(a, b entryID) int { return bytes.Compare(l.keyOf(a), l.keyOf(b)) })
+	for i := range added {
+		added[i].start = startOf(l.bytes(added[i].key))
+	}
+	slices.SortFunc(added, func(a, b sortItem) int {
+		if a.start != b.start {
+			return cmp.Compare(a.start, b.start)
+		}
+		return bytes.Compare(l.bytes(a.key), l.bytes(b.key))
+	})
 
 	// Merge from the back, where most new keys belong.
-	old := len(g.sorted)
-	g.sorted = append(g.sorted, added...)
-	for i, id := range slices.Backward(added) {
-		at := old
-		if old > 0 && bytes.Compare(l.keyOf(g.sorted[old-1]), l.keyOf(id)) > 0 {
-			at = l.position(g.sorted[:old], l.keyOf(id))
+	for i, item := range slices.Backward(added) {
+		at, key := old, l.bytes(item.key)
+		if old > 0 && bytes.Compare(l.keyOf(g.ids[old-1]), key) > 0 {
+			at = l.position(g.ids[:old], key)
 		}
-		copy(g.sorted[at+i+1:], g.sorted[at:old])
-		g.sorted[at+i], old = id, at
+		copy(g.ids[at+i+1:], g.ids[at:old])
+		g.ids[at+i], old = item.id, at
 	}
-	return g.sorted
+	g.sorted = len(g.ids)
+	return g.ids
+}
+
+// startOf returns a key's first eight bytes, and zeros for those that it lacks.
+func startOf(key []byte) uint64 {
+	if len(key) < 8 {
+		key = append(slices.Clone(key), make([]byte, 8)...)
+	}
+	return binary.BigEndian.Uint64(key)
 }
 
 // position counts the sorted entries whose keys are below key.

@@ -41,7 +41,7 @@ type Store struct {
 	tables *tables
 
 	durable  atomic.Uint64 // the last round that was synced
-	crowded  atomic.Bool   // a checkpoint is due, and the last is not done
+	crowded  atomic.Bool   // the next checkpoint is nearly due, and the last is not done
 	foreseen atomic.Pointer[foreseen]
 	overlap  atomic.Int32    // checkpoints that await compaction
 	synced   chan struct{}   // poked when durable grows
@@ -148,7 +148,7 @@ func (s *Store) seal() (r Round, behind <-chan struct{}) {
 	}
 	s.logged += padded(r.writes.size())
 	s.advance(now)
-	s.crowded.Store(s.full())
+	s.crowded.Store(s.pressed())
 	// Waiting for a checkpoint that itself waits for a Sync could deadlock the owner.
 	if f := s.frozen; f != nil && s.overfull() && !f.cooling && s.durable.Load() >= f.mark.Needs {
 		return r, f.absorbed

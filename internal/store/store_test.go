@@ -199,6 +199,26 @@ func TestAnAdditionCountsOnceAtEveryMoment(t *testing.T) {
 	try.OK(t, s.Close())
 }
 
+func TestACheckpointHurriesWellBeforeTheOwnerMustWait(t *testing.T) {
+	s := openStepped(t, vfs.NewMem())
+	s.limits.layerBytes = 100_000
+	write := func(key string, size int) {
+		s.Insert([]byte(key), make([]byte, size))
+		try.OK(t, s.Seal().Sync())
+	}
+	write("fills a layer", 100_000)
+	s.InsertLent([]byte("soon gone"), 45_000, func(b []byte) []byte { return append(b, 1) })
+	write("small", 1)
+	if !s.frozen.cooling || s.hurry() {
+		t.Error("a lent value hurried the checkpoint")
+	}
+	write("stays", 45_000)
+	if s.full() || s.frozen.cooling || !s.hurry() {
+		t.Error("the checkpoint takes its time, though the next layer is nearly half full")
+	}
+	try.OK(t, s.Close())
+}
+
 func TestRealDirectory(t *testing.T) {
 	dir, big := filepath.Join(t.TempDir(), "new", "store"), bytes.Repeat([]byte("note"), keptFrameSize/3)
 	s, err := Open(dir)
