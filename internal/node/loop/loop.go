@@ -38,7 +38,11 @@ type Loop struct {
 	liveness liveness
 	throttle throttle
 	spacing  spacing
-	syncing  bool // a round is with the syncer
+
+	rounds  chan closedRound // to the syncer
+	synced  chan error       // and back
+	syncing bool             // a round is with the syncer, or has failed there
+	failure error
 
 	nextAhead time.Duration // when admitted writes may next be sent ahead
 }
@@ -72,43 +76,37 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 // Run takes turns until ctx ends or the disk fails.
 func (l *Loop) Run(ctx context.Context, hooks Hooks) error {
 	l.hooks = hooks
-	rounds, synced := make(chan closedRound, 1), make(chan error, 1)
-	go l.syncRounds(rounds, synced)
+	l.rounds, l.synced = make(chan closedRound, 1), make(chan error, 1)
+	go l.syncRounds()
 	defer func() {
-		close(rounds)
-		for range synced { // the store must not close under a sync
+		close(l.rounds)
+		for range l.synced { // the store must not close under a sync
 		}
 	}()
-	return disk.Guard(func() error { return l.takeTurns(ctx, rounds, synced) })
+	return disk.Guard(func() error { return l.takeTurns(ctx) })
 }
 
-func (l *Loop) takeTurns(ctx context.Context, rounds chan<- closedRound, synced <-chan error) error {
+func (l *Loop) takeTurns(ctx context.Context) error {
 	began, timer := time.Now(), time.NewTimer(0)
 	inputIsLeft := false
-	for {
+	for l.failure == nil {
 		runtime.Gosched() // or the loop and the syncer hand a core back and forth while readers wait
-		durable := false
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-l.inbox.wake:
 		case <-timer.C:
-		case err := <-synced:
-			if err != nil {
-				return err
-			}
-			l.syncing, durable = false, true
-			l.liveness.sync.stop()
 		}
 		if !inputIsLeft { // a full turn gains nothing by waiting
-			l.throttle.wait(ctx, l.syncing)
+			l.throttle.wait(ctx, l.syncing && len(l.synced) == 0)
 		}
 		now := time.Since(began)
-		inputIsLeft = l.turn(now, durable, rounds)
+		inputIsLeft = l.turn(now)
 		ended := time.Since(began)
 		l.meter.Turned(ended - now)
 		timer.Reset(l.nextTurn(now, inputIsLeft) - ended)
 	}
+	return l.failure
 }
 
 // turn is one pass of the loop, and does the three duties that package protocol lists.
@@ -125,22 +123,21 @@ func (l *Loop) takeTurns(ctx context.Context, rounds chan<- closedRound, synced 
 // and turns go on meanwhile, so the slower the disk, the more each round holds.
 //
 // It reports whether it ran out of time with input left.
-func (l *Loop) turn(now time.Duration, durable bool, rounds chan<- closedRound) (inputIsLeft bool) {
+func (l *Loop) turn(now time.Duration) (inputIsLeft bool) {
 	l.liveness.turn.start()
 	defer l.liveness.turn.stop()
 	l.core.Advance(now)
-	if durable {
-		l.core.Synced()
-	}
+	l.takeSynced()
 
 	l.takeTasks()
 	mailIsLeft := l.takeMail()
 	callsAreLeft := l.takeCalls(mailIsLeft)
+	l.takeSynced() // again, since a busy turn takes longer than an fsync
 	l.sendAhead(now)
 	l.hooks.Post(l.core.Urgent())
 
 	if !l.syncing && l.spacing.due(now) && l.core.Pending() {
-		rounds <- l.closeRound(now)
+		l.rounds <- l.closeRound(now)
 		l.hooks.Post(l.core.Urgent())
 	}
 	l.liveness.voting.Store(l.core.Voting())
@@ -148,6 +145,18 @@ func (l *Loop) turn(now time.Duration, durable bool, rounds chan<- closedRound) 
 	l.inbox.backlog.Store(int64(l.core.Backlog()))
 	l.hooks.Admit()
 	return mailIsLeft || callsAreLeft
+}
+
+// takeSynced tells the protocol if the last round has become durable.
+func (l *Loop) takeSynced() {
+	if len(l.synced) == 0 {
+		return
+	}
+	l.failure = <-l.synced
+	if l.failure == nil {
+		l.syncing = false
+		l.core.Synced()
+	}
 }
 
 func (l *Loop) closeRound(now time.Duration) closedRound {
@@ -225,9 +234,9 @@ func (l *Loop) takeCalls(mailIsBehind bool) (left bool) {
 }
 
 // syncRounds makes each round durable, and only then sends its mail.
-func (l *Loop) syncRounds(rounds <-chan closedRound, synced chan<- error) {
-	defer close(synced)
-	for round := range rounds {
+func (l *Loop) syncRounds() {
+	defer close(l.synced)
+	for round := range l.rounds {
 		var err error
 		if round.Wrote {
 			began := time.Now()
@@ -236,7 +245,9 @@ func (l *Loop) syncRounds(rounds <-chan closedRound, synced chan<- error) {
 		}
 		if err == nil {
 			l.hooks.Post(round.Mail)
+			l.liveness.sync.stop()
 		}
-		synced <- err
+		l.synced <- err
+		l.inbox.wake.Raise()
 	}
 }
