@@ -59,7 +59,7 @@ func Tune(ctx context.Context, ceiling int64) {
 	steers := os.Getenv("GOGC") == ""
 	setLimit, setPercent := ifChanged(debug.SetMemoryLimit), ifChanged(debug.SetGCPercent)
 	var u usage
-	for more := true; more; more = pause.For(ctx, lookEvery) {
+	for more := true; more; more = pause.For(ctx, lookEvery-time.Since(u.at)) {
 		u = u.next(region.touched)
 		setLimit(u.limit(ceiling))
 		switch {
@@ -136,5 +136,8 @@ func (u usage) wanted(ceiling int64) int64 {
 }
 
 // goal is the size at which it is collected. Where fresh pages are slow to come, as in some virtual
-// machines, that is sooner. A heap that has next to no room to grow is left to the limit.
-func (u usage) goal(ceiling int64) int64 { return max(min(u.wanted(ceiling), u.touched), 2*u.live) }
+// machines, that is sooner. It leaves room for what is allocated until the collection has freed anything.
+// A heap that has next to no room to grow is left to the limit.
+func (u usage) goal(ceiling int64) int64 {
+	return max(min(u.wanted(ceiling), u.touched)-u.rate/2, 2*u.live)
+}

@@ -7,7 +7,10 @@ import (
 	"unsafe"
 )
 
-const hugePage = 2 << 20
+const (
+	hugePage   = 2 << 20
+	spareCores = 4
+)
 
 // A region is the addresses that the heap grows into. Go has no call that names them. But it never
 // unmaps its heap, and always allocates at the lowest free address, so one large object that
@@ -27,7 +30,7 @@ func reserve(size int64) *region {
 }
 
 // touch makes the first size bytes resident, or as many as it can within a time.
-// It rests after each page, to leave the cores to the node's work.
+// With few cores it rests after each page, to leave them to the node's work.
 func (r *region) touch(size int64, within time.Duration) {
 	if r.touched == 0 {
 		advise(r.start, r.size, useHugePages)
@@ -35,7 +38,9 @@ func (r *region) touch(size int64, within time.Duration) {
 	for began := time.Now(); r.touched < min(size, r.size) && time.Since(began) < within; r.touched += hugePage {
 		page := time.Now()
 		advise(r.start+uintptr(r.touched), hugePage, makeResident)
-		time.Sleep(time.Since(page))
+		if runtime.GOMAXPROCS(0) < spareCores {
+			time.Sleep(3 * time.Since(page))
+		}
 	}
 }
 
