@@ -167,21 +167,25 @@ func openAll(opener func() *seal.Opener, notes []*Note) []Incoming {
 }
 
 // inParallel covers [0, n) with calls of work, each for at most chunk items.
+// It waits for the work, and not for its helpers: in a busy process the last of those starts long after that is done.
 func inParallel(n, chunk int, work func(from, to int)) {
 	var taken atomic.Int64
+	var left sync.WaitGroup
+	left.Add(n)
 	worker := func() {
 		for {
-			to := int(taken.Add(int64(chunk)))
-			if to-chunk >= n {
+			from := int(taken.Add(int64(chunk))) - chunk
+			if from >= n {
 				return
 			}
-			work(to-chunk, min(to, n))
+			to := min(from+chunk, n)
+			work(from, to)
+			left.Add(from - to)
 		}
 	}
-	var helpers sync.WaitGroup
 	for range min((n-1)/chunk, runtime.GOMAXPROCS(0)-1) {
-		helpers.Go(worker)
+		go worker()
 	}
 	worker()
-	helpers.Wait()
+	left.Wait()
 }
