@@ -109,6 +109,14 @@ type storedRecords struct{ store statestore.Store }
 
 func (s storedRecords) Get(key string) ([]byte, error) { return s.store.Get(recordPrefix + key) }
 
+func (s storedRecords) GetAll(keys []string) ([][]byte, error) {
+	prefixed := make([]string, len(keys))
+	for i, key := range keys {
+		prefixed[i] = recordPrefix + key
+	}
+	return s.store.GetAll(prefixed)
+}
+
 func (s storedRecords) Next(from, to string) (string, []byte, error) {
 	key, value, err := s.store.Next(recordPrefix+from, recordPrefix+to)
 	return strings.TrimPrefix(key, recordPrefix), value, err

@@ -35,12 +35,20 @@ type duties struct {
 
 // recorded reads the register as the pipeline leaves it.
 func (w *Writer) recorded(key string) ([]byte, error) {
-	for _, t := range slices.Backward(w.core.Pipeline()) {
-		if value, edited := pendingOf(t).edits[key]; edited {
-			return value, nil
-		}
+	if value, edited := w.edited(key); edited {
+		return value, nil
 	}
 	return w.book.register.Get(key)
+}
+
+// edited returns the pipeline's last edit of a record, if it has one.
+func (w *Writer) edited(key string) (value []byte, found bool) {
+	for _, t := range slices.Backward(w.core.Pipeline()) {
+		if value, edited := pendingOf(t).edits[key]; edited {
+			return value, true
+		}
+	}
+	return nil, false
 }
 
 // reviewDuties is called after a claim, and whenever transitions leave the pipeline uncommitted.

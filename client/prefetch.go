@@ -1,17 +1,19 @@
 package client
 
 import (
+	"cmp"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
-// prefetchChunk is how many look-ups are worth a goroutine.
-const prefetchChunk = 32
+// fewPayments is how many are as quickly looked up one by one.
+const fewPayments = 32
 
-// prefetch reads on all cores what a draft would read for the queued payments one by one, in the loop.
+// prefetch reads in one pass what a draft would read for the queued payments one by one.
 func (w *Writer) prefetch(d *draft) {
 	queued := w.core.Queued()
-	if len(queued) <= prefetchChunk {
+	if len(queued) <= fewPayments {
 		return
 	}
 	var keys []string
@@ -21,21 +23,18 @@ func (w *Writer) prefetch(d *draft) {
 			keys = append(keys, ledger.OwedKey(first.To, first.Asset))
 		}
 	}
-	read := d.recorded
-	values, failures := make([][]byte, len(keys)), make([]error, len(keys))
-	inParallel(len(keys), prefetchChunk, func(from, to int) {
-		for i := from; i < to; i++ {
-			values[i], failures[i] = read(keys[i])
-		}
-	})
-	places := make(map[string]int, len(keys))
-	for i, key := range keys {
-		places[key] = i
+	committed, err := w.book.register.GetAll(keys)
+	if err != nil {
+		d.err = cmp.Or(d.err, err)
+		return
 	}
 	d.recorded = func(key string) ([]byte, error) {
-		if i, found := places[key]; found {
-			return values[i], failures[i]
+		if value, edited := w.edited(key); edited {
+			return value, nil
 		}
-		return read(key)
+		if value, found := committed[key]; found {
+			return value, nil
+		}
+		return w.book.register.Get(key)
 	}
 }

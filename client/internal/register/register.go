@@ -4,6 +4,7 @@ package register
 
 import (
 	"maps"
+	"slices"
 	"sync"
 )
 
@@ -13,6 +14,7 @@ type Edits map[string][]byte
 // A Store holds the records that are written. A missing one has a nil value.
 type Store interface {
 	Get(key string) ([]byte, error)
+	GetAll(keys []string) ([][]byte, error)
 	// Next returns the first record in [from, to).
 	Next(from, to string) (key string, value []byte, err error)
 }
@@ -86,16 +88,39 @@ func (r *Register) Flush(write func(edits Edits, known uint64) error) error {
 
 // Get returns a record's value, or nil.
 func (r *Register) Get(key string) ([]byte, error) {
-	r.mu.Lock()
-	value, found := r.waiting[key]
-	if !found {
-		value, found = r.writing[key]
-	}
-	r.mu.Unlock()
-	if found {
+	if value, found := r.unstored(key); found {
 		return value, nil
 	}
 	return r.store.Get(key)
+}
+
+func (r *Register) unstored(key string) (value []byte, found bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	value, found = r.waiting[key]
+	if !found {
+		value, found = r.writing[key]
+	}
+	return value, found
+}
+
+// GetAll is Get for many keys, and far quicker.
+func (r *Register) GetAll(keys []string) (Edits, error) {
+	records := make(Edits, len(keys))
+	var stored []string
+	for _, key := range keys {
+		value, found := r.unstored(key)
+		records[key] = value
+		if !found {
+			stored = append(stored, key)
+		}
+	}
+	slices.Sort(stored)
+	values, err := r.store.GetAll(stored)
+	for i, value := range values {
+		records[stored[i]] = value
+	}
+	return records, err
 }
 
 // NextKey returns the first key in [from, to), or "". It may be that of a record that was just deleted.

@@ -124,6 +124,24 @@ func get(db *pebble.DB, key string) ([]byte, error) {
 	return value, closer.Close()
 }
 
+// GetAll uses one iterator, which opens each table once and keeps its place in it.
+func (f *folder) GetAll(keys []string) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	err := f.use(func(db *pebble.DB) error {
+		it, err := db.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		for i := 0; i < len(keys) && it.Error() == nil; i++ {
+			if it.SeekPrefixGE([]byte(keys[i])) { // the prefix is the whole key
+				values[i] = bytes.Clone(it.Value())
+			}
+		}
+		return it.Close()
+	})
+	return values, err
+}
+
 func (f *folder) Next(from, to string) (key string, value []byte, err error) {
 	err = f.use(func(db *pebble.DB) error {
 		it, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte(from), UpperBound: []byte(to)})

@@ -79,6 +79,11 @@ func (s snapshot) Get(key string) ([]byte, error) {
 	return value, unsureOfDamage(err)
 }
 
+func (s snapshot) GetAll(keys []string) ([][]byte, error) {
+	values, err := s.folder.GetAll(keys)
+	return values, unsureOfDamage(err)
+}
+
 func (s snapshot) Next(from, to string) (string, []byte, error) {
 	key, value, err := s.folder.Next(from, to)
 	return key, value, unsureOfDamage(err)

@@ -19,6 +19,8 @@ var ErrDamaged = errors.New("the state folder is damaged")
 type Store interface {
 	// Get returns the value of key, or nil.
 	Get(key string) ([]byte, error)
+	// GetAll is Get for many keys, and far quicker if they are in order.
+	GetAll(keys []string) ([][]byte, error)
 	// Next returns the first entry in [from, to), or a nil value.
 	Next(from, to string) (key string, value []byte, err error)
 	// Apply makes the edits, all or none, and returns once they are durable.
@@ -47,6 +49,14 @@ func (m *memory) Get(key string) ([]byte, error) {
 	defer m.mu.Unlock()
 	value, _ := m.entries.Get(key)
 	return bytes.Clone(value), nil
+}
+
+func (m *memory) GetAll(keys []string) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		values[i], _ = m.Get(key) // never fails
+	}
+	return values, nil
 }
 
 func (m *memory) Next(from, to string) (string, []byte, error) {
