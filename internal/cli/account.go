@@ -172,7 +172,7 @@ At a terminal it asks for the account's id, unless --expect gives it. A script s
 			return err
 		}
 		return emit(cmd, map[string]any{"id": id, "address": s.key.Address()},
-			fmt.Sprintf("This desk has joined account %q (%v): %d desks, %d auditors.", account.Name, id, len(account.Partitions)-len(account.Roster().Left), len(account.Auditors)))
+			fmt.Sprintf("This desk has joined account %q (%v). Desks: %d. Auditors: %d.", account.Name, id, len(account.Partitions)-len(account.Roster().Left), len(account.Auditors)))
 	})
 }
 
@@ -216,7 +216,7 @@ func (s *session) confirmJoin(account *client.Account) error {
 		return nil
 	}
 	id := account.ID(s.Network()).String()
-	progress(s.cmd, "This binds the key for good to %q, an account of %d desks and %d auditors.\n"+
+	progress(s.cmd, "This binds the key for good to the account %q. Desks: %d. Auditors: %d.\n"+
 		"Get its id from the founder by another way than the file, and type at least the first %d digits:",
 		account.Name, len(account.Partitions), len(account.Auditors), confirmDigits)
 	return expectTyped(s.cmd.Context(), s.cmd.InOrStdin(), id)

@@ -53,7 +53,7 @@ func explain(err error) error {
 		if problem.Detail == wire.Revoked || problem.Detail == wire.Expired || problem.Detail == format.ErrTokenLapsed.Error() {
 			return err // it says what to do
 		}
-		return fmt.Errorf("%w\nCheck that --token and --key belong with this --network", err)
+		return fmt.Errorf("%w\nCheck that --key is the current key of someone who may do this, and that --token belongs with this --network", err)
 	}
 	lateAdvice := seeStatus
 	if errors.Is(err, client.ErrBusy) {

@@ -53,7 +53,7 @@ and an account's desks and auditors see their own with 'live'.`,
 			operators = append(operators, report)
 		}
 		answer := map[string]any{"majority": status.Majority, "operators": operators}
-		return emitStatus(cmd, answer, describeNetwork(network, operators, "ROUND TRIP"), status.Majority)
+		return emitStatus(cmd, answer, describeNetwork(network, operators, "ROUND TRIP OR ERROR"), status.Majority)
 	})
 }
 
