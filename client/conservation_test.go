@@ -226,6 +226,7 @@ func (e *economy) expectEveryPath() {
 func TestBalancesAndNotesInFlightEqualTheDeposits(t *testing.T) {
 	for seed := range *economies {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			e := newEconomy(t, seed)
 			for range 4 {
 				e.trade()
@@ -244,6 +245,7 @@ func TestBalancesAndNotesInFlightEqualTheDeposits(t *testing.T) {
 func TestAnAlteredWalletNeitherMakesNorDestroysMoney(t *testing.T) {
 	for seed := range *economies {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
 			e := newEconomy(t, seed)
 			e.altered = new(client.GenerateKey())
 			for range 3 {

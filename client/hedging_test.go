@@ -183,6 +183,7 @@ func TestHedging(t *testing.T) {
 		{"starved", 100, starved(), figures{p99: 650 * ms, worst: time.Second, extra: 0.05}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				got := simulate(t, c.clients, c.model)
 				t.Logf("p99 %v, worst %v, %.1f%% extra attempts, %d unsaved", got.p99.Round(ms), got.worst.Round(ms), 100*got.extra, got.unsaved)
