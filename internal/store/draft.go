@@ -3,57 +3,64 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 )
 
 // A draft is a round's writes as the owner leaves them. Whoever syncs the round
 // makes a frame of it, and so does the copying of the large values that were lent.
 type draft struct {
-	writes    []byte // as in a frame, without the lent ones
-	lent      []lentWrite
-	lentBytes int
+	parts []part
+	size  int // about that of the frame's writes
+
+	buf  []byte
+	done int // bytes of buf that are in parts
 }
 
-type lentWrite struct {
-	at  int // where it belongs in the other writes
-	key []byte
+// A part is some writes as they are in a frame, and then an insert of a lent value, if it has one.
+type part struct {
+	writes []byte
+	key    []byte
 	lentValue
 }
 
 // add returns the draft's own copies of the key and the value.
 func (d *draft) add(kind byte, key, value []byte) (ownKey, ownValue []byte) {
 	need := 1 + 2*binary.MaxVarintLen32 + len(key) + len(value)
-	if need > cap(d.writes)-len(d.writes) {
-		d.writes = slices.Grow(d.writes, len(d.writes)+need) // append would grow it by only a quarter
+	if need > cap(d.buf)-len(d.buf) { // a round is largest when the owner has the least time to copy it
+		d.endPart(nil, lentValue{})
+		d.buf, d.done = make([]byte, 0, max(need, min(2*cap(d.buf), keptFrameSize))), 0
 	}
-	d.writes = appendWrite(d.writes, kind, key, value)
-	both := d.writes[len(d.writes)-len(key)-len(value):]
+	before := len(d.buf)
+	d.buf = appendWrite(d.buf, kind, key, value)
+	d.size += len(d.buf) - before
+	both := d.buf[len(d.buf)-len(key)-len(value):]
 	return both[:len(key)], both[len(key):]
 }
 
 func (d *draft) lend(key []byte, value lentValue) {
-	d.lent = append(d.lent, lentWrite{len(d.writes), bytes.Clone(key), value})
-	d.lentBytes += len(key) + value.size
+	d.endPart(bytes.Clone(key), value)
+	d.size += len(key) + value.size
 }
 
-// size is about that of the draft's frame.
-func (d *draft) size() int { return headerSize + len(d.writes) + d.lentBytes }
+func (d *draft) endPart(key []byte, value lentValue) {
+	d.parts = append(d.parts, part{d.buf[d.done:], key, value})
+	d.done = len(d.buf)
+}
 
 // frame encodes the round, in the memory of an earlier frame if that has room.
 func (d *draft) frame(earlier frame) frame {
 	f := earlier
-	if cap(f) < d.size() {
-		f = alignedBuffer(padded(d.size() * 3 / 2))
+	if cap(f) < headerSize+d.size {
+		f = alignedBuffer(padded(headerSize + d.size*3/2))
 	}
 	f = f[:headerSize]
 	room := cap(f)
-	done := 0
-	for _, w := range d.lent {
-		f = append(f, d.writes[done:w.at]...)
-		f = appendEncoded(f, kindInsert, w.key, w.encode)
-		done = w.at
+	for _, p := range d.parts {
+		f = append(f, p.writes...)
+		if p.encode != nil {
+			f = appendEncoded(f, kindInsert, p.key, p.encode)
+		}
 	}
-	f = append(f, d.writes[done:]...)
+	f = append(f, d.buf[d.done:]...)
 	if cap(f) != room { // a value was larger than its lender said, and append has moved the frame to memory that is not aligned
 		f = append(alignedBuffer(padded(len(f)))[:0], f...)
 	}
@@ -62,6 +69,6 @@ func (d *draft) frame(earlier frame) frame {
 
 // reset empties the draft for a later round.
 func (d *draft) reset() {
-	clear(d.lent)
-	*d = draft{writes: d.writes[:0], lent: d.lent[:0]}
+	clear(d.parts)
+	*d = draft{parts: d.parts[:0], buf: d.buf[:0]}
 }

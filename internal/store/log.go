@@ -77,7 +77,7 @@ func (l *roundLog) encode(round uint64, d *draft) []byte {
 	if cap(f) <= keptFrameSize {
 		l.frame = f
 	}
-	if cap(d.writes) <= keptFrameSize {
+	if cap(d.buf) <= keptFrameSize {
 		d.reset()
 		select {
 		case l.drafts <- d:

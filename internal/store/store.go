@@ -146,7 +146,7 @@ func (s *Store) seal() (r Round, behind <-chan struct{}) {
 	if r.startsLayer {
 		s.started = now
 	}
-	s.logged += padded(r.writes.size())
+	s.logged += padded(headerSize + r.writes.size)
 	s.advance(now)
 	s.crowded.Store(s.pressed())
 	// Waiting for a checkpoint that itself waits for a Sync could deadlock the owner.
