@@ -25,6 +25,9 @@ type group struct {
 }
 
 func groupOf(key []byte) uint32 {
+	if len(key) >= 3 {
+		return uint32(key[0])<<16 | uint32(key[1])<<8 | uint32(key[2])
+	}
 	var b [3]byte
 	copy(b[:], key)
 	return uint32(b[0])<<16 | uint32(b[1])<<8 | uint32(b[2])

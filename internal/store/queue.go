@@ -33,7 +33,11 @@ func (q *queue) mayHold(key []byte) bool { return slices.Contains(q.hashes, hash
 
 func (s *Store) applyQueue() {
 	q := &s.queue
+	if len(q.writes) == 0 {
+		return
+	}
 	s.active.warm(q.hashes)
+	s.active.warmGroups(q.writes)
 	for _, w := range q.writes {
 		f := s.frozen
 		cancelled := w.kind == kindDelete && f != nil && f.cooling && s.active.find(w.key) == nil && f.cancel(w.key)
@@ -64,6 +68,21 @@ func (l *layer) warm(hashes []uint32) {
 	for _, key := range keys[:len(hashes)] {
 		if key.size > 0 {
 			l.warmed += l.bytes(key)[key.size-1]
+		}
+	}
+}
+
+// warmGroups is warm for the places where new keys are enlisted.
+func (l *layer) warmGroups(writes []queuedWrite) {
+	var lists [maxQueued][]entryID
+	for i := range writes {
+		if g := l.group(groupOf(writes[i].key)); g != nil {
+			lists[i] = g.ids
+		}
+	}
+	for _, ids := range lists[:len(writes)] {
+		if len(ids) > 0 {
+			l.warmed += byte(ids[len(ids)-1])
 		}
 	}
 }
