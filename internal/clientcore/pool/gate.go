@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -91,7 +92,19 @@ func (g *gate) narrow(a *Attempt, retryAfter time.Duration, cause error) {
 	}
 	g.streak++
 	g.window = max(min(g.window, a.conn.load[g.class]+a.size)/2, narrowest[g.class])
+	if errors.Is(cause, ErrBusy) {
+		g.shareWindow()
+	}
 	g.shut, g.opens = p.Now, p.Now.Add(max(p.jitter(retryAfter), retry.Backoff(p.random, g.streak)))
+}
+
+// shareWindow narrows the other operators' windows to this one. Every operator stores every write, so they are
+// most likely just as busy. A client that turned to one with a wide window would send it all that it holds, note by note.
+func (g *gate) shareWindow() {
+	for _, o := range g.owner.pool.operators {
+		other := &o.gates[g.class]
+		other.window = min(other.window, g.window)
+	}
 }
 
 // widen takes the news that this many notes or requests were served.
@@ -117,9 +130,9 @@ func (g *gate) room() int {
 	}
 	load := g.owner.conn.load[g.class]
 	room := g.window - load
-	// A node spends far more on a request than on one more note in it. So while it is busy,
+	// A node spends far more on a request than on one more note in it. So while any is busy,
 	// notes gather until the last request is answered, unless the window has room for a full one.
-	if g.class == notesClass && g.owner.busy() && load > 0 && room < batchNotes {
+	if g.class == notesClass && load > 0 && room < batchNotes && slices.ContainsFunc(g.owner.pool.operators, (*operator).busy) {
 		return 0
 	}
 	return room
