@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -84,7 +83,7 @@ func (w *layerWriter) write(kind byte, name, value []byte) error {
 	if kind == kindInsert {
 		return w.keys.set(w.key, value)
 	}
-	old, err := w.old()
+	old, err := stepTo(w.stored, w.key)
 	if err != nil {
 		return err
 	}
@@ -102,14 +101,6 @@ func (w *layerWriter) write(kind byte, name, value []byte) error {
 		w.sums.apply(kindPut, name, value)
 	}
 	return w.keys.set(w.key, value)
-}
-
-// old returns what the tables hold at the key. Keys come in order, so stepping on costs less than asking the filters.
-func (w *layerWriter) old() ([]byte, error) {
-	if !w.stored.SeekGE(w.key) || !bytes.Equal(w.stored.Key(), w.key) {
-		return nil, w.stored.Error()
-	}
-	return w.stored.ValueAndErr()
 }
 
 func (w *layerWriter) insertBody(value []byte) error {

@@ -50,9 +50,9 @@ func bodyAt(stored []byte, s salt) (b body, found bool) {
 	return body{binary.BigEndian.Uint64(fields), binary.BigEndian.Uint32(fields[8:]), binary.BigEndian.Uint32(fields[12:])}, true
 }
 
-// read returns the body, valid until the iterator moves.
+// read returns the body, valid until the iterator moves. It is known to be there, so it skips the filters.
 func (b body) read(it *pebble.Iterator) ([]byte, error) {
-	value, err := seek(it, b.appendKey(nil))
+	value, err := stepTo(it, b.appendKey(nil))
 	if err == nil && value == nil {
 		return nil, damaged("value %d of the checkpoint at round %d is missing", b.index, b.round)
 	}

@@ -143,6 +143,14 @@ func seek(it *pebble.Iterator, key []byte) ([]byte, error) {
 	return it.ValueAndErr()
 }
 
+// stepTo is seek without the filters, which is several times as fast for keys that come in order.
+func stepTo(it *pebble.Iterator, key []byte) ([]byte, error) {
+	if !it.SeekGE(key) || !bytes.Equal(it.Key(), key) {
+		return nil, it.Error()
+	}
+	return it.ValueAndErr()
+}
+
 func (s *Store) newIter(opts *pebble.IterOptions) *pebble.Iterator {
 	it, err := s.tables.db.NewIter(opts)
 	s.must(err)
@@ -164,8 +172,9 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	}
 	stored := s.seekStored(from, to)
 	defer s.release(stored)
+	var buf []byte
 	for {
-		key, value, ok := s.least(&layers, stored)
+		key, value, ok := s.least(&layers, stored, &buf)
 		if !ok || value != nil && !visit(key, value) {
 			return
 		}
@@ -180,8 +189,8 @@ func (s *Store) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	}
 }
 
-// least returns the smallest key under the cursors, and its newest value.
-func (s *Store) least(layers *[2]cursor, stored *pebble.Iterator) (key, value []byte, ok bool) {
+// least returns the smallest key under the cursors, and its newest value, which may be in buf.
+func (s *Store) least(layers *[2]cursor, stored *pebble.Iterator, buf *[]byte) (key, value []byte, ok bool) {
 	var first *cursor
 	for i := range layers {
 		if c := &layers[i]; c.valid && (first == nil || bytes.Compare(c.key, first.key) < 0) {
@@ -192,7 +201,8 @@ func (s *Store) least(layers *[2]cursor, stored *pebble.Iterator) (key, value []
 	case stored != nil && stored.Valid() && (first == nil || bytes.Compare(stored.Key()[1:], first.key) < 0):
 		value, err := stored.ValueAndErr()
 		s.must(err)
-		return stored.Key()[1:], bytes.Clone(s.follow(value)), true // the visit may follow another pointer
+		*buf = append((*buf)[:0], s.follow(value)...) // the visit may follow another pointer
+		return stored.Key()[1:], *buf, true
 	case first == nil:
 		return nil, nil, false
 	case first.kind == kindAdd:
