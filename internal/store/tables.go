@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"strings"
@@ -26,19 +27,6 @@ func dataKey(buf, key []byte) []byte { return append(append(buf[:0], dataPrefix)
 
 // familyOf returns the first byte of the map's key in a Pebble key.
 func familyOf(key []byte) byte { return key[min(1, len(key)-1)] }
-
-// endOfFamily tells a compaction where it must end a file, so that no read looks at another family's.
-func endOfFamily(key []byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	switch {
-	case key[0] >= bodyPrefix:
-		return policy, nil, nil
-	case key[0] != dataPrefix || len(key) == 1:
-		return policy, []byte{dataPrefix, 0}, nil
-	case key[1] == 0xff:
-		return policy, []byte{bodyPrefix}, nil
-	}
-	return policy, []byte{dataPrefix, key[1] + 1}, nil
-}
 
 // A mark says where the tables end and the log takes over.
 type mark struct {
@@ -90,7 +78,9 @@ func tableOptions(fs vfs.FS, guard *pebbleguard.Guard, lim limits) *pebble.Optio
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// The loop's reads should not start background work.
 	opts.Experimental.ReadSamplingMultiplier = -1
-	opts.Experimental.SpanPolicyFunc = endOfFamily
+	// A file with both keys and bodies would span most of the bodies, and its compaction rewrite them.
+	bodies := pebble.KeyRange{Start: []byte{bodyPrefix}, End: []byte{bodyPrefix + 1}}
+	opts.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, bodies, pebble.SpanPolicy{})
 	opts.EnsureDefaults()
 	return opts
 }
