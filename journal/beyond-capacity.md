@@ -32,7 +32,38 @@ Only single notes from many connections lose ground.
 
 **A wrong guess.** The fall looked like the cost of refusing: each refused note comes back, and is read and refused again. So a trial build told
 clients to wait for up to 4 s, and made polls and claims give way while sends stood in the queue. Refusals fell to about a fifth. Notes saved were
-59,053, 51,887 and 35,958 at 70,000, 110,000 and 225,000 offered, which is no gain. It was not kept. What does cause the fall was not found.
+59,053, 51,887 and 35,958 at 70,000, 110,000 and 225,000 offered, which is no gain. It was not kept.
+
+## Why it fell
+
+A profile at 70,000 and at 225,000 offered looked much the same. Reading clients took 12% of the node's CPU in both, handshakes 4% in the second, and the node used 1.4 to 1.5 of its 2 cores.
+Counting the saved notes by kind showed the cause: **the mix changed**. A quarter of what is offered is payments, but over half of what was saved.
+A payment is agreed in its chain and then delivered, so it costs about three direct notes. Admission priced it as one, and gave transitions twice the share of sends.
+
+Each row is one run of 10 s at 225,000 offered, unless it says otherwise. Nodes had 2 cores of a 4-core machine, and six machines made the load. Each block is one set of machines.
+Their hosts took up to 1.4 cores from some at times, so **differences under 15% are noise**. These runs stopped with the clock, and were not checked.
+
+| build | saved a second | direct, paid | refusals a second at a node |
+| --- | --- | --- | --- |
+| before, at 80,000 offered | 76,107 | 56,784, 19,322 | 2,100 to 2,800 |
+| before | 48,909 | 23,192, 25,716 | 12,000 |
+| A payment costs three notes, and sends get the share of transitions (`7b20e8a`; here both had 16 times a poll's, and not 8) | 59,197 | 44,019, 15,178 | 11,000 |
+| and one window for all operators (`215de28`) | 54,633 | 40,844, 13,789 | 4,700 to 5,200 |
+| and notes gather once 60 ms pass with no answer | 62,925 | 47,044, 15,880 | 4,200 to 4,600 |
+| and a client stays with a busy operator for 6 s, not 2 | 59,807 | 44,166, 15,640 | 3,000 to 4,300 |
+| | | | |
+| `7b20e8a`'s rule, at 300,000 offered | 44,832 | 33,690, 11,141 | 12,000 to 16,500 |
+| and one window for all operators | 52,702 | 39,213, 13,488 | 4,400 to 5,800 |
+| `pay-run.json` at 60,000, `7b20e8a`'s rule | 30,423 | 11,904, 18,519 | 4,200 to 9,100 |
+| and one window, and the longer patience below | 40,542 | 12,174, 28,367 | 2,100 to 6,100 |
+
+The second change removes an amplifier. A client leaves an operator that has served it nothing for 2 s. It then found the next one's window wide open, and sent it the whole backlog, a note to a request.
+The last two of the first block were not kept: their gains were within the noise, and both could slow a failover. Nor was a cap of 256 open sends for a connection, which the second block's builds had:
+it held notes at a stalled operator, and failed the client's test of that.
+
+**`versus.json`'s p99 is not cured.** It is a closed loop with more in flight than the nodes hold in 200 ms, so the rest waits in the clients. It all gathers at the few connections whose
+windows were last halved. Letting a send wait 700 ms while fewer than 512 do gave a p99 of 2.2 and 1.3 s against 1.5 s, and failed the simulator's test of overloaded links.
+Only sending each note to the least loaded operator would even it out, and clients stay with a busy operator on purpose.
 
 ## Drawn workloads
 
@@ -41,6 +72,12 @@ clients to wait for up to 4 s, and made polls and claims give way while sends st
 - All 32 acknowledged every note, with no violation.
 - All recovered: in the last 6 s the worst p99 was 254 ms. The worst 5 s of any run was 3,715 ms, in seed 26.
 - Seven runs saw "no majority". In six an operator was cut off, and said so truly. In seed 9 one was only slow, and 50 calls were told so. That one is wrong, and was not traced.
+
+Seeds 101 to 132 ran in the same way at `215de28`.
+
+- All 32 acknowledged every note, with no violation.
+- In the last 6 s the worst p99 was 550 ms, in seed 130, which has no fault. The worst 5 s of any run was 7,523 ms, in seed 132: one operator was cut off while another lost 11% of its packets.
+- Six runs saw "no majority". In five an operator was cut off. In seed 122 one was frozen for 10 s, and 72 calls were told so. Which node said it was not traced.
 
 ## Did `pay-run` get worse?
 

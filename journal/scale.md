@@ -54,6 +54,16 @@ those that the workload had killed, and that the interrupt kept from starting ag
 - Each node had a session of its own. Linux shares CPU between sessions, so the load process had a thousandth, heard every answer late, and dialled more.
 - It asked each restarted node whether its whole operator voted, which makes that node dial every sibling: 80,000 handshakes for one operator's return.
 
+## A network that never started
+
+At `eee3e72`, 1,000 nodes on one machine were not all voting after 5 minutes, and we blamed the host. That was wrong. Two operators of 200 nodes on an 8-core machine showed it:
+every node logged that it voted, and the machine was 40% idle, yet `status` counted from 45 to 199 nodes and said "no majority". `e5b2282` started in 29 s.
+
+A node's report took five turns of its loop, and on a crowded machine a node rests for up to 90 ms between turns. So reports missed the 300 ms that a status waits, and a sibling with 2 s of
+late reports was taken for dead. Since `2b22d40` a report takes two turns, and a late one still shows that its node runs.
+
+Ports clashed for another reason: some machines' ephemeral range begins at 16,384. A local network now stays below the machine's own range (`dfa4560`).
+
 ## Idle nodes
 
 We guessed that the planner, which walked 1,024 shards five times a second, was the idle cost. It was under a tenth of it. The rest is
