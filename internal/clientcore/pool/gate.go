@@ -46,8 +46,9 @@ const (
 // A refusal costs a node about half as much as a save, so a client must not find out by asking
 // whether there is room for each of its requests. One "busy" shuts the gate for the wait that it names,
 // to new requests too, and halves the window: how much may be unanswered at once. What is
-// served widens the window again, by an eighth in a round trip. So what a client offers follows what it is granted,
-// however much it has waiting. What waited leaves in order, and notes leave together.
+// served widens the window again, by an eighth in a round trip, or doubles it once no operator has been busy for
+// a second. So what a client offers follows what it is granted, however much it has waiting.
+// What waited leaves in order, and notes leave together.
 // An operator that cannot serve at all shuts the gate in the same way, so an outage costs few requests.
 type gate struct {
 	owner *operator
@@ -59,6 +60,7 @@ type gate struct {
 	opens     time.Time
 	streak    int       // times that it has shut since a request was served
 	busySince time.Time // when it first said "busy" since then
+	busyUntil time.Time // how long the last "busy" is remembered
 	cause     error     // the last answer that it shut for
 	served    time.Time
 	sent      time.Time // when a request last passed
@@ -81,6 +83,14 @@ func (g *gate) noteBusy(retryAfter time.Duration) {
 	if until := p.Now.Add(retryAfter + busyMemory); until.After(o.busyUntil) {
 		o.busyUntil = until
 	}
+	g.busyUntil = p.Now.Add(retryAfter + busyMemory)
+}
+
+// anyBusy reports whether some operator has lately been too busy for this gate's class.
+// Another class says nothing: a node turns polls away long before it is short of time for notes.
+func (g *gate) anyBusy() bool {
+	p := g.owner.pool
+	return slices.ContainsFunc(p.operators, func(o *operator) bool { return p.Now.Before(o.gates[g.class].busyUntil) })
 }
 
 // narrow takes an answer that turns an attempt down for the operator's own reasons.
@@ -109,6 +119,9 @@ func (g *gate) shareWindow() {
 
 // widen takes the news that this many notes or requests were served.
 func (g *gate) widen(count int) {
+	if !g.anyBusy() { // at an eighth in each long round trip, a moment's overload would slow a heavy sender for many seconds
+		count *= widenEvery
+	}
 	g.earned += count
 	g.window = min(g.window+g.earned/widenEvery, widest[g.class])
 	g.earned %= widenEvery
@@ -132,7 +145,7 @@ func (g *gate) room() int {
 	room := g.window - load
 	// A node spends far more on a request than on one more note in it. So while any is busy,
 	// notes gather until the last request is answered, unless the window has room for a full one.
-	if g.class == notesClass && load > 0 && room < batchNotes && slices.ContainsFunc(g.owner.pool.operators, (*operator).busy) {
+	if g.class == notesClass && load > 0 && room < batchNotes && g.anyBusy() {
 		return 0
 	}
 	return room
