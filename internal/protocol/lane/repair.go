@@ -70,7 +70,9 @@ func (l *Lanes) pullSoon(ln *lane, since time.Duration) {
 			return
 		}
 		ln.due = false
-		l.pullPages(ln, 1)
+		if ln.length < ln.wanted {
+			l.pullPages(ln, 1)
+		}
 	})
 }
 

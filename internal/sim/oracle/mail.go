@@ -22,6 +22,10 @@ func (r *Replica) Sent(m *wire.Message) {
 		}
 	case *wire.Held:
 		r.checkHeld(b)
+	case *wire.Runs:
+		lane := b.After.Lane
+		ahead := lane.Operator == r.id.Operator && r.willLeave(uint64(lane.Epoch-r.shards[m.Shard].Last()))
+		r.durable(ahead || r.Length(m.Shard, lane) >= b.Through, "a page of a lane")
 	case *wire.Lengths:
 		for _, end := range b.Lanes {
 			r.durable(r.Length(m.Shard, end.Lane) >= end.Seq, "a lane's length")
