@@ -78,3 +78,7 @@ bytes, with keys sorted only in the groups that are scanned (`0cc122c`). The ack
 We expected the index to be three times as cheap. It is about a third cheaper, because it misses the cache as well.
 
 The price is that a cancelled entry keeps its place until the layer is written out, and a scan steps over it.
+
+## An old store
+
+Large values are now kept apart from their keys after all, and filing a note reads nothing: see [loop.md](loop.md).

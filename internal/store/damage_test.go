@@ -24,14 +24,18 @@ func logged(t *testing.T) (fs *vfs.MemFS, s *Store, h *history, starts []int) {
 	return fs, s, h, starts[:damageRounds]
 }
 
-// tabled returns a closed store whose rounds are all in the tables, and its largest table.
-func tabled(t *testing.T) (fs *vfs.MemFS, h *history, table string) {
+// tabled returns a closed store whose rounds are all in the tables, and the files that hold their keys and their bodies.
+func tabled(t *testing.T) (fs *vfs.MemFS, h *history, tables []string) {
 	fs, s, h, _ := logged(t)
 	try.OK(t, s.Close())
-	try.OK(t, mustOpen(t, fs, still).Close())
-	return fs, h, slices.MaxFunc(filesIn(t, fs, testDir+"/"+tablesDir, ".sst"), func(a, b string) int {
-		return len(fileData(t, fs, a)) - len(fileData(t, fs, b))
-	})
+	s = mustOpen(t, fs, still)
+	if _, bodies := countBodies(t, s); bodies == 0 {
+		t.Fatal("the tables hold no bodies")
+	}
+	try.OK(t, s.Close())
+	tables = filesIn(t, fs, testDir+"/"+tablesDir, ".sst")
+	slices.SortFunc(tables, func(a, b string) int { return len(fileData(t, fs, b)) - len(fileData(t, fs, a)) })
+	return fs, h, tables[:2]
 }
 
 func fileData(t *testing.T, fs *vfs.MemFS, path string) []byte {
@@ -69,10 +73,10 @@ func TestFlippedBitInTheLog(t *testing.T) {
 }
 
 func TestFlippedBitInATable(t *testing.T) {
-	for tenth := range 10 {
-		fs, _, table := tabled(t)
-		data := fileData(t, fs, table)
-		data[(len(data)-1)*tenth/9] ^= 0x10
+	for place := range 20 {
+		fs, _, tables := tabled(t)
+		data := fileData(t, fs, tables[place/10])
+		data[(len(data)-1)*(place%10)/9] ^= 0x10
 		s, err := open(fs, testDir, still)
 		if err == nil {
 			err = failureOf(func() { contents(s) })
@@ -97,11 +101,16 @@ func TestScrubLooksPastTheCache(t *testing.T) {
 		t.Errorf("a cancelled Scrub gave %v, and left the store with %v", err, s.guard.Err())
 	}
 
-	tables, err := s.tables.liveFiles()
-	try.OK(t, err)
-	fileData(t, fs, tables[0])[10] ^= 1
-	wantDamaged(t, "Scrub", s.Scrub(context.Background()))
-	wantDamaged(t, "Close", s.Close())
+	try.OK(t, s.Close())
+
+	for i := range 2 {
+		fs, h, tables := tabled(t)
+		s := mustOpen(t, fs, still)
+		h.verify(t, s, damageRounds)
+		fileData(t, fs, tables[i])[10] ^= 1
+		wantDamaged(t, "Scrub", s.Scrub(context.Background()))
+		wantDamaged(t, "Close", s.Close())
+	}
 }
 
 func TestScrubDuringCheckpointsFindsNothing(t *testing.T) {
@@ -123,10 +132,11 @@ func TestScrubDuringCheckpointsFindsNothing(t *testing.T) {
 }
 
 func TestMissingFilesAreDamage(t *testing.T) {
-	for _, lost := range []string{formatFile, tablesDir, "the largest table"} {
-		fs, _, path := tabled(t)
-		if lost != "the largest table" {
-			path = fs.PathJoin(testDir, lost)
+	for i, lost := range []string{"the largest table", "the next largest", formatFile, tablesDir} {
+		fs, _, tables := tabled(t)
+		path := fs.PathJoin(testDir, lost)
+		if i < len(tables) {
+			path = tables[i]
 		}
 		try.OK(t, fs.RemoveAll(path))
 		_, err := open(fs, testDir, still)

@@ -73,7 +73,7 @@ func tableOptions(fs vfs.FS, guard *pebbleguard.Guard, lim limits) *pebble.Optio
 	}
 	opts.TargetFileSizes[0] = int64(lim.tableBytes / 2)
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	opts.Levels[0].BlockSize = 4 << 10
+	opts.Levels[0].BlockSize = 8 << 10
 	// Notes are ciphertext.
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// The loop's reads should not start background work.
