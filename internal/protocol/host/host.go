@@ -48,6 +48,8 @@ type Host struct {
 	woke            time.Duration // when this node was last held up
 	thawed          time.Duration // and when for over a second
 	closed          time.Duration // when the last round was
+	syncing         bool          // that round is not durable yet
+	slowSync        time.Duration // when the last slow one ended
 	gates           []gate
 	probing         bool // for the gates
 	timers          timerHeap

@@ -60,16 +60,25 @@ func (h *Host) mayBeThere(p *peer) bool {
 	return h.alive(p) || min(p.lateness(h.Now), h.Now-p.lastSign) < aliveFor
 }
 
+// wasStuck reports whether this node has lately been frozen, or waited long for its disk.
+// Its questions were then late to leave, so its peers' silence says nothing of them.
+func (h *Host) wasStuck() bool {
+	last := max(h.thawed, h.slowSync)
+	return h.syncIsSlow() || last != 0 && h.Now-last < aliveFor
+}
+
+func (h *Host) syncIsSlow() bool { return h.syncing && h.Now-h.closed > aliveFor*2/3 }
+
 // Beat takes a sign, from outside the protocol's mail, that a node runs and hears this one.
 func (h *Host) Beat(id wire.NodeID) { h.peer(id).showLife(h.Now) }
 
 // Unavailable returns the reply to a call that has waited too long for a shard's peers.
 func (h *Host) Unavailable(s *Replica) *wire.Problem {
 	switch {
-	case !h.makeMajority(s, h.mayBeThere):
+	case !h.makeMajority(s, h.mayBeThere) && !h.wasStuck():
 		return wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators")
 	case s.Current() && !h.Reachable(s):
-		return wire.Problemf(wire.NotReady, "this operator is reconnecting to the others")
+		return wire.Problemf(wire.NotReady, "this operator has lost touch with the others for a moment")
 	case !s.Current(), h.HasMajority(s) && h.Backlog() < probeEvery: // the peers are prompt, so one of them would do better
 		return NotReady()
 	}

@@ -183,7 +183,8 @@ func (h *Host) Close() Round {
 	for _, letter := range r.later.Peers {
 		h.address(letter)
 	}
-	r.closed, r.own, h.closed = r.own, nil, h.Now
+	r.closed, r.own = r.own, nil
+	h.closed, h.syncing = h.Now, true
 	r.afterClosed, r.afterSync = r.afterSync, nil
 	return Round{wrote, h.record.Stamp, r.later.take()}
 }
@@ -193,6 +194,10 @@ func (h *Host) AfterSync(then func()) { h.round.afterSync = append(h.round.after
 
 // Synced takes the messages that the node sent itself in the round that is now durable.
 func (h *Host) Synced() []wire.Message {
+	if h.syncIsSlow() {
+		h.slowSync = h.Now
+	}
+	h.syncing = false
 	for _, then := range h.round.afterClosed {
 		then()
 	}

@@ -6,7 +6,7 @@ var overload = []breakage{
 	broken("a late question is repeated", "TestAQuestionIsNotRepeatedToAPeerThatIsOnlySlow", "one poll cost",
 		edit{"protocol/host/pace.go", "h.peer(id).echoed >= sent", "true"}),
 	broken("a slow peer looks dead", "TestSlowPeersAreCalledBusyAndGonePeersNoMajority", "gave reason 2",
-		edit{"protocol/host/majority.go", "case !h.makeMajority(s, h.mayBeThere):", "case !h.HasMajority(s):"}),
+		edit{"protocol/host/majority.go", "!h.makeMajority(s, h.mayBeThere)", "!h.HasMajority(s)"}),
 	broken("a broken connection is taken for a lost peer", "TestBrokenConnectionsToLivePeersAreNotCalledNoMajority", "gave reason 2",
 		edit{"protocol/host/majority.go", "min(p.lateness(h.Now), h.Now-p.lastSign)", "p.lateness(h.Now)"}),
 	broken("a peer that was not asked is taken for lost", "TestPeersThatHadNoTimeToAnswerAreNotCalledNoMajority", "gave reason 2",
@@ -19,6 +19,8 @@ var overload = []breakage{
 		edit{"protocol/host/lag.go", " || h.waking()", ""}),
 	broken("a replica that is behind rescues its stale tail", "TestAReplicaThatIsBehindTakesNoChainFromALiveOwner", "it opens no term",
 		edit{"protocol/chain/follow.go", "c.moved() // the owner lives", "// the owner lives"}),
+	broken("a node blames its peers for its own disk", "TestANodeDoesNotBlameItsPeersForItsOwnDisk", "gave reason 2",
+		edit{"protocol/host/majority.go", " && !h.wasStuck()", ""}),
 	broken("a stand-in asks nobody", "TestAStandInThatMissedTheNewsSendsNoSecondCopy", "the payment came",
 		edit{"protocol/output/output.go", "if p.standing {", "if false {"}),
 }

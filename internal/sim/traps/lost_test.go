@@ -121,3 +121,24 @@ func TestAReplicaThatIsBehindTakesNoChainFromALiveOwner(t *testing.T) {
 	slowPages.Stop()
 	s.Converge()
 }
+
+func TestANodeDoesNotBlameItsPeersForItsOwnFreeze(t *testing.T) {
+	s, n := five(t)
+	s.Run(ages)
+	s.Weather.Link.Least = 50 * time.Millisecond
+	call := s.Offer(n[0], s.NewNote(s.Writer().Address, 0))
+	s.Run(moment)
+	n[0].Pause()
+	s.Run(ages)
+	n[0].Resume()
+	s.fails(call, wire.NotReady)
+}
+
+func TestANodeDoesNotBlameItsPeersForItsOwnDisk(t *testing.T) {
+	s, n := five(t)
+	s.Save(n[0], s.Writer().Address)
+	n[0].StallDisk() // so no probe leaves
+	s.Offer(n[0], s.NewNote(s.Writer().Address, 0))
+	s.Run(2 * moment)
+	s.fails(s.Offer(n[0], s.NewNote(s.Writer().Address, 0)), wire.NotReady)
+}
