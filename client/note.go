@@ -169,6 +169,9 @@ func openAll(opener func() *seal.Opener, notes []*Note) []Incoming {
 // inParallel covers [0, n) with calls of work, each for at most chunk items.
 // It waits for the work, and not for its helpers: in a busy process the last of those starts long after that is done.
 func inParallel(n, chunk int, work func(from, to int)) {
+	if n == 0 { // as for most polls, which must not all ask the scheduler how many cores there are
+		return
+	}
 	var taken atomic.Int64
 	var left sync.WaitGroup
 	left.Add(n)

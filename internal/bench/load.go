@@ -182,17 +182,46 @@ func (r *run) closedLoop(ctx context.Context) {
 	}
 }
 
+// crews is how many groups the jobs of every are spread over.
+const crews = 64
+
+// A crew runs jobs on goroutines that it keeps, under a context of its own.
+//
+// After an overload, 200,000 polls may end within seconds. If each gave its stack back and left one
+// context, all cores would queue for those two locks of Go's, and the desks would wait behind them.
+type crew struct {
+	ctx  context.Context
+	idle chan int
+}
+
 // every starts a job for a random wallet, at this process's share of a steady
 // rate, while the clock runs. It waits for the jobs.
 func (r *run) every(ctx context.Context, perSecond float64, stream uint64, job func(ctx context.Context, wallet int)) {
+	var all [crews]crew
+	for i := range all {
+		own, cancel := context.WithCancel(ctx)
+		defer cancel()
+		all[i] = crew{own, make(chan int)}
+		defer close(all[i].idle)
+	}
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	draw := r.Rand(stream + uint64(r.Part)<<32)
-	for i := 0.0; i < float64(r.Duration)*perSecond/float64(r.Parts); i++ {
-		if !workload.Seconds(i*float64(r.Parts)/perSecond).Reach(ctx, r.start) {
+	for i := 0; float64(i) < float64(r.Duration)*perSecond/float64(r.Parts); i++ {
+		if !workload.Seconds(float64(i*r.Parts)/perSecond).Reach(ctx, r.start) {
 			return
 		}
-		wallet := draw.IntN(r.Wallets)
-		jobs.Go(func() { job(ctx, wallet) })
+		c, wallet := all[i%crews], draw.IntN(r.Wallets)
+		jobs.Add(1)
+		select {
+		case c.idle <- wallet:
+		default:
+			go func() {
+				for more := true; more; wallet, more = <-c.idle {
+					job(c.ctx, wallet)
+					jobs.Done()
+				}
+			}()
+		}
 	}
 }
