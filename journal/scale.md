@@ -61,6 +61,7 @@ every node logged that it voted, and the machine was 40% idle, yet `status` coun
 
 A node's report took five turns of its loop, and on a crowded machine a node rests for up to 90 ms between turns. So reports missed the 300 ms that a status waits, and a sibling with 2 s of
 late reports was taken for dead. Since `2b22d40` a report takes two turns, and a late one still shows that its node runs.
+The same network then started in 33 s. A seed that has yet to dial its siblings still misses one or two of them in its first answers.
 
 Ports clashed for another reason: some machines' ephemeral range begins at 16,384. A local network now stays below the machine's own range (`dfa4560`).
 
