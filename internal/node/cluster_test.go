@@ -47,6 +47,11 @@ func (p *post) keyOn(index uint32, nodes int) format.Key {
 	return p.keys[slices.Index(placement.First(rigShards, nodes).Homes(), index)]
 }
 
+// unusedKeyOn is keyOn for a mailbox that nothing was sent to. In any other, a hedge's late copy could wake a fetch.
+func (p *post) unusedKeyOn(index uint32, nodes int) format.Key {
+	return p.keyIn(p.net.ShardOf(p.keyOn(index, nodes).Address()))
+}
+
 func TestGrowAndShrinkUnderLoad(t *testing.T) {
 	r := newRig(t, oneEach)
 	p := r.newPost()
@@ -162,7 +167,7 @@ func (l *line) waitFor(key format.Key) {
 func TestCallsForADeadSiblingAreDeclined(t *testing.T) {
 	r := newRig(t, []int{2, 1, 1, 1, 1})
 	p, l, m := r.newPost(), r.first(0).open(), r.machines[0][1]
-	key := p.keyOn(1, 2)
+	key := p.unusedKeyOn(1, 2)
 	l.waitFor(key)
 	m.Stop()
 	r.refused(l.next(), wire.NotReady, "is down")
@@ -191,7 +196,7 @@ func TestAWriteThatASiblingTookWithItIsInDoubt(t *testing.T) {
 func TestAWaitingFetchEndsWhenItsShardMoves(t *testing.T) {
 	r := newRig(t, []int{2, 1, 1, 1, 1})
 	p, m := r.newPost(), r.machines[0][1]
-	l, key := m.open(), p.keyOn(1, 2)
+	l, key := m.open(), p.unusedKeyOn(1, 2)
 	_, err := m.admin().Retire(t.Context())
 	r.ok(err)
 	l.waitFor(key)

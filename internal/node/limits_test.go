@@ -157,7 +157,18 @@ func TestRateOfAToken(t *testing.T) {
 	as[*wire.Receipts](r, m.openWith(r.token(100)).send(r.note(late, 8)))
 
 	steady := m.openWith(r.token(5))
-	r.await("the token is limited", func() bool { _, failed := steady.insist(nil, &wire.Lookup{}).(*wire.Problem); return failed })
+	r.await("the token is limited", func() (limited bool) {
+		var lookups wire.Requests // at once, since a slow machine may answer fewer than five a second
+		for range 20 {
+			lookups = append(lookups, steady.request(nil, &wire.Lookup{}))
+		}
+		steady.write(&lookups)
+		for range lookups {
+			problem, failed := steady.next().(*wire.Problem)
+			limited = limited || failed && problem.Reason == wire.RateLimited
+		}
+		return limited
+	})
 	r.await("it may go on", func() bool { _, served := steady.call(nil, &wire.Lookup{}).(*wire.Fate); return served })
 }
 

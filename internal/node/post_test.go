@@ -22,12 +22,19 @@ func (r *rig) newPost() *post {
 	r.Helper()
 	p := &post{rig: r, keys: make([]format.Key, rigShards), waiting: map[format.Address][]format.NoteID{}}
 	for shard := range p.keys {
-		for p.keys[shard] = format.GenerateKey(); int(r.net.ShardOf(p.keys[shard].Address())) != shard; {
-			p.keys[shard] = format.GenerateKey()
-		}
+		p.keys[shard] = r.keyIn(format.Shard(shard))
 	}
 	p.send()
 	return p
+}
+
+// keyIn returns a new key whose mailbox is in this shard.
+func (r *rig) keyIn(shard format.Shard) format.Key {
+	for {
+		if key := format.GenerateKey(); r.net.ShardOf(key.Address()) == shard {
+			return key
+		}
+	}
 }
 
 func (r *rig) note(to format.Key, size int) format.Note {
