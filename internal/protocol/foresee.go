@@ -14,10 +14,7 @@ import (
 // those reads would be the loop's largest cost. Any goroutine may call it. The key is the caller's, or nil.
 func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 	switch m := body.(type) {
-	case *wire.Send:
-		foreseeAdmission(f, m.Notes)
 	case *wire.Submit:
-		foreseeAdmission(f, m.Transition.Outputs)
 		foreseeConsumption(f, m.Transition)
 	case *wire.Accept:
 		for _, t := range m.Entries {
@@ -43,14 +40,6 @@ func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 			for i := range m.Chains {
 				f.Touch(f.Key(host.TableChain, m.Chains[i].Tail.Partition))
 			}
-		}
-	}
-}
-
-func foreseeAdmission(f *host.Foresight, notes []format.Note) {
-	for i := range notes {
-		if i == 0 || notes[i].To != notes[i-1].To {
-			f.Touch(f.Key(host.TableMailbox, notes[i].To))
 		}
 	}
 }

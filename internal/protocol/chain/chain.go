@@ -155,8 +155,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 			c.sweepSoon()
 		}
 	}
-	cs.tops.shards = make([]*[topsPerShard]uint64, h.Net.Shards)
-	cs.readTops(host.TableChain.Key(0))
+	cs.readTops()
 	h.OnErase = append(h.OnErase, func(s *host.Replica) {
 		for _, c := range cs.loaded {
 			if c.shard == s {

@@ -3,7 +3,6 @@ package chain
 import (
 	"encoding/binary"
 	"math"
-	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -12,7 +11,6 @@ import (
 const (
 	topsPerShard = 1024
 	readTopsStep = 64 // records
-	readTopsGap  = 10 * time.Millisecond
 )
 
 // tops bounds the ids that the chains on disk have consumed. Ids begin with their time, so a new note is
@@ -22,7 +20,7 @@ const (
 // A chain raises its bound when it leaves memory, and a start reads all the records, a few at a time.
 type tops struct {
 	shards []*[topsPerShard]uint64
-	unread format.Shard // the first shard whose records the start has not finished
+	walk   host.Walk
 }
 
 func topOf(id format.NoteID) uint64 { return binary.BigEndian.Uint64(id[:]) }
@@ -50,26 +48,18 @@ func (cs *Chains) raiseTop(name format.Address, s *state) {
 func (cs *Chains) aboveTop(name format.Address, id format.NoteID) bool {
 	shard := cs.h.Net.ShardOf(name)
 	bounds := cs.tops.shards[shard]
-	return shard < cs.tops.unread && (bounds == nil || topOf(id) > bounds[slotOf(name)])
+	return cs.tops.walk.Passed(shard) && (bounds == nil || topOf(id) > bounds[slotOf(name)])
 }
 
-// readTops raises the bounds for a few records, from a key on, and goes on after a pause.
-func (cs *Chains) readTops(from host.Key) {
-	left := readTopsStep
-	cs.tops.unread = format.Shard(cs.h.Net.Shards)
-	cs.h.Disk.Scan(from, host.TableChain.Key(cs.tops.unread), func(key, value []byte) bool {
-		name := format.Address(host.FirstName(key))
-		left--
-		if left < 0 {
-			cs.tops.unread = cs.h.Net.ShardOf(name)
-			cs.h.After(readTopsGap, func() { cs.readTops(cs.key(host.TableChain, name)) })
-			return false
-		}
+// readTops begins to raise the bounds for the records that a start finds.
+func (cs *Chains) readTops() {
+	cs.tops.shards = make([]*[topsPerShard]uint64, cs.h.Net.Shards)
+	cs.tops.walk = host.Walk{Host: cs.h, Table: host.TableChain, Step: readTopsStep, Visit: func(name format.Address, value []byte) {
 		if cs.loaded[name] == nil {
 			var s state
 			host.MustDecode(value, &s)
 			cs.raiseTop(name, &s)
 		}
-		return true
-	})
+	}}
+	cs.tops.walk.Start()
 }

@@ -35,7 +35,7 @@ type Boxes struct {
 // New opens the mailboxes, each of which may hold quota bytes. Set the hooks, and then call Resume.
 func New(h *host.Host, quota uint64) *Boxes {
 	b := &Boxes{h: h}
-	b.quota.limit = quota
+	b.startQuota(quota)
 	h.Disk.Load(host.TableArrivals.Key(0), &b.arrivals)
 	b.unfiled.boxes, b.unfiled.lanes = map[format.Address]*unfiledBox{}, make([][]unfiledLane, h.Net.Shards)
 	return b
@@ -101,6 +101,7 @@ func (b *Boxes) filed(mailbox format.Address) (u Usage) {
 func (b *Boxes) file(r *format.Run, arrival uint64) {
 	at := slot{r.Mailbox(), arrival}
 	b.h.Disk.Add(b.key(host.TableMailbox, at.Mailbox), &Usage{arrival, arrival + 1, uint64(len(r.Notes)), uint64(r.Size())})
+	b.quota.most[b.h.Net.ShardOf(at.Mailbox)] += uint64(r.Size())
 	b.lately[arrival%uint64(len(b.lately))] = at.Mailbox
 	b.h.Disk.Insert(b.key(host.TableRun, at.Mailbox).Uint(at.Arrival), r)
 	b.h.Disk.Insert(entryKey(b.h.Net.ShardOf(at.Mailbox), r.Position), &at)

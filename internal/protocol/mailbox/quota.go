@@ -2,18 +2,48 @@ package mailbox
 
 import (
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 // DefaultQuota is what one mailbox may hold: hours of a busy desk's notes.
 const DefaultQuota = 64 << 30
 
-const maxShares = 1 << 16
+const (
+	maxShares = 1 << 16
+	walkStep  = 1024    // records of mailboxes
+	maxIntake = 1 << 30 // bytes, far more than a round admits
+)
 
 // quota remembers who has filled the mailboxes that are over half full.
 type quota struct {
 	limit  uint64
 	shares map[format.Address]map[format.TokenID]uint64
 	count  int
+
+	most []uint64  // by shard: no mailbox has more bytes filed. It only ever rises.
+	walk host.Walk // raises it for the mailboxes that a start finds
+}
+
+func (b *Boxes) startQuota(limit uint64) {
+	q := &b.quota
+	q.limit, q.most = limit, make([]uint64, b.h.Net.Shards)
+	q.walk = host.Walk{Host: b.h, Table: host.TableMailbox, Step: walkStep, Visit: func(mailbox format.Address, value []byte) {
+		var u Usage
+		host.MustDecode(value, &u)
+		shard := b.h.Net.ShardOf(mailbox)
+		q.most[shard] = max(q.most[shard], u.Bytes)
+	}}
+	q.walk.Start()
+}
+
+// roughUsage returns a mailbox's bytes, or more if that is too far from the quota to matter. So it seldom reads the disk.
+func (b *Boxes) roughUsage(mailbox format.Address) uint64 {
+	shard := b.h.Net.ShardOf(mailbox)
+	bound := b.quota.most[shard] + b.unfiled.bytes
+	if b.quota.walk.Passed(shard) && bound+maxIntake <= b.quota.limit/2 {
+		return bound
+	}
+	return b.Usage(mailbox).Bytes
 }
 
 // Room reports whether a mailbox may take size more bytes from a sender, and if
@@ -23,7 +53,7 @@ type quota struct {
 // free. So the heaviest are refused first, and always leave room for the rest.
 func (b *Boxes) Room(mailbox format.Address, sender format.TokenID, taken *uint64, size int) bool {
 	if *taken == 0 {
-		*taken = b.Usage(mailbox).Bytes
+		*taken = b.roughUsage(mailbox)
 	}
 	ok := b.quota.allows(mailbox, sender, *taken+uint64(size), uint64(size))
 	if ok {
