@@ -39,12 +39,13 @@ Meanwhile compactions copied each waiting note again and again, and never caught
 | `a9ba0e4` | A checkpoint hurries once the next layer is 40% full. | In a payday every node stood still once for 390 to 530 ms (quiet). In one run afterwards the node that we traced never waited. |
 | `a9ba0e4` | Pebble's first level is 64 MiB, not 256. | Bytes written for a payment fell from 4,900 to 4,700, and 20 s later from 4,800 to 3,500 (quiet). |
 | `7aedc45` | The queue also fetches the groups of its keys. | Payment 18.9 to 17.5, 13.5 to 12.7, and 9.7 to 8.9. |
+| `0395eda` | A bound in memory shows that a mailbox is far from its quota, so admission does not read it. | In the network below, over 85 s, lookups fell from 19% of the loop to 14%. The ack p99 did not move: 903 and 886 ms. |
 
 Against `c89f872`, and with the same hours' changes to lanes and feeds, payment fell from 23.2 to 17.5, 17.6 to 12.7, and 13.1 to 8.9.
 Under `peak.json`'s traffic at 80,000/s the loop used 6.4 µs of CPU a note.
 
 `go test ./internal/protocol -run xx -bench Ageing -benchtime 1x -age 3000000` fills one node's store, and offers 8,000 payments and 2,000 polls a second
-before and after. Its one operator admits every note and serves every poll, so those reads weigh five times what they do among five operators. Quiet, one run each, in µs for a payment:
+before and after. Its one operator serves every poll and admits every note, which then still took a read. So those reads weigh five times what they do among five operators. Quiet, one run each, in µs for a payment:
 
 | | `c89f872` | `93a7955` |
 | --- | --- | --- |
@@ -52,6 +53,19 @@ before and after. Its one operator admits every note and serves every poll, so t
 | loop, old store, no reading ahead (under 4 cores) | 100 | 93 |
 | loop, old store, reading ahead | 71 | 33 |
 | all CPU, old store, reading ahead | 201 | 183 |
+
+## A network that ages
+
+This is `long-run.json` with 78% of 18,000 notes a second going to wallets, for 225 s, on 2 cores a node. Both networks ran at once on one otherwise
+quiet machine and its one disk. Each load process had 6 cores, used 5.2, and sent late by over 100 ms at its p99, so the times are high for both.
+Every note was acknowledged, with no violation. Each figure is the median of the p99s in a fifth of the run, in ms:
+
+| | 1 | 2 | 3 | 4 | 5 | largest store, MiB | most memory, MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `c89f872` | 277 | 323 | 630 | 2,501 | 1,691 | 3,955 | 1,039 |
+| `1e749ef` | 200 | 267 | 435 | 504 | 761 | 3,422 | 902 |
+
+So on 2 cores an old node is faster than it was, and still slower than a new one. The goal of 20% is not met there.
 
 ## What it costs
 
@@ -80,8 +94,8 @@ and rewrites them all once a file refers to too many blobs, as random addresses 
 
 ## What is left
 
-- With fewer than four cores nothing is read ahead, so polls and admission still read on the loop. With more, a scan's blocks are only brought into Pebble's cache.
-- Admission reads a mailbox's usage for its quota. A bound in memory, like the chains', would spare that.
+- With fewer than four cores nothing is read ahead, so polls and collections still read on the loop. With more, a scan's blocks are only brought into Pebble's cache.
+- A shard that has filed 31 GiB since the node started is past its bound, and admission reads again there.
 - Sweeps, repair, and a desk's drain of its backlog read on the loop.
 
 **A loop for each group of shards** was not built. An operator can already run several nodes on one machine, which is that with forwarding between them.
