@@ -122,8 +122,8 @@ func processResident() int64 {
 	return int64(stat.ResidentMemory())
 }
 
-// limit is where the collector starts to work harder. It stays well above the live heap, as far as the ceiling allows. An overload fills every
-// bounded queue, and under a fixed limit the collector would then take the CPU needed to empty them.
+// limit is where the collector starts to work harder. It stays well above the live heap, as far as the ceiling allows.
+// An overload fills every bounded queue, and under a fixed limit the collector would then take the CPU needed to empty them.
 func (u usage) limit(ceiling int64) int64 {
 	const step = 16 << 20 // since each change stops the world
 	return min(ceiling, max((budget-u.outside)/step*step, leastLimit, u.live*3/2))
@@ -139,5 +139,6 @@ func (u usage) wanted(ceiling int64) int64 {
 // machines, that is sooner. It leaves room for what is allocated until the collection has freed anything.
 // A heap that has next to no room to grow is left to the limit.
 func (u usage) goal(ceiling int64) int64 {
-	return max(min(u.wanted(ceiling), u.touched)-u.rate/2, 2*u.live)
+	overrun := max(u.rate/2-u.limit(ceiling)/10, 0) // wanted has that much to spare
+	return max(min(u.wanted(ceiling), u.touched)-overrun, 2*u.live)
 }

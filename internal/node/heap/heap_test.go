@@ -18,11 +18,11 @@ func TestTheHeapsRoomFollowsTheLoad(t *testing.T) {
 		u           usage
 		limit, goal int64
 	}{
-		{usage{live: 10 * mib, rate: 30 * mib, touched: budget}, 976 * mib, 295 * mib},
-		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 100 * mib}, 880 * mib, 880*mib/6*5 - 100*mib},
-		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 250 * mib}, 720 * mib, 500 * mib},
-		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 900 * mib}, leastLimit, leastLimit/6*5 - 100*mib},
-		{usage{live: 110 * mib, rate: 200 * mib, touched: 330 * mib}, 976 * mib, 230 * mib},
+		{usage{live: 10 * mib, rate: 30 * mib, touched: budget}, 976 * mib, 310 * mib},
+		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 100 * mib}, 880 * mib, 880*mib/6*5 - 12*mib},
+		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 250 * mib}, 720 * mib, 572 * mib},
+		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 900 * mib}, leastLimit, leastLimit/6*5 - 36*mib},
+		{usage{live: 110 * mib, rate: 100 * mib, touched: 330 * mib}, 976 * mib, 330 * mib},
 		{usage{live: 2048 * mib, rate: 200 * mib, touched: budget}, 3072 * mib, 4096 * mib},
 	} {
 		if limit, goal := c.u.limit(ceiling), c.u.goal(ceiling); limit != c.limit || goal != c.goal {
