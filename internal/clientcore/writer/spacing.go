@@ -5,9 +5,10 @@ import "time"
 // Each transition costs every node about as much as 20 notes, so a writer
 // spaces them out. The first after a pause never waits.
 const (
-	payEvery    = 5 * time.Millisecond
-	maxPayEvery = 100 * time.Millisecond
-	usualQueue  = 20 * time.Millisecond // that a healthy operator may add to a commit
+	payEvery     = 5 * time.Millisecond
+	busyPayEvery = 12 * time.Millisecond
+	maxPayEvery  = 100 * time.Millisecond
+	usualQueue   = 20 * time.Millisecond // that a healthy operator may add to a commit
 )
 
 // A commitDelay tells queueing from distance: the fastest commit shows the distance.
@@ -25,6 +26,10 @@ func (c *commitDelay) observe(took time.Duration) {
 }
 
 // spacing grows with a standing queue, so that a busy operator gets fewer and fuller transitions.
+//
+// Transitions are nearly a third of a busy node's work, so even a short queue is worth a little more spacing.
+// Past that it stays level for a while, or every brief pause of the nodes would hold payments up twice.
 func (c *commitDelay) spacing() time.Duration {
-	return min(max(c.usual-c.fastest-usualQueue, payEvery), maxPayEvery)
+	queue := c.usual - c.fastest
+	return min(max(payEvery, min(2*queue, busyPayEvery), queue-usualQueue), maxPayEvery)
 }

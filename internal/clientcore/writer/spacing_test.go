@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestOnlyAStandingQueueSpacesTransitionsOut(t *testing.T) {
+func TestOnlyAQueueSpacesTransitionsOut(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		first, later time.Duration
@@ -13,8 +13,9 @@ func TestOnlyAStandingQueueSpacesTransitionsOut(t *testing.T) {
 		least, most  time.Duration
 	}{
 		"a far operator":   {150 * ms, 150 * ms, 50, payEvery, payEvery},
-		"the usual peak":   {4 * ms, 25 * ms, 50, payEvery, payEvery},
-		"one slow commit":  {4 * ms, 150 * ms, 1, payEvery, payEvery},
+		"a prompt one":     {3 * ms, 5 * ms, 50, payEvery, payEvery},
+		"the usual peak":   {4 * ms, 25 * ms, 50, busyPayEvery, busyPayEvery},
+		"one slow commit":  {4 * ms, 150 * ms, 1, payEvery, busyPayEvery},
 		"a standing queue": {4 * ms, 80 * ms, 50, 40 * ms, 60 * ms},
 		"an overload":      {4 * ms, time.Second, 50, maxPayEvery, maxPayEvery},
 	} {
