@@ -5,10 +5,11 @@ import (
 	"time"
 )
 
-// The bounds of a patience.
+// The bounds of a patience. The least must outlast a busy node's garbage collection. Otherwise all of
+// its clients ping, hedge and dial at once, just when it has no time to spare. See journal/speed.md.
 const (
 	FirstPatience = 120 * time.Millisecond // before any write has been timed
-	MinPatience   = 25 * time.Millisecond
+	MinPatience   = 50 * time.Millisecond
 	MaxPatience   = 2 * time.Second
 )
 

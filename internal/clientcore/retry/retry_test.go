@@ -54,7 +54,7 @@ func TestDecide(t *testing.T) {
 		"denied":                   {Situation{Failure: problem(wire.Denied)}, Stop},
 		"fenced":                   {Situation{Kind: Chain, Failure: problem(wire.Fenced)}, Stop},
 	} {
-		c.Patience, c.Timeout = max(c.Patience, MinPatience), 5*second
+		c.Patience, c.Timeout = max(c.Patience, 25*ms), 5*second
 		if got := Decide(c.Situation); got != c.want {
 			t.Errorf("%s: got action %d, want %d", name, got, c.want)
 		}
