@@ -286,3 +286,52 @@ What is left to try:
 2. Fewer transitions at the same wait for a payment. Each costs every node a signature, a vote, a certificate and a commit.
 3. Fewer live objects. A node has about 100,000, for its connections and for 5,000 lanes, and marking them is bound by cache misses.
 4. Check a backlog's ids without reading the bodies on every follower.
+
+## What a collection sets off
+
+The late bad seconds had a plain cause. The load process made 780 MB of garbage a second, so it outran its warm memory, and collected at 28 s.
+That is fixed, and is no gain of the product. What remained were the seconds in which the nodes collect, every 3.6 s, with a p99 of 50 to 185 ms against 20 to 25.
+
+A collection takes about 55 ms of CPU: 30 to mark, and by a profile 10 for write barriers and 14 to sweep. A node has a third of a core to spare, so it is
+saturated for over 100 ms. Two things then made that worse. Clients took 25 ms for late, so they pinged, hedged and moved their chains, all at once.
+And transitions, which are 29% of a node's work, came no less often.
+
+All runs here are single ones, on a machine of their own, with the same load process. Times are in ms. Each row of this table adds to the one before.
+
+| `peak.json`, 18 s | ack p50, p99 | worst 5 s | CPU, µs a note | transitions a second | answers "in doubt" |
+| --- | --- | --- | --- | --- | --- |
+| before | 10.8, 69 | 114 | 196 | 4,650 | 68 |
+| the least patience is 50 ms, not 25 (kept) | 10.1, 58 | 78 | 194 | 4,700 | 1 |
+| a queue spaces payments up to 12 ms apart (kept) | 8.8, 31 | 39 | 191 | 3,850 | 0 |
+| clients' and peers' sockets are polled every 1 ms (dropped) | 9.2, 35 | 49 | 194 | 3,800 | 0 |
+| operators take turns to collect (dropped) | 8.6, 36 | 45 | 190 | 3,900 | 1 |
+
+One run's p99 moves by a third or more, so only the two kept changes together are clearly outside the noise. The patience has a price: in `TestHedging`
+the worst note at a frozen operator took 57 ms at 25, 100 ms at 45, and 122 ms at 60.
+
+| also tried, each beside a run without it | result |
+| --- | --- |
+| A least patience of 60 or 150 ms | p99 40 and 77, against 66. |
+| Stopping the world to mark, for 14 to 18 ms | p99 51, against 50. The CPU is needed all the same. Dropped for the fourth time. |
+| Payments always 10 ms apart | p99 41, against 51. Dropped for the rule above, which spares a prompt network. |
+| Spacing by the whole queue, with no level part | p99 54, against 50. |
+| Rounds 4 ms apart; sending ahead every 2.5 ms | p99 46 and 56, against 51, and the same CPU. |
+| A variable-time table for signatures, on the library's points | 27 µs a check, against 21. Those additions lack the vector code of its own table. |
+
+### A desk's cost, and a backlog
+
+| change | by itself |
+| --- | --- |
+| HPKE's keys are derived without allocating | Sealing allocates 2.4 KB, not 11.2, and opening 6.3, not 12.6. The times in a benchmark were within the noise. |
+| Opening leaves a third of the cores free, in larger chunks | Not timed alone. With the row above and the load process's fix, the drain rose from 110,000 to 121,000/s, and the worst 5 s fell from 154 to 70 ms, with a shorter backlog. |
+| Go's limit is what Pebble leaves of 980 MiB | The largest node had 987 MiB, against 1,047 and 1,090. Pebble and the program held 160 MiB and more, not 80. |
+| Transitions of at most 2,048 notes (dropped) | A drain of 139,000/s and a worst 5 s of 86 ms, against 132,000 and 105: too close to tell. |
+| A page's hashes are checked on several cores (dropped) | The fetch already waits half its time for the opening. |
+
+### Conclusion
+
+**15 ms and 110 µs are still missed, and so are the backlog's 150,000/s and 50 ms.** A node spends 38 µs on a note, against a roofline of 15.
+Of its two cores, the loop takes 25%, peers' frames 22% (signatures are 13% in all), replies 8%, clients' frames 7%, and writes to peers 5%.
+No setting moved the CPU by more than 3%: what is saved goes into smaller batches. At 5,000 notes/s a node still takes a whole core, with a p99 of 10 ms.
+
+Wrong guesses: that nodes which collect at the same moment were the cause; that sockets read late were; and that a table of our own would beat the library's.
