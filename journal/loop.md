@@ -66,6 +66,8 @@ Every note was acknowledged, with no violation. Each figure is the median of the
 | `1e749ef` | 200 | 267 | 435 | 504 | 761 | 3,422 | 902 |
 
 So on 2 cores an old node is faster than it was, and still slower than a new one. The goal of 20% is not met there.
+In a traced run of 70 s at `0395eda`, no node waited for a checkpoint, and the one that we read had no turn over 19 ms. Its slowest syncs, of up to 68 ms,
+came around checkpoints, which the five stores write to one disk. Whether those set the tail was not tested.
 
 ## What it costs
 
