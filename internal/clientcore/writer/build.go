@@ -11,6 +11,10 @@ import (
 // fullPause is how long payments to a full recipient stay out of transitions.
 const fullPause = 500 * time.Millisecond
 
+// manyPayments is how many are worth a transition even at a busy operator.
+// Gathering more would save it little, and large batches make everyone wait.
+const manyPayments = 100
+
 // A Draft is a transition that the host is putting together.
 type Draft interface {
 	// Pay books a payment, or returns why it is refused. If it does not fit, it waits for the next transition.
@@ -113,6 +117,8 @@ func (m *Machine) due() time.Duration {
 		return m.host.Due()
 	case queued >= min(m.MaxPayments, format.MaxOutputs) && len(m.payments.postponed) == 0:
 		return 0
+	case queued >= manyPayments:
+		return min(m.host.Due(), payEvery-m.since(m.lastPaid))
 	}
 	return min(m.host.Due(), m.route.delay.spacing()-m.since(m.lastPaid))
 }
