@@ -34,8 +34,18 @@ met the failing disk first, and the next start took the disk for proven. Any I/O
 | `TestSendersSpreadToANewNode…` | The whole process uses under half a core. | Its nodes have CPU clocks of their own. |
 | Five tests of the client's retries | A second holds several attempts. | They run on a virtual clock. |
 | `TestOverdraftsDoNotStarveFollow` | 2,000 notes are opened within 10 s. | 10 s, or ten times as long as it took to send them. |
+| `TestRateOfAToken` | More than five calls are answered in a second. | Twenty go at once, and the refusal must be for the rate. |
+| Two tests of a waiting fetch | No hedge's copy of an earlier note comes late. | They wait on a mailbox that nothing was sent to. |
 | The browser's waits | No question meets a reload. | The new page is read. |
 | `TestInstallGuide` | Two builds take under 6 minutes. | It has time for the compiler besides. |
+
+## What is left
+
+The local `promisecheck` passed on two cores beside two busy loops. On two cores that it shared with a second run of itself and much other work,
+it had not ended after ten minutes, and was stopped. Its nodes were well. Its stacks showed about 150 writers queued to open a page of notes.
+The check starts a new writer for some desks every 4 s, and a writer opens the whole of its page even once it has crashed or been fenced.
+So the likely cause is that the newest writer never got to its first transition before the next replaced it.
+Ending that work when its writer stops is the next thing to try.
 
 ## The order of the CI run
 
