@@ -326,7 +326,13 @@ the worst note at a frozen operator took 57 ms at 25, 100 ms at 45, and 122 ms a
 | Opening leaves a third of the cores free, in larger chunks | Not timed alone. With the row above and the load process's fix, the drain rose from 110,000 to 121,000/s, and the worst 5 s fell from 154 to 70 ms, with a shorter backlog. |
 | Go's limit is what Pebble leaves of 980 MiB | The largest node had 987 MiB, against 1,047 and 1,090. Pebble and the program held 160 MiB and more, not 80. |
 | Transitions of at most 2,048 notes (dropped) | A drain of 139,000/s and a worst 5 s of 86 ms, against 132,000 and 105: too close to tell. |
-| A page's hashes are checked on several cores (dropped) | The fetch already waits half its time for the opening. |
+| The next page is opened while the last is judged (dropped) | 127,600/s, against 127,200. |
+| That, and a page's hashes are checked on several cores (dropped) | 132,000/s on another machine, and never timed beside a run without it. The fetch then waited half its time for the opening. |
+
+Those runs had backlogs of 1.5 or 2 million notes. Others' worst 5 s was 70 to 105 ms in all of them.
+
+The only full runs of the kept changes met a crowded host, whose cores waited 457 s for it, against 2 to 55 s in the runs above.
+`peak.json` had a p99 of 631 ms, `peak-two-lost.json` 940, and the drain was 74,000/s, with no violation. They show nothing of the changes, either way.
 
 ### Conclusion
 
