@@ -76,17 +76,25 @@ func oneTwinWins(f *facts, complain complaint) {
 	}
 }
 
+func oneIDIsOneNote(f *facts, complain complaint) { f.IDs.judge(complain) }
+
+func sendAndPayShareIDs(f *facts, complain complaint) {
+	for who, ids := range f.Crossed {
+		ids.judge(func(format string, args ...any) { complain(crosserNames[who]+": "+format, args...) })
+	}
+}
+
 // At most one note arrives under an id. It is the one that every saved answer named, and some answer did.
-func oneIDIsOneNote(f *facts, complain complaint) {
+func (ids *idRecord) judge(complain complaint) {
 	arrived := map[uint64]keyedNote{}
-	for _, n := range f.IDs.Arrived {
+	for _, n := range ids.Arrived {
 		if _, twice := arrived[n.ID]; twice {
 			complain("two notes arrived under id %d", n.ID)
 		}
 		arrived[n.ID] = n
 	}
 	allowed := map[uint64]bool{}
-	for _, n := range f.IDs.Sent {
+	for _, n := range ids.Sent {
 		got := arrived[n.ID]
 		if n.Outcome == saved && (got.Note != n.Note || got.Amount != n.Amount) {
 			complain("%+v was reported, and %+v arrived", n, got)
@@ -114,6 +122,14 @@ func recoveriesStopTheThief(f *facts, complain complaint) {
 	for _, c := range f.Careers {
 		if c.ThiefPaid || c.ThiefRead || c.Recovered != c.Joined {
 			complain("a recovery left the old key some power, or changed the balance: %+v", c)
+		}
+	}
+}
+
+func noDeskLeavesByMistake(f *facts, complain complaint) {
+	for _, c := range f.Careers {
+		if c.Stranded {
+			complain("a desk that held money was removed with no word to abandon it, before %v", c.End)
 		}
 	}
 }

@@ -78,17 +78,31 @@ func wipe(n node) error    { return os.RemoveAll(n.Data) }
 func backUp(n node) error  { return os.CopyFS(n.Data+".old", os.DirFS(n.Data)) }
 func restore(n node) error { return os.Rename(n.Data+".old", n.Data) }
 
-var runtimeSetting = regexp.MustCompile(`(?m)^runtime = .*$`)
+func (n node) config() string { return filepath.Join(filepath.Dir(n.Data), "node.toml") }
 
-// reboot gives a node a new runtime folder, as the runbook's drill does.
-func reboot(n node) error {
-	path := filepath.Join(filepath.Dir(n.Data), "node.toml")
-	text, err := os.ReadFile(path)
+// set changes a setting that names a folder.
+func (n node) set(name, folder string) error {
+	text, err := os.ReadFile(n.config())
 	if err != nil {
 		return err
 	}
-	if !runtimeSetting.Match(text) {
-		return fmt.Errorf("%s names no runtime folder", path)
+	line := regexp.MustCompile(`(?m)^` + name + ` = .*$`)
+	if !line.Match(text) {
+		return fmt.Errorf("%s does not set %s", n.config(), name)
 	}
-	return os.WriteFile(path, runtimeSetting.ReplaceAll(text, fmt.Appendf(nil, "runtime = 'boot-%d'", now())), 0o600)
+	return os.WriteFile(n.config(), line.ReplaceAll(text, fmt.Appendf(nil, "%s = '%s'", name, folder)), 0o600)
 }
+
+// reboot gives a node a new runtime folder, as the runbook's drill does.
+func reboot(n node) error { return n.set("runtime", fmt.Sprint("boot-", int64(now()))) }
+
+// keepCounter moves a node's write counter to a new folder that outlasts reboots.
+func keepCounter(n node) error {
+	folder, err := os.MkdirTemp(filepath.Dir(n.Data), "counter-")
+	if err != nil {
+		return err
+	}
+	return n.set("durable_counter", filepath.Base(folder))
+}
+
+func dropCounter(n node) error { return n.set("durable_counter", "") }

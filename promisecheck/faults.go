@@ -15,9 +15,8 @@ import (
 
 // localOptions size a run on a network of its own.
 type localOptions struct {
-	program string
-	nodes   int // of each operator
-	rounds  int // each has every fault once
+	nodes  int // of each operator
+	rounds int // each has every fault once
 	loadOptions
 	seed         uint64
 	hold, outage time.Duration
@@ -34,12 +33,12 @@ type saboteur struct {
 
 // local runs the load and the faults on a new network in dir.
 func local(ctx context.Context, dir string, o localOptions) (_ *record, err error) {
-	net := devnet{o.program, filepath.Join(dir, "net")}
+	net := devnet{o.noterelay, filepath.Join(dir, "net")}
 	defer func() { err = errors.Join(err, net.dev("down")) }()
 	if err := net.dev("up", "--desks", "1", "--nodes-per-operator", strconv.Itoa(o.nodes)); err != nil {
 		return nil, err
 	}
-	r, err := newRun(filepath.Join(net.dir, "network.toml"), filepath.Join(net.dir, "token"), filepath.Join(dir, "state"))
+	r, err := newRun(o.noterelay, filepath.Join(net.dir, "network.toml"), filepath.Join(net.dir, "token"), filepath.Join(dir, "state"))
 	if err != nil {
 		return nil, err
 	}
@@ -50,11 +49,7 @@ func local(ctx context.Context, dir string, o localOptions) (_ *record, err erro
 func (s *saboteur) play(ctx context.Context) error {
 	all := s.run.Operators
 	minority := (all - 1) / 2
-	faults := []struct {
-		name      string
-		operators int
-		inject    func(operators []int)
-	}{
+	faults := []sabotage{
 		{"kill", minority, func(o []int) { s.crash(o) }},
 		{"pause", minority, s.pause},
 		{"reboot", minority, func(o []int) { s.crash(o, reboot) }},
@@ -74,16 +69,34 @@ func (s *saboteur) play(ctx context.Context) error {
 	s.recover(ctx)
 	for range s.rounds {
 		for _, i := range s.random.Perm(len(faults)) {
-			operators := s.random.Perm(all)[:faults[i].operators]
-			what, start := fmt.Sprint(faults[i].name, " ", operators), now()
-			log.Print("fault: ", what)
-			faults[i].inject(operators)
-			s.recover(ctx)
-			s.run.Faults = append(s.run.Faults, fault{span{start, now()}, what})
-			if err := errors.Join(s.err, ctx.Err()); err != nil {
-				return fmt.Errorf("%s: %w", what, err)
+			if err := s.inflict(ctx, faults[i]); err != nil {
+				return err
 			}
 		}
+	}
+	if err := s.inflict(ctx, sabotage{"reboot in turn", all, func(o []int) { s.rebootInTurn(ctx, o) }}); err != nil {
+		return err
+	}
+	return s.inflict(ctx, sabotage{"durable counters, and a recovery", all, func(o []int) { s.cutDurable(ctx, o) }})
+}
+
+// A sabotage is a kind of fault, and how many operators it hits.
+type sabotage struct {
+	name      string
+	operators int
+	inject    func(operators []int)
+}
+
+// inflict draws the victims, injects the fault, and waits until all have recovered.
+func (s *saboteur) inflict(ctx context.Context, kind sabotage) error {
+	operators := s.random.Perm(s.run.Operators)[:kind.operators]
+	what, start := fmt.Sprint(kind.name, " ", operators), now()
+	log.Print("fault: ", what)
+	kind.inject(operators)
+	s.recover(ctx)
+	s.run.Faults = append(s.run.Faults, fault{span{start, now()}, what})
+	if err := errors.Join(s.err, ctx.Err()); err != nil {
+		return fmt.Errorf("%s: %w", what, err)
 	}
 	return nil
 }

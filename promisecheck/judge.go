@@ -35,10 +35,12 @@ var promises = []struct {
 		{"stamps name the payer", stampsNameThePayer},
 		{"fates are true", fatesAreTrue},
 		{"one id is one note", oneIDIsOneNote},
+		{"send and pay share ids", sendAndPayShareIDs},
 		{"value is conserved", valueIsConserved},
 		{"deals reach the software", dealsReachTheSoftware},
 		{"unwanted payments go back", unwantedPaymentsGoBack},
 		{"new desks trade", newDesksTrade},
+		{"no desk leaves by mistake", noDeskLeavesByMistake},
 	}},
 	{"3. A chain has no gaps or forks. A conflicting transition is refused, never merged.", []check{
 		{"chains link up", chainsLinkUp},
@@ -144,6 +146,9 @@ func (f *facts) counts() map[string]int {
 func (f *facts) countStories(counts map[string]int) {
 	counts["desks that joined, recovered and left"] = len(f.Careers)
 	counts["ids from two folders"] = len(f.IDs.Arrived)
+	for who, ids := range f.Crossed {
+		counts["ids crossed by "+crosserNames[who]] = len(ids.Arrived)
+	}
 	counts["standbys"] = f.Market.Standbys
 	counts["races of twins"] = len(f.Market.Races)
 	for _, d := range f.Market.Deals {
@@ -170,11 +175,15 @@ func (f *facts) countStories(counts map[string]int) {
 
 func thereIsEvidence(f *facts, complain complaint) {
 	counts := f.counts()
-	for _, name := range []string{
+	needed := []string{
 		"notes acknowledged", "notes consumed", "notes paid", "repeats", "reads of a root", "reads of an inbox", "audits",
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
 		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
-	} {
+	}
+	for _, name := range crosserNames {
+		needed = append(needed, "ids crossed by "+name)
+	}
+	for _, name := range needed {
 		if counts[name] == 0 {
 			complain("the record has no %s", name)
 		}

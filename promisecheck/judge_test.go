@@ -47,8 +47,14 @@ func honest() *record {
 			Sent:    []keyedNote{{1, 1, 41, saved}, {1, 2, 0, refused}, {2, 1, 0, refused}},
 			Arrived: []keyedNote{{1, 1, 41, ""}},
 		},
-		Market: honestMarket(),
+		Crossed: [crossers]idRecord{honestCrossing(), honestCrossing(), honestCrossing()},
+		Market:  honestMarket(),
 	}
+}
+
+// In honestCrossing, pay takes an id, and send turns it down.
+func honestCrossing() idRecord {
+	return idRecord{Sent: []keyedNote{{1, 1, 61, saved}, {1, 1, 0, refused}}, Arrived: []keyedNote{{1, 1, 61, ""}}}
 }
 
 // In honestMarket, a standby shows a deposit again, a wallet pays in two parts, and a payment goes back.
@@ -142,6 +148,12 @@ var doctorings = []struct {
 	{"one id is one note", "other terms saved", func(r *record) { r.IDs.Sent[1] = keyedNote{1, 2, 41, saved} }},
 	{"one id is one note", "another note named", func(r *record) { r.IDs.Sent[0].Note++ }},
 	{"one id is one note", "a refused note", func(r *record) { r.IDs.Arrived = append(r.IDs.Arrived, keyedNote{ID: 2}) }},
+	{"send and pay share ids", "both saved", func(r *record) { r.Crossed[aWallet].Sent[1] = keyedNote{1, 1, 62, saved} }},
+	{"send and pay share ids", "both arrived", func(r *record) {
+		r.Crossed[aDesk].Arrived = append(r.Crossed[aDesk].Arrived, keyedNote{1, 1, 62, ""})
+	}},
+	{"no desk leaves by mistake", "a removal", func(r *record) { r.Careers[0].Stranded = true }},
+	{"there is evidence", "no running desk", func(r *record) { r.Crossed[aDesk] = idRecord{} }},
 	{"value is conserved", "money from nowhere", func(r *record) { r.Market.Balances[1]++ }},
 	{"value is conserved", "a return kept", func(r *record) { r.Market.Balances[0], r.Market.Balances[pickyWallet] = 65, 5 }},
 	{"deals reach the software", "a note that a standby lacks", func(r *record) { r.Market.Arrivals = r.Market.Arrivals[2:] }},

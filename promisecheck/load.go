@@ -24,7 +24,9 @@ const (
 // A run is one load on one network. Its keys are fresh, so runs can share a network.
 type run struct {
 	*record
+	program     string
 	networkFile string
+	tokenFile   string
 	network     *client.Network
 	token       client.Token
 	scratch     string
@@ -41,7 +43,7 @@ type run struct {
 	doubtful []func()       // each repeats a write that is in doubt
 }
 
-func newRun(networkFile, tokenFile, scratch string) (*run, error) {
+func newRun(program, networkFile, tokenFile, scratch string) (*run, error) {
 	network, err := client.LoadNetwork(networkFile)
 	if err != nil {
 		return nil, err
@@ -55,7 +57,8 @@ func newRun(networkFile, tokenFile, scratch string) (*run, error) {
 			Operators: len(network.Operators), Desks: desks, Vaults: vaults,
 			Plain: []int{desks - 4, desks - 3}, Contested: []int{desks - 2, desks - 1}, EventLogs: map[int][]tag{},
 		},
-		networkFile: networkFile, network: network, token: token, scratch: scratch, auditor: client.GenerateKey(), index: map[client.Address]int{},
+		program: program, networkFile: networkFile, tokenFile: tokenFile,
+		network: network, token: token, scratch: scratch, auditor: client.GenerateKey(), index: map[client.Address]int{},
 	}
 	r.account, r.keys = r.newAccount(desks)
 	for range vaults {
@@ -118,8 +121,9 @@ func offer(ctx context.Context, rate float64, do func(due int)) {
 }
 
 type loadOptions struct {
-	rate  float64 // notes a second
-	burst int     // notes
+	noterelay string  // the program
+	rate      float64 // notes a second
+	burst     int     // notes
 }
 
 // execute keeps the network under load while during runs and through a burst, and then drains it.
@@ -128,6 +132,14 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 	for _, p := range r.parties[:desks] {
 		if err := p.reopen().Claim(ctx); err != nil {
 			return fmt.Errorf("found the account: %w", err)
+		}
+	}
+	terminals := map[int]*terminal{}
+	for _, who := range []int{aDesk, aFormerSender} {
+		terminals[who] = &terminal{run: r, dir: r.newFolder()}
+		defer terminals[who].stopDesk()
+		if err := terminals[who].startDesk(ctx, who); err != nil {
+			return fmt.Errorf("start %s: %w", crosserNames[who], err)
 		}
 	}
 	load, stop := context.WithCancel(ctx)
@@ -152,6 +164,10 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 	workers.Go(func() { every(load, time.Second, func() { r.repeatDoubtful(int(o.rate)) }) })
 	workers.Go(func() { r.tell(ctx, load, "the market", r.runMarket) })
 	workers.Go(func() { r.tell(ctx, load, "ids from two folders", r.shareIDs) })
+	workers.Go(func() { r.tell(ctx, load, "ids of "+crosserNames[aWallet], r.crossWalletIDs) })
+	for who, t := range terminals {
+		workers.Go(func() { r.tell(ctx, load, "ids of "+crosserNames[who], t.crossDeskIDs(who)) })
+	}
 	workers.Go(func() { r.tell(ctx, load, "changes of members", r.followCareers) })
 	err := during()
 	if err == nil && o.burst > 0 {

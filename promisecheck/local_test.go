@@ -18,7 +18,7 @@ func TestThePromisesHoldThroughEveryLocalFault(t *testing.T) {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
 	r, err := local(t.Context(), dir, localOptions{
-		program: program, nodes: 1, rounds: 1, loadOptions: loadOptions{rate: 200, burst: 20_000}, seed: 1, hold: 500 * time.Millisecond, outage: 9 * time.Second,
+		nodes: 1, rounds: 1, loadOptions: loadOptions{noterelay: program, rate: 200, burst: 20_000}, seed: 1, hold: 500 * time.Millisecond, outage: 9 * time.Second,
 	})
 	if err != nil {
 		t.Error(err)

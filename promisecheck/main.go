@@ -67,6 +67,7 @@ func loadCommand(use, short string, o *loadOptions, produce func(ctx context.Con
 		return errors.Join(err, r.save(filepath.Join(dir, "record.json.gz")), verdict(r))
 	}}
 	cmd.Flags().StringVar(&dir, "dir", "", "a new `folder` for the record and the run's other files (required)")
+	cmd.Flags().StringVar(&o.noterelay, "noterelay", "noterelay", "the `program` under test")
 	cmd.Flags().Float64Var(&o.rate, "rate", 1000, "notes a second")
 	cmd.Flags().IntVar(&o.burst, "burst", 1_000_000, "notes to offer at once after the faults, which stay in their mailboxes; 0 for none")
 	return cmd
@@ -77,9 +78,8 @@ func localCommand() *cobra.Command {
 	cmd := loadCommand("local --dir FOLDER", "Start a network on this machine, and break it under load", &o.loadOptions,
 		func(ctx context.Context, dir string) (*record, error) { return local(ctx, dir, o) })
 	flags := cmd.Flags()
-	flags.StringVar(&o.program, "noterelay", "noterelay", "the `program` under test")
 	flags.IntVar(&o.nodes, "nodes-per-operator", 1, "processes of each of the five operators")
-	flags.IntVar(&o.rounds, "rounds", 1, "how many times each fault is injected")
+	flags.IntVar(&o.rounds, "rounds", 1, "how many times each of the shuffled faults is injected")
 	flags.Uint64Var(&o.seed, "seed", 1, "chooses the faults' order and victims")
 	flags.DurationVar(&o.hold, "hold", 3*time.Second, "how long a fault of a minority lasts, and the calm after any fault")
 	flags.DurationVar(&o.outage, "outage", 10*time.Second, "how long a fault of a majority lasts")
@@ -94,7 +94,7 @@ func remoteCommand() *cobra.Command {
 	)
 	cmd := loadCommand("remote --dir FOLDER --network FILE --token FILE", "Load a running network, whose faults come from outside", &o,
 		func(ctx context.Context, dir string) (*record, error) {
-			r, err := newRun(network, token, filepath.Join(dir, "state"))
+			r, err := newRun(o.noterelay, network, token, filepath.Join(dir, "state"))
 			if err != nil {
 				return nil, err
 			}

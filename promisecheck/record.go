@@ -160,6 +160,7 @@ type record struct {
 	Endings                  []ending
 	Market                   marketRecord
 	IDs                      idRecord
+	Crossed                  [crossers]idRecord
 	Careers                  []career
 	Burst                    *burstRecord
 

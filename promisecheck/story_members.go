@@ -22,6 +22,7 @@ type career struct {
 	Bequeathed        uint64 // what a founder credited of its parting payment
 	ThiefPaid         bool   // the old key's payment was saved after the recovery
 	ThiefRead         bool
+	Stranded          bool // a change that would lose its money went through unforced
 	LeaverPaid        bool
 }
 
@@ -68,6 +69,9 @@ func (f *firm) followCareer() (seen career) {
 	f.audit()
 
 	f.amend(func(roster *client.Roster) { roster.Threshold, roster.Joined = 2, []client.Address{key.Address()} })
+	if f.err != nil {
+		return seen
+	}
 	thief := f.open(key, client.WriterOptions{Recovery: recovery.Secret.Address()})
 	seen.Joined = f.transfer(patron.Pay, thief, key, startingCapital)
 	f.audit()
@@ -87,9 +91,15 @@ func (f *firm) followCareer() (seen career) {
 	seen.ThiefRead = err == nil
 	owner := f.open(newKey, client.WriterOptions{})
 	seen.Recovered = owner.State().Balances.Of(asset).Lo
-	seen.Bequeathed = f.transfer(owner.Pay, heir, f.founders[1], partingPayment)
+	leave := func(roster *client.Roster) { roster.Left = []client.Address{key.Address()} }
+	seen.Stranded = f.applies(f.founders[0], leave) || f.applies(newKey, leave)
+	if seen.Stranded {
+		seen.End = now()
+		return seen
+	}
+	seen.Bequeathed = f.transfer(owner.Pay, heir, f.founders[1], partingPayment) // so it has not left
 
-	f.amend(func(roster *client.Roster) { roster.Left = []client.Address{key.Address()} })
+	f.amend(leave)
 	_, err = owner.Pay(f.ctx, "too late", theft)
 	seen.LeaverPaid = err == nil
 	f.audit()
@@ -137,11 +147,29 @@ func (f *firm) transfer(pay func(context.Context, string, client.Payment) (clien
 	return w.State().Balances.Of(asset).Lo
 }
 
-// amend has both founders sign a change.
-func (f *firm) amend(change func(*client.Roster)) {
+// propose has both founders sign a change.
+func (f *firm) propose(change func(*client.Roster)) (*client.Proposal, []client.Approval) {
 	proposal := f.account.Propose()
 	change(&proposal.Roster)
-	approvals := []client.Approval{proposal.Sign(f.network, f.founders[0]), proposal.Sign(f.network, f.founders[1])}
+	return proposal, []client.Approval{proposal.Sign(f.network, f.founders[0]), proposal.Sign(f.network, f.founders[1])}
+}
+
+// applies tries a change with a key that does not agree to abandon money, and reports whether it went through.
+func (f *firm) applies(key client.Key, change func(*client.Roster)) (applied bool) {
+	proposal, approvals := f.propose(change)
+	f.do("try to remove a desk that holds money", func() error {
+		_, err := f.client.Amend(f.ctx, key, proposal, approvals)
+		applied = err == nil
+		if errors.Is(err, client.ErrStranded) {
+			return nil
+		}
+		return err
+	})
+	return applied
+}
+
+func (f *firm) amend(change func(*client.Roster)) {
+	proposal, approvals := f.propose(change)
 	f.do("change the members", func() error {
 		amended, err := f.client.AmendAndAbandon(f.ctx, f.founders[0], proposal, approvals)
 		if err == nil {

@@ -118,7 +118,7 @@ func (r *rig) makeHosts() (err error) {
 // underLoad plays the plan once the load has begun, and waits for the verdict.
 func (r *rig) underLoad() error {
 	load := exec.Command(r.bin+"/promisecheck", "remote", "--dir", "load", "--network", "op0/network.toml", "--token", "token",
-		"--outages", outagesFile, "--for", length.String(), "--rate", fmt.Sprint(r.rate))
+		"--noterelay", r.bin+"/noterelay", "--outages", outagesFile, "--for", length.String(), "--rate", fmt.Sprint(r.rate))
 	load.Env, load.Stdout = append(os.Environ(), "GOMAXPROCS=4"), os.Stdout
 	pipe, err := load.StderrPipe()
 	if err != nil {
