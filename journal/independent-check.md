@@ -1,6 +1,69 @@
-# Earlier runs of the independent check
+# The independent check
 
-These are the runs of [the independent check](../promisecheck/README.md). The early ones used fewer checks, and the first 450 s of the hosts' plan.
+This page has what the manual promises, which of that [the independent check](../promisecheck/README.md) tests, and its earlier runs.
+
+## What the manual promises
+
+The list was made from the manual alone, at `2b22d40`, and then compared with the 41 checks of that time. A check in bold is new.
+
+| page | promise | checked by |
+| --- | --- | --- |
+| Promises | A receipt means three disks. All five may then lose power. | receipts verify; inboxes miss nothing, through power cuts |
+| | A wiped or restored node does not vote until it has caught up. | The same, and outages refuse, with a replayed image |
+| | A fetch returns every acknowledged note, and none is consumed twice. | inboxes miss nothing; all is consumed; nothing happens twice |
+| | A payment arrives if, and only if, its transition commits. | payments are whole; stamps name the payer |
+| | A chain has no gaps or forks, and a dead writer does not lock it. | chains link up; commits stay; twins do not lock a chain |
+| | Roots hold only commits, never go back, and count no money twice. | leaves are committed; roots never go back; cuts are consistent |
+| | Any three serve. Fewer refuse, and a refusal is final. | writes continue; bare majorities serve; outages refuse; refusals are final |
+| Limits | An overloaded network says "busy", loses nothing, and recovers. | busy is not an outage; bursts lose nothing; latency returns |
+| Runbook | A clean reboot needs no operator that was down. | bare majorities serve |
+| | After all five stop in turn, the last three serve. | The same, **with a new fault** |
+| | With durable counters, three serve after any stop, and an old disk still shows. | The same, and outages refuse, **with a new fault** |
+| | Three bad disks stop writes. `node recover` brings back all that is on any disk. | Every check, **with a new fault** |
+| Money | Balances add up to what trusted senders put in. | value is conserved; balances add up |
+| | A payment that is not credited goes back, and counts once. | unwanted payments go back |
+| Wallets | One id is one note, from any folder. | one id is one note |
+| | An id belongs to either `send` or `pay`, also through a running desk. | **send and pay share ids** |
+| Desks | A standby pays no id again, and sees every unhandled note. | twins' refusals are final; deals reach the software |
+| | Of twins that start together, one goes on. | one twin wins |
+| | A recovery key shuts out the old key, and keeps the balance. | recoveries stop the thief |
+| Treasury | Desks join and leave while others trade, and audits go on. | new desks trade; leavers pay nobody; audits pass |
+| | A desk that holds money leaves only with `--abandon`. | **no desk leaves by mistake** |
+| Operators | A seat changes hands while the network serves. | bare majorities serve |
+| | Nodes are added and retired, and a silent one's shards are taken. | Every check, on the ten hosts |
+| Changelog | Notes, balances, ids and proofs outlast the upgrade. | [By hand](#the-upgrade) |
+
+These stay unchecked from the outside: `--disk-is-current`; a real power cut with a durable counter; any four after all five stop together; a rotated key;
+a leaver that has only waiting notes or debts; drawn ids between `send` and `pay`; `--yield`; a desk's HTTP API and batches; the TypeScript client; tokens; full disks and mailboxes;
+the limits on sizes; secrecy; and every figure of speed. [The check's page](../promisecheck/README.md#what-it-does-not-judge) has the finer points.
+
+The new faults add 33 s to a local run. They come after the shuffled ones, since adding them to the shuffle would have changed what each seed does.
+The first plan for `node recover` kept one operator down from its backup on, so that no write could be lost. But that disk is then not old, and it rightly votes. So it is wiped instead.
+
+The new checks bite. A build whose writers reserve no id broke **send and pay share ids** 166 times in one short run.
+With the leaver's guard taken out too, it broke **no desk leaves by mistake** 12 times. One that ignores `durable_counter` broke **bare majorities serve**.
+
+### On a starved machine
+
+On two cores that other work shared, three runs of five never ended. One of the three was of the check as it had been. Each was reading the burst's notes back,
+and was stopped after 6 to 12 minutes. The network served throughout. The check's own process got a third of a core, and the load, which ran on, took all of that.
+The first guess was the new commands, which took a quarter of its CPU. They now go at half the pace and end with the faults, but that was no cure.
+The load now ends before the notes are read back. It still runs through the burst, and for the 10 s after it that the checks judge.
+
+Four runs failed while a benchmark of higher priority had taken their cores, or had crowded other work onto them. In the two whose records were read, the clients stood still for seconds, so writes in an outage
+timed out in doubt, where **outages refuse** wants a refusal. Two also had stalls of over 10 s, and two short ones had no deal from a wallet. None broke a promise about notes, money or chains. No limit was changed for this.
+
+## The upgrade
+
+The network was made by `e5b2282`, with three nodes to an operator. That release's own check loaded it at 3,000 notes/s. Its commands traded beside that, as four running desks,
+three wallets and a bank, each transfer under an id. The operators were upgraded in turn under this load, and then the desks and wallets, by the changelog's steps.
+
+The new program then had to show each balance, each waiting note at each operator, and each statement. Each old id had to give its old note, first from its own folder and then from a new one.
+Old proofs had to verify, and an audit had to pass from the old root. Last, one operator was wiped, and the balances and notes were read again.
+
+# Earlier runs
+
+The early ones used fewer checks, and the first 450 s of the hosts' plan.
 
 ## A burst was reported as an outage, at commit `9d8cc21`
 

@@ -35,8 +35,9 @@ type flooder struct {
 	results []client.Result
 }
 
-// burst offers count notes at once, on top of the load, while all operators vote.
-func (r *run) burst(ctx context.Context, count int) error {
+// burst offers count notes at once, on top of the load, while all operators vote. It ends the load before it
+// reads the notes back: on a slow machine the load alone takes all of this program's CPU, and the reading would never end.
+func (r *run) burst(ctx context.Context, count int, endLoad func()) error {
 	if err := until(ctx, func() error { return r.allVote(ctx) }); err != nil {
 		return fmt.Errorf("before the burst: %w", err)
 	}
@@ -59,6 +60,7 @@ func (r *run) burst(ctx context.Context, count int) error {
 	answers.Wait()
 	b.End = now()
 	rest(ctx, 2*calm)
+	endLoad()
 	for _, f := range flooders {
 		if err := until(ctx, func() error { return f.count(ctx, b) }); err != nil {
 			return fmt.Errorf("after the burst: %w", err)
