@@ -50,8 +50,8 @@ and was stopped after 6 to 12 minutes. The network served throughout. The check'
 The first guess was the new commands, which took a quarter of its CPU. They now go at half the pace and end with the faults, but that was no cure.
 The load now ends before the notes are read back. It still runs through the burst, and for the 10 s after it that the checks judge.
 
-Four runs failed while a benchmark of higher priority had taken their cores, or had crowded other work onto them. In the two whose records were read, the clients stood still for seconds, so writes in an outage
-timed out in doubt, where **outages refuse** wants a refusal. Two also had stalls of over 10 s, and two short ones had no deal from a wallet. None broke a promise about notes, money or chains. No limit was changed for this.
+Five runs failed while a benchmark of higher priority had taken their cores, or had crowded other work onto them. In the two whose records were read, the clients stood still for seconds, so writes in an outage
+timed out in doubt, where **outages refuse** wants a refusal. Three had stalls of over 10 s, and two short ones had no deal from a wallet. None broke a promise about notes, money or chains. No limit was changed for this.
 
 ## The upgrade
 
