@@ -132,6 +132,9 @@ func notesIn(reply codec.Value) int {
 func (a *Attempt) served(count int) {
 	p := a.conn.pool
 	a.gate().widen(count)
+	if a.kind == retry.Notes {
+		p.declinedAt = time.Time{}
+	}
 	if a.left == 0 && (a.kind == retry.Notes || a.kind == retry.Chain) {
 		a.conn.owner.observe(p.since(a.Sent))
 		p.hedges = min(p.hedges+hedgeShare, maxHedges)
@@ -146,6 +149,9 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 	if declined && saysBusy(problem) {
 		failure = fmt.Errorf("%w: %w", ErrBusy, failure)
 		g.noteBusy(problem.RetryAfter())
+		p.declinedAt = time.Time{}
+	} else if declined {
+		p.declinedAt = p.Now
 	}
 	p.blamed, p.blamedAt = failure, p.Now
 	action := retry.Decide(retry.Situation{Kind: a.kind, Failure: cause, Unserved: g.busyFor()})

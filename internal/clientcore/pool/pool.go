@@ -76,6 +76,8 @@ type Pool struct {
 	blamed   error // the last failed attempt
 	blamedAt time.Time
 
+	declinedAt time.Time // when an operator last said that it cannot serve; a later "busy" or a saved note voids that
+
 	starvedAt  time.Time     // when the client last ran more than starvedLag late
 	starvedFor time.Duration // how long that may have held up an answer
 }

@@ -128,7 +128,7 @@ func (r *retrier) lastCause() error {
 	if r.heldBy != nil {
 		return cmp.Or(r.heldBy.cause, ErrBusy)
 	}
-	_, trouble := r.pool.Trouble()
+	_, trouble := r.pool.troubleSince(r.began)
 	for _, a := range r.open {
 		if a.conn.heard.After(a.Sent) && !a.conn.silent() && !errors.Is(trouble, ErrBusy) {
 			trouble = fmt.Errorf("%w in time: operator %d answers only pings", ErrUnreachable, a.Operator)

@@ -26,7 +26,10 @@ type timeout struct{ error }
 func (t timeout) Unwrap() []error { return []error{t.error, ErrTimeout} }
 
 // Trouble explains why no operator takes requests. It is hopeless if the operators refuse this client.
-func (p *Pool) Trouble() (hopeless bool, err error) {
+func (p *Pool) Trouble() (hopeless bool, err error) { return p.troubleSince(p.Now.Add(-p.Timeout / 2)) }
+
+// troubleSince is Trouble for a request that has waited since then. What held it up may have passed by now.
+func (p *Pool) troubleSince(began time.Time) (hopeless bool, err error) {
 	if p.closed {
 		return true, ErrClosed
 	}
@@ -48,7 +51,9 @@ func (p *Pool) Trouble() (hopeless bool, err error) {
 			busy = fmt.Errorf("%w: operator %d", ErrBusy, o.number)
 		}
 	}
-	if busy == nil && !p.declinedLately() && slices.ContainsFunc(p.operators, (*operator).hasQueue) {
+	hadQueue := func(o *operator) bool { return o.hadQueue(began) }
+	outage := p.declinedAt.After(began.Add(-p.Timeout / 2))
+	if busy == nil && !outage && slices.ContainsFunc(p.operators, hadQueue) {
 		busy = errQueued
 	}
 	if refusals == 0 && busy != nil {
@@ -57,16 +62,16 @@ func (p *Pool) Trouble() (hopeless bool, err error) {
 	return refusals > len(p.operators)/2, err
 }
 
-// hasQueue reports whether requests have most likely spent their time in a queue for this operator.
+// hadQueue reports whether requests have most likely spent the time since began in a queue for this operator.
 // That can happen before it has said "busy", and in the client's own process.
-func (o *operator) hasQueue() bool {
+func (o *operator) hadQueue(began time.Time) bool {
 	p, c := o.pool, o.conn
-	lately, ownDelay := p.Timeout/2, p.ownDelay()
-	if c == nil || p.since(c.heard) > lately+ownDelay { // the client's own delay does not explain this silence
+	ownDelay := p.ownDelay()
+	if c == nil || p.since(c.heard) > p.Timeout/2+ownDelay { // the client's own delay does not explain this silence
 		return false
 	}
-	served := func(g gate) bool { return p.since(g.served) < lately }
-	return ownDelay > 0 || c.load[notesClass] > batchNotes || c.calls >= wire.MaxOpen/2 || slices.ContainsFunc(o.gates[:], served)
+	moved := func(g gate) bool { return g.served.After(began) || g.busyUntil.After(began) }
+	return ownDelay > 0 || c.load[notesClass] > batchNotes || c.calls >= wire.MaxOpen/2 || slices.ContainsFunc(o.gates[:], moved)
 }
 
 // ownDelay is how long an answer may wait to be read in a client that is short of CPU, or 0 if it is not.
@@ -75,12 +80,6 @@ func (p *Pool) ownDelay() time.Duration {
 		return 0
 	}
 	return p.starvedFor
-}
-
-// declinedLately reports whether the last failure was an operator's word that it cannot serve, as in an outage.
-func (p *Pool) declinedLately() bool {
-	problem, answered := errors.AsType[*wire.Problem](p.blamed)
-	return answered && !saysBusy(problem) && p.since(p.blamedAt) < p.Timeout
 }
 
 // Explain returns the likeliest reason that requests are not getting through.
