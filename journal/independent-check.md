@@ -61,9 +61,65 @@ three wallets and a bank, each transfer under an id. The operators were upgraded
 The new program then had to show each balance, each waiting note at each operator, and each statement. Each old id had to give its old note, first from its own folder and then from a new one.
 Old proofs had to verify, and an audit had to pass from the old root. Last, one operator was wiped, and the balances and notes were read again.
 
+| at `00f94b9`, in one run | |
+| --- | --- |
+| the first release's check, through the upgrade | All 29 pass. Of 225,711 notes, 224,935 were acknowledged, and none of those was lost. The longest stall was 2.3 s. |
+| each operator's restart | 0.8 to 1.5 s |
+| transfers by the old commands | 860, and each id gave its old note from both folders |
+| balances, statements and waiting notes | All right, for 7 keys and 101 notes |
+| proofs | All 14 verify, and the desks disclose the same balances at the old root |
+
+It did not cover a browser's store, a standby's folder, or a note left in doubt in an old outbox: with all nodes paused, the old `send` was refused instead.
+
+## A busy network was called unreachable again, at `00f94b9`
+
+[The runs of that commit](../promisecheck/README.md#results) pass on 15 machines and on ten hosts. The local one broke **busy is not an outage**, and was not run again.
+At one client, 2,600 notes of the burst ended with `ErrUnreachable`. The one error that the record keeps is "in doubt: no operator answered in time: operator 4 answers only pings".
+The ten hosts were running on the same machine and disk. No node logged anything during the burst.
+
+The cause is not confirmed. Reading the code gives two candidates. `379980b` narrowed the client's guess that a timeout was spent in a queue: it no longer counts
+that a note was never sent, or that an operator has served since the call began. And one `NotReady` within the timeout switches that guess off.
+
+## The review of changed tests, from `c89f872` to `00f94b9`
+
+No fault test's limit, timing, workload or seed was eased, and no break was dropped. These are the small losses and gaps.
+
+| where | finding |
+| --- | --- |
+| `TestOverdraftsDoNotStarveFollow` | Its limit of 10 s now grows on a machine that is slow to set the test up. |
+| `line.call`, in the node's tests | It repeats a call that hears "busy", so those tests would not notice an idle node that says so. |
+| `TestSendersSpreadToANewNodeAndLeaveWhenItRetires` | It now covers only nodes that are idle. |
+| `e2e/stored` | A wallet's old payment id is now tested with an imitation of the first release. The upgrade above used the real one. |
+| `internal/node/heap` | The tests restate the formulas. Nothing tests what `Tune` measures, or that it ever collects. |
+| The oracle's rule for mail that leaves before its fsync | It is sound for appends. It had no case for a page of a lane, and now has one. |
+
 # Earlier runs
 
 The early ones used fewer checks, and the first 450 s of the hosts' plan.
+
+## The 41 checks, at commit `84f4629`
+
+All three runs are of commit `84f4629`, with three nodes to an operator. One pass each does not rule out a rare fault.
+
+| | 15 machines | ten hosts | local, `--seed 3` |
+| --- | --- | --- | --- |
+| verdict | All 41 checks pass | All 41 checks pass | All 41 checks pass |
+| notes offered, in the main load | 1,486,682 | 581,784 | 195,350 |
+| acknowledged | 1,339,048 | 541,787 | 178,012 |
+| of those, lost, or consumed or paid twice | 0 | 0 | 0 |
+| longest stall, outside the outages and their allowances | 2.6 s | **7.5 s** | 0.9 s |
+| the burst: saved | 189,678 | 178,430 | 863,335 |
+| busy | 762,606 | 809,813 | 136,665 |
+| in doubt, since a connection was lost | **47,716** | **11,757** | 0 |
+| median send before the burst, and after it | 16 and 14 ms | 21 and 13 ms | 4.9 and 4.6 ms |
+
+The 15 were virtual machines of 2 cores, with `remote --for 450s --rate 3000` on a further one of 8. Two operators lost power, and all five twice, once on slow disks
+and bad links. Links were cut both ways, one way, and into 2, 2 and 1. There were also pauses, a wiped disk beside an old one, a clean reboot with two down,
+a replayed image, and a replaced operator that the majority then needed. The other two runs shared a busy machine.
+
+- **In the burst, connections were lost,** and their open notes ended in doubt without `ErrBusy`. No check forbids that. At that commit a node closed the
+  connection of a client that read its refusals late. It now [slows such a client](../docs/limits.md#load) instead.
+- **The stall of 7.5 s was in the burst,** at a desk that crashes every 4 s and shares the bursting process's four cores. Before the burst the longest was 2.6 s.
 
 ## A burst was reported as an outage, at commit `9d8cc21`
 
