@@ -73,12 +73,15 @@ It did not cover a browser's store, a standby's folder, or a note left in doubt 
 
 ## A busy network was called unreachable again, at `00f94b9`
 
-[The runs of that commit](../promisecheck/README.md#results) pass on 15 machines and on ten hosts. The local one broke **busy is not an outage**, and was not run again.
+[The runs of that commit](../promisecheck/README.md#results) pass on 15 machines and on ten hosts. The local one broke **busy is not an outage**, and was not run again on that commit.
 At one client, 2,600 notes of the burst ended with `ErrUnreachable`. The one error that the record keeps is "in doubt: no operator answered in time: operator 4 answers only pings".
 The ten hosts were running on the same machine and disk. No node logged anything during the burst.
 
 The cause is not confirmed. Reading the code gives two candidates. `379980b` narrowed the client's guess that a timeout was spent in a queue: it no longer counts
 that a note was never sent, or that an operator has served since the call began. And one `NotReady` within the timeout switches that guess off.
+
+`9cb7e47` fixes both. A timeout is now judged by all that happened since its call began, and a later "busy" or a saved note voids a `NotReady`.
+A unit test reproduces each candidate. Which of them struck in that run is not known.
 
 ## The review of changed tests, from `c89f872` to `00f94b9`
 
