@@ -65,6 +65,35 @@ it held notes at a stalled operator, and failed the client's test of that.
 windows were last halved. Letting a send wait 700 ms while fewer than 512 do gave a p99 of 2.2 and 1.3 s against 1.5 s, and failed the simulator's test of overloaded links.
 Only sending each note to the least loaded operator would even it out, and clients stay with a busy operator on purpose.
 
+## The sweep at `00f94b9`
+
+Machines were shared AMD EPYC virtual machines, whose speed differs by up to a factor of 2. Their network runs through tunnels in user space, with a round trip of 2 to 3 ms,
+which take over a core of each machine. Their hosts took CPU from them: for the nodes' machines where we read it, 2 to 35% as much as they used. So **the tails here are largely the machines'**.
+A percentile is that of the worst load process. `noterelay check --skew 200ms` found no violation in any run that ended.
+
+Each node was pinned to 2 cores of an 8-core machine of its own. Eight machines made `peak.json`'s load, and six the others'. Each point is one run of 10 s on a new network.
+A first run on each set of machines is left out (74,292 of 110,000, and 53,784 of 60,000). No node answered "no majority".
+
+| traffic | notes/s offered, and saved | worst past capacity, against best |
+| --- | --- | --- |
+| `peak.json` | 37,000: 36,760; 55,000: 54,546; 75,000: 67,438; 100,000: 82,200 and 82,153; 150,000: 78,312; 260,000: 73,517; 375,000: 67,801; 410,000: **38,527** and 70,993 | 82%, and **47%** in one run |
+| `pay-run.json` | 20,000: 19,928; 30,000: 29,873; 40,000: 39,337; 60,000: 53,690; 100,000: 50,079; 150,000: 63,255; 200,000: 66,285; 275,000: 69,774 | **72%**, but the best is at the highest load |
+| `versus.json` | 100,000: 99,866; 200,000: 164,979; 300,000: 186,105; 550,000: 190,989; 1,000,000: 212,730 | no fall |
+
+The run that saved 38,527 took place while 40 further machines were starting. That may be the cause, but we did not show it, so we ran the point once more and give both.
+`pay-run.json` saves more as the load grows, most likely because its cheaper direct notes take their half of the node. It never fell under 93% of what a lower load had saved.
+Some notes were refused from 260,000 with `peak.json`, from 100,000 with `pay-run.json`, and at 1,000,000 with `versus.json`.
+
+The same machines, with all 8 cores. The target is 2.5 times the rate of 2 cores, and is **missed**.
+
+| traffic | notes/s offered: saved, ack p99 in ms | best, against 2 cores |
+| --- | --- | --- |
+| `peak.json` | 55,000: 54,886, 126; 75,000: 73,134, 957; 100,000: 98,341, 1,209; 150,000: 117,261, 8,774; 220,000: 105,562, 17,832 | 1.4 times |
+| `pay-run.json` | 30,000: 29,876, 167; 40,000: 39,825, 339; 60,000: 54,429, 2,396; 90,000: 65,978, some refused | 1.0 times at 60,000, and 1.3 at 90,000 against 100,000 |
+
+With 2 cores the p99 was 672 ms at 37,000 and 1,177 ms at 55,000 for `peak.json`, and 228, 382, 541 and 2,205 ms at 20,000 to 60,000 for `pay-run.json`.
+The busiest desk's load machine used 5.3 to 5.6 of its 8 cores at 60,000 with `pay-run.json`, so it may be the limit there.
+
 ## Drawn workloads
 
 `bench draw` seeds 1 to 32 ran at `c4420e5`, each on an 8-core machine at a quarter of its rate. Seed 5 first failed to start on a port that was taken.

@@ -139,6 +139,56 @@ Neither HPKE library lets a sender use another X25519. Writing HPKE ourselves mi
 Four of 140 records had `root-went-back` under `--skew 100ms`, all from one set of load machines. Two of their clocks then measured 122 to 141 ms apart.
 No part's own reads went back, and all four records pass with a skew of 110 ms or more.
 
+## Separate machines at `00f94b9`
+
+Machines were shared AMD EPYC virtual machines, whose speed differs by up to a factor of 2. Their network runs through tunnels in user space, with a round trip of 2 to 3 ms,
+which take over a core of each machine. Their hosts took CPU from them: for the nodes' machines where we read it, 2 to 35% as much as they used. So **the tails here are largely the machines'**.
+A percentile is that of the worst load process. `noterelay check --skew 200ms` found no violation in any run that ended.
+
+### Twenty minutes, beside the release
+
+`long-run.json` ran on three groups of machines, first with `e5b2282` and then with `00f94b9`, each driven by its own program. Each node was pinned to 2 cores of a 3-core machine,
+and two 6-core machines made the load. That nearly fills these machines. A minute's p99 is the median of its six stretches of 10 s. The target is a last minute within 20% of the first.
+
+| group | commit | acknowledged | ack p50, p99 in ms | first minute's p99 | last minute's | "no majority" replies |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | `e5b2282` | all 24,000,000 | 102, 695 | 618 | 728 (+18%) | 9,435 |
+| B | `e5b2282` | collapsed at 820 s | | | | 12.6 million |
+| C | `e5b2282` | collapsed at 880 s | | | | 11.5 million |
+| A | `00f94b9` | all | 45, 832 | 893 | **1,560 (+75%)** | 0 |
+| B | `00f94b9` | all | 63, 421 | 302 | **706 (+134%)** | 0 |
+| C | `00f94b9` | all | 118, 933 | 586 | 643 (+10%) | 0 |
+
+The two that collapsed had not begun their drain 3 minutes after the clock stopped, and were killed, so they have no figures and no verdict.
+**The target is missed.** The median also doubled or tripled from the first minute to the last in all three runs (52 to 162, 48 to 93 and 56 to 111 ms), and in the release's from 129 to 166.
+So an aged store still costs more. The second runs shared their hosts with up to 520 more of our own cores, and the first did not.
+
+### Adding nodes
+
+`peak.json`'s traffic with opaque notes, a 4-core machine for each node, and 6 s at each rate on the same nodes. Every note was acknowledged. The first run on each network is in brackets.
+
+| nodes an operator | load machines | thousand notes/s: ack p99 in ms | held within 100 ms |
+| --- | --- | --- | --- |
+| 1 | 3 | (60: 901), 30: 56, 40: 91, 50: 199, 65: 408, 80: 408 | 40,000 |
+| 2 | 3 | (90: 358), 45: 192, 60: 93, 80: 235, 100: 1,445, 130: 2,160 | 60,000 |
+| 4 | 8 | (150: 1,931), 70: 90, 90: 92, 120: 143, 150: 207, 190: 226 | 90,000 |
+| 8 | 14 | (260: 4,274), 130: 110, 170: 100.1, 210: 135, 270: 390, 340: 1,780 | none; 170,000 just missed |
+| 16 | 14 | (340: 3,060), 250: 4,321, 320: 1,738, 400: 5,523 | none |
+
+The doublings gave 1.5, 1.5 and about 1.9 times the rate, against a target of 1.7, and the last gave nothing. Eight nodes saved 326,000 a second of 340,000, and sixteen 361,000 of 400,000.
+From 320,000 on, a load process was 0.4 to 1.1 s late in sending, at p99, so those points measure the load machines too.
+
+### Two operators lost
+
+`peak-two-lost.json`, sealed, on five 8-core machines, once on each of two sets. Every note was acknowledged. The targets of 50, 150 and 500 ms are **missed**.
+
+| set | ack p50, p99 | worst 5 s, p99 | longest stall | settle p99 | each second's p99 with both lost |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 40, 364 | 566 | 600 | 1,130 | 71 to 373 |
+| 2 | 18, 175 | 343 | 347 | 531 | 148 in the first, then 31 to 41 |
+
+In the second, the worst second came before any fault. `churn.json` at 40,000 notes/s was not run at this commit.
+
 ## Earlier figures
 
 Machines were 8-core AMD EPYC virtual machines, up to ten for nodes and up to four for load. Their speed differed by up to a factor of 2.
