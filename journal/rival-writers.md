@@ -23,6 +23,10 @@ the very cure that the client lacked. Its twins also stopped when the faults did
 It now runs the client's own writer, and ends a seed that has twins by starting two standbys at once. With the pause and the owner's rule
 both taken out, 400 seeds were enough to report `rivals stall a chain`. The late bidder is caught only by a scenario.
 
+At `9cb7e47`, 2 of 100,000 seeds reported it, and in neither had the network been calm. In seed 94217 a twin had outlived the faults, and won the chain
+with nothing to write. In seed 75771 every node had been stopped in the middle of a move, and the chain's shard had no voter until 10 s after the repair.
+So the test now first ends the twins, and waits until a majority votes in that shard. Its 3 s are as before. The wait of 10 s is real, and is not cured.
+
 ## What was tried
 
 | change | stalled, of 480 |
