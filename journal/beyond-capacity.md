@@ -144,3 +144,29 @@ It came back by itself each time, which `e5b2282` did not. But the first peak wa
 The same aged network was then given the peak again, and sampled for 4 s. The one node whose counters were read spent all of that time in turns of its
 loop. Every node used 3 of its 8 cores, wrote about 120 MB a second, and made about 1,300 reads a second from its disk. So the limit is the single loop.
 How much of its time is waiting for those reads was not measured. The next things to try are a loop for each group of shards, and taking every read off the loop.
+
+## Thirty minutes again, at `00f94b9`
+
+The same layout, on [machines like the sweep's](#the-sweep-at-00f94b9). Their hosts took a quarter as much CPU as they used from two of the five nodes.
+**All 19,590,000 notes were acknowledged,** 98.0% within 1 s. The checker found no violation, and no node's counter showed a "no majority". Some polls and wallets' collections gave up as busy, first while two were lost.
+The figures are those of the worst load process, over stretches of 15 s.
+
+| from, s | notes/s | what happened | ack p50, ms | ack p99, ms |
+| --- | --- | --- | --- | --- |
+| 0 | 8,000 | | 54 to 62 | 86 to 129 |
+| 90 | 40,000 | The first peak. | 89 to 96 | 488 to 1,766 |
+| 480 | 5,000 | One operator is wiped, and votes 78 s after its return at 485 s. | 62 to 81, and 56 from 555 s | 114 to 225, and 97 from 555 s |
+| 840 | 40,000 | Two operators are lost from 855 and 865 s, until 885 s. The killed one votes 9 s later. | 146 to 347 | 4,578 before the first is lost; then 8,078, 1,053 and 3,541 |
+| 900 | 9,000 | | 83 to 149, and 66 from 960 s | 260 to 739, and 104 from 960 s |
+| 1,200 | 20,000 | | 66 to 77 | 117 to 484 |
+| 1,650 | 40,000 | The last peak, with no fault. | 93 to 584 | 344 to 6,626 |
+| 1,710 | 5,000 | | 100, and 57 from 1,725 s | 965, and 99 from 1,725 s |
+
+| goal | result |
+| --- | --- |
+| Every note acknowledged, and no false "no majority" | Met. At `160dcd8`, 97% were acknowledged. |
+| The wiped operator votes within 120 s | Met: 78 s. |
+| The usual latency within 10 s of each fault's end | **Missed:** about 70 s after the wipe, which is its catch-up, and 75 s after the two returned. |
+| The last peak within 20% of the first | **Missed:** its worst p99 is 3.8 times the first's, and its worst median 6 times. |
+
+The peak is still at the limit of these machines, and the limit still falls as the stores grow to 7 GB. We did not profile the aged nodes this time.
