@@ -69,11 +69,23 @@ Old proofs had to verify, and an audit had to pass from the old root. Last, one 
 | balances, statements and waiting notes | All right, for 7 keys and 101 notes |
 | proofs | All 14 verify, and the desks disclose the same balances at the old root |
 
-It did not cover a browser's store, a standby's folder, or a note left in doubt in an old outbox: with all nodes paused, the old `send` was refused instead.
+A second run, at `9cb7e47`, passed too, with 854 old transfers. Neither covered a browser's store, a standby's folder, or a note left in doubt in an old outbox: with all nodes paused, the old `send` was refused instead.
 
 ## A busy network was called unreachable again, at `00f94b9`
 
-[The runs of that commit](../promisecheck/README.md#results) pass on 15 machines and on ten hosts. The local one broke **busy is not an outage**, and was not run again on that commit.
+| | 15 machines | ten hosts | local, `--seed 3` |
+| --- | --- | --- | --- |
+| verdict | All 43 checks pass | All 43 checks pass | **42 pass, and one is broken** |
+| notes offered, in the main load | 1,634,360 | 549,565 | 260,310 |
+| acknowledged | 1,435,411 | 510,989 | 234,555 |
+| of those, lost, or consumed or paid twice | 0 | 0 | 0 |
+| longest stall, outside the outages and their allowances | 1.4 s | 2.8 s | 0.3 s |
+| the burst: saved | 627,723 | 151,554 | 475,751 |
+| busy | 372,277 | 848,446 | 521,649 |
+| ended with `ErrUnreachable` | 0 | 0 | **2,600** |
+| median send before the burst, and after it | 11 and 11 ms | 6.5 and 5.7 ms | 8.0 and 9.6 ms |
+
+The local run broke **busy is not an outage**, and was not run again on that commit.
 At one client, 2,600 notes of the burst ended with `ErrUnreachable`. The one error that the record keeps is "in doubt: no operator answered in time: operator 4 answers only pings".
 The ten hosts were running on the same machine and disk. No node logged anything during the burst.
 
@@ -82,6 +94,10 @@ that a note was never sent, or that an operator has served since the call began.
 
 `9cb7e47` fixes both. A timeout is now judged by all that happened since its call began, and a later "busy" or a saved note voids a `NotReady`.
 A unit test reproduces each candidate. Which of them struck in that run is not known.
+
+**That did not end the fault.** [At `9cb7e47`](../promisecheck/README.md#results) the local run and the 15 machines pass, but the ten hosts break the same check, and were not run again.
+At one client, 6,276 notes ended with `ErrUnreachable`, and the error kept is "refused: no operator answered". There the 32 clients share four cores.
+A guess from the code, not confirmed, is that the client had no connection that it had heard from lately, which still rules out a queue.
 
 ## The review of changed tests, from `c89f872` to `00f94b9`
 
@@ -95,6 +111,9 @@ No fault test's limit, timing, workload or seed was eased, and no break was drop
 | `e2e/stored` | A wallet's old payment id is now tested with an imitation of the first release. The upgrade above used the real one. |
 | `internal/node/heap` | The tests restate the formulas. Nothing tests what `Tune` measures, or that it ever collects. |
 | The oracle's rule for mail that leaves before its fsync | It is sound for appends. It had no case for a page of a lane, and now has one. |
+
+One later change was reviewed too. Since `d901a4b` the simulator ends the twins, and waits up to 40 s for a majority in the chain's shard, before it gives two standbys their 3 s.
+So standbys that meet a live twin, or a shard without voters, are no longer held to that limit. With the rivals' pause taken out, seed 60 reports the stall both before and after the change.
 
 # Earlier runs
 
