@@ -113,10 +113,30 @@ No run that ended had a violation. At `a085706` no node answered "no majority".
 
 `overload` meets its goal of 100 ms from 20 s on. `pay-run` misses its 250 ms, and `far-apart` its 400 and 150 ms.
 
-## What is left
+## What was left at `a085706`
 
 - **`pay-run`'s payments.** Direct notes had a p99 of 265 to 539 ms, and payments fell behind from second 8. One run at `e77a952`, cut to 18 s, had a worst window of 1.4 s.
   [A comparison on smaller machines](beyond-capacity.md#did-pay-run-get-worse) found no commit that made it worse.
 - **`far-apart`** is slowest from 20 to 28 s, and in some runs that begins before the two operators return. We have not traced it.
   A round serves the same share of pages to a lagging peer however busy the node is. A smaller share under a backlog is untried.
 - The loop is still one goroutine, and a wallet's collection costs every node's loop over 100 µs.
+
+## The final runs
+
+`00f94b9` in turn with `e5b2282`, each with its own client and load process, on a clean 32-core machine. It has the changes of [payday.md](payday.md), [loop.md](loop.md) and
+[lost-operators.md](lost-operators.md). The host was crowded: in the three rounds the cores waited 513, 531 and 383 s for it, and 5, 916 and 434 s in the release's.
+`00f94b9` acknowledged every note, and no node said "no majority". No run that ended had a violation. Times are in ms.
+
+| workload | figure | target | run 1 | 2 | 3 | `e5b2282` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `overload` | worst second's p99 from 20 s | 100 | 29 | 52 | 63 | 96.4% acknowledged; twice no result within 80 s |
+| | worst window | | 1,385 | 3,983 | 3,766 | |
+| `pay-run` | worst window | 250 | 173 | **526** | **455** | 70.1%, 57.3% and 48.7% acknowledged |
+| | reconnects that the load left out | | 1,610 | 9,514 | 8,197 | |
+| `far-apart` | worst window | 400 | **2,714** | **624** | **450** | three times no result within 110 s |
+| | worst second's p99 from 32 s | 150 | **200** | **264** | **377** | |
+| | longest stall | | 1,765 | 1,188 | 1,217 | |
+| | reconnects that the load left out | | 5,404 | 3,131 | 1,179 | |
+
+Notes get through because other work gives way: the nodes answered "busy" 110,000 to 267,000 times in `pay-run`, and 296,000 to 393,000 times in `far-apart`.
+The load leaves out a reconnect while too many earlier users still wait, so it offered fewer than the files ask for.

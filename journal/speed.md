@@ -341,3 +341,29 @@ Of its two cores, the loop takes 25%, peers' frames 22% (signatures are 13% in a
 No setting moved the CPU by more than 3%: what is saved goes into smaller batches. At 5,000 notes/s a node still takes a whole core, with a p99 of 10 ms.
 
 Wrong guesses: that nodes which collect at the same moment were the cause; that sockets read late were; and that a table of our own would beat the library's.
+
+## The final runs
+
+`00f94b9` in turn with `e5b2282`, whole files, on a clean 32-core machine. The cores waited 3, 23 and 3 s for the host in the three rounds, and 5, 320 and 6 s in the release's.
+Every note was acknowledged, with no violation. Times are in ms.
+
+| workload | figure | `00f94b9` | `e5b2282` |
+| --- | --- | --- | --- |
+| `peak` | ack p50 | 8.2, 11.4, 9.1 | 12.7, 27.4, 13.5 |
+| | ack p99 | 28, 51, 34 | 61, 111, 68 |
+| | the load process's lag in sending, p99 | 2.3, 2.8, 2.3 | 5.3, 15.5, 5.7 |
+| | CPU, µs a note | 190, 189, 193 | 190, 177, 190 |
+| | largest node, MiB | 954, 942, 952 | 746, 741, 750 |
+| `peak-two-lost` | worst window | 77, 68, 77 | 120, 224, 132 |
+| | longest stall | 140, 116, 114 | 243, 356, 180 |
+| | settle p99 | 344, 371, 388 | 401, 691, 415 |
+| `hot-desk` | drain, thousand notes/s | 121, 123, 121 | 120, 88, 114 |
+| | worst window | 162, 97, 96 | 128, 219, 124 |
+| | largest node, MiB | 987, 983, 984 | 955, 928, 937 |
+| `versus` | thousand settled/s | 307, 329, 360 | 312, 276, 311 |
+| | ack p99 | 1,179, 945, 858 | 688, 501, 682 |
+| NATS, fast and atomic | thousand settled/s | 99 and 109; 115 and 110; 104 and 99 | |
+| | `versus` over the faster | 2.81, 2.85, 3.45 | |
+
+Each release ran its own load process, because `bench --program` cannot start the old nodes. So part of the gain in latency is the load process's.
+The product's own part is [the table above](#what-a-collection-sets-off), from 69 to 31 ms with one load process, in single runs.
