@@ -265,13 +265,15 @@ jq '.rate[0].notes_per_s = 4000' workloads/churn.json > churn4k.json && noterela
 
 ## 1,000 nodes on one machine, at `9cb7e47`
 
-`churn.json` at 4,000 notes/s, on 32 cores, first with `9cb7e47` and then with `e5b2282`. `9cb7e47` differs from `00f94b9` only in the kind of a timeout's error.
-The checker found no violation in either.
+`churn.json` at 4,000 notes/s, in turn with `e5b2282`, once on each of two 32-core machines. `9cb7e47` differs from `00f94b9` only in the kind of a timeout's error.
+The checker found no violation in any run.
 
-| commit | acknowledged | longest stall |
-| --- | --- | --- |
-| `9cb7e47` | **7.7%** | 271 s |
-| `e5b2282` | 64.6% | 147 s |
+| machine | commit | acknowledged | longest stall |
+| --- | --- | --- | --- |
+| one that had run other work for hours | `9cb7e47` | **7.7%** | 271 s |
+| | `e5b2282` | 64.6% | 147 s |
+| a clean one | `9cb7e47` | **83.8%** | 96 s |
+| | `e5b2282` | 79.2% | 147 s |
 
-Both collapse, where `3d4e9ed` once had 99.1%, and the new code is far worse. It was at its limit before any fault: the median ack took 1.6 s in the first second, and 4.6 s in the seventh.
+All four collapse, where `3d4e9ed` once had 99.1%. The worst was at its limit before any fault: the median ack took 1.6 s in the first second, and 4.6 s in the seventh.
 From second 14 it saved almost nothing, while the load average stood near 1,000. The nodes spent 3,000 s of CPU for 37,000 notes. We have not profiled them, so where that goes is not known.
