@@ -97,6 +97,8 @@ func (s *stage) answer(operator int, body codec.Value) (reply codec.Value, delay
 		}
 	case *wire.Hello:
 		return &wire.Welcome{Challenge: format.Challenge{Operator: uint8(operator)}}, delay
+	case *wire.Follow:
+		return nil, 0
 	case *wire.Ping:
 		return &wire.Pong{Voting: true}, delay
 	}

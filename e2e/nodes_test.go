@@ -142,7 +142,7 @@ func TestBrowserPortHasTLSAndTheSameChecks(t *testing.T) {
 			return err == nil
 		})
 		t.Cleanup(func() { _ = conn.Close() })
-		hello.Version, hello.Network = format.Version, id
+		hello.Version, hello.Network = wire.ClientVersion, id
 		try.OK(t, wsutil.WriteClientBinary(conn, codec.Encode(&hello)))
 		frame, err := wsutil.ReadServerBinary(conn)
 		try.OK(t, err)

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/files"
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/nodeconf"
@@ -33,7 +32,7 @@ func (n *network) greet(operator, index int, tokenFile string) func() codec.Valu
 		return err == nil
 	})
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	try.OK(n.T, conn.Write(codec.Encode(&wire.Hello{Version: format.Version, Network: relay.ID, Token: &token})))
+	try.OK(n.T, conn.Write(codec.Encode(&wire.Hello{Version: wire.ClientVersion, Network: relay.ID, Token: &token})))
 	return func() codec.Value {
 		var replies wire.Replies
 		frame, err := conn.Read()

@@ -135,10 +135,16 @@ const firstRelease = `async (code, token, secret, to) => {
 	const [network, store] = [await relay.Network.fetch("/network.json"), await relay.browserStore()];
 	await store.put("key", relay.Key.parse(secret).export());
 	await store.put("token", token);
-	const open = (dial) => new relay.Wallet({ network, token, key: relay.Key.parse(secret), store, timeoutMs: 60_000, dial });
+	const connect = (url) => { // Nodes no longer let version 1 write, so its hello says 2.
+		const socket = new WebSocket(url), send = socket.send.bind(socket);
+		let frames = 0;
+		socket.send = (frame) => send(frames++ ? frame : frame.with(0, 2));
+		return socket;
+	};
+	const open = (dial = connect) => new relay.Wallet({ network, token, key: relay.Key.parse(secret), store, timeoutMs: 60_000, dial });
 	const cutOff = (delivered) => {
 		const wallet = open((url) => {
-			const socket = new WebSocket(url), send = socket.send.bind(socket);
+			const socket = connect(url), send = socket.send;
 			socket.send = (frame) => {
 				if (frame.length < 600) return send(frame);
 				if (!delivered) return wallet.close();

@@ -96,7 +96,7 @@ func requests() []vector {
 		&wire.Fetch{Cursor: wire.Cursor{Session: 1 << 63, Next: 2, End: 3}, MaxBytes: 70000, Wait: true},
 		&wire.Claim{Claim: claim}, &wire.Submit{Claim: claim, Transition: transition()},
 		&wire.ReadChain{Partition: alice.Address(), From: 128, Changes: true}, &wire.ReadRoot{Account: treasury},
-		&wire.Lookup{Mailbox: bob.Address(), Note: format.NoteID{1}}, &wire.Status{},
+		&wire.Lookup{Mailbox: bob.Address(), Note: format.NoteID{1}}, &wire.Status{}, &wire.Follow{Redirects: true},
 	} {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Requests{{ID: 300, Key: key, Body: body}}), nil))
 	}
@@ -130,6 +130,7 @@ func replies() []vector {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Replies{{ID: 1, Body: body}}), nil))
 	}
 	return append(vectors,
+		good("a problem with a wait", encode(&wire.Replies{{ID: 1, Body: &wire.Problem{Reason: wire.Overloaded, WaitMs: 300}}}), nil),
 		bad("an operator of 256", "010001"+"8002"+encode(&format.Hash{}), "malformed"),
 		bad("a nonce cut short", "010001"+"00"+"0000", "malformed"),
 		bad("an unknown tag", "01017f", "malformed"),

@@ -129,7 +129,7 @@ func TestWrongHello(t *testing.T) {
 	raised.Rate++
 	r.refused(m.greet(nil, r.hello(nil, nil)).next(), wire.Denied, "needs an access token")
 	r.refused(m.greet(nil, r.hello(raised, nil)).next(), wire.Denied, "not issued")
-	r.refused(m.greet(nil, wire.Hello{Version: format.Version + 1}).next(), wire.Invalid, "version")
+	r.refused(m.greet(nil, wire.Hello{Version: wire.ClientVersion + 1}).next(), wire.Invalid, "version")
 	r.refused(m.greet(nil, r.hello(r.token(9), second)).next(), wire.Denied, "operator's key")
 	r.refused(m.greet(tlsKey(r.Keys[1]), r.hello(nil, second)).next(), wire.Denied, "operator's key")
 	r.refused(m.pose(wire.NodeID{}).next(), wire.Denied, "another node")

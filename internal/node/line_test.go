@@ -52,7 +52,11 @@ func (m *machine) greet(self ed25519.PrivateKey, hello wire.Hello) (l *line) {
 }
 
 func (r *rig) hello(token *format.Token, peer *wire.Peer) wire.Hello {
-	return wire.Hello{Version: format.Version, Network: r.net.ID, Token: token, Peer: peer}
+	hello := wire.Hello{Version: wire.ClientVersion, Network: r.net.ID, Token: token, Peer: peer}
+	if peer != nil {
+		hello.Version = wire.PeerVersion
+	}
+	return hello
 }
 
 func (m *machine) open() *line { return m.openWith(m.rig.token(math.MaxUint32)) }

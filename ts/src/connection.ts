@@ -4,7 +4,7 @@ import { Challenge, type Credential } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
 import { holderOf, type Token } from "./token.js";
-import { following, Hello, Problem, Replies, Requests, type Reply, type Request } from "./wire.js";
+import { Hello, Problem, Replies, Requests, version, type Reply, type Request } from "./wire.js";
 
 /** The part of a WebSocket that a connection uses. */
 export type Socket = Pick<WebSocket, "binaryType" | "onopen" | "onmessage" | "onclose" | "onerror" | "send" | "close">;
@@ -49,7 +49,7 @@ export class Connection {
   ) {
     const socket = (this.#socket = login.dial(url));
     socket.binaryType = "arraybuffer";
-    socket.onopen = () => socket.send(encode(Hello, { version: 1, network: login.network.id, token: login.token, peer: false }));
+    socket.onopen = () => socket.send(encode(Hello, { version, network: login.network.id, token: login.token, peer: false }));
     socket.onmessage = (event) => this.#receive(event.data as ArrayBuffer);
     socket.onclose = socket.onerror = () => this.close(new Error("the connection failed"));
     this.ready = this.#greet(login, operator).catch((error: Error) => {
@@ -68,11 +68,9 @@ export class Connection {
       "the node sent no welcome in its operator's name",
     );
     this.#challenge = network.digest("login", encode(Challenge, reply.challenge));
-    if (holderOf(token)) {
-      // The first request must show the key that the token is bound to. Nobody waits for its pong.
-      this.#socket.send(encode(Requests, [{ id: ++this.#lastID, key: this.#credential(key), body: { type: "ping" } }]));
-    }
-    this.#socket.send(encode(Requests, [{ id: following, key: undefined, body: { type: "ping" } }]));
+    // The first request must show the key that the token is bound to.
+    const holder = holderOf(token) ? this.#credential(key) : undefined;
+    this.#socket.send(encode(Requests, [{ id: 0n, key: holder, body: { type: "follow", redirects: false } }]));
   }
 
   #credential(key: Key): Credential {

@@ -1,5 +1,5 @@
 // The client protocol's messages, as docs/encoding.md lists them.
-import { bool, list, option, struct, text, u32, u64, u8, union, type Of } from "./codec.js";
+import { bool, list, option, struct, text, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
 import * as f from "./format.js";
 import type { Key } from "./keys.js";
 import { Handovers } from "./seats.js";
@@ -7,8 +7,8 @@ import { Token } from "./token.js";
 
 export const Hello = struct({ version: u8, network: f.Hash, token: option(Token), peer: bool });
 
-/** The id of a ping that asks to be told of handovers: at once, and ahead of any reply that a newer key has signed. */
-export const following = 2n ** 63n + 1n;
+/** The version of the clients' protocol that this library speaks. */
+export const version = 2;
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 
@@ -22,14 +22,30 @@ const Request = union({
   readRoot: struct({ account: f.Account }),
   lookup: struct({ mailbox: f.Address, note: f.NoteID }),
   status: struct({}),
+  readKept: struct({}), // A wallet never asks for this. It keeps the tags in step.
+  follow: struct({ redirects: bool }),
 });
 /** One that needs a key is made with the wallet's own, unless it names a `signer`. */
 export type Request = Of<typeof Request> & { signer?: Key };
 export const Requests = list(struct({ id: u64, key: option(f.Credential), body: Request }), 4096);
 
+const AnyProblem = struct({ reason: u8, detail: text(4096), notes: f.NoteIDs, claim: f.Claim });
+
+/** Only an overloaded operator names a wait. */
+const ProblemReply: Codec<Of<typeof AnyProblem> & { waitMs: number }> = {
+  write(out, problem) {
+    AnyProblem.write(out, problem);
+    if (problem.reason === Reason.overloaded) u32.write(out, problem.waitMs);
+  },
+  read(input) {
+    const problem = AnyProblem.read(input);
+    return { ...problem, waitMs: problem.reason === Reason.overloaded ? u32.read(input) : 0 };
+  },
+};
+
 const Reply = union({
   welcome: struct({ challenge: f.Challenge }),
-  problem: struct({ reason: u8, detail: text(4096), notes: f.NoteIDs, claim: f.Claim }),
+  problem: ProblemReply,
   pong: struct({ voting: bool }),
   receipts: struct({ proof: f.Proof, notes: list(struct({ id: f.NoteID, path: f.Path }), 4096) }),
   page: struct({ runs: list(f.Run, 4096), cursor: Cursor, more: bool, number: u64 }),
@@ -68,21 +84,19 @@ export class Problem extends Error {
   readonly reason: number;
   readonly claim: f.Claim;
   readonly notes: Uint8Array[];
+  /** How long an overloaded operator asks to be left alone, or 0 if it does not say. */
+  readonly retryAfterMs: number;
 
   constructor(reply: ReplyOf<"problem">) {
     super(reply.detail);
     this.reason = reply.reason;
     this.claim = reply.claim;
     this.notes = reply.notes;
+    this.retryAfterMs = reply.waitMs;
   }
 
   /** The operator is up, and asks for time. */
   get busy(): boolean {
     return this.reason === Reason.overloaded || this.reason === Reason.rateLimited;
-  }
-
-  /** How long an overloaded operator asks to be left alone, or 0 if it does not say. */
-  get retryAfterMs(): number {
-    return this.reason === Reason.overloaded ? Number(this.claim.counter) : 0;
   }
 }

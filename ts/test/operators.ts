@@ -30,12 +30,10 @@ export const problem = (reason: number): ReplyOf<"problem"> => ({
   detail: "no",
   notes: [],
   claim: { counter: 0n, nonce: 0n },
+  waitMs: 0,
 });
 
-export const busy = (retryAfterMs: number): Reply => ({
-  ...problem(Reason.overloaded),
-  claim: { counter: BigInt(retryAfterMs), nonce: 0n },
-});
+export const busy = (retryAfterMs: number): Reply => ({ ...problem(Reason.overloaded), waitMs: retryAfterMs });
 
 export class Operators {
   /** How many sockets were opened to them. */

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/transport"
@@ -90,7 +89,7 @@ func (c *conn) connectTo(ctx context.Context, address string) (err error) {
 
 func (c *conn) greet() error {
 	c.socket.SetReadLimit(wire.MaxFrame)
-	hello := &wire.Hello{Version: format.Version, Network: c.pool.Network.ID, Token: &c.pool.access.Token}
+	hello := &wire.Hello{Version: wire.ClientVersion, Network: c.pool.Network.ID, Token: &c.pool.access.Token}
 	if err := c.socket.Write(codec.Encode(hello)); err != nil {
 		return err
 	}
@@ -112,7 +111,7 @@ func (c *conn) greet() error {
 
 // firstFrame asks for redirects and handovers, and shows the key that the token is bound to.
 func (c *conn) firstFrame() *wire.Requests {
-	frame := wire.Requests{{ID: wire.Steerable, Body: &wire.Ping{}}, {ID: wire.Following, Body: &wire.Ping{}}}
+	frame := wire.Requests{{Body: &wire.Follow{Redirects: true}}}
 	if c.pool.access.Token.Bound() {
 		frame[0].Key = c.credential(c.pool.access.Holder)
 	}

@@ -93,8 +93,17 @@ func fillFields(t *rapid.T, v reflect.Value) {
 			fill(t, value, false)
 		}
 	}
-	if custody, ok := v.Addr().Interface().(*format.Custody); ok {
-		custody.Generation = max(custody.Generation, 1) // generation 0 has no signer
+	switch m := v.Addr().Interface().(type) { // some fields exist only beside others
+	case *format.Custody:
+		m.Generation = max(m.Generation, 1)
+	case *Hello:
+		if m.Peer == nil {
+			m.Handover = nil
+		}
+	case *Problem:
+		if m.WaitMs != 0 {
+			m.Reason = Overloaded
+		}
 	}
 }
 

@@ -40,7 +40,8 @@ type Problem struct {
 	Reason Reason
 	Detail string
 	Notes  []format.NoteID // for a Send, the notes that this answers
-	Claim  format.Claim    // for Fenced. Overloaded keeps its wait here, so that all problems have one shape.
+	Claim  format.Claim    // for Fenced
+	WaitMs uint32          // for Overloaded; see RetryAfter
 }
 
 // MaxRetryAfter is the longest wait that an operator may ask for.
@@ -48,17 +49,12 @@ const MaxRetryAfter = time.Minute
 
 // Busy returns the Problem of an operator that is up, and has no room for a request just now.
 func Busy(retryAfter time.Duration, detail string) *Problem {
-	milliseconds := uint64(min(retryAfter, MaxRetryAfter).Milliseconds())
-	return &Problem{Reason: Overloaded, Detail: detail, Claim: format.Claim{Counter: milliseconds}}
+	return &Problem{Reason: Overloaded, Detail: detail, WaitMs: uint32(min(retryAfter, MaxRetryAfter).Milliseconds())}
 }
 
 // RetryAfter returns how long a busy operator asks its client to wait. It is 0 if it names no wait.
 func (p *Problem) RetryAfter() time.Duration {
-	if p.Reason != Overloaded {
-		return 0
-	}
-	milliseconds := min(p.Claim.Counter, uint64(MaxRetryAfter.Milliseconds()))
-	return time.Duration(milliseconds) * time.Millisecond
+	return min(time.Duration(p.WaitMs)*time.Millisecond, MaxRetryAfter)
 }
 
 // Problemf returns a Problem with a formatted detail.
@@ -83,4 +79,7 @@ func (p *Problem) Code(c *codec.Coder) {
 	c.Text(&p.Detail, 4096)
 	codec.List(c, &p.Notes, format.MaxConsumed)
 	p.Claim.Code(c)
+	if p.Reason == Overloaded {
+		codec.Uint(c, &p.WaitMs)
+	}
 }

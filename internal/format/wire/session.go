@@ -52,12 +52,12 @@ func (p *Peer) Code(c *codec.Coder) {
 
 // Hello is the first frame of every connection.
 type Hello struct {
-	Version uint8
+	Version uint8 // ClientVersion or PeerVersion
 	Network format.Hash
 	Token   *format.Token // from a client
 	Peer    *Peer         // from a node, which TLS has shown to hold that operator's key
 
-	Handover *format.Handover // that gave a node's key its seat; with none, the frame ends before it
+	Handover *format.Handover // from a node that is no founder: the one that gave its key the seat
 }
 
 // Code implements codec.Value.
@@ -66,8 +66,8 @@ func (m *Hello) Code(c *codec.Coder) {
 	m.Network.Code(c)
 	codec.Option(c, &m.Token)
 	codec.Option(c, &m.Peer)
-	if m.Handover != nil || c.More() {
-		codec.Ref(c, &m.Handover)
+	if m.Peer != nil {
+		codec.Option(c, &m.Handover)
 	}
 }
 
@@ -77,9 +77,14 @@ type Welcome struct{ Challenge format.Challenge }
 // Code implements codec.Value.
 func (m *Welcome) Code(c *codec.Coder) { m.Challenge.Code(c) }
 
-// Steerable is the ID of a Ping by which a client offers to follow Redirects, which then
-// come with this ID at any time. A node that knows of none answers it like any Ping.
-const Steerable = 1 << 63
+// Follow asks for news of the network, which comes with ID 0. All the format.Handovers come at once,
+// and again after a new one, ahead of any reply that the new key has signed.
+type Follow struct {
+	Redirects bool // the client can dial an operator's other nodes, and takes Redirects too
+}
+
+// Code implements codec.Value.
+func (m *Follow) Code(c *codec.Coder) { c.Bool(&m.Redirects) }
 
 // Redirect names a node of the same operator that would serve the connection better.
 // It is advice: this node goes on serving every request.
@@ -88,8 +93,8 @@ type Redirect struct{ Address string }
 // Code implements codec.Value.
 func (m *Redirect) Code(c *codec.Coder) { c.Text(&m.Address, MaxAddress) }
 
-// A Request is one call. Each gets one Reply, except that a Send's notes may be
-// answered in several, each note once.
+// A Request is one call. Each gets one Reply, except for Follow, and except that
+// a Send's notes may be answered in several, each note once.
 type Request struct {
 	ID   uint64             // chosen by the client, from 1
 	Key  *format.Credential // for the calls that need a key
@@ -98,7 +103,7 @@ type Request struct {
 
 var requestBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Ping{}, 2: &Send{}, 3: &Fetch{}, 4: &Claim{}, 5: &Submit{},
-	6: &ReadChain{}, 7: &ReadRoot{}, 8: &Lookup{}, 9: &Status{}, 10: &ReadKept{},
+	6: &ReadChain{}, 7: &ReadRoot{}, 8: &Lookup{}, 9: &Status{}, 10: &ReadKept{}, 11: &Follow{},
 	20: &Close{},
 })
 
@@ -149,8 +154,8 @@ type Requests []Request
 func (f *Requests) Code(c *codec.Coder) { codec.List(c, (*[]Request)(f), MaxPerFrame) }
 
 // A Reply answers the Request with its ID. With ID 0 it is about the connection:
-// a Welcome, or a Problem just before the node closes it. A Problem with ID 0
-// and the code Invalid means that nothing in the last frame read was admitted.
+// a Welcome, what Follow asks for, or a Problem just before the node closes it. A Problem
+// with ID 0 and the code Invalid means that nothing in the last frame read was admitted.
 type Reply struct {
 	ID   uint64
 	Body codec.Value

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/protocol"
@@ -40,12 +41,28 @@ func (h *hearing) beat(conn *transport.Conn, l *loop.Loop) {
 func (l *link) readHeartbeats(conn *transport.Conn) {
 	for {
 		frame, err := conn.Read()
-		if err != nil || len(frame) > 0 {
+		if err != nil {
+			return
+		}
+		if len(frame) > 0 {
+			l.logRefusal(frame)
 			return
 		}
 		if l.peers.hears(l.to) { // a peer whose own link is cut is of no use
 			l.peers.cfg.Loop.Post(func(core *protocol.Core) { core.Alive(l.to) })
 		}
+	}
+}
+
+// logRefusal says why a peer turned this node away, as one of another version does. The link
+// dials again and again, so a reason is logged only when it is new.
+func (l *link) logRefusal(frame []byte) {
+	var replies wire.Replies
+	if codec.Decode(frame, &replies) != nil || len(replies) == 0 {
+		return
+	}
+	if problem, ok := replies[0].Body.(*wire.Problem); ok && l.refusal.Swap(problem.Detail) != problem.Detail {
+		l.peers.cfg.Log.Warn("a peer turns this node away", "operator", l.to.Operator, "node", l.to.Index, "it_says", problem.Detail)
 	}
 }
 

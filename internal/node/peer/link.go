@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
@@ -48,9 +47,10 @@ type link struct {
 	peers       *Peers
 	to          wire.NodeID
 	wake, alive pause.Signal
-	frame       []byte      // only the link's goroutine touches it
-	told        int         // the handovers that its connection has carried; likewise
-	working     atomic.Bool // it has carried the protocol's messages
+	frame       []byte       // only the link's goroutine touches it
+	told        int          // the handovers that its connection has carried; likewise
+	refusal     atomic.Value // the peer's last reason for ending a connection, as a string
+	working     atomic.Bool  // it has carried the protocol's messages
 
 	mu sync.Mutex
 	outbox
@@ -174,7 +174,7 @@ func (l *link) dial(attempt int) (*transport.Conn, error) {
 		_ = conn.Close() // so the hello fails
 	}
 	self := &wire.Peer{NodeID: l.peers.cfg.Self, Address: l.peers.cfg.Advertise}
-	hello := &wire.Hello{Version: format.Version, Network: l.peers.cfg.Network.ID, Peer: self, Handover: l.peers.ownHandover()}
+	hello := &wire.Hello{Version: wire.PeerVersion, Network: l.peers.cfg.Network.ID, Peer: self, Handover: l.peers.ownHandover()}
 	if err := conn.Write(codec.Encode(hello)); err != nil {
 		_ = conn.Close()
 		return nil, err

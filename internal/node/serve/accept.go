@@ -36,15 +36,21 @@ func (s *Server) Accept(ctx context.Context, conn *transport.Conn) {
 			s.Log.Warn("dropped a peer's connection", "operator", hello.Peer.Operator, "node", hello.Peer.Index, "error", err)
 		}
 	default:
-		s.serveClient(ctx, conn, hello.Token, tenure)
+		s.serveClient(ctx, conn, &hello, tenure)
 	}
 }
 
 // greet reads a hello. It returns the tenure that the connection rests on: that of the peer's key, or of the key behind the token.
 func (s *Server) greet(conn *transport.Conn, frame []byte, hello *wire.Hello) (*format.Tenure, *wire.Problem) {
-	switch err := codec.Decode(frame, hello); {
-	case hello.Version != format.Version:
-		return nil, wire.Problemf(wire.Invalid, "this node speaks version %d of the protocol, not %d", format.Version, hello.Version)
+	err := codec.Decode(frame, hello)
+	checkVersion := wire.CheckClientVersion
+	if conn.PeerKey() != nil {
+		checkVersion = wire.CheckPeerVersion
+	}
+	if problem := checkVersion(hello.Version); problem != nil { // first, since another version's hello may have other fields
+		return nil, problem
+	}
+	switch {
 	case err != nil:
 		return nil, wire.Problemf(wire.Invalid, "the hello is malformed: %v", err)
 	case hello.Network != s.Network.ID:

@@ -21,6 +21,7 @@ type client struct {
 	server    *Server
 	id        uint64
 	conn      *transport.Conn
+	version   uint8 // of the protocol
 	token     *format.Token
 	share     *share
 	challenge format.Challenge
@@ -41,8 +42,8 @@ type client struct {
 	told      int  // and has been told of this many
 }
 
-func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, token *format.Token, issuer *format.Tenure) {
-	c := &client{server: s, conn: conn, token: token, challenge: format.Challenge{Operator: s.Self.Operator}}
+func (s *Server) serveClient(ctx context.Context, conn *transport.Conn, hello *wire.Hello, issuer *format.Tenure) {
+	c := &client{server: s, conn: conn, version: hello.Version, token: hello.Token, challenge: format.Challenge{Operator: s.Self.Operator}}
 	_, _ = rand.Read(c.challenge.Nonce[:]) // documented never to fail
 	if problem := c.serve(ctx, issuer); problem != nil {
 		dismiss(conn, problem)
@@ -107,10 +108,9 @@ func (c *client) serveFrame(ctx context.Context) (problem *wire.Problem, more bo
 func (c *client) takeAll(requests wire.Requests) {
 	c.expect(requests)
 	for i := range requests {
-		if c.follow(&requests[i]) {
-			continue
-		}
-		if problem := c.take(&requests[i]); problem != nil {
+		if follow, ok := requests[i].Body.(*wire.Follow); ok {
+			c.follow(follow)
+		} else if problem := c.take(&requests[i]); problem != nil {
 			c.decline(&requests[i], problem)
 		}
 	}

@@ -25,25 +25,22 @@ func (s *Server) seatOfPeer(conn *transport.Conn, hello *wire.Hello) (*format.Te
 	return tenure, nil
 }
 
-// follow answers a client's request to be told of handovers, and reports whether r was that.
-func (c *client) follow(r *wire.Request) bool {
-	if _, ping := r.Body.(*wire.Ping); !ping || r.ID != wire.Following {
-		return false
-	}
+// follow starts telling the client of handovers, and of better nodes if it wants that.
+func (c *client) follow(request *wire.Follow) {
+	c.affinity.steerable.Store(request.Redirects)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.following {
 		c.following = true
 		c.tellHandovers()
 	}
-	return true
 }
 
 // tellHandovers needs the client's lock.
 func (c *client) tellHandovers() {
 	known := c.server.Network.Handovers()
 	c.told = len(known)
-	c.queue(wire.Reply{ID: wire.Following, Body: &known})
+	c.queue(wire.Reply{Body: &known})
 }
 
 // expelWhenLapsed ends the connection once the key that signed its token has lost its seat.

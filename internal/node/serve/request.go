@@ -14,9 +14,10 @@ const maxKeys = 64 // whose credentials a connection remembers
 
 // take answers a request or queues it for admission, or returns why not. It does nothing costly.
 func (c *client) take(r *wire.Request) *wire.Problem {
-	if c.steer(r) {
-		return nil
+	if problem := wire.CheckWriter(c.version, r.Body); problem != nil {
+		return problem
 	}
+	c.steer(r)
 	if c.server.Stopping() {
 		return wire.Problemf(wire.NotReady, "this node is stopping")
 	}

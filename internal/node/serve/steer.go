@@ -37,15 +37,10 @@ type affinity struct {
 	lead, calls int
 }
 
-// steer looks at each request, and reports whether it was only the client's offer to be redirected.
-func (c *client) steer(r *wire.Request) bool {
+// steer looks at each request, and redirects a writer whose chain another node holds.
+func (c *client) steer(r *wire.Request) {
 	k := &c.affinity
 	switch r.Body.(type) {
-	case *wire.Ping:
-		if r.ID == wire.Steerable {
-			k.steerable.Store(true)
-			return true
-		}
 	case *wire.Send:
 		k.vote(nil)
 	case *wire.Fetch, *wire.Claim, *wire.Submit:
@@ -59,7 +54,6 @@ func (c *client) steer(r *wire.Request) bool {
 			}
 		}
 	}
-	return false
 }
 
 // vote finds the key that makes most of the recent calls, if one does.
@@ -84,7 +78,7 @@ func (k *affinity) free() bool {
 func (c *client) redirect(address string) {
 	if c.affinity.free() {
 		c.affinity.redirected.Store(new(time.Now()))
-		c.reply(wire.Reply{ID: wire.Steerable, Body: &wire.Redirect{Address: address}})
+		c.reply(wire.Reply{Body: &wire.Redirect{Address: address}})
 	}
 }
 
