@@ -26,6 +26,25 @@ func (c *Core) Busy() bool {
 	return !c.h.Lagging() && (c.h.Fill() >= 1 || c.lanes.Load() >= busyLoad)
 }
 
+// InFlight is all that a node charges for its unfinished calls. Each part bounds what the node admits,
+// so each must come back to zero however those calls end.
+type InFlight struct {
+	Window      int // the cost of the work that a majority has yet to take
+	Notes       int // bytes of unanswered notes
+	Transitions int // bytes of unanswered transitions
+	Reads       int // that wait for their turn
+	Forwarded   int // calls that siblings have yet to answer
+}
+
+// InFlight returns what is charged now.
+func (c *Core) InFlight() InFlight {
+	charged := InFlight{Window: c.h.InFlight(), Notes: c.lanes.Load(), Transitions: c.chains.Load(), Reads: c.reads.Load()}
+	for _, s := range c.siblings {
+		charged.Forwarded += len(s.open)
+	}
+	return charged
+}
+
 // Backlog is how long the node's writes wait in the majority's queues.
 func (c *Core) Backlog() time.Duration { return c.h.Backlog() }
 

@@ -48,7 +48,9 @@ func (c *Client) Call(n *Node, body codec.Value) *Call {
 	w.calls = append(w.calls, call)
 	request := &wire.Request{ID: uint64(len(w.calls)), Body: body}
 	frame := codec.Encode(request)
-	w.carry(&c.out[n.place], false, func() { n.takeCall(call, request, func() { n.serve(call, frame) }) })
+	if !w.Hushed {
+		w.carry(&c.out[n.place], false, func() { n.takeCall(call, request, func() { n.serve(call, frame) }) })
+	}
 	return call
 }
 
@@ -65,6 +67,7 @@ func (n *Node) serve(call *Call, frame []byte) {
 		return
 	}
 	call.watched = n.w.Oracle.Arrived(&c.session, c.Key, request.Body)
+	n.stir()
 	custody := c.Key.Custody()
 	n.Core.Call(&wire.Call{Conn: c.conn, ID: request.ID, Sender: c.Token, Key: &c.Address, Custody: &custody, Body: request.Body})
 }

@@ -108,6 +108,7 @@ func (n *Node) Resume() {
 	n.note("resume")
 	backlog := n.backlog
 	n.paused, n.backlog = false, nil
+	n.stir()
 	for _, step := range backlog {
 		n.tell(step)
 	}
@@ -138,6 +139,7 @@ func (n *Node) Stuck() bool { return n.paused || n.stalled }
 func (n *Node) JumpClock(d time.Duration) {
 	n.note("clock jump")
 	n.epoch -= d
+	n.stirUntil(n.w.Now - min(d, 0)) // its timers stand still until its clock is back where it was
 	n.tell(func() {})
 }
 

@@ -177,5 +177,6 @@ func (n *Node) receive(from *Node, mark postmark, frame []byte) {
 		oracle.Fail("bad message", "node %v rejects an envelope from %v: %v", n, from, err)
 	}
 	n.w.noteArrival(from, n, e)
+	n.stirIfForwarded(e)
 	n.Core.Receive(from.ID, e)
 }

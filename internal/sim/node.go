@@ -54,6 +54,7 @@ type process struct {
 	fsync    func() // that waits for the stall to end
 	trap     func(Point) bool
 	cpu      cpu
+	rest     rest
 
 	sendingAhead bool // that is scheduled
 }
@@ -121,6 +122,7 @@ func (n *Node) start(trusted bool) {
 			panic(err)
 		}
 		n.Core, n.epoch = core, n.w.Now
+		n.stir()
 		n.note("start " + kindNames[core.Verdict])
 		if core.Verdict != wire.Current && n.HasCounter() && !n.swapped {
 			oracle.Fail("false alarm", "node %v distrusts a disk that lost nothing", n)
@@ -223,6 +225,7 @@ func (n *Node) after(d time.Duration, step func()) {
 
 // pump does what the owner of a Core must, after each input.
 func (n *Node) pump() {
+	n.checkRest()
 	n.postUrgent()
 	n.sendAheadSoon()
 	if !n.busy && n.Core.Pending() {

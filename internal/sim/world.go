@@ -34,6 +34,7 @@ type Config struct {
 type World struct {
 	Config
 	Weather Weather // may be changed at any time
+	Hushed  bool    // clients' calls are lost
 
 	// Ahead is the longest that admitted writes gather before they leave ahead of their node's fsync. With 0, none is told to.
 	Ahead time.Duration

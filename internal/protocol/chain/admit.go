@@ -71,6 +71,9 @@ func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address
 	c.resume()
 }
 
+// Load is the bytes of the transitions that are taken and not yet answered.
+func (cs *Chains) Load() int { return cs.allCallBytes }
+
 // hasRoom reports whether a call fits. c is nil if its chain is not loaded.
 func (cs *Chains) hasRoom(c *chain, bytes int) bool {
 	if bytes > smallBytes && cs.allCallBytes+bytes > max(cs.h.Fit(maxAllCallBytes), wire.MaxFrame) {

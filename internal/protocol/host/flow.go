@@ -44,6 +44,7 @@ const (
 // flow is the work that this node has put in flight.
 type flow struct {
 	sent     []work // oldest first
+	closed   int    // how many of those a round has carried; the rest cannot land yet
 	inFlight int
 	taken    int // by the majority, and forgotten over span
 	forgone  int // of the allowance
@@ -72,12 +73,25 @@ func (h *Host) Spend(cost int) {
 	f := &h.flow
 	h.measure()
 	f.inFlight += cost
-	if last := len(f.sent) - 1; last >= 0 && f.sent[last].at == h.Now && h.Now > h.closed {
+	if last := len(f.sent) - 1; last >= f.closed && f.sent[last].at == h.Now {
 		f.sent[last].cost += cost
 	} else {
-		f.sent = append(f.sent, work{max(h.Now, h.closed+1), cost})
+		f.sent = append(f.sent, work{h.Now, cost})
 	}
 }
+
+// InFlight is the cost of the work that has not landed.
+func (h *Host) InFlight() int {
+	h.measure()
+	return h.flow.inFlight
+}
+
+// unclosed reports whether work has been spent since the last round. It can land only after the next,
+// so that round is due even if the work came to nothing, as a declined write does.
+func (f *flow) unclosed() bool { return len(f.sent) > f.closed }
+
+// close notes that a round has carried all the work so far.
+func (f *flow) close() { f.closed, f.stale = len(f.sent), true }
 
 // Fill is the work in flight, as a share of what may be.
 func (h *Host) Fill() float64 {
@@ -121,9 +135,9 @@ func (h *Host) measure() {
 
 	span := f.span(mostSlack - f.withdrawn)
 	f.age(h.Now-f.measured, span)
-	for len(f.sent) > 0 && (lateness == 0 || f.sent[0].at < h.Now-lateness) && f.sent[0].at <= h.closed {
+	for f.closed > 0 && (lateness == 0 || f.sent[0].at < h.Now-lateness) {
 		landed := f.sent[0]
-		f.sent, f.inFlight = f.sent[1:], f.inFlight-landed.cost
+		f.sent, f.closed, f.inFlight = f.sent[1:], f.closed-1, f.inFlight-landed.cost
 		f.taken += part(landed.cost, span, h.Now-landed.at) // a burst lands at once, however long it took
 	}
 	if len(f.values) != counted { // an operator has come or gone, which explains any change of the base

@@ -56,6 +56,14 @@ func (rs *Reads) take(t turn) {
 	}
 }
 
+// Load counts the reads that are charged to their connections.
+func (rs *Reads) Load() (reads int) {
+	for _, waiting := range rs.waiting {
+		reads += waiting
+	}
+	return reads
+}
+
 // Pending reports whether Flush has work.
 func (rs *Reads) Pending() bool { return len(rs.queue) > 0 }
 

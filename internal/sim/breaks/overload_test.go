@@ -3,6 +3,10 @@ package breaks
 var overload = []breakage{
 	broken("writes in flight have no bound", "TestAnOverloadOfTheLinksIsRefusedAndPasses", "a collapse",
 		edit{"protocol/calls.go", "c.h.Fill() >= 1 || ", ""}),
+	broken("a declined write closes no round", "TestDeclinedWritesLeaveNothingInFlight", "in flight",
+		edit{"protocol/host/round.go", "h.flow.unclosed() || ", ""}),
+	broken("an answered transition keeps its room", "TestDeclinedWritesLeaveNothingInFlight", "in flight",
+		edit{"protocol/chain/admit.go", "c.allCallBytes-q.bytes", "c.allCallBytes"}),
 	broken("a late question is repeated", "TestAQuestionIsNotRepeatedToAPeerThatIsOnlySlow", "one poll cost",
 		edit{"protocol/host/pace.go", "h.peer(id).echoed >= sent", "true"}),
 	broken("a slow peer looks dead", "TestSlowPeersAreCalledBusyAndGonePeersNoMajority", "gave reason 2",

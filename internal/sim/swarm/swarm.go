@@ -3,6 +3,7 @@
 // A run has three acts. In the storm, anything goes that the promises allow. Then
 // a majority is left in peace, often with the others down, and all work must
 // finish. Then everything is repaired, and every replica must end up level and clean.
+// Last, the clients fall silent, and no node may have anything left in flight.
 package swarm
 
 import (
@@ -104,6 +105,8 @@ func (r *run) withAll() {
 	r.work("no progress after repair")
 	r.takeOverTwice()
 	r.await("no convergence", func() error { return cmp.Or(r.unfinished(), r.Oracle.Unconverged(), r.unplaced()) })
+	r.Hushed = true
+	r.await("no rest", r.Restless)
 }
 
 // work gives the clients a little more to do, and waits until they have finished everything.
