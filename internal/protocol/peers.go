@@ -11,13 +11,15 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 	if !c.h.Others(from.Operator) {
 		c.sibling(from.Index).downUntil = 0
 	}
-	if c.h.Hear(from, e) {
-		for i := range e.Messages {
-			if from.Operator == c.h.Self.Operator && c.h.Recent(e) {
-				c.freezeIfAsked(&e.Messages[i])
-			}
-			c.dispatch(from, &e.Messages[i])
+	if !c.h.Hear(from, e) {
+		c.loseAnswers(from)
+		return
+	}
+	for i := range e.Messages {
+		if from.Operator == c.h.Self.Operator && c.h.Recent(e) {
+			c.freezeIfAsked(&e.Messages[i])
 		}
+		c.dispatch(from, &e.Messages[i])
 	}
 }
 
@@ -38,6 +40,11 @@ func (c *Core) Alive(from wire.NodeID) { c.h.Beat(from) }
 // Lose takes the news that a peer's connection has ended.
 func (c *Core) Lose(from wire.NodeID) {
 	c.h.Lose(from)
+	c.loseAnswers(from)
+}
+
+// loseAnswers answers for a sibling whose mail has been lost or dropped, so that no caller waits for what it held.
+func (c *Core) loseAnswers(from wire.NodeID) {
 	if !c.h.Others(from.Operator) {
 		c.giveUp(c.sibling(from.Index), c.h.Now)
 	}

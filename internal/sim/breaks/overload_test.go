@@ -7,6 +7,8 @@ var overload = []breakage{
 		edit{"protocol/host/round.go", "h.flow.unclosed() || ", ""}),
 	broken("an answered transition keeps its room", "TestDeclinedWritesLeaveNothingInFlight", "in flight",
 		edit{"protocol/chain/admit.go", "c.allCallBytes-q.bytes", "c.allCallBytes"}),
+	broken("a caller waits for an answer that was dropped", "TestACallerDoesNotWaitForAnAnswerThatWasDropped", "is told at once",
+		edit{"protocol/peers.go", "c.loseAnswers(from)\n\t\treturn", "return"}),
 	broken("a late question is repeated", "TestAQuestionIsNotRepeatedToAPeerThatIsOnlySlow", "one poll cost",
 		edit{"protocol/host/pace.go", "h.peer(id).echoed >= sent", "true"}),
 	broken("a slow peer looks dead", "TestSlowPeersAreCalledBusyAndGonePeersNoMajority", "gave reason 2",

@@ -26,3 +26,22 @@ func TestAForwardedWriteIsAnsweredOnce(t *testing.T) {
 	}
 	s.want(len(early.Replies) == 1, "what was answered is not doubted")
 }
+
+// Only the forwarder has seen the holder's disk go further than its image, and it first hears of the restore with the answer.
+func TestACallerDoesNotWaitForAnAnswerThatWasDropped(t *testing.T) {
+	s, n, spare := pairs(t)
+	w, image := s.Writer(), n[0].Snapshot()
+	s.Claim(spare[0], w)
+	for _, fault := range []func(){func() {}, func() { n[0].RollBack(image) }} {
+		fault()
+		n[0].PowerCut()
+		n[0].Start()
+		s.untilVoting(n[0])
+	}
+	w.Claim.Counter++
+	call := w.Call(spare[0], &wire.Claim{Claim: w.Claim})
+	s.Run(2 * moment)
+	s.want(len(call.Replies) == 1, "the caller is told at once")
+	s.fails(call, wire.InDoubt)
+	s.Claim(spare[0], w)
+}
