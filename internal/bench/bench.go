@@ -34,7 +34,9 @@ type Options struct {
 	ClientCPUs []int
 	Profiles   string  // a folder for CPU and heap profiles
 	Target     *Target // a running network to drive instead
-	Log        func(format string, args ...any)
+	// Limit, if set, stops the run at the first window whose ack p99 is over it.
+	Limit time.Duration
+	Log   func(format string, args ...any)
 }
 
 // A run is one benchmark, from the clients' side.
@@ -62,6 +64,9 @@ type run struct {
 	start     time.Time
 	headroom  int // bytes of garbage between collections
 	clientCPU time.Duration
+	ran       time.Duration // how long the clock ran
+	watch     *figures.Watch
+	stoppedAt time.Duration // the end of the window that missed the limit, or 0
 	trouble   trouble
 }
 
@@ -86,10 +91,11 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *Re
 	}
 	r := &run{options: options, record: history.New(w.Operators), trouble: trouble{log: options.Log, warnings: map[string]int{}}}
 	r.record.Opaque = w.Opaque
-	serverCPUs, err := pinClients(options.ClientCPUs, options.ServerCPUs, w.Operators)
+	serverCPUs, unpin, err := pinClients(options.ClientCPUs, options.ServerCPUs, w.Operators)
 	if err != nil {
 		return nil, nil, err
 	}
+	defer func() { err = errors.Join(err, unpin()) }()
 	r.headroom = headroom(w, parts)
 	defer calmCollector(r.headroom)()
 	if options.Target != nil {
@@ -149,8 +155,13 @@ func (r *run) drive(ctx context.Context) error {
 	if err := r.prepare(ctx); err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r.watch = figures.NewWatch(r.clock(), r.options.Limit)
 	defer inBackground(ctx, r.watchRoots, r.crossCheckRoots)()
+	stopWatching := inBackground(ctx, func(ctx context.Context) { r.stopAtMiss(ctx, stop) })
 	r.offer(ctx)
+	stopWatching()
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -161,6 +172,18 @@ func (r *run) drive(ctx context.Context) error {
 		r.trouble.fail(err)
 	}
 	return nil
+}
+
+// stopAtMiss spares a run that can no longer hold its limit the rest of its time, and the drain of its queues.
+func (r *run) stopAtMiss(ctx context.Context, stop func()) {
+	if r.options.Limit == 0 {
+		return
+	}
+	if window, missed := r.watch.AwaitMiss(ctx); missed {
+		r.stoppedAt = window.To.Sub(history.At(r.start))
+		r.options.Log("Stopping: the ack p99 of the window that ended at %v is over %v", r.stoppedAt, r.options.Limit)
+		stop()
+	}
 }
 
 // offer runs the clock. It returns once every note has its outcome and every fault is undone.
@@ -190,6 +213,10 @@ func (r *run) offer(ctx context.Context) {
 
 func (r *run) end() time.Time { return r.start.Add(r.Duration.Duration()) }
 
+func (r *run) clock() history.Span {
+	return history.Span{From: history.At(r.start), To: history.At(r.end())}
+}
+
 // measure follows the load process itself while the clock runs.
 func (r *run) measure(ctx context.Context) {
 	pause.For(ctx, time.Until(r.start.Add(-r.lead()/3)))
@@ -200,10 +227,11 @@ func (r *run) measure(ctx context.Context) {
 		before := cputime.Used()
 		r.Duration.Reach(ctx, r.start)
 		r.clientCPU = cputime.Used() - before
+		r.ran = time.Since(r.start)
 	}
 	if r.options.Profiles == "" {
 		clock()
-	} else if err := cluster.Profile(filepath.Join(r.options.Profiles, "load"), clock); err != nil {
+	} else if err := profileSelf(filepath.Join(r.options.Profiles, "load"), clock); err != nil {
 		r.trouble.fail(err)
 	}
 }

@@ -71,9 +71,13 @@ func TestEveryEventOnRealProcesses(t *testing.T) {
 func TestOpaqueClosedLoop(t *testing.T) {
 	w := small(t, `"duration_s": 1, "operators": 3, "rate": null, "in_flight": 32, "opaque": true,
 		"notes_per_request": 4, "desk_notes_per_request": 3, "max_notes_per_transition": 5`)
-	result, record, err := Run(t.Context(), w, Options{Program: program, Log: t.Logf})
+	profiles := t.TempDir()
+	result, record, err := Run(t.Context(), w, Options{Program: program, Profiles: profiles, Log: t.Logf})
 	if err != nil {
 		t.Fatal(err)
+	}
+	if saved, _ := filepath.Glob(filepath.Join(profiles, "*.pprof")); len(saved) != 8 {
+		t.Errorf("three nodes and the load gave the profiles %v", saved)
 	}
 	if *result.Violations != 0 || len(result.Failures) != 0 || result.Acked == 0 || result.Acked != result.Offered {
 		t.Errorf("got %+v, %v", result, result.Check.Examples)

@@ -99,6 +99,7 @@ func (r *run) direct(from client.Key, p client.Payment, created time.Time) (clie
 func (r *run) send(q *request, due time.Time, done func()) {
 	r.writes.Add(len(q.Notes))
 	timing := figures.Timing{Due: history.At(due), Lag: uint32(time.Since(due).Microseconds()), Payer: -1}
+	r.watch.Offer(timing.Due, len(q.Notes))
 	finish := func() { done(); r.writes.Done() }
 	switch q.Kind {
 	case workload.WalletToDesk:
@@ -110,11 +111,23 @@ func (r *run) send(q *request, due time.Time, done func()) {
 	}
 }
 
+// time takes the outcome of a note that was offered.
+func (r *run) time(t *figures.Timing) {
+	r.timings.Add(*t)
+	r.watch.Ended(t)
+}
+
+// leaveUntimed keeps a note out of the figures, since the network is not to blame for its fate.
+func (r *run) leaveUntimed(t *figures.Timing) {
+	r.untimed.Add(1)
+	r.watch.Offer(t.Due, -1)
+}
+
 func (r *run) post(q *request, timing figures.Timing, finish func()) {
 	report := func(i int, outcome history.Outcome) {
 		t := timing
 		t.End, t.ID, t.Desk, t.Outcome = history.Now(), q.rows[i].ID, int16(q.Notes[i].To), outcome
-		r.timings.Add(t)
+		r.time(&t)
 		if q.Notes[i].Late && outcome != history.Refused {
 			r.repeatLater(q.From, q.notes[i], q.rows[i])
 		}
@@ -200,7 +213,7 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 			t.Desk = -1
 		}
 		if s == nil {
-			r.untimed.Add(1)
+			r.leaveUntimed(&t)
 			finish()
 			continue
 		}
@@ -208,9 +221,9 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 			t.Payer = int16(s.desk.number)
 			r.notePayment(&t, result)
 			if t.Outcome != history.Saved && s.doomed.Load() {
-				r.untimed.Add(1)
+				r.leaveUntimed(&t)
 			} else {
-				r.timings.Add(t)
+				r.time(&t)
 				r.trouble.warn("pay", result.Err)
 			}
 			if t.Desk < 0 && t.Outcome != history.Refused && r.Collects(to) && r.owns(to) {

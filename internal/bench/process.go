@@ -1,8 +1,12 @@
 package bench
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"os"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,24 +49,45 @@ func ParseCPUs(text string) (cpus []int, _ error) {
 	return slices.Compact(slices.Sorted(slices.Values(cpus))), nil
 }
 
-// pinClients confines this process to the clients' CPUs, and returns each operator's.
-func pinClients(clients, servers []int, operators int) (byOperator [][]int, err error) {
+// shareCPUs returns each operator's share of the servers' CPUs.
+func shareCPUs(servers []int, operators int) (byOperator [][]int) {
 	for operator := range min(operators, operators*len(servers)) {
 		each := max(1, len(servers)/operators)
 		byOperator = append(byOperator, servers[operator*each%len(servers):][:each])
 	}
+	return byOperator
+}
+
+// pinClients confines this process to the clients' CPUs until release is called, and returns each operator's.
+func pinClients(clients, servers []int, operators int) (byOperator [][]int, release func() error, err error) {
+	byOperator = shareCPUs(servers, operators)
 	if len(clients) == 0 {
-		return byOperator, nil
+		return byOperator, func() error { return nil }, nil
+	}
+	all, err := allowedCPUs()
+	if err != nil {
+		return nil, nil, err
 	}
 	if len(servers) == 0 { // or the nodes would inherit the clients' CPUs
-		all, err := allowedCPUs()
-		if err != nil {
-			return nil, err
-		}
 		byOperator = slices.Repeat([][]int{all}, operators)
 	}
 	runtime.GOMAXPROCS(len(clients))
-	return byOperator, pinProcess(clients)
+	return byOperator, func() error { return pinProcess(all) }, pinProcess(clients)
+}
+
+// profileSelf writes this process's CPU profile of the time that during takes, and
+// then its heap profile, to files whose names start with prefix.
+func profileSelf(prefix string, during func()) error {
+	var cpu, heap bytes.Buffer
+	if err := pprof.StartCPUProfile(&cpu); err != nil {
+		return err
+	}
+	during()
+	pprof.StopCPUProfile()
+	if err := pprof.WriteHeapProfile(&heap); err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(prefix+".cpu.pprof", cpu.Bytes(), 0o644), os.WriteFile(prefix+".heap.pprof", heap.Bytes(), 0o644))
 }
 
 // checkFileLimit finds out early that the connections will not fit. Each client keeps a spare.

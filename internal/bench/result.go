@@ -1,7 +1,7 @@
 package bench
 
 import (
-	"fmt"
+	"errors"
 	"io"
 	"math"
 	"time"
@@ -18,19 +18,23 @@ type Result struct {
 	Name     string           `json:"name"`
 	Seed     uint64           `json:"seed"`
 	Duration workload.Seconds `json:"duration_s"`
+	// StoppedAt is where the figures end, if the run was stopped for missing its limit.
+	StoppedAt workload.Seconds `json:"stopped_at_s,omitempty"`
 	figures.Figures
 	Untimed int64 `json:"untimed"`
 
 	DrainPerS     *float64 `json:"drain_notes_per_s"`
 	DrainFirstMS  *float64 `json:"drain_first_note_ms"`
 	ServerCPU     *float64 `json:"server_cpu_us_per_note"`
+	ServerCores   *float64 `json:"server_cores_busy"`
+	NodeCores     *float64 `json:"node_cores_busy_max"`
 	NodeRSSMiB    *float64 `json:"node_rss_mib_max"`
 	NodeDiskMiB   *float64 `json:"node_disk_mib_max"`
 	NodeDiskAtEnd *float64 `json:"node_disk_mib_end"`
 	ClientCPU     *float64 `json:"client_cpu_us_per_note"`
 	ClientCores   *float64 `json:"client_cores_busy"`
 
-	Violations  *int           `json:"violations"` // nil for one part of a run, which cannot be judged alone
+	Violations  *int           `json:"violations"` // nil for a stopped run or one part of a run, which cannot be judged
 	Unsupported []string       `json:"unsupported"`
 	Failures    []string       `json:"failures,omitempty"`
 	Warnings    map[string]int `json:"failed_to,omitempty"`
@@ -49,6 +53,14 @@ func ratio(a, b float64) *float64 {
 	return new(math.Round(10*a/b) / 10)
 }
 
+// cores is the mean number of cores that were busy while the clock ran, or nil if that was not measured.
+func (r *run) cores(used time.Duration) *float64 {
+	if used <= 0 || r.ran <= 0 {
+		return nil
+	}
+	return new(math.Round(100*used.Seconds()/r.ran.Seconds()) / 100)
+}
+
 func (r *run) result() *Result {
 	r.options.Log("Checking the record")
 	result := &Result{
@@ -56,27 +68,32 @@ func (r *run) result() *Result {
 		Unsupported: append([]string{}, r.Unsupported...), Failures: r.trouble.failures, Warnings: r.trouble.warnings,
 	}
 	r.followHops()
-	seen := figures.Run{Clock: history.Span{From: history.At(r.start), To: history.At(r.end())}, Timings: &r.timings, Record: r.record}
+	seen := figures.Run{Clock: r.clock(), Timings: &r.timings, Record: r.record}
 	for i, d := range r.desks {
 		seen.Desks = append(seen.Desks, figures.Desk{Party: history.PartyOf(r.Account.Partitions[i]), Remote: d == nil})
 		if d != nil {
 			seen.Desks[i].Absent = d.absent
 		}
 	}
+	if r.stoppedAt > 0 {
+		result.StoppedAt = workload.Seconds(r.stoppedAt.Seconds())
+		seen.StopAt(seen.Clock.From.Add(r.stoppedAt))
+	}
 	result.Figures, result.Series = seen.Compute()
 	r.drainRate(result)
 
-	acked := result.AckedPerS * float64(r.Duration)
-	result.ClientCPU, result.ClientCores = ratio(float64(r.clientCPU.Microseconds()), acked), ratio(r.clientCPU.Seconds(), float64(r.Duration))
+	acked := result.AckedPerS * r.ran.Seconds()
+	result.ClientCPU, result.ClientCores = ratio(float64(r.clientCPU.Microseconds()), acked), r.cores(r.clientCPU)
 	if r.cluster != nil {
 		const mib = 1 << 20
 		used := r.cluster.Usage()
 		result.ServerCPU, result.NodeRSSMiB = ratio(float64(used.CPU.Microseconds()), acked), ratio(float64(used.PeakRSS), mib)
 		result.NodeDiskMiB, result.NodeDiskAtEnd = ratio(float64(used.PeakDisk), mib), ratio(float64(used.LargestDisk), mib)
+		result.ServerCores, result.NodeCores = r.cores(used.CPU), r.cores(used.BusiestCPU)
 		result.Declined = used.Declined
 		result.Recoveries = r.cluster.Recoveries()
 	}
-	if r.Parts == 1 {
+	if r.Parts == 1 && r.stoppedAt == 0 {
 		result.Check = new(check.Run(r.record))
 		result.Violations = &result.Check.Violations
 	}
@@ -110,19 +127,21 @@ func (r *run) drainRate(result *Result) {
 	}
 }
 
-// Summary describes the run in a line, for people.
-func (result *Result) Summary() string {
-	figure := func(value *float64) string {
-		if value == nil {
-			return "unknown"
-		}
-		return fmt.Sprint(*value)
+// Err returns what made the run fail, and the promises that it broke.
+func (result *Result) Err() error {
+	var failures []error
+	for _, failure := range result.Failures {
+		failures = append(failures, errors.New(failure))
 	}
-	return fmt.Sprintf("%s: %d of %d saved, %.0f/s; ack p50 %.1f, p99 %.1f, worst window %.0f, stall %.0f, settle p99 %.0f, send lag p99 %.1f ms; "+
-		"node CPU %s µs a note, %s MiB; load process %s cores; declined %v; failed to %v",
-		result.Name, result.Acked, result.Offered, result.AckedPerS, result.Ack.P50, result.Ack.P99, result.WorstWindowP99,
-		result.LongestStall, result.Settle.P99, result.SendLag.P99,
-		figure(result.ServerCPU), figure(result.NodeRSSMiB), figure(result.ClientCores), result.Declined, result.Warnings)
+	if result.Check != nil {
+		failures = append(failures, result.Check.Err())
+	}
+	return errors.Join(failures...)
+}
+
+// Holds reports whether the run was sound, and every note was acknowledged, with a p99 within limit in every window.
+func (result *Result) Holds(limit figures.Millis) bool {
+	return result.Err() == nil && result.StoppedAt == 0 && result.Acked == result.Offered && result.WorstWindowP99 <= limit
 }
 
 // Plot draws the run's ack times, and the workload's events, as SVG.

@@ -85,7 +85,7 @@ func (r *run) shop(q *request, timing figures.Timing, finish func()) {
 	timing.Payer, timing.Desk = figures.PaidByWallet, int16(q.Notes[0].To)
 	r.shoppers[q.From].writer.PayAsync("", q.payments[0], func(result client.Result) {
 		r.notePayment(&timing, result)
-		r.timings.Add(timing)
+		r.time(&timing)
 		r.trouble.warn("pay from a wallet", result.Err)
 		finish()
 	})

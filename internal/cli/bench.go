@@ -16,6 +16,7 @@ import (
 	"noterelay.example/noterelay/internal/bench"
 	"noterelay.example/noterelay/internal/bench/check"
 	"noterelay.example/noterelay/internal/bench/cluster"
+	"noterelay.example/noterelay/internal/bench/figures"
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet/faults"
@@ -33,6 +34,9 @@ type benchFlags struct {
 	duration                      time.Duration
 	seed                          uint64
 	rate                          float64
+	opaque, search                bool
+	limit                         time.Duration
+	resolution                    float64
 	program                       string
 	network, token, account, keys string
 	run                           string
@@ -45,9 +49,13 @@ func benchCommand() *cobra.Command {
 		Short: "Run a workload on real processes, and check every promise",
 		Long: `Start a network of real processes, run a workload through the client library,
 check the clients' record against every promise, and print one line of JSON.
-It exits 1 on a violation. With --network it drives a running network instead.`,
-		Example: "  noterelay bench workloads/peak.json --server-cpus 0-9 --client-cpus 10-31",
-		Args:    cobra.ExactArgs(1),
+It exits 1 on a violation. With --network it drives a running network instead.
+
+With --search it makes several runs, to find the highest rate held: every note
+acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
+		Example: "  noterelay bench workloads/peak.json --server-cpus 0-9 --client-cpus 10-31\n" +
+			"  noterelay bench workloads/peak-two-lost.json --search --rate 20000",
+		Args: cobra.ExactArgs(1),
 	}
 	f, set := &benchFlags{}, cmd.Flags()
 	set.StringVar(&f.serverCPUs, "server-cpus", "", "the nodes' `CPUs`, such as 0-9, split evenly between operators")
@@ -59,6 +67,10 @@ It exits 1 on a violation. With --network it drives a running network instead.`,
 	set.DurationVar(&f.duration, "duration", 0, "run for this long instead of the workload's duration_s")
 	set.Uint64Var(&f.seed, "seed", 0, "use this seed instead of the workload's")
 	set.Float64Var(&f.rate, "rate", 0, "offer this many notes a second throughout, with polls and reconnects in proportion")
+	set.BoolVar(&f.opaque, "opaque", false, "send random bytes, which clients neither seal nor open")
+	set.BoolVar(&f.search, "search", false, "find the highest rate held, starting from --rate or the workload's highest")
+	set.DurationVar(&f.limit, "p99", 0, "stop a run at the first 5 s whose ack p99 is over this (default 50ms with --search)")
+	set.Float64Var(&f.resolution, "resolution", 10, "search until the rates held and missed are this `percent` apart")
 	set.StringVar(&f.program, "program", "", "start the nodes from this noterelay `file`, such as an older release's")
 	set.StringVar(&f.network, "network", "", "drive the running network that this `file` describes")
 	set.StringVar(&f.token, "token", "", "its access token's `file`")
@@ -70,6 +82,11 @@ It exits 1 on a violation. With --network it drives a running network instead.`,
 	cmd.MarkFlagsRequiredTogether("network", "token", "account", "keys")
 	cmd.MarkFlagsRequiredTogether("parts", "part", "run")
 	cmd.MarkFlagsMutuallyExclusive("network", "server-cpus")
+	for _, ofOneWholeRun := range []string{"network", "history", "plot", "profile"} {
+		cmd.MarkFlagsMutuallyExclusive("search", ofOneWholeRun)
+	}
+	cmd.MarkFlagsMutuallyExclusive("p99", "history")
+	cmd.MarkFlagsMutuallyExclusive("p99", "parts")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.bench(cmd, args[0]) }
 	cmd.AddCommand(benchDrawCommand(), benchPlotCommand())
 	return cmd
@@ -80,18 +97,25 @@ func (f *benchFlags) bench(cmd *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	w, err := f.workload(cmd, path, options.Target)
+	text, err := files.ReadText(path)
+	if err != nil {
+		return badInput(fmt.Errorf("%s: %w", path, err))
+	}
+	w, err := workload.Parse(text, f.overrule(cmd, options.Target))
 	if err != nil {
 		return badInput(fmt.Errorf("%s: %w", path, err))
 	}
 	if err := f.prepareOutputs(); err != nil {
 		return err
 	}
+	if f.search {
+		return f.searchRate(cmd, text, w.HighestRate(), options)
+	}
 	result, record, err := bench.Run(cmd.Context(), w, options)
 	if err != nil {
 		return err
 	}
-	failures := []error{json.NewEncoder(cmd.OutOrStdout()).Encode(result)}
+	failures := []error{json.NewEncoder(cmd.OutOrStdout()).Encode(result), result.Err()}
 	progress(cmd, "%s", printableLines(result.Summary()))
 	if f.history != "" {
 		failures = append(failures, record.Save(f.history))
@@ -100,17 +124,20 @@ func (f *benchFlags) bench(cmd *cobra.Command, path string) error {
 		var svg bytes.Buffer
 		failures = append(failures, result.Plot(&svg, w), files.Replace(f.plot, svg.Bytes(), 0o644))
 	}
-	for _, failure := range result.Failures {
-		failures = append(failures, errors.New(failure))
-	}
-	if result.Check != nil {
-		failures = append(failures, verdict(*result.Check))
+	if f.limit > 0 && !result.Holds(figures.MillisOf(f.limit)) {
+		failures = append(failures, fmt.Errorf("the rate was not held within %v", f.limit))
 	}
 	return errors.Join(failures...)
 }
 
 func (f *benchFlags) options(cmd *cobra.Command) (bench.Options, error) {
-	options := bench.Options{Program: f.program, Dir: f.dir, Profiles: f.profiles, Log: func(text string, args ...any) {
+	if f.search && !cmd.Flags().Changed("p99") {
+		f.limit = 50 * time.Millisecond
+	}
+	if f.limit <= 0 && cmd.Flags().Changed("p99") {
+		return bench.Options{}, flagError("p99", errors.New("give a time above 0, such as 50ms"))
+	}
+	options := bench.Options{Program: f.program, Limit: f.limit, Dir: f.dir, Profiles: f.profiles, Log: func(text string, args ...any) {
 		progress(cmd, "%s", printableLines(fmt.Sprintf(text, args...)))
 	}}
 	var serverErr, clientErr, targetErr error
@@ -147,12 +174,9 @@ func (f *benchFlags) target() (*bench.Target, error) {
 	return t, flagError("keys", t.LoadKeys(f.keys))
 }
 
-func (f *benchFlags) workload(cmd *cobra.Command, path string, target *bench.Target) (*workload.Workload, error) {
-	text, err := files.ReadText(path)
-	if err != nil {
-		return nil, err
-	}
-	return workload.Parse(text, func(w *workload.Workload) {
+// overrule returns the changes that the flags make to a workload.
+func (f *benchFlags) overrule(cmd *cobra.Command, target *bench.Target) func(*workload.Workload) {
+	return func(w *workload.Workload) {
 		if cmd.Flags().Changed("duration") {
 			w.Duration = workload.Seconds(f.duration.Seconds())
 		}
@@ -162,10 +186,13 @@ func (f *benchFlags) workload(cmd *cobra.Command, path string, target *bench.Tar
 		if cmd.Flags().Changed("rate") {
 			w.Hold(f.rate)
 		}
+		if cmd.Flags().Changed("opaque") {
+			w.Opaque = f.opaque
+		}
 		if target != nil {
 			target.Fit(w)
 		}
-	})
+	}
 }
 
 // prepareOutputs finds a bad path before a long run, not after it.
@@ -182,18 +209,6 @@ func (f *benchFlags) prepareOutputs() error {
 		return nil
 	}
 	return flagError("profile", os.MkdirAll(f.profiles, 0o755))
-}
-
-// verdict returns an error that shows a report's violations, if it has any.
-func verdict(report check.Report) error {
-	if report.Violations == 0 {
-		return nil
-	}
-	text := fmt.Sprintf("%d violations, such as:", report.Violations)
-	for _, example := range report.Examples {
-		text += "\n  " + example.String()
-	}
-	return errors.New(text)
 }
 
 func checkCommand() *cobra.Command {
@@ -222,15 +237,15 @@ load processes are checked as one. It exits 1 on a violation.`,
 		report := check.Run(whole)
 		text := fmt.Sprintf("%d violations in %d notes, %d commits, %d roots and %d fetches",
 			report.Violations, report.Checked.Notes, report.Checked.Commits, report.Checked.Roots, report.Checked.Fetches)
-		return errors.Join(emit(cmd, report, text), verdict(report))
+		return errors.Join(emit(cmd, report, text), report.Err())
 	}
 	return cmd
 }
 
-// benchNodeCommand is the only way to put a faulty machine, or a profiler, under a node.
+// benchNodeCommand is the only way to put a faulty machine under a node.
 func benchNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     cluster.NodeCommand + " --config FILE",
+		Use:     cluster.NodeCommand + " --config FILE --conditions FILE",
 		Short:   "Run a node for bench; never use it for real data",
 		Example: "  noterelay " + cluster.NodeCommand + " --config node.toml --conditions conditions",
 		Hidden:  true,
@@ -238,27 +253,16 @@ func benchNodeCommand() *cobra.Command {
 	config := cmd.Flags().String("config", "", "the node's configuration `file`")
 	conditions := cmd.Flags().String("conditions", "", "the `file` through which bench breaks the node's network and disk")
 	trips := cmd.Flags().Float64Slice("round-trip-ms", nil, "the distance to each operator")
-	profile := cmd.Flags().String("profile", "", "the `prefix` of the profiles' file names")
-	marker := cmd.Flags().String("profile-while", "", "profile while this `file` exists")
-	require(cmd, "config")
+	require(cmd, "config", "conditions")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		var seams node.Machine
-		if *conditions != "" {
-			machine, err := faults.Open(*conditions)
-			if err != nil {
-				return err
-			}
-			machine.RoundTripMS = *trips
-			seams = node.Machine{FS: machine.Disk(), Dial: machine.Dial, Listener: machine.Listener}
+		machine, err := faults.Open(*conditions)
+		if err != nil {
+			return err
 		}
-		if *profile != "" {
-			go func() {
-				if err := cluster.ProfileWhile(cmd.Context(), *profile, *marker); err != nil {
-					progress(cmd, "profile: %v", err)
-				}
-			}()
-		}
-		return runNode(cmd, *config, func(c *node.Config) { c.Machine = seams })
+		machine.RoundTripMS = *trips
+		return runNode(cmd, *config, func(c *node.Config) {
+			c.Machine = node.Machine{FS: machine.Disk(), Dial: machine.Dial, Listener: machine.Listener}
+		})
 	}
 	return cmd
 }

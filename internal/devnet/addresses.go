@@ -64,7 +64,7 @@ func awaitPorts(ctx context.Context, nodes []Node) (taken []string, _ error) {
 // assignPorts gives every node new ports, keeps its other settings, and writes the network file.
 func (n *Net) assignPorts(ctx context.Context, network *format.Network) error {
 	for operator := range network.Operators {
-		if err := assignOperatorPorts(ctx, &network.Operators[operator], n.Operators(operator)); err != nil {
+		if err := n.assignOperatorPorts(ctx, &network.Operators[operator], n.Operators(operator)); err != nil {
 			return err
 		}
 	}
@@ -72,7 +72,7 @@ func (n *Net) assignPorts(ctx context.Context, network *format.Network) error {
 }
 
 // assignOperatorPorts also puts the addresses on the card. Only the first node serves browsers.
-func assignOperatorPorts(ctx context.Context, card *format.Operator, nodes []Node) error {
+func (n *Net) assignOperatorPorts(ctx context.Context, card *format.Operator, nodes []Node) error {
 	addresses, err := FreeAddresses(ctx, 3*len(nodes)+1)
 	if err != nil {
 		return err
@@ -97,7 +97,7 @@ func assignOperatorPorts(ctx context.Context, card *format.Operator, nodes []Nod
 			}
 			config.Join = slices.DeleteFunc(config.Join, func(e nodeconf.Endpoint) bool { return e == config.Gossip })
 		}
-		if err := config.Save(node.ConfigFile()); err != nil {
+		if err := n.saveConfig(node, config); err != nil {
 			return err
 		}
 	}

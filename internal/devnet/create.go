@@ -120,7 +120,7 @@ func (n *Net) createConfigs() error {
 		if n.Shape.Disposable {
 			config.Runtime = "runtime"
 		}
-		if err := errors.Join(os.MkdirAll(node.Dir, 0o700), config.Save(node.ConfigFile())); err != nil {
+		if err := errors.Join(os.MkdirAll(node.Dir, 0o700), n.saveConfig(node, &config)); err != nil {
 			return err
 		}
 	}

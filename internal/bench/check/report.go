@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -96,4 +97,16 @@ func (r *Report) sort() {
 	slices.SortFunc(r.Examples, func(v, w Violation) int {
 		return cmp.Or(cmp.Compare(v.Promise, w.Promise), cmp.Compare(v.Rule, w.Rule), cmp.Compare(v.Detail, w.Detail))
 	})
+}
+
+// Err returns an error that shows the violations, if there are any.
+func (r *Report) Err() error {
+	if r.Violations == 0 {
+		return nil
+	}
+	text := fmt.Sprintf("%d violations, such as:", r.Violations)
+	for _, example := range r.Examples {
+		text += "\n  " + example.String()
+	}
+	return errors.New(text)
 }

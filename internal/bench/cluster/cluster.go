@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync"
@@ -19,6 +18,9 @@ import (
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/nodeconf"
 )
+
+// NodeCommand is the hidden command that runs a node on a faulty machine.
+const NodeCommand = "bench-node"
 
 // askEvery is the grain at which an operator's recovery is timed.
 const askEvery workload.Seconds = 0.1
@@ -53,6 +55,15 @@ type member struct {
 	machine *faults.Machine // nil for a production node
 	events  []*workload.Event
 	crashed bool
+	cpu     time.Duration // while the clock ran; the meter's lock guards it
+}
+
+func (m *member) adminPort() (admin.Client, error) {
+	config, err := nodeconf.Load(m.ConfigFile())
+	if err != nil {
+		return admin.Client{}, err
+	}
+	return admin.Client{Address: config.Admin.Address}, nil
 }
 
 // Start creates a network for the workload, and returns once it serves. Faults are added to record.
@@ -64,7 +75,7 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 	shape := devnet.DefaultShape()
 	shape.Operators, shape.NodesPerOperator, shape.Desks, shape.Disposable = w.Operators, w.NodesPerOperator, w.Desks, true
 	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs}
-	if w.NeedsMachine() || options.Profiles != "" {
+	if w.NeedsMachine() {
 		starting.Command = c.command
 	}
 	var err error
@@ -92,24 +103,14 @@ func conditionsFile(node devnet.Node) string { return filepath.Join(node.Dir, "c
 
 // command runs a node through the benchmark's own entry point.
 func (c *Cluster) command(node devnet.Node) *exec.Cmd {
-	args := []string{NodeCommand, "--config", node.ConfigFile()}
-	if c.workload.NeedsMachine() {
-		args = append(args, "--conditions", conditionsFile(node))
-	}
+	args := []string{NodeCommand, "--config", node.ConfigFile(), "--conditions", conditionsFile(node)}
 	if c.workload.OperatorRTT != nil {
 		for _, ms := range c.workload.OperatorRTT[node.Operator] {
 			args = append(args, "--round-trip-ms", fmt.Sprint(ms))
 		}
 	}
-	if c.options.Profiles != "" {
-		name := fmt.Sprintf("operator-%d-node-%d", node.Operator, node.Index)
-		args = append(args, "--profile", filepath.Join(c.options.Profiles, name), "--profile-while", c.clockFile())
-	}
 	return exec.Command(c.options.Program, args...)
 }
-
-// clockFile exists while the clock runs.
-func (c *Cluster) clockFile() string { return filepath.Join(c.Dir, "clock-runs") }
 
 // Run plays the workload's events on nodes, and measures the nodes while the
 // clock runs. It returns once every event is undone and its operator votes again.
@@ -126,10 +127,13 @@ func (c *Cluster) Run(ctx context.Context, start time.Time) {
 	}
 	p.reach(ctx, 0)
 	c.meter.setRunning(true, c.members)
-	c.report(os.WriteFile(c.clockFile(), nil, 0o600))
+	if c.options.Profiles != "" {
+		for _, m := range c.members {
+			events.Go(func() { c.profile(ctx, m, start.Add(c.workload.Duration.Duration())) })
+		}
+	}
 	p.reach(ctx, c.workload.Duration)
 	c.meter.setRunning(false, c.members)
-	c.report(os.Remove(c.clockFile()))
 }
 
 func (c *Cluster) report(err error) {
@@ -142,11 +146,11 @@ func (c *Cluster) report(err error) {
 // about its whole operator would have it dial every sibling.
 func (c *Cluster) awaitVoting(ctx context.Context, nodes []*member) error {
 	for _, m := range nodes {
-		config, err := nodeconf.Load(m.ConfigFile())
+		port, err := m.adminPort()
 		if err != nil {
 			return err
 		}
-		for (admin.Client{Address: config.Admin.Address}).Ready(ctx) != nil {
+		for port.Ready(ctx) != nil {
 			if !askEvery.Reach(ctx, time.Now()) {
 				return ctx.Err()
 			}

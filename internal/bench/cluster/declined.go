@@ -6,9 +6,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"noterelay.example/noterelay/internal/node/admin"
-	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
 // Asking more nodes than this every second would be a load of its own.
@@ -32,11 +29,11 @@ func (m *meter) sampleDeclines(members []*member) {
 
 func (m *meter) askDeclines(ctx context.Context, node *member) {
 	pid, _ := node.PID()
-	config, err := nodeconf.Load(node.ConfigFile())
+	port, err := node.adminPort()
 	if err != nil || pid == 0 {
 		return
 	}
-	page, err := admin.Client{Address: config.Admin.Address}.Metrics(ctx)
+	page, err := port.Metrics(ctx)
 	if err != nil {
 		return
 	}

@@ -21,6 +21,7 @@ import (
 // Usage is what the nodes used.
 type Usage struct {
 	CPU         time.Duration // of all nodes, while the clock ran
+	BusiestCPU  time.Duration // of one node
 	PeakRSS     uint64        // of any one node, in bytes
 	PeakDisk    uint64
 	LargestDisk uint64         // at the last look
@@ -49,12 +50,12 @@ func (m *meter) sample(members []*member) {
 			continue // it is down
 		}
 		m.mu.Lock()
-		m.add(proc)
+		m.add(node, proc)
 		m.mu.Unlock()
 	}
 }
 
-func (m *meter) add(proc procfs.Proc) {
+func (m *meter) add(node *member, proc procfs.Proc) {
 	if status, err := proc.NewStatus(); err == nil {
 		m.usage.PeakRSS = max(m.usage.PeakRSS, status.VmHWM)
 	}
@@ -65,6 +66,8 @@ func (m *meter) add(proc procfs.Proc) {
 	id, cpu := process{proc.PID, stat.Starttime}, time.Duration(stat.CPUTime()*1e9)
 	if m.running {
 		m.usage.CPU += cpu - m.seen[id]
+		node.cpu += cpu - m.seen[id]
+		m.usage.BusiestCPU = max(m.usage.BusiestCPU, node.cpu)
 	}
 	m.seen[id] = cpu
 }

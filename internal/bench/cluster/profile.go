@@ -5,42 +5,43 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/pprof"
+	"path/filepath"
 	"time"
+
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/pause"
 )
 
-// NodeCommand is the hidden command that runs a node on a faulty machine, or under a profiler.
-const NodeCommand = "bench-node"
+// profileGrace is how long after the clock stops a node may take to hand over its profiles.
+const profileGrace = 15 * time.Second
 
-// Profile writes this process's CPU profile of the time that during takes, and
-// then its heap profile, to files whose names start with prefix.
-func Profile(prefix string, during func()) (err error) {
-	cpu, err := os.Create(prefix + ".cpu.pprof")
+// profile saves a node's CPU profile of the time until end, and then its heap profile.
+// A node that is killed meanwhile gives the profiles of its last start.
+func (c *Cluster) profile(ctx context.Context, m *member, end time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, end.Add(profileGrace))
+	defer cancel()
+	err := c.saveProfiles(ctx, m, end)
+	for errors.Is(err, admin.ErrUnreachable) && time.Now().Before(end) && pause.For(ctx, askEvery.Duration()) {
+		err = c.saveProfiles(ctx, m, end)
+	}
 	if err != nil {
-		return err
+		c.options.Log("There is no profile of %v: %v", m.Node, err)
 	}
-	defer func() { err = errors.Join(err, cpu.Close()) }()
-	if err := pprof.StartCPUProfile(cpu); err != nil {
-		return err
-	}
-	during()
-	pprof.StopCPUProfile()
-	heap, err := os.Create(prefix + ".heap.pprof")
-	if err != nil {
-		return err
-	}
-	return errors.Join(pprof.WriteHeapProfile(heap), heap.Close())
 }
 
-// ProfileWhile profiles a node for as long as the file at marker exists, once it does.
-func ProfileWhile(ctx context.Context, prefix, marker string) error {
-	await := func(present bool) {
-		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-			if _, err := os.Stat(marker); (err == nil) == present {
-				return
-			}
-		}
+func (c *Cluster) saveProfiles(ctx context.Context, m *member, end time.Time) error {
+	port, err := m.adminPort()
+	if err != nil {
+		return err
 	}
-	await(true)
-	return Profile(fmt.Sprintf("%s-pid-%d", prefix, os.Getpid()), func() { await(false) })
+	cpu, err := port.CPUProfile(ctx, time.Until(end))
+	if err != nil {
+		return err
+	}
+	heap, err := port.HeapProfile(ctx)
+	if err != nil {
+		return err
+	}
+	prefix := filepath.Join(c.options.Profiles, fmt.Sprintf("operator-%d-node-%d", m.Operator, m.Index))
+	return errors.Join(os.WriteFile(prefix+".cpu.pprof", cpu, 0o644), os.WriteFile(prefix+".heap.pprof", heap, 0o644))
 }

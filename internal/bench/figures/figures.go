@@ -71,10 +71,23 @@ type Point struct {
 }
 
 const (
-	grain     = 250 * time.Millisecond // by which the window slides
-	window    = 5 * time.Second
-	maxPoints = 120
+	grain        = 250 * time.Millisecond // by which the window slides
+	window       = 5 * time.Second
+	windowGrains = int(window / grain)
+	maxPoints    = 120
 )
+
+func grainsIn(clock history.Span) int { return int((clock.To.Sub(clock.From) + grain - 1) / grain) }
+
+func grainOf(clock history.Span, t history.Time) int {
+	return min(int(t.Sub(clock.From)/grain), grainsIn(clock)-1)
+}
+
+// StopAt leaves out what was due from this time on.
+func (r *Run) StopAt(end history.Time) {
+	r.Clock.To = end
+	r.Timings = r.Timings.Where(func(t *Timing) bool { return t.Due < end })
+}
 
 // Compute works out a run's figures, and the series of its ack times.
 func (r *Run) Compute() (Figures, []Point) {
@@ -83,7 +96,7 @@ func (r *Run) Compute() (Figures, []Point) {
 	chains := r.indexChains()
 	r.settles(&f, chains)
 	r.rootLag(&f, chains)
-	f.LongestStall = millis(micros(r.longestStall(chains)))
+	f.LongestStall = MillisOf(r.longestStall(chains))
 	return f, series
 }
 
@@ -92,18 +105,18 @@ func (r *Run) perSecond(count int) float64 {
 }
 
 func (r *Run) acks(f *Figures) []Point {
-	grains := int((r.Clock.To.Sub(r.Clock.From) + grain - 1) / grain)
+	grains := grainsIn(r.Clock)
 	direct, paid, lag := make(samples, grains), make(samples, grains), make(samples, grains)
 	var outcomes [3]int
 	inTime, saved := 0, make([]int, grains)
 	for t := range r.Timings.All() {
 		outcomes[t.Outcome]++
-		at, took := min(int(t.Due.Sub(r.Clock.From)/grain), grains-1), uint32(never)
+		at, took := grainOf(r.Clock, t.Due), uint32(never)
 		if t.Outcome == history.Saved {
 			took = micros(t.End.Sub(t.Due))
 			if t.End <= r.Clock.To {
 				inTime++
-				saved[min(int(t.End.Sub(r.Clock.From)/grain), grains-1)]++
+				saved[grainOf(r.Clock, t.End)]++
 			}
 		}
 		lag[at] = append(lag[at], t.Lag)
@@ -129,10 +142,9 @@ func (r *Run) acks(f *Figures) []Point {
 }
 
 func worstWindow(grains int, during func(from, count int) samples) Millis {
-	const width = int(window / grain)
 	worst := Millis(math.NaN())
-	for from := range max(1, grains-width+1) {
-		if p99 := during(from, width).quantile(0.99); p99 > worst || math.IsNaN(float64(worst)) {
+	for from := range max(1, grains-windowGrains+1) {
+		if p99 := during(from, windowGrains).quantile(0.99); p99 > worst || math.IsNaN(float64(worst)) {
 			worst = p99
 		}
 	}

@@ -39,6 +39,9 @@ const never = math.MaxUint32
 
 func micros(d time.Duration) uint32 { return uint32(min(max(0, d.Microseconds()), never-1)) }
 
+// MillisOf converts d.
+func MillisOf(d time.Duration) Millis { return millis(micros(d)) }
+
 func millis(sample uint32) Millis {
 	if sample == never {
 		return Millis(math.Inf(1))
@@ -68,12 +71,15 @@ func (s samples) upTo(limit uint32) (count int) {
 	return count
 }
 
+// rank is the place of a quantile among count samples, from 1.
+func rank(q float64, count int) int { return int(math.Ceil(q * float64(count))) }
+
 func (s samples) quantile(q float64) Millis {
-	rank := int(math.Ceil(q * float64(s.upTo(never))))
-	if rank == 0 {
+	place := rank(q, s.upTo(never))
+	if place == 0 {
 		return Millis(math.NaN())
 	}
-	return millis(uint32(sort.Search(never, func(limit int) bool { return s.upTo(uint32(limit)) >= rank })))
+	return millis(uint32(sort.Search(never, func(limit int) bool { return s.upTo(uint32(limit)) >= place })))
 }
 
 func (s samples) percentiles() Percentiles {

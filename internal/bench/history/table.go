@@ -66,3 +66,14 @@ func (t *Table[T]) Len() (n int) {
 	}
 	return n
 }
+
+// Where returns a new table of the rows that keep accepts.
+func (t *Table[T]) Where(keep func(*T) bool) *Table[T] {
+	kept := new(Table[T])
+	for row := range t.All() {
+		if keep(row) {
+			kept.Add(*row)
+		}
+	}
+	return kept
+}

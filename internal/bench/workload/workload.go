@@ -186,14 +186,18 @@ func (w *Workload) Offered() (notes float64) {
 	return notes
 }
 
-// Hold replaces the rate steps with one steady rate. Polls and reconnects
-// keep the proportion to the notes that they had at the highest step.
-func (w *Workload) Hold(notesPerS float64) {
-	highest := 0.0
+// HighestRate is that of the busiest step. It is 0 for a closed loop.
+func (w *Workload) HighestRate() (highest float64) {
 	for _, step := range w.Rate {
 		highest = max(highest, step.NotesPerS)
 	}
-	if highest > 0 {
+	return highest
+}
+
+// Hold replaces the rate steps with one steady rate. Polls and reconnects
+// keep the proportion to the notes that they had at the highest step.
+func (w *Workload) Hold(notesPerS float64) {
+	if highest := w.HighestRate(); highest > 0 {
 		w.PollsPerS *= notesPerS / highest
 		w.ReconnectsPerS *= notesPerS / highest
 	}

@@ -90,9 +90,16 @@ func decode[T any](body []byte, err error) (value T, _ error) {
 }
 
 // direct ignores the environment's proxy, which must not see the secret.
-var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 15 * time.Second}
+var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 func (c Client) do(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	return c.exchange(ctx, method, path, body, 1<<20)
+}
+
+// exchange makes one request, and reads at most limit bytes of its answer.
+func (c Client) exchange(ctx context.Context, method, path string, body []byte, limit int64) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+withHost(c.Address)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -105,7 +112,7 @@ func (c Client) do(ctx context.Context, method, path string, body []byte) ([]byt
 		return nil, fmt.Errorf("%w: %w", ErrUnreachable, errors.Unwrap(err))
 	}
 	defer func() { _ = response.Body.Close() }()
-	body, err = io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	body, err = io.ReadAll(io.LimitReader(response.Body, limit))
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%.500s", bytes.TrimSpace(body))
 	}

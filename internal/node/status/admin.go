@@ -38,6 +38,7 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	p.Meter.Registry.MustRegister(stateCollector{p})
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(p.Meter.Registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	mux.Handle("GET "+admin.ProfilesPath, admin.Profiles())
 	mux.HandleFunc("GET /healthz", check(p.alive))
 	mux.HandleFunc("GET /readyz", check(p.ready))
 	mux.Handle("GET /retire", p.route((*Node).serveHolding))
