@@ -12,7 +12,7 @@ import (
 type accountFile struct {
 	Name       string           `toml:"name"`
 	Partitions []format.Address `toml:"partitions,multiline"`
-	Auditors   []format.Address `toml:"auditors,multiline"`
+	Auditors   []format.Address `toml:"auditors,multiline,omitempty"`
 }
 
 // ReadAccount reads an account file, such as treasury.toml.
@@ -44,7 +44,6 @@ func WriteAccount(path string, account *format.Account) error {
 	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile{founded.Name, founded.Partitions, founded.Auditors})
 }
 
-// repeated returns an address that is listed twice, or "".
 // The roles of an account's members.
 const (
 	RoleDesk    = "desk"
@@ -65,8 +64,6 @@ func ReadMember(path string) (m Member, err error) {
 	case err != nil:
 	case m.Role != RoleDesk && m.Role != RoleAuditor:
 		err = s.blame("role", fmt.Errorf("the role is %.40q, and must be %q or %q", m.Role, RoleDesk, RoleAuditor))
-	case m.Address == format.Address{}:
-		err = s.blame("", errors.New("the card has no address"))
 	}
 	return m, err
 }

@@ -1,8 +1,12 @@
 package files
 
 import (
+	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"reflect"
+	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -19,7 +23,7 @@ type directoryFile struct {
 		Partitions []format.Address `json:"partitions"`
 		Auditors   []format.Address `json:"auditors"`
 	} `json:"account"`
-	Signatures map[format.Address]string `json:"signatures"`
+	Signatures map[format.Address]string `json:"signatures,omitzero"`
 }
 
 // ReadDirectory reads a directory's file. It checks all but the signatures.
@@ -38,8 +42,15 @@ func ReadDirectory(path string) (*format.Directory, error) {
 // ParseDirectory is ReadDirectory for the file's text.
 func ParseDirectory(text []byte) (*format.Directory, error) {
 	var file directoryFile
+	var tree any
 	if err := json.Unmarshal(text, &file, json.RejectUnknownMembers(true)); err != nil {
-		return nil, fmt.Errorf("not a directory of desks: %w", err)
+		return nil, fmt.Errorf("not a directory of desks: %w", describeJSON(err, text))
+	}
+	if err := json.Unmarshal(text, &tree); err != nil || tree == nil {
+		return nil, errors.New("not a directory of desks: that is one JSON object")
+	}
+	if err := checkRequired(tree, reflect.TypeOf(file), "json", ""); err != nil {
+		return nil, err
 	}
 	d := &format.Directory{
 		Account: &format.Account{Name: file.Account.Name, Partitions: file.Account.Partitions, Auditors: file.Account.Auditors},
@@ -53,6 +64,22 @@ func ParseDirectory(text []byte) (*format.Directory, error) {
 		d.Signatures[desk] = format.Signature(signature)
 	}
 	return d, d.Check()
+}
+
+// describeJSON gives a parser's error its line, and words it without Go's types.
+func describeJSON(err error, text []byte) error {
+	var offset int64
+	if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		offset, err = bad.ByteOffset, bad.Err
+	} else if bad, ok := errors.AsType[*json.SemanticError](err); ok {
+		offset, err = bad.ByteOffset, bad.Err
+		if err == nil || errors.Is(err, strconv.ErrSyntax) || errors.Is(err, strconv.ErrRange) {
+			err = errors.New("this is the wrong kind of value, or out of range")
+		}
+		err = fmt.Errorf("%s: %w", bad.JSONPointer, err)
+	}
+	line := bytes.Count(text[:min(int(offset), len(text))], []byte("\n"))
+	return fmt.Errorf("line %d: %w", line+1, withLookalike(err, string(bytes.Split(text, []byte("\n"))[line])))
 }
 
 // DirectoryText returns the text of a directory's file.

@@ -1,9 +1,10 @@
 // Package files reads and writes the files that people handle: the network
 // file, keys, tokens, accounts and saved proofs. Errors name the file and, where
-// there is one, the line. A byte order mark and CRLF or CR line ends are accepted.
+// there is one, the line. Text is UTF-8, or UTF-16 with a byte order mark, with any line ends.
 package files
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -11,30 +12,46 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 const maxFileBytes = 4 << 20
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
-// ReadText returns a small text file without its byte order mark, and with LF line ends.
+// ReadText returns a small text file as UTF-8 without a byte order mark, and with LF line ends.
 func ReadText(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	text, err := io.ReadAll(io.LimitReader(f, maxFileBytes+1))
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(f, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
 	if err := errors.Join(err, f.Close()); err != nil {
 		return nil, err
 	}
 	if len(text) > maxFileBytes {
 		return nil, fmt.Errorf("%s is over the limit of %d bytes: is it the right file?", path, maxFileBytes)
 	}
-	return []byte(lineEnds.Replace(strings.TrimPrefix(string(text), "\ufeff"))), nil
+	if bytes.IndexByte(text, 0) >= 0 {
+		return nil, fmt.Errorf("%s is not plain text, or is in an unknown encoding: save it as UTF-8 text", path)
+	}
+	return []byte(lineEnds.Replace(string(text))), nil
 }
 
 // Replace durably writes a file. A crash leaves the old content or the new.
+// If path is a symbolic link, the link stays, and the file that it leads to changes.
 func Replace(path string, data []byte, mode fs.FileMode) error {
+	if _, err := os.Lstat(path); err == nil {
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+			return fmt.Errorf("%s cannot be replaced: it is not a plain file, nor a link to one", path)
+		}
+		path, err = filepath.EvalSymlinks(path)
+		if err != nil {
+			return err
+		}
+	}
 	return publish(path, data, mode, os.Rename, (*os.File).Sync)
 }
 

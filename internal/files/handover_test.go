@@ -46,6 +46,9 @@ func TestANetworkFileKeepsItsIDThroughAHandover(t *testing.T) {
 	if moved.ID != network.ID || !reflect.DeepEqual(moved.Handovers(), network.Handovers()) || moved.Seat(2).Seeds[0] != "127.0.0.1:2003" {
 		t.Errorf("read %+v, with seats %+v", moved, moved.Seats())
 	}
+	if _, err := read(strings.ReplaceAll(text, ":1003", ":2003")); err == nil || !strings.Contains(err.Error(), "edit only its [[operator]] table") {
+		t.Errorf("an address that was replaced throughout gave: %v", err)
+	}
 	stranger := format.GenerateKey().Address().String()
 	for name, edited := range map[string]string{
 		"another key throughout":  strings.ReplaceAll(text, cards[3].Key.String(), stranger),

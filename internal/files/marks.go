@@ -3,7 +3,6 @@ package files
 import (
 	"bytes"
 	"fmt"
-	"path/filepath"
 	"regexp"
 	"strings"
 )
@@ -13,10 +12,6 @@ const deskMark = "# role: desk"
 
 // MarkDeskKey notes in a key's file that the key must not write before it has joined an account.
 func MarkDeskKey(path string) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
 	text, err := ReadText(path)
 	if err != nil || deskLine.Match(text) {
 		return err
@@ -31,10 +26,6 @@ var (
 
 // addMark puts a line at the top of a key file, unless one starts with this mark.
 func addMark(path, mark, value string) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
 	text, err := ReadText(path)
 	if err != nil || bytes.Contains(text, []byte(mark)) {
 		return err

@@ -92,7 +92,8 @@ func ReadNetwork(path string) (*format.Network, error) {
 func (file *networkFile) handOver(network *format.Network, s source) error {
 	for _, card := range file.Handovers {
 		if err := network.Adopt(card.handover()); err != nil {
-			return s.blame(card.Key.String(), err)
+			return s.blame(card.Key.String(), fmt.Errorf("handover %d does not hold: %w\n"+
+				"A [[handover]] is signed, so undo any edit of it. To change an operator's name or addresses, edit only its [[operator]] table", card.Number, err))
 		}
 	}
 	for seat, card := range file.Operators {

@@ -1,9 +1,11 @@
 package files
 
 import (
+	"bytes"
 	"encoding/pem"
 	"fmt"
 	"reflect"
+	"regexp"
 	"strings"
 
 	"noterelay.example/noterelay/internal/format"
@@ -29,17 +31,20 @@ func ReadProof(path string, proof codec.Value) error {
 	return err
 }
 
+// indentation is what a proof gains when it is pasted into a mail or a report.
+var indentation = regexp.MustCompile(`(?m)^[ \t]+`)
+
 // ReadAnyProof fills and returns whichever of kinds the file holds.
 func ReadAnyProof(path string, kinds ...codec.Value) (codec.Value, error) {
 	text, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}
-	block, rest := pem.Decode(text)
+	block, _ := pem.Decode(indentation.ReplaceAll(text, nil))
 	if block == nil {
-		return nil, fmt.Errorf("%s holds no whole proof: one starts with \"-----BEGIN NOTERELAY\"", path)
+		return nil, withLookalike(fmt.Errorf("%s holds no whole proof: one starts with \"-----BEGIN NOTERELAY\"", path), string(text))
 	}
-	if second, _ := pem.Decode(rest); second != nil {
+	if bytes.Count(text, []byte("-----BEGIN")) > 1 { // the decoder passes over one that is damaged
 		return nil, fmt.Errorf("%s holds more than one proof: give each a file of its own", path)
 	}
 	var labels []string

@@ -31,7 +31,7 @@ func readLine(path, what string, parse func(line string) error) error {
 			return fmt.Errorf("%s:%d: unexpected text after the %s", path, i+1, what)
 		}
 		if err := parse(line); err != nil {
-			return fmt.Errorf("%s:%d: %w", path, i+1, err)
+			return fmt.Errorf("%s:%d: %w", path, i+1, withLookalike(err, line))
 		}
 		found = true
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"strings"
 
@@ -14,8 +15,25 @@ import (
 
 // ReadTOML fills v from a TOML file, and refuses keys that v does not have.
 func ReadTOML(path string, v any) error {
-	_, err := readTOML(path, v)
+	_, err := decodeTOML(path, v)
 	return err
+}
+
+// readTOML is ReadTOML that also refuses a file which lacks a required key.
+func readTOML(path string, v any) (source, error) {
+	s, err := decodeTOML(path, v)
+	if err != nil {
+		return s, err
+	}
+	tree := map[string]any{}
+	err = toml.Unmarshal(s.text, &tree)
+	if err == nil {
+		err = checkRequired(tree, reflect.TypeOf(v), "toml", "")
+	}
+	if err != nil {
+		return s, s.blame("", err)
+	}
+	return s, nil
 }
 
 // source is a file that parsed, kept to point at values that make no sense.
@@ -24,7 +42,7 @@ type source struct {
 	text []byte
 }
 
-func readTOML(path string, v any) (source, error) {
+func decodeTOML(path string, v any) (source, error) {
 	text, err := ReadText(path)
 	if err != nil {
 		return source{}, err
@@ -34,8 +52,8 @@ func readTOML(path string, v any) (source, error) {
 		line, _ := unknown.Errors[0].Position()
 		err = fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
 	} else if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, column := bad.Position()
-		err = fmt.Errorf("%s:%d: %s", path, line, describe(bad, text, line, column))
+		line, _ := bad.Position()
+		err = fmt.Errorf("%s:%d: %s", path, line, describe(bad, text, line))
 	} else if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
@@ -45,15 +63,15 @@ func readTOML(path string, v any) (source, error) {
 var wrongType = regexp.MustCompile(`^cannot decode TOML (.+) into struct field \S+ of type (.+)`)
 
 // describe words the errors that the parser tells in terms of bytes or of Go.
-func describe(bad *toml.DecodeError, text []byte, line, column int) string {
-	if lines := strings.Split(string(text), "\n"); line <= len(lines) && column <= len(lines[line-1]) {
-		if strings.HasPrefix(lines[line-1][column-1:], "\u00a0") {
-			return "a no-break space, as pasting from a web page leaves: type a plain space instead"
-		}
-	}
+func describe(bad *toml.DecodeError, text []byte, line int) string {
 	message := strings.TrimPrefix(bad.Error(), "toml: ")
 	if parts := wrongType.FindStringSubmatch(message); parts != nil {
 		return fmt.Sprintf("this setting takes %s, not a TOML %s", kindOfValue(parts[2]), parts[1])
+	}
+	if lines := strings.Split(string(text), "\n"); line <= len(lines) {
+		if cause := lookalike(lines[line-1]); cause != "" {
+			return fmt.Sprintf("%s (%s)", cause, message)
+		}
 	}
 	return message
 }

@@ -118,8 +118,13 @@ func (d *Directory) Verify(net *Network) error {
 	if !slices.Contains(net.Trusted, d.Account.ID(net)) {
 		return errors.New("the directory's account is not among the network file's trusted_accounts")
 	}
-	if signed, needed := d.Signers(net); signed < needed {
-		return fmt.Errorf("the directory needs the signatures of %d founding desks, and has %d", needed, signed)
+	signed, needed := d.Signers(net)
+	if signed >= needed {
+		return nil
 	}
-	return nil
+	err := fmt.Errorf("the directory needs the signatures of %d founding desks, and has %d", needed, signed)
+	if stale := len(d.Signatures) - signed; stale > 0 {
+		return fmt.Errorf("%w: %d more do not match its text, so it was edited after they signed. Undo that, or have them sign again", err, stale)
+	}
+	return err
 }
