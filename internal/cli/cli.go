@@ -17,6 +17,7 @@ import (
 
 // Main runs the command that args name, until it ends or ctx does, and returns the exit status.
 func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	stdout, stderr = interruptibleBy(ctx, stdout), interruptibleBy(ctx, stderr)
 	root := newRoot(stdout, stderr)
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)

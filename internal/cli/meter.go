@@ -49,6 +49,9 @@ func (m *meter) report(done, total uint64) {
 }
 
 func isTerminal(stream any) bool {
+	if output, ok := stream.(*interruptible); ok {
+		stream = output.Writer
+	}
 	file, isFile := stream.(*os.File)
 	return isFile && term.IsTerminal(int(file.Fd()))
 }

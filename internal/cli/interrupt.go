@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+)
+
+// readerPatience is how long a command that was told to stop waits for the reader of its output.
+const readerPatience = 2 * time.Second
+
+var errUnread = errors.New("the command was stopped, and nothing was reading its output")
+
+// An interruptible is an output that cannot keep its command from stopping. A write
+// to a full pipe cannot be cancelled, so it is left behind, and later writes fail.
+type interruptible struct {
+	io.Writer
+	stopped <-chan struct{}
+
+	mu        sync.Mutex
+	abandoned bool
+}
+
+func interruptibleBy(ctx context.Context, output io.Writer) io.Writer {
+	return &interruptible{Writer: output, stopped: ctx.Done()}
+}
+
+func (o *interruptible) Write(data []byte) (int, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.abandoned {
+		return 0, errUnread
+	}
+	var written int
+	var err error
+	data, done := bytes.Clone(data), make(chan struct{})
+	go func() {
+		written, err = o.Writer.Write(data)
+		close(done)
+	}()
+	select {
+	case <-done:
+		return written, err
+	case <-o.stopped:
+	}
+	select {
+	case <-done:
+		return written, err
+	case <-time.After(readerPatience):
+		o.abandoned = true
+		return 0, errUnread
+	}
+}

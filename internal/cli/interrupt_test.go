@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+)
+
+func TestAStoppedCommandDoesNotWaitForItsReader(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	unread, output := io.Pipe()
+	defer func() { _ = unread.Close() }()
+	var stderr strings.Builder
+	if status := Main(ctx, []string{"version"}, output, &stderr); status != statusFailed || !strings.Contains(stderr.String(), errUnread.Error()) {
+		t.Errorf("exit status %d: %s", status, &stderr)
+	}
+}
