@@ -55,10 +55,7 @@ func (s *session) diedHere(desk client.Presence) bool {
 	if _, err := os.Stat(desk.State + "/."); errors.Is(err, os.ErrPermission) { // another user's
 		return false
 	}
-	ctx, cancel := context.WithTimeout(s.cmd.Context(), s.flags.timeout)
-	defer cancel()
-	running, err := deskd.NewBoard(s.Network(), s.key.Address(), desk.State).Find(ctx)
-	return running == nil && err == nil
+	return !deskd.Runs(s.Network(), s.key.Address(), desk.State)
 }
 
 func hostName() string {

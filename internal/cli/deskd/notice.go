@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -25,20 +26,35 @@ const pollEvery = 5 * time.Millisecond
 // A Board is the folders where one desk's processes post notices for commands to find.
 // A notice counts only while its process holds its lock, so a secret is
 // never sent to whatever took over a dead desk's port.
-type Board []string
+type Board []place
 
-// NewBoard returns the desk's board under these state folders. The seeds
-// are part of its name, since a copy of a network has the original's id.
+// A place is one folder of a board. A copy of a network has the original's id, so each
+// lock file lists the seeds that its desk dials. A handover or an edit changes only some of those.
+type place struct {
+	dir   string
+	seeds []string // nil matches every desk
+}
+
+// NewBoard returns the desk's board under these state folders.
 func NewBoard(network *client.Network, desk client.Address, states ...string) (board Board) {
-	name := sha256.New()
-	_, _ = fmt.Fprint(name, network.ID, desk) // a hash never fails
-	for _, operator := range network.Operators {
-		_, _ = fmt.Fprint(name, operator.Seeds)
+	var seeds []string
+	for _, operator := range network.Seats() {
+		seeds = append(seeds, operator.Seeds...)
 	}
 	for _, state := range states {
-		board = append(board, filepath.Join(state, "running", fmt.Sprintf("%.12x", name.Sum(nil))))
+		board = append(board, place{boardFolder(network, desk, state), seeds})
 	}
 	return board
+}
+
+// Runs reports whether a desk runs or starts with this state folder, whichever seeds it dials.
+func Runs(network *client.Network, desk client.Address, state string) bool {
+	return Board{{dir: boardFolder(network, desk, state)}}.newest() != ""
+}
+
+func boardFolder(network *client.Network, desk client.Address, state string) string {
+	name := sha256.Sum256(append(network.ID[:], desk[:]...))
+	return filepath.Join(state, "running", fmt.Sprintf("%.12x", name[:]))
 }
 
 // An Endpoint is where a desk's API is served.
@@ -62,18 +78,20 @@ type pin struct{ *flock.Flock }
 func noticeFile(lockFile string) string { return strings.TrimSuffix(lockFile, ".lock") + ".json" }
 
 // pinTo tells commands that a desk is starting, and clears away what dead ones left.
-func pinTo(ctx context.Context, dir string) (pin, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+func pinTo(ctx context.Context, at place) (pin, error) {
+	if err := os.MkdirAll(at.dir, 0o700); err != nil {
 		return pin{}, err
 	}
-	for _, path := range (Board{dir}).lockFiles() {
+	for _, path := range at.lockFiles() {
 		if !held(path) {
 			pin{flock.New(path)}.remove()
 		}
 	}
-	p := pin{flock.New(filepath.Join(dir, strconv.FormatInt(time.Now().UnixNano(), 10)+".lock"))}
-	_, err := p.TryLockContext(ctx, pollEvery)
-	return p, err
+	p := pin{flock.New(filepath.Join(at.dir, strconv.FormatInt(time.Now().UnixNano(), 10)+".lock"))}
+	if _, err := p.TryLockContext(ctx, pollEvery); err != nil {
+		return p, err
+	}
+	return p, os.WriteFile(p.Path(), []byte(strings.Join(at.seeds, "\n")), 0o600)
 }
 
 func (p pin) post(n notice) error {
@@ -96,23 +114,30 @@ func held(lockFile string) bool {
 	return err == nil && !free
 }
 
-func (b Board) lockFiles() (paths []string) {
-	for _, dir := range b {
-		entries, _ := os.ReadDir(dir) // no desk has run where there is no folder
-		for _, entry := range entries {
-			if filepath.Ext(entry.Name()) == ".lock" {
-				paths = append(paths, filepath.Join(dir, entry.Name()))
-			}
+func (p place) lockFiles() (paths []string) {
+	entries, _ := os.ReadDir(p.dir) // no desk has run where there is no folder
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".lock" {
+			paths = append(paths, filepath.Join(p.dir, entry.Name()))
 		}
 	}
 	return paths
 }
 
+// sharesSeed reports whether the desk of a lock file is on this copy of the network.
+func (p place) sharesSeed(lockFile string) bool {
+	text, _ := os.ReadFile(lockFile) // its desk has just stopped
+	theirs := strings.Split(string(text), "\n")
+	return p.seeds == nil || slices.ContainsFunc(p.seeds, func(seed string) bool { return slices.Contains(theirs, seed) })
+}
+
 // newest returns the lock file of the live desk that started last, or "".
 func (b Board) newest() (newest string) {
-	for _, path := range b.lockFiles() {
-		if filepath.Base(path) > filepath.Base(newest) && held(path) {
-			newest = path
+	for _, p := range b {
+		for _, path := range p.lockFiles() {
+			if filepath.Base(path) > filepath.Base(newest) && held(path) && p.sharesSeed(path) {
+				newest = path
+			}
 		}
 	}
 	return newest
