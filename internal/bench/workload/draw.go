@@ -22,7 +22,7 @@ type drawer struct{ *rand.Rand }
 
 // Draw returns a random workload for five operators, of which at least three stay up and connected.
 func Draw(seed uint64) *Workload {
-	w := &Workload{Name: fmt.Sprint("drawn-", seed), Seed: seed, Duration: drawnDuration, Operators: 5, NodesPerOperator: 1, Wallets: 2_000_000}
+	w := &Workload{Name: fmt.Sprint("drawn-", seed), Seed: seed, Duration: drawnDuration, Operators: 5, Wallets: 2_000_000}
 	d := drawer{w.Rand(drawStream)}
 	d.traffic(w)
 	d.wallets(w)
@@ -30,9 +30,8 @@ func Draw(seed uint64) *Workload {
 	if d.IntN(3) == 0 {
 		w.OperatorRTT = d.distances(w.Operators)
 	}
-	for _, operator := range d.Perm(w.Operators)[:d.IntN(3)] {
-		w.Events = append(w.Events, d.fault(operator))
-	}
+	w.NodesPerOperator = oneOf(d, 1, 1, 1, 2, 3)
+	oneOf(d, d.loseSome, d.loseSome, d.ail, d.restartInTurn, d.slowEveryDisk)(w)
 	if d.IntN(2) == 0 {
 		e := d.event(oneOf(d, DeskOffline, DeskCrash, DeskWipe, DeskTwin))
 		e.Desk = new(d.IntN(3))
@@ -111,13 +110,55 @@ func (d drawer) event(do Action) Event {
 	return Event{At: Seconds(at), Do: do, For: new(Seconds(1 + d.IntN(troubleUntil-at)))}
 }
 
-func (d drawer) fault(operator int) Event {
-	e := d.event(oneOf(d, Kill, Pause, Isolate, Wipe, Slow))
+// fault draws an event on an operator, or on one of its nodes.
+func (d drawer) fault(w *Workload, operator int, do Action) Event {
+	e := d.event(do)
 	e.Operator = &operator
-	if e.Do == Slow && d.IntN(2) == 0 {
+	if w.NodesPerOperator > 1 && d.IntN(2) == 0 {
+		e.Node = new(d.IntN(w.NodesPerOperator))
+	}
+	if do == Slow && d.IntN(2) == 0 {
 		e.DiskMiBPerS = d.between(1, 20)
-	} else if e.Do == Slow {
+	} else if do == Slow {
 		e.LossPercent = d.between(1, 20)
 	}
 	return e
+}
+
+// loseSome breaks a minority of the operators, or none.
+func (d drawer) loseSome(w *Workload) {
+	for _, operator := range d.Perm(w.Operators)[:d.IntN(3)] {
+		w.Events = append(w.Events, d.fault(w, operator, oneOf(d, Kill, Pause, Isolate, Wipe, Slow)))
+	}
+}
+
+// ail gives some operators a slow disk or a lossy link. It may take a healthy one away too, so that a majority needs them.
+func (d drawer) ail(w *Workload) {
+	operators := d.Perm(w.Operators)
+	for _, operator := range operators[1:][:1+d.IntN(3)] {
+		w.Events = append(w.Events, d.fault(w, operator, Slow))
+	}
+	if d.IntN(2) == 0 {
+		w.Events = append(w.Events, d.fault(w, operators[0], oneOf(d, Kill, Pause, Isolate)))
+	}
+}
+
+// restartInTurn restarts three or more operators, each after the one before is running again.
+func (d drawer) restartInTurn(w *Workload) {
+	operators := d.Perm(w.Operators)[:3+d.IntN(w.Operators-2)]
+	gap := Seconds((troubleUntil - troubleFrom) / len(operators))
+	for i, operator := range operators {
+		away := gap * oneOf[Seconds](d, 0.125, 0.25, 0.5)
+		w.Events = append(w.Events, Event{At: troubleFrom + Seconds(i)*gap, Do: Kill, Operator: &operator, For: &away})
+	}
+}
+
+// slowEveryDisk makes the disks the whole network's limit for a while.
+func (d drawer) slowEveryDisk(w *Workload) {
+	e := d.event(Slow)
+	e.DiskMiBPerS = d.between(4, 40)
+	for operator := range w.Operators {
+		e.Operator = &operator
+		w.Events = append(w.Events, e)
+	}
 }

@@ -19,17 +19,50 @@ func TestADrawnWorkloadIsValidAndKeepsAMajority(t *testing.T) {
 		if !reflect.DeepEqual(w.Rate, Draw(seed).Rate) {
 			t.Fatalf("seed %d gives two workloads", seed)
 		}
-		hit := map[int]bool{}
 		for _, e := range w.Events {
-			if e.Operator != nil {
-				hit[*e.Operator] = true
-			}
 			if w.End(e) > troubleUntil {
 				t.Fatalf("seed %d: %v leaves no time to recover", seed, e)
 			}
+			if lost := lostAt(w, e.At); len(lost) > 2 {
+				t.Fatalf("seed %d takes away the operators %v at %v s", seed, lost, e.At)
+			}
 		}
-		if len(hit) > 2 {
-			t.Fatalf("seed %d breaks %d operators", seed, len(hit))
+	}
+}
+
+// lostAt returns the operators that are wholly or partly away at some time.
+func lostAt(w *Workload, at Seconds) map[int]bool {
+	lost := map[int]bool{}
+	for _, e := range w.Events {
+		if e.Operator != nil && e.Do != Slow && e.At <= at && at <= w.End(e) {
+			lost[*e.Operator] = true
+		}
+	}
+	return lost
+}
+
+func TestThirtyDrawsHaveEveryKindOfTrouble(t *testing.T) {
+	seen := map[string]bool{}
+	for seed := range uint64(30) {
+		w := Draw(seed)
+		kills, slowDisks := 0, 0
+		for _, e := range w.Events {
+			if e.Do == Kill {
+				kills++
+			}
+			if e.DiskMiBPerS > 0 {
+				slowDisks++
+			}
+			seen["a lossy link"] = seen["a lossy link"] || e.LossPercent > 0
+			seen["one node of several"] = seen["one node of several"] || e.Node != nil
+		}
+		seen["restarts in turn"] = seen["restarts in turn"] || kills >= 3
+		seen["one slow disk"] = seen["one slow disk"] || slowDisks == 1
+		seen["every disk slow"] = seen["every disk slow"] || slowDisks == w.Operators
+	}
+	for kind, drawn := range seen {
+		if !drawn {
+			t.Errorf("no draw has %s", kind)
 		}
 	}
 }
