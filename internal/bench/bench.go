@@ -53,6 +53,9 @@ type run struct {
 	hops     history.Table[hop]
 	untimed  atomic.Int64
 
+	collections, polls history.Table[figures.Errand]
+	lastBusy           sync.Map // when a request of each address was last told "busy"
+
 	desks      []*desk
 	wallets    wallets
 	walletKeys []client.Key // of the first wallets
@@ -209,6 +212,7 @@ func (r *run) offer(ctx context.Context) {
 	jobs.Wait()
 	defer context.AfterFunc(ctx, r.closeClients)()
 	r.writes.Wait()
+	r.awaitCollections(ctx)
 }
 
 func (r *run) end() time.Time { return r.start.Add(r.Duration.Duration()) }

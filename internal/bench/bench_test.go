@@ -82,6 +82,9 @@ func TestOpaqueClosedLoop(t *testing.T) {
 	if *result.Violations != 0 || len(result.Failures) != 0 || result.Acked == 0 || result.Acked != result.Offered {
 		t.Errorf("got %+v, %v", result, result.Check.Examples)
 	}
+	if c := result.Collections; c.Done == 0 || c.LeftOut != 0 || !result.WalletSettle.Max.Known() || result.WalletSettle.Max < 250 || result.Polls.Done != 10 {
+		t.Errorf("collections %+v, which settle in %+v; polls %+v", c, result.WalletSettle, result.Polls)
+	}
 	for signed := range record.Signed.All() {
 		if len(signed.Consumed) > 5 || len(signed.Outputs) > 5 {
 			t.Fatalf("%v has %d notes in and %d out", signed.Step, len(signed.Consumed), len(signed.Outputs))

@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/bench/figures"
+	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/pause"
 )
 
 const (
-	// collectAfter is how long after a payment a wallet comes online.
+	// collectAfter is how long after a payment a wallet comes online, and how long until it tries again.
 	collectAfter = 250 * time.Millisecond
-	// maxCollecting is how many wallets are online at once.
-	maxCollecting = 512
+	lookEvery    = 2 * time.Millisecond // at an empty queue
 )
 
 // A collector keeps the queue of wallets that were paid and will come online.
@@ -22,16 +24,18 @@ type collector struct {
 	mu      sync.Mutex
 	wallets map[int]*collecting // every one that was ever paid
 	queue   []*collecting
+	open    int // sessions that are queued or under way
 }
 
 type collecting struct {
 	wallet int
 	at     time.Time
 	queued bool
+	owed   int        // payments that were saved, less the notes that it has collected
 	online sync.Mutex // two sessions of a wallet would fence each other
 }
 
-func (c *collector) paid(wallet int) {
+func (c *collector) paid(wallet int, saved bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.wallets == nil {
@@ -42,21 +46,31 @@ func (c *collector) paid(wallet int) {
 		w = &collecting{wallet: wallet}
 		c.wallets[wallet] = w
 	}
-	if !w.queued {
-		w.queued, w.at, c.queue = true, time.Now().Add(collectAfter), append(c.queue, w)
+	if saved {
+		w.owed++
 	}
+	c.enqueue(w)
+}
+
+func (c *collector) enqueue(w *collecting) {
+	if w.queued {
+		return
+	}
+	w.queued, w.at = true, time.Now().Add(collectAfter)
+	c.queue = append(c.queue, w)
+	c.open++
 }
 
 // next returns the first wallet in the queue, if its time has come.
-func (c *collector) next() *collecting {
+func (c *collector) next() (w *collecting, due time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.queue) == 0 || time.Now().Before(c.queue[0].at) {
-		return nil
+		return nil, due
 	}
-	w := c.queue[0]
+	w = c.queue[0]
 	c.queue = c.queue[1:]
-	return w
+	return w, w.at
 }
 
 // arrived lets a later payment queue the wallet again.
@@ -66,26 +80,86 @@ func (c *collector) arrived(w *collecting) {
 	w.queued = false
 }
 
-// collect brings paid wallets online, until ctx ends. The drain sees to those that it misses.
+// left has a wallet come back if its session failed, or a payment had not reached its mailbox yet.
+func (c *collector) left(w *collecting, notes int, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w.owed -= notes
+	if err != nil || w.owed > 0 {
+		c.enqueue(w)
+	}
+	c.open--
+}
+
+func (c *collector) idle() (bool, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.open == 0, nil
+}
+
+func (r *run) walletsFrom() time.Time { return r.start.Add(r.WalletCollectAt.Duration()) }
+
+// collect brings paid wallets online, until ctx ends. The drain sees to those that it leaves out.
 func (r *run) collect(ctx context.Context) {
 	var sessions sync.WaitGroup
-	defer sessions.Wait()
-	online := make(chan struct{}, maxCollecting)
-	for r.WalletCollectAt.Reach(ctx, r.start) {
-		w := r.collector.next()
+	online := make(chan struct{}, r.WalletsOnline)
+	r.WalletCollectAt.Reach(ctx, r.start)
+	for ctx.Err() == nil {
+		w, due := r.collector.next()
 		if w == nil {
-			pause.For(ctx, 2*time.Millisecond)
+			pause.For(ctx, lookEvery)
 			continue
+		}
+		if due.Before(r.walletsFrom()) {
+			due = r.walletsFrom()
 		}
 		online <- struct{}{}
 		sessions.Go(func() {
 			defer func() { <-online }()
-			w.online.Lock()
-			defer w.online.Unlock()
-			r.collector.arrived(w)
-			r.trouble.warn("collect a wallet's notes", r.receiveAsWallet(ctx, w.wallet))
+			r.collectOnce(ctx, w, due)
 		})
 	}
+	leftOut := r.collector.waiting()
+	sessions.Wait()
+	if r.WalletCollectAt < r.Duration {
+		r.collections.Add(leftOut...)
+	}
+}
+
+// waiting returns the collections that are queued.
+func (c *collector) waiting() (errands []figures.Errand) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, w := range c.queue {
+		errands = append(errands, figures.Errand{Due: history.At(w.at), Began: history.Never, End: history.Never})
+	}
+	return errands
+}
+
+func (r *run) collectOnce(ctx context.Context, w *collecting, due time.Time) {
+	w.online.Lock()
+	defer w.online.Unlock()
+	r.collector.arrived(w)
+	key := r.walletKey(w.wallet)
+	var notes atomic.Int64
+	options := r.recording(key, "")
+	options.OnSign = func(e *client.Event) {
+		notes.Add(int64(len(e.Received)))
+		r.recordSigned(e)
+	}
+	err := r.errand(&r.collections, key.Address(), due, func() error { return r.receiveWith(ctx, w.wallet, key, options) })
+	r.trouble.warn("collect a wallet's notes", err)
+	r.collector.left(w, int(notes.Load()), err)
+}
+
+// awaitCollections gives the wallets that were paid last as long to collect as a sender has to send.
+func (r *run) awaitCollections(ctx context.Context) {
+	if r.WalletCollectAt >= r.Duration {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = pause.Until(ctx, lookEvery, r.collector.idle) // the rest are reported as left out
 }
 
 // receiveAsWallet is a wallet's whole session. It starts with its key alone.
@@ -94,9 +168,13 @@ func (r *run) receiveAsWallet(ctx context.Context, wallet int) error {
 }
 
 func (r *run) receiveAs(ctx context.Context, connection int, key client.Key) error {
+	return r.receiveWith(ctx, connection, key, r.recording(key, ""))
+}
+
+func (r *run) receiveWith(ctx context.Context, connection int, key client.Key, options client.WriterOptions) error {
 	conn := r.wallets.use(connection, 1)
 	defer conn.calls.Done()
-	_, err := receive(ctx, conn.Client, key, r.recording(key, ""))
+	_, err := receive(ctx, conn.Client, key, options)
 	return err
 }
 

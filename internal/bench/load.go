@@ -191,34 +191,41 @@ const crews = 64
 // context, all cores would queue for those two locks of Go's, and the desks would wait behind them.
 type crew struct {
 	ctx  context.Context
-	idle chan int
+	idle chan turn
+}
+
+// A turn is one of the jobs of every.
+type turn struct {
+	wallet int
+	due    time.Time
 }
 
 // every starts a job for a random wallet, at this process's share of a steady
 // rate, while the clock runs. It waits for the jobs.
-func (r *run) every(ctx context.Context, perSecond float64, stream uint64, job func(ctx context.Context, wallet int)) {
+func (r *run) every(ctx context.Context, perSecond float64, stream uint64, job func(ctx context.Context, t turn)) {
 	var all [crews]crew
 	for i := range all {
 		own, cancel := context.WithCancel(ctx)
 		defer cancel()
-		all[i] = crew{own, make(chan int)}
+		all[i] = crew{own, make(chan turn)}
 		defer close(all[i].idle)
 	}
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	draw := r.Rand(stream + uint64(r.Part)<<32)
 	for i := 0; float64(i) < float64(r.Duration)*perSecond/float64(r.Parts); i++ {
-		if !workload.Seconds(float64(i*r.Parts)/perSecond).Reach(ctx, r.start) {
+		at := workload.Seconds(float64(i*r.Parts) / perSecond)
+		if !at.Reach(ctx, r.start) {
 			return
 		}
-		c, wallet := all[i%crews], draw.IntN(r.Wallets)
+		c, t := all[i%crews], turn{draw.IntN(r.Wallets), r.start.Add(at.Duration())}
 		jobs.Add(1)
 		select {
-		case c.idle <- wallet:
+		case c.idle <- t:
 		default:
 			go func() {
-				for more := true; more; wallet, more = <-c.idle {
-					job(c.ctx, wallet)
+				for more := true; more; t, more = <-c.idle {
+					job(c.ctx, t)
 					jobs.Done()
 				}
 			}()

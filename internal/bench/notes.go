@@ -209,7 +209,10 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 	for i, p := range q.payments {
 		t, to := timing, q.Notes[i].To
 		t.Desk = int16(to)
-		if q.Kind == workload.DeskToWallet {
+		collects := q.Kind == workload.DeskToWallet && r.Collects(to) && r.owns(to)
+		if collects && r.WalletCollectAt < r.Duration {
+			t.Desk = figures.CollectingWallet
+		} else if q.Kind == workload.DeskToWallet {
 			t.Desk = -1
 		}
 		if s == nil {
@@ -226,8 +229,8 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 				r.time(&t)
 				r.trouble.warn("pay", result.Err)
 			}
-			if t.Desk < 0 && t.Outcome != history.Refused && r.Collects(to) && r.owns(to) {
-				r.collector.paid(to)
+			if collects && t.Outcome != history.Refused {
+				r.collector.paid(to, t.Outcome == history.Saved)
 			}
 			finish()
 		})

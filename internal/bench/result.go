@@ -68,7 +68,10 @@ func (r *run) result() *Result {
 		Unsupported: append([]string{}, r.Unsupported...), Failures: r.trouble.failures, Warnings: r.trouble.warnings,
 	}
 	r.followHops()
-	seen := figures.Run{Clock: r.clock(), Timings: &r.timings, Record: r.record}
+	seen := figures.Run{
+		Clock: r.clock(), Timings: &r.timings, Record: r.record,
+		WalletsFrom: history.At(r.walletsFrom()), Collections: &r.collections, Polls: &r.polls,
+	}
 	for i, d := range r.desks {
 		seen.Desks = append(seen.Desks, figures.Desk{Party: history.PartyOf(r.Account.Partitions[i]), Remote: d == nil})
 		if d != nil {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"strings"
+
+	"noterelay.example/noterelay/internal/bench/figures"
 )
 
 // Summary describes the run in a line, for people.
@@ -20,6 +22,12 @@ func (result *Result) brief() string {
 			figure(result.ServerCores), figure(result.NodeCores), figure(result.NodeRSSMiB), figure(result.ServerCPU)),
 		fmt.Sprintf("load %s cores, lag %.1f ms", figure(result.ClientCores), result.SendLag.P99),
 	}
+	if c := result.Collections; c.Offered > 0 {
+		parts = append(parts, fmt.Sprintf("collections p99 %.0f ms (%.0f queued), %s", c.Took.P99, c.Queued.P99, fates(c)))
+	}
+	if p := result.Polls; p.Offered > 0 {
+		parts = append(parts, fmt.Sprintf("polls p99 %.0f ms, %s", p.Took.P99, fates(p)))
+	}
 	if result.StoppedAt > 0 {
 		parts = append(parts, fmt.Sprintf("stopped at %v s, unchecked", result.StoppedAt))
 	}
@@ -33,6 +41,10 @@ func (result *Result) brief() string {
 		parts = append(parts, "without "+strings.Join(result.Unsupported, ", "))
 	}
 	return strings.Join(parts, "; ")
+}
+
+func fates(e figures.Errands) string {
+	return fmt.Sprintf("%d of %d busy, %d failed, %d left out", e.Busy, e.Offered, e.Offered-e.Done-e.LeftOut, e.LeftOut)
 }
 
 // percent rounds down, so that 100 means all.

@@ -68,13 +68,13 @@ func (w *wallets) close() {
 const maxLeaving = 500
 
 // reconnect gives a connection to a new user, whose first notes wait for its handshake.
-func (r *run) reconnect(ctx context.Context, wallet int) {
+func (r *run) reconnect(ctx context.Context, t turn) {
 	defer r.wallets.leaving.Add(-1)
 	if r.wallets.leaving.Add(1) > maxLeaving {
 		r.trouble.warn("reconnect", errors.New("too many earlier users still wait for answers"))
 		return
 	}
-	s, fresh := &r.wallets.slots[wallet%len(r.wallets.slots)], &connection{Client: r.newClient()}
+	s, fresh := &r.wallets.slots[t.wallet%len(r.wallets.slots)], &connection{Client: r.newClient()}
 	fresh.calls.Add(1)
 	s.Lock()
 	old := s.connection
@@ -87,15 +87,20 @@ func (r *run) reconnect(ctx context.Context, wallet int) {
 	old.Close()
 }
 
-// poll reads a wallet's mailbox, and consumes nothing.
-func (r *run) poll(ctx context.Context, wallet int) {
-	conn, key := r.wallets.use(wallet, 1), r.walletKey(wallet)
+func (r *run) poll(ctx context.Context, t turn) {
+	key := r.walletKey(t.wallet)
+	err := r.errand(&r.polls, key.Address(), t.due, func() error { return r.readMailbox(ctx, t.wallet, key) })
+	r.trouble.warn("poll a mailbox", err)
+}
+
+// readMailbox consumes nothing.
+func (r *run) readMailbox(ctx context.Context, wallet int, key client.Key) error {
+	conn := r.wallets.use(wallet, 1)
 	defer conn.calls.Done()
 	fetch := history.Fetch{Mailbox: history.PartyOf(key.Address()), Start: history.Now()}
 	for note, err := range conn.Inbox(ctx, key) {
-		r.trouble.warn("poll a mailbox", err)
 		if err != nil {
-			return
+			return err
 		}
 		fetch.Notes = append(fetch.Notes, history.IDOf(note.ID))
 		if !r.Opaque {
@@ -104,6 +109,7 @@ func (r *run) poll(ctx context.Context, wallet int) {
 	}
 	fetch.End = history.Now()
 	r.record.Fetches.Add(fetch)
+	return nil
 }
 
 // The stalled readers together ask for far more than their sockets hold.

@@ -14,12 +14,15 @@ type Timing struct {
 	ID       history.ID
 	Lag      uint32 // microseconds from Due until the client library had the note
 	Payer    int16  // the desk that paid it, -1 for a direct note, or PaidByWallet
-	Desk     int16  // the recipient, or -1 for a wallet
+	Desk     int16  // the recipient, CollectingWallet, or -1 for any other wallet
 	Outcome  history.Outcome
 }
 
 // PaidByWallet is the Payer of a payment from a wallet's chain.
 const PaidByWallet = -2
+
+// CollectingWallet is the Desk of a note to a wallet that will come online for it.
+const CollectingWallet = -2
 
 // A Desk is what the figures need to know of a desk.
 type Desk struct {
@@ -34,6 +37,9 @@ type Run struct {
 	Desks   []Desk
 	Timings *history.Table[Timing]
 	Record  *history.Record
+
+	WalletsFrom        history.Time // when wallets begin to collect
+	Collections, Polls *history.Table[Errand]
 }
 
 // Figures are those of a run's results that its clients can see. workloads/README.md defines each.
@@ -56,8 +62,13 @@ type Figures struct {
 	AckedWithin1s float64     `json:"acked_within_1s_share"`
 	DirectAck     Percentiles `json:"direct_ack_ms"`
 	PaymentAck    Percentiles `json:"payment_ack_ms"`
+	DeskSettle    Percentiles `json:"desk_settle_ms"`
+	WalletSettle  Percentiles `json:"wallet_settle_ms"`
 	SendLag       Percentiles `json:"send_lag_ms"`
 	Transitions   int         `json:"transitions"`
+
+	Collections Errands `json:"collections"`
+	Polls       Errands `json:"polls"`
 }
 
 // A Point holds the notes that were due in one stretch of the run.
@@ -87,6 +98,9 @@ func grainOf(clock history.Span, t history.Time) int {
 func (r *Run) StopAt(end history.Time) {
 	r.Clock.To = end
 	r.Timings = r.Timings.Where(func(t *Timing) bool { return t.Due < end })
+	wasDue := func(e *Errand) bool { return e.Due < end }
+	r.Collections = r.Collections.Where(wasDue)
+	r.Polls = r.Polls.Where(wasDue)
 }
 
 // Compute works out a run's figures, and the series of its ack times.
@@ -97,6 +111,7 @@ func (r *Run) Compute() (Figures, []Point) {
 	r.settles(&f, chains)
 	r.rootLag(&f, chains)
 	f.LongestStall = MillisOf(r.longestStall(chains))
+	f.Collections, f.Polls = sumUp(r.Collections), sumUp(r.Polls)
 	return f, series
 }
 

@@ -21,7 +21,10 @@ func id(n int) (id history.ID) {
 
 // steady is 20 s of one note a millisecond to one desk. Each takes 2 ms, unless change says otherwise.
 func steady(change func(ms int, t *Timing)) *Run {
-	r := &Run{history.Span{From: at(0), To: at(20000)}, make([]Desk, 1), new(history.Table[Timing]), history.New(5)}
+	r := &Run{
+		Clock: history.Span{From: at(0), To: at(20000)}, Desks: make([]Desk, 1), Record: history.New(5),
+		Timings: new(history.Table[Timing]), Collections: new(history.Table[Errand]), Polls: new(history.Table[Errand]),
+	}
 	for ms := range 20000 {
 		t := Timing{Due: at(ms), End: at(ms + 2), ID: id(ms), Payer: -1, Outcome: history.Saved}
 		change(ms, &t)
@@ -84,5 +87,34 @@ func TestANoteSettlesWithTheFirstRootThatCoversIt(t *testing.T) {
 	f, _ := r.Compute()
 	if f.Consumed != 20000 || f.SettledPerS != 950 || f.Settle.P50 != 600 || f.Settle.Max != 1100 || f.RootLag.Max != 90 {
 		t.Errorf("got %+v", f)
+	}
+}
+
+func TestANoteToAWalletSettlesOnceItIsCollected(t *testing.T) {
+	r := steady(func(ms int, t *Timing) {
+		t.Payer, t.Desk = 0, -1
+		if ms < 3 {
+			t.Desk = CollectingWallet
+		}
+	})
+	r.WalletsFrom = at(1000)
+	step := history.Step{Partition: history.Party{1}, Number: 1}
+	r.Record.Signed.Add(history.Transition{Step: step, At: at(1290), Consumed: []history.ID{id(0), id(1)}})
+	r.Record.Verdicts.Add(history.Verdict{Step: step, At: at(1300), Outcome: history.Saved})
+	if f, _ := r.Compute(); f.Settle.P50 != 300 || f.Settle.Max.Known() || f.WalletSettle != f.Settle || f.SettledPerS != 0.1 {
+		t.Errorf("two of three notes were collected, and the figures are %+v", f)
+	}
+}
+
+func TestAnErrandsTimeIncludesItsQueue(t *testing.T) {
+	r := steady(func(int, *Timing) {})
+	r.Collections.Add(
+		Errand{Due: at(0), Began: at(0), End: at(5)},
+		Errand{Due: at(0), Began: at(900), End: at(905), Busy: true},
+		Errand{Due: at(0), Began: at(950), End: history.Never},
+		Errand{Due: at(0), Began: history.Never, End: history.Never})
+	f, _ := r.Compute()
+	if c := f.Collections; c.Offered != 4 || c.Done != 2 || c.Busy != 1 || c.LeftOut != 1 || c.Took.P50 != 905 || c.Queued.P50 != 900 || c.Took.P99.Known() {
+		t.Errorf("got %+v", c)
 	}
 }

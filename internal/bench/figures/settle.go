@@ -55,6 +55,14 @@ func (r *Run) indexChains() (commits []commit) {
 	return commits
 }
 
+// settled is when the notes that it consumes are settled. No root covers a wallet's chain.
+func (c *commit) settled() history.Time {
+	if c.desk < 0 {
+		return c.saved
+	}
+	return c.published
+}
+
 func (r *Run) onClock(t history.Time) bool { return t >= r.Clock.From && t <= r.Clock.To }
 
 func between(from, to history.Time) uint32 {
@@ -71,26 +79,30 @@ func (r *Run) settles(f *Figures, commits []commit) {
 			consumer[id] = uint32(i)
 		}
 	}
-	var times samples
+	var atDesks, atWallets samples
 	inTime := 0
 	for _, chunk := range r.Timings.Chunks() {
-		piece := make([]uint32, 0, len(chunk))
+		var desks, wallets []uint32
 		for _, t := range chunk {
 			settled := history.Never
 			if i, consumed := consumer[t.ID]; consumed {
 				f.Consumed++
-				settled = commits[i].published
+				settled = commits[i].settled()
 			}
 			if r.onClock(settled) {
 				inTime++
 			}
-			if t.Desk >= 0 && r.Desks[t.Desk].online(t.Due, settled) {
-				piece = append(piece, between(t.Due, settled))
+			if t.Desk == CollectingWallet {
+				wallets = append(wallets, between(max(t.Due, r.WalletsFrom), settled))
+			} else if t.Desk >= 0 && r.Desks[t.Desk].online(t.Due, settled) {
+				desks = append(desks, between(t.Due, settled))
 			}
 		}
-		times = append(times, piece)
+		atDesks, atWallets = append(atDesks, desks), append(atWallets, wallets)
 	}
-	f.SettledPerS, f.Settle = r.perSecond(inTime), times.sorted().percentiles()
+	f.SettledPerS = r.perSecond(inTime)
+	f.DeskSettle, f.WalletSettle = atDesks.sorted().percentiles(), atWallets.sorted().percentiles()
+	f.Settle = slices.Concat(atDesks, atWallets).percentiles()
 }
 
 // online reports whether the desk was there while a note waited for it. One that

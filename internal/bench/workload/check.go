@@ -105,6 +105,7 @@ func (w *Workload) checkWallets(p *problems) {
 	within(p, "polls_per_s", w.PollsPerS, 0, maxRate)
 	within(p, "wallet_collect_share", w.WalletCollectShare, 0, 1)
 	within(p, "wallet_collect_at_s", w.WalletCollectAt, 0, maxSeconds)
+	within(p, "wallets_online", w.WalletsOnline, 1, 1_000_000)
 	within(p, "duplicate_share", w.DuplicateShare, 0, 1)
 	within(p, "late_duplicates.share", w.LateDuplicates.Share, 0, 1)
 	within(p, "late_duplicates.after_s", w.LateDuplicates.After, 0, maxSeconds)

@@ -29,7 +29,7 @@ var eventKeys = map[Action][]string{
 func Parse(text []byte, changes ...func(*Workload)) (*Workload, error) {
 	w := &Workload{
 		Duration: 10, Operators: 5, NodesPerOperator: 1, Desks: 60, Wallets: 10000,
-		NotesPerRequest: 1, DeskNotesPerRequest: 1, Connections: 20,
+		NotesPerRequest: 1, DeskNotesPerRequest: 1, Connections: 20, WalletsOnline: 512,
 	}
 	var tree map[string]any
 	if err := json.Unmarshal(text, &tree); err != nil {

@@ -53,6 +53,7 @@ type Workload struct {
 	PollsPerS          float64 `json:"polls_per_s"`
 	WalletCollectShare float64 `json:"wallet_collect_share"`
 	WalletCollectAt    Seconds `json:"wallet_collect_at_s"`
+	WalletsOnline      int     `json:"wallets_online,omitempty"`
 	StalledReaders     int     `json:"stalled_readers"`
 
 	DuplicateShare float64        `json:"duplicate_share"`
