@@ -13,9 +13,12 @@ import (
 
 const statusTimeout = 2 * time.Second
 
+var errSilent = errors.New("it did not answer in time")
+
 // A Status tells how the network is doing.
 type Status struct {
-	Majority  bool // of the operators are voting
+	Majority  bool // in every shard, so that writes can succeed
+	Stalled   int  // the shards in which no operator that answered can take a write
 	Operators []OperatorStatus
 }
 
@@ -29,31 +32,46 @@ type OperatorStatus struct {
 }
 
 // Status asks every operator at once, and waits at most 2 s for each. If they tell of a handover, it asks again.
+//
+// Where the operators decline to answer, as they do for a token that has ended, their Err is a *Problem.
+// The lack of a Majority then says nothing of the network.
 func (c *Client) Status(ctx context.Context) Status {
 	known := c.net.Generation()
-	operators := c.askOperators(ctx)
+	operators := make([]OperatorStatus, len(c.net.Operators))
+	c.askOperators(ctx, operators)
 	if c.net.Generation() > known { // some were asked at a seat's old holder
-		operators = c.askOperators(ctx)
+		clear(operators)
+		c.askOperators(ctx, operators)
 	}
-	voting := 0
-	for _, operator := range operators {
-		if operator.Voting {
-			voting++
+	// Those that answered may have learnt only by being asked that the silent ones do not hear them either.
+	if slices.ContainsFunc(operators, func(o OperatorStatus) bool { return errors.Is(o.Err, errSilent) }) {
+		again := slices.Clone(operators)
+		c.askOperators(ctx, again)
+		if ctx.Err() == nil {
+			operators = again
 		}
 	}
-	return Status{voting >= c.net.Majority(), operators}
+	var writable wire.ShardSet
+	for _, operator := range operators {
+		if operator.Err == nil {
+			writable = writable.Union(operator.Health.Stalled.Others(c.net))
+		}
+	}
+	stalled := c.net.Shards - writable.Len()
+	return Status{Majority: stalled == 0, Stalled: stalled, Operators: operators}
 }
 
-func (c *Client) askOperators(ctx context.Context) []OperatorStatus {
-	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errors.New("it did not answer in time"))
+// askOperators fills in the status of each operator that has not failed yet.
+func (c *Client) askOperators(ctx context.Context, operators []OperatorStatus) {
+	ctx, cancel := context.WithTimeoutCause(ctx, statusTimeout, errSilent)
 	defer cancel()
-	operators := make([]OperatorStatus, len(c.net.Operators))
 	var asking sync.WaitGroup
 	for i := range operators {
-		asking.Go(func() { operators[i] = c.statusOf(ctx, i) })
+		if operators[i].Err == nil {
+			asking.Go(func() { operators[i] = c.statusOf(ctx, i) })
+		}
 	}
 	asking.Wait()
-	return operators
 }
 
 func (c *Client) statusOf(ctx context.Context, operator int) OperatorStatus {

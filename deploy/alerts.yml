@@ -3,7 +3,9 @@ groups:
   - name: noterelay
     rules:
       - alert: NoterelayNoMajority
-        expr: sum without (operator, name) (noterelay_operator_voting) < noterelay_operators_needed
+        expr: >-
+          sum without (operator, name) (noterelay_operator_voting) < noterelay_operators_needed
+          and noterelay_shards_writable < noterelay_shards_wanted
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} sees too few voting operators, so it refuses writes."}

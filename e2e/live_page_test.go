@@ -79,7 +79,7 @@ func TestLivePageKeepsWhatItKnewAndMarksItAsOld(t *testing.T) {
 	b.screenshot("desks")
 	eventually(t, "direct notes are counted", func() bool {
 		n.leave(c, n.deskAddress(2), 1)
-		return b.text("#saved") != "0"
+		return b.text("#notes") != "0"
 	})
 
 	n.signal(syscall.SIGSTOP, 0)
@@ -93,13 +93,13 @@ func TestLivePageKeepsWhatItKnewAndMarksItAsOld(t *testing.T) {
 	b.shows("#root-error", "As of")
 	b.shows("#uncounted", "As of")
 	b.shows("#mailboxes.stale", "desk 1\n1")
-	b.shows("#account", "3 partitions")
+	b.shows("#account", "3 desks")
 	b.screenshot("no-majority")
 
 	// A link that is made in the outage works after it.
 	link := n.liveLink("--timeout", "1s")
 	n.restart(2, 3, 4)
-	phoneAt(t, link).shows("#account", "3 partitions")
+	phoneAt(t, link).shows("#account", "3 desks")
 }
 
 func TestStatusCountsANoteOnceHoweverManyOperatorsTookIt(t *testing.T) {
@@ -157,7 +157,7 @@ func TestLivePageWithFullDisksAndLongChains(t *testing.T) {
 		window.fetch = async (...request) => {
 			const view = await (await real(...request)).json();
 			for (const operator of view.operators) operator.disk_full = true;
-			if (view.root) view.root.numbers = Array(60).fill(8_888_888);
+			if (view.root) Object.assign(view.root, { numbers: Array(60).fill(8_888_888), desks: Array(60).fill(view.root.desks[0]) });
 			return Response.json(view);
 		};
 	}`)

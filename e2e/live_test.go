@@ -29,7 +29,7 @@ func TestLivePageFollowsTheDemo(t *testing.T) {
 		line = demo.line()
 	}
 	b.open(strings.TrimSpace(line))
-	b.shows("#account", "treasury: 60 partitions")
+	b.shows("#account", "treasury: 60 desks")
 	equal(t, "secrets left in the address bar", eval[string](b, "location.hash"), "")
 	equal(t, "partitions", eval[int](b, `document.querySelectorAll("#partitions li").length`), 60)
 	for !strings.Contains(line, "until Ctrl-C") {
@@ -45,6 +45,8 @@ func TestLivePageFollowsTheDemo(t *testing.T) {
 	}
 	height := number("#height")
 	eventually(t, "transitions are committed, and the root advances", func() bool { return number("#committed") > 0 && number("#height") > height })
+	eventually(t, "the demo's payments are counted", func() bool { return number("#notes") > 0 })
+	eventually(t, "an operator's tile counts them", func() bool { return strings.Trim(b.text("#operators .rate"), "0\n") != "" })
 	eventually(t, "both plots have lines", func() bool {
 		return eval[bool](b, `["throughput", "latency"].every(id => document.querySelector("#" + id + " polyline")?.points.length > 2)`)
 	})
@@ -123,8 +125,9 @@ func TestLiveFiguresShowEachViewerTheirShare(t *testing.T) {
 	later := time.Now().Add(time.Hour)
 	eventually(t, "an auditor sees the root, and the treasury's mailbox alone", func() bool {
 		view, text := look(web.NewPass(c.Network(), auditor, desk, &token, later))
-		return view.Root != nil && strings.Contains(text, `[{"notes":123,"address":"`+desk.String()+`","desk":1},{"notes":110}]`)
+		return view.Root != nil && strings.Contains(text, `[{"notes":123,"address":"`+desk.String()+`","desk":1},{"notes":110,"estimate":true}]`)
 	})
+	const rounded = `[{"notes":120,"estimate":true},{"notes":110,"estimate":true}]`
 	forged := web.NewPass(c.Network(), stranger, desk, &token, later)
 	forged.Reader = auditor.Address()
 	for why, pass := range map[string]*web.Pass{
@@ -136,11 +139,11 @@ func TestLiveFiguresShowEachViewerTheirShare(t *testing.T) {
 		"damaged":              forged,
 	} {
 		view, text := look(pass)
-		if view.Root != nil || !strings.Contains(view.RootError, why) || !strings.Contains(text, `[{"notes":120},{"notes":110}]`) || strings.Contains(text, `mailbox":123`) {
+		if view.Root != nil || !strings.Contains(view.RootError, why) || !strings.Contains(text, rounded) || strings.Contains(text, `mailbox":123`) {
 			t.Errorf("wanted no root, %q, and only rounded depths in %s", why, text)
 		}
 	}
-	if got := n.client("status").exits(0).stdout; !strings.Contains(got, `"deepest_mailbox":120`) {
+	if got := n.client("status").exits(0).stdout; !strings.Contains(got, `"deepest_mailbox":120,"deepest_is_estimate":true`) {
 		t.Errorf("status printed %s", got)
 	}
 }

@@ -102,14 +102,15 @@ func nodeStatusCommand(path *string) *cobra.Command {
 		}
 		var operators []operatorReport
 		for i, o := range view.Operators {
-			report := operatorReport{Operator: i, Name: o.Name, Voting: o.Voting, Nodes: o.Nodes, Shards: o.Shards,
-				Lag: o.Lag, Deepest: o.Deepest, RootAgeMS: o.RootAge, DiskFull: o.DiskFull}
+			report := operatorReport{Operator: i, Name: o.Name, Voting: o.Voting, Nodes: o.Nodes, Shards: o.Shards, Writable: o.Writable,
+				Lag: o.Lag, Deepest: o.Deepest, Estimate: o.Estimate, RootAgeMS: o.RootAge, DiskFull: o.DiskFull}
 			if !o.Answers {
 				report.Error = "it did not answer this node"
 			}
 			operators = append(operators, report)
 		}
-		text := describeNetwork(n.config.Network, operators, "")
+		report := networkReport{n.config.Network, operators, view.Stalled}
+		text := report.describe("")
 		wait, err := n.Waiting(cmd.Context())
 		if err != nil {
 			return err
@@ -121,13 +122,13 @@ func nodeStatusCommand(path *string) *cobra.Command {
 			text += "\nWAITING\tMAILBOX\n"
 		}
 		for _, box := range view.Mailboxes {
-			text += fmt.Sprintf("%d\t%v\n", box.Notes, box.Address)
+			text += fmt.Sprintf("%s\t%v\n", depthText(box.Notes, box.Estimate), box.Address)
 		}
 		answer := struct {
 			web.View
 			Waiting *admin.Wait `json:"waiting,omitempty"`
 		}{view, wait}
-		return emitStatus(cmd, answer, text, len(view.Operators)-len(notVoting(view, -1)) >= view.Needed)
+		return emitStatus(cmd, answer, text, report.refusal())
 	})
 }
 

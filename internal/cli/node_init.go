@@ -85,8 +85,9 @@ func networkHasBegun(ctx context.Context, config node.Config) (bool, error) {
 	}
 	defer c.Close()
 	status := c.Status(ctx)
+	voters := slices.DeleteFunc(slices.Clone(status.Operators), func(o client.OperatorStatus) bool { return !o.Voting })
 	knowsOfWrites := func(o client.OperatorStatus) bool {
 		return o.Health.Deepest > 0 || o.Health.Lag > 0 || o.Health.RootAge > 0
 	}
-	return status.Majority || slices.ContainsFunc(status.Operators, knowsOfWrites), ctx.Err()
+	return status.Majority || len(voters) >= config.Network.Majority() || slices.ContainsFunc(status.Operators, knowsOfWrites), ctx.Err()
 }

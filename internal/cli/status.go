@@ -19,8 +19,10 @@ type operatorReport struct {
 	Voting    bool   `json:"voting"`
 	Nodes     uint32 `json:"nodes"`
 	Shards    uint32 `json:"current_shards"`
+	Writable  int    `json:"writable_shards"`
 	Lag       uint64 `json:"lag"`
 	Deepest   uint64 `json:"deepest_mailbox"`
+	Estimate  bool   `json:"deepest_is_estimate"`
 	RootAgeMS uint64 `json:"root_age_ms"`
 	DiskFull  bool   `json:"disk_full"`
 	Error     string `json:"error,omitempty"`
@@ -34,73 +36,160 @@ func statusCommand() *cobra.Command {
 		Short: "Show whether there is a majority, and how each operator is doing",
 		Long: `Show whether there is a majority, who lags, how deep the deepest mailbox is, and how
 old the roots are. An operator votes when it is reachable and caught up in every
-shard. Without a majority the exit status is 3, so a probe can use it. With --json
-it is 0, and the field "majority" tells.
+shard. There is a majority when, in every shard, most operators are caught up and
+reach each other. While writes are refused the exit status is 3, so a probe can use
+it. With --json it is 0, and the field "majority" tells. If the operators refuse the
+token, the command says so and fails, since it then knows nothing of the majority.
 
 A token does not tell whose mailbox that is. Operators see it with 'node status',
 and an account's desks and auditors see their own with 'live'.`,
 		Example: "  noterelay status --network net/network.toml --token net/token",
 	}
 	return asClient(cmd, func(s *session) error {
-		status, network := s.Status(cmd.Context()), s.Network()
-		var operators []operatorReport
-		for _, o := range status.Operators {
-			report := operatorReport{o.Operator, network.Seat(o.Operator).Name, o.Voting, o.Health.Nodes, o.Health.Shards,
-				o.Health.Lag, o.Health.Deepest, o.Health.RootAge, o.Health.DiskFull, "", o.RoundTrip.Round(100 * time.Microsecond).String()}
-			if o.Err != nil {
-				report.Error = o.Err.Error()
-			}
-			operators = append(operators, report)
+		status := s.Status(cmd.Context())
+		if err := declinedStatus(status); err != nil {
+			return err
 		}
-		answer := map[string]any{"majority": status.Majority, "operators": operators}
-		return emitStatus(cmd, answer, describeNetwork(network, operators, "ROUND TRIP OR ERROR"), status.Majority)
+		report := networkReport{network: s.Network(), stalled: status.Stalled}
+		for _, o := range status.Operators {
+			report.operators = append(report.operators, reportOf(report.network, o))
+		}
+		answer := map[string]any{"majority": status.Majority, "shards_without_majority": status.Stalled, "operators": report.operators}
+		return emitStatus(cmd, answer, report.describe("ROUND TRIP OR ERROR"), report.refusal())
 	})
 }
 
-// emitStatus is emit, and then fails if there is no majority. A program that asks for JSON reads that for itself.
-func emitStatus(cmd *cobra.Command, value any, text string, majority bool) error {
-	if err := emit(cmd, value, text); err != nil || majority || wantsJSON(cmd) {
-		return err
+// declinedStatus fails if operators run, and none will say how it is doing.
+func declinedStatus(status client.Status) error {
+	var problems []*client.Problem
+	for _, o := range status.Operators {
+		if o.Err == nil { // it speaks for those that it reaches
+			return nil
+		}
+		if problem, declined := errors.AsType[*client.Problem](o.Err); declined {
+			problems = append(problems, problem)
+		}
 	}
-	return exitWith(statusRefused, errors.New("there is no majority, so writes are refused"))
+	if len(problems) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d operators run and decline to answer, so whether there is a majority is not known: %w", len(problems), problems[0])
 }
 
-// describeNetwork gives the answers first, and then a table. The remarks' column may have no title.
-func describeNetwork(network *client.Network, operators []operatorReport, remarks string) string {
+func reportOf(network *client.Network, o client.OperatorStatus) operatorReport {
+	health := o.Health
+	report := operatorReport{
+		Operator: o.Operator, Name: network.Seat(o.Operator).Name, Voting: o.Voting,
+		Nodes: health.Nodes, Shards: health.Shards,
+		Lag: health.Lag, Deepest: health.Deepest, Estimate: health.Estimate, RootAgeMS: health.RootAge, DiskFull: health.DiskFull,
+		remark: o.RoundTrip.Round(100 * time.Microsecond).String(),
+	}
+	if o.Err != nil {
+		report.Error = o.Err.Error()
+	} else {
+		report.Writable = network.Shards - health.Stalled.Len()
+	}
+	return report
+}
+
+// emitStatus is emit, and then fails if writes are refused. A program that asks for JSON reads that for itself.
+func emitStatus(cmd *cobra.Command, value any, text string, refusal error) error {
+	if err := emit(cmd, value, text); err != nil || wantsJSON(cmd) {
+		return err
+	}
+	return exitWith(statusRefused, refusal)
+}
+
+// A networkReport is all the operators' reports.
+type networkReport struct {
+	network   *client.Network
+	operators []operatorReport
+	stalled   int // shards without a majority
+}
+
+func (r networkReport) count(counts func(operatorReport) bool) (count int) {
+	for _, o := range r.operators {
+		if counts(o) {
+			count++
+		}
+	}
+	return count
+}
+
+// refusal says why writes are refused, or is nil if they are not.
+func (r networkReport) refusal() error {
+	full := r.count(func(o operatorReport) bool { return o.DiskFull })
+	withRoom := r.count(func(o operatorReport) bool { return o.Writable > 0 && !o.DiskFull })
+	switch {
+	case r.stalled == r.network.Shards:
+		return errors.New("there is no majority, so writes are refused")
+	case r.stalled > 0:
+		return fmt.Errorf("there is no majority in %d of %d shards, so writes to their addresses are refused", r.stalled, r.network.Shards)
+	case full > 0 && withRoom < r.network.Majority():
+		return fmt.Errorf("the disks of %d operators are full, so new notes are refused", full)
+	}
+	return nil
+}
+
+func (r networkReport) verdict() string {
+	voting := r.count(func(o operatorReport) bool { return o.Voting })
+	tally := fmt.Sprintf("%d of %d operators vote", voting, len(r.operators))
+	needed, shards := r.network.Majority(), r.network.Shards
+	switch {
+	case r.stalled == 0 && voting >= needed:
+		return fmt.Sprintf("There is a majority: %s, and writes need %d.", tally, needed)
+	case r.stalled == 0:
+		return fmt.Sprintf("There is a majority in every shard, so writes go on, though only %d of %d operators answer and vote in all of them.", voting, len(r.operators))
+	case voting >= needed:
+		return fmt.Sprintf("There is NO majority in %d of %d shards: %s, but no %d of them reach each other.", r.stalled, shards, tally, needed)
+	case r.stalled < shards:
+		return fmt.Sprintf("There is NO majority in %d of %d shards: %s in all of them, and writes need %d in each.", r.stalled, shards, tally, needed)
+	}
+	return fmt.Sprintf("There is NO majority: %s, and writes need %d.", tally, needed)
+}
+
+// describe gives the answers first, and then a table. The remarks' column may have no title.
+func (r networkReport) describe(remarks string) string {
 	table := "OPERATOR\tNAME\tSTATE\tNODES\tLAG\tDEEPEST MAILBOX\tROOT AGE\t" + remarks + "\n"
-	var voting, answering int
-	var deepest, age uint64
+	var deepest operatorReport
+	var age uint64
 	var behind, silent []string
-	for _, o := range operators {
-		name, state := printable(o.Name), o.state(network.Shards)
+	for _, o := range r.operators {
+		name, state := printable(o.Name), o.state(r.network.Shards)
 		if o.Error != "" {
 			table += fmt.Sprintf("%d\t%s\t%s\t-\t-\t-\t-\t%s\n", o.Operator, name, state, printable(o.Error))
 			silent = append(silent, name)
 		} else {
-			table += fmt.Sprintf("%d\t%s\t%s\t%d\t%d\t%d\t%v\t%s\n", o.Operator, name, state, o.Nodes, o.Lag, o.Deepest, millis(o.RootAgeMS), o.remark)
-			answering, deepest, age = answering+1, max(deepest, o.Deepest), max(age, o.RootAgeMS)
+			depth := depthText(o.Deepest, o.Estimate)
+			table += fmt.Sprintf("%d\t%s\t%s\t%d\t%d\t%s\t%v\t%s\n", o.Operator, name, state, o.Nodes, o.Lag, depth, millis(o.RootAgeMS), o.remark)
+			age = max(age, o.RootAgeMS)
+		}
+		if o.Deepest > deepest.Deepest {
+			deepest = o
 		}
 		if !o.Voting {
 			behind = append(behind, name+": "+state)
-		} else {
-			voting++
-			if o.Lag > 0 {
-				behind = append(behind, fmt.Sprintf("%s: %d entries", name, o.Lag))
-			}
+		} else if o.Lag > 0 {
+			behind = append(behind, fmt.Sprintf("%s: %d entries", name, o.Lag))
 		}
 	}
-	verdict := "There is a majority"
-	if voting < network.Majority() {
-		verdict = "There is NO majority"
+	text := r.verdict() + "\n"
+	if len(silent) < len(r.operators) {
+		text += fmt.Sprintf("Behind:\t%s\n", cmp.Or(strings.Join(behind, "; "), "nobody"))
+		text += fmt.Sprintf("Deepest mailbox:\t%s waiting\n", depthText(deepest.Deepest, deepest.Estimate))
+		text += fmt.Sprintf("Roots:\t%v behind the commits\n", millis(age))
 	}
-	text := fmt.Sprintf("%s: %d of %d operators vote, and writes need %d.\n", verdict, voting, len(operators), network.Majority())
-	if answering > 0 {
-		text += fmt.Sprintf("Behind:\t%s\nDeepest mailbox:\t%d waiting\nRoots:\t%v behind the commits\n", cmp.Or(strings.Join(behind, "; "), "nobody"), deepest, millis(age))
-	}
-	if voting < network.Majority() && slices.ContainsFunc(operators, operatorReport.hasNothing) {
+	if r.stalled > 0 && slices.ContainsFunc(r.operators, operatorReport.hasNothing) {
 		text += adviceOnWaiting(silent)
 	}
 	return text + "\n" + table
+}
+
+func depthText(notes uint64, estimate bool) string {
+	if estimate {
+		return fmt.Sprint("about ", notes)
+	}
+	return fmt.Sprint(notes)
 }
 
 // adviceOnWaiting is for operators that run and do not vote. Only their own nodes know exactly whom they need.
@@ -121,8 +210,12 @@ func (o operatorReport) state(shards int) string {
 	state := "voting"
 	if o.Error != "" {
 		return "no answer"
+	} else if !o.Voting && o.Shards == 0 {
+		state = fmt.Sprintf("catching up (0 of %d shards)", shards)
 	} else if !o.Voting {
-		state = fmt.Sprintf("catching up (%d of %d shards)", o.Shards, shards)
+		state = fmt.Sprintf("a node is down or catching up (%d of %d shards)", o.Shards, shards)
+	} else if o.Writable < shards {
+		state = fmt.Sprintf("voting, but reaches no majority in %d shards", shards-o.Writable)
 	}
 	if o.DiskFull {
 		state += ", disk full"

@@ -2,11 +2,18 @@ package protocol
 
 import (
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
-// depthBytes is how much of the mailboxes one call of Depths may read.
-const depthBytes = 1 << 20
+// How much of the mailboxes one call of Depths may read, which is a few milliseconds' work.
+const (
+	depthBytes = 4 << 20
+	depthNotes = 8192
+)
+
+// Writable returns the shards in which this node can take a write now.
+func (c *Core) Writable() wire.ShardSet { return c.h.Writable() }
 
 // Count takes one short step of a search for the fullest mailboxes, and reports whether it passed the last.
 func (c *Core) Count(census *mailbox.Census) bool { return c.boxes.Count(census) }
@@ -14,16 +21,22 @@ func (c *Core) Count(census *mailbox.Census) bool { return c.boxes.Count(census)
 // Depths counts the notes that wait in these mailboxes at this node.
 //
 // A note that was sent through several operators is stored once for each, and only its id tells
-// the copies apart. Reading the ids is too slow for deep mailboxes, so there every copy counts.
+// the copies apart. Reading the ids is too slow for deep mailboxes, so there every copy counts, and the Depth says so.
 func (c *Core) Depths(mailboxes []format.Address) []mailbox.Depth {
-	depths, room := make([]mailbox.Depth, len(mailboxes)), uint64(depthBytes)
+	depths := make([]mailbox.Depth, len(mailboxes))
+	room := mailbox.Usage{Notes: depthNotes, Bytes: depthBytes}
 	for i, address := range mailboxes {
 		usage := c.boxes.Usage(address)
 		depths[i] = mailbox.Depth{Mailbox: address, Notes: usage.Notes}
-		if usage.Notes < 2 || usage.Bytes > room {
+		if usage.Notes < 2 {
 			continue
 		}
-		room -= usage.Bytes
+		if usage.Notes > room.Notes || usage.Bytes > room.Bytes {
+			depths[i].Copies = true
+			continue
+		}
+		room.Notes -= usage.Notes
+		room.Bytes -= usage.Bytes
 		ids := map[format.NoteID]bool{}
 		c.boxes.Scan(address, usage.Front, usage.End, func(run *mailbox.Stored) bool {
 			for _, note := range run.Notes {

@@ -221,6 +221,29 @@ type Health struct {
 	Deepest  uint64 // notes waiting in the fullest mailbox lately seen
 	RootAge  uint64 // milliseconds that the oldest commit not yet in a root has waited
 	DiskFull bool
+
+	Estimate bool     // Deepest is rounded, or may count a note once for each operator that it was sent through
+	Stalled  ShardSet // in which it takes no write: it does not vote there, or reaches too few other voters
+}
+
+// The flags of a Health.
+const (
+	healthDiskFull uint8 = 1 << iota
+	healthEstimate
+	healthStalled // the set follows
+)
+
+func (m *Health) flags() (flags uint8) {
+	if m.DiskFull {
+		flags |= healthDiskFull
+	}
+	if m.Estimate {
+		flags |= healthEstimate
+	}
+	if len(m.Stalled) > 0 {
+		flags |= healthStalled
+	}
+	return flags
 }
 
 // Code implements codec.Value.
@@ -230,7 +253,17 @@ func (m *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Lag)
 	codec.Uint(c, &m.Deepest)
 	codec.Uint(c, &m.RootAge)
-	c.Bool(&m.DiskFull)
+	flags := m.flags()
+	codec.Uint(c, &flags)
+	if flags&healthStalled != 0 {
+		m.Stalled.Code(c)
+	}
+	if c.Decoding() {
+		m.DiskFull, m.Estimate = flags&healthDiskFull != 0, flags&healthEstimate != 0
+	}
+	if flags != m.flags() {
+		c.Fail(errors.New("a health report has flags that it does not use"))
+	}
 }
 
 // Check runs the checks of a message body that need no state. They are the

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math/bits"
+
 	"errors"
 	"slices"
 
@@ -42,6 +44,34 @@ func (s *ShardSet) Add(id format.Shard) {
 		*s = append(*s, 0)
 	}
 	(*s)[id/8] |= 1 << (id % 8)
+}
+
+// Union returns a new set, of the shards that are in either.
+func (s ShardSet) Union(other ShardSet) ShardSet {
+	union := make(ShardSet, max(len(s), len(other)))
+	copy(union, s)
+	for i, more := range other {
+		union[i] |= more
+	}
+	return union
+}
+
+// Others returns the shards of a network that are not in the set.
+func (s ShardSet) Others(net *format.Network) (others ShardSet) {
+	for id := range net.Shards {
+		if !s.Has(format.Shard(id)) {
+			others.Add(format.Shard(id))
+		}
+	}
+	return others
+}
+
+// Len counts the shards in the set.
+func (s ShardSet) Len() (count int) {
+	for _, eight := range s {
+		count += bits.OnesCount8(eight)
+	}
+	return count
 }
 
 // Has reports whether a shard is in the set.

@@ -33,11 +33,11 @@ var reasonLabels = map[wire.Reason]string{
 
 // A Meter counts by the frame and by the reply, never by the note.
 type Meter struct {
-	Registry           *prometheus.Registry
-	saved, committed   prometheus.Counter
-	declined           map[wire.Reason]prometheus.Counter
-	ack, commit, syncs prometheus.Histogram
-	waits, turns       prometheus.Histogram
+	Registry               *prometheus.Registry
+	saved, paid, committed prometheus.Counter
+	declined               map[wire.Reason]prometheus.Counter
+	ack, commit, syncs     prometheus.Histogram
+	waits, turns           prometheus.Histogram
 
 	mu     sync.Mutex
 	totals Traffic
@@ -53,6 +53,7 @@ func New() *Meter {
 		return add.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(firstBucket, bucketRatio, buckets)})
 	}
 	m.saved = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_notes_saved_total", Help: "Receipts given to this node's clients."})
+	m.paid = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_notes_paid_total", Help: "Notes sent by the transitions that this node's writers committed."})
 	m.committed = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_transitions_committed_total", Help: "Certificates given to this node's writers."})
 	m.ack = histogram("noterelay_ack_seconds", "From reading a frame of notes to the first receipt for its last send.")
 	m.commit = histogram("noterelay_commit_seconds", "From reading a transition to its certificate.")
@@ -75,8 +76,14 @@ func (m *Meter) Admitted(waited time.Duration) { m.waits.Observe(waited.Seconds(
 // Turned counts a turn of the loop.
 func (m *Meter) Turned(took time.Duration) { m.turns.Observe(took.Seconds()) }
 
-// Replied counts a reply. Its request was read at began, which is zero if it was not timed.
-func (m *Meter) Replied(reply codec.Value, began time.Time) {
+// A Write is what the meter needs to know of a request that it times.
+type Write struct {
+	Began   time.Time // when it was read
+	Outputs int       // of a transition
+}
+
+// Replied counts the reply to a request, whose Write is zero if it was not timed.
+func (m *Meter) Replied(reply codec.Value, write Write) {
 	var latency prometheus.Histogram
 	switch r := reply.(type) {
 	case *wire.Receipts:
@@ -84,14 +91,15 @@ func (m *Meter) Replied(reply codec.Value, began time.Time) {
 		latency = m.ack
 	case *format.Stretch:
 		m.committed.Inc()
+		m.paid.Add(float64(write.Outputs))
 		latency = m.commit
 	case *wire.Problem:
 		if declined := m.declined[r.Reason]; declined != nil {
 			declined.Inc()
 		}
 	}
-	if latency != nil && !began.IsZero() {
-		latency.Observe(time.Since(began).Seconds())
+	if latency != nil && !write.Began.IsZero() {
+		latency.Observe(time.Since(write.Began).Seconds())
 	}
 }
 
@@ -102,6 +110,7 @@ type Traffic [acksFrom + buckets]uint64
 // A certificate counts as an ack, since it is all that a payment from a balance gets.
 const (
 	notesSaved = iota
+	notesPaid
 	transitionsCommitted
 	acksFrom
 )
@@ -123,6 +132,9 @@ func (t *Traffic) Add(more *Traffic) {
 // Saved returns the notes saved a second.
 func (t *Traffic) Saved() float64 { return float64(t[notesSaved]) / 1000 }
 
+// Paid returns the notes that committed transitions send a second.
+func (t *Traffic) Paid() float64 { return float64(t[notesPaid]) / 1000 }
+
 // Committed returns the transitions committed a second.
 func (t *Traffic) Committed() float64 { return float64(t[transitionsCommitted]) / 1000 }
 
@@ -142,9 +154,13 @@ func (t *Traffic) AckMillis(quantile float64) *float64 {
 func (m *Meter) Rates() (rates Traffic) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var saved, committed, ack, commit dto.Metric
-	_ = cmp.Or(m.saved.Write(&saved), m.committed.Write(&committed), m.ack.Write(&ack), m.commit.Write(&commit)) // these kinds never fail
-	totals := Traffic{notesSaved: uint64(saved.Counter.GetValue()), transitionsCommitted: uint64(committed.Counter.GetValue())}
+	var saved, paid, committed, ack, commit dto.Metric
+	_ = cmp.Or(m.saved.Write(&saved), m.paid.Write(&paid), m.committed.Write(&committed), m.ack.Write(&ack), m.commit.Write(&commit)) // these kinds never fail
+	totals := Traffic{
+		notesSaved:           uint64(saved.Counter.GetValue()),
+		notesPaid:            uint64(paid.Counter.GetValue()),
+		transitionsCommitted: uint64(committed.Counter.GetValue()),
+	}
 	for i, bucket := range ack.Histogram.Bucket {
 		totals[acksFrom+i] = bucket.GetCumulativeCount() + commit.Histogram.Bucket[i].GetCumulativeCount()
 	}

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -34,9 +35,9 @@ type client struct {
 	replies []wire.Reply
 	bytes   int64 // of the replies queued or being written
 	writing bool
-	open    map[uint64]time.Time // calls other than Send that await their reply
-	timed   map[uint64]time.Time // writes whose latency is measured
-	owed    int                  // notes that await their reply
+	open    map[uint64]time.Time   // calls other than Send that await their reply
+	timed   map[uint64]meter.Write // writes whose latency is measured
+	owed    int                    // notes that await their reply
 
 	following bool // it has asked to be told of handovers
 	told      int  // and has been told of this many

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -15,22 +16,22 @@ func (c *client) expect(requests wire.Requests) {
 	now, last := time.Now(), -1
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	start := func(id uint64) {
+	start := func(id uint64, outputs int) {
 		if c.timed == nil || len(c.timed) >= maxTimed { // a forwarded request is lost if its node dies
-			c.timed = map[uint64]time.Time{}
+			c.timed = map[uint64]meter.Write{}
 		}
-		c.timed[id] = now
+		c.timed[id] = meter.Write{Began: now, Outputs: outputs}
 	}
 	for i := range requests {
 		switch m := requests[i].Body.(type) {
 		case *wire.Send:
 			c.owed, last = c.owed+len(m.Notes), i
 		case *wire.Submit:
-			start(requests[i].ID)
+			start(requests[i].ID, len(m.Transition.Outputs))
 		}
 	}
 	if last >= 0 {
-		start(requests[last].ID)
+		start(requests[last].ID, 0)
 	}
 }
 

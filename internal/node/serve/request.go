@@ -75,6 +75,9 @@ func (c *client) check(r *wire.Request) *wire.Problem {
 
 func (c *client) answerStatus(ctx context.Context, id uint64) {
 	health := c.server.Health(ctx)
+	if c.version == 1 { // it could not read these
+		health.Estimate, health.Stalled = false, nil
+	}
 	c.reply(wire.Reply{ID: id, Body: &health})
 }
 

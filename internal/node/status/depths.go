@@ -24,6 +24,7 @@ func (l *depthList) Code(c *codec.Coder) {
 	codec.Each(c, (*[]mailbox.Depth)(l), format.MaxPartitions, func(c *codec.Coder, d *mailbox.Depth) {
 		d.Mailbox.Code(c)
 		codec.Uint(c, &d.Notes)
+		c.Bool(&d.Copies)
 	})
 }
 
@@ -44,17 +45,17 @@ func (n *Node) ownDepths(ctx context.Context, mailboxes []format.Address) []mail
 }
 
 // depths asks all of the operator's nodes after some mailboxes, and leaves out the empty ones. It is complete if all answered.
-func (n *Node) depths(ctx context.Context, mailboxes addressList) (depths map[format.Address]uint64, complete bool) {
+func (n *Node) depths(ctx context.Context, mailboxes addressList) (depths map[format.Address]mailbox.Depth, complete bool) {
 	siblings := n.Cluster.Siblings()
 	reports := n.gather(ctx, siblings, peer.TopicNodeReport, &mailboxes, siblingPatience)
 	found := n.ownDepths(ctx, mailboxes)
 	for _, r := range reports {
 		found = append(found, r.fullest...)
 	}
-	depths = map[format.Address]uint64{}
+	depths = map[format.Address]mailbox.Depth{}
 	for _, d := range found {
-		if d.Notes > depths[d.Mailbox] { // two nodes hold a shard while it moves
-			depths[d.Mailbox] = d.Notes
+		if d.Notes > depths[d.Mailbox].Notes { // two nodes hold a shard while it moves
+			depths[d.Mailbox] = d
 		}
 	}
 	return depths, len(reports) == len(siblings)

@@ -25,21 +25,26 @@ func (n *Node) view() *web.View {
 	own := n.operatorReport(ctx)
 	others := n.foreign.get(0, func() map[wire.NodeID]*report { return n.askOperators(ctx, peer.TopicReport) })
 	var total meter.Traffic
+	var writable wire.ShardSet
 	for i, report := range n.byOperator(own, others) {
 		operator := web.Operator{Name: n.Network.Seat(i).Name, Answers: report != nil, Voting: n.votes(report)}
 		if report != nil {
 			operator.Nodes, operator.Shards, operator.Lag, operator.RootAge = report.Nodes, report.Shards, report.Lag, report.RootAge
 			operator.Deepest, operator.DiskFull, operator.Saved = report.Deepest, report.DiskFull, report.traffic.Saved()
+			operator.Paid, operator.Estimate = report.traffic.Paid(), report.Estimate
+			operator.Writable = report.writable.Len()
+			writable = writable.Union(report.writable)
 			total.Add(&report.traffic)
 		}
 		view.Operators = append(view.Operators, operator)
 	}
-	view.Saved, view.Committed = total.Saved(), total.Committed()
+	view.Stalled = n.Network.Shards - writable.Len()
+	view.Saved, view.Paid, view.Committed = total.Saved(), total.Paid(), total.Committed()
 	view.AckP50, view.AckP99 = total.AckMillis(0.5), total.AckMillis(0.99)
 	view.Counted = n.votes(own) && !own.partial
 	view.Mailboxes = []web.Mailbox{}
 	for _, depth := range own.fullest {
-		view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depth.Notes, Address: &depth.Mailbox})
+		view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depth.Notes, Estimate: depth.Copies, Address: &depth.Mailbox})
 	}
 	return view
 }
@@ -62,12 +67,34 @@ func (n *Node) addRoot(r *http.Request, token *format.Token, view *web.View) err
 	if err != nil {
 		return err
 	}
+	left, err := n.leavers(ctx, pass, root.Account)
+	if err != nil {
+		return err
+	}
 	view.Root = &web.Root{Account: chain.Account.Name, Height: root.Height(), Hash: root.Tree(n.Network).Root()}
 	for _, leaf := range root.Leaves {
 		view.Root.Numbers = append(view.Root.Numbers, leaf.Number)
+		view.Root.Desks = append(view.Root.Desks, web.Desk{Address: leaf.Partition, Left: slices.Contains(left, leaf.Partition)})
 	}
 	n.addDesks(view, root)
 	return nil
+}
+
+// leavers returns the desks that have left an account, by its last amendment. A desk's own chain may know only an older one.
+func (n *Node) leavers(ctx context.Context, pass *web.Pass, account format.Hash) ([]format.Address, error) {
+	read := &wire.ReadChain{Partition: format.Address(account), Changes: true}
+	last, err := serve.Call[*wire.History](ctx, n.Server, &pass.Reader, &pass.Custody, read)
+	if problem, declined := errors.AsType[*wire.Problem](err); declined && problem.Reason == wire.Denied { // it was never amended
+		return nil, nil
+	}
+	if err != nil || len(last.Changes) == 0 {
+		return nil, err
+	}
+	amendment, err := format.DecodeAmendment(last.Changes[0])
+	if err != nil {
+		return nil, err
+	}
+	return amendment.Roster.Left, nil
 }
 
 // addDesks lists every desk of the account that has notes waiting, however many deeper mailboxes there are.
@@ -87,8 +114,8 @@ func (n *Node) addDesks(view *web.View, root *format.Root) {
 	depths, complete := n.depths(n.life, desks)
 	view.Counted = view.Counted && complete
 	for _, desk := range desks {
-		if depths[desk] > 0 {
-			view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depths[desk], Address: &desk, Desk: new(places[desk])})
+		if depth := depths[desk]; depth.Notes > 0 {
+			view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depth.Notes, Estimate: depth.Copies, Address: &desk, Desk: new(places[desk])})
 		}
 	}
 	// Strangers' depths are compared as the viewer sees them, or their order among the desks would tell more.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/protocol"
 )
 
 // stateCollector reads the node's state when it is scraped, so that nothing is kept up to date between scrapes.
@@ -29,8 +31,10 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("shards_current", "Shards in which this node votes.", float64(s.current), nil)
 	gauge("shards_wanted", "Shards that this node should hold.", float64(s.wanted), nil)
+	writable := loop.Get(s.life, s.Loop, (*protocol.Core).Writable).Len()
+	gauge("shards_writable", "Shards in which this node votes, and reaches a majority.", float64(writable), nil)
 	gauge("lag_entries", "Lane entries that peers are known to hold, and this node lacks.", float64(s.Lag), nil)
-	gauge("deepest_mailbox_notes", "Notes waiting in this node's fullest mailbox.", float64(s.Deepest), nil)
+	gauge("deepest_mailbox_notes", "Notes waiting in this node's fullest mailbox. Past a few thousand, it is an estimate.", float64(s.Deepest), nil)
 	gauge("root_age_seconds", "How long the oldest commit that is not in a root has waited.", float64(s.RootAge)/1000, nil)
 	gauge("connections", "Open client connections.", float64(s.Server.Connections()), nil)
 	gauge("connections_limit", "The most client connections.", float64(s.MaxConnections), nil)

@@ -38,15 +38,17 @@ const (
 // A report tells how a node, or a whole operator, is doing.
 type report struct {
 	wire.Health
-	traffic meter.Traffic
-	fullest []mailbox.Depth
-	behind  wire.ShardSet // of a node: its shards that it cannot vote in
-	partial bool          // of this operator, and not sent: one of its nodes did not answer
+	traffic  meter.Traffic
+	fullest  []mailbox.Depth
+	writable wire.ShardSet
+	behind   wire.ShardSet // of a node: its shards that it cannot vote in
+	partial  bool          // of this operator, and not sent: one of its nodes did not answer
 }
 
 func (r *report) Code(c *codec.Coder) {
 	r.Health.Code(c)
 	r.traffic.Code(c)
+	r.writable.Code(c)
 	r.behind.Code(c)
 	(*depthList)(&r.fullest).Code(c)
 }
@@ -54,10 +56,11 @@ func (r *report) Code(c *codec.Coder) {
 // add takes in the report of another node of the operator. The counts of nodes and shards already span them all.
 func (r *report) add(more *report) {
 	r.Lag, r.RootAge, r.DiskFull = r.Lag+more.Lag, max(r.RootAge, more.RootAge), r.DiskFull || more.DiskFull
+	r.writable = r.writable.Union(more.writable)
 	r.traffic.Add(&more.traffic)
 	r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest))
 	if len(r.fullest) > 0 {
-		r.Deepest = r.fullest[0].Notes
+		r.Deepest, r.Estimate = r.fullest[0].Notes, r.fullest[0].Copies
 	}
 }
 
@@ -141,8 +144,10 @@ func (n *Node) health(ctx context.Context) *wire.Health {
 
 // PublicHealth is what any client may learn of the operator.
 func (n *Node) PublicHealth(ctx context.Context) wire.Health {
-	health := n.operatorReport(ctx).Health
-	health.Deepest = web.Blur(health.Deepest)
+	r := n.operatorReport(ctx)
+	health := r.Health
+	health.Stalled = r.writable.Others(n.Network)
+	health.Deepest, health.Estimate = web.Blur(health.Deepest), health.Estimate || web.Blurs(health.Deepest)
 	return health
 }
 
@@ -180,7 +185,7 @@ func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
 // a node rests between turns, and its report must still come within siblingPatience.
 func (n *Node) nodeReport(ctx context.Context) *report {
 	r := loop.Get(ctx, n.Loop, func(core *protocol.Core) report {
-		return report{Health: n.Cluster.Health(core), behind: n.Cluster.Behind(core)}
+		return report{Health: n.Cluster.Health(core), writable: core.Writable(), behind: n.Cluster.Behind(core)}
 	})
 	waiting := r.Deepest > 0
 	if was := n.waiting.Swap(waiting); was != waiting { // or a count would come with no name

@@ -8,9 +8,11 @@ type View struct {
 	Operator  int        `json:"operator"` // whose node this is
 	Needed    int        `json:"needed"`   // for a majority
 	Shards    int        `json:"shards"`
+	Stalled   int        `json:"shards_without_majority"` // in which no operator that answers can take a write
 	Operators []Operator `json:"operators"`
 
 	Saved     float64  `json:"saved_per_s"`
+	Paid      float64  `json:"paid_per_s"` // notes that transitions send
 	Committed float64  `json:"committed_per_s"`
 	AckP50    *float64 `json:"ack_p50_ms"` // null with no traffic
 	AckP99    *float64 `json:"ack_p99_ms"`
@@ -29,18 +31,22 @@ type Operator struct {
 	Voting   bool    `json:"voting"`
 	Nodes    uint32  `json:"nodes"`
 	Shards   uint32  `json:"current_shards"`
+	Writable int     `json:"writable_shards"`
 	Lag      uint64  `json:"lag"`
 	Deepest  uint64  `json:"deepest_mailbox"`
+	Estimate bool    `json:"deepest_is_estimate"`
 	RootAge  uint64  `json:"root_age_ms"`
 	DiskFull bool    `json:"disk_full"`
 	Saved    float64 `json:"saved_per_s"`
+	Paid     float64 `json:"paid_per_s"`
 }
 
 // A Mailbox is one in which notes wait.
 type Mailbox struct {
-	Notes   uint64          `json:"notes"`
-	Address *format.Address `json:"address,omitempty"`
-	Desk    *int            `json:"desk,omitempty"` // its place in the viewer's account
+	Notes    uint64          `json:"notes"`
+	Estimate bool            `json:"estimate,omitempty"` // Notes is rounded, or may count copies
+	Address  *format.Address `json:"address,omitempty"`
+	Desk     *int            `json:"desk,omitempty"` // its place in the viewer's account
 }
 
 // A Root is an account's latest root.
@@ -49,24 +55,35 @@ type Root struct {
 	Height  uint64      `json:"height"`
 	Hash    format.Hash `json:"hash"`
 	Numbers []uint64    `json:"numbers"` // each partition's last transition under it
+	Desks   []Desk      `json:"desks"`   // in the same order
+}
+
+// A Desk is a partition of the viewer's account.
+type Desk struct {
+	Address format.Address `json:"address"`
+	Left    bool           `json:"left"`
 }
 
 // Redact leaves what the holder of a token may learn of mailboxes outside their own account.
 func (v *View) Redact() {
-	for i := range v.Operators {
-		v.Operators[i].Deepest = Blur(v.Operators[i].Deepest)
+	for i, operator := range v.Operators {
+		v.Operators[i].Deepest = Blur(operator.Deepest)
+		v.Operators[i].Estimate = operator.Estimate || Blurs(operator.Deepest)
 	}
 	for i, box := range v.Mailboxes {
 		if box.Desk == nil {
-			v.Mailboxes[i] = Mailbox{Notes: Blur(box.Notes)}
+			v.Mailboxes[i] = Mailbox{Notes: Blur(box.Notes), Estimate: box.Estimate || Blurs(box.Notes)}
 		}
 	}
 }
 
+// Blurs reports whether Blur drops any digits, even zeros.
+func Blurs(notes uint64) bool { return notes >= 100 }
+
 // Blur keeps a depth's first two digits, so that a sender cannot pick out a deep mailbox by adding a few notes to it.
 func Blur(notes uint64) uint64 {
 	unit := uint64(1)
-	for notes/unit >= 100 {
+	for Blurs(notes / unit) {
 		unit *= 10
 	}
 	return notes / unit * unit

@@ -21,6 +21,7 @@ const (
 type Depth struct {
 	Mailbox format.Address
 	Notes   uint64
+	Copies  bool // Notes may count a note once for each operator that it was sent through
 }
 
 // Fullest returns the Listed fullest of these mailboxes, fullest first and each once. It reuses the slice.
@@ -38,10 +39,10 @@ func Fullest(depths []Depth) []Depth {
 // Deepest returns the fullest mailbox that it has seen grow. It looks at those of the last few
 // runs that were filed, so it soon finds one that gets a large share of them.
 func (b *Boxes) Deepest() Depth {
-	deepest := Depth{b.deepest, b.filed(b.deepest).Notes}
+	deepest := Depth{Mailbox: b.deepest, Notes: b.filed(b.deepest).Notes}
 	for _, mailbox := range b.lately {
 		if notes := b.filed(mailbox).Notes; notes > deepest.Notes {
-			deepest = Depth{mailbox, notes}
+			deepest = Depth{Mailbox: mailbox, Notes: notes}
 		}
 	}
 	b.deepest = deepest.Mailbox
@@ -76,7 +77,7 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 		}
 		var u Usage
 		host.MustDecode(value, &u)
-		found = append(found, Depth{address, u.Notes})
+		found = append(found, Depth{Mailbox: address, Notes: u.Notes})
 		return true
 	})
 	wrapped = int(c.shard) >= b.h.Net.Shards
@@ -90,7 +91,7 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 // fullestUnfiled samples the mailboxes whose notes are too new to be counted on disk.
 func (b *Boxes) fullestUnfiled() (found []Depth) {
 	for mailbox, box := range b.unfiled.boxes {
-		found = append(found, Depth{mailbox, box.notes})
+		found = append(found, Depth{Mailbox: mailbox, Notes: box.notes})
 		if len(found) == stepMailboxes {
 			break
 		}

@@ -6,6 +6,8 @@ export const $ = (selector, within = document) => within.querySelector(selector)
 const count = (n) => Math.round(n).toLocaleString("en");
 const time = (ms) => (ms === null ? "–" : ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms > 0 && ms < 10 ? ms.toFixed(1) : count(ms)} ms`);
 
+const share = (part, all) => `${Math.ceil((100 * part) / all)}%`;
+
 // say leaves unchanged text alone, so that it can be selected, and is not read out again.
 export function say(element, text) {
   if (element.textContent !== text) element.textContent = text;
@@ -25,7 +27,9 @@ export function verdict(tone, text) {
 
 function standing(operator, shards) {
   if (!operator.answers) return ["bad", "no answer"];
-  if (!operator.voting) return ["warn", `not voting: ${Math.floor((100 * operator.current_shards) / shards)}% of shards are ready`];
+  if (operator.current_shards === 0) return ["warn", "not voting: it is catching up"];
+  if (!operator.voting) return ["warn", `not voting in ${share(shards - operator.current_shards, shards)} of shards: a node is down or catching up`];
+  if (operator.writable_shards < shards) return ["warn", "voting, but cut off from a majority"];
   return operator.disk_full ? ["warn", "voting, disk full"] : ["good", "voting"];
 }
 
@@ -33,10 +37,15 @@ const voters = (view) => view.operators.filter((operator) => operator.voting);
 
 function drawVerdict(view) {
   const voting = voters(view).length, all = view.operators.length;
-  const full = voters(view).filter((operator) => operator.disk_full).length;
+  const full = view.operators.filter((operator) => operator.disk_full).length;
+  const withRoom = view.operators.filter((operator) => operator.writable_shards > 0 && !operator.disk_full).length;
+  const stalled = view.shards_without_majority;
   const tally = `${voting} of ${all} operators vote`;
-  if (voting < view.needed) verdict("bad", `No majority: ${tally}, and writes need ${view.needed}`);
-  else if (voting - full < view.needed) verdict("bad", `New notes are refused: ${full} of ${all} operators' disks are full`);
+  const where = stalled < view.shards ? ` in ${share(stalled, view.shards)} of shards` : "";
+  if (stalled > 0 && voting >= view.needed) verdict("bad", `No majority${where}: ${tally}, but too few reach each other`);
+  else if (stalled > 0) verdict("bad", `No majority${where}: ${tally}, and writes need ${view.needed}`);
+  else if (full > 0 && withRoom < view.needed) verdict("bad", `New notes are refused: ${full} of ${all} operators' disks are full`);
+  else if (voting < view.needed) verdict("warn", `Majority in every shard, so writes go on: ${tally} in all of them`);
   else verdict(voting - full < all ? "warn" : "good", `Majority: ${tally}${full ? `, ${full} with a full disk` : ""}`);
 }
 
@@ -46,7 +55,7 @@ function drawOperators(view) {
     card.className = `card ${tone}`;
     say($("h3", card), operator.name);
     say($(".state", card), state);
-    const figures = { lag: count(operator.lag), age: time(operator.root_age_ms), rate: count(operator.saved_per_s), nodes: count(operator.nodes) };
+    const figures = { lag: count(operator.lag), age: time(operator.root_age_ms), rate: count(operator.saved_per_s + operator.paid_per_s), nodes: count(operator.nodes) };
     // An operator cannot tell what it lacks in shards that it has not caught up in.
     if (!operator.voting) figures.lag = figures.age = "unknown";
     for (const [name, text] of Object.entries(figures)) say($(`.${name}`, card), operator.answers ? text : "–");
@@ -54,11 +63,12 @@ function drawOperators(view) {
 }
 
 function drawTraffic(view, samples) {
-  say($("#saved"), count(view.saved_per_s));
+  say($("#notes"), count(view.notes_per_s));
+  say($("#kinds"), `${count(view.paid_per_s)} paid from balances, ${count(view.saved_per_s)} direct`);
   say($("#committed"), count(view.committed_per_s));
   say($("#p50"), time(view.ack_p50_ms));
   say($("#p99"), time(view.ack_p99_ms));
-  plot($("#throughput"), samples, { first: "saved_per_s", second: "committed_per_s" });
+  plot($("#throughput"), samples, { first: "notes_per_s", second: "committed_per_s" });
   plot($("#latency"), samples, { first: "ack_p50_ms", second: "ack_p99_ms" });
 }
 
@@ -69,43 +79,55 @@ const clock = (view) => new Date(view.at).toLocaleTimeString();
 // uncounted says why a view's mailboxes are not the network's, or returns "" if they are.
 function uncounted(view) {
   if (!view.mailboxes_counted) return "This operator is catching up, or one of its nodes does not answer.";
-  if (voters(view).length < view.needed) return "There is no majority.";
+  if (view.shards_without_majority > 0) return "There is no majority.";
   return view.root_error && known.root ? "The account cannot be read." : "";
 }
 
-function drawMailboxes(view) {
+// deskOf describes the desk at a place in the account.
+function deskOf(root, place, names) {
+  const { address, left } = root.desks[place];
+  return { left, name: names.get(address) ?? `desk ${place}` };
+}
+
+function drawMailboxes(view, names) {
   const why = uncounted(view);
   if (!why) known.mailboxes = view;
-  const mailboxes = (known.mailboxes ?? view).deepest_mailboxes;
+  const { deepest_mailboxes: mailboxes, root } = known.mailboxes ?? view;
   const instead = known.mailboxes ? `As of ${clock(known.mailboxes)}.` : mailboxes.length > 0 ? "Only what this operator holds." : "Unknown.";
   say($("#uncounted"), why && `${instead} ${why}`);
   $("#mailboxes").classList.toggle("stale", Boolean(why));
   $("#drained").hidden = Boolean(why) || mailboxes.length > 0;
   list($("#mailboxes"), "#mailbox", mailboxes, (row, box) => {
-    say($("span", row), box.desk === undefined ? (box.address ?? "a mailbox") : `desk ${box.desk}`);
-    say($("b", row), count(box.notes));
+    const { name, left } = box.desk === undefined ? { name: box.address ?? "a mailbox", left: false } : deskOf(root, box.desk, names);
+    say($("span", row), left ? `${name} (has left)` : name);
+    say($("b", row), `${box.estimate ? "about " : ""}${count(box.notes)}`);
+    row.classList.toggle("left", left);
     row.title = box.address ?? "Only its account and the operators see which.";
     row.style.setProperty("--share", box.notes / mailboxes[0].notes);
   });
 }
 
-function drawRoot(view, before) {
+function drawRoot(view, before, names) {
   if (view.root || !view.root_error) known.root = view.root ? view : null;
   const root = known.root?.root, error = view.root_error;
   $("#locked").hidden = Boolean(root || error);
   $("#fold").hidden = !root;
   $("#fold").classList.toggle("stale", Boolean(error));
   say($("#root-error"), error ? `${root ? `As of ${clock(known.root)}. ` : ""}Cannot read the root: ${error}` : "");
-  say($("#account"), root ? `${root.account}: ${root.numbers.length} partitions under one root` : "Account");
-  if (!root) return;
+  if (!root) return say($("#account"), "Account");
+  const gone = root.desks.filter((desk) => desk.left).length;
+  say($("#account"), `${root.account}: ${root.desks.length - gone} desks under one root${gone > 0 ? `, and ${gone} that left` : ""}`);
+  $("#partitions").classList.toggle("named", root.desks.some(({ address }) => names.has(address)));
   say($("#height"), count(root.height));
   say($("#hash"), root.hash);
   const longest = Math.max(1, ...root.numbers);
   $("#partitions").style.setProperty("--digits", count(longest).length);
   list($("#partitions"), "#partition", root.numbers, (tile, number, desk) => {
-    say($("small", tile), String(desk));
-    say($("b", tile), count(number));
-    tile.title = `Desk ${desk} is at transition ${count(number)}`;
+    const { name, left } = deskOf(root, desk, names);
+    say($("small", tile), names.get(root.desks[desk].address) ?? String(desk));
+    say($("b", tile), left ? "left" : count(number));
+    tile.title = `${name} ${left ? "left" : "is"} at transition ${count(number)}`;
+    tile.classList.toggle("left", left);
     tile.classList.toggle("moved", number > before?.numbers[desk]);
     tile.style.setProperty("--share", number / longest);
   });
@@ -116,11 +138,12 @@ export function drawAge(view, age) {
   say($("#source"), `as seen by ${view.operators[view.operator].name}${age === null ? "" : `, ${count(age / 1000)} s ago`}`);
 }
 
-export function draw(view, samples) {
+// draw takes the desks' names by address.
+export function draw(view, samples, names) {
   say($("#network"), view.network);
   drawVerdict(view);
   drawOperators(view);
   drawTraffic(view, samples);
-  drawMailboxes(view);
-  drawRoot(view, samples.at(-2)?.root);
+  drawMailboxes(view, names);
+  drawRoot(view, samples.at(-2)?.root, names);
 }

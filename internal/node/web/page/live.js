@@ -9,6 +9,7 @@ const TOKEN = /^nr(token|view)1\.[\w-]+$/, PASS = /^[\w-]+$/;
 
 let samples = []; // the last minute's views, each with its time
 let network = null;
+let names = null; // of the desks, by address
 let failure = null; // why the last request brought no view
 
 // A link's ticket and pass move to this tab's storage, out of the address bar and any screenshot.
@@ -26,6 +27,7 @@ function takeToken(event) {
   const mistake = text.includes("nrsecret") ? "That is a secret key. It was not sent anywhere." : "That is not an access token.";
   say($("#mistake"), TOKEN.test(text) ? "" : `${mistake} A token starts with "nrtoken1."`);
   sessionStorage.token = TOKEN.test(text) ? text : "";
+  sessionStorage.pass = ""; // it came with the link, and ends with it
   $("#token").value = "";
 }
 
@@ -58,6 +60,13 @@ function showAge() {
   if (old) verdict(failure?.tone ?? "", failure?.text ?? "Waiting for new figures");
 }
 
+// The node has checked its directory's signatures, and this page shows only that node's word.
+async function fetchNames() {
+  const response = await fetch("directory.json", { signal: AbortSignal.timeout(PATIENCE) });
+  const { desks } = response.status === 200 ? await response.json() : { desks: [] };
+  return new Map(desks.map(({ address, name }) => [address, name]));
+}
+
 async function refresh() {
   const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}`, "Noterelay-Pass": sessionStorage.pass ?? "" };
   const response = await fetch("live.json", { headers, signal: AbortSignal.timeout(PATIENCE) });
@@ -70,10 +79,11 @@ async function refresh() {
   }
   // Unlike performance.now, this clock goes on while the device sleeps.
   const view = { ...(await response.json()), at: Date.now() };
+  view.notes_per_s = view.saved_per_s + view.paid_per_s;
   samples = [...samples.filter((sample) => view.at - sample.at < SPAN), view];
   failure = null;
   trouble("");
-  draw(view, samples);
+  draw(view, samples, names);
 }
 
 function lost() {
@@ -93,6 +103,7 @@ for (;;) {
   const pause = new Promise((resolve) => setTimeout(resolve, EVERY));
   try {
     network ??= await (await fetch("network.json", { signal: AbortSignal.timeout(PATIENCE) })).json();
+    names ??= await fetchNames();
     if (!document.hidden) await refresh();
   } catch (error) {
     console.warn(error);
