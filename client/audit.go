@@ -20,7 +20,8 @@ const (
 // Audit checks the latest root, and every header between it and since, which is
 // the root that the last audit returned, or nil for the start. It returns the
 // root to save for the next audit. Proof of a fault is an ErrAudit. Progress
-// may be nil; it is told how many headers were checked.
+// may be nil; it is told how many headers were checked. A root of Height 0 shows
+// nothing: no desk has joined yet, or account is not the one that they joined.
 func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Root, progress func(done, total uint64)) (*Root, error) {
 	if since == nil {
 		since = &Root{}

@@ -74,11 +74,12 @@ func TestDisclosuresVerifyTogetherOnlyAgainstOneRoot(t *testing.T) {
 	payer, payee := disclose(0, "payer"), disclose(1, "payee")
 	n.client("verify", before, payee).exits(1, "another root")
 	n.client("verify", payer, payee).exits(0)
-	n.client("verify", before, payer).exits(0)
+	n.client("verify", before, payer).exits(1, "disclosed twice")
 
 	stranger := n.newDesk("stranger")
 	n.sub("account", "found", "--name", "treasury", "--out", "own.toml", "stranger.card").exits(0)
 	n.sub("account", "join", "--account", "own.toml", "--key", stranger).exits(0)
+	n.client("audit", "--account", "own.toml", "--key", stranger).exits(0) // which waits for the first root
 	n.client("disclose", "--account", "own.toml", "--key", stranger, "--out", "boast").exits(0)
 	n.client("verify", "boast").exits(1, "does not trust")
 	n.client("verify", "--account", "own.toml", "boast").exits(0)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,11 +93,13 @@ func accountFoundCommand() *cobra.Command {
 		Short: "Join public cards into an account file",
 		Long: `Join public cards into an account file, and print the account's id. The same name
 and cards, in any order, give the same id, so each desk can check the founder's work.
-Later, 'account propose' changes its members, and the id and this file stay as they are.`,
+Later, 'account propose' changes its members, and the id and this file stay as they are.
+A change needs the signatures of --threshold desks, which is part of the id.`,
 		Example: "  noterelay account found --network network.toml --name treasury --out treasury.toml *.card",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	name := cmd.Flags().String("name", "", "the account's name (required)")
+	threshold := cmd.Flags().Uint16("threshold", 0, "how many desks must sign a change of members (default more than half)")
 	newFile, loadNetwork := addNewFileFlag(cmd, "account"), addNetworkFlag(cmd)
 	require(cmd, "name")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
@@ -118,15 +121,24 @@ Later, 'account propose' changes its members, and the id and this file stay as t
 			}
 			table += fmt.Sprintf("%s\t%s\t%v\n", m.Role, printable(m.Name), m.Address)
 		}
+		if cmd.Flags().Changed("threshold") && *threshold == 0 {
+			return flagError("threshold", errors.New("at least one desk must sign"))
+		}
+		needed := cmp.Or(*threshold, majorityOf(account))
+		if int(needed) != len(account.Partitions) { // an account that needs every desk has one id, in every release
+			account.Threshold = needed
+		}
 		if err := files.WriteAccount(out, account); err != nil {
 			return badInput(err)
 		}
 		id := account.ID(network)
-		return emit(cmd, map[string]any{"id": id, "members": members},
-			fmt.Sprintf("Account %q has the id %v.\n\n%s\nSend %s to every member. Each desk consents with 'noterelay account join', and needs the id from you.", *name, id, table, printable(out)))
+		return emit(cmd, map[string]any{"id": id, "members": members, "threshold": needed},
+			fmt.Sprintf("Account %q has the id %v. A change needs %d of its desks to sign.\n\n%s\nSend %s to every member. Each desk consents with 'noterelay account join', and needs the id from you.", *name, id, needed, table, printable(out)))
 	}
 	return cmd
 }
+
+func majorityOf(account *client.Account) uint16 { return uint16(len(account.Partitions)/2 + 1) }
 
 // readMembers reads cards, and puts them in order of address.
 func readMembers(paths []string) (members []files.Member, err error) {
@@ -156,13 +168,17 @@ func accountJoinCommand() *cobra.Command {
 to the account for good, and lets the members read its headers, but not its notes or
 balances. It must be the key's first write. Repeating it is safe, and fences no writer.
 
+It also makes the desk's recovery key, which can replace a stolen or lost key. Move that
+file offline: whoever holds it controls the desk.
+
 At a terminal it asks for the account's id, unless --expect gives it. A script should give it too.`,
 		Example: "  noterelay account join --account treasury.toml --key fx.key",
 	}
 	expect := cmd.Flags().String("expect", "", "join only if the account has this `id`, as 'account found' printed it")
+	cmd.Flags().String(recoveryFlag, "", "the recovery key's `file`, which is made if it is missing (default fx.recovery for the key fx.key)")
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
 		id := account.ID(s.Network())
-		if cmd.Flags().Changed("expect") && *expect != id.String() {
+		if cmd.Flags().Changed("expect") && !strings.EqualFold(strings.TrimSpace(*expect), id.String()) {
 			return flagError("expect", fmt.Errorf("this account's id is %v: compare the file with the founder's", id))
 		}
 		if account.Index(s.key.Address()) < 0 {
@@ -200,6 +216,9 @@ This key keeps its balance, and can pay it to the new one`, how, account.Name))
 		return err
 	}
 	options.Account = account
+	if err := s.protectNewDesk(&options); err != nil {
+		return err
+	}
 	writer, err := s.OpenWriter(s.cmd.Context(), s.key, options)
 	if err != nil {
 		return err

@@ -21,7 +21,7 @@ func accountProposeCommand() *cobra.Command {
 		Long: `Write a change of an account's members. Nothing changes until enough desks have signed
 it with 'account sign', and someone runs 'account apply'.
 
-An account's first change needs every desk, and must give --threshold.`,
+If an account was founded to need every desk, its first change must give --threshold.`,
 		Example: "  noterelay account propose --account treasury.toml --key fx.key --add loans.card --out loans.change",
 	}
 	threshold := cmd.Flags().Uint16("threshold", 0, "how many desks must sign later changes")
@@ -33,7 +33,7 @@ An account's first change needs every desk, and must give --threshold.`,
 		p := account.Propose()
 		if cmd.Flags().Changed("threshold") {
 			p.Roster.Threshold = *threshold
-		} else if account.Version() == 0 {
+		} else if account.Version() == 0 && account.Threshold == 0 && p.Roster.Threshold > majorityOf(account) {
 			return flagError("threshold", errors.New("an account's first change must say how many desks sign later ones, such as a majority"))
 		}
 		out, err := newFile()

@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 func rootCommand() *cobra.Command {
@@ -58,6 +60,7 @@ func auditCommand() *cobra.Command {
 		Long: `Check an account's latest root, with no desk's secret: the certificates, that it
 is a consistent cut, and that each chain descends with no gap from the root that
 the last audit saved in --state, or from the start. A failed audit exits with 1.
+So does one of an empty root, which has nothing to check.
 
 Only an earlier root can show that the network was rolled back. So this user's last
 audited root is checked too, whatever --state is. On a new machine, give --since.`,
@@ -114,6 +117,9 @@ func (s *session) audit(account *client.Account, sinceFile string) error {
 	if starts[0] != nil {
 		report.Height = starts[0].Height()
 	}
+	if err := s.awaitFirstRoot(account); err != nil {
+		return err
+	}
 	var root *client.Root
 	for _, since := range slices.Backward(starts) {
 		root, err = s.Audit(s.cmd.Context(), s.key, account, since, newMeter(s.cmd, "Checking transitions"))
@@ -124,17 +130,30 @@ func (s *session) audit(account *client.Account, sinceFile string) error {
 			return err
 		}
 	}
+	if root.Height() == 0 {
+		return errors.Join(errEmptyRoot, emit(s.cmd, report, "The audit failed."))
+	}
 	if err := s.saveAudited(paths, root); err != nil {
 		return err
 	}
-	if root.Height() == 0 {
-		progress(s.cmd, "The root is empty, so nothing was checked. Either no desk has joined ('noterelay account join'), or --account is not the file that they joined. A new root takes a moment.")
-	} else if report.First {
+	if report.First {
 		progress(s.cmd, "This is the first audit here, so it cannot show a rollback. To check against a root that was saved elsewhere, give --since FILE.")
 	}
 	text := fmt.Sprintf("The audit passed: %d partitions, from height %d to %d.", len(root.Leaves), report.Height, root.Height())
 	report.OK, report.Height = true, root.Height()
 	return emit(s.cmd, report, text)
+}
+
+var errEmptyRoot = errors.New("the root is empty, so nothing was checked. " +
+	"Either no desk has joined ('noterelay account join'), or --account is not the very file that they joined")
+
+// awaitFirstRoot waits up to --timeout for a root that is not empty, since roots lag a moment behind the desks.
+func (s *session) awaitFirstRoot(account *client.Account) error {
+	deadline := time.Now().Add(s.flags.timeout)
+	return pause.Until(s.cmd.Context(), 100*time.Millisecond, func() (bool, error) {
+		root, err := s.Root(s.cmd.Context(), s.key, account)
+		return err == nil && (root.Height() > 0 || time.Now().After(deadline)), err
+	})
 }
 
 // saveAudited needs only the first file, since a service may have no home to write to.

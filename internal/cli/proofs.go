@@ -109,7 +109,7 @@ func saveRootCommand() *cobra.Command {
 }
 
 // asProver makes cmd save a proof that starts from the desk's leaf in a root.
-func asProver(cmd *cobra.Command, prove func(*session, *client.Root, *evidence.Inclusion) (codec.Value, error)) *cobra.Command {
+func asProver(cmd *cobra.Command, prove func(*session, *client.Account, *client.Root, *evidence.Inclusion) (codec.Value, error)) *cobra.Command {
 	rootFile, save := cmd.Flags().String("root", "", "a `file` from 'noterelay save root' (default the latest root)"), addSaver(cmd)
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
 		root, err := s.loadRoot("root", *rootFile, account)
@@ -123,7 +123,7 @@ func asProver(cmd *cobra.Command, prove func(*session, *client.Root, *evidence.I
 		if err != nil {
 			return flagError("key", fmt.Errorf("%w: use a desk's key", err))
 		}
-		proof, err := prove(s, root, inclusion)
+		proof, err := prove(s, account, root, inclusion)
 		if err != nil {
 			return err
 		}
@@ -160,7 +160,7 @@ func proveCommand() *cobra.Command {
 		Long:    "Prove this desk's sub-root against a published root. The proof shows no balance, and no other desk's leaf.",
 		Example: "  noterelay prove --account net/treasury.toml --key net/desks/0.key --out desk.proof",
 	}
-	return asProver(cmd, func(_ *session, _ *client.Root, inclusion *evidence.Inclusion) (codec.Value, error) {
+	return asProver(cmd, func(_ *session, _ *client.Account, _ *client.Root, inclusion *evidence.Inclusion) (codec.Value, error) {
 		return inclusion, nil
 	})
 }
@@ -169,15 +169,40 @@ func discloseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "disclose --account FILE --key FILE --out FILE",
 		Short: "Disclose this desk's balances at a root, for an auditor",
-		Long: `Disclose this desk's balances at a published root. Whoever holds the file can read
-and verify them, and learns nothing of its notes, its other states, or other desks.`,
+		Long: `Disclose this desk's balances at a published root, and the sum that it then owed to wallets.
+Whoever holds the file can read and verify them, and learns nothing of its notes, its other
+states, or other desks' money. 'verify --total' adds up the disclosures of all desks.`,
 		Example: "  noterelay disclose --account net/treasury.toml --key net/desks/0.key --out desk.balance",
 	}
-	return asProver(cmd, func(s *session, root *client.Root, inclusion *evidence.Inclusion) (codec.Value, error) {
+	return asProver(cmd, func(s *session, account *client.Account, root *client.Root, inclusion *evidence.Inclusion) (codec.Value, error) {
 		opening, err := s.Disclose(cmd.Context(), s.key, root)
 		if err != nil {
 			return nil, err
 		}
-		return &evidence.Balance{Inclusion: *inclusion, Salt: opening.Salt, Balances: opening.Balances}, nil
+		owed, err := s.Owed(cmd.Context(), s.key, inclusion.Leaf.Number)
+		if err != nil {
+			return nil, err
+		}
+		latest, err := s.proofOfLeavers(account, root)
+		if err != nil {
+			return nil, err
+		}
+		debts := evidence.SignDebts(s.Network(), s.key, inclusion, owed, latest)
+		return &evidence.Balance{Inclusion: *inclusion, Salt: opening.Salt, Balances: opening.Balances, Debts: debts}, nil
 	})
+}
+
+// proofOfLeavers returns the account if desks have left it, and the root holds their last transitions. Otherwise it returns nil.
+func (s *session) proofOfLeavers(account *client.Account, root *client.Root) (proof *client.Account, err error) {
+	for _, leaf := range root.Leaves {
+		if !account.HasLeft(leaf.Partition) {
+			continue
+		}
+		head, err := s.Head(s.cmd.Context(), s.key, leaf.Partition)
+		if err != nil || head.Number != leaf.Number {
+			return nil, err
+		}
+		proof = account
+	}
+	return proof, nil
 }

@@ -80,6 +80,7 @@ func (s *session) runDesk(cfg deskd.Config) error {
 		if err := s.announce(here); err != nil {
 			cfg.Log.Warn("commands on other machines will not know of this desk, and would fence it", "error", err)
 		}
+		s.warnIfUnprotected(cfg.Log)
 		ready(endpoint, info)
 	}
 	err := deskd.Run(s.cmd.Context(), cfg)

@@ -34,6 +34,9 @@ func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOp
 		if err != nil {
 			return nil, flagError("account", err)
 		}
+		if err := s.protectNewDesk(&options); err != nil {
+			return nil, err
+		}
 	} else if err := s.keepDeskUnbegun(s.cmd.Context()); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 
 type accountFile struct {
 	Name       string           `toml:"name"`
+	Threshold  uint16           `toml:"threshold,omitempty"`
 	Partitions []format.Address `toml:"partitions,multiline"`
 	Auditors   []format.Address `toml:"auditors,multiline,omitempty"`
 }
@@ -22,7 +23,7 @@ func ReadAccount(path string) (*format.Account, error) {
 	if err != nil {
 		return nil, err
 	}
-	account := format.Account{Name: file.Name, Partitions: file.Partitions, Auditors: file.Auditors}
+	account := format.Account{Name: file.Name, Partitions: file.Partitions, Auditors: file.Auditors, Threshold: file.Threshold}
 	if len(account.Partitions) == 0 {
 		return nil, s.blame("partitions", errors.New("the account lists no partitions"))
 	}
@@ -41,7 +42,7 @@ func WriteAccount(path string, account *format.Account) error {
 		return err
 	}
 	founded := account.Founded()
-	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile{founded.Name, founded.Partitions, founded.Auditors})
+	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile{founded.Name, founded.Threshold, founded.Partitions, founded.Auditors})
 }
 
 // The roles of an account's members.

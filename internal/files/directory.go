@@ -20,6 +20,7 @@ type directoryFile struct {
 	Assets  []format.Asset     `json:"assets"`
 	Account struct {
 		Name       string           `json:"name"`
+		Threshold  uint16           `json:"threshold,omitzero"`
 		Partitions []format.Address `json:"partitions"`
 		Auditors   []format.Address `json:"auditors"`
 	} `json:"account"`
@@ -53,7 +54,7 @@ func ParseDirectory(text []byte) (*format.Directory, error) {
 		return nil, err
 	}
 	d := &format.Directory{
-		Account: &format.Account{Name: file.Account.Name, Partitions: file.Account.Partitions, Auditors: file.Account.Auditors},
+		Account: &format.Account{Name: file.Account.Name, Partitions: file.Account.Partitions, Auditors: file.Account.Auditors, Threshold: file.Account.Threshold},
 		Desks:   file.Desks, Assets: file.Assets, Signatures: map[format.Address]format.Signature{},
 	}
 	for desk, digits := range file.Signatures {
@@ -86,6 +87,7 @@ func describeJSON(err error, text []byte) error {
 func DirectoryText(d *format.Directory) ([]byte, error) {
 	file := directoryFile{Desks: d.Desks, Assets: d.Assets, Signatures: map[format.Address]string{}}
 	file.Account.Name, file.Account.Partitions, file.Account.Auditors = d.Account.Name, d.Account.Partitions, d.Account.Auditors
+	file.Account.Threshold = d.Account.Threshold
 	for desk, signature := range d.Signatures {
 		file.Signatures[desk] = hex.EncodeToString(signature[:])
 	}

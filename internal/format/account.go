@@ -13,6 +13,8 @@ type Account struct {
 	Name       string
 	Partitions []Address // in the order of their leaves, with those that have left
 	Auditors   []Address
+	// Threshold is how many desks must sign the first amendment, and is part of the id. 0 means all of them.
+	Threshold uint16
 
 	amended *amended // nil in the account as it was founded; see roster.go
 }
@@ -43,6 +45,9 @@ func (a *Account) Check() error {
 	if len(a.Partitions) < 1 || len(a.Partitions) > MaxPartitions || len(a.Auditors) > MaxAuditors || len(a.Name) > maxAccountName {
 		return fmt.Errorf("an account has 1 to %d partitions, at most %d auditors and a name of at most %d bytes",
 			MaxPartitions, MaxAuditors, maxAccountName)
+	}
+	if int(a.Threshold) > len(a.Partitions) {
+		return fmt.Errorf("the account has %d desks, so its threshold cannot be %d", len(a.Partitions), a.Threshold)
 	}
 	if repeats(a.Partitions) {
 		return errors.New("an account lists a partition twice")

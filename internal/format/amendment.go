@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -82,13 +83,23 @@ func (s *Approval) Code(c *codec.Coder) {
 }
 
 // Sign returns a desk's approval of the proposal.
-func (p *Proposal) Sign(net *Network, key Key) Approval {
-	approval := Approval{Desk: key.Address(), Signature: net.Sign(key.Signer(), p.Digest(net))}
+func (p *Proposal) Sign(net *Network, key Key) Approval { return Approve(net, key, p.Digest(net)) }
+
+// Approve signs a digest as a desk, with its first key or one that replaced it.
+func Approve(net *Network, key Key, digest Hash) Approval {
+	approval := Approval{Desk: key.Address(), Signature: net.Sign(key.Signer(), digest)}
 	if custody := key.Custody(); custody.Generation > 0 {
 		approval.Custody = &custody
 	}
 	return approval
 }
+
+// Holds reports whether one of the desk's keys has signed the digest.
+func (s *Approval) Holds(net *Network, digest Hash) bool {
+	return s.custody().Signed(net, s.Desk, digest, s.Signature)
+}
+
+func (s *Approval) custody() *Custody { return cmp.Or(s.Custody, &Custody{}) }
 
 // CheckApproval checks that a key which has a vote has signed the proposal.
 func (p *Proposal) CheckApproval(net *Network, s *Approval) error {
@@ -96,14 +107,10 @@ func (p *Proposal) CheckApproval(net *Network, s *Approval) error {
 }
 
 func (p *Proposal) checkApproval(net *Network, digest Hash, s *Approval) error {
-	var custody Custody
-	if s.Custody != nil {
-		custody = *s.Custody
-	}
-	if p.Account.Index(s.Desk) < 0 || !p.Account.AdmitsKey(s.Desk, &custody) {
+	if p.Account.Index(s.Desk) < 0 || !p.Account.AdmitsKey(s.Desk, s.custody()) {
 		return fmt.Errorf("this key of %v has no vote in the account", s.Desk)
 	}
-	if !custody.Signed(net, s.Desk, digest, s.Signature) {
+	if !s.Holds(net, digest) {
 		return fmt.Errorf("the signature of %v is not of this proposal", s.Desk)
 	}
 	return nil

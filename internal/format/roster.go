@@ -1,6 +1,7 @@
 package format
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,10 +69,10 @@ func (a *Account) Founded() *Account {
 	return a.amended.founded
 }
 
-// Roster returns a copy of the account's roster. In version 0, every desk must sign.
+// Roster returns a copy of the account's roster.
 func (a *Account) Roster() Roster {
 	if a.amended == nil {
-		return Roster{Threshold: uint16(len(a.Partitions)), Auditors: slices.Clone(a.Auditors)}
+		return Roster{Threshold: cmp.Or(a.Threshold, uint16(len(a.Partitions))), Auditors: slices.Clone(a.Auditors)}
 	}
 	r := a.amended.roster
 	r.Joined, r.Left = slices.Clone(r.Joined), slices.Clone(r.Left)
@@ -121,12 +122,23 @@ func (a *Account) With(roster Roster, proof Stretch) *Account {
 	}
 }
 
-// amendedMark begins an amended account, where any other has the length of its name.
-const amendedMark = maxAccountName + 1
+// An account begins with the length of its name, or with one of these marks.
+const (
+	amendedMark   = maxAccountName + 1
+	thresholdMark = maxAccountName + 2 // it was founded with a threshold
+)
+
+// firstNumber begins the encoding of an account as it was founded.
+func (a *Account) firstNumber() uint64 {
+	if a.Threshold > 0 {
+		return thresholdMark
+	}
+	return uint64(len(a.Name))
+}
 
 // Code implements codec.Value.
 func (a *Account) Code(c *codec.Coder) {
-	first := uint64(len(a.Name))
+	first := a.firstNumber()
 	if a.amended != nil {
 		first = amendedMark
 	}
@@ -148,15 +160,32 @@ func (a *Account) Code(c *codec.Coder) {
 }
 
 func (m *amended) code(c *codec.Coder) {
-	nameLength := uint64(len(m.founded.Name))
-	codec.Uint(c, &nameLength)
-	m.founded.codeFounded(c, nameLength)
+	first := m.founded.firstNumber()
+	codec.Uint(c, &first)
+	m.founded.codeFounded(c, first)
 	m.roster.Code(c)
 	m.proof.Code(c)
 }
 
-// codeFounded codes what follows the length of the name.
-func (a *Account) codeFounded(c *codec.Coder, nameLength uint64) {
+// codeFounded codes what follows the first number.
+func (a *Account) codeFounded(c *codec.Coder, first uint64) {
+	if c.Decoding() {
+		a.Threshold = 0
+	}
+	nameLength := first
+	if first == thresholdMark {
+		nameLength = uint64(len(a.Name))
+		codec.Uint(c, &a.Threshold)
+		codec.Uint(c, &nameLength)
+	}
+	a.codeMembers(c, nameLength)
+	if c.Decoding() && a.firstNumber() != first {
+		c.Fail(errors.New("an account's threshold of 0 must be left out"))
+	}
+}
+
+// codeMembers codes what follows the length of the name.
+func (a *Account) codeMembers(c *codec.Coder, nameLength uint64) {
 	switch {
 	case !c.Decoding():
 		c.Fixed([]byte(a.Name))

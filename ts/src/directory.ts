@@ -16,7 +16,7 @@ export interface Directory {
 interface DirectoryFile {
   desks: { name: string; address: string }[];
   assets: { name: string; decimals: number }[];
-  account: { name: string; partitions: string[]; auditors: string[] };
+  account: { name: string; threshold?: number; partitions: string[]; auditors: string[] };
   signatures: Record<string, string>;
 }
 
@@ -31,7 +31,7 @@ function read(json: string) {
   const entries = { desks: desks.map(({ name, address }) => ({ name, address: parseAddress(address) })), assets };
   return {
     founders: founders.map((key) => ({ key, signature: hexToBytes(signatures[formatAddress(key)] ?? "") })),
-    account: encode(Account, { name: fromText(account.name), partitions: founders, auditors: account.auditors.map(parseAddress) }),
+    account: encode(Account, { ...account, name: fromText(account.name), partitions: founders, auditors: account.auditors.map(parseAddress) }),
     signedBytes: encode(Entries, entries),
   };
 }

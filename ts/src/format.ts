@@ -1,5 +1,5 @@
 // Everything that is hashed or signed, as docs/encoding.md lists it.
-import { bytes, fixed, list, option, struct, u16, u32, u64, u8, type Of } from "./codec.js";
+import { bytes, fixed, list, option, struct, u16, u32, u64, u8, type Codec, type Of } from "./codec.js";
 
 export const Hash = fixed(32);
 export const Address = Hash;
@@ -25,8 +25,25 @@ export const Receipt = struct({ path: Path, proof: Proof });
 export type Receipt = Of<typeof Receipt>;
 
 // The name stays bytes: it need not be UTF-8, and the account's id covers it.
-export const Account = struct({ name: bytes(256), partitions: list(Address, 1024), auditors: list(Address, 64) });
-export type Account = Of<typeof Account>;
+const Members = struct({ name: bytes(256), partitions: list(Address, 1024), auditors: list(Address, 64) });
+export type Account = Of<typeof Members> & { threshold?: number };
+// An account that was founded with a threshold begins with this, where any other has the length of its name.
+const thresholdMark = 258;
+export const Account: Codec<Account> = {
+  write(out, account) {
+    if (account.threshold) {
+      u16.write(out, thresholdMark);
+      u16.write(out, account.threshold);
+    }
+    Members.write(out, account);
+  },
+  read(input) {
+    const start = input.at;
+    if (u16.read(input) === thresholdMark) return { threshold: u16.read(input), ...Members.read(input) };
+    input.at = start;
+    return Members.read(input);
+  },
+};
 const Leaf = struct({ partition: Address, number: u64, hash: Hash, subRoot: Hash });
 export const Root = struct({ account: Hash, leaves: list(Leaf, 1024), proof: Proof });
 

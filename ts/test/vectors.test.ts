@@ -41,8 +41,9 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
   },
   directory(input) {
     const founders = [alice, bob, keyOf(0), keyOf(1)].map((key) => key.address);
-    const account = home.digest("account", encode(text(256), "treasury"), encode(list(f.Address, 4), founders), Uint8Array.of(0));
-    const { names, decimals } = parseDirectory(new Network({ ...description, trusted_accounts: [bytesToHex(account)] }), input);
+    const members = [encode(text(256), "treasury"), encode(list(f.Address, 4), founders), Uint8Array.of(0)];
+    const accounts = [home.digest("account", ...members), home.digest("account", hexToBytes("820203"), ...members)]; // 258, and threshold 3
+    const { names, decimals } = parseDirectory(new Network({ ...description, trusted_accounts: accounts.map(bytesToHex) }), input);
     return Object.fromEntries([...names, ...decimals].map(([key, value]) => [key, String(value)]));
   },
   signature(input) {

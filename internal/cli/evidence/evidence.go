@@ -66,6 +66,7 @@ type Balance struct {
 	Inclusion Inclusion
 	Salt      format.Hash
 	Balances  ledger.Balances
+	Debts     *Debts // nil in a file of an earlier release
 }
 
 // Code implements codec.Value.
@@ -73,6 +74,12 @@ func (b *Balance) Code(c *codec.Coder) {
 	b.Inclusion.Code(c)
 	b.Salt.Code(c)
 	b.Balances.Code(c)
+	if c.Decoding() && c.More() {
+		b.Debts = new(Debts)
+	}
+	if b.Debts != nil {
+		b.Debts.Code(c)
+	}
 }
 
 func (b *Balance) verify(net *format.Network) (*Finding, error) {
@@ -86,5 +93,9 @@ func (b *Balance) verify(net *format.Network) (*Finding, error) {
 		return nil, errors.New("the disclosed balances do not match the root")
 	}
 	finding.Kind, finding.Balances = "disclosure", &b.Balances
-	return finding, nil
+	if b.Debts == nil {
+		return finding, nil
+	}
+	finding.Owed, finding.latest = &b.Debts.Owed, b.Debts.Latest
+	return finding, b.Debts.verify(net, &b.Inclusion)
 }

@@ -22,6 +22,9 @@ type Finding struct {
 	Hash      format.Hash      `json:"hash,omitzero"`
 	SubRoot   format.Hash      `json:"sub_root,omitzero"`
 	Balances  *ledger.Balances `json:"balances,omitempty"`
+	Owed      *ledger.Balances `json:"owed,omitempty"` // to wallets
+
+	latest *format.Account // see Debts
 }
 
 // Load reads a proof of any kind that Verify knows.
@@ -78,7 +81,7 @@ func (v Verifier) examine(proof codec.Value) (*Finding, error) {
 		if err != nil {
 			return nil, err
 		}
-		return (&Balance{*inclusion, p.Salt, p.Balances}).verify(v.Network)
+		return (&Balance{Inclusion: *inclusion, Salt: p.Salt, Balances: p.Balances}).verify(v.Network)
 	}
 	return nil, fmt.Errorf("a %T is not a proof", proof)
 }

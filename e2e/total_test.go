@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+type total struct {
+	Desks  int
+	Left   []string
+	Assets map[string]struct{ Held, Owed, Total string }
+}
+
+func TestATotalNeedsEveryDeskAndCountsDebts(t *testing.T) {
+	n := newNetwork(t)
+	const treasury = "net/treasury.toml"
+	disclose := func(root string, desk int, out string) {
+		n.client("disclose", "--account", treasury, "--key", n.desk(desk), "--root", root, "--out", out).exits(0)
+	}
+	saveRoot := func(out string) {
+		n.settle()
+		n.client("save", "root", "--account", treasury, "--key", n.desk(0), "--out", out).exits(0)
+	}
+	verify := func(root string, files ...string) result {
+		return n.client("verify", append([]string{"--total", "--account", treasury, "--root", root}, files...)...)
+	}
+	totalOf := func(root string, files ...string) total {
+		return objects[total](t, verify(root, files...).exits(0).stdout)[len(files)]
+	}
+	n.run("keygen", "--out", "payee.key").exits(0)
+	n.fund(n.desk(0), 1000)
+	n.receive(n.desk(2), n.transfer("pay", n.desk(0), n.desk(2), 100))
+	n.transfer("pay", n.desk(0), "payee.key", 250)
+	n.transfer("pay", n.desk(0), "payee.key", 50)
+	saveRoot("early")
+	n.transfer("pay", n.desk(0), "payee.key", 1) // after the root, so it does not count there
+	for desk, out := range []string{"a", "b", "c"} {
+		disclose("early", desk, out)
+	}
+	verify("early", "a", "b").exits(1, n.address(n.desk(2))+" is missing")
+	verify("early", "a", "a", "c").exits(1, "disclosed twice")
+	verify("early", "early").exits(1, "none of the files is a disclosure")
+	got := totalOf("early", "a", "b", "c").Assets["USD"]
+	equal(t, "held, owed and total", got.Held+" "+got.Owed+" "+got.Total, "700 300 1000")
+
+	// A desk that has left is excused, but only at a root that holds all that it did.
+	n.receive(n.desk(1), n.transfer("pay", n.desk(2), n.desk(1), 100))
+	saveRoot("emptied")
+	n.change("exit", []string{n.desk(2), n.desk(1), n.desk(0)}, "--threshold", "2", "--remove", n.address(n.desk(2)))
+	disclose("early", 0, "d")
+	disclose("early", 1, "e")
+	verify("early", "d", "e").exits(1, "is missing")
+	eventually(t, "a root holds the leaver's last transition", func() bool {
+		for _, name := range []string{"late", "f", "g"} {
+			_ = os.Remove(filepath.Join(n.home, name)) // of the last try
+		}
+		n.client("save", "root", "--account", treasury, "--key", n.desk(0), "--out", "late").exits(0)
+		disclose("late", 0, "f")
+		disclose("late", 1, "g")
+		return verify("late", "f", "g").status == 0
+	})
+	late := totalOf("late", "f", "g")
+	equal(t, "the total", late.Assets["USD"].Total, "1000")
+	equal(t, "who is left out", strings.Join(late.Left, " "), n.address(n.desk(2)))
+}
+
+func TestAnAccountFileThatWasReorderedPassesNoCheck(t *testing.T) {
+	n := newNetwork(t)
+	first, second := n.address(n.desk(0)), n.address(n.desk(1))
+	text := strings.NewReplacer(first, second, second, first).Replace(readText(t, filepath.Join(n.dir, "treasury.toml")))
+	try.OK(t, os.WriteFile(filepath.Join(n.home, "tidied.toml"), []byte(text), 0o600))
+	n.client("audit", "--account", "tidied.toml", "--key", n.desk(0), "--timeout", "1s").exits(1, "nothing was checked")
+	n.client("save", "root", "--account", "tidied.toml", "--key", n.desk(0), "--out", "empty").exits(0)
+	n.client("verify", "--account", "tidied.toml", "empty").exits(1, "root is empty")
+}
+
+func TestFoundingSetsAThresholdAndJoiningMakesARecoveryKey(t *testing.T) {
+	n := newNetwork(t)
+	fx, rates, loans := n.newDesk("fx"), n.newDesk("rates"), n.newDesk("loans")
+	found := n.sub("account", "found", "--name", "t", "--out", "t.toml", "fx.card", "rates.card", "loans.card").exits(0)
+	id := object[struct{ ID string }](found).ID
+	as := func(key, command string, flags ...string) result {
+		return n.client("account", append([]string{command, "--account", "t.toml", "--key", key}, flags...)...)
+	}
+	as(fx, "join", "--expect", " "+strings.ToUpper(id)+"\r").exits(0, "fx.recovery")
+	as(rates, "join", "--recovery", "fx.recovery").exits(2, "another desk", "has not joined")
+	as(rates, "join", "--recovery", "cold").exits(0)
+	n.client("receive", "--key", loans, "--account", "t.toml").exits(0, "loans.recovery")
+
+	for key, recovery := range map[string]string{fx: "fx.recovery", rates: "cold", loans: "loans.recovery"} {
+		n.client("desk", "protect", "--key", key, "--recovery", "thief").exits(3, "names another recovery key")
+		n.client("desk", "protect", "--key", key, "--recovery", recovery).exits(0)
+	}
+	n.client("desk", "recover", "--recovery", "fx.recovery", "--out", "fx-2.key").exits(0)
+
+	// The first change removes a desk without its signature.
+	as(rates, "propose", "--remove", n.address(loans), "--out", "exit").exits(0)
+	as(rates, "sign", "--change", "exit", "--out", "1").exits(0)
+	as("fx-2.key", "sign", "--change", "exit", "--out", "2").exits(0)
+	as(rates, "apply", "--change", "exit", "--abandon", "1").exits(2, "needs 2")
+	as(rates, "apply", "--change", "exit", "--abandon", "1", "2").exits(0)
+	n.client("audit", "--account", "t.toml", "--key", rates).exits(0)
+	n.client("disclose", "--account", "t.toml", "--key", "fx-2.key", "--out", "fx.balance").exits(0)
+	n.client("verify", "--account", "t.toml", "fx.balance").exits(0)
+}

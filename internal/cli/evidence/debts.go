@@ -1,0 +1,54 @@
+package evidence
+
+import (
+	"errors"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// Debts is what a total needs from a desk besides its balances. No sub-root commits to it, so the desk signs it.
+type Debts struct {
+	Owed ledger.Balances // to all wallets together
+	// Latest proves which desks have left, if any have, and the root holds their last transitions.
+	Latest *format.Account
+	Signer format.Approval
+}
+
+// SignDebts returns a desk's word for what it owed at its leaf.
+func SignDebts(net *format.Network, key format.Key, at *Inclusion, owed ledger.Balances, latest *format.Account) *Debts {
+	d := &Debts{Owed: owed, Latest: latest}
+	d.Signer = format.Approve(net, key, d.digest(net, at))
+	return d
+}
+
+// Code implements codec.Value.
+func (d *Debts) Code(c *codec.Coder) {
+	d.Owed.Code(c)
+	codec.Option(c, &d.Latest)
+	d.Signer.Code(c)
+}
+
+func (d *Debts) digest(net *format.Network, at *Inclusion) format.Hash {
+	return net.Digest("debts", func(c *codec.Coder) {
+		at.Account.Code(c)
+		codec.Uint(c, &at.Height)
+		at.Leaf.Code(c)
+		d.Owed.Code(c)
+		codec.Option(c, &d.Latest)
+	})
+}
+
+func (d *Debts) verify(net *format.Network, at *Inclusion) error {
+	if d.Signer.Desk != at.Leaf.Partition || !d.Signer.Holds(net, d.digest(net, at)) {
+		return errors.New("the desk has not signed the disclosed debts")
+	}
+	if d.Latest == nil {
+		return nil
+	}
+	if d.Latest.ID(net) != at.Account {
+		return errors.New("the disclosure lists the members of another account")
+	}
+	return d.Latest.Verify(net)
+}

@@ -1,0 +1,82 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// A Total is a treasury's money at one root.
+type Total struct {
+	Height uint64           `json:"height"`
+	Desks  int              `json:"desks"`
+	Assets map[string]Sums  `json:"assets"`
+	Left   []format.Address `json:"left,omitempty"` // desks that are not counted, since they had left
+}
+
+// Sums are the figures of one asset, in decimal digits. Together, desks can hold more than any one balance.
+type Sums struct {
+	Held  string `json:"held"`
+	Owed  string `json:"owed"`
+	Total string `json:"total"`
+}
+
+// Total adds up the disclosures. It fails unless every desk of the set's Root is among them, has left, or had not joined.
+func (s *Set) Total() (*Total, error) {
+	if len(s.disclosed) == 0 {
+		return nil, errors.New("there is no total, since none of the files is a disclosure")
+	}
+	total := &Total{Height: s.Root.Height(), Assets: map[string]Sums{}}
+	held, owed := tally{}, tally{}
+	var faults []error
+	for _, leaf := range s.Root.Leaves {
+		i := slices.IndexFunc(s.disclosed, func(f *Finding) bool { return f.Partition == leaf.Partition })
+		switch {
+		case i >= 0 && s.disclosed[i].Owed == nil:
+			faults = append(faults, fmt.Errorf("desk %v does not say what it owes to wallets: have it run 'noterelay disclose' again", leaf.Partition))
+		case i >= 0:
+			total.Desks++
+			held.add(*s.disclosed[i].Balances)
+			owed.add(*s.disclosed[i].Owed)
+		case leaf.Number == 0: // it had not joined, so it held nothing
+		case s.hadLeft(leaf.Partition):
+			total.Left = append(total.Left, leaf.Partition)
+		default:
+			faults = append(faults, fmt.Errorf("desk %v is missing. If it has left, save a new root, and have the others disclose at that", leaf.Partition))
+		}
+	}
+	if len(faults) > 0 {
+		return nil, fmt.Errorf("there is no total without every desk:\n%w", errors.Join(faults...))
+	}
+	for _, assets := range []tally{held, owed} {
+		for asset := range assets {
+			sum := new(big.Int).Add(held.of(asset), owed.of(asset))
+			total.Assets[asset] = Sums{held.of(asset).String(), owed.of(asset).String(), sum.String()}
+		}
+	}
+	return total, nil
+}
+
+// hadLeft needs the word of every desk, so that no one desk can have another's money left out.
+func (s *Set) hadLeft(desk format.Address) bool {
+	return !slices.ContainsFunc(s.disclosed, func(f *Finding) bool { return !f.latest.HasLeft(desk) })
+}
+
+type tally map[string]*big.Int
+
+func (t tally) of(asset string) *big.Int {
+	if sum, found := t[asset]; found {
+		return sum
+	}
+	return new(big.Int)
+}
+
+func (t tally) add(balances ledger.Balances) {
+	for _, b := range balances {
+		t[b.Asset] = new(big.Int).Add(t.of(b.Asset), b.Amount.Big())
+	}
+}
