@@ -31,7 +31,12 @@ function read(json: string) {
   const entries = { desks: desks.map(({ name, address }) => ({ name, address: parseAddress(address) })), assets };
   return {
     founders: founders.map((key) => ({ key, signature: hexToBytes(signatures[formatAddress(key)] ?? "") })),
-    account: encode(Account, { ...account, name: fromText(account.name), partitions: founders, auditors: account.auditors.map(parseAddress) }),
+    account: encode(Account, {
+      ...account,
+      name: fromText(account.name),
+      partitions: founders,
+      auditors: account.auditors.map(parseAddress),
+    }),
     signedBytes: encode(Entries, entries),
   };
 }
