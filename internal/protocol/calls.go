@@ -109,7 +109,10 @@ func (c *Core) send(caller host.Caller, sender format.TokenID, notes []format.No
 
 // authorize returns the partition or account that a call is about, if its key gives access.
 func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem) {
-	if m, ok := call.Body.(*wire.Lookup); ok {
+	switch m := call.Body.(type) {
+	case *wire.Lookup:
+		return m.Mailbox, nil
+	case *wire.AskStanding:
 		return m.Mailbox, nil
 	}
 	if call.Key == nil {
@@ -177,6 +180,8 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 		c.reads.Chain(s, caller, read.Reader{Address: *call.Key, Custody: custody}, m)
 	case *wire.Lookup:
 		c.reads.Lookup(s, caller, m)
+	case *wire.AskStanding:
+		c.reads.Standing(s, caller, m)
 	case *wire.ReadRoot:
 		reader := read.Reader{Address: *call.Key, Custody: custody}
 		c.accounts.Read(s, caller, &m.Account, c.lanes.Space != lane.Roomy, func(root *format.Root) {

@@ -9,6 +9,7 @@
 //	chain    terms, votes and certificates
 //	spent    the ids that a chain has consumed
 //	output   delivering a committed transition's notes
+//	bounce   sending back what waits for a closed chain
 //	fold     account roots
 //	read     fetches and histories
 //	feed     what changed, in order
@@ -35,6 +36,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/bounce"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/feed"
@@ -71,6 +73,7 @@ type Core struct {
 	boxes    *mailbox.Boxes
 	lanes    *lane.Lanes
 	outputs  *output.Outputs
+	bounces  *bounce.Bounces
 	chains   *chain.Chains
 	accounts *fold.Accounts
 	reads    *read.Reads
@@ -104,19 +107,29 @@ func Start(cfg Config) (*Core, error) {
 	feeds := feed.New(h)
 	c.lanes = lane.New(h, c.boxes)
 	c.chains = chain.New(h, c.boxes, c.lanes, feeds, c.outputs)
+	c.bounces = bounce.New(h, c.boxes, c.chains)
 	c.accounts = fold.New(h, c.chains, feeds)
 	c.reads = read.New(h, c.boxes, c.lanes, c.chains, c.accounts)
 	c.catchUp = catchup.New(h, feeds, c.lanes, c.chains, c.accounts)
 
-	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.reads.OnArrival, c.chains.OnFiled
+	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.onArrival, c.chains.OnFiled
 	c.boxes.Resume()
 	c.chains.OnCommit, c.chains.OnAmend = c.accounts.Moved, c.accounts.Amended
 	c.outputs.Send = c.send
 	c.outputs.Resume(c.chains.Committed)
+	c.lanes.Closed, c.chains.OnClosed, c.bounces.Send = c.chains.Closed, c.bounces.Wake, c.send
+	c.chains.ResumeClosed()
 	if cfg.DiskIsCurrent {
 		c.catchUp.TrustDisk()
 	}
 	return c, nil
+}
+
+func (c *Core) onArrival(mailbox format.Address) {
+	c.reads.OnArrival(mailbox)
+	if c.chains.Closed(mailbox) {
+		c.bounces.Wake(mailbox)
+	}
 }
 
 // Advance sets the time since Start, and does what has become due.

@@ -90,6 +90,7 @@ func (c *Core) await(s *sibling, caller host.Caller, body codec.Value) {
 func (c *Core) onAnswer(from wire.NodeID, m *wire.Answer) {
 	if m.Conn == wire.OutputsConn {
 		c.outputs.OnReply(&m.Reply)
+		c.bounces.OnReply(&m.Reply)
 		return
 	}
 	caller, open := host.Caller{Node: c.h.Self, Conn: m.Conn, ID: m.ID}, c.sibling(from.Index).open

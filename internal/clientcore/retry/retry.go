@@ -95,7 +95,7 @@ func afterFailure(s Situation) Action {
 		return Leave
 	}
 	switch problem.Reason {
-	case wire.Invalid, wire.Denied, wire.Fenced:
+	case wire.Invalid, wire.Denied, wire.Fenced, wire.Closed:
 		return Stop
 	case wire.MailboxFull, wire.RecipientFull, wire.Spent, wire.Gap:
 		return Pause

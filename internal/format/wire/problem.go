@@ -27,6 +27,7 @@ const (
 	Spent         Reason = 12 // Notes are consumed earlier in the chain
 	UnknownNote   Reason = 13 // Notes are not in the mailbox, or not where their sources say
 	RecipientFull Reason = 14 // Notes are outputs for recipients that too many already wait for
+	Closed        Reason = 15 // Notes are for a desk that has left its account
 )
 
 // Revoked is the detail of the Denied that a revoked token gets.

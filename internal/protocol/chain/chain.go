@@ -8,6 +8,7 @@
 //	admit.go   the writer's calls
 //	custody.go which key may make them
 //	roster.go  amendments, and the version of its account that a chain follows
+//	closed.go  the chains of desks that have left
 //	room.go    which of them a low disk takes
 //	read.go    headers and barriers, for readers
 //	sweep.go   deleting consumed notes
@@ -17,6 +18,7 @@
 package chain
 
 import (
+	"maps"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -45,6 +47,8 @@ type Chains struct {
 	OnCommit func(*format.Header, *format.Account)
 	// OnAmend is told the id of an account whose amendment has committed.
 	OnAmend func(format.Hash)
+	// OnClosed is told of a chain that has the closing claim. Set it, and then call ResumeClosed.
+	OnClosed func(format.Address)
 
 	h       *host.Host
 	boxes   *mailbox.Boxes
@@ -52,6 +56,7 @@ type Chains struct {
 	feeds   *feed.Feeds
 	outputs *output.Outputs
 	loaded  map[format.Address]*chain
+	closed  map[format.Address]bool
 	dirty   []*chain
 	pulls   host.Window
 	tips    host.Polls[format.Ballot]
@@ -143,7 +148,7 @@ type chain struct {
 func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feeds, outputs *output.Outputs) *Chains {
 	cs := &Chains{
 		h: h, boxes: boxes, lanes: lanes, feeds: feeds, outputs: outputs,
-		loaded: map[format.Address]*chain{}, pulls: host.Window{Host: h, Size: 128},
+		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, pulls: host.Window{Host: h, Size: 128},
 	}
 	for s := range h.Shards {
 		var names []format.Address
@@ -157,6 +162,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 	}
 	cs.readTops()
 	h.OnErase = append(h.OnErase, func(s *host.Replica) {
+		maps.DeleteFunc(cs.closed, func(name format.Address, _ bool) bool { return h.Net.ShardOf(name) == s.ID })
 		for _, c := range cs.loaded {
 			if c.shard == s {
 				c.forget()

@@ -224,6 +224,7 @@ func (c *chain) promise(term format.Term) {
 func (c *chain) claim(claim format.Claim) {
 	if claim.Compare(c.Claim) > 0 {
 		c.Claim = claim
+		c.listIfClosed(c.name, claim)
 		c.changed()
 	}
 }

@@ -55,10 +55,13 @@ func (cs *Chains) aboveTop(name format.Address, id format.NoteID) bool {
 func (cs *Chains) readTops() {
 	cs.tops.shards = make([]*[topsPerShard]uint64, cs.h.Net.Shards)
 	cs.tops.walk = host.Walk{Host: cs.h, Table: host.TableChain, Step: readTopsStep, Visit: func(name format.Address, value []byte) {
+		var s state
+		host.MustDecode(value, &s)
 		if cs.loaded[name] == nil {
-			var s state
-			host.MustDecode(value, &s)
 			cs.raiseTop(name, &s)
+		}
+		if s.Claim == format.Closing { // format 2 had no list of those
+			cs.h.After(0, func() { cs.listIfClosed(name, cs.Summary(name).Claim) })
 		}
 	}}
 	cs.tops.walk.Start()

@@ -37,8 +37,9 @@ const (
 	TableSources    Table = 'o' // address, number: the sources of a transition whose notes are kept
 	TableKept       Table = 'p' // address, lane, seq: a consumed run that is kept
 	TableFolded     Table = 'q' // account id: its root's proof; account id, index: that partition's accepted and published leaf
+	TableClosed     Table = 'r' // address: present if the chain has the closing claim
 
-	firstShardTable, lastShardTable = TableLane, TableFolded
+	firstShardTable, lastShardTable = TableLane, TableClosed
 )
 
 // A Key is built field by field, big-endian, so that keys sort as their fields do.

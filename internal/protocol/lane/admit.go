@@ -39,7 +39,7 @@ func (l *Lanes) Admit(caller host.Caller, sender format.TokenID, notes []format.
 
 // admit is Admit, and knows whether the peers have been asked about their room since the notes came.
 func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.Note, askedForRoom bool) {
-	var full, fullElsewhere, unready []format.Note
+	var full, fullElsewhere, unready, closed []format.Note
 	var checked *host.Replica
 	waiting := map[*host.Replica]*[]format.Note{}
 	for i := range notes {
@@ -47,6 +47,8 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 		switch s := l.h.ShardOf(n.To); {
 		case !s.Current():
 			unready = append(unready, *n)
+		case n.Stamp == nil && l.Closed(n.To): // a payment is committed already, so it is taken, and bounces
+			closed = append(closed, *n)
 		case s != checked && (waiting[s] != nil || !l.mayAdmit(s, caller)):
 			if waiting[s] == nil {
 				waiting[s] = l.hold(s, caller, sender, askedForRoom)
@@ -62,6 +64,9 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 				full = append(full, *n)
 			}
 		}
+	}
+	if len(closed) > 0 {
+		l.h.ReplyNow(caller, wire.Problemf(wire.Closed, "the recipient is a desk that has left its account").About(closed))
 	}
 	if len(unready) > 0 {
 		l.h.ReplyNow(caller, host.NotReady().About(unready))

@@ -25,6 +25,8 @@ const (
 // Lanes is all the lanes of a node.
 type Lanes struct {
 	Space Space
+	// Closed says whether a mailbox's chain has ended.
+	Closed func(format.Address) bool
 
 	h         *host.Host
 	boxes     *mailbox.Boxes

@@ -270,3 +270,12 @@ func (rs *Reads) Lookup(s *host.Replica, caller host.Caller, m *wire.Lookup) {
 		rs.h.Reply(caller, &wire.Fate{Consumed: rs.chains.Consumed(s, m.Mailbox)(m.Note)})
 	}))
 }
+
+// Standing replies with a chain's standing. That of a closed chain is always fresh, since wallets act on its heir for good.
+func (rs *Reads) Standing(s *host.Replica, caller host.Caller, m *wire.AskStanding) {
+	if !m.Fresh && !rs.chains.Closed(m.Mailbox) {
+		rs.h.ReplyNow(caller, rs.chains.Standing(m.Mailbox))
+		return
+	}
+	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, func() { rs.h.Reply(caller, rs.chains.Standing(m.Mailbox)) }))
+}

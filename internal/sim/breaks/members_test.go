@@ -25,6 +25,8 @@ var members = []breakage{
 		edit{"protocol/read/roster.go", "rs.chains.Barrier(s, format.Address(id), func(ok bool) {", "func(done func(bool)) { done(true) }(func(ok bool) {"}),
 	broken("a desk may write under the closing claim", "TestADeskThatLeftNeitherWritesNorReads", "fenced writer committed",
 		edit{"protocol/chain/custody.go", "case q.Claim == format.Closing:", "case false:"}),
+	broken("a payment bounces before the closing holds", "TestAPaymentThatTheLastTransitionConsumesDoesNotBounce", "consumed and bounced",
+		edit{"protocol/bounce/bounce.go", "len(j.queue) > 0 && !j.final:", "false:"}),
 	broken("an account closes a desk that has not left", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",
 		edit{"format/wire/members.go", "!m.Account.HasLeft(m.Desk)", "false"}),
 	broken("an account closes a stranger's chain", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",

@@ -123,6 +123,7 @@ func (o *Oracle) commit(c *chainTruth, t *transition) {
 			Fail("consumed twice", "transitions %d and %d of %s consume note %s", n.consumer, t.Number, Short(c.name), Short(id))
 		}
 		n.consumer = t.Number
+		n.checkBounce()
 	}
 	o.checkMarks(c, t)
 	c.checkCustody(t)

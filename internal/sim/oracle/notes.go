@@ -12,6 +12,7 @@ type note struct {
 	entries  int    // places in lanes
 	refused  bool   // its sender was told so by the client
 	saved    bool   // it has a receipt, or was delivered
+	bounced  bool   // a node has sent it back
 	consumer uint64 // the committed transition that consumed it
 }
 
@@ -34,6 +35,9 @@ func (o *Oracle) note(n *format.Note) *note {
 
 // known returns a note that has a right to be seen.
 func (o *Oracle) known(n *format.Note) *note {
+	if n.Stamp.IsBounce() {
+		return o.bounce(n)
+	}
 	truth := o.notes[n.ID]
 	if truth == nil && n.Stamp != nil {
 		Fail("output before commit", "note %s of transition %d of %s", Short(n.ID), n.Stamp.Number, Short(n.Stamp.Partition))

@@ -1,0 +1,195 @@
+// Package bounce sends the payments that wait for a closed chain back to their payers.
+//
+// Each replica does so by itself, and again after a restart. They all make the same
+// bounce of a payment, so its payer consumes it once. The payment stays in the closed mailbox.
+package bounce
+
+import (
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/chain"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
+)
+
+const (
+	turnGap    = 100 * time.Millisecond // between operators, so that they do not take the chain from each other
+	retryAfter = 2 * time.Second
+	pageBytes  = 256 << 10
+)
+
+// Bounces is the work of a node for its closed chains.
+type Bounces struct {
+	// Send offers notes to their mailboxes, as a client does.
+	Send func(host.Caller, format.TokenID, []format.Note)
+
+	h      *host.Host
+	boxes  *mailbox.Boxes
+	chains *chain.Chains
+	jobs   map[format.Address]*job
+	calls  map[uint64]func(codec.Value) // that await a reply, by id
+}
+
+// A job is the work for one mailbox. It has one call or one timer open at a time.
+type job struct {
+	*Bounces
+	name  format.Address
+	shard *host.Replica
+
+	busy   bool
+	final  bool    // this replica knows all that the chain will ever consume
+	next   uint64  // the arrival of the first run that it has not read
+	queue  []place // of payments to send back
+	failed []place // and of those that wait for another try
+}
+
+type place struct {
+	run  format.Position
+	note format.NoteID
+}
+
+// New returns the bounces of a node.
+func New(h *host.Host, boxes *mailbox.Boxes, chains *chain.Chains) *Bounces {
+	return &Bounces{h: h, boxes: boxes, chains: chains, jobs: map[format.Address]*job{}, calls: map[uint64]func(codec.Value){}}
+}
+
+// Wake has the mailbox of a closed chain searched for payments.
+func (b *Bounces) Wake(name format.Address) {
+	j := b.jobs[name]
+	if shard := b.h.ShardOf(name); j == nil || j.shard != shard {
+		j = &job{Bounces: b, name: name, shard: shard}
+		b.jobs[name] = j
+	}
+	if !j.busy {
+		j.busy = true
+		b.h.After(time.Duration(1+b.h.Self.Operator)*turnGap, j.step)
+	}
+}
+
+func (j *job) step() {
+	switch {
+	case j.shard.Erased():
+		j.busy = false
+	case !j.shard.Current():
+		j.retry()
+	case len(j.queue) > 0 && !j.final:
+		j.settleChain()
+	case len(j.queue) > 0:
+		j.sendPage()
+	case j.readPage():
+		j.h.After(time.Millisecond, j.step)
+	case len(j.failed) > 0:
+		j.queue, j.failed = j.failed, nil
+		j.retry()
+	default:
+		j.busy = false
+	}
+}
+
+func (j *job) retry() { j.h.After(j.h.Jitter(retryAfter), j.step) }
+
+// readPage queues the payments of the next runs, and reports whether there were any runs.
+func (j *job) readPage() (read bool) {
+	bytes := 0
+	j.boxes.Scan(j.name, j.next, j.boxes.Usage(j.name).End, func(r *mailbox.Stored) bool {
+		for i := range r.Notes {
+			if r.Notes[i].Bounces() {
+				j.queue = append(j.queue, place{r.Position, r.Notes[i].ID})
+			}
+		}
+		j.next, bytes = r.Arrival+1, bytes+r.Size()
+		return bytes < pageBytes
+	})
+	return bytes > 0
+}
+
+// settleChain repeats the closing. Until that holds here, an earlier transition may yet commit and consume a payment.
+func (j *job) settleChain() {
+	caller := j.await(func(reply codec.Value) bool {
+		_, j.final = reply.(*wire.Claimed)
+		return true
+	}, func() {
+		if j.final {
+			j.step()
+		} else {
+			j.retry()
+		}
+	})
+	closer := chain.Writer{Claim: format.Closing, Closes: j.chains.Standing(j.name).Account}
+	j.chains.Write(j.shard, caller, j.name, closer, nil)
+}
+
+// sendPage sends back the first payments of the queue.
+func (j *job) sendPage() {
+	account, consumed := j.chains.Standing(j.name).Account, j.chains.Consumed(j.shard, j.name)
+	var notes []format.Note
+	var places []place
+	var run mailbox.Stored
+	for bytes := 0; len(j.queue) > 0 && bytes < pageBytes && len(notes) < format.MaxRun; j.queue = j.queue[1:] {
+		at := j.queue[0]
+		if consumed(at.note) {
+			continue
+		}
+		if run.Position != at.run {
+			run, _ = j.boxes.Find(j.name, at.run) // a run stays while any of its notes is not consumed
+		}
+		if i := slices.IndexFunc(run.Notes, func(n format.Note) bool { return n.ID == at.note }); i >= 0 {
+			notes, places = append(notes, format.Bounce(j.h.Net, account, &run.Notes[i])), append(places, at)
+			bytes += run.Notes[i].Size()
+		}
+	}
+	if len(notes) == 0 {
+		j.h.After(time.Millisecond, j.step)
+		return
+	}
+	saved, unanswered := map[format.NoteID]bool{}, len(notes)
+	caller := j.await(func(reply codec.Value) bool {
+		switch m := reply.(type) {
+		case *wire.Receipts:
+			for i := range m.Notes {
+				saved[m.Notes[i].ID] = true
+			}
+			unanswered -= len(m.Notes)
+		case *wire.Problem:
+			unanswered -= len(m.Notes)
+		}
+		return unanswered <= 0
+	}, func() {
+		for i := range notes {
+			if !saved[notes[i].ID] {
+				j.failed = append(j.failed, places[i])
+			}
+		}
+		j.step()
+	})
+	j.Send(caller, format.TokenID{}, notes)
+}
+
+// await returns the caller for one call. It calls then once take has had the last reply, or the call is in doubt.
+func (b *Bounces) await(take func(reply codec.Value) (last bool), then func()) host.Caller {
+	id := b.h.Nonce()
+	end := func() {
+		if b.calls[id] != nil {
+			delete(b.calls, id)
+			then()
+		}
+	}
+	b.calls[id] = func(reply codec.Value) {
+		if take(reply) {
+			end()
+		}
+	}
+	b.h.After(wire.DoubtAfter+retryAfter, end)
+	return host.Caller{Node: b.h.Self, Conn: wire.OutputsConn, ID: id}
+}
+
+// OnReply takes a reply to one of the node's own calls, which may not be this package's.
+func (b *Bounces) OnReply(r *wire.Reply) {
+	if take := b.calls[r.ID]; take != nil {
+		take(r.Body)
+	}
+}

@@ -1,0 +1,91 @@
+package traps
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
+)
+
+// pay commits a payment, and returns its note.
+func pay(s *scene.Scene, n *sim.Node, from *sim.Writer, to format.Address) format.Note {
+	t := from.Next(nil, to)
+	s.Commit(n, from, t)
+	return t.Outputs[0]
+}
+
+// expectBounces fails unless a payer's mailbox comes to hold the bounces of these payments, and nothing else.
+func expectBounces(t *testing.T, s *scene.Scene, payer *sim.Writer, account format.Hash, paid ...format.Note) {
+	t.Helper()
+	var got, want []format.NoteID
+	for i := range paid {
+		want = append(want, format.Bounce(s.Net, account, &paid[i]).ID)
+	}
+	s.Run(10 * time.Second)
+	for _, run := range s.Fetch(s.N[0], payer.Client) {
+		for _, n := range run.Notes {
+			got = append(got, n.ID)
+		}
+	}
+	slices.SortFunc(got, format.NoteID.Compare)
+	slices.SortFunc(want, format.NoteID.Compare)
+	if got = slices.Compact(got); !slices.Equal(got, want) {
+		t.Fatalf("the payer's mailbox holds %v, want %v", got, want)
+	}
+}
+
+func TestAClosedChainRefusesNotesAndBouncesPayments(t *testing.T) {
+	s := scene.New(t, sim.Config{Nodes: 2, Shards: 5})
+	desks := boundDesks(s, 3)
+	payer, leaver := desks[0], desks[2]
+	pay(s, s.N[0], payer, leaver.Address)
+	s.Converge()
+	s.Commit(s.N[0], leaver, leaver.Next(s.Fetch(s.N[0], leaver.Client)))
+	waiting := pay(s, s.N[0], payer, leaver.Address)
+	s.Save(s.N[0], leaver.Address)
+
+	account := amend(s, leaver.Account, leaves(leaver), desks...)
+	scene.Reply[*wire.Claimed](s, payer.Call(s.N[1], &wire.Close{Account: *account, Desk: leaver.Address}))
+	late := pay(s, s.N[0], payer, leaver.Address)
+	expectBounces(t, s, payer, account.ID(s.Net), waiting, late)
+
+	for _, n := range s.All() {
+		n.Crash()
+		n.Start()
+	}
+	s.Converge()
+	for _, n := range s.N {
+		_ = s.Fails(s.Offer(n, s.NewNote(leaver.Address, 0)), wire.Closed)
+		if !scene.Reply[*wire.Standing](s, payer.Call(n, &wire.AskStanding{Mailbox: leaver.Address})).Closed {
+			t.Errorf("%v calls the chain open", n)
+		}
+	}
+	later := pay(s, s.N[0], payer, leaver.Address)
+	expectBounces(t, s, payer, account.ID(s.Net), waiting, late, later)
+}
+
+// One replica has the closing claim, and has not heard that the others committed a transition which consumes the payment.
+func TestAPaymentThatTheLastTransitionConsumesDoesNotBounce(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	desks := boundDesks(s, 3)
+	payer, leaver := desks[0], desks[2]
+	pay(s, s.N[0], payer, leaver.Address)
+	account := amend(s, leaver.Account, leaves(leaver), desks...)
+	s.Converge()
+
+	isTruth := func(p sim.Packet) bool {
+		return sim.Is[*wire.Commit](p) || sim.Is[*wire.ChainState](p)
+	}
+	truth := s.Hold(sim.To(s.N[4]), isTruth)
+	last := s.Hold(sim.To(s.N[4]), sim.Is[*wire.Accept])
+	s.Commit(s.N[0], leaver, leaver.Next(s.Fetch(s.N[0], leaver.Client)))
+	last.Stop()
+	scene.Reply[*wire.Claimed](s, payer.Call(s.N[0], &wire.Close{Account: *account, Desk: leaver.Address}))
+	s.Run(2 * time.Second)
+	truth.Release()
+	expectBounces(t, s, payer, account.ID(s.Net))
+}
