@@ -29,7 +29,7 @@ var (
 // given key. Nodes pass their own key as self; clients pass nil. The context
 // governs only the dialing, which also gives up after ten seconds.
 func Dial(ctx context.Context, addr string, server ed25519.PublicKey, self ed25519.PrivateKey) (*Conn, error) {
-	return DialWith(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", addr) }, addr, server, self)
+	return DialWith(ctx, func(ctx context.Context) (net.Conn, error) { return DialTCP(ctx, addr) }, addr, server, self)
 }
 
 // DialWith is Dial over the TCP connection that connect opens.

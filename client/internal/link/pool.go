@@ -13,6 +13,7 @@ import (
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/transport"
 )
 
 // Why a request ended without an answer.
@@ -79,7 +80,7 @@ func Spread(operators []int) []int {
 func New(config pool.Config, access Access, dialer Dialer) *Pool {
 	if dialer == nil {
 		dialer = func(ctx context.Context, _ int, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			return transport.DialTCP(ctx, address)
 		}
 	}
 	return newPool(context.Background(), config, access, dialer)
