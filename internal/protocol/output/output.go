@@ -18,7 +18,7 @@ import (
 const (
 	// MaxBlocked is how many of a writer's outputs may wait for one full mailbox.
 	MaxBlocked = 256
-	// MaxWaiting is how many of a writer's transitions may have outputs waiting.
+	// MaxWaiting is how many of a writer's transitions may have outputs waiting. See Admits for those that wait for room.
 	MaxWaiting = 16384
 	// MaxWaitingOfToken is how many may at one owner, over all the partitions that one token writes.
 	MaxWaitingOfToken = 4 * MaxWaiting
@@ -43,12 +43,27 @@ type Outputs struct {
 	pending   map[source]*pending
 	attempts  map[uint64]*attempt
 	committed func(format.Address) uint64
-	resending int                    // bytes
-	retries   []*pending             // that are due, and wait for room
-	recent    []source               // just committed, and without a timer of their own
-	waiting   map[format.Address]int // transitions, by writer
-	ofToken   map[format.TokenID]int // the same, by the token that submitted them
-	blocked   map[route]int          // outputs
+	resending int        // bytes
+	retries   []*pending // that are due, and wait for room
+	recent    []source   // just committed, and without a timer of their own
+
+	waiting tally                  // all transitions with outputs to deliver
+	stuck   tally                  // those of them that wait for a full mailbox
+	blocked map[route]int          // outputs that wait for a full mailbox
+	full    map[format.Address]int // the same, by mailbox
+}
+
+// A tally counts transitions by their writer, and by the token that submitted them.
+type tally struct {
+	ofWriter map[format.Address]int
+	ofToken  map[format.TokenID]int
+}
+
+func newTally() tally { return tally{map[format.Address]int{}, map[format.TokenID]int{}} }
+
+func (t tally) add(p *pending, n int) {
+	add(t.ofWriter, p.partition, n)
+	add(t.ofToken, p.token, n)
 }
 
 type source struct {
@@ -88,7 +103,7 @@ func (n *notes) Code(c *codec.Coder) { codec.List(c, (*[]format.Note)(n), format
 func New(h *host.Host) *Outputs {
 	return &Outputs{
 		h: h, pending: map[source]*pending{}, attempts: map[uint64]*attempt{},
-		waiting: map[format.Address]int{}, ofToken: map[format.TokenID]int{}, blocked: map[route]int{},
+		waiting: newTally(), stuck: newTally(), blocked: map[route]int{}, full: map[format.Address]int{},
 	}
 }
 
@@ -128,20 +143,28 @@ func (o *Outputs) Load(partition format.Address, number uint64) []format.Note {
 }
 
 // Admits returns why a transition's outputs cannot be taken on, or nil.
+//
+// Transitions that wait for full mailboxes use up a writer's limit only for payments to full mailboxes.
+// Otherwise a customer who never collects could stop all that a desk pays. They are still bounded,
+// since past the limit a mailbox takes no more of them once it is known to be full.
 func (o *Outputs) Admits(t *format.Transition, token format.TokenID) *wire.Problem {
-	if len(t.Outputs) > 0 && (o.waiting[t.Partition] >= MaxWaiting || o.ofToken[token] >= MaxWaitingOfToken) {
+	ofWriter, ofToken := o.waiting.ofWriter[t.Partition], o.waiting.ofToken[token]
+	atLimit := ofWriter >= MaxWaiting || ofToken >= MaxWaitingOfToken
+	ofWriter -= o.stuck.ofWriter[t.Partition]
+	ofToken -= o.stuck.ofToken[token]
+	if len(t.Outputs) > 0 && (ofWriter >= MaxWaiting || ofToken >= MaxWaitingOfToken) {
 		return wire.Problemf(wire.Overloaded, "too many of the partition's or the token's payments wait for delivery")
 	}
 	var refused []format.Note
 	for _, n := range t.Outputs {
-		if len(o.blocked) > 0 && o.blocked[route{t.Partition, n.To}] >= MaxBlocked {
+		if o.full[n.To] > 0 && (atLimit || o.blocked[route{t.Partition, n.To}] >= MaxBlocked) {
 			refused = append(refused, n)
 		}
 	}
 	if refused == nil {
 		return nil
 	}
-	return wire.Problemf(wire.RecipientFull, "%d payments already wait for the recipient's full mailbox", MaxBlocked).About(refused)
+	return wire.Problemf(wire.RecipientFull, "too many payments already wait for the recipient's full mailbox").About(refused)
 }
 
 // Committed starts the delivery of a transition's outputs.
@@ -178,16 +201,14 @@ func (o *Outputs) track(s *host.Replica, at source, token format.TokenID) *pendi
 	}
 	p := &pending{source: at, token: token, shard: s, pause: firstRetry}
 	o.pending[at] = p
-	o.waiting[at.partition]++
-	o.ofToken[token]++
+	o.waiting.add(p, 1)
 	return p
 }
 
 func (o *Outputs) forget(p *pending) {
 	o.block(p, nil)
 	delete(o.pending, p.source)
-	add(o.waiting, p.partition, -1)
-	add(o.ofToken, p.token, -1)
+	o.waiting.add(p, -1)
 }
 
 func add[K comparable](counts map[K]int, key K, n int) {
@@ -197,14 +218,21 @@ func add[K comparable](counts map[K]int, key K, n int) {
 	}
 }
 
+// block records the recipient of each output that now waits for room.
 func (o *Outputs) block(p *pending, recipients []format.Address) {
-	for _, to := range p.blocked {
-		add(o.blocked, route{p.partition, to}, -1)
-	}
-	for _, to := range recipients {
-		add(o.blocked, route{p.partition, to}, 1)
-	}
+	o.countBlocked(p, -1)
 	p.blocked = recipients
+	o.countBlocked(p, 1)
+}
+
+func (o *Outputs) countBlocked(p *pending, n int) {
+	if len(p.blocked) > 0 {
+		o.stuck.add(p, n)
+	}
+	for _, to := range p.blocked {
+		add(o.blocked, route{p.partition, to}, n)
+		add(o.full, to, n)
+	}
 }
 
 // standBy leaves the delivery to another replica, for a while.
@@ -394,9 +422,25 @@ func (o *Outputs) OnDelivered(_ host.Source, m *wire.Delivered) {
 		o.finish(p)
 		return
 	}
-	left := o.strike(p, func(n format.Note) bool { return !slices.Contains(m.Waiting, n.Stamp.Index) })
+	struck := false
+	left := o.strike(p, func(n format.Note) bool {
+		delivered := !slices.Contains(m.Waiting, n.Stamp.Index)
+		struck = struck || delivered
+		return delivered
+	})
+	// A peer that delivered nothing says so only if all the mailboxes are full. The writer may turn to this replica next.
+	if len(left) > 0 && !struck {
+		o.block(p, recipients(left))
+	}
 	if len(left) > 0 && p.due != 0 {
 		p.pause = min(2*p.pause, lastRetry)
 		o.standBy(p)
 	}
+}
+
+func recipients(notes []format.Note) (to []format.Address) {
+	for _, n := range notes {
+		to = append(to, n.To)
+	}
+	return to
 }

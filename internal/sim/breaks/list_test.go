@@ -105,7 +105,7 @@ var outputs = []breakage{
 	broken("only a stand-in asks what is delivered", "TestAnOwnerThatMissedADeliveryStopsOfferingIt", "no convergence",
 		edit{"protocol/output/output.go", "o.h.Others, &wire.AskDelivered{", "func(operator uint8) bool { return p.standing && o.h.Others(operator) }, &wire.AskDelivered{"}),
 	broken("one full recipient stops a desk", "TestWaitingOutputsCountAgainstOneRecipientOnly", "not a *format.Stretch",
-		edit{"protocol/output/output.go", " && o.blocked[route{t.Partition, n.To}] >= MaxBlocked", ""}),
+		edit{"protocol/output/output.go", "o.full[n.To] > 0 && (atLimit || o.blocked[route{t.Partition, n.To}] >= MaxBlocked)", "atLimit || len(o.full) > 0"}),
 	broken("a direct note may carry a stamp", "TestADirectNoteCannotCarryAStamp", "not a *wire.Problem",
 		edit{"format/wire/calls.go", "if m.Notes[i].Stamp != nil {", "if m.Notes[i].Stamp != nil && false {"}),
 }

@@ -72,6 +72,7 @@ func TestWaitingOutputsCountAgainstOneRecipientOnly(t *testing.T) {
 	s.Commit(n[0], desk, desk.Next(nil, slices.Repeat([]format.Address{full.Address}, output.MaxBlocked)...))
 	s.Run(moment)
 	s.fails(desk.Submit(n[0], s.twin(desk).Next(nil, full.Address)), wire.RecipientFull)
+	s.fails(desk.Submit(n[1], s.twin(desk).Next(nil, full.Address)), wire.RecipientFull) // it has heard from the owner
 
 	paid := desk.Next(nil, other.Address)
 	s.Commit(n[0], desk, paid)
