@@ -43,6 +43,8 @@ type Conn struct {
 	closed bool
 	linger timer
 
+	dialBefore time.Time // the pool's lastDial, until this one began
+
 	began     time.Time
 	roundTrip time.Duration // of the dial's first step; 0 until then
 	heard     time.Time
@@ -61,7 +63,7 @@ func (o *operator) startDial(address string) {
 	p := o.pool
 	c := &Conn{Operator: o.number, Address: address, DialTime: o.dialTime(), pool: p, owner: o, began: p.Now, open: map[uint64]*Attempt{}}
 	c.linger.fire = func() { c.Closed(errSilent) }
-	o.dialing, p.lastDial = c, p.Now
+	o.dialing, c.dialBefore, p.lastDial = c, p.lastDial, p.Now
 	p.conns = append(p.conns, c)
 	c.socket = p.dial(c)
 }
@@ -116,6 +118,10 @@ func (c *Conn) Closed(cause error) {
 	}
 	if o.dialing == c {
 		o.dialing, o.dialEnded = nil, p.Now
+		// Dials are rationed to spare the nodes. One that no node answered must not take the turn of one that would work.
+		if _, answered := errors.AsType[*wire.Problem](cause); !answered && p.lastDial.Equal(c.began) {
+			p.lastDial = c.dialBefore
+		}
 	}
 	if inUse && cause != errUnused {
 		if o.failures == 0 {

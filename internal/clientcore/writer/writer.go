@@ -117,6 +117,10 @@ func (m *Machine) Step() time.Duration {
 		m.adopt()
 		m.dropBeaten()
 		m.dropRejected()
+		if m.expiring() {
+			// A transition gets its try first. Under a steady run of deadlines, each would otherwise be dropped as soon as it is signed.
+			m.sendPipeline()
+		}
 		wait = m.expire()
 	}
 	if len(m.writes) == 0 || m.mayOverlap() {
@@ -168,5 +172,11 @@ func (m *Machine) Finished() bool {
 	return m.Closing() && len(m.writes) == 0 && m.payments.waiters == 0 && !flying
 }
 
-// Progress returns when the writer last committed, claimed, or came a step further in a catch-up.
-func (m *Machine) Progress() time.Time { return m.progress }
+// Progress returns when the writer last committed or claimed. A catch-up counts for as long as it lasts,
+// however slow the line is, since each of its reads fails by itself once nothing comes.
+func (m *Machine) Progress() time.Time {
+	if m.claim.phase == reading || m.claim.phase == caughtUp {
+		return m.Now
+	}
+	return m.progress
+}
