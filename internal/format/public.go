@@ -19,6 +19,8 @@ const (
 	tagKeep    = 1
 	tagCustody = 2
 	tagRoster  = 3
+	tagJunk    = 4
+	tagNotJunk = 5
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -30,6 +32,41 @@ type Public struct {
 	Keep    *Keep   // nil lets operators delete every note that the chain has consumed
 	Custody Custody // zero until the chain names a recovery key
 	Roster  RosterPlace
+	Junk    Junk
+}
+
+// MaxJunkMarks is how many of a transition's consumed notes a Junk can speak of.
+const MaxJunkMarks = 8 * maxPublicFieldBytes
+
+// Junk names those of a transition's own consumed notes that Keep does not cover. The zero value names none.
+type Junk struct {
+	Bits []byte // bit i%8 of byte i/8 stands for consumed note i
+	Rest Hash   // the SpentHash of the other notes, by which a standby knows that it has them all
+}
+
+// Mark names consumed note i, which is below MaxJunkMarks.
+func (j *Junk) Mark(i int) {
+	for len(j.Bits) <= i/8 {
+		j.Bits = append(j.Bits, 0)
+	}
+	j.Bits[i/8] |= 1 << (i % 8)
+}
+
+// Has reports whether consumed note i is junk.
+func (j *Junk) Has(i int) bool { return i/8 < len(j.Bits) && j.Bits[i/8]>>(i%8)&1 == 1 }
+
+// Without returns the ids that are not junk, of a row of consumed notes that begins with note first.
+func (j *Junk) Without(first int, ids []NoteID) []NoteID {
+	if j.Bits == nil {
+		return ids
+	}
+	var rest []NoteID
+	for i, id := range ids {
+		if !j.Has(first + i) {
+			rest = append(rest, id)
+		}
+	}
+	return rest
 }
 
 // Keep asks operators to hold on to consumed notes, for a writer that takes over.
@@ -70,6 +107,9 @@ func (p Public) Bytes() []byte {
 	if p.Roster != (RosterPlace{}) {
 		fields = append(fields, publicField{tagRoster, codec.Encode(&p.Roster)})
 	}
+	if p.Junk.Bits != nil {
+		fields = append(fields, publicField{tagJunk, p.Junk.Bits}, publicField{tagNotJunk, codec.Encode(&p.Junk.Rest)})
+	}
 	if fields == nil {
 		return nil
 	}
@@ -96,6 +136,10 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 			err = codec.Decode(f.value, &p.Custody)
 		case f.tag == tagRoster:
 			err = codec.Decode(f.value, &p.Roster)
+		case f.tag == tagJunk:
+			p.Junk.Bits = f.value
+		case f.tag == tagNotJunk:
+			err = codec.Decode(f.value, &p.Junk.Rest)
 		}
 	}
 	if err != nil {

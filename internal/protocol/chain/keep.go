@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"iter"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -42,6 +43,20 @@ func (l *sourceList) Code(c *codec.Coder) { codec.List(c, (*[]format.Source)(l),
 // keeps reports whether a transition wants its own notes kept.
 func keeps(t *format.Transition) bool { return len(t.Consumed) > 0 && t.KeepsAfter() < t.Number }
 
+// keptIDs yields the index of each source that has notes to keep, and their ids. A run of junk alone is not kept.
+func keptIDs(t *format.Transition, sources []format.Source) iter.Seq2[int, []format.NoteID] {
+	return func(yield func(int, []format.NoteID) bool) {
+		junk, first := t.Public().Junk, 0
+		for i, source := range sources {
+			ids := junk.Without(first, t.Consumed[first:][:source.Count])
+			first += int(source.Count)
+			if len(ids) > 0 && !yield(i, ids) {
+				return
+			}
+		}
+	}
+}
+
 func (cs *Chains) sourcesKey(name format.Address, number uint64) host.Key {
 	return cs.key(host.TableSources, name).Uint(number)
 }
@@ -82,8 +97,8 @@ func (c *chain) nextKept(from uint64) (number uint64, sources sourceList) {
 func (c *chain) keep(e *entry) {
 	if keeps(e.Transition) && len(e.Sources) > 0 {
 		c.Kept.Last = e.Number
-		for _, source := range e.Sources {
-			c.Kept.Bytes += c.boxes.Keep(c.name, source.Position, e.Number, c.allConsumed)
+		for i := range keptIDs(e.Transition, e.Sources) {
+			c.Kept.Bytes += c.boxes.Keep(c.name, e.Sources[i].Position, e.Number, c.allConsumed)
 		}
 	}
 	if c.Kept.Last > 0 {
@@ -149,12 +164,13 @@ func (cs *Chains) KeptPage(s *host.Replica, name format.Address, from wire.KeptP
 	}
 	c := cs.get(s, name)
 	for number, sources := c.nextKept(from.Number); number > 0; number, sources = c.nextKept(number + 1) {
+		if cost >= wire.MaxPageBytes { // transitions of junk alone add nothing to the page
+			page.Next = wire.KeptPlace{Number: number}
+			return page, cost
+		}
 		t := c.loadBare(name, number)
 		cost += t.Size()
-		rest := t.Consumed
-		for i, source := range sources {
-			ids := rest[:source.Count]
-			rest = rest[source.Count:]
+		for i, ids := range keptIDs(t, sources) {
 			if number == from.Number && i < int(from.Source) {
 				continue
 			}
@@ -162,7 +178,7 @@ func (cs *Chains) KeptPage(s *host.Replica, name format.Address, from wire.KeptP
 				page.Next = wire.KeptPlace{Number: number, Source: uint32(i)}
 				return page, cost
 			}
-			run, found := c.boxes.Find(name, source.Position)
+			run, found := c.boxes.Find(name, sources[i].Position)
 			cost += host.KeyCost + run.Size()
 			if found {
 				page.Parts = append(page.Parts, wire.KeptPart{Number: number, Notes: pick(run.Notes, ids)})

@@ -68,8 +68,14 @@ func (c *chain) growth(e *entry) int {
 		return 0
 	}
 	bytes := chainBytes/2 + e.Adds() + 8*len(e.Marks) + 2*len(format.NoteID{})*len(e.Consumed)
-	if !keeps(e.Transition) {
-		for _, run := range e.whole {
+	kept := map[format.Position]bool{}
+	if keeps(e.Transition) {
+		for i := range keptIDs(e.Transition, e.Sources) {
+			kept[e.Sources[i].Position] = true
+		}
+	}
+	for _, run := range e.whole {
+		if !kept[run.Position] {
 			bytes -= int(run.Bytes)
 		}
 	}

@@ -6,7 +6,7 @@ var room = []breakage{
 	broken("a low disk gives no end of allowance", "TestOnFullDisksATokenCannotAddMuchMoreThanItFrees", "only up to the allowance",
 		edit{"protocol/chain/room.go", "added+bytes > allowance", "false"}),
 	broken("kept notes count as freed", "TestOnFullDisksNotesThatAreKeptPayForNothing", "within the allowance",
-		edit{"protocol/chain/room.go", "!keeps(e.Transition)", "true"}),
+		edit{"protocol/chain/room.go", "!kept[run.Position]", "true"}),
 	broken("letting go frees nothing", "TestOnFullDisksATokenPastItsAllowanceCanStillLetGo", "frees more than it adds is taken",
 		edit{"protocol/chain/room.go", " - c.bytesLetGo(e.Transition)", ""}),
 	broken("notes are admitted whatever the peers' room", "TestWaitingPaymentsDoNotFillTheDisksThatHaveRoom", "no copy is admitted",
