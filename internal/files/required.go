@@ -31,17 +31,16 @@ func checkRequired(tree any, kind reflect.Type, language, place string) error {
 }
 
 func checkFields(table map[string]any, kind reflect.Type, language, place string) error {
+	if err := checkRepeats(table, place); err != nil {
+		return err
+	}
 	for _, field := range reflect.VisibleFields(kind) {
 		name, options, _ := strings.Cut(field.Tag.Get(language), ",")
 		var value any
 		for key := range table {
-			if !strings.EqualFold(key, name) { // as the TOML decoder matches them
-				continue
+			if strings.EqualFold(key, name) { // as the TOML decoder matches them
+				value = table[key]
 			}
-			if value != nil {
-				return fmt.Errorf("%q%s is given twice, in small and in capital letters: delete one", name, place)
-			}
-			value = table[key]
 		}
 		if name == "" || value == nil && strings.Contains(options, "omit") {
 			continue
@@ -49,6 +48,19 @@ func checkFields(table map[string]any, kind reflect.Type, language, place string
 		if err := checkRequired(value, field.Type, language, fmt.Sprintf(" of %q%s", name, place)); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkRepeats finds two keys that a decoder would take for one, and of which it would keep the last.
+func checkRepeats(table map[string]any, place string) error {
+	seen := map[string]bool{}
+	for key := range table {
+		name := strings.ToLower(key)
+		if seen[name] {
+			return fmt.Errorf("%q%s is given twice, in small and in capital letters: delete one", name, place)
+		}
+		seen[name] = true
 	}
 	return nil
 }

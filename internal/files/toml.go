@@ -13,14 +13,19 @@ import (
 	"noterelay.example/noterelay/internal/format"
 )
 
-// ReadTOML fills v from a TOML file, and refuses keys that v does not have.
+// ReadTOML fills v from a TOML file of settings, and refuses keys that v does not have, or that are repeated.
 func ReadTOML(path string, v any) error {
-	_, err := decodeTOML(path, v)
+	_, err := checkedTOML(path, v, func(tree map[string]any) error { return checkRepeats(tree, "") })
 	return err
 }
 
 // readTOML is ReadTOML that also refuses a file which lacks a required key.
 func readTOML(path string, v any) (source, error) {
+	return checkedTOML(path, v, func(tree map[string]any) error { return checkRequired(tree, reflect.TypeOf(v), "toml", "") })
+}
+
+// checkedTOML fills v, and has check look at the keys as they are written.
+func checkedTOML(path string, v any, check func(tree map[string]any) error) (source, error) {
 	s, err := decodeTOML(path, v)
 	if err != nil {
 		return s, err
@@ -28,7 +33,7 @@ func readTOML(path string, v any) (source, error) {
 	tree := map[string]any{}
 	err = toml.Unmarshal(s.text, &tree)
 	if err == nil {
-		err = checkRequired(tree, reflect.TypeOf(v), "toml", "")
+		err = check(tree)
 	}
 	if err != nil {
 		return s, s.blame("", err)

@@ -34,9 +34,9 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("a node runs on Linux only: %w", err)
 	}
-	machine := filepath.Join("/dev/shm", fmt.Sprintf("noterelay-%d", os.Getuid()))
+	machine := machineFolder()
 	data, dataErr := filepath.Abs(cfg.Data)
-	folder, folderErr := filepath.Abs(cmp.Or(cfg.DurableCounter, cfg.Runtime, machine))
+	folder, folderErr := filepath.Abs(cfg.counterFolder())
 	if err := cmp.Or(dataErr, folderErr, makeOwnFolder(machine, 0o700)); err != nil {
 		return nil, err
 	}
@@ -60,6 +60,10 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 	return w, err
 }
 
+func machineFolder() string { return fmt.Sprintf("/dev/shm/noterelay-%d", os.Getuid()) }
+
+func (d Config) counterFolder() string { return cmp.Or(d.DurableCounter, d.Runtime, machineFolder()) }
+
 func fileFor(folder, kind, subject string) string {
 	name := sha256.Sum256([]byte(subject))
 	return filepath.Join(folder, fmt.Sprintf("%s-%x", kind, name[:12]))
@@ -67,19 +71,11 @@ func fileFor(folder, kind, subject string) string {
 
 // checkDurableFolder catches the plainest mistakes. It makes no folder, since a missing one may be a volume that is not mounted.
 func checkDurableFolder(cfg Config, folder, data string) error {
-	folder, err := filepath.EvalSymlinks(folder)
-	if err != nil {
-		return fmt.Errorf("durable_counter must be a folder that exists, on a volume of its own: %w", err)
-	}
-	data, err = filepath.EvalSymlinks(data)
-	if err != nil {
-		return err
-	}
-	if within, _ := filepath.Rel(data, folder); filepath.IsLocal(within) {
-		return fmt.Errorf("durable_counter (%s) is inside the data folder, so a restore would take it back too: give it a volume of its own", folder)
-	}
 	var folderStat, dataStat syscall.Stat_t
-	if err := cmp.Or(syscall.Stat(folder, &folderStat), syscall.Stat(data, &dataStat)); err != nil {
+	if err := syscall.Stat(folder, &folderStat); err != nil {
+		return fmt.Errorf("durable_counter (%s) must be a folder that exists, on a volume of its own: %w", folder, err)
+	}
+	if err := syscall.Stat(data, &dataStat); err != nil {
 		return err
 	}
 	if folderStat.Dev == dataStat.Dev {

@@ -35,19 +35,41 @@ func TestTheCountersDefaultFolderMustBePrivate(t *testing.T) {
 	}
 }
 
-func TestADurableCounterNeedsAFolderOutsideTheData(t *testing.T) {
-	data, elsewhere := t.TempDir(), t.TempDir()
-	link := filepath.Join(elsewhere, "link")
-	if err := os.Symlink(data, link); err != nil {
-		t.Fatal(err)
-	}
-	for folder, want := range map[string]string{
-		data: "inside the data folder", link: "inside the data folder", filepath.Join(elsewhere, "unmounted"): "must be a folder that exists",
+func TestACounterInsideTheDataIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, err := range []error{
+		os.MkdirAll("used/sub", 0o700), os.Mkdir("outside", 0o700), os.Symlink("../outside", "used/out"),
+		os.Symlink("used", "to-used"), os.Symlink("used/sub", "to-sub"), os.Symlink("new/run", "to-new"),
 	} {
-		_, err := openWriteCounter(Config{Data: data, DurableCounter: folder, Identity: data})
-		if err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("%s: got %v, want %q", folder, err, want)
+		if err != nil {
+			t.Fatal(err)
 		}
+	}
+	for _, c := range [][2]string{
+		{"used", "used"}, {"used", "used/a/b"}, {"used", "outside/../used/run"}, {"used", "to-sub/run"},
+		{"to-used", "used/run"}, {"used", "used/out"}, {"new", "new/run"}, {"new", "to-new"},
+	} {
+		for _, cfg := range []Config{{Data: c[0], Runtime: c[1]}, {Data: c[0], DurableCounter: c[1]}} {
+			if _, err := Open(cfg); err == nil || !strings.Contains(err.Error(), "inside the data folder") {
+				t.Errorf("%+v: got %v", cfg, err)
+			}
+		}
+	}
+	if _, err := os.Stat("new"); err == nil {
+		t.Error("a refused start made its data folder")
+	}
+	for _, beside := range []string{"outside", "used-run", "."} {
+		if err := checkCounterApart(Config{Data: "used", Runtime: beside}); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestADurableCounterNeedsAFolderThatExists(t *testing.T) {
+	data := t.TempDir()
+	_, err := openWriteCounter(Config{Data: data, DurableCounter: filepath.Join(t.TempDir(), "unmounted"), Identity: data})
+	if err == nil || !strings.Contains(err.Error(), "must be a folder that exists") {
+		t.Errorf("got %v", err)
 	}
 }
 

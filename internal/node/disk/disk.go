@@ -54,6 +54,9 @@ type Disk struct {
 
 // Open opens the folder, and creates it if it is missing.
 func Open(cfg Config) (*Disk, error) {
+	if err := checkCounterApart(cfg); err != nil {
+		return nil, err
+	}
 	s, err := store.OpenFS(cfg.FS, filepath.Join(cfg.Data, storeFolder), cfg.Budget)
 	if err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ type File struct {
 	Admin          Endpoint `toml:"admin" comment:"The host:port for /metrics, /healthz, /readyz and the node commands. Anyone who reaches it can\nsee which mailboxes are deepest, so keep it on loopback. Empty means none."`
 
 	Data           string `toml:"data" comment:"The data folder. A node that finds it empty catches up before it votes."`
-	Runtime        string `toml:"runtime" comment:"The folder of the write counter, which reveals a restored disk. Never back it up.\nEmpty means the machine's runtime folder."`
+	Runtime        string `toml:"runtime" comment:"The folder of the write counter, which reveals a restored disk. Keep it outside data, and never back it up.\nEmpty means the machine's runtime folder."`
 	DurableCounter string `toml:"durable_counter" comment:"A folder for the write counter that outlasts a power cut, in place of runtime. It costs a second fsync for each write.\nIt must be on a volume of its own, which no backup, snapshot or restore ever touches. Empty means none."`
 	PIDFile        string `toml:"pid_file" comment:"A file that holds the node's pid, and is locked while it runs. Empty means none."`
 
@@ -97,6 +97,9 @@ func Load(path string) (*File, error) {
 		if setting[1] == "" {
 			return nil, fmt.Errorf("%s: add the setting %q", path, setting[0])
 		}
+	}
+	if err := f.checkPaths(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return f, nil
 }

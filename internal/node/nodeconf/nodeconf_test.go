@@ -57,6 +57,31 @@ func TestErrorsNameTheLine(t *testing.T) {
 	}
 }
 
+func TestAPathIsMeantAsItIsWritten(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Mkdir(filepath.Join(dir, "in$use"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for lines, want := range map[string]string{
+		"data = '~/relay'":                         "not expanded",
+		"data = '$HOME/relay'":                     "not expanded",
+		"data = '/srv/${USER}/relay'":              "not expanded",
+		"data = 'd'\nruntime = '$XDG_RUNTIME_DIR'": "not expanded",
+		"data = ' /srv/relay'":                     "a space",
+		"data = 'd'\nData = 'elsewhere'":           "twice",
+		"data = 'in$use'":                          "",
+		"data = 'old~'":                            "",
+	} {
+		path := filepath.Join(dir, "node.toml")
+		if err := os.WriteFile(path, []byte("network = 'n'\nkey = 'k'\nlisten = ':1'\n"+lines), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(path); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v, not %q", lines, err, want)
+		}
+	}
+}
+
 func TestPlainWebStaysOnLoopback(t *testing.T) {
 	for _, c := range []struct {
 		File

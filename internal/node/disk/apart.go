@@ -1,0 +1,62 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// checkCounterApart refuses a write counter inside the data folder. A restore would take
+// both back together, and the node would vote on a disk that lacks what it has signed for.
+func checkCounterApart(cfg Config) error {
+	setting := "runtime"
+	if cfg.DurableCounter != "" {
+		setting = "durable_counter"
+	}
+	data, dataErr := filepath.Abs(cfg.Data)
+	folder, folderErr := filepath.Abs(cfg.counterFolder())
+	if err := cmp.Or(dataErr, folderErr); err != nil {
+		return err
+	}
+	if isWithin(folder, data) || isWithin(followLinks(folder), followLinks(data)) {
+		return fmt.Errorf("%s (%s) is inside the data folder, so a restore would take the write counter back too: "+
+			"name a folder that no backup holds", setting, folder)
+	}
+	return nil
+}
+
+// isWithin reports whether an absolute path is a folder or lies below it, even if that is mounted in two places.
+func isWithin(path, folder string) bool {
+	folderInfo, _ := os.Stat(folder) // one that is missing is the same as no other
+	for {
+		info, _ := os.Stat(path)
+		if path == folder || os.SameFile(info, folderInfo) {
+			return true
+		}
+		parent := filepath.Dir(path)
+		if parent == path {
+			return false
+		}
+		path = parent
+	}
+}
+
+// followLinks returns where an absolute path will lead, once its missing folders are made.
+func followLinks(path string) string {
+	resolved, err := filepath.EvalSymlinks(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(resolved, path) // any other error comes again when the path is used
+	}
+	parent := followLinks(filepath.Dir(path))
+	target, err := os.Readlink(path)
+	switch {
+	case err != nil:
+		return filepath.Join(parent, filepath.Base(path))
+	case filepath.IsAbs(target):
+		return followLinks(target)
+	}
+	return followLinks(parent + "/" + target)
+}
