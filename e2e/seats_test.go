@@ -196,7 +196,7 @@ func TestAnOperatorIsReplacedUnderLoad(t *testing.T) {
 		return n.run("verify", "--network", n.networkFile(), "--account", accountFile, proof)
 	}
 	verify("after.root").exits(1, "network update")
-	n.run("network", "update", "--network", n.networkFile(), "--token", filepath.Join(n.dir, "token")).exits(0)
+	n.run("network", "update", "--network", n.networkFile()).exits(0)
 	verify("before.root").exits(0)
 	verify("after.root").exits(0)
 }

@@ -88,3 +88,28 @@ func TestTheWalletPageSignsUp(t *testing.T) {
 	b.open(eval[string](b, "location.href"))
 	b.shows("#balances", "98.75 USD")
 }
+
+func TestAnIssuerStopsOnceItsTokensAreDead(t *testing.T) {
+	n := newNetwork(t)
+	serve := func(name string, operator int) (command []string, running *process) {
+		key := name + ".key"
+		n.run("keygen", "--out", key).exits(0)
+		n.run("token", "delegate", "--config", n.nodeConfig(operator, 0), "--issuer", n.address(key), "--out", name+".delegation").exits(0)
+		command = []string{"token", "serve", "--network", n.networkFile(), "--key", key, "--delegation", name + ".delegation", "--secret", "secret"}
+		running = n.start(command...)
+		running.line()
+		return command, running
+	}
+	_, revoked := serve("revoked", 0)
+	again, replaced := serve("replaced", 4)
+
+	n.run("token", "revoke", "--config", n.nodeConfig(0, 0), "--issuer", n.address("revoked.key")).exits(0)
+	revoked.wait().exits(1, "revoked this issuer")
+	n.propose("fjord", "4").complete()
+	replaced.wait().exits(1, "has been replaced")
+	n.run(again...).exits(2, "has been replaced")
+
+	n.run("token", "issue", "--config", filepath.Join("fjord", "node.toml"), "--out", "new.token").exits(0)
+	n.run("network", "update", "--network", n.networkFile(), "--token", "new.token").exits(0)
+	n.client("inbox", "--key", n.wallet, "--token", "new.token").exits(0)
+}

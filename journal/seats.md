@@ -17,7 +17,9 @@ Five seats stay, and so does the id. A handover, signed by three of the other fo
 | How does a node take one on? | Restart its protocol, or swap a pointer. | A pointer. All nodes hear at once, so they would all restart at once. |
 | How does it spread? | Gossip, as revocations do, or ahead of the mail. | Ahead of the mail, on each link and client connection. With gossip a proof could overtake its key, and be taken for a forgery. |
 | How is it published? | An admin call, or the new holder's hello. | The hello. There is one step less, and the old key is not shut out before its successor runs. |
-| The old key's tokens | Keep the earlier ones, or let all lapse. | All lapse: a token does not show when it was signed. Its revocation list goes too, or a thief could have filled it. |
+| The old key's tokens | Keep the earlier ones, or let all lapse. | All lapse: a token does not show when it was signed. |
+| Its revocations | Drop them, have the new key sign them again, or keep them. | Kept. They were dropped at first, lest a thief fill the list. That was wrong: a delegated token's id outlives the key, so a rotation let revoked wallets back in. Signing again needs the old list anyway, on a disk that may be empty. Each key now adds room for 65,536. |
+| How does a holder that was down hear of it? | Peers keep dialling its old address, or answer its hello. | Its hello is answered with the handovers, which are public. The same answer serves issuers and `network update`. |
 
 ## What the first sketch missed
 

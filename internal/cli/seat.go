@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +16,7 @@ import (
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/greet"
 	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
@@ -207,16 +209,26 @@ func networkUpdateCommand() *cobra.Command {
 		Use:   "update",
 		Short: "Add to a network file the handovers that the operators know of",
 		Long: `Ask the operators for their handovers, verify them, and add them to the network file.
-Clients learn of them by themselves each time they connect. The file needs them to verify
+It needs no token. Clients learn of them by themselves each time they connect. The file needs them to verify
 a later proof offline, or to accept a token from a later key.`,
-		Example: "  noterelay network update --network network.toml --token desk-7.token",
+		Example: "  noterelay network update --network network.toml",
 	}
-	return asClient(cmd, func(s *session) error {
-		if err := s.Refresh(cmd.Context()); err != nil {
+	loadNetwork := addNetworkFlag(cmd)
+	cmd.Flag("timeout").Hidden = false
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		network, networkErr := loadNetwork()
+		timeout, timeoutErr := cmd.Flags().GetDuration("timeout")
+		if err := errors.Join(networkErr, timeoutErr); err != nil {
 			return err
 		}
-		return rewriteNetwork(cmd, s.Network())
-	})
+		ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+		defer cancel()
+		if _, err := greet.All(ctx, network, nil); err != nil {
+			return fmt.Errorf("no operator answers, so the file is as it was:\n%w", err)
+		}
+		return rewriteNetwork(cmd, network)
+	}
+	return cmd
 }
 
 // rewriteNetwork replaces the network file that a command has read.

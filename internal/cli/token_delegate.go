@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/internal/cli/issuer"
 	"noterelay.example/noterelay/internal/cli/localapi"
@@ -87,7 +88,8 @@ func tokenServeCommand() *cobra.Command {
 		Use:   "serve --key FILE --delegation FILE --secret FILE",
 		Short: "Be an issuer: serve an API that signs wallets up",
 		Long: `Serve an HTTP API on loopback until interrupted. POST /v1/tokens with {"addresses": [...]}
-returns a token for each, which works only with that address's key. It needs no node.`,
+returns a token for each, which works only with that address's key. It needs no node,
+but it exits once the nodes say that it is revoked, or that its operator's key is replaced.`,
 		Example: "  noterelay token serve --key issuer.key --delegation issuer.delegation --secret issuer.secret --listen 127.0.0.1:7600",
 	}
 	loadKey, loadNetwork := addKeyFlag(cmd, "the issuer"), addNetworkFlag(cmd)
@@ -107,6 +109,9 @@ returns a token for each, which works only with that address's key. It needs no 
 		}
 		api := &issuer.Issuer{Network: network, Key: key, Delegation: delegation, Life: *life, Now: time.Now}
 		if err := api.Check(); err != nil {
+			return flagError("delegation", err)
+		}
+		if err := api.Try(cmd.Context()); err != nil {
 			return flagError("delegation", err)
 		}
 		api.Secret, err = localapi.LoadSecret(*secretFile)
@@ -129,8 +134,11 @@ func serveIssuer(cmd *cobra.Command, api *issuer.Issuer, address string) error {
 		return err
 	}
 	server := localapi.NewServer(api, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
-	defer context.AfterFunc(cmd.Context(), func() { _ = server.Close() })() // a caller that is cut off asks again
-	if err := server.Serve(listener); cmd.Context().Err() == nil {
+	group, ctx := errgroup.WithContext(cmd.Context())
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // a caller that is cut off asks again
+	group.Go(func() error { return api.Watch(ctx) })
+	group.Go(func() error { return server.Serve(listener) })
+	if err := group.Wait(); cmd.Context().Err() == nil {
 		return err
 	}
 	return nil

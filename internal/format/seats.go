@@ -101,6 +101,9 @@ func (n *Network) Generation() int { return len(n.Handovers()) }
 // Tenure returns the key that holds a seat now.
 func (n *Network) Tenure(seat int) *Tenure { return n.roster().present(seat) }
 
+// Tenures returns every key that has held a seat, oldest first. The caller must not change them.
+func (n *Network) Tenures(seat int) []*Tenure { return n.roster().tenures[seat] }
+
 // Seat returns the card of the operator that holds a seat now.
 func (n *Network) Seat(seat int) Operator {
 	if card := n.roster().cards[seat]; card != nil {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
@@ -62,6 +63,21 @@ func TestANodeThatWasDownThroughAHandoverVotesWithTheNewHolder(t *testing.T) {
 	p.expectAll(0, 3, 4)
 }
 
+func TestANodeThatWasReplacedWhileDownIsToldAndStops(t *testing.T) {
+	r := newRig(t, oneEach, ownNetwork)
+	old := r.first(4)
+	r.Stop(4)
+	next := r.successor(4)
+	next.Start()
+	next.awaitLog("msg=voting")
+	old.Start()
+	r.await("the old holder ends", func() bool { return !old.Running() })
+	if old.Err() == nil || !strings.Contains(old.Err().Error(), `gave seat 4 to "successor"`) {
+		t.Errorf("it ended with: %v", old.Err())
+	}
+	r.dismiss(4, 1)
+}
+
 func TestAReplacedKeyIsShutOut(t *testing.T) {
 	r := newRig(t, oneEach, alone, ownNetwork)
 	old, m := r.Keys[4], r.first(0)
@@ -71,7 +87,12 @@ func TestAReplacedKeyIsShutOut(t *testing.T) {
 			return err == nil && len(spread.Unconfirmed) == 0
 		})
 	}
-	revokeAt(r.first(4), format.IssueToken(r.net, old, 9))
+	issuer, holder, expires := format.GenerateKey(), format.GenerateKey().Address(), format.ExpiryAt(time.Now().Add(time.Hour))
+	signUp := func(operator format.Key, net *format.Network) format.Token {
+		delegation := format.Delegate(net, operator, issuer.Address(), 9, expires)
+		return delegation.Issue(net, issuer, holder, expires)
+	}
+	revokeAt(r.first(4), signUp(old, r.net))
 	lapsing := format.IssueToken(r.net, old, 9)
 	customer, peer, elder := m.openWith(&lapsing), m.pose(wire.NodeID{Operator: 4, Index: 7}), m.open()
 
@@ -79,7 +100,7 @@ func TestAReplacedKeyIsShutOut(t *testing.T) {
 	next.Start()
 	r.refused(customer.next(), wire.Denied, "has been replaced")
 	peer.awaitEnd()
-	m.pose(wire.NodeID{Operator: 4}).awaitEnd()
+	r.refused(m.pose(wire.NodeID{Operator: 4}).next(), wire.Denied, "operator's key")
 	r.refused(m.greet(nil, r.hello(&lapsing, nil)).next(), wire.Denied, "has been replaced")
 	as[*wire.Pong](r, elder.call(nil, &wire.Ping{})) // a client that has not asked is told nothing new
 	r.dismiss(4, 1)
@@ -88,6 +109,10 @@ func TestAReplacedKeyIsShutOut(t *testing.T) {
 	m.openWith(&fresh)
 	revokeAt(next, fresh)
 	r.refused(m.greet(nil, r.hello(&fresh, nil)).next(), wire.Denied, "revoked")
+	renewed := signUp(next.Key, next.Network)
+	for _, at := range []*machine{m, next} { // the successor's list is whole, since its peers confirmed the same
+		r.refused(at.greet(nil, r.hello(&renewed, nil)).next(), wire.Denied, "revoked")
+	}
 	if _, err := client.New(next.Network, lapsing, client.Options{}); err == nil {
 		t.Error("a client took a lapsed token")
 	}

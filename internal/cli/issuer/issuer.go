@@ -1,5 +1,5 @@
 // Package issuer signs wallets up. It serves a local HTTP API that issues tokens under
-// an operator's delegation. It stores nothing and calls no node, so several may run with one key.
+// an operator's delegation. It stores nothing, so several may run with one key.
 package issuer
 
 import (

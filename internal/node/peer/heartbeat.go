@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/protocol"
@@ -39,13 +38,14 @@ func (h *hearing) beat(conn *transport.Conn, l *loop.Loop) {
 
 // readHeartbeats returns when the connection ends. Anything but a heartbeat is the peer's reason for ending it.
 func (l *link) readHeartbeats(conn *transport.Conn) {
+	conn.SetReadLimit(wire.MaxFrame)
 	for {
 		frame, err := conn.Read()
 		if err != nil {
 			return
 		}
 		if len(frame) > 0 {
-			l.logRefusal(frame)
+			l.dismissed(frame)
 			return
 		}
 		if l.peers.hears(l.to) { // a peer whose own link is cut is of no use
@@ -54,16 +54,17 @@ func (l *link) readHeartbeats(conn *transport.Conn) {
 	}
 }
 
-// logRefusal says why a peer turned this node away, as one of another version does. The link
-// dials again and again, so a reason is logged only when it is new.
-func (l *link) logRefusal(frame []byte) {
-	var replies wire.Replies
-	if codec.Decode(frame, &replies) != nil || len(replies) == 0 {
+// dismissed reads why a peer turned this node away. If its seat was handed over while it was down, that is how it learns.
+// The link dials again and again, so a reason is logged only when it is new.
+func (l *link) dismissed(frame []byte) {
+	problem, handovers, err := wire.ReadDismissal(frame)
+	if err != nil || problem == nil {
 		return
 	}
-	if problem, ok := replies[0].Body.(*wire.Problem); ok && l.refusal.Swap(problem.Detail) != problem.Detail {
+	if l.refusal.Swap(problem.Detail) != problem.Detail {
 		l.peers.cfg.Log.Warn("a peer turns this node away", "operator", l.to.Operator, "node", l.to.Index, "it_says", problem.Detail)
 	}
+	_ = l.peers.Adopt(handovers...) // any that do not hold change nothing
 }
 
 func (p *Peers) hears(from wire.NodeID) bool {

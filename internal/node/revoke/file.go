@@ -19,7 +19,7 @@ type file struct {
 }
 
 func (f *file) codeEntries(c *codec.Coder) {
-	codec.List(c, &f.entries, format.MaxOperators*MaxPerOperator)
+	codec.List(c, &f.entries, (format.MaxOperators+format.MaxHandovers)*MaxPerOperator)
 }
 
 func (f *file) Code(c *codec.Coder) {

@@ -1,6 +1,9 @@
 // Package revoke keeps the revoked access tokens. Each operator has a list that
 // only grows, and only it can sign an entry, so copies merge in any order and no
 // operator can lock out another's customers.
+//
+// A list belongs to the seat, and outlives a handover, as the ids of an issuer's tokens do.
+// A replaced key cannot add to it, since nodes take entries only from keys in office.
 package revoke
 
 import (
@@ -15,7 +18,8 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// MaxPerOperator is how many tokens one operator can revoke. Its whole list fits in one notice.
+// MaxPerOperator is how many revocations fit in one notice, and how many each of a seat's keys adds
+// to its list's room. So the thief of a key cannot leave its successor a full list.
 const MaxPerOperator = 1 << 16
 
 // A Name tells tokens apart. Two operators may choose the same id.
@@ -51,7 +55,11 @@ func Sign(net *format.Network, key format.Key, name Name) Entry {
 }
 
 func (e *Entry) valid(net *format.Network) bool {
-	return int(e.Operator) < len(net.Operators) && net.Verify(net.Tenure(int(e.Operator)).Key, net.Digest("revocation", e.Name.Code), e.Signature)
+	if int(e.Operator) >= len(net.Operators) {
+		return false
+	}
+	digest := net.Digest("revocation", e.Name.Code)
+	return slices.ContainsFunc(net.Tenures(int(e.Operator)), func(t *format.Tenure) bool { return net.Verify(t.Key, digest, e.Signature) })
 }
 
 // Digests sums up each operator's list. Equal lists have equal digests.
@@ -65,8 +73,6 @@ type Set struct {
 	names   map[Name]bool
 	lists   [format.MaxOperators][]Entry
 	digests Digests
-
-	checkedIn int // the generation in which DropLapsed last looked
 }
 
 // NewSet returns an empty set.
@@ -121,8 +127,8 @@ func (s *Set) insert(e Entry) error {
 	if s.names[e.Name] {
 		return nil
 	}
-	if len(s.lists[e.Operator]) >= MaxPerOperator {
-		return fmt.Errorf("operator %d has reached the limit of %d revoked tokens", e.Operator, MaxPerOperator)
+	if room := MaxPerOperator * len(s.net.Tenures(int(e.Operator))); len(s.lists[e.Operator]) >= room {
+		return fmt.Errorf("operator %d has reached the limit of %d revoked tokens", e.Operator, room)
 	}
 	s.names[e.Name], s.lists[e.Operator] = true, append(s.lists[e.Operator], e)
 	for i, b := range sha256.Sum256(e.ID[:]) {
@@ -131,36 +137,15 @@ func (s *Set) insert(e Entry) error {
 	return nil
 }
 
-// DropLapsed empties the lists of keys that have been replaced, and reports whether there were any. Those keys' tokens
-// have lapsed anyway, and the seat's new holder starts a list of its own. Call it before Add, so that no list has two signers.
-func (s *Set) DropLapsed() (dropped bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	generation := s.net.Generation()
-	if generation == s.checkedIn {
-		return false
-	}
-	s.checkedIn = generation
-	for operator, list := range s.lists {
-		if len(list) == 0 || list[0].valid(s.net) {
-			continue
-		}
-		for _, e := range list {
-			delete(s.names, e.Name)
-		}
-		s.lists[operator], s.digests[operator], dropped = nil, format.Hash{}, true
-	}
-	return dropped
-}
-
-// Missing returns one list that a copy with these digests may lack part of. It
-// draws the list at random, so that one that never agrees cannot starve the rest.
+// Missing returns one list that a copy with these digests may lack part of, or as much of it as fits in
+// a notice. It draws that at random, so that one that never agrees cannot starve the rest.
 func (s *Set) Missing(theirs Digests) []Entry {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, operator := range rand.Perm(len(theirs)) {
 		if list := s.lists[operator]; len(list) > 0 && theirs[operator] != s.digests[operator] {
-			return slices.Clone(list)
+			parts := slices.Collect(slices.Chunk(list, MaxPerOperator))
+			return slices.Clone(parts[rand.N(len(parts))])
 		}
 	}
 	return nil

@@ -76,6 +76,39 @@ func TestAFullListFitsANoticeAndSparesTheOthers(t *testing.T) {
 	}
 }
 
+func TestASuccessorInheritsTheListAndHasRoomOfItsOwn(t *testing.T) {
+	founders := append([]format.Key{format.GenerateKey()}, keys...)
+	net, err := format.NewNetwork("test", 1, []format.Operator{{Key: founders[0].Address()}, {Key: keys[0].Address()}, {Key: keys[1].Address()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, heir := NewSet(net), format.GenerateKey()
+	for i := range MaxPerOperator - 1 {
+		var e Entry
+		binary.BigEndian.PutUint32(e.ID[8:], uint32(i))
+		if err := s.insert(e); err != nil {
+			t.Fatal(err)
+		}
+	}
+	h := format.Handover{Generation: 1, Holder: format.Operator{Name: "heir", Key: heir.Address(), Seeds: []string{"127.0.0.1:1"}}}
+	for _, signer := range founders[1:] {
+		h.Sign(net, signer)
+	}
+	if err := net.Adopt(h); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Add(Sign(net, founders[0], Name{ID: format.TokenID{1}}), Sign(net, heir, Name{ID: format.TokenID{2}})); err != nil {
+		t.Fatal(err)
+	}
+	offered := map[int]bool{}
+	for range 64 {
+		offered[len(s.Missing(Digests{}))] = true
+	}
+	if len(offered) != 2 || !offered[MaxPerOperator] || !offered[1] {
+		t.Errorf("the list is offered in parts of %v", offered)
+	}
+}
+
 func TestTheFileIsKeptOrRefusedWhole(t *testing.T) {
 	path, saved, loaded := filepath.Join(t.TempDir(), "revoked"), setOf(t, entry(0, 1), entry(1, 2)), NewSet(net)
 	for _, err := range []error{loaded.Load(path), saved.Save(path), loaded.Load(path)} {

@@ -26,10 +26,10 @@ func (s *Server) Accept(ctx context.Context, conn *transport.Conn) {
 	}
 	var hello wire.Hello
 	switch tenure, problem := s.greet(conn, frame, &hello); {
-	case conn.PeerKey() != nil && !s.Network.InOffice(format.Address(conn.PeerKey())):
-		// A key that holds no seat is owed no answer. It was heard out in case it brought its handover.
+	case conn.PeerKey() != nil && s.Network.OperatorOf(format.Address(conn.PeerKey())) < 0:
+		// A key that never held a seat is owed no answer. It was heard out in case it brought its handover.
 	case problem != nil:
-		dismiss(conn, problem)
+		dismiss(conn, problem, s.Network.Handovers()...)
 	case hello.Peer != nil:
 		crowded := func() bool { return s.Connections() >= manyClients }
 		if err := s.Peers.Serve(conn, hello.Peer, tenure, crowded); err != nil {
@@ -54,7 +54,7 @@ func (s *Server) greet(conn *transport.Conn, frame []byte, hello *wire.Hello) (*
 	case err != nil:
 		return nil, wire.Problemf(wire.Invalid, "the hello is malformed: %v", err)
 	case hello.Network != s.Network.ID:
-		return nil, wire.Problemf(wire.Denied, "this node belongs to another network; check the network file")
+		return nil, wire.Problemf(wire.Denied, wire.OtherNetwork)
 	case hello.Peer != nil:
 		return s.seatOfPeer(conn, hello)
 	case hello.Token == nil:
@@ -68,10 +68,10 @@ func (s *Server) greet(conn *transport.Conn, frame []byte, hello *wire.Hello) (*
 }
 
 // dismiss tells a connection why it ends. Closing at once could lose the message.
-func dismiss(conn *transport.Conn, problem *wire.Problem) {
+func dismiss(conn *transport.Conn, problem *wire.Problem, handovers ...format.Handover) {
 	defer time.AfterFunc(time.Second, func() { _ = conn.Close() }).Stop()
 	conn.SetReadLimit(transport.DefaultReadLimit)
-	if conn.Write(codec.Encode(&wire.Replies{{Body: problem}})) != nil {
+	if conn.Write(wire.Dismissal(problem, handovers)) != nil {
 		return
 	}
 	if _, err := conn.Read(); errors.Is(err, transport.ErrTooLarge) {

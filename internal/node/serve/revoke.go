@@ -52,7 +52,6 @@ func LoadRevocations(s *Server, folder string) *Revocations {
 func (r *Revocations) Revoke(entries ...revoke.Entry) error {
 	r.mu.Lock() // throughout, so that an entry that is already known is also saved
 	defer r.mu.Unlock()
-	r.unsaved = r.DropLapsed() || r.unsaved
 	added, refusal := r.Add(entries...)
 	if len(added) > 0 {
 		r.server.Log.Info("revoked tokens", "new", len(added), "connections_closed", r.server.expel())
