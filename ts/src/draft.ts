@@ -1,12 +1,13 @@
 // Books one transition's notes and payments, and so holds all of a wallet's rules about money. It does no I/O.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { least, total, Treasuries } from "./choose.js";
 import { encode, fromText, maxU64, toText } from "./codec.js";
 import { check } from "./errors.js";
-import { zeroHash, type Note, type Stamp, type Transition } from "./format.js";
-import { formatAddress, type Key } from "./keys.js";
+import { zeroHash, type Note, type Transition } from "./format.js";
+import type { Key } from "./keys.js";
 import { credit, debit, maxOpenAssets, nextTransition, type Balances, type Head, type StateChange } from "./ledger.js";
-import { describe, type Incoming, type Waiting } from "./mailbox.js";
+import { describe, isByDesk, type Incoming, type Waiting } from "./mailbox.js";
 import type { Network } from "./network.js";
 import { Backing, Edits, maxDesks, Outgoing, Policy, records, tagBytes, tagOf, type Register } from "./register.js";
 import { noRoute, type Origin } from "./route.js";
@@ -28,7 +29,15 @@ const reasons = {
   overflow: "the balances cannot hold the amount",
   neverPaid: "it returns a payment that this key did not make",
   returnedTwice: "it returns a payment that has already come back",
+  declined: "it says that a direct note was not credited",
 };
+
+// What desks say in memos, and wallets act on.
+const owesOnly = "the desk owes the sender only ";
+const carriedOver = "the desk carries over an earlier balance of ";
+const distrustful = [reasons.untrusted, "the application turned it down"].map(
+  (reason) => `the address that was paid sent it back: ${reason}`,
+);
 
 /** What a draft must know of its writer. */
 export interface Terms {
@@ -44,6 +53,7 @@ export class Draft {
   readonly policy: Policy | undefined;
   readonly #balances: Balances;
   readonly #edits: Edits;
+  readonly #treasuries: Treasuries;
   readonly #consumed: Waiting[] = [];
   readonly #outputs: Outgoing[] = [];
   #payout: { key: Uint8Array; terms: Uint8Array } | undefined;
@@ -55,6 +65,7 @@ export class Draft {
   ) {
     this.#balances = new Map(head.balances);
     this.#edits = new Edits(register);
+    this.#treasuries = new Treasuries(this.#edits, terms.network.trustedAccounts);
     const recorded = this.#edits.read(records.policy, Policy);
     const same = (a: Policy, b: Policy) => equalBytes(encode(Policy, a), encode(Policy, b));
     if (terms.policy && !(recorded && same(terms.policy, recorded))) this.#edits.set(records.policy, encode(Policy, terms.policy));
@@ -74,46 +85,66 @@ export class Draft {
   consume(waiting: Waiting): Incoming {
     this.#consumed.push(waiting);
     const { note, content } = waiting;
-    const incoming = describe(waiting);
+    const incoming = this.#describe(waiting);
     if (content instanceof Error) return incoming;
 
-    const { route } = content;
-    const discarded = route.returns ? this.#takeBack(content, route.returns) : this.#creditIfTrusted(content, note.stamp);
-    if (discarded) {
-      // A direct note debited nobody, and a return must not bounce.
-      if (note.stamp && !route.returns) this.#sendBack(content, { ...note.stamp, note: note.id }, discarded);
-      return { ...incoming, discarded, returned: Boolean(note.stamp && !route.returns) };
+    const { returns } = content.route;
+    if (!returns) {
+      const discarded = this.#creditIfTrusted(content, note);
+      if (!discarded) return incoming;
+      this.#sendBack(content, { ...(note.stamp ?? { partition: content.from, number: 0n, index: 0 }), note: note.id }, discarded);
+      return { ...incoming, discarded, returned: true };
     }
-    if (route.returns) return { ...incoming, returns: bytesToHex(route.returns.note) };
-    // Anyone can write a route, so only a trusted desk is believed about whose payment it passes on.
-    if (route.for && this.#isTrustedDesk(content.from, note.stamp)) return { ...incoming, payer: formatAddress(route.for.partition) };
-    return incoming;
+    // A return must not bounce. That of a direct note credits nothing, since the note debited nothing.
+    if (returns.number === 0n) return { ...incoming, discarded: reasons.declined, returned: false, declines: bytesToHex(returns.note) };
+    const discarded = this.#takeBack(content, returns, note);
+    return discarded ? { ...incoming, discarded, returned: false } : { ...incoming, returns: bytesToHex(returns.note) };
+  }
+
+  /** Anyone can write a route, so only a trusted desk is believed about whose payment it passes on. */
+  #describe(waiting: Waiting): Incoming {
+    const described = describe(waiting);
+    const { claimedPayer, ...rest } = described;
+    return claimedPayer && this.#isTrustedDesk(waiting.note) ? { ...rest, payer: claimedPayer } : described;
   }
 
   #lists(sender: Uint8Array): boolean {
     return this.policy?.senders.some((listed) => equalBytes(listed, sender)) ?? false;
   }
 
-  #isTrustedDesk(sender: Uint8Array, stamp: Stamp | undefined): boolean {
-    if (!stamp || equalBytes(stamp.account, zeroHash)) return false; // a direct note, or a wallet's payment
-    return this.terms.network.trustedAccounts.includes(bytesToHex(stamp.account)) || this.#lists(sender);
+  #isTrustedDesk(note: Note): boolean {
+    return (
+      isByDesk(note) && (this.terms.network.trustedAccounts.includes(bytesToHex(note.stamp.account)) || this.#lists(note.stamp.partition))
+    );
   }
 
   /** Credits a note that is no return, or says why not. */
-  #creditIfTrusted({ from, asset, amount, route }: Content, stamp: Stamp | undefined): string | undefined {
-    if (amount === 0n) return undefined;
+  #creditIfTrusted({ from, asset, amount, memo, route }: Content, note: Note): string | undefined {
+    const named = this.#isTrustedDesk(note) || this.#lists(from);
+    const believed = named || this.policy?.anyone;
+    if (amount === 0n) {
+      if (believed) this.#carryOver(note, asset, memo);
+      return undefined;
+    }
     if (route.passTo) return reasons.notADesk;
-    const byDesk = this.#isTrustedDesk(from, stamp);
-    const named = byDesk || this.#lists(from);
-    if (!named && !this.policy?.anyone) return reasons.untrusted;
+    if (!believed) return reasons.untrusted;
     if (!named && this.#balances.size >= maxOpenAssets && !this.#balances.has(asset)) return reasons.manyAssets;
     if (!credit(this.#balances, asset, amount)) return reasons.overflow;
-    if (byDesk) this.#addBacking(from, asset, amount);
+    // The desk has recorded its debt, whyever the wallet credits it. But strangers must leave room for the others.
+    if (named || this.#backing(asset).length < maxDesks / 2) this.#addBacking(note, asset, amount);
     return undefined;
   }
 
+  /** Reads a desk's word that it now owes money which it paid before it kept a record. That adds nothing to the balance. */
+  #carryOver(note: Note, asset: string, memo: Uint8Array): void {
+    const carried = figureAfter(carriedOver, memo);
+    if (carried === undefined) return;
+    const unbacked = (this.#balances.get(asset) ?? 0n) - total(this.#backing(asset));
+    if (unbacked > 0n) this.#addBacking(note, asset, least(carried, unbacked));
+  }
+
   /** Credits a return, or says why not. Only this key can make a tag, so a match shows that it paid this sender this amount. */
-  #takeBack({ from, asset, amount, memo, route }: Content, { partition, number, index, note }: Origin): string | undefined {
+  #takeBack({ from, asset, amount, memo, route }: Content, { partition, number, index, note }: Origin, carrier: Note): string | undefined {
     const { network, key } = this.terms;
     const recorded = this.#edits.get(records.tags(number)).subarray(index * tagBytes, (index + 1) * tagBytes);
     const tag = tagOf(network, key, note, { to: from, asset, amount, route: { ...route, returns: undefined } });
@@ -121,15 +152,17 @@ export class Draft {
     if (this.#edits.get(records.returned(number, index)).length > 0) return reasons.returnedTwice;
     if (!credit(this.#balances, asset, amount)) return reasons.overflow;
     this.#edits.set(records.returned(number, index), Uint8Array.of(1));
-    if (route.passTo) this.#addBacking(from, asset, amount, owedIn(memo));
+    if (!route.passTo || !isByDesk(carrier)) return undefined;
+    // The wallet believes what the desk says that it owes, or every later payment might go to that desk and come back.
+    this.#addBacking(carrier, asset, amount, figureAfter(owesOnly, memo));
+    if (distrustful.includes(toText(memo))) this.#treasuries.refusedBy(route.passTo, carrier.stamp.account);
     return undefined;
   }
 
   /** If the payer's mailbox is full, operators would refuse the whole transition, so the return waits in the register. */
   #sendBack({ from, asset, amount, route }: Content, origin: Origin, reason: string): void {
     const output = { to: from, asset, amount, memo: fromText(reason), route: { ...route, returns: origin } };
-    if (this.terms.blocked.has(bytesToHex(from)))
-      this.#edits.set(records.held(from, origin.number, origin.index), encode(Outgoing, output));
+    if (this.terms.blocked.has(bytesToHex(from))) this.#edits.set(records.held(origin), encode(Outgoing, output));
     else this.#outputs.push(output);
   }
 
@@ -152,7 +185,11 @@ export class Draft {
     this.#edits.set(records.backing(asset), left.length > 0 ? encode(Backing, left) : undefined);
   }
 
-  #addBacking(desk: Uint8Array, asset: string, amount: bigint, atMost = maxU64): void {
+  /** Remembers that the desk which paid a note, if a desk did, owes more. */
+  #addBacking(note: Note, asset: string, amount: bigint, atMost = maxU64): void {
+    if (!isByDesk(note)) return;
+    const { partition: desk, account } = note.stamp;
+    this.#treasuries.meet(desk, account);
     const backing = this.#backing(asset);
     const share = backing.find((share) => equalBytes(share.desk, desk));
     if (share) share.amount = least(share.amount + amount, atMost);
@@ -169,7 +206,7 @@ export class Draft {
     debit(this.#balances, asset, amount);
     this.#payout = payout;
     const backing = this.#backing(asset);
-    const parts = takeShares(backing, to, amount);
+    const parts = this.#treasuries.take(backing, to, amount);
     if (parts.length === 0) return void this.#outputs.push({ ...payment, route: noRoute });
 
     const fits = parts.length * (memo.length + sealBytes) <= maxOutputBytes;
@@ -204,32 +241,10 @@ export class Draft {
   }
 }
 
-/** Returns what a desk's return says that it owes. A wallet believes it, or every later payment might go to that desk and come back. */
-function owedIn(memo: Uint8Array): bigint | undefined {
-  const figure = /^the desk owes the sender only (\d{1,20})$/.exec(toText(memo))?.[1];
+/** Returns the number that a memo gives after these words, if that is all that it says. */
+function figureAfter(words: string, memo: Uint8Array): bigint | undefined {
+  const figure = new RegExp(`^${words}(\\d{1,20})$`).exec(toText(memo))?.[1];
   return figure === undefined ? undefined : least(BigInt(figure), maxU64);
-}
-
-const least = (a: bigint, b: bigint) => (a < b ? a : b);
-
-/**
- * Takes an amount out of the backing, in place, and returns the shares taken: from one desk if that can be, and else
- * from as few as can be. The recipient is preferred, and then the smallest share. It takes nothing if all fall short.
- */
-function takeShares(backing: Backing, to: Uint8Array, amount: bigint): Backing {
-  if (backing.reduce((sum, share) => sum + share.amount, 0n) < amount) return [];
-  const ascending = backing.toSorted((a, b) => Number(a.amount - b.amount));
-  const enough = ascending.filter((share) => share.amount >= amount);
-  const single = enough.find((share) => equalBytes(share.desk, to)) ?? enough[0];
-  const taken = [];
-  let left = amount;
-  for (const share of single ? [single] : ascending.toReversed()) {
-    const part = least(share.amount, left);
-    if (part > 0n) taken.push({ desk: share.desk, amount: part });
-    share.amount -= part;
-    left -= part;
-  }
-  return taken;
 }
 
 /** Names the runs that the notes came in. The notes of one run share one position object. */

@@ -3,6 +3,7 @@ export { fromText, toText } from "./codec.js";
 export { fetchDirectory, parseDirectory, type Directory } from "./directory.js";
 export { Unanswered } from "./request.js";
 export { messageOf, Rejected, type FailureClass } from "./errors.js";
+export type { Fate, Leg, LegState } from "./fate.js";
 export type { Receipt } from "./format.js";
 export { newID, newPayID } from "./keyed.js";
 export { formatAddress, Key, parseAddress } from "./keys.js";

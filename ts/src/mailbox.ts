@@ -1,7 +1,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { check, Rejected } from "./errors.js";
-import type { Note, Run } from "./format.js";
+import { zeroHash, type Note, type Run, type Stamp } from "./format.js";
 import { formatAddress } from "./keys.js";
 import type { Pool } from "./pool.js";
 import { ask } from "./request.js";
@@ -31,6 +31,10 @@ export interface Incoming {
   returns?: string;
   /** The wallet whose payment the desk `from` passes on. */
   payer?: string;
+  /** The same, on the word of a desk that this wallet does not trust. Either way, the memo is not that desk's own. */
+  claimedPayer?: string;
+  /** The note id of a direct note that `from` says it did not credit. Its memo says why. */
+  declines?: string;
 }
 
 /** A waiting note, and what it says, or why it cannot be opened. */
@@ -44,8 +48,14 @@ export interface Waiting {
 export function describe({ note, content }: Waiting): Incoming {
   const known = { noteID: bytesToHex(note.id), time: timeOf(note.id), direct: !note.stamp };
   if (content instanceof Error) return { ...known, from: "", asset: "", amount: 0n, memo: new Uint8Array(), discarded: content.message };
-  return { ...known, from: formatAddress(content.from), asset: content.asset, amount: content.amount, memo: content.memo };
+  const { from, asset, amount, memo, route } = content;
+  const opened = { ...known, from: formatAddress(from), asset, amount, memo };
+  return route.for && !route.returns && isByDesk(note) ? { ...opened, claimedPayer: formatAddress(route.for.partition) } : opened;
 }
+
+/** Reports whether a desk paid a note. A direct note has no stamp, and a wallet's has no account. */
+export const isByDesk = (note: Note): note is Note & { stamp: Stamp } =>
+  note.stamp !== undefined && !equalBytes(note.stamp.account, zeroHash);
 
 /** Yields each waiting note once, a page at a time. None was consumed by transition `floor` or before. */
 export async function* waitingPages(pool: Pool, floor: bigint): AsyncGenerator<Waiting[]> {

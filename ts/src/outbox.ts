@@ -29,6 +29,8 @@ export interface Sent extends Required<Payment>, Verdict {
   receipt?: Receipt;
   /** Of a payment from the balance that was made through this store. */
   parts?: Part[];
+  /** Of the transition that has those parts. */
+  number?: bigint;
 }
 
 /** A stored payment. One in doubt has its note or its last transition, once that may have left. */
@@ -158,10 +160,14 @@ export class Outbox {
       tried ||= !equalBytes(first.note, nonce);
     }
     const verdict = await this.writer.pay(sent.id, orderOf(sent), { tried, header: transition?.header }, (transition, parts) => {
-      Object.assign(sent, { parts, noteID: parts[0]?.noteID });
+      Object.assign(sent, { parts, number: transition.header.number, noteID: parts[0]?.noteID });
       return this.store.put(sent.id, { sent, transition } satisfies Letter);
     });
-    if (verdict.noteID && verdict.noteID !== sent.noteID) delete sent.parts; // another device's transition paid it
+    if (verdict.noteID && verdict.noteID !== sent.noteID) {
+      // Another device's transition paid it.
+      delete sent.parts;
+      delete sent.number;
+    }
     return verdict;
   }
 

@@ -2,11 +2,11 @@
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { bool, bytes, decode, encode, fromText, list, struct, text, trailing, u64, type Codec, type Of } from "./codec.js";
-import { Address } from "./format.js";
+import { Address, Hash } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Edit, Payout, StateChange } from "./ledger.js";
 import type { Network } from "./network.js";
-import { Route } from "./route.js";
+import { Route, type Origin } from "./route.js";
 import { maxMemo } from "./seal.js";
 
 export const maxSenders = 1024;
@@ -21,6 +21,10 @@ export type Policy = Of<typeof Policy>;
 export const Backing = list(struct({ desk: Address, amount: u64 }), maxDesks);
 export type Backing = Of<typeof Backing>;
 
+/** The treasuries whose money one payee has turned down, the latest last. */
+export const maxRefusals = 16;
+export const Refusals = list(Hash, maxRefusals);
+
 /** An output before it is sealed. A return waits in the register in this form while its payer's mailbox is full. */
 export const Outgoing = struct({ to: Address, asset: text(32), amount: u64, memo: bytes(maxMemo), route: Route });
 export type Outgoing = Of<typeof Outgoing>;
@@ -34,7 +38,10 @@ export const records = {
   policy: name("p"),
   tags: (number: bigint) => name("t", numberToBytesBE(number, 8)),
   returned: (number: bigint, index: number) => name("r", ...place(number, index)),
-  held: (payer: Uint8Array, number: bigint, index: number) => name("h", payer, ...place(number, index)),
+  /** A direct note has no place, so its id tells it apart. */
+  held: ({ partition, number, index, note }: Origin) => name("h", partition, ...place(number, index), ...(number === 0n ? [note] : [])),
+  account: (desk: Uint8Array) => name("a", desk),
+  refusals: (payee: Uint8Array) => name("n", payee),
   backing: (asset: string) => name("b", fromText(asset)),
 };
 

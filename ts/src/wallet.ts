@@ -2,6 +2,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
 import type { Socket } from "./connection.js";
 import { check } from "./errors.js";
+import { fateOf, type Fate } from "./fate.js";
 import { formatAddress, parseAddress, type Key } from "./keys.js";
 import type { Balances } from "./ledger.js";
 import type { Incoming } from "./mailbox.js";
@@ -96,7 +97,12 @@ export class Wallet {
     return this.#outbox.list();
   }
 
-  /** Asks whether a payment's notes are consumed, by its recipient or by the desks that pass it on. The answer is one operator's word. */
+  /** Asks where a payment is: waiting at a desk or at its recipient, arrived, consumed or returned. */
+  fate(sent: Sent): Promise<Fate> {
+    return fateOf(this.#pool, this.#writer, sent);
+  }
+
+  /** Asks whether a payment's notes are consumed, by its recipient or by the desks that pass it on. `fate` tells these apart. */
   async consumed({ to, noteID, parts }: Pick<Sent, "to" | "noteID" | "parts">): Promise<boolean> {
     if (!noteID) return false;
     const notes = parts ?? [{ via: to, noteID }];

@@ -15,7 +15,7 @@ import { describe, waitingPages, type Incoming, type Waiting } from "./mailbox.j
 import { failed, saved, unproved, unsent, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { hashOf } from "./proof.js";
-import { applyChange, emptyRegister, type Policy, type Register } from "./register.js";
+import { applyChange, emptyRegister, records, type Policy, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import type { Store } from "./store.js";
 import { Reason } from "./wire.js";
@@ -104,6 +104,12 @@ export class Writer {
     const payout = (await this.#registerAt(head)).payouts.get(bytesToHex(key));
     check(!payout || equalBytes(payout.terms, terms), "id_reused", "the id was already used for a different payment");
     return payout && bytesToHex(payout.note);
+  }
+
+  /** Returns a test of whether an output of a transition has come back, and was collected on any device. */
+  async returnedOutputs(number: bigint): Promise<(index: number) => boolean> {
+    const register = await this.#registerAt(await this.chain.head());
+    return (index) => register.records.has(records.returned(number, index));
   }
 
   /** Yields the waiting notes as a collection would book them. */

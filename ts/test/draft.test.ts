@@ -13,7 +13,8 @@ import { opener, type Content } from "../src/seal.js";
 import { alice, bob, description, keyOf } from "./world.js";
 
 const treasury = new Uint8Array(32).fill(7);
-const network = new Network({ ...description, trusted_accounts: [bytesToHex(treasury)] });
+const secondTreasury = new Uint8Array(32).fill(8);
+const network = new Network({ ...description, trusted_accounts: [treasury, secondTreasury].map(bytesToHex) });
 const [desk, otherDesk] = [keyOf(0x70), keyOf(0x71)];
 const anyone: Policy = { anyone: true, senders: [], label: undefined };
 const position = { operator: 0, epoch: 1n, entry: 1n };
@@ -58,11 +59,14 @@ class Ledger {
   }
 
   /** The return that a recipient would make of an output. */
-  async returnBy(recipient: Key): Promise<Waiting> {
+  async returnBy(recipient: Key, account = treasury, reason = ""): Promise<Waiting> {
     const { amount, route } = await this.opened(recipient);
     const [output] = this.outputs;
     assert(output?.stamp);
-    return noteFrom(recipient, amount, zeroHash, { route: { ...route, returns: { ...output.stamp, note: output.id } } });
+    return noteFrom(recipient, amount, account, {
+      memo: fromText(reason),
+      route: { ...route, returns: { ...output.stamp, note: output.id } },
+    });
   }
 
   get dollars(): bigint {
@@ -70,17 +74,18 @@ class Ledger {
   }
 }
 
-test("a stranger's direct note is a message, and a stranger's payment goes back", async () => {
+test("a stranger's direct note and a stranger's payment go back", async () => {
   const ledger = new Ledger();
   const payment = noteFrom(bob, 20n, new Uint8Array(32).fill(9));
   const notes = await ledger.consume([noteFrom(desk, 1n, treasury), noteFrom(bob, 300n), noteFrom(desk, 4000n), payment]);
   assert.equal(ledger.dollars, 1n);
   assert.deepEqual(
     notes.map((note) => note.returned),
-    [undefined, false, false, true],
+    [undefined, true, true, true],
   );
-  assert.equal(ledger.outputs.length, 1);
-  const { amount, route } = await ledger.opened(bob);
+  assert.equal(ledger.outputs.length, 3);
+  assert.equal((await ledger.opened(bob)).route.returns?.number, 0n);
+  const { amount, route } = await ledger.opened(bob, 2);
   assert.deepEqual([amount, route.returns?.note], [20n, payment.note.id]);
 });
 
@@ -167,4 +172,48 @@ test("a return to a full mailbox waits in the chain, and leaves once", async () 
   assert.equal((await ledger.opened(bob)).amount, 20n);
   await ledger.write((draft) => draft.releaseHeld());
   assert.equal(ledger.outputs.length, 0);
+});
+
+test("a desk that is not trusted does not seem to speak for itself when it passes a payment on", async () => {
+  const route = { ...noRoute, for: { partition: bob.address, number: 1n, index: 0, note: zeroHash } };
+  const [note] = await new Ledger().consume([noteFrom(desk, 1n, new Uint8Array(32).fill(9), { route })], { policy: anyone });
+  assert.deepEqual([note?.payer, note?.claimedPayer], [undefined, formatAddress(bob.address)]);
+});
+
+test("the return of a direct note credits nothing", async () => {
+  const ledger = new Ledger();
+  const route = { ...noRoute, returns: { partition: alice.address, number: 0n, index: 0, note: zeroHash } };
+  const [note] = await ledger.consume([noteFrom(desk, 500n, treasury, { route })], { policy: anyone });
+  assert.deepEqual([note?.declines, ledger.dollars, ledger.outputs], [bytesToHex(zeroHash), 0n, []]);
+});
+
+test("a payee gets the money of a treasury that it accepts", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(desk, 1000n, treasury), noteFrom(otherDesk, 60n, secondTreasury)]);
+  await ledger.pay(bob, 50n);
+  const distrust = "the address that was paid sent it back: the recipient does not credit this sender";
+  await ledger.consume([await ledger.returnBy(desk, treasury, distrust)]);
+  await ledger.pay(bob, 50n);
+  assert.equal((await ledger.opened(otherDesk)).amount, 50n);
+  await ledger.pay(desk, 1005n);
+  assert.deepEqual((await ledger.opened(desk)).route, noRoute, "a desk is not paid in part with another treasury's money");
+});
+
+test("what a desk pays is spent through it, even if it was credited only because anyone is", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(desk, 500n, new Uint8Array(32).fill(9)), noteFrom(otherDesk, 20n, treasury)], { policy: anyone });
+  await ledger.pay(bob, 20n);
+  assert.equal((await ledger.opened(otherDesk)).amount, 20n, "trusted money goes first");
+  await ledger.pay(bob, 500n);
+  assert.equal((await ledger.opened(desk)).amount, 500n);
+});
+
+test("a balance that a trusted desk carries over is spent through it, and does not grow", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(bob, 300n)], { policy: { ...anyone, anyone: false, senders: [bob.address] } });
+  const memo = fromText("the desk carries over an earlier balance of 1000");
+  await ledger.consume([noteFrom(otherDesk, 0n, new Uint8Array(32).fill(9), { memo }), noteFrom(desk, 0n, treasury, { memo })]);
+  assert.equal(ledger.dollars, 300n);
+  await ledger.pay(bob, 300n);
+  assert.equal((await ledger.opened(desk)).amount, 300n);
 });

@@ -1,0 +1,79 @@
+// Chooses the desks that a payment goes through. Each treasury's money is good only where that treasury is trusted.
+import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { encode } from "./codec.js";
+import { maxRefusals, records, Refusals, type Backing, type Edits } from "./register.js";
+
+export const least = (a: bigint, b: bigint): bigint => (a < b ? a : b);
+export const total = (shares: Backing): bigint => shares.reduce((sum, share) => sum + share.amount, 0n);
+
+/** What a wallet has learned of treasuries: whose desks pay it, and which payee turned down whose money. Ids are in hexadecimal. */
+export class Treasuries {
+  constructor(
+    private readonly edits: Edits,
+    private readonly trusted: readonly string[],
+  ) {}
+
+  meet(desk: Uint8Array, account: Uint8Array): void {
+    if (this.#recorded(desk) === "") this.edits.set(records.account(desk), account);
+  }
+
+  refusedBy(payee: Uint8Array, account: Uint8Array): void {
+    const others = this.#refusals(payee).filter((id) => id !== bytesToHex(account));
+    this.edits.set(records.refusals(payee), encode(Refusals, [...others.map(hexToBytes), account].slice(-maxRefusals)));
+  }
+
+  /** Takes an amount out of the backing, in place, and returns the shares taken. It takes nothing if no choice covers the amount. */
+  take(backing: Backing, to: Uint8Array, amount: bigint): Backing {
+    const shares = this.#choices(backing, to).find((choice) => total(choice) >= amount);
+    return takeShares(shares ?? [], to, amount);
+  }
+
+  /** Lists the sets of shares that a payee may accept, the likeliest first. */
+  #choices(backing: Backing, to: Uint8Array): Backing[] {
+    const own = backing.some(({ desk }) => equalBytes(desk, to)) ? this.#accountOf(to) : this.#recorded(to);
+    const refusals = this.#refusals(to);
+    const treasuries = [...new Set(backing.map(({ desk }) => this.#accountOf(desk)))]
+      .map((id) => ({ id, shares: backing.filter(({ desk }) => this.#accountOf(desk) === id) }))
+      .sort(
+        (a, b) =>
+          Number(b.id === own) - Number(a.id === own) ||
+          refusals.indexOf(a.id) - refusals.indexOf(b.id) ||
+          Number(this.trusted.includes(b.id)) - Number(this.trusted.includes(a.id)) ||
+          Number(total(b.shares) - total(a.shares)),
+      );
+    const choices = treasuries.map(({ shares }) => shares);
+    // A desk would return the other treasuries' parts, and be paid in part.
+    if (own === "") choices.push(treasuries.filter(({ id }) => !refusals.includes(id)).flatMap(({ shares }) => shares));
+    return choices;
+  }
+
+  #recorded(desk: Uint8Array): string {
+    return bytesToHex(this.edits.get(records.account(desk)));
+  }
+
+  /** A desk with no record counts as the first trusted treasury's, until its next note says whose it is. */
+  #accountOf(desk: Uint8Array): string {
+    return this.#recorded(desk) || (this.trusted[0] ?? "");
+  }
+
+  #refusals(payee: Uint8Array): string[] {
+    return (this.edits.read(records.refusals(payee), Refusals) ?? []).map(bytesToHex);
+  }
+}
+
+/** Takes from one desk if that can be, and else from as few as can be. The recipient is preferred, and then the smallest share. */
+function takeShares(backing: Backing, to: Uint8Array, amount: bigint): Backing {
+  const ascending = backing.toSorted((a, b) => Number(a.amount - b.amount));
+  const enough = ascending.filter((share) => share.amount >= amount);
+  const single = enough.find((share) => equalBytes(share.desk, to)) ?? enough[0];
+  const taken = [];
+  let left = amount;
+  for (const share of single ? [single] : ascending.toReversed()) {
+    const part = least(share.amount, left);
+    if (part > 0n) taken.push({ desk: share.desk, amount: part });
+    share.amount -= part;
+    left -= part;
+  }
+  return taken;
+}
