@@ -103,7 +103,7 @@ func (d *draft) hasRoom() bool {
 	return d.size < maxSizeForNotes && len(d.Relayed) < maxRelayed
 }
 
-// consume books a note: it is credited, passed on, sent back or, if it is direct, only reported.
+// consume books a note: it is credited, passed on or sent back. A message is only reported.
 // It returns false, and changes nothing, if the note must wait for the next transition.
 func (d *draft) consume(note *Incoming) bool {
 	if len(d.Received) > 0 && (!d.hasRoom() || note.PassTo != nil && d.size+len(note.Memo) > maxSizeForNotes) {
@@ -111,7 +111,9 @@ func (d *draft) consume(note *Incoming) bool {
 	}
 	sent := cmp.Or(note.asSent, note) // Accept may have changed it
 	switch {
-	case note.Discarded != "" || note.Amount == 0 && note.PassTo == nil:
+	case note.Discarded != "":
+	case note.Amount == 0 && note.PassTo == nil:
+		d.readMessage(note)
 	case note.Returns != nil:
 		note.Discarded = d.takeBack(note)
 	case note.PassTo != nil:
@@ -134,14 +136,14 @@ func (d *draft) consume(note *Incoming) bool {
 // Why a note is not credited. A payer reads the reason in its return.
 const (
 	reasonUntrusted  = "the recipient does not credit this sender"
+	reasonTurnedDown = "the application turned it down"
 	reasonDeskDirect = "a direct note from a desk debits nothing, so it is only a message"
 	reasonManyAssets = "the recipient holds too many assets to take another from a stranger"
 )
 
 // creditIfTrusted credits a plain note, or returns why not.
 func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
-	byDesk := !note.Direct() && note.Stamp.Account != (Hash{})
-	named := byDesk && d.trustsAccount(note.Stamp.Account) || d.lists(note.From)
+	named := d.names(note)
 	switch {
 	case d.policy != nil && note.Direct() && d.isColleague(note.From):
 		return reasonDeskDirect
@@ -151,10 +153,16 @@ func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
 		return reasonManyAssets
 	}
 	reason = d.credit(note)
-	if reason == "" && byDesk && named && d.account == nil {
-		d.addBacking(note.From, note.Asset, note.Amount)
+	// The desk has recorded its debt, whyever the wallet credits it. But strangers must leave room for the others.
+	if reason == "" && note.byDesk() && d.account == nil && !d.opaque && (named || len(d.backing(note.Asset)) < format.MaxPartitions/2) {
+		d.addBacking(note, note.Amount)
 	}
 	return reason
+}
+
+// names reports whether a note is from a trusted account's desk, or a listed sender.
+func (d *draft) names(note *Incoming) bool {
+	return note.byDesk() && d.trustsAccount(note.Stamp.Account) || d.lists(note.From)
 }
 
 func (d *draft) trustsAccount(id Hash) bool {
@@ -200,6 +208,9 @@ func (d *draft) pay(out Outgoing) (fits bool, err error) {
 		return true, fmt.Errorf("the money is with %d desks, and so many copies of the memo pass the limit of %d bytes: shorten it", notes, format.MaxOutputBytes)
 	case d.outputs+notes > format.MaxOutputs || d.sealedBytes+sealedBytes > format.MaxOutputBytes || d.size > maxSizeForPayments:
 		return false, nil
+	}
+	if err := d.oweCarried(out); err != nil {
+		return true, err
 	}
 	if err := d.Balances.Debit(out.Asset, out.Amount); err != nil {
 		return true, err

@@ -1,11 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -127,8 +124,10 @@ func (d *draft) setBacking(asset string, backing ledger.Backing) {
 	d.set(ledger.BackingKey(asset), value)
 }
 
-// addBacking has a wallet remember that a desk owes it more.
-func (d *draft) addBacking(desk Address, asset string, amount uint64) {
+// addBacking has a wallet remember that the desk which paid a note owes it more.
+func (d *draft) addBacking(note *Incoming, amount uint64) {
+	desk, asset := note.From, note.Asset
+	d.meet(desk, note.Stamp.Account)
 	backing := d.backing(asset)
 	i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Desk == desk })
 	if i >= 0 {
@@ -143,10 +142,10 @@ func (d *draft) addBacking(desk Address, asset string, amount uint64) {
 // thought, the wallet believes it, or every later payment might go to that desk and come back.
 // That happens with money from a desk's program that kept no record.
 func (d *draft) restoreBacking(note *Incoming) {
-	d.addBacking(note.From, note.Asset, note.Amount)
-	figure, said := strings.CutPrefix(string(note.Memo), reasonNotOwed)
-	owed, err := strconv.ParseUint(figure, 10, 64)
-	if !said || err != nil {
+	d.addBacking(note, note.Amount)
+	d.learnFromReturn(note)
+	owed, said := figureAfter(reasonNotOwed, note.Memo)
+	if !said {
 		return
 	}
 	backing := d.backing(note.Asset)
@@ -156,32 +155,6 @@ func (d *draft) restoreBacking(note *Incoming) {
 		}
 	}
 	d.setBacking(note.Asset, backing)
-}
-
-// split chooses the desks that a wallet's payment goes through: one if it can, and else as few as it can.
-// If they do not cover it, it returns nil. The payment is then one plain note, so that it is credited or returned whole.
-func (d *draft) split(p Payment) (parts []Part) {
-	if d.account != nil || d.opaque || p.Amount == 0 {
-		return nil
-	}
-	backing := d.backing(p.Asset)
-	slices.SortStableFunc(backing, func(a, b ledger.Share) int { return cmp.Compare(a.Amount, b.Amount) })
-	i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Amount >= p.Amount && s.Desk == p.To })
-	if i < 0 {
-		i = slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Amount >= p.Amount })
-	}
-	if i >= 0 {
-		return []Part{{Via: backing[i].Desk, Amount: p.Amount}}
-	}
-	left := p.Amount
-	for _, share := range slices.Backward(backing) {
-		part := Part{Via: share.Desk, Amount: min(share.Amount, left)}
-		parts, left = append(parts, part), left-part.Amount
-		if left == 0 {
-			return parts
-		}
-	}
-	return nil
 }
 
 func (d *draft) spendBacking(asset string, parts []Part) {

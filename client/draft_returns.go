@@ -10,12 +10,13 @@ const (
 	reasonNeverPaid     = "it returns a payment that this key did not make"
 	reasonReturnedTwice = "it returns a payment that has already come back"
 	reasonAlreadySpent  = "it returns a payment whose money its sender has already spent"
+	reasonDeclined      = "it says that a direct note was not credited"
 )
 
-// sendBack returns an uncredited payment to its payer. A direct note debited
-// nobody, one that cannot be opened has no amount, and a return must not bounce.
+// sendBack returns an uncredited amount to its sender. A direct note debited nobody, so its return
+// only tells the sender. A note that cannot be opened has no amount, and a return must not bounce.
 func (d *draft) sendBack(note *Incoming) {
-	if note.Direct() || note.Amount == 0 || note.Returns != nil || note.PassedOn() || d.opaque {
+	if note.Amount == 0 || note.Returns != nil || note.PassedOn() || d.opaque {
 		return
 	}
 	route := note.Route
@@ -37,7 +38,12 @@ func (d *draft) giveBack(note *Incoming, route Route, reason []byte) {
 }
 
 func heldKeyOf(out *Outgoing) string {
-	return ledger.HeldKey(out.To, out.Route.Returns.Number, out.Route.Returns.Index)
+	origin := out.Route.Returns
+	key := ledger.HeldKey(out.To, origin.Number, origin.Index)
+	if origin.Number == 0 { // a direct note has no place, so its id tells it apart
+		key += string(origin.Note[:])
+	}
+	return key
 }
 
 func heldReturn(out *Outgoing) fields {
@@ -67,6 +73,9 @@ func (d *draft) release(key string) {
 // to this sender, for this amount. A draft that was signed and dropped left no tag. One that is still
 // in the pipeline has, but this transition descends from it, and cannot commit without it.
 func (d *draft) takeBack(note *Incoming) (reason string) {
+	if note.Declines() {
+		return reasonDeclined
+	}
 	origin, paidRoute := note.Returns, note.Route
 	paidRoute.Returns = nil
 	tags, at := d.get(ledger.TagsKey(origin.Number)), int(origin.Index)*ledger.TagBytes
@@ -88,18 +97,21 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	}
 	d.set(returnedKey, []byte{1})
 	d.settle(note.From, note.Asset, note.Amount)
-	if note.PassTo != nil {
+	if note.PassTo != nil && note.byDesk() {
 		d.restoreBacking(note)
 	}
 	return reason
 }
 
-// An Origin names one output: the partition that paid it, the transition's number, its place there, and its id.
+// An Origin names one output: the partition that paid it, the transition's number, its place there, and its id. A direct note has number 0.
 type Origin = seal.Origin
 
 // A Route marks an output as a return, or as a wallet's payment that goes through a desk. That of a plain note is zero.
 type Route = seal.Route
 
 func (n *Incoming) origin() *Origin {
+	if n.Direct() {
+		return &Origin{Partition: n.From, Note: n.ID}
+	}
 	return &Origin{Partition: n.From, Number: n.Stamp.Number, Index: n.Stamp.Index, Note: n.ID}
 }

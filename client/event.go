@@ -28,6 +28,8 @@ type Event struct {
 	// since the event before. Paid and Relayed do not list that. Unless Rebuilt is set too, no received note is missing.
 	PaidElsewhere bool
 
+	firstRelease bool // it was stored by a program that recorded no debts
+
 	edits      register.Edits
 	registered bool               // its change says that the chain has a register
 	keep       *format.Keep       // what its change asks of operators; known only of a rebuilt event
@@ -58,6 +60,8 @@ func (e *Event) code(c *codec.Coder) {
 	if !c.Decoding() || c.More() { // an event of an earlier release ends here
 		e.codeRoutes(c)
 		c.Bool(&e.PaidElsewhere)
+	} else {
+		e.firstRelease = true
 	}
 	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0) {
 		e.custody.Code(c)

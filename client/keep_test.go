@@ -85,7 +85,7 @@ func TestAStandbyHasTheUnhandledEventsAsTheyWere(t *testing.T) {
 	contrary := d.options // its own opinion must not rewrite history
 	contrary.Accept = func(note *client.Incoming) bool { return string(note.Memo) == "unwanted" }
 	standby := d.claim(contrary)
-	d.expectStory(standby, "wanted", "unwanted", "")
+	d.expectStory(standby, "wanted", "paid elsewhere", "unwanted", "") // the unwanted note went back
 	if gotNotes, gotBalances := withNotes(standby); !reflect.DeepEqual(gotNotes, notes) || !reflect.DeepEqual(gotBalances, balances) {
 		t.Errorf("the standby has\n%+v %v, and the first had\n%+v %v", gotNotes, gotBalances, notes, balances)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,9 @@ func checkID(id string) error {
 	if len(id) > MaxID {
 		return invalid(fmt.Errorf("the idempotency key has %d bytes, over the limit of %d", len(id), MaxID))
 	}
+	if strings.HasPrefix(id, carryIDPrefix) {
+		return invalid(fmt.Errorf("idempotency keys that begin with %q are kept for balances that are carried over", carryIDPrefix))
+	}
 	return nil
 }
 
@@ -77,7 +81,7 @@ func (p *Payment) seal(net *Network, from Key, stamp *Stamp) (Note, error) {
 // An Incoming is a note as its recipient sees it.
 type Incoming struct {
 	ID     NoteID
-	From   Address // who signed it
+	From   Address // who signed it, which may be a desk that only passed it on: see Payer
 	Stamp  *Stamp  // the transition that debited the sender; nil for a direct note
 	Asset  string
 	Amount uint64
@@ -94,14 +98,20 @@ type Incoming struct {
 	asSent *Incoming // what Accept was given, until the note is booked
 }
 
-// Payer returns whose money the note carries. That is a wallet if a desk of
-// one of these accounts passed the note on, and otherwise it is From.
+// Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.
+// Then it is the wallet if the desk is of one of these accounts, and otherwise the zero Address: nobody vouches for it.
 func (n *Incoming) Payer(trusted ...Hash) Address {
-	if n.For != nil && n.Returns == nil && slices.Contains(trusted, n.Stamp.Account) && n.Stamp.Account != (Hash{}) {
+	switch {
+	case n.For == nil || n.Returns != nil || !n.byDesk():
+		return n.From
+	case slices.Contains(trusted, n.Stamp.Account):
 		return n.For.Partition
 	}
-	return n.From
+	return Address{}
 }
+
+// byDesk reports whether a desk paid the note. A direct note has no stamp, and a wallet's has no account.
+func (n *Incoming) byDesk() bool { return !n.Direct() && n.Stamp.Account != (Hash{}) }
 
 // PassedOn reports whether the note carried a wallet's money, which this desk paid on to another address.
 func (n *Incoming) PassedOn() bool { return n.Discarded == reasonPassedOn }

@@ -113,7 +113,7 @@ func (w *Writer) decide(note *Incoming) {
 	}
 	sent := *note
 	if !w.options.Accept(note) {
-		note.Discarded = cmp.Or(note.Discarded, "the application turned it down")
+		note.Discarded = cmp.Or(note.Discarded, reasonTurnedDown)
 	} else if err := ledger.CheckAsset(note.Asset, note.Amount); err != nil {
 		note.Discarded = err.Error()
 	}

@@ -42,7 +42,7 @@ type printedNote struct {
 	Amount uint64         `json:"amount,string"`
 	Asset  string         `json:"asset"`
 	Memo   string         `json:"memo"`
-	From   client.Address `json:"from"`
+	From   client.Address `json:"from,omitzero"`
 	Direct bool           `json:"direct"`
 	deskd.Route
 	Claimed uint64 `json:"claimed_amount,string,omitempty"` // of a direct note that was not credited
@@ -72,6 +72,12 @@ func describeOrigin(note deskd.Received) string {
 	switch {
 	case note.Direct:
 		return fmt.Sprintf("direct from %v", note.From)
+	case note.Declines != (client.NoteID{}):
+		return fmt.Sprintf("of direct note %v were not credited by %v", note.Declines, note.From)
+	case note.ClaimedFrom != (client.Address{}):
+		return describePassedOn(note.Route)
+	case note.Via != (client.Address{}):
+		return fmt.Sprintf("paid from %v, %s", note.From, describePassedOn(note.Route))
 	case note.Returns != (client.NoteID{}):
 		return fmt.Sprintf("return of note %v from %v", note.Returns, note.From)
 	case note.PassTo != (client.Address{}):
@@ -80,7 +86,18 @@ func describeOrigin(note deskd.Received) string {
 	return fmt.Sprintf("paid from %v", note.From)
 }
 
+func describePassedOn(route deskd.Route) string {
+	if route.ClaimedFrom != (client.Address{}) {
+		return fmt.Sprintf("passed on by %v, which says that %v paid it and wrote the memo", route.Via, route.ClaimedFrom)
+	}
+	return fmt.Sprintf("passed on by %v", route.Via)
+}
+
 func mentionUncredited(cmd *cobra.Command, note deskd.Received) {
+	if note.Declines != (client.NoteID{}) {
+		progress(cmd, "%d %s %s: %q", note.Amount, printable(note.Asset), describeOrigin(note), note.Raw())
+		return
+	}
 	claim, fate := "", ""
 	if note.From != (client.Address{}) {
 		claim = fmt.Sprintf(" (%d %s from %v)", note.Amount, printable(note.Asset), note.From)

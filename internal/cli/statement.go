@@ -56,7 +56,20 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 
 // remark says in words what JSON says in fields.
 func (e entry) remark() string {
+	remark := e.verdict()
 	switch {
+	case e.Via == (client.Address{}):
+		return remark
+	case remark != "":
+		remark += "; "
+	}
+	return remark + describePassedOn(e.Route)
+}
+
+func (e entry) verdict() string {
+	switch {
+	case e.Declines != (client.NoteID{}):
+		return fmt.Sprintf("direct note %v was not credited", e.Declines)
 	case e.Returned:
 		return e.Reason + "; it went back to its payer"
 	case e.Reason == "" && e.Returns != (client.NoteID{}):

@@ -160,16 +160,21 @@ var lastTime = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)
 
 // A Route is what a note says about other notes. A plain one says nothing.
 type Route struct {
-	Returns client.NoteID  `json:"returns,omitzero"`      // the payment that it gives back
-	PassTo  client.Address `json:"pass_to,omitzero"`      // whom a wallet asks the desk to pay
-	Via     client.Address `json:"via,omitzero"`          // the desk that passed it on
-	For     client.NoteID  `json:"for_note_id,omitzero"`  // and the wallet's own note
-	Whole   uint64         `json:"whole,string,omitzero"` // the amount of the payment that it is a part of
+	Returns  client.NoteID  `json:"returns,omitzero"`     // the payment that it gives back
+	Declines client.NoteID  `json:"declines,omitzero"`    // the direct note that was not credited
+	PassTo   client.Address `json:"pass_to,omitzero"`     // whom a wallet asks the desk to pay
+	Via      client.Address `json:"via,omitzero"`         // the desk that passed it on
+	For      client.NoteID  `json:"for_note_id,omitzero"` // and the wallet's own note
+	// ClaimedFrom is the wallet that a desk which is not trusted says it passed the note on for.
+	ClaimedFrom client.Address `json:"claimed_from,omitzero"`
+	Whole       uint64         `json:"whole,string,omitzero"` // the amount of the payment that it is a part of
 }
 
 func routeOf(r client.Route) Route {
 	route := Route{Whole: r.Whole}
-	if r.Returns != nil {
+	if r.Declines() {
+		route.Declines = r.Returns.Note
+	} else if r.Returns != nil {
 		route.Returns = r.Returns.Note
 	}
 	if r.PassTo != nil {
@@ -184,7 +189,7 @@ func routeOf(r client.Route) Route {
 // Received is a consumed note.
 type Received struct {
 	Note
-	From     client.Address `json:"from,omitzero"` // zero if it cannot be opened
+	From     client.Address `json:"from,omitzero"` // zero if it cannot be opened, or ClaimedFrom is set
 	Direct   bool           `json:"direct"`
 	Credited bool           `json:"credited"`
 	Reason   string         `json:"reason,omitempty"` // why not
@@ -194,6 +199,7 @@ type Received struct {
 }
 
 // ReceivedOf returns a note as the API tells it. If a desk of these accounts passed it on, it is from the wallet.
+// If any other desk did, it is from nobody, so that its memo cannot pass for that desk's own.
 func ReceivedOf(n *client.Incoming, trusted ...client.Hash) Received {
 	r := Received{
 		Note: noteOf(n.ID, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...), Direct: n.Direct(),
@@ -201,6 +207,9 @@ func ReceivedOf(n *client.Incoming, trusted ...client.Hash) Received {
 	}
 	if r.From != n.From {
 		r.Via = n.From
+		if r.From == (client.Address{}) {
+			r.ClaimedFrom = n.For.Partition
+		}
 	} else if !r.PassedOn {
 		r.For = client.NoteID{} // nothing vouches for it
 	}

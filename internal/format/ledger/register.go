@@ -21,6 +21,8 @@ const (
 	heldTable     = 'h'
 	owedTable     = 'o'
 	backingTable  = 'b'
+	accountTable  = 'a'
+	refusalsTable = 'n'
 )
 
 const maxRecordKey = 128
@@ -160,3 +162,18 @@ func (b *Backing) Code(c *codec.Coder) {
 		}
 	})
 }
+
+// AccountKey holds the id of the account of a desk that has paid this wallet.
+func AccountKey(desk format.Address) string { return string(accountTable) + string(desk[:]) }
+
+// RefusalsKey holds a wallet's Refusals for a payee.
+func RefusalsKey(payee format.Address) string { return string(refusalsTable) + string(payee[:]) }
+
+// MaxRefusals is the most accounts in Refusals.
+const MaxRefusals = 16
+
+// Refusals lists the accounts whose money a payee has turned down, the latest last.
+type Refusals []format.Hash
+
+// Code implements codec.Value.
+func (r *Refusals) Code(c *codec.Coder) { codec.List(c, (*[]format.Hash)(r), MaxRefusals) }

@@ -7,7 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// An Origin names one output of a committed transition.
+// An Origin names one output of a committed transition. With Number 0 it names a direct note, and Partition is its sender.
 type Origin struct {
 	Partition format.Address // that paid it
 	Number    uint64
@@ -42,6 +42,9 @@ func (r *Route) Code(c *codec.Coder) {
 	codec.Option(c, &r.For)
 	codec.Uint(c, &r.Whole)
 }
+
+// Declines reports whether the note only says that the direct note Returns.Note was not credited. Its memo says why.
+func (r *Route) Declines() bool { return r.Returns != nil && r.Returns.Number == 0 }
 
 // codeLast codes a route at the end of a plaintext, where a zero one takes no bytes.
 func (r *Route) codeLast(c *codec.Coder) {

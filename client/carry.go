@@ -1,0 +1,68 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// The first release kept no record of what a desk owes wallets. A desk carries such a balance over with a message
+// to the wallet, and the transition that pays the message records the debt. Its idempotency key makes that happen once.
+const (
+	carryIDPrefix   = "nrcarry1."
+	memoCarriedOver = "the desk carries over an earlier balance of " // and the amount
+)
+
+var errCarryNeedsDesk = errors.New("only a desk can carry a balance over, and only to a key outside its account")
+
+// CarryOver records that a desk owes a wallet an amount which it paid under the first release, and tells the wallet.
+// It debits nothing, so a wrong amount makes money: get it from Unspent. It takes effect once for a wallet and an asset,
+// and a repeat with another amount is ErrKeyReused. It calls done as PayAsync does.
+func (w *Writer) CarryOver(debt Debt, done func(Result)) {
+	if err := (Payment{To: debt.Wallet, Asset: debt.Asset, Amount: debt.Amount}).Check(); err != nil {
+		done(refused(NoteID{}, err))
+		return
+	}
+	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: fmt.Append(nil, memoCarriedOver, debt.Amount)}
+	w.submit([]Outgoing{{ID: carryIDPrefix + debt.Wallet.String() + debt.Asset, Payment: message}}, done)
+}
+
+// figureAfter returns the number that a memo gives after these words, if that is all that it says.
+func figureAfter(words string, memo []byte) (figure uint64, said bool) {
+	digits, said := strings.CutPrefix(string(memo), words)
+	figure, err := strconv.ParseUint(digits, 10, 64)
+	return figure, said && err == nil
+}
+
+// oweCarried records the debt, if a payment is the message of CarryOver.
+func (d *draft) oweCarried(out Outgoing) error {
+	if !strings.HasPrefix(out.ID, carryIDPrefix) {
+		return nil
+	}
+	if !d.keepsRecordOf(out.To) {
+		return errCarryNeedsDesk
+	}
+	amount, _ := figureAfter(memoCarriedOver, out.Memo)
+	d.owe(out.To, out.Asset, amount)
+	return nil
+}
+
+// readMessage lets a wallet learn of a debt that was carried over. It adds nothing to the balance, and backs no more than that.
+func (d *draft) readMessage(note *Incoming) {
+	if d.account != nil || !note.byDesk() || !d.names(note) && d.policy != nil && !d.policy.Anyone {
+		return
+	}
+	carried, said := figureAfter(memoCarriedOver, note.Memo)
+	if !said {
+		return
+	}
+	held, backed := d.Balances.Of(note.Asset), total(d.backing(note.Asset))
+	if held.Cmp(backed) <= 0 {
+		return
+	}
+	if unbacked := held.Sub(backed); unbacked.Cmp64(carried) < 0 {
+		carried = unbacked.Lo
+	}
+	d.addBacking(note, carried)
+}

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// Each treasury's money is good only where that treasury is trusted. So a wallet
+// remembers whose desks pay it, and which payee has turned down whose money.
+
+// A holding is what one treasury's desks owe a wallet.
+type holding struct {
+	account Hash
+	shares  ledger.Backing
+}
+
+func total(shares ledger.Backing) (sum Amount) {
+	for _, share := range shares {
+		sum = sum.AddWrap64(share.Amount)
+	}
+	return sum
+}
+
+// meet records the account of a desk that pays this wallet.
+func (d *draft) meet(desk Address, account Hash) {
+	if d.get(ledger.AccountKey(desk)) == nil {
+		d.set(ledger.AccountKey(desk), account[:])
+	}
+}
+
+// accountOf returns a desk's account. One with no record counts as the first trusted one's, until its next note says whose it is.
+func (d *draft) accountOf(desk Address) (account Hash, recorded bool) {
+	recorded = d.load(ledger.AccountKey(desk), &account)
+	if !recorded && len(d.net.Trusted) > 0 {
+		account = d.net.Trusted[0]
+	}
+	return account, recorded
+}
+
+func (d *draft) refusals(payee Address) (refusals ledger.Refusals) {
+	d.load(ledger.RefusalsKey(payee), &refusals)
+	return refusals
+}
+
+// learnFromReturn remembers a payee that did not trust the desk which passed a payment on.
+func (d *draft) learnFromReturn(note *Incoming) {
+	memo := string(note.Memo)
+	if memo != reasonPayeeSays+reasonUntrusted && memo != reasonPayeeSays+reasonTurnedDown {
+		return
+	}
+	account := note.Stamp.Account
+	refusals := slices.DeleteFunc(d.refusals(*note.PassTo), func(id Hash) bool { return id == account })
+	refusals = append(refusals, account)
+	refusals = refusals[max(len(refusals)-ledger.MaxRefusals, 0):]
+	d.set(ledger.RefusalsKey(*note.PassTo), codec.Encode(&refusals))
+}
+
+// split chooses the desks that a wallet's payment goes through. If no choice covers it, it returns nil.
+// The payment is then one plain note, so that it is credited or returned whole.
+func (d *draft) split(p Payment) []Part {
+	if d.account != nil || d.opaque || p.Amount == 0 {
+		return nil
+	}
+	for _, shares := range d.choices(p) {
+		if total(shares).Cmp64(p.Amount) >= 0 {
+			return takeShares(shares, p)
+		}
+	}
+	return nil
+}
+
+// choices lists the sets of shares that the payee may accept, the likeliest first.
+func (d *draft) choices(p Payment) (choices []ledger.Backing) {
+	backing := d.backing(p.Asset)
+	own, isDesk := d.accountOf(p.To)
+	isDesk = isDesk || slices.ContainsFunc(backing, func(s ledger.Share) bool { return s.Desk == p.To })
+	refusals, holdings := d.refusals(p.To), d.holdings(backing)
+	slices.SortStableFunc(holdings, func(a, b holding) int {
+		return cmp.Or(
+			trueFirst(isDesk && a.account == own, isDesk && b.account == own),
+			cmp.Compare(slices.Index(refusals, a.account), slices.Index(refusals, b.account)),
+			trueFirst(d.trustsAccount(a.account), d.trustsAccount(b.account)),
+			total(b.shares).Cmp(total(a.shares)),
+		)
+	})
+	var mixed ledger.Backing
+	for _, h := range holdings {
+		choices = append(choices, h.shares)
+		// A desk would return the other treasuries' parts, and be paid in part.
+		if !isDesk && !slices.Contains(refusals, h.account) {
+			mixed = append(mixed, h.shares...)
+		}
+	}
+	return append(choices, mixed)
+}
+
+func (d *draft) holdings(backing ledger.Backing) (holdings []holding) {
+	for _, share := range backing {
+		account, _ := d.accountOf(share.Desk)
+		i := slices.IndexFunc(holdings, func(h holding) bool { return h.account == account })
+		if i < 0 {
+			i = len(holdings)
+			holdings = append(holdings, holding{account: account})
+		}
+		holdings[i].shares = append(holdings[i].shares, share)
+	}
+	return holdings
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// takeShares pays out of shares that cover the payment: through one desk if it can, and else through as few as it can.
+// The payee is preferred, and then the smallest share.
+func takeShares(shares ledger.Backing, p Payment) (parts []Part) {
+	slices.SortStableFunc(shares, func(a, b ledger.Share) int { return cmp.Compare(a.Amount, b.Amount) })
+	i := slices.IndexFunc(shares, func(s ledger.Share) bool { return s.Amount >= p.Amount && s.Desk == p.To })
+	if i < 0 {
+		i = slices.IndexFunc(shares, func(s ledger.Share) bool { return s.Amount >= p.Amount })
+	}
+	if i >= 0 {
+		return []Part{{Via: shares[i].Desk, Amount: p.Amount}}
+	}
+	for left := p.Amount; left > 0; shares = shares[:len(shares)-1] {
+		largest := shares[len(shares)-1]
+		part := Part{Via: largest.Desk, Amount: min(largest.Amount, left)}
+		parts = append(parts, part)
+		left -= part.Amount
+	}
+	return parts
+}

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+)
+
+// A Debt is an amount of one asset between a desk and a key outside its account.
+type Debt struct {
+	Wallet Address `json:"wallet"`
+	Asset  string  `json:"asset"`
+	Amount uint64  `json:"amount,string"`
+}
+
+// A Tally sums what went between a desk and outsiders with no record of a debt.
+type Tally struct {
+	Desk     Address `json:"desk"`
+	Paid     []Debt  `json:"paid"`     // under the first release
+	Credited []Debt  `json:"credited"` // on the sender's word alone, in any release
+}
+
+type purse struct {
+	wallet Address
+	asset  string
+}
+
+type sums map[purse]uint64
+
+func (s sums) add(wallet Address, asset string, amount uint64) {
+	p := purse{wallet, asset}
+	s[p] += min(amount, math.MaxUint64-s[p])
+}
+
+func (s sums) list() (debts []Debt) {
+	order := func(a, b purse) int { return cmp.Or(a.wallet.Compare(b.wallet), cmp.Compare(a.asset, b.asset)) }
+	for _, p := range slices.SortedFunc(maps.Keys(s), order) {
+		if s[p] > 0 {
+			debts = append(debts, Debt{p.wallet, p.asset, s[p]})
+		}
+	}
+	return debts
+}
+
+// TallyOf reads a desk's transitions up to number head from its state folders. Together they must have every one,
+// since a missing credit would let a wallet spend its money twice.
+func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error) {
+	paid, credited, seen := sums{}, sums{}, make([]bool, head+1)
+	tally := new(Tally)
+	for _, records := range folders {
+		tally.Desk = records.key.Address()
+		for e, err := range records.Events(0) {
+			if err != nil {
+				return nil, err
+			}
+			joined := e.Number == 1 && len(e.Balances) == 0
+			if e.Number <= head && !seen[e.Number] && (!e.Rebuilt || joined) {
+				seen[e.Number] = true
+				e.tally(account, paid, credited)
+			}
+		}
+	}
+	if missing := slices.Index(seen[1:], false); missing >= 0 {
+		return nil, invalid(fmt.Errorf("no state folder that was given has the notes of transition %d", missing+1))
+	}
+	tally.Paid, tally.Credited = paid.list(), credited.list()
+	return tally, nil
+}
+
+func (e *Event) tally(account *Account, paid, credited sums) {
+	for _, out := range e.Paid {
+		if e.firstRelease && account.Index(out.To) < 0 {
+			paid.add(out.To, out.Asset, out.Amount)
+		}
+	}
+	for _, note := range e.Received {
+		if note.Discarded == "" && note.Returns == nil && note.PassTo == nil && account.Index(note.From) < 0 {
+			credited.add(note.From, note.Asset, note.Amount)
+		}
+	}
+}
+
+// Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
+// present desks, since a wallet may have spent its money at any. What a desk credited counts first against that
+// desk's own payments, and then against the others' in the account's order. So all desks reach the same shares.
+func Unspent(account *Account, desk Address, tallies ...*Tally) ([]Debt, error) {
+	tallies, err := inOrder(account, tallies)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	left, elsewhere := map[Address]sums{}, sums{}
+	for _, tally := range tallies {
+		own := sums{}
+		for _, debt := range tally.Paid {
+			own.add(debt.Wallet, debt.Asset, debt.Amount)
+		}
+		for _, debt := range tally.Credited {
+			elsewhere.add(debt.Wallet, debt.Asset, own.deduct(purse{debt.Wallet, debt.Asset}, debt.Amount))
+		}
+		left[tally.Desk] = own
+	}
+	for p, spent := range elsewhere {
+		for _, tally := range tallies {
+			spent = left[tally.Desk].deduct(p, spent)
+		}
+	}
+	return left[desk].list(), nil
+}
+
+// deduct takes as much of an amount as it can, and returns the rest.
+func (s sums) deduct(p purse, amount uint64) (rest uint64) {
+	taken := min(s[p], amount)
+	if taken > 0 {
+		s[p] -= taken
+	}
+	return amount - taken
+}
+
+// inOrder sorts tallies as the account lists its desks, and checks that there is one of each.
+func inOrder(account *Account, tallies []*Tally) ([]*Tally, error) {
+	byPlace := make([]*Tally, len(account.Partitions))
+	for _, tally := range tallies {
+		place := account.Index(tally.Desk)
+		if place < 0 {
+			return nil, fmt.Errorf("a tally is of %v, which is no desk of this account", tally.Desk)
+		}
+		if byPlace[place] != nil {
+			return nil, fmt.Errorf("two tallies are of desk %v", tally.Desk)
+		}
+		byPlace[place] = tally
+	}
+	for place, desk := range account.Partitions {
+		if byPlace[place] == nil && !account.HasLeft(desk) {
+			return nil, fmt.Errorf("the tally of desk %v is missing, and a wallet may have spent its money there", desk)
+		}
+	}
+	return slices.DeleteFunc(byPlace, func(t *Tally) bool { return t == nil }), nil
+}
