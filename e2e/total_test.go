@@ -43,6 +43,7 @@ func TestATotalNeedsEveryDeskAndCountsDebts(t *testing.T) {
 	}
 	verify("early", "a", "b").exits(1, n.address(n.desk(2))+" is missing")
 	verify("early", "a", "a", "c").exits(1, "disclosed twice")
+	verify("", "a", "b", "c").exits(2, "--root: the file's name is empty")
 	verify("early", "early").exits(1, "none of the files is a disclosure")
 	got := totalOf("early", "a", "b", "c").Assets["USD"]
 	equal(t, "held, owed and total", got.Held+" "+got.Owed+" "+got.Total, "700 300 1000")

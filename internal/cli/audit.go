@@ -66,8 +66,8 @@ Only an earlier root can show that the network was rolled back. So this user's l
 audited root is checked too, whatever --state is. On a new machine, give --since.`,
 		Example: "  noterelay audit --account net/treasury.toml --key net/auditor.key",
 	}
-	since := cmd.Flags().String("since", "", "also require the account to descend from the root in this `file`, from 'noterelay save root'")
-	return asAccountReader(cmd, func(s *session, account *client.Account) error { return s.audit(account, *since) })
+	cmd.Flags().String("since", "", "also require the account to descend from the root in this `file`, from 'noterelay save root'")
+	return asAccountReader(cmd, (*session).audit)
 }
 
 // auditFiles returns where audited roots are kept: in --state, and in the user's default folder.
@@ -96,13 +96,13 @@ func earlierRoots(paths []string) (roots []*client.Root, err error) {
 	return roots, nil
 }
 
-func (s *session) audit(account *client.Account, sinceFile string) error {
+func (s *session) audit(account *client.Account) error {
 	paths, err := s.auditFiles(account)
 	if err != nil {
 		return err
 	}
 	earlier, earlierErr := earlierRoots(paths)
-	given, err := s.loadRoot("since", sinceFile, account)
+	given, err := s.loadRoot("since", account)
 	if err := errors.Join(earlierErr, err); err != nil {
 		return err
 	}

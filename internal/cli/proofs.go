@@ -110,9 +110,10 @@ func saveRootCommand() *cobra.Command {
 
 // asProver makes cmd save a proof that starts from the desk's leaf in a root.
 func asProver(cmd *cobra.Command, prove func(*session, *client.Account, *client.Root, *evidence.Inclusion) (codec.Value, error)) *cobra.Command {
-	rootFile, save := cmd.Flags().String("root", "", "a `file` from 'noterelay save root' (default the latest root)"), addSaver(cmd)
+	cmd.Flags().String("root", "", "a `file` from 'noterelay save root' (default the latest root)")
+	save := addSaver(cmd)
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
-		root, err := s.loadRoot("root", *rootFile, account)
+		root, err := s.loadRoot("root", account)
 		if root == nil && err == nil {
 			root, err = s.Root(cmd.Context(), s.key, account)
 		}
@@ -132,9 +133,13 @@ func asProver(cmd *cobra.Command, prove func(*session, *client.Account, *client.
 }
 
 // loadRoot reads and verifies the root that a flag names, or returns nil. The account may be nil.
-func loadRoot(flag, path string, network *client.Network, account *client.Account) (*client.Root, error) {
-	if path == "" {
+func loadRoot(cmd *cobra.Command, flag string, network *client.Network, account *client.Account) (*client.Root, error) {
+	if !cmd.Flags().Changed(flag) {
 		return nil, nil
+	}
+	path := cmd.Flag(flag).Value.String()
+	if path == "" { // as from a script's unset variable, which must not turn a check off
+		return nil, flagError(flag, errors.New("the file's name is empty"))
 	}
 	root := new(client.Root)
 	err := client.LoadProof(path, root)
@@ -145,9 +150,9 @@ func loadRoot(flag, path string, network *client.Network, account *client.Accoun
 }
 
 // loadRoot is the same for a command that can ask the operators for keys that its network file lacks.
-func (s *session) loadRoot(flag, path string, account *client.Account) (root *client.Root, err error) {
+func (s *session) loadRoot(flag string, account *client.Account) (root *client.Root, err error) {
 	err = s.VerifySaved(s.cmd.Context(), func() (err error) {
-		root, err = loadRoot(flag, path, s.Network(), account)
+		root, err = loadRoot(s.cmd, flag, s.Network(), account)
 		return err
 	})
 	return root, err

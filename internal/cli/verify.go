@@ -31,7 +31,7 @@ must be of an account that the network file trusts, if it names any.
 		Args:    cobra.MinimumNArgs(1),
 	}
 	accountFile := cmd.Flags().String("account", "", "accept only proofs of the account in this `file`")
-	rootFile := cmd.Flags().String("root", "", "accept only proofs against the root in this `file`")
+	cmd.Flags().String("root", "", "accept only proofs against the root in this `file`")
 	total := cmd.Flags().Bool("total", false, "total the treasury, and fail unless every desk is disclosed")
 	loadNetwork := addNetworkFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
@@ -46,7 +46,7 @@ must be of an account that the network file trusts, if it names any.
 				return flagError("account", err)
 			}
 		}
-		v.Root, err = loadRoot("root", *rootFile, v.Network, v.Account)
+		v.Root, err = loadRoot(cmd, "root", v.Network, v.Account)
 		if err != nil {
 			return err
 		}
