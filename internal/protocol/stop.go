@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 )
 
@@ -16,6 +17,12 @@ func (c *Core) Stop() { c.catchUp.Stop() }
 
 // Stopped reports whether the marks are durable, so that the process may end.
 func (c *Core) Stopped() bool { return c.catchUp.Stopped() }
+
+// Vacant asks some nodes of this operator whether they vote in a shard in which this one
+// is outranked. It reports whether all have said that they do not.
+func (c *Core) Vacant(shard format.Shard, siblings []uint32) bool {
+	return c.catchUp.Vacant(shard, siblings)
+}
 
 // Waiting says for whom the node waits before it can vote, or returns nil.
 func (c *Core) Waiting() *catchup.Wait { return c.catchUp.Waiting() }

@@ -60,6 +60,9 @@ type shard struct {
 	allAgreed  bool          // every peer has consented to a merge of all disks
 	copied     bool          // in a planned move: the source has been read to its end once, and may now freeze
 	trusted    bool          // by the administrator
+
+	outrankedBy format.Epoch  // the last that Vacant was asked about
+	outrankedAt time.Duration // and when it first was
 }
 
 // A question is a node's request for a page.

@@ -16,7 +16,6 @@ const (
 
 	settle      = 2 * time.Second  // that the nodes must stay the same before any shard moves
 	unheld      = 10 * time.Second // before taking a shard whose holder nobody remembers
-	rivalHeard  = 10 * time.Second // within which gossip names whoever outranked this node
 	movesAtOnce = 16
 )
 
@@ -32,6 +31,7 @@ type Replicas interface {
 	Place(format.Shard, catchup.Order)
 	Outrank(format.Shard, format.Epoch)
 	Erase(format.Shard)
+	Vacant(shard format.Shard, siblings []uint32) bool
 }
 
 // A Planner works out what one node should take and give up. It does no I/O.
@@ -47,6 +47,7 @@ type Planner struct {
 	wanted    []uint32
 	moving    map[format.Shard]*move
 	outranked map[format.Shard]time.Duration
+	voted     map[format.Shard]bool // in this process
 }
 
 // Step gives the replicas their orders, given the live members. It returns news to gossip.
@@ -54,6 +55,9 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 	p.count(now, members)
 	for id := range format.Shard(len(p.Table)) {
 		s := replicas.Shard(id)
+		if s.Current() {
+			p.voted[id] = true
+		}
 		if m := p.moving[id]; m != nil && p.over(members, id, s, m) {
 			delete(p.moving, id)
 		}
@@ -63,7 +67,7 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 		if held := p.Table[id]; s != nil {
 			replicas.Outrank(id, held.Epoch) // even by this node's own claim, if that went with a lost disk
 		}
-		order := p.order(now, members, id, s)
+		order := p.order(now, members, id, replicas)
 		replicas.Place(id, order)
 		if s != nil && !order.Hold && p.leftOver(id, s) {
 			replicas.Erase(id)
@@ -130,6 +134,7 @@ func (p *Planner) holds(id format.Shard) bool {
 func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 	if p.silent == nil {
 		p.silent, p.moving, p.outranked = map[uint32]time.Duration{}, map[format.Shard]*move{}, map[format.Shard]time.Duration{}
+		p.voted = map[format.Shard]bool{}
 	}
 	nodes, silent := map[uint32]bool{}, map[uint32]time.Duration{}
 	for node, m := range members {
@@ -160,15 +165,15 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 	}
 }
 
-func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.Shard, s *host.Replica) catchup.Order {
-	held := p.Table[id]
+func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.Shard, replicas Replicas) catchup.Order {
+	s, held := replicas.Shard(id), p.Table[id]
 	hold := catchup.Order{Hold: true, Once: true}
 	if m := p.moving[id]; m != nil {
 		hold.From = &m.source
 		return hold
 	}
 	if p.holds(id) {
-		hold.Hold = !p.awaitsRival(now, id, s)
+		hold.Hold = !p.awaitsRival(now, members, id, replicas)
 		return hold
 	}
 	_, lives := members[held.Node]
@@ -188,19 +193,4 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		return hold
 	}
 	return catchup.Order{}
-}
-
-// awaitsRival reports whether an epoch that the table has yet to hear of has just outranked this node.
-func (p *Planner) awaitsRival(now time.Duration, id format.Shard, s *host.Replica) bool {
-	if s == nil || s.Mine() != 0 || s.Epochs()[p.Operator] <= p.Table[id].Epoch {
-		delete(p.outranked, id)
-		return false
-	}
-	if _, known := p.outranked[id]; !known {
-		p.outranked[id] = now
-	}
-	if s.Heir() != 0 { // to claim the shard back is to give up the replica, so the heir gets a holder's grace
-		return now-p.outranked[id] < max(p.Grace, rivalHeard)
-	}
-	return now-p.outranked[id] < rivalHeard
 }

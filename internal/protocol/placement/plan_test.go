@@ -29,6 +29,9 @@ func (b *bench) Shard(id format.Shard) *host.Replica    { return b.shards[id] }
 func (b *bench) Place(id format.Shard, o catchup.Order) { b.orders[id] = o }
 func (b *bench) Erase(id format.Shard)                  { b.shards[id] = nil }
 
+// Vacant is never true, since no sibling answers.
+func (b *bench) Vacant(format.Shard, []uint32) bool { return false }
+
 func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
 	b.shards[id].LearnEpoch(0, epoch)
 }

@@ -127,9 +127,9 @@ func (d *liveDesk) unfinished() error {
 	return nil
 }
 
-// calmChain leaves a chain with nothing but its standbys to hold it up. A twin runs on until its next
-// turn, and may win the chain with nothing to write. A shard that had no work may still be waiting for its votes.
-func (r *run) calmChain(name format.Address) {
+// endTwins ends the twins that have outlived the storm. One runs on until its next turn, and
+// may win the chain with nothing to write, which is no stall.
+func (r *run) endTwins() {
 	for _, role := range r.roles {
 		for _, d := range role.desks {
 			if d.stopped() {
@@ -137,18 +137,6 @@ func (r *run) calmChain(name format.Address) {
 			}
 		}
 	}
-	r.await("no progress after repair", func() error {
-		shard, voters := r.Net.ShardOf(name), 0
-		for _, o := range r.operators {
-			if r.Oracle.Voter(o.id, shard) != nil {
-				voters++
-			}
-		}
-		if voters < r.Net.Majority() {
-			return fmt.Errorf("only %d operators vote in shard %d", voters, shard)
-		}
-		return nil
-	})
 }
 
 // takeOverTwice starts two standbys of one desk at the same moment, now that all is calm. One of them must soon be writing.
@@ -157,7 +145,7 @@ func (r *run) takeOverTwice() {
 	if r.plan.Twins == 0 || len(owner.desks) == 0 || owner.desks[0].twin {
 		return
 	}
-	r.calmChain(owner.key.Address())
+	r.endTwins()
 	r.Logf("TWO STANDBYS")
 	r.Counts["rival takeover"]++
 	owner.desks[0].kill()

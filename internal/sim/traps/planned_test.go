@@ -1,0 +1,87 @@
+package traps
+
+import (
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/catchup"
+	"noterelay.example/noterelay/internal/protocol/placement"
+	"noterelay.example/noterelay/internal/sim"
+)
+
+// gossipTime is less than a node waits for news of a rival.
+const gossipTime = 8 * time.Second
+
+// planWithoutNews runs the real planner on a node that takes itself for the shard's holder, and never hears otherwise.
+// It takes these siblings to be alive.
+func (s stage) planWithoutNews(n *sim.Node, siblings ...*sim.Node) {
+	planner := placement.Planner{Self: n.ID.Index, Operator: n.ID.Operator, Grace: placement.DefaultGrace, Table: placement.First(1, 1)}
+	members := map[uint32]placement.Member{n.ID.Index: {}}
+	for _, sibling := range siblings {
+		members[sibling.ID.Index] = placement.Member{Retiring: true} // so that the shard is wanted where it is
+	}
+	n.Place(0, catchup.Order{})
+	var step func()
+	step = func() {
+		n.Steer(func(core *protocol.Core) { planner.Step(s.Now, members, core) })
+		s.After(200*time.Millisecond, step)
+	}
+	step()
+}
+
+// The other four have lost power, so none of them votes until the fifth has answered.
+func TestANodeDoesNotWaitForARivalThatIsItsOwnLostDisk(t *testing.T) {
+	s, n, spare := pairs(t)
+	boot(n[0])
+	s.untilVoting(n[0]) // in an epoch that its operator's table never hears of
+	n[0].Wipe()
+	each(boot, n...)
+	s.planWithoutNews(n[0], spare[0])
+	began := s.Now
+	s.untilVoting(n...)
+	s.want(s.Now-began < 2*time.Second, "all vote within two simulated seconds")
+}
+
+func TestAnOutrankedNodeSparesASiblingThatVotes(t *testing.T) {
+	// In each, the spare replaces the holder, which then comes back.
+	for name, fault := range map[string]func(s stage, holder, spare *sim.Node, replaced func()){
+		"it says that it votes": func(s stage, holder, spare *sim.Node, replaced func()) {
+			holder.Wipe()
+			replaced()
+			holder.Start()
+			s.planWithoutNews(holder, spare)
+		},
+		"it does not answer": func(s stage, holder, spare *sim.Node, replaced func()) {
+			holder.Wipe()
+			s.Hold(sim.From(holder), sim.To(spare))
+			replaced()
+			holder.Start()
+			s.planWithoutNews(holder, spare)
+		},
+		"no sibling is known yet": func(s stage, holder, _ *sim.Node, replaced func()) {
+			holder.Wipe()
+			replaced()
+			holder.Start()
+			s.planWithoutNews(holder)
+		},
+		"it joined during a pause": func(s stage, holder, _ *sim.Node, replaced func()) {
+			s.planWithoutNews(holder, s.Node(0, 2))
+			holder.Pause()
+			replaced()
+			holder.Resume()
+			s.Offer(holder, s.NewNote(s.Writer().Address, 0))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, n := fiveWith(t, sim.Config{Nodes: 3})
+			spare := s.Node(0, 1)
+			fault(s, n[0], spare, func() {
+				replace(spare)
+				s.untilVoting(spare)
+			})
+			s.Run(gossipTime)
+			s.want(n[0].Replica(0).Mine() == 0 && votes(spare), "the sibling still votes")
+		})
+	}
+}
