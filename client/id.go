@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/keyed"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // An idempotency key must mean one note on every machine that holds the sender's key.
@@ -53,45 +51,26 @@ func (c *Client) putRecord(ctx context.Context, side Key, record *keyed.Record) 
 	return record, err
 }
 
-// recordFirstUse records a key that this folder has sent nothing under, and sends its note. If that
-// fails, the note has not left, and the result is Refused unless the operators fell silent about the record.
-func (o *Outbox) recordFirstUse(ctx context.Context, id string, l *letter) Result {
-	err := o.client.Connect(ctx)
+// recordAndSend records a letter's key, and sends the note that the record names. Until the operators have
+// answered, another folder may have sent that note, so a failure is in doubt. Again says that this folder has tried before.
+func (o *Outbox) recordAndSend(ctx context.Context, id string, l *letter, again bool) Result {
+	var first *keyed.Record
+	err := o.checkNotDesk(ctx, l.unrecorded)
 	if err == nil {
-		err = o.checkNotDesk(ctx, l.unrecorded)
+		first, err = o.client.putRecord(ctx, o.recordKey(id), l.record())
 	}
 	switch {
 	case errors.Is(err, errDeskSends):
 		return o.forget(id, err)
-	case err != nil && ctx.Err() == nil:
-		return o.conclude(id, l, refused(l.note.ID, err))
 	case err != nil:
-		return inDoubt(l.note.ID, err)
+		return inDoubt(l.note.ID, idUnchecked(err))
 	}
-	first, err := o.client.putRecord(ctx, o.recordKey(id), l.record())
-	problem, declined := errors.AsType[*wire.Problem](err)
-	switch {
-	case err == nil:
-		return o.follow(ctx, id, l, first, first.Note != l.note.ID)
-	case declined && problem.Reason != wire.InDoubt, errors.As(err, new(*net.OpError)):
-		return o.conclude(id, l, refused(l.note.ID, err))
-	}
-	return o.conclude(id, l, inDoubt(l.note.ID, err))
+	return o.follow(ctx, id, l, first, again || first.Note != l.note.ID)
 }
 
-// recordAgain is recordFirstUse after a try that was left in doubt.
-func (o *Outbox) recordAgain(ctx context.Context, id string, l *letter) Result {
-	switch err := o.checkNotDesk(ctx, l.unrecorded); {
-	case errors.Is(err, errDeskSends):
-		return o.forget(id, err)
-	case err != nil:
-		return inDoubt(l.note.ID, err)
-	}
-	first, err := o.client.putRecord(ctx, o.recordKey(id), l.record())
-	if err != nil {
-		return inDoubt(l.note.ID, err)
-	}
-	return o.follow(ctx, id, l, first, true)
+// idUnchecked explains why a write that did not leave is in doubt all the same.
+func idUnchecked(cause error) error {
+	return fmt.Errorf("%w; only the operators know whether the id was used before", cause)
 }
 
 func (o *Outbox) recordKey(id string) Key { return keyed.RecordKey(o.client.net, o.key, id) }

@@ -1,8 +1,10 @@
 package client_test
 
 import (
+	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -40,20 +42,24 @@ func TestMachinesThatRaceWithOneIDSendOneNote(t *testing.T) {
 	}
 }
 
-func TestARefusalGivesWayToWhatAnotherMachineSent(t *testing.T) {
-	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
-	sent, state := try.Value(w.outbox(w.client, alice).Send(ctx, "a", usd(bob, 7))), t.TempDir()
-	attempt := func(c *client.Client) client.Result {
-		outbox := try.Value(c.OpenOutbox(ctx, alice, state))
-		defer func() { try.OK(t, outbox.Close()) }()
-		return result(outbox.Send(ctx, "a", usd(bob, 7)))
-	}
+func TestAnIDThatAnotherMachineMayHaveSentIsNotRefused(t *testing.T) {
+	w, ctx, alice := newWorld(t), t.Context(), client.GenerateKey()
 	w.Stop(0)
-	expect(t, attempt(w.connect(hasty, 0)), client.Refused)
-	if expect(t, attempt(w.client), client.Saved).NoteID != sent.NoteID {
-		t.Error("the repeat is another note")
+	drawnElsewhere := fmt.Sprintf("nrid1.%012x%032x", time.Now().UnixMilli(), 1)
+	for _, id := range []string{"a", drawnElsewhere} {
+		bob, state := client.GenerateKey(), t.TempDir()
+		sent := try.Value(w.outbox(w.client, alice).Send(ctx, id, usd(bob, 7)))
+		attempt := func(c *client.Client) client.Result {
+			outbox := try.Value(c.OpenOutbox(ctx, alice, state))
+			defer func() { try.OK(t, outbox.Close()) }()
+			return result(outbox.Send(ctx, id, usd(bob, 7)))
+		}
+		expect(t, attempt(w.connect(hasty, 0)), client.InDoubt)
+		if expect(t, attempt(w.client), client.Saved).NoteID != sent.NoteID {
+			t.Error("the repeat is another note")
+		}
+		w.expectWaiting(bob, 1)
 	}
-	w.expectWaiting(bob, 1)
 }
 
 func TestRecordsShowThePaymentThatACrashLeftOpen(t *testing.T) {

@@ -76,8 +76,8 @@ func (c *Client) OpenOutbox(ctx context.Context, key Key, state string) (*Outbox
 }
 
 // Send sends a direct note. The same id, the idempotency key, means the same note in any
-// state folder; "" is NewID(). A refusal speaks for this folder: another may have sent the
-// note. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused, as for an id that Writer.Pay has used.
+// state folder; "" is NewID(). A note is Refused only if nobody can have sent it before: this process drew
+// the id, or the operators had no record of it. Otherwise a failure is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused, as for an id that Writer.Pay has used.
 // A desk's key sends an amount only under an id from NewID, since all others are kept for its payments.
 func (o *Outbox) Send(ctx context.Context, id string, p Payment) (Result, error) {
 	if err := errors.Join(p.Check(), checkID(id)); err != nil {
@@ -148,9 +148,9 @@ func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fingerprin
 		return inDoubt(l.note.ID, err)
 	}
 	if drawn {
-		return o.post(ctx, id, l, false)
+		return o.post(ctx, id, l, !keyed.DrawnHere(id))
 	}
-	return o.recordFirstUse(ctx, id, l)
+	return o.recordAndSend(ctx, id, l, false)
 }
 
 func (o *Outbox) seal(id string, p *Payment, created time.Time) (Note, error) {
@@ -166,9 +166,12 @@ func (l *letter) record() *keyed.Record {
 func (o *Outbox) sendAgain(ctx context.Context, id string, l *letter) Result {
 	switch {
 	case l.unrecorded != nil && l.outcome == InDoubt:
-		return o.recordAgain(ctx, id, l)
+		return o.recordAndSend(ctx, id, l, true)
 	case l.unrecorded != nil && l.outcome == Refused: // that stands, unless another folder has used the key
-		first, _ := o.client.readRecord(ctx, o.recordKey(id))
+		first, err := o.client.readRecord(ctx, o.recordKey(id))
+		if err != nil {
+			return inDoubt(l.note.ID, idUnchecked(err))
+		}
 		if first == nil || first.Note == l.note.ID {
 			return l.result()
 		}

@@ -58,10 +58,12 @@ func TestWritesWithThreeKilledAreRefusedAndNeverAppear(t *testing.T) {
 	n.kill(0, 2, 4)
 	n.awaitVoters(1, 3)
 
-	send := n.startTransfer("send", n.wallet, n.desk(1), 5, "--timeout", "5s", "--id", "lost-send")
-	pay := n.startTransfer("pay", n.desk(0), n.desk(1), 6, "--timeout", "5s", "--id", "lost-pay")
-	equal(t, "send", object[outcome](send.wait().exits(3)).Outcome, "refused")
-	equal(t, "pay", object[outcome](pay.wait().exits(3)).Outcome, "refused")
+	send := n.startTransfer("send", n.wallet, n.desk(1), 5, "--timeout", "5s")
+	pay := n.startTransfer("pay", n.desk(0), n.desk(1), 6, "--timeout", "5s")
+	type drawn struct{ Outcome, ID string }
+	lostSend, lostPay := object[drawn](send.wait().exits(3)), object[drawn](pay.wait().exits(3))
+	equal(t, "send", lostSend.Outcome, "refused")
+	equal(t, "pay", lostPay.Outcome, "refused")
 	n.account("root", "--timeout", "2s").exits(3)
 
 	n.restart(0, 2, 4)
@@ -69,14 +71,33 @@ func TestWritesWithThreeKilledAreRefusedAndNeverAppear(t *testing.T) {
 	equal(t, "root", n.settle().Root, before.Root)
 	// Writes that come later show that the mailbox and the chain have moved on without the refused ones.
 	later := []string{n.transfer("send", n.wallet, n.desk(1), 1), n.transfer("pay", n.desk(0), n.desk(1), 2)}
-	equal(t, "repeated send", object[outcome](n.startTransfer("send", n.wallet, n.desk(1), 5, "--id", "lost-send").wait().exits(3)).Outcome, "refused")
-	equal(t, "repeated pay", object[outcome](n.startTransfer("pay", n.desk(0), n.desk(1), 6, "--id", "lost-pay").wait().exits(3)).Outcome, "refused")
+	equal(t, "repeated send", object[outcome](n.startTransfer("send", n.wallet, n.desk(1), 5, "--id", lostSend.ID).wait().exits(3)).Outcome, "refused")
+	equal(t, "repeated pay", object[outcome](n.startTransfer("pay", n.desk(0), n.desk(1), 6, "--id", lostPay.ID).wait().exits(3)).Outcome, "refused")
 	n.receive(n.desk(1), later...)
 	for operator := range 5 {
 		sameNotes(t, n.inbox(n.desk(1), "--via", strconv.Itoa(operator)))
 	}
 	n.holds(n.desk(0), 98)
 	n.holds(n.desk(1), 3)
+}
+
+// A job is run again from an empty state folder, and cannot ask what became of its ids.
+func TestAnIDThatMayBeSavedIsNeverCalledRefused(t *testing.T) {
+	n := newNetwork(t)
+	n.fund(n.desk(0), 100)
+	job := func(status int, flags ...string) {
+		flags = append(flags, "--id", "invoice-9", "--state", t.TempDir())
+		send, pay := n.startTransfer("send", n.wallet, n.desk(1), 5, flags...), n.startTransfer("pay", n.desk(0), n.desk(1), 6, flags...)
+		send.wait().exits(status)
+		pay.wait().exits(status)
+	}
+	job(0)
+	n.kill(0, 2, 4)
+	job(4, "--timeout", "1s")
+	n.restart(0, 2, 4)
+	n.awaitVoters(0, 1, 2, 3, 4)
+	job(0)
+	n.holds(n.desk(0), 94)
 }
 
 // The survivors heard from the others a moment ago, and must not take that for a majority.

@@ -66,7 +66,10 @@ func (s *session) payAsWriter(o order, accountFile string) (client.Result, error
 		return client.Result{Outcome: client.Refused}, fmt.Errorf("%w: %w", client.ErrRefused, err)
 	}
 	// In an outage a given id goes on, since only the writer knows its outcome.
-	writer, err := s.openWriter(accountFile)
+	writer, err := s.openWriter(accountFile, func(options *client.WriterOptions) error {
+		options.PrivateIDs = o.drawn // any other id may have been given to another --state
+		return nil
+	})
 	if err != nil {
 		return client.Result{}, notAttempted{err}
 	}
@@ -78,7 +81,10 @@ func (s *session) payAsWriter(o order, accountFile string) (client.Result, error
 		}
 	}
 	if earlier, _ := writer.Lookup(o.id); earlier.Outcome == client.Refused {
-		_, _ = writer.Prepare(s.cmd.Context()) // the refusal stands, unless another folder has paid the id since
+		// The refusal stands, unless another folder has paid the id since.
+		if _, err := writer.Prepare(s.cmd.Context()); err != nil {
+			return client.Result{}, fmt.Errorf("%w: %w", client.ErrInDoubt, err)
+		}
 	}
 	return writer.Pay(s.cmd.Context(), o.id, o.Payment)
 }

@@ -14,7 +14,8 @@ import (
 
 const outcomesHelp = `It ends as saved (exit status 0), refused (3: it will never take effect) or in
 doubt (4: repeat it with the same --id). One --id never pays twice, on any
-machine, whether it is given to 'send' or 'pay'.`
+machine, whether it is given to 'send' or 'pay'. Only the operators know if an --id
+was used before, so while they cannot be asked it is in doubt, and not refused.`
 
 func sendCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -129,11 +130,20 @@ func asPayer(cmd *cobra.Command, drawID func() string, write func(*session, orde
 			return flagError("id", errors.New("it is empty, as from a variable that is not set: give one, or leave the flag out"))
 		}
 		result, err := write(s, o)
+		if !o.drawn && errors.As(err, &notAttempted{}) && saysRefused(err) { // an earlier run may have used the id
+			return reportOutcome(cmd, o, client.Result{Outcome: client.InDoubt}, fmt.Errorf("%w: %w", client.ErrInDoubt, err))
+		}
 		if errors.As(err, &notAttempted{}) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrKeyReused) {
 			return err
 		}
 		return reportOutcome(cmd, o, result, err)
 	})
+}
+
+// saysRefused reports whether a command that ends with err would exit as for a refusal.
+func saysRefused(err error) bool {
+	exit, has := errors.AsType[*exitError](explain(err))
+	return has && exit.status == statusRefused
 }
 
 func parsePayment(to, amount, asset, memo string) (p client.Payment, err error) {
@@ -166,11 +176,7 @@ func reportOutcome(cmd *cobra.Command, o order, result client.Result, cause erro
 	case client.Saved:
 		return nil
 	case client.Refused:
-		advice := "It will never take effect. A new try needs a new --id"
-		if !o.drawn && !errors.Is(cause, client.ErrOverdraft) {
-			advice += ".\nIf this one was also used with another --state, first ask 'noterelay fate' what became of that"
-		}
-		return exitWith(statusRefused, fmt.Errorf("%w\n%s", cause, advice))
+		return exitWith(statusRefused, fmt.Errorf("%w\nIt will never take effect. A new try needs a new --id", cause))
 	default:
 		return exitWith(statusInDoubt, fmt.Errorf("%w\nIt may take effect. To settle it, repeat the command with --id %q", cause, o.id))
 	}

@@ -28,7 +28,6 @@ func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOp
 	if err != nil {
 		return nil, err
 	}
-	options.PrivateIDs = true // a command's --id belongs to its --state
 	if accountFile != "" {
 		options.Account, err = accountInput.read(accountFile)
 		if err != nil {

@@ -4,10 +4,12 @@ package keyed
 
 import (
 	"crypto/rand"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -20,17 +22,28 @@ var drawn = regexp.MustCompile(`^nrid1\.([0-9a-f]{12})[0-9a-f]{32}$`)
 var drawnToPay = regexp.MustCompile(`^nrpay1\.[0-9a-f]{32}$`)
 
 // DrawPayID returns a new idempotency key for a payment from a balance.
-func DrawPayID() string { return fmt.Sprintf("nrpay1.%x", random()) }
+func DrawPayID() string { return "nrpay1." + draw() }
 
 // IsPayID reports whether DrawPayID could have made id.
 func IsPayID(id string) bool { return drawnToPay.MatchString(id) }
 
 // DrawID returns a new idempotency key for a direct note. It carries its time.
-func DrawID(now time.Time) string { return fmt.Sprintf("nrid1.%012x%x", now.UnixMilli(), random()) }
+func DrawID(now time.Time) string { return fmt.Sprintf("nrid1.%012x%s", now.UnixMilli(), draw()) }
 
-func random() (bytes [16]byte) {
-	_, _ = rand.Read(bytes[:]) // documented never to fail
-	return bytes
+// ownMark ends every id that this process draws.
+var ownMark = randomHex(4)
+
+// DrawnHere reports whether this process drew id, so that it cannot be the repeat of what an earlier one sent.
+func DrawnHere(id string) bool {
+	return strings.HasSuffix(id, ownMark) && (drawn.MatchString(id) || IsPayID(id))
+}
+
+func draw() string { return randomHex(12) + ownMark }
+
+func randomHex(size int) string {
+	bytes := make([]byte, size)
+	_, _ = rand.Read(bytes) // documented never to fail
+	return hex.EncodeToString(bytes)
 }
 
 // TimeOf returns the time that id carries, if DrawID could have made it.
