@@ -125,8 +125,15 @@ func (w *Writer) State() State {
 }
 
 // Events yields the committed events after transition number after, and ends at the last.
+// A number past the chain's end is ErrInvalid.
 func (w *Writer) Events(after uint64) iter.Seq2[*Event, error] {
-	return func(yield func(*Event, error) bool) { w.replay(after, yield) }
+	return func(yield func(*Event, error) bool) {
+		if err := w.client.checkCursor(w.life, w.key, after, w.State().Number); err != nil {
+			yield(nil, err)
+			return
+		}
+		w.replay(after, yield)
+	}
 }
 
 // replay returns the last number that it yielded, and whether to go on.
@@ -144,6 +151,10 @@ func (w *Writer) replay(after uint64, yield func(*Event, error) bool) (uint64, b
 // Watch is Events that waits for more, until ctx ends or the writer stops, which it yields as an error.
 func (w *Writer) Watch(ctx context.Context, after uint64) iter.Seq2[*Event, error] {
 	return func(yield func(*Event, error) bool) {
+		if err := w.client.checkCursor(ctx, w.key, after, w.State().Number); err != nil {
+			yield(nil, err)
+			return
+		}
 		for after := after; ; {
 			var more bool
 			_, advanced := w.book.head()

@@ -34,6 +34,9 @@ func (c *Client) walk(ctx context.Context, key Key, request wire.ReadChain, to u
 		for request, to := request, to; ; {
 			page, err := c.readChain(ctx, key, request, to)
 			if err == nil && len(page.Stretch.Headers) == 0 {
+				if request.From > page.Head+1 {
+					yield(nil, errPastEnd(request.From-1, page.Head))
+				}
 				return
 			}
 			if err == nil && previous != nil && page.Stretch.Headers[0].Previous != *previous {
@@ -58,12 +61,30 @@ func (c *Client) walk(ctx context.Context, key Key, request wire.ReadChain, to u
 	}
 }
 
+func errPastEnd(after, head uint64) error {
+	return invalid(fmt.Errorf("the chain ends at transition %d, before %d: is this the right key and network?", head, after))
+}
+
+// checkCursor fails if a key's chain has not reached transition after. A state folder may be behind
+// its chain, as a standby's is, so the operators are asked about a number past the last that it knows.
+func (c *Client) checkCursor(ctx context.Context, key Key, after, known uint64) error {
+	if after <= known {
+		return nil
+	}
+	head, err := c.Head(ctx, key, key.Address())
+	if err == nil && after > head.Number {
+		return errPastEnd(after, head.Number)
+	}
+	return err
+}
+
 func errFork(partition Address, number uint64) error {
 	return fmt.Errorf("%w: transition %d of %s does not follow the one before it", ErrAudit, number, partition)
 }
 
 // Headers yields a chain's committed headers from number from to its head, in
 // verified stretches that link up. From 0 yields the last header alone.
+// It yields nothing from the number after the head, and ErrInvalid from a later one.
 func (c *Client) Headers(ctx context.Context, key Key, partition Address, from uint64) iter.Seq2[*Stretch, error] {
 	return func(yield func(*Stretch, error) bool) {
 		for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: partition, From: from}, 0) {

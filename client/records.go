@@ -65,8 +65,13 @@ func (r *Records) Number() uint64 {
 func (r *Records) Trimmed() uint64 { return r.book.trimmed.Load() }
 
 // Events yields the committed events after transition number after, as far as they are kept.
+// A number past the chain's end is ErrInvalid.
 func (r *Records) Events(after uint64) iter.Seq2[*Event, error] {
 	return func(yield func(*Event, error) bool) {
+		if err := r.client.checkCursor(context.Background(), r.key, after, r.Number()); err != nil {
+			yield(nil, err)
+			return
+		}
 		for after := max(after, r.Trimmed()); after < r.Number(); {
 			e, err := r.book.eventAfter(after)
 			if !yield(e, err) || err != nil {

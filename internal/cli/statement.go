@@ -156,7 +156,7 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 		return nil
 	}
 	if after > 0 {
-		return s.checkCursor(after)
+		return s.warnIfBehind(after)
 	}
 	progress(s.cmd, noRecord)
 	return nil
@@ -164,15 +164,11 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 
 const noRecord = "No notes are on record. A statement needs the --state that the key's writer used."
 
-// checkCursor tells being up to date from a number that this chain, or this folder, has not reached.
-func (s *session) checkCursor(after uint64) error {
+// warnIfBehind tells being up to date from a number that the chain has reached, and this folder has not.
+func (s *session) warnIfBehind(after uint64) error {
 	for _, err := range s.history(after - 1) {
 		return err // the record reaches it
 	}
-	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
-	if err == nil && after > head.Number {
-		return flagError("after", fmt.Errorf("the chain ends at transition %d, before %d: is this the right --key and --network?", head.Number, after))
-	}
 	progress(s.cmd, noRecord)
-	return err
+	return nil
 }

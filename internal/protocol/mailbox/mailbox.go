@@ -41,6 +41,9 @@ func New(h *host.Host, quota uint64) *Boxes {
 	return b
 }
 
+// Arrived counts the runs that have reached this node. No mailbox has ever ended later.
+func (b *Boxes) Arrived() uint64 { return uint64(b.arrivals) }
+
 // Usage is what a mailbox holds. On disk it is a tally of the filed runs, and is absent if there are none.
 type Usage struct {
 	Front, End   uint64 // Front <= each run's arrival < End

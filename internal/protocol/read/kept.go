@@ -14,6 +14,10 @@ func (rs *Reads) Kept(s *host.Replica, caller host.Caller, name format.Address, 
 			rs.h.ReplyNow(caller, problem)
 			return
 		}
+		if head := rs.chains.Committed(name); m.From.Number > head+1 {
+			rs.h.ReplyNow(caller, wire.Problemf(wire.Invalid, "the chain ends at transition %d, before %d", head, m.From.Number))
+			return
+		}
 		page, cost := rs.chains.KeptPage(s, name, m.From)
 		rs.built += cost
 		rs.h.Reply(caller, page)

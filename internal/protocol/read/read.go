@@ -90,6 +90,10 @@ func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, mailbox format.Addre
 	if f.Cursor.Session != f.session() {
 		f.Cursor = wire.Cursor{}
 	}
+	if max(f.Cursor.Next, f.Cursor.End) > rs.boxes.Arrived() { // it would pass over the notes to come
+		rs.h.ReplyNow(caller, wire.Problemf(wire.Invalid, "the cursor is past the mailbox's end: pass on a page's, or start again from zero"))
+		return
+	}
 	if f.MaxBytes == 0 || f.MaxBytes > wire.MaxPageBytes {
 		f.MaxBytes = wire.MaxPageBytes
 	}
