@@ -71,6 +71,7 @@ func TestANodeThatWasReplacedWhileDownIsToldAndStops(t *testing.T) {
 	next.Start()
 	next.awaitLog("msg=voting")
 	old.Start()
+	old.awaitLog("a peer turns this node away")
 	r.await("the old holder ends", func() bool { return !old.Running() })
 	if old.Err() == nil || !strings.Contains(old.Err().Error(), `gave seat 4 to "successor"`) {
 		t.Errorf("it ended with: %v", old.Err())
