@@ -46,6 +46,9 @@ type Options struct {
 	Resends     int
 	// Holder is the key that the token is bound to, if it is bound. Each connection shows it.
 	Holder *Key
+	// OnBusy, if set, is told the address of a key whose read or transition is delayed because an operator
+	// said that it is busy. The client tries again by itself. It must not block, or call the client.
+	OnBusy func(Address)
 	// Dial replaces the TCP dialer. TLS runs on top of it.
 	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
 }
@@ -84,7 +87,7 @@ func New(network *Network, token Token, options Options) (*Client, error) {
 	}
 	config := pool.Config{
 		Network: network, Operators: link.Spread(operators),
-		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends,
+		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends, OnBusy: options.OnBusy,
 	}
 	return &Client{net: network, pool: link.New(config, link.Access{Token: token, Holder: options.Holder}, options.Dial), via: len(options.Via) > 0}, nil
 }

@@ -242,7 +242,7 @@ func (r *run) measure(ctx context.Context) {
 
 // newClient returns a client that knows nothing yet of which operators are up.
 func (r *run) newClient(adjust ...func(*client.Options)) *client.Client {
-	options := client.Options{Timeout: patience}
+	options := client.Options{Timeout: patience, OnBusy: r.toldBusy}
 	if r.Retry != nil {
 		options.ResendEvery, options.Resends = workload.Seconds(r.Retry.AfterMS/1000).Duration(), r.Retry.Attempts
 	}

@@ -25,6 +25,7 @@ type Attempt struct {
 	Sent     time.Time
 
 	conn  *Conn
+	key   *format.Key
 	kind  retry.Kind
 	bytes int
 	size  int // the notes of a Send; for any other request, 1
@@ -55,7 +56,7 @@ func (p *Pool) Pick(prefer int, w *Waiter) (operator int, wait time.Duration) {
 // Send makes one attempt, and calls hear with each answer. It returns nil if the connection is gone or full.
 func (p *Pool) Send(operator int, key *format.Key, body codec.Value, hear func(*Attempt, Answer)) *Attempt {
 	c := p.operator(operator).conn
-	a := &Attempt{Operator: operator, Sent: p.Now, conn: c, kind: retry.KindOf(body), bytes: wire.SizeOf(body), size: 1, hear: hear}
+	a := &Attempt{Operator: operator, Sent: p.Now, conn: c, key: key, kind: retry.KindOf(body), bytes: wire.SizeOf(body), size: 1, hear: hear}
 	switch {
 	case c == nil:
 		return nil
@@ -149,6 +150,7 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 	if declined && saysBusy(problem) {
 		failure = fmt.Errorf("%w: %w", ErrBusy, failure)
 		g.noteBusy(problem.RetryAfter())
+		p.reportBusy(a.key)
 		p.declinedAt = time.Time{}
 	} else if declined {
 		p.declinedAt = p.Now

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -86,6 +87,12 @@ func (g *gate) noteBusy(retryAfter time.Duration) {
 	g.busyUntil = p.Now.Add(retryAfter + busyMemory)
 }
 
+func (p *Pool) reportBusy(key *format.Key) {
+	if p.OnBusy != nil && key != nil {
+		p.OnBusy(key.Address())
+	}
+}
+
 // anyBusy reports whether some operator has lately been too busy for this gate's class.
 // Another class says nothing: a node turns polls away long before it is short of time for notes.
 func (g *gate) anyBusy() bool {
@@ -157,6 +164,9 @@ func (g *gate) passes() bool { return len(g.held) == 0 && g.room() > 0 }
 // hold keeps a request until there is room. The oldest goes first, however often it was turned down.
 func (g *gate) hold(r *retrier) {
 	r.heldBy = g
+	if g.anyBusy() {
+		g.owner.pool.reportBusy(r.key)
+	}
 	at := sort.Search(len(g.held), func(i int) bool { return g.held[i].began.After(r.began) })
 	g.held = slices.Insert(g.held, at, r)
 	if g.timer.place == 0 {

@@ -46,6 +46,7 @@ type Config struct {
 	Timeout     time.Duration
 	ResendEvery time.Duration
 	Resends     int
+	OnBusy      func(format.Address) // may be nil; is told whose request met a busy operator
 
 	// Bulk is for a pool that only drains a backlog. It keeps no spare connection, and
 	// is slow to leave an operator, since a drain would start again from the front.
