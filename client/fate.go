@@ -18,9 +18,14 @@ const (
 	Unknown  Fate = "unknown" // not consumed, and not known to be saved
 	Waiting  Fate = "waiting"
 	Consumed Fate = "consumed"
+
+	// Only Trace tells these.
+	Arrived        Fate = "arrived" // a desk has passed it on to its recipient's mailbox
+	Returned       Fate = "returned"
+	PartlyReturned Fate = "partly_returned"
 )
 
-// Fate asks what became of a note, whether it was sent or paid.
+// Fate asks whether the mailbox sent.To has consumed a note, whether it was sent or paid. Trace also finds returns.
 // It asks about a refused one too, since another state folder may have sent the same note.
 func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 	if sent.NoteID == (NoteID{}) {

@@ -50,7 +50,7 @@ func (n *network) startDesk(key string, flags ...string) *process {
 
 func (n *network) fate(key, id string) string {
 	n.Helper()
-	return object[map[string]string](n.client("fate", "--key", key, "--id", id).exits(0))["fate"]
+	return n.whereIs(key, id).Fate
 }
 
 func TestCommandsGoThroughADeskAndAStandbyPaysNothingTwice(t *testing.T) {

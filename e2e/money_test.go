@@ -35,7 +35,7 @@ func TestAWalletNeedsSomeoneToTrust(t *testing.T) {
 	equal(t, "balance", n.dollars(n.wallet), "5")
 }
 
-func TestTheNewestWordOnWhomToCreditWins(t *testing.T) {
+func TestASenderStaysListedUntilItIsRemoved(t *testing.T) {
 	n := newNetwork(t)
 	n.run("keygen", "--out", "bank.key").exits(0)
 	desk, bank := n.desk(0), n.address("bank.key")
@@ -54,7 +54,12 @@ func TestTheNewestWordOnWhomToCreditWins(t *testing.T) {
 	write("# the desk of the credit team")
 	expect("3")
 	write("#Credit From: " + n.address(n.wallet))
-	expect("103")
+	expect("104") // the bank stays listed
+	expect("204", "--stop-crediting", bank)
+	expect("304")
+	expect("405", "--credit-from", bank)
+	n.client("receive", "--key", desk, "--credit-from", "none").exits(0, bank+" is no longer listed")
+	expect("405")
 	for _, slip := range []string{"# credt-from: " + bank, "# credit-from " + bank, "# credit-from:", "# credit-from: none " + bank, "## credit-from: anyone"} {
 		write(slip)
 		n.client("receive", "--key", desk).exits(2, "--key")

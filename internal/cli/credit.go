@@ -1,41 +1,52 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
 	"noterelay.example/noterelay/internal/files"
 )
 
-const creditFlag = "credit-from"
+const (
+	creditFlag     = "credit-from"
+	stopCreditFlag = "stop-crediting"
+)
 
 const creditHelp = `Anyone can put any amount in a note. So a desk credits only what its own account's desks
 pay, which includes what wallets spend of the money that those desks paid them. A wallet
 credits only what the desks of the network file's trusted_accounts pay. --credit-from, or a
 line "# credit-from: ADDRESS" in the key file, adds senders. The chain remembers them, so
-a later run or a standby needs neither.
+a later run or a standby needs neither. --stop-crediting removes one, and
+--credit-from none removes all.
 
-Any other payment goes back to its payer. Any other direct note is consumed as a message.`
+Any other amount goes back to its sender, whose 'fate' then says so.`
 
 func addCreditFlag(cmd *cobra.Command) {
 	cmd.Flags().StringSlice(creditFlag, nil, "also credit notes from this `address`, from \"anyone\" or from \"none\"; may be repeated (default as last time)")
+	cmd.Flags().StringSlice(stopCreditFlag, nil, "no longer credit notes from this `address`; may be repeated")
 }
 
 // A statedPolicy is what a command was told about whom to credit.
 type statedPolicy struct {
 	flag, keyFile *client.Policy // nil if it says nothing
+	stop          []client.Address
 	desk          bool
 	recovered     bool // the key has replaced another, and the chain then forgot its policy
 	chosen        *client.Policy
+	report        func(text string, args ...any)
 }
 
 func (s *session) statedPolicy() (*statedPolicy, error) {
 	stated := &statedPolicy{recovered: s.key.Custody().Generation > 0}
+	stated.report = func(text string, args ...any) { progress(s.cmd, text, args...) }
 	words, err := s.cmd.Flags().GetStringSlice(creditFlag)
 	if err == nil {
 		stated.flag, err = parsePolicy(words)
@@ -46,6 +57,10 @@ func (s *session) statedPolicy() (*statedPolicy, error) {
 	if err != nil {
 		return nil, flagError(creditFlag, err)
 	}
+	stated.stop, err = s.sendersToStop(stated.flag)
+	if err != nil {
+		return nil, flagError(stopCreditFlag, err)
+	}
 	words, err = files.CreditedSenders(s.cmd.Flag("key").Value.String())
 	if err == nil {
 		stated.keyFile, err = parsePolicy(words)
@@ -55,6 +70,24 @@ func (s *session) statedPolicy() (*statedPolicy, error) {
 		stated.keyFile.Label = fmt.Sprintf("%.8x", digest)
 	}
 	return stated, flagError("key", err)
+}
+
+func (s *session) sendersToStop(added *client.Policy) (senders []client.Address, err error) {
+	words, err := s.cmd.Flags().GetStringSlice(stopCreditFlag)
+	if err == nil && len(words) == 0 && s.cmd.Flags().Changed(stopCreditFlag) {
+		return nil, errors.New("it is empty; give a sender's address")
+	}
+	for _, word := range words {
+		address, err := client.ParseAddress(word)
+		if err != nil {
+			return nil, err
+		}
+		if added != nil && slices.Contains(added.Senders, address) {
+			return nil, fmt.Errorf("--credit-from names %v too: give one or the other", address)
+		}
+		senders = append(senders, address)
+	}
+	return senders, err
 }
 
 const policyWords = "give a sender's address, or the word anyone or none"
@@ -84,26 +117,79 @@ func parsePolicy(words []string) (*client.Policy, error) {
 	return policy, nil
 }
 
-// choose lets the newest word win: the flag, else key file lines that the chain has not seen,
-// else the chain. The label tells which lines it has seen. So an edit of the key file takes
-// effect, and a standby with an unchanged copy does not undo the flag that the desk was given.
+// choose amends the chain's policy with key file lines that the chain has not seen, and then with the flags.
+// The label tells which lines it has seen. So an edit of the key file takes effect,
+// and a standby with an unchanged copy does not undo the flags that the desk was given.
 func (p *statedPolicy) choose(recorded *client.Policy) *client.Policy {
-	switch {
-	case p.flag != nil:
-		p.chosen = p.flag
-		if p.keyFile != nil {
-			p.chosen.Label = p.keyFile.Label
-		} else if recorded != nil {
-			p.chosen.Label = recorded.Label
-		}
-	case p.keyFile != nil && (recorded == nil || recorded.Label != p.keyFile.Label):
-		p.chosen = p.keyFile
-	case recorded == nil && p.desk && !p.recovered:
-		p.chosen = new(client.Policy)
-	default:
-		p.chosen = recorded
+	chosen := recorded
+	if recorded == nil && p.desk && !p.recovered {
+		chosen = new(client.Policy)
 	}
-	return p.chosen
+	if p.keyFile != nil && (recorded == nil || recorded.Label != p.keyFile.Label) {
+		chosen = amended(chosen, p.keyFile)
+	}
+	if p.flag != nil {
+		chosen = amended(chosen, p.flag)
+	}
+	if chosen != nil {
+		kept := slices.DeleteFunc(slices.Clone(chosen.Senders), func(a client.Address) bool { return slices.Contains(p.stop, a) })
+		chosen = &client.Policy{Anyone: chosen.Anyone, Senders: kept, Label: chosen.Label}
+	}
+	p.chosen = chosen
+	p.reportChange(cmp.Or(recorded, new(client.Policy)))
+	return chosen
+}
+
+// amended adds the stated senders to a policy, which may be nil. Naming any ends "anyone", and the word none removes all.
+func amended(policy, stated *client.Policy) *client.Policy {
+	policy = cmp.Or(policy, new(client.Policy))
+	next := &client.Policy{Anyone: stated.Anyone, Label: cmp.Or(stated.Label, policy.Label)}
+	if stated.Anyone || len(stated.Senders) > 0 {
+		next.Senders = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(policy.Senders, stated.Senders)), client.Address.Compare))
+	}
+	return next
+}
+
+// reportChange names the senders that are dropped, and those that a user who gave another list may think are.
+func (p *statedPolicy) reportChange(before *client.Policy) {
+	after := cmp.Or(p.chosen, before)
+	for _, sender := range before.Senders {
+		if !slices.Contains(after.Senders, sender) {
+			p.report("%v is no longer listed.", sender)
+		} else if p.flag != nil && !p.flag.Anyone && !slices.Contains(p.flag.Senders, sender) {
+			p.report("%v is still credited too. To end that, give --stop-crediting.", sender)
+		}
+	}
+	for _, sender := range p.stop {
+		if !slices.Contains(before.Senders, sender) {
+			p.report("%v was not listed.", sender)
+		}
+	}
+	if after.Anyone && len(p.stop) > 0 {
+		p.report("Anyone is still credited. To end that, give --credit-from ADDRESS or none.")
+	} else if before.Anyone && !after.Anyone {
+		p.report("Not everyone is credited any more, but only listed senders.")
+	}
+}
+
+// checkAtDesk fails if the flags ask for what a running desk does not do, since only its start can change that.
+func (p *statedPolicy) checkAtDesk(info deskd.Info) error {
+	const advice = "Nothing has changed. Stop the desk, repeat this, and start the desk again"
+	for _, sender := range p.stop {
+		if info.CreditsAnyone || slices.Contains(info.Credits, sender) {
+			return flagError(stopCreditFlag, fmt.Errorf("the running desk credits %v.\n%s", sender, advice))
+		}
+	}
+	if p.flag == nil {
+		return nil
+	}
+	for _, sender := range p.flag.Senders {
+		if !info.CreditsAnyone && !slices.Contains(info.Credits, sender) {
+			return flagError(creditFlag, fmt.Errorf("the running desk does not credit %v, and sends back its deposits.\n%s", sender, advice))
+		}
+	}
+	p.report("A desk is running, so its own --credit-from applies.")
+	return nil
 }
 
 func describePolicy(policy *client.Policy) string {
@@ -116,11 +202,11 @@ func describePolicy(policy *client.Policy) string {
 	return fmt.Sprintf("Besides this account's desks, these senders are credited: %v", policy.Senders)
 }
 
-// A recovered desk gets no default, under which it would consume its bank's deposits and not credit them.
+// A recovered desk gets no default, under which it would turn its bank's deposits away.
 var errPolicyForgotten = badInput(fmt.Errorf("%w.\nThe chain forgot that when the desk's key was replaced. "+
 	"Repeat this with --credit-from and each address that you trust, or with --credit-from none", client.ErrNoPolicy))
 
-// checkWhomToCredit keeps a forgotten flag from spending a deposit, which cannot be undone. It fences nobody.
+// checkWhomToCredit keeps a forgotten flag from turning a deposit away. It fences nobody.
 func (s *session) checkWhomToCredit(writer *client.Writer, stated *statedPolicy, joining bool) error {
 	if stated.flag != nil || stated.keyFile != nil {
 		return nil
@@ -157,7 +243,7 @@ func (s *session) askAboutDeposits() error {
 		}
 		if note.Direct() && note.Amount > 0 {
 			return badInput(fmt.Errorf("a direct note of %d %s waits from %v, and nothing backs it. Nothing was consumed.\n"+
-				"Repeat this with --credit-from and each address that you trust, or with --credit-from none to consume such notes without crediting them",
+				"Repeat this with --credit-from and each address that you trust, or with --credit-from none to send such notes back",
 				note.Amount, printable(note.Asset), note.From))
 		}
 	}

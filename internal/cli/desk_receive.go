@@ -16,9 +16,12 @@ var (
 )
 
 // receiveAtDesk is receive while a desk does the consuming: it prints what the desk has consumed.
-func (s *session) receiveAtDesk(desk *deskd.Remote, follow bool) error {
+func (s *session) receiveAtDesk(desk *deskd.Remote, stated *statedPolicy, follow bool) error {
 	info, err := desk.Info(s.cmd.Context())
 	if err != nil {
+		return err
+	}
+	if err := stated.checkAtDesk(info); err != nil {
 		return err
 	}
 	after := s.firstPlace(info.Bookmark, info.Cursor)

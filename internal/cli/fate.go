@@ -1,27 +1,32 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
 )
 
 func fateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fate --key FILE --id KEY",
-		Short: "Ask what became of a note: unknown, waiting or consumed",
+		Short: "Ask where a note is: waiting, arrived, consumed or returned",
 		Long: `Ask what became of the note that 'send' or 'pay' made under an idempotency key,
 on this machine or another.
 
+  waiting   it is saved, in the mailbox of its recipient or of a desk on the way
+  arrived   that desk has passed it on to the recipient's mailbox
   consumed  the recipient has committed a transition that took it
-  waiting   it is saved, and will stay until the recipient takes it
+  returned  it was not credited. 'receive' puts a payment back in the balance
   unknown   it is not consumed, and not known to be saved: it was refused, or is in doubt
 
-A wallet's payment may go through desks that owe it money. It is then consumed once they have taken it.
-A payment that was consumed and has come back is marked as returned, after 'receive' has credited it.
+A wallet's payment goes through the desks that owe it money. The wallet cannot see when
+the recipient takes it, so it stays arrived unless it is returned. A payment of several
+notes has a line for each, and is partly_returned if only some came back.
 
 If a payment is saved, but only another state folder knows its mailbox, this says so and exits with 1.`,
 		Example: "  noterelay fate --key wallet.key --id order-17",
@@ -32,88 +37,168 @@ If a payment is saved, but only another state folder knows its mailbox, this say
 		if *id == "" {
 			return flagError("id", errors.New("it is empty"))
 		}
-		sent, err := s.find(outbox, *id)
+		found, err := s.find(outbox, *id)
 		if err != nil {
 			return err
 		}
-		fate, err := s.fateOf(sent)
-		if err != nil {
+		if err := s.Trace(cmd.Context(), s.key, found.known, found.legs); err != nil {
 			return err
 		}
-		switch {
-		case fate == client.Consumed:
-			sent.Outcome = client.Saved
-		case sent.Outcome == client.InDoubt:
-			progress(cmd, "It is in doubt. Repeating its command with this --id settles it.")
-		case sent.Outcome == client.Refused:
-			progress(cmd, "It was refused here. If this --id was also used with another --state, ask there: the note may be waiting.")
+		if found.NoteID != (client.NoteID{}) {
+			if err := s.findCollectedReturns(found); err != nil {
+				return err
+			}
 		}
-		text := fmt.Sprintf("%s\t%v", fate, sent.NoteID)
-		answer := map[string]any{"fate": fate, "id": *id, "outcome": sent.Outcome, "note_id": sent.NoteID, "to": sent.To}
-		if sent.returned {
-			text, answer["returned"] = text+"\treturned", true
-		}
-		return emit(cmd, answer, text)
+		return emitFate(cmd, found)
 	})
 }
 
-// A foundNote is a note that was sent, and what the statement adds if it was a payment.
-type foundNote struct {
-	client.Sent
-	parts    []client.Part
-	returned bool // in whole or in part
+// A printedLeg is one note of a payment, as fate prints it.
+type printedLeg struct {
+	Fate   client.Fate    `json:"fate"`
+	NoteID client.NoteID  `json:"note_id"`
+	Amount uint64         `json:"amount,string,omitempty"`
+	Via    client.Address `json:"via,omitzero"` // the desk on the way
+	Reason string         `json:"reason,omitempty"`
 }
 
-// fateOf asks each desk that a payment goes through, or else its recipient's mailbox.
-func (s *session) fateOf(note foundNote) (client.Fate, error) {
-	if len(note.parts) == 0 {
-		return s.Fate(s.cmd.Context(), note.Sent)
+func printedLegOf(leg client.Leg) printedLeg {
+	printed := printedLeg{Fate: leg.Fate, NoteID: leg.NoteID, Amount: leg.Amount, Reason: leg.Reason}
+	if leg.Via != leg.To {
+		printed.Via = leg.Via
 	}
-	for _, part := range note.parts {
-		sent := note.Sent
-		sent.To, sent.NoteID = part.Via, part.NoteID
-		if fate, err := s.Fate(s.cmd.Context(), sent); err != nil || fate != client.Consumed {
-			return fate, err
+	return printed
+}
+
+func (l printedLeg) String() string {
+	text := fmt.Sprintf("%s\t%v", l.Fate, l.NoteID)
+	switch {
+	case l.Reason != "":
+		return text + fmt.Sprintf("\t%q", l.Reason)
+	case l.Fate == client.Waiting && l.Via != (client.Address{}):
+		return text + fmt.Sprintf("\tat desk %v", l.Via)
+	case l.Fate == client.Arrived:
+		return text + fmt.Sprintf("\tdesk %v passed it on to the recipient's mailbox", l.Via)
+	}
+	return text
+}
+
+func emitFate(cmd *cobra.Command, found foundNote) error {
+	answer := struct {
+		printedLeg
+		ID       string         `json:"id"`
+		Outcome  client.Outcome `json:"outcome"`
+		To       client.Address `json:"to"`
+		Returned bool           `json:"returned,omitempty"`
+		Parts    []printedLeg   `json:"parts,omitempty"`
+	}{ID: found.ID, Outcome: found.Outcome, To: found.To}
+	answer.printedLeg = printedLeg{Fate: client.FateOf(found.legs), NoteID: found.NoteID}
+	text := answer.String()
+	for _, leg := range found.legs {
+		printed := printedLegOf(leg)
+		if len(found.legs) == 1 {
+			answer.printedLeg, text = printed, printed.String()
+		} else {
+			answer.Parts = append(answer.Parts, printed)
+			text += fmt.Sprintf("\n  %d %v", leg.Amount, printed)
 		}
 	}
-	return client.Consumed, nil
+	answer.Returned = answer.Fate == client.Returned || answer.Fate == client.PartlyReturned
+	switch {
+	case answer.Fate != client.Unknown:
+		answer.Outcome = client.Saved
+	case found.Outcome == client.InDoubt:
+		progress(cmd, "It is in doubt. Repeating its command with this --id settles it.")
+	case found.Outcome == client.Refused:
+		progress(cmd, "It was refused here. If this --id was also used with another --state, ask there: the note may be waiting.")
+	}
+	return emit(cmd, answer, text)
+}
+
+// A foundNote is a note that was sent or paid, and what this machine's events tell of it.
+type foundNote struct {
+	client.Sent
+	legs  []client.Leg
+	known uint64 // the events tell of every return up to this transition
 }
 
 // find looks for a saved note on this machine, and then asks the operators.
 func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err error) {
 	if sent, _ := outbox.Get(id); sent.Outcome == client.Saved {
-		return foundNote{Sent: sent}, nil
+		return foundOf(sent), nil
 	}
-	notes := map[client.NoteID]bool{}
+	gap := false
 	for event, err := range s.history(0) {
 		if err != nil {
 			return found, err
 		}
-		for _, received := range event.Received {
-			found.returned = found.returned || notes[received.Returns]
+		gap = len(found.legs) > 0 && (gap || event.Rebuilt)
+		if !gap {
+			found.known = event.Number
 		}
-		for _, paid := range event.Paid {
-			if paid.ID != id {
-				continue
-			}
-			if len(notes) == 0 { // a batch has more
-				found.Sent = client.Sent{ID: id, To: paid.To, Result: client.Result{Outcome: client.Saved, NoteID: paid.NoteID}}
-			}
-			if len(paid.Parts) == 0 {
-				paid.Parts = []client.Part{{Via: paid.To, NoteID: paid.NoteID}}
-			}
-			found.parts = append(found.parts, paid.Parts...)
-			for _, part := range paid.Parts {
-				notes[part.NoteID] = true
-			}
-		}
+		found.addLegs(event, id)
 	}
-	if len(notes) > 0 {
+	if len(found.legs) > 0 {
 		return found, nil
 	}
-	found.Sent, err = outbox.Find(s.cmd.Context(), id)
+	sent, err := outbox.Find(s.cmd.Context(), id)
 	if errors.Is(err, client.ErrUnknownKey) {
 		err = fmt.Errorf("%w\nIf 'pay' left it in doubt, repeat that command to settle it", err)
 	}
-	return found, err
+	return foundOf(sent), err
+}
+
+func foundOf(sent client.Sent) foundNote {
+	leg := client.Leg{Part: client.Part{Via: sent.To, NoteID: sent.NoteID}, To: sent.To, Saved: sent.Outcome == client.Saved}
+	return foundNote{Sent: sent, legs: []client.Leg{leg}}
+}
+
+// addLegs adds the notes that an event paid under id.
+func (f *foundNote) addLegs(event *deskd.Event, id string) {
+	var index uint16
+	for _, paid := range event.Paid {
+		if len(paid.Parts) == 0 {
+			paid.Parts = []client.Part{{Via: paid.To, Amount: paid.Amount, NoteID: paid.NoteID}}
+		}
+		if paid.ID == id && len(f.legs) == 0 { // a batch has more
+			f.Sent = client.Sent{ID: id, To: paid.To, Result: client.Result{Outcome: client.Saved, NoteID: paid.NoteID}}
+		}
+		for _, part := range paid.Parts {
+			if paid.ID == id {
+				f.legs = append(f.legs, client.Leg{Part: part, To: paid.To, Number: event.Number, Index: index, Saved: true})
+			}
+			index++
+		}
+	}
+}
+
+// findCollectedReturns marks the legs whose returns this machine's events show.
+func (s *session) findCollectedReturns(found foundNote) error {
+	first := found.legs[0]
+	last, gap := first.Number, false
+	for event, err := range s.history(first.Number) {
+		if err != nil {
+			return err
+		}
+		last, gap = event.Number, gap || event.Deleted || event.Rebuilt && len(event.Balances) > 0
+		for i := range found.legs {
+			markReturn(&found.legs[i], event.Received)
+		}
+	}
+	if first.Number > 0 || found.legs[0].Fate != client.Consumed {
+		return nil
+	}
+	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
+	if gap || head.Number > last {
+		progress(s.cmd, "This key has also consumed notes with another --state. If this note came back, only that folder can tell.")
+	}
+	return err
+}
+
+func markReturn(leg *client.Leg, received []deskd.Received) {
+	for _, note := range received {
+		if note.From == leg.Via && cmp.Or(note.Returns, note.Declines) == leg.NoteID {
+			leg.Fate, leg.Reason = client.Returned, string(note.Raw())
+		}
+	}
 }

@@ -131,19 +131,16 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 	addTakeOverFlag(cmd)
 	addCreditFlag(cmd)
 	return asKeyHolder(cmd, "the recipient", func(s *session) error {
+		stated, err := s.statedPolicy()
+		if err != nil {
+			return err
+		}
 		if desk, err := s.findDesk(); err != nil {
 			return err
 		} else if desk != nil {
-			if cmd.Flags().Changed(creditFlag) {
-				progress(cmd, "A desk is running, so its own --credit-from applies.")
-			}
-			return s.receiveAtDesk(desk, *follow)
+			return s.receiveAtDesk(desk, stated, *follow)
 		}
 		if err := s.spareRunningDesk(); err != nil {
-			return err
-		}
-		stated, err := s.statedPolicy()
-		if err != nil {
 			return err
 		}
 		writer, err := s.openWriter(*account, func(options *client.WriterOptions) error {

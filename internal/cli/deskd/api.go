@@ -137,6 +137,13 @@ func (a *api) desk(w http.ResponseWriter, _ *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
+	policy, err := a.writer.Policy()
+	if err != nil {
+		return err
+	}
+	if policy != nil {
+		info.Credits, info.CreditsAnyone = policy.Senders, policy.Anyone
+	}
 	info.Number, info.Trimmed = a.writer.State().Number, a.writer.Trimmed()
 	return reply(w, info)
 }

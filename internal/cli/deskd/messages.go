@@ -111,6 +111,9 @@ type Info struct {
 	Bookmark uint64         `json:"bookmark"`
 	Cursor   uint64         `json:"cursor"`
 	Trimmed  uint64         `json:"trimmed"`
+
+	Credits       []client.Address `json:"credits,omitempty"` // the listed senders
+	CreditsAnyone bool             `json:"credits_anyone,omitempty"`
 }
 
 // A State is the desk's balances after a committed transition.

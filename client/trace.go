@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A Leg is one note of a payment, and where it is.
+type Leg struct {
+	Part   // Via is the recipient, or a desk on the way
+	To     Address
+	Number uint64 // of the transition that paid it; 0 for a direct note, or if that is not known
+	Index  uint16 // among that transition's outputs
+	Saved  bool
+	Fate   Fate
+	Reason string // why it was returned, in the words of whoever returned it, if they are known
+}
+
+// Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox and, for a leg with a Number,
+// those that key's chain has credited after transition number after. The caller finds the others in its events.
+func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) error {
+	var taken []*Leg
+	for i := range legs {
+		leg := &legs[i]
+		sent := Sent{To: leg.Via, Result: Result{NoteID: leg.NoteID}}
+		if leg.Saved {
+			sent.Outcome = Saved
+		}
+		var err error
+		leg.Fate, err = c.Fate(ctx, sent)
+		if err != nil {
+			return err
+		}
+		if leg.Fate == Consumed && leg.Via != leg.To {
+			leg.Fate = Arrived
+		}
+		if leg.Fate != Waiting {
+			taken = append(taken, leg)
+		}
+	}
+	// A return moves from the mailbox into the chain, so this looks in that order.
+	if err := c.findWaitingReturns(ctx, key, taken); err != nil {
+		return err
+	}
+	return c.findCreditedReturns(ctx, key, after, taken)
+}
+
+func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) error {
+	if len(legs) == 0 {
+		return nil
+	}
+	for note, err := range c.Inbox(ctx, key) {
+		if err != nil {
+			return err
+		}
+		for _, leg := range legs {
+			if note.Returns != nil && note.Returns.Note == leg.NoteID && note.From == leg.Via {
+				leg.Fate, leg.Reason = Returned, string(note.Memo)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64, legs []*Leg) error {
+	byRecord := map[string]*Leg{}
+	for _, leg := range legs {
+		if leg.Fate != Returned && leg.Number > 0 {
+			byRecord[ledger.ReturnedKey(leg.Number, leg.Index)] = leg
+		}
+	}
+	if len(byRecord) == 0 {
+		return nil
+	}
+	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: after + 1, Changes: true}, 0) {
+		if err != nil {
+			return err
+		}
+		for i, sealed := range page.Changes {
+			change, err := ledger.OpenChange(c.net, key, &page.Stretch.Headers[i], sealed)
+			if err != nil && !spoiled(key, err) {
+				return err
+			}
+			for _, edit := range change.Edits {
+				if leg := byRecord[edit.Key]; leg != nil {
+					leg.Fate = Returned
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// FateOf sums up a payment's legs: it is that of the leg which has come least far, unless some were returned.
+func FateOf(legs []Leg) Fate {
+	some := func(fate Fate) bool { return slices.ContainsFunc(legs, func(l Leg) bool { return l.Fate == fate }) }
+	for _, fate := range []Fate{Unknown, Waiting, Arrived, Consumed} {
+		switch {
+		case some(fate) && some(Returned):
+			return PartlyReturned
+		case some(fate):
+			return fate
+		}
+	}
+	if len(legs) == 0 {
+		return Unknown
+	}
+	return Returned
+}

@@ -1,0 +1,116 @@
+package e2e
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+type whereabouts struct {
+	Fate, Via, Reason string
+	Parts             []whereabouts
+}
+
+func (n *network) whereIs(key, id string) whereabouts {
+	n.Helper()
+	return object[whereabouts](n.client("fate", "--key", key, "--id", id).exits(0))
+}
+
+func (n *network) awaitFate(key, id, want string) {
+	n.Helper()
+	eventually(n.T, id+" is "+want, func() bool { return n.fate(key, id) == want })
+}
+
+// distrustful writes a network file that trusts no treasury, and returns its path.
+func (n *network) distrustful() string {
+	network, path := try.Value(files.ReadNetwork(filepath.Join(n.dir, "network.toml"))), filepath.Join(n.home, "distrustful.toml")
+	network.Trusted = nil
+	try.OK(n.T, files.WriteNetwork(path, network))
+	return path
+}
+
+func TestFateFollowsAPaymentThroughDesksAndBack(t *testing.T) {
+	n := newNetwork(t)
+	friend := n.newWallet("friend.key")
+	n.receive(n.wallet, n.payWallet(0, 70), n.payWallet(1, 50))
+
+	rent := n.transfer("pay", n.wallet, friend, 60, "--id", "rent")
+	waiting := n.whereIs(n.wallet, "rent")
+	equal(t, "fate", [2]string{waiting.Fate, waiting.Via}, [2]string{"waiting", n.address(n.desk(0))})
+	n.passOn(0, rent)
+	equal(t, "fate", n.fate(n.wallet, "rent"), "arrived")
+
+	eventually(t, "it has arrived", func() bool { return len(n.inbox(friend)) == 1 })
+	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0, "went back")
+	n.passOn(0, "its return")
+	n.awaitFate(n.wallet, "rent", "returned")
+	n.collects(n.wallet, 120, "--state", t.TempDir())
+	equal(t, "fate, once another folder has collected the return", n.fate(n.wallet, "rent"), "returned")
+
+	n.transfer("pay", n.wallet, friend, 100, "--id", "parts")
+	n.passOn(1, "a part")
+	whole := n.whereIs(n.wallet, "parts")
+	equal(t, "the whole and its parts", [3]string{whole.Fate, whole.Parts[0].Fate, whole.Parts[1].Fate}, [3]string{"waiting", "waiting", "arrived"})
+}
+
+// passOn has a desk consume the one note that comes for it.
+func (n *network) passOn(desk int, what string) {
+	n.Helper()
+	eventually(n.T, what+" waits at the desk", func() bool { return len(n.inbox(n.desk(desk))) == 1 })
+	n.client("receive", "--key", n.desk(desk)).exits(0, "passed on")
+}
+
+func TestADepositFromAnUnlistedSenderGoesBack(t *testing.T) {
+	n := newNetwork(t)
+	desk, bank := n.desk(0), n.newWallet("bank.key")
+	n.startDesk(desk, "--credit-from", "none")
+	n.transfer("send", bank, desk, 5000, "--id", "deposit")
+	n.awaitFate(bank, "deposit", "returned")
+	n.client("receive", "--key", desk, "--credit-from", n.address(bank)).exits(2, "the running desk does not credit")
+
+	n.client("receive", "--key", bank, "--credit-from", "anyone").exits(0, "were not credited")
+	back := n.whereIs(bank, "deposit")
+	equal(t, "fate", [2]string{back.Fate, back.Reason}, [2]string{"returned", "the recipient does not credit this sender"})
+	n.holds(bank, 0)
+	n.holds(desk, 0)
+	n.sub("desk", "stop", "--key", desk).exits(0)
+}
+
+func TestAPassedOnNoteIsNeverFromItsDesk(t *testing.T) {
+	n := newNetwork(t)
+	bank, desk, wallet := n.newWallet("bank.key"), n.address(n.desk(0)), n.address(n.wallet)
+	n.receive(n.wallet, n.payWallet(0, 7))
+	n.passOn(0, n.transfer("pay", n.wallet, bank, 7, "--memo", "new payout account"))
+	eventually(t, "it has arrived", func() bool { return len(n.inbox(bank)) == 1 })
+
+	asBank := []string{"--key", bank, "--network", n.distrustful()}
+	for _, command := range [][]string{{"inbox"}, {"receive", "--credit-from", desk}, {"statement"}} {
+		note := object[map[string]any](n.client(command[0], append(command[1:], asBank...)...).exits(0))
+		equal(t, command[0], [4]any{note["from"], note["counterparty"], note["via"], note["claimed_from"]}, [4]any{nil, nil, desk, wallet})
+	}
+	for _, format := range []string{"--csv", "--csv=false"} {
+		text := n.client("statement", append(asBank, "--json=false", format)...).exits(0).stdout
+		equal(t, "the statement names the wallet", strings.Contains(text, "which says that "+wallet), true)
+	}
+}
+
+func TestCarryingOverNeedsEveryDesksTally(t *testing.T) {
+	n := newNetwork(t)
+	n.receive(n.wallet, n.payWallet(0, 7))
+	n.fund(n.desk(1), 1)
+	n.fund(n.desk(2), 1)
+	desk := func(command string, i int, args ...string) result {
+		return n.sub("desk", command, append(args, "--key", n.desk(i), "--account", filepath.Join(n.dir, "treasury.toml"))...)
+	}
+	desk("tally", 0, "--out", "0.tally", "--state", t.TempDir()).exits(2, "--earlier-state")
+	desk("tally", 0, "--out", "0.tally").exits(0)
+	desk("tally", 1, "--out", "1.tally").exits(0)
+	desk("carry-over", 0, "0.tally").exits(2, n.address(n.desk(1)), "is missing")
+	desk("carry-over", 0, "0.tally", n.wallet).exits(2, "is not a file that")
+	desk("tally", 2, "--out", "2.tally").exits(0)
+	done := desk("carry-over", 0, "0.tally", "1.tally", "2.tally").exits(0)
+	equal(t, "debts that were on record, and were carried over too", object[map[string]int](done)["carried_over"], 0)
+}

@@ -1,0 +1,41 @@
+package stored
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func (w *world) tally(name, folder string) (*client.Tally, error) {
+	ctx, key := w.t.Context(), w.key(name)
+	records := try.Value(w.client.OpenRecords(ctx, key, folder))
+	defer func() { check(records.Close()) }()
+	check(records.Refresh(ctx))
+	return client.TallyOf(w.account(), try.Value(w.client.Head(ctx, key, key.Address())).Number, records)
+}
+
+// In both stored networks rates has paid the wallet 7. Only the first release recorded no debt for that.
+func TestOnlyTheFirstReleasesPaymentsAreCarriedOver(t *testing.T) {
+	for folder, amounts := range map[string][]uint64{format1: {7}, format2: nil} {
+		w := copyOf(t, folder)
+		w.reopen(0)
+		if _, err := w.tally("rates", t.TempDir()); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("a folder without the desk's events gave %v", err)
+		}
+		tallies := []*client.Tally{try.Value(w.tally("fx", w.path("state"))), try.Value(w.tally("rates", w.path("state")))}
+		var want []client.Debt
+		for _, amount := range amounts {
+			want = append(want, client.Debt{Wallet: w.key("wallet").Address(), Asset: "USD", Amount: amount})
+		}
+		if got := try.Value(client.Unspent(w.account(), w.key("rates").Address(), tallies...)); !slices.Equal(got, want) {
+			t.Errorf("%s: rates owes %v, want %v", folder, got, want)
+		}
+		if got := tallies[0].Credited; len(got) != 1 || got[0].Wallet != w.key("bank").Address() {
+			t.Errorf("%s: fx credited %v", folder, got)
+		}
+		w.Close()
+	}
+}

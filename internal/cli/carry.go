@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files"
+)
+
+// carryAtOnce is well within what a writer takes without answering that it is busy.
+const carryAtOnce = 8192
+
+func deskTallyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "tally --key FILE --account FILE --out FILE",
+		Short: "Sum what the desk paid wallets under the first release, for 'desk carry-over'",
+		Long: `Sum what the desk paid each wallet under the first release, and what it has credited on a
+sender's word alone. It reads the desk's --state, and changes nothing. If the desk has
+ever moved, give its earlier folders too: every transition must be in one of them.
+
+Give the file to the account's other desks. It shows wallets' addresses and amounts.`,
+		Example: "  noterelay desk tally --key fx.key --account treasury.toml --out fx.tally",
+	}
+	earlier := cmd.Flags().StringArray("earlier-state", nil, "another state `folder` that the desk has used; may be repeated")
+	out := addNewFileFlag(cmd, "tally")
+	return asAccountReader(cmd, func(s *session, account *client.Account) error {
+		path, err := out()
+		if err != nil {
+			return err
+		}
+		tally, err := s.tally(account, *earlier)
+		if err != nil {
+			return err
+		}
+		text, err := json.Marshal(tally)
+		if err != nil {
+			return err
+		}
+		if err := files.Replace(path, text, 0o600); err != nil {
+			return err
+		}
+		return emit(cmd, map[string]any{"file": path, "paid": len(tally.Paid), "credited": len(tally.Credited)},
+			fmt.Sprintf("Wrote %s, with %d sums paid and %d credited.", printable(path), len(tally.Paid), len(tally.Credited)))
+	})
+}
+
+func (s *session) tally(account *client.Account, earlier []string) (*client.Tally, error) {
+	ctx := s.cmd.Context()
+	head, err := s.Head(ctx, s.key, s.key.Address())
+	if err != nil {
+		return nil, err
+	}
+	if account.Index(s.key.Address()) < 0 {
+		return nil, badInput(errors.New("--key is not that of one of this --account's desks"))
+	}
+	state, err := s.flags.stateDir()
+	if err != nil {
+		return nil, err
+	}
+	var folders []*client.Records
+	for _, folder := range append(earlier, state) {
+		records, err := s.OpenRecords(ctx, s.key, folder)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = records.Close() }() // they only read
+		if err := records.Refresh(ctx); err != nil {
+			return nil, err
+		}
+		folders = append(folders, records)
+	}
+	tally, err := client.TallyOf(account, head.Number, folders...)
+	if errors.Is(err, client.ErrInvalid) {
+		err = fmt.Errorf("%w.\nName each folder that the desk has used, with --state or --earlier-state", err)
+	}
+	return tally, err
+}
+
+func deskCarryOverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "carry-over --key FILE --account FILE TALLY...",
+		Short: "Let wallets spend what the desk paid them under the first release",
+		Long: `Record that the desk owes each wallet what it paid under the first release, less what that
+wallet has spent at any desk. Each wallet gets a message, and can spend the money anywhere
+once it has collected that. No balance changes.
+
+Give the file from 'desk tally' of every desk of the account, and give every desk the same
+files. Stop the desk first. Each wallet's sum is recorded once, so it is safe to repeat this.`,
+		Example: "  noterelay desk carry-over --key fx.key --account treasury.toml *.tally",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	addTakeOverFlag(cmd)
+	return asAccountReader(cmd, func(s *session, account *client.Account) error {
+		tallies, err := readTallies(cmd.Flags().Args())
+		if err != nil {
+			return err
+		}
+		debts, err := client.Unspent(account, s.key.Address(), tallies...)
+		if err != nil {
+			return err
+		}
+		if err := s.carryOver(debts); err != nil {
+			return err
+		}
+		return emit(cmd, map[string]int{"carried_over": len(debts)}, fmt.Sprintf("Balances carried over: %d.", len(debts)))
+	})
+}
+
+func readTallies(paths []string) (tallies []*client.Tally, err error) {
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, badInput(err)
+		}
+		tally := new(client.Tally)
+		if err := json.Unmarshal(text, tally); err != nil || tally.Desk == (client.Address{}) {
+			return nil, badInput(fmt.Errorf("%s is not a file that 'noterelay desk tally' wrote", path))
+		}
+		tallies = append(tallies, tally)
+	}
+	return tallies, nil
+}
+
+func (s *session) carryOver(debts []client.Debt) error {
+	if desk, err := s.findDesk(); err != nil {
+		return err
+	} else if desk != nil {
+		return badInput(errors.New("the desk is running: stop it first, with 'noterelay desk stop'"))
+	}
+	if err := s.spareRunningDesk(); err != nil {
+		return err
+	}
+	writer, err := s.openWriter("", func(options *client.WriterOptions) error {
+		options.PrivateIDs = false // so that an outage closes no wallet's id
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = writer.Close() }() // what matters was synced before each result
+	var failures []error
+	for batch := range slices.Chunk(debts, carryAtOnce) {
+		results := make(chan error, len(batch))
+		for _, debt := range batch {
+			writer.CarryOver(debt, func(r client.Result) {
+				if r.Err != nil {
+					r.Err = fmt.Errorf("%d %s for %v: %w", debt.Amount, debt.Asset, debt.Wallet, r.Err)
+				}
+				results <- r.Err
+			})
+		}
+		for range batch {
+			if err := <-results; err != nil {
+				failures = append(failures, err)
+			}
+		}
+		if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, client.ErrInDoubt) }) {
+			return fmt.Errorf("not all balances are carried over, so repeat this. The first: %w", failures[0])
+		}
+	}
+	if len(failures) > 0 {
+		return fmt.Errorf("%d of %d balances were not carried over, such as %w.\n"+
+			"A refusal holds only in this --state, so try those again with another", len(failures), len(debts), failures[0])
+	}
+	return nil
+}
