@@ -114,3 +114,24 @@ func TestCarryingOverNeedsEveryDesksTally(t *testing.T) {
 	done := desk("carry-over", 0, "0.tally", "1.tally", "2.tally").exits(0)
 	equal(t, "debts that were on record, and were carried over too", object[map[string]int](done)["carried_over"], 0)
 }
+
+func TestTheBrowserClientFollowsAPaymentThroughADeskAndBack(t *testing.T) {
+	n, b := walletPage(t)
+	friend := n.newWallet("friend.key")
+	n.receive(n.wallet, n.payWallet(0, 70))
+	fate := func(method string) string { return script[string](n, b, "fate", n.wallet, friend, method, method) }
+	equal(t, "at the desk", fate("pay"), "waiting")
+	n.passOn(0, "the payment")
+	equal(t, "passed on", fate("pay"), "arrived")
+	equal(t, "a direct note", fate("send"), "waiting")
+
+	eventually(t, "both have arrived", func() bool { return len(n.inbox(friend)) == 2 })
+	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0)
+	n.passOn(0, "its return")
+	eventually(t, "both have come back", func() bool { return len(n.inbox(n.wallet)) == 2 })
+	const reason = "the recipient does not credit this sender"
+	equal(t, "the direct note", fate("send"), "returned "+reason)
+	equal(t, "the payment", fate("pay"), "returned the address that was paid sent it back: "+reason)
+	n.collects(n.wallet, 70)
+	equal(t, "once another device has collected it", fate("pay"), "returned")
+}

@@ -113,6 +113,14 @@
     return `${outcome} ${parts.map(({ amount }) => amount)}`;
   }
 
+  // Repeats a payment or a direct note of 60, and says where it is.
+  async function fate(login, method, id) {
+    const wallet = await open(login);
+    const { state, legs } = await wallet.fate(await wallet[method](id, { to: login.to, asset: "USD", amount: 60n }));
+    wallet.close();
+    return [state, ...legs.map(({ reason }) => reason ?? "")].join(" ").trim();
+  }
+
   // The twin of measureGo.
   async function measure(login, { Count, AtOnce, Pay, MemoBytes }) {
     const wallet = await open(login);
@@ -136,5 +144,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, measure };
+  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, measure };
 })();
