@@ -13,7 +13,6 @@ import (
 func TestOverdraftsDoNotStarveFollow(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
 	key, payee := w.desk(1), client.GenerateKey()
-	setUp := time.Now()
 	sender, notes := client.GenerateKey(), make([]client.Note, 2000)
 	for i := range notes {
 		notes[i] = try.Value(client.Seal(w.Network, sender, usd(key, 100)))
@@ -21,13 +20,12 @@ func TestOverdraftsDoNotStarveFollow(t *testing.T) {
 	for _, r := range w.client.SendNotes(ctx, notes...) {
 		try.OK(t, r.Err)
 	}
-	limit := max(10*time.Second, 10*time.Since(setUp)) // a machine that is slow to send the notes is slow to consume them
 	writer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll})
 	try.OK(t, writer.Claim(ctx))
 	go func() { _ = writer.Follow(ctx) }()
 	saved, ticker := make(chan struct{}, 1), time.NewTicker(20*time.Millisecond)
 	defer ticker.Stop()
-	began, deadline := time.Now(), time.After(limit)
+	began, deadline := time.Now(), time.After(10*time.Second)
 	for i := 0; ; i++ {
 		select {
 		case <-ticker.C:
@@ -43,7 +41,7 @@ func TestOverdraftsDoNotStarveFollow(t *testing.T) {
 			t.Log("paid after", time.Since(began))
 			return
 		case <-deadline:
-			t.Fatal("none of the waiting notes was consumed in", limit)
+			t.Fatal("none of the waiting notes was consumed in 10 s")
 		}
 	}
 }

@@ -164,14 +164,12 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 	workers.Go(func() { every(load, time.Second, func() { r.repeatDoubtful(int(o.rate)) }) })
 	workers.Go(func() { r.tell(ctx, load, "the market", r.runMarket) })
 	workers.Go(func() { r.tell(ctx, load, "ids from two folders", r.shareIDs) })
-	faults, endFaults := context.WithCancel(load) // on two cores, the commands would take the CPU that the burst needs
-	workers.Go(func() { r.tell(ctx, faults, "ids of "+crosserNames[aWallet], r.crossWalletIDs) })
+	workers.Go(func() { r.tell(ctx, load, "ids of "+crosserNames[aWallet], r.crossWalletIDs) })
 	for who, t := range terminals {
-		workers.Go(func() { r.tell(ctx, faults, "ids of "+crosserNames[who], t.crossDeskIDs(who)) })
+		workers.Go(func() { r.tell(ctx, load, "ids of "+crosserNames[who], t.crossDeskIDs(who)) })
 	}
 	workers.Go(func() { r.tell(ctx, load, "changes of members", r.followCareers) })
 	err := during()
-	endFaults()
 	endLoad := sync.OnceFunc(func() {
 		r.Load.End = now()
 		stop()

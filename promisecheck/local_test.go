@@ -3,7 +3,6 @@ package main
 import (
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 )
@@ -26,9 +25,7 @@ func TestThePromisesHoldThroughEveryLocalFault(t *testing.T) {
 	if r == nil {
 		return
 	}
-	// Tests share the machine with each other, so this one asserts no speed.
-	failed := slices.DeleteFunc(must(judge(r, t.Output())), func(name string) bool { return name == "latency returns" })
-	if len(failed) > 0 {
+	if failed := must(judge(r, t.Output())); failed != nil {
 		t.Errorf("broken: %q", failed)
 	}
 }

@@ -121,7 +121,7 @@ func (t *terminal) transfer(verb, state string) payFunc {
 // crossDeskIDs pays through the running desk, and sends from another folder. The desk must outlast every fault.
 func (t *terminal) crossDeskIDs(who int) story {
 	return func(ctx, load context.Context) error {
-		err := t.crossIDs(ctx, load, &t.Crossed[who], 4*time.Second, t.transfer("send", "elsewhere"), t.transfer("pay", "state"))
+		err := t.crossIDs(ctx, load, &t.Crossed[who], 2*time.Second, t.transfer("send", "elsewhere"), t.transfer("pay", "state"))
 		return errors.Join(err, t.script(ctx, []string{"desk", "status", "--key", t.path("key")}))
 	}
 }

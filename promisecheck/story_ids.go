@@ -85,7 +85,7 @@ func (r *run) crossWalletIDs(ctx, load context.Context) error {
 		return err
 	})
 	err = errors.Join(err, persist(ctx, func() error { return w.Receive(ctx) }))
-	return errors.Join(err, r.crossIDs(ctx, load, &r.Crossed[aWallet], 500*time.Millisecond, outbox.Send, w.Pay))
+	return errors.Join(err, r.crossIDs(ctx, load, &r.Crossed[aWallet], 300*time.Millisecond, outbox.Send, w.Pay))
 }
 
 // tryID repeats a write until it has an answer, and records that.

@@ -42,7 +42,7 @@ func TestANodeThatWaitsForItsDiskDoesNotSayThatItIsBusy(t *testing.T) {
 	r.first(0).hangInSync()
 	var reply codec.Value
 	r.await("the request finds no room", func() bool { // unless a checker takes it in that very moment
-		reply = l.callOnce(nil, tooMany)
+		reply = l.call(nil, tooMany)
 		return turnedAway(reply)
 	})
 	r.refused(reply, wire.NotReady, saysStalled)

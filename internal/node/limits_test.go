@@ -97,7 +97,7 @@ func TestOpenRequests(t *testing.T) {
 		pings = append(pings, l.request(nil, &wire.Ping{}))
 	}
 	l.write(&pings)
-	r.refused(l.callOnce(nil, &wire.Lookup{}), wire.Overloaded, "1024 requests open")
+	r.refused(l.call(nil, &wire.Lookup{}), wire.Overloaded, "1024 requests open")
 	resume()
 	for range wire.MaxOpen {
 		as[*wire.Pong](r, l.next())

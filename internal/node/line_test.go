@@ -105,8 +105,8 @@ func (l *line) next() codec.Value {
 
 func (l *line) login(key format.Key) *format.Credential { return l.challenge.Answer(l.net, key) }
 
-// callOnce returns the first reply that comes after a request.
-func (l *line) callOnce(credential *format.Credential, body codec.Value) codec.Value {
+// call returns the first reply that comes after a request.
+func (l *line) call(credential *format.Credential, body codec.Value) codec.Value {
 	l.Helper()
 	l.write(&wire.Requests{l.request(credential, body)})
 	return l.next()
@@ -121,16 +121,6 @@ const (
 func turnedAway(reply codec.Value) bool {
 	problem, failed := reply.(*wire.Problem)
 	return failed && (problem.Detail == saysBusy || problem.Detail == saysStalled)
-}
-
-// call returns the node's answer to a request, the first time that it admits it.
-func (l *line) call(credential *format.Credential, body codec.Value) (reply codec.Value) {
-	l.Helper()
-	l.await("the call is admitted", func() bool {
-		reply = l.callOnce(credential, body)
-		return !turnedAway(reply)
-	})
-	return reply
 }
 
 // insist repeats a call for as long as a slow machine could explain its failure.
