@@ -74,11 +74,12 @@ func TestWritesResumeAfterCleanReboots(t *testing.T) {
 		stops [][]int // in this order; those in one list at once
 		back  []int
 	}{
-		"one down and two at once":       {[]int{4}, [][]int{{0, 1}}, []int{0, 1}},
-		"two down and one":               {[]int{3, 4}, [][]int{{0}}, []int{0}},
-		"one down and the rest at once":  {[]int{4}, [][]int{{0, 1, 2, 3}}, []int{0, 1, 2, 3}},
-		"two down and the rest in turn":  {[]int{3, 4}, [][]int{{0}, {1}, {2}}, []int{0, 1, 2}},
-		"all at once and one stays down": {nil, [][]int{{0, 1, 2, 3, 4}}, []int{1, 2, 3, 4}},
+		"one down and two at once":                 {[]int{4}, [][]int{{0, 1}}, []int{0, 1}},
+		"two down and one":                         {[]int{3, 4}, [][]int{{0}}, []int{0}},
+		"one down and the rest at once":            {[]int{4}, [][]int{{0, 1, 2, 3}}, []int{0, 1, 2, 3}},
+		"two down and the rest in turn":            {[]int{3, 4}, [][]int{{0}, {1}, {2}}, []int{0, 1, 2}},
+		"all at once":                              {nil, [][]int{{0, 1, 2, 3, 4}}, []int{0, 1, 2, 3, 4}},
+		"one and then all, and another stays down": {nil, [][]int{{4}, {0, 1, 2, 3}}, []int{1, 2, 3, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachines(t)
@@ -94,6 +95,30 @@ func TestWritesResumeAfterCleanReboots(t *testing.T) {
 			m.receive(m.desk(0), before, after)
 		})
 	}
+}
+
+func TestAnyThreeRestartAfterAllStopAndTheirImagesVouchForNothing(t *testing.T) {
+	m := newMachines(t)
+	before := m.pay()
+	m.stop(0, 1, 2, 3, 4)
+	images := map[int]string{0: m.image(0), 2: m.image(2)}
+	m.restart(0, 2, 4)
+	m.awaitVoters(0, 2, 4)
+	after := m.pay()
+
+	m.kill(0, 2, 4) // all that have the second note
+	for operator, image := range images {
+		try.OK(t, m.local.Node(operator, 0).Rollback(image))
+	}
+	m.boot(0, 2)
+	m.restart(1, 3)
+	m.awaitWait(0, "This node waits for operator 4 (")
+	m.awaitVoters(1, 3)
+	m.client("inbox", "--key", m.desk(0), "--timeout", "3s").exits(3) // and not a mailbox without it
+
+	m.restart(4)
+	m.awaitVoters(0, 1, 2, 3, 4)
+	m.receive(m.desk(0), before, after)
 }
 
 func TestOperatorsOfTwoNodesResumeAfterCleanReboots(t *testing.T) {

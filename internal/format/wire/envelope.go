@@ -87,6 +87,7 @@ type Envelope struct {
 	Probe    bool      // answer, even with nothing to say
 	Full     bool      // the sender's disk stores no more notes
 	Lagging  bool      // it is fetching much that it missed, and can sign for little
+	Stopping bool      // it has begun a clean stop
 	Unready  ShardSet  // that the sender cannot vote in, whether or not it holds them
 	Messages []Message // up to the end of the frame
 }
@@ -101,6 +102,7 @@ func (e *Envelope) Code(c *codec.Coder) {
 	c.Bool(&e.Probe)
 	c.Bool(&e.Full)
 	c.Bool(&e.Lagging)
+	c.Bool(&e.Stopping)
 	e.Unready.Code(c)
 	for i := 0; i < len(e.Messages) || c.More(); i++ {
 		if c.Decoding() {

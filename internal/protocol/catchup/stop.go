@@ -21,6 +21,7 @@ const (
 type stop struct {
 	began   time.Duration
 	present []wire.OperatorSet // by shard: the other operators that have answered as voters since
+	leaving []wire.OperatorSet // and those of them that are stopping too
 
 	wanted bool // the node has no more use for its votes
 	ended  bool // and they have ended, so nothing may bring them back
@@ -32,8 +33,9 @@ func (u *CatchUp) CallRoll(marks bool) {
 	if u.stop != nil {
 		return
 	}
-	s := &stop{began: u.h.Now, present: make([]wire.OperatorSet, u.h.Net.Shards)}
-	u.stop = s
+	shards := u.h.Net.Shards
+	s := &stop{began: u.h.Now, present: make([]wire.OperatorSet, shards), leaving: make([]wire.OperatorSet, shards)}
+	u.stop, u.h.Stopping = s, true
 	step := func() bool {
 		complete := u.noteWhoIsPresent()
 		waited := u.h.Now - s.began
@@ -62,11 +64,14 @@ func (u *CatchUp) noteWhoIsPresent() (complete bool) {
 	complete = true
 	for s := range u.h.Shards {
 		u.h.ProbeAll(s)
-		present := &u.stop.present[s.ID]
+		present, leaving := &u.stop.present[s.ID], &u.stop.leaving[s.ID]
 		for operator := range u.h.Operators() {
 			home := u.h.Home(operator, s.ID)
 			if at, ever := u.h.LastEcho(home); u.h.Others(operator) && ever && at >= u.stop.began && u.h.Votes(home, s.ID) {
 				*present = present.With(operator)
+			}
+			if present.Has(operator) && u.h.Stops(home) {
+				*leaving = leaving.With(operator)
 			}
 		}
 		if s.Spending() || s.Current() && present.Len()+1 < u.h.Net.Majority() {
@@ -76,9 +81,15 @@ func (u *CatchUp) noteWhoIsPresent() (complete bool) {
 	return complete
 }
 
+// markAll marks the current replicas, but for those whose peers are all stopping too.
+//
+// Such a replica stays as a crash leaves it. It votes at once if its write counter proves it, so any
+// majority that has not rebooted can resume. No mark could then be honoured: a minority
+// put back to this stop, and the operators that had slept since, would pass for a network that had only rebooted.
 func (u *CatchUp) markAll() {
 	for s := range u.h.Shards {
-		if referees := u.chooseReferees(s); s.Current() && referees != 0 {
+		allStop := u.stop.leaving[s.ID].Len() == len(u.h.Net.Operators)-1
+		if referees := u.chooseReferees(s); s.Current() && referees != 0 && !allStop {
 			s.MarkStop(referees)
 		}
 	}

@@ -29,7 +29,8 @@ type Host struct {
 	Memory int  // bytes that the node may use; 0 for no limit
 	Full   bool // its disk stores no more notes
 
-	Trusted bool // the administrator has vouched for the disk
+	Trusted  bool // the administrator has vouched for the disk
+	Stopping bool // a clean stop has begun
 
 	// OnEpoch hooks run when an operator's replica starts a new life, and
 	// OnErase hooks when a shard's state in memory must be forgotten.

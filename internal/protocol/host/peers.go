@@ -23,6 +23,7 @@ type peer struct {
 	unready   wire.ShardSet
 	full      bool          // its disk stores no more notes
 	lagging   bool          // it is fetching much that it missed
+	stopping  bool          // it has begun a clean stop
 	clock     uint64        // its latest, to echo
 	owesSince time.Duration // it was probed then, and has sent nothing since; or zero
 	pace
@@ -44,7 +45,7 @@ func (h *Host) clock() uint64 { return h.Session>>2 + uint64(h.Now) }
 func (h *Host) address(l Letter) {
 	e := l.Envelope
 	e.Session, e.Boot, e.Stamp = h.Session, h.boot, h.record.Stamp
-	e.Full, e.Lagging = h.Full, h.Lagging()
+	e.Full, e.Lagging, e.Stopping = h.Full, h.Lagging(), h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
 }
 
@@ -64,7 +65,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	}
 	if e.Session != p.session || e.Clock >= p.clock {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
-		p.full, p.lagging = e.Full, e.Lagging
+		p.full, p.lagging, p.stopping = e.Full, e.Lagging, e.Stopping
 		p.unready = append(p.unready[:0], e.Unready...) // a copy, which lets the frame go
 	}
 	p.owesSince = 0
@@ -101,6 +102,9 @@ func (h *Host) HearStale(m *wire.Stale) {
 func (h *Host) Votes(id wire.NodeID, shard format.Shard) bool {
 	return !h.peer(id).unready.Has(shard)
 }
+
+// Stops reports whether a node has said that it has begun a clean stop.
+func (h *Host) Stops(id wire.NodeID) bool { return h.peer(id).stopping }
 
 // AntiEntropy calls visit about once a second for each current replica and each other operator.
 func (h *Host) AntiEntropy(visit func(s *Replica, home wire.NodeID)) {

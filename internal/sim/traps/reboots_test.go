@@ -22,6 +22,16 @@ func (s stage) stop(nodes ...*sim.Node) {
 	s.Until("they have stopped", func() bool { return !slices.ContainsFunc(nodes, (*sim.Node).Up) })
 }
 
+// stopWithMarks stops all five so that each names the four others. They leave no marks if they all stop at once.
+func (s stage) stopWithMarks(n []*sim.Node) {
+	s.t.Helper()
+	s.stop(n[4])
+	s.stop(n[:4]...)
+	for _, node := range n {
+		s.want(node.Durable.Shard(0).Referees().Len() == 4, node.String()+" names four referees")
+	}
+}
+
 // boot starts a machine that has lost its write counter.
 func boot(n *sim.Node) {
 	n.PowerCut()
@@ -74,10 +84,63 @@ func TestCleanRebootsNeedNoOperatorThatWasDown(t *testing.T) {
 	}
 }
 
-func TestAnyFourReturnFromARebootOfAll(t *testing.T) {
+// threes returns every choice of three operators, each followed by the other two.
+func threes() (orders [][5]int) {
+	for a := range 5 {
+		for b := range a {
+			three := slices.DeleteFunc([]int{0, 1, 2, 3, 4}, func(operator int) bool { return operator == a || operator == b })
+			orders = append(orders, [5]int(append(three, a, b)))
+		}
+	}
+	return orders
+}
+
+func TestAnyThreeRestartAfterAllStopTogether(t *testing.T) {
+	for _, order := range threes() {
+		s := stage{scene.New(t, sim.Config{Nodes: 2, Shards: 4}), t}
+		owner := s.Writer()
+		note := s.Save(s.N[order[4]], owner.Address)
+		s.stop(s.All()...)
+		back := slices.DeleteFunc(slices.Clone(s.All()), func(n *sim.Node) bool { return slices.Contains(order[3:], int(n.ID.Operator)) })
+		each(start, back...)
+		for _, n := range back {
+			s.Until(n.String()+" votes", n.Voting)
+		}
+		s.waiting(back[0], owner, note, s.Save(back[0], owner.Address))
+	}
+}
+
+// The four that boot in the end have the very disks that they would have if nobody had run since the stop.
+func TestImagesOfAStopOfAllVouchForNothing(t *testing.T) {
+	for _, order := range threes() {
+		s, all := five(t)
+		var n []*sim.Node
+		for _, operator := range order {
+			n = append(n, all[operator])
+		}
+		s.stop(n...)
+		images := []*disk.Image{n[0].Snapshot(), n[1].Snapshot()}
+		each(start, n[:3]...)
+		s.untilVoting(n[:3]...)
+		owner := s.Writer()
+		note := s.Save(n[0], owner.Address)
+
+		each(crash, n...)
+		replay(n[0], images[0])
+		replay(n[1], images[1])
+		each(boot, n[3:]...)
+		s.neverVotes(n[0])
+		n[2].Start()
+		s.untilVoting(n...)
+		s.waiting(n[0], owner, note)
+	}
+}
+
+func TestAnyFourReturnFromARebootOfAllIfOneStoppedFirst(t *testing.T) {
 	for missing := range 5 {
 		s := stage{scene.New(t, sim.Config{Nodes: 2, Shards: 4}), t}
-		s.stop(s.All()...)
+		s.stop(s.All()[:2]...)
+		s.stop(s.All()[2:]...)
 		back := slices.DeleteFunc(slices.Clone(s.All()), func(n *sim.Node) bool { return int(n.ID.Operator) == missing })
 		each(boot, back...)
 		for _, n := range back {
@@ -214,7 +277,7 @@ func TestARestoredRefereeDoesNotVouchForAnImage(t *testing.T) {
 
 func TestTwoImagesAndAnOperatorThatSleptMakeNoMajority(t *testing.T) {
 	s, n := five(t)
-	s.stop(n...)
+	s.stopWithMarks(n)
 	images := []*disk.Image{n[0].Snapshot(), n[1].Snapshot()}
 	each(boot, n[:4]...)
 	s.untilVoting(n[:4]...)
@@ -338,7 +401,7 @@ func TestAMarkedReplicaCatchesUpIfItsRefereesLostPower(t *testing.T) {
 
 func TestTheAdministratorsStatementEndsTheWaitForReferees(t *testing.T) {
 	s, n := five(t)
-	s.stop(n...)
+	s.stopWithMarks(n)
 	each((*sim.Node).StartTrusted, n[:3]...)
 	s.untilVoting(n[:3]...)
 }
