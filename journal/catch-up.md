@@ -144,6 +144,30 @@ chain's page can be several MiB.
 A move could be a catch-up on the new node. But if three operators moved one shard at once, none would find three current peers. So the
 source hands over its kind: the target saves a random ticket, and the source freezes for that ticket alone. A repeated handover cannot revive old state.
 
+## A rival that was the node's own past
+
+In seed 75771 every node was up, and a shard had no voter for 10 s. We first blamed a move that a stop had cut short, and the trace shows otherwise. A node had saved
+an epoch, its peers had recorded it, and its disk was wiped before it had gossiped it. So its peers outranked it with an epoch that its operator's table lacked.
+It took that for a sibling's, and waited 10 s for gossip to name the sibling. The other four had rebooted, and needed its answer.
+
+The wait has a use: a node that claims the shard back too soon outranks a sibling's good replica.
+
+| option | verdict |
+| --- | --- |
+| Wait 2 s | Gossip repairs a lost packet only every 10 s, and 2 s without a voter is still an outage. |
+| Put the node's number in the epoch | It takes bits from the 32 random ones that tell two images of one node apart. |
+| The peers name who spoke in that epoch | They keep that only in memory, and in this seed all had rebooted. |
+| **Ask the siblings** | Chosen. Each envelope already says in which shards its sender votes, so a probe is the whole question. |
+
+The node claims once every sibling has answered, since it was outranked, that it does not vote there. At worst it outranks a sibling that is still catching up.
+With this change alone on `b39d9fb`, the seed passes with no wait for voters. The scenario has all five voting within 2 s.
+
+It still waits where it cannot tell. These waits stop a shard only if the others cannot vote without this operator:
+
+- A node that has voted since its start has a whole disk, so its rival is real, and may have joined while it was paused.
+- A node with no live sibling, or with a holder that is silent, has not heard from all.
+- A source that froze for an heir gives it a holder's grace. It does not know which node has the ticket.
+
 ## What the simulator found
 
 | commit | bug | fix |

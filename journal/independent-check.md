@@ -33,7 +33,7 @@ The list was made from the manual alone, at `2b22d40`, and then compared with th
 | | Nodes are added and retired, and a silent one's shards are taken. | Every check, on the ten hosts |
 | Changelog | Notes, balances, ids and proofs outlast the upgrade. | [By hand](#the-upgrade) |
 
-These stay unchecked from the outside: `--disk-is-current`; a real power cut with a durable counter; any four after all five stop together; a rotated key;
+These stay unchecked from the outside: `--disk-is-current`; a real power cut with a durable counter; any three after all five stop together; a rotated key;
 a leaver that has only waiting notes or debts; drawn ids between `send` and `pay`; `--yield`; a desk's HTTP API and batches; the TypeScript client; tokens; full disks and mailboxes;
 the limits on sizes; secrecy; and every figure of speed. [The check's page](../promisecheck/README.md#what-it-does-not-judge) has the finer points.
 
@@ -47,7 +47,7 @@ With the leaver's guard taken out too, it broke **no desk leaves by mistake** 12
 
 On two cores that other work shared, three runs of five never ended. One of the three was of the check as it had been. Each was reading the burst's notes back,
 and was stopped after 6 to 12 minutes. The network served throughout. The check's own process got a third of a core, and the load, which ran on, took all of that.
-The first guess was the new commands, which took a quarter of its CPU. They now go at half the pace and end with the faults, but that was no cure.
+The first guess was the new commands, which took a quarter of its CPU. Halving their pace and ending them with the faults was no cure, and has been undone.
 The load now ends before the notes are read back. It still runs through the burst, and for the 10 s after it that the checks judge.
 
 Five runs failed while a benchmark of higher priority had taken their cores, or had crowded other work onto them. In the two whose records were read, the clients stood still for seconds, so writes in an outage
@@ -101,7 +101,8 @@ A guess from the code, not confirmed, is that the client had no connection that 
 
 ## The review of changed tests, from `c89f872` to `00f94b9`
 
-No fault test's limit, timing, workload or seed was eased, and no break was dropped. These are the small losses and gaps.
+This review said that no fault test had been eased. That was wrong: `a5685e9` and `ea0e0c2` are in its range, and
+[three more commits](#five-tests-were-eased-and-have-been-put-back) did the same. No break was dropped. These are the losses and gaps that it listed.
 
 | where | finding |
 | --- | --- |
@@ -112,8 +113,15 @@ No fault test's limit, timing, workload or seed was eased, and no break was drop
 | `internal/node/heap` | The tests restate the formulas. Nothing tests what `Tune` measures, or that it ever collects. |
 | The oracle's rule for mail that leaves before its fsync | It is sound for appends. It had no case for a page of a lane, and now has one. |
 
-One later change was reviewed too. Since `d901a4b` the simulator ends the twins, and waits up to 40 s for a majority in the chain's shard, before it gives two standbys their 3 s.
-So standbys that meet a live twin, or a shard without voters, are no longer held to that limit. With the rivals' pause taken out, seed 60 reports the stall both before and after the change.
+## Five tests were eased, and have been put back
+
+| commit | what it eased | now |
+| --- | --- | --- |
+| `d901a4b` | The simulator waited up to 40 s for voters, before it gave two standbys their 3 s. That hid [a real outage](catch-up.md#a-rival-that-was-the-nodes-own-past). | The wait is gone, and the outage is cured. The twins are still ended first: seed 94217 had blamed the standbys for a twin that outlived the storm and won the chain. |
+| `7584680` | The local test dropped a failure of **latency returns**. | It holds every check. |
+| `a5685e9` | Two stories ran at about half pace, and ended before the burst. | Both run at their first pace, through the burst. The load still ends before the burst is read back, which is after all that the checks time. |
+| `ea0e0c2` | The 10 s of `TestOverdraftsDoNotStarveFollow` grew with the time of its set-up. | It is 10 s. The test takes 0.2 s of that on two cores, with the race detector. |
+| `6257398` | `line.call` repeated any call that heard "busy", so an idle node that said so passed. Declined writes could [leave one so](overload.md#a-cost-that-never-came-back). | It calls once. |
 
 # Earlier runs
 

@@ -113,6 +113,18 @@ No run that ended had a violation. At `a085706` no node answered "no majority".
 
 `overload` meets its goal of 100 ms from 20 s on. `pay-run` misses its 250 ms, and `far-apart` its 400 and 150 ms.
 
+## A cost that never came back
+
+About 70 declined claims at each node left a quiet network answering "busy" for minutes. Work lands only once a round has carried it, and a call that was answered
+at once gave the node no reason to close one. Refunding on each path that declines would have left the next such path to chance. So spent work is itself a reason
+for a round, whatever became of it. The window first compared times to tell what a round had carried. A clock that stands still would then have closed rounds without end, so it counts.
+
+No test had seen it, since the seeds' clients never fell silent. Now every seed ends with silent clients. In any run, a node that has had no call for 15 s must have
+had nothing in flight since: in its window, its notes, its transitions, its reads or its forwarded calls.
+
+The extra rounds reshuffled the seeds, and seed 615 found an older fault. A node dropped a restored sibling's envelope, with a claim's answer in it, and the caller waited 10 s.
+Dropped mail now counts as a lost connection does, and the caller hears "in doubt" at once.
+
 ## What was left at `a085706`
 
 - **`pay-run`'s payments.** Direct notes had a p99 of 265 to 539 ms, and payments fell behind from second 8. One run at `e77a952`, cut to 18 s, had a worst window of 1.4 s.

@@ -34,11 +34,11 @@ the epoch, so a member that is put back hears it again from its own referees. Th
 
 ## What it costs
 
-After a clean stop of all five, not every three can resume, even with their counters. Before, any three could, if nothing had rebooted. This cannot be avoided.
+After five stop in turn, not every three can resume, even with their counters. Before, any three could, if nothing had rebooted. This cannot be avoided.
 If A, B and C may come back from a reboot by themselves, then A must not vote with D and E alone, or B and C could not tell A from its image.
 A stop cannot know whether a reboot will follow. A node whose counter matches needs the least that is safe: two current peers, with one in every quorum.
 
-For the same reason, when five stop in turn the last three are all needed.
+For the same reason, the last three are all needed. [A stop of all five at once](#when-all-five-stop-together) is different.
 
 A stop takes 0.3 s longer, so that nodes which are told at once see each other. It takes 1 s if fewer than two peers answer.
 
@@ -50,10 +50,39 @@ Real processes with 1,024 shards, from the first start to a saved note. One run 
 | two down, one reboots | 0.20 |
 | one down, the other four reboot at once | 0.74 |
 | two down, the other three reboot in turn | 0.99 |
-| all five stop at once, and four return | 1.01 |
+| all five stop at once, and four return, which now needs one to stop first | 1.01 |
 
 Under 5,000 notes/s, one run took the first three cases in a row. The nodes were ready 0.3, 0.8 and 1.4 s after their starts, and the longest stall was 1.9 s.
 All 120,000 notes were saved, and the checker found no violation.
+
+## When all five stop together
+
+With marks, three operators that had only restarted their programs waited for a fourth. In the first release they resumed, and users expect that.
+
+**Not everything can be had.** Take these two histories, after all five have stopped:
+
+1. A, B and C start without a reboot, and save a note. C goes down. A and B are put back to images of the stop. D and E start.
+2. All five reboot, and C stays down.
+
+A, B, D and E have the same disks in both, and hear the same. In the first they must not vote, and only two operators have lost data, which the promises allow.
+So if any three may resume unrebooted, then no four may resume rebooted. In general, a set that resumes by its counters must share three operators with any
+set that may resume after a reboot. The stop has to choose, and cannot know which will follow.
+
+| option | verdict |
+| --- | --- |
+| Keep the marks: any four, rebooted or not | This was `b39d9fb`. |
+| Keep the marks, and let three proven disks spend them at each other | It gives both, and loses the note above. It is a break, which the oracle catches as "old image votes". |
+| Marks expire, and three proven disks may resume after that | Safety would rest on clocks, and a restart would wait longer than a reboot takes. |
+| A witness file beside the data folder | An image of the whole machine has it too. |
+| Write the marks from a hook at the machine's shutdown | It gives both where there is such a hook, and nothing in a container. Not built. |
+| **Leave no mark if all the peers are stopping too** | Chosen. |
+
+**Why it is safe.** A stop without a mark leaves what a crash leaves, and each rule already holds for crashes. A disk with its counter is no image, and votes.
+One without is unproven, and needs three current peers or all five. Images of earlier stops hold marks that were spent before this one. The peers' word only
+decides whether a mark is left, so word that is lost or wrong costs time alone. If some leave marks and others do not, all five always suffice.
+
+**What it costs.** After all five reboot at once, all five are needed, or `--disk-is-current`. Stopping one first keeps the marks, and then any four suffice.
+Stops in turn are as before. There the first to stop cannot know that the rest will, and "any three" would end the return of one rebooted operator while two are down.
 
 ## A durable counter
 

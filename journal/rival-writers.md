@@ -24,8 +24,8 @@ It now runs the client's own writer, and ends a seed that has twins by starting 
 both taken out, 400 seeds were enough to report `rivals stall a chain`. The late bidder is caught only by a scenario.
 
 At `9cb7e47`, 2 of 100,000 seeds reported it, and in neither had the network been calm. In seed 94217 a twin had outlived the faults, and won the chain
-with nothing to write. In seed 75771 every node had been stopped in the middle of a move, and the chain's shard had no voter until 10 s after the repair.
-So the test now first ends the twins, and waits until a majority votes in that shard. Its 3 s are as before. The wait of 10 s is real, and is not cured.
+with nothing to write. So the test now first ends the twins. In seed 75771 the chain's shard had no voter until 10 s after the repair.
+For a while the test waited for voters, which was wrong: that was [an outage of the system](catch-up.md#a-rival-that-was-the-nodes-own-past), and is cured.
 
 ## What was tried
 
