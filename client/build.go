@@ -56,28 +56,29 @@ func (w host) Draft() writer.Draft {
 
 // Pay implements writer.Draft.
 func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
-	if !d.writer.mayPay(p) {
+	batch := p.Content.([]Outgoing)
+	if !d.writer.mayPay(p) || !d.writer.desksAreOpen(d.draft, batch[0].Payment) {
 		return false, nil // those behind it wait too, so that payments keep their order
 	}
-	return d.draft.payAll(p.Content.([]Outgoing))
+	return d.draft.payAll(batch)
 }
 
 // End implements writer.Draft.
 func (d drafting) End(needed bool) (*writer.Transition, error) {
 	w, p, now := d.writer, d.pending, d.writer.core.Now
-	empty := len(p.Received)+len(p.Paid)+len(p.Relayed) == 0 && !d.draft.releases
+	empty := len(p.Received)+len(p.Paid)+len(p.Relayed) == 0 && !d.draft.needed
 	if d.draft.err != nil || empty && !needed && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
 		return nil, d.draft.err
 	}
 	w.lastMade = now
 	w.endDraft(now, d.draft)
-	p.custody = w.nextCustody()
+	p.custody, p.leaving = w.nextCustody(), w.leaving.stated
 	var carries bool
 	p.roster, carries = w.tip().roster.Next(w.tip().Number+1, d.draft.account)
 	if carries {
 		p.signed.Binding = d.draft.account
 	}
-	p.signed.Change = format.Public{Keep: w.askToKeep(), Custody: p.custody, Roster: p.roster}.Bytes()
+	p.signed.Change = format.Public{Keep: w.askToKeep(), Custody: p.custody, Roster: p.roster, Leaving: p.leaving}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }
 

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -27,10 +28,12 @@ type economy struct {
 	parties  []*party
 	altered  *client.Key // a wallet that follows no rule, if there is one
 	deposits uint64
+	gone     []client.Key // desks that have left, whom the others still try to pay
 	alsoAct  func(*party) // after each act, if it is set
 
 	running                    sync.WaitGroup
 	writers                    []*client.Writer
+	bounced                    atomic.Int64
 	returned, back, passed, to atomic.Int64 // notes sent back, returns credited, notes passed on, and those credited
 }
 
@@ -58,6 +61,13 @@ func newEconomy(t *testing.T, seed int) *economy {
 
 func (e *economy) someone() *party { return e.parties[e.random.IntN(len(e.parties))] }
 
+func (e *economy) somePayee() client.Key {
+	if len(e.gone) > 0 && e.random.IntN(4) == 0 {
+		return e.gone[e.random.IntN(len(e.gone))]
+	}
+	return e.someone().key
+}
+
 func (e *economy) someDesk() client.Key { return e.desks[e.random.IntN(len(e.desks))] }
 
 // start gives a party a new writer, with the policy in its chain, a new one, or a whim of its application.
@@ -78,6 +88,9 @@ func (e *economy) start(p *party) {
 
 func (e *economy) count(event *client.Event) {
 	for _, n := range event.Received {
+		if n.Stamp.IsBounce() {
+			e.bounced.Add(1)
+		}
 		switch credited := n.Discarded == ""; {
 		case n.Returned:
 			e.returned.Add(1)
@@ -121,7 +134,7 @@ func (e *economy) act() {
 		e.cheat(p)
 	default:
 		id := fmt.Sprint(e.random.IntN(1000)) // some are repeated
-		p.writer.PayAsync(id, usd(e.someone().key, 1+e.random.Uint64N(60)), func(client.Result) {})
+		p.writer.PayAsync(id, usd(e.somePayee(), 1+e.random.Uint64N(60)), func(client.Result) {})
 		time.Sleep(time.Duration(e.random.IntN(8)) * time.Millisecond) // so that faults meet payments at every stage
 	}
 }
@@ -263,6 +276,50 @@ func TestAnAlteredWalletNeitherMakesNorDestroysMoney(t *testing.T) {
 				return e.settle()
 			})
 			e.expectEveryPath()
+		})
+	}
+}
+
+// leaveWhileOthersTrade has a desk hand over to the last one, and leave. Its mailbox fills until its chain is closed.
+func (e *economy) leaveWhileOthersTrade() {
+	leaver, heir, signers := e.parties[0], e.desks[len(e.desks)-1], e.desks[len(e.gone):]
+	e.parties, e.gone = e.parties[1:], append(e.gone, leaver.key)
+	leaver.writer.Crash()
+	handed := make(chan error, 1)
+	go func() { handed <- e.handOver(leaver.key, heir) }()
+	for range 30 {
+		e.act()
+	}
+	try.OK(e.t, <-handed)
+	e.eventually("the desk has left", func() bool {
+		e.act()
+		err := e.leave(leaver.key, signers...)
+		if !errors.Is(err, client.ErrStranded) { // it is until the heir has received
+			try.OK(e.t, err)
+		}
+		return err == nil
+	})
+}
+
+func TestDesksThatLeaveTakeNoMoneyWithThem(t *testing.T) {
+	for seed := range *economies {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			e := newEconomy(t, seed)
+			for range 2 {
+				steps := 0
+				e.alsoAct = func(*party) {
+					if steps++; steps == 80 {
+						e.leaveWhileOthersTrade()
+					}
+				}
+				e.trade()
+				e.expectAll(e.settle)
+			}
+			e.expectEveryPath()
+			if e.bounced.Load() == 0 {
+				e.t.Error("no payment bounced")
+			}
 		})
 	}
 }

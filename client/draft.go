@@ -37,7 +37,7 @@ type draft struct {
 	outputs     int
 	sealedBytes int
 	holds       bool  // it put a return in the register
-	releases    bool  // it took one out
+	needed      bool  // it is worth signing for its edits alone
 	err         error // of a read, which spoils the draft
 }
 
@@ -112,6 +112,10 @@ func (d *draft) consume(note *Incoming) bool {
 	sent := cmp.Or(note.asSent, note) // Accept may have changed it
 	switch {
 	case note.Discarded != "":
+	case note.Stamp.IsBounce():
+		note.Discarded = d.takeBounce(note)
+	case note.Debts:
+		note.Discarded = d.adoptDebts(note)
 	case note.Amount == 0 && note.PassTo == nil:
 		d.readMessage(note)
 	case note.Returns != nil:
@@ -154,7 +158,7 @@ func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
 	}
 	reason = d.credit(note)
 	// The desk has recorded its debt, whyever the wallet credits it. But strangers must leave room for the others.
-	if reason == "" && note.byDesk() && d.account == nil && !d.opaque && (named || len(d.backing(note.Asset)) < format.MaxPartitions/2) {
+	if reason == "" && note.byDesk() && !note.Payout && d.account == nil && !d.opaque && (named || len(d.backing(note.Asset)) < format.MaxPartitions/2) {
 		d.addBacking(note, note.Amount)
 	}
 	return reason
@@ -216,7 +220,7 @@ func (d *draft) pay(out Outgoing) (fits bool, err error) {
 		return true, err
 	}
 	d.spendBacking(out.Asset, out.Parts)
-	d.owe(out.To, out.Asset, out.Amount)
+	out.Route.Payout = d.oweOrPayOut(out.To, out.Asset, out.Amount)
 	d.Paid = append(d.Paid, out)
 	d.outputs, d.sealedBytes, d.size = d.outputs+notes, d.sealedBytes+sealedBytes, d.size+notes*paymentBytes
 	return true, nil

@@ -56,6 +56,15 @@ func (d *draft) owe(wallet Address, asset string, amount uint64) {
 	}
 }
 
+// oweOrPayOut is owe, except for a sender that the desk lists. Money comes in from such a one, and leaves for good by going back to it.
+func (d *draft) oweOrPayOut(to Address, asset string, amount uint64) (payout bool) {
+	payout = amount > 0 && d.keepsRecordOf(to) && d.lists(to)
+	if !payout {
+		d.owe(to, asset, amount)
+	}
+	return payout
+}
+
 // settle undoes owe, for an amount that the desk owes.
 func (d *draft) settle(wallet Address, asset string, amount uint64) {
 	if d.owes(wallet, asset, amount) {
@@ -86,10 +95,10 @@ func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 		return reasonMemoTooBig
 	}
 	d.settle(note.From, note.Asset, note.Amount)
-	d.owe(payee, note.Asset, note.Amount)
+	payout := d.oweOrPayOut(payee, note.Asset, note.Amount)
 	d.relay(Outgoing{
 		Payment: Payment{To: payee, Asset: note.Asset, Amount: note.Amount, Memo: memo},
-		Route:   Route{For: note.origin(), Whole: note.Whole},
+		Route:   Route{For: note.origin(), Whole: note.Whole, Payout: payout},
 	})
 	note.Memo = nil // it is not for this desk's software
 	return reasonPassedOn

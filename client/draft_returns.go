@@ -16,7 +16,7 @@ const (
 // sendBack returns an uncredited amount to its sender. A direct note debited nobody, so its return
 // only tells the sender. A note that cannot be opened has no amount, and a return must not bounce.
 func (d *draft) sendBack(note *Incoming) {
-	if note.Amount == 0 || note.Returns != nil || note.PassedOn() || d.opaque {
+	if note.Amount == 0 || note.Returns != nil || note.PassedOn() || note.Stamp.IsBounce() || d.opaque {
 		return
 	}
 	route := note.Route
@@ -64,7 +64,7 @@ func (d *draft) release(key string) {
 		d.relay(out)
 	}
 	d.set(key, nil)
-	d.releases = true
+	d.needed = true
 }
 
 // takeBack credits a return, or says why not.
@@ -86,7 +86,7 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		return reasonNeverPaid
 	case d.get(returnedKey) != nil:
 		return reasonReturnedTwice
-	case d.keepsRecordOf(note.From) && !d.owes(note.From, note.Asset, note.Amount):
+	case !note.Payout && d.keepsRecordOf(note.From) && !d.owes(note.From, note.Asset, note.Amount):
 		return reasonAlreadySpent
 	}
 	if note.For != nil {
@@ -96,7 +96,9 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		return problem
 	}
 	d.set(returnedKey, []byte{1})
-	d.settle(note.From, note.Asset, note.Amount)
+	if !note.Payout {
+		d.settle(note.From, note.Asset, note.Amount)
+	}
 	if note.PassTo != nil && note.byDesk() {
 		d.restoreBacking(note)
 	}

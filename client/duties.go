@@ -55,7 +55,7 @@ func (w *Writer) edited(key string) (value []byte, found bool) {
 func (w *Writer) reviewDuties() {
 	recorded, policyErr := readPolicy(w.recorded)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
-	if err := cmp.Or(policyErr, heldErr); err != nil {
+	if err := cmp.Or(policyErr, heldErr, w.reviewLeaving()); err != nil {
 		w.core.Stop(err)
 		return
 	}
@@ -80,7 +80,7 @@ func (w *Writer) urgePolicy() {
 // mustWrite reports whether a transition is due even with no note or payment. A lone chain is not
 // begun for its policy alone, since a key whose chain has begun can never join an account.
 func (w *Writer) mustWrite(now time.Time) bool {
-	return w.mustBind() || w.mustNameRecovery() || w.duties.policyDue && w.duties.policyUrgent && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
+	return w.mustBind() || w.mustNameRecovery() || w.leaving.due() || w.duties.policyDue && w.duties.policyUrgent && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 
 // untilRelease returns how long until held returns should be tried.
@@ -109,6 +109,7 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	if w.duties.policyDue {
 		d.set(ledger.PolicyKey, codec.Encode(w.duties.policy))
 	}
+	w.draftLeaving(d)
 	if w.untilRelease(now) <= 0 {
 		w.releaseHeld(now, d)
 	}

@@ -22,6 +22,8 @@ type mailbox struct {
 	size     retry.PageSize
 	behind   bool       // the last page was cut short for its size, and not for notes still on their way
 	drain    *link.Pool // connections for a backlog, so that full pages delay no write
+
+	onlyBounces bool // for a desk that is leaving
 }
 
 // next returns a page that knows of all that the chain consumed up to floor.
@@ -43,6 +45,9 @@ func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	m.size.Observe(size, time.Since(began))
 	if page.More && size >= wire.MaxPageBytes/4 && m.drain == nil {
 		m.drain = m.pool.Aside(m.pool.Operators...)
+	}
+	if m.onlyBounces {
+		dropUnlessBounces(page)
 	}
 	return page, nil
 }

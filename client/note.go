@@ -168,7 +168,9 @@ func openAll(opener func() *seal.Opener, notes []*Note) []Incoming {
 		for i, opened := range opener().Open(notes[from:to]) {
 			note := notes[from+i]
 			incoming[from+i] = Incoming{ID: note.ID, From: opened.From, Stamp: note.Stamp, Asset: opened.Asset, Amount: opened.Amount, Memo: opened.Memo, Route: opened.Route}
-			if opened.Err != nil {
+			if note.Stamp.IsBounce() {
+				incoming[from+i] = describeBounce(note)
+			} else if opened.Err != nil {
 				incoming[from+i].Discarded = opened.Err.Error()
 			}
 		}

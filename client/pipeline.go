@@ -18,6 +18,7 @@ type pending struct {
 
 	lowDisks     bool // it was kept small
 	statesPolicy bool
+	leaving      *format.Leaving // that its change states
 }
 
 func pendingOf(t *writer.Transition) *pending { return t.Content.(*pending) }

@@ -97,7 +97,7 @@ var (
 // An opaque note has no amount unless Accept gives it one.
 func (w *Writer) mayReceive() bool {
 	switch {
-	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque:
+	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque || w.leaving.stated != nil:
 	case w.account.Load() != nil:
 		w.core.Stop(errDeskHasNoPolicy)
 	case len(w.client.net.Trusted) == 0:
@@ -106,9 +106,9 @@ func (w *Writer) mayReceive() bool {
 	return w.Err() == nil
 }
 
-// decide lets the application judge a note. A return is the writer's own money, so that is not judged.
+// decide lets the application judge a note. A return or a bounce is the writer's own money, and debts are no money of its own, so those are not judged.
 func (w *Writer) decide(note *Incoming) {
-	if note.Returns != nil {
+	if note.Returns != nil || note.Stamp.IsBounce() || note.Debts {
 		return
 	}
 	sent := *note

@@ -54,6 +54,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 		}
 		ready := w.core.Writable() && w.mayReceive()
 		if ready {
+			box.onlyBounces = w.leaving.stated != nil
 			operator <- w.core.Operator()
 		}
 		return ready
@@ -142,6 +143,9 @@ func (w *Writer) open(a *arrivals, opener func() *seal.Opener) {
 	}
 	for i := range a.opened {
 		note := &a.opened[i]
+		if note.Stamp.IsBounce() && !w.options.Opaque {
+			w.openBounce(a.sealed[i], note)
+		}
 		if w.options.Accept != nil && note.Discarded == "" {
 			w.decide(note)
 		}

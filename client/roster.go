@@ -54,14 +54,14 @@ func (c *Client) Latest(ctx context.Context, key Key, account *Account) (*Accoun
 
 // Amend commits a proposal that enough desks have signed, closes the chains of the desks that have left,
 // and returns the amended account. The key may be any member's. But a change that removes a desk needs
-// that desk's key, and the desk must have nothing left: otherwise the error is ErrStranded.
+// that desk's key, and the desk must have nothing left: otherwise the error is ErrStranded. See Writer.HandOver.
 // After an error other than that, ErrInvalid or ErrSuperseded, call it again, with any key
 // that stays: a desk that left can pay until its chain is closed.
 func (c *Client) Amend(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
 	return c.amend(ctx, key, p, approvals, false)
 }
 
-// AmendAndAbandon is Amend that removes desks whatever they hold. Their money is lost, and so is what they owe to wallets.
+// AmendAndAbandon is Amend that removes desks whatever they hold. Their balances are lost, and so is what they owe to wallets.
 func (c *Client) AmendAndAbandon(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
 	return c.amend(ctx, key, p, approvals, true)
 }
@@ -81,7 +81,7 @@ func (c *Client) checkAmend(ctx context.Context, key Key, p *Proposal, abandon b
 	if err != nil || latest.Version() >= p.Roster.Version { // then this call can only close chains
 		return err
 	}
-	return c.checkNothingStranded(ctx, key, p)
+	return c.windUp(ctx, key, p)
 }
 
 func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Approval, abandon bool) (*Account, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"crypto/rand"
 	"errors"
 	"time"
 
@@ -79,7 +80,7 @@ func (e *Event) outputs() []output {
 	for i := range e.Paid {
 		paid := &e.Paid[i]
 		if len(paid.Parts) == 0 {
-			outputs = append(outputs, output{Payment: paid.Payment, id: &paid.NoteID})
+			outputs = append(outputs, output{paid.Payment, paid.Route, &paid.NoteID})
 		}
 		route := Route{PassTo: &paid.To}
 		if len(paid.Parts) > 1 {
@@ -103,6 +104,8 @@ func (w *Writer) sealOutputs(p *pending) error {
 	}
 	t.Outputs = make([]Note, len(outputs))
 	tags, failures := make([]byte, len(outputs)*ledger.TagBytes), make([]error, len(outputs))
+	salt := make([]byte, ledger.SaltBytes)
+	_, _ = rand.Read(salt) // documented never to fail
 	inParallel(len(outputs), 4, func(from, to int) {
 		for i := from; i < to; i++ {
 			out, note := &outputs[i], &t.Outputs[i]
@@ -110,7 +113,7 @@ func (w *Writer) sealOutputs(p *pending) error {
 				*note = opaque(net, out.To, t.Stamp(i), out.Memo)
 			} else {
 				*note = format.NewNote(out.To, time.Now(), t.Stamp(i))
-				failures[i] = seal.Seal(net, w.key, note, seal.Content{Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Route: out.route})
+				failures[i] = seal.Output(net, w.key, note, seal.Content{Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Route: out.route}, salt)
 			}
 			*out.id = note.ID
 			if out.route.Returns == nil && out.Amount > 0 {
@@ -119,7 +122,8 @@ func (w *Writer) sealOutputs(p *pending) error {
 			}
 		}
 	})
-	p.edits[ledger.TagsKey(t.Number)] = tags
+	p.edits[ledger.TagsKey(t.Number)] = append(tags, salt...)
+	recordHanded(p, outputs)
 	for i := range p.Paid {
 		paid := &p.Paid[i]
 		if len(paid.Parts) > 0 {

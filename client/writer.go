@@ -32,6 +32,7 @@ import (
 //	keep.go      which consumed notes operators keep; recover.go reads them at a takeover
 //	custody.go   the recovery key that the chain names
 //	colleagues.go  keeping up with the account's amendments
+//	handover.go  leaving the account; bounces.go and departures.go are the payers' side of that
 //	book.go      what is stored; event.go reads it back
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
@@ -108,13 +109,15 @@ type Writer struct {
 	following sync.Once
 
 	// The loop's own.
-	core      *writer.Machine
-	duties    duties
-	reserving reserving
-	unstored  []statestore.Edit // to go out with the next write
-	lastMade  time.Time
-	lastWrite chan error // gets its result; nil before the first
-	watchers  []*watcher
+	core       *writer.Machine
+	duties     duties
+	reserving  reserving
+	leaving    leaving
+	departures departures
+	unstored   []statestore.Edit // to go out with the next write
+	lastMade   time.Time
+	lastWrite  chan error // gets its result; nil before the first
+	watchers   []*watcher
 }
 
 // A host is a Writer as its state machine sees it.
@@ -148,6 +151,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w := &Writer{client: c, key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
 	w.reserving.asked = map[*writer.Payment]bool{}
 	w.duties.blocked = map[Address]time.Time{}
+	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}}
 	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

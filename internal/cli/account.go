@@ -29,7 +29,7 @@ anyone founds the account from the cards, and each desk consents by joining it.`
   noterelay account join --account treasury.toml --key fx.key`,
 	}
 	cmd.AddCommand(memberCardCommand(), accountFoundCommand(), accountJoinCommand(), accountShowCommand(),
-		accountProposeCommand(), accountSignCommand(), accountApplyCommand())
+		accountHandOverCommand(), accountProposeCommand(), accountSignCommand(), accountApplyCommand())
 	return cmd
 }
 

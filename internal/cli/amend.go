@@ -149,7 +149,8 @@ func accountSignCommand() *cobra.Command {
 		Long: `Show a change, and write this desk's signature of it. Nothing is sent, and a running desk
 is not disturbed. Read what is printed before you pass the signature on: it cannot be withdrawn.
 
-A desk cannot sign its own leaving while it has money, waiting notes or debts to wallets.`,
+A desk cannot sign its own leaving while it has money, waiting notes or debts to wallets.
+'account hand-over' gives those to another desk.`,
 		Example: "  noterelay account sign --account treasury.toml --key fx.key --change loans.change --out fx.approval",
 	}
 	readChange, newFile := addChangeFlag(cmd), addNewFileFlag(cmd, "signature")
@@ -195,7 +196,8 @@ func accountApplyCommand() *cobra.Command {
 leave. Any member may do this, while the desks run. Repeating it is safe.
 
 A change that removes a desk is applied by that desk, since only its key can see that it
-has no money, waiting notes or debts to wallets left.`,
+has no money, waiting notes or debts to wallets left. That stops the desk if it runs.
+Payments that reach it afterwards go back to their payers.`,
 		Example: "  noterelay account apply --account treasury.toml --key fx.key --change loans.change *.approval",
 		Args:    cobra.MinimumNArgs(1),
 	}

@@ -21,6 +21,7 @@ const (
 	tagRoster  = 3
 	tagJunk    = 4
 	tagNotJunk = 5
+	tagLeaving = 6
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -32,6 +33,7 @@ type Public struct {
 	Keep    *Keep   // nil lets operators delete every note that the chain has consumed
 	Custody Custody // zero until the chain names a recovery key
 	Roster  RosterPlace
+	Leaving *Leaving // nil until the desk begins to leave its account
 	Junk    Junk
 }
 
@@ -110,6 +112,9 @@ func (p Public) Bytes() []byte {
 	if p.Junk.Bits != nil {
 		fields = append(fields, publicField{tagJunk, p.Junk.Bits}, publicField{tagNotJunk, codec.Encode(&p.Junk.Rest)})
 	}
+	if p.Leaving != nil {
+		fields = append(fields, publicField{tagLeaving, codec.Encode(p.Leaving)})
+	}
 	if fields == nil {
 		return nil
 	}
@@ -134,6 +139,9 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 			err = codec.Decode(f.value, p.Keep)
 		case f.tag == tagCustody:
 			err = codec.Decode(f.value, &p.Custody)
+		case f.tag == tagLeaving:
+			p.Leaving = new(Leaving)
+			err = codec.Decode(f.value, p.Leaving)
 		case f.tag == tagRoster:
 			err = codec.Decode(f.value, &p.Roster)
 		case f.tag == tagJunk:

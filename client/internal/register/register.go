@@ -3,6 +3,7 @@
 package register
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -123,21 +124,49 @@ func (r *Register) GetAll(keys []string) (Edits, error) {
 	return records, err
 }
 
-// NextKey returns the first key in [from, to), or "". It may be that of a record that was just deleted.
+// NextKey returns the first key in [from, to), or "".
 func (r *Register) NextKey(from, to string) (string, error) {
-	first := ""
+	first := r.firstUnstored(from, to)
+	if first != "" {
+		to = first
+	}
+	for {
+		key, value, err := r.store.Next(from, to)
+		if err != nil || value == nil {
+			return first, err
+		}
+		if value, err := r.Get(key); err != nil || value != nil { // the store may not know yet that it is deleted
+			return key, err
+		}
+		from = key + "\x00"
+	}
+}
+
+func (r *Register) firstUnstored(from, to string) (first string) {
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	for _, edits := range []Edits{r.waiting, r.writing} {
-		for key := range edits {
-			if from <= key && key < to {
+		for key, value := range edits {
+			if newer, edited := r.waiting[key]; edited {
+				value = newer
+			}
+			if value != nil && from <= key && key < to {
 				first, to = key, key
 			}
 		}
 	}
-	r.mu.Unlock()
-	key, value, err := r.store.Next(from, to)
-	if value != nil {
-		first = key
+	return first
+}
+
+// Keys yields the keys in [from, to), in order. An error ends the sequence.
+func (r *Register) Keys(from, to string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for from := from; ; {
+			key, err := r.NextKey(from, to)
+			if key == "" && err == nil || !yield(key, err) || err != nil {
+				return
+			}
+			from = key + "\x00"
+		}
 	}
-	return first, err
 }

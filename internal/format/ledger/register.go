@@ -72,7 +72,7 @@ func (p *Policy) Equal(q *Policy) bool {
 	return p.Anyone == q.Anyone && slices.Equal(p.Senders, q.Senders) && p.Label == q.Label
 }
 
-// TagsKey holds a Tag for each output of a transition, one after another.
+// TagsKey holds a Tag for each output of a transition, one after another, and then their salt.
 func TagsKey(number uint64) string {
 	return string(binary.BigEndian.AppendUint64([]byte{tagsTable}, number))
 }

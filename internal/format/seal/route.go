@@ -33,11 +33,39 @@ type Route struct {
 	For *Origin
 	// Whole is the amount of the payment that this note is a part of, or 0 if it is all of it.
 	Whole uint64
+	// Payout says that a desk pays a sender whom it lists. That money leaves the treasury, and no desk owes it.
+	Payout bool
+	// Debts says that the memo holds a leaving desk's debts to wallets, for its heir. There is no amount.
+	Debts bool
+}
+
+// The bits of a route's first byte.
+const (
+	hasReturns uint8 = 1 << iota
+	isPayout
+	isDebts
+)
+
+func bit(set bool, value uint8) uint8 {
+	if set {
+		return value
+	}
+	return 0
 }
 
 // Code implements codec.Value.
 func (r *Route) Code(c *codec.Coder) {
-	codec.Option(c, &r.Returns)
+	flags := bit(r.Returns != nil, hasReturns) | bit(r.Payout, isPayout) | bit(r.Debts, isDebts)
+	codec.Uint(c, &flags)
+	if c.Decoding() {
+		*r = Route{Payout: flags&isPayout != 0, Debts: flags&isDebts != 0}
+	}
+	if flags > hasReturns|isPayout|isDebts {
+		c.Fail(errors.New("a route has an unknown flag"))
+	}
+	if flags&hasReturns != 0 {
+		codec.Ref(c, &r.Returns)
+	}
 	codec.Option(c, &r.PassTo)
 	codec.Option(c, &r.For)
 	codec.Uint(c, &r.Whole)
@@ -61,6 +89,9 @@ func (r *Route) codeLast(c *codec.Coder) {
 func (r *Route) fits(stamp *format.Stamp, amount uint64) bool {
 	if *r == (Route{}) {
 		return true
+	}
+	if r.Debts {
+		return stamp != nil && amount == 0 && *r == Route{Debts: true}
 	}
 	return stamp != nil && amount > 0 && (r.PassTo == nil || r.For == nil)
 }

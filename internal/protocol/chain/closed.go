@@ -38,5 +38,5 @@ func (cs *Chains) Standing(name format.Address) *wire.Standing {
 	} else if number := cs.Committed(name); number > 0 {
 		last = headOf(cs.loadBare(name, number))
 	}
-	return &wire.Standing{Account: last.Account, Closed: cs.Closed(name)}
+	return &wire.Standing{Account: last.Account, Closed: cs.Closed(name), Leaving: last.public.Leaving}
 }

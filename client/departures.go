@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A wallet cannot read an account's amendments. So before it pays through a desk, it asks whether
+// that has left, and who took over its debts. A wrong guess costs only time, since the payment then bounces.
+
+// departures is what a wallet's writer has asked about its desks.
+type departures struct {
+	asked map[Address]time.Time // when each was last found open; zero while a question is out
+	heirs map[Address]*Address  // of those that have left; nil if nobody took over
+}
+
+// standing asks what anyone may know of a chain. Unless it is fresh, that of an open chain may be stale.
+func (c *Client) standing(ctx context.Context, chain Address, fresh bool) (*wire.Standing, error) {
+	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: chain, Fresh: fresh}}, nil)
+	return standing, err
+}
+
+func heirOf(standing *wire.Standing) *Address {
+	if standing.Leaving == nil {
+		return nil
+	}
+	return standing.Leaving.Heir
+}
+
+// desksAreOpen reports whether a payment's desks were lately found open, and otherwise asks about them.
+func (w *Writer) desksAreOpen(d *draft, p Payment) bool {
+	d.followHeirs(p.Asset, w.departures.heirs)
+	open := true
+	for _, part := range d.split(p) {
+		when, asked := w.departures.asked[part.Via]
+		if !asked || !when.IsZero() && w.core.Now.Sub(when) > rosterEvery {
+			when = time.Time{}
+			w.departures.asked[part.Via] = when
+			go w.askAbout(part.Via)
+		}
+		open = open && !when.IsZero()
+	}
+	return open
+}
+
+// askAbout runs outside the loop. With no answer the desk counts as open, and an outage is for the payment to report.
+func (w *Writer) askAbout(desk Address) {
+	ctx, cancel := context.WithTimeout(w.life, min(rosterPatience, w.client.pool.Timeout/4))
+	defer cancel()
+	standing, err := w.client.standing(ctx, desk, false)
+	w.post(func() {
+		w.departures.asked[desk] = w.core.Now
+		if err == nil && standing.Closed {
+			w.departures.heirs[desk] = heirOf(standing)
+		}
+	})
+}
+
+// followHeirs moves what the desks that have left owed this wallet to their heirs. With no heir, nobody owes it.
+func (d *draft) followHeirs(asset string, heirs map[Address]*Address) {
+	hasLeft := func(s ledger.Share) bool { _, left := heirs[s.Desk]; return left }
+	for range len(heirs) { // an heir may have left too
+		backing := d.backing(asset)
+		i := slices.IndexFunc(backing, hasLeft)
+		if i < 0 {
+			return
+		}
+		share := backing[i]
+		d.setBacking(asset, slices.Delete(backing, i, i+1))
+		if heir := heirs[share.Desk]; heir != nil {
+			account, _ := d.accountOf(share.Desk)
+			d.addBacking(&Incoming{From: *heir, Asset: asset, Stamp: &Stamp{Account: account}}, share.Amount)
+		}
+	}
+}

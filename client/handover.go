@@ -1,0 +1,245 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A desk that leaves first states so in its chain, and from then on consumes only bounces. So its books stand still,
+// and all else that reaches it goes back once its chain is closed. It then sends its debts and its balance to its heir.
+
+const reasonNotHeir = "only a desk of the same account takes over debts"
+
+var errNoRoomToLeave = fmt.Errorf("%w: the operators have no room for this step of leaving just now", ErrBusy)
+
+// leaving is a writer's part in its desk's departure.
+type leaving struct {
+	stated *format.Leaving // in the chain or the pipeline; nil for a desk that stays
+	wanted *format.Leaving // for the next transition to state
+	debts  []string        // the records for the next transition to hand over
+}
+
+func (l *leaving) due() bool { return l.wanted != nil || len(l.debts) > 0 }
+
+// HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
+// It first consumes what waits. After that no writer of the desk consumes any more, and all that is left for it is to leave.
+// The heir must consume what this sends before the desk can do so. After an error, call it again.
+func (w *Writer) HandOver(ctx context.Context, heir Address) error {
+	if err := w.Claim(ctx); err != nil {
+		return err
+	}
+	// Of two desks that name each other, at least one sees the other's word at the second check.
+	steps := []func() error{
+		func() error { return w.checkHeir(ctx, heir) },
+		func() error { return w.Receive(ctx) },
+		func() error { return w.stateLeaving(ctx, &heir) },
+		func() error { return w.checkHeir(ctx, heir) },
+		func() error { return w.handDebts(ctx) },
+		func() error { return w.handBalances(ctx, heir) },
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *Writer) checkHeir(ctx context.Context, heir Address) error {
+	account := w.account.Load()
+	if account == nil || heir == w.key.Address() {
+		return invalid(errors.New("only a desk hands over, and only to another desk"))
+	}
+	standing, err := w.client.standing(ctx, heir, true)
+	switch {
+	case err != nil:
+		return err
+	case standing.Account != account.ID(w.client.net):
+		return invalid(fmt.Errorf("%v is not a desk that has joined this account", heir))
+	case standing.Closed || standing.Leaving != nil || account.HasLeft(heir):
+		return invalid(fmt.Errorf("%v is leaving the account, or has left it", heir))
+	}
+	return w.checkSameHeir(ctx, heir)
+}
+
+// checkSameHeir refuses to split the debts, since wallets learn of only one heir.
+func (w *Writer) checkSameHeir(ctx context.Context, heir Address) error {
+	var earlier *Address
+	for handed, err := range w.handed() {
+		if err != nil {
+			return err
+		}
+		earlier = &handed.To
+	}
+	for earlier != nil && *earlier != heir {
+		standing, err := w.client.standing(ctx, *earlier, true)
+		if err != nil {
+			return err
+		}
+		if !standing.Closed {
+			return invalid(fmt.Errorf("a part has gone to %v, so the rest must go there too, or to its heir once it has left", *earlier))
+		}
+		earlier = heirOf(standing)
+	}
+	return nil
+}
+
+// handed yields the notes that went to an heir and have not come back, oldest first.
+func (w *Writer) handed() iter.Seq2[ledger.Handed, error] {
+	return func(yield func(ledger.Handed, error) bool) {
+		for key, err := range w.book.register.Keys(ledger.HandedPrefix, ledger.HandedEnd) {
+			var handed ledger.Handed
+			value, getErr := w.book.register.Get(key)
+			err = errors.Join(err, getErr, codec.Decode(value, &handed))
+			if !yield(handed, err) {
+				return
+			}
+		}
+	}
+}
+
+// stateLeaving has the chain say that the desk is leaving.
+func (w *Writer) stateLeaving(ctx context.Context, heir *Address) error {
+	err := w.commitDuty(ctx, func() { w.leaving.wanted = &format.Leaving{Heir: heir} })
+	w.inLoop(func() {
+		if err == nil && w.leaving.stated == nil {
+			err = errNoRoomToLeave
+		}
+	})
+	return err
+}
+
+// commitDuty has the loop take on a duty, and waits until the transition that does it is committed.
+func (w *Writer) commitDuty(ctx context.Context, take func()) error {
+	var before uint64
+	w.inLoop(func() {
+		before = w.tip().Number
+		take()
+	})
+	err := w.await(ctx, func() bool { return !w.leaving.due() && !w.anyPending(func(*pending) bool { return true }) })
+	if err == nil && w.State().Number <= before {
+		return errNoRoomToLeave
+	}
+	return err
+}
+
+func (w *Writer) handDebts(ctx context.Context) error {
+	for from := ledger.OwedPrefix; ; {
+		var keys []string
+		for key, err := range w.book.register.Keys(from, ledger.OwedEnd) {
+			if err != nil {
+				return err
+			}
+			keys = append(keys, key)
+			if len(keys) == ledger.MaxDebts {
+				break
+			}
+		}
+		if len(keys) == 0 {
+			return nil
+		}
+		if err := w.commitDuty(ctx, func() { w.leaving.debts = keys }); err != nil {
+			return err
+		}
+		from = keys[0] // again, in case their transition was dropped
+	}
+}
+
+func (w *Writer) handBalances(ctx context.Context, heir Address) error {
+	for _, balance := range w.State().Balances {
+		for left := balance.Amount; !left.IsZero(); {
+			amount := left.Lo
+			if left.Hi > 0 {
+				amount = math.MaxUint64
+			}
+			if _, err := w.Pay(ctx, "", Payment{To: heir, Asset: balance.Asset, Amount: amount, Memo: []byte("the balance of a desk that leaves")}); err != nil {
+				return err
+			}
+			left = left.Sub64(amount)
+		}
+	}
+	return nil
+}
+
+// reviewLeaving reads whether the desk is leaving, as the pipeline leaves the register.
+func (w *Writer) reviewLeaving() error {
+	value, err := w.recorded(ledger.LeavingKey(w.key))
+	w.leaving.stated = nil
+	if err != nil || value == nil {
+		return err
+	}
+	w.leaving.stated = new(format.Leaving)
+	return codec.Decode(value, w.leaving.stated)
+}
+
+// draftLeaving puts into a draft what is due.
+func (w *Writer) draftLeaving(d *draft) {
+	l := &w.leaving
+	if l.wanted != nil {
+		d.set(ledger.LeavingKey(w.key), codec.Encode(l.wanted))
+		l.stated, l.wanted, d.needed = l.wanted, nil, true
+	}
+	if len(l.debts) > 0 && l.stated != nil && l.stated.Heir != nil {
+		d.handDebts(*l.stated.Heir, l.debts)
+	}
+	l.debts = nil
+}
+
+// dropUnlessBounces takes out of a page what a leaving desk does not consume.
+func dropUnlessBounces(page *wire.Page) {
+	for i := range page.Runs {
+		run := &page.Runs[i]
+		run.Notes = slices.DeleteFunc(run.Notes, func(n Note) bool { return !n.Stamp.IsBounce() })
+	}
+}
+
+// handDebts moves records of debts from the register into a note. No amount moves: the balance fell when the wallets were paid.
+func (d *draft) handDebts(heir Address, keys []string) {
+	var debts ledger.DebtList
+	for _, key := range keys {
+		debt := ledger.Debt{Key: key}
+		if d.load(key, &debt.Sum) {
+			debts = append(debts, debt)
+		}
+		d.set(key, nil)
+	}
+	d.relay(Outgoing{Payment: Payment{To: heir, Memo: codec.Encode(&debts)}, Route: Route{Debts: true}})
+}
+
+// adoptDebts adds the debts in a note to this desk's own, or returns why not.
+func (d *draft) adoptDebts(note *Incoming) (reason string) {
+	var debts ledger.DebtList
+	err := codec.Decode(note.Memo, &debts)
+	note.Memo = fmt.Appendf(nil, "%d debts to wallets", len(debts))
+	if d.account == nil || note.Stamp.Account != d.accountID || err != nil {
+		return reasonNotHeir
+	}
+	for _, debt := range debts {
+		var own ledger.Sum
+		d.load(debt.Key, &own)
+		d.set(debt.Key, codec.Encode(new(ledger.Sum(Amount(own).AddWrap(Amount(debt.Sum))))))
+	}
+	return ""
+}
+
+// recordHanded remembers a leaving desk's outputs to its heir. The desk may close only once the heir has consumed them,
+// or a wallet could be sent there before its money.
+func recordHanded(p *pending, outputs []output) {
+	if p.leaving == nil || p.leaving.Heir == nil {
+		return
+	}
+	for i, out := range outputs {
+		if out.To == *p.leaving.Heir && out.route.Returns == nil {
+			p.edits[ledger.HandedKey(p.signed.Number, uint16(i))] = codec.Encode(&ledger.Handed{To: out.To, Note: *out.id})
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func (tr *treasury) handOver(leaver, heir client.Key) error {
+	writer := tr.open(tr.client, leaver, client.WriterOptions{})
+	return errors.Join(writer.HandOver(tr.t.Context(), heir.Address()), writer.Close())
+}
+
+// leave has a desk apply its own removal, which the others sign.
+func (tr *treasury) leave(leaver client.Key, signers ...client.Key) error {
+	p := try.Value(tr.client.Latest(tr.t.Context(), leaver, tr.account)).Propose()
+	p.Roster.Threshold, p.Roster.Left = 1, append(p.Roster.Left, leaver.Address())
+	_, err := tr.client.Amend(tr.t.Context(), leaver, p, tr.approve(p, signers...))
+	return err
+}
+
+func (tr *treasury) abandon(desk client.Key) {
+	tr.amend(func(r *client.Roster) { r.Left = append(r.Left, desk.Address()) }, tr.desks...)
+}
+
+func TestWhatWaitsForAClosedDeskGoesBack(t *testing.T) {
+	tr, wallet := newTreasury(newWorld(t), 3), client.GenerateKey()
+	payer, shop, gone := tr.desks[0], tr.desks[1], tr.desks[2]
+	tr.pay(payer, usd(wallet, 50))
+	tr.pay(gone, usd(wallet, 20))
+	tr.receive(wallet, 2)
+	tr.pay(payer, usd(gone, 100))
+	tr.pay(wallet, usd(gone, 30)) // through the payer
+	tr.pay(wallet, usd(shop, 20)) // through one of the two
+	tr.receive(payer, 1)
+	tr.abandon(gone)
+
+	note := try.Value(client.Seal(tr.Network, tr.bank, usd(gone, 5)))
+	if r := expect(t, tr.client.SendNotes(t.Context(), note)[0], client.Refused); !strings.Contains(r.Err.Error(), "has left") {
+		t.Fatalf("a deposit got %v", r.Err)
+	}
+	tr.eventually("all the money is with those who stay", func() bool {
+		sum := uint64(0)
+		for _, key := range []client.Key{payer, shop, wallet} {
+			tr.receive(key, 0)
+			sum += try.Value(tr.client.Balance(t.Context(), key)).Balances.Of("USD").Lo
+		}
+		return sum == 2*deposit+20
+	})
+	tr.expectBalance(payer, deposit-50)
+}
+
+func TestAWalletPaysAroundAClosedDesk(t *testing.T) {
+	tr, wallet := newTreasury(newWorld(t), 3), client.GenerateKey()
+	tr.pay(tr.desks[0], usd(wallet, 100))
+	tr.pay(tr.desks[2], usd(wallet, 40))
+	tr.receive(wallet, 2)
+	tr.abandon(tr.desks[2])
+	tr.pay(wallet, usd(tr.desks[1], 10))
+	tr.receive(tr.desks[0], 1)
+	tr.receive(tr.desks[1], 1)
+	tr.expectBalance(tr.desks[1], deposit+10)
+}
+
+func TestWalletsSpendThroughTheHeirOfAnHeir(t *testing.T) {
+	const wallets = 1000 // more debts than one note holds
+	tr, ctx := newTreasury(newWorld(t), 3), t.Context()
+	first, second, last := tr.desks[0], tr.desks[1], tr.desks[2]
+	tr.sendFrom(tr.bank, usd(first, wallets))
+	tr.receive(first, 1)
+	keys, results := make([]client.Key, wallets), make(chan client.Result, wallets)
+	writer := tr.open(tr.client, first, client.WriterOptions{})
+	for i := range keys {
+		keys[i] = client.GenerateKey()
+		writer.PayAsync(fmt.Sprint(i), usd(keys[i], 1), func(r client.Result) { results <- r })
+	}
+	for range wallets {
+		expect(t, <-results, client.Saved)
+	}
+	try.OK(t, writer.Close())
+	tr.pay(second, usd(keys[0], 2))
+	tr.receive(keys[0], 2)
+
+	if err := tr.leave(first, tr.desks...); !errors.Is(err, client.ErrStranded) {
+		t.Fatalf("leaving with debts: %v", err)
+	}
+	if err := tr.handOver(first, keys[0]); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("handing over to a wallet: %v", err)
+	}
+	try.OK(t, tr.handOver(first, second))
+	for name, err := range map[string]error{"a leaving desk": tr.handOver(second, first), "a second heir": tr.handOver(first, last)} {
+		if !errors.Is(err, client.ErrInvalid) {
+			t.Fatalf("handing over to %s: %v", name, err)
+		}
+	}
+	if err := tr.client.CheckWoundUp(ctx, first); !errors.Is(err, client.ErrStranded) || !strings.Contains(err.Error(), "Have it receive") {
+		t.Fatalf("before the heir has received: %v", err)
+	}
+	tr.receive(second, 4)
+	try.OK(t, tr.leave(first, tr.desks...))
+	try.OK(t, tr.handOver(second, last))
+	tr.receive(last, 4)
+	try.OK(t, tr.leave(second, last))
+
+	tr.pay(keys[0], usd(last, 3))
+	for _, key := range keys[1:10] { // they collect only now what a closed desk paid
+		tr.receive(key, 1)
+		tr.pay(key, usd(last, 1))
+	}
+	tr.receive(last, 10)
+	tr.expectBalance(last, 3*deposit-2+3+9)
+}
+
+// The wallet refuses its wages, and the desk that paid them has left by the time that return arrives.
+func TestAReturnToAClosedDeskStaysWithItsSender(t *testing.T) {
+	tr, wallet := newTreasury(newWorld(t), 2), client.GenerateKey()
+	leaver, heir := tr.desks[0], tr.desks[1]
+	tr.pay(leaver, usd(wallet, 50))
+	try.OK(t, tr.handOver(leaver, heir))
+	tr.receive(heir, 2)
+	try.OK(t, tr.leave(leaver, tr.desks...))
+	refuse := client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}
+	tr.eventually("the wages are back in the wallet", func() bool {
+		tr.receiveWith(wallet, refuse, 0)
+		return try.Value(tr.client.Balance(t.Context(), wallet)).Balances.Of("USD").Equals64(50)
+	})
+	tr.pay(wallet, usd(heir, 50))
+	tr.receive(heir, 1)
+	tr.expectBalance(heir, 2*deposit)
+}
+
+func TestAPayoutEndsItsMoney(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	desk, other := tr.desks[0], tr.desks[1]
+	tr.pay(desk, usd(tr.bank, deposit))
+	tr.receiveWith(tr.bank, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	tr.receive(desk, 1)
+	tr.expectBalance(desk, deposit)
+
+	tr.pay(desk, usd(tr.bank, deposit))
+	tr.receive(tr.bank, 1)
+	try.OK(t, tr.client.CheckWoundUp(t.Context(), desk))
+	tr.pay(tr.bank, usd(other, deposit))
+	if note := tr.receiveWith(other, client.WriterOptions{Credit: &client.Policy{}}, 1)[0]; !note.Returned {
+		t.Fatalf("a desk that lists nobody took %+v", note)
+	}
+}

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"errors"
+	"strings"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// LeavingKey holds the format.Leaving that each transition of a desk must state from then on.
+// It names the key that signs, so that a thief's record does not stop the key that replaces the stolen one.
+func LeavingKey(key format.Key) string {
+	signer := key.Signer().Address()
+	return "l" + string(signer[:])
+}
+
+// Every HandedKey is at least HandedPrefix, and below HandedEnd.
+const (
+	HandedPrefix = "g"
+	HandedEnd    = HeldPrefix
+)
+
+// HandedKey holds a Handed for an output that went to the desk's heir, unless that has come back.
+func HandedKey(number uint64, index uint16) string {
+	return appendOutput([]byte(HandedPrefix), number, index)
+}
+
+// Handed says where to ask whether an output was consumed.
+type Handed struct {
+	To   format.Address
+	Note format.NoteID
+}
+
+// Code implements codec.Value.
+func (h *Handed) Code(c *codec.Coder) {
+	h.To.Code(c)
+	h.Note.Code(c)
+}
+
+// MaxDebts is the most in one note. It keeps both desks' transitions small enough for operators that are short of space.
+const MaxDebts = 400
+
+// A Debt is one record under an OwedKey.
+type Debt struct {
+	Key string
+	Sum Sum
+}
+
+// DebtList is the memo of a note that hands debts to another desk.
+type DebtList []Debt
+
+// Code implements codec.Value.
+func (d *DebtList) Code(c *codec.Coder) {
+	codec.Each(c, (*[]Debt)(d), MaxDebts, func(c *codec.Coder, debt *Debt) {
+		c.Text(&debt.Key, maxRecordKey)
+		debt.Sum.Code(c)
+		if c.Decoding() && (!strings.HasPrefix(debt.Key, OwedPrefix) || debt.Sum == Sum{}) {
+			c.Fail(errors.New("it is no record of a debt"))
+		}
+	})
+}
+
+// SaltBytes is the length of the salt that a transition's outputs are sealed with. It follows their tags.
+const SaltBytes = 16
+
+// SaltOf returns the salt in the record under a TagsKey. For one of format 2, which has none, the result opens nothing.
+func SaltOf(tags []byte) []byte { return tags[max(len(tags)-SaltBytes, 0):] }
