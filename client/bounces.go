@@ -34,7 +34,8 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 	w.inLoop(func() {
 		delete(w.departures.asked, note.From)
 		var err error
-		if tags, err = w.recorded(ledger.TagsKey(note.Returns.Number)); err != nil {
+		tags, err = w.recorded(ledger.TagsKey(note.Returns.Number))
+		if err != nil {
 			w.core.Stop(err) // so that the note is not consumed unread
 		}
 	})

@@ -309,7 +309,8 @@ func TestDesksThatLeaveTakeNoMoneyWithThem(t *testing.T) {
 			for range 2 {
 				steps := 0
 				e.alsoAct = func(*party) {
-					if steps++; steps == 80 {
+					steps++
+					if steps == 80 {
 						e.leaveWhileOthersTrade()
 					}
 				}

@@ -24,6 +24,7 @@ as soon as the other desk has received, since wallets cannot spend that money un
 	to := cmd.Flags().String("to", "", "the `address` of the desk that takes over (required)")
 	require(cmd, "to")
 	addTakeOverFlag(cmd)
+	addCreditFlag(cmd)
 	return asKeyHolder(cmd, "the desk that leaves", func(s *session) error {
 		heir, err := client.ParseAddress(*to)
 		if err != nil {
@@ -34,10 +35,7 @@ as soon as the other desk has received, since wallets cannot spend that money un
 		} else if desk != nil {
 			return badInput(errors.New("this key's desk is running: stop it first"))
 		}
-		if err := s.spareRunningDesk(); err != nil {
-			return err
-		}
-		writer, err := s.openWriter("")
+		writer, err := s.openToConsume("")
 		if err != nil {
 			return err
 		}

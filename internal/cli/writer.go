@@ -47,6 +47,28 @@ func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOp
 	return s.OpenWriter(s.cmd.Context(), s.key, options)
 }
 
+// openToConsume is openWriter for a command that consumes notes, and has the flags --take-over and --credit-from.
+func (s *session) openToConsume(accountFile string) (*client.Writer, error) {
+	if err := s.spareRunningDesk(); err != nil {
+		return nil, err
+	}
+	stated, err := s.statedPolicy()
+	if err != nil {
+		return nil, err
+	}
+	writer, err := s.openWriter(accountFile, func(options *client.WriterOptions) error {
+		options.ChoosePolicy = stated.choose
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkWhomToCredit(writer, stated, accountFile != ""); err != nil {
+		return nil, errors.Join(err, writer.Close())
+	}
+	return writer, nil
+}
+
 func addBindingFlag(cmd *cobra.Command) *string {
 	return cmd.Flags().String("account", "", "the account `file` to bind a new desk's chain to; only its first write needs it")
 }

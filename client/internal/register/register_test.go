@@ -17,7 +17,7 @@ func TestARecordIsSeenBeforeDuringAndAfterItsWrite(t *testing.T) {
 		t.Helper()
 		value, getErr := r.Get("a")
 		first, nextErr := r.NextKey("", "z")
-		if err := errors.Join(getErr, nextErr); err != nil || string(value) != want || first != "a" {
+		if err := errors.Join(getErr, nextErr); err != nil || string(value) != want || (first == "a") != (want != "") {
 			t.Errorf("%s: got %q, first key %q, %v; want %q", when, value, first, err, want)
 		}
 	}

@@ -33,7 +33,7 @@ func expectBounces(t *testing.T, s *scene.Scene, payer *sim.Writer, account form
 	}
 	slices.SortFunc(got, format.NoteID.Compare)
 	slices.SortFunc(want, format.NoteID.Compare)
-	if got = slices.Compact(got); !slices.Equal(got, want) {
+	if !slices.Equal(slices.Compact(got), want) {
 		t.Fatalf("the payer's mailbox holds %v, want %v", got, want)
 	}
 }
