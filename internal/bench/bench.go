@@ -70,6 +70,7 @@ type run struct {
 	ran       time.Duration // how long the clock ran
 	watch     *figures.Watch
 	stoppedAt time.Duration // the end of the window that missed the limit, or 0
+	stopping  atomic.Bool   // for that reason
 	trouble   trouble
 }
 
@@ -185,6 +186,7 @@ func (r *run) stopAtMiss(ctx context.Context, stop func()) {
 	if window, missed := r.watch.AwaitMiss(ctx); missed {
 		r.stoppedAt = window.To.Sub(history.At(r.start))
 		r.options.Log("Stopping: the ack p99 of the window that ended at %v is over %v", r.stoppedAt, r.options.Limit)
+		r.stopping.Store(true)
 		stop()
 	}
 }

@@ -223,7 +223,7 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 		s.writer.PayAsync("", p, func(result client.Result) {
 			t.Payer = int16(s.desk.number)
 			r.notePayment(&t, result)
-			if t.Outcome != history.Saved && s.doomed.Load() {
+			if t.Outcome != history.Saved && s.doomed.Load() && !r.stopping.Load() {
 				r.leaveUntimed(&t)
 			} else {
 				r.time(&t)

@@ -50,12 +50,13 @@ func TestOneLostNoteIsAMiss(t *testing.T) {
 }
 
 func TestARunStopsAtItsFirstSlowWindow(t *testing.T) {
-	w := small(t, `"duration_s": 120, "operators": 3, "events": [{"at_s": 1, "do": "pause", "operator": 0}]`)
+	w := small(t, `"duration_s": 120, "operators": 3, "events": [
+		{"at_s": 1, "do": "pause", "operator": 0}, {"at_s": 1, "do": "pause", "operator": 1}]`)
 	result, _, err := Run(t.Context(), w, Options{Program: program, Limit: time.Microsecond, Log: t.Logf})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result.StoppedAt != 5 || result.Offered != 500 || result.Holds(1e6) || result.Violations != nil || result.Err() != nil {
+	if result.StoppedAt != 5 || result.Offered != 500 || result.Acked > 400 || result.Holds(1e6) || result.Violations != nil || result.Err() != nil {
 		t.Errorf("got %+v", result)
 	}
 }
