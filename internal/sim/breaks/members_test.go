@@ -4,7 +4,7 @@ var members = []breakage{
 	broken("an amendment needs no votes", "TestAnAmendmentNeedsItsVotes", "bad amendment",
 		edit{"format/amendment.go", "len(signed) < needed", "len(signed) < needed-1"}),
 	broken("anyone's signature is a vote", "TestAnAmendmentNeedsItsVotes", "bad amendment",
-		edit{"format/amendment.go", "p.Account.Index(s.Desk) < 0 || !p.Account.AdmitsKey(s.Desk, &custody)", "false"}),
+		edit{"format/amendment.go", "p.Account.Index(s.Desk) < 0 || !p.Account.AdmitsKey(s.Desk, s.custody())", "false"}),
 	broken("an amendment may replace a leaf", "TestAnAmendmentNeedsItsVotes", "bad amendment",
 		edit{"format/amendment.go", "!extends(r.Joined, before.Joined) || ", ""}),
 	broken("an amendment may fence later ones", "TestAnAmendmentNeedsItsVotes", "not a *wire.Problem",
