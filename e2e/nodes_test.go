@@ -1,7 +1,8 @@
 package e2e
 
 import (
-	"crypto/ed25519"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -111,9 +112,9 @@ func TestGracefulStopAnswersEveryNoteItAdmitted(t *testing.T) {
 
 // selfSigned writes a certificate for 127.0.0.1 and its key to one file.
 func selfSigned(t *testing.T, path string) *x509.CertPool {
-	public, private, _ := ed25519.GenerateKey(nil)
+	private := try.Value(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)) // browsers take no Ed25519
 	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
 	try.OK(t, err)
 	key, err := x509.MarshalPKCS8PrivateKey(private)
 	try.OK(t, err)

@@ -41,7 +41,7 @@ func (b *browser) opens(choice, token, keyFile string) {
 	}
 	if keyFile != "" {
 		act(b, chromedp.SetUploadFiles(chromedp.CSS("#key-file"), []string{keyFile}))
-		eventually(b.T, "the file is read", func() bool { return eval[bool](b, `document.querySelector("#secret").value !== ""`) })
+		equal(b.T, "the key on the screen", eval[string](b, `document.querySelector("#secret").value`), "")
 	}
 	b.fill("#passphrase", passphrase)
 	if b.text("#choosing") != "" {
@@ -203,7 +203,7 @@ func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 	b.shows("#payment .notice", "still being confirmed")
 
 	n.signal(syscall.SIGCONT, 2, 3, 4)
-	b.shows("#activity", "Saved")
+	b.shows("#activity", "Waiting for the recipient")
 	b.hides("#doubts")
 	b.shows("#balances", "60.00 USD")
 	n.holds(n.wallet, 6000)
@@ -214,7 +214,7 @@ func TestTheWalletPageDoesNotTakeBusyForAnOutage(t *testing.T) {
 	// Every frame is answered by a Problem of reason 4, which asks for a wait of 100 ms.
 	eval[chromedp.Void](b, `{
 		window.realSend = WebSocket.prototype.send;
-		WebSocket.prototype.send = function () { this.onmessage({ data: Uint8Array.of(1, 0, 2, 4, 0, 0, 100, 0).buffer }) };
+		WebSocket.prototype.send = function () { this.onmessage({ data: Uint8Array.of(1, 0, 2, 4, 0, 0, 0, 0, 100).buffer }) };
 	}`)
 	b.shows("#majority", "5 of 5 operators, busy")
 	b.shows("#balance-age", "The network is busy")

@@ -173,7 +173,14 @@ func TestTheWalletPageOpensWhatTheFirstReleaseStored(t *testing.T) {
 	b.open(page)
 	b.opens("encrypt", "", "")
 	b.shows("#address", n.address(n.wallet))
-	eventually(t, "every doubt is settled", func() bool { return strings.Count(b.text("#activity"), "Saved") == 4 })
+	for _, amount := range []string{"8.00 USD", "4.00 USD", "2.00 USD"} {
+		b.shows("#question", amount)
+		b.click("#question-yes")
+	}
+	eventually(t, "every doubt is settled", func() bool {
+		states := b.text("#activity .state")
+		return strings.Count(states, "Saved")+strings.Count(states, "Waiting") == 4
+	})
 	b.shows("#activity", "+100.00 USD")
 	b.shows("#balances", "94.00 USD")
 	eventually(t, "each note has arrived once", func() bool { return len(n.inbox(n.desk(1))) == 4 })

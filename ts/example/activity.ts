@@ -1,56 +1,113 @@
 // What a payment or a note means for its owner. No amount is shown as money unless the balance has it.
-import type { Incoming, Sent, Verdict } from "../src/index.js";
+import { toText, type Fate, type Incoming, type Leg, type Movement, type Sent, type Verdict } from "../src/index.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
-import { why } from "./words.js";
+import { isOnHold } from "./questions.js";
+import { why, whyNotCredited } from "./words.js";
 
-/** A payment with how much of it has come back, or a note that waits or was collected. */
-export type Entry = (Sent & { cameBack?: bigint }) | (Incoming & Partial<Verdict>);
+/** A payment, with where its notes were last seen, and how much of it has come back. */
+export type Followed = Sent & { legs: Leg[]; cameBack: bigint };
+
+/** A payment, or a note that waits or was collected. */
+export type Entry = Followed | (Incoming & Partial<Verdict>);
+
+export const paymentsOf = (entries: Entry[]): Followed[] => entries.filter((entry) => "to" in entry);
+
+/** Reports whether the page goes on repeating an entry until its outcome is known. */
+export const isSettling = (entry: Entry): boolean => entry.outcome === "in_doubt" && !("to" in entry && isOnHold(entry));
+
+const total = (legs: Leg[]) => legs.reduce((sum, leg) => sum + leg.amount, 0n);
+const legsIn = (legs: Leg[], ...states: Leg["state"][]) => legs.filter(({ state }) => states.includes(state));
+
+/** Marks the legs that these notes bring back. That can happen long after a payment has arrived, when the page no longer asks. */
+export function follow(sent: Sent, known: Fate | undefined, notes: Incoming[]): Followed {
+  const mark = (leg: Leg): Leg => {
+    const back = notes.find(({ returns, declines, from }) => returns === leg.noteID || (declines === leg.noteID && from === leg.via));
+    return back ? { ...leg, state: "returned", reason: toText(back.memo) } : leg;
+  };
+  const parts = sent.parts ?? [{ via: sent.to, amount: sent.amount, noteID: sent.noteID ?? "" }];
+  const legs = (known?.legs ?? parts.map((part): Leg => ({ ...part, state: "unknown" }))).map(mark);
+  return { ...sent, legs, cameBack: total(legsIn(legs, "returned")) };
+}
 
 /** Lists what is in doubt first, and then the newest. */
-export function combine(sent: Sent[], received: (Incoming & Verdict)[]): Entry[] {
-  const returns = new Map(received.filter((note) => note.returns && note.outcome === "saved").map((note) => [note.returns, note.amount]));
-  const cameBack = (payment: Sent) => (payment.parts ?? [payment]).reduce((sum, { noteID }) => sum + (returns.get(noteID) ?? 0n), 0n);
+export function inOrder(entries: Entry[]): Entry[] {
   const open = (entry: Entry) => Number(entry.outcome === "in_doubt");
-  const entries = [...sent.map((payment) => ({ ...payment, cameBack: cameBack(payment) })), ...received];
   return entries.sort((a, b) => open(b) - open(a) || b.time - a.time);
+}
+
+/** Returns the movements of the chain that no entry of this browser accounts for, newest first. */
+export function madeElsewhere(movements: Movement[], sent: Sent[], received: { number: bigint }[]): Movement[] {
+  const notes = new Set(sent.map(({ noteID }) => noteID));
+  const collections = new Set(received.map(({ number }) => number));
+  const isKnown = ({ number, payments, changes }: Movement) => {
+    if (payments.length > 0) return payments.every(({ noteID }) => notes.has(noteID));
+    // The first release's transitions do not name their payments.
+    return collections.has(number) || sent.some(({ direct, asset, amount }) => !direct && changes.get(asset) === -amount);
+  };
+  return movements.filter((movement) => movement.changes.size > 0 && !isKnown(movement)).reverse();
 }
 
 /** Returns what the entry adds to the balance, once it is saved or collected. */
 export function effectOf(entry: Entry): bigint {
   if ("to" in entry) return entry.direct || entry.outcome === "refused" ? 0n : -entry.amount;
-  return entry.discarded ? 0n : entry.amount;
+  return entry.discarded || entry.unjudged ? 0n : entry.amount;
 }
 
-export function stateOf(entry: Entry): string {
-  if (entry.outcome === undefined) return "";
-  if (entry.outcome !== "saved") return entry.outcome === "refused" ? "Not paid" : "In doubt";
-  if (!("to" in entry)) return entry.returned ? "Sent back" : entry.discarded ? "Not credited" : "Collected";
-  if (!entry.cameBack) return "Saved";
-  return entry.cameBack < entry.amount ? "Part came back" : "Came back";
+/** Returns an entry's state, and the class that colours it. Only what went as its owner meant is green. */
+export function stateOf(entry: Entry): { state: string; tone: string } {
+  if (entry.outcome === undefined) return { state: "", tone: "" };
+  if (entry.outcome !== "saved") return { state: entry.outcome === "refused" ? "Not paid" : "In doubt", tone: entry.outcome };
+  if (!("to" in entry)) {
+    return entry.discarded ? { state: entry.returned ? "Sent back" : "Not credited", tone: "" } : { state: "Collected", tone: "saved" };
+  }
+  const { legs, cameBack, amount } = entry;
+  if (cameBack > 0n) return { state: cameBack < amount ? "Part came back" : "Came back", tone: "refused" };
+  if (legsIn(legs, "waiting").length > 0) return { state: "Waiting", tone: "in_doubt" };
+  const arrived = total(legsIn(legs, "arrived", "consumed")) === amount;
+  return arrived ? { state: "Arrived", tone: "saved" } : { state: "Saved", tone: "" };
 }
 
-/** Returns the class that colours the state. Only what went as its owner meant is green. */
-export function toneOf(entry: Entry): string {
-  if ("to" in entry) return entry.cameBack ? "refused" : entry.outcome;
-  return entry.discarded && entry.outcome === "saved" ? "" : (entry.outcome ?? "");
+/** Says where each part of a payment is, unless all of it has arrived. */
+function whereabouts({ legs, to, asset, direct }: Followed): string[] {
+  const place = ({ state, via, reason }: Leg) => {
+    if (state === "waiting")
+      return via === to ? "Waiting for the recipient to collect it" : `Waiting for desk ${nameOf(via)} to pass it on`;
+    if (state === "returned") return `${direct ? "Not credited" : "Sent back"}${reason ? `: ${reason.slice(0, 200)}` : ""}`;
+    return state === "unknown" ? "Not traced" : "Arrived";
+  };
+  if (legsIn(legs, "waiting", "returned").length === 0) return [];
+  return legs.map((leg) => (legs.length > 1 ? `${formatMoney(leg.amount, asset)}: ${place(leg)}` : place(leg)));
 }
+
+export const signed = (change: bigint, asset: string): string =>
+  change > 0n ? `+${formatMoney(change, asset)}` : `−${formatMoney(-change, asset)}`;
 
 export function describe(entry: Entry): { party: string; title: string; sum: string; remark: string } {
   const money = formatMoney(entry.amount, entry.asset);
   const effect = effectOf(entry);
-  const sum = effect === 0n ? "" : (effect > 0n ? "+" : "−") + money;
+  const sum = effect === 0n ? "" : signed(effect, entry.asset);
   if ("to" in entry) {
     const remarks = [effect === 0n && `${money}${entry.direct ? ", as a direct note" : ""}`, entry.outcome === "refused" && why(entry)];
-    return { party: entry.to, title: `To ${nameOf(entry.to)}`, sum, remark: remarks.filter(Boolean).join(" · ") };
+    return {
+      party: entry.to,
+      title: `To ${nameOf(entry.to)}`,
+      sum,
+      remark: [...remarks, ...whereabouts(entry)].filter(Boolean).join(" · "),
+    };
   }
-  const party = entry.payer ?? entry.from;
+  const party = entry.payer ?? entry.claimedPayer ?? entry.from;
   if (!party) return { party, title: "An unreadable note", sum, remark: entry.discarded ?? "" };
   if (entry.returns) return { party, title: "Your payment came back", sum, remark: `from ${nameOf(party)}` };
+  if (entry.declines) return { party, title: "Your direct note was not credited", sum, remark: `by ${nameOf(party)}` };
+
   const title = `${entry.direct && effect === 0n ? "Message from" : "From"} ${nameOf(party)}`;
+  const remarks = [party !== entry.from && `through desk ${nameOf(entry.from)}`];
   if (entry.discarded) {
-    const fate = entry.returned ? "is not credited, and goes back" : "is not credited";
-    return { party, title, sum, remark: `Its claim of ${money} ${fate}: ${entry.discarded}` };
+    const fate = entry.returned && !entry.direct ? "is not credited, and goes back" : "is not credited";
+    remarks.push(`Its claim of ${money} ${fate}. ${whyNotCredited(entry.discarded)}`);
+  } else if (entry.unjudged && entry.amount > 0n) {
+    remarks.push(`It claims ${money}. This is a desk's key, and only the desk's own program can say whether that is money.`);
   }
-  return { party, title, sum, remark: entry.payer ? `through desk ${nameOf(entry.from)}` : "" };
+  return { party, title, sum, remark: remarks.filter(Boolean).join(" · ") };
 }

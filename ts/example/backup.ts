@@ -2,8 +2,9 @@
 import { Key, toText } from "../src/index.js";
 import { describe, effectOf, stateOf, type Entry } from "./activity.js";
 import { download, find, say } from "./dom.js";
+import { savedKeyFile, type Login } from "./entry.js";
 import type { Keyring } from "./keyring.js";
-import { decimal } from "./money.js";
+import { decimal, unitOf } from "./money.js";
 import type { Session } from "./session.js";
 
 /** Quotes a cell. A spreadsheet would run a stranger's memo that starts like a formula, so such a one gets an apostrophe. */
@@ -15,9 +16,9 @@ function historyCSV(entries: Entry[]): string {
     describe(entry).party,
     decimal(effectOf(entry) > 0n ? entry.amount : 0n, entry.asset),
     decimal(effectOf(entry) < 0n ? entry.amount : 0n, entry.asset),
-    entry.asset,
+    unitOf(entry.asset),
     describe(entry).remark,
-    stateOf(entry),
+    stateOf(entry).state,
     toText(entry.memo),
     entry.noteID ?? "",
   ]);
@@ -25,17 +26,17 @@ function historyCSV(entries: Entry[]): string {
   return "\ufeff" + [titles, ...rows].map((row) => row.map(cell).join(",") + "\r\n").join("");
 }
 
-export async function wireBackup(session: Session, keyring: Keyring, keyFile: string): Promise<void> {
+export async function wireBackup(session: Session, keyring: Keyring, login: Login): Promise<void> {
   const { address } = session.wallet;
   const name = `wallet-${address.slice(0, 10)}`;
   for (const button of document.querySelectorAll<HTMLElement>(".save-key")) {
     button.onclick = async () => {
-      download(`${name}.key`, keyFile.trim() + "\n");
+      download(`${name}.key`, savedKeyFile(login));
       await keyring.noteCopy(address);
       find("#reminder").hidden = true;
     };
   }
-  find("#reveal").onclick = () => say("#exported", Key.parse(keyFile).export());
+  find("#reveal").onclick = () => say("#exported", Key.parse(login.keyFile).export());
   find("#backup").ontoggle = () => say("#exported", "");
   find("#save-history").onclick = () => download(`${name}.csv`, historyCSV(session.activity));
   find("#reminder").hidden = await keyring.hasCopy(address);

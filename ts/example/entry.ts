@@ -2,6 +2,7 @@
 import { holderOf, Key, type Network, type Store } from "../src/index.js";
 import { field, find, onSubmit, say } from "./dom.js";
 import { addressOf, type Keyring } from "./keyring.js";
+import { keepUnlocked, lock, obeyLocks, unlockedKey } from "./lock.js";
 import { short } from "./words.js";
 
 const minPassphrase = 8;
@@ -14,10 +15,22 @@ export interface Login {
 
 const tokenKey = (holder: string | undefined) => (holder ? `token/${holder}` : "token");
 
-/** Returns the token that is bound to the address, or else one that is bound to none. */
-async function storedToken(network: Network, store: Store, address?: string): Promise<string | undefined> {
-  for (const holder of [address, undefined]) {
-    const token = (await store.get(tokenKey(holder))) as string;
+const notProtected = "# This file is not encrypted. Whoever reads it can spend the wallet's balance.";
+const tokenLine = "# token: ";
+
+/** Returns the file that brings a wallet back in another browser. To the command line, the token is a comment. */
+export function savedKeyFile({ keyFile, token }: Login): string {
+  const kept = keyFile
+    .trim()
+    .split(/\r?\n/)
+    .filter((line) => line !== notProtected && !line.startsWith(tokenLine));
+  return [notProtected, ...kept, tokenLine + token.trim(), ""].join("\n");
+}
+
+/** Returns the token that is bound to the address, or else one that is bound to none, or else the one in the key's file. */
+async function storedToken(network: Network, store: Store, address?: string, keyFile = ""): Promise<string | undefined> {
+  const saved = keyFile.split(tokenLine)[1]?.split(/\s/)[0];
+  for (const token of [await store.get(tokenKey(address)), await store.get(tokenKey(undefined)), saved] as string[]) {
     try {
       network.parseToken(token);
       return token;
@@ -36,19 +49,14 @@ export async function saveToken(network: Network, store: Store, token: string, a
   if (address && !holder) await store.put(tokenKey(address), "");
 }
 
-/** Forgets the unlocked key, and goes back to the first screen. */
-export function lock(): void {
-  sessionStorage.removeItem("key");
-  location.reload();
-}
-
-/** Returns the key and the token. A key stays unlocked until its tab closes, so that a reload asks nothing. */
+/** Returns the key and the token. */
 export async function enter(network: Network, store: Store, keyring: Keyring): Promise<Login> {
-  const unlocked = sessionStorage.getItem("key");
+  const unlocked = unlockedKey();
   const stillHere = unlocked && (await keyring.addresses()).includes(addressOf(unlocked));
   const keyFile = stillHere ? unlocked : await askForKey(network, store, keyring);
+  obeyLocks();
   const address = addressOf(keyFile);
-  return { keyFile, token: (await storedToken(network, store, address)) ?? (await askForToken(network, store, address)) };
+  return { keyFile, token: (await storedToken(network, store, address, keyFile)) ?? (await askForToken(network, store, address)) };
 }
 
 async function askForKey(network: Network, store: Store, keyring: Keyring): Promise<string> {
@@ -63,7 +71,7 @@ async function askForKey(network: Network, store: Store, keyring: Keyring): Prom
       done(await chosenKey(keyring, unencrypted));
     }),
   );
-  sessionStorage.setItem("key", keyFile);
+  keepUnlocked(keyFile);
   find("#setup").remove(); // with the secrets that were typed into it
   return keyFile;
 }
@@ -96,15 +104,14 @@ function offerChoices(addresses: string[], unencrypted: string | undefined): voi
   };
   choice.onchange = showFields;
   showFields();
-  field("key-file").onchange = async () => {
-    field("secret").value = (await field("key-file").files?.[0]?.slice(0, maxKeyFile).text()) ?? "";
-  };
+  field("secret").oninput = () => (field("key-file").value = ""); // the text then counts, and not an earlier file
 }
 
 async function chosenKey(keyring: Keyring, unencrypted: string | undefined): Promise<string> {
   const choice = field("choice").value;
   const passphrase = field("passphrase").value;
-  const toAdd: Record<string, string | undefined> = { new: Key.generate().export(), restore: field("secret").value, encrypt: unencrypted };
+  const restored = (await field("key-file").files?.[0]?.slice(0, maxKeyFile).text()) ?? field("secret").value;
+  const toAdd: Record<string, string | undefined> = { new: Key.generate().export(), restore: restored, encrypt: unencrypted };
   const keyFile = toAdd[choice];
   if (keyFile === undefined) return keyring.unlock(choice, passphrase);
 

@@ -8,11 +8,16 @@ export function useDecimals(decimals: Map<string, number>): void {
   signedDecimals = decimals;
 }
 
-/** For an asset that the directory lacks, ISO 4217 says. Browsers' own tables differ from it, and from each other. Other assets have none. */
-function decimalsOf(asset: string): number {
+/** For an asset that the directory lacks, ISO 4217 says. Browsers' own tables differ from it, and from each other. */
+function knownDecimals(asset: string): number | undefined {
   const currency = code(asset);
-  return signedDecimals.get(asset) ?? (currency?.code === asset ? currency.digits : 0);
+  return signedDecimals.get(asset) ?? (currency?.code === asset ? currency.digits : undefined);
 }
+
+const decimalsOf = (asset: string) => knownDecimals(asset) ?? 0;
+
+/** Names what `decimal` counts. If an asset's decimals are unknown, its bare name could pass off 1.250 as 1,250. */
+export const unitOf = (asset: string): string => (asset && knownDecimals(asset) === undefined ? `smallest units of ${asset}` : asset);
 
 /** Writes an amount with no separators between thousands, as in 1250.00. */
 export function decimal(amount: bigint, asset: string): string {
@@ -22,7 +27,7 @@ export function decimal(amount: bigint, asset: string): string {
 }
 
 export function formatMoney(amount: bigint, asset: string): string {
-  return `${decimal(amount, asset).replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"))} ${asset}`;
+  return `${decimal(amount, asset).replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"))} ${unitOf(asset)}`;
 }
 
 /** Reads an asset's name. One that differs from a known one only in case is taken for that one. */

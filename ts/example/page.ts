@@ -1,13 +1,15 @@
 // The wallet page: an example of the client.
-import { browserStore, fetchDirectory, Key, messageOf, Network, Wallet } from "../src/index.js";
+import { browserStore, Key, messageOf, Wallet } from "../src/index.js";
 import { wireBackup } from "./backup.js";
 import { field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
-import { enter, lock, saveToken } from "./entry.js";
+import { enter, saveToken } from "./entry.js";
 import { Keyring } from "./keyring.js";
+import { lock } from "./lock.js";
 import { useDecimals } from "./money.js";
 import { useNames } from "./names.js";
 import { wirePayment } from "./payment.js";
 import { Session } from "./session.js";
+import { loadNetwork } from "./start.js";
 import { counted, why } from "./words.js";
 
 /** How long the page goes on saying how a collection ended. What is left in doubt has a warning of its own. */
@@ -39,8 +41,7 @@ async function main(): Promise<void> {
   if (window.top !== window) throw new Error("The wallet does not run inside another page.");
   if (!isSecureContext) throw new Error("The wallet needs HTTPS, or a page on localhost: browsers offer no cryptography elsewhere.");
   ignoreDoubleClicks();
-  const [network, store] = await Promise.all([Network.fetch("../network.json"), browserStore()]);
-  const directory = await fetchDirectory(network, "../directory.json");
+  const [{ network, directory }, store] = await Promise.all([loadNetwork(), browserStore()]);
   useDecimals(directory.decimals);
   useNames(directory.names);
   const keyring = new Keyring(store);
@@ -50,7 +51,7 @@ async function main(): Promise<void> {
   wireAddress(session.wallet.address);
   wireCollection(session);
   wirePayment(session);
-  await wireBackup(session, keyring, keyFile);
+  await wireBackup(session, keyring, { keyFile, token });
   find("#lock").onclick = lock;
   onSubmit("#retoken", async () => {
     await saveToken(network, store, field("new-token").value, session.wallet.address);

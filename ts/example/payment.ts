@@ -1,38 +1,53 @@
 // The form that pays, with a review before anything is sent.
-import { formatAddress, fromText, newID, newPayID, parseAddress, toText, type Payment, type Sent } from "../src/index.js";
-import { combine } from "./activity.js";
-import { field, find, onSubmit, say, tell } from "./dom.js";
+import {
+  formatAddress,
+  fromText,
+  maxMemo,
+  newID,
+  newPayID,
+  parseAddress,
+  Rejected,
+  toText,
+  type Payment,
+  type Sent,
+} from "../src/index.js";
+import { effectOf, paymentsOf } from "./activity.js";
+import { field, find, onSubmit, say, sentence, tell } from "./dom.js";
 import { formatMoney, parseAmount, parseAsset } from "./money.js";
 import { whoIs } from "./names.js";
+import { askAbout } from "./questions.js";
+import { repeatsOf, type Repeats } from "./repeats.js";
 import type { Session } from "./session.js";
-import { outcomeOf, when } from "./words.js";
+import { outcomeOf, whyFailed } from "./words.js";
 
 const notice = "#payment .notice";
 /** How long the form goes on saying that a payment was saved. */
 const savedMs = 10_000;
-/** A like payment within this time is pointed out. */
-const lookBackMs = 24 * 3600_000;
+
+function readAddress(): string {
+  try {
+    return formatAddress(parseAddress(field("to").value));
+  } catch (error) {
+    throw new Error(`${sentence((error as Error).message)} Copy it from the recipient again, and paste all of it.`, { cause: error });
+  }
+}
 
 function readForm(session: Session): Required<Payment> {
-  const to = formatAddress(parseAddress(field("to").value));
+  const to = readAddress();
   const asset = parseAsset(field("asset").value, [...(session.balances.value?.keys() ?? [])]);
   if (!/^[!-~]+$/.test(asset)) throw new Error("Name the asset, such as USD, in plain letters and without spaces.");
-  return { to, asset, amount: parseAmount(field("amount").value, asset), memo: fromText(field("memo").value) };
+  const memo = fromText(field("memo").value);
+  if (memo.length > maxMemo) throw new Error(`The memo is too long. Shorten it to ${maxMemo / 1024} KB.`);
+  return { to, asset, amount: parseAmount(field("amount").value, asset), memo };
 }
 
-function checkFunds({ balances }: Session, { asset, amount }: Payment): void {
+function checkFunds({ balances, inbox }: Session, { asset, amount }: Payment): void {
   const held = balances.value?.get(asset) ?? 0n;
-  if (balances.current && held < amount) throw new Error(`Your balance is too low: it is ${formatMoney(held, asset)}.`);
-}
-
-/** Returns a warning if the payment repeats a recent one, and throws if that one may still go through. */
-async function checkRepeat({ wallet }: Session, { to, asset, amount }: Payment): Promise<string> {
-  const alike = combine(await wallet.sent(), await wallet.received())
-    .filter((entry) => "to" in entry)
-    .filter((sent) => sent.to === to && sent.asset === asset && sent.amount === amount);
-  if (alike.some((sent) => sent.outcome === "in_doubt")) throw new Error("The same payment is still being confirmed. Wait for that one.");
-  const last = alike.reduce((time, sent) => (sent.outcome === "saved" && !sent.cameBack ? Math.max(time, sent.time) : time), 0);
-  return Date.now() - last < lookBackMs ? `You already paid this address the same amount, on ${when(last)}.` : "";
+  if (!balances.current || held >= amount) return;
+  const waiting = (inbox.value?.notes ?? []).filter((note) => note.asset === asset).reduce((sum, note) => sum + effectOf(note), 0n);
+  const advice =
+    waiting > 0n ? `Press Collect first, to add the ${formatMoney(waiting, asset)} waiting for you.` : "Pay less, or add money first.";
+  throw new Error(`Your balance is too low: it is ${formatMoney(held, asset)}. ${advice}`);
 }
 
 /** Reports whether the user confirms the payment. */
@@ -51,28 +66,57 @@ function review({ to, asset, amount, memo }: Required<Payment>, direct: boolean,
   return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "confirmed")));
 }
 
+/**
+ * Sends a payment, unless it repeats one that the user was not told of: then it returns undefined.
+ * Tabs take turns here. Other devices are caught by the chain, which must have no payment past the one that was checked.
+ */
+async function sendIfNoNewRepeat(session: Session, payment: Payment, direct: boolean, told: Repeats): Promise<Sent | undefined> {
+  for (;;) {
+    const seen = await session.readActivity();
+    if (repeatsOf(session, payment, direct).count > told.count) return undefined;
+    try {
+      return await session.write(() => (direct ? session.wallet.send(newID(), payment) : session.wallet.pay(newPayID(), payment, seen)));
+    } catch (error) {
+      if (!(error instanceof Rejected && error.failure === "paid_since")) throw error;
+    }
+    await session.readChain().catch((error: unknown) => {
+      throw new Error(`Nothing was paid. ${whyFailed(error)}`);
+    });
+  }
+}
+
+/** Returns the payment as it was sent, or undefined if the user went back. */
+async function reviewAndSend(session: Session, payment: Required<Payment>, direct: boolean): Promise<Sent | undefined> {
+  for (;;) {
+    await session.readActivity();
+    const told = repeatsOf(session, payment, direct);
+    if (!direct) checkFunds(session, payment);
+    if (!(await review(payment, direct, told.warning))) return undefined;
+    tell(notice, "Sending…");
+    const sent = await navigator.locks.request(`pay/${session.wallet.address}`, () => sendIfNoNewRepeat(session, payment, direct, told));
+    if (sent) return sent;
+    tell(notice, "");
+  }
+}
+
 function report(sent: Sent): void {
   const text = outcomeOf(sent);
-  tell(notice, text, sent.outcome);
+  tell(notice, text, sent.outcome === "saved" ? "" : sent.outcome); // saved is not yet arrived
   if (sent.outcome === "saved") setTimeout(() => find(notice).textContent === text && tell(notice, ""), savedMs);
 }
 
 export function wirePayment(session: Session): void {
   let doubtful: Sent | undefined; // the last payment, until its outcome is known
   session.onActivity = () => {
-    const now = session.activity.find((entry): entry is Sent => "to" in entry && entry.id === doubtful?.id);
+    askAbout(paymentsOf(session.activity));
+    const now = paymentsOf(session.activity).find((sent) => sent.id === doubtful?.id);
     if (!now || now.outcome === "in_doubt") return;
     doubtful = undefined;
     report(now);
   };
   onSubmit("#payment", async (button) => {
-    const direct = button === "send";
-    const payment = readForm(session);
-    const warning = await checkRepeat(session, payment);
-    if (!direct) checkFunds(session, payment);
-    if (!(await review(payment, direct, warning))) return;
-    tell(notice, "Sending…");
-    const sent = await session.write(() => (direct ? session.wallet.send(newID(), payment) : session.wallet.pay(newPayID(), payment)));
+    const sent = await reviewAndSend(session, readForm(session), button === "send");
+    if (!sent) return;
     if (sent.outcome !== "refused") field("amount").value = field("memo").value = "";
     doubtful = sent.outcome === "in_doubt" ? sent : undefined;
     report(sent);

@@ -1,20 +1,30 @@
 // An open wallet: what the page knows of it, and the loop that keeps that fresh and settles its doubts.
-import { Unanswered, type Balances, type Network, type OperatorState, type Wallet } from "../src/index.js";
-import { combine, type Entry } from "./activity.js";
+import { Unanswered, type Balances, type Movement, type Network, type OperatorState, type Wallet } from "../src/index.js";
+import { follow, inOrder, isSettling, madeElsewhere, paymentsOf, type Entry } from "./activity.js";
 import { find, tell } from "./dom.js";
+import { Fates } from "./fates.js";
+import { isOnHold } from "./questions.js";
 import { everyMs, Reading } from "./reading.js";
-import { showActivity, showBalances, showInbox, showOperators, type Inbox } from "./view.js";
+import { showActivity, showBalances, showElsewhere, showInbox, showOperators, type Inbox } from "./view.js";
 import { whyFailed } from "./words.js";
 
 /** How many rows a list starts with, and grows by. */
 const pageOfRows = 50;
+/** How far back the page reads the chain. */
+const mostMovements = 200;
 
 export class Session {
   readonly balances: Reading<Balances>;
   /** What is in doubt first, and then the newest. */
   activity: Entry[] = [];
+  /** What other pages and devices have done with the key, newest first. */
+  elsewhere: Movement[] = [];
   onActivity = () => {};
-  readonly #inbox: Reading<Inbox>;
+  readonly inbox: Reading<Inbox>;
+  readonly #fates: Fates;
+  readonly #past: Reading<void>; // the chain's movements, and where the payments are
+  #movements: Movement[] = [];
+  #head = 0n; // the chain's last number, when the balances were read
   readonly #operators: Reading<OperatorState>[];
   readonly #rows = { inbox: pageOfRows, activity: pageOfRows };
   #writes = 0;
@@ -24,15 +34,17 @@ export class Session {
     readonly wallet: Wallet,
   ) {
     const draw = () => this.#draw();
-    this.balances = new Reading(async () => (await wallet.balance()).balances, draw);
-    this.#inbox = new Reading(() => this.#readInbox(), draw);
+    this.balances = new Reading(() => this.#readBalances(), draw);
+    this.#fates = new Fates(wallet);
+    this.#past = new Reading(() => this.#readPast(), draw);
+    this.inbox = new Reading(() => this.#readInbox(), draw);
     this.#operators = network.operators.map((_, i) => new Reading(() => wallet.operatorState(i), draw));
   }
 
   start(): void {
     find("#more-inbox").onclick = () => {
       this.#rows.inbox += pageOfRows;
-      this.#inbox.poll();
+      this.inbox.poll();
     };
     find("#more-activity").onclick = () => {
       this.#rows.activity += pageOfRows;
@@ -52,25 +64,26 @@ export class Session {
       return await task();
     } finally {
       this.#writes--;
-      await this.#readActivity();
+      await this.readActivity();
+      this.#past.poll();
       void this.balances.renew();
-      void this.#inbox.renew();
+      void this.inbox.renew();
       this.#draw();
     }
   }
 
   async #tick(): Promise<void> {
     this.#draw();
-    if (!document.hidden) for (const reading of [this.balances, this.#inbox, ...this.#operators]) reading.poll();
+    if (!document.hidden) for (const reading of [this.balances, this.inbox, this.#past, ...this.#operators]) reading.poll();
     if (this.#writes > 0) return; // a write under way is stored as in doubt, and needs no warning yet
-    if (!document.hidden) await this.#readActivity();
+    if (!document.hidden) await this.readActivity();
     // Doubts are settled in a hidden tab too: the recipient may be waiting.
-    if (this.#writes === 0 && this.activity.some((entry) => entry.outcome === "in_doubt")) await this.#settle();
+    if (this.#writes === 0 && this.activity.some(isSettling)) await this.#settle();
   }
 
   async #settle(): Promise<void> {
     try {
-      await this.write(() => this.wallet.settle());
+      await this.write(() => this.wallet.settle(isOnHold));
     } catch (error) {
       if (!(error instanceof Unanswered)) throw error; // the warning stays, and the next tick tries again
     }
@@ -85,16 +98,53 @@ export class Session {
     return { notes, more: false };
   }
 
-  async #readActivity(): Promise<void> {
+  async #readBalances(): Promise<Balances> {
+    const { number, balances } = await this.wallet.balance();
+    this.#head = number;
+    return balances;
+  }
+
+  async #readPast(): Promise<void> {
+    await this.#readMovements();
+    await this.#fates.look(paymentsOf(this.activity.slice(0, this.#rows.activity)));
+    if (this.#writes === 0) await this.readActivity();
+  }
+
+  /** Learns at once what other devices have written. */
+  async readChain(): Promise<void> {
+    await this.#readBalances();
+    await this.#readMovements();
+  }
+
+  get #lastMovement(): bigint {
+    return this.#movements.at(-1)?.number ?? 0n;
+  }
+
+  async #readMovements(): Promise<void> {
+    if (this.#head <= this.#lastMovement) return;
+    const oldest = this.#head - BigInt(mostMovements);
+    const more = await this.wallet.history(oldest > this.#lastMovement ? oldest : this.#lastMovement, this.#head);
+    const news = more.filter(({ number }) => number > this.#lastMovement); // another read may have ended meanwhile
+    this.#movements = [...this.#movements, ...news].slice(-mostMovements);
+  }
+
+  /** Reads this browser's store, and returns the number of the last transition that the lists now account for. */
+  async readActivity(): Promise<bigint> {
     const [sent, received] = await Promise.all([this.wallet.sent(), this.wallet.received()]);
-    this.activity = combine(sent, received);
+    const returns = [...received, ...(this.inbox.value?.notes ?? [])].filter((note) => note.returns ?? note.declines);
+    this.activity = inOrder([...sent.map((payment) => follow(payment, this.#fates.of(payment), returns)), ...received]);
+    const elsewhere = madeElsewhere(this.#movements, sent, received);
+    if (elsewhere[0] !== this.elsewhere[0]) this.#fates.askAgain(); // another device may have collected a return
+    this.elsewhere = elsewhere;
     showActivity(this.activity, this.#rows.activity);
+    showElsewhere(this.elsewhere);
     this.onActivity();
+    return this.#lastMovement;
   }
 
   #draw(): void {
     showOperators(this.network, this.#operators);
     showBalances(this.balances);
-    showInbox(this.#inbox);
+    showInbox(this.inbox);
   }
 }

@@ -1,7 +1,7 @@
 // Draws what the page knows. A figure that is unknown or old says so.
-import { toText, Unanswered, type Balances, type Incoming, type Network, type OperatorState } from "../src/index.js";
+import { toText, Unanswered, type Balances, type Incoming, type Movement, type Network, type OperatorState } from "../src/index.js";
 import { find, make, say, show, tell } from "./dom.js";
-import { describe, stateOf, toneOf, type Entry } from "./activity.js";
+import { describe, effectOf, isSettling, signed, stateOf, type Entry } from "./activity.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
 import type { Reading } from "./reading.js";
@@ -23,6 +23,7 @@ export function showOperators(network: Network, readings: Reading<OperatorState>
 
 function tally(states: (OperatorState | undefined)[], majority: number): string {
   const count = (...wanted: typeof states) => states.filter((state) => wanted.includes(state)).length;
+  if (!navigator.onLine && count("voting") === 0) return "This device is offline";
   const up = count("voting", "busy");
   if (up < majority && count("denying") > 0) return "Access token refused";
   if (up < majority && up + count(undefined) >= majority) return "Asking the operators…";
@@ -54,7 +55,7 @@ export function showInbox(reading: Reading<Inbox>): void {
   const { notes, more } = reading.value ?? { notes: [], more: false };
   const unknown = reading.error ? "Waiting notes: unknown" : "Looking for notes…";
   say("#waiting", reading.current ? summary(notes, more) : unknown);
-  find("#collect").hidden = !reading.current || notes.length === 0;
+  find("#collect").hidden = !reading.current || notes.every((note) => note.unjudged);
   say("#inbox-state", reading.current && notes.length === 0 ? summary(notes, more) : age(reading));
   show("#inbox", notes.map(row));
   find("#inbox").classList.toggle("old", !reading.current);
@@ -65,8 +66,8 @@ function summary(notes: Incoming[], more: boolean): string {
   if (notes.length === 0) return "No notes are waiting.";
   if (more) return `More than ${notes.length} notes are waiting`;
   const totals: Balances = new Map();
-  for (const { asset, amount, discarded } of notes) if (amount > 0n && !discarded) totals.set(asset, (totals.get(asset) ?? 0n) + amount);
-  const worth = [...totals].map(([asset, amount]) => `+${formatMoney(amount, asset)}`);
+  for (const note of notes) if (effectOf(note) > 0n) totals.set(note.asset, (totals.get(note.asset) ?? 0n) + note.amount);
+  const worth = [...totals].map(([asset, amount]) => signed(amount, asset));
   return `${counted(notes.length, "note")} waiting${worth.length > 0 && worth.length <= 3 ? `: ${worth.join(", ")}` : ""}`;
 }
 
@@ -78,10 +79,24 @@ function row(entry: Entry): HTMLElement {
   set(".sum", { textContent: sum });
   set(".memo", { textContent: toText(entry.memo.subarray(0, 8000)) });
   set(".remarks", { textContent: [when(entry.time), remark].filter(Boolean).join(" · ") });
-  set(".state", { textContent: stateOf(entry), className: `state ${toneOf(entry)}` });
+  const { state, tone } = stateOf(entry);
+  set(".state", { textContent: state, className: `state ${tone}` });
   set(".address", { textContent: party || "unknown" });
   set(".id", { textContent: entry.noteID ?? "none was made" });
   return item;
+}
+
+export function showElsewhere(movements: Movement[]): void {
+  const movementRow = ({ changes, payments: [paid] }: Movement) => {
+    const item = make("li", { className: "row" });
+    const debits = [...changes.values()].some((change) => change < 0n);
+    const title = paid ? `Paid on ${when(paid.time)}` : debits ? "Paid" : "Collected";
+    const sum = [...changes].map(([asset, change]) => signed(change, asset)).join(", ");
+    item.append(make("span", { className: "party", textContent: title }), make("bdi", { className: "sum", textContent: sum }));
+    return item;
+  };
+  show("#elsewhere ul", movements.map(movementRow));
+  find("#elsewhere").hidden = movements.length === 0;
 }
 
 /** Shows the first of the entries, and warns while any is in doubt. */
@@ -90,7 +105,7 @@ export function showActivity(entries: Entry[], limit: number): void {
   find("#more-activity").hidden = entries.length <= limit;
   say("#more-activity", `Show more (${entries.length - limit} older)`);
 
-  const doubtful = entries.filter((entry) => entry.outcome === "in_doubt");
+  const doubtful = entries.filter(isSettling);
   const payments = doubtful.filter((entry) => "to" in entry);
   const warnings = payments.map(({ amount, asset, to }) => `${formatMoney(amount, asset)} to ${nameOf(to)} is not confirmed yet.`);
   if (payments.length > 0) warnings.push("Do not pay again.");

@@ -10,16 +10,29 @@ export const counted = (count: number, noun: string): string => `${count} ${noun
 export const obstacles: Partial<Record<Obstacle, string>> = {
   busy: "The network is busy.",
   no_answer: "Too few operators answered in time.",
+  paid_since: "It was not repeated, because this wallet had made another payment by then.",
+  interrupted: "The page was closed before it was sent. Pay again if you still want to.",
   denied: "The operators no longer accept your access token. Enter another under “Key and token”.",
   recipient_full: "The recipient has too many notes waiting.",
   rival: "This wallet was used on another device at the same moment.",
   no_policy: "This network names no treasury to trust, so nothing can be collected. Tell your operator.",
-  overdraft: "The balance is too low.",
+  overdraft: "The balance is too low. Collect any notes that wait, or pay less.",
 };
 
 export function why({ obstacle, reason }: Omit<Verdict, "outcome">): string {
+  if (obstacle === "no_answer" && !navigator.onLine) return "This device is offline. Check its connection.";
   return (obstacle && obstacles[obstacle]) ?? (reason ? sentence(reason) : "");
 }
+
+/** The client's reasons are written for the payer, who reads them in the return. */
+const toRecipient: Record<string, string> = {
+  "the recipient does not credit this sender":
+    "No desk of the treasury stands behind it. Ask the sender to pay with money that a desk has paid them.",
+  "the recipient is a wallet, and passes no payment on": "It asks you to pass money on, which only a desk does.",
+  "the recipient holds too many assets to take another from a stranger": "You hold too many assets to take another from a stranger.",
+};
+
+export const whyNotCredited = (reason: string): string => toRecipient[reason] ?? sentence(reason);
 
 export function whyFailed(error: unknown): string {
   const known = error instanceof Unanswered || error instanceof Rejected;
@@ -31,7 +44,9 @@ const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full"
 export function outcomeOf(sent: Sent): string {
   const money = formatMoney(sent.amount, sent.asset);
   return {
-    saved: `Saved: a majority of operators signed for your ${money}.`,
+    saved: sent.direct
+      ? "Saved as a direct note. Your balance is unchanged, and the recipient decides whether to credit it."
+      : `Saved: ${money} has left your balance. Its row under Activity says when it arrives.`,
     refused: `Nothing was paid. ${why(sent)}${passing.includes(sent.obstacle) ? " You can safely try again." : ""}`,
     in_doubt: `Your ${money} is not confirmed yet. Do not pay it again: this page keeps checking, and never pays twice.`,
   }[sent.outcome];

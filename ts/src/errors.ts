@@ -21,6 +21,7 @@ export type FailureClass =
   | "bad_payment"
   | "overdraft"
   | "id_reused"
+  | "paid_since"
   | "unknown_id"
   | "desk_key"
   | "no_policy"

@@ -123,14 +123,19 @@ export function openChange(net: Network, key: Key, { header, change }: Step): St
   });
 }
 
+/** Takes balances past one transition, in place. */
+export function advance(balances: Balances, header: Header, change: StateChange): void {
+  if (header.checkpoint === header.number) balances.clear();
+  for (const [asset, amount] of change.balances) balances.set(asset, amount);
+}
+
 /** Returns the state after steps that start at a checkpoint, checked against the last one's sub-root. */
 export function replay(net: Network, key: Key, steps: Step[]): Pick<Head, "balances" | "registered"> {
   const balances: Balances = new Map();
   let registered = false;
   for (const step of steps) {
     const change = openChange(net, key, step);
-    if (step.header.checkpoint === step.header.number) balances.clear();
-    for (const [asset, amount] of change.balances) balances.set(asset, amount);
+    advance(balances, step.header, change);
     registered = change.edits !== undefined;
   }
   const last = steps.at(-1)?.header;

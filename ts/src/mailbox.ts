@@ -25,6 +25,8 @@ export interface Incoming {
   memo: Uint8Array;
   /** Why its amount is not credited. */
   discarded?: string;
+  /** It waits for a desk, whose own program decides whether to credit it. */
+  unjudged?: boolean;
   /** It is not credited, and goes back to its sender. */
   returned?: boolean;
   /** The note id of this wallet's own payment, which it brings back. Its memo says why. */

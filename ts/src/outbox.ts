@@ -31,6 +31,8 @@ export interface Sent extends Required<Payment>, Verdict {
   parts?: Part[];
   /** Of the transition that has those parts. */
   number?: bigint;
+  /** As given to `pay`. */
+  seen?: bigint;
 }
 
 /** A stored payment. One in doubt has its note or its last transition, once that may have left. */
@@ -40,11 +42,15 @@ interface Letter {
   transition?: Transition;
 }
 
+const interrupted: Verdict = { outcome: "refused", reason: "it was interrupted before it was sent", obstacle: "interrupted" };
 const reused = "the id was already used for a different payment";
 const deskSends = "this is a desk's key, and a direct note would not debit the desk: pay with the noterelay command";
 
 const samePayment = (a: Sent, b: Sent) =>
   a.direct === b.direct && a.to === b.to && a.asset === b.asset && a.amount === b.amount && equalBytes(a.memo, b.memo);
+
+/** Reports whether a payment that a person has reviewed is still to be signed. Its id is drawn, so nothing of it has left. */
+const isUnsigned = ({ sent, transition }: Letter) => !transition && sent.seen !== undefined && isPayID(sent.id);
 
 const orderOf = (sent: Sent): Order => ({ ...sent, to: parseAddress(sent.to) });
 
@@ -63,14 +69,15 @@ export class Outbox {
     private readonly store: Store,
   ) {}
 
-  async post(id: string, payment: Payment, direct: boolean): Promise<Sent> {
+  async post(id: string, payment: Payment, direct: boolean, seen?: bigint): Promise<Sent> {
     check(typeof id === "string" && /^[ -~]{1,256}$/.test(id), "bad_payment", "an id is 1 to 256 printable ASCII characters");
     const to = formatAddress(checkPayment(payment));
     const mints = direct && payment.amount > 0n && this.pool.login.key.forDesk;
     check(!mints, "desk_key", deskSends);
     check(direct ? !isPayID(id) : drawnAt(id) === undefined, "id_reused", "an id from newID is for send, and one from newPayID for pay");
     const memo = new Uint8Array(payment.memo ?? []);
-    const sent = { id, time: Date.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
+    const sent: Sent = { id, time: Date.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
+    if (seen !== undefined) sent.seen = seen;
     return this.#alone(id, (letter) => {
       check(!letter || samePayment(letter.sent, sent), "id_reused", reused);
       return letter ? this.#repeat(letter) : this.#attempt({ sent }, false);
@@ -94,6 +101,11 @@ export class Outbox {
 
   async #repeat(letter: Letter): Promise<Sent> {
     const { sent } = letter;
+    if (sent.outcome === "in_doubt" && isUnsigned(letter)) {
+      const dropped = { ...sent, ...interrupted };
+      await this.store.put(sent.id, { sent: dropped } satisfies Letter);
+      return dropped;
+    }
     const open = sent.outcome === "in_doubt" || (sent.outcome === "refused" && (await this.#usedElsewhere(sent)));
     return open ? this.#attempt({ ...letter, sent: { ...sent, ...unproved } }, true) : sent;
   }
@@ -114,9 +126,10 @@ export class Outbox {
   async #attempt(letter: Letter, again: boolean): Promise<Sent> {
     const verdict = await (letter.sent.direct ? this.#send(letter, again) : this.#pay(letter, again));
     const sent = { ...letter.sent, ...verdict };
-    if (sent.obstacle === "id_reused" || (sent.direct && sent.obstacle === "desk_key")) {
-      await this.store.delete(sent.id); // so that the id's first payment can still be repeated here
-      throw new Rejected(sent.obstacle, sent.reason ?? reused);
+    const { obstacle } = sent;
+    if (obstacle === "id_reused" || (obstacle === "desk_key" && sent.direct) || (obstacle === "paid_since" && !again)) {
+      await this.store.delete(sent.id); // so that the id is free, or its first payment can still be repeated here
+      throw new Rejected(obstacle, sent.reason ?? reused);
     }
     // A refusal counts only once it is stored: until then a retry could still send the note.
     if (sent.outcome !== "in_doubt") await this.store.put(sent.id, { sent } satisfies Letter);
@@ -152,17 +165,24 @@ export class Outbox {
   async #pay(letter: Letter, again: boolean): Promise<Verdict & Pick<Sent, "noteID">> {
     const { sent, transition } = letter;
     let tried = again;
-    if (!transition) {
+    if (isUnsigned(letter)) {
+      await this.store.put(sent.id, { sent } satisfies Letter); // so that it leaves a trace if the page closes
+    } else if (!transition) {
       const nonce = randomBytes(32); // in place of a note's id, it tells this record from another device's
       const first = await this.#record(sent, nonce, again);
       if ("outcome" in first) return first;
       if (first.saved) return { ...saved, noteID: bytesToHex(first.note) };
       tried ||= !equalBytes(first.note, nonce);
     }
-    const verdict = await this.writer.pay(sent.id, orderOf(sent), { tried, header: transition?.header }, (transition, parts) => {
-      Object.assign(sent, { parts, number: transition.header.number, noteID: parts[0]?.noteID });
-      return this.store.put(sent.id, { sent, transition } satisfies Letter);
-    });
+    const verdict = await this.writer.pay(
+      sent.id,
+      orderOf(sent),
+      { tried, header: transition?.header, seen: sent.seen },
+      (transition, parts) => {
+        Object.assign(sent, { parts, number: transition.header.number, noteID: parts[0]?.noteID });
+        return this.store.put(sent.id, { sent, transition } satisfies Letter);
+      },
+    );
     if (verdict.noteID && verdict.noteID !== sent.noteID) {
       // Another device's transition paid it.
       delete sent.parts;

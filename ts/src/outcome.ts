@@ -9,7 +9,7 @@ import { Reason } from "./wire.js";
 export type Outcome = "saved" | "refused" | "in_doubt";
 
 /** What kept a write from being saved: the operators' answer, another device's write, or a rule that it breaks. */
-export type Obstacle = "busy" | "denied" | "recipient_full" | "no_answer" | "rival" | FailureClass;
+export type Obstacle = "busy" | "denied" | "recipient_full" | "no_answer" | "rival" | "interrupted" | FailureClass;
 
 export function obstacleOf(error: Unanswered | Rejected): Obstacle {
   if (error instanceof Rejected) return error.failure;

@@ -3,18 +3,18 @@ import { Chain } from "./chain.js";
 import type { Socket } from "./connection.js";
 import { check } from "./errors.js";
 import { fateOf, type Fate } from "./fate.js";
+import { readHistory, type Movement } from "./history.js";
 import { formatAddress, parseAddress, type Key } from "./keys.js";
 import type { Balances } from "./ledger.js";
 import type { Incoming } from "./mailbox.js";
 import type { Network } from "./network.js";
 import { isConsumed, Outbox, type Sent } from "./outbox.js";
-import type { Verdict } from "./outcome.js";
 import { Pool, type OperatorState } from "./pool.js";
 import { maxSenders, type Policy } from "./register.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
 import { holderOf } from "./token.js";
-import { Writer, type Collected } from "./writer.js";
+import { Writer, type Collected, type Received } from "./writer.js";
 
 export interface WalletOptions {
   network: Network;
@@ -73,9 +73,14 @@ export class Wallet {
     return this.#outbox.post(id, payment, true);
   }
 
-  /** Pays from the balance, in a transition of this key's chain. The same id pays once, from any device. */
-  pay(id: string, payment: Payment): Promise<Sent> {
-    return this.#outbox.post(id, payment, false);
+  /**
+   * Pays from the balance, in a transition of this key's chain. The same id pays once, from any device.
+   *
+   * `seen` is the last transition that the user knew of. With it, nothing is paid if a later one has made another payment:
+   * the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
+   */
+  pay(id: string, payment: Payment, seen?: bigint): Promise<Sent> {
+    return this.#outbox.post(id, payment, false, seen);
   }
 
   /** Repeats the `send` or `pay` with this id. */
@@ -84,8 +89,8 @@ export class Wallet {
   }
 
   /** Repeats each write that is in doubt, oldest first, and returns those payments as they now stand. It starts nothing new. */
-  async settle(): Promise<Sent[]> {
-    const doubtful = (await this.sent()).filter((sent) => sent.outcome === "in_doubt").sort((a, b) => a.time - b.time);
+  async settle(skip: (sent: Sent) => boolean = () => false): Promise<Sent[]> {
+    const doubtful = (await this.sent()).filter((sent) => sent.outcome === "in_doubt" && !skip(sent)).sort((a, b) => a.time - b.time);
     const settled = [];
     for (const { id } of doubtful) settled.push(await this.retry(id));
     await this.#writer.settle();
@@ -121,7 +126,7 @@ export class Wallet {
   }
 
   /** Lists the notes that were collected through this store. `collect` settles those in doubt. */
-  received(): Promise<(Incoming & Verdict)[]> {
+  received(): Promise<Received[]> {
     return this.#writer.received();
   }
 
@@ -129,6 +134,12 @@ export class Wallet {
   async balance(): Promise<{ number: bigint; balances: Balances }> {
     const { number, balances } = await this.#chain.head();
     return { number, balances };
+  }
+
+  /** Reads what the transitions after one number did to the balances, up to another that `balance` has returned. */
+  history(after: bigint, upTo: bigint): Promise<Movement[]> {
+    const { network, key } = this.#pool.login;
+    return readHistory(network, key, this.#chain, after, upTo);
   }
 
   /** Asks one operator how it is. */

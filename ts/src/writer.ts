@@ -32,6 +32,9 @@ export interface Collected extends Verdict {
   notes: Incoming[];
 }
 
+/** A note that was collected, with the number of the transition that consumes it. */
+export type Received = Incoming & Verdict & { number: bigint };
+
 /** One note of a payment. It goes to the recipient, or to a desk that passes it on. */
 export interface Part {
   via: string;
@@ -65,7 +68,7 @@ export class Writer {
   pay(
     id: string,
     order: Order,
-    earlier: { tried: boolean; header: Header | undefined },
+    earlier: { tried: boolean; header: Header | undefined; seen: bigint | undefined },
     keep: (transition: Transition, parts: Part[]) => Promise<void>,
   ): Promise<Verdict & { noteID?: string }> {
     let doubt = earlier.tried;
@@ -78,6 +81,7 @@ export class Writer {
         // A transition from before chains recorded their ids is known only by its header.
         if (earlier.header && (await this.#committed(earlier.header, head))) return saved;
         doubt = false;
+        if (earlier.seen !== undefined) await this.#checkNonePaid(earlier.seen, head);
         const draft = await this.#draft(head);
         draft.pay(order, payoutOf(this.pool.login.network, id, order));
         signed = await draft.sign();
@@ -95,6 +99,14 @@ export class Writer {
       doubt = verdict.outcome === "in_doubt";
       return verdict;
     });
+  }
+
+  /** Under a claim, no other device can pay between this check and the transition that follows the head. */
+  async #checkNonePaid(after: bigint, head: Head): Promise<void> {
+    const { network, key } = this.pool.login;
+    for await (const step of this.chain.steps(after + 1n, head.number)) {
+      check(openChange(network, key, step).payouts.length === 0, "paid_since", "this key has made another payment meanwhile");
+    }
   }
 
   /** Returns the id of the note that paid an id, if any device has paid it up to this head. */
@@ -123,7 +135,7 @@ export class Writer {
 
   async #booker(): Promise<(waiting: Waiting) => Incoming> {
     const head = await this.chain.head();
-    if (head.bound) return describe; // a desk has rules of its own
+    if (head.bound) return (waiting) => ({ ...describe(waiting), unjudged: true });
     const draft = await this.#draft(head);
     return (waiting) => draft.consume(waiting);
   }
@@ -190,14 +202,13 @@ export class Writer {
   }
 
   /** Returns the notes that were consumed through this store, and the verdict on each. */
-  async received(): Promise<(Incoming & Verdict)[]> {
+  async received(): Promise<Received[]> {
     const open = await this.#collecting();
     const done = (await this.store.list("collected/")) as Batch[];
-    const doubtful = open && !done.some(({ header }) => header.number === open.header.number) ? open.notes : [];
-    return [
-      ...done.flatMap(({ notes }) => notes.map((note) => ({ ...note, ...saved }))),
-      ...doubtful.map((note) => ({ ...note, ...unproved })),
-    ];
+    const doubtful = open && !done.some(({ header }) => header.number === open.header.number) ? [open] : [];
+    const list = (batches: Batch[], verdict: Verdict) =>
+      batches.flatMap(({ header, notes }) => notes.map((note) => ({ ...note, ...verdict, number: header.number })));
+    return [...list(done, saved), ...list(doubtful, unproved)];
   }
 
   /** Runs a write alone among this store's tabs, and again after a random pause whenever another device overtakes it. */

@@ -31,7 +31,7 @@ test("amounts are shown exactly", () => {
   assert.equal(formatMoney(5n, "USD"), "0.05 USD");
   assert.equal(formatMoney(2n ** 64n, "USD"), "184,467,440,737,095,516.16 USD");
   assert.equal(formatMoney(1250n, "JPY"), "1,250 JPY");
-  assert.equal(formatMoney(1250n, "usd"), "1,250 usd");
+  assert.equal(formatMoney(1250n, "usd"), "1,250 smallest units of usd");
 });
 
 test("an asset's case does not begin a second balance", () => {

@@ -1,0 +1,36 @@
+// What a wallet's chain remembers of its past, whichever device wrote it. It has amounts, but no address or memo.
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
+import type { Key } from "./keys.js";
+import { advance, openChange, type Balances } from "./ledger.js";
+import type { Network } from "./network.js";
+import { timeOf } from "./seal.js";
+
+/** One transition of the chain. */
+export interface Movement {
+  number: bigint;
+  /** What it added to each balance that it changed. A debit is negative. */
+  changes: Balances;
+  /** Its payments, each by its first note. The time is in Unix milliseconds, by the payer's clock. */
+  payments: { noteID: string; time: number }[];
+}
+
+/** Reads the transitions after one number, up to another that the chain has reached. */
+export async function readHistory(net: Network, key: Key, chain: Chain, after: bigint, upTo: bigint): Promise<Movement[]> {
+  const balances: Balances = after > 0n ? (await chain.head(after)).balances : new Map<string, bigint>();
+  const movements = [];
+  for await (const step of chain.steps(after + 1n, upTo)) {
+    const before = new Map(balances);
+    const change = openChange(net, key, step);
+    advance(balances, step.header, change);
+    const payments = change.payouts.map(({ note }) => ({ noteID: bytesToHex(note), time: timeOf(note) }));
+    movements.push({ number: step.header.number, changes: difference(before, balances), payments });
+  }
+  return movements;
+}
+
+function difference(before: Balances, after: Balances): Balances {
+  const assets = new Set([...before.keys(), ...after.keys()]);
+  const changes = [...assets].map((asset) => [asset, (after.get(asset) ?? 0n) - (before.get(asset) ?? 0n)] as const);
+  return new Map(changes.filter(([, change]) => change !== 0n));
+}
