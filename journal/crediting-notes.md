@@ -43,3 +43,20 @@ edit, and burns the new bank's deposit. So the chain remembers a digest of the l
 
 **Do the tests notice?** Five faults were put in by hand, and each failed a test: no return, a return credited twice, a return of spent money,
 a draft that ignores the pipeline's edits, and a takeover that drops edits. The two random economies then passed 15 seeds each.
+
+## Deposits from a sender that is not listed
+
+**Problem.** A desk that ran with no list consumed a bank's 5,000, credited nothing, and the bank's `fate` said "consumed". A restart with
+`--credit-from BANK2` did the same to the first bank, since the flag replaced the list although its help said "also".
+
+| option | verdict |
+| --- | --- |
+| Leave the note in the mailbox | The sender sees "waiting". But any token could then fill the desk's mailbox for good, and each drain reads it all again. |
+| Park it in the register, and credit it once the sender is listed | The sender still sees "consumed", and junk grows the register for ever. |
+| Have operators record "declined" beside the spent id | No extra note, but it changes their stored format, and shows them the verdict. |
+| Send it back, as any payment | Chosen. One rule covers every amount, and it costs one output for each such note. |
+
+Only the last was built. The return has number 0 in its origin, which no tag matches, so even the previous release cannot credit it.
+
+The flag now adds. Refusing a list that omits a sender was the other choice, but that stops a service at its next restart.
+The running desk's API does not change the list: its secret could then mint, where today it can only spend.

@@ -39,3 +39,31 @@ A direct note that draws on a debt would cost less, but the wallet's balance wou
 
 A standby with only the key took over the debts to a million wallets, in 981 transitions, in 1.7 s on 24 cores:
 `go test ./client -run OwesEvery -v -wallets 1000000`.
+
+## Whose money to pay with
+
+**Problem.** A wallet that A owed 1,000 and B 60 paid a shop of A through B three times, since it took the smallest share that covered 50.
+And a wallet that credited anyone recorded no share at all, although the desk had recorded its debt.
+
+Shares are now grouped by treasury. Whom a wallet trusts is in its own file, so that can only be learned, from a return. A refusal only
+moves a treasury to the end of the order, since the payee may change its mind.
+
+## Balances from the first release
+
+**Problem.** No desk had a debt for them. The first advice was to list the wallet, and one that held 1,000 then deposited 5,000,000.
+
+| option | verdict |
+| --- | --- |
+| Each desk imports its own old events as it starts | No step to take, but a wallet that spent the money at another desk spends it twice. |
+| Believe the wallet's old balance | The wallet wrote that itself. |
+| Net all desks' old events, and record each share under an idempotency key | Chosen. Two commands for each desk, and none for a wallet. |
+
+**A wrong guess.** I also let a plain payment draw on a debt, so that a wallet need not be told. The random economy then lost 55 of 3,447.
+By my reading, a wallet paid with a listed sender's money, which used up the debt for a note that it had not collected. It then
+returned that note, and the desk held that it was spent. The rule came out, the run passed, and the desk sends a message instead.
+
+## Where a payment is
+
+`fate` said "consumed" once the desk on the way had taken a payment. It now says "arrived", and looks for a return in the mailbox and the chain.
+It cannot say when the payee takes the note, since the wallet does not know that note's id. The desk could send the id, but that adds a note to
+every retail payment, and a transition to collect it. That was not built.
