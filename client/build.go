@@ -17,7 +17,7 @@ const consumeEvery = 80 * time.Millisecond
 func (w host) Due() time.Duration {
 	now := w.core.Now
 	wait := min(w.untilRelease(now), w.untilBookmark(now))
-	switch waiting, urgent := w.intake.waiting(w.options.MaxNotes); {
+	switch waiting, urgent := w.intake.waiting(w.maxConsumed()); {
 	case w.mustWrite(now), waiting && w.roomForNotes() && urgent:
 		return 0
 	case waiting && w.roomForNotes():
@@ -46,8 +46,8 @@ func (w host) Draft() writer.Draft {
 	d := w.beginDraft(w.core.Now, w.tip())
 	p := &pending{Event: d.Event, signed: new(format.Transition), lowDisks: d.lowDisks, statesPolicy: w.duties.policyDue}
 	if w.roomForNotes() {
-		d.Received = slices.Grow(d.Received, min(w.options.MaxNotes, w.intake.waitingCount()))
-		p.signed.Sources, p.weight = w.intake.take(w.options.MaxNotes, d.consume)
+		d.Received = slices.Grow(d.Received, min(w.maxConsumed(), w.intake.waitingCount()))
+		p.signed.Sources, p.sizes, p.weight = w.intake.take(w.maxConsumed(), d.consume)
 	}
 	w.prefetch(d)
 	w.reserveQueued()
@@ -78,7 +78,7 @@ func (d drafting) End(needed bool) (*writer.Transition, error) {
 	if carries {
 		p.signed.Binding = d.draft.account
 	}
-	p.signed.Change = format.Public{Keep: w.askToKeep(), Custody: p.custody, Roster: p.roster, Leaving: p.leaving}.Bytes()
+	p.signed.Change = format.Public{Keep: w.askToKeep(), Junk: w.leaveOutJunk(p), Custody: p.custody, Roster: p.roster, Leaving: p.leaving}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }
 

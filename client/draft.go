@@ -36,7 +36,10 @@ type draft struct {
 	size        int
 	outputs     int
 	sealedBytes int
-	holds       bool  // it put a return in the register
+	holds       bool // it put a return in the register, for a full mailbox
+	paced       bool // it put one there, having sent as many as it may
+	returns     int  // that it sends
+	maxReturns  int
 	needed      bool  // it is worth signing for its edits alone
 	err         error // of a read, which spoils the draft
 }

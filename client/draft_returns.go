@@ -26,15 +26,20 @@ func (d *draft) sendBack(note *Incoming) {
 }
 
 // giveBack pays a note's amount to the partition that route.Returns names. If that one's mailbox
-// is full, operators would refuse the whole transition, so the return waits in the register.
+// is full, operators would refuse the whole transition, so the return waits in the register. So does one too many.
 func (d *draft) giveBack(note *Incoming, route Route, reason []byte) {
 	out := Outgoing{Payment: Payment{To: route.Returns.Partition, Asset: note.Asset, Amount: note.Amount, Memo: reason}, Route: route}
-	if d.blocked(out.To) {
-		d.set(heldKeyOf(&out), codec.Encode(heldReturn(&out)))
+	switch {
+	case d.blocked(out.To):
 		d.holds = true
+	case d.returns >= d.maxReturns:
+		d.paced = true
+	default:
+		d.relay(out)
+		d.returns++
 		return
 	}
-	d.relay(out)
+	d.set(heldKeyOf(&out), codec.Encode(heldReturn(&out)))
 }
 
 func heldKeyOf(out *Outgoing) string {
@@ -62,6 +67,7 @@ func (d *draft) release(key string) {
 	var out Outgoing
 	if d.load(key, heldReturn(&out)) && out.Check() == nil && out.Route.Returns != nil && key == heldKeyOf(&out) {
 		d.relay(out)
+		d.returns++
 	}
 	d.set(key, nil)
 	d.needed = true

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -29,6 +28,7 @@ type duties struct {
 	policyUrgent bool    // it must not wait for a transition that notes or payments cause
 
 	releaseAt     time.Time // when to look for held returns; zero if there are none
+	returns       returnPace
 	blocked       map[Address]time.Time
 	lowDisksUntil time.Time
 }
@@ -83,14 +83,6 @@ func (w *Writer) mustWrite(now time.Time) bool {
 	return w.mustBind() || w.mustNameRecovery() || w.leaving.due() || w.duties.policyDue && w.duties.policyUrgent && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 
-// untilRelease returns how long until held returns should be tried.
-func (w *Writer) untilRelease(now time.Time) time.Duration {
-	if w.duties.releaseAt.IsZero() || !w.roomForNotes() {
-		return never
-	}
-	return w.duties.releaseAt.Sub(now)
-}
-
 // beginDraft returns the draft of the transition after tip, with the duties that are due.
 func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	maps.DeleteFunc(w.duties.blocked, func(_ Address, until time.Time) bool { return !now.Before(until) })
@@ -110,46 +102,14 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 		d.set(ledger.PolicyKey, codec.Encode(w.duties.policy))
 	}
 	w.draftLeaving(d)
-	if w.untilRelease(now) <= 0 {
-		w.releaseHeld(now, d)
-	}
+	w.beginReturns(now, d)
 	return d
 }
 
 // endDraft notes that a draft will be signed.
 func (w *Writer) endDraft(now time.Time, d *draft) {
 	w.duties.policyDue = false
-	if d.holds && w.duties.releaseAt.IsZero() {
-		w.duties.releaseAt = now.Add(blockedFor)
-	}
-}
-
-// releaseHeld sends the held returns of the payers that are not known to be full.
-func (w *Writer) releaseHeld(now time.Time, d *draft) {
-	more := len(w.core.Pipeline()) > 0 // which may hold some
-	for from := ledger.HeldPrefix; d.hasRoom(); {
-		key, err := w.nextHeld(from)
-		d.err = cmp.Or(d.err, err)
-		if key == "" {
-			w.duties.releaseAt = time.Time{}
-			if more {
-				w.duties.releaseAt = now.Add(blockedFor)
-			}
-			return
-		}
-		var payer Address
-		copy(payer[:], key[len(ledger.HeldPrefix):])
-		from = key + "\x00"
-		if d.blocked(payer) {
-			more, from = true, max(from, ledger.HeldKey(payer, math.MaxUint64, math.MaxUint16))
-		} else {
-			d.release(key)
-		}
-	}
-}
-
-func (w *Writer) nextHeld(from string) (string, error) {
-	return w.book.register.NextKey(from, ledger.HeldEnd)
+	w.endReturns(now, d)
 }
 
 // avoid keeps out of the next transitions what made operators reject p.

@@ -25,12 +25,14 @@ type Event struct {
 	// state. Their balances were rebuilt from the key; their notes are not known.
 	Rebuilt bool
 	// PaidElsewhere says that a writer with other state paid or returned something, in this transition or
-	// since the event before. Paid and Relayed do not list that. Unless Rebuilt is set too, no received note is missing.
+	// since the event before. Paid and Relayed do not list that. Unless Rebuilt is set too, no received note is missing,
+	// except junk: a note that could not be opened, went back or was passed on, while much was unhandled.
 	PaidElsewhere bool
 
 	firstRelease bool // it was stored by a program that recorded no debts
 
 	edits      register.Edits
+	load       *keptLoad          // nil unless its writer has notes kept
 	registered bool               // its change says that the chain has a register
 	keep       *format.Keep       // what its change asks of operators; known only of a rebuilt event
 	custody    format.Custody     // that its change states
@@ -63,11 +65,14 @@ func (e *Event) code(c *codec.Coder) {
 	} else {
 		e.firstRelease = true
 	}
-	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0) {
+	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0 || e.load != nil) {
 		e.custody.Code(c)
 	}
-	if c.More() || !c.Decoding() && e.roster.Version > 0 {
+	if c.More() || !c.Decoding() && (e.roster.Version > 0 || e.load != nil) {
 		e.roster.Code(c)
+	}
+	if c.More() || !c.Decoding() && e.load != nil {
+		codec.Option(c, &e.load)
 	}
 }
 

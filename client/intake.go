@@ -41,6 +41,7 @@ type spentIDs struct {
 type arrivals struct {
 	sealed []*Note
 	places []format.Position
+	sizes  []int // each note's part of its run's bytes
 	opened []Incoming
 }
 
@@ -112,9 +113,16 @@ func (in *intake) sift(pass context.Context, page *wire.Page) *arrivals {
 			delete(in.seen, id)
 		}
 	}
+	fresh := make([]int, len(page.Runs))
 	unseen(page, in.seen, func(run int, note *Note) {
 		a.sealed, a.places = append(a.sealed, note), append(a.places, page.Runs[run].Position)
+		fresh[run]++
 	})
+	for run, count := range fresh {
+		if count > 0 {
+			a.sizes = append(a.sizes, slices.Repeat([]int{page.Runs[run].Size() / count}, count)...)
+		}
+	}
 	return a
 }
 
@@ -155,7 +163,7 @@ func (in *intake) waitingCount() int {
 }
 
 // take offers up to limit notes to consume, in order, and removes them until it declines one.
-func (in *intake) take(limit int, consume func(*Incoming) bool) (sources []format.Source, weight int) {
+func (in *intake) take(limit int, consume func(*Incoming) bool) (sources []format.Source, sizes []int, weight int) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for ; len(in.queue) > 0 && limit > 0; limit-- {
@@ -170,7 +178,8 @@ func (in *intake) take(limit int, consume func(*Incoming) bool) (sources []forma
 		}
 		sources[len(sources)-1].Count++
 		in.count, weight = in.count-1, weight+heft
-		a.opened, a.places = a.opened[1:], a.places[1:]
+		sizes = append(sizes, a.sizes[0])
+		a.opened, a.places, a.sizes = a.opened[1:], a.places[1:], a.sizes[1:]
 		if len(a.opened) == 0 {
 			in.queue = slices.Delete(in.queue, 0, 1)
 		}
@@ -181,7 +190,7 @@ func (in *intake) take(limit int, consume func(*Incoming) bool) (sources []forma
 	case in.room <- struct{}{}:
 	default:
 	}
-	return sources, weight
+	return sources, sizes, weight
 }
 
 // committed keeps ids out until a page shows that its operator knows of this transition.

@@ -14,7 +14,7 @@ import (
 // DefaultMaxUnhandled is the default of WriterOptions.MaxUnhandled. It holds about 200,000 short notes.
 const DefaultMaxUnhandled = 128 << 20
 
-// Besides its notes, an unhandled transition weighs what a takeover spends on reading it and on holding its balances.
+// Besides its notes, a transition that has some kept weighs what a takeover spends on reading it and on holding its balances.
 const (
 	transitionWeight = 2 << 10
 	balanceWeight    = 64
@@ -33,7 +33,7 @@ func (w *Writer) Unhandled() Unhandled {
 	k := &w.keeper
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return Unhandled{k.notes, k.bytes(), k.limit, k.unkept}
+	return Unhandled{k.notes, k.weight, k.limit, k.unkept}
 }
 
 // A keeper decides which consumed notes operators must keep: those past the bookmark,
@@ -48,16 +48,23 @@ type keeper struct {
 	bookmark uint64
 	after    uint64 // what was consumed up to this transition is let go; after <= head
 
-	kept   []keptEvent // the transitions past after that consumed notes
+	kept   []keptEvent // the transitions past after that have notes kept
 	notes  uint64      // in kept
 	weight uint64      // of kept
 	unkept uint64
 	news   bool // notes were handled, and no transition says so yet
 }
 
-type keptEvent struct{ number, notes, weight uint64 }
+type keptEvent struct {
+	number uint64
+	keptLoad
+}
 
-func (k *keeper) bytes() uint64 { return k.weight + (k.head-k.after)*transitionWeight }
+func (k *keeper) isOn() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.on
+}
 
 // letGo moves after on, and returns how many notes that frees.
 func (k *keeper) letGo(number uint64) (notes uint64) {
@@ -79,13 +86,18 @@ func (k *keeper) committed(e *Event) {
 		return
 	}
 	k.head = max(k.head, e.Number)
-	if len(e.Received) > 0 && e.Number > k.after {
-		kept := keptEvent{e.Number, uint64(len(e.Received)), uint64(weigh(e.Received) + len(e.Balances)*balanceWeight)}
-		k.kept, k.notes, k.weight = append(k.kept, kept), k.notes+kept.notes, k.weight+kept.weight
+	if load := e.keptLoad(); load.notes > 0 && e.Number > k.after {
+		k.kept, k.notes, k.weight = append(k.kept, keptEvent{e.Number, load}), k.notes+load.notes, k.weight+load.weight
 	}
-	for k.bytes() > k.limit {
-		k.unkept += k.letGo(k.after + 1)
+	for k.weight > k.limit {
+		k.unkept += k.letGo(k.kept[0].number)
 	}
+	// A takeover reads all transitions past after. So those with nothing kept are let go too, but never take a note with them.
+	old := k.head - min(k.head, k.limit/transitionWeight)
+	if len(k.kept) > 0 {
+		old = min(old, k.kept[0].number-1)
+	}
+	k.letGo(old)
 }
 
 // handled takes a new bookmark.

@@ -14,7 +14,8 @@ type pending struct {
 	*Event
 	signed   *format.Transition
 	payments []*writer.Payment
-	weight   int // of its notes
+	weight   int   // of its notes
+	sizes    []int // that each takes at an operator; only until it is signed
 
 	lowDisks     bool // it was kept small
 	statesPolicy bool

@@ -58,6 +58,8 @@ func (w *Writer) replayKept(start *Event, end uint64) (events []*Event, err erro
 	noNotes, noOutputs := format.SpentHash(net, nil), format.PaidHash(net, nil)
 	kept := keptReader{pool: w.client.pool, key: w.key, next: wire.KeptPlace{Number: start.Number + 1}}
 	opener := lazyOpener(net, w.key)
+	var done uint64
+	kept.advanced = func() { w.caughtUpTo(done, end-start.Number) }
 	for page, err := range w.client.walk(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: start.Number + 1, Changes: true}, end) {
 		if err != nil {
 			return nil, err
@@ -67,7 +69,7 @@ func (w *Writer) replayKept(start *Event, end uint64) (events []*Event, err erro
 			if err := balances.Apply(net, w.key, h, page.Changes[i]); err != nil {
 				return nil, err
 			}
-			paid = paid || h.PaidHash != noOutputs
+			paid, done = paid || h.PaidHash != noOutputs, h.Number-start.Number
 			if h.SpentHash == noNotes && h.Number < end {
 				continue
 			}
@@ -79,12 +81,12 @@ func (w *Writer) replayKept(start *Event, end uint64) (events []*Event, err erro
 			}
 			events, paid = append(events, e), false
 		}
-		w.caughtUpTo(min(page.Stretch.Headers[len(page.Changes)-1].Number, end)-start.Number, end-start.Number)
+		kept.advanced()
 	}
 	return events, nil
 }
 
-// recoverNotes fills in what a transition received. If operators lack any of it, the event is marked as rebuilt.
+// recoverNotes fills in what a transition received, but for the junk that it names. If operators lack any of it, the event is marked as rebuilt.
 func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener func() *seal.Opener) error {
 	notes, err := kept.notesOf(w.life, e.Number)
 	if err != nil {
@@ -93,28 +95,43 @@ func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener 
 	a := &arrivals{sealed: notes}
 	w.open(a, opener)
 	e.Received = a.opened
-	if format.SpentHash(w.client.net, e.consumed()) != e.SpentHash {
+	public, _, _ := format.SplitChange(change) // applying the change has read it
+	junk := &public.Junk
+	switch found := format.SpentHash(w.client.net, e.consumed()); {
+	case found == e.SpentHash: // nothing was left out
+		junk = new(format.Junk)
+	case found != junk.Rest:
 		e.Received, e.Rebuilt = nil, true
 		return nil
 	}
+	sizes := make([]int, len(notes))
+	for i, note := range notes {
+		sizes[i] = note.Size()
+	}
+	e.load = new(e.weighWhole(sizes))
 	opened, err := ledger.OpenChange(w.client.net, w.key, &e.Header, change)
 	if err != nil {
 		return err
 	}
-	return restoreVerdicts(e, opened.Uncredited)
+	return restoreVerdicts(e, opened.Uncredited, junk)
 }
 
 // restoreVerdicts replaces what this writer would make of each note with what the earlier one did.
-func restoreVerdicts(e *Event, uncredited []ledger.Uncredited) error {
-	for i := range e.Received {
-		e.Received[i].Discarded = ""
+func restoreVerdicts(e *Event, uncredited []ledger.Uncredited, junk *format.Junk) error {
+	notes := map[uint64]*Incoming{} // by their places in the transition
+	for place := 0; len(notes) < len(e.Received); place++ {
+		if !junk.Has(place) {
+			note := &e.Received[len(notes)]
+			note.Discarded, notes[uint64(place)] = "", note
+		}
 	}
 	for _, group := range uncredited {
 		for _, i := range group.Indexes {
-			if i >= uint64(len(e.Received)) {
+			if note := notes[i]; note != nil {
+				note.Discarded, note.Returned = group.Reason, group.Returned
+			} else if i >= format.MaxJunkMarks || !junk.Has(int(i)) {
 				return fmt.Errorf("the change of transition %d names a note that it did not consume", e.Number)
 			}
-			e.Received[i].Discarded, e.Received[i].Returned = group.Reason, group.Returned
 		}
 	}
 	for i := range e.Received {
@@ -136,6 +153,8 @@ type keptReader struct {
 	key   Key
 	next  wire.KeptPlace // zero after the last page
 	parts []wire.KeptPart
+
+	advanced func() // called after each page
 }
 
 // notesOf returns the kept notes of a transition. The numbers must ascend from call to call.
@@ -154,6 +173,7 @@ func (r *keptReader) notesOf(ctx context.Context, number uint64) (notes []*Note,
 			return nil, err
 		}
 		r.parts, r.next = page.Parts, page.Next
+		r.advanced()
 	}
 }
 

@@ -24,12 +24,13 @@ import (
 //	claim.go     catching up with what other writers wrote
 //	takeover.go  the idempotency keys that they paid, and their edits of the register
 //	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go
-//	policy.go    whom to credit; duties.go records that, and sends held returns
+//	policy.go    whom to credit; duties.go records that
+//	returns.go   how fast returns leave, and sending those that were held
 //	pay.go       taking payments, and the outcomes of earlier ones
 //	reserve.go   keeping their idempotency keys apart from those of direct notes
 //	build.go     the next transition; draft*.go book its money, and sign.go seals it
 //	pipeline.go  transitions that have committed or were dropped
-//	keep.go      which consumed notes operators keep; recover.go reads them at a takeover
+//	keep.go      which consumed notes operators keep, less junk.go's; recover.go reads them at a takeover
 //	custody.go   the recovery key that the chain names
 //	colleagues.go  keeping up with the account's amendments
 //	handover.go  leaving the account; bounces.go and departures.go are the payers' side of that
@@ -150,6 +151,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	}
 	w := &Writer{client: c, key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
 	w.reserving.asked = map[*writer.Payment]bool{}
+	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
 	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}}
 	if err := w.load(s); err != nil {

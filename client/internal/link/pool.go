@@ -153,3 +153,6 @@ func (p *Pool) Explain() (err error) {
 	p.With(func(core *pool.Pool) { err = core.Explain() })
 	return err
 }
+
+// Rate returns the notes or requests a second that the token allows at one node.
+func (p *Pool) Rate() uint32 { return p.access.Token.Rate }

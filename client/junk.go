@@ -1,0 +1,100 @@
+package client
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// Junk is a consumed note that the desk's software need not act on: it could not be opened, or its
+// money went back or was passed on. A standby's statement is fuller with it, so it is kept while
+// there is plenty of room. After that transitions name it, and operators keep only the other notes.
+
+// junkShare is the part of the limit, one in so many, past which no junk is kept.
+const junkShare = 8
+
+// isJunk is for a note that has been booked. A readable direct note is a message, even if it is not credited.
+func (n *Incoming) isJunk() bool {
+	return n.Discarded != "" && (!n.Direct() || n.From == Address{})
+}
+
+// A keptLoad is what operators keep of one transition's notes.
+type keptLoad struct{ notes, weight uint64 }
+
+// Code implements codec.Value.
+func (l *keptLoad) Code(c *codec.Coder) {
+	codec.Uint(c, &l.notes)
+	codec.Uint(c, &l.weight)
+}
+
+// keptLoad returns what operators keep for the event.
+func (e *Event) keptLoad() keptLoad {
+	if e.load != nil {
+		return *e.load
+	}
+	sizes := make([]int, len(e.Received)) // an event that did not record it has only its memos to go by
+	for i := range e.Received {
+		sizes[i] = len(e.Received[i].Memo)
+	}
+	return e.weighWhole(sizes)
+}
+
+// weighWhole is weighKept for an event that holds only notes that are kept.
+func (e *Event) weighWhole(sizes []int) keptLoad {
+	return e.weighKept([]format.Source{{Count: uint16(len(sizes))}}, sizes, &format.Junk{})
+}
+
+// weighKept is given the bytes that each consumed note takes at an operator.
+// Operators keep a whole run or none of it, so junk weighs too if it shares one with another note.
+func (e *Event) weighKept(sources []format.Source, sizes []int, junk *format.Junk) (load keptLoad) {
+	i := 0
+	for _, source := range sources {
+		var notes, bytes uint64
+		for end := i + int(source.Count); i < end; i++ {
+			bytes += uint64(sizes[i])
+			if !junk.Has(i) {
+				notes++
+			}
+		}
+		if notes > 0 {
+			load.notes += notes
+			load.weight += bytes + notes*noteWeight
+		}
+	}
+	if load.notes > 0 {
+		load.weight += transitionWeight + uint64(len(e.Balances))*balanceWeight
+	}
+	return load
+}
+
+// maxConsumed returns the most notes for one transition.
+func (w *Writer) maxConsumed() int {
+	if w.keeper.isOn() {
+		return min(w.options.MaxNotes, format.MaxJunkMarks)
+	}
+	return w.options.MaxNotes
+}
+
+// leaveOutJunk returns the notes of a transition that operators should not keep, and records the weight of the rest.
+func (w *Writer) leaveOutJunk(p *pending) (junk format.Junk) {
+	if !w.keeper.isOn() || len(p.Received) == 0 {
+		return junk
+	}
+	load := p.weighKept(p.signed.Sources, p.sizes, &junk)
+	kept := w.Unhandled()
+	for _, t := range w.core.Pipeline() {
+		kept.Bytes += pendingOf(t).keptLoad().weight
+	}
+	if kept.Bytes+load.weight > kept.Limit/junkShare {
+		for i := range p.Received {
+			if p.Received[i].isJunk() {
+				junk.Mark(i)
+			}
+		}
+	}
+	if junk.Bits != nil {
+		junk.Rest = format.SpentHash(w.client.net, junk.Without(0, p.consumed()))
+		load = p.weighKept(p.signed.Sources, p.sizes, &junk)
+	}
+	p.load = &load
+	return junk
+}

@@ -1,0 +1,104 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func TestJunkEvictsNoOrder(t *testing.T) {
+	d := newKeepingDesk(t)
+	d.options.MaxUnhandled = 32 << 10
+	d.options.Accept = func(note *client.Incoming) bool { return note.Direct() }
+	first, forger := d.claim(d.options), client.GenerateKey()
+	d.order(first, "before")
+	for round := range 20 { // more bytes than the limit allows, and more transitions
+		junk := client.Opaque(d.Network, d.key.Address(), fmt.Appendf(make([]byte, 64<<10), "%d", round))
+		expect(t, d.client.SendNotes(t.Context(), junk)[0], client.Saved)
+		d.forge(forger, slices.Repeat([]forgery{{to: d.key.Address(), amount: 1}}, 10)...)
+		d.inbox(d.key, 11)
+		if round == 10 {
+			d.order(first, "among")
+		}
+		try.OK(t, first.Receive(t.Context()))
+	}
+	d.order(first, "after")
+	if got := first.Unhandled(); got.Notes != 3 || got.Unkept != 0 {
+		t.Errorf("got %+v, want the three orders", got)
+	}
+	first.Crash()
+
+	standby := d.claim(d.options)
+	var memos []string
+	for _, e := range try.All(standby.Events(0)) {
+		if e.Rebuilt && e.Number > 1 {
+			t.Errorf("the standby has a gap at %d", e.Number)
+		}
+		for _, note := range e.Received {
+			memos = append(memos, string(note.Memo)+note.Discarded)
+		}
+	}
+	if want := []string{"before", "among", "after"}; !slices.Equal(memos, want) {
+		t.Errorf("the standby has %q, want %q", memos, want)
+	}
+	d.expectBalance(d.key, 30)
+}
+
+func TestJunkThatIsKeptWithAnOrderCountsInFull(t *testing.T) {
+	d := newKeepingDesk(t)
+	d.options.MaxUnhandled = 256 << 10
+	home := d.options
+	home.State = t.TempDir()
+	first := d.claim(home)
+	order := try.Value(client.Seal(d.Network, client.GenerateKey(), usd(d.key, 1)))
+	for _, r := range d.client.SendNotes(t.Context(), client.Opaque(d.Network, d.key.Address(), make([]byte, 100_000)), order) { // one run
+		expect(t, r, client.Saved)
+	}
+	try.OK(t, first.Receive(t.Context()))
+	before := first.Unhandled()
+	try.OK(t, first.Close())
+	if after := d.claim(home).Unhandled(); before.Notes != 1 || before.Bytes < 100_000 || after != before {
+		t.Errorf("got %+v, and after a restart %+v", before, after)
+	}
+}
+
+func TestAForgerWaitsForItsReturnsAndNobodyElseDoes(t *testing.T) {
+	const forged, rate = 1000, 100
+	tr := newTreasury(newWorld(t), 1)
+	desk, wallet, shop, mistaken := tr.desks[0], client.GenerateKey(), client.GenerateKey(), tr.funded(5)
+	tr.pay(desk, usd(wallet, 100))
+	tr.receive(wallet, 1)
+	forger := client.GenerateKey()
+	tr.forge(forger, slices.Repeat([]forgery{{to: desk.Address(), amount: 1}}, forged)...)
+	tr.inbox(desk, forged)
+	tr.pay(mistaken, usd(desk, 5))
+	tr.pay(wallet, usd(shop, 50))
+
+	var returned atomic.Int64
+	count := client.WriterOptions{OnCommit: func(e *client.Event) { returned.Add(int64(len(e.Relayed))) }}
+	poor := try.Value(client.New(tr.Network, format.IssueToken(tr.Network, tr.Keys[0], rate), patient))
+	defer poor.Close()
+	writer := tr.open(poor, desk, count)
+	ctx, stop := context.WithCancel(t.Context())
+	go func() { _ = writer.Follow(ctx) }() // stop ends it
+	began := time.Now()
+	tr.inbox(shop, 1)
+	tr.inbox(mistaken, 1)
+	if most := int64(rate * (1 + time.Since(began).Seconds()) / 2); returned.Load() > min(most, forged-1) {
+		t.Errorf("%d returns went first, in %v", returned.Load(), time.Since(began))
+	}
+	stop()
+	try.OK(t, writer.Close())
+
+	tr.receive(desk, 0) // a standby with the key alone sends the rest
+	if got := len(tr.inbox(forger, forged)); got != forged {
+		t.Errorf("%d of %d payments came back", got, forged)
+	}
+}

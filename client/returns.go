@@ -1,0 +1,126 @@
+package client
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// Anyone can make a writer owe returns, for nothing, and each takes a unit of the writer's own token.
+// So returns get only a part of the token's rate. The others wait in the register, where a unit
+// pays for many, and payers take turns. A forger then waits for its returns, and nobody else waits.
+
+const (
+	returnShare = 4 // returns get one part in so many of the token's rate
+	returnBurst = 2 * time.Second
+	returnEvery = 250 * time.Millisecond // one payer's turn
+)
+
+// returnPace is the loop's state of that.
+type returnPace struct {
+	limiter  *rate.Limiter
+	backlog  bool   // returns wait for their turn, so new ones must too
+	lastHeld uint64 // the last transition that held one for that reason
+	turn     string // the register's key at which the next release begins
+}
+
+func newReturnPace(tokenRate uint32) returnPace {
+	perSecond := max(float64(tokenRate)/returnShare, 1)
+	return returnPace{limiter: rate.NewLimiter(rate.Limit(perSecond), int(perSecond*returnBurst.Seconds())), turn: ledger.HeldPrefix}
+}
+
+// untilRelease returns how long until held returns should be tried.
+func (w *Writer) untilRelease(now time.Time) time.Duration {
+	if w.duties.releaseAt.IsZero() || !w.roomForNotes() {
+		return never
+	}
+	return w.duties.releaseAt.Sub(now)
+}
+
+// releaseBy has held returns tried at this time, unless that is due sooner.
+func (w *Writer) releaseBy(when time.Time) {
+	if w.duties.releaseAt.IsZero() || when.Before(w.duties.releaseAt) {
+		w.duties.releaseAt = when
+	}
+}
+
+// beginReturns says how many returns a draft may send, and gives held ones the first places.
+func (w *Writer) beginReturns(now time.Time, d *draft) {
+	pace := &w.duties.returns
+	d.maxReturns = int(pace.limiter.TokensAt(now))
+	if w.untilRelease(now) <= 0 {
+		w.releaseHeld(now, d)
+	}
+	if pace.backlog {
+		d.maxReturns = d.returns
+	}
+}
+
+// endReturns notes the returns of a draft that will be signed.
+func (w *Writer) endReturns(now time.Time, d *draft) {
+	pace := &w.duties.returns
+	pace.limiter.AllowN(now, d.returns)
+	if d.paced {
+		pace.backlog, pace.lastHeld = true, w.tip().Number+1
+		w.releaseBy(now.Add(returnEvery))
+	}
+	if d.holds {
+		w.releaseBy(now.Add(blockedFor))
+	}
+}
+
+// releaseHeld sends the held returns of the payers that are not known to be full, from the one whose turn it is.
+func (w *Writer) releaseHeld(now time.Time, d *draft) {
+	pace := &w.duties.returns
+	more := len(w.core.Pipeline()) > 0 // which may hold some
+	from, wrapped := pace.turn, pace.turn == ledger.HeldPrefix
+	for d.hasRoom() && d.returns < d.maxReturns {
+		key, err := w.nextHeld(from)
+		d.err = cmp.Or(d.err, err)
+		switch {
+		case key == "" && wrapped:
+			w.releasedAll(now, more)
+			return
+		case key == "":
+			from, wrapped = ledger.HeldPrefix, true
+		case d.blocked(payerOf(key)):
+			more, from = true, max(key+"\x00", pastPayer(key))
+		default:
+			d.release(key)
+			from, pace.turn = key+"\x00", pastPayer(key)
+		}
+	}
+	if d.returns >= d.maxReturns { // otherwise the next transition goes on at once
+		pace.backlog, w.duties.releaseAt = true, now.Add(returnEvery)
+	}
+}
+
+// releasedAll sets the next try, once the register has no more to send. With more, it may have some later.
+func (w *Writer) releasedAll(now time.Time, more bool) {
+	pace := &w.duties.returns
+	pace.backlog, pace.turn, w.duties.releaseAt = false, ledger.HeldPrefix, time.Time{}
+	if more {
+		w.releaseBy(now.Add(blockedFor))
+	}
+	if pace.lastHeld > w.State().Number && len(w.core.Pipeline()) > 0 {
+		w.releaseBy(now.Add(returnEvery))
+	}
+}
+
+func (w *Writer) nextHeld(from string) (string, error) {
+	return w.book.register.NextKey(from, ledger.HeldEnd)
+}
+
+func payerOf(heldKey string) (payer Address) {
+	copy(payer[:], heldKey[len(ledger.HeldPrefix):])
+	return payer
+}
+
+// pastPayer returns a key between those of one payer's held returns and the next payer's.
+func pastPayer(heldKey string) string {
+	return ledger.HeldKey(payerOf(heldKey), math.MaxUint64, math.MaxUint16)
+}
