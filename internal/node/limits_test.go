@@ -272,7 +272,7 @@ func TestPaymentsWaitForAFullMailbox(t *testing.T) {
 	r.await("a payment is refused", func() bool {
 		reply := l.submit(payer, next)
 		if _, committed := reply.(*format.Stretch); !committed {
-			r.refused(reply, wire.RecipientFull, "256 payments already wait")
+			r.refused(reply, wire.RecipientFull, "too many payments already wait")
 			return true
 		}
 		paid += len(next.Outputs)
