@@ -44,3 +44,32 @@ and the page must then go on settling it.
 
 Notes count smallest units, and the network does not say how large those are. The page uses ISO 4217's table, from a package. `Intl` needs no package,
 but its table is for display and comes with the browser, and two wallets must never read one amount differently. The review shows both forms.
+
+## A majority is where writes succeed
+
+`status` and the live page counted the operators that were caught up in every shard. That was wrong both ways. With one node
+down at each of three operators it reported an outage, while all 52 sends were saved. In a split of two, two and one it
+reported five voters, while every write was refused.
+
+Each node now reports the shards in which it votes and is in touch with enough other voters. There is a majority if every
+shard is in some report. Three other ways were considered, and not built:
+
+- Counting voters by shard in the client misses the split.
+- Having each operator ask the others adds up to 900 ms to a `Status` while one is down, and judges one link for each operator.
+- Running the write's own gate for each shard is exact. But in an outage it makes every report wait, and a node waits only 300 ms for its siblings'.
+
+The report is passive, so a link that goes silent shows only after five seconds, or at the second look, since a look probes.
+That is why the client asks again if some operator was silent.
+
+The first version appended the set to `Health`, on the guess that old clients were turned away. They may still read, so their
+`status` would have failed in the middle of an upgrade. The set now follows a flag, which they are never sent.
+
+## Paying once across tabs and pages
+
+A check against the browser's store cannot see another operator's page, and any check before the claim can be overtaken. So a
+payment carries the last transition that its user saw, and the writer checks under its claim that no later one has paid. The
+same check stops the repeat of a payment in doubt. Never repeating would have been simpler, but every short outage would then
+end in a question.
+
+The chain has amounts and no addresses, so the warning about another device goes by amount alone. Direct notes leave no trace
+in the chain. The page therefore asks before it repeats an old one, and cannot warn of one that another device sent.
