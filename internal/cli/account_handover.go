@@ -35,7 +35,11 @@ as soon as the other desk has received, since wallets cannot spend that money un
 		} else if desk != nil {
 			return badInput(errors.New("this key's desk is running: stop it first"))
 		}
-		writer, err := s.openToConsume("")
+		stated, err := s.statedPolicy()
+		if err != nil {
+			return err
+		}
+		writer, err := s.openToConsume("", stated)
 		if err != nil {
 			return err
 		}

@@ -140,20 +140,11 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 		} else if desk != nil {
 			return s.receiveAtDesk(desk, stated, *follow)
 		}
-		if err := s.spareRunningDesk(); err != nil {
-			return err
-		}
-		writer, err := s.openWriter(*account, func(options *client.WriterOptions) error {
-			options.ChoosePolicy = stated.choose
-			return nil
-		})
+		writer, err := s.openToConsume(*account, stated)
 		if err != nil {
 			return err
 		}
 		defer func() { _ = writer.Close() }() // commits and the cursor are synced as they happen
-		if err := s.checkWhomToCredit(writer, stated, *account != ""); err != nil {
-			return err
-		}
 		defer func() { warnOfLookalikes(cmd, writer.State().Balances) }()
 		if !*follow {
 			return s.printConsumed(writer, writer.Receive)

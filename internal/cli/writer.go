@@ -47,13 +47,9 @@ func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOp
 	return s.OpenWriter(s.cmd.Context(), s.key, options)
 }
 
-// openToConsume is openWriter for a command that consumes notes, and has the flags --take-over and --credit-from.
-func (s *session) openToConsume(accountFile string) (*client.Writer, error) {
+// openToConsume is openWriter for a command that consumes notes, and has the flag --take-over.
+func (s *session) openToConsume(accountFile string, stated *statedPolicy) (*client.Writer, error) {
 	if err := s.spareRunningDesk(); err != nil {
-		return nil, err
-	}
-	stated, err := s.statedPolicy()
-	if err != nil {
 		return nil, err
 	}
 	writer, err := s.openWriter(accountFile, func(options *client.WriterOptions) error {
