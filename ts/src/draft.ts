@@ -1,8 +1,9 @@
 // Books one transition's notes and payments, and so holds all of a wallet's rules about money. It does no I/O.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { least, total, Treasuries } from "./choose.js";
 import { encode, fromText, maxU64, toText } from "./codec.js";
+import { isBounce, openBounce, type Departure } from "./departures.js";
 import { check } from "./errors.js";
 import { zeroHash, type Note, type Transition } from "./format.js";
 import type { Key } from "./keys.js";
@@ -11,7 +12,7 @@ import { describe, isByDesk, type Incoming, type Waiting } from "./mailbox.js";
 import type { Network } from "./network.js";
 import { Backing, Edits, maxDesks, Outgoing, Policy, records, tagBytes, tagOf, type Register } from "./register.js";
 import { noRoute, type Origin } from "./route.js";
-import { seal, type Content } from "./seal.js";
+import { saltBytes, seal, type Content } from "./seal.js";
 
 const maxConsumed = 8192;
 const maxReturns = 512;
@@ -81,6 +82,13 @@ export class Draft {
     return this.#consumed.length === 0 && this.#outputs.length === 0;
   }
 
+  /** Opens a note if it is a bounce, which takes the register. */
+  async open(waiting: Waiting): Promise<Waiting> {
+    if (!isBounce(waiting.note)) return waiting;
+    const tagsOf = (number: bigint) => this.#edits.get(records.tags(number));
+    return { ...waiting, content: await openBounce(this.terms.network, this.terms.key, waiting.note, tagsOf) };
+  }
+
   /** Books a note: it is credited, or sent back, or only reported. */
   consume(waiting: Waiting): Incoming {
     this.#consumed.push(waiting);
@@ -92,6 +100,7 @@ export class Draft {
     if (!returns) {
       const discarded = this.#creditIfTrusted(content, note);
       if (!discarded) return incoming;
+      if (isBounce(note)) return { ...incoming, discarded, returned: false };
       this.#sendBack(content, { ...(note.stamp ?? { partition: content.from, number: 0n, index: 0 }), note: note.id }, discarded);
       return { ...incoming, discarded, returned: true };
     }
@@ -121,7 +130,7 @@ export class Draft {
   /** Credits a note that is no return, or says why not. */
   #creditIfTrusted({ from, asset, amount, memo, route }: Content, note: Note): string | undefined {
     const named = this.#isTrustedDesk(note) || this.#lists(from);
-    const believed = named || this.policy?.anyone;
+    const believed = named || (this.policy?.anyone && !isBounce(note));
     if (amount === 0n) {
       if (believed) this.#carryOver(note, asset, memo);
       return undefined;
@@ -130,6 +139,7 @@ export class Draft {
     if (!believed) return reasons.untrusted;
     if (!named && this.#balances.size >= maxOpenAssets && !this.#balances.has(asset)) return reasons.manyAssets;
     if (!credit(this.#balances, asset, amount)) return reasons.overflow;
+    if (route.payout) return undefined;
     // The desk has recorded its debt, whyever the wallet credits it. But strangers must leave room for the others.
     if (named || this.#backing(asset).length < maxDesks / 2) this.#addBacking(note, asset, amount);
     return undefined;
@@ -188,13 +198,35 @@ export class Draft {
   /** Remembers that the desk which paid a note, if a desk did, owes more. */
   #addBacking(note: Note, asset: string, amount: bigint, atMost = maxU64): void {
     if (!isByDesk(note)) return;
-    const { partition: desk, account } = note.stamp;
-    this.#treasuries.meet(desk, account);
+    this.#treasuries.meet(note.stamp.partition, note.stamp.account);
+    this.#addShare(note.stamp.partition, asset, amount, atMost);
+  }
+
+  #addShare(desk: Uint8Array, asset: string, amount: bigint, atMost = maxU64): void {
     const backing = this.#backing(asset);
     const share = backing.find((share) => equalBytes(share.desk, desk));
     if (share) share.amount = least(share.amount + amount, atMost);
     else if (backing.length < maxDesks) backing.push({ desk, amount: least(amount, atMost) });
     this.#setBacking(asset, backing);
+  }
+
+  /** Moves what desks that have left owed to their heirs, until a payment would go through none of those. With no heir, nobody owes it. */
+  async followHeirs({ to, asset, amount }: Omit<Outgoing, "route">, find: (desks: Uint8Array[]) => Promise<Departure[]>): Promise<void> {
+    for (let round = 0; round < maxDesks; round++) {
+      const departures = await find(this.#treasuries.take(this.#backing(asset), to, amount).map(({ desk }) => desk));
+      if (departures.length === 0) return;
+      for (const { desk, heir } of departures) {
+        const backing = this.#backing(asset);
+        const moved = backing.filter((share) => equalBytes(share.desk, desk));
+        this.#setBacking(
+          asset,
+          backing.filter((share) => !moved.includes(share)),
+        );
+        if (!heir) continue;
+        this.#treasuries.meet(heir, this.#edits.get(records.account(desk)));
+        this.#addShare(heir, asset, total(moved));
+      }
+    }
   }
 
   /**
@@ -222,12 +254,13 @@ export class Draft {
     const number = this.head.number + 1n;
     const outputs: Note[] = [];
     const tags = [];
+    const salt = randomBytes(saltBytes);
     for (const [index, output] of this.#outputs.entries()) {
-      const note = await seal(network, key, output, { stamp: { account: zeroHash, partition: key.address, number, index } });
+      const note = await seal(network, key, output, { stamp: { account: zeroHash, partition: key.address, number, index }, salt });
       outputs.push(note);
       tags.push(tagOf(network, key, note.id, output));
     }
-    if (tags.length > 0) this.#edits.set(records.tags(number), concatBytes(...tags));
+    if (tags.length > 0) this.#edits.set(records.tags(number), concatBytes(...tags, salt));
 
     const edits = this.#edits.list();
     const change = {

@@ -9,7 +9,7 @@ const graceMs = 1000;
 const chainPatience = 4;
 const maxPauseMs = 1000;
 /** Every operator would answer these alike. */
-const final: number[] = [Reason.invalid, Reason.fenced, Reason.spent, Reason.unknownNote, Reason.recipientFull];
+const final: number[] = [Reason.invalid, Reason.fenced, Reason.spent, Reason.unknownNote, Reason.recipientFull, Reason.closed];
 
 /** No operator gave a good answer. */
 export class Unanswered extends Error {

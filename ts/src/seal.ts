@@ -15,6 +15,8 @@ const suite = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfS
 export const maxMemo = 262144;
 const timeBytes = 6;
 const encBytes = 32;
+const cipherTagBytes = 16;
+export const saltBytes = 16;
 
 const Content = struct({ from: Address, asset: text(32), amount: u64, memo: bytes(maxMemo) });
 export type Content = Of<typeof Content> & { route: Route };
@@ -59,25 +61,33 @@ export function checkNoteID(net: Network, note: Note): void {
 interface SealOptions {
   /** Makes it an output. */
   stamp?: Stamp;
+  /** Lets the payer open the output again, should it bounce. Each transition needs a new random one. */
+  salt?: Uint8Array;
   time?: number;
   /** An idempotency key. With one, the same content and time give the same note. Without, each call makes another. */
   id?: string;
+}
+
+const outputSecret = (net: Network, from: Key, salt: Uint8Array, info: Uint8Array) => net.digest("output secret", from.seed(), salt, info);
+
+/** Without `ekm`, its keys are random. */
+async function senderTo(to: Uint8Array, info: Uint8Array, ekm: Uint8Array | undefined) {
+  const recipientPublicKey = await suite.kem.deserializePublicKey(ed25519.utils.toMontgomery(to));
+  return suite.createSenderContext({ recipientPublicKey, info, ...(ekm ? { ekm } : {}) });
 }
 
 export async function seal(
   net: Network,
   from: Key,
   { to, asset, amount, memo, route: anyRoute }: Omit<Content, "from"> & { to: Uint8Array },
-  { stamp, time = Date.now(), id }: SealOptions,
+  { stamp, salt, time = Date.now(), id }: SealOptions,
 ): Promise<Note> {
   const open = { id: numberToBytesBE(time, timeBytes), to, stamp };
   const info = net.digest("envelope", openFields(open));
   const content = { from: from.address, asset, amount, memo };
   const route = isPlain(anyRoute) ? undefined : anyRoute;
-  const recipientPublicKey = await suite.kem.deserializePublicKey(ed25519.utils.toMontgomery(to));
-  const derived =
-    id === undefined ? {} : { ekm: net.digest("keyed note", from.seed(), encode(text(256), id), info, encode(Content, content)) };
-  const sender = await suite.createSenderContext({ recipientPublicKey, info, ...derived });
+  const keyed = id === undefined ? undefined : net.digest("keyed note", from.seed(), encode(text(256), id), info, encode(Content, content));
+  const sender = await senderTo(to, info, salt ? outputSecret(net, from, salt, info) : keyed);
   const enc = new Uint8Array(sender.enc);
   const signature = from.sign(net.digest("content", info, enc, encode(Content, content), encode(trailing(Route), route)));
   const body = await sender.seal(encode(Plaintext, { content, signature, route }));
@@ -100,14 +110,28 @@ export async function opener(net: Network, key: Key): Promise<(note: Note) => Pr
     const plain = await suite.open({ recipientKey, enc, info }, note.sealed.slice(encBytes)).catch(() => {
       throw new Rejected("unreadable", "it is not sealed to this key");
     });
-    const malformed = "its content is malformed";
-    const { content, signature, route } = rejectAs("bad_content", malformed, () => decode(Plaintext, new Uint8Array(plain)));
-    check(validAsset(content.asset, content.amount) && usable(content.from), "bad_content", malformed);
-    const routeFits = !route || (!isPlain(route) && note.stamp && content.amount > 0n && !(route.passTo && route.for));
-    check(routeFits, "bad_content", malformed);
-    check(!note.stamp || equalBytes(note.stamp.partition, content.from), "not_payer", "it is not signed by the partition that paid it");
-    const signed = net.digest("content", info, enc, encode(Content, content), encode(trailing(Route), route));
-    check(verifySignature(content.from, signed, signature), "forged", "its sender's signature does not hold");
-    return { ...content, route: route ?? noRoute };
+    return contentOf(net, note, info, new Uint8Array(plain));
   };
+}
+
+/** Opens an output that this key sealed with this salt, or throws a Rejected. */
+export async function openOwn(net: Network, key: Key, note: Note, salt: Uint8Array): Promise<Content> {
+  const info = net.digest("envelope", openFields(note));
+  const sender = await senderTo(note.to, info, outputSecret(net, key, salt, info));
+  // A sender's context cannot decrypt. But AES-GCM is a stream cipher, so encrypting again undoes it, and the signature vouches for the result.
+  const again = await sender.seal(note.sealed.slice(encBytes, -cipherTagBytes));
+  return contentOf(net, note, info, new Uint8Array(again).slice(0, -cipherTagBytes));
+}
+
+function contentOf(net: Network, note: Note, info: Uint8Array, plain: Uint8Array): Content {
+  const enc = note.sealed.slice(0, encBytes);
+  const malformed = "its content is malformed";
+  const { content, signature, route } = rejectAs("bad_content", malformed, () => decode(Plaintext, plain));
+  check(validAsset(content.asset, content.amount) && usable(content.from), "bad_content", malformed);
+  const routeFits = !route || (!isPlain(route) && note.stamp && content.amount > 0n && !(route.passTo && route.for));
+  check(routeFits, "bad_content", malformed);
+  check(!note.stamp || equalBytes(note.stamp.partition, content.from), "not_payer", "it is not signed by the partition that paid it");
+  const signed = net.digest("content", info, enc, encode(Content, content), encode(trailing(Route), route));
+  check(verifySignature(content.from, signed, signature), "forged", "its sender's signature does not hold");
+  return { ...content, route: route ?? noRoute };
 }

@@ -24,6 +24,7 @@ const Request = union({
   status: struct({}),
   readKept: struct({}), // A wallet never asks for this. It keeps the tags in step.
   follow: struct({ redirects: bool }),
+  askStanding: struct({ mailbox: f.Address, fresh: bool }),
 });
 /** One that needs a key is made with the wallet's own, unless it names a `signer`. */
 export type Request = Of<typeof Request> & { signer?: Key };
@@ -59,6 +60,7 @@ const Reply = union({
   redirect: struct({}),
   keptPage: struct({}),
   handovers: struct({ handovers: Handovers }),
+  standing: struct({ account: f.Hash, closed: bool, leaving: option(struct({ heir: option(f.Address) })) }),
 });
 export type Reply = Of<typeof Reply>;
 export type ReplyOf<T extends Reply["type"]> = Extract<Reply, { type: T }>;
@@ -76,6 +78,7 @@ export const Reason = {
   spent: 12,
   unknownNote: 13,
   recipientFull: 14,
+  closed: 15,
 } as const;
 
 /** An operator's answer that a request failed. */
