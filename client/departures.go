@@ -25,6 +25,11 @@ func (c *Client) standing(ctx context.Context, chain Address, fresh bool) (*wire
 	return standing, err
 }
 
+func (c *Client) hasLeft(ctx context.Context, desk Address) (bool, error) {
+	standing, err := c.standing(ctx, desk, false)
+	return err == nil && standing.Closed, err
+}
+
 func heirOf(standing *wire.Standing) *Address {
 	if standing.Leaving == nil {
 		return nil

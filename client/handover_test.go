@@ -33,12 +33,17 @@ func TestWhatWaitsForAClosedDeskGoesBack(t *testing.T) {
 	tr.pay(payer, usd(wallet, 50))
 	tr.pay(gone, usd(wallet, 20))
 	tr.receive(wallet, 2)
-	tr.pay(payer, usd(gone, 100))
+	id := tr.pay(payer, usd(gone, 100))
 	tr.pay(wallet, usd(gone, 30)) // through the payer
 	tr.pay(wallet, usd(shop, 20)) // through one of the two
 	tr.receive(payer, 1)
 	tr.abandon(gone)
 
+	legs := []client.Leg{{Part: client.Part{Via: gone.Address(), NoteID: id}, To: gone.Address(), Saved: true}}
+	tr.eventually("its fate is returned", func() bool {
+		try.OK(t, tr.client.Trace(t.Context(), payer, 0, legs))
+		return legs[0].Fate == client.Returned
+	})
 	note := try.Value(client.Seal(tr.Network, tr.bank, usd(gone, 5)))
 	if r := expect(t, tr.client.SendNotes(t.Context(), note)[0], client.Refused); !strings.Contains(r.Err.Error(), "has left") {
 		t.Fatalf("a deposit got %v", r.Err)

@@ -29,10 +29,16 @@ func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) e
 		if leg.Saved {
 			sent.Outcome = Saved
 		}
-		var err error
+		closed, err := c.hasLeft(ctx, leg.Via) // first, since such a desk consumes no more
+		if err != nil {
+			return err
+		}
 		leg.Fate, err = c.Fate(ctx, sent)
 		if err != nil {
 			return err
+		}
+		if closed && leg.Fate == Waiting {
+			leg.Fate, leg.Reason = Returned, reasonDeskLeft
 		}
 		if leg.Fate == Consumed && leg.Via != leg.To {
 			leg.Fate = Arrived

@@ -9,6 +9,8 @@ import type { Pool } from "./pool.js";
 import { ask } from "./request.js";
 import { openOwn, saltBytes, type Content } from "./seal.js";
 
+export const deskLeft = "the desk has left its account";
+
 /** Operators send back a payment that waits for a closed chain. Its stamp has number 0, which no commit gives. */
 export const isBounce = (note: Note): boolean => note.stamp?.number === 0n;
 
@@ -23,7 +25,7 @@ export async function openBounce(
     const paid = decode(Note, bounce.sealed);
     if (!paid.stamp) throw new Rejected("bad_content", "it holds no payment");
     const { asset, amount, route } = await openOwn(net, key, paid, tagsOf(paid.stamp.number).slice(-saltBytes));
-    const content = { from: paid.to, asset, amount, memo: fromText("the desk has left its account") };
+    const content = { from: paid.to, asset, amount, memo: fromText(deskLeft) };
     if (!route.returns) return { ...content, route: { ...route, returns: amount > 0n ? { ...paid.stamp, note: paid.id } : undefined } };
     // The return of a direct note stays one, since that brought no money. Any other has no one left to take it.
     if (route.returns.number === 0n) return { ...content, route };

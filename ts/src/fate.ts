@@ -1,6 +1,7 @@
 // Finds where a payment is. docs/wallets.md explains the states.
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { toText } from "./codec.js";
+import { departureFinder, deskLeft } from "./departures.js";
 import { parseAddress } from "./keys.js";
 import type { Incoming } from "./mailbox.js";
 import { isConsumed, type Sent } from "./outbox.js";
@@ -31,11 +32,14 @@ export async function fateOf(pool: Pool, writer: Writer, sent: Sent): Promise<Fa
   // Without its parts, a payment from the balance may be at any desk, so only its return can be found.
   const placed = sent.direct || sent.parts !== undefined;
   const parts = sent.parts ?? [{ via: sent.to, amount: sent.amount, noteID: sent.noteID }];
+  const departed = departureFinder(pool);
   const legs = await Promise.all(
     parts.map(async (part): Promise<Leg> => {
+      const left = await departed([parseAddress(part.via)]); // first, since such a desk consumes no more
       const consumed = await isConsumed(pool, parseAddress(part.via), hexToBytes(part.noteID));
       if (consumed) return { ...part, state: part.via === sent.to ? "consumed" : "arrived" };
-      return { ...part, state: sent.outcome === "saved" && placed ? "waiting" : "unknown" };
+      if (sent.outcome !== "saved" || !placed) return { ...part, state: "unknown" };
+      return left.length > 0 ? { ...part, state: "returned", reason: deskLeft } : { ...part, state: "waiting" };
     }),
   );
   if (legs.some(({ state }) => state !== "waiting")) await markReturns(writer, sent, legs);

@@ -5,6 +5,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
+import { departureFinder } from "./departures.js";
 import { Draft, type Terms } from "./draft.js";
 import { check } from "./errors.js";
 import type { Header, Transition } from "./format.js";
@@ -50,6 +51,8 @@ interface Batch {
 
 type Signed = Awaited<ReturnType<Draft["sign"]>>;
 
+type Booker = (waiting: Waiting) => Incoming | Promise<Incoming>;
+
 export class Writer {
   #register: Register | undefined;
   #stored = 0n;
@@ -83,6 +86,7 @@ export class Writer {
         doubt = false;
         if (earlier.seen !== undefined) await this.#checkNonePaid(earlier.seen, head);
         const draft = await this.#draft(head);
+        await draft.followHeirs(order, departureFinder(this.pool));
         draft.pay(order, payoutOf(this.pool.login.network, id, order));
         signed = await draft.sign();
       } catch (error) {
@@ -126,18 +130,18 @@ export class Writer {
 
   /** Yields the waiting notes as a collection would book them. */
   async *preview(): AsyncGenerator<Incoming> {
-    let book: ((waiting: Waiting) => Incoming) | undefined;
+    let book: Booker | undefined;
     for await (const page of waitingPages(this.pool, 0n)) {
       book ??= await this.#booker();
-      yield* page.map(book);
+      for (const waiting of page) yield await book(waiting);
     }
   }
 
-  async #booker(): Promise<(waiting: Waiting) => Incoming> {
+  async #booker(): Promise<Booker> {
     const head = await this.chain.head();
     if (head.bound) return (waiting) => ({ ...describe(waiting), unjudged: true });
     const draft = await this.#draft(head);
-    return (waiting) => draft.consume(waiting);
+    return async (waiting) => draft.consume(await draft.open(waiting));
   }
 
   /** Consumes all that waits, and first settles a collection that was left in doubt. */
@@ -184,7 +188,7 @@ export class Writer {
 
     for await (const page of waitingPages(this.pool, head.number)) {
       for (const waiting of page) {
-        booked.push(draft.consume(waiting));
+        booked.push(draft.consume(await draft.open(waiting)));
         if (draft.hasRoom && waiting !== page.at(-1)) continue;
         const verdict = await commit();
         if (verdict.outcome !== "saved") return verdict;

@@ -1,0 +1,45 @@
+package e2e
+
+import "testing"
+
+// removeDesk has one of the three desks leave.
+func (n *network) removeDesk(leaver string) {
+	n.Helper()
+	n.member(leaver, "propose", "--remove", n.address(leaver), "--threshold", "2", "--out", "exit.change").exits(0)
+	approvals := []string{"0.approval", "1.approval", "2.approval"}
+	for desk, file := range approvals {
+		n.member(n.desk(desk), "sign", "--change", "exit.change", "--out", file).exits(0)
+	}
+	n.member(leaver, "apply", append(approvals, "--change", "exit.change")...).exits(0)
+}
+
+// Each client's payment waits for a desk that hands over and leaves. The other client collects its bounce, and pays through the heir.
+func TestBothClientsFollowADeskThatLeaves(t *testing.T) {
+	n, b := walletPage(t)
+	leaver, heir, friend := n.desk(0), n.desk(1), n.newWallet("friend.key")
+	n.receive(n.wallet, n.payWallet(0, 100))
+	n.fund(leaver, 7)
+	n.transfer("pay", leaver, friend, 7)
+	n.collects(friend, 7)
+	n.client("account", "hand-over", "--key", leaver, "--to", n.address(heir)).exits(0)
+	browser := func(key, method, id string, amount int) {
+		t.Helper()
+		equal(t, method+" "+id, script[outcome](n, b, "fresh", key, heir, method, id, amount).Outcome, "saved")
+	}
+	browser(friend, "pay", "too early", 7)
+	n.transfer("pay", n.wallet, heir, 30)
+	eventually(t, "the debts arrive", func() bool { return len(n.inbox(heir)) == 1 })
+	n.collects(heir, 0)
+	n.removeDesk(leaver)
+	n.client("send", "--key", friend, "--to", n.address(leaver), "--amount", "1", "--asset", "USD").exits(3)
+
+	n.collects(friend, 7)
+	eventually(t, "the browser has its payment back", func() bool {
+		browser(n.wallet, "collect", "", 0)
+		got, _ := n.balance(n.wallet)
+		return got == 100
+	})
+	browser(n.wallet, "pay", "through the heir", 100)
+	n.transfer("pay", friend, heir, 7)
+	n.collects(heir, 107)
+}

@@ -1,0 +1,48 @@
+# A desk leaves, and no money goes with it
+
+**Problem.** Operators took notes for a closed chain, which could never consume them. Five payments made just after `account apply` were all
+"saved", and 500 USD were gone. A wallet went on paying through a closed desk. One dormant wallet, or one payout to a bank, kept a desk from leaving at all.
+
+## What was on its way
+
+A payment is committed in its payer's chain, and reaches its mailbox some time later, in another shard. That time has no bound. Operators cannot read it.
+
+| option | verdict |
+| --- | --- |
+| The leaver closes its mailbox, drains it, and then closes its chain. | The obvious plan. A payment that is committed and not yet delivered is then refused for ever, and its payer is debited. It also needs the leaver's key. |
+| Operators refuse a transition that pays a closed desk. | The payer's replica may be on another node, so it can only guess. It narrows the race, and leaves it. |
+| A closed chain may still write returns. | Operators cannot tell a return from a payment, so a removed desk could go on paying. |
+| The heir gets the leaver's key. | It would read the leaver's whole history, and nothing would ever close. |
+| Payers search closed mailboxes for their own notes. | Every payer would poll every closed desk for ever. |
+| Operators send the sealed payment back, and its payer opens it. | Chosen. It needs no order of events, and no key of the leaver, so it also covers `--abandon`. |
+
+Only the last was built. Admitting a note costs one lookup in a map that is nearly always empty.
+
+**When is it safe to bounce?** I first took a majority that holds the closing claim for enough. It is not: a tail at one other replica can still be adopted by a later term, and
+consume the payment. So a replica repeats the closing, and bounces only once that is granted. With that step taken out, the simulator reports "consumed and bounced".
+
+**How does the payer know the amount?** Its tags only confirm a guess. Recording each output's content would cost about 10 bytes for a plain payment and 80 for one that is passed on, for ever.
+Deriving the outputs' HPKE keys from a salt costs 16 bytes for each transition. Deriving them from the stamp alone costs nothing, but two drafts of one number in one millisecond would share a nonce.
+The price is that a stolen key can open its own outputs, given their ciphertext. Payments of earlier releases have no salt, so their bounces credit nothing.
+
+**Bounced payments are not deleted.** Deleting a note that is not consumed would weaken the rule that the simulator checks most. So each replica sends its bounces again
+after a restart, and the payer's spent set drops them. That is little after an orderly leaving, and a whole backlog after `--abandon`.
+
+**A return can bounce too.** Its payer has gone, so whoever refused the money keeps it, if it trusts that desk. The debt for it is already with the heir.
+
+## Debts
+
+The leaver sends its records of debts to one heir, 400 in a note, and names the heir in the public part of its changes.
+
+- **It stops consuming first.** Otherwise it would tell a wallet "I owe you 0" for a debt that had just moved, and the wallet would believe it.
+- **It may close only once the heir has consumed it all.** Wallets learn of the heir only at the closing, so none arrives before its money.
+- **It states that it is leaving, and only then checks its heir.** So two desks cannot hand over to each other.
+- **Wallets ask, and are not told.** The register keeps half of each address, so the desk could not write to them. With bounces alone, each wallet's first
+  payment would fail. The question costs a wallet one round trip to one node before it pays, with no signature and no barrier.
+
+`account apply` had a race of its own: a running desk could consume a payment between the check and the closing. It now fences the desk, has it stop consuming, and checks again.
+
+## Payouts
+
+A flag on `pay` would have left the documented way, which is to pay the bank, wrong by default. A listed sender is where money comes from, so a payment to one ends it.
+The note says so, which lets the bank return it although no debt was recorded. A wallet that a desk lists is treated as a bank.
