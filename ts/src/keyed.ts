@@ -16,13 +16,23 @@ import type { Pool } from "./pool.js";
 import { noRoute } from "./route.js";
 import { maxMemo, opener, seal } from "./seal.js";
 
+/** It ends every id that this page or process draws. */
+const ownMark = bytesToHex(randomBytes(4));
+const draw = (): string => bytesToHex(randomBytes(12)) + ownMark;
+
+/** Reports whether `newID` or `newPayID` could have made an id. The operators keep no record of such a one. */
+export const isDrawn = (id: string): boolean => drawnAt(id) !== undefined || isPayID(id);
+
+/** Reports whether this page or process drew an id, so that it cannot be the repeat of what an earlier one sent. */
+export const drawnHere = (id: string): boolean => isDrawn(id) && id.endsWith(ownMark);
+
 /** Draws an idempotency key for `pay`, which then takes one write and not two. `send` turns it down. */
-export const newPayID = (): string => `nrpay1.${bytesToHex(randomBytes(16))}`;
+export const newPayID = (): string => `nrpay1.${draw()}`;
 
 export const isPayID = (id: string): boolean => /^nrpay1\.[0-9a-f]{32}$/.test(id);
 
 /** Draws an idempotency key for `send`, which then takes one write and not two. `pay` turns it down. */
-export const newID = (): string => `nrid1.${Date.now().toString(16).padStart(12, "0")}${bytesToHex(randomBytes(16))}`;
+export const newID = (): string => `nrid1.${Date.now().toString(16).padStart(12, "0")}${draw()}`;
 
 /** Returns the time that an id carries, if `newID` could have made it. */
 export function drawnAt(id: string): number | undefined {

@@ -4,7 +4,7 @@ import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { check, Rejected } from "./errors.js";
 import { type Note, type Receipt, type Transition } from "./format.js";
-import { drawnAt, isPayID, RecordChain, recordKey, sharesIDs, termsOf, type IDRecord, type Order } from "./keyed.js";
+import { drawnAt, drawnHere, isDrawn, isPayID, RecordChain, recordKey, sharesIDs, termsOf, type IDRecord, type Order } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
 import { failed, saved, unproved, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
@@ -80,7 +80,7 @@ export class Outbox {
     if (seen !== undefined) sent.seen = seen;
     return this.#alone(id, (letter) => {
       check(!letter || samePayment(letter.sent, sent), "id_reused", reused);
-      return letter ? this.#repeat(letter) : this.#attempt({ sent }, false);
+      return letter ? this.#repeat(letter) : this.#attempt({ sent }, isDrawn(id) && !drawnHere(id));
     });
   }
 
@@ -106,20 +106,21 @@ export class Outbox {
       await this.store.put(sent.id, { sent: dropped } satisfies Letter);
       return dropped;
     }
-    const open = sent.outcome === "in_doubt" || (sent.outcome === "refused" && (await this.#usedElsewhere(sent)));
+    let open = sent.outcome === "in_doubt";
+    try {
+      open ||= sent.outcome === "refused" && (await this.#usedElsewhere(sent));
+    } catch (error) {
+      if (!(error instanceof Unanswered)) throw error;
+      return isDrawn(sent.id) ? sent : { ...sent, ...failed(error, true) };
+    }
     return open ? this.#attempt({ ...letter, sent: { ...sent, ...unproved } }, true) : sent;
   }
 
   /** A refusal stands, unless the operators show that another device has used the id. */
   async #usedElsewhere(sent: Sent): Promise<boolean> {
-    try {
-      if (!sent.direct) return (await this.writer.paidAs(sent.id, orderOf(sent), await this.chain.head())) !== undefined;
-      const record = drawnAt(sent.id) === undefined ? await this.#recordOf(sent.id).read() : undefined;
-      return record !== undefined && bytesToHex(record.note) !== sent.noteID;
-    } catch (error) {
-      if (error instanceof Unanswered) return false;
-      throw error;
-    }
+    if (!sent.direct) return (await this.writer.paidAs(sent.id, orderOf(sent), await this.chain.head())) !== undefined;
+    const record = drawnAt(sent.id) === undefined ? await this.#recordOf(sent.id).read() : undefined;
+    return record !== undefined && bytesToHex(record.note) !== sent.noteID;
   }
 
   /** Takes a letter as far as it will go. `again` says that it may have taken effect before. */
@@ -144,7 +145,7 @@ export class Outbox {
     let note = await sealAt(drawnAt(sent.id) ?? sent.time);
     sent.noteID = bytesToHex(note.id);
 
-    const first = await this.#record(sent, note.id, again);
+    const first = await this.#record(sent, note.id);
     if ("outcome" in first) return first;
     const theirs = !equalBytes(first.note, note.id);
     if (theirs) {
@@ -169,7 +170,7 @@ export class Outbox {
       await this.store.put(sent.id, { sent } satisfies Letter); // so that it leaves a trace if the page closes
     } else if (!transition) {
       const nonce = randomBytes(32); // in place of a note's id, it tells this record from another device's
-      const first = await this.#record(sent, nonce, again);
+      const first = await this.#record(sent, nonce);
       if ("outcome" in first) return first;
       if (first.saved) return { ...saved, noteID: bytesToHex(first.note) };
       tried ||= !equalBytes(first.note, nonce);
@@ -183,6 +184,7 @@ export class Outbox {
         return this.store.put(sent.id, { sent, transition } satisfies Letter);
       },
     );
+    if (verdict.obstacle === "rival" && !drawnHere(sent.id)) return { ...verdict, outcome: "in_doubt" }; // it may have paid this id
     if (verdict.noteID && verdict.noteID !== sent.noteID) {
       // Another device's transition paid it.
       delete sent.parts;
@@ -192,10 +194,10 @@ export class Outbox {
   }
 
   /** Records an id at the operators, unless it was drawn. It returns the record that stands if that is of this payment, and else a verdict. */
-  async #record(sent: Sent, note: Uint8Array, again: boolean): Promise<IDRecord | Verdict> {
+  async #record(sent: Sent, note: Uint8Array): Promise<IDRecord | Verdict> {
     const order = orderOf(sent);
     const wanted = { paid: !sent.direct, terms: termsOf(this.pool.login.network, order), to: order.to, note, saved: false };
-    if (drawnAt(sent.id) !== undefined || isPayID(sent.id)) return wanted;
+    if (isDrawn(sent.id)) return wanted;
     await this.store.put(sent.id, { sent } satisfies Letter);
     try {
       if (sent.direct && sent.amount > 0n) {
@@ -206,7 +208,7 @@ export class Outbox {
       check(first.paid === wanted.paid && equalBytes(first.terms, wanted.terms), "id_reused", reused);
       return first;
     } catch (error) {
-      return failed(error, again);
+      return failed(error, true); // only the operators know whether the id was used before
     }
   }
 

@@ -119,6 +119,15 @@ test("a revoked token is refused without waiting for the timeout", { timeout: 30
   await assert.rejects(wallet.balance(), { denied: true });
 });
 
+test("an id that an earlier run may have used is in doubt while no operator lets the wallet in", { timeout: 30_000 }, async (t) => {
+  const { wallet, operators } = open(t);
+  operators.greet = () => problem(Reason.denied);
+  const drawnElsewhere = (id: string) => id.slice(0, -32) + "0".repeat(32);
+  for (const id of ["order-1", drawnElsewhere(newID())]) assert.equal((await wallet.send(id, payment)).outcome, "in_doubt");
+  for (const id of ["order-2", drawnElsewhere(newPayID())]) assert.equal((await wallet.pay(id, payment)).outcome, "in_doubt");
+  assert.equal((await wallet.pay(newPayID(), payment)).outcome, "refused");
+});
+
 test("bad input stores and sends nothing", async (t) => {
   const { wallet, operators } = open(t);
   const changes = [
