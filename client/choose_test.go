@@ -43,3 +43,18 @@ func TestWagesThatWereCreditedFromAnyoneCanBeSpent(t *testing.T) {
 	tr.receive(tr.desks[1], 1)
 	tr.expectBalance(tr.desks[1], deposit+500)
 }
+
+func TestADeskIsPaidWithItsOwnTreasurysMoneyAtTheFirstTry(t *testing.T) {
+	w, wallet := newWorld(t), client.GenerateKey()
+	a, b := newTreasury(w, 2), newTreasury(w, 2)
+	w.Network.Trusted = append(w.Network.Trusted, a.account.ID(w.Network))
+	w.pay(a.desks[0], usd(wallet, 1000))
+	w.pay(b.desks[0], usd(wallet, 60))
+	w.receive(wallet, 2)
+	for _, tr := range []*treasury{a, b} {
+		w.pay(wallet, usd(tr.desks[1], 50))
+		w.receive(tr.desks[0], 1)
+		w.receive(tr.desks[1], 1)
+		w.expectBalance(tr.desks[1], deposit+50)
+	}
+}

@@ -13,10 +13,11 @@ import (
 // A wallet cannot read an account's amendments. So before it pays through a desk, it asks whether
 // that has left, and who took over its debts. A wrong guess costs only time, since the payment then bounces.
 
-// departures is what a wallet's writer has asked about its desks.
+// departures is what a wallet's writer has asked about its desks and its payees.
 type departures struct {
-	asked map[Address]time.Time // when each was last found open; zero while a question is out
-	heirs map[Address]*Address  // of those that have left; nil if nobody took over
+	asked    map[Address]time.Time // when each was last found open; zero while a question is out
+	heirs    map[Address]*Address  // of those that have left; nil if nobody took over
+	accounts map[Address]Hash      // of those that are desks
 }
 
 // standing asks what anyone may know of a chain. Unless it is fresh, that of an open chain may be stale.
@@ -40,17 +41,37 @@ func heirOf(standing *wire.Standing) *Address {
 // desksAreOpen reports whether a payment's desks were lately found open, and otherwise asks about them.
 func (w *Writer) desksAreOpen(d *draft, p Payment) bool {
 	d.followHeirs(p.Asset, w.departures.heirs)
+	if !w.knowsPayee(d, p) {
+		return false
+	}
 	open := true
 	for _, part := range d.split(p) {
-		when, asked := w.departures.asked[part.Via]
-		if !asked || !when.IsZero() && w.core.Now.Sub(when) > rosterEvery {
-			when = time.Time{}
-			w.departures.asked[part.Via] = when
-			go w.askAbout(part.Via)
-		}
-		open = open && !when.IsZero()
+		open = w.heardOf(part.Via) && open
 	}
 	return open
+}
+
+// knowsPayee has a wallet with several treasuries' money find out whether the payee is a desk, and whose.
+func (w *Writer) knowsPayee(d *draft, p Payment) bool {
+	if !d.needsAccountOf(p) {
+		return true
+	}
+	if account, isDesk := w.departures.accounts[p.To]; isDesk {
+		d.meet(p.To, account)
+		return true
+	}
+	return w.heardOf(p.To)
+}
+
+// heardOf reports whether a chain was lately asked about, and otherwise asks.
+func (w *Writer) heardOf(chain Address) bool {
+	when, asked := w.departures.asked[chain]
+	if !asked || !when.IsZero() && w.core.Now.Sub(when) > rosterEvery {
+		when = time.Time{}
+		w.departures.asked[chain] = when
+		go w.askAbout(chain)
+	}
+	return !when.IsZero()
 }
 
 // askAbout runs outside the loop. With no answer the desk counts as open, and an outage is for the payment to report.
@@ -60,6 +81,9 @@ func (w *Writer) askAbout(desk Address) {
 	standing, err := w.client.standing(ctx, desk, false)
 	w.post(func() {
 		w.departures.asked[desk] = w.core.Now
+		if err == nil && standing.Account != (Hash{}) {
+			w.departures.accounts[desk] = standing.Account
+		}
 		if err == nil && standing.Closed {
 			w.departures.heirs[desk] = heirOf(standing)
 		}

@@ -24,7 +24,7 @@ func total(shares ledger.Backing) (sum Amount) {
 	return sum
 }
 
-// meet records the account of a desk that pays this wallet.
+// meet records the account of a desk that pays this wallet, or that it pays.
 func (d *draft) meet(desk Address, account Hash) {
 	if d.get(ledger.AccountKey(desk)) == nil {
 		d.set(ledger.AccountKey(desk), account[:])
@@ -38,6 +38,11 @@ func (d *draft) accountOf(desk Address) (account Hash, recorded bool) {
 		account = d.net.Trusted[0]
 	}
 	return account, recorded
+}
+
+// needsAccountOf reports whether the choice of money for a payment depends on whose desk the payee is, and that is not on record.
+func (d *draft) needsAccountOf(p Payment) bool {
+	return d.account == nil && p.Amount > 0 && len(d.holdings(d.backing(p.Asset))) > 1 && d.get(ledger.AccountKey(p.To)) == nil
 }
 
 func (d *draft) refusals(payee Address) (refusals ledger.Refusals) {

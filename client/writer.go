@@ -153,7 +153,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w.reserving.asked = map[*writer.Payment]bool{}
 	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
-	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}}
+	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}, accounts: map[Address]Hash{}}
 	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

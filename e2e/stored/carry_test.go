@@ -17,6 +17,21 @@ func (w *world) tally(name, folder string) (*client.Tally, error) {
 	return client.TallyOf(w.account(), try.Value(w.client.Head(ctx, key, key.Address())).Number, records)
 }
 
+// carryOver is the upgrade's step for what rates paid with no record of a debt.
+func (w *world) carryOver(rates *client.Writer) {
+	tallies := []*client.Tally{try.Value(w.tally("fx", w.path("state"))), try.Value(w.tally("rates", w.path("state")))}
+	for _, debt := range try.Value(client.Unspent(w.account(), w.key("rates").Address(), tallies...)) {
+		results := make(chan client.Result, 1)
+		rates.CarryOver(debt, func(r client.Result) { results <- r })
+		message := <-results
+		check(message.Err)
+		w.eventually("the desk's message", func() bool {
+			waiting := try.All(w.client.Inbox(w.t.Context(), w.key("wallet")))
+			return slices.ContainsFunc(waiting, func(n client.Incoming) bool { return n.ID == message.NoteID })
+		})
+	}
+}
+
 // In both stored networks rates has paid the wallet 7. Only the first release recorded no debt for that.
 func TestOnlyTheFirstReleasesPaymentsAreCarriedOver(t *testing.T) {
 	for folder, amounts := range map[string][]uint64{format1: {7}, format2: nil} {

@@ -72,6 +72,7 @@ func keepsEverything(t *testing.T, w *world) {
 		w.checkEvents(writers[name], name)
 	}
 	w.repeatEveryWrite(writers)
+	w.carryOver(writers["rates"])
 	for name, writer := range writers {
 		w.deposit("again-"+name, name, 50)
 		w.receive(writer, name)

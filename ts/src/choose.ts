@@ -2,10 +2,21 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encode } from "./codec.js";
+import { zeroHash } from "./format.js";
+import type { Pool } from "./pool.js";
 import { maxRefusals, records, Refusals, type Backing, type Edits } from "./register.js";
+import { ask } from "./request.js";
 
 export const least = (a: bigint, b: bigint): bigint => (a < b ? a : b);
 export const total = (shares: Backing): bigint => shares.reduce((sum, share) => sum + share.amount, 0n);
+
+/** Asks whose desk an address is. With no answer it counts as a wallet: at worst the payment comes back. */
+export async function askAccount(pool: Pool, mailbox: Uint8Array): Promise<Uint8Array | undefined> {
+  const account = await ask(pool, { type: "askStanding", mailbox, fresh: false }, "standing", (reply) => reply.account).catch(
+    () => zeroHash,
+  );
+  return equalBytes(account, zeroHash) ? undefined : account;
+}
 
 /** What a wallet has learned of treasuries: whose desks pay it, and which payee turned down whose money. Ids are in hexadecimal. */
 export class Treasuries {
@@ -16,6 +27,11 @@ export class Treasuries {
 
   meet(desk: Uint8Array, account: Uint8Array): void {
     if (this.#recorded(desk) === "") this.edits.set(records.account(desk), account);
+  }
+
+  /** Reports whether the choice of money depends on whose desk a payee is, and that is not on record. */
+  needAccountOf(payee: Uint8Array, backing: Backing): boolean {
+    return this.#recorded(payee) === "" && new Set(backing.map(({ desk }) => this.#accountOf(desk))).size > 1;
   }
 
   refusedBy(payee: Uint8Array, account: Uint8Array): void {

@@ -210,6 +210,13 @@ export class Draft {
     this.#setBacking(asset, backing);
   }
 
+  /** With several treasuries' money, finds out whether the payee is a desk, and whose. */
+  async meetPayee({ to, asset }: Omit<Outgoing, "route">, find: (payee: Uint8Array) => Promise<Uint8Array | undefined>): Promise<void> {
+    if (!this.#treasuries.needAccountOf(to, this.#backing(asset))) return;
+    const account = await find(to);
+    if (account) this.#treasuries.meet(to, account);
+  }
+
   /** Moves what desks that have left owed to their heirs, until a payment would go through none of those. With no heir, nobody owes it. */
   async followHeirs({ to, asset, amount }: Omit<Outgoing, "route">, find: (desks: Uint8Array[]) => Promise<Departure[]>): Promise<void> {
     for (let round = 0; round < maxDesks; round++) {

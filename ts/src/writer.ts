@@ -5,6 +5,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
+import { askAccount } from "./choose.js";
 import { departureFinder } from "./departures.js";
 import { Draft, type Terms } from "./draft.js";
 import { check } from "./errors.js";
@@ -86,6 +87,7 @@ export class Writer {
         doubt = false;
         if (earlier.seen !== undefined) await this.#checkNonePaid(earlier.seen, head);
         const draft = await this.#draft(head);
+        await draft.meetPayee(order, (payee) => askAccount(this.pool, payee));
         await draft.followHeirs(order, departureFinder(this.pool));
         draft.pay(order, payoutOf(this.pool.login.network, id, order));
         signed = await draft.sign();

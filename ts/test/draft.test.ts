@@ -33,9 +33,9 @@ class Ledger {
   readonly register = emptyRegister();
 
   /** Commits a draft, and reads it back from its bytes as another device would. */
-  async write<T>(book: (draft: Draft) => T, terms: Partial<Terms> = {}): Promise<T> {
+  async write<T>(book: (draft: Draft) => T | Promise<T>, terms: Partial<Terms> = {}): Promise<T> {
     const draft = new Draft({ network, key: alice, policy: undefined, blocked: new Set(), ...terms }, this.head, this.register);
-    const result = book(draft);
+    const result = await book(draft);
     const { transition, next } = await draft.sign();
     this.head = { ...next, ...replay(network, alice, [transition]) };
     applyChange(this.register, next.number, openChange(network, alice, transition));
@@ -216,4 +216,15 @@ test("a balance that a trusted desk carries over is spent through it, and does n
   assert.equal(ledger.dollars, 300n);
   await ledger.pay(bob, 300n);
   assert.equal((await ledger.opened(desk)).amount, 300n);
+});
+
+test("a desk is paid with its own treasury's money at the first try", async () => {
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(desk, 1000n, treasury), noteFrom(otherDesk, 60n, secondTreasury)]);
+  const order = { to: bob.address, asset: "USD", amount: 50n, memo: new Uint8Array() };
+  await ledger.write(async (draft) => {
+    await draft.meetPayee(order, () => Promise.resolve(secondTreasury));
+  });
+  await ledger.pay(bob, 50n);
+  assert.equal((await ledger.opened(otherDesk)).amount, 50n);
 });
