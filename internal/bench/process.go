@@ -103,10 +103,11 @@ func checkFileLimit(connections, desks int) error {
 	return nil
 }
 
-// A note, a poll or a handshake makes the load process allocate about this much.
+// A note or a poll, a wallet's transition, and a handshake make the load process allocate about this much.
 const (
-	garbagePerNote      = 16 << 10
-	garbagePerReconnect = 256 << 10
+	garbagePerNote        = 16 << 10
+	garbagePerWalletWrite = 96 << 10
+	garbagePerReconnect   = 256 << 10
 )
 
 // headroom is how much garbage the load process may make between collections. One
@@ -116,6 +117,7 @@ func headroom(w *workload.Workload, parts int) int {
 	seconds := float64(w.Duration)
 	notes := w.Offered() + seconds*(w.PollsPerS+float64(w.InFlight))
 	garbage := notes*garbagePerNote + seconds*w.ReconnectsPerS*garbagePerReconnect
+	garbage += w.Offered() * w.WalletWritesPerNote() * garbagePerWalletWrite
 	return int(min(garbage/float64(parts), float64(machineMemory()/6)))
 }
 

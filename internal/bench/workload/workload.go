@@ -187,6 +187,12 @@ func (w *Workload) Offered() (notes float64) {
 	return notes
 }
 
+// WalletWritesPerNote is about how many payments and collections of wallets there are for each note offered.
+func (w *Workload) WalletWritesPerNote() float64 {
+	m := w.Mix
+	return (m.WalletPays + m.DeskToWallet*w.WalletCollectShare) / (m.WalletToDesk + m.DeskToWallet + m.DeskToDesk + m.WalletPays)
+}
+
 // HighestRate is that of the busiest step. It is 0 for a closed loop.
 func (w *Workload) HighestRate() (highest float64) {
 	for _, step := range w.Rate {
