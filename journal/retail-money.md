@@ -45,8 +45,8 @@ A standby with only the key took over the debts to a million wallets, in 981 tra
 **Problem.** A wallet that A owed 1,000 and B 60 paid a shop of A through B three times, since it took the smallest share that covered 50.
 And a wallet that credited anyone recorded no share at all, although the desk had recorded its debt.
 
-Shares are now grouped by treasury. Whom a wallet trusts is in its own file, so that can only be learned, from a return. A refusal only
-moves a treasury to the end of the order, since the payee may change its mind.
+Shares are now grouped by treasury. Operators say whose desk a payee is, and a wallet asks only if it has a choice. Whom a wallet trusts is in its own file, so that
+can only be learned, from a return. A refusal only moves a treasury to the end of the order, since the payee may change its mind.
 
 ## Balances from the first release
 
