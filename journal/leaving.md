@@ -40,6 +40,9 @@ The leaver sends its records of debts to one heir, 400 in a note, and names the 
 - **Wallets ask, and are not told.** The register keeps half of each address, so the desk could not write to them. With bounces alone, each wallet's first
   payment would fail. The question costs a wallet one round trip to one node before it pays, with no signature and no barrier.
 
+Handing over 200,000 debts took 15 s, adopting them 1.4 s, and the leaver's check 4.7 s: one run, with five nodes in the same process, on cores that other work shared.
+The hand-over commits one note at a time. It happens once in a desk's life, so I left it so.
+
 `account apply` had a race of its own: a running desk could consume a payment between the check and the closing. It now fences the desk, has it stop consuming, and checks again.
 
 ## Payouts

@@ -13,13 +13,16 @@ func (o *Oracle) bounce(n *format.Note) *note {
 		Fail("wrong bounce", "note %s is not the bounce of %s", Short(n.ID), Short(paid.ID))
 	}
 	truth := o.known(paid)
-	truth.bounced = true
+	truth.bounce = o.note(n)
 	truth.checkBounce()
-	return o.note(n)
+	return truth.bounce
 }
 
+// settled reports whether a note is consumed, or its bounce is stored.
+func (n *note) settled() bool { return n.consumer > 0 || n.bounce != nil && n.bounce.entries > 0 }
+
 func (n *note) checkBounce() {
-	if n.bounced && n.consumer > 0 {
+	if n.bounce != nil && n.consumer > 0 {
 		Fail("consumed and bounced", "note %s went back to its payer, and transition %d consumes it", Short(n.ID), n.consumer)
 	}
 }

@@ -12,7 +12,7 @@ type note struct {
 	entries  int    // places in lanes
 	refused  bool   // its sender was told so by the client
 	saved    bool   // it has a receipt, or was delivered
-	bounced  bool   // a node has sent it back
+	bounce   *note  // in which a node has sent it back
 	consumer uint64 // the committed transition that consumed it
 }
 

@@ -12,14 +12,14 @@ import (
 // Unconsumed returns a note that was saved or paid to a mailbox for which wanted holds, and is still waiting.
 func (o *Oracle) Unconsumed(wanted func(format.Address) bool) error {
 	for _, n := range o.saved {
-		if n.consumer == 0 && wanted(n.To) {
+		if !n.settled() && wanted(n.To) {
 			return fmt.Errorf("note %s waits in mailbox %s", Short(n.ID), Short(n.To))
 		}
 	}
 	for _, c := range o.chainList {
 		for _, t := range c.log {
 			for _, n := range t.Outputs {
-				if !o.Consumed(n.ID) && wanted(n.To) {
+				if !o.notes[n.ID].settled() && wanted(n.To) {
 					return fmt.Errorf("output %s of transition %d of %s has not reached %s", Short(n.ID), t.Number, Short(c.name), Short(n.To))
 				}
 			}

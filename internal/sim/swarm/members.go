@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim"
 )
 
 // maxNewcomers bounds the desks that join in one run.
@@ -88,12 +89,24 @@ func (b *board) enact(account *format.Account) {
 		b.clients = append(b.clients, newcomer.playLive(), newcomer.startOrders())
 	}
 	for _, desk := range account.Roster().Left {
+		b.payOnce(desk)
 		b.insist(&wire.Close{Account: *account, Desk: desk}, func(codec.Value) { b.Counts["desk left"]++ })
 	}
 }
 
+// payOnce has a new chain pay a desk as that is being closed. The payment must be consumed, or bounce.
+func (b *board) payOnce(desk format.Address) {
+	payer := &sim.Writer{Client: b.NewClient(b.NewKey())}
+	b.absent = append(b.absent, payer.Address)
+	b.insistAs(payer.Key, &wire.Submit{Transition: payer.Next(nil, desk)}, func(codec.Value) { b.Counts["leaver paid"]++ })
+}
+
 // insist repeats a call at one node after another, until it gets a reply that is no problem.
 func (b *board) insist(body codec.Value, done func(codec.Value)) {
+	b.insistAs(b.founders[0].key, body, done)
+}
+
+func (b *board) insistAs(key format.Key, body codec.Value, done func(codec.Value)) {
 	b.open++
 	answered := false
 	var try func()
@@ -101,7 +114,7 @@ func (b *board) insist(body codec.Value, done func(codec.Value)) {
 		if answered {
 			return
 		}
-		b.NewClient(b.founders[0].key).Call(b.anyNode(), body).OnReply = func(reply codec.Value) {
+		b.NewClient(key).Call(b.anyNode(), body).OnReply = func(reply codec.Value) {
 			if _, failed := reply.(*wire.Problem); !failed && !answered {
 				answered = true
 				b.open--

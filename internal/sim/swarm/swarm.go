@@ -39,6 +39,7 @@ type run struct {
 	account   format.Account
 	amended   *format.Account // its latest version, if it has another
 	mailboxes []format.Address
+	absent    []format.Address // whose mailboxes nobody reads
 	roles     []*role
 	clients   []client
 	operators []*operator
@@ -123,7 +124,7 @@ func (r *run) unfinished() error {
 			return err
 		}
 	}
-	return cmp.Or(r.Oracle.Unconsumed(func(format.Address) bool { return true }), r.Oracle.Unfolded())
+	return cmp.Or(r.Oracle.Unconsumed(func(a format.Address) bool { return !slices.Contains(r.absent, a) }), r.Oracle.Unfolded())
 }
 
 func (r *run) await(rule string, left func() error) {

@@ -22,7 +22,7 @@ var paths = []string{
 	"handover", "mail from a key with no seat", "mail between nodes that lack a handover",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
 	"note sent again", "note refused", "payment refused", "payment in doubt", "desk fenced", "desk rebuilt", "transition recovered", "rival takeover",
-	"transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage",
+	"transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage", "leaver paid",
 }
 
 func TestSeeds(t *testing.T) {
