@@ -19,7 +19,7 @@ const (
 	Waiting  Fate = "waiting"
 	Consumed Fate = "consumed"
 
-	// Only Trace tells these.
+	// Client.Fate, which has no key, never tells these.
 	Arrived        Fate = "arrived" // a desk has passed it on to its recipient's mailbox
 	Returned       Fate = "returned"
 	PartlyReturned Fate = "partly_returned"
@@ -45,12 +45,17 @@ func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 }
 
 // Fate asks what became of the note sent under id, from this folder or another.
+// It is Returned while its return waits in the key's mailbox. Once that is consumed, the writer's events have it.
 func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
 	sent, err := o.Find(ctx, id)
 	if err != nil {
 		return Unknown, err
 	}
-	return o.client.Fate(ctx, sent)
+	legs := []Leg{sent.Leg()}
+	if err := o.client.Trace(ctx, o.key, 0, legs); err != nil {
+		return Unknown, err
+	}
+	return legs[0].Fate, nil
 }
 
 // Find is Get that asks the operators too, unless this folder knows that the note was saved.

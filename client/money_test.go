@@ -235,3 +235,15 @@ func TestAWalletsKeysOutliveItsStateFolder(t *testing.T) {
 	}
 	w.expectBalance(wallet, 881)
 }
+
+func TestABankCanSeeThatItsDepositWasNotCredited(t *testing.T) {
+	tr, ctx, bank := newTreasury(newWorld(t), 1), t.Context(), client.GenerateKey()
+	outbox := try.Value(tr.client.OpenOutbox(ctx, bank, ""))
+	defer func() { try.OK(t, outbox.Close()) }()
+	expect(t, result(outbox.Send(ctx, "deposit", usd(tr.desks[0], 5000))), client.Saved)
+	tr.receive(tr.desks[0], 1)
+	tr.eventually("the return", func() bool { return try.Value(outbox.Fate(ctx, "deposit")) == client.Returned })
+	tr.receiveWith(bank, client.WriterOptions{Accept: client.AcceptAll}, 1)
+	tr.expectBalance(bank, 0)
+	tr.expectBalance(tr.desks[0], deposit)
+}

@@ -19,6 +19,11 @@ type Leg struct {
 	Reason string // why it was returned, in the words of whoever returned it, if they are known
 }
 
+// Leg returns the one leg of a note that goes straight to its recipient.
+func (s Sent) Leg() Leg {
+	return Leg{Part: Part{Via: s.To, NoteID: s.NoteID}, To: s.To, Saved: s.Outcome == Saved}
+}
+
 // Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox and, for a leg with a Number,
 // those that key's chain has credited after transition number after. The caller finds the others in its events.
 func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) error {

@@ -149,8 +149,7 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 }
 
 func foundOf(sent client.Sent) foundNote {
-	leg := client.Leg{Part: client.Part{Via: sent.To, NoteID: sent.NoteID}, To: sent.To, Saved: sent.Outcome == client.Saved}
-	return foundNote{Sent: sent, legs: []client.Leg{leg}}
+	return foundNote{Sent: sent, legs: []client.Leg{sent.Leg()}}
 }
 
 // addLegs adds the notes that an event paid under id.
