@@ -48,6 +48,8 @@ export interface Terms {
   policy: Policy | undefined;
   /** The addresses, in hexadecimal, whose mailboxes have no room for a return. */
   blocked: Set<string>;
+  /** How many more returns may leave now. Each takes a unit of the token's rate, and a forger can cause any number. */
+  returns: { left: number };
 }
 
 export class Draft {
@@ -169,20 +171,33 @@ export class Draft {
     return undefined;
   }
 
-  /** If the payer's mailbox is full, operators would refuse the whole transition, so the return waits in the register. */
+  /** A return that cannot leave now waits in the register. */
   #sendBack({ from, asset, amount, route }: Content, origin: Origin, reason: string): void {
     const output = { to: from, asset, amount, memo: fromText(reason), route: { ...route, returns: origin } };
-    if (this.terms.blocked.has(bytesToHex(from))) this.#edits.set(records.held(origin), encode(Outgoing, output));
-    else this.#outputs.push(output);
+    if (!this.#tryReturn(output)) this.#edits.set(records.held(origin), encode(Outgoing, output));
   }
 
-  /** Sends the returns that were held back, unless their mailboxes are still known to be full. */
+  /** Sends a return, unless it is one too many, or its mailbox is full, for which operators would refuse the whole transition. */
+  #tryReturn(output: Outgoing): boolean {
+    const { returns, blocked } = this.terms;
+    if (returns.left <= 0 || blocked.has(bytesToHex(output.to))) return false;
+    returns.left--;
+    this.#outputs.push(output);
+    return true;
+  }
+
+  /** Sends as many held returns as it may. Payers take turns, so a forger's wait behind everyone else's. */
   releaseHeld(): void {
-    for (const key of this.#edits.held()) {
+    const counts = new Map<string, number>();
+    const held = this.#edits.held().flatMap((key) => {
       const output = this.#edits.read(key, Outgoing);
-      if (!output || !this.hasRoom || this.terms.blocked.has(bytesToHex(output.to))) continue;
-      this.#edits.set(key);
-      this.#outputs.push(output);
+      if (!output) return [];
+      const turn = (counts.get(bytesToHex(output.to)) ?? 0) + 1;
+      counts.set(bytesToHex(output.to), turn);
+      return [{ key, output, turn }];
+    });
+    for (const { key, output } of held.sort((a, b) => a.turn - b.turn)) {
+      if (this.hasRoom && this.#tryReturn(output)) this.#edits.set(key);
     }
   }
 

@@ -150,11 +150,12 @@ export class Writer {
   async collect(): Promise<Collected> {
     const notes: Incoming[] = [];
     const blocked = new Set<string>();
+    const returns = { left: Math.ceil(this.pool.login.token.grant.rate / 2) }; // so the token is never in debt for them
     const verdict = await this.#inRounds(async () => {
       try {
         for (;;) {
           const before = blocked.size;
-          const verdict = await this.#consumeAll(notes, blocked);
+          const verdict = await this.#consumeAll(notes, blocked, returns);
           if (blocked.size === before) return verdict;
         }
       } catch (error) {
@@ -165,10 +166,10 @@ export class Writer {
   }
 
   /** Adds what it consumes to `notes`. It stops early if it finds a payer's mailbox full, and adds that to `blocked`. */
-  async #consumeAll(notes: Incoming[], blocked: Set<string>): Promise<Verdict> {
+  async #consumeAll(notes: Incoming[], blocked: Set<string>, returns: Terms["returns"]): Promise<Verdict> {
     let head = await this.chain.claim();
     notes.push(...(await this.#settle(head)));
-    let draft = await this.#draft(head, blocked);
+    let draft = await this.#draft(head, blocked, returns);
     const advice = "name the treasury under trusted_accounts in the network file, or give the wallet creditFrom";
     const knowsWhom = draft.policy !== undefined || this.pool.login.network.trustedAccounts.length > 0;
     check(knowsWhom, "no_policy", `nothing says whose notes this wallet credits, so none was consumed: ${advice}`);
@@ -183,7 +184,7 @@ export class Writer {
       if (verdict.outcome !== "saved") return verdict;
       notes.push(...(await this.#file(batch)));
       head = signed.next;
-      draft = await this.#draft(head, blocked);
+      draft = await this.#draft(head, blocked, returns);
       booked = [];
       return verdict;
     };
@@ -228,9 +229,9 @@ export class Writer {
     });
   }
 
-  async #draft(head: Head, blocked = new Set<string>()): Promise<Draft> {
+  async #draft(head: Head, blocked = new Set<string>(), returns = { left: Infinity }): Promise<Draft> {
     const { network, key } = this.pool.login;
-    const terms: Terms = { network, key, policy: this.policy, blocked };
+    const terms: Terms = { network, key, policy: this.policy, blocked, returns };
     return new Draft(terms, head, await this.#registerAt(head));
   }
 

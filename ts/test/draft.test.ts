@@ -34,7 +34,11 @@ class Ledger {
 
   /** Commits a draft, and reads it back from its bytes as another device would. */
   async write<T>(book: (draft: Draft) => T | Promise<T>, terms: Partial<Terms> = {}): Promise<T> {
-    const draft = new Draft({ network, key: alice, policy: undefined, blocked: new Set(), ...terms }, this.head, this.register);
+    const draft = new Draft(
+      { network, key: alice, policy: undefined, blocked: new Set(), returns: { left: Infinity }, ...terms },
+      this.head,
+      this.register,
+    );
     const result = await book(draft);
     const { transition, next } = await draft.sign();
     this.head = { ...next, ...replay(network, alice, [transition]) };
@@ -172,6 +176,17 @@ test("a return to a full mailbox waits in the chain, and leaves once", async () 
   assert.equal((await ledger.opened(bob)).amount, 20n);
   await ledger.write((draft) => draft.releaseHeld());
   assert.equal(ledger.outputs.length, 0);
+});
+
+test("a forger's returns wait, and hold up neither a credit nor another payer's return", async () => {
+  const ledger = new Ledger();
+  const forged = Array.from({ length: 20 }, () => noteFrom(keyOf(0x72), 1n, zeroHash));
+  await ledger.consume([...forged, noteFrom(bob, 20n, zeroHash), noteFrom(desk, 500n, treasury)], { returns: { left: 3 } });
+  assert.deepEqual([ledger.outputs.length, ledger.dollars], [3, 500n]);
+  await ledger.write((draft) => draft.releaseHeld(), { returns: { left: 2 } });
+  assert(ledger.outputs.some(({ to }) => formatAddress(to) === formatAddress(bob.address)));
+  await ledger.write((draft) => draft.releaseHeld());
+  assert.equal(ledger.outputs.length, 16);
 });
 
 test("a desk that is not trusted does not seem to speak for itself when it passes a payment on", async () => {
