@@ -18,6 +18,8 @@ junk lacks, so the operators' own limit deleted first.
 A public field holds 256 bytes, so a desk that keeps notes now consumes at most 2,048 in a transition. Old operators skip the new tags and keep everything.
 Transitions with nothing kept had also counted toward the limit, so a trickle of junk, or the desk's own payments, evicted orders too. They no longer do.
 
+A takeover still reads every transition since the oldest kept note, so one order that is never handled makes it longer.
+
 What is left: a readable direct note may be an order, and keys are free. So 128 MiB of those still push out the oldest, with warnings and a count.
 
 ## Forged payments held up a desk's wallets
