@@ -50,6 +50,7 @@ type Pool struct {
 
 	mu       sync.Mutex
 	core     *pool.Pool
+	share    share
 	timer    *time.Timer
 	due      time.Time // of the timer; zero if it is stopped
 	verdicts []verdict // to report once the lock is released
@@ -116,8 +117,10 @@ func (p *Pool) With(call func(*pool.Pool)) {
 	if p.life.Err() != nil {
 		p.core.Close()
 	}
+	p.core.Sockets = p.share.sockets()
 	call(p.core)
 	p.setTimer(now, p.core.Step())
+	p.share.hold(p.core.Connected())
 	verdicts := p.verdicts
 	p.verdicts = nil
 	p.mu.Unlock()

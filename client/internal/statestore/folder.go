@@ -25,6 +25,7 @@ const closePatience = 2 * time.Second
 
 type folder struct {
 	guard  *pebbleguard.Guard
+	hurry  func()       // ends any wait for an open file; nil in a snapshot
 	mu     sync.RWMutex // Pebble panics on use after Close
 	closed bool
 	busy   sync.WaitGroup // the opening and the writes, which may outlast their callers
@@ -58,7 +59,9 @@ func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.lock.Unlock())
 	}
-	if err := f.load(dir, f.options(guardedFS{fs, f.guard})); err != nil {
+	var patience context.Context
+	patience, f.hurry = context.WithCancel(context.Background())
+	if err := f.load(dir, f.options(guardedFS{patientFS{fs, patience}, f.guard})); err != nil {
 		return nil, fmt.Errorf("open the state in %s: %w", dir, err)
 	}
 	return f, nil
@@ -214,6 +217,9 @@ func fill(batch *pebble.Batch, edits []Edit) (err error) {
 
 // Close keeps the folder locked for as long as Pebble may still write to it.
 func (f *folder) Close() error {
+	if f.hurry != nil {
+		defer time.AfterFunc(closePatience, f.hurry).Stop()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed {

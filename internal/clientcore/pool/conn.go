@@ -44,6 +44,7 @@ type Conn struct {
 	linger timer
 
 	dialBefore time.Time // the pool's lastDial, until this one began
+	hungBefore int       // dials that were under way when it began, or had been closed to make room
 
 	began     time.Time
 	roundTrip time.Duration // of the dial's first step; 0 until then
@@ -61,8 +62,15 @@ type Conn struct {
 // startDial begins a connection, which takes the place of the operator's present one when it opens.
 func (o *operator) startDial(address string) {
 	p := o.pool
+	p.freeSocket()
 	c := &Conn{Operator: o.number, Address: address, DialTime: o.dialTime(), pool: p, owner: o, began: p.Now, open: map[uint64]*Attempt{}}
 	c.linger.fire = func() { c.Closed(errSilent) }
+	c.hungBefore = p.evicted
+	for _, other := range p.operators {
+		if other.dialing != nil && other.failures == 0 {
+			c.hungBefore++
+		}
+	}
 	o.dialing, c.dialBefore, p.lastDial = c, p.lastDial, p.Now
 	p.conns = append(p.conns, c)
 	c.socket = p.dial(c)
@@ -87,10 +95,13 @@ func (c *Conn) Opened() {
 	}
 	old := o.conn
 	o.conn, o.dialing, o.failures, o.err = c, nil, 0, nil
-	c.heard, c.used = p.Now, p.Now
+	c.heard, c.used, p.evicted = p.Now, p.Now, 0
 	if old != nil {
 		p.after(lingerFor, &old.linger)
 		old.closeIfDone()
+	}
+	if o.welcome() {
+		p.dropSurplus(c)
 	}
 	p.wakeAll()
 }
@@ -119,7 +130,7 @@ func (c *Conn) Closed(cause error) {
 	if o.dialing == c {
 		o.dialing, o.dialEnded = nil, p.Now
 		// Dials are rationed to spare the nodes. One that no node answered must not take the turn of one that would work.
-		if _, answered := errors.AsType[*wire.Problem](cause); !answered && p.lastDial.Equal(c.began) {
+		if _, answered := errors.AsType[*wire.Problem](cause); !answered && cause != errEvicted && p.lastDial.Equal(c.began) {
 			p.lastDial = c.dialBefore
 		}
 	}
@@ -161,7 +172,7 @@ func (c *Conn) Heard(reply wire.Reply, invalid error) {
 		}
 	case *wire.Redirect:
 		// This connection serves until the new one is open, so a node that cannot be reached costs nothing.
-		if o.conn == c && o.dialing == nil && c.pool.since(o.followed) > followEvery {
+		if o.conn == c && o.dialing == nil && c.pool.since(o.followed) > followEvery && c.pool.hasFreeSocket() {
 			o.followed = c.pool.Now
 			o.startDial(body.Address)
 		}

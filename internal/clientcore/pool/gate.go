@@ -188,7 +188,8 @@ func (g *gate) stir() {
 // release sends the requests that there is room for.
 func (g *gate) release() {
 	o, p := g.owner, g.owner.pool
-	if !o.answers() || o.isShunned() && p.since(g.dropped) >= dropEvery && g.anotherIsOpen() {
+	mayLeave := !o.welcome() && p.since(g.dropped) >= dropEvery
+	if mayLeave && g.anotherIsOpen() || !o.answers() { // in this order, since the search for another may close this connection
 		g.dropHeld()
 		return
 	}

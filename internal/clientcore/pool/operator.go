@@ -118,6 +118,9 @@ func (o *operator) cameBack(away time.Duration) {
 	o.shun(min(away, time.Second) + time.Duration(spread))
 }
 
+// welcome reports whether new requests should go here.
+func (o *operator) welcome() bool { return !o.isShunned() }
+
 func (o *operator) isShunned() bool { return o.pool.Now.Before(o.shunned) }
 
 // dropHeld has the requests that wait at its gates pick an operator again.

@@ -14,7 +14,7 @@ const (
 	reachGrace     = 80 * time.Millisecond // to reach the machine
 	handshakeGrace = 25 * time.Millisecond // and once it has, at the least, for the node's welcome
 
-	surplusDialEvery = time.Second      // for a client that holds more sockets than operators may be down
+	surplusDialEvery = time.Second      // for a client that has tried more operators than may be down
 	busyDialEvery    = 10 * time.Second // for one that has a spare, and has been told "busy"
 	replaceAfter     = time.Second      // of silence, if no other operator will do
 
@@ -49,7 +49,7 @@ func (p *Pool) LookEvery() time.Duration {
 
 // choose returns the operator to use, or to wait for. It tries the cheapest ways first.
 func (p *Pool) choose(prefer int, avoid set) *operator {
-	welcome := func(o *operator) bool { return !avoid.has(o.number) && !o.isShunned() }
+	welcome := func(o *operator) bool { return !avoid.has(o.number) && o.welcome() }
 	if prefer != None && welcome(p.operator(prefer)) && p.operator(prefer).rouse() {
 		return p.operator(prefer)
 	}
@@ -90,14 +90,14 @@ func (o *operator) rouse() bool {
 }
 
 // mayDial reports whether a dial may start, after this many backoffs if the last one failed.
-// Some one of a minority and one more operators is up. So a client that holds that many sockets
+// Some one of a minority and one more operators is up. So a client that has tried that many
 // and still finds none that will do is more likely in an overload, which handshakes would feed.
 func (o *operator) mayDial(backoffs time.Duration) bool {
 	p := o.pool
 	switch {
-	case o.dialing != nil:
+	case o.dialing != nil, !p.hasFreeSocket():
 		return false
-	case len(p.conns) > p.minority() && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
+	case len(p.conns)+p.evicted > p.minority() && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
 		return false
 	case len(p.conns) > 1 && p.since(p.lastDial) < busyDialEvery && slices.ContainsFunc(p.operators, (*operator).upAndBusy):
 		return false
@@ -106,23 +106,6 @@ func (o *operator) mayDial(backoffs time.Duration) bool {
 }
 
 func (o *operator) upAndBusy() bool { return o.busy() && o.conn != nil && !o.conn.silent() }
-
-// grace is how long a dial may take before another starts beside it.
-func (c *Conn) grace() time.Duration {
-	p := c.pool
-	grace := reachGrace
-	if c.roundTrip != 0 {
-		grace = max(handshakeGrace, 6*c.roundTrip)
-	}
-	grace = max(grace, p.quickest()*2/3) + p.Lag
-	// Each earlier dial that hangs makes it longer, or one slow handshake would set off four more.
-	for _, earlier := range p.conns[:slices.Index(p.conns, c)] {
-		if earlier.owner.dialing == earlier && earlier.owner.failures == 0 {
-			grace *= 3
-		}
-	}
-	return grace
-}
 
 // replaceDeadLink dials again the operator that has been silent longest. A firewall or a change of
 // network can kill a connection and tell neither end. The old one lingers, in case it was only slow.
@@ -150,7 +133,7 @@ func (p *Pool) Tidy() {
 		case c != nil && c.deadFor(deadTime):
 			c.Closed(errSilent)
 		case p.Bulk, p.closed:
-		case live == 2:
+		case live == min(2, p.mostSockets()):
 			if c != nil && len(c.open) == 0 && p.since(c.used) > surplusIdle {
 				c.Closed(errUnused)
 			}
@@ -158,7 +141,7 @@ func (p *Pool) Tidy() {
 			if o.mayDial(16) {
 				o.startDial("")
 			}
-			if o.failures == 0 && (o.dialing == nil || p.since(o.dialing.began) < tidyEvery/2) {
+			if o.failures == 0 && (o.dialing == nil && p.hasFreeSocket() || o.dialing != nil && p.since(o.dialing.began) < tidyEvery/2) {
 				live++
 			}
 		case live == 0 && !o.isShunned() && !o.answers(), c.silent():

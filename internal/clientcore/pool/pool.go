@@ -6,6 +6,7 @@
 //	conn.go      one connection: its requests, replies and signs of life
 //	operator.go  what is known of one operator
 //	pick.go      which operator to use, and when to dial
+//	sockets.go   how many sockets a client holds, and which gives way
 //	attempt.go   one request at one operator, and what its fate teaches
 //	gate.go      holding requests back from a busy operator
 //	retrier.go   one request's attempts
@@ -59,6 +60,9 @@ type Pool struct {
 	Now time.Time
 	Lag time.Duration // what the client's own shortage of CPU may add to a round trip
 
+	// Sockets, unless it is 0, is the most that the process can spare for this client.
+	Sockets int
+
 	dial      func(*Conn) Socket
 	random    *rand.Rand
 	operators []*operator // in order of preference
@@ -71,6 +75,7 @@ type Pool struct {
 
 	hedges   float64 // the budget
 	lastDial time.Time
+	evicted  int // sockets closed to make room, since a dial last succeeded
 	nextTidy time.Time
 	races    races
 	reposts  reposts
@@ -104,6 +109,9 @@ func (p *Pool) Close() {
 	}
 	p.wakeAll()
 }
+
+// Connected reports whether the pool holds any socket.
+func (p *Pool) Connected() bool { return len(p.conns) > 0 }
 
 func (p *Pool) operator(number int) *operator {
 	return p.operators[slices.Index(p.Operators, number)]

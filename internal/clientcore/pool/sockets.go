@@ -1,0 +1,92 @@
+package pool
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+)
+
+var errEvicted = errors.New("it did not answer, and its socket was needed for another operator")
+
+// mostSockets bounds the connections and dials. Among a minority and one more operators,
+// some one is up. A process with many clients may allow each fewer.
+func (p *Pool) mostSockets() int {
+	enough := max(p.minority()+1, 2) // even one operator's connection may need a replacement
+	return min(enough, cmp.Or(p.Sockets, enough))
+}
+
+// hasFreeSocket reports whether a dial can start without closing anything that is of use.
+func (p *Pool) hasFreeSocket() bool { return len(p.conns) < p.mostSockets() || p.leastUseful() != nil }
+
+// freeSocket makes room for a dial, once hasFreeSocket has said that it can.
+func (p *Pool) freeSocket() {
+	if len(p.conns) < p.mostSockets() {
+		return
+	}
+	c := p.leastUseful()
+	if c.idleAndUnwelcome() {
+		c.Closed(errUnused)
+	} else {
+		c.owner.shun(deadTime) // the others get their turns first
+		c.Closed(errEvicted)
+	}
+	p.evicted++
+}
+
+// leastUseful returns the oldest socket that may be closed, or nil. One that owes answers
+// and is alive never may: a write that it would have declined would be left in doubt.
+func (p *Pool) leastUseful() *Conn {
+	for _, useless := range []func(*Conn) bool{(*Conn).hangs, (*Conn).idleAndUnwelcome, (*Conn).dead} {
+		for _, c := range p.conns {
+			if useless(c) {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Conn) hangs() bool { return c.owner.dialing == c && c.pool.since(c.began) >= c.grace() }
+
+// idleAndUnwelcome gives way to one dial at a time, or dials of operators that are down would push out those that are up.
+func (c *Conn) idleAndUnwelcome() bool {
+	dialing := slices.ContainsFunc(c.pool.operators, func(o *operator) bool { return o.dialing != nil })
+	return c.owner.conn == c && len(c.open) == 0 && !c.silent() && !c.owner.welcome() && !dialing
+}
+
+func (c *Conn) dead() bool { return c.deadFor(0) }
+
+// dropSurplus ends a race of dials, once one has won. It keeps one spare, which is a connection if there is one.
+func (p *Pool) dropSurplus(winner *Conn) {
+	var others []*Conn
+	for _, o := range p.operators {
+		if c := o.conn; c != nil && c != winner && !c.silent() && o.welcome() {
+			others = append(others, c)
+		}
+	}
+	for _, o := range p.operators {
+		if o.conn == nil && o.dialing != nil && o.failures == 0 {
+			others = append(others, o.dialing)
+		}
+	}
+	for i, c := range others {
+		if i > 0 && len(c.open) == 0 {
+			c.Closed(errUnused)
+		}
+	}
+}
+
+// grace is how long a dial may take before another starts beside it, or in its place.
+func (c *Conn) grace() time.Duration {
+	grace := reachGrace
+	if c.roundTrip != 0 {
+		grace = max(handshakeGrace, 6*c.roundTrip)
+	}
+	grace = max(grace, c.pool.quickest()*2/3) + c.pool.Lag
+	// Each earlier dial that hung makes it longer. Otherwise one slow handshake would set off four more, and on a slow line none would end.
+	for range min(c.hungBefore, 5) {
+		grace *= 3
+	}
+	return grace
+}
