@@ -144,6 +144,7 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 
 // serve answers a call here. It never forwards, so a wrong view of placement costs a retry.
 func (c *Core) serve(caller host.Caller, call *wire.Call) {
+	c.weigh(call.Body)
 	lagging := c.h.Lagging() && caller.IsClient()
 	if m, ok := call.Body.(*wire.Send); ok {
 		if lagging {

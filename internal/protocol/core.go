@@ -79,6 +79,7 @@ type Core struct {
 	reads    *read.Reads
 	catchUp  *catchup.CatchUp
 	siblings map[uint32]*sibling
+	work     []time.Duration // by shard
 }
 
 // Found writes one of an operator's first disks, current in these shards.

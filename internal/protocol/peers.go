@@ -19,6 +19,7 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 		if from.Operator == c.h.Self.Operator && c.h.Recent(e) {
 			c.freezeIfAsked(&e.Messages[i])
 		}
+		c.weigh(e.Messages[i].Body)
 		c.dispatch(from, &e.Messages[i])
 	}
 }
