@@ -12,7 +12,7 @@ const (
 	reasonDeskLeft       = "the desk has left its account"
 	reasonReturnCameBack = "this was sent back, but its payer has left its account"
 	reasonBounceSealed   = "it brings back a payment to a desk that has left, which is read when it is received"
-	reasonBounceLost     = "it brings back a payment to a desk that has left, which an earlier release made, so its amount is unknown"
+	reasonBounceLost     = "it brings back a payment to a desk that has left, which an earlier release made: it waits for the state folder that paid it"
 )
 
 // describeBounce returns what can be seen of a bounce without the register.
@@ -42,7 +42,10 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 	paid, _ := bounce.Bounced() // describeBounce has read it
 	content, err := seal.OpenOwn(w.client.net, w.key, paid, ledger.SaltOf(tags))
 	if err != nil {
-		return
+		var known bool
+		if content, known = w.recallOutput(note.Returns); !known {
+			return
+		}
 	}
 	origin := note.Returns
 	note.Asset, note.Amount, note.Route, note.Discarded = content.Asset, content.Amount, content.Route, ""
@@ -55,6 +58,23 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 		note.Memo, note.Returns = []byte(reasonReturnCameBack), nil
 	}
 }
+
+// recallOutput finds an output in this folder's events. Earlier releases recorded no salt, so only those say what one held.
+func (w *Writer) recallOutput(origin *Origin) (content seal.Content, known bool) {
+	e, err := w.book.eventAfter(origin.Number - 1)
+	if err != nil {
+		return content, false
+	}
+	for _, out := range e.outputs() {
+		if *out.id == origin.Note {
+			return seal.Content{Asset: out.Asset, Amount: out.Amount, Route: out.route}, true
+		}
+	}
+	return content, false
+}
+
+// mustWait reports a bounce whose amount is unknown. Consuming it would lose that money.
+func (n *Incoming) mustWait() bool { return n.Stamp.IsBounce() && n.Discarded == reasonBounceLost }
 
 // takeBounce books an opened bounce, and returns why it is not credited.
 func (d *draft) takeBounce(note *Incoming) (reason string) {

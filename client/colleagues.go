@@ -62,7 +62,7 @@ func (w *Writer) meetSenders(ctx context.Context, a *arrivals) (err error) {
 	}
 	for i := len(a.sealed) - 1; i >= 0; i-- {
 		if unknown(a.sealed[i]) {
-			a.sealed, a.places = slices.Delete(a.sealed, i, i+1), slices.Delete(a.places, i, i+1)
+			a.leave(i)
 		}
 	}
 	return nil

@@ -87,8 +87,9 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	tags, at := d.get(ledger.TagsKey(origin.Number)), int(origin.Index)*ledger.TagBytes
 	tag := ledger.TagOf(d.net, d.key, origin.Note, note.From, note.Asset, note.Amount, &paidRoute)
 	returnedKey := ledger.ReturnedKey(origin.Number, origin.Index)
+	tagged := at+ledger.TagBytes <= len(tags) && ledger.Tag(tags[at:]) == tag
 	switch {
-	case origin.Partition != d.key.Address() || at+ledger.TagBytes > len(tags) || ledger.Tag(tags[at:]) != tag:
+	case origin.Partition != d.key.Address() || !tagged && !note.Stamp.IsBounce(): // the writer itself says what a bounce holds
 		return reasonNeverPaid
 	case d.get(returnedKey) != nil:
 		return reasonReturnedTwice

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -16,6 +18,14 @@ func (c *Client) Submit(ctx context.Context, key Key, t *format.Transition) erro
 	claim := format.Claim{Counter: uint64(time.Now().UnixMicro())}
 	_, _, err := link.Do[*Stretch](ctx, c.pool, link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}, nil)
 	return err
+}
+
+// ForgetTags leaves this folder with no tags and no salt for a transition, as the first release did.
+func (w *Writer) ForgetTags(number uint64) error {
+	if err := w.book.write(); err != nil {
+		return err
+	}
+	return w.book.write(statestore.Edit{Key: recordPrefix + ledger.TagsKey(number)})
 }
 
 // HeldReturn returns the register's record of a return that waits for room.

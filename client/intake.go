@@ -45,6 +45,16 @@ type arrivals struct {
 	opened []Incoming
 }
 
+// leave takes out a note, which goes on waiting in the mailbox.
+func (a *arrivals) leave(i int) {
+	a.places, a.sizes = slices.Delete(a.places, i, i+1), slices.Delete(a.sizes, i, i+1)
+	if a.opened == nil {
+		a.sealed = slices.Delete(a.sealed, i, i+1)
+	} else {
+		a.opened = slices.Delete(a.opened, i, i+1)
+	}
+}
+
 // restartIntake forgets the notes that are in no transition, and has them fetched again.
 func (w *Writer) restartIntake() {
 	in := &w.intake
@@ -127,10 +137,15 @@ func (in *intake) sift(pass context.Context, page *wire.Page) *arrivals {
 }
 
 func (in *intake) push(pass context.Context, a *arrivals) {
+	for i := len(a.opened) - 1; i >= 0; i-- {
+		if a.opened[i].mustWait() {
+			a.leave(i)
+		}
+	}
 	weight := weigh(a.opened)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if pass == in.pass {
+	if pass == in.pass && len(a.opened) > 0 {
 		in.queue, in.count, in.weight = append(in.queue, a), in.count+len(a.opened), in.weight+weight
 	}
 }

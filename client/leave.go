@@ -6,9 +6,15 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
 )
+
+const deliveryPoll = 100 * time.Millisecond
 
 // ErrStranded reports a desk whose leaving could lose money for good. Nothing has changed.
 var ErrStranded = errors.New("money could be lost for good")
@@ -89,11 +95,18 @@ func (w *Writer) checkWoundUp(ctx context.Context) (leaving bool, err error) {
 		return false, err
 	}
 	leaving = standing.Leaving != nil
+	account, err := w.client.joinedAccount(ctx, w.key)
+	if err != nil {
+		return leaving, err
+	}
+	if err := w.client.awaitEarlierLeavers(ctx, w.key.Address(), account); err != nil {
+		return leaving, err
+	}
 	for note, err := range w.client.Inbox(ctx, w.key) {
 		if err != nil {
 			return leaving, err
 		}
-		if !leaving || note.Stamp.IsBounce() { // the closing sends back all but a bounce
+		if !leaving || cannotGoBack(account, note.Stamp) {
 			return leaving, stranded("this desk has waiting notes. Consume them and pay what they bring to a desk that stays, or hand over to one")
 		}
 	}
@@ -108,6 +121,55 @@ func (w *Writer) checkWoundUp(ctx context.Context) (leaving bool, err error) {
 		return leaving, err
 	}
 	return leaving, w.checkRegister(ctx)
+}
+
+// cannotGoBack reports a note that the closing of its mailbox would lose: a bounce, or the payment of a desk that has left.
+func cannotGoBack(account *Account, stamp *Stamp) bool {
+	return stamp.IsBounce() || stamp != nil && account.HasLeft(stamp.Partition)
+}
+
+// joinedAccount returns the account that a key's chain is bound to, with all its amendments.
+func (c *Client) joinedAccount(ctx context.Context, key Key) (*Account, error) {
+	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address()}, 0)
+	if err != nil || page.Account == nil {
+		return nil, err
+	}
+	return c.Latest(ctx, key, page.Account)
+}
+
+// awaitEarlierLeavers waits until nothing is on its way between a desk and those that left before it. What they
+// paid it or sent back is then in its mailbox. Amendments come in one order, so of any two desks the later one does this.
+func (c *Client) awaitEarlierLeavers(ctx context.Context, desk Address, account *Account) error {
+	if account == nil {
+		return nil
+	}
+	for _, earlier := range account.Roster().Left {
+		if _, err := c.awaitDelivery(ctx, desk, earlier); err != nil {
+			return err
+		}
+		standing, err := c.awaitDelivery(ctx, earlier, desk) // second, since what reached it comes back
+		if err != nil {
+			return err
+		}
+		if !standing.Closed {
+			return stranded(fmt.Sprintf("%v has left, and its chain is not closed yet. Apply that change again", earlier))
+		}
+	}
+	return nil
+}
+
+// awaitDelivery waits until a chain that is leaving or closed has nothing on its way to a mailbox.
+func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Standing, error) {
+	for began := time.Now(); ; pause.For(ctx, deliveryPoll) {
+		call := link.Call{Body: &wire.AskStanding{Mailbox: from, Towards: &to}}
+		standing, _, err := link.Do[*wire.Standing](ctx, c.pool, call, nil)
+		if err != nil || !standing.Sending {
+			return standing, err
+		}
+		if time.Since(began) > c.pool.Timeout {
+			return nil, stranded(fmt.Sprintf("notes are still on their way from %v to %v. Try again later", from, to))
+		}
+	}
 }
 
 func (w *Writer) checkRegister(ctx context.Context) error {

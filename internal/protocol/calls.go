@@ -182,7 +182,7 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	case *wire.Lookup:
 		c.reads.Lookup(s, caller, m)
 	case *wire.AskStanding:
-		c.reads.Standing(s, caller, m)
+		c.standing(s, caller, m)
 	case *wire.ReadRoot:
 		reader := read.Reader{Address: *call.Key, Custody: custody}
 		c.accounts.Read(s, caller, &m.Account, c.lanes.Space != lane.Roomy, func(root *format.Root) {

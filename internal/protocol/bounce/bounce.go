@@ -1,7 +1,7 @@
 // Package bounce sends the payments that wait for a closed chain back to their payers.
 //
-// Each replica does so by itself, and again after a restart. They all make the same
-// bounce of a payment, so its payer consumes it once. The payment stays in the closed mailbox.
+// Each replica does so by itself. They all make the same bounce of a payment, so its payer consumes it once.
+// The payment stays in the closed mailbox, and the replica records how far it has come.
 package bounce
 
 import (
@@ -45,11 +45,14 @@ type job struct {
 	next   uint64  // the arrival of the first run that it has not read
 	queue  []place // of payments to send back
 	failed []place // and of those that wait for another try
+
+	unsent map[format.Address]int // the payments that were read and have not gone back, by payer
 }
 
 type place struct {
-	run  format.Position
-	note format.NoteID
+	run   format.Position
+	note  format.NoteID
+	payer format.Address
 }
 
 // New returns the bounces of a node.
@@ -61,12 +64,30 @@ func New(h *host.Host, boxes *mailbox.Boxes, chains *chain.Chains) *Bounces {
 func (b *Bounces) Wake(name format.Address) {
 	j := b.jobs[name]
 	if shard := b.h.ShardOf(name); j == nil || j.shard != shard {
-		j = &job{Bounces: b, name: name, shard: shard}
+		j = &job{Bounces: b, name: name, shard: shard, unsent: map[format.Address]int{}}
+		b.h.Disk.Load(j.progressKey(), (*host.Count)(&j.next))
 		b.jobs[name] = j
 	}
 	if !j.busy {
 		j.busy = true
 		b.h.After(time.Duration(1+b.h.Self.Operator)*turnGap, j.step)
+	}
+}
+
+// MayWait reports whether a closed chain's mailbox may hold a payment that has yet to go back to a payer.
+func (b *Bounces) MayWait(name, payer format.Address) bool {
+	j := b.jobs[name]
+	return j == nil || j.shard != b.h.ShardOf(name) || j.next < b.boxes.Usage(name).End || j.unsent[payer] > 0
+}
+
+// progressKey holds the arrival before which every payment has gone back.
+func (j *job) progressKey() host.Key { return host.TableClosed.Key(j.shard.ID).Name(j.name) }
+
+// done counts a payment that has gone back, or was consumed.
+func (j *job) done(at place) {
+	j.unsent[at.payer]--
+	if j.unsent[at.payer] == 0 {
+		delete(j.unsent, at.payer)
 	}
 }
 
@@ -86,7 +107,8 @@ func (j *job) step() {
 		j.queue, j.failed = j.failed, nil
 		j.retry()
 	default:
-		j.busy = false
+		j.busy, j.next = false, max(j.next, j.boxes.Usage(j.name).End)
+		j.h.Disk.Save(j.progressKey(), new(host.Count(j.next)))
 	}
 }
 
@@ -97,8 +119,9 @@ func (j *job) readPage() (read bool) {
 	bytes := 0
 	j.boxes.Scan(j.name, j.next, j.boxes.Usage(j.name).End, func(r *mailbox.Stored) bool {
 		for i := range r.Notes {
-			if r.Notes[i].Bounces() {
-				j.queue = append(j.queue, place{r.Position, r.Notes[i].ID})
+			if note := &r.Notes[i]; note.Bounces() {
+				j.queue = append(j.queue, place{r.Position, note.ID, note.Stamp.Partition})
+				j.unsent[note.Stamp.Partition]++
 			}
 		}
 		j.next, bytes = r.Arrival+1, bytes+r.Size()
@@ -132,6 +155,7 @@ func (j *job) sendPage() {
 	for bytes := 0; len(j.queue) > 0 && bytes < pageBytes && len(notes) < format.MaxRun; j.queue = j.queue[1:] {
 		at := j.queue[0]
 		if consumed(at.note) {
+			j.done(at)
 			continue
 		}
 		if run.Position != at.run {
@@ -140,6 +164,8 @@ func (j *job) sendPage() {
 		if i := slices.IndexFunc(run.Notes, func(n format.Note) bool { return n.ID == at.note }); i >= 0 {
 			notes, places = append(notes, format.Bounce(j.h.Net, account, &run.Notes[i])), append(places, at)
 			bytes += run.Notes[i].Size()
+		} else {
+			j.done(at)
 		}
 	}
 	if len(notes) == 0 {
@@ -160,7 +186,9 @@ func (j *job) sendPage() {
 		return unanswered <= 0
 	}, func() {
 		for i := range notes {
-			if !saved[notes[i].ID] {
+			if saved[notes[i].ID] {
+				j.done(places[i])
+			} else {
 				j.failed = append(j.failed, places[i])
 			}
 		}
