@@ -285,15 +285,33 @@ func TestStatusDoubtsASiblingThatDroppedItsConnectionAndIsSilent(t *testing.T) {
 
 // A lateConn holds back each write while late is set.
 type lateConn struct {
-	net.Conn
-	late *atomic.Bool
+	*net.TCPConn
+	late  *atomic.Bool
+	since time.Time // when the write that waits was first tried
 }
 
-func (c lateConn) Write(p []byte) (int, error) {
+const lateBy = 400 * time.Millisecond // longer than a status waits for a sibling
+
+func (c *lateConn) Write(p []byte) (int, error) {
 	if c.late.Load() {
-		time.Sleep(400 * time.Millisecond) // longer than a status waits for a sibling
+		time.Sleep(lateBy)
 	}
-	return c.Conn.Write(p)
+	return c.TCPConn.Write(p)
+}
+
+// Held implements transport.Faulty.
+func (c *lateConn) Held(writing bool) bool {
+	if !writing || !c.late.Load() {
+		return false
+	}
+	if c.since.IsZero() {
+		c.since = time.Now()
+	}
+	if time.Since(c.since) < lateBy {
+		return true
+	}
+	c.since = time.Time{}
+	return false
 }
 
 func TestStatusCountsASiblingWhoseReportsAreAllLate(t *testing.T) {
@@ -302,7 +320,8 @@ func TestStatusCountsASiblingWhoseReportsAreAllLate(t *testing.T) {
 		if c.Index == 2 {
 			c.Dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {
 				conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-				return lateConn{conn, &late}, err
+				tcp, _ := conn.(*net.TCPConn)
+				return &lateConn{TCPConn: tcp, late: &late}, err
 			}
 		}
 	})

@@ -81,31 +81,34 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	if cfg.Listener != nil {
 		listener = cfg.Listener(listener)
 	}
+	workers, err := transport.NewWorkers(serve.Stations())
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	self, seed := cfg.self(), cfg.Key.Seed()
 	tlsKey := ed25519.NewKeyFromSeed(seed[:])
-	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Data: cfg.Data, Dial: cfg.Dial, Log: cfg.Log, Loop: l, QueueBytes: cfg.queueBytes()})
+	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Data: cfg.Data, Dial: cfg.Dial, Log: cfg.Log, Loop: l, Workers: workers, QueueBytes: cfg.queueBytes()})
 	view := cluster.New(cfg.forCluster(), l, peers)
 	server := serve.New(serve.Config{
 		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
 		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: revoke.NewSet(cfg.Network),
-	})
+	}, workers...)
 	revocations := serve.LoadRevocations(server, cfg.Data)
 	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Revocations: revocations, Disk: d.Config, Key: cfg.Key})
 	server.Health = reports.PublicHealth
 	peers.Answer(peer.TopicLoad, server.AnswerLoad)
 
-	accept := func(conn *transport.Conn) { server.Accept(ctx, conn) }
 	post := func(mail host.Mail) {
 		for _, letter := range mail.Peers {
 			peers.Send(letter.To, letter.Envelope)
 		}
 		server.Answer(mail.Answers)
 	}
-	group.Go(func() error { return l.Run(ctx, loop.Hooks{Post: post, Admit: server.Admit}) })
-	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.room(), accept) })
-	group.Go(func() error { return serveWeb(ctx, cfg, reports.WebRoutes(), accept) })
+	group.Go(func() error { return l.Run(ctx, post) })
+	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.room(), server.Accept) })
+	group.Go(func() error { return serveWeb(ctx, cfg, reports.WebRoutes(), server.Accept) })
 	for _, task := range []func(context.Context) error{server.Run, view.Run, l.WatchDisk, d.Store.Watch, d.Scrub, revocations.Spread, reports.LogWaits, cfg.holdSeat} {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -16,22 +16,27 @@ func serveWeb(ctx context.Context, cfg Config, figures http.Handler, accept func
 	if cfg.Web == "" {
 		return nil
 	}
-	listener, err := listenWeb(ctx, cfg)
+	secure, err := secureWeb(ctx, cfg)
+	if err != nil {
+		return fmt.Errorf("serve browsers: %w", err)
+	}
+	listener, err := net.Listen("tcp", cfg.Web)
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
 	pages := web.WithDirectory(web.Handler(cfg.Network, figures), cfg.Directory)
-	return transport.ServeWeb(ctx, listener, cfg.room(), pages, accept)
+	return transport.ServeWeb(ctx, listener, secure, cfg.room(), pages, accept)
 }
 
-func listenWeb(ctx context.Context, cfg Config) (net.Listener, error) {
+// secureWeb returns nil for plain HTTP.
+func secureWeb(ctx context.Context, cfg Config) (*tls.Config, error) {
 	if cfg.WebCert == "" && cfg.WebKey == "" {
-		return net.Listen("tcp", cfg.Web)
+		return nil, nil
 	}
 	c := &certificate{certFile: cfg.WebCert, keyFile: cfg.WebKey}
 	if err := c.load(); err != nil {
 		return nil, err
 	}
 	go c.reloadOn(ctx, cfg.Reload, cfg.Log)
-	return tls.Listen("tcp", cfg.Web, &tls.Config{GetCertificate: c.get})
+	return &tls.Config{GetCertificate: c.get}, nil
 }

@@ -65,6 +65,9 @@ func (c *gatedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
+// Held implements transport.Faulty.
+func (c *gatedConn) Held(bool) bool { return c.gate.frozen.Load() != nil }
+
 func (c *gatedConn) SyscallConn() (syscall.RawConn, error) {
 	return c.Conn.(syscall.Conn).SyscallConn()
 }

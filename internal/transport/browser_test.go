@@ -15,10 +15,12 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// openAsBrowser connects to a Handler from a foreign origin, and sends the
+// openAsBrowser connects from a foreign origin, and sends the
 // frames under random masks as a browser does.
 func openAsBrowser(t *testing.T, handle func(*Conn), frames ...ws.Frame) net.Conn {
-	server := httptest.NewTLSServer(Handler(handle))
+	server := httptest.NewUnstartedServer(browsers(handle))
+	server.Listener = sockets{server.Listener}
+	server.StartTLS()
 	t.Cleanup(server.Close)
 	config := server.Client().Transport.(*http.Transport).TLSClientConfig
 	dialer := ws.Dialer{TLSConfig: config, Header: ws.HandshakeHeaderString("Origin: https://wallet.example\r\n")}
@@ -33,8 +35,13 @@ func openAsBrowser(t *testing.T, handle func(*Conn), frames ...ws.Frame) net.Con
 }
 
 func TestBrowserFragmentsPingsAndCloses(t *testing.T) {
+	t.Run("read", func(t *testing.T) { sendFragmentsAPingAndAClose(t, echo) })
+	t.Run("served by a worker", func(t *testing.T) { sendFragmentsAPingAndAClose(t, servedEcho(runWorker(t), nil)) })
+}
+
+func sendFragmentsAPingAndAClose(t *testing.T, handle func(*Conn)) {
 	sent := randomFrame(200_000)
-	c := openAsBrowser(t, echo,
+	c := openAsBrowser(t, handle,
 		ws.NewFrame(ws.OpBinary, false, sent[:131_001]),
 		ws.NewPingFrame([]byte("hello")),
 		ws.NewFrame(ws.OpContinuation, true, sent[131_001:]),
@@ -68,7 +75,9 @@ func TestBadFramesAreRefused(t *testing.T) {
 }
 
 func TestPlainRequestIsRefused(t *testing.T) {
-	server := httptest.NewServer(Handler(func(*Conn) { t.Error("handler ran") }))
+	server := httptest.NewUnstartedServer(browsers(func(*Conn) { t.Error("handler ran") }))
+	server.Listener = sockets{server.Listener}
+	server.Start()
 	defer server.Close()
 	response, err := server.Client().Get(server.URL)
 	try.OK(t, err)

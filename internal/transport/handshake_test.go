@@ -53,7 +53,7 @@ func TestADialerThatHasGivenUpCostsNoHandshake(t *testing.T) {
 func TestSilentDialersHoldNoTurnToCompute(t *testing.T) {
 	s := serve(t, listen(t), 1, func(c *Conn) { _, _ = c.Read() })
 	var silent []net.Conn
-	for range 2 * maxWorkers {
+	for range 2 * mostComputing {
 		c, err := net.Dial("tcp", s.addr)
 		try.OK(t, err)
 		t.Cleanup(func() { _ = c.Close() })

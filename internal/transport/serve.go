@@ -10,11 +10,11 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -23,7 +23,7 @@ const (
 	// dial others, and unpaced, that would make all of them slow.
 	handshakesPerCore = 400
 	handshakeBurst    = 64
-	maxWorkers        = 4
+	mostComputing     = 4 // handshakes at once
 	// acceptPause is the wait after a failed accept, such as for lack of files.
 	acceptPause = 50 * time.Millisecond
 )
@@ -52,7 +52,6 @@ func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, room Ro
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}
-	defer s.closePollers()
 	defer s.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -85,8 +84,6 @@ type server struct {
 	anonymous, keyed *semaphore.Weighted
 	opening          lobby
 	computing        turns
-	pollers          []*poller
-	accepted         atomic.Uint64
 	running          sync.WaitGroup
 }
 
@@ -102,33 +99,14 @@ func newServer(self ed25519.PrivateKey, room Room, handle func(*Conn)) (*server,
 		return nil, err
 	}
 	config.ClientAuth = tls.RequestClientCert
-	s := &server{
+	return &server{
 		config:    config,
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
-		computing: make(turns, Workers()),
+		computing: make(turns, min(max(runtime.GOMAXPROCS(0)/4, 1), mostComputing)),
 		opening:   lobby{size: room.Handshakes},
-	}
-	for range Workers() {
-		p, err := newPoller()
-		if err != nil {
-			s.closePollers()
-			return nil, err
-		}
-		s.pollers = append(s.pollers, p)
-	}
-	return s, nil
-}
-
-// Workers is how many goroutines should share the reading of a node's clients, and how many the writing.
-// Each is a fifth or so of a node's work. More than are needed would only find less to do each time that they wake.
-func Workers() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), maxWorkers) }
-
-func (s *server) closePollers() {
-	for _, p := range s.pollers {
-		p.close()
-	}
+	}, nil
 }
 
 // open takes an accepted socket through its handshakes and starts its handler.
@@ -177,7 +155,15 @@ func (s *server) handshake(sock *socket) (c *Conn, place *semaphore.Weighted, er
 		place = room
 		return ws.HandshakeHeaderString(""), nil
 	}}.Upgrade(&cappedStream{stream, maxUpgradeBytes})
-	c = newConn(sock, stream, stream, ws.StateServerSide, peer)
-	c.poller = s.pollers[s.accepted.Add(1)%uint64(len(s.pollers))]
-	return c, place, err
+	return newConn(sock, stream, stream, ws.StateServerSide, peer), place, err
+}
+
+// hungUp reports whether the other end has closed a connection.
+func hungUp(conn net.Conn) (closed bool) {
+	_ = withDescriptor(conn, func(fd int) error {
+		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
+		closed = ready > 0
+		return err
+	})
+	return closed
 }

@@ -4,28 +4,23 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"io"
 	"net"
-	"os"
 	"sync"
-	"time"
+	"syscall"
 )
 
 const gatherSize = 256 << 10
 
 var gatherBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, gatherSize) }}
 
-// socket lies under TLS, which would otherwise make a system call for every
-// 16 KiB record of a long frame.
+// socket lies under TLS. It gathers writes, since TLS would make a system call for
+// every 16 KiB record of a long frame, and it lets a Worker take the reads and writes over.
 type socket struct {
 	net.Conn
+	stream  io.ReadWriter // the Conn, and then the worker's line
 	closed  chan struct{}
 	closing sync.Once
-
-	// These belong to the reader.
-	eager   bool
-	ready   bool   // a poll has shown that the next Read will not wait
-	peeking bool   // Read fails at once
-	aside   func() // is called before a Read that may wait
 
 	turns turns // nil once the handshake is over
 
@@ -33,17 +28,29 @@ type socket struct {
 	gathered *bufio.Writer
 }
 
-func newSocket(raw net.Conn) *socket { return &socket{Conn: raw, closed: make(chan struct{})} }
+func newSocket(raw net.Conn) *socket {
+	return &socket{Conn: raw, stream: raw, closed: make(chan struct{})}
+}
 
 func (s *socket) Close() error {
 	s.closing.Do(func() { close(s.closed) })
 	return s.Conn.Close()
 }
 
-func (s *socket) stepAside() {
-	if s.aside != nil {
-		s.aside()
+// withDescriptor lends use the system's name for a connection.
+func withDescriptor(conn net.Conn, use func(fd int) error) error {
+	tcp, ok := conn.(syscall.Conn)
+	if !ok {
+		return errors.New("the connection is not a socket")
 	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if failed := raw.Control(func(fd uintptr) { err = use(int(fd)) }); failed != nil {
+		return failed
+	}
+	return err
 }
 
 // turns has a place for each handshake that may compute at once. A burst of them
@@ -63,6 +70,14 @@ func (s *socket) takeTurns(t turns) (done func()) {
 	}
 }
 
+func (s *socket) Read(p []byte) (int, error) {
+	if s.turns != nil {
+		s.turns.give()
+		defer s.turns.take()
+	}
+	return s.stream.Read(p)
+}
+
 func (s *socket) Write(p []byte) (int, error) {
 	if s.turns != nil {
 		s.turns.give()
@@ -73,15 +88,19 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.gathered != nil {
 		return s.gathered.Write(p)
 	}
-	return s.Conn.Write(p)
+	return s.stream.Write(p)
 }
 
-// gather joins the writes made during fill into as few system calls as it can.
+// gather joins the writes made during fill into as few system calls as it can. Calls may nest.
 func (s *socket) gather(fill func() error) error {
+	s.mu.Lock()
+	if s.gathered != nil {
+		s.mu.Unlock()
+		return fill()
+	}
 	w := gatherBuffers.Get().(*bufio.Writer)
 	defer gatherBuffers.Put(w)
-	w.Reset(s.Conn)
-	s.mu.Lock()
+	w.Reset(s.stream)
 	s.gathered = w
 	s.mu.Unlock()
 
@@ -91,36 +110,4 @@ func (s *socket) gather(fill func() error) error {
 	defer s.mu.Unlock()
 	s.gathered = nil
 	return cmp.Or(err, w.Flush())
-}
-
-const (
-	lookEvery = 2 * time.Millisecond
-	looks     = 8 // after the last data, so that a quiet connection costs nothing
-)
-
-func (s *socket) Read(p []byte) (int, error) {
-	if s.turns != nil {
-		s.turns.give()
-		defer s.turns.take()
-	}
-	if s.peeking {
-		return 0, os.ErrDeadlineExceeded // which TLS survives
-	}
-	if !s.ready {
-		s.stepAside()
-	}
-	s.ready = false
-	for left := looks; s.eager && left >= 0; left-- {
-		var deadline time.Time
-		if left > 0 {
-			deadline = time.Now().Add(lookEvery)
-		}
-		if err := s.SetReadDeadline(deadline); err != nil {
-			return 0, err
-		}
-		if n, err := s.Conn.Read(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-			return n, err
-		}
-	}
-	return s.Conn.Read(p)
 }

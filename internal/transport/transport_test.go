@@ -261,7 +261,7 @@ func (c *countingConn) Write(p []byte) (int, error) {
 func TestAFrameIsOneWrite(t *testing.T) {
 	c := serve(t, listen(t), 1, echo).dial(t, nil)
 	counter := &countingConn{Conn: c.socket.Conn}
-	c.socket.Conn = counter
+	c.socket.stream = counter
 	for i, size := range []int{700, 5000, 240 << 10} {
 		roundTrip(t, c, size)
 		if counter.writes != i+1 {

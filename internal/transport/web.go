@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log"
@@ -16,10 +17,14 @@ import (
 const RelayPath = "/relay"
 
 // ServeWeb is Serve for browsers: it serves frames at RelayPath, and pages at
-// every other path. For HTTPS, l is a TLS listener. A request for a page has
+// every other path. With secure, that is HTTPS. A request for a page has
 // the time and the room of a handshake. ServeWeb closes l.
-func ServeWeb(ctx context.Context, l net.Listener, room Room, pages http.Handler, handle func(*Conn)) error {
-	places, relay := semaphore.NewWeighted(int64(room.Clients)), Handler(handle)
+func ServeWeb(ctx context.Context, l net.Listener, secure *tls.Config, room Room, pages http.Handler, handle func(*Conn)) error {
+	l = sockets{l}
+	if secure != nil {
+		l = tls.NewListener(l, secure)
+	}
+	places, relay := semaphore.NewWeighted(int64(room.Clients)), browsers(handle)
 	mux := http.NewServeMux()
 	mux.Handle("/", pages)
 	mux.HandleFunc(RelayPath, func(w http.ResponseWriter, r *http.Request) {

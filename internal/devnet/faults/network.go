@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -22,7 +23,10 @@ func (m *Machine) Dial(ctx context.Context, operator int, addr string) (net.Conn
 		return nil, err
 	}
 	if trips := m.RoundTripMS; operator < len(trips) && trips[operator] > 0 {
-		conn = lengthen(conn, time.Duration(trips[operator]/2*float64(time.Millisecond)))
+		conn, err = lengthen(conn, time.Duration(trips[operator]/2*float64(time.Millisecond)))
+		if err != nil {
+			return nil, err
+		}
 	}
 	return &link{Conn: conn, machine: m}, nil
 }
@@ -50,6 +54,7 @@ type link struct {
 	machine         *Machine
 	closed          atomic.Bool
 	readBy, writeBy atomic.Pointer[time.Time]
+	readAt, writeAt time.Time // when a lost packet is sent again; only a worker touches them
 }
 
 func (l *link) Read(p []byte) (int, error) {
@@ -88,6 +93,22 @@ func (l *link) pass(deadline *atomic.Pointer[time.Time]) error {
 	}
 }
 
+// Held implements transport.Faulty. It is pass for a caller that cannot wait.
+func (l *link) Held(writing bool) bool {
+	again := &l.readAt
+	if writing {
+		again = &l.writeAt
+	}
+	switch c := l.machine.now(); {
+	case c.Isolated, !again.IsZero() && time.Now().Before(*again):
+		return true
+	case c.LossPercent > 0 && rand.Float64()*100 < c.LossPercent:
+		*again = time.Now().Add(retransmitAfter)
+		return true
+	}
+	return false
+}
+
 // SyscallConn lets a node poll the connection, as it does any other.
 func (l *link) SyscallConn() (syscall.RawConn, error) { return l.Conn.(syscall.Conn).SyscallConn() }
 
@@ -113,11 +134,25 @@ func (l *link) SetWriteDeadline(t time.Time) error {
 }
 
 // lengthen returns a connection to the same peer that is slower by delay, each way.
-func lengthen(far net.Conn, delay time.Duration) net.Conn {
-	near, middle := net.Pipe()
+func lengthen(far net.Conn, delay time.Duration) (net.Conn, error) {
+	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, errors.Join(err, far.Close())
+	}
+	near, nearErr := connOf(pair[0])
+	middle, middleErr := connOf(pair[1])
+	if err := errors.Join(nearErr, middleErr); err != nil {
+		return nil, errors.Join(err, far.Close())
+	}
 	go carry(far, middle, delay)
 	go carry(middle, far, delay)
-	return near
+	return near, nil
+}
+
+func connOf(socket int) (net.Conn, error) {
+	file := os.NewFile(uintptr(socket), "socket")
+	defer func() { _ = file.Close() }() // the connection has a copy
+	return net.FileConn(file)
 }
 
 func carry(to, from net.Conn, delay time.Duration) {

@@ -84,8 +84,15 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 	q.bytes += job.Bytes
 }
 
-// Ready reports whether Take would return a job.
-func (q *Queue[T]) Ready(now time.Duration, load Load) bool { return q.nextClass(now, load) != nil }
+// Passes reports whether a job would be taken as soon as it was pushed. If so it counts as served, and need not queue.
+func (q *Queue[T]) Passes(now time.Duration, price Price, load Load) bool {
+	if q.count > 0 || !q.elastic.permits(now, policies[price.Class], load) {
+		return false
+	}
+	q.classes[price.Class].returns.served(now, price.Cost)
+	q.elastic.served(now, policies[price.Class], price.Cost)
+	return true
+}
 
 // Take removes the job whose turn it is. It passes over the classes that the load leaves no room for.
 func (q *Queue[T]) Take(now time.Duration, load Load) (job Job[T], found bool) {

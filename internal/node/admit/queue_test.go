@@ -73,7 +73,7 @@ func TestOnlyDrainsGoOnWhileWritesAreHeld(t *testing.T) {
 	q.Push(0, job(Transition, 1, 1, ms))
 	q.Push(0, job(Read, 1, 1, ms))
 	q.Push(0, job(Drain, 1, 1, ms))
-	if j, found := q.Take(0, Load{Full: true}); !found || j.Class != Drain || q.Ready(0, Load{Full: true}) || !q.Ready(0, Load{}) {
+	if j, found := q.Take(0, Load{Full: true}); !found || j.Class != Drain || q.nextClass(0, Load{Full: true}) != nil || q.nextClass(0, Load{}) == nil {
 		t.Errorf("took %+v, and left %d", j, q.Len())
 	}
 }
@@ -157,7 +157,7 @@ func TestPollsGiveWayWhileThePeersAreBehindButNeverStop(t *testing.T) {
 			for range 10 {
 				q.Push(now, job(Read, 1, 2, ms/10))
 			}
-			for q.Ready(now, c.load) {
+			for q.nextClass(now, c.load) != nil {
 				if j, _ := q.Take(now, c.load); j.Class == Read {
 					polled += j.Cost
 				}
@@ -199,5 +199,17 @@ func TestAFullQueueSparesAnOlderTokenOfTheSameClass(t *testing.T) {
 		if q.Full() {
 			t.Fatal("the queue stays full")
 		}
+	}
+}
+
+func TestAJobPassesOnlyAnEmptyQueueThatWouldTakeIt(t *testing.T) {
+	var q Queue[int]
+	send := Price{Class: Send, Cost: time.Microsecond}
+	if !q.Passes(0, send, Load{}) || q.Passes(0, send, Load{Full: true}) {
+		t.Error("an empty queue must let a note pass, unless the peers are behind")
+	}
+	q.Push(0, Job[int]{Price: Price{Class: Read}})
+	if q.Passes(0, send, Load{}) {
+		t.Error("a note overtook a job that waits")
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/pause"
@@ -16,45 +14,47 @@ import (
 )
 
 const (
-	// mailRoom is the bytes of peers' mail that may wait. A reader that finds no room
-	// stops reading, and readers get room in the order that they asked.
+	// mailRoom is the bytes of peers' mail that may wait. Past it, only the links that have none waiting are read.
 	mailRoom = 16 << 20
 	// callWindow is the cost of the calls that may be on their way to the protocol. It is just
 	// enough to keep the loop fed: all others wait in the admission queue, which can still refuse them.
 	callWindow = 10 * time.Millisecond
+	// tick is how long a busy node lets input gather, since each wake costs as much as several frames.
+	tick = time.Millisecond
 	// sparePercent is the share of the time spent in turns, under which the loop is not what makes work wait.
 	sparePercent = 50
 )
+
+// A Link counts the bytes of one connection's mail that wait for the loop.
+type Link struct{ waiting atomic.Int64 }
 
 // A letter is a peer's envelope, or with none the end of its connection.
 type letter struct {
 	from     wire.NodeID
 	envelope *wire.Envelope
+	link     *Link
 	bytes    int64
 }
 
-// A Batch is checked calls, and the cost that was reserved for them.
+// A Batch is what one worker has read and checked in one pass.
 type Batch struct {
 	Calls []wire.Call
-	Cost  time.Duration
+	Cost  time.Duration // of the calls
+	mail  []letter
 }
 
 // An inbox carries input to the loop.
 type inbox struct {
-	wake     pause.Signal
-	mailRoom *semaphore.Weighted
-	reserved atomic.Int64 // of callWindow
-	busy     atomic.Bool  // the protocol wants no more writes for now
-	backlog  atomic.Int64
-	soon     atomic.Bool // the loop will look before it closes its next round, and a call can wait for that
+	wake      pause.Signal
+	mailBytes atomic.Int64
+	reserved  atomic.Int64 // of callWindow
+	busy      atomic.Bool  // the protocol wants no more writes for now
+	backlog   atomic.Int64
+	soon      atomic.Bool // the loop will look before it closes its next round, and a task can wait for that
 
 	tasks fifo[func(*protocol.Core)]
 	mail  fifo[letter]
 	calls fifo[Batch]
-}
-
-func newInbox() *inbox {
-	return &inbox{wake: pause.NewSignal(), mailRoom: semaphore.NewWeighted(mailRoom)}
 }
 
 // A fifo is a queue that any goroutine may use.
@@ -64,13 +64,13 @@ type fifo[T any] struct {
 	head  int
 }
 
-func (q *fifo[T]) push(item T) {
+func (q *fifo[T]) push(items ...T) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.head > 0 && len(q.items) == cap(q.items) {
+	if q.head > 0 && len(q.items)+len(items) > cap(q.items) {
 		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
 	}
-	q.items = append(q.items, item)
+	q.items = append(q.items, items...)
 }
 
 func (q *fifo[T]) pop() (item T, found bool) {
@@ -90,42 +90,50 @@ func (q *fifo[T]) len() int {
 	return len(q.items) - q.head
 }
 
-// Receive passes a peer's envelope of this size to the protocol. It waits for room, and reports whether there was any before ctx ended.
-func (l *Loop) Receive(ctx context.Context, from wire.NodeID, e *wire.Envelope, bytes int64) bool {
+// HasRoomFor reports whether more of a link's mail may be read. So no peer's backlog keeps another's out.
+func (l *Loop) HasRoomFor(link *Link) bool {
+	return l.inbox.mailBytes.Load() < mailRoom || link.waiting.Load() == 0
+}
+
+// Receive adds a peer's envelope of this size to a batch.
+func (l *Loop) Receive(batch *Batch, link *Link, from wire.NodeID, e *wire.Envelope, bytes int64) {
 	l.foreseeMail(e)
-	bytes = min(bytes, mailRoom)
-	if l.inbox.mailRoom.Acquire(ctx, bytes) != nil {
-		return false
-	}
-	l.inbox.mail.push(letter{from, e, bytes})
-	l.inbox.wake.Raise()
-	return true
+	l.inbox.mailBytes.Add(bytes)
+	link.waiting.Add(bytes)
+	batch.mail = append(batch.mail, letter{from, e, link, bytes})
 }
 
-// Lose tells the protocol that a peer's connection has ended.
-func (l *Loop) Lose(from wire.NodeID) {
-	l.inbox.mail.push(letter{from: from})
-	l.inbox.wake.Raise()
-}
+// Lose adds to a batch the news that a peer's connection has ended.
+func (b *Batch) Lose(from wire.NodeID) { b.mail = append(b.mail, letter{from: from}) }
 
-// Room reports whether the loop wants more calls, and how the operators are keeping up.
-func (l *Loop) Room() (calls bool, load admit.Load) {
+// Room reports whether a batch may take more calls, and how the operators are keeping up.
+// It leaves half of the window to the other workers' batches.
+func (l *Loop) Room(batch *Batch) (calls bool, load admit.Load) {
 	load = admit.Load{Full: l.inbox.busy.Load(), Backlog: time.Duration(l.inbox.backlog.Load())}
 	load.Spare = l.liveness.turn.percent.Load() < sparePercent
-	return time.Duration(l.inbox.reserved.Load()) < callWindow, load
+	return batch.Cost < callWindow/2 && time.Duration(l.inbox.reserved.Load()) < callWindow, load
 }
 
-// Reserve takes room for calls that are about to be checked. Call gives it back.
-func (l *Loop) Reserve(cost time.Duration) { l.inbox.reserved.Add(int64(cost)) }
-
-// Call passes a batch to the protocol. It never waits for the loop.
-func (l *Loop) Call(batch Batch) {
-	l.foreseeCalls(batch.Calls)
-	l.inbox.calls.push(batch)
-	if !l.inbox.soon.Load() || time.Duration(l.inbox.reserved.Load()) >= callWindow/2 {
-		l.inbox.wake.Raise()
+// Deliver passes what a batch holds to the protocol, and empties it. It never waits for the loop.
+func (l *Loop) Deliver(batch *Batch) {
+	if len(batch.mail)+len(batch.Calls) == 0 {
+		batch.Cost = 0
+		return
 	}
+	l.inbox.mail.push(batch.mail...)
+	if len(batch.Calls) > 0 {
+		l.foreseeCalls(batch.Calls)
+		l.inbox.reserved.Add(int64(batch.Cost))
+		l.inbox.calls.push(Batch{Calls: slices.Clone(batch.Calls), Cost: batch.Cost})
+	}
+	clear(batch.mail)
+	clear(batch.Calls)
+	*batch = Batch{Calls: batch.Calls[:0], mail: batch.mail[:0]}
+	l.inbox.wake.Raise()
 }
+
+// Tick is how long a busy worker lets its input gather.
+func (l *Loop) Tick() time.Duration { return tick }
 
 // Post has the loop call do at its next turn, ahead of all other input. It never waits. The Core must not be kept after do returns.
 func (l *Loop) Post(do func(*protocol.Core)) {

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/disk"
 	"noterelay.example/noterelay/internal/node/meter"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/store"
@@ -21,18 +22,12 @@ const (
 	callTime = 2 * time.Millisecond
 )
 
-// Hooks are how the loop reaches the parts above it. They must not block.
-type Hooks struct {
-	Post  func(host.Mail) // sends mail
-	Admit func()          // is called after each turn, when Room may have changed
-}
-
 // A Loop drives the protocol on one open disk.
 type Loop struct {
 	core  *protocol.Core
 	disk  *disk.Disk
 	meter *meter.Meter
-	hooks Hooks
+	post  func(host.Mail)
 
 	inbox    *inbox
 	liveness liveness
@@ -54,7 +49,7 @@ type closedRound struct {
 
 // New starts the protocol from what the disk holds.
 func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
-	l := &Loop{disk: d, meter: m, inbox: newInbox()}
+	l := &Loop{disk: d, meter: m, inbox: &inbox{wake: pause.NewSignal()}}
 	err := disk.Guard(func() (err error) {
 		cfg.WriteCounter, err = d.LastStamp()
 		if err == nil {
@@ -73,9 +68,9 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	return l, nil
 }
 
-// Run takes turns until ctx ends or the disk fails.
-func (l *Loop) Run(ctx context.Context, hooks Hooks) error {
-	l.hooks = hooks
+// Run takes turns until ctx ends or the disk fails. It sends mail through post, which must not block.
+func (l *Loop) Run(ctx context.Context, post func(host.Mail)) error {
+	l.post = post
 	l.rounds, l.synced = make(chan closedRound, 1), make(chan error, 1)
 	go l.syncRounds()
 	defer func() {
@@ -134,16 +129,15 @@ func (l *Loop) turn(now time.Duration) (inputIsLeft bool) {
 	callsAreLeft := l.takeCalls(mailIsLeft)
 	l.takeSynced() // again, since a busy turn takes longer than an fsync
 	l.sendAhead(now)
-	l.hooks.Post(l.core.Urgent())
+	l.post(l.core.Urgent())
 
 	if !l.syncing && l.spacing.due(now) && l.core.Pending() {
 		l.rounds <- l.closeRound(now)
-		l.hooks.Post(l.core.Urgent())
+		l.post(l.core.Urgent())
 	}
 	l.liveness.voting.Store(l.core.Voting())
 	l.inbox.busy.Store(l.core.Busy())
 	l.inbox.backlog.Store(int64(l.core.Backlog()))
-	l.hooks.Admit()
 	return mailIsLeft || callsAreLeft
 }
 
@@ -209,8 +203,9 @@ func (l *Loop) takeMail() (left bool) {
 		} else {
 			l.throttle.countAwaited(next.envelope)
 			l.core.Receive(next.from, next.envelope)
+			l.inbox.mailBytes.Add(-next.bytes)
+			next.link.waiting.Add(-next.bytes)
 		}
-		l.inbox.mailRoom.Release(next.bytes)
 	}
 	return true
 }
@@ -226,7 +221,7 @@ func (l *Loop) takeCalls(mailIsBehind bool) (left bool) {
 			l.core.Call(&batch.Calls[i])
 		}
 		l.throttle.awaited.Add(int64(len(batch.Calls)))
-		l.Reserve(-batch.Cost)
+		l.inbox.reserved.Add(int64(-batch.Cost))
 		if mailIsBehind || time.Since(began) >= callTime {
 			return true
 		}
@@ -244,7 +239,7 @@ func (l *Loop) syncRounds() {
 			l.meter.Synced(time.Since(began))
 		}
 		if err == nil {
-			l.hooks.Post(round.Mail)
+			l.post(round.Mail)
 			l.liveness.sync.stop()
 		}
 		l.synced <- err

@@ -13,7 +13,6 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/transport"
 )
 
 // Handovers need no gossip of their own. A new holder shows its handover in each Hello, and a
@@ -76,7 +75,7 @@ func (p *Peers) forgetNodesOf(seat uint8) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, l := range p.byNode {
-		l.wake.Raise()
+		l.stir()
 	}
 }
 
@@ -104,18 +103,18 @@ var errHandedOver = errors.New("the peer's seat was handed over")
 
 // tellHandovers writes the handovers, if there are more than this connection has carried.
 // It fails if the node at the other end no longer holds its seat.
-func (l *link) tellHandovers(conn *transport.Conn) error {
-	net := l.peers.cfg.Network
+func (w *writer) tellHandovers() error {
+	net := w.peers.cfg.Network
 	known := net.Handovers()
-	if len(known) == l.told {
+	if len(known) == w.told {
 		return nil
 	}
-	l.told = len(known)
+	w.told = len(known)
 	notice := &wire.Notice{Topic: topicHandovers, Data: codec.Encode(&known)}
-	if err := l.writeEnvelope(conn, wire.Envelope{Messages: []wire.Message{{Body: notice}}}); err != nil {
+	if err := w.writeEnvelope(wire.Envelope{Messages: []wire.Message{{Body: notice}}}); err != nil {
 		return err
 	}
-	if !net.InOffice(format.Address(conn.PeerKey())) {
+	if !net.InOffice(format.Address(w.conn.PeerKey())) {
 		return errHandedOver
 	}
 	return nil

@@ -36,21 +36,13 @@ func (h *hearing) beat(conn *transport.Conn, l *loop.Loop) {
 	}
 }
 
-// readHeartbeats returns when the connection ends. Anything but a heartbeat is the peer's reason for ending it.
-func (l *link) readHeartbeats(conn *transport.Conn) {
-	conn.SetReadLimit(wire.MaxFrame)
-	for {
-		frame, err := conn.Read()
-		if err != nil {
-			return
-		}
-		if len(frame) > 0 {
-			l.dismissed(frame)
-			return
-		}
-		if l.peers.hears(l.to) { // a peer whose own link is cut is of no use
-			l.peers.cfg.Loop.Post(func(core *protocol.Core) { core.Alive(l.to) })
-		}
+// Take implements transport.Handler. Anything but a heartbeat is the peer's reason for ending the connection.
+func (w *writer) Take(frame []byte) {
+	if len(frame) > 0 {
+		w.dismissed(frame)
+		_ = w.conn.Close()
+	} else if w.peers.hears(w.to) { // a peer whose own link is cut is of no use
+		w.peers.cfg.Loop.Post(func(core *protocol.Core) { core.Alive(w.to) })
 	}
 }
 

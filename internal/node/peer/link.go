@@ -18,13 +18,11 @@ import (
 )
 
 const (
-	peerFrame    = 256 << 10 // where an envelope is cut
-	maxKeptFrame = 4 << 20
-	firstRedial  = 10 * time.Millisecond
-	lastRedial   = 500 * time.Millisecond
-	unackedFor   = 3 * time.Second // before a connection counts as broken
-	idleLink     = 5 * time.Minute
-	idleAside    = 20 * time.Second // for a link that has carried only notices, as a seed's do to every node that starts
+	firstRedial = 10 * time.Millisecond
+	lastRedial  = 500 * time.Millisecond
+	unackedFor  = 3 * time.Second // before a connection counts as broken
+	idleLink    = 5 * time.Minute
+	idleAside   = 20 * time.Second // for a link that has carried only notices, as a seed's do to every node that starts
 )
 
 // dialPeer gives up early on data that is not acknowledged. After a cut, TCP's
@@ -41,20 +39,19 @@ func dialPeer(ctx context.Context, _ int, addr string) (net.Conn, error) {
 	return d.DialContext(ctx, "tcp", addr)
 }
 
-// A link is the way to one peer. It is dialled when first needed.
-// Envelopes go out over it in order, and only heartbeats come back.
+// A link is the way to one peer. Its goroutine dials when that is first needed, and then leaves the connection
+// to a worker. Envelopes go out over it in order, and only heartbeats come back.
 type link struct {
 	peers       *Peers
 	to          wire.NodeID
+	worker      *transport.Worker
 	wake, alive pause.Signal
-	frame       []byte       // only the link's goroutine touches it
-	told        int          // the handovers that its connection has carried; likewise
-	refusal     atomic.Value // the peer's last reason for ending a connection, as a string
-	working     atomic.Bool  // it has carried the protocol's messages
+	writer      atomic.Pointer[writer] // while it is connected
+	refusal     atomic.Value           // the peer's last reason for ending a connection, as a string
+	working     atomic.Bool            // it has carried the protocol's messages
 
 	mu sync.Mutex
 	outbox
-	closed  bool
 	failing bool   // the last dial did
 	addr    string // last dialled
 	conn    *transport.Conn
@@ -65,7 +62,8 @@ func (p *Peers) get(to wire.NodeID) *link {
 	defer p.mu.Unlock()
 	l := p.byNode[to]
 	if l == nil {
-		l = &link{peers: p, to: to, wake: pause.NewSignal(), alive: pause.NewSignal()}
+		p.made++
+		l = &link{peers: p, to: to, worker: p.cfg.Workers[p.made%len(p.cfg.Workers)], wake: pause.NewSignal(), alive: pause.NewSignal()}
 		p.byNode[to] = l
 		go l.run()
 	}
@@ -102,35 +100,38 @@ func (l *link) idleAfter() time.Duration {
 	return idleAside
 }
 
+// stir has the queue written, after a dial if need be.
+func (l *link) stir() {
+	if w := l.writer.Load(); w != nil {
+		w.stir()
+	} else {
+		l.wake.Raise()
+	}
+}
+
 // await waits for something to send, and reports whether it came. An idle link ends.
-func (l *link) await(idle *time.Timer, broken <-chan struct{}) bool {
+func (l *link) await() bool {
 	select {
 	case <-l.wake:
 		return true
-	case <-broken:
 	case <-l.peers.ctx.Done():
-	case <-idle.C:
+	case <-time.After(l.idleAfter()):
 		l.peers.mu.Lock()
-		l.mu.Lock()
 		delete(l.peers.byNode, l.to)
-		l.closed = true
-		l.mu.Unlock()
 		l.peers.mu.Unlock()
 	}
 	return false
 }
 
 func (l *link) run() {
-	idle := time.NewTimer(idleLink)
-	for attempt, wait := 0, firstRedial; !l.closed && l.await(idle, nil); attempt++ {
-		idle.Reset(l.idleAfter())
+	for attempt, wait := 0, firstRedial; l.await(); attempt++ {
 		conn, err := l.dial(attempt)
 		l.mu.Lock()
 		l.failing = err != nil
 		l.mu.Unlock()
 		if err == nil {
 			began := time.Now()
-			l.write(conn, idle)
+			l.write(conn)
 			if time.Since(began) > lastRedial {
 				wait = firstRedial
 			}
@@ -180,38 +181,4 @@ func (l *link) dial(attempt int) (*transport.Conn, error) {
 		return nil, err
 	}
 	return conn, nil
-}
-
-// write sends the queue until the connection breaks. A frame is never sent twice.
-func (l *link) write(conn *transport.Conn, idle *time.Timer) {
-	broken := make(chan struct{})
-	go func() {
-		l.readHeartbeats(conn)
-		close(broken)
-	}()
-	defer func() { _ = conn.Close() }()
-	defer context.AfterFunc(l.peers.ctx, func() { _ = conn.Close() })()
-	l.told = 0
-	for more := true; more && l.tellHandovers(conn) == nil; more = l.await(idle, broken) {
-		for e := l.next(); e != nil; e = l.next() {
-			if l.tellHandovers(conn) != nil || l.writeEnvelope(conn, *e) != nil {
-				return
-			}
-		}
-		idle.Reset(l.idleAfter())
-	}
-}
-
-// writeEnvelope encodes into the link's own buffer, since fresh memory is slow to touch.
-func (l *link) writeEnvelope(conn *transport.Conn, rest wire.Envelope) error {
-	for {
-		l.frame, rest.Messages = rest.Frame(l.frame[:0], peerFrame)
-		err := conn.Write(l.frame)
-		if cap(l.frame) > maxKeptFrame {
-			l.frame = nil
-		}
-		if err != nil || len(rest.Messages) == 0 {
-			return err
-		}
-	}
 }

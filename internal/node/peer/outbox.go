@@ -15,7 +15,7 @@ const (
 	staleAfter    = 5 * time.Second
 )
 
-// An outbox is what waits for a link. It is encoded only when its turn comes, by the link's own goroutine.
+// An outbox is what waits for a link. It is encoded only when its turn comes, by the link's worker.
 type outbox struct {
 	notices []queued // go first
 	mail    []queued
@@ -39,7 +39,7 @@ func (p *Peers) Send(to wire.NodeID, e *wire.Envelope) {
 		l.bytes += item.bytes
 	}
 	l.mu.Unlock()
-	l.wake.Raise()
+	l.stir()
 }
 
 // Notify sends a notice, which may be lost. It goes ahead of the protocol's envelopes.
@@ -51,7 +51,7 @@ func (p *Peers) Notify(to wire.NodeID, topic Topic, data []byte) {
 		l.notices = append(l.notices, queued{envelope: e, since: time.Now()})
 	}
 	l.mu.Unlock()
-	l.wake.Raise()
+	l.stir()
 }
 
 // sizeOf is about the size of an envelope.

@@ -5,7 +5,6 @@ package peer
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/transport"
@@ -29,6 +27,7 @@ type Config struct {
 	Dial      func(ctx context.Context, operator int, addr string) (net.Conn, error)
 	Log       *slog.Logger
 	Loop      *loop.Loop
+	Workers   []*transport.Worker // that write to the links
 
 	QueueBytes int64 // lowers the limit of each link's queue, on a small machine
 }
@@ -46,6 +45,7 @@ type Peers struct {
 
 	mu     sync.Mutex
 	byNode map[wire.NodeID]*link
+	made   int // links, which take the workers in turn
 }
 
 // New returns peers whose links last until ctx ends. None is dialled before Open.
@@ -64,45 +64,3 @@ func New(ctx context.Context, cfg Config) *Peers {
 
 // Open lets the links dial. Call it once no other running node can have this one's number.
 func (p *Peers) Open() { close(p.opened) }
-
-// Serve reads the connection of a peer that has proved who it is, until that ends or the peer's key is replaced.
-// While crowded holds, the connection is read ahead of the clients'.
-func (p *Peers) Serve(conn *transport.Conn, hello *wire.Peer, tenure *format.Tenure, crowded func() bool) error {
-	from := hello.NodeID
-	sibling := from.Operator == p.cfg.Self.Operator
-	conn.SetReadLimit(wire.MaxPeerFrame)
-	defer context.AfterFunc(tenure.Lasts, func() { _ = conn.Close() })()
-	p.Learn(from, hello.Address)
-	p.heard(from)
-	if sibling { // it may have just started, or be about to die
-		p.doubt(from.Index)
-		defer p.doubt(from.Index)
-	}
-	defer p.cfg.Loop.Lose(from)
-	h := new(hearing)
-	p.hearings.Store(from, h) // it outlasts the connection, which the peer may be dialling again
-	for {
-		frame, err := conn.Read()
-		if err != nil || tenure.Lasts.Err() != nil {
-			return nil // peers come and go
-		}
-		if !sibling { // only other operators make a majority
-			h.beat(conn, p.cfg.Loop)
-		}
-		if !sibling && crowded() {
-			conn.Prefer()
-		}
-		e := new(wire.Envelope)
-		err = codec.Decode(frame, e)
-		if err == nil {
-			err = e.Check(p.cfg.Network, from.Operator)
-		}
-		if err != nil {
-			return fmt.Errorf("it sent a bad message: %w", err)
-		}
-		p.takeNotices(from, e)
-		if !p.cfg.Loop.Receive(p.ctx, from, e, int64(len(frame))) {
-			return nil
-		}
-	}
-}

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -14,11 +13,8 @@ import (
 // patience is how long a connection may take over its hello, or over a large frame.
 const patience = 10 * time.Second
 
-// manyClients is how many clients it takes to delay a peer's frames. With fewer, looking for those early only wakes the node.
-const manyClients = 128
-
 // Accept serves a new connection, of a client or of a peer, until it ends.
-func (s *Server) Accept(ctx context.Context, conn *transport.Conn) {
+func (s *Server) Accept(conn *transport.Conn) {
 	deadline := time.AfterFunc(patience, func() { _ = conn.Close() })
 	frame, err := conn.Read()
 	if !deadline.Stop() || err != nil {
@@ -31,12 +27,12 @@ func (s *Server) Accept(ctx context.Context, conn *transport.Conn) {
 	case problem != nil:
 		dismiss(conn, problem, s.Network.Handovers()...)
 	case hello.Peer != nil:
-		crowded := func() bool { return s.Connections() >= manyClients }
-		if err := s.Peers.Serve(conn, hello.Peer, tenure, crowded); err != nil {
+		st := s.stationOf(s.peersMet.Add(1))
+		if err := s.Peers.Serve(st.Worker, &st.batch, conn, hello.Peer, tenure); err != nil {
 			s.Log.Warn("dropped a peer's connection", "operator", hello.Peer.Operator, "node", hello.Peer.Index, "error", err)
 		}
 	default:
-		s.serveClient(ctx, conn, &hello, tenure)
+		s.serveClient(conn, &hello, tenure)
 	}
 }
 

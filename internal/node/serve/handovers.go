@@ -28,15 +28,12 @@ func (s *Server) seatOfPeer(conn *transport.Conn, hello *wire.Hello) (*format.Te
 // follow starts telling the client of handovers, and of better nodes if it wants that.
 func (c *client) follow(request *wire.Follow) {
 	c.affinity.steerable.Store(request.Redirects)
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if !c.following {
 		c.following = true
 		c.tellHandovers()
 	}
 }
 
-// tellHandovers needs the client's lock.
 func (c *client) tellHandovers() {
 	known := c.server.Network.Handovers()
 	c.told = len(known)
@@ -55,7 +52,7 @@ func (c *client) expel(why *wire.Problem) bool {
 	if c.expelled.Swap(true) {
 		return false
 	}
-	c.reply(wire.Reply{Body: why})
+	c.tell(wire.Reply{Body: why})
 	time.AfterFunc(time.Second, func() { _ = c.conn.Close() }) // closing at once could lose the message
 	return true
 }

@@ -2,6 +2,8 @@ package serve
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -11,43 +13,76 @@ import (
 
 const maxTimed = 1024 // requests of one connection
 
+// owed is the replies that a connection waits for.
+type owed struct {
+	notes int
+	calls map[uint64]time.Time // other than Send, by when they came
+	timed []timedWrite         // whose latency is measured, oldest first
+}
+
+type timedWrite struct {
+	id uint64
+	meter.Write
+}
+
 // expect notes what a frame is owed, and starts the clock for its transitions and its last send.
 func (c *client) expect(requests wire.Requests) {
-	now, last := time.Now(), -1
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	start := func(id uint64, outputs int) {
-		if c.timed == nil || len(c.timed) >= maxTimed { // a forwarded request is lost if its node dies
-			c.timed = map[uint64]meter.Write{}
-		}
-		c.timed[id] = meter.Write{Began: now, Outputs: outputs}
-	}
+	last := -1
 	for i := range requests {
 		switch m := requests[i].Body.(type) {
 		case *wire.Send:
-			c.owed, last = c.owed+len(m.Notes), i
+			c.owed.notes, last = c.owed.notes+len(m.Notes), i
 		case *wire.Submit:
-			start(requests[i].ID, len(m.Transition.Outputs))
+			c.startClock(requests[i].ID, len(m.Transition.Outputs))
 		}
 	}
 	if last >= 0 {
-		start(requests[last].ID, 0)
+		c.startClock(requests[last].ID, 0)
 	}
 }
 
-// settle notes that a reply is no longer owed, and meters it. The caller holds the client's lock.
+func (c *client) startClock(id uint64, outputs int) {
+	if len(c.owed.timed) >= maxTimed { // a forwarded request is lost if its node dies
+		c.owed.timed = nil
+	}
+	c.owed.timed = append(c.owed.timed, timedWrite{id, meter.Write{Began: c.station.Now, Outputs: outputs}})
+}
+
+// open counts a call as open, and reports whether there was room.
+func (c *client) open(id uint64) bool {
+	o, now := &c.owed, c.station.Now
+	if len(o.calls) >= wire.MaxOpen { // a forwarded call is lost if its node dies
+		maps.DeleteFunc(o.calls, func(_ uint64, since time.Time) bool { return now.Sub(since) > patience })
+	}
+	if _, repeated := o.calls[id]; repeated || len(o.calls) >= wire.MaxOpen {
+		return false
+	}
+	if o.calls == nil {
+		o.calls = map[uint64]time.Time{}
+	}
+	o.calls[id] = now
+	return true
+}
+
+// settle notes that a reply is no longer owed, and meters it.
 func (c *client) settle(r *wire.Reply) {
+	o := &c.owed
 	switch m := r.Body.(type) {
 	case *wire.Receipts:
-		c.owed -= len(m.Notes)
+		o.notes -= len(m.Notes)
 	case *wire.Problem:
-		if _, isCall := c.open[r.ID]; !isCall {
-			c.owed -= len(m.Notes)
+		if _, isCall := o.calls[r.ID]; !isCall {
+			o.notes -= len(m.Notes)
 		}
+		delete(o.calls, r.ID)
+	default:
+		delete(o.calls, r.ID)
 	}
-	c.server.Meter.Replied(r.Body, c.timed[r.ID])
-	delete(c.timed, r.ID)
-	delete(c.open, r.ID)
+	var write meter.Write
+	if i := slices.IndexFunc(o.timed, func(w timedWrite) bool { return w.id == r.ID }); i >= 0 {
+		write, o.timed = o.timed[i].Write, slices.Delete(o.timed, i, i+1)
+	}
+	c.server.Meter.Replied(r.Body, write)
 }
 
 // lastMile lets the last answers arrive. Closing a socket with unread input discards its unsent output.
@@ -57,7 +92,7 @@ const lastMile = 200 * time.Millisecond
 // A request that crosses the final close is not admitted, but its client cannot tell.
 func (s *Server) Drain(ctx context.Context) {
 	s.stopping.Store(true)
-	for s.Connections() > 0 && pause.For(ctx, 5*time.Millisecond) && s.owesAnswers() {
+	for s.Connections() > 0 && pause.For(ctx, 5*time.Millisecond) && slices.ContainsFunc(s.stations, (*station).owesAnswers) {
 	}
 	if s.Connections() > 0 {
 		pause.For(ctx, lastMile)
@@ -67,16 +102,14 @@ func (s *Server) Drain(ctx context.Context) {
 // Stopping reports whether Drain has been called.
 func (s *Server) Stopping() bool { return s.stopping.Load() }
 
-func (s *Server) owesAnswers() bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, c := range s.byID {
-		c.mu.Lock()
-		owed := c.owed > 0 || len(c.timed) > 0 || c.writing
-		c.mu.Unlock()
-		if owed {
-			return true
+// owesAnswers asks the station, from another goroutine.
+func (st *station) owesAnswers() bool {
+	answer := make(chan bool, 1)
+	return st.Post(func() {
+		owes := len(st.unwritten) > 0 || st.Unsent() > 0
+		for _, c := range st.clients {
+			owes = owes || c.owed.notes > 0 || len(c.owed.timed) > 0
 		}
-	}
-	return false
+		answer <- owes
+	}) && <-answer
 }

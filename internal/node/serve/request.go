@@ -2,17 +2,15 @@ package serve
 
 import (
 	"context"
-	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/node/loop"
 )
 
 const maxKeys = 64 // whose credentials a connection remembers
 
-// take answers a request or queues it for admission, or returns why not. It does nothing costly.
+// take answers a request or offers it for admission, or returns why not.
 func (c *client) take(r *wire.Request) *wire.Problem {
 	if problem := wire.CheckWriter(c.version, r.Body); problem != nil {
 		return problem
@@ -28,13 +26,13 @@ func (c *client) take(r *wire.Request) *wire.Problem {
 			return nil
 		}
 	}
-	if _, send := r.Body.(*wire.Send); !send && !c.begin(r.ID) {
+	if _, send := r.Body.(*wire.Send); !send && !c.open(r.ID) {
 		return wire.Problemf(wire.Overloaded, "a connection may have %d requests open, each with its own id", wire.MaxOpen)
 	}
 	if ping { // its answer will show that the disk moves again
-		c.server.Loop.Call(loop.Batch{Calls: []wire.Call{c.callOf(r)}})
+		c.station.batch.Calls = append(c.station.batch.Calls, c.callOf(r))
 	} else {
-		c.server.enqueue(c, r)
+		c.station.offer(c, r)
 	}
 	return nil
 }
@@ -61,7 +59,7 @@ func units(body codec.Value) int {
 
 // check charges the token for an admitted request, and makes the costly checks.
 func (c *client) check(r *wire.Request) *wire.Problem {
-	if !c.share.allow(units(r.Body)) {
+	if !c.share.allow(c.station.Now, units(r.Body)) {
 		return wire.Problemf(wire.RateLimited, "the access token allows %d notes or requests a second, of up to %d KiB each", c.token.Rate, unitBytes>>10)
 	}
 	if r.Key != nil && !c.holds(r.Key) {
@@ -78,7 +76,7 @@ func (c *client) answerStatus(ctx context.Context, id uint64) {
 	if c.version == 1 { // it could not read these
 		health.Estimate, health.Stalled = false, nil
 	}
-	c.reply(wire.Reply{ID: id, Body: &health})
+	c.tell(wire.Reply{ID: id, Body: &health})
 }
 
 func (c *client) callOf(r *wire.Request) wire.Call {
@@ -94,42 +92,15 @@ func (c *client) callOf(r *wire.Request) wire.Call {
 
 // holds reports whether a credential answers the connection's challenge.
 func (c *client) holds(k *format.Credential) bool {
-	c.mu.Lock()
-	known := c.keys[*k]
-	c.mu.Unlock()
-	if known {
+	if c.keys[*k] {
 		return true
 	}
 	if !c.challenge.Accepts(c.server.Network, k) {
 		return false
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if c.keys == nil || len(c.keys) >= maxKeys {
 		c.keys = map[format.Credential]bool{}
 	}
 	c.keys[*k] = true
-	return true
-}
-
-// begin counts a call as open, and reports whether there was room.
-func (c *client) begin(id uint64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now := time.Now()
-	if len(c.open) >= wire.MaxOpen {
-		for id, since := range c.open { // a forwarded call is lost if its node dies
-			if now.Sub(since) > patience {
-				delete(c.open, id)
-			}
-		}
-	}
-	if _, repeated := c.open[id]; repeated || len(c.open) >= wire.MaxOpen {
-		return false
-	}
-	if c.open == nil {
-		c.open = map[uint64]time.Time{}
-	}
-	c.open[id] = now
 	return true
 }

@@ -22,7 +22,6 @@ import (
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/revoke"
-	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -46,12 +45,12 @@ type Server struct {
 	// Health answers a client's Status. Set it before the first Accept.
 	Health func(context.Context) wire.Health
 
-	frameRoom    *semaphore.Weighted
-	admission    admission
-	replyWriters []replyWriter
-	tokens       *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
-	unread       atomic.Int64
-	stopping     atomic.Bool
+	frameRoom *semaphore.Weighted
+	began     time.Time
+	stations  []*station
+	peersMet  atomic.Uint64
+	tokens    *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
+	stopping  atomic.Bool
 
 	mu     sync.RWMutex
 	byID   map[uint64]*client
@@ -60,12 +59,15 @@ type Server struct {
 	shares *lru.Cache[revoke.Name, *share]
 }
 
-// New returns a server with no connections.
-func New(cfg Config) *Server {
-	s := &Server{Config: cfg, frameRoom: semaphore.NewWeighted(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame)), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
-	s.admission.began, s.admission.wake = time.Now(), pause.NewSignal()
-	s.admission.queue.Room = int(min(admit.MaxBytes, cfg.QueueBytes))
-	s.replyWriters = make([]replyWriter, transport.Workers())
+// New returns a server with a station for each worker, and no connections.
+func New(cfg Config, workers ...*transport.Worker) *Server {
+	s := &Server{Config: cfg, began: time.Now(), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
+	s.frameRoom = semaphore.NewWeighted(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame))
+	for _, w := range workers {
+		st := &station{Worker: w, server: s, clients: map[uint64]*client{}}
+		st.queue.Room = int(min(admit.MaxBytes, cfg.QueueBytes/int64(len(workers))))
+		s.stations = append(s.stations, st)
+	}
 	s.tokens, _ = lru.New[format.Token, *format.Tenure](maxTokens)
 	s.shares, _ = lru.New[revoke.Name, *share](maxTokens) // fails only for a size below 1
 	s.last = rand.Uint64N(1 << 48)                        // so that an answer from before a restart finds nobody
@@ -103,7 +105,7 @@ func (s *Server) add(c *client) *wire.Problem {
 	}
 	s.last++
 	c.share.connections++
-	c.id, s.byID[s.last] = s.last, c
+	c.id, c.station, s.byID[s.last] = s.last, s.stationOf(s.last), c
 	return nil
 }
 
@@ -114,6 +116,15 @@ func (s *Server) addLocal() (uint64, <-chan codec.Value) {
 	s.last++
 	s.local[s.last] = make(chan codec.Value, 1)
 	return s.last, s.local[s.last]
+}
+
+func (s *Server) answerLocal(a wire.Answer) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	select {
+	case s.local[a.Conn] <- a.Body:
+	default: // its connection has gone
+	}
 }
 
 func (s *Server) remove(id uint64) {
@@ -137,7 +148,7 @@ func (s *Server) Connections() int {
 func Call[Reply codec.Value](ctx context.Context, s *Server, key *format.Address, custody *format.Custody, body codec.Value) (reply Reply, err error) {
 	id, replies := s.addLocal()
 	defer s.remove(id)
-	s.Loop.Call(loop.Batch{Calls: []wire.Call{{Conn: id, ID: 1, Key: key, Custody: custody, Body: body}}})
+	s.Loop.Deliver(&loop.Batch{Calls: []wire.Call{{Conn: id, ID: 1, Key: key, Custody: custody, Body: body}}})
 	select {
 	case <-ctx.Done():
 		return reply, ctx.Err()

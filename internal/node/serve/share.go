@@ -2,7 +2,6 @@ package serve
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -20,6 +19,8 @@ const (
 	wholeRate        = 50_000
 	leastConnections = 16
 	leastFrameRoom   = 2 * wire.MaxFrame
+
+	maxTokens = 1 << 17 // whose shares are tracked
 )
 
 // A share is what all uses of one token have of a node.
@@ -49,8 +50,8 @@ func (s *Server) share(token *format.Token) *share {
 
 // allow charges the token. A request larger than a second's rate passes when the
 // bucket is full, and leaves it in debt, so that no batch is too large for ever.
-func (s *share) allow(cost int) bool {
-	now, burst := time.Now(), s.limiter.Burst()
+func (s *share) allow(now time.Time, cost int) bool {
+	burst := s.limiter.Burst()
 	if burst == 0 || !s.limiter.AllowN(now, min(cost, burst)) {
 		return false
 	}
@@ -58,23 +59,6 @@ func (s *share) allow(cost int) bool {
 		s.limiter.ReserveN(now, min(cost, burst))
 	}
 	return true
-}
-
-// acquireRoom takes the token's room first, so that a token that has used its own up waits in nobody's way.
-func (c *client) acquireRoom(ctx context.Context, bytes int64) error {
-	if err := c.share.frameRoom.Acquire(ctx, bytes); err != nil {
-		return err
-	}
-	err := c.server.frameRoom.Acquire(ctx, bytes)
-	if err != nil {
-		c.share.frameRoom.Release(bytes)
-	}
-	return err
-}
-
-func (c *client) releaseRoom(bytes int64) {
-	c.server.frameRoom.Release(bytes)
-	c.share.frameRoom.Release(bytes)
 }
 
 // Allow charges a token for one request that came by another way, and reports whether its rate allows that.

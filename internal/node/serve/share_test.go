@@ -2,6 +2,7 @@ package serve
 
 import (
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -11,11 +12,8 @@ func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
 	s := New(Config{QueueBytes: frameRoom})
 	frames := func(token format.Token) (count int) {
 		share := s.share(&token)
-		for ; share.frameRoom.TryAcquire(wire.MaxFrame); count++ {
-			share.frameRoom.Release(wire.MaxFrame)
-			if err := (&client{server: s, share: share}).acquireRoom(t.Context(), wire.MaxFrame); err != nil {
-				t.Fatal(err)
-			}
+		for (&client{server: s, share: share, deadline: new(time.Timer)}).acquireRoom(wire.MaxFrame) {
+			count++
 		}
 		return count
 	}

@@ -32,7 +32,7 @@ type affinity struct {
 	writer     atomic.Bool
 	redirected atomic.Pointer[time.Time]
 
-	// Only the connection's reader touches these.
+	// Only the connection's station touches these.
 	key         format.Address
 	lead, calls int
 }
@@ -78,7 +78,7 @@ func (k *affinity) free() bool {
 func (c *client) redirect(address string) {
 	if c.affinity.free() {
 		c.affinity.redirected.Store(new(time.Now()))
-		c.reply(wire.Reply{Body: &wire.Redirect{Address: address}})
+		c.tell(wire.Reply{Body: &wire.Redirect{Address: address}})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -11,12 +12,10 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/gobwas/ws"
-	"golang.org/x/sys/unix"
 
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -32,14 +31,34 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
-// polledEcho echoes every frame, after it has shown it to see.
-func polledEcho(see func(c *Conn, frame string) (more bool)) func(*Conn) {
+func runWorker(t *testing.T) *Worker {
+	w := try.Value(NewWorkers(1))[0]
+	var running sync.WaitGroup
+	running.Go(func() {
+		w.Run(t.Context(), func() time.Duration { return time.Millisecond }, func() bool { return false })
+	})
+	t.Cleanup(running.Wait)
+	return w
+}
+
+// An echoer sends each frame back. It has room for a frame if room is nil or says so.
+type echoer struct {
+	conn *Conn
+	room func(bytes int) bool
+}
+
+func (e echoer) Begin()            {}
+func (e echoer) End()              {}
+func (e echoer) Drained()          {}
+func (e echoer) Take(frame []byte) { _ = e.conn.Write(frame) } // a failure shows at the other end
+func (e echoer) Refuse(error)      { e.Take([]byte("too large")) }
+
+func (e echoer) Room(bytes int, _ bool) bool { return e.room == nil || e.room(bytes) }
+
+func servedEcho(w *Worker, room func(bytes int) bool) func(*Conn) {
 	return func(c *Conn) {
 		c.SetReadLimit(1 << 20)
-		c.Serve(func() bool {
-			frame, err := c.Read()
-			return err == nil && (see == nil || see(c, string(frame))) && c.Write(frame) == nil
-		})
+		_ = w.Serve(c, echoer{c, room}) // clients come and go
 	}
 }
 
@@ -115,7 +134,7 @@ func cut(rng *rand.Rand, b []byte) (parts [][]byte) {
 }
 
 func TestServeFindsEveryFrameHoweverTheStreamIsCut(t *testing.T) {
-	s := serve(t, listen(t), 64, polledEcho(nil))
+	s := serve(t, listen(t), 64, servedEcho(runWorker(t), nil))
 	for seed := range uint64(16) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
@@ -142,17 +161,20 @@ func TestServeFindsEveryFrameHoweverTheStreamIsCut(t *testing.T) {
 	}
 }
 
-func TestServeSharesTheStreamWithReadsBeforeAndAfterIt(t *testing.T) {
+func TestAWorkerTakesTheFramesThatAReadLeftBehind(t *testing.T) {
+	w := runWorker(t)
 	c := serve(t, listen(t), 1, func(c *Conn) {
 		_, _ = c.Read()
-		polledEcho(func(_ *Conn, frame string) bool { return frame != "stop" })(c)
-		_ = c.Write([]byte("stopped"))
-		echo(c)
+		servedEcho(w, nil)(c)
 	}).dialRaw(t)
 	c.send(t, c.records(append(whole("hello"), whole("first")...)))
 	c.expect(t, []byte("first"))
-	c.send(t, c.records(append(whole("stop"), whole("after")...)))
-	c.expect(t, []byte("stopped"), []byte("after"))
+}
+
+func TestAFrameThatIsTooLargeIsRefusedAndTheRestSkipped(t *testing.T) {
+	c := serve(t, listen(t), 1, servedEcho(runWorker(t), nil)).dialRaw(t)
+	try.OK(t, c.Write(make([]byte, 16<<20))) // more than the sockets hold, so the worker must read on
+	c.expect(t, []byte("too large"))
 }
 
 func TestFramesBeforeACloseAreServed(t *testing.T) {
@@ -162,7 +184,7 @@ func TestFramesBeforeACloseAreServed(t *testing.T) {
 		"WebSocket": func(c rawClient) error { return c.write(ws.OpClose, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := serve(t, listen(t), 1, polledEcho(nil)).dialRaw(t)
+			c := serve(t, listen(t), 1, servedEcho(runWorker(t), nil)).dialRaw(t)
 			c.tcp.held = bytes.NewBuffer(c.records(whole("a"), whole("b")))
 			if name == "TCP" {
 				c.send(t, c.tcp.held.Next(1<<10))
@@ -179,130 +201,76 @@ func TestFramesBeforeACloseAreServed(t *testing.T) {
 	}
 }
 
-// A stage serves clients, and stops each step that reads "wait" until it is released.
-type stage struct {
-	testServer
-	waiting chan *Conn
-	release func()
-}
-
-func newStage(t *testing.T) *stage {
-	released := make(chan struct{})
-	s := &stage{waiting: make(chan *Conn, 8), release: sync.OnceFunc(func() { close(released) })}
-	s.testServer = serve(t, listen(t), 64, polledEcho(func(c *Conn, frame string) bool {
-		if frame == "wait" {
-			s.waiting <- c
-			<-released
-		}
-		return true
-	}))
-	t.Cleanup(s.release)
-	return s
-}
-
-// polledClient returns a client whose next frame the poller will have to find.
-func (s testServer) polledClient(t *testing.T) rawClient {
+// servedClient returns a client whose next frame the worker will have to find.
+func (s testServer) servedClient(t *testing.T) rawClient {
 	c := s.dialRaw(t)
 	roundTrip(t, c.Conn, 8)
+	c.SetReadLimit(1 << 20)
 	return c
 }
 
-// ready counts the connections that would wake the poller at once.
-func (p *poller) ready() (count int) {
-	_ = p.raw.Control(func(epoll uintptr) { count, _ = unix.EpollWait(int(epoll), make([]unix.EpollEvent, 8), 0) })
-	return count
-}
-
-func TestSlowClientsAndStepsHoldUpNobody(t *testing.T) {
-	s := newStage(t)
-	midRecord, midFrame, deaf, blocked := s.polledClient(t), s.polledClient(t), s.polledClient(t), s.polledClient(t)
+func TestSlowClientsAndFramesWithoutRoomHoldUpNobody(t *testing.T) {
+	const heldBack = "a frame of a size that finds no room"
+	var asked, released atomic.Bool
+	w := runWorker(t)
+	s := serve(t, listen(t), 64, servedEcho(w, func(bytes int) bool {
+		if bytes != len(heldBack) {
+			return true
+		}
+		asked.Store(true)
+		return released.Load()
+	}))
+	midRecord, midFrame, deaf, held := s.servedClient(t), s.servedClient(t), s.servedClient(t), s.servedClient(t)
 	record := midRecord.records(whole("late"))
 	midRecord.send(t, record[:9])
 	midFrame.send(t, midFrame.records(whole("late")[:1]))
-	go func() {
-		for frame := make([]byte, 1<<20); deaf.Write(frame) == nil; {
-		}
-	}()
-	try.OK(t, blocked.Write([]byte("wait")))
-	<-s.waiting
-	try.OK(t, blocked.Write([]byte("next")))
+	try.OK(t, held.Write([]byte(heldBack)))
+	eventually(t, "room is asked for", asked.Load)
+	try.OK(t, held.Write([]byte("next")))
+	for frame := make([]byte, 1<<20); w.Unsent() == 0; {
+		try.OK(t, deaf.Write(frame))
+	}
 
-	roundTrip(t, s.polledClient(t).Conn, 8)
-	s.release()
-	blocked.expect(t, []byte("wait"), []byte("next"))
+	roundTrip(t, s.servedClient(t).Conn, 8)
+	released.Store(true)
+	held.expect(t, []byte(heldBack), []byte("next"))
 	midRecord.send(t, record[9:])
 	midRecord.expect(t, []byte("late"))
-	roundTrip(t, blocked.Conn, 8)
+	roundTrip(t, held.Conn, 8)
 }
 
-func TestUnreadBytesDoNotKeepThePollerAwake(t *testing.T) {
-	for _, frame := range []string{"wait", "stop"} {
-		t.Run(frame, func(t *testing.T) {
-			idle := make(chan *Conn)
-			c := serve(t, listen(t), 1, func(c *Conn) {
-				rest := sync.OnceFunc(func() { idle <- c; <-t.Context().Done() })
-				polledEcho(func(c *Conn, frame string) bool {
-					if frame == "wait" {
-						c.StepAside()
-						rest()
-					}
-					return frame != "stop"
-				})(c)
-				rest()
-			}).polledClient(t)
-			try.OK(t, c.Write([]byte(frame)))
-			served := <-idle
-			try.OK(t, c.Write([]byte("unread")))
-			raw, err := served.socket.Conn.(syscall.Conn).SyscallConn()
-			try.OK(t, err)
-			eventually(t, "the bytes arrive", func() (arrived bool) {
-				_ = raw.Control(func(fd uintptr) { n, _ := unix.IoctlGetInt(int(fd), unix.SIOCINQ); arrived = n > 0 })
-				return arrived
-			})
-			if served.poller.ready() > 0 {
-				t.Error("the poller still watches a connection that it will not read")
-			}
-		})
+func TestAReaderThatIsLateGetsEverythingAndOneThatStopsIsDropped(t *testing.T) {
+	w := runWorker(t)
+	c := serve(t, listen(t), 1, servedEcho(w, nil)).servedClient(t)
+	var sent [][]byte
+	for w.Unsent() < 4<<20 {
+		sent = append(sent, randomFrame(1<<20))
+		try.OK(t, c.Write(sent[len(sent)-1]))
 	}
+	c.expect(t, sent...)
+	var err error
+	for err == nil {
+		err = c.Write(sent[0])
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the worker stopped reading, and kept the connection")
+	}
+	eventually(t, "its bytes are released", func() bool { return w.Unsent() == 0 })
 }
 
-func TestAReadThatWaitsLeavesThePollerFirst(t *testing.T) {
-	kept := make(chan bool, 1)
-	c := serve(t, listen(t), 1, func(c *Conn) {
-		c.Serve(func() bool {
-			_, _ = c.Read()
-			c.poller.stuck.Stop() // so that only the Read can give way
-			_ = c.Write(nil)
-			_, _ = c.Read()
-			c.poller.mu.Lock()
-			defer c.poller.mu.Unlock()
-			kept <- c.poller.serving != nil
-			return false
-		})
-	}).dialRaw(t)
-	for range 2 {
-		try.OK(t, c.Write(nil))
-		_, _ = c.Read()
+func TestAQuietWorkerMakesNoPasses(t *testing.T) {
+	w, calls := try.Value(NewWorkers(1))[0], atomic.Int64{}
+	go w.Run(t.Context(), func() time.Duration { return time.Millisecond }, func() bool { return calls.Add(1) < 0 })
+	c := serve(t, listen(t), 1, servedEcho(w, nil)).servedClient(t)
+	for range 100 {
+		roundTrip(t, c.Conn, 8)
 	}
-	if <-kept {
-		t.Error("the polling goroutine waited for one client")
-	}
-}
-
-// In the midst of a Close a descriptor cannot be taken off the poll, and is still reported.
-func TestAStepThatWaitsWhileItsSocketClosesHoldsUpNobody(t *testing.T) {
-	s := newStage(t)
-	c := s.polledClient(t)
-	try.OK(t, c.Write([]byte("wait")))
-	p := (<-s.waiting).poller
-	eventually(t, "the step is left to itself, and yet polled", func() bool {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		return p.serving == nil && p.control(unix.EPOLL_CTL_ADD, p.seats[1]) == nil
+	eventually(t, "the worker rests", func() bool {
+		before := calls.Load()
+		time.Sleep(50 * time.Millisecond)
+		return calls.Load() == before
 	})
-	try.OK(t, c.Write([]byte("unread")))
-	eventually(t, "the bytes arrive", func() bool { return p.ready() > 0 })
-	roundTrip(t, s.polledClient(t).Conn, 8)
+	roundTrip(t, c.Conn, 8)
 }
 
 func TestClosesAtAnyMomentLeaveNothingBehind(t *testing.T) {
@@ -314,12 +282,12 @@ func TestClosesAtAnyMomentLeaveNothingBehind(t *testing.T) {
 	try.OK(t, listen(t).Close()) // Go's own poller has descriptors too
 	files, goroutines := descriptors(), runtime.NumGoroutine()
 	var handlers atomic.Int32
-	var shared atomic.Pointer[poller]
+	w := try.Value(NewWorkers(1))[0]
+	working, stopWorker := context.WithCancel(t.Context())
+	go w.Run(working, func() time.Duration { return time.Millisecond }, func() bool { return false })
 	s := serve(t, listen(t), 64, func(c *Conn) {
-		shared.Store(c.poller)
 		time.AfterFunc(rand.N(20*time.Millisecond), func() { _ = c.Close() })
-		polledEcho(nil)(c)
-		_, _ = c.Read() // the connection is the handler's again
+		servedEcho(w, nil)(c)
 		handlers.Add(1)
 	})
 	const clients = 60
@@ -339,8 +307,11 @@ func TestClosesAtAnyMomentLeaveNothingBehind(t *testing.T) {
 	sending.Wait()
 	eventually(t, "every handler returns", func() bool { return handlers.Load() == clients })
 	s.stop()
-	if len(shared.Load().seats) > 0 {
-		t.Errorf("the poller remembers %d connections", len(shared.Load().seats))
+	left := make(chan int)
+	w.Post(func() { left <- len(w.lines) })
+	if count := <-left; count > 0 {
+		t.Errorf("the worker remembers %d connections", count)
 	}
+	stopWorker()
 	eventually(t, "all is released", func() bool { return descriptors() <= files && runtime.NumGoroutine() <= goroutines })
 }

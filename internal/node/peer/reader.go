@@ -1,0 +1,84 @@
+package peer
+
+import (
+	"context"
+	"fmt"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+// A reader checks the envelopes that come over one connection, and passes them to the loop. It is a transport.Handler.
+type reader struct {
+	peers  *Peers
+	batch  *loop.Batch
+	conn   *transport.Conn
+	from   wire.NodeID
+	tenure *format.Tenure
+
+	link    loop.Link
+	hearing *hearing
+	fault   error
+}
+
+// Serve has a worker read the connection of a peer that has proved who it is, into that worker's
+// batch, until the connection ends or the peer's key is replaced. It returns what the peer did wrong, if anything.
+func (p *Peers) Serve(w *transport.Worker, batch *loop.Batch, conn *transport.Conn, hello *wire.Peer, tenure *format.Tenure) error {
+	r := &reader{peers: p, batch: batch, conn: conn, from: hello.NodeID, tenure: tenure, hearing: new(hearing)}
+	conn.SetReadLimit(wire.MaxPeerFrame)
+	defer context.AfterFunc(tenure.Lasts, func() { _ = conn.Close() })()
+	p.Learn(r.from, hello.Address)
+	p.heard(r.from)
+	if r.sibling() { // it may have just started, or be about to die
+		p.doubt(r.from.Index)
+		defer p.doubt(r.from.Index)
+	}
+	p.hearings.Store(r.from, r.hearing) // it outlasts the connection, which the peer may be dialling again
+	_ = w.Serve(conn, r)                // peers come and go
+	return r.fault
+}
+
+func (r *reader) sibling() bool { return r.from.Operator == r.peers.cfg.Self.Operator }
+
+// Begin implements transport.Handler.
+func (r *reader) Begin() {}
+
+// End implements transport.Handler.
+func (r *reader) End() { r.batch.Lose(r.from) }
+
+// Drained implements transport.Handler.
+func (r *reader) Drained() {}
+
+// Room implements transport.Handler.
+func (r *reader) Room(int, bool) bool { return r.peers.cfg.Loop.HasRoomFor(&r.link) }
+
+// Refuse implements transport.Handler.
+func (r *reader) Refuse(fault error) {
+	r.fault = fmt.Errorf("it sent a bad message: %w", fault)
+	_ = r.conn.Close()
+}
+
+// Take implements transport.Handler.
+func (r *reader) Take(frame []byte) {
+	p := r.peers
+	if r.fault != nil || r.tenure.Lasts.Err() != nil {
+		return // the connection is about to end
+	}
+	if !r.sibling() { // only other operators make a majority
+		r.hearing.beat(r.conn, p.cfg.Loop)
+	}
+	e := new(wire.Envelope)
+	err := codec.Decode(frame, e)
+	if err == nil {
+		err = e.Check(p.cfg.Network, r.from.Operator)
+	}
+	if err != nil {
+		r.Refuse(err)
+		return
+	}
+	p.takeNotices(r.from, e)
+	p.cfg.Loop.Receive(r.batch, &r.link, r.from, e, int64(len(frame)))
+}

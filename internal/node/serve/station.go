@@ -1,0 +1,82 @@
+package serve
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/admit"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+const mostStations = 8
+
+// Stations is how many workers a node has: one for each core. They are idle more often than not,
+// so on a small machine the loop shares their cores, and from four cores on it gets one of its own.
+func Stations() int {
+	cores := runtime.GOMAXPROCS(0)
+	if cores >= 4 {
+		cores--
+	}
+	return min(cores, mostStations)
+}
+
+// A station is one worker, and the connections that it serves. On the worker's one goroutine it
+// reads, admits and checks their requests, hands those to the loop as one batch, and writes the replies.
+// So nothing of a connection needs a lock, and its requests stay in order.
+type station struct {
+	*transport.Worker
+	server *Server
+	life   context.Context
+
+	clients   map[uint64]*client
+	queue     admit.Queue[request]
+	batch     loop.Batch
+	stalled bool // the loop waits for its disk
+	unwritten []*client // that have replies
+
+	// These save allocations.
+	decoder, encoder codec.Coder
+	requests         wire.Requests
+	frame            wire.Replies
+	taken            []wire.Answer
+
+	mu      sync.Mutex
+	answers []wire.Answer // from the loop
+}
+
+// Run serves the connections until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	var workers sync.WaitGroup
+	for _, st := range s.stations {
+		st.life = ctx
+		workers.Go(func() { st.Run(ctx, s.Loop.Tick, st.work) })
+	}
+	workers.Wait()
+	return nil
+}
+
+// stationOf returns the station of a connection's id.
+func (s *Server) stationOf(conn uint64) *station { return s.stations[conn%uint64(len(s.stations))] }
+
+// work does all but the reading, and reports whether requests still wait.
+func (st *station) work() (left bool) {
+	st.stalled = st.server.Loop.Stalled() > stalledAfter
+	st.admitWaiting()
+	st.server.Loop.Deliver(&st.batch)
+	st.refuseOverdue()
+	st.takeAnswers()
+	for _, c := range st.unwritten {
+		c.write()
+	}
+	clear(st.unwritten)
+	st.unwritten = st.unwritten[:0]
+	return st.queue.Len() > 0
+}
+
+// clock is the time as the admission queue counts it.
+func (st *station) clock() time.Duration { return st.Now.Sub(st.server.began) }

@@ -1,0 +1,220 @@
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// MaxUnsent is how much may wait for an anonymous reader before its connection is dropped.
+	MaxUnsent = 32 << 20
+	// visitBytes is the most that one connection is read for, before the others have their turn.
+	visitBytes = 512 << 10
+)
+
+// errNoData means that nothing more can be read now. TLS survives this error, and no other.
+var errNoData = os.ErrDeadlineExceeded
+
+var errUnread = errors.New("the other end has stopped reading")
+
+// A Faulty connection is how tests cut a link, or lose its packets. While it is Held, a worker moves none of its bytes.
+type Faulty interface{ Held(writing bool) bool }
+
+// A line is a socket that a Worker owns. Its reads and writes never wait.
+type line struct {
+	worker  *Worker
+	conn    *Conn
+	handler Handler
+	fd      int
+	poll    *poll
+	faulty  Faulty // or nil
+
+	readable bool // a poll has said so, and no read has come up short since
+	budget   int  // bytes that this visit may still read
+	skipping bool // all that it sends, after a frame that was too large
+	unsent   bytes.Buffer
+
+	// Something that no poll would show the end of holds these up, so each pass tries again.
+	readWaits, writeWaits, listed bool
+
+	watched uint32 // the events that its poll reports
+	ended   bool
+	over    chan error
+}
+
+// takeOver moves a connection's socket out of Go's poller, which would wake a thread for every packet.
+func takeOver(c *Conn) (*line, error) {
+	l := &line{conn: c, over: make(chan error, 1), readable: true}
+	l.faulty, _ = c.socket.Conn.(Faulty)
+	err := withDescriptor(c.socket.Conn, func(fd int) (err error) {
+		l.fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	_ = c.socket.Conn.Close() // the copy keeps the connection open
+	c.socket.stream = l
+	return l, nil
+}
+
+// transfer makes a call that cannot wait, so the scheduler need not be told of it.
+func (l *line) transfer(call uintptr, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(l.fd), uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	switch errno {
+	case 0:
+		return int(n), nil
+	case unix.EAGAIN:
+		return 0, errNoData
+	}
+	return 0, errno
+}
+
+func (l *line) Read(p []byte) (int, error) {
+	if !l.readable || l.budget <= 0 {
+		return 0, errNoData
+	}
+	if l.faulty != nil && l.faulty.Held(false) {
+		l.readWaits = true
+		return 0, errNoData
+	}
+	n, err := l.transfer(unix.SYS_RECVFROM, p)
+	l.readable, l.budget = n == len(p), l.budget-n
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// Write keeps what the socket has no room for.
+func (l *line) Write(p []byte) (int, error) {
+	if l.ended {
+		return 0, net.ErrClosed
+	}
+	rest := p
+	if l.unsent.Len() == 0 {
+		n, err := l.send(p)
+		if err != nil {
+			return 0, err
+		}
+		rest = p[n:]
+	}
+	if len(rest) == 0 {
+		return len(p), nil
+	}
+	if l.unsent.Len() > MaxUnsent && l.conn.peer == nil {
+		_ = l.conn.Close()
+		return 0, errUnread
+	}
+	l.unsent.Write(rest)
+	l.worker.unsent.Add(int64(len(rest)))
+	l.watch()
+	return len(p), nil
+}
+
+// send writes as much as the socket takes.
+func (l *line) send(p []byte) (int, error) {
+	l.writeWaits = l.faulty != nil && l.faulty.Held(true)
+	if l.writeWaits {
+		return 0, nil
+	}
+	n, err := l.transfer(unix.SYS_SENDTO, p)
+	if errors.Is(err, errNoData) {
+		return 0, nil
+	}
+	return n, err
+}
+
+func (l *line) sendRest() error {
+	n, err := l.send(l.unsent.Bytes())
+	l.unsent.Next(n)
+	l.worker.unsent.Add(int64(-n))
+	if l.unsent.Len() == 0 {
+		l.unsent = bytes.Buffer{} // an idle connection holds none
+		l.handler.Drained()
+	}
+	return err
+}
+
+// visit moves what bytes it can, and reports whether more are waiting to be read.
+func (l *line) visit() (more bool) {
+	var err error
+	if l.unsent.Len() > 0 {
+		err = l.sendRest()
+	}
+	if err == nil {
+		l.readWaits, l.budget = false, visitBytes
+		err = l.takeFrames()
+	}
+	switch err {
+	case errNoRoom:
+		l.readWaits = true
+	case errNoData:
+	default:
+		l.end(err)
+		return false
+	}
+	l.watch()
+	return l.budget <= 0
+}
+
+// takeFrames returns why it could take no more.
+func (l *line) takeFrames() error {
+	for room := l.handler.Room; !l.skipping; {
+		frame, err := l.conn.read(room)
+		switch {
+		case err == nil:
+			l.handler.Take(frame)
+		case err != errNoData && errors.Is(err, ErrTooLarge):
+			l.skipping = true
+			l.handler.Refuse(err)
+		default:
+			return err
+		}
+	}
+	_, err := io.Copy(io.Discard, l) // closing with input unread could lose the refusal
+	return cmp.Or(err, io.EOF)
+}
+
+// watch makes sure that the line is visited when it can next move.
+func (l *line) watch() {
+	var events uint32
+	if !l.readWaits {
+		events |= unix.EPOLLIN
+	}
+	if !l.writeWaits && l.unsent.Len() > 0 {
+		events |= unix.EPOLLOUT
+	}
+	if events != l.watched {
+		l.watched = events
+		_ = l.poll.control(unix.EPOLL_CTL_MOD, l.fd, events) // it fails only for a socket that is not on the poll
+	}
+	if (l.readWaits || l.writeWaits) && !l.listed {
+		l.listed = true
+		l.worker.waiting = append(l.worker.waiting, l)
+	}
+}
+
+func (l *line) end(cause error) {
+	if l.ended {
+		return
+	}
+	l.ended = true
+	l.handler.End()
+	delete(l.worker.lines, int32(l.fd))
+	l.worker.unsent.Add(int64(-l.unsent.Len()))
+	l.unsent = bytes.Buffer{}
+	_ = l.poll.control(unix.EPOLL_CTL_DEL, l.fd, 0) // a child process may hold a copy for a moment
+	_ = unix.Close(l.fd)
+	l.over <- cause
+}
+
+// Unsent is the bytes that wait for the other end to read. Only the goroutine of the Worker that serves the connection may ask.
+func (c *Conn) Unsent() int { return c.socket.stream.(*line).unsent.Len() }
