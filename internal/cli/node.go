@@ -90,7 +90,7 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	if err != nil {
 		return badInput(err)
 	}
-	go config.TuneMemory(cmd.Context())
+	go config.TakeMemory(cmd.Context())
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
 	defer signal.Stop(hangUps)
@@ -115,6 +115,7 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 		Web: file.Web.Address, WebCert: file.Resolve(file.WebCert), WebKey: file.Resolve(file.WebKey), Admin: file.Admin.Address,
 		Data: file.Resolve(file.Data), Runtime: file.Resolve(file.Runtime), DurableCounter: file.Resolve(file.DurableCounter),
 		MailboxQuota: file.MailboxQuota, MaxConnections: int(file.MaxConnections),
+		OwnMemory: int64(file.MemoryMiB) << 20, SharesMachine: file.SharesMachine,
 		Grace: time.Duration(file.GraceSeconds) * time.Second, StopWithin: stopWithin,
 		Log: slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: file.LogLevel.Level})),
 	}

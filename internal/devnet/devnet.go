@@ -46,7 +46,8 @@ type Shape struct {
 	NodesPerOperator int  `json:"nodes_per_operator"`
 	Desks            int  `json:"desks"`
 	Shards           int  `json:"shards"`
-	Disposable       bool `json:"disposable"` // keep the write counters in the folder too, so that removing it leaves nothing
+	AsDeployed       bool `json:"as_deployed,omitempty"` // each node takes its memory as if it had the machine to itself
+	Disposable       bool `json:"disposable"`            // keep the write counters in the folder too, so that removing it leaves nothing
 }
 
 // DefaultShape returns the shape that `dev up` creates without flags.

@@ -17,7 +17,7 @@ const (
 	leastMemory = 128 << 20
 	leastFiles  = 256
 
-	otherFiles      = 48       // logs, listeners, pollers and the admin port's connections
+	otherFiles      = 64       // logs, listeners, polls and the admin port's connections
 	mostPeerSockets = 4096     // that peers have dialled
 	connectionBytes = 24 << 10 // of memory, for one that is idle
 )
@@ -29,7 +29,7 @@ type Limits struct {
 }
 
 // ProcessLimits returns this process's limit of open files, and the least of
-// its GOMEMLIMIT, its container's memory and its machine's. Call it before TuneMemory.
+// its GOMEMLIMIT, its container's memory and its machine's. Call it before TakeMemory.
 func ProcessLimits() (Limits, error) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
@@ -49,8 +49,6 @@ func ProcessLimits() (Limits, error) {
 	}
 	return l, nil
 }
-
-func (l Limits) forStore() store.Budget { return store.Budget{Memory: l.Memory, Files: l.Files} }
 
 // room shares out the files that the store leaves, so that no number of sockets can keep it from opening one.
 //

@@ -1,15 +1,40 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"runtime/debug"
 
 	"noterelay.example/noterelay/internal/node/heap"
 	"noterelay.example/noterelay/internal/store"
 )
 
-// TuneMemory steers the collector of a process that runs one node, until ctx ends. It keeps to the limits.
-func (l Limits) TuneMemory(ctx context.Context) { heap.Tune(ctx, l.heapCeiling()) }
+const (
+	// DefaultOwnMemory is what a node takes unless it is told otherwise.
+	DefaultOwnMemory = 1 << 30
+	// sharedGrowth is the percent by which the heap of a node that shares its machine grows between collections.
+	sharedGrowth = 300
+)
+
+// ownMemory is what the node plans with. Only the queues of an overload go past it.
+func (cfg Config) ownMemory() int64 {
+	return min(cmp.Or(cfg.OwnMemory, DefaultOwnMemory), cmp.Or(cfg.Memory, math.MaxInt64))
+}
+
+func (cfg Config) forStore() store.Budget {
+	return store.Budget{Memory: cfg.ownMemory(), Files: cfg.Files}
+}
+
+// TakeMemory sizes the heap of a process that runs this one node, until ctx ends.
+func (cfg Config) TakeMemory(ctx context.Context) {
+	debug.SetMemoryLimit(cfg.heapCeiling())
+	if cfg.SharesMachine {
+		debug.SetGCPercent(sharedGrowth)
+		return
+	}
+	heap.Keep(ctx, min(cfg.ownMemory()/8*5, cfg.heapCeiling()/4*3)) // the rest is the store's, and the program's
+}
 
 // heapCeiling leaves room for what else a container counts: the program, the sockets' buffers and files that are being written.
 func (l Limits) heapCeiling() int64 {

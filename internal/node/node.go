@@ -60,7 +60,9 @@ type Config struct {
 	DiskIsCurrent  bool   // the administrator's statement
 
 	MailboxQuota   uint64
-	MaxConnections int // lowered to what the limits allow
+	MaxConnections int   // lowered to what the limits allow
+	OwnMemory      int64 // bytes that it takes at its start, likewise; 0 means DefaultOwnMemory
+	SharesMachine  bool  // it takes memory only as it needs it
 	Limits
 	StopWithin time.Duration // for answering the writes under way, once told to stop; with 0 it stops as if killed
 	Log        *slog.Logger

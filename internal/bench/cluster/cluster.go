@@ -22,6 +22,9 @@ import (
 // NodeCommand is the hidden command that runs a node on a faulty machine.
 const NodeCommand = "bench-node"
 
+// mostDeployed is how many nodes one machine has the memory for, if each takes what it would on a machine of its own.
+const mostDeployed = 20
+
 // askEvery is the grain at which an operator's recovery is timed.
 const askEvery workload.Seconds = 0.1
 
@@ -74,6 +77,7 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 	c.meter.usage.Declined = map[string]int{}
 	shape := devnet.DefaultShape()
 	shape.Operators, shape.NodesPerOperator, shape.Desks, shape.Disposable = w.Operators, w.NodesPerOperator, w.Desks, true
+	shape.AsDeployed = w.Operators*w.NodesPerOperator <= mostDeployed
 	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs}
 	if w.NeedsMachine() {
 		starting.Command = c.command

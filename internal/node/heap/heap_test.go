@@ -1,32 +1,53 @@
 package heap
 
-import "testing"
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+)
 
 const mib = 1 << 20
 
-func TestTheHeapKeepsWithinItsCeiling(t *testing.T) {
-	for _, u := range []usage{{}, {live: 20 * mib, rate: 900 * mib}, {live: 1024 * mib, rate: 900 * mib}} {
-		if limit, wanted := u.limit(100*mib), u.wanted(100*mib); limit > 100*mib || wanted > limit {
-			t.Errorf("under a ceiling of 100 MiB, %+v has the limit %d and wants %d", u, limit, wanted)
+func TestAHeapGrowsToItsSizeAndPastItOnlyWhenMostIsLive(t *testing.T) {
+	for live, want := range map[int64]int64{0: 14900, 100 * mib: 500, 400 * mib: 50, 900 * mib: 50} {
+		if got := growth(600*mib, live); got != want {
+			t.Errorf("with %d MiB live the heap may grow by %d%%, want %d%%", live/mib, got, want)
 		}
 	}
 }
 
-func TestTheHeapsRoomFollowsTheLoad(t *testing.T) {
-	const ceiling = 64 << 30
-	for _, c := range []struct {
-		u           usage
-		limit, goal int64
-	}{
-		{usage{live: 10 * mib, rate: 30 * mib, touched: budget}, 976 * mib, 310 * mib},
-		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 100 * mib}, 880 * mib, 880*mib/6*5 - 12*mib},
-		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 250 * mib}, 720 * mib, 572 * mib},
-		{usage{live: 110 * mib, rate: 200 * mib, touched: budget, outside: 900 * mib}, leastLimit, leastLimit/6*5 - 36*mib},
-		{usage{live: 110 * mib, rate: 100 * mib, touched: 330 * mib}, 976 * mib, 330 * mib},
-		{usage{live: 2048 * mib, rate: 200 * mib, touched: budget}, 3072 * mib, 4096 * mib},
-	} {
-		if limit, goal := c.u.limit(ceiling), c.u.goal(ceiling); limit != c.limit || goal != c.goal {
-			t.Errorf("%+v has the limit %d and the goal %d, not %d and %d", c.u, limit, goal, c.limit, c.goal)
+func residentMiB(t *testing.T) int {
+	var size, pages int
+	text, err := os.ReadFile("/proc/self/statm")
+	if err == nil {
+		_, err = fmt.Sscan(string(text), &size, &pages)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pages * os.Getpagesize() / mib
+}
+
+var garbage []byte
+
+func TestAKeptHeapIsResidentBeforeItIsUsedAndIsUsedAgain(t *testing.T) {
+	const size = 128
+	idle := residentMiB(t)
+	go Keep(t.Context(), size*mib)
+	for deadline := time.Now().Add(5 * time.Minute); residentMiB(t) < idle+size; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the process holds %d MiB, and held %d", residentMiB(t), idle)
 		}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range 4 * size * mib / (16 << 10) {
+		garbage = make([]byte, 16<<10)
+	}
+	runtime.ReadMemStats(&after)
+	if cycles, held := after.NumGC-before.NumGC, after.HeapSys/mib; cycles < 2 || cycles > 8 || held > 2*size {
+		t.Errorf("four heaps of garbage took %d collections, in %d MiB", cycles, held)
 	}
 }

@@ -3,55 +3,46 @@ package heap
 import (
 	"runtime"
 	"runtime/debug"
-	"time"
+	"sync"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-const (
-	hugePage   = 2 << 20
-	spareCores = 4
-)
+const hugePage = 2 << 20
 
 // A region is the addresses that the heap grows into. Go has no call that names them. But it never
 // unmaps its heap, and always allocates at the lowest free address, so one large object that
 // is freed at the start shows where they are. Advice about them changes no contents.
-type region struct {
-	start   uintptr
-	size    int64
-	touched int64 // from the start
-}
+type region struct{ start, size uintptr }
 
-// reserve costs no memory, since the object is never written.
-func reserve(size int64) *region {
-	object := make([]byte, size)
-	start := (uintptr(unsafe.Pointer(&object[0])) + hugePage - 1) &^ (hugePage - 1)
+// reserve costs no memory, since the object is never written. The region gets huge pages when it is touched.
+func reserve(size int64) region {
+	object := make([]byte, size+2*hugePage)
+	r := region{(uintptr(unsafe.Pointer(&object[0])) + hugePage - 1) &^ (hugePage - 1), uintptr(size) &^ (hugePage - 1)}
 	debug.FreeOSMemory()
-	return &region{start: start, size: size&^(hugePage-1) - hugePage}
+	r.advise(unix.MADV_HUGEPAGE)
+	return r
 }
 
-// touch makes the first size bytes resident, or as many as it can within a time.
-// With few cores it rests after each page, to leave them to the node's work.
-func (r *region) touch(size int64, within time.Duration) {
-	if r.touched == 0 {
-		advise(r.start, r.size, useHugePages)
-	}
-	for began := time.Now(); r.touched < min(size, r.size) && time.Since(began) < within; r.touched += hugePage {
-		page := time.Now()
-		advise(r.start+uintptr(r.touched), hugePage, makeResident)
-		if runtime.GOMAXPROCS(0) < spareCores {
-			time.Sleep(3 * time.Since(page))
-		}
+// advise only saves time, so a kernel that refuses does no harm. It takes
+// one page at a time, since the process can map no memory meanwhile.
+func (r region) advise(advice uintptr) {
+	for at := r.start; at < r.start+r.size; at += hugePage {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, hugePage, advice)
 	}
 }
 
-// release undoes touch. Go hands back only pages that it has used, so objects first take them all.
-func (r *region) release() {
-	advise(r.start, r.size, useSmallPages)
-	runtime.GC()
-	pieces := make([][]byte, r.touched/hugePage)
-	for i := range pieces {
-		pieces[i] = make([]byte, hugePage)
+// Warm makes the next size bytes that the process allocates resident, in huge pages. As many again
+// get huge pages when they are first touched. It is for a process that does not call Keep.
+//
+// Filling and freeing objects would not do: Go hands such pages back. These it takes to be handed back already.
+func Warm(size int64) {
+	whole, cores := reserve(2*size), uintptr(runtime.GOMAXPROCS(0))
+	share := (uintptr(size) / cores) &^ (hugePage - 1)
+	var touching sync.WaitGroup
+	for i := range cores {
+		touching.Go(func() { region{whole.start + i*share, share}.advise(unix.MADV_POPULATE_WRITE) })
 	}
-	r.touched = 0
-	debug.FreeOSMemory()
+	touching.Wait()
 }
