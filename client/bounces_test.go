@@ -38,6 +38,12 @@ func TestAPayerThatLeavesSecondWaitsForItsBounce(t *testing.T) {
 	tr.leaveSecond(payer, heir)
 }
 
+func TestAPayeeThatLeavesSecondTakesWhatCannotGoBack(t *testing.T) {
+	tr, payer, payee, heir := payALeavingDesk(t)
+	try.OK(t, tr.leave(payer, tr.desks...))
+	tr.leaveSecond(payee, heir)
+}
+
 func TestABounceOfAnEarlierReleaseWaitsForTheFolderThatPaid(t *testing.T) {
 	tr := newTreasury(newWorld(t), 3)
 	payer, gone := tr.desks[0], tr.desks[2]

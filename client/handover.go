@@ -14,8 +14,8 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A desk that leaves first states so in its chain, and from then on consumes only bounces. So its books stand still,
-// and all else that reaches it goes back once its chain is closed. It then sends its debts and its balance to its heir.
+// A desk that leaves first states so in its chain, and from then on consumes only what cannot go back. So its books
+// stand still, and all else that reaches it goes back once its chain is closed. It then sends its debts and its balance to its heir.
 
 const reasonNotHeir = "only a desk of the same account takes over debts"
 
@@ -31,7 +31,7 @@ type leaving struct {
 func (l *leaving) due() bool { return l.wanted != nil || len(l.debts) > 0 }
 
 // HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
-// It first consumes what waits. After that no writer of the desk consumes any more, and all that is left for it is to leave.
+// It first consumes what waits. After that the desk consumes only bounces, and the payments of desks that have left.
 // The heir must consume what this sends before the desk can do so. After an error, call it again.
 func (w *Writer) HandOver(ctx context.Context, heir Address) error {
 	if err := w.Claim(ctx); err != nil {
@@ -194,11 +194,11 @@ func (w *Writer) draftLeaving(d *draft) {
 	l.debts = nil
 }
 
-// dropUnlessBounces takes out of a page what a leaving desk does not consume.
-func dropUnlessBounces(page *wire.Page) {
+// dropWhatGoesBack takes out of a page what a leaving desk does not consume.
+func dropWhatGoesBack(page *wire.Page, account *Account) {
 	for i := range page.Runs {
 		run := &page.Runs[i]
-		run.Notes = slices.DeleteFunc(run.Notes, func(n Note) bool { return !n.Stamp.IsBounce() })
+		run.Notes = slices.DeleteFunc(run.Notes, func(n Note) bool { return !cannotGoBack(account, n.Stamp) })
 	}
 }
 

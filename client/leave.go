@@ -106,7 +106,10 @@ func (w *Writer) checkWoundUp(ctx context.Context) (leaving bool, err error) {
 		if err != nil {
 			return leaving, err
 		}
-		if !leaving || cannotGoBack(account, note.Stamp) {
+		if leaving && cannotGoBack(account, note.Stamp) {
+			return leaving, stranded("a desk that has left paid this one, or did not take its payment. Hand over again, with this desk's own state folder")
+		}
+		if !leaving {
 			return leaving, stranded("this desk has waiting notes. Consume them and pay what they bring to a desk that stays, or hand over to one")
 		}
 	}

@@ -54,7 +54,9 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 		}
 		ready := w.core.Writable() && w.mayReceive()
 		if ready {
-			box.onlyBounces = w.leaving.stated != nil
+			if w.leaving.stated != nil {
+				box.leaves = w.account.Load
+			}
 			operator <- w.core.Operator()
 		}
 		return ready

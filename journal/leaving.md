@@ -23,10 +23,23 @@ consume the payment. So a replica repeats the closing, and bounces only once tha
 
 **How does the payer know the amount?** Its tags only confirm a guess. Recording each output's content would cost about 10 bytes for a plain payment and 80 for one that is passed on, for ever.
 Deriving the outputs' HPKE keys from a salt costs 16 bytes for each transition. Deriving them from the stamp alone costs nothing, but two drafts of one number in one millisecond would share a nonce.
-The price is that a stolen key can open its own outputs, given their ciphertext. Payments of earlier releases have no salt, so their bounces credit nothing.
+The price is that a stolen key can open its own outputs, given their ciphertext. Payments of earlier releases have no salt. At first their bounces were consumed
+and credited nothing. Now the payer's events give the amount, and a writer that lacks them leaves the bounce waiting.
 
-**Bounced payments are not deleted.** Deleting a note that is not consumed would weaken the rule that the simulator checks most. So each replica sends its bounces again
-after a restart, and the payer's spent set drops them. That is little after an orderly leaving, and a whole backlog after `--abandon`.
+**Bounced payments are not deleted.** Deleting a note that is not consumed would weaken the rule that the simulator checks most. Each replica records how far
+it has come whenever it has nothing left to send. Before that, every restart sent the whole backlog again, for the payers' spent sets to drop.
+
+**Two desks that leave.** A bounce to a payer that had closed meanwhile was lost, and the manual only warned of it. None of these was timed.
+
+| option | verdict |
+| --- | --- |
+| A desk may not leave until all its payments are consumed. | Its key alone cannot list them. Recording each would cost every payment about 35 bytes for ever. |
+| The heir opens the leaver's bounces. | It needs the leaver's key and the salt of every transition. |
+| The later of the two settles what is between them. | Chosen. Amendments have one order, so it knows that it is the later. It costs nothing until a second desk leaves. |
+
+The later desk asks the operators whether an output or a bounce is still on its way between the two, and waits. Whatever there was is then in its
+own mailbox: a bounce, or a payment of the desk that has left. It consumes both kinds, even after its hand-over, and cannot leave while either waits.
+Desks of different accounts have no common order, so this does not cover them.
 
 **A return can bounce too.** Its payer has gone, so whoever refused the money keeps it, if it trusts that desk. The debt for it is already with the heir.
 

@@ -4,6 +4,7 @@ import { decode, fromText } from "./codec.js";
 import { Rejected } from "./errors.js";
 import { Note } from "./format.js";
 import type { Key } from "./keys.js";
+import type { Waiting } from "./mailbox.js";
 import type { Network } from "./network.js";
 import type { Pool } from "./pool.js";
 import { ask } from "./request.js";
@@ -38,10 +39,13 @@ export async function openBounce(
     if (!(error instanceof Rejected)) throw error;
     return new Rejected(
       "unreadable",
-      "it brings back a payment to a desk that has left, which an earlier release made, so its amount is unknown",
+      "it brings back a payment to a desk that has left, which an earlier release made, so its amount is unknown and it is not consumed",
     );
   }
 }
+
+/** Consuming a bounce that cannot be opened would lose its money, so it goes on waiting. */
+export const mustWait = ({ note, content }: Waiting): boolean => isBounce(note) && content instanceof Error;
 
 /** A desk that has left, and the one that took over its debts, if any did. */
 export interface Departure {

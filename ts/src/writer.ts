@@ -6,7 +6,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { askAccount } from "./choose.js";
-import { departureFinder } from "./departures.js";
+import { departureFinder, mustWait } from "./departures.js";
 import { Draft, type Terms } from "./draft.js";
 import { check } from "./errors.js";
 import type { Header, Transition } from "./format.js";
@@ -189,9 +189,10 @@ export class Writer {
       return verdict;
     };
 
-    for await (const page of waitingPages(this.pool, head.number)) {
+    for await (const sealed of waitingPages(this.pool, head.number)) {
+      const page = (await Promise.all(sealed.map((waiting) => draft.open(waiting)))).filter((waiting) => !mustWait(waiting));
       for (const waiting of page) {
-        booked.push(draft.consume(await draft.open(waiting)));
+        booked.push(draft.consume(waiting));
         if (draft.hasRoom && waiting !== page.at(-1)) continue;
         const verdict = await commit();
         if (verdict.outcome !== "saved") return verdict;

@@ -53,11 +53,17 @@ func TestAClosedChainRefusesNotesAndBouncesPayments(t *testing.T) {
 	late := pay(s, s.N[0], payer, leaver.Address)
 	expectBounces(t, s, payer, account.ID(s.Net), waiting, late)
 
+	copies := func() int { return len(s.Fetch(s.N[0], payer.Client)) }
+	before := copies()
 	for _, n := range s.All() {
 		n.Crash()
 		n.Start()
 	}
 	s.Converge()
+	s.Run(10 * time.Second)
+	if after := copies(); after != before {
+		t.Errorf("a restart took the payer's mailbox from %d runs to %d", before, after)
+	}
 	for _, n := range s.N {
 		_ = s.Fails(s.Offer(n, s.NewNote(leaver.Address, 0)), wire.Closed)
 		if !scene.Reply[*wire.Standing](s, payer.Call(n, &wire.AskStanding{Mailbox: leaver.Address})).Closed {
