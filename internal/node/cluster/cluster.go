@@ -42,9 +42,11 @@ type Cluster struct {
 	changed   pause.Signal // the table or the members have
 	arrivals  atomic.Uint64
 	cpu       cpuGauge
+	began     time.Time
 
 	mu       sync.Mutex
 	planner  placement.Planner
+	balance  balance
 	members  map[uint32]placement.Member
 	unsaved  bool
 	replicas int          // that this node has on its disk
@@ -55,11 +57,12 @@ type Cluster struct {
 
 // New returns the view that the node last saved.
 func New(cfg Config, l *loop.Loop, peers *peer.Peers) *Cluster {
-	c := &Cluster{Config: cfg, loop: l, peers: peers, replicas: -1, unsaved: true, changed: pause.NewSignal()}
+	c := &Cluster{Config: cfg, loop: l, peers: peers, replicas: -1, unsaved: true, changed: pause.NewSignal(), began: time.Now()}
 	c.members = map[uint32]placement.Member{cfg.Self.Index: {Address: cfg.Advertise}}
 	c.directory.init(cfg.Network)
 	c.planner = placement.Planner{Self: cfg.Self.Index, Operator: cfg.Self.Operator, Grace: cfg.Grace, Table: placement.NewTable(cfg.Network.Shards)}
 	c.planner.Table.Merge(cfg.loadPlacement())
+	c.loadPins()
 	c.retiring = cfg.wasRetiring()
 	homes := c.planner.Table.Homes()
 	l.Post(func(core *protocol.Core) { core.SetHomes(cfg.Self.Operator, homes) })
@@ -67,6 +70,9 @@ func New(cfg Config, l *loop.Loop, peers *peer.Peers) *Cluster {
 	peers.Handle(peer.TopicLayout, c.onLayout)
 	peers.Handle(peer.TopicAskRelayed, c.onAskRelayed)
 	peers.Handle(peer.TopicRelayedLayout, c.onRelayedLayout)
+	peers.Handle(peer.TopicLoads, c.onLoads)
+	peers.Handle(peer.TopicPins, c.onPins)
+	peers.Handle(peer.TopicOfferedPins, c.onOfferedPins)
 	if cfg.Gossip == "" {
 		peers.Open()
 	}

@@ -18,6 +18,7 @@ import (
 const (
 	askVoting     = 15 * time.Second // a shard's new holder makes itself known sooner
 	askCatchingUp = time.Second
+	askMoving     = 50 * time.Millisecond // the others may be moving the same shards
 	askUnanswered = 400 * time.Millisecond
 )
 
@@ -106,7 +107,9 @@ func (d *directory) settled() bool {
 func (c *Cluster) askAround() {
 	c.mu.Lock()
 	every := askCatchingUp
-	if c.voting {
+	if c.planner.Moving() {
+		every = askMoving
+	} else if c.voting {
 		every = askVoting
 	}
 	c.mu.Unlock()

@@ -59,14 +59,15 @@ func (c *Cluster) Run(ctx context.Context) error {
 		defer g.close()
 		plan, spread = c.plan, g.spread
 	}
-	began, stirred := time.Now(), time.Time{}
+	var stirred time.Time
 	for {
 		var news placement.Holdings
 		var table []byte
-		if !c.loop.Do(ctx, func(core *protocol.Core) { news, table = c.step(core, plan, time.Since(began)) }) {
+		if !c.loop.Do(ctx, func(core *protocol.Core) { news, table = c.step(core, plan, time.Since(c.began)) }) {
 			return nil
 		}
 		spread(news)
+		c.shareLoads()
 		c.askAround()
 		if table != nil {
 			stirred = time.Now()
@@ -95,7 +96,7 @@ func (c *Cluster) step(core *protocol.Core, plan func(*protocol.Core, time.Durat
 // rest waits until the next plan is due, or there is news.
 func (c *Cluster) rest(ctx context.Context, stirred bool) {
 	c.mu.Lock()
-	moving, calm := c.planner.Moving(), c.voting && c.planner.Settled()
+	moving, calm := c.planner.Moving(), c.voting && c.planner.Settled() && !c.balance.Busy()
 	nodes := len(c.members)
 	c.mu.Unlock()
 	c.loop.Throttle(nodes)
@@ -129,6 +130,7 @@ func (c *Cluster) planAlone(core *protocol.Core, _ time.Duration) (news placemen
 }
 
 func (c *Cluster) plan(core *protocol.Core, now time.Duration) placement.Holdings {
+	c.weigh(core, now)
 	return c.planner.Step(now, c.members, core)
 }
 

@@ -168,7 +168,24 @@ func (g *siblings) NotifyMsg(data []byte) {
 	}
 }
 
-func (g *siblings) MergeRemoteState(data []byte, _ bool) { g.read(data) }
+// A state is all that siblings swap when they meet, and now and then afterwards.
+type state struct {
+	table placement.Holdings
+	pins  placement.Pins
+}
+
+func (s *state) Code(c *codec.Coder) {
+	s.table.Code(c)
+	s.pins.Code(c)
+}
+
+func (g *siblings) MergeRemoteState(data []byte, _ bool) {
+	var theirs state
+	if codec.Decode(data, &theirs) == nil {
+		g.merge(theirs.table)
+		g.mergePins(theirs.pins)
+	}
+}
 
 func (g *siblings) read(data []byte) (news placement.Holdings) {
 	if codec.Decode(data, &news) != nil {
@@ -180,7 +197,7 @@ func (g *siblings) read(data []byte) (news placement.Holdings) {
 func (g *siblings) LocalState(bool) []byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return codec.Encode((*placement.Holdings)(&g.planner.Table))
+	return codec.Encode(&state{placement.Holdings(g.planner.Table), g.planner.Pins})
 }
 
 func (g *siblings) NotifyJoin(n *memberlist.Node) { g.NotifyUpdate(n) }

@@ -12,6 +12,9 @@ const (
 	TopicLayout        Topic = 2
 	TopicAskRelayed    Topic = 3 // of a sibling, about an operator whose seeds do not answer
 	TopicRelayedLayout Topic = 4
+	TopicLoads         Topic = 6
+	TopicPins          Topic = 7
+	TopicOfferedPins   Topic = 8 // another operator's
 
 	topicHandovers Topic = 5
 

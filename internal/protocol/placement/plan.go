@@ -16,6 +16,7 @@ const (
 
 	settle      = 2 * time.Second  // that the nodes must stay the same before any shard moves
 	unheld      = 10 * time.Second // before taking a shard whose holder nobody remembers
+	turn        = 2 * time.Second  // that each earlier operator gets to follow new pins, before this one does so anyway
 	movesAtOnce = 16
 )
 
@@ -31,6 +32,7 @@ type Replicas interface {
 	Place(format.Shard, catchup.Order)
 	Outrank(format.Shard, format.Epoch)
 	Erase(format.Shard)
+	Home(operator uint8, shard format.Shard) uint32
 	Vacant(shard format.Shard, siblings []uint32) bool
 }
 
@@ -40,11 +42,15 @@ type Planner struct {
 	Operator uint8
 	Grace    time.Duration
 	Table    Table
+	Pins     Pins
 
 	silent    map[uint32]time.Duration // since when a holder has not been a member
 	nodes     []uint32                 // that should hold shards
 	since     time.Duration            // when those last changed
 	wanted    []uint32
+	pinned    uint64        // the version of the pins in that
+	turnAt    time.Duration // when this operator stops waiting for earlier ones to follow those
+	waiting   bool          // at the last Step, a move did wait for them
 	moving    map[format.Shard]*move
 	outranked map[format.Shard]time.Duration
 	voted     map[format.Shard]bool // in this process
@@ -53,6 +59,7 @@ type Planner struct {
 // Step gives the replicas their orders, given the live members. It returns news to gossip.
 func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Replicas) (news Holdings) {
 	p.count(now, members)
+	p.waiting = false
 	for id := range format.Shard(len(p.Table)) {
 		s := replicas.Shard(id)
 		if s.Current() {
@@ -93,8 +100,23 @@ func (p *Planner) leftOver(id format.Shard, s *host.Replica) bool {
 	return !promised(s) && !p.hasNews(id, s) && held.Current && held.Node != p.Self && p.wanted[id] != p.Self
 }
 
-// Moving reports whether a shard is on its way here from a sibling.
-func (p *Planner) Moving() bool { return len(p.moving) > 0 }
+// Moving reports whether a shard is on its way here from a sibling, or is about to be.
+func (p *Planner) Moving() bool { return len(p.moving) > 0 || p.waiting }
+
+// rearranging reports whether any shard has yet to pass from one live node to another.
+func (p *Planner) rearranging() bool {
+	for id, node := range p.wanted {
+		if held := p.Table[id]; held.Node != node && !p.isSilent(node) && !p.isSilent(held.Node) {
+			return true
+		}
+	}
+	return p.wanted == nil || p.pinned != p.Pins.Version
+}
+
+func (p *Planner) isSilent(node uint32) bool {
+	_, silent := p.silent[node]
+	return silent
+}
 
 // Settled reports whether, at the last Step, every shard was current on a live node that should hold it.
 func (p *Planner) Settled() bool {
@@ -160,9 +182,27 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 	if len(sorted) == 0 { // all retire, so none can
 		sorted = slices.Sorted(maps.Keys(members))
 	}
-	if !slices.Equal(sorted, p.nodes) {
-		p.nodes, p.since, p.wanted = sorted, now, Spread(len(p.Table), sorted)
+	switch {
+	case !slices.Equal(sorted, p.nodes):
+		p.nodes, p.since = sorted, now
+	case p.pinned != p.Pins.Version:
+		p.turnAt = now + time.Duration(p.Operator)*turn
+	default:
+		return
 	}
+	p.pinned, p.wanted = p.Pins.Version, p.Pins.Homes(len(p.Table), sorted)
+}
+
+// hasTurn reports whether the earlier operators have moved a shard off its node. They get the same pins at
+// the same moment, and a shard that is handed over by one operator at a time never lacks a majority.
+func (p *Planner) hasTurn(now time.Duration, id format.Shard, replicas Replicas) bool {
+	for operator := range p.Operator {
+		if now < p.turnAt && replicas.Home(operator, id) == p.Table[id].Node {
+			p.waiting = true
+			return false
+		}
+	}
+	return true
 }
 
 func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.Shard, replicas Replicas) catchup.Order {
@@ -188,7 +228,7 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 	case held.Epoch != 0 && !lives && now-p.silent[held.Node] >= p.Grace:
 		hold.Replaces = true
 		return hold
-	case held.Current && lives && len(p.moving) < movesAtOnce:
+	case held.Current && lives && len(p.moving) < movesAtOnce && p.hasTurn(now, id, replicas):
 		p.moving[id], hold.From = &move{source: held.Node}, &held.Node
 		return hold
 	}

@@ -23,11 +23,14 @@ type bench struct {
 	members map[uint32]Member
 	shards  [testShards]*host.Replica
 	orders  [testShards]catchup.Order
+	others  map[uint8][]uint32 // other operators' homes
 }
 
 func (b *bench) Shard(id format.Shard) *host.Replica    { return b.shards[id] }
 func (b *bench) Place(id format.Shard, o catchup.Order) { b.orders[id] = o }
 func (b *bench) Erase(id format.Shard)                  { b.shards[id] = nil }
+
+func (b *bench) Home(operator uint8, id format.Shard) uint32 { return b.others[operator][id] }
 
 // Vacant is never true, since no sibling answers.
 func (b *bench) Vacant(format.Shard, []uint32) bool { return false }

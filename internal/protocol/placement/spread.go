@@ -1,8 +1,9 @@
 // Package placement decides which of an operator's nodes holds each shard.
 //
 // There is no master. Nodes gossip a Table of who holds what, and each works out
-// from its own view what it should take. Views may differ: epochs, not this
-// package, keep two nodes from both speaking for a shard.
+// from its own view what it should take: the Spread of the shards over the nodes,
+// but for the Pins by which a Balancer evens out their load. Views may differ:
+// epochs, not this package, keep two nodes from both speaking for a shard.
 package placement
 
 import "slices"

@@ -23,6 +23,7 @@ const (
 type member struct {
 	*sim.Node
 	table    placement.Table // a file beside the data, so it outlasts the process
+	pins     placement.Pins  // likewise
 	retiring bool
 
 	life    *protocol.Core
@@ -57,11 +58,13 @@ func (o *operator) step(m *member, core *protocol.Core) {
 		if sibling == m || m.Hears(sibling.Node) {
 			m.heard[sibling] = o.Now
 			m.table.Merge(placement.Holdings(sibling.table))
+			m.pins.Merge(sibling.pins)
 		}
 		if at, heard := m.heard[sibling]; heard && o.Now-at < suspectFor {
 			live[sibling.ID.Index] = placement.Member{Retiring: sibling.retiring}
 		}
 	}
+	m.planner.Pins = m.pins
 	m.planner.Step(o.Now-m.began, live, core)
 	core.SetHomes(o.id, m.table.Homes())
 	if other := pick(o.Rand, pick(o.Rand, o.operators...).members...); other.ID.Operator != o.id && m.Hears(other.Node) {
@@ -83,15 +86,41 @@ func (o *operator) toggle(index uint32) {
 	}
 }
 
+// heat has the real balancer weigh a drawn load on one node, and gives its pins to a node of each operator.
+func (o *operator) heat(index uint32) {
+	m := o.members[index]
+	var balancer placement.Balancer
+	loads, planner := make([]placement.Load, o.Shards), m.planner
+	for shard := range loads {
+		loads[shard] = placement.Load{Shard: format.Shard(shard), Work: 1 << o.Rand.IntN(20)}
+	}
+	for now := time.Duration(0); planner.Table != nil && now < 10*time.Second; now += placement.WeighEvery {
+		for _, sibling := range o.members {
+			balancer.Hear(now, sibling.ID.Index, loads)
+		}
+		if balancer.Step(now, &planner) {
+			o.Counts["shards pinned by load"]++
+			o.Logf("%v PINS: %v", m, planner.Pins)
+			m.pins.Merge(planner.Pins)
+			for _, other := range o.operators {
+				pick(o.Rand, other.members...).pins.Merge(planner.Pins)
+			}
+			return
+		}
+	}
+}
+
 // aim notes where the planners should end up.
 func (o *operator) aim() {
 	var staying []uint32
+	var pins placement.Pins
 	for _, m := range o.members {
+		pins.Merge(m.pins)
 		if !m.retiring {
 			staying = append(staying, m.ID.Index)
 		}
 	}
-	for shard, index := range placement.Spread(o.Shards, staying) {
+	for shard, index := range pins.Homes(o.Shards, staying) {
 		o.shards[shard].home = o.nodes[index]
 	}
 }
