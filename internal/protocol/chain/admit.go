@@ -131,6 +131,9 @@ func (c *chain) step(q *call) bool {
 	case !c.h.HasMajority(c.shard):
 		c.await(c.h.AwaitMajority, func() {})
 		return false
+	case c.lead == nil && c.resumable():
+		c.resumeTerm()
+		return c.step(q)
 	case c.lead == nil && c.h.Now >= c.duel.until:
 		c.openTerm()
 		return false
@@ -202,6 +205,9 @@ func (c *chain) append(q *call) bool {
 	case problem == nil:
 		c.push(e)
 		c.admit(q)
+	case problem.Reason == wire.Gap && c.lead.resumed: // the gap may be in this replica's log
+		c.openTerm()
+		return false
 	case problem.Reason == wire.UnknownNote && !q.surveyed:
 		c.await(c.lanes.Barrier, func() { q.surveyed = true })
 		return false

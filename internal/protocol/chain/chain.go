@@ -5,6 +5,7 @@
 //	check.go   what a replica checks before it votes
 //	follow.go  promises, votes, and merging a peer's state
 //	lead.go    a term's owner
+//	resume.go  going on in its last term, after a rest
 //	admit.go   the writer's calls
 //	custody.go which key may make them
 //	roster.go  amendments, and the version of its account that a chain follows
@@ -35,7 +36,6 @@ import (
 const (
 	tickEvery   = 50 * time.Millisecond // while a chain has work
 	unloadAfter = time.Second           // without any: most wallets write once and leave
-	keepTerm    = time.Minute           // for the owner of a bound chain: a desk comes back, and a new term costs a round trip
 
 	maxLoaded   = 200_000
 	loadedBytes = 4 << 10 // of memory, for a wallet's chain
@@ -251,14 +251,10 @@ func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 
 // recent reports whether it is too soon to unload the chain. A rest is kept only in memory.
 func (c *chain) recent() bool {
-	idle := c.h.Now - c.used
-	return idle < unloadAfter || c.lead != nil && idle < keepTerm && c.last().Account != (format.Hash{}) || c.h.Now < c.restUntil
+	return c.h.Now-c.used < unloadAfter || c.h.Now < c.restUntil
 }
 
 func (c *chain) stayLoaded() bool {
-	if c.h.Now-c.used >= unloadAfter {
-		c.account = nil // it can be large, and is soon read again
-	}
 	if c.gone || c.ticking || c.sweeping || c.merging || c.unsaved || c.gated || c.pull.Busy() || c.recent() {
 		return !c.gone
 	}

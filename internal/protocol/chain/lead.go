@@ -21,6 +21,7 @@ const (
 type lead struct {
 	term     format.Term
 	promises host.Tally[struct{}]
+	resumed  bool // with no Prepare, so others may have gone on without this replica
 
 	// Once a majority has promised and its logs are merged, the term is open.
 	open     bool
@@ -29,6 +30,12 @@ type lead struct {
 	unsent   bool
 	votes    map[uint64]*host.Tally[format.Attestation] // by number
 	latest   host.Tally[stance]
+}
+
+// begin opens the term, with so much of the log taken over.
+func (l *lead) begin(adopted uint64) {
+	l.open, l.adopted = true, adopted
+	l.votes = map[uint64]*host.Tally[format.Attestation]{}
 }
 
 // A stance is what a vote says. The vote itself would keep its whole frame in memory.
@@ -62,7 +69,7 @@ func (c *chain) moved() { c.progress, c.patience, c.asked = c.h.Now, firstPatien
 
 // openTerm starts a term. The caller has just heard from a majority.
 func (c *chain) openTerm() {
-	c.lead = &lead{term: format.Term{Counter: c.Promise.Counter + 1, Operator: c.h.Self.Operator, Nonce: c.h.Session}}
+	c.lead = &lead{term: format.Term{Counter: c.Promise.Counter + 1, Operator: c.h.Self.Operator, Nonce: c.nonce()}}
 	c.promise(c.lead.term)
 	c.moved()
 	c.h.Ask(c.shard, host.All, c.prepare())
@@ -78,8 +85,8 @@ func (c *chain) onPromise(from host.Source) {
 	if l.promises.Quorum(c.shard) == nil {
 		return
 	}
-	l.open, l.adopted, l.unsent = true, c.Tail.Number, true
-	l.votes = map[uint64]*host.Tally[format.Attestation]{}
+	l.begin(c.Tail.Number)
+	l.unsent = true
 	c.enter(l.term)
 	c.resume()
 }

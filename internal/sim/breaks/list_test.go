@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(clients, notes, ahead, kept, chains, outputs, roots, disks, reboots, moves, overload, room, custody, members, seats)
+var breaks = slices.Concat(clients, notes, ahead, resumed, kept, chains, outputs, roots, disks, reboots, moves, overload, room, custody, members, seats)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
