@@ -46,7 +46,7 @@ func (p *pipe) Accept() (net.Conn, error) {
 	}
 }
 
-type freeSignatures struct{}
+type freeSignatures struct{ format.Scheme }
 
 func (freeSignatures) Sign(format.Key, format.Hash) format.Signature             { return format.Signature{} }
 func (freeSignatures) Verify(format.Address, format.Hash, format.Signature) bool { return true }

@@ -33,7 +33,14 @@ func (a *Account) Size() int {
 }
 
 // Index returns a partition's place in the account, or -1.
-func (a *Account) Index(partition Address) int { return slices.Index(a.Partitions, partition) }
+func (a *Account) Index(partition Address) int {
+	for i := range a.Partitions {
+		if p := &a.Partitions[i]; p[0] == partition[0] && *p == partition { // one byte rules out nearly all, without a call
+			return i
+		}
+	}
+	return -1
+}
 
 // Admits reports whether reader may see the account's roots and headers.
 func (a *Account) Admits(reader Address) bool {
@@ -63,10 +70,16 @@ func repeats(list []Address) bool {
 // the previous marks, and consumes outputs with these stamps. A lone partition
 // has a nil account, and no marks.
 func (a *Account) NextMarks(id Hash, previous []uint64, stamps []*Stamp) []uint64 {
+	return a.AppendMarks(nil, id, previous, stamps)
+}
+
+// AppendMarks appends NextMarks to buf.
+func (a *Account) AppendMarks(buf []uint64, id Hash, previous []uint64, stamps []*Stamp) []uint64 {
 	if a == nil {
-		return nil
+		return buf
 	}
-	marks := make([]uint64, len(a.Partitions))
+	buf = append(buf, make([]uint64, len(a.Partitions))...)
+	marks := buf[len(buf)-len(a.Partitions):]
 	copy(marks, previous)
 	for _, s := range stamps {
 		if s == nil || s.Account != id {
@@ -76,7 +89,7 @@ func (a *Account) NextMarks(id Hash, previous []uint64, stamps []*Stamp) []uint6
 			marks[i] = max(marks[i], s.Number)
 		}
 	}
-	return marks
+	return buf
 }
 
 // A Leaf is one partition's place in a root. Number 0 has zero hashes.

@@ -98,4 +98,13 @@ func (s *Signature) Code(c *codec.Coder) { c.Fixed(s[:]) }
 type Scheme interface {
 	Sign(Key, Hash) Signature
 	Verify(Address, Hash, Signature) bool
+	// VerifyAll reports whether Verify holds for each of at least one signature.
+	VerifyAll([]Signed) bool
+}
+
+// Signed is what Verify is given.
+type Signed struct {
+	By        Address
+	Digest    Hash
+	Signature Signature
 }

@@ -54,6 +54,7 @@ func SignRound(net *Network, key Key, leaves []Hash, attestations []*Attestation
 	tree := NewTree(leaves)
 	root := tree.Root()
 	signature := net.Sign(key, net.Digest("round", root.Code))
+	net.rounds.add(signedRound{key.Address(), root, signature}) // it comes back in peers' certificates
 	for i, a := range attestations {
 		a.Path, a.Signature = tree.Path(i), signature
 	}
@@ -97,16 +98,30 @@ type signedRound struct {
 
 // roundCache verifies each round's signature once, however many proofs it is in.
 // A signature picks its own place, and the collector need not look inside.
-type roundCache [2048]struct {
+type roundCache [2048]roundPlace
+
+type roundPlace struct {
 	sync.Mutex
 	good  signedRound
 	taken bool
 }
 
-// signer returns the index of the tenure whose key signed a round, or -1.
-func (c *roundCache) signer(net *Network, tenures []*Tenure, root Hash, signature Signature) int {
+func (c *roundCache) lock(signature Signature) *roundPlace {
 	place := &c[int(binary.LittleEndian.Uint16(signature[:]))%len(c)]
 	place.Lock()
+	return place
+}
+
+// add takes a round that is known to be well signed.
+func (c *roundCache) add(round signedRound) {
+	place := c.lock(round.signature)
+	defer place.Unlock()
+	place.good, place.taken = round, true
+}
+
+// signer returns the index of the tenure whose key signed a round, or -1.
+func (c *roundCache) signer(net *Network, tenures []*Tenure, root Hash, signature Signature) int {
+	place := c.lock(signature)
 	defer place.Unlock()
 	for i, t := range tenures {
 		if place.taken && place.good == (signedRound{t.Key, root, signature}) {

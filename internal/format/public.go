@@ -156,6 +156,30 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 	return p, encrypted, nil
 }
 
+// Public returns the public part of the transition's change. Check refuses one that cannot be read.
+func (t *Transition) Public() Public {
+	p, _ := t.readPublic()
+	return p
+}
+
+func (t *Transition) readPublic() (Public, error) {
+	if t.public != nil {
+		return *t.public, nil
+	}
+	p, _, err := SplitChange(t.Change)
+	return p, err
+}
+
+// rememberPublic reads the public part once, since a replica looks at it about ten times.
+func (t *Transition) rememberPublic() {
+	if t.public != nil || !bytes.HasPrefix(t.Change, []byte(publicPrefix)) {
+		return
+	}
+	if p, err := t.readPublic(); err == nil {
+		t.public = &p
+	}
+}
+
 // KeepsAfter returns the number up to which the chain's consumed notes may be
 // deleted, once t is committed. That is t's own unless it asks for some to be kept.
 func (t *Transition) KeepsAfter() uint64 {

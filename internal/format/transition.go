@@ -65,13 +65,20 @@ type Transition struct {
 	Sources   []Source // where to find Consumed; a hint, not signed
 	Outputs   []Note
 
-	hash Hash
+	known
+}
+
+// known is what has been worked out of a transition, and need not be again.
+type known struct {
+	hash   Hash
+	public *Public // of Change, if it has one
+	signed bool    // by the partition's own key
 }
 
 // Code implements codec.Value.
 func (t *Transition) Code(c *codec.Coder) {
 	if c.Decoding() {
-		t.hash = Hash{}
+		t.known = known{}
 	}
 	t.Header.Code(c)
 	t.Signature.Code(c)
@@ -117,7 +124,7 @@ func PaidHash(net *Network, outputs []Note) Hash {
 // Sign fills in the header's three hashes, and signs it.
 func (t *Transition) Sign(net *Network, key Key) {
 	t.ChangeHash, t.SpentHash, t.PaidHash = ChangeHash(net, t.Change), SpentHash(net, t.Consumed), PaidHash(net, t.Outputs)
-	t.hash = t.Header.Hash(net)
+	t.known = known{hash: t.Header.Hash(net)}
 	t.Signature = net.Sign(key.Signer(), t.hash)
 }
 
@@ -126,7 +133,7 @@ func (t *Transition) Check(net *Network) error {
 	if err := t.CheckCommitted(net); err != nil {
 		return err
 	}
-	public, _, err := SplitChange(t.Change)
+	public, err := t.readPublic()
 	if err != nil {
 		return err
 	}
@@ -158,6 +165,7 @@ func (t *Transition) CheckShape(net *Network) error {
 		return errors.New("a transition's number or checkpoint is out of range")
 	}
 	t.Hash(net)
+	t.rememberPublic()
 	return errors.Join(t.checkBinding(net), t.checkSources(), t.checkOutputs())
 }
 

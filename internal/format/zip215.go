@@ -3,6 +3,7 @@ package format
 import (
 	"bytes"
 	"crypto/sha512"
+	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -57,6 +58,19 @@ func (z zip215) Verify(a Address, digest Hash, s Signature) bool {
 		}
 	}
 	return true
+}
+
+var batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
+
+// VerifyAll checks a random sum of the signatures' equations. Under ZIP 215 that accepts just what Verify does.
+func (zip215) VerifyAll(all []Signed) bool {
+	batch := batchVerifiers.Get().(*ed25519.BatchVerifier)
+	defer batchVerifiers.Put(batch)
+	batch.Reset().ForceNoPublicKeyExpansion() // each key is used once
+	for i := range all {
+		batch.AddWithOptions(all[i].By[:], all[i].Digest[:], all[i].Signature[:], zip215Rule)
+	}
+	return batch.VerifyBatchOnly(nil)
 }
 
 // plainlySigned reports whether R = [S]B - [k]A, as in every honest signature. ZIP 215

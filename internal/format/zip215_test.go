@@ -71,8 +71,9 @@ func variants(s Signature) []Signature {
 	return append(all, s)
 }
 
-func TestATableChangesNoVerdict(t *testing.T) {
+func TestNeitherATableNorABatchChangesAVerdict(t *testing.T) {
 	nonces, familiar := craftedPoints("nonce"), newZIP215()
+	honest := Signed{nonces[0].encoded, Hash{}, nonces[0].sign(nonces[0], Hash{})}
 	var tables, quick, slow, refused int
 	for _, key := range craftedPoints("key") {
 		a := Address(key.encoded)
@@ -89,6 +90,9 @@ func TestATableChangesNoVerdict(t *testing.T) {
 				want := ed25519.VerifyWithOptions(a[:], digest[:], s[:], &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215})
 				if first, later := newZIP215().Verify(a, digest, s), familiar.Verify(a, digest, s); first != want || later != want {
 					t.Fatalf("key %x, signature %x: %t at first and %t later, want %t", a[:], s[:], first, later, want)
+				}
+				if together := familiar.VerifyAll([]Signed{honest, {a, digest, s}}); together != want {
+					t.Fatalf("key %x, signature %x: %t in a batch, want %t", a[:], s[:], together, want)
 				}
 				switch {
 				case !want:

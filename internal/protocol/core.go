@@ -116,7 +116,7 @@ func Start(cfg Config) (*Core, error) {
 	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.onArrival, c.chains.OnFiled
 	c.boxes.Resume()
 	c.chains.OnCommit, c.chains.OnAmend = c.accounts.Moved, c.accounts.Amended
-	c.outputs.Send = c.send
+	c.outputs.Send, c.outputs.Tell = c.send, c.chains.TellDelivered
 	c.outputs.Resume(c.chains.Committed)
 	c.lanes.Closed, c.chains.OnClosed, c.bounces.Send = c.chains.Closed, c.bounces.Wake, c.send
 	c.chains.ResumeClosed()

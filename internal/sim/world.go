@@ -13,6 +13,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -93,6 +94,10 @@ func (labels) Sign(k format.Key, digest format.Hash) format.Signature {
 
 func (labels) Verify(a format.Address, digest format.Hash, s format.Signature) bool {
 	return s == label(a, digest)
+}
+
+func (l labels) VerifyAll(all []format.Signed) bool {
+	return !slices.ContainsFunc(all, func(s format.Signed) bool { return !l.Verify(s.By, s.Digest, s.Signature) })
 }
 
 // NewKey returns a key drawn from the seed.

@@ -91,7 +91,7 @@ func messagesByName() map[string]Message {
 		"runs":   {home.ShardOf(bob.Address()), epochs, &Runs{After: format.Position{Lane: run.Lane, Seq: 1}, Through: 2, Runs: []format.Run{run}}},
 		"accept": chain(&Accept{Ballot: vote, Entries: []*format.Transition{first, second}}),
 		"vote":   chain(&Vote{Ballot: vote, Attestation: attest(0, epochs, vote.Statement(home))}),
-		"commit": chain(&Commit{certify(first)}),
+		"commit": chain(&Commit{Certificate: certify(first), Delivered: []uint64{1}}),
 		"state": chain(&ChainState{Summary: Summary{Tail: vote, Committed: 1}, Entries: []*format.Transition{first},
 			Certificate: certify(first), Uncommitted: []*format.Transition{second}}),
 		"propose": {home.ShardOf(treasury.ID(home)), epochs, &Propose{*accountState()}},

@@ -154,6 +154,7 @@ func (m *Message) Code(c *codec.Coder) {
 
 // Check runs the checks that need no state on an envelope from an operator's node.
 func (e *Envelope) Check(net *format.Network, from uint8) error {
+	format.CheckSigners(net, proposed(e.Messages))
 	for i := range e.Messages {
 		if err := e.Messages[i].check(net, from); err != nil {
 			return err

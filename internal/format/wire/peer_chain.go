@@ -43,6 +43,7 @@ func CompareTails(a, b *format.Ballot) int {
 type AskChain struct {
 	OfChain
 	Committed uint64
+	Certified format.Term // of the asker's certificate
 	Last      uint64      // the number of the last entry in the asker's log
 	LastHash  format.Hash // and its hash
 	Series    bool        // several pages may answer it
@@ -52,6 +53,7 @@ type AskChain struct {
 func (m *AskChain) Code(c *codec.Coder) {
 	m.Partition.Code(c)
 	codec.Uint(c, &m.Committed)
+	m.Certified.Code(c)
 	codec.Uint(c, &m.Last)
 	m.LastHash.Code(c)
 	c.Bool(&m.Series)
@@ -77,7 +79,7 @@ type ChainState struct {
 	Promised    bool                 // this answers the Prepare of Summary.Promise
 	More        bool                 // the next page is on its way, unasked
 	Entries     []*format.Transition // committed, ending at the certificate
-	Certificate format.Certificate   // without a proof if nothing was ever committed
+	Certificate format.Certificate   // without a proof if nothing was ever committed, or the asker has one as good
 	Uncommitted []*format.Transition // the tail, if the certificate is the last
 }
 
@@ -98,7 +100,7 @@ func (m *ChainState) Code(c *codec.Coder) {
 // Check checks the entries against the certificate, and the tail against its writer's key.
 func (m *ChainState) Check(net *format.Network) error {
 	cert := &m.Certificate
-	if len(cert.Proof) == 0 && (len(m.Entries) > 0 || cert.Ballot != format.Ballot{Partition: m.Tail.Partition}) {
+	if len(cert.Proof) == 0 && len(m.Entries) > 0 {
 		return errors.New("entries lack their certificate")
 	}
 	if len(cert.Proof) > 0 {
@@ -156,6 +158,16 @@ func (m *Accept) Check(net *format.Network) error {
 	return checkLinks(net, m.Entries, &m.Ballot, (*format.Transition).Check)
 }
 
+// proposed returns the entries of all the Accepts among some messages.
+func proposed(messages []Message) (entries []*format.Transition) {
+	for i := range messages {
+		if m, ok := messages[i].Body.(*Accept); ok {
+			entries = append(entries, m.Entries...)
+		}
+	}
+	return entries
+}
+
 // A Vote answers an Accept.
 type Vote struct {
 	format.Ballot
@@ -177,7 +189,16 @@ func (m *Vote) attested() *format.Attestation    { return &m.Attestation }
 func (m *Vote) Check(net *format.Network) error { return m.Attestation.Verify(net, m.Statement(net)) }
 
 // Commit spreads a certificate.
-type Commit struct{ format.Certificate }
+type Commit struct {
+	format.Certificate
+	Delivered []uint64 // transitions up to it whose outputs are all saved in their mailboxes
+}
+
+// Code implements codec.Value.
+func (m *Commit) Code(c *codec.Coder) {
+	m.Certificate.Code(c)
+	codec.Uints(c, &m.Delivered, MaxTail)
+}
 
 func (m *Commit) subject(*format.Network) [32]byte { return m.Partition }
 

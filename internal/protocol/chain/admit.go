@@ -150,7 +150,7 @@ func (c *chain) step(q *call) bool {
 	} else {
 		c.waiters = append(c.waiters, q)
 	}
-	c.answerWaiters()
+	c.answerWaiters(nil)
 	return true
 }
 
@@ -218,12 +218,12 @@ func (c *chain) append(q *call) bool {
 	return true
 }
 
-// answerWaiters replies to the admitted calls whose outcome is known.
-func (c *chain) answerWaiters() {
+// answerWaiters replies to the admitted calls whose outcome is known. It is given the entries that have just committed.
+func (c *chain) answerWaiters(done []*entry) {
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *call) bool {
 		switch {
 		case w.t != nil && w.t.Number <= c.committed():
-			c.h.ReplyNow(c.end(w), c.Stretch(c.name, w.t.Number))
+			c.h.ReplyNow(c.end(w), c.stretch(w.t.Number, done))
 		case w.t == nil && w.Claim != c.Claim:
 			c.h.ReplyNow(c.end(w), c.fenced())
 		case w.t == nil && c.claimHolds():

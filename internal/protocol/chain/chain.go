@@ -2,10 +2,12 @@
 // which the replica that the writer turns to opens the next term.
 //
 //	log.go     the entries: extending, dropping and committing them
+//	head.go    what the last of them settles for the next
 //	check.go   what a replica checks before it votes
 //	follow.go  promises, votes, and merging a peer's state
 //	lead.go    a term's owner
 //	resume.go  going on in its last term, after a rest
+//	announce.go telling the other replicas what has committed
 //	admit.go   the writer's calls
 //	custody.go which key may make them
 //	roster.go  amendments, and the version of its account that a chain follows
@@ -15,6 +17,7 @@
 //	sweep.go   deleting consumed notes
 //	tops.go    knowing without a read that a note is not one of them
 //	keep.go    keeping them until the writer has handled them
+//	rota.go    the turns that chains take in place of timers
 //	foresee.go what other goroutines can read ahead
 package chain
 
@@ -61,7 +64,13 @@ type Chains struct {
 	pulls   host.Window
 	tips    host.Polls[format.Ballot]
 	tops    tops
-	start   recordStart // saves allocations
+
+	ticks, rests rota // of the chains that have work, and of all that are loaded
+
+	// These save allocations.
+	start recordStart
+	bare  format.Transition
+	marks []uint64
 
 	added map[format.TokenID]int // bytes, since the disk became low
 
@@ -84,6 +93,7 @@ type state struct {
 	Waypoint uint64        // the cost of the entries since the last certificate that was kept
 	FeedAt   uint64
 	Kept     keeping
+	Plain    bool // the last committed transition is known to have the zero head
 }
 
 func (s *state) Code(c *codec.Coder) {
@@ -95,7 +105,13 @@ func (s *state) Code(c *codec.Coder) {
 	s.Top.Code(c)
 	codec.Uint(c, &s.Waypoint)
 	codec.Uint(c, &s.FeedAt)
-	s.Kept.Code(c)
+	// The rest came with later formats, and is left out while it is zero.
+	if c.More() || !c.Decoding() && (s.Kept.Last > 0 || s.Plain) {
+		s.Kept.Code(c)
+	}
+	if c.More() || !c.Decoding() && s.Plain {
+		c.Bool(&s.Plain)
+	}
 }
 
 func (s *state) committed() uint64 { return s.Certificate.Number }
@@ -110,6 +126,8 @@ type entry struct {
 	token format.TokenID    // that submitted it here; zero at the other replicas
 	whole []mailbox.Ref     // runs that it consumes entirely
 	part  []format.Position // and in part
+
+	delivered bool // its outputs are saved already, says the owner that committed it
 }
 
 type chain struct {
@@ -125,6 +143,7 @@ type chain struct {
 	spent   *spent.Set
 
 	lead     *lead
+	news     news
 	queue    []*call // the writer's calls that are not admitted yet, in order
 	gated    bool    // the first of them waits for something that will resume the queue
 	waiters  []*call // those admitted
@@ -142,6 +161,7 @@ type chain struct {
 	duel           duel
 
 	unsaved, indexed, ticking, sweeping, merging, gone bool
+	hasCommitted                                       bool // since it was loaded
 }
 
 // New opens the chains, and resumes those that have an uncommitted tail or a sweep due.
@@ -150,6 +170,8 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		h: h, boxes: boxes, lanes: lanes, feeds: feeds, outputs: outputs,
 		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, pulls: host.Window{Host: h, Size: 128},
 	}
+	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
+	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}
 	for s := range h.Shards {
 		var names []format.Address
 		h.Disk.ScanAll(host.TableTail.Key(s.ID), func(key, _ []byte) { names = append(names, host.FirstName(key)) })
@@ -181,23 +203,15 @@ func (cs *Chains) peek(name format.Address) *state {
 	if c := cs.loaded[name]; c != nil {
 		return &c.state
 	}
-	s := cs.stored(name)
-	if s == nil {
-		s = new(state)
-		s.Tail.Partition, s.Certificate.Partition = name, name
-	}
+	s := new(state)
+	cs.read(name, s)
 	return s
 }
 
-// stored returns a chain's record on disk, or nil.
-func (cs *Chains) stored(name format.Address) *state {
-	data := cs.h.Disk.Get(cs.key(host.TableChain, name))
-	if data == nil {
-		return nil
-	}
-	s := new(state)
-	host.MustDecode(data, s)
-	return s
+// read fills a zero state from a chain's record on disk, and reports whether there is one.
+func (cs *Chains) read(name format.Address, s *state) bool {
+	s.Tail.Partition, s.Certificate.Partition = name, name
+	return cs.h.Disk.Load(cs.key(host.TableChain, name), s)
 }
 
 // InUse reports whether anything has touched a chain lately.
@@ -236,14 +250,15 @@ func (r *recordStart) Code(c *codec.Coder) {
 func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 	c := cs.loaded[name]
 	if c == nil {
-		c = &chain{Chains: cs, state: *cs.peek(name), name: name, shard: s}
+		c = &chain{Chains: cs, name: name, shard: s}
+		cs.read(name, &c.state)
 		for number := c.committed() + 1; number <= c.Tail.Number; number++ {
 			c.tail = append(c.tail, &entry{Transition: cs.load(name, number)})
 		}
 		c.indexed = len(c.tail) > 0
 		c.moved()
 		cs.loaded[name] = c
-		cs.h.Repeat(unloadAfter, c.stayLoaded)
+		cs.rests.join(c)
 	}
 	c.used = cs.h.Now
 	return c
@@ -323,19 +338,21 @@ func (cs *Chains) Flush() {
 
 // wake makes sure that the chain ticks for as long as it has unfinished work.
 func (c *chain) wake() {
-	if c.ticking {
-		return
+	if !c.ticking {
+		c.ticking = true
+		c.ticks.join(c)
 	}
-	c.ticking = true
-	c.h.Repeat(tickEvery, func() bool {
-		c.expireCalls()
-		if !c.shard.Current() {
-			c.stepDown()
-		} else {
-			c.resume()
-			c.nudge()
-		}
-		c.ticking = !c.gone && len(c.tail)+len(c.queue)+len(c.waiters) > 0
-		return c.ticking
-	})
+}
+
+func (c *chain) tick() (again bool) {
+	c.announce()
+	c.expireCalls()
+	if !c.shard.Current() {
+		c.stepDown()
+	} else {
+		c.resume()
+		c.nudge()
+	}
+	c.ticking = !c.gone && len(c.tail)+len(c.queue)+len(c.waiters) > 0
+	return c.ticking
 }

@@ -17,14 +17,14 @@ func (c *chain) check(t *format.Transition) (*entry, *wire.Problem) {
 		return nil, wire.Problemf(wire.Gap, "transition %d does not extend the chain, which ends at %d", t.Number, c.Tail.Number)
 	}
 	previous := c.last()
-	if t.Number > 1 && t.Account != previous.Account {
+	if t.Number > 1 && t.Account != previous.account {
 		return nil, wire.Problemf(wire.Invalid, "a chain cannot change its account")
 	}
-	public, before := t.Public(), c.lastPublic()
-	if !public.Custody.Follows(&before.Custody) {
+	public := t.Public()
+	if !public.Custody.Follows(&previous.custody) {
 		return nil, wire.Problemf(wire.Invalid, "a chain cannot drop or change its recovery key, or go back to an earlier key")
 	}
-	account, problem := c.accountAfter(t, public.Roster, before.Roster)
+	account, problem := c.accountAfter(t, public.Roster, previous.roster)
 	if problem != nil {
 		return nil, problem
 	}
@@ -33,12 +33,13 @@ func (c *chain) check(t *format.Transition) (*entry, *wire.Problem) {
 	}
 	e := &entry{Transition: t}
 	stamps, unknown := c.locate(e)
+	c.marks = account.AppendMarks(c.marks[:0], t.Account, previous.marks, stamps)
 	switch {
 	case len(unknown) > 0:
 		problem = &wire.Problem{Reason: wire.UnknownNote, Notes: unknown, Detail: "the transition consumes notes that are not in its mailbox"}
 	case fromNewcomer(account, t.Account, stamps):
 		problem = wire.Problemf(wire.Invalid, "the transition consumes a payment of a desk that joined the account since: upgrade this desk's program")
-	case !slices.Equal(t.Marks, account.NextMarks(t.Account, previous.Marks, stamps)):
+	case !slices.Equal(t.Marks, c.marks):
 		problem = wire.Problemf(wire.Invalid, "the transition's marks are not those of the notes that it consumes")
 	default:
 		return e, nil

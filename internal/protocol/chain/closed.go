@@ -32,11 +32,11 @@ func (cs *Chains) listIfClosed(name format.Address, claim format.Claim) {
 
 // Standing returns what anyone may know of a chain, as far as this replica has it.
 func (cs *Chains) Standing(name format.Address) *wire.Standing {
-	last := new(head)
+	var last head
 	if c := cs.loaded[name]; c != nil {
-		last = c.committedHead()
+		last = *c.committedHead()
 	} else if number := cs.Committed(name); number > 0 {
 		last = headOf(cs.loadBare(name, number))
 	}
-	return &wire.Standing{Account: last.Account, Closed: cs.Closed(name), Leaving: last.public.Leaving}
+	return &wire.Standing{Account: last.account, Closed: cs.Closed(name), Leaving: last.leaving}
 }

@@ -18,7 +18,7 @@ func replaced() *wire.Problem {
 }
 
 // custody returns the custody of the last committed transition.
-func (c *chain) custody() *format.Custody { return &c.committedHead().public.Custody }
+func (c *chain) custody() *format.Custody { return &c.committedHead().custody }
 
 // admitted reports whether a key of this custody may act for a chain with the one in force.
 func admitted(key, inForce *format.Custody) bool {

@@ -37,13 +37,6 @@ func (cs *Chains) OnAccept(from host.Source, m *wire.Accept) {
 	cs.h.SendShard(c.shard, from.NodeID, vote)
 }
 
-// OnCertificate takes a certificate, or fetches the entries that it lacks for it.
-func (cs *Chains) OnCertificate(from host.Source, m *wire.Commit) {
-	if !cs.get(from.Shard, m.Partition).learn(&m.Certificate, nil) {
-		cs.Want(from.Shard, from.NodeID, &wire.Summary{Tail: m.Ballot, Committed: m.Number})
-	}
-}
-
 // Covers reports whether this replica holds all that a peer's summary says it does.
 func (cs *Chains) Covers(theirs *wire.Summary) bool {
 	mine := cs.Summary(theirs.Tail.Partition)
@@ -89,7 +82,10 @@ func (cs *Chains) want(s *host.Replica, from wire.NodeID, theirs *wire.Summary, 
 }
 
 func (c *chain) ask() *wire.AskChain {
-	return &wire.AskChain{OfChain: wire.OfChain{Partition: c.name}, Committed: c.committed(), Last: c.Tail.Number, LastHash: c.Tail.Hash}
+	return &wire.AskChain{
+		OfChain:   wire.OfChain{Partition: c.name},
+		Committed: c.committed(), Certified: c.Certificate.Term, Last: c.Tail.Number, LastHash: c.Tail.Hash,
+	}
 }
 
 // A page ends at a kept certificate, and so holds few transitions. One for each round trip
@@ -150,6 +146,9 @@ func (c *chain) page(after uint64, m *wire.AskChain) (page *wire.ChainState, cos
 		held = m.Last
 	}
 	page = &wire.ChainState{Summary: c.summary(), Certificate: *c.certificateFrom(c.name, after+1)}
+	if m.Committed > c.committed() || m.Committed == c.committed() && m.Certified.Compare(c.Certificate.Term) >= 0 {
+		page.Certificate.Proof = nil // the asker has one as good, and old proofs are costly to verify
+	}
 	for number := held + 1; number <= page.Certificate.Number; number++ {
 		t := c.load(c.name, number)
 		page.Entries = append(page.Entries, t)

@@ -27,13 +27,11 @@ type keeping struct {
 	Bytes uint64 // of the notes that are set aside
 }
 
-// Code implements codec.Value. It ends a chain's record, and is left out when zero.
+// Code implements codec.Value.
 func (k *keeping) Code(c *codec.Coder) {
-	if c.More() || !c.Decoding() && k.Last > 0 {
-		codec.Uint(c, &k.After)
-		codec.Uint(c, &k.Last)
-		codec.Uint(c, &k.Bytes)
-	}
+	codec.Uint(c, &k.After)
+	codec.Uint(c, &k.Last)
+	codec.Uint(c, &k.Bytes)
 }
 
 type sourceList []format.Source

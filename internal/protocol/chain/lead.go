@@ -151,26 +151,15 @@ func (cs *Chains) OnVote(from host.Source, m *wire.Vote) {
 				c.stepDown() // the next term gathers fresh votes
 				return
 			}
-			commit := &wire.Commit{Certificate: format.Certificate{Ballot: m.Ballot, Proof: proof}}
 			maps.DeleteFunc(l.votes, func(number uint64, _ *host.Tally[format.Attestation]) bool { return number <= m.Number })
-			c.announce(commit)
-			c.learn(&commit.Certificate, nil)
+			c.learn(&format.Certificate{Ballot: m.Ballot, Proof: proof}, nil)
+			c.announceSoon()
 			c.resume()
 			return
 		}
 	}
-	c.answerWaiters()
+	c.answerWaiters(nil)
 	c.resume()
-}
-
-// announce sends a certificate to the peers that can use it. That of an empty chain only grants
-// a claim, and a peer that is far behind has not had the entries: it will read them from the feed.
-func (c *chain) announce(commit *wire.Commit) {
-	if commit.Number > 0 {
-		c.h.Broadcast(c.shard, func(operator uint8) bool {
-			return c.h.Others(operator) && c.h.KeepsUp(c.h.Home(operator, c.shard.ID))
-		}, commit)
-	}
 }
 
 // stepDown gives up the term. Its calls go back to the writer, who picks the next owner.

@@ -70,62 +70,23 @@ func (c *chain) hashAt(number uint64) format.Hash {
 	case number < c.committed() || number > c.Tail.Number:
 		return format.Hash{}
 	}
-	return c.tail[number-c.committed()-1].Hash(c.h.Net)
+	return c.entry(number).Hash(c.h.Net)
 }
+
+// entry returns one that is in the tail.
+func (c *chain) entry(number uint64) *entry { return c.tail[number-c.committed()-1] }
 
 // holds reports whether the log reaches (number, hash). The hash links make all before it agree too.
 func (c *chain) holds(number uint64, hash format.Hash) bool {
 	return number >= c.committed() && number <= c.Tail.Number && c.hashAt(number) == hash
 }
 
-// last returns the log's last header, which is zero for an empty log.
-func (c *chain) last() *format.Header {
-	if len(c.tail) > 0 {
-		return &c.tail[len(c.tail)-1].Header
-	}
-	return &c.committedHead().Header
-}
-
-// lastPublic returns the public part of the log's last change.
-func (c *chain) lastPublic() format.Public {
-	if len(c.tail) > 0 {
-		return c.tail[len(c.tail)-1].Public()
-	}
-	return c.committedHead().public
-}
-
-// A head is what a chain remembers of its last committed transition.
-type head struct {
-	format.Header
-	public format.Public
-}
-
-func headOf(t *format.Transition) *head { return &head{t.Header, t.Public()} }
-
-func (c *chain) committedHead() *head {
-	switch {
-	case c.head != nil:
-	case c.committed() > 0:
-		c.head = headOf(c.loadBare(c.name, c.committed()))
-	default:
-		c.head = new(head)
-	}
-	return c.head
-}
-
-// binding returns the account that the log is bound to, in the version that it follows, or nil.
-func (c *chain) binding() *format.Account {
-	if c.account == nil && c.last().Account != (format.Hash{}) {
-		c.account = c.loadBare(c.name, max(c.lastPublic().Roster.Number, 1)).Binding
-	}
-	return c.account
-}
-
 // push appends an entry whose ids are already in the spent set.
 func (c *chain) push(e *entry) {
-	bare := *e.Transition
-	bare.Sources, bare.Outputs = nil, nil
-	c.h.Disk.Insert(c.key(host.TableTransition, c.name).Uint(e.Number), &bare)
+	c.bare = *e.Transition
+	c.bare.Sources, c.bare.Outputs = nil, nil
+	c.h.Disk.Insert(c.key(host.TableTransition, c.name).Uint(e.Number), &c.bare)
+	c.bare = format.Transition{}
 	c.outputs.Store(c.name, e.Number, e.Outputs)
 	c.storeSources(e.Transition)
 	c.tail = append(c.tail, e)
@@ -266,36 +227,58 @@ func (c *chain) commit(cert *format.Certificate) {
 		c.Waypoint = 0
 	}
 	c.Waypoint += cost
-	c.Certificate, c.tail = detach(cert), slices.Clone(c.tail[len(done):])
+	c.news.cost += cost
+	c.Certificate, c.tail = detach(cert), c.tail[len(done):]
+	if len(done) > 0 {
+		c.setHead(done[len(done)-1].Transition)
+	}
 	c.moved()
 	c.changed()
 	for _, e := range done { // before any is collected, since two may share a run
 		c.keep(e)
 	}
 	for _, e := range done {
-		c.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, e.token, c.lead != nil)
+		if e.delivered {
+			c.outputs.Drop(c.name, e.Number)
+		} else {
+			c.outputs.Committed(c.shard, c.name, e.Number, e.Outputs, e.token, c.lead != nil)
+		}
 		c.collect(e)
 	}
 	if len(done) > 0 {
-		c.head = headOf(done[len(done)-1].Transition)
-		if c.head.Account != (format.Hash{}) {
-			c.OnCommit(&c.head.Header, c.binding())
+		if last := done[len(done)-1]; last.Account != (format.Hash{}) {
+			c.OnCommit(&last.Header, c.binding())
 		} else if done[0].Amends() {
 			c.OnAmend(format.Hash(c.name))
 		}
+		c.mergeIfDue()
 	}
-	if !c.merging && (c.spentSet().Recent() >= mergeIDs || c.committed()-c.Merged >= mergeTransitions) {
+	c.answerWaiters(done)
+	clear(done) // the tail's array outlives them
+	c.checkBarriers()
+}
+
+// mergeIfDue follows a commit. A wallet mostly writes once and leaves, so its first
+// is merged while its record is being saved anyway, and unloading writes nothing.
+func (c *chain) mergeIfDue() {
+	first := c.Plain && !c.hasCommitted
+	c.hasCommitted = true
+	if !c.merging && (first || c.spentSet().Recent() >= mergeIDs || c.committed()-c.Merged >= mergeTransitions) {
 		c.mergeSpent(c.committed())
 	}
-	c.answerWaiters()
-	c.checkBarriers()
 }
 
 // detach copies a certificate, so that keeping it does not keep the frames that it came in.
 func detach(cert *format.Certificate) format.Certificate {
-	proof := slices.Clone(cert.Proof)
+	size := 0
+	for i := range cert.Proof {
+		size += len(cert.Proof[i].Path.Siblings)
+	}
+	proof, siblings := slices.Clone(cert.Proof), make([]byte, 0, size)
 	for i := range proof {
-		proof[i].Path.Siblings = slices.Clone(proof[i].Path.Siblings)
+		from := len(siblings)
+		siblings = append(siblings, proof[i].Path.Siblings...)
+		proof[i].Path.Siblings = siblings[from:]
 	}
 	return format.Certificate{Ballot: cert.Ballot, Proof: proof}
 }

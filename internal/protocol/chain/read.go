@@ -40,6 +40,18 @@ func (cs *Chains) Stretch(name format.Address, from uint64) *format.Stretch {
 	return s
 }
 
+// stretch is Stretch, and reads nothing if the entries that have just committed reach back to the number.
+func (c *chain) stretch(from uint64, done []*entry) *format.Stretch {
+	if len(done) == 0 || from < done[0].Number {
+		return c.Stretch(c.name, from)
+	}
+	s := &format.Stretch{Certificate: c.Certificate}
+	for _, e := range done[from-done[0].Number:] {
+		s.Headers = append(s.Headers, e.Header)
+	}
+	return s
+}
+
 // header reads only the header of a transition.
 func (cs *Chains) header(name format.Address, number uint64) (header format.Header) {
 	data := cs.h.Disk.Get(cs.key(host.TableTransition, name).Uint(number))
@@ -76,7 +88,11 @@ func (cs *Chains) Consumed(s *host.Replica, name format.Address) func(format.Not
 // Barrier calls done once this replica has committed all that was committed when it was called.
 func (cs *Chains) Barrier(s *host.Replica, name format.Address, done func(ok bool)) {
 	quickest := cs.h.Quickest(s)
-	first := func(operator uint8) bool { return !cs.h.Others(operator) || quickest(operator) }
+	owner := cs.h.Self.Operator
+	if c := cs.loaded[name]; c != nil && len(c.tail) > 0 { // it may be holding back their commit
+		owner = c.Tail.Term.Operator
+	}
+	first := func(operator uint8) bool { return !cs.h.Others(operator) || quickest(operator) || operator == owner }
 	cs.tips.Start(cs.h, s, first, func(nonce uint64, wanted func(uint8) bool) {
 		cs.h.Broadcast(s, wanted, &wire.AskTip{OfChain: wire.OfChain{Partition: name}, Nonce: nonce})
 	}, done)
@@ -84,6 +100,9 @@ func (cs *Chains) Barrier(s *host.Replica, name format.Address, done func(ok boo
 
 // OnAskTip answers a Barrier's question.
 func (cs *Chains) OnAskTip(from host.Source, m *wire.AskTip) {
+	if c := cs.loaded[m.Partition]; c != nil && cs.h.Others(from.Operator) {
+		c.hurry()
+	}
 	cs.h.SendShard(from.Shard, from.NodeID, &wire.Tip{Summary: cs.Summary(m.Partition), Nonce: m.Nonce})
 }
 

@@ -51,7 +51,7 @@ func (w *Writer) closes() bool { return w.Closes != format.Hash{} }
 // deniesClosing returns why the chain is not an account's to close, or nil.
 // Anyone can list any address in an account, so only the chain's own binding counts.
 func (c *chain) deniesClosing(q *call) *wire.Problem {
-	if c.committedHead().Account != q.Closes {
+	if c.committedHead().account != q.Closes {
 		return wire.Problemf(wire.Denied, "that chain is not bound to the account")
 	}
 	return nil

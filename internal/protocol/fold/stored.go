@@ -102,10 +102,14 @@ func (a *account) save() {
 		return
 	}
 	key, now := host.TableFolded.Key(a.shard.ID).Name(a.id), a.numbers()
+	var leaf leafRecord
 	a.Cut = append(wire.Cut(nil), a.Cut...) // a message may still hold the old one
 	for i := range a.onDisk.accepted {      // any further leaves are in the whole record
-		if now.accepted[i] != a.onDisk.accepted[i] || now.published[i] != a.onDisk.published[i] {
-			a.Cut[i] = store(a.h.Disk, key.Uint(uint64(i)), &leafRecord{a.Cut[i], a.publishedLeaf(i)}).Accepted
+		leaf = leafRecord{a.Cut[i], a.publishedLeaf(i)}
+		if now.accepted[i] != a.onDisk.accepted[i] {
+			a.Cut[i] = store(a.h.Disk, key.Uint(uint64(i)), &leaf).Accepted
+		} else if now.published[i] != a.onDisk.published[i] {
+			a.h.Disk.Save(key.Uint(uint64(i)), &leaf)
 		}
 	}
 	a.onDisk = now

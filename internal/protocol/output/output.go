@@ -38,6 +38,8 @@ const (
 type Outputs struct {
 	// Send offers notes to their mailboxes, as a client does.
 	Send func(host.Caller, format.TokenID, []format.Note)
+	// Tell passes the news of a delivery to the other replicas.
+	Tell func(*host.Replica, *wire.Delivered)
 
 	h         *host.Host
 	pending   map[source]*pending
@@ -376,7 +378,7 @@ func (o *Outputs) settle(ticket uint64) {
 		}
 	}
 	if len(a.saved) > 0 || len(blocked) == len(left) { // otherwise another operator may do better
-		o.h.Broadcast(p.shard, o.h.Others, news)
+		o.Tell(p.shard, news)
 	}
 	if len(left) > 0 {
 		if len(a.saved) > 0 { // the recipient is making room, so more will fit soon
@@ -412,14 +414,21 @@ func (o *Outputs) finish(p *pending) {
 	o.forget(p)
 }
 
+// AllDelivered takes a peer's word that a committed transition has no outputs left to deliver.
+func (o *Outputs) AllDelivered(partition format.Address, number uint64) {
+	if p := o.pending[source{partition, number}]; p != nil {
+		o.finish(p)
+	}
+}
+
 // OnDelivered takes a peer's word for what it has delivered.
 func (o *Outputs) OnDelivered(_ host.Source, m *wire.Delivered) {
-	p := o.pending[source{m.Partition, m.Number}]
-	if p == nil {
+	if len(m.Waiting) == 0 { // as nearly always, and then they need not be read
+		o.AllDelivered(m.Partition, m.Number)
 		return
 	}
-	if len(m.Waiting) == 0 { // as nearly always, and then they need not be read
-		o.finish(p)
+	p := o.pending[source{m.Partition, m.Number}]
+	if p == nil {
 		return
 	}
 	struck := false

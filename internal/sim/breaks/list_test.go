@@ -2,7 +2,8 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(clients, notes, ahead, resumed, kept, chains, outputs, roots, disks, reboots, moves, overload, room, custody, members, seats)
+var breaks = slices.Concat(clients, notes, ahead, kept, chains, resumed, announced, outputs, roots,
+	disks, reboots, moves, overload, room, custody, members, seats)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -116,7 +117,7 @@ var roots = []breakage{
 	broken("no marks check", "TestMarksMustBeExact", "wrong marks",
 		edit{"protocol/chain/check.go", "case !slices.Equal(t.Marks,", "case false && !slices.Equal(t.Marks,"}),
 	broken("a chain may change its account", "TestAChainCannotLeaveItsAccountToShedItsMarks", "account changed",
-		edit{"protocol/chain/check.go", "t.Account != previous.Account", "false"}),
+		edit{"protocol/chain/check.go", "t.Account != previous.account", "false"}),
 	broken("replicas sign any cut", "TestRivalProposersPublishOneChainOfRoots", "roots diverge",
 		edit{"protocol/fold/account.go", "if !a.join(m.Cut) {", "if !a.join(m.Cut) && false {"},
 		edit{"protocol/fold/proposer.go", "if a.Cut.Number(i) > p.root.Number(i) {", "if i < 0 {"}),

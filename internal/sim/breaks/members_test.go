@@ -30,7 +30,7 @@ var members = []breakage{
 	broken("an account closes a desk that has not left", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",
 		edit{"format/wire/members.go", "!m.Account.HasLeft(m.Desk)", "false"}),
 	broken("an account closes a stranger's chain", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",
-		edit{"protocol/chain/roster.go", "c.committedHead().Account != q.Closes", "false"}),
+		edit{"protocol/chain/roster.go", "c.committedHead().account != q.Closes", "false"}),
 	broken("a roster's new key changes nothing", "TestARecordedNewKeyEndsAThiefsReads", "outsider read",
 		edit{"format/roster.go", "least.Desk == reader &&", "false &&"}),
 }

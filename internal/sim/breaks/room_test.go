@@ -14,5 +14,5 @@ var room = []breakage{
 	broken("outputs are charged to their partition", "TestOneTokensManyPartitionsShareItsPartOfAMailbox", "not a *wire.Receipts",
 		edit{"protocol/output/output.go", "ID: ticket}, p.token,", "ID: ticket}, format.TokenID(p.partition[:]),"}),
 	broken("a fold's leaves are not saved", "TestAFoldWritesOnlyTheLeavesThatChanged", "not durable",
-		edit{"protocol/fold/stored.go", "if now.accepted[i] != a.onDisk.accepted[i] || now", "if now"}),
+		edit{"protocol/fold/stored.go", "if now.accepted[i] != a.onDisk.accepted[i] {", "if false {"}),
 }

@@ -38,6 +38,9 @@ func (r *Replica) Sent(m *wire.Message) {
 		r.durable(s.Claim.Compare(b.Claim) >= 0 && (later > 0 || later == 0 && r.Entry(b.Partition, b.Number) == b.Hash), "a vote")
 	case *wire.Commit:
 		o.Certified(&b.Certificate)
+		for _, number := range b.Delivered {
+			o.delivered(&wire.Delivered{OfChain: wire.OfChain{Partition: b.Partition}, Number: number})
+		}
 	case *wire.Delivered:
 		o.delivered(b)
 	case *wire.Propose:

@@ -1,0 +1,16 @@
+package breaks
+
+var announced = []breakage{
+	broken("a busy chain's last commits are never announced", "TestABusyChainsCommitsAreAnnouncedTogether", "every replica has the last commit",
+		edit{"protocol/chain/chain.go", "c.announce()", ""}),
+	broken("an announcement's deliveries are ignored", "TestABusyChainsCommitsAreAnnouncedTogether", "no stand-in was left in doubt",
+		edit{"protocol/chain/announce.go", ".delivered = true", ".delivered = false"}),
+	broken("an announcement calls waiting outputs delivered", "TestAnAnnouncementDropsNoOutputThatStillWaits", "note lost",
+		edit{"protocol/chain/announce.go", "len(m.Waiting) == 0 && ", ""}),
+	broken("a reader does not hurry the owner", "TestAReaderDoesNotWaitForTheNextAnnouncement", "a few round trips",
+		edit{"protocol/chain/read.go", "c.hurry()", ""}),
+	broken("a desk's head is taken for a wallet's", "TestAChainCannotLeaveItsAccountToShedItsMarks", "",
+		edit{"protocol/chain/head.go", "c.Plain = h.plain()", "c.Plain = true"}),
+	broken("a failed batch of signatures passes", "TestAForgedTransitionAmongManyGoodOnesIsRefused", "the forgery is refused",
+		edit{"format/signers.go", " || !net.VerifyAll(signed)", ""}),
+}
