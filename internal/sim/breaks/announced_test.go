@@ -9,7 +9,7 @@ var announced = []breakage{
 		edit{"protocol/chain/announce.go", "len(m.Waiting) == 0 && ", ""}),
 	broken("a reader does not hurry the owner", "TestAReaderDoesNotWaitForTheNextAnnouncement", "a few round trips",
 		edit{"protocol/chain/read.go", "c.hurry()", ""}),
-	broken("a desk's head is taken for a wallet's", "TestAChainCannotLeaveItsAccountToShedItsMarks", "",
+	broken("a desk's head is taken for a wallet's", "TestRootsAdvanceWhileDesksPayEachOtherWithoutPause", "not a *format.Stretch",
 		edit{"protocol/chain/head.go", "c.Plain = h.plain()", "c.Plain = true"}),
 	broken("a failed batch of signatures passes", "TestAForgedTransitionAmongManyGoodOnesIsRefused", "the forgery is refused",
 		edit{"format/signers.go", " || !net.VerifyAll(signed)", ""}),

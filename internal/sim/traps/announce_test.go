@@ -23,8 +23,8 @@ func TestABusyChainsCommitsAreAnnouncedTogether(t *testing.T) {
 		s.want(peer.Durable.Chain(desk.Address).Committed == count, "every replica has the last commit")
 	}
 	s.Converge()
-	s.want((s.Counts["Commit"]+s.Counts["Delivered"])/len(n[1:]) <= count/3, "one message tells of several transitions")
 	s.want(s.Counts["AskDelivered"] == 0 && len(s.Fetch(n[1], payee.Client)) == count, "no stand-in was left in doubt")
+	s.want((s.Counts["Commit"]+s.Counts["Delivered"])/len(n[1:]) <= count/3, "one message tells of several transitions")
 }
 
 func TestAReaderDoesNotWaitForTheNextAnnouncement(t *testing.T) {

@@ -182,6 +182,7 @@ func TestSpentIDsOutliveARestart(t *testing.T) {
 			w := s.Writer()
 			note := s.Save(n[0], w.Address)
 			runs := s.Fetch(n[0], w.Client)
+			s.Commit(n[0], w, w.Next(nil)) // the ids of a first commit go into pages at once
 			s.Commit(n[0], w, w.Next(runs))
 			s.Run(idle)
 			each(restart, n...)

@@ -10,7 +10,7 @@ func TestAFeedInMemoryTellsAChainsLatestState(t *testing.T) {
 	s.Commit(n[0], w, w.Next(nil))
 	s.Run(ages)
 	s.Isolate(n[4])
-	s.Commit(n[0], w, w.Next(nil))
-	s.Commit(n[0], w, w.Next(nil))
+	s.Commit(n[1], w, w.Next(nil)) // in a new term, so that the first change is only a promise
+	s.Commit(n[1], w, w.Next(nil))
 	s.tells(n[4], w)
 }
