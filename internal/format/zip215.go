@@ -15,7 +15,7 @@ import (
 // A table takes 40 KiB, and as long to make as a few checks.
 const (
 	knownSigners = 512
-	tableAfter   = 64 // good signatures
+	tableAfter   = 16 // good signatures
 )
 
 // zip215 is Ed25519 under ZIP 215's rule, so that all verifiers agree on crafted signatures.
@@ -27,10 +27,8 @@ type zip215 struct {
 // and desks, and a table of the key's multiples halves the cost of checking them.
 type signer struct {
 	good  atomic.Int32
-	table atomic.Pointer[multiples]
+	table atomic.Pointer[curve.EdwardsBasepointTable]
 }
-
-var baseMultiples = sync.OnceValue(func() *multiples { return newMultiples(curve.ED25519_BASEPOINT_POINT, 8) })
 
 var zip215Rule = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
@@ -56,7 +54,7 @@ func (z zip215) Verify(a Address, digest Hash, s Signature) bool {
 	} else if known.good.Add(1) == tableAfter {
 		var key curve.EdwardsPoint
 		if key.UnmarshalBinary(a[:]) == nil {
-			known.table.Store(newMultiples(key.Neg(&key), 6))
+			known.table.Store(curve.NewEdwardsBasepointTable(&key))
 		}
 	}
 	return true
@@ -92,9 +90,8 @@ func (k *signer) plainlySigned(a Address, digest Hash, s Signature) bool {
 		return false
 	}
 	_, _ = challenge.SetBytesModOrderWide(hash[:]) // fails only for another length
-	var left curve.EdwardsPoint
-	baseMultiples().addTo(left.Identity(), &response)
-	table.addTo(&left, &challenge)
+	var left, right curve.EdwardsPoint
+	left.Sub(left.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, &response), right.MulBasepoint(table, &challenge))
 	var r curve.CompressedEdwardsY
 	return bytes.Equal(r.SetEdwardsPoint(&left)[:], s[:32])
 }
