@@ -59,8 +59,8 @@ func (n Node) Rollback(copied string) error {
 	return errors.Join(os.RemoveAll(n.DataDir()), os.Rename(copied, n.DataDir()))
 }
 
-// CopyData copies the data folder of a node that is paused or down. It links the store's tables, which never change,
-// to keep the freeze short.
+// CopyData copies the data folder of a node that is paused or down. It links the store's tables and segments,
+// in which no byte changes, to keep the freeze short.
 func (n Node) CopyData(to string) error {
 	from := n.DataDir()
 	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
@@ -72,7 +72,7 @@ func (n Node) CopyData(to string) error {
 			return os.Mkdir(target, 0o700)
 		case entry.Name() == store.BallastFile:
 			return nil
-		case ext == ".sst" || ext == ".blob":
+		case ext == ".sst" || ext == ".blob" || ext == store.SegmentSuffix:
 			return os.Link(source, target)
 		}
 		return copyFile(source, target)

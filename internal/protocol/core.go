@@ -61,6 +61,7 @@ type Config struct {
 	DiskIsCurrent bool            // the administrator says so
 	Memory        int             // bytes that the node may use; 0 for no limit
 	MailboxQuota  uint64          // bytes; 0 means mailbox.DefaultQuota
+	IndexBytes    int             // of the index of waiting notes; 0 fits it to Memory
 	KeptLimit     uint64          // bytes of one chain's consumed notes; 0 means format.MaxKeptBytes
 }
 
@@ -100,10 +101,10 @@ func Start(cfg Config) (*Core, error) {
 		return nil, err
 	}
 	h.Memory = cfg.Memory
-	if cfg.MailboxQuota == 0 {
-		cfg.MailboxQuota = mailbox.DefaultQuota
-	}
-	c := &Core{Verdict: verdict, h: h, boxes: mailbox.New(h, cfg.MailboxQuota), outputs: output.New(h), siblings: map[uint32]*sibling{}}
+	limits := mailbox.LimitsFor(cfg.Memory)
+	limits.Quota = cmp.Or(cfg.MailboxQuota, limits.Quota)
+	limits.IndexBytes = cmp.Or(cfg.IndexBytes, limits.IndexBytes)
+	c := &Core{Verdict: verdict, h: h, boxes: mailbox.New(h, limits), outputs: output.New(h), siblings: map[uint32]*sibling{}}
 	c.boxes.KeptLimit = cmp.Or(cfg.KeptLimit, format.MaxKeptBytes)
 	feeds := feed.New(h)
 	c.lanes = lane.New(h, c.boxes)
@@ -113,7 +114,7 @@ func Start(cfg Config) (*Core, error) {
 	c.reads = read.New(h, c.boxes, c.lanes, c.chains, c.accounts)
 	c.catchUp = catchup.New(h, feeds, c.lanes, c.chains, c.accounts)
 
-	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.onArrival, c.chains.OnFiled
+	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.onArrival, c.onFiled
 	c.boxes.Resume()
 	c.chains.OnCommit, c.chains.OnAmend = c.accounts.Moved, c.accounts.Amended
 	c.outputs.Send, c.outputs.Tell = c.send, c.chains.TellDelivered
@@ -130,6 +131,12 @@ func (c *Core) onArrival(mailbox format.Address) {
 	c.reads.OnArrival(mailbox)
 	if c.chains.Closed(mailbox) {
 		c.bounces.Wake(mailbox)
+	}
+}
+
+func (c *Core) onFiled(r *format.Run) {
+	if c.h.ShardOf(r.Mailbox()) != nil { // or else it is being erased
+		c.chains.OnFiled(r)
 	}
 }
 
@@ -158,7 +165,7 @@ func (c *Core) LeftLanes() bool { return c.h.Salt() != 0 }
 
 // Pending reports whether there is a round to Close.
 func (c *Core) Pending() bool {
-	return c.h.Pending() || c.lanes.Pending() || c.chains.Pending() || c.accounts.Pending() || c.reads.Pending()
+	return c.h.Pending() || c.lanes.Pending() || c.boxes.Pending() || c.chains.Pending() || c.accounts.Pending() || c.reads.Pending()
 }
 
 // Close ends the round.
@@ -166,9 +173,9 @@ func (c *Core) Close() host.Round {
 	c.h.RunBackground()
 	c.reads.Flush()
 	c.lanes.Flush()
-	c.boxes.Flush()
 	c.chains.Flush()
 	c.accounts.Flush()
+	c.boxes.Flush()
 	return c.h.Close()
 }
 
@@ -206,7 +213,6 @@ func (c *Core) Place(shard format.Shard, order catchup.Order) { c.catchUp.Place(
 func (c *Core) Erase(shard format.Shard) {
 	if s := c.h.Shard(shard); s != nil && !s.Current() {
 		c.catchUp.Place(shard, catchup.Order{})
-		c.boxes.FileAll()
 		c.h.Erase(s)
 	}
 }

@@ -81,10 +81,13 @@ func (n *Node) String() string { return fmt.Sprintf("n%d.%d", n.ID.Operator, n.I
 // Key returns the key of the node's operator.
 func (n *Node) Key() format.Key { return n.key }
 
+// indexBytes differ between the operators, so that in every world some never spill, and some often or always do.
+var indexBytes = [...]int{0, 4 << 10, 1}
+
 func (n *Node) config() protocol.Config {
 	return protocol.Config{
 		Network: n.net, Key: n.key, Self: n.ID, Disk: &n.disk, WriteCounter: n.counter, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
-		Rand: rand.New(rand.NewPCG(n.w.Rand.Uint64(), 2)),
+		Rand: rand.New(rand.NewPCG(n.w.Rand.Uint64(), 2)), IndexBytes: indexBytes[int(n.ID.Operator)%len(indexBytes)],
 	}
 }
 

@@ -59,6 +59,7 @@ func (s *Store) advance(now time.Time) {
 // start begins the background work, which goes on until the store closes or fails.
 func (s *Store) start() {
 	s.workers.Go(func() { s.repeat(s.limits.tick, s.ripe, s.maintain) })
+	s.workers.Go(func() { s.repeat(s.limits.age, s.segments.asked, s.segments.writer.work) })
 	s.workers.Go(func() { s.repeat(2*s.limits.tick, nil, s.keepRoom) })
 	s.workers.Go(func() { s.repeat(s.limits.age, nil, func() error { return s.tables.reclaim(s.running) }) })
 }

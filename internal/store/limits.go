@@ -26,6 +26,9 @@ type limits struct {
 	baseBytes  int64 // of the first level below the checkpoints, which one compaction may rewrite whole
 	cacheBytes int64
 	openTables int
+
+	segmentBytes uint64
+	queuedBytes  int64 // of memory, in blocks that wait to be written
 }
 
 // fit returns the limits for a budget and a disk of that many bytes, or 0 if its size is unknown.
@@ -44,6 +47,9 @@ func fit(budget Budget, diskBytes uint64) limits {
 		baseBytes:  min(64<<20, disk/32),
 		cacheBytes: CacheBytes(memory),
 		openTables: OpenTables(cmp.Or(budget.Files, math.MaxInt)),
+
+		segmentBytes: uint64(min(32<<20, disk/128)),
+		queuedBytes:  min(128<<20, memory/8),
 	}
 }
 

@@ -159,17 +159,19 @@ func (l *roundLog) liveFiles() []logFile {
 }
 
 // list returns the first round of every log file on disk, in order.
-func (l *roundLog) list() ([]uint64, error) {
-	names, err := l.fs.List(l.dir)
-	var firsts []uint64
+func (l *roundLog) list() ([]uint64, error) { return listNumbered(l.fs, l.dir, logPattern) }
+
+// listNumbered returns the numbers in the names that fit a pattern, in order.
+func listNumbered(fs vfs.FS, dir, pattern string) (numbers []uint64, err error) {
+	names, err := fs.List(dir)
 	for _, name := range names {
-		var first uint64
-		if _, err := fmt.Sscanf(name, logPattern, &first); err == nil && name == fmt.Sprintf(logPattern, first) {
-			firsts = append(firsts, first)
+		var number uint64
+		if _, err := fmt.Sscanf(name, pattern, &number); err == nil && name == fmt.Sprintf(pattern, number) {
+			numbers = append(numbers, number)
 		}
 	}
-	slices.Sort(firsts)
-	return firsts, err
+	slices.Sort(numbers)
+	return numbers, err
 }
 
 // read opens the file that starts at a round, for the time of a call.

@@ -40,6 +40,7 @@ func open(fs vfs.FS, dir string, lim limits) (*Store, error) {
 		synced: make(chan struct{}, 1), ripe: make(chan struct{}, 1),
 		active: newLayer(), started: time.Now(),
 	}
+	s.segments = newSegments(s, fs, dir)
 	s.foreseen.Store(new(foreseen))
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.close = sync.OnceValue(s.shutDown)
@@ -65,6 +66,9 @@ func (s *Store) load(fs vfs.FS, dir string) error {
 		return err
 	}
 	if err := s.room.dropBallastIfShort(); err != nil {
+		return err
+	}
+	if err := makeDir(fs, s.segments.dir); err != nil {
 		return err
 	}
 	s.tables, err = openTables(&yieldingFS{&restingFS{fs, s.hurry}, s.room}, dir, s.guard, s.limits, exists)

@@ -25,19 +25,26 @@ func (fs *restingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return f, err
 	}
-	return &restingFile{File: f, hurry: fs.hurry, rested: time.Now()}, nil
+	return &restingFile{File: f, hurry: fs.hurry, rester: rester{time.Now()}}, nil
 }
 
 type restingFile struct {
 	vfs.File
-	hurry  func() bool
-	rested time.Time
+	hurry func() bool
+	rester
 }
 
 func (f *restingFile) Write(p []byte) (int, error) {
-	if time.Since(f.rested) >= workFor && !f.hurry() {
-		time.Sleep(restFor)
-		f.rested = time.Now()
-	}
+	f.rest(f.hurry)
 	return f.File.Write(p)
+}
+
+// A rester knows when its goroutine last rested.
+type rester struct{ rested time.Time }
+
+func (r *rester) rest(hurry func() bool) {
+	if time.Since(r.rested) >= workFor && !hurry() {
+		time.Sleep(restFor)
+		r.rested = time.Now()
+	}
 }

@@ -100,5 +100,8 @@ func (s *Store) keepRoom() error {
 	for _, file := range s.log.liveFiles() {
 		stored += uint64(file.used)
 	}
+	for _, length := range s.segments.durableLengths() {
+		stored += length
+	}
 	return errors.Join(s.room.dropBallastIfShort(), s.room.growBallast(stored))
 }

@@ -11,13 +11,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 const scrubBytesPerSecond = 16 << 20
 
 var errClosed = errors.New("store is closed")
 
-// Scrub slowly reads back the log and the tables and verifies their checksums. Any
+// Scrub slowly reads back the log, the tables and the segments and verifies their checksums. Any
 // goroutine may call it. Damage fails the store, and the error wraps ErrDamaged.
 func (s *Store) Scrub(ctx context.Context) error {
 	s.scrubs.RLock()
@@ -29,6 +31,9 @@ func (s *Store) Scrub(ctx context.Context) error {
 	}
 	if err == nil {
 		err = s.scrubTables(p)
+	}
+	if err == nil {
+		err = s.scrubSegments(p)
 	}
 	if stop := p.stopped(); stop != nil {
 		return stop // the reads were cut short, so err says nothing about the files
@@ -85,6 +90,31 @@ func (s *Store) scrubTables(p pacer) error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) scrubSegments(p pacer) error {
+	g := s.segments
+	var block wholeBlock
+	for segment, length := range g.durableLengths() {
+		err := g.verify(kv.Place{Segment: segment, Size: length}, &block, p)
+		if _, live := g.durableLengths()[segment]; err != nil && live {
+			return g.describe(segment, err)
+		}
+	}
+	return nil
+}
+
+func (g *segments) verify(rest kv.Place, block *wholeBlock, p pacer) error {
+	f, err := g.fs.Open(g.path(rest.Segment))
+	if err != nil {
+		return err
+	}
+	for rest.Size > 0 && err == nil {
+		err = block.load(blockReader{pacedFile{f, p}, g.store.log.salt, rest})
+		size := min(uint64(block.blockSize()), rest.Size)
+		rest.Offset, rest.Size = rest.Offset+size, rest.Size-size
+	}
+	return errors.Join(err, f.Close())
 }
 
 func (t *tables) liveFiles() (names []string, err error) {

@@ -11,6 +11,8 @@
 //	log.go, draft.go, frame.go     the log
 //	tables.go, bodies.go           the tables, and how they hold large values
 //	checkpoint.go, absorb.go       moving a layer into them
+//	segments.go, segwriter.go      the segments beside the map, where notes wait
+//	block.go                       what is in one
 //	foresee.go                     reading them ahead of the owner
 //	rest.go, reclaim.go            pacing table writes, and getting space back
 //	limits.go, room.go             fitting the machine, and a disk that is nearly full
@@ -33,12 +35,13 @@ import (
 
 // Store is a durable kv.Map. One goroutine, the owner, calls the Map methods and Seal.
 type Store struct {
-	guard  *pebbleguard.Guard
-	limits limits
-	room   room
-	lock   io.Closer
-	log    *roundLog
-	tables *tables
+	guard    *pebbleguard.Guard
+	limits   limits
+	room     room
+	lock     io.Closer
+	log      *roundLog
+	tables   *tables
+	segments *segments
 
 	durable  atomic.Uint64 // the last round that was synced
 	crowded  atomic.Bool   // the next checkpoint is nearly due, and the last is not done
@@ -120,8 +123,9 @@ type Round struct {
 }
 
 // Seal closes the writes made since the last Seal into a round. It blocks only
-// when checkpoints have fallen so far behind that memory would run out.
+// when checkpoints or segments have fallen so far behind that memory would run out.
 func (s *Store) Seal() Round {
+	s.segments.awaitRoom()
 	r, behind := s.seal()
 	if behind != nil {
 		select {
@@ -202,6 +206,6 @@ func (s *Store) shutDown() error {
 		s.workers.Wait()
 		s.scrubs.Lock()
 		defer s.scrubs.Unlock()
-		return errors.Join(s.view.close(), s.log.closeFile(), s.tables.db.Close(), s.lock.Close())
+		return errors.Join(s.view.close(), s.log.closeFile(), s.segments.close(), s.tables.db.Close(), s.lock.Close())
 	})
 }

@@ -239,9 +239,9 @@ func TestRealDirectory(t *testing.T) {
 	}
 	try.OK(t, s.Close())
 
-	try.OK(t, os.WriteFile(filepath.Join(dir, formatFile), fmt.Appendf(nil, formatPattern, 3), 0o600))
-	if _, err := Open(dir); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 3") {
-		t.Errorf("got %v, want a refusal of format 3", err)
+	try.OK(t, os.WriteFile(filepath.Join(dir, formatFile), fmt.Appendf(nil, formatPattern, 99), 0o600))
+	if _, err := Open(dir); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "format 99") {
+		t.Errorf("got %v, want a refusal of format 99", err)
 	}
 }
 

@@ -17,13 +17,19 @@ const (
 	tableNode     Table = 'A' // the node's record; operator: the shards that its nodes voted in when met; operator, index: the disk that it had then
 	TableArrivals Table = 'B' // how many runs have arrived, in all shards
 	tableShard    Table = 'C' // a shard's kind and epochs
-	TableUnfiled  Table = 'D' // arrival: one round's runs, until they are consumed or filed
+	TableUnfiled  Table = 'D' // arrival: one round's runs, in formats 1 and 2
 	TableOwnLanes Table = 'E' // which lanes the node writes to, once it has sent ahead
+	TableBlock    Table = 'F' // block: which of its runs are held, and where it is
+	TableFresh    Table = 'G' // arrival: the runs that one round added to a block that is in no segment yet
+	TableContents Table = 'H' // block: its runs without their notes, until they have all spilled
+	TableSegment  Table = 'I' // segment: its length, and how much of it is garbage
+	TableMember   Table = 'J' // segment, block: present while the block is in the segment
+	TableSpilled  Table = 'K' // the arrival before which the shard's runs have spilled from the index
 
 	TableLane       Table = 'a' // lane: its length
-	TableEntry      Table = 'b' // lane, seq: where the run is in its mailbox
-	TableMailbox    Table = 'c' // address: its usage
-	TableRun        Table = 'd' // address, arrival: a run
+	TableEntry      Table = 'b' // lane, seq: where a run that has spilled is in its mailbox
+	TableMailbox    Table = 'c' // address: the usage of its runs that have spilled
+	TableRun        Table = 'd' // address, arrival: the size of such a run; in formats 1 and 2, the run
 	TableChain      Table = 'e' // address: promise, claim, tail and certificate
 	TableTail       Table = 'f' // address: present while the chain has uncommitted entries, or a sweep due
 	TableOutputs    Table = 'g' // address, number: the outputs not yet delivered
@@ -91,11 +97,17 @@ func (k Key) End() Key {
 // LastUint reads the number that a stored key ends with.
 func LastUint(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
+// ShardOfKey reads the shard in a stored key.
+func ShardOfKey(key []byte) format.Shard { return format.Shard(binary.BigEndian.Uint16(key[1:])) }
+
 // FirstName reads the name that follows the shard in a stored key.
 func FirstName(key []byte) [32]byte { return [32]byte(key[KeyPrefix:]) }
 
 // A Disk is a kv.Map with typed keys and values, which notices whether a round wrote.
 type Disk struct {
+	// Evict lets go of some of what a shard has outside its tables, and reports whether that was all. It comes before those are erased.
+	Evict func(format.Shard) (done bool)
+
 	m              kv.Map
 	scratch        Key // this and the coders save allocations
 	coder, decoder codec.Coder
@@ -106,6 +118,9 @@ func (d *Disk) bytes(k Key) []byte {
 	d.scratch = k
 	return d.scratch.b[:k.n]
 }
+
+// Segments returns the files beside the map.
+func (d *Disk) Segments() kv.Segments { return d.m.Segments() }
 
 // Get returns the bytes at k, or nil.
 func (d *Disk) Get(k Key) []byte { return d.m.Get(d.bytes(k)) }

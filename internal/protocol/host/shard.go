@@ -64,6 +64,10 @@ func (h *Host) Erase(s *Replica) {
 func (h *Host) eraseFrom(s *Replica, from Key) {
 	const slice = 256
 	h.Background(func() int {
+		if from == firstShardTable.Key(s.ID) && !h.Disk.Evict(s.ID) {
+			h.eraseFrom(s, from)
+			return slice * KeyCost
+		}
 		table := Table(from.b[0])
 		var keys []Key
 		h.Disk.Scan(from, table.Key(s.ID).End(), func(key, _ []byte) bool {

@@ -1,4 +1,4 @@
-// Package kv is the protocol's whole view of a disk: an ordered map.
+// Package kv is the protocol's whole view of a disk: an ordered map, and segments for bulk.
 package kv
 
 import "errors"
@@ -21,6 +21,8 @@ type Map interface {
 	Add(key, tally []byte)
 	// Delete removes key, if it is there.
 	Delete(key []byte)
+	// Segments returns the files beside the map.
+	Segments() Segments
 }
 
 // A Reader is the reads of a Map.

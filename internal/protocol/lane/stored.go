@@ -6,8 +6,8 @@ import (
 )
 
 // A batch of payments makes hundreds of lanes one entry longer, and saving each length would be a
-// fourth key for each note. But a run that is filed at once has a key in its lane, which shows the
-// length just as well. So a lane's record may lag behind such keys, and is saved before one is deleted.
+// key for each note. But the runs that a lane holds show its length just as well.
+// So a lane's record may lag behind them, and is saved before one is removed.
 const maxUnsaved = 32 // entries, which a start must read
 
 func (l *Lanes) restore(sl *shardLanes) {
@@ -24,8 +24,8 @@ func (l *Lanes) restore(sl *shardLanes) {
 // add stores the run that comes next in a lane.
 func (l *Lanes) add(ln *lane, r *format.Run) {
 	ln.length = r.Seq
-	filed := l.boxes.Add(r)
-	if !filed || ln.saved == 0 || ln.length-ln.saved > maxUnsaved {
+	l.boxes.Add(r)
+	if ln.saved == 0 || ln.length-ln.saved > maxUnsaved {
 		l.grow(ln, r.Seq)
 	}
 }
@@ -39,7 +39,7 @@ func (l *Lanes) grow(ln *lane, length uint64) {
 	}
 }
 
-// onUnfile must come before the keys of a filed run are deleted.
+// onUnfile must come before a run is removed.
 func (l *Lanes) onUnfile(shard format.Shard, p format.Position) {
 	ln := l.of(l.h.Shard(shard)).lane(p.Lane)
 	if ln.saved < p.Seq {

@@ -15,6 +15,7 @@ const Listed = 8
 const (
 	stepShards    = 64
 	stepMailboxes = 256
+	stepIndexed   = 8192
 )
 
 // A Depth is how many notes wait in a mailbox.
@@ -39,9 +40,9 @@ func Fullest(depths []Depth) []Depth {
 // Deepest returns the fullest mailbox that it has seen grow. It looks at those of the last few
 // runs that were filed, so it soon finds one that gets a large share of them.
 func (b *Boxes) Deepest() Depth {
-	deepest := Depth{Mailbox: b.deepest, Notes: b.filed(b.deepest).Notes}
+	deepest := Depth{Mailbox: b.deepest, Notes: b.Usage(b.deepest).Notes}
 	for _, mailbox := range b.lately {
-		if notes := b.filed(mailbox).Notes; notes > deepest.Notes {
+		if notes := b.Usage(mailbox).Notes; notes > deepest.Notes {
 			deepest = Depth{Mailbox: mailbox, Notes: notes}
 		}
 	}
@@ -59,15 +60,13 @@ type Census struct {
 
 // Count takes one step of a census, and reports whether that passed the last mailbox.
 func (b *Boxes) Count(c *Census) (wrapped bool) {
-	found := append(slices.Clone(c.Fullest), b.Deepest())
-	if c.shard == 0 {
-		found = append(found, b.fullestUnfiled()...)
-	}
+	found, to := b.fullestIndexed(nil, c.shard)
+	found = slices.Concat(found, c.Fullest, []Depth{b.Deepest()})
 	for i := range found {
 		found[i].Notes = b.Usage(found[i].Mailbox).Notes
 	}
 	from, room := host.TableMailbox.Key(c.shard).Name(c.from), stepMailboxes
-	c.shard, c.from = c.shard+stepShards, format.Address{}
+	c.shard, c.from = to, format.Address{}
 	b.h.Disk.Scan(from, host.TableMailbox.Key(c.shard), func(key, value []byte) bool {
 		address := format.Address(host.FirstName(key))
 		room--
@@ -77,6 +76,9 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 		}
 		var u Usage
 		host.MustDecode(value, &u)
+		if box := b.shardOf(address).box(&address); box != nil {
+			u.Notes += uint64(box.notes)
+		}
 		found = append(found, Depth{Mailbox: address, Notes: u.Notes})
 		return true
 	})
@@ -88,13 +90,21 @@ func (b *Boxes) Count(c *Census) (wrapped bool) {
 	return wrapped
 }
 
-// fullestUnfiled samples the mailboxes whose notes are too new to be counted on disk.
-func (b *Boxes) fullestUnfiled() (found []Depth) {
-	for mailbox, box := range b.unfiled.boxes {
-		found = append(found, Depth{Mailbox: mailbox, Notes: box.notes})
-		if len(found) == stepMailboxes {
-			break
+// fullestIndexed adds the fullest mailboxes in the indexes of some shards, and returns the shard after those.
+func (b *Boxes) fullestIndexed(found []Depth, from format.Shard) (_ []Depth, to format.Shard) {
+	least, seen := uint64(0), 0
+	for to = from; int(to) < len(b.shards) && to < from+stepShards && seen < stepIndexed; to++ {
+		boxes := b.shards[to].boxes
+		seen += len(boxes)
+		for i := range boxes {
+			if uint64(boxes[i].notes) <= least {
+				continue
+			}
+			found = Fullest(append(found, Depth{Mailbox: boxes[i].address, Notes: uint64(boxes[i].notes)}))
+			if len(found) == Listed {
+				least = found[Listed-1].Notes
+			}
 		}
 	}
-	return Fullest(found)
+	return found, to
 }

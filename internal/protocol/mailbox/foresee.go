@@ -3,6 +3,7 @@ package mailbox
 import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 // foreseenRuns is how many of a mailbox's runs, or of a transition's, are read ahead. Few wallets have more.
@@ -23,13 +24,13 @@ func ForeseeScan(f *host.Foresight, mailbox format.Address) {
 }
 
 // ForeseeFind reads ahead what Find does for a transition's sources. It stops at
-// the first that is too new to have left memory.
+// the first that is still in the index.
 func ForeseeFind(f *host.Foresight, mailbox format.Address, sources []format.Source) {
 	for _, source := range sources[:min(len(sources), foreseenRuns)] {
 		var at slot
 		if !f.Load(entryKey(f.Net.ShardOf(mailbox), source.Position), &at) {
 			return
 		}
-		f.Touch(f.Key(host.TableRun, mailbox).Uint(at.Arrival))
+		f.Touch(blockKey(at.Arrival / kv.BlockSlots))
 	}
 }

@@ -61,6 +61,7 @@ func (b *Boxes) Keep(mailbox format.Address, p format.Position, number uint64, c
 	case found && consumed(&r):
 		k.Notes, added = r.Notes, uint64(format.SizeOf(r.Notes))
 		b.Remove(mailbox, []Ref{r.Ref()}, 0)
+		b.shardOf(mailbox).hasKeys = true
 		b.h.Disk.Insert(entryKey(b.h.Net.ShardOf(mailbox), p), &slot{mailbox, setAside})
 	}
 	b.h.Disk.Save(b.keptKey(mailbox, p), &k)
@@ -81,11 +82,11 @@ func (b *Boxes) Release(mailbox format.Address, p format.Position, number uint64
 	return uint64(format.SizeOf(k.Notes))
 }
 
-func (b *Boxes) loadKept(mailbox format.Address, p format.Position) *Stored {
+func (b *Boxes) loadKept(mailbox format.Address, p format.Position) Stored {
 	var k Kept
 	b.h.Disk.Load(b.keptKey(mailbox, p), &k)
 	if len(k.Notes) == 0 {
 		host.Damaged("a lane points to a kept run that is gone")
 	}
-	return &Stored{format.Run{Position: p, Notes: k.Notes}, setAside}
+	return Stored{format.Run{Position: p, Notes: k.Notes}, setAside}
 }

@@ -20,7 +20,7 @@ type quota struct {
 	shares map[format.Address]map[format.TokenID]uint64
 	count  int
 
-	most []uint64  // by shard: no mailbox has more bytes filed. It only ever rises.
+	most []uint64  // by shard: no mailbox has more bytes under keys. It only ever rises.
 	walk host.Walk // raises it for the mailboxes that a start finds
 }
 
@@ -38,9 +38,12 @@ func (b *Boxes) startQuota(limit uint64) {
 
 // roughUsage returns a mailbox's bytes, or more if that is too far from the quota to matter. So it seldom reads the disk.
 func (b *Boxes) roughUsage(mailbox format.Address) uint64 {
-	shard := b.h.Net.ShardOf(mailbox)
-	bound := b.quota.most[shard] + b.unfiled.bytes
-	if b.quota.walk.Passed(shard) && bound+maxIntake <= b.quota.limit/2 {
+	s := b.shardOf(mailbox)
+	bound := b.quota.most[s.id]
+	if box := s.box(&mailbox); box != nil {
+		bound += box.bytes
+	}
+	if b.quota.walk.Passed(s.id) && bound+maxIntake <= b.quota.limit/2 {
 		return bound
 	}
 	return b.Usage(mailbox).Bytes

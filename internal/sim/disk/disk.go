@@ -15,6 +15,7 @@ type pair struct{ key, value []byte }
 type Image struct {
 	pairs    []pair
 	scanning int
+	segments segments
 }
 
 func (m *Image) find(key []byte) (int, bool) {
@@ -76,7 +77,12 @@ func (m *Image) set(key, value []byte) (old []byte) {
 }
 
 // Clone returns a copy.
-func (m *Image) Clone() *Image { return &Image{pairs: slices.Clone(m.pairs)} }
+func (m *Image) Clone() *Image {
+	return &Image{pairs: slices.Clone(m.pairs), segments: m.segments.clone()}
+}
+
+// Segments implements kv.Map.
+func (m *Image) Segments() kv.Segments { return &m.segments }
 
 // A Write changes one key. A nil value is an absent one.
 type Write struct{ Key, Old, New []byte }
@@ -98,6 +104,9 @@ func (d *Disk) Get(key []byte) []byte { return d.live.Get(key) }
 func (d *Disk) Scan(from, to []byte, visit func(key, value []byte) bool) {
 	d.live.Scan(from, to, visit)
 }
+
+// Segments implements kv.Map. They are no part of a round, so a crash leaves them as they are.
+func (d *Disk) Segments() kv.Segments { return &d.Durable.segments }
 
 // Put implements kv.Map.
 func (d *Disk) Put(key, value []byte) {

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -32,6 +33,9 @@ type Replica struct {
 	shards []shardRecord
 	stops  []stop // on this disk, and on those that it replaced
 	copies map[format.NoteID]int
+
+	blocks   map[uint64][]mailbox.Stored
+	inBlocks map[entry]int
 }
 
 type shardRecord struct {
@@ -63,20 +67,33 @@ func (r *Replica) Replaced() {
 		s.Replica, s.rolledBack = replica.Blank(nil, format.Shard(i)), true
 		r.disk.Load(host.Table(tableShard).Key(format.Shard(i)), s.Replica)
 		s.oldImage = r.holdsOldMark(format.Shard(i))
-		r.disk.ScanAll(host.TableRun.Key(format.Shard(i)), func(_, value []byte) { r.count(value, 1) })
 		r.disk.ScanAll(host.TableKept.Key(format.Shard(i)), func(key, value []byte) { r.count(keptRun(key, value), 1) })
 	}
-	r.disk.ScanAll(host.TableUnfiled.Key(0), func(_, value []byte) { r.countUnfiled(value, 1) })
+	r.blocks, r.inBlocks = map[uint64][]mailbox.Stored{}, map[entry]int{}
+	r.disk.ScanAll(host.TableBlock.Key(0), func(key, _ []byte) { r.readBlock(host.LastUint(key)) })
 }
 
-func (r *Replica) countUnfiled(value []byte, by int) (runs mailbox.Arrivals) {
-	if value != nil {
-		host.MustDecode(value, &runs)
+// readBlock reads a block again, and returns the runs that it has gained and lost.
+func (r *Replica) readBlock(number uint64) (added, removed []format.Run) {
+	before, now := r.blocks[number], mailbox.ReadBlock(r.disk, number)
+	r.blocks[number] = now
+	if len(now) == 0 {
+		delete(r.blocks, number)
 	}
+	removed, added = r.countMissing(before, now, -1), r.countMissing(now, before, 1)
+	return added, removed
+}
+
+// countMissing counts and returns the runs that others lacks.
+func (r *Replica) countMissing(runs, others []mailbox.Stored, by int) (missing []format.Run) {
 	for _, run := range runs {
-		r.count(codec.Encode(&run), by)
+		_, found := slices.BinarySearchFunc(others, run.Arrival, func(s mailbox.Stored, arrival uint64) int { return cmp.Compare(s.Arrival, arrival) })
+		if !found {
+			missing = append(missing, r.count(codec.Encode(&run.Run), by))
+			r.inBlocks[entry{r.o.net.ShardOf(run.Mailbox()), run.Position}] += by
+		}
 	}
-	return runs
+	return missing
 }
 
 func (r *Replica) count(value []byte, by int) (run format.Run) {
@@ -95,13 +112,12 @@ func (r *Replica) Wrote(writes []disk.Write) {
 	var reborn []format.Shard
 	for _, w := range writes {
 		switch shard := format.Shard(w.Key[1])<<8 | format.Shard(w.Key[2]); host.Table(w.Key[0]) {
-		case host.TableRun:
-			added, removed = append(added, r.count(w.New, 1)), append(removed, r.count(w.Old, -1))
 		case host.TableKept:
 			added = append(added, r.count(keptRun([]byte(w.Key), w.New), 1))
 			removed = append(removed, r.count(keptRun([]byte(w.Key), w.Old), -1))
-		case host.TableUnfiled:
-			added, removed = append(added, r.countUnfiled(w.New, 1)...), append(removed, r.countUnfiled(w.Old, -1)...)
+		case host.TableBlock:
+			gained, lost := r.readBlock(host.LastUint(w.Key))
+			added, removed = append(added, gained...), append(removed, lost...)
 		case tableShard:
 			if r.setShard(shard, w.New) {
 				reborn = append(reborn, shard)
@@ -113,7 +129,7 @@ func (r *Replica) Wrote(writes []disk.Write) {
 			r.o.stored(r, host.FirstName(w.Key))
 		}
 	}
-	added, removed = without(added, removed), without(removed, added) // filing only moves a run
+	added, removed = without(added, removed), without(removed, added) // setting aside only moves a run
 	for i := range added {
 		r.o.arrived(r, &added[i])
 	}
@@ -125,7 +141,7 @@ func (r *Replica) Wrote(writes []disk.Write) {
 	}
 }
 
-// without takes one copy out of runs for each in others. A run that is filed and
+// without takes one copy out of runs for each in others. A run that is set aside and
 // deleted in one round is removed twice and added once, and so still counts as removed.
 func without(runs, others []format.Run) []format.Run {
 	runs = slices.Clone(runs)
@@ -215,6 +231,9 @@ func (r *Replica) Length(shard format.Shard, lane format.Lane) uint64 {
 		end.Seq = host.LastUint(key)
 		return true
 	})
+	for next := (entry{shard, format.Position{Lane: lane, Seq: end.Seq + 1}}); r.inBlocks[next] > 0; next.Seq++ {
+		end.Seq = next.Seq
+	}
 	return end.Seq
 }
 

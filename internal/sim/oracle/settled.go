@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
 // Unconsumed returns a note that was saved or paid to a mailbox for which wanted holds, and is still waiting.
@@ -80,22 +82,24 @@ func (r *Replica) unconverged(shard format.Shard) error {
 	if r.Keys(host.TableTail, shard)+r.Keys(host.TableOutputs, shard) > 0 {
 		return fmt.Errorf("%d tails and %d transitions' outputs are left", r.Keys(host.TableTail, shard), r.Keys(host.TableOutputs, shard))
 	}
-	if r.Keys(host.TableUnfiled, 0) > 0 {
+	if r.Keys(host.TableFresh, 0) > 0 {
 		return errors.New("some runs are not filed yet")
 	}
 	return cmp.Or(r.unswept(shard), r.unreleased(shard))
 }
 
+// unswept reads the disk again, and so also finds a block whose segment has gone.
 func (r *Replica) unswept(shard format.Shard) (err error) {
-	r.disk.ScanAll(host.TableRun.Key(shard), func(_, value []byte) {
-		var run format.Run
-		host.MustDecode(value, &run)
-		for i := range run.Notes {
-			if !r.o.Consumed(run.Notes[i].ID) {
-				return
+	r.disk.ScanAll(host.TableBlock.Key(0), func(key, _ []byte) {
+		for _, run := range mailbox.ReadBlock(r.disk, host.LastUint(key)) {
+			waits := slices.ContainsFunc(run.Notes, func(n format.Note) bool { return !r.o.Consumed(n.ID) })
+			switch its := r.o.net.ShardOf(run.Mailbox()); {
+			case r.shards[its].Epochs() == nil:
+				err = fmt.Errorf("note %s is left of a shard that was erased", Short(run.Notes[0].ID))
+			case its == shard && !waits:
+				err = fmt.Errorf("consumed note %s for %s is not deleted", Short(run.Notes[0].ID), Short(run.Mailbox()))
 			}
 		}
-		err = fmt.Errorf("consumed note %s for %s is not deleted", Short(run.Notes[0].ID), Short(run.Mailbox()))
 	})
 	return err
 }

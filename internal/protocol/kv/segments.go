@@ -1,0 +1,74 @@
+package kv
+
+import (
+	"iter"
+	"math/bits"
+)
+
+// Segments are numbered files of blocks, for bulk that waits. A block is a set of records, and is never changed.
+//
+// They take no part in a Map's rounds. So the owner points to a block only once it is
+// durable, and removes a segment only once the round that let go of it is.
+type Segments interface {
+	// FullAt is the size at which the owner should go on to another segment.
+	FullAt() uint64
+	// Keep comes first. It names the segments that the Map points to, with their lengths, and deletes all others.
+	Keep(lengths map[uint64]uint64)
+	// Write adds a block to the segment of the last Write or Copy, or begins a segment with a higher number than any.
+	// Any goroutine may call record until the block is written, and that keeps about this much memory alive.
+	Write(segment uint64, slots Slots, memory uint64, record func(slot int, buf []byte) []byte) Writing
+	// Copy is Write for some of the records of another block.
+	Copy(segment uint64, slots Slots, from Place) Writing
+	// Read returns a record, which the caller may keep. It panics as a Map does.
+	Read(block Place, slot int) []byte
+	// Remove deletes a segment, after the copies that were asked for.
+	Remove(segment uint64)
+}
+
+// A Writing reports where its block is, once that is durable. Blocks become durable in order.
+type Writing func() (at Place, done bool)
+
+// A Place is where a block is. Segments count from 1.
+type Place struct{ Segment, Offset, Size uint64 }
+
+// BlockSlots is the most records in a block.
+const BlockSlots = 512
+
+// Slots is a set of a block's slots.
+type Slots [BlockSlots / 64]uint64
+
+// Has reports whether a slot is in the set.
+func (s *Slots) Has(slot int) bool { return s[slot/64]>>(slot%64)&1 != 0 }
+
+// Add puts a slot in the set.
+func (s *Slots) Add(slot int) { s[slot/64] |= 1 << (slot % 64) }
+
+// Remove takes a slot out of the set.
+func (s *Slots) Remove(slot int) { s[slot/64] &^= 1 << (slot % 64) }
+
+// Below counts the set's slots that are less than this one.
+func (s *Slots) Below(slot int) (count int) {
+	for _, word := range s[:slot/64] {
+		count += bits.OnesCount64(word)
+	}
+	if slot%64 != 0 {
+		count += bits.OnesCount64(s[slot/64] << (64 - slot%64))
+	}
+	return count
+}
+
+// Len counts the set's slots.
+func (s *Slots) Len() int { return s.Below(BlockSlots) }
+
+// All visits the set's slots in order.
+func (s *Slots) All() iter.Seq[int] {
+	return func(visit func(int) bool) {
+		for i, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !visit(64*i + bits.TrailingZeros64(word)) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,280 @@
+package mailbox
+
+import (
+	"hash/maphash"
+	"math"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+// maxIndexed is the most runs in one shard's index. It keeps its numbers short, and every step on it quick.
+const maxIndexed = math.MaxUint16
+
+// hashSeed is secret, because anyone can choose addresses.
+var hashSeed = maphash.MakeSeed()
+
+// An id is a place in one of an index's arrays. 0 is none.
+type id uint16
+
+// An index finds one shard's runs by position and by mailbox. It is a few arrays
+// without pointers, so a run costs 34 bytes, and the collector nothing.
+type index struct {
+	entries []entry
+	boxes   []box
+	buckets []id // of boxes, by the hash of their address
+	lanes   []laneList
+
+	freeEntry, freeBox id // each leads to the next by its next
+	runs, mailboxes    int
+}
+
+// An entry is a run. Those of a mailbox are linked in the order of their arrival.
+type entry struct {
+	arrival, seq   uint64
+	bytes          uint32
+	notes          uint16
+	lane, box      id
+	previous, next id
+}
+
+// A box is a mailbox that has entries.
+type box struct {
+	address     format.Address
+	bytes       uint64
+	notes       uint32
+	first, last id
+	next        id // in its bucket
+}
+
+// A laneList has a lane's entries in its order, which is also that of their arrival.
+type laneList struct {
+	name format.Lane
+	ids  []id
+}
+
+// size is about the memory that the index takes.
+func (x *index) size() int {
+	return cap(x.entries)*int(unsafe.Sizeof(entry{})+unsafe.Sizeof(id(0))) + cap(x.boxes)*int(unsafe.Sizeof(box{})+unsafe.Sizeof(id(0)))
+}
+
+func (x *index) ref(i id) Ref {
+	e := &x.entries[i]
+	return Ref{format.Position{Lane: x.lanes[e.lane].name, Seq: e.seq}, e.arrival, uint64(e.notes), uint64(e.bytes)}
+}
+
+func (x *index) mailbox(i id) *format.Address { return &x.boxes[x.entries[i].box].address }
+
+// add takes a run that is later than all others in arrival, and in its lane.
+func (x *index) add(mailbox *format.Address, r Ref) {
+	lane := x.openLane(r.Lane)
+	ids := &x.lanes[lane].ids
+	if len(*ids) > 0 && x.entries[(*ids)[len(*ids)-1]].seq >= r.Seq {
+		host.Damaged("a second run for a place in a lane, which is there")
+	}
+	at := x.openBox(mailbox)
+	b := &x.boxes[at]
+	i := x.newEntry()
+	x.entries[i] = entry{arrival: r.Arrival, seq: r.Seq, bytes: uint32(r.Bytes), notes: uint16(r.Notes), lane: lane, box: at, previous: b.last}
+	if b.last == 0 {
+		b.first = i
+	} else {
+		x.entries[b.last].next = i
+	}
+	b.last = i
+	b.notes += uint32(r.Notes)
+	b.bytes += r.Bytes
+	*ids = append(*ids, i)
+}
+
+func (x *index) newEntry() id {
+	x.runs++
+	if i := x.freeEntry; i != 0 {
+		x.freeEntry = x.entries[i].next
+		return i
+	}
+	x.entries = slices.Grow(x.entries, x.runs+1-len(x.entries))[:x.runs+1]
+	return id(x.runs)
+}
+
+func (x *index) remove(i id) {
+	e := x.entries[i]
+	lane := &x.lanes[e.lane]
+	lane.ids = deleteAt(lane.ids, x.below(lane.ids, e.seq))
+
+	b := &x.boxes[e.box]
+	b.notes -= uint32(e.notes)
+	b.bytes -= uint64(e.bytes)
+	if e.previous == 0 {
+		b.first = e.next
+	} else {
+		x.entries[e.previous].next = e.next
+	}
+	if e.next == 0 {
+		b.last = e.previous
+	} else {
+		x.entries[e.next].previous = e.previous
+	}
+	if b.first == 0 {
+		x.closeBox(e.box)
+	}
+	x.entries[i].next, x.freeEntry = x.freeEntry, i
+	x.runs--
+}
+
+// deleteAt moves whichever side is shorter.
+func deleteAt(ids []id, at int) []id {
+	if at >= len(ids)/2 {
+		return slices.Delete(ids, at, at+1)
+	}
+	copy(ids[1:], ids[:at])
+	return ids[1:]
+}
+
+// lane returns a lane's entries.
+func (x *index) lane(name format.Lane) []id {
+	for i := range x.lanes {
+		if x.lanes[i].name == name {
+			return x.lanes[i].ids
+		}
+	}
+	return nil
+}
+
+// openLane finds a lane's list, or else takes over an empty one, so that old lanes leave nothing behind.
+func (x *index) openLane(name format.Lane) id {
+	at := slices.IndexFunc(x.lanes, func(l laneList) bool { return l.name == name })
+	if at < 0 {
+		at = slices.IndexFunc(x.lanes, func(l laneList) bool { return len(l.ids) == 0 })
+	}
+	if at < 0 {
+		at = len(x.lanes)
+		x.lanes = append(x.lanes, laneList{})
+	}
+	x.lanes[at].name = name
+	return id(at)
+}
+
+// below counts a lane's entries before a seq. Runs mostly go in order, so that none
+// after this one is missing. Its distance from the last then shows where it is.
+func (x *index) below(ids []id, seq uint64) int {
+	if len(ids) == 0 {
+		return 0
+	}
+	last := x.entries[ids[len(ids)-1]].seq
+	if seq > last {
+		return len(ids)
+	}
+	if back := last - seq; back < uint64(len(ids)) {
+		if at := len(ids) - 1 - int(back); x.entries[ids[at]].seq == seq {
+			return at
+		}
+	}
+	return sort.Search(len(ids), func(at int) bool { return x.entries[ids[at]].seq >= seq })
+}
+
+// from returns a lane's entries from a position on.
+func (x *index) from(p format.Position) []id {
+	ids := x.lane(p.Lane)
+	return ids[x.below(ids, p.Seq):]
+}
+
+// find returns the entry at a position, or 0.
+func (x *index) find(p format.Position) id {
+	if ids := x.from(p); len(ids) > 0 && x.entries[ids[0]].seq == p.Seq {
+		return ids[0]
+	}
+	return 0
+}
+
+// oldest returns the entry that arrived first, or 0.
+func (x *index) oldest() (oldest id) {
+	for i := range x.lanes {
+		if ids := x.lanes[i].ids; len(ids) > 0 && (oldest == 0 || x.entries[ids[0]].arrival < x.entries[oldest].arrival) {
+			oldest = ids[0]
+		}
+	}
+	return oldest
+}
+
+// seek returns a box's first entry from an arrival on, or 0. Readers are mostly near one end, so it walks in from both.
+func (x *index) seek(b *box, arrival uint64) id {
+	for low, high := b.first, b.last; ; low, high = x.entries[low].next, x.entries[high].previous {
+		if x.entries[low].arrival >= arrival {
+			return low
+		}
+		if x.entries[high].arrival < arrival {
+			return x.entries[high].next
+		}
+	}
+}
+
+// link returns what leads to a mailbox's box: 0 if it has none. There must be buckets.
+func (x *index) link(mailbox *format.Address) *id {
+	link := &x.buckets[maphash.Bytes(hashSeed, mailbox[:])&uint64(len(x.buckets)-1)]
+	for *link != 0 && x.boxes[*link].address != *mailbox {
+		link = &x.boxes[*link].next
+	}
+	return link
+}
+
+// box returns nil if a mailbox has no entries.
+func (x *index) box(mailbox *format.Address) *box {
+	if x.mailboxes == 0 {
+		return nil
+	}
+	if at := *x.link(mailbox); at != 0 {
+		return &x.boxes[at]
+	}
+	return nil
+}
+
+func (x *index) openBox(mailbox *format.Address) id {
+	if 2*x.mailboxes >= len(x.buckets) {
+		x.growBuckets()
+	}
+	if at := *x.link(mailbox); at != 0 {
+		return at
+	}
+	x.mailboxes++
+	at := x.freeBox
+	if at != 0 {
+		x.freeBox = x.boxes[at].next
+	} else {
+		at = id(x.mailboxes)
+		x.boxes = slices.Grow(x.boxes, x.mailboxes+1-len(x.boxes))[:x.mailboxes+1]
+	}
+	x.boxes[at] = box{address: *mailbox}
+	*x.link(mailbox) = at
+	return at
+}
+
+func (x *index) closeBox(at id) {
+	b := &x.boxes[at]
+	*x.link(&b.address) = b.next
+	b.next, x.freeBox = x.freeBox, at
+	x.mailboxes--
+}
+
+func (x *index) growBuckets() {
+	x.buckets = make([]id, max(2*len(x.buckets), 4))
+	for at := range x.boxes {
+		if b := &x.boxes[at]; b.first != 0 {
+			b.next = 0
+			*x.link(&b.address) = id(at)
+		}
+	}
+}
+
+// shrink gives back the memory of the entries that are gone.
+func (x *index) shrink() {
+	var small index
+	for i := x.oldest(); i != 0; i = x.oldest() {
+		small.add(x.mailbox(i), x.ref(i))
+		x.remove(i)
+	}
+	*x = small
+}

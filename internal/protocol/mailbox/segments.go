@@ -1,0 +1,210 @@
+package mailbox
+
+import (
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/kv"
+)
+
+// A segment goes with the last of its runs. One that is a third garbage is cleaned,
+// which copies what is left of its blocks to the newest segment.
+const (
+	tickEvery  = 100 * time.Millisecond // while there is work; each tick's writes share one sync
+	cleanAfter = 2 * time.Second        // in which a desk that drains its backlog empties the segment itself
+	cleanStep  = 1 << 20                // bytes a tick
+)
+
+// A segment's sizes are those of its runs, except for its length.
+type segment struct {
+	length        uint64 // of the file, as far as any block was pointed to
+	written, live uint64
+
+	number  uint64
+	writes  int // that are not finished
+	dirty   bool
+	cleanAt time.Duration // or 0, if it is not wasteful
+	cleaned uint64        // the block at which cleaning goes on
+}
+
+func (s *segment) Code(c *codec.Coder) {
+	codec.Uint(c, &s.length)
+	codec.Uint(c, &s.written)
+	codec.Uint(c, &s.live)
+}
+
+func segmentKey(number uint64) host.Key { return host.TableSegment.Key(0).Uint(number) }
+
+func memberKey(segment, block uint64) host.Key {
+	return host.TableMember.Key(0).Uint(segment).Uint(block)
+}
+
+// segments is what the mailboxes know of the disk's segments.
+type segments struct {
+	all      map[uint64]*segment
+	changed  []*segment
+	wasteful []*segment // in the order of their cleaning
+	newest   *segment   // takes the next block, or is nil
+	last     uint64     // the highest number so far
+	writes   []write
+	ticking  bool
+}
+
+// A write is a block on its way into a segment.
+type write struct {
+	block uint64
+	copy  bool
+	done  kv.Writing
+}
+
+// segment returns a segment, and has its record saved at the end of the round.
+func (b *Boxes) segment(number uint64) *segment {
+	s := b.segments.all[number]
+	if s == nil {
+		host.Damaged("a block is in a segment that is gone")
+	}
+	if !s.dirty {
+		s.dirty = true
+		b.segments.changed = append(b.segments.changed, s)
+	}
+	return s
+}
+
+func (b *Boxes) loadSegments() {
+	g := &b.segments
+	g.all = map[uint64]*segment{}
+	lengths := map[uint64]uint64{}
+	b.h.Disk.ScanAll(host.TableSegment.Key(0), func(key, value []byte) {
+		s := &segment{number: host.LastUint(key)}
+		host.MustDecode(value, s)
+		g.all[s.number], g.last, lengths[s.number] = s, s.number, s.length
+		b.cleanIfWasteful(s)
+	})
+	b.h.Disk.Segments().Keep(lengths)
+}
+
+// write begins to write what is left of a block to the newest segment.
+func (b *Boxes) write(k *block, begin func(segment uint64) kv.Writing) {
+	g := &b.segments
+	if g.newest == nil || g.newest.written >= b.h.Disk.Segments().FullAt() {
+		g.last++
+		g.newest = &segment{number: g.last}
+		g.all[g.last] = g.newest
+	}
+	g.newest.written += k.bytes
+	g.newest.writes++
+	g.writes = append(g.writes, write{k.number, k.fresh == nil, begin(g.last)})
+}
+
+// finishWrites points to the blocks that have become durable.
+func (b *Boxes) finishWrites() {
+	for g := &b.segments; len(g.writes) > 0; g.writes[0], g.writes = (write{}), g.writes[1:] {
+		place, done := g.writes[0].done()
+		if !done {
+			return
+		}
+		s := b.segment(place.Segment)
+		s.writes--
+		s.length = place.Offset + place.Size
+		if k := b.block(g.writes[0].block); !k.empty() {
+			s.live += k.bytes
+			b.move(k, place)
+		}
+	}
+}
+
+func (b *Boxes) move(k *block, to kv.Place) {
+	from := k.place
+	k.place = to
+	b.touch(k)
+	b.h.Disk.Insert(memberKey(to.Segment, k.number), new(host.Count))
+	if k.fresh != nil {
+		b.filed(k)
+		return
+	}
+	b.h.Disk.Delete(memberKey(from.Segment, k.number))
+	b.segment(from.Segment).live -= k.bytes
+	b.trimContents(k)
+}
+
+func (b *Boxes) saveSegments() {
+	g := &b.segments
+	for _, s := range g.changed {
+		s.dirty = false
+		if s.live == 0 && s.writes == 0 {
+			b.deleteSegment(s)
+		} else if s.live == 0 { // nothing points to it, so a start would delete it
+			b.h.Disk.Delete(segmentKey(s.number))
+		} else {
+			b.h.Disk.Save(segmentKey(s.number), s)
+			b.cleanIfWasteful(s)
+		}
+	}
+	clear(g.changed)
+	g.changed = g.changed[:0]
+}
+
+func (b *Boxes) deleteSegment(s *segment) {
+	g := &b.segments
+	if g.newest == s {
+		g.newest = nil
+	}
+	delete(g.all, s.number)
+	g.wasteful = slices.DeleteFunc(g.wasteful, func(other *segment) bool { return other == s })
+	b.h.Disk.Delete(segmentKey(s.number))
+	b.h.AfterSync(func() { b.h.Disk.Segments().Remove(s.number) })
+}
+
+func (b *Boxes) cleanIfWasteful(s *segment) {
+	garbage := s.written - s.live
+	if s.cleanAt == 0 && s.writes == 0 && 3*garbage >= s.written && garbage >= b.h.Disk.Segments().FullAt()/128 {
+		s.cleanAt = b.h.Now + cleanAfter
+		b.segments.wasteful = append(b.segments.wasteful, s)
+		if b.segments.newest == s {
+			b.segments.newest = nil
+		}
+	}
+}
+
+// clean begins to copy the next few blocks of a wasteful segment, once the last few are done.
+func (b *Boxes) clean() {
+	g := &b.segments
+	if len(g.wasteful) == 0 || b.h.Now < g.wasteful[0].cleanAt || slices.ContainsFunc(g.writes, func(w write) bool { return w.copy }) {
+		return
+	}
+	left := cleanStep
+	for _, s := range g.wasteful {
+		if left <= 0 || b.h.Now < s.cleanAt {
+			return
+		}
+		b.h.Disk.Scan(memberKey(s.number, s.cleaned), memberKey(s.number+1, 0), func(key, _ []byte) bool {
+			k := b.block(host.LastUint(key))
+			s.cleaned = k.number + 1
+			left -= int(k.bytes) + 2*host.KeyCost
+			if !k.empty() {
+				b.write(k, func(segment uint64) kv.Writing { return b.h.Disk.Segments().Copy(segment, k.live, k.place) })
+			}
+			return left > 0
+		})
+	}
+}
+
+// wake has the mailboxes tick for as long as they have work.
+func (b *Boxes) wake() {
+	g := &b.segments
+	if g.ticking || !b.busy() {
+		return
+	}
+	g.ticking = true
+	b.h.Repeat(tickEvery, func() bool {
+		b.finishWrites()
+		b.fileDue()
+		b.clean()
+		g.ticking = b.busy()
+		return g.ticking
+	})
+}
+
+func (b *Boxes) busy() bool { return len(b.fresh)+len(b.segments.writes)+len(b.segments.wasteful) > 0 }

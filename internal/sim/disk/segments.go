@@ -1,0 +1,100 @@
+package disk
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"noterelay.example/noterelay/internal/protocol/kv"
+)
+
+// segmentBytes is small, so that a few notes fill a segment.
+const segmentBytes = 4 << 10
+
+// A block is its records, by slot.
+type block map[int][]byte
+
+// segments implements kv.Segments, and panics if a caller breaks that contract.
+type segments struct {
+	files   map[uint64][]block // a place counts in blocks
+	newest  uint64
+	pending []*write // a crash loses these
+	asked   int
+}
+
+type write struct {
+	segment uint64
+	block   block
+	polls   int // before it is durable
+	place   kv.Place
+}
+
+func (g *segments) clone() segments {
+	files := map[uint64][]block{}
+	for number, blocks := range g.files {
+		files[number] = slices.Clone(blocks)
+	}
+	return segments{files: files}
+}
+
+func (g *segments) FullAt() uint64 { return segmentBytes }
+
+func (g *segments) Keep(lengths map[uint64]uint64) {
+	g.newest, g.pending = 0, nil
+	maps.DeleteFunc(g.files, func(number uint64, _ []block) bool { return lengths[number] == 0 })
+	for number, length := range lengths {
+		if uint64(len(g.files[number])) < length {
+			panic(fmt.Sprintf("segment %d is missing or short", number))
+		}
+	}
+}
+
+func (g *segments) Write(segment uint64, slots kv.Slots, _ uint64, record func(int, []byte) []byte) kv.Writing {
+	if segment != g.newest && (segment < g.newest || g.files[segment] != nil) {
+		panic(fmt.Sprintf("a write to segment %d, which is closed", segment))
+	}
+	g.asked++
+	w := &write{segment: segment, block: block{}, polls: g.asked % 3 / 2}
+	for slot := range slots.All() {
+		w.block[slot] = record(slot, nil)
+	}
+	g.newest, g.pending = segment, append(g.pending, w)
+	return func() (kv.Place, bool) {
+		if w.polls > 0 {
+			w.polls--
+			return kv.Place{}, false
+		}
+		for w.place.Size == 0 {
+			g.finishNext()
+		}
+		return w.place, true
+	}
+}
+
+func (g *segments) finishNext() {
+	w := g.pending[0]
+	g.pending = g.pending[1:]
+	if g.files == nil {
+		g.files = map[uint64][]block{}
+	}
+	w.place = kv.Place{Segment: w.segment, Offset: uint64(len(g.files[w.segment])), Size: 1}
+	g.files[w.segment] = append(g.files[w.segment], w.block)
+}
+
+func (g *segments) Copy(segment uint64, slots kv.Slots, from kv.Place) kv.Writing {
+	return g.Write(segment, slots, 0, func(slot int, _ []byte) []byte { return g.Read(from, slot) })
+}
+
+func (g *segments) Read(at kv.Place, slot int) []byte {
+	if blocks := g.files[at.Segment]; at.Offset < uint64(len(blocks)) && blocks[at.Offset][slot] != nil {
+		return blocks[at.Offset][slot]
+	}
+	panic(fmt.Sprintf("a read of slot %d at %+v, which is not on the disk", slot, at))
+}
+
+func (g *segments) Remove(segment uint64) {
+	if g.files[segment] == nil || slices.ContainsFunc(g.pending, func(w *write) bool { return w.segment == segment }) {
+		panic(fmt.Sprintf("the removal of segment %d, which is gone or still being written", segment))
+	}
+	delete(g.files, segment)
+}
