@@ -10,8 +10,8 @@ const maxOverlap = 24
 
 // A frozenLayer is on its way into the tables.
 //
-// It first cools for a moment, in which deletes still cancel its inserts; otherwise
-// every note in flight at the freeze would be written to the tables. The tables then
+// It first cools until its lent values are gone, and meanwhile deletes still cancel its inserts;
+// otherwise every note in flight at the freeze would be written to the tables. The tables then
 // lack keys that only later rounds delete, so they are right only together with those
 // rounds. Hence the checkpoint waits until they are durable, and recovery demands them.
 type frozenLayer struct {
@@ -30,10 +30,9 @@ func (s *Store) full() bool {
 	return s.active.size() >= s.limits.layerBytes || s.logged >= s.limits.logBytes
 }
 
-// pressed reports whether the checkpoint under way has no time to lose. Lent values
-// do not count: most of them will be gone soon, and cooling is for just those.
+// pressed reports whether the checkpoint under way has no time to lose.
 func (s *Store) pressed() bool {
-	return s.full() || s.frozen != nil && s.active.size()-s.active.lentBytes >= s.limits.layerBytes*2/5
+	return s.full() || s.frozen != nil && s.active.size() >= s.limits.layerBytes*2/5
 }
 
 // overfull is where the owner has to wait for the checkpoint under way.
@@ -50,7 +49,7 @@ func (s *Store) advance(now time.Time) {
 			since: now, cooling: true, absorbed: make(chan struct{}),
 		}
 		s.active, s.logged, s.started = newLayer(), 0, now
-	case f != nil && f.cooling && (s.pressed() || now.Sub(f.since) >= s.limits.cooling):
+	case f != nil && f.cooling && (s.pressed() || f.lentBytes == 0 || now.Sub(f.since) >= s.limits.cooling):
 		f.cooling, f.mark.Needs = false, s.sealed
 		poke(s.ripe)
 	}
@@ -131,7 +130,7 @@ func (s *Store) checkpoint(f *frozenLayer) error {
 	if err := s.tables.ingest(files); err != nil {
 		return err
 	}
-	err = s.log.retire() // first, so that the next layer finds the spare
+	err = s.log.retire(f.mark.Through) // first, so that the next layer finds the spare
 	s.mu.Lock()
 	old := s.view
 	s.frozen, s.view = nil, view{}

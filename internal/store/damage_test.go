@@ -29,6 +29,7 @@ func tabled(t *testing.T) (fs *vfs.MemFS, h *history, tables []string) {
 	fs, s, h, _ := logged(t)
 	try.OK(t, s.Close())
 	s = mustOpen(t, fs, still)
+	try.Until(t, "the log is in the tables", func() bool { return len(s.log.liveFiles()) == 0 })
 	if _, bodies := countBodies(t, s); bodies == 0 {
 		t.Fatal("the tables hold no bodies")
 	}

@@ -5,7 +5,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// bypassCache asks for direct I/O. It only makes syncs cheaper, so a file system may decline.
+// bypassCache asks for direct I/O. It only saves time, so a file system may decline.
 func bypassCache(f vfs.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O_DIRECT) }
 
 // allocate gives a file that much space on the disk, without writing it.

@@ -1,14 +1,15 @@
 package store
 
 import (
-	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
-	"slices"
 	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"noterelay.example/noterelay/internal/protocol/kv"
 )
@@ -27,6 +28,8 @@ const (
 	roundAt    = 12
 	lengthAt   = 20
 	headerSize = 28
+
+	readAhead = 2 << 20
 )
 
 type salt [8]byte
@@ -96,12 +99,13 @@ var errNoFrame = errors.New("no intact frame")
 
 // A frameReader reads consecutive rounds from one file.
 type frameReader struct {
-	file   io.ReaderAt
+	file   vfs.File
 	size   int64
 	salt   salt
 	round  uint64 // the next to read
 	offset int64  // where it starts
 	buf    []byte
+	bufAt  int64
 }
 
 // roundOf returns the round that a header claims, or 0 if it is no header.
@@ -118,44 +122,51 @@ func (r *frameReader) next() ([]byte, error) {
 	if room < 0 {
 		return nil, errNoFrame
 	}
-	if err := r.read(headerSize); err != nil {
+	f, err := r.read(r.offset, headerSize)
+	if err != nil {
 		return nil, err
 	}
-	length := binary.BigEndian.Uint64(r.buf[lengthAt:])
-	if r.roundOf(r.buf) != r.round || length > uint64(room) {
+	length := binary.BigEndian.Uint64(f[lengthAt:])
+	if r.roundOf(f) != r.round || length > uint64(room) {
 		return nil, errNoFrame
 	}
-	if err := r.read(headerSize + int(length)); err != nil {
+	if f, err = r.read(r.offset, headerSize+int(length)); err != nil {
 		return nil, err
 	}
-	if crc32.Checksum(r.buf[roundAt:], castagnoli) != binary.BigEndian.Uint32(r.buf[crcAt:]) {
+	if crc32.Checksum(f[roundAt:], castagnoli) != binary.BigEndian.Uint32(f[crcAt:]) {
 		return nil, errNoFrame
 	}
 	r.round++
-	r.offset += int64(padded(len(r.buf)))
-	return r.buf[headerSize:], nil
+	r.offset += int64(padded(len(f)))
+	return f[headerSize:], nil
 }
 
-func (r *frameReader) read(n int) error {
-	r.buf = slices.Grow(r.buf[:0], n)[:n]
-	_, err := io.ReadFull(io.NewSectionReader(r.file, r.offset, int64(n)), r.buf)
-	return err
+// read returns n bytes from the start of a block. It reads ahead, in the whole blocks that direct I/O needs.
+func (r *frameReader) read(offset int64, n int) ([]byte, error) {
+	if offset < r.bufAt || offset+int64(n) > r.bufAt+int64(len(r.buf)) {
+		if cap(r.buf) < n {
+			r.buf = alignedBuffer(max(padded(n), readAhead))
+		}
+		got, err := r.file.ReadAt(r.buf[:min(cap(r.buf), padded(int(r.size-offset)))], offset)
+		r.buf, r.bufAt = r.buf[:got], offset
+		if got < n {
+			return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+	}
+	return r.buf[offset-r.bufAt:][:n], nil
 }
 
 // checkTail tells a torn last round from a damaged one. A round is written only
 // after the one before it is durable, so any later round in the file proves damage.
 func (r *frameReader) checkTail() error {
-	start := r.offset + blockSize
-	tail := bufio.NewReaderSize(io.NewSectionReader(r.file, start, max(r.size-start, 0)), 1<<20)
-	block := make([]byte, blockSize)
-	for {
-		if _, err := io.ReadFull(tail, block); err == io.EOF || err == io.ErrUnexpectedEOF {
-			return nil
-		} else if err != nil {
+	for offset := r.offset + blockSize; offset+blockSize <= r.size; offset += blockSize {
+		header, err := r.read(offset, headerSize)
+		if err != nil {
 			return err
 		}
-		if later := r.roundOf(block); later > r.round {
+		if later := r.roundOf(header); later > r.round {
 			return damaged("round %d is unreadable, but round %d follows it", r.round, later)
 		}
 	}
+	return nil
 }

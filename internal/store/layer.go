@@ -28,7 +28,7 @@ type entry struct {
 	lent       bool // its value is in the layer's map of those
 }
 
-// A lentValue takes no room in the arena. It counts all the same, for the memory that it keeps alive.
+// A lentValue takes no room in the arena. Its lender has it in memory anyway, and keeps that within bounds.
 type lentValue struct {
 	encode kv.Encoder
 	size   int
@@ -56,7 +56,7 @@ type layer struct {
 func newLayer() *layer { return &layer{lent: map[*entry]lentValue{}} }
 
 // size is about the memory that the layer takes.
-func (l *layer) size() int { return l.used + l.lentBytes + int(l.entries)*entryOverhead }
+func (l *layer) size() int { return l.used + int(l.entries)*entryOverhead }
 
 func (l *layer) entry(id entryID) *entry { return &l.pages[(id-1)/pageEntries][(id-1)%pageEntries] }
 

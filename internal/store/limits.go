@@ -19,7 +19,7 @@ type limits struct {
 	logBytes   int           // bounds the time a restart takes
 	age        time.Duration // bounds how long a quiet store keeps its log
 
-	cooling time.Duration
+	cooling time.Duration // at the most
 	tick    time.Duration
 
 	tableBytes int   // of a table file that a checkpoint writes
@@ -36,14 +36,14 @@ type limits struct {
 func fit(budget Budget, diskBytes uint64) limits {
 	disk := int64(cmp.Or(min(diskBytes, math.MaxInt64), math.MaxInt64))
 	memory := cmp.Or(budget.Memory, math.MaxInt64)
-	layer := int(min(96<<20, disk/64, memory/12))
+	layer := int(min(64<<20, disk/64, memory/16))
 	return limits{
 		layerBytes: layer,
-		logBytes:   int(min(256<<20, disk/40)),
+		logBytes:   int(min(128<<20, disk/40)),
 		age:        10 * time.Second,
-		cooling:    time.Second,
+		cooling:    6 * time.Second,
 		tick:       250 * time.Millisecond,
-		tableBytes: layer / 12,
+		tableBytes: layer / 8,
 		baseBytes:  min(64<<20, disk/32),
 		cacheBytes: CacheBytes(memory),
 		openTables: OpenTables(cmp.Or(budget.Files, math.MaxInt)),

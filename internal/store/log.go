@@ -126,21 +126,25 @@ func (l *roundLog) swapSpare(f logFile) logFile {
 	return f
 }
 
-// retire gives up the oldest file, whose rounds are all in the tables. It becomes
-// the spare, unless it is far larger than today's traffic needs.
-func (l *roundLog) retire() error {
+// retire gives up the files of the rounds up to one, which are all in the tables.
+// The last becomes the spare, unless it is far larger than today's traffic needs.
+func (l *roundLog) retire(through uint64) (err error) {
 	l.mu.Lock()
-	f := l.live[0]
-	l.live = l.live[1:]
-	var err error
+	var retired []logFile
+	for len(l.live) > 0 && l.live[0].first <= through {
+		retired, l.live = append(retired, l.live[0]), l.live[1:]
+	}
 	if len(l.live) == 0 && l.out != nil { // an open file would keep its disk space
 		err, l.out = l.out.Close(), nil
 	}
 	l.mu.Unlock()
-	if f.size <= 4*f.used {
-		f = l.swapSpare(f)
+	for _, f := range retired {
+		if f.size <= 4*f.used {
+			f = l.swapSpare(f)
+		}
+		err = errors.Join(err, l.remove(f))
 	}
-	return errors.Join(err, l.remove(f))
+	return err
 }
 
 func (l *roundLog) dropSpare() error { return l.remove(l.swapSpare(logFile{})) }
@@ -180,9 +184,21 @@ func (l *roundLog) read(first uint64, use func(*frameReader) error) error {
 	if err != nil {
 		return err
 	}
+	bypassCache(f)
 	info, err := f.Stat()
 	if err == nil {
 		err = use(&frameReader{file: f, size: info.Size(), salt: l.salt, round: first})
 	}
 	return errors.Join(err, f.Close())
+}
+
+// resume is read for a start. The rounds that replay finds are live again, and are synced, which they may never have been.
+func (l *roundLog) resume(first uint64, replay func(*frameReader) error) error {
+	return l.read(first, func(r *frameReader) error {
+		if err := replay(r); err != nil || r.round == first {
+			return err
+		}
+		l.live = append(l.live, logFile{first: first, last: r.round - 1, used: r.offset, size: r.size})
+		return r.file.SyncData()
+	})
 }

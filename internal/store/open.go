@@ -99,21 +99,24 @@ func (s *Store) create(fs vfs.FS, dir string) error {
 	return writeFormat(fs, dir)
 }
 
-// recover moves the log into the tables. Rounds that were read back may never have
-// been synced, so the old files are not relied on again.
+// recover replays the log into a frozen layer, so that a start need not wait for its checkpoint.
 func (s *Store) recover(m mark, files []uint64) error {
 	s.log.salt, s.sealed = m.Salt, m.Through
 	replayed := newLayer()
+	var stale []uint64
 	for _, first := range files {
-		if first <= m.Through {
-			continue
-		}
-		if first != s.sealed+1 {
+		if first > m.Through && first != s.sealed+1 {
 			return damaged("the log breaks off after round %d and resumes at round %d", s.sealed, first)
 		}
-		last := first == files[len(files)-1]
-		if err := s.log.read(first, func(r *frameReader) error { return s.replay(r, replayed, last) }); err != nil {
-			return err
+		before := s.sealed
+		if first > m.Through {
+			last := first == files[len(files)-1]
+			if err := s.log.resume(first, func(r *frameReader) error { return s.replay(r, replayed, last) }); err != nil {
+				return err
+			}
+		}
+		if s.sealed == before {
+			stale = append(stale, first)
 		}
 	}
 	if s.sealed < m.Needs {
@@ -121,11 +124,10 @@ func (s *Store) recover(m mark, files []uint64) error {
 	}
 	s.durable.Store(s.sealed)
 	if s.sealed > m.Through {
-		if err := s.tables.absorb(replayed, mark{Salt: m.Salt, Through: s.sealed, Needs: s.sealed}); err != nil {
-			return err
-		}
+		s.frozen = &frozenLayer{layer: replayed, mark: mark{m.Salt, s.sealed, s.sealed}, absorbed: make(chan struct{})}
+		poke(s.ripe)
 	}
-	for _, first := range files {
+	for _, first := range stale {
 		if err := s.log.remove(logFile{first: first}); err != nil {
 			return err
 		}

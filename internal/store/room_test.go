@@ -103,7 +103,7 @@ func TestLimitsFitASmallMachine(t *testing.T) {
 	if small.workingRoom() > disk/16 || 3*small.layerBytes+int(small.cacheBytes) > memory/2 || small.openTables != 64 {
 		t.Errorf("a small machine gets %+v", small)
 	}
-	if large.layerBytes != 96<<20 || large.logBytes != 256<<20 || large.openTables != 1000 {
+	if large.layerBytes != 64<<20 || large.logBytes != 128<<20 || large.openTables != 1000 {
 		t.Errorf("a large machine gets %+v", large)
 	}
 }

@@ -206,6 +206,7 @@ func TestACheckpointHurriesWellBeforeTheOwnerMustWait(t *testing.T) {
 		s.Insert([]byte(key), make([]byte, size))
 		try.OK(t, s.Seal().Sync())
 	}
+	s.InsertLent([]byte("keeps it cooling"), 1, func(b []byte) []byte { return append(b, 1) })
 	write("fills a layer", 100_000)
 	s.InsertLent([]byte("soon gone"), 45_000, func(b []byte) []byte { return append(b, 1) })
 	write("small", 1)
@@ -216,6 +217,42 @@ func TestACheckpointHurriesWellBeforeTheOwnerMustWait(t *testing.T) {
 	if s.full() || s.frozen.cooling || !s.hurry() {
 		t.Error("the checkpoint takes its time, though the next layer is nearly half full")
 	}
+	try.OK(t, s.Close())
+}
+
+func TestALayerCoolsUntilItsLentValuesAreGone(t *testing.T) {
+	s := openStepped(t, vfs.NewMem())
+	s.InsertLent([]byte("lent"), 1, func(b []byte) []byte { return append(b, 1) })
+	try.OK(t, s.Seal().Sync())
+	s.advance(time.Now().Add(still.age))
+	for _, key := range []string{"other", "lent"} {
+		if !s.frozen.cooling {
+			t.Fatal("the layer stopped cooling with a lent value in it")
+		}
+		s.Delete([]byte(key))
+		try.OK(t, s.Seal().Sync())
+	}
+	if s.frozen.cooling {
+		t.Error("the layer goes on cooling")
+	}
+	try.OK(t, s.Close())
+}
+
+func TestAStartDoesNotWaitForItsCheckpoint(t *testing.T) {
+	disk, h, slow := vfs.NewMem(), newHistory(1), make(chan struct{})
+	s := mustOpen(t, disk, still)
+	try.OK(t, errors.Join(h.round(s).Sync(), s.Close()))
+	s = mustOpen(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpMkdirAll && strings.HasSuffix(op.Path, stagingDir) {
+			<-slow
+		}
+		return nil
+	})), still)
+	try.OK(t, h.round(s).Sync())
+	h.verify(t, s, 2)
+	close(slow)
+	try.Until(t, "only the new log is left", func() bool { return len(s.log.liveFiles()) == 1 })
+	h.verify(t, s, 2)
 	try.OK(t, s.Close())
 }
 
