@@ -10,6 +10,7 @@ import (
 const (
 	depthBytes = 4 << 20
 	depthNotes = 8192
+	depthRuns  = 1024
 )
 
 // Writable returns the shards in which this node can take a write now.
@@ -25,6 +26,7 @@ func (c *Core) Count(census *mailbox.Census) bool { return c.boxes.Count(census)
 func (c *Core) Depths(mailboxes []format.Address) []mailbox.Depth {
 	depths := make([]mailbox.Depth, len(mailboxes))
 	room := mailbox.Usage{Notes: depthNotes, Bytes: depthBytes}
+	runs := 0
 	for i, address := range mailboxes {
 		usage := c.boxes.Usage(address)
 		depths[i] = mailbox.Depth{Mailbox: address, Notes: usage.Notes}
@@ -42,9 +44,14 @@ func (c *Core) Depths(mailboxes []format.Address) []mailbox.Depth {
 			for _, note := range run.Notes {
 				ids[note.ID] = true
 			}
-			return true
+			runs++
+			return runs <= depthRuns
 		})
-		depths[i].Notes = uint64(len(ids))
+		if runs > depthRuns {
+			depths[i].Copies = true
+		} else {
+			depths[i].Notes = uint64(len(ids))
+		}
 	}
 	return depths
 }

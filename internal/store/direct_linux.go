@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
@@ -10,3 +12,16 @@ func bypassCache(f vfs.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_SETFL, unix.O
 
 // allocate gives a file that much space on the disk, without writing it.
 func allocate(fd uintptr, size int64) error { return unix.Fallocate(int(fd), 0, 0, size) }
+
+// fetch reports whether a range of a file is in the page cache, as its two ends show. If not, it has the kernel read it.
+// A file that cannot tell counts as cached: a read of it may be slow, but is right.
+func fetch(f vfs.File, offset, size int64) (cached bool) {
+	var probe [1]byte
+	for _, at := range []int64{offset, offset + size - 1} {
+		if _, err := unix.Preadv2(int(f.Fd()), [][]byte{probe[:]}, at, unix.RWF_NOWAIT); errors.Is(err, unix.EAGAIN) {
+			_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED)
+			return false
+		}
+	}
+	return true
+}

@@ -104,12 +104,9 @@ func (g *segments) Read(block kv.Place, slot int) []byte {
 }
 
 func (g *segments) read(block kv.Place, slot int) (record []byte, err error) {
-	file, found := g.files.Get(block.Segment)
-	if !found {
-		if file, err = g.fs.Open(g.path(block.Segment)); err != nil {
-			return nil, err
-		}
-		g.files.Add(block.Segment, file)
+	file, err := g.open(block.Segment)
+	if err != nil {
+		return nil, err
 	}
 	r := blockReader{file, g.store.log.salt, block}
 	table, found := g.tables.Get(block)
@@ -120,6 +117,23 @@ func (g *segments) read(block kv.Place, slot int) (record []byte, err error) {
 		g.tables.Add(block, table)
 	}
 	return r.record(&table, slot)
+}
+
+func (g *segments) open(segment uint64) (vfs.File, error) {
+	if file, found := g.files.Get(segment); found {
+		return file, nil
+	}
+	file, err := g.fs.Open(g.path(segment))
+	if err == nil {
+		g.files.Add(segment, file)
+	}
+	return file, err
+}
+
+func (g *segments) Fetch(block kv.Place) bool {
+	file, err := g.open(block.Segment)
+	g.store.must(g.describe(block.Segment, err))
+	return fetch(file, int64(block.Offset), int64(block.Size))
 }
 
 func (g *segments) Write(segment uint64, slots kv.Slots, memory uint64, record func(int, []byte) []byte) kv.Writing {

@@ -21,6 +21,8 @@ type Segments interface {
 	Copy(segment uint64, slots Slots, from Place) Writing
 	// Read returns a record, which the caller may keep. It panics as a Map does.
 	Read(block Place, slot int) []byte
+	// Fetch reports whether a block is in memory, so that a Read will not wait for the disk. If not, it begins to read it.
+	Fetch(block Place) bool
 	// Remove deletes a segment, after the copies that were asked for.
 	Remove(segment uint64)
 }

@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"encoding/binary"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -25,9 +26,10 @@ type block struct {
 	bytes uint64   // their size
 	place kv.Place // in no segment while the block is fresh
 
-	number uint64
-	fresh  *fresh
-	dirty  bool
+	number    uint64
+	fresh     *fresh
+	dirty     bool
+	warmUntil time.Duration // it was in memory lately
 }
 
 func (k *block) Code(c *codec.Coder) {

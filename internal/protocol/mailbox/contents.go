@@ -12,8 +12,8 @@ import (
 
 // What a start has to read counts against the index's memory: this much for each listed run, and for each list.
 const (
-	listedBytes  = 48
-	listingBytes = 1 << 10
+	listedBytes  = 40
+	listingBytes = 512
 )
 
 // contents lists a filed block's runs, so that a start can rebuild the index without reading
@@ -84,31 +84,31 @@ func (k *block) holds(arrival uint64) bool {
 	return k.live.Has(slot)
 }
 
-// loadIndex rebuilds the index from the lists, and from the fresh blocks, which are later than all those.
-func (b *Boxes) loadIndex() {
-	disk := b.h.Disk
-	disk.ScanAll(host.TableContents.Key(0), func(key, value []byte) {
+// loadListed begins to rebuild the index. It adds a shard's runs some at a time, since most of the cost is cache misses.
+func (b *Boxes) loadListed() {
+	const together = 128
+	waiting := make([]contents, len(b.shards))
+	add := func(shard int) {
+		for i := range waiting[shard] {
+			b.index(&waiting[shard][i].mailbox, waiting[shard][i].Ref)
+		}
+		waiting[shard] = waiting[shard][:0]
+	}
+	b.h.Disk.ScanAll(host.TableContents.Key(0), func(key, value []byte) {
 		var listed contents
 		host.MustDecode(value, &listed)
 		k := b.block(host.LastUint(key))
 		b.addListing(k.number, listed)
-		for i := range listed {
-			if r := &listed[i]; k.holds(r.Arrival) {
-				b.index(&r.mailbox, r.Ref)
+		for _, r := range listed {
+			if s := b.shardOf(r.mailbox); k.holds(r.Arrival) && r.Arrival >= uint64(s.spilled) {
+				waiting[s.id] = append(waiting[s.id], r)
+				if len(waiting[s.id]) == together {
+					add(int(s.id))
+				}
 			}
 		}
 	})
-	disk.ScanAll(host.TableFresh.Key(0), func(key, _ []byte) {
-		if number, slot := blockOf(host.LastUint(key)); slot == 0 {
-			b.fresh = append(b.fresh, b.block(number))
-		}
-	})
-	for _, k := range b.fresh {
-		k.loadFresh(disk)
-		b.freshBytes += k.fresh.size
-		for slot := range k.live.All() {
-			r := Stored{k.fresh.runs[slot], k.arrival(slot)}
-			b.index(new(r.Mailbox()), r.Ref())
-		}
+	for shard := range waiting {
+		add(shard)
 	}
 }

@@ -114,6 +114,25 @@ func (k *block) loadFresh(disk *host.Disk) {
 	k.fresh, f.saved = f, len(f.runs)
 }
 
+// resumeFresh loads the fresh blocks, and indexes their runs, which are later than all that are listed.
+func (b *Boxes) resumeFresh() {
+	b.h.Disk.ScanAll(host.TableFresh.Key(0), func(key, _ []byte) {
+		if number, slot := blockOf(host.LastUint(key)); slot == 0 {
+			b.fresh = append(b.fresh, b.block(number))
+		}
+	})
+	for _, k := range b.fresh {
+		k.loadFresh(b.h.Disk)
+		b.freshBytes += k.fresh.size
+		for slot := range k.live.All() {
+			r := Stored{k.fresh.runs[slot], k.arrival(slot)}
+			if r.Arrival >= uint64(b.shardOf(r.Mailbox()).spilled) {
+				b.index(new(r.Mailbox()), r.Ref())
+			}
+		}
+	}
+}
+
 // endFresh takes a block's runs out of memory, once it is filed or empty.
 func (b *Boxes) endFresh(k *block) {
 	if k == b.open {

@@ -53,6 +53,7 @@ type box struct {
 // A laneList has a lane's entries in its order, which is also that of their arrival.
 type laneList struct {
 	name format.Lane
+	last uint64 // the greatest seq that it has had
 	ids  []id
 }
 
@@ -71,8 +72,8 @@ func (x *index) mailbox(i id) *format.Address { return &x.boxes[x.entries[i].box
 // add takes a run that is later than all others in arrival, and in its lane.
 func (x *index) add(mailbox *format.Address, r Ref) {
 	lane := x.openLane(r.Lane)
-	ids := &x.lanes[lane].ids
-	if len(*ids) > 0 && x.entries[(*ids)[len(*ids)-1]].seq >= r.Seq {
+	l := &x.lanes[lane]
+	if len(l.ids) > 0 && l.last >= r.Seq {
 		host.Damaged("a second run for a place in a lane, which is there")
 	}
 	at := x.openBox(mailbox)
@@ -87,7 +88,7 @@ func (x *index) add(mailbox *format.Address, r Ref) {
 	b.last = i
 	b.notes += uint32(r.Notes)
 	b.bytes += r.Bytes
-	*ids = append(*ids, i)
+	l.ids, l.last = append(l.ids, i), r.Seq
 }
 
 func (x *index) newEntry() id {
@@ -103,7 +104,7 @@ func (x *index) newEntry() id {
 func (x *index) remove(i id) {
 	e := x.entries[i]
 	lane := &x.lanes[e.lane]
-	lane.ids = deleteAt(lane.ids, x.below(lane.ids, e.seq))
+	lane.ids = deleteAt(lane.ids, x.below(lane, e.seq))
 
 	b := &x.boxes[e.box]
 	b.notes -= uint32(e.notes)
@@ -134,16 +135,6 @@ func deleteAt(ids []id, at int) []id {
 	return ids[1:]
 }
 
-// lane returns a lane's entries.
-func (x *index) lane(name format.Lane) []id {
-	for i := range x.lanes {
-		if x.lanes[i].name == name {
-			return x.lanes[i].ids
-		}
-	}
-	return nil
-}
-
 // openLane finds a lane's list, or else takes over an empty one, so that old lanes leave nothing behind.
 func (x *index) openLane(name format.Lane) id {
 	at := slices.IndexFunc(x.lanes, func(l laneList) bool { return l.name == name })
@@ -160,26 +151,26 @@ func (x *index) openLane(name format.Lane) id {
 
 // below counts a lane's entries before a seq. Runs mostly go in order, so that none
 // after this one is missing. Its distance from the last then shows where it is.
-func (x *index) below(ids []id, seq uint64) int {
-	if len(ids) == 0 {
-		return 0
+func (x *index) below(l *laneList, seq uint64) int {
+	if seq > l.last {
+		return len(l.ids)
 	}
-	last := x.entries[ids[len(ids)-1]].seq
-	if seq > last {
-		return len(ids)
-	}
-	if back := last - seq; back < uint64(len(ids)) {
-		if at := len(ids) - 1 - int(back); x.entries[ids[at]].seq == seq {
+	if back := l.last - seq; back < uint64(len(l.ids)) {
+		if at := len(l.ids) - 1 - int(back); x.entries[l.ids[at]].seq == seq {
 			return at
 		}
 	}
-	return sort.Search(len(ids), func(at int) bool { return x.entries[ids[at]].seq >= seq })
+	return sort.Search(len(l.ids), func(at int) bool { return x.entries[l.ids[at]].seq >= seq })
 }
 
 // from returns a lane's entries from a position on.
 func (x *index) from(p format.Position) []id {
-	ids := x.lane(p.Lane)
-	return ids[x.below(ids, p.Seq):]
+	for i := range x.lanes {
+		if l := &x.lanes[i]; l.name == p.Lane {
+			return l.ids[x.below(l, p.Seq):]
+		}
+	}
+	return nil
 }
 
 // find returns the entry at a position, or 0.

@@ -6,6 +6,7 @@
 //	blocks.go   where a run's notes are
 //	fresh.go    a block's first moments, in memory and in the log
 //	segments.go the rest of its life, and getting its space back
+//	warm.go     having the disk read it, while the loop goes on
 //	contents.go what a start rebuilds the index from
 //	earlier.go  what earlier formats left
 //	kept.go     consumed runs that a chain wants kept
@@ -13,6 +14,8 @@
 package mailbox
 
 import (
+	"math"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -68,7 +71,7 @@ func LimitsFor(memory int) Limits {
 	if memory == 0 || memory > 1<<30 {
 		memory = 1 << 30
 	}
-	return Limits{Quota: DefaultQuota, IndexBytes: memory / 8, FreshBytes: uint64(memory / 12)}
+	return Limits{Quota: DefaultQuota, IndexBytes: memory / 5, FreshBytes: uint64(memory / 12)}
 }
 
 // New opens the mailboxes. Set the hooks, and then call Resume.
@@ -80,7 +83,8 @@ func New(h *host.Host, limits Limits) *Boxes {
 	b.startQuota(limits.Quota)
 	b.loadShards()
 	b.loadSegments()
-	b.loadIndex()
+	b.loadListed()
+	b.resumeFresh()
 	return b
 }
 
@@ -184,7 +188,7 @@ func (b *Boxes) Find(mailbox format.Address, p format.Position) (r Stored, found
 // LastFiled returns the number of the last run that a lane holds, if that is past a position, and otherwise the position's.
 func (b *Boxes) LastFiled(shard format.Shard, p format.Position) uint64 {
 	s, last := &b.shards[shard], p.Seq
-	if ids := s.lane(p.Lane); len(ids) > 0 {
+	if ids := s.from(p); len(ids) > 0 {
 		last = max(last, s.entries[ids[len(ids)-1]].seq)
 	}
 	b.scanLaneKeys(s, format.Position{Lane: p.Lane, Seq: last + 1}, func(key, _ []byte) bool {
@@ -206,19 +210,15 @@ func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*
 	s := &b.shards[shard]
 	indexed, more := s.from(after), true
 	var r Stored
-	visitIndexed := func(count int) {
-		for _, i := range indexed[:count] {
-			if !more {
-				return
-			}
-			r = b.read(s.entries[i].arrival)
+	visitIndexed := func(before uint64) {
+		for ; more && len(indexed) > 0 && s.entries[indexed[0]].seq < before; indexed = indexed[1:] {
+			r = b.read(s.entries[indexed[0]].arrival)
 			more = visit(&r)
 		}
-		indexed = indexed[count:]
 	}
 	b.scanLaneKeys(s, after, func(key, value []byte) bool { // a run that is set aside may have a key, while an earlier one has none
 		p := format.Position{Lane: after.Lane, Seq: host.LastUint(key)}
-		visitIndexed(s.below(indexed, p.Seq))
+		visitIndexed(p.Seq)
 		if more {
 			var at slot
 			host.MustDecode(value, &at)
@@ -227,19 +227,22 @@ func (b *Boxes) ScanLane(shard format.Shard, after format.Position, visit func(*
 		}
 		return more
 	})
-	visitIndexed(len(indexed))
+	visitIndexed(math.MaxUint64)
 }
 
 // Scan visits a mailbox's runs that arrived in [from, to), until visit returns false. It must not change their notes.
 func (b *Boxes) Scan(mailbox format.Address, from, to uint64, visit func(*Stored) bool) {
-	s := b.shardOf(mailbox)
-	u := b.keyed(s, mailbox)
-	more := b.scanKeyed(mailbox, max(from, u.Front), min(to, u.End), visit)
+	s, more := b.shardOf(mailbox), true
+	var r Stored
+	b.scanRunKeys(s, mailbox, from, to, func(arrival uint64, value []byte) bool {
+		r = b.follow(arrival, value)
+		more = visit(&r)
+		return more
+	})
 	box := s.box(&mailbox)
 	if !more || box == nil {
 		return
 	}
-	var r Stored
 	for i := s.seek(box, from); more && i != 0 && s.entries[i].arrival < to; i = s.entries[i].next {
 		r = b.read(s.entries[i].arrival)
 		more = visit(&r)

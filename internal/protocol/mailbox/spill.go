@@ -74,13 +74,12 @@ func (b *Boxes) loadShards() {
 	}
 }
 
-// index adds a run to its shard's index, unless it has spilled from there.
+// index adds a run to its shard's index.
 func (b *Boxes) index(mailbox *format.Address, r Ref) {
-	if s := b.shardOf(*mailbox); r.Arrival >= uint64(s.spilled) {
-		b.indexBytes -= s.size()
-		s.add(mailbox, r)
-		b.indexBytes += s.size()
-	}
+	s := b.shardOf(*mailbox)
+	b.indexBytes -= s.size()
+	s.add(mailbox, r)
+	b.indexBytes += s.size()
 }
 
 // makeRoom spills a little if the index is full, before the latest run is added to a shard's.
@@ -200,21 +199,19 @@ func (b *Boxes) follow(arrival uint64, value []byte) Stored {
 	return r
 }
 
-func (b *Boxes) scanKeyed(mailbox format.Address, from, to uint64, visit func(*Stored) bool) (more bool) {
+// scanRunKeys visits the keys of a mailbox's runs that arrived in [from, to).
+func (b *Boxes) scanRunKeys(s *shard, mailbox format.Address, from, to uint64, visit func(arrival uint64, value []byte) bool) {
+	u := b.keyed(s, mailbox)
+	from, to = max(from, u.Front), min(to, u.End)
 	if from >= to {
-		return true
+		return
 	}
 	prefix := b.key(host.TableRun, mailbox)
-	if from+1 == to { // as in most wallets, and a lookup costs far less than a scan
-		value := b.h.Disk.Get(prefix.Uint(from))
-		return value == nil || visit(new(b.follow(from, value)))
+	if from+1 < to {
+		b.h.Disk.Scan(prefix.Uint(from), prefix.Uint(to), func(key, value []byte) bool { return visit(host.LastUint(key), value) })
+	} else if value := b.h.Disk.Get(prefix.Uint(from)); value != nil { // as in most wallets, and a lookup costs far less than a scan
+		visit(from, value)
 	}
-	more = true
-	b.h.Disk.Scan(prefix.Uint(from), prefix.Uint(to), func(key, value []byte) bool {
-		more = visit(new(b.follow(host.LastUint(key), value)))
-		return more
-	})
-	return more
 }
 
 func (b *Boxes) removeKeyed(s *shard, mailbox format.Address, refs []Ref, front uint64) {

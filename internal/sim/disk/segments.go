@@ -20,6 +20,7 @@ type segments struct {
 	newest  uint64
 	pending []*write // a crash loses these
 	asked   int
+	cold    map[kv.Place]bool
 }
 
 type write struct {
@@ -40,11 +41,14 @@ func (g *segments) clone() segments {
 func (g *segments) FullAt() uint64 { return segmentBytes }
 
 func (g *segments) Keep(lengths map[uint64]uint64) {
-	g.newest, g.pending = 0, nil
+	g.newest, g.pending, g.cold = 0, nil, map[kv.Place]bool{}
 	maps.DeleteFunc(g.files, func(number uint64, _ []block) bool { return lengths[number] == 0 })
 	for number, length := range lengths {
 		if uint64(len(g.files[number])) < length {
 			panic(fmt.Sprintf("segment %d is missing or short", number))
+		}
+		for offset := range length {
+			g.cold[kv.Place{Segment: number, Offset: offset, Size: 1}] = true
 		}
 	}
 }
@@ -90,6 +94,13 @@ func (g *segments) Read(at kv.Place, slot int) []byte {
 		return blocks[at.Offset][slot]
 	}
 	panic(fmt.Sprintf("a read of slot %d at %+v, which is not on the disk", slot, at))
+}
+
+// Fetch finds a block in memory if it was written or asked for since the start.
+func (g *segments) Fetch(at kv.Place) bool {
+	cold := g.cold[at]
+	delete(g.cold, at)
+	return !cold
 }
 
 func (g *segments) Remove(segment uint64) {
