@@ -8,7 +8,7 @@
 //	segments.go the rest of its life, and getting its space back
 //	warm.go     having the disk read it, while the loop goes on
 //	contents.go what a start rebuilds the index from
-//	earlier.go  what earlier formats left
+//	unfiled.go  what earlier formats left
 //	kept.go     consumed runs that a chain wants kept
 //	quota.go, deepest.go, foresee.go
 package mailbox
