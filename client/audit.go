@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 const (
@@ -20,8 +22,8 @@ const (
 // Audit checks the latest root, and every header between it and since, which is
 // the root that the last audit returned, or nil for the start. It returns the
 // root to save for the next audit. Proof of a fault is an ErrAudit. Progress
-// may be nil; it is told how many headers were checked. A root of Height 0 shows
-// nothing: no desk has joined yet, or account is not the one that they joined.
+// may be nil; it is told how many headers were checked. It waits up to the client's timeout
+// for a first root. Without one the error is ErrEmptyRoot: no desk has joined, or account is not the one that they joined.
 func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Root, progress func(done, total uint64)) (*Root, error) {
 	if since == nil {
 		since = &Root{}
@@ -31,7 +33,7 @@ func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Ro
 	} else if err := c.VerifySaved(ctx, func() error { return since.Verify(c.net, account) }); err != nil {
 		return nil, invalid(fmt.Errorf("the saved root: %w", err))
 	}
-	root, err := c.Root(ctx, key, account)
+	root, err := c.rootToAudit(ctx, key, account, since)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +64,22 @@ func (c *Client) Audit(ctx context.Context, key Key, account *Account, since *Ro
 		return nil, err
 	}
 	return root, nil
+}
+
+// rootToAudit returns the latest root. Unless since is past the start, it waits for one that is not empty, since roots lag a moment.
+func (c *Client) rootToAudit(ctx context.Context, key Key, account *Account, since *Root) (root *Root, err error) {
+	deadline := time.Now().Add(c.pool.Timeout)
+	err = pause.Until(ctx, 100*time.Millisecond, func() (bool, error) {
+		root, err = c.Root(ctx, key, account)
+		switch {
+		case err != nil || root.Height() > 0 || since.Height() > 0:
+			return true, err
+		case time.Now().After(deadline):
+			return true, ErrEmptyRoot
+		}
+		return false, nil
+	})
+	return root, err
 }
 
 type audit struct {

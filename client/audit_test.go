@@ -4,10 +4,20 @@ import (
 	"errors"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
+
+func TestAnAuditOfNothingFails(t *testing.T) {
+	w, desk := newWorld(t), client.GenerateKey()
+	account := &client.Account{Name: "nobody joined", Partitions: []client.Address{desk.Address()}}
+	_, err := w.connect(client.Options{Timeout: 2 * time.Second}).Audit(t.Context(), desk, account, nil, nil)
+	if !errors.Is(err, client.ErrEmptyRoot) {
+		t.Fatalf("got %v", err)
+	}
+}
 
 func TestAnAuditorChecksRootsAndDisclosures(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()

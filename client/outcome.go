@@ -39,6 +39,7 @@ var (
 	ErrOverdraft   = ledger.ErrOverdraft
 	ErrFenced      = writer.ErrFenced
 	ErrAudit       = errors.New("the audit failed")
+	ErrEmptyRoot   = errors.New("the root is empty, so nothing was checked")
 	ErrTrimmed     = errors.New("the event log was trimmed past that transition")
 	ErrUnreachable = link.ErrUnreachable
 	ErrBusy        = link.ErrBusy // the operators, or this writer, are up and have no room just now

@@ -41,6 +41,15 @@ func (w *Writer) PayAsync(id string, p Payment, done func(Result)) {
 	w.submit([]Outgoing{{ID: id, Payment: p}}, done)
 }
 
+// Refuse closes an id that the caller has just drawn and will not pay, so that Pay with this folder refuses it too. It asks no operator.
+func (w *Writer) Refuse(id string, p Payment, cause error) (Result, error) {
+	if _, known := w.recall(id, nil); known {
+		return keyReused(id).pair()
+	}
+	e := entry{fingerprint: termsOf(w.client.net, []Outgoing{{ID: id, Payment: p}}), reason: cause.Error()}
+	return refused(NoteID{}, errors.Join(cause, w.book.write(put(idPrefix+id, e.code)))).pair()
+}
+
 func (w *Writer) checkPayment(p Payment) error {
 	if w.options.Opaque {
 		return p.checkContent()

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -39,4 +40,18 @@ noterelay inbox --key bob.key
 noterelay status`).exits(0)
 	equal(t, "notes delivered", strings.Count(got.stdout, "mended"), 5)
 	equal(t, "all five still vote", strings.Contains(got.stdout, "5 of 5"), true)
+}
+
+// Some keyboards and file systems give an accent as a character of its own.
+func TestANameHasOneIDInEitherUnicodeForm(t *testing.T) {
+	n := newNetwork(t)
+	n.newDesk("fx")
+	n.run("operator", "init", "--name", "one", "--dir", "one", "--address", "127.0.0.1:7000").exits(0)
+	var ids []string
+	for i, name := range []string{"Tr\u00e9sor", "Tre\u0301sor"} {
+		account := n.sub("account", "found", "--name", name, "--out", fmt.Sprint("account-", i), "fx.card").exits(0)
+		network := n.run("network", "found", "--json", "--name", name, "--out", fmt.Sprint("network-", i), "one/card.toml").exits(0)
+		ids = append(ids, object[struct{ ID string }](account).ID+object[struct{ ID string }](network).ID)
+	}
+	equal(t, "the ids", ids[1], ids[0])
 }

@@ -72,6 +72,7 @@ func TestWritesWithThreeKilledAreRefusedAndNeverAppear(t *testing.T) {
 	// Writes that come later show that the mailbox and the chain have moved on without the refused ones.
 	later := []string{n.transfer("send", n.wallet, n.desk(1), 1), n.transfer("pay", n.desk(0), n.desk(1), 2)}
 	equal(t, "repeated send", object[outcome](n.startTransfer("send", n.wallet, n.desk(1), 5, "--id", lostSend.ID).wait().exits(3)).Outcome, "refused")
+	equal(t, "repeated pay", object[outcome](n.startTransfer("pay", n.desk(0), n.desk(1), 6, "--id", lostPay.ID).wait().exits(3)).Outcome, "refused")
 	n.receive(n.desk(1), later...)
 	for operator := range 5 {
 		sameNotes(t, n.inbox(n.desk(1), "--via", strconv.Itoa(operator)))

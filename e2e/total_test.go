@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -67,6 +68,39 @@ func TestATotalNeedsEveryDeskAndCountsDebts(t *testing.T) {
 	late := totalOf("late", "f", "g")
 	equal(t, "the total", late.Assets["USD"].Total, "1000")
 	equal(t, "who is left out", strings.Join(late.Left, " "), n.address(n.desk(2)))
+}
+
+func TestATotalFallsByAPayoutAndSurvivesAHandOver(t *testing.T) {
+	n := newNetwork(t)
+	leaver, heir, bank, round := n.desk(0), n.desk(1), n.newWallet("bank.key"), 0
+	expect := func(want string, desks ...int) {
+		t.Helper()
+		round++
+		root := fmt.Sprint("root-", round)
+		n.settle()
+		n.client("save", "root", "--account", "net/treasury.toml", "--key", heir, "--out", root).exits(0)
+		flags := []string{"--total", "--account", "net/treasury.toml", "--root", root}
+		for _, desk := range desks {
+			file := fmt.Sprint(root, "-", desk)
+			n.client("disclose", "--account", "net/treasury.toml", "--key", n.desk(desk), "--root", root, "--out", file).exits(0)
+			flags = append(flags, file)
+		}
+		got := objects[total](t, n.client("verify", flags...).exits(0).stdout)[len(desks)].Assets["USD"]
+		equal(t, "held, owed and total", got.Held+" "+got.Owed+" "+got.Total, want)
+	}
+	n.transfer("send", bank, leaver, 1000)
+	n.client("receive", "--key", leaver, "--credit-from", n.address(bank)).exits(0)
+	n.transfer("pay", leaver, n.newWallet("payee.key"), 300)
+	n.transfer("pay", leaver, bank, 200)
+	expect("500 300 800", 0, 1, 2)
+
+	n.client("account", "hand-over", "--key", leaver, "--to", n.address(heir)).exits(0)
+	eventually(t, "the debts and the balance arrive", func() bool { return len(n.inbox(heir)) == 2 })
+	expect("0 0 0", 0, 1, 2) // both are on their way, which a total says that it leaves out
+	n.collects(heir, 500)
+	expect("500 300 800", 0, 1, 2)
+	n.removeDesk(leaver)
+	expect("500 300 800", 1, 2)
 }
 
 func TestAnAccountFileThatWasReorderedPassesNoCheck(t *testing.T) {

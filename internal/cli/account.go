@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/unicode/norm"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
@@ -112,7 +113,7 @@ A change needs the signatures of --threshold desks, which is part of the id.`,
 		if err := errors.Join(networkErr, outErr, cardErr); err != nil {
 			return badInput(err)
 		}
-		account, table := &client.Account{Name: *name}, ""
+		account, table := &client.Account{Name: foundingName(*name)}, ""
 		for _, m := range members {
 			if m.Role == files.RoleDesk {
 				account.Partitions = append(account.Partitions, m.Address)
@@ -137,6 +138,9 @@ A change needs the signatures of --threshold desks, which is part of the id.`,
 	}
 	return cmd
 }
+
+// foundingName gives a name that is part of an id in one Unicode form, so that founders who type the same letters get the same id.
+func foundingName(typed string) string { return norm.NFC.String(typed) }
 
 func majorityOf(account *client.Account) uint16 { return uint16(len(account.Partitions)/2 + 1) }
 

@@ -7,13 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
-	"noterelay.example/noterelay/internal/pause"
 )
 
 func rootCommand() *cobra.Command {
@@ -117,21 +115,20 @@ func (s *session) audit(account *client.Account) error {
 	if starts[0] != nil {
 		report.Height = starts[0].Height()
 	}
-	if err := s.awaitFirstRoot(account); err != nil {
-		return err
-	}
 	var root *client.Root
 	for _, since := range slices.Backward(starts) {
 		root, err = s.Audit(s.cmd.Context(), s.key, account, since, newMeter(s.cmd, "Checking transitions"))
-		if errors.Is(err, client.ErrAudit) {
+		switch {
+		case err == nil:
+			continue
+		case errors.Is(err, client.ErrAudit):
 			err = fmt.Errorf("%w\nEarlier roots are kept in %s", err, strings.Join(paths, " and "))
-			return errors.Join(err, emit(s.cmd, report, "The audit failed."))
-		} else if err != nil {
+		case errors.Is(err, client.ErrEmptyRoot):
+			err = fmt.Errorf("%w. Either no desk has joined ('noterelay account join'), or --account is not the very file that they joined", err)
+		default:
 			return err
 		}
-	}
-	if root.Height() == 0 {
-		return errors.Join(errEmptyRoot, emit(s.cmd, report, "The audit failed."))
+		return errors.Join(err, emit(s.cmd, report, "The audit failed."))
 	}
 	if err := s.saveAudited(paths, root); err != nil {
 		return err
@@ -142,18 +139,6 @@ func (s *session) audit(account *client.Account) error {
 	text := fmt.Sprintf("The audit passed: %d partitions, from height %d to %d.", len(root.Leaves), report.Height, root.Height())
 	report.OK, report.Height = true, root.Height()
 	return emit(s.cmd, report, text)
-}
-
-var errEmptyRoot = errors.New("the root is empty, so nothing was checked. " +
-	"Either no desk has joined ('noterelay account join'), or --account is not the very file that they joined")
-
-// awaitFirstRoot waits up to --timeout for a root that is not empty, since roots lag a moment behind the desks.
-func (s *session) awaitFirstRoot(account *client.Account) error {
-	deadline := time.Now().Add(s.flags.timeout)
-	return pause.Until(s.cmd.Context(), 100*time.Millisecond, func() (bool, error) {
-		root, err := s.Root(s.cmd.Context(), s.key, account)
-		return err == nil && (root.Height() > 0 || time.Now().After(deadline)), err
-	})
 }
 
 // saveAudited needs only the first file, since a service may have no home to write to.

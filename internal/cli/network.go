@@ -53,7 +53,7 @@ order of the cards does not matter, so each founder can run it and compare the i
 		if err != nil {
 			return badInput(err)
 		}
-		network, err := format.NewNetwork(*name, *shards, cards)
+		network, err := format.NewNetwork(foundingName(*name), *shards, cards)
 		if err != nil {
 			return badInput(err)
 		}
@@ -103,12 +103,12 @@ func readCards(paths []string) (cards []format.Operator, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(cards, func(o format.Operator) bool { return o.Key == card.Key || o.Name == card.Name }); i >= 0 {
+		if i := slices.IndexFunc(cards, func(o format.Operator) bool { return o.Key == card.Key || foundingName(o.Name) == foundingName(card.Name) }); i >= 0 {
 			return nil, fmt.Errorf("%s and %s have the same name or key: give one card for each operator", paths[i], path)
 		}
 		cards = append(cards, card)
 	}
-	slices.SortFunc(cards, func(a, b format.Operator) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(cards, func(a, b format.Operator) int { return strings.Compare(foundingName(a.Name), foundingName(b.Name)) })
 	return cards, nil
 }
 

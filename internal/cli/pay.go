@@ -58,12 +58,26 @@ func (s *session) checkNotSent(id string) error {
 	return nil
 }
 
+// refuse records the refusal of a drawn id, which is printed and so may be repeated.
+func (s *session) refuse(o order, cause error) (client.Result, error) {
+	options, err := s.writerOptions()
+	if err != nil {
+		return client.Result{}, notAttempted{err}
+	}
+	writer, err := s.OpenWriter(s.cmd.Context(), s.key, options)
+	if err != nil {
+		return client.Result{}, notAttempted{errors.Join(cause, err)}
+	}
+	defer func() { _ = writer.Close() }() // the refusal was synced
+	return writer.Refuse(o.id, o.Payment, cause)
+}
+
 func (s *session) payAsWriter(o order, accountFile string) (client.Result, error) {
 	switch err := s.spareRunningDesk(); {
 	case errors.Is(err, errDeskRunsElsewhere):
 		return client.Result{}, notAttempted{err}
 	case err != nil && o.drawn:
-		return client.Result{Outcome: client.Refused}, fmt.Errorf("%w: %w", client.ErrRefused, err)
+		return s.refuse(o, err)
 	}
 	// In an outage a given id goes on, since only the writer knows its outcome.
 	writer, err := s.openWriter(accountFile, func(options *client.WriterOptions) error {

@@ -27,7 +27,8 @@ type operatorReport struct {
 	DiskFull  bool   `json:"disk_full"`
 	Error     string `json:"error,omitempty"`
 
-	remark string
+	remark   string
+	declined bool // it runs, and Error is its own answer
 }
 
 func statusCommand() *cobra.Command {
@@ -86,6 +87,7 @@ func reportOf(network *client.Network, o client.OperatorStatus) operatorReport {
 	}
 	if o.Err != nil {
 		report.Error = o.Err.Error()
+		_, report.declined = errors.AsType[*client.Problem](o.Err)
 	} else {
 		report.Writable = network.Shards - health.Stalled.Len()
 	}
@@ -153,12 +155,16 @@ func (r networkReport) describe(remarks string) string {
 	table := "OPERATOR\tNAME\tSTATE\tNODES\tLAG\tDEEPEST MAILBOX\tROOT AGE\t" + remarks + "\n"
 	var deepest operatorReport
 	var age uint64
-	var behind, silent []string
+	var behind, down, declining []string
 	for _, o := range r.operators {
 		name, state := printable(o.Name), o.state(r.network.Shards)
 		if o.Error != "" {
 			table += fmt.Sprintf("%d\t%s\t%s\t-\t-\t-\t-\t%s\n", o.Operator, name, state, printable(o.Error))
-			silent = append(silent, name)
+			if o.declined {
+				declining = append(declining, name)
+			} else {
+				down = append(down, name)
+			}
 		} else {
 			depth := depthText(o.Deepest, o.Estimate)
 			table += fmt.Sprintf("%d\t%s\t%s\t%d\t%d\t%s\t%v\t%s\n", o.Operator, name, state, o.Nodes, o.Lag, depth, millis(o.RootAgeMS), o.remark)
@@ -174,13 +180,13 @@ func (r networkReport) describe(remarks string) string {
 		}
 	}
 	text := r.verdict() + "\n"
-	if len(silent) < len(r.operators) {
+	if len(down)+len(declining) < len(r.operators) {
 		text += fmt.Sprintf("Behind:\t%s\n", cmp.Or(strings.Join(behind, "; "), "nobody"))
 		text += fmt.Sprintf("Deepest mailbox:\t%s waiting\n", depthText(deepest.Deepest, deepest.Estimate))
 		text += fmt.Sprintf("Roots:\t%v behind the commits\n", millis(age))
 	}
 	if r.stalled > 0 && slices.ContainsFunc(r.operators, operatorReport.hasNothing) {
-		text += adviceOnWaiting(silent)
+		text += adviceOnWaiting(down, declining)
 	}
 	return text + "\n" + table
 }
@@ -193,10 +199,13 @@ func depthText(notes uint64, estimate bool) string {
 }
 
 // adviceOnWaiting is for operators that run and do not vote. Only their own nodes know exactly whom they need.
-func adviceOnWaiting(silent []string) string {
+func adviceOnWaiting(silent, declining []string) string {
 	text := "\nAn operator with no current shards waits for others."
 	if len(silent) > 0 {
 		text += " These do not answer, so have them start their nodes: " + strings.Join(silent, ", ") + "."
+	}
+	if len(declining) > 0 {
+		text += " These run and decline to answer, as nodes of another version do until they are upgraded: " + strings.Join(declining, ", ") + "."
 	}
 	return text + `
 On a node that waits, 'noterelay node status' says for whom. In docs/runbook.md, see "Reboots" or
@@ -208,7 +217,9 @@ func (o operatorReport) hasNothing() bool { return o.Error == "" && !o.Voting &&
 
 func (o operatorReport) state(shards int) string {
 	state := "voting"
-	if o.Error != "" {
+	if o.declined {
+		return "runs, and declines to answer"
+	} else if o.Error != "" {
 		return "no answer"
 	} else if !o.Voting && o.Shards == 0 {
 		state = fmt.Sprintf("catching up (0 of %d shards)", shards)

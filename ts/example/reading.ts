@@ -18,8 +18,13 @@ export class Reading<T> {
     private readonly changed: () => void,
   ) {}
 
+  /** The last read succeeded, however long it took, and no write has come since. */
+  get sound(): boolean {
+    return !this.#outdated && !this.error;
+  }
+
   get current(): boolean {
-    return !this.#outdated && !this.error && Math.abs(Date.now() - this.at) < currentMs;
+    return this.sound && Math.abs(Date.now() - this.at) < currentMs;
   }
 
   /** Reads again, unless a read is under way. */

@@ -55,7 +55,8 @@ export function showInbox(reading: Reading<Inbox>): void {
   const { notes, more } = reading.value ?? { notes: [], more: false };
   const unknown = reading.error ? "Waiting notes: unknown" : "Looking for notes…";
   say("#waiting", reading.current ? summary(notes, more) : unknown);
-  find("#collect").hidden = !reading.current || notes.every((note) => note.unjudged);
+  // A long inbox on a slow phone is never current, and only collecting makes it shorter.
+  find("#collect").hidden = !reading.sound || notes.every((note) => note.unjudged);
   say("#inbox-state", reading.current && notes.length === 0 ? summary(notes, more) : age(reading));
   show("#inbox", notes.map(row));
   find("#inbox").classList.toggle("old", !reading.current);
