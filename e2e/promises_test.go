@@ -100,6 +100,26 @@ func TestAnIDThatMayBeSavedIsNeverCalledRefused(t *testing.T) {
 	n.holds(n.desk(0), 94)
 }
 
+func TestANewIDInAnOutageIsInDoubtAndTakesEffectOnce(t *testing.T) {
+	n := newNetwork(t)
+	n.fund(n.desk(0), 100)
+	job := func(status int, flags ...string) (notes []string) {
+		flags = append(flags, "--id", "invoice-9")
+		send, pay := n.startTransfer("send", n.wallet, n.desk(1), 5, flags...), n.startTransfer("pay", n.desk(0), n.desk(1), 6, flags...)
+		return []string{object[outcome](send.wait().exits(status)).NoteID, object[outcome](pay.wait().exits(status)).NoteID}
+	}
+	n.kill(0, 2, 4)
+	n.awaitVoters(1, 3)
+	job(4, "--timeout", "1s")
+	n.restart(0, 2, 4)
+	n.awaitVoters(0, 1, 2, 3, 4)
+	sameNotes(t, n.inbox(n.desk(1)))
+	n.holds(n.desk(0), 100)
+	n.receive(n.desk(1), job(0)...)
+	n.holds(n.desk(0), 94)
+	n.holds(n.desk(1), 11)
+}
+
 // The survivors heard from the others a moment ago, and must not take that for a majority.
 func TestSendRightAfterTheMajorityDiedIsRefused(t *testing.T) {
 	n := newNetwork(t)

@@ -53,15 +53,15 @@ func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait 
 			awaited = w.Silent
 		}
 		why = fmt.Sprintf("It stopped cleanly, and %d of %s must confirm that its disk is no old image.", w.Quorum, names(net, w.Referees))
-		advice = `Have them start their nodes. Failing that it needs ` + catchUp + `: see "Reboots" in docs/runbook.md.`
+		advice = `Have them run their nodes, with this release. Failing that it needs ` + catchUp + `: see "Reboots" in docs/runbook.md.`
 	case w.Kind == wire.Bad:
 		awaited = w.Silent
 		why = "Its disk is empty or old, so it needs " + catchUp + "."
-		advice = `Have them start their nodes. In docs/runbook.md, see "Lost disk".`
+		advice = `Have them run their nodes, with this release. In docs/runbook.md, see "Lost disk".`
 	default:
 		awaited = w.Silent
 		why = "It cannot prove that its disk is the latest, so it needs " + catchUp + "."
-		advice = `Have them start their nodes. If one stays down, see "Power cut" in docs/runbook.md.`
+		advice = `Have them run their nodes, with this release. If one stays down, see "Power cut" in docs/runbook.md.`
 	}
 	if awaited == 0 { // all answer, so they are only slow
 		return nil
