@@ -46,7 +46,7 @@ noterelay status`).exits(0)
 func TestANameHasOneIDInEitherUnicodeForm(t *testing.T) {
 	n := newNetwork(t)
 	n.newDesk("fx")
-	n.run("operator", "init", "--name", "one", "--dir", "one", "--address", "127.0.0.1:7000").exits(0)
+	n.run("operator", "new", "--name", "one", "--dir", "one", "--seed", "127.0.0.1:7000").exits(0)
 	var ids []string
 	for i, name := range []string{"Tr\u00e9sor", "Tre\u0301sor"} {
 		account := n.sub("account", "found", "--name", name, "--out", fmt.Sprint("account-", i), "fx.card").exits(0)

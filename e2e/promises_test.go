@@ -98,6 +98,11 @@ func TestAnIDThatMayBeSavedIsNeverCalledRefused(t *testing.T) {
 	n.awaitVoters(0, 1, 2, 3, 4)
 	job(0)
 	n.holds(n.desk(0), 94)
+
+	issuer := n.nodeConfig(1, 0)
+	token := object[struct{ ID string }](n.run("token", "issue", "--json", "--config", issuer, "--out", "dead.token").exits(0))
+	n.run("token", "revoke", "--config", issuer, "--id", token.ID).exits(0)
+	job(4, "--token", "dead.token", "--timeout", "1s")
 }
 
 func TestANewIDInAnOutageIsInDoubtAndTakesEffectOnce(t *testing.T) {

@@ -72,7 +72,7 @@ func TestATotalNeedsEveryDeskAndCountsDebts(t *testing.T) {
 
 func TestATotalFallsByAPayoutAndSurvivesAHandOver(t *testing.T) {
 	n := newNetwork(t)
-	leaver, heir, bank, round := n.desk(0), n.desk(1), n.newWallet("bank.key"), 0
+	leaver, heir, bank, round := n.desk(2), n.desk(1), n.newWallet("bank.key"), 0
 	expect := func(want string, desks ...int) {
 		t.Helper()
 		round++
@@ -100,7 +100,7 @@ func TestATotalFallsByAPayoutAndSurvivesAHandOver(t *testing.T) {
 	n.collects(heir, 500)
 	expect("500 300 800", 0, 1, 2)
 	n.removeDesk(leaver)
-	expect("500 300 800", 1, 2)
+	expect("500 300 800", 0, 1)
 }
 
 func TestAnAccountFileThatWasReorderedPassesNoCheck(t *testing.T) {
