@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -48,33 +49,53 @@ func (c *Client) rebuild(ctx context.Context, key Key, number uint64, progress f
 	if err != nil || len(page.Stretch.Headers) == 0 {
 		return &Event{Header: Header{Partition: key.Address()}}, err
 	}
-	target := page.Stretch.Headers[0]
-	last, err := ledger.OpenChange(c.net, key, &target, page.Changes[0])
+	e, err := openHead(c.net, key, &page.Stretch.Headers[0], page.Changes[0])
 	if err != nil {
 		return nil, err
 	}
-	public, _, _ := format.SplitChange(page.Changes[0]) // OpenChange has read it
-	e := &Event{Header: target, Hash: target.Hash(c.net), Rebuilt: true, registered: last.Registered, keep: public.Keep, custody: public.Custody, roster: public.Roster}
 	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
-	request.From = max(target.Checkpoint, 1)
-	if request.From < target.Number {
-		pages = c.walk(ctx, key, request, target.Number)
+	request.From = max(e.Checkpoint, 1)
+	if request.From < e.Number {
+		pages = c.walk(ctx, key, request, e.Number)
 	}
+	if err := e.replay(c.net, key, pages, progress); err != nil {
+		return nil, err
+	}
+	return e, nil
+}
+
+// openHead returns the event of another writer's transition, but for its balances.
+func openHead(net *Network, key Key, h *Header, change []byte) (*Event, error) {
+	opened, err := ledger.OpenChange(net, key, h, change)
+	if err != nil {
+		return nil, err
+	}
+	public, _, _ := format.SplitChange(change) // OpenChange has read it
+	e := &Event{Header: *h, Hash: h.Hash(net), Rebuilt: true, registered: opened.Registered}
+	e.keep, e.custody, e.roster, e.snapshot = public.Keep, public.Custody, public.Roster, public.Snapshot
+	return e, nil
+}
+
+// replay fills in the event's balances, from pages that hold its transition and all since its checkpoint.
+func (e *Event) replay(net *Network, key Key, pages iter.Seq2[*wire.History, error], progress func(done, total uint64)) error {
+	from := max(e.Checkpoint, 1)
 	for page, err := range pages {
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for i := 0; i < len(page.Changes) && page.Stretch.Headers[i].Number <= target.Number; i++ {
-			if err := e.Balances.Apply(c.net, key, &page.Stretch.Headers[i], page.Changes[i]); err != nil {
-				return nil, err
+		for i, change := range page.Changes {
+			if h := &page.Stretch.Headers[i]; from <= h.Number && h.Number <= e.Number {
+				if err := e.Balances.Apply(net, key, h, change); err != nil {
+					return err
+				}
 			}
 		}
 		if progress != nil {
-			progress(min(page.Stretch.Headers[len(page.Changes)-1].Number, target.Number)-request.From+1, target.Number-request.From+1)
+			progress(min(page.Stretch.Headers[len(page.Changes)-1].Number, e.Number)-from+1, e.Number-from+1)
 		}
 	}
-	if ledger.Disclose(c.net, key, &target, e.Balances).SubRoot(c.net) != target.SubRoot {
-		return nil, fmt.Errorf("transition %d: %w: the balances do not match its sub-root", target.Number, ledger.ErrUnreadable)
+	if ledger.Disclose(net, key, &e.Header, e.Balances).SubRoot(net) != e.SubRoot {
+		return fmt.Errorf("transition %d: %w: the balances do not match its sub-root", e.Number, ledger.ErrUnreadable)
 	}
-	return e, nil
+	return nil
 }

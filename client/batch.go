@@ -10,6 +10,7 @@ import (
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // A batch is several payments under one idempotency key. The writer's state machine sees it as one
@@ -180,9 +181,9 @@ func (w *Writer) withNotes(id string, r Result) Settlement {
 // inheritedNotes returns the notes that the chain records for an id, as far as the writer has read it.
 func (w *Writer) inheritedNotes(id string) (notes []NoteID, err error) {
 	for {
-		var paid inherited
+		var paid ledger.PastPayout
 		key := batchKey(w.client.net, id, len(notes))
-		found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.code)
+		found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.Code)
 		if err != nil || !found {
 			return notes, err
 		}

@@ -70,6 +70,11 @@ func (d drafting) End(needed bool) (*writer.Transition, error) {
 	if d.draft.err != nil || empty && !needed && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
 		return nil, d.draft.err
 	}
+	var snapshot uint64
+	snapshot, p.repeated = w.draftSnapshot(d.draft, w.tip().Number+1)
+	if d.draft.err != nil {
+		return nil, d.draft.err
+	}
 	w.lastMade = now
 	w.endDraft(now, d.draft)
 	p.custody, p.leaving = w.nextCustody(), w.leaving.stated
@@ -78,7 +83,9 @@ func (d drafting) End(needed bool) (*writer.Transition, error) {
 	if carries {
 		p.signed.Binding = d.draft.account
 	}
-	p.signed.Change = format.Public{Keep: w.askToKeep(), Junk: w.leaveOutJunk(p), Custody: p.custody, Roster: p.roster, Leaving: p.leaving}.Bytes()
+	p.signed.Change = format.Public{
+		Keep: w.askToKeep(), Junk: w.leaveOutJunk(p), Custody: p.custody, Roster: p.roster, Leaving: p.leaving, Snapshot: snapshot,
+	}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }
 

@@ -13,12 +13,13 @@ import (
 // Claim fences any earlier writer, catches up with the chain, and returns once
 // the binding, the policy and any transitions left by a crash are settled.
 func (w *Writer) Claim(ctx context.Context) error {
+	w.post(w.core.Claim)
 	var target *uint64
 	return w.await(ctx, func() bool {
 		w.urgePolicy()
 		pipeline := w.core.Pipeline()
 		_, storing := w.core.Storing()
-		if !w.core.Writable() || w.mustWrite(w.core.Now) || target == nil && storing {
+		if !w.core.Confirmed() || w.mustWrite(w.core.Now) || target == nil && storing {
 			return false
 		}
 		if target == nil {
@@ -26,6 +27,55 @@ func (w *Writer) Claim(ctx context.Context) error {
 		}
 		return len(pipeline) == 0 && !storing || len(pipeline) > 0 && pipeline[0].Signed.Number > *target
 	})
+}
+
+// confirmed reports whether operators have shown that the writer knows the head, and otherwise has it claim the chain.
+func (w *Writer) confirmed() bool {
+	w.confirming.Do(func() { w.post(w.core.Claim) })
+	return w.core.Confirmed()
+}
+
+// MayPresume implements writer.Host. A stale policy must not be chosen from, nor a stale chain be found unfit for a desk.
+func (w host) MayPresume() bool {
+	o, head := &w.options, w.tip()
+	desk := o.Account != nil || o.Recovery != Address{} || o.KeepUnhandled || head.Account != Hash{}
+	return !desk && o.ChoosePolicy == nil && w.book.register.Known() == head.Number
+}
+
+// Peek implements writer.Host.
+func (w host) Peek(c *writer.CatchUp) {
+	go func() {
+		enough := w.peek(c)
+		w.Later(func() { w.core.Peeked(enough) })
+	}()
+}
+
+// peek reads a wallet's state in one call, and reports whether that was enough.
+// If anything goes wrong, the claim that follows meets the same, and reports it.
+func (w *Writer) peek(c *writer.CatchUp) (enough bool) {
+	page, err := w.client.readChain(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: wire.FromSnapshot, Changes: true}, 0)
+	if err != nil || len(page.Changes) == 0 {
+		return err == nil && page.Head == 0
+	}
+	last := len(page.Changes) - 1
+	first, head := page.Stretch.Headers[0].Number, &page.Stretch.Headers[last]
+	e, err := openHead(w.client.net, w.key, head, page.Changes[last])
+	if err != nil || head.Number < page.Head || head.Account != (Hash{}) || first != max(e.snapshot, 1) {
+		return false
+	}
+	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
+	if e.replay(w.client.net, w.key, pages, nil) != nil {
+		return false
+	}
+	edits, err := w.inheritPayouts(page, head.Number)
+	if err != nil || w.book.register.SkipTo(first) < first-1 { // Prepare has read a part meanwhile
+		return false
+	}
+	for i := range edits {
+		w.book.register.Learn(first+uint64(i), edits[i])
+	}
+	c.Head, c.Foreign, c.Found = head.Number, true, &recovered{events: []*Event{e}}
+	return true
 }
 
 func (w *Writer) mustBind() bool { return w.account.Load() != nil && w.tip().Number == 0 }

@@ -147,5 +147,6 @@ func editsOf(change ledger.Change) register.Edits {
 	for _, e := range change.Edits {
 		edits[e.Key] = e.Value
 	}
+	delete(edits, ledger.PayoutsKey)
 	return edits
 }

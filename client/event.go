@@ -35,6 +35,7 @@ type Event struct {
 	load       *keptLoad          // nil unless its writer has notes kept
 	registered bool               // its change says that the chain has a register
 	keep       *format.Keep       // what its change asks of operators; known only of a rebuilt event
+	snapshot   uint64             // the last, as its change names it; likewise
 	custody    format.Custody     // that its change states
 	roster     format.RosterPlace // likewise
 }

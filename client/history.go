@@ -19,7 +19,7 @@ func (c *Client) readChain(ctx context.Context, key Key, request wire.ReadChain,
 			return errors.New("it left out committed transitions")
 		case len(headers) == 0:
 			return nil
-		case request.From != 0 && headers[0].Number != request.From, request.Changes && (len(page.Changes) == 0 || len(page.Changes) > len(headers)):
+		case request.From != 0 && request.From != wire.FromSnapshot && headers[0].Number != request.From, request.Changes && (len(page.Changes) == 0 || len(page.Changes) > len(headers)):
 			return errors.New("it sent another part of the chain")
 		}
 		return page.Stretch.Verify(c.net, request.Partition)

@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -17,7 +18,8 @@ type pending struct {
 	weight   int   // of its notes
 	sizes    []int // that each takes at an operator; only until it is signed
 
-	lowDisks     bool // it was kept small
+	repeated     []ledger.Edit // if it is a snapshot; only until it is signed
+	lowDisks     bool          // it was kept small
 	statesPolicy bool
 	leaving      *format.Leaving // that its change states
 }

@@ -100,7 +100,10 @@ func (w *Writer) mayReceive() bool {
 	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque || w.leaving.stated != nil:
 	case w.account.Load() != nil:
 		w.core.Stop(errDeskHasNoPolicy)
-	case len(w.client.net.Trusted) == 0:
+	case len(w.client.net.Trusted) > 0:
+	case !w.confirmed(): // a later transition may state one
+		return false
+	default:
 		w.core.Stop(errWalletHasNoPolicy)
 	}
 	return w.Err() == nil

@@ -59,6 +59,9 @@ func (d *modelDesk) operate(_ int, body codec.Value) codec.Value {
 		}
 		return d.certify(name, m.Transition.Header)
 	case *wire.ReadChain:
+		if m.From == wire.FromSnapshot {
+			return &wire.History{Head: uint64(head)}
+		}
 		d.reads++
 		from, to := int(m.From)-1, min(int(m.From)-1+modelPage, head)
 		return &wire.History{Stretch: *d.certify(name, d.headers[from:to]...), Changes: d.changes[from:to], Head: uint64(head)}

@@ -24,6 +24,9 @@ func (w *Writer) receive(ctx context.Context, follow bool) error {
 		return errors.New("the writer is already receiving")
 	}
 	defer w.receiving.Store(false)
+	if follow {
+		w.post(w.core.Claim)
+	}
 	for number, since := uint64(0), time.Now(); ; {
 		finished, err := w.receivePass(ctx, follow)
 		if finished {
@@ -90,13 +93,14 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	return err == nil, err
 }
 
-// drained reports whether every note taken in so far is committed.
+// drained reports whether every note taken in so far is committed. If there were none,
+// only a claim can show that the writer's state is the chain's.
 func (w *Writer) drained() bool {
 	waiting, _ := w.intake.waiting(1)
 	now := w.core.Now
 	w.urgePolicy()
 	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0
-	return !due && !w.anyPending((*pending).receives)
+	return !due && !w.anyPending((*pending).receives) && w.confirmed()
 }
 
 // receives reports whether the transition does any of what Receive waits for.

@@ -29,17 +29,6 @@ const (
 	maxInheritSpan = auditSpan / 4
 )
 
-// inherited is a payout that was read from the chain.
-type inherited struct {
-	ledger.Payout
-	number uint64
-}
-
-func (i *inherited) code(c *codec.Coder) {
-	i.Code(c)
-	codec.Uint(c, &i.number)
-}
-
 func payoutKey(net *Network, id string) [16]byte {
 	digest := net.Digest("idempotency key", func(c *codec.Coder) { c.Text(&id, MaxID) })
 	return [16]byte(digest[:])
@@ -60,11 +49,11 @@ func (p *pending) payouts(net *Network) (payouts []ledger.Payout) {
 // Prepare reads the idempotency keys and the records that other writers have put in the chain, and
 // returns the number of the last transition read. It fences nobody, and shortens a later takeover.
 func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
-	head, err := w.client.Head(ctx, w.key, w.key.Address())
+	head, public, err := w.client.lastPublic(ctx, w.key)
 	if err != nil {
 		return 0, err
 	}
-	return head.Number, w.inherit(ctx, head.Number)
+	return head.Number, w.inherit(ctx, &head, public.Snapshot)
 }
 
 // takeOver reads all that the writer must know of a chain that ends in another writer's transition. It runs outside the loop.
@@ -74,7 +63,7 @@ func (w *Writer) takeOver(base, head uint64, account *Account) (*recovered, erro
 	glance.Go(func() { w.glanceAtAccount(account) })
 	defer glance.Wait()
 	if err == nil && (e.Account != (Hash{}) || e.registered) {
-		err = w.inherit(w.life, head)
+		err = w.inherit(w.life, &e.Header, e.snapshot)
 	}
 	if err != nil {
 		return nil, err
@@ -86,9 +75,13 @@ func (w *Writer) takeOver(base, head uint64, account *Account) (*recovered, erro
 	return found, err
 }
 
-// inherit stores the payouts and the edits of the transitions up to head.
-func (w *Writer) inherit(ctx context.Context, head uint64) error {
-	base := w.book.register.Known()
+// inherit stores the payouts and the edits of the transitions up to the last, which names a snapshot.
+func (w *Writer) inherit(ctx context.Context, last *Header, snapshot uint64) error {
+	if last.Account != (Hash{}) { // no desk writes one, so a thief did
+		snapshot = 0
+	}
+	head := last.Number
+	base := w.book.register.SkipTo(min(snapshot, head))
 	if base >= head {
 		return nil
 	}
@@ -131,26 +124,14 @@ func (w *Writer) inheritSpan(ctx context.Context, s *span, progress func(count u
 		if err != nil {
 			return err
 		}
-		var payouts []statestore.Edit
-		count := min(uint64(len(page.Changes)), s.to-page.Stretch.Headers[0].Number+1)
-		for i := range count {
-			h := &page.Stretch.Headers[i]
-			change, err := ledger.OpenChange(w.client.net, w.key, h, page.Changes[i])
-			if err != nil && !spoiled(w.key, err) {
-				return err
-			}
-			for _, payout := range change.Payouts {
-				payouts = append(payouts, put(payoutPrefix+string(payout.Key[:]), (&inherited{payout, h.Number}).code))
-			}
-			kept, keptEdits = append(kept, editsOf(change)), keptEdits+len(change.Edits)
+		edits, err := w.inheritPayouts(page, s.to)
+		if err != nil {
+			return err
 		}
-		// The register's number vouches for the payouts too, so they are stored first.
-		if len(payouts) > 0 {
-			if err := w.book.store.Apply(payouts); err != nil {
-				return err
-			}
+		for _, e := range edits {
+			kept, keptEdits = append(kept, e), keptEdits+len(e)
 		}
-		progress(count)
+		progress(uint64(len(edits)))
 		if keptEdits > maxSpanEdits {
 			if err := w.learnInTurn(ctx, s, kept); err != nil {
 				return err
@@ -163,6 +144,28 @@ func (w *Writer) inheritSpan(ctx context.Context, s *span, progress func(count u
 		close(s.ended)
 	}
 	return err
+}
+
+// inheritPayouts stores the payouts of a page's transitions up to a number, and returns the edits of each.
+// The register's number vouches for the payouts too, so they are stored first.
+func (w *Writer) inheritPayouts(page *wire.History, to uint64) (edits []register.Edits, err error) {
+	var payouts []statestore.Edit
+	for i := 0; i < len(page.Changes) && page.Stretch.Headers[i].Number <= to; i++ {
+		h := &page.Stretch.Headers[i]
+		change, openErr := ledger.OpenChange(w.client.net, w.key, h, page.Changes[i])
+		paid, paidErr := change.AllPayouts(h.Number)
+		if err := cmp.Or(openErr, paidErr); err != nil && !spoiled(w.key, err) {
+			return nil, err
+		}
+		for _, payout := range paid {
+			payouts = append(payouts, put(payoutPrefix+string(payout.Key[:]), payout.Code))
+		}
+		edits = append(edits, editsOf(change))
+	}
+	if len(payouts) > 0 {
+		err = w.book.store.Apply(payouts)
+	}
+	return edits, err
 }
 
 // learnInTurn stores the edits of a span's first transitions, and takes those off the span.
@@ -194,9 +197,9 @@ func (w host) Inherited(p *writer.Payment) (writer.Result, bool) {
 
 // inheritedResult returns the result of an id that the chain records. With nil terms, it is for whatever the id paid.
 func (w *Writer) inheritedResult(id string, terms *Hash) (writer.Result, bool) {
-	var paid inherited
+	var paid ledger.PastPayout
 	key := payoutKey(w.client.net, id)
-	switch found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.code); {
+	switch found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.Code); {
 	case err != nil:
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
 	case !found:
@@ -204,5 +207,5 @@ func (w *Writer) inheritedResult(id string, terms *Hash) (writer.Result, bool) {
 	case terms != nil && paid.Terms != [16]byte(terms[:]):
 		return writer.KeyReused(id), true
 	}
-	return writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.number}, true
+	return writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.Number}, true
 }

@@ -123,6 +123,9 @@ func (s *stage) chain(key client.Key, judge func(*format.Transition) codec.Value
 			*claims = append(*claims, claim.Claim)
 			return &wire.Claimed{Head: *s.certify(key.Address(), (*committed)[max(len(*committed)-1, 0):]...)}
 		}
+		if _, peek := body.(*wire.ReadChain); peek {
+			return &wire.History{Head: uint64(len(*committed))}
+		}
 		step := body.(*wire.Submit).Transition
 		if answer := judge(step); answer != nil {
 			return answer

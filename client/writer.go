@@ -23,6 +23,7 @@ import (
 //	writer.go    the loop, which owns the state machine
 //	claim.go     catching up with what other writers wrote
 //	takeover.go  the idempotency keys that they paid, and their edits of the register
+//	snapshot.go  repeating those, so that a wallet's next writer reads little
 //	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go
 //	policy.go    whom to credit; duties.go records that
 //	returns.go   how fast returns leave, and sending those that were held
@@ -111,6 +112,7 @@ type Writer struct {
 
 	// The loop's own.
 	core       *writer.Machine
+	confirming sync.Once
 	duties     duties
 	reserving  reserving
 	leaving    leaving
@@ -138,7 +140,8 @@ func (w host) Later(job func()) {
 func (w host) Stopped(cause error) { w.halt(cause) }
 
 // OpenWriter opens the state of key's partition, and sends nothing: the first
-// Claim, Pay, Receive or Follow claims the chain. While another process has
+// Claim, Pay, Receive or Follow claims the chain. A wallet's Pay and Receive
+// do so with their first transition, which saves a write. While another process has
 // the state open, it waits up to the timeout, and then returns ErrLocked.
 func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions) (*Writer, error) {
 	if err := errors.Join(options.check(key), options.checkPolicy(), options.checkKeep()); err != nil {
@@ -277,7 +280,7 @@ func (w *Writer) await(ctx context.Context, holds func() bool) error {
 	watcher := &watcher{holds, time.Now(), make(chan error, 1)}
 	w.post(func() {
 		w.watchers = append(w.watchers, watcher)
-		w.core.Claim()
+		w.core.Want()
 	})
 	select {
 	case err := <-watcher.ended:

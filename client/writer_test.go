@@ -194,21 +194,21 @@ func TestTwinsConserveValue(t *testing.T) {
 func TestAKeyAloneRebuildsManyAssets(t *testing.T) {
 	w, ctx, desk := newWorld(t), t.Context(), client.GenerateKey()
 	var payments []client.Payment
-	for i := range 105 { // the last checkpoint is transition 100
+	for i := range 105 { // the last checkpoint is transition 100, and the last snapshot 96
 		payments = append(payments, client.Payment{To: desk.Address(), Asset: fmt.Sprint("A", i%50), Amount: 1<<64 - 1})
 	}
 	w.send(payments...)
 	first := w.writer(w.client, desk, client.WriterOptions{MaxNotes: 1})
 	try.OK(t, first.Receive(ctx))
 
-	var steps uint64
-	second := w.writer(w.client, desk, client.WriterOptions{Progress: func(done, _ uint64) { steps = done }})
+	var steps []uint64
+	second := w.writer(w.client, desk, client.WriterOptions{Progress: func(done, _ uint64) { steps = append(steps, done) }})
 	try.OK(t, second.Claim(ctx))
 	got, events := second.State(), try.All(second.Events(0))
 	if got.Number != 105 || !slices.Equal(got.Balances, first.State().Balances) || got.Balances.Of("A7").String() != "36893488147419103230" {
 		t.Errorf("rebuilt as %v", got)
 	}
-	if steps != 6 || len(events) != 1 || !events[0].Rebuilt {
+	if !slices.Equal(steps, []uint64{6, 10}) || len(events) != 1 || !events[0].Rebuilt {
 		t.Errorf("the rebuild took %d steps and left %d events", steps, len(events))
 	}
 }

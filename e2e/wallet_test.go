@@ -139,3 +139,29 @@ func TestTheWalletsGuide(t *testing.T) {
 	}
 	runGuide(t, "docs/wallets.md", "/wallet/", "send: saved", "collect: saved 1", "pay: saved", "USD 15", "After transition 2:\n  USD  15")
 }
+
+// Each payment is a new device's, so every snapshot is made from the other client's.
+func TestTheTwoClientsReadEachOthersSnapshots(t *testing.T) {
+	n, b := walletPage(t)
+	n.receive(n.wallet, n.payWallet(0, 100))
+	c, key, desk := n.library(), try.Value(client.LoadKey(n.wallet)), try.Value(client.LoadKey(n.desk(0)))
+	byGo := func(id string) string {
+		w := try.Value(c.OpenWriter(t.Context(), key, client.WriterOptions{}))
+		defer func() { try.OK(t, w.Close()) }()
+		return try.Value(w.Pay(t.Context(), id, client.Payment{To: desk.Address(), Asset: "USD", Amount: 1})).NoteID.String()
+	}
+	byBrowser := func(id string) string {
+		return script[map[string]string](n, b, "fresh", n.wallet, n.desk(0), "pay", id, 1)["note_id"]
+	}
+	notes := map[string]string{}
+	for _, pay := range []func(string) string{byGo, byBrowser, byGo} {
+		for id, note := range notes {
+			equal(t, "the note of a repeat", pay(id), note)
+		}
+		for range 16 {
+			id := client.NewPayID()
+			notes[id] = pay(id)
+		}
+	}
+	n.holds(n.wallet, 100-48)
+}

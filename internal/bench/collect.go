@@ -184,9 +184,6 @@ func receive(ctx context.Context, c *client.Client, key client.Key, options clie
 	if err != nil {
 		return client.State{}, err
 	}
-	err = w.Claim(ctx)
-	if err == nil {
-		err = w.Receive(ctx)
-	}
+	err = w.Receive(ctx)
 	return w.State(), errors.Join(err, w.Close())
 }

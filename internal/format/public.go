@@ -2,6 +2,7 @@ package format
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -16,12 +17,13 @@ const publicPrefix = "noterelay/public"
 
 // The tags of a public part's fields, and its limits. Readers skip tags that they do not know.
 const (
-	tagKeep    = 1
-	tagCustody = 2
-	tagRoster  = 3
-	tagJunk    = 4
-	tagNotJunk = 5
-	tagLeaving = 6
+	tagKeep     = 1
+	tagCustody  = 2
+	tagRoster   = 3
+	tagJunk     = 4
+	tagNotJunk  = 5
+	tagLeaving  = 6
+	tagSnapshot = 7
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -35,6 +37,8 @@ type Public struct {
 	Roster  RosterPlace
 	Leaving *Leaving // nil until the desk begins to leave its account
 	Junk    Junk
+
+	Snapshot uint64 // the last transition that repeats a wallet's whole register, or 0
 }
 
 // MaxJunkMarks is how many of a transition's consumed notes a Junk can speak of.
@@ -115,6 +119,9 @@ func (p Public) Bytes() []byte {
 	if p.Leaving != nil {
 		fields = append(fields, publicField{tagLeaving, codec.Encode(p.Leaving)})
 	}
+	if p.Snapshot > 0 {
+		fields = append(fields, publicField{tagSnapshot, binary.AppendUvarint(nil, p.Snapshot)})
+	}
 	if fields == nil {
 		return nil
 	}
@@ -144,6 +151,8 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 			err = codec.Decode(f.value, p.Leaving)
 		case f.tag == tagRoster:
 			err = codec.Decode(f.value, &p.Roster)
+		case f.tag == tagSnapshot: // earlier releases stored anything under this tag, so it cannot be wrong
+			p.Snapshot, _ = binary.Uvarint(f.value)
 		case f.tag == tagJunk:
 			p.Junk.Bits = f.value
 		case f.tag == tagNotJunk:

@@ -1,9 +1,10 @@
 import { equalBytes } from "@noble/curves/utils.js";
+import { maxU64 } from "./codec.js";
 import { ask, Unanswered } from "./request.js";
 import { check } from "./errors.js";
 import { zeroHash, type Claim, type Header, type Stretch, type Transition } from "./format.js";
 import type { Key } from "./keys.js";
-import { emptyHead, replay, type Head, type Step } from "./ledger.js";
+import { emptyHead, headOf, type Head, type Step } from "./ledger.js";
 import type { Network } from "./network.js";
 import type { Pool } from "./pool.js";
 import { hashOf, verifyCertificate, verifyStretch } from "./proof.js";
@@ -11,6 +12,8 @@ import { Reason, type ReplyOf } from "./wire.js";
 
 /** How often to outrank a rival before giving way to it. */
 const maxOutbids = 5;
+/** Asks for the chain from its last snapshot on, as one operator has it. */
+const fromSnapshot = maxU64;
 const deskKey = "this is a desk's key, and a wallet does not write a desk's chain: use the noterelay command";
 
 /** One key's chain at the operators. All that it returns is verified. */
@@ -36,16 +39,49 @@ export class Chain {
     const { header } = last;
     const since = [];
     for await (const step of this.steps(header.checkpoint || 1n, header.number - 1n)) since.push(step);
-    const bound = !equalBytes(header.account, zeroHash);
-    return { number: header.number, hash: hashOf(this.#net, header), bound, ...replay(this.#net, this.key, [...since, last]) };
+    return headOf(this.#net, this.key, [...since, last]);
   }
 
-  /** Becomes the chain's writer. Nothing proposed before can then commit past the head that it returns. */
-  async claim(): Promise<Head> {
+  /**
+   * Reads the head and all since its snapshot in one call, unless that is too much. The next `submit` carries a new claim.
+   * The head may be stale, and only that transition's commit proves that it was not.
+   */
+  async presume(): Promise<{ head: Head; steps: Step[] } | undefined> {
+    const request = { type: "readChain", partition: this.key.address, from: fromSnapshot, changes: true, signer: this.key } as const;
+    const { steps, whole } = await ask(this.pool, request, "history", ({ stretch, changes, head }) => {
+      if (stretch.headers.length > 0) this.#verify(stretch);
+      const steps = stretch.headers.flatMap((header, i) => (changes[i] ? [{ header, change: changes[i] }] : []));
+      return { steps, whole: (steps.at(-1)?.header.number ?? 0n) >= head };
+    });
+    const checkpoint = steps.at(-1)?.header.checkpoint ?? 0n;
+    if (!whole || this.key.forDesk || checkpoint < (steps[0]?.header.number ?? 0n)) return undefined;
+    const head = headOf(
+      this.#net,
+      this.key,
+      steps.filter(({ header }) => header.number >= checkpoint),
+    );
+    if (head.bound || head.number < this.#known) return undefined;
+    this.#raise(0n);
+    return { head, steps };
+  }
+
+  /** The counter of the claim that the next `submit` carries. */
+  get counter(): bigint {
+    return this.#claim.counter;
+  }
+
+  /** A counter is the time in microseconds, as other clients' are, so that it seldom has to be raised again. */
+  #raise(above: bigint): Claim {
+    const counter = [this.#claim.counter + 1n, above + 1n, BigInt(Date.now()) * 1000n].reduce((a, b) => (a > b ? a : b));
+    this.#claim = { ...this.#claim, counter };
+    return this.#claim;
+  }
+
+  /** Becomes the chain's writer, with a counter past `above`. Nothing proposed under a lower one can then commit past the head that it returns. */
+  async claim(above = 0n): Promise<Head> {
     await this.#refuseDesk();
     for (let outbids = 0; ; outbids++) {
-      this.#claim = { ...this.#claim, counter: this.#claim.counter + 1n };
-      const claim = this.#claim;
+      const claim = this.#raise(above);
       try {
         const number = await ask(this.pool, { type: "claim", claim }, "claimed", (reply) => this.#checkClaimed(reply));
         return number === 0n ? emptyHead() : await this.head(number);

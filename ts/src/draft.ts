@@ -13,6 +13,7 @@ import type { Network } from "./network.js";
 import { Backing, Edits, maxDesks, Outgoing, Policy, records, tagBytes, tagOf, type Register } from "./register.js";
 import { noRoute, type Origin } from "./route.js";
 import { saltBytes, seal, type Content } from "./seal.js";
+import { draftSnapshot } from "./snapshot.js";
 
 const maxConsumed = 8192;
 const maxReturns = 512;
@@ -64,7 +65,7 @@ export class Draft {
   constructor(
     private readonly terms: Terms,
     private readonly head: Head,
-    register: Register,
+    private readonly register: Register,
   ) {
     this.#balances = new Map(head.balances);
     this.#edits = new Edits(register);
@@ -284,14 +285,15 @@ export class Draft {
     }
     if (tags.length > 0) this.#edits.set(records.tags(number), concatBytes(...tags, salt));
 
-    const edits = this.#edits.list();
+    const { last, repeated } = draftSnapshot(this.register, this.#edits, number);
+    const edits = [...repeated, ...this.#edits.list()];
     const change = {
       balances: this.#balances,
       payouts: this.#payout && outputs[0] ? [{ ...this.#payout, note: outputs[0].id }] : [],
       edits: this.head.registered || edits.length > 0 ? edits : undefined,
     };
     const consumed = this.#consumed.map(({ note }) => note.id);
-    const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs });
+    const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs }, last);
     return { ...made, change, amounts: this.#outputs.map(({ amount }) => amount) };
   }
 }

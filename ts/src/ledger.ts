@@ -78,9 +78,25 @@ const Plaintext = mapped(
   ({ balances, payouts, edits }) => ({ balances, alone: edits && [], register: edits && { payouts, edits, uncredited: [] } }),
 );
 
-// A desk's change may begin with a part that operators can read.
+// A change may begin with a part that operators can read.
 const publicPrefix = fromText("noterelay/public");
 const WithPublicPart = struct({ prefix: fixed(16), fields: list(struct({ tag: u8, value: bytes(256) }), 16), encrypted: rest });
+const snapshotTag = 7;
+
+function split(change: Uint8Array): Omit<Of<typeof WithPublicPart>, "prefix"> {
+  return equalBytes(change.subarray(0, saltBytes), publicPrefix) ? decode(WithPublicPart, change) : { fields: [], encrypted: change };
+}
+
+/** Returns the last snapshot of the register, as a change names it, or 0. */
+function snapshotOf(change: Uint8Array): bigint {
+  const field = split(change).fields.find(({ tag }) => tag === snapshotTag);
+  return field ? decode(u64, field.value) : 0n;
+}
+
+function withSnapshot(snapshot: bigint, encrypted: Uint8Array): Uint8Array {
+  const fields = [{ tag: snapshotTag, value: encode(u64, snapshot) }];
+  return snapshot > 0n ? encode(WithPublicPart, { prefix: publicPrefix, fields, encrypted }) : encrypted;
+}
 
 /** Adds to a balance in place, and reports whether there was room. */
 export function credit(balances: Balances, asset: string, amount: bigint): boolean {
@@ -118,7 +134,7 @@ export function openChange(net: Network, key: Key, { header, change }: Step): St
   const unreadable = `the state change of transition ${header.number} cannot be read`;
   check(equalBytes(changeHash(net, change), header.changeHash), "bad_change", unreadable);
   return rejectAs("bad_change", unreadable, () => {
-    const encrypted = equalBytes(change.subarray(0, saltBytes), publicPrefix) ? decode(WithPublicPart, change).encrypted : change;
+    const { encrypted } = split(change);
     return decode(Plaintext, cipher(net, key, encrypted.subarray(0, saltBytes)).decrypt(encrypted.subarray(saltBytes)));
   });
 }
@@ -143,6 +159,21 @@ export function replay(net: Network, key: Key, steps: Step[]): Pick<Head, "balan
   return { balances, registered };
 }
 
+/** Returns the head that the last of some steps makes. They must start at its checkpoint. */
+export function headOf(net: Network, key: Key, steps: Step[]): Head {
+  const last = steps.at(-1);
+  if (!last) return emptyHead();
+  const { header, change } = last;
+  const state = replay(net, key, steps);
+  return {
+    number: header.number,
+    hash: hashOf(net, header),
+    bound: !equalBytes(header.account, zeroHash),
+    snapshot: snapshotOf(change),
+    ...state,
+  };
+}
+
 /** A chain's last committed transition, and the state after it. An empty chain has number 0. */
 export interface Head {
   number: bigint;
@@ -152,9 +183,11 @@ export interface Head {
   registered: boolean;
   /** It is a desk's chain, in an account. */
   bound: boolean;
+  /** The last transition that repeats the whole register, or 0. */
+  snapshot: bigint;
 }
 
-export const emptyHead = (): Head => ({ number: 0n, hash: zeroHash, balances: new Map(), registered: false, bound: false });
+export const emptyHead = (): Head => ({ number: 0n, hash: zeroHash, balances: new Map(), registered: false, bound: false, snapshot: 0n });
 
 type Unsigned = Omit<Transition, "header" | "signature"> & { header: Omit<Header, "changeHash" | "spentHash" | "paidHash"> };
 
@@ -177,9 +210,10 @@ export function nextTransition(
   head: Head,
   state: StateChange,
   notes: Pick<Transition, "consumed" | "sources" | "outputs">,
+  snapshot = 0n,
 ): { transition: Transition; next: Head } {
   const salt = randomBytes(saltBytes);
-  const change = concatBytes(salt, cipher(net, key, salt).encrypt(encode(Plaintext, state)));
+  const change = withSnapshot(snapshot, concatBytes(salt, cipher(net, key, salt).encrypt(encode(Plaintext, state))));
   const number = head.number + 1n;
   const header = {
     partition: key.address,
@@ -193,6 +227,13 @@ export function nextTransition(
   const transition = signTransition(net, key, { header, change, binding: undefined, ...notes });
   return {
     transition,
-    next: { number, hash: hashOf(net, transition.header), balances: state.balances, registered: state.edits !== undefined, bound: false },
+    next: {
+      number,
+      hash: hashOf(net, transition.header),
+      balances: state.balances,
+      registered: state.edits !== undefined,
+      bound: false,
+      snapshot,
+    },
   };
 }

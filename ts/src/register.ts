@@ -1,10 +1,10 @@
 // A chain's register: all that its writer must remember besides balances. docs/sealing.md lists the records.
 import { numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import { bool, bytes, decode, encode, fromText, list, struct, text, trailing, u64, type Codec, type Of } from "./codec.js";
-import { Address, Hash } from "./format.js";
+import { bool, bytes, decode, encode, fixed, fromText, list, struct, text, trailing, u64, type Codec, type Of } from "./codec.js";
+import { Address, Hash, NoteID } from "./format.js";
 import type { Key } from "./keys.js";
-import type { Edit, Payout, StateChange } from "./ledger.js";
+import type { Edit, StateChange } from "./ledger.js";
 import type { Network } from "./network.js";
 import { Route, type Origin } from "./route.js";
 import { maxMemo } from "./seal.js";
@@ -29,6 +29,10 @@ export const Refusals = list(Hash, maxRefusals);
 export const Outgoing = struct({ to: Address, asset: text(32), amount: u64, memo: bytes(maxMemo), route: Route });
 export type Outgoing = Of<typeof Outgoing>;
 
+/** A payout, with the transition that made it. */
+const PastPayout = struct({ key: fixed(16), terms: fixed(16), note: NoteID, number: u64 });
+export const PastPayouts = list(PastPayout, 4096);
+
 const name = (table: string, ...fields: Uint8Array[]) => bytesToHex(concatBytes(fromText(table), ...fields));
 const heldPrefix = name("h");
 const place = (number: bigint, index: number) => [numberToBytesBE(number, 8), numberToBytesBE(index, 2)];
@@ -36,6 +40,9 @@ const place = (number: bigint, index: number) => [numberToBytesBE(number, 8), nu
 /** The records' keys, in hexadecimal. */
 export const records = {
   policy: name("p"),
+  schedule: name("c"),
+  /** The earlier payouts in a snapshot, which are not kept as a record. */
+  payouts: name("i"),
   tags: (number: bigint) => name("t", numberToBytesBE(number, 8)),
   returned: (number: bigint, index: number) => name("r", ...place(number, index)),
   /** A direct note has no place, so its id tells it apart. */
@@ -59,17 +66,24 @@ export interface Register {
   number: bigint;
   records: Map<string, Uint8Array>;
   /** By the digest of their idempotency key, in hexadecimal. */
-  payouts: Map<string, Payout>;
+  payouts: Map<string, Of<typeof PastPayout>>;
 }
 
 export const emptyRegister = (): Register => ({ number: 0n, records: new Map(), payouts: new Map() });
 
+/** Returns a stored register, unless it is of a release that kept too little for a snapshot. The chain then tells it again. */
+export function usable(stored: Register | undefined): Register {
+  return stored && [...stored.payouts.values()].every((payout) => "number" in payout) ? stored : emptyRegister();
+}
+
 /** Takes in a transition's change, if that is the register's next. */
 export function applyChange(register: Register, number: bigint, { payouts, edits = [] }: StateChange): void {
   if (number !== register.number + 1n) return;
-  for (const payout of payouts) register.payouts.set(bytesToHex(payout.key), payout);
+  for (const payout of payouts) register.payouts.set(bytesToHex(payout.key), { ...payout, number });
   for (const { key, value } of edits) {
-    if (value.length > 0) register.records.set(bytesToHex(key), value);
+    if (bytesToHex(key) === records.payouts) {
+      for (const payout of decode(PastPayouts, value)) register.payouts.set(bytesToHex(payout.key), payout);
+    } else if (value.length > 0) register.records.set(bytesToHex(key), value);
     else register.records.delete(bytesToHex(key));
   }
   register.number = number;
@@ -86,6 +100,10 @@ export class Edits {
   /** A missing record is empty. */
   get(key: string): Uint8Array {
     return this.#values.get(key) ?? this.register.records.get(key) ?? new Uint8Array();
+  }
+
+  has(key: string): boolean {
+    return this.#values.has(key);
   }
 
   read<T>(key: string, codec: Codec<T>): T | undefined {

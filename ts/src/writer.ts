@@ -1,23 +1,24 @@
 // Writes a wallet's chain, one transition at a time.
 //
-// Each write begins with a new claim. That lets tabs and devices take turns with one key, and it
-// settles every doubt: a transition proposed earlier is by then committed, or never will be unless it is sent again.
+// Each write has a new claim, which lets tabs and devices take turns with one key. At first the writer presumes that one
+// operator shows the head, and the claim rides on the transition. That head justifies no refusal, so if anything
+// goes wrong, the write begins again with a claim of its own. That also settles the doubts about this store's earlier transitions.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { askAccount } from "./choose.js";
 import { departureFinder, mustWait } from "./departures.js";
 import { Draft, type Terms } from "./draft.js";
-import { check } from "./errors.js";
+import { check, Rejected } from "./errors.js";
 import type { Header, Transition } from "./format.js";
 import { payoutOf, type Order } from "./keyed.js";
 import { formatAddress } from "./keys.js";
-import { openChange, type Head } from "./ledger.js";
+import { openChange, type Head, type Step } from "./ledger.js";
 import { describe, waitingPages, type Incoming, type Waiting } from "./mailbox.js";
 import { failed, saved, unproved, unsent, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { hashOf } from "./proof.js";
-import { applyChange, emptyRegister, records, type Policy, type Register } from "./register.js";
+import { applyChange, emptyRegister, records, usable, type Policy, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import type { Store } from "./store.js";
 import { Reason } from "./wire.js";
@@ -28,6 +29,8 @@ const maxRounds = 6;
 const storeEvery = 32n;
 
 const beaten: Verdict = { outcome: "refused", reason: "another device wrote with this key at the same moment", obstacle: "rival" };
+
+const unconfirmed: Verdict = { ...beaten, reason: "one operator's word is not enough to refuse it" };
 
 /** The notes that are now consumed. The verdict is on the rest, which wait for the next try. */
 export interface Collected extends Verdict {
@@ -48,6 +51,8 @@ export interface Part {
 interface Batch {
   header: Header;
   notes: Incoming[];
+  /** Of the claim that it was sent under. Earlier releases did not store it. */
+  counter?: bigint;
 }
 
 type Signed = Awaited<ReturnType<Draft["sign"]>>;
@@ -76,15 +81,18 @@ export class Writer {
     keep: (transition: Transition, parts: Part[]) => Promise<void>,
   ): Promise<Verdict & { noteID?: string }> {
     let doubt = earlier.tried;
-    return this.#inRounds(async () => {
-      let signed;
+    return this.#inRounds(async (first) => {
+      let signed, head, presumed;
       try {
-        const head = await this.chain.claim();
+        presumed = first && !earlier.header ? await this.#presume() : undefined;
+        // Another device may refuse the id on an empty chain, trusting that its claim has fenced this one.
+        if (presumed?.number === 0n) presumed = undefined;
+        head = presumed ?? (await this.chain.claim());
         const noteID = await this.paidAs(id, order, head);
         if (noteID) return { ...saved, noteID };
         // A transition from before chains recorded their ids is known only by its header.
         if (earlier.header && (await this.#committed(earlier.header, head))) return saved;
-        doubt = false;
+        doubt &&= presumed !== undefined;
         if (earlier.seen !== undefined) await this.#checkNonePaid(earlier.seen, head);
         const draft = await this.#draft(head);
         await draft.meetPayee(order, (payee) => askAccount(this.pool, payee));
@@ -92,7 +100,10 @@ export class Writer {
         draft.pay(order, payoutOf(this.pool.login.network, id, order));
         signed = await draft.sign();
       } catch (error) {
-        return doubt ? failed(error, true) : unsent(error);
+        if (presumed && error instanceof Rejected) return unconfirmed;
+        if (doubt) return failed(error, true);
+        const verdict = unsent(error);
+        return head && earlier.tried && verdict.obstacle === "overdraft" ? this.#refuseAfter(head, verdict) : verdict;
       }
       const { transition, amounts } = signed;
       const parts = transition.outputs.map((note, i) => ({
@@ -102,12 +113,27 @@ export class Writer {
       }));
       await keep(transition, parts);
       const verdict = await this.#submit(signed);
-      doubt = verdict.outcome === "in_doubt";
-      return verdict;
+      doubt ||= verdict.outcome === "in_doubt";
+      if (verdict.outcome !== "refused" || verdict.obstacle === "rival" || !earlier.tried) return verdict;
+      return presumed ? unconfirmed : this.#refuseAfter(head, verdict);
     });
   }
 
-  /** Under a claim, no other device can pay between this check and the transition that follows the head. */
+  /** Another device's transition for the id may be on its way, with a higher claim riding on it. Only one in its place rules that out. */
+  async #refuseAfter(head: Head, refusal: Verdict): Promise<Verdict> {
+    if (head.number === 0n) return refusal;
+    const verdict = await this.#submit(await (await this.#draft(head)).sign());
+    return verdict.outcome === "saved" ? refusal : { ...verdict, outcome: "in_doubt" };
+  }
+
+  /** Returns one operator's head, with the register brought up to it. */
+  async #presume(): Promise<Head | undefined> {
+    const found = await this.chain.presume();
+    if (found) await this.#registerAt(found.head, found.steps);
+    return found?.head;
+  }
+
+  /** If another device pays after this check, the transition that follows the head cannot commit. */
   async #checkNonePaid(after: bigint, head: Head): Promise<void> {
     const { network, key } = this.pool.login;
     for await (const step of this.chain.steps(after + 1n, head.number)) {
@@ -151,11 +177,11 @@ export class Writer {
     const notes: Incoming[] = [];
     const blocked = new Set<string>();
     const returns = { left: Math.ceil(this.pool.login.token.grant.rate / 2) }; // so the token is never in debt for them
-    const verdict = await this.#inRounds(async () => {
+    const verdict = await this.#inRounds(async (first) => {
       try {
         for (;;) {
           const before = blocked.size;
-          const verdict = await this.#consumeAll(notes, blocked, returns);
+          const verdict = await this.#consumeAll(notes, blocked, returns, first);
           if (blocked.size === before) return verdict;
         }
       } catch (error) {
@@ -166,18 +192,21 @@ export class Writer {
   }
 
   /** Adds what it consumes to `notes`. It stops early if it finds a payer's mailbox full, and adds that to `blocked`. */
-  async #consumeAll(notes: Incoming[], blocked: Set<string>, returns: Terms["returns"]): Promise<Verdict> {
-    let head = await this.chain.claim();
+  async #consumeAll(notes: Incoming[], blocked: Set<string>, returns: Terms["returns"], mayPresume: boolean): Promise<Verdict> {
+    const open = await this.#collecting();
+    const presumed = mayPresume && !open ? await this.#presume() : undefined;
+    let head = presumed ?? (await this.chain.claim(open?.counter));
     notes.push(...(await this.#settle(head)));
     let draft = await this.#draft(head, blocked, returns);
     const advice = "name the treasury under trusted_accounts in the network file, or give the wallet creditFrom";
     const knowsWhom = draft.policy !== undefined || this.pool.login.network.trustedAccounts.length > 0;
+    if (presumed && !knowsWhom) return unconfirmed;
     check(knowsWhom, "no_policy", `nothing says whose notes this wallet credits, so none was consumed: ${advice}`);
 
     let booked: Incoming[] = [];
     const commit = async () => {
       const signed = await draft.sign();
-      const batch = { header: signed.transition.header, notes: booked };
+      const batch = { header: signed.transition.header, notes: booked, counter: this.chain.counter };
       await this.store.put("collecting", batch);
       const verdict = await this.#submit(signed, blocked);
       if (verdict.outcome === "refused") await this.store.delete("collecting");
@@ -205,7 +234,8 @@ export class Writer {
   /** Learns the outcome of a collection that was left in doubt, and consumes nothing more. */
   settle(): Promise<void> {
     return this.store.exclusive("chain", async () => {
-      if (await this.#collecting()) await this.#settle(await this.chain.claim());
+      const open = await this.#collecting();
+      if (open) await this.#settle(await this.chain.claim(open.counter));
     });
   }
 
@@ -219,13 +249,13 @@ export class Writer {
     return [...list(done, saved), ...list(doubtful, unproved)];
   }
 
-  /** Runs a write alone among this store's tabs, and again after a random pause whenever another device overtakes it. */
-  #inRounds<T extends Verdict>(write: () => Promise<T>): Promise<T> {
+  /** Runs a write alone among this store's tabs, and again whenever another device overtakes it. The first round may only have been stale. */
+  #inRounds<T extends Verdict>(write: (first: boolean) => Promise<T>): Promise<T> {
     return this.store.exclusive("chain", async () => {
-      for (let round = 1; ; round++) {
-        const verdict = await write();
+      for (let round = 0; ; round++) {
+        const verdict = await write(round === 0);
         if (verdict.obstacle !== "rival" || round === maxRounds) return verdict;
-        await new Promise((resume) => setTimeout(resume, 50 * 2 ** round * Math.random()));
+        if (round > 0) await new Promise((resume) => setTimeout(resume, 50 * 2 ** round * Math.random()));
       }
     });
   }
@@ -237,17 +267,21 @@ export class Writer {
   }
 
   /**
-   * Reads the changes that the register lacks. It may end up past the head, if a reader has seen further,
+   * Reads the changes that the register lacks, unless they are at hand. It may end up past the head, if a reader has seen further,
    * but then the head's next number is taken, and nothing that is drafted on it can commit.
    */
-  #registerAt(head: Head): Promise<Register> {
+  #registerAt(head: Head, atHand: Step[] = []): Promise<Register> {
     const { network, key } = this.pool.login;
     return this.store.exclusive("register", async () => {
       if (!this.#register) {
-        this.#register = ((await this.store.get("register")) as Register | undefined) ?? emptyRegister();
+        this.#register = usable((await this.store.get("register")) as Register | undefined);
         this.#stored = this.#register.number;
       }
+      if (head.snapshot > this.#register.number + 1n) this.#register = { ...emptyRegister(), number: head.snapshot - 1n };
       const register = this.#register;
+      for (const step of atHand.filter(({ header }) => header.number > register.number)) {
+        applyChange(register, step.header.number, openChange(network, key, step));
+      }
       if (!head.registered && register.number < head.number) register.number = head.number;
       for await (const step of this.chain.steps(register.number + 1n, head.number)) {
         applyChange(register, step.header.number, openChange(network, key, step));

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // Edits are the records that one transition sets. A nil value deletes its record.
@@ -34,12 +36,9 @@ type Register struct {
 	writing Edits // in the Flush under way
 }
 
-// end is past every key, since a table's letter is ASCII.
-const end = "\xff"
-
 // Open returns the register whose store holds the edits up to transition known.
 func Open(store Store, known uint64) (*Register, error) {
-	_, first, err := store.Next("", end)
+	_, first, err := store.Next("", ledger.PastKeys)
 	return &Register{store: store, known: known, used: first != nil, waiting: Edits{}}, err
 }
 
@@ -52,6 +51,16 @@ func (r *Register) Learn(number uint64, edits Edits) {
 		r.known, r.used = number, r.used || len(edits) > 0
 		maps.Copy(r.waiting, edits)
 	}
+}
+
+// SkipTo has a register that knows nothing take the next edits for those of a snapshot. It returns Known.
+func (r *Register) SkipTo(snapshot uint64) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.known == 0 && snapshot > 0 {
+		r.known = snapshot - 1
+	}
+	return r.known
 }
 
 // Known returns the number of the last transition learned.

@@ -109,7 +109,7 @@ func (m *Machine) Stored(err error) {
 
 // due returns how long until the next transition should be made.
 func (m *Machine) due() time.Duration {
-	if !m.Writable() || len(m.pipeline) >= m.route.depth || m.payments.hearingOut {
+	if !m.Writable() || len(m.pipeline) >= m.route.depth || m.payments.hearingOut || m.claim.presumed && len(m.pipeline) > 0 {
 		return Never
 	}
 	switch queued := len(m.payments.queue); {
@@ -135,14 +135,14 @@ func (m *Machine) draft() *Transition {
 		return nil
 	case t != nil:
 		t.Payments, t.made = payments, m.moment()
-	case unsure && len(m.pipeline) == 0 && !m.mustExtend(): // no commit is coming to show that the claim stands
+	case unsure && len(m.pipeline) == 0 && (m.claim.presumed || !m.awaitsExtension()): // no commit is coming to show that the claim stands
 		m.claimAgain()
 		m.claim.probing = true
 	}
 	return t
 }
 
-// draftPayments takes payments from the queue. With unsure, it left an overdraft waiting, since a newer writer may have paid it.
+// draftPayments takes payments from the queue. With unsure, it left an overdraft waiting, since another writer may have paid or funded it.
 // Without fits, it stopped at one that the host could not take yet.
 func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) {
 	open, fits := &m.payments, true
@@ -162,7 +162,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) 
 			return false
 		case err == nil:
 			booked = append(booked, p)
-		case len(p.waiters) > 0 && !m.sure(p):
+		case len(p.waiters) > 0 && (m.claim.presumed || !m.sure(p)):
 			unsure = true
 			return false
 		default:

@@ -20,6 +20,7 @@ type phase uint8
 
 const (
 	unclaimed phase = iota
+	peeking         // the host reads a head to presume
 	bidding         // the claim is being sent
 	reading         // it was granted, and the host reads what other writers wrote
 	caughtUp        // that has ended, and waits for a write under way
@@ -36,11 +37,13 @@ const (
 // That outranks its own last claim, and never a newer writer's.
 type claimState struct {
 	format.Claim
-	phase   phase
-	wanted  bool
-	granted bool // at some time
-	outbids int
-	probing bool // renewed with an empty pipeline, only to learn that it stands
+	phase    phase
+	wanted   bool
+	firm     bool // a caller wants it granted, whether or not anything is written
+	presumed bool // it is held only on a guess: see presume.go
+	granted  bool // at some time
+	outbids  int
+	probing  bool // renewed with an empty pipeline, only to learn that it stands
 
 	began   time.Time
 	made    moment
@@ -62,10 +65,10 @@ type CatchUp struct {
 	Foreign bool // another writer signed the head; otherwise Read need only look at the Account
 }
 
-// Claim has the writer claim the chain, if it has not. A payment does so too.
-func (m *Machine) Claim() { m.claim.wanted = true }
+// Claim has the writer claim the chain, until it is Confirmed. A payment does so too, unless it may presume.
+func (m *Machine) Claim() { m.claim.wanted, m.claim.firm = true, true }
 
-// Writable reports whether the writer holds the chain, and so may sign and send.
+// Writable reports whether the writer holds the chain, or presumes to, and so may sign and send.
 func (m *Machine) Writable() bool { return m.claim.phase == held && m.err == nil }
 
 // claimAgain gives up a claim that holds.
@@ -87,12 +90,15 @@ func (m *Machine) beginClaim() {
 	if !c.wanted || c.phase != unclaimed || m.err != nil {
 		return
 	}
-	if !c.granted {
-		c.Claim = format.Claim{Counter: m.counterAt(m.Now), Nonce: m.random.Uint64() >> 1}
+	if c.began.IsZero() {
+		c.Claim, c.began = format.Claim{Counter: m.counterAt(m.Now), Nonce: m.random.Uint64() >> 1}, m.Now
 		m.preferSwift()
+		if m.presume() {
+			return
+		}
 	}
 	c.Nonce++
-	c.phase, c.began, c.made = bidding, m.Now, m.moment()
+	c.phase, c.presumed, c.made = bidding, false, m.moment()
 	c.known = []format.Leaf{m.host.Head()}
 	for _, t := range m.pipeline {
 		t.doubt = true
@@ -264,7 +270,7 @@ func (m *Machine) adopt() {
 		m.dropFirstKeys()
 	}
 	if found.Foreign {
-		m.extended = false
+		m.extendedAt = 0
 		m.settleInherited()
 		// Keys of beaten payments must be closed on disk before the head passes their numbers.
 		refusals := m.payments.takeRefusals()

@@ -110,7 +110,7 @@ func (m *Machine) Pay(p *Payment, done func(Result)) {
 	}
 	p.waiters, p.asked = append(p.waiters, done), m.moment()
 	open.waiters++
-	m.Claim()
+	m.Want()
 	m.renew(p)
 }
 

@@ -136,7 +136,9 @@ func (m *Machine) failed(at int, a *pool.Attempt, answer pool.Answer) {
 	case wire.InDoubt:
 		t.doubt = true
 	case wire.Fenced:
-		if problem.Claim.Compare(m.claim.Claim) > 0 {
+		if m.claim.presumed { // the rival may be a writer from before this one
+			m.claimAgain()
+		} else if problem.Claim.Compare(m.claim.Claim) > 0 {
 			m.Stop(ErrFenced)
 		}
 	case wire.Invalid, wire.Denied:
@@ -187,7 +189,10 @@ func (m *Machine) commit(n int) {
 			m.payments.end(p, Result{Outcome: Saved, NoteID: p.NoteID, Number: t.Signed.Number})
 		}
 		m.confirmedAt = max(m.confirmedAt, t.made)
-		m.progress, m.extended = m.Now, t.made != 0
+		m.progress, m.extendedAt, m.lone = m.Now, t.made, t.Signed.Account == format.Hash{}
+		if m.claim.presumed {
+			m.claim.presumed, m.claim.granted = false, true
+		}
 		m.route.committed()
 	}
 	m.pipeline = slices.Delete(m.pipeline, 0, n)

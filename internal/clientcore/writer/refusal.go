@@ -18,18 +18,26 @@ import (
 // transition in its place rules that out. So a writer commits one, empty if need be, before it first refuses a key.
 // It does not begin a chain for that alone, since a key whose chain has begun can never join an account.
 // There the other folder gives way instead: see dropFirstKeys.
+//
+// On a lone chain the other writer may have signed with no claim, on this writer's own head: see presume.go.
+// So there the transition in its place must be newer than the request.
 
 const disksFullFor = 3 * time.Second // after an operator said so
 
 // sure reports whether the writer knows that no other folder had paid p when it was last asked for.
 // With nobody waiting it cannot: the caller may have gone on to a standby.
 func (m *Machine) sure(p *Payment) bool {
-	return p.ID == "" || m.Writable() && len(p.waiters) > 0 && m.confirmedAt > p.asked && !m.mustExtend()
+	return p.ID == "" || m.Writable() && len(p.waiters) > 0 && m.confirmedAt > p.asked && !m.mustExtend(p)
 }
 
-// mustExtend reports whether another folder's transition could still follow the head.
-func (m *Machine) mustExtend() bool {
-	return !m.extended && m.host.Head().Number > 0
+// mustExtend reports whether another folder's transition for p could still follow the head.
+func (m *Machine) mustExtend(p *Payment) bool {
+	return (m.extendedAt == 0 || m.lone && m.extendedAt < p.asked) && m.host.Head().Number > 0
+}
+
+// awaitsExtension reports whether a caller waits for a key that cannot be refused until the writer has committed.
+func (m *Machine) awaitsExtension() bool {
+	return slices.ContainsFunc(m.payments.queue, func(p *Payment) bool { return p.ID != "" && len(p.waiters) > 0 && m.mustExtend(p) })
 }
 
 // dropFirstKeys forgets the keyed payments that an earlier process left for a chain that has still not begun.
@@ -46,8 +54,7 @@ func (m *Machine) dropFirstKeys() {
 // needsEmpty reports whether a transition is needed only so that a key can be refused.
 // Operators with full disks would reject it, and with it the notes that are consumed after it.
 func (m *Machine) needsEmpty() bool {
-	keyWaits := func(p *Payment) bool { return p.ID != "" && len(p.waiters) > 0 }
-	return len(m.pipeline) == 0 && m.mustExtend() && m.since(m.disksFull) > disksFullFor && slices.ContainsFunc(m.payments.queue, keyWaits)
+	return len(m.pipeline) == 0 && m.since(m.disksFull) > disksFullFor && m.awaitsExtension()
 }
 
 // refuse ends a payment that is in no live transition. Its callers hear once that is stored.

@@ -4,6 +4,7 @@
 //
 //	writer.go    the Host, and one turn
 //	claim.go     fencing other writers, and catching up with what they wrote
+//	presume.go   a wallet's first write, which does without that
 //	route.go     the operator that the writer calls
 //	pipeline.go  sending transitions until they commit, and dropping those that cannot
 //	build.go     when the next transition is made, and which payments it takes
@@ -42,11 +43,15 @@ type Host interface {
 	// Inherited is Recall for the keys that a catch-up has found paid by other writers.
 	Inherited(*Payment) (result Result, known bool)
 
+	// MayPresume reports whether the chain may be a lone one, and the host can build on a head that may be stale.
+	MayPresume() bool
+	// Peek starts to read a lone chain as one operator has it, and sets Head, Foreign and Found. It ends with a call of Peeked.
+	Peek(*CatchUp)
 	// Read starts to read what other writers have added to the chain. It ends with a call of CaughtUp.
 	Read(*CatchUp)
 	// Rebuild stores what Read found, with these refusals, and makes its last transition the Head.
 	Rebuild(c *CatchUp, refusals []*Payment) error
-	// Claimed says that the claim holds. With unchanged, it was only renewed, and nothing was dropped or found.
+	// Claimed says that the claim holds, or is presumed to. With unchanged, it was only renewed, and nothing was dropped or found.
 	Claimed(c *CatchUp, unchanged bool)
 
 	// Due returns how long until the host wants a transition for its own reasons, such as notes to consume.
@@ -89,7 +94,8 @@ type Machine struct {
 
 	moments     moment
 	confirmedAt moment    // no other writer had claimed the chain by then
-	extended    bool      // the head is a transition that this process made
+	extendedAt  moment    // when this process made the head; zero if it did not
+	lone        bool      // that head is bound to no account
 	disksFull   time.Time // when an operator last said so
 	progress    time.Time // of the last commit, or step of a catch-up
 	closing     time.Time // when Close was called
@@ -115,6 +121,7 @@ func (m *Machine) Step() time.Duration {
 	wait := Never
 	if len(m.writes) == 0 { // these change the pipeline's end, which a write under way builds on
 		m.adopt()
+		m.stopPresuming()
 		m.dropBeaten()
 		m.dropRejected()
 		if m.expiring() {
@@ -128,6 +135,9 @@ func (m *Machine) Step() time.Duration {
 	}
 	if len(m.writes) == 0 {
 		m.beginClaim()
+		if m.claim.phase == caughtUp { // it presumes its folder's head
+			wait = 0
+		}
 	}
 	if m.Closing() {
 		wait = min(wait, pool.Grace/4)

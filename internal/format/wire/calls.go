@@ -2,6 +2,7 @@ package wire
 
 import (
 	"errors"
+	"math"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -153,9 +154,13 @@ func (m *Submit) Check(net *format.Network) error { return m.Transition.Check(ne
 // that of a member or an auditor of the account that the chain is bound to.
 type ReadChain struct {
 	Partition format.Address
-	From      uint64 // 0 asks for the last transition alone
+	From      uint64 // 0 asks for the last transition alone; see also FromSnapshot
 	Changes   bool   // only the partition's key gets them
 }
+
+// FromSnapshot is the From with which a wallet asks for its chain from the last snapshot on, or else from its start.
+// The operator asks no other, so the page may be stale. For any other chain it is a number past the end.
+const FromSnapshot = math.MaxUint64
 
 // Code implements codec.Value.
 func (m *ReadChain) Code(c *codec.Coder) {

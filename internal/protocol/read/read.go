@@ -1,5 +1,5 @@
-// Package read answers the calls that change nothing. Each first passes a
-// barrier, so that any operator gives an answer as fresh as a majority's.
+// Package read answers the calls that change nothing. Unless a stale answer will do, each
+// first passes a barrier, so that any operator gives one as fresh as a majority's.
 package read
 
 import (
@@ -82,6 +82,27 @@ type fetch struct {
 	custody format.Custody
 	began   time.Duration
 	pause   time.Duration
+	chain   *join // the chain's barrier, once a new pass has needed it
+}
+
+// A join is a barrier that may pass before anything waits for it.
+type join struct {
+	ended, ok bool
+	then      func(ok bool)
+}
+
+func (j *join) end(ok bool) {
+	j.ended, j.ok = true, ok
+	if j.then != nil {
+		j.then(ok)
+	}
+}
+
+func (j *join) await(then func(ok bool)) {
+	j.then = then
+	if j.ended {
+		then(j.ok)
+	}
 }
 
 // Fetch replies with the next page of a mailbox.
@@ -109,11 +130,23 @@ func (f *fetch) session() uint64 { return f.h.Session + uint64(f.shard.Mine()) }
 
 // survey begins a pass. Most first fetches are a wallet's poll, which finds nothing.
 func (f *fetch) survey() {
+	f.chain = nil
+	if f.Cursor.Session == 0 && f.boxes.Usage(f.mailbox).Notes > 0 { // both barriers then share a round trip
+		f.askChain()
+	}
 	if f.Cursor.Session == 0 && !f.chains.InUse(f.mailbox) && f.pause == stableAfter {
 		f.lanes.Glance(f.shard, f.surveyed)
 	} else {
 		f.lanes.Barrier(f.shard, f.surveyed)
 	}
+}
+
+func (f *fetch) askChain() *join {
+	if f.chain == nil {
+		f.chain = new(join)
+		f.chains.Barrier(f.shard, f.mailbox, f.chain.end)
+	}
+	return f.chain
 }
 
 func (f *fetch) surveyed(ok bool) {
@@ -131,7 +164,7 @@ func (f *fetch) surveyed(ok bool) {
 	case f.Cursor.Session != 0:
 		f.serve()
 	default:
-		f.chains.Barrier(f.shard, f.mailbox, f.orDecline(f.shard, f.caller, func() {
+		f.askChain().await(f.orDecline(f.shard, f.caller, func() {
 			f.Cursor.Session = f.session()
 			f.serve()
 		}))
@@ -266,6 +299,22 @@ func (rs *Reads) history(s *host.Replica, m *wire.ReadChain) *wire.History {
 	}
 	rs.built += bytes
 	return reply
+}
+
+// peek replies with a wallet's chain from its last snapshot on, and reports whether it is a wallet's.
+// All of the page is certified, so it need wait neither for peers nor for the disk.
+func (rs *Reads) peek(s *host.Replica, caller host.Caller, m *wire.ReadChain) bool {
+	var public format.Public
+	head := rs.chains.Committed(m.Partition)
+	if head > 0 {
+		public, _, _ = format.SplitChange(rs.chains.Change(m.Partition, head)) // its voters have read it
+	}
+	if rs.chains.Account(s, m.Partition) != nil || public.Custody != (format.Custody{}) {
+		return false
+	}
+	read := &wire.ReadChain{Partition: m.Partition, From: max(min(public.Snapshot, head), 1), Changes: m.Changes}
+	rs.inTurn(s, caller, func() { rs.h.ReplyNow(caller, rs.history(s, read)) })
+	return true
 }
 
 // Lookup replies with whether a note is consumed.

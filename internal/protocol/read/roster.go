@@ -78,6 +78,9 @@ func (rs *Reads) OnRoster(m *wire.Roster) {
 // Chain replies with a page of a chain's history, if the reader may see it. Its own key may see all of it. Members
 // and auditors may see the headers of their account's chains, and its amendments.
 func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader Reader, m *wire.ReadChain) {
+	if m.From == wire.FromSnapshot && reader.Address == m.Partition && rs.peek(s, caller, m) {
+		return
+	}
 	serve := func() { rs.inTurn(s, caller, func() { rs.h.Reply(caller, rs.history(s, m)) }) }
 	rs.chains.Barrier(s, m.Partition, rs.orDecline(s, caller, func() {
 		denial := wire.Problemf(wire.Denied, "this key may not read that chain")

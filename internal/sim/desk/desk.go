@@ -29,6 +29,7 @@ type Mailbox interface {
 // Config describes a Desk.
 type Config struct {
 	Account     *format.Account // that a new chain is bound to, or nil
+	Wallet      bool            // its chain is a lone one, and it may presume the head
 	Recovery    format.Address  // that the chain names, if any
 	Timeout     time.Duration
 	MaxPayments int
@@ -118,7 +119,8 @@ func (d host) Stopped(cause error) {
 	}
 }
 
-func (d host) Head() format.Leaf {
+// Head returns the last transition that the desk knows to be committed.
+func (d *Desk) Head() format.Leaf {
 	if d.head.Number == 0 {
 		return format.Leaf{}
 	}
@@ -144,22 +146,39 @@ func (d host) Read(c *writer.CatchUp) {
 		d.Do(func() { d.Core.CaughtUp(nil) })
 		return
 	}
-	o, name := d.w.Oracle, d.signer.Address
-	read := func(err error) {
+	d.call(&wire.ReadChain{Partition: d.signer.Address, From: c.From}, func(_ codec.Value, err error) {
 		if err == nil {
-			for number := c.From; number <= c.Head; number++ {
-				t := o.Committed(name, number)
-				if number <= c.To {
-					c.Headers = append(c.Headers, t.Header)
-				}
-				for _, paid := range o.Pays(t.Hash(d.w.Net)) {
-					d.folder.inherited[paid.Order.Name] = writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: number}
-				}
-			}
+			d.inherit(c)
 		}
 		d.Core.CaughtUp(err)
+	})
+}
+
+func (d host) inherit(c *writer.CatchUp) {
+	o := d.w.Oracle
+	for number := c.From; number <= c.Head; number++ {
+		t := o.Committed(d.signer.Address, number)
+		if number <= c.To {
+			c.Headers = append(c.Headers, t.Header)
+		}
+		for _, paid := range o.Pays(t.Hash(d.w.Net)) {
+			d.folder.inherited[paid.Order.Name] = writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: number}
+		}
 	}
-	d.call(&wire.ReadChain{Partition: name, From: c.From}, read)
+}
+
+func (d host) MayPresume() bool { return d.Wallet }
+
+// Peek believes one operator's head, however stale.
+func (d host) Peek(c *writer.CatchUp) {
+	d.call(&wire.ReadChain{Partition: d.signer.Address, From: wire.FromSnapshot}, func(reply codec.Value, _ error) {
+		page, answered := reply.(*wire.History)
+		if answered {
+			c.From, c.Head, c.Foreign = 1, page.Head, page.Head > 0
+			d.inherit(c)
+		}
+		d.Core.Peeked(answered)
+	})
 }
 
 func (d host) Rebuild(c *writer.CatchUp, refusals []*writer.Payment) error {
@@ -170,6 +189,9 @@ func (d host) Rebuild(c *writer.CatchUp, refusals []*writer.Payment) error {
 }
 
 func (d host) Claimed(_ *writer.CatchUp, unchanged bool) {
+	if !d.Core.Confirmed() {
+		d.w.Counts["head presumed"]++
+	}
 	if !unchanged && d.Mailbox != nil {
 		d.Mailbox.Restart(nil)
 	}
@@ -285,8 +307,8 @@ func (d *Desk) write(t *writer.Transition, refusals []*writer.Payment) (sync fun
 	}
 }
 
-func (d *Desk) call(read *wire.ReadChain, done func(error)) {
+func (d *Desk) call(read *wire.ReadChain, done func(codec.Value, error)) {
 	d.Operators(func(p *pool.Pool) {
-		p.Call(pool.Call{Body: read, Key: &d.Key}, func(_ codec.Value, _ int, err error) { d.Do(func() { done(err) }) })
+		p.Call(pool.Call{Body: read, Key: &d.Key}, func(reply codec.Value, _ int, err error) { d.Do(func() { done(reply, err) }) })
 	})
 }

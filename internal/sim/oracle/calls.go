@@ -65,7 +65,9 @@ func (o *Oracle) Arrived(s *Session, holder format.Key, body codec.Value) *Call 
 	case *wire.ReadKept:
 		c.floor = o.Head(key)
 	case *wire.ReadChain:
-		c.floor = o.Head(m.Partition)
+		if m.From != wire.FromSnapshot {
+			c.floor = o.Head(m.Partition)
+		}
 	case *wire.ReadRoot:
 		c.floor = o.account(&m.Account).read
 	case *wire.Lookup:

@@ -47,11 +47,11 @@ func (r *role) playLive() *liveDesk {
 func (d *liveDesk) start() {
 	d.inbox = newInbox(d.role)
 	d.process = desk.Start(d.World, d.newProcess(d.key, pool.Config{}), d.folder, desk.Config{
-		Account: d.binding, Recovery: d.recoveryAddress(), Timeout: d.plan.Timeout, MaxPayments: max(d.plan.Burst, d.plan.Payroll),
+		Wallet: d.binding == nil, Account: d.binding, Recovery: d.recoveryAddress(), Timeout: d.plan.Timeout, MaxPayments: max(d.plan.Burst, d.plan.Payroll),
 		Mailbox: d, Keep: d.chooseKeep, OnStop: d.fenced, Ousted: d.ousted, Latest: d.latestAccount,
 		Overdraws: func(*oracle.Order) bool { return d.storm && d.Chance(0.05) },
 	})
-	d.process.Do(d.process.Core.Claim)
+	d.process.Do(d.process.Core.Want)
 }
 
 func (d *liveDesk) fenced(error) {

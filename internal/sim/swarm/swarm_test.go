@@ -21,7 +21,7 @@ var paths = []string{
 	"move ended", "node replaced", "replica erased", "wrong view", "node retired or added", "bare majority",
 	"handover", "mail from a key with no seat", "mail between nodes that lack a handover",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
-	"note sent again", "note refused", "payment refused", "payment in doubt", "desk fenced", "desk rebuilt", "transition recovered", "rival takeover",
+	"note sent again", "note refused", "payment refused", "payment in doubt", "desk fenced", "desk rebuilt", "head presumed", "transition recovered", "rival takeover",
 	"transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage", "leaver paid",
 }
 

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// Now and then a wallet's change repeats all its records and payouts. That is a snapshot, and each later
+// transition names the last one in its public part. A start from the key alone reads from there on.
+
+var errSnapshotTooLarge = errors.New("the register is too large for a snapshot")
+
+// draftSnapshot returns the transition that the draft is to name as the last snapshot.
+// If that is the draft itself, it also returns the edits to repeat.
+func (w *Writer) draftSnapshot(d *draft, number uint64) (last uint64, repeated []ledger.Edit) {
+	var schedule ledger.Schedule
+	if d.account != nil {
+		return 0, nil
+	}
+	d.load(ledger.ScheduleKey, &schedule)
+	if !schedule.IsDue(number) || d.lowDisks || d.size > maxSizeForNotes-ledger.MaxSnapshot {
+		return schedule.Last, nil
+	}
+	repeated, size, err := w.snapshot(d)
+	switch {
+	case errors.Is(err, errSnapshotTooLarge):
+		schedule.Due = 2 * number
+	case err != nil:
+		d.err = err
+	default:
+		schedule = ledger.ScheduleAfter(number, size)
+	}
+	d.set(ledger.ScheduleKey, codec.Encode(&schedule))
+	return schedule.Last, repeated
+}
+
+// snapshot returns the records that the draft does not edit itself, and one that lists all earlier payouts.
+func (w *Writer) snapshot(d *draft) (edits []ledger.Edit, size int, err error) {
+	payouts, err := w.allPayouts()
+	if err != nil {
+		return nil, 0, err
+	}
+	edits = []ledger.Edit{{Key: ledger.PayoutsKey, Value: codec.Encode(&payouts)}}
+	size = len(edits[0].Value)
+	listed := map[string]bool{ledger.PayoutsKey: true, ledger.ScheduleKey: true}
+	for key := range d.edits {
+		listed[key] = true
+	}
+	add := func(key string) {
+		if value := d.get(key); value != nil && !listed[key] {
+			edits, size = append(edits, ledger.Edit{Key: key, Value: value}), size+len(key)+len(value)
+		}
+		listed[key] = true
+	}
+	for _, t := range w.core.Pipeline() {
+		for key := range pendingOf(t).edits {
+			add(key)
+		}
+	}
+	for key, err := range w.book.register.Keys("", ledger.PastKeys) {
+		if err != nil {
+			return nil, 0, err
+		}
+		if size > ledger.MaxSnapshot {
+			break
+		}
+		add(key)
+	}
+	if size > ledger.MaxSnapshot {
+		return nil, 0, errSnapshotTooLarge
+	}
+	return edits, size, d.err
+}
+
+// allPayouts returns those of the chain and of the pipeline.
+func (w *Writer) allPayouts() (all ledger.PastPayouts, err error) {
+	net, head := w.client.net, w.State().Number
+	listed := map[[16]byte]bool{}
+	add := func(payout ledger.PastPayout) error {
+		if !listed[payout.Key] {
+			all, listed[payout.Key] = append(all, payout), true
+		}
+		if len(all) > ledger.MaxPastPayouts {
+			return errSnapshotTooLarge
+		}
+		return nil
+	}
+	err = scan(w.book.store, payoutPrefix, func(_ string, value []byte) error {
+		var payout ledger.PastPayout
+		return errors.Join(decodeRecord(value, payout.Code), add(payout))
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = scan(w.book.store, idPrefix, func(id string, value []byte) error {
+		var e entry
+		err := decodeRecord(value, e.code)
+		if err != nil || e.number == 0 || e.number > head { // it was refused, or may never commit
+			return err
+		}
+		for i, note := range slices.Insert(e.further, 0, e.note) {
+			payout := ledger.Payout{Key: batchKey(net, id, i), Terms: [16]byte(e.fingerprint[:]), Note: note}
+			err = add(ledger.PastPayout{Payout: payout, Number: e.number})
+		}
+		return err
+	})
+	for _, t := range w.core.Pipeline() {
+		for _, payout := range pendingOf(t).payouts(net) {
+			err = errors.Join(err, add(ledger.PastPayout{Payout: payout, Number: t.Signed.Number}))
+		}
+	}
+	return all, err
+}
+
+// scan visits the entries whose keys begin with a letter, and gives it the rest of each key.
+func scan(s statestore.Store, letter string, visit func(rest string, value []byte) error) error {
+	for from, to := letter, string(letter[0]+1); ; {
+		key, value, err := s.Next(from, to)
+		if err != nil || value == nil {
+			return err
+		}
+		if err := visit(strings.TrimPrefix(key, letter), value); err != nil {
+			return err
+		}
+		from = key + "\x00"
+	}
+}

@@ -1,0 +1,30 @@
+// Now and then a change repeats the whole register and every earlier payout, so that a new device reads little. See docs/sealing.md.
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { encode, struct, u64 } from "./codec.js";
+import type { Edit } from "./ledger.js";
+import { PastPayouts, records, type Edits, type Register } from "./register.js";
+
+const maxBytes = 256 * 1024;
+/** Snapshots add at most this much to each transition, which is about what reading its header costs. */
+const share = 256;
+const leastInterval = 16;
+
+/** Which transition was the last snapshot, or 0, and from which on the next is due. */
+const Schedule = struct({ last: u64, due: u64 });
+
+/** Returns the snapshot that a transition is to name. If that is the transition itself, it also returns the edits to repeat. */
+export function draftSnapshot(register: Register, edits: Edits, number: bigint): { last: bigint; repeated: Edit[] } {
+  const { last, due } = edits.read(records.schedule, Schedule) ?? { last: 0n, due: BigInt(leastInterval) };
+  if (number < due) return { last, repeated: [] };
+  const kept = [...register.records].filter(([key]) => !edits.has(key) && key !== records.schedule && key !== records.payouts);
+  const payouts = [...register.payouts.values()];
+  const size = kept.reduce((sum, [key, value]) => sum + key.length / 2 + value.length, payouts.length * 68);
+  if (size > maxBytes) {
+    edits.set(records.schedule, encode(Schedule, { last, due: 2n * number }));
+    return { last, repeated: [] };
+  }
+  const interval = Math.max(Math.floor(size / share), leastInterval);
+  edits.set(records.schedule, encode(Schedule, { last: number, due: number + BigInt(interval) }));
+  kept.push([records.payouts, encode(PastPayouts, payouts)]);
+  return { last: number, repeated: kept.map(([key, value]) => ({ key: hexToBytes(key), value })) };
+}
