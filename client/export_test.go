@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -13,9 +14,15 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// Submit commits a transition that no Writer made, and fences the key's writers.
-func (c *Client) Submit(ctx context.Context, key Key, t *format.Transition) error {
+// Submit commits transitions that no Writer made, and fences the key's writers.
+func (c *Client) Submit(ctx context.Context, key Key, all ...*format.Transition) error {
 	claim := format.Claim{Counter: uint64(time.Now().UnixMicro())}
+	t := all[len(all)-1]
+	c.pool.With(func(p *pool.Pool) {
+		for _, earlier := range all[:len(all)-1] {
+			p.Call(link.Call{Body: &wire.Submit{Claim: claim, Transition: earlier}, Key: &key}, func(codec.Value, int, error) {})
+		}
+	})
 	_, _, err := link.Do[*Stretch](ctx, c.pool, link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}, nil)
 	return err
 }

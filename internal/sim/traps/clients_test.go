@@ -122,9 +122,10 @@ func TestCallersWhoAskAgainDoNotKeepAWriterListeningForEver(t *testing.T) {
 func TestAFencedWriterCannotRefuseWhatItsSuccessorPaid(t *testing.T) {
 	s, _ := five(t)
 	key, order := s.NewKey(), &oracle.Order{Name: "rent"}
-	old := s.desk(key, desk.Config{Overdraws: func(o *oracle.Order) bool { return o == order }}, 0)
+	account := &format.Account{Partitions: []format.Address{key.Address()}}
+	old := s.desk(key, desk.Config{Account: account, Overdraws: func(o *oracle.Order) bool { return o == order }}, 0)
 	s.paid(old, "first")
-	s.want(s.pay(s.desk(key, desk.Config{}, 1), order).Outcome == writer.Saved, "the standby pays")
+	s.want(s.pay(s.desk(key, desk.Config{Account: account}, 1), order).Outcome == writer.Saved, "the standby pays")
 	s.want(s.pay(old, order).Outcome == writer.InDoubt, "the old writer cannot tell")
 	s.want(errors.Is(old.Core.Err(), writer.ErrFenced), "it has stopped")
 }

@@ -121,6 +121,8 @@ func TestAFetchThroughAnOperatorThatMissedTheCommitOmitsItsNotes(t *testing.T) {
 	s.Commit(n[0], w, w.Next(s.Fetch(n[0], w.Client)))
 	s.Run(moment) // the news of it is lost too
 	s.Heal()
+	commit := s.Hold(sim.Is[*wire.ChainState]) // so that it comes well after the lanes
+	s.After(moment, commit.Release)
 	s.waiting(n[4], w)
 	s.Converge()
 }
