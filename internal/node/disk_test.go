@@ -66,34 +66,45 @@ func TestFailedSyncStopsTheNode(t *testing.T) {
 	p.expectRepaired(2)
 }
 
-// flip changes one bit of the stored copy of text, in the files that match.
-func (m *machine) flip(pattern string, text []byte) (found bool) {
+// holding returns where text is, in the store's files that match.
+func (m *machine) holding(pattern string, text []byte) map[string]int {
 	paths, err := filepath.Glob(filepath.Join(m.Data, "store", pattern))
 	m.rig.ok(err)
+	found := map[string]int{}
 	for _, path := range paths {
 		data, _ := os.ReadFile(path) // a running node may have just removed it
 		if at := bytes.Index(data, text); at >= 0 {
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			m.rig.ok(err)
-			_, err = file.WriteAt([]byte{data[at] ^ 0x10}, int64(at))
-			m.rig.ok(errors.Join(err, file.Close()))
-			found = true
+			found[path] = at
 		}
 	}
 	return found
 }
 
+// flip changes one bit of the stored copy of text, in the files that match.
+func (m *machine) flip(pattern string, text []byte) (found bool) {
+	for path, at := range m.holding(pattern, text) {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		m.rig.ok(err)
+		_, err = file.WriteAt([]byte{text[0] ^ 0x10}, int64(at))
+		m.rig.ok(errors.Join(err, file.Close()))
+		found = true
+	}
+	return found
+}
+
 func TestFlippedBitIsRepaired(t *testing.T) {
-	const log, tables = "*.log", "*/*.sst"
+	const log, tables, segments = "*.log", "*/*.sst", "*/*.seg"
 	for name, c := range map[string]struct {
 		files   string
 		running bool
 		scrub   time.Duration
 	}{
-		"in the log, at the start": {log, false, time.Hour},
-		"in the log, by the scrub": {log, true, 100 * time.Millisecond},
-		"in a table, on a read":    {tables, false, time.Hour},
-		"in a table, by the scrub": {tables, true, 100 * time.Millisecond},
+		"in the log, at the start":   {log, false, time.Hour},
+		"in the log, by the scrub":   {log, true, 100 * time.Millisecond},
+		"in a table, on a read":      {tables, false, time.Hour},
+		"in a table, by the scrub":   {tables, true, 100 * time.Millisecond},
+		"in a segment, on a read":    {segments, false, time.Hour},
+		"in a segment, by the scrub": {segments, true, 100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, oneEach, alone, func(config *node.Config) { config.ScrubEvery = c.scrub })
@@ -102,15 +113,25 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 			as[*wire.Receipts](r, l.send(note))
 			p.waiting[note.To] = append(p.waiting[note.To], note.ID)
 			as[*wire.Receipts](r, l.send(r.note(format.GenerateKey(), 8))) // or the damage would look like a torn write
-			if c.files == tables {                                         // a start moves the log there
+			text := note.Sealed[8000:8032]
+			if c.files != log { // blocks are filed in order, so the second later one shows that the first is pointed to
+				for range 2 {
+					later := r.note(format.GenerateKey(), 64)
+					as[*wire.Receipts](r, l.send(later))
+					r.await("a later note is in a segment", func() bool { return len(m.holding(segments, later.Sealed[:32])) > 0 })
+				}
+			}
+			if c.files == tables { // a start moves the log there, and with it the list that names the mailbox
+				text = note.To[:]
 				r.Stop(0)
 				r.Restart(0)
 				r.awaitVoting(0)
+				r.await("the list is in the tables", func() bool { return len(m.holding(tables, text)) > 0 })
 			}
 			if !c.running {
 				r.Stop(0)
 			}
-			if !m.flip(c.files, note.Sealed[8000:8032]) {
+			if !m.flip(c.files, text) {
 				t.Fatal("the note is not in", c.files)
 			}
 			if !c.running {

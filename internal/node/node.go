@@ -60,6 +60,7 @@ type Config struct {
 	DiskIsCurrent  bool   // the administrator's statement
 
 	MailboxQuota   uint64
+	IndexBytes     int   // for tests
 	MaxConnections int   // lowered to what the limits allow
 	OwnMemory      int64 // bytes that it takes at its start, likewise; 0 means DefaultOwnMemory
 	SharesMachine  bool  // it takes memory only as it needs it
@@ -127,7 +128,7 @@ func (cfg Config) forProtocol(d *disk.Disk) protocol.Config {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	return protocol.Config{
 		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Disk: d.Store, Rand: rand.New(rand.NewChaCha8(seed)),
-		DiskIsCurrent: cfg.DiskIsCurrent, MailboxQuota: cfg.MailboxQuota, Memory: int(cfg.Memory),
+		DiskIsCurrent: cfg.DiskIsCurrent, MailboxQuota: cfg.MailboxQuota, Memory: int(cfg.Memory), IndexBytes: cfg.IndexBytes,
 	}
 }
 

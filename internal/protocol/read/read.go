@@ -185,7 +185,9 @@ func (f *fetch) emptyPage() *wire.Page {
 	return page
 }
 
-func (f *fetch) serve() { f.inTurn(f.shard, f.caller, f.build) }
+func (f *fetch) serve() {
+	f.boxes.WhenWarm(f.mailbox, f.Cursor.Next, func() { f.inTurn(f.shard, f.caller, f.build) })
+}
 
 func (f *fetch) build() {
 	if problem := f.chains.DeniesOwner(f.shard, f.mailbox, &f.custody); problem != nil {
