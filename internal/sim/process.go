@@ -190,5 +190,8 @@ func (s *socket) Write(id uint64, _ *format.Key, body codec.Value) {
 	}
 }
 
+// Held implements pool.Socket. A simulated process is never short of CPU.
+func (*socket) Held() time.Time { return time.Time{} }
+
 // Close implements pool.Socket.
 func (s *socket) Close() { s.dead = true }

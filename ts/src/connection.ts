@@ -1,10 +1,11 @@
 import { decode, encode, type Of } from "./codec.js";
 import { check, Rejected } from "./errors.js";
+import { classOf, queued, room, type Class } from "./flow.js";
 import { Challenge, type Credential } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
 import { holderOf, type Token } from "./token.js";
-import { Hello, Problem, Replies, Requests, version, type Reply, type Request } from "./wire.js";
+import { followGrants, Hello, Problem, Replies, Requests, version, type Reply, type ReplyOf, type Request } from "./wire.js";
 
 /** The part of a WebSocket that a connection uses. */
 export type Socket = Pick<WebSocket, "binaryType" | "onopen" | "onmessage" | "onclose" | "onerror" | "send" | "close">;
@@ -21,8 +22,6 @@ export interface Login {
 const silenceMs = 5000;
 /** A connection that has carried no answer for this long is closed, so that a hidden tab holds no sockets. */
 const idleMs = 30_000;
-/** The most requests that a node lets await their reply. More wait their turn here. */
-const maxAwaited = 1024;
 /** This many of the largest notes still fit in a frame. */
 const requestsPerFrame = 24;
 
@@ -31,11 +30,19 @@ export class Connection {
   /** When the node last said anything. */
   heard = -Infinity;
   closed: Error | undefined;
+  /** What the node last granted. An older node grants nothing. */
+  grant: ReplyOf<"grant"> | undefined;
   readonly ready: Promise<void>;
 
   readonly #socket: Socket;
-  readonly #waiting = new Map<bigint, { resolve: (reply: Reply) => void; reject: (error: Error) => void }>();
-  #queue: Of<typeof Requests> = [];
+  readonly #waiting = new Map<
+    bigint,
+    { resolve: (reply: Reply) => void; reject: (error: Error) => void; answered: (() => void) | undefined }
+  >();
+  readonly #queue: Of<typeof Requests> = [];
+  readonly #load = { notes: 0, chain: 0, read: 0 };
+  readonly #awaitingNews: (() => void)[] = [];
+  #pinged = 0;
   #lastID = 0n;
   #challenge: Uint8Array = new Uint8Array(); // its digest, once the node has greeted
   readonly #credentials = new WeakMap<Key, Credential>();
@@ -70,7 +77,7 @@ export class Connection {
     this.#challenge = network.digest("login", encode(Challenge, reply.challenge));
     // The first request must show the key that the token is bound to.
     const holder = holderOf(token) ? this.#credential(key) : undefined;
-    this.#socket.send(encode(Requests, [{ id: 0n, key: holder, body: { type: "follow", redirects: false } }]));
+    this.#socket.send(encode(Requests, [{ id: followGrants, key: holder, body: { type: "follow", redirects: false } }]));
   }
 
   #credential(key: Key): Credential {
@@ -86,11 +93,32 @@ export class Connection {
     // Operators are not told who sends a note, or who asks after one.
     const key = ["ping", "send", "lookup", "askStanding"].includes(body.type) ? undefined : this.#credential(body.signer ?? this.login.key);
     if (this.#queue.push({ id, key, body }) === 1) queueMicrotask(() => this.#flush());
-    return this.#replyTo(id);
+    if (body.type === "ping") return this.#replyTo(id);
+    const kind = classOf(body);
+    this.#load[kind]++;
+    return this.#replyTo(id, () => this.#load[kind]--);
+  }
+
+  /** Reports whether a request is within the node's grant. A refusal that the grant explains is no reason to be wary. */
+  hasRoom(kind: Class, refused: boolean): boolean {
+    const window = this.grant?.[kind];
+    return room(kind, window, this.#load[kind], refused && !queued(window)) > 0;
+  }
+
+  /** Resolves when the node next says something, or the connection ends. */
+  news(): Promise<void> {
+    return new Promise((resolve) => this.#awaitingNews.push(resolve));
+  }
+
+  /** Pings the node unless that is under way, and returns how long the ping has gone unanswered. */
+  probe(): number {
+    this.ping().catch(() => undefined); // the requests that wait hear of it too
+    return performance.now() - Math.max(this.#pinged, this.heard);
   }
 
   /** Reports whether the node votes. Callers at the same time share one ping. */
   ping(): Promise<boolean> {
+    if (!this.#ping) this.#pinged = performance.now();
     return (this.#ping ??= this.#promptly(this.request({ type: "ping" }))
       .then((reply) => {
         if (reply.type === "problem") throw new Problem(reply);
@@ -106,10 +134,15 @@ export class Connection {
     this.#socket.close();
     for (const { reject } of this.#waiting.values()) reject(cause);
     this.#waiting.clear();
+    this.#tellNews();
   }
 
-  #replyTo(id: bigint): Promise<Reply> {
-    return new Promise((resolve, reject) => this.#waiting.set(id, { resolve, reject }));
+  #tellNews(): void {
+    for (const resolve of this.#awaitingNews.splice(0)) resolve();
+  }
+
+  #replyTo(id: bigint, answered?: () => void): Promise<Reply> {
+    return new Promise((resolve, reject) => this.#waiting.set(id, { resolve, reject, answered }));
   }
 
   #promptly(reply: Promise<Reply>): Promise<Reply> {
@@ -118,8 +151,7 @@ export class Connection {
   }
 
   #flush(): void {
-    const awaited = this.#waiting.size - this.#queue.length;
-    const queue = this.#queue.splice(0, maxAwaited - awaited);
+    const queue = this.#queue.splice(0);
     while (queue.length > 0 && !this.closed) this.#socket.send(encode(Requests, queue.splice(0, requestsPerFrame)));
   }
 
@@ -133,13 +165,18 @@ export class Connection {
       return this.close(new Rejected("bad_reply", "the node sent a malformed frame, or a handover that does not hold"));
     }
     for (const { id, body } of replies) {
+      if (body.type === "grant") {
+        this.grant = body;
+        continue;
+      }
       const waiter = this.#waiting.get(id);
+      waiter?.answered?.();
       this.#waiting.delete(id);
       if (waiter) waiter.resolve(body);
       else if (id === 0n && body.type === "problem") this.close(new Problem(body));
     }
     if (this.closed) return;
-    this.#flush();
+    this.#tellNews();
     clearTimeout(this.#idle);
     this.#idle = setTimeout(() => this.close(new Error("the node has been silent")), idleMs);
   }

@@ -1,8 +1,11 @@
 import { Connection, type Login } from "./connection.js";
+import { noticeableMs, outdone, queued, type Class } from "./flow.js";
 import { Problem, Reason } from "./wire.js";
 
 /** A node that has been silent for longer is pinged first, so that a dead one leaves no write in doubt. */
 const freshMs = 250;
+/** How long a new connection has, before another operator is dialled too. */
+const handshakeMs = 250;
 const shunMs = 1000;
 const maxHedges = 10;
 /** The wait for a busy operator doubles within these bounds while it stays busy, unless it asks for more. */
@@ -10,17 +13,24 @@ const busyMs = { least: 25, most: 2000 };
 /** No operator's word makes a wallet wait longer. */
 const maxRetryAfterMs = 60_000;
 
+/** From this delay on it is worth a handshake to learn whether a further operator does better. */
+const ailingMs = 4 * noticeableMs;
+/** Handshakes feed an overload, so a wallet whose operator is only busy or slow dials this seldom. */
+const busyDialMs = 10_000;
+
 /** How an operator answers. A busy one is up. A denying one refuses the token. */
 export type OperatorState = "voting" | "catching_up" | "busy" | "denying" | "silent";
 
 /** The way to one operator, through any of its nodes. It has one socket at most. */
 export class Link {
   shunnedUntil = 0;
+  dialledAt = -Infinity;
   #connection: Connection | undefined;
   #dialled: Uint8Array | undefined; // the key of the seat's holder, when the connection was made
   #dials = 0;
   #usualMs = 30;
-  #busy: { problem: Problem; until: number; backoffMs: number } | undefined;
+  #servedAt = -Infinity;
+  #busy: { problem: Problem; since: number; until: number; backoffMs: number } | undefined;
 
   constructor(
     private readonly login: Login,
@@ -33,6 +43,7 @@ export class Link {
     if (key !== this.#dialled) this.#connection?.close(new Error("the operator has been replaced"));
     if (!this.#connection || this.#connection.closed) {
       this.#dialled = key;
+      this.dialledAt = performance.now();
       const url = web[this.#dials++ % web.length];
       if (url === undefined) throw new Error("the network lists no web URL for it that is wss:// or on loopback");
       this.#connection = new Connection(this.login, this.operator, url);
@@ -66,7 +77,46 @@ export class Link {
     return Math.min(Math.max(3 * this.#usualMs, 100), 1000);
   }
 
+  get connected(): boolean {
+    return this.#connection !== undefined && !this.#connection.closed;
+  }
+
+  /** How long admitted work waits there, as it last said. It is undefined if it has not. */
+  delayMs(): number | undefined {
+    const grant = this.connected ? this.#connection?.grant : undefined;
+    return grant && grant.diskMs + grant.peersMs;
+  }
+
+  /** Reports whether it has lately refused a request as busy. */
+  get refused(): boolean {
+    return this.#busy !== undefined && performance.now() < this.#busy.until + shunMs;
+  }
+
+  busy(kind: Class): boolean {
+    return this.refused || queued(this.#connection?.grant?.[kind]);
+  }
+
+  /** Pings an operator that has been quiet for half its patience, and reports whether it has failed to answer in time. */
+  silent(waitedMs: number): boolean {
+    const patienceMs = this.patienceMs();
+    if (this.heardWithin(patienceMs / 2)) return false;
+    const connection = this.#connection;
+    if (!connection || connection.heard < 0) return waitedMs >= handshakeMs;
+    return connection.probe() >= (patienceMs * 2) / 3;
+  }
+
+  /** For how long it has served nothing, of the time since a moment. */
+  unservedMs(since: number): number {
+    return performance.now() - Math.max(since, this.#servedAt);
+  }
+
+  /** For how long it has said "busy" and served nothing. */
+  busyForMs(): number {
+    return this.#busy ? this.unservedMs(this.#busy.since) : 0;
+  }
+
   served(tookMs: number): void {
+    this.#servedAt = performance.now();
     this.#usualMs += (tookMs - this.#usualMs) / 8;
     if (!this.pause()) this.#busy = undefined;
   }
@@ -76,7 +126,8 @@ export class Link {
     const before = this.#busy?.backoffMs ?? busyMs.least / 2;
     const backoffMs = this.pause() ? before : Math.min(2 * before, busyMs.most);
     const until = performance.now() + Math.max(backoffMs, Math.min(problem.retryAfterMs, maxRetryAfterMs));
-    this.#busy = { problem, backoffMs, until: Math.max(until, this.#busy?.until ?? 0) };
+    const since = this.refused ? (this.#busy?.since ?? 0) : performance.now();
+    this.#busy = { problem, since, backoffMs, until: Math.max(until, this.#busy?.until ?? 0) };
   }
 
   /** Returns how much longer a busy operator is to be left alone, and why. */
@@ -112,7 +163,19 @@ export class Pool {
   pick(avoid: (link: Link) => boolean): Link | undefined {
     const now = performance.now();
     const inTurn = [...this.links.slice(this.#favourite), ...this.links.slice(0, this.#favourite)];
-    return inTurn.filter((link) => !avoid(link)).sort((a, b) => Math.max(a.shunnedUntil, now) - Math.max(b.shunnedUntil, now))[0];
+    const shunned = (link: Link) => Math.max(link.shunnedUntil, now);
+    const unwelcome = (link: Link) => Number(this.outdone(link));
+    const choices = inTurn.filter((link) => !avoid(link)).sort((a, b) => shunned(a) - shunned(b) || unwelcome(a) - unwelcome(b));
+    const best = choices.find((link) => link.connected);
+    if (this.links.some((link) => now < link.dialledAt + busyDialMs)) return best?.refused ? best : choices[0];
+    const unknown = choices.find((link) => !link.connected && shunned(link) === now);
+    return unknown && (best?.delayMs() ?? 0) >= ailingMs ? unknown : choices[0];
+  }
+
+  /** Reports whether a connected operator has told of far shorter waits than this one did. */
+  outdone(link: Link): boolean {
+    const now = performance.now();
+    return this.links.some((other) => other.shunnedUntil <= now && outdone(link.delayMs() ?? 0, other.delayMs() ?? Infinity));
   }
 
   served(link: Link, tookMs: number): void {
@@ -121,16 +184,13 @@ export class Pool {
     this.#hedges = Math.min(this.#hedges + 0.1, maxHedges);
   }
 
-  /** Makes the operator after this one the first to be asked. */
-  leave(link: Link): void {
-    this.#favourite = (link.operator + 1) % this.links.length;
+  /** Each ten answers earn one hedge, so hedges cannot feed an overload. */
+  get mayHedge(): boolean {
+    return this.#hedges >= 1;
   }
 
-  /** Each ten answers earn one hedge, so hedges cannot feed an overload. */
-  spendHedge(): boolean {
-    if (this.#hedges < 1) return false;
+  spendHedge(): void {
     this.#hedges--;
-    return true;
   }
 
   close(): void {

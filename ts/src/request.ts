@@ -1,15 +1,14 @@
 // Carries one request from operator to operator, and keeps count of what may have been admitted.
 import { check, messageOf } from "./errors.js";
+import { afterFailure, classOf, whileUnanswered } from "./flow.js";
 import type { Link, Pool } from "./pool.js";
 import { Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.js";
 
 /** How long past its deadline a request waits to hear its last attempts declined. */
 const graceMs = 1000;
-/** Turning a chain to another operator costs a change of term, so it is worth waiting longer. */
-const chainPatience = 4;
 const maxPauseMs = 1000;
-/** Every operator would answer these alike. */
-const final: number[] = [Reason.invalid, Reason.fenced, Reason.spent, Reason.unknownNote, Reason.recipientFull, Reason.closed];
+/** These turn down a transition for what it holds. Its writer must make another. */
+const rejections: number[] = [Reason.spent, Reason.unknownNote, Reason.recipientFull];
 
 /** No operator gave a good answer. */
 export class Unanswered extends Error {
@@ -19,6 +18,8 @@ export class Unanswered extends Error {
     /** Some attempt may have been admitted. */
     readonly doubt: boolean,
     readonly problem?: Problem,
+    /** It waited in a queue that an operator had told of. */
+    private readonly queued = false,
   ) {
     super(message);
   }
@@ -30,7 +31,7 @@ export class Unanswered extends Error {
 
   /** The operators are up, and asked for more time than the request had. This is no outage. */
   get busy(): boolean {
-    return this.problem?.busy ?? false;
+    return this.problem?.busy ?? this.queued;
   }
 }
 
@@ -45,7 +46,7 @@ export function ask<K extends Reply["type"], T>(pool: Pool, request: Request, ty
 
 class OpenRequest<T> {
   readonly #deadline: number;
-  readonly #trying = new Set<Link>();
+  readonly #trying = new Map<Link, number>(); // by when each attempt began, oldest first
   readonly #denying = new Set<Link>();
   #stayWith: Link | undefined; // it said that it is busy, and gets the next attempt
   #undeclined = 0; // attempts that were sent, and not declined
@@ -73,6 +74,8 @@ class OpenRequest<T> {
       const hearOut = this.#undeclined > 0 && this.#trying.size > 0 && left > -graceMs;
       return hearOut ? this.#after(20) : this.#giveUp(this.#cause);
     }
+    const action = this.#decide();
+    if (action === "wait") return this.#lookAgain(left);
     const link = this.#stayWith ?? this.pool.pick((link) => this.#trying.has(link) || this.#denying.has(link));
     const pause = link?.pause();
     if (link && pause) {
@@ -81,21 +84,43 @@ class OpenRequest<T> {
       return this.#after(Math.min(pause.ms * (1 + Math.random() / 2), left));
     }
     this.#stayWith = undefined;
-    // Leaving a silent operator adds no load, so it needs no budget.
-    const alive = [...this.#trying].some((link) => link.heardWithin(this.#patience(link)));
-    if (link && (!alive || this.pool.spendHedge())) void this.#attempt(link);
-    const patience = [...this.#trying].reduce((sum, link) => sum + this.#patience(link), 0);
-    this.#after(Math.min(patience || maxPauseMs, left));
+    if (link && action === "hedge") this.pool.spendHedge();
+    if (link) void this.#attempt(link);
+    this.#lookAgain(left);
   }
 
-  #patience(link: Link): number {
-    return link.patienceMs() * (["claim", "submit"].includes(this.request.type) ? chainPatience : 1);
+  #lookAgain(leftMs: number): void {
+    const newest = [...this.#trying.keys()].at(-1);
+    this.#after(Math.min(newest ? newest.patienceMs() / 4 : maxPauseMs, leftMs));
+  }
+
+  #decide(): "wait" | "hedge" | "leave" {
+    const [link, began] = [...this.#trying].at(-1) ?? [];
+    if (link === undefined || began === undefined) return "leave";
+    const [kind, ageMs, patienceMs] = [classOf(this.request), performance.now() - began, link.patienceMs()];
+    return whileUnanswered({
+      kind,
+      ageMs,
+      earlier: this.#trying.size - 1,
+      patienceMs,
+      silent: ageMs >= patienceMs / 2 && link.silent(ageMs),
+      busy: link.busy(kind),
+      outdone: this.pool.outdone(link),
+      unservedMs: link.unservedMs(began),
+      timeoutMs: this.pool.timeoutMs,
+      mayHedge: this.pool.mayHedge,
+    });
   }
 
   async #attempt(link: Link): Promise<void> {
-    this.#trying.add(link);
+    this.#trying.set(link, performance.now());
     try {
       const connection = await link.fresh();
+      const kind = classOf(this.request);
+      while (!this.#over && !connection.closed && !connection.hasRoom(kind, link.refused)) {
+        await connection.news();
+      }
+      if (connection.closed) throw connection.closed;
       const sent = performance.now();
       if (this.#over || sent > this.#deadline) return;
       this.#undeclined++;
@@ -118,20 +143,20 @@ class OpenRequest<T> {
   #failed(link: Link, error: unknown): void {
     const problem = error instanceof Problem ? error : undefined;
     this.#blame(link, error);
-    if (problem?.busy) {
-      // Every operator stores every write, so going to another would only add to the load of all.
-      link.heed(problem);
+    if (problem?.busy) link.heed(problem);
+    if (problem?.reason === Reason.denied) this.#denying.add(link);
+    const action = afterFailure(problem?.reason, problem?.retryAfterMs ?? 0, link.busyForMs());
+    if (action === "hold") {
       this.#stayWith = link;
       return this.#after(0);
     }
-    if (problem?.reason === Reason.denied) this.#denying.add(link);
-    if ((problem && final.includes(problem.reason)) || this.#denying.size >= this.pool.login.network.majority) {
-      return this.#giveUp(this.#cause);
-    }
-    link.shun();
+    // A wallet believes it of a majority only, that its token is no good.
+    const final = problem?.reason === Reason.denied ? this.#denying.size >= this.pool.login.network.majority : action === "stop";
+    if (final || (problem && rejections.includes(problem.reason))) return this.#giveUp(this.#cause);
+    if (action !== "pause") link.shun();
     // Each operator gets one try at once. After that, tries slow down.
     this.#failures++;
-    const repeats = this.#failures - this.pool.links.length;
+    const repeats = this.#failures - (action === "pause" ? 1 : this.pool.links.length);
     const pause = repeats < 0 ? 0 : Math.min(25 * 2 ** repeats, maxPauseMs) * (0.5 + Math.random());
     this.#after(Math.min(pause, this.#deadline - performance.now()));
   }
@@ -151,9 +176,9 @@ class OpenRequest<T> {
 
   #giveUp(cause: string): void {
     this.#end();
-    // One operator that is always busy must not hold the wallet for good, so the next request starts elsewhere.
-    if (this.#stayWith) this.pool.leave(this.#stayWith);
-    this.reject(new Unanswered(cause, this.#undeclined > 0, this.#problem));
+    const latelyMs = performance.now() - this.#deadline + graceMs; // it has pinged nobody since its deadline
+    const queuing = [...this.#trying.keys()].some((link) => link.busy(classOf(this.request)) && link.heardWithin(latelyMs));
+    this.reject(new Unanswered(cause, this.#undeclined > 0, this.#problem, queuing));
   }
 
   #end(): void {

@@ -1,5 +1,5 @@
 // The client protocol's messages, as docs/encoding.md lists them.
-import { bool, list, option, struct, text, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
+import { bool, list, option, struct, text, u16, u32, u64, u8, union, type Codec, type Of } from "./codec.js";
 import * as f from "./format.js";
 import type { Key } from "./keys.js";
 import { Handovers } from "./seats.js";
@@ -44,6 +44,12 @@ const ProblemReply: Codec<Of<typeof AnyProblem> & { waitMs: number }> = {
   },
 };
 
+/** The id of a `follow` that asks for grants too. */
+export const followGrants = 2n ** 64n - 1n;
+
+const Window = struct({ size: u32, queuedMs: u16 });
+export type Window = Of<typeof Window>;
+
 const Reply = union({
   welcome: struct({ challenge: f.Challenge }),
   problem: ProblemReply,
@@ -61,6 +67,7 @@ const Reply = union({
   keptPage: struct({}),
   handovers: struct({ handovers: Handovers }),
   standing: struct({ account: f.Hash, closed: bool, leaving: option(struct({ heir: option(f.Address) })) }),
+  grant: struct({ notes: Window, chain: Window, read: Window, diskMs: u16, peersMs: u16 }),
 });
 export type Reply = Of<typeof Reply>;
 export type ReplyOf<T extends Reply["type"]> = Extract<Reply, { type: T }>;
@@ -75,6 +82,7 @@ export const Reason = {
   invalid: 8,
   denied: 9,
   fenced: 10,
+  gap: 11,
   spent: 12,
   unknownNote: 13,
   recipientFull: 14,

@@ -42,6 +42,8 @@ export class Operators {
   readonly attempts: { operator: number; noteID: string; signed: boolean; at: number }[] = [];
   /** Answers a note, given how many attempts came before. */
   answer: (note: Note, before: number) => Answer = (note) => receiptOf(note);
+  /** What each operator grants, ahead of every reply after its greeting. */
+  grant: (operator: number) => Reply | undefined = () => undefined;
   greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) } });
 
   readonly dial = (url: string): Socket => {
@@ -56,6 +58,7 @@ export class Operators {
     const send = (frame: Uint8Array) => {
       if (!greeted) reply(0n, this.greet(operator));
       for (const { id, key, body } of greeted ? decode(Requests, frame) : []) {
+        reply(0n, this.grant(operator) ?? "silence");
         const note = body.type === "send" ? body.notes[0] : undefined;
         reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });
         if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });

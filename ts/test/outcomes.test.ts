@@ -210,3 +210,25 @@ test("another machine names neither the operators nor the treasury", async (t) =
   assert.deepEqual((await Network.fetch(url, description.id, [ours])).trustedAccounts, [ours]);
   assert.deepEqual((await Network.fetch("http://127.0.0.1:1/network.json")).trustedAccounts, [theirs]);
 });
+
+const wide = { size: 1000, queuedMs: 0 };
+const grant = { type: "grant", notes: wide, chain: wide, read: wide, diskMs: 0, peersMs: 0 } as const;
+
+test("a wallet keeps within its window, and calls a wait in a queue busy", async (t) => {
+  const { wallet, operators } = open(t, briefly);
+  operators.grant = () => ({ ...grant, notes: { size: 8, queuedMs: 200 } });
+  await wallet.send(newID(), payment);
+  operators.attempts.length = 0;
+  operators.answer = () => "silence";
+  const sent = await Promise.all([1, 2, 3].map(() => wallet.send(newID(), payment)));
+  assert.deepEqual(sent.map((s) => `${s.outcome} ${s.obstacle}`).sort(), ["in_doubt busy", "refused busy", "refused busy"]);
+  assert.equal(operators.attempts.length, 1);
+});
+
+test("a wallet prefers the operator whose work waits least", async (t) => {
+  const { wallet, operators } = open(t);
+  operators.grant = (operator) => ({ ...grant, diskMs: operator === 3 ? 0 : 300 });
+  await wallet.voting();
+  for (let i = 0; i < 3; i++) await wallet.send(newID(), payment);
+  assert.equal(operators.attempts.at(-1)?.operator, 3);
+});

@@ -46,6 +46,9 @@ type outgoing struct {
 
 // Write implements pool.Socket.
 func (c *conn) Write(id uint64, key *format.Key, body codec.Value) {
+	if isPing(body) {
+		c.line.pings.Add(1)
+	}
 	c.mu.Lock()
 	c.queue = append(c.queue, outgoing{id, key, body})
 	c.mu.Unlock()
@@ -54,6 +57,14 @@ func (c *conn) Write(id uint64, key *format.Key, body codec.Value) {
 	default:
 	}
 }
+
+func isPing(body codec.Value) bool {
+	_, ping := body.(*wire.Ping)
+	return ping
+}
+
+// Held implements pool.Socket.
+func (c *conn) Held() time.Time { return c.line.held() }
 
 // Close implements pool.Socket. The pool calls it once, and writes nothing after it.
 func (c *conn) Close() {
@@ -85,6 +96,11 @@ func (c *conn) write() {
 					time.AfterFunc(lastReplies, c.closeSocket)
 				}
 			})
+			for _, request := range frame {
+				if isPing(request.Body) {
+					c.line.pings.Add(-1)
+				}
+			}
 			clear(frame)
 			frame, size = frame[:0], 0
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -109,34 +108,11 @@ func (c *conn) greet() error {
 	return errors.New("the node sent no welcome in its operator's name")
 }
 
-// firstFrame asks for redirects and handovers, and shows the key that the token is bound to.
+// firstFrame asks for redirects, handovers and grants, and shows the key that the token is bound to.
 func (c *conn) firstFrame() *wire.Requests {
-	frame := wire.Requests{{Body: &wire.Follow{Redirects: true}}}
+	frame := wire.Requests{{ID: wire.FollowGrants, Body: &wire.Follow{Redirects: true}}}
 	if c.pool.access.Token.Bound() {
 		frame[0].Key = c.credential(c.pool.access.Holder)
 	}
 	return &frame
-}
-
-// watchEvery is how often a line reports on a frame that is still coming in.
-const watchEvery = 5 * time.Millisecond
-
-// A line lies under TLS, and sees the bytes of a frame long before the frame is whole. It is its reader's alone.
-type line struct {
-	net.Conn
-	watch    func()
-	reported time.Time // or when the frame's first bytes came; zero between frames
-}
-
-func (l *line) Read(p []byte) (int, error) {
-	n, err := l.Conn.Read(p)
-	switch {
-	case n == 0 || l.watch == nil:
-	case l.reported.IsZero():
-		l.reported = time.Now()
-	case time.Since(l.reported) >= watchEvery:
-		l.reported = time.Now()
-		l.watch()
-	}
-	return n, err
 }

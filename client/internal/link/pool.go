@@ -113,7 +113,7 @@ func (p *Pool) Life() context.Context { return p.life }
 func (p *Pool) With(call func(*pool.Pool)) {
 	p.mu.Lock()
 	now := time.Now()
-	p.core.Now, p.core.Lag = now, ownLag.allowance(now.Sub(processStart))
+	p.core.Now = now
 	if p.life.Err() != nil {
 		p.core.Close()
 	}
@@ -143,13 +143,7 @@ func (p *Pool) setTimer(now, due time.Time) {
 	p.due = due
 }
 
-func (p *Pool) onTimer() {
-	p.With(func(core *pool.Pool) {
-		if late := core.Now.Sub(p.due); late >= 0 && !p.due.IsZero() {
-			ownLag.observe(late, core.Now.Sub(processStart))
-		}
-	})
-}
+func (p *Pool) onTimer() { p.With(func(*pool.Pool) {}) }
 
 // Explain returns the likeliest reason that requests are not getting through.
 func (p *Pool) Explain() (err error) {

@@ -4,6 +4,7 @@ package link
 
 import (
 	"math"
+	"net"
 	"syscall"
 )
 
@@ -12,4 +13,19 @@ func fileLimit() int {
 	files := syscall.Rlimit{Cur: math.MaxInt32}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
 	return int(min(files.Cur, math.MaxInt32))
+}
+
+// hasInput reports whether bytes have come that nobody has read.
+func hasInput(conn net.Conn) (waiting bool) {
+	socket, direct := conn.(syscall.Conn)
+	if !direct {
+		return false
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // a socket that is closed has none
+			n, _, _ := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) // Go's sockets never block
+			waiting = n > 0
+		})
+	}
+	return waiting
 }

@@ -111,7 +111,7 @@ func (c *Conn) answer(id uint64, reply codec.Value, failure error) {
 	}
 	answer := Answer{Reply: reply}
 	if failure == nil {
-		a.served(answered)
+		a.served()
 	} else {
 		answer.Action, answer.Failure = a.failed(failure)
 	}
@@ -130,9 +130,9 @@ func notesIn(reply codec.Value) int {
 	return 0
 }
 
-func (a *Attempt) served(count int) {
+func (a *Attempt) served() {
 	p := a.conn.pool
-	a.gate().widen(count)
+	a.gate().noteServed()
 	if a.kind == retry.Notes {
 		p.declinedAt = time.Time{}
 	}
@@ -149,7 +149,7 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 	problem, declined := cause.(*wire.Problem)
 	if declined && saysBusy(problem) {
 		failure = fmt.Errorf("%w: %w", ErrBusy, failure)
-		g.noteBusy(problem.RetryAfter())
+		g.noteBusy(problem)
 		p.reportBusy(a.key)
 		p.declinedAt = time.Time{}
 	} else if declined {
@@ -158,7 +158,7 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 	p.blamed, p.blamedAt = failure, p.Now
 	action := retry.Decide(retry.Situation{Kind: a.kind, Failure: cause, Unserved: g.busyFor()})
 	if declined && (action == retry.Hold || action == retry.Leave) {
-		g.narrow(a, problem.RetryAfter(), failure)
+		g.close(a, problem.RetryAfter(), failure)
 	}
 	if action == retry.Leave {
 		g.busySince = time.Time{}
@@ -191,7 +191,7 @@ func (p *Pool) Judge(a *Attempt, age time.Duration) (retry.Action, time.Duration
 // judge asks the policy. An operator that is left although it answers pings becomes a last resort.
 func (a *Attempt) judge(s retry.Situation) retry.Action {
 	action := retry.Decide(s)
-	if action == retry.Leave && !s.Silent {
+	if action == retry.Leave && !s.Silent && !s.Outdone {
 		_ = a.conn.pool.Blame(a.Operator, errLate) // Explain will tell
 		a.leave()
 	}
@@ -208,7 +208,8 @@ func (a *Attempt) situation(age time.Duration) (retry.Situation, time.Duration) 
 	age = min(age, p.since(c.receiving)) // its answer may be behind the one that is coming in
 	s := retry.Situation{
 		Kind: a.kind, Age: age, Timeout: p.Timeout, MayHedge: p.hedges >= 1,
-		Patience: o.patience(), Busy: o.busy(), Unserved: min(age, p.since(a.gate().served)),
+		Patience: o.patience(), Busy: o.busy(classOf(a.kind)), Outdone: o.outdone(),
+		Unserved: min(age, p.since(a.gate().served)),
 	}
 	wait := o.pingAfter()
 	if a.kind == retry.LongPoll {

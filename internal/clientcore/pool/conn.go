@@ -28,6 +28,8 @@ var (
 // A Socket is the driver's end of a Conn. Its methods must not block, or call the pool.
 type Socket interface {
 	Write(id uint64, key *format.Key, body codec.Value)
+	// Held returns when the client's own process last held up a ping or what the node has sent, or zero.
+	Held() time.Time
 	Close()
 }
 
@@ -50,8 +52,11 @@ type Conn struct {
 	roundTrip time.Duration // of the dial's first step; 0 until then
 	heard     time.Time
 	asked     time.Time // when it was pinged; zero once heard
+	mute      bool      // the ping is overdue, through no fault of this process
 	receiving time.Time // when a part of a long reply last came
 	used      time.Time
+
+	granted bool // the node has sent a Grant, as older ones do not
 
 	open  map[uint64]*Attempt
 	calls int          // the open requests that count against wire.MaxOpen
@@ -95,6 +100,7 @@ func (c *Conn) Opened() {
 	}
 	old := o.conn
 	o.conn, o.dialing, o.failures, o.err = c, nil, 0, nil
+	o.grant.Windows = ungranted
 	c.heard, c.used, p.evicted = p.Now, p.Now, 0
 	if old != nil {
 		p.after(lingerFor, &old.linger)
@@ -170,6 +176,9 @@ func (c *Conn) Heard(reply wire.Reply, invalid error) {
 		if !body.Voting {
 			o.shun(time.Second)
 		}
+	case *wire.Grant:
+		c.takeGrant(body)
+		return
 	case *wire.Redirect:
 		// This connection serves until the new one is open, so a node that cannot be reached costs nothing.
 		if o.conn == c && o.dialing == nil && c.pool.since(o.followed) > followEvery && c.pool.hasFreeSocket() {
@@ -185,7 +194,7 @@ func (c *Conn) Heard(reply wire.Reply, invalid error) {
 // hear records a sign of life.
 func (c *Conn) hear() {
 	p, o := c.pool, c.owner
-	if c.silent() && o.conn == c {
+	if c.mute && o.conn == c {
 		silence := p.since(c.asked)
 		o.cameBack(silence)
 		if silence < time.Second { // it was only starved, as the others may be, and the client was too hasty
@@ -195,7 +204,7 @@ func (c *Conn) hear() {
 		}
 	}
 	pinged := !c.asked.IsZero()
-	c.heard, c.asked = p.Now, time.Time{}
+	c.heard, c.asked, c.mute = p.Now, time.Time{}, false
 	if pinged {
 		p.wakeAll()
 	}
@@ -203,7 +212,22 @@ func (c *Conn) hear() {
 
 // silent reports whether a ping has gone unanswered for longer than a whole write usually takes.
 func (c *Conn) silent() bool {
-	return !c.asked.IsZero() && c.pool.since(c.asked) >= c.owner.silenceLimit()
+	if !c.mute && !c.asked.IsZero() {
+		limit := c.owner.silenceLimit()
+		c.mute = c.pool.since(c.asked) >= limit && c.silence() >= limit
+	}
+	return c.mute
+}
+
+// silence returns how long the node has had to answer a ping. What this process took does not count.
+func (c *Conn) silence() time.Duration {
+	if c.asked.IsZero() {
+		return 0
+	}
+	if held := c.socket.Held(); held.After(c.asked) {
+		c.asked = held
+	}
+	return c.pool.since(c.asked)
 }
 
 // alive pings if nothing was heard for this long, and reports whether the node may be alive.

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"errors"
 	"slices"
 	"sort"
 	"time"
@@ -11,14 +10,14 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A class of requests shares a gate. A node gives each a share of its own, so it may be too busy for one alone.
-type class uint8
+// A class of requests shares a window, and a gate.
+type class = wire.Class
 
 const (
-	notesClass class = iota
-	chainClass
-	readClass
-	classes
+	notesClass = wire.NotesClass
+	chainClass = wire.ChainClass
+	readClass  = wire.ReadClass
+	classes    = wire.Classes
 )
 
 func classOf(kind retry.Kind) class {
@@ -31,38 +30,24 @@ func classOf(kind retry.Kind) class {
 	return readClass
 }
 
-// The bounds of a window, in notes or in requests. A writer bounds its own pipeline.
-var (
-	narrowest = [classes]int{notesClass: 16, chainClass: wire.MaxOpen, readClass: 2}
-	widest    = [classes]int{notesClass: 1 << 16, chainClass: wire.MaxOpen, readClass: wire.MaxOpen / 2}
-)
+const dropEvery = 100 * time.Millisecond // at the most, since a request that has tried the others comes straight back
 
-const (
-	widenEvery = 8
-	dropEvery  = 100 * time.Millisecond // at the most, since a request that has tried the others comes straight back
-)
-
-// A gate holds one class of requests back from a busy operator.
-//
-// A refusal costs a node about half as much as a save, so a client must not find out by asking
-// whether there is room for each of its requests. One "busy" shuts the gate for the wait that it names,
-// to new requests too, and halves the window: how much may be unanswered at once. What is
-// served widens the window again, by an eighth in a round trip, or doubles it once no operator has been busy for
-// a second. So what a client offers follows what it is granted, however much it has waiting.
+// A gate keeps one class of requests within the window that an operator has granted.
 // What waited leaves in order, and notes leave together.
+//
+// A refusal costs a node about half as much as a save, so a client must not find out by asking whether there
+// is room for each of its requests. One refusal shuts the gate for the wait that it names, to new requests too.
 // An operator that cannot serve at all shuts the gate in the same way, so an outage costs few requests.
 type gate struct {
 	owner *operator
 	class class
 
-	window    int
-	earned    int       // served since the window last grew
 	shut      time.Time // when it last shut
 	opens     time.Time
 	streak    int       // times that it has shut since a request was served
 	busySince time.Time // when it first said "busy" since then
 	busyUntil time.Time // how long the last "busy" is remembered
-	cause     error     // the last answer that it shut for
+	cause     error     // the last answer that it shut for, since a request was served
 	served    time.Time
 	sent      time.Time // when a request last passed
 
@@ -75,16 +60,19 @@ func saysBusy(problem *wire.Problem) bool {
 	return problem.Reason == wire.Overloaded || problem.Reason == wire.RateLimited
 }
 
+func (g *gate) window() wire.Window { return g.owner.grant.Windows[g.class] }
+
 // noteBusy takes the answer "busy".
-func (g *gate) noteBusy(retryAfter time.Duration) {
-	o, p := g.owner, g.owner.pool
-	if g.busySince.IsZero() || !o.busy() {
+func (g *gate) noteBusy(problem *wire.Problem) {
+	p := g.owner.pool
+	if g.busySince.IsZero() || p.Now.After(g.busyUntil) {
 		g.busySince = p.Now
 	}
-	if until := p.Now.Add(retryAfter + busyMemory); until.After(o.busyUntil) {
-		o.busyUntil = until
+	g.busyUntil, p.queuedAt = p.Now.Add(problem.RetryAfter()+busyMemory), p.Now
+	// Every operator stores every write, so the others are most likely just as busy.
+	if problem.Reason == wire.RateLimited || !retry.Queued(g.window()) {
+		p.waryUntil[g.class] = g.busyUntil
 	}
-	g.busyUntil = p.Now.Add(retryAfter + busyMemory)
 }
 
 func (p *Pool) reportBusy(key *format.Key) {
@@ -93,46 +81,20 @@ func (p *Pool) reportBusy(key *format.Key) {
 	}
 }
 
-// anyBusy reports whether some operator has lately been too busy for this gate's class.
-// Another class says nothing: a node turns polls away long before it is short of time for notes.
-func (g *gate) anyBusy() bool {
-	p := g.owner.pool
-	return slices.ContainsFunc(p.operators, func(o *operator) bool { return p.Now.Before(o.gates[g.class].busyUntil) })
-}
-
-// narrow takes an answer that turns an attempt down for the operator's own reasons.
-func (g *gate) narrow(a *Attempt, retryAfter time.Duration, cause error) {
+// close takes an answer that turns an attempt down for the operator's own reasons.
+func (g *gate) close(a *Attempt, retryAfter time.Duration, cause error) {
 	p := g.owner.pool
 	g.cause = cause
 	if a.Sent.Before(g.shut) { // it was on its way when the gate last shut, so it is no news
 		return
 	}
 	g.streak++
-	g.window = max(min(g.window, a.conn.load[g.class]+a.size)/2, narrowest[g.class])
-	if errors.Is(cause, ErrBusy) {
-		g.shareWindow()
-	}
 	g.shut, g.opens = p.Now, p.Now.Add(max(p.jitter(retryAfter), retry.Backoff(p.random, g.streak)))
 }
 
-// shareWindow narrows the other operators' windows to this one. Every operator stores every write, so they are
-// most likely just as busy. A client that turned to one with a wide window would send it all that it holds, note by note.
-func (g *gate) shareWindow() {
-	for _, o := range g.owner.pool.operators {
-		other := &o.gates[g.class]
-		other.window = min(other.window, g.window)
-	}
-}
-
-// widen takes the news that this many notes or requests were served.
-func (g *gate) widen(count int) {
-	if !g.anyBusy() { // at an eighth in each long round trip, a moment's overload would slow a heavy sender for many seconds
-		count *= widenEvery
-	}
-	g.earned += count
-	g.window = min(g.window+g.earned/widenEvery, widest[g.class])
-	g.earned %= widenEvery
-	g.streak, g.busySince, g.served = 0, time.Time{}, g.owner.pool.Now
+func (g *gate) noteServed() {
+	p := g.owner.pool
+	g.streak, g.busySince, g.cause, g.served, p.queuedAt = 0, time.Time{}, nil, p.Now, p.Now
 }
 
 // busyFor returns how long the operator has been busy and served nothing.
@@ -143,19 +105,22 @@ func (g *gate) busyFor() time.Duration {
 	return g.owner.pool.since(g.busySince)
 }
 
+// wary reports whether the window is not to be trusted, since requests within it were refused.
+func (g *gate) wary() bool {
+	p := g.owner.pool
+	return g.streak > 0 || p.Now.Before(p.waryUntil[g.class])
+}
+
 // room returns how much may be sent now.
 func (g *gate) room() int {
-	if g.owner.conn == nil || g.opens.After(g.owner.pool.Now) {
+	c := g.owner.conn
+	switch {
+	case c == nil || g.opens.After(c.pool.Now):
 		return 0
+	case g.class == chainClass: // each writer keeps to the window by itself, and its pipeline must not hold up another's claim
+		return wire.MaxOpen
 	}
-	load := g.owner.conn.load[g.class]
-	room := g.window - load
-	// A node spends far more on a request than on one more note in it. So while any is busy,
-	// notes gather until the last request is answered, unless the window has room for a full one.
-	if g.class == notesClass && load > 0 && room < batchNotes && g.anyBusy() {
-		return 0
-	}
-	return room
+	return retry.Room(g.class, g.window(), c.load[g.class], g.wary())
 }
 
 // passes reports whether a request may be sent now, without overtaking one that waits.
@@ -164,7 +129,7 @@ func (g *gate) passes() bool { return len(g.held) == 0 && g.room() > 0 }
 // hold keeps a request until there is room. The oldest goes first, however often it was turned down.
 func (g *gate) hold(r *retrier) {
 	r.heldBy = g
-	if g.anyBusy() {
+	if g.wary() || g.owner.busy(g.class) {
 		g.owner.pool.reportBusy(r.key)
 	}
 	at := sort.Search(len(g.held), func(i int) bool { return g.held[i].began.After(r.began) })

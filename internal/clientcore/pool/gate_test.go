@@ -17,7 +17,8 @@ func (s *keepingSocket) Write(id uint64, _ *format.Key, body codec.Value) {
 	s.requests = append(s.requests, wire.Request{ID: id, Body: body})
 }
 
-func (*keepingSocket) Close() {}
+func (*keepingSocket) Held() time.Time { return time.Time{} }
+func (*keepingSocket) Close()          {}
 
 func TestABacklogDoesNotFloodTheNextOperator(t *testing.T) {
 	network, err := format.NewNetwork("test", 1, []format.Operator{

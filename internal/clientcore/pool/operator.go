@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const (
@@ -31,17 +32,17 @@ type operator struct {
 	downSince time.Time // the first of them
 	followed  time.Time // when it last redirected the client
 
-	pace      retry.Pace
-	gates     [classes]gate
-	busyUntil time.Time
-	shunned   time.Time // until when it is only a last resort
-	raced     time.Time // when it was last made a rival
+	pace    retry.Pace
+	gates   [classes]gate
+	grant   wire.Grant // the last; its windows are those of conn
+	shunned time.Time  // until when it is only a last resort
+	raced   time.Time  // when it was last made a rival
 }
 
 func newOperator(p *Pool, number int) *operator {
-	o := &operator{pool: p, number: number}
+	o := &operator{pool: p, number: number, grant: wire.Grant{Windows: ungranted}}
 	for class := range classes {
-		o.gates[class] = gate{owner: o, class: class, window: widest[class]}
+		o.gates[class] = gate{owner: o, class: class}
 	}
 	return o
 }
@@ -59,7 +60,7 @@ func (o *operator) patience() time.Duration {
 	if p.Bulk {
 		patience = max(patience, bulkPatience)
 	}
-	return min(patience+p.Lag, retry.MaxPatience)
+	return min(patience, retry.MaxPatience)
 }
 
 // quickest returns the least patience that any operator has taught, or 0.
@@ -81,7 +82,7 @@ func (o *operator) pingAfter() time.Duration {
 // silenceLimit is how long a ping may go unanswered.
 func (o *operator) silenceLimit() time.Duration {
 	limit := o.patience() * 2 / 3
-	if o.busy() {
+	if o.busyWriting() {
 		return max(limit, busyPatience)
 	}
 	return limit
@@ -91,9 +92,6 @@ func (o *operator) silenceLimit() time.Duration {
 func (o *operator) observe(took time.Duration) {
 	o.pace.Observe(min(took, 2*max(o.patience(), o.pace.Patience())))
 }
-
-// busy reports whether the operator has said so lately, of any request.
-func (o *operator) busy() bool { return o.pool.Now.Before(o.busyUntil) }
 
 // dialTime is how long to wait for one node's welcome. It grows with the pace,
 // or an overload would have every client dial again at once.
@@ -119,7 +117,7 @@ func (o *operator) cameBack(away time.Duration) {
 }
 
 // welcome reports whether new requests should go here.
-func (o *operator) welcome() bool { return !o.isShunned() }
+func (o *operator) welcome() bool { return !o.isShunned() && !o.outdone() }
 
 func (o *operator) isShunned() bool { return o.pool.Now.Before(o.shunned) }
 
@@ -129,3 +127,5 @@ func (o *operator) dropHeld() {
 		o.gates[class].dropHeld()
 	}
 }
+
+func (o *operator) compareShunned(other *operator) int { return o.shunned.Compare(other.shunned) }

@@ -15,7 +15,7 @@ const (
 	handshakeGrace = 25 * time.Millisecond // and once it has, at the least, for the node's welcome
 
 	surplusDialEvery = time.Second      // for a client that has tried more operators than may be down
-	busyDialEvery    = 10 * time.Second // for one that has a spare, and has been told "busy"
+	busyDialEvery    = 10 * time.Second // for one that holds all its sockets, and has been told "busy"
 	replaceAfter     = time.Second      // of silence, if no other operator will do
 
 	firstTidy   = 700 * time.Millisecond
@@ -43,9 +43,7 @@ func (p *Pool) pick(prefer int, avoid set, w *Waiter) *operator {
 }
 
 // LookEvery is how soon to try again when no operator could be picked.
-func (p *Pool) LookEvery() time.Duration {
-	return (max(p.quickest(), retry.MinPatience) + p.Lag) / 4
-}
+func (p *Pool) LookEvery() time.Duration { return max(p.quickest(), retry.MinPatience) / 4 }
 
 // choose returns the operator to use, or to wait for. It tries the cheapest ways first.
 func (p *Pool) choose(prefer int, avoid set) *operator {
@@ -60,7 +58,7 @@ func (p *Pool) choose(prefer int, avoid set) *operator {
 			}
 		}
 	}
-	lastResorts := slices.SortedStableFunc(slices.Values(p.operators), func(a, b *operator) int { return a.shunned.Compare(b.shunned) })
+	lastResorts := slices.SortedStableFunc(slices.Values(p.operators), (*operator).compareShunned)
 	for _, o := range lastResorts {
 		if !avoid.has(o.number) && o.rouse() {
 			return o
@@ -99,13 +97,13 @@ func (o *operator) mayDial(backoffs time.Duration) bool {
 		return false
 	case len(p.conns)+p.evicted > p.minority() && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
 		return false
-	case len(p.conns) > 1 && p.since(p.lastDial) < busyDialEvery && slices.ContainsFunc(p.operators, (*operator).upAndBusy):
+	case len(p.conns) >= p.mostSockets() && p.since(p.lastDial) < busyDialEvery && slices.ContainsFunc(p.operators, (*operator).upAndBusy):
 		return false
 	}
 	return p.since(o.dialEnded) > backoffs*retry.Backoff(p.random, o.failures+2)
 }
 
-func (o *operator) upAndBusy() bool { return o.busy() && o.conn != nil && !o.conn.silent() }
+func (o *operator) upAndBusy() bool { return o.busyWriting() && o.conn != nil && !o.conn.silent() }
 
 // replaceDeadLink dials again the operator that has been silent longest. A firewall or a change of
 // network can kill a connection and tell neither end. The old one lingers, in case it was only slow.

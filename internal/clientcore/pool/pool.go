@@ -8,7 +8,8 @@
 //	pick.go      which operator to use, and when to dial
 //	sockets.go   how many sockets a client holds, and which gives way
 //	attempt.go   one request at one operator, and what its fate teaches
-//	gate.go      holding requests back from a busy operator
+//	grant.go     what an operator says of its queues, and which operators to prefer
+//	gate.go      holding requests back, to keep within a grant
 //	retrier.go   one request's attempts
 //	call.go      requests with one reply
 //	send.go      direct notes, and whether one is refused or in doubt
@@ -31,9 +32,6 @@ import (
 
 // None stands for no operator.
 const None = -1
-
-// starvedLag is the lateness past which a client allows for its own shortage of CPU, before it calls an operator silent.
-const starvedLag = 200 * time.Millisecond
 
 // A set of operators has bit i for operator i.
 type set uint32
@@ -58,7 +56,6 @@ type Config struct {
 type Pool struct {
 	Config
 	Now time.Time
-	Lag time.Duration // what the client's own shortage of CPU may add to a round trip
 
 	// Sockets, unless it is 0, is the most that the process can spare for this client.
 	Sockets int
@@ -83,9 +80,9 @@ type Pool struct {
 	blamedAt time.Time
 
 	declinedAt time.Time // when an operator last said that it cannot serve; a later "busy" or a saved note voids that
+	queuedAt   time.Time // when an operator last served a request, or told of a queue
 
-	starvedAt  time.Time     // when the client last ran more than starvedLag late
-	starvedFor time.Duration // how long that may have held up an answer
+	waryUntil [classes]time.Time // after a "busy" that no grant explains
 }
 
 // New returns a pool that has dialled nothing yet. It calls dial to start a connection,
@@ -152,10 +149,6 @@ func (p *Pool) Step() time.Time {
 		t := p.timers[0]
 		if t.at.After(p.Now) {
 			return t.at
-		}
-		if late := p.since(t.at); max(p.Lag, late) > starvedLag {
-			p.starvedFor = max(p.ownDelay(), p.Lag, 4*late) // a round trip waits for the CPU several times
-			p.starvedAt = p.Now
 		}
 		p.cancel(t)
 		t.fire()

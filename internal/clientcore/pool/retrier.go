@@ -126,7 +126,7 @@ func (r *retrier) comingIn(a *Attempt) bool { return r.pool.since(a.conn.receivi
 
 func (r *retrier) lastCause() error {
 	if r.heldBy != nil {
-		return cmp.Or(r.heldBy.cause, ErrBusy)
+		return cmp.Or(r.heldBy.cause, r.heldBy.owner.errBusy())
 	}
 	_, trouble := r.pool.troubleSince(r.began)
 	for _, a := range r.open {
@@ -210,7 +210,7 @@ func (r *retrier) checkHopeless() {
 		return
 	}
 	hopeless, err := r.pool.Trouble()
-	if hopeless || r.oneDial && err != ErrUnreachable && err != errQueued {
+	if hopeless || r.oneDial && err != ErrUnreachable && !errors.Is(err, errQueued) {
 		r.giveUp(err)
 	}
 }

@@ -12,28 +12,33 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-type silentSocket struct{}
+// A heldSocket belongs to a process that reads nothing while it is starved.
+type heldSocket struct {
+	keepingSocket
+	pool    *Pool
+	starved bool
+}
 
-func (silentSocket) Write(uint64, *format.Key, codec.Value) {}
-func (silentSocket) Close()                                 {}
+func (s *heldSocket) Held() time.Time {
+	if s.starved {
+		return s.pool.Now
+	}
+	return time.Time{}
+}
 
 func TestAClientBlamesASilentOperatorUnlessItsOwnDelayExplainsThat(t *testing.T) {
-	for stepEvery, want := range map[time.Duration]error{time.Millisecond: ErrUnreachable, 300 * time.Millisecond: ErrUnreachable, time.Second: ErrBusy} {
-		network, err := format.NewNetwork("test", 1, []format.Operator{{Name: "a", Key: format.GenerateKey().Address(), Seeds: []string{"a:1"}}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		config := Config{Network: network, Operators: []int{0}, Timeout: 2 * time.Second}
-		p := New(config, rand.New(rand.NewPCG(1, 1)), func(*Conn) Socket { return silentSocket{} })
-		p.Now = time.Unix(1, 0)
+	for starved, want := range map[bool]error{false: ErrUnreachable, true: ErrBusy} {
+		p := newRig(t, 5, 2*time.Second).Pool
+		p.dial = func(*Conn) Socket { return &heldSocket{pool: p, starved: starved} }
 		var got error
 		p.Post([]format.Note{{}}, false, func(_ int, v Verdict) { got = v.Err })
-		p.conns[0].Opened()
+		conn := p.conns[0]
+		conn.Opened()
 		for p.Step(); got == nil; p.Step() {
-			p.Now = p.Now.Add(stepEvery)
+			p.Now = p.Now.Add(time.Millisecond)
 		}
-		if !errors.Is(got, want) {
-			t.Errorf("with a step every %v, got %v", stepEvery, got)
+		if !errors.Is(got, want) || conn.mute == starved {
+			t.Errorf("starved %v: got %v, and the node is taken for silent: %v", starved, got, conn.mute)
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // A batch takes no further note past either of these.
 const (
-	batchNotes = 256
+	batchNotes = retry.FullBatch
 	batchBytes = 1 << 20
 )
 

@@ -83,7 +83,7 @@ func (c *Conn) grace() time.Duration {
 	if c.roundTrip != 0 {
 		grace = max(handshakeGrace, 6*c.roundTrip)
 	}
-	grace = max(grace, c.pool.quickest()*2/3) + c.pool.Lag
+	grace = max(grace, c.pool.quickest()*2/3)
 	// Each earlier dial that hung makes it longer. Otherwise one slow handshake would set off four more, and on a slow line none would end.
 	for range min(c.hungBefore, 5) {
 		grace *= 3

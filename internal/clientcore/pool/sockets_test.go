@@ -19,6 +19,7 @@ type rig struct {
 	handshake time.Duration
 	frozen    set
 	reply     func(operator int, body codec.Value) codec.Value // nil for no answer
+	grant     func(operator int) *wire.Grant                   // sent ahead of replies, if set
 	most      int                                              // sockets held at once
 }
 
@@ -77,6 +78,9 @@ func (r *rig) serve(c *Conn) {
 		var body codec.Value = &wire.Pong{Voting: true}
 		if _, ping := request.Body.(*wire.Ping); !ping {
 			body = r.reply(c.Operator, request.Body)
+		}
+		if body != nil && r.grant != nil {
+			c.Heard(wire.Reply{Body: r.grant(c.Operator)}, nil)
 		}
 		if body != nil {
 			c.Heard(wire.Reply{ID: request.ID, Body: body}, nil)

@@ -3,7 +3,6 @@ package pool
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
@@ -18,7 +17,11 @@ var (
 	ErrClosed      = errors.New("the client or writer is closed")
 )
 
-var errQueued = fmt.Errorf("%w: it waited behind other requests, at an operator or in this program", ErrBusy)
+// These are busy with no operator's saying so.
+var (
+	errQueued = fmt.Errorf("%w: it waited behind other requests", ErrBusy)
+	errBehind = fmt.Errorf("%w, in this program, which is short of CPU", errQueued)
+)
 
 // timeout marks the last failure of a request that ran out of time as ErrTimeout.
 type timeout struct{ error }
@@ -47,14 +50,13 @@ func (p *Pool) troubleSince(began time.Time) (hopeless bool, err error) {
 		}
 		if answered && saysBusy(problem) {
 			busy = fmt.Errorf("%w: operator %d: %w", ErrBusy, o.number, problem)
-		} else if o.busy() && o.ready() {
-			busy = fmt.Errorf("%w: operator %d", ErrBusy, o.number)
+		} else if o.ready() && (o.busy(notesClass) || o.busy(chainClass) || o.busy(readClass)) {
+			busy = o.errBusy()
 		}
 	}
-	hadQueue := func(o *operator) bool { return o.hadQueue(began) }
 	outage := p.declinedAt.After(began.Add(-p.Timeout / 2))
-	if busy == nil && !outage && slices.ContainsFunc(p.operators, hadQueue) {
-		busy = errQueued
+	if busy == nil && !outage {
+		busy = p.queueSince(began)
 	}
 	if refusals == 0 && busy != nil {
 		return false, busy
@@ -62,24 +64,32 @@ func (p *Pool) troubleSince(began time.Time) (hopeless bool, err error) {
 	return refusals > len(p.operators)/2, err
 }
 
-// hadQueue reports whether requests have most likely spent the time since began in a queue for this operator.
-// That can happen before it has said "busy", and in the client's own process.
-func (o *operator) hadQueue(began time.Time) bool {
-	p, c := o.pool, o.conn
-	ownDelay := p.ownDelay()
-	if c == nil || p.since(c.heard) > p.Timeout/2+ownDelay { // the client's own delay does not explain this silence
-		return false
+// queueSince returns the queue in which requests have spent the time since began, or nil if none has shown itself.
+func (p *Pool) queueSince(began time.Time) error {
+	running := false
+	for _, c := range p.conns {
+		if c.owner.dialing == c {
+			running = running || c.owner.failures == 0 && p.since(c.began) < p.Timeout/2
+			continue
+		}
+		if p.since(c.socket.Held()) <= 0 && p.since(c.heard) > heardWithin {
+			return errBehind
+		}
+		if c.silence() > p.Timeout/2 {
+			continue
+		}
+		running = true
+		if c.heard.After(began) && tellsOfQueue(&c.owner.grant) {
+			return c.owner.errBusy()
+		}
+		if !c.granted && c.load[notesClass] > batchNotes { // such a node would not tell of its queue
+			return errQueued
+		}
 	}
-	moved := func(g gate) bool { return g.served.After(began) || g.busyUntil.After(began) }
-	return ownDelay > 0 || c.load[notesClass] > batchNotes || c.calls >= wire.MaxOpen/2 || slices.ContainsFunc(o.gates[:], moved)
-}
-
-// ownDelay is how long an answer may wait to be read in a client that is short of CPU, or 0 if it is not.
-func (p *Pool) ownDelay() time.Duration {
-	if p.since(p.starvedAt) > p.Timeout {
-		return 0
+	if running && p.queuedAt.After(began) {
+		return errQueued
 	}
-	return p.starvedFor
+	return nil
 }
 
 // Explain returns the likeliest reason that requests are not getting through.
@@ -88,7 +98,7 @@ func (p *Pool) Explain() error {
 	if hopeless {
 		return err
 	}
-	saidBusy := errors.Is(err, ErrBusy) && err != errQueued
+	saidBusy := errors.Is(err, ErrBusy) && !errors.Is(err, errQueued)
 	if p.since(p.blamedAt) < p.Timeout && !saidBusy {
 		err = p.blamed
 	}

@@ -58,7 +58,8 @@ type Situation struct {
 	// Of the attempt's operator.
 	Patience time.Duration // about the p99 of its writes
 	Silent   bool          // it has not answered a ping in time
-	Busy     bool          // it said so lately
+	Busy     bool          // it has told of a queue, or said "busy" lately
+	Outdone  bool          // another answers far better
 	Unserved time.Duration // for how long it has finished nothing, although it was asked
 
 	Timeout     time.Duration // of the whole request
@@ -121,6 +122,8 @@ func whileUnanswered(s Situation) Action {
 		return Leave // this adds no load, so it needs no budget
 	case age >= (wire.DoubtAfter+s.Patience)<<doubling:
 		return Leave // a running node would have answered by now
+	case s.Outdone && s.Kind != LongPoll && s.Earlier == 0 && age >= MinPatience:
+		return Leave // only what was on its way moves, so this needs no budget either
 	case s.Kind == Chain, s.Busy:
 		return Wait
 	case s.Kind == Notes && s.ResendEvery > 0 && age >= s.ResendEvery:

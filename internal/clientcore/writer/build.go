@@ -11,10 +11,6 @@ import (
 // fullPause is how long payments to a full recipient stay out of transitions.
 const fullPause = 500 * time.Millisecond
 
-// manyPayments is how many are worth a transition even at a busy operator.
-// Gathering more would save it little, and large batches make everyone wait.
-const manyPayments = 100
-
 // A Draft is a transition that the host is putting together.
 type Draft interface {
 	// Pay books a payment, or returns why it is refused. If it does not fit, it waits for the next transition.
@@ -69,7 +65,7 @@ func (m *Machine) build() time.Duration {
 	var next *Transition
 	wait := m.due()
 	if wait <= 0 {
-		next, wait = m.draft(), payEvery
+		next, wait = m.draft(), leastSpacing
 	}
 	if next == nil && len(m.payments.refusals) == 0 {
 		return wait
@@ -109,18 +105,17 @@ func (m *Machine) Stored(err error) {
 
 // due returns how long until the next transition should be made.
 func (m *Machine) due() time.Duration {
-	if !m.Writable() || len(m.pipeline) >= m.route.depth || m.payments.hearingOut || m.claim.presumed && len(m.pipeline) > 0 {
+	if !m.Writable() || len(m.pipeline) >= m.route.depth() || m.payments.hearingOut || m.claim.presumed && len(m.pipeline) > 0 {
 		return Never
 	}
-	switch queued := len(m.payments.queue); {
+	queued := len(m.payments.queue)
+	switch {
 	case queued == 0:
 		return m.host.Due()
 	case queued >= min(m.MaxPayments, format.MaxOutputs) && len(m.payments.postponed) == 0:
 		return 0
-	case queued >= manyPayments:
-		return min(m.host.Due(), payEvery-m.since(m.lastPaid))
 	}
-	return min(m.host.Due(), m.route.delay.spacing()-m.since(m.lastPaid))
+	return min(m.host.Due(), spacing(&m.route.grant, queued)-m.since(m.lastPaid))
 }
 
 // draft has the host book the next transition, or returns nil if it would be empty.

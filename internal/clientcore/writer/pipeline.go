@@ -69,6 +69,9 @@ func (m *Machine) sendPipeline() (wait time.Duration) {
 				wait = again
 			}
 		}
+		if r.picked {
+			r.grant = p.Terms(r.operator)
+		}
 		for _, t := range m.sendable() {
 			if r.picked && t.attempt == nil && !t.unstored {
 				m.submit(p, t)
@@ -86,7 +89,7 @@ func (m *Machine) sendable() []*Transition {
 			t.bytes = t.Signed.Size()
 		}
 		bytes += t.bytes
-		if i == m.route.depth || i >= minDepth && bytes > maxFlightBytes {
+		if i == m.route.depth() || i >= minDepth && bytes > maxFlightBytes {
 			return m.pipeline[:i]
 		}
 	}
@@ -117,7 +120,6 @@ func (m *Machine) answered(t *Transition, claim format.Claim, a *pool.Attempt, a
 			err = stretch.Verify(m.Network, m.Key.Address())
 		}
 		if err == nil {
-			m.route.delay.observe(m.since(a.Sent))
 			m.Learn(stretch.Headers)
 			return
 		}
@@ -193,7 +195,7 @@ func (m *Machine) commit(n int) {
 		if m.claim.presumed {
 			m.claim.presumed, m.claim.granted = false, true
 		}
-		m.route.committed()
+		m.route.failures = 0
 	}
 	m.pipeline = slices.Delete(m.pipeline, 0, n)
 }

@@ -18,21 +18,16 @@ type route struct {
 	notBefore time.Time
 	waiter    pool.Waiter
 
-	// A busy operator halves how many transitions may be in flight, and commits
-	// raise that again. Payments gather meanwhile, so it gets fewer and fuller ones.
-	depth   int
-	commits int
-	delay   commitDelay
+	grant wire.Grant // the operator's, as of the last look at the pool
 }
 
-const (
-	minDepth    = 2
-	maxDepth    = wire.MaxPipeline
-	deepenEvery = 4 // commits
+// More would only wait at a busy operator, until that refused it and all had to be sent again.
+const maxFlightBytes = 8 << 20
 
-	// More would only wait at a busy operator, until that refused it and all had to be sent again.
-	maxFlightBytes = 8 << 20
-)
+const minDepth = 2
+
+// depth returns how many transitions may be in flight. Payments gather meanwhile, so a busy operator gets fewer and fuller ones.
+func (r *route) depth() int { return retry.Size(wire.ChainClass, r.grant.Windows[wire.ChainClass]) }
 
 // Operator returns the operator that the writer calls, or pool.None.
 func (m *Machine) Operator() int { return m.route.operator }
@@ -52,7 +47,6 @@ func (m *Machine) pickRoute(p *pool.Pool) time.Duration {
 	}
 	if operator != r.operator {
 		m.unsend(0)
-		r.delay = commitDelay{}
 	}
 	r.operator, r.picked = operator, true
 	return 0
@@ -63,20 +57,11 @@ func (m *Machine) routeFailed(action retry.Action) {
 	r := &m.route
 	r.picked = false
 	if action == retry.Hold { // the pool keeps the time
-		r.depth = max(min(r.depth, len(m.pipeline))/2, minDepth)
 		return
 	}
 	r.failures++
 	if action != retry.Leave || r.failures > 1 {
 		r.notBefore = m.Now.Add(retry.Backoff(m.random, r.failures))
-	}
-}
-
-func (r *route) committed() {
-	r.failures = 0
-	r.commits++
-	if r.commits%deepenEvery == 0 {
-		r.depth = min(r.depth+1, maxDepth)
 	}
 }
 

@@ -1,35 +1,24 @@
 package writer
 
-import "time"
+import (
+	"time"
 
-// Each transition costs every node about as much as 20 notes, so a writer
-// spaces them out. The first after a pause never waits.
-const (
-	payEvery     = 5 * time.Millisecond
-	busyPayEvery = 12 * time.Millisecond
-	maxPayEvery  = 100 * time.Millisecond
-	usualQueue   = 20 * time.Millisecond // that a healthy operator may add to a commit
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A commitDelay tells queueing from distance: the fastest commit shows the distance.
-//
-// Waiting to be told "busy" is not enough. A node shares its time fairly, so it says that only to its
-// heaviest desks, while the small transitions of all the others keep it overloaded. See journal/client-core.md.
-type commitDelay struct{ fastest, usual time.Duration }
+const (
+	// leastSpacing is about one round of a node. Transitions that are closer than that share its signature anyway.
+	leastSpacing = 4 * time.Millisecond
+	mostSpacing  = 100 * time.Millisecond
+	// fixedCost is what a transition costs every node besides its payments, counted in payments.
+	fixedCost = 20
+)
 
-func (c *commitDelay) observe(took time.Duration) {
-	if c.fastest == 0 {
-		c.fastest, c.usual = took, took
-	}
-	c.fastest = min(took, c.fastest+(took-c.fastest)/1024) // it drifts up, in case the network has changed
-	c.usual += (took - c.usual) / 8
-}
-
-// spacing grows with a standing queue, so that a busy operator gets fewer and fuller transitions.
+// spacing returns how long after the last transition the queued payments may go. The first after a pause never waits.
 //
-// Transitions are nearly a third of a busy node's work, so even a short queue is worth a little more spacing.
-// Past that it stays level for a while, or every brief pause of the nodes would hold payments up twice.
-func (c *commitDelay) spacing() time.Duration {
-	queue := c.usual - c.fastest
-	return min(max(payEvery, min(2*queue, busyPayEvery), queue-usualQueue), maxPayEvery)
+// The wait is in proportion to what the transition would cost: to the time that work now spends in
+// the operator's queues, and to the part of the transition's cost that more payments could share.
+func spacing(grant *wire.Grant, queued int) time.Duration {
+	queues := grant.Windows[wire.ChainClass].Queued.Duration() + grant.Delay()
+	return min(leastSpacing+queues, mostSpacing) * fixedCost / time.Duration(fixedCost+queued)
 }

@@ -3,29 +3,35 @@ package writer
 import (
 	"testing"
 	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
-func TestOnlyAQueueSpacesTransitionsOut(t *testing.T) {
+// An idleHost wants no transition for reasons of its own.
+type idleHost struct{ Host }
+
+func (idleHost) Due() time.Duration { return Never }
+
+func TestPaymentsWaitInProportionToWhatTheirTransitionCosts(t *testing.T) {
 	const ms = time.Millisecond
+	queue := [wire.Classes]wire.Window{wire.ChainClass: {Queued: 40}}
+	polls := [wire.Classes]wire.Window{wire.ReadClass: {Queued: 200}}
 	for name, c := range map[string]struct {
-		first, later time.Duration
-		commits      int
-		least, most  time.Duration
+		grant    wire.Grant
+		payments int
+		want     time.Duration
 	}{
-		"a far operator":   {150 * ms, 150 * ms, 50, payEvery, payEvery},
-		"a prompt one":     {3 * ms, 5 * ms, 50, payEvery, payEvery},
-		"the usual peak":   {4 * ms, 25 * ms, 50, busyPayEvery, busyPayEvery},
-		"one slow commit":  {4 * ms, 150 * ms, 1, payEvery, busyPayEvery},
-		"a standing queue": {4 * ms, 80 * ms, 50, 40 * ms, 60 * ms},
-		"an overload":      {4 * ms, time.Second, 50, maxPayEvery, maxPayEvery},
+		"a prompt operator":            {wire.Grant{}, fixedCost, leastSpacing / 2},
+		"one that holds polls back":    {wire.Grant{Windows: polls}, fixedCost, leastSpacing / 2},
+		"queues, wherever they are":    {wire.Grant{Windows: queue, Disk: 4, Peers: 16}, fixedCost, (leastSpacing + 60*ms) / 2},
+		"an overload":                  {wire.Grant{Peers: 1000}, fixedCost, mostSpacing / 2},
+		"many payments in an overload": {wire.Grant{Peers: 1000}, 9 * fixedCost, mostSpacing / 10},
+		"a full transition":            {wire.Grant{Peers: 1000}, 1000, 0},
 	} {
-		var delay commitDelay
-		delay.observe(c.first)
-		for range c.commits {
-			delay.observe(c.later)
-		}
-		if got := delay.spacing(); got < c.least || got > c.most {
-			t.Errorf("%s: transitions are %v apart", name, got)
+		m := New(Config{MaxPayments: 1000}, idleHost{}, nil, nil)
+		m.claim.phase, m.route.grant, m.payments.queue = held, c.grant, make([]*Payment, c.payments)
+		if got := m.due(); got != c.want {
+			t.Errorf("%s: they wait %v, and not %v", name, got, c.want)
 		}
 	}
 }

@@ -64,6 +64,12 @@ func fill(t *rapid.T, v reflect.Value, required bool) {
 	case reflect.String:
 		v.SetString(rapid.StringN(0, 4, -1).Draw(t, "text"))
 	case reflect.Array:
+		if v.Type().Elem().Kind() == reflect.Struct {
+			for i := range v.Len() {
+				fill(t, v.Index(i), false)
+			}
+			return
+		}
 		reflect.Copy(v, reflect.ValueOf(bytes.Repeat([]byte{rapid.Byte().Draw(t, "bytes")}, v.Len())))
 	case reflect.Slice:
 		for i := range rapid.IntRange(0, 2).Draw(t, "length") {

@@ -78,7 +78,7 @@ type Welcome struct{ Challenge format.Challenge }
 func (m *Welcome) Code(c *codec.Coder) { m.Challenge.Code(c) }
 
 // Follow asks for news of the network, which comes with ID 0. All the format.Handovers come at once,
-// and again after a new one, ahead of any reply that the new key has signed.
+// and again after a new one, ahead of any reply that the new key has signed. With the id FollowGrants, Grants come too.
 type Follow struct {
 	Redirects bool // the client can dial an operator's other nodes, and takes Redirects too
 }
@@ -164,7 +164,7 @@ type Reply struct {
 var replyBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Welcome{}, 2: &Problem{}, 3: &Pong{}, 4: &Receipts{}, 5: &Page{}, 6: &Claimed{},
 	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{}, 12: &Redirect{},
-	13: &KeptPage{}, 14: &format.Handovers{}, 15: &Standing{},
+	13: &KeptPage{}, 14: &format.Handovers{}, 15: &Standing{}, 16: &Grant{},
 })
 
 // Code implements codec.Value.

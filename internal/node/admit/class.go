@@ -53,14 +53,15 @@ type Price struct {
 	Class Class
 	Cost  time.Duration
 	Bytes int
+	Units int // of its connection's window
 }
 
 // PriceOf prices a request. It checks nothing, and so costs next to nothing.
 func PriceOf(body codec.Value) Price {
-	p := Price{Class: Read, Cost: signatureCost, Bytes: requestBytes}
+	p := Price{Class: Read, Cost: signatureCost, Bytes: requestBytes, Units: 1}
 	switch m := body.(type) {
 	case *wire.Send:
-		p.Class = Send
+		p.Class, p.Units = Send, len(m.Notes)
 		p.Cost = time.Duration(1+len(m.Notes)) * noteCost
 		p.Bytes += format.SizeOf(m.Notes)
 	case *wire.Submit:

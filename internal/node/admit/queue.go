@@ -23,6 +23,7 @@ type Job[T any] struct {
 	Price
 	Token format.TokenID
 	Conn  uint64
+	Tab   *Tab // of that connection; may be nil
 	Value T
 	Since time.Duration // when it was pushed
 }
@@ -37,7 +38,7 @@ type entry[T any] struct {
 type class[T any] struct {
 	flow[T]
 	oldest, newest *entry[T]
-	returns        returns
+	gauge          gauge
 }
 
 // A Queue is the waiting jobs. The zero Queue is empty.
@@ -51,6 +52,9 @@ type Queue[T any] struct {
 	refused *flow[T] // the connection whose job was last refused, until it has none left
 	count   int
 	bytes   int
+
+	observed    time.Duration
+	disk, peers average // waits
 }
 
 // Len counts the waiting jobs.
@@ -74,6 +78,11 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 	conn := q.flowUnder(token, flowID{class: job.Class, token: job.Token, conn: job.Conn, ofConn: true})
 	e := &entry[T]{Job: job, flow: conn, older: c.newest}
 	conn.push(e)
+	c.gauge.units += job.Units
+	if conn.waiting == 1 {
+		c.gauge.conns++
+		e.keepTab()
+	}
 	if c.newest == nil {
 		c.oldest = e
 	} else {
@@ -89,7 +98,7 @@ func (q *Queue[T]) Passes(now time.Duration, price Price, load Load) bool {
 	if q.count > 0 || !q.elastic.permits(now, policies[price.Class], load) {
 		return false
 	}
-	q.classes[price.Class].returns.served(now, price.Cost)
+	q.classes[price.Class].gauge.served += price.Units
 	q.elastic.served(now, policies[price.Class], price.Cost)
 	return true
 }
@@ -102,13 +111,13 @@ func (q *Queue[T]) Take(now time.Duration, load Load) (job Job[T], found bool) {
 	}
 	token := q.nextUnder(&c.flow)
 	conn := q.nextUnder(token)
-	job = q.remove(conn.first)
+	job = q.remove(now, conn.first)
 	token.charge(job.Cost)
 	c.charge(job.Cost)
 	c.place = max(c.place, q.served) // nor while it is passed over
 	q.served = c.place
 	c.place += job.Cost / policies[job.Class].weight
-	c.returns.served(now, job.Cost)
+	c.gauge.served += job.Units
 	q.elastic.served(now, policies[job.Class], job.Cost)
 	return job, true
 }
@@ -132,8 +141,8 @@ func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Durati
 	if q.refused == nil {
 		return job, 0, false
 	}
-	job = q.remove(q.refused.first)
-	return job, q.classes[job.Class].returns.book(now, job.Cost), true
+	job = q.remove(now, q.refused.first)
+	return job, q.classes[job.Class].gauge.retryAfter(), true
 }
 
 // overdue returns a connection whose first job has run out of patience. In a full queue it looks in the class
@@ -162,9 +171,17 @@ func (q *Queue[T]) overdue(now time.Duration) *flow[T] {
 }
 
 // remove takes out an entry that is the first of its connection.
-func (q *Queue[T]) remove(e *entry[T]) Job[T] {
+func (q *Queue[T]) remove(now time.Duration, e *entry[T]) Job[T] {
 	c := &q.classes[e.Class]
 	e.flow.pop()
+	c.gauge.units -= e.Units
+	if e.flow.waiting == 0 {
+		c.gauge.conns--
+	}
+	if e.Tab != nil {
+		e.Tab.last[e.Class] = now - e.Since
+	}
+	e.keepTab()
 	if e.older == nil {
 		c.oldest = e.newer
 	} else {
@@ -178,4 +195,16 @@ func (q *Queue[T]) remove(e *entry[T]) Job[T] {
 	q.count--
 	q.bytes -= e.Bytes
 	return e.Job
+}
+
+// keepTab records which job of the entry's connection now waits longest.
+func (e *entry[T]) keepTab() {
+	if e.Tab == nil {
+		return
+	}
+	first := e.flow.first
+	e.Tab.waits[e.Class] = first != nil
+	if first != nil {
+		e.Tab.oldest[e.Class] = first.Since
+	}
 }

@@ -11,7 +11,7 @@ import (
 const ms = time.Millisecond
 
 func job(class Class, token byte, conn uint64, cost time.Duration) Job[int] {
-	return Job[int]{Price: Price{Class: class, Cost: cost}, Token: format.TokenID{token}, Conn: conn}
+	return Job[int]{Price: Price{Class: class, Cost: cost, Units: 1}, Token: format.TokenID{token}, Conn: conn}
 }
 
 // serve takes jobs for a second of their cost, and puts each back. It returns the cost served by key.
@@ -88,6 +88,7 @@ func TestOnlyTheHeavyAreRefusedAndTheyComeBackSpreadOut(t *testing.T) {
 		if now%(4*ms) == 0 {
 			q.Push(now, job(Send, 2, 2, ms))
 		}
+		q.Observe(now, Load{})
 		q.Take(now, Load{})
 		for j, wait, found := q.Refuse(now); found; j, wait, found = q.Refuse(now) {
 			if j.Token[0] == 2 || wait < leastRetry || wait > mostRetry {

@@ -38,6 +38,7 @@ type Meter struct {
 	declined               map[wire.Reason]prometheus.Counter
 	ack, commit, syncs     prometheus.Histogram
 	waits, turns           prometheus.Histogram
+	disk, peers, window    prometheus.Gauge
 
 	mu     sync.Mutex
 	totals Traffic
@@ -60,6 +61,9 @@ func New() *Meter {
 	m.syncs = histogram("noterelay_sync_seconds", "Writing and syncing one round.")
 	m.waits = histogram("noterelay_admission_wait_seconds", "How long the first request of each batch waited to be admitted.")
 	m.turns = histogram("noterelay_turn_seconds", "One turn of the loop. The rate of its sum is the share of the time that the loop is busy.")
+	delays := add.NewGaugeVec(prometheus.GaugeOpts{Name: "noterelay_delay_seconds", Help: "How long admitted work waits, as clients are told."}, []string{"for"})
+	m.disk, m.peers = delays.WithLabelValues("disk"), delays.WithLabelValues("peers")
+	m.window = add.NewGauge(prometheus.GaugeOpts{Name: "noterelay_window_notes", Help: "The notes that each connection may have unanswered."})
 	declined := add.NewCounterVec(prometheus.CounterOpts{Name: "noterelay_declined_total", Help: "Replies that decline a request."}, []string{"reason"})
 	for reason, label := range reasonLabels {
 		m.declined[reason] = declined.WithLabelValues(label)
@@ -72,6 +76,13 @@ func (m *Meter) Synced(took time.Duration) { m.syncs.Observe(took.Seconds()) }
 
 // Admitted counts a request that waited this long for admission.
 func (m *Meter) Admitted(waited time.Duration) { m.waits.Observe(waited.Seconds()) }
+
+// Granted shows what clients are being told.
+func (m *Meter) Granted(grant wire.Grant) {
+	m.disk.Set(grant.Disk.Duration().Seconds())
+	m.peers.Set(grant.Peers.Duration().Seconds())
+	m.window.Set(float64(grant.Windows[wire.NotesClass].Size))
+}
 
 // Turned counts a turn of the loop.
 func (m *Meter) Turned(took time.Duration) { m.turns.Observe(took.Seconds()) }

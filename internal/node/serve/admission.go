@@ -28,13 +28,18 @@ func (st *station) offer(c *client, r *wire.Request) {
 		st.admit(c, r, price.Cost, 0)
 		return
 	}
-	st.queue.Push(st.clock(), admit.Job[request]{Price: price, Token: c.token.ID, Conn: c.id, Value: request{c, *r}})
+	st.queue.Push(st.clock(), admit.Job[request]{Price: price, Token: c.token.ID, Conn: c.id, Tab: &c.tab, Value: request{c, *r}})
 	if st.queue.Full() {
 		st.refuseOverdue()
 	}
 }
 
 func (st *station) admitWaiting() {
+	_, load := st.room()
+	load.Stalled = st.server.Loop.Stalled()
+	if st.queue.Observe(st.clock(), load) {
+		st.server.Meter.Granted(st.queue.Grant(st.clock(), new(admit.Tab)))
+	}
 	for room, load := st.room(); room; room, load = st.room() {
 		job, found := st.queue.Take(st.clock(), load)
 		if !found {

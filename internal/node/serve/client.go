@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -30,6 +31,8 @@ type client struct {
 	keys     map[format.Credential]bool
 	replies  []wire.Reply
 	owed     owed
+	tab      admit.Tab
+	granted  *wire.Grant // last; nil unless it has asked for them
 
 	frameRoom int64       // that it holds
 	deadline  *time.Timer // for the large frame that it sends, or for reading its replies
@@ -117,7 +120,7 @@ func (c *client) takeAll(requests wire.Requests) {
 	c.expect(requests)
 	for i := range requests {
 		if follow, ok := requests[i].Body.(*wire.Follow); ok {
-			c.follow(follow)
+			c.follow(requests[i].ID, follow)
 		} else if problem := c.take(&requests[i]); problem != nil {
 			c.decline(&requests[i], problem)
 		}

@@ -26,7 +26,10 @@ func (s *Server) seatOfPeer(conn *transport.Conn, hello *wire.Hello) (*format.Te
 }
 
 // follow starts telling the client of handovers, and of better nodes if it wants that.
-func (c *client) follow(request *wire.Follow) {
+func (c *client) follow(id uint64, request *wire.Follow) {
+	if id == wire.FollowGrants && c.granted == nil {
+		c.granted = new(wire.Grant)
+	}
 	c.affinity.steerable.Store(request.Redirects)
 	if !c.following {
 		c.following = true

@@ -1,6 +1,8 @@
 package serve
 
 import (
+	"slices"
+
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -64,6 +66,7 @@ func (c *client) write() {
 		return
 	}
 	st := c.station
+	c.grant()
 	for rest := c.replies; len(rest) > 0; rest = rest[len(st.frame):] {
 		st.frame = firstFrame(rest)
 		st.encoder.Reset()
@@ -77,6 +80,17 @@ func (c *client) write() {
 	c.replies = c.replies[:0]
 	if cap(c.replies) > keptReplies {
 		c.replies = nil
+	}
+}
+
+// grant puts the connection's grant ahead of its replies, if that has changed.
+func (c *client) grant() {
+	if c.granted == nil || len(c.replies) == 0 {
+		return
+	}
+	if grant := c.station.queue.Grant(c.station.clock(), &c.tab); grant != *c.granted {
+		*c.granted = grant
+		c.replies = slices.Insert(c.replies, 0, wire.Reply{Body: c.granted})
 	}
 }
 

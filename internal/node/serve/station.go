@@ -36,7 +36,7 @@ type station struct {
 	clients   map[uint64]*client
 	queue     admit.Queue[request]
 	batch     loop.Batch
-	stalled bool // the loop waits for its disk
+	stalled   bool      // the loop waits for its disk
 	unwritten []*client // that have replies
 
 	// These save allocations.

@@ -1,0 +1,98 @@
+package pool
+
+import (
+	"fmt"
+	"slices"
+
+	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// ailing is the delay from which it is worth a handshake to learn whether a further operator does better.
+const ailing = 4 * retry.Noticeable
+
+// ungranted holds until a connection's first grant.
+var ungranted = func() (windows [classes]wire.Window) {
+	for class, size := range wire.Widest {
+		windows[class].Size = size
+	}
+	return windows
+}()
+
+func tellsOfQueue(grant *wire.Grant) bool {
+	return grant.Delay() >= retry.Noticeable || slices.ContainsFunc(grant.Windows[:], retry.Queued)
+}
+
+func (c *Conn) takeGrant(grant *wire.Grant) {
+	p, o := c.pool, c.owner
+	if o.conn != c {
+		return
+	}
+	o.grant, c.granted = *grant, true
+	if tellsOfQueue(grant) {
+		p.queuedAt = p.Now
+	}
+	for class := range o.gates {
+		o.gates[class].stir()
+	}
+	if grant.Delay() >= retry.Noticeable && len(c.open) > 0 && !o.outdone() {
+		o.compare()
+	}
+}
+
+// compare asks how the other operators are doing. Each answer to a ping comes with a grant.
+func (o *operator) compare() {
+	p := o.pool
+	for _, other := range p.operators {
+		promising := other.answers() && other != o && !other.isShunned() && other.grant.Delay() < ailing
+		if promising || other.dialing != nil && !other.dialing.hangs() {
+			return
+		}
+	}
+	if o.grant.Delay() < ailing {
+		return
+	}
+	for _, other := range p.operators {
+		if other.conn == nil && !other.isShunned() && retry.Outdone(o.grant.Delay(), other.grant.Delay()) && other.mayDial(16) {
+			other.startDial("")
+			return
+		}
+	}
+}
+
+// outdone reports whether a connected operator has told of far shorter waits than this one did.
+func (o *operator) outdone() bool {
+	delay := o.grant.Delay()
+	return delay >= retry.Noticeable && o.conn != nil && slices.ContainsFunc(o.pool.operators, func(other *operator) bool {
+		return other.conn != nil && other.conn.granted && !other.conn.mute && !other.isShunned() && retry.Outdone(delay, other.grant.Delay())
+	})
+}
+
+// busy reports whether the operator has a queue for a class, or has lately refused one of it.
+func (o *operator) busy(class class) bool {
+	p, g := o.pool, &o.gates[class]
+	return p.Now.Before(g.busyUntil) || o.conn != nil && p.since(o.conn.heard) < busyMemory && retry.Queued(g.window())
+}
+
+func (o *operator) busyWriting() bool { return o.busy(notesClass) || o.busy(chainClass) }
+
+// errBusy says where requests wait, as far as the operator has told.
+func (o *operator) errBusy() error {
+	if o.conn == nil || !o.conn.granted {
+		return fmt.Errorf("%w: operator %d", ErrBusy, o.number)
+	}
+	g := &o.grant
+	queued := max(g.Windows[notesClass].Queued, g.Windows[chainClass].Queued, g.Windows[readClass].Queued)
+	return fmt.Errorf("%w: at operator %d, requests wait %d ms to be admitted, %d ms for its disk and %d ms for the other operators",
+		ErrBusy, o.number, queued, g.Disk, g.Peers)
+}
+
+// Terms returns what an operator grants a writer. A refusal that no grant explains counts as a long queue.
+func (p *Pool) Terms(operator int) wire.Grant {
+	o := p.operator(operator)
+	grant := o.grant
+	if p.Now.Before(p.waryUntil[chainClass]) {
+		grant.Windows[chainClass] = wire.Window{Queued: wire.ToMillis(ailing)}
+	}
+	return grant
+}

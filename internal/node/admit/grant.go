@@ -1,0 +1,100 @@
+package admit
+
+import (
+	"math"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+const (
+	// memory is how long the averages behind a grant remember. A pause much shorter than this hardly shows.
+	memory      = 400 * time.Millisecond
+	sampleEvery = 2 * time.Millisecond
+	// The bounds of the wait that a refusal names.
+	leastRetry = 20 * time.Millisecond
+	mostRetry  = time.Second
+)
+
+// windowed is the class whose queue sets each window.
+var windowed = [wire.Classes]Class{wire.NotesClass: Send, wire.ChainClass: Transition, wire.ReadClass: Read}
+
+// A Tab records how long one connection's requests wait for admission.
+type Tab struct {
+	last   [classes]time.Duration // the wait of the one that last left the queue
+	oldest [classes]time.Duration // when the first of those that wait came
+	waits  [classes]bool
+}
+
+// An average fades over memory.
+type average float64
+
+func (a *average) add(sample float64, elapsed time.Duration) {
+	*a += (average(sample) - *a) * average(min(elapsed, memory)) / average(memory)
+}
+
+// A gauge follows one class's queue.
+type gauge struct {
+	served, units, conns int // served is since the last Observe, and the others wait
+
+	rate  average // units served a second
+	wait  average // of the oldest job, in seconds
+	users average // connections that wait
+}
+
+// Observe samples the queue and the load. Call it every few milliseconds while there is work.
+// It reports whether it was time for a sample.
+func (q *Queue[T]) Observe(now time.Duration, load Load) bool {
+	elapsed := now - q.observed
+	if elapsed < sampleEvery {
+		return false
+	}
+	q.observed = now
+	q.disk.add(float64(min(load.Stalled, time.Second)), elapsed)
+	q.peers.add(float64(min(load.Backlog, time.Second)), elapsed)
+	for i := range q.classes {
+		c := &q.classes[i]
+		c.gauge.rate.add(float64(c.gauge.served)/elapsed.Seconds(), elapsed)
+		c.gauge.wait.add(c.longestWait(now).Seconds(), elapsed)
+		c.gauge.users.add(float64(c.gauge.conns), elapsed)
+		c.gauge.served = 0
+	}
+	return true
+}
+
+func (c *class[T]) longestWait(now time.Duration) time.Duration {
+	if c.oldest == nil {
+		return 0
+	}
+	return now - c.oldest.Since
+}
+
+// Grant returns what to tell a connection.
+func (q *Queue[T]) Grant(now time.Duration, tab *Tab) wire.Grant {
+	grant := wire.Grant{Disk: wire.ToMillis(time.Duration(q.disk)), Peers: wire.ToMillis(time.Duration(q.peers))}
+	for i, class := range windowed {
+		c := &q.classes[class]
+		size := min(max(c.gauge.window(policies[class].patience/2), float64(wire.Narrowest[i])), float64(wire.Widest[i]))
+		queued := min(tab.last[class], c.longestWait(now))
+		if tab.waits[class] {
+			queued = max(queued, now-tab.oldest[class])
+		}
+		grant.Windows[i] = wire.Window{Size: uint32(size), Queued: wire.ToMillis(queued)}
+	}
+	return grant
+}
+
+// window aims the queue at a target. When it is that long, each waiting connection gets its part of
+// what is served in that time. A shorter queue widens the window, and a longer one
+// narrows it, by the root of their ratio. By the ratio itself, the windows of far clients would swing.
+func (g *gauge) window(target time.Duration) float64 {
+	const shortest = 1e-15
+	part := float64(max(g.rate, 1)) * target.Seconds() / float64(max(g.users, 1))
+	return part * math.Sqrt(target.Seconds()/float64(max(g.wait, shortest)))
+}
+
+// retryAfter is how long what waits will take.
+func (g *gauge) retryAfter() time.Duration {
+	takes := float64(g.units) / float64(max(g.rate, 1))
+	return max(time.Duration(min(takes, mostRetry.Seconds())*float64(time.Second)), leastRetry)
+}

@@ -1,0 +1,90 @@
+package admit
+
+import (
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A sender has an endless backlog, and keeps within its window.
+type sender struct {
+	tab    Tab
+	window wire.Window
+	load   int
+}
+
+type answer struct {
+	to     *sender
+	notes  int
+	window wire.Window
+}
+
+// The node's speed is unknown to it, and changes. After a second at each speed, it must be kept busy and refuse nothing.
+func TestWindowsKeepAQueueShortAndNeverEmpty(t *testing.T) {
+	for _, conns := range []int{1, 10, 100} {
+		for _, roundTrip := range []time.Duration{2 * ms, 100 * ms} {
+			var q Queue[int]
+			senders, answers := make([]sender, conns), map[time.Duration][]answer{}
+			reply := func(now time.Duration, j Job[int]) {
+				s := &senders[j.Value]
+				answers[now+roundTrip] = append(answers[now+roundTrip], answer{s, j.Units, q.Grant(now, &s.tab).Windows[wire.NotesClass]})
+			}
+			now := time.Duration(0)
+			for _, notesPerMs := range []int{50, 10, 40} {
+				served, refused, credit := 0, 0, 0
+				for began := now; now < began+4*time.Second; now += ms {
+					if now == began+2*time.Second {
+						served, refused = 0, 0
+					}
+					for _, a := range answers[now] {
+						a.to.load, a.to.window = a.to.load-a.notes, a.window
+					}
+					for i := range senders {
+						s := &senders[i]
+						for retry.Room(wire.NotesClass, s.window, s.load, false) > 0 {
+							notes := min(retry.Room(wire.NotesClass, s.window, s.load, false), retry.FullBatch)
+							q.Push(now, Job[int]{Price: Price{Class: Send, Cost: time.Duration(notes), Units: notes}, Conn: uint64(i), Tab: &s.tab, Value: i})
+							s.load += notes
+						}
+					}
+					q.Observe(now, Load{})
+					for credit = min(credit, 0) + notesPerMs; credit > 0 && q.Len() > 0; {
+						j, _ := q.Take(now, Load{})
+						credit, served = credit-j.Units, served+j.Units
+						reply(now, j)
+					}
+					for j, _, found := q.Refuse(now); found; j, _, found = q.Refuse(now) {
+						refused += j.Units
+						reply(now, j)
+					}
+				}
+				if served < 2000*notesPerMs*9/10 || refused > 0 {
+					t.Errorf("%d connections, %v away, at %d notes a millisecond: %d served and %d refused in 2 s", conns, roundTrip, notesPerMs, served, refused)
+				}
+			}
+		}
+	}
+}
+
+func TestAConnectionIsToldOfItsOwnWait(t *testing.T) {
+	var q Queue[int]
+	var heavy, light Tab
+	push := func(now time.Duration, conn uint64, tab *Tab) {
+		j := job(Send, 1, conn, ms)
+		j.Tab = tab
+		q.Push(now, j)
+	}
+	for range 100 {
+		push(0, 1, &heavy)
+	}
+	q.Take(90*ms, Load{})
+	push(97*ms, 2, &light)
+	q.Take(100*ms, Load{})
+	for tab, want := range map[*Tab]wire.Millis{&heavy: 100, &light: 3} {
+		if got := q.Grant(100*ms, tab).Windows[wire.NotesClass].Queued; got != want {
+			t.Errorf("it is told of %d ms, want %d", got, want)
+		}
+	}
+}
