@@ -12,19 +12,11 @@ import (
 	"noterelay.example/noterelay/internal/protocol/read"
 )
 
-// The flow window bounds what the peers have yet to receive. These bound the notes that
-// are unanswered for any reason. A node cannot hold back what its siblings forward, so it declines that.
-const (
-	busyLoad = 16 << 20
-	maxLoad  = 64 << 20
-	maxFill  = 4
-)
-
-// Busy reports whether the node should hold back its clients' writes: a majority has yet to take those before them.
+// Busy reports whether the node should hold back its clients' writes, because the majority's credit is used up.
 // A node that lags declines them all, and does so at once.
-func (c *Core) Busy() bool {
-	return !c.h.Lagging() && (c.h.Fill() >= 1 || c.lanes.Load() >= busyLoad)
-}
+func (c *Core) Busy() bool { return !c.h.Lagging() && c.fill() >= 1 }
+
+func (c *Core) fill() float64 { return c.h.Fill(c.lanes.Load()) }
 
 // InFlight is all that a node charges for its unfinished calls. Each part bounds what the node admits,
 // so each must come back to zero however those calls end.
@@ -49,7 +41,10 @@ func (c *Core) InFlight() InFlight {
 func (c *Core) Backlog() time.Duration { return c.h.Backlog() }
 
 // Voting reports whether the node is caught up in all its shards.
-func (c *Core) Voting() bool { return c.catchUp.Done() && !c.h.Lagging() }
+func (c *Core) Voting() bool { return c.catchUp.Done() && c.Level() }
+
+// Level reports whether the node's voting replicas have fetched what they missed while it was away.
+func (c *Core) Level() bool { return c.catchUp.Level() && !c.h.Lagging() }
 
 // Call takes a client's call, and serves it or forwards it within the operator.
 func (c *Core) Call(call *wire.Call) {
@@ -149,7 +144,7 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	if m, ok := call.Body.(*wire.Send); ok {
 		if lagging {
 			c.h.ReplyNow(caller, host.NotReady().About(m.Notes))
-		} else if c.lanes.Load() >= c.h.Fit(maxLoad) || caller.IsClient() && caller.Node != c.h.Self && c.h.Fill() >= maxFill {
+		} else if caller.Node != c.h.Self && c.fill() >= host.Overdraft { // it cannot hold back what its siblings forward
 			c.h.ReplyNow(caller, c.h.Busy().About(m.Notes))
 		} else {
 			c.lanes.Admit(caller, call.Sender, m.Notes)

@@ -84,6 +84,7 @@ type Envelope struct {
 	Stamp    DiskStamp // and as it is
 	Clock    uint64    // means nothing to the receiver, which echoes it
 	Echo     uint64
+	Credit   Credit
 	Probe    bool      // answer, even with nothing to say
 	Full     bool      // the sender's disk stores no more notes
 	Lagging  bool      // it is fetching much that it missed, and can sign for little
@@ -99,6 +100,7 @@ func (e *Envelope) Code(c *codec.Coder) {
 	e.Stamp.Code(c)
 	codec.Uint(c, &e.Clock)
 	codec.Uint(c, &e.Echo)
+	e.Credit.Code(c)
 	c.Bool(&e.Probe)
 	c.Bool(&e.Full)
 	c.Bool(&e.Lagging)

@@ -12,12 +12,13 @@ const (
 	maxSeq   = 1 << 62 // so that no lane's numbers wrap round
 )
 
-// Append holds the next entries of the sender's own lanes, in any shards.
+// Append holds the next entries of the sender's own lanes, in any shards, or else repeats.
 type Append struct {
-	ID   uint64
-	Salt uint64 // what the lanes' names add to the sender's epochs
-	Runs []format.Run
-	Root format.Hash // of the notes' ids; not sent, but set by Check
+	ID      uint64
+	Salt    uint64 // what the lanes' names add to the sender's epochs
+	Runs    []format.Run
+	Repeats []Repeat
+	Root    format.Hash // of the notes' ids; not sent, but set by Check
 }
 
 // Code implements codec.Value.
@@ -25,6 +26,21 @@ func (m *Append) Code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
 	codec.Uint(c, &m.Salt)
 	codec.List(c, &m.Runs, MaxSendNotes)
+	codec.List(c, &m.Repeats, MaxSendNotes)
+}
+
+// A Repeat is a note that was sent again, and the entry that already holds it.
+type Repeat struct {
+	format.Position
+	Mailbox format.Address
+	ID      format.NoteID
+}
+
+// Code implements codec.Value.
+func (m *Repeat) Code(c *codec.Coder) {
+	m.Position.Code(c)
+	m.Mailbox.Code(c)
+	m.ID.Code(c)
 }
 
 // EpochOf returns the epoch in which the sender wrote a run.
@@ -34,7 +50,7 @@ func (m *Append) EpochOf(r *format.Run) format.Epoch { return r.Lane.Epoch - for
 func (m *Append) Tree() format.Tree { return format.NewTree(m.ids()) }
 
 func (m *Append) ids() []format.Hash {
-	count := 0
+	count := len(m.Repeats)
 	for i := range m.Runs {
 		count += len(m.Runs[i].Notes)
 	}
@@ -44,13 +60,16 @@ func (m *Append) ids() []format.Hash {
 			ids = append(ids, format.Hash(r.Notes[i].ID))
 		}
 	}
+	for i := range m.Repeats {
+		ids = append(ids, format.Hash(m.Repeats[i].ID))
+	}
 	return ids
 }
 
 // Check checks the notes, and sets Root.
 func (m *Append) Check(net *format.Network) error {
-	if len(m.Runs) == 0 {
-		return errors.New("an append is empty")
+	if (len(m.Runs) == 0) == (len(m.Repeats) == 0) {
+		return errors.New("an append is empty, or has both runs and repeats")
 	}
 	m.Root = format.Hash{}
 	err := checkRuns(net, m.Runs)
@@ -73,7 +92,7 @@ func checkRuns(net *format.Network, runs []format.Run) error {
 type Held struct {
 	ID          uint64
 	Root        format.Hash
-	Epochs      []format.Epochs // of each run's shard
+	Epochs      []format.Epochs // of each run's or repeat's shard
 	Attestation format.Attestation
 }
 
@@ -116,12 +135,14 @@ type Survey struct{ Lengths }
 // AskRuns asks for the entries of a lane that follow a position.
 type AskRuns struct {
 	After   format.Position
-	Further uint8 // pages that may follow the first unasked
+	Through uint64 // the last that is needed, or 0 for all
+	Further uint8  // pages that may follow the first unasked
 }
 
 // Code implements codec.Value.
 func (m *AskRuns) Code(c *codec.Coder) {
 	m.After.Code(c)
+	codec.Uint(c, &m.Through)
 	codec.Uint(c, &m.Further)
 }
 

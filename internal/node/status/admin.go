@@ -104,6 +104,7 @@ type state struct {
 	*Node
 	report
 	current, wanted int
+	level           bool
 }
 
 func (p *Process) state(ctx context.Context) (*state, error) {
@@ -116,6 +117,7 @@ func (p *Process) state(ctx context.Context) (*state, error) {
 	read := func(core *protocol.Core) {
 		s.Health = s.Cluster.Health(core)
 		s.current, s.wanted = core.Progress()
+		s.level = core.Level()
 	}
 	if !s.Loop.Do(ctx, read) {
 		return nil, errors.New("the protocol's loop does not answer")
@@ -131,6 +133,8 @@ func (s *state) ready() error {
 		return errors.New("retired")
 	case s.current < s.wanted:
 		return fmt.Errorf("catching up: %d of %d shards are current", s.current, s.wanted)
+	case !s.level:
+		return errors.New("catching up: fetching what it missed")
 	case s.wanted == 0 && !s.votes(&s.report): // with no shards of its own, a node can still forward
 		return errors.New("waiting for shards, or for the operator's other nodes")
 	case s.DiskFull:

@@ -30,21 +30,13 @@ func (u *CatchUp) sources(r *shard, holder wire.NodeID) []wire.NodeID {
 	return nodes
 }
 
-// fetchLanes deals the lanes that are not being fetched yet to the sources. One that lacks its lane is soon dealt again.
-func (u *CatchUp) fetchLanes(r *shard, v *peerState) {
-	sources := u.sources(r, v.node)
-	turn, dealt := u.h.Rand.IntN(len(sources)), 0
-	v.lanes = slices.DeleteFunc(v.lanes, func(p format.Position) bool {
-		if dealt == lanesAtOnce {
-			return false
-		}
-		held := u.lanes.Holds(r.Replica, p)
-		if !held {
-			dealt++
-			u.lanes.Want(r.Replica, sources[(turn+dealt)%len(sources)], p)
-		}
-		return held
-	})
+// fetchLanes asks for some of the lanes that a peer has listed and this replica lacks, and reports whether there are none.
+func (u *CatchUp) fetchLanes(r *shard, v *peerState) (held bool) {
+	v.lanes = slices.DeleteFunc(v.lanes, func(p format.Position) bool { return u.lanes.Holds(r.Replica, p) })
+	if !u.h.Silent(v.node) {
+		u.lanes.Want(r.Replica, v.node, v.lanes[:min(len(v.lanes), lanesAtOnce)]...)
+	}
+	return len(v.lanes) == 0
 }
 
 // A fetch gets the chains that are ahead in one page.

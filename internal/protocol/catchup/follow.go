@@ -34,6 +34,8 @@ type CatchUp struct {
 	windows  []windows // by operator, so that a slow one holds up no other
 	ticking  bool
 
+	comparing bool // with a majority, to become level
+
 	stop        *stop         // nil until the node is told to stop
 	agreedUntil time.Duration // by the administrator, to a merge of all disks
 }
@@ -48,6 +50,8 @@ type shard struct {
 	peers   []reading            // by operator; this one's is the node that is handing over
 	queued  []question
 	paces   map[format.Address]*pace
+	listed  host.Tally[*peerState] // the last page of each peer's feed, in the latest comparison
+	level   bool
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
 	vouched    host.Tally[*peerState]
@@ -85,6 +89,8 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 		windows: slices.Repeat([]windows{{host.Window{Host: h, Size: 64}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
 	h.AntiEntropy(u.gossip)
+	h.OnBehind(u.compare)
+	u.compare()
 	h.OnEpoch = append(h.OnEpoch, func(s *host.Replica, operator uint8) {
 		if order := &u.orders[s.ID]; !h.Others(operator) && order.Once && order.From == nil && s.Last() != 0 {
 			order.Hold = false
@@ -223,5 +229,7 @@ func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed) {
 		u.ask(r, from.NodeID)
 	case !r.Current():
 		u.onLastPage(r, from, m)
+	default:
+		u.onListed(r, from, m)
 	}
 }

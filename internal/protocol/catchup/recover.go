@@ -145,13 +145,9 @@ func (u *CatchUp) merged(r *shard, operator uint8) *peerState {
 	if !counts {
 		return nil
 	}
-	if !u.lanes.Holds(r.Replica, v.lanes...) {
-		if !u.h.Silent(v.node) {
-			u.fetchLanes(r, v)
-		}
+	if !u.fetchLanes(r, v) {
 		return nil
 	}
-	v.lanes = nil
 	return v
 }
 

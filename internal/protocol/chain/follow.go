@@ -113,7 +113,7 @@ type pageAsked struct {
 
 // serveSeries serves the page that follows a number, and then queues the next, while pages and bytes are left.
 func (cs *Chains) serveSeries(to host.Source, m *wire.AskChain, after uint64, pages, bytes int) {
-	cs.h.ServePage(pageAsked{to.NodeID, *m, after}, func() int {
+	cs.h.ServePage(to.NodeID, pageAsked{to.NodeID, *m, after}, func() int {
 		if to.Shard.Erased() {
 			return 0
 		}

@@ -12,10 +12,27 @@ func (m *meter) add(now time.Duration, n uint64, each, most time.Duration) {
 
 // Missed counts entries that a replica lacks, as it fetches them or finds that they must wait.
 func (h *Host) Missed(s *Replica, entries uint64) {
-	if s.Current() {
-		h.repairs.add(h.Now, entries, 500*time.Microsecond, 3*lagsOver)
+	if !s.Current() {
+		return
+	}
+	lagged := h.Lagging()
+	h.repairs.add(h.Now, entries, 500*time.Microsecond, 3*lagsOver)
+	if !lagged && h.Lagging() {
+		h.fellBehind()
 	}
 }
+
+// OnBehind sets what runs when the node finds that it has missed much.
+func (h *Host) OnBehind(hook func()) { h.flow.onBehind = hook }
+
+func (h *Host) fellBehind() {
+	if h.flow.onBehind != nil {
+		h.flow.onBehind()
+	}
+}
+
+// SetGapped says whether the node holds runs that it cannot store or sign for yet.
+func (h *Host) SetGapped(gapped bool) { h.flow.gapped = gapped }
 
 const lagsOver = 150 * time.Millisecond
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	justAnswered = 50 * time.Millisecond          // how long an answer lets writes in
+	justAnswered = 50 * time.Millisecond          // how long an answer lets writes in, besides the time that the next usually takes
 	aliveFor     = wire.DeclineAfter - probeEvery // how long a sign of life rules out NoMajority
 )
 
@@ -20,7 +20,7 @@ func (h *Host) HasMajority(s *Replica) bool {
 
 // Answering counts the other operators whose replicas can vote, and have just answered.
 func (h *Host) Answering(s *Replica) int {
-	return h.countVoters(s, func(p *peer) bool { return p.answered != 0 && h.Now-p.answered <= justAnswered })
+	return h.countVoters(s, func(p *peer) bool { return p.answered != 0 && h.Now-p.answered <= justAnswered+p.delay })
 }
 
 // Reachable reports whether a majority of a shard's voting replicas is alive, however slow.
@@ -79,7 +79,7 @@ func (h *Host) Unavailable(s *Replica) *wire.Problem {
 		return wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators")
 	case s.Current() && !h.Reachable(s):
 		return wire.Problemf(wire.NotReady, "this operator has lost touch with the others for a moment")
-	case !s.Current(), h.HasMajority(s) && h.Backlog() < probeEvery: // the peers are prompt, so one of them would do better
+	case !s.Current(), h.Lagging(), h.HasMajority(s) && h.Backlog() < probeEvery: // the peers are prompt, so one of them would do better
 		return NotReady()
 	}
 	return h.Busy()
@@ -90,12 +90,12 @@ func NotReady() *wire.Problem {
 	return wire.Problemf(wire.NotReady, "this operator is catching up")
 }
 
-// Prompt returns the other operators' voting replicas, but for those that answer far more slowly than the best.
+// Prompt returns the other operators' voting replicas, but for those that lag, or answer far more slowly than the best.
 func (h *Host) Prompt(s *Replica) (nodes []wire.NodeID) {
 	best := silentAfter
 	for operator := range h.Operators() {
 		home := h.Home(operator, s.ID)
-		if p := h.peer(home); h.Others(operator) && h.Votes(home, s.ID) && p.answered != 0 && h.Now-p.answered < silentAfter {
+		if p := h.peer(home); h.Others(operator) && h.Votes(home, s.ID) && !p.lagging && p.answered != 0 && h.Now-p.answered < silentAfter {
 			nodes, best = append(nodes, home), min(best, p.delay)
 		}
 	}

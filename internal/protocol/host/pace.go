@@ -17,15 +17,15 @@ import (
 // still holds it. A slow peer only gets probes, which cost nothing.
 const (
 	probeEvery  = 100 * time.Millisecond // while an answer is owed
-	silentAfter = time.Second            // a peer that owes an answer this long gets only probes
-	baseSpan    = 2 * time.Second        // a link's base round trip is the shortest of this span and the last
-	maxOwed     = 1024
+	silentAfter = time.Second            // a peer that owes an answer this long, and gives no sign of life, gets only probes
+	baseCreep   = 128                    // answers, over which a link's base round trip follows a rise
+	maxUnechoed = 1024
 )
 
 // A pace is how a peer keeps up with this node. Times are this node's, and zero means never.
 type pace struct {
 	echoed   time.Duration   // the latest time that it has echoed
-	owed     []time.Duration // when it was asked the questions that it has yet to echo, oldest first
+	unechoed []time.Duration // when it was asked the questions that it has yet to echo, oldest first
 	probed   time.Duration
 	asked    time.Duration // when it was last sent a write
 	answered time.Duration // when it last echoed something recent
@@ -33,46 +33,44 @@ type pace struct {
 	lastSign  time.Duration // when it last showed that it hears this node, however late
 	connected bool          // it has done so since its connection last ended
 
-	delay     time.Duration    // of its answers, smoothed
-	shortest  [2]time.Duration // of its answers, in this span and the last
-	spanBegan time.Duration
+	timed bool          // it has answered a question
+	delay time.Duration // of its answers, smoothed
+	base  time.Duration // and with no queue on the way
 }
-
-// base is the round trip to the peer with no queue on the way.
-func (p *pace) base() time.Duration { return min(p.shortest[0], p.shortest[1]) }
 
 // lateness is how long the peer's oldest question has waited.
 func (p *pace) lateness(now time.Duration) time.Duration {
-	if len(p.owed) == 0 {
+	if len(p.unechoed) == 0 {
 		return 0
 	}
-	return now - p.owed[0]
+	return now - p.unechoed[0]
 }
 
 func (p *pace) showLife(now time.Duration) { p.lastSign, p.connected = max(now, 1), true }
 
 // hearEcho takes the peer's echo of a time.
-func (p *pace) hearEcho(sent, now time.Duration) {
+func (p *peer) hearEcho(sent, now time.Duration) {
 	p.echoed = sent
 	p.showLife(now)
 	if now-sent < silentAfter {
 		p.answered = p.lastSign
 	}
-	if len(p.owed) == 0 || p.owed[0] > sent { // no answer was due, so the peer may have sat on this one
+	if len(p.unechoed) == 0 || p.unechoed[0] > sent { // no answer was due, so the peer may have sat on this one
 		return
 	}
-	for len(p.owed) > 0 && p.owed[0] <= sent {
-		p.owed = p.owed[1:]
+	for len(p.unechoed) > 0 && p.unechoed[0] <= sent {
+		p.unechoed = p.unechoed[1:]
 	}
-	took := now - sent
-	p.delay += (min(took, silentAfter) - p.delay) / 4
-	switch {
-	case p.spanBegan == 0:
-		p.delay, p.shortest, p.spanBegan = min(took, silentAfter), [2]time.Duration{took, took}, p.lastSign
-	case now-p.spanBegan > baseSpan:
-		p.shortest, p.spanBegan = [2]time.Duration{took, p.shortest[0]}, now
-	default:
-		p.shortest[0] = min(p.shortest[0], took)
+	took := min(now-sent, silentAfter)
+	if !p.timed {
+		p.timed, p.delay, p.base = true, took, took
+	}
+	p.delay += (took - p.delay) / 4
+	p.base = min(p.base, took)
+	// The way may have become longer. But a queue that passed for distance would raise the credit, and
+	// so grow without end. So the base creeps up only while the credit cannot be what fills a queue.
+	if took < p.base+creditSpan/2 || p.granted < leastCredit/2 {
+		p.base += (took - p.base) / baseCreep
 	}
 }
 
@@ -86,14 +84,14 @@ func (h *Host) expect(id wire.NodeID, p *peer) {
 	if p.owesSince == 0 {
 		p.owesSince = p.probed
 	}
-	if len(p.owed) < maxOwed {
-		p.owed = append(p.owed, h.Now)
+	if len(p.unechoed) < maxUnechoed {
+		p.unechoed = append(p.unechoed, h.Now)
 	}
 }
 
 // Probe asks a node for a sign of life, unless it was just asked.
 func (h *Host) Probe(id wire.NodeID) {
-	if p := h.peer(id); id != h.Self && (len(p.owed) == 0 || h.Now-p.probed >= probeEvery) {
+	if p := h.peer(id); id != h.Self && (len(p.unechoed) == 0 || h.Now-p.probed >= probeEvery) {
 		h.expect(id, p)
 	}
 }
@@ -104,9 +102,13 @@ func (h *Host) Silent(id wire.NodeID) bool {
 	return p.owesSince != 0 && h.Now-p.owesSince > silentAfter
 }
 
-// KeepsUp reports whether a node is less than a second behind. The time that this one was frozen is not held against it.
+// KeepsUp reports whether a node is there, and has not fallen far behind the majority. The time that this one was frozen is not held against it.
 func (h *Host) KeepsUp(id wire.NodeID) bool {
-	return min(h.peer(id).lateness(h.Now), h.Now-h.thawed) <= silentAfter
+	p := h.peer(id)
+	if !h.alive(p) && min(p.lateness(h.Now), h.Now-h.thawed) > silentAfter {
+		return false
+	}
+	return p.owed() < Overdraft*h.credit(p) || p.lateness(h.Now) < h.Backlog()+silentAfter
 }
 
 // Reach reports whether a node is worth a question, and has it answer. One that is
@@ -124,10 +126,12 @@ func (h *Host) Reach(id wire.NodeID) bool {
 
 // Offer is Reach for a write. The nodes that are offered writes set the pace of admission.
 func (h *Host) Offer(id wire.NodeID) bool {
+	reached := h.Reach(id)
 	if h.Others(id.Operator) {
-		h.peer(id).asked = max(h.Now, 1)
+		p := h.peer(id)
+		p.asked, p.offered = max(h.Now, 1), p.offered || reached
 	}
-	return h.Reach(id)
+	return reached
 }
 
 // Received reports whether a node is past all that was sent to it up to a time. If not, it is probed.

@@ -26,7 +26,9 @@ type peer struct {
 	stopping  bool          // it has begun a clean stop
 	clock     uint64        // its latest, to echo
 	owesSince time.Duration // it was probed then, and has sent nothing since; or zero
+	pages     []page        // that it has asked for
 	pace
+	account
 }
 
 func (h *Host) peer(id wire.NodeID) *peer {
@@ -45,8 +47,9 @@ func (h *Host) clock() uint64 { return h.Session>>2 + uint64(h.Now) }
 func (h *Host) address(l Letter) {
 	e := l.Envelope
 	e.Session, e.Boot, e.Stamp = h.Session, h.boot, h.record.Stamp
-	e.Full, e.Lagging, e.Stopping = h.Full, h.Lagging(), h.Stopping
+	e.Full, e.Lagging, e.Stopping = h.Full, h.Lagging() || h.flow.gapped, h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
+	e.Credit = h.grant(h.peer(l.To))
 }
 
 // Hear notes what an envelope says of its sender, and reports whether its messages count.
@@ -61,8 +64,13 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		return false
 	}
 	if e.Session != p.session && p.session != 0 { // what its last process owed says nothing of this one's queue
-		p.owed = nil
+		p.unechoed, p.returned = nil, p.spent
+		h.dropPages(p)
 	}
+	if e.Session != p.session {
+		p.received = e.Credit.Spent
+	}
+	h.hearSpent(p, e.Credit.Spent)
 	if e.Session != p.session || e.Clock >= p.clock {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
 		p.full, p.lagging, p.stopping = e.Full, e.Lagging, e.Stopping
@@ -73,7 +81,12 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		h.round.later.envelope(from)
 	}
 	// The echo of an earlier process's clock is out of range.
-	if sent := time.Duration(e.Echo - h.Session>>2); sent <= h.Now && (sent > p.echoed || sent == 0 && p.spanBegan == 0) {
+	sent := time.Duration(e.Echo - h.Session>>2)
+	if sent < 0 || sent > h.Now {
+		return true
+	}
+	h.hearGrant(p, e.Credit)
+	if sent > p.echoed || sent == 0 && !p.timed {
 		p.hearEcho(sent, h.Now)
 		h.flow.stale = true
 		h.openGates()

@@ -162,7 +162,7 @@ func (h *Host) Urgent() Mail { return h.round.now.take() }
 // Pending reports whether a Close would do anything.
 func (h *Host) Pending() bool {
 	r := &h.round
-	return h.Disk.wrote || h.flow.unclosed() || len(r.later.Peers)+len(r.later.Answers)+len(r.own)+len(r.afterSync)+len(h.jobs) > 0
+	return h.Disk.wrote || h.flow.unsent > 0 || len(r.later.Peers)+len(r.later.Answers)+len(r.own)+len(r.afterSync)+len(h.jobs) > 0
 }
 
 // Close ends the round. It must not be called again before Synced.
@@ -180,12 +180,12 @@ func (h *Host) Close() Round {
 		h.Disk.wrote = false
 	}
 	r.leaves = r.leaves[:0]
+	h.chargeRound()
 	for _, letter := range r.later.Peers {
 		h.address(letter)
 	}
 	r.closed, r.own = r.own, nil
 	h.closed, h.syncing = h.Now, true
-	h.flow.close()
 	r.afterClosed, r.afterSync = r.afterSync, nil
 	return Round{wrote, h.record.Stamp, r.later.take()}
 }

@@ -59,6 +59,7 @@ func (h *Host) Advance(now time.Duration) {
 	}
 	if late > silentAfter {
 		h.thawed = now
+		h.After(0, h.fellBehind)
 	}
 	h.Now = max(h.Now, now)
 	for h.timers.Len() > 0 && h.timers.timers[0].at <= h.Now {

@@ -36,12 +36,6 @@ func (w *Window) Ask(s *Slot, ask func() bool) {
 	}
 }
 
-// Crowded reports whether requests wait for a place.
-func (w *Window) Crowded() bool { return len(w.queue) > 0 }
-
-// Share is how many requests' worth of data the next may ask for, if the window is split evenly.
-func (w *Window) Share() int { return max(w.Size/(w.open+len(w.queue)+1), 1) }
-
 // Done frees a slot.
 func (w *Window) Done(s *Slot) {
 	if s.open {

@@ -145,7 +145,7 @@ func (l *Lanes) Unsent() bool { return len(l.intake.groups) > 0 }
 // Append writes the admitted notes to this node's lanes, and sends them. Runs that go to
 // the same nodes share a batch, and so a message and a signature.
 func (l *Lanes) Append() {
-	var open []*batch
+	var fresh, repeats batcher
 	var route []wire.NodeID
 	for _, g := range l.intake.groups {
 		if !g.shard.Current() {
@@ -158,34 +158,45 @@ func (l *Lanes) Append() {
 		route = l.route(route[:0], g.shard)
 		own := l.of(g.shard).lane(l.h.OwnLane(g.shard))
 		for len(g.notes) > 0 {
-			count, bytes := runLength(g.notes)
+			count := runLength(g.notes)
 			run := format.Run{Position: format.Position{Lane: own.name, Seq: own.length + 1}, Notes: g.notes[:count]}
-			l.add(own, &run)
-
-			i := slices.IndexFunc(open, func(b *batch) bool { return slices.Equal(b.route, route) })
-			if i < 0 {
-				i, open = len(open), append(open, &batch{route: slices.Clone(route)})
-			}
-			open[i].add(run, g.shard, g.callers[:count], bytes)
-			if open[i].full() {
-				l.send(open[i])
-				open = slices.Delete(open, i, i+1)
+			callers := l.sift(&run, g.callers[:count], func(r wire.Repeat, caller host.Caller) {
+				repeats.on(route).addRepeat(r, g.shard, caller)
+			})
+			if len(callers) > 0 {
+				l.add(own, &run)
+				fresh.on(route).add(run, g.shard, callers, run.Size())
 			}
 			g.notes, g.callers = g.notes[count:], g.callers[count:]
 		}
 	}
-	for _, b := range open {
+	for _, b := range append(fresh, repeats...) { // repeats apart, since they may wait for another writer's lane
 		l.send(b)
 	}
 	l.intake.groups = nil
 	clear(l.intake.index)
 }
 
-func runLength(notes []format.Note) (count, bytes int) {
-	for ; count < min(len(notes), format.MaxRun) && bytes < maxRunBytes; count++ {
+// A batcher is the batches of one Append.
+type batcher []*batch
+
+// on returns a batch for a route that has room for another run.
+func (bs *batcher) on(route []wire.NodeID) *batch {
+	for _, b := range *bs {
+		if !b.full() && slices.Equal(b.route, route) {
+			return b
+		}
+	}
+	b := &batch{route: slices.Clone(route)}
+	*bs = append(*bs, b)
+	return b
+}
+
+func runLength(notes []format.Note) (count int) {
+	for bytes := 0; count < min(len(notes), format.MaxRun) && bytes < maxRunBytes; count++ {
 		bytes += notes[count].Size()
 	}
-	return count, bytes
+	return count
 }
 
 // route appends the nodes that can vote in a shard. The others catch up by repair.

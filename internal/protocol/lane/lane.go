@@ -28,18 +28,20 @@ type Lanes struct {
 	// Closed says whether a mailbox's chain has ended.
 	Closed func(format.Address) bool
 
-	h         *host.Host
-	boxes     *mailbox.Boxes
-	shards    []*shardLanes
-	dirty     []*lane
-	intake    intake
-	batches   map[uint64]*batch
-	load      int // bytes admitted and not yet answered
-	unsigned  []confirmation
-	repaired  bool // in this round, so some of those may be held now
-	pulls     host.Window
-	surveys   host.Polls[[]format.Position]
-	surveying []*shardLanes // that are read in this round
+	h          *host.Host
+	boxes      *mailbox.Boxes
+	shards     []*shardLanes
+	dirty      []*lane
+	intake     intake
+	batches    map[uint64]*batch
+	load       int // bytes admitted and not yet answered
+	unsigned   []*confirmation
+	repaired   bool // in this round, so some of those may be held now
+	pulls      host.Window
+	earlyBytes int
+	places     places
+	surveys    host.Polls[[]format.Position]
+	surveying  []*shardLanes // that are read in this round
 }
 
 type survey = host.Poll[[]format.Position]
@@ -64,16 +66,19 @@ type lane struct {
 	wanted uint64      // a length that a peer holds
 	source wire.NodeID // that peer
 	slot   host.Slot
-	due    bool // a timer will check on wanted
+	due    bool       // a timer will check on wanted
+	scarce bool       // another peer lacked it, so only that one is asked
+	early  []earlyRun // past a gap, in order
 }
 
 // New opens the lanes, and starts comparing them with the peers'.
 func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 	l := &Lanes{
 		h: h, boxes: boxes, shards: make([]*shardLanes, h.Net.Shards), batches: map[uint64]*batch{},
-		pulls: host.Window{Host: h, Size: 64},
+		pulls: host.Window{Host: h, Size: maxPulls},
 	}
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { l.shards[s.ID] = nil })
+	h.OnEpoch = append(h.OnEpoch, l.forgetPlaces)
 	boxes.OnUnfile = l.onUnfile
 	h.AntiEntropy(l.gossip)
 	return l
@@ -163,6 +168,7 @@ func (l *Lanes) Flush() {
 	if l.repaired {
 		l.unsigned, l.repaired = slices.DeleteFunc(l.unsigned, l.confirm), false
 	}
+	l.h.SetGapped(l.earlyBytes > 0)
 	for _, ln := range l.dirty {
 		ln.dirty = false
 		if !ln.shard.Erased() {

@@ -18,7 +18,7 @@ const (
 type batch struct {
 	wire.Append
 	route   []wire.NodeID
-	shards  []*host.Replica // by run
+	shards  []*host.Replica // by run or repeat
 	callers []host.Caller   // by note
 	bytes   int
 	tree    format.Tree
@@ -28,6 +28,10 @@ type batch struct {
 func (b *batch) add(run format.Run, s *host.Replica, callers []host.Caller, bytes int) {
 	b.Runs, b.shards = append(b.Runs, run), append(b.shards, s)
 	b.callers, b.bytes = append(b.callers, callers...), b.bytes+bytes
+}
+
+func (b *batch) addRepeat(r wire.Repeat, s *host.Replica, caller host.Caller) {
+	b.Repeats, b.shards, b.callers = append(b.Repeats, r), append(b.shards, s), append(b.callers, caller)
 }
 
 func (b *batch) full() bool {
@@ -80,11 +84,16 @@ type confirmation struct {
 	root   format.Hash
 	shards []*host.Replica
 	ends   []format.Position
+	held   int // of the runs, from the first
 }
 
 // OnAppend stores the runs that come next in their lanes, and signs for the batch if it holds them all.
 func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
-	c := confirmation{from, m.ID, m.Root, make([]*host.Replica, len(m.Runs)), make([]format.Position, len(m.Runs))}
+	if len(m.Repeats) > 0 {
+		l.onRepeats(from, m)
+		return
+	}
+	c := &confirmation{from: from, id: m.ID, root: m.Root, shards: make([]*host.Replica, len(m.Runs)), ends: make([]format.Position, len(m.Runs))}
 	for i := range m.Runs {
 		r := &m.Runs[i]
 		s, epoch := l.h.ShardOf(r.Mailbox()), m.EpochOf(r)
@@ -99,23 +108,38 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		case r.Seq <= ln.length || l.Space == Critical:
 		case r.Seq == ln.length+1:
 			l.add(ln, r)
+			for j := range r.Notes {
+				l.places.remember(r.Notes[j].ID, r.Position)
+			}
+			l.addEarly(ln)
 			l.checkBarriers(ln.shard)
 		default:
-			// Only the lane's own writer can answer with no gap before its next Append.
+			l.keep(ln, r)
 			ln.wanted, ln.source = max(ln.wanted, r.Seq), from
-			l.pull(ln)
+			l.h.Missed(s, 1)
+			l.pullPages(ln, 1)
 		}
 	}
-	if !slices.Contains(c.shards, nil) && !l.confirm(c) {
+	if !slices.Contains(c.shards, nil) {
+		l.confirmSoon(c)
+	}
+}
+
+// confirmSoon signs for a batch now, or once its gaps are repaired.
+func (l *Lanes) confirmSoon(c *confirmation) {
+	if !l.confirm(c) {
 		l.unsigned = append(l.unsigned[max(0, len(l.unsigned)-maxUnsigned):], c)
 	}
 }
 
-func (l *Lanes) confirm(c confirmation) bool {
-	for i, s := range c.shards {
-		if !s.Current() || !l.Holds(s, c.ends[i]) {
+func (l *Lanes) confirm(c *confirmation) bool {
+	for ; c.held < len(c.shards); c.held++ {
+		if s := c.shards[c.held]; !s.Current() || !l.Holds(s, c.ends[c.held]) {
 			return false
 		}
+	}
+	if slices.ContainsFunc(c.shards, func(s *host.Replica) bool { return !s.Current() }) {
+		return false
 	}
 	m := &wire.Held{ID: c.id, Root: c.root, Epochs: make([]format.Epochs, len(c.shards))}
 	for i, s := range c.shards {
@@ -187,6 +211,9 @@ func (l *Lanes) finish(b *batch, visit func(i int, caller host.Caller, id format
 			visit(i, b.callers[i], r.Notes[j].ID)
 			i++
 		}
+	}
+	for j := range b.Repeats {
+		visit(j, b.callers[j], b.Repeats[j].ID)
 	}
 	delete(l.batches, b.ID)
 	l.load -= b.bytes

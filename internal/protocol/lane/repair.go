@@ -19,6 +19,9 @@ const (
 // asks for a series. Any other question gets a single page, so that a slow queue is not filled with copies.
 const seriesPages = 8
 
+// maxPulls is how many lanes are asked for at once. Their pages are paced by credit.
+const maxPulls = 1024
+
 // gossip surveys a peer that is not known to hold exactly what this replica does.
 func (l *Lanes) gossip(s *host.Replica, home wire.NodeID) {
 	if lengths, differs := l.of(s).unlike(home.Operator); differs && l.h.Reach(home) {
@@ -81,23 +84,31 @@ func (l *Lanes) mayStillCome(ln *lane, since time.Duration) bool {
 	return s.Current() && writer < l.h.Operators() && ln.epoch == s.Epochs()[writer] && l.h.Behind(l.h.Home(writer, s.ID), since)
 }
 
-// pull fetches the gap that an Append has shown.
-func (l *Lanes) pull(ln *lane) {
-	if l.pulls.Crowded() { // however slowly the pages come
-		l.h.Missed(ln.shard.Replica, 1)
-	}
-	l.pullPages(ln, 1)
-}
-
 func (l *Lanes) pullPages(ln *lane, pages int) {
 	l.pulls.Ask(&ln.slot, func() bool {
-		if ln.length >= ln.wanted || l.Space == Critical || !l.h.Reach(ln.source) {
+		if ln.length >= ln.wanted || l.Space == Critical {
 			return false
 		}
-		further := min(pages, l.pulls.Share()) - 1
-		l.h.SendShard(ln.shard.Replica, ln.source, &wire.AskRuns{After: ln.end(), Further: uint8(further)})
+		source := l.sourceOf(ln)
+		if !l.h.Reach(source) {
+			return false
+		}
+		l.h.SendShard(ln.shard.Replica, source, &wire.AskRuns{After: ln.end(), Through: ln.gapEnd(), Further: uint8(pages - 1)})
 		return true
 	})
+}
+
+// sourceOf returns whom to ask for a lane. A node that lacks many shares them among its prompt peers, or the
+// busiest writers would also do all the reading for it. A repeated question goes to the same peer, which drops it if the first still waits.
+func (l *Lanes) sourceOf(ln *lane) wire.NodeID {
+	s := ln.shard.Replica
+	if ln.scarce || s.Current() && !l.h.Lagging() || !l.h.Others(ln.source.Operator) {
+		return ln.source
+	}
+	if prompt := l.h.Prompt(s); len(prompt) > 0 {
+		return prompt[(uint64(s.ID)+uint64(ln.name.Operator)+uint64(ln.name.Epoch))%uint64(len(prompt))]
+	}
+	return ln.source
 }
 
 type pageAsked struct {
@@ -108,7 +119,7 @@ type pageAsked struct {
 
 // OnAskRuns serves pages of a lane, behind live traffic.
 func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
-	l.h.ServePage(pageAsked{from.NodeID, from.Shard, m.After}, func() (cost int) {
+	l.h.ServePage(from.NodeID, pageAsked{from.NodeID, from.Shard, m.After}, func() (cost int) {
 		s := from.Shard
 		if s.Erased() {
 			return 0
@@ -117,7 +128,13 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 		if i, found := sl.find(m.After.Lane); found {
 			page.Through = sl.lanes[i].length
 		}
+		if m.Through != 0 {
+			page.Through = min(page.Through, m.Through)
+		}
 		l.boxes.ScanLane(s.ID, m.After, func(r *mailbox.Stored) bool {
+			if r.Seq > page.Through {
+				return false
+			}
 			if cost >= host.RoundBudget {
 				page.Through, page.More = r.Seq-1, m.Further > 0 && l.h.KeepsUp(from.NodeID)
 				return false
@@ -126,40 +143,16 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 			cost += servingCost(&r.Run)
 			return true
 		})
-		l.sendPage(from, page)
+		l.h.SendShard(s, from.NodeID, page)
 		if page.More {
-			l.OnAskRuns(from, &wire.AskRuns{After: format.Position{Lane: m.After.Lane, Seq: page.Through}, Further: m.Further - 1})
+			l.OnAskRuns(from, &wire.AskRuns{After: format.Position{Lane: m.After.Lane, Seq: page.Through}, Through: m.Through, Further: m.Further - 1})
 		}
 		return cost
 	})
 }
 
-// sendPage keeps a page of this node's own lane in order with its Appends. If those overtook
-// it, the peer would drop them for the gap, and in a busy lane would never be level again.
-// Such a page may leave ahead as they do: it holds the same runs, and vouches for nothing.
-func (l *Lanes) sendPage(to host.Source, page *wire.Runs) {
-	s := to.Shard
-	if s.Current() && l.h.Others(to.Operator) && page.After.Lane == l.h.OwnLane(s) {
-		l.h.SendAhead(to.NodeID, wire.Message{Shard: s.ID, Epochs: s.Epochs(), Body: page})
-	} else {
-		l.h.SendShard(s, to.NodeID, page)
-	}
-}
-
 // A body is only copied, which is cheaper than most work on bytes.
 func servingCost(r *format.Run) int { return r.Size()/3 + host.KeyCost }
-
-// fitWindow keeps about the same work asked for, however small the pages. A node that was away needs
-// a page of every lane of every shard, and few at a time would take hundreds of round trips.
-func (l *Lanes) fitWindow(page *wire.Runs) {
-	const work, fewest, most = 16 * host.RoundBudget, 64, 1024
-	cost := host.KeyCost
-	for i := range page.Runs {
-		cost += servingCost(&page.Runs[i])
-	}
-	mean := (31*work/l.pulls.Size + cost) / 32
-	l.pulls.Size = min(max(work/mean, fewest), most)
-}
 
 // OnRuns merges a page of a lane.
 func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
@@ -176,19 +169,20 @@ func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 		}
 		l.h.Missed(from.Shard, m.Through-ln.length)
 		l.grow(ln, m.Through)
+		l.addEarly(ln)
 		l.checkBarriers(ln.shard)
 		l.repaired = true
 	}
 	if from.NodeID == ln.source && m.After.Seq == ln.length && m.Through <= ln.length && !ln.due {
 		ln.wanted = 0 // it has no more: a writer that sent ahead may have lost the rest in a crash
 	}
-	l.fitWindow(m)
 	if grows && m.More {
 		l.pulls.Extend(&ln.slot)
 		return
 	}
 	l.pulls.Done(&ln.slot)
-	if grows {
+	ln.scarce = !grows && from.NodeID != ln.source
+	if grows || ln.scarce {
 		l.pullPages(ln, seriesPages)
 	}
 }

@@ -3,7 +3,7 @@ package breaks
 import "slices"
 
 var breaks = slices.Concat(clients, notes, ahead, kept, chains, resumed, announced, outputs, roots,
-	disks, reboots, moves, overload, room, custody, members, seats)
+	disks, reboots, moves, overload, credit, room, custody, members, seats)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -157,7 +157,7 @@ var disks = []breakage{
 		edit{"protocol/host/tally.go", "t.replies[operator].epoch < s.Epochs()[operator]", "t.replies[operator].epoch == 0"},
 		edit{"format/proof.go", "a.Epochs[b.Operator] > b.Epochs[b.Operator]", "false"}),
 	broken("catch-up skips the lanes", "TestAnUnprovenDiskWaitsForThreeCurrentPeers", "it has the note back",
-		edit{"protocol/catchup/recover.go", "if !u.lanes.Holds(r.Replica, v.lanes...) {", "if false {"}),
+		edit{"protocol/catchup/recover.go", "if !u.fetchLanes(r, v) {", "if false {"}),
 	broken("catch-up skips the chains", "TestCatchUpRestoresEveryKindOfState", "it has the claim and the tail",
 		edit{"protocol/catchup/fetch.go", "covers := f.chains.Covers(c)", "covers := true"}),
 	broken("catch-up skips the accounts", "TestCatchUpRestoresEveryKindOfState", "it has the published root",

@@ -2,9 +2,9 @@ package breaks
 
 var overload = []breakage{
 	broken("writes in flight have no bound", "TestAnOverloadOfTheLinksIsRefusedAndPasses", "a collapse",
-		edit{"protocol/calls.go", "c.h.Fill() >= 1 || ", ""}),
+		edit{"protocol/calls.go", "c.fill() >= 1", "false"}),
 	broken("a declined write closes no round", "TestDeclinedWritesLeaveNothingInFlight", "in flight",
-		edit{"protocol/host/round.go", "h.flow.unclosed() || ", ""}),
+		edit{"protocol/host/round.go", "h.flow.unsent > 0 || ", ""}),
 	broken("an answered transition keeps its room", "TestDeclinedWritesLeaveNothingInFlight", "in flight",
 		edit{"protocol/chain/admit.go", "c.allCallBytes-q.bytes", "c.allCallBytes"}),
 	broken("a caller waits for an answer that was dropped", "TestACallerDoesNotWaitForAnAnswerThatWasDropped", "is told at once",
@@ -17,9 +17,7 @@ var overload = []breakage{
 		edit{"protocol/host/majority.go", "min(p.lateness(h.Now), h.Now-p.lastSign)", "p.lateness(h.Now)"}),
 	broken("a peer that was not asked is taken for lost", "TestPeersThatHadNoTimeToAnswerAreNotCalledNoMajority", "gave reason 2",
 		edit{"protocol/host/majority.go", "min(p.lateness(h.Now), h.Now-p.lastSign)", "h.Now-p.lastSign"}),
-	broken("appends overtake the pages of their lane", "TestANodeThatMissedSomeOfABusyLaneIsSoonLevel", "still fetching",
-		edit{"protocol/lane/repair.go", "page.After.Lane == l.h.OwnLane(s)", "false"}),
-	broken("a lane comes a page a round trip", "TestANodeThatMissedSomeOfABusyLaneIsSoonLevel", "still fetching",
+	broken("a lane comes a page a round trip", "TestADeepLaneComesManyPagesARoundTrip", "round trips",
 		edit{"protocol/lane/repair.go", "seriesPages = 8", "seriesPages = 1"}),
 	broken("a woken node serves its stale calls", "TestAWokenNodeLeavesAChainToItsNewOwner", "not a *wire.Problem",
 		edit{"protocol/host/lag.go", " || h.waking()", ""}),

@@ -80,6 +80,7 @@ func TestANoteRetriedWhileItsShardMovesInBothOperatorsIsConsumedOnce(t *testing.
 	w, acks := s.Writer(), s.Hold(sim.Is[*wire.Held])
 	note := s.NewNote(w.Address, 0)
 	s.unanswered(s.Offer(n[0], note), "the first try is in doubt")
+	restart(n[1]) // so that it forgets where the first copy is
 	move(n[0], spare[0])
 	move(n[1], spare[1])
 	s.unanswered(s.Offer(n[1], note), "so is the retry")
@@ -125,6 +126,7 @@ func TestASilentNodeKeepsItsShardWhileThereIsNobodyToCatchUpFrom(t *testing.T) {
 func TestAWrongViewOfPlacementCostsOnlyARetry(t *testing.T) {
 	s, n, spare := pairs(t)
 	owner := s.Writer()
+	s.Run(moment) // or the first comparison of feeds would put the view right
 	for _, wrong := range spare[1:] {
 		n[0].SetHome(0, wrong.ID)
 	}

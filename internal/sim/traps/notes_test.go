@@ -166,7 +166,10 @@ func TestNoNoteIsSkippedBetweenPages(t *testing.T) {
 func TestANoteInTwoLanesIsConsumedOnce(t *testing.T) {
 	s, n := five(t)
 	w := s.Writer()
-	s.saved(s.Offer(n[1], s.Save(n[0], w.Address)))
+	note := s.NewNote(w.Address, 0)
+	hedge := s.Offer(n[1], note) // before either hears of the other's copy
+	s.saved(s.Offer(n[0], note))
+	s.saved(hedge)
 	copies := s.Fetch(n[0], w.Client)
 	s.want(len(copies) == 2, "the hedge made a second copy")
 

@@ -1,0 +1,117 @@
+package host
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A node grants each peer credit: as many bytes of work as its own loop and disk have finished for that peer in the last
+// creditSpan. So whatever is slow, be it a CPU, a disk or a link, the queue before it is about creditSpan long. While nothing
+// is slow, the credit is many times what is in flight, and carries a burst or a stall. docs/flow.md has the whole picture.
+const (
+	// NoteCost is what a note counts for besides its bytes, CallCost a claim or a transition, and ReadCost a survey.
+	NoteCost = 1 << 10
+	CallCost = 8 << 10
+	ReadCost = 256
+
+	creditSpan  = 150 * time.Millisecond
+	leastCredit = 128 << 10
+	mostCredit  = 16 << 20
+
+	// Overdraft is how many times the credit may be used by work that cannot be held back.
+	Overdraft = 4
+)
+
+// An account is the credit between this node and one peer, both ways.
+type account struct {
+	spent, returned uint64 // running totals of the work sent to it, and of that which it has finished
+	granted         int    // by it
+	offered         bool   // it has been sent writes in this round
+
+	received uint64 // its running total
+	finished recent // of that
+}
+
+// owed is the work that the peer has yet to finish.
+func (a *account) owed() int { return int(a.spent - a.returned) }
+
+// recent is a sum that forgets over creditSpan.
+type recent struct {
+	bytes int
+	at    time.Duration
+}
+
+func (r *recent) sum(now time.Duration) int { return r.bytes - part(r.bytes, now-r.at, creditSpan) }
+
+// add counts less of a burst that took longer than the span to come.
+func (r *recent) add(now time.Duration, bytes int) {
+	*r = recent{r.sum(now) + part(bytes, creditSpan, now-r.at), now}
+}
+
+// part returns the share of an amount that one time is of another, and at most all of it.
+func part(amount int, some, whole time.Duration) int {
+	if some >= whole {
+		return amount
+	}
+	return int(float64(amount) * float64(some) / float64(whole))
+}
+
+// credit is how much the peer may owe. Its grant is for its own queue, and a long way holds more besides.
+// leastCredit is added, and is no mere floor, so that senders who share a queue drift toward equal shares.
+func (h *Host) credit(p *peer) int {
+	credit := float64(p.granted) * float64(creditSpan+p.base) / float64(creditSpan)
+	return min(leastCredit+int(credit), h.Fit(mostCredit))
+}
+
+// fill is what a peer owes, or will once this round has left, as a share of its credit.
+func (h *Host) fill(p *peer) float64 { return float64(p.owed()+h.flow.unsent) / float64(h.credit(p)) }
+
+// charge adds work to what a peer owes, and has it answer.
+func (h *Host) charge(id wire.NodeID, p *peer, cost int) {
+	p.spent += uint64(cost)
+	h.expect(id, p)
+	h.watchDebts()
+}
+
+// watchDebts probes the peers whose answer is overdue. It may be lost, and a node that is out of credit sends nothing else.
+func (h *Host) watchDebts() {
+	if h.flow.watching {
+		return
+	}
+	h.flow.watching = true
+	h.Repeat(probeEvery, func() bool {
+		h.flow.watching = false
+		for operator, peers := range h.peers {
+			for _, p := range peers {
+				if p.owed() > 0 && h.mayBeThere(p) {
+					h.flow.watching = true
+					h.Probe(wire.NodeID{Operator: uint8(operator), Index: p.index})
+				}
+			}
+		}
+		return h.flow.watching
+	})
+}
+
+// grant returns the credit for a round's envelope, which leaves only once all that it counts is finished.
+func (h *Host) grant(p *peer) wire.Credit {
+	return wire.Credit{Spent: p.spent, Finished: p.received, Grant: uint64(p.finished.sum(h.Now))}
+}
+
+// hearSpent counts the work that a peer has sent.
+func (h *Host) hearSpent(p *peer, spent uint64) {
+	if spent > p.received {
+		p.finished.add(h.Now, int(min(spent-p.received, mostCredit)))
+		p.received = spent
+	}
+}
+
+// hearGrant takes a peer's answer to this process.
+func (h *Host) hearGrant(p *peer, c wire.Credit) {
+	if c.Finished >= p.returned && c.Finished <= p.spent {
+		p.returned, p.granted = c.Finished, int(min(c.Grant, mostCredit))
+		h.flow.stale = true
+		h.wakePages(p)
+	}
+}
