@@ -43,7 +43,8 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 	content, err := seal.OpenOwn(w.client.net, w.key, paid, ledger.SaltOf(tags))
 	if err != nil {
 		var known bool
-		if content, known = w.recallOutput(note.Returns); !known {
+		content, known = w.recallOutput(note.Returns)
+		if !known {
 			return
 		}
 	}
