@@ -99,7 +99,7 @@ func (c *Cluster) rest(ctx context.Context, stirred bool) {
 	moving, calm := c.planner.Moving(), c.voting && c.planner.Settled() && !c.balance.Busy()
 	nodes := len(c.members)
 	c.mu.Unlock()
-	c.loop.Throttle(nodes)
+	c.loop.FitTick(nodes, float64(c.Millicores())/1000)
 	wait := planEvery
 	if idle := c.cpu.millicores.Load() < calmCores*1000; moving || stirred && c.Gossip != "" && (!idle || nodes <= toldAtOnce) {
 		wait = briskEvery

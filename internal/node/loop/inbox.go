@@ -19,8 +19,6 @@ const (
 	// callWindow is the cost of the calls that may be on their way to the protocol. It is just
 	// enough to keep the loop fed: all others wait in the admission queue, which can still refuse them.
 	callWindow = 10 * time.Millisecond
-	// tick is how long a busy node lets input gather, since each wake costs as much as several frames.
-	tick = time.Millisecond
 	// sparePercent is the share of the time spent in turns, under which the loop is not what makes work wait.
 	sparePercent = 50
 )
@@ -131,9 +129,6 @@ func (l *Loop) Deliver(batch *Batch) {
 	*batch = Batch{Calls: batch.Calls[:0], mail: batch.mail[:0]}
 	l.inbox.wake.Raise()
 }
-
-// Tick is how long a busy worker lets its input gather.
-func (l *Loop) Tick() time.Duration { return tick }
 
 // Post has the loop call do at its next turn, ahead of all other input. It never waits. The Core must not be kept after do returns.
 func (l *Loop) Post(do func(*protocol.Core)) {

@@ -31,7 +31,7 @@ type Loop struct {
 
 	inbox    *inbox
 	liveness liveness
-	throttle throttle
+	ticker   ticker
 	spacing  spacing
 
 	rounds  chan closedRound // to the syncer
@@ -83,7 +83,6 @@ func (l *Loop) Run(ctx context.Context, post func(host.Mail)) error {
 
 func (l *Loop) takeTurns(ctx context.Context) error {
 	began, timer := time.Now(), time.NewTimer(0)
-	inputIsLeft := false
 	for l.failure == nil {
 		runtime.Gosched() // or the loop and the syncer hand a core back and forth while readers wait
 		select {
@@ -92,11 +91,8 @@ func (l *Loop) takeTurns(ctx context.Context) error {
 		case <-l.inbox.wake:
 		case <-timer.C:
 		}
-		if !inputIsLeft { // a full turn gains nothing by waiting
-			l.throttle.wait(ctx, l.syncing && len(l.synced) == 0)
-		}
 		now := time.Since(began)
-		inputIsLeft = l.turn(now)
+		inputIsLeft := l.turn(now)
 		ended := time.Since(began)
 		l.meter.Turned(ended - now)
 		timer.Reset(l.nextTurn(now, inputIsLeft) - ended)
@@ -111,7 +107,7 @@ func (l *Loop) takeTurns(ctx context.Context) error {
 // mail, which finishes work that some node has admitted; and clients' calls, which begin new work.
 // Mail and calls each have a few milliseconds, and the rest waits for the next turn. While mail is left
 // over, calls get a single batch, so a node that falls behind admits little but still serves its clients.
-// Whatever does not rest on this node's disk is sent at once, and admitted writes about every millisecond.
+// Whatever does not rest on this node's disk is sent at once, and admitted writes about every tick.
 //
 // Last, it closes a round: all that the protocol has written and queued since the last one. The syncer
 // makes that durable and only then sends its mail. Only one round is with the syncer at a time,
@@ -160,14 +156,14 @@ func (l *Loop) closeRound(now time.Duration) closedRound {
 	}
 	l.syncing = true
 	l.liveness.sync.start()
-	l.spacing.closed(now)
-	l.nextAhead = now + aheadSpacing // closing has sent them too
+	l.spacing.closed(now, l.roundGap())
+	l.nextAhead = now + l.roundGap()/2 // closing has sent them too
 	return round
 }
 
 // nextTurn returns when the loop must look again, if nothing wakes it.
 func (l *Loop) nextTurn(now time.Duration, inputIsLeft bool) time.Duration {
-	next, soon := l.core.NextTimer(), l.syncing || !l.spacing.due(now)
+	next, soon := max(l.core.NextTimer(), now+l.Tick()), l.syncing || !l.spacing.due(now)
 	if !l.syncing && !l.spacing.due(now) {
 		next = min(next, l.spacing.next)
 	}
@@ -201,7 +197,7 @@ func (l *Loop) takeMail() (left bool) {
 		if next.envelope == nil {
 			l.core.Lose(next.from)
 		} else {
-			l.throttle.countAwaited(next.envelope)
+			l.ticker.countAwaited(next.envelope)
 			l.core.Receive(next.from, next.envelope)
 			l.inbox.mailBytes.Add(-next.bytes)
 			next.link.waiting.Add(-next.bytes)
@@ -220,7 +216,7 @@ func (l *Loop) takeCalls(mailIsBehind bool) (left bool) {
 		for i := range batch.Calls {
 			l.core.Call(&batch.Calls[i])
 		}
-		l.throttle.awaited.Add(int64(len(batch.Calls)))
+		l.ticker.awaited.Add(int64(len(batch.Calls)))
 		l.inbox.reserved.Add(int64(-batch.Cost))
 		if mailIsBehind || time.Since(began) >= callTime {
 			return true

@@ -6,15 +6,16 @@ import (
 )
 
 func TestRoundsAreSpacedOnlyAfterABurst(t *testing.T) {
+	const gap = shortestTick + roundExtra
 	var s spacing
 	now, rounds := time.Hour, 0
 	for ; s.due(now); rounds++ {
-		s.closed(now)
+		s.closed(now, gap)
 	}
 	if rounds != roundBurst+1 {
 		t.Errorf("a quiet node closed %d rounds at once", rounds)
 	}
-	if s.due(now+roundSpacing-1) || !s.due(now+roundSpacing) {
+	if s.due(now+gap-1) || !s.due(now+gap) {
 		t.Errorf("the next round is due after %v", s.next-now)
 	}
 }
