@@ -1,25 +1,24 @@
 // Package chain replicates partition chains: Multi-Paxos for each partition, in
 // which the replica that the writer turns to opens the next term.
 //
-//	log.go       the entries: extending, dropping and committing them
-//	head.go      what the last of them settles for the next
-//	check.go     what a replica checks before it votes
-//	follow.go    promises, votes, and merging a peer's state
-//	lead.go      a term's owner
-//	resume.go    going on in its last term, after a rest
-//	announce.go  telling the other replicas what has committed
-//	admit.go     the writer's calls
-//	custody.go   which key may make them
-//	roster.go    amendments, and the version of its account that a chain follows
-//	closed.go    the chains of desks that have left
-//	room.go      which of them a low disk takes
-//	read.go      headers and barriers, for readers
-//	sweep.go     deleting consumed notes
-//	tops.go      knowing without a read that a note is not one of them
-//	recorded.go  knowing without a read that a chain has no record
-//	keep.go      keeping them until the writer has handled them
-//	rota.go      the turns that chains take in place of timers
-//	foresee.go   what other goroutines can read ahead
+//	log.go     the entries: extending, dropping and committing them
+//	head.go    what the last of them settles for the next
+//	check.go   what a replica checks before it votes
+//	follow.go  promises, votes, and merging a peer's state
+//	lead.go    a term's owner
+//	resume.go  going on in its last term, after a rest
+//	announce.go telling the other replicas what has committed
+//	admit.go   the writer's calls
+//	custody.go which key may make them
+//	roster.go  amendments, and the version of its account that a chain follows
+//	closed.go  the chains of desks that have left
+//	room.go    which of them a low disk takes
+//	read.go    headers and barriers, for readers
+//	sweep.go   deleting consumed notes
+//	tops.go    knowing without a read that a note is not one of them
+//	keep.go    keeping them until the writer has handled them
+//	rota.go    the turns that chains take in place of timers
+//	foresee.go what other goroutines can read ahead
 package chain
 
 import (
@@ -51,7 +50,7 @@ type Chains struct {
 	OnCommit func(*format.Header, *format.Account)
 	// OnAmend is told the id of an account whose amendment has committed.
 	OnAmend func(format.Hash)
-	// OnClosed is told of a chain that has the closing claim. Set it, and then call Resume.
+	// OnClosed is told of a chain that has the closing claim. Set it, and then call ResumeClosed.
 	OnClosed func(format.Address)
 
 	h       *host.Host
@@ -64,11 +63,7 @@ type Chains struct {
 	dirty   []*chain
 	pulls   host.Window
 	tips    host.Polls[format.Ballot]
-
-	// What is known of the records on disk, in the shards that the walk has passed.
-	walk     host.Walk
-	tops     tops
-	recorded []*recordedBits // by shard
+	tops    tops
 
 	ticks, rests rota // of the chains that have work, and of all that are loaded
 
@@ -174,7 +169,6 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 	cs := &Chains{
 		h: h, boxes: boxes, lanes: lanes, feeds: feeds, outputs: outputs,
 		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, pulls: host.Window{Host: h, Size: 128},
-		tops: make(tops, h.Net.Shards), recorded: make([]*recordedBits, h.Net.Shards),
 	}
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
 	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}
@@ -188,6 +182,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 			c.sweepSoon()
 		}
 	}
+	cs.readTops()
 	h.OnErase = append(h.OnErase, func(s *host.Replica) {
 		maps.DeleteFunc(cs.closed, func(name format.Address, _ bool) bool { return h.Net.ShardOf(name) == s.ID })
 		for _, c := range cs.loaded {
@@ -216,11 +211,7 @@ func (cs *Chains) peek(name format.Address) *state {
 // read fills a zero state from a chain's record on disk, and reports whether there is one.
 func (cs *Chains) read(name format.Address, s *state) bool {
 	s.Tail.Partition, s.Certificate.Partition = name, name
-	data := cs.record(name)
-	if data != nil {
-		host.MustDecode(data, s)
-	}
-	return data != nil
+	return cs.h.Disk.Load(cs.key(host.TableChain, name), s)
 }
 
 // InUse reports whether anything has touched a chain lately.
@@ -232,7 +223,7 @@ func (cs *Chains) Summary(name format.Address) wire.Summary {
 	if c := cs.loaded[name]; c != nil {
 		return c.summary()
 	}
-	data := cs.record(name)
+	data := cs.h.Disk.Get(cs.key(host.TableChain, name))
 	if data == nil {
 		return wire.Summary{Tail: format.Ballot{Partition: name}}
 	}
@@ -315,7 +306,6 @@ func (c *chain) touch() {
 
 func (c *chain) save() {
 	c.h.Disk.Save(c.key(host.TableChain, c.name), &c.state)
-	c.markRecorded(c.name)
 	c.index()
 }
 

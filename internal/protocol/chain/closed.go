@@ -11,8 +11,8 @@ import (
 // Closed reports whether this replica knows that a chain has the closing claim.
 func (cs *Chains) Closed(name format.Address) bool { return len(cs.closed) > 0 && cs.closed[name] }
 
-// resumeClosed reads the list, and tells OnClosed of each.
-func (cs *Chains) resumeClosed() {
+// ResumeClosed reads the list, and tells OnClosed of each.
+func (cs *Chains) ResumeClosed() {
 	for s := range cs.h.Shards {
 		cs.h.Disk.ScanAll(host.TableClosed.Key(s.ID), func(key, _ []byte) {
 			cs.closed[host.FirstName(key)] = true

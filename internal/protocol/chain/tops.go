@@ -5,16 +5,23 @@ import (
 	"math"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-const topsPerShard = 1024
+const (
+	topsPerShard = 1024
+	readTopsStep = 64 // records
+)
 
 // tops bounds the ids that the chains on disk have consumed. Ids begin with their time, so a new note is
 // nearly always above its mailbox's bound, and is then known to be unspent without reading the chain's record.
 //
 // Many chains share a bound, which only ever rises. One that is too high costs a read, and nothing else.
 // A chain raises its bound when it leaves memory, and a start reads all the records, a few at a time.
-type tops []*[topsPerShard]uint64 // by shard
+type tops struct {
+	shards []*[topsPerShard]uint64
+	walk   host.Walk
+}
 
 func topOf(id format.NoteID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
@@ -30,7 +37,7 @@ func (cs *Chains) raiseTop(name format.Address, s *state) {
 	if s.Merged < s.committed() { // its record does not say what it consumed last
 		top = math.MaxUint64
 	}
-	shard := &cs.tops[cs.h.Net.ShardOf(name)]
+	shard := &cs.tops.shards[cs.h.Net.ShardOf(name)]
 	if *shard == nil {
 		*shard = new([topsPerShard]uint64)
 	}
@@ -40,6 +47,22 @@ func (cs *Chains) raiseTop(name format.Address, s *state) {
 // aboveTop reports whether a chain that is not in memory has surely not consumed an id.
 func (cs *Chains) aboveTop(name format.Address, id format.NoteID) bool {
 	shard := cs.h.Net.ShardOf(name)
-	bounds := cs.tops[shard]
-	return cs.walk.Passed(shard) && (bounds == nil || topOf(id) > bounds[slotOf(name)])
+	bounds := cs.tops.shards[shard]
+	return cs.tops.walk.Passed(shard) && (bounds == nil || topOf(id) > bounds[slotOf(name)])
+}
+
+// readTops begins to raise the bounds for the records that a start finds.
+func (cs *Chains) readTops() {
+	cs.tops.shards = make([]*[topsPerShard]uint64, cs.h.Net.Shards)
+	cs.tops.walk = host.Walk{Host: cs.h, Table: host.TableChain, Step: readTopsStep, Visit: func(name format.Address, value []byte) {
+		var s state
+		host.MustDecode(value, &s)
+		if cs.loaded[name] == nil {
+			cs.raiseTop(name, &s)
+		}
+		if s.Claim == format.Closing { // format 2 had no list of those
+			cs.h.After(0, func() { cs.listIfClosed(name, cs.Summary(name).Claim) })
+		}
+	}}
+	cs.tops.walk.Start()
 }

@@ -7,10 +7,6 @@ var resumed = []breakage{
 		edit{"protocol/chain/resume.go", " + uint64(c.shard.Mine())", ""}),
 	broken("a resumed owner trusts its own log", "TestAnOwnerThatMissedALaterTermOpensAnotherBeforeItRefuses", "not a *format.Stretch",
 		edit{"protocol/chain/admit.go", " && c.lead.resumed:", " && false:"}),
-	broken("a chain that a start has yet to read is taken for new", "TestARestartTakesNoStoredChainForANewOne", "not durable",
-		edit{"protocol/chain/recorded.go", "cs.walk.Passed(shard) && ", ""}),
-	broken("a start forgets which chains have records", "TestARestartTakesNoStoredChainForANewOne", "still there",
-		edit{"protocol/chain/recorded.go", "cs.markRecorded(name)", ""}),
 	broken("no term is resumed", "TestTheLastOwnerResumesItsTermWithNoPrepare", "not a *format.Stretch",
 		edit{"protocol/chain/admit.go", " && c.resumable():", " && false:"}),
 }

@@ -110,22 +110,3 @@ func TestAResumedTermYieldsToALaterOne(t *testing.T) {
 	s.fails(w.Submit(n[4], loser), wire.InDoubt)
 	s.beaten(n[4], w, loser, winner)
 }
-
-// A start reads the chains' records a few at a time, and knows which have none only once it is through.
-func TestARestartTakesNoStoredChainForANewOne(t *testing.T) {
-	s, n := five(t)
-	var writers []*sim.Writer
-	for range 500 {
-		w := s.Writer()
-		w.Submit(n[0], w.Next(nil))
-		writers = append(writers, w)
-	}
-	s.Run(atRest)
-	for _, wait := range []time.Duration{0, atRest} {
-		each(restart, n...)
-		s.Run(wait)
-		for _, w := range writers {
-			s.want(n[0].Core.Certificate(w.Address).Number == 1, "the chain is still there")
-		}
-	}
-}
