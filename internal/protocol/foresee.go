@@ -15,10 +15,10 @@ import (
 func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 	switch m := body.(type) {
 	case *wire.Submit:
-		foreseeConsumption(f, m.Transition)
+		foreseeTransition(f, m.Transition)
 	case *wire.Accept:
 		for _, t := range m.Entries {
-			foreseeConsumption(f, t)
+			foreseeTransition(f, t)
 		}
 	case *wire.Fetch:
 		if key != nil && m.Cursor.Session == 0 { // a later page is mostly a desk's, whose notes are in memory
@@ -44,9 +44,13 @@ func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 	}
 }
 
-// foreseeConsumption leaves out the desks, which are in memory.
-func foreseeConsumption(f *host.Foresight, t *format.Transition) {
-	if t.Account == (format.Hash{}) && len(t.Sources) > 0 {
+// foreseeTransition leaves out the desks, which are in memory. A resumed term has no Prepare that would have read the record.
+func foreseeTransition(f *host.Foresight, t *format.Transition) {
+	if t.Account != (format.Hash{}) {
+		return
+	}
+	f.Touch(f.Key(host.TableChain, t.Partition))
+	if len(t.Sources) > 0 {
 		f.Touch(f.Key(host.TableMailbox, t.Partition))
 		mailbox.ForeseeFind(f, t.Partition, t.Sources)
 	}
