@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim/oracle"
 )
@@ -22,6 +23,8 @@ type Client struct {
 	w       *World
 	conn    uint64
 	out, in []link
+	gone    bool        // it has closed its connection
+	tabs    []admit.Tab // at each node
 	session oracle.Session
 }
 
@@ -29,7 +32,10 @@ type Client struct {
 func (w *World) NewClient(key format.Key) *Client {
 	w.serial++
 	address := key.Address()
-	return &Client{Key: key, Address: address, Token: format.TokenID(address[:]), w: w, conn: w.serial, out: make([]link, len(w.nodes)), in: make([]link, len(w.nodes))}
+	return &Client{
+		Key: key, Address: address, Token: format.TokenID(address[:]), w: w, conn: w.serial,
+		out: make([]link, len(w.nodes)), in: make([]link, len(w.nodes)), tabs: make([]admit.Tab, len(w.nodes)),
+	}
 }
 
 // A Call is one request, sent once.
@@ -39,6 +45,7 @@ type Call struct {
 	OnReply func(codec.Value) // optional
 
 	client  *Client
+	hear    func(*wire.Grant, codec.Value) // of a socket, in place of Replies and OnReply. The grant may be nil.
 	watched *oracle.Call
 }
 
@@ -49,27 +56,40 @@ func (c *Client) Call(n *Node, body codec.Value) *Call {
 	request := &wire.Request{ID: uint64(len(w.calls)), Body: body}
 	frame := codec.Encode(request)
 	if !w.Hushed {
-		w.carry(&c.out[n.place], false, func() { n.takeCall(call, request, func() { n.serve(call, frame) }) })
+		w.carryFar(&c.out[n.place], n.resending(), false, func() { n.arrive(func() { n.serve(call, frame) }) })
 	}
 	return call
 }
 
 func (n *Node) serve(call *Call, frame []byte) {
-	var request wire.Request
-	err := codec.Decode(frame, &request)
-	if err == nil {
-		err = wire.Check(n.net, request.Body)
+	r := &request{call: call}
+	if err := codec.Decode(frame, &r.Request); err != nil {
+		n.deliver(call, wire.Reply{ID: r.ID, Body: wire.Refusal(err)})
+	} else if n.machine != nil {
+		n.machine.offer(r)
+	} else if checked, ok := n.check(r); ok {
+		n.Core.Call(&checked)
 	}
-	c := call.client
-	n.w.noteCall(c, n, &request)
-	if err != nil {
-		n.deliver(call, wire.Reply{ID: request.ID, Body: wire.Refusal(err)})
-		return
+}
+
+// A request is a call as a node has read it.
+type request struct {
+	call *Call
+	wire.Request
+}
+
+// check refuses a request that is not well formed. The oracle sees any other.
+func (n *Node) check(r *request) (checked wire.Call, ok bool) {
+	c := r.call.client
+	n.w.noteCall(c, n, &r.Request)
+	if err := wire.Check(n.net, r.Body); err != nil {
+		n.deliver(r.call, wire.Reply{ID: r.ID, Body: wire.Refusal(err)})
+		return checked, false
 	}
-	call.watched = n.w.Oracle.Arrived(&c.session, c.Key, request.Body)
+	r.call.watched = n.w.Oracle.Arrived(&c.session, c.Key, r.Body)
 	n.stir()
 	custody := c.Key.Custody()
-	n.Core.Call(&wire.Call{Conn: c.conn, ID: request.ID, Sender: c.Token, Key: &c.Address, Custody: &custody, Body: request.Body})
+	return wire.Call{Conn: c.conn, ID: r.ID, Sender: c.Token, Key: &c.Address, Custody: &custody, Body: r.Body}, true
 }
 
 func (n *Node) reply(a *wire.Answer) {
@@ -90,7 +110,15 @@ func (n *Node) deliver(call *Call, reply wire.Reply) {
 	if err := codec.Decode(codec.Encode(&reply), &received); err != nil {
 		oracle.Fail("bad message", "a reply of node %v: %v", n, err)
 	}
-	n.w.carry(&call.client.in[n.place], false, func() {
+	var grant *wire.Grant
+	if n.machine != nil {
+		grant = n.machine.grant(call.client)
+	}
+	n.w.carryFar(&call.client.in[n.place], n.resending(), false, func() {
+		if call.hear != nil {
+			call.hear(grant, received.Body)
+			return
+		}
 		call.Replies = append(call.Replies, received.Body)
 		if call.OnReply != nil {
 			call.OnReply(received.Body)

@@ -15,6 +15,9 @@ func (n *Node) Crash() {
 }
 
 func (n *Node) end() {
+	if n.machine != nil {
+		n.machine.hangUp()
+	}
 	n.Core, n.process = nil, process{life: n.life + 1}
 	n.disk.Reset(&n.disk.Durable)
 }

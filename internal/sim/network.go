@@ -151,11 +151,12 @@ func (w *World) transmit(from, to *Node, mark postmark, e *wire.Envelope) {
 	once := slices.ContainsFunc(e.Messages, func(m wire.Message) bool { return Is[*wire.Forward](Packet{Message: m}) })
 	for rest := *e; ; {
 		frame, left := rest.Frame(nil, cmp.Or(w.Weather.FrameSize, wire.MaxPeerFrame))
-		messages := rest.Messages[:len(rest.Messages)-len(left)]
 		for again := true; again; again = !once && w.Chance(w.Weather.Repeat) {
-			w.carryFar(&from.links[to.place], from.transit(to, len(frame)), w.Weather.Reorder, func() {
-				to.takeMail(messages, func() { to.receive(from, mark, frame) })
-			})
+			if transit, sent := from.transit(to, len(frame)); sent {
+				w.carryFar(&from.links[to.place], transit, w.Weather.Reorder, func() {
+					to.arrive(func() { to.receive(from, mark, frame) })
+				})
+			}
 		}
 		rest.Messages = left
 		if len(left) == 0 {
@@ -178,5 +179,9 @@ func (n *Node) receive(from *Node, mark postmark, frame []byte) {
 	}
 	n.w.noteArrival(from, n, e)
 	n.stirIfForwarded(e)
-	n.Core.Receive(from.ID, e)
+	if n.machine != nil {
+		n.machine.receive(from, e, len(frame))
+	} else {
+		n.Core.Receive(from.ID, e)
+	}
 }

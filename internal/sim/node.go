@@ -23,6 +23,7 @@ type Node struct {
 	Durable *oracle.Replica // reads what a crash would leave
 
 	DurableCounter bool // its write counter outlasts a PowerCut
+	Written        int  // bytes, to the disk of its Hardware
 
 	w        *World
 	place    int // in World.nodes
@@ -53,7 +54,7 @@ type process struct {
 	stalled  bool
 	fsync    func() // that waits for the stall to end
 	trap     func(Point) bool
-	cpu      cpu
+	machine  *machine // if it has Hardware
 	rest     rest
 
 	sendingAhead bool // that is scheduled
@@ -226,8 +227,16 @@ func (n *Node) after(d time.Duration, step func()) {
 	})
 }
 
-// pump does what the owner of a Core must, after each input.
+// pump does what the owner of a Core must, after each input. With Hardware the real turn does
+// that. Without, each duty comes at a random time, which covers any turn that could be written.
 func (n *Node) pump() {
+	if n.machine == nil && n.hardware != nil && !n.busy {
+		n.machine = n.newMachine()
+	}
+	if n.machine != nil {
+		n.machine.Wake()
+		return
+	}
 	n.checkRest()
 	n.postUrgent()
 	n.sendAheadSoon()
@@ -250,6 +259,14 @@ func (n *Node) closeRound() {
 	round := n.Core.Close()
 	n.disk.Close()
 	n.postUrgent()
+	n.save(round, func() {
+		n.busy = false
+		n.Core.Synced()
+	})
+}
+
+// save makes a closed round durable, sends its mail, and calls saved.
+func (n *Node) save(round host.Round, saved func()) {
 	sealed := n.seal(round.Mail)
 	finish := func() {
 		if round.Wrote {
@@ -260,8 +277,7 @@ func (n *Node) closeRound() {
 		}
 		n.checkSeal(round.Mail, sealed)
 		n.post(round.Mail)
-		n.busy = false
-		n.Core.Synced()
+		saved()
 	}
 	if !round.Wrote {
 		finish()
@@ -273,10 +289,10 @@ func (n *Node) closeRound() {
 	fsync := func() {
 		n.sync()
 		if !n.trips(AfterFsync) {
-			n.input(finish)
+			n.arrive(finish)
 		}
 	}
-	n.after(n.w.Weather.Fsync.draw(n.w), func() {
+	n.after(n.w.Weather.Fsync.draw(n.w)+n.writing(), func() {
 		if n.stalled {
 			n.fsync = fsync
 		} else {

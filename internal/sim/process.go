@@ -22,9 +22,12 @@ type Process struct {
 	Key  format.Key
 	Skew time.Duration // of its clock
 
+	MostSockets int // that it has held at once
+
 	w       *World
 	pool    *pool.Pool
 	sockets []*socket
+	held    int       // of them
 	due     time.Time // of the pool's next Step
 	killed  bool
 }
@@ -90,12 +93,13 @@ func (p *Process) BreakLinks() {
 // A socket is a stream: it loses no single frame, but all from some point on.
 type socket struct {
 	*Process
-	conn   *pool.Conn
-	client *Client
-	node   *Node
-	life   uint64 // of the node's process
-	open   bool
-	dead   bool
+	conn    *pool.Conn
+	client  *Client
+	node    *Node
+	life    uint64     // of the node's process
+	granted wire.Grant // last
+	open    bool
+	dead    bool
 }
 
 // dial connects to the first of the operator's nodes that runs, from a random one on.
@@ -106,6 +110,9 @@ func (p *Process) dial(conn *pool.Conn) pool.Socket {
 		s.client.out[i].stream, s.client.in[i].stream = true, true
 	}
 	p.sockets = append(p.sockets, s)
+	w.Sockets++
+	p.held++
+	p.MostSockets = max(p.MostSockets, p.held)
 	first := w.Rand.IntN(w.Nodes)
 	for i := range w.Nodes {
 		if n := w.Node(conn.Operator, (first+i)%w.Nodes); n.Up() && s.node == nil {
@@ -115,6 +122,9 @@ func (p *Process) dial(conn *pool.Conn) pool.Socket {
 	if s.node == nil {
 		s.closeAfter(w.Weather.Link.draw(w), errNotListening)
 		return s
+	}
+	if m := s.node.machine; m != nil {
+		m.sockets = append(m.sockets, s)
 	}
 	p.Later(w.Weather.Link.draw(w), func() { s.tell(conn.Reached) })
 	p.Later(conn.DialTime, func() {
@@ -178,14 +188,18 @@ func (s *socket) exchange(answered func()) {
 
 // Write implements pool.Socket.
 func (s *socket) Write(id uint64, _ *format.Key, body codec.Value) {
-	hear := func(reply codec.Value) {
+	hear := func(grant *wire.Grant, reply codec.Value) {
+		if grant != nil && *grant != s.granted {
+			s.granted = *grant
+			s.conn.Heard(wire.Reply{Body: grant}, nil)
+		}
 		s.conn.Heard(wire.Reply{ID: id, Body: reply}, pool.CheckReply(s.w.Net, reply))
 	}
-	if _, ping := body.(*wire.Ping); ping {
-		s.exchange(func() { hear(&wire.Pong{Voting: s.node.Voting()}) })
+	if _, ping := body.(*wire.Ping); ping && s.node.hardware == nil {
+		s.exchange(func() { hear(nil, &wire.Pong{Voting: s.node.Voting()}) })
 	} else if s.carries() {
-		s.client.Call(s.node, body).OnReply = func(reply codec.Value) {
-			s.tell(func() { hear(reply) })
+		s.client.Call(s.node, body).hear = func(grant *wire.Grant, reply codec.Value) {
+			s.tell(func() { hear(grant, reply) })
 		}
 	}
 }
@@ -194,4 +208,11 @@ func (s *socket) Write(id uint64, _ *format.Key, body codec.Value) {
 func (*socket) Held() time.Time { return time.Time{} }
 
 // Close implements pool.Socket.
-func (s *socket) Close() { s.dead = true }
+func (s *socket) Close() {
+	s.dead = true
+	s.w.Sockets--
+	s.held--
+	if s.node != nil && s.node.hardware != nil {
+		s.w.carry(&s.client.out[s.node.place], false, func() { s.client.gone = true })
+	}
+}

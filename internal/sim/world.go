@@ -40,11 +40,12 @@ type World struct {
 	// Ahead is the longest that admitted writes gather before they leave ahead of their node's fsync. With 0, none is told to.
 	Ahead time.Duration
 
-	Net    *format.Network
-	Oracle *oracle.Oracle
-	Rand   *rand.Rand
-	Now    time.Duration
-	Counts map[string]int // how often each kind of message, reply and fault occurred
+	Net     *format.Network
+	Oracle  *oracle.Oracle
+	Rand    *rand.Rand
+	Now     time.Duration
+	Counts  map[string]int // how often each kind of message, reply and fault occurred
+	Sockets int            // that all Processes hold
 
 	keys   []format.Key // that hold the seats now
 	nodes  []*Node

@@ -33,6 +33,7 @@ type Config struct {
 	Recovery    format.Address  // that the chain names, if any
 	Timeout     time.Duration
 	MaxPayments int
+	NoteSize    int                             // of its payments
 	Mailbox     Mailbox                         // nil if the desk only pays
 	Keep        func(after uint64) *format.Keep // optional
 	Overdraws   func(*oracle.Order) bool        // optional
@@ -60,7 +61,7 @@ type Desk struct {
 // Start opens a state folder in a new process. The desk sends nothing until it claims or pays.
 func Start(w *sim.World, process *sim.Process, folder *Folder, config Config) *Desk {
 	d := &Desk{Process: process, Config: config, w: w, folder: folder, head: folder.head}
-	d.signer = sim.Writer{Client: w.NewClient(process.Key), Account: config.Account, Recovery: config.Recovery}
+	d.signer = sim.Writer{Client: w.NewClient(process.Key), Account: config.Account, Recovery: config.Recovery, NoteSize: config.NoteSize}
 	limits := writer.Config{Network: w.Net, Key: process.Key, Timeout: config.Timeout, MaxPayments: config.MaxPayments}
 	d.Core = writer.New(limits, host{d}, w.NewRand(), folder.left(w))
 	return d

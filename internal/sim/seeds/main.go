@@ -3,9 +3,11 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -23,14 +25,22 @@ var (
 	failures = flag.Int("failures", 10, "stop after this many")
 	coverage = flag.Bool("coverage", false, "print how often each message, reply, fault and path occurred")
 	trace    = flag.Uint64("trace", 0, "run this one `seed`, and print every step")
+	loads    = flag.Bool("loads", false, "run only the seeds that draw a load, and fail those that do not recover in time")
+	report   = flag.Uint64("report", 0, "run this one `seed`, and print its load and what the clients saw")
+	scene    = flag.String("scene", "", "run the scenes whose `name` has this in it, and print what the clients saw; with -trace 1, every step too")
 )
 
 func main() {
 	flag.Parse()
 	debug.SetGCPercent(800) // a seed's heap is tiny, so the default collects all the time
 	run := sweep
-	if *trace != 0 {
+	switch {
+	case *scene != "":
+		run = playScenes
+	case *trace != 0:
 		run = replay
+	case *report != 0:
+		run = func() error { return show(swarm.Run(*report, nil)) }
 	}
 	if err := run(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -43,14 +53,55 @@ func replay() error {
 	return errors.Join(swarm.Run(*trace, out).Err, out.Flush())
 }
 
+func show(r swarm.Result) error {
+	if r.Report != nil {
+		r.Err = cmp.Or(r.Err, r.Report.Unrecovered)
+		fmt.Printf("%v%d calls were told that there is no majority\n", r.Report, r.Counts["NoMajority"])
+	}
+	if *coverage {
+		fmt.Println(r.Counts)
+	}
+	return r.Err
+}
+
+func playScenes() (missed error) {
+	out := bufio.NewWriter(os.Stdout)
+	var steps io.Writer
+	if *trace != 0 {
+		steps = out
+	}
+	for _, s := range swarm.Scenes() {
+		if !strings.Contains(s.Name, *scene) {
+			continue
+		}
+		s.Seed = *first
+		r := s.Run(steps)
+		err := cmp.Or(out.Flush(), show(r))
+		if err == nil {
+			err = s.Goal(r.Report)
+		}
+		if err != nil {
+			missed = errors.Join(missed, fmt.Errorf("%s: %w", s.Name, err))
+		}
+	}
+	return missed
+}
+
 func sweep() error {
+	sweep := swarm.Sweep
+	if *loads {
+		sweep = swarm.SweepLoads
+	}
 	began, ran, failed, simulated := time.Now(), 0, 0, time.Duration(0)
 	events, seeds := map[string]int{}, map[string]int{}
-	swarm.Sweep(*first, *count, runtime.GOMAXPROCS(0), func(r swarm.Result) bool {
+	sweep(*first, *count, runtime.GOMAXPROCS(0), func(r swarm.Result) bool {
 		ran, simulated = ran+1, simulated+r.Time
 		for name, n := range r.Counts {
 			events[name] += n
 			seeds[name]++
+		}
+		if *loads {
+			r.Err = cmp.Or(r.Err, r.Report.Unrecovered)
 		}
 		if r.Err != nil {
 			line, _, _ := strings.Cut(r.Err.Error(), "\n")

@@ -48,7 +48,7 @@ func (d *liveDesk) start() {
 	d.inbox = newInbox(d.role)
 	d.process = desk.Start(d.World, d.newProcess(d.key, pool.Config{}), d.folder, desk.Config{
 		Wallet: d.binding == nil, Account: d.binding, Recovery: d.recoveryAddress(), Timeout: d.plan.Timeout, MaxPayments: max(d.plan.Burst, d.plan.Payroll),
-		Mailbox: d, Keep: d.chooseKeep, OnStop: d.fenced, Ousted: d.ousted, Latest: d.latestAccount,
+		NoteSize: d.plan.PaymentSize, Mailbox: d, Keep: d.chooseKeep, OnStop: d.fenced, Ousted: d.ousted, Latest: d.latestAccount,
 		Overdraws: func(*oracle.Order) bool { return d.storm && d.Chance(0.05) },
 	})
 	d.process.Do(d.process.Core.Want)

@@ -14,6 +14,7 @@ const ms = time.Millisecond
 type plan struct {
 	sim.Config
 	Weather sim.Weather
+	Machine *sim.Hardware // of every node, or nil if work is free
 
 	Storm    time.Duration // how long the faults go on
 	FaultGap time.Duration // between them, at most
@@ -26,6 +27,7 @@ type plan struct {
 	Crowd                       int // partitions that write once
 	Hostile                     bool
 	Pipeline, Burst, NoteSize   int
+	PaymentSize                 int
 	Pace, Hedge                 time.Duration // between a client's requests; before it turns to another operator
 	Timeout                     time.Duration // of the client library
 	Skew, LinkLife              time.Duration // of its clocks, and between failures of its connections, at most
@@ -34,6 +36,7 @@ type plan struct {
 	Unhandled                   uint64        // desks have the notes of up to this many transitions kept
 	Recoveries                  bool          // desks have recovery keys, and use them
 	Amendments                  bool          // desks join the account, and leave it
+	Eager                       bool          // desks consume all that waits, in one transition
 	Minority                    bool          // the storm ends with as many operators down as may be
 }
 
@@ -85,6 +88,9 @@ func newPlan(seed uint64) plan {
 	p.LinkLife, p.Crashes = pick(r, 0, 2*p.Pace, 8*p.Pace), r.IntN(2) == 0
 	p.Recoveries = r.IntN(3) == 0 && !p.Hostile
 	p.Amendments = r.IntN(3) == 0 && !p.Hostile && p.Desks > 0
+	if r.IntN(8) == 0 {
+		p.Machine = drawMachine(r)
+	}
 	return p
 }
 

@@ -49,9 +49,11 @@ func (in *inbox) Waiting() bool { return len(in.runs) > 0 }
 
 // Take picks notes from the inbox, sometimes only part of a run.
 func (in *inbox) Take() (runs []format.Run) {
-	for len(in.runs) > 0 && (len(runs) == 0 || in.owner.Chance(0.7)) {
+	const eagerRuns = 256
+	eager := in.owner.plan.Eager
+	for len(in.runs) > 0 && (len(runs) == 0 || eager && len(runs) < eagerRuns || !eager && in.owner.Chance(0.7)) {
 		run := in.runs[0]
-		if split := 1 + in.owner.Rand.IntN(4*len(run.Notes)); split < len(run.Notes) {
+		if split := 1 + in.owner.Rand.IntN(4*len(run.Notes)); split < len(run.Notes) && !eager {
 			run.Notes, in.runs[0].Notes = run.Notes[:split], run.Notes[split:]
 		} else {
 			in.runs = in.runs[1:]

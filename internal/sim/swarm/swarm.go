@@ -4,6 +4,8 @@
 // a majority is left in peace, often with the others down, and all work must
 // finish. Then everything is repaired, and every replica must end up level and clean.
 // Last, the clients fall silent, and no node may have anything left in flight.
+//
+// Some seeds draw a Load instead, which has few faults and far more traffic than its machines can take.
 package swarm
 
 import (
@@ -26,6 +28,7 @@ type Result struct {
 	Err    error          // an *oracle.Violation, or nil
 	Counts map[string]int // of messages, replies, faults and notable paths
 	Time   time.Duration  // simulated
+	Report *Report        // of a Load
 }
 
 type run struct {
@@ -47,6 +50,9 @@ type run struct {
 
 // Run runs one seed. If trace is not nil, it gets the plan and every step.
 func Run(seed uint64, trace io.Writer) Result {
+	if seed%LoadEvery == 0 {
+		return drawLoad(seed).Run(trace)
+	}
 	p := newPlan(seed)
 	cfg := p.Config
 	cfg.Trace = trace
@@ -54,6 +60,11 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.Logf("plan %+v", p)
 	r.Guard(func() {
 		r.Weather, r.reachable = p.Weather, r.All()
+		for _, n := range r.All() {
+			if p.Machine != nil {
+				n.SetHardware(*p.Machine)
+			}
+		}
 		r.startOperators()
 		r.startClients()
 		r.strike()
@@ -62,7 +73,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		r.withMajority()
 		r.withAll()
 	})
-	return Result{seed, r.Err(), r.Counts, r.Now}
+	return Result{Seed: seed, Err: r.Err(), Counts: r.Counts, Time: r.Now}
 }
 
 // withMajority keeps as many operators down as may be, if enough of the others are current.
