@@ -80,7 +80,8 @@ func (c *client) settle(r *wire.Reply) {
 	}
 	var write meter.Write
 	if i := slices.IndexFunc(o.timed, func(w timedWrite) bool { return w.id == r.ID }); i >= 0 {
-		write, o.timed = o.timed[i].Write, slices.Delete(o.timed, i, i+1)
+		write = o.timed[i].Write
+		o.timed = slices.Delete(o.timed, i, i+1)
 	}
 	c.server.Meter.Replied(r.Body, write)
 }
