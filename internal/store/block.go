@@ -12,39 +12,42 @@ import (
 
 // A segment is blocks, one after another:
 //
-//	a block:  | table | a record for each of its slots |
-//	a table:  | CRC-32C 4 | the slots, a bit each 64 | where each record ends in the block, 4 each |
-//	a record: | CRC-32C 4 | bytes |
+//	a block:  | table | for each of its slots, the parts of a record |
+//	a table:  | CRC-32C 4 | the slots, a bit each 64 | where each part ends in the block, 4 each |
+//	a part:   | CRC-32C 4 | bytes |
 //
 // Each checksum also covers the store's salt and the place, so the right bytes in the wrong place are damage too.
 const (
 	crcSize      = 4
 	tableHead    = crcSize + kv.BlockSlots/8
-	maxTableSize = tableHead + 4*kv.BlockSlots
+	parts        = len(kv.Record{})
+	maxTableSize = tableHead + 4*parts*kv.BlockSlots
 )
 
 var errChecksum = errors.New("a block fails its checksum")
 
-// checksum takes a table or a record, and its offset in the block.
+// checksum takes a table or a part, and its offset in the block.
 func checksum(s salt, block kv.Place, offset int, piece []byte) uint32 {
 	place := binary.LittleEndian.Uint64(s[:]) + block.Segment<<40 + block.Offset + uint64(offset)
 	return crc32.Update(uint32(place^place>>32), castagnoli, piece[crcSize:])
 }
 
 // appendBlock encodes a block that is to begin at a place.
-func appendBlock(buf []byte, s salt, at kv.Place, slots kv.Slots, record func(slot int, buf []byte) []byte) []byte {
-	start, tableSize := len(buf), tableHead+4*slots.Len()
+func appendBlock(buf []byte, s salt, at kv.Place, slots kv.Slots, record kv.Recorder) []byte {
+	start, tableSize := len(buf), tableHead+4*parts*slots.Len()
 	buf = append(buf, make([]byte, tableSize)...)
 	for i, word := range slots {
 		binary.LittleEndian.PutUint64(buf[start+crcSize+8*i:], word)
 	}
 	end := start + tableHead
 	for slot := range slots.All() {
-		begin := len(buf)
-		buf = record(slot, append(buf, make([]byte, crcSize)...))
-		binary.LittleEndian.PutUint32(buf[begin:], checksum(s, at, begin-start, buf[begin:]))
-		binary.LittleEndian.PutUint32(buf[end:], uint32(len(buf)-start))
-		end += 4
+		for part := range kv.Part(parts) {
+			begin := len(buf)
+			buf = record(append(buf, make([]byte, crcSize)...), slot, part)
+			binary.LittleEndian.PutUint32(buf[begin:], checksum(s, at, begin-start, buf[begin:]))
+			binary.LittleEndian.PutUint32(buf[end:], uint32(len(buf)-start))
+			end += 4
+		}
 	}
 	binary.LittleEndian.PutUint32(buf[start:], checksum(s, at, 0, buf[start:start+tableSize]))
 	return buf
@@ -56,7 +59,10 @@ type blockTable struct {
 	ends  []byte
 }
 
-// start returns where the record of this rank begins, and so where the one before it ends.
+// rank counts the parts that come before one.
+func (t *blockTable) rank(slot int, part kv.Part) int { return parts*t.slots.Below(slot) + int(part) }
+
+// start returns where the part of this rank begins, and so where the one before it ends.
 func (t *blockTable) start(rank int) int {
 	if rank == 0 {
 		return tableHead + len(t.ends)
@@ -83,14 +89,14 @@ func (r blockReader) intact(offset int, piece []byte) bool {
 }
 
 func (r blockReader) table() (t blockTable, err error) {
-	buf := make([]byte, max(min(r.place.Size, maxTableSize), tableHead))
+	buf := make([]byte, max(min(r.place.Size, uint64(maxTableSize)), tableHead))
 	if err := r.read(buf, 0); err != nil {
 		return t, err
 	}
 	for i := range t.slots {
 		t.slots[i] = binary.LittleEndian.Uint64(buf[crcSize+8*i:])
 	}
-	size := tableHead + 4*t.slots.Len()
+	size := tableHead + 4*parts*t.slots.Len()
 	if size > len(buf) || !r.intact(0, buf[:size]) {
 		return t, errChecksum
 	}
@@ -98,20 +104,25 @@ func (r blockReader) table() (t blockTable, err error) {
 	return t, nil
 }
 
-func (r blockReader) record(t *blockTable, slot int) ([]byte, error) {
+func (r blockReader) record(t *blockTable, slot int, last kv.Part) (record kv.Record, err error) {
 	if !t.slots.Has(slot) {
-		return nil, kv.ErrInconsistent
+		return record, kv.ErrInconsistent
 	}
-	rank := t.slots.Below(slot)
-	start, end := t.start(rank), t.start(rank+1)
-	buf := make([]byte, end-start)
-	if err := r.read(buf, start); err != nil {
-		return nil, err
+	first := t.rank(slot, kv.Head)
+	offset := t.start(first)
+	buf := make([]byte, t.start(first+int(last)+1)-offset)
+	if err := r.read(buf, offset); err != nil {
+		return record, err
 	}
-	if !r.intact(start, buf) {
-		return nil, errChecksum
+	for i := range int(last) + 1 {
+		start, end := t.start(first+i), t.start(first+i+1)
+		part := buf[start-offset : end-offset]
+		if !r.intact(start, part) {
+			return record, errChecksum
+		}
+		record[i] = part[crcSize:]
 	}
-	return buf[crcSize:], nil
+	return record, nil
 }
 
 // A wholeBlock reads blocks with one call each, into memory that it keeps.
@@ -128,7 +139,7 @@ func (b *wholeBlock) load(r blockReader) (err error) {
 	if err := r.read(b.data, 0); err != nil {
 		return err
 	}
-	for rank := range b.slots.Len() {
+	for rank := range parts * b.slots.Len() {
 		if start := b.start(rank); !r.intact(start, b.data[start:b.start(rank+1)]) {
 			return errChecksum
 		}
@@ -136,7 +147,7 @@ func (b *wholeBlock) load(r blockReader) (err error) {
 	return nil
 }
 
-func (b *wholeBlock) appendRecord(slot int, buf []byte) []byte {
-	rank := b.slots.Below(slot)
+func (b *wholeBlock) appendPart(buf []byte, slot int, part kv.Part) []byte {
+	rank := b.rank(slot, part)
 	return append(buf, b.data[b.start(rank)+crcSize:b.start(rank+1)]...)
 }

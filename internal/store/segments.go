@@ -97,26 +97,26 @@ func (g *segments) describe(segment uint64, err error) error {
 	return err
 }
 
-func (g *segments) Read(block kv.Place, slot int) []byte {
-	record, err := g.read(block, slot)
+func (g *segments) Read(block kv.Place, slot int, last kv.Part) kv.Record {
+	record, err := g.read(block, slot, last)
 	g.store.must(g.describe(block.Segment, err))
 	return record
 }
 
-func (g *segments) read(block kv.Place, slot int) (record []byte, err error) {
+func (g *segments) read(block kv.Place, slot int, last kv.Part) (record kv.Record, err error) {
 	file, err := g.open(block.Segment)
 	if err != nil {
-		return nil, err
+		return record, err
 	}
 	r := blockReader{file, g.store.log.salt, block}
 	table, found := g.tables.Get(block)
 	if !found {
 		if table, err = r.table(); err != nil {
-			return nil, err
+			return record, err
 		}
 		g.tables.Add(block, table)
 	}
-	return r.record(&table, slot)
+	return r.record(&table, slot, last)
 }
 
 func (g *segments) open(segment uint64) (vfs.File, error) {
@@ -136,7 +136,7 @@ func (g *segments) Fetch(block kv.Place) bool {
 	return fetch(file, int64(block.Offset), int64(block.Size))
 }
 
-func (g *segments) Write(segment uint64, slots kv.Slots, memory uint64, record func(int, []byte) []byte) kv.Writing {
+func (g *segments) Write(segment uint64, slots kv.Slots, memory uint64, record kv.Recorder) kv.Writing {
 	return g.ask(&segmentJob{segment: segment, slots: slots, memory: int64(memory), record: record})
 }
 

@@ -30,9 +30,9 @@ type shelved struct {
 	Slots kv.Slots
 }
 
-func recordOf(block byte) func(int, []byte) []byte {
-	return func(slot int, buf []byte) []byte {
-		return append(buf, bytes.Repeat([]byte{block, byte(slot)}, slot%50)...)
+func recordOf(block byte) kv.Recorder {
+	return func(buf []byte, slot int, part kv.Part) []byte {
+		return append(buf, bytes.Repeat([]byte{block, byte(slot), byte(part)}, (slot+int(part))%20)...)
 	}
 }
 
@@ -85,8 +85,10 @@ func (s shelf) write(segment uint64, block byte, slots kv.Slots) {
 func (s shelf) readAll() {
 	for block, b := range s.blocks() {
 		for slot := range b.Slots.All() {
-			if got := s.Segments().Read(b.Place, slot); !bytes.Equal(got, recordOf(block)(slot, nil)) {
-				s.t.Fatalf("slot %d of block %d holds %v", slot, block, got)
+			for part := range kv.Part(parts) {
+				if got := s.Segments().Read(b.Place, slot, part); !bytes.Equal(got[part], recordOf(block)(nil, slot, part)) {
+					s.t.Fatalf("slot %d of block %d holds %v", slot, block, got)
+				}
 			}
 		}
 	}
@@ -193,8 +195,10 @@ func TestSealWaitsForSlowSegments(t *testing.T) {
 	s := openShelf(t, vfs.NewMem())
 	var written atomic.Int64
 	for range 20 {
-		s.Segments().Write(1, kv.Slots{1}, uint64(still.queuedBytes/2), func(_ int, buf []byte) []byte {
-			written.Add(1)
+		s.Segments().Write(1, kv.Slots{1}, uint64(still.queuedBytes/2), func(buf []byte, _ int, part kv.Part) []byte {
+			if part == kv.Head {
+				written.Add(1)
+			}
 			return buf
 		})
 	}

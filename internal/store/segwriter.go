@@ -16,7 +16,7 @@ const syncEvery = 1 << 20
 type segmentJob struct {
 	segment uint64
 	slots   kv.Slots
-	record  func(int, []byte) []byte
+	record  kv.Recorder
 	from    kv.Place
 	remove  bool
 	memory  int64
@@ -65,7 +65,7 @@ func (w *segmentWriter) do(job *segmentJob) error {
 		if err := w.loadSource(job); err != nil {
 			return w.describe(job.from.Segment, err)
 		}
-		job.record = w.source.appendRecord
+		job.record = w.source.appendPart
 	}
 	w.buf = appendBlock(w.buf[:0], w.store.log.salt, w.end, job.slots, job.record)
 	job.record, job.place = nil, w.end

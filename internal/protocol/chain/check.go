@@ -85,21 +85,20 @@ func (c *chain) notesAt(e *entry, source format.Source, parts map[format.Positio
 	if notes := parts[source.Position]; notes != nil {
 		return notes
 	}
-	run, found := c.boxes.Find(c.name, source.Position)
+	notes, ref, found := c.boxes.FindIDs(c.name, source.Position)
 	if !found {
 		return nil
 	}
-	ref := run.Ref()
 	c.checked += ref.Bytes
-	if int(source.Count) == len(run.Notes) {
+	if int(source.Count) == len(notes) {
 		e.whole = append(e.whole, ref)
-		return run.Notes
+		return notes
 	}
-	bare := slices.Clone(run.Notes)
+	bare := slices.Clone(notes)
 	for i := range bare {
 		bare[i].Sealed = nil
 	}
-	e.part, parts[run.Position] = append(e.part, run.Position), bare
+	e.part, parts[source.Position] = append(e.part, source.Position), bare
 	return bare
 }
 

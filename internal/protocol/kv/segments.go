@@ -16,16 +16,31 @@ type Segments interface {
 	Keep(lengths map[uint64]uint64)
 	// Write adds a block to the segment of the last Write or Copy, or begins a segment with a higher number than any.
 	// Any goroutine may call record until the block is written, and that keeps about this much memory alive.
-	Write(segment uint64, slots Slots, memory uint64, record func(slot int, buf []byte) []byte) Writing
+	Write(segment uint64, slots Slots, memory uint64, record Recorder) Writing
 	// Copy is Write for some of the records of another block.
 	Copy(segment uint64, slots Slots, from Place) Writing
-	// Read returns a record, which the caller may keep. It panics as a Map does.
-	Read(block Place, slot int) []byte
+	// Read returns a record's parts up to the last, which the caller may keep. It panics as a Map does.
+	Read(block Place, slot int, last Part) Record
 	// Fetch reports whether a block is in memory, so that a Read will not wait for the disk. If not, it begins to read it.
 	Fetch(block Place) bool
 	// Remove deletes a segment, after the copies that were asked for.
 	Remove(segment uint64)
 }
+
+// A Part is one of the two in a record. The head can be read without the body.
+type Part int
+
+// The parts, in their order.
+const (
+	Head Part = iota
+	Body
+)
+
+// A Record is its parts.
+type Record [Body + 1][]byte
+
+// A Recorder appends a part of a slot's record to a buffer.
+type Recorder func(buf []byte, slot int, part Part) []byte
 
 // A Writing reports where its block is, once that is durable. Blocks become durable in order.
 type Writing func() (at Place, done bool)

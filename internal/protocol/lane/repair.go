@@ -119,6 +119,7 @@ type pageAsked struct {
 
 // OnAskRuns serves pages of a lane, behind live traffic.
 func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
+	l.boxes.WarmLane(from.Shard.ID, m.After)
 	l.h.ServePage(from.NodeID, pageAsked{from.NodeID, from.Shard, m.After}, func() (cost int) {
 		s := from.Shard
 		if s.Erased() {

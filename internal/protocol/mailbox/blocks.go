@@ -89,15 +89,17 @@ func (b *Boxes) read(arrival uint64) Stored {
 }
 
 func (k *block) read(disk *host.Disk, slot int) format.Run {
+	return k.readParts(disk, slot, kv.Body).Run
+}
+
+func (k *block) readParts(disk *host.Disk, slot int, last kv.Part) head {
 	if !k.live.Has(slot) {
 		host.Damaged("an index points to a run that is gone")
 	}
 	if k.fresh != nil {
-		return k.fresh.runs[slot]
+		return headOf(&k.fresh.runs[slot])
 	}
-	var r packedRun
-	host.MustDecode(disk.Segments().Read(k.place, slot), &r)
-	return format.Run(r)
+	return decodeRecord(disk.Segments().Read(k.place, slot, last), last)
 }
 
 // free lets go of a run's notes. One that an earlier format filed is in no block.
@@ -153,25 +155,6 @@ func (b *Boxes) forgetBlocks() {
 			delete(b.blocks, number)
 		}
 	}
-}
-
-// A packedRun names its mailbox once, since at full speed the disk is the limit.
-type packedRun format.Run
-
-func (r *packedRun) Code(c *codec.Coder) {
-	r.Position.Code(c)
-	var to *format.Address
-	codec.Each(c, &r.Notes, format.MaxRun, func(c *codec.Coder, n *format.Note) {
-		if to == nil {
-			to = &n.To
-			to.Code(c)
-		} else if c.Decoding() {
-			n.To = *to
-		}
-		n.ID.Code(c)
-		codec.Option(c, &n.Stamp)
-		c.Bytes(&n.Sealed, format.MaxSealed)
-	})
 }
 
 // ReadBlock returns the runs that a disk holds in a block. It is for those who judge a disk.

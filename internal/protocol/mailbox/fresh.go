@@ -34,7 +34,7 @@ type fresh struct {
 type arrivals []format.Run
 
 func (a *arrivals) Code(c *codec.Coder) {
-	codec.Each(c, (*[]format.Run)(a), 1<<30, func(c *codec.Coder, r *format.Run) { (*packedRun)(r).Code(c) })
+	codec.Each(c, (*[]format.Run)(a), 1<<30, func(c *codec.Coder, r *format.Run) { codeRun(c, r, codeSealed) })
 }
 
 // size is a little more than that of the record's encoding.
@@ -177,8 +177,9 @@ func (b *Boxes) fileDue() {
 		}
 		f.filing = true
 		b.freshBytes -= f.size
-		encode := func(slot int, buf []byte) []byte { return codec.Append(buf, (*packedRun)(&f.runs[slot])) }
-		b.write(k, func(segment uint64) kv.Writing { return b.h.Disk.Segments().Write(segment, k.live, f.size, encode) })
+		b.write(k, func(segment uint64) kv.Writing {
+			return b.h.Disk.Segments().Write(segment, k.live, f.size, recorder(f.runs))
+		})
 	}
 }
 

@@ -4,6 +4,7 @@
 //	index.go    those two ways, in memory
 //	spill.go    and as keys, for the runs that memory has no room for
 //	blocks.go   where a run's notes are
+//	record.go   and how they are encoded there
 //	fresh.go    a block's first moments, in memory and in the log
 //	segments.go the rest of its life, and getting its space back
 //	warm.go     having the disk read it, while the loop goes on
@@ -19,6 +20,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/kv"
 )
 
 // Boxes is all the mailboxes of a node.
@@ -168,21 +170,39 @@ func (b *Boxes) Usage(mailbox format.Address) Usage {
 
 // Find returns a mailbox's run at a position.
 func (b *Boxes) Find(mailbox format.Address, p format.Position) (r Stored, found bool) {
+	at, found := b.locate(mailbox, p)
+	if found {
+		r = b.load(at, p)
+	}
+	return r, found
+}
+
+// FindIDs is Find for a reader that needs no sealed bytes. The notes may lack them.
+func (b *Boxes) FindIDs(mailbox format.Address, p format.Position) (notes []format.Note, ref Ref, found bool) {
+	at, found := b.locate(mailbox, p)
+	if !found {
+		return nil, ref, false
+	}
+	number, slot := blockOf(at.Arrival)
+	if k := b.block(number); k.live.Has(slot) {
+		h := k.readParts(b.h.Disk, slot, kv.Head)
+		return h.Notes, Ref{p, at.Arrival, uint64(len(h.Notes)), h.size}, true
+	}
+	r := b.load(at, p)
+	return r.Notes, r.Ref(), true
+}
+
+func (b *Boxes) locate(mailbox format.Address, p format.Position) (at slot, found bool) {
 	s := b.shardOf(mailbox)
 	if i := s.find(p); i != 0 {
-		if *s.mailbox(i) != mailbox {
-			return r, false
-		}
-		return b.read(s.entries[i].arrival), true
+		return slot{mailbox, s.entries[i].arrival}, *s.mailbox(i) == mailbox
 	}
 	if !s.hasKeys {
-		return r, false
+		return at, false
 	}
-	var at slot
-	if !b.h.Disk.Load(entryKey(s.id, p), &at) || at.Mailbox != mailbox {
-		return r, false
-	}
-	return b.load(at, p), true
+	var keyed slot
+	found = b.h.Disk.Load(entryKey(s.id, p), &keyed)
+	return keyed, found && keyed.Mailbox == mailbox
 }
 
 // LastFiled returns the number of the last run that a lane holds, if that is past a position, and otherwise the position's.

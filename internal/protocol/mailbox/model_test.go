@@ -154,6 +154,10 @@ func (m *model) compare() {
 		if got, found := m.boxes.Find(r.Mailbox(), r.Position); !found || !reflect.DeepEqual(got, r) {
 			m.Fatalf("run %d is not at its position", r.Arrival)
 		}
+		notes, ref, _ := m.boxes.FindIDs(r.Mailbox(), r.Position)
+		if ref != r.Ref() || !slices.EqualFunc(notes, r.Notes, func(a, b format.Note) bool { return a.ID == b.ID }) {
+			m.Fatalf("run %d has other ids, or the Ref %+v", r.Arrival, ref)
+		}
 	}
 	for _, r := range m.removed {
 		if _, found := m.boxes.Find(r.Mailbox(), r.Position); found {

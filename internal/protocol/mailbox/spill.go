@@ -174,7 +174,7 @@ func (b *Boxes) keyed(s *shard, mailbox format.Address) (u Usage) {
 	return u
 }
 
-// load returns the run that a lane's key points to.
+// load returns the run in a slot.
 func (b *Boxes) load(at slot, p format.Position) Stored {
 	if at.Arrival == setAside {
 		return b.loadKept(at.Mailbox, p)

@@ -78,8 +78,8 @@ func (b *Boxes) lookAgain(after time.Duration, warm func() bool, read func()) {
 	b.h.After(after, func() { b.lookAgain(2*after, warm, read) })
 }
 
-// WarmLane is Warm for a lane's runs past a position.
-func (b *Boxes) WarmLane(shard format.Shard, after format.Position) bool {
+// WarmLane begins to fetch a lane's runs past a position.
+func (b *Boxes) WarmLane(shard format.Shard, after format.Position) {
 	after.Seq++
 	s, w, more := &b.shards[shard], warming{Boxes: b}, true
 	b.scanLaneKeys(s, after, func(_, value []byte) bool {
@@ -91,5 +91,4 @@ func (b *Boxes) WarmLane(shard format.Shard, after format.Position) bool {
 	for ids := s.from(after); more && len(ids) > 0; ids = ids[1:] {
 		more = w.add(s.entries[ids[0]].arrival)
 	}
-	return !w.cold
 }

@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(clients, notes, ahead, kept, chains, resumed, announced, outputs, roots,
+var breaks = slices.Concat(clients, notes, ahead, kept, stored, chains, resumed, announced, outputs, roots,
 	disks, reboots, moves, overload, credit, room, custody, members, seats)
 
 var notes = []breakage{
@@ -50,8 +50,6 @@ var kept = []breakage{
 		edit{"protocol/mailbox/kept.go", " || k.Number > number", ""}),
 	broken("a read of kept notes asks nobody for them", "TestAnOperatorThatMissedKeptNotesStillGivesThem", "kept note skipped",
 		edit{"protocol/read/kept.go", "rs.lanes.Barrier(s, rs.orDecline(s, caller, func() { rs.inTurn(s, caller, build) }))", "build()"}),
-	broken("a restart stores a kept run twice", "TestARestartKeepsARunOnceAndDropsItsCopies", "violation",
-		edit{"protocol/mailbox/unfiled.go", " && b.h.Disk.Get(entryKey(b.h.Net.ShardOf(r.Mailbox()), r.Position)) == nil", ""}),
 }
 
 var chains = []breakage{

@@ -12,7 +12,7 @@ import (
 const segmentBytes = 4 << 10
 
 // A block is its records, by slot.
-type block map[int][]byte
+type block map[int]kv.Record
 
 // segments implements kv.Segments, and panics if a caller breaks that contract.
 type segments struct {
@@ -53,14 +53,14 @@ func (g *segments) Keep(lengths map[uint64]uint64) {
 	}
 }
 
-func (g *segments) Write(segment uint64, slots kv.Slots, _ uint64, record func(int, []byte) []byte) kv.Writing {
+func (g *segments) Write(segment uint64, slots kv.Slots, _ uint64, record kv.Recorder) kv.Writing {
 	if segment != g.newest && (segment < g.newest || g.files[segment] != nil) {
 		panic(fmt.Sprintf("a write to segment %d, which is closed", segment))
 	}
 	g.asked++
 	w := &write{segment: segment, block: block{}, polls: g.asked % 3 / 2}
 	for slot := range slots.All() {
-		w.block[slot] = record(slot, nil)
+		w.block[slot] = kv.Record{record(nil, slot, kv.Head), record(nil, slot, kv.Body)}
 	}
 	g.newest, g.pending = segment, append(g.pending, w)
 	return func() (kv.Place, bool) {
@@ -86,12 +86,14 @@ func (g *segments) finishNext() {
 }
 
 func (g *segments) Copy(segment uint64, slots kv.Slots, from kv.Place) kv.Writing {
-	return g.Write(segment, slots, 0, func(slot int, _ []byte) []byte { return g.Read(from, slot) })
+	return g.Write(segment, slots, 0, func(_ []byte, slot int, part kv.Part) []byte { return g.Read(from, slot, part)[part] })
 }
 
-func (g *segments) Read(at kv.Place, slot int) []byte {
-	if blocks := g.files[at.Segment]; at.Offset < uint64(len(blocks)) && blocks[at.Offset][slot] != nil {
-		return blocks[at.Offset][slot]
+func (g *segments) Read(at kv.Place, slot int, last kv.Part) (record kv.Record) {
+	if blocks := g.files[at.Segment]; at.Offset < uint64(len(blocks)) && blocks[at.Offset][slot][kv.Head] != nil {
+		whole := blocks[at.Offset][slot]
+		copy(record[:last+1], whole[:])
+		return record
 	}
 	panic(fmt.Sprintf("a read of slot %d at %+v, which is not on the disk", slot, at))
 }
