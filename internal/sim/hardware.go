@@ -12,6 +12,7 @@ import (
 type Hardware struct {
 	Message, Note time.Duration // of CPU, for each call or message, and for each note or output in it
 	Round         time.Duration // of CPU, to close one
+	Tick          time.Duration // for which work gathers; default 1 ms. A real node fits it to its strain.
 
 	DiskBytes, DiskOps int // a second
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -33,8 +34,8 @@ func (n *Node) newMachine() *machine {
 // Now implements turn.Machine.
 func (m *machine) Now() time.Duration { return m.w.Now - m.epoch + m.spent }
 
-// Crowded implements turn.Machine.
-func (m *machine) Crowded() bool { return false }
+// Tick implements turn.Machine.
+func (m *machine) Tick() time.Duration { return cmp.Or(m.hardware.Tick, time.Millisecond) }
 
 // TookMail implements turn.Machine.
 func (m *machine) TookMail(e *wire.Envelope) {

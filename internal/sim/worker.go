@@ -75,7 +75,7 @@ func (m *machine) grant(c *Client) *wire.Grant {
 func (m *machine) passSoon() {
 	if !m.passing {
 		m.passing = true
-		m.work(m.passed+turn.Tick-m.w.Now, m.pass)
+		m.work(m.passed+m.Tick()-m.w.Now, m.pass)
 	}
 }
 

@@ -7,26 +7,26 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/turn"
 	"noterelay.example/noterelay/internal/transport"
 )
 
 // A reader checks the envelopes that come over one connection, and passes them to the loop. It is a transport.Handler.
 type reader struct {
 	peers  *Peers
-	batch  *loop.Batch
+	batch  *turn.Batch
 	conn   *transport.Conn
 	from   wire.NodeID
 	tenure *format.Tenure
 
-	link    loop.Link
+	link    turn.Link
 	hearing *hearing
 	fault   error
 }
 
 // Serve has a worker read the connection of a peer that has proved who it is, into that worker's
 // batch, until the connection ends or the peer's key is replaced. It returns what the peer did wrong, if anything.
-func (p *Peers) Serve(w *transport.Worker, batch *loop.Batch, conn *transport.Conn, hello *wire.Peer, tenure *format.Tenure) error {
+func (p *Peers) Serve(w *transport.Worker, batch *turn.Batch, conn *transport.Conn, hello *wire.Peer, tenure *format.Tenure) error {
 	r := &reader{peers: p, batch: batch, conn: conn, from: hello.NodeID, tenure: tenure, hearing: new(hearing)}
 	conn.SetReadLimit(wire.MaxPeerFrame)
 	defer context.AfterFunc(tenure.Lasts, func() { _ = conn.Close() })()

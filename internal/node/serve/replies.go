@@ -88,7 +88,7 @@ func (c *client) grant() {
 	if c.granted == nil || len(c.replies) == 0 {
 		return
 	}
-	if grant := c.station.queue.Grant(c.station.clock(), &c.tab); grant != *c.granted {
+	if grant := c.station.intake.Queue.Grant(c.station.clock(), &c.tab); grant != *c.granted {
 		*c.granted = grant
 		c.replies = slices.Insert(c.replies, 0, wire.Reply{Body: c.granted})
 	}

@@ -30,7 +30,8 @@ func (c *client) take(r *wire.Request) *wire.Problem {
 		return wire.Problemf(wire.Overloaded, "a connection may have %d requests open, each with its own id", wire.MaxOpen)
 	}
 	if ping { // its answer will show that the disk moves again
-		c.station.batch.Calls = append(c.station.batch.Calls, c.callOf(r))
+		batch := &c.station.intake.Batch
+		batch.Calls = append(batch.Calls, c.callOf(r))
 	} else {
 		c.station.offer(c, r)
 	}

@@ -22,6 +22,7 @@ import (
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/node/turn"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -65,7 +66,8 @@ func New(cfg Config, workers ...*transport.Worker) *Server {
 	s.frameRoom = semaphore.NewWeighted(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame))
 	for _, w := range workers {
 		st := &station{Worker: w, server: s, clients: map[uint64]*client{}}
-		st.queue.Room = int(min(admit.MaxBytes, cfg.QueueBytes/int64(len(workers))))
+		st.intake = turn.Intake[request]{Turns: cfg.Loop.Turns, Admit: st.admit, Decline: request.decline}
+		st.intake.Queue.Room = int(min(admit.MaxBytes, cfg.QueueBytes/int64(len(workers))))
 		s.stations = append(s.stations, st)
 	}
 	s.tokens, _ = lru.New[format.Token, *format.Tenure](maxTokens)
@@ -148,7 +150,7 @@ func (s *Server) Connections() int {
 func Call[Reply codec.Value](ctx context.Context, s *Server, key *format.Address, custody *format.Custody, body codec.Value) (reply Reply, err error) {
 	id, replies := s.addLocal()
 	defer s.remove(id)
-	s.Loop.Deliver(&loop.Batch{Calls: []wire.Call{{Conn: id, ID: 1, Key: key, Custody: custody, Body: body}}})
+	s.Loop.Deliver(&turn.Batch{Calls: []wire.Call{{Conn: id, ID: 1, Key: key, Custody: custody, Body: body}}})
 	select {
 	case <-ctx.Done():
 		return reply, ctx.Err()

@@ -9,7 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admit"
-	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/turn"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -34,9 +34,7 @@ type station struct {
 	life   context.Context
 
 	clients   map[uint64]*client
-	queue     admit.Queue[request]
-	batch     loop.Batch
-	stalled   bool      // the loop waits for its disk
+	intake    turn.Intake[request]
 	unwritten []*client // that have replies
 
 	// These save allocations.
@@ -65,17 +63,19 @@ func (s *Server) stationOf(conn uint64) *station { return s.stations[conn%uint64
 
 // work does all but the reading, and reports whether requests still wait.
 func (st *station) work() (left bool) {
-	st.stalled = st.server.Loop.Stalled() > stalledAfter
-	st.admitWaiting()
-	st.server.Loop.Deliver(&st.batch)
-	st.refuseOverdue()
+	if st.intake.Observe(st.clock()) {
+		st.server.Meter.Granted(st.intake.Queue.Grant(st.clock(), new(admit.Tab)))
+	}
+	st.intake.AdmitWaiting(st.clock())
+	st.server.Loop.Deliver(&st.intake.Batch)
+	st.intake.RefuseOverdue(st.clock())
 	st.takeAnswers()
 	for _, c := range st.unwritten {
 		c.write()
 	}
 	clear(st.unwritten)
 	st.unwritten = st.unwritten[:0]
-	return st.queue.Len() > 0
+	return st.intake.Queue.Len() > 0
 }
 
 // clock is the time as the admission queue counts it.

@@ -17,8 +17,6 @@ const (
 	// callWindow is the cost of the calls that may be on their way to the protocol. It is just
 	// enough to keep the loop fed: all others wait in the admission queue, which can still refuse them.
 	callWindow = 10 * time.Millisecond
-	// Tick is how long a busy worker lets input gather, since each wake costs as much as several frames.
-	Tick = time.Millisecond
 	// sparePercent is the share of the time spent in turns, under which the loop is not what makes work wait.
 	sparePercent = 50
 )

@@ -35,14 +35,14 @@ type Machine interface {
 	Send(host.Mail)
 	// Save starts to make a round durable. The machine then sends the round's mail, and calls Saved.
 	Save(host.Round)
-	// Crowded reports whether the machine has no CPU to spare for sending ahead.
-	Crowded() bool
+	// Tick is how long the node lets its work gather.
+	Tick() time.Duration
 	// TookMail and TookCalls tell of input that the protocol has just been given.
 	TookMail(*wire.Envelope)
 	TookCalls([]wire.Call)
 }
 
-// Turns is the owner of a Core. One goroutine calls Feed, Finish and Syncing, and any may call the rest.
+// Turns is the owner of a Core. One goroutine calls Feed and Finish, and any may call the rest.
 type Turns struct {
 	core    *protocol.Core
 	machine Machine
@@ -69,9 +69,7 @@ func New(core *protocol.Core, machine Machine) *Turns { return &Turns{core: core
 // which finishes work that some node has admitted; and clients' calls, which begin new work.
 // Mail and calls each have a few milliseconds, and the rest waits for the next turn. While mail is left
 // over, calls get a single batch, so a node that falls behind admits little but still serves its clients.
-//
-// It reports whether it ran out of time with input left.
-func (t *Turns) Feed() (inputIsLeft bool) {
+func (t *Turns) Feed() {
 	t.began, t.tookBytes = t.machine.Now(), 0
 	t.liveness.turn.start(t.began)
 	t.core.Advance(t.began)
@@ -81,10 +79,9 @@ func (t *Turns) Feed() (inputIsLeft bool) {
 	mailIsLeft := t.takeMail()
 	callsAreLeft := t.takeCalls(mailIsLeft)
 	t.inputIsLeft = mailIsLeft || callsAreLeft
-	return t.inputIsLeft
 }
 
-// Finish sends at once whatever does not rest on this node's disk, and admitted writes about every millisecond.
+// Finish sends at once whatever does not rest on this node's disk, and admitted writes about every tick.
 // Then it closes a round: all that the protocol has written and queued since the last one. Only one
 // round is being saved at a time, and turns go on meanwhile, so the slower the disk, the more each round holds.
 //
@@ -112,9 +109,6 @@ func (t *Turns) Saved() {
 	t.machine.Wake()
 }
 
-// Syncing reports whether a round is still being saved.
-func (t *Turns) Syncing() bool { return t.syncing && !t.saved.Load() }
-
 func (t *Turns) takeSaved() {
 	if t.saved.Swap(false) {
 		t.syncing = false
@@ -126,13 +120,13 @@ func (t *Turns) closeRound(now time.Duration) {
 	round := t.core.Close()
 	t.syncing = true
 	t.liveness.sync.start(t.machine.Now())
-	t.spacing.closed(now)
-	t.nextAhead = now + aheadSpacing // closing has sent them too
+	t.spacing.closed(now, t.roundGap())
+	t.nextAhead = now + t.roundGap()/2 // closing has sent them too
 	t.machine.Save(round)
 }
 
 func (t *Turns) nextTurn(now time.Duration) time.Duration {
-	next, soon := t.core.NextTimer(), t.syncing || !t.spacing.due(now)
+	next, soon := max(t.core.NextTimer(), now+t.machine.Tick()), t.syncing || !t.spacing.due(now)
 	if !t.syncing && !t.spacing.due(now) {
 		next = min(next, t.spacing.next)
 	}

@@ -1,4 +1,4 @@
-package loop
+package turn
 
 import (
 	"testing"
@@ -8,21 +8,21 @@ import (
 func TestOnlyANodeThatMovesAnswersPingsOutsideItsLoop(t *testing.T) {
 	var p liveness
 	for name, step := range map[string]*stopwatch{"sync": &p.sync, "turn": &p.turn} {
-		step.started.Store(int64(time.Since(processStart) - time.Hour))
-		if p.pong() != nil {
+		step.start(time.Hour)
+		if p.pong(2*time.Hour) != nil {
 			t.Errorf("a node that is stuck in a %s answered", name)
 		}
-		step.stop()
-		if p.pong() == nil {
+		step.stop(2 * time.Hour)
+		if p.pong(2*time.Hour) == nil {
 			t.Errorf("a node whose %s has ended did not answer", name)
 		}
 	}
 }
 
 func TestAStopwatchShowsTheShareOfItsLastLap(t *testing.T) {
-	s := stopwatch{lapBegan: time.Since(processStart) - 4*time.Hour}
-	s.started.Store(int64(time.Since(processStart) - 3*time.Hour - time.Minute))
-	s.stop()
+	var s stopwatch
+	s.start(time.Hour)
+	s.stop(4 * time.Hour)
 	if percent := s.percent.Load(); percent != 75 {
 		t.Errorf("got %d%%", percent)
 	}

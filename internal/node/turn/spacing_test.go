@@ -1,4 +1,4 @@
-package loop
+package turn
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 )
 
 func TestRoundsAreSpacedOnlyAfterABurst(t *testing.T) {
-	const gap = shortestTick + roundExtra
+	const gap = time.Millisecond + roundExtra
 	var s spacing
 	now, rounds := time.Hour, 0
 	for ; s.due(now); rounds++ {
