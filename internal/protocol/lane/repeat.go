@@ -17,7 +17,8 @@ type places struct {
 }
 
 func (p *places) find(id format.NoteID) (at format.Position, found bool) {
-	if at, found = p.newer[id]; !found {
+	at, found = p.newer[id]
+	if !found {
 		at, found = p.older[id]
 	}
 	return at, found

@@ -55,7 +55,8 @@ func TestPeersThatAreAllSlowAreSentEverything(t *testing.T) {
 	span := c.offer(100, 5*time.Second)
 	c.Run(wire.DoubtAfter + time.Second)
 	c.onlyBusy(span)
-	if pages = c.Counts["Runs"] - pages; pages > 0 || span.saved < span.sent/2 || span.slowest > time.Second {
+	pages = c.Counts["Runs"] - pages
+	if pages > 0 || span.saved < span.sent/2 || span.slowest > time.Second {
 		t.Errorf("a collapse: %d of %d notes were saved, one after %v, and %d pages fetched", span.saved, span.sent, span.slowest, pages)
 	}
 }
