@@ -6,7 +6,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// The protocol sends a peer only probes once that is a second behind, so a link to a live peer loses nothing.
+// The protocol sends a peer only probes once that is far past its credit, so a link to a live peer loses nothing.
 // These limits are for a peer that is down, and for the memory of a node whose peer is very slow.
 const (
 	maxQueued     = 48 << 20

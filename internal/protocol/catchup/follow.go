@@ -174,6 +174,9 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 			return 0
 		}
 		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}}
+		if head := u.feeds.Head(s); head > m.After.Seq {
+			page.Chains = make([]wire.Summary, 0, min(head-m.After.Seq, wire.MaxFeedItems))
+		}
 		page.Through.Seq = u.feeds.Read(s, m.After, func(item feed.Item, summary *wire.Summary) bool {
 			switch {
 			case item.Account:
