@@ -5,11 +5,13 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/store"
 	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -33,7 +35,10 @@ func TestMakeAStoredNetwork(t *testing.T) {
 	w.reopen(smallQuota) // a start moves the log into table files
 	w.leaveWorkUnderWay()
 	check(os.WriteFile(w.path("record.json"), append(try.Value(json.MarshalIndent(w.record, "", " ")), '\n'), 0o644))
-	checkTables(copyOf(t, w.dir), tablesOf[format2])
+	for _, ballast := range try.Value(filepath.Glob(w.path("nodes/*/store/" + store.BallastFile))) {
+		check(os.Remove(ballast))
+	}
+	checkTables(copyOf(t, w.dir), tablesOf[format3])
 }
 
 func (w *world) found() {
@@ -58,15 +63,15 @@ func (w *world) tradeForLong() {
 	fx := w.writer("fx", w.account())
 	keeping := client.WriterOptions{State: w.path("state"), Account: w.account(), Accept: client.AcceptAll, KeepUnhandled: true}
 	rates := try.Value(w.client.OpenWriter(w.t.Context(), w.key("rates"), keeping))
+	for i := range uint64(4) {
+		w.deposit(fmt.Sprint("gift-", i), "wallet", 100+i)
+	}
 	w.deposit("deposit", "fx", 10_000)
 	w.receive(fx, "fx")
 	for i := range uint64(waypointAfter) {
 		w.pay(fx, note{ID: fmt.Sprint("trade-", i), From: "fx", To: "rates", Amount: 1 + i})
 	}
 	w.receive(rates, "rates")
-	for i := range uint64(4) {
-		w.deposit(fmt.Sprint("gift-", i), "wallet", 100+i)
-	}
 	check(fx.Close())
 	check(rates.Close())
 	time.Sleep(unloadedAfter)
@@ -81,7 +86,7 @@ func (w *world) leaveWorkUnderWay() {
 	w.deposit("top-up", "fx", 500)
 	w.deposit("just-arrived", "late", 9)
 	w.receive(fx, "fx")
-	w.deposit("still-fresh", "fx", 11) // a run for a chain in use stays in its round's record
+	w.deposit("still-fresh", "fx", 11) // its block is in no segment yet
 	w.Close()                          // before the last notes are filed or swept
 	check(fx.Close())
 	check(rates.Close())

@@ -13,7 +13,7 @@ import (
 )
 
 // tablesOf lists the stored networks, with the tables of each one's format.
-var tablesOf = map[string]string{format1: "ABCDabcdefghijklmn", format2: "ABCDEabcdefghijklmnopq"}
+var tablesOf = map[string]string{format1: "ABCDabcdefghijklmn", format2: "ABCDEabcdefghijklmnopq", format3: "ABCEFGHIJKabcdefghijklmnopq"}
 
 func TestEachStoredNetworkHasEveryTable(t *testing.T) {
 	for folder, tables := range tablesOf {

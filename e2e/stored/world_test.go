@@ -18,6 +18,7 @@ import (
 const (
 	format1   = "../../testdata/format1"
 	format2   = "../../testdata/format2"
+	format3   = "../../testdata/format3"
 	operators = 5
 )
 
@@ -62,7 +63,11 @@ func (w *world) account() *client.Account {
 }
 
 func (w *world) place(c *node.Config) {
-	c.Data = w.path(fmt.Sprint("nodes/", c.Network.OperatorOf(c.Key.Address())))
+	operator := c.Network.OperatorOf(c.Key.Address())
+	c.Data = w.path(fmt.Sprint("nodes/", operator))
+	if operator == 0 {
+		c.IndexBytes = 1 // so that its runs spill
+	}
 }
 
 // reopen starts the nodes as after a reboot: their write counters are gone.

@@ -132,7 +132,8 @@ type wholeBlock struct {
 }
 
 func (b *wholeBlock) load(r blockReader) (err error) {
-	if b.blockTable, err = r.table(); err != nil {
+	b.blockTable, err = r.table()
+	if err != nil {
 		return err
 	}
 	b.data = slices.Grow(b.data[:0], b.blockSize())[:b.blockSize()]

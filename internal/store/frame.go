@@ -130,7 +130,8 @@ func (r *frameReader) next() ([]byte, error) {
 	if r.roundOf(f) != r.round || length > uint64(room) {
 		return nil, errNoFrame
 	}
-	if f, err = r.read(r.offset, headerSize+int(length)); err != nil {
+	f, err = r.read(r.offset, headerSize+int(length))
+	if err != nil {
 		return nil, err
 	}
 	if crc32.Checksum(f[roundAt:], castagnoli) != binary.BigEndian.Uint32(f[crcAt:]) {

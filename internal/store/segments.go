@@ -111,7 +111,8 @@ func (g *segments) read(block kv.Place, slot int, last kv.Part) (record kv.Recor
 	r := blockReader{file, g.store.log.salt, block}
 	table, found := g.tables.Get(block)
 	if !found {
-		if table, err = r.table(); err != nil {
+		table, err = r.table()
+		if err != nil {
 			return record, err
 		}
 		g.tables.Add(block, table)
