@@ -165,9 +165,7 @@ func (b *book) writeLocked(edits []statestore.Edit) error {
 	}
 	// The register is read after the head, and learns of a commit before it. So it is never stored behind the head.
 	return b.register.Flush(func(records register.Edits, known uint64) error {
-		for key, value := range records {
-			edits = append(edits, statestore.Edit{Key: recordPrefix + key, Value: value})
-		}
+		edits = appendRecords(edits, records)
 		if known > max(head.Number, b.inherited) {
 			edits = append(edits, putNumber(inheritedKey, known))
 		}
@@ -178,6 +176,27 @@ func (b *book) writeLocked(edits []statestore.Edit) error {
 			return fmt.Errorf("write the state folder: %w", err)
 		}
 		b.stored, b.inherited = head.Number, known
+		return nil
+	})
+}
+
+func appendRecords(edits []statestore.Edit, records register.Edits) []statestore.Edit {
+	for key, value := range records {
+		edits = append(edits, statestore.Edit{Key: recordPrefix + key, Value: value})
+	}
+	return edits
+}
+
+// inherit stores what other writers' transitions left. The register must have all before the first of those.
+func (b *book) inherit(l *legacy) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	return b.register.LearnStored(l.to, l.records, func(earlier register.Edits) error {
+		edits := appendRecords([]statestore.Edit{putNumber(inheritedKey, l.to)}, earlier)
+		if err := b.store.Apply(append(edits, l.entries...)); err != nil {
+			return fmt.Errorf("write the state folder: %w", err)
+		}
+		b.inherited = l.to
 		return nil
 	})
 }

@@ -67,12 +67,10 @@ func (w *Writer) peek(c *writer.CatchUp) (enough bool) {
 	if e.replay(w.client.net, w.key, pages, nil) != nil {
 		return false
 	}
-	edits, err := w.inheritPayouts(page, head.Number)
-	if err != nil || w.book.register.SkipTo(first) < first-1 { // Prepare has read a part meanwhile
+	var l legacy
+	gap := w.book.register.SkipTo(first) < first-1 // Prepare has read a part meanwhile
+	if gap || l.add(w.client.net, w.key, page, head.Number) != nil || w.book.inherit(&l) != nil {
 		return false
-	}
-	for i := range edits {
-		w.book.register.Learn(first+uint64(i), edits[i])
 	}
 	c.Head, c.Foreign, c.Found = head.Number, true, &recovered{events: []*Event{e}}
 	return true

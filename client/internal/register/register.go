@@ -53,6 +53,21 @@ func (r *Register) Learn(number uint64, edits Edits) {
 	}
 }
 
+// LearnStored is Learn for the transitions up to number, whose edits write puts straight into the store, after
+// the earlier ones. Edited says whether there are any. It must not overlap with Flush, and holds up all other calls.
+func (r *Register) LearnStored(number uint64, edited bool, write func(earlier Edits) error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if number <= r.known {
+		return nil
+	}
+	err := write(r.waiting)
+	if err == nil {
+		r.known, r.used, r.waiting = number, r.used || edited, Edits{}
+	}
+	return err
+}
+
 // SkipTo has a register that knows nothing take the next edits for those of a snapshot. It returns Known.
 func (r *Register) SkipTo(snapshot uint64) uint64 {
 	r.mu.Lock()
