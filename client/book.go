@@ -192,8 +192,7 @@ func (b *book) inherit(l *legacy) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	return b.register.LearnStored(l.to, l.records, func(earlier register.Edits) error {
-		edits := appendRecords([]statestore.Edit{putNumber(inheritedKey, l.to)}, earlier)
-		if err := b.store.Apply(append(edits, l.entries...)); err != nil {
+		if err := l.store(b.store, appendRecords(nil, earlier)); err != nil {
 			return fmt.Errorf("write the state folder: %w", err)
 		}
 		b.inherited = l.to

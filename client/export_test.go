@@ -59,3 +59,13 @@ func (w *Writer) PayAsBefore(id string, p Payment) Result {
 	})
 	return resultOf(<-results)
 }
+
+// Register returns all the records that the writer knows.
+func (w *Writer) Register() map[string]string {
+	records := map[string]string{}
+	for key := range w.book.register.Keys("", ledger.PastKeys) {
+		value, _ := w.book.register.Get(key)
+		records[key] = string(value)
+	}
+	return records
+}

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,19 +17,43 @@ import (
 )
 
 // A desk's chain may hold millions of ids and records, and storing them one by one would take most of a takeover.
-// So it is read in spans, at the same time. Each is sorted by itself, and stored with one write.
+// So it is read in spans, at the same time, and each stages its entries in large sorted parts.
 const (
-	legacyEntries = 1 << 16 // that a span should hold; past twice as many, it is stored in parts
-	leastSpan     = 32      // transitions
-	firstSpan     = auditSpan / 16
-	longestSpan   = auditSpan / 4 // its pages are read one after another
+	stagedEntries = 1 << 16
+	leastStaged   = 1 << 12 // at a span's end
+)
+
+// A span's pages are read one after another, and its last page is partly wasted.
+// So spans are short until every reader has one.
+const (
+	minInheritSpan = auditSpan / 16
+	maxInheritSpan = auditSpan / 4
 )
 
 // A legacy is the payouts and the edits of a row of transitions, as the store keeps them.
 type legacy struct {
 	to      uint64 // the last transition
 	entries []statestore.Edit
-	records bool // some are the register's
+	records bool         // some are the register's
+	staged  func() error // stores the entries, if there are so many that they were staged
+}
+
+// store writes the legacy after some earlier edits. Its number vouches for the rest, and so comes last.
+func (l *legacy) store(s statestore.Store, earlier []statestore.Edit) (err error) {
+	number := putNumber(inheritedKey, l.to)
+	if l.staged == nil {
+		return s.Apply(append(append(earlier, l.entries...), number))
+	}
+	if len(earlier) > 0 {
+		err = s.Apply(earlier)
+	}
+	if err == nil {
+		err = l.staged()
+	}
+	if err == nil {
+		err = s.Apply([]statestore.Edit{number})
+	}
+	return err
 }
 
 // add takes in a page's transitions up to a number.
@@ -50,6 +74,17 @@ func (l *legacy) add(net *Network, key Key, page *wire.History, to uint64) error
 			}
 		}
 		l.to = h.Number
+	}
+	return nil
+}
+
+// stage does most of the work of storing the entries, and frees their memory.
+func (l *legacy) stage(s statestore.Store) (err error) {
+	l.sort()
+	l.staged, err = s.Stage(l.entries)
+	l.entries = nil
+	if err != nil {
+		return fmt.Errorf("write the state folder: %w", err)
 	}
 	return nil
 }
@@ -85,15 +120,6 @@ type span struct {
 	turn, ended chan struct{}
 }
 
-// An inheritance is one reading of a chain.
-type inheritance struct {
-	*Writer
-	length atomic.Uint64 // of the next span, to judge by the last page
-
-	reporting   sync.Mutex
-	done, total uint64
-}
-
 // inherit stores the payouts and the edits of the transitions up to the last, which names a snapshot.
 func (w *Writer) inherit(ctx context.Context, last *Header, snapshot uint64) error {
 	if last.Account != (Hash{}) { // no desk writes one, so a thief did
@@ -104,58 +130,55 @@ func (w *Writer) inherit(ctx context.Context, last *Header, snapshot uint64) err
 	if base >= head {
 		return nil
 	}
-	in := &inheritance{Writer: w, total: head - base}
-	in.length.Store(firstSpan)
+	var mu sync.Mutex
+	var done uint64
+	progress := func(count uint64) {
+		mu.Lock()
+		defer mu.Unlock()
+		done += count
+		w.caughtUpTo(done, head-base)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(auditReaders)
+	length := min(max((head-base)/auditReaders+1, minInheritSpan), maxInheritSpan)
 	turn := make(chan struct{})
 	close(turn)
-	for from := base + 1; from <= head && ctx.Err() == nil; {
-		s := &span{from: from, to: min(from+in.length.Load()-1, head), turn: turn, ended: make(chan struct{})}
-		from, turn = s.to+1, s.ended
-		group.Go(func() error { return in.readSpan(ctx, s) })
+	for from := base + 1; from <= head && ctx.Err() == nil; from += length {
+		s := &span{from: from, to: min(from+length-1, head), turn: turn, ended: make(chan struct{})}
+		turn = s.ended
+		group.Go(func() error { return w.inheritSpan(ctx, s, progress) })
 	}
 	interrupted := context.Cause(ctx)
 	return cmp.Or(group.Wait(), interrupted)
 }
 
-func (in *inheritance) readSpan(ctx context.Context, s *span) error {
-	l := legacy{to: s.from - 1}
-	for page, err := range in.client.walk(ctx, in.key, wire.ReadChain{Partition: in.key.Address(), From: s.from, Changes: true}, s.to) {
-		to, entries := l.to, len(l.entries)
+func (w *Writer) inheritSpan(ctx context.Context, s *span, progress func(count uint64)) error {
+	parts := []*legacy{{to: s.from - 1}}
+	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: s.from, Changes: true}, s.to) {
+		part := parts[len(parts)-1]
+		before := part.to
 		if err == nil {
-			err = l.add(in.client.net, in.key, page, s.to)
+			err = part.add(w.client.net, w.key, page, s.to)
+		}
+		if err == nil && (len(part.entries) >= stagedEntries || part.to == s.to && len(part.entries) >= leastStaged) {
+			err = part.stage(w.book.store)
+			parts = append(parts, &legacy{to: part.to})
 		}
 		if err != nil {
 			return err
 		}
-		in.advance(l.to-to, len(l.entries)-entries)
-		if len(l.entries) > 2*legacyEntries || l.to == s.to {
-			if err := in.storeInTurn(ctx, s, &l); err != nil {
-				return err
-			}
-			l = legacy{to: l.to}
+		progress(part.to - before)
+	}
+	select {
+	case <-s.turn:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	for _, part := range parts {
+		if err := w.book.inherit(part); err != nil {
+			return err
 		}
 	}
 	close(s.ended)
 	return nil
-}
-
-// advance notes that so many more transitions are read, which held so many entries.
-func (in *inheritance) advance(transitions uint64, entries int) {
-	in.length.Store(min(max(transitions*legacyEntries/uint64(entries+1), leastSpan), longestSpan))
-	in.reporting.Lock()
-	defer in.reporting.Unlock()
-	in.done += transitions
-	in.caughtUpTo(in.done, in.total)
-}
-
-func (in *inheritance) storeInTurn(ctx context.Context, s *span, l *legacy) error {
-	l.sort()
-	select {
-	case <-s.turn:
-		return in.book.inherit(l)
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

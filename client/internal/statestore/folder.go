@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,10 @@ type folder struct {
 	busy   sync.WaitGroup // the opening and the writes, which may outlast their callers
 	db     *pebble.DB
 	lock   *flock.Flock // nil in a snapshot
+
+	dir    string
+	fs     vfs.FS
+	staged atomic.Uint64 // tables so far
 
 	writing   sync.Mutex // keeps the counts in order
 	count     uint64
@@ -55,13 +60,17 @@ func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	f.countFile, err = os.OpenFile(filepath.Join(dir, countFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	err = os.RemoveAll(filepath.Join(dir, stagedFolder))
+	if err == nil {
+		f.countFile, err = os.OpenFile(filepath.Join(dir, countFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	}
 	if err != nil {
 		return nil, errors.Join(err, f.lock.Unlock())
 	}
 	var patience context.Context
 	patience, f.hurry = context.WithCancel(context.Background())
-	if err := f.load(dir, f.options(guardedFS{patientFS{fs, patience}, f.guard})); err != nil {
+	f.dir, f.fs = dir, guardedFS{patientFS{fs, patience}, f.guard}
+	if err := f.load(dir, f.options(f.fs)); err != nil {
 		return nil, fmt.Errorf("open the state in %s: %w", dir, err)
 	}
 	return f, nil

@@ -91,6 +91,8 @@ func (s snapshot) Next(from, to string) (string, []byte, error) {
 
 func (snapshot) Apply([]Edit) error { return pebble.ErrReadOnly }
 
+func (snapshot) Stage([]Edit) (func() error, error) { return nil, pebble.ErrReadOnly }
+
 func unsureOfDamage(err error) error {
 	if errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("the state folder may have changed while it was read, so try again: %s", err.Error())

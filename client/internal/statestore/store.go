@@ -25,6 +25,9 @@ type Store interface {
 	Next(from, to string) (key string, value []byte, err error)
 	// Apply makes the edits, all or none, and returns once they are durable.
 	Apply(edits []Edit) error
+	// Stage is Apply for very many edits of single keys, which must ascend. It does most
+	// of the work at once, beside any other calls, but makes the edits only when apply is called.
+	Stage(sorted []Edit) (apply func() error, err error)
 	// Close releases the store. Calls that race with it, or follow it, may fail but do no harm.
 	Close() error
 }
@@ -92,6 +95,10 @@ func (m *memory) Apply(edits []Edit) error {
 		}
 	}
 	return nil
+}
+
+func (m *memory) Stage(sorted []Edit) (func() error, error) {
+	return func() error { return m.Apply(sorted) }, nil
 }
 
 func (m *memory) Close() error { return nil }
