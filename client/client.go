@@ -45,6 +45,7 @@ type Options struct {
 	ResendEvery time.Duration
 	Resends     int
 	// Holder is the key that the token is bound to, if it is bound. Each connection shows it.
+	// With any token, it has the client begin at that key's own operator, where its writes are quickest.
 	Holder *Key
 	// OnBusy, if set, is told the address of a key whose read or transition is delayed because an operator
 	// said that it is busy. The client tries again by itself. It must not block, or call the client.
@@ -86,7 +87,7 @@ func New(network *Network, token Token, options Options) (*Client, error) {
 		}
 	}
 	config := pool.Config{
-		Network: network, Operators: link.Spread(operators),
+		Network: network, Operators: link.Spread(operators, options.Holder),
 		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends, OnBusy: options.OnBusy,
 	}
 	return &Client{net: network, pool: link.New(config, link.Access{Token: token, Holder: options.Holder}, options.Dial), via: len(options.Via) > 0}, nil

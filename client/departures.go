@@ -18,6 +18,7 @@ type departures struct {
 	asked    map[Address]time.Time // when each was last found open; zero while a question is out
 	heirs    map[Address]*Address  // of those that have left; nil if nobody took over
 	accounts map[Address]Hash      // of those that are desks
+	waiting  int                   // questions that are out
 }
 
 // standing asks what anyone may know of a chain. Unless it is fresh, that of an open chain may be stale.
@@ -40,6 +41,9 @@ func heirOf(standing *wire.Standing) *Address {
 
 // desksAreOpen reports whether a payment's desks were lately found open, and otherwise asks about them.
 func (w *Writer) desksAreOpen(d *draft, p Payment) bool {
+	if w.departures.waiting > 0 {
+		return false
+	}
 	d.followHeirs(p.Asset, w.departures.heirs)
 	if !w.knowsPayee(d, p) {
 		return false
@@ -69,6 +73,7 @@ func (w *Writer) heardOf(chain Address) bool {
 	if !asked || !when.IsZero() && w.core.Now.Sub(when) > rosterEvery {
 		when = time.Time{}
 		w.departures.asked[chain] = when
+		w.departures.waiting++
 		go w.askAbout(chain)
 	}
 	return !when.IsZero()
@@ -81,6 +86,8 @@ func (w *Writer) askAbout(desk Address) {
 	standing, err := w.client.standing(ctx, desk, false)
 	w.post(func() {
 		w.departures.asked[desk] = w.core.Now
+		w.departures.waiting--
+		w.core.Unblocked()
 		if err == nil && standing.Account != (Hash{}) {
 			w.departures.accounts[desk] = standing.Account
 		}

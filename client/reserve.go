@@ -72,6 +72,7 @@ func (w *Writer) ask(p *writer.Payment, call func(*writer.Payment) (then func(),
 			switch {
 			case err == nil:
 				then()
+				w.core.Unblocked()
 			case !passing(err) && w.Err() == nil:
 				w.core.Withdraw(p, writer.NotTaken(p.ID, err))
 			}

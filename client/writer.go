@@ -250,8 +250,13 @@ func (w *Writer) loop() {
 			halted = nil
 		}
 		w.runJobs(false)
-		if !w.crashed.Load() {
-			timer.Reset(min(w.core.Step(), w.watch()))
+		if w.crashed.Load() {
+			continue
+		}
+		if wait := min(w.core.Step(), w.watch()); wait < never {
+			timer.Reset(wait)
+		} else {
+			timer.Stop() // or the timers of a process's idle wallets would slow all its others
 		}
 	}
 	w.halt(ErrClosed)

@@ -1,3 +1,4 @@
+import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { Connection, type Login } from "./connection.js";
 import { noticeableMs, outdone, queued, type Class } from "./flow.js";
 import { Problem, Reason } from "./wire.js";
@@ -157,7 +158,8 @@ export class Pool {
     readonly timeoutMs: number,
   ) {
     this.links = login.network.operators.map((_, operator) => new Link(login, operator));
-    this.#favourite = Math.floor(Math.random() * this.links.length);
+    // As in Go, a key always begins at one operator, which then writes its chain without opening a new term.
+    this.#favourite = Number(bytesToNumberLE(login.key.address.subarray(4, 6))) % this.links.length;
   }
 
   pick(avoid: (link: Link) => boolean): Link | undefined {

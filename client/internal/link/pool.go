@@ -4,6 +4,7 @@ package link
 
 import (
 	"context"
+	"encoding/binary"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -68,9 +69,14 @@ func init() { nextHome.Store(rand.Uint32() >> 1) }
 
 // Spread puts operators in an order of preference. First choices take turns
 // within a process, and the rest are random, so that a lost operator's clients scatter.
-func Spread(operators []int) []int {
+// A key's own client always begins at one operator, which then writes its chain without opening a new term.
+func Spread(operators []int, holder *format.Key) []int {
 	order := slices.Clone(operators)
 	home := int(nextHome.Add(1) % uint32(len(order)))
+	if holder != nil {
+		address := holder.Address()
+		home = int(binary.LittleEndian.Uint16(address[4:])) % len(order) // the bytes before those pick its shard
+	}
 	order[0], order[home] = order[home], order[0]
 	rest := order[1:]
 	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })

@@ -39,7 +39,9 @@ func KindOf(body codec.Value) Kind {
 	case *wire.Claim, *wire.Submit, *wire.Close:
 		return Chain
 	case *wire.ReadChain:
-		return History
+		if body.From != wire.FromSnapshot { // that one is a wallet's, whose write follows it to the same operator
+			return History
+		}
 	case *wire.Fetch:
 		if body.Wait {
 			return LongPoll

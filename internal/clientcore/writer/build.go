@@ -50,6 +50,13 @@ func (m *Machine) mayOverlap() bool {
 // Queued returns the payments that wait for a transition, oldest first.
 func (m *Machine) Queued() []*Payment { return m.payments.queue }
 
+// Unblocked says that the host can now take a payment that it could not. With nothing in flight, that need not wait for more.
+func (m *Machine) Unblocked() {
+	if len(m.pipeline) == 0 {
+		m.lastPaid = time.Time{}
+	}
+}
+
 // Postpone keeps payments to an address out of transitions for a moment, since operators have no room for them.
 func (m *Machine) Postpone(to format.Address) {
 	if m.payments.postponed == nil {

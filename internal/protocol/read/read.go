@@ -128,13 +128,13 @@ func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, mailbox format.Addre
 // session names one numbering of the arrivals. A shard that moves away and back gets another.
 func (f *fetch) session() uint64 { return f.h.Session + uint64(f.shard.Mine()) }
 
-// survey begins a pass. Most first fetches are a wallet's poll, which finds nothing.
+// survey begins a pass. Most first fetches are a wallet's, which finds nothing, or notes that all operators have long had.
 func (f *fetch) survey() {
 	f.chain = nil
 	if f.Cursor.Session == 0 && f.boxes.Usage(f.mailbox).Notes > 0 { // both barriers then share a round trip
 		f.askChain()
 	}
-	if f.Cursor.Session == 0 && !f.chains.InUse(f.mailbox) && f.pause == stableAfter {
+	if f.Cursor.Session == 0 && f.pause == stableAfter {
 		f.lanes.Glance(f.shard, f.surveyed)
 	} else {
 		f.lanes.Barrier(f.shard, f.surveyed)
