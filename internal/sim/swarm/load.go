@@ -89,7 +89,7 @@ func (l *Load) rateAt(t time.Duration) int {
 func (l Load) Run(trace io.Writer) Result {
 	cfg := l.Config
 	cfg.Trace = trace
-	p := plan{Config: cfg, Desks: l.Desks, Burst: 256, Pace: time.Second, Timeout: 5 * time.Second, Eager: true, PaymentSize: l.NoteSize}
+	p := plan{Config: cfg, Desks: l.Desks, Burst: l.mostPayments(), Pace: time.Second, Timeout: 5 * time.Second, Eager: true, PaymentSize: l.NoteSize}
 	r := &run{World: sim.New(cfg), plan: p}
 	c := &crowd{run: r, load: &l}
 	r.Logf("load %+v", l)
@@ -109,6 +109,10 @@ func (l Load) Run(trace io.Writer) Result {
 	})
 	return Result{Seed: l.Seed, Err: r.Err(), Counts: r.Counts, Time: r.Now, Report: c.report()}
 }
+
+// mostPayments bounds a transition. On a slow CPU each note stands for hundreds, and so the bound shrinks too.
+// A real node's largest transition takes it some 15 ms, and this allows ten times that.
+func (l *Load) mostPayments() int { return min(256, int(150*ms/max(l.Machine.Note, 1))) }
 
 func (l *Load) placed(h sim.Hardware, n *sim.Node) sim.Hardware {
 	if l.Places != nil {
