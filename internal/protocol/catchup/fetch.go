@@ -62,7 +62,7 @@ func (u *CatchUp) fetchChains(r *shard, from host.Source, page *wire.Feed) {
 			f.ahead = append(f.ahead, c)
 		}
 	}
-	if r.Current() { // what it lacks is most likely on its way
+	if r.Current() && !u.h.Lagging() { // what it lacks is most likely on its way
 		f.askAt += checkEvery + u.h.RoundTrip()
 	}
 	r.peers[from.Operator].page = page

@@ -86,7 +86,7 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 	u := &CatchUp{
 		h: h, feeds: feeds, lanes: lanes, chains: chains, accounts: accounts,
 		shards: make([]*shard, h.Net.Shards), orders: make([]Order, h.Net.Shards),
-		windows: slices.Repeat([]windows{{host.Window{Host: h, Size: 64}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
+		windows: slices.Repeat([]windows{{host.Window{Host: h, Size: 128}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
 	h.AntiEntropy(u.gossip)
 	h.OnBehind(u.compare)

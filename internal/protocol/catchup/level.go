@@ -44,6 +44,8 @@ func (u *CatchUp) checkLevel() {
 	u.comparing = left > 0
 	if u.comparing {
 		u.h.After(checkEvery*time.Duration(1+left/shardsInCheck), u.checkLevel)
+	} else {
+		u.h.Levelled()
 	}
 }
 

@@ -31,6 +31,13 @@ func (h *Host) fellBehind() {
 	}
 }
 
+// Levelled notes that the node holds all that it had missed, unless it has new gaps by now.
+func (h *Host) Levelled() {
+	if !h.flow.gapped {
+		h.repairs = meter{}
+	}
+}
+
 // SetGapped says whether the node holds runs that it cannot store or sign for yet.
 func (h *Host) SetGapped(gapped bool) { h.flow.gapped = gapped }
 
