@@ -1,6 +1,6 @@
 import { decode, encode, type Of } from "./codec.js";
 import { check, Rejected } from "./errors.js";
-import { classOf, queued, room, type Class } from "./flow.js";
+import { classOf, queued, room, unitsOf, type Class } from "./flow.js";
 import { Challenge, type Credential } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
@@ -95,8 +95,8 @@ export class Connection {
     if (this.#queue.push({ id, key, body }) === 1) queueMicrotask(() => this.#flush());
     if (body.type === "ping") return this.#replyTo(id);
     const kind = classOf(body);
-    this.#load[kind]++;
-    return this.#replyTo(id, () => this.#load[kind]--);
+    this.#load[kind] += unitsOf(kind);
+    return this.#replyTo(id, () => (this.#load[kind] -= unitsOf(kind)));
   }
 
   /** Reports whether a request is within the node's grant. A refusal that the grant explains is no reason to be wary. */

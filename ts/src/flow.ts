@@ -6,8 +6,9 @@ import { Reason, type Request, type Window } from "./wire.js";
 export const classes = ["notes", "chain", "read"] as const;
 export type Class = (typeof classes)[number];
 
-const narrowest = { notes: 8, chain: 2, read: 2 };
-const widest = { notes: 2 ** 14, chain: 32, read: 512 };
+/** The bounds of a window, in notes, KiB or requests. */
+const narrowest = { notes: 8, chain: 32, read: 2 };
+const widest = { notes: 2 ** 14, chain: 8192, read: 512 };
 const fullBatch = 256;
 /** The least wait that a client acts on. A healthy node's pauses stay under it. */
 export const noticeableMs = 25;
@@ -22,6 +23,9 @@ export function classOf({ type }: Request): Class {
   if (type === "send") return "notes";
   return type === "claim" || type === "submit" ? "chain" : "read";
 }
+
+/** What a request takes of its window. A wallet's transitions are small, so only their fixed part counts. */
+export const unitsOf = (kind: Class): number => (kind === "chain" ? 8 : 1);
 
 export const queued = (window: Window | undefined): boolean => (window?.queuedMs ?? 0) >= noticeableMs;
 

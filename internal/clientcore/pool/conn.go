@@ -100,7 +100,7 @@ func (c *Conn) Opened() {
 	}
 	old := o.conn
 	o.conn, o.dialing, o.failures, o.err = c, nil, 0, nil
-	o.grant.Windows = ungranted
+	o.grant.Windows = Ungranted
 	c.heard, c.used, p.evicted = p.Now, p.Now, 0
 	if old != nil {
 		p.after(lingerFor, &old.linger)

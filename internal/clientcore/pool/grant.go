@@ -11,8 +11,8 @@ import (
 // ailing is the delay from which it is worth a handshake to learn whether a further operator does better.
 const ailing = 4 * retry.Noticeable
 
-// ungranted holds until a connection's first grant.
-var ungranted = func() (windows [classes]wire.Window) {
+// Ungranted holds until a connection's first grant.
+var Ungranted = func() (windows [classes]wire.Window) {
 	for class, size := range wire.Widest {
 		windows[class].Size = size
 	}
@@ -92,7 +92,7 @@ func (p *Pool) Terms(operator int) wire.Grant {
 	o := p.operator(operator)
 	grant := o.grant
 	if p.Now.Before(p.waryUntil[chainClass]) {
-		grant.Windows[chainClass] = wire.Window{Queued: wire.ToMillis(ailing)}
+		grant.Windows[chainClass] = wire.Window{Size: wire.Widest[chainClass] / 8, Queued: wire.ToMillis(ailing)}
 	}
 	return grant
 }

@@ -48,7 +48,7 @@ func TestAClientPrefersOperatorsThatAnswerWell(t *testing.T) {
 		{"they have recovered", [5]wire.Millis{}, 0},
 		{"an overload of all", [5]wire.Millis{150, 120, 110, 130, 140}, 0},
 	} {
-		r.grant = func(operator int) *wire.Grant { return &wire.Grant{Windows: ungranted, Disk: step.delays[operator]} }
+		r.grant = func(operator int) *wire.Grant { return &wire.Grant{Windows: Ungranted, Disk: step.delays[operator]} }
 		for i := range 100 {
 			r.send()
 			r.run(100 * time.Millisecond)

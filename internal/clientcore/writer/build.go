@@ -11,6 +11,9 @@ import (
 // fullPause is how long payments to a full recipient stay out of transitions.
 const fullPause = 500 * time.Millisecond
 
+// paymentBytes is about what a payment adds to a transition, besides its own Bytes.
+const paymentBytes = 256
+
 // A Draft is a transition that the host is putting together.
 type Draft interface {
 	// Pay books a payment, or returns why it is refused. If it does not fit, it waits for the next transition.
@@ -112,7 +115,7 @@ func (m *Machine) Stored(err error) {
 
 // due returns how long until the next transition should be made.
 func (m *Machine) due() time.Duration {
-	if !m.Writable() || len(m.pipeline) >= m.route.depth() || m.payments.hearingOut || m.claim.presumed && len(m.pipeline) > 0 {
+	if !m.Writable() || m.windowIsFull() || m.payments.hearingOut || m.claim.presumed && len(m.pipeline) > 0 {
 		return Never
 	}
 	queued := len(m.payments.queue)
@@ -153,8 +156,9 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) 
 	}
 	m.lastPaid = m.Now
 	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
+	room := m.route.window() << 10 / minDepth // an operator cannot split a transition, and one of megabytes would hold a slow disk up
 	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
-		if !fits || len(booked) == m.MaxPayments || open.isPostponed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isPostponed) {
+		if !fits || room <= 0 || len(booked) == m.MaxPayments || open.isPostponed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isPostponed) {
 			return false
 		}
 		var err error
@@ -164,6 +168,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) 
 			return false
 		case err == nil:
 			booked = append(booked, p)
+			room -= paymentBytes + p.Bytes
 		case len(p.waiters) > 0 && (m.claim.presumed || !m.sure(p)):
 			unsure = true
 			return false

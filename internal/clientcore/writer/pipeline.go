@@ -23,7 +23,7 @@ type Transition struct {
 
 	made    moment        // zero if an earlier process made it
 	attempt *pool.Attempt // the one that the writer waits for; nil if it is to be sent
-	bytes   int           // 0 until it is needed
+	units   int           // of a window; 0 until it is needed
 	open    int           // attempts not yet answered
 	doubt   bool          // an attempt may have been admitted
 	beaten  bool
@@ -83,17 +83,29 @@ func (m *Machine) sendPipeline() (wait time.Duration) {
 
 // sendable returns the front of the pipeline, as far as it may be in flight.
 func (m *Machine) sendable() []*Transition {
-	bytes := 0
+	count, _ := m.withinWindow()
+	return m.pipeline[:count]
+}
+
+// windowIsFull reports whether a further transition would only wait.
+func (m *Machine) windowIsFull() bool {
+	count, left := m.withinWindow()
+	return count < len(m.pipeline) || count == wire.MaxPipeline || count >= minDepth && left <= 0
+}
+
+// withinWindow counts the transitions at the front of the pipeline that fit the window, and returns what they leave of it.
+func (m *Machine) withinWindow() (count, left int) {
+	left = m.route.window()
 	for i, t := range m.pipeline {
-		if t.bytes == 0 {
-			t.bytes = t.Signed.Size()
+		if t.units == 0 {
+			t.units = wire.TransitionUnits(t.Signed.Size())
 		}
-		bytes += t.bytes
-		if i == m.route.depth() || i >= minDepth && bytes > maxFlightBytes {
-			return m.pipeline[:i]
+		if i == wire.MaxPipeline || i >= minDepth && t.units > left {
+			return i, left
 		}
+		left -= t.units
 	}
-	return m.pipeline
+	return len(m.pipeline), left
 }
 
 func (m *Machine) submit(p *pool.Pool, t *Transition) {

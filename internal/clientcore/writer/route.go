@@ -21,13 +21,11 @@ type route struct {
 	grant wire.Grant // the operator's, as of the last look at the pool
 }
 
-// More would only wait at a busy operator, until that refused it and all had to be sent again.
-const maxFlightBytes = 8 << 20
-
+// minDepth is how many transitions may be in flight whatever the window, so that the operator has the next when it has done one.
 const minDepth = 2
 
-// depth returns how many transitions may be in flight. Payments gather meanwhile, so a busy operator gets fewer and fuller ones.
-func (r *route) depth() int { return retry.Size(wire.ChainClass, r.grant.Windows[wire.ChainClass]) }
+// window returns the KiB that may be in flight. Payments gather meanwhile, so a busy operator gets fewer transitions.
+func (r *route) window() int { return retry.Size(wire.ChainClass, r.grant.Windows[wire.ChainClass]) }
 
 // Operator returns the operator that the writer calls, or pool.None.
 func (m *Machine) Operator() int { return m.route.operator }

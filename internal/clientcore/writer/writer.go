@@ -21,6 +21,7 @@ import (
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Never is how soon a writer with nothing to do wants its next Step.
@@ -104,7 +105,7 @@ type Machine struct {
 // New returns a writer that has sent nothing. It takes over the transitions that the last process stored and left unsettled.
 func New(config Config, host Host, random *rand.Rand, left []*Transition) *Machine {
 	m := &Machine{Config: config, host: host, random: random, pipeline: left}
-	m.route = route{operator: pool.None}
+	m.route = route{operator: pool.None, grant: wire.Grant{Windows: pool.Ungranted}}
 	m.route.waiter.Wake = func() { host.Later(func() {}) }
 	m.payments.byID = map[string]*Payment{}
 	for _, t := range left {

@@ -16,16 +16,19 @@ type Class uint8
 // The classes.
 const (
 	NotesClass Class = iota // direct notes
-	ChainClass              // one writer's transitions
+	ChainClass              // one writer's transitions, counted by TransitionUnits
 	ReadClass               // all reads, but for those that wait for a note
 	Classes
 )
 
-// The bounds of each class's window, in notes or in requests.
+// The bounds of each class's window, in notes, KiB or requests.
 var (
-	Narrowest = [Classes]uint32{NotesClass: 8, ChainClass: 2, ReadClass: 2}
-	Widest    = [Classes]uint32{NotesClass: 1 << 14, ChainClass: MaxPipeline, ReadClass: MaxOpen / 2}
+	Narrowest = [Classes]uint32{NotesClass: 8, ChainClass: 32, ReadClass: 2}
+	Widest    = [Classes]uint32{NotesClass: 1 << 14, ChainClass: 8 << 10, ReadClass: MaxOpen / 2}
 )
+
+// TransitionUnits is what a transition of this size takes of a window: its KiB, and 8 for its signatures and votes.
+func TransitionUnits(bytes int) int { return bytes>>10 + 8 }
 
 // Millis is a wait on the wire.
 type Millis uint16

@@ -87,7 +87,7 @@ func (d *Desk) Do(call func()) {
 // Pay asks for an order, with its name as the idempotency key if it is keyed. The oracle judges the answer.
 // If the process is killed first, none comes.
 func (d *Desk) Pay(order *oracle.Order, keyed bool, to format.Address, done func(writer.Result)) {
-	p := &writer.Payment{Content: order, To: to}
+	p := &writer.Payment{Content: order, To: to, Bytes: d.NoteSize}
 	if keyed {
 		p.ID = order.Name
 	}
