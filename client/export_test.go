@@ -61,11 +61,17 @@ func (w *Writer) PayAsBefore(id string, p Payment) Result {
 }
 
 // Register returns all the records that the writer knows.
-func (w *Writer) Register() map[string]string {
+func (w *Writer) Register() (map[string]string, error) {
 	records := map[string]string{}
-	for key := range w.book.register.Keys("", ledger.PastKeys) {
-		value, _ := w.book.register.Get(key)
+	for key, err := range w.book.register.Keys("", ledger.PastKeys) {
+		var value []byte
+		if err == nil {
+			value, err = w.book.register.Get(key)
+		}
+		if err != nil {
+			return nil, err
+		}
 		records[key] = string(value)
 	}
-	return records
+	return records, nil
 }

@@ -70,7 +70,7 @@ func TestATakeoverOfALargeChainEndsWithItsLastEdits(t *testing.T) {
 		standby := try.Value(w.client.OpenWriter(t.Context(), key, client.WriterOptions{State: state}))
 		try.OK(t, standby.Claim(t.Context()))
 		want := map[string]string{ledger.OwedKey(wallet(0), "USD"): string(codec.Encode(&ledger.Sum{Lo: transitions}))}
-		if got := standby.Register(); !maps.Equal(got, want) {
+		if got := try.Value(standby.Register()); !maps.Equal(got, want) {
 			t.Errorf("the register has %d records, and the first is %q", len(got), got[ledger.OwedKey(wallet(0), "USD")])
 		}
 		try.OK(t, standby.Close())

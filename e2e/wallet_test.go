@@ -164,4 +164,9 @@ func TestTheTwoClientsReadEachOthersSnapshots(t *testing.T) {
 		}
 	}
 	n.holds(n.wallet, 100-48)
+
+	// An id that another device may have signed for is refused only once a transition stands in that one's place.
+	refusal := script[map[string]string](n, b, "fresh", n.wallet, n.desk(0), "pay", client.NewPayID(), 1000)
+	equal(t, "an overdraft", refusal["outcome"], "refused")
+	equal(t, "transitions", try.Value(c.Balance(t.Context(), key)).Number, 1+48+1)
 }

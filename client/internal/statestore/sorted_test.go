@@ -2,8 +2,11 @@ package statestore
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 )
@@ -43,6 +46,27 @@ func TestGetAllAgreesWithGet(t *testing.T) {
 		if found == 0 || found == len(keys) {
 			t.Errorf("%d of %d keys were found", found, len(keys))
 		}
+	}
+}
+
+func TestStagedEditsCountOnlyOnceTheyAreApplied(t *testing.T) {
+	dir := t.TempDir()
+	s := must(Open(t.Context(), dir))
+	must(s, s.Apply([]Edit{{Key: "a", Value: []byte("old")}, {Key: "b", Value: []byte("old")}}))
+	apply := must(s.Stage([]Edit{{Key: "a", Value: []byte("new")}, {Key: "b"}}))
+	must(s.Stage([]Edit{{Key: "c", Value: []byte("abandoned")}}))
+	if got := must(s.Get("a")); string(got) != "old" {
+		t.Errorf("before it is applied, a is %q", got)
+	}
+	must(s, errors.Join(apply(), s.Close()))
+
+	s = must(Open(t.Context(), dir))
+	defer func() { must(s, s.Close()) }()
+	if got := fmt.Sprintf("%q", must(s.GetAll([]string{"a", "b", "c"}))); got != `["new" "" ""]` {
+		t.Errorf("the values are %s", got)
+	}
+	if _, err := os.Stat(filepath.Join(dir, stagedFolder)); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the abandoned table is still there: %v", err)
 	}
 }
 
