@@ -68,7 +68,7 @@ type Note struct {
 func (n *Note) Code(c *codec.Coder) {
 	n.ID.Code(c)
 	n.To.Code(c)
-	codec.Option(c, &n.Stamp)
+	codec.SlabOption(c, &n.Stamp)
 	c.Bytes(&n.Sealed, MaxSealed)
 }
 
@@ -158,7 +158,7 @@ type Run struct {
 // Code implements codec.Value.
 func (r *Run) Code(c *codec.Coder) {
 	r.Position.Code(c)
-	codec.List(c, &r.Notes, MaxRun)
+	codec.SlabList(c, &r.Notes, MaxRun)
 }
 
 // Mailbox is the recipient of all the run's notes.

@@ -52,14 +52,25 @@ func (t Tree) Root() Hash { return t.hashes[len(t.hashes)-1] }
 
 // Path returns the proof that leaf i is in the tree.
 func (t Tree) Path(i int) Path {
-	p := Path{Index: uint32(i), Size: uint32(t.leaves), Siblings: make([]byte, 0, 32*height(t.leaves))}
+	p, _ := t.PathIn(make([]byte, 0, 32*height(t.leaves)), i)
+	return p
+}
+
+// PathIn is Path in the spare capacity of room, which it makes for several if there is too little. It returns what is left.
+func (t Tree) PathIn(room []byte, i int) (p Path, left []byte) {
+	const several = 16
+	size := 32 * height(t.leaves)
+	if cap(room) < size {
+		room = make([]byte, 0, size*min(several, t.leaves-i))
+	}
+	p = Path{Index: uint32(i), Size: uint32(t.leaves), Siblings: room[:0:size]}
 	for level, size := t.hashes, t.leaves; size > 1; level, size = level[size:], (size+1)/2 {
 		if i^1 < size {
 			p.Siblings = append(p.Siblings, level[i^1][:]...)
 		}
 		i /= 2
 	}
-	return p
+	return p, room[size:size]
 }
 
 // A Path leads from one leaf to the root of a Tree.

@@ -26,6 +26,9 @@ type Coder struct {
 	// The last list that SharedUints decoded, and its bytes.
 	shared      any
 	sharedBytes []byte
+
+	cuts  int   // that were asked for
+	slabs []any // a *slab[T] for each type that was decoded with one
 }
 
 var errShort = errors.New("input ends early")

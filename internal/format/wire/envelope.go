@@ -108,10 +108,18 @@ func (e *Envelope) Code(c *codec.Coder) {
 	e.Unready.Code(c)
 	for i := 0; i < len(e.Messages) || c.More(); i++ {
 		if c.Decoding() {
-			e.Messages = append(e.Messages, Message{})
+			e.Add(Message{})
 		}
 		e.Messages[i].Code(c)
 	}
+}
+
+// Add appends a message. An envelope that has several mostly gets dozens, so it grows in few steps.
+func (e *Envelope) Add(m Message) {
+	if count := len(e.Messages); count == cap(e.Messages) {
+		e.Messages = slices.Grow(e.Messages, max(4, min(3*count, 256)))
+	}
+	e.Messages = append(e.Messages, m)
 }
 
 // Frame appends e to buf, cut short once it has about size bytes. It returns the messages left over.

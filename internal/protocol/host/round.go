@@ -72,7 +72,7 @@ func (h *Host) post(o *outbox, to wire.NodeID, m wire.Message) {
 		return
 	}
 	e := o.envelope(to)
-	e.Messages = append(e.Messages, m)
+	e.Add(m)
 }
 
 // retract drops what this round has told other operators so far. It would leave under the disk's next id, and count.

@@ -16,19 +16,6 @@ const (
 	roomNewsWithin = 100 * time.Millisecond
 )
 
-// intake holds the admitted notes by mailbox, so that each mailbox gets one run.
-type intake struct {
-	groups []*group
-	index  map[format.Address]*group
-}
-
-type group struct {
-	shard   *host.Replica
-	notes   []format.Note
-	callers []host.Caller
-	used    uint64 // of the mailbox, with these notes; 0 until looked up
-}
-
 // Load is the bytes that are admitted and not yet answered.
 func (l *Lanes) Load() int { return l.load }
 
@@ -119,76 +106,70 @@ func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID,
 }
 
 func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID, n *format.Note) bool {
-	in := &l.intake
-	g := in.index[n.To]
-	if g == nil {
-		g = &group{shard: s}
-	}
+	g := l.intake.groupOf(n.To, s)
 	if l.Space != Roomy || !l.boxes.Room(n.To, sender, &g.used, n.Size()) {
 		return false
 	}
-	if len(g.notes) == 0 {
-		if in.index == nil {
-			in.index = map[format.Address]*group{}
-		}
-		in.index[n.To], in.groups = g, append(in.groups, g)
-	}
-	g.notes, g.callers = append(g.notes, *n), append(g.callers, caller)
+	l.intake.add(g, n, caller)
 	l.load += n.Size()
 	l.h.Spend(host.NoteCost + n.Size())
 	return true
 }
 
 // Unsent reports whether any admitted notes are in no lane yet.
-func (l *Lanes) Unsent() bool { return len(l.intake.groups) > 0 }
+func (l *Lanes) Unsent() bool { return len(l.intake.taken) > 0 }
 
 // Append writes the admitted notes to this node's lanes, and sends them. Runs that go to
 // the same nodes share a batch, and so a message and a signature.
 func (l *Lanes) Append() {
-	var fresh, repeats batcher
+	fresh, repeats := batcher{runs: len(l.intake.groups), notes: len(l.intake.taken)}, batcher{}
 	var route []wire.NodeID
-	for _, g := range l.intake.groups {
-		if !g.shard.Current() {
-			l.load -= format.SizeOf(g.notes)
-			for i, caller := range g.callers {
-				l.h.ReplyNow(caller, host.NotReady().About(g.notes[i:i+1]))
+	l.intake.empty(func(s *host.Replica, notes []format.Note, callers []host.Caller) {
+		if !s.Current() {
+			l.load -= format.SizeOf(notes)
+			for i, caller := range callers {
+				l.h.ReplyNow(caller, host.NotReady().About(notes[i:i+1]))
 			}
-			continue
+			return
 		}
-		route = l.route(route[:0], g.shard)
-		own := l.of(g.shard).lane(l.h.OwnLane(g.shard))
-		for len(g.notes) > 0 {
-			count := runLength(g.notes)
-			run := format.Run{Position: format.Position{Lane: own.name, Seq: own.length + 1}, Notes: g.notes[:count]}
-			callers := l.sift(&run, g.callers[:count], func(r wire.Repeat, caller host.Caller) {
-				repeats.on(route).addRepeat(r, g.shard, caller)
+		route = l.route(route[:0], s)
+		own := l.of(s).lane(l.h.OwnLane(s))
+		for len(notes) > 0 {
+			count := runLength(notes)
+			run := format.Run{Position: format.Position{Lane: own.name, Seq: own.length + 1}, Notes: notes[:count:count]}
+			first := l.sift(&run, callers[:count], func(r wire.Repeat, caller host.Caller) {
+				repeats.on(route).addRepeat(r, s, caller)
 			})
-			if len(callers) > 0 {
-				l.add(own, &run)
-				fresh.on(route).add(run, g.shard, callers, run.Size())
+			if len(first) > 0 {
+				l.add(own, fresh.on(route).add(run, s, first))
 			}
-			g.notes, g.callers = g.notes[count:], g.callers[count:]
+			notes, callers = notes[count:], callers[count:]
 		}
-	}
-	for _, b := range append(fresh, repeats...) { // repeats apart, since they may wait for another writer's lane
+	})
+	for _, b := range append(fresh.batches, repeats.batches...) { // repeats apart, since they may wait for another writer's lane
 		l.send(b)
 	}
-	l.intake.groups = nil
-	clear(l.intake.index)
 }
 
 // A batcher is the batches of one Append.
-type batcher []*batch
+type batcher struct {
+	batches     []*batch
+	runs, notes int // about how many there will be
+}
 
 // on returns a batch for a route that has room for another run.
 func (bs *batcher) on(route []wire.NodeID) *batch {
-	for _, b := range *bs {
+	for _, b := range bs.batches {
 		if !b.full() && slices.Equal(b.route, route) {
 			return b
 		}
 	}
 	b := &batch{route: slices.Clone(route)}
-	*bs = append(*bs, b)
+	if len(bs.batches) == 0 { // most often it is the only one
+		b.Runs, b.shards = make([]format.Run, 0, bs.runs), make([]*host.Replica, 0, bs.runs)
+		b.callers = make([]host.Caller, 0, bs.notes)
+	}
+	bs.batches = append(bs.batches, b)
 	return b
 }
 

@@ -34,7 +34,8 @@ type Lanes struct {
 	dirty      []*lane
 	intake     intake
 	batches    map[uint64]*batch
-	load       int // bytes admitted and not yet answered
+	receiving  map[host.Caller]receiver // saves allocations
+	load       int                      // bytes admitted and not yet answered
 	unsigned   []*confirmation
 	repaired   bool // in this round, so some of those may be held now
 	pulls      host.Window
@@ -75,7 +76,8 @@ type lane struct {
 func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 	l := &Lanes{
 		h: h, boxes: boxes, shards: make([]*shardLanes, h.Net.Shards), batches: map[uint64]*batch{},
-		pulls: host.Window{Host: h, Size: maxPulls},
+		receiving: map[host.Caller]receiver{},
+		pulls:     host.Window{Host: h, Size: maxPulls},
 	}
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { l.shards[s.ID] = nil })
 	h.OnEpoch = append(h.OnEpoch, l.forgetPlaces)

@@ -25,9 +25,11 @@ type batch struct {
 	held    []*wire.Held // by operator
 }
 
-func (b *batch) add(run format.Run, s *host.Replica, callers []host.Caller, bytes int) {
+// add returns the batch's own copy of the run.
+func (b *batch) add(run format.Run, s *host.Replica, callers []host.Caller) *format.Run {
 	b.Runs, b.shards = append(b.Runs, run), append(b.shards, s)
-	b.callers, b.bytes = append(b.callers, callers...), b.bytes+bytes
+	b.callers, b.bytes = append(b.callers, callers...), b.bytes+run.Size()
+	return &b.Runs[len(b.Runs)-1]
 }
 
 func (b *batch) addRepeat(r wire.Repeat, s *host.Replica, caller host.Caller) {
@@ -176,20 +178,37 @@ func (l *Lanes) OnHeld(from wire.NodeID, m *wire.Held) {
 		l.doubt(b)
 		return
 	}
-	replies := map[host.Caller]*wire.Receipts{}
+	l.giveReceipts(b, proof)
+}
+
+// giveReceipts answers each caller once. Most have a single note, so the replies share their memory.
+func (l *Lanes) giveReceipts(b *batch, proof format.Proof) {
+	for _, caller := range b.callers {
+		l.receiving[caller] = receiver{notes: l.receiving[caller].notes + 1}
+	}
+	replies, saved := make([]wire.Receipts, len(l.receiving)), make([]wire.Saved, len(b.callers))
+	var siblings []byte
 	l.finish(b, func(i int, caller host.Caller, id format.NoteID) {
-		r := replies[caller]
-		if r == nil {
-			r = &wire.Receipts{Proof: proof}
-			replies[caller] = r
-			l.h.ReplyNow(caller, r)
+		to := l.receiving[caller]
+		if to.reply == nil {
+			to.reply, replies = &replies[0], replies[1:]
+			to.reply.Proof, to.reply.Notes, saved = proof, saved[:0:to.notes], saved[to.notes:]
+			l.receiving[caller] = to
+			l.h.ReplyNow(caller, to.reply)
 		}
-		saved := wire.Saved{ID: id}
+		var path format.Path
 		if caller.IsClient() { // nobody checks an output's receipt
-			saved.Path = b.tree.Path(i)
+			path, siblings = b.tree.PathIn(siblings, i)
 		}
-		r.Notes = append(r.Notes, saved)
+		to.reply.Notes = append(to.reply.Notes, wire.Saved{ID: id, Path: path})
 	})
+	clear(l.receiving)
+}
+
+// A receiver is one caller's part of a batch.
+type receiver struct {
+	notes int
+	reply *wire.Receipts
 }
 
 func (l *Lanes) doubt(b *batch) {
