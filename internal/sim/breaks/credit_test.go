@@ -24,6 +24,12 @@ var credit = []breakage{
 		edit{"protocol/host/pace.go", "p.owed() < Overdraft*h.credit(p)", "true"}),
 	broken("an answer is stale before the next can come", "TestPeersThatAreAllSlowAreSentEverything", "a collapse",
 		edit{"protocol/host/majority.go", "justAnswered+p.delay }", "justAnswered }"}),
+	broken("unanswered notes have no bound", "TestPeersThatAnswerAndDoNotSignAreNotSentNotesWithoutEnd", "are unanswered",
+		edit{"protocol/calls.go", "c.h.Fill(c.lanes.Load())", "c.h.Fill(0)"}),
+	broken("a base round trip never rises", "TestALongerWayIsNotTakenForAQueueForEver", "the backlog is still",
+		edit{"protocol/host/pace.go", "p.base += (took - p.base) / baseCreep", ""}),
+	broken("a lane's writer does all the reading", "TestAllPeersShareTheReadingForANodeThatWasAway", "four peers",
+		edit{"protocol/lane/repair.go", "len(prompt) > 0", "len(prompt) < 0"}),
 	broken("nobody asks for credit that is overdue", "TestCreditComesBackAfterALostAnswer", "the credit is back",
 		edit{"protocol/host/credit.go", "\th.watchDebts()\n", ""}),
 }

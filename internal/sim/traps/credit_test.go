@@ -82,3 +82,24 @@ func TestCreditComesBackAfterALostAnswer(t *testing.T) {
 	s.Run(250 * time.Millisecond)
 	s.want(n[0].Core.InFlight().Window == 0, "the credit is back")
 }
+
+func TestPeersThatAnswerAndDoNotSignAreNotSentNotesWithoutEnd(t *testing.T) {
+	c := newCrowd(t, free)
+	c.nodes = c.N[:1]
+	c.Hold(sim.Is[*wire.Held])
+	span := c.offer(400, 2*time.Second)
+	if unanswered := c.N[0].Core.InFlight().Notes; unanswered > span.sent*noteSize/2 {
+		t.Errorf("%d bytes of %d notes are unanswered", unanswered, span.sent)
+	}
+}
+
+func TestALongerWayIsNotTakenForAQueueForEver(t *testing.T) {
+	c := newCrowd(t, free)
+	c.nodes = c.N[:1]
+	c.offer(200, time.Second)
+	c.Weather.Link.Least = 20 * time.Millisecond
+	c.offer(200, 4*time.Second)
+	if backlog := c.N[0].Core.Backlog(); backlog > 10*time.Millisecond {
+		t.Errorf("the backlog is still %v", backlog)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
 )
 
 // countFetched counts the runs that pages bring to a node from now on.
@@ -104,4 +105,30 @@ func TestADeepLaneComesManyPagesARoundTrip(t *testing.T) {
 	if trips := (s.Now - began) / roundTrip; trips > 20 {
 		t.Errorf("it took %d round trips", trips)
 	}
+}
+
+func TestAllPeersShareTheReadingForANodeThatWasAway(t *testing.T) {
+	s := stage{scene.New(t, sim.Config{Shards: 512, Trace: io.Discard}), t}
+	s.Trace = nil
+	writeEverywhere := func() {
+		notes := make([]format.Note, 1000)
+		for i := range notes {
+			notes[i] = s.NewNote(s.NewKey().Address(), 0)
+		}
+		s.saved(s.Offer(s.N[0], notes...))
+	}
+	s.Run(time.Second)
+	s.Cut(s.N[0], s.N[4])
+	writeEverywhere()
+	s.Heal()
+	s.Save(s.N[4], s.Writer().Address) // so that it knows who is prompt
+	sources := map[*sim.Node]bool{}
+	s.watch(func(p sim.Packet) {
+		if sim.Is[*wire.Runs](p) {
+			sources[p.From] = true
+		}
+	})
+	writeEverywhere()
+	s.Run(moment)
+	s.want(len(sources) == 4, "four peers serve pages")
 }
