@@ -128,7 +128,8 @@ func (cfg Config) forProtocol(d *disk.Disk) protocol.Config {
 	_, _ = crand.Read(seed[:]) // documented never to fail
 	return protocol.Config{
 		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Disk: d.Store, Rand: rand.New(rand.NewChaCha8(seed)),
-		DiskIsCurrent: cfg.DiskIsCurrent, MailboxQuota: cfg.MailboxQuota, Memory: int(cfg.Memory), IndexBytes: cfg.IndexBytes,
+		DiskIsCurrent: cfg.DiskIsCurrent, MailboxQuota: cfg.MailboxQuota, Memory: int(cfg.Memory),
+		OwnMemory: int(cfg.ownMemory()), IndexBytes: cfg.IndexBytes,
 	}
 }
 

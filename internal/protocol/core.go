@@ -60,8 +60,9 @@ type Config struct {
 	WriteCounter  *wire.DiskStamp // the last stamp given to the write counter, or nil if that is gone
 	DiskIsCurrent bool            // the administrator says so
 	Memory        int             // bytes that the node may use; 0 for no limit
+	OwnMemory     int             // bytes that it plans with, and fits the waiting notes to; 0 for plenty
 	MailboxQuota  uint64          // bytes; 0 means mailbox.DefaultQuota
-	IndexBytes    int             // of the index of waiting notes; 0 fits it to Memory
+	IndexBytes    int             // of the index of waiting notes; 0 fits it to OwnMemory
 	KeptLimit     uint64          // bytes of one chain's consumed notes; 0 means format.MaxKeptBytes
 }
 
@@ -101,7 +102,7 @@ func Start(cfg Config) (*Core, error) {
 		return nil, err
 	}
 	h.Memory = cfg.Memory
-	limits := mailbox.LimitsFor(cfg.Memory)
+	limits := mailbox.LimitsFor(cfg.OwnMemory)
 	limits.Quota = cmp.Or(cfg.MailboxQuota, limits.Quota)
 	limits.IndexBytes = cmp.Or(cfg.IndexBytes, limits.IndexBytes)
 	c := &Core{Verdict: verdict, h: h, boxes: mailbox.New(h, limits), outputs: output.New(h), siblings: map[uint32]*sibling{}}

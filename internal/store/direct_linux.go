@@ -25,3 +25,8 @@ func fetch(f vfs.File, offset, size int64) (cached bool) {
 	}
 	return true
 }
+
+// dropCached asks the kernel to free a range of a file's page cache. It only saves time, so a file system may decline.
+func dropCached(f vfs.File, offset, size int64) {
+	_ = unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_DONTNEED)
+}

@@ -41,7 +41,7 @@ func fit(budget Budget, diskBytes uint64) limits {
 		layerBytes: layer,
 		logBytes:   int(min(128<<20, disk/40)),
 		age:        10 * time.Second,
-		cooling:    6 * time.Second,
+		cooling:    12 * time.Second,
 		tick:       250 * time.Millisecond,
 		tableBytes: layer / 8,
 		baseBytes:  min(64<<20, disk/32),

@@ -80,7 +80,7 @@ func (w *segmentWriter) do(job *segmentJob) error {
 	if w.end.Offset-w.unsynced[0].place.Offset >= syncEvery {
 		return w.sync()
 	}
-	w.rest(func() bool { return w.queued.Load() > w.store.limits.queuedBytes/4 })
+	w.rest(w.hurry)
 	return nil
 }
 
@@ -146,7 +146,25 @@ func (w *segmentWriter) remove(segment uint64) error {
 		}
 	}
 	w.mu.Lock()
+	length := w.lengths[segment]
 	delete(w.lengths, segment)
 	w.mu.Unlock()
-	return w.fs.Remove(w.path(segment))
+	return errors.Join(w.dropPages(segment, int64(length)), w.fs.Remove(w.path(segment)))
 }
+
+// dropPages empties a segment's page cache in steps. Removing the file would do it in one, of 10 to 30 ms.
+func (w *segmentWriter) dropPages(segment uint64, length int64) error {
+	const step = 2 << 20
+	f, err := w.fs.Open(w.path(segment))
+	if err != nil {
+		return w.describe(segment, err)
+	}
+	for offset := int64(0); offset < length; offset += step {
+		dropCached(f, offset, step)
+		w.rest(w.hurry)
+	}
+	return f.Close()
+}
+
+// hurry reports whether the writes are falling behind.
+func (w *segmentWriter) hurry() bool { return w.queued.Load() > w.store.limits.queuedBytes/4 }

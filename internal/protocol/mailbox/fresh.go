@@ -15,7 +15,7 @@ import (
 // a little later is filed, which writes it to a segment and deletes those records.
 const (
 	fileAfter  = 500 * time.Millisecond
-	awaitFor   = 5 * time.Second // while the owners of a block's runs are at work, and only late
+	awaitFor   = 10 * time.Second // while the owners of a block's runs are at work, and only late
 	blockBytes = 1 << 20         // after which a block takes no more runs
 )
 

@@ -18,7 +18,8 @@ const (
 	idSize      = len(format.NoteID{})
 	pageIDs     = 256
 	cachedPages = 128
-	mergePages  = 64 // old ones that one Merge rewrites
+	mergePages  = 64   // old ones that one Merge rewrites
+	mergeIDs    = 8192 // that it moves, which takes under a millisecond
 )
 
 // A Set is the spent ids of one chain.
@@ -156,17 +157,19 @@ func (s *Set) Unspend(number uint64) {
 // the pages. It returns the new top, and whether it left some for another call.
 // Those that it moved may be restored after a restart, and merged again.
 func (s *Set) Merge(number uint64) (top format.NoteID, more bool) {
-	ids := make([]format.NoteID, 0, len(s.recent))
-	for _, e := range s.recent {
-		if e.by <= number {
+	ids, seen := make([]format.NoteID, 0, min(len(s.recent), mergeIDs)), 0
+	for ; seen < len(s.recent) && len(ids) < mergeIDs; seen++ {
+		if e := &s.recent[seen]; e.by <= number {
 			ids = append(ids, e.id)
 		}
 	}
+	more = seen < len(s.recent)
 	for pages := 0; len(ids) > 0 && pages < mergePages; pages++ {
 		ids = s.mergePage(ids)
 	}
-	s.recent = slices.DeleteFunc(s.recent, func(e entry) bool { return e.by <= number && (len(ids) == 0 || e.id.Compare(ids[0]) < 0) })
-	return s.top, len(ids) > 0
+	left := slices.DeleteFunc(s.recent[:seen], func(e entry) bool { return e.by <= number && (len(ids) == 0 || e.id.Compare(ids[0]) < 0) })
+	s.recent = append(left, s.recent[seen:]...)
+	return s.top, more || len(ids) > 0
 }
 
 // mergePage merges the first ids into the page where they belong, and returns the rest.

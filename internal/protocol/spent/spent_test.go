@@ -24,7 +24,13 @@ func TestScatteredIDsMergeInSlicesAndSurviveARestart(t *testing.T) {
 	old, scattered, tail := draw(400*pageIDs), draw(4000), draw(100)
 	set := Open(d, prefix, format.NoteID{})
 	set.Restore(old, 1)
-	set.Merge(1)
+	for more := true; more; {
+		before := set.Recent()
+		_, more = set.Merge(1)
+		if before-set.Recent() > mergeIDs {
+			t.Fatal("a slice moved too many ids")
+		}
+	}
 	set.Restore(scattered, 2)
 	top, more := set.Merge(2)
 	if !more {
