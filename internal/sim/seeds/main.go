@@ -11,7 +11,6 @@ import (
 	"maps"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -32,7 +31,6 @@ var (
 
 func main() {
 	flag.Parse()
-	debug.SetGCPercent(800) // a seed's heap is tiny, so the default collects all the time
 	run := sweep
 	switch {
 	case *scene != "":

@@ -70,8 +70,8 @@ func (l *Load) ailingMachine(capacity int, r *rand.Rand) sim.Hardware {
 }
 
 // drawMachine returns a machine for a storm, whose few notes seldom fill it.
-func drawMachine(r *rand.Rand) *sim.Hardware {
-	return &sim.Hardware{
+func drawMachine(r *rand.Rand) sim.Hardware {
+	return sim.Hardware{
 		Message: pick(r, 0, 20*time.Microsecond), Note: pick(r, 0, ms/10, ms), Round: pick(r, 0, ms/5),
 		DiskBytes: pick(r, 0, 4*mib), DiskOps: pick(r, 0, 0, 2000), Uplink: pick(r, 0, 4*mib), Tick: pick(r, ms, ms, 3*ms, 20*ms),
 	}

@@ -14,7 +14,7 @@ const ms = time.Millisecond
 type plan struct {
 	sim.Config
 	Weather sim.Weather
-	Machine *sim.Hardware // of every node, or nil if work is free
+	Machine sim.Hardware // of every node, or zero if work is free
 
 	Storm    time.Duration // how long the faults go on
 	FaultGap time.Duration // between them, at most

@@ -61,8 +61,8 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.Guard(func() {
 		r.Weather, r.reachable = p.Weather, r.All()
 		for _, n := range r.All() {
-			if p.Machine != nil {
-				n.SetHardware(*p.Machine)
+			if p.Machine != (sim.Hardware{}) {
+				n.SetHardware(p.Machine)
 			}
 		}
 		r.startOperators()

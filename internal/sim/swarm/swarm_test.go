@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"flag"
 	"runtime"
-	"runtime/debug"
 	"testing"
 
 	"noterelay.example/noterelay/internal/sim/swarm"
@@ -20,13 +19,13 @@ var paths = []string{
 	"replica bad to current", "replica unproven to current", "replica bad to unproven",
 	"move ended", "node replaced", "replica erased", "wrong view", "node retired or added", "bare majority",
 	"handover", "mail from a key with no seat", "mail between nodes that lack a handover",
+	"ailment: slow", "Overloaded",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
 	"note sent again", "note refused", "payment refused", "payment in doubt", "desk fenced", "desk rebuilt", "head presumed", "transition recovered", "rival takeover",
 	"transition beaten", "fetch of several pages", "Runs", "Delivered", "Root", "Fate", "History", "KeptPage", "leaver paid",
 }
 
 func TestSeeds(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	count, reached := *seeds, map[string]bool{}
 	if testing.Short() {
 		count = min(count, 200)

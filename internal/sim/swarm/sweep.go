@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
@@ -17,6 +18,9 @@ func SweepLoads(first, count uint64, workers int, each func(Result) bool) {
 }
 
 func sweep(first, count, stride uint64, workers int, each func(Result) bool) {
+	// Most seeds' heaps are tiny, so the default collects all the time. A Load's is not.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(workers+1) * 512 * mib))
 	var next atomic.Uint64
 	var turn sync.Mutex
 	var group sync.WaitGroup
