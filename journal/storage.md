@@ -82,3 +82,5 @@ The price is that a cancelled entry keeps its place until the layer is written o
 ## An old store
 
 Large values are now kept apart from their keys after all, and filing a note reads nothing: see [loop.md](loop.md).
+
+Notes that wait have since left the map altogether, and the limits are now 64 MiB of layer and 128 MiB of log: see [segments.md](segments.md).
