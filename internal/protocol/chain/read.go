@@ -29,15 +29,48 @@ func (cs *Chains) certificateFrom(name format.Address, number uint64) *format.Ce
 
 // Stretch returns the committed headers from a number to the next certificate.
 func (cs *Chains) Stretch(name format.Address, from uint64) *format.Stretch {
+	return cs.StretchWith(name, from, func([]byte) {})
+}
+
+// StretchWith is Stretch that also lends each header's change to visit.
+func (cs *Chains) StretchWith(name format.Address, from uint64, visit func(change []byte)) *format.Stretch {
 	s := &format.Stretch{Certificate: *cs.certificateFrom(name, from)}
-	if from > s.Certificate.Number {
+	last, prefix := s.Certificate.Number, cs.key(host.TableTransition, name)
+	if from > last {
 		return s
 	}
-	s.Headers = make([]format.Header, s.Certificate.Number-from+1)
-	for i := range s.Headers {
-		s.Headers[i] = cs.header(name, from+uint64(i))
+	s.Headers = make([]format.Header, 0, last-from+1)
+	take := func(_, value []byte) bool {
+		var start transitionStart
+		if _, err := codec.DecodePrefix(value, &start); err != nil {
+			host.Damaged("a transition of a chain: %v", err)
+		}
+		s.Headers = append(s.Headers, start.header)
+		visit(start.change)
+		return true
+	}
+	if from == last { // a scan could use no filter, and nothing that was read ahead
+		take(nil, cs.h.Disk.Get(prefix.Uint(from)))
+	} else {
+		cs.h.Disk.Scan(prefix.Uint(from), prefix.Uint(last+1), take)
+	}
+	if uint64(len(s.Headers)) != last-from+1 {
+		host.Damaged("a chain lacks some of its transitions from %d to %d", from, last)
 	}
 	return s
+}
+
+// transitionStart is a stored transition, up to its change.
+type transitionStart struct {
+	header    format.Header
+	signature format.Signature
+	change    []byte
+}
+
+func (t *transitionStart) Code(c *codec.Coder) {
+	t.header.Code(c)
+	t.signature.Code(c)
+	c.Bytes(&t.change, format.MaxChange)
 }
 
 // stretch is Stretch, and reads nothing if the entries that have just committed reach back to the number.

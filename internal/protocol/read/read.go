@@ -288,13 +288,13 @@ func (rs *Reads) history(s *host.Replica, m *wire.ReadChain) *wire.History {
 		next = max(reply.Head, 1)
 	}
 	for pages := 0; pages == 0 || next <= reply.Head && pages < historyPages && bytes < historyBytes; pages++ {
-		page := rs.chains.Stretch(m.Partition, next)
+		page := rs.chains.StretchWith(m.Partition, next, func(change []byte) {
+			if m.Changes && bytes < historyBytes {
+				reply.Changes, bytes = append(reply.Changes, slices.Clone(change)), bytes+len(change)
+			}
+		})
 		reply.Stretch = format.Stretch{Headers: append(reply.Stretch.Headers, page.Headers...), Certificate: page.Certificate}
 		for i := range page.Headers {
-			if m.Changes && bytes < historyBytes {
-				reply.Changes = append(reply.Changes, rs.chains.Change(m.Partition, next))
-				bytes += len(reply.Changes[len(reply.Changes)-1])
-			}
 			rs.built += host.KeyCost + 8*len(page.Headers[i].Marks)
 			next++
 		}
