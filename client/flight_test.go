@@ -42,3 +42,35 @@ func TestAWriterKeepsOnlySoManyBytesWaitingAtAnOperator(t *testing.T) {
 		}
 	})
 }
+
+// The operator's line takes 200 KiB a second, and it tells of no queue.
+func TestAWriterKeepsItsPipelineShortOnASlowLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 1000
+		s, key := newPipedStage(t), client.GenerateKey()
+		s.chain(key, func(*format.Transition) codec.Value { return nil })
+		free, longest := time.Now(), time.Duration(0)
+		s.delay = func(_ int, body codec.Value) time.Duration {
+			submit, slow := body.(*wire.Submit)
+			if !slow {
+				return ms
+			}
+			wait := max(time.Until(free), 0) + time.Duration(submit.Transition.Size())*time.Second/(200<<10)
+			free, longest = time.Now().Add(wait), max(longest, wait)
+			return wait
+		}
+		writer := try.Value(s.connect(client.Options{Timeout: time.Minute}).OpenWriter(t.Context(), key, client.WriterOptions{Opaque: true}))
+		defer writer.Crash()
+		results := make(chan client.Result, count)
+		for range count {
+			writer.PayAsync("", client.Payment{To: key.Address(), Memo: make([]byte, 2<<10)}, func(r client.Result) { results <- r })
+		}
+		for range count {
+			expect(t, <-results, client.Saved)
+		}
+		s.play(nil)
+		if longest > time.Second {
+			t.Errorf("a transition waited %v", longest)
+		}
+	})
+}

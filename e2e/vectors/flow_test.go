@@ -42,8 +42,10 @@ func (c *flowCase) decide(failure error) any {
 
 var decisions = map[string]func(*flowCase) any{
 	"room": func(c *flowCase) any {
-		class := map[string]wire.Class{"chain": wire.ChainClass, "read": wire.ReadClass}[c.Kind]
-		return float64(retry.Room(class, wire.Window{Size: c.Size, Queued: c.QueuedMs}, c.Load, c.Wary))
+		class := map[string]wire.Class{"read": wire.ReadClass}[c.Kind]
+		var grant wire.Grant
+		grant.Windows[class], grant.Queued[class] = c.Size, c.QueuedMs
+		return float64(retry.Room(&grant, class, c.Load, c.Wary))
 	},
 	"outdone":    func(c *flowCase) any { return retry.Outdone(c.DelayMs.Duration(), c.OtherMs.Duration()) },
 	"unanswered": func(c *flowCase) any { return c.decide(nil) },

@@ -1,6 +1,6 @@
 import { decode, encode, type Of } from "./codec.js";
 import { check, Rejected } from "./errors.js";
-import { classOf, queued, room, unitsOf, type Class } from "./flow.js";
+import { classOf, queued, room, type Class } from "./flow.js";
 import { Challenge, type Credential } from "./format.js";
 import type { Key } from "./keys.js";
 import type { Network } from "./network.js";
@@ -22,6 +22,8 @@ export interface Login {
 const silenceMs = 5000;
 /** A connection that has carried no answer for this long is closed, so that a hidden tab holds no sockets. */
 const idleMs = 30_000;
+/** With the widest window of reads and a ping, these stay within the requests that a node lets await their reply. */
+const maxChainCalls = 500;
 /** This many of the largest notes still fit in a frame. */
 const requestsPerFrame = 24;
 
@@ -95,14 +97,15 @@ export class Connection {
     if (this.#queue.push({ id, key, body }) === 1) queueMicrotask(() => this.#flush());
     if (body.type === "ping") return this.#replyTo(id);
     const kind = classOf(body);
-    this.#load[kind] += unitsOf(kind);
-    return this.#replyTo(id, () => (this.#load[kind] -= unitsOf(kind)));
+    this.#load[kind]++;
+    return this.#replyTo(id, () => this.#load[kind]--);
   }
 
   /** Reports whether a request is within the node's grant. A refusal that the grant explains is no reason to be wary. */
   hasRoom(kind: Class, refused: boolean): boolean {
-    const window = this.grant?.[kind];
-    return room(kind, window, this.#load[kind], refused && !queued(window)) > 0;
+    if (kind === "chain") return this.#load.chain < maxChainCalls;
+    const queuedMs = this.grant?.queuedMs[kind] ?? 0;
+    return room(kind, this.grant?.windows[kind] ?? Infinity, queuedMs, this.#load[kind], refused && !queued(queuedMs)) > 0;
   }
 
   /** Resolves when the node next says something, or the connection ends. */

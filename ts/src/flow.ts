@@ -1,18 +1,16 @@
 // How much to send, and what to do about a request that is late or has failed.
 // The Go client makes the same decisions, and testdata/vectors/flow.json holds both to them.
-import { Reason, type Request, type Window } from "./wire.js";
+import { Reason, type Request } from "./wire.js";
 
-/** The classes of request that each have a window, in the order of a grant. */
-export const classes = ["notes", "chain", "read"] as const;
-export type Class = (typeof classes)[number];
+/** Each class of request has a queue of its own at a node. */
+export type Class = "notes" | "read" | "chain";
 
-/** The bounds of a window, in notes, KiB or requests. */
-const narrowest = { notes: 8, chain: 32, read: 2 };
-const widest = { notes: 2 ** 14, chain: 8192, read: 512 };
+/** The bounds of a window. Transitions have none, since a wallet has one in flight. */
+const narrowest = { notes: 8, read: 2 };
+const widest = { notes: 2 ** 14, read: 512 };
 const fullBatch = 256;
 /** The least wait that a client acts on. A healthy node's pauses stay under it. */
 export const noticeableMs = 25;
-const leastPatienceMs = 50;
 /** How long an operator that answers pings may finish nothing, and how long a busy one may. */
 const stallMs = 1000;
 const busyLimitMs = 2000;
@@ -24,15 +22,12 @@ export function classOf({ type }: Request): Class {
   return type === "claim" || type === "submit" ? "chain" : "read";
 }
 
-/** What a request takes of its window. A wallet's transitions are small, so only their fixed part counts. */
-export const unitsOf = (kind: Class): number => (kind === "chain" ? 8 : 1);
+export const queued = (waitMs = 0): boolean => waitMs >= noticeableMs;
 
-export const queued = (window: Window | undefined): boolean => (window?.queuedMs ?? 0) >= noticeableMs;
-
-/** Returns how many more may be sent, while `load` are unanswered. A client is wary after a refusal that the window did not foresee. */
-export function room(kind: Class, window: Window | undefined, load: number, wary: boolean): number {
-  const free = Math.min(Math.max(window?.size ?? Infinity, narrowest[kind]), widest[kind]) - load;
-  const gathering = kind === "notes" && queued(window) && free < fullBatch;
+/** Returns how many more may be sent, while `load` are unanswered. A client is wary after a refusal that the grant did not foresee. */
+export function room(kind: "notes" | "read", size: number, queuedMs: number, load: number, wary: boolean): number {
+  const free = Math.min(Math.max(size, narrowest[kind]), widest[kind]) - load;
+  const gathering = kind === "notes" && queued(queuedMs) && free < fullBatch;
   return load > 0 && (wary || gathering) ? 0 : Math.max(free, 0);
 }
 
@@ -82,7 +77,7 @@ export function whileUnanswered(s: Situation): "wait" | "hedge" | "leave" {
   const doubled = 2 ** Math.min(s.earlier, 4);
   if (s.silent && s.ageMs >= (s.patienceMs / 2) * doubled ** 2) return "leave";
   if (s.ageMs >= (doubtMs + s.patienceMs) * doubled) return "leave";
-  if (s.outdone && s.earlier === 0 && s.ageMs >= leastPatienceMs) return "leave";
+  if (s.outdone && s.earlier === 0 && s.ageMs >= 2 * noticeableMs) return "leave";
   if (s.kind === "chain" || s.busy) return "wait";
   const stalledMs = Math.max(stallMs, Math.min(6 * s.patienceMs, s.timeoutMs / 4));
   if (s.ageMs >= stalledMs * doubled && s.unservedMs >= stallMs) return "leave";

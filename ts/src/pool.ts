@@ -94,7 +94,7 @@ export class Link {
   }
 
   busy(kind: Class): boolean {
-    return this.refused || queued(this.#connection?.grant?.[kind]);
+    return this.refused || queued(this.#connection?.grant?.queuedMs[kind]);
   }
 
   /** Pings an operator that has been quiet for half its patience, and reports whether it has failed to answer in time. */

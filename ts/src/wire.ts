@@ -47,9 +47,6 @@ const ProblemReply: Codec<Of<typeof AnyProblem> & { waitMs: number }> = {
 /** The id of a `follow` that asks for grants too. */
 export const followGrants = 2n ** 64n - 1n;
 
-const Window = struct({ size: u32, queuedMs: u16 });
-export type Window = Of<typeof Window>;
-
 const Reply = union({
   welcome: struct({ challenge: f.Challenge }),
   problem: ProblemReply,
@@ -67,7 +64,12 @@ const Reply = union({
   keptPage: struct({}),
   handovers: struct({ handovers: Handovers }),
   standing: struct({ account: f.Hash, closed: bool, leaving: option(struct({ heir: option(f.Address) })) }),
-  grant: struct({ notes: Window, chain: Window, read: Window, diskMs: u16, peersMs: u16 }),
+  grant: struct({
+    windows: struct({ notes: u32, read: u32 }),
+    queuedMs: struct({ notes: u16, read: u16, chain: u16 }),
+    diskMs: u16,
+    peersMs: u16,
+  }),
 });
 export type Reply = Of<typeof Reply>;
 export type ReplyOf<T extends Reply["type"]> = Extract<Reply, { type: T }>;

@@ -11,7 +11,7 @@ const defaults = {
 type Case = typeof defaults & { name: string; reason?: number; want: unknown };
 
 const decisions: Record<string, (c: Case) => unknown> = {
-  room: (c) => room(c.kind, c, c.load, c.wary),
+  room: (c) => room(c.kind === "read" ? "read" : "notes", c.size, c.queuedMs, c.load, c.wary),
   outdone: (c) => outdone(c.delayMs, c.otherMs),
   failure: (c) => afterFailure(c.reason, c.waitMs, c.unservedMs),
   unanswered: whileUnanswered,

@@ -211,12 +211,11 @@ test("another machine names neither the operators nor the treasury", async (t) =
   assert.deepEqual((await Network.fetch("http://127.0.0.1:1/network.json")).trustedAccounts, [theirs]);
 });
 
-const wide = { size: 1000, queuedMs: 0 };
-const grant = { type: "grant", notes: wide, chain: wide, read: wide, diskMs: 0, peersMs: 0 } as const;
+const grant = { type: "grant", windows: { notes: 8, read: 8 }, queuedMs: { notes: 0, read: 0, chain: 0 }, diskMs: 0, peersMs: 0 } as const;
 
 test("a wallet keeps within its window, and calls a wait in a queue busy", async (t) => {
   const { wallet, operators } = open(t, briefly);
-  operators.grant = () => ({ ...grant, notes: { size: 8, queuedMs: 200 } });
+  operators.grant = () => ({ ...grant, queuedMs: { ...grant.queuedMs, notes: 200 } });
   await wallet.send(newID(), payment);
   operators.attempts.length = 0;
   operators.answer = () => "silence";

@@ -100,7 +100,7 @@ func (c *Conn) Opened() {
 	}
 	old := o.conn
 	o.conn, o.dialing, o.failures, o.err = c, nil, 0, nil
-	o.grant.Windows = Ungranted
+	o.grant.Windows, o.grant.Queued = wire.Widest, [classes]wire.Millis{} // until its first grant
 	c.heard, c.used, p.evicted = p.Now, p.Now, 0
 	if old != nil {
 		p.after(lingerFor, &old.linger)

@@ -60,7 +60,7 @@ func saysBusy(problem *wire.Problem) bool {
 	return problem.Reason == wire.Overloaded || problem.Reason == wire.RateLimited
 }
 
-func (g *gate) window() wire.Window { return g.owner.grant.Windows[g.class] }
+func (g *gate) queued() bool { return retry.Queued(g.owner.grant.Queued[g.class]) }
 
 // noteBusy takes the answer "busy".
 func (g *gate) noteBusy(problem *wire.Problem) {
@@ -70,7 +70,7 @@ func (g *gate) noteBusy(problem *wire.Problem) {
 	}
 	g.busyUntil, p.queuedAt = p.Now.Add(problem.RetryAfter()+busyMemory), p.Now
 	// Every operator stores every write, so the others are most likely just as busy.
-	if problem.Reason == wire.RateLimited || !retry.Queued(g.window()) {
+	if problem.Reason == wire.RateLimited || !g.queued() {
 		p.waryUntil[g.class] = g.busyUntil
 	}
 }
@@ -117,10 +117,10 @@ func (g *gate) room() int {
 	switch {
 	case c == nil || g.opens.After(c.pool.Now):
 		return 0
-	case g.class == chainClass: // each writer keeps to the window by itself, and its pipeline must not hold up another's claim
+	case g.class == chainClass: // each writer bounds its own pipeline, which must not hold up another's claim
 		return wire.MaxOpen
 	}
-	return retry.Room(g.class, g.window(), c.load[g.class], g.wary())
+	return retry.Room(&g.owner.grant, g.class, c.load[g.class], g.wary())
 }
 
 // passes reports whether a request may be sent now, without overtaking one that waits.

@@ -3,6 +3,7 @@ package pool
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -11,16 +12,8 @@ import (
 // ailing is the delay from which it is worth a handshake to learn whether a further operator does better.
 const ailing = 4 * retry.Noticeable
 
-// Ungranted holds until a connection's first grant.
-var Ungranted = func() (windows [classes]wire.Window) {
-	for class, size := range wire.Widest {
-		windows[class].Size = size
-	}
-	return windows
-}()
-
 func tellsOfQueue(grant *wire.Grant) bool {
-	return grant.Delay() >= retry.Noticeable || slices.ContainsFunc(grant.Windows[:], retry.Queued)
+	return grant.Delay() >= retry.Noticeable || slices.ContainsFunc(grant.Queued[:], retry.Queued)
 }
 
 func (c *Conn) takeGrant(grant *wire.Grant) {
@@ -71,7 +64,7 @@ func (o *operator) outdone() bool {
 // busy reports whether the operator has a queue for a class, or has lately refused one of it.
 func (o *operator) busy(class class) bool {
 	p, g := o.pool, &o.gates[class]
-	return p.Now.Before(g.busyUntil) || o.conn != nil && p.since(o.conn.heard) < busyMemory && retry.Queued(g.window())
+	return p.Now.Before(g.busyUntil) || o.conn != nil && p.since(o.conn.heard) < busyMemory && g.queued()
 }
 
 func (o *operator) busyWriting() bool { return o.busy(notesClass) || o.busy(chainClass) }
@@ -82,17 +75,16 @@ func (o *operator) errBusy() error {
 		return fmt.Errorf("%w: operator %d", ErrBusy, o.number)
 	}
 	g := &o.grant
-	queued := max(g.Windows[notesClass].Queued, g.Windows[chainClass].Queued, g.Windows[readClass].Queued)
+	queued := slices.Max(g.Queued[:])
 	return fmt.Errorf("%w: at operator %d, requests wait %d ms to be admitted, %d ms for its disk and %d ms for the other operators",
 		ErrBusy, o.number, queued, g.Disk, g.Peers)
 }
 
-// Terms returns what an operator grants a writer. A refusal that no grant explains counts as a long queue.
-func (p *Pool) Terms(operator int) wire.Grant {
-	o := p.operator(operator)
-	grant := o.grant
+// Waits returns how long a transition waits at an operator in all. A refusal that no grant explains counts as a long queue.
+func (p *Pool) Waits(operator int) time.Duration {
 	if p.Now.Before(p.waryUntil[chainClass]) {
-		grant.Windows[chainClass] = wire.Window{Size: wire.Widest[chainClass] / 8, Queued: wire.ToMillis(ailing)}
+		return ailing
 	}
-	return grant
+	grant := &p.operator(operator).grant
+	return grant.Queued[chainClass].Duration() + grant.Delay()
 }

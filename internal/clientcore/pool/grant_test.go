@@ -13,7 +13,7 @@ import (
 
 func TestABacklogLeavesWithinTheWindowAndTogether(t *testing.T) {
 	r, requests, largest := newRig(t, 5, time.Minute), 0, 0
-	r.grant = func(int) *wire.Grant { return &wire.Grant{Windows: [classes]wire.Window{{Size: 40, Queued: 100}}} }
+	r.grant = func(int) *wire.Grant { return &wire.Grant{Windows: [2]uint32{40}, Queued: [3]wire.Millis{100}} }
 	r.send()
 	r.reply = func(operator int, body codec.Value) codec.Value {
 		requests, largest = requests+1, max(largest, len(body.(*wire.Send).Notes))
@@ -48,7 +48,7 @@ func TestAClientPrefersOperatorsThatAnswerWell(t *testing.T) {
 		{"they have recovered", [5]wire.Millis{}, 0},
 		{"an overload of all", [5]wire.Millis{150, 120, 110, 130, 140}, 0},
 	} {
-		r.grant = func(operator int) *wire.Grant { return &wire.Grant{Windows: Ungranted, Disk: step.delays[operator]} }
+		r.grant = func(operator int) *wire.Grant { return &wire.Grant{Windows: wire.Widest, Disk: step.delays[operator]} }
 		for i := range 100 {
 			r.send()
 			r.run(100 * time.Millisecond)
@@ -62,7 +62,7 @@ func TestAClientPrefersOperatorsThatAnswerWell(t *testing.T) {
 func TestATimeoutSaysWhereTheRequestWaited(t *testing.T) {
 	r := newRig(t, 1, 2*time.Second)
 	r.grant = func(int) *wire.Grant {
-		return &wire.Grant{Windows: [classes]wire.Window{{Size: 40, Queued: 180}}, Disk: 3, Peers: 70}
+		return &wire.Grant{Windows: [2]uint32{40}, Queued: [3]wire.Millis{180}, Disk: 3, Peers: 70}
 	}
 	r.reply = func(int, codec.Value) codec.Value { return nil }
 	if err := r.send().Err; !errors.Is(err, ErrBusy) || !strings.Contains(err.Error(), "180 ms to be admitted, 3 ms for its disk and 70 ms") {

@@ -40,7 +40,7 @@ type operator struct {
 }
 
 func newOperator(p *Pool, number int) *operator {
-	o := &operator{pool: p, number: number, grant: wire.Grant{Windows: Ungranted}}
+	o := &operator{pool: p, number: number}
 	for class := range classes {
 		o.gates[class] = gate{owner: o, class: class}
 	}

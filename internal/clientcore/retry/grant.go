@@ -13,21 +13,16 @@ const (
 	Noticeable = 25 * time.Millisecond
 )
 
-// Queued reports whether a window tells of a queue.
-func Queued(w wire.Window) bool { return w.Queued.Duration() >= Noticeable }
+// Queued reports whether a wait for admission shows a queue.
+func Queued(wait wire.Millis) bool { return wait.Duration() >= Noticeable }
 
-// Size returns a window's size, within the bounds of its class.
-func Size(class wire.Class, w wire.Window) int {
-	return int(min(max(w.Size, wire.Narrowest[class]), wire.Widest[class]))
-}
-
-// Room returns how many notes or requests may be sent, while load of them are unanswered.
-// A client is wary after a refusal that the window did not foresee, and then has one request out at a time.
-func Room(class wire.Class, w wire.Window, load int, wary bool) int {
-	room := Size(class, w) - load
+// Room returns how many notes or reads may be sent, while load of them are unanswered.
+// A client is wary after a refusal that the grant did not foresee, and then has one request out at a time.
+func Room(grant *wire.Grant, class wire.Class, load int, wary bool) int {
+	room := int(min(max(grant.Windows[class], wire.Narrowest[class]), wire.Widest[class])) - load
 	// A node spends far more on a request than on one more note in it. So while
 	// it has a queue, notes gather until the last request is answered, or fill one.
-	gathering := class == wire.NotesClass && Queued(w) && room < FullBatch
+	gathering := class == wire.NotesClass && Queued(grant.Queued[class]) && room < FullBatch
 	if load > 0 && (wary || gathering) {
 		return 0
 	}

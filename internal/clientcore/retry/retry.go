@@ -124,7 +124,7 @@ func whileUnanswered(s Situation) Action {
 		return Leave // this adds no load, so it needs no budget
 	case age >= (wire.DoubtAfter+s.Patience)<<doubling:
 		return Leave // a running node would have answered by now
-	case s.Outdone && s.Kind != LongPoll && s.Earlier == 0 && age >= MinPatience:
+	case s.Outdone && s.Kind != LongPoll && s.Earlier == 0 && age >= 2*Noticeable:
 		return Leave // only what was on its way moves, so this needs no budget either
 	case s.Kind == Chain, s.Busy:
 		return Wait

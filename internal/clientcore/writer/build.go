@@ -11,9 +11,6 @@ import (
 // fullPause is how long payments to a full recipient stay out of transitions.
 const fullPause = 500 * time.Millisecond
 
-// paymentBytes is about what a payment adds to a transition, besides its own Bytes.
-const paymentBytes = 256
-
 // A Draft is a transition that the host is putting together.
 type Draft interface {
 	// Pay books a payment, or returns why it is refused. If it does not fit, it waits for the next transition.
@@ -125,7 +122,7 @@ func (m *Machine) due() time.Duration {
 	case queued >= min(m.MaxPayments, format.MaxOutputs) && len(m.payments.postponed) == 0:
 		return 0
 	}
-	return min(m.host.Due(), spacing(&m.route.grant, queued)-m.since(m.lastPaid))
+	return min(m.host.Due(), spacing(m.route.waits, queued)-m.since(m.lastPaid))
 }
 
 // draft has the host book the next transition, or returns nil if it would be empty.
@@ -156,7 +153,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) 
 	}
 	m.lastPaid = m.Now
 	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
-	room := m.route.window() << 10 / minDepth // an operator cannot split a transition, and one of megabytes would hold a slow disk up
+	room := m.window() / minDepth // an operator cannot split a transition, and one of megabytes would hold a slow disk up
 	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
 		if !fits || room <= 0 || len(booked) == m.MaxPayments || open.isPostponed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isPostponed) {
 			return false

@@ -23,7 +23,7 @@ type Transition struct {
 
 	made    moment        // zero if an earlier process made it
 	attempt *pool.Attempt // the one that the writer waits for; nil if it is to be sent
-	units   int           // of a window; 0 until it is needed
+	bytes   int           // of the window; 0 until it is needed
 	open    int           // attempts not yet answered
 	doubt   bool          // an attempt may have been admitted
 	beaten  bool
@@ -70,7 +70,7 @@ func (m *Machine) sendPipeline() (wait time.Duration) {
 			}
 		}
 		if r.picked {
-			r.grant = p.Terms(r.operator)
+			r.waits = p.Waits(r.operator)
 		}
 		for _, t := range m.sendable() {
 			if r.picked && t.attempt == nil && !t.unstored {
@@ -79,33 +79,6 @@ func (m *Machine) sendPipeline() (wait time.Duration) {
 		}
 	})
 	return wait
-}
-
-// sendable returns the front of the pipeline, as far as it may be in flight.
-func (m *Machine) sendable() []*Transition {
-	count, _ := m.withinWindow()
-	return m.pipeline[:count]
-}
-
-// windowIsFull reports whether a further transition would only wait.
-func (m *Machine) windowIsFull() bool {
-	count, left := m.withinWindow()
-	return count < len(m.pipeline) || count == wire.MaxPipeline || count >= minDepth && left <= 0
-}
-
-// withinWindow counts the transitions at the front of the pipeline that fit the window, and returns what they leave of it.
-func (m *Machine) withinWindow() (count, left int) {
-	left = m.route.window()
-	for i, t := range m.pipeline {
-		if t.units == 0 {
-			t.units = wire.TransitionUnits(t.Signed.Size())
-		}
-		if i == wire.MaxPipeline || i >= minDepth && t.units > left {
-			return i, left
-		}
-		left -= t.units
-	}
-	return len(m.pipeline), left
 }
 
 func (m *Machine) submit(p *pool.Pool, t *Transition) {
@@ -208,6 +181,7 @@ func (m *Machine) commit(n int) {
 			m.claim.presumed, m.claim.granted = false, true
 		}
 		m.route.failures = 0
+		m.route.pace.add(m.Now, t.bytes)
 	}
 	m.pipeline = slices.Delete(m.pipeline, 0, n)
 }

@@ -18,14 +18,9 @@ type route struct {
 	notBefore time.Time
 	waiter    pool.Waiter
 
-	grant wire.Grant // the operator's, as of the last look at the pool
+	waits time.Duration // at the operator, as of the last look at the pool
+	pace  pace
 }
-
-// minDepth is how many transitions may be in flight whatever the window, so that the operator has the next when it has done one.
-const minDepth = 2
-
-// window returns the KiB that may be in flight. Payments gather meanwhile, so a busy operator gets fewer transitions.
-func (r *route) window() int { return retry.Size(wire.ChainClass, r.grant.Windows[wire.ChainClass]) }
 
 // Operator returns the operator that the writer calls, or pool.None.
 func (m *Machine) Operator() int { return m.route.operator }

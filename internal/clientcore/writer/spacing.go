@@ -1,10 +1,6 @@
 package writer
 
-import (
-	"time"
-
-	"noterelay.example/noterelay/internal/format/wire"
-)
+import "time"
 
 const (
 	// leastSpacing is about one round of a node. Transitions that are closer than that share its signature anyway.
@@ -18,7 +14,6 @@ const (
 //
 // The wait is in proportion to what the transition would cost: to the time that work now spends in
 // the operator's queues, and to the part of the transition's cost that more payments could share.
-func spacing(grant *wire.Grant, queued int) time.Duration {
-	queues := grant.Windows[wire.ChainClass].Queued.Duration() + grant.Delay()
-	return min(leastSpacing+queues, mostSpacing) * fixedCost / time.Duration(fixedCost+queued)
+func spacing(waits time.Duration, queued int) time.Duration {
+	return min(leastSpacing+waits, mostSpacing) * fixedCost / time.Duration(fixedCost+queued)
 }

@@ -7,6 +7,7 @@
 //	presume.go   a wallet's first write, which does without that
 //	route.go     the operator that the writer calls
 //	pipeline.go  sending transitions until they commit, and dropping those that cannot
+//	window.go    how much of that may be in flight
 //	build.go     when the next transition is made, and which payments it takes
 //	payments.go  open payments and their deadlines
 //	refusal.go   when a payment may be refused, and not left in doubt
@@ -21,7 +22,6 @@ import (
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Never is how soon a writer with nothing to do wants its next Step.
@@ -105,7 +105,7 @@ type Machine struct {
 // New returns a writer that has sent nothing. It takes over the transitions that the last process stored and left unsettled.
 func New(config Config, host Host, random *rand.Rand, left []*Transition) *Machine {
 	m := &Machine{Config: config, host: host, random: random, pipeline: left}
-	m.route = route{operator: pool.None, grant: wire.Grant{Windows: pool.Ungranted}}
+	m.route = route{operator: pool.None}
 	m.route.waiter.Wake = func() { host.Later(func() {}) }
 	m.payments.byID = map[string]*Payment{}
 	for _, t := range left {

@@ -64,7 +64,7 @@ func fill(t *rapid.T, v reflect.Value, required bool) {
 	case reflect.String:
 		v.SetString(rapid.StringN(0, 4, -1).Draw(t, "text"))
 	case reflect.Array:
-		if v.Type().Elem().Kind() == reflect.Struct {
+		if v.Type().Elem().Kind() != reflect.Uint8 {
 			for i := range v.Len() {
 				fill(t, v.Index(i), false)
 			}

@@ -67,9 +67,7 @@ func PriceOf(body codec.Value) Price {
 	case *wire.Submit:
 		p.Class = Transition
 		p.Cost += signatureCost + time.Duration(len(m.Transition.Outputs))*outputCost + time.Duration(len(m.Transition.Consumed))*consumedCost
-		size := m.Transition.Size()
-		p.Units = wire.TransitionUnits(size)
-		p.Bytes += size + m.Transition.Binding.Size() + 8*len(m.Transition.Marks)
+		p.Bytes += m.Transition.Size() + m.Transition.Binding.Size() + 8*len(m.Transition.Marks)
 		if m.Transition.Amends() { // each approval has a signature, and takes at least this many bytes
 			p.Cost += signatureCost * time.Duration(min(len(m.Transition.Change)/96, 3*format.MaxPartitions))
 		}

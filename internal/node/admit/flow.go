@@ -32,6 +32,7 @@ type flow[T any] struct {
 	arrivals uint64
 
 	first, last *entry[T] // of a connection
+	units       int       // that wait on it
 }
 
 func (q *Queue[T]) flowUnder(parent *flow[T], id flowID) *flow[T] {

@@ -16,8 +16,8 @@ const (
 	mostRetry  = time.Second
 )
 
-// windowed is the class whose queue sets each window.
-var windowed = [wire.Classes]Class{wire.NotesClass: Send, wire.ChainClass: Transition, wire.ReadClass: Read}
+// reported is the class whose queue a grant tells of, for each of a client's.
+var reported = [wire.Classes]Class{wire.NotesClass: Send, wire.ChainClass: Transition, wire.ReadClass: Read}
 
 // A Tab records how long one connection's requests wait for admission.
 type Tab struct {
@@ -35,11 +35,13 @@ func (a *average) add(sample float64, elapsed time.Duration) {
 
 // A gauge follows one class's queue.
 type gauge struct {
-	served, units, conns int // served is since the last Observe, and the others wait
+	served int // units, since the last Observe
+	units  int // that wait
+	heavy  int // connections that have a whole window waiting, were it the narrowest. A window holds no other back.
 
 	rate  average // units served a second
 	wait  average // of the oldest job, in seconds
-	users average // connections that wait
+	users average // heavy connections
 }
 
 // Observe samples the queue and the load. Call it every few milliseconds while there is work.
@@ -56,7 +58,7 @@ func (q *Queue[T]) Observe(now time.Duration, load Load) bool {
 		c := &q.classes[i]
 		c.gauge.rate.add(float64(c.gauge.served)/elapsed.Seconds(), elapsed)
 		c.gauge.wait.add(c.longestWait(now).Seconds(), elapsed)
-		c.gauge.users.add(float64(c.gauge.conns), elapsed)
+		c.gauge.users.add(float64(c.gauge.heavy), elapsed)
 		c.gauge.served = 0
 	}
 	return true
@@ -72,19 +74,21 @@ func (c *class[T]) longestWait(now time.Duration) time.Duration {
 // Grant returns what to tell a connection.
 func (q *Queue[T]) Grant(now time.Duration, tab *Tab) wire.Grant {
 	grant := wire.Grant{Disk: wire.ToMillis(time.Duration(q.disk)), Peers: wire.ToMillis(time.Duration(q.peers))}
-	for i, class := range windowed {
-		c := &q.classes[class]
-		size := min(max(c.gauge.window(policies[class].patience/2), float64(wire.Narrowest[i])), float64(wire.Widest[i]))
-		queued := min(tab.last[class], c.longestWait(now))
+	for i, class := range reported {
+		queued := min(tab.last[class], q.classes[class].longestWait(now))
 		if tab.waits[class] {
 			queued = max(queued, now-tab.oldest[class])
 		}
-		grant.Windows[i] = wire.Window{Size: uint32(size), Queued: wire.ToMillis(queued)}
+		grant.Queued[i] = wire.ToMillis(queued)
+	}
+	for i := range grant.Windows {
+		size := q.classes[reported[i]].gauge.window(policies[reported[i]].patience / 2)
+		grant.Windows[i] = uint32(min(max(size, float64(wire.Narrowest[i])), float64(wire.Widest[i])))
 	}
 	return grant
 }
 
-// window aims the queue at a target. When it is that long, each waiting connection gets its part of
+// window aims the queue at a target. When it is that long, each heavy connection gets its part of
 // what is served in that time. A shorter queue widens the window, and a longer one
 // narrows it, by the root of their ratio. By the ratio itself, the windows of far clients would swing.
 func (g *gauge) window(target time.Duration) float64 {
@@ -97,4 +101,20 @@ func (g *gauge) window(target time.Duration) float64 {
 func (g *gauge) retryAfter() time.Duration {
 	takes := float64(g.units) / float64(max(g.rate, 1))
 	return max(time.Duration(min(takes, mostRetry.Seconds())*float64(time.Second)), leastRetry)
+}
+
+// count adds to the units that wait on a connection, or with a negative number takes them away.
+func (c *class[T]) count(conn *flow[T], units int) {
+	least := wire.Narrowest[wire.ReadClass]
+	if conn.id.class == Send {
+		least = wire.Narrowest[wire.NotesClass]
+	}
+	if conn.units >= int(least) {
+		c.gauge.heavy--
+	}
+	conn.units += units
+	c.gauge.units += units
+	if conn.units >= int(least) {
+		c.gauge.heavy++
+	}
 }

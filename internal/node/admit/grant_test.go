@@ -10,15 +10,15 @@ import (
 
 // A sender has an endless backlog, and keeps within its window.
 type sender struct {
-	tab    Tab
-	window wire.Window
-	load   int
+	tab   Tab
+	grant wire.Grant
+	load  int
 }
 
 type answer struct {
-	to     *sender
-	notes  int
-	window wire.Window
+	to    *sender
+	notes int
+	grant wire.Grant
 }
 
 // The node's speed is unknown to it, and changes. After a second at each speed, it must be kept busy and refuse nothing.
@@ -29,7 +29,7 @@ func TestWindowsKeepAQueueShortAndNeverEmpty(t *testing.T) {
 			senders, answers := make([]sender, conns), map[time.Duration][]answer{}
 			reply := func(now time.Duration, j Job[int]) {
 				s := &senders[j.Value]
-				answers[now+roundTrip] = append(answers[now+roundTrip], answer{s, j.Units, q.Grant(now, &s.tab).Windows[wire.NotesClass]})
+				answers[now+roundTrip] = append(answers[now+roundTrip], answer{s, j.Units, q.Grant(now, &s.tab)})
 			}
 			now := time.Duration(0)
 			for _, notesPerMs := range []int{50, 10, 40} {
@@ -39,12 +39,12 @@ func TestWindowsKeepAQueueShortAndNeverEmpty(t *testing.T) {
 						served, refused = 0, 0
 					}
 					for _, a := range answers[now] {
-						a.to.load, a.to.window = a.to.load-a.notes, a.window
+						a.to.load, a.to.grant = a.to.load-a.notes, a.grant
 					}
 					for i := range senders {
 						s := &senders[i]
-						for retry.Room(wire.NotesClass, s.window, s.load, false) > 0 {
-							notes := min(retry.Room(wire.NotesClass, s.window, s.load, false), retry.FullBatch)
+						for retry.Room(&s.grant, wire.NotesClass, s.load, false) > 0 {
+							notes := min(retry.Room(&s.grant, wire.NotesClass, s.load, false), retry.FullBatch)
 							q.Push(now, Job[int]{Price: Price{Class: Send, Cost: time.Duration(notes), Units: notes}, Conn: uint64(i), Tab: &s.tab, Value: i})
 							s.load += notes
 						}
@@ -83,8 +83,27 @@ func TestAConnectionIsToldOfItsOwnWait(t *testing.T) {
 	push(97*ms, 2, &light)
 	q.Take(100*ms, Load{})
 	for tab, want := range map[*Tab]wire.Millis{&heavy: 100, &light: 3} {
-		if got := q.Grant(100*ms, tab).Windows[wire.NotesClass].Queued; got != want {
+		if got := q.Grant(100*ms, tab).Queued[wire.NotesClass]; got != want {
 			t.Errorf("it is told of %d ms, want %d", got, want)
 		}
+	}
+}
+
+// The operators are far apart, so every note waits 10 ms for its turn, although there is room for many more.
+func TestLightSendersDoNotNarrowAHeavyOnesWindow(t *testing.T) {
+	var q Queue[int]
+	now, conn := time.Duration(0), uint64(0)
+	for ; now < 2*time.Second; now += ms {
+		for range 10 {
+			conn++
+			q.Push(now, job(Send, 1, conn, ms/100))
+		}
+		q.Observe(now, Load{})
+		for q.Len() > 100 {
+			q.Take(now, Load{})
+		}
+	}
+	if got := q.Grant(now, new(Tab)).Windows[wire.NotesClass]; got < 1000 {
+		t.Errorf("the window is %d notes", got)
 	}
 }

@@ -78,11 +78,8 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 	conn := q.flowUnder(token, flowID{class: job.Class, token: job.Token, conn: job.Conn, ofConn: true})
 	e := &entry[T]{Job: job, flow: conn, older: c.newest}
 	conn.push(e)
-	c.gauge.units += job.Units
-	if conn.waiting == 1 {
-		c.gauge.conns++
-		e.keepTab()
-	}
+	c.count(conn, job.Units)
+	e.keepTab()
 	if c.newest == nil {
 		c.oldest = e
 	} else {
@@ -174,10 +171,7 @@ func (q *Queue[T]) overdue(now time.Duration) *flow[T] {
 func (q *Queue[T]) remove(now time.Duration, e *entry[T]) Job[T] {
 	c := &q.classes[e.Class]
 	e.flow.pop()
-	c.gauge.units -= e.Units
-	if e.flow.waiting == 0 {
-		c.gauge.conns--
-	}
+	c.count(e.flow, -e.Units)
 	if e.Tab != nil {
 		e.Tab.last[e.Class] = now - e.Since
 	}

@@ -81,7 +81,7 @@ func (m *Meter) Admitted(waited time.Duration) { m.waits.Observe(waited.Seconds(
 func (m *Meter) Granted(grant wire.Grant) {
 	m.disk.Set(grant.Disk.Duration().Seconds())
 	m.peers.Set(grant.Peers.Duration().Seconds())
-	m.window.Set(float64(grant.Windows[wire.NotesClass].Size))
+	m.window.Set(float64(grant.Windows[wire.NotesClass]))
 }
 
 // Turned counts a turn of the loop.
