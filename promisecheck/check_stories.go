@@ -141,3 +141,31 @@ func leaversPayNobody(f *facts, complain complaint) {
 		}
 	}
 }
+
+func handOversLoseNothing(f *facts, complain complaint) {
+	for _, s := range f.Successions {
+		if !s.moneyIsWhole() {
+			complain("of %d deposited, the desks that stayed should hold all: %+v", 2*estate, s)
+		}
+	}
+}
+
+func unlistedDepositsGoBack(f *facts, complain complaint) {
+	for _, s := range f.Successions {
+		if s.Declined != 1 {
+			complain("a deposit after %v came back %d times", s.Start, s.Declined)
+		}
+	}
+}
+
+// Each id pays once, and the wallet has lost just what its desk credited.
+func rivalsPayOnce(f *facts, complain complaint) {
+	f.Rivals.judge(complain)
+	total := f.Rivals.Balance
+	for _, n := range f.Rivals.Arrived {
+		total += n.Amount
+	}
+	if total != plenty {
+		complain("the wallet got %d, and its balance and its credited payments add up to %d", plenty, total)
+	}
+}

@@ -74,10 +74,19 @@ func (s *saboteur) play(ctx context.Context) error {
 			}
 		}
 	}
-	if err := s.inflict(ctx, sabotage{"reboot in turn", all, func(o []int) { s.rebootInTurn(ctx, o) }}); err != nil {
-		return err
+	drills := []sabotage{
+		{"reboot in turn", all, func(o []int) { s.rebootInTurn(ctx, o) }},
+		{"durable counters, and a recovery", all, func(o []int) { s.cutDurable(ctx, o) }},
+		{"stop together", all, func(o []int) { s.stopTogether(ctx, o) }},
+		{"reboot one, and then four", all, func(o []int) { s.rebootOneFirst(ctx, o) }},
+		{"rotate a key", all, func(o []int) { s.rotate(ctx, o) }},
 	}
-	return s.inflict(ctx, sabotage{"durable counters, and a recovery", all, func(o []int) { s.cutDurable(ctx, o) }})
+	for _, drill := range drills {
+		if err := s.inflict(ctx, drill); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A sabotage is a kind of fault, and how many operators it hits.

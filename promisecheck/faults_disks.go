@@ -14,13 +14,32 @@ func (s *saboteur) rebootInTurn(ctx context.Context, operators []int) {
 	for _, operator := range operators {
 		s.stop(operator)
 	}
-	s.bootThree(ctx, operators[2:], operators[:2], "after all had stopped in turn")
+	s.boot(ctx, operators[2:], operators[:2], "after all had stopped in turn")
 }
 
-// bootThree reboots a network that is down, and has three operators serve before the others start.
-func (s *saboteur) bootThree(ctx context.Context, first, rest []int, what string) {
-	s.run.Outages = append(s.run.Outages, span{now(), now()})
+// stopTogether stops all five at once. Three that do not reboot must then serve alone.
+func (s *saboteur) stopTogether(ctx context.Context, operators []int) {
+	s.stop(operators...)
+	s.resume(ctx, operators[:3], operators[3:], "after all had stopped together")
+}
+
+// rebootOneFirst stops one operator, and then the other four together. Any four must then serve, so it leaves out one of the last.
+func (s *saboteur) rebootOneFirst(ctx context.Context, operators []int) {
+	s.stop(operators[0])
+	time.Sleep(time.Second)
+	s.stop(operators[1:]...)
+	s.boot(ctx, operators[:4], operators[4:], "after one had stopped, and then four")
+}
+
+// boot reboots a network that is down, and resumes it.
+func (s *saboteur) boot(ctx context.Context, first, rest []int, what string) {
 	s.do(s.nodesOf(slices.Concat(first, rest)), reboot)
+	s.resume(ctx, first, rest, what)
+}
+
+// resume starts a network that is down, and has some operators serve before the others start.
+func (s *saboteur) resume(ctx context.Context, first, rest []int, what string) {
+	s.run.Outages = append(s.run.Outages, span{now(), now()})
 	s.do(s.nodesOf(first), s.start)
 	s.relyOn(ctx, first, what)
 	s.do(s.nodesOf(rest), s.start)
@@ -41,7 +60,7 @@ func (s *saboteur) cutDurable(ctx context.Context, operators []int) {
 	durable := operators[:3]
 	s.reconfigure(ctx, durable, keepCounter)
 	s.kill(operators...)
-	s.bootThree(ctx, durable, operators[3:], "with durable counters, after a power cut")
+	s.boot(ctx, durable, operators[3:], "with durable counters, after a power cut")
 	s.recover(ctx)
 	s.spoilThree(ctx, operators)
 	s.recover(ctx)

@@ -31,7 +31,7 @@ func (s *saboteur) awaitVotes(ctx context.Context, operators []int) {
 	})
 }
 
-// relyOn lets just three operators serve for a while, and records that they had to.
+// relyOn lets only some operators serve for a while, and records that they had to.
 func (s *saboteur) relyOn(ctx context.Context, operators []int, what string) {
 	start := now()
 	s.awaitVotes(ctx, operators)
@@ -75,15 +75,24 @@ func (s *saboteur) replayImage(ctx context.Context, operators []int) {
 
 // replace gives a dead operator's seat to a new key with empty disks, and then makes the network rely on it.
 func (s *saboteur) replace(ctx context.Context, operators []int) {
+	s.changeKey(ctx, operators, s.kill, wipe, reboot)
+}
+
+// rotate gives an operator a new key on the disks that it has, and then makes the network rely on it.
+func (s *saboteur) rotate(ctx context.Context, operators []int) {
+	s.changeKey(ctx, operators, s.stop)
+}
+
+func (s *saboteur) changeKey(ctx context.Context, operators []int, end func(...int), meanwhile ...action) {
 	if operators[0] == 0 { // the load's token would lapse with its issuer
 		operators[0], operators[1] = operators[1], operators[0]
 	}
 	seat := operators[0]
-	s.kill(seat)
+	end(seat)
 	if s.err == nil {
 		s.err = s.handOver(seat, s.run.network.Seat(seat).Seeds, operators[1:4])
 	}
-	s.do(s.nodesOf([]int{seat}), wipe, reboot, s.start)
+	s.do(s.nodesOf([]int{seat}), append(meanwhile, s.start)...)
 	s.recover(ctx)
 	s.kill(operators[3:]...)
 	s.relyOn(ctx, operators[:3], fmt.Sprint("with a new holder of seat ", seat))

@@ -41,6 +41,9 @@ var promises = []struct {
 		{"unwanted payments go back", unwantedPaymentsGoBack},
 		{"new desks trade", newDesksTrade},
 		{"no desk leaves by mistake", noDeskLeavesByMistake},
+		{"hand-overs lose nothing", handOversLoseNothing},
+		{"unlisted deposits go back", unlistedDepositsGoBack},
+		{"rivals pay once", rivalsPayOnce},
 	}},
 	{"3. A chain has no gaps or forks. A conflicting transition is refused, never merged.", []check{
 		{"chains link up", chainsLinkUp},
@@ -145,6 +148,8 @@ func (f *facts) counts() map[string]int {
 
 func (f *facts) countStories(counts map[string]int) {
 	counts["desks that joined, recovered and left"] = len(f.Careers)
+	counts["desks that handed over"] = len(f.Successions)
+	counts["payments of rival wallets"] = len(f.Rivals.Arrived)
 	counts["ids from two folders"] = len(f.IDs.Arrived)
 	for who, ids := range f.Crossed {
 		counts["ids crossed by "+crosserNames[who]] = len(ids.Arrived)
@@ -179,6 +184,7 @@ func thereIsEvidence(f *facts, complain complaint) {
 		"notes acknowledged", "notes consumed", "notes paid", "repeats", "reads of a root", "reads of an inbox", "audits",
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
 		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
+		"desks that handed over", "payments of rival wallets",
 	}
 	for _, name := range crosserNames {
 		needed = append(needed, "ids crossed by "+name)

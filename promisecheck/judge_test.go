@@ -49,6 +49,9 @@ func honest() *record {
 		},
 		Crossed: [crossers]idRecord{honestCrossing(), honestCrossing(), honestCrossing()},
 		Market:  honestMarket(),
+
+		Successions: []succession{{Desks: 2 * estate, Declined: 1}},
+		Rivals:      rivalRecord{honestCrossing(), plenty - 1},
 	}
 }
 
@@ -168,6 +171,12 @@ var doctorings = []struct {
 	{"recoveries stop the thief", "a payment", func(r *record) { r.Careers[0].ThiefPaid = true }},
 	{"recoveries stop the thief", "a read", func(r *record) { r.Careers[0].ThiefRead = true }},
 	{"recoveries stop the thief", "a smaller balance", func(r *record) { r.Careers[0].Recovered-- }},
+	{"hand-overs lose nothing", "a lost balance", func(r *record) { r.Successions[0].Desks-- }},
+	{"hand-overs lose nothing", "a lost debt", func(r *record) { r.Successions[0].Wallet = purchase }},
+	{"unlisted deposits go back", "no return", func(r *record) { r.Successions[0].Declined = 0 }},
+	{"unlisted deposits go back", "two returns", func(r *record) { r.Successions[0].Declined = 2 }},
+	{"rivals pay once", "a second debit", func(r *record) { r.Rivals.Balance-- }},
+	{"rivals pay once", "a lost payment", func(r *record) { r.Rivals.Arrived, r.Rivals.Balance = nil, plenty }},
 	{"leavers pay nobody", "a payment", func(r *record) { r.Careers[0].LeaverPaid = true }},
 	{"there is evidence", "no market", func(r *record) { r.Market = marketRecord{} }},
 	{"there is evidence", "no roots", func(r *record) { r.Roots = nil }},

@@ -86,6 +86,13 @@ func (r *run) dial(via ...int) *client.Client {
 	return must(client.New(r.network, r.token, client.Options{Via: via}))
 }
 
+// dialTrusting makes a client whose wallets credit what an account's desks pay.
+func (r *run) dialTrusting(account *client.Account) *client.Client {
+	network := must(client.LoadNetwork(r.networkFile))
+	network.Trusted = []client.Hash{account.ID(network)}
+	return must(client.New(network, r.token, client.Options{}))
+}
+
 func (r *run) close() {
 	for _, p := range r.parties {
 		p.client.Close()
@@ -169,6 +176,8 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 		workers.Go(func() { r.tell(ctx, load, "ids of "+crosserNames[who], t.crossDeskIDs(who)) })
 	}
 	workers.Go(func() { r.tell(ctx, load, "changes of members", r.followCareers) })
+	workers.Go(func() { r.tell(ctx, load, "hand-overs", r.followSuccessions) })
+	workers.Go(func() { r.tell(ctx, load, "a wallet's rivals", r.payAsRivals) })
 	err := during()
 	endLoad := sync.OnceFunc(func() {
 		r.Load.End = now()

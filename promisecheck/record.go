@@ -144,7 +144,7 @@ type record struct {
 	Load                     span
 	Outages                  []span // when there was certainly no majority
 	Faults                   []fault
-	Bare                     []fault // when just three operators were up, and one had lately come back
+	Bare                     []fault // when only three or four operators were up, and one had lately come back
 	Writes                   []write
 	Steps                    []step
 	Sightings                []sighting
@@ -162,6 +162,8 @@ type record struct {
 	IDs                      idRecord
 	Crossed                  [crossers]idRecord
 	Careers                  []career
+	Successions              []succession
+	Rivals                   rivalRecord
 	Burst                    *burstRecord
 
 	mu sync.Mutex

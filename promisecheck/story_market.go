@@ -75,9 +75,7 @@ func (r *run) runMarket(ctx, load context.Context) error {
 	for range traders - firstWallet {
 		m.keys = append(m.keys, client.GenerateKey())
 	}
-	network := must(client.LoadNetwork(r.networkFile))
-	network.Trusted = []client.Hash{m.account.ID(network)}
-	m.client = must(client.New(network, r.token, client.Options{}))
+	m.client = r.dialTrusting(m.account)
 	defer m.client.Close()
 	for trader := range traders {
 		defer func() { m.writers[trader].Load().Crash() }()
