@@ -51,6 +51,12 @@ So a term's nonce holds the process and the epoch. Each scene fails with `commit
 
 Resuming also replaced the minute for which a desk's owner kept its chain in memory.
 
+## Roots at high rates
+
+With eight nodes an operator, the p99 of root lag was 0.3 s at 150,000 notes/s and 6 s at 400,000. Reading the code gave two causes, and a scene shows each.
+A fold took four kept certificates' worth of a chain, which is 2 MiB, so a large desk could outrun it. It now takes 256 headers. And it gave up
+on a sibling's headers after 100 ms, and dropped them when they came. It now waits up to 1 s for a node that is only slow. Neither was timed at that scale.
+
 ## What failed, or was not built
 
 **Faster tables for desks' signatures** (`8e0b13d`). A check takes 28 µs in a node and 21 in a benchmark. We guessed that cache misses made the

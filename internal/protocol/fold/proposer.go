@@ -13,9 +13,13 @@ const (
 	foldEvery    = 50 * time.Millisecond // between an account's roots, under load
 	turnLength   = 20 * time.Millisecond // that each operator leaves to the one before it
 	gatherFor    = 100 * time.Millisecond
+	gatherAtMost = time.Second // from a node that is only slow
 	proposeAgain = 400 * time.Millisecond
 	lookEvery    = 5 * time.Second // for news that was lost, while the account is in use
-	pagesAtOnce  = 4               // of a chain's history, between two of its kept certificates
+
+	// A fold takes a chain's headers up to the first certificate past so many. A count of certificates
+	// would let a desk outrun the roots, since one is kept for every few of its large transitions.
+	headersAtOnce = 256
 )
 
 // proposer is one replica's work on an account's next root. Turns only save work:
@@ -82,8 +86,23 @@ func (a *account) lookAround() {
 }
 
 func (a *account) askHeaders(i int, from uint64) {
-	partition := a.Account.Partitions[i]
-	a.h.SendNode(a.h.Home(a.h.Self.Operator, a.h.Net.ShardOf(partition)), &wire.AskHeaders{ID: a.id, Partition: partition, From: from})
+	a.h.SendNode(a.holder(i), &wire.AskHeaders{ID: a.id, Partition: a.Account.Partitions[i], From: from})
+}
+
+// holder returns this operator's node for a partition.
+func (a *account) holder(i int) wire.NodeID {
+	return a.h.Home(a.h.Self.Operator, a.h.Net.ShardOf(a.Account.Partitions[i]))
+}
+
+// headersComing reports whether a node that has not answered is only slow. It most likely
+// holds the busiest desk, and a cut without that would leave out all whom that has paid.
+func (a *account) headersComing() (coming bool) {
+	for i := range a.gathered {
+		if a.missing[i] && !a.h.Received(a.holder(i), a.began) && a.h.KeepsUp(a.holder(i)) {
+			coming = true
+		}
+	}
+	return coming
 }
 
 // OnAskHeaders answers with a chain's head, and its headers from a number unless that is 0.
@@ -94,7 +113,7 @@ func (as *Accounts) OnAskHeaders(from wire.NodeID, m *wire.AskHeaders) {
 		if head > 0 && as.chains.Stretch(m.Partition, head).Headers[0].Account == m.ID {
 			reply.Head = head
 		}
-		for next, pages := m.From, 0; next > 0 && next <= reply.Head && pages < pagesAtOnce; pages++ {
+		for next := m.From; next > 0 && next <= reply.Head && len(reply.Stretch.Headers) < headersAtOnce; {
 			page := as.chains.Stretch(m.Partition, next)
 			reply.Stretch = format.Stretch{Headers: append(reply.Stretch.Headers, page.Headers...), Certificate: page.Certificate}
 			next = page.Certificate.Number + 1
@@ -154,7 +173,7 @@ func (a *account) tick() {
 	case a.proposal != nil && waited >= proposeAgain:
 		a.h.AskAgain(a.shard, a.proposal.sent, a.proposal.signed.Missing(a.shard), a.proposal.message)
 		a.began = a.h.Now
-	case a.gathered != nil && waited >= gatherFor:
+	case a.gathered != nil && (waited >= gatherAtMost || waited >= gatherFor && !a.headersComing()):
 		a.fold() // a partition that this operator cannot read holds up nobody
 	case a.proposal == nil && a.gathered == nil && a.h.Now >= max(a.lastFold+foldEvery, a.behindSince)+place*turnLength:
 		a.gather()
