@@ -49,8 +49,15 @@ History stays where it was: in Pebble's bodies, in the order of the checkpoints.
 | `98f626c` | Segments and the index | `peak.json` at 60,000 opaque notes a second, quiet, one run each: store and mailboxes 19.3% of the CPU to 16.5%. Checkpoints 2.3% to 0.9%, compactions 1.6% to under 0.5%, and the segments' writer takes 0.8%. Live heap 227 to 167 MB. The worst window was 277 and 226 ms, which one run cannot tell apart. |
 | `5957275` | A start replays the log into a frozen layer, with direct reads, and checkpoints later. A log file is 128 MiB, not 256. | Not timed by itself. The start no longer writes tables, and reads half as much. |
 | `7c7df69` | The index is rebuilt 128 runs of a shard at a time. | A start with 1.5 million notes: 2.7 to 2.2 s, one run each. |
-| `5f1fae9` | A record has a head with the ids, and a check reads only that. | `hot-desk.json`, opaque, quiet: reading for checks had been 0.44 µs a note on every replica. The drain went from 256,000 to 296,000 a second, with other changes between the two runs. |
+| `5f1fae9` | A record has a head with the ids, and a check reads only that. | `hot-desk.json`, opaque, quiet: reading for checks had been 0.44 µs a note on every replica. The drain went from 256,000 to 296,000 a second, with other changes between the two runs. The others' worst window was still 76 ms. |
 | `ba2ba12` | Spent ids merge 8,192 at a time, and a segment's pages are freed 2 MiB at a time. | In that drain a merge had held the loop for up to 23 ms, and a removal a core for up to 29. Not timed afterwards. |
+
+The first three together, in `peak.json` at 60,000 opaque notes a second for 25 s. The machine was quiet, and each build ran once, in turn:
+
+| | ack p50, ms | p99 | worst window | longest stall | store and mailboxes, of the CPU | largest store, MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `a3bb747` | 17.9 | 182 | 229 | 258 | 22.1% | 811 |
+| `50ffc24` | 13.1 | 61 | 68 | 115 | 18.0% | 556 |
 
 `BenchmarkAgeing` with `-age 2300000`, which is about as many notes as `long-run.json` leaves waiting. The two ran side by side. Figures are for one payment:
 
@@ -80,7 +87,7 @@ Times are of the clock, and so too high:
 
 ## What is left
 
-- **Some reads are still on the loop.** A fetch waits until its blocks are in the page cache, and repair asks for them ahead. A transition's check, a sweep and a bounce do not, so
+- **Some reads are still on the loop.** A fetch waits until its blocks are in the page cache, and repair and sweeps ask for them ahead. A transition's check and a bounce do not, so
   there a block that is not cached holds the loop for one read. No test has a store larger than memory.
 - **Wallets' chains are still random keys in Pebble,** at 12 to 30 µs a lookup. They are most of the ageing that remains.
 - A run that has spilled costs about what every run used to.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -206,5 +207,16 @@ func TestSealWaitsForSlowSegments(t *testing.T) {
 	if got := written.Load(); got < 18 {
 		t.Errorf("the owner went on with %d blocks of 20 unwritten", 20-got)
 	}
+	try.OK(t, s.Close())
+}
+
+func TestAFetchBringsABlockBackIntoMemory(t *testing.T) {
+	s := shelf{t, try.Value(Open(t.TempDir()))}
+	s.write(1, 0, kv.Slots{math.MaxUint64, math.MaxUint64})
+	place := s.blocks()[0].Place
+	dropCached(try.Value(s.segments.open(1)), 0, 0)
+	t.Log("in memory at first:", s.Segments().Fetch(place)) // a file system in memory drops nothing
+	try.Until(t, "the block is in memory", func() bool { return s.Segments().Fetch(place) })
+	s.readAll()
 	try.OK(t, s.Close())
 }

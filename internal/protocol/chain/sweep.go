@@ -63,6 +63,7 @@ func (c *chain) sweepSoon() {
 	if !c.sweeping {
 		c.sweeping = true
 		c.index()
+		c.boxes.Warm(c.name, 0)
 		c.h.After(sweepAfter, func() { c.h.Background(c.sweep) })
 	}
 }

@@ -26,13 +26,15 @@ type listedRun struct {
 }
 
 func (l *contents) Code(c *codec.Coder) {
-	codec.Each(c, (*[]listedRun)(l), kv.BlockSlots, func(c *codec.Coder, r *listedRun) {
-		r.mailbox.Code(c)
-		r.Position.Code(c)
-		codec.Uint(c, &r.Arrival)
-		codec.Uint(c, &r.Notes)
-		codec.Uint(c, &r.Bytes)
-	})
+	codec.List(c, (*[]listedRun)(l), kv.BlockSlots)
+}
+
+func (r *listedRun) Code(c *codec.Coder) {
+	r.mailbox.Code(c)
+	r.Position.Code(c)
+	codec.Uint(c, &r.Arrival)
+	codec.Uint(c, &r.Notes)
+	codec.Uint(c, &r.Bytes)
 }
 
 // A listing is a block whose contents are on disk.

@@ -16,7 +16,7 @@ import (
 const (
 	fileAfter  = 500 * time.Millisecond
 	awaitFor   = 10 * time.Second // while the owners of a block's runs are at work, and only late
-	blockBytes = 1 << 20         // after which a block takes no more runs
+	blockBytes = 1 << 20          // after which a block takes no more runs
 )
 
 // fresh is a block's runs in memory.
