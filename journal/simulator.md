@@ -75,3 +75,51 @@ since a restart claims a new epoch.
 
 The frozen desk took five tries to script. A paused operator does not show it, because its connection is closed. It needs a node that answers
 pings while its sibling is silent, and callers whose waits overlap with no gap.
+
+## Closing the loop
+
+**The problem.** Slow disks, lossy links and restarts collapsed real networks, and no simulation could show why. The seeds ran
+the real clients, but work was free there. The scenarios of overload had costs, but scripted clients that never retried,
+and an imitation of the node's turn with no call window and no spacing.
+
+**One turn for both.** The turn, the inbox and the code that drives the admission queue moved to `node/turn`, behind an interface
+with a clock and a way to save a round. A real turn reads its clock between inputs. The simulator runs the first half of a turn at
+one moment, on a clock that runs ahead by what each input costs, and the second half when the world has caught up. A goroutine for
+each node would have needed no halves, but a seed must replay exactly.
+
+Seeds without costs keep their random timings. The real turn is one schedule of the many that `protocol` allows, and the next
+tuning of it should not need new proofs. So only one fault seed in eight runs it.
+
+**Fewer, larger notes.** A simulated note costs about half a millisecond, so 40,000 a second are out of reach. The scenes offer 300 to
+1,500 a second, mostly of 8 KiB, since the flow between nodes counts bytes. The random loads shrink the machines instead, to 100 or 200
+notes a second. A request's price is raised to what it costs such a CPU, or the call window would hold seconds of work.
+
+A load takes about 1.1 s of CPU, and one seed in forty draws one. 1,000 seeds took 106 s of CPU against 64 s before, of which the
+loads were 28 s. The rest is the real turn and other changes of the same day, which were not told apart.
+
+**What the scenes showed.** The first column is the echo window and the halving clients, with the real turn. Each figure is one run.
+
+| scene | before credits and grants | with both, at `be91a08` |
+| --- | --- | --- |
+| `disk-bound` | 64 notes a second at worst, of 512; 2.4 bytes written for each saved | Meets its goal; 1.4 bytes |
+| `two-ailing` | p99 of 0.8 to 2 s throughout | 412 ms at worst. Earlier runs missed only in the second when the loss begins. |
+| `ailing-needed` | Meets its goal, with a p99 of 3 s | Meets it |
+| `ailing-majority` | 9 notes a second, of 128 | 14 |
+| `one-slow-node` | p99 of 176 ms against 16 | 64 ms |
+| `crowded-sockets` | 4 sockets to a wallet, before they were bounded | 3 |
+| `restart-in-turn` | Meets its goal | Meets it |
+
+`restart-in-turn` never showed the real failure. Notes of 32 KiB, rounds of 15 ms and a CPU at two thirds were each tried on the old
+catch-up, which was level within 2 s every time. The real failure may need tens of thousands of small runs a second. `one-slow-node`
+showed nothing at first either, with a sync counted as 3 operations and four desks. It did with 9, as a capped disk measures, and twelve.
+
+**Findings.**
+
+| found by | what went wrong | fix |
+| --- | --- | --- |
+| An old scenario, once it ran the real turn | The imitation asked "busy?" before each call. Real workers read a flag from the last turn, and then admitted a whole batch: 1.5 MB on a link of 0.9 MB/s. Receipts took 1.6 s. | A batch takes only the bytes that the credit has left (`Core.Headroom`). On the echo window that gave 1.2 s, and with credits 0.5 s. |
+| Seeds 1000 and 2120 | A desk behind a slow link timed out, changed operators and sent its pipeline again, for over 10 s after the burst. 12 to 18 bytes were written for each saved. | A writer's window counts bytes. That does not help a writer whose node only forwards, and so seed 1000 still fails. |
+| Seeds 640 and 2400 | A transition that takes a node over a second is never committed: its call expires during its own turn. | None. It took a CPU a hundred times slower than any real one, so loads now bound a transition to 150 ms of CPU. |
+
+My first guess for the first was that polls no longer gave way, since the real turn tells a node when it has time to spare. Turning
+that off changed nothing.
