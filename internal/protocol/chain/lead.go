@@ -86,7 +86,7 @@ func (c *chain) onPromise(from host.Source) {
 		return
 	}
 	l.begin(c.Tail.Number)
-	l.unsent = true
+	l.proposed, l.unsent = c.resendAfter(), true
 	c.enter(l.term)
 	c.resume()
 }
@@ -96,13 +96,16 @@ func (c *chain) accept(number uint64) *wire.Accept {
 	return &wire.Accept{Ballot: c.Tail, Adopted: c.lead.adopted, Claim: c.Claim, Entries: c.since(number)}
 }
 
-// reminder repeats the request to vote. A large tail would crowd the links
-// that all chains share, so it is left for those who lack it to fetch.
-func (c *chain) reminder() *wire.Accept {
+// reminder repeats the request to vote.
+func (c *chain) reminder() *wire.Accept { return c.accept(c.resendAfter()) }
+
+// resendAfter returns the number past which a tail that has been sent before, in any term, is sent again. A large one
+// would crowd the links that all chains share, and could outlast every term. It is left for those who lack it to fetch.
+func (c *chain) resendAfter() uint64 {
 	if c.tailBytes() > host.RoundBudget {
-		return c.accept(c.Tail.Number)
+		return c.Tail.Number
 	}
-	return c.accept(0)
+	return 0
 }
 
 // Unsent reports whether Propose has work.

@@ -25,6 +25,8 @@ var overload = []breakage{
 		edit{"protocol/chain/follow.go", "c.moved() // the owner lives", "// the owner lives"}),
 	broken("a node blames its peers for its own disk", "TestANodeDoesNotBlameItsPeersForItsOwnDisk", "gave reason 2",
 		edit{"protocol/host/majority.go", " && !h.wasStuck()", ""}),
-	broken("a stand-in asks nobody", "TestAStandInThatMissedTheNewsSendsNoSecondCopy", "the payment came",
+	broken("a new term sends a large tail again", "TestANewTermSendsALargeTailOnlyToThoseWhoLackIt", "sent again",
+		edit{"protocol/chain/lead.go", "= c.resendAfter(), true", "= 0, true"}),
+	broken("a stand-in asks nobody", "TestAStandInThatMissedTheNewsSendsNoSecondCopy", "a stand-in sent",
 		edit{"protocol/output/output.go", "if p.standing {", "if false {"}),
 }

@@ -172,6 +172,11 @@ func TestAStandInThatMissedTheNewsSendsNoSecondCopy(t *testing.T) {
 	s, n := five(t)
 	desk, wallet := s.Writer(), s.Writer()
 	news := s.Hold(sim.Is[*wire.Delivered])
+	s.watch(func(p sim.Packet) { // a lane would store no second copy, so the mailbox alone does not show one
+		if sim.Is[*wire.Append](p) && p.From != n[0] {
+			t.Errorf("a stand-in sent the payment to %v", p.To)
+		}
+	})
 	s.Commit(n[0], desk, desk.Next(nil, wallet.Address))
 	s.Run(500 * time.Millisecond)
 	news.Stop()
