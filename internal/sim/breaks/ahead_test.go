@@ -6,9 +6,9 @@ var ahead = []breakage{
 	broken("a node sends ahead before it has saved that it will", "TestNothingLeavesAheadUntilThatIsSaved", "not durable",
 		edit{"protocol/host/ahead.go", "h.AfterSync(func() { h.ahead = true })", "h.ahead = true"}),
 	broken("a node's own receipt counts before its fsync", "TestANodeThatSendsAheadSignsOnlyAfterItsFsync", "note lost",
-		edit{"protocol/core.go", "return c.h.Close()", "defer c.Synced()\nreturn c.h.Close()"}),
+		ownMailEarly...),
 	broken("a node's own vote counts before its fsync", "TestAnOwnerThatSendsAheadVotesOnlyAfterItsFsync", "commit lost",
-		edit{"protocol/core.go", "return c.h.Close()", "defer c.Synced()\nreturn c.h.Close()"}),
+		ownMailEarly...),
 	broken("a restarted owner goes on in its term", "TestACrashAheadOfTheDiskPutsNoSecondBranchIntoATerm", "not a *format.Stretch",
 		edit{"protocol/chain/resume.go", "c.h.Session + ", ""},
 		edit{"protocol/chain/resume.go", " && c.Certificate.Ballot == c.Tail", ""}),
@@ -16,4 +16,10 @@ var ahead = []breakage{
 		edit{"protocol/host/ahead.go", " && h.peer(to).echoed != 0", ""}),
 	broken("every start leaves its lanes", "TestOnlyAStartThatSentAheadCostsALane", "one lane more",
 		edit{"protocol/host/ahead.go", "if h.lanes.Ahead {\n\t\th.lanes =", "if true {\n\t\th.lanes ="}),
+}
+
+// ownMailEarly gives a node the mail that it has sent itself as soon as the round closes.
+var ownMailEarly = []edit{
+	{"protocol/host/round.go", "// AfterSync calls then", "func (h *Host) Own() (own []wire.Message) {\nown, h.round.closed = h.round.closed, nil\nreturn own\n}\n\n// AfterSync calls then"},
+	{"protocol/core.go", "return c.h.Close()", "round := c.h.Close()\nfor _, m := range c.h.Own() {\nc.dispatch(c.h.Self, &m)\n}\nreturn round"},
 }

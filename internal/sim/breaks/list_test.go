@@ -78,7 +78,7 @@ var chains = []breakage{
 		edit{"protocol/chain/admit.go", "case q.t != nil && q.t.Number > c.Tail.Number:", "case q.t != nil:\nc.truncate(q.t.Number - 1)"}),
 	broken("a tail is never dropped", "TestTwinsThatSplitTheVotesTwoToTwoDoNotWedgeTheChain", "not a *format.Stretch",
 		edit{"protocol/chain/log.go", "if !joins || !newer && len(entries) > 0", "if !joins || len(entries) > 0"}),
-	broken("a dropped tail keeps its notes spent", "TestADroppedTailUnspendsItsNotes", "consumes notes that are spent",
+	broken("a dropped tail keeps its notes spent", "TestADroppedTailUnspendsItsNotes", "note deleted",
 		edit{"protocol/chain/log.go", "c.spentSet().Unspend(number)", ""}),
 	broken("a dropped tail has late copies swept", "TestADroppedTailDeletesNoLateCopyOfItsNotes", "note deleted",
 		edit{"protocol/chain/log.go", "c.spentSet().Unspend(number)", ""}),

@@ -22,7 +22,7 @@ func TestPagesWaitForTheAskersCredit(t *testing.T) {
 	c.Until("the first page is sent", func() bool { return *fetched > 0 })
 	c.N[4].StallDisk()
 	c.Run(500 * time.Millisecond)
-	if *fetched > notes/4 {
+	if *fetched > notes/10 {
 		t.Errorf("a stalled disk was sent %d runs", *fetched)
 	}
 	c.N[4].ResumeDisk()
