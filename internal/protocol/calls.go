@@ -43,6 +43,9 @@ func (c *Core) Backlog() time.Duration { return c.h.Backlog() }
 // Voting reports whether the node is caught up in all its shards.
 func (c *Core) Voting() bool { return c.catchUp.Done() && c.Level() }
 
+// Welcoming reports whether clients are well served here. They are while a shard is only on its way from a sibling.
+func (c *Core) Welcoming() bool { return !c.catchUp.Recovering() && c.Level() }
+
 // Level reports whether the node's voting replicas have fetched what they missed while it was away.
 func (c *Core) Level() bool { return c.catchUp.Level() && !c.h.Lagging() }
 
@@ -51,7 +54,7 @@ func (c *Core) Call(call *wire.Call) {
 	caller := host.Caller{Node: c.h.Self, Conn: call.Conn, ID: call.ID}
 	switch m := call.Body.(type) {
 	case *wire.Ping:
-		c.h.Reply(caller, &wire.Pong{Voting: c.Voting()})
+		c.h.Reply(caller, &wire.Pong{Voting: c.Welcoming()})
 	case *wire.Send:
 		c.send(caller, call.Sender, m.Notes)
 	default:

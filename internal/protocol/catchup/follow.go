@@ -34,6 +34,8 @@ type CatchUp struct {
 	windows  []windows // by operator, so that a slow one holds up no other
 	ticking  bool
 
+	recovering bool // in a shard that is not being moved here
+
 	comparing bool // with a majority, to become level
 
 	stop        *stop         // nil until the node is told to stop
@@ -63,6 +65,7 @@ type shard struct {
 	dropMarkAt time.Duration // unless 0, when to catch up instead of waiting for its referees
 	allAgreed  bool          // every peer has consented to a merge of all disks
 	copied     bool          // in a planned move: the source has been read to its end once, and may now freeze
+	pass       pass          // of that reading
 	trusted    bool          // by the administrator
 
 	outrankedBy format.Epoch  // the last that Vacant was asked about

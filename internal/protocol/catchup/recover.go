@@ -9,7 +9,10 @@ import (
 	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
-const askEvery = 100 * time.Millisecond
+const (
+	askEvery  = 100 * time.Millisecond
+	shortPass = 150 * time.Millisecond // over a shard that is moving here
+)
 
 // An Order is what placement wants of this node in one shard.
 type Order struct {
@@ -41,10 +44,11 @@ func (u *CatchUp) Place(id format.Shard, order Order) {
 	u.orders[id] = order
 	if (old.From == nil) != (order.From == nil) || old.From != nil && *old.From != *order.From {
 		if r := u.shards[id]; r != nil {
-			r.vouched, r.copied = host.Tally[*peerState]{}, false
+			r.vouched, r.copied, r.pass = host.Tally[*peerState]{}, false, pass{}
 		}
 	}
 	if order.Hold && !u.h.Shard(id).Current() {
+		u.recovering = u.recovering || order.From == nil
 		u.Wake()
 	}
 }
@@ -56,10 +60,11 @@ func (u *CatchUp) Wake() {
 	}
 	u.ticking = true
 	u.h.Repeat(checkEvery, func() bool {
-		u.ticking = false
+		u.ticking, u.recovering = false, false
 		for id, order := range u.orders {
 			if id := format.Shard(id); order.Hold && !u.h.Shard(id).Current() {
 				u.ticking = true
+				u.recovering = u.recovering || order.From == nil
 				if s := u.h.AddShard(id); s != nil {
 					u.recover(u.of(s), order)
 				}
@@ -183,12 +188,18 @@ func (u *CatchUp) heard(r *shard, of func(operator uint8) *peerState) bool {
 // ticket, which freezes the source for good, copy the rest, and take its kind.
 // It needs no other operator, so any number of them may rebalance at once.
 func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
+	if r.pass.began == 0 {
+		r.pass.began = u.h.Now
+	}
 	switch v := u.merged(r, source.Operator); {
 	case v == nil || v.node != source:
 		if _, copying := r.vouched.Get(r.Replica, source.Operator); !copying || u.h.Now >= r.retryAt {
 			r.retryAt = u.h.Now + wire.DoubtAfter
 			u.ask(r, source)
 		}
+	case r.Ticket() == 0 && r.pass.again(u.h.Now):
+		r.vouched = host.Tally[*peerState]{}
+		u.ask(r, source)
 	case v.ticket == 0 || v.ticket != r.Ticket():
 		// A ticket from before a reboot inherits less. While the source is not frozen, no ticket has been used.
 		if r.Ticket() == 0 || r.HeirKind() != wire.Current && v.kind == wire.Current {
@@ -203,8 +214,21 @@ func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
 			u.orders[r.ID].Hold = false
 		}
 		u.orders[r.ID].From, r.retryAt, r.copied, r.vouched = nil, 0, false, host.Tally[*peerState]{}
+		r.pass = pass{}
 		u.h.Broadcast(r.Replica, u.h.Others, &wire.Changed{}) // so that they learn at once where the shard is
 	}
+}
+
+// A pass is one copying of a source to its end. What reaches a busy shard meanwhile is left for the next.
+type pass struct{ began, last time.Duration }
+
+// again ends a pass, and reports whether another should come before the freeze. The source is frozen for
+// the last pass, and the heir then lacks all that came during it. So they go on while they get shorter.
+func (p *pass) again(now time.Duration) bool {
+	took := now - p.began
+	again := took > shortPass && (p.last == 0 || took < p.last*9/10)
+	*p = pass{began: now, last: took}
+	return again
 }
 
 // TrustDisk is the administrator's statement that no unproven replica has forgotten anything.
@@ -218,6 +242,9 @@ func (u *CatchUp) TrustDisk() {
 
 // Done reports whether the node is current in all the shards that it should hold.
 func (u *CatchUp) Done() bool { return !u.ticking }
+
+// Recovering is the opposite of Done, but for the shards that a sibling serves while they are copied from it.
+func (u *CatchUp) Recovering() bool { return u.recovering }
 
 // Progress counts the shards that this node should hold, and those of them that are current.
 func (u *CatchUp) Progress() (current, wanted int) {

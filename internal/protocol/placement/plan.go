@@ -16,7 +16,7 @@ const (
 
 	settle      = 2 * time.Second  // that the nodes must stay the same before any shard moves
 	unheld      = 10 * time.Second // before taking a shard whose holder nobody remembers
-	turn        = 2 * time.Second  // that each earlier operator gets to follow new pins, before this one does so anyway
+	turn        = 10 * time.Second // that each earlier operator gets to follow new pins, before this one does so anyway
 	movesAtOnce = 16
 )
 
