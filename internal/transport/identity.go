@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"sync"
 )
 
 // tlsConfig returns the settings that both ends share. With a key, it presents
@@ -23,13 +24,28 @@ func tlsConfig(self ed25519.PrivateKey) (*tls.Config, error) {
 	if len(self) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("private key has %d bytes, want %d", len(self), ed25519.PrivateKeySize)
 	}
-	template := &x509.Certificate{}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, self.Public(), self)
+	der, err := certificate(self)
 	if err != nil {
 		return nil, fmt.Errorf("make certificate: %w", err)
 	}
 	config.Certificates = []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: self}}
 	return config, nil
+}
+
+// certificates holds one for each public key. A node dials a dead peer again and again, and should not sign each time.
+var certificates sync.Map
+
+func certificate(self ed25519.PrivateKey) ([]byte, error) {
+	public := self.Public().(ed25519.PublicKey)
+	if der, found := certificates.Load(string(public)); found {
+		return der.([]byte), nil
+	}
+	template := &x509.Certificate{}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, self)
+	if err == nil {
+		certificates.Store(string(public), der)
+	}
+	return der, err
 }
 
 // presentedKey returns the key in the other end's certificate, or nil if it

@@ -27,7 +27,7 @@ const (
 
 	// Each tick may write to every sibling.
 	tickPerSibling = 250 * time.Microsecond
-	mostLinkedTick = 4 * time.Millisecond
+	mostLinkedTick = 2 * time.Millisecond
 
 	// Its threads wait for a core, as when many nodes spend one machine on nearly empty ticks. A tick's cost falls
 	// with its length, and its harm grows with the writes that wait for it. Their sum is least if the length goes
