@@ -52,8 +52,9 @@ The rest are of the simulator, with the one rule taken out.
 | A lane comes in a series of pages | Round trips for 3,000 runs | 27 | 14 |
 | Overdue credit is asked for | One lost answer | It waits for the next gossip. | Back within 250 ms |
 
-Pages still give way to live traffic. That shows nothing in these scenes, but it [did on real nodes](lost-operators.md#each-changes-gain), so it stays.
-Gossip that is rarer under load stays too, and has not been measured alone.
+The pages' share by the majority's backlog went too. It showed nothing in these scenes. It had [gained on real nodes](lost-operators.md#each-changes-gain)
+when a run cost 38 µs to read, but from the segments a whole budget is under a fifth of the loop. And far links always show some backlog, so in `two-ailing`
+it halved the pages, and two nodes were level only 17 s after their faults had ended. Gossip that is rarer under load stays, and has not been measured alone.
 
 ## The rivals
 

@@ -2,28 +2,19 @@ package host
 
 import (
 	"slices"
-	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A peer that has been away asks for pages of all that it missed. They are charged to its
 // credit, so they come as fast as it stores them, and wait here and not in its way.
-//
-// It often asks while the others carry its clients too. So pages get the time that live traffic leaves: a
-// round's budget while the majority answers promptly, and less as its answers queue. They always
-// get leastPages, so a peer catches up even in an overload.
-const (
-	leastPages = 8 << 20 // of background work in a second
-	maxPages   = 1 << 16
-)
+const maxPages = 1 << 16
 
 // pages is the pages that peers wait for.
 type pages struct {
 	askers  []wire.NodeID // in the order of their turns
 	asked   map[any]bool
 	serving bool // servePages will run
-	debt    int  // that the last page cost beyond its round's share
 }
 
 type page struct {
@@ -71,16 +62,13 @@ func (h *Host) nextAsker() (id wire.NodeID, found bool) {
 	return id, true
 }
 
-// servePages does one round's share of the pages, and queues itself for the next round if that was too little.
+// servePages spends one round's budget on pages, and queues itself for the next round if that was too little.
 func (h *Host) servePages() (spent int) {
 	all := &h.pages
-	spare := RoundBudget - part(RoundBudget, h.Backlog(), usualQueue)
-	least := part(leastPages, h.Now-h.closed, time.Second)
-	share := min(max(spare, least, RoundBudget/32), RoundBudget)
-	for all.debt+spent < share {
+	for spent < RoundBudget {
 		id, found := h.nextAsker()
 		if !found {
-			all.serving, all.debt = false, 0
+			all.serving = false
 			return spent
 		}
 		p := h.peer(id)
@@ -91,7 +79,6 @@ func (h *Host) servePages() (spent int) {
 		h.charge(id, p, cost)
 		spent += cost
 	}
-	all.debt = min(all.debt+spent-share, RoundBudget-1)
 	h.AfterSync(func() { h.Background(h.servePages) })
 	return spent
 }
