@@ -57,10 +57,11 @@ func part(amount int, some, whole time.Duration) int {
 	return int(float64(amount) * float64(some) / float64(whole))
 }
 
-// credit is how much the peer may owe. Its grant is for its own queue, and a long way holds more besides.
+// credit is how much the peer may owe. Its grant is for its own queue, and a long way holds more besides: twice
+// what is on the way, so that bursts have room there too.
 // leastCredit is added, and is no mere floor, so that senders who share a queue drift toward equal shares.
 func (h *Host) credit(p *peer) int {
-	credit := float64(p.granted) * float64(creditSpan+p.base) / float64(creditSpan)
+	credit := float64(p.granted) * float64(creditSpan+2*p.base) / float64(creditSpan)
 	return min(leastCredit+int(credit), h.Fit(mostCredit))
 }
 
