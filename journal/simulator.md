@@ -118,8 +118,22 @@ showed nothing at first either, with a sync counted as 3 operations and four des
 | found by | what went wrong | fix |
 | --- | --- | --- |
 | An old scenario, once it ran the real turn | The imitation asked "busy?" before each call. Real workers read a flag from the last turn, and then admitted a whole batch: 1.5 MB on a link of 0.9 MB/s. Receipts took 1.6 s. | A batch takes only the bytes that the credit has left (`Core.Headroom`). On the echo window that gave 1.2 s, and with credits 0.5 s. |
-| Seeds 1000 and 2120 | A desk behind a slow link timed out, changed operators and sent its pipeline again, for over 10 s after the burst. 12 to 18 bytes were written for each saved. | A writer's window counts bytes. That does not help a writer whose node only forwards, and so seed 1000 still fails. |
+| Seeds 1000 and 2120 | A desk behind a slow link timed out, changed operators and sent its pipeline again, for over 10 s after the burst. 12 to 18 bytes were written for each saved. | A writer's window counts bytes. That did not help a writer whose node only forwards, so it also follows what has lately committed (`18e7421`). |
+| Seed 3840 | **A desk froze for good, with all nodes up.** Each new term sent the whole tail again, to replicas that held it. That took 7 s, and the writer left after 3. | A large tail is left for those who lack it to fetch (`40061c9`). That alone ends the freeze, and so does the writer's window, which keeps the tail small. With that window it changes none of these three seeds. |
 | Seeds 640 and 2400 | A transition that takes a node over a second is never committed: its call expires during its own turn. | None. It took a CPU a hundred times slower than any real one, so loads now bound a transition to 150 ms of CPU. |
 
 My first guess for the first was that polls no longer gave way, since the real turn tells a node when it has time to spare. Turning
 that off changed nothing.
+
+**Still open, at `c763425`.** Of 250 loads none breaks a promise or fails to finish, and 5 need over 10 s to recover. Before the last two fixes 15 failed.
+So recovery fails a scene's test, but not yet a seed's.
+
+| seeds | what they show |
+| --- | --- |
+| 3840, 6920, 8680 | One desk pays nine notes in ten, on a slow link or CPU. Its backlog drains at a third of the machines' rate, with many changes of term. |
+| 8800 | Two nodes an operator, short of CPU: nothing is saved for 4 s. Most likely because a node forwards to its sibling whatever that one's backlog. The simulator charges a declined call in full, and steers no client, which both make this worse. |
+| 9640 | Not looked into. |
+
+**The breaks.** Of 212, five had lost their point. Two that let a node count its own vote early now tripped another rule first, and got a narrower
+patch. One shows as a deleted note, since sweeps come sooner. Lanes store no second copy of a note, which hid a stand-in's, so its scenario
+watches the mail. And an asker's own window hid pages that need no credit (272 runs, against 163 with credit), so that limit fell from 500 to 200.
