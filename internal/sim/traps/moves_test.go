@@ -2,6 +2,7 @@ package traps
 
 import (
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
@@ -150,5 +151,19 @@ func TestATargetThatRebootsBeforeTheFreezeStillInheritsACurrentShard(t *testing.
 	each(crash, n[1], n[2]) // so it cannot catch up from its peers
 	rebooted = true
 	spare[0].Start()
+	s.untilVoting(spare[0])
+}
+
+func TestASourceFreezesOnlyAfterAShortPass(t *testing.T) {
+	s, n, spare := pairs(t)
+	first := s.Hold(sim.Is[*wire.Feed], sim.To(spare[0]))
+	move(n[0], spare[0])
+	s.Run(time.Second)
+	first.Release()
+	second := s.Hold(sim.Is[*wire.Feed], sim.To(spare[0]))
+	s.Until("the shard is read again", func() bool { return len(second.Held) > 0 })
+	s.want(n[0].Replica(0).Current(), "the source votes on after a long pass")
+	s.want(spare[0].Core.Welcoming(), "the target does not turn its clients away meanwhile")
+	second.Release()
 	s.untilVoting(spare[0])
 }
