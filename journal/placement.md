@@ -24,7 +24,7 @@ What `placement.Spread` gives for 1,024 shards:
 | 50 | 13 to 24 | 33 (20) | 525 |
 | 200 | 1 to 6 | 10 (5) | 571 |
 
-So two busy desks can share a node. We even out the load by moving connections instead (below), which copies no data and stalls nobody.
+[Placing by load](placement-by-load.md) was built later, on top of this. Before that, two busy desks could share a node. We even out the load by moving connections instead (below), which copies no data and stalls nobody.
 That can only offset as much work as the connections are.
 
 ## The same hash at every operator
