@@ -189,8 +189,6 @@ func (o *operator) shift(p *spot, to *sim.Node) {
 	if o.members != nil {
 		if o.Chance(0.3) { // planners wait for calm
 			o.toggle(to.ID.Index)
-		} else {
-			o.heat(to.ID.Index)
 		}
 	} else if p.home != to && p.source == nil && p.zombie == nil {
 		o.Counts["planned move"]++

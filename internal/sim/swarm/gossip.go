@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	planEvery   = 400 * ms // at most
+	planEvery   = 400 * ms        // at most
+	heatEvery   = 8 * time.Second // likewise
 	suspectFor  = time.Second
 	shortGrace  = 2 * time.Second
 	steadyGrace = time.Hour
@@ -42,6 +43,11 @@ func (o *operator) startMembers() {
 		}
 		o.members = append(o.members, m)
 		o.repeat(planEvery, func() { n.Steer(func(core *protocol.Core) { o.step(m, core) }) })
+		o.repeat(heatEvery, func() {
+			if o.storm {
+				o.heat(n.ID.Index)
+			}
+		})
 	}
 }
 
