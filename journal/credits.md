@@ -56,6 +56,26 @@ The pages' share by the majority's backlog went too. It showed nothing in these 
 when a run cost 38 µs to read, but from the segments a whole budget is under a fifth of the loop. And far links always show some backlog, so in `two-ailing`
 it halved the pages, and two nodes were level only 17 s after their faults had ended. Gossip that is rarer under load stays, and has not been measured alone.
 
+Two later changes, on real nodes:
+
+| change | workload | before | after |
+| --- | --- | --- | --- |
+| Pages get the whole budget | `peak-two-lost` at 50,000 notes/s: the two nodes are level after; worst window | 10.8 and 8.4 s; 191 ms | 8.6 and 5.8 s; 158 ms |
+| Credit for two round trips, and not one (`33ad1d2`) | `far-apart`: worst window. The first run had two cores a node, and the second 22 cores in all, so they do not compare. | 17 s, and often out of credit with loops a third busy | 340 ms |
+
+## Where the workloads stand
+
+One run each, with opaque notes, on two cores a node unless it says otherwise. None had a violation.
+
+| workload | commit | result | goal |
+| --- | --- | --- | --- |
+| `restart-in-turn` | `bdd222f` | Worst window 66 ms. Ready 2.4, 2.5 and 3.4 s after the process began. | 150 ms; 3 s, **missed** once |
+| `overload` | about `33ad1d2` | All acknowledged, and a p99 of at most 52 ms from 20 s on | Met |
+| `far-apart`, on 22 cores | about `33ad1d2` | Worst window 340 ms, and at most 139 ms from 32 s on. Level after 27 and 19 s. | Met |
+| `two-ailing` | `bdd222f` | All acknowledged. Worst window 601 ms, and a stall of 3.8 s. | 300 ms and 1 s: **missed** |
+| `ailing-needed` | about `33ad1d2` | All acknowledged in the end, but about 1,000 a second while the operator was cut off, and none for 3 s | **Missed** |
+| `disk-bound` | `5fa6e3a`, before clients' windows counted bytes | 71% acknowledged, at 4,200 a second after the burst. It fell to almost none in the last 5 s. | **Missed** |
+
 ## The rivals
 
 The echo window, which the sender works out by itself, is `host/flow.go` at `b39d9fb`. It estimates the same rate. But it has one window for the
@@ -88,6 +108,8 @@ These variants were a line or two each, and were not committed.
 
 - **A majority that needs a peer with a debt waits for that debt.** In scene `ailing-majority` the slow disk is about 6 s behind when it is needed.
   It saves 14 to 60 notes a second, of the 128 that the disk could take. Its rounds then take over a second, so the others say "no majority".
+- The real `ailing-needed` saves little too, most likely for that reason.
+- Far from its peers, a node takes tens of seconds to be level under the peak. We have not traced that since the pages got the whole budget.
 - A lossy link looks like a queue, and a disk whose every fsync is slow does too. Both get less credit than they could use.
 - Calls that a node forwards to a sibling are not charged to any credit. The sibling declines them at four times its own.
 - Three of 60 random loads need over 10 s to recover: seeds 1000, 1480 and 2120. In the one that we traced, a desk kept changing operators on a slow link.
