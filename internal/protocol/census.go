@@ -6,10 +6,10 @@ import (
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
-// How much of the mailboxes one call of Depths may read, which is a few milliseconds' work.
+// How much of the mailboxes one call of Depths may read, which is under a millisecond of the loop.
 const (
 	depthBytes = 4 << 20
-	depthNotes = 8192
+	depthNotes = 512
 	depthRuns  = 1024
 )
 
