@@ -8,6 +8,7 @@ import (
 
 	"noterelay.example/noterelay/internal/node/heap"
 	"noterelay.example/noterelay/internal/store"
+"noterelay.example/noterelay/internal/pause"
 )
 
 const (
@@ -33,6 +34,7 @@ func (cfg Config) TakeMemory(ctx context.Context) {
 		debug.SetGCPercent(sharedGrowth)
 		return
 	}
+	cfg.OwnMemory = int64(pause.EnvI("MEM", 1024)) << 20
 	heap.Keep(ctx, min(cfg.ownMemory()/8*5, cfg.heapCeiling()/4*3)) // the rest is the store's, and the program's
 }
 

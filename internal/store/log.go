@@ -1,6 +1,10 @@
 package store
 
 import (
+"unsafe"
+"golang.org/x/sys/unix"
+"noterelay.example/noterelay/internal/pause"
+"noterelay.example/noterelay/internal/blocking"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +18,7 @@ const (
 	keptFrameSize = 8 << 20     // a larger buffer is not kept for the next round
 )
 
+var mode = pause.EnvI("MODE", 0)
 // A logFile holds the rounds of one layer.
 type logFile struct {
 	first, last uint64
@@ -47,12 +52,17 @@ func (l *roundLog) append(round uint64, startsLayer bool, d *draft) error {
 			return err
 		}
 	}
-	n, err := l.out.Write(l.encode(round, d))
-	if err != nil {
-		return err
-	}
-	if err := l.out.SyncData(); err != nil {
-		return err
+	buf := l.encode(round, d)
+	n := len(buf)
+	if mode == 0 {
+		l.out.Write(buf); l.out.SyncData()
+	} else if mode == 1 {
+		blocking.Syscall(unix.SYS_WRITE, l.out.Fd(), uintptr(unsafe.Pointer(&buf[0])), uintptr(n), 0, 0, 0)
+		blocking.Syscall(unix.SYS_FDATASYNC, l.out.Fd(), 0, 0, 0, 0, 0)
+	} else {
+		iov := unix.Iovec{Base: &buf[0], Len: uint64(n)}
+		r, e := blocking.Syscall(unix.SYS_PWRITEV2, l.out.Fd(), uintptr(unsafe.Pointer(&iov)), 1, ^uintptr(0), 0, unix.RWF_DSYNC)
+		if e != 0 || int(r) != n { panic(e) }
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -6,10 +6,12 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+"noterelay.example/noterelay/internal/pause"
 )
 
 // pollBatch is the most sockets that one pass takes from a poll.
 const pollBatch = 256
+var chunk = uintptr(pause.EnvI("CHUNK", 256))
 
 // A poll is a set of sockets, which it can ask for those that are ready.
 type poll struct {
@@ -28,7 +30,7 @@ func (p *poll) control(op, fd int, events uint32) error {
 
 // ready never waits. What it returns is valid until the next call.
 func (p *poll) ready() []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events[0])), pollBatch, 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events[0])), chunk, 0, 0, 0)
 	if errno != 0 {
 		return nil
 	}

@@ -186,11 +186,11 @@ func (w *Worker) Run(ctx context.Context, tick func() time.Duration, work func()
 			}
 		}
 		switch wait := time.Until(next); {
+		case wait <= 0 && (looking || len(w.waiting) > 0):
+			runtime.Gosched() // others may need this core
+			w.Wake()
 		case looking || len(w.waiting) > 0:
 			timer.Reset(wait)
-			if wait <= 0 {
-				runtime.Gosched() // others may need this core
-			}
 		case left:
 			timer.Reset(tick())
 		}
@@ -209,7 +209,7 @@ func (w *Worker) pass() (found, more bool) {
 	}
 	for _, p := range []*poll{w.keyed, w.anonymous} {
 		events := p.ready()
-		found, more = found || len(events) > 0, more || len(events) == pollBatch
+		found, more = found || len(events) > 0, more || len(events) == int(chunk)
 		for _, e := range events {
 			l := w.lines[e.Fd]
 			if l.readWaits && e.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 { // a poll reports these unasked, and for ever

@@ -18,13 +18,15 @@ const (
 	mailRoom = 16 << 20
 	// callWindow is the cost of the calls that may be on their way to the protocol. It is just
 	// enough to keep the loop fed: all others wait in the admission queue, which can still refuse them.
-	callWindow = 10 * time.Millisecond
 	// tick is how long a busy node lets input gather, since each wake costs as much as several frames.
-	tick = time.Millisecond
 	// sparePercent is the share of the time spent in turns, under which the loop is not what makes work wait.
 	sparePercent = 50
 )
 
+var tick = pause.EnvD("TICK", time.Millisecond)
+var roundSpacing = pause.EnvD("ROUND", 2500*time.Microsecond)
+var aheadSpacing = pause.EnvD("AHEAD", 1250*time.Microsecond)
+var callWindow = pause.EnvD("WINDOW", 10*time.Millisecond)
 // A Link counts the bytes of one connection's mail that wait for the loop.
 type Link struct{ waiting atomic.Int64 }
 
