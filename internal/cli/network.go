@@ -103,7 +103,9 @@ func readCards(paths []string) (cards []format.Operator, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if i := slices.IndexFunc(cards, func(o format.Operator) bool { return o.Key == card.Key || foundingName(o.Name) == foundingName(card.Name) }); i >= 0 {
+		if i := slices.IndexFunc(cards, func(o format.Operator) bool {
+			return o.Key == card.Key || foundingName(o.Name) == foundingName(card.Name)
+		}); i >= 0 {
 			return nil, fmt.Errorf("%s and %s have the same name or key: give one card for each operator", paths[i], path)
 		}
 		cards = append(cards, card)

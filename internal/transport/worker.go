@@ -43,7 +43,7 @@ type Worker struct {
 
 	keyed, anonymous *poll // peers' sockets must not queue behind thousands of clients'
 	bell             *bell
-	wake             pause.Signal
+	wake             pause.Sig
 	rung             atomic.Bool
 	unsent           atomic.Int64
 
@@ -73,7 +73,7 @@ func NewWorkers(count int) (workers []*Worker, err error) {
 func newWorker() (*Worker, error) {
 	keyed, keyedErr := newPoll()
 	anonymous, anonymousErr := newPoll()
-	w := &Worker{keyed: keyed, anonymous: anonymous, wake: pause.NewSignal(), lines: map[int32]*line{}}
+	w := &Worker{keyed: keyed, anonymous: anonymous, wake: pause.NewSig(), lines: map[int32]*line{}}
 	err := errors.Join(keyedErr, anonymousErr)
 	if err == nil {
 		w.bell, err = newBell(keyed, anonymous)
@@ -161,12 +161,24 @@ func (w *Worker) Run(ctx context.Context, tick func() time.Duration, work func()
 	})
 	timer := time.NewTimer(0)
 	var passed, next time.Time // the last pass, and the earliest for another
+	pause.Hot()
+	var sleep time.Duration
 	for looking := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-w.wake:
-		case <-timer.C:
+		if pause.Yield > 0 {
+			runtime.Gosched()
+		}
+		if pause.Threads > 0 {
+			w.wake.W.Wait(sleep)
+			if ctx.Err() != nil {
+				return
+			}
+		} else {
+			select {
+			case <-ctx.Done():
+				return
+			case <-w.wake.C:
+			case <-timer.C:
+			}
 		}
 		w.Now = time.Now()
 		w.runPosted()
@@ -184,6 +196,15 @@ func (w *Worker) Run(ctx context.Context, tick func() time.Duration, work func()
 			if !looking {
 				w.bell.set()
 			}
+		}
+		if pause.Threads > 0 {
+			sleep = time.Second / 10
+			if looking || len(w.waiting) > 0 {
+				sleep = time.Until(next)
+			} else if left {
+				sleep = tick()
+			}
+			continue
 		}
 		switch wait := time.Until(next); {
 		case looking || len(w.waiting) > 0:

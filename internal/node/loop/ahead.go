@@ -4,7 +4,6 @@ import "time"
 
 const (
 	// Each sending costs a write to every peer, so writes gather this long first.
-	aheadSpacing = roundSpacing / 2
 	// A start that sends ahead costs every shard a lane for good. So a restarted node first runs this long,
 	// and one that keeps crashing adds none.
 	aheadAfterRestart = 30 * time.Second

@@ -20,10 +20,13 @@ const (
 	// enough to keep the loop fed: all others wait in the admission queue, which can still refuse them.
 	callWindow = 10 * time.Millisecond
 	// tick is how long a busy node lets input gather, since each wake costs as much as several frames.
-	tick = time.Millisecond
 	// sparePercent is the share of the time spent in turns, under which the loop is not what makes work wait.
 	sparePercent = 50
 )
+
+var tick = pause.EnvD("TICK", time.Millisecond)
+var roundSpacing = pause.EnvD("ROUND", 2500*time.Microsecond)
+var aheadSpacing = pause.EnvD("AHEAD", 1250*time.Microsecond)
 
 // A Link counts the bytes of one connection's mail that wait for the loop.
 type Link struct{ waiting atomic.Int64 }
@@ -45,7 +48,7 @@ type Batch struct {
 
 // An inbox carries input to the loop.
 type inbox struct {
-	wake      pause.Signal
+	wake      pause.Sig
 	mailBytes atomic.Int64
 	reserved  atomic.Int64 // of callWindow
 	busy      atomic.Bool  // the protocol wants no more writes for now

@@ -38,6 +38,7 @@ type Loop struct {
 	synced  chan error       // and back
 	syncing bool             // a round is with the syncer, or has failed there
 	failure error
+	sw      pause.Waker
 
 	nextAhead time.Duration // when admitted writes may next be sent ahead
 }
@@ -49,7 +50,7 @@ type closedRound struct {
 
 // New starts the protocol from what the disk holds.
 func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
-	l := &Loop{disk: d, meter: m, inbox: &inbox{wake: pause.NewSignal()}}
+	l := &Loop{disk: d, meter: m, inbox: &inbox{wake: pause.NewSig()}}
 	err := disk.Guard(func() (err error) {
 		cfg.WriteCounter, err = d.LastStamp()
 		if err == nil {
@@ -75,6 +76,7 @@ func (l *Loop) Run(ctx context.Context, post func(host.Mail)) error {
 	go l.syncRounds()
 	defer func() {
 		close(l.rounds)
+		l.sw.Raise()
 		for range l.synced { // the store must not close under a sync
 		}
 	}()
@@ -84,13 +86,22 @@ func (l *Loop) Run(ctx context.Context, post func(host.Mail)) error {
 func (l *Loop) takeTurns(ctx context.Context) error {
 	began, timer := time.Now(), time.NewTimer(0)
 	inputIsLeft := false
+	pause.Hot()
+	var wait time.Duration
 	for l.failure == nil {
-		runtime.Gosched() // or the loop and the syncer hand a core back and forth while readers wait
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-l.inbox.wake:
-		case <-timer.C:
+		if pause.Threads > 0 {
+			l.inbox.wake.W.Wait(min(wait, time.Second/10))
+			if ctx.Err() != nil {
+				return nil
+			}
+		} else {
+			runtime.Gosched() // or the loop and the syncer hand a core back and forth while readers wait
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-l.inbox.wake.C:
+			case <-timer.C:
+			}
 		}
 		if !inputIsLeft { // a full turn gains nothing by waiting
 			l.throttle.wait(ctx, l.syncing && len(l.synced) == 0)
@@ -99,7 +110,10 @@ func (l *Loop) takeTurns(ctx context.Context) error {
 		inputIsLeft = l.turn(now)
 		ended := time.Since(began)
 		l.meter.Turned(ended - now)
-		timer.Reset(l.nextTurn(now, inputIsLeft) - ended)
+		wait = l.nextTurn(now, inputIsLeft) - ended
+		if pause.Threads == 0 {
+			timer.Reset(wait)
+		}
 	}
 	return l.failure
 }
@@ -133,6 +147,7 @@ func (l *Loop) turn(now time.Duration) (inputIsLeft bool) {
 
 	if !l.syncing && l.spacing.due(now) && l.core.Pending() {
 		l.rounds <- l.closeRound(now)
+		l.sw.Raise()
 		l.post(l.core.Urgent())
 	}
 	l.liveness.voting.Store(l.core.Voting())
@@ -231,7 +246,23 @@ func (l *Loop) takeCalls(mailIsBehind bool) (left bool) {
 // syncRounds makes each round durable, and only then sends its mail.
 func (l *Loop) syncRounds() {
 	defer close(l.synced)
-	for round := range l.rounds {
+	pause.Hot()
+	for {
+		var round closedRound
+		ok := true
+		if pause.Threads > 0 {
+			select {
+			case round, ok = <-l.rounds:
+			default:
+				l.sw.Wait(time.Second)
+				continue
+			}
+		} else {
+			round, ok = <-l.rounds
+		}
+		if !ok {
+			return
+		}
 		var err error
 		if round.Wrote {
 			began := time.Now()

@@ -7,8 +7,7 @@ import (
 // A round costs an fsync, a signature and a write to each peer, however little
 // it holds. So a busy node spaces its rounds out, and a quiet one never waits.
 const (
-	roundSpacing = 2500 * time.Microsecond
-	roundBurst   = 16 // rounds that a quiet spell saves up
+	roundBurst = 16 // rounds that a quiet spell saves up
 )
 
 // A spacing says when the next round may close.

@@ -18,7 +18,7 @@ const mostStations = 8
 // Stations is how many workers a node has: one for each core. They are idle more often than not,
 // so on a small machine the loop shares their cores, and from four cores on it gets one of its own.
 func Stations() int {
-	cores := runtime.GOMAXPROCS(0)
+	cores := runtime.NumCPU()
 	if cores >= 4 {
 		cores--
 	}
