@@ -1,6 +1,8 @@
 package store
 
 import (
+"golang.org/x/sys/unix"
+"noterelay.example/noterelay/internal/pause"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +16,7 @@ const (
 	keptFrameSize = 8 << 20     // a larger buffer is not kept for the next round
 )
 
+var mode = pause.EnvI("MODE", 0)
 // A logFile holds the rounds of one layer.
 type logFile struct {
 	first, last uint64
@@ -47,13 +50,11 @@ func (l *roundLog) append(round uint64, startsLayer bool, d *draft) error {
 			return err
 		}
 	}
-	n, err := l.out.Write(l.encode(round, d))
-	if err != nil {
-		return err
-	}
-	if err := l.out.SyncData(); err != nil {
-		return err
-	}
+	buf := l.encode(round, d)
+	n := len(buf)
+	if mode == 0 {
+		l.out.Write(buf); l.out.SyncData()
+	} else if r, e := unix.Pwritev2(int(l.out.Fd()), [][]byte{buf}, -1, unix.RWF_DSYNC); e != nil || r != n { panic(e) }
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	f := &l.live[len(l.live)-1]

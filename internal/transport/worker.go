@@ -17,6 +17,7 @@ import (
 // quietTicks is how many must pass between frames, before a worker stops looking for itself.
 const quietTicks = 4
 
+var late = pause.EnvD("LATE", 2500*time.Microsecond)
 // A Handler takes one connection's frames. Its methods run on the worker's goroutine, and must not wait.
 type Handler interface {
 	// Begin comes first, and End last.
@@ -40,6 +41,7 @@ type Handler interface {
 type Worker struct {
 	// Now is when the worker last woke.
 	Now time.Time
+BehindUntil time.Time
 
 	keyed, anonymous *poll // peers' sockets must not queue behind thousands of clients'
 	bell             *bell
@@ -173,6 +175,7 @@ func (w *Worker) Run(ctx context.Context, tick func() time.Duration, work func()
 		left := work()
 		looking = w.rung.Swap(false) || looking
 		if (looking || len(w.waiting) > 0) && !w.Now.Before(next) {
+if looking && w.Now.Sub(next) > late && w.Now.Sub(next) < time.Second/10 { w.BehindUntil = w.Now.Add(10*time.Millisecond) }
 			found, more := w.pass()
 			left = work()
 			length := tick()

@@ -1,12 +1,13 @@
 package admit
 
-import "time"
+import ("time";"noterelay.example/noterelay/internal/pause")
 
 // Load is how the operators are keeping up, as the protocol reports it.
 type Load struct {
 	Full    bool          // as many writes are in flight as the majority can take
 	Backlog time.Duration // that the majority's answers spend in queues
 	Stalled time.Duration // how long the turn or the sync that is under way has taken
+	Behind bool
 	Spare   bool          // this node has time to spare, so a backlog is more likely a slow disk's or a slow line's
 }
 
@@ -20,6 +21,7 @@ const (
 	elasticBurst   = 2 * time.Millisecond
 )
 
+var shed = pause.EnvI("SHED",0)
 // An allowance is the cost that elastic work may have while the peers are behind.
 type allowance struct{ left, at time.Duration }
 
@@ -27,6 +29,9 @@ func (a *allowance) permits(now time.Duration, p policy, load Load) bool {
 	if p.paced && load.Full {
 		return false
 	}
+	if p.elastic && load.Behind && shed > 0 {
+ return false
+}
 	return !p.elastic || load.Spare || load.Backlog < elasticBacklog || a.left+(now-a.at)/elasticTrickle > 0
 }
 

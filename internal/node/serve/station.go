@@ -18,7 +18,7 @@ const mostStations = 8
 // Stations is how many workers a node has: one for each core. They are idle more often than not,
 // so on a small machine the loop shares their cores, and from four cores on it gets one of its own.
 func Stations() int {
-	cores := runtime.GOMAXPROCS(0)
+	cores := runtime.NumCPU()
 	if cores >= 4 {
 		cores--
 	}
@@ -63,6 +63,7 @@ func (s *Server) stationOf(conn uint64) *station { return s.stations[conn%uint64
 
 // work does all but the reading, and reports whether requests still wait.
 func (st *station) work() (left bool) {
+	st.intake.Behind = st.Now.Before(st.BehindUntil)
 	if st.intake.Observe(st.clock()) {
 		st.server.Meter.Granted(st.intake.Queue.Grant(st.clock(), new(admit.Tab)))
 	}

@@ -22,6 +22,7 @@ type Intake[T any] struct {
 	// Decline answers a request that will not be served.
 	Decline func(request T, problem *wire.Problem)
 
+	Behind bool
 	stalled bool // the node waits for its disk
 }
 
@@ -73,6 +74,7 @@ func (in *Intake[T]) RefuseOverdue(now time.Duration) {
 
 func (in *Intake[T]) room() (calls bool, load admit.Load) {
 	calls, load = in.Turns.room(&in.Batch)
+load.Behind = in.Behind
 	return calls && !in.stalled, load
 }
 
