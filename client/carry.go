@@ -48,13 +48,21 @@ func (d *draft) oweCarried(out Outgoing) error {
 	return nil
 }
 
-// readMessage lets a wallet learn of a debt that was carried over. It adds nothing to the balance, and backs no more than that.
+// readMessage lets a wallet learn of a debt that was carried over. It adds nothing to the balance.
+//
+// A desk that the wallet names is believed in full. The wallet may have counted some of that debt already, if it collected an
+// earlier payment after its upgrade. A share that is too large costs one return, which corrects it. One that is too small strands money.
+// A stranger backs only what nobody else does, or it could have the wallet's payments sent its way.
 func (d *draft) readMessage(note *Incoming) {
 	if d.account != nil || !note.byDesk() || !d.names(note) && d.policy != nil && !d.policy.Anyone {
 		return
 	}
 	carried, said := figureAfter(memoCarriedOver, note.Memo)
 	if !said {
+		return
+	}
+	if d.names(note) {
+		d.addBacking(note, carried)
 		return
 	}
 	held, backed := d.Balances.Of(note.Asset), total(d.backing(note.Asset))

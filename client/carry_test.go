@@ -58,3 +58,22 @@ func TestABalanceThatIsCarriedOverIsGoodAnywhereAndOnce(t *testing.T) {
 	tr.expectBalance(shop, deposit+300)
 	tr.expectBalance(desk, deposit)
 }
+
+// The first desk's message includes a payment that the wallet has counted already, as when that waited through the upgrade.
+func TestADebtThatIsCountedTwiceHidesNoOtherDesksDebt(t *testing.T) {
+	tr := newTreasury(newWorld(t), 3)
+	first, second, shop, wallet := tr.desks[0], tr.desks[1], tr.desks[2], tr.funded(300)
+	for i, desk := range []client.Key{first, second} {
+		results := make(chan client.Result, 1)
+		debt := client.Debt{Wallet: wallet.Address(), Asset: "USD", Amount: []uint64{300, 100}[i]}
+		tr.open(tr.client, desk, client.WriterOptions{}).CarryOver(debt, func(r client.Result) { results <- r })
+		expect(t, <-results, client.Saved)
+		tr.receive(wallet, 1)
+	}
+	tr.pay(wallet, usd(second, 100)) // it goes to that desk only if the wallet knows of its debt
+	if note := tr.receive(second, 1)[0]; note.Discarded != "" {
+		t.Errorf("the second desk's debt was not used: %s", note.Discarded)
+	}
+	tr.expectBalance(second, deposit+100)
+	tr.expectBalance(shop, deposit)
+}

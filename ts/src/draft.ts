@@ -135,7 +135,7 @@ export class Draft {
     const named = this.#isTrustedDesk(note) || this.#lists(from);
     const believed = named || (this.policy?.anyone && !isBounce(note));
     if (amount === 0n) {
-      if (believed) this.#carryOver(note, asset, memo);
+      if (believed) this.#carryOver(note, asset, memo, named);
       return undefined;
     }
     if (route.passTo) return reasons.notADesk;
@@ -148,12 +148,16 @@ export class Draft {
     return undefined;
   }
 
-  /** Reads a desk's word that it now owes money which it paid before it kept a record. That adds nothing to the balance. */
-  #carryOver(note: Note, asset: string, memo: Uint8Array): void {
+  /**
+   * Reads a desk's word that it now owes money which it paid before it kept a record. That adds nothing to the balance.
+   * A named desk is believed in full: a share that is too large costs one return, but one that is too small strands money.
+   */
+  #carryOver(note: Note, asset: string, memo: Uint8Array, named: boolean): void {
     const carried = figureAfter(carriedOver, memo);
     if (carried === undefined) return;
     const unbacked = (this.#balances.get(asset) ?? 0n) - total(this.#backing(asset));
-    if (unbacked > 0n) this.#addBacking(note, asset, least(carried, unbacked));
+    if (named) this.#addBacking(note, asset, carried);
+    else if (unbacked > 0n) this.#addBacking(note, asset, least(carried, unbacked));
   }
 
   /** Credits a return, or says why not. Only this key can make a tag, so a match shows that it paid this sender this amount. */
