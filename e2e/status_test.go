@@ -139,7 +139,8 @@ func TestLargeNotesAreCountedOnceOrMarkedAsAnEstimate(t *testing.T) {
 	b.shows("#mailboxes", "desk 1\n9")
 	n.statusSays(" 9 waiting")
 
-	sendTwice(31)
+	// A node stores one copy of these, so it takes 80 to pass the 4 MiB that it reads through.
+	sendTwice(71)
 	b.shows("#mailboxes", "desk 1\nabout ")
 	n.statusSays(" about ")
 }

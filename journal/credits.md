@@ -63,6 +63,18 @@ Two later changes, on real nodes:
 | Pages get the whole budget | `peak-two-lost` at 50,000 notes/s: the two nodes are level after; worst window | 10.8 and 8.4 s; 191 ms | 8.6 and 5.8 s; 158 ms |
 | Credit for two round trips, and not one (`33ad1d2`) | `far-apart`: worst window. The first run had two cores a node, and the second 22 cores in all, so they do not compare. | 17 s, and often out of credit with loops a third busy | 340 ms |
 
+With that credit, the scene `disk-bound` failed: its worst 2 s saved 327 notes a second, where it needs 328. Other draws of it failed too,
+also before the change. Twelve draws of each remedy:
+
+| credit | worst 2 s over best 2 s: least, mean | draws under 0.8 | notes/s |
+| --- | --- | --- | --- |
+| Two round trips, and 128 KiB added | 0.72, 0.84 | 3 | 390 |
+| One round trip, and 128 KiB | 0.74, 0.87 | 2 | 390 |
+| The second round trip only on far links | 0.75, 0.85 | 3 | 390 |
+| **Two round trips, and 96 KiB** | 0.82, 0.88 | 0 | 386 |
+
+Five senders' 128 KiB are 156 ms of that disk, which doubled the queue. The cost on disks with slow fsyncs has not been measured.
+
 ## Where the workloads stand
 
 One run each, with opaque notes, on two cores a node unless it says otherwise. None had a violation.

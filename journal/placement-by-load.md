@@ -112,3 +112,8 @@ for longer than the grace, and they claimed all its shards.
 - A balancer that restarts forgets its span, so a load that keeps changing may get a few more moves.
 - A node whose disk was rolled back, and that no peer has yet told so, may be given a shard. It then distrusts that too, and catches up. That is safe, but counts as a lost disk at that later moment.
   Trusting what it inherited would remove a check for the case where the source was restored with it.
+
+## Waiting for an operator that never moves
+
+Seed 4063 did not converge. A node of the seventh operator retired just after new pins, and its shard waited six whole turns, since one earlier
+operator rightly kept that shard on the same node. Now a retiring node waits for nobody, and a pinned shard waits one turn for each operator that has not moved it.

@@ -16,7 +16,7 @@ const (
 	ReadCost = 256
 
 	creditSpan  = 150 * time.Millisecond
-	leastCredit = 128 << 10
+	leastCredit = 96 << 10
 	mostCredit  = 16 << 20
 
 	// Overdraft is how many times the credit may be used by work that cannot be held back.

@@ -166,3 +166,28 @@ func TestOperatorsFollowPinsOneAtATime(t *testing.T) {
 	b.after(2 * turn)
 	b.expect("once they have had their turns", moved, own[:2])
 }
+
+func TestAnOperatorWaitsOnlyForThoseThatHaveNotMoved(t *testing.T) {
+	b, own := newBench(t, 1, 2), share(0, 0, 1)
+	b.Operator, b.others = 2, map[uint8][]uint32{0: b.Table.Homes(), 1: b.Table.Homes()}
+	b.after(0)
+	b.after(settle)
+	b.Pins.Merge(Pins{Version: 1, List: []Pin{{own[0], 0, 1}}})
+	b.others[1][own[0]] = 1
+	b.after(time.Millisecond)
+	b.expect("during operator 0's turn", moved, nil)
+	b.after(turn)
+	b.expect("after that one turn", moved, own[:1])
+}
+
+func TestARetiringNodeWaitsForNoOtherOperator(t *testing.T) {
+	b, own := newBench(t, 1, 2), share(0, 0, 1)
+	b.Operator, b.others = 2, map[uint8][]uint32{0: b.Table.Homes(), 1: b.Table.Homes()}
+	b.after(0)
+	b.Pins.Merge(Pins{Version: 1})
+	b.after(time.Millisecond)
+	b.members[0] = Member{Retiring: true}
+	b.after(time.Millisecond)
+	b.after(settle)
+	b.expect("once the nodes have settled", moved, own[:movesAtOnce])
+}

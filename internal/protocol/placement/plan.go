@@ -49,7 +49,7 @@ type Planner struct {
 	since     time.Duration            // when those last changed
 	wanted    []uint32
 	pinned    uint64        // the version of the pins in that
-	turnAt    time.Duration // when this operator stops waiting for earlier ones to follow those
+	turnsEnd  time.Duration // when this operator has waited for every earlier one to follow those
 	waiting   bool          // at the last Step, a move did wait for them
 	moving    map[format.Shard]*move
 	outranked map[format.Shard]time.Duration
@@ -186,7 +186,7 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 	case !slices.Equal(sorted, p.nodes):
 		p.nodes, p.since = sorted, now
 	case p.pinned != p.Pins.Version:
-		p.turnAt = now + time.Duration(p.Operator)*turn
+		p.turnsEnd = now + time.Duration(p.Operator)*turn
 	default:
 		return
 	}
@@ -195,12 +195,20 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 
 // hasTurn reports whether the earlier operators have moved a shard off its node. They get the same pins at
 // the same moment, and a shard that is handed over by one operator at a time never lacks a majority.
+// It waits one turn for each that has not, since an operator with other nodes may never move that shard.
 func (p *Planner) hasTurn(now time.Duration, id format.Shard, replicas Replicas) bool {
+	source, turnAt := p.Table[id].Node, p.turnsEnd
+	if !slices.Contains(p.nodes, source) {
+		return true // it retires, which is this operator's own affair
+	}
 	for operator := range p.Operator {
-		if now < p.turnAt && replicas.Home(operator, id) == p.Table[id].Node {
-			p.waiting = true
-			return false
+		if replicas.Home(operator, id) != source {
+			turnAt -= turn
 		}
+	}
+	if now < turnAt {
+		p.waiting = true
+		return false
 	}
 	return true
 }
