@@ -110,11 +110,16 @@ func (c *chain) await(wait func(*host.Replica, func(ok bool)), then func()) {
 	})
 }
 
+// awaitCurrent holds the queue until this replica has all of the chain that was committed when the call came.
+func (c *chain) awaitCurrent(q *call) {
+	barrier := func(s *host.Replica, done func(ok bool)) { c.Barrier(s, c.name, done) }
+	c.await(barrier, func() { q.current = true })
+}
+
 // step reports whether it has answered or admitted the call.
 func (c *chain) step(q *call) bool {
 	if c.unsureOfCustody(q) {
-		barrier := func(s *host.Replica, done func(ok bool)) { c.Barrier(s, c.name, done) }
-		c.await(barrier, func() { q.current = true })
+		c.awaitCurrent(q)
 		return false
 	}
 	if problem := c.deniesWriter(q); problem != nil {
@@ -142,6 +147,9 @@ func (c *chain) step(q *call) bool {
 	case q.t != nil && q.t.Number > c.Tail.Number:
 		return c.append(q)
 	case q.t == nil && q.Claim != c.Claim && c.grantingClaim():
+		return false
+	case q.t == nil && q.Claim == c.Claim && !q.current: // its votes may be older than the key's replacement
+		c.awaitCurrent(q)
 		return false
 	}
 	// A repeat waits for the commit at its number, and so does a rival, to learn what beat it.

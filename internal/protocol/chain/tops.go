@@ -61,7 +61,11 @@ func (cs *Chains) readTops() {
 			cs.raiseTop(name, &s)
 		}
 		if s.Claim == format.Closing { // format 2 had no list of those
-			cs.h.After(0, func() { cs.listIfClosed(name, cs.Summary(name).Claim) })
+			cs.h.After(0, func() {
+				if cs.h.ShardOf(name) != nil { // the shard may have moved away
+					cs.listIfClosed(name, cs.Summary(name).Claim)
+				}
+			})
 		}
 	}}
 	cs.tops.walk.Start()
