@@ -90,3 +90,18 @@ A third of those objects belong to clients' connections, and a quarter of the ga
 to keep frames in memory that is used again, outside Go's heap, and to leave messages as bytes. Tuning the scheduler will not do it, as the table shows.
 
 **Returning operators** come second. The three that stayed serve their catch-up, which doubles the median for several seconds.
+
+## The final runs
+
+`f15e9c5` and `5f6c35d` in turn, three times, with one load program. Times are in ms. Every note was acknowledged, with no violation.
+
+| | `f15e9c5` | `5f6c35d` |
+| --- | --- | --- |
+| `peak`: p99 | 293, 101, 52 | 50, 32, 36 |
+| `peak`: µs a note | 208, 196, 194 | 174, 168, 170 |
+| `peak-two-lost`: worst window | 261, 234, 121 | 62, 62, 89 |
+| `peak-two-lost`: stall | 545, 348, 308 | 121, 124, 163 |
+| `versus`: thousands a second | 378, 364, 388 | 338, 351, 330 |
+| `versus`: p50 | 52, 43, 54 | 115, 88, 87 |
+
+`versus` lost a tenth, with its nodes a little less busy. It has not been profiled. Credits and windows are the first suspects.

@@ -123,6 +123,12 @@ This review said that no fault test had been eased. That was wrong: `a5685e9` an
 | `ea0e0c2` | The 10 s of `TestOverdraftsDoNotStarveFollow` grew with the time of its set-up. | It is 10 s. The test takes 0.2 s of that on two cores, with the race detector. |
 | `6257398` | `line.call` repeated any call that heard "busy", so an idle node that said so passed. Declined writes could [leave one so](overload.md#a-cost-that-never-came-back). | It calls once. |
 
+## What the data path has not had
+
+The check ran on one machine at `b8ac921`. Two runs with power loss gave no verdict. `promisecheck/hosts` at `6fb0f6f` failed, as nodes were
+not ready 15 s after a boot, on a machine with a load average of 1,250. On separate machines at `6a13a49`, the check's own disk filled up.
+Neither was repeated. Nobody but their authors has reviewed the data path, the flow control, or the tests that changed with them.
+
 # Earlier runs
 
 The early ones used fewer checks, and the first 450 s of the hosts' plan.
