@@ -125,9 +125,50 @@ This review said that no fault test had been eased. That was wrong: `a5685e9` an
 
 ## What the data path has not had
 
-The check ran on one machine at `b8ac921`. Two runs with power loss gave no verdict. `promisecheck/hosts` at `6fb0f6f` failed, as nodes were
-not ready 15 s after a boot, on a machine with a load average of 1,250. On separate machines at `6a13a49`, the check's own disk filled up.
-Neither was repeated. Nobody but their authors has reviewed the data path, the flow control, or the tests that changed with them.
+**No run with power loss has passed since the data path was rebuilt,** and no run below is of the last commit. Nobody but their authors has
+reviewed the data path, the flow control, or the tests that changed with them.
+
+The manual was read again at `aa2a6eb`. These promises were new or unchecked, and `64c8e01` added them, which makes 46 checks.
+
+| page | promise | checked by |
+| --- | --- | --- |
+| Treasury, Money | A desk hands over its balance and debts. Payments to it come back, and wallets spend through its heir. | hand-overs lose nothing |
+| Money | A deposit from an unlisted sender goes back once, and credits nothing. | unlisted deposits go back |
+| Wallets | A wallet pays from its key alone, beside a rival, and each id pays once. | rivals pay once |
+| Runbook | After all five stop together, any three that have not rebooted serve. After one stops and then four, any four do. | bare majorities serve, with two new faults |
+| Operators | A rotated key keeps its disks. | The same, with a new fault |
+
+The three checks fail on doctored records, but no broken build has tried them. Totals, `fate`'s new answers and the share of returns stay unchecked under faults.
+The stories' first draft hung: `Receive` and `HandOver` wait while `Follow` runs on the same writer, which their comments do not say.
+
+| run | commit | verdict |
+| --- | --- | --- |
+| local, one node to an operator, 200 notes/s | `b8ac921` | All 46 pass. 22,761 notes were acknowledged, and the longest stall was 0.9 s. |
+| ten hosts | `6fb0f6f` | **40 pass, and 6 are broken.** None of 450,311 acknowledged notes was lost or doubled. |
+| 15 machines, 3,000 notes/s | `6a13a49` | **No verdict.** The check's own disk filled up. Its folders took 5 GB on the ten hosts, at a third of that rate. |
+
+The ten hosts began on a machine with a load average of 1,400. Nodes took up to 27 s to open their disks, so the plan fell behind and its faults
+overlapped. That probably explains two stalls of about 40 s, which broke **writes continue** and **twins do not lock a chain**.
+
+**It does not explain the other four.** Two stories each began a removal of a desk with `Client.Amend`, early in the run, and had no answer that
+ended it ten minutes later. One should have left after its hand-over, and the other should have got `ErrStranded`. The network served other
+clients for most of that time. The record keeps only the last error, which is the check's own cancellation, so the cause is unknown, and may be in the check.
+The money was never read back, so the two new checks that this broke show no loss.
+
+### Upgrades to `64c8e01`
+
+Each old release ran three desks, three wallets and a bank by its own commands, with 42 transfers under ids, 12 proofs and 13 notes left waiting.
+An old client sent notes throughout. Each upgrade was made once plainly, and once with eight kills of every node during its first start.
+
+| from | result |
+| --- | --- |
+| `e5b2282` | Every note (63,198 and 84,288), balance, id and statement was there, also after an operator was wiped. The longest stalls were 0.9 and 2.1 s. |
+| | **The carry-over failed.** A wallet that collected an old payment after its upgrade counted that debt twice, so its payments came back, again and again. `51b4505` is the fix. |
+| `b39d9fb` | **The changelog's first step failed.** A node that had stopped cleanly waited for operators that it could not read, and `node ready` never passed. |
+| | Going on without waiting lost none of 56,032 notes, and nothing else, but writes stopped for 14.6 s. The step now says to use SIGKILL. |
+
+The old proofs verified in the runs with kills. The plain run from `e5b2282` gave `verify` flags that do not suit receipts and certificates.
+Neither fix has been checked independently.
 
 # Earlier runs
 
