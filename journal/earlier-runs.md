@@ -198,7 +198,7 @@ A desk comes back to 3 million notes, while others send 20,000 a second. `e5b228
 | ack p99 of the worst 5 s | 50 | 148, 143, 144 | **missed** |
 | largest node, MiB | 1,024 | 1,103, 1,119, 1,124 | **missed** |
 
-Opening 100,000 notes a second takes the desk about 10 cores. `GOMEMLIMIT`, or a container's limit, [bounds a node's memory](../docs/limits.md).
+Opening 100,000 notes a second takes the desk about 10 cores. `GOMEMLIMIT`, or a container's limit, [bounds a node's memory](../docs/operators.md#memory-and-open-files).
 
 ### Overload
 

@@ -14,7 +14,7 @@ import (
 // Version is the format version of all that is signed, hashed, sent or stored.
 const Version = 1
 
-// Limits. docs/limits.md lists them for users.
+// Limits. docs/promises.md lists them for users.
 const (
 	MaxOperators   = 31
 	MaxShards      = 1 << 14
