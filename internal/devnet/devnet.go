@@ -12,7 +12,6 @@
 package devnet
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,8 +20,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-
-	"github.com/gofrs/flock"
 
 	"noterelay.example/noterelay/internal/format"
 )
@@ -34,7 +31,6 @@ const (
 	shapeName   = "devnet.json"
 	listingName = "nodes.json"
 	boundName   = "desks.bound"
-	lockName    = ".lock"
 )
 
 // ErrNoNetwork is Open's error for a folder that holds no network.
@@ -147,21 +143,3 @@ func (n *Net) OperatorKeyFile(operator int) string {
 func (n *Net) operatorDir(operator int) string { return n.path("operators", strconv.Itoa(operator)) }
 
 func (n *Net) path(names ...string) string { return filepath.Join(n.Dir, filepath.Join(names...)) }
-
-// change runs one start or stop at a time in the folder, and then updates nodes.json.
-func (n *Net) change(ctx context.Context, do func() error) error {
-	unlock, err := lock(ctx, n.path(lockName))
-	if err != nil {
-		return err
-	}
-	defer unlock()
-	return errors.Join(do(), n.writeListing())
-}
-
-func lock(ctx context.Context, path string) (unlock func(), err error) {
-	file := flock.New(path)
-	if _, err := file.TryLockContext(ctx, pollEvery); err != nil {
-		return nil, fmt.Errorf("lock %s: %w", path, err)
-	}
-	return func() { _ = file.Unlock() }, nil
-}

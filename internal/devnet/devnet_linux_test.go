@@ -1,10 +1,12 @@
 package devnet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -147,5 +149,37 @@ func TestPortsAreCountedWhateverTheTemporaryFolder(t *testing.T) {
 	try.Value(FreeAddresses(t.Context(), 1))
 	if own := try.Value(os.ReadDir(scratch)); len(own) > 0 {
 		t.Errorf("the ports came from %s, which other networks do not see", own[0].Name())
+	}
+}
+
+func TestANodeThatIsSlowToStartHoldsUpNoOther(t *testing.T) {
+	n := started(t, Options{})
+	slow, other := n.Node(0, 0), n.Node(1, 1)
+	if err := n.Kill(t.Context(), slow); err != nil {
+		t.Fatal(err)
+	}
+	spawning, goOn := make(chan struct{}), make(chan struct{})
+	held := try.Value(Open(n.Dir, Options{Command: func(node Node) *exec.Cmd {
+		close(spawning)
+		<-goOn
+		return n.options.Command(node)
+	}}))
+	slowStart := make(chan error)
+	go func() { slowStart <- held.Start(t.Context(), slow) }()
+	<-spawning
+
+	patience, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := errors.Join(n.Kill(patience, other), n.Start(patience, other)); err != nil {
+		t.Errorf("restarting another node: %v", err)
+	}
+	moment, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if err := n.Kill(moment, slow); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a kill of the starting node did not wait for it: %v", err)
+	}
+	close(goOn)
+	if err := <-slowStart; err != nil {
+		t.Fatal(err)
 	}
 }

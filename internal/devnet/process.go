@@ -25,27 +25,39 @@ const (
 // down and one of its ports is taken, all nodes move to new ports first.
 // If it was not, a taken port is an error.
 func (n *Net) Start(ctx context.Context, nodes ...Node) error {
-	return n.change(ctx, func() error {
-		if err := n.claimPorts(ctx, nodes); err != nil {
+	return n.change(ctx, nodes, func() error {
+		running, err := Running(n.Nodes())
+		if err != nil {
 			return err
 		}
-		exits := map[Node]<-chan error{}
-		for _, node := range nodes {
-			pid, err := node.PID()
-			if err == nil && pid == 0 {
-				exits[node], err = n.spawn(node)
-			}
-			if err != nil {
-				return fmt.Errorf("start %v: %w", node, err)
-			}
+		start := func() error { return n.start(ctx, nodes) }
+		if len(running) == 0 { // the ports may move, which no other start must miss
+			return n.alone(ctx, start)
 		}
-		for node, exit := range exits {
-			if err := awaitStart(ctx, node, exit); err != nil {
-				return err
-			}
-		}
-		return nil
+		return start()
 	})
+}
+
+func (n *Net) start(ctx context.Context, nodes []Node) error {
+	if err := n.claimPorts(ctx, nodes); err != nil {
+		return err
+	}
+	exits := map[Node]<-chan error{}
+	for _, node := range nodes {
+		pid, err := node.PID()
+		if err == nil && pid == 0 {
+			exits[node], err = n.spawn(node)
+		}
+		if err != nil {
+			return fmt.Errorf("start %v: %w", node, err)
+		}
+	}
+	for node, exit := range exits {
+		if err := awaitStart(ctx, node, exit); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Signal sends a signal, such as SIGSTOP or SIGCONT, to those of the nodes that run.
@@ -65,12 +77,12 @@ func (n *Net) Signal(signal syscall.Signal, nodes ...Node) error {
 
 // Kill sends SIGKILL to the nodes, and returns once they are gone.
 func (n *Net) Kill(ctx context.Context, nodes ...Node) error {
-	return n.change(ctx, func() error { return n.end(ctx, syscall.SIGKILL, nodes) })
+	return n.change(ctx, nodes, func() error { return n.end(ctx, syscall.SIGKILL, nodes) })
 }
 
 // Stop stops the nodes gracefully, paused ones too. It kills those that take over 10 seconds.
 func (n *Net) Stop(ctx context.Context, nodes ...Node) error {
-	return n.change(ctx, func() error {
+	return n.change(ctx, nodes, func() error {
 		patience, cancel := context.WithTimeout(ctx, stopGrace)
 		defer cancel()
 		if n.end(patience, syscall.SIGTERM, nodes) == nil {

@@ -46,8 +46,9 @@ type Cluster struct {
 	record   *history.Record
 	meter    meter
 
-	mu         sync.Mutex // held through each change to the nodes
-	members    []*member
+	members []*member
+
+	mu         sync.Mutex
 	lostData   map[int]int // operators, and how many of their wipes and rollbacks are not made good
 	recoveries []Recovery
 }
@@ -56,9 +57,24 @@ type Cluster struct {
 type member struct {
 	devnet.Node
 	machine *faults.Machine // nil for a production node
+	cpu     time.Duration   // while the clock ran; the meter's lock guards it
+
+	mu      sync.Mutex // held through each change to the node
 	events  []*workload.Event
 	crashed bool
-	cpu     time.Duration // while the clock ran; the meter's lock guards it
+}
+
+// lockAll takes the locks of members that are in order. A change to one node must not wait
+// for a change to another, or on a crowded machine the events would fall ever further behind.
+func lockAll(members []*member) (unlock func()) {
+	for _, m := range members {
+		m.mu.Lock()
+	}
+	return func() {
+		for _, m := range members {
+			m.mu.Unlock()
+		}
+	}
 }
 
 func (m *member) adminPort() (admin.Client, error) {

@@ -116,8 +116,8 @@ func (c *Cluster) Watch(ctx context.Context) {
 }
 
 func (c *Cluster) checkAlive(m *member) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if pid, err := m.PID(); pid != 0 || err != nil || m.under(killing...) || m.under(workload.Pause) {
 		m.crashed = false
 		return

@@ -49,8 +49,7 @@ func (c *Cluster) begin(ctx context.Context, number int, e *workload.Event, targ
 		c.meter.sample(targets)
 		c.report(c.Signal(syscall.SIGSTOP, nodesOf(targets)...))
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer lockAll(targets)()
 	for _, m := range targets {
 		m.events = append(m.events, e)
 		m.setConditions()
@@ -86,8 +85,7 @@ func (m *member) damage(number int, e *workload.Event) error {
 
 // undo lets those targets run again that no other event holds.
 func (c *Cluster) undo(ctx context.Context, e *workload.Event, targets []*member) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer lockAll(targets)()
 	var free []devnet.Node
 	for _, m := range targets {
 		m.events = slices.DeleteFunc(m.events, func(other *workload.Event) bool { return other == e })
@@ -109,8 +107,7 @@ func (m *member) snapshotDir(number int) string {
 
 // snapshot copies the targets' data folders while they are frozen, so that each copy is of one moment.
 func (c *Cluster) snapshot(ctx context.Context, number int, targets []*member) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	defer lockAll(targets)()
 	for _, m := range targets {
 		err := errors.Join(c.Pause(ctx, m.Node), m.CopyData(m.snapshotDir(number)))
 		if !m.under(workload.Pause) {
