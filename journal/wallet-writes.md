@@ -8,7 +8,7 @@ A desk's takeover read its whole chain too.
 
 ## The claim rides on the first transition
 
-The writer presumes one operator's head, and a commit proves it (`2e436b4`). [The protocol](../docs/protocol.md#chains) has the rules.
+The writer presumes one operator's head, and a commit proves it (`2e436b4`). [The protocol](../docs/protocol.md#a-wallets-first-write) has the rules.
 
 | from the key alone | round trips between operators | the client's calls |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 //
 // A direct note is sealed from its id, its terms and its time alone, so all machines make the same bytes. An id
 // from `newID` carries the time. Any other is first recorded at the operators, on a side chain of its own where
-// only the first record stands. docs/sealing.md has the bytes.
+// only the first record stands. docs/encoding.md has the bytes.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
