@@ -91,11 +91,11 @@ func (h *Host) loadShards() {
 	})
 }
 
-// Distrust lowers every replica to kind, and gives the disk a new id. The kinds
+// Distrust lowers every replica that rests on the disk to kind, and gives the disk a new id. The kinds
 // and the id are saved in one round, so a second restart cannot launder the disk.
 func (h *Host) Distrust(kind wire.Kind) {
 	for s := range h.Shards {
-		if !s.CaughtUpSinceStart() || h.Trusted {
+		if !s.Renewed() || h.Trusted {
 			s.Distrust(kind)
 		}
 	}

@@ -23,6 +23,7 @@ func (r *Replica) Inherited() format.Epoch { return r.inherited }
 // DrawTicket readies a replica to inherit.
 func (r *Replica) DrawTicket() {
 	r.ticket, r.heir, r.heirKind = r.node.Rand.Uint64()|1, 0, wire.Current // never 0
+	r.drewTicket = true
 	r.save()
 }
 
@@ -51,5 +52,6 @@ func (r *Replica) Inherit(frozen format.Epoch, kind wire.Kind) {
 		r.Claim()
 	}
 	r.kind, r.inherited, r.mark = kind, frozen, stopMark{}
+	r.renewed = r.drewTicket
 	r.save()
 }

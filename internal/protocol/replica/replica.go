@@ -82,6 +82,8 @@ type Replica struct {
 	mark      stopMark
 
 	claimedSinceStart bool         // by this process, so a catch-up in that epoch owes nothing to the disk's past
+	drewTicket        bool         // in this process, so a move for that ticket owes nothing to it either
+	renewed           bool         // by such a catch-up or move
 	unsaved           int          // epochs taken in rounds that are not durable yet
 	leap              format.Epoch // is stored in place of mine, and taken once that is durable
 }
@@ -142,15 +144,19 @@ func (r *Replica) Found() {
 // CaughtUp lets a replica vote, once it has merged all that it may have vouched for in earlier lives.
 func (r *Replica) CaughtUp() {
 	r.kind = wire.Current
+	r.renewed = r.renewed || r.claimedSinceStart
 	r.save()
 }
 
-// CaughtUpSinceStart reports whether the replica votes on the strength of what this process has heard from its peers.
-func (r *Replica) CaughtUpSinceStart() bool { return r.Current() && r.claimedSinceStart }
+// Renewed reports whether this process has had the whole replica from other nodes. How old a disk it found then does not matter.
+func (r *Replica) Renewed() bool { return r.renewed }
 
 // Distrust lowers the replica to kind, since its disk may be old.
 func (r *Replica) Distrust(kind wire.Kind) {
-	r.kind, r.heirKind = max(r.kind, kind), max(r.heirKind, kind)
+	r.kind = max(r.kind, kind)
+	if r.ticket == 0 || !r.drewTicket { // the source may be frozen for a new ticket already, and has all that this disk lacks
+		r.heirKind = max(r.heirKind, kind)
+	}
 	r.doubtMark()
 	r.save()
 	if r.mine != 0 {

@@ -81,8 +81,8 @@ func (r *Replica) Resume(landed func()) {
 	case 1:
 		r.leapTo(r.mine+resumeLeap<<32, landed) // the low half stays, and names the spender
 	default:
-		r.kind, r.mark = wire.Current, stopMark{}
-		r.save()
+		r.mark = stopMark{}
+		r.CaughtUp()
 	}
 }
 

@@ -7,6 +7,8 @@ var custody = []breakage{
 		edit{"protocol/chain/custody.go", "case named && q.Claim", "case named && false && q.Claim"}),
 	broken("a replica that missed the recovery key takes any claim", "TestAThiefCannotClaimAheadOfTheRecovery", "the write was admitted",
 		edit{"protocol/chain/custody.go", "return high &&", "return high && false &&"}),
+	broken("old votes grant a repeated claim", "TestAReplacedKeyIsNotGrantedItsOldClaimAgain", "wrong key served",
+		edit{"protocol/chain/admit.go", "q.Claim == c.Claim && !q.current:", "q.Claim == c.Claim && false:"}),
 	broken("any recovery key will do", "TestAThiefsOwnRecoveryKeyIsWorthless", "wrong key served",
 		edit{"format/custody.go", "k.Generation == 0 || k.Recovery == recovery", "true"}),
 	broken("a chain may change its recovery key", "TestAThiefsOwnRecoveryKeyIsWorthless", "wrong key wrote",

@@ -95,3 +95,21 @@ func TestAPaymentThatTheLastTransitionConsumesDoesNotBounce(t *testing.T) {
 	truth.Release()
 	expectBounces(t, s, payer, account.ID(s.Net))
 }
+
+// A start reads the chains' records a few at a time, and a shard may be erased meanwhile.
+func TestAStartSkipsAClosedChainWhoseShardHasLeft(t *testing.T) {
+	s, n, spare := pairs(t)
+	desks := boundDesks(s.Scene, 3)
+	payer, leaver := desks[0], desks[2]
+	account := amend(s.Scene, leaver.Account, leaves(leaver), desks...)
+	scene.Reply[*wire.Claimed](s.Scene, payer.Call(n[0], &wire.Close{Account: *account, Desk: leaver.Address}))
+	s.Converge()
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+
+	restart(n[0])
+	n[0].Erase(0)
+	s.Run(moment)
+	s.want(n[0].Up() && n[0].Replica(0) == nil, "the node runs on without the shard")
+	s.fails(s.Offer(spare[0], s.NewNote(leaver.Address, 0)), wire.Closed)
+}

@@ -95,3 +95,20 @@ func TestAStrangersRecoveryKeySignsNothing(t *testing.T) {
 		_ = s.Fails(forger.Submit(s.N[0], forger.Next(nil)), wire.Invalid)
 	}
 }
+
+// The thief's operator has missed the recovery, and still holds the votes that once granted the thief's claim.
+func TestAReplacedKeyIsNotGrantedItsOldClaimAgain(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	thief := s.Desks(1)[0]
+	recovery := protect(s, thief)
+	s.Claim(s.N[0], thief)
+	unheard := s.Hold(sim.To(s.N[0]))
+	owner := heir(s, thief, recovery, 1)
+	s.Claim(s.N[2], owner)
+	s.Commit(s.N[2], owner, owner.Next(nil))
+
+	repeat := thief.Call(s.N[0], &wire.Claim{Claim: thief.Claim})
+	s.Run(moment)
+	unheard.Release()
+	_ = s.Fails(repeat, wire.Denied, wire.Fenced, wire.NotReady)
+}

@@ -167,3 +167,58 @@ func TestASourceFreezesOnlyAfterAShortPass(t *testing.T) {
 	second.Release()
 	s.untilVoting(spare[0])
 }
+
+// ageSpare puts a spare node back on a disk that a peer knows to be old. It holds no shard, so it talks to no peer and is not told.
+func (s stage) ageSpare(spare, peer *sim.Node) {
+	old := spare.Snapshot()
+	holder := s.N[spare.ID.Operator]
+	move(holder, spare)
+	s.untilVoting(spare)
+	s.Save(peer, s.Writer().Address)
+	s.Converge()
+	move(spare, holder)
+	s.untilVoting(holder)
+	s.Converge()
+	spare.RollBack(old)
+	spare.PowerCut()
+	restart(holder) // so that it forgets the spare's disk
+	spare.Start()
+}
+
+func TestAShardThatMovesOntoAnOldDiskStaysCurrent(t *testing.T) {
+	s, n, spare := pairs(t)
+	s.ageSpare(spare[0], n[1])
+	owner := s.Writer()
+	note := s.saveOnThree(n[0], owner) // and with two operators cut off, nobody could catch up
+	stale := s.Hold(sim.Is[*wire.Stale])
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	s.Until("a peer finds the disk old", func() bool { return len(stale.Held) > 0 })
+	stale.Release()
+	s.Run(ages)
+	s.want(votes(spare[0]), "the heir votes on")
+	s.waiting(spare[0], owner, note)
+}
+
+func TestAnOldDiskThatIsFoundOutAfterTheFreezeStillInherits(t *testing.T) {
+	s, n, spare := pairs(t)
+	s.ageSpare(spare[0], n[1])
+	owner := s.Writer()
+	note := s.saveOnThree(n[0], owner)
+	lastPage := s.Hold(func(p sim.Packet) bool {
+		page, ok := p.Body.(*wire.Feed)
+		return ok && page.Ticket != 0
+	})
+	move(n[0], spare[0])
+	s.Until("the source is frozen", func() bool { return len(lastPage.Held) > 0 })
+	stale := s.Hold(sim.Is[*wire.Stale])
+	n[1].SetHome(0, spare[0].ID)
+	s.Offer(n[1], s.NewNote(s.Writer().Address, 0))
+	s.Until("a peer finds the disk old", func() bool { return len(stale.Held) > 0 })
+	stale.Release()
+	s.Run(moment)
+	lastPage.Release()
+	s.untilVoting(spare[0])
+	s.Run(ages)
+	s.waiting(spare[0], owner, note)
+}
