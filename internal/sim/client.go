@@ -100,7 +100,7 @@ func (n *Node) reply(a *wire.Answer) {
 	doubt := failed && p.Reason == wire.InDoubt && p.Detail == protocol.SiblingDown
 	call.watched.Told(a.Body, doubt)
 	if !doubt {
-		call.watched.Answered(a.Body)
+		call.watched.Answered(n.Durable, a.Body)
 	}
 }
 

@@ -140,7 +140,7 @@ func (n *Node) observe(to *Node, m *wire.Message) {
 		}
 	case *wire.Answer:
 		if b.Conn != wire.OutputsConn {
-			n.w.calls[b.ID-1].watched.Answered(b.Body)
+			n.w.calls[b.ID-1].watched.Answered(n.Durable, b.Body)
 		}
 	default:
 		n.Durable.Sent(m)

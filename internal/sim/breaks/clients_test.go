@@ -13,6 +13,8 @@ var clients = []breakage{
 		edit{"clientcore/writer/refusal.go", "m.stopHoping(i)", ""}),
 	broken("a writer refuses a key on an old claim", "TestAFencedWriterCannotRefuseWhatItsSuccessorPaid", "false refusal",
 		edit{"clientcore/writer/refusal.go", " && m.confirmedAt > p.asked", ""}),
+	broken("a desk gets a head with no barrier", "TestOnlyAWalletGetsAHeadThatMayBeStale", "stale read",
+		edit{"protocol/read/read.go", "rs.chains.Account(s, m.Partition) != nil || public", "public"}),
 	broken("a standby refuses a key before it has written", "TestAnOldFolderCannotPayWhatAStandbyRefused", "false refusal",
 		edit{"clientcore/writer/refusal.go", "(m.extendedAt == 0 ||", "(false ||"}),
 	broken("an old folder begins a chain with a key", "TestAnOldFolderCannotBeginAChainWithWhatAStandbyRefused", "false refusal",

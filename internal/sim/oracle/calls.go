@@ -65,9 +65,7 @@ func (o *Oracle) Arrived(s *Session, holder format.Key, body codec.Value) *Call 
 	case *wire.ReadKept:
 		c.floor = o.Head(key)
 	case *wire.ReadChain:
-		if m.From != wire.FromSnapshot {
-			c.floor = o.Head(m.Partition)
-		}
+		c.floor = o.Head(m.Partition)
 	case *wire.ReadRoot:
 		c.floor = o.account(&m.Account).read
 	case *wire.Lookup:
@@ -89,7 +87,7 @@ func (o *Oracle) newPass(mailbox format.Address) *pass {
 }
 
 // Answered takes a reply as it leaves the node that made it.
-func (c *Call) Answered(reply codec.Value) {
+func (c *Call) Answered(by *Replica, reply codec.Value) {
 	o := c.o
 	c.checkCustody(reply)
 	c.checkMember(reply)
@@ -117,8 +115,7 @@ func (c *Call) Answered(reply codec.Value) {
 	case *wire.KeptPage:
 		c.keptPage(m)
 	case *wire.History:
-		o.checkStretch(&m.Stretch, c.body.(*wire.ReadChain).Partition)
-		c.fresh("a chain's head", m.Head)
+		c.history(by, m)
 	case *format.Root:
 		a := o.account(&c.body.(*wire.ReadRoot).Account)
 		o.publish(a, m)
@@ -131,6 +128,23 @@ func (c *Call) Answered(reply codec.Value) {
 			Fail("stale read", "a lookup of note %s says consumed: %t", Short(id), m.Consumed)
 		}
 	}
+}
+
+// history holds a read to the chain's true head. Only a wallet that asks for a head to presume gets one
+// operator's word, which must be all that its disk has. The writer's answers are judged like any other's.
+func (c *Call) history(by *Replica, m *wire.History) {
+	read := c.body.(*wire.ReadChain)
+	c.o.checkStretch(&m.Stretch, read.Partition)
+	if read.From == wire.FromSnapshot && read.Partition == c.key && c.o.lone(read.Partition, m.Head) {
+		c.floor = min(c.floor, by.Chain(read.Partition).Committed)
+	}
+	c.fresh("a chain's head", m.Head)
+}
+
+// lone reports whether a chain had neither an account nor a recovery key after a transition.
+func (o *Oracle) lone(name format.Address, number uint64) bool {
+	t := o.Committed(name, number)
+	return t == nil || t.Account == format.Hash{} && t.Public().Custody == format.Custody{}
 }
 
 func (c *Call) fresh(what string, got uint64) {

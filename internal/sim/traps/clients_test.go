@@ -120,14 +120,24 @@ func TestCallersWhoAskAgainDoNotKeepAWriterListeningForEver(t *testing.T) {
 }
 
 func TestAFencedWriterCannotRefuseWhatItsSuccessorPaid(t *testing.T) {
-	s, _ := five(t)
-	key, order := s.NewKey(), &oracle.Order{Name: "rent"}
-	account := &format.Account{Partitions: []format.Address{key.Address()}}
-	old := s.desk(key, desk.Config{Account: account, Overdraws: func(o *oracle.Order) bool { return o == order }}, 0)
-	s.paid(old, "first")
-	s.want(s.pay(s.desk(key, desk.Config{Account: account}, 1), order).Outcome == writer.Saved, "the standby pays")
-	s.want(s.pay(old, order).Outcome == writer.InDoubt, "the old writer cannot tell")
-	s.want(errors.Is(old.Core.Err(), writer.ErrFenced), "it has stopped")
+	for name, kind := range map[string]struct{ bound, presumes bool }{
+		"a desk": {bound: true}, "a wallet that claims": {}, "a wallet that presumes": {presumes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := five(t)
+			key, order := s.NewKey(), &oracle.Order{Name: "rent"}
+			config := desk.Config{Wallet: kind.presumes}
+			if kind.bound {
+				config.Account = &format.Account{Partitions: []format.Address{key.Address()}}
+			}
+			old := s.desk(key, config, 0)
+			old.Overdraws = func(o *oracle.Order) bool { return o == order }
+			s.paid(old, "first")
+			s.want(s.pay(s.desk(key, config, 1), order).Outcome == writer.Saved, "the standby pays")
+			s.want(s.pay(old, order).Outcome == writer.InDoubt, "the old writer cannot tell")
+			s.want(errors.Is(old.Core.Err(), writer.ErrFenced), "it has stopped")
+		})
+	}
 }
 
 func TestAStandbyFindsAKeyThatWasPaidAfterItWasAsked(t *testing.T) {

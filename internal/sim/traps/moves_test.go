@@ -125,17 +125,35 @@ func TestASilentNodeKeepsItsShardWhileThereIsNobodyToCatchUpFrom(t *testing.T) {
 }
 
 func TestAWrongViewOfPlacementCostsOnlyARetry(t *testing.T) {
+	for _, age := range []time.Duration{0, moment} {
+		s, n, spare := pairs(t)
+		s.Run(age)
+		comparison := s.Hold(sim.Is[*wire.AskFeed]) // with which a start would put the view right
+		owner := s.Writer()
+		misplace(n[0], spare[1:])
+		note := s.NewNote(owner.Address, 0)
+		s.fails(s.Offer(n[0], note), wire.NoMajority)
+		s.saved(s.Offer(spare[1], note)) // any node forwards
+		comparison.Release()
+		s.Converge()
+		s.waiting(n[0], owner, note)
+	}
+}
+
+func TestAWrongViewOfPlacementAtAStartCostsNothing(t *testing.T) {
 	s, n, spare := pairs(t)
 	owner := s.Writer()
-	s.Run(moment) // or the first comparison of feeds would put the view right
-	for _, wrong := range spare[1:] {
-		n[0].SetHome(0, wrong.ID)
-	}
-	note := s.NewNote(owner.Address, 0)
-	s.fails(s.Offer(n[0], note), wire.NoMajority)
-	s.saved(s.Offer(spare[1], note)) // any node forwards
+	misplace(n[0], spare[1:])
+	note := s.Save(n[0], owner.Address)
 	s.Converge()
 	s.waiting(n[0], owner, note)
+}
+
+// misplace has a node believe that these others hold the shard.
+func misplace(n *sim.Node, wrong []*sim.Node) {
+	for _, other := range wrong {
+		n.SetHome(0, other.ID)
+	}
 }
 
 func TestATargetThatRebootsBeforeTheFreezeStillInheritsACurrentShard(t *testing.T) {

@@ -55,6 +55,18 @@ func (s stage) staleOperator(key format.Key, second *oracle.Order) (writer.Resul
 	return s.pay(first, second), news
 }
 
+func TestOnlyAWalletGetsAHeadThatMayBeStale(t *testing.T) {
+	s, n := five(t)
+	bound := s.Desks(1)[0]
+	s.Commit(n[0], bound, bound.Next(nil))
+	s.Run(ages)
+	news := s.Hold(sim.To(n[4]))
+	s.Commit(n[0], bound, bound.Next(nil))
+	s.After(moment, news.Release)
+	read := bound.Call(n[4], &wire.ReadChain{Partition: bound.Address, From: wire.FromSnapshot})
+	s.want(scene.Reply[*wire.History](s.Scene, read).Head == 2, "the desk gets its last transition")
+}
+
 func TestAStaleHeadJustifiesNoRefusal(t *testing.T) {
 	s, _ := five(t)
 	key := s.NewKey()
