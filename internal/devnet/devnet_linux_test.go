@@ -183,3 +183,26 @@ func TestANodeThatIsSlowToStartHoldsUpNoOther(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestOnlyCrowdedNodesInterruptNobody(t *testing.T) {
+	var mine unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &mine); err != nil {
+		t.Fatal(err)
+	}
+	cpu := 0
+	for !mine.IsSet(cpu) {
+		cpu++
+	}
+	policy := func(pid int) uint32 { return try.Value(unix.SchedGetAttr(pid, 0)).Policy }
+	for nodes, want := range map[int]uint32{8: policy(0), 9: unix.SCHED_BATCH} {
+		shape := Shape{Operators: 1, NodesPerOperator: nodes, Desks: 1, Shards: 16}
+		n := try.Value(Create(t.Context(), t.TempDir(), shape, Options{CPUs: [][]int{{cpu}}}))
+		t.Cleanup(func() { _ = n.Close() })
+		if err := n.Start(t.Context(), n.Node(0, 0)); err != nil {
+			t.Fatal(err)
+		}
+		if got := policy(try.Value(n.Node(0, 0).PID())); got != want {
+			t.Errorf("with %d nodes on a core, one has the scheduling policy %d, want %d", nodes, got, want)
+		}
+	}
+}

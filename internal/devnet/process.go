@@ -124,7 +124,7 @@ func (n *Net) spawn(node Node) (<-chan error, error) {
 	}
 	started, exit := make(chan error), make(chan error, 1)
 	go func() {
-		// The thread lends the node its CPUs, and must live as long as the node. It ends with this goroutine.
+		// The thread lends the node its CPUs and its scheduling, and must live as long as the node. It ends with this goroutine.
 		runtime.LockOSThread()
 		err := n.startPinned(cmd, node.Operator)
 		started <- err
@@ -147,8 +147,12 @@ func (n *Net) startPinned(cmd *exec.Cmd, operator int) error {
 	// Among many nodes to a core, a second thread finds no core free, and waking it costs more than the work.
 	threads := max(1, min(cores, 8*cores/sharers))
 	cmd.Env = append(cmd.Environ(), fmt.Sprintf("GOMAXPROCS=%d", threads))
+	crowded := sharers > 8*cores
+	if crowded {
+		waitInCrowd()
+	}
 	err := cmd.Start()
-	if err == nil && sharers > 8*cores { // clients that the nodes starve would take every node for frozen
+	if err == nil && crowded { // clients that the nodes starve would take every node for frozen
 		_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, 10) // it may have stopped already
 	}
 	return err
