@@ -142,6 +142,9 @@ func (d *draft) payAll(batch []Outgoing) (fits bool, err error) {
 // they are InDoubt. The error is ErrUnknownKey if it has no record of the id, which does not close the id:
 // a request may still be on its way. It knows what other state folders paid as of its last Claim or Prepare.
 func (w *Writer) Lookup(id string) (s Settlement, err error) {
+	if err := w.lookUp(w.life, payoutStoreKey(w.client.net, id)); err != nil {
+		return Settlement{Result: inDoubt(NoteID{}, err)}, nil
+	}
 	ran := w.inLoop(func() {
 		r, found := writer.Result{Outcome: writer.InDoubt, Cause: errStillOpen}, w.core.IsOpen(id)
 		if !found {

@@ -26,6 +26,9 @@ const (
 
 	recordPrefix = "R" // and a key of the register: its value, as the chain has it
 	inheritedKey = "i" // the number up to which the register and all payouts are stored, if that is past the head
+
+	gapKey        = "g" // the transitions whose lasting records are not stored yet, in spite of that number
+	unarchivedKey = "a" // about the weight of a desk's transitions since its last archive
 )
 
 func numbered(prefix string, number uint64) string {
@@ -38,6 +41,9 @@ type book struct {
 	store    statestore.Store
 	trimmed  atomic.Uint64
 	register *register.Register
+	gap      gap
+
+	unarchived atomic.Uint64
 
 	writing   sync.Mutex
 	stored    uint64 // the number of the head in the store
@@ -72,11 +78,13 @@ func openBook(s statestore.Store, partition Address) (*book, []*pending, error) 
 	b := &book{store: s, last: &Event{Header: Header{Partition: partition}}}
 	_, headErr := get(s, headKey, b.last.code)
 	trimmed, err := b.number(trimmedKey)
-	if err := errors.Join(headErr, err); err != nil {
+	unarchived, weightErr := b.number(unarchivedKey)
+	if err := errors.Join(headErr, err, weightErr, b.gap.load(s)); err != nil {
 		return nil, nil, err
 	}
 	b.stored = b.last.Number
 	b.trimmed.Store(trimmed)
+	b.unarchived.Store(unarchived)
 	if err := b.openRegister(); err != nil {
 		return nil, nil, err
 	}
@@ -159,6 +167,9 @@ func (b *book) writeLocked(edits []statestore.Edit) error {
 	head, _ := b.head()
 	if head.Number > b.stored {
 		edits = append(edits, put(headKey, head.code))
+		if head.Account != (Hash{}) {
+			edits = append(edits, putNumber(unarchivedKey, b.unarchived.Load()))
+		}
 		for number := b.stored + 1; number <= min(head.Number, b.stored+2*wire.MaxPipeline); number++ {
 			edits = append(edits, statestore.Edit{Key: numbered(draftPrefix, number)})
 		}
@@ -192,10 +203,11 @@ func (b *book) inherit(l *legacy) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	return b.register.LearnStored(l.to, l.records, func(earlier register.Edits) error {
-		if err := l.store(b.store, appendRecords(nil, earlier)); err != nil {
+		if err := l.store(b.store, appendRecords(nil, earlier), putNumber(inheritedKey, l.to)); err != nil {
 			return fmt.Errorf("write the state folder: %w", err)
 		}
 		b.inherited = l.to
+		b.unarchived.Add(l.weight)
 		return nil
 	})
 }

@@ -51,6 +51,7 @@ func (w host) Draft() writer.Draft {
 	}
 	w.prefetch(d)
 	w.reserveQueued()
+	w.checkQueued()
 	return drafting{w.Writer, d, p}
 }
 

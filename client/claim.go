@@ -118,6 +118,9 @@ func (w host) Claimed(c *writer.CatchUp, unchanged bool) {
 		w.restartIntake()
 	}
 	w.bind(c.Account)
+	if w.book.gap.opened.Load() {
+		w.filling.Do(func() { go w.keepFillingGap() })
+	}
 	w.checkRecovery()
 	w.reviewDuties()
 	w.watch() // now, because an overdraft may have the writer give the claim up again at once

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
@@ -75,3 +76,41 @@ func (w *Writer) Register() (map[string]string, error) {
 	}
 	return records, nil
 }
+
+// Archive archives the whole of a chain now.
+func (c *Client) Archive(ctx context.Context, key Key) error {
+	s := shelf{c, key}
+	last, listed, err := s.latest(ctx)
+	if err != nil {
+		return err
+	}
+	tail, _, err := s.readTail(ctx, last.Number, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	return s.publish(ctx, last, listed, tail)
+}
+
+// Archived returns the last transition that a chain's archive covers, and the weight at which the next is due.
+func (c *Client) Archived(ctx context.Context, key Key) (number, due uint64, err error) {
+	last, _, err := shelf{c, key}.latest(ctx)
+	return last.Number, tailAfter(last), err
+}
+
+// Archiving reports whether the writer is working on an archive.
+func (w *Writer) Archiving() (running bool) {
+	w.inLoop(func() { running = w.archiving.running })
+	return running
+}
+
+// LeaveGap has a new writer never fill its gap, as if its chain were endless.
+func (w *Writer) LeaveGap() { w.filling.Do(func() {}) }
+
+// Gap returns how many transitions are in the writer's gap.
+func (w *Writer) Gap() uint64 {
+	filled, end := w.book.gap.bounds()
+	return end - filled
+}
+
+// StallSearches has the writer wait for ever for a search of its archive.
+func (w *Writer) StallSearches() { w.inLoop(func() { w.checking = true }) }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -32,15 +33,17 @@ const (
 
 // A legacy is the payouts and the edits of a row of transitions, as the store keeps them.
 type legacy struct {
+	onlyLasting bool // it leaves out the live records
+
 	to      uint64 // the last transition
+	weight  uint64
 	entries []statestore.Edit
 	records bool         // some are the register's
 	staged  func() error // stores the entries, if there are so many that they were staged
 }
 
-// store writes the legacy after some earlier edits. Its number vouches for the rest, and so comes last.
-func (l *legacy) store(s statestore.Store, earlier []statestore.Edit) (err error) {
-	number := putNumber(inheritedKey, l.to)
+// store writes the legacy after some earlier edits. The edit that records its number vouches for the rest, and so comes last.
+func (l *legacy) store(s statestore.Store, earlier []statestore.Edit, number statestore.Edit) (err error) {
 	if l.staged == nil {
 		return s.Apply(append(append(earlier, l.entries...), number))
 	}
@@ -59,22 +62,29 @@ func (l *legacy) store(s statestore.Store, earlier []statestore.Edit) (err error
 // add takes in a page's transitions up to a number.
 func (l *legacy) add(net *Network, key Key, page *wire.History, to uint64) error {
 	for i := 0; i < len(page.Changes) && page.Stretch.Headers[i].Number <= to; i++ {
-		h := &page.Stretch.Headers[i]
-		change, openErr := ledger.OpenChange(net, key, h, page.Changes[i])
-		payouts, payoutsErr := change.AllPayouts(h.Number)
-		if err := cmp.Or(openErr, payoutsErr); err != nil && !spoiled(key, err) {
+		if err := l.addChange(net, key, &page.Stretch.Headers[i], page.Changes[i]); err != nil {
 			return err
 		}
-		for i := range payouts {
-			l.entries = append(l.entries, put(payoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
-		}
-		for _, e := range change.Edits {
-			if e.Key != ledger.PayoutsKey {
-				l.entries, l.records = append(l.entries, statestore.Edit{Key: recordPrefix + e.Key, Value: e.Value}), true
-			}
-		}
-		l.to = h.Number
 	}
+	return nil
+}
+
+func (l *legacy) addChange(net *Network, key Key, h *Header, sealed []byte) error {
+	change, openErr := ledger.OpenChange(net, key, h, sealed)
+	payouts, payoutsErr := change.AllPayouts(h.Number)
+	if err := cmp.Or(openErr, payoutsErr); err != nil && !spoiled(key, err) {
+		return err
+	}
+	for i := range payouts {
+		l.entries = append(l.entries, put(payoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
+	}
+	for _, e := range change.Edits {
+		if e.Key != ledger.PayoutsKey && (!l.onlyLasting || ledger.Lasting(e.Key)) {
+			l.entries, l.records = append(l.entries, statestore.Edit{Key: recordPrefix + e.Key, Value: e.Value}), true
+		}
+	}
+	l.to = h.Number
+	l.weight += weightOf(sealed)
 	return nil
 }
 
@@ -114,46 +124,67 @@ func (l *legacy) sort() {
 	l.entries = slices.CompactFunc(sorted, func(a, b statestore.Edit) bool { return a.Key == b.Key })
 }
 
+// inherit stores the payouts and the edits of the transitions up to the last, which names a snapshot. It may leave a gap.
+func (w *Writer) inherit(ctx context.Context, last *Header, snapshot uint64, archived *archive.Manifest) error {
+	head := last.Number
+	if last.Account == (Hash{}) { // no desk writes a snapshot, so a thief did
+		w.book.register.SkipTo(min(snapshot, head))
+	}
+	base := w.book.register.Known()
+	if err := w.skipTo(ctx, archived, head); err != nil {
+		return err
+	}
+	after := w.book.register.Known()
+	progress := w.countProgress(after-base, head-base)
+	return w.readSpans(ctx, reading{after: after, to: head, readers: auditReaders, store: w.book.inherit, progress: progress})
+}
+
+// countProgress returns a function that reports so many more transitions as read. Any goroutine may call it.
+func (w *Writer) countProgress(done, total uint64) func(count uint64) {
+	var mu sync.Mutex
+	return func(count uint64) {
+		mu.Lock()
+		defer mu.Unlock()
+		done += count
+		w.caughtUpTo(done, total)
+	}
+}
+
+// A reading is a row of transitions to read, and what to do with their legacy.
+type reading struct {
+	after, to   uint64
+	readers     int
+	onlyLasting bool
+	store       func(*legacy) error
+	progress    func(count uint64)
+}
+
 // A span is a part of a chain. A later edit replaces an earlier one, so it is stored only once the span before it has ended.
 type span struct {
 	from, to    uint64
 	turn, ended chan struct{}
 }
 
-// inherit stores the payouts and the edits of the transitions up to the last, which names a snapshot.
-func (w *Writer) inherit(ctx context.Context, last *Header, snapshot uint64) error {
-	if last.Account != (Hash{}) { // no desk writes one, so a thief did
-		snapshot = 0
-	}
-	head := last.Number
-	base := w.book.register.SkipTo(min(snapshot, head))
-	if base >= head {
+func (w *Writer) readSpans(ctx context.Context, r reading) error {
+	if r.after >= r.to {
 		return nil
 	}
-	var mu sync.Mutex
-	var done uint64
-	progress := func(count uint64) {
-		mu.Lock()
-		defer mu.Unlock()
-		done += count
-		w.caughtUpTo(done, head-base)
-	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(auditReaders)
-	length := min(max((head-base)/auditReaders+1, minInheritSpan), maxInheritSpan)
+	group.SetLimit(r.readers)
+	length := min(max((r.to-r.after)/auditReaders+1, minInheritSpan), maxInheritSpan)
 	turn := make(chan struct{})
 	close(turn)
-	for from := base + 1; from <= head && ctx.Err() == nil; from += length {
-		s := &span{from: from, to: min(from+length-1, head), turn: turn, ended: make(chan struct{})}
+	for from := r.after + 1; from <= r.to && ctx.Err() == nil; from += length {
+		s := &span{from: from, to: min(from+length-1, r.to), turn: turn, ended: make(chan struct{})}
 		turn = s.ended
-		group.Go(func() error { return w.inheritSpan(ctx, s, progress) })
+		group.Go(func() error { return w.readSpan(ctx, &r, s) })
 	}
 	interrupted := context.Cause(ctx)
 	return cmp.Or(group.Wait(), interrupted)
 }
 
-func (w *Writer) inheritSpan(ctx context.Context, s *span, progress func(count uint64)) error {
-	parts := []*legacy{{to: s.from - 1}}
+func (w *Writer) readSpan(ctx context.Context, r *reading, s *span) error {
+	parts := []*legacy{{to: s.from - 1, onlyLasting: r.onlyLasting}}
 	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: s.from, Changes: true}, s.to) {
 		part := parts[len(parts)-1]
 		before := part.to
@@ -162,12 +193,12 @@ func (w *Writer) inheritSpan(ctx context.Context, s *span, progress func(count u
 		}
 		if err == nil && (len(part.entries) >= stagedEntries || part.to == s.to && len(part.entries) >= leastStaged) {
 			err = part.stage(w.book.store)
-			parts = append(parts, &legacy{to: part.to})
+			parts = append(parts, &legacy{to: part.to, onlyLasting: r.onlyLasting})
 		}
 		if err != nil {
 			return err
 		}
-		progress(part.to - before)
+		r.progress(part.to - before)
 	}
 	select {
 	case <-s.turn:
@@ -175,7 +206,7 @@ func (w *Writer) inheritSpan(ctx context.Context, s *span, progress func(count u
 		return context.Cause(ctx)
 	}
 	for _, part := range parts {
-		if err := w.book.inherit(part); err != nil {
+		if err := r.store(part); err != nil {
 			return err
 		}
 	}

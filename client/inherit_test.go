@@ -2,13 +2,18 @@ package client_test
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -26,12 +31,15 @@ func payroll(number uint64, wallets int) ledger.Change {
 	return change
 }
 
-// commitChanges writes a desk's chain. It leaves out the notes, which a takeover does not read.
+// commitChanges adds to a desk's chain. It leaves out the notes, which a takeover does not read.
 func commitChanges(tb testing.TB, c *client.Client, key client.Key, transitions int, changeOf func(number uint64) ledger.Change) {
 	net, account := c.Network(), &client.Account{Partitions: []client.Address{key.Address()}}
 	last := format.Header{Partition: key.Address(), Account: account.ID(net), Marks: []uint64{0}}
+	if head := try.Value(c.Head(tb.Context(), key, key.Address())); head.Number > 0 {
+		last = head
+	}
 	var batch []*format.Transition
-	for range transitions {
+	for i := range transitions {
 		t := &format.Transition{Header: last}
 		t.Number++
 		if t.Number == 1 {
@@ -44,7 +52,7 @@ func commitChanges(tb testing.TB, c *client.Client, key client.Key, transitions 
 		ledger.Record(net, key, t, nil, change, format.MaxChange)
 		t.Sign(net, key)
 		last, batch = t.Header, append(batch, t)
-		if len(batch) == 32 || int(t.Number) == transitions {
+		if len(batch) == 32 || i == transitions-1 {
 			try.OK(tb, c.Submit(tb.Context(), key, batch...))
 			batch = nil
 		}
@@ -77,24 +85,48 @@ func TestATakeoverOfALargeChainEndsWithItsLastEdits(t *testing.T) {
 	}
 }
 
+// BenchmarkTakeover times a start from the key alone, until a payment under a new id is saved. The desk owes 2 million
+// wallets, and has paid each under an id so many times. Its last archive is as old as one gets.
 func BenchmarkTakeover(b *testing.B) {
-	for _, chain := range []struct {
-		name              string
-		transitions, each int
-	}{{"2 million wallets", 2000, 1000}, {"10 million wallets", 10_000, 1000}, {"100,000 transitions", 100_000, 1}} {
-		b.Run(chain.name, func(b *testing.B) {
+	const wallets, each = 2_000_000, 1000
+	for _, times := range []int{1, 5, 15} {
+		b.Run(fmt.Sprint("paid=", times), func(b *testing.B) {
 			cluster := testnet.Start(5)
 			defer cluster.Close()
 			c, key := cluster.Client(patient), client.GenerateKey()
 			defer c.Close()
-			commitChanges(b, c, key, chain.transitions, func(number uint64) ledger.Change { return payroll(number, chain.each) })
-			for b.Loop() {
+			changeOf := func(number uint64) ledger.Change {
+				change := payroll(number, each)
+				for i := range uint64(each) {
+					wallet := sha256.Sum256(binary.AppendUvarint(nil, (number*each+i)%wallets))
+					change.Edits[1+i].Key = ledger.OwedKey(wallet, "USD")
+				}
+				return change
+			}
+			commitChanges(b, c, key, times*wallets/each, changeOf)
+			takeOver := func() *client.Writer {
 				standby := try.Value(c.OpenWriter(b.Context(), key, client.WriterOptions{State: b.TempDir()}))
-				try.Value(standby.Pay(b.Context(), client.NewPayID(), usd(client.GenerateKey(), 0)))
+				try.Value(standby.Pay(b.Context(), rand.Text(), usd(client.GenerateKey(), 0)))
+				return standby
+			}
+			began, first := time.Now(), takeOver()
+			unarchived := time.Since(began)
+			try.OK(b, pause.Until(b.Context(), time.Second/10, func() (bool, error) { return !first.Archiving(), nil }))
+			try.OK(b, first.Close())
+
+			archived, due, err := c.Archived(b.Context(), key)
+			try.OK(b, err)
+			head, sample := try.Value(c.Head(b.Context(), key, key.Address())), changeOf(1)
+			sample.Registered = true
+			room := int(due)/(len(codec.Encode(&sample))+2048) - int(head.Number-archived)
+			commitChanges(b, c, key, max(room, 0), changeOf)
+			for b.Loop() {
+				standby := takeOver()
 				b.StopTimer()
 				try.OK(b, standby.Close())
 				b.StartTimer()
 			}
+			b.ReportMetric(unarchived.Seconds(), "s-with-no-archive")
 		})
 	}
 }

@@ -85,7 +85,10 @@ func newPayment(batch []Outgoing) *writer.Payment {
 }
 
 // Recall implements writer.Host.
-func (w host) Recall(p *writer.Payment) (writer.Result, bool) { return w.recall(p.ID, &p.Terms) }
+func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
+	p.Searched = w.book.gap.closed()
+	return w.recall(p.ID, &p.Terms)
+}
 
 // recall returns the result of an id that is not open. With nil terms, it is for whatever the id was used for.
 func (w *Writer) recall(id string, terms *Hash) (writer.Result, bool) {

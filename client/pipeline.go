@@ -62,7 +62,9 @@ func (w host) Head() Leaf {
 // Committed implements writer.Host.
 func (w host) Committed(t *writer.Transition) {
 	w.intake.committed(t.Signed.Number, t.Signed.Consumed)
+	w.book.unarchived.Add(weightOf(t.Signed.Change))
 	w.announce(pendingOf(t).Event)
+	w.archiveIfDue()
 }
 
 func (w *Writer) announce(e *Event) {

@@ -59,6 +59,9 @@ func (d *modelDesk) operate(_ int, body codec.Value) codec.Value {
 		}
 		return d.certify(name, m.Transition.Header)
 	case *wire.ReadChain:
+		if m.Partition != name { // it has no archive
+			return new(wire.History)
+		}
 		if m.From == wire.FromSnapshot {
 			return &wire.History{Head: uint64(head)}
 		}

@@ -79,7 +79,16 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	}()
 	opener := lazyOpener(w.client.net, w.key)
 	for a := range pages {
-		w.open(a, opener)
+		if err := w.open(ctx, a, opener); err != nil {
+			if pass.Err() != nil {
+				err = nil
+			}
+			w.inLoop(w.restartIntake) // which lets these notes through again
+			cancel()
+			for range pages { // until the fetch has let go of the mailbox
+			}
+			return false, err
+		}
 		w.intake.push(pass, a)
 		w.post(nil)
 	}
@@ -138,7 +147,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 }
 
 // open fills in a.opened, with the application's decisions.
-func (w *Writer) open(a *arrivals, opener func() *seal.Opener) {
+func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Opener) error {
 	if w.options.Opaque {
 		a.opened = make([]Incoming, len(a.sealed))
 		for i, note := range a.sealed {
@@ -146,6 +155,9 @@ func (w *Writer) open(a *arrivals, opener func() *seal.Opener) {
 		}
 	} else {
 		a.opened = openAll(opener, a.sealed)
+	}
+	if err := w.lookUpReturned(ctx, a.opened); err != nil {
+		return err
 	}
 	for i := range a.opened {
 		note := &a.opened[i]
@@ -160,4 +172,5 @@ func (w *Writer) open(a *arrivals, opener func() *seal.Opener) {
 		}
 	}
 	a.sealed = nil
+	return nil
 }

@@ -96,9 +96,8 @@ func (r *Records) InDoubtAs(p Payment) string {
 
 // Knows reports whether the Writer has paid under id, or tried to.
 func (r *Records) Knows(id string) (bool, error) {
-	key := payoutKey(r.client.net, id)
 	own, ownErr := r.book.store.Get(idPrefix + id)
-	inherited, err := r.book.store.Get(payoutPrefix + string(key[:]))
+	inherited, err := r.book.store.Get(payoutStoreKey(r.client.net, id))
 	return own != nil || inherited != nil, errors.Join(ownErr, err)
 }
 

@@ -93,7 +93,9 @@ func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener 
 		return err
 	}
 	a := &arrivals{sealed: notes}
-	w.open(a, opener)
+	if err := w.open(w.life, a, opener); err != nil {
+		return err
+	}
 	e.Received = a.opened
 	public, _, _ := format.SplitChange(change) // applying the change has read it
 	junk := &public.Junk

@@ -4,6 +4,9 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -21,6 +24,11 @@ func payoutKey(net *Network, id string) [16]byte {
 	return [16]byte(digest[:])
 }
 
+func payoutStoreKey(net *Network, id string) string {
+	key := payoutKey(net, id)
+	return payoutPrefix + string(key[:])
+}
+
 // payouts returns what a transition records of its payments.
 func (p *pending) payouts(net *Network) (payouts []ledger.Payout) {
 	for i, batch := range p.batches() {
@@ -36,21 +44,56 @@ func (p *pending) payouts(net *Network) (payouts []ledger.Payout) {
 // Prepare reads the idempotency keys and the records that other writers have put in the chain, and
 // returns the number of the last transition read. It fences nobody, and shortens a later takeover.
 func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
-	head, public, err := w.client.lastPublic(ctx, w.key)
+	head, err := w.readRegister(ctx)
 	if err != nil {
 		return 0, err
 	}
-	return head.Number, w.inherit(ctx, &head, public.Snapshot)
+	filled, end := w.book.gap.bounds()
+	return head, w.fillGap(ctx, auditReaders, w.countProgress(0, end-filled))
+}
+
+// ReadPolicy is Policy for a writer that has not claimed its chain. It fences nobody, and reads no more than a takeover would.
+func (w *Writer) ReadPolicy(ctx context.Context) (*Policy, error) {
+	if _, err := w.readRegister(ctx); err != nil {
+		return nil, err
+	}
+	return w.Policy()
+}
+
+// readRegister inherits up to the chain's head, and returns its number.
+func (w *Writer) readRegister(ctx context.Context) (uint64, error) {
+	head, public, err := w.client.lastPublic(ctx, w.key)
+	archived := new(archive.Manifest)
+	if err == nil && head.Account != (Hash{}) {
+		archived, err = w.archiveToSkipTo(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return head.Number, w.inherit(ctx, &head, public.Snapshot, archived)
 }
 
 // takeOver reads all that the writer must know of a chain that ends in another writer's transition. It runs outside the loop.
 func (w *Writer) takeOver(base, head uint64, account *Account) (*recovered, error) {
-	e, err := w.client.rebuild(w.life, w.key, head, w.caughtUpTo)
+	var e *Event
+	var first errgroup.Group
+	archived := new(archive.Manifest)
+	first.Go(func() (err error) {
+		e, err = w.client.rebuild(w.life, w.key, head, w.caughtUpTo)
+		return err
+	})
+	if account != nil {
+		first.Go(func() (err error) {
+			archived, err = w.archiveToSkipTo(w.life)
+			return err
+		})
+	}
+	err := first.Wait()
 	var glance sync.WaitGroup // only now, since the first read has found out which operator is fast
 	glance.Go(func() { w.glanceAtAccount(account) })
 	defer glance.Wait()
 	if err == nil && (e.Account != (Hash{}) || e.registered) {
-		err = w.inherit(w.life, &e.Header, e.snapshot)
+		err = w.inherit(w.life, &e.Header, e.snapshot, archived)
 	}
 	if err != nil {
 		return nil, err
@@ -78,8 +121,7 @@ func (w host) Inherited(p *writer.Payment) (writer.Result, bool) {
 // inheritedResult returns the result of an id that the chain records. With nil terms, it is for whatever the id paid.
 func (w *Writer) inheritedResult(id string, terms *Hash) (writer.Result, bool) {
 	var paid ledger.PastPayout
-	key := payoutKey(w.client.net, id)
-	switch found, err := get(w.book.store, payoutPrefix+string(key[:]), paid.Code); {
+	switch found, err := get(w.book.store, payoutStoreKey(w.client.net, id), paid.Code); {
 	case err != nil:
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
 	case !found:

@@ -24,6 +24,7 @@ import (
 //	claim.go     catching up with what other writers wrote
 //	takeover.go  the idempotency keys that they paid, and their edits of the register
 //	snapshot.go  repeating those, so that a wallet's next writer reads little
+//	archive.go   summing them up for a desk's; skip.go starts from there, and lookup.go finds what that left out
 //	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go
 //	policy.go    whom to credit; duties.go records that
 //	returns.go   how fast returns leave, and sending those that were held
@@ -113,6 +114,9 @@ type Writer struct {
 	// The loop's own.
 	core       *writer.Machine
 	confirming sync.Once
+	filling    sync.Once
+	checking   bool // the ids of some payments are being looked up
+	archiving  archiving
 	duties     duties
 	reserving  reserving
 	leaving    leaving

@@ -219,10 +219,7 @@ func (s *session) checkWhomToCredit(writer *client.Writer, stated *statedPolicy,
 	if !stated.desk && len(s.Network().Trusted) > 0 {
 		return nil
 	}
-	if _, err := writer.Prepare(s.cmd.Context()); err != nil {
-		return err
-	}
-	switch recorded, err := writer.Policy(); {
+	switch recorded, err := writer.ReadPolicy(s.cmd.Context()); {
 	case err != nil:
 		return err
 	case recorded == nil && stated.recovered:

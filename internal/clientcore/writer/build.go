@@ -158,6 +158,10 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) 
 		if !fits || room <= 0 || len(booked) == m.MaxPayments || open.isPostponed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isPostponed) {
 			return false
 		}
+		if !m.host.Checked(p) {
+			fits = false // those behind it wait too, so that payments keep their order
+			return false
+		}
 		var err error
 		fits, err = d.Pay(p)
 		switch {

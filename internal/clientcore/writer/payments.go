@@ -70,6 +70,7 @@ type Payment struct {
 	Refusal Result        // decided, and told once it is stored
 
 	Reserved bool // for the host: its key can go to nothing outside the chain
+	Searched bool // and that part of the chain which the host has skipped was searched for it
 
 	asked    moment    // when a caller last asked for it
 	deadline time.Time // zero while it is in doubt and nobody waits
@@ -166,6 +167,21 @@ func (open *openPayments) end(p *Payment, result Result) {
 	open.bytes -= p.Bytes
 	delete(open.byID, p.ID)
 	open.tell(p, result)
+}
+
+// Searched says that the host has searched the whole chain for the keys of these payments.
+func (m *Machine) Searched(payments []*Payment) {
+	for _, p := range payments {
+		if m.payments.byID[p.ID] != p {
+			continue
+		}
+		if result, known := m.host.Inherited(p); known {
+			m.Withdraw(p, result)
+		} else {
+			p.Searched = true
+		}
+	}
+	m.Unblocked()
 }
 
 // settleInherited answers the open payments that a catch-up found to be made already.

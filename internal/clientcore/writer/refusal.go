@@ -27,7 +27,7 @@ const disksFullFor = 3 * time.Second // after an operator said so
 // sure reports whether the writer knows that no other folder had paid p when it was last asked for.
 // With nobody waiting it cannot: the caller may have gone on to a standby.
 func (m *Machine) sure(p *Payment) bool {
-	return p.ID == "" || m.Writable() && len(p.waiters) > 0 && m.confirmedAt > p.asked && !m.mustExtend(p)
+	return p.ID == "" || m.Writable() && len(p.waiters) > 0 && m.confirmedAt > p.asked && !m.mustExtend(p) && m.host.Checked(p)
 }
 
 // mustExtend reports whether another folder's transition for p could still follow the head.

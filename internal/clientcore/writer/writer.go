@@ -43,6 +43,9 @@ type Host interface {
 	Recall(*Payment) (result Result, known bool)
 	// Inherited is Recall for the keys that a catch-up has found paid by other writers.
 	Inherited(*Payment) (result Result, known bool)
+	// Checked reports whether Inherited is sure to know the payment's key, if the chain has paid it.
+	// A host that has skipped a part of the chain must first search that, and then call Searched.
+	Checked(*Payment) bool
 
 	// MayPresume reports whether the chain may be a lone one, and the host can build on a head that may be stale.
 	MayPresume() bool

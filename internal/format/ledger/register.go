@@ -108,6 +108,9 @@ func ReturnedKey(number uint64, index uint16) string {
 	return appendOutput([]byte{returnedTable}, number, index)
 }
 
+// Lasting reports whether a record is written once and kept for ever, as those under a TagsKey or a ReturnedKey are.
+func Lasting(key string) bool { return key != "" && (key[0] == tagsTable || key[0] == returnedTable) }
+
 // Every HeldKey begins with HeldPrefix, and comes before HeldEnd.
 const (
 	HeldPrefix = string(heldTable)

@@ -19,7 +19,7 @@ var (
 // A breakage is a protocol with one rule taken out.
 type breakage struct {
 	name    string
-	catcher string // a test in package traps
+	catcher string // a test in package traps, or in that of the client after inClient
 	symptom string // that its failure must show, so that an accident does not pass for a catch
 	edits   []edit
 }
@@ -29,6 +29,17 @@ type edit struct{ file, old, new string }
 
 func broken(name, catcher, symptom string, edits ...edit) breakage {
 	return breakage{name, catcher, symptom, edits}
+}
+
+// inClient begins the name of a catcher for a rule of the client library, which the simulator does not run.
+const inClient = "client."
+
+// test returns the catcher's package, as a path from the simulator's, and its name.
+func (b breakage) test() (pkg, name string) {
+	if name, found := strings.CutPrefix(b.catcher, inClient); found {
+		return "../../client", name
+	}
+	return "traps", b.catcher
 }
 
 func must[T any](t *testing.T) func(T, error) T {
@@ -100,9 +111,10 @@ func TestEveryBreakIsCaught(t *testing.T) {
 	}
 	var catchers []string
 	for _, b := range breaks {
-		catchers = append(catchers, b.catcher)
+		_, name := b.test()
+		catchers = append(catchers, name)
 	}
-	control := exec.CommandContext(t.Context(), "go", "test", "-run=^("+strings.Join(catchers, "|")+")$", "../traps")
+	control := exec.CommandContext(t.Context(), "go", "test", "-run=^("+strings.Join(catchers, "|")+")$", "../traps", "../../../client")
 	if out, err := control.CombinedOutput(); err != nil {
 		t.Fatalf("a scenario fails with no break at all:\n%s", out)
 	}
@@ -110,7 +122,8 @@ func TestEveryBreakIsCaught(t *testing.T) {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
 			patch := overlay(t, b.patched(t))
-			if output, failed := run(t, patch, "traps", b.catcher); !failed {
+			pkg, name := b.test()
+			if output, failed := run(t, patch, pkg, name); !failed {
 				t.Errorf("%s passes", b.catcher)
 			} else if !strings.Contains(output, b.symptom) {
 				t.Errorf("%s fails, but not with %q:\n%s", b.catcher, b.symptom, output)

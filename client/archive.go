@@ -1,0 +1,169 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"strings"
+
+	"noterelay.example/noterelay/client/internal/archive"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A desk's writer now and then archives its chain, on side chains. It works from the committed chain alone,
+// so an archive is right whoever wrote it, and a writer that is fenced or killed half way spoils nothing.
+//
+// An archive is due once the transitions after the last one weigh twice its live records.
+// That bounds both what a takeover reads, and what archives add to the operators' disks.
+const (
+	leastTail    = 64 << 20
+	headerWeight = 1 << 10 // reading a transition takes as long as this many more bytes of its change
+)
+
+func weightOf(change []byte) uint64 { return uint64(len(change)) + headerWeight }
+
+func tailAfter(m *archive.Manifest) uint64 {
+	return max(leastTail, 2*m.Records.Pages*archive.RecordPageBytes)
+}
+
+var errNoPage = errors.New("a page of the chain's archive is missing")
+
+// A shelf is an archive.Shelf with a side chain for each page.
+type shelf struct {
+	client *Client
+	key    Key
+}
+
+func (s shelf) side(name string) Key { return keyed.SideKey(s.client.net, s.key, name) }
+
+// Put implements archive.Shelf. Nobody else has the name, so no other value can get there first.
+func (s shelf) Put(ctx context.Context, name string, page codec.Value) error {
+	_, err := s.client.appendSide(ctx, s.side(name), &Header{}, page)
+	return err
+}
+
+// Get implements archive.Shelf.
+func (s shelf) Get(ctx context.Context, name string, page codec.Value) error {
+	header, err := s.client.readSide(ctx, s.side(name), page)
+	if err == nil && header.Number == 0 {
+		return errNoPage
+	}
+	return err
+}
+
+// manifests is the name of the side chain that lists the archives.
+const manifests = "archives"
+
+// latest returns the last archive, and its header on the side chain.
+func (s shelf) latest(ctx context.Context) (*archive.Manifest, *Header, error) {
+	m := new(archive.Manifest)
+	header, err := s.client.readSide(ctx, s.side(manifests), m)
+	return m, header, err
+}
+
+// hashOf returns a lasting record's hash in the index, given its key in the store.
+// It is secret, so that whoever chooses ids cannot crowd one page.
+func (s shelf) hashOf(storeKey string) uint64 {
+	seed := s.key.Seed()
+	digest := s.client.net.Digest("archive index", func(c *codec.Coder) {
+		c.Fixed(seed[:])
+		c.Text(&storeKey, len(storeKey))
+	})
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// lasting reports whether a key of the store is of a record that is written once, and kept for ever.
+func lasting(storeKey string) bool {
+	key, inRegister := strings.CutPrefix(storeKey, recordPrefix)
+	return !inRegister || ledger.Lasting(key)
+}
+
+// readTail reads the transitions after an archive, until they have a weight or the chain ends.
+func (s shelf) readTail(ctx context.Context, after, enough uint64) (tail *archive.Tail, weight uint64, err error) {
+	tail = &archive.Tail{Number: after, Records: map[string][]byte{}}
+	for page, err := range s.client.walk(ctx, s.key, wire.ReadChain{Partition: s.key.Address(), From: after + 1, Changes: true}, 0) {
+		if err != nil {
+			return nil, 0, err
+		}
+		for i, change := range page.Changes {
+			var l legacy
+			if err := l.addChange(s.client.net, s.key, &page.Stretch.Headers[i], change); err != nil {
+				return nil, 0, err
+			}
+			s.extend(tail, &l)
+			weight += l.weight
+		}
+		if weight >= enough {
+			break
+		}
+	}
+	return tail, weight, nil
+}
+
+// extend adds the legacy of one transition to a tail.
+func (s shelf) extend(tail *archive.Tail, l *legacy) {
+	tail.Number = l.to
+	for _, e := range l.entries {
+		if lasting(e.Key) {
+			tail.Lasting = append(tail.Lasting, archive.Entry{Hash: s.hashOf(e.Key), Number: l.to})
+		} else {
+			tail.Records[e.Key[len(recordPrefix):]] = append([]byte(nil), e.Value...) // or it would keep its whole change in memory
+		}
+	}
+}
+
+// publish writes the archive that follows from a tail. It is listed last, and only if no rival's was first.
+func (s shelf) publish(ctx context.Context, last *archive.Manifest, listed *Header, tail *archive.Tail) error {
+	next, err := last.Next(ctx, s, tail)
+	if err == nil {
+		_, err = s.client.appendSide(ctx, s.side(manifests), listed, next)
+	}
+	return err
+}
+
+// archiveDue writes all the archives that are due, given a guess at the weight after the last one.
+// It returns a better guess, and the weight at which the next is due.
+func (s shelf) archiveDue(ctx context.Context, guess uint64) (weight, due uint64, err error) {
+	for first := true; ; first = false {
+		last, listed, err := s.latest(ctx)
+		due = tailAfter(last)
+		if err != nil || first && guess < due {
+			return guess, due, err
+		}
+		tail, weight, err := s.readTail(ctx, last.Number, due)
+		if err != nil || weight < due {
+			return weight, due, err
+		}
+		if err := s.publish(ctx, last, listed, tail); err != nil {
+			return 0, 0, err
+		}
+	}
+}
+
+// archiving is the loop's state of a writer's archives.
+type archiving struct {
+	due     uint64 // the weight at which to look again
+	running bool
+}
+
+// archiveIfDue follows each commit.
+func (w *Writer) archiveIfDue() {
+	a, before := &w.archiving, w.book.unarchived.Load()
+	if a.running || before < max(a.due, leastTail) || w.account.Load() == nil {
+		return
+	}
+	a.running = true
+	go func() {
+		weight, due, err := w.shelf().archiveDue(w.life, before)
+		if err != nil { // a takeover only has more to read until the next try
+			weight, due = before, before+leastTail/4
+		}
+		w.book.unarchived.Add(weight - before) // which keeps what has committed meanwhile
+		w.post(func() { w.archiving = archiving{due: due} })
+	}()
+}
+
+func (w *Writer) shelf() shelf { return shelf{w.client, w.key} }

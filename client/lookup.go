@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"noterelay.example/noterelay/client/internal/archive"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// While the store has a gap, a missing record proves nothing. So a payment is neither made nor refused,
+// and a return is not judged, until the archive's index has been searched for the records that they depend on.
+
+// lookUp makes sure that the store has these lasting records, if the chain does. It runs outside the loop.
+func (w *Writer) lookUp(ctx context.Context, storeKeys ...string) error {
+	filled, end := w.book.gap.bounds()
+	if filled == end || len(storeKeys) == 0 {
+		return nil
+	}
+	finder, err := w.finder(ctx, end)
+	if err != nil {
+		return err
+	}
+	if finder == nil {
+		return w.fillGap(ctx, auditReaders, func(uint64) { w.post(w.core.Advanced) })
+	}
+	hashes := make([]uint64, len(storeKeys))
+	for i, key := range storeKeys {
+		hashes[i] = w.shelf().hashOf(key)
+	}
+	numbers, err := finder.Find(ctx, hashes)
+	for _, number := range numbers {
+		if err == nil && filled < number && number <= end {
+			filled, err = w.fetchLasting(ctx, number, end)
+		}
+	}
+	return err
+}
+
+// finder returns one that covers the gap, or nil. A key that has replaced another cannot read the other's archives.
+func (w *Writer) finder(ctx context.Context, end uint64) (*archive.Finder, error) {
+	g := &w.book.gap
+	g.mu.Lock()
+	finder := g.finder
+	g.mu.Unlock()
+	if finder != nil {
+		return finder, nil
+	}
+	m, _, err := w.shelf().latest(ctx)
+	if err != nil || m.Number < end {
+		return nil, err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.finder = archive.NewFinder(w.shelf(), m)
+	return g.finder, nil
+}
+
+// fetchLasting stores the lasting records of one page of the chain, and returns the last transition that it has.
+func (w *Writer) fetchLasting(ctx context.Context, from, end uint64) (last uint64, err error) {
+	page, err := w.client.readChain(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: from, Changes: true}, from)
+	if err != nil {
+		return 0, err
+	}
+	l := legacy{onlyLasting: true}
+	if err := l.add(w.client.net, w.key, page, end); err != nil {
+		return 0, err
+	}
+	return l.to, w.book.store.Apply(l.entries)
+}
+
+// lookUpReturned is lookUp for what it takes to judge the returns among some notes.
+func (w *Writer) lookUpReturned(ctx context.Context, notes []Incoming) error {
+	var keys []string
+	for i := range notes {
+		if origin := notes[i].Returns; origin != nil && origin.Partition == w.key.Address() {
+			keys = append(keys, recordPrefix+ledger.TagsKey(origin.Number), recordPrefix+ledger.ReturnedKey(origin.Number, origin.Index))
+		}
+	}
+	return w.lookUp(ctx, keys...)
+}
+
+// Checked implements writer.Host.
+func (w host) Checked(p *writer.Payment) bool {
+	return p.ID == "" || p.Searched || !w.book.gap.opened.Load()
+}
+
+// checkQueued starts to look up the ids of the first payments that wait for that.
+// After an outage the next draft does so again, until the payments are out of time.
+func (w *Writer) checkQueued() {
+	if w.checking || !w.book.gap.opened.Load() {
+		return
+	}
+	queued := w.core.Queued()
+	payments := slices.DeleteFunc(slices.Clone(queued[:min(len(queued), format.MaxOutputs)]), host{w}.Checked)
+	keys := make([]string, len(payments))
+	for i, p := range payments {
+		keys[i] = payoutStoreKey(w.client.net, p.ID)
+	}
+	w.checking = len(keys) > 0
+	if w.checking {
+		go func() {
+			err := w.lookUp(w.life, keys...)
+			host{w}.Later(func() { w.endCheck(payments, err) })
+		}()
+	}
+}
+
+func (w *Writer) endCheck(payments []*writer.Payment, err error) {
+	w.checking = false
+	switch {
+	case err == nil:
+		w.core.Searched(payments)
+	case !passing(err):
+		w.core.Stop(err)
+	}
+}

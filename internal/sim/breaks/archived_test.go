@@ -1,0 +1,14 @@
+package breaks
+
+var archived = []breakage{
+	broken("an id is paid before the archive is searched", inClient+"TestAnIDInTheArchivePaysOnce", "paid twice",
+		edit{"clientcore/writer/build.go", "!m.host.Checked(p)", "false"}),
+	broken("a folder forgets its gap", inClient+"TestAnIDInTheArchivePaysOnce", "paid twice",
+		edit{"../client/skip.go", "putGap(0, number), ", ""}),
+	broken("an id is refused before the archive is searched", inClient+"TestAnIDIsInDoubtWhileTheArchiveCannotBeSearched", "want in_doubt",
+		edit{"clientcore/writer/refusal.go", " && m.host.Checked(p)", ""}),
+	broken("a return is judged without its archived tag", inClient+"TestAReturnOfAnArchivedPaymentIsCreditedOnce", "misjudged",
+		edit{"../client/lookup.go", "recordPrefix+ledger.TagsKey(origin.Number), ", ""}),
+	broken("a return is judged without the archived ones", inClient+"TestAReturnOfAnArchivedPaymentIsCreditedOnce", "misjudged",
+		edit{"../client/lookup.go", ", recordPrefix+ledger.ReturnedKey(origin.Number, origin.Index)", ""}),
+}
