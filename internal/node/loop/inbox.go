@@ -29,7 +29,7 @@ func (l *Loop) Do(ctx context.Context, do func(*protocol.Core)) bool {
 		do(core)
 		close(done)
 	})
-	l.wake.Raise()
+	machine{l}.Wake()
 	select {
 	case <-done:
 		return true
