@@ -8,7 +8,6 @@ import (
 
 	"noterelay.example/noterelay/internal/node/heap"
 	"noterelay.example/noterelay/internal/store"
-	"noterelay.example/noterelay/internal/thread"
 )
 
 const (
@@ -29,7 +28,6 @@ func (cfg Config) forStore() store.Budget {
 
 // TakeMemory sizes the heap of a process that runs this one node, until ctx ends.
 func (cfg Config) TakeMemory(ctx context.Context) {
-	thread.Start()
 	debug.SetMemoryLimit(cfg.heapCeiling())
 	if cfg.SharesMachine {
 		debug.SetGCPercent(sharedGrowth)

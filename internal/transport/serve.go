@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,7 +16,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
-	"noterelay.example/noterelay/internal/thread"
 )
 
 const (
@@ -59,7 +59,7 @@ func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, room Ro
 		<-ctx.Done()
 		_ = l.Close()
 	})
-	pace := rate.NewLimiter(rate.Limit(handshakesPerCore*thread.Cores), handshakeBurst)
+	pace := rate.NewLimiter(rate.Limit(handshakesPerCore*runtime.GOMAXPROCS(0)), handshakeBurst)
 	for {
 		raw, err := l.Accept()
 		switch {
@@ -104,7 +104,7 @@ func newServer(self ed25519.PrivateKey, room Room, handle func(*Conn)) (*server,
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
-		computing: make(turns, min(max(thread.Cores/4, 1), mostComputing)),
+		computing: make(turns, min(max(runtime.GOMAXPROCS(0)/4, 1), mostComputing)),
 		opening:   lobby{size: room.Handshakes},
 	}, nil
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/thread"
 )
 
 // quietTicks is how many must pass between frames, before a worker stops looking for itself.
@@ -41,9 +40,6 @@ type Handler interface {
 type Worker struct {
 	// Now is when the worker last woke.
 	Now time.Time
-	// Turn is a trial.
-	Turn  func() time.Duration
-	alarm *thread.Bell
 
 	keyed, anonymous *poll // peers' sockets must not queue behind thousands of clients'
 	bell             *bell
@@ -77,7 +73,7 @@ func NewWorkers(count int) (workers []*Worker, err error) {
 func newWorker() (*Worker, error) {
 	keyed, keyedErr := newPoll()
 	anonymous, anonymousErr := newPoll()
-	w := &Worker{alarm: thread.NewBell(), keyed: keyed, anonymous: anonymous, wake: pause.NewSignal(), lines: map[int32]*line{}}
+	w := &Worker{keyed: keyed, anonymous: anonymous, wake: pause.NewSignal(), lines: map[int32]*line{}}
 	err := errors.Join(keyedErr, anonymousErr)
 	if err == nil {
 		w.bell, err = newBell(keyed, anonymous)
@@ -98,13 +94,7 @@ func (w *Worker) closePolls() {
 func (w *Worker) Unsent() int64 { return w.unsent.Load() }
 
 // Wake has the worker call its work soon.
-func (w *Worker) Wake() {
-	if thread.Inline {
-		w.alarm.Raise()
-	} else {
-		w.wake.Raise()
-	}
-}
+func (w *Worker) Wake() { w.wake.Raise() }
 
 // Post has the worker's goroutine call do, and reports whether it will.
 func (w *Worker) Post(do func()) bool {
@@ -165,10 +155,6 @@ func (w *Worker) add(l *line) {
 // after a tick for as long as that reports work left. It asks for the tick's length each time.
 func (w *Worker) Run(ctx context.Context, tick func() time.Duration, work func() (left bool)) {
 	defer w.stop()
-	if thread.Inline {
-		w.runInline(ctx, tick, work)
-		return
-	}
 	go w.bell.listen(func() {
 		w.rung.Store(true)
 		w.Wake()
@@ -207,40 +193,6 @@ func (w *Worker) Run(ctx context.Context, tick func() time.Duration, work func()
 			}
 		case left:
 			timer.Reset(tick())
-		}
-	}
-}
-
-func (w *Worker) runInline(ctx context.Context, tick func() time.Duration, work func() (left bool)) {
-	thread.Hot()
-	thread.Pin()
-	defer context.AfterFunc(ctx, w.Wake)()
-	var passed, next time.Time
-	var wait time.Duration
-	for looking := false; ctx.Err() == nil; {
-		if looking {
-			w.alarm.Wait(wait)
-		} else {
-			looking = w.alarm.Wait(wait, w.keyed.fd, w.anonymous.fd)
-		}
-		w.Now = time.Now()
-		w.runPosted()
-		left := work()
-		if (looking || len(w.waiting) > 0) && !w.Now.Before(next) {
-			found, more := w.pass()
-			left = work()
-			length := tick()
-			looking = more || found && w.Now.Sub(passed) < quietTicks*length
-			passed, next = w.Now, w.Now.Add(length)
-			if more {
-				next = w.Now
-			}
-		}
-		wait = w.Turn()
-		if looking || len(w.waiting) > 0 {
-			wait = min(wait, time.Until(next))
-		} else if left {
-			wait = min(wait, tick())
 		}
 	}
 }

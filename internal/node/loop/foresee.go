@@ -1,11 +1,12 @@
 package loop
 
 import (
+	"runtime"
+
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/kv"
-	"noterelay.example/noterelay/internal/thread"
 )
 
 // spareCores is how many a node needs before it pays to read the store ahead of the loop. With fewer, the CPU is the limit and not the loop.
@@ -13,7 +14,7 @@ const spareCores = 4
 
 // foresee has the calling goroutine make the store's slow reads.
 func (l *Loop) foresee(read func(*host.Foresight)) {
-	if thread.Cores >= spareCores {
+	if runtime.GOMAXPROCS(0) >= spareCores {
 		l.disk.Store.Foresee(func(r kv.Reader) { read(&host.Foresight{Net: l.core.Network(), Reader: r}) })
 	}
 }

@@ -29,7 +29,7 @@ func (l *Loop) Do(ctx context.Context, do func(*protocol.Core)) bool {
 		do(core)
 		close(done)
 	})
-	machine{l}.Wake()
+	l.wake.Raise()
 	select {
 	case <-done:
 		return true

@@ -5,8 +5,6 @@ package loop
 import (
 	"context"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -17,7 +15,6 @@ import (
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/store"
-	"noterelay.example/noterelay/internal/thread"
 )
 
 // A Loop drives the protocol on one open disk.
@@ -33,12 +30,6 @@ type Loop struct {
 	wake   pause.Signal
 	ticker ticker
 
-	mu             sync.Mutex
-	woken, running atomic.Bool
-	next           atomic.Int64
-	last           atomic.Pointer[Helper]
-	syncBell       *thread.Bell
-
 	rounds chan closedRound // to the syncer
 	failed chan error       // from it; closed once it has ended
 }
@@ -50,7 +41,7 @@ type closedRound struct {
 
 // New starts the protocol from what the disk holds.
 func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
-	l := &Loop{disk: d, meter: m, syncBell: thread.NewBell(), wake: pause.NewSignal()}
+	l := &Loop{disk: d, meter: m, wake: pause.NewSignal()}
 	err := disk.Guard(func() (err error) {
 		cfg.WriteCounter, err = d.LastStamp()
 		if err == nil {
@@ -77,50 +68,10 @@ func (l *Loop) Run(ctx context.Context, post func(host.Mail)) error {
 	go l.syncRounds()
 	defer func() {
 		close(l.rounds)
-		l.syncBell.Raise()
 		for range l.failed { // the store must not close under a sync
 		}
 	}()
-	if thread.Inline {
-		l.running.Store(true)
-		machine{l}.Wake()
-		<-ctx.Done()
-		l.mu.Lock()
-		return nil
-	}
 	return disk.Guard(func() error { return l.takeTurns(ctx) })
-}
-
-type Helper struct{ Wake func() }
-
-func (l *Loop) Claim(h *Helper, b *turn.Batch) {
-	if !b.Empty() {
-		l.last.Store(h)
-	}
-}
-
-func (l *Loop) Help(h *Helper) time.Duration {
-	if !l.running.Load() {
-		return time.Millisecond
-	}
-	began := time.Since(l.began)
-	if l.woken.Load() || int64(began) >= l.next.Load() {
-		if !l.mu.TryLock() {
-			return time.Hour
-		}
-		l.last.Store(h)
-		l.woken.Store(false)
-		l.Feed()
-		l.next.Store(int64(l.Finish()))
-		l.meter.Turned(time.Since(l.began) - began)
-		l.mu.Unlock()
-	} else if l.last.Load() != h && l.last.Load() != nil {
-		return time.Hour
-	}
-	if l.woken.Load() {
-		return 0
-	}
-	return time.Duration(l.next.Load()) - time.Since(l.began)
 }
 
 func (l *Loop) takeTurns(ctx context.Context) error {
@@ -147,23 +98,7 @@ func (l *Loop) takeTurns(ctx context.Context) error {
 // syncRounds makes each round durable, and only then sends its mail.
 func (l *Loop) syncRounds() {
 	defer close(l.failed)
-	thread.Hot()
-	for {
-		var round closedRound
-		var ok bool
-		if thread.Inline {
-			select {
-			case round, ok = <-l.rounds:
-			default:
-				l.syncBell.Wait(time.Hour)
-				continue
-			}
-		} else {
-			round, ok = <-l.rounds
-		}
-		if !ok {
-			return
-		}
+	for round := range l.rounds {
 		if round.Wrote {
 			began := time.Now()
 			err := l.disk.Save(round.writes, round.Stamp)
@@ -181,17 +116,8 @@ func (l *Loop) syncRounds() {
 // machine implements turn.Machine.
 type machine struct{ *Loop }
 
-func (m machine) Now() time.Duration { return time.Since(m.began) }
-func (m machine) Wake() {
-	if !thread.Inline {
-		m.wake.Raise()
-		return
-	}
-	m.woken.Store(true)
-	if h := m.last.Load(); h != nil {
-		h.Wake()
-	}
-}
+func (m machine) Now() time.Duration          { return time.Since(m.began) }
+func (m machine) Wake()                       { m.wake.Raise() }
 func (m machine) Send(mail host.Mail)         { m.post(mail) }
 func (m machine) TookMail(e *wire.Envelope)   { m.ticker.countAwaited(e) }
 func (m machine) TookCalls(calls []wire.Call) { m.ticker.awaited.Add(int64(len(calls))) }
@@ -202,5 +128,4 @@ func (m machine) Save(round host.Round) {
 		closed.writes = m.disk.Store.Seal()
 	}
 	m.rounds <- closed
-	m.syncBell.Raise()
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/thread"
 )
 
 // Waking, syncing, signing and writing to a socket cost the same for one note as for fifty. So a node lets its
@@ -77,7 +76,7 @@ func (l *Loop) FitTick(nodes int, cores float64) {
 		return
 	}
 	t.looked = time.Now()
-	s.nodes, s.busy = nodes, cores/float64(thread.Cores)
+	s.nodes, s.busy = nodes, cores/float64(runtime.GOMAXPROCS(0))
 	s.awaited += (float64(t.awaited.Swap(0))/since.Seconds() - s.awaited) / 4
 	if times := t.sampleThread(); times.ran > 0 {
 		s.crowding += (float64(times.waited)/float64(times.ran) - s.crowding) / 4

@@ -2,15 +2,14 @@ package serve
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admit"
-	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/turn"
-	"noterelay.example/noterelay/internal/thread"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -19,7 +18,7 @@ const mostStations = 8
 // Stations is how many workers a node has: one for each core. They are idle more often than not,
 // so on a small machine the loop shares their cores, and from four cores on it gets one of its own.
 func Stations() int {
-	cores := thread.Cores
+	cores := runtime.GOMAXPROCS(0)
 	if cores >= 4 {
 		cores--
 	}
@@ -33,7 +32,6 @@ type station struct {
 	*transport.Worker
 	server *Server
 	life   context.Context
-	helper *loop.Helper
 
 	clients   map[uint64]*client
 	intake    turn.Intake[request]
@@ -54,8 +52,6 @@ func (s *Server) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	for _, st := range s.stations {
 		st.life = ctx
-		st.helper = &loop.Helper{Wake: st.Wake}
-		st.Turn = func() time.Duration { return s.Loop.Help(st.helper) }
 		workers.Go(func() { st.Run(ctx, s.Loop.Tick, st.work) })
 	}
 	workers.Wait()
@@ -71,7 +67,6 @@ func (st *station) work() (left bool) {
 		st.server.Meter.Granted(st.intake.Queue.Grant(st.clock(), new(admit.Tab)))
 	}
 	st.intake.AdmitWaiting(st.clock())
-	st.server.Loop.Claim(st.helper, &st.intake.Batch)
 	st.server.Loop.Deliver(&st.intake.Batch)
 	st.intake.RefuseOverdue(st.clock())
 	st.takeAnswers()

@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/thread"
 )
 
 // A node forwards whatever it is asked, and redirects the clients that would be better served elsewhere.
@@ -124,7 +124,7 @@ func (s *Server) load() (b *load, senders []*client) {
 			senders = append(senders, client)
 		}
 	}
-	return &load{s.Cluster.Millicores(), uint32(thread.Cores), uint32(len(senders)), !leaving && !s.Stopping()}, senders
+	return &load{s.Cluster.Millicores(), uint32(runtime.GOMAXPROCS(0)), uint32(len(senders)), !leaving && !s.Stopping()}, senders
 }
 
 // AnswerLoad tells a sibling how much this node has to do.

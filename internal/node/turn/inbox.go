@@ -99,8 +99,6 @@ func (t *Turns) Receive(batch *Batch, link *Link, from wire.NodeID, e *wire.Enve
 	batch.mail = append(batch.mail, letter{from, e, link, bytes})
 }
 
-func (b *Batch) Empty() bool { return len(b.mail)+len(b.Calls) == 0 }
-
 // Lose adds to a batch the news that a peer's connection has ended.
 func (b *Batch) Lose(from wire.NodeID) { b.mail = append(b.mail, letter{from: from}) }
 
