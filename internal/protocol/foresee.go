@@ -20,6 +20,10 @@ func Foresee(f *host.Foresight, key *format.Address, body codec.Value) {
 		for _, t := range m.Entries {
 			foreseeTransition(f, t)
 		}
+	case *wire.Commit:
+		for _, t := range m.Entries {
+			foreseeTransition(f, t)
+		}
 	case *wire.Fetch:
 		if key != nil && m.Cursor.Session == 0 { // a later page is mostly a desk's, whose notes are in memory
 			f.Touch(f.Key(host.TableChain, *key))

@@ -52,6 +52,10 @@ func (c *Core) weigh(body codec.Value) {
 		for _, t := range m.Entries {
 			c.weighTransition(t)
 		}
+	case *wire.Commit:
+		for _, t := range m.Entries {
+			c.weighTransition(t)
+		}
 	}
 }
 

@@ -192,18 +192,27 @@ func (m *Vote) Check(net *format.Network) error { return m.Attestation.Verify(ne
 type Commit struct {
 	format.Certificate
 	Delivered []uint64 // transitions up to it whose outputs are all saved in their mailboxes
+	Claim     format.Claim
+	Entries   []*format.Transition // that end at it, for a replica that was not asked to vote
 }
 
 // Code implements codec.Value.
 func (m *Commit) Code(c *codec.Coder) {
 	m.Certificate.Code(c)
 	codec.Uints(c, &m.Delivered, MaxTail)
+	m.Claim.Code(c)
+	codeTransitions(c, &m.Entries, MaxTail)
 }
 
 func (m *Commit) subject(*format.Network) [32]byte { return m.Partition }
 
-// Check checks the certificate.
-func (m *Commit) Check(net *format.Network) error { return m.Verify(net) }
+// Check checks the certificate, and the entries against it.
+func (m *Commit) Check(net *format.Network) error {
+	if err := m.Verify(net); err != nil {
+		return err
+	}
+	return checkLinks(net, m.Entries, &m.Ballot, (*format.Transition).CheckCommitted)
+}
 
 // AskTip asks for a Tip.
 type AskTip struct {

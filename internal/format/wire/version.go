@@ -8,7 +8,7 @@ const (
 	// ClientVersion rises when a client must understand something new, on the wire or inside a note.
 	ClientVersion = 2
 	// PeerVersion rises with every release that changes a message between nodes. Nodes talk only to their own version.
-	PeerVersion = 2
+	PeerVersion = 3
 )
 
 // oldestWriter is the first version of client that can read every note, and every chain, that it may meet.

@@ -63,9 +63,10 @@ func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address
 		cs.h.ReplyNow(caller, problem)
 		return
 	}
-	if len(c.tail)+len(c.queue)+len(c.waiters) == 0 {
+	if !c.hasWork() {
 		c.moved()
 	}
+	c.chooseSpares(q)
 	c.queue, c.callBytes, cs.allCallBytes = append(c.queue, q), c.callBytes+q.bytes, cs.allCallBytes+q.bytes
 	c.wake()
 	c.resume()

@@ -26,7 +26,8 @@ type news struct {
 func (c *chain) announceSoon() {
 	n := &c.news
 	n.untold = c.committed() > 0
-	if c.h.Now >= n.quietUntil || n.told < n.awaited || n.cost >= waypointCost || n.cost == 0 {
+	paying := c.spares.entry != nil && len(c.spares.entry.Outputs) > 0 // one message will tell of the delivery too
+	if c.h.Now >= n.quietUntil && !paying || n.told < n.awaited || n.cost >= waypointCost || n.cost == 0 {
 		c.announce()
 	}
 }
@@ -38,7 +39,14 @@ func (c *chain) announce() {
 		return
 	}
 	keepsUp := func(operator uint8) bool { return c.h.Others(operator) && c.h.KeepsUp(c.h.Home(operator, c.shard.ID)) }
-	c.h.Broadcast(c.shard, keepsUp, &wire.Commit{Certificate: c.Certificate, Delivered: n.delivered})
+	m := &wire.Commit{Certificate: c.Certificate, Delivered: n.delivered, Claim: c.Claim}
+	if c.spares.entry == nil {
+		c.h.Broadcast(c.shard, keepsUp, m)
+	} else {
+		c.h.Broadcast(c.shard, func(operator uint8) bool { return c.spares.lack(operator) && keepsUp(operator) }, m)
+		c.h.Broadcast(c.shard, func(operator uint8) bool { return c.spares.has(operator) && keepsUp(operator) }, c.forSpares(m))
+		c.spares = spares{}
+	}
 	if n.cost > 0 {
 		n.quietUntil = c.h.Now + tickEvery
 	}
@@ -56,6 +64,9 @@ func (cs *Chains) TellDelivered(s *host.Replica, m *wire.Delivered) {
 	if c := cs.loaded[m.Partition]; c != nil && c.news.untold {
 		if len(m.Waiting) == 0 && len(c.news.delivered) < wire.MaxTail {
 			c.news.delivered = append(c.news.delivered, m.Number)
+			if c.spares.entry != nil {
+				c.announce()
+			}
 			return
 		}
 		c.announce()
@@ -66,6 +77,7 @@ func (cs *Chains) TellDelivered(s *host.Replica, m *wire.Delivered) {
 // OnCertificate takes a certificate, or fetches the entries that it lacks for it.
 func (cs *Chains) OnCertificate(from host.Source, m *wire.Commit) {
 	c := cs.get(from.Shard, m.Partition)
+	c.claim(m.Claim)
 	for _, number := range m.Delivered {
 		if number <= c.committed() {
 			cs.outputs.AllDelivered(c.name, number)
@@ -73,7 +85,7 @@ func (cs *Chains) OnCertificate(from host.Source, m *wire.Commit) {
 			c.entry(number).delivered = true
 		}
 	}
-	if !c.learn(&m.Certificate, nil) {
+	if !c.learn(&m.Certificate, m.Entries) {
 		cs.Want(from.Shard, from.NodeID, &wire.Summary{Tail: m.Ballot, Committed: m.Number})
 	}
 }

@@ -7,6 +7,7 @@
 //	follow.go  promises, votes, and merging a peer's state
 //	lead.go    a term's owner
 //	resume.go  going on in its last term, after a rest
+//	spares.go  asking only a majority to vote for a wallet's write
 //	announce.go telling the other replicas what has committed
 //	admit.go   the writer's calls
 //	custody.go which key may make them
@@ -144,6 +145,7 @@ type chain struct {
 
 	lead     *lead
 	news     news
+	spares   spares
 	queue    []*call // the writer's calls that are not admitted yet, in order
 	gated    bool    // the first of them waits for something that will resume the queue
 	waiters  []*call // those admitted
@@ -351,8 +353,11 @@ func (c *chain) tick() (again bool) {
 		c.stepDown()
 	} else {
 		c.resume()
+		c.askSparesIfLate()
 		c.nudge()
 	}
-	c.ticking = !c.gone && len(c.tail)+len(c.queue)+len(c.waiters) > 0
+	c.ticking = !c.gone && c.hasWork()
 	return c.ticking
 }
+
+func (c *chain) hasWork() bool { return len(c.tail)+len(c.queue)+len(c.waiters) > 0 }

@@ -72,7 +72,7 @@ func (c *chain) openTerm() {
 	c.lead = &lead{term: format.Term{Counter: c.Promise.Counter + 1, Operator: c.h.Self.Operator, Nonce: c.nonce()}}
 	c.promise(c.lead.term)
 	c.moved()
-	c.h.Ask(c.shard, host.All, c.prepare())
+	c.h.Ask(c.shard, c.spares.lack, c.prepare())
 }
 
 func (c *chain) prepare() *wire.Prepare { return &wire.Prepare{AskChain: *c.ask(), Term: c.lead.term} }
@@ -127,7 +127,7 @@ func (c *chain) propose() {
 	m := c.accept(c.lead.proposed)
 	c.lead.proposed, c.lead.unsent = c.Tail.Number, false
 	if c.shard.Current() {
-		c.h.AskAhead(c.shard, m)
+		c.h.AskSomeAhead(c.shard, c.spares.lack, m)
 		// Its own vote waits for this round, like any other mail.
 		c.OnAccept(host.Source{NodeID: c.h.Self, Shard: c.shard, Epochs: c.shard.Epochs()}, m)
 	}
@@ -155,6 +155,7 @@ func (cs *Chains) OnVote(from host.Source, m *wire.Vote) {
 				return
 			}
 			maps.DeleteFunc(l.votes, func(number uint64, _ *host.Tally[format.Attestation]) bool { return number <= m.Number })
+			c.withhold(m.Number)
 			c.learn(&format.Certificate{Ballot: m.Ballot, Proof: proof}, nil)
 			c.announceSoon()
 			c.resume()
@@ -171,6 +172,7 @@ func (c *chain) stepDown() {
 		return
 	}
 	c.lead = nil
+	c.askSpares()
 	for _, w := range c.waiters {
 		c.h.ReplyNow(c.end(w), inDoubt())
 	}
@@ -183,7 +185,7 @@ func (c *chain) stepDown() {
 // nudge acts on a log that has stood still with work unfinished.
 func (c *chain) nudge() {
 	switch still := c.h.Now - c.progress; {
-	case len(c.tail)+len(c.waiters)+len(c.queue) == 0 || still < c.patience:
+	case !c.hasWork() || still < c.patience:
 	case c.lead != nil:
 		sent := c.progress
 		c.progress, c.patience = c.h.Now, min(2*c.patience, maxPatience)

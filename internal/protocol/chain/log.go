@@ -207,13 +207,26 @@ func (c *chain) learn(cert *format.Certificate, entries []*format.Transition) bo
 	}
 	for _, t := range entries {
 		c.spentSet().Restore(t.Consumed, t.Number)
-		c.push(&entry{Transition: t})
+		c.push(c.certified(t))
 	}
 	if newer {
 		c.enter(cert.Term)
 	}
 	c.commit(cert)
 	return true
+}
+
+// certified returns the entry of a transition that others have checked. If its
+// sources lead to its notes, the commit can delete those without a sweep.
+func (c *chain) certified(t *format.Transition) *entry {
+	e := &entry{Transition: t}
+	if len(t.Sources) == 0 || keeps(t) {
+		return e
+	}
+	if _, unknown := c.locate(e); len(unknown) > 0 {
+		e.whole, e.part = nil, nil
+	}
+	return e
 }
 
 func (c *chain) commit(cert *format.Certificate) {

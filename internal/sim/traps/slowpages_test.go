@@ -17,6 +17,7 @@ func TestAReplicaIsNotSentTheTransitionThatItHolds(t *testing.T) {
 			s.Converge()
 			rule, next := s.Hold(lost), w.Next(nil, s.Writer().Address)
 			w.Submit(n[0], next)
+			w.Submit(n[0], next) // a repeat goes to the spares too
 			s.stored(next, n...)
 			pages, copies := 0, 0
 			s.watch(func(p sim.Packet) {
