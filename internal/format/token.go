@@ -138,12 +138,14 @@ func (x *Challenge) Code(c *codec.Coder) {
 	x.Nonce.Code(c)
 }
 
+func (x *Challenge) digest(net *Network) Hash { return net.Digest("login", x.Code) }
+
 // Answer returns key's credential for the challenge's connection.
 func (x *Challenge) Answer(net *Network, key Key) *Credential {
-	return &Credential{key.Address(), net.Sign(key.Signer(), net.Digest("login", x.Code)), key.Custody()}
+	return &Credential{key.Address(), net.Sign(key.Signer(), x.digest(net)), key.Custody()}
 }
 
 // Accepts reports whether k answers the challenge.
 func (x *Challenge) Accepts(net *Network, k *Credential) bool {
-	return k.Custody.Signed(net, k.Address, net.Digest("login", x.Code), k.Signature)
+	return k.Custody.Signed(net, k.Address, x.digest(net), k.Signature)
 }

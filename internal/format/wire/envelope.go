@@ -164,7 +164,9 @@ func (m *Message) Code(c *codec.Coder) {
 
 // Check runs the checks that need no state on an envelope from an operator's node.
 func (e *Envelope) Check(net *format.Network, from uint8) error {
-	format.CheckSigners(net, proposed(e.Messages))
+	var signatures format.Signatures
+	e.AddSignatures(net, &signatures)
+	signatures.Check(net)
 	for i := range e.Messages {
 		if err := e.Messages[i].check(net, from); err != nil {
 			return err

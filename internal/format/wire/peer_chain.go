@@ -158,14 +158,15 @@ func (m *Accept) Check(net *format.Network) error {
 	return checkLinks(net, m.Entries, &m.Ballot, (*format.Transition).Check)
 }
 
-// proposed returns the entries of all the Accepts among some messages.
-func proposed(messages []Message) (entries []*format.Transition) {
-	for i := range messages {
-		if m, ok := messages[i].Body.(*Accept); ok {
-			entries = append(entries, m.Entries...)
+// AddSignatures adds those of the entries in all an envelope's Accepts.
+func (e *Envelope) AddSignatures(net *format.Network, to *format.Signatures) {
+	for i := range e.Messages {
+		if m, ok := e.Messages[i].Body.(*Accept); ok {
+			for _, t := range m.Entries {
+				to.AddTransition(net, t)
+			}
 		}
 	}
-	return entries
 }
 
 // A Vote answers an Accept.

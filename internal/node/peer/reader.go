@@ -15,6 +15,7 @@ import (
 type reader struct {
 	peers  *Peers
 	batch  *turn.Batch
+	checks *turn.Checks
 	conn   *transport.Conn
 	from   wire.NodeID
 	tenure *format.Tenure
@@ -26,8 +27,8 @@ type reader struct {
 
 // Serve has a worker read the connection of a peer that has proved who it is, into that worker's
 // batch, until the connection ends or the peer's key is replaced. It returns what the peer did wrong, if anything.
-func (p *Peers) Serve(w *transport.Worker, batch *turn.Batch, conn *transport.Conn, hello *wire.Peer, tenure *format.Tenure) error {
-	r := &reader{peers: p, batch: batch, conn: conn, from: hello.NodeID, tenure: tenure, hearing: new(hearing)}
+func (p *Peers) Serve(w *transport.Worker, batch *turn.Batch, checks *turn.Checks, conn *transport.Conn, hello *wire.Peer, tenure *format.Tenure) error {
+	r := &reader{peers: p, batch: batch, checks: checks, conn: conn, from: hello.NodeID, tenure: tenure, hearing: new(hearing)}
 	conn.SetReadLimit(wire.MaxPeerFrame)
 	defer context.AfterFunc(tenure.Lasts, func() { _ = conn.Close() })()
 	p.Learn(r.from, hello.Address)
@@ -47,7 +48,10 @@ func (r *reader) sibling() bool { return r.from.Operator == r.peers.cfg.Self.Ope
 func (r *reader) Begin() {}
 
 // End implements transport.Handler.
-func (r *reader) End() { r.batch.Lose(r.from) }
+func (r *reader) End() {
+	r.checks.Release(r.peers.cfg.Network)
+	r.batch.Lose(r.from)
+}
 
 // Drained implements transport.Handler.
 func (r *reader) Drained() {}
@@ -71,14 +75,28 @@ func (r *reader) Take(frame []byte) {
 		r.hearing.beat(r.conn, p.cfg.Loop)
 	}
 	e := new(wire.Envelope)
-	err := codec.Decode(frame, e)
-	if err == nil {
-		err = e.Check(p.cfg.Network, r.from.Operator)
+	if err := codec.Decode(frame, e); err != nil {
+		r.Refuse(err)
+		return
 	}
-	if err != nil {
+	e.AddSignatures(p.cfg.Network, &r.checks.Signatures)
+	if bytes := len(frame); r.checks.Holding() {
+		r.checks.Hold(func() { r.pass(e, bytes) })
+	} else {
+		r.pass(e, bytes)
+	}
+}
+
+// pass checks an envelope, and adds it to the batch.
+func (r *reader) pass(e *wire.Envelope, bytes int) {
+	p := r.peers
+	if r.fault != nil {
+		return
+	}
+	if err := e.Check(p.cfg.Network, r.from.Operator); err != nil {
 		r.Refuse(err)
 		return
 	}
 	p.takeNotices(r.from, e)
-	p.cfg.Loop.Receive(r.batch, &r.link, r.from, e, int64(len(frame)))
+	p.cfg.Loop.Receive(r.batch, &r.link, r.from, e, int64(bytes))
 }

@@ -28,7 +28,7 @@ func (s *Server) Accept(conn *transport.Conn) {
 		dismiss(conn, problem, s.Network.Handovers()...)
 	case hello.Peer != nil:
 		st := s.stationOf(s.peersMet.Add(1))
-		if err := s.Peers.Serve(st.Worker, &st.intake.Batch, conn, hello.Peer, tenure); err != nil {
+		if err := s.Peers.Serve(st.Worker, &st.intake.Batch, &st.checks, conn, hello.Peer, tenure); err != nil {
 			s.Log.Warn("dropped a peer's connection", "operator", hello.Peer.Operator, "node", hello.Peer.Index, "error", err)
 		}
 	default:

@@ -27,14 +27,44 @@ func (st *station) admit(r request, waited time.Duration) bool {
 	if batch.Cost == 0 {
 		st.server.Meter.Admitted(waited)
 	}
+	if problem := c.charge(&r.Request); problem != nil {
+		r.decline(problem)
+		return true
+	}
+	if !st.checks.Holding() && r.Key == nil { // as for every note
+		st.pass(r, false)
+		return true
+	}
+	st.hold(r)
+	return true
+}
+
+// hold has a request's signatures checked with the others of this pass.
+func (st *station) hold(r request) {
+	c, net, accepted := r.client, st.server.Network, false
+	if r.Key != nil && !c.keys[*r.Key] && !c.suspect {
+		st.checks.AddCredential(net, &c.challenge, r.Key, &accepted)
+	}
+	if submit, ok := r.Body.(*wire.Submit); ok && !c.suspect {
+		st.checks.AddTransition(net, submit.Transition)
+	}
+	st.checks.Hold(func() { st.pass(r, accepted) })
+}
+
+// pass adds a request to the batch, if it passes the costly checks. With accepted, its credential has already.
+func (st *station) pass(r request, accepted bool) {
+	c, batch := r.client, &st.intake.Batch
+	if accepted {
+		c.remember(r.Key)
+	}
 	if problem := c.check(&r.Request); problem != nil {
+		c.suspect = true
 		r.decline(problem)
 	} else if _, status := r.Body.(*wire.Status); status {
 		go c.answerStatus(st.life, r.ID)
 	} else {
 		batch.Calls = append(batch.Calls, c.callOf(&r.Request))
 	}
-	return true
 }
 
 func (r request) decline(problem *wire.Problem) { r.client.decline(&r.Request, problem) }

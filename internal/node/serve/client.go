@@ -29,6 +29,7 @@ type client struct {
 	first    wire.Requests // that showed the key of a bound token
 	attached bool          // the station serves it
 	keys     map[format.Credential]bool
+	suspect  bool // it has failed a check, and could spoil every batch of signatures
 	replies  []wire.Reply
 	owed     owed
 	tab      admit.Tab

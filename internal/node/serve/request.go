@@ -58,11 +58,16 @@ func units(body codec.Value) int {
 	return 1
 }
 
-// check charges the token for an admitted request, and makes the costly checks.
-func (c *client) check(r *wire.Request) *wire.Problem {
+// charge takes an admitted request from the token's rate.
+func (c *client) charge(r *wire.Request) *wire.Problem {
 	if !c.share.allow(c.station.Now, units(r.Body)) {
 		return wire.Problemf(wire.RateLimited, "the access token allows %d notes or requests a second, of up to %d KiB each", c.token.Rate, unitBytes>>10)
 	}
+	return nil
+}
+
+// check makes the costly checks.
+func (c *client) check(r *wire.Request) *wire.Problem {
 	if r.Key != nil && !c.holds(r.Key) {
 		return wire.Problemf(wire.Denied, "the credential does not answer this connection's challenge")
 	}
@@ -99,9 +104,13 @@ func (c *client) holds(k *format.Credential) bool {
 	if !c.challenge.Accepts(c.server.Network, k) {
 		return false
 	}
+	c.remember(k)
+	return true
+}
+
+func (c *client) remember(k *format.Credential) {
 	if c.keys == nil || len(c.keys) >= maxKeys {
 		c.keys = map[format.Credential]bool{}
 	}
 	c.keys[*k] = true
-	return true
 }

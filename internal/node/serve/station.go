@@ -35,6 +35,7 @@ type station struct {
 
 	clients   map[uint64]*client
 	intake    turn.Intake[request]
+	checks    turn.Checks
 	unwritten []*client // that have replies
 
 	// These save allocations.
@@ -67,6 +68,7 @@ func (st *station) work() (left bool) {
 		st.server.Meter.Granted(st.intake.Queue.Grant(st.clock(), new(admit.Tab)))
 	}
 	st.intake.AdmitWaiting(st.clock())
+	st.checks.Release(st.server.Network)
 	st.server.Loop.Deliver(&st.intake.Batch)
 	st.intake.RefuseOverdue(st.clock())
 	st.takeAnswers()

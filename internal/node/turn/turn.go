@@ -5,6 +5,7 @@
 //	turn.go      one turn
 //	inbox.go     the input that waits for a turn
 //	intake.go    one worker's requests, from the admission queue to the inbox
+//	checks.go    checking the signatures in one worker's input together
 //	spacing.go   how often rounds close
 //	ahead.go     how often writes leave ahead of the disk
 //	liveness.go  whether the node is moving

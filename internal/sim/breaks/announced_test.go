@@ -16,5 +16,5 @@ var announced = []breakage{
 	broken("a desk's head is taken for a wallet's", "TestRootsAdvanceWhileDesksPayEachOtherWithoutPause", "not a *format.Stretch",
 		edit{"protocol/chain/head.go", "c.Plain = h.plain()", "c.Plain = true"}),
 	broken("a failed batch of signatures passes", "TestAForgedTransitionAmongManyGoodOnesIsRefused", "the forgery is refused",
-		edit{"format/signers.go", " || !net.VerifyAll(signed)", ""}),
+		edit{"format/signers.go", " && net.VerifyAll(s.all)", ""}),
 }
