@@ -18,6 +18,7 @@
 //	sweep.go   deleting consumed notes
 //	tops.go    knowing without a read that a note is not one of them
 //	keep.go    keeping them until the writer has handled them
+//	resting.go the records of the wallets that wrote last
 //	rota.go    the turns that chains take in place of timers
 //	foresee.go what other goroutines can read ahead
 package chain
@@ -60,6 +61,7 @@ type Chains struct {
 	feeds   *feed.Feeds
 	outputs *output.Outputs
 	loaded  map[format.Address]*chain
+	resting *resting
 	closed  map[format.Address]bool
 	dirty   []*chain
 	pulls   host.Window
@@ -172,6 +174,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		h: h, boxes: boxes, lanes: lanes, feeds: feeds, outputs: outputs,
 		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, pulls: host.Window{Host: h, Size: 128},
 	}
+	cs.resting = newResting(h)
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
 	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}
 	for s := range h.Shards {
@@ -187,6 +190,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 	cs.readTops()
 	h.OnErase = append(h.OnErase, func(s *host.Replica) {
 		maps.DeleteFunc(cs.closed, func(name format.Address, _ bool) bool { return h.Net.ShardOf(name) == s.ID })
+		cs.resting.Purge()
 		for _, c := range cs.loaded {
 			if c.shard == s {
 				c.forget()
@@ -212,6 +216,10 @@ func (cs *Chains) peek(name format.Address) *state {
 
 // read fills a zero state from a chain's record on disk, and reports whether there is one.
 func (cs *Chains) read(name format.Address, s *state) bool {
+	if record, found := cs.resting.Peek(name); found {
+		*s = *record
+		return true
+	}
 	s.Tail.Partition, s.Certificate.Partition = name, name
 	return cs.h.Disk.Load(cs.key(host.TableChain, name), s)
 }
@@ -224,6 +232,9 @@ func (cs *Chains) InUse(name format.Address) bool { return cs.loaded[name] != ni
 func (cs *Chains) Summary(name format.Address) wire.Summary {
 	if c := cs.loaded[name]; c != nil {
 		return c.summary()
+	}
+	if record, found := cs.resting.Peek(name); found {
+		return record.summary()
 	}
 	data := cs.h.Disk.Get(cs.key(host.TableChain, name))
 	if data == nil {
@@ -254,6 +265,7 @@ func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 	if c == nil {
 		c = &chain{Chains: cs, name: name, shard: s}
 		cs.read(name, &c.state)
+		cs.resting.Remove(name)
 		for number := c.committed() + 1; number <= c.Tail.Number; number++ {
 			c.tail = append(c.tail, &entry{Transition: cs.load(name, number)})
 		}
@@ -283,8 +295,7 @@ func (c *chain) stayLoaded() bool {
 		}
 		c.save()
 	}
-	c.raiseTop(c.name, &c.state)
-	c.forget()
+	c.rest()
 	return false
 }
 

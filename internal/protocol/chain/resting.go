@@ -1,0 +1,31 @@
+package chain
+
+import (
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+const (
+	restingRoom  = 96 << 20
+	restingBytes = 1536 // of memory for a record, most of it its certificate
+)
+
+// resting holds the records of the wallets that wrote last, just as the disk has them. Reading one from
+// the tables takes about as long as all else that the loop does for a write. A chain that is loaded has none here.
+type resting = simplelru.LRU[format.Address, *state]
+
+func newResting(h *host.Host) *resting {
+	records, _ := simplelru.NewLRU[format.Address, *state](max(h.Fit(restingRoom)/restingBytes, 1), nil) // fails only for a size below 1
+	return records
+}
+
+// rest takes a chain out of memory, but for its record, which must be saved.
+func (c *chain) rest() {
+	c.raiseTop(c.name, &c.state)
+	if c.Plain {
+		c.resting.Add(c.name, new(c.state))
+	}
+	c.forget()
+}
