@@ -45,6 +45,47 @@ func TestAnothersMailbox(t *testing.T) {
 	r.expectInbox(r.client, owner, note.ID)
 }
 
+// The signatures in one frame are checked together.
+func TestOneForgeryAmongManyRequestsIsDeclinedAlone(t *testing.T) {
+	const count, forged = 8, 3
+	r, stranger := newRig(t, oneEach, alone), format.GenerateKey()
+	for want, forge := range map[wire.Reason]func(*format.Credential, *format.Transition){
+		wire.Denied:  func(k *format.Credential, _ *format.Transition) { k.Signature[40]++ },
+		wire.Invalid: func(_ *format.Credential, x *format.Transition) { x.Sign(r.net, stranger) },
+	} {
+		l := r.first(0).open()
+		l.claim(stranger) // so that the node is ready
+		var frame wire.Requests
+		keys := make([]format.Key, count)
+		for i := range count {
+			key := format.GenerateKey()
+			keys[i] = key
+			credential, x := l.login(key), r.transition(key, key)
+			if i == forged {
+				forge(credential, x)
+			}
+			frame = append(frame, l.request(credential, &wire.Submit{Transition: x}))
+		}
+		l.write(&frame)
+		var declined []wire.Reason
+		for range count {
+			// A slow machine may turn any request away for now.
+			if problem, failed := l.next().(*wire.Problem); failed && (problem.Reason == wire.Denied || problem.Reason == wire.Invalid) {
+				declined = append(declined, problem.Reason)
+			}
+		}
+		if len(declined) > 1 {
+			t.Errorf("good requests were declined too: %v", declined)
+		}
+		r.refused(l.insist(frame[forged].Key, frame[forged].Body), want, "")
+		head, err := r.client.Head(t.Context(), keys[forged], keys[forged].Address())
+		r.ok(err)
+		if head.Number > 0 {
+			t.Error("the forgery was committed")
+		}
+	}
+}
+
 func TestAnothersChain(t *testing.T) {
 	r, owner, stranger := newRig(t, oneEach, alone), format.GenerateKey(), format.GenerateKey()
 	l := r.first(0).open()

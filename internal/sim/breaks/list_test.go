@@ -2,7 +2,7 @@ package breaks
 
 import "slices"
 
-var breaks = slices.Concat(clients, notes, ahead, kept, stored, chains, resumed, archived, announced, outputs, roots,
+var breaks = slices.Concat(clients, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
 	disks, reboots, moves, overload, credit, room, custody, members, seats)
 
 var notes = []breakage{
