@@ -171,7 +171,9 @@ func TestWrongHello(t *testing.T) {
 	r.refused(m.greet(nil, r.hello(nil, nil)).next(), wire.Denied, "needs an access token")
 	r.refused(m.greet(nil, r.hello(raised, nil)).next(), wire.Denied, "not issued")
 	r.refused(m.greet(nil, wire.Hello{Version: wire.ClientVersion + 1}).next(), wire.Invalid, "version")
-	r.refused(m.greet(nil, r.hello(r.token(9), second)).next(), wire.Denied, "operator's key")
+	posing := r.hello(r.token(9), second)
+	posing.Version = wire.ClientVersion // with no key, it is held to a client's
+	r.refused(m.greet(nil, posing).next(), wire.Denied, "operator's key")
 	r.refused(m.greet(tlsKey(r.Keys[1]), r.hello(nil, second)).next(), wire.Denied, "operator's key")
 	r.refused(m.pose(wire.NodeID{}).next(), wire.Denied, "another node")
 	outsider, err := m.dial(tlsKey(format.GenerateKey()))
