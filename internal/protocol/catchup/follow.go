@@ -81,7 +81,8 @@ type question struct {
 // reading is this replica's progress through one peer's feed.
 type reading struct {
 	slot, record host.Slot
-	page         *wire.Feed // whose chains are being fetched
+	page         *wire.Feed     // whose chains are being fetched
+	mark         *wire.FeedMark // as on disk, once it has been read
 }
 
 // New starts following the peers' feeds.
@@ -141,9 +142,13 @@ func (u *CatchUp) markKey(r *shard, operator uint8) host.Key {
 	return host.TableFeedMark.Key(r.ID).Uint(uint64(operator))
 }
 
-func (u *CatchUp) mark(r *shard, operator uint8) (mark wire.FeedMark) {
-	u.h.Disk.Load(u.markKey(r, operator), &mark)
-	return mark
+func (u *CatchUp) mark(r *shard, operator uint8) wire.FeedMark {
+	reading := &r.peers[operator]
+	if reading.mark == nil {
+		reading.mark = new(wire.FeedMark)
+		u.h.Disk.Load(u.markKey(r, operator), reading.mark)
+	}
+	return *reading.mark
 }
 
 func (u *CatchUp) ask(r *shard, node wire.NodeID) {
@@ -228,6 +233,7 @@ func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed) {
 	reading.page = nil
 	if m.Through != m.After {
 		u.h.Disk.Save(u.markKey(r, from.Operator), &m.Through)
+		reading.mark = new(m.Through)
 	}
 	u.windows[from.Operator].pages.Done(&reading.slot)
 	switch {

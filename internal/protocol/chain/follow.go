@@ -98,6 +98,9 @@ const (
 
 // OnAskChain serves pages of a chain, behind live traffic.
 func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
+	if c := cs.loaded[m.Partition]; c != nil { // the asker may be a voter that is behind
+		c.askSpares()
+	}
 	pages := 1
 	if m.Series {
 		pages = seriesPages
