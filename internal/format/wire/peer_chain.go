@@ -227,7 +227,7 @@ func (m *AskTip) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 }
 
-// A Tip answers an AskTip, or with nonce 0 turns down an Accept of an older term.
+// A Tip answers an AskTip, or with nonce 0 an Accept that gets no vote: it is of an older term, or the replica lacks something.
 type Tip struct {
 	Summary
 	Nonce uint64

@@ -19,7 +19,7 @@ func (cs *Chains) OnPrepare(from host.Source, m *wire.Prepare) {
 func (cs *Chains) OnAccept(from host.Source, m *wire.Accept) {
 	c := cs.get(from.Shard, m.Partition)
 	if m.Term.Compare(c.Promise) < 0 {
-		cs.h.SendShard(c.shard, from.NodeID, &wire.Tip{Summary: c.summary()})
+		c.withholdVote(from)
 		return
 	}
 	c.promise(m.Term)
@@ -29,12 +29,18 @@ func (cs *Chains) OnAccept(from host.Source, m *wire.Accept) {
 	}
 	if !c.follow(&m.Ballot, m.Entries, m.Adopted, &from) {
 		c.moved() // the owner lives, so a tail that stands still here is not stranded
+		c.withholdVote(from)
 		c.h.After(retryPause, func() { cs.Want(c.shard, from.NodeID, &wire.Summary{Tail: m.Ballot}) })
 		return
 	}
 	vote := &wire.Vote{Ballot: m.Ballot, Claim: c.Claim}
 	cs.h.Attest(&vote.Attestation, c.shard.Epochs(), vote.Statement(cs.h.Net))
 	cs.h.SendShard(c.shard, from.NodeID, vote)
+}
+
+// withholdVote tells an owner where this replica stands instead, so that it need not wait for the vote.
+func (c *chain) withholdVote(owner host.Source) {
+	c.h.SendShard(c.shard, owner.NodeID, &wire.Tip{Summary: c.summary()})
 }
 
 // Covers reports whether this replica holds all that a peer's summary says it does.
@@ -98,9 +104,6 @@ const (
 
 // OnAskChain serves pages of a chain, behind live traffic.
 func (cs *Chains) OnAskChain(from host.Source, m *wire.AskChain) {
-	if c := cs.loaded[m.Partition]; c != nil { // the asker may be a voter that is behind
-		c.askSpares()
-	}
 	pages := 1
 	if m.Series {
 		pages = seriesPages

@@ -145,6 +145,9 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	if !cs.MergeSummary(from.Shard, &m.Summary) { // it is most likely on its way
 		cs.h.After(2*retryPause+cs.h.RoundTrip(), func() { cs.Want(from.Shard, from.NodeID, &m.Summary) })
 	}
+	if c := cs.loaded[name]; c != nil && m.Nonce == 0 {
+		c.askSpares()
+	}
 	p := cs.tips.Get(from.Shard, m.Nonce)
 	if p == nil {
 		return

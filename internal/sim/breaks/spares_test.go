@@ -3,6 +3,8 @@ package breaks
 var spares = []breakage{
 	broken("the spares are never asked", "TestTheSparesVoteWhenTheVotersAreSlow", "stand in at once",
 		edit{"protocol/chain/chain.go", "c.askSparesIfLate()", ""}),
+	broken("a voter that is behind is waited for", "TestTheSparesVoteAtOnceWhenTheVotersAreBehind", "stand in at once",
+		edit{"protocol/chain/read.go", "c.askSpares()", ""}),
 	broken("a spare is not sent the entry", "TestOnlyAMajorityVotesForAWalletsWriteAndAllHaveIt", "tells a spare all",
 		edit{"protocol/chain/announce.go", "c.forSpares(m)", "m"}),
 	broken("a spare is not sent the claim", "TestOnlyAMajorityVotesForAWalletsWriteAndAllHaveIt", "where the owner does",

@@ -57,6 +57,23 @@ func TestTheSparesVoteWhenTheVotersAreSlow(t *testing.T) {
 	}
 }
 
+func TestTheSparesVoteAtOnceWhenTheVotersAreBehind(t *testing.T) {
+	s, n := five(t)
+	w := s.Writer()
+	s.noRepair()
+	s.Hold(sim.Is[*wire.Commit], sim.To(n[1], n[2]))
+	missed := s.Hold(sim.Is[*wire.Accept], sim.To(n[1], n[2]))
+	s.Commit(n[0], w, w.Next(nil))
+	s.Run(atRest)
+	missed.Stop()
+	s.Save(n[0], s.Writer().Address) // so that all have just answered
+	clear(s.Counts)
+	w.Submit(n[0], w.Next(nil))
+	s.Run(40 * time.Millisecond) // less than a tick
+	s.want(s.Counts["Tip"] > 0, "a voter is behind")
+	s.want(n[0].Durable.Chain(w.Address).Committed == 2, "the spares stand in at once")
+}
+
 func TestASpareKeepsTheOutputsThatAreNotDelivered(t *testing.T) {
 	s, n := five(t)
 	w, payee := s.atEase(n[0]), s.Writer()
