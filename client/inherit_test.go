@@ -89,7 +89,7 @@ func TestATakeoverOfALargeChainEndsWithItsLastEdits(t *testing.T) {
 // wallets, and has paid each under an id so many times. Its last archive is as old as one gets.
 func BenchmarkTakeover(b *testing.B) {
 	const wallets, each = 2_000_000, 1000
-	for _, times := range []int{1, 5, 15} {
+	for _, times := range []int{1, 5, 10} {
 		b.Run(fmt.Sprint("paid=", times), func(b *testing.B) {
 			cluster := testnet.Start(5)
 			defer cluster.Close()

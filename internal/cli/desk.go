@@ -134,8 +134,8 @@ func deskPrepareCommand() *cobra.Command {
 		Use:   "prepare --key FILE",
 		Short: "Bring a standby's state up to date, so that it takes over quickly",
 		Long: `Read the idempotency keys that the desk has paid into a standby's --state, without
-disturbing the running desk. A takeover must read all that it missed, so on a
-busy desk, run this on the standby every minute.`,
+disturbing the running desk. A takeover with this folder must read all that it
+has missed since, so on a busy desk, run this on the standby every minute.`,
 		Example: "  noterelay desk prepare --key net/desks/0.key --state standby",
 	}
 	return asKeyHolder(cmd, "the desk", func(s *session) error {
