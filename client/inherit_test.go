@@ -112,6 +112,7 @@ func BenchmarkTakeover(b *testing.B) {
 			began, first := time.Now(), takeOver()
 			unarchived := time.Since(began)
 			try.OK(b, pause.Until(b.Context(), time.Second/10, func() (bool, error) { return !first.Archiving(), nil }))
+			archiving := time.Since(began) - unarchived
 			try.OK(b, first.Close())
 
 			archived, due, err := c.Archived(b.Context(), key)
@@ -127,6 +128,7 @@ func BenchmarkTakeover(b *testing.B) {
 				b.StartTimer()
 			}
 			b.ReportMetric(unarchived.Seconds(), "s-with-no-archive")
+			b.ReportMetric(archiving.Seconds(), "s-to-archive")
 		})
 	}
 }

@@ -5,7 +5,7 @@ var spares = []breakage{
 		edit{"protocol/chain/chain.go", "c.askSparesIfLate()", ""}),
 	broken("a voter that is behind is waited for", "TestTheSparesVoteAtOnceWhenTheVotersAreBehind", "stand in at once",
 		edit{"protocol/chain/read.go", "c.askSpares()", ""}),
-	broken("a spare is not sent the entry", "TestOnlyAMajorityVotesForAWalletsWriteAndAllHaveIt", "tells a spare all",
+	broken("a spare is not sent the entry", "TestOnlyAMajorityVotesForAWalletsWriteAndAllHaveIt", "where the owner does",
 		edit{"protocol/chain/announce.go", "c.forSpares(m)", "m"}),
 	broken("a spare is not sent the claim", "TestOnlyAMajorityVotesForAWalletsWriteAndAllHaveIt", "where the owner does",
 		edit{"protocol/chain/announce.go", "c.claim(m.Claim)", ""}),

@@ -112,6 +112,7 @@ func TestAPromiseRefusesTheOlderTerm(t *testing.T) {
 	older, newer := s.Hold(sim.Is[*wire.Accept], sim.From(n[0])), s.Hold(sim.Is[*wire.Accept], sim.From(n[4]))
 	s.Hold(sim.Is[*wire.Prepare], sim.To(n[0]))
 	s.Hold(sim.Is[*wire.Commit])
+	s.Hold(sim.Is[*wire.Tip]) // or the older owner would hear of the newer
 	s.unanswered(first.Submit(n[0], first.Next(nil)), "the older term is open")
 	winner := second.Next(nil)
 	s.unanswered(second.Submit(n[4], winner), "so is the newer, which adopted nothing")

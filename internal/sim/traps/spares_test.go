@@ -16,6 +16,7 @@ func (s stage) atEase(owner *sim.Node) *sim.Writer {
 	s.Commit(owner, w, w.Next(nil))
 	s.Run(atRest)
 	s.noRepair()
+	s.Save(owner, s.Writer().Address) // all have then just answered, so it can choose among them
 	return w
 }
 
@@ -24,6 +25,7 @@ func TestOnlyAMajorityVotesForAWalletsWriteAndAllHaveIt(t *testing.T) {
 	w, payee := s.atEase(n[0]), s.Writer()
 	note := s.Save(n[0], w.Address)
 	next := w.Next(s.Fetch(n[0], w.Client), payee.Address)
+	w.Claim.Counter++
 	clear(s.Counts)
 	s.Commit(n[0], w, next)
 	s.Run(40 * time.Millisecond) // less than it takes to sweep
