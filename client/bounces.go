@@ -7,18 +7,20 @@ import (
 
 // Operators send back each payment that waits for a closed chain, in a bounce. They cannot read it,
 // but its payer can: the register has the salt that it was sealed with. It then counts as the closed desk's return.
+// If the payer has closed too, the bounce goes on to its heir, who has the key of its outputs and its debts.
 
 const (
 	reasonDeskLeft       = "the desk has left its account"
 	reasonReturnCameBack = "this was sent back, but its payer has left its account"
 	reasonBounceSealed   = "it brings back a payment to a desk that has left, which is read when it is received"
+	reasonHeirWaits      = "it brings back a payment between two desks that have left, and waits for the payer's hand-over or for room at its wallet"
 	reasonBounceLost     = "it brings back a payment to a desk that has left, which an earlier release made: it waits for the state folder that paid it"
 )
 
 // describeBounce returns what can be seen of a bounce without the register.
 func describeBounce(bounce *Note) Incoming {
 	note := Incoming{ID: bounce.ID, From: bounce.Stamp.Partition, Stamp: bounce.Stamp, Memo: []byte(reasonDeskLeft), Discarded: reasonBounceSealed}
-	if paid, err := bounce.Bounced(); err == nil && paid.Stamp != nil {
+	if paid, _, err := bounce.Bounced(); err == nil && paid.Stamp != nil {
 		note.Returns = &Origin{Partition: paid.Stamp.Partition, Number: paid.Stamp.Number, Index: paid.Stamp.Index, Note: paid.ID}
 	}
 	return note
@@ -30,23 +32,13 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 	if note.Returns == nil {
 		return
 	}
-	var tags []byte
-	w.inLoop(func() {
-		delete(w.departures.asked, note.From)
-		var err error
-		tags, err = w.recorded(ledger.TagsKey(note.Returns.Number))
-		if err != nil {
-			w.core.Stop(err) // so that the note is not consumed unread
-		}
-	})
-	paid, _ := bounce.Bounced() // describeBounce has read it
-	content, err := seal.OpenOwn(w.client.net, w.key, paid, ledger.SaltOf(tags))
-	if err != nil {
-		var known bool
-		content, known = w.recallOutput(note.Returns)
-		if !known {
-			return
-		}
+	open := w.openOwnOutput
+	if note.Stamp.Inherited() {
+		open, note.Discarded = w.openInherited, reasonHeirWaits
+	}
+	content, known := open(bounce, note.Returns)
+	if !known {
+		return
 	}
 	origin := note.Returns
 	note.Asset, note.Amount, note.Route, note.Discarded = content.Asset, content.Amount, content.Route, ""
@@ -58,6 +50,45 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 	case !note.Declines(): // which stays a return, since a direct note brought no money
 		note.Memo, note.Returns = []byte(reasonReturnCameBack), nil
 	}
+}
+
+// readForBounce reads a record from outside the loop.
+func (w *Writer) readForBounce(bounce *Note, key string) (value []byte) {
+	w.inLoop(func() {
+		delete(w.departures.asked, bounce.Stamp.Partition)
+		var err error
+		value, err = w.recorded(key)
+		if err != nil {
+			w.core.Stop(err) // so that the note is not consumed unread
+		}
+	})
+	return value
+}
+
+func (w *Writer) openOwnOutput(bounce *Note, origin *Origin) (content seal.Content, known bool) {
+	paid, _, _ := bounce.Bounced() // describeBounce has read it
+	salt := ledger.SaltOf(w.readForBounce(bounce, ledger.TagsKey(origin.Number)))
+	// Desks of the last release used their seeds, as wallets do.
+	for _, key := range []seal.OutputKey{w.key.Seed(), seal.DeskOutputKey(w.client.net, w.key)} {
+		if content, err := seal.OpenOutput(w.client.net, key, paid, salt); err == nil {
+			return content, true
+		}
+	}
+	return w.recallOutput(origin)
+}
+
+// openInherited opens an output of a desk whose heir this one is. A wallet's money must go
+// on to that wallet, so it stays shut while that mailbox is full: operators would refuse the whole transition.
+func (w *Writer) openInherited(bounce *Note, origin *Origin) (content seal.Content, known bool) {
+	var key seal.OutputKey
+	copy(key[:], w.readForBounce(bounce, ledger.OutputKeyKey(origin.Partition)))
+	paid, salt, _ := bounce.Bounced() // describeBounce has read it
+	content, err := seal.OpenOutput(w.client.net, key, paid, salt[:])
+	known = err == nil
+	if wallet := content.Route.For; wallet != nil {
+		w.inLoop(func() { known = !w.core.Now.Before(w.duties.blocked[wallet.Partition]) })
+	}
+	return content, known
 }
 
 // recallOutput finds an output in this folder's events. Earlier releases recorded no salt, so only those say what one held.
@@ -74,24 +105,45 @@ func (w *Writer) recallOutput(origin *Origin) (content seal.Content, known bool)
 	return content, false
 }
 
-// mustWait reports a bounce whose amount is unknown. Consuming it would lose that money.
-func (n *Incoming) mustWait() bool { return n.Stamp.IsBounce() && n.Discarded == reasonBounceLost }
+// mustWait reports a bounce that cannot be booked yet. Consuming it would lose its money.
+func (n *Incoming) mustWait() bool {
+	return n.Stamp.IsBounce() && (n.Discarded == reasonBounceLost || n.Discarded == reasonHeirWaits)
+}
 
 // takeBounce books an opened bounce, and returns why it is not credited.
 func (d *draft) takeBounce(note *Incoming) (reason string) {
 	if note.Returns == nil {
 		return d.keepRefused(note)
 	}
-	if key := ledger.HandedKey(note.Returns.Number, note.Returns.Index); d.get(key) != nil {
+	if key := ledger.HandedKey(note.Returns.Number, note.Returns.Index); !note.Stamp.Inherited() && d.get(key) != nil {
 		d.set(key, nil)
 	}
 	switch {
 	case note.Debts:
-		return d.adoptDebts(note)
+		return d.adoptEstate(note)
 	case note.Amount == 0:
 		return ""
+	case note.Stamp.Inherited():
+		return d.takeInherited(note)
 	}
 	return d.takeBack(note)
+}
+
+// takeInherited is takeBack for an heir. Operators pass a bounce on under one id, so it needs no record.
+// A wallet would know a return only from the desk that it paid, so it gets its money as a new payment.
+func (d *draft) takeInherited(note *Incoming) (reason string) {
+	if note.For != nil {
+		wallet := note.For.Partition
+		d.owe(wallet, note.Asset, note.Amount)
+		d.relay(Outgoing{Payment: Payment{To: wallet, Asset: note.Asset, Amount: note.Amount, Memo: []byte(reasonPayeeLeft)}})
+		reason = reasonPassedOn
+	} else if problem := d.credit(note); problem != "" {
+		return problem
+	}
+	if !note.Payout {
+		d.settle(note.From, note.Asset, note.Amount)
+	}
+	return reason
 }
 
 // keepRefused credits a payment that this key had sent back, since there is no one left to take it.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,7 +17,7 @@ func payALeavingDesk(t *testing.T) (tr *treasury, payer, payee, heir client.Key)
 	try.OK(t, tr.handOver(payee, heir))
 	tr.pay(payer, usd(payee, 100))
 	try.OK(t, tr.handOver(payer, heir))
-	tr.receive(heir, 2)
+	tr.receive(heir, 4)
 	return tr, payer, payee, heir
 }
 
@@ -68,4 +69,78 @@ func TestABounceOfAnEarlierReleaseWaitsForTheFolderThatPaid(t *testing.T) {
 	}
 	tr.receiveWith(payer, own, 1)
 	tr.expectBalance(payer, deposit+7)
+}
+
+// twoTreasuries returns ours, whose money wallets trust, and another on the same network.
+func twoTreasuries(t *testing.T) (ours, theirs *treasury) {
+	w := newWorld(t)
+	theirs = newTreasury(w, 3)
+	return newTreasury(w, 3), theirs
+}
+
+// succeed has a desk hand over and leave.
+func (tr *treasury) succeed(leaver, heir client.Key) {
+	tr.t.Helper()
+	try.OK(tr.t, tr.handOver(leaver, heir))
+	tr.eventually("the heir has it all", func() bool {
+		tr.receive(heir, 0)
+		return tr.client.CheckWoundUp(tr.t.Context(), leaver) == nil
+	})
+	try.OK(tr.t, tr.leave(leaver, tr.desks...))
+	tr.desks = slices.DeleteFunc(slices.Clone(tr.desks), func(k client.Key) bool { return k.Address() == leaver.Address() })
+}
+
+// expectNoDebts fails if a desk still owes anything.
+func (tr *treasury) expectNoDebts(desk client.Key) {
+	tr.t.Helper()
+	writer := tr.open(tr.client, desk, client.WriterOptions{})
+	try.OK(tr.t, writer.Claim(tr.t.Context()))
+	if try.Value(writer.Owes()) {
+		tr.t.Fatal("the desk still has a debt")
+	}
+}
+
+func TestAnHeirGetsWhatBouncesBetweenTwoTreasuriesClosedDesks(t *testing.T) {
+	for name, payout := range map[string]bool{"a payment": false, "a payout": true} {
+		t.Run(name, func(t *testing.T) {
+			ours, theirs := twoTreasuries(t)
+			payer, heir, last, payee := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
+			if payout {
+				ours.receiveWith(payer, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{payee.Address()}}}, 0)
+			}
+			try.OK(t, theirs.handOver(payee, theirs.desks[1])) // so it consumes no more
+			id := ours.pay(payer, usd(payee, 100))
+			ours.succeed(payer, heir)
+			ours.succeed(heir, last)
+			ours.expectBalance(last, 3*deposit-100)
+
+			theirs.succeed(payee, theirs.desks[1])
+			if back := ours.receive(last, 1)[0]; back.Discarded != "" || back.Returns.Note != id {
+				t.Fatalf("the heir's heir saw %+v", back)
+			}
+			ours.expectBalance(last, 3*deposit)
+			ours.expectNoDebts(last)
+		})
+	}
+}
+
+func TestAWalletGetsBackWhatAClosedDeskPassedToAnother(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, payee, wallet := ours.desks[0], ours.desks[1], theirs.desks[0], client.GenerateKey()
+	ours.pay(desk, usd(wallet, 50))
+	ours.receive(wallet, 1)
+	ours.pay(wallet, usd(payee, 30))
+	ours.receive(desk, 1)
+	ours.succeed(desk, heir)
+	theirs.abandon(payee)
+
+	ours.receive(heir, 1)
+	ours.receive(wallet, 1)
+	ours.expectBalance(wallet, 50)
+	ours.pay(wallet, usd(heir, 50))
+	ours.eventually("the heir has all the money", func() bool {
+		ours.receive(heir, 0)
+		return try.Value(ours.client.Balance(t.Context(), heir)).Balances.Of("USD").Equals64(2 * deposit)
+	})
+	ours.expectNoDebts(heir)
 }

@@ -118,7 +118,7 @@ func (d *draft) consume(note *Incoming) bool {
 	case note.Stamp.IsBounce():
 		note.Discarded = d.takeBounce(note)
 	case note.Debts:
-		note.Discarded = d.adoptDebts(note)
+		note.Discarded = d.adoptEstate(note)
 	case note.Amount == 0 && note.PassTo == nil:
 		d.readMessage(note)
 	case note.Returns != nil:

@@ -7,15 +7,18 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A desk that leaves first states so in its chain, and from then on consumes only what cannot go back. So its books
-// stand still, and all else that reaches it goes back once its chain is closed. It then sends its debts and its balance to its heir.
+// stand still, and all else that reaches it goes back once its chain is closed. It then sends its debts and its balance to its heir,
+// and the key that opens its outputs, for those that bounce once it has gone.
 
 const reasonNotHeir = "only a desk of the same account takes over debts"
 
@@ -25,25 +28,31 @@ var errNoRoomToLeave = fmt.Errorf("%w: the operators have no room for this step 
 type leaving struct {
 	stated *format.Leaving // in the chain or the pipeline; nil for a desk that stays
 	wanted *format.Leaving // for the next transition to state
-	debts  []string        // the records for the next transition to hand over
+	estate []string        // the records for the next transition to hand over
 }
 
-func (l *leaving) due() bool { return l.wanted != nil || len(l.debts) > 0 }
+func (l *leaving) due() bool { return l.wanted != nil || len(l.estate) > 0 }
 
 // HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
 // It first consumes what waits. After that the desk consumes only bounces, and the payments of desks that have left.
 // The heir must consume what this sends before the desk can do so. After an error, call it again.
+// If Follow is running, that pauses meanwhile, and then consumes only those notes too.
 func (w *Writer) HandOver(ctx context.Context, heir Address) error {
+	return w.turns.take(ctx, func() error { return w.handOver(ctx, heir) })
+}
+
+func (w *Writer) handOver(ctx context.Context, heir Address) error {
 	if err := w.Claim(ctx); err != nil {
 		return err
 	}
 	// Of two desks that name each other, at least one sees the other's word at the second check.
 	steps := []func() error{
 		func() error { return w.checkHeir(ctx, heir) },
-		func() error { return w.Receive(ctx) },
+		func() error { return w.receive(ctx, false) },
 		func() error { return w.stateLeaving(ctx, &heir) },
 		func() error { return w.checkHeir(ctx, heir) },
-		func() error { return w.handDebts(ctx) },
+		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
+		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
 		func() error { return w.handBalances(ctx, heir) },
 	}
 	for _, step := range steps {
@@ -132,10 +141,11 @@ func (w *Writer) commitDuty(ctx context.Context, take func()) error {
 	return err
 }
 
-func (w *Writer) handDebts(ctx context.Context) error {
-	for from := ledger.OwedPrefix; ; {
+// handRecords sends a range of the register to the heir.
+func (w *Writer) handRecords(ctx context.Context, from, end string) error {
+	for {
 		var keys []string
-		for key, err := range w.book.register.Keys(from, ledger.OwedEnd) {
+		for key, err := range w.book.register.Keys(from, end) {
 			if err != nil {
 				return err
 			}
@@ -147,7 +157,7 @@ func (w *Writer) handDebts(ctx context.Context) error {
 		if len(keys) == 0 {
 			return nil
 		}
-		if err := w.commitDuty(ctx, func() { w.leaving.debts = keys }); err != nil {
+		if err := w.commitDuty(ctx, func() { w.leaving.estate = keys }); err != nil {
 			return err
 		}
 		from = keys[0] // again, in case their transition was dropped
@@ -185,13 +195,17 @@ func (w *Writer) reviewLeaving() error {
 func (w *Writer) draftLeaving(d *draft) {
 	l := &w.leaving
 	if l.wanted != nil {
+		if l.wanted.Heir != nil && (l.stated == nil || l.stated.Heir == nil) {
+			own := seal.DeskOutputKey(d.net, d.key)
+			d.set(ledger.OutputKeyKey(d.key.Address()), own[:])
+		}
 		d.set(ledger.LeavingKey(w.key), codec.Encode(l.wanted))
 		l.stated, l.wanted, d.needed = l.wanted, nil, true
 	}
-	if len(l.debts) > 0 && l.stated != nil && l.stated.Heir != nil {
-		d.handDebts(*l.stated.Heir, l.debts)
+	if len(l.estate) > 0 && l.stated != nil && l.stated.Heir != nil {
+		d.handEstate(*l.stated.Heir, l.estate)
 	}
-	l.debts = nil
+	l.estate = nil
 }
 
 // dropWhatGoesBack takes out of a page what a leaving desk does not consume.
@@ -202,28 +216,39 @@ func dropWhatGoesBack(page *wire.Page, account *Account) {
 	}
 }
 
-// handDebts moves records of debts from the register into a note. No amount moves: the balance fell when the wallets were paid.
-func (d *draft) handDebts(heir Address, keys []string) {
-	var debts ledger.DebtList
+// handEstate moves records from the register into a note. No amount moves: the balance fell when the wallets were paid.
+func (d *draft) handEstate(heir Address, keys []string) {
+	var estate ledger.Estate
 	for _, key := range keys {
 		debt := ledger.Debt{Key: key}
-		if d.load(key, &debt.Sum) {
-			debts = append(debts, debt)
+		if desk, isKey := strings.CutPrefix(key, ledger.OutputKeyPrefix); isKey {
+			var left ledger.LeftKey
+			copy(left.Desk[:], desk)
+			copy(left.Key[:], d.get(key))
+			estate.Keys = append(estate.Keys, left)
+		} else if d.load(key, &debt.Sum) {
+			estate.Debts = append(estate.Debts, debt)
 		}
 		d.set(key, nil)
 	}
-	d.relay(Outgoing{Payment: Payment{To: heir, Memo: codec.Encode(&debts)}, Route: Route{Debts: true}})
+	d.relay(Outgoing{Payment: Payment{To: heir, Memo: codec.Encode(&estate)}, Route: Route{Debts: true}})
 }
 
-// adoptDebts adds the debts in a note to this desk's own, or returns why not.
-func (d *draft) adoptDebts(note *Incoming) (reason string) {
-	var debts ledger.DebtList
-	err := codec.Decode(note.Memo, &debts)
-	note.Memo = fmt.Appendf(nil, "%d debts to wallets", len(debts))
+// adoptEstate adds the records in a note to this desk's own, or returns why not.
+func (d *draft) adoptEstate(note *Incoming) (reason string) {
+	var estate ledger.Estate
+	err := codec.Decode(note.Memo, &estate)
+	note.Memo = fmt.Appendf(nil, "%d debts to wallets", len(estate.Debts))
+	if len(estate.Keys) > 0 {
+		note.Memo = []byte("the means to take back what a desk that leaves has paid")
+	}
 	if d.account == nil || note.Stamp.Account != d.accountID || err != nil {
 		return reasonNotHeir
 	}
-	for _, debt := range debts {
+	for _, left := range estate.Keys {
+		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])
+	}
+	for _, debt := range estate.Debts {
 		var own ledger.Sum
 		d.load(debt.Key, &own)
 		d.set(debt.Key, codec.Encode(new(ledger.Sum(Amount(own).AddWrap(Amount(debt.Sum))))))

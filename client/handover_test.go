@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -105,10 +106,10 @@ func TestWalletsSpendThroughTheHeirOfAnHeir(t *testing.T) {
 	if err := tr.client.CheckWoundUp(ctx, first); !errors.Is(err, client.ErrStranded) || !strings.Contains(err.Error(), "Have it receive") {
 		t.Fatalf("before the heir has received: %v", err)
 	}
-	tr.receive(second, 4)
+	tr.receive(second, 5)
 	try.OK(t, tr.leave(first, tr.desks...))
 	try.OK(t, tr.handOver(second, last))
-	tr.receive(last, 4)
+	tr.receive(last, 5)
 	try.OK(t, tr.leave(second, last))
 
 	tr.pay(keys[0], usd(last, 3))
@@ -126,7 +127,7 @@ func TestAReturnToAClosedDeskStaysWithItsSender(t *testing.T) {
 	leaver, heir := tr.desks[0], tr.desks[1]
 	tr.pay(leaver, usd(wallet, 50))
 	try.OK(t, tr.handOver(leaver, heir))
-	tr.receive(heir, 2)
+	tr.receive(heir, 3)
 	try.OK(t, tr.leave(leaver, tr.desks...))
 	refuse := client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}
 	tr.eventually("the wages are back in the wallet", func() bool {
@@ -153,4 +154,13 @@ func TestAPayoutEndsItsMoney(t *testing.T) {
 	if note := tr.receiveWith(other, client.WriterOptions{Credit: &client.Policy{}}, 1)[0]; !note.Returned {
 		t.Fatalf("a desk that lists nobody took %+v", note)
 	}
+}
+
+func TestADeskLeavesOnAMachineWithNoFolderForTemporaryFiles(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
+	if err := tr.leave(tr.desks[0], tr.desks...); !errors.Is(err, client.ErrStranded) {
+		t.Fatalf("leaving with a balance: %v", err)
+	}
+	tr.succeed(tr.desks[0], tr.desks[1])
 }

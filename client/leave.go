@@ -74,10 +74,7 @@ func (c *Client) CheckWoundUp(ctx context.Context, key Key) error {
 
 // withScratchWriter gives use a writer with a temporary folder. A running desk locks its own, and a register can outgrow memory.
 func (c *Client) withScratchWriter(ctx context.Context, key Key, use func(*Writer) error) error {
-	folder, err := os.MkdirTemp("", "noterelay-leave-")
-	if err != nil {
-		return err
-	}
+	folder, _ := os.MkdirTemp("", "noterelay-leave-") // where there can be none, as in many containers, "" is memory
 	w, err := c.OpenWriter(ctx, key, WriterOptions{State: folder})
 	if err == nil {
 		err = errors.Join(use(w), w.Close())
@@ -178,11 +175,14 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 func (w *Writer) checkRegister(ctx context.Context) error {
 	owed, owedErr := w.book.register.NextKey(ledger.OwedPrefix, ledger.OwedEnd)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
-	switch err := errors.Join(owedErr, heldErr); {
+	outputKey, keyErr := w.book.register.NextKey(ledger.OutputKeyPrefix, ledger.OutputKeyEnd)
+	switch err := errors.Join(owedErr, heldErr, keyErr); {
 	case err != nil:
 		return err
 	case owed != "":
 		return stranded("this desk has paid wallets money that they can spend only through it. Hand over to a desk that stays")
+	case outputKey != "":
+		return stranded("payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays")
 	case held != "":
 		return stranded("this desk holds returns for full mailboxes. Keep it running until those have room")
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/seal"
@@ -14,16 +13,18 @@ import (
 const pollEvery = 50 * time.Millisecond
 
 // Receive consumes the notes that wait now, and returns once that is committed.
-func (w *Writer) Receive(ctx context.Context) error { return w.receive(ctx, false) }
+// If Follow is running, that pauses meanwhile.
+func (w *Writer) Receive(ctx context.Context) error {
+	return w.turns.take(ctx, func() error { return w.receive(ctx, false) })
+}
 
 // Follow consumes notes as they arrive, through any outage, until ctx ends or the writer stops.
-func (w *Writer) Follow(ctx context.Context) error { return w.receive(ctx, true) }
+// A second Follow of one writer returns ErrInvalid at once.
+func (w *Writer) Follow(ctx context.Context) error {
+	return w.turns.follow(ctx, func(ctx context.Context) error { return w.receive(ctx, true) })
+}
 
 func (w *Writer) receive(ctx context.Context, follow bool) error {
-	if !w.receiving.CompareAndSwap(false, true) {
-		return errors.New("the writer is already receiving")
-	}
-	defer w.receiving.Store(false)
 	if follow {
 		w.post(w.core.Claim)
 	}

@@ -97,6 +97,20 @@ func (e *Event) outputs() []output {
 	return outputs
 }
 
+// chooseOutputSecret returns what a transition's outputs are sealed with. A desk shows operators the salt, so
+// that they can give it to an heir with a bounce. That heir gets the key too, so it is not the desk's own secret.
+func (w *Writer) chooseOutputSecret(t *format.Transition) (seal.OutputKey, []byte) {
+	var salt format.Salt
+	_, _ = rand.Read(salt[:]) // documented never to fail
+	if t.Account == (Hash{}) || w.options.Opaque {
+		return w.key.Seed(), salt[:]
+	}
+	public := t.Public()
+	public.Salt = salt
+	t.Change = public.Bytes()
+	return seal.DeskOutputKey(w.client.net, w.key), salt[:]
+}
+
 // sealOutputs makes a transition's notes, and records their tags.
 func (w *Writer) sealOutputs(p *pending) error {
 	net, t, outputs := w.client.net, p.signed, p.outputs()
@@ -105,8 +119,7 @@ func (w *Writer) sealOutputs(p *pending) error {
 	}
 	t.Outputs = make([]Note, len(outputs))
 	tags, failures := make([]byte, len(outputs)*ledger.TagBytes), make([]error, len(outputs))
-	salt := make([]byte, ledger.SaltBytes)
-	_, _ = rand.Read(salt) // documented never to fail
+	key, salt := w.chooseOutputSecret(t)
 	inParallel(len(outputs), 4, func(from, to int) {
 		for i := from; i < to; i++ {
 			out, note := &outputs[i], &t.Outputs[i]
@@ -114,7 +127,7 @@ func (w *Writer) sealOutputs(p *pending) error {
 				*note = opaque(net, out.To, t.Stamp(i), out.Memo)
 			} else {
 				*note = format.NewNote(out.To, time.Now(), t.Stamp(i))
-				failures[i] = seal.Output(net, w.key, note, seal.Content{Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Route: out.route}, salt)
+				failures[i] = seal.Output(net, w.key, key, note, seal.Content{Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Route: out.route}, salt)
 			}
 			*out.id = note.ID
 			if out.route.Returns == nil && out.Amount > 0 {

@@ -25,7 +25,7 @@ import (
 //	takeover.go  the idempotency keys that they paid, and their edits of the register
 //	snapshot.go  repeating those, so that a wallet's next writer reads little
 //	archive.go   summing them up for a desk's; skip.go starts from there, and lookup.go finds what that left out
-//	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go
+//	receive.go   fetching (mailbox.go) and opening notes, which wait in intake.go; turns.go says which call may
 //	policy.go    whom to credit; duties.go records that
 //	returns.go   how fast returns leave, and sending those that were held
 //	pay.go       taking payments, and the outcomes of earlier ones
@@ -93,14 +93,14 @@ type Writer struct {
 	options WriterOptions
 	book    *book
 	intake  intake
+	turns   *mailboxTurns
 	keeper  keeper
 
-	life      context.Context // ends when the writer stops writing
-	halt      context.CancelCauseFunc
-	crashed   atomic.Bool
-	receiving atomic.Bool
-	exited    chan struct{} // closed when the loop has released the state
-	closeErr  error
+	life     context.Context // ends when the writer stops writing
+	halt     context.CancelCauseFunc
+	crashed  atomic.Bool
+	exited   chan struct{} // closed when the loop has released the state
+	closeErr error
 
 	mu     sync.Mutex
 	jobs   []func()
@@ -158,6 +158,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	}
 	w := &Writer{client: c, key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
 	w.reserving.asked = map[*writer.Payment]bool{}
+	w.turns = newMailboxTurns()
 	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
 	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}, accounts: map[Address]Hash{}}

@@ -28,7 +28,7 @@ func TestBothClientsFollowADeskThatLeaves(t *testing.T) {
 	}
 	browser(friend, "pay", "too early", 7)
 	n.transfer("pay", n.wallet, heir, 30)
-	eventually(t, "the debts arrive", func() bool { return len(n.inbox(heir)) == 1 })
+	eventually(t, "the output key and the debts arrive", func() bool { return len(n.inbox(heir)) == 2 })
 	n.collects(heir, 0)
 	n.removeDesk(leaver)
 	n.client("send", "--key", friend, "--to", n.address(leaver), "--amount", "1", "--asset", "USD").exits(3)

@@ -95,8 +95,8 @@ func TestATotalFallsByAPayoutAndSurvivesAHandOver(t *testing.T) {
 	expect("500 300 800", 0, 1, 2)
 
 	n.client("account", "hand-over", "--key", leaver, "--to", n.address(heir)).exits(0)
-	eventually(t, "the debts and the balance arrive", func() bool { return len(n.inbox(heir)) == 2 })
-	expect("0 0 0", 0, 1, 2) // both are on their way, which a total says that it leaves out
+	eventually(t, "the output key, the debts and the balance arrive", func() bool { return len(n.inbox(heir)) == 3 })
+	expect("0 0 0", 0, 1, 2) // they are on their way, which a total says that it leaves out
 	n.collects(heir, 500)
 	expect("500 300 800", 0, 1, 2)
 	n.removeDesk(leaver)

@@ -144,6 +144,13 @@ chain's page can be several MiB.
 A move could be a catch-up on the new node. But if three operators moved one shard at once, none would find three current peers. So the
 source hands over its kind: the target saves a random ticket, and the source freezes for that ticket alone. A repeated handover cannot revive old state.
 
+**A move onto an old disk.** A spare node that is restored holds no shard, so it talks to no peer, and nobody tells it that its disk is old. In one seed that news came
+four seconds later, just after a shard had moved there. The node distrusted all its replicas, and the source was frozen for good. Another of the three operators was
+catching up, so writes stopped. The seed needed a client's patience of 30 ms, but only for its timing.
+
+Having every start greet its peers would only narrow the race, since the one peer that knows may be cut off. Instead the news now spares what this process has itself
+copied, as it already spared a catch-up. That begins with the ticket, because the source may freeze at any time after it. A ticket from before the start is still distrusted.
+
 ## A rival that was the node's own past
 
 In seed 75771 every node was up, and a shard had no voter for 10 s. We first blamed a move that a stop had cut short, and the trace shows otherwise. A node had saved

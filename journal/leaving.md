@@ -39,7 +39,23 @@ it has come whenever it has nothing left to send. Before that, every restart sen
 
 The later desk asks the operators whether an output or a bounce is still on its way between the two, and waits. Whatever there was is then in its
 own mailbox: a bounce, or a payment of the desk that has left. It consumes both kinds, even after its hand-over, and cannot leave while either waits.
-Desks of different accounts have no common order, so this does not cover them.
+
+**Desks of different accounts** have no common order, and a desk that is abandoned checks nothing. So their bounces were still lost. None of these was timed either.
+
+| option | verdict |
+| --- | --- |
+| Each desk looks again after its closing, and tells the other's heir. | A payment or a bounce may be on its way while both look, and the payer does not know whom to wait for. |
+| The leaver's key passes on what comes back later. | Somebody must notice, perhaps years later. A payout leaves no debt to check the amount against, so a removed desk could mint. |
+| The heir takes back all that it owes to a closed desk. | It would also take back what that desk had credited. |
+| Operators pass the bounce to the heir, who can open it. | Chosen. It needs no order, and nobody's word but the operators'. |
+
+What had ruled that out was the key and the salts. A desk now seals its outputs with a key that is derived for that alone, and hands it over like a debt.
+The salts would be 16 bytes for each transition of its life, so each is in its transition's public part, where the operators find it. That costs a paying desk's
+transition 18 bytes, or 35 if it had no public part. The price is that an heir could open any payment of the leaver's, if an operator had kept the note and gave it the salt.
+The rule above stays, for payments of earlier releases, and for desks that leave with no heir.
+
+One case is open. A recipient that does not trust the leaver sends its payment back, and that return bounces. Only the leaver's key can open it, and the
+recipient will not credit it, so the heir goes on owing money that nobody spends.
 
 **A return can bounce too.** Its payer has gone, so whoever refused the money keeps it, if it trusts that desk. The debt for it is already with the heir.
 

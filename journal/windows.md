@@ -45,7 +45,7 @@ The spacing's formula was not timed apart from the windows. A least spacing of 9
 less CPU in three pairs of runs. The machine's stalls hid any difference in the p99. We kept 4 ms, since a payment that waits 12 ms cannot be acknowledged in 15.
 
 The shorter patience cost no CPU, and no more changes of term. At 15 ms the worst window was 152 ms, against 40, and at 24 ms one run of the peak was worse than at 50.
-It is not in use yet. With it, seed 70 meets a fault of the nodes: a planned move gives a shard to a node whose disk is stale, and two of three replicas are then lost.
+It was held back, because with it seed 70 met [a fault of the nodes](catch-up.md#planned-moves), which has been fixed since.
 
 With everything, and that patience in the first, `two-ailing.json` had a worst window of 347 ms and a stall of 980 ms, and `pay-run.json` on 22 cores a worst window of 935 ms. Both miss their goals.
 

@@ -5,12 +5,15 @@ import "noterelay.example/noterelay/internal/format/codec"
 // A closed chain consumes nothing, so operators send each payment that waits for it back to its payer.
 // That note is a bounce. Its stamp names the closed chain and transition 0, which no commit can give,
 // so only operators make one. It holds the payment as it was sealed, and the payer can open that.
+//
+// If the payer has closed too, operators pass the bounce on to its heir, with the payment's salt.
+// The stamp's index counts how often they have. The payer has left the heir a key that opens its outputs.
+
+// MaxHeirs is how often a bounce is passed on. Two desks that named each other, and were both abandoned, would pass it for ever.
+const MaxHeirs = 64
 
 // IsBounce reports whether a stamp, which may be nil, is that of a bounce.
 func (s *Stamp) IsBounce() bool { return s != nil && s.Number == 0 }
-
-// Bounces reports whether a note goes back if it waits for a closed chain. A direct note has no payer.
-func (n *Note) Bounces() bool { return n.Stamp != nil && !n.Stamp.IsBounce() }
 
 // Bounce returns the bounce of a payment to a closed chain of an account. Every operator makes the same one.
 func Bounce(net *Network, account Hash, paid *Note) Note {
@@ -21,10 +24,32 @@ func Bounce(net *Network, account Hash, paid *Note) Note {
 	return n
 }
 
-// Bounced returns the payment that a bounce holds.
-func (n *Note) Bounced() (*Note, error) {
-	paid := new(Note)
-	return paid, codec.Decode(n.Sealed, paid)
+// Inherited reports whether a stamp, which may be nil, is that of a bounce that was passed on to an heir.
+func (s *Stamp) Inherited() bool { return s.IsBounce() && s.Index > 0 }
+
+// PassToHeir returns what the heir of a closed chain gets in place of a bounce. Every operator makes the same note.
+// The salt is that of the payment, and is ignored if the bounce has it already.
+func PassToHeir(net *Network, bounce *Note, heir Address, salt Salt) Note {
+	stamp := *bounce.Stamp
+	stamp.Index++
+	n := NewNote(heir, bounce.ID.Time(), &stamp)
+	if !bounce.Stamp.Inherited() {
+		n.Sealed = salt[:]
+	}
+	n.Sealed = append(n.Sealed, bounce.Sealed...)
+	n.Sealed = n.Sealed[:min(len(n.Sealed), MaxSealed)]
+	n.Identify(net)
+	return n
+}
+
+// Bounced returns the payment that a bounce holds, and for an heir its salt.
+func (n *Note) Bounced() (paid *Note, salt Salt, err error) {
+	rest := n.Sealed
+	if n.Stamp.Inherited() {
+		rest = rest[copy(salt[:], rest):]
+	}
+	paid = new(Note)
+	return paid, salt, codec.Decode(rest, paid)
 }
 
 // Leaving says, in the public part of a change, that a desk takes no more notes, and is about to have its chain closed.

@@ -24,6 +24,7 @@ const (
 	tagNotJunk  = 5
 	tagLeaving  = 6
 	tagSnapshot = 7
+	tagSalt     = 8
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -39,7 +40,11 @@ type Public struct {
 	Junk    Junk
 
 	Snapshot uint64 // the last transition that repeats a wallet's whole register, or 0
+	Salt     Salt   // that a desk's outputs are sealed with, or zero
 }
+
+// A Salt is drawn for each transition's outputs. With a key of the payer, it opens them again.
+type Salt [16]byte
 
 // MaxJunkMarks is how many of a transition's consumed notes a Junk can speak of.
 const MaxJunkMarks = 8 * maxPublicFieldBytes
@@ -122,6 +127,9 @@ func (p Public) Bytes() []byte {
 	if p.Snapshot > 0 {
 		fields = append(fields, publicField{tagSnapshot, binary.AppendUvarint(nil, p.Snapshot)})
 	}
+	if p.Salt != (Salt{}) {
+		fields = append(fields, publicField{tagSalt, p.Salt[:]})
+	}
 	if fields == nil {
 		return nil
 	}
@@ -153,6 +161,8 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 			err = codec.Decode(f.value, &p.Roster)
 		case f.tag == tagSnapshot: // earlier releases stored anything under this tag, so it cannot be wrong
 			p.Snapshot, _ = binary.Uvarint(f.value)
+		case f.tag == tagSalt: // likewise
+			copy(p.Salt[:], f.value)
 		case f.tag == tagJunk:
 			p.Junk.Bits = f.value
 		case f.tag == tagNotJunk:

@@ -147,6 +147,7 @@ type Writer struct {
 	Last     format.Header      // that the next transition extends; zero at first
 	Roster   format.RosterPlace // that Last states
 	Keep     *format.Keep       // that the next transition asks for, or nil
+	Heir     *format.Address    // that the next transition names, for a desk that is leaving
 	Recovery format.Address     // that the next transition names, unless the key came from a recovery
 }
 
@@ -156,6 +157,12 @@ func (wr *Writer) Next(runs []format.Run, pay ...format.Address) *format.Transit
 	w := wr.w
 	w.serial++
 	public := format.Public{Keep: wr.Keep, Custody: cmp.Or(wr.Key.Custody(), format.Custody{Recovery: wr.Recovery})}
+	if wr.Heir != nil {
+		public.Leaving = &format.Leaving{Heir: wr.Heir}
+	}
+	if wr.Account != nil && len(pay) > 0 {
+		binary.BigEndian.PutUint64(public.Salt[:], w.serial)
+	}
 	var carries bool
 	public.Roster, carries = wr.Roster.Next(wr.Last.Number+1, wr.Account)
 	wr.Roster = public.Roster

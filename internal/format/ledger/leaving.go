@@ -47,7 +47,42 @@ type Debt struct {
 	Sum Sum
 }
 
-// DebtList is the memo of a note that hands debts to another desk.
+// An Estate is the memo of a note that hands records to an heir.
+type Estate struct {
+	Debts DebtList
+	Keys  []LeftKey // in notes of their own, so that an heir of an earlier release can read the debts
+}
+
+// Code implements codec.Value. An estate ends its input.
+func (e *Estate) Code(c *codec.Coder) {
+	e.Debts.Code(c)
+	if len(e.Keys) > 0 || c.More() {
+		codec.List(c, &e.Keys, MaxDebts)
+	}
+}
+
+// Every OutputKeyKey is at least OutputKeyPrefix, and below OutputKeyEnd.
+const (
+	OutputKeyPrefix = "k"
+	OutputKeyEnd    = "l"
+)
+
+// OutputKeyKey holds the key that opens a desk's outputs: this one's until it has handed that over, or that of a desk whose heir it is.
+func OutputKeyKey(desk format.Address) string { return OutputKeyPrefix + string(desk[:]) }
+
+// A LeftKey is one record under an OutputKeyKey.
+type LeftKey struct {
+	Desk format.Address
+	Key  [32]byte
+}
+
+// Code implements codec.Value.
+func (k *LeftKey) Code(c *codec.Coder) {
+	k.Desk.Code(c)
+	c.Fixed(k.Key[:])
+}
+
+// A DebtList is the debts of an Estate.
 type DebtList []Debt
 
 // Code implements codec.Value.
@@ -62,7 +97,7 @@ func (d *DebtList) Code(c *codec.Coder) {
 }
 
 // SaltBytes is the length of the salt that a transition's outputs are sealed with. It follows their tags.
-const SaltBytes = 16
+const SaltBytes = len(format.Salt{})
 
 // SaltOf returns the salt in the record under a TagsKey. For one of format 2, which has none, the result opens nothing.
 func SaltOf(tags []byte) []byte { return tags[max(len(tags)-SaltBytes, 0):] }

@@ -5,25 +5,34 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
+// An OutputKey opens a chain's outputs, given their salts, and does nothing else.
+type OutputKey [32]byte
+
+// DeskOutputKey returns the key of a desk's outputs, which it leaves to its heir. A wallet's is its seed.
+func DeskOutputKey(net *format.Network, desk format.Key) OutputKey {
+	seed := desk.Seed()
+	return OutputKey(net.Digest("output key", func(c *codec.Coder) { c.Fixed(seed[:]) }))
+}
+
 // Output is Seal for a note that its payer can open again, should it bounce. Each transition needs a new random salt.
-func Output(net *format.Network, from format.Key, note *format.Note, content Content, salt []byte) error {
-	return sealWith(outputSecret(net, from, note, salt), net, from, note, content)
+func Output(net *format.Network, from format.Key, key OutputKey, note *format.Note, content Content, salt []byte) error {
+	return sealWith(outputSecret(net, key, note, salt), net, from, note, content)
 }
 
 // outputSecret differs for each output of a transition, since the envelope holds the stamp.
-func outputSecret(net *format.Network, from format.Key, note *format.Note, salt []byte) secret {
-	seed, envelope := from.Seed(), note.Envelope(net)
+func outputSecret(net *format.Network, key OutputKey, note *format.Note, salt []byte) secret {
+	envelope := note.Envelope(net)
 	return net.Digest("output secret", func(c *codec.Coder) {
-		c.Fixed(seed[:])
+		c.Fixed(key[:])
 		c.Fixed(salt)
 		envelope.Code(c)
 	})
 }
 
-// OpenOwn opens a note that Output made with this key and salt.
-func OpenOwn(net *format.Network, from format.Key, note *format.Note, salt []byte) (Content, error) {
+// OpenOutput opens a stamped note that Output made with this key and salt.
+func OpenOutput(net *format.Network, key OutputKey, note *format.Note, salt []byte) (Content, error) {
 	envelope := note.Envelope(net)
-	enc, opener, err := setup(outputSecret(net, from, note, salt), note.To, envelope)
+	enc, opener, err := setup(outputSecret(net, key, note, salt), note.To, envelope)
 	if err != nil || len(note.Sealed) < len(enc) {
 		return Content{}, errUnreadable
 	}
@@ -36,7 +45,7 @@ func OpenOwn(net *format.Network, from format.Key, note *format.Note, salt []byt
 		return Content{}, errMalformed
 	}
 	// The recipient knows the cipher's key too.
-	if !net.Verify(from.Address(), plain.digest(net, envelope, enc), plain.Signature) {
+	if !net.Verify(note.Stamp.Partition, plain.digest(net, envelope, enc), plain.Signature) {
 		return Content{}, errForged
 	}
 	return plain.Content, nil

@@ -1,4 +1,4 @@
-// Package bounce sends the payments that wait for a closed chain back to their payers.
+// Package bounce sends the payments that wait for a closed chain back to their payers, and the bounces on to its heir.
 //
 // Each replica does so by itself. They all make the same bounce of a payment, so its payer consumes it once.
 // The payment stays in the closed mailbox, and the replica records how far it has come.
@@ -119,7 +119,7 @@ func (j *job) readPage() (read bool) {
 	bytes := 0
 	j.boxes.Scan(j.name, j.next, j.boxes.Usage(j.name).End, func(r *mailbox.Stored) bool {
 		for i := range r.Notes {
-			if note := &r.Notes[i]; note.Bounces() {
+			if note := &r.Notes[i]; note.Stamp != nil { // a direct note has no payer
 				j.queue = append(j.queue, place{r.Position, note.ID, note.Stamp.Partition})
 				j.unsent[note.Stamp.Partition]++
 			}
@@ -148,7 +148,7 @@ func (j *job) settleChain() {
 
 // sendPage sends back the first payments of the queue.
 func (j *job) sendPage() {
-	account, consumed := j.chains.Standing(j.name).Account, j.chains.Consumed(j.shard, j.name)
+	standing, consumed := j.chains.Standing(j.name), j.chains.Consumed(j.shard, j.name)
 	var notes []format.Note
 	var places []place
 	var run mailbox.Stored
@@ -161,12 +161,16 @@ func (j *job) sendPage() {
 		if run.Position != at.run {
 			run, _ = j.boxes.Find(j.name, at.run) // a run stays while any of its notes is not consumed
 		}
+		var next *format.Note
 		if i := slices.IndexFunc(run.Notes, func(n format.Note) bool { return n.ID == at.note }); i >= 0 {
-			notes, places = append(notes, format.Bounce(j.h.Net, account, &run.Notes[i])), append(places, at)
-			bytes += run.Notes[i].Size()
-		} else {
-			j.done(at)
+			next = j.successor(&run.Notes[i], standing)
 		}
+		if next == nil {
+			j.done(at)
+			continue
+		}
+		notes, places = append(notes, *next), append(places, at)
+		bytes += next.Size()
 	}
 	if len(notes) == 0 {
 		j.h.After(time.Millisecond, j.step)
@@ -195,6 +199,25 @@ func (j *job) sendPage() {
 		j.step()
 	})
 	j.Send(caller, format.TokenID{}, notes)
+}
+
+// successor returns the note that takes the place of one that the chain will never consume, or nil if nobody could use that.
+func (j *job) successor(note *format.Note, standing *wire.Standing) *format.Note {
+	if !note.Stamp.IsBounce() {
+		return new(format.Bounce(j.h.Net, standing.Account, note))
+	}
+	paid, salt, err := note.Bounced()
+	if err != nil || standing.Leaving == nil || standing.Leaving.Heir == nil || note.Stamp.Index >= format.MaxHeirs {
+		return nil
+	}
+	if !note.Stamp.Inherited() { // so this chain has committed the payment
+		public, _, _ := format.SplitChange(j.chains.Change(j.name, paid.Stamp.Number)) // its voters have read it
+		salt = public.Salt
+	}
+	if salt == (format.Salt{}) { // as from an earlier release
+		return nil
+	}
+	return new(format.PassToHeir(j.h.Net, note, *standing.Leaving.Heir, salt))
 }
 
 // await returns the caller for one call. It calls then once take has had the last reply, or the call is in doubt.

@@ -27,6 +27,8 @@ var members = []breakage{
 		edit{"protocol/chain/custody.go", "case q.Claim == format.Closing:", "case false:"}),
 	broken("a payment bounces before the closing holds", "TestAPaymentThatTheLastTransitionConsumesDoesNotBounce", "consumed and bounced",
 		edit{"protocol/bounce/bounce.go", "len(j.queue) > 0 && !j.final:", "false:"}),
+	broken("an heir gets a bounce that was consumed", "TestABounceThatItsPayerConsumedDoesNotGoOnToTheHeir", "consumed and bounced",
+		edit{"protocol/bounce/bounce.go", "if consumed(at.note) {", "if consumed(at.note) && false {"}),
 	broken("an account closes a desk that has not left", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",
 		edit{"format/wire/members.go", "!m.Account.HasLeft(m.Desk)", "false"}),
 	broken("an account closes a stranger's chain", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",

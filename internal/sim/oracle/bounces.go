@@ -2,20 +2,37 @@ package oracle
 
 import "noterelay.example/noterelay/internal/format"
 
-// bounce takes a note that sends a payment back, and holds the nodes to it that the payment is never consumed.
+// bounce takes a note that sends a payment back or a bounce on, and holds the nodes to it that only the last of those is consumed.
 func (o *Oracle) bounce(n *format.Note) *note {
-	paid, err := n.Bounced()
-	if err != nil {
-		Fail("wrong bounce", "note %s holds no payment: %v", Short(n.ID), err)
-	}
-	first := o.Committed(paid.To, 1)
-	if first == nil || format.Bounce(o.net, first.Account, paid).ID != n.ID {
-		Fail("wrong bounce", "note %s is not the bounce of %s", Short(n.ID), Short(paid.ID))
+	paid, _, err := n.Bounced()
+	if err != nil || o.Head(paid.To) == 0 {
+		Fail("wrong bounce", "note %s holds no payment to a desk: %v", Short(n.ID), err)
 	}
 	truth := o.known(paid)
-	truth.bounce = o.note(n)
-	truth.checkBounce()
-	return truth.bounce
+	next := format.Bounce(o.net, o.Committed(paid.To, 1).Account, paid)
+	for range n.Stamp.Index {
+		truth = truth.giveWayTo(o.note(&next))
+		next = o.passedToHeir(&next, paid)
+	}
+	if next.ID != n.ID {
+		Fail("wrong bounce", "note %s is not the bounce of %s", Short(n.ID), Short(paid.ID))
+	}
+	return truth.giveWayTo(o.note(n))
+}
+
+func (o *Oracle) passedToHeir(bounce, paid *format.Note) format.Note {
+	last := o.Committed(bounce.To, o.Head(bounce.To))
+	if last == nil || last.Public().Leaving == nil || last.Public().Leaving.Heir == nil {
+		Fail("wrong bounce", "note %s went on, and %s has no heir", Short(bounce.ID), Short(bounce.To))
+	}
+	salt := o.Committed(paid.Stamp.Partition, paid.Stamp.Number).Public().Salt
+	return format.PassToHeir(o.net, bounce, *last.Public().Leaving.Heir, salt)
+}
+
+func (n *note) giveWayTo(bounce *note) *note {
+	n.bounce = bounce
+	n.checkBounce()
+	return bounce
 }
 
 // settled reports whether a note is consumed, or its bounce is stored.

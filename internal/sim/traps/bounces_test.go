@@ -113,3 +113,53 @@ func TestAStartSkipsAClosedChainWhoseShardHasLeft(t *testing.T) {
 	s.want(n[0].Up() && n[0].Replica(0) == nil, "the node runs on without the shard")
 	s.fails(s.Offer(spare[0], s.NewNote(leaver.Address, 0)), wire.Closed)
 }
+
+// succeed has a desk name an heir and leave. It returns the account without it.
+func succeed(s *scene.Scene, account *format.Account, leaver, heir *sim.Writer, signers ...*sim.Writer) *format.Account {
+	leaver.Heir = &heir.Address
+	s.Commit(s.N[0], leaver, leaver.Next(nil))
+	account = amend(s, account, leaves(leaver), signers...)
+	scene.Reply[*wire.Claimed](s, leaver.Call(s.N[1], &wire.Close{Account: *account, Desk: leaver.Address}))
+	return account
+}
+
+func TestABounceThatFindsItsPayerClosedGoesOnToTheLastHeir(t *testing.T) {
+	s := scene.New(t, sim.Config{Nodes: 2, Shards: 5})
+	ours, theirs := boundDesks(s, 4), boundDesks(s, 3)
+	payer, heir, last, payee := ours[0], ours[1], ours[2], theirs[0]
+	paid := pay(s, s.N[0], payer, payee.Address)
+	account := succeed(s, payer.Account, payer, heir, ours...)
+	succeed(s, payee.Account, payee, theirs[1], theirs...)
+	holdsOnly := func(desk *sim.Writer, heirs uint16) {
+		t.Helper()
+		s.Run(10 * time.Second)
+		notes := notesOf(s.Fetch(s.N[0], desk.Client))
+		if len(ids(notes)) != 1 || notes[0].Stamp.Index != heirs {
+			t.Fatalf("heir %d holds %s", heirs, sim.Describe(notes))
+		}
+		if held, _, err := notes[0].Bounced(); err != nil || held.ID != paid.ID {
+			t.Fatalf("heir %d holds the bounce of %v: %v", heirs, held.ID, err)
+		}
+	}
+	holdsOnly(heir, 1)
+	succeed(s, account, heir, last, heir, last)
+	holdsOnly(last, 2)
+}
+
+func TestABounceThatItsPayerConsumedDoesNotGoOnToTheHeir(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	ours, theirs := boundDesks(s, 3), boundDesks(s, 3)
+	payer, heir, payee := ours[0], ours[1], theirs[0]
+	paying := payer.Next(nil, payee.Address, payee.Address)
+	s.Commit(s.N[0], payer, paying)
+	succeed(s, payee.Account, payee, theirs[1], theirs...)
+	expectBounces(t, s, payer, payee.Account.ID(s.Net), paying.Outputs...)
+	taken := s.Fetch(s.N[0], payer.Client)[:1]
+	taken[0].Notes = taken[0].Notes[:1]
+	s.Commit(s.N[0], payer, payer.Next(taken))
+	succeed(s, payer.Account, payer, heir, ours...)
+	s.Run(10 * time.Second)
+	if notes := notesOf(s.Fetch(s.N[0], heir.Client)); len(ids(notes)) != 1 {
+		t.Fatalf("of two bounces one was consumed, and the heir holds %s", sim.Describe(notes))
+	}
+}
