@@ -74,7 +74,8 @@ func (w *Writer) openOwnOutput(bounce *Note, origin *Origin) (content seal.Conte
 			return content, true
 		}
 	}
-	return w.recallOutput(origin)
+	out, known := w.recallOutput(origin)
+	return seal.Content{Asset: out.Asset, Amount: out.Amount, Route: out.route}, known
 }
 
 // openInherited opens an output of a desk whose heir this one is. A wallet's money must go
@@ -91,18 +92,18 @@ func (w *Writer) openInherited(bounce *Note, origin *Origin) (content seal.Conte
 	return content, known
 }
 
-// recallOutput finds an output in this folder's events. Earlier releases recorded no salt, so only those say what one held.
-func (w *Writer) recallOutput(origin *Origin) (content seal.Content, known bool) {
+// recallOutput finds an output in this folder's events. Earlier releases recorded no salt or no tag, so only those say what one held.
+func (w *Writer) recallOutput(origin *Origin) (_ output, known bool) {
 	e, err := w.book.eventAfter(origin.Number - 1)
 	if err != nil {
-		return content, false
+		return output{}, false
 	}
-	for _, out := range e.outputs() {
-		if *out.id == origin.Note {
-			return seal.Content{Asset: out.Asset, Amount: out.Amount, Route: out.route}, true
+	for index, out := range e.outputs() {
+		if *out.id == origin.Note && e.Number == origin.Number && index == int(origin.Index) {
+			return out, true
 		}
 	}
-	return content, false
+	return output{}, false
 }
 
 // mustWait reports a bounce that cannot be booked yet. Consuming it would lose its money.

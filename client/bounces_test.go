@@ -144,3 +144,16 @@ func TestAWalletGetsBackWhatAClosedDeskPassedToAnother(t *testing.T) {
 	})
 	ours.expectNoDebts(heir)
 }
+
+func TestAWalletsFolderCreditsTheReturnOfAPaymentOfTheFirstRelease(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, wallet, own := tr.desks[0], tr.funded(70), client.WriterOptions{State: t.TempDir()}
+	writer := tr.open(tr.client, wallet, own)
+	paid := expect(t, result(writer.Pay(t.Context(), "", usd(desk, 70))), client.Saved)
+	try.OK(t, errors.Join(writer.ForgetTags(paid.Number), writer.Close()))
+	tr.receive(desk, 1)
+	if back := tr.receiveWith(wallet, own, 1)[0]; back.Discarded != "" {
+		t.Fatalf("the wallet saw %+v", back)
+	}
+	tr.expectBalance(wallet, 70)
+}

@@ -55,6 +55,8 @@ type terms struct {
 	lowDisks  bool
 	// recorded reads the register as the transitions before this one leave it.
 	recorded func(key string) ([]byte, error)
+	// recall finds a committed output in the state folder's events.
+	recall func(*Origin) (output, bool)
 	// blocked reports a mailbox that has no room for a return, or for a payment that is passed on.
 	blocked func(Address) bool
 }

@@ -88,6 +88,9 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	tag := ledger.TagOf(d.net, d.key, origin.Note, note.From, note.Asset, note.Amount, &paidRoute)
 	returnedKey := ledger.ReturnedKey(origin.Number, origin.Index)
 	tagged := at+ledger.TagBytes <= len(tags) && ledger.Tag(tags[at:]) == tag
+	if tags == nil && d.account == nil { // a desk's events are too large to read for every forgery
+		tagged = d.recallsPaying(note, paidRoute)
+	}
 	switch {
 	case origin.Partition != d.key.Address() || !tagged && !note.Stamp.IsBounce(): // the writer itself says what a bounce holds
 		return reasonNeverPaid
@@ -110,6 +113,13 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		d.restoreBacking(note)
 	}
 	return reason
+}
+
+// recallsPaying stands in for the tag of a payment that the first release made.
+func (d *draft) recallsPaying(note *Incoming, route Route) bool {
+	paid, known := d.recall(note.Returns)
+	same := paid.To == note.From && paid.Asset == note.Asset && paid.Amount == note.Amount
+	return known && same && route == Route{} && paid.route == Route{}
 }
 
 // An Origin names one output: the partition that paid it, the transition's number, its place there, and its id. A direct note has number 0.
