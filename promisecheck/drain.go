@@ -11,18 +11,6 @@ import (
 
 const patience = time.Minute
 
-// until retries try until it succeeds, or returns its last error once patience is spent.
-func until(ctx context.Context, try func() error) error {
-	deadline := time.Now().Add(patience)
-	for {
-		err := try()
-		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
-			return err
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
 func (r *run) allVote(ctx context.Context) error {
 	for _, o := range r.parties[0].client.Status(ctx).Operators {
 		if !o.Voting {

@@ -39,6 +39,7 @@ type run struct {
 
 	serial   atomic.Uint64
 	folders  atomic.Uint64
+	folderOf sync.Map       // from a writer to the folder that goes with it
 	open     sync.WaitGroup // writes with no answer yet
 	doubtful []func()       // each repeats a write that is in doubt
 }

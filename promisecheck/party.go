@@ -2,10 +2,10 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -25,15 +25,22 @@ type party struct {
 
 	lock      sync.Mutex
 	writers   []*client.Writer // the newest is last
-	folder    int
+	folder    int              // 0 is one that all parties share
 	followers sync.WaitGroup
+}
+
+func (p *party) folderPath(folder int) string {
+	if folder == 0 {
+		return filepath.Join(p.scratch, "shared")
+	}
+	return filepath.Join(p.scratch, fmt.Sprintf("desk-%d-%d", p.number, folder))
 }
 
 // reopen starts a writer on the party's current state folder.
 func (p *party) reopen() *client.Writer {
 	writer := len(p.writers) // only one goroutine at a time reopens
 	options := client.WriterOptions{
-		State:      filepath.Join(p.scratch, strconv.Itoa(p.folder)),
+		State:      p.folderPath(p.folder),
 		PrivateIDs: !p.sharesIDs(p.number),
 		Accept:     func(*client.Incoming) bool { return true }, // the judge checks every note
 		OnSign:     func(e *client.Event) { p.signed(writer, e) },
@@ -46,6 +53,9 @@ func (p *party) reopen() *client.Writer {
 		options.Account = p.account
 	}
 	w := must(p.client.OpenWriter(context.Background(), p.keys[p.number], options))
+	if p.folder > 0 {
+		p.folderOf.Store(w, options.State)
+	}
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	p.writers = append(p.writers, w)
@@ -104,6 +114,7 @@ func (p *party) trade(ctx context.Context, rate float64) {
 			case slices.Contains(crashingDesks, p.number):
 				p.newest().Crash()
 			case slices.Contains(p.Contested, p.number):
+				p.discardStopped()
 				p.folder++
 			default:
 				return
@@ -125,6 +136,15 @@ func (p *party) trade(ctx context.Context, rate float64) {
 		}
 	})
 	p.followers.Wait()
+}
+
+// discardStopped clears away the twins that have been fenced. It is called only where a new folder follows.
+func (p *party) discardStopped() {
+	for _, w := range p.writers {
+		if w.Err() != nil {
+			p.discard(w)
+		}
+	}
 }
 
 func (p *party) pay(w *client.Writer, it item, payment client.Payment, repeat bool) {

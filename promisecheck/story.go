@@ -3,9 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
-	"path/filepath"
+	"log"
+	"runtime/pprof"
 	"slices"
-	"strconv"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -19,32 +19,33 @@ type story func(ctx, load context.Context) error
 func (r *run) tell(ctx, load context.Context, name string, s story) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(load, func() { time.AfterFunc(patience, cancel) })
+	go func() {
+		<-load.Done()
+		rest(ctx, patience)
+		if ctx.Err() == nil {
+			log.Printf("%s did not end. The goroutines are:", name)
+			_ = pprof.Lookup("goroutine").WriteTo(log.Writer(), 1) // it only explains a failure
+		}
+		cancel()
+	}()
 	if err := s(ctx, load); err != nil {
 		add(r.record, &r.Unfinished, fmt.Sprintf("%s: %v", name, err))
 	}
 }
 
-// persist retries try until it succeeds, or returns its last error once ctx ends.
-func persist(ctx context.Context, try func() error) error {
-	for {
-		err := try()
-		if err == nil || ctx.Err() != nil {
-			return err
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
 // decide repeats a write until it is saved or refused. It stays in doubt only if ctx ends.
 func decide(ctx context.Context, write func() (client.Result, error)) (result client.Result) {
-	_ = persist(ctx, func() (err error) {
+	err := persist(ctx, func() (err error) {
 		result, err = write()
 		if result.Outcome != client.InDoubt {
 			return nil
 		}
 		return err
 	})
+	if err != nil {
+		log.Print("a write stayed in doubt: ", err)
+		result.Err = err
+	}
 	return result
 }
 
@@ -54,11 +55,6 @@ func rest(ctx context.Context, length time.Duration) {
 	case <-ctx.Done():
 	case <-time.After(length):
 	}
-}
-
-// newFolder names a state folder that nobody has used.
-func (r *run) newFolder() string {
-	return filepath.Join(r.scratch, "story-"+strconv.FormatUint(r.folders.Add(1), 10))
 }
 
 // newAccount makes an account with new desks, and returns their keys in its order.

@@ -36,7 +36,7 @@ func (r *run) newFirm(ctx context.Context, desks int) *firm {
 
 func (f *firm) close() {
 	for _, w := range f.writers {
-		w.Crash()
+		f.discard(w)
 	}
 	f.client.Close()
 }

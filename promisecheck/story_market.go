@@ -100,7 +100,7 @@ func (r *run) runMarket(ctx, load context.Context) error {
 }
 
 // open starts a writer that has only the trader's key.
-func (m *market) open(ctx context.Context, trader int) *client.Writer {
+func (m *market) open(trader int) *client.Writer {
 	options := client.WriterOptions{State: m.newFolder()}
 	if trader < firstWallet {
 		options.Account, options.KeepUnhandled = m.account, true
@@ -111,19 +111,19 @@ func (m *market) open(ctx context.Context, trader int) *client.Writer {
 	if trader == pickyWallet {
 		options.Accept = func(*client.Incoming) bool { return false }
 	}
-	return must(m.client.OpenWriter(ctx, m.keys[trader], options))
+	return m.openWriter(m.client, m.keys[trader], options)
 }
 
 // install makes w the trader's writer. The earlier one's folder is never read again.
 func (m *market) install(ctx context.Context, trader int, w *client.Writer) {
 	go func() { _ = w.Follow(ctx) }() // if it stops early, notes do not arrive
 	if earlier := m.writers[trader].Swap(w); earlier != nil {
-		earlier.Crash()
+		m.discard(earlier)
 	}
 }
 
 func (m *market) takeOver(ctx context.Context, trader int) error {
-	w := m.open(ctx, trader)
+	w := m.open(trader)
 	err := persist(ctx, func() error { return w.Claim(ctx) })
 	m.install(ctx, trader, w)
 	return err
@@ -132,7 +132,7 @@ func (m *market) takeOver(ctx context.Context, trader int) error {
 // startTwins has two new writers send messages until one is fenced.
 func (m *market) startTwins(ctx context.Context) error {
 	m.writers[twinDesk].Load().Crash()
-	twins := []*client.Writer{m.open(ctx, twinDesk), m.open(ctx, twinDesk)}
+	twins := []*client.Writer{m.open(twinDesk), m.open(twinDesk)}
 	message := client.Payment{To: m.bank.Address(), Memo: []byte("here")}
 	r := race{span: span{Start: now()}}
 	var first sync.Once
@@ -141,7 +141,7 @@ func (m *market) startTwins(ctx context.Context) error {
 		for _, w := range twins {
 			defer func() {
 				if w != m.writers[twinDesk].Load() {
-					w.Crash()
+					m.discard(w)
 				}
 			}()
 			both.Go(func() {

@@ -121,7 +121,7 @@ func (f *firm) open(key client.Key, options client.WriterOptions) *client.Writer
 	if options.Credit == nil {
 		options.Credit = &client.Policy{}
 	}
-	w := must(f.client.OpenWriter(context.Background(), key, options))
+	w := f.openWriter(f.client, key, options)
 	f.writers = append(f.writers, w)
 	f.do("claim a chain", func() error { return w.Claim(f.ctx) })
 	return w

@@ -1,0 +1,243 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+)
+
+var treasury = []string{"--account", "treasury.toml"}
+
+func auditor(args ...string) []string {
+	return slices.Concat(args, treasury, []string{"--key", "auditor.key", "--state", "auditor.state"})
+}
+
+func (t *trial) saveEvidence() error {
+	err := t.old.script(auditor("audit"), auditor("save", "root", "--out", "old.root"))
+	err = errors.Join(err, t.bank.run("save", "receipt", "--id", t.transfers[0].id, "--out", "old.receipt"))
+	for _, desk := range t.desks {
+		err = errors.Join(err, desk.run("save", "certificate", "--out", desk.name+".certificate"))
+		for _, verb := range []string{"prove", "disclose"} {
+			err = errors.Join(err, desk.run(append([]string{verb, "--root", "old.root", "--out", desk.name + "." + verb}, treasury...)...))
+		}
+	}
+	t.statements = map[*party][]line{}
+	for _, p := range slices.Concat(t.desks, t.wallets) {
+		lines, listErr := list[line](t.old, p.as("statement")...)
+		t.statements[p], err = lines, errors.Join(err, listErr)
+	}
+	return err
+}
+
+func (t *trial) checkProofs() error {
+	verify := append([]string{"verify"}, treasury...)
+	commands := [][]string{{"verify", "old.receipt"}, append(verify, "old.root"), auditor("audit", "--since", "old.root")}
+	for _, desk := range t.desks {
+		commands = append(commands,
+			slices.Concat(verify, []string{desk.name + ".certificate"}),
+			slices.Concat(verify, []string{"--root", "old.root", desk.name + ".prove", desk.name + ".disclose"}),
+			desk.as(slices.Concat([]string{"disclose", "--root", "old.root", "--out", desk.name + ".again"}, treasury)...))
+	}
+	return t.new.script(commands...)
+}
+
+func (t *trial) checkStatements() (err error) {
+	for p, old := range t.statements {
+		lines, listErr := list[line](t.new, p.as("statement")...)
+		if len(old) == 0 || len(lines) < len(old) || !slices.Equal(lines[:len(old)], old) {
+			listErr = errors.Join(listErr, fmt.Errorf("%s's %d lines do not begin with the %d of before", p.name, len(lines), len(old)))
+		}
+		err = errors.Join(err, listErr)
+	}
+	return err
+}
+
+func (t *trial) checkVault() error {
+	return together([]int{0, 1, 2, 3, 4}, t.checkVaultAt)
+}
+
+// checkVaultAt wants each saved note once and as it was sent, and no refused one. A payment gets time to arrive.
+func (t *trial) checkVaultAt(operator int) error {
+	return until(func() error {
+		notes, err := t.vault.inbox("--via", strconv.Itoa(operator))
+		if err != nil {
+			return err
+		}
+		arrived := map[*transfer]bool{}
+		for _, note := range notes {
+			x := t.transferOf(note)
+			if x == nil && note.Amount == "0" {
+				continue // a desk's message that it has carried a debt over
+			}
+			if x == nil || arrived[x] || x.outcome != saved || x.noteID != note.NoteID || strconv.Itoa(x.amount) != note.Amount {
+				return fmt.Errorf("operator %d has %+v, for %+v", operator, note, x)
+			}
+			arrived[x] = true
+		}
+		for _, x := range t.transfers {
+			if x.to == t.vault && x.outcome == saved && !arrived[x] {
+				return fmt.Errorf("operator %d lacks %+v", operator, x)
+			}
+		}
+		return nil
+	})
+}
+
+// cameBack lists the wallet's payments that were returned, which the manual allows for balances of the first release.
+func (t *trial) cameBack(wallet *party) (map[*transfer]bool, error) {
+	returned := map[*transfer]bool{}
+	for _, x := range t.transfers {
+		if t.format > 1 || x.from != wallet || x.outcome != saved {
+			continue
+		}
+		fate, err := ask[struct{ Fate string }](t.new, wallet.as("fate", "--id", x.id)...)
+		if err != nil {
+			return nil, err
+		}
+		returned[x] = fate.Fate == "returned"
+	}
+	return returned, nil
+}
+
+// checkBalances has the wallets collect, until every balance is what the saved transfers add up to.
+func (t *trial) checkBalances() error {
+	return until(func() (err error) {
+		want := map[*party]int{}
+		void := map[*transfer]bool{}
+		for _, wallet := range t.wallets {
+			returned, fateErr := t.cameBack(wallet)
+			for x, back := range returned {
+				void[x] = back
+			}
+			err = errors.Join(err, fateErr, wallet.run("receive"))
+		}
+		for _, x := range t.transfers {
+			if x.outcome == saved && !void[x] {
+				want[x.from] -= x.amount
+				want[x.to] += x.amount
+			}
+		}
+		for _, p := range slices.Concat(t.desks, t.wallets) {
+			got, readErr := p.balance()
+			if readErr == nil && got != want[p] {
+				readErr = fmt.Errorf("%s holds %d, and its transfers add up to %d", p.name, got, want[p])
+			}
+			err = errors.Join(err, readErr)
+		}
+		return err
+	})
+}
+
+// checkIDs repeats every saved transfer, from the payer's folder or, with a suffix, from a new one. Nothing may be paid again.
+func (t *trial) checkIDs(suffix string) error {
+	err := together(t.payers(), func(p *party) error {
+		transfers := t.savedBy(p)
+		p.state += suffix
+		if p.process == nil {
+			return t.repeat(transfers)
+		}
+		if suffix != "" {
+			if err := errors.Join(p.stopDesk(), p.startDesk()); err != nil {
+				return err
+			}
+		}
+		return together(slices.Collect(slices.Chunk(transfers, len(transfers)/clerks+1)), t.repeat)
+	})
+	return errors.Join(err, t.checkVaultAt(0), t.checkBalances())
+}
+
+func (t *trial) repeat(transfers []*transfer) error {
+	for _, x := range transfers {
+		if err := t.try(x); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSpending has each wallet pay all that it has to one desk. A carried balance may come back once for each desk.
+func (t *trial) checkSpending() error {
+	tries := 1
+	if t.format == 1 {
+		tries += len(t.desks)
+	}
+	for i, wallet := range t.wallets {
+		if err := t.spendAll(wallet, t.desks[i], tries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) spendAll(wallet, shop *party, tries int) error {
+	for made := 0; ; made++ {
+		left, err := wallet.balance()
+		switch {
+		case err != nil:
+			return err
+		case left == 0 && made > 0:
+			log.Printf("       %s needed %d payments", wallet.name, made)
+			return nil
+		case made == tries:
+			return fmt.Errorf("%s still holds %d after %d payments", wallet.name, left, made)
+		}
+		before, err := shop.balance()
+		x := t.draft(wallet, shop, left)
+		if err := errors.Join(err, t.try(x)); err != nil {
+			return err
+		}
+		err = until(func() error {
+			err := wallet.run("receive")
+			back, walletErr := wallet.balance()
+			after, shopErr := shop.balance()
+			x.amount = after - before // what was credited
+			if back+x.amount != left {
+				err = errors.Join(err, fmt.Errorf("of %s's %d, %d arrived and %d came back", wallet.name, left, x.amount, back))
+			}
+			return errors.Join(err, walletErr, shopErr)
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// checkTotal waits for a root that has the last payments. The desks owe the vault what they paid it.
+func (t *trial) checkTotal() error {
+	return until(func() error {
+		folder, err := os.MkdirTemp(".", "total-")
+		root := filepath.Join(folder, "root")
+		err = errors.Join(err, t.new.run(auditor("save", "root", "--out", root)...))
+		verify := append([]string{"verify", "--total", "--root", root}, treasury...)
+		for _, desk := range t.desks {
+			file := filepath.Join(folder, desk.name)
+			err = errors.Join(err, desk.run(append([]string{"disclose", "--root", root, "--out", file}, treasury...)...))
+			verify = append(verify, file)
+		}
+		sum, verifyErr := ask[struct {
+			Assets map[string]struct{ Total string }
+		}](t.new, verify...)
+		if want := strconv.Itoa(deposit * len(t.desks)); sum.Assets[asset].Total != want {
+			verifyErr = errors.Join(verifyErr, fmt.Errorf("the total is %v, and not %s", sum.Assets, want))
+		}
+		return errors.Join(err, verifyErr)
+	})
+}
+
+// checkWipe empties two operators' disks, and then makes the network rely on them.
+func (t *trial) checkWipe() error {
+	for _, operator := range []int{0, 1} {
+		err := errors.Join(t.end(operator, syscall.SIGKILL), t.eachNode(operator, func(config string) error {
+			return os.RemoveAll(filepath.Join(filepath.Dir(config), "data"))
+		}))
+		if err := errors.Join(err, t.start(operator)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(t.end(2, syscall.SIGKILL), t.end(3, syscall.SIGKILL), t.checkVaultAt(0), t.checkBalances(), t.new.run(auditor("audit")...))
+}

@@ -1,0 +1,192 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	saved   = "saved"
+	refused = "refused"
+	deposit = 100_000_000 // at each desk
+	clerks  = 16          // who pay through one desk's API at once
+)
+
+// A transfer is one note, whose memo is its serial number.
+type transfer struct {
+	from, to        *party
+	amount          int
+	memo, id        string
+	outcome, noteID string // the outcome is empty while it is in doubt
+	savedAt         time.Time
+}
+
+// try makes the transfer, or repeats it. A repeat must give the note that was given before.
+func (t *trial) try(x *transfer) error {
+	verb := "pay"
+	if x.from == t.bank {
+		verb = "send"
+	}
+	a, err := x.from.pay(verb, x.id, x.to.address, x.amount, x.memo)
+	if x.id == "" {
+		x.id = a.ID
+	}
+	switch {
+	case x.outcome == saved && a.NoteID != x.noteID:
+		return errors.Join(fmt.Errorf("%s's id %s gave note %s, and now %q", x.from.name, x.id, x.noteID, a.NoteID), err)
+	case x.outcome == "" && a.Outcome == saved:
+		x.outcome, x.noteID, x.savedAt = saved, a.NoteID, time.Now()
+	case x.outcome == "" && a.Outcome == refused:
+		x.outcome = refused
+	}
+	return err
+}
+
+// draft records a transfer under an id of the sender's own.
+func (t *trial) draft(from, to *party, amount int) *transfer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	serial := strconv.Itoa(len(t.transfers))
+	x := &transfer{from: from, to: to, amount: amount, memo: serial, id: "id-" + serial}
+	t.transfers = append(t.transfers, x)
+	return x
+}
+
+func (t *trial) newParty(name string, making ...string) (*party, error) {
+	p := &party{name: name, program: t.old, state: name + ".state"}
+	if err := t.old.run(append(making, p.key())...); err != nil {
+		return nil, err
+	}
+	address, err := t.old.output("address", "--key", p.key())
+	p.address = strings.TrimSpace(string(address))
+	return p, err
+}
+
+func (t *trial) found() error {
+	err := t.old.script(
+		[]string{"dev", "up", "--dir", "net", "--desks", "1", "--nodes-per-operator", strconv.Itoa(t.nodes)},
+		[]string{"token", "issue", "--config", config(0, 0), "--out", "token", "--rate", "1000000"},
+		[]string{"account", "card", "--role", "auditor", "--name", "auditor", "--key", "auditor.key", "--out", "auditor.card"})
+	if err != nil {
+		return err
+	}
+	network, err := os.ReadFile("net/network.toml")
+	if err := errors.Join(err, os.WriteFile("clients.toml", network, 0o600)); err != nil {
+		return err
+	}
+	if err := t.makeParties(); err != nil {
+		return err
+	}
+	if t.format > 1 {
+		if err := t.old.run("network", "trust", "--account", "treasury.toml"); err != nil {
+			return err
+		}
+	}
+	senders := []string{"--credit-from", t.bank.address}
+	if t.format == 1 { // its desks had no other way to credit a wallet
+		for _, wallet := range t.wallets {
+			senders = append(senders, "--credit-from", wallet.address)
+		}
+	}
+	for _, desk := range t.desks {
+		err := errors.Join(desk.run("account", "join", "--account", "treasury.toml"), desk.startDesk(senders...))
+		if err := errors.Join(err, t.try(t.draft(t.bank, desk, deposit)), desk.run("receive")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) makeParties() error {
+	var outsiders []*party
+	for _, name := range []string{"bank", "vault", "ann", "bob", "cy"} {
+		p, err := t.newParty(name, "keygen", "--out")
+		if err != nil {
+			return err
+		}
+		outsiders = append(outsiders, p)
+	}
+	t.bank, t.vault, t.wallets = outsiders[0], outsiders[1], outsiders[2:]
+	founding := []string{"account", "found", "--name", "treasury", "--out", "treasury.toml", "auditor.card"}
+	for _, name := range []string{"fx", "rates", "loans"} {
+		p, err := t.newParty(name, "account", "card", "--role", "desk", "--name", name, "--out", name+".card", "--key")
+		if err != nil {
+			return err
+		}
+		t.desks = append(t.desks, p)
+		founding = append(founding, name+".card")
+	}
+	return t.old.run(founding...)
+}
+
+func anyOf(parties []*party) *party { return parties[rand.IntN(len(parties))] }
+
+// trade has everybody work until ctx ends. What fails stays in doubt, and is repeated after the upgrade.
+// The vault collects nothing, so its notes wait through the upgrade.
+func (t *trial) trade(ctx context.Context) {
+	var workers sync.WaitGroup
+	work := func(pace time.Duration, do func() error) {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				if do() != nil {
+					time.Sleep(time.Second)
+				}
+				time.Sleep(pace)
+			}
+		})
+	}
+	for i, desk := range t.desks {
+		next := t.desks[(i+1)%len(t.desks)]
+		for range clerks {
+			work(20*time.Millisecond, func() error { return t.try(t.draft(desk, anyOf([]*party{next, t.vault}), 1+rand.IntN(9))) })
+		}
+		work(300*time.Millisecond, func() error { return t.try(t.draft(desk, anyOf(t.wallets), 100+rand.IntN(100))) })
+	}
+	for _, wallet := range t.wallets {
+		work(300*time.Millisecond, func() error {
+			return errors.Join(wallet.run("receive"), t.try(t.draft(wallet, anyOf(t.desks), 1+rand.IntN(99))))
+		})
+	}
+	work(0, func() error {
+		x := t.draft(t.bank, t.vault, 1)
+		if rand.IntN(10) > 0 {
+			x.id = ""
+		}
+		return t.try(x)
+	})
+	workers.Wait()
+}
+
+func (t *trial) tradeForAWhile() error {
+	ctx, cancel := context.WithTimeout(context.Background(), t.length)
+	defer cancel()
+	t.trade(ctx)
+	for _, from := range slices.Concat(t.desks, t.wallets, []*party{t.bank}) {
+		if len(t.savedBy(from)) < 4 {
+			return fmt.Errorf("%s saved next to nothing", from.name)
+		}
+	}
+	t.logOutcomes()
+	return nil
+}
+
+func (t *trial) savedBy(from *party) []*transfer {
+	return slices.DeleteFunc(slices.Clone(t.transfers), func(x *transfer) bool { return x.from != from || x.outcome != saved })
+}
+
+func (t *trial) logOutcomes() {
+	counts := map[string]int{}
+	for _, x := range t.transfers {
+		counts[x.outcome]++
+	}
+	log.Printf("       %d transfers are saved, %d refused and %d in doubt", counts[saved], counts[refused], counts[""])
+}
