@@ -16,6 +16,25 @@ func valueIsConserved(f *facts, complain complaint) {
 	}
 }
 
+// No root shows more than was deposited, and once nothing is on its way, the last shows just that.
+func totalsMatchDeposits(f *facts, complain complaint) {
+	var deposits, last uint64
+	for _, t := range f.Market.Totals {
+		last = t.Sum
+		if t.Sum > t.Deposited {
+			complain("at %v the desks held and owed %d, and at most %d was deposited", t.At, t.Sum, t.Deposited)
+		}
+	}
+	for _, d := range f.Market.Deals {
+		if d.From == outside && d.To < firstWallet && d.Outcome == saved {
+			deposits += d.Amount
+		}
+	}
+	if last != deposits {
+		complain("in the end the desks held and owed %d, of %d deposited", last, deposits)
+	}
+}
+
 // credits lists each credited note once, since a standby may show one again.
 func (m *marketRecord) credits() (credits []arrival) {
 	seen := map[arrival]bool{}

@@ -25,6 +25,7 @@ var promises = []struct {
 		{"inboxes miss nothing", inboxesMissNothing},
 		{"delivered notes stay", deliveredNotesStay},
 		{"bursts lose nothing", burstsLoseNothing},
+		{"hoards keep", hoardsKeep},
 	}},
 	{"2. A note is delivered at least once, and consumed at most once.", []check{
 		{"all is consumed", allIsConsumed},
@@ -37,6 +38,7 @@ var promises = []struct {
 		{"one id is one note", oneIDIsOneNote},
 		{"send and pay share ids", sendAndPayShareIDs},
 		{"value is conserved", valueIsConserved},
+		{"totals match deposits", totalsMatchDeposits},
 		{"deals reach the software", dealsReachTheSoftware},
 		{"unwanted payments go back", unwantedPaymentsGoBack},
 		{"new desks trade", newDesksTrade},
@@ -154,6 +156,8 @@ func (f *facts) countStories(counts map[string]int) {
 	for who, ids := range f.Crossed {
 		counts["ids crossed by "+crosserNames[who]] = len(ids.Arrived)
 	}
+	counts["hoard: saved"], counts["hoard: consumed"] = f.Hoard.Saved, f.Hoard.Consumed
+	counts["totals"] = len(f.Market.Totals)
 	counts["standbys"] = f.Market.Standbys
 	counts["races of twins"] = len(f.Market.Races)
 	for _, d := range f.Market.Deals {
@@ -184,7 +188,7 @@ func thereIsEvidence(f *facts, complain complaint) {
 		"notes acknowledged", "notes consumed", "notes paid", "repeats", "reads of a root", "reads of an inbox", "audits",
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
 		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
-		"desks that handed over", "payments of rival wallets",
+		"desks that handed over", "payments of rival wallets", "totals", "hoard: saved", "hoard: consumed",
 	}
 	for _, name := range crosserNames {
 		needed = append(needed, "ids crossed by "+name)
@@ -203,5 +207,6 @@ func each(problems []string, complain complaint) {
 }
 
 func receiptsVerify(f *facts, complain complaint) { each(f.BadReceipts, complain) }
+func hoardsKeep(f *facts, complain complaint)     { each(f.Hoard.Wrong, complain) }
 func auditsPass(f *facts, complain complaint)     { each(f.BadAudits, complain) }
 func drainFinishes(f *facts, complain complaint)  { each(f.Unfinished, complain) }

@@ -52,6 +52,7 @@ func honest() *record {
 
 		Successions: []succession{{Desks: 2 * estate, Declined: 1}},
 		Rivals:      rivalRecord{honestCrossing(), plenty - 1},
+		Hoard:       hoardRecord{Saved: 2, Consumed: 1},
 	}
 }
 
@@ -71,7 +72,8 @@ func honestMarket() marketRecord {
 			{0, 51, 1, 100, true, false}, {0, 51, 1, 100, true, false}, {firstWallet, 52, 2, 30, true, false},
 			{1, 53, 3, 4, true, false}, {1, 54, 3, 6, true, false}, {pickyWallet, 55, 4, 5, false, false}, {0, 56, 0, 5, true, true},
 		},
-		Races: []race{{at(1, 2), 1}}, Standbys: 1, Balances: []uint64{70, 10, 0, 20, 0, 0, 0, 0},
+		Totals: []total{{1, 70, 100}, {2, 100, 100}},
+		Races:  []race{{at(1, 2), 1}}, Standbys: 1, Balances: []uint64{70, 10, 0, 20, 0, 0, 0, 0},
 	}
 }
 
@@ -178,6 +180,9 @@ var doctorings = []struct {
 	{"rivals pay once", "a second debit", func(r *record) { r.Rivals.Balance-- }},
 	{"rivals pay once", "a lost payment", func(r *record) { r.Rivals.Arrived, r.Rivals.Balance = nil, plenty }},
 	{"leavers pay nobody", "a payment", func(r *record) { r.Careers[0].LeaverPaid = true }},
+	{"hoards keep", "a lost note", func(r *record) { r.Hoard.Wrong = []string{"lost"} }},
+	{"totals match deposits", "money counted twice", func(r *record) { r.Market.Totals[0].Sum = 130 }},
+	{"totals match deposits", "a forgotten debt", func(r *record) { r.Market.Totals[1].Sum = 80 }},
 	{"there is evidence", "no market", func(r *record) { r.Market = marketRecord{} }},
 	{"there is evidence", "no roots", func(r *record) { r.Roots = nil }},
 }

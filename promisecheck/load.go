@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -131,6 +133,7 @@ func offer(ctx context.Context, rate float64, do func(due int)) {
 type loadOptions struct {
 	noterelay string  // the program
 	rate      float64 // notes a second
+	hoard     float64 // further notes a second; 0 means as many as rate
 	burst     int     // notes
 }
 
@@ -152,7 +155,10 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 	}
 	load, stop := context.WithCancel(ctx)
 	var workers sync.WaitGroup
+	hoard := r.newHoard()
+	defer hoard.close()
 	r.Load.Start = now()
+	workers.Go(func() { hoard.grow(load, cmp.Or(o.hoard, o.rate)) })
 	for range wallets {
 		c, key := r.dial(), client.GenerateKey()
 		defer c.Close()
@@ -190,6 +196,10 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 	}
 	endLoad()
 	r.drain(ctx)
+	log.Print("drain: read the hoard")
+	if err := hoard.count(ctx); err != nil {
+		r.Unfinished = append(r.Unfinished, fmt.Sprint("read the hoard: ", err))
+	}
 	return err
 }
 

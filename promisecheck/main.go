@@ -69,6 +69,7 @@ func loadCommand(use, short string, o *loadOptions, produce func(ctx context.Con
 	cmd.Flags().StringVar(&dir, "dir", "", "a new `folder` for the record and the run's other files (required)")
 	cmd.Flags().StringVar(&o.noterelay, "noterelay", "noterelay", "the `program` under test")
 	cmd.Flags().Float64Var(&o.rate, "rate", 1000, "notes a second")
+	cmd.Flags().Float64Var(&o.hoard, "hoard", 0, "further notes a second, most of which stay in their mailboxes (default --rate)")
 	cmd.Flags().IntVar(&o.burst, "burst", 1_000_000, "notes to offer at once after the faults, which stay in their mailboxes; 0 for none")
 	return cmd
 }

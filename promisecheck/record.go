@@ -164,6 +164,7 @@ type record struct {
 	Careers                  []career
 	Successions              []succession
 	Rivals                   rivalRecord
+	Hoard                    hoardRecord
 	Burst                    *burstRecord
 
 	mu sync.Mutex

@@ -54,6 +54,7 @@ type marketRecord struct {
 	Deals    []deal
 	Arrivals []arrival
 	Races    []race
+	Totals   []total // the last is from after the end
 	Standbys int
 	Balances []uint64 // of each trader, at the end
 }
@@ -67,6 +68,8 @@ type market struct {
 	keys    []client.Key
 	writers [traders]atomic.Pointer[client.Writer]
 	deals   atomic.Uint64
+
+	deposited atomic.Uint64 // at the desks, whatever the answer
 }
 
 func (r *run) runMarket(ctx, load context.Context) error {
@@ -89,6 +92,7 @@ func (r *run) runMarket(ctx, load context.Context) error {
 	var workers sync.WaitGroup
 	failures := make([]error, traders)
 	workers.Go(func() { every(load, 100*time.Millisecond, func() { m.deposit(ctx, outbox) }) })
+	workers.Go(func() { every(load, 2*time.Second, func() { _ = m.readTotal(load) }) }) // it may fail during a fault
 	for trader := range traders {
 		workers.Go(func() { failures[trader] = m.operate(ctx, load, trader) })
 		if trader != pickyWallet {
@@ -207,7 +211,11 @@ func (m *market) handle(trader int) error {
 
 func (m *market) deposit(ctx context.Context, outbox *client.Outbox) {
 	to := []int{0, standbyDesk, twinDesk, forger}[rand.IntN(4)]
-	m.transact(ctx, deal{From: outside, To: to, Amount: 1000}, outbox.Send)
+	d := deal{From: outside, To: to, Amount: 1000}
+	if to < firstWallet {
+		m.deposited.Add(d.Amount)
+	}
+	m.transact(ctx, d, outbox.Send)
 }
 
 // pay draws amounts that keep the wallets poor, so that their payments need several desks.
@@ -244,8 +252,9 @@ func (m *market) closeBooks(ctx context.Context) (err error) {
 		err = errors.Join(err, m.handle(trader))
 	}
 	m.Market.Balances = balances
+	err = errors.Join(err, m.readTotal(ctx))
 	f := &facts{record: m.record}
-	for _, check := range []func(*facts, complaint){valueIsConserved, dealsReachTheSoftware, unwantedPaymentsGoBack} {
+	for _, check := range []func(*facts, complaint){valueIsConserved, dealsReachTheSoftware, unwantedPaymentsGoBack, totalsMatchDeposits} {
 		check(f, func(format string, args ...any) { err = fmt.Errorf(format, args...) })
 	}
 	return err
