@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 )
 
 var treasury = []string{"--account", "treasury.toml"}
@@ -232,12 +231,9 @@ func (t *trial) checkTotal() error {
 // checkWipe empties two operators' disks, and then makes the network rely on them.
 func (t *trial) checkWipe() error {
 	for _, operator := range []int{0, 1} {
-		err := errors.Join(t.end(operator, syscall.SIGKILL), t.eachNode(operator, func(config string) error {
-			return os.RemoveAll(filepath.Join(filepath.Dir(config), "data"))
-		}))
-		if err := errors.Join(err, t.start(operator)); err != nil {
+		if err := t.eachNode(operator, node.kill, node.wipe, node.start); err != nil {
 			return err
 		}
 	}
-	return errors.Join(t.end(2, syscall.SIGKILL), t.end(3, syscall.SIGKILL), t.checkVaultAt(0), t.checkBalances(), t.new.run(auditor("audit")...))
+	return errors.Join(t.eachNode(2, node.kill), t.eachNode(3, node.kill), t.checkVaultAt(0), t.checkBalances(), t.new.run(auditor("audit")...))
 }

@@ -19,11 +19,11 @@ type trial struct {
 	format   int // of the old release's store
 	nodes    int // of each operator
 	length   time.Duration
-	clean    bool
 	kills    int
 
 	bank, vault    *party
 	desks, wallets []*party
+	shoppers       []*party          // the wallets that still trade
 	statements     map[*party][]line // as the old program printed them
 
 	mu        sync.Mutex
@@ -39,7 +39,6 @@ func main() {
 	flag.IntVar(&t.format, "format", 0, "the earlier release's store format, from 1 (required)")
 	flag.IntVar(&t.nodes, "nodes-per-operator", 3, "processes of each of the five operators")
 	flag.DurationVar(&t.length, "for", 20*time.Second, "how long the old release trades")
-	flag.BoolVar(&t.clean, "sigterm", false, "stop the old nodes with SIGTERM, and not with SIGKILL")
 	flag.IntVar(&t.kills, "kills", 0, "how often each node is killed during its first start")
 	flag.Parse()
 	if *oldPath == "" || *newPath == "" || *dir == "" || t.format < 1 {
@@ -93,6 +92,7 @@ func (t *trial) run() (err error) {
 		{"the old release founds a network", t.found},
 		{"it trades", t.tradeForAWhile},
 		{"it saves proofs and statements", t.saveEvidence},
+		{"wallets of the first release stop", t.stopFirstWallets},
 		{"operators upgrade under load", t.upgradeOperatorsUnderLoad},
 		{"desks upgrade", t.upgradeDesks},
 		{"wallets upgrade, and repeat what is in doubt", t.upgradeWallets},

@@ -1,15 +1,12 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -21,86 +18,55 @@ import (
 
 const operators = 5
 
-func config(operator, node int) string {
-	return fmt.Sprintf("net/operators/%d/node-%d/node.toml", operator, node)
-}
-
 // eachNode does something to all of an operator's nodes at once.
-func (t *trial) eachNode(operator int, do func(config string) error) error {
-	var configs []string
-	for node := range t.nodes {
-		configs = append(configs, config(operator, node))
-	}
-	return together(configs, do)
+func (t *trial) eachNode(operator int, actions ...func(node) error) error {
+	return together(t.nodesOf(operator), func(n node) error { return n.do(actions...) })
 }
 
-// end signals an operator's nodes, and waits until they have let go of their files.
-func (t *trial) end(operator int, signal syscall.Signal) error {
-	return t.eachNode(operator, func(config string) error {
-		text, err := os.ReadFile(filepath.Join(filepath.Dir(config), "node.pid"))
-		if err != nil {
-			return err
-		}
-		pid, err := strconv.Atoi(string(bytes.TrimSpace(text)))
-		if err != nil {
-			return err
-		}
-		if err := syscall.Kill(pid, signal); err != nil {
-			return fmt.Errorf("the node of %s had stopped by itself: %w", config, err)
-		}
-		return until(func() error {
-			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-			files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
-			if len(threads) > 1 || len(files) > 0 {
-				return fmt.Errorf("process %d runs on", pid)
-			}
-			return nil
-		})
-	})
-}
-
-func (t *trial) start(operator int) error {
-	if err := t.new.run("dev", "start", "--dir", "net", "--operator", strconv.Itoa(operator)); err != nil {
-		return err
+func (t *trial) nodesOf(operator int) (nodes []node) {
+	for index := range t.nodes {
+		nodes = append(nodes, node{t.new, operator, index})
 	}
-	return t.eachNode(operator, func(config string) error { return t.new.run("node", "ready", "--config", config, "--timeout", "60s") })
-}
-
-// shareMachine follows a changed default.
-func shareMachine(config string) error {
-	text, err := os.ReadFile(config)
-	if err != nil || bytes.Contains(text, []byte("\nshares_machine")) {
-		return err
-	}
-	return os.WriteFile(config, append(text, "shares_machine = true\n"...), 0o600)
+	return nodes
 }
 
 // interruptStart kills the new program while it may be converting the store.
-func (t *trial) interruptStart(config string) error {
+func (t *trial) interruptStart(n node) error {
 	for range t.kills {
-		cmd := exec.Command(string(t.new), "node", "run", "--config", config)
+		cmd := exec.Command(string(t.new), "node", "run", "--config", n.config())
 		if err := cmd.Start(); err != nil {
 			return err
 		}
 		time.Sleep(rand.N(150 * time.Millisecond))
 		_ = cmd.Process.Kill() // Wait tells whether it had ended
 		if err := cmd.Wait(); cmd.ProcessState.Exited() {
-			return errors.Join(fmt.Errorf("the node of %s stopped by itself", config), err)
+			return errors.Join(fmt.Errorf("the node of %s stopped by itself", n.config()), err)
+		}
+	}
+	return nil
+}
+
+// upgradeOperator restarts one operator's nodes as the changelog says for the old release.
+func (t *trial) upgradeOperator(operator int) error {
+	switch t.format {
+	case 1:
+		return t.eachNode(operator, node.stop, node.shareMachine, t.interruptStart, node.start)
+	case 2:
+		return t.eachNode(operator, node.kill, node.shareMachine, t.interruptStart, node.start)
+	}
+	for _, n := range t.nodesOf(operator) {
+		if err := n.do(node.stop, t.interruptStart, node.start); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 func (t *trial) upgradeOperators() error {
-	signal := syscall.SIGKILL
-	if t.clean {
-		signal = syscall.SIGTERM
-	}
 	for operator := range operators {
 		time.Sleep(time.Second)
 		begun := time.Now()
-		err := errors.Join(t.end(operator, signal), t.eachNode(operator, shareMachine), t.eachNode(operator, t.interruptStart))
-		if err := errors.Join(err, t.start(operator)); err != nil {
+		if err := t.upgradeOperator(operator); err != nil {
 			return err
 		}
 		log.Printf("       operator %d took %.1f s", operator, time.Since(begun).Seconds())
@@ -141,11 +107,6 @@ func (t *trial) upgradeOperatorsUnderLoad() error {
 }
 
 func (t *trial) upgradeDesks() error {
-	if t.format == 1 {
-		if err := t.awaitWalletsPayments(); err != nil {
-			return err
-		}
-	}
 	for _, desk := range t.desks {
 		err := desk.stopDesk()
 		desk.program = t.new
@@ -159,8 +120,12 @@ func (t *trial) upgradeDesks() error {
 	return nil
 }
 
-// awaitWalletsPayments lets the old desks consume what the old wallets paid them.
-func (t *trial) awaitWalletsPayments() error {
+// stopFirstWallets lets the desks consume what the wallets paid them, while both can still write.
+func (t *trial) stopFirstWallets() error {
+	if t.format > 1 {
+		return nil
+	}
+	t.shoppers = nil
 	return together(t.desks, func(desk *party) error {
 		return until(func() error {
 			waiting, err := desk.inbox()

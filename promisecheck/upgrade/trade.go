@@ -74,7 +74,7 @@ func (t *trial) newParty(name string, making ...string) (*party, error) {
 func (t *trial) found() error {
 	err := t.old.script(
 		[]string{"dev", "up", "--dir", "net", "--desks", "1", "--nodes-per-operator", strconv.Itoa(t.nodes)},
-		[]string{"token", "issue", "--config", config(0, 0), "--out", "token", "--rate", "1000000"},
+		[]string{"token", "issue", "--config", node{}.config(), "--out", "token", "--rate", "1000000"},
 		[]string{"account", "card", "--role", "auditor", "--name", "auditor", "--key", "auditor.key", "--out", "auditor.card"})
 	if err != nil {
 		return err
@@ -116,6 +116,7 @@ func (t *trial) makeParties() error {
 		outsiders = append(outsiders, p)
 	}
 	t.bank, t.vault, t.wallets = outsiders[0], outsiders[1], outsiders[2:]
+	t.shoppers = t.wallets
 	founding := []string{"account", "found", "--name", "treasury", "--out", "treasury.toml", "auditor.card"}
 	for _, name := range []string{"fx", "rates", "loans"} {
 		p, err := t.newParty(name, "account", "card", "--role", "desk", "--name", name, "--out", name+".card", "--key")
@@ -151,7 +152,7 @@ func (t *trial) trade(ctx context.Context) {
 		}
 		work(300*time.Millisecond, func() error { return t.try(t.draft(desk, anyOf(t.wallets), 100+rand.IntN(100))) })
 	}
-	for _, wallet := range t.wallets {
+	for _, wallet := range t.shoppers {
 		work(300*time.Millisecond, func() error {
 			return errors.Join(wallet.run("receive"), t.try(t.draft(wallet, anyOf(t.desks), 1+rand.IntN(99))))
 		})
