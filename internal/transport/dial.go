@@ -25,6 +25,9 @@ var (
 	ErrFull = errors.New("server has too many connections")
 )
 
+// nodeDials is shared by a node's dials. The first payments of a desk have its node dial every sibling at once.
+var nodeDials = newTurns()
+
 // Dial connects to the server at addr, which must prove that it holds the
 // given key. Nodes pass their own key as self; clients pass nil. The context
 // governs only the dialing, which also gives up after ten seconds.
@@ -47,7 +50,12 @@ func DialWith(ctx context.Context, connect func(context.Context) (net.Conn, erro
 	s := newSocket(raw)
 	stream := tls.Client(s, config)
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	done := func() {}
+	if self != nil {
+		done = s.takeTurns(nodeDials)
+	}
 	in, err := requestUpgrade(stream, addr)
+	done()
 	if !stop() {
 		err = ctx.Err()
 	}

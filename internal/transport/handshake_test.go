@@ -64,3 +64,23 @@ func TestSilentDialersHoldNoTurnToCompute(t *testing.T) {
 	_, err := silent[0].Read(make([]byte, 1))
 	wantError(t, err, os.ErrDeadlineExceeded) // so the dial did not have to wait for its end
 }
+
+func TestSilentServersHoldNoTurnToCompute(t *testing.T) {
+	s, silent := serve(t, listen(t), 1, func(c *Conn) { _, _ = c.Read() }), listen(t)
+	t.Cleanup(func() { _ = silent.Close() })
+	_, self := newKey(t)
+	ended := make(chan error, 2*mostComputing)
+	for range cap(ended) {
+		go func() {
+			_, err := Dial(t.Context(), silent.Addr().String(), s.key, self)
+			ended <- err
+		}()
+		c := try.Value(silent.Accept())
+		t.Cleanup(func() { _ = c.Close() })
+		try.Value(c.Read(make([]byte, 1))) // so the dial has had a turn
+	}
+	s.dial(t, self)
+	if len(ended) > 0 {
+		t.Errorf("a node's dial waited until another had ended with: %v", <-ended)
+	}
+}

@@ -104,7 +104,7 @@ func newServer(self ed25519.PrivateKey, room Room, handle func(*Conn)) (*server,
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
-		computing: make(turns, min(max(runtime.GOMAXPROCS(0)/4, 1), mostComputing)),
+		computing: newTurns(),
 		opening:   lobby{size: room.Handshakes},
 	}, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"syscall"
 )
@@ -56,6 +57,8 @@ func withDescriptor(conn net.Conn, use func(fd int) error) error {
 // turns has a place for each handshake that may compute at once. A burst of them
 // would otherwise all be ready to run, and the node's own few goroutines would wait behind them.
 type turns chan struct{}
+
+func newTurns() turns { return make(turns, min(max(runtime.GOMAXPROCS(0)/4, 1), mostComputing)) }
 
 func (t turns) take() { t <- struct{}{} }
 func (t turns) give() { <-t }
