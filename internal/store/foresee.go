@@ -31,6 +31,18 @@ func (f *foreseen) find(key []byte) *recall {
 	return nil
 }
 
+// follow returns the map's value for a stored one, which may point to a body. It calls read for a body that was not foreseen.
+func (f *foreseen) follow(stored []byte, s salt, read func(body) ([]byte, error)) ([]byte, error) {
+	b, found := bodyAt(stored, s)
+	if !found {
+		return stored, nil
+	}
+	if known := f.find(b.appendKey(nil)); known != nil {
+		return known.value, nil
+	}
+	return read(b)
+}
+
 // Foresee lends a reader of the tables alone, after whose reads the owner's own are quick. It is for other goroutines,
 // which have time to spare. It changes no result. At an error it finds nothing, and leaves that for the owner to meet.
 func (s *Store) Foresee(read func(kv.Reader)) {
@@ -68,7 +80,7 @@ func (r *foreseer) Get(name []byte) []byte {
 	if err != nil {
 		return nil
 	}
-	value, err := r.follow(stored)
+	value, err := r.seen.follow(stored, r.store.log.salt, r.readBody)
 	if err != nil {
 		return nil
 	}
@@ -94,7 +106,7 @@ func (r *foreseer) Scan(from, to []byte, visit func(key, value []byte) bool) {
 		return
 	}
 	for more := it.First(); more; {
-		value, err := r.follow(it.Value())
+		value, err := r.seen.follow(it.Value(), r.store.log.salt, r.readBody)
 		more = err == nil && visit(it.Key()[1:], value) && it.Next()
 	}
 	_ = it.Close()
@@ -107,18 +119,10 @@ func (r *foreseer) open() bool {
 	return r.points != nil
 }
 
-func (r *foreseer) follow(stored []byte) ([]byte, error) {
-	b, found := bodyAt(stored, r.store.log.salt)
-	if !found {
-		return stored, nil
-	}
-	key := b.appendKey(nil)
-	if known := r.seen.find(key); known != nil {
-		return known.value, nil
-	}
+func (r *foreseer) readBody(b body) ([]byte, error) {
 	value, err := b.read(r.points)
 	if err != nil {
 		return nil, err
 	}
-	return r.keep(key, value), nil
+	return r.keep(b.appendKey(nil), value), nil
 }

@@ -115,24 +115,21 @@ func (s *Store) lookUp(key []byte) []byte {
 	}
 	stored, err := seek(it, key)
 	s.must(err)
-	return bytes.Clone(s.follow(stored))
+	return bytes.Clone(s.valueOf(stored))
 }
 
-// follow returns the map's value for a stored one, valid until the next call.
-func (s *Store) follow(stored []byte) []byte {
-	b, found := bodyAt(stored, s.log.salt)
-	if !found {
-		return stored
-	}
-	if r := s.foreseen.Load().find(b.appendKey(nil)); r != nil {
-		return r.value
-	}
+// valueOf returns the map's value for a stored one, valid until the next call.
+func (s *Store) valueOf(stored []byte) []byte {
+	value, err := s.foreseen.Load().follow(stored, s.log.salt, s.readBody)
+	s.must(err)
+	return value
+}
+
+func (s *Store) readBody(b body) ([]byte, error) {
 	if s.view.bodies == nil {
 		s.view.bodies = s.newIter(nil)
 	}
-	value, err := b.read(s.view.bodies)
-	s.must(err)
-	return value
+	return b.read(s.view.bodies)
 }
 
 // seek returns what the tables hold at a key, valid until the iterator moves.
@@ -201,7 +198,7 @@ func (s *Store) least(layers *[2]cursor, stored *pebble.Iterator, buf *[]byte) (
 	case stored != nil && stored.Valid() && (first == nil || bytes.Compare(stored.Key()[1:], first.key) < 0):
 		value, err := stored.ValueAndErr()
 		s.must(err)
-		*buf = append((*buf)[:0], s.follow(value)...) // the visit may follow another pointer
+		*buf = append((*buf)[:0], s.valueOf(value)...) // the visit may follow another pointer
 		return stored.Key()[1:], *buf, true
 	case first == nil:
 		return nil, nil, false

@@ -7,7 +7,7 @@
 //
 //	store.go, queue.go, read.go    the map, and its rounds
 //	layer.go, arena.go, spare.go   the layer in memory
-//	order.go                       its keys in order
+//	index.go, order.go             its keys by hash, and in order
 //	log.go, draft.go, frame.go     the log
 //	tables.go, bodies.go           the tables, and how they hold large values
 //	checkpoint.go, absorb.go       moving a layer into them
@@ -15,6 +15,7 @@
 //	block.go                       what is in one
 //	foresee.go                     reading them ahead of the owner
 //	rest.go, reclaim.go            pacing table writes, and getting space back
+//	direct_linux.go                system calls that steer the page cache and the disk
 //	limits.go, room.go             fitting the machine, and a disk that is nearly full
 //	open.go, format.go             starting, and recovering from the log
 //	failure.go, scrub.go           errors and damage
