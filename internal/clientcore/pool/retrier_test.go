@@ -3,7 +3,6 @@ package pool
 import (
 	"errors"
 	"math"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -60,17 +59,11 @@ func TestATimeoutIsJudgedByAllThatHappenedWhileItWaited(t *testing.T) {
 		"a save after a short outage": {[]codec.Value{notReady, saved}, ErrBusy},
 		"an outage after a save":      {[]codec.Value{saved, notReady}, ErrUnreachable},
 	} {
-		network, err := format.NewNetwork("test", 1, []format.Operator{{Name: "a", Key: format.GenerateKey().Address(), Seeds: []string{"a:1"}}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		var socket keepingSocket
-		config := Config{Network: network, Operators: []int{0}, Timeout: 4 * time.Second}
-		p := New(config, rand.New(rand.NewPCG(1, 1)), func(*Conn) Socket { return &socket })
-		p.Now = time.Unix(1, 0)
+		p := newRig(t, 1, 4*time.Second)
 		p.Tidy()
 		conn := p.conns[0]
 		conn.Opened()
+		socket := p.sockets[conn]
 		var got error
 		p.Post([]format.Note{{}}, false, func(_ int, v Verdict) { got = v.Err })
 		step := func() {

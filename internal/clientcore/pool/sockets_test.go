@@ -1,102 +1,12 @@
 package pool
 
 import (
-	"fmt"
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 )
-
-// A rig runs a pool by hand, against operators that answer whatever reply returns.
-type rig struct {
-	*Pool
-	sockets   map[*Conn]*keepingSocket
-	handshake time.Duration
-	frozen    set
-	reply     func(operator int, body codec.Value) codec.Value // nil for no answer
-	grant     func(operator int) *wire.Grant                   // sent ahead of replies, if set
-	most      int                                              // sockets held at once
-}
-
-func newRig(t *testing.T, operators int, timeout time.Duration) *rig {
-	config := Config{Timeout: timeout}
-	var cards []format.Operator
-	for i := range operators {
-		cards = append(cards, format.Operator{Name: fmt.Sprint("o", i), Key: format.GenerateKey().Address(), Seeds: []string{fmt.Sprint("o:", i+1)}})
-		config.Operators = append(config.Operators, i)
-	}
-	var err error
-	config.Network, err = format.NewNetwork("test", 1, cards)
-	if err != nil {
-		t.Fatal(err)
-	}
-	r := &rig{sockets: map[*Conn]*keepingSocket{}, reply: saveAll}
-	r.Pool = New(config, rand.New(rand.NewPCG(1, 1)), func(c *Conn) Socket {
-		r.sockets[c], r.most = new(keepingSocket), max(r.most, len(r.conns))
-		return r.sockets[c]
-	})
-	r.Now = time.Unix(1, 0)
-	return r
-}
-
-func saveAll(_ int, body codec.Value) codec.Value {
-	receipts := new(wire.Receipts)
-	for _, note := range body.(*wire.Send).Notes {
-		receipts.Notes = append(receipts.Notes, wire.Saved{ID: note.ID})
-	}
-	return receipts
-}
-
-// run lets this much time pass.
-func (r *rig) run(d time.Duration) {
-	for end := r.Now.Add(d); r.Now.Before(end); r.Step() {
-		r.Now = r.Now.Add(time.Millisecond)
-		for _, c := range slices.Clone(r.conns) {
-			r.serve(c)
-		}
-	}
-}
-
-func (r *rig) serve(c *Conn) {
-	if c.owner.dialing == c && r.since(c.began) >= r.handshake/4 {
-		c.Reached()
-	}
-	if r.frozen.has(c.Operator) {
-		return
-	}
-	if c.owner.dialing == c && r.since(c.began) >= r.handshake {
-		c.Opened()
-	}
-	requests := r.sockets[c].requests
-	r.sockets[c].requests = nil
-	for _, request := range requests {
-		var body codec.Value = &wire.Pong{Voting: true}
-		if _, ping := request.Body.(*wire.Ping); !ping {
-			body = r.reply(c.Operator, request.Body)
-		}
-		if body != nil && r.grant != nil {
-			c.Heard(wire.Reply{Body: r.grant(c.Operator)}, nil)
-		}
-		if body != nil {
-			c.Heard(wire.Reply{ID: request.ID, Body: body}, nil)
-		}
-	}
-}
-
-// send posts one note, and runs until its verdict.
-func (r *rig) send() Verdict {
-	var verdict *Verdict
-	r.Post([]format.Note{{}}, false, func(_ int, v Verdict) { verdict = &v })
-	for verdict == nil {
-		r.run(time.Millisecond)
-	}
-	return *verdict
-}
 
 func TestAClientFindsTheLiveOperatorsWithinItsSockets(t *testing.T) {
 	for allowed, want := range map[int]int{0: 3, 1: 1, 2: 2, 100: 3} {
