@@ -3,6 +3,10 @@
 // Every replica stores them with the transition. The term's owner sends them at
 // once, and the others do if they do not hear that it has. A second copy is
 // harmless, so when unsure they are sent again. An output is never dropped.
+//
+//	output.go   storing them, and which replica sends them when
+//	attempt.go  one sending, and what is left after it
+//	waiting.go  counting those that wait, and the limits on them
 package output
 
 import (
@@ -16,13 +20,6 @@ import (
 )
 
 const (
-	// MaxBlocked is how many of a writer's outputs may wait for one full mailbox.
-	MaxBlocked = 256
-	// MaxWaiting is how many of a writer's transitions may have outputs waiting. See Admits for those that wait for room.
-	MaxWaiting = 16384
-	// MaxWaitingOfToken is how many may at one owner, over all the partitions that one token writes.
-	MaxWaitingOfToken = 4 * MaxWaiting
-
 	firstRetry   = 250 * time.Millisecond
 	lastRetry    = 4 * time.Second
 	takeOver     = time.Second            // more, for each place in the order of stand-ins
@@ -55,25 +52,10 @@ type Outputs struct {
 	full    map[format.Address]int // the same, by mailbox
 }
 
-// A tally counts transitions by their writer, and by the token that submitted them.
-type tally struct {
-	ofWriter map[format.Address]int
-	ofToken  map[format.TokenID]int
-}
-
-func newTally() tally { return tally{map[format.Address]int{}, map[format.TokenID]int{}} }
-
-func (t tally) add(p *pending, n int) {
-	add(t.ofWriter, p.partition, n)
-	add(t.ofToken, p.token, n)
-}
-
 type source struct {
 	partition format.Address
 	number    uint64
 }
-
-type route struct{ from, to format.Address }
 
 // pending is a committed transition with outputs to deliver. The notes stay on disk.
 type pending struct {
@@ -87,14 +69,6 @@ type pending struct {
 	pause    time.Duration
 	standing bool             // by, for another replica
 	blocked  []format.Address // the recipient of each output that was last refused for room
-}
-
-type attempt struct {
-	*pending
-	saved               map[format.NoteID]bool
-	full                []format.NoteID
-	outputs, unanswered int
-	bytes               int // if it is a retry
 }
 
 type notes []format.Note
@@ -144,31 +118,6 @@ func (o *Outputs) Load(partition format.Address, number uint64) []format.Note {
 	return outputs
 }
 
-// Admits returns why a transition's outputs cannot be taken on, or nil.
-//
-// Transitions that wait for full mailboxes use up a writer's limit only for payments to full mailboxes.
-// Otherwise a customer who never collects could stop all that a desk pays. They are still bounded,
-// since past the limit a mailbox takes no more of them once it is known to be full.
-func (o *Outputs) Admits(t *format.Transition, token format.TokenID) *wire.Problem {
-	ofWriter, ofToken := o.waiting.ofWriter[t.Partition], o.waiting.ofToken[token]
-	atLimit := ofWriter >= MaxWaiting || ofToken >= MaxWaitingOfToken
-	ofWriter -= o.stuck.ofWriter[t.Partition]
-	ofToken -= o.stuck.ofToken[token]
-	if len(t.Outputs) > 0 && (ofWriter >= MaxWaiting || ofToken >= MaxWaitingOfToken) {
-		return wire.Problemf(wire.Overloaded, "too many of the partition's or the token's payments wait for delivery")
-	}
-	var refused []format.Note
-	for _, n := range t.Outputs {
-		if o.full[n.To] > 0 && (atLimit || o.blocked[route{t.Partition, n.To}] >= MaxBlocked) {
-			refused = append(refused, n)
-		}
-	}
-	if refused == nil {
-		return nil
-	}
-	return wire.Problemf(wire.RecipientFull, "too many payments already wait for the recipient's full mailbox").About(refused)
-}
-
 // Committed starts the delivery of a transition's outputs.
 func (o *Outputs) Committed(s *host.Replica, partition format.Address, number uint64, outputs []format.Note, token format.TokenID, owner bool) {
 	if len(outputs) == 0 {
@@ -211,30 +160,6 @@ func (o *Outputs) forget(p *pending) {
 	o.block(p, nil)
 	delete(o.pending, p.source)
 	o.waiting.add(p, -1)
-}
-
-func add[K comparable](counts map[K]int, key K, n int) {
-	counts[key] += n
-	if counts[key] == 0 {
-		delete(counts, key)
-	}
-}
-
-// block records the recipient of each output that now waits for room.
-func (o *Outputs) block(p *pending, recipients []format.Address) {
-	o.countBlocked(p, -1)
-	p.blocked = recipients
-	o.countBlocked(p, 1)
-}
-
-func (o *Outputs) countBlocked(p *pending, n int) {
-	if len(p.blocked) > 0 {
-		o.stuck.add(p, n)
-	}
-	for _, to := range p.blocked {
-		add(o.blocked, route{p.partition, to}, n)
-		add(o.full, to, n)
-	}
 }
 
 // standBy leaves the delivery to another replica, for a while.
@@ -316,77 +241,6 @@ func (o *Outputs) resend() {
 			outputs := o.Load(p.partition, p.number)
 			o.send(p, outputs, format.SizeOf(outputs))
 		}
-	}
-}
-
-func (o *Outputs) send(p *pending, outputs []format.Note, resent int) {
-	ticket := o.h.Nonce()
-	o.attempts[ticket] = &attempt{pending: p, saved: make(map[format.NoteID]bool, len(outputs)), outputs: len(outputs), unanswered: len(outputs), bytes: resent}
-	p.due, o.resending = 0, o.resending+resent
-	o.h.After(wire.DoubtAfter+o.patience(), func() { o.settle(ticket) }) // sooner, a slow answer would count for nothing
-	o.Send(host.Caller{Node: o.h.Self, Conn: wire.OutputsConn, ID: ticket}, p.token, outputs)
-}
-
-// OnReply takes an answer to Send.
-func (o *Outputs) OnReply(r *wire.Reply) {
-	a := o.attempts[r.ID]
-	if a == nil {
-		return
-	}
-	switch m := r.Body.(type) {
-	case *wire.Receipts:
-		for i := range m.Notes {
-			a.saved[m.Notes[i].ID] = true
-		}
-		a.unanswered -= len(m.Notes)
-	case *wire.Problem:
-		a.unanswered -= len(m.Notes)
-		if m.Reason == wire.MailboxFull {
-			a.full = append(a.full, m.Notes...)
-		}
-	}
-	if a.unanswered <= 0 {
-		o.settle(r.ID)
-	}
-}
-
-// settle ends an attempt, and tells the peers what is left.
-func (o *Outputs) settle(ticket uint64) {
-	a := o.attempts[ticket]
-	if a == nil {
-		return
-	}
-	delete(o.attempts, ticket)
-	p := a.pending
-	o.resending -= a.bytes
-	defer o.resend()
-	if o.pending[p.source] != p {
-		return
-	}
-	var left []format.Note
-	if len(a.saved) == a.outputs { // as nearly always, and then they need not be read
-		o.finish(p)
-	} else {
-		left = o.strike(p, func(n format.Note) bool { return a.saved[n.ID] })
-	}
-	news := &wire.Delivered{OfChain: wire.OfChain{Partition: p.partition}, Number: p.number}
-	var blocked []format.Address
-	for _, n := range left {
-		news.Waiting = append(news.Waiting, n.Stamp.Index)
-		if slices.Contains(a.full, n.ID) {
-			blocked = append(blocked, n.To)
-		}
-	}
-	if len(a.saved) > 0 || len(blocked) == len(left) { // otherwise another operator may do better
-		o.Tell(p.shard, news)
-	}
-	if len(left) > 0 {
-		if len(a.saved) > 0 { // the recipient is making room, so more will fit soon
-			p.pause = firstRetry
-		}
-		o.block(p, blocked)
-		o.retryIn(p, o.h.Jitter(p.pause))
-		p.pause = min(2*p.pause, lastRetry)
 	}
 }
 

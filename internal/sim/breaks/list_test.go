@@ -100,11 +100,11 @@ var outputs = []breakage{
 	broken("a restart forgets unsent outputs", "TestOutputsOutliveTheOperatorThatWasDeliveringThem", "a fetch through n4.0 gave",
 		edit{"protocol/core.go", "c.outputs.Resume(c.chains.Committed)", ""}),
 	broken("an output for a full mailbox is dropped", "TestAFullRecipientDelaysNoOtherPayment", "note lost",
-		edit{"protocol/output/output.go", "return a.saved[n.ID]", "return a.saved[n.ID] || slices.Contains(a.full, n.ID)"}),
+		edit{"protocol/output/attempt.go", "return a.saved[n.ID]", "return a.saved[n.ID] || slices.Contains(a.full, n.ID)"}),
 	broken("only a stand-in asks what is delivered", "TestAnOwnerThatMissedADeliveryStopsOfferingIt", "no convergence",
 		edit{"protocol/output/output.go", "o.h.Others, &wire.AskDelivered{", "func(operator uint8) bool { return p.standing && o.h.Others(operator) }, &wire.AskDelivered{"}),
 	broken("one full recipient stops a desk", "TestWaitingOutputsCountAgainstOneRecipientOnly", "not a *format.Stretch",
-		edit{"protocol/output/output.go", "o.full[n.To] > 0 && (atLimit || o.blocked[route{t.Partition, n.To}] >= MaxBlocked)", "atLimit || len(o.full) > 0"}),
+		edit{"protocol/output/waiting.go", "o.full[n.To] > 0 && (atLimit || o.blocked[route{t.Partition, n.To}] >= MaxBlocked)", "atLimit || len(o.full) > 0"}),
 	broken("a direct note may carry a stamp", "TestADirectNoteCannotCarryAStamp", "not a *wire.Problem",
 		edit{"format/wire/calls.go", "if m.Notes[i].Stamp != nil {", "if m.Notes[i].Stamp != nil && false {"}),
 }

@@ -12,7 +12,7 @@ var room = []breakage{
 	broken("notes are admitted whatever the peers' room", "TestWaitingPaymentsDoNotFillTheDisksThatHaveRoom", "no copy is admitted",
 		edit{"protocol/host/room.go", "return full == 0 ||", "return full >= 0 ||"}),
 	broken("outputs are charged to their partition", "TestOneTokensManyPartitionsShareItsPartOfAMailbox", "not a *wire.Receipts",
-		edit{"protocol/output/output.go", "ID: ticket}, p.token,", "ID: ticket}, format.TokenID(p.partition[:]),"}),
+		edit{"protocol/output/attempt.go", "ID: ticket}, p.token,", "ID: ticket}, format.TokenID(p.partition[:]),"}),
 	broken("a fold's leaves are not saved", "TestAFoldWritesOnlyTheLeavesThatChanged", "not durable",
 		edit{"protocol/fold/stored.go", "if now.accepted[i] != a.onDisk.accepted[i] {", "if false {"}),
 }
