@@ -27,7 +27,9 @@ func (c *chain) announceSoon() {
 	n := &c.news
 	n.untold = c.committed() > 0
 	paying := c.spares.entry != nil && len(c.spares.entry.Outputs) > 0 // one message will tell of the delivery too
-	if c.h.Now >= n.quietUntil && !paying || n.told < n.awaited || n.cost >= waypointCost || n.cost == 0 {
+	due := c.h.Now >= n.quietUntil && !paying
+	urgent := n.told < n.awaited || n.cost == 0 // a reader waits, or it only confirms a new term
+	if due || urgent || n.cost >= waypointCost {
 		c.announce()
 	}
 }
@@ -43,8 +45,8 @@ func (c *chain) announce() {
 	if c.spares.entry == nil {
 		c.h.Broadcast(c.shard, keepsUp, m)
 	} else {
-		c.h.Broadcast(c.shard, func(operator uint8) bool { return c.spares.lack(operator) && keepsUp(operator) }, m)
-		c.h.Broadcast(c.shard, func(operator uint8) bool { return c.spares.has(operator) && keepsUp(operator) }, c.forSpares(m))
+		c.h.Broadcast(c.shard, func(operator uint8) bool { return c.spares.isVoter(operator) && keepsUp(operator) }, m)
+		c.h.Broadcast(c.shard, func(operator uint8) bool { return c.spares.isSpare(operator) && keepsUp(operator) }, c.forSpares(m))
 		c.spares = spares{}
 	}
 	if n.cost > 0 {

@@ -1,6 +1,7 @@
 // Package chain replicates partition chains: Multi-Paxos for each partition, in
 // which the replica that the writer turns to opens the next term.
 //
+//	record.go  a chain's record on disk, and reading it without loading the chain
 //	log.go     the entries: extending, dropping and committing them
 //	head.go    what the last of them settles for the next
 //	check.go   what a replica checks before it votes
@@ -28,8 +29,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/feed"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
@@ -79,48 +78,6 @@ type Chains struct {
 
 	allCallBytes int    // of the transitions in every chain's calls
 	checked      uint64 // bytes of notes that checks have ever read
-}
-
-// state is a chain's record on disk.
-//
-//	Certificate.Term <= Tail.Term <= Promise
-//	Merged <= Certificate.Number <= Tail.Number
-type state struct {
-	Tail        format.Ballot // the log is a prefix of that term's, and holds all that the term adopted
-	Promise     format.Term
-	Claim       format.Claim
-	Certificate format.Certificate
-
-	Merged   uint64        // the spent pages hold the ids up to this transition
-	Top      format.NoteID // their greatest
-	Waypoint uint64        // the cost of the entries since the last certificate that was kept
-	FeedAt   uint64
-	Kept     keeping
-	Plain    bool // the last committed transition is known to have the zero head
-}
-
-func (s *state) Code(c *codec.Coder) {
-	s.Tail.Code(c)
-	s.Promise.Code(c)
-	s.Claim.Code(c)
-	s.Certificate.Code(c)
-	codec.Uint(c, &s.Merged)
-	s.Top.Code(c)
-	codec.Uint(c, &s.Waypoint)
-	codec.Uint(c, &s.FeedAt)
-	// The rest came with later formats, and is left out while it is zero.
-	if c.More() || !c.Decoding() && (s.Kept.Last > 0 || s.Plain) {
-		s.Kept.Code(c)
-	}
-	if c.More() || !c.Decoding() && s.Plain {
-		c.Bool(&s.Plain)
-	}
-}
-
-func (s *state) committed() uint64 { return s.Certificate.Number }
-
-func (s *state) summary() wire.Summary {
-	return wire.Summary{Tail: s.Tail, Committed: s.committed(), Promise: s.Promise, Claim: s.Claim}
 }
 
 // An entry is an uncommitted transition.
@@ -204,61 +161,8 @@ func (cs *Chains) key(t host.Table, name format.Address) host.Key {
 	return t.Key(cs.h.Net.ShardOf(name)).Name(name)
 }
 
-// peek returns a chain's state without loading the chain.
-func (cs *Chains) peek(name format.Address) *state {
-	if c := cs.loaded[name]; c != nil {
-		return &c.state
-	}
-	s := new(state)
-	cs.read(name, s)
-	return s
-}
-
-// read fills a zero state from a chain's record on disk, and reports whether there is one.
-func (cs *Chains) read(name format.Address, s *state) bool {
-	if record, found := cs.resting.Peek(name); found {
-		*s = *record
-		return true
-	}
-	s.Tail.Partition, s.Certificate.Partition = name, name
-	return cs.h.Disk.Load(cs.key(host.TableChain, name), s)
-}
-
 // InUse reports whether anything has touched a chain lately.
 func (cs *Chains) InUse(name format.Address) bool { return cs.loaded[name] != nil }
-
-// Summary returns where this replica of a chain stands. Peers and polls ask about
-// every wallet, so it loads no chain, and decodes only the start of a record.
-func (cs *Chains) Summary(name format.Address) wire.Summary {
-	if c := cs.loaded[name]; c != nil {
-		return c.summary()
-	}
-	if record, found := cs.resting.Peek(name); found {
-		return record.summary()
-	}
-	data := cs.h.Disk.Get(cs.key(host.TableChain, name))
-	if data == nil {
-		return wire.Summary{Tail: format.Ballot{Partition: name}}
-	}
-	if _, err := codec.DecodePrefix(data, &cs.start); err != nil {
-		host.Damaged("the record of a chain: %v", err)
-	}
-	return cs.start.Summary
-}
-
-// recordStart is a stored state, up to the proof of its certificate.
-type recordStart struct {
-	wire.Summary
-	certified format.Ballot
-}
-
-func (r *recordStart) Code(c *codec.Coder) {
-	r.Tail.Code(c)
-	r.Promise.Code(c)
-	r.Claim.Code(c)
-	r.certified.Code(c)
-	r.Committed = r.certified.Number
-}
 
 func (cs *Chains) get(s *host.Replica, name format.Address) *chain {
 	c := cs.loaded[name]

@@ -72,7 +72,7 @@ func (c *chain) openTerm() {
 	c.lead = &lead{term: format.Term{Counter: c.Promise.Counter + 1, Operator: c.h.Self.Operator, Nonce: c.nonce()}}
 	c.promise(c.lead.term)
 	c.moved()
-	c.h.Ask(c.shard, c.spares.lack, c.prepare())
+	c.h.Ask(c.shard, c.spares.isVoter, c.prepare())
 }
 
 func (c *chain) prepare() *wire.Prepare { return &wire.Prepare{AskChain: *c.ask(), Term: c.lead.term} }
@@ -127,7 +127,7 @@ func (c *chain) propose() {
 	m := c.accept(c.lead.proposed)
 	c.lead.proposed, c.lead.unsent = c.Tail.Number, false
 	if c.shard.Current() {
-		c.h.AskSomeAhead(c.shard, c.spares.lack, m)
+		c.h.AskSomeAhead(c.shard, c.spares.isVoter, m)
 		// Its own vote waits for this round, like any other mail.
 		c.OnAccept(host.Source{NodeID: c.h.Self, Shard: c.shard, Epochs: c.shard.Epochs()}, m)
 	}

@@ -22,9 +22,9 @@ type spares struct {
 	entry     *format.Transition // that write, once it has committed
 }
 
-func (s *spares) any() bool                { return s.operators != 0 }
-func (s *spares) has(operator uint8) bool  { return s.operators>>operator&1 == 1 }
-func (s *spares) lack(operator uint8) bool { return !s.has(operator) }
+func (s *spares) any() bool                   { return s.operators != 0 }
+func (s *spares) isSpare(operator uint8) bool { return s.operators>>operator&1 == 1 }
+func (s *spares) isVoter(operator uint8) bool { return !s.isSpare(operator) }
 
 // chooseSpares comes before a call joins the queue.
 func (c *chain) chooseSpares(q *call) {
@@ -51,9 +51,9 @@ func (c *chain) askSpares() {
 	switch {
 	case !left.any() || c.lead == nil || !c.shard.Current():
 	case !c.lead.open:
-		c.h.Ask(c.shard, left.has, c.prepare())
+		c.h.Ask(c.shard, left.isSpare, c.prepare())
 	case len(c.tail) > 0:
-		c.h.AskSomeAhead(c.shard, left.has, c.reminder())
+		c.h.AskSomeAhead(c.shard, left.isSpare, c.reminder())
 	}
 }
 
