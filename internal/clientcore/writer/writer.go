@@ -9,6 +9,7 @@
 //	pipeline.go  sending transitions until they commit, and dropping those that cannot
 //	window.go    how much of that may be in flight
 //	build.go     when the next transition is made, and which payments it takes
+//	spacing.go   how long payments gather for it
 //	payments.go  open payments and their deadlines
 //	refusal.go   when a payment may be refused, and not left in doubt
 //

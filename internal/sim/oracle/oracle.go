@@ -5,8 +5,13 @@
 //	notes.go    notes: saved on a majority, never from a refusal, deleted only when consumed
 //	kept.go     consumed notes: on a majority and readable until the chain lets go, and then deleted
 //	chains.go   commits: no fork, no gap, nothing consumed twice, fenced writers stay out
+//	custody.go  recovery keys: a key that was replaced neither reads nor writes
+//	members.go  amendments, and the chains of desks that have left
+//	bounces.go  a payment is consumed or sent back, and never both
 //	roots.go    roots: committed, consistent, in one chain
 //	calls.go    replies: proofs hold, and reads are linearizable
+//	told.go     a call gets one answer for each of its notes
+//	images.go   the image of a stopped machine does not vote again
 //	mail.go     peer messages: what they attest is durable
 //	outcomes.go what clients report: saved and refused are true, and a key pays once
 //	settled.go  what is left to do once the faults have ended
