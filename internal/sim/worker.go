@@ -11,7 +11,7 @@ import (
 
 const (
 	beatEvery = 100 * time.Millisecond
-	downAfter = time.Second // in one turn or one sync, after which a node sends no heartbeats
+	downAfter = 10 * time.Second // in one turn or one sync, after which a node sends no heartbeats
 )
 
 // A worker stands for a machine's sockets. It has a core of its own, and its checks cost nothing.
@@ -93,7 +93,7 @@ func (m *machine) pass() {
 // hearBeats takes the heartbeats of the peers that this node has been sending mail to.
 func (m *machine) hearBeats() {
 	for _, other := range m.w.nodes {
-		inUse := m.w.Now-m.links[other.place].last < 3*beatEvery
+		inUse := m.w.Now-m.links[other.place].last < 6*beatEvery
 		if inUse && m.Hears(other) && other.Hears(m.Node) && (other.machine == nil || other.machine.turns.Stalled() <= downAfter) {
 			m.turns.Post(func(core *protocol.Core) { core.Alive(other.ID) })
 		}

@@ -15,8 +15,8 @@ import (
 // involved, so no backlog delays them. They are sent only while frames come often: an idle link costs nothing.
 const (
 	heartbeatEvery = 150 * time.Millisecond
-	inUseWithin    = 300 * time.Millisecond
-	downAfter      = time.Second // in one turn or one sync
+	inUseWithin    = 600 * time.Millisecond
+	downAfter      = 10 * time.Second // in one turn or one sync; a disk that has just become slow can take seconds
 	heardWithin    = 2 * time.Second
 )
 

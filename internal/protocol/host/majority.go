@@ -56,8 +56,9 @@ func (h *Host) alive(p *peer) bool {
 // mayBeThere reports whether a peer has yet to fail the one test of being gone: a question that
 // it leaves unanswered, with no sign of life meanwhile. A broken connection proves
 // nothing, since it is dialled again, and nor does the silence of a peer that was not asked.
+// One whose answers have been slow gets longer, since a lossy link is silent for a while now and then.
 func (h *Host) mayBeThere(p *peer) bool {
-	return h.alive(p) || min(p.lateness(h.Now), h.Now-p.lastSign) < aliveFor
+	return h.alive(p) || min(p.lateness(h.Now), h.Now-p.lastSign) < aliveFor+2*(p.delay-p.base)
 }
 
 // wasStuck reports whether this node has lately been frozen, or waited long for its disk.

@@ -46,6 +46,9 @@ func (p *pace) lateness(now time.Duration) time.Duration {
 	return now - p.unechoed[0]
 }
 
+// prompt reports whether an answer that took this long has met no queue to speak of.
+func (p *pace) prompt(took time.Duration) bool { return took < p.base+creditSpan/2 }
+
 func (p *pace) showLife(now time.Duration) { p.lastSign, p.connected = max(now, 1), true }
 
 // hearEcho takes the peer's echo of a time.
@@ -69,7 +72,7 @@ func (p *peer) hearEcho(sent, now time.Duration) {
 	p.base = min(p.base, took)
 	// The way may have become longer. But a queue that passed for distance would raise the credit, and
 	// so grow without end. So the base creeps up only while the credit cannot be what fills a queue.
-	if took < p.base+creditSpan/2 || p.granted < leastCredit/2 {
+	if p.prompt(took) || p.earned(now) < leastCredit/2 {
 		p.base += (took - p.base) / baseCreep
 	}
 }

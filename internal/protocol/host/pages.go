@@ -39,6 +39,9 @@ func (h *Host) ServePage(to wire.NodeID, question any, serve func() int) {
 	h.wakePages(p)
 }
 
+// PageSize is the cost after which a page for a peer ends. A slow disk gets small ones.
+func (h *Host) PageSize(to wire.NodeID) int { return min(h.credit(h.peer(to)), RoundBudget) }
+
 func (h *Host) takesPage(p *peer) bool { return len(p.pages) > 0 && p.owed() < h.credit(p) }
 
 // wakePages goes on serving, if a peer has both a question and credit.

@@ -136,12 +136,12 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 			if r.Seq > page.Through {
 				return false
 			}
-			if cost >= host.RoundBudget {
+			if cost >= l.h.PageSize(from.NodeID) {
 				page.Through, page.More = r.Seq-1, m.Further > 0 && l.h.KeepsUp(from.NodeID)
 				return false
 			}
 			page.Runs = append(page.Runs, r.Run)
-			cost += servingCost(&r.Run)
+			cost += host.NoteCost + r.Size()
 			return true
 		})
 		l.h.SendShard(s, from.NodeID, page)
@@ -151,9 +151,6 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 		return cost
 	})
 }
-
-// A body is only copied, which is cheaper than most work on bytes.
-func servingCost(r *format.Run) int { return r.Size()/3 + host.KeyCost }
 
 // OnRuns merges a page of a lane.
 func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
