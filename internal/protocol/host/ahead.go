@@ -1,6 +1,8 @@
 package host
 
 import (
+	"time"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -32,12 +34,32 @@ func (r *LaneRecord) Code(c *codec.Coder) {
 func (h *Host) loadLanes() {
 	h.Disk.Load(TableOwnLanes.Key(0), &h.lanes)
 	if h.lanes.Ahead {
-		h.lanes = LaneRecord{Salt: h.Rand.Uint64()}
-		h.Disk.Save(TableOwnLanes.Key(0), &h.lanes)
+		h.takeNewLanes()
 	}
 }
 
-// Salt is what the names of this process's lanes add to its epochs. It is 0 until a start has left its lanes.
+// Lanes are never retired, so a process may leave its own only so often: a few times at once, and then once a day.
+const (
+	leaveEvery = 24 * time.Hour
+	mostLeaves = 8
+)
+
+// LeaveLanes has this process write to new lanes from now on, and reports whether it may.
+func (h *Host) LeaveLanes() bool {
+	if h.leaves.until > h.Now+(mostLeaves-1)*leaveEvery {
+		return false
+	}
+	h.leaves.add(h.Now, 1, leaveEvery, mostLeaves*leaveEvery)
+	h.takeNewLanes()
+	return true
+}
+
+func (h *Host) takeNewLanes() {
+	h.lanes, h.ahead = LaneRecord{Salt: h.Rand.Uint64()}, false
+	h.Disk.Save(TableOwnLanes.Key(0), &h.lanes)
+}
+
+// Salt is what the names of this process's lanes add to its epochs. It is 0 until a process has left its lanes.
 func (h *Host) Salt() uint64 { return h.lanes.Salt }
 
 // OwnLane names the lane that this process writes to in a shard.
@@ -50,7 +72,8 @@ func (h *Host) GoAhead() bool {
 	if !h.lanes.Ahead {
 		h.lanes.Ahead = true
 		h.Disk.Save(TableOwnLanes.Key(0), &h.lanes)
-		h.AfterSync(func() { h.ahead = true })
+		saved := h.lanes
+		h.AfterSync(func() { h.ahead = h.lanes == saved })
 	}
 	return h.ahead
 }

@@ -6,12 +6,9 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A peer earns credit by finishing work: it may owe as many bytes as it has lately finished, durably, within one creditSpan.
-// So whatever is slow, be it a CPU, a disk or a link, the queue before it is about creditSpan long. While nothing
+// A node grants each peer credit: as many bytes of work as its own loop and disk have finished for that peer in the last
+// creditSpan. So whatever is slow, be it a CPU, a disk or a link, the queue before it is about creditSpan long. While nothing
 // is slow, the credit is many times what is in flight, and carries a burst or a stall. docs/flow.md has the whole picture.
-//
-// The best span of late counts, and not the last. A disk finishes work in rounds, and a lossy link in bursts between
-// its stalls. The last span would often be empty, and the credit would sink to its floor although nothing is full.
 const (
 	// NoteCost is what a note counts for besides its bytes, CallCost a claim or a transition, and ReadCost a survey.
 	NoteCost = 1 << 10
@@ -19,47 +16,37 @@ const (
 	ReadCost = 256
 
 	creditSpan  = 150 * time.Millisecond
-	creditFades = time.Second
 	leastCredit = 96 << 10
 	mostCredit  = 16 << 20
 
 	// Overdraft is how many times the credit may be used by work that cannot be held back.
-	Overdraft = 4
+	Overdraft = 2
 )
 
 // An account is the credit between this node and one peer, both ways.
 type account struct {
 	spent, returned uint64 // running totals of the work sent to it, and of that which it has finished
-	finished        fading // the latter, over creditSpan
-	best            fading // the most that that has been with no queue left behind it, over creditFades
+	granted         int    // by it
 	offered         bool   // it has been sent writes in this round
 
 	received uint64 // its running total
+	finished recent // of that
 }
 
 // owed is the work that the peer has yet to finish.
 func (a *account) owed() int { return int(a.spent - a.returned) }
 
-// fading is an amount as of a time.
-type fading struct {
+// recent is a sum that forgets over creditSpan.
+type recent struct {
 	bytes int
 	at    time.Duration
 }
 
-// left returns what remains of it, if it fades away over a span.
-func (f fading) left(now, span time.Duration) int { return f.bytes - part(f.bytes, now-f.at, span) }
+func (r *recent) sum(now time.Duration) int { return r.bytes - part(r.bytes, now-r.at, creditSpan) }
 
-// earn counts work that the peer has just finished, and less of it if it took longer than a span.
-func (a *account) earn(now time.Duration, bytes int, prompt bool) {
-	a.finished = fading{a.finished.left(now, creditSpan) + part(bytes, creditSpan, now-a.finished.at), now}
-	if prompt {
-		a.best = fading{a.earned(now), now}
-	}
-}
-
-// earned is what the peer is known to finish in a span.
-func (a *account) earned(now time.Duration) int {
-	return max(a.finished.left(now, creditFades), a.best.left(now, creditFades))
+// add counts less of a burst that took longer than the span to come.
+func (r *recent) add(now time.Duration, bytes int) {
+	*r = recent{r.sum(now) + part(bytes, creditSpan, now-r.at), now}
 }
 
 // part returns the share of an amount that one time is of another, and at most all of it.
@@ -70,11 +57,11 @@ func part(amount int, some, whole time.Duration) int {
 	return int(float64(amount) * float64(some) / float64(whole))
 }
 
-// credit is how much the peer may owe. What it has earned is for its own queue, and a long way holds more besides: twice
-// what is on the way, so that bursts have room there too.
+// credit is how much the peer may owe. Its grant is for its own queue, and a long way holds more besides: twice
+// what is on the way, so that bursts have room there too. That part is bounded, since a standing queue can pass for distance.
 // leastCredit is added, and is no mere floor, so that senders who share a queue drift toward equal shares.
 func (h *Host) credit(p *peer) int {
-	credit := float64(p.earned(h.Now)) * float64(creditSpan+2*min(p.base, creditSpan)) / float64(creditSpan)
+	credit := float64(p.granted) * float64(creditSpan+2*min(p.base, creditSpan)) / float64(creditSpan)
 	return min(leastCredit+int(credit), h.Fit(mostCredit))
 }
 
@@ -108,11 +95,24 @@ func (h *Host) watchDebts() {
 	})
 }
 
-// hearFinished takes a peer's answer to this process.
-func (h *Host) hearFinished(p *peer, finished uint64, took time.Duration) {
-	if finished > p.returned && finished <= p.spent {
-		p.earn(h.Now, int(min(finished-p.returned, mostCredit)), p.prompt(took))
-		p.returned, h.flow.stale = finished, true
+// grant returns the credit for a round's envelope, which leaves only once all that it counts is finished.
+func (h *Host) grant(p *peer) wire.Credit {
+	return wire.Credit{Spent: p.spent, Finished: p.received, Grant: uint64(p.finished.sum(h.Now))}
+}
+
+// hearSpent counts the work that a peer has sent.
+func (h *Host) hearSpent(p *peer, spent uint64) {
+	if spent > p.received {
+		p.finished.add(h.Now, int(min(spent-p.received, mostCredit)))
+		p.received = spent
 	}
-	h.wakePages(p)
+}
+
+// hearGrant takes a peer's answer to this process.
+func (h *Host) hearGrant(p *peer, c wire.Credit) {
+	if c.Finished >= p.returned && c.Finished <= p.spent {
+		p.returned, p.granted = c.Finished, int(min(c.Grant, mostCredit))
+		h.flow.stale = true
+		h.wakePages(p)
+	}
 }

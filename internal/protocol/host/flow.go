@@ -17,6 +17,7 @@ type flow struct {
 	watching bool // for overdue answers
 
 	gapped   bool // this node holds runs past a gap, and cannot sign for those
+	inDebt   bool // it has missed much, and is not level yet. A slow disk may go seconds without finding more.
 	onBehind func()
 
 	// As of measured, unless an answer has come or a round has left since.

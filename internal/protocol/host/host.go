@@ -41,7 +41,8 @@ type Host struct {
 	record          diskRecord
 	boot            wire.DiskStamp
 	lanes           LaneRecord
-	ahead           bool // that record is durable, and says so
+	ahead           bool  // that record is durable, and says so
+	leaves          meter // of lanes, by this process
 	shards          []*Replica
 	homes           [][]uint32 // by operator and shard; nil puts all on node 0
 	peers           [][]*peer  // by operator, in the order of their indexes

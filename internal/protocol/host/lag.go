@@ -15,9 +15,10 @@ func (h *Host) Missed(s *Replica, entries uint64) {
 	if !s.Current() {
 		return
 	}
-	lagged := h.Lagging()
+	lagged := h.missesMuch()
 	h.repairs.add(h.Now, entries, 500*time.Microsecond, 3*lagsOver)
-	if !lagged && h.Lagging() {
+	if !lagged && h.missesMuch() {
+		h.flow.inDebt = true
 		h.fellBehind()
 	}
 }
@@ -33,6 +34,7 @@ func (h *Host) fellBehind() {
 
 // Levelled notes that the node holds all that it had missed, unless it has new gaps by now.
 func (h *Host) Levelled() {
+	h.flow.inDebt = false
 	if !h.flow.gapped {
 		h.repairs = meter{}
 	}
@@ -43,9 +45,12 @@ func (h *Host) SetGapped(gapped bool) { h.flow.gapped = gapped }
 
 const lagsOver = 150 * time.Millisecond
 
-// Lagging reports whether the node misses thousands of entries a second, or has just woken.
+// missesMuch reports whether the node misses thousands of entries a second.
+func (h *Host) missesMuch() bool { return h.repairs.until > h.Now+lagsOver }
+
+// Lagging reports whether the node has missed much and is not level yet, or has just woken.
 // It still votes, but another operator would serve a client much sooner.
-func (h *Host) Lagging() bool { return h.repairs.until > h.Now+lagsOver || h.waking() }
+func (h *Host) Lagging() bool { return h.flow.inDebt || h.missesMuch() || h.waking() }
 
 // waking holds after a freeze so long that the peers stopped sending writes, until the node has worked
 // through its stale mail. The calls in its sockets have gone to other operators since. To serve them

@@ -26,6 +26,12 @@ func (h *Host) Answering(s *Replica) int {
 // Reachable reports whether a majority of a shard's voting replicas is alive, however slow.
 func (h *Host) Reachable(s *Replica) bool { return h.makeMajority(s, h.alive) }
 
+// NeedsLaggard reports whether a shard has a majority only with a peer that is fetching what it missed.
+func (h *Host) NeedsLaggard(s *Replica) bool {
+	level := func(p *peer) bool { return h.mayBeThere(p) && !p.lagging }
+	return h.makeMajority(s, h.mayBeThere) && !h.makeMajority(s, level)
+}
+
 // makeMajority reports whether this replica, if it votes, and the voters that count are a majority.
 func (h *Host) makeMajority(s *Replica, counts func(*peer) bool) bool {
 	voters := h.countVoters(s, counts)
@@ -58,7 +64,11 @@ func (h *Host) alive(p *peer) bool {
 // nothing, since it is dialled again, and nor does the silence of a peer that was not asked.
 // One whose answers have been slow gets longer, since a lossy link is silent for a while now and then.
 func (h *Host) mayBeThere(p *peer) bool {
-	return h.alive(p) || min(p.lateness(h.Now), h.Now-p.lastSign) < aliveFor+2*(p.delay-p.base)
+	limit := aliveFor
+	if late := p.delay - p.base; p.connected && late > creditSpan {
+		limit += 2 * late
+	}
+	return h.alive(p) || min(p.lateness(h.Now), h.Now-p.lastSign) < limit
 }
 
 // wasStuck reports whether this node has lately been frozen, or waited long for its disk.

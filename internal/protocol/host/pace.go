@@ -46,9 +46,6 @@ func (p *pace) lateness(now time.Duration) time.Duration {
 	return now - p.unechoed[0]
 }
 
-// prompt reports whether an answer that took this long has met no queue to speak of.
-func (p *pace) prompt(took time.Duration) bool { return took < p.base+creditSpan/2 }
-
 func (p *pace) showLife(now time.Duration) { p.lastSign, p.connected = max(now, 1), true }
 
 // hearEcho takes the peer's echo of a time.
@@ -72,7 +69,7 @@ func (p *peer) hearEcho(sent, now time.Duration) {
 	p.base = min(p.base, took)
 	// The way may have become longer. But a queue that passed for distance would raise the credit, and
 	// so grow without end. So the base creeps up only while the credit cannot be what fills a queue.
-	if p.prompt(took) || p.earned(now) < leastCredit/2 {
+	if took < p.base+creditSpan/2 || p.owed() < leastCredit/8 {
 		p.base += (took - p.base) / baseCreep
 	}
 }
@@ -111,7 +108,9 @@ func (h *Host) KeepsUp(id wire.NodeID) bool {
 	if !h.alive(p) && min(p.lateness(h.Now), h.Now-h.thawed) > silentAfter {
 		return false
 	}
-	return p.owed() < Overdraft*h.credit(p) || p.lateness(h.Now) < h.Backlog()+silentAfter
+	// A gap costs far more than a queue, so equal peers must never be told apart by a slow round or two.
+	majority := max(h.Backlog(), h.RoundTrip())
+	return p.owed() < h.credit(p) || p.lateness(h.Now) < p.base+2*creditSpan+4*majority
 }
 
 // Reach reports whether a node is worth a question, and has it answer. One that is

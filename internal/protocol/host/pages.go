@@ -40,9 +40,17 @@ func (h *Host) ServePage(to wire.NodeID, question any, serve func() int) {
 }
 
 // PageSize is the cost after which a page for a peer ends. A slow disk gets small ones.
-func (h *Host) PageSize(to wire.NodeID) int { return min(h.credit(h.peer(to)), RoundBudget) }
+func (h *Host) PageSize(to wire.NodeID) int { return min(h.pageCredit(h.peer(to)), RoundBudget) }
 
-func (h *Host) takesPage(p *peer) bool { return len(p.pages) > 0 && p.owed() < h.credit(p) }
+// pageCredit leaves half of a peer's credit to writes, if the majority waits for that peer.
+func (h *Host) pageCredit(p *peer) int {
+	if p == h.flow.pacer {
+		return h.credit(p) / 2
+	}
+	return h.credit(p)
+}
+
+func (h *Host) takesPage(p *peer) bool { return len(p.pages) > 0 && p.owed() < h.pageCredit(p) }
 
 // wakePages goes on serving, if a peer has both a question and credit.
 func (h *Host) wakePages(p *peer) {

@@ -49,8 +49,7 @@ func (h *Host) address(l Letter) {
 	e.Session, e.Boot, e.Stamp = h.Session, h.boot, h.record.Stamp
 	e.Full, e.Lagging, e.Stopping = h.Full, h.Lagging() || h.flow.gapped, h.Stopping
 	e.Clock, e.Echo, e.Unready = h.clock(), h.peer(l.To).clock, h.unready()
-	// The envelope leaves only once all that has been received is finished.
-	e.Credit = wire.Credit{Spent: h.peer(l.To).spent, Finished: h.peer(l.To).received}
+	e.Credit = h.grant(h.peer(l.To))
 }
 
 // Hear notes what an envelope says of its sender, and reports whether its messages count.
@@ -68,9 +67,10 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		p.unechoed, p.returned = nil, p.spent
 		h.dropPages(p)
 	}
-	if e.Session != p.session || e.Credit.Spent > p.received {
+	if e.Session != p.session {
 		p.received = e.Credit.Spent
 	}
+	h.hearSpent(p, e.Credit.Spent)
 	if e.Session != p.session || e.Clock >= p.clock {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
 		p.full, p.lagging, p.stopping = e.Full, e.Lagging, e.Stopping
@@ -85,7 +85,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 	if sent < 0 || sent > h.Now {
 		return true
 	}
-	h.hearFinished(p, e.Credit.Finished, h.Now-sent)
+	h.hearGrant(p, e.Credit)
 	if sent > p.echoed || sent == 0 && !p.timed {
 		p.hearEcho(sent, h.Now)
 		h.flow.stale = true

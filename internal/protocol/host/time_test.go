@@ -33,6 +33,10 @@ func TestOnlyHeavyRepairOfACurrentReplicaIsLagging(t *testing.T) {
 			t.Errorf("%s: lagging is %v", name, h.Lagging())
 		}
 		h.Advance(h.Now + 2*lagsOver)
+		if h.Lagging() != c.lags {
+			t.Errorf("%s: after a pause in the repair, lagging is %v", name, h.Lagging())
+		}
+		h.Levelled()
 		if h.Lagging() {
 			t.Errorf("%s: it still turns clients away after the repair", name)
 		}

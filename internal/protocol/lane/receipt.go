@@ -60,14 +60,15 @@ func (l *Lanes) send(b *batch) {
 	id, began := b.ID, l.h.Now      // the timer must not keep the notes alive
 	l.h.Repeat(resendAfter, func() bool {
 		b := l.batches[id]
-		if b != nil && l.h.Now-began < wire.DoubtAfter {
-			l.offer(b, func(node wire.NodeID) bool { return l.h.Received(node, l.h.Now-resendAfter) })
-			return true
+		if b == nil || l.leaveIfStuck(b) {
+			return false
 		}
-		if b != nil {
+		if l.h.Now-began >= wire.DoubtAfter {
 			l.doubt(b)
+			return false
 		}
-		return false
+		l.offer(b, func(node wire.NodeID) bool { return l.h.Received(node, l.h.Now-resendAfter) })
+		return true
 	})
 }
 

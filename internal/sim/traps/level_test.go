@@ -52,6 +52,21 @@ func TestARunPastAGapIsNotSignedForUntilTheGapIsFilled(t *testing.T) {
 	s.waiting(n[3], owner, first, second)
 }
 
+func TestAMajorityThatNeedsALaggardDoesNotWaitForItsDebt(t *testing.T) {
+	s, n := five(t)
+	owner := s.Writer()
+	old := s.saveOnThree(n[0], owner)
+	each(crash, n[1], n[2])
+	s.Heal()
+	slowPages, note := s.noRepair(), s.NewNote(owner.Address, 0)
+	s.fails(s.Offer(n[0], note), wire.InDoubt)
+	_, saved := s.Await(s.Offer(n[0], note)).(*wire.Receipts)
+	s.want(saved && !n[3].Durable.Holds(old.ID), "the retry is saved, in a new lane")
+	slowPages.Release()
+	s.Run(ages)
+	s.want(n[3].Durable.Holds(old.ID) && n[3].Durable.Holds(note.ID), "the debt is paid later")
+}
+
 func TestANodeThatWasAwayIsReadyOnlyOnceItIsLevel(t *testing.T) {
 	faults := map[string][2]func(*sim.Node){"killed": {crash, start}, "paused": {(*sim.Node).Pause, (*sim.Node).Resume}}
 	for name, fault := range faults {
