@@ -20,6 +20,7 @@ const (
 // A sibling is a node of this operator that calls are forwarded to.
 type sibling struct {
 	downUntil time.Duration
+	busyUntil time.Duration // the end of the wait that it last named for notes
 	open      map[host.Caller]forwarded
 	sweeping  bool
 }
@@ -56,6 +57,13 @@ func (c *Core) forward(to wire.NodeID, caller host.Caller, call *wire.Call) {
 		c.h.Probe(to)
 		c.h.ReplyNow(caller, problem)
 		return
+	}
+	// A sibling cannot hold forwarded notes back, and refusing them all would take the time that it needs to save any.
+	if send, ok := call.Body.(*wire.Send); ok && caller.IsClient() {
+		if left := c.sibling(to.Index).busyUntil - c.h.Now; left > 0 {
+			c.h.ReplyNow(caller, wire.Busy(left, "this operator's node for that shard is busy").About(send.Notes))
+			return
+		}
 	}
 	c.h.SendUnsynced(to, &wire.Forward{Call: *call})
 	if caller.IsClient() { // outputs have their own retries
@@ -97,6 +105,9 @@ func (c *Core) onAnswer(from wire.NodeID, m *wire.Answer) {
 	f, found := open[caller]
 	if !found {
 		return
+	}
+	if problem, ok := m.Body.(*wire.Problem); ok && problem.Reason == wire.Overloaded && len(f.notes) > 0 {
+		c.sibling(from.Index).busyUntil = c.h.Now + problem.RetryAfter()
 	}
 	f.notes = unanswered(f.notes, m.Body)
 	if len(f.notes) > 0 {
