@@ -155,11 +155,21 @@ func (b *Boxes) due(k *block) bool {
 	if age >= awaitFor || b.freshBytes > b.limits.FreshBytes {
 		return true
 	}
-	awaited := k.fresh.awaited
-	for i := range awaited {
-		awaited[i] &= k.live[i]
+	if age < fileAfter {
+		return false
 	}
-	return age >= fileAfter && 4*awaited.Len() <= k.live.Len()
+	// Blocks are filed in order. So one that is down to a straggler must not hold up the rest, which would then take the disk all at once.
+	awaited := k.awaitedBytes()
+	return awaited <= k.bytes/4 || awaited <= k.fresh.size/8
+}
+
+func (k *block) awaitedBytes() (bytes uint64) {
+	for slot := range k.fresh.awaited.All() {
+		if k.live.Has(slot) {
+			bytes += uint64(k.fresh.runs[slot].Size())
+		}
+	}
+	return bytes
 }
 
 // fileDue begins to write the blocks that are due, in order.
