@@ -24,6 +24,8 @@ type Tab struct {
 	last   [classes]time.Duration // the wait of the one that last left the queue
 	oldest [classes]time.Duration // when the first of those that wait came
 	waits  [classes]bool
+
+	refusedUntil [classes]time.Duration // the end of the wait that the last refusal named
 }
 
 // An average fades over memory.
@@ -76,6 +78,9 @@ func (q *Queue[T]) Grant(now time.Duration, tab *Tab) wire.Grant {
 	grant := wire.Grant{Disk: wire.ToMillis(time.Duration(q.disk)), Peers: wire.ToMillis(time.Duration(q.peers))}
 	for i, class := range reported {
 		queued := min(tab.last[class], q.classes[class].longestWait(now))
+		if now < tab.refusedUntil[class] { // refusals may have emptied the queue, and must not look unforeseen
+			queued = policies[class].patience
+		}
 		if tab.waits[class] {
 			queued = max(queued, now-tab.oldest[class])
 		}

@@ -89,6 +89,23 @@ func TestAConnectionIsToldOfItsOwnWait(t *testing.T) {
 	}
 }
 
+// A refusal that the grant does not explain would leave the client one request at a time for over a second.
+func TestARefusalThatEmptiesTheQueueStillTellsOfIt(t *testing.T) {
+	var q Queue[int]
+	var tab Tab
+	for _, since := range []time.Duration{0, 199 * ms} {
+		j := job(Send, 1, 1, ms)
+		j.Tab = &tab
+		q.Push(since, j)
+	}
+	q.Refuse(200 * ms)
+	_, wait, _ := q.Refuse(200 * ms)
+	during, after := q.Grant(200*ms, &tab), q.Grant(200*ms+wait, &tab)
+	if q.Len() > 0 || during.Queued[wire.NotesClass] != 200 || after.Queued[wire.NotesClass] != 0 {
+		t.Errorf("%d wait; it is told of %v, and later of %v", q.Len(), during.Queued, after.Queued)
+	}
+}
+
 // The operators are far apart, so every note waits 10 ms for its turn, although there is room for many more.
 func TestLightSendersDoNotNarrowAHeavyOnesWindow(t *testing.T) {
 	var q Queue[int]

@@ -139,7 +139,11 @@ func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Durati
 		return job, 0, false
 	}
 	job = q.remove(now, q.refused.first)
-	return job, q.classes[job.Class].gauge.retryAfter(), true
+	retryAfter = q.classes[job.Class].gauge.retryAfter()
+	if job.Tab != nil {
+		job.Tab.refusedUntil[job.Class] = now + retryAfter
+	}
+	return job, retryAfter, true
 }
 
 // overdue returns a connection whose first job has run out of patience. In a full queue it looks in the class
