@@ -50,6 +50,9 @@ func (p *Pool) Pick(prefer int, w *Waiter) (operator int, wait time.Duration) {
 	if opens := o.gates[chainClass].opens; opens.After(p.Now) {
 		return None, opens.Sub(p.Now)
 	}
+	if prefer != None && prefer != o.number && p.operator(prefer).outdone() {
+		o.movedTo, o.ownDelay = p.Now, 0
+	}
 	return o.number, 0
 }
 

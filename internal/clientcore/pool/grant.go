@@ -12,6 +12,13 @@ import (
 // ailing is the delay from which it is worth a handshake to learn whether a further operator does better.
 const ailing = 4 * retry.Noticeable
 
+// A writer's own load follows it, and each move costs a change of term and a second copy of its pipeline. So it takes
+// the delay that appears within settleFor of a move for its own, and for moveMemory moves on only from twice that.
+const (
+	settleFor  = 1500 * time.Millisecond
+	moveMemory = 20 * time.Second
+)
+
 func tellsOfQueue(grant *wire.Grant) bool {
 	return grant.Delay() >= retry.Noticeable || slices.ContainsFunc(grant.Queued[:], retry.Queued)
 }
@@ -22,6 +29,9 @@ func (c *Conn) takeGrant(grant *wire.Grant) {
 		return
 	}
 	o.grant, c.granted = *grant, true
+	if p.since(o.movedTo) < settleFor {
+		o.ownDelay = max(o.ownDelay, grant.Delay())
+	}
 	if tellsOfQueue(grant) {
 		p.queuedAt = p.Now
 	}
@@ -56,6 +66,9 @@ func (o *operator) compare() {
 // outdone reports whether a connected operator has told of far shorter waits than this one did.
 func (o *operator) outdone() bool {
 	delay := o.grant.Delay()
+	if o.pool.since(o.movedTo) < moveMemory && !retry.Outdone(delay, o.ownDelay) {
+		return false
+	}
 	return delay >= retry.Noticeable && o.conn != nil && slices.ContainsFunc(o.pool.operators, func(other *operator) bool {
 		return other.conn != nil && other.conn.granted && !other.conn.mute && !other.isShunned() && retry.Outdone(delay, other.grant.Delay())
 	})
@@ -79,6 +92,9 @@ func (o *operator) errBusy() error {
 	return fmt.Errorf("%w: at operator %d, requests wait %d ms to be admitted, %d ms for its disk and %d ms for the other operators",
 		ErrBusy, o.number, queued, g.Disk, g.Peers)
 }
+
+// Delay returns how long admitted work waits at an operator, as it last told.
+func (p *Pool) Delay(operator int) time.Duration { return p.operator(operator).grant.Delay() }
 
 // Waits returns how long a transition waits at an operator in all. A refusal that no grant explains counts as a long queue.
 func (p *Pool) Waits(operator int) time.Duration {

@@ -32,11 +32,13 @@ type operator struct {
 	downSince time.Time // the first of them
 	followed  time.Time // when it last redirected the client
 
-	pace    retry.Pace
-	gates   [classes]gate
-	grant   wire.Grant // the last; its windows are those of conn
-	shunned time.Time  // until when it is only a last resort
-	raced   time.Time  // when it was last made a rival
+	pace     retry.Pace
+	gates    [classes]gate
+	grant    wire.Grant    // the last; its windows are those of conn
+	shunned  time.Time     // until when it is only a last resort
+	movedTo  time.Time     // when a writer last came here from an operator that this one outdid
+	ownDelay time.Duration // the longest that this one told just after that
+	raced    time.Time     // when it was last made a rival
 }
 
 func newOperator(p *Pool, number int) *operator {

@@ -162,6 +162,10 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) 
 			fits = false // those behind it wait too, so that payments keep their order
 			return false
 		}
+		if m.tooLate(p) {
+			m.refuse(p, errQueued)
+			return true
+		}
 		var err error
 		fits, err = d.Pay(p)
 		switch {

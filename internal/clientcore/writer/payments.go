@@ -268,6 +268,12 @@ func (m *Machine) expired(p *Payment) bool {
 	return !deadline.IsZero()
 }
 
+// tooLate reports whether a queued payment would run out of time before its transition commits. It can still be
+// refused for certain. Once signed it could only end in doubt, and would hold up the payments behind it meanwhile.
+func (m *Machine) tooLate(p *Payment) bool {
+	return !p.deadline.IsZero() && p.deadline.Sub(m.Now) < min(2*m.route.took, m.Timeout/2)
+}
+
 // Abandon answers whoever still waits, when the host ends without waiting for the writer to be Finished.
 func (m *Machine) Abandon() {
 	all := slices.Concat(m.payments.queue, m.payments.refusals)

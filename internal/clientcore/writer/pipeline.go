@@ -182,6 +182,9 @@ func (m *Machine) commit(n int) {
 		}
 		m.route.failures = 0
 		m.route.pace.add(m.Now, t.bytes)
+		if t.attempt != nil {
+			m.route.took = m.since(t.attempt.Sent)
+		}
 	}
 	m.pipeline = slices.Delete(m.pipeline, 0, n)
 }

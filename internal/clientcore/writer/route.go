@@ -19,6 +19,7 @@ type route struct {
 	waiter    pool.Waiter
 
 	waits time.Duration // at the operator, as of the last look at the pool
+	took  time.Duration // to commit the last transition
 	pace  pace
 }
 
