@@ -91,6 +91,9 @@ func (w *World) noteCall(c *Client, n *Node, r *wire.Request) {
 
 func (w *World) noteReply(n *Node, c *Client, r *wire.Reply) {
 	w.Counts[name(r.Body)]++
+	if problem, ok := r.Body.(*wire.Problem); ok && w.OnProblem != nil {
+		w.OnProblem(n, problem)
+	}
 	if w.Trace != nil {
 		w.Logf("%v > client %s #%d %s%s", n, oracle.Short(c.Address), r.ID, name(r.Body), Describe(r.Body))
 	}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim/oracle"
 )
 
@@ -39,6 +40,9 @@ type World struct {
 
 	// Ahead is the longest that admitted writes gather before they leave ahead of their node's fsync. With 0, none is told to.
 	Ahead time.Duration
+
+	// OnProblem, if set, sees each Problem that a node sends to a client.
+	OnProblem func(*Node, *wire.Problem)
 
 	Net     *format.Network
 	Oracle  *oracle.Oracle

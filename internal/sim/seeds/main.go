@@ -24,7 +24,7 @@ var (
 	failures = flag.Int("failures", 10, "stop after this many")
 	coverage = flag.Bool("coverage", false, "print how often each message, reply, fault and path occurred")
 	trace    = flag.Uint64("trace", 0, "run this one `seed`, and print every step")
-	loads    = flag.Bool("loads", false, "run only the seeds that draw a load, and fail those that do not recover in time")
+	loads    = flag.Bool("loads", false, "run only the seeds that draw a load")
 	report   = flag.Uint64("report", 0, "run this one `seed`, and print its load and what the clients saw")
 	scene    = flag.String("scene", "", "run the scenes whose `name` has this in it, and print what the clients saw; with -trace 1, every step too")
 )
@@ -78,6 +78,9 @@ func playScenes() (missed error) {
 		if err == nil {
 			err = s.Goal(r.Report)
 		}
+		if err == nil && s.Aim != nil {
+			err = s.Aim(r.Report)
+		}
 		if err != nil {
 			missed = errors.Join(missed, fmt.Errorf("%s: %w", s.Name, err))
 		}
@@ -98,7 +101,7 @@ func sweep() error {
 			events[name] += n
 			seeds[name]++
 		}
-		if *loads {
+		if r.Report != nil {
 			r.Err = cmp.Or(r.Err, r.Report.Unrecovered)
 		}
 		if r.Err != nil {

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/oracle"
 )
 
 // recoveryTime is how long after the last burst or ailment the network may take to be as quick as before.
@@ -89,7 +91,7 @@ func (l *Load) rateAt(t time.Duration) int {
 func (l Load) Run(trace io.Writer) Result {
 	cfg := l.Config
 	cfg.Trace = trace
-	p := plan{Config: cfg, Desks: l.Desks, Burst: l.mostPayments(), Pace: time.Second, Timeout: 5 * time.Second, Eager: true, PaymentSize: l.NoteSize}
+	p := plan{Config: cfg, Desks: l.Desks, Burst: 256, Pace: time.Second, Timeout: 5 * time.Second, Eager: true, PaymentSize: l.NoteSize}
 	r := &run{World: sim.New(cfg), plan: p}
 	c := &crowd{run: r, load: &l}
 	r.Logf("load %+v", l)
@@ -98,6 +100,7 @@ func (l Load) Run(trace io.Writer) Result {
 		for _, n := range r.All() {
 			n.SetHardware(l.placed(l.Machine, n))
 		}
+		r.OnProblem = c.checkOutage
 		r.startOperators()
 		r.startClients()
 		c.start()
@@ -109,10 +112,6 @@ func (l Load) Run(trace io.Writer) Result {
 	})
 	return Result{Seed: l.Seed, Err: r.Err(), Counts: r.Counts, Time: r.Now, Report: c.report()}
 }
-
-// mostPayments bounds a transition. On a slow CPU each note stands for hundreds, and so the bound shrinks too.
-// A real node's largest transition takes it some 15 ms, and this allows ten times that.
-func (l *Load) mostPayments() int { return min(256, int(150*ms/max(l.Machine.Note, 1))) }
 
 func (l *Load) placed(h sim.Hardware, n *sim.Node) sim.Hardware {
 	if l.Places != nil {
@@ -149,6 +148,27 @@ func (c *crowd) cutOff(n *sim.Node, change func(from, to *sim.Node)) {
 			change(n, other)
 			change(other, n)
 		}
+	}
+}
+
+// checkOutage fails the run if an operator says "no majority" while it is connected to one, however slow.
+func (c *crowd) checkOutage(n *sim.Node, problem *wire.Problem) {
+	const newsTakes = time.Second // of a fault's end
+	if problem.Reason != wire.NoMajority {
+		return
+	}
+	up := c.Operators
+	for _, a := range c.load.Ailments {
+		switch {
+		case a.Fault == Slow || !(Span{a.At, a.For + newsTakes}).holds(c.Now):
+		case a.Fault == CutOff && a.Operator == int(n.ID.Operator):
+			return
+		default:
+			up--
+		}
+	}
+	if up >= c.Net.Majority() {
+		oracle.Fail("false outage", "%v says that there is no majority, while %d operators are up and connected", n, up)
 	}
 }
 

@@ -31,9 +31,9 @@ type Second struct {
 	Median, P99    time.Duration // of those offered and saved
 }
 
-// WorstP99 is the highest of the seconds' p99s.
-func (r *Report) WorstP99() (worst time.Duration) {
-	for _, s := range r.Seconds {
+// WorstP99 is the highest of the seconds' p99s, from one second on.
+func (r *Report) WorstP99(from int) (worst time.Duration) {
+	for _, s := range r.Seconds[from:] {
 		worst = max(worst, s.P99)
 	}
 	return worst

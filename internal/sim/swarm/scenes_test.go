@@ -2,14 +2,10 @@ package swarm_test
 
 import (
 	"cmp"
-	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/internal/sim/swarm"
 )
-
-// shortOfGoal is the scenes whose goal the network does not reach. They too must keep every promise, and recover.
-var shortOfGoal = []string{"two-ailing", "ailing-majority", "one-slow-node"}
 
 func TestScenes(t *testing.T) {
 	if testing.Short() {
@@ -21,10 +17,11 @@ func TestScenes(t *testing.T) {
 			if err := cmp.Or(r.Err, r.Report.Unrecovered); err != nil {
 				t.Fatalf("%v\n%v", err, r.Report)
 			}
-			if err := s.Goal(r.Report); slices.Contains(shortOfGoal, s.Name) {
-				t.Logf("missed: %v", err)
-			} else if err != nil {
+			if err := s.Goal(r.Report); err != nil {
 				t.Errorf("%v\n%v", err, r.Report)
+			}
+			if s.Aim != nil {
+				t.Logf("short of its aim: %v", s.Aim(r.Report))
 			}
 		})
 	}

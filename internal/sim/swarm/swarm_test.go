@@ -1,6 +1,7 @@
 package swarm_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"flag"
 	"runtime"
@@ -33,6 +34,9 @@ func TestSeeds(t *testing.T) {
 	swarm.Sweep(1, count, runtime.GOMAXPROCS(0), func(r swarm.Result) bool {
 		for name := range r.Counts {
 			reached[name] = true
+		}
+		if r.Report != nil {
+			r.Err = cmp.Or(r.Err, r.Report.Unrecovered)
 		}
 		if r.Err != nil {
 			t.Errorf("%v\nreplay it: go run ./internal/sim/seeds -trace %d", r.Err, r.Seed)
