@@ -25,6 +25,7 @@ func (l *Lanes) restore(sl *shardLanes) {
 func (l *Lanes) add(ln *lane, r *format.Run) {
 	ln.length = r.Seq
 	l.boxes.Add(r)
+	l.repaired = l.repaired || len(l.unsigned) > 0 // a repeat may have overtaken its first copy
 	if ln.saved == 0 || ln.length-ln.saved > maxUnsaved {
 		l.grow(ln, r.Seq)
 	}

@@ -37,3 +37,17 @@ func TestARetryIsSignedForOnlyByThoseWhoHoldTheFirstCopy(t *testing.T) {
 	n[1].Crash()
 	s.waiting(n[2], owner, note)
 }
+
+func TestARetryThatOvertakesItsFirstCopyIsSignedForWhenThatArrives(t *testing.T) {
+	s, n := five(t)
+	owner := s.Writer()
+	s.noRepair()
+	firstCopies := s.Hold(sim.Is[*wire.Append], sim.From(n[0]), sim.To(n[2:]...))
+	note := s.NewNote(owner.Address, 0)
+	s.unanswered(s.Offer(n[0], note), "two operators have the note")
+	retry := s.Offer(n[1], note)
+	s.unanswered(retry, "still only two have it")
+	s.Hold(sim.Is[*wire.Append], sim.From(n[1])) // so that only the first offer of the repeat can count
+	firstCopies.Release()
+	s.saved(retry)
+}
