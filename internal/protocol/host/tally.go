@@ -45,8 +45,19 @@ func (t *Tally[T]) Missing(s *Replica) func(uint8) bool {
 	}
 }
 
+// Count returns how many replies count.
+func (t *Tally[T]) Count(s *Replica) (count int) {
+	for operator := range t.replies {
+		if t.replies[operator].epoch >= s.Epochs()[operator] {
+			count++
+		}
+	}
+	return count
+}
+
 // Replies returns the replies that count, in operator order.
-func (t *Tally[T]) Replies(s *Replica) (values []T) {
+func (t *Tally[T]) Replies(s *Replica) []T {
+	values := make([]T, 0, t.Count(s))
 	for operator := range t.replies {
 		if value, counts := t.Get(s, uint8(operator)); counts {
 			values = append(values, value)
@@ -57,8 +68,8 @@ func (t *Tally[T]) Replies(s *Replica) (values []T) {
 
 // Quorum returns the replies that count if they are a majority's, and otherwise nil.
 func (t *Tally[T]) Quorum(s *Replica) []T {
-	if values := t.Replies(s); len(values) > len(s.Epochs())/2 {
-		return values
+	if t.Count(s) <= len(s.Epochs())/2 {
+		return nil
 	}
-	return nil
+	return t.Replies(s)
 }

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"encoding/binary"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -12,27 +14,49 @@ import (
 const rememberedNotes = 1 << 17 // at least, and at most twice as many
 
 // places is where the latest notes are. An id is the hash of all of its note, and an entry never changes.
-type places struct {
-	newer, older map[format.NoteID]format.Position
+type places struct{ newer, older generation }
+
+// A generation is indexed by the end of each id. Every note is added at every node, and an index of whole ids would outgrow the processor's cache.
+type generation struct {
+	index map[uint32]uint32
+	notes []place
 }
 
+type place struct {
+	id format.NoteID
+	at format.Position
+}
+
+func (g *generation) find(id format.NoteID) (at format.Position, found bool) {
+	i, found := g.index[endOf(id)]
+	if !found || g.notes[i].id != id { // of two ids that end alike, the earlier is forgotten
+		return at, false
+	}
+	return g.notes[i].at, true
+}
+
+// endOf is random, while an id begins with its time.
+func endOf(id format.NoteID) uint32 { return binary.LittleEndian.Uint32(id[len(id)-4:]) }
+
 func (p *places) find(id format.NoteID) (at format.Position, found bool) {
-	at, found = p.newer[id]
+	at, found = p.newer.find(id)
 	if !found {
-		at, found = p.older[id]
+		at, found = p.older.find(id)
 	}
 	return at, found
 }
 
 func (p *places) remember(id format.NoteID, at format.Position) {
-	if len(p.newer) >= rememberedNotes {
-		clear(p.older)
-		p.newer, p.older = p.older, p.newer
+	if len(p.newer.notes) >= rememberedNotes {
+		clear(p.older.index)
+		p.newer, p.older = generation{p.older.index, p.older.notes[:0]}, p.newer
 	}
-	if p.newer == nil {
-		p.newer = map[format.NoteID]format.Position{}
+	g := &p.newer
+	if g.index == nil {
+		g.index = map[uint32]uint32{}
 	}
-	p.newer[id] = at
+	g.index[endOf(id)] = uint32(len(g.notes))
+	g.notes = append(g.notes, place{id, at})
 }
 
 // forgetPlaces runs at each new epoch. A disk that proves false may have put notes where its peers hold others.
