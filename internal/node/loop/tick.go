@@ -22,8 +22,9 @@ const (
 	shortestTick = time.Millisecond
 	retickEvery  = 150 * time.Millisecond
 
-	// The node's own cores are filling.
-	busyTick = 2500 * time.Microsecond // when they are full
+	// The node's own cores are filling. As they do, a longer tick keeps time free for a collection or a burst.
+	// It grows as a queue's wait does, from the shortest when they are half busy.
+	mostBusy = 0.8 // from which it is 4 ms
 
 	// Each tick may write to every sibling.
 	tickPerSibling = 250 * time.Microsecond
@@ -47,7 +48,8 @@ type strain struct {
 }
 
 func (s strain) tick() time.Duration {
-	busy := time.Duration(min(s.busy, 1) * float64(busyTick))
+	share := min(s.busy, mostBusy)
+	busy := time.Duration(float64(shortestTick) * share / (1 - share)).Round(time.Microsecond)
 	linked := min(time.Duration(s.nodes-1)*tickPerSibling, mostLinkedTick)
 	crowded := time.Duration(s.crowding * float64(crowdedTick) / math.Sqrt(1+s.awaited/quietWrites))
 	crowded = min(crowded, time.Duration(s.nodes)*crowdingPerNode, longestTick)
