@@ -33,7 +33,8 @@ func (cfg Config) TakeMemory(ctx context.Context) {
 		debug.SetGCPercent(sharedGrowth)
 		return
 	}
-	heap.Keep(ctx, min(cfg.ownMemory()/8*5, cfg.heapCeiling()/4*3)) // the rest is the store's, and the program's
+	size := min(cfg.ownMemory(), cfg.heapCeiling()) / 4 * 3 // the rest is the store's, and the program's
+	heap.Keep(ctx, size, heap.Turn{Operator: int(cfg.self().Operator), Operators: len(cfg.Network.Operators)})
 }
 
 // heapCeiling leaves room for what else a container counts: the program, the sockets' buffers and files that are being written.

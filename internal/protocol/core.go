@@ -82,6 +82,8 @@ type Core struct {
 	catchUp  *catchup.CatchUp
 	siblings map[uint32]*sibling
 	work     []time.Duration // by shard
+
+	holdsBackground bool
 }
 
 // Found writes one of an operator's first disks, current in these shards.
@@ -169,9 +171,14 @@ func (c *Core) Pending() bool {
 	return c.h.Pending() || c.lanes.Pending() || c.boxes.Pending() || c.chains.Pending() || c.accounts.Pending() || c.reads.Pending()
 }
 
+// HoldBackground says whether rounds must leave out the work that no client waits for, such as the pages for a peer that catches up.
+func (c *Core) HoldBackground(hold bool) { c.holdsBackground = hold }
+
 // Close ends the round.
 func (c *Core) Close() host.Round {
-	c.h.RunBackground()
+	if !c.holdsBackground {
+		c.h.RunBackground()
+	}
 	c.reads.Flush()
 	c.lanes.Flush()
 	c.chains.Flush()

@@ -37,6 +37,9 @@ func (m *machine) Now() time.Duration { return m.w.Now - m.epoch + m.spent }
 // Tick implements turn.Machine.
 func (m *machine) Tick() time.Duration { return cmp.Or(m.hardware.Tick, time.Millisecond) }
 
+// Collecting implements turn.Machine. A simulated node has no garbage.
+func (m *machine) Collecting() bool { return false }
+
 // TookMail implements turn.Machine.
 func (m *machine) TookMail(e *wire.Envelope) {
 	for i := range e.Messages {

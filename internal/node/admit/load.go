@@ -8,6 +8,8 @@ type Load struct {
 	Backlog time.Duration // that the majority's answers spend in queues
 	Stalled time.Duration // how long the turn or the sync that is under way has taken
 	Spare   bool          // this node has time to spare, so a backlog is more likely a slow disk's or a slow line's
+
+	Collecting bool // this node's garbage, which takes a third of its cores for a moment
 }
 
 // A poll or a claim costs the peers more than it does this node, and nothing limits how many are in flight. So they
@@ -24,7 +26,7 @@ const (
 type allowance struct{ left, at time.Duration }
 
 func (a *allowance) permits(now time.Duration, p policy, load Load) bool {
-	if p.paced && load.Full {
+	if p.paced && load.Full || p.reads && load.Collecting {
 		return false
 	}
 	return !p.elastic || load.Spare || load.Backlog < elasticBacklog || a.left+(now-a.at)/elasticTrickle > 0

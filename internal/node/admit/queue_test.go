@@ -214,3 +214,16 @@ func TestAJobPassesOnlyAnEmptyQueueThatWouldTakeIt(t *testing.T) {
 		t.Error("a note overtook a job that waits")
 	}
 }
+
+func TestOnlyReadsWaitOutACollection(t *testing.T) {
+	for class, waits := range map[Class]bool{Transition: false, Send: false, Claim: false, Drain: true, Read: true} {
+		var q Queue[int]
+		q.Push(0, job(class, 1, 1, ms))
+		if _, taken := q.Take(0, Load{Collecting: true}); taken == waits {
+			t.Errorf("class %d was taken: %v", class, taken)
+		}
+		if _, taken := q.Take(0, Load{}); taken != waits {
+			t.Errorf("class %d was taken afterwards: %v", class, taken)
+		}
+	}
+}

@@ -2,7 +2,7 @@
 //
 // Two things stall a busy node for tens of milliseconds: a collection, and the first touch of a fresh
 // page, which in a virtual machine can cost 5 ms for each MiB. So a node takes its whole heap when it
-// starts, and collects only when that is full. See journal/data-path.md.
+// starts, and collects only when that is nearly full, and only in its operator's turn. See journal/data-path.md.
 package heap
 
 import (
@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	lookEvery = 250 * time.Millisecond
 	// leastGrowth is in percent of the live heap. An overload fills every bounded queue, and in
 	// a heap that could not grow, the collector would then take the CPU needed to empty them.
 	leastGrowth = 50
@@ -26,19 +25,24 @@ const (
 )
 
 // Keep holds the heap at a size until ctx ends, or lets it grow past that while over two thirds of it are live.
-func Keep(ctx context.Context, size int64) {
+func Keep(ctx context.Context, size int64, turn Turn) {
 	go reserve(size + size/16).keepResident(ctx) // Go's bookkeeping leaves gaps between objects
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	go turn.collectInTurn(ctx)
 	for last := int64(0); ; {
-		metrics.Read(live)
-		if percent := growth(size, int64(live[0].Value.Uint64())); percent != last {
+		if percent := growth(size, read("/gc/heap/live:bytes")); percent != last {
 			last = percent
 			debug.SetGCPercent(int(percent)) // which stops the world
 		}
-		if !pause.For(ctx, lookEvery) {
+		if !pause.For(ctx, turnLength) {
 			return
 		}
 	}
+}
+
+func read(metric string) int64 {
+	sample := []metrics.Sample{{Name: metric}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
 }
 
 // growth returns the percent by which a heap may grow before it is collected.

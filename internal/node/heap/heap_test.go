@@ -35,7 +35,7 @@ var garbage []byte
 func TestAKeptHeapIsResidentBeforeItIsUsedAndIsUsedAgain(t *testing.T) {
 	const size = 128
 	idle := residentMiB(t)
-	go Keep(t.Context(), size*mib)
+	go Keep(t.Context(), size*mib, Turn{Operators: 5})
 	for deadline := time.Now().Add(5 * time.Minute); residentMiB(t) < idle+size; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the process holds %d MiB, and held %d", residentMiB(t), idle)

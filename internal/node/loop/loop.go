@@ -9,6 +9,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/disk"
+	"noterelay.example/noterelay/internal/node/heap"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/turn"
 	"noterelay.example/noterelay/internal/pause"
@@ -117,6 +118,7 @@ func (l *Loop) syncRounds() {
 type machine struct{ *Loop }
 
 func (m machine) Now() time.Duration          { return time.Since(m.began) }
+func (m machine) Collecting() bool            { return heap.Collecting() }
 func (m machine) Wake()                       { m.wake.Raise() }
 func (m machine) Send(mail host.Mail)         { m.post(mail) }
 func (m machine) TookMail(e *wire.Envelope)   { m.ticker.countAwaited(e) }

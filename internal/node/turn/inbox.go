@@ -107,6 +107,7 @@ func (b *Batch) Lose(from wire.NodeID) { b.mail = append(b.mail, letter{from: fr
 func (t *Turns) room(batch *Batch) (calls bool, load admit.Load) {
 	load.Full = batch.bytes+t.inbox.callBytes.Load() >= t.inbox.room.Load()
 	load.Backlog = time.Duration(t.inbox.backlog.Load())
+	load.Collecting = t.machine.Collecting()
 	load.Spare = t.liveness.turn.percent.Load() < sparePercent
 	return batch.Cost < callWindow/2 && time.Duration(t.inbox.reserved.Load()) < callWindow, load
 }

@@ -38,6 +38,8 @@ type Machine interface {
 	Save(host.Round)
 	// Tick is how long the node lets its work gather.
 	Tick() time.Duration
+	// Collecting reports whether the garbage collector has part of the cores for a moment. Any goroutine may ask.
+	Collecting() bool
 	// TookMail and TookCalls tell of input that the protocol has just been given.
 	TookMail(*wire.Envelope)
 	TookCalls([]wire.Call)
@@ -118,6 +120,7 @@ func (t *Turns) takeSaved() {
 }
 
 func (t *Turns) closeRound(now time.Duration) {
+	t.core.HoldBackground(t.machine.Collecting())
 	round := t.core.Close()
 	t.syncing = true
 	t.liveness.sync.start(t.machine.Now())
