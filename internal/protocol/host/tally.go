@@ -45,10 +45,10 @@ func (t *Tally[T]) Missing(s *Replica) func(uint8) bool {
 	}
 }
 
-// Count returns how many replies count.
-func (t *Tally[T]) Count(s *Replica) (count int) {
+// count returns how many replies count.
+func (t *Tally[T]) count(s *Replica) (count int) {
 	for operator := range t.replies {
-		if t.replies[operator].epoch >= s.Epochs()[operator] {
+		if _, counts := t.Get(s, uint8(operator)); counts {
 			count++
 		}
 	}
@@ -57,7 +57,7 @@ func (t *Tally[T]) Count(s *Replica) (count int) {
 
 // Replies returns the replies that count, in operator order.
 func (t *Tally[T]) Replies(s *Replica) []T {
-	values := make([]T, 0, t.Count(s))
+	values := make([]T, 0, t.count(s))
 	for operator := range t.replies {
 		if value, counts := t.Get(s, uint8(operator)); counts {
 			values = append(values, value)
@@ -68,8 +68,8 @@ func (t *Tally[T]) Replies(s *Replica) []T {
 
 // Quorum returns the replies that count if they are a majority's, and otherwise nil.
 func (t *Tally[T]) Quorum(s *Replica) []T {
-	if t.Count(s) <= len(s.Epochs())/2 {
-		return nil
+	if t.count(s) > len(s.Epochs())/2 {
+		return t.Replies(s)
 	}
-	return t.Replies(s)
+	return nil
 }

@@ -54,7 +54,7 @@ var kept = []breakage{
 
 var chains = []breakage{
 	broken("two votes certify", "TestTwoVotesCertifyNothing", "bad certificate",
-		edit{"protocol/host/tally.go", "len(values) > len(s.Epochs())/2", "len(values) >= len(s.Epochs())/2"}),
+		edit{"protocol/host/tally.go", "t.count(s) > len(s.Epochs())/2", "t.count(s) >= len(s.Epochs())/2"}),
 	broken("no spent check", "TestANoteInTwoLanesIsConsumedOnce", "consumed twice",
 		edit{"protocol/spent/spent.go", "clashes = append(clashes, id)", ""}),
 	broken("a restart forgets recent spent ids", "TestSpentIDsOutliveARestart", "wrong note delivered",
