@@ -46,11 +46,13 @@ var promises = []struct {
 		{"hand-overs lose nothing", handOversLoseNothing},
 		{"unlisted deposits go back", unlistedDepositsGoBack},
 		{"rivals pay once", rivalsPayOnce},
+		{"wallets add up", walletsAddUp},
 	}},
 	{"3. A chain has no gaps or forks. A conflicting transition is refused, never merged.", []check{
 		{"chains link up", chainsLinkUp},
 		{"writers signed all", writersSignedAll},
 		{"commits stay", commitsStay},
+		{"wallets' commits stay", walletsCommitsStay},
 		{"operators agree", operatorsAgree},
 		{"the fenced stay fenced", theFencedStayFenced},
 		{"twins do not lock a chain", twinsDoNotLockAChain},
@@ -67,6 +69,7 @@ var promises = []struct {
 	}},
 	{"5. With a majority, writes continue. Without one they are refused, not half-applied.", []check{
 		{"writes continue", writesContinue},
+		{"wallets go on paying", walletsGoOnPaying},
 		{"bare majorities serve", bareMajoritiesServe},
 		{"busy is not an outage", busyIsNotAnOutage},
 		{"latency returns", latencyReturns},
@@ -158,6 +161,9 @@ func (f *facts) countStories(counts map[string]int) {
 	}
 	counts["hoard: saved"], counts["hoard: consumed"] = f.Hoard.Saved, f.Hoard.Consumed
 	counts["totals"] = len(f.Market.Totals)
+	for _, w := range f.Ring {
+		counts["payments in the ring"] += len(w.Paid)
+	}
 	counts["standbys"] = f.Market.Standbys
 	counts["races of twins"] = len(f.Market.Races)
 	for _, d := range f.Market.Deals {
@@ -188,7 +194,7 @@ func thereIsEvidence(f *facts, complain complaint) {
 		"notes acknowledged", "notes consumed", "notes paid", "repeats", "reads of a root", "reads of an inbox", "audits",
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
 		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
-		"desks that handed over", "payments of rival wallets", "totals", "hoard: saved", "hoard: consumed",
+		"desks that handed over", "payments of rival wallets", "totals", "hoard: saved", "hoard: consumed", "payments in the ring",
 	}
 	for _, name := range crosserNames {
 		needed = append(needed, "ids crossed by "+name)

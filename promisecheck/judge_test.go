@@ -52,6 +52,7 @@ func honest() *record {
 
 		Successions: []succession{{Desks: 2 * estate, Declined: 1}},
 		Rivals:      rivalRecord{honestCrossing(), plenty - 1},
+		Ring:        []ringWallet{{Paid: []moment{second}, Seen: []link{{Number: 1, Hash: 71}}, Chains: [][]tag{{71}}, Balance: plenty}},
 		Hoard:       hoardRecord{Saved: 2, Consumed: 1},
 	}
 }
@@ -180,6 +181,10 @@ var doctorings = []struct {
 	{"rivals pay once", "a second debit", func(r *record) { r.Rivals.Balance-- }},
 	{"rivals pay once", "a lost payment", func(r *record) { r.Rivals.Arrived, r.Rivals.Balance = nil, plenty }},
 	{"leavers pay nobody", "a payment", func(r *record) { r.Careers[0].LeaverPaid = true }},
+	{"wallets add up", "a lost payment", func(r *record) { r.Ring[0].Balance-- }},
+	{"wallets' commits stay", "a fork", func(r *record) { r.Ring[0].Chains[0][0]++ }},
+	{"wallets' commits stay", "a lost commit", func(r *record) { r.Ring[0].Chains[0] = nil }},
+	{"wallets go on paying", "a stall", func(r *record) { r.Outages = nil }},
 	{"hoards keep", "a lost note", func(r *record) { r.Hoard.Wrong = []string{"lost"} }},
 	{"totals match deposits", "money counted twice", func(r *record) { r.Market.Totals[0].Sum = 130 }},
 	{"totals match deposits", "a forgotten debt", func(r *record) { r.Market.Totals[1].Sum = 80 }},

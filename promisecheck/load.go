@@ -42,6 +42,7 @@ type run struct {
 	serial   atomic.Uint64
 	folders  atomic.Uint64
 	folderOf sync.Map       // from a writer to the folder that goes with it
+	dumped   sync.Once      // the goroutines, when a story is stuck
 	open     sync.WaitGroup // writes with no answer yet
 	doubtful []func()       // each repeats a write that is in doubt
 }
@@ -185,6 +186,8 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 	workers.Go(func() { r.tell(ctx, load, "changes of members", r.followCareers) })
 	workers.Go(func() { r.tell(ctx, load, "hand-overs", r.followSuccessions) })
 	workers.Go(func() { r.tell(ctx, load, "a wallet's rivals", r.payAsRivals) })
+	ring := func(ctx, load context.Context) error { return r.payInARing(ctx, load, 2+int(o.rate/100)) }
+	workers.Go(func() { r.tell(ctx, load, "the ring of wallets", ring) })
 	err := during()
 	endLoad := sync.OnceFunc(func() {
 		r.Load.End = now()

@@ -164,6 +164,7 @@ type record struct {
 	Careers                  []career
 	Successions              []succession
 	Rivals                   rivalRecord
+	Ring                     []ringWallet
 	Hoard                    hoardRecord
 	Burst                    *burstRecord
 

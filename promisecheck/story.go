@@ -1,9 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log"
+	"os"
+	"path/filepath"
 	"runtime/pprof"
 	"slices"
 	"time"
@@ -23,14 +27,26 @@ func (r *run) tell(ctx, load context.Context, name string, s story) {
 		<-load.Done()
 		rest(ctx, patience)
 		if ctx.Err() == nil {
-			log.Printf("%s did not end. The goroutines are:", name)
-			_ = pprof.Lookup("goroutine").WriteTo(log.Writer(), 1) // it only explains a failure
+			log.Print(name, " did not end")
+			r.dumped.Do(r.dumpGoroutines)
 		}
 		cancel()
 	}()
 	if err := s(ctx, load); err != nil {
 		add(r.record, &r.Unfinished, fmt.Sprintf("%s: %v", name, err))
 	}
+}
+
+// dumpGoroutines shows where a call hangs that gives no error.
+func (r *run) dumpGoroutines() {
+	var stacks bytes.Buffer
+	err := pprof.Lookup("goroutine").WriteTo(&stacks, 1)
+	path := filepath.Join(r.scratch, "goroutines.txt")
+	if err := errors.Join(err, os.WriteFile(path, stacks.Bytes(), 0o600)); err != nil {
+		log.Print(err)
+		return
+	}
+	log.Print("the goroutines are in ", path)
 }
 
 // decide repeats a write until it is saved or refused. It stays in doubt only if ctx ends.
