@@ -12,8 +12,9 @@ import (
 const (
 	reasonDeskLeft       = "the desk has left its account"
 	reasonReturnCameBack = "this was sent back, but its payer has left its account"
+	reasonPaidAgain      = "a payment came back after the desk that had passed it on left its account"
 	reasonBounceSealed   = "it brings back a payment to a desk that has left, which is read when it is received"
-	reasonHeirWaits      = "it brings back a payment between two desks that have left, and waits for the payer's hand-over or for room at its wallet"
+	reasonHeirWaits      = "it brings back a note for a desk that has left, and waits until its money can be passed on"
 	reasonBounceLost     = "it brings back a payment to a desk that has left, which an earlier release made: it waits for the state folder that paid it"
 )
 
@@ -49,6 +50,20 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 		note.Returns = origin
 	case !note.Declines(): // which stays a return, since a direct note brought no money
 		note.Memo, note.Returns = []byte(reasonReturnCameBack), nil
+		w.addressToHeir(note, content)
+	}
+}
+
+// addressToHeir readies a desk's bounced return for the heir of its payer, who has the debt for it.
+func (w *Writer) addressToHeir(note *Incoming, returned seal.Content) {
+	if w.account.Load() == nil || note.Stamp.Inherited() || returned.Route.Payout { // or the heir owes this key nothing
+		return
+	}
+	heir, err := w.client.lastHeir(w.life, note.From)
+	if err != nil {
+		note.Discarded = reasonHeirWaits
+	} else if heir != nil && seal.CheckAddress(*heir) == nil {
+		note.resend = &Outgoing{Payment: Payment{To: *heir, Asset: returned.Asset, Amount: returned.Amount, Memo: returned.Memo}, Route: returned.Route}
 	}
 }
 
@@ -136,7 +151,7 @@ func (d *draft) takeInherited(note *Incoming) (reason string) {
 	if note.For != nil {
 		wallet := note.For.Partition
 		d.owe(wallet, note.Asset, note.Amount)
-		d.relay(Outgoing{Payment: Payment{To: wallet, Asset: note.Asset, Amount: note.Amount, Memo: []byte(reasonPayeeLeft)}})
+		d.relay(Outgoing{Payment: Payment{To: wallet, Asset: note.Asset, Amount: note.Amount, Memo: []byte(reasonPaidAgain)}})
 		reason = reasonPassedOn
 	} else if problem := d.credit(note); problem != "" {
 		return problem
@@ -147,10 +162,29 @@ func (d *draft) takeInherited(note *Incoming) (reason string) {
 	return reason
 }
 
+// takeInheritedReturn is takeBack for a payment of a desk whose heir this one is. Its tags did not come with it.
+// But whoever is owed money may give that up, or have it paid to another, so the debt is proof enough.
+func (d *draft) takeInheritedReturn(note *Incoming) (reason string) {
+	switch wallet := note.For; {
+	case note.Payout || d.get(ledger.OutputKeyKey(note.Returns.Partition)) == nil:
+		return reasonNeverPaid
+	case !d.owes(note.From, note.Asset, note.Amount):
+		return reasonAlreadySpent
+	case wallet != nil && seal.CheckAddress(wallet.Partition) != nil:
+		return reasonBadPayee
+	case wallet != nil && d.blocked(wallet.Partition):
+		return reasonPayeeFull
+	}
+	return d.takeInherited(note)
+}
+
 // keepRefused credits a payment that this key had sent back, since there is no one left to take it.
-// A stranger's is still worth nothing here.
+// A stranger's is still worth nothing here, so a desk sends that on to the stranger's heir.
 func (d *draft) keepRefused(note *Incoming) (reason string) {
 	if !d.names(note) {
+		if note.resend != nil {
+			d.payReturn(*note.resend)
+		}
 		return reasonUntrusted
 	}
 	reason = d.credit(note)

@@ -157,3 +157,46 @@ func TestAWalletsFolderCreditsTheReturnOfAPaymentOfTheFirstRelease(t *testing.T)
 	}
 	tr.expectBalance(wallet, 70)
 }
+
+func TestAnotherTreasurysDeskSendsWhatItTurnsDownToTheHeir(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	payer, heir, last, payee, wallet := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0], client.GenerateKey()
+	ours.pay(payer, usd(wallet, 50))
+	ours.receive(wallet, 1)
+	ours.pay(wallet, usd(payee, 30))
+	ours.receive(payer, 1)
+	ours.pay(payer, usd(payee, 100))
+	ours.succeed(payer, heir)
+	ours.succeed(heir, last)
+
+	holds := func(key client.Key, amount uint64) bool {
+		return try.Value(ours.client.Balance(t.Context(), key)).Balances.Of("USD").Equals64(amount)
+	}
+	ours.eventually("both payments are back", func() bool {
+		for _, key := range []client.Key{payee, last, wallet} {
+			ours.receive(key, 0)
+		}
+		return holds(last, 3*deposit-50) && holds(wallet, 50)
+	})
+	ours.expectBalance(payee, deposit)
+}
+
+func TestAnHeirCreditsNoReturnBeyondItsDebt(t *testing.T) {
+	tr, creditor := newTreasury(newWorld(t), 2), client.GenerateKey()
+	leaver, heir := tr.desks[0], tr.desks[1]
+	tr.pay(leaver, usd(creditor, 10))
+	tr.succeed(leaver, heir)
+	inherited := &client.Origin{Partition: leaver.Address(), Number: 2}
+	tr.forge(creditor,
+		forgery{to: heir.Address(), amount: 11, route: client.Route{Returns: inherited}},
+		forgery{to: heir.Address(), amount: 10, route: client.Route{Returns: inherited, Payout: true}},
+		forgery{to: heir.Address(), amount: 10, route: client.Route{Returns: inherited, For: &client.Origin{}}},
+		forgery{to: heir.Address(), amount: 10, route: client.Route{Returns: &client.Origin{Partition: creditor.Address(), Number: 2}}},
+	)
+	for _, note := range tr.receive(heir, 4) {
+		if note.Discarded == "" || note.PassedOn() {
+			t.Errorf("the heir took %+v", note)
+		}
+	}
+	tr.expectBalance(heir, 2*deposit-10)
+}

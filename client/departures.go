@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -37,6 +38,22 @@ func heirOf(standing *wire.Standing) *Address {
 		return nil
 	}
 	return standing.Leaving.Heir
+}
+
+// lastHeir follows a desk's heirs to one whose chain is open. It returns nil if they end, or lead round in a circle.
+func (c *Client) lastHeir(ctx context.Context, desk Address) (*Address, error) {
+	heir := &desk
+	for range format.MaxHeirs {
+		standing, err := c.standing(ctx, *heir, true)
+		if err != nil || !standing.Closed {
+			return heir, err
+		}
+		heir = heirOf(standing)
+		if heir == nil {
+			break
+		}
+	}
+	return nil, nil
 }
 
 // desksAreOpen reports whether a payment's desks were lately found open, and otherwise asks about them.

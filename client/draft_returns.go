@@ -25,10 +25,14 @@ func (d *draft) sendBack(note *Incoming) {
 	note.Returned = true
 }
 
-// giveBack pays a note's amount to the partition that route.Returns names. If that one's mailbox
-// is full, operators would refuse the whole transition, so the return waits in the register. So does one too many.
+// giveBack pays a note's amount to the partition that route.Returns names.
 func (d *draft) giveBack(note *Incoming, route Route, reason []byte) {
-	out := Outgoing{Payment: Payment{To: route.Returns.Partition, Asset: note.Asset, Amount: note.Amount, Memo: reason}, Route: route}
+	d.payReturn(Outgoing{Payment: Payment{To: route.Returns.Partition, Asset: note.Asset, Amount: note.Amount, Memo: reason}, Route: route})
+}
+
+// payReturn sends a return. If its mailbox is full, operators would refuse the
+// whole transition, so the return waits in the register. So does one too many.
+func (d *draft) payReturn(out Outgoing) {
 	switch {
 	case d.blocked(out.To):
 		d.holds = true
@@ -45,7 +49,7 @@ func (d *draft) giveBack(note *Incoming, route Route, reason []byte) {
 func heldKeyOf(out *Outgoing) string {
 	origin := out.Route.Returns
 	key := ledger.HeldKey(out.To, origin.Number, origin.Index)
-	if origin.Number == 0 { // a direct note has no place, so its id tells it apart
+	if origin.Number == 0 || origin.Partition != out.To { // the note has no place in that chain, so its id tells it apart
 		key += string(origin.Note[:])
 	}
 	return key
@@ -82,6 +86,9 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	if note.Declines() {
 		return reasonDeclined
 	}
+	if note.Returns.Partition != d.key.Address() {
+		return d.takeInheritedReturn(note)
+	}
 	origin, paidRoute := note.Returns, note.Route
 	paidRoute.Returns = nil
 	tags, at := d.get(ledger.TagsKey(origin.Number)), int(origin.Index)*ledger.TagBytes
@@ -92,7 +99,7 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		tagged = d.recallsPaying(note, paidRoute)
 	}
 	switch {
-	case origin.Partition != d.key.Address() || !tagged && !note.Stamp.IsBounce(): // the writer itself says what a bounce holds
+	case !tagged && !note.Stamp.IsBounce(): // the writer itself says what a bounce holds
 		return reasonNeverPaid
 	case d.get(returnedKey) != nil:
 		return reasonReturnedTwice

@@ -96,6 +96,7 @@ type Incoming struct {
 	Returned bool
 
 	asSent *Incoming // what Accept was given, until the note is booked
+	resend *Outgoing // the return that a bounce brought back, addressed to the heir of the desk that it did not reach
 }
 
 // Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.

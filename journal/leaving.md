@@ -54,8 +54,9 @@ The salts would be 16 bytes for each transition of its life, so each is in its t
 transition 18 bytes, or 35 if it had no public part. The price is that an heir could open any payment of the leaver's, if an operator had kept the note and gave it the salt.
 The rule above stays, for payments of earlier releases, and for desks that leave with no heir.
 
-One case is open. A recipient that does not trust the leaver sends its payment back, and that return bounces. Only the leaver's key can open it, and the
-recipient will not credit it, so the heir goes on owing money that nobody spends.
+**A desk that does not trust the leaver** sends its payment back, and that return bounces. It then sends the return to the heir. The heir has no tags, but it has
+the debt, and a creditor may always give that up. Three cases are still lost, since the heir could not check them or is not sent them: a refused payout, which left no debt;
+a return whose sender has left too, which its own heir would have to send; and a wallet's refusal.
 
 **A return can bounce too.** Its payer has gone, so whoever refused the money keeps it, if it trusts that desk. The debt for it is already with the heir.
 
