@@ -1,7 +1,7 @@
 # The data path: workers on a tick, and a heap that is ready
 
 This entry has the roofline, the node's sockets and memory, and what still binds. The other steps have entries of their own:
-[segments](segments.md), [transitions](cheap-transitions.md), [credits](credits.md), [windows](windows.md) and [the tick](placement-by-load.md).
+[segments](segments.md), [transitions](cheap-transitions.md), [credits](credits.md), [windows](windows.md), [the tick](placement-by-load.md) and [collections](collections.md).
 
 ## The problem
 
@@ -79,7 +79,7 @@ which is about 4% together.
 | Transitions 10 ms apart, and not 4 (`79d9817`) | The same | 3% less CPU, and the same peaks |
 | A build guided by a profile | The same | No gain |
 
-## What binds now
+## What bound at `5f6c35d`
 
 **The collector.** With three nodes at 45,000/s, a second without a collection has a p99 of 25 to 33 ms, and one with a collection 45 to 120.
 A node makes about 150 MB of garbage a second, so that is every fourth second. Each collection costs about 80 ms of CPU: 35 to mark 200,000
@@ -91,7 +91,9 @@ to keep frames in memory that is used again, outside Go's heap, and to leave mes
 
 **Returning operators** come second. The three that stayed serve their catch-up, which doubles the median for several seconds.
 
-## The final runs
+[Collections](collections.md) has what was done about them afterwards.
+
+## The runs of `5f6c35d`
 
 `f15e9c5` and `5f6c35d` in turn, three times, with one load program. Times are in ms. Every note was acknowledged, with no violation.
 
