@@ -127,7 +127,7 @@ func (c *chain) propose() {
 	m := c.accept(c.lead.proposed)
 	c.lead.proposed, c.lead.unsent = c.Tail.Number, false
 	if c.shard.Current() {
-		c.h.AskSomeAhead(c.shard, c.spares.isVoter, m)
+		c.h.AskAhead(c.shard, c.spares.isVoter, m)
 		// Its own vote waits for this round, like any other mail.
 		c.OnAccept(host.Source{NodeID: c.h.Self, Shard: c.shard, Epochs: c.shard.Epochs()}, m)
 	}

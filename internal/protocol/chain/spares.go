@@ -53,7 +53,7 @@ func (c *chain) askSpares() {
 	case !c.lead.open:
 		c.h.Ask(c.shard, left.isSpare, c.prepare())
 	case len(c.tail) > 0:
-		c.h.AskSomeAhead(c.shard, left.isSpare, c.reminder())
+		c.h.AskAhead(c.shard, left.isSpare, c.reminder())
 	}
 }
 

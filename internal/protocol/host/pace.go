@@ -168,9 +168,9 @@ func (h *Host) Ask(s *Replica, wanted func(operator uint8) bool, body codec.Valu
 }
 
 // AskAhead is Ask for the other operators, by SendAhead. The replica must be current.
-func (h *Host) AskAhead(s *Replica, body codec.Value) {
+func (h *Host) AskAhead(s *Replica, wanted func(operator uint8) bool, body codec.Value) {
 	for operator := range h.Operators() {
-		if h.Others(operator) && h.offerVote(s, operator) {
+		if h.Others(operator) && wanted(operator) && h.offerVote(s, operator) {
 			h.SendAhead(h.Home(operator, s.ID), wire.Message{Shard: s.ID, Epochs: s.Epochs(), Body: body})
 		}
 	}
