@@ -61,12 +61,20 @@ func (cs *Chains) peek(name format.Address) *state {
 
 // read fills a zero state from a chain's record on disk, and reports whether there is one.
 func (cs *Chains) read(name format.Address, s *state) bool {
-	if record, found := cs.resting.Peek(name); found {
-		*s = *record
-		return true
-	}
 	s.Tail.Partition, s.Certificate.Partition = name, name
-	return cs.h.Disk.Load(cs.key(host.TableChain, name), s)
+	data := cs.record(name)
+	if data != nil {
+		host.MustDecode(data, s)
+	}
+	return data != nil
+}
+
+// record returns the stored state of a chain that is not loaded, or nil.
+func (cs *Chains) record(name format.Address) []byte {
+	if data, found := cs.resting.Peek(name); found {
+		return data
+	}
+	return cs.h.Disk.Get(cs.key(host.TableChain, name))
 }
 
 // Summary returns where this replica of a chain stands. Peers and polls ask about
@@ -75,10 +83,7 @@ func (cs *Chains) Summary(name format.Address) wire.Summary {
 	if c := cs.loaded[name]; c != nil {
 		return c.summary()
 	}
-	if record, found := cs.resting.Peek(name); found {
-		return record.summary()
-	}
-	data := cs.h.Disk.Get(cs.key(host.TableChain, name))
+	data := cs.record(name)
 	if data == nil {
 		return wire.Summary{Tail: format.Ballot{Partition: name}}
 	}

@@ -4,20 +4,22 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 const (
-	restingRoom  = 96 << 20
-	restingBytes = 1536 // of memory for a record, most of it its certificate
+	restingRoom  = 80 << 20
+	restingBytes = 1280 // of memory for a record, most of it its certificate
 )
 
 // resting holds the records of the wallets that wrote last, just as the disk has them. Reading one from
 // the tables takes about as long as all else that the loop does for a write. A chain that is loaded has none here.
-type resting = simplelru.LRU[format.Address, *state]
+// They stay encoded, since decoded ones would double the garbage collector's work.
+type resting = simplelru.LRU[format.Address, []byte]
 
 func newResting(h *host.Host) *resting {
-	records, _ := simplelru.NewLRU[format.Address, *state](max(h.Fit(restingRoom)/restingBytes, 1), nil) // fails only for a size below 1
+	records, _ := simplelru.NewLRU[format.Address, []byte](max(h.Fit(restingRoom)/restingBytes, 1), nil) // fails only for a size below 1
 	return records
 }
 
@@ -25,7 +27,7 @@ func newResting(h *host.Host) *resting {
 func (c *chain) rest() {
 	c.raiseTop(c.name, &c.state)
 	if c.Plain {
-		c.resting.Add(c.name, new(c.state))
+		c.resting.Add(c.name, codec.Encode(&c.state))
 	}
 	c.forget()
 }
