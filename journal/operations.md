@@ -27,6 +27,17 @@ The deepest mailboxes come from a search in short steps. The single running maxi
 keep is only a hint for it: that forgets an idle mailbox at a restart, and loses the runner-up when the
 leader drains.
 
+## Idle nodes keep in touch
+
+A node counts a shard as writable if it has lately heard from a majority. Idle replicas had no mail for each other, so after five quiet seconds
+`status` said of healthy operators that they reached no majority, and `noterelay_shards_writable` read 0. The tests had always looked just after a write.
+
+| Option | Verdict |
+| --- | --- |
+| Count a peer that was not asked as present. | Not tried. The first look at a split idle network would report a majority. |
+| Probe at each look, and wait for the answers. | Not tried. A report has 300 ms, and dialling a far peer again takes longer. |
+| Probe a peer after 2 s without contact. | Chosen. It replaces a probe that only a seat's new holder sent. Sixty idle nodes on one busy machine took 0.76% of a core each, against 0.74% (one run of 30 s each). |
+
 ## The page gets a pass, not a key
 
 An operator serves the page's script, so a key pasted into it would be that operator's. The command
