@@ -17,7 +17,9 @@ func TestTheSignUpGuide(t *testing.T) {
 	const page = "docs/operators.md"
 	text := readText(t, "../"+page)
 	founding, signUp := between(t, text, "## 1.", "## 4."), between(t, text, "## 7.", "## 8.")
-	got := newUser(t).followPart(page, founding+signUp, "saved", "the access token is revoked", "shut out")
+	got := newUser(t).followPart(page, founding+signUp, "saved", "the access token is revoked", "shut out",
+		"Revoked the issuer's tokens for nr", "Revoked the issuer nr")
+	equal(t, "a refusal is blamed on silence", strings.Contains(got.stderr, "no operator answered"), false)
 	equal(t, "a warning of an unknown issuer", strings.Contains(got.stderr, "does not list"), false)
 }
 

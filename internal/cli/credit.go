@@ -199,7 +199,11 @@ func describePolicy(policy *client.Policy) string {
 	case len(policy.Senders) == 0:
 		return "Only this account's desks are credited, and wallets for what those paid them. To credit a bank's notes, start with --credit-from ADDRESS."
 	}
-	return fmt.Sprintf("Besides this account's desks, these senders are credited: %v", policy.Senders)
+	text := "Besides this account's desks, these senders are credited:"
+	for _, sender := range policy.Senders {
+		text += " " + sender.String()
+	}
+	return text
 }
 
 // A recovered desk gets no default, under which it would turn its bank's deposits away.

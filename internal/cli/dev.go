@@ -53,7 +53,7 @@ The copy has the same id, so give its clients a --state of their own.`,
 			}
 			progress(cmd, "The desks' key files say \"credit-from: anyone\", so any sender can add to their balances. Wallets credit only what the desks pay.")
 			return emit(cmd, map[string]any{"dir": local.Dir, "network": local.NetworkFile(), "token": local.TokenFile(), "account": local.AccountFile()},
-				fmt.Sprintf("%d operators are serving %d desks. To use them:\n  export %s=%q %s=%q",
+				fmt.Sprintf("The network is up. Operators: %d. Desks: %d. To use it:\n  export %s=%q %s=%q",
 					local.Shape.Operators, local.Shape.Desks, networkVariable, local.NetworkFile(), tokenVariable, local.TokenFile()))
 		},
 	}

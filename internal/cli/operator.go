@@ -60,7 +60,8 @@ Send only the card to the other founders. Nothing is ever overwritten.`,
 			return err
 		}
 		return emit(cmd, map[string]any{"address": card.Key, "key": keyFile, "card": cardFile, "config": configFile}, fmt.Sprintf(
-			"%s\tsecret: back it up, and give it to your own nodes only\n%s\tpublic: send it to the other founders\n%s\tyour first node's settings\nNext: noterelay network found --help",
+			"%s\tsecret: back it up, and give it to your own nodes only\n%s\tpublic: send it to the other operators\n%s\tyour first node's settings\n"+
+				"Next: 'noterelay network found' for a new network, or 'noterelay seat propose' for one that runs.",
 			keyFile, cardFile, configFile))
 	}
 	group := &cobra.Command{Use: "operator", Short: "Become one of a new network's operators", Example: example}

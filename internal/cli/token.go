@@ -102,7 +102,7 @@ it revokes only those for that address.`,
 	file := cmd.Flags().String("token", "", "the token's `file`")
 	id := cmd.Flags().String("id", "", "the token's id, from "+issuedName)
 	issuer := cmd.Flags().String("issuer", "", "the `address` of an issuer that this operator delegated to")
-	cmd.Flags().String("address", "", "with --issuer, the `address` whose tokens to revoke")
+	holder := cmd.Flags().String("address", "", "with --issuer, the `address` whose tokens to revoke")
 	cmd.MarkFlagsOneRequired("token", "id", "issuer")
 	cmd.MarkFlagsMutuallyExclusive("token", "id", "issuer")
 	cmd.MarkFlagsMutuallyExclusive("token", "id", "address")
@@ -121,7 +121,13 @@ it revokes only those for that address.`,
 			return err
 		}
 		operators := n.config.Network.Seats()
-		text := fmt.Sprintf("Revoked token %s. %d of %d operators have saved that.", id, len(operators)-len(spread.Unconfirmed), len(operators))
+		what := "token " + id
+		if *holder != "" {
+			what = "the issuer's tokens for " + *holder
+		} else if *issuer != "" {
+			what = "the issuer " + *issuer + ", with all its tokens"
+		}
+		text := fmt.Sprintf("Revoked %s. %d of %d operators have saved that.", what, len(operators)-len(spread.Unconfirmed), len(operators))
 		for _, i := range spread.Unconfirmed {
 			text += fmt.Sprintf("\n%s has not confirmed, and will learn of it from any other.", printable(operators[i].Name))
 		}

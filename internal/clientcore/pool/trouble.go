@@ -28,6 +28,11 @@ type timeout struct{ error }
 
 func (t timeout) Unwrap() []error { return []error{t.error, ErrTimeout} }
 
+// turnedAway is an operator's refusal of this client. It counts as ErrUnreachable, but does not say that nobody answered.
+type turnedAway struct{ error }
+
+func (t turnedAway) Unwrap() []error { return []error{t.error, ErrUnreachable} }
+
 // Trouble explains why no operator takes requests. It is hopeless if the operators refuse this client.
 func (p *Pool) Trouble() (hopeless bool, err error) { return p.troubleSince(p.Now.Add(-p.Timeout / 2)) }
 
@@ -44,8 +49,8 @@ func (p *Pool) troubleSince(began time.Time) (hopeless bool, err error) {
 		refused := answered && retry.Decide(retry.Situation{Failure: problem}) == retry.Stop
 		if refused {
 			refusals++
-		}
-		if refused || o.err != nil && err == ErrUnreachable {
+			err = turnedAway{fmt.Errorf("operator %d: %w", o.number, o.err)}
+		} else if o.err != nil && err == ErrUnreachable {
 			err = fmt.Errorf("%w: operator %d: %w", ErrUnreachable, o.number, o.err)
 		}
 		if answered && saysBusy(problem) {

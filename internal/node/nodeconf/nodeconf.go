@@ -46,8 +46,8 @@ type File struct {
 	DurableCounter string `toml:"durable_counter" comment:"A folder for the write counter that outlasts a power cut, in place of runtime. It costs a second fsync for each write.\nIt must be on a volume of its own, which no backup, snapshot or restore ever touches. Empty means none."`
 	PIDFile        string `toml:"pid_file" comment:"A file that holds the node's pid, and is locked while it runs. Empty means none."`
 
-	MailboxQuota   uint64 `toml:"mailbox_quota" comment:"The bytes that may wait in one mailbox. 0 means the default."`
-	MaxConnections uint32 `toml:"max_connections" comment:"The clients served at once. 0 means the default."`
+	MailboxQuota   uint64 `toml:"mailbox_quota" comment:"The bytes that may wait in one mailbox. 0 means 64 GiB."`
+	MaxConnections uint32 `toml:"max_connections" comment:"The clients served at once, if files and memory allow. 0 means 50,000."`
 	MemoryMiB      uint32 `toml:"memory_mib" comment:"The memory that the node takes when it starts, and keeps. More makes its pauses rarer. 0 means 1024."`
 	SharesMachine  bool   `toml:"shares_machine" comment:"Take memory only when it is needed, as a trial on one machine should. A busy node then stalls while it grows."`
 	LogLevel       Level  `toml:"log_level" comment:"debug, info, warn or error. Logs go to standard error, one JSON object a line."`
