@@ -135,7 +135,7 @@ func (h *Host) AntiEntropy(visit func(s *Replica, home wire.NodeID)) {
 			for operator := range h.Operators() {
 				if (step > 1 || int(s.ID)%gossipSlices == slice) && s.Current() && h.Others(operator) {
 					home := h.Home(operator, s.ID)
-					h.announceSeat(home)
+					h.keepInTouch(home)
 					visit(s, home)
 				}
 			}

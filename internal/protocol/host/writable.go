@@ -11,9 +11,9 @@ const (
 	heardWithin = quietFor + (busyGossip+1)*time.Second // which allows for the pause in the busiest node's gossip
 )
 
-// announceSeat probes a peer that this node has not lately talked to. Idle replicas have no other mail,
+// keepInTouch probes a peer that this node has not lately talked to. Idle replicas have no other mail,
 // and would pass for cut off. It is also how an idle peer learns that this node's seat has a new key.
-func (h *Host) announceSeat(to wire.NodeID) {
+func (h *Host) keepInTouch(to wire.NodeID) {
 	p := h.peer(to)
 	if last := max(p.lastSign, p.probed); last == 0 || h.Now-last >= quietFor {
 		h.Probe(to)
