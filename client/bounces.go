@@ -15,6 +15,7 @@ const (
 	reasonPaidAgain      = "a payment came back after the desk that had passed it on left its account"
 	reasonBounceSealed   = "it brings back a payment to a desk that has left, which is read when it is received"
 	reasonHeirWaits      = "it brings back a note for a desk that has left, and waits until its money can be passed on"
+	reasonNotColleague   = "it brings back a payment of a desk that is not of this key's account"
 	reasonBounceLost     = "it brings back a payment to a desk that has left, which an earlier release made: it waits for the state folder that paid it"
 )
 
@@ -29,13 +30,13 @@ func describeBounce(bounce *Note) Incoming {
 
 // openBounce completes what describeBounce made of a note. It runs outside the loop.
 func (w *Writer) openBounce(bounce *Note, note *Incoming) {
+	open := w.openOwnOutput
 	note.Discarded = reasonBounceLost
+	if note.Stamp.Inherited() {
+		open, note.Discarded = w.openInherited, w.ifUnopened(bounce)
+	}
 	if note.Returns == nil {
 		return
-	}
-	open := w.openOwnOutput
-	if note.Stamp.Inherited() {
-		open, note.Discarded = w.openInherited, reasonHeirWaits
 	}
 	content, known := open(bounce, note.Returns)
 	if !known {
@@ -52,6 +53,17 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 		note.Memo, note.Returns = []byte(reasonReturnCameBack), nil
 		w.addressToHeir(note, content)
 	}
+}
+
+// ifUnopened returns the verdict on an inherited bounce that cannot be opened. Operators give one to whichever heir a desk
+// names, and anyone can found an account. Only a colleague's key can still come, so a stranger's bounce must not wait for it.
+func (w *Writer) ifUnopened(bounce *Note) (reason string) {
+	paid, _, err := bounce.Bounced()
+	account := w.account.Load()
+	if err != nil || account == nil || paid.Stamp == nil || paid.Stamp.Account != account.ID(w.client.net) {
+		return reasonNotColleague
+	}
+	return reasonHeirWaits
 }
 
 // addressToHeir readies a desk's bounced return for the heir of its payer, who has the debt for it.
@@ -96,10 +108,12 @@ func (w *Writer) openOwnOutput(bounce *Note, origin *Origin) (content seal.Conte
 // openInherited opens an output of a desk whose heir this one is. A wallet's money must go
 // on to that wallet, so it stays shut while that mailbox is full: operators would refuse the whole transition.
 func (w *Writer) openInherited(bounce *Note, origin *Origin) (content seal.Content, known bool) {
-	var key seal.OutputKey
-	copy(key[:], w.readForBounce(bounce, ledger.OutputKeyKey(origin.Partition)))
+	key := w.readForBounce(bounce, ledger.OutputKeyKey(origin.Partition))
+	if len(key) != len(seal.OutputKey{}) { // only that record shows that the payer's money is this desk's
+		return content, false
+	}
 	paid, salt, _ := bounce.Bounced() // describeBounce has read it
-	content, err := seal.OpenOutput(w.client.net, key, paid, salt[:])
+	content, err := seal.OpenOutput(w.client.net, seal.OutputKey(key), paid, salt[:])
 	known = err == nil
 	if wallet := content.Route.For; wallet != nil {
 		w.inLoop(func() { known = !w.core.Now.Before(w.duties.blocked[wallet.Partition]) })

@@ -54,6 +54,9 @@ The salts would be 16 bytes for each transition of its life, so each is in its t
 transition 18 bytes, or 35 if it had no public part. The price is that an heir could open any payment of the leaver's, if an operator had kept the note and gave it the salt.
 The rule above stays, for payments of earlier releases, and for desks that leave with no heir.
 
+**An heir does not choose to be one.** Operators believe the leaver's word, and anyone can found an account. The first version took a missing key for the zero one,
+so a stranger could mint any amount at any key. An heir now opens a bounce only with a key that a colleague handed over, and consumes a stranger's as junk.
+
 **A desk that does not trust the leaver** sends its payment back, and that return bounces. It then sends the return to the heir. The heir has no tags, but it has
 the debt, and a creditor may always give that up. Three cases are still lost, since the heir could not check them or is not sent them: a refused payout, which left no debt;
 a return whose sender has left too, which its own heir would have to send; and a wallet's refusal.

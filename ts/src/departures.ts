@@ -15,6 +15,9 @@ export const deskLeft = "the desk has left its account";
 /** Operators send back a payment that waits for a closed chain. Its stamp has number 0, which no commit gives. */
 export const isBounce = (note: Note): boolean => note.stamp?.number === 0n;
 
+/** Operators pass a closed payer's bounce to whichever heir it named. Only a desk can be one, so to a wallet that is a stranger's junk. */
+const isInherited = (bounce: Note): boolean => bounce.stamp?.index !== 0;
+
 /** Returns what a bounce says: it is the closed desk's return of the payment that it holds. `tagsOf` reads a transition's record of tags. */
 export async function openBounce(
   net: Network,
@@ -22,6 +25,7 @@ export async function openBounce(
   bounce: Note,
   tagsOf: (number: bigint) => Uint8Array,
 ): Promise<Content | Rejected> {
+  if (isInherited(bounce)) return new Rejected("unreadable", "it brings back a payment of a desk that is not of this key's account");
   try {
     const paid = decode(Note, bounce.sealed);
     if (!paid.stamp) throw new Rejected("bad_content", "it holds no payment");
@@ -45,7 +49,7 @@ export async function openBounce(
 }
 
 /** Consuming a bounce that cannot be opened would lose its money, so it goes on waiting. */
-export const mustWait = ({ note, content }: Waiting): boolean => isBounce(note) && content instanceof Error;
+export const mustWait = ({ note, content }: Waiting): boolean => isBounce(note) && !isInherited(note) && content instanceof Error;
 
 /** A desk that has left, and the one that took over its debts, if any did. */
 export interface Departure {

@@ -13,4 +13,9 @@ test("a bounce whose payment has no salt goes on waiting, and other unreadable n
   const content = await openBounce(home, alice, note, () => new Uint8Array(8));
   assert.equal(mustWait({ position, note, content }), true);
   assert.equal(mustWait({ position, note: paid, content }), false);
+
+  const inherited = { ...note, stamp: { ...note.stamp, index: 1 } };
+  const junk = await openBounce(home, alice, inherited, () => new Uint8Array(8));
+  assert(junk instanceof Error);
+  assert.equal(mustWait({ position, note: inherited, content: junk }), false);
 });

@@ -29,6 +29,8 @@ var members = []breakage{
 		edit{"protocol/bounce/bounce.go", "len(j.queue) > 0 && !j.final:", "false:"}),
 	broken("an heir gets a bounce that was consumed", "TestABounceThatItsPayerConsumedDoesNotGoOnToTheHeir", "consumed and bounced",
 		edit{"protocol/bounce/bounce.go", "if consumed(at.note) {", "if consumed(at.note) && false {"}),
+	broken("an heir with no key tries the zero one", inClient+"TestAStrangersHeirIsNeitherCreditedNorLeftWithTheNote", "the balance is",
+		edit{"../client/bounces.go", "len(key) != len(seal.OutputKey{}) {", "key = append(key, make([]byte, 32)...); false {"}),
 	broken("an account closes a desk that has not left", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",
 		edit{"format/wire/members.go", "!m.Account.HasLeft(m.Desk)", "false"}),
 	broken("an account closes a stranger's chain", "TestAnAccountClosesOnlyItsOwnChains", "wrong chain closed",
