@@ -93,40 +93,72 @@ func TestOpaqueClosedLoop(t *testing.T) {
 }
 
 func TestTwoLoadProcessesDriveARunningNetwork(t *testing.T) {
+	net := running(t)
+	w := small(t, `"duration_s": 2, "operators": 3, "events": [{"do": "kill", "operator": 0}]`)
+	for _, name := range []string{"first", "second, on what the first left"} {
+		results, report := runInTwoParts(t, net, w, name)
+		for part, result := range results {
+			if !slices.Equal(result.Unsupported, []string{"events.do=kill"}) {
+				t.Errorf("part %d: %+v", part, result)
+			}
+		}
+		if acked := results[0].Acked + results[1].Acked; report.Violations != 0 || acked != 200 || report.Checked.Drained < 100 {
+			t.Fatalf("%s run: %d acked, %+v", name, acked, report)
+		}
+	}
+}
+
+func TestTwoLoadProcessesShareTheShoppersAndCollectEveryPayment(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"name": "retail", "duration_s": 2, "operators": 3, "desks": 4, "wallets": 50, "shoppers": 21, "unbacked_share": 0.2,
+		"connections": 4, "rate": [{"notes_per_s": 100}], "mix": {"wallet_pays": 0.5, "desk_to_wallet": 0.5}, "wallet_collect_share": 1}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	results, report := runInTwoParts(t, running(t), w, "retail")
+	// Every payment is consumed, and so are the notes with which desks pass the shoppers' on.
+	if acked := results[0].Acked + results[1].Acked; report.Violations != 0 || acked != 200 || report.Checked.Drained < 220 || report.Checked.Undecided != 0 {
+		t.Errorf("%d acked, %+v", acked, report)
+	}
+}
+
+func running(t *testing.T) *devnet.Net {
 	net, err := devnet.Create(t.Context(), t.TempDir(), devnet.Shape{Operators: 3, NodesPerOperator: 1, Desks: 4, Shards: 16, Disposable: true}, devnet.Options{Program: program})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer func() { _ = net.Close() }()
+	t.Cleanup(func() { _ = net.Close() })
 	if err := net.Up(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	w := small(t, `"duration_s": 2, "operators": 3, "events": [{"do": "kill", "operator": 0}]`)
-	for _, name := range []string{"first", "second, on what the first left"} {
-		whole, acked := history.New(3), 0
-		var parts sync.WaitGroup
-		var mu sync.Mutex
-		for part := range 2 {
-			target := targetOf(t, net, name, part)
-			parts.Go(func() {
-				result, record, err := Run(t.Context(), w, Options{Target: target, Log: t.Logf})
-				if err != nil || len(result.Failures) > 0 || !slices.Equal(result.Unsupported, []string{"events.do=kill"}) {
-					t.Errorf("part %d: %v, %+v", part, err, result)
-					return
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				acked += result.Acked
-				if whole.Merge(record, 0) != nil {
-					t.Error("the records do not merge")
-				}
-			})
-		}
-		parts.Wait()
-		if report := check.Run(whole); report.Violations != 0 || acked != 200 || report.Checked.Drained < 100 {
-			t.Fatalf("%s run: %d acked, %+v", name, acked, report)
-		}
+	return net
+}
+
+// runInTwoParts returns each part's results, and the verdict on both records together.
+func runInTwoParts(t *testing.T, net *devnet.Net, w *workload.Workload, name string) (results [2]*Result, _ check.Report) {
+	whole := history.New(3)
+	var parts sync.WaitGroup
+	var mu sync.Mutex
+	for part := range results {
+		target := targetOf(t, net, name, part)
+		parts.Go(func() {
+			result, record, err := Run(t.Context(), w, Options{Target: target, Log: t.Logf})
+			if err != nil || len(result.Failures) > 0 {
+				t.Errorf("part %d: %v, %+v", part, err, result)
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			results[part] = result
+			if whole.Merge(record, 0) != nil {
+				t.Error("the records do not merge")
+			}
+		})
 	}
+	parts.Wait()
+	if t.Failed() {
+		t.FailNow()
+	}
+	return results, check.Run(whole)
 }
 
 func targetOf(t *testing.T, net *devnet.Net, run string, part int) *Target {

@@ -147,7 +147,7 @@ func (r *run) collectOnce(ctx context.Context, w *collecting, due time.Time) {
 		notes.Add(int64(len(e.Received)))
 		r.recordSigned(e)
 	}
-	err := r.errand(&r.collections, key.Address(), due, func() error { return r.receiveWith(ctx, w.wallet, key, options) })
+	err := r.errand(&r.collections, key.Address(), due, func() error { return r.receiveWith(ctx, w.wallet/r.Parts, key, options) })
 	r.trouble.warn("collect a wallet's notes", err)
 	r.collector.left(w, int(notes.Load()), err)
 }
@@ -164,7 +164,7 @@ func (r *run) awaitCollections(ctx context.Context) {
 
 // receiveAsWallet is a wallet's whole session. It starts with its key alone.
 func (r *run) receiveAsWallet(ctx context.Context, wallet int) error {
-	return r.receiveAs(ctx, wallet, r.walletKey(wallet))
+	return r.receiveAs(ctx, wallet/r.Parts, r.walletKey(wallet))
 }
 
 func (r *run) receiveAs(ctx context.Context, connection int, key client.Key) error {

@@ -37,12 +37,13 @@ func (r *run) owners(ctx context.Context) (desks, all []*owner) {
 	}
 	all = slices.Clip(desks)
 	for wallet := range r.collector.wallets {
-		all = append(all, &owner{key: r.walletKey(wallet), drains: r.Parts == 1,
+		all = append(all, &owner{key: r.walletKey(wallet), drains: true,
 			receive: func(ctx context.Context) error { return r.receiveAsWallet(ctx, wallet) }})
 	}
 	r.closeShoppers()
 	for i, s := range r.shoppers {
-		all = append(all, &owner{key: s.key, drains: true, receive: func(ctx context.Context) error { return r.receiveAs(ctx, i, s.key) }})
+		all = append(all, &owner{key: s.key, drains: r.Parts == 1,
+			receive: func(ctx context.Context) error { return r.receiveAs(ctx, i, s.key) }})
 	}
 	for _, o := range all {
 		o.party = history.PartyOf(o.key.Address())
@@ -72,20 +73,27 @@ func (r *run) drain(ctx context.Context) error {
 	}))
 }
 
-// emptyAll allows for outputs that are still on their way. It ends when each mailbox has
-// yielded as many as were committed, or none has come for as long as a sender would wait.
+// emptyAll goes on until no process has committed more outputs, as a desk may when it consumes a shopper's note.
 func (r *run) emptyAll(ctx context.Context, desks, all []*owner) error {
 	if err := r.empty(ctx, desks); err != nil {
 		return err
 	}
-	owed, err := r.outputsOwed(ctx)
-	if err != nil {
-		return err
-	}
-	for before, since := -1, time.Now(); ; {
-		if len(r.shoppers) > 0 { // consuming their notes makes more
-			owed, _ = r.outputsOwed(ctx) // a single load process meets nobody, so it cannot fail
+	for round, before := 0, -1; ; round++ {
+		owed, total, err := r.outputsOwed(ctx, round)
+		if err != nil || total == before {
+			return err
 		}
+		before = total
+		if err := r.awaitOutputs(ctx, all, owed); err != nil || len(r.shoppers) == 0 {
+			return err
+		}
+	}
+}
+
+// awaitOutputs allows for outputs that are still on their way. It ends when each mailbox has
+// yielded as many as it is owed, or none has come for as long as a sender would wait.
+func (r *run) awaitOutputs(ctx context.Context, all []*owner, owed map[history.Party]int) error {
+	for before, since := -1, time.Now(); ; {
 		lacking, missing := r.lackingOutputs(all, owed)
 		if missing != before {
 			before, since = missing, time.Now()
@@ -136,29 +144,37 @@ func (r *run) readChain(ctx context.Context, connection int, o *owner) error {
 	})
 }
 
-// outputsOwed counts the committed outputs for each mailbox. For desks, it counts other processes' too.
-func (r *run) outputsOwed(ctx context.Context) (map[history.Party]int, error) {
+// An outputCount is how many outputs one load process has committed.
+type outputCount struct {
+	ToDesks []int
+	All     int
+}
+
+// outputsOwed counts the committed outputs for each mailbox. For desks and for the total, it counts other processes' too.
+func (r *run) outputsOwed(ctx context.Context, round int) (owed map[history.Party]int, total int, _ error) {
 	owed, committed := map[history.Party]int{}, figures.Committed(r.record)
+	mine := outputCount{ToDesks: make([]int, r.Desks)}
 	for t := range r.record.Signed.All() {
 		if _, ok := committed[t.Step]; ok {
 			delete(committed, t.Step)
+			mine.All += len(t.Outputs)
 			for i := range t.Outputs {
 				owed[t.Outputs[i].To]++
 			}
 		}
 	}
-	mine := make([]int, r.Desks)
 	for desk, address := range r.Account.Partitions {
-		mine[desk] = owed[history.PartyOf(address)]
+		mine.ToDesks[desk] = owed[history.PartyOf(address)]
 		delete(owed, history.PartyOf(address))
 	}
-	parts, err := meet(ctx, r, "draining", mine)
+	parts, err := meet(ctx, r, fmt.Sprint("draining, in round ", round+1), mine)
 	for _, theirs := range parts {
-		for desk, count := range theirs[:min(len(theirs), r.Desks)] {
+		total += theirs.All
+		for desk, count := range theirs.ToDesks[:min(len(theirs.ToDesks), r.Desks)] {
 			owed[history.PartyOf(r.Account.Partitions[desk])] += count
 		}
 	}
-	return owed, err
+	return owed, total, err
 }
 
 func (r *run) lackingOutputs(owners []*owner, owed map[history.Party]int) (lacking []*owner, missing int) {

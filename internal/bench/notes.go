@@ -66,9 +66,15 @@ func (m maker) payment(kind workload.Kind, n workload.Note) (p client.Payment) {
 // ready makes a request's notes. They are dated created, since they may be sealed well before.
 func (m maker) ready(planned workload.Request, created time.Time) *request {
 	q := &request{Request: planned}
+	if q.Kind == workload.WalletPays {
+		q.From /= m.Parts // its place among this process's shoppers
+	}
 	if q.Kind != workload.WalletToDesk {
-		for _, n := range q.Notes {
-			q.payments = append(q.payments, m.payment(q.Kind, n))
+		for i := range q.Notes {
+			if q.Kind == workload.DeskToWallet { // only the payer's process knows when the wallet should collect
+				q.Notes[i].To = m.ownNear(q.Notes[i].To)
+			}
+			q.payments = append(q.payments, m.payment(q.Kind, q.Notes[i]))
 		}
 		return q
 	}
@@ -209,7 +215,7 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 	for i, p := range q.payments {
 		t, to := timing, q.Notes[i].To
 		t.Desk = int16(to)
-		collects := q.Kind == workload.DeskToWallet && r.Collects(to) && r.owns(to)
+		collects := q.Kind == workload.DeskToWallet && r.Collects(to)
 		if collects && r.WalletCollectAt < r.Duration {
 			t.Desk = figures.CollectingWallet
 		} else if q.Kind == workload.DeskToWallet {

@@ -30,17 +30,14 @@ func (r *run) openShoppers(ctx context.Context) error {
 	if r.Mix.WalletPays == 0 {
 		return nil
 	}
-	if r.Parts > 1 {
-		return errors.New("mix.wallet_pays needs a single load process")
-	}
-	r.options.Log("Paying %d shoppers their wages", r.Shoppers)
+	r.shoppers = make([]shopper, (r.Shoppers+r.Parts-1)/r.Parts)
+	r.options.Log("Paying %d shoppers their wages", len(r.shoppers))
 	r.Network.Trusted = []client.Hash{r.Account.ID(r.Network)}
-	employers, source := make([]int, r.Shoppers), r.Source(shopperStream)
+	employers, source := make([]int, len(r.shoppers)), r.Source(shopperStream)
 	for i := range employers {
 		employers[i] = source.Desk()
 	}
-	r.shoppers = make([]shopper, r.Shoppers)
-	return each(ctx, r.Shoppers, func(ctx context.Context, i int) error {
+	return each(ctx, len(r.shoppers), func(ctx context.Context, i int) error {
 		if err := r.openShopper(ctx, i, employers[i]); err != nil {
 			return fmt.Errorf("shopper %d: %w", i, err)
 		}
@@ -50,13 +47,13 @@ func (r *run) openShoppers(ctx context.Context) error {
 
 func (r *run) openShopper(ctx context.Context, i, employer int) (err error) {
 	s := &r.shoppers[i]
-	s.key = r.key("shopper", i)
+	s.key = r.key("shopper", i*r.Parts+r.Part)
 	s.writer, err = r.wallets.use(i, 1).OpenWriter(ctx, s.key, r.recording(s.key, ""))
 	if err != nil {
 		return err
 	}
 	payment := client.Payment{To: s.key.Address(), Asset: asset, Amount: wages}
-	if float64(i) < r.UnbackedShare*float64(r.Shoppers) { // it makes its money up
+	if float64(i) < r.UnbackedShare*float64(len(r.shoppers)) { // it makes its money up
 		note, row := r.direct(s.key, payment, time.Now())
 		err = r.sendAll(ctx, i, []client.Note{note}, []history.Note{row})
 	} else if desk := r.anyPayer(employer, -1); desk != nil {
@@ -92,8 +89,9 @@ func (r *run) shop(q *request, timing figures.Timing, finish func()) {
 }
 
 // followHops makes a wallet's payment count as settled when the last desk has it, and not the first.
+// With several load processes, the last desk is most often another's.
 func (r *run) followHops() {
-	if r.hops.Len() == 0 {
+	if r.hops.Len() == 0 || r.Parts > 1 {
 		return
 	}
 	next, committed := map[history.ID]history.ID{}, figures.Committed(r.record)

@@ -34,6 +34,9 @@ type Target struct {
 
 func (t *Target) owns(number int) bool { return number%t.Parts == t.Part }
 
+// ownNear returns a number that this process owns, about as popular as another.
+func (t *Target) ownNear(number int) int { return number - number%t.Parts + t.Part }
+
 // LoadKeys reads the keys of this part's desks: 0.key and so on, in the account's order.
 func (t *Target) LoadKeys(dir string) error {
 	t.keys = map[int]client.Key{}
