@@ -27,6 +27,7 @@ const (
 type account struct {
 	spent, returned uint64 // running totals of the work sent to it, and of that which it has finished
 	granted         int    // by it
+	written         recent // of the work sent to it, that which is not pages
 	offered         bool   // it has been sent writes in this round
 
 	received uint64 // its running total
@@ -42,7 +43,10 @@ type recent struct {
 	at    time.Duration
 }
 
-func (r *recent) sum(now time.Duration) int { return r.bytes - part(r.bytes, now-r.at, creditSpan) }
+func (r *recent) sum(now time.Duration) int { return r.left(now, creditSpan) }
+
+// left returns what remains of the last sum, if that fades away over a span.
+func (r *recent) left(now, span time.Duration) int { return r.bytes - part(r.bytes, now-r.at, span) }
 
 // add counts less of a burst that took longer than the span to come.
 func (r *recent) add(now time.Duration, bytes int) {

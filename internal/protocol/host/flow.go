@@ -38,6 +38,7 @@ func (h *Host) chargeRound() {
 	for _, letter := range h.round.later.Peers {
 		if p := h.peer(letter.To); p.offered {
 			p.offered = false
+			p.written.add(h.Now, f.unsent)
 			h.charge(letter.To, p, f.unsent)
 		}
 	}

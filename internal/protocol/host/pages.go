@@ -42,12 +42,14 @@ func (h *Host) ServePage(to wire.NodeID, question any, serve func() int) {
 // PageSize is the cost after which a page for a peer ends. A slow disk gets small ones.
 func (h *Host) PageSize(to wire.NodeID) int { return min(h.pageCredit(h.peer(to)), RoundBudget) }
 
-// pageCredit leaves half of a peer's credit to writes, if the majority waits for that peer.
+// pageCredit is what a peer may owe and still get a page. If the majority waits for that peer, writes come first:
+// pages get half of the credit while there are few, and an eighth at the least, so that the debt is paid.
 func (h *Host) pageCredit(p *peer) int {
+	credit := h.credit(p)
 	if p == h.flow.pacer {
-		return h.credit(p) / 2
+		return max(credit/2-2*p.written.left(h.Now, silentAfter), credit/8)
 	}
-	return h.credit(p)
+	return credit
 }
 
 func (h *Host) takesPage(p *peer) bool { return len(p.pages) > 0 && p.owed() < h.pageCredit(p) }
