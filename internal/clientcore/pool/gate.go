@@ -162,17 +162,9 @@ func (g *gate) release() {
 		o.conn.Closed(errLate)
 		return
 	}
-	for len(g.held) > 0 && g.room() > 0 {
-		r := g.next()
-		if r.done || r.expired() {
-			r.wake()
-			continue
-		}
-		for len(g.held) > 0 && (g.held[0].done || r.task.absorb(g.held[0].task, g.room())) {
-			g.next()
-		}
-		r.send(o)
-		r.wake()
+	g.sendThrough(g)
+	if spare := g.overflow(); spare != nil {
+		g.sendThrough(spare)
 	}
 	if len(g.held) == 0 {
 		return
@@ -182,6 +174,39 @@ func (g *gate) release() {
 		wait = min(wait, g.opens.Sub(p.Now))
 	}
 	p.after(wait, &g.timer)
+}
+
+// sendThrough sends what waits here through this gate or another, as far as that has room.
+func (g *gate) sendThrough(out *gate) {
+	for len(g.held) > 0 && out.room() > 0 {
+		r := g.next()
+		if r.done || r.expired() {
+			r.wake()
+			continue
+		}
+		for len(g.held) > 0 && (g.held[0].done || r.task.absorb(g.held[0].task, out.room())) {
+			g.next()
+		}
+		r.send(out.owner)
+		r.wake()
+	}
+}
+
+// overflow returns a connected operator's gate that has room and no queue, if a bulk sender's notes have noticeably waited here.
+// Operators share their clients unevenly, and all the excess would otherwise wait before the fullest.
+func (g *gate) overflow() *gate {
+	o, p := g.owner, g.owner.pool
+	bulk := g.class == notesClass && o.conn != nil && o.conn.load[notesClass] >= batchNotes
+	if !bulk || g.wary() || len(g.held) == 0 || p.since(g.held[0].began) < retry.Noticeable {
+		return nil
+	}
+	for _, other := range p.operators {
+		spare := &other.gates[notesClass]
+		if other != o && other.welcome() && other.answers() && other.ready() && spare.passes() && !other.busy(notesClass) {
+			return spare
+		}
+	}
+	return nil
 }
 
 // clogged reports whether the window is taken up by requests that the node should long have answered.
