@@ -42,7 +42,7 @@ func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	m.operator, m.cursor = operator, page.Cursor
 	size := sizeOf(page)
 	m.behind = page.More && (size == 0 || size >= m.size.Bytes()/4)
-	m.size.Observe(size, time.Since(began), pool.Delay(operator))
+	m.size.Observe(size, time.Since(began))
 	if page.More && size >= wire.MaxPageBytes/4 && m.drain == nil {
 		m.drain = m.pool.Aside(m.pool.Operators...)
 	}

@@ -157,11 +157,5 @@ func (p *Pool) Explain() (err error) {
 	return err
 }
 
-// Delay returns how long admitted work waits at an operator, as it last told.
-func (p *Pool) Delay(operator int) (delay time.Duration) {
-	p.With(func(core *pool.Pool) { delay = core.Delay(operator) })
-	return delay
-}
-
 // Rate returns the notes or requests a second that the token allows at one node.
 func (p *Pool) Rate() uint32 { return p.access.Token.Rate }

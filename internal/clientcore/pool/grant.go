@@ -93,9 +93,6 @@ func (o *operator) errBusy() error {
 		ErrBusy, o.number, queued, g.Disk, g.Peers)
 }
 
-// Delay returns how long admitted work waits at an operator, as it last told.
-func (p *Pool) Delay(operator int) time.Duration { return p.operator(operator).grant.Delay() }
-
 // Waits returns how long a transition waits at an operator in all. A refusal that no grant explains counts as a long queue.
 func (p *Pool) Waits(operator int) time.Duration {
 	if p.Now.Before(p.waryUntil[chainClass]) {

@@ -21,10 +21,8 @@ type PageSize struct{ bytes int }
 func (s *PageSize) Bytes() int { return max(s.bytes, SmallestPage) }
 
 // Observe takes the time of a page. One that is not full may have waited for its notes, so it shows only what the line can do at the least.
-//
-// The operator's delay is not the line's. With smaller pages a desk would only fall behind, just when the disks are the limit.
-func (s *PageSize) Observe(bytes int, took, delay time.Duration) {
-	fits := int64(bytes) * int64(pageTime) / int64(max(took-delay, 1))
+func (s *PageSize) Observe(bytes int, took time.Duration) {
+	fits := int64(bytes) * int64(pageTime) / int64(max(took, 1))
 	if bytes < s.Bytes() {
 		fits = max(fits, int64(s.Bytes()))
 	}

@@ -39,14 +39,12 @@ func TestDecide(t *testing.T) {
 
 func TestPagesFitTheLine(t *testing.T) {
 	for bytesPerSecond, want := range map[int]int{1 << 10: SmallestPage, 125_000: 125_000, 1 << 30: wire.MaxPageBytes} {
-		for _, delay := range []time.Duration{0, time.Second} { // of the operator
-			var size PageSize
-			for range 4 {
-				size.Observe(size.Bytes(), delay+time.Duration(size.Bytes())*time.Second/time.Duration(bytesPerSecond), delay)
-			}
-			if size.Bytes() != want {
-				t.Errorf("at %d bytes a second and a delay of %v it asks for %d, not %d", bytesPerSecond, delay, size.Bytes(), want)
-			}
+		var size PageSize
+		for range 4 {
+			size.Observe(size.Bytes(), time.Duration(size.Bytes())*time.Second/time.Duration(bytesPerSecond))
+		}
+		if size.Bytes() != want {
+			t.Errorf("at %d bytes a second it asks for %d, not %d", bytesPerSecond, size.Bytes(), want)
 		}
 	}
 }

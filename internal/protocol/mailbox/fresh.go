@@ -155,21 +155,11 @@ func (b *Boxes) due(k *block) bool {
 	if age >= awaitFor || b.freshBytes > b.limits.FreshBytes {
 		return true
 	}
-	if age < fileAfter {
-		return false
+	awaited := k.fresh.awaited
+	for i := range awaited {
+		awaited[i] &= k.live[i]
 	}
-	// Blocks are filed in order. So one that is down to a straggler must not hold up the rest, which would then take the disk all at once.
-	awaited := k.awaitedBytes()
-	return awaited <= k.bytes/4 || awaited <= k.fresh.size/8
-}
-
-func (k *block) awaitedBytes() (bytes uint64) {
-	for slot := range k.fresh.awaited.All() {
-		if k.live.Has(slot) {
-			bytes += uint64(k.fresh.runs[slot].Size())
-		}
-	}
-	return bytes
+	return age >= fileAfter && 4*awaited.Len() <= k.live.Len()
 }
 
 // fileDue begins to write the blocks that are due, in order.
