@@ -69,7 +69,7 @@ would not keep that.
 So batches start at four, and are for wallets only. They cost 3.5 KB of garbage a signature.
 
 **Three voters, with two spares that do not check.** It gains nothing with two operators lost, which is when the CPU is shortest. And a commit
-would wait for two given peers, instead of the quickest two of four. Not built.
+would wait for two given peers, instead of the quickest two of four. It was [built later](wallet-writes.md#the-operators-side), for wallets alone.
 
 **One message for a round's wallets, and one for its votes.** An envelope already holds them, and is what the signatures are batched by. A certificate needs
 each vote's own path, and each chain its shard's epochs. Coding all `Vote`s and checking them took 0.8 s at the peak and 1.9 for wallets.

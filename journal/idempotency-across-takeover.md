@@ -15,7 +15,7 @@ Only the last was built. The others were rejected by argument, not measured.
 
 **Cost.** 64 bytes at each operator for each keyed payment of a chain that is bound to an account, and a takeover that grows with
 what was missed: about 0.08 s for a short chain, 0.5 s for 50,000 transitions and 0.75 s for 500,000 payments. `desk prepare`
-reads ahead, so that a long chain need not mean a long takeover. A slow takeover is visible; a double payment is not.
+reads ahead, so that a long chain need not mean a long takeover. A slow takeover is visible; a double payment is not. [Archives](wallet-writes.md#archives) later bounded it.
 
 **Left out.** Refusals are not recorded, since a refusal is often the lack of a majority. Wallets at first recorded nothing, since they have
 no standby, which [proved wrong](one-id-one-note.md). Consumed notes are not recorded either: that would keep every memo at the operators for good.
