@@ -4,7 +4,7 @@ var ahead = []breakage{
 	broken("a start keeps the lanes that it sent ahead in", "TestACrashAheadOfTheDiskReusesNoPlaceInALane", "lane conflict",
 		edit{"protocol/host/ahead.go", "Salt: h.Rand.Uint64()", "Salt: h.lanes.Salt"}),
 	broken("a node sends ahead before it has saved that it will", "TestNothingLeavesAheadUntilThatIsSaved", "not durable",
-		edit{"protocol/host/ahead.go", "h.AfterSync(func() { h.ahead = true })", "h.ahead = true"}),
+		edit{"protocol/host/ahead.go", "h.AfterSync(func() { h.ahead = h.lanes == saved })", "h.ahead = h.lanes == saved"}),
 	broken("a node's own receipt counts before its fsync", "TestANodeThatSendsAheadSignsOnlyAfterItsFsync", "note lost",
 		ownMailEarly...),
 	broken("a node's own vote counts before its fsync", "TestAnOwnerThatSendsAheadVotesOnlyAfterItsFsync", "commit lost",
@@ -15,7 +15,7 @@ var ahead = []breakage{
 	broken("mail leaves ahead to a peer that has not judged the disk", "TestAFalseDiskSendsNothingAheadToThoseWhoKnowIt", "is offered nothing",
 		edit{"protocol/host/ahead.go", " && h.peer(to).echoed != 0", ""}),
 	broken("every start leaves its lanes", "TestOnlyAStartThatSentAheadCostsALane", "one lane more",
-		edit{"protocol/host/ahead.go", "if h.lanes.Ahead {\n\t\th.lanes =", "if true {\n\t\th.lanes ="}),
+		edit{"protocol/host/ahead.go", "if h.lanes.Ahead {\n\t\th.takeNewLanes", "if true {\n\t\th.takeNewLanes"}),
 }
 
 // ownMailEarly gives a node the mail that it has sent itself as soon as the round closes.
