@@ -139,7 +139,7 @@ The manual was read again at `aa2a6eb`. These promises were new or unchecked, an
 | Operators | A rotated key keeps its disks. | The same, with a new fault |
 
 The three checks fail on doctored records, but no broken build has tried them. Totals, `fate`'s new answers and the share of returns stay unchecked under faults.
-The stories' first draft hung: `Receive` and `HandOver` wait while `Follow` runs on the same writer, which their comments do not say.
+The stories' first draft hung: `Receive` and `HandOver` failed while `Follow` ran on the same writer. `Follow` now gives way to them.
 
 | run | commit | verdict |
 | --- | --- | --- |
@@ -154,6 +154,11 @@ overlapped. That probably explains two stalls of about 40 s, which broke **write
 ended it ten minutes later. One should have left after its hand-over, and the other should have got `ErrStranded`. The network served other
 clients for most of that time. The record keeps only the last error, which is the check's own cancellation, so the cause is unknown, and may be in the check.
 The money was never read back, so the two new checks that this broke show no loss.
+
+The likely cause was found later. `Amend` needed a folder for temporary files, and the rig mounts over `/dev/shm` and `/run`. With `TMPDIR` set to a
+missing folder, the same commit breaks four checks in the same way on a healthy network, and with a good one it passes. That run's `TMPDIR` was not recorded,
+so this is no proof. `Amend` now works in memory if it must. No other way to hang it was found: 40 hand-overs through frozen and restarted
+majorities, with a rival that took the desk's chain, all ended (`TestADeskLeavesThroughOutagesAndTakeovers`).
 
 ### Upgrades to `64c8e01`
 

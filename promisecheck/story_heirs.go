@@ -41,7 +41,7 @@ func (f *firm) close() {
 	f.client.Close()
 }
 
-// follow has a writer consume until stop is called. Receive and HandOver wait while it does.
+// follow has a writer consume until stop is called.
 func (f *firm) follow(w *client.Writer) (stop func()) {
 	ctx, stop := context.WithCancel(f.ctx)
 	go func() { _ = w.Follow(ctx) }() // if it ends early, notes do not arrive
