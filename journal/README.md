@@ -51,6 +51,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [admission](admission.md): A node's queue of requests
 - [credits](credits.md): Flow control between nodes
 - [windows](windows.md): Flow control between clients and nodes
+- [laggards](laggards.md): A majority that needs a slow peer, and loads that did not recover
 - [client-core](client-core.md): The client's state machines and retries
 - [hedging](hedging.md): When a client turns to another operator
 - [payday](payday.md): A burst of payments to absent wallets

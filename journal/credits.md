@@ -118,11 +118,9 @@ These variants were a line or two each, and were not committed.
 
 ## What is left
 
-- **A majority that needs a peer with a debt waits for that debt.** In scene `ailing-majority` the slow disk is about 6 s behind when it is needed.
-  It saves 14 to 60 notes a second, of the 128 that the disk could take. Its rounds then take over a second, so the others say "no majority".
-- The real `ailing-needed` saves little too, most likely for that reason.
+[laggards.md](laggards.md) has since dealt with a majority that needs a peer with a debt, and with the loads that did not recover.
+
 - Far from its peers, a node takes tens of seconds to be level under the peak. We have not traced that since the pages got the whole budget.
 - A lossy link looks like a queue, and a disk whose every fsync is slow does too. Both get less credit than they could use.
-- Calls that a node forwards to a sibling are not charged to any credit. The sibling declines them at four times its own.
-- Three of 60 random loads need over 10 s to recover: seeds 1000, 1480 and 2120. In the one that we traced, a desk kept changing operators on a slow link.
+- Calls that a node forwards to a sibling are not charged to any credit. The sibling declines them at twice its own.
 - Old lanes are not retired. A replica that forgot an empty lane would learn it again from any peer, so all five must agree, and a restored disk must not undo that.

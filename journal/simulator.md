@@ -126,7 +126,7 @@ My first guess for the first was that polls no longer gave way, since the real t
 that off changed nothing.
 
 **Still open, at `c763425`.** Of 250 loads none breaks a promise or fails to finish, and 5 need over 10 s to recover. Before the last two fixes 15 failed.
-So recovery fails a scene's test, but not yet a seed's.
+[laggards.md](laggards.md) has the causes. Recovery now fails a seed too, and the bound of 150 ms is gone.
 
 | seeds | what they show |
 | --- | --- |
