@@ -27,6 +27,7 @@ type party struct {
 	writers   []*client.Writer // the newest is last
 	folder    int              // 0 is one that all parties share
 	followers sync.WaitGroup
+	old       []func() // each repeats a saved payment
 }
 
 func (p *party) folderPath(folder int) string {
@@ -128,6 +129,7 @@ func (p *party) trade(ctx context.Context, rate float64) {
 			p.pay(p.rival(), it, payment, false)
 		})
 	})
+	p.followers.Go(func() { every(ctx, 200*time.Millisecond, p.repeatOld) })
 	offer(ctx, rate, func(due int) {
 		w := p.rival()
 		for range due {
@@ -152,10 +154,25 @@ func (p *party) pay(w *client.Writer, it item, payment client.Payment, repeat bo
 	w.PayAsync(string(payment.Memo), payment, func(result client.Result) {
 		defer answer(result)
 		// Some saved payments are repeated too, and must not be paid again.
-		if result.Outcome == client.InDoubt || result.Outcome == client.Saved && !repeat && it.Serial%50 == 1 {
-			add(p.record, &p.doubtful, func() { p.pay(p.newest(), it, payment, true) })
+		again := func() { p.pay(p.newest(), it, payment, true) }
+		sampled := result.Outcome == client.Saved && !repeat && it.Serial%50 == 1
+		if sampled || result.Outcome == client.InDoubt {
+			add(p.record, &p.doubtful, again)
+		}
+		if sampled {
+			add(p.record, &p.old, again)
 		}
 	})
+}
+
+// repeatOld repeats a saved payment of any age, which a twin may not have read yet.
+func (p *party) repeatOld() {
+	p.mu.Lock()
+	old := p.old
+	p.mu.Unlock()
+	if len(old) > 0 {
+		old[rand.IntN(len(old))]()
+	}
 }
 
 // readEvents records the event log, if all the party's writers shared one.
