@@ -153,8 +153,6 @@ func (d *draft) takeBounce(note *Incoming) (reason string) {
 		return d.adoptEstate(note)
 	case note.Amount == 0:
 		return ""
-	case note.Stamp.Inherited():
-		return d.takeInherited(note)
 	}
 	return d.takeBack(note)
 }
@@ -162,6 +160,9 @@ func (d *draft) takeBounce(note *Incoming) (reason string) {
 // takeInherited is takeBack for an heir. Operators pass a bounce on under one id, so it needs no record.
 // A wallet would know a return only from the desk that it paid, so it gets its money as a new payment.
 func (d *draft) takeInherited(note *Incoming) (reason string) {
+	if d.alreadySpent(note) {
+		return reasonAlreadySpent
+	}
 	if note.For != nil {
 		wallet := note.For.Partition
 		d.owe(wallet, note.Asset, note.Amount)

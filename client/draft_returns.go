@@ -83,10 +83,12 @@ func (d *draft) release(key string) {
 // to this sender, for this amount. A draft that was signed and dropped left no tag. One that is still
 // in the pipeline has, but this transition descends from it, and cannot commit without it.
 func (d *draft) takeBack(note *Incoming) (reason string) {
-	if note.Declines() {
+	switch {
+	case note.Declines():
 		return reasonDeclined
-	}
-	if note.Returns.Partition != d.key.Address() {
+	case note.Stamp.Inherited():
+		return d.takeInherited(note)
+	case note.Returns.Partition != d.key.Address():
 		return d.takeInheritedReturn(note)
 	}
 	origin, paidRoute := note.Returns, note.Route
@@ -103,7 +105,7 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		return reasonNeverPaid
 	case d.get(returnedKey) != nil:
 		return reasonReturnedTwice
-	case !note.Payout && d.keepsRecordOf(note.From) && !d.owes(note.From, note.Asset, note.Amount):
+	case d.alreadySpent(note):
 		return reasonAlreadySpent
 	}
 	if note.For != nil {
@@ -120,6 +122,11 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		d.restoreBacking(note)
 	}
 	return reason
+}
+
+// alreadySpent reports a return whose money its sender has spent through this desk. It need not have consumed the payment for that.
+func (d *draft) alreadySpent(note *Incoming) bool {
+	return !note.Payout && d.keepsRecordOf(note.From) && !d.owes(note.From, note.Asset, note.Amount)
 }
 
 // recallsPaying stands in for the tag of a payment that the first release made.

@@ -34,7 +34,7 @@ type leaving struct {
 func (l *leaving) due() bool { return l.wanted != nil || len(l.estate) > 0 }
 
 // HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
-// It first consumes what waits. After that the desk consumes only bounces, and the payments of desks that have left.
+// It first consumes what waits. After that the desk consumes only what cannot go back or on to the heir.
 // The heir must consume what this sends before the desk can do so. After an error, call it again.
 // If Follow is running, that pauses meanwhile, and then consumes only those notes too.
 func (w *Writer) HandOver(ctx context.Context, heir Address) error {
@@ -209,10 +209,11 @@ func (w *Writer) draftLeaving(d *draft) {
 }
 
 // dropWhatGoesBack takes out of a page what a leaving desk does not consume.
-func dropWhatGoesBack(page *wire.Page, account *Account) {
+func (w *Writer) dropWhatGoesBack(page *wire.Page, leaving *format.Leaving) {
+	account := w.account.Load()
 	for i := range page.Runs {
 		run := &page.Runs[i]
-		run.Notes = slices.DeleteFunc(run.Notes, func(n Note) bool { return !cannotGoBack(account, n.Stamp) })
+		run.Notes = slices.DeleteFunc(run.Notes, func(n Note) bool { return !cannotGoBack(w.client.net, account, leaving, n.Stamp) })
 	}
 }
 

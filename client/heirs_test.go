@@ -11,21 +11,26 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
+// extend has an altered desk commit a transition with any public part, and one output that debits nothing.
+func (tr *treasury) extend(desk client.Key, public format.Public, key seal.OutputKey, to client.Address, content seal.Content) {
+	tr.t.Helper()
+	last := try.Value(tr.client.Head(tr.t.Context(), desk, desk.Address()))
+	x := &format.Transition{Header: last, Change: public.Bytes()}
+	x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
+	note := format.NewNote(to, time.Now(), x.Stamp(0))
+	try.OK(tr.t, seal.Output(tr.Network, desk, key, &note, content, public.Salt[:]))
+	x.Outputs = []format.Note{note}
+	ledger.Record(tr.Network, desk, x, nil, ledger.Change{Registered: true}, format.MaxChange)
+	x.Sign(tr.Network, desk)
+	try.OK(tr.t, tr.client.Submit(tr.t.Context(), desk, x))
+}
+
 // bequeath has an altered desk pay a colleague, under any output key, and name any heir. Both desks are then closed.
 func (tr *treasury) bequeath(heir client.Address, key seal.OutputKey, amount uint64) {
 	tr.t.Helper()
-	payer, payee, ctx := tr.desks[0], tr.desks[1], tr.t.Context()
-	last := try.Value(tr.client.Head(ctx, payer, payer.Address()))
-	x := &format.Transition{Header: last}
-	x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
+	payer, payee := tr.desks[0], tr.desks[1]
 	public := format.Public{Leaving: &format.Leaving{Heir: &heir}, Salt: format.Salt{1}}
-	x.Change = public.Bytes()
-	note := format.NewNote(payee.Address(), time.Now(), x.Stamp(0))
-	try.OK(tr.t, seal.Output(tr.Network, payer, key, &note, seal.Content{Asset: "USD", Amount: amount}, public.Salt[:]))
-	x.Outputs = []format.Note{note}
-	ledger.Record(tr.Network, payer, x, nil, ledger.Change{Registered: true}, format.MaxChange)
-	x.Sign(tr.Network, payer)
-	try.OK(tr.t, tr.client.Submit(ctx, payer, x))
+	tr.extend(payer, public, key, payee.Address(), seal.Content{Asset: "USD", Amount: amount})
 	tr.amend(func(r *client.Roster) { r.Threshold, r.Left = 1, []client.Address{payer.Address(), payee.Address()} }, tr.desks[2], payer, payee)
 }
 
@@ -49,4 +54,65 @@ func TestAStrangersHeirIsNeitherCreditedNorLeftWithTheNote(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A direct note debits nobody, so the note that declines it holds no money.
+func TestAnHeirIsNotCreditedWithADeclinedDirectNote(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, stranger := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.sendFrom(stranger, usd(desk, 1_000_000))
+	ours.receive(desk, 1)
+	ours.inbox(stranger, 1)
+	ours.succeed(desk, heir)
+	theirs.abandon(stranger)
+
+	ours.receive(heir, 1)
+	ours.expectBalance(heir, 2*deposit)
+}
+
+// A desk's debt begins when it pays, so an altered payee can spend the money and leave its note to bounce.
+func TestAnHeirIsNotCreditedWithWhatThePayeeHasSpent(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, payee := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.pay(desk, usd(payee, 100))
+	theirs.extend(payee, format.Public{}, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 100, Route: client.Route{PassTo: new(desk.Address())}})
+	ours.receive(desk, 1)
+	ours.expectBalance(desk, deposit)
+	ours.succeed(desk, heir)
+	theirs.abandon(payee)
+
+	ours.receive(heir, 1)
+	ours.expectBalance(heir, 2*deposit)
+}
+
+func TestAnHeirThatHasHandedOverLeavesABounceToItsOwnHeir(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	payer, heir, last, payee := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
+	ours.pay(payer, usd(payee, 100))
+	ours.succeed(payer, heir)
+	try.OK(t, ours.handOver(heir, last)) // and with that the key that would open the bounce
+	theirs.abandon(payee)
+	ours.inbox(heir, 1)
+	ours.succeed(heir, last)
+
+	ours.receive(last, 1)
+	ours.expectBalance(last, 3*deposit)
+	ours.expectNoDebts(last)
+}
+
+// The debt for that payment is with the heir by then, so the payer would take it for spent.
+func TestAPaymentThatBouncesDuringItsPayersLeavingGoesToTheHeir(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	payer, heir, payee := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.pay(payer, usd(payee, 100))
+	try.OK(t, ours.handOver(payer, heir))
+	theirs.abandon(payee)
+	ours.inbox(payer, 1)
+	ours.succeed(payer, heir)
+
+	ours.eventually("the heir has all the money", func() bool {
+		ours.receive(heir, 0)
+		return try.Value(ours.client.Balance(t.Context(), heir)).Balances.Of("USD").Equals64(2 * deposit)
+	})
+	ours.expectNoDebts(heir)
 }

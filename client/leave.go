@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
@@ -103,7 +104,7 @@ func (w *Writer) checkWoundUp(ctx context.Context) (leaving bool, err error) {
 		if err != nil {
 			return leaving, err
 		}
-		if leaving && cannotGoBack(account, note.Stamp) {
+		if leaving && cannotGoBack(w.client.net, account, standing.Leaving, note.Stamp) {
 			return leaving, stranded("a desk that has left paid this one, or did not take its payment. Hand over again, with this desk's own state folder")
 		}
 		if !leaving {
@@ -123,9 +124,16 @@ func (w *Writer) checkWoundUp(ctx context.Context) (leaving bool, err error) {
 	return leaving, w.checkRegister(ctx)
 }
 
-// cannotGoBack reports a note that the closing of its mailbox would lose: a bounce, or the payment of a desk that has left.
-func cannotGoBack(account *Account, stamp *Stamp) bool {
-	return stamp.IsBounce() || stamp != nil && account.HasLeft(stamp.Partition)
+// cannotGoBack reports a note that the closing of a leaving desk's mailbox would lose: a bounce, or the payment of a desk that has left.
+//
+// Operators pass a bounce on to the heir. So the desk leaves it those that take a record which it has handed over:
+// the debt to another account's desk, or the key of an earlier leaver.
+func cannotGoBack(net *Network, account *Account, leaving *format.Leaving, stamp *Stamp) bool {
+	if stamp.IsBounce() {
+		forHeir := leaving.Heir != nil && (stamp.Inherited() || stamp.Account != account.ID(net))
+		return !forHeir
+	}
+	return stamp != nil && account.HasLeft(stamp.Partition)
 }
 
 // joinedAccount returns the account that a key's chain is bound to, with all its amendments.

@@ -23,7 +23,7 @@ type mailbox struct {
 	behind   bool       // the last page was cut short for its size, and not for notes still on their way
 	drain    *link.Pool // connections for a backlog, so that full pages delay no write
 
-	leaves func() *Account // set for a desk that is leaving that account
+	filter func(*wire.Page) // set for a desk that is leaving its account
 }
 
 // next returns a page that knows of all that the chain consumed up to floor.
@@ -46,8 +46,8 @@ func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	if page.More && size >= wire.MaxPageBytes/4 && m.drain == nil {
 		m.drain = m.pool.Aside(m.pool.Operators...)
 	}
-	if m.leaves != nil {
-		dropWhatGoesBack(page, m.leaves())
+	if m.filter != nil {
+		m.filter(page)
 	}
 	return page, nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -58,8 +59,8 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 		}
 		ready := w.core.Writable() && w.mayReceive()
 		if ready {
-			if w.leaving.stated != nil {
-				box.leaves = w.account.Load
+			if stated := w.leaving.stated; stated != nil {
+				box.filter = func(page *wire.Page) { w.dropWhatGoesBack(page, stated) }
 			}
 			operator <- w.core.Operator()
 		}

@@ -56,6 +56,10 @@ The rule above stays, for payments of earlier releases, and for desks that leave
 
 **An heir does not choose to be one.** Operators believe the leaver's word, and anyone can found an account. The first version took a missing key for the zero one,
 so a stranger could mint any amount at any key. An heir now opens a bounce only with a key that a colleague handed over, and consumes a stranger's as junk.
+It also books the bounce by the rules of any return. Without those it credited a declined direct note, and a payment that the payee had already spent.
+
+**A desk that has named its heir leaves it the bounces from other treasuries.** It has handed over the debt for those payments, and so took them for spent.
+In return, the losses below begin at the hand-over and not at the closing, as does that of an earlier release's payout.
 
 **A desk that does not trust the leaver** sends its payment back, and that return bounces. It then sends the return to the heir. The heir has no tags, but it has
 the debt, and a creditor may always give that up. Three cases are still lost, since the heir could not check them or is not sent them: a refused payout, which left no debt;
