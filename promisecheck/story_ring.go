@@ -84,7 +84,8 @@ func (m *ringMember) trade(ctx, load context.Context, next client.Address) error
 	}
 	round := 0
 	every(load, 250*time.Millisecond, func() {
-		if round++; round%roundsOnDevice == 0 {
+		round++
+		if round%roundsOnDevice == 0 {
 			m.changeDevice()
 		}
 		id := client.NewPayID()
