@@ -90,7 +90,8 @@ Archiving those 10 million payments took 89 s, which is nearly three times as fa
 Asking for the archive after the head put one more read in a row, which the test of slow operators caught. The two now go together.
 
 **What it does not bound.** A folder that was used before reads all that it missed, and so does the first takeover with a replaced key. While the gap is being filled,
-each id costs a page of each run, and we did not measure how fast a desk pays then. A large merge of the index also delays the next archive.
+each id costs a page of each run. With 3 million ids archived, on an overloaded machine, a desk then made 2,000 to 4,000 payments a second, or 5,000 to 6,000 with
+the filling stopped. Past about 4 million ids the index outgrows its cache, and that was not timed. A large merge of the index also delays the next archive.
 
 ## The operators' side
 
