@@ -51,6 +51,7 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 		note.Returns = origin
 	case !note.Declines(): // which stays a return, since a direct note brought no money
 		note.Memo, note.Returns = []byte(reasonReturnCameBack), nil
+		note.sentOn = content.Route.Returns.Partition != note.From
 		w.addressToHeir(note, content)
 	}
 }
@@ -194,9 +195,10 @@ func (d *draft) takeInheritedReturn(note *Incoming) (reason string) {
 }
 
 // keepRefused credits a payment that this key had sent back, since there is no one left to take it.
-// A stranger's is still worth nothing here, so a desk sends that on to the stranger's heir.
+// A stranger's is still worth nothing here, so a desk sends that on to the stranger's heir. The stranger
+// may have named anyone, so the money does not become good by bouncing off a desk that this key trusts.
 func (d *draft) keepRefused(note *Incoming) (reason string) {
-	if !d.names(note) {
+	if note.sentOn || !d.names(note) {
 		if note.resend != nil {
 			d.payReturn(*note.resend)
 		}

@@ -137,7 +137,7 @@ func (d *draft) consume(note *Incoming) bool {
 		d.size += len(note.Discarded) + 8
 		d.sendBack(note)
 	}
-	note.asSent, note.resend = nil, nil
+	note.booked()
 	d.Received = append(d.Received, *note)
 	return true
 }

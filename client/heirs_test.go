@@ -116,3 +116,20 @@ func TestAPaymentThatBouncesDuringItsPayersLeavingGoesToTheHeir(t *testing.T) {
 	})
 	ours.expectNoDebts(heir)
 }
+
+// A bounce has the stamp of the mailbox that it comes from, and a stranger can have its return sent on to any.
+func TestAStrangersMoneyIsNotKeptForBouncingOffAColleague(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, leaver, heir, stranger := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
+	public := format.Public{Leaving: &format.Leaving{Heir: new(leaver.Address())}}
+	theirs.extend(stranger, public, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 1_000_000})
+	ours.receive(desk, 1)
+	try.OK(t, ours.handOver(leaver, heir))
+	theirs.abandon(stranger)
+	ours.receive(desk, 1)
+	ours.inbox(leaver, 1)
+	ours.succeed(leaver, heir)
+
+	ours.receive(desk, 1)
+	ours.expectBalance(desk, deposit)
+}

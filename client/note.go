@@ -97,7 +97,11 @@ type Incoming struct {
 
 	asSent *Incoming // what Accept was given, until the note is booked
 	resend *Outgoing // the return that a bounce brought back, addressed to the heir of the desk that it did not reach
+	sentOn bool      // that return had been sent on already, so From is not who paid the money
 }
+
+// booked drops what only the booking needed.
+func (n *Incoming) booked() { n.asSent, n.resend, n.sentOn = nil, nil, false }
 
 // Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.
 // Then it is the wallet if the desk is of one of these accounts, and otherwise the zero Address: nobody vouches for it.

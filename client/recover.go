@@ -144,7 +144,7 @@ func restoreVerdicts(e *Event, uncredited []ledger.Uncredited, junk *format.Junk
 		if note.PassedOn() && note.Returns == nil {
 			note.Memo = nil // as in the first writer's event
 		}
-		note.asSent = nil
+		note.booked()
 	}
 	return nil
 }

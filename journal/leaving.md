@@ -62,7 +62,8 @@ It also books the bounce by the rules of any return. Without those it credited a
 In return, the losses below begin at the hand-over and not at the closing, as does that of an earlier release's payout.
 
 **A desk that does not trust the leaver** sends its payment back, and that return bounces. It then sends the return to the heir. The heir has no tags, but it has
-the debt, and a creditor may always give that up. Three cases are still lost, since the heir could not check them or is not sent them: a refused payout, which left no debt;
+the debt, and a creditor may always give that up. If that return bounces too it is never kept, since the leaver could name a desk that is trusted and about to close.
+Three cases are still lost, since the heir could not check them or is not sent them: a refused payout, which left no debt;
 a return whose sender has left too, which its own heir would have to send; and a wallet's refusal.
 
 **A return can bounce too.** Its payer has gone, so whoever refused the money keeps it, if it trusts that desk. The debt for it is already with the heir.
