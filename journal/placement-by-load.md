@@ -100,6 +100,54 @@ So it lives at that density with little to spare, and a third less CPU still def
 140 nodes of the killed operator had not caught up after 3 minutes. `bench` was over a minute late with its events. Most likely it restarted a few of that operator's nodes alone,
 for longer than the grace, and they claimed all its shards.
 
+## Why 1,000 nodes collapsed
+
+We traced it with a quarter of `churn.json`: 250 nodes and 1,000 notes/s on one 8-core machine, with the load process. One machine was fast, and one slow.
+
+**The benchmark made its own faults worse.** One lock covered every kill and start, and was held until the process had ended or begun. On a full machine that takes seconds,
+and churn asks for four a second. So the events fell ever further behind. But a kill froze its node at once, before it queued for the lock. Each second of delay thus kept two more nodes frozen,
+besides the lost operator. That operator's nodes then came back far apart, and the first claimed the others' shards. Now each node has its own lock (`16f94ef`).
+This was found by reading, and **not timed apart** from the next change.
+
+**Go's monitor thread took an eighth of the machine.** Go's own profiles leave that thread out, and `perf` showed it. It sleeps for 20 µs at a time while its process works or waits for a core,
+and each of its wake-ups takes a core from another node. A process inherits its timer slack and its scheduling policy, so a crowded local network now sets both (`6b182b9`).
+These runs had no faults, 20 s, and a quarter of the shards. The tick was allowed 90 ms, as with 200 nodes an operator.
+
+| | fast machine: µs a note; ack p99 | slow machine |
+| --- | --- | --- |
+| Before | 5,515; 426 | 6,191; 2,469 |
+| Timer slack of 2 ms | 4,690; 232 | 5,450; 544 |
+| Timer slack of 8 ms | 4,398; 250 | not read |
+| `SCHED_BATCH` | 5,387; 492 | 5,666; 2,027 |
+| `SCHED_BATCH` and 5 ms (**kept**) | 3,786; 254 | 4,939; 721 |
+
+A node cannot do this for itself: only a thread may set its own slack without privilege, and the monitor runs none of our code.
+
+| the quarter with its faults, for 70 s | fast machine | slow machine |
+| --- | --- | --- |
+| Before, with a tick of at most 22 ms; the slow one was also being profiled | All acknowledged; p99 2.4 s; the lost operator votes after 11 s | 99.1%; 29 s; 43 s |
+| The locks, 2 ms of slack, and the tick of 90 ms | All; 0.55 s; 4 s | All; 2.0 s; 11 s |
+
+With both changes and the next, 1,000 real nodes took 4,000 notes/s on five 8-core machines, of which they and the tunnels used 26 cores. The run had all of churn's faults in 60 s.
+Every note was acknowledged, with a p99 of 624 ms, and the lost operator voted after 8 s.
+
+**Dials did not take turns.** A desk's first payments make its node dial 199 siblings at once, and its loop waited behind those handshakes. Accepted connections already took turns to compute, and now a node's dials do too (`437fa7a`).
+On 256 cores, the worst load process's first two seconds had a p99 of 1,514 and 1,184 ms before, and of 422 and 407 after. That second run also had the next trial in it.
+
+| what else was tried | result |
+| --- | --- |
+| A node with many clients dials all its siblings ahead of need | The median process's first second had a p99 of 683 ms without, and 523 with, on a set in which one machine had become starved. It was not kept. |
+| Slack of 1 ms and `SCHED_BATCH`, with 32 nodes on each 8-core machine | 4.1 cores a machine for 4.9, and a median ack of 37 ms for 33. So a local network does it only past eight nodes a core. |
+| A crowded tick of 8 ms, and 1 ms for siblings | A median ack of 30 ms for 37, and 4.6 cores for 4.1. The starved machine decided the p99. |
+| A higher priority, `SCHED_BATCH` or slack, for one node on a 4-core machine | No order on two sets of machines: p99s of 110 to 236 ms at 40,000 notes/s. Two threads in place of four gave 99 and 106, for 185 and 122. |
+
+In that last trial a node's threads waited for a core longer than they ran, on a machine that was 30% idle. The tunnels run at a higher priority. So the loop took 0.4 cores of CPU, and 0.7 of the time.
+
+What is left of a crowded node's cost is flat. For 1,000 notes and 500 polls a second, the 250 nodes exchanged 13,900 frames and 3,300 heartbeats, and made 12,700 turns and 2,800 fsyncs.
+
+**Several load processes made too few collections.** A wallet collected only if its payer's process also owned it, so n processes made one collection in n. That is mended (`2cb3383`).
+All figures from separate machines before that commit had the lighter load.
+
 ## The limit that now binds
 
 - **The loop of the slowest machine.** At the rate that each size missed, the busiest loop was 64 to 91% busy, while no machine used over 5.2 of its 8 cores. The pins level counted work,
