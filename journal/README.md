@@ -74,3 +74,4 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [beyond-capacity](beyond-capacity.md): Measuring a network that is offered too much
 - [rate-held](rate-held.md): Finding the highest rate that a network holds
 - [independent-check](independent-check.md): Checking the promises from outside, and upgrades
+- [design-review](design-review.md): A model's review of safety, tests and design
