@@ -65,7 +65,7 @@ func (n *Net) populate(ctx context.Context) error {
 	if err := errors.Join(n.createDisks(ctx), n.writeListing()); err != nil {
 		return err
 	}
-	return writeJSON(n.path(shapeName), n.Shape)
+	return writeJSON(files.Replace, n.path(shapeName), n.Shape)
 }
 
 func newKey(path string) (format.Key, error) {

@@ -3,6 +3,7 @@ package devnet
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -77,13 +78,14 @@ func (n *Net) writeListing() error {
 		}
 		list = append(list, entry)
 	}
-	return writeJSON(n.path(listingName), list)
+	// Every start and stop queues for this file, and no pid outlives a power cut.
+	return writeJSON(files.ReplaceUnsynced, n.path(listingName), list)
 }
 
-func writeJSON(path string, value any) error {
+func writeJSON(replace func(string, []byte, fs.FileMode) error, path string, value any) error {
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err
 	}
-	return files.Replace(path, append(text, '\n'), 0o644)
+	return replace(path, append(text, '\n'), 0o644)
 }
