@@ -1,7 +1,7 @@
 # A model's review of the changes after b39d9fb
 
 A model that had written none of this code read it for broken promises and lost money, for eased tests, and for design.
-It read the chains, spares, archives, lanes, moves and leaving closely, and the segments in part. It did not read placement by load, the transport or the store's log.
+It read the chains, spares, archives, lanes, moves and leaving closely, and most of the store and the segments. It did not read placement by load or the transport.
 
 ## Safety
 
@@ -46,6 +46,7 @@ and a chain's record has a file of its own.
 ## Left
 
 - If a desk is abandoned after it names an heir and before it hands over its key, its bounces wait in the heir's mailbox until that leaves too.
+- A bounce that must wait, for room at a wallet or through an outage, is opened again only when its desk restarts or claims its chain anew.
 - While a standby's gap is open, each forged return of a real payment makes it read a page of its chain. That ends when the gap is filled.
 - The random economies should have a second treasury, with an altered desk.
 - `TestScenes` only logs two limits on the p99, which the network does not meet.
