@@ -72,7 +72,7 @@ func (w *Writer) addressToHeir(note *Incoming, returned seal.Content) {
 	if w.account.Load() == nil || note.Stamp.Inherited() || returned.Route.Payout { // or the heir owes this key nothing
 		return
 	}
-	heir, err := w.client.lastHeir(w.life, note.From)
+	heir, err := w.successorOf(note.From)
 	if err != nil {
 		note.Discarded = reasonHeirWaits
 	} else if heir != nil && seal.CheckAddress(*heir) == nil {
@@ -114,6 +114,10 @@ func (w *Writer) openInherited(bounce *Note, origin *Origin) (content seal.Conte
 		return content, false
 	}
 	paid, salt, _ := bounce.Bounced() // describeBounce has read it
+	// A thief may have left a stranger's key. A takeover that has no account yet only repeats earlier verdicts.
+	if account := w.account.Load(); account != nil && paid.Stamp.Account != account.ID(w.client.net) {
+		return content, false
+	}
 	content, err := seal.OpenOutput(w.client.net, seal.OutputKey(key), paid, salt[:])
 	known = err == nil
 	if wallet := content.Route.For; wallet != nil {

@@ -20,6 +20,8 @@ type departures struct {
 	heirs    map[Address]*Address  // of those that have left; nil if nobody took over
 	accounts map[Address]Hash      // of those that are desks
 	waiting  int                   // questions that are out
+
+	successors map[Address]*Address // a desk's answers from successorOf
 }
 
 // standing asks what anyone may know of a chain. Unless it is fresh, that of an open chain may be stale.
@@ -54,6 +56,22 @@ func (c *Client) lastHeir(ctx context.Context, desk Address) (*Address, error) {
 		}
 	}
 	return nil, nil
+}
+
+// successorOf is lastHeir, asked once for each closed desk. Its heirs may take MaxHeirs calls to follow, and a stranger
+// can have any number of returns bounce. If the answer has closed since, the return bounces again, and goes on from there.
+// It runs outside the loop.
+func (w *Writer) successorOf(desk Address) (heir *Address, err error) {
+	var known bool
+	w.inLoop(func() { heir, known = w.departures.successors[desk] })
+	if known {
+		return heir, nil
+	}
+	heir, err = w.client.lastHeir(w.life, desk)
+	if err == nil {
+		w.inLoop(func() { w.departures.successors[desk] = heir })
+	}
+	return heir, err
 }
 
 // desksAreOpen reports whether a payment's desks were lately found open, and otherwise asks about them.

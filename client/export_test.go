@@ -114,3 +114,6 @@ func (w *Writer) Gap() uint64 {
 
 // StallSearches has the writer wait for ever for a search of its archive.
 func (w *Writer) StallSearches() { w.inLoop(func() { w.checking = true }) }
+
+// SuccessorOf returns where the writer sends a return that has bounced from a closed desk.
+func (w *Writer) SuccessorOf(desk Address) (*Address, error) { return w.successorOf(desk) }

@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -25,12 +26,13 @@ func (tr *treasury) extend(desk client.Key, public format.Public, key seal.Outpu
 	try.OK(tr.t, tr.client.Submit(tr.t.Context(), desk, x))
 }
 
-// bequeath has an altered desk pay a colleague, under any output key, and name any heir. Both desks are then closed.
-func (tr *treasury) bequeath(heir client.Address, key seal.OutputKey, amount uint64) {
+// bequeath has an altered desk pay a colleague a million, under any output key, and name any heir. Both desks are then closed.
+// It calls that a payout, since an heir checks any other payment against its debts.
+func (tr *treasury) bequeath(heir client.Address, key seal.OutputKey) {
 	tr.t.Helper()
 	payer, payee := tr.desks[0], tr.desks[1]
 	public := format.Public{Leaving: &format.Leaving{Heir: &heir}, Salt: format.Salt{1}}
-	tr.extend(payer, public, key, payee.Address(), seal.Content{Asset: "USD", Amount: amount})
+	tr.extend(payer, public, key, payee.Address(), seal.Content{Asset: "USD", Amount: 1_000_000, Route: client.Route{Payout: true}})
 	tr.amend(func(r *client.Roster) { r.Threshold, r.Left = 1, []client.Address{payer.Address(), payee.Address()} }, tr.desks[2], payer, payee)
 }
 
@@ -44,7 +46,7 @@ func TestAStrangersHeirIsNeitherCreditedNorLeftWithTheNote(t *testing.T) {
 				if kind == "a wallet" {
 					heir, balance = ours.funded(5), 5
 				}
-				theirs.bequeath(heir.Address(), key, 1_000_000)
+				theirs.bequeath(heir.Address(), key)
 				notes := ours.receive(heir, 1)
 				ours.expectBalance(heir, balance)
 				ours.expectWaiting(heir, 0)
@@ -132,4 +134,56 @@ func TestAStrangersMoneyIsNotKeptForBouncingOffAColleague(t *testing.T) {
 
 	ours.receive(desk, 1)
 	ours.expectBalance(desk, deposit)
+}
+
+// A thief of one desk's key can send an estate to any other. That must not go on making money once the desk is removed.
+func TestAKeyThatAColleagueLeavesOpensNoStrangersBounce(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, stolen, key := ours.desks[0], ours.desks[1], seal.OutputKey{1}
+	estate := ledger.Estate{Keys: []ledger.LeftKey{{Desk: theirs.desks[0].Address(), Key: key}}}
+	ours.extend(stolen, format.Public{}, key, desk.Address(), seal.Content{Memo: codec.Encode(&estate), Route: client.Route{Debts: true}})
+	ours.receive(desk, 1)
+	ours.abandon(stolen)
+	theirs.bequeath(desk.Address(), key)
+
+	ours.receive(desk, 1)
+	ours.expectBalance(desk, deposit)
+	ours.expectWaiting(desk, 0)
+}
+
+// A stranger that names itself as its heir would otherwise cost the desk MaxHeirs calls for each bounce, one after another.
+func TestADeskFollowsAClosedDesksHeirsOnce(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, stranger := ours.desks[0], theirs.desks[0]
+	public := format.Public{Leaving: &format.Leaving{Heir: new(stranger.Address())}}
+	theirs.extend(stranger, public, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 1})
+	ours.receive(desk, 1)
+	theirs.abandon(stranger)
+	ours.inbox(desk, 1)
+	writer := ours.open(ours.client, desk, client.WriterOptions{})
+	try.OK(t, writer.Receive(t.Context()))
+	ours.expectWaiting(desk, 0)
+
+	ours.Stop(0, 1, 2, 3, 4)
+	if heir, err := writer.SuccessorOf(stranger.Address()); heir != nil || err != nil {
+		t.Errorf("with nobody to ask, the heir is %v: %v", heir, err)
+	}
+}
+
+func TestAReturnGoesOnFromAnHeirThatHasLeftSinceTheDeskAsked(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	payer, heir, last, payee := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
+	ours.pay(payer, usd(payee, 100))
+	ours.succeed(payer, heir)
+	writer := theirs.open(theirs.client, payee, client.WriterOptions{})
+	try.Value(writer.SuccessorOf(payer.Address()))
+	ours.succeed(heir, last)
+
+	ours.eventually("the payment is back", func() bool {
+		try.OK(t, writer.Receive(t.Context()))
+		ours.receive(last, 0)
+		return try.Value(ours.client.Balance(t.Context(), last)).Balances.Of("USD").Equals64(3 * deposit)
+	})
+	ours.expectBalance(payee, deposit)
+	ours.expectNoDebts(last)
 }

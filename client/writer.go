@@ -162,6 +162,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
 	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}, accounts: map[Address]Hash{}}
+	w.departures.successors = map[Address]*Address{}
 	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

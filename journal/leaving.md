@@ -58,6 +58,16 @@ The rule above stays, for payments of earlier releases, and for desks that leave
 so a stranger could mint any amount at any key. An heir now opens a bounce only with a key that a colleague handed over, and consumes a stranger's as junk.
 It also books the bounce by the rules of any return. Without those it credited a declined direct note, and a payment that the payee had already spent.
 
+**A second reading found two more faults.** An heir believed any key that a colleague handed over. So the thief of one desk's key could leave a stranger's
+at the others, and mint there long after that desk was removed. The operators' stamp on the payment must now name the heir's own account.
+And a desk followed a closed payer's heirs anew for each bounced return, which takes 64 calls if a stranger names itself. With 200 such bounces on loopback, a run was
+stopped unfinished at 50 s, its build and setup included. A writer now asks once for each closed desk, and consumed them in 0.6 s (one run).
+An old answer is safe: the return bounces again, and each step leads to a desk that closed later.
+
+Two cases with a full mailbox remain, found by reading and not tested. An inherited bounce that waits for a wallet's room is tried again only when the writer
+next reads its mailbox from the front. A return that was sent on is not passed to such a wallet at all. Leaving it to wait would let any creditor fill the heir's mailbox.
+Holding it in the register would let a thief's record become a plain payment.
+
 **A desk that has named its heir leaves it the bounces from other treasuries.** It has handed over the debt for those payments, and so took them for spent.
 In return, the losses below begin at the hand-over and not at the closing, as does that of an earlier release's payout.
 
