@@ -231,7 +231,7 @@ func (t *trial) checkTotal() error {
 // checkWipe empties two operators' disks, and then makes the network rely on them.
 func (t *trial) checkWipe() error {
 	for _, operator := range []int{0, 1} {
-		if err := t.eachNode(operator, node.kill, node.wipe, node.start); err != nil {
+		if err := t.eachNode(operator, node.kill, node.wipe, node.start, node.ready); err != nil {
 			return err
 		}
 	}

@@ -57,9 +57,11 @@ func (n node) end(signal syscall.Signal) error {
 }
 
 func (n node) start() error {
-	return n.program.script(
-		[]string{"dev", "start", "--dir", "net", "--operator", strconv.Itoa(n.operator), "--node", strconv.Itoa(n.index)},
-		[]string{"node", "ready", "--config", n.config(), "--timeout", "60s"})
+	return n.program.run("dev", "start", "--dir", "net", "--operator", strconv.Itoa(n.operator), "--node", strconv.Itoa(n.index))
+}
+
+func (n node) ready() error {
+	return n.program.run("node", "ready", "--config", n.config(), "--timeout", "60s")
 }
 
 // shareMachine follows a changed default.

@@ -50,16 +50,12 @@ func (t *trial) interruptStart(n node) error {
 func (t *trial) upgradeOperator(operator int) error {
 	switch t.format {
 	case 1:
-		return t.eachNode(operator, node.stop, node.shareMachine, t.interruptStart, node.start)
+		return t.eachNode(operator, node.stop, node.shareMachine, t.interruptStart, node.start, node.ready)
 	case 2:
-		return t.eachNode(operator, node.kill, node.shareMachine, t.interruptStart, node.start)
+		return t.eachNode(operator, node.kill, node.shareMachine, t.interruptStart, node.start, node.ready)
+	default:
+		return t.eachNode(operator, node.kill, t.interruptStart, node.start)
 	}
-	for _, n := range t.nodesOf(operator) {
-		if err := n.do(node.stop, t.interruptStart, node.start); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (t *trial) upgradeOperators() error {
@@ -84,7 +80,8 @@ func (t *trial) upgradeOperatorsUnderLoad() error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	var load sync.WaitGroup
-	load.Go(func() { t.trade(ctx) })
+	// Each wallet ends with some debts that only the old program recorded, and one that the new program adds to.
+	load.Go(func() { t.trade(ctx, func(desk int) []*party { return t.wallets[desk : desk+1] }) })
 	last := time.Now()
 	err := t.upgradeOperators()
 	ended := time.Now()

@@ -133,7 +133,7 @@ func anyOf(parties []*party) *party { return parties[rand.IntN(len(parties))] }
 
 // trade has everybody work until ctx ends. What fails stays in doubt, and is repeated after the upgrade.
 // The vault collects nothing, so its notes wait through the upgrade.
-func (t *trial) trade(ctx context.Context) {
+func (t *trial) trade(ctx context.Context, payees func(desk int) []*party) {
 	var workers sync.WaitGroup
 	work := func(pace time.Duration, do func() error) {
 		workers.Go(func() {
@@ -150,7 +150,7 @@ func (t *trial) trade(ctx context.Context) {
 		for range clerks {
 			work(20*time.Millisecond, func() error { return t.try(t.draft(desk, anyOf([]*party{next, t.vault}), 1+rand.IntN(9))) })
 		}
-		work(300*time.Millisecond, func() error { return t.try(t.draft(desk, anyOf(t.wallets), 100+rand.IntN(100))) })
+		work(300*time.Millisecond, func() error { return t.try(t.draft(desk, anyOf(payees(i)), 100+rand.IntN(100))) })
 	}
 	for _, wallet := range t.shoppers {
 		work(300*time.Millisecond, func() error {
@@ -170,7 +170,7 @@ func (t *trial) trade(ctx context.Context) {
 func (t *trial) tradeForAWhile() error {
 	ctx, cancel := context.WithTimeout(context.Background(), t.length)
 	defer cancel()
-	t.trade(ctx)
+	t.trade(ctx, func(int) []*party { return t.wallets })
 	for _, from := range slices.Concat(t.desks, t.wallets, []*party{t.bank}) {
 		if len(t.savedBy(from)) < 4 {
 			return fmt.Errorf("%s saved next to nothing", from.name)
