@@ -188,3 +188,11 @@ func rivalsPayOnce(f *facts, complain complaint) {
 		complain("the wallet got %d, and its balance and its credited payments add up to %d", plenty, total)
 	}
 }
+
+// Each standby gives an old id's first answer again, and the desk has lost 1 for each id that was saved.
+func oldIDsPayOnce(f *facts, complain complaint) {
+	each(f.Veteran.Wrong, complain)
+	if paid := fortune - f.Veteran.Balance; paid != uint64(f.Veteran.Saved) {
+		complain("the veteran paid %d under %d ids", paid, f.Veteran.Saved)
+	}
+}

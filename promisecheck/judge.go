@@ -46,6 +46,7 @@ var promises = []struct {
 		{"hand-overs lose nothing", handOversLoseNothing},
 		{"unlisted deposits go back", unlistedDepositsGoBack},
 		{"rivals pay once", rivalsPayOnce},
+		{"old ids pay once", oldIDsPayOnce},
 		{"wallets add up", walletsAddUp},
 	}},
 	{"3. A chain has no gaps or forks. A conflicting transition is refused, never merged.", []check{
@@ -164,6 +165,11 @@ func (f *facts) countStories(counts map[string]int) {
 	for _, w := range f.Ring {
 		counts["payments in the ring"] += len(w.Paid)
 	}
+	counts["payments of the veteran"] = f.Veteran.Saved
+	for _, t := range f.Veteran.Takeovers {
+		const name = "ms of the veteran's longest takeover"
+		counts[name] = max(counts[name], int(f.unexcused(t)*1000/second))
+	}
 	counts["standbys"] = f.Market.Standbys
 	counts["races of twins"] = len(f.Market.Races)
 	for _, d := range f.Market.Deals {
@@ -195,6 +201,7 @@ func thereIsEvidence(f *facts, complain complaint) {
 		"reads of a fate", "event logs", "balances from a reader", "balances from a disclosure",
 		"deals from wallets", "deals to send back", "standbys", "races of twins", "ids from two folders", "desks that joined, recovered and left",
 		"desks that handed over", "payments of rival wallets", "totals", "hoard: saved", "hoard: consumed", "payments in the ring",
+		"payments of the veteran",
 	}
 	for _, name := range crosserNames {
 		needed = append(needed, "ids crossed by "+name)

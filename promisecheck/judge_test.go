@@ -53,6 +53,7 @@ func honest() *record {
 		Successions: []succession{{Desks: 2 * estate, Declined: 1}},
 		Rivals:      rivalRecord{honestCrossing(), plenty - 1},
 		Ring:        []ringWallet{{Paid: []moment{second}, Seen: []link{{Number: 1, Hash: 71}}, Chains: [][]tag{{71}}, Balance: plenty}},
+		Veteran:     veteranRecord{Saved: 1, Balance: fortune - 1},
 		Hoard:       hoardRecord{Saved: 2, Consumed: 1},
 	}
 }
@@ -185,6 +186,8 @@ var doctorings = []struct {
 	{"wallets' commits stay", "a fork", func(r *record) { r.Ring[0].Chains[0][0]++ }},
 	{"wallets' commits stay", "a lost commit", func(r *record) { r.Ring[0].Chains[0] = nil }},
 	{"wallets go on paying", "a stall", func(r *record) { r.Outages = nil }},
+	{"old ids pay once", "a second debit", func(r *record) { r.Veteran.Balance-- }},
+	{"old ids pay once", "another note", func(r *record) { r.Veteran.Wrong = []string{"another"} }},
 	{"hoards keep", "a lost note", func(r *record) { r.Hoard.Wrong = []string{"lost"} }},
 	{"totals match deposits", "money counted twice", func(r *record) { r.Market.Totals[0].Sum = 130 }},
 	{"totals match deposits", "a forgotten debt", func(r *record) { r.Market.Totals[1].Sum = 80 }},

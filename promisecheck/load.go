@@ -188,6 +188,8 @@ func (r *run) execute(ctx context.Context, o loadOptions, during func() error) e
 	workers.Go(func() { r.tell(ctx, load, "a wallet's rivals", r.payAsRivals) })
 	ring := func(ctx, load context.Context) error { return r.payInARing(ctx, load, 2+int(o.rate/100)) }
 	workers.Go(func() { r.tell(ctx, load, "the ring of wallets", ring) })
+	veteran := func(ctx, load context.Context) error { return r.serveAsVeteran(ctx, load, o.rate) }
+	workers.Go(func() { r.tell(ctx, load, "the veteran", veteran) })
 	err := during()
 	endLoad := sync.OnceFunc(func() {
 		r.Load.End = now()

@@ -165,6 +165,7 @@ type record struct {
 	Successions              []succession
 	Rivals                   rivalRecord
 	Ring                     []ringWallet
+	Veteran                  veteranRecord
 	Hoard                    hoardRecord
 	Burst                    *burstRecord
 
