@@ -129,7 +129,7 @@ func (p *party) trade(ctx context.Context, rate float64) {
 			p.pay(p.rival(), it, payment, false)
 		})
 	})
-	p.followers.Go(func() { every(ctx, 200*time.Millisecond, p.repeatOld) })
+	p.followers.Go(func() { offer(ctx, rate/20, p.repeatOld) })
 	offer(ctx, rate, func(due int) {
 		w := p.rival()
 		for range due {
@@ -165,12 +165,12 @@ func (p *party) pay(w *client.Writer, it item, payment client.Payment, repeat bo
 	})
 }
 
-// repeatOld repeats a saved payment of any age, which a twin may not have read yet.
-func (p *party) repeatOld() {
+// repeatOld repeats saved payments of any age, which a twin may not have read yet.
+func (p *party) repeatOld(count int) {
 	p.mu.Lock()
 	old := p.old
 	p.mu.Unlock()
-	if len(old) > 0 {
+	for range min(count, len(old)) {
 		old[rand.IntN(len(old))]()
 	}
 }
