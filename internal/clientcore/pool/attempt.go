@@ -175,7 +175,13 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 func (a *Attempt) leave() {
 	p := a.conn.pool
 	each := min(p.since(a.Sent), wire.DoubtAfter) + retry.MaxBackoff
-	a.conn.owner.shun(time.Duration(max(p.minority(), 1)) * each)
+	left := a.conn.owner
+	left.shun(time.Duration(max(p.minority(), 1)) * each)
+	for _, o := range p.operators { // one that failed earlier gets its turn first, however long it was to be shunned
+		if o.shunned.After(left.shunned) {
+			o.shunned = left.shunned.Add(-time.Millisecond)
+		}
+	}
 }
 
 // Blame is for a caller that finds fault with an answer, or with the lack of one. It makes the operator a last resort.

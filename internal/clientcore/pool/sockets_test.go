@@ -42,3 +42,23 @@ func TestAClientWithOneSocketLeavesAnOperatorThatIsCutOff(t *testing.T) {
 		t.Errorf("with %d sockets, got %v", r.most, v.Err)
 	}
 }
+
+func TestOperatorsThatHungEarlierAreTriedOnceTheOthersAreCutOff(t *testing.T) {
+	r := newRig(t, 5, 5*time.Second)
+	r.handshake, r.frozen = 4*time.Millisecond, 0b10011
+	for _, operator := range []int{0, 1, 4} {
+		r.operator(operator).shun(deadTime) // as when its socket is taken
+	}
+	r.send()
+	r.run(time.Second)
+	r.frozen = 0
+	r.reply = func(operator int, body codec.Value) codec.Value {
+		if operator == 2 || operator == 3 {
+			return wire.Problemf(wire.NoMajority, "cut off")
+		}
+		return saveAll(operator, body)
+	}
+	if v := r.send(); v.Err != nil {
+		t.Error(v.Err)
+	}
+}
