@@ -171,7 +171,8 @@ func (m *Machine) claimAnswered(claim format.Claim, a *pool.Attempt, answer pool
 // outbid answers a rival's claim with a higher one, unless the rival is the newer writer.
 func (m *Machine) outbid(rival format.Claim) {
 	c := &m.claim
-	beganLater := rival.Counter > m.counterAt(c.began) && rival.Counter <= m.counterAt(m.Now)
+	// Once this writer has outbid a clock that ran ahead, a counter up to its own is no sign of a later start.
+	beganLater := rival.Counter > c.Counter && rival.Counter <= m.counterAt(m.Now)
 	switch {
 	case c.granted || beganLater:
 		m.Stop(ErrFenced)

@@ -50,6 +50,13 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// In this seed a dead writer's counter is just ahead of the time, which passes it while two standbys claim.
+func TestStandbysDoNotGiveWayToACounterThatTheyHaveOutbid(t *testing.T) {
+	if err := swarm.Run(52932, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := uint64(1); seed <= 12; seed++ {
 		first, second := sha256.New(), sha256.New()
