@@ -54,6 +54,12 @@ func TestFateFollowsAPaymentThroughDesksAndBack(t *testing.T) {
 	n.passOn(1, "a part")
 	whole := n.whereIs(n.wallet, "parts")
 	equal(t, "the whole and its parts", [3]string{whole.Fate, whole.Parts[0].Fate, whole.Parts[1].Fate}, [3]string{"waiting", "waiting", "arrived"})
+
+	n.passOn(0, "the other part")
+	text := n.client("fate", "--key", n.wallet, "--id", "parts", "--json=false").exits(0).stdout
+	headline, parts, _ := strings.Cut(text, "\n")
+	equal(t, "the whole has arrived", strings.HasPrefix(headline, "arrived"), true)
+	equal(t, "desks named for the whole and for its parts", [2]int{strings.Count(headline, "desk"), strings.Count(parts, "desk")}, [2]int{0, 2})
 }
 
 // passOn has a desk consume the one note that comes for it.

@@ -77,7 +77,7 @@ func (l printedLeg) String() string {
 		return text + fmt.Sprintf("\t%q", l.Reason)
 	case l.Fate == client.Waiting && l.Via != (client.Address{}):
 		return text + fmt.Sprintf("\tat desk %v", l.Via)
-	case l.Fate == client.Arrived:
+	case l.Fate == client.Arrived && l.Via != (client.Address{}): // a payment in several parts has no one desk
 		return text + fmt.Sprintf("\tdesk %v passed it on to the recipient's mailbox", l.Via)
 	}
 	return text
