@@ -80,7 +80,7 @@ func (w *Writer) desksAreOpen(d *draft, p Payment) bool {
 		return false
 	}
 	d.followHeirs(p.Asset, w.departures.heirs)
-	if !w.knowsPayee(d, p) {
+	if !w.knowsDebtors(d, p) || !w.knowsPayee(d, p) {
 		return false
 	}
 	open := true
@@ -88,6 +88,31 @@ func (w *Writer) desksAreOpen(d *draft, p Payment) bool {
 		open = w.heardOf(part.Via) && open
 	}
 	return open
+}
+
+// knowsDebtors has a wallet find out whose desks owe it money, if that can change its choice. Its records are not enough:
+// release b39d9fb kept none, and 07626a5 could record a guess for an heir.
+func (w *Writer) knowsDebtors(d *draft, p Payment) bool {
+	if d.account != nil || d.opaque || p.Amount == 0 {
+		return true
+	}
+	backing := d.backing(p.Asset)
+	var unconfirmed []Address
+	for _, share := range backing {
+		if account, told := w.departures.accounts[share.Desk]; told {
+			d.correctAccount(share.Desk, account)
+		} else {
+			unconfirmed = append(unconfirmed, share.Desk)
+		}
+	}
+	if !d.mayBeMixed(backing) {
+		return true
+	}
+	known := true
+	for _, desk := range unconfirmed {
+		known = w.heardOf(desk) && known
+	}
+	return known
 }
 
 // knowsPayee has a wallet with several treasuries' money find out whether the payee is a desk, and whose.
@@ -144,8 +169,10 @@ func (d *draft) followHeirs(asset string, heirs map[Address]*Address) {
 		share := backing[i]
 		d.setBacking(asset, slices.Delete(backing, i, i+1))
 		if heir := heirs[share.Desk]; heir != nil {
-			account, _ := d.accountOf(share.Desk)
-			d.addBacking(&Incoming{From: *heir, Asset: asset, Stamp: &Stamp{Account: account}}, share.Amount)
+			if account, recorded := d.accountOf(share.Desk); recorded {
+				d.meet(*heir, account)
+			}
+			d.addShare(*heir, asset, share.Amount)
 		}
 	}
 }

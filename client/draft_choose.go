@@ -31,7 +31,20 @@ func (d *draft) meet(desk Address, account Hash) {
 	}
 }
 
-// accountOf returns a desk's account. One with no record counts as the first trusted one's, until its next note says whose it is.
+// correctAccount records a desk's account as the operators tell it, whatever was on record.
+func (d *draft) correctAccount(desk Address, account Hash) {
+	if known, recorded := d.accountOf(desk); !recorded || known != account {
+		d.set(ledger.AccountKey(desk), account[:])
+	}
+}
+
+// mayBeMixed reports whether the records leave it possible that these shares are several treasuries'.
+func (d *draft) mayBeMixed(backing ledger.Backing) bool {
+	unrecorded := func(s ledger.Share) bool { return d.get(ledger.AccountKey(s.Desk)) == nil }
+	return len(backing) > 1 && (slices.ContainsFunc(backing, unrecorded) || len(d.holdings(backing)) > 1)
+}
+
+// accountOf returns a desk's account. One with no record counts as the first trusted one's, until a note or the operators say whose it is.
 func (d *draft) accountOf(desk Address) (account Hash, recorded bool) {
 	recorded = d.load(ledger.AccountKey(desk), &account)
 	if !recorded && len(d.net.Trusted) > 0 {

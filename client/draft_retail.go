@@ -135,8 +135,11 @@ func (d *draft) setBacking(asset string, backing ledger.Backing) {
 
 // addBacking has a wallet remember that the desk which paid a note owes it more.
 func (d *draft) addBacking(note *Incoming, amount uint64) {
-	desk, asset := note.From, note.Asset
-	d.meet(desk, note.Stamp.Account)
+	d.meet(note.From, note.Stamp.Account)
+	d.addShare(note.From, note.Asset, amount)
+}
+
+func (d *draft) addShare(desk Address, asset string, amount uint64) {
 	backing := d.backing(asset)
 	i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Desk == desk })
 	if i >= 0 {

@@ -29,6 +29,17 @@ export class Treasuries {
     if (this.#recorded(desk) === "") this.edits.set(records.account(desk), account);
   }
 
+  /** Records a desk's account as the operators tell it, whatever was on record. */
+  correct(desk: Uint8Array, account: Uint8Array): void {
+    if (this.#recorded(desk) !== bytesToHex(account)) this.edits.set(records.account(desk), account);
+  }
+
+  /** Reports whether the records leave it possible that these shares are several treasuries'. */
+  mayBeMixed(backing: Backing): boolean {
+    const accounts = new Set(backing.map(({ desk }) => this.#recorded(desk)));
+    return backing.length > 1 && (accounts.has("") || accounts.size > 1);
+  }
+
   /** Reports whether the choice of money depends on whose desk a payee is, and that is not on record. */
   needAccountOf(payee: Uint8Array, backing: Backing): boolean {
     return this.#recorded(payee) === "" && new Set(backing.map(({ desk }) => this.#accountOf(desk))).size > 1;
@@ -68,7 +79,7 @@ export class Treasuries {
     return bytesToHex(this.edits.get(records.account(desk)));
   }
 
-  /** A desk with no record counts as the first trusted treasury's, until its next note says whose it is. */
+  /** A desk with no record counts as the first trusted treasury's, until a note or the operators say whose it is. */
   #accountOf(desk: Uint8Array): string {
     return this.#recorded(desk) || (this.trusted[0] ?? "");
   }

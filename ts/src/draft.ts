@@ -230,6 +230,17 @@ export class Draft {
     this.#setBacking(asset, backing);
   }
 
+  /**
+   * Finds out whose desks owe the wallet money, if that can change its choice. Its records are not enough:
+   * release b39d9fb kept none, and 07626a5 could record a guess for an heir.
+   */
+  async meetDebtors(asset: string, find: (desk: Uint8Array) => Promise<Uint8Array | undefined>): Promise<void> {
+    const backing = this.#backing(asset);
+    if (!this.#treasuries.mayBeMixed(backing)) return;
+    const answers = await Promise.all(backing.map(async ({ desk }) => ({ desk, account: await find(desk) })));
+    for (const { desk, account } of answers) if (account) this.#treasuries.correct(desk, account);
+  }
+
   /** With several treasuries' money, finds out whether the payee is a desk, and whose. */
   async meetPayee({ to, asset }: Omit<Outgoing, "route">, find: (payee: Uint8Array) => Promise<Uint8Array | undefined>): Promise<void> {
     if (!this.#treasuries.needAccountOf(to, this.#backing(asset))) return;

@@ -95,6 +95,7 @@ export class Writer {
         doubt &&= presumed !== undefined;
         if (earlier.seen !== undefined) await this.#checkNonePaid(earlier.seen, head);
         const draft = await this.#draft(head);
+        await draft.meetDebtors(order.asset, (desk) => askAccount(this.pool, desk));
         await draft.meetPayee(order, (payee) => askAccount(this.pool, payee));
         await draft.followHeirs(order, departureFinder(this.pool));
         draft.pay(order, payoutOf(this.pool.login.network, id, order));

@@ -7,7 +7,7 @@ import { zeroHash, type Note } from "../src/format.js";
 import { formatAddress, fromText, Network, type Incoming, type Key } from "../src/index.js";
 import { emptyHead, maxOpenAssets, openChange, replay } from "../src/ledger.js";
 import type { Waiting } from "../src/mailbox.js";
-import { applyChange, emptyRegister, type Policy } from "../src/register.js";
+import { applyChange, emptyRegister, records, type Policy } from "../src/register.js";
 import { noRoute, type Route } from "../src/route.js";
 import { opener, type Content } from "../src/seal.js";
 import { alice, bob, description, keyOf } from "./world.js";
@@ -243,3 +243,16 @@ test("a desk is paid with its own treasury's money at the first try", async () =
   await ledger.pay(bob, 50n);
   assert.equal((await ledger.opened(otherDesk)).amount, 50n);
 });
+
+// Release b39d9fb recorded no desk's account, and 07626a5 could record the first trusted one in its place.
+for (const [name, record] of Object.entries({ "no record": undefined, "a wrong record": treasury })) {
+  test(`a wallet with ${name} of a desk's account spends all its money of the second treasury`, async () => {
+    const ledger = new Ledger();
+    await ledger.consume([noteFrom(desk, 100n, secondTreasury), noteFrom(otherDesk, 101n, secondTreasury)]);
+    if (record) ledger.register.records.set(records.account(desk.address), record);
+    else ledger.register.records.delete(records.account(desk.address));
+    await ledger.write((draft) => draft.meetDebtors("USD", () => Promise.resolve(secondTreasury)));
+    await ledger.pay(otherDesk, 201n);
+    assert.deepEqual([(await ledger.opened(otherDesk, 0)).amount, (await ledger.opened(desk, 1)).amount], [101n, 100n]);
+  });
+}
