@@ -17,7 +17,7 @@ Each has a test in `client/heirs_test.go` that failed before the fix.
 | An heir that had handed over its keys could not open a bounce. | It could never leave. | It leaves that to its own heir. |
 | A refused payment was sent on to whichever heir its payer named, and could bounce off that. | A stranger who named a leaving colleague minted any amount. | A return that was sent on is never kept. |
 
-The random economies missed all six, since they have one treasury and no altered desk. Anyone can found an account, so a desk's public words deserve no more trust than a wallet's.
+A second reading then found [two more](leaving.md) that this one had missed. The random economies missed them all, since they have one treasury and no altered desk. Anyone can found an account, so a desk's public words deserve no more trust than a wallet's.
 
 As a test of the archives, the client's tests were run with an archive after every 4 KiB, tiny pages, and a gap that stays open for 2 s. They passed, over 146 takeovers from an archive.
 That run left out the tests of a takeover's speed, and the one of a long chain, which those sizes make too slow.
