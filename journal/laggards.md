@@ -82,3 +82,18 @@ So the rate falls from 10,600 to about 7,500, and the worst 5 s saved 6,100. Tha
 | Always an eighth of the credit for pages | It saved 83 there. But on paper a far laggard would then fetch 300 KB/s from an idle network. |
 
 Not measured alone: the bound of 450 ms on a grant's span, and gossip that is rarer under load. An overdraft of two credits, and not four, gained a second on seed 8800 only.
+
+## What 100,000 seeds found
+
+The check of recovery is new, and so is the one for a false "no majority". At `9247ad0`, 7 of the first 2,000 load seeds failed one of them. None lost or doubled a note.
+Their machines take 100 or 200 notes a second, so constants that are milliseconds on a real node are seconds there.
+
+| seeds | cause | done |
+| --- | --- | --- |
+| 4080, 80560 | The 96 KiB that every grant has was itself seconds of work, from each of nine senders. Notes then outlasted their patience, and were sent again. | That part now shrinks once a peer is over 450 ms late. 4080 recovers in 7.0 s, and did in 6.3 and 6.5 with 700 and 300 ms. |
+| 34760, 61040 | A desk's large page goes between two siblings on a slow link, and receipts wait behind it for 1 to 4 s. | Left. That link would need two queues. |
+| 72160 | A node that was paused through the burst is still catching up, and serves slowly. | Left |
+| 60040, 63720 | One or three desks make nine tenths of the notes, and work off their queues at about four fifths of what the machine can do. | Left. Only read from their reports, and not traced. |
+
+Seed 52932 had a fault of another kind. A dead writer's counter was a few milliseconds ahead of the time, which passed it while two standbys claimed.
+Both took it for a newer writer's, and stopped. A writer now gives way only to a counter above its own.
