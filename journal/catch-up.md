@@ -187,3 +187,4 @@ It still waits where it cannot tell. These waits stop a shard only if the others
 | `892373e` | A move went on after its source had lost its disk. Each ticket froze the source's catch-up, for ever. | A move that has frozen nothing ends when its source is not current. |
 | seed 30545 | Placement could also gossip the claim of a start whose first round is not durable. If the node dies in that round, its next claim may lose to that one, and a whole disk becomes bad. | The planner announces only durable epochs. |
 | `727f094` | A peer's late report of an old disk undid a catch-up that had finished. | That catch-up stands. |
+| seed 20743 | New pins made every move wait for the earlier operators, also one that came from adding or retiring a node. They had no reason to make it, so it waited 10 s for each: a minute in the last of seven. The shard voted on its old node meanwhile. | Only a shard whose home the pins changed waits for its turn. |

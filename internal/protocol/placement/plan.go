@@ -48,9 +48,9 @@ type Planner struct {
 	nodes     []uint32                 // that should hold shards
 	since     time.Duration            // when those last changed
 	wanted    []uint32
-	pinned    uint64        // the version of the pins in that
-	turnsEnd  time.Duration // when this operator has waited for every earlier one to follow those
-	waiting   bool          // at the last Step, a move did wait for them
+	pinned    uint64                         // the version of the pins in that
+	turnsEnd  map[format.Shard]time.Duration // when this operator has waited for every earlier one to follow the pins that moved it
+	waiting   bool                           // at the last Step, a move did wait for them
 	moving    map[format.Shard]*move
 	outranked map[format.Shard]time.Duration
 	voted     map[format.Shard]bool // in this process
@@ -156,7 +156,7 @@ func (p *Planner) holds(id format.Shard) bool {
 func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 	if p.silent == nil {
 		p.silent, p.moving, p.outranked = map[uint32]time.Duration{}, map[format.Shard]*move{}, map[format.Shard]time.Duration{}
-		p.voted = map[format.Shard]bool{}
+		p.voted, p.turnsEnd = map[format.Shard]bool{}, map[format.Shard]time.Duration{}
 	}
 	nodes, silent := map[uint32]bool{}, map[uint32]time.Duration{}
 	for node, m := range members {
@@ -182,22 +182,29 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member) {
 	if len(sorted) == 0 { // all retire, so none can
 		sorted = slices.Sorted(maps.Keys(members))
 	}
+	var turnsEnd time.Duration // a change of nodes is this operator's own affair, so what it moves waits for nobody
 	switch {
 	case !slices.Equal(sorted, p.nodes):
 		p.nodes, p.since = sorted, now
 	case p.pinned != p.Pins.Version:
-		p.turnsEnd = now + time.Duration(p.Operator)*turn
+		turnsEnd = now + time.Duration(p.Operator)*turn
 	default:
 		return
 	}
-	p.pinned, p.wanted = p.Pins.Version, p.Pins.Homes(len(p.Table), sorted)
+	wanted := p.Pins.Homes(len(p.Table), sorted)
+	for id, before := range p.wanted {
+		if wanted[id] != before {
+			p.turnsEnd[format.Shard(id)] = turnsEnd
+		}
+	}
+	p.pinned, p.wanted = p.Pins.Version, wanted
 }
 
 // hasTurn reports whether the earlier operators have moved a shard off its node. They get the same pins at
 // the same moment, and a shard that is handed over by one operator at a time never lacks a majority.
 // It waits one turn for each that has not, since an operator with other nodes may never move that shard.
 func (p *Planner) hasTurn(now time.Duration, id format.Shard, replicas Replicas) bool {
-	source, turnAt := p.Table[id].Node, p.turnsEnd
+	source, turnAt := p.Table[id].Node, p.turnsEnd[id]
 	if !slices.Contains(p.nodes, source) {
 		return true // it retires, which is this operator's own affair
 	}

@@ -85,3 +85,43 @@ func TestAnOutrankedNodeSparesASiblingThatVotes(t *testing.T) {
 		})
 	}
 }
+
+// Operators take turns to follow pins. The others have no reason to move a shard that this one's new node is due.
+func TestANewNodeWaitsForNoTurnBecauseOfPins(t *testing.T) {
+	for name, pinsFirst := range map[string]bool{"the pins come first": true, "the node comes first": false} {
+		t.Run(name, func(t *testing.T) {
+			s, n, spare := pairs(t)
+			for operator := range n {
+				move(n[operator], spare[operator])
+				s.untilVoting(spare[operator])
+			}
+			added, holder := n[4], spare[4]
+			holder.Place(0, catchup.Order{})
+			table := placement.Table{{Epoch: holder.Replica(0).Mine(), Node: 1, Current: true}}
+			planner := placement.Planner{Operator: 4, Grace: placement.DefaultGrace, Table: table}
+			members := map[uint32]placement.Member{0: {Retiring: true}, 1: {}}
+			plan := func(span time.Duration) {
+				for end := s.Now + span; s.Now < end; s.Run(200 * time.Millisecond) {
+					added.Steer(func(core *protocol.Core) {
+						for operator := range uint8(len(n)) {
+							core.SetHomes(operator, []uint32{1})
+						}
+						planner.Step(s.Now, members, core)
+					})
+				}
+			}
+			first := func() { planner.Pins = planner.Pins.Next([]uint32{1}, []uint32{1}) }
+			second := func() { members[0] = placement.Member{} }
+			if !pinsFirst {
+				first, second = second, first
+			}
+			plan(time.Second)
+			first()
+			plan(time.Second)
+			s.want(votes(holder), "nothing moves before the nodes have settled")
+			second()
+			plan(5 * time.Second)
+			s.want(votes(added), "the new node has its shard in less than one turn")
+		})
+	}
+}
