@@ -188,3 +188,9 @@ It still waits where it cannot tell. These waits stop a shard only if the others
 | seed 30545 | Placement could also gossip the claim of a start whose first round is not durable. If the node dies in that round, its next claim may lose to that one, and a whole disk becomes bad. | The planner announces only durable epochs. |
 | `727f094` | A peer's late report of an old disk undid a catch-up that had finished. | That catch-up stands. |
 | seed 20743 | New pins made every move wait for the earlier operators, also one that came from adding or retiring a node. They had no reason to make it, so it waited 10 s for each: a minute in the last of seven. The shard voted on its old node meanwhile. | Only a shard whose home the pins changed waits for its turn. |
+
+## A lane that waited on one peer
+
+In the independent check at `6c9fde4`, a new node lacked 2,418 runs of one shard for 70 s with all five up, until operator 0 restarted. Each lane picks one prompt peer
+by its name, and asked that one for ever. Why that peer did not answer is not known: its logs show only that shards were being moved by load.
+A scene with a peer that lives and sends no pages stands still in the same way. A lane now goes to the next peer after four questions, unless the first is sending other pages.

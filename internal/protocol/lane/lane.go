@@ -5,6 +5,7 @@ package lane
 
 import (
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -39,6 +40,7 @@ type Lanes struct {
 	unsigned   []*confirmation
 	repaired   bool // in this round, so some of those may be held now
 	pulls      host.Window
+	pagedAt    []time.Duration // by operator, when it last sent a page
 	earlyBytes int
 	places     places
 	surveys    host.Polls[[]format.Position]
@@ -70,6 +72,8 @@ type lane struct {
 	due    bool       // a timer will check on wanted
 	scarce bool       // another peer lacked it, so only that one is asked
 	early  []earlyRun // past a gap, in order
+
+	unanswered uint64 // questions since its last page
 }
 
 // New opens the lanes, and starts comparing them with the peers'.
@@ -77,6 +81,7 @@ func New(h *host.Host, boxes *mailbox.Boxes) *Lanes {
 	l := &Lanes{
 		h: h, boxes: boxes, shards: make([]*shardLanes, h.Net.Shards), batches: map[uint64]*batch{},
 		receiving: map[host.Caller]receiver{},
+		pagedAt:   make([]time.Duration, h.Operators()),
 		pulls:     host.Window{Host: h, Size: maxPulls},
 	}
 	h.OnErase = append(h.OnErase, func(s *host.Replica) { l.shards[s.ID] = nil })

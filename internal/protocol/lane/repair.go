@@ -19,6 +19,12 @@ const (
 // asks for a series. Any other question gets a single page, so that a slow queue is not filled with copies.
 const seriesPages = 8
 
+// A lane is asked so often of a peer that has not sent any page lately, and then of the next.
+const (
+	questionsToOnePeer = 4
+	pagesWithin        = 500 * time.Millisecond
+)
+
 // maxPulls is how many lanes are asked for at once. Their pages are paced by credit.
 const maxPulls = 1024
 
@@ -93,6 +99,9 @@ func (l *Lanes) pullPages(ln *lane, pages int) {
 		if !l.h.Reach(source) {
 			return false
 		}
+		if l.h.Now-l.pagedAt[source.Operator] >= pagesWithin { // otherwise the question may only be in a long queue
+			ln.unanswered++
+		}
 		l.h.SendShard(ln.shard.Replica, source, &wire.AskRuns{After: ln.end(), Through: ln.gapEnd(), Further: uint8(pages - 1)})
 		return true
 	})
@@ -100,13 +109,15 @@ func (l *Lanes) pullPages(ln *lane, pages int) {
 
 // sourceOf returns whom to ask for a lane. A node that lacks many shares them among its prompt peers, or the
 // busiest writers would also do all the reading for it. A repeated question goes to the same peer, which drops it if the first still waits.
+// But a peer may live and never answer, so after several the next has its turn.
 func (l *Lanes) sourceOf(ln *lane) wire.NodeID {
 	s := ln.shard.Replica
-	if ln.scarce || s.Current() && !l.h.Lagging() || !l.h.Others(ln.source.Operator) {
+	passedOver := ln.unanswered / questionsToOnePeer
+	if passedOver == 0 && ln.scarce || s.Current() && !l.h.Lagging() || !l.h.Others(ln.source.Operator) {
 		return ln.source
 	}
 	if prompt := l.h.Prompt(s); len(prompt) > 0 {
-		return prompt[(uint64(s.ID)+uint64(ln.name.Operator)+uint64(ln.name.Epoch))%uint64(len(prompt))]
+		return prompt[(uint64(s.ID)+uint64(ln.name.Operator)+uint64(ln.name.Epoch)+passedOver)%uint64(len(prompt))]
 	}
 	return ln.source
 }
@@ -155,6 +166,7 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 // OnRuns merges a page of a lane.
 func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 	ln := l.of(from.Shard).lane(m.After.Lane)
+	ln.unanswered, l.pagedAt[from.Operator] = 0, l.h.Now
 	grows := m.After.Seq <= ln.length && m.Through > ln.length
 	if !grows && m.After.Seq < ln.length && !from.Shard.Current() {
 		return // a second copy: to free the slot would have every later page asked for twice

@@ -3,8 +3,10 @@ package traps
 import (
 	"testing"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
 )
 
 // forget wipes the second operator, and lets it catch up from the last three, which lack what it vouched for.
@@ -110,4 +112,28 @@ func TestCatchUpSurvivesCrashesAndCostsWhatWasMissed(t *testing.T) {
 	n[2].Start()
 	s.untilVoting(n[2])
 	s.want(s.Counts["AskChain"]-asked < len(n), "only the missed chain is fetched")
+}
+
+// Traffic in another shard keeps the peer among the prompt ones, of which each lane picks one.
+func TestACatchUpGetsPastAPeerThatLivesButSendsNoPages(t *testing.T) {
+	s := stage{scene.New(t, sim.Config{Shards: 2}), t}
+	n, mailboxes := s.N, map[format.Shard]format.Address{}
+	for len(mailboxes) < 2 {
+		address := s.NewKey().Address()
+		mailboxes[s.Net.ShardOf(address)] = address
+	}
+	for _, writer := range n {
+		s.saved(s.Offer(writer, s.NewNote(mailboxes[0], 0)))
+	}
+	s.Converge()
+	s.Hold(sim.Is[*wire.AskRuns], sim.To(n[0]))
+	n[2].Wipe()
+	n[2].Start()
+	s.Until("the empty shard is current", func() bool { return n[2].Replica(1).Current() })
+	for end := s.Now + ages; s.Now < end; s.Run(moment) {
+		for _, writer := range []*sim.Node{n[0], n[1], n[3], n[4]} {
+			s.saved(s.Offer(writer, s.NewNote(mailboxes[1], 0)))
+		}
+	}
+	s.want(votes(n[2]), "it has fetched its lanes from the others")
 }
