@@ -172,7 +172,10 @@ func (r *run) drive(ctx context.Context) error {
 	r.options.Log("Draining the mailboxes and reading the chains")
 	if err := r.drain(ctx); err != nil {
 		r.trouble.fail(err)
-	} else if err := r.audit(ctx); err != nil {
+		return nil
+	}
+	r.options.Log("Auditing the treasury")
+	if err := r.audit(ctx); err != nil {
 		r.trouble.fail(err)
 	}
 	return nil

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -12,6 +14,9 @@ import (
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/pause"
 )
+
+// tellEvery is how often a long step of the drain says how far it is.
+const tellEvery = 10 * time.Second
 
 // An owner is a partition that the drain empties: a desk, or a wallet that collects.
 type owner struct {
@@ -60,7 +65,7 @@ func (r *run) drain(ctx context.Context) error {
 	desks, all := r.owners(ctx)
 	undrained := r.emptyAll(ctx, desks, all)
 	r.recordRefusals()
-	return errors.Join(undrained, each(ctx, len(all), func(ctx context.Context, i int) error {
+	return errors.Join(undrained, r.eachOwner(ctx, "chains read", len(all), func(ctx context.Context, i int) error {
 		o := all[i]
 		if err := r.readChain(ctx, i, o); err != nil {
 			return err
@@ -108,11 +113,27 @@ func (r *run) awaitOutputs(ctx context.Context, all []*owner, owed map[history.P
 
 // empty has the owners consume what waits for them now, and reads their chains.
 func (r *run) empty(ctx context.Context, owners []*owner) error {
-	return each(ctx, len(owners), func(ctx context.Context, i int) error {
+	return r.eachOwner(ctx, "mailboxes emptied", len(owners), func(ctx context.Context, i int) error {
 		if err := insist(ctx, owners[i].receive); err != nil {
 			return fmt.Errorf("drain the mailbox of %v: %w", owners[i].party, err)
 		}
 		return r.readChain(ctx, i, owners[i])
+	})
+}
+
+// eachOwner is each for a step of the drain. It logs its progress, since many wallets take minutes and would look like a hang.
+func (r *run) eachOwner(ctx context.Context, what string, count int, job func(context.Context, int) error) error {
+	var done atomic.Int64
+	defer inBackground(ctx, func(ctx context.Context) {
+		for pause.For(ctx, tellEvery) {
+			r.options.Log("%d of %d %s", done.Load(), count, what)
+		}
+	})()
+	// A wallet's session mostly waits for round trips, so a larger machine has room for more of them.
+	limit := min(max(256*runtime.GOMAXPROCS(0), atOnce), 4*atOnce)
+	return eachUpTo(ctx, limit, count, func(ctx context.Context, i int) error {
+		defer done.Add(1)
+		return job(ctx, i)
 	})
 }
 

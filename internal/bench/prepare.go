@@ -22,13 +22,18 @@ import (
 const (
 	funds        = math.MaxUint64 / 2 // more than a desk can pay in any run
 	backlogBatch = 256                // notes in one request
-	atOnce       = 1024               // jobs of the preparation or the drain
+	atOnce       = 1024               // jobs of the preparation, and the fewest of the drain
 )
 
 // each runs job for 0 to count-1, many at once, and returns the first error.
 func each(ctx context.Context, count int, job func(context.Context, int) error) error {
+	return eachUpTo(ctx, atOnce, count, job)
+}
+
+// eachUpTo is each with at most limit jobs at once.
+func eachUpTo(ctx context.Context, limit, count int, job func(context.Context, int) error) error {
 	group, inner := errgroup.WithContext(ctx)
-	group.SetLimit(atOnce)
+	group.SetLimit(limit)
 	for i := 0; i < count && inner.Err() == nil; i++ {
 		group.Go(func() error { return job(inner, i) })
 	}
