@@ -90,10 +90,11 @@ Their machines take 100 or 200 notes a second, so constants that are millisecond
 
 | seeds | cause | done |
 | --- | --- | --- |
-| 4080, 80560 | The 96 KiB that every grant has was itself seconds of work, from each of nine senders. Notes then outlasted their patience, and were sent again. | That part now shrinks once a peer is over 450 ms late. 4080 recovers in 7.0 s, and did in 6.3 and 6.5 with 700 and 300 ms. |
+| 4080, 80560 | The 96 KiB that every grant has was itself seconds of work, from each of nine senders. Notes then outlasted their patience, and were sent again. | That part now shrinks once a peer is over a second late, and 4080 recovers in 6.8 s. From 450 ms it took 7.0 s, but disks with slow fsyncs then saved too little. |
 | 34760, 61040 | A desk's large page goes between two siblings on a slow link, and receipts wait behind it for 1 to 4 s. | Left. That link would need two queues. |
 | 72160 | A node that was paused through the burst is still catching up, and serves slowly. | Left |
 | 60040, 63720 | One or three desks make nine tenths of the notes, and work off their queues at about four fifths of what the machine can do. | Left. Only read from their reports, and not traced. |
 
 Seed 52932 had a fault of another kind. A dead writer's counter was a few milliseconds ahead of the time, which passed it while two standbys claimed.
-Both took it for a newer writer's, and stopped. A writer now gives way only to a counter above its own.
+Both took it for a newer writer's, and stopped. Giving way only to a counter above the writer's own mended that seed, and seed 3282 then failed in the same way.
+So the counter must now be 20 ms above, which is longer than a calm claim takes. A slower claim can still meet a dead writer's counter so, and must be started again.
