@@ -168,11 +168,14 @@ func (m *Machine) claimAnswered(claim format.Claim, a *pool.Attempt, answer pool
 	}
 }
 
+// sameMoment is how far a counter may be above a writer's own, in microseconds, and not show a later start.
+// Clocks agree no better, and it may be a dead writer's, whose clock ran ahead.
+const sameMoment = 20_000
+
 // outbid answers a rival's claim with a higher one, unless the rival is the newer writer.
 func (m *Machine) outbid(rival format.Claim) {
 	c := &m.claim
-	// Once this writer has outbid a clock that ran ahead, a counter up to its own is no sign of a later start.
-	beganLater := rival.Counter > c.Counter && rival.Counter <= m.counterAt(m.Now)
+	beganLater := rival.Counter > c.Counter+sameMoment && rival.Counter <= m.counterAt(m.Now)
 	switch {
 	case c.granted || beganLater:
 		m.Stop(ErrFenced)
