@@ -104,7 +104,7 @@ func TestANodeWithNobodyToCompareWithIsReady(t *testing.T) {
 }
 
 func TestADeepLaneComesManyPagesARoundTrip(t *testing.T) {
-	const runs, roundTrip = 3000, 100 * time.Millisecond
+	const runs, roundTrip = 5400, 100 * time.Millisecond
 	s, n := fiveWith(t, sim.Config{Trace: io.Discard})
 	s.Trace = nil
 	to := s.Writer().Address
