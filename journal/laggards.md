@@ -90,7 +90,7 @@ Their machines take 100 or 200 notes a second, so constants that are millisecond
 
 | seeds | cause | done |
 | --- | --- | --- |
-| 4080, 80560 | The 96 KiB that every grant has was itself seconds of work, from each of nine senders. Notes then outlasted their patience, and were sent again. | That part now shrinks once a peer is over a second late, and 4080 recovers in 6.8 s. From 450 ms it took 7.0 s, but disks with slow fsyncs then saved too little. |
+| 4080, 80560 | The 96 KiB that every grant has was itself seconds of work, from each of nine senders. Notes then outlasted their patience, and were sent again. | That part now shrinks once a peer is over 1.5 s late, and 4080 recovers in 7.3 s. From 450 ms, disks with slow fsyncs saved too little. The scene `ailing-majority` needs 64 a second, and is at the edge: 64 with no shrinking, and 60, 69 and 64 from 1, 1.5 and 2 s. |
 | 34760, 61040 | A desk's large page goes between two siblings on a slow link, and receipts wait behind it for 1 to 4 s. | Left. That link would need two queues. |
 | 72160 | A node that was paused through the burst is still catching up, and serves slowly. | Left |
 | 60040, 63720 | One or three desks make nine tenths of the notes, and work off their queues at about four fifths of what the machine can do. | Left. Only read from their reports, and not traced. |

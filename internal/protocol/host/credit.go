@@ -64,10 +64,10 @@ func part(amount int, some, whole time.Duration) int {
 // credit is how much the peer may owe. Its grant is for its own queue, and a long way holds more besides: twice
 // what is on the way, so that bursts have room there too. That part is bounded, since a standing queue can pass for distance.
 // leastCredit is added, and is no mere floor, so that senders who share a queue drift toward equal shares.
-// It shrinks for a peer that is over a second late, since on a very slow machine it is seconds of work by itself.
+// It shrinks once the peer is so late that notes will soon be in doubt, since on a very slow machine it is seconds of work by itself.
 func (h *Host) credit(p *peer) int {
 	credit := float64(p.granted) * float64(creditSpan+2*min(p.base, creditSpan)) / float64(creditSpan)
-	least := part(leastCredit, silentAfter, p.lateness(h.Now))
+	least := part(leastCredit, wire.DoubtAfter/2, p.lateness(h.Now))
 	return min(least+int(credit), h.Fit(mostCredit))
 }
 
