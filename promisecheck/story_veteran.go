@@ -58,7 +58,8 @@ func (r *run) serveAsVeteran(ctx, load context.Context, rate float64) error {
 		v.repeatSome(w)
 	}
 	v.do("settle the veteran's payments", func() error {
-		if v.repeatSome(w); len(v.doubt) > 0 {
+		v.repeatSome(w)
+		if len(v.doubt) > 0 {
 			return fmt.Errorf("%d are in doubt", len(v.doubt))
 		}
 		state, err := v.client.Balance(ctx, key)
