@@ -43,6 +43,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [resources](resources.md): Bounding what a client can make a node keep
 - [placement](placement.md): Which of an operator's nodes holds a shard
 - [placement-by-load](placement-by-load.md): Moving shards by their load
+- [separate-machines](separate-machines.md): Long runs, lost operators and slow disks on separate machines, and a catch-up that never ended
 - [scale](scale.md): What many nodes cost
 
 ## Overload

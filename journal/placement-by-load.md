@@ -148,15 +148,60 @@ What is left of a crowded node's cost is flat. For 1,000 notes and 500 polls a s
 **Several load processes made too few collections.** A wallet collected only if its payer's process also owned it, so n processes made one collection in n. That is mended (`2cb3383`).
 All figures from separate machines before that commit had the lighter load.
 
+## What it holds at `9247ad0`
+
+Machines of 8 cores, with 6 to 16 more for the load. A trial showed none starved, so none was replaced, but some lost up to 2.5 cores to their hosts later.
+Notes were opaque, polls and reconnects were in proportion, and each rate ran for 12 s after the one before. So the load is heavier than in the table above.
+Every note was acknowledged, and the checker found no violation. [separate-machines.md](separate-machines.md) has this commit's other runs.
+
+| nodes an operator | thousand notes/s: p99 | held by every load process | by the median one |
+| --- | --- | --- | --- |
+| 1 | 40: 155, 74. 60: 44, 40. 80: 107, 88. 100: 281, 166. | 60,000 | 80,000 |
+| 2 | 90: 151, 124. 120: 76, 71. 145: 119, 109. | 120,000 (2.0 times) | 120,000 (1.5) |
+| 4 | 130: 49, 43. 170: 111, 48. 210: 63, 55. 255: 106, 77. 310: 437, 298. | 210,000 (1.75) | 255,000 (2.1) |
+| 8 | 280: 175, 119. 340: 543, 82. 400: 3,798, 164. | **none** | 340,000 (**1.3**) |
+
+The first rate of each row ran on a new network, with its first moves. The steps are a fifth to a third apart, so the ratios are rough. The third doubling and 400,000 are **missed**. Sixteen nodes were not run.
+The root lag p99 was at most 0.8 s at every rate, so the longer fold cured that.
+
+**The moving hot desk,** on four nodes for 30 s, is **missed**. At 170,000 notes/s on a new network its p99 was 557, 171, with a stall of 2.8 s.
+At 205,000 on the same nodes afterwards it was 156, 90. So only the median process held 80% of its rate, and only once the moves had become rare.
+
+**1,000 nodes,** `churn.json` whole and sealed, on 32 machines, with a new network each time and the usual scheduling. It **met its targets in two runs of three**.
+
+| run | ack p50 | ack p99 | within 1 s | root lag p99 | longest stall |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 35 | **138**, 108 | over 99.99% | 0.43 s | 0.8 s |
+| 2 | 33 | 92, 90 | over 99.99% | 0.41 s | 1.5 s |
+| 3 | 34 | 94, 89 | over 99.99% | 0.38 s | 1.7 s |
+
 ## The limit that now binds
 
-- **The loop of the slowest machine.** At the rate that each size missed, the busiest loop was 64 to 91% busy, while no machine used over 5.2 of its 8 cores. The pins level counted work,
-  and so give a machine of half the speed as much as any. Weighing nodes by their speed would mend that, but operators would no longer place alike.
-- **Forwarding.** With n nodes, all but one in n of the wallets' notes cross a second loop, there and back. That is most likely why the first doubling gains least.
+- **With eight nodes, the busiest desk's own chain.** At 340,000 notes/s, the process that ran it had a p99 of 543 ms, but of 87 for its direct notes, and the others had 73 to 101.
+  That desk has a quarter of the traffic. No loop was over 58% busy, and its machine used 4.9 cores. So the limit is most likely its writer's pipeline, which we did not trace.
+- **With fewer, the loop of the slowest machine.** At the rate that each size missed, the busiest loop was 73 to 88% busy, while no machine used over 5.2 of its 8 cores.
+  The pins level counted work, and so give a machine of half the speed as much as any. A client also cannot see that the sibling to which its note is forwarded is slow.
+- **Moves.** A new network's first moves can double the p99 of those seconds, or worse.
 - **For 1,000 nodes, handshakes and waking.** A wallet's payment wakes five nodes that have nothing else to do, and no tick short of a second would batch it.
+
+We had blamed forwarding for the first doubling. In a profile of two nodes an operator, taking clients' calls, which includes forwarding them, was only 7% of the loop.
+
+## What to buy
+
+For an ack p99 within 100 ms on machines like these, with operators close together and no fault:
+
+| notes a second | for each operator |
+| --- | --- |
+| 40,000 | One node of 2 cores. To ride out two lost operators, give it 8 that no other tenant takes. |
+| 60,000 | One node of 8 cores, of which it uses under 3. |
+| 120,000 | Two such nodes |
+| 210,000 | Four |
+| 340,000 | Eight, and no desk that takes over about 50,000 a second. That split was not run. |
+| 40,000, mostly paid from wallets' own chains | Eight |
 
 ## Left open
 
+- A node that returns over a minute before its siblings claims all their shards at once, and must then hand them back.
 - A balancer that restarts forgets its span, so a load that keeps changing may get a few more moves.
 - A node whose disk was rolled back, and that no peer has yet told so, may be given a shard. It then distrusts that too, and catches up. That is safe, but counts as a lost disk at that later moment.
   Trusting what it inherited would remove a check for the case where the source was restored with it.
