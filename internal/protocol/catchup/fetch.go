@@ -14,6 +14,10 @@ const (
 	longestWait = 8 * time.Second // for a long chain's next page
 	longGap     = 64              // transitions, which is more than one page
 	lanesAtOnce = 10              // of one shard
+
+	// A page keeps a place in its window for so many chains that it waits for. Otherwise a node
+	// that lacks many would take on every shard's page, and spend its loop on looking them over.
+	chainsPerPlace = 8
 )
 
 // sources returns the nodes to share a long fetch between: one that is known to
@@ -86,6 +90,7 @@ func (f *fetch) step() (again bool) {
 	}
 	if f.r.Erased() || f.h.Silent(f.from.NodeID) || f.h.Now >= f.giveUp {
 		reading.page = nil
+		f.windows[f.from.Operator].pages.Done(&reading.slot)
 		return false
 	}
 	for len(f.ahead) > 0 && f.covered(f.ahead[0]) {
@@ -100,6 +105,7 @@ func (f *fetch) step() (again bool) {
 		for _, c := range f.ahead {
 			f.want(c)
 		}
+		f.windows[f.from.Operator].pages.Occupy(&reading.slot, 1+len(f.ahead)/chainsPerPlace)
 	}
 	return true
 }

@@ -129,7 +129,7 @@ type chain struct {
 func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feeds, outputs *output.Outputs) *Chains {
 	cs := &Chains{
 		h: h, boxes: boxes, lanes: lanes, feeds: feeds, outputs: outputs,
-		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, pulls: host.Window{Host: h, Size: 128},
+		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, pulls: host.Window{Host: h, Size: 1024},
 	}
 	cs.resting = newResting(h)
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}

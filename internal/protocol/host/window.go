@@ -17,12 +17,13 @@ type waiting struct {
 
 // A Slot is the place in a Window of one thing that is being fetched.
 type Slot struct {
-	queued, open bool
-	turn         uint64
+	queued bool
+	places int // that it takes while it is open
+	turn   uint64
 }
 
 // Busy reports whether a request is waiting or out.
-func (s *Slot) Busy() bool { return s.queued || s.open }
+func (s *Slot) Busy() bool { return s.queued || s.places > 0 }
 
 const askTimeout = time.Second
 
@@ -38,9 +39,9 @@ func (w *Window) Ask(s *Slot, ask func() bool) {
 
 // Done frees a slot.
 func (w *Window) Done(s *Slot) {
-	if s.open {
-		s.open = false
-		w.open--
+	if s.places > 0 {
+		w.open -= s.places
+		s.places = 0
 		w.fill()
 	}
 }
@@ -54,10 +55,16 @@ func (w *Window) fill() {
 		if !next.ask() {
 			continue
 		}
-		s.open = true
-		w.open++
-		w.Extend(s)
+		w.Occupy(s, 1)
 	}
+}
+
+// Occupy has a slot take some places, even if they are not free, until Done or a timeout.
+// It is for an answer that has turned out to leave that much work.
+func (w *Window) Occupy(s *Slot, places int) {
+	w.open += places - s.places
+	s.places = places
+	w.Extend(s)
 }
 
 // Extend starts an open slot's timeout anew, because more of the answer is to come.
