@@ -95,6 +95,9 @@ Their machines take 100 or 200 notes a second, so constants that are millisecond
 | 72160 | A node that was paused through the burst is still catching up, and serves slowly. | Left |
 | 60040, 63720 | One or three desks make nine tenths of the notes, and work off their queues at about four fifths of what the machine can do. | Left. Only read from their reports, and not traced. |
 
+At `2278987`, **9 of 100,000 seeds fail,** all of them loads, and none for a lost or doubled note. Eight take over 10 s to recover: 13960, 34760, 60040, 61040, 63720,
+65720, 72160 and 82680. Seed 83480 says "no majority" falsely. The four that are not in the table were not traced.
+
 Seed 52932 had a fault of another kind. A dead writer's counter was a few milliseconds ahead of the time, which passed it while two standbys claimed.
 Both took it for a newer writer's, and stopped. Giving way only to a counter above the writer's own mended that seed, and seed 3282 then failed in the same way.
 So the counter must now be 20 ms above, which is longer than a calm claim takes. A slower claim can still meet a dead writer's counter so, and must be started again.

@@ -23,7 +23,7 @@ By reading, the cause is this. A page gives up its slot in the window after a se
 and looks each over four times a second. Only 128 chains are asked for at once, and the questions leave with the rounds. A page is dropped after 3 s, and is asked for again.
 The shorter workloads have too few chains to show it. Those 128 also allow only about 2,000 chains a second at these distances, which most likely explains the wipe.
 
-**A cure was tried, and is not in the product yet.** A page keeps a place in the window for each eight chains that it waits for, and 1,024 chains are asked for at once.
+**The cure is `9e440f1`, and has no test of its own.** A page keeps a place in the window for each eight chains that it waits for, and 1,024 chains are asked for at once.
 The two stuck nodes were stopped for two minutes, and started with it, during the drain. They had all their runs after 40 s, at about 200 rounds a second, and were ready after 100 and 140 s.
 The two changes were not timed apart, no node was restarted without them for comparison, and the workload was not run again.
 
