@@ -1,41 +1,154 @@
 # The independent check
 
-This page has what the manual promises, which of that [the independent check](../promisecheck/README.md) tests, and its earlier runs.
+This page has what the manual promises, which of that [the independent check](../promisecheck/README.md) tests, what it found, and every run.
+The check is a model's, written without reading the node's code.
 
 ## What the manual promises
 
-The list was made from the manual alone, at `2b22d40`, and then compared with the 41 checks of that time. A check in bold is new.
+The list was made afresh from the manual alone, at `6d15c14`, and compared with the 46 checks that there were. A check in bold is new, which makes 52.
 
 | page | promise | checked by |
 | --- | --- | --- |
-| Promises | A receipt means three disks. All five may then lose power. | receipts verify; inboxes miss nothing, through power cuts |
+| Promises | A receipt means three disks. All five may then lose power. | receipts verify; inboxes miss nothing; **hoards keep**, through power cuts |
 | | A wiped or restored node does not vote until it has caught up. | The same, and outages refuse, with a replayed image |
 | | A fetch returns every acknowledged note, and none is consumed twice. | inboxes miss nothing; all is consumed; nothing happens twice |
-| | A payment arrives if, and only if, its transition commits. | payments are whole; stamps name the payer |
-| | A chain has no gaps or forks, and a dead writer does not lock it. | chains link up; commits stay; twins do not lock a chain |
+| | A payment arrives if, and only if, its transition commits. | payments are whole; stamps name the payer; **wallets add up** |
+| | A chain has no gaps or forks, and a dead writer does not lock it. | chains link up; commits stay; **wallets' commits stay**; twins do not lock a chain |
 | | Roots hold only commits, never go back, and count no money twice. | leaves are committed; roots never go back; cuts are consistent |
-| | Any three serve. Fewer refuse, and a refusal is final. | writes continue; bare majorities serve; outages refuse; refusals are final |
-| Limits | An overloaded network says "busy", loses nothing, and recovers. | busy is not an outage; bursts lose nothing; latency returns |
-| Runbook | A clean reboot needs no operator that was down. | bare majorities serve |
-| | After all five stop in turn, the last three serve. | The same, **with a new fault** |
-| | With durable counters, three serve after any stop, and an old disk still shows. | The same, and outages refuse, **with a new fault** |
-| | Three bad disks stop writes. `node recover` brings back all that is on any disk. | Every check, **with a new fault** |
-| Money | Balances add up to what trusted senders put in. | value is conserved; balances add up |
-| | A payment that is not credited goes back, and counts once. | unwanted payments go back |
-| Wallets | One id is one note, from any folder. | one id is one note |
-| | An id belongs to either `send` or `pay`, also through a running desk. | **send and pay share ids** |
-| Desks | A standby pays no id again, and sees every unhandled note. | twins' refusals are final; deals reach the software |
-| | Of twins that start together, one goes on. | one twin wins |
+| | Any three serve, and a client needs to reach only one of them. | writes continue; **wallets go on paying**, with the clients cut off from up to four |
+| | Fewer refuse, and a refusal is final. | outages refuse; outages leave keys open; refusals are final |
+| | An overloaded network says "busy", loses nothing, and recovers. | busy is not an outage; bursts lose nothing; latency returns |
+| Runbook | After each order of stops and reboots, the operators that it names serve. | bare majorities serve |
+| | With durable counters, three serve after any stop, and an old disk still shows. | The same, and outages refuse, in local mode |
+| | Three bad disks stop writes. `node recover` brings back all that is on any disk. | Every check, in local mode |
+| Money | Balances add up to what listed senders put in. | value is conserved; balances add up |
+| | What is not credited goes back, and counts once. | unwanted payments go back; unlisted deposits go back |
+| Wallets | One id is one note, from any folder or device, for `send` and `pay` together. | one id is one note; send and pay share ids; rivals pay once |
+| Desks | An id pays at most once, on any machine, for ever, though a standby starts from an archive. | twins' refusals are final; **old ids pay once** |
+| | A standby sees every unhandled note. Of twins that start together, one goes on. | deals reach the software; one twin wins |
 | | A recovery key shuts out the old key, and keeps the balance. | recoveries stop the thief |
 | Treasury | Desks join and leave while others trade, and audits go on. | new desks trade; leavers pay nobody; audits pass |
-| | A desk that holds money leaves only with `--abandon`. | **no desk leaves by mistake** |
-| Operators | A seat changes hands while the network serves. | bare majorities serve |
-| | Nodes are added and retired, and a silent one's shards are taken. | Every check, on the ten hosts |
-| Changelog | Notes, balances, ids and proofs outlast the upgrade. | [By hand](#the-upgrade) |
+| | A desk hands over its balance and debts. Otherwise it leaves only with `--abandon`. | hand-overs lose nothing; no desk leaves by mistake |
+| | The total is never more than was deposited. | **totals match deposits** |
+| Operators | A seat changes hands, or a key is rotated, while the network serves. | bare majorities serve; writes continue |
+| | Nodes are added and retired, and a silent one's shards are taken. | Every check, on separate machines |
+| Changelog | Notes, balances, ids, proofs and state folders outlast an upgrade from any release. | **[The upgrade check](../promisecheck/README.md#upgrades)** |
 
-These stay unchecked from the outside: `--disk-is-current`; a real power cut with a durable counter; any three after all five stop together; a rotated key;
-a leaver that has only waiting notes or debts; drawn ids between `send` and `pay`; `--yield`; a desk's HTTP API and batches; the TypeScript client; tokens; full disks and mailboxes;
-the limits on sizes; secrecy; and every figure of speed. [The check's page](../promisecheck/README.md#what-it-does-not-judge) has the finer points.
+These stay unchecked from the outside: `--disk-is-current`; a real power cut with a durable counter; a payment between two desks that both leave; `fate`'s answers
+about returns; `--yield`; batches; the TypeScript client and a browser's store; tokens; full disks and mailboxes; the limits on sizes; secrecy; and every figure of speed.
+The check cannot see whether a standby used an archive, or an index spilled. It only makes chains and backlogs large enough that, by the manual, they should.
+[The check's page](../promisecheck/README.md#what-it-does-not-judge) has the finer points.
+
+## Format 3 under power loss
+
+Each run had five operators of three nodes, on 15 virtual machines of 2 cores, and the check on a further one of 8. A power cut there drops what was not synced.
+Each lasted 8 to 9 minutes, but the last only 6, and ended with a burst of a million notes.
+
+| run | commit | faults | acknowledged: main load, hoard and veteran | longest stall | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `1ef0c92` | Those of the ten hosts' plan, and a replaced operator | 1,564,198 | 3.1 s | All 46 pass |
+| 2 | `b57f3b1` | All five lost power 8 times: while starting, while shards moved, and on slow disks. Two lost it while catching up. Three had `memory_mib = 128`. | 1,036,951 and 2,589,327 | 0.8 s | All 48 pass |
+| 3 | `6d15c14` | Only minorities, 20 ms apart: clients cut off, partial cuts, pauses, 10 disk operations a second, 1 Mbit/s, 1.5 s of delay, wipes, clocks 2 hours out | 1,510,010 and 1,514,594 | **8.5 s** | All 51 pass |
+| 4 | `6c9fde4` | Most of run 1's, the cuts that stalled run 3, and power cuts while starting and moving shards | 1,556,173, 1,030,254 and 1,573,280 | **65 s** | **48 pass, and 4 are broken** |
+| 5 | `eadf200` | The same plan as run 4 | 1,591,777, 1,047,351 and 1,568,923 | 3.4 s | All 52 pass |
+| 6 | `a6eb405` | The same | 1,599,491, 1,046,427 and 1,575,246 | 3.8 s | All 52 pass |
+| 7 | `3084fd1` | The same | 1,586,472, 1,046,352 and 1,580,526 | **15 s** | **50 pass, and 2 are broken** |
+| 8 | `9e440f1` | A shorter plan, with fewer cuts and one power cut of all five. From the wiped and old disks on, it is the same. | 1,099,345, 723,599 and 1,079,999 | 3.8 s | All 52 pass |
+
+No run lost a note, or consumed or paid one twice. Run 2's short stall means little, since its outages excuse much of the time. After its last power cut, with 1.6 million notes
+waiting, a tenth of the sends were refused for 10 s, which is within the 30 s that the check allows.
+
+**The power cuts do test the syncs.** With `fsync` made to do nothing, `04f0ce5` broke 23 checks in a run of 30 s with one cut. The ring's and the veteran's checks fail on
+doctored records, but no broken build has tried them.
+
+Two faults of the check itself were mended first. Each state folder takes 4.5 MB, and it kept thousands, so it now deletes those of dead writers. A run takes about 1 GB.
+And a call that never succeeds is now reported with each of its errors, and not only the last. The stuck `Amend` of [an earlier run](#the-data-paths-first-runs) did not recur in over 1,200 removals of desks.
+
+### What it found
+
+| fault | cure |
+| --- | --- |
+| From `e5b2282`, the changelog had the desks consume what waits only after the operators' upgrade, when an old desk cannot. Payments that still waited went back, and the wallets did not credit them: one run lost 462 cents. | `c8d09a2` moves the step. With `f51410c`, the wallet's own folder credits such a return, which the check has not tried. |
+| A wallet from `b39d9fb` could not spend its balance, if its treasury was not the first that it trusted. Payments that needed both older and newer money came back every time. `07626a5` has this too. | `eadf200` |
+| In run 3, one client was refused every note for 8.5 s by two operators that were cut off. It could reach a third, which served. | `d4a22e6`. Run 5 had the same cuts, and no send failed in them. |
+| On a healthy network that was idle, `status` said for minutes that most operators reached no majority. | `d326126` |
+| `fate` named a desk with an address of zeros, for a payment in several parts. | `07e7c08` |
+| One shard's catch-up stood still. | `50f1d71` has a node ask another peer. See below. |
+| With two operators down, one shard had no majority after a third had rebooted cleanly. | **None.** See below. |
+
+### A catch-up that stood still
+
+In run 4, a new holder of a seat started three nodes on empty disks, under 8,000 notes a second. Three operators had each retired a node in the 25 s before. After 16 s one node
+lacked a single shard. Its log then gave `runs_to_fetch` as 2,418 for 42 s, although the other four operators were up for the first 36 s, and other shards moved to it and caught up within 2 s.
+When operator 4 restarted, the count became 4,930, and stood again. It fell to 0 half a second after operator 0 restarted, 70 s after it had stopped. A second node stood at 1,418 for
+22 s, until other operators moved shards. So it looks like a fetch that waits on one source, but that is a guess.
+
+`node ready` rightly failed. The plan went on all the same and took two operators down, which the runbook forbids, and a desk in that shard committed nothing for 65 s. That broke
+**twins do not lock a chain**. The plan also ran past the load's end, so that its last outage was not recorded, and that broke three more checks of stalls. Later runs gave the same plan 45 s more of load.
+
+**The check cannot confirm the cure, since it never repeated the fault.** Run 5 passed without the cure. So did two wipes of that operator under load on `6c9fde4`, and seven to nine of each of
+its nodes on `eadf200`, while other operators added and retired nodes. Those two trials were stopped before any verdict. Their catch-ups took 8 to 40 s. The cure has a test of its own in the simulator.
+
+### A shard that did not come back from a clean reboot
+
+In run 7, operators 1 and 2 were down, and the other three served. Operator 0 stopped cleanly and rebooted, and within 6 s all its nodes passed `node ready`. But one busy desk and one wallet
+were refused from that stop until the plan's next outage, 16 s later. That broke **writes continue** and **wallets go on paying**. The rest of the load went on, and nothing was lost.
+
+Shards were being placed by their load. Version 9 of that plan showed in operator 4's log 21 s before the stop, in operator 0's just after its start, and in operator 3's 6 s later. After 6 s more, one of operator 0's nodes had gained a shard,
+and logged that its disk was "empty or old, so it needs 3 other operators that vote". So a move that straddles a reboot may leave a shard with no current copy at that operator. That is a guess.
+
+The same steps passed in runs 5, 6 and 8. The fault has no small reproduction, and no commit claims to cure it, so run 8 does not show that it is gone.
+
+### Upgrades
+
+Each ran on one machine of 8 cores, with three nodes to an operator. The second figure is from a run with four kills of each node in its first start. These are of `9e440f1`:
+
+| from | transfers saved | longest stall of the old sender | verdict |
+| --- | --- | --- | --- |
+| `e5b2282` | 24,367 and 31,169 | 0.5 and 2.1 s | Both pass. Five of the six wallets had a payment come back once or twice, as the changelog allows. |
+| `b39d9fb` | 29,379 and 31,142 | 1.9 and 2.1 s | Both pass. |
+| `07626a5` | 22,675 and 25,680 | 0.5 and 0.8 s | Both pass. |
+
+The same six passed on `eadf200`, `50f1d71` and `3084fd1`, with a longest stall of 2.9 s.
+
+**On `a6eb405`, one of the six failed, and the cause is unknown.** It was the one from `e5b2282` with kills, at its last step. After a kill and a wipe, three `dev start` commands ran at once, one for each of an operator's nodes.
+One exited with 0, but its node logged nothing and never ran. Started later, it caught up, and its operator listed as many waiting notes as another. So nothing was lost, and the fault lies in `dev start` or in the check's wait for the kill.
+Two guesses found nothing: the killed node's lock outlived its descriptors in none of 40 kills, and 341 rounds of three starts at once all worked. Two more such upgrades passed, with a check that also waited for the lock. That change was not kept.
+
+Smaller runs came first, on a busy machine. At `1ef0c92`, those from the first two releases passed all but the total, which the check misread, and a paused desk then showed the first fault above.
+At `b57f3b1`, those from `e5b2282` and `07626a5` passed. At `2bb4f3e`, that from `e5b2282` passed, with wallets that needed three payments, and that from `b39d9fb` found the second fault.
+That from `07626a5` failed: its first node waited for ever after a clean stop, since the nodes' protocol had changed and the check still followed the earlier steps. The changelog now says to use SIGKILL.
+
+# Earlier runs
+
+The early ones used fewer checks, and the first 450 s of the hosts' plan.
+
+## The 43 checks, at commit `9cb7e47`
+
+All three runs are of commit `9cb7e47`, with three nodes to an operator. Each was run once, and a pass does not rule out a rare fault.
+
+| | 15 machines | ten hosts | local, `--seed 3` |
+| --- | --- | --- | --- |
+| verdict | All 43 checks pass | **42 pass, and one is broken** | All 43 checks pass |
+| notes offered, in the main load | 1,638,526 | 553,222 | 276,044 |
+| acknowledged | 1,439,280 | 512,533 | 248,674 |
+| of those, lost, or consumed or paid twice | 0 | 0 | 0 |
+| longest stall, outside the outages and their allowances | 2.5 s | 6.9 s | 1.9 s |
+| the burst: saved | 332,695 | 278,774 | 387,948 |
+| busy | 637,338 | 714,950 | 612,052 |
+| ended with `ErrUnreachable` | 0 | **6,276** | 0 |
+| in doubt, since a connection was lost | **29,967** | 0 | 0 |
+| median send before the burst, and after it | 13 and 17 ms | 11 and 9.9 ms | 9.1 and 7.3 ms |
+
+- **The ten hosts broke "busy is not an outage".** One of the burst's 32 clients reported that no operator had answered, although all five were up.
+  It should have said `ErrBusy`. No note was lost or doubled. The fault is not fixed.
+- **On the 15 machines, notes of the burst lost their connection to one operator,** and ended in doubt without `ErrBusy`. No check forbids that.
+
+The 15 were virtual machines of 2 cores, with `remote --for 520s --rate 3000` on a further one of 8. Two operators lost power, and all five twice, once on slow disks.
+Links were cut both ways, one way, and into 2, 2 and 1, and lost packets. There were also pauses, a wiped disk beside an old one, a stop of all five in turn,
+a replayed image, and a replaced operator that the majority then needed. The other two runs shared one machine, at the same time.
+
+## Faults and checks that were added at `2b22d40`
 
 The new faults add 33 s to a local run. They come after the shuffled ones, since adding them to the shuffle would have changed what each seed does.
 The first plan for `node recover` kept one operator down from its backup on, so that no write could be lost. But that disk is then not old, and it rightly votes. So it is wiped instead.
@@ -53,7 +166,7 @@ The load now ends before the notes are read back. It still runs through the burs
 Five runs failed while a benchmark of higher priority had taken their cores, or had crowded other work onto them. In the two whose records were read, the clients stood still for seconds, so writes in an outage
 timed out in doubt, where **outages refuse** wants a refusal. Three had stalls of over 10 s, and two short ones had no deal from a wallet. None broke a promise about notes, money or chains. No limit was changed for this.
 
-## The upgrade
+## The first upgrade
 
 The network was made by `e5b2282`, with three nodes to an operator. That release's own check loaded it at 3,000 notes/s. Its commands traded beside that, as four running desks,
 three wallets and a bank, each transfer under an id. The operators were upgraded in turn under this load, and then the desks and wallets, by the changelog's steps.
@@ -95,7 +208,7 @@ that a note was never sent, or that an operator has served since the call began.
 `9cb7e47` fixes both. A timeout is now judged by all that happened since its call began, and a later "busy" or a saved note voids a `NotReady`.
 A unit test reproduces each candidate. Which of them struck in that run is not known.
 
-**That did not end the fault.** [At `9cb7e47`](../promisecheck/README.md#results) the local run and the 15 machines pass, but the ten hosts break the same check, and were not run again.
+**That did not end the fault.** [At `9cb7e47`](#the-43-checks-at-commit-9cb7e47) the local run and the 15 machines pass, but the ten hosts break the same check, and were not run again.
 At one client, 6,276 notes ended with `ErrUnreachable`, and the error kept is "refused: no operator answered". There the 32 clients share four cores.
 A guess from the code, not confirmed, is that the client had no connection that it had heard from lately, which still rules out a queue.
 
@@ -123,10 +236,9 @@ This review said that no fault test had been eased. That was wrong: `a5685e9` an
 | `ea0e0c2` | The 10 s of `TestOverdraftsDoNotStarveFollow` grew with the time of its set-up. | It is 10 s. The test takes 0.2 s of that on two cores, with the race detector. |
 | `6257398` | `line.call` repeated any call that heard "busy", so an idle node that said so passed. Declined writes could [leave one so](overload.md#a-cost-that-never-came-back). | It calls once. |
 
-## What the data path has not had
+## The data path's first runs
 
-**No run with power loss has passed since the data path was rebuilt,** and no run below is of the last commit. Nobody but their authors has
-reviewed the data path, the flow control, or the tests that changed with them.
+None of these passed with power loss.
 
 The manual was read again at `aa2a6eb`. These promises were new or unchecked, and `64c8e01` added them, which makes 46 checks.
 
@@ -174,10 +286,6 @@ An old client sent notes throughout. Each upgrade was made once plainly, and onc
 
 The old proofs verified in the runs with kills. The plain run from `e5b2282` gave `verify` flags that do not suit receipts and certificates.
 Neither fix has been checked independently.
-
-# Earlier runs
-
-The early ones used fewer checks, and the first 450 s of the hosts' plan.
 
 ## The 41 checks, at commit `84f4629`
 
