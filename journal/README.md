@@ -62,6 +62,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [speed](speed.md): Each step from the first working version, with its gain
 - [data-path](data-path.md): A node's sockets and memory, and the hardware's limits
 - [collections](collections.md): The garbage collector, which sets the rate held
+- [rows](rows.md): Every run behind the current figures
 - [loop](loop.md): The main loop, and a store that ages
 - [cheap-transitions](cheap-transitions.md): The cost of a transition
 - [transport](transport.md): WebSocket frames over TLS
