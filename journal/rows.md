@@ -73,6 +73,7 @@ The load had 10 cores, and tests ran on 12 others. Notes were opaque, except in 
 | `peak-collecting`, opaque, 20 s, 4 cores a node: worst window; collections' p99 | 34, 28, 55; 125, 104, 151 |
 | Three nodes of one network restart, with 30 million notes waiting | They vote after 0.53, 0.63 and 0.87 s. |
 | `BenchmarkTakeover/paid=5`, beside other tests | 3.0 s, the mean of three. The new desk needed 133 s to write its first archive. |
+| `churn.json` at 4,000 a second, on all 32 cores: ack p99 | 11,495, 670, 1,354. The first left 5 of 480,000 unacknowledged. At `5983ef7` a run had collapsed to 53%, but on a more starved host, so the cure is not proved. |
 | `peak`: thousands offered and saved a second, opaque, 6 s | 40: 40. 80: 79. 180: 150. 400: 203. |
 | `pay-run`: the same | 25: 25. 50: 50. 120: 97. 250: 106. |
 | `versus`: the same | 170: 170. 350: 306. 700: 293. 1,500: 308. |
