@@ -1,7 +1,8 @@
 # The targets' rows at `9247ad0`
 
 [Performance](../docs/performance.md) gives ranges, and this page the runs behind them. Times are in ms unless stated. Each list is three runs, in order.
-"Old" is `b39d9fb` built at `f15e9c5`, in turn with the new build and under its load program. Every run that ended had no violation, and no operator said "no majority".
+"Old" is `b39d9fb` built at `f15e9c5`, in turn with the new build and under its load program. Every run that ended had no violation.
+"No majority" was said only in three draws that cut an operator off. It is not counted for `churn.json`.
 [Separate machines](separate-machines.md) have their own page.
 
 ## The rate held
