@@ -26,7 +26,7 @@ type browser struct {
 
 // newBrowser skips the test if Chromium is missing. An uncaught exception or a
 // breach of a page's content security policy fails the test.
-func newBrowser(t *testing.T) *browser {
+func newBrowser(t *testing.T, more ...chromedp.ExecAllocatorOption) *browser {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
 	if err != nil {
@@ -34,7 +34,7 @@ func newBrowser(t *testing.T) *browser {
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.StartTimeout(patience),
 		chromedp.WindowSize(1200, 900), chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
-	process, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	process, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	ctx, closeTab := chromedp.NewContext(process)
 	t.Cleanup(func() {
 		closeTab()

@@ -87,7 +87,7 @@ func TestTheWalletPageSignsUp(t *testing.T) {
 	b.click("#signup-open")
 	b.shows("#balances", "100.00 USD")
 	b.pays("#pay", n.address(n.desk(0)), "1.25", "", "Saved")
-	b.open(eval[string](b, "location.href"))
+	b.reloads()
 	b.shows("#balances", "98.75 USD")
 }
 

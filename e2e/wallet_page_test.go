@@ -50,6 +50,21 @@ func (b *browser) opens(choice, token, keyFile string) {
 	b.click("#open")
 }
 
+// unlocks opens the newest key of the browser.
+func (b *browser) unlocks() {
+	b.Helper()
+	b.shows("#setup", "Open a wallet")
+	b.fill("#passphrase", passphrase)
+	b.click("#open")
+}
+
+// reloads reloads the page, which locks it, and unlocks it again.
+func (b *browser) reloads() {
+	b.Helper()
+	act(b, chromedp.Reload())
+	b.unlocks()
+}
+
 // fundedPage opens the network's wallet on a phone, with 100.00 USD that desk 0 has paid it.
 func fundedPage(t *testing.T) (*network, *browser) {
 	n, b := walletPage(t)
@@ -88,7 +103,7 @@ func TestTheWalletPagePaysAndCollectsWhileAnOperatorIsDown(t *testing.T) {
 	address, desk := b.text("#address"), n.address(n.desk(0))
 
 	// The key outlives a reload, and the command line reads its backup.
-	act(b, chromedp.Reload())
+	b.reloads()
 	b.shows("#address", address)
 	b.shows("#balances", "Nothing yet")
 	b.screenshot("new")
@@ -194,7 +209,7 @@ func TestTheWalletPageSettlesItsOwnDoubts(t *testing.T) {
 	eval[chromedp.Void](b, "release()")
 	b.shows("#payment .notice", "Do not pay it again")
 
-	act(b, chromedp.Reload())
+	b.reloads()
 	b.shows("#doubts", "40.00 USD")
 	b.shows("#balances", "Balance unavailable")
 	b.shows("#waiting", "unknown")
@@ -243,13 +258,13 @@ func TestTheWalletPageSaysThatItsTokenIsRevoked(t *testing.T) {
 
 	n.run("token", "revoke", "--config", issuer, "--id", id).exits(0)
 	use(readText(t, filepath.Join(n.home, "lost")))
-	b.hides("#exported")
+	b.unlocks()
 	b.shows("#majority", "Access token refused")
 	b.shows("#balance-age", "no longer accept your access token")
 	b.screenshot("revoked")
 	b.click("#backup summary")
 	use(n.token())
-	b.hides("#retoken")
+	b.unlocks()
 	b.shows("#majority", "5 of 5")
 	b.shows("#balances", "100.00 USD")
 }

@@ -149,6 +149,7 @@ func TestAPaymentInDoubtIsNotRepeatedAfterAnotherPageHasPaid(t *testing.T) {
 	other.pays("#pay", desk, "40", "Order 19", "Saved")
 
 	b.open(n.walletURL(0))
+	b.unlocks()
 	b.shows("#question", "Do you still want to pay it?")
 	b.shows("#activity", "Not paid")
 	b.shows("#elsewhere", "−40.00 USD")
@@ -168,7 +169,7 @@ func TestADirectNoteInDoubtIsRepeatedAfterAReloadOnlyIfAsked(t *testing.T) {
 		b.enters("#send", n.address(n.desk(1)), "40", answer+strings.Repeat(".", 500))
 		b.click("#confirm")
 		b.awaitLoss()
-		act(b, chromedp.Reload())
+		b.reloads()
 		b.shows("#question", "may or may not have been sent")
 		equal(t, "notes before the answer", len(n.inbox(n.desk(1))), 0)
 		b.click(answer)
@@ -206,7 +207,7 @@ func TestEveryOperatorsPageWritesAnAmountAlike(t *testing.T) {
 	b := n.restoredAt(4, n.wallet)
 	b.shows("#balances", "1,250 smallest units of GOLD")
 	n.serveDirectory(0, "GOLD=3")
-	act(b, chromedp.Reload())
+	b.reloads()
 	b.shows("#balances", "1.250 GOLD")
 }
 
@@ -249,7 +250,7 @@ func TestAPaymentThatAReloadInterruptsIsListedAsNotPaid(t *testing.T) {
 	b.enters("#pay", n.address(n.desk(0)), "40", "")
 	b.click("#confirm")
 	eventually(t, "it is stored", func() bool { return strings.Contains(eval[string](b, storedText), "nrpay1.") })
-	act(b, chromedp.Reload())
+	b.reloads()
 	b.shows("#activity", "Not paid")
 	b.shows("#activity", "closed before it was sent")
 	n.signal(syscall.SIGCONT, 2, 3, 4)

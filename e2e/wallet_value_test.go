@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -185,6 +183,6 @@ func TestTheWalletPageOpensWhatTheFirstReleaseStored(t *testing.T) {
 	b.shows("#balances", "94.00 USD")
 	eventually(t, "each note has arrived once", func() bool { return len(n.inbox(n.desk(1))) == 4 })
 	equal(t, "the key is stored in the clear", strings.Contains(eval[string](b, storedText), "nrsecret1."), false)
-	act(b, chromedp.Reload())
+	b.reloads()
 	b.shows("#balances", "94.00 USD")
 }

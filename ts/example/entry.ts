@@ -2,7 +2,7 @@
 import { holderOf, Key, type Network, type Store } from "../src/index.js";
 import { field, find, onSubmit, say } from "./dom.js";
 import { addressOf, type Keyring } from "./keyring.js";
-import { keepUnlocked, lock, obeyLocks, unlockedKey } from "./lock.js";
+import { lock, obeyLocks } from "./lock.js";
 import { short } from "./words.js";
 
 const minPassphrase = 8;
@@ -51,9 +51,7 @@ export async function saveToken(network: Network, store: Store, token: string, a
 
 /** Returns the key and the token. */
 export async function enter(network: Network, store: Store, keyring: Keyring): Promise<Login> {
-  const unlocked = unlockedKey();
-  const stillHere = unlocked && (await keyring.addresses()).includes(addressOf(unlocked));
-  const keyFile = stillHere ? unlocked : await askForKey(network, store, keyring);
+  const keyFile = await askForKey(network, store, keyring);
   obeyLocks();
   const address = addressOf(keyFile);
   return { keyFile, token: (await storedToken(network, store, address, keyFile)) ?? (await askForToken(network, store, address)) };
@@ -71,7 +69,6 @@ async function askForKey(network: Network, store: Store, keyring: Keyring): Prom
       done(await chosenKey(keyring, unencrypted));
     }),
   );
-  keepUnlocked(keyFile);
   find("#setup").remove(); // with the secrets that were typed into it
   return keyFile;
 }

@@ -1,30 +1,24 @@
-// Keeps a key unlocked in its tab, so that a reload asks nothing, until the tab closes or any tab locks.
+// An unlocked key lives only in its tab's memory, until the tab reloads or closes, or any tab locks.
+// Browsers write even sessionStorage to the disk, so the key is kept in no storage.
 
 /** Each Lock changes this value, which all the tabs share. So even one that slept through it finds out. */
 const lastLock = () => localStorage.getItem("locked") ?? "";
 
-export function keepUnlocked(keyFile: string): void {
-  sessionStorage.setItem("key", keyFile);
-  sessionStorage.setItem("unlockedSince", lastLock());
-}
-
-export function unlockedKey(): string | null {
-  if ((sessionStorage.getItem("unlockedSince") ?? "") !== lastLock()) sessionStorage.removeItem("key");
-  return sessionStorage.getItem("key");
+/** Drops the key that an earlier release's page kept for this tab, which the browser would go on saving. */
+export function dropStoredKey(): void {
+  sessionStorage.removeItem("key");
 }
 
 /** Locks every tab, and goes back to the first screen. */
 export function lock(): void {
   localStorage.setItem("locked", crypto.randomUUID());
-  obey();
-}
-
-function obey(): void {
-  if (unlockedKey() === null) location.reload();
+  location.reload();
 }
 
 /** Call it once a key is unlocked. */
 export function obeyLocks(): void {
+  const unlockedSince = lastLock();
+  const obey = () => lastLock() !== unlockedSince && location.reload();
   addEventListener("storage", obey);
   addEventListener("pageshow", obey); // the Back button revives a page as it was
 }

@@ -38,16 +38,28 @@ export function parseAsset(text: string, held: string[]): string {
   return known.find((asset) => asset.toUpperCase() === name.toUpperCase()) ?? code(name)?.code ?? name;
 }
 
+/** The ways to write a number. Each has one decimal mark, and one other sign between all its thousands. */
+const withPoint = /^(?<whole>\d*|[1-9]\d{0,2}([, '])\d{3}(?:\2\d{3})*)(?:\.(?<fraction>\d*))?$/;
+const withComma = /^(?<whole>\d+|[1-9]\d{0,2}([. '])\d{3}(?:\2\d{3})*),(?<fraction>\d+)$/;
+/** To some this sign sets off the thousands, and to others three decimals. */
+const twoWays = /^[1-9]\d{0,2}[,']\d{3}$/;
+
+/** Replaces only what keyboards and other programs put for the same sign. Unicode's own table would turn 10² into 102. */
+function inASCII(text: string): string {
+  return text
+    .replace(/[\uff01-\uff5e\u3000\u00a0\u2009\u202f]/g, (sign) => sign.normalize("NFKC"))
+    .replaceAll("’", "'")
+    .trim();
+}
+
 /** Reads 12.50, 12,50, 1,000 or 1 000.5, and returns smallest units. It refuses what two people would read differently. */
 export function parseAmount(text: string, asset: string): bigint {
   const decimals = decimalsOf(asset);
-  const plain = text.normalize("NFKC").trim();
+  const plain = inASCII(text);
   const example = decimal(1250n, asset);
-  const withPoint = /^(\d*|[1-9]\d{0,2}(?:[, ']\d{3})+)(?:\.(\d*))?$/.exec(plain);
-  const withComma = /^(\d+|[1-9]\d{0,2}(?:[. ']\d{3})+),(\d{1,2})$/.exec(plain);
-  const [, whole, fraction = ""] = withPoint ?? withComma ?? [];
+  const { whole, fraction = "" } = (withPoint.exec(plain) ?? withComma.exec(plain))?.groups ?? {};
   if (whole === undefined || !/\d/.test(plain)) throw new Error(`Write the amount as a number, such as ${example}.`);
-  if (decimals >= 3 && /^\d+,\d{3}$/.test(plain)) throw new Error(`That comma can be read in two ways. Write it like ${example}.`);
+  if (decimals >= 3 && twoWays.test(plain)) throw new Error(`That amount can be read in two ways. Write it like ${example}.`);
   if (fraction.length > decimals) throw new Error(`${asset} has ${decimals || "no"} decimals. Write it like ${example}.`);
   const amount = BigInt(whole.replace(/\D/g, "") + fraction.padEnd(decimals, "0"));
   if (amount === 0n) throw new Error("The amount must be more than 0.");

@@ -4,10 +4,11 @@ import { wireBackup } from "./backup.js";
 import { field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
 import { enter, saveToken } from "./entry.js";
 import { Keyring } from "./keyring.js";
-import { lock } from "./lock.js";
+import { dropStoredKey, lock } from "./lock.js";
 import { useDecimals } from "./money.js";
 import { useNames } from "./names.js";
 import { wirePayment } from "./payment.js";
+import { isLeft } from "./questions.js";
 import { Session } from "./session.js";
 import { loadNetwork } from "./start.js";
 import { counted, why } from "./words.js";
@@ -40,13 +41,14 @@ function wireAddress(address: string): void {
 async function main(): Promise<void> {
   if (window.top !== window) throw new Error("The wallet does not run inside another page.");
   if (!isSecureContext) throw new Error("The wallet needs HTTPS, or a page on localhost: browsers offer no cryptography elsewhere.");
+  dropStoredKey();
   ignoreDoubleClicks();
   const [{ network, directory }, store] = await Promise.all([loadNetwork(), browserStore()]);
   useDecimals(directory.decimals);
   useNames(directory.names);
   const keyring = new Keyring(store);
   const { keyFile, token } = await enter(network, store, keyring);
-  const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), store }));
+  const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), store, withhold: isLeft }));
 
   wireAddress(session.wallet.address);
   wireCollection(session);

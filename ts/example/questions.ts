@@ -10,13 +10,16 @@ const waitingMs = 60_000;
 const answerKey = ({ id }: Sent) => `answer/${id}`;
 const answerTo = (sent: Sent) => localStorage.getItem(answerKey(sent));
 
+/** Reports whether the user has said, in any tab, to leave a payment. */
+export const isLeft = (sent: Sent): boolean => answerTo(sent) === "no";
+
 /**
  * Reports whether a payment in doubt is repeated only if its user says so. The chain guards one that has `seen`.
  * Nothing shows whether a direct note was replaced by another.
  */
 export function isOnHold(sent: Sent): boolean {
   const isOld = sent.time < Math.max(performance.timeOrigin, Date.now() - waitingMs);
-  return sent.outcome === "in_doubt" && sent.seen === undefined && isOld && answerTo(sent) !== "yes";
+  return sent.outcome === "in_doubt" && sent.seen === undefined && (isLeft(sent) || (isOld && !answerTo(sent)));
 }
 
 /** Shows the first question that has no answer yet. */

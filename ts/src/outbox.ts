@@ -13,6 +13,7 @@ import { ask, Unanswered } from "./request.js";
 import { noRoute } from "./route.js";
 import { checkPayment, seal, timeOf, type Payment } from "./seal.js";
 import type { Store } from "./store.js";
+import type { ReplyOf } from "./wire.js";
 import type { Part, Writer } from "./writer.js";
 
 /** A payment, and what is known of it. */
@@ -67,6 +68,7 @@ export class Outbox {
     private readonly chain: Chain,
     private readonly writer: Writer,
     private readonly store: Store,
+    private readonly withhold: (sent: Sent) => boolean,
   ) {}
 
   async post(id: string, payment: Payment, direct: boolean, seen?: bigint): Promise<Sent> {
@@ -138,7 +140,7 @@ export class Outbox {
   }
 
   async #send(letter: Letter, again: boolean): Promise<Verdict> {
-    if (letter.note) return this.#offer(letter.note, again);
+    if (letter.note) return this.#offer(letter.sent, letter.note, again);
     const { sent } = letter;
     const { network, key } = this.pool.login;
     const sealAt = (time: number) => seal(network, key, { ...orderOf(sent), route: noRoute }, { time, id: sent.id });
@@ -154,7 +156,7 @@ export class Outbox {
     }
     if (!equalBytes(first.note, note.id)) return this.#fateOfRandom(first);
     await this.store.put(sent.id, { sent, note } satisfies Letter);
-    return this.#offer(note, again || theirs);
+    return this.#offer(sent, note, again || theirs);
   }
 
   /** An earlier release sealed the id's note at random, so only its own state has the bytes. */
@@ -217,12 +219,14 @@ export class Outbox {
     return new RecordChain(this.pool, recordKey(network, key, id));
   }
 
-  #offer(note: Note, again: boolean): Promise<Verdict & Pick<Sent, "receipt">> {
-    return ask(this.pool, { type: "send", notes: [note] }, "receipts", ({ proof, notes: [first] }) => {
+  #offer(sent: Sent, note: Note, again: boolean): Promise<Verdict & Pick<Sent, "receipt">> {
+    const accept = ({ proof, notes: [first] }: ReplyOf<"receipts">) => {
       check(first, "bad_reply", "it sent no receipt");
       const receipt = { path: first.path, proof };
       verifyReceipt(this.pool.login.network, note.id, receipt);
       return { ...saved, receipt };
-    }).catch((error: unknown) => failed(error, again));
+    };
+    const answer = ask(this.pool, { type: "send", notes: [note] }, "receipts", accept, () => this.withhold(sent));
+    return answer.catch((error: unknown) => failed(error, again));
   }
 }

@@ -35,13 +35,22 @@ export class Unanswered extends Error {
   }
 }
 
-/** Returns what `accept` makes of the first reply of this type that it does not throw on, or rejects with an Unanswered. */
-export function ask<K extends Reply["type"], T>(pool: Pool, request: Request, type: K, accept: (reply: ReplyOf<K>) => T): Promise<T> {
+/**
+ * Returns what `accept` makes of the first reply of this type that it does not throw on, or rejects with an Unanswered.
+ * It asks `withheld` just before each attempt leaves, and gives up if that says so.
+ */
+export function ask<K extends Reply["type"], T>(
+  pool: Pool,
+  request: Request,
+  type: K,
+  accept: (reply: ReplyOf<K>) => T,
+  withheld = () => false,
+): Promise<T> {
   const acceptAny = (reply: Reply) => {
     check(reply.type === type, "bad_reply", `unexpected reply: ${reply.type}`);
     return accept(reply as ReplyOf<K>);
   };
-  return new Promise((resolve, reject) => new OpenRequest(pool, request, acceptAny, resolve, reject).advance());
+  return new Promise((resolve, reject) => new OpenRequest(pool, request, acceptAny, withheld, resolve, reject).advance());
 }
 
 class OpenRequest<T> {
@@ -60,6 +69,7 @@ class OpenRequest<T> {
     private readonly pool: Pool,
     private readonly request: Request,
     private readonly accept: (reply: Reply) => T,
+    private readonly withheld: () => boolean,
     private readonly resolve: (value: T) => void,
     private readonly reject: (error: Unanswered) => void,
   ) {
@@ -123,6 +133,7 @@ class OpenRequest<T> {
       if (connection.closed) throw connection.closed;
       const sent = performance.now();
       if (this.#over || sent > this.#deadline) return;
+      if (this.withheld()) return this.#giveUp("it was withheld");
       this.#undeclined++;
       const reply = await connection.request(this.request);
       if (this.#over) return;

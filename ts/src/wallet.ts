@@ -30,6 +30,8 @@ export interface WalletOptions {
    * The next transition records it in the chain. Left out, the chain's own list holds.
    */
   creditFrom?: string[] | "anyone";
+  /** Is asked just before each try of a direct note leaves. If it says true, the note is not sent again, though an earlier try may arrive. */
+  withhold?: (sent: Sent) => boolean;
   /** Replaces `new WebSocket(url)`. */
   dial?: (url: string) => Socket;
 }
@@ -56,7 +58,17 @@ export class Wallet {
   readonly #writer: Writer;
   readonly #outbox: Outbox;
 
-  constructor({ network, token, key, store, timeoutMs = 5000, creditFrom, dial = (url) => new WebSocket(url) }: WalletOptions) {
+  constructor(options: WalletOptions) {
+    const {
+      network,
+      token,
+      key,
+      store,
+      timeoutMs = 5000,
+      creditFrom,
+      withhold = () => false,
+      dial = (url) => new WebSocket(url),
+    } = options;
     this.address = formatAddress(key.address);
     const own = within(store, `${bytesToHex(network.id)}/${this.address}/`);
     const access = network.parseToken(token);
@@ -65,7 +77,7 @@ export class Wallet {
     this.#pool = new Pool({ network, token: access, key, dial }, timeoutMs);
     this.#chain = new Chain(this.#pool, key);
     this.#writer = new Writer(this.#pool, this.#chain, own, creditFrom === undefined ? undefined : policyOf(creditFrom));
-    this.#outbox = new Outbox(this.#pool, this.#chain, this.#writer, within(own, "sent/"));
+    this.#outbox = new Outbox(this.#pool, this.#chain, this.#writer, within(own, "sent/"), withhold);
   }
 
   /** Sends a direct note, which debits nothing. The same id means the same note, on any device. */

@@ -26,6 +26,16 @@ test("an amount that is unclear, or that no note can hold, is refused", () => {
   assert.throws(() => parseAmount("1.5", "points"), /no decimals/);
 });
 
+test("one number has one sign between its thousands", () => {
+  const fils = { "1 000,500": 1000500n, "12 345,678": 12345678n, "1’000,250": 1000250n, "1.000,500": 1000500n, "0,500": 500n };
+  for (const [text, amount] of Object.entries(fils)) assert.equal(parseAmount(text, "KWD"), amount, text);
+  assert.equal(parseAmount("1,000,500", "KWD"), 1000500000n);
+  for (const asset of ["USD", "JPY"]) assert.throws(() => parseAmount("1 000,500", asset), /decimals/);
+  for (const text of ["1,000 500", "1 000'500", "1,000 000.5", "1.000 000,5", "1'500", "10²", "①", "1½", "1․5"]) {
+    assert.throws(() => parseAmount(text, "KWD"), Error, text);
+  }
+});
+
 test("amounts are shown exactly", () => {
   assert.equal(formatMoney(1250n, "USD"), "12.50 USD");
   assert.equal(formatMoney(5n, "USD"), "0.05 USD");

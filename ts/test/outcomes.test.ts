@@ -82,6 +82,15 @@ test("after a crash a note is in doubt, whoever declines, until the same bytes a
   assert.deepEqual([sent.outcome, sent.noteID], ["saved", crashed.operators.attempts[0]?.noteID]);
 });
 
+test("a note that is withheld between two tries is not sent again", async (t) => {
+  const operators = new Operators();
+  operators.answer = (note, before) => (before === 0 ? "hang up" : receiptOf(note));
+  const withhold = () => operators.attempts.length > 0;
+  const wallet = new Wallet({ network: home, token, key: alice, store: memoryStore(), timeoutMs: 60_000, withhold, dial: operators.dial });
+  t.after(() => wallet.close());
+  assert.deepEqual([(await wallet.send(id, payment)).outcome, operators.attempts.length], ["in_doubt", 1]);
+});
+
 test("a note that cannot be stored is not sent", async (t) => {
   const { wallet, operators } = open(t, 60_000, { ...memoryStore(), put: () => Promise.reject(new Error("disk full")) });
   await assert.rejects(wallet.send(id, payment), /disk full/);
