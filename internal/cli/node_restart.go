@@ -63,8 +63,10 @@ func nodeRecoverCommand(path *string) *cobra.Command {
 lost or restored theirs. Nothing happens until every operator runs this, on each of
 its nodes, at the same time. It ends once all of them vote again.
 
-Whatever is on any disk survives. A write that only the lost disks held is gone,
-although it was confirmed. Read "Too many old disks" in docs/runbook.md first.`,
+Whatever is on any node's disk survives. If a node is down, or has a store that it
+cannot read, the merge waits, and this names it. A write that only the lost disks
+held is gone, although it was confirmed. Read "Too many old disks" in
+docs/runbook.md first.`,
 		Example: "  noterelay node recover --config node.toml",
 	}
 	timeout := cmd.Flags().Duration("timeout", time.Hour, "how long the agreement stands")
@@ -80,15 +82,20 @@ although it was confirmed. Read "Too many old disks" in docs/runbook.md first.`,
 			if absent == "" {
 				return emit(cmd, map[string]bool{"recovered": true}, "All operators vote. Have each account's auditor run 'noterelay audit'.")
 			}
-			if err := n.AgreeToRecover(cmd.Context()); err != nil {
+			wait, err := n.AgreeToRecover(cmd.Context())
+			if err != nil {
 				return err
 			}
-			if absent != shown {
-				shown = absent
-				progress(cmd, "This node agrees. Keep this running until every operator has run it too. Not voting: %s.", absent)
+			state := fmt.Sprintf("Not voting: %s.", absent)
+			if wait != nil {
+				state += "\n" + printable(wait.Text) + "\n" + printable(wait.Advice)
+			}
+			if state != shown {
+				shown = state
+				progress(cmd, "Keep this running until every operator has run it too. %s", state)
 			}
 			if !pause.For(ctx, time.Second) {
-				return fmt.Errorf("this node's agreement has ended, and these operators do not vote yet: %s", absent)
+				return fmt.Errorf("this node's agreement has ended before the recovery did. %s", state)
 			}
 		}
 	})

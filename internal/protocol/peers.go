@@ -83,6 +83,8 @@ func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 	case *wire.Stale:
 		c.h.HearStale(m)
 		c.catchUp.Wake()
+	case *wire.Notice:
+		c.catchUp.OnNotice(from, m)
 	}
 	if from.Operator != c.h.Self.Operator {
 		return

@@ -28,8 +28,7 @@ type Record struct {
 	Kind Kind
 	Mark MarkState
 
-	SpentByRival  bool // another machine has begun to spend the asker's mark here
-	AgreesToMerge bool // its administrator consents to a catch-up from too many bad disks
+	SpentByRival bool // another machine has begun to spend the asker's mark here
 }
 
 // A MarkState is how far a replica is with the mark of its clean stop. It is zero if there is no mark.
@@ -44,7 +43,7 @@ func (m *Record) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Mark.Referees)
 	codec.Uint(c, &m.Mark.Recorders)
 	c.Bool(&m.SpentByRival)
-	c.Bool(&m.AgreesToMerge)
+	c.Bool(new(bool)) // must stay false: some releases of this version take it for consent to a merge that reads one node of each operator
 }
 
 // An OperatorSet has a bit for each operator.

@@ -56,9 +56,13 @@ type Feed struct {
 	Accounts []AccountState
 	Last     bool
 	Kind     Kind              // to the heir, the one that it inherits
-	Ticket   uint64            // as asked, once the sender is frozen
+	Ticket   uint64            // as asked, once the sender is frozen; to another operator, AgreesToMerge or 0
 	Lanes    []format.Position // but for those that the receiver has said it reaches
 }
+
+// AgreesToMerge stands in place of a ticket, which is odd, on a last page that covers every copy on the
+// sender's operator's nodes. It says that they all consent to a catch-up from too many bad disks.
+const AgreesToMerge = 2
 
 // Code implements codec.Value.
 func (m *Feed) Code(c *codec.Coder) {

@@ -57,9 +57,9 @@ func (c Client) Waiting(ctx context.Context) (*Wait, error) {
 }
 
 // AgreeToRecover gives the node's consent, for some seconds, to a merge of too many old disks.
-func (c Client) AgreeToRecover(ctx context.Context) error {
-	_, err := c.do(ctx, http.MethodPost, "/recover", nil)
-	return err
+// It returns what the merge waits for, or nil.
+func (c Client) AgreeToRecover(ctx context.Context) (*Wait, error) {
+	return decode[*Wait](c.do(ctx, http.MethodPost, "/recover", nil))
 }
 
 // Metrics returns the node's metrics, in Prometheus's text format.

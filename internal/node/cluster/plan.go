@@ -57,7 +57,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 			return err
 		}
 		defer g.close()
-		plan, spread = c.plan, g.spread
+		plan, spread = g.planAmong, g.spread
 	}
 	var stirred time.Time
 	for {

@@ -18,6 +18,8 @@ const (
 
 	topicHandovers Topic = 5
 
+	// The protocol itself takes the topics from wire.TopicAskCopies on.
+
 	// Questions, and their answers.
 	topicAnswer      Topic = 16
 	TopicRevocations Topic = 17

@@ -16,13 +16,13 @@ import (
 	"noterelay.example/noterelay/internal/protocol/catchup"
 )
 
-const (
-	consentLasts = 10 * time.Second // 'node recover' renews it while it runs
-	remindEvery  = 30 * time.Second // of a wait that has not changed
-)
+const remindEvery = 30 * time.Second // of a wait that has not changed
 
 // wait says for whom the node waits before it can vote, or returns nil.
 func (n *Node) wait(ctx context.Context) *admin.Wait {
+	if wait := n.recovery(ctx); wait != nil {
+		return wait
+	}
 	w := loop.Get(ctx, n.Loop, (*protocol.Core).Waiting)
 	if w == nil {
 		return nil
@@ -66,7 +66,11 @@ func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait 
 	if awaited == 0 { // all answer, so they are only slow
 		return nil
 	}
-	wait := &admin.Wait{Text: fmt.Sprintf("This node waits for %s. %s", names(net, awaited), why), Advice: advice}
+	return waitFor(awaited, fmt.Sprintf("This node waits for %s. %s", names(net, awaited), why), advice)
+}
+
+func waitFor(awaited wire.OperatorSet, text, advice string) *admin.Wait {
+	wait := &admin.Wait{Text: text, Advice: advice}
 	for operator := range awaited.All {
 		wait.For = append(wait.For, int(operator))
 	}
@@ -99,9 +103,3 @@ func (n *Node) LogWaits(ctx context.Context) error {
 }
 
 func (n *Node) serveWait(r *http.Request) (any, error) { return n.wait(r.Context()), nil }
-
-func (n *Node) serveRecover(r *http.Request) (any, error) {
-	n.Loop.Post(func(core *protocol.Core) { core.AgreeToMerge(consentLasts) })
-	n.agreed.Do(func() { n.Log.Warn("the administrator agrees to a recovery from too many old disks") })
-	return n.serveWait(r)
-}

@@ -4,6 +4,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
 // A peerState is what a peer held at the end of its feed, or said in a Record.
@@ -17,7 +18,7 @@ type peerState struct {
 	epochs format.Epochs
 	mark   wire.MarkState
 	rival  bool // has spent this replica's mark there
-	agrees bool // to a merge of all disks
+	agrees bool // to a merge of too many old disks, and its page has all its operator's copies
 }
 
 // askAround asks, now and then, the operators whose answer is missing or could be better.
@@ -29,7 +30,7 @@ func (u *CatchUp) askAround(r *shard, answers *host.Tally[*peerState], ask func(
 	for operator := range u.h.Operators() {
 		// A peer that was not current may be by now, and so count for more.
 		v, counts := answers.Get(r.Replica, operator)
-		if u.h.Others(operator) && (!counts || v.kind != wire.Current || u.h.Silent(v.node) || u.agreesToMerge() && !r.allAgreed) {
+		if u.h.Others(operator) && (!counts || v.kind != wire.Current || u.h.Silent(v.node) || u.agreesToMerge() && !v.agrees) {
 			ask(r, u.h.Home(operator, r.ID))
 		}
 	}
@@ -38,7 +39,7 @@ func (u *CatchUp) askAround(r *shard, answers *host.Tally[*peerState], ask func(
 // onLastPage notes what a peer holds, if it knew this replica's epoch when it said so.
 func (u *CatchUp) onLastPage(r *shard, from host.Source, m *wire.Feed) {
 	if r.claimed == r.Mine() && (from.Epochs[u.h.Self.Operator] == r.Mine() || r.Mine() == 0) {
-		r.vouched.Add(from, &peerState{node: from.NodeID, epoch: m.Through.Epoch, kind: m.Kind, ticket: m.Ticket, lanes: m.Lanes})
+		r.vouched.Add(from, &peerState{node: from.NodeID, epoch: m.Through.Epoch, kind: m.Kind, ticket: m.Ticket, lanes: m.Lanes, agrees: m.Ticket == wire.AgreesToMerge})
 	}
 }
 
@@ -54,16 +55,31 @@ func (u *CatchUp) merged(r *shard, operator uint8) *peerState {
 	return v
 }
 
-// enough reports whether the replica has merged all that it may once have vouched for.
-func (u *CatchUp) enough(r *shard) bool {
-	return u.heard(r, func(operator uint8) *peerState { return u.merged(r, operator) })
+// vouch reports whether another operator may have the last page of a replica's feed, and puts any consent on it.
+// The consent is on the page, so that it cannot be counted for an earlier one that lacked a sibling's copy.
+func (u *CatchUp) vouch(r *shard, to wire.NodeID, page *wire.Feed) bool {
+	if r.Current() && (!u.agreesToMerge() || u.h.Votes(to, r.ID)) {
+		return true
+	}
+	got := u.gather(r)
+	if got == agreed {
+		page.Ticket = wire.AgreesToMerge
+	}
+	return r.Current() || got != notYet
 }
 
-// heard reports whether the peers' states cover whatever is on a majority. Any n - majority + 1
-// of the other current replicas include one that has it. A disk that is not current
-// may be old, so those count only if all are heard and at most a minority are bad,
-// or every administrator accepts what more may have lost.
-func (u *CatchUp) heard(r *shard, of func(operator uint8) *peerState) bool {
+// A cover says why some peers' states hold whatever is on a majority.
+type cover uint8
+
+const (
+	uncovered cover = iota
+	byVoters        // any n - majority + 1 of the other current replicas include one that has it
+	byTrust         // the administrator has vouched for this disk, and a majority is not bad
+	byAll           // a disk that is not current may be old, but all are heard, and at most a minority are bad
+	byConsent       // they may not: all are heard, and every administrator must accept what more may have lost
+)
+
+func (u *CatchUp) coverOf(r *shard, of func(operator uint8) *peerState) cover {
 	var heard [wire.Bad + 1]int
 	for operator := range u.h.Operators() {
 		if !u.h.Others(operator) {
@@ -73,17 +89,46 @@ func (u *CatchUp) heard(r *shard, of func(operator uint8) *peerState) bool {
 		}
 	}
 	all, minority := len(r.Epochs()), len(r.Epochs())-u.h.Net.Majority()
-	if r.trusted && r.Kind() == wire.Unproven && heard[wire.Current]+heard[wire.Unproven] >= u.h.Net.Majority() {
-		return true
+	switch notBad := heard[wire.Current] + heard[wire.Unproven]; {
+	case heard[wire.Current] > minority:
+		return byVoters
+	case r.trusted && r.Kind() == wire.Unproven && notBad >= u.h.Net.Majority():
+		return byTrust
+	case notBad+heard[wire.Bad] < all:
+		return uncovered
+	case heard[wire.Bad] <= minority:
+		return byAll
 	}
-	if heard[wire.Current]+heard[wire.Unproven]+heard[wire.Bad] == all && (heard[wire.Bad] <= minority || r.allAgreed && u.agreesToMerge()) {
+	return byConsent
+}
+
+// heard reports whether these peers are enough for a catch-up, as far as is known. Their consent comes with their last pages.
+func (u *CatchUp) heard(r *shard, of func(operator uint8) *peerState) bool {
+	by := u.coverOf(r, of)
+	return by != uncovered && (by != byConsent || u.agreesToMerge() && (r.leapt < replica.Leaps || r.undecided == 0))
+}
+
+// enough reports whether the replica has merged all that it may once have vouched for.
+func (u *CatchUp) enough(r *shard) bool {
+	r.undecided = 0
+	switch u.coverOf(r, func(operator uint8) *peerState { return u.merged(r, operator) }) {
+	case byVoters:
 		return true
+	case byTrust, byAll:
+		return u.gather(r) != notYet
+	case byConsent:
+		for operator := range u.h.Operators() {
+			if v, _ := r.vouched.Get(r.Replica, operator); u.h.Others(operator) && !v.agrees {
+				r.undecided = r.undecided.With(operator)
+			}
+		}
+		return u.gather(r) == agreed && r.undecided == 0
 	}
-	return heard[wire.Current] > minority
+	return false
 }
 
 // caughtUp lets a replica vote that has heard enough.
 func (u *CatchUp) caughtUp(r *shard) {
-	r.trusted, r.allAgreed = false, false
+	r.trusted, r.lastVoters = false, nil
 	r.CaughtUp()
 }

@@ -46,17 +46,18 @@ func (u *CatchUp) fetchLanes(r *shard, v *peerState) (held bool) {
 // A fetch gets the chains that are ahead in one page.
 type fetch struct {
 	*CatchUp
-	r     *shard
-	from  host.Source
-	page  *wire.Feed
-	ahead []*wire.Summary
+	r       *shard
+	reading *reading
+	from    host.Source
+	page    *wire.Feed
+	ahead   []*wire.Summary
 
 	askAt, giveUp time.Duration
 }
 
 // fetchChains finishes a page once this replica covers all its chains, or drops it if they do not come.
-func (u *CatchUp) fetchChains(r *shard, from host.Source, page *wire.Feed) {
-	f := &fetch{CatchUp: u, r: r, from: from, page: page, askAt: u.h.Now, giveUp: u.h.Now + wire.DoubtAfter}
+func (u *CatchUp) fetchChains(r *shard, reading *reading, from host.Source, page *wire.Feed) {
+	f := &fetch{CatchUp: u, r: r, reading: reading, from: from, page: page, askAt: u.h.Now, giveUp: u.h.Now + wire.DoubtAfter}
 	for i := range page.Chains {
 		switch c := &page.Chains[i]; {
 		case u.h.ShardOf(c.Tail.Partition) != r.Replica:
@@ -69,7 +70,7 @@ func (u *CatchUp) fetchChains(r *shard, from host.Source, page *wire.Feed) {
 	if r.Current() && !u.h.Lagging() { // what it lacks is most likely on its way
 		f.askAt += checkEvery + u.h.RoundTrip()
 	}
-	r.peers[from.Operator].page = page
+	reading.page = page
 	if f.step() {
 		u.h.Repeat(checkEvery, f.step)
 	}
@@ -84,20 +85,23 @@ func (f *fetch) covered(c *wire.Summary) bool {
 }
 
 func (f *fetch) step() (again bool) {
-	reading := &f.r.peers[f.from.Operator]
+	reading := f.reading
 	if reading.page != f.page {
 		return false
 	}
 	if f.r.Erased() || f.h.Silent(f.from.NodeID) || f.h.Now >= f.giveUp {
-		reading.page = nil
-		f.windows[f.from.Operator].pages.Done(&reading.slot)
+		f.dropPage(reading, f.from.Operator)
 		return false
 	}
 	for len(f.ahead) > 0 && f.covered(f.ahead[0]) {
 		f.ahead, f.giveUp = f.ahead[1:], f.h.Now+wire.DoubtAfter
 	}
 	if len(f.ahead) == 0 {
-		f.finishPage(f.r, f.from, f.page)
+		if reading == &f.r.peers[f.from.Operator] {
+			f.finishPage(f.r, f.from, f.page)
+		} else {
+			f.finishCopyPage(f.r, f.page)
+		}
 		return false
 	}
 	if f.h.Now >= f.askAt {

@@ -40,6 +40,7 @@ type CatchUp struct {
 
 	stop        *stop         // nil until the node is told to stop
 	agreedUntil time.Duration // by the administrator, to a merge of all disks
+	siblings    siblings
 }
 
 // windows limit the questions that are out to one operator.
@@ -63,10 +64,13 @@ type shard struct {
 	enteredAt  time.Duration          // that epoch
 	retryAt    time.Duration
 	dropMarkAt time.Duration // unless 0, when to catch up instead of waiting for its referees
-	allAgreed  bool          // every peer has consented to a merge of all disks
 	copied     bool          // in a planned move: the source has been read to its end once, and may now freeze
 	pass       pass          // of that reading
 	trusted    bool          // by the administrator
+
+	gathering  *gathering       // nil until its disk is wanted for a merge
+	lastVoters []uint32         // the siblings that the peers last saw vote
+	undecided  wire.OperatorSet // the peers whose consent that merge lacks
 
 	outrankedBy format.Epoch  // the last that Vacant was asked about
 	outrankedAt time.Duration // and when it first was
@@ -83,6 +87,7 @@ type reading struct {
 	slot, record host.Slot
 	page         *wire.Feed     // whose chains are being fetched
 	mark         *wire.FeedMark // as on disk, once it has been read
+	voter        *host.Count    // likewise, the node that last voted for the peer
 }
 
 // New starts following the peers' feeds.
@@ -90,7 +95,8 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 	u := &CatchUp{
 		h: h, feeds: feeds, lanes: lanes, chains: chains, accounts: accounts,
 		shards: make([]*shard, h.Net.Shards), orders: make([]Order, h.Net.Shards),
-		windows: slices.Repeat([]windows{{host.Window{Host: h, Size: 128}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
+		siblings: siblings{asked: map[uint32]*sibling{}},
+		windows:  slices.Repeat([]windows{{host.Window{Host: h, Size: 128}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
 	h.AntiEntropy(u.gossip)
 	h.OnBehind(u.compare)
@@ -100,6 +106,9 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 			order.Hold = false
 		}
 		u.release(u.of(s), operator)
+		if !h.Others(operator) {
+			u.endGathering(u.of(s))
+		}
 		if !s.Current() {
 			u.Wake()
 		}
@@ -113,11 +122,16 @@ func (u *CatchUp) release(r *shard, changed uint8) {
 	for operator := range u.h.Operators() {
 		if u.h.Others(operator) && (operator == changed || !u.h.Others(changed)) {
 			reading := &r.peers[operator]
-			reading.page = nil
-			u.windows[operator].pages.Done(&reading.slot)
+			u.dropPage(reading, operator)
 			u.windows[operator].records.Done(&reading.record)
 		}
 	}
+}
+
+// dropPage ends the wait for a page of an operator's feed, or for its chains.
+func (u *CatchUp) dropPage(reading *reading, operator uint8) {
+	reading.page = nil
+	u.windows[operator].pages.Done(&reading.slot)
 }
 
 func (u *CatchUp) of(s *host.Replica) *shard {
@@ -129,6 +143,7 @@ func (u *CatchUp) of(s *host.Replica) *shard {
 
 // gossip prompts a peer that has more to read, or that may not know that another node has taken its place.
 func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
+	u.noteVoter(u.of(s), home)
 	read, known := u.of(s).readers.Get(s, home.Operator)
 	if end := u.feeds.End(s); (end.Seq > 0 && read.After != end || known && read.from != home) && u.h.Reach(home) {
 		u.h.SendShard(s, home, &wire.Changed{})
@@ -178,7 +193,7 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 	r.queued = append(r.queued, q)
 	u.h.Background(func() (cost int) {
 		r.queued = r.queued[1:]
-		if s.Erased() || s.Last() == 0 {
+		if s.Erased() {
 			return 0
 		}
 		page := &wire.Feed{After: m.After, Through: wire.FeedMark{Epoch: s.Last()}}
@@ -209,7 +224,9 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 				page.Kind = s.HeirKind()
 			}
 		}
-		u.h.SendShard(s, from.NodeID, page)
+		if !page.Last || !u.h.Others(from.Operator) || u.vouch(r, from.NodeID, page) {
+			u.h.SendShard(s, from.NodeID, page)
+		}
 		return (2 + 2*len(page.Chains) + 32*len(page.Accounts)) * host.KeyCost
 	})
 }
@@ -217,7 +234,10 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 // OnFeed merges a page, fetches the chains that are ahead in it, and then moves the mark past it.
 func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	r := u.of(from.Shard)
-	if m.After != u.mark(r, from.Operator) {
+	reading := &r.peers[from.Operator]
+	if r.gathering.awaits(from, m) {
+		reading = &r.gathering.reading
+	} else if m.After != u.mark(r, from.Operator) || m.Through.Epoch == 0 { // a copy that never had an epoch has nothing to hand over
 		return
 	}
 	for i := range m.Accounts {
@@ -225,17 +245,16 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 			u.accounts.OnState(from, &m.Accounts[i])
 		}
 	}
-	u.fetchChains(r, from, m)
+	u.fetchChains(r, reading, from, m)
 }
 
 func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed) {
 	reading := &r.peers[from.Operator]
-	reading.page = nil
 	if m.Through != m.After {
 		u.h.Disk.Save(u.markKey(r, from.Operator), &m.Through)
 		reading.mark = new(m.Through)
 	}
-	u.windows[from.Operator].pages.Done(&reading.slot)
+	u.dropPage(reading, from.Operator)
 	switch {
 	case !m.Last:
 		u.ask(r, from.NodeID)

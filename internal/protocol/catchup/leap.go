@@ -36,8 +36,12 @@ func (u *CatchUp) askToRecord(r *shard, node wire.NodeID) {
 // OnAskRecord answers at once: the asker's epoch is saved in this round, and no page has to be read.
 func (u *CatchUp) OnAskRecord(from host.Source, m *wire.AskRecord) {
 	r := u.of(from.Shard)
+	u.tellLastVoter(r, from.NodeID)
+	if !r.Current() {
+		u.gather(r) // the asker will want its last page next
+	}
 	u.h.SendShard(r.Replica, from.NodeID, &wire.Record{
-		Kind: r.Kind(), Mark: r.markState(), SpentByRival: u.spentByRival(r, from, m), AgreesToMerge: u.agreesToMerge(),
+		Kind: r.Kind(), Mark: r.markState(), SpentByRival: u.spentByRival(r, from, m),
 	})
 }
 
@@ -46,7 +50,6 @@ func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 	r := u.of(from.Shard)
 	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
 	if r.claimed == r.Mine() && from.Epochs[u.h.Self.Operator] == r.Mine() {
-		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival, agrees: m.AgreesToMerge})
-		r.allAgreed = r.allAgreed || r.recorders(func(v *peerState) bool { return v.agrees }).Len() == len(r.Epochs())-1
+		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival})
 	}
 }

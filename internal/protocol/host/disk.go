@@ -36,7 +36,7 @@ const (
 	TableAccount    Table = 'h' // account id: its descriptor, with the accepted cut and published root as they first were
 	TableFeed       Table = 'i' // seq: the chain or account that changed
 	TableFeedHead   Table = 'j' // the last seq; 0: where it stood as each epoch ended
-	TableFeedMark   Table = 'k' // operator: how much of its feed is merged; operator, 0: who began to spend its last stop's mark
+	TableFeedMark   Table = 'k' // operator: how much of its feed is merged; operator, 0: who began to spend its last stop's mark; operator, 1: its last voter
 	TableSpent      Table = 'l' // address, last id: a page of spent ids
 	TableWaypoint   Table = 'm' // address, number: an older certificate
 	TableTransition Table = 'n' // address, number: a transition without its outputs

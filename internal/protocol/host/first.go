@@ -15,6 +15,7 @@ func (h *Host) foundedAgain(from wire.NodeID, e *wire.Envelope) bool {
 	key, met := operatorKey(from).Uint(uint64(from.Index)), Count(e.Stamp.Disk)
 	if !h.Disk.Load(key, &met) {
 		h.Disk.Save(key, &met)
+		delete(h.met, from.Operator)
 		if h.Others(from.Operator) {
 			h.noteVoter(from, e)
 		}
@@ -39,6 +40,20 @@ func (h *Host) noteVoter(from wire.NodeID, e *wire.Envelope) {
 		voted.Add(id)
 	}
 	h.Disk.Save(operatorKey(from), &voted)
+}
+
+// Met returns the numbers of an operator's nodes that this disk has ever heard from. The caller must not change them.
+func (h *Host) Met(operator uint8) []uint32 {
+	met, known := h.met[operator]
+	if !known {
+		prefix := operatorKey(wire.NodeID{Operator: operator})
+		h.Disk.Scan(prefix.Uint(0), prefix.End(), func(key, _ []byte) bool {
+			met = append(met, uint32(LastUint(key)))
+			return true
+		})
+		h.met[operator] = met
+	}
+	return met
 }
 
 func operatorKey(node wire.NodeID) Key { return tableNode.Key(0).Uint(uint64(node.Operator)) }

@@ -44,8 +44,9 @@ type Host struct {
 	ahead           bool  // that record is durable, and says so
 	leaves          meter // of lanes, by this process
 	shards          []*Replica
-	homes           [][]uint32 // by operator and shard; nil puts all on node 0
-	peers           [][]*peer  // by operator, in the order of their indexes
+	homes           [][]uint32         // by operator and shard; nil puts all on node 0
+	peers           [][]*peer          // by operator, in the order of their indexes
+	met             map[uint8][]uint32 // what Met has read
 	flow            flow
 	woke            time.Duration // when this node was last held up
 	thawed          time.Duration // and when for over a second
@@ -70,6 +71,7 @@ func New(net *format.Network, key format.Key, self wire.NodeID, disk kv.Map, ran
 		Session: random.Uint64() | 1, nonce: random.Uint64() >> 32,
 		shards: make([]*Replica, net.Shards),
 		homes:  make([][]uint32, len(net.Operators)),
+		met:    map[uint8][]uint32{},
 		peers:  make([][]*peer, len(net.Operators)),
 	}
 }

@@ -3,7 +3,7 @@ package breaks
 import "slices"
 
 var breaks = slices.Concat(clients, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
-	disks, reboots, moves, overload, credit, room, custody, members, seats)
+	disks, reboots, gathering, moves, overload, credit, room, custody, members, seats)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -130,7 +130,7 @@ var disks = []breakage{
 		edit{"protocol/catchup/recover.go", "if r.leapt < replica.Leaps {", "if r.leapt < replica.Leaps && r.Kind() != wire.Bad {"},
 		edit{"protocol/catchup/recover.go", "if u.enough(r) {", "if u.enough(r) || r.Kind() == wire.Bad {"}),
 	broken("two peers are enough to catch up from", "TestAWipedOrRolledBackDiskMakesNoMajority", "note lost",
-		edit{"protocol/catchup/recover.go", "heard[wire.Current] > minority", "heard[wire.Current] >= minority"}),
+		edit{"protocol/catchup/enough.go", "heard[wire.Current] > minority", "heard[wire.Current] >= minority"}),
 	broken("no write counter", "TestAWipedOrRolledBackDiskMakesNoMajority", "note lost",
 		edit{"protocol/host/start.go", " && counter.Counter <= h.boot.Counter", ""}),
 	broken("a disk that looks whole is current", "TestAnUnprovenDiskWaitsForThreeCurrentPeers", "note lost",
@@ -144,9 +144,9 @@ var disks = []breakage{
 	broken("a new counter is saved without the marks", "TestASecondRestartDoesNotLaunderADisk", "note lost",
 		edit{"protocol/host/start.go", "h.Distrust(verdict)", "for s := range h.Shards {\nkept := codec.Encode(s)\ns.Distrust(verdict)\nh.Disk.Put(tableShard.Key(s.ID), kept)\n}\nh.record.Stamp.Disk, h.Disk.wrote = h.Rand.Uint64()|1, true"}),
 	broken("unproven disks vouch", "TestThreeUnprovenDisksCannotVouchForAWipedOne", "note lost",
-		edit{"protocol/catchup/recover.go", "heard[wire.Current] > minority", "heard[wire.Current]+heard[wire.Unproven] > minority"}),
+		edit{"protocol/catchup/enough.go", "heard[wire.Current] > minority", "heard[wire.Current]+heard[wire.Unproven] > minority"}),
 	broken("bad disks vouch if all are heard", "TestEmptyDisksNeverLookLikeANewNetwork", "note lost",
-		edit{"protocol/catchup/recover.go", "heard[wire.Bad] <= minority", "true"}),
+		edit{"protocol/catchup/enough.go", "heard[wire.Bad] <= minority", "true"}),
 	broken("the statement clears a bad disk", "TestTheAdministratorsStatementDoesNotClearABadDisk", "note lost",
 		edit{"protocol/core.go", "c.catchUp.TrustDisk()", "for s := range h.Shards {\ns.CaughtUp()\n}"}),
 	broken("no epoch check on acknowledgments", "TestAnAcknowledgmentFromBeforeAWipeIsVoid", "note lost",
@@ -155,7 +155,7 @@ var disks = []breakage{
 		edit{"protocol/host/tally.go", "t.replies[operator].epoch < s.Epochs()[operator]", "t.replies[operator].epoch == 0"},
 		edit{"format/proof.go", "a.Epochs[b.Operator] > b.Epochs[b.Operator]", "false"}),
 	broken("catch-up skips the lanes", "TestAnUnprovenDiskWaitsForThreeCurrentPeers", "it has the note back",
-		edit{"protocol/catchup/recover.go", "if !u.fetchLanes(r, v) {", "if false {"}),
+		edit{"protocol/catchup/enough.go", "if !u.fetchLanes(r, v) {", "if false {"}),
 	broken("catch-up skips the chains", "TestCatchUpRestoresEveryKindOfState", "it has the claim and the tail",
 		edit{"protocol/catchup/fetch.go", "covers := f.chains.Covers(c)", "covers := true"}),
 	broken("catch-up skips the accounts", "TestCatchUpRestoresEveryKindOfState", "it has the published root",

@@ -45,7 +45,8 @@ var reboots = []breakage{
 	broken("a stop of some is taken for a stop of all", "TestAnyFourReturnFromARebootOfAllIfOneStoppedFirst", "never happened",
 		edit{"protocol/catchup/stop.go", "present.Has(operator) && u.h.Stops(home)", "u.h.Stops(home)"}),
 	broken("a merge needs no peer's consent", "TestThreeRestoredDisksAreMergedOnlyIfAllFiveAgree", "does not vote",
-		edit{"protocol/catchup/recover.go", "r.allAgreed && u.agreesToMerge()", "u.agreesToMerge()"}),
+		edit{"protocol/catchup/enough.go", "agreed && r.undecided == 0", "agreed"}),
 	broken("a merge needs only the peers' consent", "TestThreeRestoredDisksAreMergedOnlyIfAllFiveAgree", "does not vote",
-		edit{"protocol/catchup/recover.go", "r.allAgreed && u.agreesToMerge()", "r.allAgreed"}),
+		edit{"protocol/catchup/enough.go", "by != byConsent || u.agreesToMerge()", "true || u.agreesToMerge()"},
+		edit{"protocol/catchup/enough.go", "u.gather(r) == agreed && ", ""}),
 }

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// These messages find the copies that a merge of disks must read. They travel as notices, which a node that does not know them ignores.
+const (
+	TopicAskCopies = 40
+	TopicCopies    = 41
+	TopicLastVoter = 42
+)
+
+// AskCopies asks a sibling which shards it has anything of. Its fields come back in the answer.
+type AskCopies struct {
+	Session uint64
+	At      time.Duration // by the asker's clock
+}
+
+// Code implements codec.Value.
+func (m *AskCopies) Code(c *codec.Coder) {
+	at := uint64(m.At)
+	codec.Uint(c, &m.Session)
+	codec.Uint(c, &at)
+	m.At = time.Duration(at)
+}
+
+// Copies lists a node's replicas of every kind, also those that are outranked or half copied.
+type Copies struct {
+	Asked  AskCopies
+	Shards ShardSet
+	Agrees bool // its administrator consents to a merge of too many old disks
+}
+
+// Code implements codec.Value.
+func (m *Copies) Code(c *codec.Coder) {
+	m.Asked.Code(c)
+	m.Shards.Code(c)
+	c.Bool(&m.Agrees)
+}
+
+// LastVoter tells another operator's node which of its siblings the sender last saw vote in a shard.
+type LastVoter struct {
+	Shard format.Shard
+	Node  uint32
+}
+
+// Code implements codec.Value.
+func (m *LastVoter) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Shard)
+	codec.Uint(c, &m.Node)
+}

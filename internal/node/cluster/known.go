@@ -1,0 +1,16 @@
+package cluster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/placement"
+)
+
+// planAmong is the plan of a node with siblings. The protocol hears of them first, since a merge of disks must read theirs.
+func (g *siblings) planAmong(core *protocol.Core, now time.Duration) placement.Holdings {
+	core.SetSiblings(slices.Sorted(maps.Keys(g.known)))
+	return g.plan(core, now)
+}

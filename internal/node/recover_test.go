@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// agreeUntil renews every running node's consent to a merge, as 'node recover' does, until one machine's answer passes a test.
+func (r *rig) agreeUntil(what string, m *machine, passes func(says string) bool) {
+	r.Helper()
+	r.await(what, func() (passed bool) {
+		for _, machines := range r.machines {
+			for _, each := range machines {
+				wait, err := each.admin().AgreeToRecover(r.Context())
+				if says := ""; each == m && err == nil {
+					if wait != nil {
+						says = wait.Text
+					}
+					passed = passes(says)
+				}
+			}
+		}
+		return passed
+	})
+}
+
+func TestRecoveryMergesEveryNodesCopyAndNamesWhatItCannotRead(t *testing.T) {
+	r := newRig(t, []int{2, 2, 2, 1, 1})
+	r.Stop(3, 4)
+	p := r.newPost()
+	r.Stop(0, 1, 2)
+	for operator := range 3 { // a node that takes itself for the only one claims its sibling's shards, with nothing in them
+		m := r.machines[operator][1]
+		gossip := m.Gossip
+		m.Gossip = ""
+		m.ClearLog()
+		m.Start()
+		m.awaitLog("cannot vote yet")
+		m.Stop()
+		m.Gossip = gossip
+		m.Start()
+	}
+	r.Restart(3, 4)
+	claimant := r.machines[0][1]
+	claimant.awaitLog("Too many old disks")
+	r.agreeUntil("the absent node is named", claimant, func(says string) bool { return strings.Contains(says, "operator's node 0, whose data") })
+
+	damaged := filepath.Join(r.first(0).Data, "damaged-1")
+	r.ok(os.Mkdir(damaged, 0o700))
+	for operator := range 3 {
+		r.first(operator).Start()
+	}
+	r.agreeUntil("the damaged store is named", r.first(0), func(says string) bool { return strings.Contains(says, damaged) })
+	r.agreeUntil("its node is named", claimant, func(says string) bool { return strings.Contains(says, "agreement of this operator's node 0") })
+	if r.status(0).Voting {
+		t.Fatal("the merge went on without the damaged store")
+	}
+
+	r.ok(os.Remove(damaged))
+	r.agreeUntil("all vote", claimant, func(string) bool { return r.status(0).Voting && r.status(1).Voting && r.status(2).Voting })
+	p.expectAll(0, 1, 2, 3, 4)
+}

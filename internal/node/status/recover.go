@@ -1,0 +1,61 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/protocol"
+)
+
+const consentLasts = 10 * time.Second // 'node recover' renews it while it runs
+
+// serveRecover gives the administrator's consent to a merge, unless that would leave out a store on this disk.
+func (n *Node) serveRecover(r *http.Request) (any, error) {
+	damaged, err := n.Disk.Damaged()
+	if err != nil {
+		return nil, err
+	}
+	if len(damaged) > 0 {
+		return &admin.Wait{
+			Text:   fmt.Sprintf("This node does not agree yet. It cannot read %s, which may hold writes that no other disk has.", strings.Join(damaged, " or ")),
+			Advice: `To give those up, move it out of the data folder. In docs/runbook.md, see "Too many old disks".`,
+		}, nil
+	}
+	n.Loop.Post(func(core *protocol.Core) { core.AgreeToMerge(consentLasts) })
+	n.agreed.Do(func() { n.Log.Warn("the administrator agrees to a recovery from too many old disks") })
+	return n.recovery(r.Context()), nil
+}
+
+// recovery says what a merge that the administrator has agreed to waits for, or returns nil.
+func (n *Node) recovery(ctx context.Context) *admin.Wait {
+	switch r := loop.Get(ctx, n.Loop, (*protocol.Core).Recovery); {
+	case r == nil:
+	case len(r.Absent) > 0:
+		return &admin.Wait{
+			Text:   fmt.Sprintf("The recovery waits for this operator's %s, whose data it must merge, and gets no answer.", numbered(r.Absent)),
+			Advice: `Start every node, with this release. To give up what one held, start it on an empty disk. In docs/runbook.md, see "Too many old disks".`,
+		}
+	case len(r.Unwilling) > 0:
+		return &admin.Wait{
+			Text:   fmt.Sprintf("The recovery waits for the agreement of this operator's %s.", numbered(r.Unwilling)),
+			Advice: "Run 'noterelay node recover' on every node, and read what it says there.",
+		}
+	case r.Operators != 0:
+		return waitFor(r.Operators, fmt.Sprintf("The recovery from too many old disks waits for %s.", names(n.Network, r.Operators)),
+			"Have them run all their nodes, with this release, and 'noterelay node recover' on each.")
+	}
+	return nil
+}
+
+func numbered(nodes []uint32) string {
+	var list []string
+	for _, index := range nodes {
+		list = append(list, fmt.Sprint("node ", index))
+	}
+	return strings.Join(list, " and ")
+}

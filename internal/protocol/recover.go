@@ -1,0 +1,10 @@
+package protocol
+
+import "noterelay.example/noterelay/internal/protocol/catchup"
+
+// SetSiblings gives the numbers of all the operator's nodes that may hold data, whether they run or not.
+// A merge of disks reads their copies too.
+func (c *Core) SetSiblings(numbers []uint32) { c.catchUp.SetSiblings(numbers) }
+
+// Recovery says what a merge of too many old disks waits for, or returns nil if this node has not agreed to one.
+func (c *Core) Recovery() *catchup.Recovery { return c.catchUp.Recovery() }
