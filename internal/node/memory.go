@@ -34,7 +34,7 @@ func (cfg Config) TakeMemory(ctx context.Context) {
 		return
 	}
 	size := min(cfg.ownMemory(), cfg.heapCeiling()) / 4 * 3 // the rest is the store's, and the program's
-	heap.Keep(ctx, size, heap.Turn{Operator: int(cfg.self().Operator), Operators: len(cfg.Network.Operators)})
+	heap.Keep(ctx, size, cfg.heapCeiling(), heap.Turn{Operator: int(cfg.self().Operator), Operators: len(cfg.Network.Operators)})
 }
 
 // heapCeiling leaves room for what else a container counts: the program, the sockets' buffers and files that are being written.

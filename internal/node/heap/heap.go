@@ -24,30 +24,58 @@ const (
 	leastLive   = 4 << 20 // Go counts a smaller heap as this large
 )
 
-// Keep holds the heap at a size until ctx ends, or lets it grow past that while over two thirds of it are live.
-func Keep(ctx context.Context, size int64, turn Turn) {
-	go reserve(size + size/16).keepResident(ctx) // Go's bookkeeping leaves gaps between objects
+// Keep holds the heap at a size until ctx ends, or lets it grow past that while over two thirds of it
+// are live. Go's memory limit stays at or under the ceiling.
+func Keep(ctx context.Context, size, ceiling int64, turn Turn) {
+	space := reserve(size + size/16) // Go's bookkeeping leaves gaps between objects
+	var lastLimit, lastPercent int64
+	fit := func() { // each setting stops the world
+		live := read("/gc/heap/live:bytes")
+		if limit := min(backstop(size, live), ceiling); limit != lastLimit {
+			lastLimit = limit
+			debug.SetMemoryLimit(limit)
+		}
+		if percent := growth(size, live); percent != lastPercent {
+			lastPercent = percent
+			debug.SetGCPercent(int(percent))
+		}
+	}
+	fit()
+	go space.keepResident(ctx)
 	go turn.collectInTurn(ctx)
-	for last := int64(0); ; {
-		if percent := growth(size, read("/gc/heap/live:bytes")); percent != last {
-			last = percent
-			debug.SetGCPercent(int(percent)) // which stops the world
-		}
-		if !pause.For(ctx, turnLength) {
-			return
-		}
+	for pause.For(ctx, turnLength) {
+		fit()
 	}
 }
 
-func read(metric string) int64 {
-	sample := []metrics.Sample{{Name: metric}}
-	metrics.Read(sample)
-	return int64(sample[0].Value.Uint64())
+// read returns one of Go's metrics, less some others of the same moment.
+func read(metric string, less ...string) int64 {
+	samples := []metrics.Sample{{Name: metric}}
+	for _, name := range less {
+		samples = append(samples, metrics.Sample{Name: name})
+	}
+	metrics.Read(samples)
+	value := samples[0].Value.Uint64()
+	for _, sample := range samples[1:] {
+		value -= sample.Value.Uint64()
+	}
+	return int64(value)
 }
 
 // growth returns the percent by which a heap may grow before it is collected.
 func growth(size, live int64) int64 {
 	return max(100*size/max(live, leastLive)-100, leastGrowth)
+}
+
+// backstop returns a memory limit a little above what the heap may grow to. The percent alone does not
+// bound it: Go applies that to whatever the next collection finds live, which may be many times as much.
+// It is never under what the process holds, or Go would collect without a pause until it had handed that back.
+func backstop(size, live int64) int64 {
+	goal := max(size, live+live*leastGrowth/100)
+	const total, released = "/memory/classes/total:bytes", "/memory/classes/heap/released:bytes"
+	beside := read(total, released, "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
+	step := size / 8 // so that the limit seldom changes
+	return (max(goal+beside+step, read(total, released))/step + 1) * step
 }
 
 // keepResident touches the region with the time that the node's work leaves. It does

@@ -2,6 +2,7 @@ package heap
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"testing"
@@ -34,8 +35,10 @@ var garbage []byte
 
 func TestAKeptHeapIsResidentBeforeItIsUsedAndIsUsedAgain(t *testing.T) {
 	const size = 128
+	// The loop below fills the heap in 10 ms, and Go lets it run on while a collection waits for a core. So they share one.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	idle := residentMiB(t)
-	go Keep(t.Context(), size*mib, Turn{Operators: 5})
+	go Keep(t.Context(), size*mib, math.MaxInt64, Turn{Operators: 5})
 	for deadline := time.Now().Add(5 * time.Minute); residentMiB(t) < idle+size; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("the process holds %d MiB, and held %d", residentMiB(t), idle)
@@ -45,9 +48,16 @@ func TestAKeptHeapIsResidentBeforeItIsUsedAndIsUsedAgain(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	for range 4 * size * mib / (16 << 10) {
 		garbage = make([]byte, 16<<10)
+		runtime.Gosched()
 	}
 	runtime.ReadMemStats(&after)
 	if cycles, held := after.NumGC-before.NumGC, after.HeapSys/mib; cycles < 2 || cycles > 8 || held > 2*size {
 		t.Errorf("four heaps of garbage took %d collections, in %d MiB", cycles, held)
+	}
+
+	garbage = make([]byte, size*mib/4)
+	runtime.GC()
+	if goal := read("/gc/heap/goal:bytes") / mib; goal > 2*size {
+		t.Errorf("just after more of it became live, the heap may grow to %d MiB", goal)
 	}
 }
