@@ -81,7 +81,10 @@ func (cs *Chains) want(s *host.Replica, from wire.NodeID, theirs *wire.Summary, 
 			return false
 		}
 		question := c.ask()
-		question.Series = series
+		question.Series, c.pull.From = series, nil
+		if series {
+			c.pull.From = &from
+		}
 		cs.h.SendShard(s, from, question)
 		return true
 	})
@@ -203,7 +206,9 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 		cs.pulls.Extend(&c.pull)
 		return
 	}
-	cs.pulls.Done(&c.pull)
+	if c.pull.From == nil || *c.pull.From == from.NodeID { // or another peer's late page would start a second series
+		cs.pulls.Done(&c.pull)
+	}
 	covered := cs.Covers(&m.Summary)
 	switch opening := m.Promised && c.lead != nil && c.lead.term == m.Promise && !c.lead.open; {
 	case opening && covered:

@@ -1,6 +1,10 @@
 package host
 
-import "time"
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
 
 // A Window limits how many requests for bulk data are out at once.
 type Window struct {
@@ -17,6 +21,8 @@ type waiting struct {
 
 // A Slot is the place in a Window of one thing that is being fetched.
 type Slot struct {
+	From *wire.NodeID // the one node whose answer is awaited, if its owner names one
+
 	queued bool
 	places int // that it takes while it is open
 	turn   uint64

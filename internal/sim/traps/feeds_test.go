@@ -142,7 +142,12 @@ func TestAPeerThatServesNothingDoesNotHoldUpACatchUp(t *testing.T) {
 }
 
 func TestPagesThatTakeSecondsAreNotAskedForOverAndOver(t *testing.T) {
-	s, n := five(t)
+	for seed := range uint64(12) { // which decides whom the node asks, and where their pages end
+		pagesTakeSeconds(fiveWith(t, sim.Config{Seed: seed}))
+	}
+}
+
+func pagesTakeSeconds(s stage, n []*sim.Node) {
 	const transitions = 640
 	w := s.Writer()
 	for range transitions {
