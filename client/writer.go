@@ -167,6 +167,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 		return nil, errors.Join(err, s.Close())
 	}
 	w.life, w.halt = context.WithCancelCause(context.Background())
+	s.OnFailure(func(err error) { w.halt(fmt.Errorf("write the state folder: %w", err)) })
 	go w.loop()
 	return w, nil
 }

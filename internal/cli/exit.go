@@ -86,7 +86,7 @@ func explain(err error) error {
 	return err
 }
 
-const damagedAdvice = `Restore that folder from a backup or move it aside, and repeat the command with the same --id.
+const damagedAdvice = `Move that folder aside, put a backup in its place if you have one, and repeat the command with the same --id.
 Balances and ids are kept by the operators, so nothing is paid twice. Only the folder had its statement and its list of notes in doubt.`
 
 const seeStatus = "'noterelay status' shows which operators answer."

@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // retryPause slows a background job that failed, which Pebble starts again at once.
@@ -53,12 +55,29 @@ func (g *Guard) asDamage(err error) error {
 // Open is pebble.Open under this guard. A missing file is damage, and so is any
 // error that did not come from the system, since that is Pebble's verdict on its files.
 func (g *Guard) Open(dir string, options *pebble.Options) (*pebble.DB, error) {
+	if !options.ReadOnly {
+		if err := numberByTime(options.FS, dir); err != nil {
+			return nil, err
+		}
+	}
 	db, err := pebble.Open(dir, options)
 	errno, fromSystem := errors.AsType[syscall.Errno](err)
 	if err != nil && g.Err() == nil && (!fromSystem || errno == syscall.ENOENT) {
 		return nil, g.asDamage(err)
 	}
 	return db, err
+}
+
+// numberByTime has Pebble number its next files from the time, by a temporary file that it passes and deletes.
+// After a restore it would otherwise use numbers again, and a table of the abandoned history could pass for a new one.
+func numberByTime(fs vfs.FS, dir string) error {
+	f, err := fs.Create(fs.PathJoin(dir, fmt.Sprintf("temporary.%d.dbtmp", time.Now().UnixMicro())), vfs.WriteCategoryUnspecified)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // there is no database yet
+	} else if err != nil {
+		return err
+	}
+	return f.Close()
 }
 
 // Fail records err, unless it is nil, and returns the first failure.
@@ -74,6 +93,9 @@ func (g *Guard) Err() error { return context.Cause(g.intact) }
 
 // Failed is closed at the first failure.
 func (g *Guard) Failed() <-chan struct{} { return g.intact.Done() }
+
+// OnFailure calls then, in a goroutine of its own, with the first failure.
+func (g *Guard) OnFailure(then func(error)) { context.AfterFunc(g.intact, func() { then(g.Err()) }) }
 
 // Run makes a call that uses Pebble, records its error, and returns the first failure.
 // It stops waiting for the call if Pebble is parked, or once giveUp, which may be nil, is closed.

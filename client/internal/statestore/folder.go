@@ -2,6 +2,7 @@ package statestore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ type folder struct {
 
 	writing   sync.Mutex // keeps the counts in order
 	count     uint64
+	tally     tally
 	countFile *os.File // nil in a snapshot
 }
 
@@ -78,7 +80,7 @@ func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
 
 func (f *folder) options(fs vfs.FS) *pebble.Options {
 	options := &pebble.Options{FS: fs, Logger: f.guard, EventListener: f.guard.Listener(),
-		FormatMajorVersion: pebble.FormatValueSeparation, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
+		Merger: adder, FormatMajorVersion: pebble.FormatValueSeparation, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	options.CacheSize = 64 << 20 // filled only as needed; the memtables count against it, and would take all of the default
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -97,7 +99,7 @@ func (f *folder) load(dir string, options *pebble.Options) error {
 		if err != nil {
 			return err
 		}
-		return f.checkCount(durable)
+		return cmp.Or(f.checkCount(durable), f.checkTally())
 	})
 	if err != nil {
 		_ = f.Close() // it would only repeat err
@@ -116,6 +118,8 @@ func (f *folder) use(do func(*pebble.DB) error) error {
 	}
 	return f.guard.Classify(do(f.db))
 }
+
+func (f *folder) OnFailure(then func(error)) { f.guard.OnFailure(then) }
 
 func (f *folder) Get(key string) (value []byte, err error) {
 	err = f.use(func(db *pebble.DB) error {
@@ -168,11 +172,14 @@ func (f *folder) Next(from, to string) (key string, value []byte, err error) {
 	return key, value, err
 }
 
-func (f *folder) Apply(edits []Edit) error {
+func (f *folder) Apply(edits []Edit) error { return f.write(edits, 0) }
+
+// write makes the edits, and counts the staged tables that have just been added.
+func (f *folder) write(edits []Edit, tables uint64) error {
 	return f.use(func(db *pebble.DB) error {
 		return f.guarded(func() error {
 			batch := db.NewBatch()
-			count, err := f.begin(batch, edits)
+			count, err := f.begin(batch, edits, tables)
 			if err == nil {
 				err = batch.SyncWait() // outside the lock, so that concurrent writes share a sync
 			}
@@ -187,12 +194,15 @@ func (f *folder) Apply(edits []Edit) error {
 }
 
 // begin gives a write its count and its place in the log.
-func (f *folder) begin(batch *pebble.Batch, edits []Edit) (count []byte, err error) {
+func (f *folder) begin(batch *pebble.Batch, edits []Edit, tables uint64) (count []byte, err error) {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	f.count++
 	count = encodeCount(f.count)
 	if err := fill(batch, append(slices.Clip(edits), Edit{Key: countKey, Value: count})); err != nil {
+		return nil, err
+	}
+	if err := f.tally.add(batch, tables); err != nil {
 		return nil, err
 	}
 	return count, f.db.ApplyNoSyncWait(batch, pebble.Sync)

@@ -18,16 +18,26 @@ const stagedFolder = "staged"
 
 // Stage writes the edits as a table, which then joins the database without passing through its log or its memory.
 func (f *folder) Stage(sorted []Edit) (apply func() error, err error) {
-	path := filepath.Join(f.dir, stagedFolder, fmt.Sprint(f.staged.Add(1), ".sst"))
-	err = f.use(func(db *pebble.DB) error { return f.guard.Fail(f.writeTable(path, db.TableFormat(), sorted)) })
+	name := filepath.Join(f.dir, stagedFolder, fmt.Sprint(f.staged.Add(1)))
+	// The tally's term has a table of its own. The edits' table would otherwise overlap all that sorts before them.
+	edits, term := name+".sst", name+"-term.sst"
+	err = f.use(func(db *pebble.DB) error {
+		return f.guard.Fail(errors.Join(
+			f.writeTable(edits, db.TableFormat(), func(table *sstable.Writer) error { return addEdits(table, sorted) }),
+			f.writeTable(term, db.TableFormat(), addTableTerm)))
+	})
 	return func() error {
-		return f.use(func(db *pebble.DB) error {
-			return f.guarded(func() error { return db.Ingest(context.Background(), []string{path}) })
+		err := f.use(func(db *pebble.DB) error {
+			return f.guarded(func() error { return db.Ingest(context.Background(), []string{term, edits}) })
 		})
+		if err != nil {
+			return err
+		}
+		return f.write(nil, 1)
 	}, err
 }
 
-func (f *folder) writeTable(path string, format sstable.TableFormat, sorted []Edit) error {
+func (f *folder) writeTable(path string, format sstable.TableFormat, fill func(*sstable.Writer) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -38,6 +48,10 @@ func (f *folder) writeTable(path string, format sstable.TableFormat, sorted []Ed
 		return err
 	}
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, format))
+	return errors.Join(fill(table), table.Close())
+}
+
+func addEdits(table *sstable.Writer, sorted []Edit) (err error) {
 	for i := 0; i < len(sorted) && err == nil; i++ {
 		if e := &sorted[i]; e.Value != nil {
 			err = table.Set([]byte(e.Key), e.Value)
@@ -45,5 +59,5 @@ func (f *folder) writeTable(path string, format sstable.TableFormat, sorted []Ed
 			err = table.Delete([]byte(e.Key))
 		}
 	}
-	return errors.Join(err, table.Close())
+	return err
 }

@@ -28,6 +28,8 @@ type Store interface {
 	// Stage is Apply for very many edits of single keys, which must ascend. It does most
 	// of the work at once, beside any other calls, but makes the edits only when apply is called.
 	Stage(sorted []Edit) (apply func() error, err error)
+	// OnFailure calls then once the store has failed for good, which its work in the background can make it do.
+	OnFailure(then func(error))
 	// Close releases the store. Calls that race with it, or follow it, may fail but do no harm.
 	Close() error
 }
@@ -100,5 +102,7 @@ func (m *memory) Apply(edits []Edit) error {
 func (m *memory) Stage(sorted []Edit) (func() error, error) {
 	return func() error { return m.Apply(sorted) }, nil
 }
+
+func (m *memory) OnFailure(func(error)) {}
 
 func (m *memory) Close() error { return nil }
