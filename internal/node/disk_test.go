@@ -66,6 +66,37 @@ func TestFailedSyncStopsTheNode(t *testing.T) {
 	p.expectRepaired(2)
 }
 
+func TestFailedSyncAtTheStartCountsAsAPowerCut(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	p, m := r.newPost(), r.first(2)
+	r.Stop(2, 3, 4)
+	m.disk.syncFails.Store(true)
+	if err := node.Run(t.Context(), m.Config); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the start ended with %v", err)
+	}
+	m.disk.syncFails.Store(false)
+	r.Restart(2)
+	p.expectNoMajority()
+	r.Restart(3, 4)
+	p.expectRepaired(2)
+}
+
+func TestAWriteThatFoundNoRoomIsNoPowerCut(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	p, m := r.newPost(), r.first(2)
+	r.Stop(3, 4)
+	m.disk.claimsRoom.Store(true)
+	m.disk.free.Store(0)
+	hasty := r.connect(client.Options{Timeout: time.Second})
+	r.await("the node runs out of room", func() bool {
+		hasty.SendNotes(t.Context(), r.note(format.GenerateKey(), 8))
+		return m.logged("the disk is full")
+	})
+	m.disk.free.Store(50 * gib)
+	p.send()
+	p.expectAll(2)
+}
+
 // holding returns where text is, in the store's files that match.
 func (m *machine) holding(pattern string, text []byte) map[string]int {
 	paths, err := filepath.Glob(filepath.Join(m.Data, "store", pattern))

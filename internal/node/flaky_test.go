@@ -18,10 +18,11 @@ const gib = 1 << 30
 // A flakyDisk is the real file system, with switches for its failures.
 type flakyDisk struct {
 	vfs.FS
-	free      atomic.Uint64 // of 100 GiB; at 0, writes fail
-	syncFails atomic.Bool
-	stalled   sync.RWMutex
-	logSyncs  atomic.Int32 // under way, or held up
+	free       atomic.Uint64 // of 100 GiB; at 0, writes fail
+	claimsRoom atomic.Bool   // it reports room all the same, as a disk does that another program has just filled
+	syncFails  atomic.Bool
+	stalled    sync.RWMutex
+	logSyncs   atomic.Int32 // under way, or held up
 }
 
 func newFlakyDisk() *flakyDisk {
@@ -52,6 +53,9 @@ func (d *flakyDisk) inject(op errorfs.Op) error {
 }
 
 func (d *flakyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.claimsRoom.Load() {
+		return vfs.DiskUsage{TotalBytes: 100 * gib, AvailBytes: 50 * gib}, nil
+	}
 	return vfs.DiskUsage{TotalBytes: 100 * gib, AvailBytes: d.free.Load()}, nil
 }
 

@@ -108,12 +108,13 @@ func (cfg Config) self() wire.NodeID {
 
 func (cfg Config) forDisk() disk.Config {
 	// The identity includes the seeds, since a copy of a local network has the same keys and runs beside it on other ports.
-	identity := fmt.Sprint(cfg.Network.ID, cfg.self())
+	node := fmt.Sprint(cfg.Network.ID, cfg.self())
+	identity := node
 	for _, operator := range cfg.Network.Operators {
 		identity += fmt.Sprint(operator.Seeds)
 	}
 	return disk.Config{FS: cfg.FS, Data: cfg.Data, Runtime: cfg.Runtime, DurableCounter: cfg.DurableCounter,
-		Identity: identity, Budget: cfg.forStore(), Log: cfg.Log, ScrubEvery: cfg.ScrubEvery}
+		Node: node, Identity: identity, Budget: cfg.forStore(), Log: cfg.Log, ScrubEvery: cfg.ScrubEvery}
 }
 
 func (cfg Config) forCluster() cluster.Config {

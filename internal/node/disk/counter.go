@@ -1,11 +1,13 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -23,12 +25,17 @@ import (
 // second fsync before any vote leaves, and it is sound only on a volume that is never
 // restored, which the node cannot check. So it is off unless the operator names such
 // a folder. Turn it on where operators may lose power together. See journal/reboots.md.
+//
+// It belongs to one node, which its name and its checksum both say. Containers may share the folder and the data's path.
 type writeCounter struct {
 	file    *os.File
+	owner   string
 	durable bool
 }
 
-// openWriteCounter opens the counter of a data folder.
+const stampSize = 16 // the checksum follows
+
+// openWriteCounter opens and locks the counter of a data folder.
 func openWriteCounter(cfg Config) (*writeCounter, error) {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
@@ -40,24 +47,34 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 	if err := cmp.Or(dataErr, folderErr, makeOwnFolder(machine, 0o700)); err != nil {
 		return nil, err
 	}
-	w := &writeCounter{durable: cfg.DurableCounter != ""}
-	path := fileFor(folder, "counter", string(boot)+data)
+	w := &writeCounter{owner: cfg.Node, durable: cfg.DurableCounter != ""}
+	kind, subject := "counter", string(boot)+data
 	if w.durable {
-		path, err = fileFor(folder, "durable-counter", data), checkDurableFolder(cfg, folder, data)
+		kind, subject, err = "durable-counter", data, checkDurableFolder(cfg, folder, data)
 	} else {
 		err = os.MkdirAll(folder, 0o700)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := becomeLatest(path, fileFor(machine, "latest", string(boot)+cfg.Identity)); err != nil {
+	w.file, err = os.OpenFile(fileFor(folder, kind, w.owner+subject), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
 		return nil, err
 	}
-	w.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err == nil && w.durable { // or a power cut could undo the last process's last write, or the removal above
-		err = errors.Join(w.sync(), syncFolder(folder))
+	if err = syscall.Flock(int(w.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		err = fmt.Errorf("lock the write counter %s (does this node run twice?): %w", w.file.Name(), err)
+	} else if err = w.becomeLatest(fileFor(machine, "latest", string(boot)+cfg.Identity), fileFor(folder, kind, subject)); err == nil && w.durable {
+		err = syncFolder(folder)
 	}
-	return w, err
+	if err != nil {
+		return nil, errors.Join(err, w.close())
+	}
+	return w, nil
+}
+
+// close unlocks first, since a child that another goroutine is starting shares the file for a moment.
+func (w *writeCounter) close() error {
+	return errors.Join(syscall.Flock(int(w.file.Fd()), syscall.LOCK_UN), w.file.Close())
 }
 
 func machineFolder() string { return fmt.Sprintf("/dev/shm/noterelay-%d", os.Getuid()) }
@@ -94,17 +111,52 @@ func syncFolder(path string) error {
 
 // becomeLatest notes which counter a node uses. If it has used another since this one,
 // then this one missed those votes, and would vouch for a disk that missed them too.
-func becomeLatest(counter, note string) error {
-	latest, err := os.ReadFile(note)
-	if err == nil && string(latest) == counter {
-		return nil
-	} else if err == nil {
-		err = os.Remove(counter)
-	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+//
+// The exception is the bare counter of an earlier release, which has no owner and no checksum. This one takes its place.
+func (w *writeCounter) becomeLatest(note, bare string) error {
+	noted, err := os.ReadFile(note)
+	latest := string(noted)
+	if errors.Is(err, os.ErrNotExist) {
+		latest = w.file.Name()
+		if _, err := os.Stat(bare); err == nil {
+			latest = bare
+		}
+	} else if err != nil {
 		return err
 	}
-	return os.WriteFile(note, []byte(counter), 0o600)
+	var stamp *wire.DiskStamp
+	err = nil
+	switch latest {
+	case w.file.Name():
+		stamp, err = w.read()
+	case bare:
+		stamp, err = readBareCounter(bare)
+	}
+	switch {
+	case err != nil:
+	case stamp == nil:
+		err = w.forget()
+	default:
+		err = w.write(*stamp) // even if it is there, since the last process's last sync may have failed
+	}
+	if err == nil {
+		err = os.WriteFile(note, []byte(w.file.Name()), 0o600)
+	}
+	if err == nil {
+		err = os.RemoveAll(bare)
+	}
+	return err
+}
+
+func readBareCounter(path string) (*wire.DiskStamp, error) {
+	b, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	if len(b) != stampSize || decodeStamp(b).Disk == 0 || decodeStamp(b).Counter == 0 {
+		return nil, nil
+	}
+	return decodeStamp(b), nil
 }
 
 // makeOwnFolder makes a folder where every user may create names. One who got there
@@ -120,22 +172,31 @@ func makeOwnFolder(path string, mode os.FileMode) error {
 	return err
 }
 
-// read returns the last stamp, or nil if there is none.
+func (w *writeCounter) encode(s wire.DiskStamp) []byte {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, s.Disk), s.Counter)
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(append([]byte(w.owner), b...)))
+}
+
+func decodeStamp(b []byte) *wire.DiskStamp {
+	return &wire.DiskStamp{Disk: binary.BigEndian.Uint64(b), Counter: binary.BigEndian.Uint64(b[8:])}
+}
+
+// read returns the last stamp, or nil if there is none, or it is damaged or another node's.
 func (w *writeCounter) read() (*wire.DiskStamp, error) {
-	var b [16]byte
-	if _, err := w.file.ReadAt(b[:], 0); errors.Is(err, io.EOF) {
+	b := make([]byte, stampSize+crc32.Size)
+	if _, err := w.file.ReadAt(b, 0); errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return &wire.DiskStamp{Disk: binary.BigEndian.Uint64(b[:]), Counter: binary.BigEndian.Uint64(b[8:])}, nil
+	if stamp := decodeStamp(b); bytes.Equal(b, w.encode(*stamp)) {
+		return stamp, nil
+	}
+	return nil, nil
 }
 
 func (w *writeCounter) write(s wire.DiskStamp) error {
-	var b [16]byte
-	binary.BigEndian.PutUint64(b[:], s.Disk)
-	binary.BigEndian.PutUint64(b[8:], s.Counter)
-	if _, err := w.file.WriteAt(b[:], 0); err != nil {
+	if _, err := w.file.WriteAt(w.encode(s), 0); err != nil {
 		return err
 	}
 	return w.sync()

@@ -1,13 +1,17 @@
 package disk
 
 import (
+	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheCountersDefaultFolderMustBePrivate(t *testing.T) {
@@ -75,27 +79,111 @@ func TestADurableCounterNeedsAFolderThatExists(t *testing.T) {
 
 func TestADurableCounterThatMissedAStartVouchesForNothing(t *testing.T) {
 	data := t.TempDir()
-	durable := Config{Data: data, DurableCounter: t.TempDir(), Identity: data, Log: slog.New(slog.DiscardHandler)}
-	// start returns what the counter held, and then advances it.
-	start := func(cfg Config) *wire.DiskStamp {
-		w, err := openWriteCounter(cfg)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _ = w.file.Close() }()
-		stamp, err := w.read()
-		if err != nil || w.write(wire.DiskStamp{Disk: 3, Counter: 7}) != nil {
-			t.Fatal("the counter cannot be used")
-		}
-		return stamp
-	}
-	start(durable)
-	if stamp := start(durable); stamp == nil || stamp.Counter != 7 {
+	durable := Config{Data: data, DurableCounter: t.TempDir(), Node: "a", Identity: data, Log: slog.New(slog.DiscardHandler)}
+	start(t, durable, 7)
+	if stamp := start(t, durable, 7); stamp == nil || stamp.Counter != 7 {
 		t.Errorf("it kept %v", stamp)
 	}
-	start(Config{Data: data, Runtime: t.TempDir(), Identity: data})
-	if stamp := start(durable); stamp != nil {
+	start(t, Config{Data: data, Runtime: t.TempDir(), Node: "a", Identity: data}, 7)
+	if stamp := start(t, durable, 7); stamp != nil {
 		t.Errorf("it still vouches for %v", stamp)
+	}
+}
+
+// start returns what the counter held, and then advances it to a round.
+func start(t *testing.T, cfg Config, round uint64) *wire.DiskStamp {
+	w, err := openWriteCounter(cfg)
+	try.OK(t, err)
+	stamp, err := w.read()
+	try.OK(t, errors.Join(err, w.write(wire.DiskStamp{Disk: 3, Counter: round}), w.close()))
+	return stamp
+}
+
+// containers returns two nodes that have the same paths.
+func containers(t *testing.T) (a, b Config) {
+	a = Config{Data: t.TempDir(), Runtime: t.TempDir()}
+	b = a
+	a.Node, a.Identity, b.Node, b.Identity = "a", a.Data+"a", "b", a.Data+"b"
+	return a, b
+}
+
+func onlyFile(t *testing.T, folder string) string {
+	files := try.Value(filepath.Glob(filepath.Join(folder, "*")))
+	if len(files) != 1 {
+		t.Fatalf("want one counter, and there are %q", files)
+	}
+	return files[0]
+}
+
+func TestNodesWithTheSamePathsHaveACounterEach(t *testing.T) {
+	a, b := containers(t)
+	start(t, a, 7)
+	if stamp := start(t, b, 9); stamp != nil {
+		t.Errorf("a node's first start found %v", stamp)
+	}
+	if stamp := start(t, a, 8); stamp == nil || stamp.Counter != 7 {
+		t.Errorf("after its sibling wrote, a node found %v", stamp)
+	}
+}
+
+func TestACounterServesOneProcessAtATime(t *testing.T) {
+	a, _ := containers(t)
+	w := try.Value(openWriteCounter(a))
+	if _, err := openWriteCounter(a); err == nil || !strings.Contains(err.Error(), "run twice") {
+		t.Errorf("got %v", err)
+	}
+	try.OK(t, w.close())
+}
+
+func TestADamagedCounterVouchesForNothing(t *testing.T) {
+	a, b := containers(t)
+	b.Runtime = t.TempDir()
+	start(t, a, 7)
+	start(t, b, 7)
+	path := onlyFile(t, a.Runtime)
+	good := try.Value(os.ReadFile(path))
+	damaged := [][]byte{make([]byte, len(good)), good[:len(good)-1], try.Value(os.ReadFile(onlyFile(t, b.Runtime)))}
+	for bit := range 8 * len(good) {
+		flipped := bytes.Clone(good)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		damaged = append(damaged, flipped)
+	}
+	for _, content := range damaged {
+		try.OK(t, os.WriteFile(path, content, 0o600))
+		if stamp := start(t, a, 7); stamp != nil {
+			t.Errorf("%x vouches for %v", content, stamp)
+		}
+	}
+}
+
+func TestAnEarlierReleasesCounterIsTakenOverOnce(t *testing.T) {
+	data := t.TempDir()
+	cfg := Config{Data: data, DurableCounter: t.TempDir(), Node: "a", Identity: data, Log: slog.New(slog.DiscardHandler)}
+	boot := string(try.Value(os.ReadFile("/proc/sys/kernel/random/boot_id")))
+	bare, note := fileFor(cfg.DurableCounter, "durable-counter", data), fileFor(machineFolder(), "latest", boot+data)
+	try.OK(t, makeOwnFolder(machineFolder(), 0o700))
+	stamp := []byte{7: 3, 15: 5}
+	for name, c := range map[string]struct {
+		content []byte
+		noted   string // as the latest counter; a reboot leaves none
+		want    *wire.DiskStamp
+	}{
+		"after a restart":           {stamp, bare, &wire.DiskStamp{Disk: 3, Counter: 5}},
+		"after a reboot":            {stamp, "", &wire.DiskStamp{Disk: 3, Counter: 5}},
+		"one that was left behind":  {stamp, "elsewhere", nil},
+		"one that reads as zeros":   {make([]byte, 16), bare, nil},
+		"one that an fsync emptied": {nil, "", nil},
+	} {
+		try.OK(t, errors.Join(os.WriteFile(bare, c.content, 0o600), os.RemoveAll(note)))
+		if c.noted != "" {
+			try.OK(t, os.WriteFile(note, []byte(c.noted), 0o600))
+		}
+		if got := start(t, cfg, 7); !reflect.DeepEqual(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+		if onlyFile(t, cfg.DurableCounter) == bare {
+			t.Errorf("%s: the earlier release would trust its counter again", name)
+		}
 	}
 }
 
@@ -104,7 +192,7 @@ func BenchmarkCounter(b *testing.B) {
 	data := b.TempDir()
 	for name, cfg := range map[string]Config{"default": {Runtime: b.TempDir()}, "durable": {DurableCounter: b.TempDir()}} {
 		b.Run(name, func(b *testing.B) {
-			cfg.Data, cfg.Identity, cfg.Log = data, data, slog.New(slog.DiscardHandler)
+			cfg.Data, cfg.Node, cfg.Identity, cfg.Log = data, "a", data, slog.New(slog.DiscardHandler)
 			w, err := openWriteCounter(cfg)
 			if err != nil {
 				b.Fatal(err)

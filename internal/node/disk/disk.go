@@ -36,7 +36,8 @@ type Config struct {
 	FS       vfs.FS
 	Data     string
 	Runtime  string // the folder of the write counter; the machine's by default
-	Identity string // names the node, whatever its folders
+	Node     string // names the node in its network, for good
+	Identity string // tells it from the same node of a copied network, whatever their folders
 	Budget   store.Budget
 	Log      *slog.Logger
 
@@ -50,6 +51,7 @@ type Disk struct {
 	Config
 	Store   *store.Store
 	counter *writeCounter
+	syncs   *watchedFS
 }
 
 // Open opens the folder, and creates it if it is missing.
@@ -57,35 +59,47 @@ func Open(cfg Config) (*Disk, error) {
 	if err := checkCounterApart(cfg); err != nil {
 		return nil, err
 	}
-	s, err := store.OpenFS(cfg.FS, filepath.Join(cfg.Data, storeFolder), cfg.Budget)
-	if err != nil {
+	syncs := &watchedFS{FS: cfg.FS}
+	s, err := store.OpenFS(syncs, filepath.Join(cfg.Data, storeFolder), cfg.Budget)
+	if err != nil && !syncs.failed.Load() {
 		return nil, err
 	}
-	counter, err := openWriteCounter(cfg)
-	if err != nil {
-		return nil, errors.Join(err, s.Close())
+	counter, counterErr := openWriteCounter(cfg)
+	switch {
+	case err != nil && counterErr != nil:
+		return nil, errors.Join(err, counterErr)
+	case err != nil:
+		return nil, errors.Join(err, counter.forget(), counter.close())
+	case counterErr != nil:
+		return nil, errors.Join(counterErr, s.Close())
 	}
-	return &Disk{cfg, s, counter}, nil
+	return &Disk{cfg, s, counter, syncs}, nil
 }
 
 // LastStamp returns the stamp of the last round that this machine saved, or nil if the write counter is gone.
 func (d *Disk) LastStamp() (*wire.DiskStamp, error) { return d.counter.read() }
 
 // Close closes the folder. It takes the error that stopped the node, if one did.
-func (d *Disk) Close(cause error) (err error) {
-	if errors.Is(cause, syscall.EIO) { // as in Save, for a sync that failed in the background
-		err = d.counter.forget()
-	}
-	return errors.Join(err, d.Store.Close(), d.counter.file.Close())
+func (d *Disk) Close(cause error) error {
+	before := d.forgetIfInDoubt(cause) // a failing disk may never let the store close
+	return errors.Join(before, d.Store.Close(), d.forgetIfInDoubt(nil), d.counter.close())
 }
 
 // Save makes a round durable, and then advances the write counter.
 func (d *Disk) Save(round store.Round, stamp wire.DiskStamp) error {
 	if err := round.Sync(); err != nil {
-		// After a failed fsync the cache may hold what the disk does not, so the next start must not vouch for it.
-		return errors.Join(fmt.Errorf("the disk failed: %w", err), d.counter.forget())
+		return errors.Join(fmt.Errorf("the disk failed: %w", err), d.forgetIfInDoubt(err))
 	}
 	return d.counter.write(stamp)
+}
+
+// forgetIfInDoubt keeps the next start from vouching for a disk that may lack what its cache holds, as after
+// a failed fsync or an I/O error. A write that merely found no room leaves the disk as a crash does.
+func (d *Disk) forgetIfInDoubt(cause error) error {
+	if d.syncs.failed.Load() || errors.Is(cause, syscall.EIO) {
+		return d.counter.forget()
+	}
+	return nil
 }
 
 // Guard turns the panic of a disk that cannot be read into an error.

@@ -12,11 +12,10 @@ import (
 
 // A diskRecord says whose disk this is, and how many rounds it has saved.
 type diskRecord struct {
-	Version  uint8
-	Network  format.Hash
-	Node     wire.NodeID
-	Stamp    wire.DiskStamp
-	Previous uint64 // the write counter's disk id when Stamp.Disk was drawn
+	Version uint8
+	Network format.Hash
+	Node    wire.NodeID
+	Stamp   wire.DiskStamp
 }
 
 func (r *diskRecord) Code(c *codec.Coder) {
@@ -24,7 +23,7 @@ func (r *diskRecord) Code(c *codec.Coder) {
 	r.Network.Code(c)
 	r.Node.Code(c)
 	r.Stamp.Code(c)
-	codec.Uint(c, &r.Previous)
+	codec.Uint(c, new(uint64)) // a field that the stored format has, and nothing reads
 }
 
 // Found makes an empty disk one of an operator's first, current in these shards.
@@ -67,15 +66,8 @@ func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 		verdict = wire.Unproven
 	case counter.Disk == h.boot.Disk && counter.Counter <= h.boot.Counter:
 		return wire.Current, nil
-	case counter.Disk == h.record.Previous:
-		// The last start distrusted its shards, and died before it told the write counter or anyone else.
-		return wire.Current, nil
 	}
 	h.Distrust(verdict)
-	h.record.Previous = 0
-	if counter != nil {
-		h.record.Previous = counter.Disk
-	}
 	return verdict, nil
 }
 
@@ -102,7 +94,6 @@ func (h *Host) Distrust(kind wire.Kind) {
 	if kind == wire.Bad {
 		h.boot = wire.DiskStamp{}
 	}
-	h.record.Previous = h.record.Stamp.Disk
 	h.record.Stamp.Disk = wire.LaterDiskID(h.Rand.Uint64())
 	h.Disk.wrote = true
 }

@@ -83,6 +83,8 @@ func (b *Boxes) loadSegments() {
 		b.cleanIfWasteful(s)
 	})
 	b.h.Disk.Segments().Keep(lengths)
+	// No number may come twice, not even after a restore: a backup's file of that name would pass for the new one.
+	g.last += uint64(b.h.Rand.Uint32())
 }
 
 // write begins to write what is left of a block to the newest segment.

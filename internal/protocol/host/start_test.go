@@ -1,0 +1,33 @@
+package host_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/sim/disk"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func TestACounterThatNamesAnotherDiskNeverVouches(t *testing.T) {
+	key := format.GenerateKey()
+	net := try.Value(format.NewNetwork("n", 1, []format.Operator{{Name: "a", Key: key.Address()}}))
+	siblings := &wire.DiskStamp{Disk: 5, Counter: 9}
+	for name, c := range map[string]struct{ first, then *wire.DiskStamp }{
+		"a sibling's, which an earlier start saw too": {siblings, siblings},
+		"zeros, after a start with none":              {nil, &wire.DiskStamp{}},
+	} {
+		var kept disk.Disk
+		start := func(seed uint64, counter *wire.DiskStamp) wire.Kind {
+			h := host.New(net, key, wire.NodeID{}, &kept, rand.New(rand.NewPCG(seed, 0)))
+			defer h.Close()
+			return try.Value(h.Start(counter))
+		}
+		start(1, c.first)
+		if verdict := start(2, c.then); verdict != wire.Bad {
+			t.Errorf("%s: the disk is %v", name, verdict)
+		}
+	}
+}
