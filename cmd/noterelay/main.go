@@ -5,12 +5,14 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"noterelay.example/noterelay/internal/cli"
 )
 
 func main() {
+	debug.SetTraceback("crash") // or Go would end a crash with status 2, which here means bad input, and no unit restarts
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	status := cli.Main(ctx, os.Args[1:], os.Stdout, os.Stderr)
 	stop()

@@ -21,6 +21,10 @@ func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	root := newRoot(stdout, stderr)
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
+	if log, ok := cmd.ErrOrStderr().(*serviceLog); ok {
+		stderr = log
+		defer log.flush()
+	}
 	if err == nil {
 		return statusDone
 	}

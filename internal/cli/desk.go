@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -52,7 +51,7 @@ idempotency key that the earlier one paid is not paid again.
 		}
 		stated.desk = true
 		cfg := deskd.Config{Client: s.Client, Timeout: s.flags.timeout, Key: s.key, Listen: *listen, MaxHistory: uint64(*history) << 20,
-			Log: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}
+			Log: asService(cmd, textLog)}
 		cfg.Ready = func(endpoint deskd.Endpoint, info deskd.Info) {
 			if err := emitDesk(cmd, endpoint, info); err != nil {
 				cfg.Log.Warn("could not print the API's address", "error", err)

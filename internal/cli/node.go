@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -68,6 +69,7 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	if err != nil {
 		return err
 	}
+	config.Log = asService(cmd, nodeLog(file))
 	if err := file.CheckWeb(); err != nil {
 		return badInput(fmt.Errorf("%s: %w", path, err))
 	}
@@ -117,13 +119,19 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 		MailboxQuota: file.MailboxQuota, MaxConnections: int(file.MaxConnections),
 		OwnMemory: int64(file.MemoryMiB) << 20, SharesMachine: file.SharesMachine,
 		Grace: time.Duration(file.GraceSeconds) * time.Second, StopWithin: stopWithin,
-		Log: slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: file.LogLevel.Level})),
+		Log: slog.New(nodeLog(file)(cmd.ErrOrStderr())),
 	}
 	for _, sibling := range file.Join {
 		config.Join = append(config.Join, sibling.Address)
 	}
 	err = loadOperator(&config, file.Resolve(file.Network), file.Resolve(file.Key))
 	return file, config, badInput(err)
+}
+
+func nodeLog(file *nodeconf.File) func(io.Writer) slog.Handler {
+	return func(output io.Writer) slog.Handler {
+		return slog.NewJSONHandler(output, &slog.HandlerOptions{Level: file.LogLevel.Level})
+	}
 }
 
 // operatorOf returns the number of the operator whose node this is.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"time"
 
@@ -133,7 +132,7 @@ func serveIssuer(cmd *cobra.Command, api *issuer.Issuer, address string) error {
 	if err := emit(cmd, map[string]string{"url": url, "expires": until}, fmt.Sprintf("Issuing tokens at %s until %s.", url, until)); err != nil {
 		return err
 	}
-	server := localapi.NewServer(api, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+	server := localapi.NewServer(api, asService(cmd, textLog))
 	group, ctx := errgroup.WithContext(cmd.Context())
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // a caller that is cut off asks again
 	group.Go(func() error { return api.Watch(ctx) })
