@@ -61,9 +61,11 @@ func openWriteCounter(cfg Config) (*writeCounter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = syscall.Flock(int(w.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		err = fmt.Errorf("lock the write counter %s (does this node run twice?): %w", w.file.Name(), err)
-	} else if err = w.becomeLatest(fileFor(machine, "latest", string(boot)+cfg.Identity), fileFor(folder, kind, subject)); err == nil && w.durable {
+	if err := syscall.Flock(int(w.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock the write counter %s (does this node run twice?): %w", w.file.Name(), err), w.file.Close())
+	}
+	err = w.becomeLatest(fileFor(machine, "latest", string(boot)+cfg.Identity), fileFor(folder, kind, subject))
+	if err == nil && w.durable {
 		err = syncFolder(folder)
 	}
 	if err != nil {
