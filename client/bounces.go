@@ -12,7 +12,6 @@ import (
 const (
 	reasonDeskLeft       = "the desk has left its account"
 	reasonReturnCameBack = "this was sent back, but its payer has left its account"
-	reasonPaidAgain      = "a payment came back after the desk that had passed it on left its account"
 	reasonBounceSealed   = "it brings back a payment to a desk that has left, which is read when it is received"
 	reasonHeirWaits      = "it brings back a note for a desk that has left, and waits until its money can be passed on"
 	reasonNotColleague   = "it brings back a payment of a desk that is not of this key's account"
@@ -30,6 +29,7 @@ func describeBounce(bounce *Note) Incoming {
 
 // openBounce completes what describeBounce made of a note. It runs outside the loop.
 func (w *Writer) openBounce(bounce *Note, note *Incoming) {
+	w.post(func() { delete(w.departures.asked, bounce.Stamp.Partition) })
 	open := w.openOwnOutput
 	note.Discarded = reasonBounceLost
 	if note.Stamp.Inherited() {
@@ -40,6 +40,7 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 	}
 	content, known := open(bounce, note.Returns)
 	if !known {
+		note.postponed = note.Discarded == reasonHeirWaits
 		return
 	}
 	origin := note.Returns
@@ -52,7 +53,7 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 	case !note.Declines(): // which stays a return, since a direct note brought no money
 		note.Memo, note.Returns = []byte(reasonReturnCameBack), nil
 		note.sentOn = content.Route.Returns.Partition != note.From
-		w.addressToHeir(note, content)
+		w.addressToHeir(note, origin.Partition, content)
 	}
 }
 
@@ -67,23 +68,25 @@ func (w *Writer) ifUnopened(bounce *Note) (reason string) {
 	return reasonHeirWaits
 }
 
-// addressToHeir readies a desk's bounced return for the heir of its payer, who has the debt for it.
-func (w *Writer) addressToHeir(note *Incoming, returned seal.Content) {
-	if w.account.Load() == nil || note.Stamp.Inherited() || returned.Route.Payout { // or the heir owes this key nothing
-		return
-	}
+// addressToHeir readies a bounced return for the heir of its payer, who has the record of that payment.
+// Its sender is this key, or a desk whose heir this one is.
+func (w *Writer) addressToHeir(note *Incoming, sender Address, returned seal.Content) {
 	heir, err := w.successorOf(note.From)
 	if err != nil {
-		note.Discarded = reasonHeirWaits
-	} else if heir != nil && seal.CheckAddress(*heir) == nil {
-		note.resend = &Outgoing{Payment: Payment{To: *heir, Asset: returned.Asset, Amount: returned.Amount, Memo: returned.Memo}, Route: returned.Route}
+		note.postponed = true
 	}
+	if err != nil || heir == nil || seal.CheckAddress(*heir) != nil {
+		return
+	}
+	if _, named := parseStandIn(returned.Memo); !named && sender != w.key.Address() {
+		returned.Memo = standIn{desk: sender, reason: returned.Memo}.memo()
+	}
+	note.resend = &Outgoing{Payment: Payment{To: *heir, Asset: returned.Asset, Amount: returned.Amount, Memo: returned.Memo}, Route: returned.Route}
 }
 
-// readForBounce reads a record from outside the loop.
-func (w *Writer) readForBounce(bounce *Note, key string) (value []byte) {
+// readRecord reads a record from outside the loop.
+func (w *Writer) readRecord(key string) (value []byte) {
 	w.inLoop(func() {
-		delete(w.departures.asked, bounce.Stamp.Partition)
 		var err error
 		value, err = w.recorded(key)
 		if err != nil {
@@ -95,7 +98,7 @@ func (w *Writer) readForBounce(bounce *Note, key string) (value []byte) {
 
 func (w *Writer) openOwnOutput(bounce *Note, origin *Origin) (content seal.Content, known bool) {
 	paid, _, _ := bounce.Bounced() // describeBounce has read it
-	salt := ledger.SaltOf(w.readForBounce(bounce, ledger.TagsKey(origin.Number)))
+	salt := ledger.SaltOf(w.readRecord(ledger.TagsKey(origin.Number)))
 	// Desks of the last release used their seeds, as wallets do.
 	for _, key := range []seal.OutputKey{w.key.Seed(), seal.DeskOutputKey(w.client.net, w.key)} {
 		if content, err := seal.OpenOutput(w.client.net, key, paid, salt); err == nil {
@@ -106,10 +109,9 @@ func (w *Writer) openOwnOutput(bounce *Note, origin *Origin) (content seal.Conte
 	return seal.Content{Asset: out.Asset, Amount: out.Amount, Route: out.route}, known
 }
 
-// openInherited opens an output of a desk whose heir this one is. A wallet's money must go
-// on to that wallet, so it stays shut while that mailbox is full: operators would refuse the whole transition.
+// openInherited opens an output of a desk whose heir this one is.
 func (w *Writer) openInherited(bounce *Note, origin *Origin) (content seal.Content, known bool) {
-	key := w.readForBounce(bounce, ledger.OutputKeyKey(origin.Partition))
+	key := w.readRecord(ledger.OutputKeyKey(origin.Partition))
 	if len(key) != len(seal.OutputKey{}) { // only that record shows that the payer's money is this desk's
 		return content, false
 	}
@@ -119,11 +121,7 @@ func (w *Writer) openInherited(bounce *Note, origin *Origin) (content seal.Conte
 		return content, false
 	}
 	content, err := seal.OpenOutput(w.client.net, seal.OutputKey(key), paid, salt[:])
-	known = err == nil
-	if wallet := content.Route.For; wallet != nil {
-		w.inLoop(func() { known = !w.core.Now.Before(w.duties.blocked[wallet.Partition]) })
-	}
-	return content, known
+	return content, err == nil
 }
 
 // recallOutput finds an output in this folder's events. Earlier releases recorded no salt or no tag, so only those say what one held.
@@ -140,9 +138,9 @@ func (w *Writer) recallOutput(origin *Origin) (_ output, known bool) {
 	return output{}, false
 }
 
-// mustWait reports a bounce that cannot be booked yet. Consuming it would lose its money.
+// mustWait reports a note that cannot be booked yet. Consuming it would lose its money.
 func (n *Incoming) mustWait() bool {
-	return n.Stamp.IsBounce() && (n.Discarded == reasonBounceLost || n.Discarded == reasonHeirWaits)
+	return n.postponed || n.Stamp.IsBounce() && n.Discarded == reasonBounceLost
 }
 
 // takeBounce books an opened bounce, and returns why it is not credited.
@@ -163,53 +161,62 @@ func (d *draft) takeBounce(note *Incoming) (reason string) {
 }
 
 // takeInherited is takeBack for an heir. Operators pass a bounce on under one id, so it needs no record.
-// A wallet would know a return only from the desk that it paid, so it gets its money as a new payment.
 func (d *draft) takeInherited(note *Incoming) (reason string) {
-	if d.alreadySpent(note) {
+	switch {
+	case d.alreadySpent(note):
 		return reasonAlreadySpent
-	}
-	if note.For != nil {
-		wallet := note.For.Partition
-		d.owe(wallet, note.Asset, note.Amount)
-		d.relay(Outgoing{Payment: Payment{To: wallet, Asset: note.Asset, Amount: note.Amount, Memo: []byte(reasonPaidAgain)}})
+	case note.Payout && !d.coversPayout(note):
+		return reasonNeverPaid
+	case note.For != nil:
+		d.refund(note)
 		reason = reasonPassedOn
-	} else if problem := d.credit(note); problem != "" {
-		return problem
+	default:
+		if problem := d.credit(note); problem != "" {
+			return problem
+		}
 	}
-	if !note.Payout {
-		d.settle(note.From, note.Asset, note.Amount)
-	}
+	d.unpay(note)
 	return reason
 }
 
+// refund is passBack for an heir, in place of the desk that passed the money on.
+func (d *draft) refund(note *Incoming) {
+	wallet := note.For.Partition
+	d.owe(wallet, note.Asset, note.Amount)
+	memo := standIn{desk: note.Returns.Partition, payee: &note.From, reason: payeeSays(note)}.memo()
+	d.payReturn(Outgoing{
+		Payment: Payment{To: wallet, Asset: note.Asset, Amount: note.Amount, Memo: memo},
+		Route:   Route{For: note.For, Whole: note.Whole},
+	})
+}
+
 // takeInheritedReturn is takeBack for a payment of a desk whose heir this one is. Its tags did not come with it.
-// But whoever is owed money may give that up, or have it paid to another, so the debt is proof enough.
+// But whoever is owed money may give that up, or have it paid to another, so the debt is proof enough. So is the sum of the payouts.
 func (d *draft) takeInheritedReturn(note *Incoming) (reason string) {
 	switch wallet := note.For; {
-	case note.Payout || d.get(ledger.OutputKeyKey(note.Returns.Partition)) == nil:
+	case d.get(ledger.OutputKeyKey(note.Returns.Partition)) == nil:
 		return reasonNeverPaid
-	case !d.owes(note.From, note.Asset, note.Amount):
+	case !note.Payout && !d.owes(note.From, note.Asset, note.Amount):
 		return reasonAlreadySpent
 	case wallet != nil && seal.CheckAddress(wallet.Partition) != nil:
 		return reasonBadPayee
-	case wallet != nil && d.blocked(wallet.Partition):
-		return reasonPayeeFull
 	}
 	return d.takeInherited(note)
 }
 
-// keepRefused credits a payment that this key had sent back, since there is no one left to take it.
-// A stranger's is still worth nothing here, so a desk sends that on to the stranger's heir. The stranger
+// keepRefused credits a payment that this key had sent back, since its payer has left.
+// A stranger's is still worth nothing here, so that goes on to the stranger's heir. The stranger
 // may have named anyone, so the money does not become good by bouncing off a desk that this key trusts.
 func (d *draft) keepRefused(note *Incoming) (reason string) {
-	if note.sentOn || !d.names(note) {
-		if note.resend != nil {
-			d.payReturn(*note.resend)
-		}
-		return reasonUntrusted
+	reason = reasonUntrusted
+	if !note.sentOn && d.names(note) {
+		reason = d.credit(note)
 	}
-	reason = d.credit(note)
-	if reason == "" && d.account == nil && !note.Payout {
+	switch {
+	case reason != "" && note.resend != nil:
+		d.needHeir()
+		d.payReturn(*note.resend)
+	case reason == "" && d.account == nil && !note.Payout:
 		d.addBacking(note, note.Amount)
 	}
 	return reason

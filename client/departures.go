@@ -30,8 +30,9 @@ func (c *Client) standing(ctx context.Context, chain Address, fresh bool) (*wire
 	return standing, err
 }
 
-func (c *Client) hasLeft(ctx context.Context, desk Address) (bool, error) {
-	standing, err := c.standing(ctx, desk, false)
+// HasLeft reports whether an address is that of a desk which has left its account, so that its chain is closed.
+func (c *Client) HasLeft(ctx context.Context, desk Address) (bool, error) {
+	standing, err := c.standing(ctx, desk, true)
 	return err == nil && standing.Closed, err
 }
 
@@ -159,20 +160,34 @@ func (w *Writer) askAbout(desk Address) {
 
 // followHeirs moves what the desks that have left owed this wallet to their heirs. With no heir, nobody owes it.
 func (d *draft) followHeirs(asset string, heirs map[Address]*Address) {
-	hasLeft := func(s ledger.Share) bool { _, left := heirs[s.Desk]; return left }
-	for range len(heirs) { // an heir may have left too
-		backing := d.backing(asset)
-		i := slices.IndexFunc(backing, hasLeft)
-		if i < 0 {
-			return
+	if len(heirs) == 0 {
+		return
+	}
+	for _, share := range d.backing(asset) {
+		if _, left := heirs[share.Desk]; !left {
+			continue
 		}
-		share := backing[i]
-		d.setBacking(asset, slices.Delete(backing, i, i+1))
-		if heir := heirs[share.Desk]; heir != nil {
+		d.setBacking(asset, slices.DeleteFunc(d.backing(asset), func(s ledger.Share) bool { return s.Desk == share.Desk }))
+		if heir := lastKnownHeir(share.Desk, heirs); heir != nil {
 			if account, recorded := d.accountOf(share.Desk); recorded {
 				d.meet(*heir, account)
 			}
 			d.addShare(*heir, asset, share.Amount)
 		}
 	}
+}
+
+// lastKnownHeir follows a desk's heirs to one that is not known to have left. It returns nil if they end, or lead round in a circle.
+func lastKnownHeir(desk Address, heirs map[Address]*Address) *Address {
+	for range len(heirs) + 1 {
+		heir, left := heirs[desk]
+		if !left {
+			return &desk
+		}
+		if heir == nil {
+			break
+		}
+		desk = *heir
+	}
+	return nil
 }

@@ -59,7 +59,9 @@ func (d *draft) owe(wallet Address, asset string, amount uint64) {
 // oweOrPayOut is owe, except for a sender that the desk lists. Money comes in from such a one, and leaves for good by going back to it.
 func (d *draft) oweOrPayOut(to Address, asset string, amount uint64) (payout bool) {
 	payout = amount > 0 && d.keepsRecordOf(to) && d.lists(to)
-	if !payout {
+	if payout {
+		d.addToSum(ledger.PaidOutKey(d.key.Address(), to, asset), Amount{Lo: amount})
+	} else {
 		d.owe(to, asset, amount)
 	}
 	return payout
@@ -108,8 +110,13 @@ func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 func (d *draft) passBack(note *Incoming) {
 	payee := note.From
 	d.owe(note.For.Partition, note.Asset, note.Amount)
-	reason := append([]byte(reasonPayeeSays), note.Memo...) // never the payee's words alone, which could pass for the desk's
-	d.giveBack(note, Route{Returns: note.For, PassTo: &payee, Whole: note.Whole}, reason[:min(len(reason), ledger.MaxReason)])
+	d.giveBack(note, Route{Returns: note.For, PassTo: &payee, Whole: note.Whole}, payeeSays(note))
+}
+
+// payeeSays returns the reason that a wallet gets. It is never the payee's words alone, which could pass for the desk's.
+func payeeSays(note *Incoming) []byte {
+	reason := append([]byte(reasonPayeeSays), note.Memo...)
+	return reason[:min(len(reason), ledger.MaxReason)]
 }
 
 // A Part is one note of a wallet's payment. It goes to a desk that owes the wallet money, and that desk pays the recipient.

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"cmp"
+	"crypto/sha256"
+
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
@@ -18,6 +21,9 @@ const (
 func (d *draft) sendBack(note *Incoming) {
 	if note.Amount == 0 || note.Returns != nil || note.PassedOn() || note.Stamp.IsBounce() || d.opaque {
 		return
+	}
+	if note.byDesk() && note.Stamp.Account != d.accountID {
+		d.needHeir()
 	}
 	route := note.Route
 	route.Returns = note.origin()
@@ -47,8 +53,12 @@ func (d *draft) payReturn(out Outgoing) {
 }
 
 func heldKeyOf(out *Outgoing) string {
-	origin := out.Route.Returns
+	origin := cmp.Or(out.Route.Returns, out.Route.For)
 	key := ledger.HeldKey(out.To, origin.Number, origin.Index)
+	if out.Route.Returns == nil { // an heir has only a creditor's word for the origin of a refund, which must not displace another
+		digest := sha256.Sum256(codec.Encode(heldReturn(out)))
+		return key + string(digest[:])
+	}
 	if origin.Number == 0 || origin.Partition != out.To { // the note has no place in that chain, so its id tells it apart
 		key += string(origin.Note[:])
 	}
@@ -63,18 +73,27 @@ func heldReturn(out *Outgoing) fields {
 }
 
 // release sends the return that is held under key, if it still is.
-// It only deletes a record that giveBack could not have made, which a thief of an earlier key may have left.
+// It only deletes a record that payReturn could not have made, which a thief of an earlier key may have left.
 func (d *draft) release(key string) {
 	if d.get(key) == nil {
 		return
 	}
 	var out Outgoing
-	if d.load(key, heldReturn(&out)) && out.Check() == nil && out.Route.Returns != nil && key == heldKeyOf(&out) {
+	if d.load(key, heldReturn(&out)) && out.Check() == nil && d.givesBack(&out) && key == heldKeyOf(&out) {
 		d.relay(out)
 		d.returns++
 	}
 	d.set(key, nil)
 	d.needed = true
+}
+
+// givesBack reports whether an output is a return, or an heir's refund to a wallet.
+func (d *draft) givesBack(out *Outgoing) bool {
+	if out.Route.Returns != nil {
+		return true
+	}
+	toWallet := !d.isColleague(out.To) || d.owes(out.To, out.Asset, out.Amount)
+	return toWallet && out.Route.For != nil && out.Route.For.Partition == out.To
 }
 
 // takeBack credits a return, or says why not.
@@ -91,14 +110,11 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	case note.Returns.Partition != d.key.Address():
 		return d.takeInheritedReturn(note)
 	}
-	origin, paidRoute := note.Returns, note.Route
-	paidRoute.Returns = nil
-	tags, at := d.get(ledger.TagsKey(origin.Number)), int(origin.Index)*ledger.TagBytes
-	tag := ledger.TagOf(d.net, d.key, origin.Note, note.From, note.Asset, note.Amount, &paidRoute)
-	returnedKey := ledger.ReturnedKey(origin.Number, origin.Index)
-	tagged := at+ledger.TagBytes <= len(tags) && ledger.Tag(tags[at:]) == tag
+	tags := d.get(ledger.TagsKey(note.Returns.Number))
+	returnedKey := ledger.ReturnedKey(note.Returns.Number, note.Returns.Index)
+	tagged := isTagged(d.net, d.key, tags, note)
 	if tags == nil && d.account == nil { // a desk's events are too large to read for every forgery
-		tagged = d.recallsPaying(note, paidRoute)
+		tagged = d.recallsPaying(note)
 	}
 	switch {
 	case !tagged && !note.Stamp.IsBounce(): // the writer itself says what a bounce holds
@@ -115,13 +131,19 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		return problem
 	}
 	d.set(returnedKey, []byte{1})
-	if !note.Payout {
-		d.settle(note.From, note.Asset, note.Amount)
-	}
+	d.unpay(note)
 	if note.PassTo != nil && note.byDesk() {
 		d.restoreBacking(note)
 	}
 	return reason
+}
+
+// isTagged reports whether a transition's tags show the payment that a note returns.
+func isTagged(net *Network, key Key, tags []byte, note *Incoming) bool {
+	at, paidRoute := int(note.Returns.Index)*ledger.TagBytes, note.Route
+	paidRoute.Returns = nil
+	return at+ledger.TagBytes <= len(tags) &&
+		ledger.Tag(tags[at:]) == ledger.TagOf(net, key, note.Returns.Note, note.From, note.Asset, note.Amount, &paidRoute)
 }
 
 // alreadySpent reports a return whose money its sender has spent through this desk. It need not have consumed the payment for that.
@@ -130,10 +152,10 @@ func (d *draft) alreadySpent(note *Incoming) bool {
 }
 
 // recallsPaying stands in for the tag of a payment that the first release made.
-func (d *draft) recallsPaying(note *Incoming, route Route) bool {
+func (d *draft) recallsPaying(note *Incoming) bool {
 	paid, known := d.recall(note.Returns)
 	same := paid.To == note.From && paid.Asset == note.Asset && paid.Amount == note.Amount
-	return known && same && route == Route{} && paid.route == Route{}
+	return known && same && note.Route == Route{Returns: note.Returns} && paid.route == Route{}
 }
 
 // An Origin names one output: the partition that paid it, the transition's number, its place there, and its id. A direct note has number 0.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 
 // A desk that leaves first states so in its chain, and from then on consumes only what cannot go back. So its books
 // stand still, and all else that reaches it goes back once its chain is closed. It then sends its debts and its balance to its heir,
-// and the key that opens its outputs, for those that bounce once it has gone.
+// and the key that opens its outputs and the sums of its payouts, for what comes back once it has gone.
 
 const reasonNotHeir = "only a desk of the same account takes over debts"
 
@@ -53,6 +54,7 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 		func() error { return w.checkHeir(ctx, heir) },
 		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
 		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
+		func() error { return w.handRecords(ctx, ledger.PaidOutPrefix, ledger.PaidOutEnd) },
 		func() error { return w.handBalances(ctx, heir) },
 	}
 	for _, step := range steps {
@@ -82,12 +84,9 @@ func (w *Writer) checkHeir(ctx context.Context, heir Address) error {
 
 // checkSameHeir refuses to split the debts, since wallets learn of only one heir.
 func (w *Writer) checkSameHeir(ctx context.Context, heir Address) error {
-	var earlier *Address
-	for handed, err := range w.handed() {
-		if err != nil {
-			return err
-		}
-		earlier = &handed.To
+	earlier, err := w.lastHandedTo()
+	if err != nil {
+		return err
 	}
 	for earlier != nil && *earlier != heir {
 		standing, err := w.client.standing(ctx, *earlier, true)
@@ -102,14 +101,28 @@ func (w *Writer) checkSameHeir(ctx context.Context, heir Address) error {
 	return nil
 }
 
+// lastHandedTo returns the heir that has got a part of the desk's books, or nil.
+func (w *Writer) lastHandedTo() (heir *Address, _ error) {
+	for handed, err := range w.handed() {
+		if err != nil {
+			return nil, err
+		}
+		heir = &handed.To
+	}
+	return heir, nil
+}
+
 // handed yields the notes that went to an heir and have not come back, oldest first.
 func (w *Writer) handed() iter.Seq2[ledger.Handed, error] {
 	return func(yield func(ledger.Handed, error) bool) {
 		for key, err := range w.book.register.Keys(ledger.HandedPrefix, ledger.HandedEnd) {
 			var handed ledger.Handed
 			value, getErr := w.book.register.Get(key)
-			err = errors.Join(err, getErr, codec.Decode(value, &handed))
-			if !yield(handed, err) {
+			err, nonsense := errors.Join(err, getErr), codec.Decode(value, &handed)
+			if err == nil && nonsense != nil && wasRecovered(w.key) { // a thief's record
+				continue
+			}
+			if !yield(handed, errors.Join(err, nonsense)) {
 				return
 			}
 		}
@@ -184,20 +197,30 @@ func (w *Writer) handBalances(ctx context.Context, heir Address) error {
 func (w *Writer) reviewLeaving() error {
 	value, err := w.recorded(ledger.LeavingKey(w.key))
 	w.leaving.stated = nil
-	if err != nil || value == nil {
+	if err == nil && value != nil {
+		w.leaving.stated = new(format.Leaving)
+		err = codec.Decode(value, w.leaving.stated)
+	}
+	if err != nil || w.leaving.stated != nil && w.leaving.stated.Heir != nil {
 		return err
 	}
-	w.leaving.stated = new(format.Leaving)
-	return codec.Decode(value, w.leaving.stated)
+	// An earlier key's word does not bind this one. But what it handed over is gone, and wallets must find that.
+	heir, err := w.lastHandedTo()
+	if heir != nil {
+		w.leaving.stated = &format.Leaving{Heir: heir}
+	}
+	return err
 }
 
 // draftLeaving puts into a draft what is due.
 func (w *Writer) draftLeaving(d *draft) {
 	l := &w.leaving
 	if l.wanted != nil {
-		if l.wanted.Heir != nil && (l.stated == nil || l.stated.Heir == nil) {
-			own := seal.DeskOutputKey(d.net, d.key)
-			d.set(ledger.OutputKeyKey(d.key.Address()), own[:])
+		switch named := l.stated != nil && l.stated.Heir != nil; {
+		case named && l.wanted.Heir == nil: // an heir is never withdrawn
+			l.wanted = l.stated
+		case !named && l.wanted.Heir != nil:
+			d.needHeir()
 		}
 		d.set(ledger.LeavingKey(w.key), codec.Encode(l.wanted))
 		l.stated, l.wanted, d.needed = l.wanted, nil, true
@@ -206,6 +229,18 @@ func (w *Writer) draftLeaving(d *draft) {
 		d.handEstate(*l.stated.Heir, l.estate)
 	}
 	l.estate = nil
+}
+
+// needHeir has a desk record the key of its outputs, so that it cannot leave until it has handed that over.
+// It does so for a return to another account too, since nobody there waits for this desk to take it back.
+func (d *draft) needHeir() {
+	if d.account == nil {
+		return
+	}
+	key, own := ledger.OutputKeyKey(d.key.Address()), seal.DeskOutputKey(d.net, d.key)
+	if !bytes.Equal(d.get(key), own[:]) {
+		d.set(key, own[:])
+	}
 }
 
 // dropWhatGoesBack takes out of a page what a leaving desk does not consume.
@@ -227,7 +262,9 @@ func (d *draft) handEstate(heir Address, keys []string) {
 			copy(left.Desk[:], desk)
 			copy(left.Key[:], d.get(key))
 			estate.Keys = append(estate.Keys, left)
-		} else if d.load(key, &debt.Sum) {
+		} else if loaded := d.load(key, &debt.Sum); loaded && strings.HasPrefix(key, ledger.PaidOutPrefix) {
+			estate.PaidOut = append(estate.PaidOut, debt)
+		} else if loaded {
 			estate.Debts = append(estate.Debts, debt)
 		}
 		d.set(key, nil)
@@ -240,7 +277,7 @@ func (d *draft) adoptEstate(note *Incoming) (reason string) {
 	var estate ledger.Estate
 	err := codec.Decode(note.Memo, &estate)
 	note.Memo = fmt.Appendf(nil, "%d debts to wallets", len(estate.Debts))
-	if len(estate.Keys) > 0 {
+	if len(estate.Keys)+len(estate.PaidOut) > 0 {
 		note.Memo = []byte("the means to take back what a desk that leaves has paid")
 	}
 	if d.account == nil || note.Stamp.Account != d.accountID || err != nil {
@@ -249,10 +286,8 @@ func (d *draft) adoptEstate(note *Incoming) (reason string) {
 	for _, left := range estate.Keys {
 		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])
 	}
-	for _, debt := range estate.Debts {
-		var own ledger.Sum
-		d.load(debt.Key, &own)
-		d.set(debt.Key, codec.Encode(new(ledger.Sum(Amount(own).AddWrap(Amount(debt.Sum))))))
+	for _, record := range slices.Concat(estate.Debts, estate.PaidOut) {
+		d.addToSum(record.Key, Amount(record.Sum))
 	}
 	return ""
 }

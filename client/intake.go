@@ -30,6 +30,8 @@ type intake struct {
 	count  int
 	weight int
 	urgent bool // someone waits for the queue to empty
+
+	postponed bool // this pass has left out a note that a later one may take
 }
 
 type spentIDs struct {
@@ -68,7 +70,7 @@ func (w *Writer) restartIntake() {
 	}
 	in.pass, in.cancel = context.WithCancel(w.life)
 	in.queue, in.count, in.weight, in.floor = nil, 0, 0, head.Number
-	in.seen = map[NoteID]struct{}{}
+	in.seen, in.postponed = map[NoteID]struct{}{}, false
 	in.spent = slices.DeleteFunc(in.spent, func(s spentIDs) bool { return s.number <= in.floor })
 	keep := func(ids []NoteID) {
 		for _, id := range ids {
@@ -80,6 +82,16 @@ func (w *Writer) restartIntake() {
 	}
 	for _, t := range w.core.Pipeline() {
 		keep(t.Signed.Consumed)
+	}
+}
+
+// retryPostponed has the mailbox read again, if a note could not be judged.
+func (w *Writer) retryPostponed() {
+	w.intake.mu.Lock()
+	postponed := w.intake.postponed
+	w.intake.mu.Unlock()
+	if postponed {
+		w.restartIntake()
 	}
 }
 
@@ -136,9 +148,12 @@ func (in *intake) sift(pass context.Context, page *wire.Page) *arrivals {
 	return a
 }
 
-func (in *intake) push(pass context.Context, a *arrivals) {
+// push queues the notes that need not wait. It reports whether it is the first of its pass to postpone one.
+func (in *intake) push(pass context.Context, a *arrivals) (firstPostponed bool) {
+	postponed := false
 	for i := len(a.opened) - 1; i >= 0; i-- {
 		if a.opened[i].mustWait() {
+			postponed = postponed || a.opened[i].postponed
 			a.leave(i)
 		}
 	}
@@ -148,6 +163,9 @@ func (in *intake) push(pass context.Context, a *arrivals) {
 	if pass == in.pass && len(a.opened) > 0 {
 		in.queue, in.count, in.weight = append(in.queue, a), in.count+len(a.opened), in.weight+weight
 	}
+	firstPostponed = postponed && pass == in.pass && !in.postponed
+	in.postponed = in.postponed || firstPostponed
+	return firstPostponed
 }
 
 func weigh(notes []Incoming) (weight int) {

@@ -48,28 +48,29 @@ func (c *Client) windUp(ctx context.Context, key Key, p *Proposal) error {
 			return fmt.Errorf("%w: only %v can see whether it holds any, so have that desk apply the change, and remove one desk at a time", ErrStranded, desk)
 		}
 	}
+	if left, err := c.HasLeft(ctx, key.Address()); err != nil || left {
+		return err
+	}
 	return c.withScratchWriter(ctx, key, func(w *Writer) error {
-		leaving, err := w.checkWoundUp(ctx)
-		if err != nil || leaving {
+		if err := w.checkWoundUp(ctx); err != nil {
 			return err
 		}
 		// A running writer may have consumed something since, and is fenced only now.
+		// A desk that is leaving says so again, so that operators which have restarted refuse its direct notes too.
 		if err := w.Claim(ctx); err != nil {
 			return err
 		}
 		if err := w.stateLeaving(ctx, nil); err != nil {
 			return err
 		}
-		_, err = w.checkWoundUp(ctx)
-		return err
+		return w.checkWoundUp(ctx)
 	})
 }
 
 // CheckWoundUp returns ErrStranded, with what to do, unless a desk can leave without loss. It fences nobody.
 func (c *Client) CheckWoundUp(ctx context.Context, key Key) error {
 	return c.withScratchWriter(ctx, key, func(w *Writer) error {
-		_, err := w.checkWoundUp(ctx)
-		return err
+		return w.checkWoundUp(ctx)
 	})
 }
 
@@ -86,45 +87,48 @@ func (c *Client) withScratchWriter(ctx context.Context, key Key, use func(*Write
 func stranded(why string) error { return fmt.Errorf("%w: %s", ErrStranded, why) }
 
 // checkWoundUp looks in the order in which money moves, so it misses none that a running desk moves meanwhile.
-// It also reports whether the desk has stated that it is leaving.
-func (w *Writer) checkWoundUp(ctx context.Context) (leaving bool, err error) {
+func (w *Writer) checkWoundUp(ctx context.Context) error {
 	standing, err := w.client.standing(ctx, w.key.Address(), true)
 	if err != nil {
-		return false, err
+		return err
 	}
-	leaving = standing.Leaving != nil
+	leaving := standing.Leaving != nil
 	account, err := w.client.joinedAccount(ctx, w.key)
 	if err != nil {
-		return leaving, err
+		return err
 	}
 	if err := w.client.awaitEarlierLeavers(ctx, w.key.Address(), account); err != nil {
-		return leaving, err
+		return err
 	}
 	for note, err := range w.client.Inbox(ctx, w.key) {
 		if err != nil {
-			return leaving, err
+			return err
+		}
+		if leaving && note.Direct() {
+			return stranded("a direct note waits for this desk, and could not go back. Hand over again, which consumes it")
 		}
 		if leaving && cannotGoBack(w.client.net, account, standing.Leaving, note.Stamp) {
-			return leaving, stranded("a desk that has left paid this one, or did not take its payment. Hand over again, with this desk's own state folder")
+			return stranded("a desk that has left paid this one, or did not take its payment. Hand over again, with this desk's own state folder")
 		}
 		if !leaving {
-			return leaving, stranded("this desk has waiting notes. Consume them and pay what they bring to a desk that stays, or hand over to one")
+			return stranded("this desk has waiting notes. Consume them and pay what they bring to a desk that stays, or hand over to one")
 		}
 	}
 	state, err := w.client.Balance(ctx, w.key)
 	if err != nil {
-		return leaving, err
+		return err
 	}
 	if slices.ContainsFunc(state.Balances, func(b Balance) bool { return !b.Amount.IsZero() }) {
-		return leaving, stranded("this desk has a balance. Pay it to a desk that stays, or hand over to one")
+		return stranded("this desk has a balance. Pay it to a desk that stays, or hand over to one")
 	}
 	if _, err := w.Prepare(ctx); err != nil {
-		return leaving, err
+		return err
 	}
-	return leaving, w.checkRegister(ctx)
+	return w.checkRegister(ctx, heirOf(standing))
 }
 
-// cannotGoBack reports a note that the closing of a leaving desk's mailbox would lose: a bounce, or the payment of a desk that has left.
+// cannotGoBack reports a note that the closing of a leaving desk's mailbox would lose: a bounce,
+// the payment of a desk that has left, or a direct note, whose sender the operators cannot see.
 //
 // Operators pass a bounce on to the heir. So the desk leaves it those that take a record which it has handed over:
 // the debt to another account's desk, or the key of an earlier leaver.
@@ -133,7 +137,7 @@ func cannotGoBack(net *Network, account *Account, leaving *format.Leaving, stamp
 		forHeir := leaving.Heir != nil && (stamp.Inherited() || stamp.Account != account.ID(net))
 		return !forHeir
 	}
-	return stamp != nil && account.HasLeft(stamp.Partition)
+	return stamp == nil || account.HasLeft(stamp.Partition)
 }
 
 // joinedAccount returns the account that a key's chain is bound to, with all its amendments.
@@ -180,16 +184,17 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 	}
 }
 
-func (w *Writer) checkRegister(ctx context.Context) error {
+func (w *Writer) checkRegister(ctx context.Context, heir *Address) error {
 	owed, owedErr := w.book.register.NextKey(ledger.OwedPrefix, ledger.OwedEnd)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
 	outputKey, keyErr := w.book.register.NextKey(ledger.OutputKeyPrefix, ledger.OutputKeyEnd)
-	switch err := errors.Join(owedErr, heldErr, keyErr); {
+	paidOut, paidErr := w.book.register.NextKey(ledger.PaidOutPrefix, ledger.PaidOutEnd)
+	switch err := errors.Join(owedErr, heldErr, keyErr, paidErr); {
 	case err != nil:
 		return err
 	case owed != "":
 		return stranded("this desk has paid wallets money that they can spend only through it. Hand over to a desk that stays")
-	case outputKey != "":
+	case outputKey != "" || paidOut != "":
 		return stranded("payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays")
 	case held != "":
 		return stranded("this desk holds returns for full mailboxes. Keep it running until those have room")
@@ -197,6 +202,9 @@ func (w *Writer) checkRegister(ctx context.Context) error {
 	for handed, err := range w.handed() {
 		if err != nil {
 			return err
+		}
+		if heir == nil {
+			return stranded(fmt.Sprintf("this desk has handed over to %v, and its chain does not name that heir. Hand over again", handed.To))
 		}
 		consumed, err := w.client.Consumed(ctx, handed.To, handed.Note)
 		if err != nil {

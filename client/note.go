@@ -81,7 +81,7 @@ func (p *Payment) seal(net *Network, from Key, stamp *Stamp) (Note, error) {
 // An Incoming is a note as its recipient sees it.
 type Incoming struct {
 	ID     NoteID
-	From   Address // who signed it, which may be a desk that only passed it on: see Payer
+	From   Address // who signed it, which may be a desk that only passed it on: see Payer. For a return, who was paid
 	Stamp  *Stamp  // the transition that debited the sender; nil for a direct note
 	Asset  string
 	Amount uint64
@@ -98,10 +98,12 @@ type Incoming struct {
 	asSent *Incoming // what Accept was given, until the note is booked
 	resend *Outgoing // the return that a bounce brought back, addressed to the heir of the desk that it did not reach
 	sentOn bool      // that return had been sent on already, so From is not who paid the money
+	// postponed says that it cannot be judged yet, for want of an answer or of a key. It waits in the mailbox.
+	postponed bool
 }
 
 // booked drops what only the booking needed.
-func (n *Incoming) booked() { n.asSent, n.resend, n.sentOn = nil, nil, false }
+func (n *Incoming) booked() { n.asSent, n.resend, n.sentOn, n.postponed = nil, nil, false, false }
 
 // Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.
 // Then it is the wallet if the desk is of one of these accounts, and otherwise the zero Address: nobody vouches for it.

@@ -13,6 +13,9 @@ import (
 // pollEvery spaces out the polls of a busy mailbox, so that pages fill.
 const pollEvery = 50 * time.Millisecond
 
+// postponeFor is how long a note that cannot be judged yet waits for its next try, which reads the mailbox from the front.
+const postponeFor = 10 * time.Second
+
 // Receive consumes the notes that wait now, and returns once that is committed.
 // If Follow is running, that pauses meanwhile.
 func (w *Writer) Receive(ctx context.Context) error {
@@ -29,6 +32,7 @@ func (w *Writer) receive(ctx context.Context, follow bool) error {
 	if follow {
 		w.post(w.core.Claim)
 	}
+	w.inLoop(w.retryPostponed)
 	for number, since := uint64(0), time.Now(); ; {
 		finished, err := w.receivePass(ctx, follow)
 		if finished {
@@ -91,7 +95,9 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 			}
 			return false, err
 		}
-		w.intake.push(pass, a)
+		if w.intake.push(pass, a) {
+			time.AfterFunc(postponeFor, func() { w.post(w.retryPostponed) })
+		}
 		w.post(nil)
 	}
 	if err == nil {
@@ -161,12 +167,14 @@ func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Open
 	if err := w.lookUpReturned(ctx, a.opened); err != nil {
 		return err
 	}
+	closed := closedAccounts{}
 	for i := range a.opened {
 		note := &a.opened[i]
 		if note.Stamp.IsBounce() && !w.options.Opaque {
 			w.openBounce(a.sealed[i], note)
 		}
-		if w.options.Accept != nil && note.Discarded == "" {
+		w.resolveStandIn(ctx, note, closed)
+		if w.options.Accept != nil && note.Discarded == "" && !note.postponed {
 			w.decide(note)
 		}
 		if w.options.Opaque {

@@ -34,7 +34,7 @@ func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) e
 		if leg.Saved {
 			sent.Outcome = Saved
 		}
-		closed, err := c.hasLeft(ctx, leg.Via) // first, since such a desk consumes no more
+		closed, err := c.HasLeft(ctx, leg.Via) // first, since such a desk consumes no more
 		if err != nil {
 			return err
 		}
@@ -67,13 +67,25 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 		if err != nil {
 			return err
 		}
-		for _, leg := range legs {
-			if note.Returns != nil && note.Returns.Note == leg.NoteID && note.From == leg.Via {
-				leg.Fate, leg.Reason = Returned, string(note.Memo)
+		if claimed, ok := claimedReturn(&note, key.Address()); ok && slices.ContainsFunc(legs, claimed.returnsLeg) {
+			vouched, err := closedAccounts{}.vouchFor(ctx, c, &claimed)
+			if err != nil {
+				return err
 			}
+			if vouched {
+				note = claimed
+			}
+		}
+		if i := slices.IndexFunc(legs, note.returnsLeg); i >= 0 {
+			legs[i].Fate, legs[i].Reason = Returned, string(note.Memo)
 		}
 	}
 	return nil
+}
+
+func (n *Incoming) returnsLeg(leg *Leg) bool {
+	whole := leg.Amount == 0 || n.Amount == leg.Amount || n.Stamp.IsBounce() // whose amount only the register tells
+	return n.Returns != nil && n.Returns.Note == leg.NoteID && n.From == leg.Via && whole
 }
 
 func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64, legs []*Leg) error {

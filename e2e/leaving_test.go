@@ -31,6 +31,8 @@ func TestBothClientsFollowADeskThatLeaves(t *testing.T) {
 	eventually(t, "the output key and the debts arrive", func() bool { return len(n.inbox(heir)) == 2 })
 	n.collects(heir, 0)
 	n.removeDesk(leaver)
+	n.member(leaver, "join").exits(3, "has left")
+	n.member(heir, "join").exits(0)
 	n.client("send", "--key", friend, "--to", n.address(leaver), "--amount", "1", "--asset", "USD").exits(3)
 
 	n.collects(friend, 7)

@@ -95,7 +95,7 @@ func TestATotalFallsByAPayoutAndSurvivesAHandOver(t *testing.T) {
 	expect("500 300 800", 0, 1, 2)
 
 	n.client("account", "hand-over", "--key", leaver, "--to", n.address(heir)).exits(0)
-	eventually(t, "the output key, the debts and the balance arrive", func() bool { return len(n.inbox(heir)) == 3 })
+	eventually(t, "the output key, the debts, the payouts and the balance arrive", func() bool { return len(n.inbox(heir)) == 4 })
 	expect("0 0 0", 0, 1, 2) // they are on their way, which a total says that it leaves out
 	n.collects(heir, 500)
 	expect("500 300 800", 0, 1, 2)

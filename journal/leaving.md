@@ -64,17 +64,16 @@ And a desk followed a closed payer's heirs anew for each bounced return, which t
 stopped unfinished at 50 s, its build and setup included. A writer now asks once for each closed desk, and consumed them in 0.6 s (one run).
 An old answer is safe: the return bounces again, and each step leads to a desk that closed later.
 
-Two cases with a full mailbox remain, found by reading and not tested. An inherited bounce that waits for a wallet's room is tried again only when the writer
-next reads its mailbox from the front. A return that was sent on is not passed to such a wallet at all. Leaving it to wait would let any creditor fill the heir's mailbox.
-Holding it in the register would let a thief's record become a plain payment.
+Two cases with a full mailbox remained: [a return that was dropped](bugs/heir-drops-a-return-for-a-full-wallet.md), and
+[a bounce that was not tried again](bugs/running-heir-never-retries-a-bounce.md).
 
 **A desk that has named its heir leaves it the bounces from other treasuries.** It has handed over the debt for those payments, and so took them for spent.
-In return, the losses below begin at the hand-over and not at the closing, as does that of an earlier release's payout.
+In return, the loss of a payout that an earlier release sealed begins at the hand-over, and not at the closing.
 
 **A desk that does not trust the leaver** sends its payment back, and that return bounces. It then sends the return to the heir. The heir has no tags, but it has
 the debt, and a creditor may always give that up. If that return bounces too it is never kept, since the leaver could name a desk that is trusted and about to close.
-Three cases are still lost, since the heir could not check them or is not sent them: a refused payout, which left no debt;
-a return whose sender has left too, which its own heir would have to send; and a wallet's refusal.
+Three cases were lost, since the heir could not check them or was not sent them: [a refused payout](bugs/refused-payout-of-a-leaver-is-lost.md),
+[a return whose sender has left too](bugs/return-between-two-leavers-is-lost.md), and [a wallet's refusal](bugs/wallets-refusal-of-a-leavers-payment-is-lost.md).
 
 **A return can bounce too.** Its payer has gone, so whoever refused the money keeps it, if it trusts that desk. The debt for it is already with the heir.
 

@@ -197,6 +197,13 @@ At a terminal it asks for the account's id, unless --expect gives it. A script s
 }
 
 func (s *session) join(account *client.Account, expected bool) error {
+	left, err := s.HasLeft(s.cmd.Context(), s.key.Address())
+	if err != nil {
+		return err
+	}
+	if left {
+		return exitWith(statusRefused, errors.New("this desk has left its account, and its key cannot join again. Make a card with a new key, and have the desks add that"))
+	}
 	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
 	switch {
 	case err != nil || head.Account == account.ID(s.Network()):

@@ -123,6 +123,7 @@ func Start(cfg Config) (*Core, error) {
 	c.outputs.Send, c.outputs.Tell = c.send, c.chains.TellDelivered
 	c.outputs.Resume(c.chains.Committed)
 	c.lanes.Closed, c.chains.OnClosed, c.bounces.Send = c.chains.Closed, c.bounces.Wake, c.send
+	c.lanes.Refuses = c.chains.Refuses
 	c.chains.ResumeClosed()
 	if cfg.DiskIsCurrent {
 		c.catchUp.TrustDisk()

@@ -41,24 +41,50 @@ func (h *Handed) Code(c *codec.Coder) {
 // MaxDebts is the most in one note. It keeps both desks' transitions small enough for operators that are short of space.
 const MaxDebts = 400
 
-// A Debt is one record under an OwedKey.
+// A Debt is one record under an OwedKey or a PaidOutKey.
 type Debt struct {
 	Key string
 	Sum Sum
 }
 
+func (d *Debt) code(c *codec.Coder) {
+	c.Text(&d.Key, maxRecordKey)
+	d.Sum.Code(c)
+}
+
 // An Estate is the memo of a note that hands records to an heir.
 type Estate struct {
 	Debts DebtList
-	Keys  []LeftKey // in notes of their own, so that an heir of an earlier release can read the debts
+	// Each of these goes in notes of its own, so that an heir of an earlier release can read those before it.
+	Keys    []LeftKey
+	PaidOut []Debt // the records under a PaidOutKey
 }
 
 // Code implements codec.Value. An estate ends its input.
 func (e *Estate) Code(c *codec.Coder) {
 	e.Debts.Code(c)
-	if len(e.Keys) > 0 || c.More() {
+	if len(e.Keys)+len(e.PaidOut) > 0 || c.More() {
 		codec.List(c, &e.Keys, MaxDebts)
 	}
+	if len(e.PaidOut) > 0 || c.More() {
+		codec.Each(c, &e.PaidOut, MaxDebts, func(c *codec.Coder, paid *Debt) {
+			paid.code(c)
+			if c.Decoding() && !strings.HasPrefix(paid.Key, PaidOutPrefix) {
+				c.Fail(errors.New("it is no record of payouts"))
+			}
+		})
+	}
+}
+
+// Every PaidOutKey is at least PaidOutPrefix, and below PaidOutEnd.
+const (
+	PaidOutPrefix = "u"
+	PaidOutEnd    = "v"
+)
+
+// PaidOutKey holds the Sum of a desk's payouts to a bank that have not come back. The desk is this one, or one whose heir it is.
+func PaidOutKey(desk, bank format.Address, asset string) string {
+	return PaidOutPrefix + string(desk[:16]) + string(bank[:16]) + asset
 }
 
 // Every OutputKeyKey is at least OutputKeyPrefix, and below OutputKeyEnd.
@@ -67,7 +93,8 @@ const (
 	OutputKeyEnd    = "l"
 )
 
-// OutputKeyKey holds the key that opens a desk's outputs: this one's until it has handed that over, or that of a desk whose heir it is.
+// OutputKeyKey holds the key that opens a desk's outputs: this one's while it needs an heir and has not handed that over,
+// or that of a desk whose heir it is.
 func OutputKeyKey(desk format.Address) string { return OutputKeyPrefix + string(desk[:]) }
 
 // A LeftKey is one record under an OutputKeyKey.
@@ -88,8 +115,7 @@ type DebtList []Debt
 // Code implements codec.Value.
 func (d *DebtList) Code(c *codec.Coder) {
 	codec.Each(c, (*[]Debt)(d), MaxDebts, func(c *codec.Coder, debt *Debt) {
-		c.Text(&debt.Key, maxRecordKey)
-		debt.Sum.Code(c)
+		debt.code(c)
 		if c.Decoding() && (!strings.HasPrefix(debt.Key, OwedPrefix) || debt.Sum == Sum{}) {
 			c.Fail(errors.New("it is no record of a debt"))
 		}

@@ -60,6 +60,7 @@ type Chains struct {
 	feeds   *feed.Feeds
 	outputs *output.Outputs
 	loaded  map[format.Address]*chain
+	leaving map[format.Address]bool // the desks that were leaving when their chains were last seen
 	resting *resting
 	closed  map[format.Address]bool
 	dirty   []*chain
@@ -129,7 +130,8 @@ type chain struct {
 func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feeds, outputs *output.Outputs) *Chains {
 	cs := &Chains{
 		h: h, boxes: boxes, lanes: lanes, feeds: feeds, outputs: outputs,
-		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, pulls: host.Window{Host: h, Size: 1024},
+		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, leaving: map[format.Address]bool{},
+		pulls: host.Window{Host: h, Size: 1024},
 	}
 	cs.resting = newResting(h)
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}

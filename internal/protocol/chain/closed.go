@@ -11,6 +11,25 @@ import (
 // Closed reports whether this replica knows that a chain has the closing claim.
 func (cs *Chains) Closed(name format.Address) bool { return len(cs.closed) > 0 && cs.closed[name] }
 
+// Refuses reports a direct note that would never be consumed, since its desk is leaving or has left.
+// The repeat of one that was consumed is taken, so that its sender gets a receipt.
+//
+// A replica that has restarted may not know yet that a desk is leaving. But such a desk consumes the direct
+// notes that it still gets, and commits one more transition before it looks for those a last time.
+func (cs *Chains) Refuses(s *host.Replica, n *format.Note) bool {
+	leaving := len(cs.leaving) > 0 && cs.leaving[n.To] && cs.get(s, n.To).committedHead().leaving != nil
+	return (leaving || cs.Closed(n.To)) && !cs.Consumed(s, n.To)(n.ID)
+}
+
+// listIfLeaving takes the head of a chain's last committed transition.
+func (cs *Chains) listIfLeaving(name format.Address, h *head) {
+	if h.leaving != nil && h.account != (format.Hash{}) {
+		cs.leaving[name] = true
+	} else {
+		delete(cs.leaving, name)
+	}
+}
+
 // ResumeClosed reads the list, and tells OnClosed of each.
 func (cs *Chains) ResumeClosed() {
 	for s := range cs.h.Shards {

@@ -56,6 +56,7 @@ func (c *chain) keepHead(h head) {
 		c.head = new(head)
 	}
 	*c.head = h
+	c.listIfLeaving(c.name, c.head)
 }
 
 // binding returns the account that the log is bound to, in the version that it follows, or nil.

@@ -34,7 +34,7 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 		switch s := l.h.ShardOf(n.To); {
 		case !s.Current():
 			unready = append(unready, *n)
-		case n.Stamp == nil && l.Closed(n.To): // a payment is committed already, so it is taken, and bounces
+		case n.Stamp == nil && l.Refuses(s, n): // a payment is committed already, so it is taken, and bounces
 			closed = append(closed, *n)
 		case s != checked && (waiting[s] != nil || !l.mayAdmit(s, caller)):
 			if waiting[s] == nil {
@@ -53,7 +53,7 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 		}
 	}
 	if len(closed) > 0 {
-		l.h.ReplyNow(caller, wire.Problemf(wire.Closed, "the recipient is a desk that has left its account").About(closed))
+		l.h.ReplyNow(caller, wire.Problemf(wire.Closed, "the recipient is a desk that has left its account, or is leaving it").About(closed))
 	}
 	if len(unready) > 0 {
 		l.h.ReplyNow(caller, host.NotReady().About(unready))
@@ -107,7 +107,8 @@ func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID,
 
 func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID, n *format.Note) bool {
 	g := l.intake.groupOf(n.To, s)
-	if l.Space != Roomy || !l.boxes.Room(n.To, sender, &g.used, n.Size()) {
+	// Nobody can make room in a closed mailbox, and a payment must get into it to bounce.
+	if l.Space != Roomy || !l.Closed(n.To) && !l.boxes.Room(n.To, sender, &g.used, n.Size()) {
 		return false
 	}
 	l.intake.add(g, n, caller)

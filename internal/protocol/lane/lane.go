@@ -28,6 +28,8 @@ type Lanes struct {
 	Space Space
 	// Closed says whether a mailbox's chain has ended.
 	Closed func(format.Address) bool
+	// Refuses says whether a direct note comes too late for its desk.
+	Refuses func(*host.Replica, *format.Note) bool
 
 	h          *host.Host
 	boxes      *mailbox.Boxes

@@ -74,6 +74,40 @@ func TestAClosedChainRefusesNotesAndBouncesPayments(t *testing.T) {
 	expectBounces(t, s, payer, account.ID(s.Net), waiting, late, later)
 }
 
+// Nobody consumes what a closed mailbox holds, so a payment would wait for its room for ever.
+func TestAClosedMailboxBouncesPaymentsPastItsQuota(t *testing.T) {
+	s := scene.New(t, sim.Config{Quota: 4 << 10})
+	desks := boundDesks(s, 3)
+	payer, leaver := desks[0], desks[2]
+	account := amend(s, leaver.Account, leaves(leaver), desks...)
+	scene.Reply[*wire.Claimed](s, payer.Call(s.N[1], &wire.Close{Account: *account, Desk: leaver.Address}))
+	for range 40 {
+		paid := pay(s, s.N[0], payer, leaver.Address)
+		expectBounces(t, s, payer, account.ID(s.Net), paid)
+		s.Commit(s.N[0], payer, payer.Next(s.Fetch(s.N[0], payer.Client)))
+	}
+}
+
+func TestALeavingDeskGetsNoDirectNotesButRepeatsOfThoseItConsumed(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	desks := boundDesks(s, 3)
+	heir, leaver := desks[0], desks[2]
+	consumed := s.Save(s.N[0], leaver.Address)
+	leaver.Heir = &heir.Address
+	s.Commit(s.N[0], leaver, leaver.Next(s.Fetch(s.N[0], leaver.Client)))
+	expect := func() {
+		t.Helper()
+		s.Run(10 * time.Second) // which unloads the chain
+		for _, n := range s.N {
+			_ = s.Fails(s.Offer(n, s.NewNote(leaver.Address, 0)), wire.Closed)
+			scene.Reply[*wire.Receipts](s, s.Offer(n, consumed))
+		}
+	}
+	expect()
+	succeed(s, leaver.Account, leaver, heir, desks...)
+	expect()
+}
+
 // One replica has the closing claim, and has not heard that the others committed a transition which consumes the payment.
 func TestAPaymentThatTheLastTransitionConsumesDoesNotBounce(t *testing.T) {
 	s := scene.New(t, sim.Config{})

@@ -1,0 +1,108 @@
+package client_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func (tr *treasury) expectStranded(desk client.Key, advice string) {
+	tr.t.Helper()
+	if err := tr.leave(desk, tr.desks...); !errors.Is(err, client.ErrStranded) || !strings.Contains(err.Error(), advice) {
+		tr.t.Fatalf("got %v, want the advice %q", err, advice)
+	}
+}
+
+func TestARecoveredLeaverKeepsItsHeir(t *testing.T) {
+	for name, step := range map[string]func(tr *treasury, leaver, heir client.Key){
+		"it receives":         func(tr *treasury, leaver, _ client.Key) { tr.list(leaver) },
+		"it hands over again": func(tr *treasury, leaver, heir client.Key) { try.OK(tr.t, tr.handOver(leaver, heir)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr, wallet := newTreasury(newWorld(t), 3), client.GenerateKey()
+			old, heir, shop := tr.desks[0], tr.desks[1], tr.desks[2]
+			recovery := tr.protect(old)
+			tr.pay(old, usd(wallet, 400))
+			tr.receive(wallet, 1)
+			try.OK(t, tr.handOver(old, heir))
+			tr.receive(heir, 3)
+			tr.pay(wallet, usd(shop, 1))
+			tr.inbox(old, 1)
+
+			leaver := try.Value(tr.client.Recover(t.Context(), recovery))
+			step(tr, leaver, heir)
+			try.OK(t, tr.leave(leaver, leaver, heir, shop))
+			tr.settleUntil(400, wallet)
+			tr.pay(wallet, usd(shop, 400))
+			tr.settleUntil(deposit+400, heir, shop)
+		})
+	}
+}
+
+func TestADeskWhoseNotesMayComeBackNeedsAnHeir(t *testing.T) {
+	for name, send := range map[string]func(tr *treasury, desk, stranger client.Key){
+		"a payout": func(tr *treasury, desk, _ client.Key) { tr.pay(desk, usd(tr.bank, deposit)) },
+		"a return to another treasury": func(tr *treasury, desk, stranger client.Key) {
+			tr.pay(stranger, usd(desk, 100))
+			tr.receive(desk, 1)
+			tr.pay(desk, usd(tr.desks[1], deposit))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ours, theirs := twoTreasuries(t)
+			send(ours, ours.desks[0], theirs.desks[0])
+			ours.expectStranded(ours.desks[0], "may yet come back")
+			ours.succeed(ours.desks[0], ours.desks[1])
+		})
+	}
+}
+
+// Operators that have restarted take a direct note for a desk that is leaving.
+func TestALeaverConsumesItsDirectNotes(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	leaver, heir := tr.desks[0], tr.desks[1]
+	try.OK(t, tr.handOver(leaver, heir))
+	tr.receive(heir, 2)
+	note := try.Value(client.Seal(tr.Network, tr.bank, usd(leaver, 100)))
+	tr.eventually("a deposit is saved", func() bool {
+		tr.Stop(0, 1, 2, 3, 4)
+		tr.Restart(0, 1, 2, 3, 4)
+		return tr.client.SendNotes(t.Context(), note)[0].Outcome == client.Saved
+	})
+	tr.expectStranded(leaver, "a direct note waits")
+	tr.succeed(leaver, heir)
+	tr.expectBalance(heir, 2*deposit+100)
+}
+
+// The key that opens the bounce is in the same page, and so is not booked yet.
+func TestARunningHeirTriesABounceAgain(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	payer, heir, payee := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.pay(payer, usd(payee, 100))
+	try.OK(t, ours.handOver(payer, heir))
+	ours.abandon(payer)
+	theirs.abandon(payee)
+	ours.inbox(heir, 4)
+	writer := ours.open(ours.client, heir, client.WriterOptions{})
+	ours.follow(writer)
+	ours.eventually("the heir has it all", func() bool { return writer.State().Balances.Of("USD").Equals64(2 * deposit) })
+}
+
+func TestAWalletFollowsTwoHeirsInARow(t *testing.T) {
+	tr, wallet := newTreasury(newWorld(t), 4), client.GenerateKey()
+	last, shop, second, first := tr.desks[0], tr.desks[1], tr.desks[2], tr.desks[3]
+	for _, desk := range []client.Key{second, first} {
+		tr.pay(desk, usd(wallet, 50))
+		tr.receive(wallet, 1)
+	}
+	tr.succeed(first, second)
+	tr.succeed(second, last)
+	tr.pay(wallet, usd(shop, 100))
+	if part := tr.receive(last, 1)[0]; part.Amount != 100 {
+		t.Fatalf("the last heir got %+v", part)
+	}
+	tr.settleUntil(deposit+100, shop)
+}
