@@ -47,6 +47,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A commit has waited {{ $value | humanizeDuration }} for a root."}
 
+      - alert: NoterelayDisksMayBeOld
+        expr: time() - noterelay_unproven_resume_timestamp_seconds < 3600
+        labels: {severity: ticket}
+        annotations: {summary: "Writes resumed from a majority of disks that nothing could vouch for. Ask whether those were restored."}
+
       - alert: NoterelayDiskFull
         expr: noterelay_disk_full == 1
         labels: {severity: page}

@@ -118,6 +118,9 @@ func nodeStatusCommand(path *string) *cobra.Command {
 		if wait != nil {
 			text += "\n" + printable(wait.Text) + "\n" + printable(wait.Advice) + "\n"
 		}
+		if u := view.Unvouched; u != nil {
+			text += fmt.Sprintf("\nAt %s, in %d shards: %s\n%s\n", u.At.Format(time.RFC3339), u.Shards, printable(u.Text), printable(u.Advice))
+		}
 		if len(view.Mailboxes) > 0 {
 			text += "\nWAITING\tMAILBOX\n"
 		}

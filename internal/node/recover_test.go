@@ -3,6 +3,7 @@ package node_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -61,4 +62,25 @@ func TestRecoveryMergesEveryNodesCopyAndNamesWhatItCannotRead(t *testing.T) {
 	r.ok(os.Remove(damaged))
 	r.agreeUntil("all vote", claimant, func(string) bool { return r.status(0).Voting && r.status(1).Voting && r.status(2).Voting })
 	p.expectAll(0, 1, 2, 3, 4)
+}
+
+func TestAResumptionFromThreeUnprovenDisksIsInTheLogTheStatusAndTheMetrics(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	r.Stop(0, 1, 2)
+	for operator := range 3 {
+		r.ok(os.RemoveAll(r.first(operator).Runtime))
+	}
+	r.Restart(0, 1, 2)
+	witness := r.first(4)
+	witness.awaitLog("resumed from disks that may be old")
+	view, err := witness.admin().View(t.Context())
+	r.ok(err)
+	if u := view.Unvouched; u == nil || !strings.Contains(u.Text, "operators 0 (") || !strings.Contains(u.Advice, "noterelay audit") {
+		t.Errorf("the status says %+v", u)
+	}
+	metrics, err := witness.admin().Metrics(t.Context())
+	r.ok(err)
+	if !regexp.MustCompile(`\nnoterelay_unproven_resume_timestamp_seconds [1-9]`).Match(metrics) {
+		t.Error("the metrics give no time for it")
+	}
 }

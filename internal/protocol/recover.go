@@ -8,3 +8,6 @@ func (c *Core) SetSiblings(numbers []uint32) { c.catchUp.SetSiblings(numbers) }
 
 // Recovery says what a merge of too many old disks waits for, or returns nil if this node has not agreed to one.
 func (c *Core) Recovery() *catchup.Recovery { return c.catchUp.Recovery() }
+
+// Unvouched describes the shards that have resumed from too many disks that may be old, or returns nil.
+func (c *Core) Unvouched() *catchup.Unvouched { return c.catchUp.Unvouched() }

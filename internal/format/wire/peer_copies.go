@@ -7,11 +7,12 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// These messages find the copies that a merge of disks must read. They travel as notices, which a node that does not know them ignores.
+// These messages find the copies that a merge of disks must read, and tell of it. They travel as notices, which a node that does not know them ignores.
 const (
 	TopicAskCopies = 40
 	TopicCopies    = 41
 	TopicLastVoter = 42
+	TopicUnvouched = 43
 )
 
 // AskCopies asks a sibling which shards it has anything of. Its fields come back in the answer.
@@ -52,4 +53,16 @@ type LastVoter struct {
 func (m *LastVoter) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Shard)
 	codec.Uint(c, &m.Node)
+}
+
+// Unvouched says that a shard has resumed from these operators' disks, which are more than may be lost and may all be old.
+type Unvouched struct {
+	Shard     format.Shard
+	Operators OperatorSet
+}
+
+// Code implements codec.Value.
+func (m *Unvouched) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Shard)
+	codec.Uint(c, &m.Operators)
 }

@@ -46,8 +46,14 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	mux.Handle("GET /waiting", p.route((*Node).serveWait))
 	mux.Handle("POST /recover", admin.Require(secret, p.route((*Node).serveRecover)))
 	mux.Handle("POST /revoke", admin.Require(secret, p.route((*Node).serveRevoke)))
-	mux.Handle("GET /", web.Handler(net, p.route(func(n *Node, r *http.Request) (any, error) { return viewFor(r, n.view()), nil })))
+	mux.Handle("GET /", web.Handler(net, p.route((*Node).serveAdminView)))
 	return mux
+}
+
+func (n *Node) serveAdminView(r *http.Request) (any, error) {
+	view := n.view()
+	view.Unvouched = n.unvouched(r.Context())
+	return viewFor(r, view), nil
 }
 
 // viewFor keeps mailboxes' addresses on this machine, since the port may be open to a whole network for its metrics.

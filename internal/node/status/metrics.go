@@ -44,6 +44,11 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(usage.AvailBytes), nil)
 		gauge("disk_size_bytes", "The size of that disk.", float64(usage.TotalBytes), nil)
 	}
+	var resumed float64
+	if u := s.unvouched(s.life); u != nil {
+		resumed = float64(u.At.Unix())
+	}
+	gauge("unproven_resume_timestamp_seconds", "When writes last resumed from a majority of disks that may be old, or 0 if not since this start.", resumed, nil)
 	gauge("operators_needed", "How many operators make a majority.", float64(s.Network.Majority()), nil)
 	for i, r := range s.byOperator(&s.report, s.askOperators(s.life, peer.TopicHealth)) {
 		gauge("operator_voting", "Whether an operator answers this node, and is current in every shard.", flag(s.votes(r)),

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
@@ -88,11 +89,13 @@ func names(net *format.Network, operators wire.OperatorSet) string {
 	return "operators " + strings.Join(list, ", ")
 }
 
-// LogWaits logs for whom the node waits, whenever that changes and now and then, until ctx ends.
+// LogWaits logs for whom the node waits, whenever that changes and now and then, and how a doubtful wait ended, until ctx ends.
 func (n *Node) LogWaits(ctx context.Context) error {
 	var last string
 	var loggedAt time.Time
+	var unvouched *web.Unvouched
 	for pause.For(ctx, time.Second) {
+		unvouched = n.logUnvouched(ctx, unvouched)
 		w := n.wait(ctx)
 		if w != nil && (w.Text != last || time.Since(loggedAt) >= remindEvery) {
 			n.Log.Warn("cannot vote yet", "waits_for", w.For, "why", w.Text, "what_to_do", w.Advice)

@@ -1,6 +1,10 @@
 package web
 
-import "noterelay.example/noterelay/internal/format"
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+)
 
 // A View is what the live page shows, as one node sees it. Rates are a second's, and span the operators that answer.
 type View struct {
@@ -22,6 +26,16 @@ type View struct {
 	Mailboxes []Mailbox `json:"deepest_mailboxes"` // and all of the viewer's desks that have notes waiting
 	Root      *Root     `json:"root,omitempty"`
 	RootError string    `json:"root_error,omitempty"`
+
+	Unvouched *Unvouched `json:"resumed_from_unproven_disks,omitempty"` // only on the admin port
+}
+
+// Unvouched says that shards have resumed, since the node started, from more disks that may be old than may be lost.
+type Unvouched struct {
+	At     time.Time `json:"at"`
+	Shards int       `json:"shards"`
+	Text   string    `json:"why"`
+	Advice string    `json:"what_to_do"`
 }
 
 // An Operator is one operator's own word on how it is doing.

@@ -72,10 +72,11 @@ func (u *CatchUp) notify(to wire.NodeID, topic uint8, body codec.Value) {
 	u.h.SendNode(to, &wire.Notice{Topic: topic, Data: codec.Encode(body)})
 }
 
-// OnNotice takes the notices that are about copies.
+// OnNotice takes the notices that are about merges of disks.
 func (u *CatchUp) OnNotice(from wire.NodeID, notice *wire.Notice) {
 	var copies wire.Copies
 	var voter wire.LastVoter
+	var unvouched wire.Unvouched
 	switch sibling := !u.h.Others(from.Operator); {
 	case sibling && notice.Topic == wire.TopicAskCopies && codec.Decode(notice.Data, &copies.Asked) == nil:
 		copies.Agrees = u.agreesToMerge()
@@ -90,6 +91,8 @@ func (u *CatchUp) OnNotice(from wire.NodeID, notice *wire.Notice) {
 		}
 	case notice.Topic == wire.TopicLastVoter && codec.Decode(notice.Data, &voter) == nil:
 		u.onLastVoter(&voter)
+	case notice.Topic == wire.TopicUnvouched && codec.Decode(notice.Data, &unvouched) == nil:
+		u.onUnvouched(&unvouched)
 	}
 }
 

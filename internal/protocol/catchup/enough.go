@@ -129,6 +129,20 @@ func (u *CatchUp) enough(r *shard) bool {
 
 // caughtUp lets a replica vote that has heard enough.
 func (u *CatchUp) caughtUp(r *shard) {
+	vouched := func(operator uint8) *peerState {
+		v, _ := r.vouched.Get(r.Replica, operator)
+		return v
+	}
+	if by := u.coverOf(r, vouched); by == byAll || by == byConsent {
+		var unproven wire.OperatorSet
+		for operator := range u.h.Operators() {
+			if u.h.Others(operator) && vouched(operator).kind != wire.Current {
+				unproven = unproven.With(operator)
+			}
+		}
+		u.doubt(r, unproven)
+	}
 	r.trusted, r.lastVoters = false, nil
 	r.CaughtUp()
+	u.tellDoubts(r)
 }

@@ -41,6 +41,8 @@ type CatchUp struct {
 	stop        *stop         // nil until the node is told to stop
 	agreedUntil time.Duration // by the administrator, to a merge of all disks
 	siblings    siblings
+	unvouched   Unvouched
+	unvouchedAt time.Duration
 }
 
 // windows limit the questions that are out to one operator.
@@ -71,6 +73,7 @@ type shard struct {
 	gathering  *gathering       // nil until its disk is wanted for a merge
 	lastVoters []uint32         // the siblings that the peers last saw vote
 	undecided  wire.OperatorSet // the peers whose consent that merge lacks
+	doubted    wire.OperatorSet // too many disks that it relies on, and that nothing vouches for
 
 	outrankedBy format.Epoch  // the last that Vacant was asked about
 	outrankedAt time.Duration // and when it first was
@@ -144,6 +147,7 @@ func (u *CatchUp) of(s *host.Replica) *shard {
 // gossip prompts a peer that has more to read, or that may not know that another node has taken its place.
 func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 	u.noteVoter(u.of(s), home)
+	u.tellDoubts(u.of(s)) // of a mark that it has spent
 	read, known := u.of(s).readers.Get(s, home.Operator)
 	if end := u.feeds.End(s); (end.Seq > 0 && read.After != end || known && read.from != home) && u.h.Reach(home) {
 		u.h.SendShard(s, home, &wire.Changed{})

@@ -51,5 +51,8 @@ func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
 	if r.claimed == r.Mine() && from.Epochs[u.h.Self.Operator] == r.Mine() {
 		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival})
+		if r.Marked() && !r.Proven() {
+			u.doubt(r, r.recorders(func(v *peerState) bool { return v.mark.Referees != 0 }))
+		}
 	}
 }

@@ -27,6 +27,7 @@ type peer struct {
 	clock     uint64        // its latest, to echo
 	owesSince time.Duration // it was probed then, and has sent nothing since; or zero
 	pages     []page        // that it has asked for
+	keeping   keeping
 	pace
 	account
 }
@@ -58,8 +59,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		return true
 	}
 	p := h.peer(from)
-	rolledBack := e.Boot.Disk == p.stamp.Disk && e.Boot.Counter < p.stamp.Counter
-	if e.Session != p.session && (rolledBack || h.foundedAgain(from, e)) {
+	if e.Session != p.session && (h.rolledBack(from, p, e) || h.foundedAgain(from, e)) {
 		h.SendNode(from, &wire.Stale{Session: e.Session})
 		return false
 	}
@@ -75,6 +75,7 @@ func (h *Host) Hear(from wire.NodeID, e *wire.Envelope) bool {
 		p.session, p.stamp, p.clock = e.Session, e.Stamp, e.Clock
 		p.full, p.lagging, p.stopping = e.Full, e.Lagging, e.Stopping
 		p.unready = append(p.unready[:0], e.Unready...) // a copy, which lets the frame go
+		h.keepStamp(from, p, e)
 	}
 	p.owesSince = 0
 	if e.Probe {

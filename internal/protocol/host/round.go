@@ -62,6 +62,7 @@ type round struct {
 	attestations []*format.Attestation
 	unready      wire.ShardSet
 	unreadyKnown bool
+	sighted      []wire.NodeID // the peers whose stamps are due to be saved
 
 	afterSync, afterClosed []func() // wait for this round, and for the one being synced
 }
@@ -175,6 +176,7 @@ func (h *Host) Close() Round {
 	wrote := h.Disk.wrote
 	if wrote {
 		h.rounds.add(h.Now, uint64(max(len(r.leaves), 1)), 10*time.Millisecond, 2*time.Second)
+		h.saveStamps()
 		h.record.Stamp.Counter++
 		h.Disk.Save(tableNode.Key(0), &h.record)
 		h.Disk.wrote = false

@@ -13,4 +13,8 @@ var gathering = []breakage{
 		edit{"protocol/catchup/leap.go", "u.tellLastVoter(r, from.NodeID)", ""}),
 	broken("any page counts for a recovery", "TestConsentDoesNotCountForAPageFromBeforeIt", "lost",
 		edit{"protocol/catchup/enough.go", "m.Ticket == wire.AgreesToMerge", "true"}),
+	broken("a restart forgets the peers' stamps", "TestRestartedPeersRememberThatThreeDisksWereFurther", "does not vote",
+		edit{"protocol/host/round.go", "h.saveStamps()", ""}),
+	broken("a merge of three unproven disks is silent", "TestEveryOperatorTellsOfAResumptionThatMayRestOnOldDisks", "tells of it",
+		edit{"protocol/catchup/unvouched.go", "r.doubted |= disks", ""}),
 }

@@ -136,7 +136,7 @@ var disks = []breakage{
 	broken("a disk that looks whole is current", "TestAnUnprovenDiskWaitsForThreeCurrentPeers", "note lost",
 		edit{"protocol/host/start.go", "verdict = wire.Unproven", "return wire.Current, nil"}),
 	broken("peers forget the counters that they saw", "TestAPeerThatSawALaterCounterMarksTheDiskBad", "never happened",
-		edit{"protocol/host/peers.go", "e.Boot.Counter < p.stamp.Counter", "false"}),
+		edit{"protocol/host/seen.go", "e.Boot.Counter < seen.stamp.Counter", "false"}),
 	broken("peers forget the first disks that they met", "TestASecondFirstDiskReusesNoPlaceInItsLane", "lane conflict",
 		edit{"protocol/host/first.go", "uint64(met) != e.Stamp.Disk", "false"}),
 	broken("two nodes may share a first epoch", "TestAFirstDiskUnderANewNumberReusesNoPlaceInItsLane", "lane conflict",

@@ -153,6 +153,8 @@ func TestARecoveryMergesHalfAMove(t *testing.T) {
 func TestTheMergeAfterAPowerCutReadsOutrankedReplicas(t *testing.T) {
 	for _, reader := range []int{0, 2} {
 		s, n, spare := pairs(t)
+		s.Run(2 * time.Second)
+		each(crash, n[3:]...) // or they would know the disk for old
 		old := n[2].Snapshot()
 		h := s.hoardOnThree()
 		each(powerCut, n...)

@@ -1,0 +1,36 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/protocol"
+)
+
+// unvouched tells of the shards that have resumed from too many disks that may be old, or returns nil.
+func (n *Node) unvouched(ctx context.Context) *web.Unvouched {
+	u := loop.Get(ctx, n.Loop, (*protocol.Core).Unvouched)
+	if u == nil {
+		return nil
+	}
+	return &web.Unvouched{
+		At: time.Now().Add(-u.Ago).UTC().Truncate(time.Second), Shards: u.Shards.Len(),
+		Text: fmt.Sprintf("Writes resumed from the disks of %s, and nothing could prove that those are the latest. "+
+			"After a plain power cut or reboot, nothing is lost. If %d of them were restored or replaced, acknowledged writes may be gone.",
+			names(n.Network, u.Operators), len(n.Network.Operators)-n.Network.Majority()+1),
+		Advice: `Ask those operators. If they were, or nobody is sure, run 'noterelay audit' and 'noterelay fate': see "Too many old disks" in docs/runbook.md.`,
+	}
+}
+
+// logUnvouched logs such a resumption, unless the last line told of it, and returns it.
+func (n *Node) logUnvouched(ctx context.Context, logged *web.Unvouched) *web.Unvouched {
+	u := n.unvouched(ctx)
+	if u == nil || logged != nil && u.Text == logged.Text && u.At.Sub(logged.At) < remindEvery {
+		return logged
+	}
+	n.Log.Warn("resumed from disks that may be old", "why", u.Text, "what_to_do", u.Advice)
+	return u
+}
