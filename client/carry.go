@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // The first release kept no record of what a desk owes wallets. A desk carries such a balance over with a message
@@ -26,6 +29,28 @@ func (w *Writer) CarryOver(debt Debt, done func(Result)) {
 	}
 	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: fmt.Append(nil, memoCarriedOver, debt.Amount)}
 	w.submit([]Outgoing{{ID: carryIDPrefix + debt.Wallet.String() + debt.Asset, Payment: message}}, done)
+}
+
+// recallPaying looks in the folder for the payment that a note returns, if the first release may have made it. It runs outside the loop.
+//
+// A desk's return waits until the debt is carried over. Credited sooner, it could miss the tally, and be owed as well.
+func (w *Writer) recallPaying(note *Incoming) {
+	origin := note.Returns
+	if origin == nil || origin.Number == 0 || origin.Partition != w.key.Address() || note.Route != (Route{Returns: origin}) || note.Stamp.IsBounce() {
+		return
+	}
+	// Events are too large to read for every forgery, and all payments from the first tag on have one.
+	if tagged, _ := w.book.register.NextKey(ledger.TagsKey(0), ledger.TagsKey(origin.Number+1)); tagged != "" {
+		return
+	}
+	paid, known := w.recallOutput(origin)
+	note.recalled = known && paid.To == note.From && paid.Asset == note.Asset && paid.Amount == note.Amount && paid.route == Route{}
+	account := w.account.Load()
+	if note.recalled && account != nil && account.Index(note.From) < 0 && w.readRecord(ledger.ReturnedKey(origin.Number, origin.Index)) == nil {
+		var owed ledger.Sum
+		_ = codec.Decode(w.readRecord(ledger.OwedKey(note.From, note.Asset)), &owed) // with no record it owes nothing
+		note.postponed = note.postponed || Amount(owed).Cmp64(note.Amount) < 0
+	}
 }
 
 // figureAfter returns the number that a memo gives after these words, if that is all that it says.

@@ -77,3 +77,67 @@ func TestADebtThatIsCountedTwiceHidesNoOtherDesksDebt(t *testing.T) {
 	tr.expectBalance(second, deposit+100)
 	tr.expectBalance(shop, deposit)
 }
+
+func TestWhatAWalletPaidInBeforeItWasPaidIsNotDeducted(t *testing.T) {
+	a, b, wallet := client.Address{1}, client.Address{2}, client.Address{4}
+	account := &client.Account{Partitions: []client.Address{a, b}}
+	dollars := func(amount uint64) []client.Debt {
+		return []client.Debt{{Wallet: wallet, Asset: "USD", Amount: amount}}
+	}
+	depositedFirst := &client.Tally{Desk: a, Paid: dollars(90), Credited: dollars(100), Early: dollars(100)}
+	for name, c := range map[string]struct {
+		other client.Tally
+		want  []client.Debt
+	}{
+		"no other desk paid it":                {client.Tally{}, dollars(90)},
+		"another desk may have paid part":      {client.Tally{Paid: dollars(30)}, dollars(60)},
+		"each was paid with the other's money": {client.Tally{Paid: dollars(100), Credited: dollars(90)}, nil},
+	} {
+		c.other.Desk = b
+		if got := try.Value(client.Unspent(account, a, depositedFirst, &c.other)); !slices.Equal(got, c.want) {
+			t.Errorf("%s: the desk owes %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+// payUntagged pays as the first release did, which left no tag and no debt.
+func (tr *treasury) payUntagged(from client.Key, options client.WriterOptions, p client.Payment) {
+	writer := tr.open(tr.client, from, options)
+	paid := expect(tr.t, result(writer.Pay(tr.t.Context(), "", p)), client.Saved)
+	try.OK(tr.t, writer.ForgetTags(paid.Number), writer.ForgetDebt(p), writer.Close())
+}
+
+func TestADesksPaymentOfTheFirstReleaseComesBackOnceItIsCarriedOver(t *testing.T) {
+	w := newWorld(t)
+	tr := newTreasury(w, 1)
+	desk, wallet, own := tr.desks[0], client.GenerateKey(), client.WriterOptions{State: t.TempDir()}
+	tr.payUntagged(desk, own, usd(wallet, 100))
+	tr.inbox(wallet, 1)
+	refusing := w.writer(w.client, wallet, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }})
+	try.OK(t, refusing.Receive(t.Context()), refusing.Close())
+	tr.inbox(desk, 1)
+
+	tr.sendFrom(tr.bank, usd(desk, 7))
+	tr.receiveWith(desk, own, 1)
+	tr.expectBalance(desk, deposit-100+7)
+
+	writer, results := tr.open(tr.client, desk, own), make(chan client.Result, 1)
+	writer.CarryOver(client.Debt{Wallet: wallet.Address(), Asset: "USD", Amount: 100}, func(r client.Result) { results <- r })
+	expect(t, <-results, client.Saved)
+	try.OK(t, writer.Receive(t.Context()))
+	tr.expectBalance(desk, deposit+7)
+	if try.Value(writer.Owes()) {
+		t.Error("the desk has the money, and owes it too")
+	}
+}
+
+func TestAnyFolderOfAWalletTakesADesksWordForAPaymentOfTheFirstRelease(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, wallet, other := tr.desks[0], tr.funded(70), client.WriterOptions{State: t.TempDir()}
+	paid := expect(t, result(tr.open(tr.client, wallet, client.WriterOptions{}).Pay(t.Context(), "", usd(desk, 70))), client.Saved)
+	writer := tr.open(tr.client, wallet, other)
+	try.OK(t, writer.Claim(t.Context()), writer.ForgetTags(paid.Number), writer.Close())
+	tr.receive(desk, 1)
+	tr.receiveWith(wallet, other, 1)
+	tr.expectBalance(wallet, 70)
+}

@@ -113,8 +113,9 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	tags := d.get(ledger.TagsKey(note.Returns.Number))
 	returnedKey := ledger.ReturnedKey(note.Returns.Number, note.Returns.Index)
 	tagged := isTagged(d.net, d.key, tags, note)
-	if tags == nil && d.account == nil { // a desk's events are too large to read for every forgery
-		tagged = d.recallsPaying(note)
+	if tags == nil && note.Route == (Route{Returns: note.Returns}) { // as for a payment of the first release
+		// A wallet takes a trusted desk's word for it, as it would take that desk's payment.
+		tagged = note.recalled || d.account == nil && note.byDesk() && d.names(note)
 	}
 	switch {
 	case !tagged && !note.Stamp.IsBounce(): // the writer itself says what a bounce holds
@@ -149,13 +150,6 @@ func isTagged(net *Network, key Key, tags []byte, note *Incoming) bool {
 // alreadySpent reports a return whose money its sender has spent through this desk. It need not have consumed the payment for that.
 func (d *draft) alreadySpent(note *Incoming) bool {
 	return !note.Payout && d.keepsRecordOf(note.From) && !d.owes(note.From, note.Asset, note.Amount)
-}
-
-// recallsPaying stands in for the tag of a payment that the first release made.
-func (d *draft) recallsPaying(note *Incoming) bool {
-	paid, known := d.recall(note.Returns)
-	same := paid.To == note.From && paid.Asset == note.Asset && paid.Amount == note.Amount
-	return known && same && note.Route == Route{Returns: note.Returns} && paid.route == Route{}
 }
 
 // An Origin names one output: the partition that paid it, the transition's number, its place there, and its id. A direct note has number 0.

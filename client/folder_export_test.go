@@ -1,9 +1,17 @@
 package client
 
-import "noterelay.example/noterelay/client/internal/statestore"
+import (
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
 
 // FailFolder fails the state folder from outside the writer's loop, as a flush does that meets a full disk.
 func (w *Writer) FailFolder() error {
 	_, err := w.book.store.Stage([]statestore.Edit{{Key: "b"}, {Key: "a"}})
 	return err
+}
+
+// ForgetDebt leaves this folder with no record of what a payment's recipient is owed, as the first release did.
+func (w *Writer) ForgetDebt(p Payment) error {
+	return w.book.write(statestore.Edit{Key: recordPrefix + ledger.OwedKey(p.To, p.Asset)})
 }

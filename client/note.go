@@ -98,12 +98,16 @@ type Incoming struct {
 	asSent *Incoming // what Accept was given, until the note is booked
 	resend *Outgoing // the return that a bounce brought back, addressed to the heir of the desk that it did not reach
 	sentOn bool      // that return had been sent on already, so From is not who paid the money
+	// recalled says that it returns a payment of the first release, which has no tag, and that the folder shows that payment.
+	recalled bool
 	// postponed says that it cannot be judged yet, for want of an answer or of a key. It waits in the mailbox.
 	postponed bool
 }
 
 // booked drops what only the booking needed.
-func (n *Incoming) booked() { n.asSent, n.resend, n.sentOn, n.postponed = nil, nil, false, false }
+func (n *Incoming) booked() {
+	n.asSent, n.resend, n.sentOn, n.recalled, n.postponed = nil, nil, false, false, false
+}
 
 // Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.
 // Then it is the wallet if the desk is of one of these accounts, and otherwise the zero Address: nobody vouches for it.

@@ -174,6 +174,7 @@ func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Open
 			w.openBounce(a.sealed[i], note)
 		}
 		w.resolveStandIn(ctx, note, closed)
+		w.recallPaying(note)
 		if w.options.Accept != nil && note.Discarded == "" && !note.postponed {
 			w.decide(note)
 		}

@@ -20,6 +20,8 @@ type Tally struct {
 	Desk     Address `json:"desk"`
 	Paid     []Debt  `json:"paid"`     // under the first release
 	Credited []Debt  `json:"credited"` // on the sender's word alone, in any release
+	// Early is the part of Credited that this desk had not paid the wallet by then.
+	Early []Debt `json:"early,omitempty"`
 }
 
 type purse struct {
@@ -47,7 +49,7 @@ func (s sums) list() (debts []Debt) {
 // TallyOf reads a desk's transitions up to number head from its state folders. Together they must have every one,
 // since a missing credit would let a wallet spend its money twice.
 func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error) {
-	paid, credited, seen := sums{}, sums{}, make([]bool, head+1)
+	flows, seen := make([][]flow, head+1), make([]bool, head+1)
 	tally := new(Tally)
 	for _, records := range folders {
 		tally.Desk = records.key.Address()
@@ -58,28 +60,65 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 			joined := e.Number == 1 && len(e.Balances) == 0
 			if e.Number <= head && !seen[e.Number] && (!e.Rebuilt || joined) {
 				seen[e.Number] = true
-				e.tally(account, paid, credited)
+				flows[e.Number] = e.flows(account)
 			}
 		}
 	}
 	if missing := slices.Index(seen[1:], false); missing >= 0 {
 		return nil, invalid(fmt.Errorf("no state folder that was given has the notes of transition %d", missing+1))
 	}
-	tally.Paid, tally.Credited = paid.list(), credited.list()
+	paid, credited, unspent, early := sums{}, sums{}, sums{}, sums{}
+	for _, f := range slices.Concat(flows...) {
+		if f.paid {
+			paid.add(f.Wallet, f.Asset, f.Amount)
+			unspent.add(f.Wallet, f.Asset, f.Amount)
+		} else {
+			credited.add(f.Wallet, f.Asset, f.Amount)
+			early.add(f.Wallet, f.Asset, unspent.deduct(purse{f.Wallet, f.Asset}, f.Amount))
+		}
+	}
+	tally.Paid, tally.Credited, tally.Early = paid.list(), credited.list(), early.list()
 	return tally, nil
 }
 
-func (e *Event) tally(account *Account, paid, credited sums) {
-	for _, out := range e.Paid {
-		if e.firstRelease && account.Index(out.To) < 0 {
-			paid.add(out.To, out.Asset, out.Amount)
-		}
-	}
+// A flow is an amount that a desk paid an outsider, or else credited from one.
+type flow struct {
+	Debt
+	paid bool
+}
+
+func (e *Event) flows(account *Account) (flows []flow) {
 	for _, note := range e.Received {
 		if note.Discarded == "" && note.Returns == nil && note.PassTo == nil && account.Index(note.From) < 0 {
-			credited.add(note.From, note.Asset, note.Amount)
+			flows = append(flows, flow{Debt{note.From, note.Asset, note.Amount}, false})
 		}
 	}
+	for _, out := range e.Paid {
+		if e.firstRelease && account.Index(out.To) < 0 {
+			flows = append(flows, flow{Debt{out.To, out.Asset, out.Amount}, true})
+		}
+	}
+	return flows
+}
+
+func sumsOf(debts []Debt) sums {
+	s := sums{}
+	for _, debt := range debts {
+		s.add(debt.Wallet, debt.Asset, debt.Amount)
+	}
+	return s
+}
+
+// spent returns what a desk credited, less what cannot have been the account's money: it
+// came before this desk had paid the wallet that much, and is more than the others ever did.
+func (t *Tally) spent(paidByAll sums) sums {
+	credited, paidHere := sumsOf(t.Credited), sumsOf(t.Paid)
+	for p, early := range sumsOf(t.Early) {
+		if all := paidByAll[p]; all < math.MaxUint64 { // where a sum stops
+			credited.deduct(p, early-min(early, all-paidHere[p]))
+		}
+	}
+	return credited
 }
 
 // Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
@@ -90,14 +129,16 @@ func Unspent(account *Account, desk Address, tallies ...*Tally) ([]Debt, error) 
 	if err != nil {
 		return nil, invalid(err)
 	}
-	left, elsewhere := map[Address]sums{}, sums{}
+	left, elsewhere, paidByAll := map[Address]sums{}, sums{}, sums{}
 	for _, tally := range tallies {
-		own := sums{}
 		for _, debt := range tally.Paid {
-			own.add(debt.Wallet, debt.Asset, debt.Amount)
+			paidByAll.add(debt.Wallet, debt.Asset, debt.Amount)
 		}
-		for _, debt := range tally.Credited {
-			elsewhere.add(debt.Wallet, debt.Asset, own.deduct(purse{debt.Wallet, debt.Asset}, debt.Amount))
+	}
+	for _, tally := range tallies {
+		own := sumsOf(tally.Paid)
+		for p, amount := range tally.spent(paidByAll) {
+			elsewhere.add(p.wallet, p.asset, own.deduct(p, amount))
 		}
 		left[tally.Desk] = own
 	}
