@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -56,9 +57,9 @@ type book struct {
 
 // An entry is what became of an idempotency key.
 type entry struct {
-	fingerprint Hash
+	fingerprint Hash // as the payout has it, if there is a number
 	note        NoteID
-	number      uint64 // saved once the head reaches it; 0 if refused
+	number      uint64 // it stands once the head reaches this; 0 if only this folder refuses the key
 	reason      string
 	further     []NoteID // of a batch, after note
 }
@@ -268,6 +269,10 @@ func putPending(p *pending) []statestore.Edit {
 		}
 		edits = append(edits, put(idPrefix+batch[0].ID, e.code))
 	}
+	for _, declined := range p.declined() {
+		e := entry{fingerprint: keyed.Refusal(declined.Terms), number: p.Number, reason: declined.Declined.Error()}
+		edits = append(edits, put(idPrefix+declined.ID, e.code))
+	}
 	return edits
 }
 
@@ -278,6 +283,9 @@ func deletePending(p *pending) []statestore.Edit {
 		if paid.ID != "" {
 			edits = append(edits, statestore.Edit{Key: idPrefix + paid.ID})
 		}
+	}
+	for _, declined := range p.declined() {
+		edits = append(edits, putBar(declined, declined.Declined))
 	}
 	return edits
 }

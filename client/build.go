@@ -64,11 +64,15 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	return d.draft.payAll(batch)
 }
 
+func (d drafting) empty() bool {
+	p := d.pending
+	return len(p.Received)+len(p.Paid)+len(p.Relayed)+len(p.refused) == 0 && !d.draft.needed
+}
+
 // End implements writer.Draft.
-func (d drafting) End(needed bool) (*writer.Transition, error) {
+func (d drafting) End() (*writer.Transition, error) {
 	w, p, now := d.writer, d.pending, d.writer.core.Now
-	empty := len(p.Received)+len(p.Paid)+len(p.Relayed) == 0 && !d.draft.needed
-	if d.draft.err != nil || empty && !needed && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
+	if d.draft.err != nil || d.empty() && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
 		return nil, d.draft.err
 	}
 	var snapshot uint64
@@ -134,8 +138,7 @@ func (w *Writer) takeUnstored(refusals []*writer.Payment) []statestore.Edit {
 	w.unstored = nil
 	for _, p := range refusals {
 		if p.ID != "" && p.Refusal.Outcome == writer.Refused {
-			e := entry{fingerprint: p.Terms, note: p.NoteID, reason: p.Refusal.Cause.Error()}
-			edits = append(edits, put(idPrefix+p.ID, e.code))
+			edits = append(edits, putBar(p, p.Refusal.Cause))
 		}
 	}
 	return edits

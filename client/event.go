@@ -31,6 +31,7 @@ type Event struct {
 
 	firstRelease bool // it was stored by a program that recorded no debts
 
+	refused    []string // the idempotency keys that it refuses; known only to the folder that wrote it
 	edits      register.Edits
 	load       *keptLoad          // nil unless its writer has notes kept
 	registered bool               // its change says that the chain has a register
@@ -66,14 +67,20 @@ func (e *Event) code(c *codec.Coder) {
 	} else {
 		e.firstRelease = true
 	}
-	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0 || e.load != nil) {
+	// Each further field is there if it is set, or a later one is.
+	refuses := len(e.refused) > 0
+	loaded := refuses || e.load != nil
+	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0 || loaded) {
 		e.custody.Code(c)
 	}
-	if c.More() || !c.Decoding() && (e.roster.Version > 0 || e.load != nil) {
+	if c.More() || !c.Decoding() && (e.roster.Version > 0 || loaded) {
 		e.roster.Code(c)
 	}
-	if c.More() || !c.Decoding() && e.load != nil {
+	if c.More() || !c.Decoding() && loaded {
 		codec.Option(c, &e.load)
+	}
+	if c.More() || refuses {
+		codec.Each(c, &e.refused, anyLength, func(c *codec.Coder, id *string) { c.Text(id, MaxID) })
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 )
 
 // Fate asks whether the mailbox sent.To has consumed a note, whether it was sent or paid. Trace also finds returns.
-// It asks about a refused one too, since another state folder may have sent the same note.
+// It asks about a refused one too, since an earlier release let another state folder send the same note.
 func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 	if sent.NoteID == (NoteID{}) {
 		return Unknown, nil
@@ -73,9 +73,15 @@ func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
 
 // Find asks the operators what key sent or paid under id, from any state folder. It may read
 // the key's whole chain. The Sent's To is zero if they do not know in which mailbox the note is.
-// They know nothing of a direct note under a key from NewID: that is ErrUnknownKey.
+// They know nothing of a direct note under a key that an Outbox drew: that is ErrUnknownKey.
 func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
+	if keyed.IsVoid(id) {
+		return Sent{ID: id, Result: refusedVoid()}, nil
+	}
 	record, err := c.readRecord(ctx, keyed.RecordKey(c.net, key, id))
+	if err == nil && record == nil && wasRecovered(key) {
+		record, err = c.readRecord(ctx, keyed.RecordKey(c.net, firstKey(key), id))
+	}
 	if err != nil {
 		return Sent{}, err
 	}
@@ -94,6 +100,8 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	switch {
 	case err != nil:
 		return Sent{}, err
+	case header != nil && note == NoteID{}:
+		sent.Result = refusedBefore(note, "the key's writer refused it")
 	case header != nil:
 		sent.Result = Result{Outcome: Saved, NoteID: note, Number: header.Number}
 		if header.Account == (Hash{}) { // a wallet may have paid through a desk
@@ -105,7 +113,7 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	return sent, nil
 }
 
-// findPayout returns the transition of key's chain that paid id, or nil.
+// findPayout returns the transition of key's chain that paid id, or nil. With a zero note, it refused id.
 func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, NoteID, error) {
 	wanted := payoutKey(c.net, id)
 	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, 0) {

@@ -9,63 +9,80 @@ import (
 	"noterelay.example/noterelay/internal/format/keyed"
 )
 
-// An idempotency key must mean one note on every machine that holds the sender's key.
+// An idempotency key must mean one note, and have one outcome, on every machine that holds the sender's key.
 //
-// A direct note is sealed from its key, its terms and its time alone, so whoever knows those
-// makes the same bytes, which the operators deliver as one note. A key from NewID carries the
-// time. Any other is first recorded at the operators, with its terms and its note's id, on a
-// side chain of its own where only the first record stands. reserve.go keeps payments apart from direct notes.
+// A direct note is sealed from its key, its terms and its time alone, so whoever knows those makes the same bytes,
+// which the operators deliver as one note. A key that Send draws carries the time and a tag of the terms. Any other is first
+// recorded at the operators, with its terms and its note's id, on a side chain of its own where only the first record stands.
+//
+// A second record decides whether the key is refused. The first sender may put a refusal there, if no operator took its note.
+// Every later sender first puts a copy of the record there, or finds the refusal. reserve.go keeps payments apart from direct notes.
 
-// NewID draws an idempotency key for Outbox.Send, which then needs one write and not two. Writer.Pay turns it down.
-// Only the outbox's own state folder notices if one is used for two different notes.
+// NewID draws an idempotency key for Outbox.Send. Writer.Pay turns it down. Outbox.NewID saves a write.
 func NewID() string { return keyed.DrawID(time.Now()) }
+
+// NewID draws an idempotency key under which this outbox's key can send p, and nothing else. Send then needs one write and not two.
+func (o *Outbox) NewID(p Payment) string {
+	return keyed.DrawBoundID(o.client.net, o.key, time.Now(), p.fingerprint(o.client.net))
+}
 
 // NewPayID draws an idempotency key for Writer.Pay, which then needs one write and not two. Outbox.Send turns it down.
 func NewPayID() string { return keyed.DrawPayID() }
+
+func refusedVoid() Result { return refusedBefore(NoteID{}, "the write that drew this id was refused") }
 
 func isSendID(id string) bool {
 	_, drawn := keyed.TimeOf(id)
 	return drawn
 }
 
-// readRecord returns the record on a side chain, or nil.
-func (c *Client) readRecord(ctx context.Context, side Key) (*keyed.Record, error) {
-	record := new(keyed.Record)
-	last, err := c.readSide(ctx, side, record)
-	if err != nil || last.Number == 0 {
+// An idRecord is the last record on an idempotency key's side chain.
+type idRecord struct {
+	keyed.Record
+	header *Header
+	ours   bool // the call that returned it put it there
+}
+
+// decided reports whether the key's second record stands.
+func (r *idRecord) decided() bool { return r.header.Number > 1 }
+
+var errRecordHidden = errors.New("the idempotency key has a record, which an operator did not show")
+
+// readRecord returns the last record on a side chain, or nil.
+func (c *Client) readRecord(ctx context.Context, side Key) (record *idRecord, err error) {
+	record = new(idRecord)
+	record.header, err = c.readSide(ctx, side, &record.Record)
+	if err != nil || record.header.Number == 0 {
 		return nil, err
 	}
 	return record, nil
 }
 
-// putRecord puts a record on a side chain unless that has one, and returns the one that stands.
-func (c *Client) putRecord(ctx context.Context, side Key, record *keyed.Record) (*keyed.Record, error) {
-	won, err := c.appendSide(ctx, side, &Header{}, record)
-	if err != nil || won != nil {
-		return record, err
-	}
-	record, err = c.readRecord(ctx, side)
-	if err == nil && record == nil {
-		err = errors.New("the idempotency key has a record, which an operator did not show")
-	}
-	return record, err
+// putRecord puts a record on a side chain unless that has one, and returns the last that stands.
+func (c *Client) putRecord(ctx context.Context, side Key, record *keyed.Record) (*idRecord, error) {
+	return c.appendRecord(ctx, side, &Header{}, record)
 }
 
-// recordAndSend records a letter's key, and sends the note that the record names. Until the operators have
-// answered, another folder may have sent that note, so a failure is in doubt. Again says that this folder has tried before.
-func (o *Outbox) recordAndSend(ctx context.Context, id string, l *letter, again bool) Result {
-	var first *keyed.Record
-	err := o.checkNotDesk(ctx, l.unrecorded)
-	if err == nil {
-		first, err = o.client.putRecord(ctx, o.recordKey(id), l.record())
+// decide puts a second record after the first unless there is one, and returns the one that stands.
+func (c *Client) decide(ctx context.Context, side Key, last *idRecord, second *keyed.Record) (*idRecord, error) {
+	if last.decided() {
+		return last, nil
 	}
-	switch {
-	case errors.Is(err, errDeskSends):
-		return o.forget(id, err)
-	case err != nil:
-		return inDoubt(l.note.ID, idUnchecked(err))
+	return c.appendRecord(ctx, side, last.header, second)
+}
+
+func (c *Client) appendRecord(ctx context.Context, side Key, after *Header, record *keyed.Record) (*idRecord, error) {
+	won, err := c.appendSide(ctx, side, after, record)
+	if err != nil {
+		return nil, err
+	} else if won != nil {
+		return &idRecord{*record, won, true}, nil
 	}
-	return o.follow(ctx, id, l, first, again || first.Note != l.note.ID)
+	last, err := c.readRecord(ctx, side)
+	if err == nil && (last == nil || last.header.Number <= after.Number) {
+		return nil, errRecordHidden
+	}
+	return last, err
 }
 
 // idUnchecked explains why a write that did not leave is in doubt all the same.
@@ -73,7 +90,10 @@ func idUnchecked(cause error) error {
 	return fmt.Errorf("%w; only the operators know whether the id was used before", cause)
 }
 
-func (o *Outbox) recordKey(id string) Key { return keyed.RecordKey(o.client.net, o.key, id) }
+// recordKey returns the side chain of a direct note's id. It is the first key's, so that it outlasts a key's replacement.
+func (o *Outbox) recordKey(id string) Key { return keyed.RecordKey(o.client.net, firstKey(o.key), id) }
+
+func firstKey(key Key) Key { return KeyFromSeed(key.Seed()) }
 
 // usedOtherwise is the error for a key that went to a direct note and then to a payment, or the other way round.
 func usedOtherwise(id string, paid bool) error {

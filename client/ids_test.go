@@ -46,7 +46,7 @@ func TestAnIDThatAnotherMachineMayHaveSentIsNotRefused(t *testing.T) {
 	w, ctx, alice := newWorld(t), t.Context(), client.GenerateKey()
 	w.Stop(0)
 	drawnElsewhere := fmt.Sprintf("nrid1.%012x%032x", time.Now().UnixMilli(), 1)
-	for _, id := range []string{"a", drawnElsewhere} {
+	for _, id := range []string{"a", drawnElsewhere, client.NewID()} {
 		bob, state := client.GenerateKey(), t.TempDir()
 		sent := try.Value(w.outbox(w.client, alice).Send(ctx, id, usd(bob, 7)))
 		attempt := func(c *client.Client) client.Result {
@@ -80,12 +80,12 @@ func TestRecordsShowThePaymentThatACrashLeftOpen(t *testing.T) {
 	}
 }
 
-func TestFateFindsARefusedNoteThatAnotherMachineSent(t *testing.T) {
+func TestFateFindsANoteInDoubtThatAnotherMachineSent(t *testing.T) {
 	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
 	id, state := client.NewID(), t.TempDir()
 	w.Stop(0)
 	cutOff := try.Value(w.connect(hasty, 0).OpenOutbox(ctx, alice, state))
-	expect(t, result(cutOff.Send(ctx, id, usd(bob, 7))), client.Refused)
+	expect(t, result(cutOff.Send(ctx, id, usd(bob, 7))), client.InDoubt)
 	try.OK(t, cutOff.Close())
 
 	expect(t, result(w.outbox(w.client, alice).Send(ctx, id, usd(bob, 7))), client.Saved)

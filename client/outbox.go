@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/statestore"
-	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -75,16 +74,36 @@ func (c *Client) OpenOutbox(ctx context.Context, key Key, state string) (*Outbox
 	return &Outbox{client: c, key: key, folder: state, state: s}, nil
 }
 
-// Send sends a direct note. The same id, the idempotency key, means the same note in any
-// state folder; "" is NewID(). A note is Refused only if nobody can have sent it before: this process drew
-// the id, or the operators had no record of it. Otherwise a failure is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused, as for an id that Writer.Pay has used.
+// Send sends a direct note. The same id, the idempotency key, means the same note in any state folder.
+// A note is Refused only if no folder can ever send it: the operators hold the refusal of its id, or id is "".
+// Otherwise a failure is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused, as for an id that Writer.Pay has used.
 // A desk's key sends an amount only under an id from NewID, since all others are kept for its payments.
 func (o *Outbox) Send(ctx context.Context, id string, p Payment) (Result, error) {
+	if id == "" {
+		sent, err := o.SendNew(ctx, p)
+		return sent.Result, err
+	}
+	return o.send(ctx, id, p, false)
+}
+
+// SendNew is Send under an id that it draws. Nobody else has that yet, so the note can be Refused in an outage.
+// It then returns another id, which every state folder refuses.
+func (o *Outbox) SendNew(ctx context.Context, p Payment) (sent Sent, err error) {
+	sent = Sent{ID: o.NewID(p), To: p.To}
+	sent.Result, err = o.send(ctx, sent.ID, p, true)
+	if sent.Outcome == Refused {
+		sent.ID = keyed.DrawVoidID()
+	}
+	return sent, err
+}
+
+// send is Send. With fresh, the caller has just drawn the id.
+func (o *Outbox) send(ctx context.Context, id string, p Payment, fresh bool) (Result, error) {
 	if err := errors.Join(p.Check(), checkID(id)); err != nil {
 		return refused(NoteID{}, err).pair()
 	}
-	if id == "" {
-		id = NewID()
+	if keyed.IsVoid(id) {
+		return refusedVoid().pair()
 	}
 	if keyed.IsPayID(id) {
 		return refused(NoteID{}, usedOtherwise(id, true)).pair()
@@ -92,8 +111,10 @@ func (o *Outbox) Send(ctx context.Context, id string, p Payment) (Result, error)
 	return o.alone(ctx, id, func(l *letter, err error) Result {
 		fingerprint := p.fingerprint(o.client.net)
 		switch {
+		case keyed.IsBound(id) && keyed.Bind(o.client.net, o.key, id, fingerprint) != id:
+			return keyReused(id)
 		case errors.Is(err, ErrUnknownKey):
-			return o.sendFirst(ctx, id, p, fingerprint)
+			return o.sendFirst(ctx, id, p, fresh)
 		case err != nil:
 			return inDoubt(NoteID{}, err)
 		case l.fingerprint != fingerprint:
@@ -133,24 +154,27 @@ func (o *Outbox) alone(ctx context.Context, id string, do func(*letter, error) R
 }
 
 // sendFirst stores the note as in doubt, which records every attempt before it is made.
-func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fingerprint Hash) Result {
-	l := &letter{fingerprint: fingerprint, outcome: InDoubt}
+func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fresh bool) Result {
+	l := &letter{fingerprint: p.fingerprint(o.client.net), outcome: InDoubt}
 	created, drawn := keyed.TimeOf(id)
 	if !drawn {
-		created, l.unrecorded = time.Now(), &p
+		created = time.Now()
+	}
+	if !keyed.IsBound(id) {
+		l.unrecorded = &p
 	}
 	var err error
 	l.note, err = o.seal(id, &p, created)
 	if err == nil {
 		err = o.store(id, l)
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return inDoubt(l.note.ID, err)
+	case l.unrecorded != nil:
+		return o.recordAndSend(ctx, id, l)
 	}
-	if drawn {
-		return o.post(ctx, id, l, !keyed.DrawnHere(id))
-	}
-	return o.recordAndSend(ctx, id, l, false)
+	return o.conclude(id, l, o.post(ctx, l, !fresh))
 }
 
 func (o *Outbox) seal(id string, p *Payment, created time.Time) (Note, error) {
@@ -165,47 +189,21 @@ func (l *letter) record() *keyed.Record {
 
 func (o *Outbox) sendAgain(ctx context.Context, id string, l *letter) Result {
 	switch {
-	case l.unrecorded != nil && l.outcome == InDoubt:
-		return o.recordAndSend(ctx, id, l, true)
-	case l.unrecorded != nil && l.outcome == Refused: // that stands, unless another folder has used the key
-		first, err := o.client.readRecord(ctx, o.recordKey(id))
-		if err != nil {
-			return inDoubt(l.note.ID, idUnchecked(err))
+	case l.outcome == Saved:
+		if o.client.via {
+			if result := o.post(ctx, l, true); result.Outcome == Saved {
+				return result
+			}
 		}
-		if first == nil || first.Note == l.note.ID {
-			return l.result()
-		}
-		return o.follow(ctx, id, l, first, true)
-	case l.outcome == Refused, l.outcome == Saved && !o.client.via:
 		return l.result()
+	case l.outcome == Refused && keyed.IsBound(id): // the id was never given out
+		return l.result()
+	case l.outcome == Refused && isSendID(id): // only this folder knows that, and it has no way to tell the others
+		return inDoubt(l.note.ID, fmt.Errorf("%s; this state folder will not send it, and 'fate' tells whether another has", l.reason))
+	case l.unrecorded == nil && isSendID(id):
+		return o.conclude(id, l, o.post(ctx, l, true))
 	}
-	return o.post(ctx, id, l, true)
-}
-
-// follow sends the note that the key's record names, which may be another folder's.
-func (o *Outbox) follow(ctx context.Context, id string, l *letter, first *keyed.Record, again bool) Result {
-	switch {
-	case first.Paid:
-		return o.forget(id, usedOtherwise(id, true))
-	case first.Terms != l.fingerprint:
-		return o.forget(id, writer.KeyReused(id).Cause)
-	}
-	note, err := o.seal(id, l.unrecorded, first.Note.Time())
-	if err != nil {
-		return inDoubt(first.Note, err)
-	}
-	if note.ID == first.Note {
-		l.note, l.unrecorded = note, nil
-		return o.post(ctx, id, l, again)
-	}
-	// An earlier release sealed the note at random, so only its folder has the bytes.
-	l.note = Note{ID: first.Note, To: first.To}
-	if !first.Saved {
-		if consumed, err := o.client.Consumed(ctx, first.To, first.Note); !consumed {
-			return inDoubt(first.Note, errors.Join(err, errors.New("only the state folder that first sent it can send it again")))
-		}
-	}
-	return o.conclude(id, l, Result{Outcome: Saved, NoteID: first.Note})
+	return o.recordAndSend(ctx, id, l)
 }
 
 // forget refuses a letter that has not left, and deletes it, so that the key's first use can still be repeated here.
@@ -218,15 +216,8 @@ func (o *Outbox) forget(id string, cause error) Result {
 }
 
 // post sends a letter's note. Again says that it may have been sent before, from anywhere.
-func (o *Outbox) post(ctx context.Context, id string, l *letter, again bool) Result {
-	result := o.client.sendNotes(ctx, []Note{l.note}, again)[0]
-	switch {
-	case l.outcome != Saved:
-		return o.conclude(id, l, result)
-	case result.Outcome != Saved:
-		return l.result()
-	}
-	return result
+func (o *Outbox) post(ctx context.Context, l *letter, again bool) Result {
+	return o.client.sendNotes(ctx, []Note{l.note}, again)[0]
 }
 
 func (o *Outbox) conclude(id string, l *letter, result Result) Result {

@@ -6,16 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // Pay debits the partition and pays a note, in a transition shared with other
-// payments. The same id, the idempotency key, pays once; "" keeps no key. The
-// chain carries its keys, so they outlive the state
-// folder, and a writer that cannot rule out another folder's payment answers
-// InDoubt in place of Refused. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
+// payments. The same id, the idempotency key, pays once; "" keeps no key. The chain carries the keys that it
+// has paid and refused, so both answers hold in every state folder. A keyed payment that the chain has
+// neither paid nor refused is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
 // No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewPayID.
 // A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
 func (w *Writer) Pay(ctx context.Context, id string, p Payment) (Result, error) {
@@ -41,15 +42,6 @@ func (w *Writer) PayAsync(id string, p Payment, done func(Result)) {
 	w.submit([]Outgoing{{ID: id, Payment: p}}, done)
 }
 
-// Refuse closes an id that the caller has just drawn and will not pay, so that Pay with this folder refuses it too. It asks no operator.
-func (w *Writer) Refuse(id string, p Payment, cause error) (Result, error) {
-	if _, known := w.recall(id, nil); known {
-		return keyReused(id).pair()
-	}
-	e := entry{fingerprint: termsOf(w.client.net, []Outgoing{{ID: id, Payment: p}}), reason: cause.Error()}
-	return refused(NoteID{}, errors.Join(cause, w.book.write(put(idPrefix+id, e.code)))).pair()
-}
-
 func (w *Writer) checkPayment(p Payment) error {
 	if w.options.Opaque {
 		return p.checkContent()
@@ -60,6 +52,10 @@ func (w *Writer) checkPayment(p Payment) error {
 // submit gives the state machine a batch, which is most often of one payment.
 func (w *Writer) submit(batch []Outgoing, done func(Result)) {
 	next := newPayment(batch)
+	if keyed.IsVoid(next.ID) {
+		done(refusedVoid())
+		return
+	}
 	if isSendID(next.ID) {
 		done(refused(NoteID{}, fmt.Errorf("%w: draw a payment's id with NewPayID", usedOtherwise(next.ID, false))))
 		return
@@ -77,6 +73,7 @@ func newPayment(batch []Outgoing) *writer.Payment {
 	first := &batch[0]
 	p := &writer.Payment{Content: batch, ID: first.ID, To: first.To, Bytes: len(first.Memo), NoteID: first.NoteID}
 	p.Reserved = p.ID == "" || keyed.IsPayID(p.ID)
+	p.Fixed = strings.HasPrefix(p.ID, carryIDPrefix)
 	for _, out := range batch[1:] {
 		p.AlsoTo = append(p.AlsoTo, out.To)
 		p.Bytes += len(out.Memo) + outputBytes // so that batches cannot hold more memory than lone payments
@@ -87,7 +84,12 @@ func newPayment(batch []Outgoing) *writer.Payment {
 // Recall implements writer.Host.
 func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
 	p.Searched = w.book.gap.closed()
-	return w.recall(p.ID, &p.Terms)
+	result, known := w.recall(p.ID, &p.Terms)
+	if bar, barred := errors.AsType[barredError](result.Cause); barred {
+		p.Declined = closedKey(string(bar))
+		return writer.Result{}, false
+	}
+	return result, known
 }
 
 // recall returns the result of an id that is not open. With nil terms, it is for whatever the id was used for.
@@ -99,14 +101,17 @@ func (w *Writer) recall(id string, terms *Hash) (writer.Result, bool) {
 	switch found, err := get(w.book.store, idPrefix+id, e.code); {
 	case err != nil:
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
-	case !found:
+	case !found, e.number == 0 && strings.HasPrefix(id, carryIDPrefix): // nothing bars a carry-over
 		return writer.Result{}, false
+	case e.number > 0:
+		payout := ledger.Payout{Terms: [16]byte(e.fingerprint[:]), Note: e.note}
+		return payoutResult(id, &ledger.PastPayout{Payout: payout, Number: e.number}, terms, e.reason), true
 	case terms != nil && e.fingerprint != *terms:
 		return writer.KeyReused(id), true
-	case e.number == 0:
+	case w.options.PrivateIDs:
 		return writer.Result{Outcome: writer.Refused, NoteID: e.note, Cause: closedKey(e.reason)}, true
 	}
-	return writer.Result{Outcome: writer.Saved, NoteID: e.note, Number: e.number}, true
+	return writer.Result{Outcome: writer.InDoubt, Cause: barredError(e.reason)}, true
 }
 
 // recoverPayments reopens the payments of a transition that the last process left.
@@ -127,5 +132,5 @@ func (w *Writer) recoverPayments(p *pending) error {
 		payment.Terms = e.fingerprint
 		p.payments = append(p.payments, payment)
 	}
-	return nil
+	return w.recoverRefusals(p)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -101,6 +102,8 @@ func (w *Writer) reserveOne(p *writer.Payment) (then func(), err error) {
 		switch {
 		case !first.Paid:
 			w.core.Withdraw(p, writer.Result{Outcome: writer.Refused, Cause: usedOtherwise(p.ID, false)})
+		case first.Terms == keyed.Refusal(p.Terms):
+			p.Reserved, p.Declined = true, cmp.Or(p.Declined, closedKey(refusedElsewhere))
 		case first.Terms != p.Terms:
 			w.core.Withdraw(p, writer.KeyReused(p.ID))
 		case first.Saved: // by a release whose chains did not carry a wallet's keys
@@ -109,6 +112,19 @@ func (w *Writer) reserveOne(p *writer.Payment) (then func(), err error) {
 			p.Reserved = true
 		}
 	}, err
+}
+
+// ReserveID keeps a desk's messages off an idempotency key that it is about to pay p under, or returns ErrKeyReused if one has it.
+// That takes a write, so a desk's Writer leaves it to its caller. A wallet's does it by itself.
+func (c *Client) ReserveID(ctx context.Context, desk Key, id string, p Payment) error {
+	if err := checkID(id); err != nil || keyed.IsPayID(id) || isSendID(id) {
+		return err
+	}
+	first, err := c.putRecord(ctx, keyed.RecordKey(c.net, desk, id), &keyed.Record{Paid: true, Terms: p.fingerprint(c.net), To: p.To})
+	if err == nil && !first.Paid {
+		return usedOtherwise(id, false)
+	}
+	return err
 }
 
 // checkNotDesk returns errDeskSends for an amount, unless this key's writers will always reserve their keys one by one.
@@ -120,7 +136,7 @@ func (o *Outbox) checkNotDesk(ctx context.Context, p *Payment) error {
 	if err != nil {
 		return err
 	}
-	var first *keyed.Record
+	var first *idRecord
 	side := keyed.AllIDsKey(o.client.net, o.key)
 	if head.Account == (Hash{}) {
 		first, err = o.client.putRecord(ctx, side, &keyed.Record{})

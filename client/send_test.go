@@ -87,10 +87,11 @@ func TestWithoutAMajorityWritesAreRefusedForGood(t *testing.T) {
 	w.eventually("the majority to be missed", func() bool {
 		return w.connect(hasty, 3).SendNotes(ctx, client.Opaque(w.Network, alice.Address(), []byte{1}))[0].Outcome == client.Refused
 	})
-	id := client.NewID()
+	drawn, _ := w.outbox(w.connect(hasty), alice).SendNew(ctx, usd(bob, 1))
+	expect(t, drawn.Result, client.Refused, client.ErrRefused)
 	attempt := func(c *client.Client) {
 		outbox, writer := try.Value(c.OpenOutbox(ctx, alice, state)), w.writer(c, alice, client.WriterOptions{State: state, PrivateIDs: true})
-		expect(t, result(outbox.Send(ctx, id, usd(bob, 1))), client.Refused, client.ErrRefused)
+		expect(t, result(outbox.Send(ctx, drawn.ID, usd(bob, 1))), client.Refused, client.ErrRefused)
 		expect(t, result(writer.Pay(ctx, "a", usd(bob, 1))), client.Refused, client.ErrRefused)
 		try.OK(t, errors.Join(outbox.Close(), writer.Close()))
 	}

@@ -100,7 +100,7 @@ func (w *Writer) allPayouts() (all ledger.PastPayouts, err error) {
 	err = scan(w.book.store, idPrefix, func(id string, value []byte) error {
 		var e entry
 		err := decodeRecord(value, e.code)
-		if err != nil || e.number == 0 || e.number > head { // it was refused, or may never commit
+		if err != nil || e.number == 0 || e.number > head { // the chain does not have it, and may never
 			return err
 		}
 		for i, note := range slices.Insert(e.further, 0, e.note) {

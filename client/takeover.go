@@ -9,10 +9,11 @@ import (
 	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
-// A chain carries the idempotency keys that it paid, and the edits of its register, inside
+// A chain carries the idempotency keys that it paid or refused, and the edits of its register, inside
 // its encrypted changes. A writer reads all that it missed before it signs anything. So a payment
 // that is repeated at a standby is not made again, and the standby credits what the last writer would.
 
@@ -37,6 +38,10 @@ func (p *pending) payouts(net *Network) (payouts []ledger.Payout) {
 				payouts = append(payouts, ledger.Payout{Key: batchKey(net, paid.ID, j), Terms: [16]byte(p.payments[i].Terms[:]), Note: paid.NoteID})
 			}
 		}
+	}
+	for _, declined := range p.declined() {
+		terms := keyed.Refusal(declined.Terms)
+		payouts = append(payouts, ledger.Payout{Key: payoutKey(net, declined.ID), Terms: [16]byte(terms[:])})
 	}
 	return payouts
 }
@@ -126,8 +131,25 @@ func (w *Writer) inheritedResult(id string, terms *Hash) (writer.Result, bool) {
 		return writer.Result{Outcome: writer.InDoubt, Cause: err}, true
 	case !found:
 		return writer.Result{}, false
-	case terms != nil && paid.Terms != [16]byte(terms[:]):
-		return writer.KeyReused(id), true
 	}
-	return writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.Number}, true
+	return payoutResult(id, &paid, terms, refusedElsewhere), true
+}
+
+// payoutResult returns what a committed payout means to a request with these terms, which may be nil. The reason is a refusal's.
+func payoutResult(id string, paid *ledger.PastPayout, terms *Hash, reason string) writer.Result {
+	result := writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: paid.Number}
+	if paid.Refuses() {
+		result = writer.Result{Outcome: writer.Refused, Cause: closedKey(reason)}
+	}
+	if terms == nil {
+		return result
+	}
+	wanted := *terms
+	if paid.Refuses() {
+		wanted = keyed.Refusal(wanted)
+	}
+	if paid.Terms != [16]byte(wanted[:]) {
+		return writer.KeyReused(id)
+	}
+	return result
 }

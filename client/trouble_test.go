@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"slices"
@@ -19,7 +20,6 @@ import (
 var brief = client.Options{Timeout: time.Second}
 
 func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
-	id := client.NewID()
 	for name, c := range map[string]struct {
 		first func(*stage, codec.Value) codec.Value
 		want  client.Outcome
@@ -41,14 +41,15 @@ func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
 					return decline(wire.NoMajority)
 				})
 				outbox := try.Value(s.connect(brief).OpenOutbox(ctx, key, ""))
-				first := expect(t, result(outbox.Send(ctx, id, usd(key, 1))), c.want)
-				expect(t, result(outbox.Retry(ctx, id)), c.want)
+				first, _ := outbox.SendNew(ctx, usd(key, 1))
+				expect(t, first.Result, c.want)
+				expect(t, result(outbox.Send(ctx, first.ID, usd(key, 1))), c.want)
 				if listed := try.Value(outbox.InDoubt()); (len(listed) == 1) != (c.want == client.InDoubt) {
 					t.Errorf("in doubt: %v", listed)
 				}
 				s.play(func(_ int, body codec.Value) codec.Value { return s.receipt(body, 3) })
-				last := result(outbox.Retry(ctx, id))
-				if (last.Outcome == client.Saved) != (c.want == client.InDoubt) || last.NoteID != first.NoteID || len(try.Value(outbox.InDoubt())) > 0 {
+				last := result(outbox.Send(ctx, first.ID, usd(key, 1)))
+				if saved := last.Outcome == client.Saved; saved != (c.want == client.InDoubt) || saved && last.NoteID != first.NoteID || len(try.Value(outbox.InDoubt())) > 0 {
 					t.Errorf("once the network is back: %v", last.Err)
 				}
 			})
@@ -57,7 +58,7 @@ func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
 }
 
 func TestASavedNoteIsSentAgainOnlyWithVia(t *testing.T) {
-	id := client.NewID()
+	var id string
 	s, key, state := newStage(t), client.GenerateKey(), t.TempDir()
 	var sentTo []int
 	s.play(func(operator int, body codec.Value) codec.Value {
@@ -66,6 +67,7 @@ func TestASavedNoteIsSentAgainOnlyWithVia(t *testing.T) {
 	})
 	for _, via := range [][]int{{3}, nil, {1}} {
 		outbox := try.Value(s.connect(patient, via...).OpenOutbox(t.Context(), key, state))
+		id = cmp.Or(id, outbox.NewID(usd(key, 1)))
 		try.Value(outbox.Send(t.Context(), id, usd(key, 1)))
 		try.OK(t, outbox.Close())
 	}

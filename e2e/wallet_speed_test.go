@@ -65,14 +65,14 @@ func measureGo(n *network, payer, payee string, load walletLoad) timing {
 	writer, err := c.OpenWriter(ctx, key, client.WriterOptions{State: n.TempDir()})
 	try.OK(n.T, err)
 	defer func() { try.OK(n.T, errors.Join(outbox.Close(), writer.Close())) }()
-	write, drawID := outbox.Send, client.NewID
+	payment := client.Payment{To: to, Asset: "USD", Amount: 1, Memo: make([]byte, load.MemoBytes)}
+	write, drawID := outbox.Send, func() string { return outbox.NewID(payment) }
 	if load.Pay {
 		write, drawID = writer.Pay, client.NewPayID
 	}
 	try.OK(n.T, c.Connect(ctx))
 
 	since := func(start time.Time) float64 { return time.Since(start).Seconds() * 1000 }
-	payment := client.Payment{To: to, Asset: "USD", Amount: 1, Memo: make([]byte, load.MemoBytes)}
 	latencies, began := make([]float64, load.Count), time.Now()
 	var next atomic.Int64
 	var workers sync.WaitGroup

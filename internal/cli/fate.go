@@ -110,7 +110,7 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 	case found.Outcome == client.InDoubt:
 		progress(cmd, "It is in doubt. Repeating its command with this --id settles it.")
 	case found.Outcome == client.Refused:
-		progress(cmd, "It was refused here. If this --id was also used with another --state, ask there: the note may be waiting.")
+		progress(cmd, "It was refused.")
 	}
 	return emit(cmd, answer, text)
 }
@@ -124,8 +124,11 @@ type foundNote struct {
 
 // find looks for a saved note on this machine, and then asks the operators.
 func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err error) {
+	// A desk's API can pay under the id of a message, and then the payment is the one that matters.
 	if sent, _ := outbox.Get(id); sent.Outcome == client.Saved {
-		return foundOf(sent), nil
+		if paid, _ := s.payerKnows(id); !paid {
+			return foundOf(sent), nil
+		}
 	}
 	gap := false
 	for event, err := range s.history(0) {

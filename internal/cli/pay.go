@@ -24,80 +24,57 @@ that runs elsewhere only with --take-over.
 	}
 	account := addBindingFlag(cmd)
 	addTakeOverFlag(cmd)
-	return asPayer(cmd, client.NewPayID, func(s *session, o order) (client.Result, error) {
-		desk, err := s.findDesk()
-		if err != nil {
-			return client.Result{}, notAttempted{err}
+	return asPayer(cmd, func(s *session, o *order) (client.Result, error) {
+		if o.drawn {
+			o.id = client.NewPayID()
 		}
-		if desk != nil {
-			return desk.Pay(s.cmd.Context(), o.id, o.Payment)
-		}
-		if !o.drawn {
-			if err := s.checkNotSent(o.id); err != nil {
-				return client.Result{}, notAttempted{err}
-			}
-		}
-		return s.payAsWriter(o, *account)
+		return s.guardRepeats(o, func() (client.Result, error) { return s.pay(o, *account) })
 	})
 }
 
-// checkNotSent looks for a direct note that an earlier release sent under id, of which the operators have no record yet.
-func (s *session) checkNotSent(id string) error {
-	outbox, err := s.openOutbox()
-	if err != nil {
-		return err
+func (s *session) pay(o *order, accountFile string) (client.Result, error) {
+	desk, err := s.findDesk()
+	if err == nil && !o.drawn {
+		err = s.keepFromSend(o, desk)
 	}
-	defer func() { _ = outbox.Close() }() // each change was synced as it was made
-	switch sent, err := outbox.Get(id); {
-	case err == nil && sent.Outcome != client.Refused:
-		return fmt.Errorf("%w: %q was given to 'send'", client.ErrKeyReused, id)
-	case err != nil && !errors.Is(err, client.ErrUnknownKey):
-		return err
+	switch {
+	case errors.Is(err, client.ErrInDoubt):
+		return client.Result{}, err
+	case err != nil:
+		return client.Result{}, notAttempted{err}
+	case desk == nil:
+		return s.payAsWriter(o, accountFile)
+	case o.drawn && desk.IsCutOff(s.cmd.Context()):
+		return refusedUntried(fmt.Errorf("the desk says: %w", client.ErrUnreachable))
 	}
-	s.recordEarlierIDs(outbox)
-	return nil
+	return desk.Pay(s.cmd.Context(), o.id, o.Payment)
 }
 
-// refuse records the refusal of a drawn id, which is printed and so may be repeated.
-func (s *session) refuse(o order, cause error) (client.Result, error) {
-	options, err := s.writerOptions()
-	if err != nil {
-		return client.Result{}, notAttempted{err}
-	}
-	writer, err := s.OpenWriter(s.cmd.Context(), s.key, options)
-	if err != nil {
-		return client.Result{}, notAttempted{errors.Join(cause, err)}
-	}
-	defer func() { _ = writer.Close() }() // the refusal was synced
-	return writer.Refuse(o.id, o.Payment, cause)
+// refusedUntried is the outcome of a payment under a drawn id that no writer was given.
+func refusedUntried(cause error) (client.Result, error) {
+	return client.Result{Outcome: client.Refused}, fmt.Errorf("%w: %w", client.ErrRefused, cause)
 }
 
-func (s *session) payAsWriter(o order, accountFile string) (client.Result, error) {
-	switch err := s.spareRunningDesk(); {
-	case errors.Is(err, errDeskRunsElsewhere):
-		return client.Result{}, notAttempted{err}
-	case err != nil && o.drawn:
-		return s.refuse(o, err)
+func (s *session) payAsWriter(o *order, accountFile string) (client.Result, error) {
+	unspared := s.spareRunningDesk()
+	switch {
+	case errors.Is(unspared, errDeskRunsElsewhere):
+		return client.Result{}, notAttempted{unspared}
+	case unspared != nil && o.drawn:
+		return refusedUntried(unspared)
 	}
-	// In an outage a given id goes on, since only the writer knows its outcome.
 	writer, err := s.openWriter(accountFile, func(options *client.WriterOptions) error {
-		options.PrivateIDs = o.drawn // any other id may have been given to another --state
+		options.PrivateIDs = o.drawn // a drawn id is not printed if it is refused
 		return nil
 	})
 	if err != nil {
 		return client.Result{}, notAttempted{err}
 	}
 	defer func() { _ = writer.Close() }() // what matters was synced before Pay returned
-	if o.drawn {
-		err := s.withRecords(func(records *client.Records) error { return mayBeARepeatOf(records.InDoubtAs(o.Payment)) })
-		if err != nil {
-			return client.Result{}, notAttempted{err}
-		}
-	}
-	if earlier, _ := writer.Lookup(o.id); earlier.Outcome == client.Refused {
-		// The refusal stands, unless another folder has paid the id since.
-		if _, err := writer.Prepare(s.cmd.Context()); err != nil {
-			return client.Result{}, fmt.Errorf("%w: %w", client.ErrInDoubt, err)
+	// A desk may run elsewhere, so only an answer that needs no claim can be given.
+	if unspared != nil {
+		if earlier, _ := writer.Lookup(o.id); earlier.Outcome == client.InDoubt {
+			return client.Result{}, idUnchecked(unspared)
 		}
 	}
 	return writer.Pay(s.cmd.Context(), o.id, o.Payment)

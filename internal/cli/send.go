@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/keyed"
 )
 
 const outcomesHelp = `It ends as saved (exit status 0), refused (3: it will never take effect) or in
@@ -29,10 +30,10 @@ same bytes again. A desk's key sends no amount with an --id: use 'pay'.
 		Example: `  noterelay send --key wallet.key --to "$(noterelay address --key net/desks/0.key)" \
       --amount 125 --asset USD --memo "order 17" --id order-17`,
 	}
-	return asPayer(cmd, client.NewID, (*session).send)
+	return asPayer(cmd, (*session).send)
 }
 
-func (s *session) send(o order) (client.Result, error) {
+func (s *session) send(o *order) (result client.Result, err error) {
 	outbox, err := s.openOutbox()
 	if err != nil {
 		return client.Result{}, notAttempted{err}
@@ -41,36 +42,17 @@ func (s *session) send(o order) (client.Result, error) {
 	if err := s.checkSend(outbox, o); err != nil {
 		return client.Result{}, notAttempted{err}
 	}
-	result, err := outbox.Send(s.cmd.Context(), o.id, o.Payment)
+	if o.drawn {
+		var sent client.Sent
+		sent, err = outbox.SendNew(s.cmd.Context(), o.Payment)
+		o.id, result = sent.ID, sent.Result
+	} else {
+		result, err = outbox.Send(s.cmd.Context(), o.id, o.Payment)
+	}
 	if err == nil {
 		s.recordEarlierIDs(outbox)
 	}
 	return result, err
-}
-
-// checkSend finds the repeats that the outbox and the operators would not.
-func (s *session) checkSend(outbox *client.Outbox, o order) error {
-	if o.drawn {
-		earlier, err := outbox.InDoubtAs(o.Payment)
-		return errors.Join(err, mayBeARepeatOf(earlier))
-	}
-	if _, err := outbox.Get(o.id); !errors.Is(err, client.ErrUnknownKey) {
-		return err
-	}
-	paid, err := s.writerKnows(o.id)
-	if paid {
-		return fmt.Errorf("%w: %q was given to 'pay'", client.ErrKeyReused, o.id)
-	}
-	return err
-}
-
-// mayBeARepeatOf stops a command with no --id, if the same payment is in doubt under an earlier drawn one.
-func mayBeARepeatOf(earlier string) error {
-	if earlier == "" {
-		return nil
-	}
-	return badInput(fmt.Errorf("the same payment is in doubt from an earlier run, so this one made none.\n"+
-		"To settle that one, add --id %s. To make a second, give an --id of your own", earlier))
 }
 
 // recordEarlierIDs takes at most one timeout, and the next command goes on from there.
@@ -106,11 +88,11 @@ func (e notAttempted) Unwrap() error { return e.error }
 type order struct {
 	client.Payment
 	id    string
-	drawn bool // no --id was given, so nothing can have used this one
+	drawn bool // no --id was given, so the write draws one that nobody else has
 }
 
 // asPayer gives cmd the flags of a payment, and reports the outcome of write.
-func asPayer(cmd *cobra.Command, drawID func() string, write func(*session, order) (client.Result, error)) *cobra.Command {
+func asPayer(cmd *cobra.Command, write func(*session, *order) (client.Result, error)) *cobra.Command {
 	var to, amount, asset, memo, id string
 	cmd.Flags().StringVar(&to, "to", "", "the recipient's `address` (required)")
 	cmd.Flags().StringVar(&amount, "amount", "", "a whole `number` of the asset's smallest unit (required)")
@@ -123,21 +105,27 @@ func asPayer(cmd *cobra.Command, drawID func() string, write func(*session, orde
 		if err != nil {
 			return err
 		}
-		o := order{Payment: payment, id: id, drawn: !cmd.Flags().Changed("id")}
-		if o.drawn {
-			o.id = drawID() // so that even this write can be repeated
-		} else if id == "" {
+		o := &order{Payment: payment, id: id, drawn: !cmd.Flags().Changed("id")}
+		if !o.drawn && id == "" {
 			return flagError("id", errors.New("it is empty, as from a variable that is not set: give one, or leave the flag out"))
+		}
+		if keyed.IsVoid(id) {
+			return reportOutcome(cmd, o, client.Result{Outcome: client.Refused}, errors.New("refused: so was the run that printed this id"))
 		}
 		result, err := write(s, o)
 		if !o.drawn && errors.As(err, &notAttempted{}) && saysRefused(err) { // an earlier run may have used the id
 			return reportOutcome(cmd, o, client.Result{Outcome: client.InDoubt}, fmt.Errorf("%w: %w", client.ErrInDoubt, err))
 		}
-		if errors.As(err, &notAttempted{}) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrKeyReused) {
+		if hasNoOutcome(err) {
 			return err
 		}
 		return reportOutcome(cmd, o, result, err)
 	})
+}
+
+// hasNoOutcome reports whether err ended a command before its write.
+func hasNoOutcome(err error) bool {
+	return errors.As(err, &notAttempted{}) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrKeyReused)
 }
 
 // saysRefused reports whether a command that ends with err would exit as for a refusal.
@@ -159,7 +147,10 @@ func parsePayment(to, amount, asset, memo string) (p client.Payment, err error) 
 	return p, badInput(p.Check())
 }
 
-func reportOutcome(cmd *cobra.Command, o order, result client.Result, cause error) error {
+func reportOutcome(cmd *cobra.Command, o *order, result client.Result, cause error) error {
+	if o.drawn && result.Outcome == client.Refused {
+		o.id = keyed.DrawVoidID() // another folder would pay the drawn one, so nobody gets that
+	}
 	report := struct {
 		Outcome client.Outcome `json:"outcome"`
 		NoteID  string         `json:"note_id"` // empty if it was refused before a note was made

@@ -51,7 +51,7 @@ func TestAnIDPaysOnce(t *testing.T) {
 	d.expectBalance(700)
 
 	d.ask(200, "PUT /v1/bookmark", `{"number":3}`)
-	if got := d.ask(200, "GET /v1/desk", ""); got["bookmark"] != 3.0 || got["number"] != first["number"] {
+	if got := d.ask(200, "GET /v1/desk", ""); got["bookmark"] != 3.0 || got["number"] != first["number"].(float64)+1 { // the refusal is a transition
 		t.Errorf("the desk says %v", got)
 	}
 	d.ask(204, "POST /v1/stop", "")

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"maps"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -103,6 +104,17 @@ func (r *Remote) Pay(ctx context.Context, id string, p client.Payment) (client.R
 		result = client.Result{Outcome: client.InDoubt, Err: fmt.Errorf("%w: %w", client.ErrInDoubt, err)}
 	}
 	return result, result.Err
+}
+
+// Knows reports whether the desk says that it has paid or refused an id, or works on it.
+func (r *Remote) Knows(ctx context.Context, id string) bool {
+	return r.call(ctx, http.MethodGet, "/v1/payments?id="+url.QueryEscape(id), nil, nil) == nil
+}
+
+// IsCutOff reports whether the desk says that it is not healthy.
+func (r *Remote) IsCutOff(ctx context.Context) bool {
+	_, answered := errors.AsType[*failure](r.call(ctx, http.MethodGet, "/healthz", nil, nil))
+	return answered
 }
 
 // Info asks the desk about itself.

@@ -15,8 +15,10 @@ const fullPause = 500 * time.Millisecond
 type Draft interface {
 	// Pay books a payment, or returns why it is refused. If it does not fit, it waits for the next transition.
 	Pay(*Payment) (fits bool, err error)
-	// End returns the transition, which is not signed yet, or nil if it is empty and not needed.
-	End(needed bool) (*Transition, error)
+	// Refuse books the refusal of a payment's key, if it can.
+	Refuse(*Payment) Place
+	// End returns the transition, which is not signed yet, or nil if it is empty.
+	End() (*Transition, error)
 }
 
 // A write is what the host is signing or storing.
@@ -128,8 +130,8 @@ func (m *Machine) due() time.Duration {
 // draft has the host book the next transition, or returns nil if it would be empty.
 func (m *Machine) draft() *Transition {
 	d := m.host.Draft()
-	payments, unsure, fits := m.draftPayments(d)
-	t, err := d.End(fits && m.needsEmpty())
+	payments, unsure := m.draftPayments(d)
+	t, err := d.End()
 	switch {
 	case err != nil:
 		m.payments.queue = append(payments, m.payments.queue...)
@@ -137,25 +139,29 @@ func (m *Machine) draft() *Transition {
 		return nil
 	case t != nil:
 		t.Payments, t.made = payments, m.moment()
-	case unsure && len(m.pipeline) == 0 && (m.claim.presumed || !m.awaitsExtension()): // no commit is coming to show that the claim stands
+	case unsure && len(m.pipeline) == 0: // no commit is coming to show that the claim stands
 		m.claimAgain()
 		m.claim.probing = true
 	}
 	return t
 }
 
-// draftPayments takes payments from the queue. With unsure, it left an overdraft waiting, since another writer may have paid or funded it.
-// Without fits, it stopped at one that the host could not take yet.
-func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) {
+// draftPayments takes payments from the queue, and then the refusals of those that are declined.
+// With unsure, it left one waiting that only a new claim can settle.
+func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 	open, fits := &m.payments, true
 	if len(open.queue) == 0 {
-		return nil, false, fits
+		return nil, false
 	}
 	m.lastPaid = m.Now
 	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
 	room := m.window() / minDepth // an operator cannot split a transition, and one of megabytes would hold a slow disk up
 	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
-		if !fits || room <= 0 || len(booked) == m.MaxPayments || open.isPostponed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isPostponed) {
+		if !fits || room <= 0 || len(booked) == m.MaxPayments || p.Declined != nil {
+			return false
+		}
+		if open.isPostponed(p.To) || slices.ContainsFunc(p.AlsoTo, open.isPostponed) {
+			p.postponed = true
 			return false
 		}
 		if !m.host.Checked(p) {
@@ -163,8 +169,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) 
 			return false
 		}
 		if m.tooLate(p) {
-			m.refuse(p, errQueued)
-			return true
+			return m.giveUp(p, errQueued)
 		}
 		var err error
 		fits, err = d.Pay(p)
@@ -174,13 +179,35 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure, fits bool) 
 		case err == nil:
 			booked = append(booked, p)
 			room -= paymentBytes + p.Bytes
-		case len(p.waiters) > 0 && (m.claim.presumed || !m.sure(p)):
+		case len(p.waiters) == 0:
+			m.fail(p, err)
+		case m.claim.presumed: // another writer may have funded it
 			unsure = true
 			return false
-		default:
+		case p.ID == "", p.Fixed:
 			m.refuse(p, err)
+		default:
+			p.Declined = err
+			return false
 		}
 		return true
 	})
-	return booked, unsure, fits
+	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
+		if p.Declined == nil || m.disksAreFull() || !m.host.Checked(p) {
+			return false
+		}
+		switch place := d.Refuse(p); {
+		case place == Nowhere:
+			return false
+		case place == InDraft:
+			booked = append(booked, p)
+		case m.sure(p):
+			m.refuse(p, p.Declined)
+		default:
+			unsure = true
+			return false
+		}
+		return true
+	})
+	return booked, unsure
 }

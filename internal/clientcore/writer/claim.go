@@ -274,7 +274,6 @@ func (m *Machine) adopt() {
 		m.dropFirstKeys()
 	}
 	if found.Foreign {
-		m.extendedAt = 0
 		m.settleInherited()
 		// Keys of beaten payments must be closed on disk before the head passes their numbers.
 		refusals := m.payments.takeRefusals()

@@ -69,12 +69,18 @@ type Payment struct {
 	NoteID  format.NoteID // in the transition that last held it
 	Refusal Result        // decided, and told once it is stored
 
+	Fixed    bool  // its caller cannot choose another key, so nothing closes this one
+	Declined error // why it must not be paid; it is refused once the operators hold that
+	Aside    bool  // they hold it beside a chain that has not begun
+
 	Reserved bool // for the host: its key can go to nothing outside the chain
 	Searched bool // and that part of the chain which the host has skipped was searched for it
 
 	asked    moment    // when a caller last asked for it
 	deadline time.Time // zero while it is in doubt and nobody waits
 	waiters  []func(Result)
+
+	postponed bool // it has waited for room at its recipient
 }
 
 // Each open payment is in the queue, in refusals, in the write under way, or in the pipeline.
@@ -112,7 +118,9 @@ func (m *Machine) Pay(p *Payment, done func(Result)) {
 	p.waiters, p.asked = append(p.waiters, done), m.moment()
 	open.waiters++
 	m.Want()
-	m.renew(p)
+	if len(p.waiters) == 1 { // repeats share the first caller's deadline, or they could put its answer off for ever
+		m.renew(p)
+	}
 }
 
 // IsOpen reports whether a payment under this idempotency key is neither saved nor refused yet.
@@ -232,11 +240,7 @@ func (m *Machine) expire() time.Duration {
 		open.nextExpiry, open.hearingOut = time.Time{}, false
 		m.expireSigned(cause)
 		open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
-			expired := m.expired(p)
-			if expired {
-				m.refuse(p, cause)
-			}
-			return expired
+			return m.expired(p) && m.giveUp(p, cause)
 		})
 	}
 	if open.nextExpiry.IsZero() {
@@ -268,8 +272,8 @@ func (m *Machine) expired(p *Payment) bool {
 	return !deadline.IsZero()
 }
 
-// tooLate reports whether a queued payment would run out of time before its transition commits. It can still be
-// refused for certain. Once signed it could only end in doubt, and would hold up the payments behind it meanwhile.
+// tooLate reports whether a queued payment would run out of time before its transition commits.
+// Once signed it could only end in doubt, and would hold up the payments behind it meanwhile.
 func (m *Machine) tooLate(p *Payment) bool {
 	return !p.deadline.IsZero() && p.deadline.Sub(m.Now) < min(2*m.route.took, m.Timeout/2)
 }

@@ -18,7 +18,7 @@ type Transition struct {
 	Content  any // the host's
 	Signed   *format.Transition
 	Hash     format.Hash
-	Payments []*Payment
+	Payments []*Payment    // those that it pays, and then those that it refuses, which are Declined
 	Rejected *wire.Problem // about its content
 
 	made    moment        // zero if an earlier process made it
@@ -173,10 +173,14 @@ func (m *Machine) commit(n int) {
 	for _, t := range m.pipeline[:n] {
 		m.host.Committed(t)
 		for _, p := range t.Payments {
-			m.payments.end(p, Result{Outcome: Saved, NoteID: p.NoteID, Number: t.Signed.Number})
+			if p.Declined != nil {
+				m.payments.end(p, Result{Outcome: Refused, Cause: p.Declined})
+			} else {
+				m.payments.end(p, Result{Outcome: Saved, NoteID: p.NoteID, Number: t.Signed.Number})
+			}
 		}
 		m.confirmedAt = max(m.confirmedAt, t.made)
-		m.progress, m.extendedAt, m.lone = m.Now, t.made, t.Signed.Account == format.Hash{}
+		m.progress = m.Now
 		if m.claim.presumed {
 			m.claim.presumed, m.claim.granted = false, true
 		}
@@ -220,7 +224,7 @@ func (m *Machine) drop(i int, cause error) {
 			if cause == nil || p.ID != "" && len(p.waiters) > 0 {
 				again = append(again, p)
 			} else {
-				m.refuse(p, cause)
+				m.fail(p, cause)
 			}
 		}
 	}

@@ -39,8 +39,8 @@ func (m *Machine) Peeked(enough bool) {
 
 // stopPresuming claims the chain if a caller needs that.
 //
-// So does a key that would begin the chain. Another folder may refuse it there with no transition
-// to show for that, trusting that its own claim has fenced every writer that was asked before.
+// So does a key that would begin the chain. Another folder may set its refusal aside,
+// trusting that its own claim has fenced every writer that looked for one before.
 func (m *Machine) stopPresuming() {
 	c := &m.claim
 	if c.presumed && c.phase == held && (c.firm || m.host.Head().Number == 0 && len(m.payments.byID) > 0) {

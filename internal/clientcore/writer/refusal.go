@@ -9,66 +9,74 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/pool"
 )
 
-// A refusal says that a payment will never take effect, and tells the caller to pay under a new idempotency key.
-// Two things must hold for that. No operator may hold a transition that pays it: see expireSigned. And no other
-// state folder may have paid its key. A writer may be fenced and not have heard, so it knows this only once
-// a majority has honoured its claim after the request came: by a commit, or by a new claim.
+// A refusal says that no writer will ever make a payment, and tells the caller to pay under a new idempotency key.
+// So a key is refused as it is paid: by a transition that commits. Every later writer of the chain reads that first,
+// and a transition that another folder has signed for the key can no longer follow the head.
 //
-// Another folder may also hold a signed transition for the key, which it sends when it is next opened. Only a
-// transition in its place rules that out. So a writer commits one, empty if need be, before it first refuses a key.
-// It does not begin a chain for that alone, since a key whose chain has begun can never join an account.
-// There the other folder gives way instead: see dropFirstKeys.
+// A chain is not begun for that alone, since a key whose chain has begun can never join an account. There the host
+// sets the refusal aside, where writers look once they have claimed. It stands if a later claim still finds no chain.
 //
-// On a lone chain the other writer may have signed with no claim, on this writer's own head: see presume.go.
-// So there the transition in its place must be newer than the request.
+// A payment with no key, or with one that no other folder is given, needs neither. It is refused as soon
+// as no operator can hold a transition that pays it: see expireSigned. Any other failure is in doubt.
 
 const disksFullFor = 3 * time.Second // after an operator said so
 
-// sure reports whether the writer knows that no other folder had paid p when it was last asked for.
-// With nobody waiting it cannot: the caller may have gone on to a standby.
-func (m *Machine) sure(p *Payment) bool {
-	return p.ID == "" || m.Writable() && len(p.waiters) > 0 && m.confirmedAt > p.asked && !m.mustExtend(p) && m.host.Checked(p)
-}
+// A Place is where a host has put the refusal of a key.
+type Place uint8
 
-// mustExtend reports whether another folder's transition for p could still follow the head.
-func (m *Machine) mustExtend(p *Payment) bool {
-	return (m.extendedAt == 0 || m.lone && m.extendedAt < p.asked) && m.host.Head().Number > 0
-}
+// The places of a refusal.
+const (
+	Nowhere Place = iota // for now; the payment waits
+	InDraft
+	Aside // the chain has not begun, and whoever claims it from now on finds the refusal
+)
 
-// awaitsExtension reports whether a caller waits for a key that cannot be refused until the writer has committed.
-func (m *Machine) awaitsExtension() bool {
-	return slices.ContainsFunc(m.payments.queue, func(p *Payment) bool { return p.ID != "" && len(p.waiters) > 0 && m.mustExtend(p) })
-}
+// SetAside says that the host has put a payment's refusal Aside. Only a claim that follows makes it stand.
+func (m *Machine) SetAside(p *Payment) { p.Aside, p.asked = true, m.moment() }
 
-// dropFirstKeys forgets the keyed payments that an earlier process left for a chain that has still not begun.
-// Another folder may have refused those keys since, with no transition to show for it. The claim has just
-// ruled out that they commit, so they are paid only if they are asked for again.
+// sure reports whether the writer has held its claim since p was last asked for.
+func (m *Machine) sure(p *Payment) bool { return m.Writable() && m.confirmedAt > p.asked }
+
+// dropFirstKeys takes apart the transitions with keyed payments that an earlier process left for a chain that has
+// still not begun. Another folder may have set their refusals aside since, so each must be drafted anew.
+// The claim has just ruled out that they commit.
 func (m *Machine) dropFirstKeys() {
-	unasked := func(p *Payment) bool { return p.ID != "" && len(p.waiters) == 0 }
-	i := slices.IndexFunc(m.pipeline, func(t *Transition) bool { return t.made == 0 && slices.ContainsFunc(t.Payments, unasked) })
+	keyed := func(p *Payment) bool { return p.ID != "" }
+	i := slices.IndexFunc(m.pipeline, func(t *Transition) bool { return t.made == 0 && slices.ContainsFunc(t.Payments, keyed) })
 	if i >= 0 {
 		m.drop(i, errBeaten) // which leaves the keys open
 	}
 }
 
-// needsEmpty reports whether a transition is needed only so that a key can be refused.
-// Operators with full disks would reject it, and with it the notes that are consumed after it.
-func (m *Machine) needsEmpty() bool {
-	return len(m.pipeline) == 0 && m.since(m.disksFull) > disksFullFor && m.awaitsExtension()
+// disksAreFull reports whether operators would reject a transition for its refusals, and with it the notes that it consumes.
+func (m *Machine) disksAreFull() bool { return m.since(m.disksFull) <= disksFullFor }
+
+// giveUp ends a queued payment that is out of time. If only its recipient was in the way, the chain can
+// still take its refusal, so it stays in the queue for that. It reports whether the payment has ended.
+func (m *Machine) giveUp(p *Payment, cause error) (ended bool) {
+	if p.postponed && p.Declined == nil && p.ID != "" && !p.Fixed && len(p.waiters) > 0 && m.Writable() && !m.disksAreFull() {
+		p.Declined = cause
+		m.renew(p)
+		return false
+	}
+	m.fail(p, cause)
+	return true
 }
 
-// refuse ends a payment that is in no live transition. Its callers hear once that is stored.
-// If another folder may have paid it, they hear that it is in doubt, and its key stays open.
-func (m *Machine) refuse(p *Payment, cause error) {
-	switch {
-	case m.sure(p):
-		p.Refusal = Result{Outcome: Refused, NoteID: p.NoteID, Cause: cause}
-	case m.PrivateIDs && !errors.Is(cause, ErrFenced) && !errors.Is(cause, errBeaten):
-		cause = fmt.Errorf("%w; this answer is for this state folder alone, so ask any other that was given the same id", cause)
-		p.Refusal = Result{Outcome: Refused, NoteID: p.NoteID, Cause: cause}
-	default:
-		p.Refusal = Result{Outcome: InDoubt, Cause: fmt.Errorf("%w; this writer has not paid it, and cannot tell whether another has", cause)}
+// fail ends a payment that is in no live transition, and whose refusal the operators do not hold.
+// If another folder may have paid its key, or may yet, its callers hear that it is in doubt.
+func (m *Machine) fail(p *Payment, cause error) {
+	if p.ID == "" || m.PrivateIDs && !errors.Is(cause, ErrFenced) && !errors.Is(cause, errBeaten) {
+		m.refuse(p, cause)
+		return
 	}
+	p.Refusal = Result{Outcome: InDoubt, Cause: fmt.Errorf("%w; this writer has not paid it, and cannot tell whether another has, or will", cause)}
+	m.payments.refusals = append(m.payments.refusals, p)
+}
+
+// refuse ends a payment that nobody can make any more. Its callers hear once that is stored.
+func (m *Machine) refuse(p *Payment, cause error) {
+	p.Refusal = Result{Outcome: Refused, NoteID: p.NoteID, Cause: cause}
 	m.payments.refusals = append(m.payments.refusals, p)
 }
 

@@ -41,6 +41,7 @@ type Host interface {
 	// Head returns the last transition that the writer knows to be committed.
 	Head() format.Leaf
 	// Recall returns the stored outcome of an idempotency key that is not open.
+	// If the folder has refused the key and the chain has not, it sets Declined instead.
 	Recall(*Payment) (result Result, known bool)
 	// Inherited is Recall for the keys that a catch-up has found paid by other writers.
 	Inherited(*Payment) (result Result, known bool)
@@ -99,8 +100,6 @@ type Machine struct {
 
 	moments     moment
 	confirmedAt moment    // no other writer had claimed the chain by then
-	extendedAt  moment    // when this process made the head; zero if it did not
-	lone        bool      // that head is bound to no account
 	disksFull   time.Time // when an operator last said so
 	progress    time.Time // of the last commit, or step of a catch-up
 	closing     time.Time // when Close was called

@@ -27,18 +27,54 @@ func DrawPayID() string { return "nrpay1." + draw() }
 // IsPayID reports whether DrawPayID could have made id.
 func IsPayID(id string) bool { return drawnToPay.MatchString(id) }
 
+const voidPrefix = "nrvoid1."
+
+// DrawVoidID returns an idempotency key that every client refuses. It is given out in place of a
+// drawn one that was refused in an outage, of which only its own state folder could know.
+func DrawVoidID() string { return voidPrefix + draw() }
+
+// IsVoid reports whether DrawVoidID could have made id.
+func IsVoid(id string) bool { return strings.HasPrefix(id, voidPrefix) }
+
 // DrawID returns a new idempotency key for a direct note. It carries its time.
 func DrawID(now time.Time) string { return fmt.Sprintf("nrid1.%012x%s", now.UnixMilli(), draw()) }
 
-// ownMark ends every id that this process draws.
-var ownMark = randomHex(4)
+func draw() string { return randomHex(16) }
 
-// DrawnHere reports whether this process drew id, so that it cannot be the repeat of what an earlier one sent.
-func DrawnHere(id string) bool {
-	return strings.HasSuffix(id, ownMark) && (drawn.MatchString(id) || IsPayID(id))
+// An id that is bound to its terms ends in a tag of them, and then in boundMark.
+const (
+	boundMark = "ffffffff"
+	tagBytes  = 6
+	tagAt     = len("nrid1.") + 24
+)
+
+// DrawBoundID is DrawID for a note whose terms are known. Every holder of owner can tell that no other note may have it.
+func DrawBoundID(net *format.Network, owner format.Key, now time.Time, terms format.Hash) string {
+	return Bind(net, owner, DrawID(now), terms)
 }
 
-func draw() string { return randomHex(12) + ownMark }
+// IsBound reports whether DrawBoundID could have made id.
+func IsBound(id string) bool { return drawn.MatchString(id) && strings.HasSuffix(id, boundMark) }
+
+// Bind returns a drawn id as it reads when bound to these terms.
+func Bind(net *format.Network, owner format.Key, id string, terms format.Hash) string {
+	seed := owner.Seed()
+	tag := net.Digest("drawn id", func(c *codec.Coder) {
+		c.Fixed(seed[:])
+		c.Fixed([]byte(id[:tagAt]))
+		terms.Code(c)
+	})
+	return id[:tagAt] + hex.EncodeToString(tag[:tagBytes]) + boundMark
+}
+
+// Refusal returns what stands for a payment's terms where its idempotency key is refused, and the other way round.
+// A reader that knows no refusals takes the key for another payment's, and so neither pays it nor calls it saved.
+func Refusal(terms format.Hash) format.Hash {
+	for i := range terms {
+		terms[i] = ^terms[i]
+	}
+	return terms
+}
 
 func randomHex(size int) string {
 	bytes := make([]byte, size)
@@ -119,4 +155,10 @@ func (r *Record) Code(c *codec.Coder) {
 	r.To.Code(c)
 	r.Note.Code(c)
 	c.Bool(&r.Saved)
+}
+
+// Refusing returns the record that follows r if its key is refused.
+func (r Record) Refusing() *Record {
+	r.Terms = Refusal(r.Terms)
+	return &r
 }

@@ -8,12 +8,15 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// A Payout records in a change that an idempotency key was paid, so that no later writer pays it again.
+// A Payout records in a change that an idempotency key was paid or refused, so that no later writer pays it.
 type Payout struct {
 	Key   [16]byte // the start of a digest of the idempotency key
 	Terms [16]byte // and of the payment
 	Note  format.NoteID
 }
+
+// Refuses reports whether the key was refused, and not paid. Terms is then the start of keyed.Refusal of the digest.
+func (p *Payout) Refuses() bool { return p.Note == format.NoteID{} }
 
 // Code implements codec.Value.
 func (p *Payout) Code(c *codec.Coder) {

@@ -2,11 +2,11 @@ package breaks
 
 var archived = []breakage{
 	broken("an id is paid before the archive is searched", inClient+"TestAnIDInTheArchivePaysOnce", "paid twice",
-		edit{"clientcore/writer/build.go", "!m.host.Checked(p)", "false"}),
+		edit{"clientcore/writer/build.go", "if !m.host.Checked(p)", "if false"}),
 	broken("a folder forgets its gap", inClient+"TestAnIDInTheArchivePaysOnce", "paid twice",
 		edit{"../client/skip.go", "putGap(0, number), ", ""}),
 	broken("an id is refused before the archive is searched", inClient+"TestAnIDIsInDoubtWhileTheArchiveCannotBeSearched", "want in_doubt",
-		edit{"clientcore/writer/refusal.go", " && m.host.Checked(p)", ""}),
+		edit{"clientcore/writer/refusal.go", `p.ID == "" || m.PrivateIDs`, "true || m.PrivateIDs"}),
 	broken("a return is judged without its archived tag", inClient+"TestAReturnOfAnArchivedPaymentIsCreditedOnce", "misjudged",
 		edit{"../client/lookup.go", "recordPrefix+ledger.TagsKey(origin.Number), ", ""}),
 	broken("a return is judged without the archived ones", inClient+"TestAReturnOfAnArchivedPaymentIsCreditedOnce", "misjudged",

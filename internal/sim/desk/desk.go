@@ -165,7 +165,7 @@ func (d host) inherit(c *writer.CatchUp) {
 			c.Headers = append(c.Headers, t.Header)
 		}
 		for _, paid := range o.Pays(t.Hash(d.w.Net)) {
-			d.folder.inherited[paid.Order.Name] = writer.Result{Outcome: writer.Saved, NoteID: paid.Note, Number: number}
+			d.folder.inherited[paid.Order.Name] = resultOf(paid.Note, number, paid.Declined)
 		}
 	}
 }
@@ -211,6 +211,8 @@ type draft struct {
 	*Desk
 	runs []format.Run
 	pay  []format.Address
+
+	refusals int
 }
 
 func (d host) Draft() writer.Draft {
@@ -222,15 +224,29 @@ func (d host) Draft() writer.Draft {
 }
 
 func (d *draft) Pay(p *writer.Payment) (fits bool, err error) {
-	if d.Overdraws != nil && d.Overdraws(p.Content.(*oracle.Order)) {
+	if order := p.Content.(*oracle.Order); order.SetAside || d.Overdraws != nil && d.Overdraws(order) {
 		return true, errOverdraft
 	}
 	d.pay = append(d.pay, p.To)
 	return true, nil
 }
 
-func (d *draft) End(needed bool) (*writer.Transition, error) {
-	if len(d.runs)+len(d.pay)+d.Whims == 0 && !needed {
+func (d *draft) Refuse(p *writer.Payment) writer.Place {
+	if d.Account != nil || d.head.Number > 0 || len(d.Core.Pipeline()) > 0 || !d.empty() {
+		d.refusals++
+		return writer.InDraft
+	}
+	if !p.Aside {
+		p.Content.(*oracle.Order).SetAside = true
+		d.Core.SetAside(p)
+	}
+	return writer.Aside
+}
+
+func (d *draft) empty() bool { return len(d.runs)+len(d.pay)+d.refusals+d.Whims == 0 }
+
+func (d *draft) End() (*writer.Transition, error) {
+	if d.empty() {
 		return nil, nil
 	}
 	d.Whims = max(d.Whims-1, 0)
@@ -257,8 +273,10 @@ func (d host) Store(t *writer.Transition, refusals []*writer.Payment) {
 		t.Hash = t.Signed.Hash(d.w.Net)
 		var paid []oracle.Paid
 		for i, p := range t.Payments {
-			p.NoteID = t.Signed.Outputs[i].ID
-			paid = append(paid, oracle.Paid{Order: p.Content.(*oracle.Order), Note: p.NoteID})
+			if p.Declined == nil {
+				p.NoteID = t.Signed.Outputs[i].ID
+			}
+			paid = append(paid, oracle.Paid{Order: p.Content.(*oracle.Order), Note: p.NoteID, Declined: p.Declined})
 		}
 		d.w.Oracle.Signed(t.Hash, paid)
 	}

@@ -31,7 +31,7 @@ func (f *Folder) put(head format.Header, t *writer.Transition, refusals []*write
 	}
 	f.drafts[t.Signed.Number] = t
 	for _, p := range t.Payments {
-		f.keys[p.ID] = writer.Result{Outcome: writer.Saved, NoteID: p.NoteID, Number: t.Signed.Number}
+		f.keys[p.ID] = resultOf(p.NoteID, t.Signed.Number, p.Declined)
 	}
 }
 
@@ -49,9 +49,23 @@ func (f *Folder) left(w *sim.World) (pipeline []*writer.Transition) {
 		stored := f.drafts[number]
 		t := &writer.Transition{Signed: stored.Signed, Hash: stored.Hash}
 		for i, p := range stored.Payments {
-			t.Payments = append(t.Payments, &writer.Payment{Content: p.Content, ID: p.ID, To: p.To, NoteID: t.Signed.Outputs[i].ID})
+			again := &writer.Payment{Content: p.Content, ID: p.ID, To: p.To}
+			if i < len(t.Signed.Outputs) {
+				again.NoteID = t.Signed.Outputs[i].ID
+			} else {
+				again.Declined = p.Declined
+			}
+			t.Payments = append(t.Payments, again)
 		}
 		pipeline = append(pipeline, t)
 	}
 	return pipeline
+}
+
+// resultOf returns what a committed transition makes of a key.
+func resultOf(note format.NoteID, number uint64, declined error) writer.Result {
+	if declined != nil {
+		return writer.Result{Outcome: writer.Refused, Cause: declined}
+	}
+	return writer.Result{Outcome: writer.Saved, NoteID: note, Number: number}
 }

@@ -24,17 +24,19 @@ func (n *note) checkRefusal() {
 
 // An Order is one payment as an application sees it, however often and of whichever writer it asks.
 type Order struct {
-	Name string
+	Name     string
+	SetAside bool // a writer has put its refusal beside a chain that had not begun
 
 	refused bool
 	note    format.NoteID // that pays it
 	number  uint64        // of the committed transition that holds that note, or 0
 }
 
-// Paid says that an output pays an order.
+// Paid says that an output pays an order, or that the transition refuses it.
 type Paid struct {
-	Order *Order
-	Note  format.NoteID
+	Order    *Order
+	Note     format.NoteID
+	Declined error // why it is refused, if it is
 }
 
 // Signed takes what a writer's new transition pays.
@@ -46,6 +48,10 @@ func (o *Oracle) Pays(hash format.Hash) []Paid { return o.pays[hash] }
 func (o *Oracle) checkOrders(t *transition) {
 	for _, paid := range o.pays[t.Hash(o.net)] {
 		order := paid.Order
+		if paid.Declined != nil {
+			order.Refused()
+			continue
+		}
 		if order.number != 0 {
 			Fail("paid twice", "transitions %d and %d of %s pay %s", order.number, t.Number, Short(t.Partition), order.Name)
 		}

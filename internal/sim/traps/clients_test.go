@@ -140,6 +140,27 @@ func TestAFencedWriterCannotRefuseWhatItsSuccessorPaid(t *testing.T) {
 	}
 }
 
+func TestAFencedWriterCannotSetAsideWhatItsSuccessorPaid(t *testing.T) {
+	s, _ := five(t)
+	key, order := s.NewKey(), &oracle.Order{Name: "rent"}
+	old := s.desk(key, desk.Config{Overdraws: func(*oracle.Order) bool { return true }}, 0)
+	old.Do(old.Core.Claim)
+	s.Run(ages)
+	s.want(s.pay(s.desk(key, desk.Config{}, 1), order).Outcome == writer.Saved, "the standby pays")
+	s.want(s.pay(old, order).Outcome == writer.InDoubt, "the old writer cannot tell")
+}
+
+func TestRepeatsDoNotPutAnAnswerOff(t *testing.T) {
+	s, n := five(t)
+	d, order, answers := s.desk(s.NewKey(), desk.Config{Timeout: time.Second}, 0), &oracle.Order{Name: "rent"}, 0
+	n[0].Crash()
+	for range 6 {
+		d.Pay(order, true, d.Key.Address(), func(writer.Result) { answers++ })
+		s.Run(time.Second / 2)
+	}
+	s.want(answers > 0, "the first caller has its answer")
+}
+
 func TestAStandbyFindsAKeyThatWasPaidAfterItWasAsked(t *testing.T) {
 	s, _ := five(t)
 	key, order := s.NewKey(), &oracle.Order{Name: "rent"}
@@ -156,7 +177,7 @@ func TestABeatenTransitionIsNotReportedAsSaved(t *testing.T) {
 	s.want(s.pay(old, &oracle.Order{Name: "third"}).Outcome != writer.Saved, "the old writer pays no more")
 }
 
-// The standby makes no transition for the order, so the old folder's would still extend the chain.
+// Unless the standby's refusal is a transition, the old folder's still extends the chain.
 func TestAnOldFolderCannotPayWhatAStandbyRefused(t *testing.T) {
 	refuseWhatAnOldFolderHolds(t, func(s stage, old *desk.Desk) { s.paid(old, "first") })
 }
