@@ -175,7 +175,7 @@ func TestAFullRecipientHoldsUpNobodyElse(t *testing.T) {
 
 func TestAPaymentInDoubtKeepsItsNoteAcrossARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, desk, options := newPipedStage(t), client.GenerateKey(), client.WriterOptions{State: t.TempDir()}
+		s, desk, options := newPipedStage(t), client.GenerateKey(), client.WriterOptions{State: t.TempDir(), PrivateIDs: true}
 		pay := func(id string, answer codec.Value) client.Result {
 			s.chain(desk, func(*format.Transition) codec.Value { return answer })
 			writer := try.Value(s.connect(brief).OpenWriter(t.Context(), desk, options))

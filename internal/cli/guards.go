@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -47,9 +46,7 @@ func (s *session) guardRepeats(o *order, pay func() (client.Result, error)) (cli
 		err = nil
 	}
 	if err == nil && o.drawn {
-		err = s.withRecords(func(records *client.Records) error {
-			return mayBeARepeatOf(cmp.Or(string(open), records.InDoubtAs(o.Payment)))
-		})
+		err = s.checkNotOpen(o.Payment, string(open))
 	}
 	if err == nil && o.drawn {
 		err = files.Replace(file, []byte(o.id), 0o600)
@@ -62,6 +59,15 @@ func (s *session) guardRepeats(o *order, pay func() (client.Result, error)) (cli
 		_ = os.Remove(file) // if it stays, the next run asks for a repeat that does no harm
 	}
 	return result, err
+}
+
+// checkNotOpen is mayBeARepeatOf for the id in a payment's file, or else for one that another program left in the writer's folder.
+func (s *session) checkNotOpen(p client.Payment, filed string) error {
+	// A running desk's folder lags behind its commits, and would show a saved payment as open.
+	if desk, err := s.findDesk(); filed != "" || desk != nil || err != nil {
+		return errors.Join(err, mayBeARepeatOf(filed))
+	}
+	return s.withRecords(func(records *client.Records) error { return mayBeARepeatOf(records.InDoubtAs(p)) })
 }
 
 // lockPayment waits until no other run makes the same payment, and returns the name of the file for its drawn id.
