@@ -41,8 +41,8 @@ func (m *Machine) sure(p *Payment) bool { return m.Writable() && m.confirmedAt >
 // still not begun. Another folder may have set their refusals aside since, so each must be drafted anew.
 // The claim has just ruled out that they commit.
 func (m *Machine) dropFirstKeys() {
-	keyed := func(p *Payment) bool { return p.ID != "" }
-	i := slices.IndexFunc(m.pipeline, func(t *Transition) bool { return t.made == 0 && slices.ContainsFunc(t.Payments, keyed) })
+	shared := func(p *Payment) bool { return p.ID != "" && (!m.PrivateIDs || len(p.waiters) == 0) }
+	i := slices.IndexFunc(m.pipeline, func(t *Transition) bool { return t.made == 0 && slices.ContainsFunc(t.Payments, shared) })
 	if i >= 0 {
 		m.drop(i, errBeaten) // which leaves the keys open
 	}
