@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -144,29 +145,42 @@ func (s *session) carryOver(debts []client.Debt) error {
 		return err
 	}
 	defer func() { _ = writer.Close() }() // what matters was synced before each result
+	return carryAll(debts, writer.CarryOver)
+}
+
+// carryAll repeats those that end in doubt, as many do at a token's rate, for as long as others are saved meanwhile.
+func carryAll(debts []client.Debt, carry func(client.Debt, func(client.Result))) error {
 	var failures []error
-	for batch := range slices.Chunk(debts, carryAtOnce) {
-		results := make(chan error, len(batch))
-		for _, debt := range batch {
-			writer.CarryOver(debt, func(r client.Result) {
+	for left := slices.Clone(debts); len(left) > 0; {
+		batch := left[:min(len(left), carryAtOnce)]
+		results := make([]error, len(batch))
+		var open sync.WaitGroup
+		open.Add(len(batch))
+		for i, debt := range batch {
+			carry(debt, func(r client.Result) {
 				if r.Err != nil {
-					r.Err = fmt.Errorf("%d %s for %v: %w", debt.Amount, debt.Asset, debt.Wallet, r.Err)
+					results[i] = fmt.Errorf("%d %s for %v: %w", debt.Amount, debt.Asset, debt.Wallet, r.Err)
 				}
-				results <- r.Err
+				open.Done()
 			})
 		}
-		for range batch {
-			if err := <-results; err != nil {
+		open.Wait()
+		var again []client.Debt
+		for i, err := range results {
+			if errors.Is(err, client.ErrInDoubt) {
+				again = append(again, batch[i])
+			} else if err != nil {
 				failures = append(failures, err)
 			}
 		}
-		if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, client.ErrInDoubt) }) {
-			return fmt.Errorf("not all balances are carried over, so repeat this. The first: %w", failures[0])
+		if len(again) == len(batch) {
+			return fmt.Errorf("%d of %d balances are not carried over yet, so repeat this. The first: %w", len(left), len(debts), results[0])
 		}
+		left = left[len(batch)-len(again):]
+		copy(left, again)
 	}
-	if len(failures) > 0 {
-		return fmt.Errorf("%d of %d balances were not carried over, such as %w.\n"+
-			"A refusal holds only in this --state, so try those again with another", len(failures), len(debts), failures[0])
+	if len(failures) > 0 { // not wrapped, since a refusal's status would say that nothing took effect
+		return fmt.Errorf("%d of %d balances cannot be carried over, such as %s. The others are", len(failures), len(debts), failures[0].Error())
 	}
 	return nil
 }
