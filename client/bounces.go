@@ -196,7 +196,7 @@ func (d *draft) takeInheritedReturn(note *Incoming) (reason string) {
 	switch wallet := note.For; {
 	case d.get(ledger.OutputKeyKey(note.Returns.Partition)) == nil:
 		return reasonNeverPaid
-	case !note.Payout && !d.owes(note.From, note.Asset, note.Amount):
+	case !note.Payout && !d.owesSender(note):
 		return reasonAlreadySpent
 	case wallet != nil && seal.CheckAddress(wallet.Partition) != nil:
 		return reasonBadPayee

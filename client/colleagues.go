@@ -71,7 +71,7 @@ func (w *Writer) meetSenders(ctx context.Context, a *arrivals) (err error) {
 // Owes reports whether a desk has paid money outside its account that can still be spent through it,
 // or holds a return for a payer whose mailbox is full. It is as new as the last Claim or Prepare.
 func (w *Writer) Owes() (bool, error) {
-	owed, owedErr := w.book.register.NextKey(ledger.OwedPrefix, ledger.OwedEnd)
+	owed, owedErr := w.hasDebts(w.life)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
-	return owed != "" || held != "", errors.Join(owedErr, heldErr)
+	return owed || held != "", errors.Join(owedErr, heldErr)
 }

@@ -50,13 +50,12 @@ type terms struct {
 	key       Key
 	account   *Account // nil for a wallet
 	accountID Hash
-	policy    *Policy // nil if Accept has judged the notes already
+	marks     []uint64 // of the transition before
+	policy    *Policy  // nil if Accept has judged the notes already
 	opaque    bool
 	lowDisks  bool
 	// recorded reads the register as the transitions before this one leave it.
 	recorded func(key string) ([]byte, error)
-	// recall finds a committed output in the state folder's events.
-	recall func(*Origin) (output, bool)
 	// blocked reports a mailbox that has no room for a return, or for a payment that is passed on.
 	blocked func(Address) bool
 }

@@ -46,12 +46,12 @@ func (d *draft) setOwed(wallet Address, asset string, sum Amount) {
 }
 
 func (d *draft) owes(wallet Address, asset string, amount uint64) bool {
-	return d.keepsRecordOf(wallet) && d.owed(wallet, asset).Cmp64(amount) >= 0
+	return d.account != nil && !d.opaque && d.owed(wallet, asset).Cmp64(amount) >= 0
 }
 
-// owe records a desk's payment to a wallet.
+// owe records a desk's payment to a wallet, or to a key that may yet be one.
 func (d *draft) owe(wallet Address, asset string, amount uint64) {
-	if amount > 0 && d.keepsRecordOf(wallet) {
+	if amount > 0 && d.account != nil && !d.opaque && !d.hasJoined(wallet) {
 		d.setOwed(wallet, asset, d.owed(wallet, asset).AddWrap64(amount))
 	}
 }
@@ -79,7 +79,7 @@ func (d *draft) settle(wallet Address, asset string, amount uint64) {
 func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 	payee := *note.PassTo
 	switch {
-	case !d.owes(note.From, note.Asset, note.Amount):
+	case !d.owesSender(note):
 		return reasonNotOwed + d.owed(note.From, note.Asset).String()
 	case payee == d.key.Address():
 		reason = d.credit(note)

@@ -87,8 +87,8 @@ func (w *Writer) mustWrite(now time.Time) bool {
 func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	maps.DeleteFunc(w.duties.blocked, func(_ Address, until time.Time) bool { return !now.Before(until) })
 	t := terms{
-		net: w.client.net, key: w.key, account: w.account.Load(), accountID: tip.Account, opaque: w.options.Opaque,
-		lowDisks: now.Before(w.duties.lowDisksUntil), recorded: w.recorded, recall: w.recallOutput,
+		net: w.client.net, key: w.key, account: w.account.Load(), accountID: tip.Account, marks: tip.Marks, opaque: w.options.Opaque,
+		lowDisks: now.Before(w.duties.lowDisksUntil), recorded: w.recorded,
 		blocked: func(a Address) bool { return !w.duties.blocked[a].IsZero() },
 	}
 	if tip.Number == 0 {

@@ -117,3 +117,8 @@ func (w *Writer) StallSearches() { w.inLoop(func() { w.checking = true }) }
 
 // SuccessorOf returns where the writer sends a return that has bounced from a closed desk.
 func (w *Writer) SuccessorOf(desk Address) (*Address, error) { return w.successorOf(desk) }
+
+// LeaveWith is what Amend does for a desk after its first check.
+func (w *Writer) LeaveWith(ctx context.Context, submit func() error) error {
+	return w.leaveWith(ctx, submit)
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -27,12 +28,13 @@ var errNoRoomToLeave = fmt.Errorf("%w: the operators have no room for this step 
 
 // leaving is a writer's part in its desk's departure.
 type leaving struct {
-	stated *format.Leaving // in the chain or the pipeline; nil for a desk that stays
-	wanted *format.Leaving // for the next transition to state
-	estate []string        // the records for the next transition to hand over
+	stated   *format.Leaving // in the chain or the pipeline; nil for a desk that stays
+	wanted   *format.Leaving // for the next transition to state, if restates is set
+	restates bool
+	estate   []string // the records for the next transition to hand over
 }
 
-func (l *leaving) due() bool { return l.wanted != nil || len(l.estate) > 0 }
+func (l *leaving) due() bool { return l.restates || len(l.estate) > 0 }
 
 // HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
 // It first consumes what waits. After that the desk consumes only what cannot go back or on to the heir.
@@ -46,12 +48,11 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 	if err := w.Claim(ctx); err != nil {
 		return err
 	}
-	// Of two desks that name each other, at least one sees the other's word at the second check.
 	steps := []func() error{
 		func() error { return w.checkHeir(ctx, heir) },
 		func() error { return w.receive(ctx, false) },
-		func() error { return w.stateLeaving(ctx, &heir) },
-		func() error { return w.checkHeir(ctx, heir) },
+		// Of two desks that name each other, at least one sees the other's word at this second check.
+		func() error { return w.leaveIf(ctx, &heir, func() error { return w.checkHeir(ctx, heir) }) },
 		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
 		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
 		func() error { return w.handRecords(ctx, ledger.PaidOutPrefix, ledger.PaidOutEnd) },
@@ -129,11 +130,32 @@ func (w *Writer) handed() iter.Seq2[ledger.Handed, error] {
 	}
 }
 
-// stateLeaving has the chain say that the desk is leaving.
-func (w *Writer) stateLeaving(ctx context.Context, heir *Address) error {
-	err := w.commitDuty(ctx, func() { w.leaving.wanted = &format.Leaving{Heir: heir} })
+// leaveIf has the chain say that the desk is leaving, to this heir or else to the one that it names. It then runs a check that
+// holds only while the desk stands still. If that fails, the chain says again what it did before, so that the error changes nothing.
+func (w *Writer) leaveIf(ctx context.Context, heir *Address, check func() error) error {
+	var before *format.Leaving
+	w.inLoop(func() { before = w.leaving.stated })
+	if heir == nil && before != nil {
+		heir = before.Heir
+	}
+	if err := w.stateLeaving(ctx, &format.Leaving{Heir: heir}); err != nil {
+		return err
+	}
+	failed := check()
+	if !errors.Is(failed, ErrInvalid) && !errors.Is(failed, ErrStranded) && !errors.Is(failed, ErrSuperseded) {
+		return failed // which settles nothing, so the call is to be repeated
+	}
+	if err := w.stateLeaving(ctx, before); err != nil {
+		return fmt.Errorf("%w: the desk may be leaving, and then consumes no payments until it has handed over and left (%s): %s", ErrInDoubt, err.Error(), failed.Error())
+	}
+	return failed
+}
+
+// stateLeaving has the chain say that the desk is leaving, or with nil that it stays.
+func (w *Writer) stateLeaving(ctx context.Context, leaving *format.Leaving) error {
+	err := w.commitDuty(ctx, func() { w.leaving.wanted, w.leaving.restates = leaving, true })
 	w.inLoop(func() {
-		if err == nil && w.leaving.stated == nil {
+		if err == nil && !reflect.DeepEqual(w.leaving.stated, leaving) {
 			err = errNoRoomToLeave
 		}
 	})
@@ -156,13 +178,19 @@ func (w *Writer) commitDuty(ctx context.Context, take func()) error {
 
 // handRecords sends a range of the register to the heir.
 func (w *Writer) handRecords(ctx context.Context, from, end string) error {
+	void, err := w.voidDebts(ctx)
+	if err != nil {
+		return err
+	}
 	for {
 		var keys []string
 		for key, err := range w.book.register.Keys(from, end) {
 			if err != nil {
 				return err
 			}
-			keys = append(keys, key)
+			if !void.has(key) {
+				keys = append(keys, key)
+			}
 			if len(keys) == ledger.MaxDebts {
 				break
 			}
@@ -215,15 +243,16 @@ func (w *Writer) reviewLeaving() error {
 // draftLeaving puts into a draft what is due.
 func (w *Writer) draftLeaving(d *draft) {
 	l := &w.leaving
-	if l.wanted != nil {
-		switch named := l.stated != nil && l.stated.Heir != nil; {
-		case named && l.wanted.Heir == nil: // an heir is never withdrawn
-			l.wanted = l.stated
-		case !named && l.wanted.Heir != nil:
+	if l.restates {
+		var record []byte
+		if l.wanted != nil {
+			record = codec.Encode(l.wanted)
+		}
+		if l.wanted != nil && l.wanted.Heir != nil && (l.stated == nil || l.stated.Heir == nil) {
 			d.needHeir()
 		}
-		d.set(ledger.LeavingKey(w.key), codec.Encode(l.wanted))
-		l.stated, l.wanted, d.needed = l.wanted, nil, true
+		d.set(ledger.LeavingKey(w.key), record)
+		l.stated, l.restates, d.needed = l.wanted, false, true
 	}
 	if len(l.estate) > 0 && l.stated != nil && l.stated.Heir != nil {
 		d.handEstate(*l.stated.Heir, l.estate)

@@ -40,30 +40,39 @@ func (c *Client) CheckLeavers(ctx context.Context, key Key, p *Proposal) error {
 	return nil
 }
 
-// windUp returns ErrStranded unless key can show that each desk that leaves has nothing left, and then stops that desk consuming.
+// windUp returns ErrStranded unless key can show that each desk that leaves has nothing left, and then stops that desk consuming
+// and calls submit. If that is too late, or something has come meanwhile, the desk goes on as before.
 // Only a desk's own key can see that. Its signature does not tell, since money may have come to it after it signed.
-func (c *Client) windUp(ctx context.Context, key Key, p *Proposal) error {
+func (c *Client) windUp(ctx context.Context, key Key, p *Proposal, submit func() error) error {
 	for _, desk := range Leavers(p) {
 		if desk != key.Address() {
 			return fmt.Errorf("%w: only %v can see whether it holds any, so have that desk apply the change, and remove one desk at a time", ErrStranded, desk)
 		}
 	}
-	if left, err := c.HasLeft(ctx, key.Address()); err != nil || left {
+	if left, err := c.HasLeft(ctx, key.Address()); err != nil {
 		return err
+	} else if left {
+		return submit()
 	}
 	return c.withScratchWriter(ctx, key, func(w *Writer) error {
 		if err := w.checkWoundUp(ctx); err != nil {
 			return err
 		}
-		// A running writer may have consumed something since, and is fenced only now.
-		// A desk that is leaving says so again, so that operators which have restarted refuse its direct notes too.
-		if err := w.Claim(ctx); err != nil {
-			return err
+		return w.leaveWith(ctx, submit)
+	})
+}
+
+// leaveWith checks again, since a running writer may have consumed something, and is fenced only now.
+// A desk that is leaving says so again, so that operators which have restarted refuse its direct notes too.
+func (w *Writer) leaveWith(ctx context.Context, submit func() error) error {
+	if err := w.Claim(ctx); err != nil {
+		return err
+	}
+	return w.leaveIf(ctx, nil, func() error {
+		if err := w.checkWoundUp(ctx); err != nil {
+			return fmt.Errorf("%w. If the desk was running, start it again", err)
 		}
-		if err := w.stateLeaving(ctx, nil); err != nil {
-			return err
-		}
-		return w.checkWoundUp(ctx)
+		return submit()
 	})
 }
 
@@ -185,14 +194,14 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 }
 
 func (w *Writer) checkRegister(ctx context.Context, heir *Address) error {
-	owed, owedErr := w.book.register.NextKey(ledger.OwedPrefix, ledger.OwedEnd)
+	owed, owedErr := w.hasDebts(ctx)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
 	outputKey, keyErr := w.book.register.NextKey(ledger.OutputKeyPrefix, ledger.OutputKeyEnd)
 	paidOut, paidErr := w.book.register.NextKey(ledger.PaidOutPrefix, ledger.PaidOutEnd)
 	switch err := errors.Join(owedErr, heldErr, keyErr, paidErr); {
 	case err != nil:
 		return err
-	case owed != "":
+	case owed:
 		return stranded("this desk has paid wallets money that they can spend only through it. Hand over to a desk that stays")
 	case outputKey != "" || paidOut != "":
 		return stranded("payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays")

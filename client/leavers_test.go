@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -105,4 +106,45 @@ func TestAWalletFollowsTwoHeirsInARow(t *testing.T) {
 		t.Fatalf("the last heir got %+v", part)
 	}
 	tr.settleUntil(deposit+100, shop)
+}
+
+// The other desk states that it leaves between this one's two checks.
+func TestARejectedHandOverLeavesTheDeskAsItWas(t *testing.T) {
+	tr := newTreasury(newWorld(t), 3)
+	desk, heir := tr.desks[0], tr.desks[1]
+	tr.sendFrom(tr.bank, usd(desk, 1))
+	var once sync.Once
+	writer := tr.open(tr.client, desk, client.WriterOptions{OnSign: func(*client.Event) {
+		once.Do(func() {
+			if err := tr.handOver(heir, tr.desks[2]); err != nil {
+				t.Error(err)
+			}
+		})
+	}})
+	if err := writer.HandOver(t.Context(), heir.Address()); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("handing over to a desk that leaves: %v", err)
+	}
+	try.OK(t, writer.Close())
+	tr.pay(tr.desks[2], usd(desk, 5))
+	tr.receive(desk, 1)
+	tr.expectBalance(desk, deposit+6)
+}
+
+// The desk's own writer consumes a payment after the first check, and before it is fenced.
+func TestADeskThatIsRefusedItsLeavingGoesOnConsuming(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	stayer, desk := tr.desks[0], tr.desks[1]
+	tr.pay(desk, usd(stayer, deposit))
+	tr.receive(stayer, 1)
+	writer := tr.open(tr.client, desk, client.WriterOptions{})
+	try.OK(t, tr.client.CheckWoundUp(t.Context(), desk))
+	tr.pay(stayer, usd(desk, 1))
+	tr.receive(desk, 1)
+	submit := func() error { return errors.New("the change was submitted") }
+	if err := writer.LeaveWith(t.Context(), submit); !errors.Is(err, client.ErrStranded) {
+		t.Fatalf("leaving with a balance: %v", err)
+	}
+	tr.pay(stayer, usd(desk, 10))
+	tr.receive(desk, 1)
+	tr.expectBalance(desk, 11)
 }

@@ -2,12 +2,13 @@ package client
 
 import (
 	"context"
+	"maps"
 
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// Owed returns what a desk owed to all wallets together after its transition number.
+// Owed returns what a desk owed to all wallets together after its transition number. A payee that has since joined the account is none.
 // It reads the chain from its start, and does not disturb a running writer.
 func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, error) {
 	if number == 0 {
@@ -28,5 +29,14 @@ func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, er
 			}
 		}
 	}
+	creditors := map[string]bool{}
+	for record := range debts {
+		creditors[record[:min(len(record), len(ledger.OwedKey(Address{}, "")))]] = true
+	}
+	void, err := c.findVoidDebts(ctx, key, func(prefix string) (bool, error) { return creditors[prefix], nil })
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(debts, func(record string, _ ledger.Sum) bool { return void.has(record) })
 	return debts.ByAsset()
 }

@@ -66,22 +66,19 @@ func (c *Client) AmendAndAbandon(ctx context.Context, key Key, p *Proposal, appr
 	return c.amend(ctx, key, p, approvals, true)
 }
 
-// checkAmend finds what should stop a proposal from being submitted with this key.
-func (c *Client) checkAmend(ctx context.Context, key Key, p *Proposal, abandon bool) error {
+// checkAmend finds what should stop a proposal from being submitted with this key. It reports whether that would remove a desk.
+func (c *Client) checkAmend(ctx context.Context, key Key, p *Proposal) (removes bool, _ error) {
 	custody, leavers := key.Custody(), Leavers(p)
 	stays := p.Account.With(p.Roster, Stretch{}).AdmitsKey(key.Address(), &custody)
 	isSoleLeaver := slices.Equal(leavers, []Address{key.Address()})
 	if !stays && !isSoleLeaver {
-		return invalid(errors.New("a change must be applied with a key that stays in the account, or by the one desk that leaves"))
+		return false, invalid(errors.New("a change must be applied with a key that stays in the account, or by the one desk that leaves"))
 	}
-	if err := c.CheckLeavers(ctx, key, p); err != nil || abandon || len(leavers) == 0 {
-		return err
+	if err := c.CheckLeavers(ctx, key, p); err != nil || len(leavers) == 0 {
+		return false, err
 	}
 	latest, err := c.Latest(ctx, key, &p.Account)
-	if err != nil || latest.Version() >= p.Roster.Version { // then this call can only close chains
-		return err
-	}
-	return c.windUp(ctx, key, p)
+	return err == nil && latest.Version() < p.Roster.Version, err // otherwise it can only close chains
 }
 
 func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Approval, abandon bool) (*Account, error) {
@@ -89,16 +86,26 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 	if err := amendment.Check(c.net); err != nil {
 		return nil, invalid(err)
 	}
-	if err := c.checkAmend(ctx, key, p, abandon); err != nil {
-		return nil, err
-	}
-	t := amendment.Transition(c.net)
-	committed, err := c.submitOnce(ctx, key, format.Claim{}, t)
+	removes, err := c.checkAmend(ctx, key, p)
 	if err != nil {
 		return nil, err
 	}
-	if committed.Headers[0].SubRoot != t.SubRoot {
-		return nil, ErrSuperseded
+	var committed *Stretch
+	submit := func() (err error) {
+		t := amendment.Transition(c.net)
+		committed, err = c.submitOnce(ctx, key, format.Claim{}, t)
+		if err == nil && committed.Headers[0].SubRoot != t.SubRoot {
+			return ErrSuperseded
+		}
+		return err
+	}
+	if removes && !abandon {
+		err = c.windUp(ctx, key, p, submit)
+	} else {
+		err = submit()
+	}
+	if err != nil {
+		return nil, err
 	}
 	account := p.Account.With(p.Roster, *committed)
 	toClose := p.Roster.Left

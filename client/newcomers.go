@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// A key that an account lists is its desk only once it has joined, which must be its first write. Until then it may
+// yet become a wallet, and any wallet's key may yet be listed. So a desk records a debt to every payee that is not
+// known to have joined. If that key does join, it credits those payments as a colleague's, and the records are void:
+// no note of a colleague draws on them, and they are neither disclosed nor handed over.
+
+// hasJoined reports whether the desk's own chain shows that an address is a desk of its account.
+func (d *draft) hasJoined(a Address) bool {
+	i := d.account.Index(a)
+	return a == d.key.Address() || 0 <= i && i < len(d.marks) && d.marks[i] > 0
+}
+
+// fromOutside reports whether this is a desk, and a note comes from a chain that is not of its account.
+func (d *draft) fromOutside(note *Incoming) bool {
+	return d.account != nil && !d.opaque && !note.Direct() && note.Stamp.Account != d.accountID
+}
+
+// owesSender reports whether a note may draw its amount from the debt to its sender.
+func (d *draft) owesSender(note *Incoming) bool {
+	return d.fromOutside(note) && d.owes(note.From, note.Asset, note.Amount)
+}
+
+// voidDebts lists the beginnings of the keys of void records.
+type voidDebts []string
+
+func (v voidDebts) has(key string) bool {
+	return slices.ContainsFunc(v, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// findVoidDebts asks which of the members that a desk has records for have joined. Recorded looks for a key with a prefix.
+func (c *Client) findVoidDebts(ctx context.Context, key Key, recorded func(prefix string) (bool, error)) (void voidDebts, _ error) {
+	account, err := c.joinedAccount(ctx, key)
+	if err != nil || account == nil {
+		return nil, err
+	}
+	for _, member := range account.Partitions {
+		prefix := ledger.OwedKey(member, "")
+		found, err := recorded(prefix)
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			continue
+		}
+		standing, err := c.standing(ctx, member, true)
+		if err != nil {
+			return nil, err
+		}
+		if standing.Account == account.ID(c.net) {
+			void = append(void, prefix)
+		}
+	}
+	return void, nil
+}
+
+func (w *Writer) voidDebts(ctx context.Context) (voidDebts, error) {
+	return w.client.findVoidDebts(ctx, w.key, func(prefix string) (bool, error) {
+		first, err := w.book.register.NextKey(prefix, ledger.OwedEnd)
+		return strings.HasPrefix(first, prefix), err
+	})
+}
+
+// hasDebts reports whether the register holds a debt that is not void.
+func (w *Writer) hasDebts(ctx context.Context) (bool, error) {
+	void, err := w.voidDebts(ctx)
+	if err != nil {
+		return false, err
+	}
+	for key, err := range w.book.register.Keys(ledger.OwedPrefix, ledger.OwedEnd) {
+		if err != nil || !void.has(key) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
