@@ -116,7 +116,10 @@ func (h *Host) hearSpent(p *peer, spent uint64) {
 
 // hearGrant takes a peer's answer to this process.
 func (h *Host) hearGrant(p *peer, c wire.Credit) {
-	if c.Finished >= p.returned && c.Finished <= p.spent {
+	// The peer has also counted what was sent to a node of its operator that is gone, whose link ends at a seed.
+	// Its total never falls, so this one must rise to it, or no answer would ever return any credit.
+	p.spent = max(p.spent, c.Finished)
+	if c.Finished >= p.returned {
 		p.returned, p.granted = c.Finished, int(min(c.Grant, mostCredit))
 		h.flow.stale = true
 		h.wakePages(p)
