@@ -74,21 +74,16 @@ docs/runbook.md first.`,
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		for shown := ""; ; {
-			view, err := n.view(cmd.Context())
-			if err != nil {
+			view, err := n.View(cmd.Context())
+			state := ""
+			if err != nil { // the node may be starting, and the others would wait for it in vain if this ended
+				state = "Waiting for this node: " + printable(err.Error()) + "."
+			} else if err := n.own(view.Operator); err != nil {
 				return err
-			}
-			absent := strings.Join(notVoting(view, -1), ", ")
-			if absent == "" {
+			} else if absent := notVoting(view, -1); len(absent) == 0 {
 				return emit(cmd, map[string]bool{"recovered": true}, "All operators vote. Have each account's auditor run 'noterelay audit'.")
-			}
-			wait, err := n.AgreeToRecover(cmd.Context())
-			if err != nil {
-				return err
-			}
-			state := fmt.Sprintf("Not voting: %s.", absent)
-			if wait != nil {
-				state += "\n" + printable(wait.Text) + "\n" + printable(wait.Advice)
+			} else {
+				state = "Not voting: " + strings.Join(absent, ", ") + "." + n.agree(cmd.Context())
 			}
 			if state != shown {
 				shown = state
@@ -99,4 +94,15 @@ docs/runbook.md first.`,
 			}
 		}
 	})
+}
+
+// agree renews the node's consent, and returns any lines that say what the recovery waits for.
+func (n *managedNode) agree(ctx context.Context) string {
+	switch wait, err := n.AgreeToRecover(ctx); {
+	case err != nil:
+		return "\nThis node has not taken the agreement: " + printable(err.Error()) + "."
+	case wait != nil:
+		return "\n" + printable(wait.Text) + "\n" + printable(wait.Advice)
+	}
+	return ""
 }
