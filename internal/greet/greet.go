@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 
@@ -37,10 +38,9 @@ func All(ctx context.Context, network *format.Network, token *format.Token) ([]*
 }
 
 func anySeed(ctx context.Context, network *format.Network, operator int, token *format.Token) (refusal *wire.Problem, err error) {
-	seat := network.Seat(operator)
 	err = errors.New("the network file lists no seeds for it")
-	for _, address := range seat.Seeds {
-		refusal, err = one(ctx, network, address, seat.Key, token)
+	for _, address := range network.Seat(operator).Seeds {
+		refusal, err = one(ctx, network, address, operator, token)
 		if err == nil {
 			break
 		}
@@ -48,11 +48,16 @@ func anySeed(ctx context.Context, network *format.Network, operator int, token *
 	return refusal, err
 }
 
-func one(ctx context.Context, network *format.Network, address string, key format.Address, token *format.Token) (*wire.Problem, error) {
-	conn, err := transport.Dial(ctx, address, key[:], nil)
+func one(ctx context.Context, network *format.Network, address string, operator int, token *format.Token) (*wire.Problem, error) {
+	conn, _, err := Dial(ctx, func(ctx context.Context) (net.Conn, error) { return transport.DialTCP(ctx, address) }, address, network, operator)
 	if err != nil {
 		return nil, err
 	}
+	return hail(ctx, conn, network, token)
+}
+
+// hail says hello on a connection, adopts the handovers in the answer, and hangs up.
+func hail(ctx context.Context, conn *transport.Conn, network *format.Network, token *format.Token) (*wire.Problem, error) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	conn.SetReadLimit(wire.MaxFrame)

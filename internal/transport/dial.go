@@ -25,6 +25,12 @@ var (
 	ErrFull = errors.New("server has too many connections")
 )
 
+// A WrongKey is an ErrWrongKey, with the key that the server showed. That may be nil, and is not proved.
+type WrongKey struct{ Presented ed25519.PublicKey }
+
+func (*WrongKey) Error() string { return ErrWrongKey.Error() }
+func (*WrongKey) Unwrap() error { return ErrWrongKey }
+
 // nodeDials is shared by a node's dials. The first payments of a desk have its node dial every sibling at once.
 var nodeDials = newTurns()
 
@@ -75,7 +81,7 @@ func pinnedConfig(server ed25519.PublicKey, self ed25519.PrivateKey) (*tls.Confi
 	config.InsecureSkipVerify = true // replaced by the check below
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if key, err := presentedKey(state); err != nil || key == nil || !key.Equal(server) {
-			return ErrWrongKey
+			return &WrongKey{key}
 		}
 		return nil
 	}

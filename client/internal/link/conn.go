@@ -30,6 +30,7 @@ type conn struct {
 
 	line        *line
 	socket      *transport.Conn
+	holder      *format.Tenure // whose key the node has proved
 	challenge   format.Challenge
 	credentials map[format.Address]*format.Credential // the writing goroutine's
 

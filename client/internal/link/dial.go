@@ -9,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/greet"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -25,11 +26,10 @@ func (p *Pool) dial(state *pool.Conn) pool.Socket {
 
 // serve is the whole life of one connection.
 func (c *conn) serve(ctx context.Context) error {
-	holder := c.pool.Network.Tenure(c.state.Operator)
 	if err := c.connect(ctx); err != nil {
 		return err
 	}
-	defer context.AfterFunc(holder.Lasts, c.closeSocket)() // the next dial finds the seat's new holder
+	defer context.AfterFunc(c.holder.Lasts, c.closeSocket)() // the next dial finds the seat's new holder
 	context.AfterFunc(ctx, c.closeSocket)
 	c.line.watch = func() { c.pool.With(func(*pool.Pool) { c.state.Receiving() }) }
 	c.pool.With(func(*pool.Pool) { c.state.Opened() })
@@ -67,7 +67,7 @@ func (c *conn) connectTo(ctx context.Context, address string) (err error) {
 		c.line = &line{Conn: raw}
 		return c.line, nil
 	}
-	c.socket, err = transport.DialWith(ctx, connect, address, p.Network.Tenure(operator).Key[:], nil)
+	c.socket, c.holder, err = greet.Dial(ctx, connect, address, p.Network, operator)
 	if errors.Is(err, transport.ErrFull) {
 		return wire.Busy(0, err.Error())
 	}

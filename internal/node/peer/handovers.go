@@ -8,18 +8,23 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/transport"
 )
 
 // Handovers need no gossip of their own. A new holder shows its handover in each Hello, and a
 // link tells all that its node knows before it carries anything else. So a node never meets a
 // proof by a key that it has not heard of.
 
-const handoversFile = "handovers"
+const (
+	handoversFile     = "handovers"
+	maxHandoversFrame = format.MaxHandovers << 10
+)
 
 // RecallHandovers teaches a network the handovers that a node has saved in its data folder.
 func RecallHandovers(net *format.Network, folder string) error {
@@ -87,6 +92,21 @@ func (p *Peers) onHandovers(from wire.NodeID, data []byte) {
 	}
 	if err != nil {
 		p.cfg.Log.Error("a peer sent handovers that do not hold", "operator", from.Operator, "error", err)
+	}
+}
+
+// AdoptFirstFrame takes the handovers that a link tells right after its hello, from a dialer whose key is not known yet.
+func (p *Peers) AdoptFirstFrame(conn *transport.Conn, within time.Duration) {
+	defer time.AfterFunc(within, func() { _ = conn.Close() }).Stop()
+	conn.SetReadLimit(maxHandoversFrame)
+	frame, err := conn.Read()
+	var e wire.Envelope
+	if err != nil || codec.Decode(frame, &e) != nil || len(e.Messages) != 1 {
+		return
+	}
+	var offered format.Handovers
+	if notice, ok := e.Messages[0].Body.(*wire.Notice); ok && notice.Topic == topicHandovers && codec.Decode(notice.Data, &offered) == nil {
+		_ = p.Adopt(offered...) // if they do not hold, the dialer stays a stranger
 	}
 }
 

@@ -15,8 +15,10 @@ func (s *Server) seatOfPeer(conn *transport.Conn, hello *wire.Hello) (*format.Te
 	if int(hello.Peer.Operator) >= len(s.Network.Operators) || hello.Peer.NodeID == s.Self || conn.PeerKey() == nil {
 		return nil, denied
 	}
-	if hello.Handover != nil {
-		_ = s.Peers.Adopt(*hello.Handover) // if it does not hold, then neither does the key below
+	if h := hello.Handover; h != nil && int(h.Generation) > s.Network.Generation()+1 {
+		s.Peers.AdoptFirstFrame(conn, patience) // it rests on handovers that this node has missed, or lost with its disk
+	} else if h != nil {
+		_ = s.Peers.Adopt(*h) // if it does not hold, then neither does the key below
 	}
 	tenure := s.Network.Tenure(int(hello.Peer.Operator))
 	if tenure.Key != format.Address(conn.PeerKey()) {
