@@ -65,6 +65,12 @@ func (e *Entry) valid(net *format.Network) bool {
 // Digests sums up each operator's list. Equal lists have equal digests.
 type Digests [format.MaxOperators]format.Hash
 
+func (d *Digests) add(name Name) {
+	for i, b := range sha256.Sum256(name.ID[:]) {
+		d[name.Operator][i] ^= b // in any order; only the list's own operator could craft a collision
+	}
+}
+
 // A Set is one node's copy of all the lists. It is safe for concurrent use.
 type Set struct {
 	net *format.Network
@@ -131,9 +137,7 @@ func (s *Set) insert(e Entry) error {
 		return fmt.Errorf("operator %d has reached the limit of %d revoked tokens", e.Operator, room)
 	}
 	s.names[e.Name], s.lists[e.Operator] = true, append(s.lists[e.Operator], e)
-	for i, b := range sha256.Sum256(e.ID[:]) {
-		s.digests[e.Operator][i] ^= b // in any order; only the list's own operator could craft a collision
-	}
+	s.digests.add(e.Name)
 	return nil
 }
 

@@ -32,6 +32,7 @@ func (s *Server) Accept(conn *transport.Conn) {
 			s.Log.Warn("dropped a peer's connection", "operator", hello.Peer.Operator, "node", hello.Peer.Index, "error", err)
 		}
 	default:
+		s.awaitLists()
 		s.serveClient(conn, &hello, tenure)
 	}
 }

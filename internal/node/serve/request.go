@@ -26,6 +26,13 @@ func (c *client) take(r *wire.Request) *wire.Problem {
 			return nil
 		}
 	}
+	_, status := r.Body.(*wire.Status)
+	if problem := c.server.Unsure(); problem != nil && !ping && !status {
+		return problem
+	}
+	if c.expelled.Load() { // it may have been just now, by the last list that the node waited for
+		return wire.Problemf(wire.NotReady, "this connection is ending")
+	}
 	if _, send := r.Body.(*wire.Send); !send && !c.open(r.ID) {
 		return wire.Problemf(wire.Overloaded, "a connection may have %d requests open, each with its own id", wire.MaxOpen)
 	}

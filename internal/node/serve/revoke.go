@@ -44,6 +44,7 @@ func LoadRevocations(s *Server, folder string) *Revocations {
 	if err := r.Load(r.path); err != nil {
 		s.Log.Error("cannot read the revoked tokens; fetching them from the peers", "error", err)
 	}
+	s.unsure.Store(errLearning)
 	s.Peers.Answer(peer.TopicRevocations, r.answerOffer)
 	return r
 }
@@ -83,8 +84,11 @@ func (r *Revocations) answerOffer(_ context.Context, from wire.NodeID, question 
 	return &revoke.Offer{Digests: r.Digests(), Entries: r.Missing(offer.Digests)}
 }
 
-// Spread offers the lists to each peer that is not known to hold the same.
+// Spread learns what the node has missed, and offers the lists to each peer that is not known to hold the same.
 func (r *Revocations) Spread(ctx context.Context) error {
+	var learning sync.WaitGroup
+	defer learning.Wait()
+	learning.Go(func() { r.learn(ctx) })
 	rechecked := time.Now()
 	for wait := firstReoffer; ; wait = min(2*wait, lastReoffer) {
 		select {

@@ -52,6 +52,7 @@ type Server struct {
 	peersMet  atomic.Uint64
 	tokens    *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
 	stopping  atomic.Bool
+	unsure    atomic.Pointer[wire.Problem] // until it knows the revocations
 
 	mu     sync.RWMutex
 	byID   map[uint64]*client
@@ -148,6 +149,9 @@ func (s *Server) Connections() int {
 
 // Call makes a client's call on the node's own behalf. The caller has checked that it may use the key.
 func Call[Reply codec.Value](ctx context.Context, s *Server, key *format.Address, custody *format.Custody, body codec.Value) (reply Reply, err error) {
+	if problem := s.Unsure(); problem != nil {
+		return reply, problem
+	}
 	id, replies := s.addLocal()
 	defer s.remove(id)
 	s.Loop.Deliver(&turn.Batch{Calls: []wire.Call{{Conn: id, ID: 1, Key: key, Custody: custody, Body: body}}})

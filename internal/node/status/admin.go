@@ -139,6 +139,8 @@ func (s *state) ready() error {
 		return errors.New("retired")
 	case s.current < s.wanted:
 		return fmt.Errorf("catching up: %d of %d shards are current", s.current, s.wanted)
+	case s.Server.Learning():
+		return s.Server.Unsure()
 	case !s.level:
 		return errors.New("catching up: fetching what it missed")
 	case s.wanted == 0 && !s.votes(&s.report): // with no shards of its own, a node can still forward

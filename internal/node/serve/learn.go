@@ -1,0 +1,96 @@
+package serve
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node/peer"
+	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/protocol"
+)
+
+// A node that starts may have missed revocations, or lost them with its disk. So it
+// serves no client until it has fetched the lists of as many operators as it needs to vote.
+
+const (
+	learnEvery   = 20 * time.Millisecond
+	askListsNext = 100 * time.Millisecond
+	listsTimeout = 500 * time.Millisecond // doubles, since a full list is megabytes
+)
+
+var errLearning = wire.Problemf(wire.NotReady, "this node is catching up: fetching the revoked tokens")
+
+// Unsure returns why the node cannot tell yet which tokens are revoked, or nil.
+func (s *Server) Unsure() *wire.Problem { return s.unsure.Load() }
+
+// Learning reports whether that is for the lack of lists that it can get, and not of a majority.
+func (s *Server) Learning() bool { return s.Unsure() == errLearning }
+
+// awaitLists spares a client that comes just after the start a refusal.
+func (s *Server) awaitLists() {
+	for s.Learning() && time.Since(s.began) < wire.DeclineAfter {
+		time.Sleep(learnEvery / 4)
+	}
+}
+
+// learn returns once the node may serve clients, or ctx has ended.
+func (r *Revocations) learn(ctx context.Context) {
+	s := r.server
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var fetched atomic.Int32
+	for contact := range s.Cluster.Contacts() {
+		fetches.Go(func() {
+			if r.fetchFrom(ctx, contact) {
+				fetched.Add(1)
+			}
+		})
+	}
+	majority, others := s.Network.Majority(), len(s.Network.Operators)-1
+	for touched := time.Now(); pause.For(ctx, learnEvery); {
+		lists := int(fetched.Load())
+		var inTouch, voting int
+		s.Loop.Do(ctx, func(core *protocol.Core) {
+			inTouch = core.InTouch()
+			voting, _ = core.Progress()
+		})
+		switch {
+		// A disk that votes with no more peers than these has lost nothing, so it counts too. One that caught up has heard from more.
+		case lists >= min(majority, others), voting > 0 && lists >= max(majority-1, inTouch):
+			s.unsure.Store(nil)
+			return
+		case inTouch+min(voting, 1) >= majority:
+			touched = time.Now()
+			s.unsure.Store(errLearning)
+		case time.Since(touched) > wire.DeclineAfter:
+			s.unsure.Store(wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators"))
+		}
+	}
+}
+
+// fetchFrom gets all the lists of the operator of the nth contact, unless ctx ends first.
+func (r *Revocations) fetchFrom(ctx context.Context, contact int) bool {
+	for patience := listsTimeout; ; patience = min(2*patience, offerPatience) {
+		to := r.server.Cluster.Contacts()[contact]
+		ask := func(shown revoke.Digests) (*revoke.Offer, bool) {
+			answer := new(revoke.Offer)
+			if !r.server.Peers.Ask(ctx, to, peer.TopicRevocations, &revoke.Offer{Digests: shown}, answer, patience) {
+				return nil, false
+			}
+			r.takeOffer(to, answer) // entries that cannot be saved are in force all the same
+			return answer, true
+		}
+		if r.Fetch(ask) {
+			return true
+		}
+		if !pause.For(ctx, askListsNext) {
+			return false
+		}
+	}
+}
