@@ -29,6 +29,9 @@ type Record struct {
 	Mark MarkState
 
 	SpentByRival bool // another machine has begun to spend the asker's mark here
+
+	// MergesBlindly is never set or heeded. Some releases of this version take it for consent to a merge that reads one node of each operator.
+	MergesBlindly bool
 }
 
 // A MarkState is how far a replica is with the mark of its clean stop. It is zero if there is no mark.
@@ -43,7 +46,7 @@ func (m *Record) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Mark.Referees)
 	codec.Uint(c, &m.Mark.Recorders)
 	c.Bool(&m.SpentByRival)
-	c.Bool(new(bool)) // must stay false: some releases of this version take it for consent to a merge that reads one node of each operator
+	c.Bool(&m.MergesBlindly)
 }
 
 // An OperatorSet has a bit for each operator.
