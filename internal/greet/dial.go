@@ -23,7 +23,8 @@ func Dial(ctx context.Context, connect func(context.Context) (net.Conn, error), 
 	if conn, err := transport.DialWith(ctx, connect, address, stranger.Presented, nil); err == nil {
 		_, _ = hail(ctx, conn, network, nil) // if it tells nothing that holds, the key stays wrong
 	}
-	if holder = network.Tenure(operator); holder.Key != format.Address(stranger.Presented) {
+	holder = network.Tenure(operator)
+	if holder.Key != format.Address(stranger.Presented) {
 		return nil, holder, err
 	}
 	conn, err = transport.DialWith(ctx, connect, address, holder.Key[:], nil)
