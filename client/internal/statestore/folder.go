@@ -38,6 +38,7 @@ type folder struct {
 	fs     vfs.FS
 	staged atomic.Uint64 // tables so far
 
+	ingesting sync.Mutex // one staged table at a time
 	writing   sync.Mutex // keeps the counts in order
 	count     uint64
 	tally     tally
@@ -172,14 +173,11 @@ func (f *folder) Next(from, to string) (key string, value []byte, err error) {
 	return key, value, err
 }
 
-func (f *folder) Apply(edits []Edit) error { return f.write(edits, 0) }
-
-// write makes the edits, and counts the staged tables that have just been added.
-func (f *folder) write(edits []Edit, tables uint64) error {
+func (f *folder) Apply(edits []Edit) error {
 	return f.use(func(db *pebble.DB) error {
 		return f.guarded(func() error {
 			batch := db.NewBatch()
-			count, err := f.begin(batch, edits, tables)
+			count, err := f.begin(batch, edits)
 			if err == nil {
 				err = batch.SyncWait() // outside the lock, so that concurrent writes share a sync
 			}
@@ -194,7 +192,7 @@ func (f *folder) write(edits []Edit, tables uint64) error {
 }
 
 // begin gives a write its count and its place in the log.
-func (f *folder) begin(batch *pebble.Batch, edits []Edit, tables uint64) (count []byte, err error) {
+func (f *folder) begin(batch *pebble.Batch, edits []Edit) (count []byte, err error) {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	f.count++
@@ -202,7 +200,7 @@ func (f *folder) begin(batch *pebble.Batch, edits []Edit, tables uint64) (count 
 	if err := fill(batch, append(slices.Clip(edits), Edit{Key: countKey, Value: count})); err != nil {
 		return nil, err
 	}
-	if err := f.tally.add(batch, tables); err != nil {
+	if err := f.tally.add(batch); err != nil {
 		return nil, err
 	}
 	return count, f.db.ApplyNoSyncWait(batch, pebble.Sync)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -20,21 +21,18 @@ const stagedFolder = "staged"
 func (f *folder) Stage(sorted []Edit) (apply func() error, err error) {
 	name := filepath.Join(f.dir, stagedFolder, fmt.Sprint(f.staged.Add(1)))
 	// The tally's term has a table of its own. The edits' table would otherwise overlap all that sorts before them.
-	edits, term := name+".sst", name+"-term.sst"
+	edits, terms, term := name+".sst", name+"-term.sst", rand.Uint64()
 	err = f.use(func(db *pebble.DB) error {
 		return f.guard.Fail(errors.Join(
 			f.writeTable(edits, db.TableFormat(), func(table *sstable.Writer) error { return addEdits(table, sorted) }),
-			f.writeTable(term, db.TableFormat(), addTableTerm)))
+			f.writeTable(terms, db.TableFormat(), func(table *sstable.Writer) error { return table.Merge([]byte(tableTermsKey), encodeTerm(term)) })))
 	})
-	return func() error {
-		err := f.use(func(db *pebble.DB) error {
-			return f.guarded(func() error { return db.Ingest(context.Background(), []string{term, edits}) })
+	ingest := func() error {
+		return f.use(func(db *pebble.DB) error {
+			return f.guarded(func() error { return db.Ingest(context.Background(), []string{terms, edits}) })
 		})
-		if err != nil {
-			return err
-		}
-		return f.write(nil, 1)
-	}, err
+	}
+	return func() error { return f.tallyTable(term, ingest) }, err
 }
 
 func (f *folder) writeTable(path string, format sstable.TableFormat, fill func(*sstable.Writer) error) error {
