@@ -4,7 +4,7 @@
 
 **Cause.** The counter had no checksum. The disk stored 0 for "there was no counter", and `Host.Start` matched that against the counter's disk id.
 
-**Fix.** The counter has a checksum, and one that fails it is a missing one. `Start` lost that comparison: see [the shared counter](shared-write-counter.md).
+**Fix.** The counter has a checksum, and one that fails it is a missing one. `Start` matches no counter against 0.
 
 **Tests.** `TestADamagedCounterVouchesForNothing` flips each bit. `TestACounterThatNamesAnotherDiskNeverVouches` has the zeros.
 

@@ -179,7 +179,7 @@ func (h *Host) Close() Round {
 		h.saveStamps()
 		h.record.Stamp.Counter++
 		h.Disk.Save(tableNode.Key(0), &h.record)
-		h.Disk.wrote = false
+		h.Disk.wrote, h.record.Previous = false, 0
 	}
 	r.leaves = r.leaves[:0]
 	h.chargeRound()

@@ -12,10 +12,11 @@ import (
 
 // A diskRecord says whose disk this is, and how many rounds it has saved.
 type diskRecord struct {
-	Version uint8
-	Network format.Hash
-	Node    wire.NodeID
-	Stamp   wire.DiskStamp
+	Version  uint8
+	Network  format.Hash
+	Node     wire.NodeID
+	Stamp    wire.DiskStamp
+	Previous uint64 // the write counter's disk id, only in the round that drew Stamp.Disk
 }
 
 func (r *diskRecord) Code(c *codec.Coder) {
@@ -23,7 +24,7 @@ func (r *diskRecord) Code(c *codec.Coder) {
 	r.Network.Code(c)
 	r.Node.Code(c)
 	r.Stamp.Code(c)
-	codec.Uint(c, new(uint64)) // a field that the stored format has, and nothing reads
+	codec.Uint(c, &r.Previous)
 }
 
 // Found makes an empty disk one of an operator's first, current in these shards.
@@ -55,7 +56,8 @@ func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 			r.Node.Index, r.Node.Operator, r.Network, want.Node.Index, want.Node.Operator, want.Network)
 	}
 	h.loadShards()
-	h.boot = h.record.Stamp
+	previous := h.record.Previous
+	h.boot, h.record.Previous = h.record.Stamp, 0
 	// A disk may be a round ahead of the write counter, which must then hear of it before anyone else does.
 	h.Disk.wrote = counter == nil || *counter != h.boot
 	h.loadLanes()
@@ -66,8 +68,16 @@ func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 		verdict = wire.Unproven
 	case counter.Disk == h.boot.Disk && counter.Counter <= h.boot.Counter:
 		return wire.Current, nil
+	case counter.Disk == previous && previous != 0:
+		// The last round distrusted its shards, and the node died before it told the write counter or anyone else.
+		h.record.Previous = previous
+		return wire.Current, nil
 	}
 	h.Distrust(verdict)
+	h.record.Previous = 0
+	if counter != nil {
+		h.record.Previous = counter.Disk
+	}
 	return verdict, nil
 }
 
@@ -94,6 +104,7 @@ func (h *Host) Distrust(kind wire.Kind) {
 	if kind == wire.Bad {
 		h.boot = wire.DiskStamp{}
 	}
+	h.record.Previous = h.record.Stamp.Disk
 	h.record.Stamp.Disk = wire.LaterDiskID(h.Rand.Uint64())
 	h.Disk.wrote = true
 }

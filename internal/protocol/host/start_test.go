@@ -22,8 +22,12 @@ func TestACounterThatNamesAnotherDiskNeverVouches(t *testing.T) {
 		var kept disk.Disk
 		start := func(seed uint64, counter *wire.DiskStamp) wire.Kind {
 			h := host.New(net, key, wire.NodeID{}, &kept, rand.New(rand.NewPCG(seed, 0)))
-			defer h.Close()
-			return try.Value(h.Start(counter))
+			verdict := try.Value(h.Start(counter))
+			h.Close()
+			h.Synced()
+			h.Disk.Delete(host.TableSegment.Key(0)) // any later round
+			h.Close()
+			return verdict
 		}
 		start(1, c.first)
 		if verdict := start(2, c.then); verdict != wire.Bad {
