@@ -27,11 +27,27 @@ func (r *rig) agreeUntil(what string, m *machine, passes func(says string) bool)
 	})
 }
 
+// fallBehindItsCounter leaves a stopped machine with all its data, on a disk that its next start finds old.
+func (m *machine) fallBehindItsCounter() {
+	backup := filepath.Join(m.rig.TempDir(), "backup")
+	m.rig.ok(os.CopyFS(backup, os.DirFS(m.Data)))
+	m.rig.ok(os.RemoveAll(m.Runtime)) // so that the start writes
+	m.ClearLog()
+	m.Start()
+	m.awaitLog("cannot vote yet")
+	m.Stop()
+	m.rig.ok(os.RemoveAll(m.Data))
+	m.rig.ok(os.CopyFS(m.Data, os.DirFS(backup)))
+}
+
 func TestRecoveryMergesEveryNodesCopyAndNamesWhatItCannotRead(t *testing.T) {
 	r := newRig(t, []int{2, 2, 2, 1, 1})
 	r.Stop(3, 4)
 	p := r.newPost()
 	r.Stop(0, 1, 2)
+	for operator := range 3 { // a sound replica would take its shard back
+		r.first(operator).fallBehindItsCounter()
+	}
 	for operator := range 3 { // a node that takes itself for the only one claims its sibling's shards, with nothing in them
 		m := r.machines[operator][1]
 		gossip := m.Gossip

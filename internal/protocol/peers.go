@@ -16,8 +16,8 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 		return
 	}
 	for i := range e.Messages {
-		if from.Operator == c.h.Self.Operator && c.h.Recent(e) {
-			c.freezeIfAsked(&e.Messages[i])
+		if from.Operator == c.h.Self.Operator && !c.h.Stopping && c.h.Recent(e) {
+			c.freezeIfAsked(from, &e.Messages[i])
 		}
 		c.weigh(e.Messages[i].Body)
 		c.dispatch(from, &e.Messages[i])
@@ -26,10 +26,12 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 
 // freezeIfAsked acts on a sibling's ticket. A late one must not get here: the disk
 // that held it may be long lost. A target that lives shows its ticket again.
-func (c *Core) freezeIfAsked(m *wire.Message) {
+// Nor does a replica freeze between the start of a clean stop and the spending of its mark, which the heir would lack.
+func (c *Core) freezeIfAsked(from wire.NodeID, m *wire.Message) {
 	if ask, ok := m.Body.(*wire.AskFeed); ok && ask.Ticket != 0 && len(m.Epochs) > 0 {
-		if s := c.h.Shard(m.Shard); s != nil && ask.After.Epoch == s.Mine() {
+		if s := c.h.Shard(m.Shard); s != nil && ask.After.Epoch == s.Mine() && !s.Marked() {
 			s.FreezeFor(ask.Ticket)
+			c.h.TellHeir(from, s.ID)
 		}
 	}
 }
@@ -84,6 +86,8 @@ func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 		c.h.HearStale(m)
 		c.catchUp.Wake()
 	case *wire.Notice:
+		c.h.OnStakes(from, m)
+		c.h.OnHearsay(from, m)
 		c.catchUp.OnNotice(from, m)
 	}
 	if from.Operator != c.h.Self.Operator {

@@ -2,12 +2,9 @@ package cluster
 
 import (
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -44,10 +41,14 @@ func (r *loadReport) Code(c *codec.Coder) {
 }
 
 func (c *Cluster) loadPins() {
-	var saved placement.Pins
-	if data, err := os.ReadFile(filepath.Join(c.Data, pinsFile)); err == nil && codec.Decode(data, &saved) == nil {
-		c.planner.Pins, c.balance.saved = saved, saved.Version
-	}
+	c.load(pinsFile, func(data []byte) error {
+		var saved placement.Pins
+		err := codec.Decode(data, &saved)
+		if err == nil {
+			c.planner.Pins, c.balance.saved = saved, saved.Version
+		}
+		return err
+	})
 }
 
 // balancer returns the node that balances the operator. The caller holds the lock.
@@ -98,9 +99,7 @@ func (c *Cluster) shareLoads() {
 		c.sendPins(pins, peer.TopicOfferedPins, c.Contacts()...)
 	}
 	if unsaved {
-		if err := files.ReplaceUnsynced(filepath.Join(c.Data, pinsFile), codec.Encode(&pins), 0o600); err != nil {
-			c.Log.Warn("cannot save the pins", "error", err)
-		}
+		c.saver.save(pinsFile, codec.Encode(&pins))
 	}
 }
 

@@ -39,6 +39,7 @@ type Cluster struct {
 	loop      *loop.Loop
 	peers     *peer.Peers
 	directory directory
+	saver     saver
 	changed   pause.Signal // the table or the members have
 	arrivals  atomic.Uint64
 	cpu       cpuGauge
@@ -61,7 +62,8 @@ func New(cfg Config, l *loop.Loop, peers *peer.Peers) *Cluster {
 	c.members = map[uint32]placement.Member{cfg.Self.Index: {Address: cfg.Advertise}}
 	c.directory.init(cfg.Network)
 	c.planner = placement.Planner{Self: cfg.Self.Index, Operator: cfg.Self.Operator, Grace: cfg.Grace, Table: placement.NewTable(cfg.Network.Shards)}
-	c.planner.Table.Merge(cfg.loadPlacement())
+	c.saver = saver{folder: cfg.Data, log: cfg.Log, wake: pause.NewSignal(), unsaved: map[string][]byte{}}
+	c.loadPlacement()
 	c.loadPins()
 	c.retiring = cfg.wasRetiring()
 	homes := c.planner.Table.Homes()

@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 // Operators exchange only their placements: a node asks, and any node of the other operator answers.
@@ -174,6 +175,12 @@ func (c *Cluster) layout() []byte {
 }
 
 func (c *Cluster) onAskLayout(from wire.NodeID, known []byte) {
+	c.mu.Lock()
+	knows := slices.ContainsFunc(c.planner.Table, func(held placement.Holding) bool { return held.Epoch != 0 })
+	c.mu.Unlock()
+	if !knows && c.Gossip != "" { // it would send the asker to node 0 for every shard
+		return
+	}
 	data := c.layout()
 	if digest := sha256.Sum256(data); string(digest[:]) == string(known) {
 		data = nil

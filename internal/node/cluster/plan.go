@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -22,7 +21,7 @@ const (
 	calmEvery  = time.Second           // on an idle node whose operator has nothing to move
 	calmCores  = 0.05
 
-	placementFile = "placement" // the table as last known; losing it costs only time
+	placementFile = "placement" // the table as last known
 )
 
 // Found saves the operator's whole first placement, and returns this node's part.
@@ -33,24 +32,24 @@ func (c Config) Found(nodes int) (shards []format.Shard, err error) {
 			shards = append(shards, held.Shard)
 		}
 	}
-	return shards, c.savePlacement(codec.Encode((*placement.Holdings)(&table)))
+	return shards, files.ReplaceSummed(filepath.Join(c.Data, placementFile), codec.Encode((*placement.Holdings)(&table)), 0o600)
 }
 
-// savePlacement does not sync, since the next plan waits for it, and moving shards wait for that.
-func (c Config) savePlacement(table []byte) error {
-	return files.ReplaceUnsynced(filepath.Join(c.Data, placementFile), table, 0o600)
-}
-
-func (c Config) loadPlacement() (saved placement.Holdings) {
-	if data, err := os.ReadFile(filepath.Join(c.Data, placementFile)); err != nil || codec.Decode(data, &saved) != nil {
-		return nil
-	}
-	return saved
+func (c *Cluster) loadPlacement() {
+	c.load(placementFile, func(data []byte) error {
+		var saved placement.Holdings
+		err := codec.Decode(data, &saved)
+		if err == nil {
+			c.planner.Table.Merge(saved)
+		}
+		return err
+	})
 }
 
 // Run keeps the view and the node's shards up to date, until ctx ends.
 func (c *Cluster) Run(ctx context.Context) error {
-	plan, spread := c.planAlone, func(placement.Holdings) {}
+	defer c.saver.start()()
+	plan, spread := c.planAlone, func(placement.Holdings) error { return nil }
 	if c.Gossip != "" {
 		g, err := joinSiblings(ctx, c)
 		if err != nil {
@@ -66,14 +65,14 @@ func (c *Cluster) Run(ctx context.Context) error {
 		if !c.loop.Do(ctx, func(core *protocol.Core) { news, table = c.step(core, plan, time.Since(c.began)) }) {
 			return nil
 		}
-		spread(news)
+		if err := spread(news); err != nil {
+			return err
+		}
 		c.shareLoads()
 		c.askAround()
 		if table != nil {
 			stirred = time.Now()
-			if err := c.savePlacement(table); err != nil {
-				c.Log.Warn("cannot save the placement", "error", err)
-			}
+			c.saver.save(placementFile, table)
 		}
 		c.cpu.update(time.Now(), c.CPUTime)
 		c.rest(ctx, time.Since(stirred) < briskFor)

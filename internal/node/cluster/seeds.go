@@ -6,14 +6,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/hashicorp/memberlist"
-
-	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -26,30 +21,28 @@ const (
 )
 
 func (g *siblings) recall() {
-	if data, err := os.ReadFile(filepath.Join(g.Data, siblingsFile)); err == nil {
-		_ = json.Unmarshal(data, &g.known) // without it, the seeds remain
-	}
+	g.load(siblingsFile, func(data []byte) error {
+		var saved map[uint32]string
+		err := json.Unmarshal(data, &saved)
+		maps.Copy(g.known, saved)
+		return err
+	})
 }
 
 func (g *siblings) remember() {
 	g.mu.Lock()
-	var data []byte
+	defer g.mu.Unlock()
 	if g.knownChanged {
-		data, _ = json.Marshal(g.known) // a map of strings cannot fail
+		data, _ := json.Marshal(g.known) // a map of strings cannot fail
+		g.saver.save(siblingsFile, data)
 	}
 	g.knownChanged = false
-	g.mu.Unlock()
-	if data != nil {
-		if err := files.ReplaceUnsynced(filepath.Join(g.Data, siblingsFile), data, 0o600); err != nil {
-			g.Log.Warn("cannot save the siblings' addresses", "error", err)
-		}
-	}
 }
 
 // enter joins the siblings, whose table keeps the first plan from resting on an old one.
 // It waits while a live node has this one's number, since peers would mistake one for the other.
 func (g *siblings) enter(ctx context.Context) {
-	for g.join(true); g.taken.Swap(false); g.join(true) {
+	for g.join(true); g.twin.Swap(nil) != nil; g.join(true) {
 		g.Log.Error("another running node of this operator has the same index; waiting until it is gone", "index", g.Self.Index)
 		if !pause.For(ctx, time.Second) {
 			return
@@ -61,13 +54,6 @@ func (g *siblings) enter(ctx context.Context) {
 			g.join(false)
 		}
 	}()
-}
-
-// NotifyConflict is memberlist's word that two nodes have one name.
-func (g *siblings) NotifyConflict(existing, _ *memberlist.Node) {
-	if existing.Name == nameOf(g.Self.Index) {
-		g.taken.Store(true)
-	}
 }
 
 // join swaps state with the first candidate that answers, which also mends a split.

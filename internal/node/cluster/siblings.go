@@ -38,8 +38,8 @@ type siblings struct {
 	*Cluster
 	list      atomic.Pointer[memberlist.Memberlist] // nil while it is being made
 	queue     memberlist.TransmitLimitedQueue
-	taken     atomic.Bool // another node has this one's number
-	announced bool        // that this node is retiring
+	twin      atomic.Pointer[twin]
+	announced bool // that this node is retiring
 
 	// Under the cluster's lock.
 	known        map[uint32]string // the gossip address of every node that has not retired
@@ -59,6 +59,7 @@ func (m *memberCard) Code(c *codec.Coder) {
 func joinSiblings(ctx context.Context, c *Cluster) (*siblings, error) {
 	g := &siblings{Cluster: c, known: map[uint32]string{}, promised: map[uint32]promise{}}
 	g.recall()
+	c.planner.Joins = slices.ContainsFunc(c.Join, func(seed string) bool { return seed != c.Gossip })
 	g.queue.RetransmitMult = 3
 	g.queue.NumNodes = func() int {
 		c.mu.Lock()
@@ -68,7 +69,7 @@ func joinSiblings(ctx context.Context, c *Cluster) (*siblings, error) {
 	var list *memberlist.Memberlist
 	config, err := c.gossipConfig()
 	if err == nil {
-		config.Delegate, config.Events, config.Conflict = g, g, g
+		config.Delegate, config.Events, config.Conflict, config.Ping = g, g, g, g
 		list, err = memberlist.Create(config)
 	}
 	if err != nil {
@@ -118,8 +119,8 @@ func (g *siblings) queueNews(news placement.Holdings) {
 	}
 }
 
-// spread gossips this node's own news.
-func (g *siblings) spread(news placement.Holdings) {
+// spread gossips this node's own news. It fails if the node must end.
+func (g *siblings) spread(news placement.Holdings) error {
 	g.queueNews(news)
 	g.tell(news)
 	g.remember()
@@ -127,6 +128,7 @@ func (g *siblings) spread(news placement.Holdings) {
 		g.announced = true
 		_ = g.list.Load().UpdateNode(time.Nanosecond) // it times out at once, and the news goes on spreading
 	}
+	return g.yieldToTwin()
 }
 
 // tell hurries news to the first nodes, which are all of a small operator and the seeds of a large one.
@@ -222,7 +224,8 @@ func (g *siblings) NotifyLeave(n *memberlist.Node) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if index, err := strconv.ParseUint(n.Name, 10, 32); err == nil && uint32(index) != g.Self.Index {
-		if g.members[uint32(index)].Retiring {
+		holds := slices.ContainsFunc(g.planner.Table, func(held placement.Holding) bool { return held.Epoch != 0 && held.Node == uint32(index) })
+		if g.members[uint32(index)].Retiring && !holds { // or else it has died on its way out
 			delete(g.known, uint32(index))
 			g.knownChanged = true
 		}

@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"math"
+	"slices"
 	"sync"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -22,6 +23,7 @@ func Seed(n int) uint32 { return firstSeed + uint32(n) }
 type addressBook struct {
 	mu        sync.Mutex
 	addresses map[wire.NodeID]string
+	callers   map[wire.NodeID][]string // the addresses given on the connections that are open, oldest first
 }
 
 // Address returns the address that a node has given, or nothing.
@@ -51,6 +53,29 @@ func (p *Peers) Learn(id wire.NodeID, addr string) {
 	p.book.mu.Unlock()
 	if addr != old {
 		p.redirect(id, addr)
+	}
+}
+
+// greet notes the address that a node gave on a connection. The function that it returns takes the connection's end.
+// If another machine is then still connected under that name, it gets the node's mail back.
+func (p *Peers) greet(id wire.NodeID, addr string) (ended func()) {
+	b := &p.book
+	b.mu.Lock()
+	if b.callers == nil {
+		b.callers = map[wire.NodeID][]string{}
+	}
+	b.callers[id] = append(b.callers[id], addr)
+	b.mu.Unlock()
+	p.Learn(id, addr)
+	return func() {
+		b.mu.Lock()
+		i := slices.Index(b.callers[id], addr)
+		b.callers[id] = slices.Delete(b.callers[id], i, i+1)
+		left := slices.Clone(b.callers[id])
+		b.mu.Unlock()
+		if len(left) > 0 {
+			p.Learn(id, left[len(left)-1])
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ func (p *Peers) Serve(w *transport.Worker, batch *turn.Batch, checks *turn.Check
 	r := &reader{peers: p, batch: batch, checks: checks, conn: conn, from: hello.NodeID, tenure: tenure, hearing: new(hearing)}
 	conn.SetReadLimit(wire.MaxPeerFrame)
 	defer context.AfterFunc(tenure.Lasts, func() { _ = conn.Close() })()
-	p.Learn(r.from, hello.Address)
+	defer p.greet(r.from, hello.Address)()
 	p.heard(r.from)
 	if r.sibling() { // it may have just started, or be about to die
 		p.doubt(r.from.Index)

@@ -74,9 +74,6 @@ type shard struct {
 	lastVoters []uint32         // the siblings that the peers last saw vote
 	undecided  wire.OperatorSet // the peers whose consent that merge lacks
 	doubted    wire.OperatorSet // too many disks that it relies on, and that nothing vouches for
-
-	outrankedBy format.Epoch  // the last that Vacant was asked about
-	outrankedAt time.Duration // and when it first was
 }
 
 // A question is a node's request for a page.

@@ -21,6 +21,7 @@ type Order struct {
 
 	Once     bool // the order lapses if another claim outranks this node's, so that two nodes never duel
 	Replaces bool // the holder is silent, and is better left unfenced until there are peers to catch up from
+	Stuck    bool // without Hold: the node would replace the holder, if there were such peers
 }
 
 // Place gives this node an order for a shard. Without Hold, a replica that is
@@ -75,7 +76,7 @@ func (u *CatchUp) recover(r *shard, order Order) {
 		return
 	}
 	if r.Mine() == 0 {
-		if u.h.Now >= r.retryAt && (!order.Replaces || u.peersVote(r)) {
+		if u.h.Now >= r.retryAt && (!order.Replaces || u.couldFinish(r)) {
 			r.Claim()
 		}
 		return
@@ -101,16 +102,19 @@ func (u *CatchUp) enter(r *shard, leapt int) {
 	r.claimed, r.leapt, r.vouched, r.recorded = r.Mine(), leapt, host.Tally[*peerState]{}, host.Tally[*peerState]{}
 }
 
-// peersVote reports whether enough voting peers have just answered for a catch-up to finish.
-func (u *CatchUp) peersVote(r *shard) bool {
+// couldFinish reports whether enough voting peers have just answered for a catch-up to finish, or all wait for this one.
+func (u *CatchUp) couldFinish(r *shard) bool {
 	u.h.ProbeAll(r.Replica)
-	return u.h.Answering(r.Replica) > len(r.Epochs())-u.h.Net.Majority()
+	return u.h.Answering(r.Replica) > len(r.Epochs())-u.h.Net.Majority() || u.Prospect(r.ID) == Needed
 }
 
 // inherit moves a shard from another node of this operator: copy it, show a
 // ticket, which freezes the source for good, copy the rest, and take its kind.
 // It needs no other operator, so any number of them may rebalance at once.
 func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
+	if u.h.Stopping && r.Ticket() == 0 { // the stop would fall between the freeze and the inheritance
+		return
+	}
 	if r.pass.began == 0 {
 		r.pass.began = u.h.Now
 	}
@@ -125,7 +129,7 @@ func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
 		u.ask(r, source)
 	case v.ticket == 0 || v.ticket != r.Ticket():
 		// A ticket from before a reboot inherits less. While the source is not frozen, no ticket has been used.
-		if r.Ticket() == 0 || r.HeirKind() != wire.Current && v.kind == wire.Current {
+		if r.Ticket() == 0 || r.HeirKind() != wire.Current && v.ticket == 0 && v.kind != wire.Bad {
 			r.DrawTicket()
 		}
 		r.copied, r.vouched = true, host.Tally[*peerState]{}

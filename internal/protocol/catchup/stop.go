@@ -13,7 +13,8 @@ import (
 const (
 	// A node goes on voting through its roll call, so peers that stop at about the same time see each other.
 	shortRollCall = 300 * time.Millisecond
-	longRollCall  = time.Second // while too few have answered, or a mark from the last stop is half spent
+	longRollCall  = time.Second     // while too few have answered, or a mark from the last stop is half spent
+	longestMove   = 5 * time.Second // that a stop waits for a shard that is between two nodes
 	callEvery     = 50 * time.Millisecond
 )
 
@@ -22,6 +23,8 @@ type stop struct {
 	began   time.Duration
 	present []wire.OperatorSet // by shard: the other operators that have answered as voters since
 	leaving []wire.OperatorSet // and those of them that are stopping too
+	staying wire.ShardSet      // that were to move here, from a source that has begun its own stop instead
+	arrived wire.ShardSet      // that have moved from here, and voted on their heir
 
 	wanted bool // the node has no more use for its votes
 	ended  bool // and they have ended, so nothing may bring them back
@@ -38,8 +41,8 @@ func (u *CatchUp) CallRoll(marks bool) {
 	u.stop, u.h.Stopping = s, true
 	step := func() bool {
 		complete := u.noteWhoIsPresent()
-		waited := u.h.Now - s.began
-		if !s.wanted || waited < shortRollCall || !complete && waited < longRollCall {
+		waited, moving := u.h.Now-s.began, u.handsOver()
+		if !s.wanted || waited < shortRollCall || !complete && waited < longRollCall || moving && waited < longestMove {
 			return true
 		}
 		s.ended = true
@@ -81,6 +84,27 @@ func (u *CatchUp) noteWhoIsPresent() (complete bool) {
 	return complete
 }
 
+// handsOver reports whether a shard may be frozen on its source, and not yet current on its heir. Neither could then mark it.
+func (u *CatchUp) handsOver() (moving bool) {
+	for s := range u.h.Shards {
+		if from := u.orders[s.ID].From; from != nil && s.Ticket() != 0 {
+			source := wire.NodeID{Operator: u.h.Self.Operator, Index: *from}
+			if u.h.Stops(source) && u.h.Votes(source, s.ID) {
+				u.stop.staying.Add(s.ID)
+			}
+			moving = moving || !u.stop.staying.Has(s.ID)
+		}
+		if s.Heir() != 0 && s.HeirKind() == wire.Current && !u.stop.arrived.Has(s.ID) {
+			if u.h.SiblingVotes(s.ID) {
+				u.stop.arrived.Add(s.ID)
+			} else {
+				moving = true
+			}
+		}
+	}
+	return moving
+}
+
 // markAll marks the current replicas, but for those whose peers are all stopping too.
 //
 // Such a replica stays as a crash leaves it. It votes at once if its write counter proves it, so any
@@ -109,7 +133,7 @@ func (u *CatchUp) chooseReferees(s *host.Replica) wire.OperatorSet {
 	}
 	var absent []candidate
 	for operator := range u.h.Operators() {
-		if at, ever := u.h.LastEcho(u.h.Home(operator, s.ID)); ever && u.h.Others(operator) && !referees.Has(operator) {
+		if at, ever := u.h.LastHeard(operator, s.ID); ever && u.h.Others(operator) && !referees.Has(operator) {
 			absent = append(absent, candidate{operator, at})
 		}
 	}

@@ -12,6 +12,7 @@ import (
 // A Wait says why a replica cannot go on to vote. Its sets are of other operators.
 type Wait struct {
 	Kind     wire.Kind
+	Replaces bool             // its disk is not at fault: it takes the shard from a silent node of its operator
 	Referees wire.OperatorSet // that its mark names, if it stopped cleanly
 	Quorum   int              // of those
 
@@ -24,6 +25,10 @@ type Wait struct {
 func (u *CatchUp) Waiting() *Wait {
 	for id, order := range u.orders {
 		s := u.h.Shard(format.Shard(id))
+		if order.Stuck {
+			others := u.survey(format.Shard(id))
+			return &Wait{Kind: wire.Bad, Replaces: true, Voting: others.voting, Silent: others.unsound}
+		}
 		if !order.Hold || order.From != nil || s == nil || s.Current() || s.Mine() == 0 {
 			continue
 		}
@@ -52,7 +57,7 @@ func (u *CatchUp) outlook(r *shard, operator uint8) *peerState {
 }
 
 func (u *CatchUp) describe(r *shard) *Wait {
-	w := &Wait{Kind: r.Kind(), Referees: r.Referees(), Quorum: replica.Quorum(u.h.Net, r.Referees().Len())}
+	w := &Wait{Kind: r.Kind(), Replaces: u.orders[r.ID].Replaces, Referees: r.Referees(), Quorum: replica.Quorum(u.h.Net, r.Referees().Len())}
 	for operator := range wire.AllOperators(u.h.Net).Without(u.h.Self.Operator).All {
 		switch v := u.outlook(r, operator); {
 		case v == nil:

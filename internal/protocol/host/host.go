@@ -47,6 +47,8 @@ type Host struct {
 	homes           [][]uint32         // by operator and shard; nil puts all on node 0
 	peers           [][]*peer          // by operator, in the order of their indexes
 	met             map[uint8][]uint32 // what Met has read
+	stakes          map[wire.NodeID]*stakes
+	hearsay         map[format.Shard]hearsay
 	flow            flow
 	woke            time.Duration // when this node was last held up
 	thawed          time.Duration // and when for over a second
@@ -69,10 +71,12 @@ func New(net *format.Network, key format.Key, self wire.NodeID, disk kv.Map, ran
 	return &Host{
 		Net: net, Self: self, Disk: &Disk{m: disk}, Rand: random, key: key,
 		Session: random.Uint64() | 1, nonce: random.Uint64() >> 32,
-		shards: make([]*Replica, net.Shards),
-		homes:  make([][]uint32, len(net.Operators)),
-		met:    map[uint8][]uint32{},
-		peers:  make([][]*peer, len(net.Operators)),
+		shards:  make([]*Replica, net.Shards),
+		homes:   make([][]uint32, len(net.Operators)),
+		met:     map[uint8][]uint32{},
+		stakes:  map[wire.NodeID]*stakes{},
+		hearsay: map[format.Shard]hearsay{},
+		peers:   make([][]*peer, len(net.Operators)),
 	}
 }
 

@@ -27,7 +27,7 @@ func newOperator(shards, nodes int) *operator {
 }
 
 func (o *operator) follow() {
-	o.planner.count(o.now, o.members)
+	o.planner.count(o.now, o.members, &bench{})
 	for shard, node := range o.planner.wanted {
 		o.planner.Table[shard].Node = node
 	}

@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/replica"
 )
 
 const (
@@ -15,7 +16,6 @@ const (
 	DefaultGrace = time.Minute
 
 	settle      = 2 * time.Second  // that the nodes must stay the same before any shard moves
-	unheld      = 10 * time.Second // before taking a shard whose holder nobody remembers
 	turn        = 10 * time.Second // that each earlier operator gets to follow new pins, before this one does so anyway
 	movesAtOnce = 16
 )
@@ -33,7 +33,8 @@ type Replicas interface {
 	Outrank(format.Shard, format.Epoch)
 	Erase(format.Shard)
 	Home(operator uint8, shard format.Shard) uint32
-	Vacant(shard format.Shard, siblings []uint32) bool
+	Word(sibling uint32, shard format.Shard) host.Word
+	Prospect(format.Shard) catchup.Prospect
 }
 
 // A Planner works out what one node should take and give up. It does no I/O.
@@ -43,32 +44,35 @@ type Planner struct {
 	Grace    time.Duration
 	Table    Table
 	Pins     Pins
+	Known    []uint32 // nodes of the operator that have not retired, live or not
+	Joins    bool     // the node's settings name a sibling
 
-	silent    map[uint32]time.Duration // since when a holder has not been a member
+	siblings  []uint32                 // that may have a replica: members, holders and known nodes
+	silent    map[uint32]time.Duration // since when a holder has been neither a member nor heard on its link
 	nodes     []uint32                 // that should hold shards
 	since     time.Duration            // when those last changed
 	wanted    []uint32
 	pinned    uint64                         // the version of the pins in that
 	turnsEnd  map[format.Shard]time.Duration // when this operator has waited for every earlier one to follow the pins that moved it
 	waiting   bool                           // at the last Step, a move did wait for them
+	usurped   bool
 	moving    map[format.Shard]*move
-	outranked map[format.Shard]time.Duration
-	voted     map[format.Shard]bool // in this process
+	vacancies map[format.Shard]*vacancy
+	replacing map[format.Shard]bool // it has claimed the shard from a silent node, and has yet to vote
+	voted     map[format.Shard]bool // in this process, and no other node is known to have the shard since
 }
 
 // Step gives the replicas their orders, given the live members. It returns news to gossip.
 func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Replicas) (news Holdings) {
-	p.count(now, members)
-	p.waiting = false
+	p.count(now, members, replicas)
+	p.waiting, p.usurped = false, false
 	for id := range format.Shard(len(p.Table)) {
 		s := replicas.Shard(id)
-		if s.Current() {
-			p.voted[id] = true
-		}
-		if m := p.moving[id]; m != nil && p.over(members, id, s, m) {
+		p.note(id, s)
+		if m := p.moving[id]; m != nil && p.over(id, s, m) {
 			delete(p.moving, id)
 		}
-		if s != nil && s.Saved() && p.moving[id] == nil && p.hasNews(id, s) {
+		if s != nil && s.Saved() && p.moving[id] == nil && p.hasNews(now, id, replicas) {
 			news = append(news, p.Table.Merge(Holdings{p.holding(id, s)})...)
 		}
 		if held := p.Table[id]; s != nil {
@@ -76,28 +80,69 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 		}
 		order := p.order(now, members, id, replicas)
 		replicas.Place(id, order)
-		if s != nil && !order.Hold && p.leftOver(id, s) {
+		if v := p.vacancies[id]; v != nil && v.seen != now {
+			delete(p.vacancies, id)
+		}
+		if s != nil && !order.Hold && p.leftOver(now, id, replicas) {
 			replicas.Erase(id)
 		}
 	}
 	return news
 }
 
-// holding returns what a replica would announce.
+// note remembers how a replica has fared in this process.
+func (p *Planner) note(id format.Shard, s *host.Replica) {
+	switch {
+	case s.Current():
+		p.voted[id] = true
+		delete(p.replacing, id)
+	case s == nil || !p.holds(id):
+		delete(p.voted, id)
+	case p.twinHolds(id, s):
+		p.usurped = true
+	}
+}
+
+// holding returns what a replica would announce. A frozen source names the epoch that it froze in, so that its heir can find it.
 func (p *Planner) holding(id format.Shard, s *host.Replica) Holding {
-	return Holding{Shard: id, Epoch: s.Mine(), Node: p.Self, Current: s.Current()}
+	held := Holding{Shard: id, Epoch: s.Mine(), Node: p.Self, Current: s.Current()}
+	if s.Heir() != 0 {
+		held.Epoch = s.Last()
+	}
+	return held
 }
 
 // hasNews reports whether a replica has something to announce that the table lacks.
-func (p *Planner) hasNews(id format.Shard, s *host.Replica) bool {
-	return s.Mine() != 0 && p.holding(id, s).after(p.Table[id]) && p.speaksFor(id, s)
+func (p *Planner) hasNews(now time.Duration, id format.Shard, replicas Replicas) bool {
+	held := p.holding(id, replicas.Shard(id))
+	return held.Epoch != 0 && held.after(p.Table[id]) && !p.defers(now, id, replicas)
 }
 
-// leftOver reports whether a sibling has what this replica had. The table cannot say so while the replica has
-// news for it: a restarted node announces a shard that had just moved here only once its new epoch is saved.
-func (p *Planner) leftOver(id format.Shard, s *host.Replica) bool {
-	held := p.Table[id]
-	return !promised(s) && !p.hasNews(id, s) && held.Current && held.Node != p.Self && p.wanted[id] != p.Self
+// defers reports whether a replica keeps its epoch to itself, as the claim of a leftover that was
+// restarted. That would disturb the holder, so it is news only once the holder has nothing better.
+func (p *Planner) defers(now time.Duration, id format.Shard, replicas Replicas) bool {
+	s, held := replicas.Shard(id), p.Table[id]
+	switch {
+	case s.Current() || p.holds(id) || p.wanted[id] == p.Self || s.Inherited() != 0 && s.Inherited() >= held.Epoch:
+		return false
+	case held.Epoch == 0 || !replica.MereClaim(held.Epoch, s.Mine()):
+		return false
+	case p.isSilent(held.Node):
+		return now-p.silent[held.Node] < p.Grace
+	}
+	w := replicas.Word(held.Node, id)
+	return !w.Told || w.Sound
+}
+
+// leftOver reports whether a sibling has all that this replica had. Only that sibling's own word shows it, since the table
+// may be old. Nor does it count while the replica has news: a restarted node announces a shard only once its new epoch is saved.
+func (p *Planner) leftOver(now time.Duration, id format.Shard, replicas Replicas) bool {
+	s, held := replicas.Shard(id), p.Table[id]
+	if promised(s) || !held.Current || held.Node == p.Self || p.wanted[id] == p.Self || p.hasNews(now, id, replicas) {
+		return false
+	}
+	later := s.Last() > held.Epoch && !replica.MereClaim(held.Epoch, s.Last()) // than the holder, which has yet to hear of it
+	return !later && replicas.Word(held.Node, id).Votes
 }
 
 // Moving reports whether a shard is on its way here from a sibling, or is about to be.
@@ -132,8 +177,8 @@ func (p *Planner) Settled() bool {
 type move struct{ source uint32 }
 
 // over reports whether a move is done, or no longer wanted, or can only go on as a catch-up.
-func (p *Planner) over(members map[uint32]Member, id format.Shard, s *host.Replica, m *move) bool {
-	if _, lives := members[m.source]; !lives || s.Current() || p.Table[id].Node != m.source {
+func (p *Planner) over(id format.Shard, s *host.Replica, m *move) bool {
+	if p.isSilent(m.source) || s.Current() || p.Table[id].Node != m.source {
 		return true
 	}
 	// A source that is catching up has nothing to leave, and each ticket would freeze it again.
@@ -143,9 +188,13 @@ func (p *Planner) over(members map[uint32]Member, id format.Shard, s *host.Repli
 // promised reports whether a source may have frozen for this replica, which alone can then go on without peers.
 func promised(s *host.Replica) bool { return s != nil && s.Ticket() != 0 }
 
-// speaksFor reports whether a replica's epoch is news, and not just the claim of a leftover that was restarted.
-func (p *Planner) speaksFor(id format.Shard, s *host.Replica) bool {
-	return s.Current() || p.holds(id) || p.wanted[id] == p.Self || s.Inherited() != 0 && s.Inherited() >= p.Table[id].Epoch
+// newest returns the highest epoch of the operator that the table or the replica knows of. s may be nil.
+func (p *Planner) newest(id format.Shard, s *host.Replica) format.Epoch {
+	newest := max(p.Table[id].Epoch, format.FirstEpoch)
+	if s != nil {
+		newest = max(newest, s.Epochs()[p.Operator])
+	}
+	return newest
 }
 
 func (p *Planner) holds(id format.Shard) bool {
@@ -153,30 +202,41 @@ func (p *Planner) holds(id format.Shard) bool {
 }
 
 // count finds the nodes that should hold shards: the members that stay, and the holders still in their grace.
-func (p *Planner) count(now time.Duration, members map[uint32]Member) {
+func (p *Planner) count(now time.Duration, members map[uint32]Member, replicas Replicas) {
 	if p.silent == nil {
-		p.silent, p.moving, p.outranked = map[uint32]time.Duration{}, map[format.Shard]*move{}, map[format.Shard]time.Duration{}
-		p.voted, p.turnsEnd = map[format.Shard]bool{}, map[format.Shard]time.Duration{}
+		p.silent, p.moving, p.vacancies = map[uint32]time.Duration{}, map[format.Shard]*move{}, map[format.Shard]*vacancy{}
+		p.voted, p.replacing, p.turnsEnd = map[format.Shard]bool{}, map[format.Shard]bool{}, map[format.Shard]time.Duration{}
 	}
-	nodes, silent := map[uint32]bool{}, map[uint32]time.Duration{}
+	nodes, silent, all := map[uint32]bool{}, map[uint32]time.Duration{}, map[uint32]bool{}
 	for node, m := range members {
+		all[node] = true
 		if !m.Retiring {
 			nodes[node] = true
 		}
 	}
 	for _, held := range p.Table {
-		if _, lives := members[held.Node]; lives || held.Epoch == 0 {
+		if all[held.Node] || held.Epoch == 0 {
 			continue
 		}
+		all[held.Node] = true
 		since, known := p.silent[held.Node]
 		if !known {
 			since = now
 		}
-		silent[held.Node] = since
+		if replicas.Word(held.Node, held.Shard).Heard { // only its gossip is cut
+			since = now
+		} else {
+			silent[held.Node] = since
+		}
 		if now-since < p.Grace {
 			nodes[held.Node] = true
 		}
 	}
+	for _, node := range p.Known {
+		all[node] = true
+	}
+	delete(all, p.Self)
+	p.siblings = slices.Sorted(maps.Keys(all))
 	sorted := slices.Sorted(maps.Keys(nodes))
 	p.silent = silent
 	if len(sorted) == 0 { // all retire, so none can
@@ -227,25 +287,28 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		hold.From = &m.source
 		return hold
 	}
+	claimed := s != nil && s.Mine() != 0
 	if p.holds(id) {
-		hold.Hold = !p.awaitsRival(now, members, id, replicas)
+		if !claimed && (p.voted[id] || p.newest(id, s) > held.Epoch) { // perhaps by a sibling, or by a twin
+			return p.claim(now, id, replicas)
+		}
+		hold.Replaces = claimed && p.replacing[id]
 		return hold
 	}
-	_, lives := members[held.Node]
+	_, member := members[held.Node]
+	vacant, mine := held.Epoch == 0 || p.isSilent(held.Node), p.wanted[id] == p.Self && now-p.since >= settle
 	switch {
-	case promised(s) && lives && held.Epoch != 0:
-		p.moving[id], hold.From = &move{source: held.Node}, &held.Node
+	case promised(s) && !vacant:
+	case vacant && mine && claimed: // and about to say so
 		return hold
-	case p.wanted[id] != p.Self || now-p.since < settle:
+	case vacant && mine:
+		return p.claim(now, id, replicas)
+	case vacant: // the grace runs, whichever node the shard then falls to
+		p.watch(now, id, replicas)
 		return catchup.Order{}
-	case held.Epoch == 0 && now-p.since >= unheld:
-		return hold
-	case held.Epoch != 0 && !lives && now-p.silent[held.Node] >= p.Grace:
-		hold.Replaces = true
-		return hold
-	case held.Current && lives && len(p.moving) < movesAtOnce && p.hasTurn(now, id, replicas):
-		p.moving[id], hold.From = &move{source: held.Node}, &held.Node
-		return hold
+	case !mine || !held.Current || !member || len(p.moving) >= movesAtOnce || !p.hasTurn(now, id, replicas):
+		return catchup.Order{}
 	}
-	return catchup.Order{}
+	p.moving[id], hold.From = &move{source: held.Node}, &held.Node
+	return hold
 }

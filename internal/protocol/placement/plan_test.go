@@ -24,6 +24,9 @@ type bench struct {
 	shards  [testShards]*host.Replica
 	orders  [testShards]catchup.Order
 	others  map[uint8][]uint32 // other operators' homes
+
+	words    map[uint32]host.Word // of the siblings, on every shard
+	prospect catchup.Prospect
 }
 
 func (b *bench) Shard(id format.Shard) *host.Replica    { return b.shards[id] }
@@ -32,8 +35,8 @@ func (b *bench) Erase(id format.Shard)                  { b.shards[id] = nil }
 
 func (b *bench) Home(operator uint8, id format.Shard) uint32 { return b.others[operator][id] }
 
-// Vacant is never true, since no sibling answers.
-func (b *bench) Vacant(format.Shard, []uint32) bool { return false }
+func (b *bench) Word(node uint32, _ format.Shard) host.Word { return b.words[node] }
+func (b *bench) Prospect(format.Shard) catchup.Prospect     { return b.prospect }
 
 func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
 	b.shards[id].LearnEpoch(0, epoch)
@@ -52,6 +55,7 @@ func (b *bench) becomeCurrent(id format.Shard, epoch format.Epoch) {
 // newBench returns node self of an operator that was founded with some nodes, all alive.
 func newBench(t *testing.T, self uint32, founders int) *bench {
 	b := &bench{T: t, Planner: Planner{Self: self, Grace: DefaultGrace, Table: First(testShards, founders)}, members: map[uint32]Member{self: {}}}
+	b.words, b.prospect = map[uint32]host.Word{}, catchup.Served
 	for _, held := range b.Table {
 		b.members[held.Node] = (Member{})
 		if held.Node == self {
@@ -64,6 +68,13 @@ func newBench(t *testing.T, self uint32, founders int) *bench {
 func (b *bench) after(d time.Duration) Holdings {
 	b.now += d
 	return b.Step(b.now, b.members, b)
+}
+
+// watch steps through a span of time.
+func (b *bench) watch(span time.Duration) {
+	for ; span > 0; span -= longestStep {
+		b.after(min(span, longestStep))
+	}
 }
 
 func (b *bench) ordered(matches func(catchup.Order) bool) (shards []format.Shard) {
@@ -144,6 +155,11 @@ func TestARetiringNodeKeepsEachShardUntilItsHeirIsCurrent(t *testing.T) {
 	claim.Current = true
 	b.Table.Merge(Holdings{claim})
 	b.after(time.Second)
+	if b.shards[own[0]] == nil {
+		t.Fatal("it erased a shard on the table's word alone")
+	}
+	b.words[1] = host.Word{Heard: true, Votes: true}
+	b.after(time.Second)
 	if b.shards[own[0]] != nil {
 		t.Fatal("it kept a shard that has moved")
 	}
@@ -195,7 +211,7 @@ func TestASilentNodeKeepsItsShardsForItsGrace(t *testing.T) {
 		b.after(0)
 		delete(b.members, 1)
 		b.after(0)
-		b.after(DefaultGrace - 1)
+		b.watch(DefaultGrace - 1)
 		b.expect("in its grace", held, share(0, 0, 1))
 	}
 	b.after(1)
@@ -214,24 +230,4 @@ func TestAMoveEndsWithItsSource(t *testing.T) {
 	delete(b.members, 0)
 	b.after(time.Second)
 	b.expect("in the source's grace", held, nil)
-}
-
-func TestAnOutrankedNodeWaitsToHearOfItsRival(t *testing.T) {
-	b, own := newBench(t, 0, 2), share(0, 0, 1)
-	b.Outrank(own[0], format.FirstEpoch+1)
-	b.after(0)
-	b.after(rivalHeard - 1)
-	b.expect("just outranked", held, own[1:])
-	b.after(1)
-	b.expect("with no word of a rival", held, own)
-}
-
-func TestShardsThatNobodyRemembersAreTakenLate(t *testing.T) {
-	b := newBench(t, 1, 1)
-	b.Table = NewTable(testShards)
-	b.after(0)
-	b.after(unheld - 1)
-	b.expect("while gossip may yet tell", held, nil)
-	b.after(1)
-	b.expect("afterwards", held, share(1, 0, 1))
 }

@@ -17,6 +17,16 @@ const Leaps = 2
 // catchUpLeap is more than a disk's restarts add to its count while no peers answer.
 const catchUpLeap = 256
 
+// maxContests bounds the duel of two sound disks, such as two made from one image.
+const maxContests = 4
+
+// MereClaim reports whether an epoch lies only some claims above an earlier one. No life can
+// have voted in it, since a catch-up leaps first, and an heir's epoch is next to its source's.
+func MereClaim(earlier, epoch format.Epoch) bool {
+	const heirs = 1 << 16 // in a row; a claim's random half is hardly ever this close
+	return epoch > earlier+heirs && count(epoch)-count(earlier) <= maxReboots
+}
+
 func count(e format.Epoch) uint64 { return uint64(e >> 32) }
 
 // draw returns an epoch whose count is step above the operator's newest.
@@ -70,10 +80,15 @@ func (r *Replica) leapTo(epoch format.Epoch, landed func()) {
 }
 
 // LearnEpoch raises an operator's epoch. A replica that is outranked stops.
+//
+// A mere claim takes nothing from a sound replica but its vote, as a reboot would, so that one claims again. Its
+// rival leaps only once enough peers have recorded the claim, and they then know of each other operator's rival that
+// came first. So however many operators replace a node at once, only a minority of sound replicas turn bad.
 func (r *Replica) LearnEpoch(operator uint8, epoch format.Epoch) {
 	if epoch <= r.epochs[operator] {
 		return
 	}
+	contests := operator == r.node.Operator && r.kind != wire.Bad && MereClaim(r.mine, epoch) && !r.Spending() && r.contests < maxContests
 	r.epochs = slices.Clone(r.epochs)
 	r.epochs[operator] = epoch
 	if operator == r.node.Operator {
@@ -82,6 +97,11 @@ func (r *Replica) LearnEpoch(operator uint8, epoch format.Epoch) {
 	}
 	r.save()
 	r.node.OnEpoch(r, operator)
+	if contests {
+		r.kind = wire.Unproven
+		r.contests++
+		r.Claim()
+	}
 }
 
 // LearnEpochs merges the epochs in a message from an operator, and reports

@@ -7,7 +7,7 @@
 //	       Found, Inherit
 //	             |
 //	             |       MarkStop: a clean stop, which leaves a mark.
-//	             v       Distrust: the write counter is gone.
+//	             v       Distrust: the write counter is gone. LearnEpoch: a mere claim.
 //	   +---> CURRENT ------------------------------------> UNPROVEN
 //	   |      |   ^                                         |    |
 //	   |      |   +---- CaughtUp, or Resume with a mark ----+    |
@@ -34,7 +34,7 @@
 //
 // A replica that hears of a higher epoch of its own operator is outranked: some
 // other disk has spoken for the operator since. It turns bad, and has no epoch
-// until it claims one.
+// until it claims one. Only if that disk cannot have voted yet is it unproven instead.
 //
 // These always hold, and are checked at each step:
 //
@@ -84,6 +84,7 @@ type Replica struct {
 	claimedSinceStart bool         // by this process, so a catch-up in that epoch owes nothing to the disk's past
 	drewTicket        bool         // in this process, so a move for that ticket owes nothing to it either
 	renewed           bool         // by such a catch-up or move
+	contests          int          // of rivals' claims, since it last caught up
 	unsaved           int          // epochs taken in rounds that are not durable yet
 	leap              format.Epoch // is stored in place of mine, and taken once that is durable
 }
@@ -143,7 +144,7 @@ func (r *Replica) Found() {
 
 // CaughtUp lets a replica vote, once it has merged all that it may have vouched for in earlier lives.
 func (r *Replica) CaughtUp() {
-	r.kind = wire.Current
+	r.kind, r.contests = wire.Current, 0
 	r.renewed = r.renewed || r.claimedSinceStart
 	r.save()
 }

@@ -3,7 +3,7 @@ package breaks
 import "slices"
 
 var breaks = slices.Concat(clients, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
-	disks, reboots, gathering, moves, overload, credit, room, custody, members, seats)
+	disks, reboots, gathering, moves, takeovers, overload, credit, room, custody, members, seats)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -199,5 +199,5 @@ var moves = []breakage{
 	broken("an outranked node goes on", "TestAReplacedNodeThatStillRunsIsFenced", "the old node stops",
 		edit{"protocol/replica/epochs.go", "r.kind, r.mine = wire.Bad, 0", "r.epochs[operator] = max(r.mine, format.FirstEpoch)\n_ = wire.Bad"}),
 	broken("a silent node is replaced at once", "TestASilentNodeKeepsItsShardWhileThereIsNobodyToCatchUpFrom", "not a *wire.Receipts",
-		edit{"protocol/catchup/recover.go", " && (!order.Replaces || u.peersVote(r))", ""}),
+		edit{"protocol/catchup/recover.go", " && (!order.Replaces || u.couldFinish(r))", ""}),
 }

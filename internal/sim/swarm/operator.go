@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/sim"
@@ -182,6 +183,9 @@ func (o *operator) tend() {
 			o.Counts["move ended"]++
 			p.source = nil
 			p.home.Place(p.shard, catchup.Order{Hold: true})
+		}
+		if p.source != nil && p.source.Replica(p.shard) != nil && p.source.Replica(p.shard).Marked() { // a planner has it resume first
+			p.source.Steer(func(core *protocol.Core) { core.Place(p.shard, catchup.Order{Hold: true, Once: true}) })
 		}
 		if p.source == nil && p.zombie == nil && !o.storm {
 			p.home.Place(p.shard, catchup.Order{Hold: true})

@@ -21,6 +21,11 @@ func (s stage) planWithoutNews(n *sim.Node, siblings ...*sim.Node) {
 	for _, sibling := range siblings {
 		members[sibling.ID.Index] = placement.Member{Retiring: true} // so that the shard is wanted where it is
 	}
+	s.plan(n, &planner, members)
+}
+
+// plan leaves a node's orders to a planner, whose members never change.
+func (s stage) plan(n *sim.Node, planner *placement.Planner, members map[uint32]placement.Member) {
 	n.Place(0, catchup.Order{})
 	var step func()
 	step = func() {
@@ -31,16 +36,25 @@ func (s stage) planWithoutNews(n *sim.Node, siblings ...*sim.Node) {
 }
 
 // The other four have lost power, so none of them votes until the fifth has answered.
-func TestANodeDoesNotWaitForARivalThatIsItsOwnLostDisk(t *testing.T) {
-	s, n, spare := pairs(t)
-	boot(n[0])
-	s.untilVoting(n[0]) // in an epoch that its operator's table never hears of
-	n[0].Wipe()
-	each(boot, n...)
-	s.planWithoutNews(n[0], spare[0])
+func (s stage) outrankByOwnLostDisk(siblings ...*sim.Node) {
+	boot(s.N[0])
+	s.untilVoting(s.N[0]) // in an epoch that its operator's table never hears of
+	s.N[0].Wipe()
+	each(boot, s.N...)
+	s.planWithoutNews(s.N[0], siblings...)
 	began := s.Now
-	s.untilVoting(n...)
+	s.untilVoting(s.N...)
 	s.want(s.Now-began < 2*time.Second, "all vote within two simulated seconds")
+}
+
+func TestANodeDoesNotWaitForARivalThatIsItsOwnLostDisk(t *testing.T) {
+	s, _, spare := pairs(t)
+	s.outrankByOwnLostDisk(spare[0])
+}
+
+func TestALoneNodeThatThePeersNeedWaitsForNoRival(t *testing.T) {
+	s, _ := five(t)
+	s.outrankByOwnLostDisk()
 }
 
 func TestAnOutrankedNodeSparesASiblingThatVotes(t *testing.T) {

@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// The topics of the notices that ask for a node's Stakes, that carry them, and that carry a Hearsay. A node that does not know them stays silent.
+const (
+	TopicAskStakes = 44
+	TopicStakes    = 45
+	TopicHearsay   = 46
+)
+
+// Stakes is what a node has in each shard. A replica with no epoch asks for it, since it may send no message of its own.
+type Stakes struct {
+	Asked    uint64   // the asker's clock, which is all that a question holds
+	Sound    ShardSet // its replica is not bad
+	Claimed  ShardSet // it has an epoch
+	Promised ShardSet // it has a ticket, for which a source may have frozen
+	Rivals   ShardSet // it has lately heard a sibling of the asker say that it votes
+}
+
+// Code implements codec.Value.
+func (m *Stakes) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Asked)
+	m.Sound.Code(c)
+	m.Claimed.Code(c)
+	m.Promised.Code(c)
+	m.Rivals.Code(c)
+}
+
+// A Hearsay tells the heir of a shard how long ago its source last heard from each operator there. Its next stop mark rests on that.
+type Hearsay struct {
+	Shard format.Shard
+	Ages  []uint64 // by operator, in nanoseconds; 0 means never
+}
+
+// Code implements codec.Value.
+func (m *Hearsay) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Shard)
+	codec.Each(c, &m.Ages, format.MaxOperators, codec.Uint)
+}

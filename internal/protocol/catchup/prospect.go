@@ -1,0 +1,57 @@
+package catchup
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A Prospect says whether an empty replica that claimed a shard now could go on to vote.
+type Prospect uint8
+
+// The prospects.
+const (
+	Hopeless Prospect = iota // so its claim could only spoil a better replica
+	Served                   // enough peers vote
+	Needed                   // too few vote, and they cannot go on until this operator has a holder
+	Taken                    // another node of this operator votes with a majority
+)
+
+// Prospect asks the other operators how they stand in a shard, and judges by what they have lately said.
+func (u *CatchUp) Prospect(id format.Shard) Prospect {
+	s := u.survey(id)
+	switch minority := len(u.h.Net.Operators) - u.h.Net.Majority(); {
+	case s.rivalled.Len()+1 >= max(u.h.Net.Majority(), 2):
+		return Taken
+	case s.voting.Len() > minority:
+		return Served
+	case s.absent == 0 && s.unsound.Len() < minority, u.agreesToMerge():
+		return Needed
+	}
+	return Hopeless
+}
+
+// A survey is how the other operators stand in a shard.
+type survey struct {
+	voting   wire.OperatorSet
+	unsound  wire.OperatorSet // their holder is bad, or is silent, so that a sibling would replace it with an empty replica
+	absent   wire.OperatorSet // no node of theirs answers
+	rivalled wire.OperatorSet // they vote, and so does a sibling of this node that they hear
+}
+
+func (u *CatchUp) survey(id format.Shard) (s survey) {
+	for operator := range wire.AllOperators(u.h.Net).Without(u.h.Self.Operator).All {
+		switch w := u.h.Word(u.h.Home(operator, id), id); {
+		case w.Votes:
+			s.voting = s.voting.With(operator)
+			if w.Rival {
+				s.rivalled = s.rivalled.With(operator)
+			}
+		case !w.Sound:
+			s.unsound = s.unsound.With(operator)
+			if !w.Heard && !u.h.OperatorAnswers(operator) {
+				s.absent = s.absent.With(operator)
+			}
+		}
+	}
+	return s
+}

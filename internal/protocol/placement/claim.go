@@ -1,0 +1,101 @@
+package placement
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/catchup"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+const (
+	// unmet is how long a node that knows of no sibling gives one to make itself known.
+	unmet = 10 * time.Second
+
+	// longestStep is the most that one Step adds to a vacancy. A node that was paused has not been listening.
+	longestStep = time.Second
+)
+
+// A vacancy is a shard in which no node that this one hears speaks for the operator.
+//
+// To claim it with a bad replica is to outrank whatever node does. So a node claims at once only if all its
+// siblings say that they have nothing there. Otherwise the shard must have been vacant for a whole grace, counting only
+// the time in which the claim could have led to a vote. An outage, in which nobody hears anybody, does not count.
+type vacancy struct {
+	epoch   format.Epoch  // the operator's newest; another begins another vacancy
+	since   time.Duration // when it began
+	seen    time.Duration // the last Step
+	counted time.Duration // towards the grace
+}
+
+// claim returns the order for a shard that this node should hold, and has no epoch in.
+func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) catchup.Order {
+	v, prospect := p.watch(now, id, replicas)
+	taken, free := p.askSiblings(id, now-v.since, replicas)
+	if len(p.siblings) == 0 {
+		free = p.alone(id, now-v.since, prospect)
+	}
+	grace := p.Grace
+	if free && !p.twinHolds(id, replicas.Shard(id)) { // only a node that nobody knows of yet could have it
+		grace = min(grace, unmet)
+	}
+	switch {
+	case taken || prospect == catchup.Taken:
+		v.counted = 0
+		return catchup.Order{}
+	case free && !p.voted[id]: // a whole disk was outranked by another machine, even if nobody has heard of that
+		return catchup.Order{Hold: true, Once: true}
+	case v.counted >= grace && prospect != catchup.Hopeless:
+		p.replacing[id] = true
+		return catchup.Order{Hold: true, Once: true, Replaces: true}
+	}
+	return catchup.Order{Stuck: prospect == catchup.Hopeless && now-v.since >= unmet}
+}
+
+// alone reports whether a node that knows of no sibling may take it that there is none, once it has waited so long.
+func (p *Planner) alone(id format.Shard, waited time.Duration, prospect catchup.Prospect) bool {
+	if p.Table[id].Epoch == 0 { // it may have lost its memory of them
+		return waited >= unmet && !p.Joins
+	}
+	// Some may have joined since this disk was copied. But if the peers need this node, none of those is serving.
+	return waited >= unmet || prospect == catchup.Needed
+}
+
+// Usurped reports whether, at the last Step, a twin held one of this node's shards.
+func (p *Planner) Usurped() bool { return p.usurped }
+
+// twinHolds reports whether the table gives a shard that this process has voted in to a later life of the same node.
+func (p *Planner) twinHolds(id format.Shard, s *host.Replica) bool {
+	return p.voted[id] && p.holds(id) && p.Table[id].Epoch > s.Last()
+}
+
+// watch brings a shard's vacancy up to date. One that a Step does not watch is over.
+func (p *Planner) watch(now time.Duration, id format.Shard, replicas Replicas) (*vacancy, catchup.Prospect) {
+	v, newest := p.vacancies[id], p.newest(id, replicas.Shard(id))
+	if v == nil || v.epoch != newest {
+		v = &vacancy{epoch: newest, since: now, seen: now}
+		p.vacancies[id] = v
+	}
+	prospect := replicas.Prospect(id)
+	if prospect == catchup.Taken {
+		v.counted = 0
+	} else if prospect != catchup.Hopeless {
+		v.counted += min(max(now-v.seen, 0), longestStep)
+	}
+	v.seen = now
+	return v, prospect
+}
+
+// askSiblings reports whether a sibling says that it has a shard, or all have said, within some time, that they do not.
+func (p *Planner) askSiblings(id format.Shard, within time.Duration, replicas Replicas) (taken, free bool) {
+	s := replicas.Shard(id)
+	frozen := s != nil && s.Heir() != 0
+	free = true
+	for _, node := range p.siblings {
+		w := replicas.Word(node, id)
+		taken = taken || w.Votes || w.Claimed || w.Promised && frozen
+		// A ticket is worth nothing if its source is this node, and has not frozen.
+		free = free && w.Told && w.Age < within && (!w.Promised || p.holds(id))
+	}
+	return taken, free
+}

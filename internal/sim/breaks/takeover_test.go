@@ -1,0 +1,27 @@
+package breaks
+
+const neverMoves = "never happened: n0.1 votes"
+
+var takeovers = []breakage{
+	broken("an outage counts towards the grace", "TestAnOutageGivesNoSiblingItsHoldersShard", "the sibling waits",
+		edit{"protocol/placement/claim.go", "} else if prospect != catchup.Hopeless {", "} else {"}),
+	broken("a holder is silent although its link answers", "TestAHolderThatServesIsNotReplaced", "the sibling waits",
+		edit{"protocol/placement/plan.go", "replicas.Word(held.Node, held.Shard).Heard", "false"},
+		edit{"protocol/placement/claim.go", "case taken || ", "case taken && false || "}),
+	broken("a holder is silent although the peers hear it", "TestAHolderThatServesIsNotReplaced", "the sibling waits",
+		edit{"protocol/catchup/prospect.go", "if w.Rival {", "if false {"}),
+	broken("only voters let a node replace another", "TestDeadHoldersAreReplacedAfterAPowerCutOfAll", "never happened",
+		edit{"protocol/catchup/recover.go", " || u.Prospect(r.ID) == Needed", ""}),
+	broken("a lone node always waits for a rival", "TestALoneNodeThatThePeersNeedWaitsForNoRival", "within two simulated seconds",
+		edit{"protocol/placement/claim.go", " || prospect == catchup.Needed", ""}),
+	broken("any answer passes for a sound replica", "TestFrozenSourcesDoNotGiveUpOnHeirsThatAreLate", neverMoves,
+		edit{"protocol/catchup/prospect.go", "case !w.Sound:", "case !w.Heard:"}),
+	broken("a mere claim spoils a sound replica", "TestThreeTakeoversAtOnceLeaveAMajoritySound", "every operator votes",
+		edit{"protocol/replica/epochs.go", "if contests {", "if contests && false {"}),
+	broken("a stop does not wait for a move", "TestACleanRebootAtAnyStepOfAMoveNeedsNoOtherOperator", neverMoves,
+		edit{"protocol/catchup/stop.go", "moving && waited < longestMove", "moving && false"}),
+	broken("an heir knows only the peers that it has met", "TestAnHeirNamesTheRefereesThatItsSourceLastHeard", neverMoves,
+		edit{"protocol/peers.go", "c.h.TellHeir(from, s.ID)", ""}),
+	broken("a marked source freezes", "TestACleanRebootAtAnyStepOfAMoveNeedsNoOtherOperator", neverMoves,
+		edit{"protocol/peers.go", " && !s.Marked()", ""}),
+}

@@ -1,0 +1,179 @@
+package traps
+
+import (
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/catchup"
+	"noterelay.example/noterelay/internal/protocol/placement"
+	"noterelay.example/noterelay/internal/sim"
+)
+
+const grace = 20 * time.Second
+
+// covet runs the real planner on a spare node that hears no gossip from the shard's holder, node 0.
+func (s stage) covet(spare *sim.Node) {
+	planner := placement.Planner{Self: spare.ID.Index, Operator: spare.ID.Operator, Grace: grace, Table: placement.First(1, 1)}
+	s.plan(spare, &planner, map[uint32]placement.Member{spare.ID.Index: {}})
+}
+
+// part cuts the link between two nodes, both ways.
+func (s stage) part(a, b *sim.Node) {
+	s.Cut(a, b)
+	s.Cut(b, a)
+}
+
+func unclaimed(spare *sim.Node) bool { return spare.Durable.Shard(0).Last() == 0 }
+
+func TestAnOutageGivesNoSiblingItsHoldersShard(t *testing.T) {
+	s, n, spare := pairs(t)
+	for _, node := range s.All() {
+		s.Isolate(node)
+	}
+	each(s.covet, spare...)
+	s.Run(2 * grace)
+	s.Heal()
+	s.Isolate(n[0]) // its packets come through last
+	s.Run(grace / 2)
+	s.want(unclaimed(spare[0]), "the sibling waits")
+}
+
+func TestAHolderThatServesIsNotReplaced(t *testing.T) {
+	for name, cut := range map[string]func(s stage, holder, spare *sim.Node){
+		"only its sibling hears it": func(s stage, holder, spare *sim.Node) {
+			s.Isolate(holder)
+			s.Mend(holder, spare)
+			s.Mend(spare, holder)
+		},
+		"only its peers hear it": stage.part,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, n, spare := pairs(t)
+			cut(s, n[0], spare[0])
+			s.covet(spare[0])
+			s.Run(2 * grace)
+			s.want(unclaimed(spare[0]), "the sibling waits")
+		})
+	}
+}
+
+func TestDeadHoldersAreReplacedAfterAPowerCutOfAll(t *testing.T) {
+	for dead := 1; dead <= 2; dead++ {
+		s, n, spare := pairs(t)
+		owner := s.Writer()
+		note := s.Save(n[2], owner.Address)
+		s.Converge()
+		each(powerCut, s.All()...)
+		each(start, n[dead:]...)
+		each(start, spare...)
+		for _, heir := range spare[:dead] {
+			s.covet(heir)
+			for _, other := range spare[:dead] {
+				s.meet(heir, other)
+			}
+		}
+		s.Run(grace + ages)
+		for _, node := range s.All() { // as the operators' layouts would have it
+			misplace(node, spare[:dead])
+		}
+		s.untilVoting(n[dead:]...)
+		s.untilVoting(spare[:dead]...)
+		s.waiting(spare[0], owner, note)
+	}
+}
+
+// meet has a node hear of another operator's node, as it does when that holds other shards.
+func (s stage) meet(n, other *sim.Node) {
+	n.Steer(func(core *protocol.Core) { core.Alive(other.ID) })
+}
+
+func TestFrozenSourcesDoNotGiveUpOnHeirsThatAreLate(t *testing.T) {
+	s, n, spare := pairs(t)
+	lastPage := s.Hold(func(p sim.Packet) bool {
+		page, ok := p.Body.(*wire.Feed)
+		return ok && page.Ticket != 0
+	})
+	for operator := range 3 {
+		move(n[operator], spare[operator])
+	}
+	s.Until("three sources are frozen", func() bool { return !votes(n[0]) && !votes(n[1]) && !votes(n[2]) })
+	each(crash, spare[:3]...)
+	lastPage.Stop()
+	for _, source := range n[:3] {
+		planner := placement.Planner{Operator: source.ID.Operator, Grace: grace, Table: placement.First(1, 1), Known: []uint32{0, 1}}
+		s.plan(source, &planner, map[uint32]placement.Member{0: {}})
+	}
+	s.Run(2 * grace)
+	each(start, spare[:3]...)
+	s.untilVoting(spare[:3]...)
+}
+
+// Each spare sees three voters, and claims before it can hear of the others' claims.
+func TestThreeTakeoversAtOnceLeaveAMajoritySound(t *testing.T) {
+	s, n, spare := pairs(t)
+	owner := s.Writer()
+	note := s.Save(n[0], owner.Address)
+	claims := s.Hold(sim.Is[*wire.AskRecord])
+	each(replace, spare[:3]...)
+	s.Until("all three have claimed", func() bool { return !unclaimed(spare[0]) && !unclaimed(spare[1]) && !unclaimed(spare[2]) })
+	for operator, holder := range n[:3] {
+		holder.Outrank(0, spare[operator].Replica(0).Mine())
+		holder.Place(0, catchup.Order{Hold: true, Once: true})
+	}
+	claims.Release()
+	s.Run(ages)
+	for operator := range n {
+		s.want(votes(n[operator]) || votes(spare[operator]), "every operator votes")
+	}
+	s.waiting(n[4], owner, note)
+}
+
+func TestACleanRebootAtAnyStepOfAMoveNeedsNoOtherOperator(t *testing.T) {
+	for name, who := range map[string][]int{"both": {0, 1}, "the source": {0}, "the target": {1}} {
+		t.Run(name, func(t *testing.T) {
+			for step := range 20 {
+				s, n, spare := pairs(t)
+				note := s.saveOnThree(n[0], s.Writer())
+				s.Weather.Link.Least = 200 * time.Millisecond // so that a move outlasts a roll call
+				table := placement.First(1, 1)
+				for _, node := range []*sim.Node{n[0], spare[0]} {
+					planner := placement.Planner{Self: node.ID.Index, Grace: placement.DefaultGrace, Table: table}
+					s.plan(node, &planner, map[uint32]placement.Member{0: {Retiring: true}, 1: {}})
+				}
+				s.Until("the move begins", func() bool { return spare[0].Replica(0) != nil })
+				s.Run(time.Duration(step) * 100 * time.Millisecond)
+				for _, index := range who {
+					node := s.Node(0, index)
+					node.Stop(func() {
+						node.PowerCut()
+						s.After(time.Second, node.Start)
+					})
+				}
+				s.Run(2 * ages)
+				s.untilVoting(spare[0])
+				s.want(spare[0].Durable.Holds(note.ID), "the heir has the note")
+			}
+		})
+	}
+}
+
+func TestAnHeirNamesTheRefereesThatItsSourceLastHeard(t *testing.T) {
+	s, n, spare := pairs(t)
+	note := s.saveOnThree(n[0], s.Writer())
+	stop := func(node *sim.Node) {
+		node.Stop(node.PowerCut)
+		s.Until("the node has stopped", func() bool { return !node.Up() })
+	}
+	s.Run(ages)
+	stop(n[2])
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	spare[0].Place(0, catchup.Order{Hold: true})
+	each(stop, n[1], spare[0])
+	each(start, spare[0], n[1], n[2])
+	misplace(n[2], spare[:1])
+	s.untilVoting(spare[0], n[1], n[2])
+	s.want(spare[0].Durable.Holds(note.ID), "the heir has the note")
+}

@@ -1,0 +1,12 @@
+# A hung node that woke after it was replaced spoiled its replacement
+
+**Found by** a model that tested what surrounds the program. The same `node.toml` ran on a new machine, and then the old one went on. Both turned bad, and half the shards refused writes.
+
+**Cause.** The table named both as the holder, so each claimed the shards back. The old one's greeting also took the peers' mail, for good.
+
+**Fix.** A node that has voted claims back only through [the gate](long-outage-wedges-the-network.md). If gossip shows a twin, and the table a later life under its own number, it exits and names the twin.
+When a connection ends, the mail goes back to a machine that is still connected under that name.
+
+**Test.** `TestAWokenTwinLeavesItsReplacementAlone`.
+
+**Cost.** Until the old node has noticed, which takes up to 10 s, its peers may send it the replacement's mail.
