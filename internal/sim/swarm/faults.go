@@ -6,16 +6,18 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/lane"
-	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/sim"
 )
 
-// faults is all that can go wrong, besides the weather. Each strikes a node, and arranges its own end.
-var faults = []struct {
+// A fault strikes a node, and arranges its own end.
+type fault struct {
 	name       string
 	needsNodes bool // several to an operator
 	strike     func(*operator, *sim.Node)
-}{
+}
+
+// faults is all that can go wrong in any seed, besides the weather.
+var faults = []fault{
 	{"crash", false, (*operator).crash},
 	{"crash in a round", false, (*operator).crashInRound},
 	{"crash ahead of the disk", false, (*operator).crashAhead},
@@ -44,7 +46,7 @@ var faults = []struct {
 func (r *run) strike() {
 	r.Ahead = pick(r.Rand, 0, ms/10, ms, 3*ms)
 	var chosen []func(*operator, *sim.Node)
-	for _, f := range faults {
+	for _, f := range slices.Concat(faults, plannerFaults) {
 		if slices.Contains(r.plan.Faults, f.name) && (r.Nodes > 1 || !f.needsNodes) {
 			chosen = append(chosen, f.strike)
 		}
@@ -58,11 +60,7 @@ func (r *run) strike() {
 
 // undo ends a fault after a while. What outlasts the storm is left to repair.
 func (r *run) undo(end func()) {
-	r.After(r.Within(pick(r.Rand, r.plan.Outage, r.plan.Outage/10)), func() {
-		if r.storm {
-			end()
-		}
-	})
+	r.later(r.Within(pick(r.Rand, r.plan.Outage, r.plan.Outage/10)), end)
 }
 
 // restart brings a node back, sometimes only to crash it again while it recovers.
@@ -120,7 +118,9 @@ func (o *operator) wipe(n *sim.Node) {
 	if o.mayDamage() {
 		n.Wipe()
 		if o.members != nil {
-			o.members[n.ID.Index].table = placement.NewTable(o.Shards)
+			m := o.members[n.ID.Index]
+			o.forget(m)
+			m.known = nil
 		}
 		o.maybeReboot(n)
 	}

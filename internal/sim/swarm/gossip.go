@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
+	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/sim"
 )
 
 const (
-	planEvery   = 400 * ms        // at most
-	heatEvery   = 8 * time.Second // likewise
-	suspectFor  = time.Second
-	shortGrace  = 2 * time.Second
-	steadyGrace = time.Hour
+	planEvery  = 400 * ms        // at most
+	heatEvery  = 8 * time.Second // likewise
+	suspectFor = time.Second
+	shortGrace = 2 * time.Second
 )
 
 // A member is a node that places shards itself, with the real planner over a model of gossip.
@@ -25,12 +26,25 @@ type member struct {
 	*sim.Node
 	table    placement.Table // a file beside the data, so it outlasts the process
 	pins     placement.Pins  // likewise
+	known    []uint32        // likewise
 	retiring bool
 
 	life    *protocol.Core
 	began   time.Duration
 	planner placement.Planner
 	heard   map[*member]time.Duration
+	covets  bool // at its last step it weighed a claim
+}
+
+// A watchedCore tells a member when its planner weighs a claim.
+type watchedCore struct {
+	*protocol.Core
+	m *member
+}
+
+func (c watchedCore) Prospect(id format.Shard) catchup.Prospect {
+	c.m.covets = true
+	return c.Core.Prospect(id)
 }
 
 // startMembers leaves placement to the nodes. They start from a layout that is not the planner's, and so rebalance at once.
@@ -54,14 +68,14 @@ func (o *operator) startMembers() {
 func (o *operator) step(m *member, core *protocol.Core) {
 	if m.life != core {
 		m.life, m.began, m.heard = core, o.Now, map[*member]time.Duration{}
-		m.planner = placement.Planner{Self: m.ID.Index, Operator: o.id, Grace: steadyGrace, Table: m.table}
-		if o.fragile() {
-			m.planner.Grace = shortGrace
-		}
+		m.planner = placement.Planner{Self: m.ID.Index, Operator: o.id, Table: m.table}
 	}
 	live := map[uint32]placement.Member{}
 	for _, sibling := range o.members {
-		if sibling == m || m.Hears(sibling.Node) {
+		if sibling == m || m.Hears(sibling.Node) && (o.Now >= o.gossipAt || !o.storm) {
+			if !slices.Contains(m.known, sibling.ID.Index) {
+				m.known = append(m.known, sibling.ID.Index)
+			}
 			m.heard[sibling] = o.Now
 			m.table.Merge(placement.Holdings(sibling.table))
 			m.pins.Merge(sibling.pins)
@@ -70,17 +84,26 @@ func (o *operator) step(m *member, core *protocol.Core) {
 			live[sibling.ID.Index] = placement.Member{Retiring: sibling.retiring}
 		}
 	}
-	m.planner.Pins = m.pins
-	m.planner.Step(o.Now-m.began, live, core)
+	m.planner.Pins, m.planner.Known, m.planner.Grace, m.covets = m.pins, m.known, o.grace, false
+	core.SetSiblings(m.known)
+	m.planner.Step(o.Now-m.began, live, watchedCore{core, m})
 	core.SetHomes(o.id, m.table.Homes())
 	if other := pick(o.Rand, pick(o.Rand, o.operators...).members...); other.ID.Operator != o.id && m.Hears(other.Node) {
 		core.SetHomes(other.ID.Operator, other.table.Homes())
 	}
 }
 
-// fragile reports whether the operator is of the fixed minority that may lose data
-// when nodes place shards themselves, since nothing then says when one is given up.
+// fragile reports whether the operator is of the fixed minority that may lose disks
+// when nodes place shards themselves, since nothing then says when one has recovered.
 func (o *operator) fragile() bool { return int(o.id) < o.Operators-o.Net.Majority() }
+
+// replacing reports whether a node has claimed a shard with an empty replica, and has yet to catch up. That counts as a lost disk.
+func (o *operator) replacing() bool {
+	claims := func(s *host.Replica) bool { return s != nil && s.Kind() == wire.Bad && s.Mine() != 0 }
+	return slices.ContainsFunc(o.shards, func(p *spot) bool {
+		return slices.ContainsFunc(o.nodes, func(n *sim.Node) bool { return claims(n.Replica(p.shard)) || claims(n.Durable.Shard(p.shard)) })
+	})
+}
 
 // toggle retires a node, or brings it back, if that leaves the operator one.
 func (o *operator) toggle(index uint32) {

@@ -19,7 +19,8 @@ type operator struct {
 	nodes  []*sim.Node
 	shards []*spot
 
-	members []*member // if the nodes place shards themselves
+	members  []*member     // if the nodes place shards themselves
+	gossipAt time.Duration // until when they cannot gossip
 
 	damaged   bool          // it has lost data, or given up a replica, and has not settled since
 	haunted   time.Duration // unless 0, that was during a move, whose request to freeze counts until then
@@ -69,7 +70,9 @@ func (r *run) startOperators() {
 func (o *operator) settled() bool {
 	return !slices.ContainsFunc(o.shards, func(p *spot) bool {
 		if o.members != nil {
-			return o.fragile() || o.Oracle.Voter(o.id, p.shard) == nil
+			voter := o.Oracle.Voter(o.id, p.shard)
+			return o.damaged || voter == nil || voter.Shard(p.shard).Mine() < o.Oracle.Claimed(o.id, p.shard) ||
+				slices.ContainsFunc(o.members, func(m *member) bool { return m.covets })
 		}
 		if o.haunted != 0 && (o.Now < o.haunted || p.home.Stuck()) || p.source != nil || p.zombie != nil || !o.voting(p) {
 			return true
@@ -92,7 +95,9 @@ func (o *operator) aboutToWait() bool {
 // mayDamage reports whether the operator may lose data now, and takes it that it will.
 func (o *operator) mayDamage() bool {
 	if o.members != nil {
-		return o.fragile()
+		may := o.fragile() && !slices.ContainsFunc(o.operators, func(other *operator) bool { return !other.fragile() && other.replacing() })
+		o.damaged = o.damaged || may
+		return may
 	}
 	others := 0
 	for _, other := range o.operators {

@@ -91,6 +91,11 @@ func newPlan(seed uint64) plan {
 	if r.IntN(8) == 0 {
 		p.Machine = drawMachine(r)
 	}
+	for _, f := range plannerFaults {
+		if p.Planners && r.IntN(5) < 2 {
+			p.Faults, p.Storm = append(p.Faults, f.name), max(p.Storm, pick[time.Duration](r, 8, 16, 24)*time.Second)
+		}
+	}
 	return p
 }
 

@@ -2,7 +2,9 @@ package swarm
 
 import (
 	"slices"
+	"time"
 
+	"noterelay.example/noterelay/internal/protocol/placement"
 	"noterelay.example/noterelay/internal/sim"
 )
 
@@ -69,6 +71,20 @@ func (o *operator) replayImages(*sim.Node) {
 	}
 }
 
+// startMoves has some operators retire or add a node, and returns once a shard is about to change hands, if one does.
+func (r *run) startMoves() {
+	for _, o := range r.someOperators() {
+		o.toggle(pick(r.Rand, o.nodes...).ID.Index)
+	}
+	drewTicket := func(n *sim.Node) bool {
+		return slices.ContainsFunc(r.operators[0].shards, func(p *spot) bool { return n.Durable.Shard(p.shard).Ticket() != 0 })
+	}
+	if r.RunUntil(4*time.Second, func() bool { return slices.ContainsFunc(r.reachable, drewTicket) }) {
+		r.Counts["reboot during a move"]++
+	}
+	r.Run(r.Within(pick(r.Rand, 0, 30*ms)))
+}
+
 // rebootInPeace reboots some nodes of a bare majority, which must come back with no help from the other operators.
 func (r *run) rebootInPeace() {
 	r.Run(r.plan.Weather.Link.Rare) // a peer behind a link that the storm still holds up looks down, and is not named
@@ -77,6 +93,11 @@ func (r *run) rebootInPeace() {
 	nodes := slices.DeleteFunc(slices.Clone(r.reachable), func(*sim.Node) bool { return r.Chance(0.3) })
 	r.Rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	inTurn := r.Chance(0.5)
+	if r.plan.Planners {
+		r.grace = placement.DefaultGrace // which a reboot does not outlast
+		defer func() { r.grace = shortGrace }()
+		r.startMoves()
+	}
 	for _, n := range nodes {
 		n.Stop(n.PowerCut)
 		if inTurn {

@@ -38,6 +38,7 @@ type run struct {
 	storm     bool // faults and hostile writers are on
 	busy      bool // clients start new work
 	reachable []*sim.Node
+	grace     time.Duration // of every planner
 
 	account   format.Account
 	amended   *format.Account // its latest version, if it has another
@@ -56,7 +57,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	p := newPlan(seed)
 	cfg := p.Config
 	cfg.Trace = trace
-	r := &run{World: sim.New(cfg), plan: p, storm: true, busy: true}
+	r := &run{World: sim.New(cfg), plan: p, storm: true, busy: true, grace: shortGrace}
 	r.Logf("plan %+v", p)
 	r.Guard(func() {
 		r.Weather, r.reachable = p.Weather, r.All()
@@ -102,7 +103,7 @@ func (r *run) withMajority() {
 		}
 	}
 	r.work("no progress")
-	if !r.plan.Planners && r.Chance(0.3) { // a move that a reboot interrupts ends in a catch-up
+	if r.Chance(0.3) || r.plan.Planners {
 		r.rebootInPeace()
 	}
 }

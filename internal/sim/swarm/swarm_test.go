@@ -19,6 +19,7 @@ var paths = []string{
 	"crash before fsync", "crash after fsync", "crash after the write counter", "crash after a start",
 	"replica bad to current", "replica unproven to current", "replica bad to unproven",
 	"move ended", "node replaced", "replica erased", "wrong view", "node retired or added", "shards pinned by load", "bare majority",
+	"long outage", "gossip cut", "siblings apart", "late boots", "placement lost", "reboot during a move",
 	"handover", "mail from a key with no seat", "mail between nodes that lack a handover",
 	"ailment: slow", "Overloaded",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
