@@ -9,8 +9,13 @@ const cursorKey = "c"
 func (w *Writer) Bookmark() (uint64, error) { return w.book.number(bookmarkKey) }
 
 // SetBookmark durably notes how far the application has handled events. If operators
-// keep the notes up to there, a transition soon tells them to stop.
+// keep the notes up to there, a transition soon tells them to stop. So it never moves back: a lower number changes nothing.
 func (w *Writer) SetBookmark(number uint64) error {
+	w.bookmarking.Lock()
+	defer w.bookmarking.Unlock()
+	if standing, err := w.Bookmark(); err != nil || number < standing {
+		return err
+	}
 	if err := w.setPlace(bookmarkKey, number); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (w *Writer) roomForNotes() bool {
 	for _, t := range w.core.Pipeline() {
 		weight += pendingOf(t).weight
 	}
-	return weight < 4*intakeWeight && !w.core.Closing()
+	return weight < 4*intakeWeight && !w.core.Closing() && w.roomToKeep()
 }
 
 // A drafting is a transition that has its notes, and takes payments.

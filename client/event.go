@@ -68,7 +68,8 @@ func (e *Event) code(c *codec.Coder) {
 		e.firstRelease = true
 	}
 	// Each further field is there if it is set, or a later one is.
-	refuses := len(e.refused) > 0
+	shares := e.load != nil && e.load.shared > 0
+	refuses := shares || len(e.refused) > 0
 	loaded := refuses || e.load != nil
 	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0 || loaded) {
 		e.custody.Code(c)
@@ -81,6 +82,9 @@ func (e *Event) code(c *codec.Coder) {
 	}
 	if c.More() || refuses {
 		codec.Each(c, &e.refused, anyLength, func(c *codec.Coder, id *string) { c.Text(id, MaxID) })
+	}
+	if e.load != nil && (c.More() || shares) {
+		e.load.codeShared(c)
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // Junk is a consumed note that the desk's software need not act on: it could not be opened, or its
@@ -18,9 +19,12 @@ func (n *Incoming) isJunk() bool {
 }
 
 // A keptLoad is what operators keep of one transition's notes.
-type keptLoad struct{ notes, weight uint64 }
+type keptLoad struct {
+	notes, weight uint64
+	shared        uint64 // bytes of junk in the same runs
+}
 
-// Code implements codec.Value.
+// Code implements codec.Value. An event codes shared by itself.
 func (l *keptLoad) Code(c *codec.Coder) {
 	codec.Uint(c, &l.notes)
 	codec.Uint(c, &l.weight)
@@ -44,19 +48,20 @@ func (e *Event) weighWhole(sizes []int) keptLoad {
 }
 
 // weighKept is given the bytes that each consumed note takes at an operator.
-// Operators keep a whole run or none of it, so junk weighs too if it shares one with another note.
+// Operators keep a whole run or none of it, so they hold junk too if it shares one with another note.
 func (e *Event) weighKept(sources []format.Source, sizes []int, junk *format.Junk) (load keptLoad) {
 	i := 0
 	for _, source := range sources {
-		var notes, bytes uint64
+		var notes, bytes, shared uint64
 		for end := i + int(source.Count); i < end; i++ {
-			bytes += uint64(sizes[i])
-			if !junk.Has(i) {
-				notes++
+			if junk.Has(i) {
+				shared += uint64(sizes[i])
+			} else {
+				notes, bytes = notes+1, bytes+uint64(sizes[i])
 			}
 		}
 		if notes > 0 {
-			load.notes += notes
+			load.notes, load.shared = load.notes+notes, load.shared+shared
 			load.weight += bytes + notes*noteWeight
 		}
 	}
@@ -80,11 +85,7 @@ func (w *Writer) leaveOutJunk(p *pending) (junk format.Junk) {
 		return junk
 	}
 	load := p.weighKept(p.signed.Sources, p.sizes, &junk)
-	kept := w.Unhandled()
-	for _, t := range w.core.Pipeline() {
-		kept.Bytes += pendingOf(t).keptLoad().weight
-	}
-	if kept.Bytes+load.weight > kept.Limit/junkShare {
+	if kept := w.Unhandled(); kept.Bytes+w.pendingLoad().weight+load.weight > kept.Limit/junkShare {
 		for i := range p.Received {
 			if p.Received[i].isJunk() {
 				junk.Mark(i)
@@ -95,6 +96,23 @@ func (w *Writer) leaveOutJunk(p *pending) (junk format.Junk) {
 		junk.Rest = format.SpentHash(w.client.net, junk.Without(0, p.consumed()))
 		load = p.weighKept(p.signed.Sources, p.sizes, &junk)
 	}
+	if load.shared > 0 {
+		p.edits[ledger.SharedJunkKey] = codec.Encode(fields(load.codeShared))
+	}
 	p.load = &load
 	return junk
+}
+
+func (l *keptLoad) codeShared(c *codec.Coder) { codec.Uint(c, &l.shared) }
+
+// recoverShared reads how much junk a change says that operators hold with its notes.
+func (l *keptLoad) recoverShared(change ledger.Change) error {
+	value := editsOf(change)[ledger.SharedJunkKey]
+	if value == nil {
+		return nil
+	}
+	if codec.Decode(value, fields(l.codeShared)) != nil || l.shared > format.MaxKeptBytes {
+		return ledger.ErrUnreadable
+	}
+	return nil
 }

@@ -51,7 +51,7 @@ func TestJunkEvictsNoOrder(t *testing.T) {
 	d.expectBalance(d.key, 30)
 }
 
-func TestJunkThatIsKeptWithAnOrderCountsInFull(t *testing.T) {
+func TestJunkThatIsKeptWithAnOrderTakesNoneOfItsRoom(t *testing.T) {
 	d := newKeepingDesk(t)
 	d.options.MaxUnhandled = 256 << 10
 	home := d.options
@@ -64,8 +64,14 @@ func TestJunkThatIsKeptWithAnOrderCountsInFull(t *testing.T) {
 	try.OK(t, first.Receive(t.Context()))
 	before := first.Unhandled()
 	try.OK(t, first.Close())
-	if after := d.claim(home).Unhandled(); before.Notes != 1 || before.Bytes < 100_000 || after != before {
-		t.Errorf("got %+v, and after a restart %+v", before, after)
+	if before.Notes != 1 || before.Bytes > 10_000 || before.Junk < 100_000 {
+		t.Errorf("got %+v", before)
+	}
+	if restarted := d.claim(home).Unhandled(); restarted != before {
+		t.Errorf("got %+v, and after a restart %+v", before, restarted)
+	}
+	if standby := d.claim(d.options).Unhandled(); standby.Notes != 1 || standby.Junk != before.Junk {
+		t.Errorf("got %+v, and at a standby %+v", before, standby)
 	}
 }
 

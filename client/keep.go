@@ -25,7 +25,9 @@ type Unhandled struct {
 	Notes  uint64
 	Bytes  uint64 // as they count toward Limit
 	Limit  uint64
-	Unkept uint64 // notes that operators were told to delete unhandled, since the writer was opened
+	Junk   uint64 // bytes that operators hold besides, since they arrived together with those notes
+	Unkept uint64 // notes that operators were told to delete unhandled, since the writer was opened; only with NoBookmark
+	Full   bool   // the writer consumes no more until the bookmark moves
 }
 
 // Unhandled returns what operators keep for this writer's chain.
@@ -33,16 +35,17 @@ func (w *Writer) Unhandled() Unhandled {
 	k := &w.keeper
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return Unhandled{k.notes, k.weight, k.limit, k.unkept}
+	return Unhandled{k.notes, k.weight, k.limit, k.shared, k.unkept, k.full(keptLoad{})}
 }
 
 // A keeper decides which consumed notes operators must keep: those past the bookmark,
-// or the newest of them if they weigh too much. It counts only committed transitions.
+// or with no bookmark the newest. It counts only committed transitions.
 // Later ones are kept in any case, so a transition that is dropped needs nothing undone.
 type keeper struct {
 	mu    sync.Mutex
 	on    bool
 	limit uint64
+	drops bool // there is no bookmark, so the oldest notes make room
 
 	head     uint64
 	bookmark uint64
@@ -51,6 +54,7 @@ type keeper struct {
 	kept   []keptEvent // the transitions past after that have notes kept
 	notes  uint64      // in kept
 	weight uint64      // of kept
+	shared uint64      // likewise
 	unkept uint64
 	news   bool // notes were handled, and no transition says so yet
 }
@@ -66,12 +70,24 @@ func (k *keeper) isOn() bool {
 	return k.on
 }
 
+// maxHeld bounds all that operators hold for a chain, junk included. It leaves them room for the transition that passes it.
+const maxHeld = format.MaxKeptBytes / 2
+
+// exceeds reports whether too much is kept, with a further load.
+func (k *keeper) exceeds(more keptLoad) bool {
+	weight := k.weight + more.weight
+	return weight > k.limit || weight+k.shared+more.shared > maxHeld
+}
+
+// full reports whether notes must wait in the mailbox, given the load of the transitions that are not committed yet.
+func (k *keeper) full(more keptLoad) bool { return k.on && !k.drops && k.exceeds(more) }
+
 // letGo moves after on, and returns how many notes that frees.
 func (k *keeper) letGo(number uint64) (notes uint64) {
 	k.after, k.head = max(k.after, number), max(k.head, number)
 	for ; len(k.kept) > 0 && k.kept[0].number <= number; k.kept = k.kept[1:] {
 		notes += k.kept[0].notes
-		k.weight -= k.kept[0].weight
+		k.weight, k.shared = k.weight-k.kept[0].weight, k.shared-k.kept[0].shared
 	}
 	k.notes -= notes
 	return notes
@@ -88,8 +104,9 @@ func (k *keeper) committed(e *Event) {
 	k.head = max(k.head, e.Number)
 	if load := e.keptLoad(); load.notes > 0 && e.Number > k.after {
 		k.kept, k.notes, k.weight = append(k.kept, keptEvent{e.Number, load}), k.notes+load.notes, k.weight+load.weight
+		k.shared += load.shared
 	}
-	for k.weight > k.limit {
+	for k.drops && k.exceeds(keptLoad{}) {
 		k.unkept += k.letGo(k.kept[0].number)
 	}
 	// A takeover reads all transitions past after. So those with nothing kept are let go too, but never take a note with them.
@@ -146,8 +163,8 @@ const keptKey = "u"
 var errKeepNeedsAccount = invalid(errors.New("WriterOptions.KeepUnhandled needs a chain that is bound to an account"))
 
 func (o *WriterOptions) checkKeep() error {
-	if o.MaxUnhandled > format.MaxKeptBytes/2 {
-		return fmt.Errorf("WriterOptions.MaxUnhandled is at most %d", format.MaxKeptBytes/2)
+	if o.MaxUnhandled > maxHeld {
+		return fmt.Errorf("WriterOptions.MaxUnhandled is at most %d", maxHeld)
 	}
 	return nil
 }
@@ -155,7 +172,7 @@ func (o *WriterOptions) checkKeep() error {
 // openKeeper works out from the stored events what is kept.
 func (w *Writer) openKeeper() error {
 	k, head := &w.keeper, w.State().Number
-	k.limit = cmp.Or(w.options.MaxUnhandled, DefaultMaxUnhandled)
+	k.limit, k.drops = cmp.Or(w.options.MaxUnhandled, DefaultMaxUnhandled), w.options.NoBookmark
 	after := head
 	keeping, err := get(w.book.store, keptKey, func(c *codec.Coder) { codec.Uint(c, &after) })
 	if err != nil {

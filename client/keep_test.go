@@ -134,6 +134,7 @@ func TestRestartsAndOtherWritersLetGoOfNothing(t *testing.T) {
 
 func TestSoftwareThatNeverSaysHandledKeepsWorking(t *testing.T) {
 	d := newKeepingDesk(t)
+	d.options.NoBookmark = true
 	d.options.MaxUnhandled = 9 << 10 // three transitions of one note
 	first := d.claim(d.options)
 	for i := range 8 {
@@ -144,6 +145,29 @@ func TestSoftwareThatNeverSaysHandledKeepsWorking(t *testing.T) {
 	}
 	d.expectStory(d.claim(d.options), "gap", "4", "5", "6", "7") // the last transition was made before it counted
 	d.expectBalance(d.key, 80)
+}
+
+func TestNotesWaitInTheMailboxWhileUnhandledOnesFillTheRoom(t *testing.T) {
+	d := newKeepingDesk(t)
+	d.options.MaxUnhandled = 9 << 10 // three transitions of one note
+	first := d.claim(d.options)
+	d.order(first, "0", "1", "2", "3")
+	d.send(client.Payment{To: d.key.Address(), Memo: []byte("4")})
+	expectFull := func(writer *client.Writer) {
+		t.Helper()
+		if err := writer.Receive(t.Context()); !errors.Is(err, client.ErrUnhandled) || !writer.Unhandled().Full {
+			t.Fatalf("got %v, with %+v", err, writer.Unhandled())
+		}
+	}
+	expectFull(first)
+	try.Value(first.Pay(t.Context(), "a", usd(client.GenerateKey(), 1)))
+
+	standby := d.claim(d.options)
+	d.expectStory(standby, "0", "1", "2", "3", "paid elsewhere")
+	expectFull(standby)
+	handled := standby.State().Number
+	try.OK(t, errors.Join(standby.SetBookmark(handled), standby.SetBookmark(1), standby.Receive(t.Context())))
+	d.expectStory(standby, "4")
 }
 
 func TestLongUnhandledNotesComeInPages(t *testing.T) {

@@ -41,6 +41,7 @@ var (
 	ErrAudit       = errors.New("the audit failed")
 	ErrEmptyRoot   = errors.New("the root is empty, so nothing was checked")
 	ErrTrimmed     = errors.New("the event log was trimmed past that transition")
+	ErrUnhandled   = errors.New("unhandled notes fill the room that operators keep for them, so further notes wait in the mailbox")
 	ErrUnreachable = link.ErrUnreachable
 	ErrBusy        = link.ErrBusy // the operators, or this writer, are up and have no room just now
 	ErrLocked      = statestore.ErrLocked

@@ -112,6 +112,9 @@ func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener 
 	}
 	e.load = new(e.weighWhole(sizes))
 	opened, err := ledger.OpenChange(w.client.net, w.key, &e.Header, change)
+	if err == nil {
+		err = e.load.recoverShared(opened)
+	}
 	if err != nil {
 		return err
 	}

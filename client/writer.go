@@ -29,10 +29,11 @@ import (
 //	policy.go    whom to credit; duties.go records that
 //	returns.go   how fast returns leave, and sending those that were held
 //	pay.go       taking payments, and the outcomes of earlier ones
+//	refuse.go    refusing their idempotency keys, for every state folder
 //	reserve.go   keeping their idempotency keys apart from those of direct notes
 //	build.go     the next transition; draft*.go book its money, and sign.go seals it
 //	pipeline.go  transitions that have committed or were dropped
-//	keep.go      which consumed notes operators keep, less junk.go's; recover.go reads them at a takeover
+//	keep.go      which consumed notes operators keep, less junk.go's; recover.go reads them at a takeover; room.go waits when they are too many
 //	custody.go   the recovery key that the chain names
 //	colleagues.go  keeping up with the account's amendments
 //	handover.go  leaving the account; bounces.go and departures.go are the payers' side of that
@@ -69,8 +70,12 @@ type WriterOptions struct {
 	// It is off by default, since it costs operators a second write of each note and needs a bookmark.
 	// Turn it on unless a note is safe once OnCommit has seen it. See journal/unhandled-notes.md.
 	KeepUnhandled bool
-	// MaxUnhandled bounds what is kept, in bytes. Past it the oldest notes are let go. 0 means DefaultMaxUnhandled.
+	// MaxUnhandled bounds what is kept, in bytes. Past it further notes wait in the mailbox until the
+	// bookmark moves, and Receive returns ErrUnhandled. 0 means DefaultMaxUnhandled.
 	MaxUnhandled uint64
+	// NoBookmark declares that the application never calls SetBookmark. Past MaxUnhandled the writer then
+	// goes on consuming, and lets go of the oldest notes, which only its state folder has after that.
+	NoBookmark bool
 	// MaxNotes caps the notes that one transition consumes, and those that it pays.
 	MaxNotes int
 	// Progress is told how far a rebuild from the key has come, in transitions.
@@ -95,6 +100,8 @@ type Writer struct {
 	intake  intake
 	turns   *mailboxTurns
 	keeper  keeper
+
+	bookmarking sync.Mutex
 
 	life     context.Context // ends when the writer stops writing
 	halt     context.CancelCauseFunc
@@ -125,6 +132,7 @@ type Writer struct {
 	lastMade   time.Time
 	lastWrite  chan error // gets its result; nil before the first
 	watchers   []*watcher
+	outOfRoom  context.CancelCauseFunc // ends the last Receive
 }
 
 // A host is a Writer as its state machine sees it.
@@ -306,6 +314,7 @@ func (w *Writer) await(ctx context.Context, holds func() bool) error {
 
 // watch ends the watchers that it can, and returns how soon to look again.
 func (w *Writer) watch() time.Duration {
+	w.endReceiveIfFull()
 	now, wait := w.core.Now, never
 	w.watchers = slices.DeleteFunc(w.watchers, func(watcher *watcher) bool {
 		switch left := w.client.pool.Timeout - min(now.Sub(watcher.began), now.Sub(w.core.Progress())); {

@@ -115,6 +115,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The software of desk {{ $labels.desk }} is far behind with its bookmark."}
 
+      - alert: NoterelayDeskAwaitsBookmark
+        expr: noterelay_desk_awaits_bookmark == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Desk {{ $labels.desk }} consumes nothing until its software moves the bookmark."}
+
       - alert: NoterelayDeskUnkeptNotes
         expr: increase(noterelay_desk_unkept_notes_total[10m]) > 0
         labels: {severity: page}

@@ -42,6 +42,7 @@ idempotency key that the earlier one paid is not paid again.
 	listen := cmd.Flags().String("listen", "127.0.0.1:0", "the API's loopback `host:port`; port 0 picks a free one")
 	secret := cmd.Flags().String("secret", "", "the `file` of the API's bearer secret, made if it is missing (default one in --state)")
 	history := cmd.Flags().Uint32("max-history-mib", 0, "delete the oldest handled events, and so their statement, to keep about this many `MiB` (default: keep all)")
+	noBookmark := cmd.Flags().Bool("no-bookmark", false, "the software never moves the bookmark: go on consuming past 128 MiB of unhandled notes, though a standby then lacks the oldest")
 	cmd.Flags().Bool(yieldFlag, false, "exit with 5 if the desk was last started elsewhere, or once it is fenced; for a service that restarts")
 	addCreditFlag(cmd)
 	return asKeyHolder(cmd, "the desk", func(s *session) (err error) {
@@ -62,7 +63,7 @@ idempotency key that the earlier one paid is not paid again.
 		if err != nil {
 			return err
 		}
-		cfg.Writer.ChoosePolicy = stated.choose
+		cfg.Writer.ChoosePolicy, cfg.Writer.NoBookmark = stated.choose, *noBookmark
 		cfg.SecretFile, err = filepath.Abs(cmp.Or(*secret, filepath.Join(cfg.Writer.State, "secrets", s.key.Address().String())))
 		if err != nil {
 			return err

@@ -32,20 +32,38 @@ func (s *session) receiveAtDesk(desk *deskd.Remote, stated *statedPolicy, follow
 		return nil // an interrupt is how following ends
 	}
 	waiting, number, err := s.backlog()
-	if err != nil || len(waiting) == 0 && number <= after {
+	if err != nil {
 		return err
+	}
+	if info.AwaitsBookmark && !s.handles() && len(waiting) > 0 {
+		defer s.mentionUnhandled()
+		clear(waiting)
+	}
+	if len(waiting) == 0 && number <= after {
+		return nil
 	}
 	ctx, cancel := context.WithCancelCause(s.cmd.Context())
 	defer cancel(nil)
 	stall := time.AfterFunc(s.flags.timeout, func() { cancel(errDeskStalled) })
 	defer stall.Stop()
-	return s.printDeskEvents(ctx, desk, after, func(event *deskd.Event) bool {
+	err = s.printDeskEvents(ctx, desk, after, func(event *deskd.Event) bool {
 		stall.Reset(s.flags.timeout)
 		for _, note := range event.Received {
 			delete(waiting, note.NoteID)
 		}
 		return len(waiting) == 0 && event.Number >= number
 	})
+	if errors.Is(err, errDeskStalled) {
+		if info, _ := desk.Info(s.cmd.Context()); info.AwaitsBookmark {
+			s.mentionUnhandled()
+			return nil // all that the desk has consumed is printed
+		}
+	}
+	return err
+}
+
+func (s *session) mentionUnhandled() {
+	progress(s.cmd, "The desk has stopped consuming: %v. %s", client.ErrUnhandled, unhandledAdvice)
 }
 
 // backlog returns the notes that wait, and a number by which all others were consumed.

@@ -69,6 +69,7 @@ func explain(err error) error {
 		{client.ErrDamaged, statusFailed, damagedAdvice},
 		{client.ErrLocked, statusFailed, "Another command is using this key's state. Stop it, or wait longer with --timeout."},
 		{client.ErrFenced, statusFailed, "Run one writer for each key. To take the partition back, run this again."},
+		{client.ErrUnhandled, statusFailed, unhandledAdvice},
 		{client.ErrOverdraft, statusRefused, "'noterelay balance' shows what is there, and 'noterelay receive' credits waiting notes."},
 		{client.ErrAudit, statusFailed, "Keep the --state folder, which holds the last good root, and tell the operators."},
 		{client.ErrInDoubt, statusInDoubt, lateAdvice},
@@ -88,5 +89,7 @@ func explain(err error) error {
 
 const damagedAdvice = `Move that folder aside, put a backup in its place if you have one, and repeat the command with the same --id.
 Balances and ids are kept by the operators, so nothing is paid twice. Only the folder had its statement and its list of notes in doubt.`
+
+const unhandledAdvice = "Have the desk's software move its bookmark. If 'receive' is all the software that you have, give it --handled."
 
 const seeStatus = "'noterelay status' shows which operators answer."

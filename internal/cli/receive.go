@@ -147,13 +147,23 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 		defer func() { _ = writer.Close() }() // commits and the cursor are synced as they happen
 		defer func() { warnOfLookalikes(cmd, writer.State().Balances) }()
 		if !*follow {
-			return s.printConsumed(writer, writer.Receive)
+			return s.receiveAll(writer)
 		}
 		if err := s.printConsumed(writer, writer.Follow); cmd.Context().Err() == nil {
 			return err
 		}
 		return nil // an interrupt is how following ends
 	})
+}
+
+// receiveAll consumes and prints what waits. With --handled, printing makes room for more.
+func (s *session) receiveAll(writer *client.Writer) error {
+	for {
+		err := s.printConsumed(writer, writer.Receive)
+		if !errors.Is(err, client.ErrUnhandled) || writer.Unhandled().Full {
+			return err
+		}
+	}
 }
 
 const handledFlag = "handled"

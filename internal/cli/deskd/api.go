@@ -56,8 +56,8 @@ func (a *api) routes() map[string]handler {
 		"GET /v1/payments":  a.lookUp,
 		"GET /v1/balances":  a.balances,
 		"GET /v1/events":    a.events,
-		"PUT /v1/bookmark":  a.setPlace((*client.Writer).SetBookmark),
-		"PUT /v1/cursor":    a.setPlace((*client.Writer).SetCursor),
+		"PUT /v1/bookmark":  a.setPlace((*client.Writer).SetBookmark, (*client.Writer).Bookmark),
+		"PUT /v1/cursor":    a.setPlace((*client.Writer).SetCursor, (*client.Writer).Cursor),
 		"POST /v1/stop":     a.shutDown,
 	}
 }
@@ -145,6 +145,7 @@ func (a *api) desk(w http.ResponseWriter, _ *http.Request) (err error) {
 		info.Credits, info.CreditsAnyone = policy.Senders, policy.Anyone
 	}
 	info.Number, info.Trimmed = a.writer.State().Number, a.writer.Trimmed()
+	info.AwaitsBookmark = a.writer.Unhandled().Full
 	return reply(w, info)
 }
 
@@ -153,8 +154,8 @@ func (a *api) balances(w http.ResponseWriter, _ *http.Request) error {
 	return reply(w, stateOf(state.Number, state.Balances))
 }
 
-// setPlace returns the handler that stores a place in the events.
-func (a *api) setPlace(set func(*client.Writer, uint64) error) handler {
+// setPlace returns the handler that stores a place in the events, and answers with the one that then stands.
+func (a *api) setPlace(set func(*client.Writer, uint64) error, get func(*client.Writer) (uint64, error)) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var mark bookmark
 		if err := readBody(w, r, &mark); err != nil {
@@ -166,7 +167,11 @@ func (a *api) setPlace(set func(*client.Writer, uint64) error) handler {
 		if err := set(a.writer, *mark.Number); err != nil {
 			return err
 		}
-		return reply(w, mark)
+		standing, err := get(a.writer)
+		if err != nil {
+			return err
+		}
+		return reply(w, bookmark{&standing})
 	}
 }
 

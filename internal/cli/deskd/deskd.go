@@ -58,13 +58,14 @@ type desk struct {
 
 	unkept               uint64 // as of the last commit
 	nearLimit, overLimit rate.Sometimes
+	atLimit              rate.Sometimes
 }
 
 // Run takes over the key's partition, and serves until ctx ends, the API is
 // told to stop, or a newer writer takes over, which is client.ErrFenced.
 func Run(ctx context.Context, cfg Config) error {
 	d := &desk{Config: cfg, hints: rate.Sometimes{Interval: 10 * time.Second}}
-	d.nearLimit.Interval, d.overLimit.Interval = warnEvery, warnEvery
+	d.nearLimit.Interval, d.overLimit.Interval, d.atLimit.Interval = warnEvery, warnEvery, warnEvery
 	d.monitor = newMonitor(&d.api)
 	d.stopped, d.stop = context.WithCancel(ctx)
 	defer d.stop()
@@ -208,6 +209,7 @@ func (d *desk) watchForRival(ctx context.Context) error {
 		if err == nil && head.Number > max(d.signed.Load(), d.writer.State().Number) {
 			return client.ErrFenced
 		}
+		d.mentionFull() // here, since a desk that is full may commit nothing
 	}
 	return nil
 }
@@ -220,7 +222,16 @@ func (d *desk) committed(e *client.Event) {
 
 const sayHandled = "have the software PUT /v1/bookmark once it has handled an event"
 
-// mentionUnhandled warns, now and then, that a failover would lose notes or soon will.
+// mentionFull says, now and then, that the desk has stopped consuming.
+func (d *desk) mentionFull() {
+	if u := d.writer.Unhandled(); u.Full {
+		d.atLimit.Do(func() {
+			d.Log.Error(client.ErrUnhandled.Error()+"; "+sayHandled+", or start the desk with --no-bookmark if it never will", "kept", u.Notes)
+		})
+	}
+}
+
+// mentionUnhandled warns, now and then, that the room for unhandled notes runs out, or that a failover would lose some.
 func (d *desk) mentionUnhandled() {
 	switch u := d.writer.Unhandled(); {
 	case u.Unkept > d.unkept:

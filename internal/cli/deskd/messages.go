@@ -112,6 +112,8 @@ type Info struct {
 	Cursor   uint64         `json:"cursor"`
 	Trimmed  uint64         `json:"trimmed"`
 
+	AwaitsBookmark bool `json:"awaits_bookmark,omitempty"` // it consumes nothing until that moves
+
 	Credits       []client.Address `json:"credits,omitempty"` // the listed senders
 	CreditsAnyone bool             `json:"credits_anyone,omitempty"`
 }

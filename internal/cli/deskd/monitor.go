@@ -33,17 +33,21 @@ func newMonitor(a *api) *monitor {
 	gauge := func(name, help string, read func() uint64) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
-	gauge("healthy", "Whether /healthz passes.", func() uint64 {
-		if m.healthy() {
-			return 1
-		}
-		return 0
-	})
+	flag := func(name, help string, holds func() bool) {
+		gauge(name, help, func() uint64 {
+			if holds() {
+				return 1
+			}
+			return 0
+		})
+	}
+	flag("healthy", "Whether /healthz passes.", m.healthy)
+	flag("awaits_bookmark", "Whether unhandled notes fill their room, so that further notes wait in the mailbox.", func() bool { return a.writer.Unhandled().Full })
 	gauge("transition", "The number of the last committed transition.", func() uint64 { return a.writer.State().Number })
 	gauge("unhandled_notes", "Consumed notes past the bookmark that operators keep for a standby.", func() uint64 { return a.writer.Unhandled().Notes })
 	gauge("unhandled_bytes", "What is past the bookmark, as it counts toward the limit.", func() uint64 { return a.writer.Unhandled().Bytes })
 	gauge("unhandled_limit_bytes", "The most that operators are asked to keep.", func() uint64 { return a.writer.Unhandled().Limit })
-	add.NewCounterFunc(prometheus.CounterOpts{Name: "unkept_notes_total", Help: "Unhandled notes that passed the limit, and that a standby would lack."},
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "unkept_notes_total", Help: "With --no-bookmark: notes that passed the limit, and that a standby would lack."},
 		func() float64 { return float64(a.writer.Unhandled().Unkept) })
 
 	m.payments = add.NewCounterVec(prometheus.CounterOpts{Name: "payments_total", Help: "Requests to pay, repeated ones too."}, []string{"outcome"})

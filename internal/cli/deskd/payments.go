@@ -89,7 +89,9 @@ func (a *api) lookUp(w http.ResponseWriter, r *http.Request) error {
 		return invalid(errors.New("give one id, escaped as in a URL, such as ?id=trade-1"))
 	}
 	settlement, err := a.writer.Lookup(query.Get("id"))
-	if err != nil {
+	if errors.Is(err, client.ErrClosed) {
+		return fmt.Errorf("%w: the desk is stopping, so ask the next one", client.ErrInDoubt)
+	} else if err != nil {
 		return err
 	}
 	body := answerOf(settlement)

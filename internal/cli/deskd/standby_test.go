@@ -1,6 +1,7 @@
 package deskd
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"strings"
@@ -78,6 +79,7 @@ func TestSoftwareThatNeverSetsTheBookmarkIsWarned(t *testing.T) {
 	w := newWorld(t)
 	var log logText
 	cfg := w.config(t.TempDir())
+	cfg.Writer.NoBookmark = true
 	cfg.Writer.MaxUnhandled, cfg.Log = 12<<10, slog.New(slog.NewTextHandler(&log, nil)) // four transitions of one note
 	d := w.run(cfg)
 	for amount := uint64(1); amount <= 7; amount++ {
@@ -92,5 +94,26 @@ func TestSoftwareThatNeverSetsTheBookmarkIsWarned(t *testing.T) {
 		if strings.Count(log.text.String(), warning) != 1 {
 			t.Errorf("the log does not say %q once:\n%s", warning, &log.text)
 		}
+	}
+}
+
+func TestADeskSaysThatItAwaitsTheBookmark(t *testing.T) {
+	w := newWorld(t)
+	cfg := w.config(t.TempDir())
+	cfg.Writer.MaxUnhandled = 1
+	d := w.run(cfg)
+	w.send(w.bank, w.key, 1)
+	d.awaitNote(1)
+	w.send(w.bank, w.key, 2)
+	d.awaitMetric("noterelay_desk_awaits_bookmark 1")
+	info := d.ask(200, "GET /v1/desk", "")
+	if info["awaits_bookmark"] != true {
+		t.Errorf("the desk says %v", info)
+	}
+	d.expectBalance(1001)
+	d.ask(200, "PUT /v1/bookmark", fmt.Sprintf(`{"number":%v}`, info["number"]))
+	d.awaitNote(2)
+	if got := d.ask(200, "PUT /v1/bookmark", `{"number":1}`); got["number"] != info["number"] {
+		t.Errorf("the bookmark moved back: %v", got)
 	}
 }

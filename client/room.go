@@ -1,0 +1,40 @@
+package client
+
+import "context"
+
+// An unhandled note is never let go to make room. Once operators keep as much as they may,
+// the writer consumes nothing more, and notes wait in the mailbox until the bookmark moves.
+
+// pendingLoad returns what operators will keep for the transitions that are not committed yet.
+func (w *Writer) pendingLoad() (load keptLoad) {
+	w.anyPending(func(p *pending) bool {
+		if p.load != nil {
+			load.weight, load.shared = load.weight+p.load.weight, load.shared+p.load.shared
+		}
+		return false
+	})
+	return load
+}
+
+// roomToKeep reports whether operators can keep the notes of one more transition.
+func (w *Writer) roomToKeep() bool {
+	load := w.pendingLoad()
+	w.keeper.mu.Lock()
+	defer w.keeper.mu.Unlock()
+	return !w.keeper.full(load)
+}
+
+// whileRoom returns a context that ends with ErrUnhandled once notes wait for room. Only the call that has the mailbox may use it.
+func (w *Writer) whileRoom(ctx context.Context) (_ context.Context, release func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	w.post(func() { w.outOfRoom = cancel })
+	return ctx, func() { cancel(nil) }
+}
+
+// endReceiveIfFull ends the context of whileRoom, once all that fits is committed.
+func (w *Writer) endReceiveIfFull() {
+	if w.outOfRoom != nil && w.intake.waitingCount() > 0 && w.Unhandled().Full && !w.anyPending((*pending).receives) {
+		w.outOfRoom(ErrUnhandled)
+		w.outOfRoom = nil
+	}
+}
