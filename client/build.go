@@ -100,6 +100,7 @@ func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 	if t != nil {
 		p = pendingOf(t)
 		p.payments = t.Payments
+		w.client.wrote.Store(true) // even if it is not sent now, the next writer with this folder sends it
 	}
 	tip, account, edits := w.tip(), w.account.Load(), w.takeUnstored(refusals)
 	earlier, ended := w.lastWrite, make(chan error, 1)

@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
@@ -60,9 +61,15 @@ type Client struct {
 	pool *link.Pool
 	via  bool
 
+	wrote atomic.Bool
+
 	mu    sync.Mutex
 	roots map[Hash][]Leaf // of the highest root returned, by account
 }
+
+// MayHaveWritten reports whether the client has signed a transition, or begun to replace a key.
+// After that, an outage that ends a call such as Receive, HandOver or Recover leaves its effect in doubt.
+func (c *Client) MayHaveWritten() bool { return c.wrote.Load() }
 
 // New returns a client. It dials nothing until it is used.
 func New(network *Network, token Token, options Options) (*Client, error) {

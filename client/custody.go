@@ -63,6 +63,7 @@ func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error)
 	key := recovery.Replacement(c.net, public.Custody.Generation+1)
 	custody := key.Custody()
 	claim := format.Claim{Counter: custody.FirstCounter()}
+	c.wrote.Store(true) // the claim alone shuts the earlier keys out
 	if _, _, err := link.Do[*wire.Claimed](ctx, c.pool, link.Call{Body: &wire.Claim{Claim: claim}, Key: &key}, nil); err != nil {
 		return Key{}, err
 	}

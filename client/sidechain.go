@@ -41,6 +41,7 @@ func (c *Client) appendSide(ctx context.Context, side Key, last *Header, value c
 
 // submitOnce proposes a transition without a Writer, and returns the headers from the one that was committed at its number.
 func (c *Client) submitOnce(ctx context.Context, key Key, claim format.Claim, t *format.Transition) (*Stretch, error) {
+	c.wrote.Store(true)
 	call := link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}
 	committed, _, err := link.Do(ctx, c.pool, call, func(s *Stretch) error {
 		if len(s.Headers) == 0 || s.Headers[0].Number != t.Number {

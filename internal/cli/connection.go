@@ -110,6 +110,9 @@ type session struct {
 	cmd   *cobra.Command
 	flags *clientFlags
 	key   client.Key // if the command takes one
+
+	writer    *client.Writer  // the last that it opened
+	displaced client.Presence // the desk that --take-over lets it fence
 }
 
 // asClient gives cmd the client flags, and makes it run with a session.
@@ -121,7 +124,13 @@ func asClient(cmd *cobra.Command, run func(*session) error) *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		return explain(run(&session{Client: c, cmd: cmd, flags: flags}))
+		s := &session{Client: c, cmd: cmd, flags: flags}
+		defer s.withdrawDisplaced()
+		err = run(s)
+		if c.MayHaveWritten() {
+			err = doubtOutage(err)
+		}
+		return explain(err)
 	}
 	return cmd
 }

@@ -46,6 +46,15 @@ func flagError(flag string, err error) error {
 	return badInput(fmt.Errorf("--%s: %w", flag, err))
 }
 
+// doubtOutage is for a command that has begun to write. An outage then says nothing of what took effect, so it must not pass for a refusal.
+func doubtOutage(err error) error {
+	_, decided := errors.AsType[*exitError](err)
+	if decided || errors.Is(err, client.ErrRefused) || !saysRefused(err) {
+		return err
+	}
+	return exitWith(statusInDoubt, fmt.Errorf("%w: %w\nIt may have taken effect, or may yet. To settle it, repeat the command with the same --state", client.ErrInDoubt, err))
+}
+
 // explain adds an exit status and the next step to an error of the client library.
 func explain(err error) error {
 	problem, declined := errors.AsType[*client.Problem](err)

@@ -95,10 +95,26 @@ as a second note. It exits with 4 if some are still in doubt.`,
 				return err
 			})
 		}
-		err = group.Wait()
+		if err = group.Wait(); errors.Is(err, client.ErrRefused) {
+			err = exitWith(statusOfRetries(list), err)
+		}
 		for _, sent := range list {
 			err = errors.Join(err, emitSent(cmd, sent))
 		}
 		return err
 	})
+}
+
+// statusOfRetries returns the exit status when a note was refused. That is the command's outcome only if all were.
+func statusOfRetries(list []client.Sent) int {
+	status := statusRefused
+	for _, sent := range list {
+		switch sent.Outcome {
+		case client.InDoubt:
+			return statusInDoubt
+		case client.Saved:
+			status = statusFailed
+		}
+	}
+	return status
 }

@@ -32,14 +32,11 @@ func addTakeOverFlag(cmd *cobra.Command) {
 
 // spareRunningDesk returns errDeskRunsElsewhere if a desk may be running, unless --take-over is given.
 func (s *session) spareRunningDesk() error {
-	if takeOver, _ := s.cmd.Flags().GetBool(takeOverFlag); takeOver {
-		return s.UpdatePresence(s.cmd.Context(), s.key, func(p *client.Presence) bool {
-			announced := p.Host != ""
-			*p = client.Presence{}
-			return announced
-		})
-	}
 	desk, err := s.Presence(s.cmd.Context(), s.key)
+	if takeOver, _ := s.cmd.Flags().GetBool(takeOverFlag); takeOver {
+		s.displaced = desk
+		return err
+	}
 	if err != nil || desk.Host == "" || s.diedHere(desk) {
 		return err
 	}
@@ -74,29 +71,50 @@ func (s *session) runDesk(cfg deskd.Config) error {
 			return err
 		}
 	}
-	ready, announced := cfg.Ready, false
-	cfg.Ready = func(endpoint deskd.Endpoint, info deskd.Info) {
+	announced := false
+	cfg.Announce = func(confirm func(context.Context) error) {
 		announced = true
-		if err := s.announce(here); err != nil {
+		if err := s.announceWriter(here, confirm); err != nil && !errors.Is(err, client.ErrFenced) {
 			cfg.Log.Warn("commands on other machines will not know of this desk, and would fence it", "error", err)
 		}
 		s.warnIfUnprotected(cfg.Log)
-		ready(endpoint, info)
 	}
 	err := deskd.Run(s.cmd.Context(), cfg)
-	if announced && !errors.Is(err, client.ErrFenced) { // a desk that fenced it may have announced itself first
-		ctx, cancel := context.WithTimeout(context.Background(), withdrawPatience)
-		defer cancel()
-		_ = s.UpdatePresence(ctx, s.key, func(p *client.Presence) bool { // if it fails, the desk counts as killed
-			ours := *p == here
-			*p = client.Presence{}
-			return ours
-		})
+	if announced && !errors.Is(err, client.ErrFenced) { // a desk that fenced it may not have announced itself yet
+		s.withdraw(here, withdrawPatience)
 	}
 	if yields && errors.Is(err, client.ErrFenced) {
 		return exitWith(statusYielded, err)
 	}
 	return err
+}
+
+// announceWriter announces a desk unless it is fenced. A desk that claims the chain after that check announces itself later too.
+func (s *session) announceWriter(here client.Presence, confirm func(context.Context) error) error {
+	var unconfirmed error
+	err := s.UpdatePresence(s.cmd.Context(), s.key, func(p *client.Presence) bool {
+		*p, unconfirmed = here, confirm(s.cmd.Context())
+		return unconfirmed == nil
+	})
+	return errors.Join(err, unconfirmed)
+}
+
+// withdraw takes back an announcement, if it still stands. If that fails, its desk counts as killed.
+func (s *session) withdraw(desk client.Presence, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_ = s.UpdatePresence(ctx, s.key, func(p *client.Presence) bool {
+		stands := *p == desk
+		*p = client.Presence{}
+		return stands
+	})
+}
+
+// withdrawDisplaced ends a command with --take-over. A desk that it has not fenced stays announced.
+func (s *session) withdrawDisplaced() {
+	if s.displaced.Host != "" && s.writer != nil && s.writer.HasClaimed() {
+		s.withdraw(s.displaced, s.flags.timeout)
+	}
 }
 
 func presenceHere(state string) client.Presence {

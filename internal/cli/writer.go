@@ -44,7 +44,8 @@ func (s *session) openWriter(accountFile string, adjust ...func(*client.WriterOp
 			return nil, err
 		}
 	}
-	return s.OpenWriter(s.cmd.Context(), s.key, options)
+	s.writer, err = s.OpenWriter(s.cmd.Context(), s.key, options)
+	return s.writer, err
 }
 
 // openToConsume is openWriter for a command that consumes notes, and has the flag --take-over.

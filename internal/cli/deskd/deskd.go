@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +41,8 @@ type Config struct {
 	Board      Board                // the first folder must be writable
 	Log        *slog.Logger
 	Ready      func(Endpoint, Info) // called once the desk is the writer, and serves
+	// Announce, if set, is called just before Ready. With confirm it can learn whether the desk is still the writer.
+	Announce func(confirm func(context.Context) error)
 	// MaxHistory bounds the stored events that are handled, in bytes, so that the state folder stops growing with them.
 	// It is off by default, since they are the only copy of the statement. Set it if the software keeps
 	// its own record of what it handles. See journal/desk-service.md.
@@ -52,7 +53,7 @@ type desk struct {
 	Config
 	api
 	pins   []pin
-	signed atomic.Uint64 // the highest number that this process signed
+	signed signedSet
 	hints  rate.Sometimes
 	assets int // how many the last commit left
 
@@ -92,7 +93,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 		return invalid(fmt.Errorf("%w: choose another port", err))
 	}
 	defer func() { _ = listener.Close() }()
-	d.Writer.OnSign = func(e *client.Event) { d.signed.Store(max(d.signed.Load(), e.Number)) }
+	d.Writer.OnSign = d.signed.add
 	d.Writer.OnCommit = d.committed
 	d.Writer.KeepUnhandled = true
 	d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer)
@@ -194,6 +195,9 @@ func (d *desk) announce(url string) error {
 	}
 	info := d.info
 	info.Number = d.writer.State().Number
+	if d.Announce != nil {
+		d.Announce(d.writer.Confirm)
+	}
 	d.Ready(endpoint, info)
 	return nil
 }
@@ -206,7 +210,7 @@ func (d *desk) watchForRival(ctx context.Context) error {
 		if err == nil || errors.Is(err, client.ErrBusy) {       // a busy network is not a lost one
 			d.monitor.heard()
 		}
-		if err == nil && head.Number > max(d.signed.Load(), d.writer.State().Number) {
+		if err == nil && !d.signed.mayHold(head.Number, head.Hash(d.Client.Network())) && head.Number > d.writer.State().Number {
 			return client.ErrFenced
 		}
 		d.mentionFull() // here, since a desk that is full may commit nothing
@@ -215,6 +219,7 @@ func (d *desk) watchForRival(ctx context.Context) error {
 }
 
 func (d *desk) committed(e *client.Event) {
+	d.signed.committed(e.Number)
 	d.monitor.count(e)
 	d.mentionOddNotes(e)
 	d.mentionUnhandled()

@@ -71,6 +71,22 @@ func (m *Machine) Claim() { m.claim.wanted, m.claim.firm = true, true }
 // Writable reports whether the writer holds the chain, or presumes to, and so may sign and send.
 func (m *Machine) Writable() bool { return m.claim.phase == held && m.err == nil }
 
+// Granted reports whether operators have ever granted the writer's claim, which fenced all earlier writers.
+func (m *Machine) Granted() bool { return m.claim.granted }
+
+// Confirm returns a test of whether operators have honoured the claim since this call. While it fails, it has the writer ask them.
+func (m *Machine) Confirm() (confirmed func() bool) {
+	asked := m.moment()
+	return func() bool {
+		if m.confirmedAt < asked && m.Writable() {
+			m.claimAgain()
+			m.claim.probing = len(m.pipeline) == 0 && len(m.writes) == 0
+			m.host.Later(func() {})
+		}
+		return m.confirmedAt > asked
+	}
+}
+
 // claimAgain gives up a claim that holds.
 func (m *Machine) claimAgain() {
 	if m.claim.phase == held {
