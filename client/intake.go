@@ -43,7 +43,7 @@ type spentIDs struct {
 type arrivals struct {
 	sealed []*Note
 	places []format.Position
-	sizes  []int // each note's part of its run's bytes
+	sizes  []int // each note's bytes, with a share of those in its run that are not new
 	opened []Incoming
 }
 
@@ -135,14 +135,18 @@ func (in *intake) sift(pass context.Context, page *wire.Page) *arrivals {
 			delete(in.seen, id)
 		}
 	}
-	fresh := make([]int, len(page.Runs))
+	fresh := make([][]int, len(page.Runs))
 	unseen(page, in.seen, func(run int, note *Note) {
 		a.sealed, a.places = append(a.sealed, note), append(a.places, page.Runs[run].Position)
-		fresh[run]++
+		fresh[run] = append(fresh[run], note.Size())
 	})
-	for run, count := range fresh {
-		if count > 0 {
-			a.sizes = append(a.sizes, slices.Repeat([]int{page.Runs[run].Size() / count}, count)...)
+	for run, sizes := range fresh {
+		others := page.Runs[run].Size()
+		for _, size := range sizes {
+			others -= size
+		}
+		for _, size := range sizes {
+			a.sizes = append(a.sizes, size+others/len(sizes))
 		}
 	}
 	return a

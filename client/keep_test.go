@@ -163,7 +163,7 @@ func TestNotesWaitInTheMailboxWhileUnhandledOnesFillTheRoom(t *testing.T) {
 	try.Value(first.Pay(t.Context(), "a", usd(client.GenerateKey(), 1)))
 
 	standby := d.claim(d.options)
-	d.expectStory(standby, "0", "1", "2", "3", "paid elsewhere")
+	d.expectStory(standby, "gap", "0", "1", "2", "3", "paid elsewhere") // the gap is the first transition, which consumed nothing
 	expectFull(standby)
 	handled := standby.State().Number
 	try.OK(t, errors.Join(standby.SetBookmark(handled), standby.SetBookmark(1), standby.Receive(t.Context())))

@@ -17,7 +17,7 @@ const pollEvery = 50 * time.Millisecond
 const postponeFor = 10 * time.Second
 
 // Receive consumes the notes that wait now, and returns once that is committed.
-// If Follow is running, that pauses meanwhile.
+// If Follow is running, that pauses meanwhile. It returns ErrUnhandled if some must wait for the bookmark.
 func (w *Writer) Receive(ctx context.Context) error {
 	return w.turns.take(ctx, func() error { return w.receive(ctx, false) })
 }
@@ -31,6 +31,10 @@ func (w *Writer) Follow(ctx context.Context) error {
 func (w *Writer) receive(ctx context.Context, follow bool) error {
 	if follow {
 		w.post(w.core.Claim)
+	} else {
+		var release func()
+		ctx, release = w.whileRoom(ctx)
+		defer release()
 	}
 	w.inLoop(w.retryPostponed)
 	for number, since := uint64(0), time.Now(); ; {

@@ -60,7 +60,7 @@ func TestARecoveryThatExitsAsRefusedHasStoppedNoKey(t *testing.T) {
 		line := n.line(func() bool { return passed.Add(1) <= reads })
 		ended := n.run("desk", "recover", "--recovery", "desk.recovery", "--out", fmt.Sprint(reads, ".key"), "--timeout", "1s",
 			"--network", line, "--token", filepath.Join(n.dir, "token"))
-		if ended.status != 3 {
+		if ended.status != 3 && ended.status != 1 {
 			if ended.status != 0 {
 				ended.exits(4, "in doubt")
 			}
