@@ -95,7 +95,8 @@ as a second note. It exits with 4 if some are still in doubt.`,
 				return err
 			})
 		}
-		if err = group.Wait(); errors.Is(err, client.ErrRefused) {
+		err = group.Wait()
+		if errors.Is(err, client.ErrRefused) {
 			err = exitWith(statusOfRetries(list), err)
 		}
 		for _, sent := range list {
