@@ -120,7 +120,7 @@ func (w *Writer) drained() bool {
 	waiting, _ := w.intake.waiting(1)
 	now := w.core.Now
 	w.urgePolicy()
-	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0
+	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0 || w.duties.returns.makesUp(now)
 	return !due && !w.anyPending((*pending).receives) && w.confirmed()
 }
 

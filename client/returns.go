@@ -26,6 +26,14 @@ type returnPace struct {
 	backlog  bool   // returns wait for their turn, so new ones must too
 	lastHeld uint64 // the last transition that held one for that reason
 	turn     string // the register's key at which the next release begins
+
+	blocked     int       // how many mailboxes were known to be full at the last draft
+	makeUpUntil time.Time // a full mailbox may have wasted the others' share, so Receive stays this long for them
+}
+
+// makesUp reports whether Receive must stay for held returns. A short run may be all that they get.
+func (pace *returnPace) makesUp(now time.Time) bool {
+	return pace.backlog && now.Before(pace.makeUpUntil)
 }
 
 func newReturnPace(tokenRate uint32) returnPace {
@@ -51,6 +59,10 @@ func (w *Writer) releaseBy(when time.Time) {
 // beginReturns says how many returns a draft may send, and gives held ones the first places.
 func (w *Writer) beginReturns(now time.Time, d *draft) {
 	pace := &w.duties.returns
+	if len(w.duties.blocked) > pace.blocked {
+		pace.makeUpUntil = now.Add(returnBurst)
+	}
+	pace.blocked = len(w.duties.blocked)
 	d.maxReturns = int(pace.limiter.TokensAt(now))
 	if w.untilRelease(now) <= 0 {
 		w.releaseHeld(now, d)
@@ -73,25 +85,32 @@ func (w *Writer) endReturns(now time.Time, d *draft) {
 	}
 }
 
-// releaseHeld sends the held returns of the payers that are not known to be full, from the one whose turn it is.
+// releaseHeld sends the held returns of the payers that are not known to be full, one each in turn.
 func (w *Writer) releaseHeld(now time.Time, d *draft) {
 	pace := &w.duties.returns
-	more := len(w.core.Pipeline()) > 0 // which may hold some
-	from, wrapped := pace.turn, pace.turn == ledger.HeldPrefix
+	more := len(w.core.Pipeline()) > 0                           // which may hold some
+	from, lapIsIdle := pace.turn, pace.turn == ledger.HeldPrefix // a lap from the first key that has found nothing is the last
+	passed := map[Address]string{}                               // the register keeps a record until its release commits
 	for d.hasRoom() && d.returns < d.maxReturns {
 		key, err := w.nextHeld(from)
 		d.err = cmp.Or(d.err, err)
 		switch {
-		case key == "" && wrapped:
+		case key == "" && lapIsIdle:
 			w.releasedAll(now, more)
 			return
 		case key == "":
-			from, wrapped = ledger.HeldPrefix, true
+			from, lapIsIdle = ledger.HeldPrefix, true
 		case d.blocked(payerOf(key)):
 			more, from = true, max(key+"\x00", pastPayer(key))
+		case key <= passed[payerOf(key)]:
+			from = passed[payerOf(key)] + "\x00"
 		default:
+			before := d.returns
 			d.release(key)
-			from, pace.turn = key+"\x00", pastPayer(key)
+			from, passed[payerOf(key)] = key+"\x00", key
+			if d.returns > before {
+				from, pace.turn, lapIsIdle = max(from, pastPayer(key)), pastPayer(key), false
+			}
 		}
 	}
 	if d.returns >= d.maxReturns { // otherwise the next transition goes on at once
