@@ -7,7 +7,6 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -163,16 +162,16 @@ func (d *draft) followHeirs(asset string, heirs map[Address]*Address) {
 	if len(heirs) == 0 {
 		return
 	}
-	for _, share := range d.backing(asset) {
-		if _, left := heirs[share.Desk]; !left {
+	for _, moved := range d.backing(asset) {
+		if _, left := heirs[moved.Desk]; !left {
 			continue
 		}
-		d.setBacking(asset, slices.DeleteFunc(d.backing(asset), func(s ledger.Share) bool { return s.Desk == share.Desk }))
-		if heir := lastKnownHeir(share.Desk, heirs); heir != nil {
-			if account, recorded := d.accountOf(share.Desk); recorded {
+		d.setBacking(asset, slices.DeleteFunc(d.backing(asset), func(s share) bool { return s.Desk == moved.Desk }))
+		if heir := lastKnownHeir(moved.Desk, heirs); heir != nil {
+			if account, recorded := d.accountOf(moved.Desk); recorded {
 				d.meet(*heir, account)
 			}
-			d.addShare(*heir, asset, share.Amount)
+			d.addShare(*heir, asset, moved.Amount)
 		}
 	}
 }

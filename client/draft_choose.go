@@ -14,12 +14,12 @@ import (
 // A holding is what one treasury's desks owe a wallet.
 type holding struct {
 	account Hash
-	shares  ledger.Backing
+	shares  shares
 }
 
-func total(shares ledger.Backing) (sum Amount) {
-	for _, share := range shares {
-		sum = sum.AddWrap64(share.Amount)
+func total(all shares) (sum Amount) {
+	for _, share := range all {
+		sum = sum.AddWrap(share.Amount)
 	}
 	return sum
 }
@@ -39,8 +39,8 @@ func (d *draft) correctAccount(desk Address, account Hash) {
 }
 
 // mayBeMixed reports whether the records leave it possible that these shares are several treasuries'.
-func (d *draft) mayBeMixed(backing ledger.Backing) bool {
-	unrecorded := func(s ledger.Share) bool { return d.get(ledger.AccountKey(s.Desk)) == nil }
+func (d *draft) mayBeMixed(backing shares) bool {
+	unrecorded := func(s share) bool { return d.get(ledger.AccountKey(s.Desk)) == nil }
 	return len(backing) > 1 && (slices.ContainsFunc(backing, unrecorded) || len(d.holdings(backing)) > 1)
 }
 
@@ -82,19 +82,19 @@ func (d *draft) split(p Payment) []Part {
 	if d.account != nil || d.opaque || p.Amount == 0 {
 		return nil
 	}
-	for _, shares := range d.choices(p) {
-		if total(shares).Cmp64(p.Amount) >= 0 {
-			return takeShares(shares, p)
+	for _, choice := range d.choices(p) {
+		if total(choice).Cmp64(p.Amount) >= 0 {
+			return takeShares(choice, p)
 		}
 	}
 	return nil
 }
 
 // choices lists the sets of shares that the payee may accept, the likeliest first.
-func (d *draft) choices(p Payment) (choices []ledger.Backing) {
+func (d *draft) choices(p Payment) (choices []shares) {
 	backing := d.backing(p.Asset)
 	own, isDesk := d.accountOf(p.To)
-	isDesk = isDesk || slices.ContainsFunc(backing, func(s ledger.Share) bool { return s.Desk == p.To })
+	isDesk = isDesk || backing.index(p.To) >= 0
 	refusals, holdings := d.refusals(p.To), d.holdings(backing)
 	slices.SortStableFunc(holdings, func(a, b holding) int {
 		return cmp.Or(
@@ -104,7 +104,7 @@ func (d *draft) choices(p Payment) (choices []ledger.Backing) {
 			total(b.shares).Cmp(total(a.shares)),
 		)
 	})
-	var mixed ledger.Backing
+	var mixed shares
 	for _, h := range holdings {
 		choices = append(choices, h.shares)
 		// A desk would return the other treasuries' parts, and be paid in part.
@@ -115,7 +115,7 @@ func (d *draft) choices(p Payment) (choices []ledger.Backing) {
 	return append(choices, mixed)
 }
 
-func (d *draft) holdings(backing ledger.Backing) (holdings []holding) {
+func (d *draft) holdings(backing shares) (holdings []holding) {
 	for _, share := range backing {
 		account, _ := d.accountOf(share.Desk)
 		i := slices.IndexFunc(holdings, func(h holding) bool { return h.account == account })
@@ -140,18 +140,19 @@ func trueFirst(a, b bool) int {
 
 // takeShares pays out of shares that cover the payment: through one desk if it can, and else through as few as it can.
 // The payee is preferred, and then the smallest share.
-func takeShares(shares ledger.Backing, p Payment) (parts []Part) {
-	slices.SortStableFunc(shares, func(a, b ledger.Share) int { return cmp.Compare(a.Amount, b.Amount) })
-	i := slices.IndexFunc(shares, func(s ledger.Share) bool { return s.Amount >= p.Amount && s.Desk == p.To })
-	if i < 0 {
-		i = slices.IndexFunc(shares, func(s ledger.Share) bool { return s.Amount >= p.Amount })
+func takeShares(all shares, p Payment) (parts []Part) {
+	slices.SortStableFunc(all, func(a, b share) int { return a.Amount.Cmp(b.Amount) })
+	covers := func(s share) bool { return s.Amount.Cmp64(p.Amount) >= 0 }
+	i := all.index(p.To)
+	if i < 0 || !covers(all[i]) {
+		i = slices.IndexFunc(all, covers)
 	}
 	if i >= 0 {
-		return []Part{{Via: shares[i].Desk, Amount: p.Amount}}
+		return []Part{{Via: all[i].Desk, Amount: p.Amount}}
 	}
-	for left := p.Amount; left > 0; shares = shares[:len(shares)-1] {
-		largest := shares[len(shares)-1]
-		part := Part{Via: largest.Desk, Amount: min(largest.Amount, left)}
+	for left := p.Amount; left > 0; all = all[:len(all)-1] {
+		largest := all[len(all)-1]
+		part := Part{Via: largest.Desk, Amount: largest.upTo(left)}
 		parts = append(parts, part)
 		left -= part.Amount
 	}

@@ -1,10 +1,6 @@
 package client
 
 import (
-	"math"
-	"slices"
-
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
@@ -124,66 +120,4 @@ type Part struct {
 	Via    Address
 	Amount uint64
 	NoteID NoteID
-}
-
-func (d *draft) backing(asset string) (backing ledger.Backing) {
-	d.load(ledger.BackingKey(asset), &backing)
-	return backing
-}
-
-func (d *draft) setBacking(asset string, backing ledger.Backing) {
-	backing = slices.DeleteFunc(backing, func(s ledger.Share) bool { return s.Amount == 0 })
-	var value []byte
-	if len(backing) > 0 {
-		value = codec.Encode(&backing)
-	}
-	d.set(ledger.BackingKey(asset), value)
-}
-
-// addBacking has a wallet remember that the desk which paid a note owes it more.
-func (d *draft) addBacking(note *Incoming, amount uint64) {
-	d.meet(note.From, note.Stamp.Account)
-	d.addShare(note.From, note.Asset, amount)
-}
-
-func (d *draft) addShare(desk Address, asset string, amount uint64) {
-	backing := d.backing(asset)
-	i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Desk == desk })
-	if i >= 0 {
-		backing[i].Amount += min(amount, math.MaxUint64-backing[i].Amount)
-	} else if len(backing) < format.MaxPartitions {
-		backing = append(backing, ledger.Share{Desk: desk, Amount: amount})
-	}
-	d.setBacking(asset, backing)
-}
-
-// restoreBacking undoes a part that came back. If the desk says that it owes less than the wallet
-// thought, the wallet believes it, or every later payment might go to that desk and come back.
-// That happens with money from a desk's program that kept no record.
-func (d *draft) restoreBacking(note *Incoming) {
-	d.addBacking(note, note.Amount)
-	d.learnFromReturn(note)
-	owed, said := figureAfter(reasonNotOwed, note.Memo)
-	if !said {
-		return
-	}
-	backing := d.backing(note.Asset)
-	for i := range backing {
-		if backing[i].Desk == note.From {
-			backing[i].Amount = min(backing[i].Amount, owed)
-		}
-	}
-	d.setBacking(note.Asset, backing)
-}
-
-func (d *draft) spendBacking(asset string, parts []Part) {
-	if len(parts) == 0 {
-		return
-	}
-	backing := d.backing(asset)
-	for _, part := range parts {
-		i := slices.IndexFunc(backing, func(s ledger.Share) bool { return s.Desk == part.Via })
-		backing[i].Amount -= part.Amount
-	}
-	d.setBacking(asset, backing)
 }

@@ -21,6 +21,7 @@ const (
 	heldTable     = 'h'
 	owedTable     = 'o'
 	backingTable  = 'b'
+	excessTable   = 'e'
 	accountTable  = 'a'
 	refusalsTable = 'n'
 )
@@ -163,6 +164,26 @@ func (b *Backing) Code(c *codec.Coder) {
 		if c.Decoding() && s.Amount == 0 {
 			c.Fail(errors.New("a share of nothing must be left out"))
 		}
+	})
+}
+
+// ExcessKey holds a wallet's Excess for an asset.
+func ExcessKey(asset string) string { return string(excessTable) + asset }
+
+// An ExcessShare is what one desk owes a wallet beyond its Share, which holds only 64 bits.
+type ExcessShare struct {
+	Desk   format.Address
+	Amount Sum
+}
+
+// Excess lists the debts that a Backing cannot hold whole.
+type Excess []ExcessShare
+
+// Code implements codec.Value.
+func (e *Excess) Code(c *codec.Coder) {
+	codec.Each(c, (*[]ExcessShare)(e), format.MaxPartitions, func(c *codec.Coder, s *ExcessShare) {
+		s.Desk.Code(c)
+		s.Amount.Code(c)
 	})
 }
 
