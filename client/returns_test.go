@@ -20,24 +20,25 @@ func TestOnePayersReturnsHoldUpNoOthersInShortRuns(t *testing.T) {
 			payers := []client.Key{client.GenerateKey(), client.GenerateKey()}
 			slices.SortFunc(payers, func(a, b client.Key) int { return a.Address().Compare(b.Address()) })
 			forger, honest := payers[0], payers[1]
-			tr.forge(forger, slices.Repeat([]forgery{{to: wallet.Address(), amount: 1}}, forged)...)
-			tr.inbox(wallet, forged)
-			tr.forge(honest, forgery{to: wallet.Address(), amount: 70})
-			tr.inbox(wallet, forged+1)
-
+			if full {
+				tr.clog(wallet, forger)
+			}
 			poor := try.Value(client.New(tr.Network, format.IssueToken(tr.Network, tr.Keys[0], tokenRate), patient))
 			defer poor.Close()
 			sent := false
 			noteReturn := func(e *client.Event) {
 				sent = sent || slices.ContainsFunc(e.Relayed, func(out client.Outgoing) bool { return out.To == honest.Address() })
 			}
-			for run := range 2 {
-				if full && run == 1 {
-					tr.clog(client.GenerateKey(), forger)
-				}
+			run := func() {
 				writer := tr.open(poor, wallet, client.WriterOptions{OnCommit: noteReturn})
 				try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
 			}
+			tr.forge(forger, slices.Repeat([]forgery{{to: wallet.Address(), amount: 1}}, forged)...)
+			tr.inbox(wallet, forged)
+			tr.forge(honest, forgery{to: wallet.Address(), amount: 70})
+			tr.inbox(wallet, forged+1)
+			run()
+			run()
 			if !sent {
 				t.Error("the second payer's return is still held")
 			}

@@ -92,7 +92,7 @@ func TestTheBrowserClientLeavesADesksChainAlone(t *testing.T) {
 	n, b := walletPage(t)
 	for _, key := range []string{n.desk(0), filepath.Join(n.home, n.newDesk("unjoined"))} {
 		n.transfer("send", n.wallet, key, 5)
-		equal(t, "outcomes", script[string](n, b, "writeByDefault", key, n.wallet), "refused: this is a desk's key; refused: this is a desk's key")
+		equal(t, "outcomes", script[string](n, b, "writeByDefault", key, n.wallet), "refused: this is a desk's key; Rejected: this is a desk's key")
 		equal(t, "notes that still wait", len(n.inbox(key)), 1)
 	}
 }

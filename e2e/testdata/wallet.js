@@ -75,8 +75,8 @@
 
   async function writeByDefault(login) {
     const wallet = await open(login);
-    const verdicts = [await wallet.collect(), await wallet.pay("mistake", { to: login.to, asset: "USD", amount: 0n })];
-    return verdicts.map(({ outcome, reason }) => `${outcome}: ${reason.split(",")[0]}`).join("; ");
+    const verdicts = [await wallet.collect(), await wallet.pay("mistake", { to: login.to, asset: "USD", amount: 0n }).catch((error) => error)];
+    return verdicts.map(({ outcome, name, reason, message }) => `${outcome ?? name}: ${(reason ?? message).split(",")[0]}`).join("; ");
   }
 
   async function collectAndPay(login) {
@@ -121,6 +121,38 @@
     return [state, ...legs.map(({ reason }) => reason ?? "")].join(" ").trim();
   }
 
+  // Says where a payment of 60 is, as a device that has nothing but the key.
+  async function fateElsewhere(login, id) {
+    const wallet = await open(login, { store: relay.memoryStore() });
+    return (await wallet.fate(await wallet.pay(id, { to: login.to, asset: "USD", amount: 60n }))).state;
+  }
+
+  // Leaves a payment of 60 in doubt in the browser's store, with a transition that never left.
+  async function leaveInDoubt(login, id) {
+    return (await (await cutOff(login, false)).pay(id, { to: login.to, asset: "USD", amount: 60n })).outcome;
+  }
+
+  // Returns the fate of each payment in doubt, and then what settling makes of it.
+  async function settle(login) {
+    const wallet = await open(login);
+    const doubtful = (await wallet.sent()).filter(({ outcome }) => outcome === "in_doubt");
+    const fates = await Promise.all(doubtful.map((sent) => wallet.fate(sent)));
+    return [...fates.map(({ state }) => state), ...(await wallet.settle()).map(({ outcome }) => outcome)].join(" ");
+  }
+
+  // Has a stranger with no room in its mailbox pay 1 many times, and then a payer with room pay 70. Both are sent back.
+  async function crowdReturns(login, payerSecret, slowToken, recipientSecret) {
+    const [stranger, recipient] = [await open(login), await open({ ...login, secret: recipientSecret })];
+    const pay = (wallet, amount) => wallet.pay(undefined, { to: login.to, asset: "USD", amount });
+    for (let i = 0; i < 15; i++) await pay(stranger, 1n);
+    await pay(await open({ ...login, secret: payerSecret }), 70n);
+    for (let waiting = 0; waiting < 16; ) {
+      waiting = 0;
+      for await (const _ of recipient.inbox()) waiting++;
+    }
+    return (await (await open({ token: slowToken, secret: recipientSecret })).collect()).outcome;
+  }
+
   // The twin of measureGo.
   async function measure(login, { Count, AtOnce, Pay, MemoBytes }) {
     const wallet = await open(login);
@@ -129,10 +161,10 @@
     let next = 0;
     const work = async () => {
       while (next < Count) {
-        const [id, start] = [Pay ? relay.newPayID() : relay.newID(), performance.now()];
+        const start = performance.now();
         next++;
-        const sent = await (Pay ? wallet.pay(id, payment) : wallet.send(id, payment));
-        if (sent.outcome !== "saved") throw new Error(`${id}: ${sent.outcome}: ${sent.reason}`);
+        const sent = await (Pay ? wallet.pay(undefined, payment) : wallet.send(undefined, payment));
+        if (sent.outcome !== "saved") throw new Error(`${sent.id}: ${sent.outcome}: ${sent.reason}`);
         latencies.push(performance.now() - start);
       }
     };
@@ -144,5 +176,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, measure };
+  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateElsewhere, leaveInDoubt, settle, crowdReturns, measure };
 })();

@@ -1,5 +1,5 @@
 // What a payment or a note means for its owner. No amount is shown as money unless the balance has it.
-import { toText, type Fate, type Incoming, type Leg, type Movement, type Sent, type Verdict } from "../src/index.js";
+import { bringsBack, toText, type Fate, type Incoming, type Leg, type Movement, type Sent, type Verdict } from "../src/index.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
 import { isOnHold } from "./questions.js";
@@ -22,12 +22,14 @@ const legsIn = (legs: Leg[], ...states: Leg["state"][]) => legs.filter(({ state 
 /** Marks the legs that these notes bring back. That can happen long after a payment has arrived, when the page no longer asks. */
 export function follow(sent: Sent, known: Fate | undefined, notes: Incoming[]): Followed {
   const mark = (leg: Leg): Leg => {
-    const back = notes.find(({ returns, declines, from }) => returns === leg.noteID || (declines === leg.noteID && from === leg.via));
+    const back = notes.find((note) => bringsBack(note, leg));
     return back ? { ...leg, state: "returned", reason: toText(back.memo) } : leg;
   };
   const parts = sent.parts ?? [{ via: sent.to, amount: sent.amount, noteID: sent.noteID ?? "" }];
   const legs = (known?.legs ?? parts.map((part): Leg => ({ ...part, state: "unknown" }))).map(mark);
-  return { ...sent, legs, cameBack: total(legsIn(legs, "returned")) };
+  // A note that is not sent again is known to be saved once it has been taken.
+  const outcome = sent.outcome === "in_doubt" && isOnHold(sent) && legs.some(({ state }) => state !== "unknown") ? "saved" : sent.outcome;
+  return { ...sent, outcome, legs, cameBack: total(legsIn(legs, "returned")) };
 }
 
 /** Lists what is in doubt first, and then the newest. */
@@ -65,6 +67,8 @@ export function stateOf(entry: Entry): { state: string; tone: string } {
   if (cameBack > 0n) return { state: cameBack < amount ? "Part came back" : "Came back", tone: "refused" };
   if (legsIn(legs, "waiting").length > 0) return { state: "Waiting", tone: "in_doubt" };
   const arrived = total(legsIn(legs, "arrived", "consumed")) === amount;
+  // Another device may have collected the only word that a direct note was not credited.
+  if (arrived && entry.direct) return { state: "Taken", tone: "" };
   return arrived ? { state: "Arrived", tone: "saved" } : { state: "Saved", tone: "" };
 }
 
@@ -76,6 +80,7 @@ function whereabouts({ legs, to, asset, direct }: Followed): string[] {
     if (state === "returned") return `${direct ? "Not credited" : "Sent back"}${reason ? `: ${reason.slice(0, 200)}` : ""}`;
     return state === "unknown" ? "Not traced" : "Arrived";
   };
+  if (direct && legsIn(legs, "consumed").length > 0) return ["Only the recipient can say whether it was credited"];
   if (legsIn(legs, "waiting", "returned").length === 0) return [];
   return legs.map((leg) => (legs.length > 1 ? `${formatMoney(leg.amount, asset)}: ${place(leg)}` : place(leg)));
 }

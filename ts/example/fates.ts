@@ -1,5 +1,6 @@
-// Follows saved payments until they have arrived or come back.
+// Follows the payments that are saved, or left in doubt, until they have arrived or come back.
 import type { Fate, Sent, Wallet } from "../src/index.js";
+import { isOnHold } from "./questions.js";
 
 /** How many payments one look asks after, so that a long list does not use up the token's rate. */
 const perLook = 8;
@@ -25,7 +26,7 @@ export class Fates {
   async look(payments: Sent[]): Promise<void> {
     const asked = (sent: Sent) => this.#asked.get(sent.id) ?? 0;
     const due = payments
-      .filter((sent) => sent.outcome === "saved" && (underWay(this.of(sent)) || !asked(sent)))
+      .filter((sent) => (sent.outcome === "saved" || isOnHold(sent)) && (underWay(this.of(sent)) || !asked(sent)))
       .sort((a, b) => asked(a) - asked(b));
     const ask = async (sent: Sent) => {
       this.#asked.set(sent.id, Date.now());

@@ -48,7 +48,7 @@ async function main(): Promise<void> {
   useNames(directory.names);
   const keyring = new Keyring(store);
   const { keyFile, token } = await enter(network, store, keyring);
-  const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), store, withhold: isLeft }));
+  const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: isLeft }));
 
   wireAddress(session.wallet.address);
   wireCollection(session);

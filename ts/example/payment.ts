@@ -1,17 +1,6 @@
 // The form that pays, with a review before anything is sent.
-import {
-  formatAddress,
-  fromText,
-  maxMemo,
-  newID,
-  newPayID,
-  parseAddress,
-  Rejected,
-  toText,
-  type Payment,
-  type Sent,
-} from "../src/index.js";
-import { effectOf, paymentsOf } from "./activity.js";
+import { formatAddress, fromText, maxMemo, parseAddress, Rejected, toText, type Payment, type Sent } from "../src/index.js";
+import { effectOf, isSettling, paymentsOf } from "./activity.js";
 import { field, find, onSubmit, say, sentence, tell } from "./dom.js";
 import { formatMoney, parseAmount, parseAsset } from "./money.js";
 import { whoIs } from "./names.js";
@@ -23,6 +12,9 @@ import { outcomeOf, whyFailed } from "./words.js";
 const notice = "#payment .notice";
 /** How long the form goes on saying that a payment was saved. */
 const savedMs = 10_000;
+/** How long a payment waits for another tab's. */
+const turnMs = 2000;
+const tooLow = "Your balance is too low";
 
 function readAddress(): string {
   try {
@@ -47,7 +39,7 @@ function checkFunds({ balances, inbox }: Session, { asset, amount }: Payment): v
   const waiting = (inbox.value?.notes ?? []).filter((note) => note.asset === asset).reduce((sum, note) => sum + effectOf(note), 0n);
   const advice =
     waiting > 0n ? `Press Collect first, to add the ${formatMoney(waiting, asset)} waiting for you.` : "Pay less, or add money first.";
-  throw new Error(`Your balance is too low: it is ${formatMoney(held, asset)}. ${advice}`);
+  throw new Error(`${tooLow}: it is ${formatMoney(held, asset)}. ${advice}`);
 }
 
 /** Reports whether the user confirms the payment. */
@@ -75,7 +67,7 @@ async function sendIfNoNewRepeat(session: Session, payment: Payment, direct: boo
     const seen = await session.readActivity();
     if (repeatsOf(session, payment, direct).count > told.count) return undefined;
     try {
-      return await session.write(() => (direct ? session.wallet.send(newID(), payment) : session.wallet.pay(newPayID(), payment, seen)));
+      return await session.pay(() => (direct ? session.wallet.send(undefined, payment) : session.wallet.pay(undefined, payment, seen)));
     } catch (error) {
       if (!(error instanceof Rejected && error.failure === "paid_since")) throw error;
     }
@@ -83,6 +75,15 @@ async function sendIfNoNewRepeat(session: Session, payment: Payment, direct: boo
       throw new Error(`Nothing was paid. ${whyFailed(error)}`);
     });
   }
+}
+
+/** A tab stores its payment as soon as it has its turn. So one that takes long, or is frozen, need not be waited for. */
+async function inTurn<T>(session: Session, task: () => Promise<T>): Promise<T> {
+  const signal = AbortSignal.timeout(turnMs);
+  return navigator.locks.request(`pay/${session.wallet.address}`, { signal }, task).catch((error: unknown) => {
+    if (error !== signal.reason) throw error;
+    return task();
+  });
 }
 
 /** Returns the payment as it was sent, or undefined if the user went back. */
@@ -93,7 +94,7 @@ async function reviewAndSend(session: Session, payment: Required<Payment>, direc
     if (!direct) checkFunds(session, payment);
     if (!(await review(payment, direct, told.warning))) return undefined;
     tell(notice, "Sending…");
-    const sent = await navigator.locks.request(`pay/${session.wallet.address}`, () => sendIfNoNewRepeat(session, payment, direct, told));
+    const sent = await inTurn(session, () => sendIfNoNewRepeat(session, payment, direct, told));
     if (sent) return sent;
     tell(notice, "");
   }
@@ -110,10 +111,12 @@ export function wirePayment(session: Session): void {
   session.onActivity = () => {
     askAbout(paymentsOf(session.activity));
     const now = paymentsOf(session.activity).find((sent) => sent.id === doubtful?.id);
-    if (!now || now.outcome === "in_doubt") return;
+    if (!now || isSettling(now)) return;
     doubtful = undefined;
-    report(now);
+    if (now.outcome === "in_doubt") tell(notice, "");
+    else report(now);
   };
+  session.onBalances = () => find(notice).textContent?.startsWith(tooLow) && tell(notice, "");
   onSubmit("#payment", async (button) => {
     const sent = await reviewAndSend(session, readForm(session), button === "send");
     if (!sent) return;

@@ -11,11 +11,14 @@ export class Reading<T> {
   error: unknown;
   #outdated = false;
   #reads = 0;
-  #running = false;
+  #running: Promise<void> | undefined;
+  #restUntil = 0;
 
+  /** A `bulky` read may fill a slow line. So two never overlap, and after each the line stays free for as long as it took. */
   constructor(
     private readonly read: () => Promise<T>,
     private readonly changed: () => void,
+    private readonly bulky = false,
   ) {}
 
   /** The last read succeeded, however long it took, and no write has come since. */
@@ -29,7 +32,7 @@ export class Reading<T> {
 
   /** Reads again, unless a read is under way. */
   poll(): void {
-    if (!this.#running) void this.#refresh();
+    if (!this.#running && performance.now() >= this.#restUntil) void this.#refresh();
   }
 
   /** Reads again after a write, and ignores any read that began before it. */
@@ -38,13 +41,19 @@ export class Reading<T> {
     return this.#refresh();
   }
 
-  async #refresh(): Promise<void> {
+  #refresh(): Promise<void> {
+    return (this.#running = this.#readAfter(this.bulky ? this.#running : undefined));
+  }
+
+  async #readAfter(earlier: Promise<void> | undefined): Promise<void> {
     const number = ++this.#reads;
-    const began = Date.now();
-    this.#running = true;
+    if (earlier) await earlier;
+    if (number !== this.#reads) return;
+    const [began, start] = [Date.now(), performance.now()];
     const [result] = await Promise.allSettled([this.read()]);
     if (number !== this.#reads) return;
-    this.#running = false;
+    this.#running = undefined;
+    if (this.bulky) this.#restUntil = 2 * performance.now() - start;
     if (result.status === "fulfilled") {
       this.value = result.value;
       this.at = began;

@@ -12,6 +12,8 @@ import { whyFailed } from "./words.js";
 const pageOfRows = 50;
 /** How far back the page reads the chain. */
 const mostMovements = 200;
+/** How often it looks for returns behind the notes that it lists. */
+const unlistedMs = 15_000;
 
 export class Session {
   readonly balances: Reading<Balances>;
@@ -20,6 +22,8 @@ export class Session {
   /** What other pages and devices have done with the key, newest first. */
   elsewhere: Movement[] = [];
   onActivity = () => {};
+  /** Is called when a transition may have changed the balances. */
+  onBalances: () => unknown = () => {};
   readonly inbox: Reading<Inbox>;
   readonly #fates: Fates;
   readonly #past: Reading<void>; // the chain's movements, and where the payments are
@@ -28,6 +32,8 @@ export class Session {
   readonly #operators: Reading<OperatorState>[];
   readonly #rows = { inbox: pageOfRows, activity: pageOfRows };
   #writes = 0;
+  #payments = 0; // those of the writes that the user waits for
+  #returns = { count: 0, at: 0 }; // that it knew of, when it last asked after the payments
 
   constructor(
     private readonly network: Network,
@@ -36,8 +42,8 @@ export class Session {
     const draw = () => this.#draw();
     this.balances = new Reading(() => this.#readBalances(), draw);
     this.#fates = new Fates(wallet);
-    this.#past = new Reading(() => this.#readPast(), draw);
-    this.inbox = new Reading(() => this.#readInbox(), draw);
+    this.#past = new Reading(() => this.#readPast(), draw, true);
+    this.inbox = new Reading(() => this.#readInbox(), draw, true);
     this.#operators = network.operators.map((_, i) => new Reading(() => wallet.operatorState(i), draw));
   }
 
@@ -57,6 +63,12 @@ export class Session {
     tick();
   }
 
+  /** Runs a write that the user waits for. */
+  async pay<T>(task: () => Promise<T>): Promise<T> {
+    this.#payments++;
+    return this.write(task).finally(() => this.#payments--);
+  }
+
   /** Runs a write, and then reads again all that it may have changed. */
   async write<T>(task: () => Promise<T>): Promise<T> {
     this.#writes++;
@@ -74,7 +86,9 @@ export class Session {
 
   async #tick(): Promise<void> {
     this.#draw();
-    if (!document.hidden) for (const reading of [this.balances, this.inbox, this.#past, ...this.#operators]) reading.poll();
+    // The waiting notes may be large, and on a slow line they would hold up a write.
+    const light = [this.balances, ...this.#operators];
+    if (!document.hidden) for (const reading of this.#payments > 0 ? light : [...light, this.inbox, this.#past]) reading.poll();
     if (this.#writes > 0) return; // a write under way is stored as in doubt, and needs no warning yet
     if (!document.hidden) await this.readActivity();
     // Doubts are settled in a hidden tab too: the recipient may be waiting.
@@ -100,6 +114,7 @@ export class Session {
 
   async #readBalances(): Promise<Balances> {
     const { number, balances } = await this.wallet.balance();
+    if (number > this.#head) this.onBalances();
     this.#head = number;
     return balances;
   }
@@ -135,11 +150,20 @@ export class Session {
     this.activity = inOrder([...sent.map((payment) => follow(payment, this.#fates.of(payment), returns)), ...received]);
     const elsewhere = madeElsewhere(this.#movements, sent, received);
     if (elsewhere[0] !== this.elsewhere[0]) this.#fates.askAgain(); // another device may have collected a return
+    this.#heedReturns(returns.length);
     this.elsewhere = elsewhere;
     showActivity(this.activity, this.#rows.activity);
     showElsewhere(this.elsewhere);
     this.onActivity();
     return this.#lastMovement;
+  }
+
+  /** Has the client look at a return that is new, so that it remembers that, and now and then for those past the listed notes. */
+  #heedReturns(count: number): void {
+    const mayHideOne = this.inbox.value?.more === true && Date.now() - this.#returns.at > unlistedMs;
+    if (count === this.#returns.count && !mayHideOne) return;
+    this.#returns = { count, at: Date.now() };
+    this.#fates.askAgain();
   }
 
   #draw(): void {

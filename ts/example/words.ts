@@ -14,6 +14,8 @@ export const obstacles: Partial<Record<Obstacle, string>> = {
   interrupted: "The page was closed before it was sent. Pay again if you still want to.",
   denied: "The operators no longer accept your access token. Enter another under “Key and token”.",
   recipient_full: "The recipient has too many notes waiting.",
+  recipient_left: "That desk has left its treasury, and takes no more notes.",
+  disks_full: "The operators' disks are too full.",
   rival: "This wallet was used on another device at the same moment.",
   no_policy: "This network names no treasury to trust, so nothing can be collected. Tell your operator.",
   overdraft: "The balance is too low. Collect any notes that wait, or pay less.",
@@ -39,7 +41,7 @@ export function whyFailed(error: unknown): string {
   return why({ obstacle: known ? obstacleOf(error) : undefined, reason: messageOf(error) });
 }
 
-const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full", "rival"];
+const passing: (Obstacle | undefined)[] = ["busy", "no_answer", "recipient_full", "disks_full", "rival"];
 
 export function outcomeOf(sent: Sent): string {
   const money = formatMoney(sent.amount, sent.asset);

@@ -1,5 +1,5 @@
 import { decode, encode, type Of } from "./codec.js";
-import { check, Rejected } from "./errors.js";
+import { check, messageOf, Rejected } from "./errors.js";
 import { classOf, queued, room, type Class } from "./flow.js";
 import { Challenge, type Credential } from "./format.js";
 import type { Key } from "./keys.js";
@@ -44,6 +44,7 @@ export class Connection {
   readonly #queue: Of<typeof Requests> = [];
   readonly #load = { notes: 0, chain: 0, read: 0 };
   readonly #awaitingNews: (() => void)[] = [];
+  readonly #bulky = new Map<bigint, number>();
   #pinged = 0;
   #lastID = 0n;
   #challenge: Uint8Array = new Uint8Array(); // its digest, once the node has greeted
@@ -88,8 +89,8 @@ export class Connection {
     return credential;
   }
 
-  /** Sends a request. It rejects only when the connection ends, which leaves the request in doubt. */
-  request(body: Request): Promise<Reply> {
+  /** Sends a request. It rejects only when the connection ends, which leaves the request in doubt. Until `bulkyUntil`, it may hold up pongs. */
+  request(body: Request, bulkyUntil?: number): Promise<Reply> {
     if (this.closed) return Promise.reject(this.closed);
     const id = ++this.#lastID;
     // Operators are not told who sends a note, or who asks after one.
@@ -98,7 +99,11 @@ export class Connection {
     if (body.type === "ping") return this.#replyTo(id);
     const kind = classOf(body);
     this.#load[kind]++;
-    return this.#replyTo(id, () => this.#load[kind]--);
+    if (bulkyUntil !== undefined) this.#bulky.set(id, bulkyUntil);
+    return this.#replyTo(id, () => {
+      this.#load[kind]--;
+      this.#bulky.delete(id);
+    });
   }
 
   /** Reports whether a request is within the node's grant. A refusal that the grant explains is no reason to be wary. */
@@ -149,13 +154,22 @@ export class Connection {
   }
 
   #promptly(reply: Promise<Reply>): Promise<Reply> {
-    const timer = setTimeout(() => this.close(new Error("the node does not answer")), silenceMs);
+    const judge = () => {
+      const [now, excused] = [performance.now(), Math.max(this.heard + silenceMs, ...this.#bulky.values())];
+      if (this.#bulky.size > 0 && now < excused) timer = setTimeout(judge, Math.min(excused - now, silenceMs));
+      else this.close(new Error("the node does not answer"));
+    };
+    let timer = setTimeout(judge, silenceMs);
     return reply.finally(() => clearTimeout(timer));
   }
 
   #flush(): void {
     const queue = this.#queue.splice(0);
-    while (queue.length > 0 && !this.closed) this.#socket.send(encode(Requests, queue.splice(0, requestsPerFrame)));
+    try {
+      while (queue.length > 0 && !this.closed) this.#socket.send(encode(Requests, queue.splice(0, requestsPerFrame)));
+    } catch (error) {
+      this.close(new Error(messageOf(error), { cause: error })); // nothing else would catch it here
+    }
   }
 
   #receive(frame: ArrayBuffer): void {

@@ -1,14 +1,17 @@
 // What a wallet does about desks that have left their account. "When a desk leaves" in docs/money.md has the rules.
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { decode, fromText } from "./codec.js";
+import { decode, fromText, toText } from "./codec.js";
 import { Rejected } from "./errors.js";
 import { Note } from "./format.js";
-import type { Key } from "./keys.js";
+import { parseAddress, usable, type Key } from "./keys.js";
 import type { Waiting } from "./mailbox.js";
 import type { Network } from "./network.js";
 import type { Pool } from "./pool.js";
 import { ask } from "./request.js";
+import { noRoute } from "./route.js";
 import { openOwn, saltBytes, type Content } from "./seal.js";
+import type { ReplyOf } from "./wire.js";
 
 export const deskLeft = "the desk has left its account";
 
@@ -29,16 +32,11 @@ export async function openBounce(
   try {
     const paid = decode(Note, bounce.sealed);
     if (!paid.stamp) throw new Rejected("bad_content", "it holds no payment");
-    const { asset, amount, route } = await openOwn(net, key, paid, tagsOf(paid.stamp.number).slice(-saltBytes));
-    const content = { from: paid.to, asset, amount, memo: fromText(deskLeft) };
-    if (!route.returns) return { ...content, route: { ...route, returns: amount > 0n ? { ...paid.stamp, note: paid.id } : undefined } };
-    // The return of a direct note stays one, since that brought no money. Any other has no one left to take it.
-    if (route.returns.number === 0n) return { ...content, route };
-    return {
-      ...content,
-      memo: fromText("this was sent back, but its payer has left its account"),
-      route: { ...route, returns: undefined },
-    };
+    const { asset, amount, memo, route } = await openOwn(net, key, paid, tagsOf(paid.stamp.number).slice(-saltBytes));
+    // The return of a direct note stays one, since that brought no money. Any other is still its payer's.
+    if (route.returns) return { from: paid.to, asset, amount, memo: route.returns.number === 0n ? fromText(deskLeft) : memo, route };
+    const returns = amount > 0n ? { ...paid.stamp, note: paid.id } : undefined;
+    return { from: paid.to, asset, amount, memo: fromText(deskLeft), route: { ...route, returns } };
   } catch (error) {
     if (!(error instanceof Rejected)) throw error;
     return new Rejected(
@@ -48,8 +46,55 @@ export async function openBounce(
   }
 }
 
+/** Reports whether a note is the bounce of money that this key sent back, and not of its own payment. */
+export function isBouncedReturn(key: Key, { note, content }: Waiting): boolean {
+  const returns = content instanceof Error ? undefined : content.route.returns;
+  return isBounce(note) && returns !== undefined && returns.number > 0n && !equalBytes(returns.partition, key.address);
+}
+
 /** Consuming a bounce that cannot be opened would lose its money, so it goes on waiting. */
-export const mustWait = ({ note, content }: Waiting): boolean => isBounce(note) && !isInherited(note) && content instanceof Error;
+export const mustWait = ({ note, content, waits }: Waiting): boolean =>
+  waits ?? (isBounce(note) && !isInherited(note) && content instanceof Error);
+
+/** Reads the payment of an heir as the return of a closed desk, if that is what it says it is. Nothing in it is checked yet. */
+export function asRefund({ asset, amount, memo, route }: Content): Content | undefined {
+  const [, desk, payee, reason = ""] = /^in place of desk (\w+), which passed it on to (\w+): (.*)$/s.exec(toText(memo)) ?? [];
+  if (route.returns || !route.for || !desk || !payee) return undefined;
+  try {
+    const back = { ...noRoute, returns: route.for, passTo: parseAddress(payee), whole: route.whole };
+    return { from: parseAddress(desk), asset, amount, memo: fromText(reason), route: back };
+  } catch {
+    return undefined; // those were no addresses
+  }
+}
+
+/** How many heirs in a row are followed. */
+export const maxHeirs = 64;
+
+/** Asks a majority about desks that may have left, each only once. It throws if no answer comes. */
+export class Departures {
+  readonly #known = new Map<string, Promise<ReplyOf<"standing">>>();
+
+  constructor(private readonly pool: Pool) {}
+
+  standing(desk: Uint8Array): Promise<ReplyOf<"standing">> {
+    const request = { type: "askStanding", mailbox: desk, fresh: true } as const;
+    const answer = this.#known.get(bytesToHex(desk)) ?? ask(this.pool, request, "standing", (reply) => reply);
+    this.#known.set(bytesToHex(desk), answer);
+    return answer;
+  }
+}
+
+/** Follows a desk's heirs to one whose chain is open. There is none if they end, or lead round in a circle. */
+export async function lastHeir(departures: Pick<Departures, "standing">, desk: Uint8Array): Promise<Uint8Array | undefined> {
+  let heir: Uint8Array | undefined = desk;
+  for (let step = 0; heir && usable(heir) && step < maxHeirs; step++) {
+    const standing: ReplyOf<"standing"> = await departures.standing(heir);
+    if (!standing.closed) return heir;
+    heir = standing.leaving?.heir;
+  }
+  return undefined;
+}
 
 /** A desk that has left, and the one that took over its debts, if any did. */
 export interface Departure {

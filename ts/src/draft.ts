@@ -1,17 +1,21 @@
 // Books one transition's notes and payments, and so holds all of a wallet's rules about money. It does no I/O.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
+import { addShare, readBacking, writeBacking } from "./backing.js";
 import { least, total, Treasuries } from "./choose.js";
 import { encode, fromText, maxU64, toText } from "./codec.js";
-import { isBounce, openBounce, type Departure } from "./departures.js";
+import { asRefund, isBounce, isBouncedReturn, lastHeir, maxHeirs, openBounce, type Departure, type Departures } from "./departures.js";
 import { check } from "./errors.js";
 import { zeroHash, type Note, type Transition } from "./format.js";
+import { flipped } from "./keyed.js";
 import type { Key } from "./keys.js";
-import { credit, debit, maxOpenAssets, nextTransition, type Balances, type Head, type StateChange } from "./ledger.js";
+import { credit, debit, maxOpenAssets, nextTransition, type Balances, type Head, type Payout, type StateChange } from "./ledger.js";
 import { describe, isByDesk, type Incoming, type Waiting } from "./mailbox.js";
 import type { Network } from "./network.js";
-import { Backing, Edits, maxDesks, Outgoing, Policy, records, tagBytes, tagOf, type Register } from "./register.js";
-import { noRoute, type Origin } from "./route.js";
+import { choosePolicy, type Wishes } from "./policy.js";
+import { Edits, maxDesks, Outgoing, Policy, records, tagBytes, tagOf, type Backing, type Register } from "./register.js";
+import { Unanswered } from "./request.js";
+import { isPlain, noRoute, type Origin } from "./route.js";
 import { saltBytes, seal, type Content } from "./seal.js";
 import { draftSnapshot } from "./snapshot.js";
 
@@ -19,6 +23,8 @@ const maxConsumed = 8192;
 const maxReturns = 512;
 /** With the most balances, this keeps a change within its limit. */
 const maxEditBytes = 64 * 1024;
+/** Operators that are short of space take transitions of up to 64 KiB. */
+const onLowDisks = { maxConsumed: 256, maxEditBytes: 16 * 1024 };
 const maxOutputBytes = 4 * 2 ** 20;
 /** At least what sealing adds to a memo. */
 const sealBytes = 512;
@@ -42,15 +48,15 @@ const distrustful = [reasons.untrusted, "the application turned it down"].map(
 );
 
 /** What a draft must know of its writer. */
-export interface Terms {
+export interface Terms extends Wishes {
   network: Network;
   key: Key;
-  /** Replaces the policy in the chain. */
-  policy: Policy | undefined;
   /** The addresses, in hexadecimal, whose mailboxes have no room for a return. */
-  blocked: Set<string>;
-  /** How many more returns may leave now. Each takes a unit of the token's rate, and a forger can cause any number. */
-  returns: { left: number };
+  blocked?: ReadonlySet<string>;
+  /** How many returns may leave. Each takes a unit of the token's rate, and a forger can cause any number. */
+  maxReturns?: number;
+  /** The operators take only small transitions that consume notes. */
+  lowDisks?: boolean;
 }
 
 export class Draft {
@@ -60,7 +66,7 @@ export class Draft {
   readonly #treasuries: Treasuries;
   readonly #consumed: Waiting[] = [];
   readonly #outputs: Outgoing[] = [];
-  #payout: { key: Uint8Array; terms: Uint8Array } | undefined;
+  #payout: Omit<Payout, "note"> | undefined;
 
   constructor(
     private readonly terms: Terms,
@@ -72,24 +78,40 @@ export class Draft {
     this.#treasuries = new Treasuries(this.#edits, terms.network.trustedAccounts);
     const recorded = this.#edits.read(records.policy, Policy);
     const same = (a: Policy, b: Policy) => equalBytes(encode(Policy, a), encode(Policy, b));
-    if (terms.policy && !(recorded && same(terms.policy, recorded))) this.#edits.set(records.policy, encode(Policy, terms.policy));
-    this.policy = terms.policy ?? recorded;
+    this.policy = choosePolicy(recorded, terms);
+    if (this.policy && !(recorded && same(this.policy, recorded))) this.#edits.set(records.policy, encode(Policy, this.policy));
   }
 
   /** Whether one more note fits, whatever becomes of it. */
   get hasRoom(): boolean {
-    return this.#consumed.length < maxConsumed && this.#outputs.length < maxReturns && this.#edits.size < maxEditBytes;
+    const limits = this.terms.lowDisks ? onLowDisks : { maxConsumed, maxEditBytes };
+    return this.#consumed.length < limits.maxConsumed && this.#outputs.length < maxReturns && this.#edits.size < limits.maxEditBytes;
   }
 
+  /** A new policy is worth a transition. But a chain is not begun for it, since the key could then never join an account. */
   get isEmpty(): boolean {
-    return this.#consumed.length === 0 && this.#outputs.length === 0;
+    const statesPolicy = this.#edits.has(records.policy) && this.head.number > 0n && !this.terms.lowDisks;
+    return this.#consumed.length === 0 && this.#outputs.length === 0 && !statesPolicy;
   }
 
-  /** Opens a note if it is a bounce, which takes the register. */
-  async open(waiting: Waiting): Promise<Waiting> {
-    if (!isBounce(waiting.note)) return waiting;
+  /** Opens a bounce, which takes the register, and asks the operators what a note about a closed desk needs. */
+  async open(waiting: Waiting, departures: Pick<Departures, "standing">): Promise<Waiting> {
+    const { network, key } = this.terms;
+    const { note } = waiting;
     const tagsOf = (number: bigint) => this.#edits.get(records.tags(number));
-    return { ...waiting, content: await openBounce(this.terms.network, this.terms.key, waiting.note, tagsOf) };
+    const content = isBounce(note) ? await openBounce(network, key, note, tagsOf) : waiting.content;
+    const opened = { ...waiting, content };
+    if (content instanceof Error) return opened;
+    try {
+      if (isBouncedReturn(key, opened)) return { ...opened, heir: await lastHeir(departures, content.from) };
+      const refund = asRefund(content);
+      if (!refund || !isByDesk(note) || !this.#wasPaid(refund)) return opened;
+      const { closed, account } = await departures.standing(refund.from);
+      return closed && equalBytes(account, note.stamp.account) ? { ...opened, refund } : opened;
+    } catch (error) {
+      if (!(error instanceof Unanswered)) throw error;
+      return { ...opened, waits: true };
+    }
   }
 
   /** Books a note: it is credited, or sent back, or only reported. */
@@ -98,6 +120,12 @@ export class Draft {
     const { note, content } = waiting;
     const incoming = this.#describe(waiting);
     if (content instanceof Error) return incoming;
+
+    if (isBouncedReturn(this.terms.key, waiting)) return { ...incoming, ...this.#keepOrPassOn(content, waiting) };
+    const { refund } = waiting;
+    if (refund?.route.returns && !this.#takeBack(refund, refund.route.returns, note)) {
+      return { ...describe({ ...waiting, content: { ...refund, from: content.from } }), returns: bytesToHex(refund.route.returns.note) };
+    }
 
     const { returns } = content.route;
     if (!returns) {
@@ -113,26 +141,38 @@ export class Draft {
     return discarded ? { ...incoming, discarded, returned: false } : { ...incoming, returns: bytesToHex(returns.note) };
   }
 
-  /** Anyone can write a route, so only a trusted desk is believed about whose payment it passes on. */
+  /**
+   * Books the bounce of a return. The wallet may keep what a desk that it trusts has paid, and the rest goes on to that desk's heir.
+   * A return that was on its way to an heir is not that heir's payment, or a stranger could name a trusted desk as its heir.
+   */
+  #keepOrPassOn(content: Content, { note, heir, waits }: Waiting): Partial<Incoming> {
+    const { from, asset, amount, memo, route } = content;
+    const isItsPayer = route.returns !== undefined && equalBytes(route.returns.partition, from);
+    const plain = { ...content, route: { ...route, returns: undefined } };
+    const discarded = isItsPayer ? this.#creditIfTrusted(plain, note) : reasons.untrusted;
+    if (discarded && heir) this.#payReturn({ to: heir, asset, amount, memo, route });
+    const said = { memo: fromText("this was sent back, but its payer has left its account") };
+    return discarded ? { ...said, discarded, returned: heir !== undefined || waits === true } : said;
+  }
+
+  /** Anyone can write a route, so only a trusted account's desk is believed about whose payment it passes on. */
   #describe(waiting: Waiting): Incoming {
     const described = describe(waiting);
     const { claimedPayer, ...rest } = described;
-    return claimedPayer && this.#isTrustedDesk(waiting.note) ? { ...rest, payer: claimedPayer } : described;
+    return claimedPayer && this.#isOfTrustedAccount(waiting.note) ? { ...rest, payer: claimedPayer } : described;
   }
 
   #lists(sender: Uint8Array): boolean {
     return this.policy?.senders.some((listed) => equalBytes(listed, sender)) ?? false;
   }
 
-  #isTrustedDesk(note: Note): boolean {
-    return (
-      isByDesk(note) && (this.terms.network.trustedAccounts.includes(bytesToHex(note.stamp.account)) || this.#lists(note.stamp.partition))
-    );
+  #isOfTrustedAccount(note: Note): boolean {
+    return isByDesk(note) && this.terms.network.trustedAccounts.includes(bytesToHex(note.stamp.account));
   }
 
   /** Credits a note that is no return, or says why not. */
   #creditIfTrusted({ from, asset, amount, memo, route }: Content, note: Note): string | undefined {
-    const named = this.#isTrustedDesk(note) || this.#lists(from);
+    const named = this.#isOfTrustedAccount(note) || this.#lists(from);
     const believed = named || (this.policy?.anyone && !isBounce(note));
     if (amount === 0n) {
       if (believed) this.#carryOver(note, asset, memo, named);
@@ -160,12 +200,23 @@ export class Draft {
     else if (unbacked > 0n) this.#addBacking(note, asset, least(carried, unbacked));
   }
 
-  /** Credits a return, or says why not. Only this key can make a tag, so a match shows that it paid this sender this amount. */
-  #takeBack({ from, asset, amount, memo, route }: Content, { partition, number, index, note }: Origin, carrier: Note): string | undefined {
+  /** Only this key can make a tag, so a match shows that it paid a return's sender this amount. */
+  #wasPaid({ from, asset, amount, route }: Content): boolean {
     const { network, key } = this.terms;
+    if (!route.returns || !equalBytes(route.returns.partition, key.address)) return false;
+    const { number, index, note } = route.returns;
     const recorded = this.#edits.get(records.tags(number)).subarray(index * tagBytes, (index + 1) * tagBytes);
-    const tag = tagOf(network, key, note, { to: from, asset, amount, route: { ...route, returns: undefined } });
-    if (!equalBytes(partition, key.address) || !equalBytes(recorded, tag)) return reasons.neverPaid;
+    return equalBytes(recorded, tagOf(network, key, note, { to: from, asset, amount, route: { ...route, returns: undefined } }));
+  }
+
+  /** Credits a return, or says why not. */
+  #takeBack(content: Content, { partition, number, index }: Origin, carrier: Note): string | undefined {
+    const { from, asset, amount, memo, route } = content;
+    // The first release wrote no tags. The wallet takes a named desk's word for such a payment, as it would take that desk's own.
+    const isUntagged = this.#edits.get(records.tags(number)).length === 0 && isPlain({ ...route, returns: undefined });
+    const isVouched =
+      isByDesk(carrier) && (this.#isOfTrustedAccount(carrier) || this.#lists(from)) && equalBytes(partition, this.terms.key.address);
+    if (!this.#wasPaid(content) && !(isUntagged && isVouched)) return reasons.neverPaid;
     if (this.#edits.get(records.returned(number, index)).length > 0) return reasons.returnedTwice;
     if (!credit(this.#balances, asset, amount)) return reasons.overflow;
     this.#edits.set(records.returned(number, index), Uint8Array.of(1));
@@ -176,17 +227,20 @@ export class Draft {
     return undefined;
   }
 
-  /** A return that cannot leave now waits in the register. */
   #sendBack({ from, asset, amount, route }: Content, origin: Origin, reason: string): void {
-    const output = { to: from, asset, amount, memo: fromText(reason), route: { ...route, returns: origin } };
-    if (!this.#tryReturn(output)) this.#edits.set(records.held(origin), encode(Outgoing, output));
+    this.#payReturn({ to: from, asset, amount, memo: fromText(reason), route: { ...route, returns: origin } });
   }
 
-  /** Sends a return, unless it is one too many, or its mailbox is full, for which operators would refuse the whole transition. */
+  /** A return that cannot leave now waits in the register. */
+  #payReturn(output: Outgoing): void {
+    const { to, route } = output;
+    if (route.returns && !this.#tryReturn(output)) this.#edits.set(records.held(to, route.returns), encode(Outgoing, output));
+  }
+
+  /** Sends a return, unless it is one too many, or there is no room for it, for which operators would refuse the whole transition. */
   #tryReturn(output: Outgoing): boolean {
-    const { returns, blocked } = this.terms;
-    if (returns.left <= 0 || blocked.has(bytesToHex(output.to))) return false;
-    returns.left--;
+    const { maxReturns = Infinity, blocked, lowDisks } = this.terms;
+    if (this.#outputs.length >= maxReturns || lowDisks || blocked?.has(bytesToHex(output.to))) return false;
     this.#outputs.push(output);
     return true;
   }
@@ -207,27 +261,17 @@ export class Draft {
   }
 
   #backing(asset: string): Backing {
-    return this.#edits.read(records.backing(asset), Backing) ?? [];
-  }
-
-  #setBacking(asset: string, backing: Backing): void {
-    const left = backing.filter(({ amount }) => amount > 0n);
-    this.#edits.set(records.backing(asset), left.length > 0 ? encode(Backing, left) : undefined);
+    return readBacking(this.#edits, asset);
   }
 
   /** Remembers that the desk which paid a note, if a desk did, owes more. */
-  #addBacking(note: Note, asset: string, amount: bigint, atMost = maxU64): void {
+  #addBacking(note: Note, asset: string, amount: bigint, atMost?: bigint): void {
     if (!isByDesk(note)) return;
     this.#treasuries.meet(note.stamp.partition, note.stamp.account);
-    this.#addShare(note.stamp.partition, asset, amount, atMost);
-  }
-
-  #addShare(desk: Uint8Array, asset: string, amount: bigint, atMost = maxU64): void {
     const backing = this.#backing(asset);
-    const share = backing.find((share) => equalBytes(share.desk, desk));
-    if (share) share.amount = least(share.amount + amount, atMost);
-    else if (backing.length < maxDesks) backing.push({ desk, amount: least(amount, atMost) });
-    this.#setBacking(asset, backing);
+    const share = addShare(backing, note.stamp.partition, amount);
+    if (share && atMost !== undefined) share.amount = least(share.amount, atMost);
+    writeBacking(this.#edits, asset, backing);
   }
 
   /**
@@ -253,25 +297,35 @@ export class Draft {
     for (let round = 0; round < maxDesks; round++) {
       const departures = await find(this.#treasuries.take(this.#backing(asset), to, amount).map(({ desk }) => desk));
       if (departures.length === 0) return;
-      for (const { desk, heir } of departures) {
+      for (const { desk, heir: first } of departures) {
+        let heir = first;
+        for (let step = 0; heir; step++) {
+          const [next] = await find([heir]);
+          if (!next) break;
+          heir = step < maxHeirs ? next.heir : undefined;
+        }
         const backing = this.#backing(asset);
         const moved = backing.filter((share) => equalBytes(share.desk, desk));
-        this.#setBacking(
-          asset,
-          backing.filter((share) => !moved.includes(share)),
-        );
-        if (!heir) continue;
-        this.#treasuries.meet(heir, this.#edits.get(records.account(desk)));
-        this.#addShare(heir, asset, total(moved));
+        const rest = backing.filter((share) => !moved.includes(share));
+        if (heir) {
+          this.#treasuries.meet(heir, this.#edits.get(records.account(desk)));
+          addShare(rest, heir, total(moved));
+        }
+        writeBacking(this.#edits, asset, rest);
       }
     }
+  }
+
+  /** Records that an id is refused, in place of its payment. */
+  refuse({ key, terms }: Omit<Payout, "note">): void {
+    this.#payout = { key, terms: flipped(terms) };
   }
 
   /**
    * Books the draft's one payment. Nobody can believe a wallet's own balance, so it goes through the desks
    * that owe the wallet money, and they pay the recipient. If they do not cover it, it is one plain note.
    */
-  pay(payment: Omit<Outgoing, "route">, payout: { key: Uint8Array; terms: Uint8Array }): void {
+  pay(payment: Omit<Outgoing, "route">, payout: Omit<Payout, "note">): void {
     const { to, asset, amount, memo } = payment;
     debit(this.#balances, asset, amount);
     this.#payout = payout;
@@ -281,14 +335,14 @@ export class Draft {
 
     const fits = parts.length * (memo.length + sealBytes) <= maxOutputBytes;
     check(fits, "bad_payment", `the money is with ${parts.length} desks, and each gets a copy of the memo: shorten it`);
-    this.#setBacking(asset, backing);
+    writeBacking(this.#edits, asset, backing);
     const route = { ...noRoute, passTo: to, whole: parts.length > 1 ? amount : 0n };
     for (const part of parts) this.#outputs.push({ to: part.desk, asset, amount: part.amount, memo, route });
   }
 
   /** Seals the outputs, and returns the signed transition with its change and the head that it makes. */
   async sign(): Promise<{ transition: Transition; change: StateChange; next: Head; amounts: bigint[] }> {
-    const { network, key } = this.terms;
+    const { network, key, lowDisks = false } = this.terms;
     const number = this.head.number + 1n;
     const outputs: Note[] = [];
     const tags = [];
@@ -300,15 +354,15 @@ export class Draft {
     }
     if (tags.length > 0) this.#edits.set(records.tags(number), concatBytes(...tags, salt));
 
-    const { last, repeated } = draftSnapshot(this.register, this.#edits, number);
+    const { last, repeated } = draftSnapshot(this.register, this.#edits, number, lowDisks);
     const edits = [...repeated, ...this.#edits.list()];
     const change = {
       balances: this.#balances,
-      payouts: this.#payout && outputs[0] ? [{ ...this.#payout, note: outputs[0].id }] : [],
-      edits: this.head.registered || edits.length > 0 ? edits : undefined,
+      payouts: this.#payout ? [{ ...this.#payout, note: outputs[0]?.id ?? zeroHash }] : [],
+      edits: this.head.registered || this.#payout || edits.length > 0 ? edits : undefined,
     };
     const consumed = this.#consumed.map(({ note }) => note.id);
-    const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs }, last);
+    const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs }, last, lowDisks);
     return { ...made, change, amounts: this.#outputs.map(({ amount }) => amount) };
   }
 }

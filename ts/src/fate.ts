@@ -1,16 +1,24 @@
 // Finds where a payment is. docs/wallets.md explains the states.
 import { hexToBytes } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
 import { toText } from "./codec.js";
-import { departureFinder, deskLeft } from "./departures.js";
+import type { Collector } from "./collector.js";
+import { Departures, deskLeft } from "./departures.js";
+import { isConsumed } from "./direct.js";
+import { check } from "./errors.js";
 import { parseAddress } from "./keys.js";
 import type { Incoming } from "./mailbox.js";
-import { isConsumed, type Sent } from "./outbox.js";
+import type { Sent } from "./outbox.js";
+import type { Part } from "./payer.js";
 import type { Pool } from "./pool.js";
-import type { Part, Writer } from "./writer.js";
+import { records } from "./register.js";
+import type { Store } from "./store.js";
+import type { Writer } from "./writer.js";
 
 /**
  * Waiting: in the mailbox of `via`, which is the recipient or a desk on the way. Arrived: that desk has passed it on to the
- * recipient's mailbox. Consumed: the recipient has taken it. Returned: it was not credited. Unknown: it is not known to be saved.
+ * recipient's mailbox. Consumed: the recipient has taken it. Returned: it was not credited.
+ * Unknown: it is not known to be saved, or another store made the payment, and only that one knows its notes.
  */
 export type LegState = "unknown" | "waiting" | "arrived" | "consumed" | "returned";
 
@@ -27,36 +35,79 @@ export interface Fate {
   legs: Leg[];
 }
 
-export async function fateOf(pool: Pool, writer: Writer, sent: Sent): Promise<Fate> {
-  if (!sent.noteID) return { state: "unknown", legs: [] };
-  // Without its parts, a payment from the balance may be at any desk, so only its return can be found.
-  const placed = sent.direct || sent.parts !== undefined;
-  const parts = sent.parts ?? [{ via: sent.to, amount: sent.amount, noteID: sent.noteID }];
-  const departed = departureFinder(pool);
-  const legs = await Promise.all(
-    parts.map(async (part): Promise<Leg> => {
-      const left = await departed([parseAddress(part.via)]); // first, since such a desk consumes no more
-      const consumed = await isConsumed(pool, parseAddress(part.via), hexToBytes(part.noteID));
-      if (consumed) return { ...part, state: part.via === sent.to ? "consumed" : "arrived" };
-      if (sent.outcome !== "saved" || !placed) return { ...part, state: "unknown" };
-      return left.length > 0 ? { ...part, state: "returned", reason: deskLeft } : { ...part, state: "waiting" };
-    }),
-  );
-  if (legs.some(({ state }) => state !== "waiting")) await markReturns(writer, sent, legs);
-  return { state: summarize(legs.map(({ state }) => state)), legs };
+/** Reports whether a note brings back all of a leg, or says that it was not credited. */
+export const bringsBack = (note: Incoming, { noteID, via, amount }: Part): boolean =>
+  (note.returns === noteID && note.amount === amount) || (note.declines === noteID && note.from === via);
+
+/** Asks whether a note of a payment is consumed. */
+export function isTaken(pool: Pool, { via, noteID }: Omit<Part, "amount">): Promise<boolean> {
+  check(typeof noteID === "string" && /^[0-9a-f]{64}$/i.test(noteID), "malformed", "a note's id is 64 hexadecimal digits");
+  return isConsumed(pool, parseAddress(via), hexToBytes(noteID));
 }
 
-/** A return moves from the mailbox into the chain, so it looks in that order. */
-async function markReturns(writer: Writer, sent: Sent, legs: Leg[]): Promise<void> {
-  const mark = (note: Incoming) => {
-    const leg = legs.find(({ noteID, via }) => noteID === note.returns || (noteID === note.declines && via === note.from));
-    if (leg) Object.assign(leg, { state: "returned", reason: toText(note.memo) });
-  };
-  for await (const note of writer.preview()) mark(note);
-  (await writer.received()).forEach(mark);
-  if (sent.number === undefined) return;
-  const cameBack = await writer.returnedOutputs(sent.number);
-  for (const [index, leg] of legs.entries()) if (cameBack(index)) leg.state = "returned";
+/** Returns the notes that a payment names. If it has no parts, one stands for the whole. */
+export function partsOf(sent: Pick<Sent, "to" | "noteID" | "parts"> & { amount?: bigint }): Part[] {
+  check(
+    typeof sent === "object" && sent !== null && Array.isArray(sent.parts ?? []),
+    "bad_payment",
+    "that is not what `send` or `pay` returned",
+  );
+  if (!sent.noteID) return [];
+  return (sent.parts ?? [{ via: sent.to, amount: sent.amount ?? 0n, noteID: sent.noteID }]).map((part) => ({ ...part }));
+}
+
+export class Tracer {
+  constructor(
+    private readonly pool: Pool,
+    private readonly chain: Chain,
+    private readonly writer: Writer,
+    private readonly collector: Collector,
+    private readonly store: Store,
+  ) {}
+
+  async fateOf(sent: Sent): Promise<Fate> {
+    const parts = partsOf(sent);
+    if (parts.length === 0 || sent.outcome === "refused") return { state: "unknown", legs: [] };
+    // Without its parts, a payment from the balance may be at any desks, so only a return of all of it tells anything.
+    const placed = sent.direct || sent.parts !== undefined;
+    const departures = new Departures(this.pool);
+    const legs = await Promise.all(
+      parts.map(async (part): Promise<Leg> => {
+        if (!placed) return { ...part, state: "unknown" };
+        const { closed } = await departures.standing(parseAddress(part.via)); // first, since such a desk consumes no more
+        if (await isTaken(this.pool, part)) return { ...part, state: part.via === sent.to ? "consumed" : "arrived" };
+        if (sent.outcome !== "saved") return { ...part, state: "unknown" };
+        return closed ? { ...part, state: "returned", reason: deskLeft } : { ...part, state: "waiting" };
+      }),
+    );
+    if (legs.some(({ state }) => state !== "waiting")) await this.#markReturns(sent, legs);
+    return { state: summarize(legs.map(({ state }) => state)), legs };
+  }
+
+  /** A return moves from the mailbox into the chain, so it looks in that order. */
+  async #markReturns(sent: Sent, legs: Leg[]): Promise<void> {
+    const mark = (note: Incoming) => {
+      const leg = legs.find((leg) => bringsBack(note, leg));
+      if (leg) Object.assign(leg, { state: "returned", reason: toText(note.memo) });
+    };
+    for await (const note of this.collector.preview()) mark(note);
+    (await this.collector.received()).forEach(mark);
+    if (sent.direct) return this.#rememberDecline(legs);
+    // Until the payment is known to have committed, its number may be another's.
+    const committed = sent.outcome === "saved" || legs.some(({ state }) => state !== "unknown");
+    if (sent.number === undefined || !committed) return;
+    const register = await this.writer.registerAt(await this.chain.head());
+    for (const [index, leg] of legs.entries()) if (register.records.has(records.returned(sent.number, index))) leg.state = "returned";
+  }
+
+  /** The chain does not record that a direct note was declined, and another device may collect the notice. */
+  async #rememberDecline([leg]: Leg[]): Promise<void> {
+    if (!leg) return;
+    const name = `declined/${leg.noteID}`;
+    const reason = (await this.store.get(name)) as string | undefined;
+    if (reason !== undefined) Object.assign(leg, { state: "returned", reason });
+    else if (leg.state === "returned") await this.store.put(name, leg.reason);
+  }
 }
 
 function summarize(states: LegState[]): Fate["state"] {

@@ -2,7 +2,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import type { Key } from "./keys.js";
-import { advance, openChange, type Balances } from "./ledger.js";
+import { advance, isPaid, openChange, type Balances } from "./ledger.js";
 import type { Network } from "./network.js";
 import { timeOf } from "./seal.js";
 
@@ -23,7 +23,7 @@ export async function readHistory(net: Network, key: Key, chain: Chain, after: b
     const before = new Map(balances);
     const change = openChange(net, key, step);
     advance(balances, step.header, change);
-    const payments = change.payouts.map(({ note }) => ({ noteID: bytesToHex(note), time: timeOf(note) }));
+    const payments = change.payouts.filter(isPaid).map(({ note }) => ({ noteID: bytesToHex(note), time: timeOf(note) }));
     movements.push({ number: step.header.number, changes: difference(before, balances), payments });
   }
   return movements;

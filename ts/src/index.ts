@@ -1,9 +1,10 @@
 // The noterelay client for browsers. docs/wallets.md is its guide.
 export { fromText, toText } from "./codec.js";
+export type { Collected, Received } from "./collector.js";
 export { fetchDirectory, parseDirectory, type Directory } from "./directory.js";
 export { Unanswered } from "./request.js";
 export { messageOf, Rejected, type FailureClass } from "./errors.js";
-export type { Fate, Leg, LegState } from "./fate.js";
+export { bringsBack, type Fate, type Leg, type LegState } from "./fate.js";
 export type { Receipt } from "./format.js";
 export type { Movement } from "./history.js";
 export { newID, newPayID } from "./keyed.js";
@@ -13,10 +14,10 @@ export type { Incoming } from "./mailbox.js";
 export { Network, type Description } from "./network.js";
 export type { Sent } from "./outbox.js";
 export { obstacleOf, type Obstacle, type Outcome, type Verdict } from "./outcome.js";
+export type { Part } from "./payer.js";
 export type { OperatorState } from "./pool.js";
 export { verifyReceipt } from "./proof.js";
 export { maxMemo, type Payment } from "./seal.js";
 export { browserStore, memoryStore, type Store } from "./store.js";
 export { expiryOf, holderOf } from "./token.js";
 export { Wallet, type WalletOptions } from "./wallet.js";
-export type { Collected, Part, Received } from "./writer.js";

@@ -1,38 +1,56 @@
 // What makes an idempotency key mean one payment on every machine that holds the sender's key.
 //
-// A direct note is sealed from its id, its terms and its time alone, so all machines make the same bytes. An id
-// from `newID` carries the time. Any other is first recorded at the operators, on a side chain of its own where
-// only the first record stands. docs/encoding.md has the bytes.
+// A direct note is sealed from its id, its terms and its time alone, so all machines make the same bytes. An id that
+// `send` draws carries the time, and is bound to the terms. Any other is first recorded at the operators, on a side
+// chain of its own where only the first record at each number stands. docs/encoding.md has the bytes.
 import { equalBytes } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
-import { bool, bytes, decode, encode, struct, text, u64, type Of } from "./codec.js";
+import { bool, bytes, decode, encode, fromText, struct, text, u64, type Of } from "./codec.js";
 import { check } from "./errors.js";
-import { Address, Hash, NoteID, zeroHash } from "./format.js";
+import { Address, Hash, NoteID, zeroHash, type Header } from "./format.js";
 import { Key } from "./keys.js";
 import { changeHash, signTransition, type Step } from "./ledger.js";
 import type { Network } from "./network.js";
 import type { Pool } from "./pool.js";
+import { hashOf } from "./proof.js";
 import { noRoute } from "./route.js";
 import { maxMemo, opener, seal } from "./seal.js";
 
-/** It ends every id that this page or process draws. */
-const ownMark = bytesToHex(randomBytes(4));
-const draw = (): string => bytesToHex(randomBytes(12)) + ownMark;
+export const reused = "the id was already used for a different payment";
 
-/** Reports whether `newID` or `newPayID` could have made an id. The operators keep no record of such a one. */
-export const isDrawn = (id: string): boolean => drawnAt(id) !== undefined || isPayID(id);
-
-/** Reports whether this page or process drew an id, so that it cannot be the repeat of what an earlier one sent. */
-export const drawnHere = (id: string): boolean => isDrawn(id) && id.endsWith(ownMark);
+const randomHex = (size: number) => bytesToHex(randomBytes(size));
+const idAtNow = () => `nrid1.${Date.now().toString(16).padStart(12, "0")}`;
 
 /** Draws an idempotency key for `pay`, which then takes one write and not two. `send` turns it down. */
-export const newPayID = (): string => `nrpay1.${draw()}`;
+export const newPayID = (): string => `nrpay1.${randomHex(16)}`;
 
 export const isPayID = (id: string): boolean => /^nrpay1\.[0-9a-f]{32}$/.test(id);
 
-/** Draws an idempotency key for `send`, which then takes one write and not two. `pay` turns it down. */
-export const newID = (): string => `nrid1.${Date.now().toString(16).padStart(12, "0")}${draw()}`;
+/** Draws an idempotency key for `send`. `pay` turns it down. */
+export const newID = (): string => idAtNow() + randomHex(16);
+
+/** Returns what a call gives out in place of an id that it drew and refused. Every client refuses it, and it does not show that id. */
+export const voidID = (drawn: string): string => `nrvoid1.${bytesToHex(sha256(fromText(drawn)).subarray(0, 16))}`;
+
+export const isVoid = (id: string): boolean => id.startsWith("nrvoid1.");
+
+const boundMark = "ffffffff";
+/** The part of a bound id that its tag covers. */
+const stemLength = 30;
+
+/** Reports whether an id has a tag that binds it to one payment, so that it needs no record. */
+export const isBound = (id: string): boolean => drawnAt(id) !== undefined && id.endsWith(boundMark);
+
+/** Draws an idempotency key for one direct note. */
+export function boundID(net: Network, key: Key, order: Order, stem = idAtNow() + randomHex(6)): string {
+  return stem + bytesToHex(net.digest("drawn id", key.seed(), fromText(stem), termsOf(net, order)).subarray(0, 6)) + boundMark;
+}
+
+/** Reports whether an id is not bound to another payment. */
+export const fitsID = (net: Network, key: Key, id: string, order: Order): boolean =>
+  !isBound(id) || id === boundID(net, key, order, id.slice(0, stemLength));
 
 /** Returns the time that an id carries, if `newID` could have made it. */
 export function drawnAt(id: string): number | undefined {
@@ -54,6 +72,15 @@ export function payoutOf(net: Network, id: string, order: Order): { key: Uint8Ar
 const IDRecord = struct({ paid: bool, terms: Hash, to: Address, note: NoteID, saved: bool });
 export type IDRecord = Of<typeof IDRecord>;
 
+/** A refusal is recorded with every bit of its terms flipped, so that no release takes it for the payment. */
+export const flipped = (terms: Uint8Array): Uint8Array => terms.map((byte) => ~byte);
+
+export const isRefusal = (record: IDRecord, wanted: IDRecord): boolean => equalBytes(record.terms, flipped(wanted.terms));
+
+/** Reports whether a record is of this payment, or of its refusal. */
+export const isUseOf = (record: IDRecord, wanted: IDRecord): boolean =>
+  record.paid === wanted.paid && (equalBytes(record.terms, wanted.terms) || isRefusal(record, wanted));
+
 const sideKey = (net: Network, owner: Key, name: string) => new Key(net.digest("side chain", owner.seed(), encode(text(1024), name)));
 
 export const recordKey = (net: Network, owner: Key, id: string): Key => sideKey(net, owner, `id ${id}`);
@@ -66,8 +93,8 @@ export async function sharesIDs(pool: Pool, chain: Chain): Promise<boolean> {
   const all = new RecordChain(pool, sideKey(pool.login.network, pool.login.key, "ids"));
   const [last] = await chain.read(0n);
   const isDesk = last !== undefined && !equalBytes(last.header.account, zeroHash);
-  const first = await (isDesk ? all.read() : all.put({ paid: false, terms: zeroHash, to: zeroHash, note: zeroHash, saved: false }));
-  return first?.paid === false;
+  const first = await (isDesk ? all.read() : all.begin({ paid: false, terms: zeroHash, to: zeroHash, note: zeroHash, saved: false }));
+  return first?.record.paid === false;
 }
 
 export async function openRecord(net: Network, side: Key, { header, change }: Step): Promise<IDRecord> {
@@ -77,7 +104,14 @@ export async function openRecord(net: Network, side: Key, { header, change }: St
   return decode(IDRecord, memo);
 }
 
-/** The side chain that holds one record. */
+/** A side chain's last record. `isOwn` says that the call which returns it has just written it. */
+interface Recorded {
+  record: IDRecord;
+  header: Header;
+  isOwn: boolean;
+}
+
+/** The side chain that holds an id's records. */
 export class RecordChain {
   readonly #net: Network;
   readonly #side: Key;
@@ -90,21 +124,34 @@ export class RecordChain {
     this.#chain = new Chain(pool, this.#side, { counter: 1n, nonce: 0n });
   }
 
-  async read(): Promise<IDRecord | undefined> {
+  async read(): Promise<Recorded | undefined> {
     const [step] = await this.#chain.read(0n);
-    return step && openRecord(this.#net, this.#side, step);
+    return step && { record: await openRecord(this.#net, this.#side, step), header: step.header, isOwn: false };
   }
 
-  /** Records the id unless it has a record, and returns the one that stands. */
-  async put(record: IDRecord): Promise<IDRecord> {
+  /** Records the id unless it has a record. */
+  begin(record: IDRecord): Promise<Recorded> {
+    return this.#append(record, undefined);
+  }
+
+  /** Records that a direct note is refused, or that it may be repeated, unless one of the two is on record. */
+  async decide(last: Recorded, decision: "refuse" | "repeat"): Promise<Recorded> {
+    const { record, header } = last;
+    if (header.number > 1n) return last;
+    return this.#append(decision === "refuse" ? { ...record, terms: flipped(record.terms) } : record, header);
+  }
+
+  async #append(record: IDRecord, after: Header | undefined): Promise<Recorded> {
     const partition = this.#side.address;
     const value = { to: partition, asset: "", amount: 0n, memo: encode(IDRecord, record), route: noRoute };
     const { sealed } = await seal(this.#net, this.#side, value, { time: 0 });
-    const header = { partition, number: 1n, previous: zeroHash, account: zeroHash, subRoot: zeroHash, marks: [], checkpoint: 0n };
+    const place = after ? { number: after.number + 1n, previous: hashOf(this.#net, after) } : { number: 1n, previous: zeroHash };
+    const header = { partition, ...place, account: zeroHash, subRoot: zeroHash, marks: [], checkpoint: 0n };
     const body = { header, change: sealed, binding: undefined, consumed: [], sources: [], outputs: [] };
-    if (await this.#chain.submit(signTransition(this.#net, this.#side, body))) return record;
-    const first = await this.read();
-    check(first, "bad_reply", "the id has a record, which an operator did not show");
-    return first;
+    const transition = signTransition(this.#net, this.#side, body);
+    if (await this.#chain.submit(transition)) return { record, header: transition.header, isOwn: true };
+    const last = await this.read();
+    check(last, "bad_reply", "the id has a record, which an operator did not show");
+    return last;
   }
 }

@@ -13,7 +13,7 @@ export function formatAddress(address: Uint8Array): string {
 
 /** Reads an address in either case, and catches typos. */
 export function parseAddress(text: string): Uint8Array {
-  text = text.trim().toLowerCase();
+  text = typeof text === "string" ? text.trim().toLowerCase() : "";
   check(/^nr[a-z2-7]{64}$/.test(text), "malformed", 'not an address: one is "nr" and 64 letters and digits');
   const address = base32nopad.decode(text.slice(2).toUpperCase()).slice(0, 32);
   check(formatAddress(address) === text, "checksum", "the address has a typo: its checksum does not match");
@@ -53,6 +53,7 @@ export class Key {
 
   /** Reads a key file of the command line, or its one line. */
   static parse(text: string): Key {
+    check(typeof text === "string", "malformed", "a secret key is text");
     const marked = text.replace(/^\s*#.*$/gm, "").trim();
     const line = marked.replace(/\.desk$/, "");
     const message = 'not a secret key: one is "nrsecret1." and 72 hexadecimal digits';

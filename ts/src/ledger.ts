@@ -48,6 +48,8 @@ const Balances = mapped(
 /** Records that an idempotency key was paid, by the starts of its digest and the payment's. */
 const Payout = struct({ key: fixed(16), terms: fixed(16), note: NoteID });
 export type Payout = Of<typeof Payout>;
+/** A payout with no note records that its id was refused. */
+export const isPaid = ({ note }: Payout): boolean => !equalBytes(note, zeroHash);
 const Payouts = list(Payout, 1024);
 
 /** Sets a record of the register, or with an empty value deletes it. */
@@ -74,7 +76,7 @@ const Plaintext = mapped(
     check((alone?.length === 0) === (register !== undefined), "malformed", "a state change has none of its three forms");
     return { balances, payouts: register?.payouts ?? alone ?? [], edits: register?.edits };
   },
-  // A wallet's payout always comes with an edit: the tags of its outputs.
+  // A wallet's payout always comes with the register's part.
   ({ balances, payouts, edits }) => ({ balances, alone: edits && [], register: edits && { payouts, edits, uncredited: [] } }),
 );
 
@@ -170,6 +172,7 @@ export function headOf(net: Network, key: Key, steps: Step[]): Head {
     hash: hashOf(net, header),
     bound: !equalBytes(header.account, zeroHash),
     snapshot: snapshotOf(change),
+    checkpoint: header.checkpoint,
     ...state,
   };
 }
@@ -185,9 +188,19 @@ export interface Head {
   bound: boolean;
   /** The last transition that repeats the whole register, or 0. */
   snapshot: bigint;
+  /** The last transition that has all the balances. */
+  checkpoint: bigint;
 }
 
-export const emptyHead = (): Head => ({ number: 0n, hash: zeroHash, balances: new Map(), registered: false, bound: false, snapshot: 0n });
+export const emptyHead = (): Head => ({
+  number: 0n,
+  hash: zeroHash,
+  balances: new Map(),
+  registered: false,
+  bound: false,
+  snapshot: 0n,
+  checkpoint: 0n,
+});
 
 type Unsigned = Omit<Transition, "header" | "signature"> & { header: Omit<Header, "changeHash" | "spentHash" | "paidHash"> };
 
@@ -203,7 +216,7 @@ export function signTransition(net: Network, key: Key, body: Unsigned): Transiti
   return { ...body, header, signature: key.sign(hashOf(net, header)) };
 }
 
-/** Makes the transition that follows a head, and the head after it. A wallet holds few assets, so each is a checkpoint. */
+/** Makes the transition that follows a head, and the head after it. It is a checkpoint, unless it must be small. */
 export function nextTransition(
   net: Network,
   key: Key,
@@ -211,9 +224,15 @@ export function nextTransition(
   state: StateChange,
   notes: Pick<Transition, "consumed" | "sources" | "outputs">,
   snapshot = 0n,
+  small = false,
 ): { transition: Transition; next: Head } {
+  const whole = !small || head.number === 0n;
+  const stated = whole ? state.balances : new Map([...state.balances].filter(([asset, amount]) => head.balances.get(asset) !== amount));
   const salt = randomBytes(saltBytes);
-  const change = withSnapshot(snapshot, concatBytes(salt, cipher(net, key, salt).encrypt(encode(Plaintext, state))));
+  const change = withSnapshot(
+    snapshot,
+    concatBytes(salt, cipher(net, key, salt).encrypt(encode(Plaintext, { ...state, balances: stated }))),
+  );
   const number = head.number + 1n;
   const header = {
     partition: key.address,
@@ -222,7 +241,7 @@ export function nextTransition(
     account: zeroHash,
     subRoot: subRoot(net, key, { number, changeHash: changeHash(net, change) }, state.balances),
     marks: [],
-    checkpoint: number,
+    checkpoint: whole ? number : head.checkpoint,
   };
   const transition = signTransition(net, key, { header, change, binding: undefined, ...notes });
   return {
@@ -234,6 +253,7 @@ export function nextTransition(
       registered: state.edits !== undefined,
       bound: false,
       snapshot,
+      checkpoint: header.checkpoint,
     },
   };
 }

@@ -8,8 +8,10 @@ import { ask } from "./request.js";
 import { checkNoteID, opener, timeOf, type Content } from "./seal.js";
 import type { ReplyOf } from "./wire.js";
 
-/** About 2,000 of the smallest notes, well within what one transition may consume. */
-const pageBytes = 256 * 1024;
+/** The largest page has about 2,000 of the smallest notes, well within what one transition may consume. */
+const pageBytes = { least: 8 * 1024, first: 32 * 1024, most: 256 * 1024 };
+/** Pages grow while they come faster than this, and shrink while they do not, so that a slow line gets each in time. */
+const quickPageMs = 500;
 
 /** A note for this wallet. */
 export interface Incoming {
@@ -44,6 +46,12 @@ export interface Waiting {
   position: Run["position"];
   note: Note;
   content: Content | Rejected;
+  /** It is the bounce of this key's own return, which goes on to this heir of its payer unless the wallet may keep it. */
+  heir?: Uint8Array | undefined;
+  /** It is an heir's refund of this key's payment, and this is the return that it stands for. */
+  refund?: Content;
+  /** The operators have not said what booking it takes, so it is not consumed yet. */
+  waits?: boolean;
 }
 
 /** Returns what a note says, with no verdict on it unless it cannot be opened. */
@@ -63,10 +71,11 @@ export const isByDesk = (note: Note): note is Note & { stamp: Stamp } =>
 export async function* waitingPages(pool: Pool, floor: bigint): AsyncGenerator<Waiting[]> {
   const seen = new Set<string>();
   const isNew = ({ id }: Note) => seen.size < seen.add(bytesToHex(id)).size;
-  for (let more = true, cursor = { session: 0n, next: 0n, end: 0n }; more;) {
-    const page = await ask(pool, { type: "fetch", cursor, maxBytes: pageBytes, wait: false }, "page", (page) =>
-      checkPage(pool, page, floor),
-    );
+  for (let more = true, cursor = { session: 0n, next: 0n, end: 0n }, maxBytes = pageBytes.first; more;) {
+    const began = performance.now();
+    const page = await ask(pool, { type: "fetch", cursor, maxBytes, wait: false }, "page", (page) => checkPage(pool, page, floor));
+    const wasQuick = performance.now() - began < quickPageMs;
+    maxBytes = wasQuick ? Math.min(2 * maxBytes, pageBytes.most) : Math.max(maxBytes / 2, pageBytes.least);
     ({ more, cursor } = page);
     const notes = page.runs.flatMap(({ position, notes }) => notes.filter(isNew).map((note) => ({ position, note })));
     if (notes.length > 0) yield await openAll(pool, notes);

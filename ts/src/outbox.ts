@@ -1,24 +1,23 @@
 // Gives each idempotency key one payment, for good. It is stored, as in doubt, before its first try.
+//
+// A payment is refused only if the operators hold a refusal of its id, or if its call drew the id and gives it to nobody.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import type { Chain } from "./chain.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import { deskSends, type Sender } from "./direct.js";
 import { check, Rejected } from "./errors.js";
-import { type Note, type Receipt, type Transition } from "./format.js";
-import { drawnAt, drawnHere, isDrawn, isPayID, RecordChain, recordKey, sharesIDs, termsOf, type IDRecord, type Order } from "./keyed.js";
+import type { Note, Receipt, Transition } from "./format.js";
+import { boundID, drawnAt, fitsID, isPayID, isVoid, newPayID, reused, voidID, type Order } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
-import { failed, saved, unproved, type Verdict } from "./outcome.js";
+import { refusedBefore, unproved, type Verdict } from "./outcome.js";
+import type { Part, Payer } from "./payer.js";
 import type { Pool } from "./pool.js";
-import { verifyReceipt } from "./proof.js";
-import { ask, Unanswered } from "./request.js";
-import { noRoute } from "./route.js";
-import { checkPayment, seal, timeOf, type Payment } from "./seal.js";
+import { checkPayment, type Payment } from "./seal.js";
 import type { Store } from "./store.js";
-import type { ReplyOf } from "./wire.js";
-import type { Part, Writer } from "./writer.js";
+import { Turns } from "./turns.js";
 
 /** A payment, and what is known of it. */
 export interface Sent extends Required<Payment>, Verdict {
-  /** The idempotency key. */
+  /** The idempotency key. One that the call drew is empty until something may have left under it, and void if that call was refused. */
   id: string;
   /** When it was first tried, in Unix milliseconds. */
   time: number;
@@ -28,7 +27,7 @@ export interface Sent extends Required<Payment>, Verdict {
   noteID?: string;
   /** Of a saved direct note. */
   receipt?: Receipt;
-  /** Of a payment from the balance that was made through this store. */
+  /** Of a payment from the balance that was made through this store. They may change until it is saved. */
   parts?: Part[];
   /** Of the transition that has those parts. */
   number?: bigint;
@@ -41,192 +40,175 @@ interface Letter {
   sent: Sent;
   note?: Note;
   transition?: Transition;
+  /** Its call drew the id, and has not given it out. */
+  concealed?: boolean;
+  /** Its outcome holds on every device. Earlier releases stored refusals that did not. */
+  final?: boolean;
+  /** It was refused in that way, so this store never pays it. */
+  barred?: boolean;
 }
 
 const interrupted: Verdict = { outcome: "refused", reason: "it was interrupted before it was sent", obstacle: "interrupted" };
-const reused = "the id was already used for a different payment";
-const deskSends = "this is a desk's key, and a direct note would not debit the desk: pay with the noterelay command";
+const taken: Verdict = { outcome: "in_doubt", reason: "another tab is still at work on it", obstacle: "rival" };
 
 const samePayment = (a: Sent, b: Sent) =>
   a.direct === b.direct && a.to === b.to && a.asset === b.asset && a.amount === b.amount && equalBytes(a.memo, b.memo);
 
-/** Reports whether a payment that a person has reviewed is still to be signed. Its id is drawn, so nothing of it has left. */
-const isUnsigned = ({ sent, transition }: Letter) => !transition && sent.seen !== undefined && isPayID(sent.id);
+const orderOf = (sent: Omit<Sent, "id">): Order => ({ ...sent, to: parseAddress(sent.to) });
+const shown = ({ sent, concealed }: Letter): Sent =>
+  concealed ? { ...sent, id: sent.outcome === "refused" ? voidID(sent.id) : "" } : sent;
+const hasEnded = ({ sent, final }: Letter) => sent.outcome === "saved" || final === true;
 
-const orderOf = (sent: Sent): Order => ({ ...sent, to: parseAddress(sent.to) });
-
-/** Asks whether a mailbox's owner has consumed a note. The answer is one operator's word. */
-export function isConsumed(pool: Pool, mailbox: Uint8Array, note: Uint8Array): Promise<boolean> {
-  return ask(pool, { type: "lookup", mailbox, note }, "fate", (fate) => fate.consumed);
+function checkID(id: string): void {
+  check(typeof id === "string" && /^[ -~]{1,256}$/.test(id), "bad_payment", "an id is 1 to 256 printable ASCII characters");
 }
 
 export class Outbox {
-  #sharesIDs = false; // once that is known, it holds for good
+  readonly #turns: Turns;
 
   constructor(
     private readonly pool: Pool,
-    private readonly chain: Chain,
-    private readonly writer: Writer,
+    private readonly sender: Sender,
+    private readonly payer: Payer,
     private readonly store: Store,
     private readonly withhold: (sent: Sent) => boolean,
-  ) {}
+  ) {
+    this.#turns = new Turns(store, pool.timeoutMs);
+  }
 
-  async post(id: string, payment: Payment, direct: boolean, seen?: bigint): Promise<Sent> {
-    check(typeof id === "string" && /^[ -~]{1,256}$/.test(id), "bad_payment", "an id is 1 to 256 printable ASCII characters");
+  /** With no id, it draws one. */
+  async post(given: string | undefined, payment: Payment, direct: boolean, seen?: bigint): Promise<Sent> {
+    const { network, key } = this.pool.login;
     const to = formatAddress(checkPayment(payment));
-    const mints = direct && payment.amount > 0n && this.pool.login.key.forDesk;
-    check(!mints, "desk_key", deskSends);
-    check(direct ? !isPayID(id) : drawnAt(id) === undefined, "id_reused", "an id from newID is for send, and one from newPayID for pay");
+    check(seen === undefined || (typeof seen === "bigint" && seen >= 0n), "bad_payment", "`seen` is a transition's number, as a bigint");
+    check(!(direct && payment.amount > 0n && key.forDesk), "desk_key", deskSends);
     const memo = new Uint8Array(payment.memo ?? []);
-    const sent: Sent = { id, time: Date.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
-    if (seen !== undefined) sent.seen = seen;
-    return this.#alone(id, (letter) => {
-      check(!letter || samePayment(letter.sent, sent), "id_reused", reused);
-      return letter ? this.#repeat(letter) : this.#attempt({ sent }, isDrawn(id) && !drawnHere(id));
+    const terms = { time: Date.now(), direct, to, asset: payment.asset, amount: payment.amount, memo, ...unproved };
+    const own = given === undefined;
+    const id = own ? (direct ? boundID(network, key, orderOf(terms)) : newPayID()) : given;
+    checkID(id);
+    check(direct ? !isPayID(id) : drawnAt(id) === undefined, "id_reused", "an id from newID is for send, and one from newPayID for pay");
+    check(fitsID(network, key, id, orderOf(terms)), "id_reused", reused);
+    const sent: Sent = { id, ...terms, ...(seen === undefined ? {} : { seen }) };
+    if (isVoid(id)) return { ...sent, ...refusedBefore };
+    return this.#alone(id, sent, async (stored) => {
+      if (stored) return this.#repeat(stored);
+      const letter = { sent, concealed: own };
+      if (!(own && direct)) await this.store.put(id, letter); // that one is stored with its note, before it asks anything
+      return this.#attempt(letter, own ? "own" : "first");
     });
   }
 
-  retry(id: string): Promise<Sent> {
-    return this.#alone(id, (letter) => {
+  async retry(id: string): Promise<Sent> {
+    checkID(id);
+    const refused = isVoid(id) && (await this.list()).find((sent) => sent.id === id);
+    if (refused) return refused;
+    return this.#alone(id, undefined, (letter) => {
       check(letter, "unknown_id", "nothing was sent under this id");
       return this.#repeat(letter);
     });
   }
 
-  async list(): Promise<Sent[]> {
-    return ((await this.store.list("")) as Letter[]).map((letter) => letter.sent);
+  /** Repeats the payments in doubt, oldest first. */
+  async settle(skip: (sent: Sent) => boolean): Promise<Sent[]> {
+    const doubtful = (await this.#letters()).filter((letter) => letter.sent.outcome === "in_doubt" && !skip(shown(letter)));
+    const settled: Sent[] = [];
+    for (const letter of doubtful.sort((a, b) => a.sent.time - b.sent.time)) {
+      try {
+        settled.push(await this.retry(letter.sent.id));
+      } catch (error) {
+        if (!(error instanceof Rejected)) throw error;
+        // If it is gone, its own call has ended meanwhile, and told its caller.
+        if (error.failure === "unknown_id") continue;
+        // A desk may have paid the id itself. Under an id that was used for another payment, nobody can make this one.
+        const outcome = error.failure === "id_reused" ? "refused" : "in_doubt";
+        settled.push({ ...shown(letter), outcome, reason: error.message, obstacle: error.failure });
+      }
+    }
+    return settled;
   }
 
-  #alone(id: string, task: (letter: Letter | undefined) => Promise<Sent>): Promise<Sent> {
-    return this.store.exclusive(id, async () => task((await this.store.get(id)) as Letter | undefined));
+  async list(): Promise<Sent[]> {
+    return (await this.#letters()).map(shown);
+  }
+
+  async #letters(): Promise<Letter[]> {
+    return (await this.store.list("")) as Letter[];
+  }
+
+  /** Runs a task on an id's letter, unless another tab holds on to that. A stored letter must be of the `wanted` payment. */
+  #alone(id: string, wanted: Sent | undefined, task: (letter: Letter | undefined) => Promise<Sent>): Promise<Sent> {
+    const read = async () => {
+      const letter = (await this.store.get(id)) as Letter | undefined;
+      check(!letter || !wanted || samePayment(letter.sent, wanted), "id_reused", reused);
+      return letter;
+    };
+    const look = async () => {
+      const letter = (await read()) ?? (wanted && { sent: wanted });
+      check(letter, "unknown_id", "nothing was sent under this id");
+      return hasEnded(letter) ? shown(letter) : { ...shown(letter), ...taken };
+    };
+    return this.#turns.take(id, async () => task(await read()), look);
   }
 
   async #repeat(letter: Letter): Promise<Sent> {
+    if (hasEnded(letter)) return shown(letter);
+    if (letter.concealed) return this.#end(letter.sent, interrupted, true);
+    const barred = letter.barred === true || letter.sent.outcome === "refused";
+    return this.#attempt({ ...letter, sent: { ...letter.sent, ...unproved }, barred }, "repeat");
+  }
+
+  /** Takes a letter as far as it will go. */
+  async #attempt(letter: Letter, kind: "own" | "first" | "repeat"): Promise<Sent> {
+    const own = kind === "own";
+    const verdict = await (letter.sent.direct ? this.#send(letter, own) : this.#pay(letter, own, kind === "repeat"));
     const { sent } = letter;
-    if (sent.outcome === "in_doubt" && isUnsigned(letter)) {
-      const dropped = { ...sent, ...interrupted };
-      await this.store.put(sent.id, { sent: dropped } satisfies Letter);
-      return dropped;
-    }
-    let open = sent.outcome === "in_doubt";
-    try {
-      open ||= sent.outcome === "refused" && (await this.#usedElsewhere(sent));
-    } catch (error) {
-      if (!(error instanceof Unanswered)) throw error;
-      return isDrawn(sent.id) ? sent : { ...sent, ...failed(error, true) };
-    }
-    return open ? this.#attempt({ ...letter, sent: { ...sent, ...unproved } }, true) : sent;
-  }
-
-  /** A refusal stands, unless the operators show that another device has used the id. */
-  async #usedElsewhere(sent: Sent): Promise<boolean> {
-    if (!sent.direct) return (await this.writer.paidAs(sent.id, orderOf(sent), await this.chain.head())) !== undefined;
-    const record = drawnAt(sent.id) === undefined ? await this.#recordOf(sent.id).read() : undefined;
-    return record !== undefined && bytesToHex(record.note) !== sent.noteID;
-  }
-
-  /** Takes a letter as far as it will go. `again` says that it may have taken effect before. */
-  async #attempt(letter: Letter, again: boolean): Promise<Sent> {
-    const verdict = await (letter.sent.direct ? this.#send(letter, again) : this.#pay(letter, again));
-    const sent = { ...letter.sent, ...verdict };
-    const { obstacle } = sent;
-    if (obstacle === "id_reused" || (obstacle === "desk_key" && sent.direct) || (obstacle === "paid_since" && !again)) {
+    const { obstacle } = verdict;
+    if (obstacle === "id_reused" || obstacle === "desk_key" || (obstacle === "paid_since" && kind !== "repeat")) {
       await this.store.delete(sent.id); // so that the id is free, or its first payment can still be repeated here
-      throw new Rejected(obstacle, sent.reason ?? reused);
+      throw new Rejected(obstacle, verdict.reason ?? reused);
     }
-    // A refusal counts only once it is stored: until then a retry could still send the note.
-    if (sent.outcome !== "in_doubt") await this.store.put(sent.id, { sent } satisfies Letter);
-    return sent;
+    if (verdict.outcome !== "in_doubt") return this.#end(sent, verdict, own && verdict.outcome === "refused");
+    if (letter.barred) await this.store.put(sent.id, letter);
+    return { ...sent, ...verdict };
   }
 
-  async #send(letter: Letter, again: boolean): Promise<Verdict> {
-    if (letter.note) return this.#offer(letter.sent, letter.note, again);
-    const { sent } = letter;
-    const { network, key } = this.pool.login;
-    const sealAt = (time: number) => seal(network, key, { ...orderOf(sent), route: noRoute }, { time, id: sent.id });
-    let note = await sealAt(drawnAt(sent.id) ?? sent.time);
-    sent.noteID = bytesToHex(note.id);
-
-    const first = await this.#record(sent, note.id);
-    if ("outcome" in first) return first;
-    const theirs = !equalBytes(first.note, note.id);
-    if (theirs) {
-      note = await sealAt(timeOf(first.note));
-      sent.noteID = bytesToHex(first.note);
-    }
-    if (!equalBytes(first.note, note.id)) return this.#fateOfRandom(first);
-    await this.store.put(sent.id, { sent, note } satisfies Letter);
-    return this.#offer(sent, note, again || theirs);
-  }
-
-  /** An earlier release sealed the id's note at random, so only its own state has the bytes. */
-  async #fateOfRandom({ to, note, saved: isSaved }: IDRecord): Promise<Verdict> {
-    const consumed = isSaved || (await isConsumed(this.pool, to, note).catch(() => false));
-    return consumed ? saved : { outcome: "in_doubt", reason: "only the state folder that first sent it can send it again" };
-  }
-
-  async #pay(letter: Letter, again: boolean): Promise<Verdict & Pick<Sent, "noteID">> {
-    const { sent, transition } = letter;
-    let tried = again;
-    if (isUnsigned(letter)) {
-      await this.store.put(sent.id, { sent } satisfies Letter); // so that it leaves a trace if the page closes
-    } else if (!transition) {
-      const nonce = randomBytes(32); // in place of a note's id, it tells this record from another device's
-      const first = await this.#record(sent, nonce);
-      if ("outcome" in first) return first;
-      if (first.saved) return { ...saved, noteID: bytesToHex(first.note) };
-      tried ||= !equalBytes(first.note, nonce);
-    }
-    const verdict = await this.writer.pay(
-      sent.id,
-      orderOf(sent),
-      { tried, header: transition?.header, seen: sent.seen },
-      (transition, parts) => {
-        Object.assign(sent, { parts, number: transition.header.number, noteID: parts[0]?.noteID });
-        return this.store.put(sent.id, { sent, transition } satisfies Letter);
-      },
-    );
-    if (verdict.obstacle === "rival" && !drawnHere(sent.id)) return { ...verdict, outcome: "in_doubt" }; // it may have paid this id
-    if (verdict.noteID && verdict.noteID !== sent.noteID) {
-      // Another device's transition paid it.
+  /** A refusal counts only once it is stored: until then a retry could still send the note. */
+  async #end(before: Sent, verdict: Verdict, concealed: boolean): Promise<Sent> {
+    const sent = { ...before, ...verdict };
+    if (!sent.direct && (sent.outcome === "refused" || sent.noteID !== before.noteID)) {
+      // The transition that was signed here did not commit.
       delete sent.parts;
       delete sent.number;
+      if (sent.outcome === "refused") delete sent.noteID;
     }
-    return verdict;
+    const letter: Letter = { sent, concealed, final: true };
+    await this.store.put(sent.id, letter);
+    return shown(letter);
   }
 
-  /** Records an id at the operators, unless it was drawn. It returns the record that stands if that is of this payment, and else a verdict. */
-  async #record(sent: Sent, note: Uint8Array): Promise<IDRecord | Verdict> {
-    const order = orderOf(sent);
-    const wanted = { paid: !sent.direct, terms: termsOf(this.pool.login.network, order), to: order.to, note, saved: false };
-    if (isDrawn(sent.id)) return wanted;
-    await this.store.put(sent.id, { sent } satisfies Letter);
-    try {
-      if (sent.direct && sent.amount > 0n) {
-        this.#sharesIDs ||= await sharesIDs(this.pool, this.chain);
-        check(this.#sharesIDs, "desk_key", deskSends);
-      }
-      const first = await this.#recordOf(sent.id).put(wanted);
-      check(first.paid === wanted.paid && equalBytes(first.terms, wanted.terms), "id_reused", reused);
-      return first;
-    } catch (error) {
-      return failed(error, true); // only the operators know whether the id was used before
-    }
-  }
-
-  #recordOf(id: string): RecordChain {
-    const { network, key } = this.pool.login;
-    return new RecordChain(this.pool, recordKey(network, key, id));
-  }
-
-  #offer(sent: Sent, note: Note, again: boolean): Promise<Verdict & Pick<Sent, "receipt">> {
-    const accept = ({ proof, notes: [first] }: ReplyOf<"receipts">) => {
-      check(first, "bad_reply", "it sent no receipt");
-      const receipt = { path: first.path, proof };
-      verifyReceipt(this.pool.login.network, note.id, receipt);
-      return { ...saved, receipt };
+  #send({ sent, note, barred = false }: Letter, own: boolean): Promise<Verdict> {
+    const keep = async (leaving: Note) => {
+      sent.noteID = bytesToHex(leaving.id);
+      if (leaving !== note) await this.store.put(sent.id, { sent, note: leaving } satisfies Letter);
     };
-    const answer = ask(this.pool, { type: "send", notes: [note] }, "receipts", accept, () => this.withhold(sent));
-    return answer.catch((error: unknown) => failed(error, again));
+    return this.sender.send({
+      id: sent.id,
+      order: orderOf(sent),
+      time: sent.time,
+      own,
+      barred,
+      note,
+      keep,
+      withheld: () => this.withhold(sent),
+    });
+  }
+
+  #pay({ sent, transition, barred = false }: Letter, own: boolean, repeat: boolean): Promise<Verdict> {
+    const keep = (transition: Transition, parts: Part[]) => {
+      Object.assign(sent, { parts, number: transition.header.number, noteID: parts[0]?.noteID });
+      return this.store.put(sent.id, { sent, transition } satisfies Letter);
+    };
+    return this.payer.pay({ id: sent.id, order: orderOf(sent), own, repeat, barred, header: transition?.header, seen: sent.seen, keep });
   }
 }

@@ -3,13 +3,23 @@ import { Rejected, type FailureClass } from "./errors.js";
 import { Reason } from "./wire.js";
 
 /**
- * How a write ended. Saved: a majority has it, and the proof was verified. Refused: it will never take effect.
+ * How a write ended. Saved: a majority has it, and the proof was verified. Refused: it will never take effect, from any device.
  * In doubt: it takes effect whole or not at all, and repeating it is safe and settles the matter.
  */
 export type Outcome = "saved" | "refused" | "in_doubt";
 
 /** What kept a write from being saved: the operators' answer, another device's write, or a rule that it breaks. */
-export type Obstacle = "busy" | "denied" | "recipient_full" | "no_answer" | "rival" | "interrupted" | FailureClass;
+export type Obstacle =
+  | "busy"
+  | "denied"
+  | "recipient_full"
+  | "recipient_left"
+  | "disks_full"
+  | "refused_before"
+  | "no_answer"
+  | "rival"
+  | "interrupted"
+  | FailureClass;
 
 export function obstacleOf(error: Unanswered | Rejected): Obstacle {
   if (error instanceof Rejected) return error.failure;
@@ -20,6 +30,10 @@ export function obstacleOf(error: Unanswered | Rejected): Obstacle {
     case Reason.mailboxFull:
     case Reason.recipientFull:
       return "recipient_full";
+    case Reason.closed:
+      return "recipient_left";
+    case Reason.diskFull:
+      return "disks_full";
     case Reason.fenced:
       return "rival";
     case Reason.invalid:
@@ -39,6 +53,12 @@ export interface Verdict {
 
 export const saved: Verdict = { outcome: "saved", reason: undefined, obstacle: undefined };
 export const unproved: Verdict = { outcome: "in_doubt", reason: "no proof has come for it" };
+
+export const refusedBefore: Verdict = {
+  outcome: "refused",
+  reason: "this id was refused, and a new try needs a new one",
+  obstacle: "refused_before",
+};
 
 /** The verdict on a write that failed. It is refused only if no attempt, now or `earlier`, may have been admitted. */
 export function failed(error: unknown, earlier: boolean): Verdict {

@@ -1,5 +1,5 @@
 // A chain's register: all that its writer must remember besides balances. docs/encoding.md lists the records.
-import { numberToBytesBE } from "@noble/curves/utils.js";
+import { equalBytes, numberToBytesBE } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import { bool, bytes, decode, encode, fixed, fromText, list, struct, text, trailing, u64, type Codec, type Of } from "./codec.js";
 import { Address, Hash, NoteID } from "./format.js";
@@ -45,11 +45,13 @@ export const records = {
   payouts: name("i"),
   tags: (number: bigint) => name("t", numberToBytesBE(number, 8)),
   returned: (number: bigint, index: number) => name("r", ...place(number, index)),
-  /** A direct note has no place, so its id tells it apart. */
-  held: ({ partition, number, index, note }: Origin) => name("h", partition, ...place(number, index), ...(number === 0n ? [note] : [])),
+  /** A note that has no place in the chain of whoever gets its return is told apart by its id. */
+  held: (to: Uint8Array, { partition, number, index, note }: Origin) =>
+    name("h", to, ...place(number, index), ...(number === 0n || !equalBytes(partition, to) ? [note] : [])),
   account: (desk: Uint8Array) => name("a", desk),
   refusals: (payee: Uint8Array) => name("n", payee),
   backing: (asset: string) => name("b", fromText(asset)),
+  excess: (asset: string) => name("e", fromText(asset)),
 };
 
 const Tagged = struct({ to: Address, asset: text(32), amount: u64, route: Route });

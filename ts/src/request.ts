@@ -1,6 +1,7 @@
 // Carries one request from operator to operator, and keeps count of what may have been admitted.
 import { check, messageOf } from "./errors.js";
 import { afterFailure, classOf, whileUnanswered } from "./flow.js";
+import type { Note } from "./format.js";
 import type { Link, Pool } from "./pool.js";
 import { Problem, Reason, type Reply, type ReplyOf, type Request } from "./wire.js";
 
@@ -9,6 +10,18 @@ const graceMs = 1000;
 const maxPauseMs = 1000;
 /** These turn down a transition for what it holds. Its writer must make another. */
 const rejections: number[] = [Reason.spent, Reason.unknownNote, Reason.recipientFull];
+
+/** On a slow line, this much takes longer than an operator may stay silent. */
+const bulkyBytes = 8 * 1024;
+
+/** Reports whether a request, or its answer, may take seconds to travel. */
+function isBulky(request: Request): boolean {
+  const weight = (notes: Note[]) => notes.reduce((sum, { sealed }) => sum + sealed.length, 0);
+  if (request.type === "send") return weight(request.notes) > bulkyBytes;
+  if (request.type !== "submit") return request.type === "fetch" || request.type === "readChain";
+  const { change, consumed, outputs } = request.transition;
+  return change.length + 32 * consumed.length + weight(outputs) > bulkyBytes;
+}
 
 /** No operator gave a good answer. */
 export class Unanswered extends Error {
@@ -57,6 +70,8 @@ class OpenRequest<T> {
   readonly #deadline: number;
   readonly #trying = new Map<Link, number>(); // by when each attempt began, oldest first
   readonly #denying = new Set<Link>();
+  readonly #full = new Set<Link>();
+  readonly #sent = new Set<Link>();
   #stayWith: Link | undefined; // it said that it is busy, and gets the next attempt
   #undeclined = 0; // attempts that were sent, and not declined
   #failures = 0;
@@ -108,17 +123,20 @@ class OpenRequest<T> {
     const [link, began] = [...this.#trying].at(-1) ?? [];
     if (link === undefined || began === undefined) return "leave";
     const [kind, ageMs, patienceMs] = [classOf(this.request), performance.now() - began, link.patienceMs()];
+    const silent = ageMs >= patienceMs / 2 && link.silent(ageMs);
+    // A WebSocket shows nothing of a frame until it is whole, and a pong waits behind it. Copies would only share the slow line.
+    const mayBeInTransit = silent && this.#sent.has(link) && isBulky(this.request);
     return whileUnanswered({
       kind,
       ageMs,
       earlier: this.#trying.size - 1,
       patienceMs,
-      silent: ageMs >= patienceMs / 2 && link.silent(ageMs),
-      busy: link.busy(kind),
+      silent: silent && !mayBeInTransit,
+      busy: mayBeInTransit || link.busy(kind),
       outdone: this.pool.outdone(link),
       unservedMs: link.unservedMs(began),
       timeoutMs: this.pool.timeoutMs,
-      mayHedge: this.pool.mayHedge,
+      mayHedge: this.pool.mayHedge && !isBulky(this.request),
     });
   }
 
@@ -134,8 +152,9 @@ class OpenRequest<T> {
       const sent = performance.now();
       if (this.#over || sent > this.#deadline) return;
       if (this.withheld()) return this.#giveUp("it was withheld");
+      this.#sent.add(link);
       this.#undeclined++;
-      const reply = await connection.request(this.request);
+      const reply = await connection.request(this.request, isBulky(this.request) ? this.#deadline : undefined);
       if (this.#over) return;
       if (reply.type === "problem") {
         if (reply.reason !== Reason.inDoubt) this.#undeclined--;
@@ -148,6 +167,7 @@ class OpenRequest<T> {
       if (!this.#over) this.#failed(link, error);
     } finally {
       this.#trying.delete(link);
+      this.#sent.delete(link);
     }
   }
 
@@ -163,7 +183,9 @@ class OpenRequest<T> {
     }
     // A wallet believes it of a majority only, that its token is no good.
     const final = problem?.reason === Reason.denied ? this.#denying.size >= this.pool.login.network.majority : action === "stop";
-    if (final || (problem && rejections.includes(problem.reason))) return this.#giveUp(this.#cause);
+    if (problem?.reason === Reason.diskFull && this.request.type === "submit") this.#full.add(link);
+    if (final || this.#full.size >= this.pool.login.network.majority || (problem && rejections.includes(problem.reason)))
+      return this.#giveUp(this.#cause);
     if (action !== "pause") link.shun();
     // Each operator gets one try at once. After that, tries slow down.
     this.#failures++;

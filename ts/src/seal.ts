@@ -33,7 +33,9 @@ export interface Payment {
 const validAsset = (asset: string, amount: bigint) => /^[!-~]{1,32}$/.test(asset) || (asset === "" && amount === 0n);
 
 /** Checks a payment, and returns its recipient's key. */
-export function checkPayment({ to, asset, amount, memo = new Uint8Array() }: Payment): Uint8Array {
+export function checkPayment(payment: Payment): Uint8Array {
+  check(typeof payment === "object" && payment !== null, "bad_payment", "a payment has `to`, `asset` and `amount`");
+  const { to, asset, amount, memo = new Uint8Array() } = payment;
   const address = parseAddress(to);
   check(usable(address), "unusable_address", "the address is not a usable public key");
   check(typeof amount === "bigint" && amount >= 0n && amount <= maxU64, "bad_payment", "an amount is a bigint from 0 to 2^64 - 1");

@@ -13,9 +13,9 @@ const leastInterval = 16;
 const Schedule = struct({ last: u64, due: u64 });
 
 /** Returns the snapshot that a transition is to name. If that is the transition itself, it also returns the edits to repeat. */
-export function draftSnapshot(register: Register, edits: Edits, number: bigint): { last: bigint; repeated: Edit[] } {
+export function draftSnapshot(register: Register, edits: Edits, number: bigint, postpone: boolean): { last: bigint; repeated: Edit[] } {
   const { last, due } = edits.read(records.schedule, Schedule) ?? { last: 0n, due: BigInt(leastInterval) };
-  if (number < due) return { last, repeated: [] };
+  if (number < due || postpone) return { last, repeated: [] };
   const kept = [...register.records].filter(([key]) => !edits.has(key) && key !== records.schedule && key !== records.payouts);
   const payouts = [...register.payouts.values()];
   const size = kept.reduce((sum, [key, value]) => sum + key.length / 2 + value.length, payouts.length * 68);

@@ -1,20 +1,23 @@
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { Chain } from "./chain.js";
+import { Collector, type Collected, type Received } from "./collector.js";
 import type { Socket } from "./connection.js";
+import { Sender } from "./direct.js";
 import { check } from "./errors.js";
-import { fateOf, type Fate } from "./fate.js";
+import { isTaken, partsOf, Tracer, type Fate } from "./fate.js";
 import { readHistory, type Movement } from "./history.js";
-import { formatAddress, parseAddress, type Key } from "./keys.js";
+import { formatAddress, Key } from "./keys.js";
 import type { Balances } from "./ledger.js";
 import type { Incoming } from "./mailbox.js";
-import type { Network } from "./network.js";
-import { isConsumed, Outbox, type Sent } from "./outbox.js";
+import { Network } from "./network.js";
+import { Outbox, type Sent } from "./outbox.js";
+import { Payer } from "./payer.js";
+import { policyIn, policyOf } from "./policy.js";
 import { Pool, type OperatorState } from "./pool.js";
-import { maxSenders, type Policy } from "./register.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
 import { holderOf } from "./token.js";
-import { Writer, type Collected, type Received } from "./writer.js";
+import { Writer } from "./writer.js";
 
 export interface WalletOptions {
   network: Network;
@@ -30,21 +33,12 @@ export interface WalletOptions {
    * The next transition records it in the chain. Left out, the chain's own list holds.
    */
   creditFrom?: string[] | "anyone";
+  /** The text of the key's file. Its `# credit-from:` lines then count, as they do for the commands. */
+  keyFile?: string;
   /** Is asked just before each try of a direct note leaves. If it says true, the note is not sent again, though an earlier try may arrive. */
   withhold?: (sent: Sent) => boolean;
   /** Replaces `new WebSocket(url)`. */
   dial?: (url: string) => Socket;
-}
-
-function policyOf(creditFrom: string[] | "anyone"): Policy {
-  if (creditFrom === "anyone") return { anyone: true, senders: [], label: undefined };
-  check(
-    Array.isArray(creditFrom) && creditFrom.length <= maxSenders,
-    "malformed",
-    `creditFrom is "anyone", or at most ${maxSenders} addresses`,
-  );
-  const senders = new Set(creditFrom.map((address) => bytesToHex(parseAddress(address))));
-  return { anyone: false, senders: [...senders].sort().map(hexToBytes), label: undefined };
 }
 
 /**
@@ -55,20 +49,17 @@ export class Wallet {
   readonly address: string;
   readonly #pool: Pool;
   readonly #chain: Chain;
-  readonly #writer: Writer;
+  readonly #collector: Collector;
+  readonly #tracer: Tracer;
   readonly #outbox: Outbox;
 
   constructor(options: WalletOptions) {
-    const {
-      network,
-      token,
-      key,
-      store,
-      timeoutMs = 5000,
-      creditFrom,
-      withhold = () => false,
-      dial = (url) => new WebSocket(url),
-    } = options;
+    const { network, token, key, store, timeoutMs = 5000, creditFrom, keyFile = "" } = options;
+    const { withhold = () => false, dial = (url) => new WebSocket(url) } = options;
+    check(network instanceof Network && key instanceof Key, "malformed", "a wallet needs a Network and a Key");
+    check(typeof store?.exclusive === "function", "malformed", "a wallet needs a store, such as memoryStore()");
+    check(typeof token === "string" && typeof keyFile === "string", "malformed", "a token and a key's file are text");
+    check(timeoutMs > 0, "malformed", "timeoutMs is a number above 0");
     this.address = formatAddress(key.address);
     const own = within(store, `${bytesToHex(network.id)}/${this.address}/`);
     const access = network.parseToken(token);
@@ -76,22 +67,31 @@ export class Wallet {
     check(holder === this.address, "wrong_holder", `the access token works only with the key of ${holder}`);
     this.#pool = new Pool({ network, token: access, key, dial }, timeoutMs);
     this.#chain = new Chain(this.#pool, key);
-    this.#writer = new Writer(this.#pool, this.#chain, own, creditFrom === undefined ? undefined : policyOf(creditFrom));
-    this.#outbox = new Outbox(this.#pool, this.#chain, this.#writer, within(own, "sent/"), withhold);
+    const wishes = { policy: creditFrom === undefined ? undefined : policyOf(creditFrom), keyFile: policyIn(keyFile) };
+    const writer = new Writer(this.#pool, this.#chain, own, wishes);
+    this.#collector = new Collector(this.#pool, this.#chain, writer, own);
+    this.#tracer = new Tracer(this.#pool, this.#chain, writer, this.#collector, own);
+    const [sender, payer] = [new Sender(this.#pool, this.#chain), new Payer(this.#pool, this.#chain, writer)];
+    this.#outbox = new Outbox(this.#pool, sender, payer, within(own, "sent/"), withhold);
   }
 
-  /** Sends a direct note, which debits nothing. The same id means the same note, on any device. */
-  send(id: string, payment: Payment): Promise<Sent> {
+  /**
+   * Sends a direct note, which debits nothing. The same id means the same note, on any device.
+   *
+   * With no id, the call draws one, and returns it, or a void one if the note is refused. That saves a write, and only such a call
+   * is refused in an outage. An id that you give may be in use elsewhere, so it is in doubt until the operators answer.
+   */
+  send(id: string | undefined, payment: Payment): Promise<Sent> {
     return this.#outbox.post(id, payment, true);
   }
 
   /**
-   * Pays from the balance, in a transition of this key's chain. The same id pays once, from any device.
+   * Pays from the balance, in a transition of this key's chain. The same id pays once, from any device. It draws one as `send` does.
    *
    * `seen` is the last transition that the user knew of. With it, nothing is paid if a later one has made another payment:
    * the first try throws a Rejected of class "paid_since", and a repeat is refused with that obstacle.
    */
-  pay(id: string, payment: Payment, seen?: bigint): Promise<Sent> {
+  pay(id: string | undefined, payment: Payment, seen?: bigint): Promise<Sent> {
     return this.#outbox.post(id, payment, false, seen);
   }
 
@@ -102,10 +102,8 @@ export class Wallet {
 
   /** Repeats each write that is in doubt, oldest first, and returns those payments as they now stand. It starts nothing new. */
   async settle(skip: (sent: Sent) => boolean = () => false): Promise<Sent[]> {
-    const doubtful = (await this.sent()).filter((sent) => sent.outcome === "in_doubt" && !skip(sent)).sort((a, b) => a.time - b.time);
-    const settled = [];
-    for (const { id } of doubtful) settled.push(await this.retry(id));
-    await this.#writer.settle();
+    const settled = await this.#outbox.settle(skip);
+    await this.#collector.settle();
     return settled;
   }
 
@@ -116,30 +114,28 @@ export class Wallet {
 
   /** Asks where a payment is: waiting at a desk or at its recipient, arrived, consumed or returned. */
   fate(sent: Sent): Promise<Fate> {
-    return fateOf(this.#pool, this.#writer, sent);
+    return this.#tracer.fateOf(sent);
   }
 
   /** Asks whether a payment's notes are consumed, by its recipient or by the desks that pass it on. `fate` tells these apart. */
-  async consumed({ to, noteID, parts }: Pick<Sent, "to" | "noteID" | "parts">): Promise<boolean> {
-    if (!noteID) return false;
-    const notes = parts ?? [{ via: to, noteID }];
-    const fates = await Promise.all(notes.map(({ via, noteID }) => isConsumed(this.#pool, parseAddress(via), hexToBytes(noteID))));
-    return fates.every(Boolean);
+  async consumed(sent: Pick<Sent, "to" | "noteID" | "parts">): Promise<boolean> {
+    const fates = await Promise.all(partsOf(sent).map(async (part) => isTaken(this.#pool, part)));
+    return fates.length > 0 && fates.every(Boolean);
   }
 
   /** Yields the waiting notes, oldest first, as `collect` would book them. It consumes nothing. */
   inbox(): AsyncGenerator<Incoming> {
-    return this.#writer.preview();
+    return this.#collector.preview();
   }
 
   /** Consumes the waiting notes. It credits those that it trusts, and returns the other payments. */
   collect(): Promise<Collected> {
-    return this.#writer.collect();
+    return this.#collector.collect();
   }
 
   /** Lists the notes that were collected through this store. `collect` settles those in doubt. */
   received(): Promise<Received[]> {
-    return this.#writer.received();
+    return this.#collector.received();
   }
 
   /** Reads the balances after the last transition, whichever client wrote it. */
@@ -149,7 +145,9 @@ export class Wallet {
   }
 
   /** Reads what the transitions after one number did to the balances, up to another that `balance` has returned. */
-  history(after: bigint, upTo: bigint): Promise<Movement[]> {
+  async history(after: bigint, upTo: bigint): Promise<Movement[]> {
+    const isNumber = (number: bigint) => typeof number === "bigint" && number >= 0n && number < 2n ** 63n;
+    check(isNumber(after) && isNumber(upTo), "malformed", "a transition's number is a bigint");
     const { network, key } = this.#pool.login;
     return readHistory(network, key, this.#chain, after, upTo);
   }

@@ -81,6 +81,7 @@ export const Reason = {
   overloaded: 4,
   rateLimited: 5,
   mailboxFull: 6,
+  diskFull: 7,
   invalid: 8,
   denied: 9,
   fenced: 10,

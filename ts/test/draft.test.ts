@@ -2,81 +2,15 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Draft, type Terms } from "../src/draft.js";
-import { zeroHash, type Note } from "../src/format.js";
-import { formatAddress, fromText, Network, type Incoming, type Key } from "../src/index.js";
-import { emptyHead, maxOpenAssets, openChange, replay } from "../src/ledger.js";
-import type { Waiting } from "../src/mailbox.js";
-import { applyChange, emptyRegister, records, type Policy } from "../src/register.js";
+import { zeroHash } from "../src/format.js";
+import { formatAddress, fromText } from "../src/index.js";
+import { maxOpenAssets } from "../src/ledger.js";
+import { policyIn } from "../src/policy.js";
+import { records } from "../src/register.js";
 import { noRoute, type Route } from "../src/route.js";
-import { opener, type Content } from "../src/seal.js";
-import { alice, bob, description, keyOf } from "./world.js";
-
-const treasury = new Uint8Array(32).fill(7);
-const secondTreasury = new Uint8Array(32).fill(8);
-const network = new Network({ ...description, trusted_accounts: [treasury, secondTreasury].map(bytesToHex) });
-const [desk, otherDesk] = [keyOf(0x70), keyOf(0x71)];
-const anyone: Policy = { anyone: true, senders: [], label: undefined };
-const position = { operator: 0, epoch: 1n, entry: 1n };
-let made = 0;
-
-/** A note for Alice. With an account it is an output. */
-function noteFrom(sender: Key, amount: bigint, account?: Uint8Array, more: Partial<Content> = {}): Waiting {
-  const stamp = account && { account, partition: sender.address, number: BigInt(++made), index: 0 };
-  const note = { id: crypto.getRandomValues(new Uint8Array(32)), to: alice.address, stamp, sealed: new Uint8Array() };
-  return { position, note, content: { from: sender.address, asset: "USD", amount, memo: new Uint8Array(), route: noRoute, ...more } };
-}
-
-class Ledger {
-  head = emptyHead();
-  outputs: Note[] = [];
-  readonly register = emptyRegister();
-
-  /** Commits a draft, and reads it back from its bytes as another device would. */
-  async write<T>(book: (draft: Draft) => T | Promise<T>, terms: Partial<Terms> = {}): Promise<T> {
-    const draft = new Draft(
-      { network, key: alice, policy: undefined, blocked: new Set(), returns: { left: Infinity }, ...terms },
-      this.head,
-      this.register,
-    );
-    const result = await book(draft);
-    const { transition, next } = await draft.sign();
-    this.head = { ...next, ...replay(network, alice, [transition]) };
-    applyChange(this.register, next.number, openChange(network, alice, transition));
-    this.outputs = transition.outputs;
-    return result;
-  }
-
-  consume(notes: Waiting[], terms: Partial<Terms> = {}): Promise<Incoming[]> {
-    return this.write((draft) => notes.map((note) => draft.consume(note)), terms);
-  }
-
-  pay(to: Key, amount: bigint): Promise<void> {
-    const payout = { key: new Uint8Array(16), terms: new Uint8Array(16) };
-    return this.write((draft) => draft.pay({ to: to.address, asset: "USD", amount, memo: new Uint8Array() }, payout));
-  }
-
-  async opened(by: Key, index = 0): Promise<Content> {
-    const output = this.outputs[index];
-    assert(output, "the transition lacks that output");
-    return (await opener(network, by))(output);
-  }
-
-  /** The return that a recipient would make of an output. */
-  async returnBy(recipient: Key, account = treasury, reason = ""): Promise<Waiting> {
-    const { amount, route } = await this.opened(recipient);
-    const [output] = this.outputs;
-    assert(output?.stamp);
-    return noteFrom(recipient, amount, account, {
-      memo: fromText(reason),
-      route: { ...route, returns: { ...output.stamp, note: output.id } },
-    });
-  }
-
-  get dollars(): bigint {
-    return this.head.balances.get("USD") ?? 0n;
-  }
-}
+import type { Content } from "../src/seal.js";
+import { anyone, desk, Ledger, noteFrom, otherDesk, secondTreasury, treasury } from "./ledger.js";
+import { alice, bob, keyOf } from "./world.js";
 
 test("a stranger's direct note and a stranger's payment go back", async () => {
   const ledger = new Ledger();
@@ -181,9 +115,9 @@ test("a return to a full mailbox waits in the chain, and leaves once", async () 
 test("a forger's returns wait, and hold up neither a credit nor another payer's return", async () => {
   const ledger = new Ledger();
   const forged = Array.from({ length: 20 }, () => noteFrom(keyOf(0x72), 1n, zeroHash));
-  await ledger.consume([...forged, noteFrom(bob, 20n, zeroHash), noteFrom(desk, 500n, treasury)], { returns: { left: 3 } });
+  await ledger.consume([...forged, noteFrom(bob, 20n, zeroHash), noteFrom(desk, 500n, treasury)], { maxReturns: 3 });
   assert.deepEqual([ledger.outputs.length, ledger.dollars], [3, 500n]);
-  await ledger.write((draft) => draft.releaseHeld(), { returns: { left: 2 } });
+  await ledger.write((draft) => draft.releaseHeld(), { maxReturns: 2 });
   assert(ledger.outputs.some(({ to }) => formatAddress(to) === formatAddress(bob.address)));
   await ledger.write((draft) => draft.releaseHeld());
   assert.equal(ledger.outputs.length, 16);
@@ -256,3 +190,55 @@ for (const [name, record] of Object.entries({ "no record": undefined, "a wrong r
     assert.deepEqual([(await ledger.opened(otherDesk, 0)).amount, (await ledger.opened(desk, 1)).amount], [101n, 100n]);
   });
 }
+
+test("a wallet spends all that one desk owes it, however much that is", async () => {
+  const [ledger, tenCoins] = [new Ledger(), 10n ** 19n];
+  for (let i = 0; i < 5; i++) await ledger.consume([noteFrom(desk, tenCoins, treasury)]);
+  for (let i = 0; i < 5; i++) {
+    await ledger.pay(bob, tenCoins);
+    assert.deepEqual((await ledger.opened(desk)).route.passTo, bob.address);
+  }
+  assert.deepEqual(
+    [ledger.register.records.has(records.backing("USD")), ledger.register.records.has(records.excess("USD"))],
+    [false, false],
+  );
+});
+
+test("a desk that is only listed does not vouch for a payer", async () => {
+  const route = { ...noRoute, for: { partition: bob.address, number: 1n, index: 0, note: zeroHash } };
+  const policy = { ...anyone, anyone: false, senders: [desk.address] };
+  const [note] = await new Ledger().consume([noteFrom(desk, 1n, new Uint8Array(32).fill(9), { route })], { policy });
+  assert.deepEqual([note?.discarded, note?.payer, note?.claimedPayer], [undefined, undefined, formatAddress(bob.address)]);
+});
+
+test("a key file's senders are added once, so a later list holds", async () => {
+  const [ledger, keyFile] = [new Ledger(), policyIn(`# Credit from: ${formatAddress(bob.address)}\r\n${alice.export()}`)];
+  await ledger.consume([noteFrom(bob, 1n)], { keyFile });
+  await ledger.consume([], { policy: { ...anyone, anyone: false } });
+  await ledger.consume([noteFrom(bob, 20n)], { keyFile });
+  assert.equal(ledger.dollars, 1n);
+});
+
+test("on low disks a transition stays small, whatever the wallet holds and owes", async () => {
+  const ledger = new Ledger();
+  const assets = Array.from({ length: 3000 }, (_, i) => noteFrom(bob, 1n, undefined, { asset: `${i}`.padEnd(32, "x") }));
+  await ledger.consume(assets, { policy: anyone });
+  await ledger.write(
+    (draft) => {
+      draft.consume(noteFrom(desk, 100n, treasury));
+      while (draft.hasRoom) draft.consume(noteFrom(bob, 1n));
+    },
+    { policy: { ...anyone, anyone: false }, lowDisks: true },
+  );
+  assert(ledger.changeBytes < 64 * 1024, `${ledger.changeBytes} bytes`);
+  assert.deepEqual([ledger.outputs, ledger.dollars, ledger.head.balances.size], [[], 100n, 3001]);
+  await ledger.write((draft) => draft.releaseHeld());
+  assert(ledger.outputs.length > 0, "the returns leave once there is room");
+});
+
+test("a payment that the first release made comes back once, on a trusted desk's word", async () => {
+  const route = { ...noRoute, returns: { partition: alice.address, number: 1n, index: 0, note: zeroHash } };
+  const [ledger, back] = [new Ledger(), noteFrom(desk, 30n, treasury, { route })];
+  await ledger.consume([noteFrom(bob, 500n, new Uint8Array(32).fill(9), { route }), back, back], { policy: anyone });
+  assert.equal(ledger.dollars, 30n);
+});

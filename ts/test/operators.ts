@@ -38,6 +38,8 @@ export const busy = (retryAfterMs: number): Reply => ({ ...problem(Reason.overlo
 export class Operators {
   /** How many sockets were opened to them. */
   dials = 0;
+  /** How fast a socket carries a large frame. The answers to that and to later frames wait for it. */
+  bytesPerMs = Infinity;
   /** The notes that they were sent. */
   readonly attempts: { operator: number; noteID: string; signed: boolean; at: number }[] = [];
   /** Answers a note, given how many attempts came before. */
@@ -49,13 +51,15 @@ export class Operators {
   readonly dial = (url: string): Socket => {
     const operator = Number(url);
     this.dials++;
-    const emit = (handler: unknown, event: object) => setImmediate(() => (handler as (event: object) => void)(event));
+    let line = Promise.resolve();
+    const emit = (handler: unknown, event: object) => void line.then(() => setImmediate(() => (handler as (event: object) => void)(event)));
     const reply = (id: bigint, body: Answer) => {
       if (body === "hang up") emit(socket.onclose, {});
       else if (body !== "silence") emit(socket.onmessage, { data: encode(Replies, [{ id, body }]).buffer });
     };
     let greeted = false;
     const send = (frame: Uint8Array) => {
+      if (frame.length > 10 * this.bytesPerMs) line = new Promise((done) => setTimeout(done, frame.length / this.bytesPerMs));
       if (!greeted) reply(0n, this.greet(operator));
       for (const { id, key, body } of greeted ? decode(Requests, frame) : []) {
         reply(0n, this.grant(operator) ?? "silence");

@@ -1,13 +1,26 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { formatAddress, Key, memoryStore, Network, newID, newPayID, Wallet, type Payment, type Sent, type Store } from "../src/index.js";
+import {
+  formatAddress,
+  Key,
+  memoryStore,
+  Network,
+  newID,
+  newPayID,
+  Rejected,
+  Wallet,
+  type Payment,
+  type Sent,
+  type Store,
+} from "../src/index.js";
+import { boundID } from "../src/keyed.js";
 import { Reason } from "../src/wire.js";
 import { busy, Operators, problem, receiptOf, token, type Answer } from "./operators.js";
 import { alice, bob, description, home } from "./world.js";
 
 const payment = { to: formatAddress(bob.address), asset: "USD", amount: 5n };
-/** A drawn id needs no record at the operators, so they see only its note. */
-const id = newID();
+/** An id that `send` has drawn needs no record at the operators, so they see only its note. */
+const id = boundID(home, alice, { ...payment, to: bob.address, memo: new Uint8Array() });
 const noMajority = problem(2);
 /** For a test that ends by running out of time. The others never do. */
 const briefly = 1000;
@@ -46,7 +59,7 @@ for (const [trouble, answer] of Object.entries(troubles)) {
   test(`a note that all others decline is ${trouble === "declines" ? "refused" : "in doubt"} if one ${trouble}`, async (t) => {
     const { wallet, operators } = open(t, briefly);
     operators.answer = (_, before) => (before === 0 ? answer : noMajority);
-    assert.equal((await wallet.send(id, payment)).outcome, trouble === "declines" ? "refused" : "in_doubt");
+    assert.equal((await wallet.send(undefined, payment)).outcome, trouble === "declines" ? "refused" : "in_doubt");
   });
 }
 
@@ -56,13 +69,41 @@ test("a receipt of too few operators saves nothing", async (t) => {
   assert.equal((await wallet.send(id, payment)).outcome, "in_doubt");
 });
 
-test("a refusal closes the id", async (t) => {
+test("a call that drew its id is refused for good, and gives the id to nobody", async (t) => {
+  const { wallet, operators } = open(t);
+  operators.answer = () => problem(Reason.closed);
+  const { outcome, id, obstacle } = await wallet.send(undefined, payment);
+  assert.deepEqual([outcome, id.slice(0, 8), obstacle], ["refused", "nrvoid1.", "recipient_left"]);
+  operators.answer = (note) => receiptOf(note);
+  for (const again of [wallet.retry(id), wallet.send(id, payment), open(t).wallet.pay(id, payment)])
+    assert.equal((await again).outcome, "refused");
+  assert.deepEqual([await wallet.settle(), (await wallet.sent()).map((sent) => sent.id), operators.attempts.length], [[], [id], 1]);
+});
+
+test("a saved id is not refused from another store, whoever drew it", async (t) => {
+  const first = await open(t).wallet.send(undefined, payment);
   const { wallet, operators } = open(t);
   operators.answer = () => problem(Reason.invalid);
-  assert.equal((await wallet.send(id, payment)).outcome, "refused");
-  operators.answer = (note) => receiptOf(note);
-  assert.equal((await wallet.send(id, payment)).outcome, "refused");
-  assert.equal(operators.attempts.length, 1);
+  assert.deepEqual([first.outcome, (await wallet.send(first.id, payment)).outcome], ["saved", "in_doubt"]);
+  await assert.rejects(open(t).wallet.send(first.id, { ...payment, amount: 6n }), { failure: "id_reused" });
+});
+
+test("a note that an earlier release refused in this store never leaves it", async (t) => {
+  const { wallet, operators, store } = open(t, briefly);
+  const sent = { id, time: 0, direct: true, ...payment, memo: new Uint8Array(), outcome: "refused" };
+  await store.put(`${description.id}/${wallet.address}/sent/${id}`, { sent });
+  assert.equal((await wallet.send(id, payment)).outcome, "in_doubt");
+  assert.deepEqual([(await wallet.settle()).length, operators.attempts], [1, []]);
+});
+
+test("a tab that never gives up its turn holds up nothing", async (t) => {
+  const { wallet, operators, store } = open(t, briefly);
+  operators.greet = () => problem(Reason.denied);
+  await wallet.send(id, payment);
+  const frozen = open(t, briefly, { ...store, exclusive: () => new Promise(() => {}) });
+  frozen.operators.greet = operators.greet;
+  assert.equal((await frozen.wallet.settle())[0]?.reason, "another tab is still at work on it");
+  assert.equal((await frozen.wallet.collect()).obstacle, "denied");
 });
 
 test("after a crash a note is in doubt, whoever declines, until the same bytes are saved", async (t) => {
@@ -97,6 +138,13 @@ test("a note that cannot be stored is not sent", async (t) => {
   assert.deepEqual(operators.attempts, []);
 });
 
+test("settling passes over a payment whose own call has dropped it meanwhile", async (t) => {
+  const { wallet, operators, store } = open(t);
+  operators.answer = () => problem(Reason.invalid);
+  await wallet.send(id, payment);
+  assert.deepEqual(await open(t, 60_000, { ...store, get: () => Promise.resolve(undefined) }).wallet.settle(), []);
+});
+
 test("one id makes one note, for one payment", async (t) => {
   const { wallet, operators } = open(t);
   await Promise.all([wallet.send(id, payment), wallet.send(id, { ...payment, to: payment.to.toUpperCase() })]);
@@ -117,24 +165,29 @@ test("nothing goes to a node that greets in another operator's name", async (t) 
   const { wallet, operators } = open(t, briefly);
   const { greet } = operators;
   operators.greet = (operator) => greet((operator + 1) % 5);
-  assert.equal((await wallet.send(id, payment)).outcome, "refused");
+  assert.equal((await wallet.send(undefined, payment)).outcome, "refused");
   assert.deepEqual(operators.attempts, []);
 });
 
 test("a revoked token is refused without waiting for the timeout", { timeout: 30_000 }, async (t) => {
   const { wallet, operators } = open(t);
   operators.greet = () => problem(Reason.denied);
-  assert.equal((await wallet.send(id, payment)).outcome, "refused");
+  assert.equal((await wallet.send(undefined, payment)).outcome, "refused");
   await assert.rejects(wallet.balance(), { denied: true });
 });
 
-test("an id that an earlier run may have used is in doubt while no operator lets the wallet in", { timeout: 30_000 }, async (t) => {
+test("an id that the caller gives is stored, and in doubt while no operator lets the wallet in", { timeout: 30_000 }, async (t) => {
   const { wallet, operators } = open(t);
   operators.greet = () => problem(Reason.denied);
-  const drawnElsewhere = (id: string) => id.slice(0, -32) + "0".repeat(32);
-  for (const id of ["order-1", drawnElsewhere(newID())]) assert.equal((await wallet.send(id, payment)).outcome, "in_doubt");
-  for (const id of ["order-2", drawnElsewhere(newPayID())]) assert.equal((await wallet.pay(id, payment)).outcome, "in_doubt");
-  assert.equal((await wallet.pay(newPayID(), payment)).outcome, "refused");
+  for (const given of ["order-1", newID(), id]) assert.equal((await wallet.send(given, payment)).outcome, "in_doubt");
+  for (const given of ["order-2", newPayID()]) assert.equal((await wallet.pay(given, payment)).outcome, "in_doubt");
+  assert.equal((await wallet.pay(newPayID(), payment, 1n)).outcome, "in_doubt");
+  assert.equal((await wallet.pay(undefined, payment)).outcome, "refused");
+  const settled = await wallet.settle();
+  assert.deepEqual(
+    settled.map(({ outcome }) => outcome),
+    Array(6).fill("in_doubt"),
+  );
 });
 
 test("bad input stores and sends nothing", async (t) => {
@@ -149,7 +202,19 @@ test("bad input stores and sends nothing", async (t) => {
     { memo: new Uint8Array(262145) },
   ];
   for (const change of changes) await assert.rejects(wallet.send(id, { ...payment, ...change } as Payment), { failure: "bad_payment" });
-  await assert.rejects(wallet.send("", payment), { failure: "bad_payment" });
+  const any = (value: unknown) => value as never;
+  const calls = [
+    () => wallet.send("", payment),
+    () => wallet.send(id, any(undefined)),
+    () => wallet.pay("a", { ...payment, to: any(undefined) }),
+    () => wallet.pay("a", payment, any(1)),
+    () => wallet.retry(any(7)),
+    () => wallet.consumed({ to: payment.to, noteID: "abcd" }),
+    () => wallet.fate(any(null)),
+    () => wallet.history(any(0), any(1)),
+  ];
+  for (const call of calls) await assert.rejects(call, Rejected);
+  assert.throws(() => new Wallet({ network: home, token, key: any(alice.export()), store: memoryStore() }), Rejected);
   assert.deepEqual([await wallet.sent(), operators.attempts], [[], []]);
 });
 
@@ -167,20 +232,31 @@ test("a busy operator keeps its client, which waits as long as it asks", async (
   assert(times.length >= 2 && times.slice(1).every((at, i) => at - (times[i] ?? 0) >= 200), `attempts at ${times.join()}`);
 });
 
-test("a network that stays busy is no outage, and gets few attempts on one socket", async (t) => {
+/** Sends a note on a clock that stands still until the first attempt, and then runs as fast as the test can. */
+async function sendOnFakeClock(t: TestContext, script: (operators: Operators) => void, memo = new Uint8Array()) {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   let now = 0;
   t.mock.method(performance, "now", () => now);
   const { wallet, operators } = open(t, 5000);
-  operators.answer = () => busy(0);
+  script(operators);
   let sent: Sent | undefined;
-  void wallet.send(id, payment).then((result) => (sent = result));
+  void wallet.send(undefined, { ...payment, memo }).then((result) => (sent = result));
   while (!sent) {
     for (let turn = 0; turn < 20; turn++) await new Promise(setImmediate);
     if (operators.attempts.length === 0) continue; // it is still sealing
     now += 10;
     t.mock.timers.tick(10);
   }
+  return { sent, operators };
+}
+
+test("a large note crosses a slow line once", async (t) => {
+  const { sent, operators } = await sendOnFakeClock(t, (operators) => (operators.bytesPerMs = 125), new Uint8Array(255_000));
+  assert.deepEqual([sent.outcome, operators.attempts.length], ["saved", 1]);
+});
+
+test("a network that stays busy is no outage, and gets few attempts on one socket", async (t) => {
+  const { sent, operators } = await sendOnFakeClock(t, (operators) => (operators.answer = () => busy(0)));
   assert.deepEqual([sent.outcome, sent.obstacle, operators.dials], ["refused", "busy", 1]);
   assert(operators.attempts.length <= 9, `${operators.attempts.length} attempts`);
 });
@@ -207,7 +283,7 @@ test("a desk's key sends no money by a direct note", async (t) => {
   });
   t.after(() => wallet.close());
   await assert.rejects(wallet.send(id, payment), { failure: "desk_key" });
-  assert.equal((await wallet.send(id, { ...payment, amount: 0n })).outcome, "saved");
+  assert.equal((await wallet.send(undefined, { ...payment, amount: 0n })).outcome, "saved");
 });
 
 test("another machine names neither the operators nor the treasury", async (t) => {
@@ -225,10 +301,10 @@ const grant = { type: "grant", windows: { notes: 8, read: 8 }, queuedMs: { notes
 test("a wallet keeps within its window, and calls a wait in a queue busy", async (t) => {
   const { wallet, operators } = open(t, briefly);
   operators.grant = () => ({ ...grant, queuedMs: { ...grant.queuedMs, notes: 200 } });
-  await wallet.send(newID(), payment);
+  await wallet.send(undefined, payment);
   operators.attempts.length = 0;
   operators.answer = () => "silence";
-  const sent = await Promise.all([1, 2, 3].map(() => wallet.send(newID(), payment)));
+  const sent = await Promise.all([1, 2, 3].map(() => wallet.send(undefined, payment)));
   assert.deepEqual(sent.map((s) => `${s.outcome} ${s.obstacle}`).sort(), ["in_doubt busy", "refused busy", "refused busy"]);
   assert.equal(operators.attempts.length, 1);
 });
@@ -237,6 +313,6 @@ test("a wallet prefers the operator whose work waits least", async (t) => {
   const { wallet, operators } = open(t);
   operators.grant = (operator) => ({ ...grant, diskMs: operator === 3 ? 0 : 300 });
   await wallet.voting();
-  for (let i = 0; i < 3; i++) await wallet.send(newID(), payment);
+  for (let i = 0; i < 3; i++) await wallet.send(undefined, payment);
   assert.equal(operators.attempts.at(-1)?.operator, 3);
 });

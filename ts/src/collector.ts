@@ -1,0 +1,184 @@
+// Consumes a wallet's notes, and keeps what they said, since operators delete what is consumed.
+import { bytesToHex } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
+import { Departures, mustWait } from "./departures.js";
+import { check } from "./errors.js";
+import type { Header, Transition } from "./format.js";
+import type { Head } from "./ledger.js";
+import { describe, waitingPages, type Incoming, type Waiting } from "./mailbox.js";
+import { failed, saved, unproved, unsent, type Verdict } from "./outcome.js";
+import type { Pool } from "./pool.js";
+import { hashOf } from "./proof.js";
+import type { Store } from "./store.js";
+import { Reason, type Problem } from "./wire.js";
+import { unconfirmed, type Writer } from "./writer.js";
+
+/** The notes that are now consumed. The verdict is on the rest, which wait for the next try. */
+export interface Collected extends Verdict {
+  notes: Incoming[];
+}
+
+/** A note that was collected, with the number of the transition that consumes it. */
+export type Received = Incoming & Verdict & { number: bigint };
+
+/** The notes of one transition, stored before it is sent. */
+interface Batch {
+  header: Header;
+  notes: Incoming[];
+  /** Of the claim that it was sent under. Earlier releases did not store it. */
+  counter?: bigint;
+  /** Where it is stored while it is in doubt. Earlier releases had one place for all. */
+  name?: string;
+}
+
+const doubtful = "collecting";
+
+/** What one collection may still do, and what the operators have told it. */
+class Limits {
+  readonly blocked = new Set<string>();
+  lowDisks = false;
+  /** It counts up with each thing learned. */
+  lessons = 0;
+
+  constructor(public maxReturns: number) {}
+
+  learn({ reason, notes }: Problem, { outputs }: Transition): void {
+    const full = reason === Reason.recipientFull ? notes.map(bytesToHex) : [];
+    for (const { id, to } of outputs) if (full.includes(bytesToHex(id))) this.blocked.add(bytesToHex(to));
+    this.lowDisks ||= reason === Reason.diskFull;
+    this.lessons = this.blocked.size + Number(this.lowDisks);
+  }
+}
+
+export class Collector {
+  constructor(
+    private readonly pool: Pool,
+    private readonly chain: Chain,
+    private readonly writer: Writer,
+    private readonly store: Store,
+  ) {}
+
+  /** Yields the waiting notes as a collection would book them. */
+  async *preview(): AsyncGenerator<Incoming> {
+    let book: ((waiting: Waiting) => Incoming | Promise<Incoming>) | undefined;
+    for await (const page of waitingPages(this.pool, 0n)) {
+      book ??= await this.#booker();
+      for (const waiting of page) yield await book(waiting);
+    }
+  }
+
+  async #booker(): Promise<(waiting: Waiting) => Incoming | Promise<Incoming>> {
+    const head = await this.chain.head();
+    if (head.bound) return (waiting) => ({ ...describe(waiting), unjudged: true });
+    const [draft, departures] = [await this.writer.draft(head), new Departures(this.pool)];
+    return async (waiting) => draft.consume(await draft.open(waiting, departures));
+  }
+
+  /** Consumes all that waits, and first settles the collections that were left in doubt. */
+  async collect(): Promise<Collected> {
+    const notes: Incoming[] = [];
+    const limits = new Limits(Math.ceil(this.pool.login.token.grant.rate / 2)); // so the token is never in debt for returns
+    const verdict = await this.writer.inRounds(async (first) => {
+      try {
+        for (;;) {
+          const before = limits.lessons;
+          const verdict = await this.#consumeAll(notes, limits, first);
+          if (limits.lessons === before) return verdict;
+        }
+      } catch (error) {
+        return (await this.#doubtful()).length > 0 ? failed(error, true) : unsent(error);
+      }
+    });
+    return { ...verdict, notes };
+  }
+
+  /** Adds what it consumes to `notes`. It stops at the first transition that fails. */
+  async #consumeAll(notes: Incoming[], limits: Limits, mayPresume: boolean): Promise<Verdict> {
+    const open = await this.#doubtful();
+    const presumed = mayPresume && open.length === 0 ? await this.writer.presume() : undefined;
+    let head = presumed ?? (await this.#settle(open, notes));
+    let draft = await this.writer.draft(head, limits);
+    const advice = "name the treasury under trusted_accounts in the network file, or give the wallet creditFrom";
+    const knowsWhom = draft.policy !== undefined || this.pool.login.network.trustedAccounts.length > 0;
+    if (presumed && !knowsWhom) return unconfirmed;
+    check(knowsWhom, "no_policy", `nothing says whose notes this wallet credits, so none was consumed: ${advice}`);
+
+    let booked: Incoming[] = [];
+    const commit = async () => {
+      const signed = await draft.sign();
+      const { header, outputs } = signed.transition;
+      const batch = { header, notes: booked, counter: this.chain.counter, name: `${doubtful}/${this.#hashOf(header)}` };
+      await this.store.put(batch.name, batch);
+      const verdict = await this.writer.submit(signed, (problem) => limits.learn(problem, signed.transition));
+      if (verdict.outcome === "refused") await this.store.delete(batch.name);
+      if (verdict.outcome !== "saved") return verdict;
+      notes.push(...(await this.#file(batch)));
+      limits.maxReturns -= outputs.length;
+      head = signed.next;
+      draft = await this.writer.draft(head, limits);
+      booked = [];
+      return verdict;
+    };
+
+    // Held returns go first, or a forger's new notes could use up every collection's share.
+    draft.releaseHeld();
+    const departures = new Departures(this.pool);
+    for await (const sealed of waitingPages(this.pool, head.number)) {
+      const page = (await Promise.all(sealed.map((waiting) => draft.open(waiting, departures)))).filter((waiting) => !mustWait(waiting));
+      for (const waiting of page) {
+        booked.push(draft.consume(waiting));
+        if (draft.hasRoom && waiting !== page.at(-1)) continue;
+        const verdict = await commit();
+        if (verdict.outcome !== "saved") return verdict;
+      }
+    }
+    for (draft.releaseHeld(); !draft.isEmpty; draft.releaseHeld()) {
+      const verdict = await commit();
+      if (verdict.outcome !== "saved") return verdict;
+    }
+    return saved;
+  }
+
+  /** Learns the outcomes of the collections that were left in doubt, and consumes nothing more. */
+  async settle(): Promise<void> {
+    if ((await this.#doubtful()).length === 0) return;
+    await this.writer.inTurn(async () => {
+      const open = await this.#doubtful();
+      if (open.length > 0) await this.#settle(open, []);
+    });
+  }
+
+  /** Claims the chain, which decides these batches. It adds the notes of those that committed to `notes`. */
+  async #settle(open: Batch[], notes: Incoming[]): Promise<Head> {
+    const head = await this.chain.claim(open.reduce((above, { counter = 0n }) => (counter > above ? counter : above), 0n));
+    for (const batch of open) {
+      if (await this.writer.committed(batch.header, head)) notes.push(...(await this.#file(batch)));
+      else await this.store.delete(batch.name ?? doubtful);
+    }
+    return head;
+  }
+
+  /** Returns the notes that were consumed through this store, and the verdict on each. */
+  async received(): Promise<Received[]> {
+    const open = await this.#doubtful();
+    const done = (await this.store.list("collected/")) as Batch[];
+    const undecided = open.filter((batch) => !done.some(({ header }) => header.number === batch.header.number));
+    const list = (batches: Batch[], verdict: Verdict) =>
+      batches.flatMap(({ header, notes }) => notes.map((note) => ({ ...note, ...verdict, number: header.number })));
+    return [...list(done, saved), ...list(undecided, unproved)];
+  }
+
+  async #doubtful(): Promise<Batch[]> {
+    return (await this.store.list(doubtful)) as Batch[];
+  }
+
+  async #file(batch: Batch): Promise<Incoming[]> {
+    await this.store.put(`collected/${this.#hashOf(batch.header)}`, batch);
+    await this.store.delete(batch.name ?? doubtful);
+    return batch.notes;
+  }
+
+  #hashOf(header: Header): string {
+    return bytesToHex(hashOf(this.pool.login.network, header));
+  }
+}

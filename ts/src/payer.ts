@@ -1,0 +1,140 @@
+// Pays an id from the balance once. The chain records its payment or its refusal, and only the first of those stands.
+import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import type { Chain } from "./chain.js";
+import { askAccount } from "./choose.js";
+import { departureFinder } from "./departures.js";
+import { check, Rejected } from "./errors.js";
+import type { Header, Transition } from "./format.js";
+import { flipped, isPayID, isRefusal, isUseOf, payoutOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
+import { formatAddress } from "./keys.js";
+import { isPaid, openChange, type Head } from "./ledger.js";
+import { failed, refusedBefore, saved, type Obstacle, type Verdict } from "./outcome.js";
+import type { Pool } from "./pool.js";
+import { unconfirmed, type Signed, type Writer } from "./writer.js";
+
+/** One note of a payment. It goes to the recipient, or to a desk that passes it on. */
+export interface Part {
+  via: string;
+  amount: bigint;
+  noteID: string;
+}
+
+/** One try of a payment. */
+export interface Paying {
+  id: string;
+  order: Order;
+  /** This call drew the id, so nobody else has it. */
+  own: boolean;
+  /** This store has tried it before. */
+  repeat: boolean;
+  /** An earlier release refused it in this store, so it must not be paid from here. */
+  barred: boolean;
+  /** Of the last transition that an earlier try stored. */
+  header: Header | undefined;
+  seen: bigint | undefined;
+  /** Stores each transition, before it is sent. */
+  keep: (transition: Transition, parts: Part[]) => Promise<void>;
+}
+
+/** It has the note's id if the operators had that. */
+type Result = Verdict & { noteID?: string };
+
+/** These are the payment's own faults. After any other the operators would not take its refusal either. */
+const grounds: (Obstacle | undefined)[] = ["overdraft", "bad_payment", "malformed", "recipient_full", "recipient_left"];
+
+export class Payer {
+  constructor(
+    private readonly pool: Pool,
+    private readonly chain: Chain,
+    private readonly writer: Writer,
+  ) {}
+
+  async pay(paying: Paying): Promise<Result> {
+    let held = false; // an operator may hold a transition that this call has signed
+    const result = await this.writer.inRounds(async (first): Promise<Result> => {
+      let signed, head, presumed;
+      try {
+        presumed = first && !paying.header ? await this.writer.presume() : undefined;
+        // Another device may refuse the id on an empty chain, trusting that its claim has fenced this one.
+        if (presumed?.number === 0n) presumed = undefined;
+        head = presumed ?? (await this.chain.claim());
+        const known = await this.#inChain(paying, head);
+        if (known) return known;
+        held &&= presumed !== undefined;
+        const recorded = await this.#reserve(paying);
+        if (recorded?.outcome === "saved") return recorded;
+        if (recorded ?? paying.barred) return await this.#refuse(paying, head, refusedBefore);
+        signed = await this.#sign(paying, head);
+      } catch (error) {
+        if (presumed && error instanceof Rejected) return unconfirmed;
+        return this.#giveUp(paying, head, failed(error, held));
+      }
+      const parts = signed.transition.outputs.map((note, i) => ({
+        via: formatAddress(note.to),
+        amount: signed.amounts[i] ?? 0n,
+        noteID: bytesToHex(note.id),
+      }));
+      await paying.keep(signed.transition, parts);
+      const verdict = await this.writer.submit(signed);
+      held ||= verdict.outcome === "in_doubt";
+      if (verdict.outcome !== "refused" || verdict.obstacle === "rival") return verdict;
+      return presumed && !paying.own && grounds.includes(verdict.obstacle) ? unconfirmed : this.#giveUp(paying, head, verdict);
+    });
+    return result.obstacle === "rival" && (held || !paying.own) ? { ...result, outcome: "in_doubt" } : result;
+  }
+
+  /** Returns the id's outcome, if any device has paid or refused it up to this head. */
+  async #inChain({ id, order, header }: Paying, head: Head): Promise<Result | undefined> {
+    const { key, terms } = payoutOf(this.pool.login.network, id, order);
+    const payout = (await this.writer.registerAt(head)).payouts.get(bytesToHex(key));
+    // A transition from before chains recorded their ids is known only by its header.
+    if (!payout) return header && (await this.writer.committed(header, head)) ? saved : undefined;
+    check(equalBytes(payout.terms, isPaid(payout) ? terms : flipped(terms)), "id_reused", reused);
+    return isPaid(payout) ? { ...saved, noteID: bytesToHex(payout.note) } : refusedBefore;
+  }
+
+  /** Records that a named id is for this payment, and for no direct note. It returns an outcome that the record has. */
+  async #reserve({ id, order }: Paying): Promise<Result | undefined> {
+    if (isPayID(id)) return undefined;
+    const { network, key } = this.pool.login;
+    const wanted = { paid: true, terms: termsOf(network, order), to: order.to, note: randomBytes(32), saved: false };
+    // A device whose chain has not begun refuses an id here, and then claims. So each round reads this after its own claim.
+    const { record } = await new RecordChain(this.pool, recordKey(network, key, id)).begin(wanted);
+    check(isUseOf(record, wanted), "id_reused", reused);
+    if (isRefusal(record, wanted)) return refusedBefore;
+    return record.saved ? { ...saved, noteID: bytesToHex(record.note) } : undefined;
+  }
+
+  async #sign({ id, order, seen }: Paying, head: Head): Promise<Signed> {
+    if (seen !== undefined) await this.#checkNonePaid(seen, head);
+    const draft = await this.writer.draft(head);
+    await draft.meetDebtors(order.asset, (desk) => askAccount(this.pool, desk));
+    await draft.meetPayee(order, (payee) => askAccount(this.pool, payee));
+    await draft.followHeirs(order, departureFinder(this.pool));
+    draft.pay(order, payoutOf(this.pool.login.network, id, order));
+    return draft.sign();
+  }
+
+  /** If another device pays after this check, the transition that follows the head cannot commit. */
+  async #checkNonePaid(after: bigint, head: Head): Promise<void> {
+    const { network, key } = this.pool.login;
+    for await (const step of this.chain.steps(after + 1n, head.number)) {
+      check(!openChange(network, key, step).payouts.some(isPaid), "paid_since", "this key has made another payment meanwhile");
+    }
+  }
+
+  /** Ends a try that has failed. Another device may have an id that the caller gave, so only the chain can refuse that. */
+  async #giveUp(paying: Paying, head: Head | undefined, verdict: Verdict): Promise<Verdict> {
+    if (paying.own) return verdict;
+    const lasting = grounds.includes(verdict.obstacle) || (verdict.obstacle === "paid_since" && paying.repeat);
+    return head && lasting ? this.#refuse(paying, head, verdict) : { ...verdict, outcome: "in_doubt" };
+  }
+
+  async #refuse({ id, order }: Paying, head: Head, cause: Verdict): Promise<Verdict> {
+    const draft = await this.writer.draft(head);
+    draft.refuse(payoutOf(this.pool.login.network, id, order));
+    const verdict = await this.writer.submit(await draft.sign());
+    return verdict.outcome === "saved" ? { ...cause, outcome: "refused" } : { ...verdict, outcome: "in_doubt" };
+  }
+}
