@@ -90,7 +90,9 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	self, seed := cfg.self(), cfg.Key.Seed()
 	tlsKey := ed25519.NewKeyFromSeed(seed[:])
 	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Data: cfg.Data, Dial: cfg.Dial, Log: cfg.Log, Loop: l, Workers: workers, QueueBytes: cfg.queueBytes()})
-	view := cluster.New(cfg.forCluster(), l, peers)
+	place := cfg.forCluster()
+	place.Usage = d.Usage
+	view := cluster.New(place, l, peers)
 	server := serve.New(serve.Config{
 		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
 		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: revoke.NewSet(cfg.Network),

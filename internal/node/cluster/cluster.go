@@ -30,7 +30,8 @@ type Config struct {
 	Grace     time.Duration // that a silent one keeps its shards
 	Data      string
 	Log       *slog.Logger
-	CPUTime   func() time.Duration // used so far
+	CPUTime   func() time.Duration                  // used so far
+	Usage     func() (used, spare int64, err error) // bytes, of the data folder
 }
 
 // A Cluster is that view.
@@ -43,6 +44,7 @@ type Cluster struct {
 	changed   pause.Signal // the table or the members have
 	arrivals  atomic.Uint64
 	cpu       cpuGauge
+	room      roomGauge
 	began     time.Time
 
 	mu       sync.Mutex
@@ -51,6 +53,7 @@ type Cluster struct {
 	members  map[uint32]placement.Member
 	unsaved  bool
 	replicas int          // that this node has on its disk
+	whole    int          // those of them that are not bad
 	anyShard format.Shard // one of those
 	voting   bool
 	retiring bool

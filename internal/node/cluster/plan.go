@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/catchup"
@@ -60,6 +61,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	}
 	var stirred time.Time
 	for {
+		c.measureRoom()
 		var news placement.Holdings
 		var table []byte
 		if !c.loop.Do(ctx, func(core *protocol.Core) { news, table = c.step(core, plan, time.Since(c.began)) }) {
@@ -136,9 +138,12 @@ func (c *Cluster) plan(core *protocol.Core, now time.Duration) placement.Holding
 // look notes how the node stands.
 func (c *Cluster) look(core *protocol.Core) {
 	current, wanted := core.Progress()
-	c.voting, c.replicas = current == wanted, 0
+	c.voting, c.replicas, c.whole = current == wanted, 0, 0
 	for s := range core.Shards {
 		c.replicas++
+		if s.Kind() != wire.Bad {
+			c.whole++
+		}
 		c.anyShard = s.ID
 	}
 	c.directory.doubt(core.Misplaced)

@@ -142,7 +142,7 @@ func (d Config) Recover(ctx context.Context, err error) error {
 // Space says how full the disk is.
 func (d Config) Space() (lane.Space, error) {
 	usage, err := d.FS.GetDiskUsage(d.Data)
-	switch reserve := min(reserveBytes, usage.TotalBytes/4); {
+	switch reserve := reserveOf(usage.TotalBytes); {
 	case usage.AvailBytes < reserve/2:
 		return lane.Critical, err
 	case usage.AvailBytes < reserve:

@@ -45,7 +45,7 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 		return catchup.Order{}
 	case free && !p.voted[id]: // a whole disk was outranked by another machine, even if nobody has heard of that
 		return catchup.Order{Hold: true, Once: true}
-	case v.counted >= grace && prospect != catchup.Hopeless:
+	case v.counted >= grace && prospect != catchup.Hopeless && p.makeRoom(id, replicas.Shard(id), 1):
 		p.replacing[id] = true
 		return catchup.Order{Hold: true, Once: true, Replaces: true}
 	}

@@ -60,12 +60,15 @@ type Planner struct {
 	vacancies map[format.Shard]*vacancy
 	replacing map[format.Shard]bool // it has claimed the shard from a silent node, and has yet to vote
 	voted     map[format.Shard]bool // in this process, and no other node is known to have the shard since
+
+	room              float64 // for more shards
+	measured, cramped bool
 }
 
 // Step gives the replicas their orders, given the live members. It returns news to gossip.
 func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Replicas) (news Holdings) {
 	p.count(now, members, replicas)
-	p.waiting, p.usurped = false, false
+	p.waiting, p.usurped, p.cramped = false, false, false
 	for id := range format.Shard(len(p.Table)) {
 		s := replicas.Shard(id)
 		p.note(id, s)
@@ -80,6 +83,9 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 		}
 		order := p.order(now, members, id, replicas)
 		replicas.Place(id, order)
+		if !order.Hold {
+			delete(p.replacing, id)
+		}
 		if v := p.vacancies[id]; v != nil && v.seen != now {
 			delete(p.vacancies, id)
 		}
@@ -307,6 +313,8 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		p.watch(now, id, replicas)
 		return catchup.Order{}
 	case !mine || !held.Current || !member || len(p.moving) >= movesAtOnce || !p.hasTurn(now, id, replicas):
+		return catchup.Order{}
+	case !p.makeRoom(id, s, 0): // one huge shard here must not keep all others away
 		return catchup.Order{}
 	}
 	p.moving[id], hold.From = &move{source: held.Node}, &held.Node
