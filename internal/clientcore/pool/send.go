@@ -229,7 +229,11 @@ func (n *posted) settle(verdict Verdict) {
 func (n *posted) fail(cause error) {
 	if !n.settled {
 		_, reposted := n.batch.pool.reposts.at[n.note().ID]
-		n.settle(Verdict{Err: cause, Doubt: n.doubt || n.open > 0 || reposted})
+		doubt := n.doubt || n.open > 0 || reposted
+		if !doubt {
+			cause = WhyRefused(cause)
+		}
+		n.settle(Verdict{Err: cause, Doubt: doubt})
 	}
 }
 

@@ -109,3 +109,11 @@ func (p *Pool) Explain() error {
 	}
 	return timeout{err}
 }
+
+// WhyRefused returns a cause as the reason for a refusal. Explain may have borrowed the answer to another write, which was admitted.
+func WhyRefused(cause error) error {
+	if problem, answered := errors.AsType[*wire.Problem](cause); answered && problem.Reason == wire.InDoubt {
+		return timeout{errors.New("no operator took it, while earlier writes waited for a majority")}
+	}
+	return cause
+}

@@ -76,7 +76,7 @@ func (m *Machine) fail(p *Payment, cause error) {
 
 // refuse ends a payment that nobody can make any more. Its callers hear once that is stored.
 func (m *Machine) refuse(p *Payment, cause error) {
-	p.Refusal = Result{Outcome: Refused, NoteID: p.NoteID, Cause: cause}
+	p.Refusal = Result{Outcome: Refused, NoteID: p.NoteID, Cause: pool.WhyRefused(cause)}
 	m.payments.refusals = append(m.payments.refusals, p)
 }
 
