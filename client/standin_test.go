@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
@@ -181,7 +182,7 @@ func (w *world) clog(desk, wallet client.Key) {
 	w.t.Helper()
 	message := client.Payment{To: wallet.Address(), Memo: []byte(strings.Repeat("x", 200))}
 	w.eventually("the operators refuse the mailbox", func() bool {
-		writer := try.Value(w.connect(hasty).OpenWriter(w.t.Context(), desk, client.WriterOptions{}))
+		writer := try.Value(w.connect(client.Options{Timeout: 2 * time.Second}).OpenWriter(w.t.Context(), desk, client.WriterOptions{}))
 		defer writer.Crash()
 		results := make(chan client.Result, output.MaxBlocked)
 		for range output.MaxBlocked {

@@ -45,3 +45,35 @@ func TestBothClientsFollowADeskThatLeaves(t *testing.T) {
 	n.transfer("pay", friend, heir, 7)
 	n.collects(heir, 107)
 }
+
+// Each client pays a shop that turns the money down once the desk on the way has left. The browser collects both refunds.
+func TestBothClientsTakeAnHeirsRefund(t *testing.T) {
+	n, b := walletPage(t)
+	leaver, heir, shop := n.desk(0), n.desk(1), n.newDesk("shop")
+	n.sub("account", "found", "--name", "other", "--out", "other.toml", "shop.card").exits(0)
+	n.sub("account", "join", "--account", "other.toml", "--key", shop).exits(0)
+	n.receive(n.wallet, n.payWallet(0, 100))
+	browser := func(to, method, id string, amount int) {
+		t.Helper()
+		equal(t, method+" "+id, script[outcome](n, b, "fresh", n.wallet, to, method, id, amount).Outcome, "saved")
+	}
+	n.transfer("pay", n.wallet, shop, 30, "--id", "order")
+	browser(shop, "pay", "another order", 20)
+	eventually(t, "both payments arrive", func() bool { return len(n.inbox(leaver)) == 2 })
+	n.client("account", "hand-over", "--key", leaver, "--to", n.address(heir)).exits(0)
+	eventually(t, "the output key and the debts arrive", func() bool { return len(n.inbox(heir)) == 2 })
+	n.collects(heir, 0)
+	n.removeDesk(leaver)
+
+	eventually(t, "the browser has both payments back", func() bool {
+		for _, desk := range []string{shop, heir} {
+			n.client("receive", "--key", desk, "--credit-from", "none").exits(0)
+		}
+		browser(heir, "collect", "", 0)
+		got, _ := n.balance(n.wallet)
+		return got == 100
+	})
+	equal(t, "fate", n.fate(n.wallet, "order"), "returned")
+	n.transfer("pay", n.wallet, heir, 100)
+	n.collects(heir, 100)
+}

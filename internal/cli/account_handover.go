@@ -17,7 +17,7 @@ func accountHandOverCommand() *cobra.Command {
 		Long: `Consume the notes that wait, and then give this desk's balance, and all that it owes to
 wallets, to another desk of its account. Stop the desk first. Repeating this is safe.
 
-This cannot be undone: the desk consumes nothing afterwards. Remove it from the account
+This cannot be undone: the desk takes no payments afterwards. Remove it from the account
 as soon as the other desk has received, since wallets cannot spend that money until then.`,
 		Example: "  noterelay account hand-over --key fx.key --to \"$(noterelay address --key rates.key)\"",
 	}

@@ -14,6 +14,6 @@ paying desk, or a bank could return an heir's own payout once by the sum and onc
 
 **What is left.** Earlier releases kept no sums. The heir takes their payouts back from a bank that it lists, which could as well deposit the amount, and from no other.
 Two cures for that were thought through and not built. Handing over the leaver's list would let those banks mint at the heir, with no way to strike them off.
-Adding the sums up afterwards needs each payout's payee and amount, and the chain holds only digests of those.
+Adding the sums up afterwards needs each payout's payee and amount, and the chain holds only digests of those. A state folder has them only if it was never trimmed or replaced.
 
 **Cost.** One record for each bank and asset, and one more note in a hand-over. A desk that has made a payout must hand over before it leaves.
