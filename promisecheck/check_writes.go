@@ -48,7 +48,7 @@ func (f *facts) eachGap(times map[stream][]moment, visit func(s stream, gap span
 // unexcused is the length of a gap, less what outages excuse.
 func (f *facts) unexcused(gap span) moment {
 	length := gap.End - gap.Start
-	for _, o := range f.Outages {
+	for _, o := range slices.Concat(f.Outages, f.Partial) {
 		length -= max(0, min(gap.End, o.End+recovery)-max(gap.Start, o.Start-edge))
 	}
 	return length

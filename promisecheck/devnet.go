@@ -81,7 +81,9 @@ func restore(n node) error { return os.Rename(n.Data+".old", n.Data) }
 func (n node) config() string { return filepath.Join(filepath.Dir(n.Data), "node.toml") }
 
 // set changes a setting that names a folder.
-func (n node) set(name, folder string) error {
+func (n node) set(name, folder string) error { return n.setTo(name, "'"+folder+"'") }
+
+func (n node) setTo(name, value string) error {
 	text, err := os.ReadFile(n.config())
 	if err != nil {
 		return err
@@ -90,7 +92,7 @@ func (n node) set(name, folder string) error {
 	if !line.Match(text) {
 		return fmt.Errorf("%s does not set %s", n.config(), name)
 	}
-	return os.WriteFile(n.config(), line.ReplaceAll(text, fmt.Appendf(nil, "%s = '%s'", name, folder)), 0o600)
+	return os.WriteFile(n.config(), line.ReplaceAll(text, fmt.Appendf(nil, "%s = %s", name, value)), 0o600)
 }
 
 // reboot gives a node a new runtime folder, as the runbook's drill does.
@@ -106,3 +108,8 @@ func keepCounter(n node) error {
 }
 
 func dropCounter(n node) error { return n.set("durable_counter", "") }
+
+// setGrace changes how long a node lets a silent sibling keep its shards. 0 is the default.
+func setGrace(seconds int) action {
+	return func(n node) error { return n.setTo("grace_seconds", strconv.Itoa(seconds)) }
+}

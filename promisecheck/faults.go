@@ -15,8 +15,9 @@ import (
 
 // localOptions size a run on a network of its own.
 type localOptions struct {
-	nodes  int // of each operator
-	rounds int // each has every fault once
+	nodes  int      // of each operator
+	rounds int      // each has every fault once
+	only   []string // the names of the faults to inject, unless all
 	loadOptions
 	seed         uint64
 	hold, outage time.Duration
@@ -81,6 +82,12 @@ func (s *saboteur) play(ctx context.Context) error {
 		{"reboot one, and then four", all, func(o []int) { s.rebootOneFirst(ctx, o) }},
 		{"rotate a key", all, func(o []int) { s.rotate(ctx, o) }},
 	}
+	if s.localOptions.nodes > 1 {
+		drills = append(drills,
+			sabotage{"outlast the grace", all, func(o []int) { s.outlastGrace(ctx, o) }},
+			sabotage{"recover with nodes down", all, func(o []int) { s.recoverWithoutFirst(ctx, o) }},
+			sabotage{"spoil three", all, func(o []int) { s.spoilThree(ctx, o) }})
+	}
 	for _, drill := range drills {
 		if err := s.inflict(ctx, drill); err != nil {
 			return err
@@ -98,6 +105,9 @@ type sabotage struct {
 
 // inflict draws the victims, injects the fault, and waits until all have recovered.
 func (s *saboteur) inflict(ctx context.Context, kind sabotage) error {
+	if s.only != nil && !slices.Contains(s.only, kind.name) {
+		return nil
+	}
 	operators := s.random.Perm(s.run.Operators)[:kind.operators]
 	what, start := fmt.Sprint(kind.name, " ", operators), now()
 	log.Print("fault: ", what)

@@ -87,7 +87,11 @@ func (s *saboteur) spoilThree(ctx context.Context, operators []int) {
 	s.do(s.nodesOf(spoiled), s.start)
 	time.Sleep(s.outage / 2)
 	s.run.Outages = append(s.run.Outages, span{start, now()})
+	s.mergeDisks(operators, func() {})
+}
 
+// mergeDisks runs `node recover` for every node, does something meanwhile, and waits until all have ended.
+func (s *saboteur) mergeDisks(operators []int, meanwhile func()) {
 	nodes := s.nodesOf(operators)
 	results := make(chan error)
 	for _, n := range nodes {
@@ -96,6 +100,7 @@ func (s *saboteur) spoilThree(ctx context.Context, operators []int) {
 			results <- err
 		}()
 	}
+	meanwhile()
 	for range nodes {
 		s.err = errors.Join(s.err, <-results)
 	}

@@ -8,17 +8,24 @@ import (
 )
 
 func TestThePromisesHoldThroughEveryLocalFault(t *testing.T) {
+	checkLocally(t, localOptions{nodes: 1, loadOptions: loadOptions{burst: 20_000}})
+}
+
+func TestThePromisesHoldThroughALongOutageAndRecoveriesWithTwoNodesEach(t *testing.T) {
+	checkLocally(t, localOptions{nodes: 2, only: []string{"outlast the grace", "recover with nodes down", "spoil three"}})
+}
+
+func checkLocally(t *testing.T, o localOptions) {
 	if testing.Short() {
-		t.Skip("runs five nodes for about two minutes")
+		t.Skip("runs a network for about two minutes")
 	}
 	dir := t.TempDir()
 	program := filepath.Join(dir, "noterelay")
 	if output, err := exec.Command("go", "build", "-o", program, "../cmd/noterelay").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
-	r, err := local(t.Context(), dir, localOptions{
-		nodes: 1, rounds: 1, loadOptions: loadOptions{noterelay: program, rate: 200, burst: 20_000}, seed: 1, hold: 500 * time.Millisecond, outage: 9 * time.Second,
-	})
+	o.noterelay, o.rate, o.rounds, o.seed, o.hold, o.outage = program, 200, 1, 1, 500*time.Millisecond, 9*time.Second
+	r, err := local(t.Context(), dir, o)
 	if err != nil {
 		t.Error(err)
 	}

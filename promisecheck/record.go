@@ -143,6 +143,7 @@ type record struct {
 	Plain                    []int // desks with one writer at a time, which does not set PrivateIDs
 	Load                     span
 	Outages                  []span // when there was certainly no majority
+	Partial                  []span // when there was certainly none in some shards
 	Faults                   []fault
 	Bare                     []fault // when only three or four operators were up, and one had lately come back
 	Writes                   []write

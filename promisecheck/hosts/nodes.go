@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -127,6 +128,42 @@ func add(n *node) error {
 }
 
 func ready(n *node) error { return command("", n.commandLine("ready", "--timeout", "15s")...) }
+
+var shardsLogged = regexp.MustCompile(`"shards":(\d+)`)
+
+// shards returns how many shards the node has last logged that it holds or is taking.
+func (n *node) shards() (count int, err error) {
+	text, err := os.ReadFile("logs/" + n.name + ".log")
+	if found := shardsLogged.FindAllSubmatch(text, -1); len(found) > 0 {
+		return strconv.Atoi(string(found[len(found)-1][1]))
+	}
+	return 0, err
+}
+
+// receiving waits until shards move to a node that has been added.
+func receiving(n *node) error {
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if count, err := n.shards(); err != nil || count > 0 {
+			return err
+		}
+	}
+	return errors.New("no shard has moved to it")
+}
+
+// stillReceiving fails if the node had come near its share, a quarter of 1,024 shards. The fault would then have missed the moves.
+func stillReceiving(n *node) error {
+	count, err := n.shards()
+	if count > 200 {
+		return fmt.Errorf("it had taken %d shards already", count)
+	}
+	return err
+}
+
+// useOwnRuntime is reboot for a node that was added, whose write counter is in the machine's folder.
+func useOwnRuntime(n *node) error {
+	return errors.Join(command("", "sed", "-i", fmt.Sprintf("s|^runtime = .*|runtime = %q|", n.runtime()), n.home+"/node.toml"),
+		command("", "grep", "-q", n.runtime(), n.home+"/node.toml"), n.sync())
+}
 
 // retire returns at once. The node is stopped when it has handed its shards back.
 func retire(n *node) error {

@@ -17,7 +17,7 @@ const (
 	hosts       = 2 * operators
 	all         = "..[012]" // nodes are chosen by a pattern over their names
 	spares      = "[123].3"
-	length      = 520 * time.Second
+	length      = 720 * time.Second
 	outagesFile = "outages.txt"
 )
 
@@ -85,6 +85,16 @@ func (r *rig) plan() []event {
 		at(478, "the last three die, and 4's image boots beside 2 and 3", r.do("[014].[012]", kill), markOutage,
 			r.do("4.[012]", wipe, restore, reboot), r.do("[234].[012]", start)),
 		at(492, "operators 0 and 1 start", markOutage, r.do("[01].[012]", start)),
+
+		at(520, "operators 3 and 4 die", settled, r.do("[34].[012]", kill)),
+		at(524, "operator 0 adds a node, and stops, loses power and boots during the moves", r.do("0.3", add, receiving),
+			r.do("0.[0123]", stop), r.do("0.3", stillReceiving, useOwnRuntime), r.power(0, 1),
+			r.do("0.[012]", reboot), r.do("0.[0123]", start, ready)),
+		at(560, "operators 3 and 4 start", r.do("[34].[012]", start)),
+
+		at(575, "every host is cut off, for longer than the grace", settled, cut(slices.Collect(slices.Chunk(everyHost, 1))...), markOutage),
+		at(665, "the links heal", markOutage, heal),
+		at(700, "all must vote, unaided", settled),
 	}
 }
 
