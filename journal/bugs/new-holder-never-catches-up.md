@@ -10,6 +10,9 @@ it had spent on node 0. So no credit ever came back, and it served that node no 
 
 **The fix.** A node raises its own total to the one that is returned (`hearGrant` in `protocol/host/credit.go`). That forgives the work in flight once.
 
+That left a wait of 3 s in four runs of ten. The new node had queued its questions for each operator's node 0 before it learnt the layouts, and each one that went to the wrong node held
+a slot for a second. A question is now addressed when it is sent.
+
 **What was dropped.** Clearing a seat's homes at its handover would mend only this way to such a link, and mail that was already queued would still arrive. Any node whose
 address is not known yet is dialled at a seed. Naming the recipient in the hello would be exact, but needs a new version of the nodes' protocol.
 

@@ -25,6 +25,7 @@ func (r *shard) record(operator uint8) *peerState {
 
 func (u *CatchUp) askToRecord(r *shard, node wire.NodeID) {
 	u.windows[node.Operator].records.Ask(&r.peers[node.Operator].record, func() bool {
+		node := u.h.Home(node.Operator, r.ID) // it may have been learnt while this waited, and a wrong one holds the slot for a second
 		if r.Mine() == 0 || r.leapt == replica.Leaps || !u.h.Reach(node) {
 			return false
 		}
