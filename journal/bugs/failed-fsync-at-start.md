@@ -4,8 +4,10 @@
 
 **Cause.** `disk.Open` returned the store's error before it had opened the write counter, and only `Save` and `Close` emptied that. `Close` also knew a failed fsync only by EIO, though one can end with ENOSPC too.
 
-**Fix.** The store runs on a file system that notes any failed fsync, of any file or folder, at any time. `Open`, `Save` and `Close` empty the counter if one has. A durable counter is written again at each start, in case its own last fsync failed.
+**Fix.** The store runs on a file system that empties the counter at any failed fsync, of any file or folder, before the caller hears of it. A durable counter is written again at each start, in case its own last fsync failed.
 
-**Test.** `TestFailedSyncAtTheStartCountsAsAPowerCut` in internal/node.
+**What failed.** The first fix only noted the failure, for `Open`, `Save` and `Close` to act on. A model that tested that fix found an fsync at which Pebble panics, which skips all three.
+
+**Tests.** `TestFailedSyncAtTheStartCountsAsAPowerCut` in internal/node, and `TestAFailedSyncEmptiesTheCounterAtOnce` in internal/node/disk.
 
 **Cost.** Such a node must catch up before it votes.

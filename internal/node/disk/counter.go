@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -31,6 +32,9 @@ type writeCounter struct {
 	file    *os.File
 	owner   string
 	durable bool
+
+	mu      sync.Mutex
+	spoiled bool
 }
 
 const stampSize = 16 // the checksum follows
@@ -198,10 +202,23 @@ func (w *writeCounter) read() (*wire.DiskStamp, error) {
 }
 
 func (w *writeCounter) write(s wire.DiskStamp) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.spoiled {
+		return errors.New("the disk failed: an fsync did")
+	}
 	if _, err := w.file.WriteAt(w.encode(s), 0); err != nil {
 		return err
 	}
 	return w.sync()
+}
+
+// spoil empties the counter for the rest of this start, since the disk may lack what its cache holds.
+func (w *writeCounter) spoil() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.spoiled = true
+	return w.forget()
 }
 
 // forget empties the counter, so that it vouches for no disk.

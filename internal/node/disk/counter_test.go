@@ -8,7 +8,12 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -185,6 +190,29 @@ func TestAnEarlierReleasesCounterIsTakenOverOnce(t *testing.T) {
 			t.Errorf("%s: the earlier release would trust its counter again", name)
 		}
 	}
+}
+
+// Pebble meets some with a panic, so nothing may be left to do afterwards.
+func TestAFailedSyncEmptiesTheCounterAtOnce(t *testing.T) {
+	cfg, _ := containers(t)
+	var failed atomic.Bool
+	cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, storeFolder) && failed.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	d := try.Value(Open(cfg))
+	try.OK(t, d.counter.write(wire.DiskStamp{Disk: 3, Counter: 7}))
+	failed.Store(true)
+	d.Store.Put([]byte("key"), []byte("value"))
+	if d.Store.Seal().Sync() == nil || d.counter.write(wire.DiskStamp{Disk: 3, Counter: 8}) == nil {
+		t.Error("the disk goes on")
+	}
+	if stamp := try.Value(d.LastStamp()); stamp != nil {
+		t.Errorf("the counter vouches for %v", stamp)
+	}
+	_ = d.Close(nil) // it repeats the failure
 }
 
 // BenchmarkCounter measures what the counter adds to each round. TMPDIR chooses the volume.

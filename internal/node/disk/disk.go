@@ -10,6 +10,8 @@ import (
 	"log/slog"
 	"path/filepath"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,7 +53,6 @@ type Disk struct {
 	Config
 	Store   *store.Store
 	counter *writeCounter
-	syncs   *watchedFS
 }
 
 // Open opens the folder, and creates it if it is missing.
@@ -59,21 +60,31 @@ func Open(cfg Config) (*Disk, error) {
 	if err := checkCounterApart(cfg); err != nil {
 		return nil, err
 	}
-	syncs := &watchedFS{FS: cfg.FS}
-	s, err := store.OpenFS(syncs, filepath.Join(cfg.Data, storeFolder), cfg.Budget)
-	if err != nil && !syncs.failed.Load() {
+	// The counter is opened once the store is locked, or sooner if an fsync fails on the way there.
+	var early atomic.Bool
+	openCounter := sync.OnceValues(func() (*writeCounter, error) { return openWriteCounter(cfg) })
+	spoil := func() error {
+		early.Store(true)
+		counter, err := openCounter()
+		if err != nil {
+			return err
+		}
+		return counter.spoil()
+	}
+	s, err := store.OpenFS(watchedFS{cfg.FS, spoil}, filepath.Join(cfg.Data, storeFolder), cfg.Budget)
+	if err != nil && !early.Load() {
 		return nil, err
 	}
-	counter, counterErr := openWriteCounter(cfg)
+	counter, counterErr := openCounter()
 	switch {
 	case err != nil && counterErr != nil:
-		return nil, errors.Join(err, counterErr)
+		return nil, err
 	case err != nil:
-		return nil, errors.Join(err, counter.forget(), counter.close())
+		return nil, errors.Join(err, counter.close())
 	case counterErr != nil:
 		return nil, errors.Join(counterErr, s.Close())
 	}
-	return &Disk{cfg, s, counter, syncs}, nil
+	return &Disk{cfg, s, counter}, nil
 }
 
 // LastStamp returns the stamp of the last round that this machine saved, or nil if the write counter is gone.
@@ -81,23 +92,21 @@ func (d *Disk) LastStamp() (*wire.DiskStamp, error) { return d.counter.read() }
 
 // Close closes the folder. It takes the error that stopped the node, if one did.
 func (d *Disk) Close(cause error) error {
-	before := d.forgetIfInDoubt(cause) // a failing disk may never let the store close
-	return errors.Join(before, d.Store.Close(), d.forgetIfInDoubt(nil), d.counter.close())
+	return errors.Join(d.spoilIfFailing(cause), d.Store.Close(), d.counter.close())
 }
 
 // Save makes a round durable, and then advances the write counter.
 func (d *Disk) Save(round store.Round, stamp wire.DiskStamp) error {
 	if err := round.Sync(); err != nil {
-		return errors.Join(fmt.Errorf("the disk failed: %w", err), d.forgetIfInDoubt(err))
+		return errors.Join(fmt.Errorf("the disk failed: %w", err), d.spoilIfFailing(err))
 	}
 	return d.counter.write(stamp)
 }
 
-// forgetIfInDoubt keeps the next start from vouching for a disk that may lack what its cache holds, as after
-// a failed fsync or an I/O error. A write that merely found no room leaves the disk as a crash does.
-func (d *Disk) forgetIfInDoubt(cause error) error {
-	if d.syncs.failed.Load() || errors.Is(cause, syscall.EIO) {
-		return d.counter.forget()
+// spoilIfFailing treats an I/O error like a failed fsync. A write that merely found no room leaves the disk as a crash does.
+func (d *Disk) spoilIfFailing(cause error) error {
+	if errors.Is(cause, syscall.EIO) {
+		return d.counter.spoil()
 	}
 	return nil
 }

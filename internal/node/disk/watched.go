@@ -1,49 +1,49 @@
 package disk
 
 import (
-	"sync/atomic"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A watchedFS notes whether any fsync has failed. Linux says so only once, and may have
-// dropped the data, so a later fsync that succeeds proves nothing about it.
+// A watchedFS reports each fsync that fails, before its caller hears of it and perhaps panics. Linux says
+// so only once, and may have dropped the data, so a later fsync that succeeds proves nothing about it.
 type watchedFS struct {
 	vfs.FS
-	failed atomic.Bool
+	failed func() error
 }
 
-func (fs *watchedFS) watch(f vfs.File, err error) (vfs.File, error) {
+func (fs watchedFS) watch(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return watchedFile{f, &fs.failed}, nil
+	return watchedFile{f, fs.failed}, nil
 }
 
-func (fs *watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.watch(fs.FS.Create(name, category))
 }
 
-func (fs *watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+func (fs watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	return fs.watch(fs.FS.Open(name, options...))
 }
 
-func (fs *watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (fs watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return fs.watch(fs.FS.OpenReadWrite(name, category, options...))
 }
 
-func (fs *watchedFS) OpenDir(name string) (vfs.File, error) { return fs.watch(fs.FS.OpenDir(name)) }
+func (fs watchedFS) OpenDir(name string) (vfs.File, error) { return fs.watch(fs.FS.OpenDir(name)) }
 
 type watchedFile struct {
 	vfs.File
-	failed *atomic.Bool
+	failed func() error
 }
 
 func (f watchedFile) note(err error) error {
 	if err != nil {
-		f.failed.Store(true)
+		return errors.Join(err, f.failed())
 	}
-	return err
+	return nil
 }
 
 func (f watchedFile) Sync() error     { return f.note(f.File.Sync()) }
