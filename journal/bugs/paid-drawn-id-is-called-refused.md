@@ -12,3 +12,6 @@ and gives out a void one if it is refused. The wallet page calls it so.
 **Tests.** In `ts/test/outcomes.test.ts`, "a saved id is not refused from another store, whoever drew it".
 
 **Cost.** An id from `newID` or `newPayID` is in doubt in an outage, and one from `newID` takes a record. Programs that want neither give `undefined`.
+
+**A slip.** The first version called a payment in doubt if only a read had gone unanswered, and so gave out an id that `settle()` later dropped.
+"A payment that drew its id and signed nothing is refused, though a read went unanswered" shows that.

@@ -25,6 +25,8 @@ const maxReturns = 512;
 const maxEditBytes = 64 * 1024;
 /** Operators that are short of space take transitions of up to 64 KiB. */
 const onLowDisks = { maxConsumed: 256, maxEditBytes: 16 * 1024 };
+/** More balances than this may leave no room in a change for a snapshot. */
+const maxAssetsBesideSnapshot = 12_000;
 const maxOutputBytes = 4 * 2 ** 20;
 /** At least what sealing adds to a memo. */
 const sealBytes = 512;
@@ -354,7 +356,7 @@ export class Draft {
     }
     if (tags.length > 0) this.#edits.set(records.tags(number), concatBytes(...tags, salt));
 
-    const { last, repeated } = draftSnapshot(this.register, this.#edits, number, lowDisks);
+    const { last, repeated } = draftSnapshot(this.register, this.#edits, number, lowDisks || this.#balances.size > maxAssetsBesideSnapshot);
     const edits = [...repeated, ...this.#edits.list()];
     const change = {
       balances: this.#balances,

@@ -9,7 +9,7 @@ import type { Header, Transition } from "./format.js";
 import { flipped, isPayID, isRefusal, isUseOf, payoutOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
 import { formatAddress } from "./keys.js";
 import { isPaid, openChange, type Head } from "./ledger.js";
-import { failed, refusedBefore, saved, type Obstacle, type Verdict } from "./outcome.js";
+import { failed, refusedBefore, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { unconfirmed, type Signed, type Writer } from "./writer.js";
 
@@ -68,7 +68,7 @@ export class Payer {
         signed = await this.#sign(paying, head);
       } catch (error) {
         if (presumed && error instanceof Rejected) return unconfirmed;
-        return this.#giveUp(paying, head, failed(error, held));
+        return this.#giveUp(paying, head, held ? failed(error, true) : unsent(error));
       }
       const parts = signed.transition.outputs.map((note, i) => ({
         via: formatAddress(note.to),

@@ -2,14 +2,14 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { fromText } from "./codec.js";
-import { check } from "./errors.js";
+import { check, rejectAs } from "./errors.js";
 import { parseAddress } from "./keys.js";
 import { maxSenders, type Policy } from "./register.js";
 
 export interface Wishes {
   /** Replaces the senders in the chain. */
   policy?: Policy | undefined;
-  /** Adds to them, unless the chain's label shows that it has been applied. */
+  /** Adds to them, unless the chain's label shows that it has taken a key file's lines. A browser's copy may be the older one. */
   keyFile?: Policy | undefined;
 }
 
@@ -31,14 +31,16 @@ export function policyIn(keyFile: string): Policy | undefined {
   const words = lines.flatMap(([, listed = ""]) => listed.split(/[\s,]+/).filter(Boolean));
   if (words.length === 0) return undefined;
   check(words.length === 1 || !words.includes("none"), "malformed", "in the key's file, the word none contradicts the other senders");
-  const senders = sorted(words.filter((word) => word !== "anyone" && word !== "none").map(parseAddress));
+  const listed = words.filter((word) => word !== "anyone" && word !== "none");
+  const unclear = "a credit-from line of the key's file names neither an address, nor anyone or none";
+  const senders = sorted(rejectAs("malformed", unclear, () => listed.map(parseAddress)));
   return { anyone: words.includes("anyone"), senders, label: bytesToHex(sha256(fromText(words.join(" "))).subarray(0, 8)) };
 }
 
 /** The label stays, or the commands would apply their key file's lines again. */
 export function choosePolicy(recorded: Policy | undefined, { policy, keyFile }: Wishes): Policy | undefined {
   let chosen = recorded;
-  if (keyFile && keyFile.label !== recorded?.label) {
+  if (keyFile && !recorded?.label) {
     const isNone = !keyFile.anyone && keyFile.senders.length === 0;
     chosen = { ...keyFile, senders: isNone ? [] : sorted([...(recorded?.senders ?? []), ...keyFile.senders]) };
   }

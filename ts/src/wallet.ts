@@ -33,7 +33,7 @@ export interface WalletOptions {
    * The next transition records it in the chain. Left out, the chain's own list holds.
    */
   creditFrom?: string[] | "anyone";
-  /** The text of the key's file. Its `# credit-from:` lines then count, as they do for the commands. */
+  /** The text of the key's file. Its `# credit-from:` lines then count, unless the chain has taken a key file's lines before. */
   keyFile?: string;
   /** Is asked just before each try of a direct note leaves. If it says true, the note is not sent again, though an earlier try may arrive. */
   withhold?: (sent: Sent) => boolean;

@@ -216,6 +216,8 @@ test("a key file's senders are added once, so a later list holds", async () => {
   await ledger.consume([noteFrom(bob, 1n)], { keyFile });
   await ledger.consume([], { policy: { ...anyone, anyone: false } });
   await ledger.consume([noteFrom(bob, 20n)], { keyFile });
+  await ledger.consume([noteFrom(bob, 300n)], { keyFile: policyIn("# credit-from: anyone") });
+  assert.throws(() => policyIn("# credit-from: my bank"), /credit-from/);
   assert.equal(ledger.dollars, 1n);
 });
 
@@ -241,4 +243,13 @@ test("a payment that the first release made comes back once, on a trusted desk's
   const [ledger, back] = [new Ledger(), noteFrom(desk, 30n, treasury, { route })];
   await ledger.consume([noteFrom(bob, 500n, new Uint8Array(32).fill(9), { route }), back, back], { policy: anyone });
   assert.equal(ledger.dollars, 30n);
+});
+
+test("a wallet with the most assets still writes when a large snapshot is due", async () => {
+  const ledger = new Ledger();
+  for (let i = 0; i < 15; i++) await ledger.consume([]);
+  for (let i = 0; i < maxOpenAssets; i++) ledger.head.balances.set(`${i}`.padEnd(32, "x"), 2n ** 127n + 2n ** 63n);
+  ledger.register.records.set(records.tags(1n), new Uint8Array(250_000));
+  await ledger.consume([noteFrom(desk, 1n, treasury)]);
+  assert.equal(ledger.dollars, 1n);
 });

@@ -80,6 +80,11 @@ test("a call that drew its id is refused for good, and gives the id to nobody", 
   assert.deepEqual([await wallet.settle(), (await wallet.sent()).map((sent) => sent.id), operators.attempts.length], [[], [id], 1]);
 });
 
+test("a payment that drew its id and signed nothing is refused, though a read went unanswered", async (t) => {
+  const { wallet } = open(t, briefly);
+  assert.equal((await wallet.pay(undefined, payment)).outcome, "refused");
+});
+
 test("a saved id is not refused from another store, whoever drew it", async (t) => {
   const first = await open(t).wallet.send(undefined, payment);
   const { wallet, operators } = open(t);
