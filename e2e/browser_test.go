@@ -171,12 +171,14 @@ func (b *browser) download(selector string) string {
 	return saved[0]
 }
 
-// fill types text into a field, in place of what it holds.
+// fill types text into a field, in place of what it holds. Each key is several round trips, so it pastes the start of a long text.
 func (b *browser) fill(selector, text string) {
 	b.Helper()
 	act(b, chromedp.WaitVisible(chromedp.CSS(selector+":enabled")))
-	eval[chromedp.Void](b, fmt.Sprintf(`document.querySelector(%q).value = ""`, selector))
-	act(b, chromedp.SendKeys(chromedp.CSS(selector), text))
+	keys := []rune(text)
+	pasted := max(len(keys)-20, 0)
+	eval[chromedp.Void](b, fmt.Sprintf(`document.querySelector(%q).value = %q`, selector, string(keys[:pasted])))
+	act(b, chromedp.SendKeys(chromedp.CSS(selector), string(keys[pasted:])))
 }
 
 func (b *browser) click(selector string) {
