@@ -35,6 +35,25 @@ func sightingKey(node wire.NodeID) Key {
 	return tableNode.Key(1).Uint(uint64(node.Operator)).Uint(uint64(node.Index))
 }
 
+// doubtedKey holds the stamp that this disk had when it was last distrusted.
+func doubtedKey() Key { return tableNode.Key(2) }
+
+// recallDoubtedStamp has the node go on showing that stamp until it has voted again.
+// The peers know only that one, and a second start would otherwise hide an old disk from them.
+func (h *Host) recallDoubtedStamp() {
+	var doubted wire.DiskStamp
+	if !h.Disk.Load(doubtedKey(), &doubted) || doubted == (wire.DiskStamp{}) {
+		return
+	}
+	for s := range h.Shards {
+		if s.Current() || s.Marked() {
+			h.Disk.Delete(doubtedKey())
+			return
+		}
+	}
+	h.boot = doubted
+}
+
 // rolledBack reports whether a peer's process began behind what an earlier one was seen to save.
 func (h *Host) rolledBack(from wire.NodeID, p *peer, e *wire.Envelope) bool {
 	seen := sighting{p.session, p.stamp}

@@ -61,12 +61,14 @@ func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 	// A disk may be a round ahead of the write counter, which must then hear of it before anyone else does.
 	h.Disk.wrote = counter == nil || *counter != h.boot
 	h.loadLanes()
+	stamp := h.boot
+	h.recallDoubtedStamp()
 	verdict := wire.Bad
 	switch {
 	case !found:
 	case counter == nil:
 		verdict = wire.Unproven
-	case counter.Disk == h.boot.Disk && counter.Counter <= h.boot.Counter:
+	case counter.Disk == stamp.Disk && counter.Counter <= stamp.Counter:
 		return wire.Current, nil
 	case counter.Disk == previous && previous != 0:
 		// The last round distrusted its shards, and the node died before it told the write counter or anyone else.
@@ -104,6 +106,7 @@ func (h *Host) Distrust(kind wire.Kind) {
 	if kind == wire.Bad {
 		h.boot = wire.DiskStamp{}
 	}
+	h.Disk.Save(doubtedKey(), &h.boot)
 	h.record.Previous = h.record.Stamp.Disk
 	h.record.Stamp.Disk = wire.LaterDiskID(h.Rand.Uint64())
 	h.Disk.wrote = true

@@ -24,7 +24,16 @@ func (s stage) restoreThree(images []*disk.Image) {
 	}
 }
 
-func TestRestartedPeersRememberThatThreeDisksWereFurther(t *testing.T) {
+func TestRestartedPeersRememberThatThreeDisksWereFurther(t *testing.T) { restoreThreeUnseen(t, func(*sim.Node) {}) }
+
+func TestASecondStartHidesNoOldDiskFromItsPeers(t *testing.T) {
+	for _, again := range []func(*sim.Node){crash, powerCut} {
+		restoreThreeUnseen(t, again)
+	}
+}
+
+// restoreThreeUnseen has something happen to the restored nodes before their witnesses return.
+func restoreThreeUnseen(t *testing.T, meanwhile func(*sim.Node)) {
 	s, n := five(t)
 	owner := s.Writer()
 	s.stop(n...)
@@ -39,7 +48,9 @@ func TestRestartedPeersRememberThatThreeDisksWereFurther(t *testing.T) {
 	each(crash, n[3:]...)
 	s.Save(n[0], owner.Address)
 	s.restoreThree(images)
-	each(start, n[3:]...)
+	s.Run(time.Second)
+	each(meanwhile, n[:3]...)
+	each(start, n...)
 	s.neverVotes(n[0])
 	s.want(n[0].Core.Waiting().Bad == 0b00110, "it says which disks are old")
 }
