@@ -55,5 +55,10 @@ func (n *Node) serveTicket(w http.ResponseWriter, r *http.Request, token *format
 		http.Error(w, fmt.Sprintf("ask for a time of at most %v, as in ?for=1h", web.MaxTicketLife), http.StatusBadRequest)
 		return
 	}
-	_, _ = io.WriteString(w, web.NewTicket(n.Network, n.Key, *token, time.Now().Add(life)).String())
+	ticket, err := web.NewTicket(n.Network, n.Key, *token, time.Now().Add(life))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusUnauthorized)
+		return
+	}
+	_, _ = io.WriteString(w, ticket.String())
 }

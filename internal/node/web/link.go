@@ -16,7 +16,10 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-const ticketPatience = 10 * time.Second
+const (
+	ticketPatience = 10 * time.Second
+	issuerPatience = 2 * time.Second // for the ticket of the token's own operator, once another's has come
+)
 
 // ErrNoPage says that no link can be made.
 var ErrNoPage = errors.New("the network file gives no web address that is wss:// or on loopback; an operator's own page is on its admin port")
@@ -50,7 +53,8 @@ func Link(operator format.Operator, ticket *Ticket, pass *Pass) string {
 	return page.String()
 }
 
-// FetchTicket asks every operator for a ticket, and returns the first. It needs no majority.
+// FetchTicket asks every operator for a ticket, and needs no majority. It prefers that of
+// the token's own operator, which no handover ends unless it ends the token too.
 func FetchTicket(ctx context.Context, net *format.Network, token format.Token, life time.Duration) (*Ticket, error) {
 	var pages []*url.URL
 	for _, operator := range net.Seats() {
@@ -73,13 +77,23 @@ func FetchTicket(ctx context.Context, net *format.Network, token format.Token, l
 		}()
 	}
 	var all error
+	var other *Ticket
 	for range pages {
 		select {
 		case ticket := <-tickets:
-			return ticket, nil
+			if ticket.Signer == token.Operator {
+				return ticket, nil
+			}
+			if other == nil {
+				other = ticket
+				time.AfterFunc(issuerPatience, cancel)
+			}
 		case err := <-failures:
 			all = errors.Join(all, err)
 		}
+	}
+	if other != nil {
+		return other, nil
 	}
 	return nil, fmt.Errorf("no operator's live page gave a ticket:\n%w", all)
 }

@@ -16,8 +16,14 @@ const MaxTicketLife = 31 * 24 * time.Hour
 
 const ticketPrefix = "nrview1."
 
+var (
+	errDamaged  = errors.New("the link is damaged, or for another network; 'noterelay live' makes a new one")
+	errReplaced = errors.New("the link has ended with an operator's key that was replaced, or it is damaged; 'noterelay live' makes a new one")
+)
+
 // A Ticket shows the live page for a while, and can do nothing else. So a link need not hold an access token.
-// Any operator gives one to a token's holder, and all honour it until that token is revoked.
+// Any operator gives one to a token's holder, and all honour it until that token is revoked, or lapses with its operator's key.
+// It also ends with the key that signed it, since whoever has a replaced key could make any ticket.
 type Ticket struct {
 	Token     format.Token // only its name and its rate: its signature is its secret
 	Expires   uint64       // Unix seconds
@@ -26,14 +32,31 @@ type Ticket struct {
 }
 
 // NewTicket signs a ticket with an operator's key. It ends with the token at the latest. The caller has verified the token.
-func NewTicket(net *format.Network, key format.Key, token format.Token, expires time.Time) *Ticket {
+func NewTicket(net *format.Network, key format.Key, token format.Token, expires time.Time) (*Ticket, error) {
 	if token.Expires.Passed(expires) {
 		expires = token.Expires.Time()
 	}
-	token = format.Token{Operator: token.Operator, ID: token.ID, Rate: token.Rate}
-	t := &Ticket{Token: token, Expires: uint64(expires.Unix()), Signer: uint8(net.OperatorOf(key.Address()))}
-	t.Signature = net.Sign(key, net.Digest("ticket", t.codeGrant))
-	return t
+	t := &Ticket{
+		Token:   format.Token{Operator: token.Operator, ID: token.ID, Rate: token.Rate},
+		Expires: uint64(expires.Unix()), Signer: uint8(net.OperatorOf(key.Address())),
+	}
+	t.Signature = net.Sign(key, t.digest(net))
+	if err := token.Verify(net); err != nil { // its seat may have changed hands just before the digest was made
+		return nil, err
+	}
+	return t, nil
+}
+
+// digest covers the present tenure of the token's operator, so that a handover there voids the signature.
+// That needs no field if the same operator signs, or the tenure is the first.
+func (t *Ticket) digest(net *format.Network) format.Hash {
+	since := net.Tenure(int(t.Token.Operator)).Since
+	return net.Digest("ticket", func(c *codec.Coder) {
+		t.codeGrant(c)
+		if since > 0 && t.Signer != t.Token.Operator {
+			codec.Uint(c, &since)
+		}
+	})
 }
 
 func (t *Ticket) codeGrant(c *codec.Coder) {
@@ -57,11 +80,16 @@ func (t *Ticket) String() string {
 func parseTicket(net *format.Network, text string) (*Ticket, error) {
 	t := new(Ticket)
 	data, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, ticketPrefix))
-	wellFormed := err == nil && codec.Decode(data, t) == nil && int(t.Signer) < len(net.Operators)
-	if !wellFormed || !net.Verify(net.Tenure(int(t.Signer)).Key, net.Digest("ticket", t.codeGrant), t.Signature) {
-		return nil, errors.New("the link is damaged, or for another network; 'noterelay live' makes a new one")
+	if err != nil || codec.Decode(data, t) != nil || int(max(t.Signer, t.Token.Operator)) >= len(net.Operators) {
+		return nil, errDamaged
 	}
-	return t, nil
+	switch signer := net.Tenure(int(t.Signer)); {
+	case net.Verify(signer.Key, t.digest(net), t.Signature):
+		return t, nil
+	case signer.Since > 0 || net.Tenure(int(t.Token.Operator)).Since > 0:
+		return nil, errReplaced
+	}
+	return nil, errDamaged
 }
 
 func bearer(r *http.Request) string {
