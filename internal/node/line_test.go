@@ -34,11 +34,15 @@ func (m *machine) dial(self ed25519.PrivateKey) (*line, error) {
 	if err != nil {
 		return nil, err
 	}
+	return m.rig.lineOver(conn), nil
+}
+
+func (r *rig) lineOver(conn *transport.Conn) *line {
 	conn.SetReadLimit(wire.MaxFrame)
 	deadline := time.AfterFunc(rigPatience, func() { _ = conn.Close() })
 	deadline.Stop()
-	m.rig.Cleanup(func() { deadline.Reset(0) })
-	return &line{rig: m.rig, conn: conn, deadline: deadline}, nil
+	r.Cleanup(func() { deadline.Reset(0) })
+	return &line{rig: r, conn: conn, deadline: deadline}
 }
 
 func (m *machine) greet(self ed25519.PrivateKey, hello wire.Hello) (l *line) {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -39,7 +38,7 @@ type line struct {
 	readable bool // a poll has said so, and no read has come up short since
 	budget   int  // bytes that this visit may still read
 	skipping bool // all that it sends, after a frame that was too large
-	unsent   bytes.Buffer
+	unsent   backlog
 
 	// Something that no poll would show the end of holds these up, so each pass tries again.
 	readWaits, writeWaits, listed bool
@@ -113,7 +112,7 @@ func (l *line) Write(p []byte) (int, error) {
 		_ = l.conn.Close()
 		return 0, errUnread
 	}
-	l.unsent.Write(rest)
+	l.unsent.add(rest)
 	l.worker.unsent.Add(int64(len(rest)))
 	l.watch()
 	return len(p), nil
@@ -133,11 +132,9 @@ func (l *line) send(p []byte) (int, error) {
 }
 
 func (l *line) sendRest() error {
-	n, err := l.send(l.unsent.Bytes())
-	l.unsent.Next(n)
+	n, err := l.unsent.drain(l.send)
 	l.worker.unsent.Add(int64(-n))
 	if l.unsent.Len() == 0 {
-		l.unsent = bytes.Buffer{} // an idle connection holds none
 		l.handler.Drained()
 	}
 	return err
@@ -210,7 +207,7 @@ func (l *line) end(cause error) {
 	l.handler.End()
 	delete(l.worker.lines, int32(l.fd))
 	l.worker.unsent.Add(int64(-l.unsent.Len()))
-	l.unsent = bytes.Buffer{}
+	l.unsent = backlog{}
 	_ = l.poll.control(unix.EPOLL_CTL_DEL, l.fd, 0) // a child process may hold a copy for a moment
 	_ = unix.Close(l.fd)
 	l.over <- cause
@@ -218,3 +215,6 @@ func (l *line) end(cause error) {
 
 // Unsent is the bytes that wait for the other end to read. Only the goroutine of the Worker that serves the connection may ask.
 func (c *Conn) Unsent() int { return c.socket.stream.(*line).unsent.Len() }
+
+// Drop is Close that frees what is Unsent at once. Only the work of the Worker that serves the connection may call it, and no Handler.
+func (c *Conn) Drop() { c.socket.stream.(*line).end(errUnread) }

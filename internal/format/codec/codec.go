@@ -21,6 +21,7 @@ type Value interface{ Code(*Coder) }
 type Coder struct {
 	buf      []byte
 	decoding bool
+	copying  bool // byte strings out of the input
 	err      error
 
 	// The last list that SharedUints decoded, and its bytes.
@@ -64,8 +65,13 @@ func Encode(v Value) (out []byte) {
 func Decode(data []byte, v Value) error { return new(Coder).Decode(data, v) }
 
 // Decode is the function Decode, reusing c.
-func (c *Coder) Decode(data []byte, v Value) error {
-	*c = Coder{buf: data, decoding: true}
+func (c *Coder) Decode(data []byte, v Value) error { return c.decode(data, v, false) }
+
+// DecodeCopy is Decode that gives each byte string its own memory, so that keeping one does not keep all of data.
+func (c *Coder) DecodeCopy(data []byte, v Value) error { return c.decode(data, v, true) }
+
+func (c *Coder) decode(data []byte, v Value, copying bool) error {
+	*c = Coder{buf: data, decoding: true, copying: copying}
 	v.Code(c)
 	if c.err == nil && len(c.buf) > 0 {
 		return fmt.Errorf("%d bytes follow the end", len(c.buf))
@@ -170,6 +176,9 @@ func (c *Coder) Bytes(p *[]byte, limit int) {
 		*p = nil
 		if n > 0 {
 			*p = c.take(n)
+		}
+		if c.copying {
+			*p = slices.Clip(slices.Clone(*p))
 		}
 	}
 }

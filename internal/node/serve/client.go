@@ -32,11 +32,12 @@ type client struct {
 	suspect  bool // it has failed a check, and could spoil every batch of signatures
 	replies  []wire.Reply
 	owed     owed
+	unread   int64 // bytes of its replies, as last tallied
 	tab      admit.Tab
 	granted  *wire.Grant // last; nil unless it has asked for them
 
-	frameRoom int64       // that it holds
-	deadline  *time.Timer // for the large frame that it sends, or for reading its replies
+	place    place       // in the room for large frames
+	deadline *time.Timer // for the large frame that it sends, or for reading its replies
 
 	following bool // it has asked to be told of handovers
 	told      int  // and has been told of this many
@@ -82,6 +83,7 @@ func (c *client) serve(issuer *format.Tenure) (problem *wire.Problem) {
 // Begin implements transport.Handler.
 func (c *client) Begin() {
 	c.station.clients[c.id], c.attached = c, true
+	c.place = place{tenant: &c.share.tenant, evict: c.close}
 	c.takeAll(c.first)
 	c.first = nil
 	c.write() // it may have been expelled already
@@ -91,11 +93,14 @@ func (c *client) Begin() {
 func (c *client) End() {
 	delete(c.station.clients, c.id)
 	c.attached = false
+	c.tally(0)
 	c.releaseRoom()
 }
 
+func (c *client) close() { _ = c.conn.Close() }
+
 // Drained implements transport.Handler.
-func (c *client) Drained() {}
+func (c *client) Drained() { c.tally(0) }
 
 // Refuse implements transport.Handler.
 func (c *client) Refuse(tooLarge error) {
@@ -110,7 +115,8 @@ func (c *client) Take(frame []byte) {
 		return // it has been told why, and is about to be closed
 	}
 	st := c.station
-	if err := st.decoder.Decode(frame, &st.requests); err != nil {
+	// The node may hold one small note for long, and its token has not paid for the rest of the frame.
+	if err := st.decoder.DecodeCopy(frame, &st.requests); err != nil {
 		c.expel(wire.Problemf(wire.Invalid, "a request is malformed or past a limit: %v", err))
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/transport"
 )
 
 const replyFrame = 256 << 10 // where a frame of replies is cut
@@ -71,11 +72,12 @@ func (c *client) write() {
 		st.frame = firstFrame(rest)
 		st.encoder.Reset()
 		st.frame.Code(&st.encoder)
-		if c.fills(1) || c.conn.Write(st.encoder.Encoded()) != nil {
+		if c.conn.Unsent() > transport.MaxUnsent || c.conn.Write(st.encoder.Encoded()) != nil {
 			_ = c.conn.Close()
 			break
 		}
 	}
+	c.tally(int64(c.conn.Unsent()))
 	clear(c.replies)
 	c.replies = c.replies[:0]
 	if cap(c.replies) > keptReplies {

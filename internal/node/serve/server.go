@@ -11,7 +11,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -46,13 +45,14 @@ type Server struct {
 	// Health answers a client's Status. Set it before the first Accept.
 	Health func(context.Context) wire.Health
 
-	frameRoom *semaphore.Weighted
-	began     time.Time
-	stations  []*station
-	peersMet  atomic.Uint64
-	tokens    *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
-	stopping  atomic.Bool
-	unsure    atomic.Pointer[wire.Problem] // until it knows the revocations
+	frames   *frames
+	began    time.Time
+	stations []*station
+	laggards atomic.Int64 // tokens that have unread replies
+	peersMet atomic.Uint64
+	tokens   *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
+	stopping atomic.Bool
+	unsure   atomic.Pointer[wire.Problem] // until it knows the revocations
 
 	mu     sync.RWMutex
 	byID   map[uint64]*client
@@ -64,7 +64,7 @@ type Server struct {
 // New returns a server with a station for each worker, and no connections.
 func New(cfg Config, workers ...*transport.Worker) *Server {
 	s := &Server{Config: cfg, began: time.Now(), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
-	s.frameRoom = semaphore.NewWeighted(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame))
+	s.frames = newFrames(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame))
 	for _, w := range workers {
 		st := &station{Worker: w, server: s, clients: map[uint64]*client{}}
 		st.intake = turn.Intake[request]{Turns: cfg.Loop.Turns, Admit: st.admit, Decline: request.decline}

@@ -2,9 +2,9 @@ package serve
 
 import (
 	"cmp"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"noterelay.example/noterelay/internal/format"
@@ -26,8 +26,9 @@ const (
 // A share is what all uses of one token have of a node.
 type share struct {
 	limiter     *rate.Limiter
-	frameRoom   *semaphore.Weighted
-	connections int // under the clients' lock
+	tenant      tenant
+	unread      atomic.Int64 // bytes of replies
+	connections int          // under the clients' lock
 }
 
 func part(token *format.Token, whole int64) int64 {
@@ -40,8 +41,8 @@ func connectionsFor(token *format.Token, all int) int {
 
 func (s *Server) share(token *format.Token) *share {
 	name, fresh := revoke.NameOf(token), &share{
-		limiter:   rate.NewLimiter(rate.Limit(token.Rate), int(token.Rate)),
-		frameRoom: semaphore.NewWeighted(max(leastFrameRoom, part(token, frameRoom))),
+		limiter: rate.NewLimiter(rate.Limit(token.Rate), int(token.Rate)),
+		tenant:  tenant{limit: max(leastFrameRoom, part(token, frameRoom))},
 	}
 	s.shares.ContainsOrAdd(name, fresh)
 	shared, _ := s.shares.Get(name)

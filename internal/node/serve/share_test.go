@@ -8,20 +8,64 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
+// reserve gives a token as many of the largest frames as there is room for, and counts their evictions.
+func reserve(s *Server, token format.Token, now time.Duration, evicted *int) (places []*place) {
+	for {
+		p := &place{tenant: &s.share(&token).tenant, evict: func() { *evicted++ }}
+		if !s.frames.acquire(p, wire.MaxFrame, now) {
+			return places
+		}
+		places = append(places, p)
+	}
+}
+
 func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
 	s := New(Config{QueueBytes: frameRoom})
-	frames := func(token format.Token) (count int) {
-		share := s.share(&token)
-		for (&client{server: s, share: share, deadline: new(time.Timer)}).acquireRoom(wire.MaxFrame) {
-			count++
-		}
-		return count
-	}
+	frames := func(token format.Token) int { return len(reserve(s, token, 0, new(int))) }
 	if first, second := frames(format.Token{Rate: 1000}), frames(format.Token{ID: format.TokenID{1}, Rate: 1000}); first != 2 || second != 2 {
 		t.Errorf("two tokens got room for %d and %d frames", first, second)
 	}
 	s = New(Config{QueueBytes: frameRoom})
 	if frames(format.Token{Rate: wholeRate})*wire.MaxFrame != frameRoom {
 		t.Error("a token with a high rate cannot use all the room")
+	}
+}
+
+func TestToReconnectDoesNotKeepATokenItsRoom(t *testing.T) {
+	s, evicted, now := New(Config{QueueBytes: frameRoom}), 0, time.Duration(0)
+	hog, other := format.Token{Rate: wholeRate}, format.Token{ID: format.TokenID{1}, Rate: 1000}
+	held, waiter := reserve(s, hog, now, &evicted), &place{tenant: &s.share(&other).tenant}
+	for !s.frames.acquire(waiter, wire.MaxFrame, now) {
+		if now += evictAfter / 5; now > time.Second {
+			t.Fatal("the other token got no room")
+		}
+		for _, p := range held {
+			s.frames.release(p, now)
+		}
+		held = reserve(s, hog, now, &evicted)
+	}
+	if evicted != 1 || len(reserve(s, hog, now+time.Second, &evicted)) > 0 {
+		t.Errorf("%d frames were evicted for one", evicted)
+	}
+	for _, p := range append(held, waiter) {
+		s.frames.release(p, now)
+	}
+	if s.frames.free != frameRoom {
+		t.Errorf("%d bytes are free once all have gone", s.frames.free)
+	}
+}
+
+func TestTokensThatUseTheRoomAlikeEvictNobody(t *testing.T) {
+	s, evicted := New(Config{QueueBytes: frameRoom}), 0
+	var held [5][]*place
+	for turn := range 1000 { // each in turn waits, while the other four take a tenth of a second over their frames
+		now, next := time.Duration(turn)*25*time.Millisecond, (turn+1)%len(held)
+		held[turn%len(held)] = reserve(s, format.Token{ID: format.TokenID{byte(turn % len(held))}, Rate: 1000}, now, &evicted)
+		for _, p := range held[next] {
+			s.frames.release(p, now)
+		}
+	}
+	if evicted > 0 {
+		t.Errorf("%d frames were evicted", evicted)
 	}
 }

@@ -74,7 +74,9 @@ func (st *station) work() (left bool) {
 	st.takeAnswers()
 	for _, c := range st.unwritten {
 		c.write()
+		st.shed()
 	}
+	st.shed() // another station may have asked
 	clear(st.unwritten)
 	st.unwritten = st.unwritten[:0]
 	return st.intake.Queue.Len() > 0

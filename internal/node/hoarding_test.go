@@ -1,0 +1,92 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"runtime"
+	"slices"
+	"syscall"
+	"testing"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/transport"
+)
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestASavedNoteDoesNotKeepTheRestOfItsFrame(t *testing.T) {
+	const frames, padding = 32, 16
+	r, key := newSoleRig(t, oneEach, alone), format.GenerateKey()
+	l, bulk := r.first(0).open(), r.note(key, 256<<10)
+	bulk.ID = format.NoteID{} // so that it is declined
+	declined, before := &wire.Send{Notes: slices.Repeat([]format.Note{bulk}, padding)}, liveHeap()
+	most := int64(0)
+	for i := range frames {
+		l.claim(key) // notes stay in memory while their owner is at work
+		l.write(&wire.Requests{l.request(nil, &wire.Send{Notes: []format.Note{r.note(key, 8)}}), l.request(nil, declined)})
+		l.next()
+		l.next()
+		if i%8 == 7 {
+			most = max(most, liveHeap()-before)
+		}
+	}
+	if most > frames*padding*int64(bulk.Size())/2 {
+		t.Errorf("%d small notes keep %d MiB", frames, most>>20)
+	}
+}
+
+// openNarrow is openWith over a socket whose buffers hold little of a reply.
+func (m *machine) openNarrow(token *format.Token) *line {
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) (err error) {
+		failed := raw.Control(func(fd uintptr) {
+			err = errors.Join(
+				syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 32<<10),
+				syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1400))
+		})
+		return errors.Join(failed, err)
+	}}
+	r, server := m.rig, m.Key.Address()
+	socket, err := dialer.DialContext(r.Context(), "tcp", m.Listen)
+	r.ok(err)
+	conn, err := transport.DialWith(r.Context(), func(context.Context) (net.Conn, error) { return socket, nil }, m.Listen, server[:], nil)
+	r.ok(err)
+	l := r.lineOver(conn)
+	l.write(new(r.hello(token, nil)))
+	l.challenge = as[*wire.Welcome](r, l.next()).Challenge
+	return l
+}
+
+func TestClientsThatDoNotReadAreDroppedAndOthersAreNot(t *testing.T) {
+	const memory, readers = 320 << 20, 48 // a tenth of that is for unread replies
+	r, key := newSoleRig(t, oneEach, alone, func(c *node.Config) { c.Memory = memory }), format.GenerateKey()
+	m, token := r.first(0), r.token(50_000)
+	honest := m.open()
+	for range 16 {
+		as[*wire.Receipts](r, honest.send(r.note(key, 250<<10)))
+	}
+	var stalled []*line
+	for range readers {
+		l := m.openNarrow(token)
+		l.write(&wire.Requests{l.request(l.login(key), &wire.Fetch{})})
+		stalled = append(stalled, l)
+		as[*wire.Page](r, honest.insist(honest.login(key), &wire.Fetch{}))
+	}
+	kept := 0
+	for _, l := range stalled {
+		l.deadline.Reset(rigPatience)
+		if frame, err := l.conn.Read(); err == nil && len(frame) > 1<<20 {
+			kept++
+		}
+	}
+	if kept > readers/2 {
+		t.Errorf("the node kept %d unread pages of 4 MiB", kept)
+	}
+}
