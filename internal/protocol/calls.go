@@ -163,6 +163,16 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 		c.h.ReplyNow(caller, problem)
 		return
 	}
+	switch call.Body.(type) {
+	case *wire.Claim, *wire.Close, *wire.ReadChain, *wire.AskStanding: // a few bytes that make the node read whole transitions
+		c.chains.Metered(caller, call.Sender, func() { c.route(s, name, caller, call) })
+	default:
+		c.route(s, name, caller, call)
+	}
+}
+
+// route passes a call that is authorized to the part that serves it.
+func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *wire.Call) {
 	custody := call.KeyCustody()
 	switch m := call.Body.(type) {
 	case *wire.Fetch:
@@ -176,11 +186,11 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	case *wire.Close:
 		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Claim: format.Closing, Closes: m.Account.ID(c.h.Net)}, nil)
 	case *wire.ReadChain:
-		c.reads.Chain(s, caller, read.Reader{Address: *call.Key, Custody: custody}, m)
+		c.reads.Chain(s, caller, read.Reader{Address: *call.Key, Custody: custody, Token: call.Sender}, m)
 	case *wire.Lookup:
 		c.reads.Lookup(s, caller, m)
 	case *wire.AskStanding:
-		c.standing(s, caller, m)
+		c.standing(s, caller, call.Sender, m)
 	case *wire.ReadRoot:
 		reader := read.Reader{Address: *call.Key, Custody: custody}
 		c.accounts.Read(s, caller, &m.Account, c.lanes.Space != lane.Roomy, func(root *format.Root) {

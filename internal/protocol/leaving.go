@@ -1,21 +1,23 @@
 package protocol
 
 import (
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 // standing answers an AskStanding. What is on its way is told only of a desk that is leaving or has left.
-func (c *Core) standing(s *host.Replica, caller host.Caller, m *wire.AskStanding) {
+func (c *Core) standing(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.AskStanding) {
 	if m.Towards == nil {
-		c.reads.Standing(s, caller, m)
+		c.reads.Standing(s, caller, token, m)
 		return
 	}
-	c.reads.Settled(s, caller, m.Mailbox, func() {
+	reply := func() {
 		standing := c.chains.Standing(m.Mailbox)
 		if standing.Closed || standing.Leaving != nil {
 			standing.Sending = c.outputs.MayWait(m.Mailbox, *m.Towards) || standing.Closed && c.bounces.MayWait(m.Mailbox, *m.Towards)
 		}
 		c.h.Reply(caller, standing)
-	})
+	}
+	c.reads.Settled(s, caller, m.Mailbox, func() { c.chains.Metered(caller, token, reply) })
 }

@@ -20,6 +20,10 @@ const (
 	turnGap    = 100 * time.Millisecond // between operators, so that they do not take the chain from each other
 	retryAfter = 2 * time.Second
 	pageBytes  = 256 << 10
+
+	// Each pass to an heir leaves a copy in a closed mailbox, and no token pays for it. Passes beyond the first heir
+	// are rare, unless someone has lined up closed desks to multiply notes. So a node makes only so many bytes a second.
+	farRate = 256 << 10
 )
 
 // Bounces is the work of a node for its closed chains.
@@ -32,6 +36,8 @@ type Bounces struct {
 	chains *chain.Chains
 	jobs   map[format.Address]*job
 	calls  map[uint64]func(codec.Value) // that await a reply, by id
+
+	farUntil time.Duration // when the passes beyond a first heir have had their time
 }
 
 // A job is the work for one mailbox. It has one call or one timer open at a time.
@@ -196,9 +202,24 @@ func (j *job) sendPage() {
 				j.failed = append(j.failed, places[i])
 			}
 		}
-		j.step()
+		if far := farBytes(notes); far > 0 {
+			j.farUntil = max(j.farUntil, j.h.Now) + time.Duration(far)*time.Second/farRate
+			j.h.After(j.farUntil-j.h.Now, j.step)
+		} else {
+			j.step()
+		}
 	})
 	j.Send(caller, format.TokenID{}, notes)
+}
+
+// farBytes is the size of the notes that go beyond a first heir.
+func farBytes(notes []format.Note) (bytes int) {
+	for i := range notes {
+		if notes[i].Stamp.Index > 1 {
+			bytes += notes[i].Size()
+		}
+	}
+	return bytes
 }
 
 // successor returns the note that takes the place of one that the chain will never consume, or nil if nobody could use that.
@@ -208,6 +229,9 @@ func (j *job) successor(note *format.Note, standing *wire.Standing) *format.Note
 	}
 	paid, salt, err := note.Bounced()
 	if err != nil || standing.Leaving == nil || standing.Leaving.Heir == nil || note.Stamp.Index >= format.MaxHeirs {
+		return nil
+	}
+	if heir := *standing.Leaving.Heir; heir == j.name || heir == paid.Stamp.Partition { // a circle of closed chains
 		return nil
 	}
 	if !note.Stamp.Inherited() { // so this chain has committed the payment

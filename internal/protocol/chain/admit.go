@@ -48,7 +48,16 @@ func inDoubt() *wire.Problem {
 // Write takes a call from the holder of a chain's key: a transition, or with nil a claim.
 func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address, writer Writer, t *format.Transition) {
 	q := &call{caller: caller, Writer: writer, t: t, since: cs.h.Now}
-	cost := host.CallCost
+	if q.closes() {
+		cs.closeIfBound(s, name, q)
+	} else {
+		cs.enqueue(s, name, q)
+	}
+}
+
+// enqueue gives a call a place in its chain's queue, unless that is full or the call would be denied anyway.
+func (cs *Chains) enqueue(s *host.Replica, name format.Address, q *call) {
+	caller, t, cost := q.caller, q.t, host.CallCost
 	if t != nil {
 		q.bytes = t.Size()
 		cost += q.bytes + host.NoteCost*len(t.Outputs)
@@ -59,7 +68,14 @@ func (cs *Chains) Write(s *host.Replica, caller host.Caller, name format.Address
 	}
 	cs.h.Spend(cost)
 	c := cs.get(s, name)
-	if problem := c.affordChain(q.Token); problem != nil {
+	var problem *wire.Problem
+	if !c.unsureOfCustody(q) {
+		problem = c.deniesWriter(q)
+	}
+	if problem == nil {
+		problem = c.affordChain(q.Token)
+	}
+	if problem != nil {
 		cs.h.ReplyNow(caller, problem)
 		return
 	}
@@ -129,7 +145,8 @@ func (c *chain) step(q *call) bool {
 	}
 	switch {
 	case q.t != nil && q.t.Number <= c.committed():
-		c.h.ReplyNow(c.end(q), c.Stretch(c.name, q.t.Number))
+		caller := c.end(q)
+		c.Metered(caller, q.Token, func() { c.h.ReplyNow(caller, c.Stretch(c.name, q.t.Number)) })
 		return true
 	case q.Claim.Compare(c.Claim) < 0 && (q.t == nil || q.t.Number > c.Tail.Number):
 		c.h.ReplyNow(c.end(q), c.fenced())
@@ -236,7 +253,9 @@ func (c *chain) answerWaiters(done []*entry) {
 		case w.t == nil && w.Claim != c.Claim:
 			c.h.ReplyNow(c.end(w), c.fenced())
 		case w.t == nil && c.claimHolds():
-			c.h.Reply(c.end(w), &wire.Claimed{Head: *c.Stretch(c.name, max(c.committed(), 1)), Account: c.binding()})
+			c.charge(w.Token, func() {
+				c.h.Reply(c.end(w), &wire.Claimed{Head: *c.Stretch(c.name, max(c.committed(), 1)), Account: c.binding()})
+			})
 		default:
 			return false
 		}

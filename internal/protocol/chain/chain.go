@@ -16,6 +16,7 @@
 //	closed.go  the chains of desks that have left
 //	room.go    which of them a low disk takes
 //	read.go    headers and barriers, for readers
+//	copying.go what each token may make the node copy of them
 //	sweep.go   deleting consumed notes
 //	tops.go    knowing without a read that a note is not one of them
 //	keep.go    keeping them until the writer has handled them
@@ -76,6 +77,8 @@ type Chains struct {
 	marks []uint64
 
 	added map[format.TokenID]int // bytes, since the disk became low
+
+	copying
 
 	allCallBytes int    // of the transitions in every chain's calls
 	checked      uint64 // bytes of notes that checks have ever read

@@ -41,6 +41,9 @@ func (cs *Chains) DeniesOwner(s *host.Replica, name format.Address, key *format.
 // unsureOfCustody reports whether a call depends on a recovery key that this replica may have missed.
 // A claim spreads and is never undone, so one wrong claim of a high generation would lock the desk out.
 func (c *chain) unsureOfCustody(q *call) bool {
+	if q.t != nil && q.t.Amends() { // anyone may submit one, with any key
+		return false
+	}
 	high := q.Custody.Generation > 0 || q.Claim.Generation() > 0
 	return high && !q.current && *c.custody() == format.Custody{}
 }

@@ -32,6 +32,7 @@ func (cs *Chains) loadBare(name format.Address, number uint64) *format.Transitio
 	if !cs.h.Disk.Load(cs.key(host.TableTransition, name).Uint(number), t) {
 		host.Damaged("transition %d of a chain is missing", number)
 	}
+	cs.copied += t.Size()
 	return t
 }
 

@@ -41,6 +41,7 @@ func (cs *Chains) StretchWith(name format.Address, from uint64, visit func(chang
 	}
 	s.Headers = make([]format.Header, 0, last-from+1)
 	take := func(_, value []byte) bool {
+		cs.copied += len(value)
 		var start transitionStart
 		if _, err := codec.DecodePrefix(value, &start); err != nil {
 			host.Damaged("a transition of a chain: %v", err)

@@ -5,6 +5,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 // Amended returns an account as this replica knows its amendments to have left it, or nil if it knows of none.
@@ -47,6 +48,23 @@ func fromNewcomer(account *format.Account, id format.Hash, stamps []*format.Stam
 
 // closes reports whether the call ends the chain of a desk that has left.
 func (w *Writer) closes() bool { return w.Closes != format.Hash{} }
+
+// closeIfBound queues a closing once the chain is known to be the account's. A stranger can ask
+// for any chain, so the wait for a binding that this replica may have missed holds up no other call.
+func (cs *Chains) closeIfBound(s *host.Replica, name format.Address, q *call) {
+	if cs.get(s, name).deniesClosing(q) == nil {
+		cs.enqueue(s, name, q)
+		return
+	}
+	cs.Barrier(s, name, func(ok bool) {
+		if !ok {
+			cs.h.ReplyNow(q.caller, cs.h.Unavailable(s))
+			return
+		}
+		q.current = true
+		cs.enqueue(s, name, q)
+	})
+}
 
 // deniesClosing returns why the chain is not an account's to close, or nil.
 // Anyone can list any address in an account, so only the chain's own binding counts.

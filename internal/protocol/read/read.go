@@ -73,6 +73,11 @@ func (rs *Reads) orDecline(s *host.Replica, caller host.Caller, then func()) fun
 	}
 }
 
+// metered returns work that is charged to a token, and declined if that has had too much.
+func (rs *Reads) metered(caller host.Caller, token format.TokenID, work func()) func() {
+	return func() { rs.chains.Metered(caller, token, work) }
+}
+
 type fetch struct {
 	*Reads
 	wire.Fetch
@@ -283,12 +288,13 @@ func (rs *Reads) OnArrival(mailbox format.Address) {
 // history returns headers up to a certificate, and the changes of as many of them as fit.
 func (rs *Reads) history(s *host.Replica, m *wire.ReadChain) *wire.History {
 	reply := &wire.History{Head: rs.chains.Committed(m.Partition), Account: rs.chains.Account(s, m.Partition)}
-	next, bytes := m.From, 0
+	next, bytes, scanned := m.From, 0, 0
 	if next == 0 {
 		next = max(reply.Head, 1)
 	}
 	for pages := 0; pages == 0 || next <= reply.Head && pages < historyPages && bytes < historyBytes; pages++ {
 		page := rs.chains.StretchWith(m.Partition, next, func(change []byte) {
+			scanned += len(change) // a header is stored with its change
 			if m.Changes && bytes < historyBytes {
 				reply.Changes, bytes = append(reply.Changes, slices.Clone(change)), bytes+len(change)
 			}
@@ -299,13 +305,14 @@ func (rs *Reads) history(s *host.Replica, m *wire.ReadChain) *wire.History {
 			next++
 		}
 	}
-	rs.built += bytes
+	rs.built += scanned
+	rs.chains.Sent(bytes)
 	return reply
 }
 
 // peek replies with a wallet's chain from its last snapshot on, and reports whether it is a wallet's.
 // All of the page is certified, so it need wait neither for peers nor for the disk.
-func (rs *Reads) peek(s *host.Replica, caller host.Caller, m *wire.ReadChain) bool {
+func (rs *Reads) peek(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.ReadChain) bool {
 	var public format.Public
 	head := rs.chains.Committed(m.Partition)
 	if head > 0 {
@@ -315,7 +322,7 @@ func (rs *Reads) peek(s *host.Replica, caller host.Caller, m *wire.ReadChain) bo
 		return false
 	}
 	read := &wire.ReadChain{Partition: m.Partition, From: max(min(public.Snapshot, head), 1), Changes: m.Changes}
-	rs.inTurn(s, caller, func() { rs.h.ReplyNow(caller, rs.history(s, read)) })
+	rs.inTurn(s, caller, rs.metered(caller, token, func() { rs.h.ReplyNow(caller, rs.history(s, read)) }))
 	return true
 }
 
@@ -327,10 +334,11 @@ func (rs *Reads) Lookup(s *host.Replica, caller host.Caller, m *wire.Lookup) {
 }
 
 // Standing replies with a chain's standing. That of a closed chain is always fresh, since wallets act on its heir for good.
-func (rs *Reads) Standing(s *host.Replica, caller host.Caller, m *wire.AskStanding) {
+func (rs *Reads) Standing(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.AskStanding) {
 	if !m.Fresh && !rs.chains.Closed(m.Mailbox) {
 		rs.h.ReplyNow(caller, rs.chains.Standing(m.Mailbox))
 		return
 	}
-	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, func() { rs.h.Reply(caller, rs.chains.Standing(m.Mailbox)) }))
+	reply := rs.metered(caller, token, func() { rs.h.Reply(caller, rs.chains.Standing(m.Mailbox)) })
+	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, reply))
 }

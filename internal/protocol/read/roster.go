@@ -13,6 +13,7 @@ import (
 type Reader struct {
 	Address format.Address
 	Custody format.Custody
+	Token   format.TokenID // that pays for the call
 }
 
 // AsMember calls then if the latest version of an account admits the reader, and otherwise declines the call.
@@ -78,11 +79,12 @@ func (rs *Reads) OnRoster(m *wire.Roster) {
 // Chain replies with a page of a chain's history, if the reader may see it. Its own key may see all of it. Members
 // and auditors may see the headers of their account's chains, and its amendments.
 func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader Reader, m *wire.ReadChain) {
-	if m.From == wire.FromSnapshot && reader.Address == m.Partition && rs.peek(s, caller, m) {
+	if m.From == wire.FromSnapshot && reader.Address == m.Partition && rs.peek(s, caller, reader.Token, m) {
 		return
 	}
-	serve := func() { rs.inTurn(s, caller, func() { rs.h.Reply(caller, rs.history(s, m)) }) }
-	rs.chains.Barrier(s, m.Partition, rs.orDecline(s, caller, func() {
+	build := rs.metered(caller, reader.Token, func() { rs.h.Reply(caller, rs.history(s, m)) })
+	serve := func() { rs.inTurn(s, caller, build) }
+	rs.chains.Barrier(s, m.Partition, rs.orDecline(s, caller, rs.metered(caller, reader.Token, func() {
 		denial := wire.Problemf(wire.Denied, "this key may not read that chain")
 		if reader.Address == m.Partition {
 			denial = rs.chains.DeniesOwner(s, m.Partition, &reader.Custody)
@@ -103,5 +105,5 @@ func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader Reader, m *wi
 		default:
 			rs.h.ReplyNow(caller, denial)
 		}
-	}))
+	})))
 }

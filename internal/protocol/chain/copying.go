@@ -1,0 +1,58 @@
+package chain
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+// A header is stored with its change, so a call of a few bytes can make the loop copy megabytes
+// that no reply holds. A token's rate pays for a little of that in each call. For the rest it has an allowance.
+const (
+	freeCopy   = 64 << 10 // bytes, in one call
+	copyRate   = 64 << 20 // bytes a second
+	copyCredit = 4 * time.Second
+)
+
+type copying struct {
+	copied  int                              // bytes of stored transitions; only differences count
+	paidOff map[format.TokenID]time.Duration // when each token will have its whole allowance again
+}
+
+// Metered does a call's work and charges its token, or declines the call if that has used up its allowance.
+func (cs *Chains) Metered(caller host.Caller, token format.TokenID, work func()) {
+	if wait := cs.paidOff[token] - cs.h.Now - copyCredit; wait > 0 {
+		cs.h.ReplyNow(caller, wire.Busy(wait, "this access token's calls read too much of large transitions"))
+		return
+	}
+	cs.charge(token, work)
+}
+
+// Sent takes the bytes that a reply holds off the charge for the work under way. The client's line paces those.
+func (cs *Chains) Sent(bytes int) { cs.copied -= bytes }
+
+func (cs *Chains) charge(token format.TokenID, work func()) {
+	before := cs.copied
+	work()
+	bytes := cs.copied - before - freeCopy
+	cs.copied = before // so that work around this is not charged for it again
+	if bytes <= 0 {
+		return
+	}
+	paidOff, owes := cs.paidOff[token]
+	if cs.paidOff == nil {
+		cs.paidOff = map[format.TokenID]time.Duration{}
+	}
+	cs.paidOff[token] = max(paidOff, cs.h.Now) + time.Duration(bytes)*time.Second/copyRate
+	if !owes {
+		cs.h.Repeat(copyCredit, func() bool {
+			owes := cs.paidOff[token] > cs.h.Now
+			if !owes {
+				delete(cs.paidOff, token)
+			}
+			return owes
+		})
+	}
+}

@@ -1,0 +1,139 @@
+package traps
+
+import (
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
+)
+
+// flood makes a call more often than a chain's queue has places.
+func flood(call func() *sim.Call) (calls []*sim.Call) {
+	for range 8 * wire.MaxPipeline {
+		calls = append(calls, call())
+	}
+	return calls
+}
+
+func TestAStrangersClosingsTakeNoPlaceInAChainsQueue(t *testing.T) {
+	s, n := five(t)
+	strangers, wallet := boundDesks(s.Scene, 2), s.Writer()
+	s.Commit(n[0], wallet, wallet.Next(nil))
+	account := amend(s.Scene, strangers[0].Account, joins(wallet), strangers...)
+	account = amend(s.Scene, account, leaves(wallet), strangers...)
+	closings := flood(func() *sim.Call { return strangers[0].Call(n[0], &wire.Close{Account: *account, Desk: wallet.Address}) })
+	s.Commit(n[0], wallet, wallet.Next(nil))
+	for _, call := range closings {
+		s.fails(call, wire.Denied)
+	}
+}
+
+func TestAReplicaThatMissedAChainsBindingStillClosesIt(t *testing.T) {
+	s, n := five(t)
+	desks := s.Desks(3)
+	s.Commit(n[0], desks[0], desks[0].Next(nil))
+	account := amend(s.Scene, desks[0].Account, leaves(desks[2]), desks...)
+	repair := s.noRepair()
+	s.Isolate(n[4])
+	s.Commit(n[0], desks[2], desks[2].Next(nil))
+	s.Run(moment)
+	s.Heal()
+	closing := desks[0].Call(n[4], &wire.Close{Account: *account, Desk: desks[2].Address})
+	s.unanswered(closing, "the replica waits for the chain")
+	repair.Release()
+	scene.Reply[*wire.Claimed](s.Scene, closing)
+}
+
+func TestRepeatsOfAnAmendmentDoNotHoldUpTheNext(t *testing.T) {
+	s, n := five(t)
+	desks, stranger := boundDesks(s.Scene, 2), boundDesks(s.Scene, 1)[0]
+	replaced := heir(s.Scene, stranger, protect(s.Scene, stranger), 1)
+	first := desks[0].Account.Propose()
+	first.Roster.Threshold = 2
+	account := amend(s.Scene, desks[0].Account, func(*format.Roster) {}, desks...)
+	repeat := signedBy(s.Scene, first, desks...)
+	flood(func() *sim.Call { return replaced.Call(n[0], repeat) })
+	amend(s.Scene, account, joins(s.Writer()), desks...)
+}
+
+func TestATokenPaysForTheChangesThatItsCallsPassOver(t *testing.T) {
+	for name, call := range map[string]func(*sim.Writer, *sim.Node, *format.Transition) *sim.Call{
+		"headers": func(w *sim.Writer, n *sim.Node, _ *format.Transition) *sim.Call {
+			return w.Call(n, &wire.ReadChain{Partition: w.Address, From: 1})
+		},
+		"repeats": (*sim.Writer).Submit,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, n := five(t)
+			w := s.Writer()
+			first := w.Next(nil)
+			s.Commit(n[0], w, first)
+			for range 4 {
+				large := w.Next(nil)
+				large.Change = make([]byte, format.MaxChange)
+				large.Sign(s.Net, w.Key)
+				w.Last = large.Header
+				s.Commit(n[0], w, large)
+			}
+			served := func(w *sim.Writer) bool {
+				problem, declined := s.Await(call(w, n[0], first)).(*wire.Problem)
+				s.want(!declined || problem.Reason == wire.Overloaded, "a call is served, or told to wait")
+				return !declined
+			}
+			for calls := 0; served(w); calls++ {
+				s.want(calls < 128, "a token cannot have half a gigabyte copied in a second")
+			}
+			other := s.twin(w)
+			other.Token = format.TokenID{1}
+			s.want(served(other), "another token is served")
+			s.Run(time.Second)
+			s.want(served(w), "the token is served after a wait")
+		})
+	}
+}
+
+// heirsInTurn has a desk pay itself, and then closes it and so many more, each with the heir at the index that next gives.
+// It returns how many notes the nodes make of each payment in ten seconds.
+func heirsInTurn(t *testing.T, closed, payments, size int, next func(int) int) int {
+	s, n := five(t)
+	desks := boundDesks(s.Scene, closed+2)
+	account, payer := desks[0].Account, desks[0]
+	for i := closed - 1; i > 0; i-- {
+		account = succeed(s.Scene, account, desks[i], desks[next(i)], append(desks[closed:], desks[:i+1]...)...)
+	}
+	payer.NoteSize = size
+	for range payments {
+		pay(s.Scene, n[0], payer, payer.Address)
+	}
+	s.Converge()
+	made := map[format.NoteID]bool{}
+	s.Hold(func(p sim.Packet) bool {
+		if m, ok := p.Body.(*wire.Append); ok {
+			for _, note := range notesOf(m.Runs) {
+				made[note.ID] = true
+			}
+		}
+		return false
+	})
+	succeed(s.Scene, account, payer, desks[next(0)], append(desks[closed:], payer)...)
+	s.Run(ages)
+	return len(made) / payments
+}
+
+func TestABounceDoesNotGoRoundACircleOfHeirs(t *testing.T) {
+	for circle := 1; circle <= 3; circle++ {
+		if copies := heirsInTurn(t, circle, 1, 4<<10, func(i int) int { return (i + 1) % circle }); copies != circle {
+			t.Errorf("in a circle of %d, a payment became %d notes", circle, copies)
+		}
+	}
+}
+
+func TestALineOfClosedHeirsMultipliesNotesOnlySlowly(t *testing.T) {
+	// The last two name each other. The bounce and the first heir's note are made at once.
+	if copies := heirsInTurn(t, 3, 16, 250<<10, func(i int) int { return 1 + i%2 }); copies < 2 || copies > 5 {
+		t.Errorf("each payment became %d notes", copies)
+	}
+}

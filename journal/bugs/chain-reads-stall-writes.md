@@ -1,0 +1,14 @@
+# Reads of headers stalled other clients' writes
+
+**Found by** a model that tested the limits. A token read the headers of chains with changes of 1 MiB, within its rate. Others' notes took 4 s, and many ended in doubt.
+
+**Cause.** A header is stored with its change, so each read copied 11 MiB in the loop. The round's budget counted only what the reply held. A repeated `Submit`, a `Claim` and an `AskStanding` copied in the same way, with no budget.
+
+**Fix.** The round's budget counts what is scanned. And a token is charged for the stored transitions that its calls copy, less what their replies hold and 64 KiB for each call.
+It may have 64 MiB a second, and 256 MiB at once. Past that, those calls are told how long to wait. New transitions, sends and fetches never are.
+
+**Rejected.** To store headers apart would remove the copying, but needs a new format of the store.
+
+**Test.** `TestATokenPaysForTheChangesThatItsCallsPassOver` in internal/sim/traps.
+
+**Cost.** An audit through one node passes over at most 64 MiB of changes a second.
