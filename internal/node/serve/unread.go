@@ -32,10 +32,10 @@ func (c *client) tally(unread int64) {
 	if unread == c.unread {
 		return
 	}
-	switch all := c.share.unread.Add(unread - c.unread); {
-	case all == 0:
+	switch c.share.unread.Add(unread - c.unread) {
+	case 0:
 		c.server.laggards.Add(-1)
-	case all == unread-c.unread:
+	case unread - c.unread: // it had none
 		c.server.laggards.Add(1)
 	}
 	c.unread = unread
