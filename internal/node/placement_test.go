@@ -52,7 +52,7 @@ func TestAWipedFirstNodeLeavesItsSiblingsShardsAlone(t *testing.T) {
 	r.Stop(3, 4)
 	first.Stop()
 	r.ok(os.RemoveAll(first.Data))
-	first.Join = nil
+	first.Join, first.Gossip = nil, r.add(0).Gossip // so its sibling cannot greet it either
 	first.Start()
 	first.awaitLog("cannot vote yet")
 	as[*wire.Receipts](r, r.machines[0][1].open().send(r.note(p.keyOn(1, 2), 8)))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 // An operator is a balancer whose shards move as soon as they are pinned.
@@ -27,7 +28,7 @@ func newOperator(shards, nodes int) *operator {
 }
 
 func (o *operator) follow() {
-	o.planner.count(o.now, o.members, &bench{})
+	o.planner.count(o.now, o.members, emptyNode{&bench{}})
 	for shard, node := range o.planner.wanted {
 		o.planner.Table[shard].Node = node
 	}
@@ -191,3 +192,8 @@ func TestARetiringNodeWaitsForNoOtherOperator(t *testing.T) {
 	b.after(settle)
 	b.expect("once the nodes have settled", moved, own[:movesAtOnce])
 }
+
+// An emptyNode has no replica of any shard, however many there are.
+type emptyNode struct{ *bench }
+
+func (emptyNode) Shard(format.Shard) *host.Replica { return nil }

@@ -125,3 +125,15 @@ func TestAWokenTwinLeavesItsReplacementAlone(t *testing.T) {
 		t.Fatal("it has not noticed")
 	}
 }
+
+func TestALargeOperatorsNodeAsksOnlyTheSilentNodesThatItWouldReplace(t *testing.T) {
+	const founders = 32
+	b := newBench(t, 0, founders)
+	for node := range uint32(founders / 2) {
+		delete(b.members, founders-1-node)
+	}
+	b.watch(unmet)
+	if asked := union(b.asked); len(asked) > 2*testShards/(founders/2) {
+		t.Fatalf("it asked %v", asked)
+	}
+}

@@ -52,6 +52,8 @@ type Planner struct {
 	nodes     []uint32                 // that should hold shards
 	since     time.Duration            // when those last changed
 	wanted    []uint32
+	heirs     []uint32                       // the nodes that would, were the silent ones to stay away
+	fallsTo   []uint32                       // and the one for each shard
 	pinned    uint64                         // the version of the pins in that
 	turnsEnd  map[format.Shard]time.Duration // when this operator has waited for every earlier one to follow the pins that moved it
 	waiting   bool                           // at the last Step, a move did wait for them
@@ -213,41 +215,14 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member, replicas R
 		p.silent, p.moving, p.vacancies = map[uint32]time.Duration{}, map[format.Shard]*move{}, map[format.Shard]*vacancy{}
 		p.voted, p.replacing, p.turnsEnd = map[format.Shard]bool{}, map[format.Shard]bool{}, map[format.Shard]time.Duration{}
 	}
-	nodes, silent, all := map[uint32]bool{}, map[uint32]time.Duration{}, map[uint32]bool{}
-	for node, m := range members {
-		all[node] = true
-		if !m.Retiring {
-			nodes[node] = true
-		}
+	live := slices.Sorted(maps.Keys(members))
+	staying := slices.DeleteFunc(slices.Clone(live), func(node uint32) bool { return members[node].Retiring })
+	if heirs := orAll(staying, live); !slices.Equal(heirs, p.heirs) || p.pinned != p.Pins.Version {
+		p.heirs, p.fallsTo = heirs, p.Pins.Homes(len(p.Table), heirs)
 	}
-	for _, held := range p.Table {
-		if all[held.Node] || held.Epoch == 0 {
-			continue
-		}
-		all[held.Node] = true
-		since, known := p.silent[held.Node]
-		if !known {
-			since = now
-		}
-		if replicas.Word(held.Node, held.Shard).Heard { // only its gossip is cut
-			since = now
-		} else {
-			silent[held.Node] = since
-		}
-		if now-since < p.Grace {
-			nodes[held.Node] = true
-		}
-	}
-	for _, node := range p.Known {
-		all[node] = true
-	}
-	delete(all, p.Self)
-	p.siblings = slices.Sorted(maps.Keys(all))
-	sorted := slices.Sorted(maps.Keys(nodes))
-	p.silent = silent
-	if len(sorted) == 0 { // all retire, so none can
-		sorted = slices.Sorted(maps.Keys(members))
-	}
+	absent, inGrace := p.countAbsent(now, members, replicas)
+	p.siblings = slices.DeleteFunc(union(live, absent, p.Known), func(node uint32) bool { return node == p.Self })
+	sorted := orAll(union(staying, inGrace), live)
 	var turnsEnd time.Duration // a change of nodes is this operator's own affair, so what it moves waits for nobody
 	switch {
 	case !slices.Equal(sorted, p.nodes):
@@ -264,6 +239,45 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member, replicas R
 		}
 	}
 	p.pinned, p.wanted = p.Pins.Version, wanted
+}
+
+// countAbsent returns the holders that are not members, and those of them that keep their shards.
+// It tries the links of only those that concern this node, or a cold start would link every node to every other.
+func (p *Planner) countAbsent(now time.Duration, members map[uint32]Member, replicas Replicas) (absent, inGrace []uint32) {
+	heard := map[uint32]bool{}
+	for id, held := range p.Table {
+		if _, lives := members[held.Node]; !lives && held.Epoch != 0 {
+			concerns := p.fallsTo[id] == p.Self || replicas.Shard(held.Shard) != nil
+			heard[held.Node] = heard[held.Node] || concerns && replicas.Word(held.Node, held.Shard).Heard
+		}
+	}
+	silent := map[uint32]time.Duration{}
+	for node, onLink := range heard {
+		since, known := p.silent[node]
+		if !known || onLink {
+			since = now
+		}
+		if !onLink { // or else only its gossip is cut
+			silent[node] = since
+		}
+		if now-since < p.Grace {
+			inGrace = append(inGrace, node)
+		}
+	}
+	p.silent = silent
+	return slices.Collect(maps.Keys(heard)), inGrace
+}
+
+func union(lists ...[]uint32) []uint32 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
+}
+
+// orAll returns the nodes that stay. If all retire, none can.
+func orAll(staying, all []uint32) []uint32 {
+	if len(staying) == 0 {
+		return all
+	}
+	return staying
 }
 
 // hasTurn reports whether the earlier operators have moved a shard off its node. They get the same pins at
@@ -309,8 +323,10 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		return hold
 	case vacant && mine:
 		return p.claim(now, id, replicas)
-	case vacant: // the grace runs, whichever node the shard then falls to
-		p.watch(now, id, replicas)
+	case vacant:
+		if p.fallsTo[id] == p.Self { // the grace runs
+			p.watch(now, id, replicas)
+		}
 		return catchup.Order{}
 	case !mine || !held.Current || !member || len(p.moving) >= movesAtOnce || !p.hasTurn(now, id, replicas):
 		return catchup.Order{}

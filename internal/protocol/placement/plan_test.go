@@ -27,6 +27,7 @@ type bench struct {
 
 	words    map[uint32]host.Word // of the siblings, on every shard
 	prospect catchup.Prospect
+	asked    []uint32
 }
 
 func (b *bench) Shard(id format.Shard) *host.Replica    { return b.shards[id] }
@@ -35,8 +36,12 @@ func (b *bench) Erase(id format.Shard)                  { b.shards[id] = nil }
 
 func (b *bench) Home(operator uint8, id format.Shard) uint32 { return b.others[operator][id] }
 
-func (b *bench) Word(node uint32, _ format.Shard) host.Word { return b.words[node] }
-func (b *bench) Prospect(format.Shard) catchup.Prospect     { return b.prospect }
+func (b *bench) Word(node uint32, _ format.Shard) host.Word {
+	b.asked = append(b.asked, node)
+	return b.words[node]
+}
+
+func (b *bench) Prospect(format.Shard) catchup.Prospect { return b.prospect }
 
 func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
 	b.shards[id].LearnEpoch(0, epoch)
