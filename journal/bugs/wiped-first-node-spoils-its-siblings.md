@@ -6,6 +6,8 @@
 
 **Fix.** A node that knows no sibling says so in its answer to a ping, and the sibling then joins it. It claims no shard in which the peers hear a sibling vote. And it gives other operators no layout until it knows one.
 
+**What failed.** The first test passed without the fix, since two nodes find each other in time. Made harder, it failed with the fix too: idle peers had no recent word of the sibling. So a peer that is asked probes it.
+
 **Tests.** `TestAWipedFirstNodeLeavesItsSiblingsShardsAlone`, and `TestAHolderThatServesIsNotReplaced`.
 
 **Cost.** A wiped node whose `join` names only nodes that do not answer waits a grace, and not 10 s.

@@ -89,7 +89,13 @@ func (h *Host) OnStakes(from wire.NodeID, notice *wire.Notice) {
 func (h *Host) ownStakes(asker wire.NodeID, asked uint64) *wire.Stakes {
 	m := &wire.Stakes{Asked: asked}
 	for _, p := range h.peers[asker.Operator] {
-		if p.index != asker.Index && h.Others(asker.Operator) && h.heard(p) {
+		if p.index == asker.Index || !h.Others(asker.Operator) {
+			continue
+		}
+		if p.connected && h.Now-p.echoed >= silentAfter { // an idle link carries no mail
+			h.Probe(wire.NodeID{Operator: asker.Operator, Index: p.index})
+		}
+		if h.heard(p) {
 			m.Rivals = m.Rivals.Union(p.unready.Others(h.Net))
 		}
 	}

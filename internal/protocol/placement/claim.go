@@ -78,7 +78,7 @@ func (p *Planner) watch(now time.Duration, id format.Shard, replicas Replicas) (
 	}
 	prospect := replicas.Prospect(id)
 	if prospect == catchup.Taken {
-		v.counted = 0
+		v.since, v.counted = now, 0
 	} else if prospect != catchup.Hopeless {
 		v.counted += min(max(now-v.seen, 0), longestStep)
 	}
