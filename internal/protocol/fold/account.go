@@ -25,6 +25,9 @@ type Accounts struct {
 	reads  host.Polls[uint64]
 	roots  map[uint64]*format.Root // what each read will return, once it has chosen
 	told   map[format.Hash]bool    // accounts whose proposer has lately been sent the descriptor
+
+	behindCount int // of the accounts that are ticking
+	loads
 }
 
 type account struct {
@@ -46,6 +49,7 @@ func New(h *host.Host, chains *chain.Chains, feeds *feed.Feeds) *Accounts {
 	as := &Accounts{
 		h: h, chains: chains, feeds: feeds,
 		loaded: map[format.Hash]*account{}, roots: map[uint64]*format.Root{}, told: map[format.Hash]bool{},
+		loads: loads{isDue: map[format.Hash]bool{}},
 	}
 	for s := range h.Shards {
 		var ids []format.Hash

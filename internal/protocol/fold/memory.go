@@ -39,9 +39,17 @@ func (as *Accounts) evict() {
 	})
 	for _, a := range oldestFirst[:len(oldestFirst)-1] {
 		if !a.unsaved && as.memory > maxMemory*7/8 { // well under the limit, so that sorting is rare
+			if a.ticking && a.hasCommits() {
+				as.loadLater(a.id)
+			}
 			a.forget()
 		}
 	}
+}
+
+// hasCommits reports whether any of the account's chains is known to have begun.
+func (a *account) hasCommits() bool {
+	return slices.ContainsFunc(a.heads, func(head uint64) bool { return head > 0 })
 }
 
 func (a *account) stayLoaded() bool {

@@ -61,8 +61,8 @@ func (as *Accounts) Moved(head *format.Header, descriptor *format.Account) {
 
 // OnMoved takes the news of a head.
 func (as *Accounts) OnMoved(m *wire.Moved) {
-	if s := as.h.ShardOf(m.ID); s != nil {
-		if a := as.get(s, m.ID, m.Account); a != nil {
+	if s := as.h.ShardOf(m.ID); s != nil && !as.postpones(s, m.ID, m.Account) {
+		if a := as.getPaced(s, m.ID, m.Account); a != nil {
 			a.hear(a.Account.Index(m.Partition), m.Number)
 		}
 	}
@@ -154,12 +154,16 @@ func (a *account) wake() {
 		return
 	}
 	a.ticking, a.behindSince = true, a.h.Now
+	a.behindCount++
 	a.h.Repeat(turnLength/2, func() bool {
 		a.ticking = !a.gone && a.behind()
 		if !a.ticking || !a.shard.Current() {
 			a.gathered, a.missing, a.proposal = nil, nil, nil
 		} else {
 			a.tick()
+		}
+		if !a.ticking {
+			a.behindCount--
 		}
 		return a.ticking
 	})
@@ -175,7 +179,7 @@ func (a *account) tick() {
 		a.began = a.h.Now
 	case a.gathered != nil && (waited >= gatherAtMost || waited >= gatherFor && !a.headersComing()):
 		a.fold() // a partition that this operator cannot read holds up nobody
-	case a.proposal == nil && a.gathered == nil && a.h.Now >= max(a.lastFold+foldEvery, a.behindSince)+place*turnLength:
+	case a.proposal == nil && a.gathered == nil && a.h.Now >= max(a.lastFold+a.pause(), a.behindSince)+place*a.turn():
 		a.gather()
 	}
 	a.retry()

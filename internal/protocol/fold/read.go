@@ -16,7 +16,11 @@ func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format
 		as.h.ReplyNow(caller, problem)
 		return
 	}
-	a := as.get(s, id, descriptor)
+	if wait := as.loadWait(readCredit); wait > 0 && as.loaded[id] == nil && len(descriptor.Partitions) > wideLeaves {
+		as.h.ReplyNow(caller, wire.Busy(wait, "too many large accounts are in use"))
+		return
+	}
+	a := as.getPaced(s, id, descriptor)
 	if as.h.Now-a.looked >= lookEvery {
 		a.lookAround()
 	}

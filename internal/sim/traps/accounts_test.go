@@ -49,8 +49,9 @@ func TestAccountsPastTheMemoryLimitLeaveAndComeBack(t *testing.T) {
 	for range 80 {
 		desk := s.crowdedDesk(format.MaxPartitions)
 		s.Commit(n[0], desk, desk.Next(nil))
-		s.Run(moment)
+		s.Run(time.Second / 2) // at the pace of loads
 	}
+	s.want(n[0].Core.AccountMemory() > 40<<20, "accounts fill their budget")
 	s.want(n[0].Core.AccountMemory() <= 50<<20, "accounts keep to their budget")
 	s.Commit(n[0], first, first.Next(nil))
 	s.Run(time.Second)

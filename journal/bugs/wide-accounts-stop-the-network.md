@@ -1,0 +1,15 @@
+# One token's wide accounts stopped every other client
+
+**Found by** a model that tested the limits. A token founded 100 accounts of 1,024 desks, and wrote empty transitions to them. About ten a second were saved, and every other payment was refused as busy.
+
+**Cause.** Each commit made all five nodes fold 1,024 leaves, outside any admission. Only 46 such accounts fit in memory, so most commits also loaded one again, with a read for each desk.
+
+**Fix.** Roots may lag, so the work is paced. The accounts that are behind share 10,240 leaves a second equally, so each waits in proportion to its width.
+Loads have a rate too. An account that must wait for one is remembered by its id, and a new one is written to disk. One that leaves memory while it is behind gets a later turn.
+
+**Rejected.** To charge a token for an account's width would refuse the transitions of a real treasury of many desks, whose commits share their folds.
+
+**Test.** `TestWideAccountsWaitForTheirRootsAndOthersDoNot` in internal/sim/traps.
+
+**Cost.** A treasury of 1,024 desks gets at most 10 roots a second, and not 20. One of 60 keeps its 20 unless more than 8 accounts are behind at one node.
+While loads are behind, a read of a root of over 128 desks that is not in memory is told to wait.
