@@ -90,3 +90,11 @@ func TestClientsThatDoNotReadAreDroppedAndOthersAreNot(t *testing.T) {
 		t.Errorf("the node kept %d unread pages of 4 MiB", kept)
 	}
 }
+
+func TestSilentStrangersDoNotTakeThePeersPlaces(t *testing.T) {
+	r := newRig(t, oneEach, alone, func(c *node.Config) { c.Files = 512 })
+	for range 128 { // far more than there are places
+		_, err := r.first(0).dial(tlsKey(format.GenerateKey()))
+		r.ok(err)
+	}
+}

@@ -94,7 +94,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	place.Usage = d.Usage
 	view := cluster.New(place, l, peers)
 	server := serve.New(serve.Config{
-		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
+		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, MaxStrangers: cfg.room().Peers / 4, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
 		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: revoke.NewSet(cfg.Network),
 	}, workers...)
 	revocations := serve.LoadRevocations(server, cfg.Data)

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"errors"
 	"io"
-	"net"
 	"sync"
 	"time"
 )
@@ -12,20 +11,20 @@ import (
 // maxUpgradeBytes bounds the HTTP request that opens a connection.
 const maxUpgradeBytes = 8 << 10
 
-// lobby bounds the number and the time of unfinished handshakes. When it is
+// A Lobby bounds the number and the time of unfinished handshakes. When it is
 // full the oldest goes, so silent sockets cannot keep a prompt dialer out.
-type lobby struct {
-	size    int
+type Lobby struct {
+	Size    int
 	mu      sync.Mutex
 	waiting list.List
 }
 
-// enter admits c, and closes it unless leave is called in time.
-func (l *lobby) enter(c net.Conn) (leave func()) {
+// Enter admits c, and closes it unless leave is called in time.
+func (l *Lobby) Enter(c io.Closer) (leave func()) {
 	timeout := time.AfterFunc(handshakeTimeout, func() { _ = c.Close() })
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting.Len() >= l.size {
+	if l.waiting.Len() >= l.Size {
 		l.waiting.Remove(l.waiting.Front()).(*time.Timer).Reset(0)
 	}
 	seat := l.waiting.PushBack(timeout)

@@ -82,7 +82,7 @@ type server struct {
 	config           *tls.Config
 	handle           func(*Conn)
 	anonymous, keyed *semaphore.Weighted
-	opening          lobby
+	opening          Lobby
 	computing        turns
 	running          sync.WaitGroup
 }
@@ -105,14 +105,14 @@ func newServer(self ed25519.PrivateKey, room Room, handle func(*Conn)) (*server,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
 		computing: newTurns(),
-		opening:   lobby{size: room.Handshakes},
+		opening:   Lobby{Size: room.Handshakes},
 	}, nil
 }
 
 // open takes an accepted socket through its handshakes and starts its handler.
 func (s *server) open(ctx context.Context, raw *socket) {
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
-	leave := s.opening.enter(raw)
+	leave := s.opening.Enter(raw)
 	c, place, err := s.handshake(raw)
 	leave()
 	finish := func() {

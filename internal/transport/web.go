@@ -36,7 +36,7 @@ func ServeWeb(ctx context.Context, l net.Listener, secure *tls.Config, room Room
 		relay.ServeHTTP(w, r)
 	})
 	server := &http.Server{
-		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(&lobby{size: room.Handshakes}),
+		Handler: mux, MaxHeaderBytes: maxUpgradeBytes, ConnState: seat(&Lobby{Size: room.Handshakes}),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ErrorLog:    log.New(io.Discard, "", 0), // strangers' failed handshakes
 	}
@@ -48,7 +48,7 @@ func ServeWeb(ctx context.Context, l net.Listener, secure *tls.Config, room Room
 }
 
 // seat keeps an HTTP connection in the lobby until it carries frames. Each finished request renews its time.
-func seat(l *lobby) func(net.Conn, http.ConnState) {
+func seat(l *Lobby) func(net.Conn, http.ConnState) {
 	var seated sync.Map
 	return func(c net.Conn, state http.ConnState) {
 		if state == http.StateActive {
@@ -58,7 +58,7 @@ func seat(l *lobby) func(net.Conn, http.ConnState) {
 			leave.(func())()
 		}
 		if state == http.StateNew || state == http.StateIdle {
-			seated.Store(c, l.enter(c))
+			seated.Store(c, l.Enter(c))
 		}
 	}
 }

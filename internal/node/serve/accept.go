@@ -15,6 +15,11 @@ const patience = 10 * time.Second
 
 // Accept serves a new connection, of a client or of a peer, until it ends.
 func (s *Server) Accept(conn *transport.Conn) {
+	proved := func() {}
+	if key := conn.PeerKey(); key != nil && !s.Network.InOffice(format.Address(key)) { // anyone can make a key, and it has a peer's place
+		proved = s.strangers.Enter(conn)
+		defer proved()
+	}
 	deadline := time.AfterFunc(patience, func() { _ = conn.Close() })
 	frame, err := conn.Read()
 	if !deadline.Stop() || err != nil {
@@ -27,11 +32,13 @@ func (s *Server) Accept(conn *transport.Conn) {
 	case problem != nil:
 		dismiss(conn, problem, s.Network.Handovers()...)
 	case hello.Peer != nil:
+		proved()
 		st := s.stationOf(s.peersMet.Add(1))
 		if err := s.Peers.Serve(st.Worker, &st.intake.Batch, &st.checks, conn, hello.Peer, tenure); err != nil {
 			s.Log.Warn("dropped a peer's connection", "operator", hello.Peer.Operator, "node", hello.Peer.Index, "error", err)
 		}
 	default:
+		proved()
 		s.awaitLists()
 		s.serveClient(conn, &hello, tenure)
 	}

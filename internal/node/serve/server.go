@@ -30,6 +30,7 @@ type Config struct {
 	Network        *format.Network
 	Self           wire.NodeID
 	MaxConnections int
+	MaxStrangers   int   // dialers at once whose keys hold no seat, as far as this node knows
 	QueueBytes     int64 // lowers the limit of each queue, on a small machine
 	Log            *slog.Logger
 	Meter          *meter.Meter
@@ -45,14 +46,15 @@ type Server struct {
 	// Health answers a client's Status. Set it before the first Accept.
 	Health func(context.Context) wire.Health
 
-	frames   *frames
-	began    time.Time
-	stations []*station
-	laggards atomic.Int64 // tokens that have unread replies
-	peersMet atomic.Uint64
-	tokens   *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
-	stopping atomic.Bool
-	unsure   atomic.Pointer[wire.Problem] // until it knows the revocations
+	strangers transport.Lobby
+	frames    *frames
+	began     time.Time
+	stations  []*station
+	laggards  atomic.Int64 // tokens that have unread replies
+	peersMet  atomic.Uint64
+	tokens    *lru.Cache[format.Token, *format.Tenure] // whose signatures have been checked
+	stopping  atomic.Bool
+	unsure    atomic.Pointer[wire.Problem] // until it knows the revocations
 
 	mu     sync.RWMutex
 	byID   map[uint64]*client
@@ -64,6 +66,7 @@ type Server struct {
 // New returns a server with a station for each worker, and no connections.
 func New(cfg Config, workers ...*transport.Worker) *Server {
 	s := &Server{Config: cfg, began: time.Now(), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
+	s.strangers.Size = cfg.MaxStrangers
 	s.frames = newFrames(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame))
 	for _, w := range workers {
 		st := &station{Worker: w, server: s, clients: map[uint64]*client{}}

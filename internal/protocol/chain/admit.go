@@ -62,7 +62,7 @@ func (cs *Chains) enqueue(s *host.Replica, name format.Address, q *call) {
 		q.bytes = t.Size()
 		cost += q.bytes + host.NoteCost*len(t.Outputs)
 	}
-	if !cs.hasRoom(cs.loaded[name], q.bytes) {
+	if !cs.hasRoom(cs.loaded[name], q.Token, q.bytes) {
 		cs.h.ReplyNow(caller, cs.h.Busy())
 		return
 	}
@@ -84,16 +84,27 @@ func (cs *Chains) enqueue(s *host.Replica, name format.Address, q *call) {
 	}
 	c.chooseSpares(q)
 	c.queue, c.callBytes, cs.allCallBytes = append(c.queue, q), c.callBytes+q.bytes, cs.allCallBytes+q.bytes
+	cs.countBytes(q.Token, q.bytes)
 	c.wake()
 	c.resume()
+}
+
+func (cs *Chains) countBytes(token format.TokenID, bytes int) {
+	if cs.tokenBytes[token] += bytes; cs.tokenBytes[token] == 0 {
+		delete(cs.tokenBytes, token)
+	}
 }
 
 // Load is the bytes of the transitions that are taken and not yet answered.
 func (cs *Chains) Load() int { return cs.allCallBytes }
 
 // hasRoom reports whether a call fits. c is nil if its chain is not loaded.
-func (cs *Chains) hasRoom(c *chain, bytes int) bool {
-	if bytes > smallBytes && cs.allCallBytes+bytes > max(cs.h.Fit(maxAllCallBytes), wire.MaxFrame) {
+func (cs *Chains) hasRoom(c *chain, token format.TokenID, bytes int) bool {
+	room := max(cs.h.Fit(maxAllCallBytes), wire.MaxFrame)
+	if cs.tokenBytes[token] > room/2 { // it must leave some for the others
+		room -= room / 4
+	}
+	if bytes > smallBytes && cs.allCallBytes+bytes > room {
 		return false
 	}
 	if c == nil {
@@ -105,6 +116,7 @@ func (cs *Chains) hasRoom(c *chain, bytes int) bool {
 // end frees the room of a call that is about to be answered.
 func (c *chain) end(q *call) host.Caller {
 	c.callBytes, c.allCallBytes = c.callBytes-q.bytes, c.allCallBytes-q.bytes
+	c.countBytes(q.Token, -q.bytes)
 	return q.caller
 }
 

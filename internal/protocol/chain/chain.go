@@ -80,8 +80,9 @@ type Chains struct {
 
 	copying
 
-	allCallBytes int    // of the transitions in every chain's calls
-	checked      uint64 // bytes of notes that checks have ever read
+	allCallBytes int                    // of the transitions in every chain's calls
+	tokenBytes   map[format.TokenID]int // the same, by token
+	checked      uint64                 // bytes of notes that checks have ever read
 }
 
 // An entry is an uncommitted transition.
@@ -134,7 +135,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 	cs := &Chains{
 		h: h, boxes: boxes, lanes: lanes, feeds: feeds, outputs: outputs,
 		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, leaving: map[format.Address]bool{},
-		pulls: host.Window{Host: h, Size: 1024},
+		tokenBytes: map[format.TokenID]int{}, pulls: host.Window{Host: h, Size: 1024},
 	}
 	cs.resting = newResting(h)
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}

@@ -1,6 +1,7 @@
 package traps
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -59,6 +60,15 @@ func TestRepeatsOfAnAmendmentDoNotHoldUpTheNext(t *testing.T) {
 	amend(s.Scene, account, joins(s.Writer()), desks...)
 }
 
+// nextLarge is Next with a change of the greatest size.
+func (s stage) nextLarge(w *sim.Writer) *format.Transition {
+	t := w.Next(nil)
+	t.Change = make([]byte, format.MaxChange)
+	t.Sign(s.Net, w.Key)
+	w.Last = t.Header
+	return t
+}
+
 func TestATokenPaysForTheChangesThatItsCallsPassOver(t *testing.T) {
 	for name, call := range map[string]func(*sim.Writer, *sim.Node, *format.Transition) *sim.Call{
 		"headers": func(w *sim.Writer, n *sim.Node, _ *format.Transition) *sim.Call {
@@ -72,11 +82,7 @@ func TestATokenPaysForTheChangesThatItsCallsPassOver(t *testing.T) {
 			first := w.Next(nil)
 			s.Commit(n[0], w, first)
 			for range 4 {
-				large := w.Next(nil)
-				large.Change = make([]byte, format.MaxChange)
-				large.Sign(s.Net, w.Key)
-				w.Last = large.Header
-				s.Commit(n[0], w, large)
+				s.Commit(n[0], w, s.nextLarge(w))
 			}
 			served := func(w *sim.Writer) bool {
 				problem, declined := s.Await(call(w, n[0], first)).(*wire.Problem)
@@ -136,4 +142,24 @@ func TestALineOfClosedHeirsMultipliesNotesOnlySlowly(t *testing.T) {
 	if copies := heirsInTurn(t, 3, 16, 250<<10, func(i int) int { return 1 + i%2 }); copies < 2 || copies > 5 {
 		t.Errorf("each payment became %d notes", copies)
 	}
+}
+
+func TestOneTokensWaitingTransitionsLeaveRoomForAnothers(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{Trace: io.Discard})
+	promises := s.Hold(sim.Is[*wire.Prepare]) // so that the calls wait
+	var last *sim.Call
+	for range 5 {
+		w := s.Writer()
+		w.Token = format.TokenID{1}
+		stuck := s.nextLarge(w)
+		for range 22 {
+			last = w.Submit(n[0], stuck)
+		}
+	}
+	s.fails(last, wire.Overloaded)
+	other := s.Writer()
+	call := other.Submit(n[0], s.nextLarge(other))
+	s.unanswered(call, "another token's transition is taken")
+	promises.Release()
+	scene.Reply[*format.Stretch](s.Scene, call)
 }
