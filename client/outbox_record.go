@@ -16,7 +16,7 @@ func (o *Outbox) recordAndSend(ctx context.Context, id string, l *letter) Result
 		last, err = o.decide(ctx, id, l, last)
 	}
 	switch {
-	case errors.Is(err, errDeskSends):
+	case errors.Is(err, ErrInvalid), errors.Is(err, ErrKeyReused):
 		return o.forget(id, err)
 	case err != nil:
 		return inDoubt(l.note.ID, idUnchecked(err))
@@ -37,7 +37,7 @@ func (o *Outbox) recordAndSend(ctx context.Context, id string, l *letter) Result
 // record returns the last record of a letter's key, which is the letter's own if there was none.
 func (o *Outbox) record(ctx context.Context, id string, l *letter) (*idRecord, error) {
 	if l.unrecorded != nil && !isSendID(id) {
-		if err := o.checkNotDesk(ctx, l.unrecorded); err != nil {
+		if err := o.checkNotDesk(ctx, id, l.unrecorded); err != nil {
 			return nil, err
 		}
 	}

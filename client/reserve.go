@@ -14,7 +14,7 @@ import (
 //
 // That is a write for each payment, which a desk cannot afford. So a desk reserves all keys at once, with
 // one record, and no Outbox of its key sends money under one after that. If an Outbox has sent money before,
-// it has taken that record, and the desk reserves its keys one by one as a wallet does.
+// it has taken that record, and the desk reserves its keys one by one as a wallet does. messages.go has it do so for messages.
 
 // maxReserving is how many records a writer asks for at once.
 const maxReserving = 64
@@ -89,7 +89,7 @@ func (w *Writer) reserveAll(*writer.Payment) (then func(), err error) {
 	}
 	return func() {
 		w.reserving.reach = oneByOne
-		if first.Paid {
+		if first.Paid && !sharesIDs(first) {
 			w.reserving.reach = everyKey
 		}
 	}, err
@@ -128,8 +128,9 @@ func (c *Client) ReserveID(ctx context.Context, desk Key, id string, p Payment) 
 }
 
 // checkNotDesk returns errDeskSends for an amount, unless this key's writers will always reserve their keys one by one.
-func (o *Outbox) checkNotDesk(ctx context.Context, p *Payment) error {
-	if known, err := o.state.Get(senderKey); err != nil || known != nil || p.Amount == 0 {
+// For a desk's message, it sees to that.
+func (o *Outbox) checkNotDesk(ctx context.Context, id string, p *Payment) error {
+	if known, err := o.state.Get(senderKey); err != nil || known != nil {
 		return err
 	}
 	head, err := o.client.Head(ctx, o.key, o.key.Address())
@@ -146,8 +147,10 @@ func (o *Outbox) checkNotDesk(ctx context.Context, p *Payment) error {
 	switch {
 	case err != nil:
 		return err
-	case first == nil || first.Paid:
+	case first != nil && !first.Paid:
+		return o.apply(putNumber(senderKey, 1))
+	case p.Amount > 0:
 		return errDeskSends
 	}
-	return o.apply(putNumber(senderKey, 1))
+	return o.takeFromDesk(ctx, id, first)
 }

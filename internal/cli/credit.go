@@ -37,6 +37,7 @@ func addCreditFlag(cmd *cobra.Command) {
 // A statedPolicy is what a command was told about whom to credit.
 type statedPolicy struct {
 	flag, keyFile *client.Policy // nil if it says nothing
+	early         *client.Policy // as stated before the chain began; nil if none was
 	stop          []client.Address
 	desk          bool
 	recovered     bool // the key has replaced another, and the chain then forgot its policy
@@ -121,6 +122,7 @@ func parsePolicy(words []string) (*client.Policy, error) {
 // The label tells which lines it has seen. So an edit of the key file takes effect,
 // and a standby with an unchanged copy does not undo the flags that the desk was given.
 func (p *statedPolicy) choose(recorded *client.Policy) *client.Policy {
+	recorded = cmp.Or(recorded, p.early)
 	chosen := recorded
 	if recorded == nil && p.desk && !p.recovered {
 		chosen = new(client.Policy)
@@ -210,6 +212,24 @@ func describePolicy(policy *client.Policy) string {
 var errPolicyForgotten = badInput(fmt.Errorf("%w.\nThe chain forgot that when the desk's key was replaced. "+
 	"Repeat this with --credit-from and each address that you trust, or with --credit-from none", client.ErrNoPolicy))
 
+// keepEarlyPolicy reads the list that the key was given before its chain began. While that is still so, it stores what the flags make of it.
+func (s *session) keepEarlyPolicy(stated *statedPolicy) (err error) {
+	ctx := s.cmd.Context()
+	stated.early, err = s.EarlyPolicy(ctx, s.key)
+	if err != nil || stated.flag == nil && len(stated.stop) == 0 {
+		return err
+	}
+	if head, err := s.Head(ctx, s.key, s.key.Address()); err != nil || head.Number > 0 {
+		return err
+	}
+	quiet := *stated
+	quiet.report = func(string, ...any) {}
+	if chosen := quiet.choose(nil); chosen != nil {
+		return s.SetEarlyPolicy(ctx, s.key, chosen)
+	}
+	return nil
+}
+
 // checkWhomToCredit keeps a forgotten flag from turning a deposit away. It fences nobody.
 func (s *session) checkWhomToCredit(writer *client.Writer, stated *statedPolicy, joining bool) error {
 	if stated.flag != nil || stated.keyFile != nil {
@@ -226,6 +246,8 @@ func (s *session) checkWhomToCredit(writer *client.Writer, stated *statedPolicy,
 	switch recorded, err := writer.ReadPolicy(s.cmd.Context()); {
 	case err != nil:
 		return err
+	case recorded == nil && stated.early != nil:
+		return nil
 	case recorded == nil && stated.recovered:
 		return errPolicyForgotten
 	case recorded == nil && !stated.desk:

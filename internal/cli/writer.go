@@ -60,7 +60,11 @@ func (s *session) openToConsume(accountFile string, stated *statedPolicy) (*clie
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkWhomToCredit(writer, stated, accountFile != ""); err != nil {
+	err = s.keepEarlyPolicy(stated)
+	if err == nil {
+		err = s.checkWhomToCredit(writer, stated, accountFile != "")
+	}
+	if err != nil {
 		return nil, errors.Join(err, writer.Close())
 	}
 	return writer, nil

@@ -6,10 +6,15 @@
 
 **Cause.** Only the path with no desk looked in the outbox, and a desk's writer reads no record of single ids.
 
-**Fix.** With a desk's key, `pay` takes the id's record on every path, as `send` does, so exactly one of them gets it. `fate` prefers a payment.
+**Fix.** With a desk's key, `pay` takes the id's record on every path, as `send` does, and `fate` prefers a payment. That left the API.
+So a desk's first message under an id of the user's has its writers record each id, as a wallet's do, and every such message looks in the chain for
+a payment from before that. A writer learns of the change at its start, so that first message is rejected while the desk is announced as running.
 
-**Test.** `TestADesksMessageAndItsPaymentShareNoID`.
+**Tests.** `TestADesksMessageAndItsPaymentShareNoID` and `TestADesksWriterAndItsMessagesShareNoID`.
 
-**Cost.** One more write for a desk's `pay --id`, and one more read for a wallet's.
+**Rejected.** A running desk could poll for the change, but only a timer would then keep the two apart. Forbidding such messages is simpler, and breaks more programs.
 
-**Left.** The desk's API still takes no record, which would double its writes. It can pay under the id of a message, which carries no money.
+**Cost.** One more write for a desk's `pay --id`, and one more read for a wallet's. A desk that has sent such a message takes one more write for each payment, for good.
+Each message reads as much of the chain as a takeover.
+
+**Left.** A Go program that runs a desk's writer, and does not announce it with `UpdatePresence`, learns of the first message only at its next start.
