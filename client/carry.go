@@ -6,8 +6,10 @@ import (
 	"strconv"
 	"strings"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // The first release kept no record of what a desk owes wallets. A desk carries such a balance over with a message
@@ -46,11 +48,34 @@ func (w *Writer) recallPaying(note *Incoming) {
 	paid, known := w.recallOutput(origin)
 	note.recalled = known && paid.To == note.From && paid.Asset == note.Asset && paid.Amount == note.Amount && paid.route == Route{}
 	account := w.account.Load()
+	if !known && account != nil && w.leftToAnotherFolder(origin.Number) {
+		note.postponed = true
+	}
 	if note.recalled && account != nil && account.Index(note.From) < 0 && w.readRecord(ledger.ReturnedKey(origin.Number, origin.Index)) == nil {
 		var owed ledger.Sum
 		_ = codec.Decode(w.readRecord(ledger.OwedKey(note.From, note.Asset)), &owed) // with no record it owes nothing
 		note.postponed = note.postponed || Amount(owed).Cmp64(note.Amount) < 0
 	}
+}
+
+// leftToAnotherFolder reports whether a transition may be one of the first release's whose event this folder lacks.
+// Only a folder that has it can judge a return of its payments.
+func (w *Writer) leftToAnotherFolder(number uint64) bool {
+	if e, err := w.book.eventAfter(number - 1); number > w.State().Number || err == nil && e.Number == number && !e.Rebuilt {
+		return false
+	}
+	if old, found := w.oldNumbers.Load(number); found {
+		return old.(bool)
+	}
+	page, err := w.client.readChain(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: number, Changes: true}, number)
+	if err != nil {
+		return true // it is asked again
+	}
+	header := &page.Stretch.Headers[0]
+	change, err := ledger.OpenChange(w.client.net, w.key, header, page.Changes[0])
+	old := err == nil && !change.Registered && header.PaidHash != format.PaidHash(w.client.net, nil)
+	w.oldNumbers.Store(number, old)
+	return old
 }
 
 // figureAfter returns the number that a memo gives after these words, if that is all that it says.

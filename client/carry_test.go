@@ -4,8 +4,12 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -140,4 +144,27 @@ func TestAnyFolderOfAWalletTakesADesksWordForAPaymentOfTheFirstRelease(t *testin
 	tr.receive(desk, 1)
 	tr.receiveWith(wallet, other, 1)
 	tr.expectBalance(wallet, 70)
+}
+
+func TestAStandbyLeavesTheReturnOfAPaymentOfTheFirstReleaseWaiting(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, wallet := tr.desks[0], client.GenerateKey()
+	last := try.Value(tr.client.Head(t.Context(), desk, desk.Address()))
+	old := &format.Transition{Header: last, Change: new(format.Public).Bytes()}
+	old.Number, old.Previous = last.Number+1, last.Hash(tr.Network)
+	old.Outputs = []format.Note{format.NewNote(wallet.Address(), time.Now(), old.Stamp(0))}
+	try.OK(t, seal.Output(tr.Network, desk, seal.OutputKey{}, &old.Outputs[0], seal.Content{Asset: "USD", Amount: 100}, nil))
+	ledger.Record(tr.Network, desk, old, try.Value(tr.client.Balance(t.Context(), desk)).Balances, ledger.Change{}, format.MaxChange)
+	old.Sign(tr.Network, desk)
+	try.OK(t, tr.client.Submit(t.Context(), desk, old))
+	tr.inbox(wallet, 1)
+	refusing := tr.writer(tr.client, wallet, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }})
+	try.OK(t, refusing.Receive(t.Context()))
+	tr.inbox(desk, 1)
+
+	tr.sendFrom(tr.bank, usd(desk, 7))
+	tr.receive(desk, 1)
+	if left := try.All(tr.client.Inbox(t.Context(), desk)); len(left) != 1 || left[0].Returns == nil {
+		t.Errorf("the mailbox holds %+v", left)
+	}
 }

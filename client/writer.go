@@ -122,7 +122,8 @@ type Writer struct {
 	core       *writer.Machine
 	confirming sync.Once
 	filling    sync.Once
-	checking   bool // the ids of some payments are being looked up
+	oldNumbers sync.Map // whether the first release wrote a transition, for those that were looked up
+	checking   bool     // the ids of some payments are being looked up
 	archiving  archiving
 	duties     duties
 	reserving  reserving

@@ -9,8 +9,8 @@
 
 **Considered.** Crediting the desk at once and subtracting the return in the tally. A return between `desk tally` and `desk carry-over` would then be both credited and owed.
 
-**What is left.** Nothing but the paying folder says what a first-release payment held. So a desk on another folder, or a wallet on another folder whose payee was a wallet, still consumes the return without credit. Leaving all such notes waiting would let any forger fill the mailbox.
+**What is left.** Nothing but the paying folder says what a first-release payment held. A desk on another folder leaves the return waiting for that one. The first fix consumed it, which a model that tested the fix showed with a standby. A wallet on another folder, whose payee was a wallet, still consumes the return without credit: a wallet's changes do not show which release wrote them, so any forger could fill its mailbox.
 
-**Tests.** `TestADesksPaymentOfTheFirstReleaseComesBackOnceItIsCarriedOver` and `TestAnyFolderOfAWalletTakesADesksWordForAPaymentOfTheFirstRelease` in client.
+**Tests.** `TestADesksPaymentOfTheFirstReleaseComesBackOnceItIsCarriedOver`, `TestAStandbyLeavesTheReturnOfAPaymentOfTheFirstReleaseWaiting` and `TestAnyFolderOfAWalletTakesADesksWordForAPaymentOfTheFirstRelease` in client.
 
 **Cost.** One more read of the register for each plain return.
