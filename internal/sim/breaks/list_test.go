@@ -132,7 +132,7 @@ var disks = []breakage{
 	broken("two peers are enough to catch up from", "TestAWipedOrRolledBackDiskMakesNoMajority", "note lost",
 		edit{"protocol/catchup/enough.go", "heard[wire.Current] > minority", "heard[wire.Current] >= minority"}),
 	broken("no write counter", "TestAWipedOrRolledBackDiskMakesNoMajority", "note lost",
-		edit{"protocol/host/start.go", " && counter.Counter <= h.boot.Counter", ""}),
+		edit{"protocol/host/start.go", " && counter.Counter <= stamp.Counter", ""}),
 	broken("a disk that looks whole is current", "TestAnUnprovenDiskWaitsForThreeCurrentPeers", "note lost",
 		edit{"protocol/host/start.go", "verdict = wire.Unproven", "return wire.Current, nil"}),
 	broken("peers forget the counters that they saw", "TestAPeerThatSawALaterCounterMarksTheDiskBad", "never happened",

@@ -24,7 +24,9 @@ func (s stage) restoreThree(images []*disk.Image) {
 	}
 }
 
-func TestRestartedPeersRememberThatThreeDisksWereFurther(t *testing.T) { restoreThreeUnseen(t, func(*sim.Node) {}) }
+func TestRestartedPeersRememberThatThreeDisksWereFurther(t *testing.T) {
+	restoreThreeUnseen(t, func(*sim.Node) {})
+}
 
 func TestASecondStartHidesNoOldDiskFromItsPeers(t *testing.T) {
 	for _, again := range []func(*sim.Node){crash, powerCut} {
