@@ -20,6 +20,7 @@ type trial struct {
 	nodes    int // of each operator
 	length   time.Duration
 	kills    int
+	rolling  bool // old and new nodes can talk to each other
 
 	bank, vault    *party
 	desks, wallets []*party
@@ -37,6 +38,7 @@ func main() {
 	newPath := flag.String("new", "", "the `program` under test (required)")
 	dir := flag.String("dir", "", "a new `folder` for the network and the clients (required)")
 	flag.IntVar(&t.format, "format", 0, "the earlier release's store format, from 1 (required)")
+	flag.BoolVar(&t.rolling, "rolling", false, "stop each operator cleanly and wait until it is ready, as from 04f6aac")
 	flag.IntVar(&t.nodes, "nodes-per-operator", 3, "processes of each of the five operators")
 	flag.DurationVar(&t.length, "for", 20*time.Second, "how long the old release trades")
 	flag.IntVar(&t.kills, "kills", 0, "how often each node is killed during its first start")

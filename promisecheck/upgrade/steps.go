@@ -48,10 +48,12 @@ func (t *trial) interruptStart(n node) error {
 
 // upgradeOperator restarts one operator's nodes as the changelog says for the old release.
 func (t *trial) upgradeOperator(operator int) error {
-	switch t.format {
-	case 1:
+	switch {
+	case t.rolling:
+		return t.eachNode(operator, node.stop, t.interruptStart, node.start, node.ready)
+	case t.format == 1:
 		return t.eachNode(operator, node.stop, node.shareMachine, t.interruptStart, node.start, node.ready)
-	case 2:
+	case t.format == 2:
 		return t.eachNode(operator, node.kill, node.shareMachine, t.interruptStart, node.start, node.ready)
 	default:
 		return t.eachNode(operator, node.kill, t.interruptStart, node.start)
