@@ -19,7 +19,7 @@ type Scene struct {
 	Name string
 	Load
 	Goal func(*Report) error
-	// Aim, if set, is a further goal that the network does not reach yet. A miss is only reported.
+	// Aim, if set, is a further goal that the network seldom reaches yet.
 	Aim func(*Report) error
 }
 

@@ -2,28 +2,39 @@ package swarm_test
 
 import (
 	"cmp"
+	"flag"
+	"fmt"
+	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/internal/sim/swarm"
 )
+
+var sceneSeeds = flag.Uint64("scene-seeds", 1, "run each scene on the seeds from 1 to this")
 
 func TestScenes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each takes some seconds")
 	}
 	for _, s := range swarm.Scenes() {
-		t.Run(s.Name, func(t *testing.T) {
-			r := s.Run(nil)
-			if err := cmp.Or(r.Err, r.Report.Unrecovered); err != nil {
-				t.Fatalf("%v\n%v", err, r.Report)
-			}
-			if err := s.Goal(r.Report); err != nil {
-				t.Errorf("%v\n%v", err, r.Report)
-			}
-			if s.Aim != nil {
-				t.Logf("short of its aim: %v", s.Aim(r.Report))
-			}
-		})
+		for seed := uint64(1); seed <= *sceneSeeds; seed++ {
+			t.Run(fmt.Sprint(s.Name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				s := s
+				s.Seed = seed
+				r := s.Run(nil)
+				if err := cmp.Or(r.Err, r.Report.Unrecovered); err != nil {
+					t.Fatalf("%v\n%v", err, r.Report)
+				}
+				judge(t, "goal", s.Goal(r.Report), slices.Contains(missedGoals[s.Name], seed))
+				if s.Aim != nil {
+					judge(t, "aim", s.Aim(r.Report), slices.Contains(missedAims[s.Name], seed))
+				}
+				if t.Failed() {
+					t.Log(r.Report)
+				}
+			})
+		}
 	}
 }
 
