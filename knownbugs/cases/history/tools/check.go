@@ -244,7 +244,8 @@ func (c *checker) fetches() {
 			n := c.notes[id]
 			c.test("N6 Inbox yields a note once", !given[id], "%s in %v", id, e)
 			c.test("N3 a fetched note was sent, or paid by a commit, to that mailbox", n != nil && n.to == e.Who && n.sent < e.End, "%s in %v", id, e)
-			if given[id] = true; n != nil {
+			given[id] = true
+			if n != nil {
 				c.test("B5 C4 I1 a refused note never takes effect", n.mayExist, "%s in %v", id, e)
 				c.test("N6 Inbox yields no note that was consumed before it began", n.usedBy == nil || n.usedBy.known > e.Start, "%s in %v", id, e)
 				n.seen = min(n.seen, e.End)

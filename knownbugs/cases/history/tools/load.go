@@ -284,7 +284,8 @@ func (l *Load) drain() {
 				w.close(false)
 			}
 		})
-		if quiet++; busy.Load() {
+		quiet++
+		if busy.Load() {
 			quiet = 0
 		}
 		time.Sleep(2 * time.Second)
