@@ -36,7 +36,8 @@ func TestToReconnectDoesNotKeepATokenItsRoom(t *testing.T) {
 	hog, other := format.Token{Rate: wholeRate}, format.Token{ID: format.TokenID{1}, Rate: 1000}
 	held, waiter := reserve(s, hog, now, &evicted), &place{tenant: &s.share(&other).tenant}
 	for !s.frames.acquire(waiter, wire.MaxFrame, now) {
-		if now += evictAfter / 5; now > time.Second {
+		now += evictAfter / 5
+		if now > time.Second {
 			t.Fatal("the other token got no room")
 		}
 		for _, p := range held {

@@ -51,7 +51,8 @@ func (st *station) shed() {
 	}
 	var clients []*client
 	for _, c := range st.clients {
-		if c.tally(int64(c.conn.Unsent())); c.unread > 0 {
+		c.tally(int64(c.conn.Unsent()))
+		if c.unread > 0 {
 			clients = append(clients, c)
 		}
 	}

@@ -90,7 +90,8 @@ func (cs *Chains) enqueue(s *host.Replica, name format.Address, q *call) {
 }
 
 func (cs *Chains) countBytes(token format.TokenID, bytes int) {
-	if cs.tokenBytes[token] += bytes; cs.tokenBytes[token] == 0 {
+	cs.tokenBytes[token] += bytes
+	if cs.tokenBytes[token] == 0 {
 		delete(cs.tokenBytes, token)
 	}
 }
