@@ -49,8 +49,8 @@ func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait 
 		advice = `Delete nothing. In docs/runbook.md, see "Too many old disks", or "A new network never votes" if 'noterelay node init' was skipped.`
 	case w.Replaces:
 		awaited = w.Silent
-		why = "Another node of this operator is silent, and to take over its shards this one needs " + catchUp + "."
-		advice = `Start the silent node, or have them run theirs. In docs/runbook.md, see "A silent node".`
+		why = "Another node of this operator is silent, and to take over its shards this one needs " + catchUp + " with their data."
+		advice = `Start the silent node, or have them start theirs. In docs/runbook.md, see "A silent node".`
 	case w.Referees != 0:
 		// A referee that answers and does not vote is waiting too, perhaps for an operator that this node did not name.
 		awaited = w.Silent & w.Referees

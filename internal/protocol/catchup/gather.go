@@ -51,6 +51,8 @@ func (u *CatchUp) gather(r *shard) gathered {
 	}
 	for _, index := range slices.Concat(u.siblings.known, r.lastVoters) {
 		switch s := u.askSibling(index); {
+		case s.absent() && u.cannotSpare(r, index):
+			got = notYet
 		case s.absent() && !u.agreesToMerge(): // it counts among the few disks that may be lost
 			got = min(got, reachable)
 		case s.absent(), s.said.Asked.At < g.began, s.session == 0, s.session != u.h.SessionOf(s.id):
@@ -62,6 +64,12 @@ func (u *CatchUp) gather(r *shard) gathered {
 		}
 	}
 	return got
+}
+
+// cannotSpare reports whether a bad replica must wait for an absent sibling that may have its operator's votes. An unproven
+// peer may be an old disk too, so no timeout may use up the losses that are allowed: every peer must be sound.
+func (u *CatchUp) cannotSpare(r *shard, sibling uint32) bool {
+	return r.Kind() == wire.Bad && (r.leapt < replica.Leaps || slices.Contains(r.lastVoters, sibling)) && u.survey(r.ID).unsound != 0
 }
 
 // readCopy reports whether the replica holds all of a sibling's copy. Otherwise it asks for more.

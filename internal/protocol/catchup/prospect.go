@@ -12,19 +12,19 @@ type Prospect uint8
 const (
 	Hopeless Prospect = iota // so its claim could only spoil a better replica
 	Served                   // enough peers vote
-	Needed                   // too few vote, and they cannot go on until this operator has a holder
+	Needed                   // too few vote, but all are sound, and they cannot go on until this operator has a holder
 	Taken                    // another node of this operator votes with a majority
 )
 
 // Prospect asks the other operators how they stand in a shard, and judges by what they have lately said.
 func (u *CatchUp) Prospect(id format.Shard) Prospect {
 	s := u.survey(id)
-	switch minority := len(u.h.Net.Operators) - u.h.Net.Majority(); {
+	switch {
 	case s.rivalled.Len()+1 >= max(u.h.Net.Majority(), 2):
 		return Taken
-	case s.voting.Len() > minority:
+	case s.voting.Len() > len(u.h.Net.Operators)-u.h.Net.Majority():
 		return Served
-	case s.absent == 0 && s.unsound.Len() < minority, u.agreesToMerge():
+	case s.unsound == 0, u.agreesToMerge():
 		return Needed
 	}
 	return Hopeless
@@ -33,8 +33,7 @@ func (u *CatchUp) Prospect(id format.Shard) Prospect {
 // A survey is how the other operators stand in a shard.
 type survey struct {
 	voting   wire.OperatorSet
-	unsound  wire.OperatorSet // their holder is bad, or is silent, so that a sibling would replace it with an empty replica
-	absent   wire.OperatorSet // no node of theirs answers
+	unsound  wire.OperatorSet // their holder is bad or silent
 	rivalled wire.OperatorSet // they vote, and so does a sibling of this node that they hear
 }
 
@@ -48,9 +47,6 @@ func (u *CatchUp) survey(id format.Shard) (s survey) {
 			}
 		case !w.Sound:
 			s.unsound = s.unsound.With(operator)
-			if !w.Heard && !u.h.OperatorAnswers(operator) {
-				s.absent = s.absent.With(operator)
-			}
 		}
 	}
 	return s

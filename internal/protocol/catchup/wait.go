@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -26,8 +27,7 @@ func (u *CatchUp) Waiting() *Wait {
 	for id, order := range u.orders {
 		s := u.h.Shard(format.Shard(id))
 		if order.Stuck {
-			others := u.survey(format.Shard(id))
-			return &Wait{Kind: wire.Bad, Replaces: true, Voting: others.voting, Silent: others.unsound}
+			return u.describeTakeover(format.Shard(id))
 		}
 		if !order.Hold || order.From != nil || s == nil || s.Current() || s.Mine() == 0 {
 			continue
@@ -39,8 +39,17 @@ func (u *CatchUp) Waiting() *Wait {
 		if !u.heard(r, func(operator uint8) *peerState { return u.outlook(r, operator) }) {
 			return u.describe(r)
 		}
+		needed := func(sibling uint32) bool { return u.askSibling(sibling).absent() && u.cannotSpare(r, sibling) }
+		if slices.ContainsFunc(r.lastVoters, needed) && u.Prospect(r.ID) == Hopeless {
+			return u.describeTakeover(r.ID)
+		}
 	}
 	return nil
+}
+
+func (u *CatchUp) describeTakeover(id format.Shard) *Wait {
+	others := u.survey(id)
+	return &Wait{Kind: wire.Bad, Replaces: true, Voting: others.voting, Silent: others.unsound}
 }
 
 // outlook returns what a peer has answered, or is about to. It is nil if the peer is silent.

@@ -55,14 +55,6 @@ func (h *Host) Word(id wire.NodeID, shard format.Shard) (w Word) {
 
 func (h *Host) heard(p *peer) bool { return p.echoed != 0 && h.Now-p.echoed < wordLasts }
 
-// OperatorAnswers reports whether any node of another operator has lately answered. It probes one that holds some shard, and one that it has met.
-func (h *Host) OperatorAnswers(operator uint8) bool {
-	h.Probe(h.Home(operator, format.Shard(h.Rand.IntN(h.Net.Shards))))
-	met := h.peers[operator]
-	h.Probe(wire.NodeID{Operator: operator, Index: met[h.Rand.IntN(len(met))].index})
-	return slices.ContainsFunc(met, h.heard)
-}
-
 // SiblingVotes reports whether another node of this operator has lately said that it votes in a shard. It asks those that it has met.
 func (h *Host) SiblingVotes(shard format.Shard) bool {
 	return slices.ContainsFunc(h.peers[h.Self.Operator], func(p *peer) bool {

@@ -59,34 +59,49 @@ func TestAHolderThatServesIsNotReplaced(t *testing.T) {
 	}
 }
 
-func TestDeadHoldersAreReplacedAfterAPowerCutOfAll(t *testing.T) {
-	for dead := 1; dead <= 2; dead++ {
-		s, n, spare := pairs(t)
-		owner := s.Writer()
-		note := s.Save(n[2], owner.Address)
-		s.Converge()
-		each(powerCut, s.All()...)
-		each(start, n[dead:]...)
-		each(start, spare...)
-		for _, heir := range spare[:dead] {
-			s.covet(heir)
-			for _, other := range spare[:dead] {
-				s.meet(heir, other)
-			}
-		}
-		s.Run(grace + ages)
-		for _, node := range s.All() { // as the operators' layouts would have it
-			misplace(node, spare[:dead])
-		}
-		s.untilVoting(n[dead:]...)
-		s.untilVoting(spare[:dead]...)
-		s.waiting(spare[0], owner, note)
-	}
+func TestADeadHolderIsReplacedAfterAPowerCutOfAll(t *testing.T) {
+	s, n, spare := pairs(t)
+	owner := s.Writer()
+	note := s.Save(n[2], owner.Address)
+	s.Converge()
+	each(powerCut, s.All()...)
+	each(start, n[1:]...)
+	each(start, spare...)
+	s.covet(spare[0])
+	s.Run(grace + ages)
+	s.untilVoting(n[1:]...)
+	s.untilVoting(spare[0])
+	s.waiting(spare[0], owner, note)
 }
 
-// meet has a node hear of another operator's node, as it does when that holds other shards.
-func (s stage) meet(n, other *sim.Node) {
-	n.Steer(func(core *protocol.Core) { core.Alive(other.ID) })
+// The note's third copy goes with a restored disk, which passes for one that lost power.
+func TestTimeoutsDoNotGiveUpTwoCopies(t *testing.T) {
+	for name, takeOver := range map[string]func(s stage, spare *sim.Node){
+		"the planner does not claim": stage.covet,
+		"a claim does not vote": func(_ stage, spare *sim.Node) {
+			spare.Steer(func(core *protocol.Core) { core.SetSiblings([]uint32{0}) })
+			spare.Place(0, catchup.Order{Hold: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, n, spare := pairs(t)
+			s.Run(ages)
+			backup := n[2].Snapshot()
+			s.saveOnThree(n[0], s.Writer())
+			n[2].RollBack(backup)
+			each(powerCut, s.All()...)
+			s.Heal()
+			each(start, n[2:]...)
+			each(start, spare...)
+			for _, node := range s.All() {
+				misplace(node, spare[:2])
+			}
+			takeOver(s, spare[0])
+			takeOver(s, spare[1])
+			s.Run(2 * grace)
+			s.want(!votes(n[3]), "nobody votes without the late nodes")
+		})
+	}
 }
 
 func TestFrozenSourcesDoNotGiveUpOnHeirsThatAreLate(t *testing.T) {
