@@ -199,7 +199,7 @@ func (o *Outbox) sendAgain(ctx context.Context, id string, l *letter) Result {
 	case l.outcome == Refused && keyed.IsBound(id): // the id was never given out
 		return l.result()
 	case l.outcome == Refused && isSendID(id): // only this folder knows that, and it has no way to tell the others
-		return inDoubt(l.note.ID, fmt.Errorf("%s; this state folder will not send it, and 'fate' tells whether another has", l.reason))
+		return o.checkBarred(ctx, id, l)
 	case l.unrecorded == nil && isSendID(id):
 		return o.conclude(id, l, o.post(ctx, l, true))
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/keyed"
@@ -13,6 +14,9 @@ import (
 func (o *Outbox) recordAndSend(ctx context.Context, id string, l *letter) Result {
 	last, err := o.record(ctx, id, l)
 	if err == nil && !last.Paid && last.Terms == l.fingerprint {
+		if l.outcome == Refused && last.Note == l.note.ID && !last.ours {
+			return o.checkBarred(ctx, id, l)
+		}
 		last, err = o.decide(ctx, id, l, last)
 	}
 	switch {
@@ -34,6 +38,16 @@ func (o *Outbox) recordAndSend(ctx context.Context, id string, l *letter) Result
 	return o.follow(ctx, id, l, last)
 }
 
+// checkBarred is for a note that an earlier release refused in this folder alone. Another folder
+// of that release may have sent it since, and left no second record. So nothing can make the refusal stand.
+func (o *Outbox) checkBarred(ctx context.Context, id string, l *letter) Result {
+	consumed, err := o.client.Consumed(ctx, l.note.To, l.note.ID)
+	if consumed {
+		return o.conclude(id, l, Result{Outcome: Saved, NoteID: l.note.ID})
+	}
+	return inDoubt(l.note.ID, errors.Join(fmt.Errorf("%s; this state folder will not send it, and another may have", l.reason), err))
+}
+
 // record returns the last record of a letter's key, which is the letter's own if there was none.
 func (o *Outbox) record(ctx context.Context, id string, l *letter) (*idRecord, error) {
 	if l.unrecorded != nil && !isSendID(id) {
@@ -43,6 +57,9 @@ func (o *Outbox) record(ctx context.Context, id string, l *letter) (*idRecord, e
 	}
 	if !wasRecovered(o.key) {
 		return o.client.putRecord(ctx, o.recordKey(id), l.record())
+	}
+	if first, err := o.client.readRecord(ctx, o.recordKey(id)); err != nil || first != nil && (first.Paid || first.Terms != l.fingerprint) {
+		return first, err // the id has another use, and must get no record that says otherwise
 	}
 	// A replacement key's payments have records of their own, which a thief of the first key cannot take.
 	own, err := o.client.putRecord(ctx, keyed.RecordKey(o.client.net, o.key, id), l.record())

@@ -75,9 +75,24 @@ func (w *Writer) recoverRefusals(p *pending) error {
 		if _, err := get(w.book.store, idPrefix+id, e.code); err != nil {
 			return err
 		}
-		payment := newPayment([]Outgoing{{ID: id}})
-		payment.Terms, payment.Declined, payment.Reserved = keyed.Refusal(e.fingerprint), errors.New(e.reason), true
-		p.payments = append(p.payments, payment)
+		p.payments = append(p.payments, declinedPayment(id, keyed.Refusal(e.fingerprint), e.reason))
 	}
 	return nil
+}
+
+// declinedPayment returns a payment of which nothing is left but its refusal.
+func declinedPayment(id string, terms Hash, reason string) *writer.Payment {
+	p := newPayment([]Outgoing{{ID: id}})
+	p.Terms, p.Declined, p.Reserved = terms, errors.New(reason), true
+	return p
+}
+
+// knowsIDs reports whether the store has any idempotency key, its own or inherited.
+func (b *book) knowsIDs() (bool, error) {
+	for _, letter := range []string{idPrefix, payoutPrefix} {
+		if _, value, err := b.store.Next(letter, string(letter[0]+1)); err != nil || value != nil {
+			return true, err
+		}
+	}
+	return false, nil
 }

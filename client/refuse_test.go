@@ -145,3 +145,51 @@ func TestADirectNotesIDOutlastsItsKeysReplacement(t *testing.T) {
 	}
 	w.expectWaiting(bob, len(ids))
 }
+
+func TestRefusalsThatOnlyOneFolderKnowsCanBePublished(t *testing.T) {
+	w, ctx, bob, state := newWorld(t), t.Context(), client.GenerateKey(), t.TempDir()
+	key := w.desk(100)
+	w.Stop(0)
+	cutOff := w.writer(w.connect(hasty, 0), key, client.WriterOptions{State: state, PrivateIDs: true})
+	expect(t, result(cutOff.Pay(ctx, "rent", usd(bob, 7))), client.Refused)
+	try.OK(t, cutOff.Close())
+	try.OK(t, w.writer(w.client, key, client.WriterOptions{State: state}).PublishRefusals(ctx))
+	expect(t, result(w.writer(w.client, key, client.WriterOptions{}).Pay(ctx, "rent", usd(bob, 7))), client.Refused)
+}
+
+func TestARefusalThatOnlyOneOutboxKnowsBindsNoOther(t *testing.T) {
+	w, ctx, alice, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
+	old := w.outbox(w.client, alice)
+	try.Value(old.Send(ctx, "rent", usd(bob, 7)))
+	try.OK(t, old.RefuseAsBefore("rent"))
+	expect(t, result(old.Send(ctx, "rent", usd(bob, 7))), client.InDoubt)
+	expect(t, result(w.outbox(w.client, alice).Send(ctx, "rent", usd(bob, 7))), client.Saved)
+	try.OK(t, w.writer(w.client, bob, client.WriterOptions{}).Receive(ctx))
+	expect(t, result(old.Send(ctx, "rent", usd(bob, 7))), client.Saved)
+}
+
+func TestAReplacementKeysSlipLeavesAPaidIDAsItWas(t *testing.T) {
+	w, ctx, bob := newWorld(t), t.Context(), client.GenerateKey()
+	key := w.desk(10)
+	recovery := client.NewRecoveryKey(key)
+	first := w.writer(w.client, key, client.WriterOptions{Recovery: recovery.Secret.Address()})
+	try.OK(t, errors.Join(first.Claim(ctx), w.client.ReserveID(ctx, key, "rent", usd(bob, 7))))
+	try.Value(first.Pay(ctx, "rent", usd(bob, 7)))
+	key = try.Value(w.client.Recover(ctx, recovery))
+	expect(t, result(w.outbox(w.client, key).Send(ctx, "rent", usd(bob, 0))), client.Refused, client.ErrKeyReused)
+	try.OK(t, w.client.ReserveID(ctx, key, "rent", usd(bob, 7)))
+}
+
+func TestARefusalHoldsOnAChainWithNoRecords(t *testing.T) {
+	w, ctx, key, id := newWorld(t), t.Context(), client.GenerateKey(), client.NewPayID()
+	options := client.WriterOptions{State: t.TempDir()}
+	first := w.writer(w.client, key, options)
+	expect(t, result(first.Pay(ctx, id, usd(key, 5))), client.Refused)
+	try.OK(t, first.Close())
+	for _, options := range []client.WriterOptions{options, {}, {}} { // each must leave the chain marked for the next
+		later := w.writer(w.client, key, options)
+		w.send(usd(key, 10))
+		try.OK(t, errors.Join(later.Claim(ctx), later.Receive(ctx)))
+		expect(t, result(later.Pay(ctx, id, usd(key, 5))), client.Refused)
+	}
+}

@@ -35,7 +35,14 @@ func (w *Writer) sign(p *pending, tip *Event, account *Account) error {
 	if account != nil {
 		change.Uncredited = p.uncredited()
 	}
-	p.registered = tip.registered || w.book.register.Used() || len(change.Edits)+len(change.Uncredited) > 0
+	p.registered = tip.registered || w.book.register.Used() || len(change.Edits)+len(change.Uncredited)+len(change.Payouts) > 0
+	if !p.registered { // a refusal leaves no record, and later writers must read it all the same
+		var err error
+		p.registered, err = w.book.knowsIDs()
+		if err != nil {
+			return err
+		}
+	}
 	change.Registered = p.registered
 	room := format.MaxChange
 	if p.lowDisks {

@@ -58,11 +58,15 @@ func TestARecoveryThatExitsAsRefusedHasStoppedNoKey(t *testing.T) {
 	for reads := int64(0); ; reads++ { // the line dies later each time
 		var passed atomic.Int64
 		line := n.line(func() bool { return passed.Add(1) <= reads })
-		ended := n.run("desk", "recover", "--recovery", "desk.recovery", "--out", fmt.Sprint(reads, ".key"), "--timeout", "1s",
-			"--network", line, "--token", filepath.Join(n.dir, "token"))
+		attempt := func() result {
+			return n.run("desk", "recover", "--recovery", "desk.recovery", "--out", fmt.Sprint(reads, ".key"), "--timeout", "1s",
+				"--network", line, "--token", filepath.Join(n.dir, "token"))
+		}
+		ended := attempt()
 		if ended.status != 3 && ended.status != 1 {
 			if ended.status != 0 {
 				ended.exits(4, "in doubt")
+				attempt().exits(4, "in doubt") // the line is still dead
 			}
 			return
 		}

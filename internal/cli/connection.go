@@ -111,6 +111,7 @@ type session struct {
 	flags *clientFlags
 	key   client.Key // if the command takes one
 
+	writesFor client.Address  // that of the key, or of the desk that is recovered
 	writer    *client.Writer  // the last that it opened
 	displaced client.Presence // the desk that --take-over lets it fence
 }
@@ -126,11 +127,7 @@ func asClient(cmd *cobra.Command, run func(*session) error) *cobra.Command {
 		defer c.Close()
 		s := &session{Client: c, cmd: cmd, flags: flags}
 		defer s.withdrawDisplaced()
-		err = run(s)
-		if c.MayHaveWritten() {
-			err = doubtOutage(err)
-		}
-		return explain(err)
+		return explain(s.doubtOutage(run(s)))
 	}
 	return cmd
 }
@@ -143,6 +140,7 @@ func asKeyHolder(cmd *cobra.Command, whose string, run func(*session) error) *co
 		if err != nil {
 			return err
 		}
+		s.writesFor = s.key.Address()
 		return run(s)
 	})
 }

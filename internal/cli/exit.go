@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/clientcore/pool"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -45,16 +44,6 @@ func flagError(flag string, err error) error {
 		return nil
 	}
 	return badInput(fmt.Errorf("--%s: %w", flag, err))
-}
-
-// doubtOutage is for a command that has begun to write. An outage then says nothing of what took effect, so it must not pass for a refusal.
-func doubtOutage(err error) error {
-	_, decided := errors.AsType[*exitError](err)
-	outage := saysRefused(err) || errors.Is(err, pool.ErrTimeout)
-	if decided || errors.Is(err, client.ErrRefused) || !outage {
-		return err
-	}
-	return exitWith(statusInDoubt, fmt.Errorf("%w: %w\nIt may have taken effect, or may yet. To settle it, repeat the command with the same --state", client.ErrInDoubt, err))
 }
 
 // explain adds an exit status and the next step to an error of the client library.

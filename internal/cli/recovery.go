@@ -137,6 +137,7 @@ If the command fails, repeat it.`,
 		if err := errors.Join(flagError(recoveryFlag, readErr), outErr, flagError("out", folderErr)); err != nil {
 			return err
 		}
+		s.writesFor = recovery.Desk.Address()
 		key, err := s.Recover(cmd.Context(), recovery)
 		if err != nil {
 			return err

@@ -24,9 +24,15 @@ store might have used it. A drawn id said nothing of its terms. Records of ids h
 **Wrong guesses.** A refused run first printed no id at all, which broke scripts that repeat what is printed. Beginning the chain with the
 refusal would have been simpler, but bars the key from every account.
 
+A model that tested this fix found four more. A refusal did not mark a new wallet's chain as one whose changes must be read, so a second device paid the id.
+An upgraded outbox published its old refusal of a note that another folder had delivered, so that is
+in doubt until the note is consumed. A desk's old refusals never reached the chain, so a desk publishes them once. A replacement key's
+rejected message left a record that hid a paid id. The last four tests of `client/refuse_test.go` show these.
+
 **Cost.** A refusal takes a commit. A payment that a busy writer or full disks leave unpaid is in doubt, not refused. So is a note under a
 drawn id that the caller passes in. The first repeat of a named direct note takes one more write, and so does a note under the package's `NewID`.
 A key that was refused before it joined an account records its ids one by one afterwards. A thief of a desk's first key can use up the ids of its messages.
 
-**Left.** A refused payment under an id from `NewPayID` begins its key's chain, since its payer reads no record. The last release does not take the second
+**Left.** A replacement key's payments read none of the first key's records, which a thief can write. So they can take the id of an earlier message, or one that
+was refused before the key joined. A wallet's old refusal reaches the chain only when it is repeated. A refused payment under an id from `NewPayID` begins its key's chain, since its payer reads no record. The last release does not take the second
 record before a repeat, so a direct note's refusal binds only upgraded clients.

@@ -79,7 +79,7 @@ export class Sender {
 
   /** The id's first record names the note. Its second says whether that was refused, or is open to repeats. */
   async #sendNamed(sending: Sending, note: Note): Promise<Result> {
-    if (sending.order.amount > 0n && !sending.note) {
+    if (!sending.note) {
       this.#sharesIDs ||= await sharesIDs(this.pool, this.chain);
       check(this.#sharesIDs, "desk_key", deskSends);
     }
@@ -100,6 +100,8 @@ export class Sender {
     // Another store's note may be saved, though this one has refused its own.
     const mayRefuse = sending.barred && equalBytes(first.record.note, note.id);
     if (mayRefuse && (await isConsumed(this.pool, note.to, note.id))) return { ...saved, noteID: bytesToHex(note.id) };
+    // An earlier release's repeat left no second record, so the note may wait in its mailbox.
+    if (mayRefuse && !first.isOwn && !isRefusal(first.record, wanted)) return barredHere;
     const { record } = await records.decide(first, mayRefuse ? "refuse" : "repeat");
     if (isRefusal(record, wanted)) return refusedBefore;
     if (mayRefuse) return barredHere;

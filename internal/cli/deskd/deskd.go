@@ -170,6 +170,7 @@ func (d *desk) serve(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return d.writer.Follow(ctx) })
 	group.Go(func() error { return d.watchForRival(ctx) })
+	group.Go(func() error { d.publishRefusals(ctx); return nil })
 	if d.MaxHistory > 0 {
 		group.Go(func() error { return d.writer.LimitEvents(ctx, d.MaxHistory) })
 	}
@@ -200,6 +201,15 @@ func (d *desk) announce(url string) error {
 	}
 	d.Ready(endpoint, info)
 	return nil
+}
+
+// publishRefusals tries until it is done. What stops the writer stops the desk anyway.
+func (d *desk) publishRefusals(ctx context.Context) {
+	for d.writer.PublishRefusals(ctx) != nil {
+		if !pause.For(ctx, d.Timeout) {
+			return
+		}
+	}
 }
 
 // watchForRival stops an idle desk that has been replaced. It would otherwise

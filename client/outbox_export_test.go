@@ -1,0 +1,11 @@
+package client
+
+// RefuseAsBefore marks a stored note as refused, with no word to the operators, as an earlier release did.
+func (o *Outbox) RefuseAsBefore(id string) error {
+	l, err := o.load(id)
+	if err != nil {
+		return err
+	}
+	l.outcome, l.reason = Refused, "the mailbox is full"
+	return o.store(id, l)
+}
