@@ -12,6 +12,7 @@ import (
 const (
 	reasonDeskLeft       = "the desk has left its account"
 	reasonReturnCameBack = "this was sent back, but its payer has left its account"
+	reasonStillOwed      = "this was sent back to a desk that has left, and is still owed to it"
 	reasonBounceSealed   = "it brings back a payment to a desk that has left, which is read when it is received"
 	reasonHeirWaits      = "it brings back a note for a desk that has left, and waits until its money can be passed on"
 	reasonNotColleague   = "it brings back a payment of a desk that is not of this key's account"
@@ -166,6 +167,9 @@ func (d *draft) takeInherited(note *Incoming) (reason string) {
 	case d.alreadySpent(note):
 		return reasonAlreadySpent
 	case note.Payout && !d.coversPayout(note):
+		if d.couldDeposit(note) { // but not to a wallet of its choice
+			return d.credit(note)
+		}
 		return reasonNeverPaid
 	case note.For != nil:
 		d.refund(note)
@@ -208,6 +212,9 @@ func (d *draft) takeInheritedReturn(note *Incoming) (reason string) {
 // A stranger's is still worth nothing here, so that goes on to the stranger's heir. The stranger
 // may have named anyone, so the money does not become good by bouncing off a desk that this key trusts.
 func (d *draft) keepRefused(note *Incoming) (reason string) {
+	if note.PassTo != nil { // it was money that this desk owes, and the debt stands
+		return reasonStillOwed
+	}
 	reason = reasonUntrusted
 	if !note.sentOn && d.names(note) {
 		reason = d.credit(note)

@@ -50,6 +50,7 @@ type terms struct {
 	key       Key
 	account   *Account // nil for a wallet
 	accountID Hash
+	number    uint64   // of the transition
 	marks     []uint64 // of the transition before
 	policy    *Policy  // nil if Accept has judged the notes already
 	opaque    bool

@@ -7,6 +7,7 @@ import (
 
 // A payout leaves no debt, and a desk's tags are of no use to its heir. So a desk adds up what it
 // has paid out to each bank, and hands that over. The heir takes back no more than the desk could have.
+// Earlier releases kept no sums, so their payouts have sums of their own, which payouts.go makes as far as it can.
 
 // addToSum adds to the Sum under a key.
 func (d *draft) addToSum(key string, amount Amount) {
@@ -15,24 +16,38 @@ func (d *draft) addToSum(key string, amount Amount) {
 	d.set(key, codec.Encode(new(ledger.Sum(Amount(sum).AddWrap(amount)))))
 }
 
-// paidOut returns what a return's payer has paid out to its sender, and not got back. Earlier releases kept no record.
-func (d *draft) paidOut(note *Incoming) (_ Amount, recorded bool) {
-	var sum ledger.Sum
-	recorded = d.load(ledger.PaidOutKey(note.Returns.Partition, note.From, note.Asset), &sum)
-	return Amount(sum), recorded
+// payOut records a payout.
+func (d *draft) payOut(bank Address, asset string, amount uint64) {
+	if since := ledger.PaidOutSinceKey(d.key.Address()); d.get(since) == nil {
+		d.addToSum(since, Amount{Lo: d.number})
+	}
+	d.addToSum(ledger.PaidOutKey(d.key.Address(), false, bank, asset), Amount{Lo: amount})
 }
 
-// coversPayout reports whether an heir may take back a payout of the desk that has left.
+// isEarlier reports whether a transition comes before its desk began to add up its payouts, given the record of that.
+func isEarlier(number uint64, since []byte) bool {
+	var first ledger.Sum
+	return codec.Decode(since, &first) != nil || number < first.Lo
+}
+
+// paidOutKey returns the key of the sum that holds the payout which a note returns.
+func paidOutKey(note *Incoming, get func(key string) []byte) (key string, earlier bool) {
+	payer := note.Returns.Partition
+	earlier = isEarlier(note.Returns.Number, get(ledger.PaidOutSinceKey(payer)))
+	return ledger.PaidOutKey(payer, earlier, note.From, note.Asset), earlier
+}
+
+// coversPayout reports whether an heir knows that the desk which has left made a payout, and has not got it back.
 func (d *draft) coversPayout(note *Incoming) bool {
-	sum, recorded := d.paidOut(note)
-	switch {
-	case sum.Cmp64(note.Amount) >= 0:
-		return true
-	case note.Stamp.IsBounce() && !recorded: // the operators vouch for it
-		return true
-	}
-	// A sender that this desk lists could as well deposit the amount.
-	return note.For == nil && note.From == note.Stamp.Partition && d.keepsRecordOf(note.From) && d.lists(note.From)
+	var sum ledger.Sum
+	key, earlier := paidOutKey(note, d.get)
+	d.load(key, &sum)
+	return Amount(sum).Cmp64(note.Amount) >= 0 || earlier && note.Stamp.IsBounce() // the operators vouch for a bounce
+}
+
+// couldDeposit reports whether a note's own sender could as well deposit its amount.
+func (d *draft) couldDeposit(note *Incoming) bool {
+	return !note.Stamp.IsBounce() && note.From == note.Stamp.Partition && d.fromOutside(note) && d.lists(note.From)
 }
 
 // unpay takes a payment that has come back out of the debts or the payouts.
@@ -41,13 +56,14 @@ func (d *draft) unpay(note *Incoming) {
 		d.settle(note.From, note.Asset, note.Amount)
 		return
 	}
-	sum, recorded := d.paidOut(note)
-	if !recorded {
+	var sum ledger.Sum
+	key, _ := paidOutKey(note, d.get)
+	if !d.load(key, &sum) {
 		return
 	}
-	var left Amount // a record of nothing stays, or the next bounce would pass for an earlier release's
-	if sum.Cmp64(note.Amount) > 0 {
-		left = sum.Sub64(note.Amount)
+	var left []byte
+	if Amount(sum).Cmp64(note.Amount) > 0 {
+		left = codec.Encode(new(ledger.Sum(Amount(sum).Sub64(note.Amount))))
 	}
-	d.set(ledger.PaidOutKey(note.Returns.Partition, note.From, note.Asset), codec.Encode((*ledger.Sum)(&left)))
+	d.set(key, left)
 }

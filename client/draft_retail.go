@@ -56,7 +56,7 @@ func (d *draft) owe(wallet Address, asset string, amount uint64) {
 func (d *draft) oweOrPayOut(to Address, asset string, amount uint64) (payout bool) {
 	payout = amount > 0 && d.keepsRecordOf(to) && d.lists(to)
 	if payout {
-		d.addToSum(ledger.PaidOutKey(d.key.Address(), to, asset), Amount{Lo: amount})
+		d.payOut(to, asset, amount)
 	} else {
 		d.owe(to, asset, amount)
 	}

@@ -87,7 +87,7 @@ func (w *Writer) mustWrite(now time.Time) bool {
 func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	maps.DeleteFunc(w.duties.blocked, func(_ Address, until time.Time) bool { return !now.Before(until) })
 	t := terms{
-		net: w.client.net, key: w.key, account: w.account.Load(), accountID: tip.Account, marks: tip.Marks, opaque: w.options.Opaque,
+		net: w.client.net, key: w.key, account: w.account.Load(), accountID: tip.Account, number: tip.Number + 1, marks: tip.Marks, opaque: w.options.Opaque,
 		lowDisks: now.Before(w.duties.lowDisksUntil), recorded: w.recorded,
 		blocked: func(a Address) bool { return !w.duties.blocked[a].IsZero() },
 	}
@@ -98,6 +98,9 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 		t.policy = cmp.Or(w.duties.policy, &Policy{})
 	}
 	d := newDraft(t, tip.Balances)
+	if tip.Number == 0 && t.account != nil && !t.opaque {
+		d.set(ledger.AddsUpKey, []byte{1})
+	}
 	if w.duties.policyDue {
 		d.set(ledger.PolicyKey, codec.Encode(w.duties.policy))
 	}

@@ -122,3 +122,15 @@ func (w *Writer) SuccessorOf(desk Address) (*Address, error) { return w.successo
 func (w *Writer) LeaveWith(ctx context.Context, submit func() error) error {
 	return w.leaveWith(ctx, submit)
 }
+
+// ForgetPayouts deletes the chain's sums of payouts, which earlier releases did not keep.
+func (w *Writer) ForgetPayouts(ctx context.Context) error {
+	edits := map[string][]byte{ledger.AddsUpKey: nil}
+	for key, err := range w.book.register.Keys(ledger.PaidOutPrefix, ledger.PaidOutEnd) {
+		if err != nil {
+			return err
+		}
+		edits[key] = nil
+	}
+	return w.commitDuty(ctx, func() { w.leaving.edits = edits })
+}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -31,10 +32,11 @@ type leaving struct {
 	stated   *format.Leaving // in the chain or the pipeline; nil for a desk that stays
 	wanted   *format.Leaving // for the next transition to state, if restates is set
 	restates bool
-	estate   []string // the records for the next transition to hand over
+	estate   []string       // the records for the next transition to hand over
+	edits    register.Edits // for it to make
 }
 
-func (l *leaving) due() bool { return l.restates || len(l.estate) > 0 }
+func (l *leaving) due() bool { return l.restates || len(l.estate)+len(l.edits) > 0 }
 
 // HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
 // It first consumes what waits. After that the desk consumes only what cannot go back or on to the heir.
@@ -53,6 +55,7 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 		func() error { return w.receive(ctx, false) },
 		// Of two desks that name each other, at least one sees the other's word at this second check.
 		func() error { return w.leaveIf(ctx, &heir, func() error { return w.checkHeir(ctx, heir) }) },
+		func() error { return w.recordEarlierPayouts(ctx) },
 		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
 		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
 		func() error { return w.handRecords(ctx, ledger.PaidOutPrefix, ledger.PaidOutEnd) },
@@ -71,16 +74,24 @@ func (w *Writer) checkHeir(ctx context.Context, heir Address) error {
 	if account == nil || heir == w.key.Address() {
 		return invalid(errors.New("only a desk hands over, and only to another desk"))
 	}
-	standing, err := w.client.standing(ctx, heir, true)
+	if err := w.client.checkStays(ctx, account, heir); err != nil {
+		return err
+	}
+	return w.checkSameHeir(ctx, heir)
+}
+
+// checkStays returns an ErrInvalid unless a desk can be an heir.
+func (c *Client) checkStays(ctx context.Context, account *Account, heir Address) error {
+	standing, err := c.standing(ctx, heir, true)
 	switch {
 	case err != nil:
 		return err
-	case standing.Account != account.ID(w.client.net):
+	case standing.Account != account.ID(c.net):
 		return invalid(fmt.Errorf("%v is not a desk that has joined this account", heir))
 	case standing.Closed || standing.Leaving != nil || account.HasLeft(heir):
 		return invalid(fmt.Errorf("%v is leaving the account, or has left it", heir))
 	}
-	return w.checkSameHeir(ctx, heir)
+	return nil
 }
 
 // checkSameHeir refuses to split the debts, since wallets learn of only one heir.
@@ -257,7 +268,11 @@ func (w *Writer) draftLeaving(d *draft) {
 	if len(l.estate) > 0 && l.stated != nil && l.stated.Heir != nil {
 		d.handEstate(*l.stated.Heir, l.estate)
 	}
-	l.estate = nil
+	for key, value := range l.edits {
+		d.set(key, value)
+		d.needed = true
+	}
+	l.estate, l.edits = nil, nil
 }
 
 // needHeir has a desk record the key of its outputs, so that it cannot leave until it has handed that over.

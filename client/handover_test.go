@@ -149,7 +149,7 @@ func TestAPayoutEndsItsMoney(t *testing.T) {
 
 	tr.pay(desk, usd(tr.bank, deposit))
 	tr.receive(tr.bank, 1)
-	tr.expectNoDebts(desk)
+	try.OK(t, tr.client.CheckWoundUp(t.Context(), desk))
 	tr.pay(tr.bank, usd(other, deposit))
 	if note := tr.receiveWith(other, client.WriterOptions{Credit: &client.Policy{}}, 1)[0]; !note.Returned {
 		t.Fatalf("a desk that lists nobody took %+v", note)

@@ -68,11 +68,28 @@ func (w *Writer) leaveWith(ctx context.Context, submit func() error) error {
 	if err := w.Claim(ctx); err != nil {
 		return err
 	}
-	return w.leaveIf(ctx, nil, func() error {
+	var named *Address
+	w.inLoop(func() {
+		if w.leaving.stated != nil {
+			named = w.leaving.stated.Heir
+		}
+	})
+	_, heir, err := w.planBequest(ctx, named)
+	if err != nil {
+		return err
+	}
+	return w.leaveIf(ctx, heir, func() error {
 		if err := w.checkWoundUp(ctx); err != nil {
 			return fmt.Errorf("%w. If the desk was running, start it again", err)
 		}
-		return submit()
+		if heir == nil {
+			return submit()
+		}
+		records, _, err := w.planBequest(ctx, heir) // which its own key has joined
+		if err != nil {
+			return err
+		}
+		return w.bequeath(ctx, records, *heir, submit)
 	})
 }
 
@@ -196,17 +213,19 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 func (w *Writer) checkRegister(ctx context.Context, heir *Address) error {
 	owed, owedErr := w.hasDebts(ctx)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
-	outputKey, keyErr := w.book.register.NextKey(ledger.OutputKeyPrefix, ledger.OutputKeyEnd)
-	paidOut, paidErr := w.book.register.NextKey(ledger.PaidOutPrefix, ledger.PaidOutEnd)
-	switch err := errors.Join(owedErr, heldErr, keyErr, paidErr); {
+	switch err := errors.Join(owedErr, heldErr); {
 	case err != nil:
 		return err
 	case owed:
 		return stranded("this desk has paid wallets money that they can spend only through it. Hand over to a desk that stays")
-	case outputKey != "" || paidOut != "":
-		return stranded("payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays")
 	case held != "":
 		return stranded("this desk holds returns for full mailboxes. Keep it running until those have room")
+	}
+	if err := w.checkEarlierPayouts(ctx); err != nil {
+		return err
+	}
+	if _, _, err := w.planBequest(ctx, heir); err != nil {
+		return err
 	}
 	for handed, err := range w.handed() {
 		if err != nil {

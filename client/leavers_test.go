@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -43,22 +45,56 @@ func TestARecoveredLeaverKeepsItsHeir(t *testing.T) {
 	}
 }
 
-func TestADeskWhoseNotesMayComeBackNeedsAnHeir(t *testing.T) {
-	for name, send := range map[string]func(tr *treasury, desk, stranger client.Key){
-		"a payout": func(tr *treasury, desk, _ client.Key) { tr.pay(desk, usd(tr.bank, deposit)) },
-		"a return to another treasury": func(tr *treasury, desk, stranger client.Key) {
-			tr.pay(stranger, usd(desk, 100))
-			tr.receive(desk, 1)
-			tr.pay(desk, usd(tr.desks[1], deposit))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			ours, theirs := twoTreasuries(t)
-			send(ours, ours.desks[0], theirs.desks[0])
-			ours.expectStranded(ours.desks[0], "may yet come back")
-			ours.succeed(ours.desks[0], ours.desks[1])
-		})
+// The heir has consumed nothing when the money comes back, so it finds that in one page with the bequest.
+func TestAnEmptyDeskNamesAnHeirForAPayoutThatComesBack(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, bank, branch := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
+	ours.list(desk, bank)
+	ours.pay(desk, usd(bank, deposit))
+	try.OK(t, ours.client.CheckWoundUp(t.Context(), desk))
+	try.OK(t, ours.leave(desk, ours.desks...))
+	theirs.receive(bank, 1)
+	theirs.inbox(bank, 1)
+	theirs.succeed(bank, branch)
+	ours.eventually("the payout is at the heir", func() bool {
+		theirs.receive(branch, 0)
+		return len(try.All(ours.client.Inbox(t.Context(), heir))) == 2
+	})
+	ours.settleUntil(2*deposit, heir)
+}
+
+func TestAnEmptyDeskNamesAnHeirForAReturnThatComesBack(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, payer, branch := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
+	theirs.pay(payer, usd(desk, 100))
+	try.OK(t, theirs.handOver(payer, branch))
+	ours.receive(desk, 1)
+	ours.pay(desk, usd(heir, deposit))
+	try.OK(t, ours.leave(desk, ours.desks...))
+	theirs.succeed(payer, branch)
+	ours.settleUntil(2*deposit, heir, branch)
+	ours.expectBalance(heir, 2*deposit)
+}
+
+func TestNoReturnWaitsForAKeyThatWasNeverSent(t *testing.T) {
+	tr := newTreasury(newWorld(t), 3)
+	gone, heir := tr.desks[0], tr.desks[1]
+	tr.extend(gone, format.Public{Leaving: &format.Leaving{Heir: new(heir.Address())}}, seal.OutputKey{}, tr.bank.Address(), seal.Content{})
+	tr.abandon(gone)
+	tr.forge(client.GenerateKey(), forgery{heir.Address(), 5, client.Route{Returns: &client.Origin{Partition: gone.Address(), Number: 1}}})
+	tr.receive(heir, 1)
+	tr.expectWaiting(heir, 0)
+	tr.expectBalance(heir, deposit)
+}
+
+func TestADeskWhosePayoutMayComeBackStaysIfNoOtherDoes(t *testing.T) {
+	tr := newTreasury(newWorld(t), 3)
+	desk := tr.desks[0]
+	tr.pay(desk, usd(tr.bank, deposit))
+	for _, other := range tr.desks[1:] {
+		tr.extend(other, format.Public{Leaving: &format.Leaving{}}, seal.OutputKey{}, tr.bank.Address(), seal.Content{})
 	}
+	tr.expectStranded(desk, "may yet come back")
 }
 
 // Operators that have restarted take a direct note for a desk that is leaving.

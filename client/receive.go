@@ -171,13 +171,14 @@ func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Open
 	if err := w.lookUpReturned(ctx, a.opened); err != nil {
 		return err
 	}
-	closed := closedAccounts{}
+	known := standings{}
 	for i := range a.opened {
 		note := &a.opened[i]
 		if note.Stamp.IsBounce() && !w.options.Opaque {
 			w.openBounce(a.sealed[i], note)
 		}
-		w.resolveStandIn(ctx, note, closed)
+		w.awaitBequest(ctx, note, known)
+		w.resolveStandIn(ctx, note, known)
 		w.recallPaying(note)
 		if w.options.Accept != nil && note.Discarded == "" && !note.postponed {
 			w.decide(note)

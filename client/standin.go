@@ -4,11 +4,13 @@ import (
 	"context"
 	"strings"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Only the key that was paid may return a payment. Once a desk has left, its heir does so in its place, and names
-// it in the memo. The recipient asks the operators whether that desk has left the sender's account, and then books
+// it in the memo. The recipient asks the operators whether the sender may speak for that desk, and then books
 // the note as that desk's own return. So it needs no rules of its own, and counts no more often than any return.
 //
 // A wallet gets such a return in the form of a payment, which a wallet of an earlier release credits too.
@@ -70,36 +72,59 @@ func claimedReturn(note *Incoming, key Address) (claimed Incoming, ok bool) {
 	return claimed, true
 }
 
-// closedAccounts remembers, for some notes that are in hand, what the operators said of the desks that those name.
+// standings remembers, for some notes that are in hand, what the operators said of the desks that those name.
 // It must not outlive them, since a desk that is open may have left by the time of the next.
-type closedAccounts map[Address]closedAccount
+type standings map[Address]standingOrError
 
-type closedAccount struct {
-	id  Hash // zero for a chain that is open
+type standingOrError struct {
+	*wire.Standing
 	err error
 }
 
-// vouchFor reports whether the desk that a claimed return is from has left the account of the desk that sent it.
-func (known closedAccounts) vouchFor(ctx context.Context, c *Client, claimed *Incoming) (bool, error) {
-	account, asked := known[claimed.From]
+func (known standings) of(ctx context.Context, c *Client, desk Address) (*wire.Standing, error) {
+	answer, asked := known[desk]
 	if !asked {
-		standing, err := c.standing(ctx, claimed.From, true)
-		account.err = err
-		if err == nil && standing.Closed {
-			account.id = standing.Account
-		}
-		known[claimed.From] = account
+		answer.Standing, answer.err = c.standing(ctx, desk, true)
+		known[desk] = answer
 	}
-	return account.id == claimed.Stamp.Account, account.err
+	return answer.Standing, answer.err
+}
+
+// succeeds reports whether a desk has left, and another is among its heirs and theirs.
+func (known standings) succeeds(ctx context.Context, c *Client, heir, desk Address) (bool, error) {
+	for range format.MaxHeirs {
+		standing, err := known.of(ctx, c, desk)
+		if err != nil || !standing.Closed || heirOf(standing) == nil {
+			return false, err
+		}
+		desk = *heirOf(standing)
+		if desk == heir {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// vouchFor reports whether the desk that a claimed return is from has left the account of the desk that sent it.
+// That is enough for a wallet, whose tag shows the payment. A desk has only a sum to go by, so the sender must be an heir too.
+func (known standings) vouchFor(ctx context.Context, c *Client, key Address, claimed *Incoming) (bool, error) {
+	standing, err := known.of(ctx, c, claimed.From)
+	if err != nil || !standing.Closed || standing.Account != claimed.Stamp.Account {
+		return false, err
+	}
+	if claimed.Returns.Partition == key {
+		return true, nil
+	}
+	return known.succeeds(ctx, c, claimed.Stamp.Partition, claimed.From)
 }
 
 // resolveStandIn makes a note the return that it stands for, if that holds. It runs outside the loop.
-func (w *Writer) resolveStandIn(ctx context.Context, note *Incoming, known closedAccounts) {
+func (w *Writer) resolveStandIn(ctx context.Context, note *Incoming, known standings) {
 	claimed, ok := claimedReturn(note, w.key.Address())
 	if !ok || !w.couldTakeBack(&claimed) {
 		return
 	}
-	switch vouched, err := known.vouchFor(ctx, w.client, &claimed); {
+	switch vouched, err := known.vouchFor(ctx, w.client, w.key.Address(), &claimed); {
 	case err != nil:
 		note.postponed = true
 	case vouched:
@@ -109,11 +134,12 @@ func (w *Writer) resolveStandIn(ctx context.Context, note *Incoming, known close
 
 // couldTakeBack reports whether the register shows a payment that a return may be of. A forgery then costs no question.
 func (w *Writer) couldTakeBack(note *Incoming) bool {
-	switch payer := note.Returns.Partition; {
-	case payer == w.key.Address():
+	switch {
+	case note.Returns.Partition == w.key.Address():
 		return isTagged(w.client.net, w.key, w.readRecord(ledger.TagsKey(note.Returns.Number)), note)
 	case note.Payout:
-		return w.readRecord(ledger.PaidOutKey(payer, note.From, note.Asset)) != nil
+		key, _ := paidOutKey(note, w.readRecord)
+		return w.readRecord(key) != nil
 	}
 	return w.readRecord(ledger.OwedKey(note.From, note.Asset)) != nil
 }

@@ -151,7 +151,7 @@ func TestAnHeirTakesBackAPayoutOnlyOnce(t *testing.T) {
 	ours.succeed(payer, heir)
 	ours.settleUntil(2*deposit, bank, heir)
 
-	theirs.abandon(bank)
+	theirs.succeed(bank, altered)
 	for _, from := range []client.Key{altered, stranger} {
 		memo := fmt.Appendf(nil, "in place of desk %v: no", bank.Address())
 		route := client.Route{Returns: &client.Origin{Partition: payer.Address(), Number: 3}, Payout: true}
@@ -175,6 +175,88 @@ func TestAnHeirIsNotCreditedWithTheBounceOfAPayoutThatCameBack(t *testing.T) {
 	theirs.abandon(bank)
 	ours.receive(heir, 1)
 	ours.expectBalance(heir, 2*deposit)
+}
+
+func TestOnlyItsHeirGivesUpWhatAClosedDeskIsOwed(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	leaver, heir, shop, altered, thief := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[2], client.GenerateKey()
+	ours.succeed(leaver, heir)
+	try.OK(t, theirs.handOver(shop, theirs.desks[1]))
+	wallet, _ := ours.payThrough(heir, shop)
+	memo := fmt.Appendf(nil, "in place of desk %v: mine", shop.Address())
+	route := client.Route{Returns: &client.Origin{Partition: leaver.Address(), Number: 1}, For: &client.Origin{Partition: thief.Address()}}
+	ours.extend(altered, format.Public{}, seal.OutputKey{}, heir.Address(), seal.Content{Asset: "USD", Amount: 100, Memo: memo, Route: route})
+	ours.inbox(heir, 1)
+	theirs.succeed(shop, theirs.desks[1])
+	if forged := ours.receive(heir, 2)[0]; forged.PassedOn() {
+		t.Fatalf("the heir took %+v", forged)
+	}
+	ours.settleUntil(100, heir, wallet)
+}
+
+// The refund bounces, and so does its return. The money is owed to that desk by then.
+func TestARefundToAClosedDeskIsNotBothKeptAndOwed(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	leaver, heir, bank, wallet := ours.desks[0], ours.desks[1], theirs.desks[0], client.GenerateKey()
+	ours.succeed(leaver, heir)
+	ours.list(heir, bank)
+	theirs.abandon(bank)
+	ours.pay(heir, usd(wallet, 100))
+	route := client.Route{Returns: &client.Origin{Partition: leaver.Address(), Number: 1}, For: &client.Origin{Partition: bank.Address(), Number: 1}}
+	ours.forge(wallet, forgery{heir.Address(), 100, route})
+	seen := 0
+	ours.eventually("the return and both bounces are consumed", func() bool {
+		ours.receiveWith(heir, client.WriterOptions{OnCommit: func(e *client.Event) { seen += len(e.Received) }}, 0)
+		return seen == 3
+	})
+	ours.expectOwed(heir, 100)
+	ours.expectBalance(heir, 2*deposit-100)
+}
+
+// payOutAsBefore has a desk's writer pass a wallet's 100 on to a bank, and pay it 7, with no sums as an earlier release did.
+func (tr *treasury) payOutAsBefore(desk, bank client.Key) (writer *client.Writer, wallet client.Key) {
+	wallet = client.GenerateKey()
+	tr.list(desk, bank)
+	tr.pay(desk, usd(wallet, 100))
+	tr.receive(wallet, 1)
+	tr.pay(wallet, usd(bank, 100))
+	tr.inbox(desk, 1)
+	writer = tr.open(tr.client, desk, client.WriterOptions{})
+	try.OK(tr.t, writer.Receive(tr.t.Context()))
+	expect(tr.t, result(writer.Pay(tr.t.Context(), "", usd(bank, 7))), client.Saved)
+	try.OK(tr.t, writer.ForgetPayouts(tr.t.Context()))
+	return writer, wallet
+}
+
+func TestAnHeirTakesBackThePayoutsOfAnEarlierRelease(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, bank := ours.desks[0], ours.desks[1], theirs.desks[0]
+	writer, wallet := ours.payOutAsBefore(desk, bank)
+	try.OK(t, writer.HandOver(t.Context(), heir.Address()))
+	ours.succeed(desk, heir)
+	ours.settleUntil(100, bank, heir, wallet)
+	ours.settleUntil(2*deposit-100, bank, heir)
+}
+
+func TestAnEmptyDeskOfAnEarlierReleaseHandsOverIfItHasPaid(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	writer := tr.open(tr.client, tr.desks[0], client.WriterOptions{})
+	expect(t, result(writer.Pay(t.Context(), "", usd(tr.bank, deposit))), client.Saved)
+	try.OK(t, writer.ForgetPayouts(t.Context()))
+	tr.expectStranded(tr.desks[0], "an earlier release")
+	tr.succeed(tr.desks[0], tr.desks[1])
+}
+
+// A desk with another folder hands over, so nothing adds up the earlier payouts.
+func TestALaterPayoutDoesNotSpoilTheBounceOfAnEarlierReleases(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, bank := ours.desks[0], ours.desks[1], theirs.desks[0]
+	_, wallet := ours.payOutAsBefore(desk, bank)
+	ours.pay(desk, usd(bank, 1))
+	ours.succeed(desk, heir)
+	theirs.abandon(bank)
+	ours.settleUntil(100, heir, wallet)
+	ours.settleUntil(2*deposit-100, heir)
 }
 
 // clog has a desk send a wallet messages, until operators take no more of its outputs for that full mailbox.

@@ -68,7 +68,7 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 			return err
 		}
 		if claimed, ok := claimedReturn(&note, key.Address()); ok && slices.ContainsFunc(legs, claimed.returnsLeg) {
-			vouched, err := closedAccounts{}.vouchFor(ctx, c, &claimed)
+			vouched, err := standings{}.vouchFor(ctx, c, key.Address(), &claimed)
 			if err != nil {
 				return err
 			}

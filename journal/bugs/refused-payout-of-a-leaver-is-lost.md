@@ -8,12 +8,14 @@
 
 **Fix.** A desk adds up its payouts to each bank, and hands those sums over. The heir takes back at most that much, which is what the desk itself could have.
 A bounce is held to the same sum, or a bank could return a payout unconsumed, leave, and have it credited twice. The sums are kept apart for each
-paying desk, or a bank could return an heir's own payout once by the sum and once by its tag. A desk with such a sum needs an heir to leave.
+paying desk, or a bank could return an heir's own payout once by the sum and once by its tag. A desk with such a sum needs an heir. If it holds nothing else,
+`apply` names one, and sends the key and the sums in one note. It does not wait for the heir, which lets that desk's returns wait for the note instead. (`client/bequest.go`)
 
-**Test.** `TestAnHeirTakesBackAPayoutOnlyOnce`, `TestAnHeirIsNotCreditedWithTheBounceOfAPayoutThatCameBack` and `TestADeskWhoseNotesMayComeBackNeedsAnHeir`.
+**Test.** `TestAnHeirTakesBackAPayoutOnlyOnce`, `TestAnHeirIsNotCreditedWithTheBounceOfAPayoutThatCameBack` and `TestAnEmptyDeskNamesAnHeirForAPayoutThatComesBack`.
 
-**What is left.** Earlier releases kept no sums. The heir takes their payouts back from a bank that it lists, which could as well deposit the amount, and from no other.
-Two cures for that were thought through and not built. Handing over the leaver's list would let those banks mint at the heir, with no way to strike them off.
-Adding the sums up afterwards needs each payout's payee and amount, and the chain holds only digests of those. A state folder has them only if it was never trimmed or replaced.
+**What failed.** At first such a desk was refused until it had handed over. That broke the promise that an empty desk may leave after a payout.
+Asking whether each payout was consumed would not do in its place: the bank may hold a return that nobody else can see.
+The first fix also left out [the payouts of earlier releases](earlier-payouts-do-not-come-back.md).
 
-**Cost.** One record for each bank and asset, and one more note in a hand-over. A desk that has made a payout must hand over before it leaves.
+**Cost.** One record for each bank and asset, and one more note in a hand-over. Once `apply` has sent that note it cannot be undone, so a rival change
+that comes first in that moment leaves the desk leaving.

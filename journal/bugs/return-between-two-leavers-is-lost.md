@@ -8,9 +8,10 @@
 operators had nowhere to send it.
 
 **Fix.** The second heir sends it on [in place of its desk](heir-keeps-a-wallets-refund.md). The payer's heir checks with the operators that this desk has left the
-sender's account, and takes the money out of its debt. A desk that has sent a return to another treasury needs an heir to leave.
+sender's account with the sender among its heirs, and takes the money out of its debt. A desk that has sent a return to another treasury [names an heir](refused-payout-of-a-leaver-is-lost.md) as it leaves.
 
-**Test.** `TestAReturnBetweenTwoLeaversGoesFromHeirToHeir` and `TestADeskWhoseNotesMayComeBackNeedsAnHeir`.
+**Test.** `TestAReturnBetweenTwoLeaversGoesFromHeirToHeir` and `TestAnEmptyDeskNamesAnHeirForAReturnThatComesBack`.
 
-**Cost.** Any desk of a closed desk's treasury can give up what that desk is owed, and not only its heir. That moves a debt and creates nothing, and
-it takes one question where following the heirs takes up to 64.
+**Wrong guess.** At first any desk of that treasury would do, which [let it steal](stranger-steals-a-bounce.md).
+
+**Cost.** One question for each closed desk in the line of heirs, for each page of notes.

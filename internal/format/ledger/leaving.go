@@ -55,7 +55,7 @@ func (d *Debt) code(c *codec.Coder) {
 // An Estate is the memo of a note that hands records to an heir.
 type Estate struct {
 	Debts DebtList
-	// Each of these goes in notes of its own, so that an heir of an earlier release can read those before it.
+	// A hand-over sends each of these in notes of its own, so that an heir of an earlier release can read those before it.
 	Keys    []LeftKey
 	PaidOut []Debt // the records under a PaidOutKey
 }
@@ -82,9 +82,20 @@ const (
 	PaidOutEnd    = "v"
 )
 
-// PaidOutKey holds the Sum of a desk's payouts to a bank that have not come back. The desk is this one, or one whose heir it is.
-func PaidOutKey(desk, bank format.Address, asset string) string {
-	return PaidOutPrefix + string(desk[:16]) + string(bank[:16]) + asset
+// AddsUpKey is present if a desk's chain has added up its payouts from its first transition on. Earlier releases did not.
+const AddsUpKey = "s"
+
+// PaidOutSinceKey holds, as a Sum, the number of the first transition whose payouts a desk added up as it made them.
+func PaidOutSinceKey(desk format.Address) string { return PaidOutPrefix + string(desk[:16]) }
+
+// PaidOutKey holds the Sum of a desk's payouts to a bank that have not come back: those from that transition on, or the earlier ones.
+// The desk is this one, or one whose heir it is.
+func PaidOutKey(desk format.Address, earlier bool, bank format.Address, asset string) string {
+	era := "\x00"
+	if earlier {
+		era = "\x01"
+	}
+	return PaidOutSinceKey(desk) + era + string(bank[:16]) + asset
 }
 
 // Every OutputKeyKey is at least OutputKeyPrefix, and below OutputKeyEnd.

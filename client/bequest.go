@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// A desk that holds nothing and owes nobody may still get a payout or a return back. So it names an heir by itself as it
+// leaves, and sends it the keys and the sums that it takes to credit those: its bequest. That is one note, and holds no money.
+// So the desk need not wait until the heir has consumed it. The heir lets such a desk's returns wait for it instead.
+
+const adviceHandOver = "payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays"
+
+// planBequest returns the records that a desk must leave to an heir, and that heir, or ErrStranded if it takes a hand-over.
+func (w *Writer) planBequest(ctx context.Context, named *Address) (records []string, heir *Address, err error) {
+	for _, table := range [][2]string{{ledger.OutputKeyPrefix, ledger.OutputKeyEnd}, {ledger.PaidOutPrefix, ledger.PaidOutEnd}} {
+		for key, err := range w.book.register.Keys(table[0], table[1]) {
+			if err != nil {
+				return nil, nil, err
+			}
+			records = append(records, key)
+		}
+	}
+	if len(records) == 0 {
+		return nil, nil, nil
+	}
+	handedTo, handedErr := w.lastHandedTo()
+	account, accountErr := w.client.joinedAccount(ctx, w.key)
+	if err := errors.Join(handedErr, accountErr); err != nil {
+		return nil, nil, err
+	}
+	if handedTo != nil || account == nil || len(records) >= ledger.MaxDebts {
+		return nil, nil, stranded(adviceHandOver)
+	}
+	for _, desk := range account.Partitions {
+		if desk == w.key.Address() || named != nil && desk != *named {
+			continue
+		}
+		if err := w.client.checkStays(ctx, account, desk); !errors.Is(err, ErrInvalid) {
+			return records, &desk, err
+		}
+	}
+	return nil, nil, stranded(adviceHandOver)
+}
+
+// bequeath sends a bequest to the heir that the chain names, and submits the desk's removal once that is in the heir's mailbox.
+// It cannot be taken back, so no error says that nothing has changed.
+func (w *Writer) bequeath(ctx context.Context, records []string, heir Address, submit func() error) error {
+	err := w.commitDuty(ctx, func() { w.leaving.estate = records })
+	if left, getErr := w.book.register.Get(records[0]); err == nil && (left != nil || getErr != nil) {
+		err = errNoRoomToLeave
+	}
+	if err == nil {
+		_, err = w.client.awaitDelivery(ctx, w.key.Address(), heir)
+	}
+	if err == nil {
+		err = submit()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the desk has named %v as its heir, and takes no more payments: %s", ErrInDoubt, heir, err.Error())
+	}
+	return nil
+}
+
+// awaitBequest postpones a return for a colleague whose heir this desk is, while it lacks that one's key. It runs outside the loop.
+func (w *Writer) awaitBequest(ctx context.Context, note *Incoming, known standings) {
+	account := w.account.Load()
+	if note.Returns == nil || note.Stamp.IsBounce() || account == nil {
+		return
+	}
+	payer := note.Returns.Partition
+	if payer == w.key.Address() || account.Index(payer) < 0 || w.readRecord(ledger.OutputKeyKey(payer)) != nil {
+		return
+	}
+	waits, err := known.succeeds(ctx, w.client, w.key.Address(), payer)
+	if waits {
+		waits, err = w.bequestMayCome(ctx, payer, account.ID(w.client.net))
+	}
+	note.postponed = note.postponed || waits || err != nil
+}
+
+// bequestMayCome reports whether a closed desk's key is in this one's mailbox, or has just left it. If not, it will never come, as after
+// --abandon, and strangers must not fill the mailbox with returns that wait for it.
+func (w *Writer) bequestMayCome(ctx context.Context, desk Address, account Hash) (bool, error) {
+	if _, never := w.departures.keyless.Load(desk); never {
+		return false, nil
+	}
+	for note, err := range w.client.Inbox(ctx, w.key) {
+		if err != nil || note.Debts && note.Stamp.Account == account {
+			return true, err
+		}
+	}
+	came := w.readRecord(ledger.OutputKeyKey(desk)) != nil
+	if !came {
+		w.departures.keyless.Store(desk, true)
+	}
+	return came, nil
+}
