@@ -120,6 +120,7 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 	b.shows("#activity", "Came back")
 	b.screenshot("returns")
 
+	b.shows("#elsewhere", "−300.00 USD") // or the page learns of that like payment only when this one is confirmed, and asks again
 	b.pays("#pay", n.address(stranger), "300", "", "Saved")
 	eventually(t, "the payment has arrived", func() bool { return len(n.inbox(stranger)) == 1 })
 	n.collects(stranger, 500)

@@ -8,7 +8,7 @@
 
 **Fix.** While a request that may be large is out, silence moves it only after 3 s, and closes no connection before its deadline. Pages start at 32 KiB, and follow the line's speed.
 That was not enough for the page, which still failed two payments of four: it read its inbox twice at once after each write, and again as soon as a read had ended.
-Those reads never overlap, rest for as long as they took, and pause during a payment.
+Those reads never overlap, rest for as long as they took, and pause during a payment. A payment does not have the inbox read again, since it consumes nothing.
 
 **Tests.** In `ts/test/outcomes.test.ts`, "a large note crosses a slow line once", and in `ts/test/reading.test.ts`, "bulky reads never overlap, and leave the line free".
 

@@ -66,11 +66,11 @@ export class Session {
   /** Runs a write that the user waits for. */
   async pay<T>(task: () => Promise<T>): Promise<T> {
     this.#payments++;
-    return this.write(task).finally(() => this.#payments--);
+    return this.write(task, false).finally(() => this.#payments--);
   }
 
   /** Runs a write, and then reads again all that it may have changed. */
-  async write<T>(task: () => Promise<T>): Promise<T> {
+  async write<T>(task: () => Promise<T>, mayCollect = true): Promise<T> {
     this.#writes++;
     try {
       return await task();
@@ -79,7 +79,7 @@ export class Session {
       await this.readActivity();
       this.#past.poll();
       void this.balances.renew();
-      void this.inbox.renew();
+      if (mayCollect) void this.inbox.renew();
       this.#draw();
     }
   }
