@@ -18,3 +18,4 @@ a payment from before that. A writer learns of the change at its start, so that 
 Each message reads as much of the chain as a takeover.
 
 **Left.** A Go program that runs a desk's writer, and does not announce it with `UpdatePresence`, learns of the first message only at its next start.
+The API can still pay under the id of a message that the last release sent, or that an earlier key of the desk sent.
