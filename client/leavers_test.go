@@ -45,21 +45,29 @@ func TestARecoveredLeaverKeepsItsHeir(t *testing.T) {
 	}
 }
 
-// The heir has consumed nothing when the money comes back, so it finds that in one page with the bequest.
 func TestAnEmptyDeskNamesAnHeirForAPayoutThatComesBack(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
-	desk, heir, bank, branch := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
+	desk, heir, bank := ours.desks[0], ours.desks[1], theirs.desks[0]
 	ours.list(desk, bank)
 	ours.pay(desk, usd(bank, deposit))
 	try.OK(t, ours.client.CheckWoundUp(t.Context(), desk))
 	try.OK(t, ours.leave(desk, ours.desks...))
-	theirs.receive(bank, 1)
-	theirs.inbox(bank, 1)
+	ours.settleUntil(2*deposit, bank, heir)
+}
+
+// The heir finds the return in one page with the bequest, which is not booked when it opens them.
+func TestAReturnWaitsForTheBequestThatItNeeds(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, bank, branch := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
+	ours.list(desk, bank)
+	ours.pay(desk, usd(bank, deposit))
+	try.OK(t, ours.leave(desk, ours.desks...))
+	route := returnOf(theirs.inbox(bank, 1)[0]).route
+	theirs.list(bank, desk)
 	theirs.succeed(bank, branch)
-	ours.eventually("the payout is at the heir", func() bool {
-		theirs.receive(branch, 0)
-		return len(try.All(ours.client.Inbox(t.Context(), heir))) == 2
-	})
+	memo := []byte("in place of desk " + bank.Address().String() + ": no")
+	theirs.extend(branch, format.Public{}, seal.OutputKey{}, heir.Address(), seal.Content{Asset: "USD", Amount: deposit, Memo: memo, Route: route})
+	ours.inbox(heir, 2)
 	ours.settleUntil(2*deposit, heir)
 }
 

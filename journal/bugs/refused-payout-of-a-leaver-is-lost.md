@@ -11,7 +11,7 @@ A bounce is held to the same sum, or a bank could return a payout unconsumed, le
 paying desk, or a bank could return an heir's own payout once by the sum and once by its tag. A desk with such a sum needs an heir. If it holds nothing else,
 `apply` names one, and sends the key and the sums in one note. It does not wait for the heir, which lets that desk's returns wait for the note instead. (`client/bequest.go`)
 
-**Test.** `TestAnHeirTakesBackAPayoutOnlyOnce`, `TestAnHeirIsNotCreditedWithTheBounceOfAPayoutThatCameBack` and `TestAnEmptyDeskNamesAnHeirForAPayoutThatComesBack`.
+**Test.** `TestAnHeirTakesBackAPayoutOnlyOnce`, `TestAnHeirIsNotCreditedWithTheBounceOfAPayoutThatCameBack`, `TestAnEmptyDeskNamesAnHeirForAPayoutThatComesBack` and `TestAReturnWaitsForTheBequestThatItNeeds`.
 
 **What failed.** At first such a desk was refused until it had handed over. That broke the promise that an empty desk may leave after a payout.
 Asking whether each payout was consumed would not do in its place: the bank may hold a return that nobody else can see.
