@@ -164,7 +164,7 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 		return
 	}
 	switch call.Body.(type) {
-	case *wire.Claim, *wire.Close, *wire.ReadChain, *wire.AskStanding: // a few bytes that make the node read whole transitions
+	case *wire.Claim, *wire.Close, *wire.ReadChain, *wire.ReadRoot, *wire.AskStanding: // a few bytes that make the node read whole transitions
 		c.chains.Metered(caller, call.Sender, func() { c.route(s, name, caller, call) })
 	default:
 		c.route(s, name, caller, call)

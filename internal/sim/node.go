@@ -306,3 +306,6 @@ func (n *Node) sync() {
 	n.Durable.Wrote(n.disk.Sync())
 	n.noteKinds(before)
 }
+
+// BytesRead is how much the node has read from its tables since it started.
+func (n *Node) BytesRead() int { return n.disk.Read }

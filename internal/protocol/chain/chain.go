@@ -17,6 +17,7 @@
 //	room.go    which of them a low disk takes
 //	read.go    headers and barriers, for readers
 //	copying.go what each token may make the node copy of them
+//	bound.go   which account each names, without reading it again
 //	sweep.go   deleting consumed notes
 //	tops.go    knowing without a read that a note is not one of them
 //	keep.go    keeping them until the writer has handled them
@@ -55,19 +56,20 @@ type Chains struct {
 	// OnClosed is told of a chain that has the closing claim. Set it, and then call ResumeClosed.
 	OnClosed func(format.Address)
 
-	h       *host.Host
-	boxes   *mailbox.Boxes
-	lanes   *lane.Lanes
-	feeds   *feed.Feeds
-	outputs *output.Outputs
-	loaded  map[format.Address]*chain
-	leaving map[format.Address]bool // the desks that were leaving when their chains were last seen
-	resting *resting
-	closed  map[format.Address]bool
-	dirty   []*chain
-	pulls   host.Window
-	tips    host.Polls[format.Ballot]
-	tops    tops
+	h        *host.Host
+	boxes    *mailbox.Boxes
+	lanes    *lane.Lanes
+	feeds    *feed.Feeds
+	outputs  *output.Outputs
+	loaded   map[format.Address]*chain
+	leaving  map[format.Address]bool // the desks that were leaving when their chains were last seen
+	resting  *resting
+	bindings *bindings
+	closed   map[format.Address]bool
+	dirty    []*chain
+	pulls    host.Window
+	tips     host.Polls[format.Ballot]
+	tops     tops
 
 	ticks, rests rota // of the chains that have work, and of all that are loaded
 
@@ -137,7 +139,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, leaving: map[format.Address]bool{},
 		tokenBytes: map[format.TokenID]int{}, pulls: host.Window{Host: h, Size: 1024},
 	}
-	cs.resting = newResting(h)
+	cs.resting, cs.bindings = newResting(h), newBindings()
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
 	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}
 	for s := range h.Shards {
@@ -154,6 +156,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 	h.OnErase = append(h.OnErase, func(s *host.Replica) {
 		maps.DeleteFunc(cs.closed, func(name format.Address, _ bool) bool { return h.Net.ShardOf(name) == s.ID })
 		cs.resting.Purge()
+		cs.bindings.Purge()
 		for _, c := range cs.loaded {
 			if c.shard == s {
 				c.forget()

@@ -24,7 +24,7 @@ type copying struct {
 // Metered does a call's work and charges its token, or declines the call if that has used up its allowance.
 func (cs *Chains) Metered(caller host.Caller, token format.TokenID, work func()) {
 	if wait := cs.paidOff[token] - cs.h.Now - copyCredit; wait > 0 {
-		cs.h.ReplyNow(caller, wire.Busy(wait, "this access token's calls read too much of large transitions"))
+		cs.h.ReplyNow(caller, wire.Busy(wait, "this access token's calls make the node read too much"))
 		return
 	}
 	cs.charge(token, work)
@@ -32,6 +32,9 @@ func (cs *Chains) Metered(caller host.Caller, token format.TokenID, work func())
 
 // Sent takes the bytes that a reply holds off the charge for the work under way. The client's line paces those.
 func (cs *Chains) Sent(bytes int) { cs.copied -= bytes }
+
+// Copied adds to the charge for the work under way, for something that costs as much as copying so many bytes.
+func (cs *Chains) Copied(bytes int) { cs.copied += bytes }
 
 func (cs *Chains) charge(token format.TokenID, work func()) {
 	before := cs.copied

@@ -26,7 +26,7 @@ type Accounts struct {
 	roots  map[uint64]*format.Root // what each read will return, once it has chosen
 	told   map[format.Hash]bool    // accounts whose proposer has lately been sent the descriptor
 
-	behindCount int // of the accounts that are ticking
+	rivals rivals
 	loads
 }
 

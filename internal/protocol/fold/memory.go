@@ -62,6 +62,7 @@ func (a *account) stayLoaded() bool {
 // forget unloads the account. Timers still point to it, so it also lets go of its contents.
 func (a *account) forget() {
 	a.gone = true
+	a.compete(false)
 	a.memory -= a.bytes
 	a.state, a.proposer, a.onDisk = state{}, proposer{}, nil
 	delete(a.loaded, a.id)

@@ -11,16 +11,16 @@ import (
 // To fold or to load an account costs every operator work for each of its leaves, and anyone with a token can found
 // wide ones. Roots may lag, so that work is paced. Each account waits in proportion to its own width.
 const (
-	foldRate = 10 << 10 // leaves a second, in equal parts for the accounts that are behind
-	loadRate = 2 << 10  // leaves a second, of the accounts that this node's commits and readers have it load
+	foldRate = 10 << 10 // leaves a second, shared by the accounts that are behind
+	loadRate = 2 << 10  // leaves a second, of the accounts that commits have this node load
 
-	freeLeaves = 16  // of each load, which the call's own price covers
-	wideLeaves = 128 // past which a reader waits for loads too
-
-	// How far loads may run ahead of their rate. A reader waits for its root, so it comes before those that nobody has asked for.
-	commitCredit = 2 * time.Second
-	readCredit   = 2 * commitCredit
+	loadCredit = 2 * time.Second // by which those may run ahead of their rate
+	freeLeaves = 16              // of each load, which the call's own price covers
+	leafCopy   = 32 << 10        // bytes that a reader's token is charged, for each further leaf that it has the node look at
 )
+
+// rivals is the accounts that share foldRate.
+type rivals struct{ accounts, leaves int }
 
 // loads is the accounts that have commits to fold, and wait for their turn in memory.
 type loads struct {
@@ -29,20 +29,28 @@ type loads struct {
 	isDue   map[format.Hash]bool
 }
 
-// pause is the least time between the account's roots.
+// compete counts the account among the rivals, or takes it out.
+func (a *account) compete(competing bool) {
+	if a.counted > 0 {
+		a.rivals = rivals{a.rivals.accounts - 1, a.rivals.leaves - a.counted}
+	}
+	a.counted = 0
+	if competing {
+		a.counted = len(a.Cut)
+		a.rivals = rivals{a.rivals.accounts + 1, a.rivals.leaves + a.counted}
+	}
+}
+
+// pause is the least time between the account's folds. That is what an equal share allows, or what a root of each rival takes, if that is less.
 func (a *account) pause() time.Duration {
-	return max(foldEvery, time.Duration(len(a.Cut)*a.behindCount)*time.Second/foldRate)
+	leaves := min(len(a.Cut)*a.rivals.accounts, a.rivals.leaves)
+	return max(foldEvery, time.Duration(leaves)*time.Second/foldRate)
 }
 
 // turn is how long each operator leaves the account's next root to the one before it.
-func (a *account) turn() time.Duration {
-	return turnLength * time.Duration(1+len(a.Cut)/(2*wideLeaves))
-}
+func (a *account) turn() time.Duration { return turnLength * time.Duration(1+len(a.Cut)/256) }
 
-// loadWait is how long it is until the next load may begin.
-func (as *Accounts) loadWait(credit time.Duration) time.Duration {
-	return max(as.paidOff-as.h.Now-credit, 0)
-}
+func (as *Accounts) mayLoad() bool { return as.paidOff-as.h.Now <= loadCredit }
 
 // getPaced is get that counts a load against the pace.
 func (as *Accounts) getPaced(s *host.Replica, id format.Hash, descriptor *format.Account) *account {
@@ -57,7 +65,7 @@ func (as *Accounts) getPaced(s *host.Replica, id format.Hash, descriptor *format
 // postpones reports whether an account that has a new commit must wait to be loaded, and then sees to that.
 // The commit need not be remembered, since a load looks for all that the account has missed.
 func (as *Accounts) postpones(s *host.Replica, id format.Hash, descriptor *format.Account) bool {
-	if as.loaded[id] != nil || s.Erased() || as.loadWait(commitCredit) == 0 || descriptor != nil && len(descriptor.Partitions) <= freeLeaves {
+	if as.loaded[id] != nil || s.Erased() || as.mayLoad() || descriptor != nil && len(descriptor.Partitions) <= freeLeaves {
 		return false
 	}
 	if key := host.TableAccount.Key(s.ID).Name(id); descriptor != nil && as.h.Disk.Get(key) == nil {
@@ -77,7 +85,7 @@ func (as *Accounts) loadLater(id format.Hash) {
 }
 
 func (as *Accounts) loadDue() (again bool) {
-	for ; len(as.due) > 0 && as.loadWait(commitCredit) == 0; as.due = as.due[1:] {
+	for ; len(as.due) > 0 && as.mayLoad(); as.due = as.due[1:] {
 		id := as.due[0]
 		delete(as.isDue, id)
 		if s := as.h.ShardOf(id); s != nil && as.loaded[id] == nil {

@@ -35,6 +35,8 @@ type proposer struct {
 	began, lastFold time.Duration // this replica's latest step, and anyone's
 	behindSince     time.Duration
 	ticking         bool
+
+	counted int // leaves, among the rivals
 }
 
 type proposal struct {
@@ -110,7 +112,7 @@ func (as *Accounts) OnAskHeaders(from wire.NodeID, m *wire.AskHeaders) {
 	reply := &wire.Headers{AskHeaders: *m}
 	if as.h.ShardOf(m.Partition) != nil {
 		head := as.chains.Committed(m.Partition)
-		if head > 0 && as.chains.Stretch(m.Partition, head).Headers[0].Account == m.ID {
+		if head > 0 && as.chains.BoundTo(m.Partition, head) == m.ID {
 			reply.Head = head
 		}
 		for next := m.From; next > 0 && next <= reply.Head && len(reply.Stretch.Headers) < headersAtOnce; {
@@ -154,7 +156,7 @@ func (a *account) wake() {
 		return
 	}
 	a.ticking, a.behindSince = true, a.h.Now
-	a.behindCount++
+	a.compete(true)
 	a.h.Repeat(turnLength/2, func() bool {
 		a.ticking = !a.gone && a.behind()
 		if !a.ticking || !a.shard.Current() {
@@ -163,7 +165,7 @@ func (a *account) wake() {
 			a.tick()
 		}
 		if !a.ticking {
-			a.behindCount--
+			a.compete(false)
 		}
 		return a.ticking
 	})

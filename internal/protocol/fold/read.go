@@ -16,13 +16,14 @@ func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format
 		as.h.ReplyNow(caller, problem)
 		return
 	}
-	if wait := as.loadWait(readCredit); wait > 0 && as.loaded[id] == nil && len(descriptor.Partitions) > wideLeaves {
-		as.h.ReplyNow(caller, wire.Busy(wait, "too many large accounts are in use"))
-		return
-	}
-	a := as.getPaced(s, id, descriptor)
-	if as.h.Now-a.looked >= lookEvery {
+	loaded := as.loaded[id] != nil
+	a := as.get(s, id, descriptor)
+	stale := as.h.Now-a.looked >= lookEvery
+	if stale {
 		a.lookAround()
+	}
+	if stale || !loaded {
+		as.chains.Copied(max(len(a.Cut)-freeLeaves, 0) * leafCopy)
 	}
 	var read uint64
 	read = as.reads.Start(as.h, s, host.All, func(nonce uint64, wanted func(uint8) bool) {

@@ -91,6 +91,8 @@ type Write struct{ Key, Old, New []byte }
 type Disk struct {
 	// Durable is what a crash would leave.
 	Durable Image
+	// Read counts the bytes of the values that were got or scanned.
+	Read int
 
 	live         Image
 	open, closed []Write
@@ -98,11 +100,18 @@ type Disk struct {
 }
 
 // Get implements kv.Map.
-func (d *Disk) Get(key []byte) []byte { return d.live.Get(key) }
+func (d *Disk) Get(key []byte) []byte {
+	value := d.live.Get(key)
+	d.Read += len(value)
+	return value
+}
 
 // Scan implements kv.Map.
 func (d *Disk) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	d.live.Scan(from, to, visit)
+	d.live.Scan(from, to, func(key, value []byte) bool {
+		d.Read += len(value)
+		return visit(key, value)
+	})
 }
 
 // Segments implements kv.Map. They are no part of a round, so a crash leaves them as they are.
