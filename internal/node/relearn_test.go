@@ -91,3 +91,18 @@ func TestANodeThatLostItsDiskServesNoRevokedToken(t *testing.T) {
 		as[*wire.Receipts](r, m.open().send(r.note(format.GenerateKey(), 8)))
 	}
 }
+
+func TestANodeThatOnlyForwardsNeedsNoMoreThanAMajority(t *testing.T) {
+	r := newRig(t, []int{2, 1, 1, 1, 1})
+	m, token := r.machines[0][1], r.token(9)
+	m.retire() // so that it holds no shard
+	r.await("all have saved the revocation", func() bool {
+		spread, err := r.first(0).admin().Revoke(t.Context(), revoke.Sign(r.net, r.Keys[0], revoke.NameOf(token)))
+		return err == nil && len(spread.Unconfirmed) == 0
+	})
+	r.Stop(3, 4)
+	m.Stop()
+	m.Start()
+	as[*wire.Receipts](r, m.open().send(r.note(format.GenerateKey(), 8)))
+	r.refused(m.greet(nil, r.hello(token, nil)).next(), wire.Denied, "revoked")
+}

@@ -14,7 +14,10 @@ three operators' lists. Two are enough if it votes and no third is in touch, sin
 **What was dropped.** Deciding by the start's verdict on the disk: a second restart forgets that verdict. Waiting until both sides' digests agree: a peer with a full disk cannot take
 what it lacks, and would hold the node up for ever.
 
+**What the first fix broke.** A model that tested it found that a node with no shards, started while two operators were down, said "no majority" until they returned. It never votes, so its own disk
+never counted. The lists of a sibling that has learnt them count in its place (`TestANodeThatOnlyForwardsNeedsNoMoreThanAMajority`). A sibling of an earlier release does not answer that question.
+
 **The test.** `TestANodeThatLostItsDiskServesNoRevokedToken`, which failed 5 times of 5 without the fix. Its first version restarted the peers too. They then offered their lists unasked, and it passed either way.
 
-**The cost.** A starting node serves clients a round trip or a few later. A node that holds no shard needs three other operators before it forwards calls. A revocation that fewer than three
+**The cost.** A starting node serves clients a round trip or a few later. A revocation that fewer than three
 operators have saved can still be missed while those are down, and `token revoke` says how many have.

@@ -21,12 +21,13 @@ const (
 	// The protocol itself takes the topics from wire.TopicAskCopies on.
 
 	// Questions, and their answers.
-	topicAnswer      Topic = 16
-	TopicRevocations Topic = 17
-	TopicHealth      Topic = 18
-	TopicNodeReport  Topic = 19
-	TopicReport      Topic = 20 // of the whole operator
-	TopicLoad        Topic = 21
+	topicAnswer          Topic = 16
+	TopicRevocations     Topic = 17
+	TopicHealth          Topic = 18
+	TopicNodeReport      Topic = 19
+	TopicReport          Topic = 20 // of the whole operator
+	TopicLoad            Topic = 21
+	TopicSureRevocations Topic = 22 // which only a node that has learnt them all answers
 )
 
 // Handle registers what takes a topic's notices, before any connection is served.

@@ -2,10 +2,12 @@ package serve
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/revoke"
@@ -47,11 +49,13 @@ func (r *Revocations) learn(ctx context.Context) {
 	var fetched atomic.Int32
 	for contact := range s.Cluster.Contacts() {
 		fetches.Go(func() {
-			if r.fetchFrom(ctx, contact) {
+			if r.fetchFrom(ctx, peer.TopicRevocations, func() []wire.NodeID { return s.Cluster.Contacts()[contact : contact+1] }) {
 				fetched.Add(1)
 			}
 		})
 	}
+	var fromSibling atomic.Bool
+	fetches.Go(func() { fromSibling.Store(r.fetchFrom(ctx, peer.TopicSureRevocations, s.Cluster.Siblings)) })
 	majority, others := s.Network.Majority(), len(s.Network.Operators)-1
 	for touched := time.Now(); pause.For(ctx, learnEvery); {
 		lists := int(fetched.Load())
@@ -60,12 +64,14 @@ func (r *Revocations) learn(ctx context.Context) {
 			inTouch = core.InTouch()
 			voting, _ = core.Progress()
 		})
-		switch {
 		// A disk that votes with no more peers than these has lost nothing, so it counts too. One that caught up has heard from more.
-		case lists >= min(majority, others), voting > 0 && lists >= max(majority-1, inTouch):
+		// A sibling that has learnt the lists counts in its place, since a node that only forwards never votes.
+		own := voting > 0 || fromSibling.Load()
+		switch {
+		case lists >= min(majority, others), own && lists >= max(majority-1, inTouch):
 			s.unsure.Store(nil)
 			return
-		case inTouch+min(voting, 1) >= majority:
+		case inTouch >= majority, own && inTouch >= majority-1:
 			touched = time.Now()
 			s.unsure.Store(errLearning)
 		case time.Since(touched) > wire.DeclineAfter:
@@ -74,19 +80,30 @@ func (r *Revocations) learn(ctx context.Context) {
 	}
 }
 
-// fetchFrom gets all the lists of the operator of the nth contact, unless ctx ends first.
-func (r *Revocations) fetchFrom(ctx context.Context, contact int) bool {
+func (r *Revocations) answerIfSure(ctx context.Context, from wire.NodeID, question []byte) codec.Value {
+	if r.server.Unsure() != nil {
+		return nil
+	}
+	return r.answerOffer(ctx, from, question)
+}
+
+// fetchFrom gets all the lists of any one of some nodes, unless ctx ends first.
+func (r *Revocations) fetchFrom(ctx context.Context, topic peer.Topic, among func() []wire.NodeID) bool {
 	for patience := listsTimeout; ; patience = min(2*patience, offerPatience) {
-		to := r.server.Cluster.Contacts()[contact]
+		nodes := among()
+		var to wire.NodeID
+		if len(nodes) > 0 {
+			to = nodes[rand.N(len(nodes))]
+		}
 		ask := func(shown revoke.Digests) (*revoke.Offer, bool) {
 			answer := new(revoke.Offer)
-			if !r.server.Peers.Ask(ctx, to, peer.TopicRevocations, &revoke.Offer{Digests: shown}, answer, patience) {
+			if !r.server.Peers.Ask(ctx, to, topic, &revoke.Offer{Digests: shown}, answer, patience) {
 				return nil, false
 			}
 			r.takeOffer(to, answer) // entries that cannot be saved are in force all the same
 			return answer, true
 		}
-		if r.Fetch(ask) {
+		if len(nodes) > 0 && r.Fetch(ask) {
 			return true
 		}
 		if !pause.For(ctx, askListsNext) {

@@ -46,6 +46,7 @@ func LoadRevocations(s *Server, folder string) *Revocations {
 	}
 	s.unsure.Store(errLearning)
 	s.Peers.Answer(peer.TopicRevocations, r.answerOffer)
+	s.Peers.Answer(peer.TopicSureRevocations, r.answerIfSure)
 	return r
 }
 
