@@ -78,10 +78,7 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	if keyed.IsVoid(id) {
 		return Sent{ID: id, Result: refusedVoid()}, nil
 	}
-	record, err := c.readRecord(ctx, keyed.RecordKey(c.net, key, id))
-	if err == nil && record == nil && wasRecovered(key) {
-		record, err = c.readRecord(ctx, keyed.RecordKey(c.net, firstKey(key), id))
-	}
+	record, err := c.findRecord(ctx, key, id)
 	if err != nil {
 		return Sent{}, err
 	}

@@ -58,6 +58,15 @@ func (c *Client) readRecord(ctx context.Context, side Key) (record *idRecord, er
 	return record, nil
 }
 
+// findRecord returns the last record of an id, or nil. A replacement key that has none may have the first key's.
+func (c *Client) findRecord(ctx context.Context, key Key, id string) (*idRecord, error) {
+	record, err := c.readRecord(ctx, keyed.RecordKey(c.net, key, id))
+	if err == nil && record == nil && wasRecovered(key) {
+		return c.readRecord(ctx, keyed.RecordKey(c.net, firstKey(key), id))
+	}
+	return record, err
+}
+
 // putRecord puts a record on a side chain unless that has one, and returns the last that stands.
 func (c *Client) putRecord(ctx context.Context, side Key, record *keyed.Record) (*idRecord, error) {
 	return c.appendRecord(ctx, side, &Header{}, record)

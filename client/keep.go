@@ -97,7 +97,7 @@ func (k *keeper) letGo(number uint64) (notes uint64) {
 func (k *keeper) committed(e *Event) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if !k.on || e.Rebuilt {
+	if !k.on || e.Rebuilt && len(k.kept) == 0 { // a gap must not take earlier notes with it
 		k.letGo(e.Number)
 		return
 	}

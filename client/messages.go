@@ -19,7 +19,8 @@ func sharesIDs(all *idRecord) bool { return all != nil && all.Paid && all.Saved 
 
 // takeFromDesk returns nil once nothing but the id's own record can give it to a payment of the desk.
 func (o *Outbox) takeFromDesk(ctx context.Context, id string, all *idRecord) error {
-	if record, err := o.client.readRecord(ctx, o.recordKey(id)); err != nil || record != nil {
+	// An id with a record may have a note that has left, so the record alone decides.
+	if record, err := o.client.findRecord(ctx, o.key, id); err != nil || record != nil {
 		return err
 	}
 	if !sharesIDs(all) {

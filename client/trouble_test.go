@@ -191,6 +191,27 @@ func TestAPaymentInDoubtKeepsItsNoteAcrossARestart(t *testing.T) {
 	})
 }
 
+func TestAPaymentWithSharedIDsKeepsItsNoteAcrossARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, desk, options := newPipedStage(t), client.GenerateKey(), client.WriterOptions{State: t.TempDir()}
+		var answer codec.Value
+		s.chain(desk, func(*format.Transition) codec.Value { return answer })
+		pay := func(id string, next codec.Value) client.Result {
+			synctest.Wait()
+			answer = next
+			writer := try.Value(s.connect(brief).OpenWriter(t.Context(), desk, options))
+			defer func() { try.OK(t, writer.Close()) }()
+			return result(writer.Pay(t.Context(), id, usd(desk, 0)))
+		}
+		expect(t, pay("begins the chain", nil), client.Saved)
+		expect(t, pay("declined", decline(wire.NoMajority)), client.InDoubt)
+		first := expect(t, pay("a", decline(wire.InDoubt)), client.InDoubt)
+		if again := expect(t, pay("a", nil), client.Saved); again.NoteID != first.NoteID || again.Number != 2 {
+			t.Errorf("first %v, then %v", first, again)
+		}
+	})
+}
+
 func TestNotesThatAreRejectedAreFetchedAgain(t *testing.T) {
 	s, desk := newStage(t), client.GenerateKey()
 	spent, moved := try.Value(client.Seal(s.network, desk, usd(desk, 1))), try.Value(client.Seal(s.network, desk, usd(desk, 2)))

@@ -19,7 +19,10 @@ func (s *session) doubtOutage(err error) error {
 	if err == nil && markErr == nil {
 		_ = os.Remove(mark) // there is seldom one, and one that stays only turns a refusal into a doubt
 	}
-	_, decided := errors.AsType[*exitError](err)
+	exit, decided := errors.AsType[*exitError](err)
+	if decided && exit.status == statusInDoubt && s.cmd.Flag("id") == nil && markErr == nil { // an id has guards of its own
+		return errors.Join(err, putMark(mark))
+	}
 	if decided || errors.Is(err, client.ErrRefused) || !saysRefused(err) && !errors.Is(err, pool.ErrTimeout) {
 		return err
 	}
@@ -28,7 +31,7 @@ func (s *session) doubtOutage(err error) error {
 			return err
 		}
 	} else if markErr == nil {
-		markErr = errors.Join(os.MkdirAll(filepath.Dir(mark), 0o700), files.Replace(mark, nil, 0o600))
+		markErr = putMark(mark)
 	}
 	const advice = "It may have taken effect, or may yet. To settle it, repeat the command with the same --state"
 	return exitWith(statusInDoubt, errors.Join(fmt.Errorf("%w: %w\n%s", client.ErrInDoubt, err, advice), markErr))
@@ -42,4 +45,8 @@ func (s *session) doubtMark() (string, error) {
 	}
 	name := sha256.Sum256(fmt.Appendf(nil, "%v %v %s", s.Network().ID, s.writesFor, s.cmd.CommandPath()))
 	return filepath.Join(state, "in-doubt", fmt.Sprintf("%x", name[:16])), nil
+}
+
+func putMark(mark string) error {
+	return errors.Join(os.MkdirAll(filepath.Dir(mark), 0o700), files.Replace(mark, nil, 0o600))
 }

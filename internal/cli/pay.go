@@ -77,5 +77,9 @@ func (s *session) payAsWriter(o *order, accountFile string) (client.Result, erro
 			return client.Result{}, idUnchecked(unspared)
 		}
 	}
-	return writer.Pay(s.cmd.Context(), o.id, o.Payment)
+	result, err := writer.Pay(s.cmd.Context(), o.id, o.Payment)
+	if err == nil && !o.drawn && writer.HasClaimed() {
+		s.publishRefusals(writer)
+	}
+	return result, err
 }

@@ -160,6 +160,9 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 func (s *session) receiveAll(writer *client.Writer) error {
 	for {
 		err := s.printConsumed(writer, writer.Receive)
+		if err == nil {
+			s.publishRefusals(writer)
+		}
 		if !errors.Is(err, client.ErrUnhandled) || writer.Unhandled().Full {
 			return err
 		}

@@ -87,3 +87,13 @@ func (s *session) keepDeskUnbegun(ctx context.Context) error {
 	}
 	return err
 }
+
+// publishRefusals follows a write that succeeded. It begins no chain, and the next command goes on where it failed.
+func (s *session) publishRefusals(writer *client.Writer) {
+	if writer.State().Number == 0 {
+		return
+	}
+	if err := writer.PublishRefusals(s.cmd.Context()); err != nil {
+		progress(s.cmd, "Keep this --state: the operators have not yet recorded all the ids that it refused (%s)", printable(err.Error()))
+	}
+}

@@ -34,5 +34,5 @@ drawn id that the caller passes in. The first repeat of a named direct note take
 A key that was refused before it joined an account records its ids one by one afterwards. A thief of a desk's first key can use up the ids of its messages.
 
 **Left.** A replacement key's payments read none of the first key's records, which a thief can write. So they can take the id of an earlier message, or one that
-was refused before the key joined. A wallet's old refusal reaches the chain only when it is repeated. A refused payment under an id from `NewPayID` begins its key's chain, since its payer reads no record. The last release does not take the second
+was refused before the key joined. A wallet's old refusal reaches the chain only at its folder's next `receive` or `pay --id`. A refused payment under an id from `NewPayID` begins its key's chain, since its payer reads no record. The last release does not take the second
 record before a repeat, so a direct note's refusal binds only upgraded clients.

@@ -11,7 +11,9 @@ unreadable junk that arrived in the same rounds as the orders, though those fill
 Junk in an order's run counts only toward a second bound of 512 MiB, half of what operators hold at most. The change records its size, for a standby.
 `--no-bookmark` keeps the newest notes for software that never moves the bookmark.
 
-**Tests.** `TestNotesWaitInTheMailboxWhileUnhandledOnesFillTheRoom`, `TestJunkThatIsKeptWithAnOrderTakesNoneOfItsRoom` and `TestADeskSaysThatItAwaitsTheBookmark`.
+A model that read this fix saw that a gap in a takeover also let go of all earlier notes. It does so only if none is kept.
+
+**Tests.** `TestAGapLetsGoOfNoEarlierNote`, `TestNotesWaitInTheMailboxWhileUnhandledOnesFillTheRoom`, `TestJunkThatIsKeptWithAnOrderTakesNoneOfItsRoom` and `TestADeskSaysThatItAwaitsTheBookmark`.
 
 **Cost.** While its software is away, strangers can stop a desk's consuming, and with it the wallets' payments that go through it.
 
