@@ -8,6 +8,8 @@
 
 The swarm then found another way. An heir had never heard the operator that stopped just before the move, and so left no mark, or named the wrong referees. The source tells it what it last heard (`wire.Hearsay`).
 
+A model then killed the heir, and rebooted the frozen source. Every image of a frozen source has the same data, so a reboot leaves its heir current (`TestAFrozenSourceThatRebootsStillLeavesACurrentShard`).
+
 **Tests.** `TestACleanRebootAtAnyStepOfAMoveNeedsNoOtherOperator` and `TestAnHeirNamesTheRefereesThatItsSourceLastHeard`, with three breaks. The swarm reboots a bare majority while its planners move shards.
 
-**Cost.** A stop takes up to 5 s longer. If the other side is paused or dead for all that time, the reboot counts as a power cut for those shards.
+**Cost.** A stop takes up to 5 s longer. If the source is paused or dead for all that time, the target's reboot counts as a power cut for those shards.

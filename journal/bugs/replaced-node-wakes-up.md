@@ -7,6 +7,8 @@
 **Fix.** A node that has voted claims back only through [the gate](long-outage-wedges-the-network.md). If gossip shows a twin, and the table a later life under its own number, it exits and names the twin.
 When a connection ends, the mail goes back to a machine that is still connected under that name.
 
-**Tests.** `TestAWokenTwinLeavesItsReplacementAlone` and `TestMailReturnsToTheTwinThatStaysConnected`.
+**What failed.** That left out an operator's only node, which has no gossip, and a twin that gossip never admitted. Once a node has served, it exits with 2 on a later life that no sibling accounts for. A restart would claim the shards back.
+
+**Tests.** `TestAnOnlyNodeEndsOnceAnotherMachineHasReplacedIt`, `TestAWokenTwinLeavesItsReplacementAlone` and `TestMailReturnsToTheTwinThatStaysConnected`.
 
 **Cost.** Until the old node has noticed, which takes up to 10 s, its peers may send it the replacement's mail.

@@ -8,6 +8,8 @@ stopped. The first came back, and did the same.
 **Fix.** While shards may come, a node measures its store and its disk each second. It takes over only as many shards as fit above the disk's reserve, if they are the size of its own. No shard moves onto
 a low disk. A shard of which the node has an earlier copy always may come.
 
-**Tests.** `TestATakeoverTakesOnlyTheShardsThatFit` and `TestNoShardMovesOntoALowDisk`.
+**What failed.** That alone let a silent node with a hot mailbox fill the disk. So each node gives its store's size in its answer to a ping, and whatever a silent one had above the usual is set aside first.
 
-**Cost.** The operator does not vote in the shards that did not fit, and a retirement waits for room. The size is an estimate, so one shard that is far larger than the rest can still fill a disk.
+**Tests.** `TestASilentNodesHotShardIsAllowedFor`, `TestATakeoverTakesOnlyTheShardsThatFit` and `TestNoShardMovesOntoALowDisk`.
+
+**Cost.** The operator does not vote in the shards that did not fit, and a retirement waits for room. A node that has started since its sibling fell silent does not know that one's size, so a shard that is far larger than the rest can still fill its disk.

@@ -18,6 +18,7 @@ type Stakes struct {
 	Sound    ShardSet // its replica is not bad
 	Claimed  ShardSet // it has an epoch
 	Promised ShardSet // it has a ticket, for which a source may have frozen
+	Frozen   ShardSet // it has frozen for a ticket
 	Rivals   ShardSet // it has lately heard a sibling of the asker say that it votes
 }
 
@@ -27,6 +28,7 @@ func (m *Stakes) Code(c *codec.Coder) {
 	m.Sound.Code(c)
 	m.Claimed.Code(c)
 	m.Promised.Code(c)
+	m.Frozen.Code(c)
 	m.Rivals.Code(c)
 }
 

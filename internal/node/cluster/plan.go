@@ -67,6 +67,9 @@ func (c *Cluster) Run(ctx context.Context) error {
 		if !c.loop.Do(ctx, func(core *protocol.Core) { news, table = c.step(core, plan, time.Since(c.began)) }) {
 			return nil
 		}
+		if c.standing.replaced {
+			return ErrReplaced
+		}
 		if err := spread(news); err != nil {
 			return err
 		}
@@ -85,6 +88,10 @@ func (c *Cluster) Run(ctx context.Context) error {
 func (c *Cluster) step(core *protocol.Core, plan func(*protocol.Core, time.Duration) placement.Holdings, now time.Duration) (news placement.Holdings, table []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.watchForTwin(core, now)
+	if c.standing.replaced {
+		return nil, nil
+	}
 	news = plan(core, now)
 	if c.unsaved || len(news) > 0 {
 		core.SetHomes(c.Self.Operator, c.planner.Table.Homes())
@@ -118,7 +125,7 @@ func (c *Cluster) rest(ctx context.Context, stirred bool) {
 // planAlone is the plan of an operator's only node: it holds every shard.
 func (c *Cluster) planAlone(core *protocol.Core, _ time.Duration) (news placement.Holdings) {
 	for id := range format.Shard(c.Network.Shards) {
-		core.Place(id, catchup.Order{Hold: true})
+		core.Place(id, catchup.Order{Hold: true, Once: c.standing.served})
 		held := placement.Holding{Shard: id, Node: c.Self.Index}
 		if s := core.Shard(id); s != nil {
 			held.Epoch, held.Current = s.Last(), s.Current()

@@ -1,10 +1,13 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/hashicorp/memberlist"
+
+	"noterelay.example/noterelay/internal/protocol"
 )
 
 // twinFor is how long a twin counts as running. Siblings swap their state, and so show it again, every 10 s.
@@ -31,4 +34,34 @@ func (g *siblings) yieldToTwin() error {
 		return fmt.Errorf("the node that gossips at %s has replaced this one as node %d: keep this one stopped, or give it an empty disk and a new index", t.address, g.Self.Index)
 	}
 	return nil
+}
+
+// ErrReplaced ends a node whose twin gossip has not shown. It could not wait for that twin at a start, so it must not be started again unasked.
+var ErrReplaced = errors.New("another machine has replaced this node: keep this one stopped, or stop the other first")
+
+// provenAfter is how long the peers have to tell a node that has reached them that its disk is old.
+const provenAfter = 3 * time.Second
+
+// A standing is how the node has fared in this process.
+type standing struct {
+	served   bool          // it has been able to take writes
+	since    time.Duration // when it first was
+	replaced bool
+}
+
+// watchForTwin notices a later life of this node, where no sibling can account for it. The caller holds the lock.
+func (c *Cluster) watchForTwin(core *protocol.Core, now time.Duration) {
+	whole, superseded := true, false
+	for s := range core.Shards {
+		whole, superseded = whole && s.Current(), superseded || s.Superseded()
+	}
+	switch st := &c.standing; {
+	case !whole && now-st.since < provenAfter:
+		*st = standing{}
+	case st.served:
+		st.replaced = c.planner.Usurped() || superseded && len(c.planner.Known) <= 1
+	case whole && core.Writable().Len() > 0:
+		*st = standing{served: true, since: now}
+		c.Log.Debug("in touch with a majority")
+	}
 }

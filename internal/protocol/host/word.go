@@ -19,7 +19,7 @@ type Word struct {
 	Told                     bool          // the rest is known
 	Age                      time.Duration // of the question
 	Sound, Claimed, Promised bool          // as in wire.Stakes
-	Rival                    bool          // likewise
+	Frozen, Rival            bool          // likewise
 }
 
 // stakes is the last that a peer has told.
@@ -48,7 +48,7 @@ func (h *Host) Word(id wire.NodeID, shard format.Shard) (w Word) {
 	if told.toldFor != 0 && h.Now-told.toldFor < wordLasts {
 		w.Told, w.Age = true, h.Now-told.toldFor
 		w.Sound, w.Claimed, w.Promised = told.Sound.Has(shard), told.Claimed.Has(shard), told.Promised.Has(shard)
-		w.Rival = told.Rivals.Has(shard)
+		w.Frozen, w.Rival = told.Frozen.Has(shard), told.Rivals.Has(shard)
 	}
 	return w
 }
@@ -97,6 +97,9 @@ func (h *Host) ownStakes(asker wire.NodeID, asked uint64) *wire.Stakes {
 		}
 		if s.Mine() != 0 {
 			m.Claimed.Add(s.ID)
+		}
+		if s.Heir() != 0 {
+			m.Frozen.Add(s.ID)
 		}
 		if s.Ticket() != 0 {
 			m.Promised.Add(s.ID)

@@ -35,17 +35,15 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 	if len(p.siblings) == 0 {
 		free = p.alone(id, now-v.since, prospect)
 	}
-	grace := p.Grace
-	if free && !p.twinHolds(id, replicas.Shard(id)) { // only a node that nobody knows of yet could have it
-		grace = min(grace, unmet)
-	}
+	// A whole disk was outranked by another machine, even if nobody has heard of that yet.
+	wary := p.voted[id] && (now-v.since < unmet || p.twinHolds(id, replicas.Shard(id)))
 	switch {
 	case taken || prospect == catchup.Taken:
 		v.counted = 0
 		return catchup.Order{}
-	case free && !p.voted[id]: // a whole disk was outranked by another machine, even if nobody has heard of that
+	case free && !wary:
 		return catchup.Order{Hold: true, Once: true}
-	case v.counted >= grace && prospect != catchup.Hopeless && p.makeRoom(id, replicas.Shard(id), 1):
+	case v.counted >= p.Grace && prospect != catchup.Hopeless && p.makeRoom(id, replicas.Shard(id), 1):
 		p.replacing[id] = true
 		return catchup.Order{Hold: true, Once: true, Replaces: true}
 	}
@@ -89,13 +87,14 @@ func (p *Planner) watch(now time.Duration, id format.Shard, replicas Replicas) (
 // askSiblings reports whether a sibling says that it has a shard, or all have said, within some time, that they do not.
 func (p *Planner) askSiblings(id format.Shard, within time.Duration, replicas Replicas) (taken, free bool) {
 	s := replicas.Shard(id)
-	frozen := s != nil && s.Heir() != 0
+	frozen, promised := s != nil && s.Heir() != 0, false
+	handsOver := frozen
 	free = true
 	for _, node := range p.siblings {
 		w := replicas.Word(node, id)
 		taken = taken || w.Votes || w.Claimed || w.Promised && frozen
-		// A ticket is worth nothing if its source is this node, and has not frozen.
-		free = free && w.Told && w.Age < within && (!w.Promised || p.holds(id))
+		free = free && w.Told && w.Age < within
+		promised, handsOver = promised || w.Promised, handsOver || w.Frozen
 	}
-	return taken, free
+	return taken, free && (!promised || !handsOver) // a ticket is worth nothing without a frozen source
 }

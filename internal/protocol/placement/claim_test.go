@@ -137,3 +137,14 @@ func TestALargeOperatorsNodeAsksOnlyTheSilentNodesThatItWouldReplace(t *testing.
 		t.Fatalf("it asked %v", asked)
 	}
 }
+
+func TestATicketKeepsAShardOnlyBesideAFrozenSource(t *testing.T) {
+	b := newBench(t, 2, 1)
+	b.Table, b.Known, b.prospect = NewTable(testShards), []uint32{0, 1, 2}, catchup.Hopeless
+	b.words[0], b.words[1] = host.Word{Heard: true, Told: true, Promised: true}, host.Word{Heard: true, Told: true, Frozen: true}
+	b.watch(DefaultGrace)
+	b.expect("while the move can end", held, nil)
+	b.words[1] = hasNothing
+	b.after(0)
+	b.expect("once its source has lost its disk", held, share(2, 0, 2))
+}

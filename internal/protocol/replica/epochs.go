@@ -29,6 +29,11 @@ func MereClaim(earlier, epoch format.Epoch) bool {
 
 func count(e format.Epoch) uint64 { return uint64(e >> 32) }
 
+// Superseded reports whether the replica has been outranked by a life that has leapt, and so may have voted.
+func (r *Replica) Superseded() bool {
+	return r.last != 0 && count(r.epochs[r.node.Operator])-count(r.last) > maxReboots
+}
+
 // draw returns an epoch whose count is step above the operator's newest.
 func (r *Replica) draw(step uint64) format.Epoch {
 	return format.Epoch((count(r.epochs[r.node.Operator])+step)<<32 | uint64(r.node.Rand.Uint32()))

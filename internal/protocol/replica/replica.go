@@ -155,7 +155,9 @@ func (r *Replica) Renewed() bool { return r.renewed }
 // Distrust lowers the replica to kind, since its disk may be old.
 func (r *Replica) Distrust(kind wire.Kind) {
 	r.kind = max(r.kind, kind)
-	if r.ticket == 0 || !r.drewTicket { // the source may be frozen for a new ticket already, and has all that this disk lacks
+	// Every image of a frozen source holds all that it had when it froze, so a reboot casts no doubt on that.
+	frozenWhole := r.heir != 0 && kind == wire.Unproven
+	if (r.ticket == 0 || !r.drewTicket) && !frozenWhole { // the source may be frozen for a new ticket already, and has all that this disk lacks
 		r.heirKind = max(r.heirKind, kind)
 	}
 	r.doubtMark()

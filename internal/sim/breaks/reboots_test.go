@@ -27,7 +27,7 @@ var reboots = []breakage{
 	broken("a sibling's silence passes for an answer", "TestAnOutrankedNodeSparesASiblingThatVotes", "the sibling still votes",
 		edit{"protocol/placement/claim.go", "free && w.Told && w.Age < within", "free && w.Age <= within"}),
 	broken("a node that voted takes its rival for its own past", "TestAnOutrankedNodeSparesASiblingThatVotes", "the sibling still votes",
-		edit{"protocol/placement/claim.go", "case free && !p.voted[id]:", "case free:"}),
+		edit{"protocol/placement/claim.go", "case free && !wary:", "case free && (!wary || true):"}),
 	broken("a node with nobody to ask takes its shard back", "TestAnOutrankedNodeSparesASiblingThatVotes", "the sibling still votes",
 		edit{"protocol/placement/claim.go", "return waited >= unmet || prospect == catchup.Needed", "return true"}),
 	broken("an old disk spoils the shard that has moved onto it", "TestAShardThatMovesOntoAnOldDiskStaysCurrent", "the heir votes on",

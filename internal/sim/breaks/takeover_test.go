@@ -24,6 +24,8 @@ var takeovers = []breakage{
 		edit{"protocol/catchup/stop.go", "moving && waited < longestMove", "moving && false"}),
 	broken("an heir knows only the peers that it has met", "TestAnHeirNamesTheRefereesThatItsSourceLastHeard", neverMoves,
 		edit{"protocol/peers.go", "c.h.TellHeir(from, s.ID)", ""}),
+	broken("a reboot casts doubt on a frozen source", "TestAFrozenSourceThatRebootsStillLeavesACurrentShard", neverMoves,
+		edit{"protocol/replica/replica.go", "r.heir != 0 && kind == wire.Unproven", "false"}),
 	broken("a marked source freezes", "TestACleanRebootAtAnyStepOfAMoveNeedsNoOtherOperator", neverMoves,
 		edit{"protocol/peers.go", " && !s.Marked()", ""}),
 }

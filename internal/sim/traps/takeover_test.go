@@ -192,3 +192,15 @@ func TestAnHeirNamesTheRefereesThatItsSourceLastHeard(t *testing.T) {
 	s.untilVoting(spare[0], n[1], n[2])
 	s.want(spare[0].Durable.Holds(note.ID), "the heir has the note")
 }
+
+func TestAFrozenSourceThatRebootsStillLeavesACurrentShard(t *testing.T) {
+	s, n, spare := pairs(t)
+	note := s.saveOnThree(n[0], s.Writer())
+	move(n[0], spare[0])
+	s.Until("the source is frozen", func() bool { return n[0].Durable.Shard(0).Heir() != 0 })
+	spare[0].Crash()
+	boot(n[0])
+	spare[0].Start()
+	s.untilVoting(spare[0])
+	s.want(spare[0].Durable.Holds(note.ID), "the heir has the note")
+}
