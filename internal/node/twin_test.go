@@ -32,4 +32,6 @@ func TestAnOnlyNodeEndsOnceAnotherMachineHasReplacedIt(t *testing.T) {
 		t.Fatalf("it ended with %v", old.Err())
 	}
 	as[*wire.Receipts](r, replacement.open().send(r.note(p.keys[0], 8)))
+	replacement.Stop()
+	old.Start() // as the rig wants no node to end in an error
 }

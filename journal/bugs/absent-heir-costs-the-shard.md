@@ -6,8 +6,6 @@
 
 **Fix.** The source passes [the gate](long-outage-wedges-the-network.md), and never claims while a sibling says that it has a ticket.
 
-**A wrong guess.** "All four peers answer" seemed enough for the gate. But three frozen sources answer each other, and would all give up. So a peer says whether its replica is sound.
-
 **Tests.** `TestAFrozenSourceWaitsForItsHeir`, and `TestFrozenSourcesDoNotGiveUpOnHeirsThatAreLate` with a break.
 
 **Cost.** None found.

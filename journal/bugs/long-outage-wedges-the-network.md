@@ -6,7 +6,7 @@
 
 **Fix.** There are two rules, and each would cure the case.
 
-- All claims pass one gate, `placement/claim.go`. The grace counts only the time in which the catch-up could have finished, and in which nobody hears the holder.
+- All claims pass one gate, `placement/claim.go`. The grace counts only the time in which three peers vote, and in which nobody hears the holder.
 - A claim that has not leapt cannot have voted. So it leaves the replica that it outranks unproven, like a reboot, and that one claims again (`Replica.LearnEpoch`).
   A rival leaps only after three voters have recorded its claim. Any three rivals share such a voter, which tells the last of them that two holders are outranked. So at most two leap.
 

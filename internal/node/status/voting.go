@@ -48,9 +48,13 @@ func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait 
 		why = fmt.Sprintf("The disks of %s are empty or old, which is more than may be lost at once.", names(net, bad))
 		advice = `Delete nothing. In docs/runbook.md, see "Too many old disks", or "A new network never votes" if 'noterelay node init' was skipped.`
 	case w.Replaces:
-		awaited = w.Silent
-		why = "Another node of this operator is silent, and to take over its shards this one needs " + catchUp + " with their data."
-		advice = `Start the silent node, or have them start theirs. In docs/runbook.md, see "A silent node".`
+		silent := "another node"
+		if len(w.Absent) > 0 {
+			silent = "node " + strings.Trim(strings.ReplaceAll(fmt.Sprint(w.Absent), " ", ", "), "[]")
+		}
+		return waitFor(wire.OperatorSet(0).With(self),
+			fmt.Sprintf("This node waits for %s of this operator, which is silent. To take its shards over, it needs %d other operators that vote.", silent, minority+1),
+			`Start that node. If its disk is gone for good, start a node with its index on an empty disk. In docs/runbook.md, see "A silent node".`)
 	case w.Referees != 0:
 		// A referee that answers and does not vote is waiting too, perhaps for an operator that this node did not name.
 		awaited = w.Silent & w.Referees

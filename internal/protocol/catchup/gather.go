@@ -51,7 +51,7 @@ func (u *CatchUp) gather(r *shard) gathered {
 	}
 	for _, index := range slices.Concat(u.siblings.known, r.lastVoters) {
 		switch s := u.askSibling(index); {
-		case s.absent() && u.cannotSpare(r, index):
+		case s.absent() && r.cannotSpare(index) && !u.agreesToMerge():
 			got = notYet
 		case s.absent() && !u.agreesToMerge(): // it counts among the few disks that may be lost
 			got = min(got, reachable)
@@ -66,10 +66,10 @@ func (u *CatchUp) gather(r *shard) gathered {
 	return got
 }
 
-// cannotSpare reports whether a bad replica must wait for an absent sibling that may have its operator's votes. An unproven
-// peer may be an old disk too, so no timeout may use up the losses that are allowed: every peer must be sound.
-func (u *CatchUp) cannotSpare(r *shard, sibling uint32) bool {
-	return r.Kind() == wire.Bad && (r.leapt < replica.Leaps || slices.Contains(r.lastVoters, sibling)) && u.survey(r.ID).unsound != 0
+// cannotSpare reports whether a bad replica must wait for an absent sibling that may have its operator's votes. Unproven
+// peers may be old disks, so no timeout may use up one of the losses that are allowed.
+func (r *shard) cannotSpare(sibling uint32) bool {
+	return r.Kind() == wire.Bad && (r.leapt < replica.Leaps || slices.Contains(r.lastVoters, sibling))
 }
 
 // readCopy reports whether the replica holds all of a sibling's copy. Otherwise it asks for more.

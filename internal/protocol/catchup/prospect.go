@@ -11,7 +11,7 @@ type Prospect uint8
 // The prospects.
 const (
 	Hopeless Prospect = iota // so its claim could only spoil a better replica
-	Served                   // enough peers vote
+	Served                   // enough peers vote, or the administrator agrees to a merge, which waits for every node
 	Needed                   // too few vote, but all are sound, and they cannot go on until this operator has a holder
 	Taken                    // another node of this operator votes with a majority
 )
@@ -22,9 +22,9 @@ func (u *CatchUp) Prospect(id format.Shard) Prospect {
 	switch {
 	case s.rivalled.Len()+1 >= max(u.h.Net.Majority(), 2):
 		return Taken
-	case s.voting.Len() > len(u.h.Net.Operators)-u.h.Net.Majority():
+	case s.voting.Len() > len(u.h.Net.Operators)-u.h.Net.Majority(), u.agreesToMerge():
 		return Served
-	case s.unsound == 0, u.agreesToMerge():
+	case s.unsound == 0:
 		return Needed
 	}
 	return Hopeless

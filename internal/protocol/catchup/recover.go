@@ -102,10 +102,10 @@ func (u *CatchUp) enter(r *shard, leapt int) {
 	r.claimed, r.leapt, r.vouched, r.recorded = r.Mine(), leapt, host.Tally[*peerState]{}, host.Tally[*peerState]{}
 }
 
-// couldFinish reports whether enough voting peers have just answered for a catch-up to finish, or all wait for this one.
+// couldFinish reports whether enough voting peers have just answered for a catch-up to finish, or the administrator agrees to a merge.
 func (u *CatchUp) couldFinish(r *shard) bool {
 	u.h.ProbeAll(r.Replica)
-	return u.h.Answering(r.Replica) > len(r.Epochs())-u.h.Net.Majority() || u.Prospect(r.ID) == Needed
+	return u.h.Answering(r.Replica) > len(r.Epochs())-u.h.Net.Majority() || u.agreesToMerge()
 }
 
 // inherit moves a shard from another node of this operator: copy it, show a

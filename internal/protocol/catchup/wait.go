@@ -14,6 +14,7 @@ import (
 type Wait struct {
 	Kind     wire.Kind
 	Replaces bool             // its disk is not at fault: it takes the shard from a silent node of its operator
+	Absent   []uint32         // the nodes of its operator that are silent, if it waits for one
 	Referees wire.OperatorSet // that its mark names, if it stopped cleanly
 	Quorum   int              // of those
 
@@ -27,7 +28,7 @@ func (u *CatchUp) Waiting() *Wait {
 	for id, order := range u.orders {
 		s := u.h.Shard(format.Shard(id))
 		if order.Stuck {
-			return u.describeTakeover(format.Shard(id))
+			return u.describeTakeover(format.Shard(id), u.siblings.known)
 		}
 		if !order.Hold || order.From != nil || s == nil || s.Current() || s.Mine() == 0 {
 			continue
@@ -39,17 +40,22 @@ func (u *CatchUp) Waiting() *Wait {
 		if !u.heard(r, func(operator uint8) *peerState { return u.outlook(r, operator) }) {
 			return u.describe(r)
 		}
-		needed := func(sibling uint32) bool { return u.askSibling(sibling).absent() && u.cannotSpare(r, sibling) }
-		if slices.ContainsFunc(r.lastVoters, needed) && u.Prospect(r.ID) == Hopeless {
-			return u.describeTakeover(r.ID)
+		needed := func(sibling uint32) bool { return u.askSibling(sibling).absent() && r.cannotSpare(sibling) }
+		if slices.ContainsFunc(r.lastVoters, needed) && u.Prospect(r.ID) != Served {
+			return u.describeTakeover(r.ID, r.lastVoters)
 		}
 	}
 	return nil
 }
 
-func (u *CatchUp) describeTakeover(id format.Shard) *Wait {
-	others := u.survey(id)
-	return &Wait{Kind: wire.Bad, Replaces: true, Voting: others.voting, Silent: others.unsound}
+func (u *CatchUp) describeTakeover(id format.Shard, siblings []uint32) *Wait {
+	w := &Wait{Kind: wire.Bad, Replaces: true, Voting: u.survey(id).voting}
+	for _, index := range siblings {
+		if !u.h.Word(wire.NodeID{Operator: u.h.Self.Operator, Index: index}, id).Heard {
+			w.Absent = append(w.Absent, index)
+		}
+	}
+	return w
 }
 
 // outlook returns what a peer has answered, or is about to. It is nil if the peer is silent.

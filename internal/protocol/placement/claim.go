@@ -20,7 +20,8 @@ const (
 //
 // To claim it with a bad replica is to outrank whatever node does. So a node claims at once only if all its
 // siblings say that they have nothing there. Otherwise the shard must have been vacant for a whole grace, counting only
-// the time in which the claim could have led to a vote. An outage, in which nobody hears anybody, does not count.
+// the time in which enough peers voted for a catch-up. An outage, in which nobody hears anybody, does not count.
+// Nor does a cold start: unproven peers may be old disks, and the silent node may have the only copy.
 type vacancy struct {
 	epoch   format.Epoch  // the operator's newest; another begins another vacancy
 	since   time.Duration // when it began
@@ -43,11 +44,11 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 		return catchup.Order{}
 	case free && !wary:
 		return catchup.Order{Hold: true, Once: true}
-	case v.counted >= p.Grace && prospect != catchup.Hopeless && p.makeRoom(id, replicas.Shard(id), 1):
+	case v.counted >= p.Grace && prospect == catchup.Served && p.makeRoom(id, replicas.Shard(id), 1):
 		p.replacing[id] = true
 		return catchup.Order{Hold: true, Once: true, Replaces: true}
 	}
-	return catchup.Order{Stuck: prospect == catchup.Hopeless && now-v.since >= unmet}
+	return catchup.Order{Stuck: prospect != catchup.Served && now-v.since >= unmet}
 }
 
 // alone reports whether a node that knows of no sibling may take it that there is none, once it has waited so long.
@@ -75,9 +76,10 @@ func (p *Planner) watch(now time.Duration, id format.Shard, replicas Replicas) (
 		p.vacancies[id] = v
 	}
 	prospect := replicas.Prospect(id)
-	if prospect == catchup.Taken {
+	switch prospect {
+	case catchup.Taken:
 		v.since, v.counted = now, 0
-	} else if prospect != catchup.Hopeless {
+	case catchup.Served:
 		v.counted += min(max(now-v.seen, 0), longestStep)
 	}
 	v.seen = now

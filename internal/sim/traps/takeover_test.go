@@ -1,6 +1,7 @@
 package traps
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -59,7 +60,7 @@ func TestAHolderThatServesIsNotReplaced(t *testing.T) {
 	}
 }
 
-func TestADeadHolderIsReplacedAfterAPowerCutOfAll(t *testing.T) {
+func TestADeadHolderIsNamedAfterAPowerCutOfAll(t *testing.T) {
 	s, n, spare := pairs(t)
 	owner := s.Writer()
 	note := s.Save(n[2], owner.Address)
@@ -67,15 +68,20 @@ func TestADeadHolderIsReplacedAfterAPowerCutOfAll(t *testing.T) {
 	each(powerCut, s.All()...)
 	each(start, n[1:]...)
 	each(start, spare...)
+	spare[0].Steer(func(core *protocol.Core) { core.SetSiblings([]uint32{0}) })
 	s.covet(spare[0])
-	s.Run(grace + ages)
-	s.untilVoting(n[1:]...)
-	s.untilVoting(spare[0])
-	s.waiting(spare[0], owner, note)
+	s.Run(2 * grace)
+	wait := spare[0].Core.Waiting()
+	s.want(unclaimed(spare[0]) && wait != nil && slices.Equal(wait.Absent, []uint32{0}), "the sibling waits, and names it")
+
+	n[0].Wipe()
+	n[0].Start()
+	s.untilVoting(n...)
+	s.waiting(n[0], owner, note)
 }
 
-// The note's third copy goes with a restored disk, which passes for one that lost power.
-func TestTimeoutsDoNotGiveUpTwoCopies(t *testing.T) {
+// The note's other two copies go with restored disks, which pass for ones that lost power.
+func TestNoTimeoutGivesUpTheLastCopy(t *testing.T) {
 	for name, takeOver := range map[string]func(s stage, spare *sim.Node){
 		"the planner does not claim": stage.covet,
 		"a claim does not vote": func(_ stage, spare *sim.Node) {
@@ -86,20 +92,20 @@ func TestTimeoutsDoNotGiveUpTwoCopies(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, n, spare := pairs(t)
 			s.Run(ages)
-			backup := n[2].Snapshot()
+			first, second := n[1].Snapshot(), n[2].Snapshot()
 			s.saveOnThree(n[0], s.Writer())
-			n[2].RollBack(backup)
+			n[1].RollBack(first)
+			n[2].RollBack(second)
 			each(powerCut, s.All()...)
 			s.Heal()
-			each(start, n[2:]...)
+			each(start, n[1:]...)
 			each(start, spare...)
 			for _, node := range s.All() {
-				misplace(node, spare[:2])
+				misplace(node, spare[:1])
 			}
 			takeOver(s, spare[0])
-			takeOver(s, spare[1])
 			s.Run(2 * grace)
-			s.want(!votes(n[3]), "nobody votes without the late nodes")
+			s.want(!votes(n[3]), "nobody votes without the late node")
 		})
 	}
 }
@@ -200,6 +206,7 @@ func TestAFrozenSourceThatRebootsStillLeavesACurrentShard(t *testing.T) {
 	s.Until("the source is frozen", func() bool { return n[0].Durable.Shard(0).Heir() != 0 })
 	spare[0].Crash()
 	boot(n[0])
+	s.Run(moment)
 	spare[0].Start()
 	s.untilVoting(spare[0])
 	s.want(spare[0].Durable.Holds(note.ID), "the heir has the note")
