@@ -112,16 +112,16 @@ func TestARecoveryWaitsForAnAbsentNodeAndNamesIt(t *testing.T) {
 
 func TestConsentDoesNotCountForAPageFromBeforeIt(t *testing.T) {
 	s, n, spare, h := usurpedOnThree(t)
-	n[1].Wipe()
-	n[2].Wipe()
-	each(start, n[1:3]...)
+	whole := n[0].Unplug() // its node runs on an empty disk at first, since no page is served while it is absent
+	each(wipe, n[:3]...)
+	each(start, n[:3]...)
 	others := slices.Concat(n[1:], spare[1:])
 	each(knowsItsSibling, slices.Concat(n, spare)...)
 	each(consent, others...)
 	s.neverVotes(spare[1]) // which has by now read the empty replica of operator 0
 
 	pages := s.Hold(sim.Is[*wire.Feed], sim.From(spare[0]))
-	n[0].Start()
+	n[0].Plug(whole)
 	each(consent, n[0], spare[0])
 	s.neverVotes(spare[1])
 	pages.Release()
