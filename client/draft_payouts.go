@@ -16,6 +16,17 @@ func (d *draft) addToSum(key string, amount Amount) {
 	d.set(key, codec.Encode(new(ledger.Sum(Amount(sum).AddWrap(amount)))))
 }
 
+// adoptSum takes in a record of an estate. A desk that pays out between two hand-overs says twice since when, and the first holds.
+func (d *draft) adoptSum(key string, amount Amount) {
+	var first ledger.Sum
+	switch {
+	case !ledger.IsPaidOutSinceKey(key) || !d.load(key, &first):
+		d.addToSum(key, amount)
+	case amount.Cmp(Amount(first)) < 0:
+		d.set(key, codec.Encode(new(ledger.Sum(amount))))
+	}
+}
+
 // payOut records a payout.
 func (d *draft) payOut(bank Address, asset string, amount uint64) {
 	if since := ledger.PaidOutSinceKey(d.key.Address()); d.get(since) == nil {

@@ -331,7 +331,7 @@ func (d *draft) adoptEstate(note *Incoming) (reason string) {
 		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])
 	}
 	for _, record := range slices.Concat(estate.Debts, estate.PaidOut) {
-		d.addToSum(record.Key, Amount(record.Sum))
+		d.adoptSum(record.Key, Amount(record.Sum))
 	}
 	return ""
 }

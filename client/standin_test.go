@@ -161,6 +161,22 @@ func TestAnHeirTakesBackAPayoutOnlyOnce(t *testing.T) {
 	ours.expectBalance(heir, 2*deposit)
 }
 
+func TestAnHeirTakesBackPayoutsFromBeforeAndBetweenTwoHandOvers(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	payer, heir, colleague, bank := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
+	ours.list(payer, bank)
+	try.OK(t, ours.handOver(colleague, heir))
+	ours.pay(payer, usd(bank, 60))
+	ours.pay(payer, usd(colleague, 40))
+	try.OK(t, ours.handOver(payer, heir))
+	ours.abandon(colleague)
+	ours.desks = ours.desks[:2]
+	ours.settleUntil(40, payer)
+	ours.pay(payer, usd(bank, 40))
+	ours.succeed(payer, heir)
+	ours.settleUntil(3*deposit, bank, heir)
+}
+
 // The operators bounce the payout whatever its payee has sent, since that never consumed it.
 func TestAnHeirIsNotCreditedWithTheBounceOfAPayoutThatCameBack(t *testing.T) {
 	ours, theirs := twoTreasuries(t)

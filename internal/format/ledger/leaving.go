@@ -88,6 +88,11 @@ const AddsUpKey = "s"
 // PaidOutSinceKey holds, as a Sum, the number of the first transition whose payouts a desk added up as it made them.
 func PaidOutSinceKey(desk format.Address) string { return PaidOutPrefix + string(desk[:16]) }
 
+// IsPaidOutSinceKey reports whether a key is some desk's PaidOutSinceKey.
+func IsPaidOutSinceKey(key string) bool {
+	return len(key) == len(PaidOutSinceKey(format.Address{})) && key[:len(PaidOutPrefix)] == PaidOutPrefix
+}
+
 // PaidOutKey holds the Sum of a desk's payouts to a bank that have not come back: those from that transition on, or the earlier ones.
 // The desk is this one, or one whose heir it is.
 func PaidOutKey(desk format.Address, earlier bool, bank format.Address, asset string) string {
