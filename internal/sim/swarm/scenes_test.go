@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/internal/sim/swarm"
@@ -26,9 +25,9 @@ func TestScenes(t *testing.T) {
 				if err := cmp.Or(r.Err, r.Report.Unrecovered); err != nil {
 					t.Fatalf("%v\n%v", err, r.Report)
 				}
-				judge(t, "goal", s.Goal(r.Report), slices.Contains(missedGoals[s.Name], seed))
+				judge(t, fmt.Sprint(s.Name, "/", seed, " goal"), s.Goal(r.Report))
 				if s.Aim != nil {
-					judge(t, "aim", s.Aim(r.Report), slices.Contains(missedAims[s.Name], seed))
+					judge(t, fmt.Sprint(s.Name, "/", seed, " aim"), s.Aim(r.Report))
 				}
 				if t.Failed() {
 					t.Log(r.Report)

@@ -250,10 +250,23 @@ func TestAnImageOfAHalfSpentMarkVouchesForNothing(t *testing.T) {
 		s.saveWithout(n[0], n[1], n[2])
 
 		s.Hold(sim.Is[*wire.Feed]) // so it cannot catch up
-		each(restart, n[1:]...)    // which forget how many rounds it saved
+		n[0].Crash()
+		each(forgetStamps, n[1:]...)
 		replay(n[0], image)
 		s.neverVotes(n[0])
 	}
+}
+
+// forgetStamps restarts a node without its record of how many rounds its peers have saved, which an earlier release did not keep.
+func forgetStamps(n *sim.Node) {
+	n.Crash()
+	image := n.Snapshot()
+	n.Snapshot().Scan([]byte{'A', 0, 1}, []byte{'A', 0, 2}, func(key, _ []byte) bool {
+		image.Delete(key)
+		return true
+	})
+	n.RollBack(image)
+	n.Start()
 }
 
 func TestARestoredRefereeDoesNotVouchForAnImage(t *testing.T) {
