@@ -63,6 +63,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [speed](speed.md): Each step from the first working version, with its gain
 - [data-path](data-path.md): A node's sockets and memory, and the hardware's limits
 - [collections](collections.md): The garbage collector, which sets the rate held
+- [cost-of-fixes](cost-of-fixes.md): The peak before and after the fixes under [Bugs](#bugs)
 - [rows](rows.md): Every run behind the current figures
 - [loop](loop.md): The main loop, and a store that ages
 - [cheap-transitions](cheap-transitions.md): The cost of a transition
@@ -90,18 +91,22 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [carry-over-nets-an-earlier-deposit](bugs/carry-over-nets-an-earlier-deposit.md): The carry-over stranded money that a desk paid after the wallet had paid in
 - [carry-over-refuses-itself](bugs/carry-over-refuses-itself.md): `desk carry-over` overloaded its own writer, and no repeat finished it
 - [chain-fetched-twice](bugs/chain-fetched-twice.md): A catch-up could fetch a long chain twice
+- [chain-reads-stall-writes](bugs/chain-reads-stall-writes.md): Reads of headers stalled other clients' writes
 - [closed-mailbox-fills-and-swallows-payments](bugs/closed-mailbox-fills-and-swallows-payments.md): A closed mailbox filled, and then swallowed payments
 - [crash-looks-like-a-bad-setting](bugs/crash-looks-like-a-bad-setting.md): A crash ended with the status of a bad setting
 - [cut-siblings-spoil-their-shards](bugs/cut-siblings-spoil-their-shards.md): Siblings whose gossip was cut spoiled all their shards
-- [dead-node-blocks-a-cold-start](bugs/dead-node-blocks-a-cold-start.md): One dead machine stopped half the shards after a general power cut
+- [dead-node-blocks-a-cold-start](bugs/dead-node-blocks-a-cold-start.md): One dead machine stops half the shards after a general power cut
+- [declined-bytes-fill-memory](bugs/declined-bytes-fill-memory.md): A small note kept its whole frame in memory
 - [desk-announcements-go-wrong](bugs/desk-announcements-go-wrong.md): The record of where a desk runs went wrong
 - [desk-that-left-is-told-it-has-joined](bugs/desk-that-left-is-told-it-has-joined.md): `account join` told a desk that had left that it had joined
 - [direct-note-to-a-leaver-is-never-consumed](bugs/direct-note-to-a-leaver-is-never-consumed.md): A direct note to a leaving desk was never consumed
+- [earlier-payouts-do-not-come-back](bugs/earlier-payouts-do-not-come-back.md): An heir dropped the payouts of an earlier release
 - [failed-fsync-at-start](bugs/failed-fsync-at-start.md): An fsync that failed while a node started was forgotten
 - [fate-misses-a-return-through-the-heir](bugs/fate-misses-a-return-through-the-heir.md): `fate` missed a return that came through an heir
 - [fenced-desk-goes-on-serving](bugs/fenced-desk-goes-on-serving.md): A replaced desk went on serving
 - [first-release-returns](bugs/first-release-returns.md): The return of a payment of the first release was lost
 - [flaky-heap-test](bugs/flaky-heap-test.md): The heap outgrew its size, and its test failed now and then
+- [forged-refund-creates-money](bugs/forged-refund-creates-money.md): A forged return made an heir both keep money and owe it
 - [frozen-tab-blocks-the-wallet](bugs/frozen-tab-blocks-the-wallet.md): A frozen tab blocked payments in all the others
 - [full-disk-wedges-a-desk](bugs/full-disk-wedges-a-desk.md): A desk whose disk was full for a moment never paid again
 - [full-mailbox-starves-other-returns](bugs/full-mailbox-starves-other-returns.md): One payer's full mailbox held up all other returns
@@ -109,7 +114,9 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [heir-keeps-a-wallets-refund](bugs/heir-keeps-a-wallets-refund.md): An heir came to own a wallet's refund
 - [hole-in-a-state-folder](bugs/hole-in-a-state-folder.md): A state folder with a hole in it paid saved ids again
 - [ids-that-do-not-hold-elsewhere](bugs/ids-that-do-not-hold-elsewhere.md): A refused id was paid by another folder
+- [late-boot-and-one-restore-lose-notes](bugs/late-boot-and-one-restore-lose-notes.md): Late boots and restored disks lost saved notes
 - [listed-desk-vouches-for-a-payer](bugs/listed-desk-vouches-for-a-payer.md): TypeScript gave as verified a payer that was only claimed
+- [live-link-outlives-its-token](bugs/live-link-outlives-its-token.md): A live link outlived the key that had issued its token
 - [locked-wallet-leaves-its-key-on-disk](bugs/locked-wallet-leaves-its-key-on-disk.md): The wallet page left its key on the disk in the clear
 - [log-reader-stops-a-service](bugs/log-reader-stops-a-service.md): The reader of its log could kill or hang a node or a desk
 - [lone-node-waits-for-a-rival](bugs/lone-node-waits-for-a-rival.md): A lone node waited 10 s for a rival that could not exist
@@ -120,7 +127,10 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [messages-evict-an-order](bugs/messages-evict-an-order.md): Other notes pushed out an unhandled order
 - [moment-of-full-disk](bugs/moment-of-full-disk.md): A disk that was full for a moment counted as a power cut
 - [new-holder-never-catches-up](bugs/new-holder-never-catches-up.md): A seat's new holder never caught up
+- [new-wallet-forgets-its-listed-sender](bugs/new-wallet-forgets-its-listed-sender.md): A new wallet forgot the senders that it listed
+- [one-dialer-fills-shared-room](bugs/one-dialer-fills-shared-room.md): One party could fill the places of peers, or the room for transitions
 - [one-tab-sends-what-another-left](bugs/one-tab-sends-what-another-left.md): One tab sent a note that its user had told another to leave
+- [own-heir-multiplies-notes](bugs/own-heir-multiplies-notes.md): A desk that was its own heir had its payments written 280 times
 - [paid-drawn-id-is-called-refused](bugs/paid-drawn-id-is-called-refused.md): TypeScript called the repeat of a paid id refused
 - [pay-elsewhere-fences-a-desk-after-an-outage](bugs/pay-elsewhere-fences-a-desk-after-an-outage.md): `pay` fenced a desk elsewhere when an outage ended
 - [pay-repeats-a-payment-in-doubt](bugs/pay-repeats-a-payment-in-doubt.md): `pay` without `--id` repeated a payment in doubt
@@ -140,12 +150,17 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [return-between-two-leavers-is-lost](bugs/return-between-two-leavers-is-lost.md): A return between two leavers was lost
 - [revoked-token-works-after-a-lost-disk](bugs/revoked-token-works-after-a-lost-disk.md): A node that had lost its disk honoured revoked tokens
 - [running-heir-never-retries-a-bounce](bugs/running-heir-never-retries-a-bounce.md): A running heir never tried a bounce again
+- [second-hand-over-loses-payouts](bugs/second-hand-over-loses-payouts.md): A payout between two hand-overs made the heir drop the returned payouts
 - [settle-pays-what-the-commands-refused](bugs/settle-pays-what-the-commands-refused.md): `settle()` paid an id that the commands had refused
 - [settle-refuses-an-id-that-was-paid](bugs/settle-refuses-an-id-that-was-paid.md): `settle()` called a paid id refused
 - [shared-write-counter](bugs/shared-write-counter.md): Two containers shared one write counter
 - [slow-line-starves-a-wallet](bugs/slow-line-starves-a-wallet.md): On a line of 1 Mbit/s a TypeScript wallet could not collect, and its page could not pay
+- [slow-readers-fill-memory](bugs/slow-readers-fill-memory.md): Clients that did not read took a node past its memory
 - [small-wrong-answers-of-a-desk](bugs/small-wrong-answers-of-a-desk.md): Small wrong answers of a desk
 - [snapshot-overfills-a-change](bugs/snapshot-overfills-a-change.md): A TypeScript wallet with very many assets could write nothing once a snapshot was due
+- [stalled-frames-block-large-writes](bugs/stalled-frames-block-large-writes.md): A few bytes blocked every large frame
+- [stranger-steals-a-bounce](bugs/stranger-steals-a-bounce.md): Any desk of a treasury could take what its closed colleague was owed
+- [strangers-close-blocks-a-wallet](bugs/strangers-close-blocks-a-wallet.md): A stranger's denied requests stopped a wallet from paying
 - [takeover-fills-the-siblings-disk](bugs/takeover-fills-the-siblings-disk.md): A takeover filled both disks of an operator
 - [three-old-disks-resume-unnoticed](bugs/three-old-disks-resume-unnoticed.md): Three restored and rebooted disks resumed in silence
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
@@ -154,6 +169,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [wallet-page-gives-false-answers](bugs/wallet-page-gives-false-answers.md): The wallet page gave false answers
 - [wallet-pays-through-a-closed-heir](bugs/wallet-pays-through-a-closed-heir.md): A wallet paid through a desk that it knew to be closed
 - [wallets-refusal-of-a-leavers-payment-is-lost](bugs/wallets-refusal-of-a-leavers-payment-is-lost.md): A wallet's refusal of a leaver's payment was lost
+- [wide-accounts-stop-the-network](bugs/wide-accounts-stop-the-network.md): One token's wide accounts stopped every other client
 - [wiped-first-node-spoils-its-siblings](bugs/wiped-first-node-spoils-its-siblings.md): A first node that lost its disk took every shard from its siblings
 - [wiped-node-misses-handovers](bugs/wiped-node-misses-handovers.md): A node or a client with an old network file was locked out by rotated keys
 - [zeroed-write-counter](bugs/zeroed-write-counter.md): A write counter of zeros vouched for any old disk

@@ -1,0 +1,18 @@
+# What the fixes since 04f6aac cost at the peak
+
+`peak-two-lost.json` ran three times on each commit, in turn, on one otherwise idle machine with 32 virtual AMD EPYC cores. Each commit ran under its own load program.
+Every run acknowledged every note, with no violation. Times are in milliseconds, in the order of the runs.
+
+```console
+noterelay bench workloads/peak-two-lost.json --server-cpus 0-9 --client-cpus 10-31
+```
+
+| nodes an operator | commit | ack p99 | worst window | longest stall | settle p99 | µs a note |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 04f6aac | 79, 63, 45 | 100, 85, 57 | 219, 149, 159 | 483, 411, 352 | 145, 137, 135 |
+| 1 | 3730f40 | 52, 45, 44 | 71, 55, 60 | 211, 138, 160 | 356, 341, 348 | 140, 138, 133 |
+| 3, on cores 0 to 14 | 04f6aac | 74, 54, 61 | 103, 62, 84 | 196, 217, 271 | 499, 413, 406 | 258, 254, 257 |
+| 3, on cores 0 to 14 | 96c7d27 | 65, 64, 48 | 79, 81, 67 | 178, 176, 122 | 463, 421, 426 | 256, 254, 251 |
+
+The differences are within the spread of the runs, so no cost shows here. The fixes were not timed one by one. What they cost in
+availability, and in writes that this workload does not make, is in each bug's file.
