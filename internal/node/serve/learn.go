@@ -60,10 +60,13 @@ func (r *Revocations) learn(ctx context.Context) {
 	for touched := time.Now(); pause.For(ctx, learnEvery); {
 		lists := int(fetched.Load())
 		var inTouch, voting int
-		s.Loop.Do(ctx, func(core *protocol.Core) {
+		running := s.Loop.Do(ctx, func(core *protocol.Core) {
 			inTouch = core.InTouch()
 			voting, _ = core.Progress()
 		})
+		if !running {
+			return
+		}
 		// A disk that votes with no more peers than these has lost nothing, so it counts too. One that caught up has heard from more.
 		// A sibling that has learnt the lists counts in its place, since a node that only forwards never votes.
 		own := voting > 0 || fromSibling.Load()
