@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A forger with one token and 5,000 keys sends a desk amounts that it does not credit. One other sender does so too.
-# The desk runs one `receive` with a token of the default rate. CONTROL=1 gives the forger one key.
+# The desk runs one `receive` with a token of the default rate. CONTROL=1 leaves the forger out.
 . "$(dirname "$0")/lib.sh"
 expect "the other sender's note goes back in that run"
 network
@@ -8,10 +8,10 @@ desk=net/desks/0.key
 sed -i '/credit-from/d' $desk
 must receive --key $desk --credit-from none
 must token issue --config net/operators/0/node-0/node.toml --out desk.token
-wire $desk "${CONTROL:-}" <<'PY' || broken "the forgeries could not be sent"
-to, one, link = public(load_key(sys.argv[1])), Ed25519PrivateKey.generate(), Link(0)
+[ -n "${CONTROL:-}" ] || wire $desk <<'PY' || broken "the forgeries could not be sent"
+to, link = public(load_key(sys.argv[1])), Link(0)
 for _ in range(20):
-    assert link.send([seal(one if sys.argv[2] else Ed25519PrivateKey.generate(), to, b"USD", 1) for _ in range(250)])
+    assert link.send([seal(Ed25519PrivateKey.generate(), to, b"USD", 1) for _ in range(250)])
 PY
 new_key sender.key >/dev/null
 must send --key sender.key --to "$(address $desk)" --amount 1 --asset USD

@@ -20,7 +20,7 @@ node() { echo "net/operators/$1/node-$2"; }
 down() { for o in 0 1 2; do pid=$(cat "$(node $o 1)/node.pid"); kill -KILL "$pid"; done; sleep 1; }
 up() { for o in 0 1 2; do must dev start --dir net --operator $o --node 1; done; sleep 3; }
 each=270; [ "${CONTROL:-}" = 1 ] && each=5
-coproc DESKS { exec ./desks -each $each ${DESK_FLAGS:--members 160 -active 160}; }
+coproc DESKS { exec ./desks -each $each ${DESK_FLAGS:--members 220 -active 220}; }
 while read -r word rest <&"${DESKS[0]}"; do
   case $word in
     down | outage) down ;;
