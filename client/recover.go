@@ -52,40 +52,6 @@ func (w *Writer) recoverEvents(base uint64, head *Event) (*recovered, error) {
 	return r, nil
 }
 
-// replayKept returns an event for each transition after start that consumed notes, and for the one numbered end.
-func (w *Writer) replayKept(start *Event, end uint64) (events []*Event, err error) {
-	net, balances, paid := w.client.net, slices.Clone(start.Balances), false
-	noNotes, noOutputs := format.SpentHash(net, nil), format.PaidHash(net, nil)
-	kept := keptReader{pool: w.client.pool, key: w.key, next: wire.KeptPlace{Number: start.Number + 1}}
-	opener := lazyOpener(net, w.key)
-	var done uint64
-	kept.advanced = func() { w.caughtUpTo(done, end-start.Number) }
-	for page, err := range w.client.walk(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: start.Number + 1, Changes: true}, end) {
-		if err != nil {
-			return nil, err
-		}
-		for i := 0; i < len(page.Changes) && page.Stretch.Headers[i].Number <= end; i++ {
-			h := &page.Stretch.Headers[i]
-			if err := balances.Apply(net, w.key, h, page.Changes[i]); err != nil {
-				return nil, err
-			}
-			paid, done = paid || h.PaidHash != noOutputs, h.Number-start.Number
-			if h.SpentHash == noNotes && h.Number < end {
-				continue
-			}
-			e := &Event{Header: *h, Hash: h.Hash(net), Balances: slices.Clone(balances), PaidElsewhere: paid}
-			if h.SpentHash != noNotes {
-				if err := w.recoverNotes(e, page.Changes[i], &kept, opener); err != nil {
-					return nil, err
-				}
-			}
-			events, paid = append(events, e), false
-		}
-		kept.advanced()
-	}
-	return events, nil
-}
-
 // recoverNotes fills in what a transition received, but for the junk that it names. If operators lack any of it, the event is marked as rebuilt.
 func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener func() *seal.Opener) error {
 	notes, err := kept.notesOf(w.life, e.Number)
@@ -160,6 +126,7 @@ type keptReader struct {
 	parts []wire.KeptPart
 
 	advanced func() // called after each page
+	began    bool   // it has given a note
 }
 
 // notesOf returns the kept notes of a transition. The numbers must ascend from call to call.
@@ -167,19 +134,39 @@ func (r *keptReader) notesOf(ctx context.Context, number uint64) (notes []*Note,
 	for {
 		for ; len(r.parts) > 0 && r.parts[0].Number <= number; r.parts = r.parts[1:] {
 			for i := range r.parts[0].Notes {
-				notes = append(notes, &r.parts[0].Notes[i])
+				notes, r.began = append(notes, &r.parts[0].Notes[i]), true
 			}
 		}
 		if len(r.parts) > 0 || r.next.Number == 0 || r.next.Number > number {
 			return notes, nil
 		}
-		page, _, err := link.Do(ctx, r.pool, link.Call{Body: &wire.ReadKept{From: r.next}, Key: &r.key}, r.check)
-		if err != nil {
+		if err := r.readPage(ctx); err != nil {
 			return nil, err
 		}
-		r.parts, r.next = page.Parts, page.Next
-		r.advanced()
 	}
+}
+
+// upcoming returns the next transition that has kept notes, or end if that comes first.
+func (r *keptReader) upcoming(ctx context.Context, end uint64) (uint64, error) {
+	for len(r.parts) == 0 {
+		if r.next.Number == 0 {
+			return end, nil
+		}
+		if err := r.readPage(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return min(r.parts[0].Number, end), nil
+}
+
+func (r *keptReader) readPage(ctx context.Context) error {
+	page, _, err := link.Do(ctx, r.pool, link.Call{Body: &wire.ReadKept{From: r.next}, Key: &r.key}, r.check)
+	if err != nil {
+		return err
+	}
+	r.parts, r.next = page.Parts, page.Next
+	r.advanced()
+	return nil
 }
 
 func (r *keptReader) check(page *wire.KeptPage) error {
