@@ -4,6 +4,7 @@
 package deskd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,10 +53,11 @@ type Config struct {
 type desk struct {
 	Config
 	api
-	pins   []pin
-	signed signedSet
-	hints  rate.Sometimes
-	assets int // how many the last commit left
+	earlier client.Presence // as announced when this desk began
+	pins    []pin
+	signed  signedSet
+	hints   rate.Sometimes
+	assets  int // how many the last commit left
 
 	unkept               uint64 // as of the last commit
 	nearLimit, overLimit rate.Sometimes
@@ -96,6 +98,29 @@ func (d *desk) run(ctx context.Context) (err error) {
 	d.Writer.OnSign = d.signed.add
 	d.Writer.OnCommit = d.committed
 	d.Writer.KeepUnhandled = true
+	if err := d.takeOver(ctx); err != nil {
+		return err
+	}
+	d.monitor.heard()
+	return d.serve(ctx, listener)
+}
+
+// takeOver makes the desk its chain's writer.
+//
+// A writer gives way to a claim that was made after it began, but a dead writer's looks like that if its clock ran ahead.
+// A desk that really started later announces itself. If none has, this one begins again, which puts it after that claim.
+func (d *desk) takeOver(ctx context.Context) error {
+	err := d.openWriter(ctx)
+	if !errors.Is(err, client.ErrFenced) || d.writer.HasClaimed() {
+		return err
+	}
+	if now, unknown := d.Client.Presence(ctx, d.Key); unknown != nil || now.Host != "" && now != d.earlier {
+		return cmp.Or(unknown, err)
+	}
+	return d.openWriter(ctx)
+}
+
+func (d *desk) openWriter(ctx context.Context) (err error) {
 	d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer)
 	if err != nil {
 		return err
@@ -103,11 +128,10 @@ func (d *desk) run(ctx context.Context) (err error) {
 	if err := d.claim(ctx); err != nil {
 		return errors.Join(err, d.writer.Close())
 	}
-	d.monitor.heard()
-	return d.serve(ctx, listener)
+	return nil
 }
 
-// claim makes the desk its chain's writer. It fails if the desk would not know whom to credit.
+// claim fails if the desk would not know whom to credit.
 func (d *desk) claim(ctx context.Context) error {
 	if err := d.writer.Claim(ctx); err != nil {
 		return err
@@ -132,6 +156,10 @@ func (d *desk) check(ctx context.Context) (err error) {
 		return ErrNoAccount
 	}
 	d.info = Info{Address: d.Key.Address(), Account: head.Account}
+	d.earlier, err = d.Client.Presence(ctx, d.Key)
+	if err != nil {
+		return err
+	}
 	d.secret, err = localapi.LoadSecret(d.SecretFile)
 	if err != nil {
 		return invalid(err)
