@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	maxLanes = 1 << 16 // in one shard
+	maxLanes = 1 << 21 // in one shard: as many as a frame has room for
 	maxSeq   = 1 << 62 // so that no lane's numbers wrap round
 )
 

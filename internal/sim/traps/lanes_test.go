@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/sim"
 	"noterelay.example/noterelay/internal/sim/scene"
 )
@@ -81,4 +83,29 @@ func TestAWipedReplicaAsksForManySmallLanesAtOnce(t *testing.T) {
 	s.N[2].Start()
 	s.Until("it votes", s.N[2].Voting)
 	s.want(most > 200, "hundreds of questions share a round trip")
+}
+
+// Each crash, reboot and move leaves a lane behind, so a node that crashes every two seconds makes this many in two days.
+func TestAShardOfVeryManyLanesGoesOnWorking(t *testing.T) {
+	const lanes = 1<<16 + 1
+	s, n := five(t)
+	s.Trace = nil // it would take longer than the test
+	owner := s.Writer()
+	note, shard := s.Save(n[0], owner.Address), s.Net.ShardOf(owner.Address)
+	s.Run(ages)
+	for _, node := range n {
+		node.Crash()
+		image := node.Snapshot()
+		for i := range lanes { // each had one run, which is consumed
+			end := format.Position{Lane: format.Lane{Epoch: 1<<40 + format.Epoch(i)}, Seq: 1}
+			key := host.TableLane.Key(shard).Lane(end.Lane)
+			image.Put(key.Bytes(), codec.Encode(&end))
+		}
+		node.RollBack(image)
+		node.Start()
+	}
+	n[1].PowerCut()
+	n[1].Start()
+	s.untilVoting(n[1])
+	s.waiting(n[1], owner, note, s.Save(n[1], owner.Address))
 }
