@@ -8,7 +8,6 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
-	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/read"
 )
 
@@ -158,6 +157,8 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	s := c.h.ShardOf(name)
 	if problem == nil && (lagging || !s.Current()) {
 		problem = host.NotReady()
+	} else if problem == nil && c.lanes.StaysBehind(s) {
+		problem = wire.Problemf(wire.NotReady, "this operator's disk is full, so it has left this to the others")
 	}
 	if problem != nil {
 		c.h.ReplyNow(caller, problem)
@@ -193,7 +194,7 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 		c.standing(s, caller, call.Sender, m)
 	case *wire.ReadRoot:
 		reader := read.Reader{Address: *call.Key, Custody: custody}
-		c.accounts.Read(s, caller, &m.Account, c.lanes.Space != lane.Roomy, func(root *format.Root) {
+		c.accounts.Read(s, caller, &m.Account, !c.lanes.Takes(s), func(root *format.Root) {
 			c.reads.AsMember(caller, reader, &m.Account, func() { c.h.ReplyNow(caller, root) })
 		})
 	}

@@ -196,10 +196,7 @@ func (c *Core) Synced() {
 }
 
 // SetSpace says how much room the disk has left.
-func (c *Core) SetSpace(space lane.Space) {
-	c.lanes.Space = space
-	c.h.Full = space == lane.Critical
-}
+func (c *Core) SetSpace(space lane.Space) { c.lanes.SetSpace(space) }
 
 // SetHomes gives the node that holds each of an operator's shards. Until then it is node 0.
 func (c *Core) SetHomes(operator uint8, homes []uint32) { c.h.SetHomes(operator, homes) }

@@ -51,6 +51,7 @@ type fetch struct {
 	from    host.Source
 	page    *wire.Feed
 	ahead   []*wire.Summary
+	leftOut bool // a chain, for lack of room
 
 	askAt, giveUp time.Duration
 }
@@ -58,9 +59,12 @@ type fetch struct {
 // fetchChains finishes a page once this replica covers all its chains, or drops it if they do not come.
 func (u *CatchUp) fetchChains(r *shard, reading *reading, from host.Source, page *wire.Feed) {
 	f := &fetch{CatchUp: u, r: r, reading: reading, from: from, page: page, askAt: u.h.Now, giveUp: u.h.Now + wire.DoubtAfter}
+	skims := reading == &r.peers[from.Operator] && u.lanes.Frugal(r.Replica)
 	for i := range page.Chains {
 		switch c := &page.Chains[i]; {
 		case u.h.ShardOf(c.Tail.Partition) != r.Replica:
+		case skims && !u.chains.MayFree(c.Tail.Partition):
+			f.leftOut = f.leftOut || !u.chains.Knows(c)
 		case u.feeds.Had(r.Replica, c), u.chains.MergeSummary(r.Replica, c):
 			delete(r.paces, c.Tail.Partition)
 		default:
@@ -98,7 +102,7 @@ func (f *fetch) step() (again bool) {
 	}
 	if len(f.ahead) == 0 {
 		if reading == &f.r.peers[f.from.Operator] {
-			f.finishPage(f.r, f.from, f.page)
+			f.finishPage(f.r, f.from, f.page, f.leftOut)
 		} else {
 			f.finishCopyPage(f.r, f.page)
 		}

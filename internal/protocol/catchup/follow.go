@@ -87,6 +87,7 @@ type reading struct {
 	slot, record host.Slot
 	page         *wire.Feed     // whose chains are being fetched
 	mark         *wire.FeedMark // as on disk, once it has been read
+	skimmed      *wire.FeedMark // further on, past chains that a full disk left out; never saved
 	voter        *host.Count    // likewise, the node that last voted for the peer
 }
 
@@ -144,7 +145,10 @@ func (u *CatchUp) of(s *host.Replica) *shard {
 // gossip prompts a peer that has more to read, or that may not know that another node has taken its place.
 func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 	u.noteVoter(u.of(s), home)
-	u.tellDoubts(u.of(s)) // of a mark that it has spent
+	u.tellDoubts(u.of(s))                                                          // of a mark that it has spent
+	if r := u.of(s); r.peers[home.Operator].skimmed != nil && !u.lanes.Frugal(s) { // the peer takes it all for read
+		u.ask(r, home)
+	}
 	read, known := u.of(s).readers.Get(s, home.Operator)
 	if end := u.feeds.End(s); (end.Seq > 0 && read.After != end || known && read.from != home) && u.h.Reach(home) {
 		u.h.SendShard(s, home, &wire.Changed{})
@@ -167,13 +171,21 @@ func (u *CatchUp) mark(r *shard, operator uint8) wire.FeedMark {
 	return *reading.mark
 }
 
+// readFrom is where the next page of a peer's feed begins. Once there is room, that is before the first chain that was left out.
+func (u *CatchUp) readFrom(r *shard, operator uint8) wire.FeedMark {
+	if skimmed := r.peers[operator].skimmed; skimmed != nil && u.lanes.Frugal(r.Replica) {
+		return *skimmed
+	}
+	return u.mark(r, operator)
+}
+
 func (u *CatchUp) ask(r *shard, node wire.NodeID) {
 	reading := &r.peers[node.Operator]
 	u.windows[node.Operator].pages.Ask(&reading.slot, func() bool {
 		if reading.page != nil || r.Erased() || r.Mine() == 0 && u.h.Others(node.Operator) || !u.h.Reach(node) {
 			return false
 		}
-		m := &wire.AskFeed{After: u.mark(r, node.Operator)}
+		m := &wire.AskFeed{After: u.readFrom(r, node.Operator)}
 		if r.copied && !u.h.Others(node.Operator) {
 			m.Ticket = r.Ticket()
 		}
@@ -238,7 +250,7 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	reading := &r.peers[from.Operator]
 	if r.gathering.awaits(from, m) {
 		reading = &r.gathering.reading
-	} else if m.After != u.mark(r, from.Operator) || m.Through.Epoch == 0 { // a copy that never had an epoch has nothing to hand over
+	} else if m.After != u.readFrom(r, from.Operator) || m.Through.Epoch == 0 { // a copy that never had an epoch has nothing to hand over
 		return
 	}
 	for i := range m.Accounts {
@@ -249,9 +261,14 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 	u.fetchChains(r, reading, from, m)
 }
 
-func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed) {
+// finishPage goes on past a page. Neither the mark nor a catch-up may count it unless all chains up to its end were fetched.
+func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed, leftOut bool) {
 	reading := &r.peers[from.Operator]
-	if m.Through != m.After {
+	reading.skimmed = nil
+	if leftOut || m.After != u.mark(r, from.Operator) {
+		reading.skimmed = new(m.Through)
+		u.lanes.LeaveOut(r.Replica)
+	} else if m.Through != m.After {
 		u.h.Disk.Save(u.markKey(r, from.Operator), &m.Through)
 		reading.mark = new(m.Through)
 	}
@@ -259,9 +276,9 @@ func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed) {
 	switch {
 	case !m.Last:
 		u.ask(r, from.NodeID)
-	case !r.Current():
-		u.onLastPage(r, from, m)
-	default:
+	case r.Current():
 		u.onListed(r, from, m)
+	case reading.skimmed == nil:
+		u.onLastPage(r, from, m)
 	}
 }

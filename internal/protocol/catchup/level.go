@@ -59,7 +59,7 @@ func (u *CatchUp) isLevel(r *shard) bool {
 			continue
 		}
 		v, listed := r.listed.Get(r.Replica, operator)
-		if listed && (u.lanes.Space == lane.Critical || u.fetchLanes(r, v)) {
+		if listed && (u.lanes.Space >= lane.Critical || u.fetchLanes(r, v)) {
 			held++
 			continue
 		}

@@ -7,7 +7,6 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
-	"noterelay.example/noterelay/internal/protocol/lane"
 )
 
 const (
@@ -225,8 +224,8 @@ func (c *chain) admits(t *format.Transition, token format.TokenID) *wire.Problem
 	if c.h.Now < c.restUntil {
 		return wire.Problemf(wire.Overloaded, "the chain's last transition was costly to check, and failed")
 	}
-	if c.lanes.Space != lane.Roomy && (len(t.Consumed) == 0 && !c.letsGo(t) || t.Adds() > smallBytes) {
-		return wire.Problemf(wire.DiskFull, "this operator's disk is full: it takes only small transitions that consume notes")
+	if !c.lanes.Takes(c.shard) && (len(t.Consumed) == 0 && !c.letsGo(t) || t.Adds() > smallBytes) {
+		return c.noRoom("takes only small transitions that consume notes")
 	}
 	return c.outputs.Admits(t, token)
 }

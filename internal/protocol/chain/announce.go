@@ -78,6 +78,9 @@ func (cs *Chains) TellDelivered(s *host.Replica, m *wire.Delivered) {
 
 // OnCertificate takes a certificate, or fetches the entries that it lacks for it.
 func (cs *Chains) OnCertificate(from host.Source, m *wire.Commit) {
+	if cs.passesOver(from.Shard, m.Partition) {
+		return
+	}
 	c := cs.get(from.Shard, m.Partition)
 	c.claim(m.Claim)
 	for _, number := range m.Delivered {

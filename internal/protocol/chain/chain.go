@@ -78,7 +78,8 @@ type Chains struct {
 	bare  format.Transition
 	marks []uint64
 
-	added map[format.TokenID]int // bytes, since the disk became low
+	added      map[format.TokenID]int // bytes, since the disks became low
+	shortUntil time.Duration          // they count as low until then
 
 	copying
 

@@ -8,6 +8,9 @@ import (
 
 // OnPrepare promises to refuse older terms, and reports this replica's state either way.
 func (cs *Chains) OnPrepare(from host.Source, m *wire.Prepare) {
+	if cs.passesOver(from.Shard, m.Partition) {
+		return
+	}
 	c := cs.get(from.Shard, m.Partition)
 	c.promise(m.Term)
 	page, _ := c.page(m.Committed, &m.AskChain)
@@ -17,6 +20,9 @@ func (cs *Chains) OnPrepare(from host.Source, m *wire.Prepare) {
 
 // OnAccept votes for the owner's log, if this replica can make its own the same.
 func (cs *Chains) OnAccept(from host.Source, m *wire.Accept) {
+	if cs.passesOver(from.Shard, m.Partition) {
+		return
+	}
 	c := cs.get(from.Shard, m.Partition)
 	if m.Term.Compare(c.Promise) < 0 {
 		c.withholdVote(from)
@@ -53,11 +59,21 @@ func covers(mine, theirs *wire.Summary) bool {
 	return mine.Committed >= theirs.Committed && wire.CompareTails(&mine.Tail, &theirs.Tail) >= 0
 }
 
+// Knows reports whether a peer's summary has nothing to merge or to fetch.
+func (cs *Chains) Knows(theirs *wire.Summary) bool {
+	mine := cs.Summary(theirs.Tail.Partition)
+	return covers(&mine, theirs) && !bindsMore(theirs, &mine)
+}
+
+func bindsMore(theirs, mine *wire.Summary) bool {
+	return theirs.Promise.Compare(mine.Promise) > 0 || theirs.Claim.Compare(mine.Claim) > 0
+}
+
 // MergeSummary merges the promise and the claim in a peer's summary, and reports whether this replica Covers the rest.
 func (cs *Chains) MergeSummary(s *host.Replica, theirs *wire.Summary) (covered bool) {
 	name := theirs.Tail.Partition
 	mine := cs.Summary(name)
-	if theirs.Promise.Compare(mine.Promise) > 0 || theirs.Claim.Compare(mine.Claim) > 0 {
+	if bindsMore(theirs, &mine) {
 		c := cs.get(s, name)
 		c.promise(theirs.Promise)
 		c.claim(theirs.Claim)

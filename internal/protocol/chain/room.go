@@ -1,8 +1,11 @@
 package chain
 
 import (
+	"time"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 )
 
@@ -14,35 +17,63 @@ const (
 	allowance  = 4 << 20
 	chainBytes = 1 << 10 // a new chain's record
 	maxDebtors = 1 << 16 // tokens that are counted; later ones get no allowance
+
+	shortFor = time.Second // after the last write that lacked room, since another shard's peers may have plenty
 )
 
+// noRoom is the refusal of a write for lack of room. What is known of the peers' disks may be old, so it asks them.
+func (c *chain) noRoom(rule string) *wire.Problem {
+	if c.lanes.Space != lane.Roomy {
+		return wire.Problemf(wire.DiskFull, "this operator's disk is full: it %s", rule)
+	}
+	c.h.ProbeAll(c.shard)
+	return wire.Problemf(wire.DiskFull, "too many operators' disks are full: this one %s", rule)
+}
+
+// MayFree reports whether this replica holds notes that a chain's transitions could let it delete.
+func (cs *Chains) MayFree(name format.Address) bool {
+	return cs.boxes.Usage(name).Notes > 0 || cs.peek(name).Kept.Bytes > 0
+}
+
+// passesOver reports whether a replica ignores a chain's owner. History would fill a disk that takes no more notes.
+func (cs *Chains) passesOver(s *host.Replica, name format.Address) bool {
+	if !cs.lanes.Spared(s) || cs.MayFree(name) {
+		return false
+	}
+	cs.lanes.LeaveOut(s)
+	return true
+}
+
 // afford charges a token for a write that adds that many bytes to the disk, or frees some if negative.
-func (cs *Chains) afford(token format.TokenID, bytes int) *wire.Problem {
-	if cs.lanes.Space == lane.Roomy {
-		cs.added = nil
+func (c *chain) afford(token format.TokenID, bytes int) *wire.Problem {
+	if c.lanes.Takes(c.shard) {
+		if c.h.Now >= c.shortUntil {
+			c.added = nil
+		}
 		return nil
 	}
-	added, counted := cs.added[token]
-	countable := counted || len(cs.added) < maxDebtors
+	c.shortUntil = c.h.Now + shortFor
+	added, counted := c.added[token]
+	countable := counted || len(c.added) < maxDebtors
 	if bytes > 0 && (!countable || added+bytes > allowance) {
-		return wire.Problemf(wire.DiskFull, "this operator's disk is full: it takes only transitions that free more than they add")
+		return c.noRoom("takes only transitions that free more than they add")
 	}
-	if cs.added == nil {
-		cs.added = map[format.TokenID]int{}
+	if c.added == nil {
+		c.added = map[format.TokenID]int{}
 	}
 	if countable {
-		cs.added[token] = added + bytes
+		c.added[token] = added + bytes
 	}
 	return nil
 }
 
 // affordChain is afford for the record that a chain's first call makes.
 func (c *chain) affordChain(token format.TokenID) *wire.Problem {
-	if c.lanes.Space == lane.Roomy || c.Promise != (format.Term{}) || c.committed() > 0 {
+	if c.Promise != (format.Term{}) || c.committed() > 0 || c.lanes.Takes(c.shard) {
 		return nil
 	}
 	if c.boxes.Usage(c.name).Notes == 0 {
-		return wire.Problemf(wire.DiskFull, "this operator's disk is full: it starts a chain only to consume notes")
+		return c.noRoom("starts a chain only to consume notes")
 	}
 	return c.afford(token, chainBytes)
 }
@@ -64,7 +95,7 @@ func (c *chain) checkAndCharge(q *call) (*entry, *wire.Problem) {
 // growth is about what committing an entry adds to a low disk, less what it frees.
 // A run that is kept counts as freed when it is let go, and not when it is consumed.
 func (c *chain) growth(e *entry) int {
-	if c.lanes.Space == lane.Roomy {
+	if c.lanes.Takes(c.shard) {
 		return 0
 	}
 	bytes := chainBytes/2 + e.Adds() + 8*len(e.Marks) + 2*len(format.NoteID{})*len(e.Consumed)

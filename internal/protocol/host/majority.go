@@ -122,7 +122,7 @@ func (h *Host) Quickest(s *Replica) func(operator uint8) bool {
 		for operator := range h.Operators() {
 			p := h.peer(h.Home(operator, s.ID))
 			delay := max(p.delay, p.lateness(h.Now))
-			if h.Others(operator) && chosen>>operator&1 == 0 && delay < bestDelay && h.alive(p) && !p.unready.Has(s.ID) {
+			if h.Others(operator) && chosen>>operator&1 == 0 && delay < bestDelay && h.alive(p) && !p.unready.Has(s.ID) && !p.full {
 				best, bestDelay = int(operator), delay
 			}
 		}

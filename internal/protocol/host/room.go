@@ -12,6 +12,9 @@ func (h *Host) Fit(bytes int) int {
 // If not, each attempt would only leave another copy on the disks that still have room.
 func (h *Host) MajorityHasRoom(s *Replica) bool {
 	full, able := 0, 1
+	if h.Full {
+		full, able = 1, 0
+	}
 	for operator := range h.Operators() {
 		switch home := h.Home(operator, s.ID); {
 		case !h.Others(operator):

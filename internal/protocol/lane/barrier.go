@@ -41,6 +41,7 @@ func (l *Lanes) startSurveys() {
 			first = l.h.Quickest(sl.Replica)
 		}
 		sl.gathering, sl.wide = nil, false
+		l.noteReader(sl)
 		l.h.Spend(host.ReadCost)
 		ask := func(nonce uint64, wanted func(uint8) bool) { l.survey(sl, nonce, wanted) }
 		sl.nonces = append(sl.nonces, l.surveys.Start(l.h, sl.Replica, first, ask, func(ok bool) {

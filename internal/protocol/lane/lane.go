@@ -13,16 +13,6 @@ import (
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
-// Space says how much room the disk has left.
-type Space uint8
-
-// The levels of Space. Transitions that free room go on at all of them.
-const (
-	Roomy    Space = iota
-	Low            // admit no notes
-	Critical       // nor store those that others admitted
-)
-
 // Lanes is all the lanes of a node.
 type Lanes struct {
 	Space Space
@@ -44,6 +34,7 @@ type Lanes struct {
 	pulls      host.Window
 	pagedAt    []time.Duration // by operator, when it last sent a page
 	earlyBytes int
+	leftOut    wire.ShardSet // since the disk became full
 	places     places
 	surveys    host.Polls[[]format.Position]
 	surveying  []*shardLanes // that are read in this round
@@ -56,6 +47,7 @@ type shardLanes struct {
 	names       []format.Lane                 // of the lanes, so that a search touches none of them
 	lanes       []*lane                       // in the order of their names
 	peerLengths host.Tally[[]format.Position] // each other operator's latest durable lengths
+	readUntil   time.Duration                 // a reader may be waiting for entries until then
 	barriers
 }
 

@@ -108,7 +108,9 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		ln := l.of(s).lane(r.Lane)
 		ln.epoch = epoch
 		switch {
-		case r.Seq <= ln.length || l.Space == Critical:
+		case r.Seq <= ln.length:
+		case l.Space >= Critical:
+			l.LeaveOut(s)
 		case r.Seq == ln.length+1:
 			l.add(ln, r)
 			for j := range r.Notes {

@@ -37,6 +37,9 @@ func (l *Lanes) gossip(s *host.Replica, home wire.NodeID) {
 
 // OnSurvey answers with this replica's lengths.
 func (l *Lanes) OnSurvey(from host.Source, m *wire.Survey) {
+	if m.Nonce != 0 {
+		l.noteReader(l.of(from.Shard))
+	}
 	l.compare(from, m.Lanes)
 	l.h.SendShard(from.Shard, from.NodeID, &wire.Lengths{Nonce: m.Nonce, Lanes: l.of(from.Shard).answer(from.Operator, m.Lanes)})
 }
@@ -92,7 +95,11 @@ func (l *Lanes) mayStillCome(ln *lane, since time.Duration) bool {
 
 func (l *Lanes) pullPages(ln *lane, pages int) {
 	l.pulls.Ask(&ln.slot, func() bool {
-		if ln.length >= ln.wanted || l.Space == Critical {
+		if ln.length >= ln.wanted {
+			return false
+		}
+		if !l.fetches(ln.shard) {
+			l.LeaveOut(ln.shard.Replica)
 			return false
 		}
 		source := l.sourceOf(ln)

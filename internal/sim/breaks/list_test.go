@@ -32,7 +32,7 @@ var notes = []breakage{
 	broken("a lane's length goes with its runs", "TestALaneKeepsItsLengthWithAndWithoutItsRuns", "not durable",
 		edit{"protocol/lane/stored.go", "ln.saved < p.Seq", "false"}),
 	broken("followers refuse for a quota", "TestOnlyTheAdmittingOperatorRefusesForAQuota", "not a *wire.Receipts",
-		edit{"protocol/lane/receipt.go", "case r.Seq <= ln.length ||", "case r.Seq <= ln.length || !l.boxes.Room(r.Mailbox(), format.TokenID{}, new(uint64), r.Size()) ||"}),
+		edit{"protocol/lane/receipt.go", "case r.Seq <= ln.length:", "case r.Seq <= ln.length || !l.boxes.Room(r.Mailbox(), format.TokenID{}, new(uint64), r.Size()):"}),
 	broken("one sender may fill a mailbox", "TestTheHeaviestSenderIsRefusedFirst", "not a *wire.Receipts",
 		edit{"protocol/mailbox/quota.go", " || q.shares[mailbox][sender] > q.limit-used", ""}),
 }

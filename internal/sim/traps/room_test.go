@@ -121,8 +121,10 @@ func TestOnFullDisksATokenCannotAddMuchMoreThanItFrees(t *testing.T) {
 func TestWaitingPaymentsDoNotFillTheDisksThatHaveRoom(t *testing.T) {
 	s, n := five(t)
 	w, payee := s.Writer(), s.Writer()
-	each(func(n *sim.Node) { n.SetSpace(lane.Critical) }, n[:3]...)
-	paid := w.Next(nil, payee.Address)
+	s.Save(n[0], w.Address)
+	runs := s.Fetch(n[3], w.Client)
+	s.setSpace(lane.Critical, n[:3]...)
+	paid := w.Next(runs, payee.Address)
 	s.Commit(n[3], w, paid)
 	s.Run(6 * ages)
 	for _, roomy := range n[3:] {
