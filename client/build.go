@@ -49,6 +49,9 @@ func (w host) Draft() writer.Draft {
 		d.Received = slices.Grow(d.Received, min(w.maxConsumed(), w.intake.waitingCount()))
 		p.signed.Sources, p.sizes, p.weight = w.intake.take(w.maxConsumed(), d.consume)
 	}
+	if d.postpones {
+		w.retryPostponedLater()
+	}
 	w.prefetch(d)
 	w.reserveQueued()
 	w.checkQueued()

@@ -22,7 +22,8 @@ type departures struct {
 	waiting  int                   // questions that are out
 
 	successors map[Address]*Address // a desk's answers from successorOf
-	keyless    sync.Map             // the closed desks that named this one, and left it no key. Any goroutine may use it.
+	cleared    clearances
+	keyless    sync.Map // the closed desks that named this one, and left it no key. Any goroutine may use it.
 }
 
 // standing asks what anyone may know of a chain. Unless it is fresh, that of an open chain may be stale.

@@ -38,6 +38,7 @@ type draft struct {
 	sealedBytes int
 	holds       bool // it put a return in the register, for a full mailbox
 	paced       bool // it put one there, having sent as many as it may
+	postpones   bool // it left a note in the mailbox
 	returns     int  // that it sends
 	maxReturns  int
 	needed      bool  // it is worth signing for its edits alone
@@ -55,6 +56,7 @@ type terms struct {
 	policy    *Policy  // nil if Accept has judged the notes already
 	opaque    bool
 	lowDisks  bool
+	cleared   clearances
 	// recorded reads the register as the transitions before this one leave it.
 	recorded func(key string) ([]byte, error)
 	// blocked reports a mailbox that has no room for a return, or for a payment that is passed on.
@@ -109,8 +111,12 @@ func (d *draft) hasRoom() bool {
 }
 
 // consume books a note: it is credited, passed on or sent back. A message is only reported.
-// It returns false, and changes nothing, if the note must wait for the next transition.
+// It returns false, and changes nothing, if the note must wait for the next transition, or if it postpones the note.
 func (d *draft) consume(note *Incoming) bool {
+	if note.givenUp && !d.cleared[note.From] {
+		note.postponed, d.postpones = true, true
+		return false
+	}
 	if len(d.Received) > 0 && (!d.hasRoom() || note.PassTo != nil && d.size+len(note.Memo) > maxSizeForNotes) {
 		return false
 	}

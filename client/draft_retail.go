@@ -48,6 +48,7 @@ func (d *draft) owes(wallet Address, asset string, amount uint64) bool {
 // owe records a desk's payment to a wallet, or to a key that may yet be one.
 func (d *draft) owe(wallet Address, asset string, amount uint64) {
 	if amount > 0 && d.account != nil && !d.opaque && !d.hasJoined(wallet) {
+		delete(d.cleared, wallet)
 		d.setOwed(wallet, asset, d.owed(wallet, asset).AddWrap64(amount))
 	}
 }

@@ -327,6 +327,7 @@ func (d *draft) adoptEstate(note *Incoming) (reason string) {
 	if d.account == nil || note.Stamp.Account != d.accountID || err != nil {
 		return reasonNotHeir
 	}
+	clear(d.cleared)
 	for _, left := range estate.Keys {
 		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])
 	}

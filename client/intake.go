@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -61,6 +62,7 @@ func (a *arrivals) leave(i int) {
 func (w *Writer) restartIntake() {
 	in := &w.intake
 	head, _ := w.book.head()
+	clear(w.departures.cleared) // another writer may have paid those desks
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.cancel != nil {
@@ -93,6 +95,10 @@ func (w *Writer) retryPostponed() {
 	if postponed {
 		w.restartIntake()
 	}
+}
+
+func (w *Writer) retryPostponedLater() {
+	time.AfterFunc(postponeFor, func() { w.post(w.retryPostponed) })
 }
 
 func (in *intake) currentPass() context.Context {
@@ -199,29 +205,31 @@ func (in *intake) waitingCount() int {
 	return in.count
 }
 
-// take offers up to limit notes to consume, in order, and removes them until it declines one.
+// take offers up to limit notes to consume, in order, and removes them until it declines one that it does not postpone.
 func (in *intake) take(limit int, consume func(*Incoming) bool) (sources []format.Source, sizes []int, weight int) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for ; len(in.queue) > 0 && limit > 0; limit-- {
 		a := in.queue[0]
 		heft, place := weigh(a.opened[:1]), a.places[0]
-		if !consume(&a.opened[0]) {
+		if consume(&a.opened[0]) {
+			if len(sources) == 0 || sources[len(sources)-1].Position != place {
+				sources = append(sources, format.Source{Position: place})
+			}
+			sources[len(sources)-1].Count++
+			sizes, weight = append(sizes, a.sizes[0]), weight+heft
+		} else if a.opened[0].postponed {
+			in.postponed = true
+		} else {
 			in.urgent = true // the transition is full, so the next need not wait to fill
 			break
 		}
-		if len(sources) == 0 || sources[len(sources)-1].Position != place {
-			sources = append(sources, format.Source{Position: place})
-		}
-		sources[len(sources)-1].Count++
-		in.count, weight = in.count-1, weight+heft
-		sizes = append(sizes, a.sizes[0])
+		in.count, in.weight = in.count-1, in.weight-heft
 		a.opened, a.places, a.sizes = a.opened[1:], a.places[1:], a.sizes[1:]
 		if len(a.opened) == 0 {
 			in.queue = slices.Delete(in.queue, 0, 1)
 		}
 	}
-	in.weight -= weight
 	in.urgent = in.urgent && in.count > 0
 	select {
 	case in.room <- struct{}{}:

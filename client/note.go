@@ -100,13 +100,15 @@ type Incoming struct {
 	sentOn bool      // that return had been sent on already, so From is not who paid the money
 	// recalled says that it returns a payment of the first release, which has no tag, and that the folder shows that payment.
 	recalled bool
+	// givenUp says that From's heir wrote it, and that only a sum in the register shows the payment.
+	givenUp bool
 	// postponed says that it cannot be judged yet, for want of an answer or of a key. It waits in the mailbox.
 	postponed bool
 }
 
 // booked drops what only the booking needed.
 func (n *Incoming) booked() {
-	n.asSent, n.resend, n.sentOn, n.recalled, n.postponed = nil, nil, false, false, false
+	n.asSent, n.resend, n.sentOn, n.recalled, n.givenUp, n.postponed = nil, nil, false, false, false, false
 }
 
 // Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.

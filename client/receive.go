@@ -99,8 +99,9 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 			}
 			return false, err
 		}
+		w.yieldToBounces(ctx, a.opened)
 		if w.intake.push(pass, a) {
-			time.AfterFunc(postponeFor, func() { w.post(w.retryPostponed) })
+			w.retryPostponedLater()
 		}
 		w.post(nil)
 	}

@@ -129,6 +129,7 @@ func (w *Writer) resolveStandIn(ctx context.Context, note *Incoming, known stand
 		note.postponed = true
 	case vouched:
 		*note = claimed
+		note.givenUp = note.Returns.Partition != w.key.Address()
 	}
 }
 

@@ -171,7 +171,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
 	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}, accounts: map[Address]Hash{}}
-	w.departures.successors = map[Address]*Address{}
+	w.departures.successors, w.departures.cleared = map[Address]*Address{}, clearances{}
 	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

@@ -191,7 +191,7 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	case *wire.Lookup:
 		c.reads.Lookup(s, caller, m)
 	case *wire.AskStanding:
-		c.standing(s, caller, call.Sender, m)
+		c.standing(s, caller, call, m)
 	case *wire.ReadRoot:
 		reader := read.Reader{Address: *call.Key, Custody: custody}
 		c.accounts.Read(s, caller, &m.Account, !c.lanes.Takes(s), func(root *format.Root) {

@@ -1,13 +1,13 @@
 package protocol
 
 import (
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// standing answers an AskStanding. What is on its way is told only of a desk that is leaving or has left.
-func (c *Core) standing(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.AskStanding) {
+// standing answers an AskStanding. What is on its way is told only of a desk that is leaving or has left, or to the chain's own key.
+func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m *wire.AskStanding) {
+	token, own := call.Sender, call.Key != nil && *call.Key == m.Mailbox
 	if m.Towards == nil {
 		c.reads.Standing(s, caller, token, m)
 		return
@@ -16,6 +16,10 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, token format.TokenI
 		standing := c.chains.Standing(m.Mailbox)
 		if standing.Closed || standing.Leaving != nil {
 			standing.Sending = c.outputs.MayWait(m.Mailbox, *m.Towards) || standing.Closed && c.bounces.MayWait(m.Mailbox, *m.Towards)
+		} else if own {
+			var read int
+			standing.Sending, read = c.outputs.MayHold(m.Mailbox, *m.Towards)
+			c.chains.Copied(read)
 		}
 		c.h.Reply(caller, standing)
 	}

@@ -10,7 +10,6 @@
 
 **Test.** `TestOnlyItsHeirGivesUpWhatAClosedDeskIsOwed`.
 
-**What is left.** The heir that the shop chose can still do it, as the shop itself could, by spending the debt before it left. Ruling that out takes a proof that the shop consumed a payment
-of that amount, and neither side keeps the sealed note. Crediting the bounce as well would create money.
+**What is left.** The heir that the shop chose could still do it: see [closed-desks-heir-takes-a-bounce](closed-desks-heir-takes-a-bounce.md).
 
 **Cost.** One question for each closed desk in the line.

@@ -26,7 +26,7 @@ func (m *Standing) Code(c *codec.Coder) {
 type AskStanding struct {
 	Mailbox format.Address
 	Fresh   bool // as a majority has it. Otherwise the answer for an open chain comes at once, and may be stale.
-	// Towards asks for Standing.Sending, which is told only of a chain that is leaving or closed. That answer is always fresh.
+	// Towards asks for Standing.Sending, which is told only of a chain that is leaving or closed, or to its own key. That answer is always fresh.
 	Towards *format.Address
 }
 

@@ -1,6 +1,8 @@
 package output
 
 import (
+	"slices"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -12,6 +14,10 @@ const (
 	MaxWaiting = 16384
 	// MaxWaitingOfToken is how many may at one owner, over all the partitions that one token writes.
 	MaxWaitingOfToken = 4 * MaxWaiting
+
+	// What MayHold looks through, before it says yes.
+	maxSearched      = 4096 // transitions
+	maxSearchedBytes = 4 << 20
 )
 
 type route struct{ from, to format.Address }
@@ -82,4 +88,20 @@ func (o *Outputs) Admits(t *format.Transition, token format.TokenID) *wire.Probl
 // Those that wait for room in another mailbox do not count.
 func (o *Outputs) MayWait(from, to format.Address) bool {
 	return o.waiting.ofWriter[from] > o.stuck.ofWriter[from] || o.blocked[route{from, to}] > 0
+}
+
+// MayHold is MayWait for a writer that may never be idle. It reads so many bytes of the latest transitions' outputs.
+func (o *Outputs) MayHold(from, to format.Address) (may bool, bytes int) {
+	left, last := o.waiting.ofWriter[from]-o.stuck.ofWriter[from], o.committed(from)
+	for number := last; left > 0 && number > 0 && last-number < maxSearched && bytes < maxSearchedBytes; number-- {
+		if p := o.pending[source{from, number}]; p == nil || len(p.blocked) > 0 {
+			continue
+		}
+		outputs := o.Load(from, number)
+		left, bytes = left-1, bytes+format.SizeOf(outputs)
+		if slices.Contains(recipients(outputs), to) {
+			return true, bytes
+		}
+	}
+	return left > 0 || o.blocked[route{from, to}] > 0, bytes
 }

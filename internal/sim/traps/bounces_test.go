@@ -197,3 +197,22 @@ func TestABounceThatItsPayerConsumedDoesNotGoOnToTheHeir(t *testing.T) {
 		t.Fatalf("of two bounces one was consumed, and the heir holds %s", sim.Describe(notes))
 	}
 }
+
+func TestOnlyADesksOwnKeyLearnsWhereItsPaymentsAreOnTheirWay(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	desks := boundDesks(s, 3)
+	payer, payee, other := desks[0], desks[1], desks[2]
+	sending := func(asker, to *sim.Writer) bool {
+		return scene.Reply[*wire.Standing](s, asker.Call(s.N[0], &wire.AskStanding{Mailbox: payer.Address, Towards: &to.Address})).Sending
+	}
+	receipts := s.Hold(sim.Is[*wire.Held])
+	pay(s, s.N[0], payer, payee.Address)
+	if own, elsewhere, strangers := sending(payer, payee), sending(payer, other), sending(other, payee); !own || elsewhere || strangers {
+		t.Errorf("its own key hears %v, and %v of another mailbox; another key hears %v", own, elsewhere, strangers)
+	}
+	receipts.Release()
+	s.Run(10 * time.Second)
+	if sending(payer, payee) {
+		t.Error("the payment is still on its way after its delivery")
+	}
+}
