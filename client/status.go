@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/outlook"
 )
 
 const statusTimeout = 2 * time.Second
@@ -19,6 +21,7 @@ var errSilent = errors.New("it did not answer in time")
 type Status struct {
 	Majority  bool // in every shard, so that writes can succeed
 	Stalled   int  // the shards in which no operator that answered can take a write
+	NoRoom    int  // the others in which too many disks are full: new notes are refused, and recipients can still consume
 	Operators []OperatorStatus
 }
 
@@ -26,6 +29,8 @@ type Status struct {
 type OperatorStatus struct {
 	Operator  int
 	Voting    bool // reachable, and caught up in every shard
+	NoRoom    int  // the shards in which it has a majority, and declines new notes for its own disk or for the others'
+	DiskHung  bool // a disk of its own does not answer
 	Health    Health
 	RoundTrip time.Duration
 	Err       error // why it did not answer
@@ -51,14 +56,19 @@ func (c *Client) Status(ctx context.Context) Status {
 			operators = again
 		}
 	}
-	var writable wire.ShardSet
-	for _, operator := range operators {
-		if operator.Err == nil {
-			writable = writable.Union(operator.Health.Stalled.Others(c.net))
+	health := make([]*wire.Health, len(operators))
+	for i := range operators {
+		if operators[i].Err == nil {
+			health[i] = &operators[i].Health
 		}
 	}
-	stalled := c.net.Shards - writable.Len()
-	return Status{Majority: stalled == 0, Stalled: stalled, Operators: operators}
+	network := outlook.Gather(c.net, health)
+	for i := range operators {
+		standing := network.Operator(i)
+		operators[i].NoRoom, operators[i].DiskHung, operators[i].Health.Stance = standing.NoRoom, standing.DiskHung, nil
+	}
+	refused := network.Refusals()
+	return Status{Majority: refused.NoMajority == 0, Stalled: refused.NoMajority, NoRoom: refused.NoRoom, Operators: operators}
 }
 
 // askOperators fills in the status of each operator that has not failed yet.
@@ -78,9 +88,17 @@ func (c *Client) statusOf(ctx context.Context, operator int) OperatorStatus {
 	if !slices.Contains(c.pool.Operators, operator) {
 		return OperatorStatus{Operator: operator, Err: errors.New("not asked: the client is limited to other operators")}
 	}
+	status := c.askHealth(ctx, operator, &wire.AskStance{})
+	if problem, declined := errors.AsType[*Problem](status.Err); declined && problem.Reason == wire.Invalid { // it is yet to be upgraded
+		return c.askHealth(ctx, operator, &wire.Status{})
+	}
+	return status
+}
+
+func (c *Client) askHealth(ctx context.Context, operator int, question codec.Value) OperatorStatus {
 	pool := c.pool.Aside(operator)
 	defer pool.Close()
-	health, _, err := link.Do[*wire.Health](ctx, pool, link.Call{Body: &wire.Status{}, OneDial: true}, nil)
+	health, _, err := link.Do[*wire.Health](ctx, pool, link.Call{Body: question, OneDial: true}, nil)
 	began := time.Now()
 	if err == nil {
 		_, _, err = link.Do[*wire.Pong](ctx, pool, link.Call{Body: &wire.Ping{}, OneDial: true}, nil)

@@ -3,20 +3,23 @@ groups:
   - name: noterelay
     rules:
       - alert: NoterelayNoMajority
+        # A node that votes knows by itself. One that waits to vote goes by the others' word.
         expr: >-
-          sum without (operator, name) (noterelay_operator_voting) < noterelay_operators_needed
-          and noterelay_shards_writable < noterelay_shards_wanted
+          noterelay_shards_writable < noterelay_shards_current
+          or (noterelay_shards_writable < noterelay_shards_wanted
+          and sum without (operator, name) (noterelay_operator_voting) < noterelay_operators_needed)
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} sees too few voting operators, so it refuses writes."}
+        annotations: {summary: "{{ $labels.instance }} reaches too few voting operators, so it refuses writes."}
 
       - alert: NoterelayNoSpareOperator
         expr: >-
-          sum without (operator, name) (noterelay_operator_voting) == noterelay_operators_needed
-          and min without (operator, name) (noterelay_operator_voting) == 0
+          (noterelay_shards_without_spare > 0 and count without (operator, name) (noterelay_operator_voting) > noterelay_operators_needed)
+          or (sum without (operator, name) (noterelay_operator_voting) == noterelay_operators_needed
+          and min without (operator, name) (noterelay_operator_voting) == 0)
         for: 2m
         labels: {severity: page}
-        annotations: {summary: "One more failed operator stops all writes."}
+        annotations: {summary: "One more failed operator stops writes."}
 
       - alert: NoterelayOperatorNotVoting
         expr: max by (job, operator, name) (noterelay_operator_voting) == 0
@@ -56,6 +59,18 @@ groups:
         expr: noterelay_disk_full == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} declines new notes for lack of room."}
+
+      - alert: NoterelayTooManyDisksFull
+        expr: noterelay_shards_taking_notes < noterelay_shards_writable and noterelay_disk_full == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has room, and declines new notes since too few other operators do."}
+
+      - alert: NoterelayDiskHung
+        expr: noterelay_disk_hung == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} does not answer, so the node takes no writes."}
 
       - alert: NoterelayDiskFilling
         expr: predict_linear(noterelay_disk_free_bytes[1h], 6 * 3600) < 0 or noterelay_disk_free_bytes / noterelay_disk_size_bytes < 0.15
@@ -122,11 +137,16 @@ groups:
         annotations: {summary: "Desk {{ $labels.desk }} consumes nothing until its software moves the bookmark."}
 
       - alert: NoterelayDeskUnkeptNotes
-        expr: increase(noterelay_desk_unkept_notes_total[10m]) > 0
+        # A desk consumes its backlog before the first scrape, which increase() cannot see.
+        expr: >-
+          increase(noterelay_desk_unkept_notes_total[10m]) > 0
+          or (noterelay_desk_unkept_notes_total > 0 and time() - process_start_time_seconds < 600)
         labels: {severity: page}
         annotations: {summary: "Only the disk of desk {{ $labels.desk }} has some of its unhandled notes."}
 
       - alert: NoterelayDeskUncreditedNotes
-        expr: increase(noterelay_desk_notes_total{credited="false"}[1h]) > 0
+        expr: >-
+          increase(noterelay_desk_notes_total{credited="false"}[1h]) > 0
+          or (noterelay_desk_notes_total{credited="false"} > 0 and ignoring (credited) time() - process_start_time_seconds < 3600)
         labels: {severity: ticket}
         annotations: {summary: "Desk {{ $labels.desk }} did not credit some notes. Its statement lists them."}

@@ -157,6 +157,7 @@ func TestLivePageWithFullDisksAndLongChains(t *testing.T) {
 		window.fetch = async (...request) => {
 			const view = await (await real(...request)).json();
 			for (const operator of view.operators) operator.disk_full = true;
+			view.shards_without_room = view.shards;
 			if (view.root) Object.assign(view.root, { numbers: Array(60).fill(8_888_888), desks: Array(60).fill(view.root.desks[0]) });
 			return Response.json(view);
 		};

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,13 +53,17 @@ func (n *managedNode) own(operator int) error {
 // view asks for the node's figures.
 func (n *managedNode) view(ctx context.Context) (web.View, error) {
 	view, err := n.View(ctx)
-	return view, cmp.Or(err, n.own(view.Operator))
+	err = cmp.Or(err, n.own(view.Operator))
+	if err == nil && view.Without == nil {
+		judgeForOlderNode(n.config.Network, &view)
+	}
+	return view, err
 }
 
 func nodeReadyCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "ready --config FILE",
-		Short:   "Wait until the node is caught up and takes notes",
+		Short:   "Wait until the node is caught up, reaches a majority and takes notes",
 		Example: "  noterelay node ready --config node.toml --timeout 10m",
 	}
 	timeout := cmd.Flags().Duration("timeout", time.Minute, "how long to wait; 0 asks once")
@@ -102,14 +105,14 @@ func nodeStatusCommand(path *string) *cobra.Command {
 		}
 		var operators []operatorReport
 		for i, o := range view.Operators {
-			report := operatorReport{Operator: i, Name: o.Name, Voting: o.Voting, Nodes: o.Nodes, Shards: o.Shards, Writable: o.Writable,
+			report := operatorReport{Operator: i, Name: o.Name, Voting: o.Voting, Nodes: o.Nodes, Shards: o.Shards, Standing: o.Standing,
 				Lag: o.Lag, Deepest: o.Deepest, Estimate: o.Estimate, RootAgeMS: o.RootAge, DiskFull: o.DiskFull}
 			if !o.Answers {
 				report.Error = "it did not answer this node"
 			}
 			operators = append(operators, report)
 		}
-		report := networkReport{n.config.Network, operators, view.Stalled}
+		report := networkReport{n.config.Network, operators, view.Refusals}
 		text := report.describe("")
 		wait, err := n.Waiting(cmd.Context())
 		if err != nil {
@@ -132,44 +135,5 @@ func nodeStatusCommand(path *string) *cobra.Command {
 			Waiting *admin.Wait `json:"waiting,omitempty"`
 		}{view, wait}
 		return emitStatus(cmd, answer, text, report.refusal())
-	})
-}
-
-// isOnlySeed reports whether the network file names no other way to an operator of several nodes.
-func (n *managedNode) isOnlySeed() bool {
-	c := &n.config
-	seeds := c.Network.Seat(operatorOf(n.config)).Seeds
-	return c.Gossip != "" && !slices.ContainsFunc(seeds, func(seed string) bool { return seed != c.Listen && seed != c.Advertise })
-}
-
-func nodeRetireCommand(path *string) *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "retire --config FILE",
-		Short: "Hand the node's shards to the operator's other nodes, and wait until it is safe to switch off",
-		Long: `Hand the node's shards to the operator's other nodes, and wait until it is safe to
-switch off. The node goes on retiring after Ctrl-C or a restart. Run the command
-again to keep watching.`,
-		Example: "  noterelay node retire --config node.toml",
-	}
-	return asAdmin(cmd, path, func(n *managedNode) error {
-		if n.isOnlySeed() {
-			return badInput(errors.New("this node is its operator's only seed, and clients could not reach the operator without it.\n" +
-				"First add another node to your seeds in the network file, and hand that out"))
-		}
-		holding, err := n.Retire(cmd.Context())
-		for shown, shownAt := -1, (time.Time{}); err == nil && !holding.SafeToStop; {
-			if holding.Shards != shown && time.Since(shownAt) > time.Second {
-				shown, shownAt = holding.Shards, time.Now()
-				progress(cmd, "Shards still on this node: %d. Keep it running.", shown)
-			}
-			if !pause.For(cmd.Context(), adminPoll) {
-				return errors.New("stopped watching; the node is still retiring, and not yet safe to switch off")
-			}
-			holding, err = n.Holding(cmd.Context())
-		}
-		if err != nil {
-			return err
-		}
-		return emit(cmd, holding, "The node holds no shards. It is safe to switch off, and to delete its data.")
 	})
 }

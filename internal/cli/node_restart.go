@@ -2,33 +2,70 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/pause"
 )
 
 // notVoting names the operators that do not vote, except one.
-func notVoting(view web.View, except int) (names []string) {
+func notVoting(view web.View, except int) []string {
+	return operatorsThat(view, except, func(o web.Operator) bool { return !o.Voting })
+}
+
+func operatorsThat(view web.View, except int, match func(web.Operator) bool) (names []string) {
 	for i, o := range view.Operators {
-		if !o.Voting && i != except {
+		if match(o) && i != except {
 			names = append(names, fmt.Sprintf("%d (%s)", i, printable(o.Name)))
 		}
 	}
 	return names
 }
 
+// judgeForOlderNode completes the view of a node that is yet to be restarted with this program.
+// It tells only how many shards have a majority, so an operator counts if all of them do.
+func judgeForOlderNode(network *format.Network, view *web.View) {
+	all, health := wire.ShardSet{}.Others(network), make([]*wire.Health, len(view.Operators))
+	for i, o := range view.Operators {
+		if o.Voting && o.Writable == view.Shards {
+			health[i] = &wire.Health{DiskFull: o.DiskFull}
+		}
+	}
+	judged := outlook.Gather(network, health)
+	view.NoRoom, view.Without = judged.Refusals().NoRoom, &web.Without{Node: judged.Without(view.Operator, all).Refusals()}
+	for i := range view.Operators {
+		view.Without.Operators = append(view.Without.Operators, judged.Without(i, all).Refusals())
+	}
+}
+
+// describeOthers says what all the operators but one lack for writes.
+func describeOthers(view web.View, except int) string {
+	text := ""
+	list := func(title string, names []string) {
+		if len(names) > 0 {
+			text += " " + title + ": " + strings.Join(names, ", ") + "."
+		}
+	}
+	list("Not voting", notVoting(view, except))
+	list("Cut off from a majority", operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Writable < view.Shards }))
+	list("Disk full", operatorsThat(view, except, func(o web.Operator) bool { return o.DiskFull }))
+	return text
+}
+
 func nodeMayRestartCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "may-restart --config FILE",
 		Short: "Say whether writes would go on if this node stopped now",
-		Long: `Say whether writes would go on if this node stopped now: that is, whether a majority
-of operators votes without it. The exit status is 0 if so, and 1 if not.
+		Long: `Say whether writes would go on if this node stopped now: that is, whether in every
+shard a majority of operators would still vote, reach each other and have room for notes.
+The exit status is 0 if so, and 1 if not.
 
 It reserves nothing. Two operators that ask at the same moment may both hear yes.`,
 		Example: "  noterelay node may-restart --config node.toml && systemctl reboot",
@@ -38,21 +75,41 @@ It reserves nothing. Two operators that ask at the same moment may both hear yes
 		if err != nil {
 			return err
 		}
-		absent := notVoting(view, view.Operator)
-		others := len(view.Operators) - 1 - len(absent)
-		answer := map[string]any{"safe": others >= view.Needed, "other_voters": others, "needed": view.Needed}
-		count := fmt.Sprintf("%d other operators vote, and writes need %d.", others, view.Needed)
-		if len(absent) > 0 {
-			count += " Not voting: " + strings.Join(absent, ", ") + "."
-		}
-		if others >= view.Needed {
+		others, refused := len(view.Operators)-1-len(notVoting(view, view.Operator)), view.Without.Node
+		safe := refused == outlook.Refusals{}
+		answer := map[string]any{"safe": safe, "other_voters": others, "needed": view.Needed,
+			"shards_without_majority": refused.NoMajority, "shards_without_room": refused.NoRoom}
+		count := fmt.Sprintf("%d other operators vote, and writes need %d.", others, view.Needed) + describeOthers(view, view.Operator)
+		if safe {
 			return emit(cmd, answer, "It is safe to restart this node. "+count)
 		}
 		if err := emit(cmd, answer, "It is NOT safe to restart this node. "+count); err != nil {
 			return err
 		}
-		return errors.New("there would be no majority until it is back. If it cannot wait, stop it with SIGTERM and never with SIGKILL")
+		return fmt.Errorf("%s. If it cannot wait, stop it with SIGTERM and never with SIGKILL", whyUnsafe(view))
 	})
+}
+
+func whyUnsafe(view web.View) string {
+	switch refused := view.Without.Node; {
+	case refused.NoMajority > 0:
+		return fmt.Sprintf("until it is back, there would be no majority of operators that are caught up and reach each other, in %d of %d shards", refused.NoMajority, view.Shards)
+	case refused.NoRoom > view.NoRoom:
+		return fmt.Sprintf("until it is back, too few operators would have room for new notes, in %d of %d shards", refused.NoRoom, view.Shards)
+	}
+	return "new notes are refused with it or without it, since too many disks are full. Recipients could go on consuming"
+}
+
+// checkWithoutSeat fails if writes would stop while a seat's new holder catches up.
+// Disks that refuse notes already are no reason to leave a seat with a stolen key.
+func checkWithoutSeat(view web.View, seat int) error {
+	switch refused := view.Without.Operators[seat]; {
+	case refused.NoMajority > 0:
+		return fmt.Errorf("too few operators would be left to vote, so nothing was signed.%s", describeOthers(view, seat))
+	case refused.NoRoom > view.NoRoom:
+		return fmt.Errorf("too few operators would be left with room for notes, so nothing was signed.%s", describeOthers(view, seat))
+	}
+	return nil
 }
 
 func nodeRecoverCommand(path *string) *cobra.Command {

@@ -142,8 +142,8 @@ voting without the seat, or its new holder could not catch up.`,
 		if err != nil {
 			return err
 		}
-		if absent := notVoting(view, int(draft.Seat)); len(view.Operators)-1-len(absent) < view.Needed {
-			return fmt.Errorf("too few operators would be left to vote, so nothing was signed. Not voting: %s", strings.Join(absent, ", "))
+		if err := checkWithoutSeat(view, int(draft.Seat)); err != nil {
+			return err
 		}
 		if err := recordSigning(*path, network, draft); err != nil {
 			return err

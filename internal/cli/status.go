@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/outlook"
 )
 
 type operatorReport struct {
@@ -19,13 +21,13 @@ type operatorReport struct {
 	Voting    bool   `json:"voting"`
 	Nodes     uint32 `json:"nodes"`
 	Shards    uint32 `json:"current_shards"`
-	Writable  int    `json:"writable_shards"`
 	Lag       uint64 `json:"lag"`
 	Deepest   uint64 `json:"deepest_mailbox"`
 	Estimate  bool   `json:"deepest_is_estimate"`
 	RootAgeMS uint64 `json:"root_age_ms"`
 	DiskFull  bool   `json:"disk_full"`
 	Error     string `json:"error,omitempty"`
+	outlook.Standing
 
 	remark   string
 	declined bool // it runs, and Error is its own answer
@@ -39,8 +41,9 @@ func statusCommand() *cobra.Command {
 old the roots are. An operator votes when it is reachable and caught up in every
 shard. There is a majority when, in every shard, most operators are caught up and
 reach each other. While writes are refused the exit status is 3, so a probe can use
-it. With --json it is 0, and the field "majority" tells. If the operators refuse the
-token, the command says so and fails, since it then knows nothing of the majority.
+it. With --json it is 0, and the fields "majority" and "shards_without_room" tell. If the
+operators refuse the token, the command says so and fails, since it then knows nothing
+of the majority.
 
 A token does not tell whose mailbox that is. Operators see it with 'node status',
 and an account's desks and auditors see their own with 'live'.`,
@@ -51,11 +54,11 @@ and an account's desks and auditors see their own with 'live'.`,
 		if err := declinedStatus(status); err != nil {
 			return err
 		}
-		report := networkReport{network: s.Network(), stalled: status.Stalled}
+		report := networkReport{network: s.Network(), Refusals: outlook.Refusals{NoMajority: status.Stalled, NoRoom: status.NoRoom}}
 		for _, o := range status.Operators {
 			report.operators = append(report.operators, reportOf(report.network, o))
 		}
-		answer := map[string]any{"majority": status.Majority, "shards_without_majority": status.Stalled, "operators": report.operators}
+		answer := map[string]any{"majority": status.Majority, "shards_without_majority": status.Stalled, "shards_without_room": status.NoRoom, "operators": report.operators}
 		return emitStatus(cmd, answer, report.describe("ROUND TRIP OR ERROR"), report.refusal())
 	})
 }
@@ -67,7 +70,7 @@ func declinedStatus(status client.Status) error {
 		if o.Err == nil { // it speaks for those that it reaches
 			return nil
 		}
-		if problem, declined := errors.AsType[*client.Problem](o.Err); declined {
+		if problem, declined := errors.AsType[*client.Problem](o.Err); declined && problem.Reason != wire.NotReady { // which is an answer
 			problems = append(problems, problem)
 		}
 	}
@@ -89,7 +92,7 @@ func reportOf(network *client.Network, o client.OperatorStatus) operatorReport {
 		report.Error = o.Err.Error()
 		_, report.declined = errors.AsType[*client.Problem](o.Err)
 	} else {
-		report.Writable = network.Shards - health.Stalled.Len()
+		report.Standing = outlook.Standing{Writable: network.Shards - health.Stalled.Len(), NoRoom: o.NoRoom, DiskHung: o.DiskHung}
 	}
 	return report
 }
@@ -106,7 +109,7 @@ func emitStatus(cmd *cobra.Command, value any, text string, refusal error) error
 type networkReport struct {
 	network   *client.Network
 	operators []operatorReport
-	stalled   int // shards without a majority
+	outlook.Refusals
 }
 
 func (r networkReport) count(counts func(operatorReport) bool) (count int) {
@@ -120,15 +123,15 @@ func (r networkReport) count(counts func(operatorReport) bool) (count int) {
 
 // refusal says why writes are refused, or is nil if they are not.
 func (r networkReport) refusal() error {
-	full := r.count(func(o operatorReport) bool { return o.DiskFull })
-	withRoom := r.count(func(o operatorReport) bool { return o.Writable > 0 && !o.DiskFull })
 	switch {
-	case r.stalled == r.network.Shards:
+	case r.NoMajority == r.network.Shards:
 		return errors.New("there is no majority, so writes are refused")
-	case r.stalled > 0:
-		return fmt.Errorf("there is no majority in %d of %d shards, so writes to their addresses are refused", r.stalled, r.network.Shards)
-	case full > 0 && withRoom < r.network.Majority():
-		return fmt.Errorf("the disks of %d operators are full, so new notes are refused", full)
+	case r.NoMajority > 0:
+		return fmt.Errorf("there is no majority in %d of %d shards, so writes to their addresses are refused", r.NoMajority, r.network.Shards)
+	case r.NoRoom == r.network.Shards:
+		return errors.New("too many operators' disks are full, so new notes are refused")
+	case r.NoRoom > 0:
+		return fmt.Errorf("too many operators' disks are full in %d of %d shards, so new notes to their addresses are refused", r.NoRoom, r.network.Shards)
 	}
 	return nil
 }
@@ -138,14 +141,16 @@ func (r networkReport) verdict() string {
 	tally := fmt.Sprintf("%d of %d operators vote", voting, len(r.operators))
 	needed, shards := r.network.Majority(), r.network.Shards
 	switch {
-	case r.stalled == 0 && voting >= needed:
+	case r.NoMajority == 0 && r.NoRoom > 0:
+		return fmt.Sprintf("There is a majority, but too many disks are full: new notes are refused in %d of %d shards. %s.", r.NoRoom, shards, tally)
+	case r.NoMajority == 0 && voting >= needed:
 		return fmt.Sprintf("There is a majority: %s, and writes need %d.", tally, needed)
-	case r.stalled == 0:
+	case r.NoMajority == 0:
 		return fmt.Sprintf("There is a majority in every shard, so writes go on, though only %d of %d operators answer and vote in all of them.", voting, len(r.operators))
 	case voting >= needed:
-		return fmt.Sprintf("There is NO majority in %d of %d shards: %s, but no %d of them reach each other.", r.stalled, shards, tally, needed)
-	case r.stalled < shards:
-		return fmt.Sprintf("There is NO majority in %d of %d shards: %s in all of them, and writes need %d in each.", r.stalled, shards, tally, needed)
+		return fmt.Sprintf("There is NO majority in %d of %d shards: %s, but no %d of them reach each other.", r.NoMajority, shards, tally, needed)
+	case r.NoMajority < shards:
+		return fmt.Sprintf("There is NO majority in %d of %d shards: %s in all of them, and writes need %d in each.", r.NoMajority, shards, tally, needed)
 	}
 	return fmt.Sprintf("There is NO majority: %s, and writes need %d.", tally, needed)
 }
@@ -185,7 +190,7 @@ func (r networkReport) describe(remarks string) string {
 		text += fmt.Sprintf("Deepest mailbox:\t%s waiting\n", depthText(deepest.Deepest, deepest.Estimate))
 		text += fmt.Sprintf("Roots:\t%v behind the commits\n", millis(age))
 	}
-	if r.stalled > 0 && slices.ContainsFunc(r.operators, operatorReport.hasNothing) {
+	if r.NoMajority > 0 && slices.ContainsFunc(r.operators, operatorReport.hasNothing) {
 		text += adviceOnWaiting(down, declining)
 	}
 	return text + "\n" + table
@@ -213,7 +218,9 @@ On a node that waits, 'noterelay node status' says for whom. In docs/runbook.md,
 `
 }
 
-func (o operatorReport) hasNothing() bool { return o.Error == "" && !o.Voting && o.Shards == 0 }
+func (o operatorReport) hasNothing() bool {
+	return o.Error == "" && !o.Voting && o.Shards == 0 && !o.DiskHung
+}
 
 func (o operatorReport) state(shards int) string {
 	state := "voting"
@@ -221,6 +228,8 @@ func (o operatorReport) state(shards int) string {
 		return "runs, and declines to answer"
 	} else if o.Error != "" {
 		return "no answer"
+	} else if o.DiskHung {
+		state = fmt.Sprintf("a disk does not answer (%d of %d shards vote)", o.Shards, shards)
 	} else if !o.Voting && o.Shards == 0 {
 		state = fmt.Sprintf("catching up (0 of %d shards)", shards)
 	} else if !o.Voting {
@@ -230,6 +239,8 @@ func (o operatorReport) state(shards int) string {
 	}
 	if o.DiskFull {
 		state += ", disk full"
+	} else if o.NoRoom > 0 {
+		state += fmt.Sprintf(", too few others have room in %d shards", o.NoRoom)
 	}
 	return state
 }

@@ -8,6 +8,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -16,7 +17,7 @@ func TestStatusTellsNobodyToStartANodeThatRuns(t *testing.T) {
 	for _, name := range []string{"waiting", "old", "down"} {
 		cards = append(cards, format.Operator{Name: name, Key: client.GenerateKey().Address()})
 	}
-	report := networkReport{network: try.Value(format.NewNetwork("test", 1, cards)), stalled: 1}
+	report := networkReport{network: try.Value(format.NewNetwork("test", 1, cards)), Refusals: outlook.Refusals{NoMajority: 1}}
 	for i, err := range []error{nil, wire.CheckClientVersion(wire.ClientVersion + 1), errors.New("connection refused")} {
 		report.operators = append(report.operators, reportOf(report.network, client.OperatorStatus{Operator: i, Err: err}))
 	}

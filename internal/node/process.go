@@ -31,7 +31,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	process := &status.Process{Meter: meter.New()}
+	process := &status.Process{Meter: meter.New(), Disk: cfg.forDisk()}
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	group, running := errgroup.WithContext(life)

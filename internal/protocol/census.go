@@ -3,6 +3,8 @@ package protocol
 import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/outlook"
+	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 )
 
@@ -13,8 +15,21 @@ const (
 	depthRuns  = 1024
 )
 
-// Writable returns the shards in which this node can take a write now.
-func (c *Core) Writable() wire.ShardSet { return c.h.Writable() }
+// Stance says what this node can count on for a write now.
+func (c *Core) Stance() *wire.Stance {
+	stance := c.h.Stance()
+	votes := stance.From(int(c.h.Self.Operator)).Votes
+	if c.lanes.Space == lane.Roomy {
+		stance.Admits = votes
+	}
+	if c.h.Stopping || !c.Level() {
+		stance.Shaky = votes
+	}
+	return stance
+}
+
+// Writable returns the shards in which this node has a majority now.
+func (c *Core) Writable() wire.ShardSet { return outlook.Of(c.h.Net, c.Stance()).Majority }
 
 // Count takes one short step of a search for the fullest mailboxes, and reports whether it passed the last.
 func (c *Core) Count(census *mailbox.Census) bool { return c.boxes.Count(census) }

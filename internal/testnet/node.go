@@ -48,6 +48,9 @@ func (n *Node) Stop() {
 	}
 }
 
+// Freeze holds up all that the node reads and writes but its gossip, and keeps its connections open.
+func (n *Node) Freeze() { n.gate.frozen.CompareAndSwap(nil, new(make(chan struct{}))) }
+
 // Running reports whether the node has been started, and has neither been stopped nor failed since.
 func (n *Node) Running() bool {
 	select {

@@ -168,9 +168,7 @@ func (c *Cluster) Stop(operators ...int) { c.each(operators, (*Node).Stop) }
 func (c *Cluster) Restart(operators ...int) { c.each(operators, (*Node).Start) }
 
 // Freeze holds up all that operators read and write, and keeps their connections open.
-func (c *Cluster) Freeze(operators ...int) {
-	c.each(operators, func(n *Node) { n.gate.frozen.CompareAndSwap(nil, new(make(chan struct{}))) })
-}
+func (c *Cluster) Freeze(operators ...int) { c.each(operators, (*Node).Freeze) }
 
 // Thaw undoes Freeze.
 func (c *Cluster) Thaw(operators ...int) { c.each(operators, func(n *Node) { n.gate.thaw() }) }

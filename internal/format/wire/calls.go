@@ -229,6 +229,7 @@ type Health struct {
 
 	Estimate bool     // Deepest is rounded, or may count a note once for each operator that it was sent through
 	Stalled  ShardSet // in which it takes no write: it does not vote there, or reaches too few other voters
+	Stance   *Stance  // only in answer to AskStance
 }
 
 // The flags of a Health.
@@ -236,6 +237,7 @@ const (
 	healthDiskFull uint8 = 1 << iota
 	healthEstimate
 	healthStalled // the set follows
+	healthStance  // and then that
 )
 
 func (m *Health) flags() (flags uint8) {
@@ -247,6 +249,9 @@ func (m *Health) flags() (flags uint8) {
 	}
 	if len(m.Stalled) > 0 {
 		flags |= healthStalled
+	}
+	if m.Stance != nil {
+		flags |= healthStance
 	}
 	return flags
 }
@@ -262,6 +267,9 @@ func (m *Health) Code(c *codec.Coder) {
 	codec.Uint(c, &flags)
 	if flags&healthStalled != 0 {
 		m.Stalled.Code(c)
+	}
+	if flags&healthStance != 0 {
+		codec.Ref(c, &m.Stance)
 	}
 	if c.Decoding() {
 		m.DiskFull, m.Estimate = flags&healthDiskFull != 0, flags&healthEstimate != 0

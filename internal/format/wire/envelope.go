@@ -56,6 +56,15 @@ func (s ShardSet) Union(other ShardSet) ShardSet {
 	return union
 }
 
+// Intersection returns a new set, of the shards that are in both.
+func (s ShardSet) Intersection(other ShardSet) ShardSet {
+	both := make(ShardSet, min(len(s), len(other)))
+	for i := range both {
+		both[i] = s[i] & other[i]
+	}
+	return both
+}
+
 // Others returns the shards of a network that are not in the set.
 func (s ShardSet) Others(net *format.Network) (others ShardSet) {
 	for id := range net.Shards {

@@ -43,3 +43,18 @@ func (c *Cluster) Behind(core *protocol.Core) (shards wire.ShardSet) {
 	}
 	return shards
 }
+
+// Progress counts the shards that this node should hold, and those of them that are current.
+// Unlike the protocol's own count, it has those that the node still waits to claim.
+func (c *Cluster) Progress(core *protocol.Core) (current, wanted int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	current, wanted = core.Progress()
+	due := 0
+	for _, held := range c.planner.Table {
+		if c.planner.Due(held.Shard) && !core.Shard(held.Shard).Current() {
+			due++
+		}
+	}
+	return current, max(wanted, current+due)
+}

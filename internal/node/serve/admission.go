@@ -60,8 +60,8 @@ func (st *station) pass(r request, accepted bool) {
 	if problem := c.check(&r.Request); problem != nil {
 		c.suspect = true
 		r.decline(problem)
-	} else if _, status := r.Body.(*wire.Status); status {
-		go c.answerStatus(st.life, r.ID)
+	} else if asksStatus(&r.Request) {
+		go c.answerStatus(st.life, r.Request)
 	} else {
 		batch.Calls = append(batch.Calls, c.callOf(&r.Request))
 	}

@@ -26,7 +26,7 @@ func (c *client) take(r *wire.Request) *wire.Problem {
 			return nil
 		}
 	}
-	_, status := r.Body.(*wire.Status)
+	status := asksStatus(r)
 	if problem := c.server.Unsure(); problem != nil && !ping && !status {
 		return problem
 	}
@@ -84,12 +84,23 @@ func (c *client) check(r *wire.Request) *wire.Problem {
 	return nil
 }
 
-func (c *client) answerStatus(ctx context.Context, id uint64) {
+func asksStatus(r *wire.Request) bool {
+	switch r.Body.(type) {
+	case *wire.Status, *wire.AskStance:
+		return true
+	}
+	return false
+}
+
+func (c *client) answerStatus(ctx context.Context, r wire.Request) {
 	health := c.server.Health(ctx)
+	if _, asked := r.Body.(*wire.AskStance); !asked {
+		health.Stance = nil
+	}
 	if c.version == 1 { // it could not read these
 		health.Estimate, health.Stalled = false, nil
 	}
-	c.tell(wire.Reply{ID: id, Body: &health})
+	c.tell(wire.Reply{ID: r.ID, Body: &health})
 }
 
 func (c *client) callOf(r *wire.Request) wire.Call {

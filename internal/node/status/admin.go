@@ -3,7 +3,6 @@ package status
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -14,7 +13,10 @@ import (
 	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admin"
+	"noterelay.example/noterelay/internal/node/disk"
+	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/revoke"
 	"noterelay.example/noterelay/internal/node/web"
@@ -22,14 +24,12 @@ import (
 	"noterelay.example/noterelay/internal/protocol"
 )
 
-const (
-	loopPatience   = 5 * time.Second // before a silent loop counts as stuck
-	spreadPatience = 3 * time.Second // for the other operators to save a revocation
-)
+const spreadPatience = 3 * time.Second // for the other operators to save a revocation
 
 // A Process is what outlasts a node that starts again on a damaged or a full disk.
 type Process struct {
 	Meter   *meter.Meter
+	Disk    disk.Config
 	Running atomic.Pointer[Node] // nil until the disk is open
 }
 
@@ -51,9 +51,21 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 }
 
 func (n *Node) serveAdminView(r *http.Request) (any, error) {
-	view := n.view()
+	view, network := n.view(wish{fresh: true})
+	view.Without = &web.Without{Node: network.Without(view.Operator, loop.Get(n.life, n.Loop, held)).Refusals()}
+	for operator := range view.Operators {
+		view.Without.Operators = append(view.Without.Operators, network.Without(operator, wire.ShardSet{}.Others(n.Network)).Refusals())
+	}
 	view.Unvouched = n.unvouched(r.Context())
 	return viewFor(r, view), nil
+}
+
+// held returns the shards that a node has a replica of, current or not.
+func held(core *protocol.Core) (shards wire.ShardSet) {
+	for s := range core.Shards {
+		shards.Add(s.ID)
+	}
+	return shards
 }
 
 // viewFor keeps mailboxes' addresses on this machine, since the port may be open to a whole network for its metrics.
@@ -89,71 +101,9 @@ func (p *Process) route(serve func(*Node, *http.Request) (any, error)) http.Hand
 
 var errNotRunning = errors.New("the node is opening its disk, or waiting for room on it")
 
-// alive fails only if a restart could help.
-func (p *Process) alive(ctx context.Context) error {
-	if _, err := p.state(ctx); !errors.Is(err, errNotRunning) {
-		return err
-	}
-	return nil
-}
-
-func (p *Process) ready(ctx context.Context) error {
-	s, err := p.state(ctx)
-	if err != nil {
-		return err
-	}
-	return s.ready()
-}
-
-// A state is the figures of this node alone.
-type state struct {
-	*Node
-	report
-	current, wanted int
-	level           bool
-}
-
-func (p *Process) state(ctx context.Context) (*state, error) {
-	s := &state{Node: p.Running.Load()}
-	if s.Node == nil {
-		return nil, errNotRunning
-	}
-	ctx, cancel := context.WithTimeout(ctx, loopPatience)
-	defer cancel()
-	read := func(core *protocol.Core) {
-		s.Health = s.Cluster.Health(core)
-		s.current, s.wanted = core.Progress()
-		s.level = core.Level()
-	}
-	if !s.Loop.Do(ctx, read) {
-		return nil, errors.New("the protocol's loop does not answer")
-	}
-	return s, nil
-}
-
-func (s *state) ready() error {
-	switch _, retired := s.Cluster.Holding(); {
-	case s.Server.Stopping():
-		return errors.New("stopping")
-	case retired:
-		return errors.New("retired")
-	case s.current < s.wanted:
-		return fmt.Errorf("catching up: %d of %d shards are current", s.current, s.wanted)
-	case s.Server.Learning():
-		return s.Server.Unsure()
-	case !s.level:
-		return errors.New("catching up: fetching what it missed")
-	case s.wanted == 0 && !s.votes(&s.report): // with no shards of its own, a node can still forward
-		return errors.New("waiting for shards, or for the operator's other nodes")
-	case s.DiskFull:
-		return errors.New("the disk is nearly full, so new notes are declined")
-	}
-	return nil
-}
-
 func (n *Node) serveHolding(*http.Request) (any, error) {
 	shards, safe := n.Cluster.Holding()
-	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe}, nil
+	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Retiring: n.Cluster.RetiringSiblings()}, nil
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {

@@ -31,7 +31,9 @@ func (l *depthList) Code(c *codec.Coder) {
 // answerSibling returns this node's report. If the question lists mailboxes, the report holds their depths and nothing else.
 func (n *Node) answerSibling(ctx context.Context, _ wire.NodeID, question []byte) codec.Value {
 	if len(question) == 0 {
-		return n.nodeReport(ctx)
+		r := n.nodeReport(ctx)
+		r.Stance = nil // which is asked for apart
+		return r
 	}
 	var mailboxes addressList
 	if codec.Decode(question, &mailboxes) != nil {

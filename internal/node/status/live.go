@@ -12,33 +12,30 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/meter"
-	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 )
 
 // view is all that the operator's administrator may see.
 // It runs under the node's context, since a viewer who leaves must not spoil the shared reports.
-func (n *Node) view() *web.View {
-	ctx := n.life
+func (n *Node) view(w wish) (*web.View, outlook.Network) {
 	view := &web.View{Network: n.Network.Name, Operator: int(n.Self.Operator), Needed: n.Network.Majority(), Shards: n.Network.Shards}
-	own := n.operatorReport(ctx)
-	others := n.foreign.get(0, func() map[wire.NodeID]*report { return n.askOperators(ctx, peer.TopicReport) })
+	reports, network := n.networkReport(n.life, w)
+	own := reports[n.Self.Operator]
 	var total meter.Traffic
-	var writable wire.ShardSet
-	for i, report := range n.byOperator(own, others) {
+	for i, report := range reports {
 		operator := web.Operator{Name: n.Network.Seat(i).Name, Answers: report != nil, Voting: n.votes(report)}
 		if report != nil {
 			operator.Nodes, operator.Shards, operator.Lag, operator.RootAge = report.Nodes, report.Shards, report.Lag, report.RootAge
 			operator.Deepest, operator.DiskFull, operator.Saved = report.Deepest, report.DiskFull, report.traffic.Saved()
 			operator.Paid, operator.Estimate = report.traffic.Paid(), report.Estimate
-			operator.Writable = report.writable.Len()
-			writable = writable.Union(report.writable)
+			operator.Standing = network.Operator(i)
 			total.Add(&report.traffic)
 		}
 		view.Operators = append(view.Operators, operator)
 	}
-	view.Stalled = n.Network.Shards - writable.Len()
+	view.Refusals = network.Refusals()
 	view.Saved, view.Paid, view.Committed = total.Saved(), total.Paid(), total.Committed()
 	view.AckP50, view.AckP99 = total.AckMillis(0.5), total.AckMillis(0.99)
 	view.Counted = n.votes(own) && !own.partial
@@ -46,7 +43,7 @@ func (n *Node) view() *web.View {
 	for _, depth := range own.fullest {
 		view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depth.Notes, Estimate: depth.Copies, Address: &depth.Mailbox})
 	}
-	return view
+	return view, network
 }
 
 // addRoot reads the root as the pass's signer, so the protocol's own rules decide whether it may.

@@ -6,9 +6,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/peer"
-	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/outlook"
+	"noterelay.example/noterelay/internal/protocol/lane"
 )
 
 // stateCollector reads the node's state when it is scraped, so that nothing is kept up to date between scrapes.
@@ -23,35 +24,45 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	s, err := c.state(context.Background())
 	gauge("ready", "Whether /readyz passes.", flag(err == nil && s.ready() == nil), nil)
+	// A disk that is full or hung may be why the node has no state to tell.
+	if usage, err := c.Disk.FS.GetDiskUsage(c.Disk.Data); err == nil {
+		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(usage.AvailBytes), nil)
+		gauge("disk_size_bytes", "The size of that disk.", float64(usage.TotalBytes), nil)
+	}
+	space, spaceErr := c.Disk.Space()
+	gauge("disk_full", "Whether new notes are declined for lack of room.", flag(spaceErr == nil && space != lane.Roomy), nil)
+	n := c.Running.Load()
+	gauge("disk_hung", "Whether the node has waited so long for its disk that writes time out.", flag(n != nil && n.Loop.Stalled() > wire.DoubtAfter), nil)
 	if err != nil {
 		return
 	}
 	if fullest := s.Node.fullest(s.life); len(fullest) > 0 {
 		s.Deepest = fullest[0].Notes
 	}
-	gauge("shards_current", "Shards in which this node votes.", float64(s.current), nil)
+	ability := outlook.Of(s.Network, s.Stance)
+	gauge("shards_current", "Shards in which this node votes.", float64(max(s.current-s.Stance.Hung.Len(), 0)), nil)
 	gauge("shards_wanted", "Shards that this node should hold.", float64(s.wanted), nil)
-	writable := loop.Get(s.life, s.Loop, (*protocol.Core).Writable).Len()
-	gauge("shards_writable", "Shards in which this node votes, and reaches a majority.", float64(writable), nil)
+	gauge("shards_writable", "Shards in which this node votes, and reaches a majority.", float64(ability.Majority.Len()), nil)
+	gauge("shards_taking_notes", "Those in which it has room for new notes, and so has that majority.", float64(ability.Notes.Len()), nil)
+	fragile := ability.Notes.Len() - outlook.WithSpare(s.Network, s.Stance).Notes.Len()
+	gauge("shards_without_spare", "Those in which it needs every operator that it can still count on.", float64(fragile), nil)
 	gauge("lag_entries", "Lane entries that peers are known to hold, and this node lacks.", float64(s.Lag), nil)
 	gauge("deepest_mailbox_notes", "Notes waiting in this node's fullest mailbox. Past a few thousand, it is an estimate.", float64(s.Deepest), nil)
 	gauge("root_age_seconds", "How long the oldest commit that is not in a root has waited.", float64(s.RootAge)/1000, nil)
 	gauge("connections", "Open client connections.", float64(s.Server.Connections()), nil)
 	gauge("connections_limit", "The most client connections.", float64(s.MaxConnections), nil)
 	gauge("revoked_tokens", "Revoked tokens that this node knows of.", float64(s.Revoked.Len()), nil)
-	gauge("disk_full", "Whether new notes are declined for lack of room.", flag(s.DiskFull), nil)
-	if usage, err := s.Disk.FS.GetDiskUsage(s.Disk.Data); err == nil {
-		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(usage.AvailBytes), nil)
-		gauge("disk_size_bytes", "The size of that disk.", float64(usage.TotalBytes), nil)
-	}
 	var resumed float64
 	if u := s.unvouched(s.life); u != nil {
 		resumed = float64(u.At.Unix())
 	}
 	gauge("unproven_resume_timestamp_seconds", "When writes last resumed from a majority of disks that may be old, or 0 if not since this start.", resumed, nil)
 	gauge("operators_needed", "How many operators make a majority.", float64(s.Network.Majority()), nil)
-	for i, r := range s.byOperator(&s.report, s.askOperators(s.life, peer.TopicHealth)) {
-		gauge("operator_voting", "Whether an operator answers this node, and is current in every shard.", flag(s.votes(r)),
+	others := s.gather(s.life, s.Cluster.Contacts(), peer.TopicHealth, nil, operatorPatience)
+	for i, r := range s.byOperator(s.report, others) {
+		// A node speaks for its siblings by gossip, which does not tell of one whose disk hangs.
+		votes := s.votes(r) && s.Stance.From(i).Votes.Len() == s.voting()
+		gauge("operator_voting", "Whether an operator answers this node, and votes in every shard.", flag(votes),
 			prometheus.Labels{"operator": strconv.Itoa(i), "name": s.Network.Seat(i).Name})
 	}
 }

@@ -3,6 +3,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"noterelay.example/noterelay/internal/node/peer"
 	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
@@ -40,9 +42,32 @@ type report struct {
 	wire.Health
 	traffic  meter.Traffic
 	fullest  []mailbox.Depth
-	writable wire.ShardSet
+	writable wire.ShardSet // as its Stance implies, for nodes that are yet to be upgraded
 	behind   wire.ShardSet // of a node: its shards that it cannot vote in
 	partial  bool          // of this operator, and not sent: one of its nodes did not answer
+}
+
+// A wish goes with a question for a report. Earlier releases send none, and ignore it. They cannot read a Stance.
+type wish struct {
+	fresh bool // someone will act on the report, so none of it may be older than the question
+}
+
+func (w *wish) Code(c *codec.Coder) { c.Bool(&w.fresh) }
+
+// answerWith answers the questions for a report. Build returns a new one, or nil.
+func answerWith(build func(context.Context, wish) *report) func(context.Context, wire.NodeID, []byte) codec.Value {
+	return func(ctx context.Context, _ wire.NodeID, question []byte) codec.Value {
+		var w wish
+		upgraded := codec.Decode(question, &w) == nil
+		r := build(ctx, w)
+		if r == nil {
+			return nil
+		}
+		if !upgraded {
+			r.Stance = nil
+		}
+		return r
+	}
 }
 
 func (r *report) Code(c *codec.Coder) {
@@ -64,7 +89,7 @@ func (r *report) add(more *report) {
 	}
 }
 
-// A memo keeps a value for reportLife, or until the version of what it describes changes.
+// A memo keeps a value for reportLife, or until the version of what it describes changes or a fresh one is wished for.
 type memo[T any] struct {
 	mu      sync.Mutex
 	value   T
@@ -72,11 +97,11 @@ type memo[T any] struct {
 	version uint64
 }
 
-func (m *memo[T]) get(version uint64, build func() T) T {
+func (m *memo[T]) get(version uint64, w wish, build func() T) T {
 	asked := time.Now()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if version != m.version || asked.Sub(m.made) >= reportLife {
+	if version != m.version || asked.Sub(m.made) >= reportLife || w.fresh && asked.After(m.made) {
 		m.made, m.version = time.Now(), version
 		m.value = build()
 	}
@@ -112,18 +137,13 @@ func New(life context.Context, parts Parts) *Node {
 	n := &Node{Parts: parts, life: life}
 	n.rates.Store(new(meter.Traffic))
 	go n.sampleRates()
-	n.Peers.Answer(peer.TopicHealth, func(ctx context.Context, _ wire.NodeID, _ []byte) codec.Value {
-		if health := n.health(ctx); health != nil {
-			return &report{Health: *health}
-		}
-		return nil
-	})
+	n.Peers.Answer(peer.TopicHealth, answerWith(func(ctx context.Context, _ wish) *report { return n.health(ctx) }))
 	n.Peers.Answer(peer.TopicNodeReport, n.answerSibling)
-	n.Peers.Answer(peer.TopicReport, func(ctx context.Context, _ wire.NodeID, _ []byte) codec.Value {
-		r := n.operatorReport(ctx)
+	n.Peers.Answer(peer.TopicReport, answerWith(func(ctx context.Context, w wish) *report {
+		r := n.operatorReport(ctx, w)
 		r.fullest = nil // the asker holds the same mailboxes
 		return r
-	})
+	}))
 	return n
 }
 
@@ -135,16 +155,25 @@ func (n *Node) sampleRates() {
 	}
 }
 
+// look is this node's report, without its traffic and its mailboxes. A node whose disk hangs votes nowhere.
+func (n *Node) look(core *protocol.Core) *report {
+	r := &report{Health: n.Cluster.Health(core)}
+	r.Stance = core.Stance()
+	r.Shards -= uint32(r.Stance.Hung.Len())
+	r.writable, r.behind = outlook.Of(n.Network, r.Stance).Majority, n.Cluster.Behind(core).Union(r.Stance.Hung)
+	return r
+}
+
 // health asks the loop, and returns nil if that has ended.
-func (n *Node) health(ctx context.Context) *wire.Health {
+func (n *Node) health(ctx context.Context) *report {
 	ctx, cancel := context.WithTimeout(ctx, healthPatience)
 	defer cancel()
-	return loop.Get(ctx, n.Loop, func(core *protocol.Core) *wire.Health { return new(n.Cluster.Health(core)) })
+	return loop.Get(ctx, n.Loop, n.look)
 }
 
 // PublicHealth is what any client may learn of the operator.
 func (n *Node) PublicHealth(ctx context.Context) wire.Health {
-	r := n.operatorReport(ctx)
+	r := n.operatorReport(ctx, wish{})
 	health := r.Health
 	health.Stalled = r.writable.Others(n.Network)
 	health.Deepest, health.Estimate = web.Blur(health.Deepest), health.Estimate || web.Blurs(health.Deepest)
@@ -153,7 +182,7 @@ func (n *Node) PublicHealth(ctx context.Context) wire.Health {
 
 // fullest goes on with the census for one lap, or until its time is up.
 func (n *Node) fullest(ctx context.Context) []mailbox.Depth {
-	return n.counted.get(n.waitingChanges.Load(), func() (fullest []mailbox.Depth) {
+	return n.counted.get(n.waitingChanges.Load(), wish{}, func() (fullest []mailbox.Depth) {
 		for began, done := time.Now(), false; !done; {
 			var step struct {
 				done   bool
@@ -184,37 +213,82 @@ func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
 // nodeReport takes as few turns of the loop as it can. On a crowded machine
 // a node rests between turns, and its report must still come within siblingPatience.
 func (n *Node) nodeReport(ctx context.Context) *report {
-	r := loop.Get(ctx, n.Loop, func(core *protocol.Core) report {
-		return report{Health: n.Cluster.Health(core), writable: core.Writable(), behind: n.Cluster.Behind(core)}
-	})
+	r := cmp.Or(loop.Get(ctx, n.Loop, n.look), &report{Health: wire.Health{Stance: new(wire.Stance)}})
 	waiting := r.Deepest > 0
 	if was := n.waiting.Swap(waiting); was != waiting { // or a count would come with no name
 		n.waitingChanges.Add(1)
 	}
 	r.add(&report{traffic: *n.rates.Load(), fullest: n.fullest(ctx)})
-	return &r
+	return r
 }
 
-func (n *Node) operatorReport(ctx context.Context) *report {
-	siblings := n.siblings.get(n.Peers.Doubts()+n.Cluster.Arrivals(), func() map[wire.NodeID]*report {
-		return n.gather(ctx, n.Cluster.Siblings(), peer.TopicNodeReport, nil, siblingPatience)
-	})
+func (n *Node) operatorReport(ctx context.Context, w wish) *report {
+	siblings := n.siblings.get(n.Peers.Doubts()+n.Cluster.Arrivals(), w, func() map[wire.NodeID]*report { return n.askSiblings(ctx) })
 	r := n.nodeReport(ctx)
+	hung := uint32(r.Stance.Hung.Len())
 	r.partial = len(siblings) < len(n.Cluster.Siblings())
 	for _, sibling := range siblings {
 		r.add(sibling)
+		if r.Stance != nil && sibling.Stance != nil {
+			r.Stance = r.Stance.With(sibling.Stance)
+		} else { // an operator has one only once all its nodes are upgraded
+			r.Stance = nil
+		}
 	}
 	counts := loop.Get(ctx, n.Loop, func(core *protocol.Core) (h wire.Health) {
 		h.Nodes, h.Shards = n.Cluster.Count(core, func(held placement.Holding) bool { return n.confirms(siblings, held) })
 		return h
 	})
-	r.Nodes, r.Shards = counts.Nodes, counts.Shards
+	r.Nodes, r.Shards = counts.Nodes, counts.Shards-min(hung, counts.Shards)
 	return r
 }
 
-// askOperators asks one node of each other operator.
-func (n *Node) askOperators(ctx context.Context, topic peer.Topic) map[wire.NodeID]*report {
-	return n.gather(ctx, n.Cluster.Contacts(), topic, nil, operatorPatience)
+// askSiblings puts two questions at once, since a sibling that is yet to be upgraded takes a wish only with the second.
+func (n *Node) askSiblings(ctx context.Context) map[wire.NodeID]*report {
+	nodes := n.Cluster.Siblings()
+	var stances map[wire.NodeID]*report
+	var asking sync.WaitGroup
+	asking.Go(func() { stances = n.gather(ctx, nodes, peer.TopicHealth, &wish{}, siblingPatience) })
+	reports := n.gather(ctx, nodes, peer.TopicNodeReport, nil, siblingPatience)
+	asking.Wait()
+	for id, r := range reports {
+		if told := stances[id]; told != nil {
+			r.Stance = told.Stance
+		} else {
+			delete(reports, id)
+		}
+	}
+	return reports
+}
+
+// askOperators asks one node of each other operator. Those that answer may learn only
+// by being asked that the silent ones do not hear them either, so then they are asked again.
+func (n *Node) askOperators(ctx context.Context, w wish) map[wire.NodeID]*report {
+	contacts := n.Cluster.Contacts()
+	reports := n.gather(ctx, contacts, peer.TopicReport, &w, operatorPatience)
+	if len(reports) < len(contacts) {
+		contacts = slices.DeleteFunc(contacts, func(id wire.NodeID) bool { return reports[id] == nil })
+		return n.gather(ctx, contacts, peer.TopicReport, &w, operatorPatience)
+	}
+	return reports
+}
+
+// networkReport returns each operator's report, or nil for one that did not answer, and the judgement of them.
+func (n *Node) networkReport(ctx context.Context, w wish) ([]*report, outlook.Network) {
+	own := n.operatorReport(ctx, w)
+	others := n.foreign.get(0, w, func() map[wire.NodeID]*report { return n.askOperators(ctx, w) })
+	if len(others) < len(n.Network.Operators)-1 { // as in askOperators
+		own = n.operatorReport(ctx, wish{})
+	}
+	reports := n.byOperator(own, others)
+	health := make([]*wire.Health, len(reports))
+	for i, r := range reports {
+		if r != nil {
+			health[i] = new(r.Health)
+			health[i].Stalled = r.writable.Others(n.Network)
+		}
+	}
+	return reports, outlook.Gather(n.Network, health)
 }
 
 // gather asks nodes at once, and leaves out those that do not answer in time.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/outlook"
 )
 
 // A View is what the live page shows, as one node sees it. Rates are a second's, and span the operators that answer.
@@ -12,8 +13,8 @@ type View struct {
 	Operator  int        `json:"operator"` // whose node this is
 	Needed    int        `json:"needed"`   // for a majority
 	Shards    int        `json:"shards"`
-	Stalled   int        `json:"shards_without_majority"` // in which no operator that answers can take a write
 	Operators []Operator `json:"operators"`
+	outlook.Refusals
 
 	Saved     float64  `json:"saved_per_s"`
 	Paid      float64  `json:"paid_per_s"` // notes that transitions send
@@ -28,6 +29,13 @@ type View struct {
 	RootError string    `json:"root_error,omitempty"`
 
 	Unvouched *Unvouched `json:"resumed_from_unproven_disks,omitempty"` // only on the admin port
+	Without   *Without   `json:"without,omitempty"`                     // likewise
+}
+
+// Without is what would be refused after a stop.
+type Without struct {
+	Node      outlook.Refusals   `json:"this_node"`
+	Operators []outlook.Refusals `json:"each_operator"`
 }
 
 // Unvouched says that shards have resumed, since the node started, from more disks that may be old than may be lost.
@@ -45,7 +53,6 @@ type Operator struct {
 	Voting   bool    `json:"voting"`
 	Nodes    uint32  `json:"nodes"`
 	Shards   uint32  `json:"current_shards"`
-	Writable int     `json:"writable_shards"`
 	Lag      uint64  `json:"lag"`
 	Deepest  uint64  `json:"deepest_mailbox"`
 	Estimate bool    `json:"deepest_is_estimate"`
@@ -53,6 +60,7 @@ type Operator struct {
 	DiskFull bool    `json:"disk_full"`
 	Saved    float64 `json:"saved_per_s"`
 	Paid     float64 `json:"paid_per_s"`
+	outlook.Standing
 }
 
 // A Mailbox is one in which notes wait.

@@ -20,21 +20,39 @@ func (h *Host) keepInTouch(to wire.NodeID) {
 	}
 }
 
-// Writable returns the shards in which this node votes, and is in touch with enough other voters for a write.
-// It also probes them, so that a second look knows of a peer that fell silent just before the first.
-func (h *Host) Writable() (shards wire.ShardSet) {
-	stuck := h.wasStuck()
-	inTouch := func(p *peer) bool {
-		return p.connected && h.Now-p.lastSign < heardWithin && (stuck || h.mayBeThere(p))
-	}
+// Stance says whom this node can count on in each shard. The caller adds what the host does not know: Admits and Shaky.
+// It also probes the peers, so that a second look knows of one that fell silent just before the first.
+func (h *Host) Stance() *wire.Stance {
+	stance := &wire.Stance{Support: make([]wire.Support, h.Operators())}
+	hung := h.syncing && h.Now-h.closed > wire.DoubtAfter
 	for s := range h.Shards {
 		if !s.Current() {
 			continue
 		}
-		if h.makeMajority(s, inTouch) {
-			shards.Add(s.ID)
+		if hung {
+			stance.Hung.Add(s.ID)
+			continue
+		}
+		for operator := range h.Operators() {
+			votes, full := true, h.Full
+			if h.Others(operator) {
+				p := h.peer(h.Home(operator, s.ID))
+				votes, full = h.inTouch(p) && !p.unready.Has(s.ID), p.full
+			}
+			if votes {
+				stance.Support[operator].Votes.Add(s.ID)
+			}
+			if votes && !full {
+				stance.Support[operator].Stores.Add(s.ID)
+			}
 		}
 		h.ProbeAll(s)
 	}
-	return shards
+	return stance
+}
+
+// inTouch reports whether a peer would answer a write in time. One whose disk hangs gives signs of life, and no answers.
+func (h *Host) inTouch(p *peer) bool {
+	answers := h.mayBeThere(p) && p.lateness(h.Now) < wire.DoubtAfter
+	return p.connected && h.Now-p.lastSign < heardWithin && (answers || h.wasStuck())
 }

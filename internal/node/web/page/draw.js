@@ -27,10 +27,12 @@ export function verdict(tone, text) {
 
 function standing(operator, shards) {
   if (!operator.answers) return ["bad", "no answer"];
+  if (operator.disk_hung) return ["bad", "a disk does not answer"];
   if (operator.current_shards === 0) return ["warn", "not voting: it is catching up"];
   if (!operator.voting) return ["warn", `not voting in ${share(shards - operator.current_shards, shards)} of shards: a node is down or catching up`];
   if (operator.writable_shards < shards) return ["warn", "voting, but cut off from a majority"];
-  return operator.disk_full ? ["warn", "voting, disk full"] : ["good", "voting"];
+  if (operator.disk_full) return ["warn", "voting, disk full"];
+  return operator.shards_without_room > 0 ? ["warn", "voting, but too few others have room"] : ["good", "voting"];
 }
 
 const voters = (view) => view.operators.filter((operator) => operator.voting);
@@ -38,13 +40,12 @@ const voters = (view) => view.operators.filter((operator) => operator.voting);
 function drawVerdict(view) {
   const voting = voters(view).length, all = view.operators.length;
   const full = view.operators.filter((operator) => operator.disk_full).length;
-  const withRoom = view.operators.filter((operator) => operator.writable_shards > 0 && !operator.disk_full).length;
-  const stalled = view.shards_without_majority;
+  const stalled = view.shards_without_majority, cramped = view.shards_without_room;
   const tally = `${voting} of ${all} operators vote`;
-  const where = stalled < view.shards ? ` in ${share(stalled, view.shards)} of shards` : "";
-  if (stalled > 0 && voting >= view.needed) verdict("bad", `No majority${where}: ${tally}, but too few reach each other`);
-  else if (stalled > 0) verdict("bad", `No majority${where}: ${tally}, and writes need ${view.needed}`);
-  else if (full > 0 && withRoom < view.needed) verdict("bad", `New notes are refused: ${full} of ${all} operators' disks are full`);
+  const where = (shards) => (shards < view.shards ? ` in ${share(shards, view.shards)} of shards` : "");
+  if (stalled > 0 && voting >= view.needed) verdict("bad", `No majority${where(stalled)}: ${tally}, but too few reach each other`);
+  else if (stalled > 0) verdict("bad", `No majority${where(stalled)}: ${tally}, and writes need ${view.needed}`);
+  else if (cramped > 0) verdict("bad", `New notes are refused${where(cramped)}: ${full} of ${all} operators' disks are full`);
   else if (voting < view.needed) verdict("warn", `Majority in every shard, so writes go on: ${tally} in all of them`);
   else verdict(voting - full < all ? "warn" : "good", `Majority: ${tally}${full ? `, ${full} with a full disk` : ""}`);
 }

@@ -1,0 +1,211 @@
+# For 'promtool test rules'. Each test lists all the alerts that fire.
+rule_files: [alerts.yml]
+tests:
+  - name: all is well
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_wanted', values: 8x9}
+      - {series: 'noterelay_shards_current', values: 8x9}
+      - {series: 'noterelay_shards_writable', values: 8x9}
+      - {series: 'noterelay_shards_taking_notes', values: 8x9}
+      - {series: 'noterelay_shards_without_spare', values: 0x9}
+      - {series: 'noterelay_disk_full', values: 0x9}
+      - {series: 'noterelay_disk_hung', values: 0x9}
+      - {series: 'noterelay_operators_needed', values: 3x9}
+      - {series: 'noterelay_operator_voting{operator="0"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="1"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="3"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="4"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+
+  - name: the others answer, and take no write
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_wanted', values: 8x9}
+      - {series: 'noterelay_shards_current', values: 8x9}
+      - {series: 'noterelay_shards_writable', values: 0x9}
+      - {series: 'noterelay_operators_needed', values: 3x9}
+      - {series: 'noterelay_operator_voting{operator="0"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="1"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="3"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="4"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="NoterelayNoMajority"}', value: 1}
+
+  - name: a node catches up from a majority
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_wanted', values: 8x9}
+      - {series: 'noterelay_shards_current', values: 0x9}
+      - {series: 'noterelay_shards_writable', values: 0x9}
+      - {series: 'noterelay_operators_needed', values: 3x9}
+      - {series: 'noterelay_operator_voting{operator="0"}', values: 0x9}
+      - {series: 'noterelay_operator_voting{operator="1"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="3"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="4"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+
+  - name: a node waits for a majority
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_wanted', values: 8x9}
+      - {series: 'noterelay_shards_current', values: 0x9}
+      - {series: 'noterelay_shards_writable', values: 0x9}
+      - {series: 'noterelay_operators_needed', values: 3x9}
+      - {series: 'noterelay_operator_voting{operator="0"}', values: 0x9}
+      - {series: 'noterelay_operator_voting{operator="1"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="3"}', values: 0x9}
+      - {series: 'noterelay_operator_voting{operator="4"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="NoterelayNoMajority"}', value: 1}
+
+  - name: all vote, and two have full disks
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_without_spare', values: 8x9}
+      - {series: 'noterelay_operators_needed', values: 3x9}
+      - {series: 'noterelay_operator_voting{operator="0"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="1"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="3"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="4"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NoterelayNoSpareOperator"}', value: 1}
+
+  - name: two are down
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_without_spare', values: 8x9}
+      - {series: 'noterelay_operators_needed', values: 3x9}
+      - {series: 'noterelay_operator_voting{operator="0"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="1"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="3"}', values: 0x9}
+      - {series: 'noterelay_operator_voting{operator="4"}', values: 0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="NoterelayNoSpareOperator"}', value: 1}
+
+  - name: a sole operator never has a spare
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_without_spare', values: 8x9}
+      - {series: 'noterelay_operators_needed', values: 1x9}
+      - {series: 'noterelay_operator_voting{operator="0"}', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+
+  - name: three other disks are full
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_writable', values: 8x9}
+      - {series: 'noterelay_shards_taking_notes', values: 0x9}
+      - {series: 'noterelay_disk_full', values: 0x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="NoterelayTooManyDisksFull"}', value: 1}
+
+  - name: its own disk is full
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_shards_writable', values: 8x9}
+      - {series: 'noterelay_shards_taking_notes', values: 0x9}
+      - {series: 'noterelay_disk_full', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 0m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDiskFull"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDiskFull"}', value: 1}
+
+  - name: its disk hangs
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_disk_hung', values: 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDiskHung"}', value: 1}
+
+  - name: a desk starts with notes that it neither credits nor keeps
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{desk="one"}', values: 0x70}
+      - {series: 'noterelay_desk_notes_total{desk="one", credited="false"}', values: 1x70}
+      - {series: 'noterelay_desk_unkept_notes_total{desk="one"}', values: 1x70}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDeskUncreditedNotes"}', value: 1}
+          - {labels: '{alertname="NoterelayDeskUnkeptNotes"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDeskUncreditedNotes"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples: []
+
+  - name: a desk starts again, and comes to the same count
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{desk="one"}', values: 0x99 6000x9}
+      - {series: 'noterelay_desk_notes_total{desk="one", credited="false"}', values: 1x109}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 102m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDeskUncreditedNotes"}', value: 1}
+
+  - name: a running desk does not credit a note
+    interval: 1m
+    input_series:
+      - {series: 'process_start_time_seconds{desk="one"}', values: 0x109}
+      - {series: 'noterelay_desk_notes_total{desk="one", credited="false"}', values: 0x99 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 102m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDeskUncreditedNotes"}', value: 1}

@@ -1,0 +1,115 @@
+package status
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"noterelay.example/noterelay/internal/outlook"
+	"noterelay.example/noterelay/internal/protocol"
+)
+
+const (
+	loopPatience = 5 * time.Second  // before a silent loop counts as stuck
+	syncPatience = 10 * time.Second // and a disk; one that has just become slow can take seconds
+)
+
+var errDiskHung = errors.New("the disk does not answer")
+
+// alive fails only for a fault of this node's own, since administrators restart a node when it does.
+func (p *Process) alive(ctx context.Context) error {
+	switch s, err := p.state(ctx); {
+	case errors.Is(err, errNotRunning):
+		return nil
+	case err != nil:
+		return err
+	case s.Loop.Stalled() > syncPatience:
+		return errDiskHung
+	}
+	return nil
+}
+
+func (p *Process) ready(ctx context.Context) error {
+	s, err := p.state(ctx)
+	if err != nil {
+		return err
+	}
+	return s.ready()
+}
+
+// A state is the figures of this node alone.
+type state struct {
+	*Node
+	*report
+	current, wanted int
+	level           bool
+}
+
+func (p *Process) state(ctx context.Context) (*state, error) {
+	s := &state{Node: p.Running.Load()}
+	if s.Node == nil {
+		return nil, errNotRunning
+	}
+	ctx, cancel := context.WithTimeout(ctx, loopPatience)
+	defer cancel()
+	read := func(core *protocol.Core) {
+		s.report = s.look(core)
+		s.current, s.wanted = s.Cluster.Progress(core)
+		s.level = core.Level()
+	}
+	if !s.Loop.Do(ctx, read) {
+		return nil, errors.New("the protocol's loop does not answer")
+	}
+	return s, nil
+}
+
+// voting counts the shards in which this node votes.
+func (s *state) voting() int { return s.Stance.From(int(s.Self.Operator)).Votes.Len() }
+
+func (s *state) ready() error {
+	switch _, retired := s.Cluster.Holding(); {
+	case s.Server.Stopping():
+		return errors.New("stopping")
+	case retired:
+		return errors.New("retired")
+	case s.Stance.Hung.Len() > 0:
+		return errDiskHung
+	case s.current < s.wanted:
+		return fmt.Errorf("catching up: %d of %d shards are current", s.current, s.wanted)
+	case s.Server.Learning():
+		return s.Server.Unsure()
+	case s.DiskFull:
+		return errors.New("the disk is nearly full, so new notes are declined")
+	case s.wanted == 0:
+		return s.forwards()
+	}
+	if err := declines(outlook.Of(s.Network, s.Stance), s.voting()); err != nil || s.level {
+		return err
+	}
+	return errors.New("catching up: fetching what it missed")
+}
+
+// forwards is ready for a node with no shards of its own, which passes all writes to its siblings.
+func (s *state) forwards() error {
+	operator := s.operatorReport(s.life, wish{})
+	if !s.votes(operator) {
+		return errors.New("waiting for shards, or for the operator's other nodes")
+	}
+	ability := outlook.Ability{Majority: operator.writable, Notes: operator.writable}
+	if operator.Stance != nil {
+		ability = outlook.Of(s.Network, operator.Stance)
+	}
+	return declines(ability, s.Network.Shards)
+}
+
+// declines says why notes are not taken in all of so many shards, or is nil.
+func declines(a outlook.Ability, shards int) error {
+	if cutOff := shards - a.Majority.Len(); cutOff > 0 {
+		return fmt.Errorf("it reaches no majority of voting operators in %d of %d shards", cutOff, shards)
+	}
+	if noRoom := shards - a.Notes.Len(); noRoom > 0 {
+		return fmt.Errorf("too many disks are full, so new notes are declined in %d of %d shards", noRoom, shards)
+	}
+	return nil
+}

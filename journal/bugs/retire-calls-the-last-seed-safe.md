@@ -1,0 +1,12 @@
+# `node retire` called the last live seed safe to switch off
+
+**Found by** a model that tested operators with several nodes. It retired both of an operator's seeds in turn, and clients then could not reach it.
+
+**Cause.** The command only checked that the network file listed another seed, and not that this seed still ran.
+
+**Fix.** It dials the other seeds, and needs one that proves the operator's key and is not retiring. It checks again before it says "safe",
+since two retirements can run at once.
+
+**Test.** `TestTheLastSeedThatStaysDoesNotRetire`.
+
+**Cost.** The node's machine must be able to dial another of its operator's seeds.
