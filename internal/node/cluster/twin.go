@@ -7,7 +7,10 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/catchup"
 )
 
 // twinFor is how long a twin counts as running. Siblings swap their state, and so show it again, every 10 s.
@@ -39,29 +42,67 @@ func (g *siblings) yieldToTwin() error {
 // ErrReplaced ends a node whose twin gossip has not shown. It could not wait for that twin at a start, so it must not be started again unasked.
 var ErrReplaced = errors.New("another machine has replaced this node: keep this one stopped, or stop the other first")
 
-// provenAfter is how long the peers have to tell a node that has reached them that its disk is old.
+// provenAfter is how long the peers have to tell a node that has reached them that its disk is old, or that a sibling votes.
 const provenAfter = 3 * time.Second
 
 // A standing is how the node has fared in this process.
 type standing struct {
-	served   bool          // it has been able to take writes
-	since    time.Duration // when it first was
-	replaced bool
+	served     bool          // it has been able to take writes
+	since      time.Duration // when it first was
+	voted      wire.ShardSet // an empty replica that hears of a later life has met only an earlier holder
+	hadSibling bool          // one that has retired may be started again
+	accounted  time.Duration // when it last knew of no later life that might be a twin's
+	replaced   bool
+}
+
+// A sight is what a node sees of itself at one moment.
+type sight struct {
+	current             wire.ShardSet
+	superseded          []format.Shard
+	whole, writable     bool // all its replicas are current; some has a majority
+	usurped, hasSibling bool
+
+	// siblingVotes asks the peers about a shard. It is nil if the node cannot have siblings.
+	siblingVotes func(format.Shard) bool
 }
 
 // watchForTwin notices a later life of this node, where no sibling can account for it. The caller holds the lock.
 func (c *Cluster) watchForTwin(core *protocol.Core, now time.Duration) {
-	whole, superseded := true, false
+	v := sight{whole: true, usurped: c.planner.Usurped(), hasSibling: len(c.planner.Known) > 1}
 	for s := range core.Shards {
-		whole, superseded = whole && s.Current(), superseded || s.Superseded()
+		v.whole = v.whole && s.Current()
+		if s.Current() {
+			v.current.Add(s.ID)
+		} else if s.Superseded() {
+			v.superseded = append(v.superseded, s.ID)
+		}
 	}
-	switch st := &c.standing; {
-	case !whole && now-st.since < provenAfter:
-		*st = standing{}
-	case st.served:
-		st.replaced = c.planner.Usurped() || superseded && len(c.planner.Known) <= 1
-	case whole && core.Writable().Len() > 0:
-		*st = standing{served: true, since: now}
+	served := c.standing.served
+	v.writable = served || v.whole && core.Writable().Len() > 0
+	if c.Gossip != "" {
+		v.siblingVotes = func(id format.Shard) bool { return core.Prospect(id) == catchup.Taken }
+	}
+	c.standing.take(v, now)
+	if c.standing.served && !served {
 		c.Log.Debug("in touch with a majority")
+	}
+}
+
+func (st *standing) take(v sight, now time.Duration) {
+	st.voted, st.hadSibling = st.voted.Union(v.current), st.hadSibling || v.hasSibling
+	unaccounted := false
+	for _, id := range v.superseded {
+		unaccounted = unaccounted || st.voted.Has(id) && !st.hadSibling && (v.siblingVotes == nil || !v.siblingVotes(id))
+	}
+	if !unaccounted {
+		st.accounted = now
+	}
+	switch {
+	case !v.whole && now-st.since < provenAfter:
+		st.served, st.since = false, 0
+	case st.served:
+		st.replaced = v.usurped || unaccounted && (v.siblingVotes == nil || now-st.accounted >= provenAfter)
+	case v.whole && v.writable:
+		st.served, st.since = true, now
 	}
 }

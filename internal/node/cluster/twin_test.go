@@ -1,0 +1,35 @@
+package cluster
+
+import (
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+func TestOnlyALaterLifeThatNothingElseExplainsIsATwins(t *testing.T) {
+	for name, c := range map[string]struct {
+		hadSibling, siblingVotes bool
+		superseded               format.Shard
+		twin                     bool
+	}{
+		"a twin":                           {twin: true},
+		"a sibling that had retired":       {hadSibling: true},
+		"a sibling that it has never met":  {siblingVotes: true},
+		"the seat's earlier holder's node": {superseded: 1},
+	} {
+		var st standing
+		well := sight{whole: true, writable: true, hasSibling: c.hadSibling}
+		well.current.Add(0)
+		st.take(well, time.Second)
+		well.hasSibling = false
+		st.take(well, time.Minute)
+		for now := time.Minute; now < 2*time.Minute && !st.replaced; now += time.Second {
+			told := func(format.Shard) bool { return c.siblingVotes && now > time.Minute } // the peers' word takes a moment
+			st.take(sight{superseded: []format.Shard{c.superseded}, siblingVotes: told}, now)
+		}
+		if st.replaced != c.twin {
+			t.Errorf("after %s took the shard, replaced is %v", name, st.replaced)
+		}
+	}
+}

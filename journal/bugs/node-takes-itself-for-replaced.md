@@ -1,0 +1,15 @@
+# A node exits as replaced, though it has no twin
+
+**Found by** two models, one that checked a record against the promises and one that tested the operator's tools. The node exited with 2, which its unit does not restart, and told its operator to keep it stopped.
+
+- It was cut off past the grace, and a sibling that had retired took its shards.
+- It was a seat's new holder, and the old holder had had two nodes, of which one had been restarted. That took no fault at all, and showed in half the runs.
+
+**Cause.** [The fix for a woken twin](replaced-node-wakes-up.md) took any later life of the operator for a twin's, if the node knew of no sibling just then. It had forgotten the retired one,
+and it counted replicas that were still empty.
+
+**Fix.** A later life is a twin's only in a shard in which this process has voted, if it has never had a sibling, and if for 3 s the other operators hear no other node of its operator vote there.
+
+**Test.** `TestOnlyALaterLifeThatNothingElseExplainsIsATwins`.
+
+**Cost.** A real twin that has a gossip address exits 3 s later. One that once had a sibling waits out the grace instead, and takes its shards back, so that the other exits.
