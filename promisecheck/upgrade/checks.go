@@ -88,13 +88,14 @@ func (t *trial) checkVaultAt(operator int) error {
 }
 
 // cameBack lists the wallet's payments that were returned, which the manual allows for balances of the first release.
+// Only the folder that paid can tell.
 func (t *trial) cameBack(wallet *party) (map[*transfer]bool, error) {
 	returned := map[*transfer]bool{}
 	for _, x := range t.transfers {
 		if t.format > 1 || x.from != wallet || x.outcome != saved {
 			continue
 		}
-		fate, err := ask[struct{ Fate string }](t.new, wallet.as("fate", "--id", x.id)...)
+		fate, err := ask[struct{ Fate string }](t.new, append(wallet.as("fate", "--id", x.id), "--state", x.state)...)
 		if err != nil {
 			return nil, err
 		}

@@ -24,7 +24,6 @@ type trial struct {
 
 	bank, vault    *party
 	desks, wallets []*party
-	shoppers       []*party          // the wallets that still trade
 	statements     map[*party][]line // as the old program printed them
 
 	mu        sync.Mutex
@@ -94,7 +93,6 @@ func (t *trial) run() (err error) {
 		{"the old release founds a network", t.found},
 		{"it trades", t.tradeForAWhile},
 		{"it saves proofs and statements", t.saveEvidence},
-		{"wallets of the first release stop", t.stopFirstWallets},
 		{"operators upgrade under load", t.upgradeOperatorsUnderLoad},
 		{"desks upgrade", t.upgradeDesks},
 		{"wallets upgrade, and repeat what is in doubt", t.upgradeWallets},

@@ -50,14 +50,22 @@ func (t *trial) interruptStart(n node) error {
 func (t *trial) upgradeOperator(operator int) error {
 	switch {
 	case t.rolling:
-		return t.eachNode(operator, node.stop, t.interruptStart, node.start, node.ready)
+		return t.eachNode(operator, node.stop, t.interruptStart, node.start)
 	case t.format == 1:
-		return t.eachNode(operator, node.stop, node.shareMachine, t.interruptStart, node.start, node.ready)
+		return t.eachNode(operator, node.stop, node.shareMachine, t.interruptStart, node.start)
 	case t.format == 2:
-		return t.eachNode(operator, node.kill, node.shareMachine, t.interruptStart, node.start, node.ready)
+		return t.eachNode(operator, node.kill, node.shareMachine, t.interruptStart, node.start)
 	default:
 		return t.eachNode(operator, node.kill, t.interruptStart, node.start)
 	}
+}
+
+// awaitUpgraded waits until the operators up to this one are ready. A minority that cannot talk to the rest never is.
+func (t *trial) awaitUpgraded(last int) (err error) {
+	for operator := 0; operator <= last && (t.rolling || last >= operators/2); operator++ {
+		err = errors.Join(err, t.eachNode(operator, node.ready))
+	}
+	return err
 }
 
 func (t *trial) upgradeOperators() error {
@@ -65,6 +73,9 @@ func (t *trial) upgradeOperators() error {
 		time.Sleep(time.Second)
 		begun := time.Now()
 		if err := t.upgradeOperator(operator); err != nil {
+			return err
+		}
+		if err := t.awaitUpgraded(operator); err != nil {
 			return err
 		}
 		log.Printf("       operator %d took %.1f s", operator, time.Since(begun).Seconds())
@@ -117,25 +128,6 @@ func (t *trial) upgradeDesks() error {
 		}
 	}
 	return nil
-}
-
-// stopFirstWallets lets the desks consume what the wallets paid them, while both can still write.
-func (t *trial) stopFirstWallets() error {
-	if t.format > 1 {
-		return nil
-	}
-	t.shoppers = nil
-	return together(t.desks, func(desk *party) error {
-		return until(func() error {
-			waiting, err := desk.inbox()
-			for _, note := range waiting {
-				if x := t.transferOf(note); x != nil && slices.Contains(t.wallets, x.from) {
-					return fmt.Errorf("%s has not consumed payment %s of %s", desk.name, x.memo, x.from.name)
-				}
-			}
-			return err
-		})
-	})
 }
 
 func (t *trial) transferOf(note line) *transfer {

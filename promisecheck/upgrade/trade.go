@@ -26,6 +26,7 @@ type transfer struct {
 	from, to        *party
 	amount          int
 	memo, id        string
+	state           string // the folder that first tried it
 	outcome, noteID string // the outcome is empty while it is in doubt
 	savedAt         time.Time
 }
@@ -56,7 +57,7 @@ func (t *trial) draft(from, to *party, amount int) *transfer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	serial := strconv.Itoa(len(t.transfers))
-	x := &transfer{from: from, to: to, amount: amount, memo: serial, id: "id-" + serial}
+	x := &transfer{from: from, to: to, amount: amount, memo: serial, id: "id-" + serial, state: from.state}
 	t.transfers = append(t.transfers, x)
 	return x
 }
@@ -116,7 +117,6 @@ func (t *trial) makeParties() error {
 		outsiders = append(outsiders, p)
 	}
 	t.bank, t.vault, t.wallets = outsiders[0], outsiders[1], outsiders[2:]
-	t.shoppers = t.wallets
 	founding := []string{"account", "found", "--name", "treasury", "--out", "treasury.toml", "auditor.card"}
 	for _, name := range []string{"fx", "rates", "loans"} {
 		p, err := t.newParty(name, "account", "card", "--role", "desk", "--name", name, "--out", name+".card", "--key")
@@ -152,7 +152,7 @@ func (t *trial) trade(ctx context.Context, payees func(desk int) []*party) {
 		}
 		work(300*time.Millisecond, func() error { return t.try(t.draft(desk, anyOf(payees(i)), 100+rand.IntN(100))) })
 	}
-	for _, wallet := range t.shoppers {
+	for _, wallet := range t.wallets {
 		work(300*time.Millisecond, func() error {
 			return errors.Join(wallet.run("receive"), t.try(t.draft(wallet, anyOf(t.desks), 1+rand.IntN(99))))
 		})
