@@ -240,3 +240,18 @@ func TestAnOldDiskThatIsFoundOutAfterTheFreezeStillInherits(t *testing.T) {
 	s.Run(ages)
 	s.waiting(spare[0], owner, note)
 }
+
+func TestTheAdministratorsStatementCoversAShardBetweenTwoNodes(t *testing.T) {
+	s, n, spare := pairs(t)
+	owner := s.Writer()
+	note := s.saveOnThree(n[0], owner)
+	s.Heal()
+	lastPage := s.Hold(sim.Is[*wire.Feed], sim.To(spare[0]), func(sim.Packet) bool { return n[0].Replica(0).Heir() != 0 })
+	move(n[0], spare[0])
+	s.Until("the source is frozen", func() bool { return len(lastPage.Held) > 0 })
+	each(powerCut, s.All()...)
+	lastPage.Stop()
+	each((*sim.Node).StartTrusted, n[0], spare[0], n[1], spare[1], n[2], spare[2])
+	s.untilVoting(spare[0], n[1], n[2])
+	s.waiting(spare[0], owner, note)
+}

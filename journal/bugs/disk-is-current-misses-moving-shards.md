@@ -1,0 +1,11 @@
+# `--disk-is-current` leaves out a shard that was between two nodes
+
+**Found by** a model that checked a record against the promises. All lost power during moves, and three operators started with the flag. Up to 32 shards refused writes until a second such start.
+
+**Cause.** The statement was applied at the start, to the replicas that were unproven. A move's target was still empty then, and became unproven only when it inherited from its frozen source.
+
+**Fix.** The statement also covers a replica that holds a ticket, if its source froze while current. It never covers what comes from an unproven source, whose disk it is not about.
+
+**Test.** `TestTheAdministratorsStatementCoversAShardBetweenTwoNodes`.
+
+**Cost.** None.
