@@ -120,7 +120,7 @@ func (l *Lanes) pullPages(ln *lane, pages int) {
 func (l *Lanes) sourceOf(ln *lane) wire.NodeID {
 	s := ln.shard.Replica
 	passedOver := ln.unanswered / questionsToOnePeer
-	if passedOver == 0 && ln.scarce || s.Current() && !l.h.Lagging() || !l.h.Others(ln.source.Operator) {
+	if passedOver == 0 && (ln.scarce || s.Current() && !l.h.Lagging()) || !l.h.Others(ln.source.Operator) {
 		return ln.source
 	}
 	if prompt := l.h.Prompt(s); len(prompt) > 0 {
@@ -173,8 +173,13 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 // OnRuns merges a page of a lane.
 func (l *Lanes) OnRuns(from host.Source, m *wire.Runs) {
 	ln := l.of(from.Shard).lane(m.After.Lane)
-	ln.unanswered, l.pagedAt[from.Operator] = 0, l.h.Now
+	l.pagedAt[from.Operator] = l.h.Now
 	grows := m.After.Seq <= ln.length && m.Through > ln.length
+	if grows && m.Through < ln.wanted {
+		ln.unanswered -= ln.unanswered % questionsToOnePeer // so the peer that answered is asked for the rest
+	} else {
+		ln.unanswered = 0
+	}
 	if !grows && m.After.Seq < ln.length && !from.Shard.Current() {
 		return // a second copy: to free the slot would have every later page asked for twice
 	}
