@@ -72,6 +72,12 @@ func (w *Writer) meetSenders(ctx context.Context, a *arrivals) (err error) {
 // or holds a return for a payer whose mailbox is full. It is as new as the last Claim or Prepare.
 func (w *Writer) Owes() (bool, error) {
 	owed, owedErr := w.hasDebts(w.life)
-	held, heldErr := w.nextHeld(ledger.HeldPrefix)
-	return owed || held != "", errors.Join(owedErr, heldErr)
+	held, heldErr := w.HoldsReturns()
+	return owed || held, errors.Join(owedErr, heldErr)
+}
+
+// HoldsReturns reports whether the money of some consumed note has yet to go back. A later Receive sends it, even if no note waits.
+func (w *Writer) HoldsReturns() (bool, error) {
+	held, err := w.nextHeld(ledger.HeldPrefix)
+	return held != "", err
 }

@@ -41,7 +41,7 @@ func TestReceiveCreditsWhatARunningDeskWould(t *testing.T) {
 	n.fund(n.wallet, 9)
 	payment := n.transfer("pay", n.wallet, rates, 9, "--id", "order")
 	eventually(t, "the payment arrives", func() bool { return len(n.inbox(rates)) == 1 })
-	equal(t, "the notes credited", n.client("receive", "--key", rates).exits(0, "credits nothing", "went back").stdout, "")
+	equal(t, "the notes credited", n.client("receive", "--key", rates).exits(0, "credits nothing", "goes back").stdout, "")
 	equal(t, "rates' balance", n.dollars(rates), "30")
 	eventually(t, "the return arrives", func() bool { return len(n.inbox(n.wallet)) == 1 })
 	equal(t, "the note that came back", object[map[string]any](n.client("receive", "--key", n.wallet).exits(0))["returns"], any(payment))

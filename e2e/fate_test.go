@@ -44,7 +44,7 @@ func TestFateFollowsAPaymentThroughDesksAndBack(t *testing.T) {
 	equal(t, "fate", n.fate(n.wallet, "rent"), "arrived")
 
 	eventually(t, "it has arrived", func() bool { return len(n.inbox(friend)) == 1 })
-	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0, "went back")
+	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0, "goes back")
 	n.passOn(0, "its return")
 	n.awaitFate(n.wallet, "rent", "returned")
 	n.collects(n.wallet, 120, "--state", t.TempDir())

@@ -187,3 +187,44 @@ func TestTheWalletPageOpensWhatTheFirstReleaseStored(t *testing.T) {
 	b.reloads()
 	b.shows("#balances", "94.00 USD")
 }
+
+func TestTheWalletPageOffersToSendTheReturnsThatItHolds(t *testing.T) {
+	const payments = 12 // two more than one collection may return with this token
+	n, b := walletPage(t)
+	stranger, slowToken := n.newWallet("stranger.key"), n.slowToken(20)
+	n.mint(stranger, payments)
+	for range payments {
+		n.arrives(n.wallet, n.transfer("pay", stranger, n.wallet, 1))
+	}
+	b.opens("restore", readText(t, slowToken), n.wallet)
+	b.shows("#waiting", "12 notes")
+	b.click("#collect")
+	b.shows("#waiting", "to send back 2 more payments")
+	eventually(t, "just those are not called sent", func() bool { return strings.Count(b.text("#activity"), "Going back") == 2 })
+	b.click("#collect")
+	eventually(t, "all are sent", func() bool { return strings.Count(b.text("#activity"), "Sent back") == payments })
+	n.collects(stranger, payments)
+}
+
+func TestReceiveSaysThatItHoldsReturns(t *testing.T) {
+	const payments, advice = 12, "have yet to go back"
+	n := newNetwork(t)
+	stranger, slowToken := n.newWallet("stranger.key"), n.slowToken(10)
+	n.mint(stranger, payments)
+	for range payments {
+		n.arrives(n.wallet, n.transfer("pay", stranger, n.wallet, 1))
+	}
+	holds := func() bool {
+		return strings.Contains(n.client("receive", "--key", n.wallet, "--token", slowToken).exits(0).stderr, advice)
+	}
+	equal(t, "the first receive says that it holds some", holds(), true)
+	eventually(t, "a later one has sent them", func() bool { return !holds() })
+	n.collects(stranger, payments)
+}
+
+// slowToken returns the file of a new token with this rate.
+func (n *network) slowToken(rate int) string {
+	file := filepath.Join(n.TempDir(), "token")
+	n.run("token", "issue", "--config", n.nodeConfig(0, 0), "--out", file, "--rate", fmt.Sprint(rate)).exits(0)
+	return file
+}

@@ -103,7 +103,7 @@ func mentionUncredited(cmd *cobra.Command, note deskd.Received) {
 		claim = fmt.Sprintf(" (%d %s from %v)", note.Amount, printable(note.Asset), note.From)
 	}
 	if note.Returned {
-		fate = ". It went back to its payer."
+		fate = ". It goes back to its payer."
 	}
 	progress(cmd, "Note %v credits nothing: %s%s%s", note.NoteID, printable(note.Reason), claim, fate)
 }
@@ -162,11 +162,20 @@ func (s *session) receiveAll(writer *client.Writer) error {
 		err := s.printConsumed(writer, writer.Receive)
 		if err == nil {
 			s.publishRefusals(writer)
+			return s.mentionHeldReturns(writer)
 		}
 		if !errors.Is(err, client.ErrUnhandled) || writer.Unhandled().Full {
 			return err
 		}
 	}
+}
+
+func (s *session) mentionHeldReturns(writer *client.Writer) error {
+	held, err := writer.HoldsReturns()
+	if held {
+		progress(s.cmd, "Some payments have yet to go back, for the token's rate or a lack of room. Run this again to send them.")
+	}
+	return err
 }
 
 const handledFlag = "handled"

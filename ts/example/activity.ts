@@ -8,8 +8,8 @@ import { why, whyNotCredited } from "./words.js";
 /** A payment, with where its notes were last seen, and how much of it has come back. */
 export type Followed = Sent & { legs: Leg[]; cameBack: bigint };
 
-/** A payment, or a note that waits or was collected. */
-export type Entry = Followed | (Incoming & Partial<Verdict>);
+/** A payment, or a note that waits or was collected. It is `held` while its return may not have left. */
+export type Entry = Followed | (Incoming & Partial<Verdict> & { held?: boolean });
 
 export const paymentsOf = (entries: Entry[]): Followed[] => entries.filter((entry) => "to" in entry);
 
@@ -61,6 +61,7 @@ export function stateOf(entry: Entry): { state: string; tone: string } {
   if (entry.outcome === undefined) return { state: "", tone: "" };
   if (entry.outcome !== "saved") return { state: entry.outcome === "refused" ? "Not paid" : "In doubt", tone: entry.outcome };
   if (!("to" in entry)) {
+    if (entry.returned && entry.held) return { state: "Going back", tone: "in_doubt" };
     return entry.discarded ? { state: entry.returned ? "Sent back" : "Not credited", tone: "" } : { state: "Collected", tone: "saved" };
   }
   const { legs, cameBack, amount } = entry;

@@ -1,5 +1,5 @@
 // An open wallet: what the page knows of it, and the loop that keeps that fresh and settles its doubts.
-import { Unanswered, type Balances, type Movement, type Network, type OperatorState, type Wallet } from "../src/index.js";
+import { Unanswered, type Balances, type Movement, type Network, type OperatorState, type Received, type Wallet } from "../src/index.js";
 import { follow, inOrder, isSettling, madeElsewhere, paymentsOf, type Entry } from "./activity.js";
 import { find, tell } from "./dom.js";
 import { Fates } from "./fates.js";
@@ -28,6 +28,7 @@ export class Session {
   readonly #fates: Fates;
   readonly #past: Reading<void>; // the chain's movements, and where the payments are
   #movements: Movement[] = [];
+  #held = { noteIDs: new Set<string>(), asOf: 0n }; // the notes whose money has yet to go back
   #head = 0n; // the chain's last number, when the balances were read
   readonly #operators: Reading<OperatorState>[];
   readonly #rows = { inbox: pageOfRows, activity: pageOfRows };
@@ -121,8 +122,14 @@ export class Session {
 
   async #readPast(): Promise<void> {
     await this.#readMovements();
+    await this.#readHeld();
     await this.#fates.look(paymentsOf(this.activity.slice(0, this.#rows.activity)));
     if (this.#writes === 0) await this.readActivity();
+  }
+
+  async #readHeld(): Promise<void> {
+    const asOf = this.#head;
+    if (asOf > this.#held.asOf) this.#held = { noteIDs: new Set(await this.wallet.heldReturns()), asOf };
   }
 
   /** Learns at once what other devices have written. */
@@ -147,7 +154,10 @@ export class Session {
   async readActivity(): Promise<bigint> {
     const [sent, received] = await Promise.all([this.wallet.sent(), this.wallet.received()]);
     const returns = [...received, ...(this.inbox.value?.notes ?? [])].filter((note) => note.returns ?? note.declines);
-    this.activity = inOrder([...sent.map((payment) => follow(payment, this.#fates.of(payment), returns)), ...received]);
+    this.activity = inOrder([
+      ...sent.map((payment) => follow(payment, this.#fates.of(payment), returns)),
+      ...received.map((note) => this.#markHeld(note)),
+    ]);
     const elsewhere = madeElsewhere(this.#movements, sent, received);
     if (elsewhere[0] !== this.elsewhere[0]) this.#fates.askAgain(); // another device may have collected a return
     this.#heedReturns(returns.length);
@@ -156,6 +166,10 @@ export class Session {
     showElsewhere(this.elsewhere);
     this.onActivity();
     return this.#lastMovement;
+  }
+
+  #markHeld(note: Received): Entry {
+    return { ...note, held: note.number > this.#held.asOf || this.#held.noteIDs.has(note.noteID) };
   }
 
   /** Has the client look at a return that is new, so that it remembers that, and now and then for those past the listed notes. */
@@ -169,6 +183,6 @@ export class Session {
   #draw(): void {
     showOperators(this.network, this.#operators);
     showBalances(this.balances);
-    showInbox(this.inbox);
+    showInbox(this.inbox, this.#held.noteIDs.size);
   }
 }

@@ -51,12 +51,14 @@ export function showBalances(reading: Reading<Balances>): void {
   find(".purse").classList.toggle("old", !current);
 }
 
-export function showInbox(reading: Reading<Inbox>): void {
+export function showInbox(reading: Reading<Inbox>, heldReturns: number): void {
   const { notes, more } = reading.value ?? { notes: [], more: false };
   const unknown = reading.error ? "Waiting notes: unknown" : "Looking for notes…";
-  say("#waiting", reading.current ? summary(notes, more) : unknown);
+  const onlyReturns = heldReturns > 0 && notes.length === 0;
+  const waiting = onlyReturns ? `Collect again, to send back ${counted(heldReturns, "more payment")}` : summary(notes, more);
+  say("#waiting", reading.current ? waiting : unknown);
   // A long inbox on a slow phone is never current, and only collecting makes it shorter.
-  find("#collect").hidden = !reading.sound || notes.every((note) => note.unjudged);
+  find("#collect").hidden = !reading.sound || (heldReturns === 0 && notes.every((note) => note.unjudged));
   say("#inbox-state", reading.current && notes.length === 0 ? summary(notes, more) : age(reading));
   show("#inbox", notes.map(row));
   find("#inbox").classList.toggle("old", !reading.current);

@@ -14,6 +14,7 @@ import { Outbox, type Sent } from "./outbox.js";
 import { Payer } from "./payer.js";
 import { policyIn, policyOf } from "./policy.js";
 import { Pool, type OperatorState } from "./pool.js";
+import { Edits, Outgoing } from "./register.js";
 import type { Payment } from "./seal.js";
 import { within, type Store } from "./store.js";
 import { holderOf } from "./token.js";
@@ -49,6 +50,7 @@ export class Wallet {
   readonly address: string;
   readonly #pool: Pool;
   readonly #chain: Chain;
+  readonly #writer: Writer;
   readonly #collector: Collector;
   readonly #tracer: Tracer;
   readonly #outbox: Outbox;
@@ -69,6 +71,7 @@ export class Wallet {
     this.#chain = new Chain(this.#pool, key);
     const wishes = { policy: creditFrom === undefined ? undefined : policyOf(creditFrom), keyFile: policyIn(keyFile) };
     const writer = new Writer(this.#pool, this.#chain, own, wishes);
+    this.#writer = writer;
     this.#collector = new Collector(this.#pool, this.#chain, writer, own);
     this.#tracer = new Tracer(this.#pool, this.#chain, writer, this.#collector, own);
     const [sender, payer] = [new Sender(this.#pool, this.#chain), new Payer(this.#pool, this.#chain, writer)];
@@ -131,6 +134,18 @@ export class Wallet {
   /** Consumes the waiting notes. It credits those that it trusts, and returns the other payments. */
   collect(): Promise<Collected> {
     return this.#collector.collect();
+  }
+
+  /** Lists the ids of the collected notes whose money has yet to go back. A later `collect` sends it, even if no note waits. */
+  async heldReturns(): Promise<string[]> {
+    const head = await this.#chain.head();
+    if (head.bound) return []; // a desk's own program sends them
+    const register = await this.#writer.registerAt(head);
+    const edits = new Edits(register);
+    return edits.held().flatMap((key) => {
+      const origin = edits.read(key, Outgoing)?.route.returns;
+      return origin ? [bytesToHex(origin.note)] : [];
+    });
   }
 
   /** Lists the notes that were collected through this store. `collect` settles those in doubt. */
