@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,41 @@ func TestACrashDoesNotPassForABadSetting(t *testing.T) {
 	try.OK(t, desk.cmd.Process.Signal(syscall.SIGQUIT)) // which Go ends as it does a panic
 	desk.wait()
 	equal(t, "the signal that ended it", desk.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal(), syscall.SIGABRT)
+}
+
+func TestACrashEndsANodeWhoseLogNobodyReads(t *testing.T) {
+	for name, open := range map[string]func(ends []int) error{
+		"a pipe": func(ends []int) error { return syscall.Pipe2(ends, syscall.O_CLOEXEC) },
+		"a socket, as systemd gives": func(ends []int) error {
+			pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+			copy(ends, pair[:])
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			n.kill(0)
+			ends := make([]int, 2)
+			try.OK(t, open(ends))
+			try.OK(t, syscall.SetNonblock(ends[1], true))
+			for err := error(nil); err == nil; {
+				_, err = syscall.Write(ends[1], []byte("\n"))
+			}
+			try.OK(t, syscall.SetNonblock(ends[1], false))
+			reader, writer := os.NewFile(uintptr(ends[0]), name), os.NewFile(uintptr(ends[1]), name)
+			defer func() { _, _ = reader.Close(), writer.Close() }()
+
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			node := exec.CommandContext(ctx, program, "node", "run", "--config", n.nodeConfig(0, 0))
+			node.Dir, node.Env, node.Stderr = n.home, n.env, writer
+			try.OK(t, node.Start())
+			n.run("node", "ready", "--config", n.nodeConfig(0, 0)).exits(0)
+			try.OK(t, node.Process.Signal(syscall.SIGQUIT))
+			_ = node.Wait() // its state tells
+			equal(t, "the signal that ended it", node.ProcessState.Sys().(syscall.WaitStatus).Signal(), syscall.SIGABRT)
+		})
+	}
 }
 
 func TestADeskPaysWhateverBecomesOfItsLogsReader(t *testing.T) {

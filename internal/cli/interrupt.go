@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -25,7 +26,7 @@ type interruptible struct {
 }
 
 func interruptibleBy(ctx context.Context, output io.Writer) io.Writer {
-	return &interruptible{Writer: output, stopped: ctx.Done()}
+	return &interruptible{Writer: patientWriter{output}, stopped: ctx.Done()}
 }
 
 func (o *interruptible) Write(data []byte) (int, error) {
@@ -52,5 +53,18 @@ func (o *interruptible) Write(data []byte) (int, error) {
 	case <-time.After(readerPatience):
 		o.abandoned = true
 		return 0, errUnread
+	}
+}
+
+// A patientWriter waits for room in an output that does not block, such as a service's log.
+type patientWriter struct{ io.Writer }
+
+func (w patientWriter) Write(text []byte) (int, error) {
+	for done := 0; ; time.Sleep(10 * time.Millisecond) {
+		written, err := w.Writer.Write(text[done:])
+		done += written
+		if !errors.Is(err, syscall.EAGAIN) {
+			return done, err
+		}
 	}
 }

@@ -103,6 +103,9 @@ func readCards(paths []string) (cards []format.Operator, err error) {
 		if err != nil {
 			return nil, err
 		}
+		if err := files.CheckSeeds(card); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
 		name := foundingName(card.Name)
 		if i := slices.IndexFunc(cards, func(o format.Operator) bool { return o.Key == card.Key || foundingName(o.Name) == name }); i >= 0 {
 			return nil, fmt.Errorf("%s and %s have the same name or key: give one card for each operator", paths[i], path)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/cluster"
 	"noterelay.example/noterelay/internal/node/nodeconf"
@@ -72,14 +74,20 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	}
 	config.Log = asService(cmd, nodeLog(file))
 	if err := file.CheckWeb(); err != nil {
-		return badInput(fmt.Errorf("%s: %w", path, err))
+		return badInput(files.BlameSetting(path, "web", err))
+	}
+	if err := checkSettings(path, config); err != nil {
+		return err
 	}
 	if file.PIDFile != "" {
 		held, err := nodeconf.HoldPIDFile(file.Resolve(file.PIDFile))
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
+			return badInput(files.BlameSetting(path, "pid_file", err))
+		} else if err != nil {
 			return err
 		}
 		defer func() { _ = held.Close() }()
+		defer context.AfterFunc(cmd.Context(), func() { _ = held.MarkEnding() })() // only 'dev start' asks
 	}
 	config.Directory, err = servedDirectory(config.Network, file.Resolve(file.Directory))
 	if err != nil {
@@ -107,6 +115,14 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 		return err
 	}
 	config.Log.Info("stopped")
+	return nil
+}
+
+// checkSettings gives the status of bad input to the faults that no restart mends.
+func checkSettings(path string, config node.Config) error {
+	if setting, err := config.Check(); err != nil {
+		return badInput(files.BlameSetting(path, setting, err))
+	}
 	return nil
 }
 

@@ -35,6 +35,9 @@ After losing a disk, just run the node.`,
 		if err != nil {
 			return err
 		}
+		if err := checkSettings(*path, node.Config{Data: config.Data, Runtime: config.Runtime, DurableCounter: config.DurableCounter}); err != nil {
+			return err
+		}
 		if *nodes <= int(config.Index) || *nodes > devnet.MaxNodesPerOperator {
 			return flagError("nodes", fmt.Errorf("give a count above this node's index, %d, and at most %d, the same for each of the first nodes", config.Index, devnet.MaxNodesPerOperator))
 		}
@@ -53,7 +56,7 @@ After losing a disk, just run the node.`,
 		if begun {
 			text = "The network has begun, so this node needs no first disk. Run it, and it catches up."
 		} else if err := node.Init(config, *nodes); err != nil {
-			if entries, _ := os.ReadDir(config.Data); len(entries) > 0 {
+			if errors.Is(err, node.ErrNotEmpty) {
 				err = fmt.Errorf("%w\n%s", err, keepTheData)
 			}
 			return errors.Join(err, os.Remove(mark))

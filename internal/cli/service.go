@@ -3,13 +3,16 @@ package cli
 import (
 	"bytes"
 	"io"
+	"io/fs"
 	"log/slog"
+	"os"
 	"os/signal"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -20,9 +23,26 @@ const (
 // asService keeps the reader of a long-running command's log from ending it or holding it up. It returns that log.
 func asService(cmd *cobra.Command, format func(io.Writer) slog.Handler) *slog.Logger {
 	signal.Ignore(syscall.SIGPIPE)
+	if output, ok := cmd.ErrOrStderr().(*interruptible); ok && output.Writer == (patientWriter{os.Stderr}) {
+		unblockStandardError()
+	}
 	log := newServiceLog(cmd.ErrOrStderr(), format)
 	cmd.SetErr(log)
 	return slog.New(format(log))
+}
+
+// unblockStandardError makes a write to a full pipe or socket fail. Go writes the report of a crash there
+// with all else stopped, so the process would otherwise neither serve nor end until the reader came back.
+func unblockStandardError() {
+	info, err := os.Stderr.Stat()
+	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+		return
+	}
+	// A pipe is opened anew where that is allowed, so that its other writers go on blocking.
+	if own, err := unix.Open("/proc/self/fd/2", unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
+		_, _ = unix.Dup2(own, unix.Stderr), unix.Close(own)
+	}
+	_ = unix.SetNonblock(unix.Stderr, true) // if nothing works, the log is as it was
 }
 
 func textLog(output io.Writer) slog.Handler { return slog.NewTextHandler(output, nil) }

@@ -20,12 +20,15 @@ const (
 	stopGrace = 10 * time.Second // between SIGTERM and SIGKILL
 )
 
-// Start starts those of the nodes that are not running, on whatever their data
-// folders hold, and returns once the processes run. If the whole network was
+// Start starts those of the nodes that are not running, or are stopping, on whatever their
+// data folders hold, and returns once the processes run. If the whole network was
 // down and one of its ports is taken, all nodes move to new ports first.
 // If it was not, a taken port is an error.
 func (n *Net) Start(ctx context.Context, nodes ...Node) error {
 	return n.change(ctx, nodes, func() error {
+		if err := awaitEnding(ctx, nodes); err != nil {
+			return err
+		}
 		running, err := Running(n.Nodes())
 		if err != nil {
 			return err

@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode"
 
 	"noterelay.example/noterelay/internal/files/loopback"
 	"noterelay.example/noterelay/internal/format"
@@ -31,6 +33,13 @@ type operatorCard struct {
 	Key   format.Address `toml:"key"`
 	Seeds []string       `toml:"seeds"`
 	Web   []string       `toml:"web,omitempty"`
+}
+
+// trimSeeds drops the spaces that come with a pasted address. Nothing that is signed or hashed covers these.
+func (c operatorCard) trimSeeds() {
+	for i, seed := range c.Seeds {
+		c.Seeds[i] = strings.TrimSpace(seed)
+	}
 }
 
 func (c operatorCard) check(s source) error {
@@ -64,6 +73,7 @@ func ReadNetwork(path string) (*format.Network, error) {
 	var operators []format.Operator
 	var keys []format.Address
 	for _, card := range file.Operators {
+		card.trimSeeds()
 		if err := card.check(s); err != nil {
 			return nil, err
 		}
@@ -128,8 +138,21 @@ func CheckOperator(op format.Operator) error {
 	if err := operatorCard(op).check(source{}); err != nil {
 		return errors.Unwrap(err)
 	}
+	if err := CheckSeeds(op); err != nil {
+		return err
+	}
 	if i := slices.IndexFunc(op.Web, loopback.Exposes); i >= 0 {
 		return fmt.Errorf("%q would carry access tokens in plain text: off loopback, give a wss:// URL", op.Web[i])
+	}
+	return nil
+}
+
+// CheckSeeds refuses a seed that nobody else can dial. A network file that has one is still read, since its other seeds serve.
+func CheckSeeds(op format.Operator) error {
+	for _, seed := range op.Seeds {
+		if host, _, _ := net.SplitHostPort(seed); host == "" || net.ParseIP(host).IsUnspecified() || strings.ContainsFunc(host, unicode.IsSpace) {
+			return fmt.Errorf("seed %q names no host that others can dial: give one such as \"relay.example.org:7400\", with no spaces", seed)
+		}
 	}
 	return nil
 }
@@ -139,6 +162,7 @@ func ReadOperator(path string) (format.Operator, error) {
 	var card operatorCard
 	s, err := readTOML(path, &card)
 	if err == nil {
+		card.trimSeeds()
 		err = card.check(s)
 	}
 	return format.Operator(card), err

@@ -107,6 +107,16 @@ func (s source) blame(culprit string, err error) error {
 	return fmt.Errorf("%s: %w", place, err)
 }
 
+// BlameSetting places err at the line of a file that gives a setting, if one does.
+func BlameSetting(path, setting string, err error) error {
+	text, _ := ReadText(path) // the file is named all the same
+	line := regexp.MustCompile(`(?m)^[ \t]*` + regexp.QuoteMeta(setting) + `[ \t]*=`).FindIndex(text)
+	if line == nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return fmt.Errorf("%s:%d: %w", path, 1+bytes.Count(text[:line[0]], []byte("\n")), err)
+}
+
 // repeated returns an address that is listed twice, for blame, or "".
 func repeated(addresses []format.Address) string {
 	seen := map[format.Address]bool{}

@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -134,6 +135,9 @@ func (cfg Config) forProtocol(d *disk.Disk) protocol.Config {
 	}
 }
 
+// ErrNotEmpty is why Init leaves a data folder alone.
+var ErrNotEmpty = errors.New("is not empty")
+
 // Init creates the first disk of one of an operator's first nodes. Nothing else
 // makes a disk current without catching up, so an empty folder never looks like a new network.
 func Init(cfg Config, nodes int) (err error) {
@@ -147,8 +151,9 @@ func Init(cfg Config, nodes int) (err error) {
 	if int(cfg.Index) >= nodes {
 		return fmt.Errorf("node %d is not one of the first %d: start it without this step, and it will take its share", cfg.Index, nodes)
 	}
-	if names, _ := cfg.FS.List(cfg.Data); len(names) > 0 {
-		return fmt.Errorf("%s is not empty: a node's first disk is made only once", cfg.Data)
+	names, _ := cfg.FS.List(cfg.Data)
+	if i := slices.IndexFunc(names, func(name string) bool { return name != "lost+found" }); i >= 0 { // a new volume has that
+		return fmt.Errorf("%s holds %q, so it %w: a node's first disk is made only once", cfg.Data, names[i], ErrNotEmpty)
 	}
 	d, err := disk.Open(cfg.forDisk())
 	if err != nil {

@@ -7,15 +7,29 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
+
+// Check returns a setting with which no disk can be opened, and why.
+func (d Config) Check() (setting string, err error) {
+	for _, folder := range [][2]string{{"data", d.Data}, {d.counterSetting(), d.counterFolder()}} {
+		if info, err := os.Stat(folder[1]); err == nil && !info.IsDir() || errors.Is(err, syscall.ENOTDIR) {
+			return folder[0], fmt.Errorf("%s (%s) must be a folder, and a file is in its way", folder[0], folder[1])
+		}
+	}
+	return d.counterSetting(), checkCounterApart(d)
+}
+
+func (d Config) counterSetting() string {
+	if d.DurableCounter != "" {
+		return "durable_counter"
+	}
+	return "runtime"
+}
 
 // checkCounterApart refuses a write counter inside the data folder. A restore would take
 // both back together, and the node would vote on a disk that lacks what it has signed for.
 func checkCounterApart(cfg Config) error {
-	setting := "runtime"
-	if cfg.DurableCounter != "" {
-		setting = "durable_counter"
-	}
 	data, dataErr := filepath.Abs(cfg.Data)
 	folder, folderErr := filepath.Abs(cfg.counterFolder())
 	if err := cmp.Or(dataErr, folderErr); err != nil {
@@ -23,7 +37,7 @@ func checkCounterApart(cfg Config) error {
 	}
 	if isWithin(folder, data) || isWithin(followLinks(folder), followLinks(data)) {
 		return fmt.Errorf("%s (%s) is inside the data folder, so a restore would take the write counter back too: "+
-			"name a folder that no backup holds", setting, folder)
+			"name a folder that no backup holds", cfg.counterSetting(), folder)
 	}
 	return nil
 }

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"noterelay.example/noterelay/internal/node/disk"
+)
+
+// Check returns a setting that would fail every start, and why. It leaves to Run
+// the faults that may pass by themselves, such as a name that does not resolve or a volume that is not mounted.
+func (cfg Config) Check() (setting string, err error) {
+	if setting, err := (disk.Config{Data: cfg.Data, Runtime: cfg.Runtime, DurableCounter: cfg.DurableCounter}).Check(); err != nil {
+		return setting, err
+	}
+	if setting, err := cfg.checkPorts(); err != nil {
+		return setting, err
+	}
+	if address := cmp.Or(cfg.Advertise, cfg.Listen); cfg.Gossip != "" && everyHost(address) {
+		return "advertise", fmt.Errorf("others cannot dial %q: set advertise to this node's host and port", address)
+	}
+	return cfg.checkCertificate()
+}
+
+func everyHost(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "" || net.ParseIP(host).IsUnspecified()
+}
+
+func (cfg Config) checkPorts() (setting string, err error) {
+	taken := map[string]string{}
+	for _, port := range [][2]string{{"listen", cfg.Listen}, {"gossip", cfg.Gossip}, {"web", cfg.Web}, {"admin", cfg.Admin}} {
+		setting, address := port[0], port[1]
+		if other, clash := taken[address]; clash && address != "" {
+			return setting, fmt.Errorf("%s and %s are both %q: give each a port of its own", other, setting, address)
+		}
+		taken[address] = setting
+	}
+	return "", nil
+}
+
+func (cfg Config) checkCertificate() (setting string, err error) {
+	switch {
+	case cfg.Web == "", cfg.WebCert == "" && cfg.WebKey == "":
+		return "", nil
+	case cfg.WebCert == "":
+		return "web_key", errors.New("web_key needs web_cert too")
+	case cfg.WebKey == "":
+		return "web_cert", errors.New("web_cert needs web_key too")
+	}
+	if _, err := os.Stat(cfg.WebKey); err != nil {
+		return "web_key", err
+	}
+	if err := (&certificate{certFile: cfg.WebCert, keyFile: cfg.WebKey}).load(); err != nil {
+		return "web_cert", fmt.Errorf("web_cert and web_key: %w", err)
+	}
+	return "", nil
+}
