@@ -57,32 +57,25 @@ func (n *managedNode) checkSeeds(ctx context.Context) error {
 	if c.Gossip == "" { // the node itself says that it has nobody to hand its shards to
 		return nil
 	}
+	const advice = "First add another node to your seeds in the network file, and hand that out"
+	others := slices.DeleteFunc(slices.Clone(c.Network.Seat(operator).Seeds), func(seed string) bool { return isOneOf(ctx, seed, c.Listen, c.Advertise) })
+	if len(others) == 0 {
+		return badInput(errors.New("this node is its operator's only seed, and clients could not reach the operator without it.\n" + advice))
+	}
 	holding, err := n.Holding(ctx)
 	if err != nil {
 		return err
 	}
-	own, seeds := resolved(ctx, c.Listen, c.Advertise), c.Network.Seat(operator).Seeds
-	leaving := resolved(ctx, holding.Retiring...)
 	var failures []error
-	for _, seed := range seeds {
-		among := func(addresses []string) bool {
-			return slices.ContainsFunc(resolved(ctx, seed), func(address string) bool { return slices.Contains(addresses, address) })
-		}
-		if among(own) {
-			continue
-		}
+	for _, seed := range others {
 		err := errors.New("it retires too")
-		if !among(leaving) {
+		if !isOneOf(ctx, seed, holding.Retiring...) {
 			err = n.dialSeed(ctx, seed)
 		}
 		if err == nil {
 			return nil
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", printable(seed), err))
-	}
-	const advice = "First add another node to your seeds in the network file, and hand that out"
-	if len(failures) == 0 {
-		return badInput(errors.New("this node is its operator's only seed, and clients could not reach the operator without it.\n" + advice))
 	}
 	return fmt.Errorf("no other seed of this operator would be left for clients to reach it by, so keep this node running.\n%w\n%s, or start a seed that stays",
 		errors.Join(failures...), advice)
@@ -99,7 +92,13 @@ func (n *managedNode) dialSeed(ctx context.Context, seed string) error {
 	return err
 }
 
-// resolved returns some addresses, and also each with its host's numbers, so that two names of one node match.
+// isOneOf reports whether a seed is one of some addresses, by any name.
+func isOneOf(ctx context.Context, seed string, addresses ...string) bool {
+	known := resolved(ctx, addresses...)
+	return slices.ContainsFunc(resolved(ctx, seed), func(address string) bool { return slices.Contains(known, address) })
+}
+
+// resolved returns some addresses, and also each with its host's numbers.
 func resolved(ctx context.Context, addresses ...string) []string {
 	all := slices.Clone(addresses)
 	for _, address := range addresses {
