@@ -91,6 +91,9 @@ func (w host) Read(c *writer.CatchUp) {
 
 // catchUp reads what the writer does not know of its chain. It runs outside the loop.
 func (w *Writer) catchUp(c *writer.CatchUp) (err error) {
+	if err := w.recheckFolder(w.life); err != nil {
+		return err
+	}
 	if !c.Foreign {
 		w.glanceAtAccount(c.Account)
 		return nil

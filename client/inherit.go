@@ -34,9 +34,11 @@ const (
 // A legacy is the payouts and the edits of a row of transitions, as the store keeps them.
 type legacy struct {
 	onlyLasting bool // it leaves out the live records
+	withSteps   bool
 
 	to      uint64 // the last transition
 	weight  uint64
+	steps   []step
 	entries []statestore.Edit
 	records bool         // some are the register's
 	staged  func() error // stores the entries, if there are so many that they were staged
@@ -82,6 +84,9 @@ func (l *legacy) addChange(net *Network, key Key, h *Header, sealed []byte) erro
 		if e.Key != ledger.PayoutsKey && (!l.onlyLasting || ledger.Lasting(e.Key)) {
 			l.entries, l.records = append(l.entries, statestore.Edit{Key: recordPrefix + e.Key, Value: e.Value}), true
 		}
+	}
+	if l.withSteps {
+		l.steps = append(l.steps, stepOf(net, h, change))
 	}
 	l.to = h.Number
 	l.weight += weightOf(sealed)
@@ -155,6 +160,7 @@ type reading struct {
 	after, to   uint64
 	readers     int
 	onlyLasting bool
+	withSteps   bool
 	store       func(*legacy) error
 	progress    func(count uint64)
 }
@@ -184,7 +190,7 @@ func (w *Writer) readSpans(ctx context.Context, r reading) error {
 }
 
 func (w *Writer) readSpan(ctx context.Context, r *reading, s *span) error {
-	parts := []*legacy{{to: s.from - 1, onlyLasting: r.onlyLasting}}
+	parts := []*legacy{{to: s.from - 1, onlyLasting: r.onlyLasting, withSteps: r.withSteps}}
 	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: s.from, Changes: true}, s.to) {
 		part := parts[len(parts)-1]
 		before := part.to
@@ -193,7 +199,7 @@ func (w *Writer) readSpan(ctx context.Context, r *reading, s *span) error {
 		}
 		if err == nil && (len(part.entries) >= stagedEntries || part.to == s.to && len(part.entries) >= leastStaged) {
 			err = part.stage(w.book.store)
-			parts = append(parts, &legacy{to: part.to, onlyLasting: r.onlyLasting})
+			parts = append(parts, &legacy{to: part.to, onlyLasting: r.onlyLasting, withSteps: r.withSteps})
 		}
 		if err != nil {
 			return err

@@ -67,6 +67,9 @@ func (w *Writer) ReadPolicy(ctx context.Context) (*Policy, error) {
 
 // readRegister inherits up to the chain's head, and returns its number.
 func (w *Writer) readRegister(ctx context.Context) (uint64, error) {
+	if err := w.recheckFolder(ctx); err != nil {
+		return 0, err
+	}
 	head, public, err := w.client.lastPublic(ctx, w.key)
 	archived := new(archive.Manifest)
 	if err == nil && head.Account != (Hash{}) {

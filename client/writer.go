@@ -37,7 +37,7 @@ import (
 //	custody.go   the recovery key that the chain names
 //	colleagues.go  keeping up with the account's amendments
 //	handover.go  leaving the account; bounces.go and departures.go are the payers' side of that
-//	book.go      what is stored; event.go reads it back
+//	book.go      what is stored; event.go reads it back, and recheck.go compares an earlier release's with the chain
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
 type WriterOptions struct {
@@ -100,6 +100,7 @@ type Writer struct {
 	intake  intake
 	turns   *mailboxTurns
 	keeper  keeper
+	recheck recheck
 
 	bookmarking sync.Mutex
 
@@ -188,10 +189,13 @@ func (w *Writer) load(s statestore.Store) error {
 		return err
 	}
 	w.book = book
+	if err := w.planRecheck(); err != nil {
+		return err
+	}
 	pipeline, err := w.recoverPipeline(left)
 	config := writer.Config{
 		Network: w.client.net, Key: w.key, Timeout: w.client.pool.Timeout,
-		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs,
+		MaxPayments: w.options.MaxNotes, PrivateIDs: w.options.PrivateIDs, Unchecked: w.recheck.due,
 	}
 	w.core = writer.New(config, host{w}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), pipeline)
 	return errors.Join(err, w.openKeeper())

@@ -11,7 +11,7 @@
 
 **What failed.** The review proposed a byte for each write, which an opening would have to read for ever. A sum stays eight bytes. The first version missed a staged table from another history of the same folder, with the same name and size. So Pebble now numbers its files from the time of each opening. It also only counted staged tables, and one history's table could stand in for another's. So their terms are random too.
 
-**What is left.** Writes by earlier releases have no terms, so a hole among those alone still goes unnoticed.
+**What is left.** Writes by earlier releases have no terms, so such a folder is [compared with the chain](old-state-folder-still-pays-twice.md).
 
 **Tests.** `TestACopyLaidOverTheFolderIsWholeOrRefused`, `TestAManifestThatLostItsEndIsNoticed` and `TestAFolderOpensAfterAProgramThatKeepsNoTally` in client/internal/statestore.
 

@@ -241,7 +241,7 @@ func (m *Machine) compare(claimed *wire.Claimed) {
 	switch {
 	case slices.ContainsFunc(c.known, func(known format.Leaf) bool { return known.Number == head.Number && known.Hash == head.Hash }):
 		c.phase, c.catchUp.Headers = caughtUp, claimed.Head.Headers
-		if first && claimed.Account != nil { // the account may have changed, though the chain has not
+		if m.Unchecked || first && claimed.Account != nil { // the account may have changed, though the chain has not
 			c.phase, c.catchUp.From = reading, head.Number+1
 			m.host.Read(c.catchUp)
 		}
@@ -289,8 +289,11 @@ func (m *Machine) adopt() {
 	if found.Head == 0 {
 		m.dropFirstKeys()
 	}
-	if found.Foreign {
+	if found.Foreign || m.Unchecked {
+		m.Unchecked = false
 		m.settleInherited()
+	}
+	if found.Foreign {
 		// Keys of beaten payments must be closed on disk before the head passes their numbers.
 		refusals := m.payments.takeRefusals()
 		err := m.host.Rebuild(found, refusals)

@@ -17,7 +17,7 @@ func (m *Machine) Confirmed() bool { return m.Writable() && !m.claim.presumed }
 // presume begins a new writer without a claim of its own, and reports whether it could.
 func (m *Machine) presume() bool {
 	c := &m.claim
-	if c.firm || len(m.pipeline) > 0 || !m.host.MayPresume() {
+	if c.firm || m.Unchecked || len(m.pipeline) > 0 || !m.host.MayPresume() {
 		return false
 	}
 	c.phase, c.presumed = caughtUp, true

@@ -80,6 +80,7 @@ type Config struct {
 	Timeout     time.Duration // of a payment
 	MaxPayments int           // in one transition
 	PrivateIDs  bool          // no other writer is given the same idempotency keys
+	Unchecked   bool          // the host may have lost some keys, and finds them only when it has Read
 }
 
 // A Machine is one writer of one chain.

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+
+	"noterelay.example/noterelay/client/internal/register"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// A store shows by itself that it has all its writes, but not those that an earlier release made. So such a folder is
+// compared with the chain once, before the writer relies on it. The ids and the records that it lacks are put back.
+// Events cannot be, so a folder that has lost any is refused.
+
+// wholeKey is present in a folder that this release began, or has compared with the chain.
+const wholeKey = "w"
+
+// A recheck is how far that has come. Until it has ended, nothing else changes the register.
+type recheck struct {
+	mu   sync.Mutex
+	due  bool
+	read uint64         // the last transition
+	live register.Edits // as of that one, and stored only at the end, so that the folder never holds stale records
+}
+
+// A step is what a recheck needs of one transition, besides its lasting records.
+type step struct {
+	number         uint64
+	consumed, paid bool
+	live           register.Edits
+}
+
+func stepOf(net *Network, h *Header, change ledger.Change) step {
+	s := step{h.Number, h.SpentHash != format.SpentHash(net, nil), h.PaidHash != format.PaidHash(net, nil), editsOf(change)}
+	maps.DeleteFunc(s.live, func(key string, _ []byte) bool { return ledger.Lasting(key) })
+	for key, value := range s.live {
+		s.live[key] = bytes.Clone(value) // or it would keep its whole change in memory
+	}
+	return s
+}
+
+// planRecheck runs when the folder is opened.
+func (w *Writer) planRecheck() error {
+	whole, err := w.book.number(wholeKey)
+	switch {
+	case err != nil || whole > 0:
+		return err
+	case w.book.register.Known() == 0:
+		return w.book.write(putNumber(wholeKey, 1))
+	}
+	w.recheck.due, w.recheck.live = true, register.Edits{}
+	return nil
+}
+
+// recheckFolder returns nil once the folder is known to be whole. After an outage it goes on where it was. It runs outside the loop.
+func (w *Writer) recheckFolder(ctx context.Context) error {
+	r := &w.recheck
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.due {
+		return nil
+	}
+	end := w.book.register.Known()
+	all := reading{after: r.read, to: end, readers: auditReaders, onlyLasting: true, withSteps: true, store: w.recheckPart, progress: w.countProgress(r.read, end)}
+	if err := w.readSpans(ctx, all); err != nil {
+		return err
+	}
+	edits := []statestore.Edit{putNumber(wholeKey, 1)}
+	for key, value := range r.live {
+		stored, err := w.book.register.Get(key)
+		if err != nil {
+			return err
+		}
+		if !bytes.Equal(stored, value) {
+			edits = append(edits, statestore.Edit{Key: recordPrefix + key, Value: value})
+		}
+	}
+	if err := w.book.write(edits...); err != nil {
+		return err
+	}
+	r.due, r.live = false, nil
+	return nil
+}
+
+func (w *Writer) recheckPart(l *legacy) error {
+	for _, s := range l.steps {
+		if err := w.book.checkEvent(s); err != nil {
+			return fmt.Errorf("check the state in %s: %w", w.client.storePath(w.options.State, w.key, "writer"), err)
+		}
+		maps.Copy(w.recheck.live, s.live)
+	}
+	if err := l.store(w.book.store, nil, putNumber(wholeKey, 0)); err != nil {
+		return fmt.Errorf("write the state folder: %w", err)
+	}
+	w.recheck.read = max(w.recheck.read, l.to)
+	return nil
+}
+
+// checkEvent fails if a transition has no event, and the next event does not say so.
+func (b *book) checkEvent(s step) error {
+	if head, _ := b.head(); !s.consumed && !s.paid || s.number > head.Number || s.number <= b.trimmed.Load() {
+		return nil
+	}
+	if stored, err := b.store.Get(numbered(eventPrefix, s.number)); err != nil || stored != nil {
+		return err
+	}
+	next, err := b.eventAfter(s.number - 1)
+	if errors.Is(err, ErrTrimmed) { // just now
+		return nil
+	}
+	if err != nil || next.Rebuilt || next.PaidElsewhere && !s.consumed {
+		return err
+	}
+	return fmt.Errorf("%w: it lacks the event of transition %d, as it does if a backup was copied over it", ErrDamaged, s.number)
+}
