@@ -205,7 +205,7 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 			return standing, err
 		}
 		if time.Since(began) > c.pool.Timeout {
-			return nil, stranded(fmt.Sprintf("notes are still on their way from %v to %v. Try again later", from, to))
+			return nil, stranded(fmt.Sprintf("notes are still on their way from %v to %v. Try again later, and if that desk's mailbox is full, have it hand over again first", from, to))
 		}
 	}
 }

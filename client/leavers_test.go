@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -120,6 +122,23 @@ func TestALeaverConsumesItsDirectNotes(t *testing.T) {
 	tr.expectStranded(leaver, "a direct note waits")
 	tr.succeed(leaver, heir)
 	tr.expectBalance(heir, 2*deposit+100)
+}
+
+func TestALeaverWithAFullMailboxGetsWhatAnEarlierLeaverPaidIt(t *testing.T) {
+	tr := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 3)
+	heir, leaver, earlier := tr.desks[0], tr.desks[1], tr.desks[2]
+	try.OK(t, tr.handOver(leaver, heir))
+	tr.clog(tr.funded(1), leaver)
+	last := usd(leaver, deposit)
+	last.Memo = make([]byte, 60<<10)
+	tr.pay(earlier, last)
+	try.OK(t, tr.leave(earlier, tr.desks...))
+	tr.desks = tr.desks[:2]
+	tr.eventually("the payment has arrived", func() bool {
+		return slices.ContainsFunc(try.All(tr.client.Inbox(t.Context(), leaver)), func(n client.Incoming) bool { return n.Amount == deposit })
+	})
+	tr.succeed(leaver, heir)
+	tr.expectBalance(heir, 3*deposit)
 }
 
 // The key that opens the bounce is in the same page, and so is not booked yet.

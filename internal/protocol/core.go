@@ -122,7 +122,7 @@ func Start(cfg Config) (*Core, error) {
 	c.chains.OnCommit, c.chains.OnAmend = c.accounts.Moved, c.accounts.Amended
 	c.outputs.Send, c.outputs.Tell = c.send, c.chains.TellDelivered
 	c.outputs.Resume(c.chains.Committed)
-	c.lanes.Closed, c.chains.OnClosed, c.bounces.Send = c.chains.Closed, c.bounces.Wake, c.send
+	c.lanes.PastQuota, c.chains.OnClosed, c.bounces.Send = c.chains.PastQuota, c.bounces.Wake, c.send
 	c.lanes.Refuses = c.chains.Refuses
 	c.chains.ResumeClosed()
 	if cfg.DiskIsCurrent {

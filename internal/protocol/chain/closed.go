@@ -17,8 +17,17 @@ func (cs *Chains) Closed(name format.Address) bool { return len(cs.closed) > 0 &
 // A replica that has restarted may not know yet that a desk is leaving. But such a desk consumes the direct
 // notes that it still gets, and commits one more transition before it looks for those a last time.
 func (cs *Chains) Refuses(s *host.Replica, n *format.Note) bool {
-	leaving := len(cs.leaving) > 0 && cs.leaving[n.To] && cs.get(s, n.To).committedHead().leaving != nil
-	return (leaving || cs.Closed(n.To)) && !cs.Consumed(s, n.To)(n.ID)
+	return (cs.isLeaving(s, n.To) || cs.Closed(n.To)) && !cs.Consumed(s, n.To)(n.ID)
+}
+
+// PastQuota reports a note that must get into its mailbox however full that is, since nobody can make room.
+// A payment must enter a closed one to bounce. A leaving desk consumes few notes, and cannot leave while a colleague's is on its way.
+func (cs *Chains) PastQuota(s *host.Replica, n *format.Note) bool {
+	return cs.Closed(n.To) || n.Stamp != nil && cs.isLeaving(s, n.To) && cs.get(s, n.To).committedHead().account == n.Stamp.Account
+}
+
+func (cs *Chains) isLeaving(s *host.Replica, name format.Address) bool {
+	return len(cs.leaving) > 0 && cs.leaving[name] && cs.get(s, name).committedHead().leaving != nil
 }
 
 // listIfLeaving takes the head of a chain's last committed transition.

@@ -107,8 +107,7 @@ func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID,
 
 func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID, n *format.Note) bool {
 	g := l.intake.groupOf(n.To, s)
-	// Nobody can make room in a closed mailbox, and a payment must get into it to bounce.
-	if l.Space != Roomy || !l.Closed(n.To) && !l.boxes.Room(n.To, sender, &g.used, n.Size()) {
+	if l.Space != Roomy || !l.PastQuota(s, n) && !l.boxes.Room(n.To, sender, &g.used, n.Size()) {
 		return false
 	}
 	l.intake.add(g, n, caller)

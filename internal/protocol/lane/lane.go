@@ -16,8 +16,8 @@ import (
 // Lanes is all the lanes of a node.
 type Lanes struct {
 	Space Space
-	// Closed says whether a mailbox's chain has ended.
-	Closed func(format.Address) bool
+	// PastQuota says whether a note is taken even if its mailbox is full.
+	PastQuota func(*host.Replica, *format.Note) bool
 	// Refuses says whether a direct note comes too late for its desk.
 	Refuses func(*host.Replica, *format.Note) bool
 
