@@ -67,6 +67,13 @@ func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error)
 	if _, _, err := link.Do[*wire.Claimed](ctx, c.pool, link.Call{Body: &wire.Claim{Claim: claim}, Key: &key}, nil); err != nil {
 		return Key{}, err
 	}
+	replaced := recovery.Desk
+	if public.Custody.Generation > 0 {
+		replaced = recovery.Replacement(c.net, public.Custody.Generation)
+	}
+	if err := c.inheritIDs(ctx, replaced, key); err != nil {
+		return Key{}, err
+	}
 	t, err := c.firstTransitionOf(ctx, key)
 	if err != nil {
 		return Key{}, err

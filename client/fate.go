@@ -93,15 +93,16 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 		}
 	}
 	sent.NoteID = NoteID{} // only the payout names a payment's note
-	header, note, err := c.findPayout(ctx, key, id)
+	header, paid, err := c.findPayout(ctx, key, id)
 	switch {
 	case err != nil:
 		return Sent{}, err
-	case header != nil && note == NoteID{}:
-		sent.Result = refusedBefore(note, "the key's writer refused it")
+	case header != nil && paid.Refuses():
+		sent.Result = refusedBefore(paid.Note, "the key's writer refused it")
 	case header != nil:
-		sent.Result = Result{Outcome: Saved, NoteID: note, Number: header.Number}
-		if header.Account == (Hash{}) { // a wallet may have paid through a desk
+		sent.Result = Result{Outcome: Saved, NoteID: paid.Note, Number: header.Number}
+		// A wallet may have paid through a desk, and a desk's record may be that of a repeat with other terms.
+		if header.Account == (Hash{}) || record != nil && [16]byte(record.Terms[:]) != paid.Terms {
 			sent.To = Address{}
 		}
 	case record == nil:
@@ -110,25 +111,25 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	return sent, nil
 }
 
-// findPayout returns the transition of key's chain that paid id, or nil. With a zero note, it refused id.
-func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, NoteID, error) {
+// findPayout returns the transition of key's chain that paid or refused id, or nil.
+func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, *ledger.Payout, error) {
 	wanted := payoutKey(c.net, id)
 	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, 0) {
 		if err != nil {
-			return nil, NoteID{}, err
+			return nil, nil, err
 		}
 		for i, sealed := range page.Changes {
 			header := &page.Stretch.Headers[i]
 			change, err := ledger.OpenChange(c.net, key, header, sealed)
 			if err != nil && !spoiled(key, err) {
-				return nil, NoteID{}, err
+				return nil, nil, err
 			}
 			for _, payout := range change.Payouts {
 				if payout.Key == wanted {
-					return header, payout.Note, nil
+					return header, &payout, nil
 				}
 			}
 		}
 	}
-	return nil, NoteID{}, nil
+	return nil, nil, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
 
@@ -16,6 +17,14 @@ var errDeskKeepsIDs = invalid(errors.New("this key's desk is running, or was not
 
 // sharesIDs reports whether a desk's record for all its keys, which may be nil, leaves single ones to messages.
 func sharesIDs(all *idRecord) bool { return all != nil && all.Paid && all.Saved }
+
+// keepsAllIDs reports whether that record lets the desk pay under any key, with no record of its own.
+func keepsAllIDs(all *idRecord) bool { return all != nil && all.Paid && !all.Saved }
+
+// heedsEarlier reports whether it has a replacement key's payments read the first key's records too.
+func heedsEarlier(key Key, all *idRecord) bool {
+	return wasRecovered(key) && sharesIDs(all) && all.To == key.Address()
+}
 
 // takeFromDesk returns nil once nothing but the id's own record can give it to a payment of the desk.
 func (o *Outbox) takeFromDesk(ctx context.Context, id string, all *idRecord) error {
@@ -52,10 +61,54 @@ func (o *Outbox) shareIDs(ctx context.Context) error {
 	case desk.Host != "":
 		return errDeskKeepsIDs
 	}
-	side, shared := keyed.AllIDsKey(o.client.net, o.key), &keyed.Record{Paid: true, Saved: true}
-	all, err := o.client.putRecord(ctx, side, shared)
-	if err == nil && all.Paid && !sharesIDs(all) {
-		_, err = o.client.decide(ctx, side, all, shared)
+	_, err := o.client.shareIDs(ctx, o.key, false)
+	return err
+}
+
+// shareIDs has a desk's writers record each key from their next start on, and returns the record that says so.
+func (c *Client) shareIDs(ctx context.Context, desk Key, earlier bool) (*idRecord, error) {
+	side, shared := keyed.AllIDsKey(c.net, desk), &keyed.Record{Paid: true, Saved: true}
+	if earlier {
+		shared.To = desk.Address()
+	}
+	all, err := c.putRecord(ctx, side, shared)
+	if err == nil && keepsAllIDs(all) {
+		return c.decide(ctx, side, all, shared)
+	}
+	return all, err
+}
+
+// inheritIDs has a new key heed the records of single ids, if the key that it replaces had to. A thief of
+// the first key can go on writing those, so a desk that kept all its ids has nothing to do with them.
+func (c *Client) inheritIDs(ctx context.Context, replaced, key Key) error {
+	all, err := c.readRecord(ctx, keyed.AllIDsKey(c.net, replaced))
+	if err == nil && all != nil && !keepsAllIDs(all) {
+		_, err = c.shareIDs(ctx, key, true)
 	}
 	return err
+}
+
+// folderHasMessages reports whether the outbox beside this writer has sent a note under an id of the user's.
+// An earlier release did that with no word to the desk. An outbox that cannot be read must not stop payments, and shows none.
+func (w *Writer) folderHasMessages() bool {
+	if w.options.State == "" {
+		return false
+	}
+	store, err := statestore.OpenSnapshot(w.life, w.client.storePath(w.options.State, w.key, "outbox"))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = store.Close() }() // it only reads
+	for from := letterPrefix; ; {
+		key, value, err := store.Next(from, letterEnd)
+		if err != nil || value == nil {
+			return false
+		}
+		if id := key[len(letterPrefix):]; !isSendID(id) {
+			if unsent, err := store.Get(unrecordedPrefix + id); err == nil && unsent == nil {
+				return true
+			}
+		}
+		from = key + "\x00"
+	}
 }

@@ -9,3 +9,6 @@ func (o *Outbox) RefuseAsBefore(id string) error {
 	l.outcome, l.reason = Refused, "the mailbox is full"
 	return o.store(id, l)
 }
+
+// SkipDeskCheck has the outbox send messages with no word to its key's desk, as an earlier release did.
+func (o *Outbox) SkipDeskCheck() error { return o.apply(putNumber(senderKey, 1)) }

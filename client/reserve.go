@@ -29,6 +29,7 @@ const (
 	unasked reach = iota
 	everyKey
 	oneByOne
+	withEarlier // one by one, and the first key's records count too
 )
 
 // reserving is the loop's state of a writer's reservations.
@@ -54,10 +55,12 @@ func (w *Writer) reserveQueued() {
 		case len(r.asked) >= maxReserving, mustAskReach && len(r.asked) > 0:
 			return
 		case p.Reserved || r.asked[p]:
+		case r.reach == withEarlier && !host{w}.Checked(p): // a thief's record must not hide that the chain has paid it
 		case mustAskReach:
 			w.ask(p, w.reserveAll)
 		default:
-			w.ask(p, w.reserveOne)
+			earlier := r.reach == withEarlier
+			w.ask(p, func(p *writer.Payment) (func(), error) { return w.reserveOne(p, earlier) })
 		}
 	}
 }
@@ -84,20 +87,39 @@ func (w *Writer) ask(p *writer.Payment, call func(*writer.Payment) (then func(),
 func (w *Writer) reserveAll(*writer.Payment) (then func(), err error) {
 	side := keyed.AllIDsKey(w.client.net, w.key)
 	first, err := w.client.readRecord(w.life, side)
-	if err == nil && first == nil {
+	switch {
+	case err != nil:
+	case (first == nil || keepsAllIDs(first)) && w.folderHasMessages():
+		first, err = w.client.shareIDs(w.life, w.key, true)
+	case first == nil:
 		first, err = w.client.putRecord(w.life, side, &keyed.Record{Paid: true})
 	}
 	return func() {
-		w.reserving.reach = oneByOne
-		if first.Paid && !sharesIDs(first) {
+		switch {
+		case keepsAllIDs(first):
 			w.reserving.reach = everyKey
+		case heedsEarlier(w.key, first):
+			w.reserving.reach = withEarlier
+		default:
+			w.reserving.reach = oneByOne
 		}
 	}, err
 }
 
-func (w *Writer) reserveOne(p *writer.Payment) (then func(), err error) {
-	wanted := &keyed.Record{Paid: true, Terms: p.Terms, To: p.To}
-	first, err := w.client.putRecord(w.life, keyed.RecordKey(w.client.net, w.key, p.ID), wanted)
+// reserve records that an id is for a payment, and returns the record that stands. With earlier, that may be the first key's.
+func (c *Client) reserve(ctx context.Context, key Key, id string, wanted *keyed.Record, earlier bool) (*idRecord, error) {
+	if earlier {
+		// A thief can still write that record. So it counts only as a message's or a refusal, and never says that the id is paid.
+		first, err := c.readRecord(ctx, keyed.RecordKey(c.net, firstKey(key), id))
+		if err != nil || first != nil && (!first.Paid || first.decided() && first.Terms != wanted.Terms) {
+			return first, err
+		}
+	}
+	return c.putRecord(ctx, keyed.RecordKey(c.net, key, id), wanted)
+}
+
+func (w *Writer) reserveOne(p *writer.Payment, earlier bool) (then func(), err error) {
+	first, err := w.client.reserve(w.life, w.key, p.ID, &keyed.Record{Paid: true, Terms: p.Terms, To: p.To}, earlier)
 	return func() {
 		switch {
 		case !first.Paid:
@@ -119,6 +141,11 @@ func (w *Writer) reserveOne(p *writer.Payment) (then func(), err error) {
 func (c *Client) ReserveID(ctx context.Context, desk Key, id string, p Payment) error {
 	if err := checkID(id); err != nil || keyed.IsPayID(id) || isSendID(id) {
 		return err
+	}
+	if wasRecovered(desk) {
+		if all, err := c.readRecord(ctx, keyed.AllIDsKey(c.net, desk)); err != nil || heedsEarlier(desk, all) {
+			return err // that desk's Writer does it, once it has looked in the chain
+		}
 	}
 	first, err := c.putRecord(ctx, keyed.RecordKey(c.net, desk, id), &keyed.Record{Paid: true, Terms: p.fingerprint(c.net), To: p.To})
 	if err == nil && !first.Paid {

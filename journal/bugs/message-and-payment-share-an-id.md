@@ -17,5 +17,4 @@ a payment from before that. A writer learns of the change at its start, so that 
 **Cost.** One more write for a desk's `pay --id`, and one more read for a wallet's. A desk that has sent such a message takes one more write for each payment, for good.
 Each message reads as much of the chain as a takeover.
 
-**Left.** A Go program that runs a desk's writer, and does not announce it with `UpdatePresence`, learns of the first message only at its next start.
-The API can still pay under the id of a message that the last release sent, or that an earlier key of the desk sent.
+**What is left.** See [desk-still-pays-a-messages-id](desk-still-pays-a-messages-id.md).
