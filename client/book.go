@@ -214,10 +214,17 @@ func (b *book) inherit(l *legacy) error {
 }
 
 func (b *book) trim(number uint64) error {
+	head, _ := b.head()
+	to := min(number, head.Number)
+	if to <= b.trimmed.Load() {
+		return nil
+	}
+	if err := b.keepLegs(to); err != nil {
+		return err
+	}
 	b.writing.Lock()
 	defer b.writing.Unlock()
-	head, _ := b.head()
-	from, to := b.trimmed.Load()+1, min(number, head.Number)
+	from := b.trimmed.Load() + 1
 	if to < from {
 		return nil
 	}

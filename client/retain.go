@@ -16,7 +16,7 @@ const (
 
 // LimitEvents deletes the oldest events whenever the stored ones pass maxBytes, until ctx ends or the writer
 // stops. It deletes none past the bookmark, so those that are not handled may pass the limit.
-// Idempotency keys and the register are stored apart from events, and stay.
+// Idempotency keys, their payments' recipients and the register are stored apart from events, and stay.
 func (w *Writer) LimitEvents(ctx context.Context, maxBytes uint64) error {
 	sizes := &eventSizes{book: w.book, limit: maxBytes, last: w.Trimmed()}
 	for {

@@ -130,25 +130,51 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 			return foundOf(sent), nil
 		}
 	}
-	gap := false
+	gap, deleted := false, false
 	for event, err := range s.history(0) {
 		if err != nil {
 			return found, err
 		}
+		deleted = deleted || event.Deleted
 		gap = len(found.legs) > 0 && (gap || event.Rebuilt)
 		if !gap {
 			found.known = event.Number
 		}
 		found.addLegs(event, id)
 	}
-	if len(found.legs) > 0 {
-		return found, nil
+	if len(found.legs) == 0 && deleted {
+		found, err = s.findTrimmed(id)
+	}
+	if len(found.legs) > 0 || err != nil {
+		return found, err
 	}
 	sent, err := outbox.Find(s.cmd.Context(), id)
 	if errors.Is(err, client.ErrUnknownKey) {
 		err = fmt.Errorf("%w\nIf 'pay' left it in doubt, repeat that command to settle it", err)
 	}
 	return foundOf(sent), err
+}
+
+// findTrimmed looks for a payment whose event is deleted, in the folder that history reads. The chain tells whether it came back.
+func (s *session) findTrimmed(id string) (found foundNote, err error) {
+	state, err := s.flags.stateDir()
+	if desk, _ := s.findDesk(); desk != nil && s.mayRead(desk) {
+		state, err = desk.State, nil
+	}
+	if err != nil {
+		return found, err
+	}
+	records, err := s.OpenRecords(s.cmd.Context(), s.key, state)
+	if err != nil {
+		return found, err
+	}
+	defer func() { _ = records.Close() }() // they only read
+	found.legs, err = records.TrimmedLegs(id)
+	if len(found.legs) > 0 {
+		first := found.legs[0]
+		found.Sent, found.known = client.Sent{ID: id, To: first.To, Result: client.Result{Outcome: client.Saved, NoteID: first.NoteID}}, first.Number
+	}
+	return found, err
 }
 
 func foundOf(sent client.Sent) foundNote {
@@ -177,12 +203,15 @@ func (f *foundNote) addLegs(event *deskd.Event, id string) {
 // findCollectedReturns marks the legs whose returns this machine's events show.
 func (s *session) findCollectedReturns(found foundNote) error {
 	first := found.legs[0]
-	last, gap := first.Number, false
+	last, gap := first.Number, uint64(0) // the last transition whose notes this machine does not know
 	for event, err := range s.history(first.Number) {
 		if err != nil {
 			return err
 		}
-		last, gap = event.Number, gap || event.Deleted || event.Rebuilt && len(event.Balances) > 0
+		last = event.Number
+		if event.Deleted || event.Rebuilt {
+			gap = last
+		}
 		for i := range found.legs {
 			markReturn(&found.legs[i], event.Received)
 		}
@@ -191,7 +220,8 @@ func (s *session) findCollectedReturns(found foundNote) error {
 		return nil
 	}
 	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
-	if gap || head.Number > last {
+	onlyJoined := gap == 1 && head.Account != (client.Hash{})
+	if gap > 0 && !onlyJoined || head.Number > last {
 		progress(s.cmd, "This key has also consumed notes with another --state. If this note came back, only that folder can tell.")
 	}
 	return err

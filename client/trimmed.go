@@ -1,0 +1,82 @@
+package client
+
+import (
+	"errors"
+
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// Only its event says where a payment went. So that is set aside before the event is deleted, and can be traced afterwards.
+
+// legsPrefix, and an idempotency key, holds the legs of a payment whose event is deleted.
+const legsPrefix = "x"
+
+func codeLegs(legs *[]Leg) fields {
+	return func(c *codec.Coder) {
+		codec.Each(c, legs, format.MaxOutputs, func(c *codec.Coder, leg *Leg) {
+			leg.To.Code(c)
+			straight := leg.Via == leg.To && !c.Decoding()
+			c.Bool(&straight)
+			if straight {
+				leg.Via = leg.To
+			} else {
+				leg.Via.Code(c)
+			}
+			leg.NoteID.Code(c)
+			codec.Uint(c, &leg.Amount)
+			codec.Uint(c, &leg.Number)
+			codec.Uint(c, &leg.Index)
+			leg.Saved = true
+		})
+	}
+}
+
+// legs returns those of a committed event's payments, by their idempotency keys.
+func (e *Event) legs() map[string][]Leg {
+	legs := map[string][]Leg{}
+	var index uint16
+	for _, paid := range e.Paid {
+		if len(paid.Parts) == 0 {
+			paid.Parts = []Part{{Via: paid.To, Amount: paid.Amount, NoteID: paid.NoteID}}
+		}
+		for _, part := range paid.Parts {
+			legs[paid.ID] = append(legs[paid.ID], Leg{Part: part, To: paid.To, Number: e.Number, Index: index, Saved: true})
+			index++
+		}
+	}
+	delete(legs, "")
+	return legs
+}
+
+// keepLegs stores the legs of the events up to a committed transition.
+func (b *book) keepLegs(to uint64) error {
+	var edits []statestore.Edit
+	for after := b.trimmed.Load(); after < to; {
+		e, err := b.eventAfter(after)
+		if errors.Is(err, ErrTrimmed) { // by another call, which has kept them
+			after = b.trimmed.Load()
+			continue
+		} else if err != nil {
+			return err
+		}
+		for id, legs := range e.legs() {
+			edits = append(edits, put(legsPrefix+id, codeLegs(&legs)))
+		}
+		after = e.Number
+		if len(edits) >= format.MaxOutputs {
+			if err := b.write(edits...); err != nil {
+				return err
+			}
+			edits = nil
+		}
+	}
+	return b.write(edits...)
+}
+
+// TrimmedLegs returns what Trace needs of a payment whose event is deleted, or nil.
+func (r *Records) TrimmedLegs(id string) (legs []Leg, err error) {
+	_, err = get(r.book.store, legsPrefix+id, codeLegs(&legs))
+	return legs, err
+}
