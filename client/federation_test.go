@@ -15,9 +15,12 @@ import (
 
 // A federation is two treasuries, whose desks join, leave and are recovered while they and some wallets pay each other at random.
 // Wallets trust only the first. Notes wait for a random while, so they meet desks at every stage of leaving.
+// Each wallet's key is in both the Go and the TypeScript client, and either makes its next call.
 type federation struct {
 	*world
 	random   *rand.Rand
+	device   *device
+	ids      int
 	firms    [2]*firm
 	wallets  []*purse
 	gone     []client.Key
@@ -37,10 +40,11 @@ type purse struct {
 	key      client.Key
 	credited client.Amount // besides returns
 	legs     []client.Leg
+	inDevice map[string]int // the ids that TypeScript paid, and where their legs begin
 }
 
 func newFederation(t *testing.T, seed int) *federation {
-	w := newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 })
+	w := newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }, withWeb)
 	f := &federation{world: w, random: rand.New(rand.NewPCG(uint64(seed), 1)), clogged: map[[2]client.Address]bool{}}
 	for _, i := range []int{1, 0} { // wallets trust the last that is made
 		firm := &firm{treasury: newTreasury(w, 4), recoveries: map[client.Address]client.RecoveryKey{}}
@@ -52,8 +56,9 @@ func newFederation(t *testing.T, seed int) *federation {
 		f.firms[i] = firm
 	}
 	for range 3 {
-		f.wallets = append(f.wallets, &purse{key: client.GenerateKey()})
+		f.wallets = append(f.wallets, &purse{key: client.GenerateKey(), inDevice: map[string]int{}})
 	}
+	f.device = w.newDevice()
 	return f
 }
 
@@ -80,35 +85,72 @@ func (p *purse) note(e *client.Event) {
 			p.credited = p.credited.Add64(n.Amount)
 		}
 	}
-	var index uint16
-	for _, paid := range e.Paid {
-		if len(paid.Parts) == 0 {
-			paid.Parts = []client.Part{{Via: paid.To, Amount: paid.Amount, NoteID: paid.NoteID}}
-		}
-		for _, part := range paid.Parts {
-			p.legs = append(p.legs, client.Leg{Part: part, To: paid.To, Number: e.Number, Index: index, Saved: true})
-			index++
-		}
+	for _, paid := range e.Paid { // one at a time
+		p.addLegs(paid, e.Number)
+	}
+}
+
+func (p *purse) addLegs(paid client.Outgoing, number uint64) {
+	if len(paid.Parts) == 0 {
+		paid.Parts = []client.Part{{Via: paid.To, Amount: paid.Amount, NoteID: paid.NoteID}}
+	}
+	for index, part := range paid.Parts {
+		p.legs = append(p.legs, client.Leg{Part: part, To: paid.To, Number: number, Index: uint16(index), Saved: true})
 	}
 }
 
 func (f *federation) collect(p *purse) {
-	f.receiveWith(p.key, client.WriterOptions{OnCommit: p.note}, 0)
+	if f.random.IntN(2) == 0 {
+		f.receiveWith(p.key, client.WriterOptions{OnCommit: p.note}, 0)
+		return
+	}
+	for _, amount := range f.device.call("collect", p.key, "", client.Payment{}).Credited {
+		p.credited = p.credited.Add64(amount)
+	}
 }
 
-// spend pays up to an amount. A desk refuses to pay a colleague that has left.
-func (f *federation) spend(from client.Key, onCommit func(*client.Event), to client.Key, amount uint64) {
+// upTo returns a payment of as much of an amount as the payer holds.
+func (f *federation) upTo(from, to client.Key, amount uint64) client.Payment {
 	if held := f.balance(from); held.Cmp64(amount) < 0 {
 		amount = held.Lo
 	}
-	if amount == 0 || f.clogged[[2]client.Address{from.Address(), to.Address()}] {
+	return usd(to, amount)
+}
+
+// spend has a desk pay up to an amount. It refuses to pay a colleague that has left.
+func (f *federation) spend(from, to client.Key, amount uint64) {
+	payment := f.upTo(from, to, amount)
+	if payment.Amount == 0 || f.clogged[[2]client.Address{from.Address(), to.Address()}] {
 		return
 	}
-	writer := f.open(f.client, from, client.WriterOptions{OnCommit: onCommit})
-	if r, _ := writer.Pay(f.t.Context(), "", usd(to, amount)); r.Outcome == client.InDoubt {
+	writer := f.open(f.client, from, client.WriterOptions{})
+	if r, _ := writer.Pay(f.t.Context(), "", payment); r.Outcome == client.InDoubt {
 		f.t.Fatal(r.Err)
 	}
 	try.OK(f.t, writer.Close())
+}
+
+// shop has one of a wallet's clients pay up to an amount, and the other repeat the id.
+func (f *federation) shop(p *purse, to client.Key, amount uint64) {
+	inDevice, payment, id := f.random.IntN(2) == 0, f.upTo(p.key, to, amount), fmt.Sprint("order ", f.ids)
+	if payment.Amount == 0 {
+		return
+	}
+	f.ids++
+	var theirs deviceAnswer
+	if inDevice {
+		theirs, p.inDevice[id] = f.device.call("pay", p.key, id, payment), len(p.legs)
+		p.addLegs(client.Outgoing{Payment: payment, NoteID: theirs.NoteID, Parts: theirs.Parts}, theirs.Number)
+	}
+	writer := f.open(f.client, p.key, client.WriterOptions{OnCommit: p.note})
+	ours := try.Value(writer.Pay(f.t.Context(), id, payment))
+	try.OK(f.t, writer.Close())
+	if !inDevice {
+		theirs = f.device.call("pay", p.key, id, payment)
+	}
+	if ours.NoteID != theirs.NoteID {
+		f.t.Fatalf("the two clients made two notes of %q", id)
+	}
 }
 
 func (f *federation) trade() {
@@ -118,9 +160,9 @@ func (f *federation) trade() {
 	}
 	amount := pick(f, []uint64{1 + f.random.Uint64N(100), 1 + f.random.Uint64N(100), math.MaxUint64 / 2, math.MaxUint64})
 	if wallet := pick(f, f.wallets); f.random.IntN(2) == 0 {
-		f.spend(wallet.key, wallet.note, payee, amount)
+		f.shop(wallet, payee, amount)
 	} else {
-		f.spend(pick(f, pick(f, f.firms[:]).staying()), nil, payee, amount)
+		f.spend(pick(f, pick(f, f.firms[:]).staying()), payee, amount)
 	}
 }
 
@@ -149,7 +191,7 @@ func (f *federation) moveOn(fi *firm) {
 // join adds a desk, which is paid before that.
 func (f *federation) join(fi *firm) {
 	key := client.GenerateKey()
-	f.spend(pick(f, fi.staying()), nil, key, 10)
+	f.spend(pick(f, fi.staying()), key, 10)
 	f.receiveWith(key, client.WriterOptions{Account: fi.add(key), Credit: &client.Policy{}}, 0)
 	fi.desks = append(fi.desks, key)
 }
@@ -172,7 +214,7 @@ func (f *federation) act() {
 		f.trade()
 	case dice < 48:
 		wallet := pick(f, f.wallets)
-		f.spend(pick(f, ours.staying()), nil, wallet.key, pick(f, []uint64{100, math.MaxUint64}))
+		f.spend(pick(f, ours.staying()), wallet.key, pick(f, []uint64{100, math.MaxUint64}))
 		f.collect(wallet)
 	case dice < 68:
 		f.receive(pick(f, f.desks()), 0)
@@ -187,7 +229,7 @@ func (f *federation) act() {
 	default: // so that its payments to that desk are payouts
 		desk, bank := pick(f, ours.staying()), pick(f, f.firms[1].desks)
 		f.list(desk, bank)
-		f.spend(desk, nil, bank, 50)
+		f.spend(desk, bank, 50)
 	}
 }
 
@@ -227,8 +269,16 @@ func (f *federation) settle() (inWallets client.Amount) {
 }
 
 // expectTrueFates holds a wallet's balance to what it was paid, less the payments that are not said to have come back.
+// Both clients must say the same.
 func (f *federation) expectTrueFates(p *purse) {
 	try.OK(f.t, f.client.Trace(f.t.Context(), p.key, 0, p.legs))
+	for id, first := range p.inDevice {
+		for i, fate := range f.device.call("fate", p.key, id, client.Payment{}).Fates {
+			if want := p.legs[first+i].Fate; fate != want {
+				f.t.Errorf("TypeScript calls a part of %q %s, and Go %s", id, fate, want)
+			}
+		}
+	}
 	accounted := f.balance(p.key)
 	for _, leg := range p.legs {
 		if leg.Fate != client.Returned {
@@ -262,14 +312,14 @@ func TestTwoTreasuriesKeepTheirBooksWhileTheirDesksChange(t *testing.T) {
 			for _, wallet := range f.wallets {
 				f.expectTrueFates(wallet)
 				for !f.balance(wallet.key).IsZero() {
-					f.spend(wallet.key, wallet.note, f.firms[0].desks[0], math.MaxUint64)
+					f.shop(wallet, f.firms[0].desks[0], math.MaxUint64)
 				}
 			}
 			if left := f.settle(); !left.IsZero() {
 				t.Errorf("the wallets could not spend %v", left)
 			}
-			if len(f.gone) == 0 {
-				t.Error("no desk left")
+			if len(f.gone) == 0 || f.ids == 0 {
+				t.Errorf("%d desks left, and the wallets made %d payments", len(f.gone), f.ids)
 			}
 		})
 	}

@@ -1,0 +1,28 @@
+// A second device for a Go test's wallets, with the committed bundle. It answers each line of JSON with one.
+import { createInterface } from "node:readline";
+import { Key, memoryStore, Network, Wallet } from "../../ts/wallet/noterelay.js";
+
+const network = await Network.fetch(process.argv[2]);
+const [token, store, wallets] = [process.argv[3], memoryStore(), new Map()];
+
+const calls = {
+  async collect(wallet) {
+    const { outcome, reason, notes } = await wallet.collect();
+    return { outcome, reason, credited: notes.filter((note) => !note.discarded && !note.returns).map((note) => note.amount) };
+  },
+  pay: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }),
+  async fate(wallet, { id }) {
+    const sent = (await wallet.sent()).find((sent) => sent.id === id);
+    return { fates: (await wallet.fate(sent)).legs.map((leg) => leg.state) };
+  },
+};
+
+const exactly = (_, value) => (typeof value === "bigint" ? `<${value}>` : value);
+for await (const line of createInterface({ input: process.stdin })) {
+  const request = JSON.parse(line);
+  const { call, seed } = request;
+  if (!wallets.has(seed)) wallets.set(seed, new Wallet({ network, token, key: new Key(Buffer.from(seed, "hex")), store, timeoutMs: 60_000 }));
+  const answer = await calls[call](wallets.get(seed), request);
+  console.log(JSON.stringify(answer, exactly).replace(/"<(\d+)>"/g, "$1"));
+}
+for (const wallet of wallets.values()) wallet.close();
