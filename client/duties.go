@@ -23,6 +23,7 @@ const (
 type duties struct {
 	chosen       bool
 	wanted       *Policy // as this writer states it, if it does
+	early        *Policy // as stated before the chain began, once that is known
 	policy       *Policy // in force; nil if none was ever stated
 	policyDue    bool    // it is not in the chain or the pipeline
 	policyUrgent bool    // it must not wait for a transition that notes or payments cause
@@ -61,6 +62,9 @@ func (w *Writer) reviewDuties() {
 	}
 	w.choosePolicy(recorded)
 	wanted := w.duties.wanted
+	if recorded == nil {
+		wanted = cmp.Or(wanted, w.duties.early)
+	}
 	w.duties.policy = cmp.Or(wanted, recorded)
 	w.duties.policyDue = wanted != nil && (recorded == nil || !wanted.Equal(recorded))
 	if held != "" || len(w.core.Pipeline()) > 0 {
@@ -98,9 +102,6 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 		t.policy = cmp.Or(w.duties.policy, &Policy{})
 	}
 	d := newDraft(t, tip.Balances)
-	if tip.Number == 0 && t.account != nil && !t.opaque {
-		d.set(ledger.AddsUpKey, []byte{1})
-	}
 	if w.duties.policyDue {
 		d.set(ledger.PolicyKey, codec.Encode(w.duties.policy))
 	}

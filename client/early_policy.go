@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format/keyed"
 )
@@ -35,4 +36,28 @@ func (c *Client) SetEarlyPolicy(ctx context.Context, key Key, policy *Policy) er
 			return err
 		}
 	}
+}
+
+// learnEarlyPolicy has a wallet with no policy take on the early one, if there is any. It runs outside the loop.
+func (w *Writer) learnEarlyPolicy(ctx context.Context) error {
+	lacks := w.options.Accept == nil && !w.options.Opaque && w.account.Load() == nil
+	if lacks {
+		w.inLoop(func() { lacks = w.duties.policy == nil })
+	}
+	if !lacks {
+		return nil
+	}
+	early, err := w.client.EarlyPolicy(ctx, w.key)
+	if early != nil {
+		w.inLoop(func() {
+			w.duties.early = early
+			w.reviewDuties()
+		})
+	}
+	return err
+}
+
+// fromStranger reports a note whose fate a policy could change. Most wallets never get one, and so never ask for theirs.
+func (w *Writer) fromStranger(note Incoming) bool {
+	return !note.byDesk() || !slices.Contains(w.client.net.Trusted, note.Stamp.Account)
 }

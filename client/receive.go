@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/seal"
@@ -60,6 +61,14 @@ func (w *Writer) receive(ctx context.Context, follow bool) error {
 func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, err error) {
 	box := mailbox{pool: w.client.pool, key: w.key}
 	defer box.close()
+	if len(w.client.net.Trusted) == 0 { // or it would stop for want of a policy
+		if err := w.await(ctx, w.core.Writable); err != nil {
+			return false, err
+		}
+		if err := w.learnEarlyPolicy(ctx); err != nil {
+			return false, err
+		}
+	}
 	operator := make(chan int, 1)
 	if err := w.await(ctx, func() bool {
 		if follow {
@@ -89,7 +98,11 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	}()
 	opener := lazyOpener(w.client.net, w.key)
 	for a := range pages {
-		if err := w.open(ctx, a, opener); err != nil {
+		err := w.open(ctx, a, opener)
+		if err == nil && slices.ContainsFunc(a.opened, w.fromStranger) {
+			err = w.learnEarlyPolicy(ctx)
+		}
+		if err != nil {
 			if pass.Err() != nil {
 				err = nil
 			}

@@ -1,0 +1,26 @@
+package client_test
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func TestAWriterCreditsTheSendersThatWereListedBeforeItsFirstNote(t *testing.T) {
+	w := newWorld(t)
+	for _, trusted := range [][]client.Hash{nil, {{1}}} {
+		w.Network.Trusted = trusted
+		wallet, bank := client.GenerateKey(), client.GenerateKey()
+		deposit := func(amount uint64) {
+			expect(t, w.client.SendNotes(t.Context(), try.Value(client.Seal(w.Network, bank, usd(wallet, amount))))[0], client.Saved)
+			w.receive(wallet, 1)
+		}
+		try.OK(t, w.client.SetEarlyPolicy(t.Context(), wallet, &client.Policy{Senders: []client.Address{bank.Address()}}))
+		deposit(50)
+		w.expectBalance(wallet, 50)
+		w.list(wallet)
+		deposit(7)
+		w.expectBalance(wallet, 50)
+	}
+}
