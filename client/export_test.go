@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
@@ -123,14 +124,23 @@ func (w *Writer) LeaveWith(ctx context.Context, submit func() error) error {
 	return w.leaveWith(ctx, submit)
 }
 
-// ForgetPayouts deletes the chain's sums of payouts, which earlier releases did not keep.
-func (w *Writer) ForgetPayouts(ctx context.Context) error {
-	edits := map[string][]byte{ledger.AddsUpKey: nil}
+// ForgetPayouts deletes the chain's sums of payouts and its last transition's mark, which earlier releases did not keep.
+func (w *Writer) ForgetPayouts(ctx context.Context) error { return w.KeepSumsOf(ctx, nil) }
+
+// KeepSumsOf is ForgetPayouts that leaves the sums as an earlier Register had them.
+func (w *Writer) KeepSumsOf(ctx context.Context, before map[string]string) error {
+	edits := map[string][]byte{}
+	if tags := w.readRecord(ledger.TagsKey(w.State().Number)); ledger.AddsUp(tags) {
+		edits[ledger.TagsKey(w.State().Number)] = slices.Concat(tags[:len(tags)-ledger.SaltBytes-1], ledger.SaltOf(tags))
+	}
 	for key, err := range w.book.register.Keys(ledger.PaidOutPrefix, ledger.PaidOutEnd) {
 		if err != nil {
 			return err
 		}
 		edits[key] = nil
+		if sum, had := before[key]; had {
+			edits[key] = []byte(sum)
+		}
 	}
 	return w.commitDuty(ctx, func() { w.leaving.edits = edits })
 }

@@ -1,9 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -15,9 +15,7 @@ import (
 
 // checkEarlierPayouts returns ErrStranded if the desk may have made payouts that only a hand-over adds up.
 func (w *Writer) checkEarlierPayouts(ctx context.Context) error {
-	heir, handedErr := w.lastHandedTo()
-	addsUp, getErr := w.book.register.Get(ledger.AddsUpKey)
-	if err := errors.Join(handedErr, getErr); err != nil || heir != nil || addsUp != nil {
+	if heir, err := w.lastHandedTo(); err != nil || heir != nil {
 		return err
 	}
 	noOutputs := format.PaidHash(w.client.net, nil)
@@ -25,14 +23,20 @@ func (w *Writer) checkEarlierPayouts(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(stretch.Headers, func(h Header) bool { return h.PaidHash != noOutputs }) {
-			return stranded("an earlier release began this desk's chain, and what it paid may yet come back. Hand over to a desk that stays, with this desk's own state folder")
+		for _, h := range stretch.Headers {
+			if h.PaidHash == noOutputs || h.Number > w.book.register.Known() { // a desk that leaves looks again, once it has the claim
+				continue
+			}
+			if tags, err := w.book.register.Get(ledger.TagsKey(h.Number)); err != nil || !ledger.AddsUp(tags) {
+				return cmp.Or(err, stranded("an earlier release has paid from this desk, and that may yet come back. Hand over to a desk that stays, with this desk's own state folder"))
+			}
 		}
 	}
 	return nil
 }
 
 // recordEarlierPayouts adds up, for an heir, the payouts that an earlier release made. Only this folder's events tell of those.
+// They may lie among this release's, so it raises each sum that is less than the events show.
 // It does so before anything is handed over, so a repeat only writes the same sums again.
 func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
 	if heir, err := w.lastHandedTo(); err != nil || heir != nil {
@@ -43,13 +47,14 @@ func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
 		}
-		if !isEarlier(e.Number, since) {
-			break
-		}
-		if err := w.addPayouts(ctx, e, sums); err != nil {
+		if err := w.addPayouts(ctx, e, isEarlier(e.Number, since), sums); err != nil {
 			return err
 		}
 	}
+	maps.DeleteFunc(sums, func(key string, shown Amount) bool {
+		var recorded ledger.Sum
+		return codec.Decode(w.readRecord(key), &recorded) == nil && Amount(recorded).Cmp(shown) >= 0
+	})
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(sums)), ledger.MaxDebts) {
 		edits := register.Edits{}
 		for _, key := range keys {
@@ -58,7 +63,7 @@ func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
 		if err := w.commitDuty(ctx, func() { w.leaving.edits = edits }); err != nil {
 			return err
 		}
-		if recorded, err := w.book.register.Get(keys[0]); err != nil || recorded == nil {
+		if recorded, err := w.book.register.Get(keys[0]); err != nil || !bytes.Equal(recorded, edits[keys[0]]) {
 			return cmp.Or(err, errNoRoomToLeave)
 		}
 	}
@@ -66,7 +71,7 @@ func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
 }
 
 // addPayouts adds an event's payouts that have not come back to some sums. An event does not mark them, but their tags do.
-func (w *Writer) addPayouts(ctx context.Context, e *Event, sums map[string]Amount) error {
+func (w *Writer) addPayouts(ctx context.Context, e *Event, earlier bool, sums map[string]Amount) error {
 	outputs := e.outputs()
 	if len(outputs) == 0 {
 		return nil
@@ -89,7 +94,7 @@ func (w *Writer) addPayouts(ctx context.Context, e *Event, sums map[string]Amoun
 		if err != nil {
 			return err
 		}
-		if key := ledger.PaidOutKey(origin.Partition, true, out.To, out.Asset); returned == nil {
+		if key := ledger.PaidOutKey(origin.Partition, earlier, out.To, out.Asset); returned == nil {
 			sums[key] = sums[key].AddWrap64(out.Amount)
 		}
 	}

@@ -143,6 +143,9 @@ func (w *Writer) sealOutputs(p *pending) error {
 			}
 		}
 	})
+	if t.Account != (Hash{}) && !w.options.Opaque {
+		tags = append(tags, ledger.AddsUpMark)
+	}
 	p.edits[ledger.TagsKey(t.Number)] = append(tags, salt...)
 	recordHanded(p, outputs)
 	for i := range p.Paid {

@@ -312,3 +312,20 @@ func TestAnHeirHoldsARefundForAFullMailbox(t *testing.T) {
 	w.settleUntil(2*deposit, heir)
 	ours.expectNoDebts(heir)
 }
+
+// The chain is this release's, and a standby of an earlier one pays out between two of its payouts.
+func TestAnEarlierReleasesPayoutAmongLaterOnesComesBack(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, bank := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.list(desk, bank)
+	writer := ours.open(ours.client, desk, client.WriterOptions{})
+	try.Value(writer.Pay(t.Context(), "", usd(bank, 1)))
+	before := try.Value(writer.Register())
+	try.Value(writer.Pay(t.Context(), "", usd(bank, deposit-2)))
+	try.OK(t, writer.KeepSumsOf(t.Context(), before))
+	try.Value(writer.Pay(t.Context(), "", usd(bank, 1)))
+	ours.expectStranded(desk, "an earlier release")
+	try.OK(t, writer.HandOver(t.Context(), heir.Address()))
+	ours.succeed(desk, heir)
+	ours.settleUntil(2*deposit, bank, heir)
+}

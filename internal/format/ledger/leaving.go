@@ -82,8 +82,11 @@ const (
 	PaidOutEnd    = "v"
 )
 
-// AddsUpKey is present if a desk's chain has added up its payouts from its first transition on. Earlier releases did not.
-const AddsUpKey = "s"
+// AddsUpMark stands between the tags and the salt of a desk's transition that has added up its payouts.
+const AddsUpMark = 1
+
+// AddsUp reports whether the record under a TagsKey has that mark. Those of earlier releases do not.
+func AddsUp(tags []byte) bool { return len(tags) > SaltBytes && (len(tags)-SaltBytes)%TagBytes == 1 }
 
 // PaidOutSinceKey holds, as a Sum, the number of the first transition whose payouts a desk added up as it made them.
 func PaidOutSinceKey(desk format.Address) string { return PaidOutPrefix + string(desk[:16]) }
