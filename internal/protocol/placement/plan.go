@@ -309,10 +309,10 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 	}
 	claimed := s != nil && s.Mine() != 0
 	if p.holds(id) {
-		if !claimed && (p.voted[id] || p.newest(id, s) > held.Epoch) { // perhaps by a sibling, or by a twin
+		if !claimed { // the table may be old, and the shard with a sibling or a twin
 			return p.claim(now, id, replicas)
 		}
-		hold.Replaces = claimed && p.replacing[id]
+		hold.Replaces = p.replacing[id]
 		return hold
 	}
 	_, member := members[held.Node]

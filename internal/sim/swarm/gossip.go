@@ -24,8 +24,9 @@ const (
 // A member is a node that places shards itself, with the real planner over a model of gossip.
 type member struct {
 	*sim.Node
-	table    placement.Table // a file beside the data, so it outlasts the process
-	pins     placement.Pins  // likewise
+	table    placement.Table
+	saved    placement.Table // a file beside the data, which outlasts the process, and is a step behind
+	pins     placement.Pins  // a file too
 	known    []uint32        // likewise
 	retiring bool
 
@@ -68,8 +69,12 @@ func (o *operator) startMembers() {
 func (o *operator) step(m *member, core *protocol.Core) {
 	if m.life != core {
 		m.life, m.began, m.heard = core, o.Now, map[*member]time.Duration{}
+		if m.saved != nil {
+			m.table = m.saved
+		}
 		m.planner = placement.Planner{Self: m.ID.Index, Operator: o.id, Table: m.table}
 	}
+	m.saved = slices.Clone(m.table)
 	live := map[uint32]placement.Member{}
 	for _, sibling := range o.members {
 		if sibling == m || m.Hears(sibling.Node) && (o.Now >= o.gossipAt || !o.storm) {

@@ -105,5 +105,5 @@ func (o *operator) losePlacement(n *sim.Node) {
 func (r *run) forget(m *member) {
 	r.Counts["placement lost"]++
 	r.Logf("%v PLACEMENT LOST", m)
-	m.table = placement.NewTable(r.Shards)
+	m.table, m.saved = placement.NewTable(r.Shards), nil
 }

@@ -95,9 +95,30 @@ func TestAnOutrankedNodeSparesASiblingThatVotes(t *testing.T) {
 				s.untilVoting(spare)
 			})
 			s.Run(gossipTime)
-			s.want(n[0].Replica(0).Mine() == 0 && votes(spare), "the sibling still votes")
+			s.want(!hasEpoch(n[0]) && votes(spare), "the sibling still votes")
 		})
 	}
+}
+
+func hasEpoch(n *sim.Node) bool { return n.Replica(0) != nil && n.Replica(0).Mine() != 0 }
+
+// The table is saved later than the store, so after a crash it can name a node that has handed its shard on.
+func TestASourceWithAnOldTableDoesNotClaimWhatItHasHandedOn(t *testing.T) {
+	s, n, spare := pairs(t)
+	owner := s.Writer()
+	each(crash, n[3], n[4])
+	note := s.Save(n[0], owner.Address)
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	n[0].Erase(0)
+	s.Run(moment)
+	each(crash, n[0], spare[0])
+	n[0].Start()
+	s.planWithoutNews(n[0], spare[0])
+	s.Run(2 * placement.DefaultGrace)
+	s.want(!hasEpoch(n[0]), "it waits for its silent sibling")
+	spare[0].Start()
+	s.waiting(spare[0], owner, note, s.Save(spare[0], owner.Address))
 }
 
 // Operators take turns to follow pins. The others have no reason to move a shard that this one's new node is due.
