@@ -37,15 +37,27 @@ func All(ctx context.Context, network *format.Network, token *format.Token) ([]*
 	return slices.DeleteFunc(refusals, func(p *wire.Problem) bool { return p == nil }), nil
 }
 
-func anySeed(ctx context.Context, network *format.Network, operator int, token *format.Token) (refusal *wire.Problem, err error) {
-	err = errors.New("the network file lists no seeds for it")
-	for _, address := range network.Seat(operator).Seeds {
-		refusal, err = one(ctx, network, address, operator, token)
-		if err == nil {
-			break
-		}
+// anySeed returns the first answer. It asks all at once, since a silent seed would use up the time of the others.
+func anySeed(ctx context.Context, network *format.Network, operator int, token *format.Token) (*wire.Problem, error) {
+	type answer struct {
+		refusal *wire.Problem
+		err     error
 	}
-	return refusal, err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	seeds := network.Seat(operator).Seeds
+	answers := make(chan answer, len(seeds))
+	for _, address := range seeds {
+		go func() {
+			refusal, err := one(ctx, network, address, operator, token)
+			answers <- answer{refusal, err}
+		}()
+	}
+	last := answer{err: errors.New("the network file lists no seeds for it")}
+	for i := 0; i < len(seeds) && last.err != nil; i++ {
+		last = <-answers
+	}
+	return last.refusal, last.err
 }
 
 func one(ctx context.Context, network *format.Network, address string, operator int, token *format.Token) (*wire.Problem, error) {

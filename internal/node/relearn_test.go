@@ -1,7 +1,11 @@
 package node_test
 
 import (
+	"context"
+	"net"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -105,4 +109,34 @@ func TestANodeThatOnlyForwardsNeedsNoMoreThanAMajority(t *testing.T) {
 	m.Start()
 	as[*wire.Receipts](r, m.open().send(r.note(format.GenerateKey(), 8)))
 	r.refused(m.greet(nil, r.hello(token, nil)).next(), wire.Denied, "revoked")
+}
+
+func TestAPeerThatCannotSaveRevocationsHoldsUpNoRestart(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	p, token := r.newPost(), format.IssueToken(r.net, r.Keys[0], 9)
+	r.ok(os.MkdirAll(filepath.Join(r.first(3).Data, "revoked", "in the way"), 0o700))
+	r.await("only that peer has not saved the revocation", func() bool {
+		spread, err := r.first(0).admin().Revoke(t.Context(), revoke.Sign(r.net, r.Keys[0], revoke.NameOf(&token)))
+		return err == nil && slices.Equal(spread.Unconfirmed, []int{3})
+	})
+	r.first(3).awaitLog("cannot keep a peer's revocations")
+	r.Stop(4, 2, 1)
+	r.Restart(1)
+	as[*wire.Receipts](r, r.first(1).open().send(r.note(p.keys[0], 8)))
+}
+
+func TestAGreetingGetsPastASilentSeed(t *testing.T) {
+	r := newRig(t, []int{2, 2, 2, 2, 2})
+	for operator := range r.machines {
+		m := r.first(operator)
+		m.Stop()
+		silent, err := net.Listen("tcp", m.Listen)
+		r.ok(err)
+		defer func() { _ = silent.Close() }()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), rigPatience)
+	defer cancel()
+	if refusals, err := greet.All(ctx, r.net, nil); err != nil || len(refusals) != len(r.machines) {
+		t.Errorf("%d operators answered: %v", len(refusals), err)
+	}
 }

@@ -141,6 +141,23 @@ func (s *Set) insert(e Entry) error {
 	return nil
 }
 
+// Without returns a copy that lacks some entries.
+func (s *Set) Without(entries []Entry) *Set {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	left := map[Name]bool{}
+	for _, e := range entries {
+		left[e.Name] = true
+	}
+	rest := NewSet(s.net)
+	for _, e := range slices.Concat(s.lists[:]...) {
+		if !left[e.Name] {
+			_ = rest.insert(e) // it had room in s
+		}
+	}
+	return rest
+}
+
 // Missing returns one list that a copy with these digests may lack part of, or as much of it as fits in
 // a notice. It draws that at random, so that one that never agrees cannot starve the rest.
 func (s *Set) Missing(theirs Digests) []Entry {

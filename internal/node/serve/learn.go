@@ -84,7 +84,10 @@ func (r *Revocations) learn(ctx context.Context) {
 }
 
 func (r *Revocations) answerIfSure(ctx context.Context, from wire.NodeID, question []byte) codec.Value {
-	if r.server.Unsure() != nil {
+	r.mu.Lock()
+	partial := len(r.unsaved) > 0 // a sibling takes this answer for all that a majority has
+	r.mu.Unlock()
+	if partial || r.server.Unsure() != nil {
 		return nil
 	}
 	return r.answerOffer(ctx, from, question)

@@ -34,7 +34,7 @@ type Revocations struct {
 
 	mu      sync.Mutex
 	fresh   []revoke.Entry // not offered yet
-	unsaved bool
+	unsaved []revoke.Entry // in force, but not on disk
 	held    map[wire.NodeID]revoke.Digests // by each peer, as far as is known
 }
 
@@ -60,11 +60,14 @@ func (r *Revocations) Revoke(entries ...revoke.Entry) error {
 		defer r.changed.Raise()
 	}
 	r.fresh = append(r.fresh, added...)
-	if len(added) == 0 && !r.unsaved {
+	r.unsaved = append(r.unsaved, added...)
+	if len(r.unsaved) == 0 {
 		return refusal
 	}
 	err := r.Save(r.path)
-	r.unsaved = err != nil
+	if err == nil {
+		r.unsaved = nil
+	}
 	return errors.Join(refusal, err)
 }
 
@@ -77,12 +80,20 @@ func (r *Revocations) takeOffer(from wire.NodeID, offer *revoke.Offer) bool {
 	return err == nil
 }
 
+// answerOffer tells only of what is on disk. It answers even if it cannot save, since a peer that has just started waits for that.
 func (r *Revocations) answerOffer(_ context.Context, from wire.NodeID, question []byte) codec.Value {
 	var offer revoke.Offer
-	if codec.Decode(question, &offer) != nil || !r.takeOffer(from, &offer) {
+	if codec.Decode(question, &offer) != nil {
 		return nil
 	}
-	return &revoke.Offer{Digests: r.Digests(), Entries: r.Missing(offer.Digests)}
+	r.takeOffer(from, &offer)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	saved := r.Set
+	if len(r.unsaved) > 0 {
+		saved = r.Without(r.unsaved)
+	}
+	return &revoke.Offer{Digests: saved.Digests(), Entries: saved.Missing(offer.Digests)}
 }
 
 // Spread learns what the node has missed, and offers the lists to each peer that is not known to hold the same.
