@@ -115,6 +115,25 @@ func TestAnOperatorSignsOneHandoverOfANumber(t *testing.T) {
 	lower.take().exits(0)
 }
 
+func TestFourRivalDraftsAreSettled(t *testing.T) {
+	n := newNetwork(t)
+	for operator, name := range []string{"fjord", "grove", "heath", "isle"} {
+		n.propose(name, "4").sign(operator).exits(0)
+	}
+	agreed := n.propose("jetty", "4")
+	agreed.sign(0).exits(2, "only added its pledge")
+	agreed.sign(1).exits(2, "only added its pledge")
+	equal(t, "signatures", agreed.signatures(2), 1)
+	equal(t, "signatures", agreed.signatures(3), 2)
+	equal(t, "signatures", agreed.signatures(0), 3)
+
+	late := n.propose("knoll", "4")
+	for _, operator := range []int{0, 1, 2, 3, 0, 1, 2, 3} {
+		late.sign(operator).exits(2, "has signed another")
+	}
+	agreed.take().exits(0)
+}
+
 // trade has each desk take deposits and pay the next, until stop is called. It counts the writes, and fails for one that is not saved.
 func (n *network) trade(c *client.Client, account *client.Account) (saved *atomic.Int64, stop func()) {
 	n.Helper()

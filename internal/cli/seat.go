@@ -20,7 +20,7 @@ import (
 	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
-var handoverInput = input[format.Handover]{"a handover", "'noterelay seat propose' makes one", files.ReadHandover}
+var handoverInput = input[format.Draft]{"a handover", "'noterelay seat propose' makes one", files.ReadHandover}
 
 func seatCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -56,7 +56,7 @@ makes. It needs no secret. Pass the draft around the other operators, for 'noter
 		if seat < 0 {
 			return flagError("replace", fmt.Errorf("no operator is called %q: 'noterelay network show' lists them", *replace))
 		}
-		draft := format.Handover{Generation: uint32(network.Generation() + 1), Seat: uint8(seat), Holder: card}
+		draft := format.Draft{Handover: format.Handover{Generation: uint32(network.Generation() + 1), Seat: uint8(seat), Holder: card}}
 		if err := checkDraft(network, draft); err != nil {
 			return badInput(err)
 		}
@@ -82,7 +82,7 @@ func seatNamed(network *format.Network, name string) int {
 }
 
 // checkDraft adds to the format's rules those that spare people a mistake.
-func checkDraft(network *format.Network, draft format.Handover) error {
+func checkDraft(network *format.Network, draft format.Draft) error {
 	if int(draft.Generation) != network.Generation()+1 {
 		return fmt.Errorf("this is handover number %d, and the network's next is number %d as far as is known here: "+
 			"'noterelay network update' brings a network file up to date", draft.Generation, network.Generation()+1)
@@ -92,10 +92,10 @@ func checkDraft(network *format.Network, draft format.Handover) error {
 			return fmt.Errorf("%q holds seat %d already, and an operator may hold only one", holder.Name, seat)
 		}
 	}
-	return cmp.Or(files.CheckOperator(draft.Holder), draft.CheckDraft(network))
+	return cmp.Or(files.CheckOperator(draft.Holder), draft.Check(network))
 }
 
-func emitDraft(cmd *cobra.Command, network *format.Network, draft format.Handover) error {
+func emitDraft(cmd *cobra.Command, network *format.Network, draft format.Draft) error {
 	text := fmt.Sprintf("Handover %d gives seat %d, which %s holds, to %s at %s, with the key\n%v\nIts id is %v\nIt has %d of the %d signatures that it needs.",
 		draft.Generation, draft.Seat, printable(network.Seat(int(draft.Seat)).Name), printable(draft.Holder.Name),
 		printable(strings.Join(draft.Holder.Seeds, " ")), draft.Holder.Key, draft.ID(network), len(draft.Consents), network.Majority())
@@ -115,9 +115,11 @@ func seatSignCommand(path *string) *cobra.Command {
 		Long: `Add this operator's signature to a handover's file. A signature cannot be taken back, so
 get the handover's id from its new holder over a channel that you trust.
 
-An operator signs one handover of each number. The record of that is kept beside its key,
-so always sign on the same machine. The node must be running, and a majority must be
-voting without the seat, or its new holder could not catch up.`,
+An operator that has signed a rival draft of the same number adds only a pledge to the
+file, and exits with 2, until the others' pledges show that no rival can pass. The record
+of what it has signed is kept beside its key, so always sign on the same machine. The node
+must be running, and a majority must be voting without the seat, or its new holder could
+not catch up.`,
 		Example: "  noterelay seat sign --config node.toml --handover handover.toml --expect 3f9a…",
 	}
 	file := cmd.Flags().String("handover", "", "the handover's `file`, which is rewritten (required)")
@@ -145,19 +147,15 @@ voting without the seat, or its new holder could not catch up.`,
 		if err := checkWithoutSeat(view, int(draft.Seat)); err != nil {
 			return err
 		}
-		if err := recordSigning(*path, network, draft); err != nil {
-			return err
-		}
-		draft.Sign(network, n.config.Key)
-		if err := files.WriteHandover(*file, draft); err != nil {
+		if err := signDraft(*path, network, n.config.Key, &draft, *file); err != nil {
 			return err
 		}
 		return emitDraft(cmd, network, draft)
 	})
 }
 
-// recordSigning durably notes that an operator is about to sign a draft, unless it has signed a rival.
-func recordSigning(configFile string, network *format.Network, draft format.Handover) error {
+// signDraft adds an operator's signature to a draft and its file, or returns why it added only a pledge. It records either first.
+func signDraft(configFile string, network *format.Network, key format.Key, draft *format.Draft, file string) error {
 	config, err := configInput.read(configFile)
 	if err != nil {
 		return err
@@ -168,16 +166,24 @@ func recordSigning(configFile string, network *format.Network, draft format.Hand
 		return fmt.Errorf("another handover may be being signed: %w", err)
 	}
 	defer func() { _ = lock.Close() }()
-	earlier, err := files.ReadHandover(record)
+	earlier, err := files.ReadSigningRecord(record)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err == nil && !draft.MayFollow(network, &earlier) {
-		return badInput(fmt.Errorf("this operator has signed another handover number %d, which gives seat %d to %q, as %s records.\n"+
-			"Two of one number could split the network. See \"Two rival drafts\" in docs/runbook.md",
-			earlier.Generation, earlier.Seat, earlier.Holder.Name, record))
+	if earlier.Last.Generation > draft.Generation {
+		return badInput(fmt.Errorf("this operator has signed a later handover, number %d, as %s records", earlier.Last.Generation, record))
 	}
-	return files.WriteHandover(record, draft)
+	signed := earlier.Consider(network, key, draft)
+	if err := files.WriteSigningRecord(record, earlier); err != nil {
+		return err
+	}
+	if err := files.WriteHandover(file, *draft); err != nil || signed {
+		return err
+	}
+	return badInput(fmt.Errorf("this operator has signed another handover number %d, which gives seat %d to %q, as %s records.\n"+
+		"Two of one number could split the network, so it has only added its pledge to %s, which now has %d.\n"+
+		"Pass that on to the other signers, and then sign it again. See \"Rival drafts\" in docs/runbook.md",
+		earlier.Last.Generation, earlier.Last.Seat, earlier.Last.Holder.Name, record, printable(file), len(draft.Pledges)))
 }
 
 func seatTakeCommand() *cobra.Command {
@@ -196,7 +202,7 @@ the new holder's node first runs with that file: it tells the other nodes, and t
 		if err := errors.Join(networkErr, flagError("handover", handoverErr)); err != nil {
 			return err
 		}
-		if err := network.Adopt(handover); err != nil {
+		if err := network.Adopt(handover.Handover); err != nil {
 			return flagError("handover", err)
 		}
 		return rewriteNetwork(cmd, network)

@@ -50,7 +50,7 @@ func TestReplaceChangesWhatALinkLeadsTo(t *testing.T) {
 func TestEveryLineOfAHandoverIsRequired(t *testing.T) {
 	path := fileWith(t, "")
 	holder := format.Operator{Name: "heir", Key: format.Address{1}, Seeds: []string{"h:1"}}
-	try.OK(t, WriteHandover(path, format.Handover{Generation: 1, Holder: holder, Consents: []format.Consent{{Seat: 2}}}))
+	try.OK(t, WriteHandover(path, format.Draft{Handover: format.Handover{Generation: 1, Holder: holder, Consents: []format.Consent{{Seat: 2}}}}))
 	text := string(try.Value(ReadText(path)))
 	settings := regexp.MustCompile(`(?m)^(\w+) = .*`).FindAllStringSubmatch(text, -1)
 	if len(settings) != 7 {

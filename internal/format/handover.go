@@ -19,7 +19,7 @@ const (
 // A Handover gives one seat to a new key. The founders are generation 0, and each handover begins the next.
 //
 // A majority must consent, not counting the seat itself, with their keys of the generation before.
-// Any two majorities share an operator, and that one follows MayFollow. So a generation has one handover.
+// Any two majorities share an operator, and that one keeps a SigningRecord. So a generation has one handover.
 type Handover struct {
 	Generation uint32
 	Seat       uint8
@@ -58,7 +58,7 @@ func (h *Handover) Code(c *codec.Coder) {
 // ID is what the consents sign.
 func (h *Handover) ID(net *Network) Hash { return net.Digest("handover", h.codeTerms) }
 
-// Sign adds an operator's consent. The caller must make sure, with MayFollow, that the key has signed no rival.
+// Sign adds an operator's consent. The caller must make sure, with a SigningRecord, that no rival can pass.
 func (h *Handover) Sign(net *Network, key Key) {
 	own := Consent{uint8(net.OperatorOf(key.Address())), net.Sign(key, h.ID(net))}
 	others := slices.DeleteFunc(slices.Clone(h.Consents), func(s Consent) bool { return s.Seat == own.Seat })
@@ -100,7 +100,7 @@ func (h *Handover) checkDraft(net *Network, r *roster) error {
 	return nil
 }
 
-// MayFollow reports whether an operator that last signed earlier may sign h, which has passed CheckDraft.
+// MayFollow reports whether an operator that last signed earlier may sign h without pledges. h has passed CheckDraft.
 //
 // Normally it signs one draft of a generation. That alone would leave two drafts with two signatures
 // each stuck for ever. So it may move on to a draft with a lower id, once that has so many signatures
