@@ -23,6 +23,18 @@ func SizeOf(body codec.Value) (bytes int) {
 		for i := range m.Headers {
 			bytes += 256 + 4*len(m.Headers[i].Marks)
 		}
+	case *Headers:
+		return SizeOf(&m.Stretch)
+	case *Propose:
+		return SizeOf(&m.AccountState)
+	case *AccountState:
+		bytes = m.Account.Size()
+		for i := range m.Cut {
+			bytes += SizeOf(&m.Cut[i])
+		}
+		if m.Published != nil {
+			bytes += SizeOf(m.Published)
+		}
 	case *format.Root:
 		bytes = 128 * len(m.Leaves)
 	case *Receipts:

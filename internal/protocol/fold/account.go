@@ -27,6 +27,7 @@ type Accounts struct {
 	told   map[format.Hash]bool    // accounts whose proposer has lately been sent the descriptor
 
 	rivals rivals
+	served served
 	loads
 }
 

@@ -107,23 +107,6 @@ func (a *account) headersComing() (coming bool) {
 	return coming
 }
 
-// OnAskHeaders answers with a chain's head, and its headers from a number unless that is 0.
-func (as *Accounts) OnAskHeaders(from wire.NodeID, m *wire.AskHeaders) {
-	reply := &wire.Headers{AskHeaders: *m}
-	if as.h.ShardOf(m.Partition) != nil {
-		head := as.chains.Committed(m.Partition)
-		if head > 0 && as.chains.BoundTo(m.Partition, head) == m.ID {
-			reply.Head = head
-		}
-		for next := m.From; next > 0 && next <= reply.Head && len(reply.Stretch.Headers) < headersAtOnce; {
-			page := as.chains.Stretch(m.Partition, next)
-			reply.Stretch = format.Stretch{Headers: append(reply.Stretch.Headers, page.Headers...), Certificate: page.Certificate}
-			next = page.Certificate.Number + 1
-		}
-	}
-	as.h.SendNode(from, reply)
-}
-
 // OnHeaders takes the answer to AskHeaders.
 func (as *Accounts) OnHeaders(m *wire.Headers) {
 	a := as.loaded[m.ID]
@@ -185,19 +168,6 @@ func (a *account) tick() {
 		a.gather()
 	}
 	a.retry()
-}
-
-func (a *account) gather() {
-	a.began, a.lastFold, a.gathered, a.missing = a.h.Now, a.h.Now, make([]format.Stretch, len(a.Cut)), map[int]bool{}
-	for i, head := range a.heads {
-		if head > a.Cut.Number(i) {
-			a.missing[i] = true
-			a.askHeaders(i, a.Cut.Number(i)+1)
-		}
-	}
-	if len(a.missing) == 0 {
-		a.fold()
-	}
 }
 
 func (a *account) fold() {
