@@ -185,6 +185,9 @@ func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Open
 	if err := w.lookUpReturned(ctx, a.opened); err != nil {
 		return err
 	}
+	if err := w.shunReplacedKeys(ctx, a.opened); err != nil {
+		return err
+	}
 	known := standings{}
 	for i := range a.opened {
 		note := &a.opened[i]

@@ -10,6 +10,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const abandonFlag = "abandon"
@@ -217,13 +218,15 @@ Payments that reach it afterwards go back to their payers.`,
 			amend = s.AmendAndAbandon
 		}
 		_, err = amend(cmd.Context(), s.key, p, approvals)
-		switch {
+		switch problem, _ := errors.AsType[*client.Problem](err); {
 		case errors.Is(err, client.ErrStranded):
 			return adviseOnLeaving(err)
 		case errors.Is(err, client.ErrSuperseded):
 			return exitWith(statusRefused, fmt.Errorf("%w: propose this one again", err))
 		case errors.Is(err, client.ErrInvalid):
 			return err
+		case problem != nil && strings.HasPrefix(problem.Detail, wire.SignerReplaced): // an earlier try may have come before the replacement
+			return exitWith(statusInDoubt, fmt.Errorf("%w\nRepeat this command without that signature, or with one by the desk's present key", err))
 		case err != nil:
 			return exitWith(statusInDoubt, fmt.Errorf("%w\nRepeat this command, with a key that stays if a desk has left. Until it succeeds, a desk that leaves may still pay", err))
 		}

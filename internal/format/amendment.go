@@ -99,6 +99,9 @@ func (s *Approval) Holds(net *Network, digest Hash) bool {
 	return s.custody().Signed(net, s.Desk, digest, s.Signature)
 }
 
+// KeyCustody returns the custody of the key that signed, which is zero unless that came from a recovery.
+func (s *Approval) KeyCustody() Custody { return *s.custody() }
+
 func (s *Approval) custody() *Custody { return cmp.Or(s.Custody, &Custody{}) }
 
 // CheckApproval checks that a key which has a vote has signed the proposal.

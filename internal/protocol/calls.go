@@ -183,17 +183,18 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	case *wire.Claim:
 		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, nil)
 	case *wire.Submit:
-		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, m.Transition)
+		writer := chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}
+		c.reads.Approved(s, caller, call.Sender, m.Transition, func() { c.chains.Write(s, caller, name, writer, m.Transition) })
 	case *wire.Close:
 		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Claim: format.Closing, Closes: m.Account.ID(c.h.Net)}, nil)
 	case *wire.ReadChain:
 		c.reads.Chain(s, caller, read.Reader{Address: *call.Key, Custody: custody, Token: call.Sender}, m)
 	case *wire.Lookup:
-		c.reads.Lookup(s, caller, m)
+		c.reads.Lookup(s, caller, call.Sender, custody, m)
 	case *wire.AskStanding:
 		c.standing(s, caller, call, m)
 	case *wire.ReadRoot:
-		reader := read.Reader{Address: *call.Key, Custody: custody}
+		reader := read.Reader{Address: *call.Key, Custody: custody, Token: call.Sender}
 		c.accounts.Read(s, caller, &m.Account, !c.lanes.Takes(s), func(root *format.Root) {
 			c.reads.AsMember(caller, reader, &m.Account, func() { c.h.ReplyNow(caller, root) })
 		})

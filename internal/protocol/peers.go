@@ -97,7 +97,9 @@ func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 	case *wire.Forward:
 		c.serve(host.Caller{Node: from, Conn: m.Conn, ID: m.ID}, &m.Call)
 	case *wire.Answer:
-		c.onAnswer(from, m)
+		if !c.reads.OnAnswer(m) {
+			c.onAnswer(from, m)
+		}
 	case *wire.AskRoster:
 		c.reads.OnAskRoster(from, m)
 	case *wire.Roster:

@@ -139,7 +139,7 @@ func (n *Node) observe(to *Node, m *wire.Message) {
 			n.w.Oracle.Paying(send.Notes)
 		}
 	case *wire.Answer:
-		if b.Conn != wire.OutputsConn {
+		if b.Conn != wire.OutputsConn && b.Conn != wire.InquiryConn {
 			n.w.calls[b.ID-1].watched.Answered(n.Durable, b.Body)
 		}
 	default:

@@ -2,6 +2,8 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { Departures, mustWait } from "./departures.js";
+import { isConsumed } from "./direct.js";
+import type { Draft } from "./draft.js";
 import { check } from "./errors.js";
 import type { Header, Transition } from "./format.js";
 import type { Head } from "./ledger.js";
@@ -9,6 +11,7 @@ import { describe, waitingPages, type Incoming, type Waiting } from "./mailbox.j
 import { failed, saved, unproved, unsent, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { hashOf } from "./proof.js";
+import { markReplacedKeys } from "./replaced.js";
 import type { Store } from "./store.js";
 import { Reason, type Problem } from "./wire.js";
 import { unconfirmed, type Writer } from "./writer.js";
@@ -60,18 +63,25 @@ export class Collector {
 
   /** Yields the waiting notes as a collection would book them. */
   async *preview(): AsyncGenerator<Incoming> {
-    let book: ((waiting: Waiting) => Incoming | Promise<Incoming>) | undefined;
+    let book: ((page: Waiting[]) => AsyncIterable<Incoming> | Iterable<Incoming>) | undefined;
     for await (const page of waitingPages(this.pool, 0n)) {
       book ??= await this.#booker();
-      for (const waiting of page) yield await book(waiting);
+      yield* book(page);
     }
   }
 
-  async #booker(): Promise<(waiting: Waiting) => Incoming | Promise<Incoming>> {
+  async #booker(): Promise<(page: Waiting[]) => AsyncIterable<Incoming> | Iterable<Incoming>> {
     const head = await this.chain.head();
-    if (head.bound) return (waiting) => ({ ...describe(waiting), unjudged: true });
+    if (head.bound) return (page) => page.map((waiting) => ({ ...describe(waiting), unjudged: true }));
     const [draft, departures] = [await this.writer.draft(head), new Departures(this.pool)];
-    return async (waiting) => draft.consume(await draft.open(waiting, departures));
+    const mark = (page: Waiting[]) => this.#markReplacedKeys(page, draft);
+    return async function* (page) {
+      for (const waiting of await mark(page)) yield draft.consume(await draft.open(waiting, departures));
+    };
+  }
+
+  #markReplacedKeys(page: Waiting[], { policy }: Pick<Draft, "policy">): Promise<Waiting[]> {
+    return markReplacedKeys(page, policy, (mailbox, note) => isConsumed(this.pool, mailbox, note));
   }
 
   /** Consumes all that waits, and first settles the collections that were left in doubt. */
@@ -124,7 +134,8 @@ export class Collector {
     draft.releaseHeld();
     const departures = new Departures(this.pool);
     for await (const sealed of waitingPages(this.pool, head.number)) {
-      const page = (await Promise.all(sealed.map((waiting) => draft.open(waiting, departures)))).filter((waiting) => !mustWait(waiting));
+      const marked = await this.#markReplacedKeys(sealed, draft);
+      const page = (await Promise.all(marked.map((waiting) => draft.open(waiting, departures)))).filter((waiting) => !mustWait(waiting));
       for (const waiting of page) {
         booked.push(draft.consume(waiting));
         if (draft.hasRoom && waiting !== page.at(-1)) continue;

@@ -50,6 +50,8 @@ export interface Waiting {
   heir?: Uint8Array | undefined;
   /** It is an heir's refund of this key's payment, and this is the return that it stands for. */
   refund?: Content;
+  /** It is a direct note in the name of a listed desk that has replaced its key. */
+  keyReplaced?: boolean;
   /** The operators have not said what booking it takes, so it is not consumed yet. */
   waits?: boolean;
 }

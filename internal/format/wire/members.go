@@ -2,10 +2,21 @@ package wire
 
 import (
 	"errors"
+	"math"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 )
+
+// KeyInUse is an id that no note has. In a Lookup it stands for the desk's key of the call's custody, which for a call
+// with no key is the desk's first. That counts as consumed once it has been replaced. A node of an earlier release says no.
+var KeyInUse format.NoteID
+
+// InquiryConn stands for a connection in such lookups that a node makes of its siblings. No client has it.
+const InquiryConn = math.MaxUint64
+
+// SignerReplaced begins the detail of the Problem that denies an amendment for one of its approvals.
+const SignerReplaced = "a desk has signed the change with a key that has been replaced"
 
 // Close ends the chain of a desk that has left the account, by making the claim format.Closing.
 // Any member may ask. It is answered by Claimed, and repeating it is safe.

@@ -23,11 +23,18 @@ type copying struct {
 
 // Metered does a call's work and charges its token, or declines the call if that has used up its allowance.
 func (cs *Chains) Metered(caller host.Caller, token format.TokenID, work func()) {
+	if problem := cs.Afford(token, work); problem != nil {
+		cs.h.ReplyNow(caller, problem)
+	}
+}
+
+// Afford is Metered that returns why the work was not done, or nil.
+func (cs *Chains) Afford(token format.TokenID, work func()) *wire.Problem {
 	if wait := cs.paidOff[token] - cs.h.Now - copyCredit; wait > 0 {
-		cs.h.ReplyNow(caller, wire.Busy(wait, "this access token's calls make the node read too much"))
-		return
+		return wire.Busy(wait, "this access token's calls make the node read too much")
 	}
 	cs.charge(token, work)
+	return nil
 }
 
 // Sent takes the bytes that a reply holds off the charge for the work under way. The client's line paces those.

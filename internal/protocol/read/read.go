@@ -33,15 +33,16 @@ type Reads struct {
 	parked   map[format.Address][]*fetch
 	turns
 
-	rosters      map[uint64]func(*wire.Roster) // that await a sibling's answer, by nonce
-	rostersAsked uint64
+	rosters   map[uint64]func(*wire.Roster) // that await a sibling's answer, by nonce
+	inquiries map[uint64]verdict            // likewise
+	questions uint64
 }
 
 // New returns the reads of a node.
 func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, chains *chain.Chains, accounts *fold.Accounts) *Reads {
 	rs := &Reads{
 		h: h, boxes: boxes, lanes: lanes, chains: chains, accounts: accounts, parked: map[format.Address][]*fetch{},
-		turns: turns{waiting: map[host.Caller]int{}}, rosters: map[uint64]func(*wire.Roster){},
+		turns: turns{waiting: map[host.Caller]int{}}, rosters: map[uint64]func(*wire.Roster){}, inquiries: map[uint64]verdict{},
 	}
 	h.OnEpoch = append(h.OnEpoch, rs.onEpoch)
 	return rs
@@ -326,11 +327,15 @@ func (rs *Reads) peek(s *host.Replica, caller host.Caller, token format.TokenID,
 	return true
 }
 
-// Lookup replies with whether a note is consumed.
-func (rs *Reads) Lookup(s *host.Replica, caller host.Caller, m *wire.Lookup) {
-	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, func() {
-		rs.h.Reply(caller, &wire.Fate{Consumed: rs.chains.Consumed(s, m.Mailbox)(m.Note)})
-	}))
+// Lookup replies with whether a note is consumed, or for wire.KeyInUse whether the key of that custody is replaced.
+func (rs *Reads) Lookup(s *host.Replica, caller host.Caller, token format.TokenID, custody format.Custody, m *wire.Lookup) {
+	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, rs.metered(caller, token, func() {
+		if m.Note == wire.KeyInUse {
+			rs.h.Reply(caller, &wire.Fate{Consumed: rs.chains.DeniesOwner(s, m.Mailbox, &custody) != nil})
+		} else {
+			rs.h.Reply(caller, &wire.Fate{Consumed: rs.chains.Consumed(s, m.Mailbox)(m.Note)})
+		}
+	})))
 }
 
 // Standing replies with a chain's standing. That of a closed chain is always fresh, since wallets act on its heir for good.

@@ -16,7 +16,7 @@ type Reader struct {
 	Token   format.TokenID // that pays for the call
 }
 
-// AsMember calls then if the latest version of an account admits the reader, and otherwise declines the call.
+// AsMember calls then if the latest version of an account admits the reader, whose key is still in force. Otherwise it declines the call.
 func (rs *Reads) AsMember(caller host.Caller, reader Reader, known *format.Account, then func()) {
 	rs.latest(known.ID(rs.h.Net), func(answer *wire.Roster) {
 		latest := known.Newer(answer.Account)
@@ -26,7 +26,7 @@ func (rs *Reads) AsMember(caller host.Caller, reader Reader, known *format.Accou
 		case !latest.AdmitsKey(reader.Address, &reader.Custody):
 			rs.h.ReplyNow(caller, wire.Problemf(wire.Denied, "this key may not read that: only an account's members and auditors may"))
 		default:
-			then()
+			rs.unlessReplaced(caller, reader, then)
 		}
 	})
 }
@@ -38,11 +38,16 @@ func (rs *Reads) latest(id format.Hash, done func(*wire.Roster)) {
 		rs.latestHere(id, done)
 		return
 	}
-	rs.rostersAsked++
-	nonce := rs.h.Session + rs.rostersAsked // so that an answer to an earlier process finds nothing
+	nonce := rs.nextQuestion()
 	rs.rosters[nonce] = done
 	rs.h.SendUnsynced(home, &wire.AskRoster{ID: id, Nonce: nonce})
 	rs.h.After(wire.DeclineAfter, func() { rs.OnRoster(&wire.Roster{Nonce: nonce, Problem: host.NotReady()}) })
+}
+
+// nextQuestion numbers a question to a sibling, so that an answer to an earlier process finds nothing.
+func (rs *Reads) nextQuestion() uint64 {
+	rs.questions++
+	return rs.h.Session + rs.questions
 }
 
 func (rs *Reads) latestHere(id format.Hash, done func(*wire.Roster)) {
@@ -97,7 +102,7 @@ func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader Reader, m *wi
 		bound := rs.chains.Account(s, m.Partition)
 		switch {
 		case amended != nil && amended.AdmitsKey(reader.Address, &reader.Custody):
-			serve()
+			rs.unlessReplaced(caller, reader, serve)
 		case rs.chains.Committed(m.Partition) == 0 && rs.accounts.Lists(s, format.Hash(m.Partition), reader.Address):
 			serve() // an empty page, since every desk keeps asking for amendments, and a denial should mean trouble
 		case bound != nil && !m.Changes:

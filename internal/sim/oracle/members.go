@@ -65,7 +65,7 @@ func (o *Oracle) followed(c *chainTruth, t *transition) *format.Account {
 	return c.account
 }
 
-// outsider reports whether a call reads an account that has shut its key out.
+// outsider reports whether a call reads an account that has shut its key out, or with a key that has been replaced.
 func (o *Oracle) outsider(key format.Key, body codec.Value) bool {
 	var id format.Hash
 	switch m := body.(type) {
@@ -77,7 +77,7 @@ func (o *Oracle) outsider(key format.Key, body codec.Value) bool {
 		}
 	}
 	custody := key.Custody()
-	return id != format.Hash{} && shutOut(o.roster(id), key.Address(), &custody)
+	return id != format.Hash{} && (shutOut(o.roster(id), key.Address(), &custody) || o.outdated(key))
 }
 
 func (c *Call) checkMember(reply codec.Value) {

@@ -56,14 +56,16 @@ func (b *board) propose() {
 		b.invited[key.Address()] = &role{run: b.run, partition: &partition{key: key}, twin: b.Chance(0.6)}
 		p.Roster.Joined = append(p.Roster.Joined, key.Address())
 	}
-	m := format.Amendment{Proposal: *p}
-	for _, founder := range b.founders {
-		m.Approvals = append(m.Approvals, p.Sign(b.Net, founder.key))
+	signed := func() codec.Value { // anew for each try, since a founder may have replaced its key
+		m := format.Amendment{Proposal: *p}
+		for _, founder := range b.founders {
+			m.Approvals = append(m.Approvals, p.Sign(b.Net, founder.key))
+		}
+		return &wire.Submit{Transition: m.Transition(b.Net)}
 	}
-	t := m.Transition(b.Net)
-	b.insist(&wire.Submit{Transition: t}, func(reply codec.Value) {
+	b.insistAs(b.founders[0].key, signed, func(reply codec.Value) {
 		committed := reply.(*format.Stretch)
-		if committed.Headers[0].SubRoot == t.SubRoot {
+		if committed.Headers[0].SubRoot == p.Digest(b.Net) {
 			b.enact(p.Account.With(p.Roster, *committed))
 		}
 	})
@@ -98,15 +100,16 @@ func (b *board) enact(account *format.Account) {
 func (b *board) payOnce(desk format.Address) {
 	payer := &sim.Writer{Client: b.NewClient(b.NewKey())}
 	b.absent = append(b.absent, payer.Address)
-	b.insistAs(payer.Key, &wire.Submit{Transition: payer.Next(nil, desk)}, func(codec.Value) { b.Counts["leaver paid"]++ })
+	payment := &wire.Submit{Transition: payer.Next(nil, desk)}
+	b.insistAs(payer.Key, func() codec.Value { return payment }, func(codec.Value) { b.Counts["leaver paid"]++ })
 }
 
 // insist repeats a call at one node after another, until it gets a reply that is no problem.
 func (b *board) insist(body codec.Value, done func(codec.Value)) {
-	b.insistAs(b.founders[0].key, body, done)
+	b.insistAs(b.founders[0].key, func() codec.Value { return body }, done)
 }
 
-func (b *board) insistAs(key format.Key, body codec.Value, done func(codec.Value)) {
+func (b *board) insistAs(key format.Key, body func() codec.Value, done func(codec.Value)) {
 	b.open++
 	answered := false
 	var try func()
@@ -114,7 +117,7 @@ func (b *board) insistAs(key format.Key, body codec.Value, done func(codec.Value
 		if answered {
 			return
 		}
-		b.NewClient(key).Call(b.anyNode(), body).OnReply = func(reply codec.Value) {
+		b.NewClient(key).Call(b.anyNode(), body()).OnReply = func(reply codec.Value) {
 			if _, failed := reply.(*wire.Problem); !failed && !answered {
 				answered = true
 				b.open--

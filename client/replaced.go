@@ -1,0 +1,53 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A direct note is signed by its sender's first key, whichever key sends it, and operators cannot see who that is.
+// So once a desk has replaced its key, no recipient can tell its direct notes from a thief's, and none credits them.
+// Its payments are credited as before, since only the present key can commit one.
+
+const (
+	reasonReplacedKey = "the sender has replaced its key, so a direct note in its name may be a thief's"
+
+	keyQuestionsAtOnce = 32
+)
+
+// shunReplacedKeys discards the direct amounts of the listed senders that have replaced their keys. It runs outside the loop.
+func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming) error {
+	deposits := map[Address][]*Incoming{}
+	for i := range notes {
+		if note := &notes[i]; note.Direct() && note.Amount > 0 && note.Discarded == "" {
+			deposits[note.From] = append(deposits[note.From], note)
+		}
+	}
+	if len(deposits) == 0 {
+		return nil
+	}
+	var listed []Address
+	w.inLoop(func() { listed = cmp.Or(w.duties.policy, &Policy{}).Senders })
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(keyQuestionsAtOnce)
+	for sender, sent := range deposits {
+		if _, found := slices.BinarySearchFunc(listed, sender, Address.Compare); !found {
+			continue
+		}
+		group.Go(func() error {
+			replaced, err := w.client.Consumed(ctx, sender, wire.KeyInUse)
+			if replaced {
+				for _, note := range sent {
+					note.Discarded = reasonReplacedKey
+				}
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,84 @@
+package traps
+
+import (
+	"fmt"
+	"testing"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
+)
+
+// replaceKey commits a desk's key of a generation, and returns its writer.
+func replaceKey(s *scene.Scene, desk *sim.Writer, recovery format.RecoveryKey, generation uint16) *sim.Writer {
+	owner := heir(s, desk, recovery, generation)
+	s.Claim(s.N[0], owner)
+	s.Commit(s.N[0], owner, owner.Next(nil))
+	return owner
+}
+
+// inEachLayout runs a test with one node for each operator, and with a desk on another node than its account.
+func inEachLayout(t *testing.T, test func(s *scene.Scene, desk, colleague *sim.Writer)) {
+	for nodes := 1; nodes <= 2; nodes++ {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			s := scene.New(t, sim.Config{Nodes: nodes})
+			desks := s.Desks(2)
+			for s.Net.ShardOf(desks[0].Address) == s.Net.ShardOf(desks[0].Account.ID(s.Net)) {
+				desks[0].Account.Name += "'"
+			}
+			for _, desk := range desks {
+				s.Commit(s.N[0], desk, desk.Next(nil))
+			}
+			test(s, desks[0], desks[1])
+		})
+	}
+}
+
+func TestAReplacedKeyReadsNothingOfItsAccount(t *testing.T) {
+	inEachLayout(t, func(s *scene.Scene, thief, colleague *sim.Writer) {
+		recovery := protect(s, thief)
+		amend(s, thief.Account, func(*format.Roster) {}, thief, colleague)
+		reads := []func(*sim.Writer, *sim.Node) *sim.Call{
+			func(w *sim.Writer, n *sim.Node) *sim.Call { return w.Call(n, &wire.ReadRoot{Account: *w.Account}) },
+			func(w *sim.Writer, n *sim.Node) *sim.Call {
+				return w.Call(n, &wire.ReadChain{Partition: colleague.Address})
+			},
+			func(w *sim.Writer, n *sim.Node) *sim.Call {
+				return w.Call(n, &wire.ReadChain{Partition: format.Address(w.Account.ID(s.Net)), Changes: true})
+			},
+		}
+		second := replaceKey(s, thief, recovery, 1)
+		unheard := s.Hold(sim.To(s.Node(4, 0), s.Node(4, s.Nodes-1)))
+		owner := replaceKey(s, second, recovery, 2)
+		unheard.Stop()
+		usurper := heir(s, thief, format.RecoveryKey{Desk: thief.Key, Secret: s.NewKey()}, 9)
+		for _, read := range reads {
+			for _, ousted := range []*sim.Writer{second, thief, usurper} {
+				_ = s.Fails(read(ousted, s.N[4]), wire.Denied)
+			}
+		}
+		s.Root(s.N[4], owner)
+		scene.Reply[*wire.History](s, reads[1](owner, s.N[4]))
+		scene.Reply[*wire.History](s, reads[2](owner, s.N[4]))
+	})
+}
+
+func TestAReplacedKeyApprovesNoAmendment(t *testing.T) {
+	inEachLayout(t, func(s *scene.Scene, thief, colleague *sim.Writer) {
+		recovery := protect(s, thief)
+		first := signedBy(s, thief.Account.Propose(), thief, colleague)
+		unheard := s.Hold(sim.To(s.Node(4, 0), s.Node(4, s.Nodes-1)))
+		account := amend(s, thief.Account, func(*format.Roster) {}, thief, colleague)
+		owner := replaceKey(s, thief, recovery, 1)
+		unheard.Stop()
+		scene.Reply[*format.Stretch](s, colleague.Call(s.N[4], first)) // a repeat still learns the outcome
+
+		usurper := heir(s, thief, format.RecoveryKey{Desk: thief.Key, Secret: s.NewKey()}, 9)
+		for _, n := range s.N {
+			_ = s.Fails(colleague.Call(n, signedBy(s, account.Propose(), colleague, thief)), wire.Denied)
+			_ = s.Fails(colleague.Call(n, signedBy(s, account.Propose(), usurper, colleague)), wire.Denied)
+		}
+		amend(s, account, func(*format.Roster) {}, owner, colleague)
+	})
+}

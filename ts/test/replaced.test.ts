@@ -1,0 +1,25 @@
+// What a wallet does about a listed desk whose key has been replaced.
+import { equalBytes } from "@noble/curves/utils.js";
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { mustWait } from "../src/departures.js";
+import { Unanswered } from "../src/index.js";
+import { markReplacedKeys } from "../src/replaced.js";
+import { desk, Ledger, noteFrom, otherDesk } from "./ledger.js";
+
+const policy = { anyone: false, senders: [desk.address, otherDesk.address], label: undefined };
+
+test("a listed desk's direct amounts are not credited once its key is replaced, and its payments are", async () => {
+  const page = [noteFrom(desk, 1n), noteFrom(desk, 20n, new Uint8Array(32).fill(9)), noteFrom(otherDesk, 300n)];
+  const marked = await markReplacedKeys(page, policy, (mailbox) => Promise.resolve(equalBytes(mailbox, desk.address)));
+  const ledger = new Ledger();
+  const [forged] = await ledger.consume(marked, { policy });
+  assert.equal(ledger.dollars, 320n);
+  assert.match(forged?.discarded ?? "", /replaced its key/);
+});
+
+test("a deposit waits while nobody can say whether its sender's key is replaced", async () => {
+  const outage = () => Promise.reject(new Unanswered("no operator answered", false));
+  const marked = await markReplacedKeys([noteFrom(desk, 1n), noteFrom(desk, 0n)], policy, outage);
+  assert.deepEqual(marked.map(mustWait), [true, false]);
+});
