@@ -69,6 +69,7 @@ type Chains struct {
 	dirty    []*chain
 	pulls    host.Window
 	tips     host.Polls[format.Ballot]
+	claims   host.Polls[format.Claim]
 	tops     tops
 
 	ticks, rests rota // of the chains that have work, and of all that are loaded

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"slices"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
@@ -36,6 +38,34 @@ func (cs *Chains) DeniesOwner(s *host.Replica, name format.Address, key *format.
 		return nil
 	}
 	return replaced()
+}
+
+// KeyBarrier calls done once DeniesOwner knows of any replacement of a key that was committed when it was called.
+// Unlike Barrier, it does not wait for the transitions under way if a majority holds no later generation's claim.
+func (cs *Chains) KeyBarrier(s *host.Replica, name format.Address, key *format.Custody, done func(ok bool)) {
+	if key.Generation > 0 {
+		cs.Barrier(s, name, done)
+		return
+	}
+	var poll *host.Poll[format.Claim]
+	nonce := cs.claims.Start(cs.h, s, host.All, cs.askTip(s, name), func(ok bool) {
+		if ok && slices.ContainsFunc(poll.Replies(s), func(held format.Claim) bool { return held.Generation() > 0 }) {
+			cs.Barrier(s, name, done)
+		} else {
+			done(ok)
+		}
+	})
+	poll = cs.claims.Get(s, nonce)
+}
+
+// onClaimHeld takes an answer to a KeyBarrier's question.
+func (cs *Chains) onClaimHeld(from host.Source, m *wire.Tip) {
+	if p := cs.claims.Get(from.Shard, m.Nonce); p != nil {
+		p.Add(from, m.Claim)
+		if p.Quorum(from.Shard) != nil {
+			cs.claims.Finish(m.Nonce)
+		}
+	}
 }
 
 // unsureOfCustody reports whether a call depends on a recovery key that this replica may have missed.

@@ -127,9 +127,13 @@ func (cs *Chains) Barrier(s *host.Replica, name format.Address, done func(ok boo
 		owner = c.Tail.Term.Operator
 	}
 	first := func(operator uint8) bool { return !cs.h.Others(operator) || quickest(operator) || operator == owner }
-	cs.tips.Start(cs.h, s, first, func(nonce uint64, wanted func(uint8) bool) {
+	cs.tips.Start(cs.h, s, first, cs.askTip(s, name), done)
+}
+
+func (cs *Chains) askTip(s *host.Replica, name format.Address) host.Question {
+	return func(nonce uint64, wanted func(uint8) bool) {
 		cs.h.Broadcast(s, wanted, &wire.AskTip{OfChain: wire.OfChain{Partition: name}, Nonce: nonce})
-	}, done)
+	}
 }
 
 // OnAskTip answers a Barrier's question.
@@ -149,6 +153,7 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	if c := cs.loaded[name]; c != nil && m.Nonce == 0 {
 		c.askSpares()
 	}
+	cs.onClaimHeld(from, m)
 	p := cs.tips.Get(from.Shard, m.Nonce)
 	if p == nil {
 		return

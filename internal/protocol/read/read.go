@@ -329,13 +329,14 @@ func (rs *Reads) peek(s *host.Replica, caller host.Caller, token format.TokenID,
 
 // Lookup replies with whether a note is consumed, or for wire.KeyInUse whether the key of that custody is replaced.
 func (rs *Reads) Lookup(s *host.Replica, caller host.Caller, token format.TokenID, custody format.Custody, m *wire.Lookup) {
-	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, rs.metered(caller, token, func() {
-		if m.Note == wire.KeyInUse {
-			rs.h.Reply(caller, &wire.Fate{Consumed: rs.chains.DeniesOwner(s, m.Mailbox, &custody) != nil})
-		} else {
-			rs.h.Reply(caller, &wire.Fate{Consumed: rs.chains.Consumed(s, m.Mailbox)(m.Note)})
-		}
-	})))
+	answer := func(consumed func() bool) func(ok bool) {
+		return rs.orDecline(s, caller, rs.metered(caller, token, func() { rs.h.Reply(caller, &wire.Fate{Consumed: consumed()}) }))
+	}
+	if m.Note == wire.KeyInUse {
+		rs.chains.KeyBarrier(s, m.Mailbox, &custody, answer(func() bool { return rs.chains.DeniesOwner(s, m.Mailbox, &custody) != nil }))
+	} else {
+		rs.chains.Barrier(s, m.Mailbox, answer(func() bool { return rs.chains.Consumed(s, m.Mailbox)(m.Note) }))
+	}
 }
 
 // Standing replies with a chain's standing. That of a closed chain is always fresh, since wallets act on its heir for good.

@@ -34,7 +34,7 @@ func (rs *Reads) keyReplacedHere(key Reader, done verdict) {
 		done(false, host.NotReady())
 		return
 	}
-	rs.chains.Barrier(s, key.Address, func(ok bool) {
+	rs.chains.KeyBarrier(s, key.Address, &key.Custody, func(ok bool) {
 		if !ok {
 			done(false, rs.h.Unavailable(s))
 			return

@@ -1,6 +1,8 @@
 package breaks
 
 var announced = []breakage{
+	broken("a fold reads all of a backlog", "TestAWideAccountsBacklogIsFoldedWithoutReadingIt", "fit in one fold's budget",
+		edit{"protocol/fold/gather.go", "if wanted > room {", "if false {"}),
 	broken("a busy chain's last commits are never announced", "TestABusyChainsCommitsAreAnnouncedTogether", "every replica has the last commit",
 		edit{"protocol/chain/chain.go", "c.announce()", ""}),
 	broken("an announcement's deliveries are ignored", "TestABusyChainsCommitsAreAnnouncedTogether", "no stand-in was left in doubt",

@@ -3,6 +3,12 @@ package breaks
 var custody = []breakage{
 	broken("a replaced key reads on", "TestARecoveryStopsTheOldKeyForGood", "wrong key served",
 		edit{"format/custody.go", "return k.Generation >= generation && (", "return ("}),
+	broken("a member's key is not checked", "TestAReplacedKeyReadsNothingOfItsAccount", "outsider read",
+		edit{"protocol/read/roster.go", "rs.unlessReplaced(caller, reader, then)", "then()"}),
+	broken("a replica that missed a replacement lets the old key read", "TestAReplacedKeyReadsNothingOfItsAccount", "outsider read",
+		edit{"protocol/chain/custody.go", "return held.Generation() > 0", "return false"}),
+	broken("an approval's key is not checked", "TestAReplacedKeyApprovesNoAmendment", "not a *wire.Problem",
+		edit{"protocol/read/replaced.go", "if !t.Amends() || decided() {", "if true {"}),
 	broken("a key claims in any generation", "TestAThiefCannotClaimAheadOfTheRecovery", "not a *wire.Problem",
 		edit{"protocol/chain/custody.go", "case named && q.Claim", "case named && false && q.Claim"}),
 	broken("a replica that missed the recovery key takes any claim", "TestAThiefCannotClaimAheadOfTheRecovery", "the write was admitted",

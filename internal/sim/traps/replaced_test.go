@@ -48,13 +48,13 @@ func TestAReplacedKeyReadsNothingOfItsAccount(t *testing.T) {
 				return w.Call(n, &wire.ReadChain{Partition: format.Address(w.Account.ID(s.Net)), Changes: true})
 			},
 		}
-		second := replaceKey(s, thief, recovery, 1)
 		unheard := s.Hold(sim.To(s.Node(4, 0), s.Node(4, s.Nodes-1)))
+		second := replaceKey(s, thief, recovery, 1)
 		owner := replaceKey(s, second, recovery, 2)
 		unheard.Stop()
 		usurper := heir(s, thief, format.RecoveryKey{Desk: thief.Key, Secret: s.NewKey()}, 9)
 		for _, read := range reads {
-			for _, ousted := range []*sim.Writer{second, thief, usurper} {
+			for _, ousted := range []*sim.Writer{thief, second, usurper} {
 				_ = s.Fails(read(ousted, s.N[4]), wire.Denied)
 			}
 		}
