@@ -188,7 +188,7 @@ func (d *draft) refund(note *Incoming) {
 	wallet := note.For.Partition
 	d.owe(wallet, note.Asset, note.Amount)
 	memo := standIn{desk: note.Returns.Partition, payee: &note.From, reason: payeeSays(note)}.memo()
-	d.payReturn(Outgoing{
+	d.payReturn(knownMoney, Outgoing{
 		Payment: Payment{To: wallet, Asset: note.Asset, Amount: note.Amount, Memo: memo},
 		Route:   Route{For: note.For, Whole: note.Whole},
 	})
@@ -222,7 +222,7 @@ func (d *draft) keepRefused(note *Incoming) (reason string) {
 	switch {
 	case reason != "" && note.resend != nil:
 		d.needHeir()
-		d.payReturn(*note.resend)
+		d.payReturn(strangersMoney, *note.resend)
 	case reason == "" && d.account == nil && !note.Payout:
 		d.addBacking(note, note.Amount)
 	}

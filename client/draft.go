@@ -41,8 +41,10 @@ type draft struct {
 	postpones   bool // it left a note in the mailbox
 	returns     int  // that it sends
 	maxReturns  int
-	needed      bool  // it is worth signing for its edits alone
-	err         error // of a read, which spoils the draft
+	mayPass     [returnKinds]int       // how many more may go ahead of the held ones
+	passed      [returnKinds][]Address // the payers of those that do, each once
+	needed      bool                   // it is worth signing for its edits alone
+	err         error                  // of a read, which spoils the draft
 }
 
 // terms is what a draft must know of its writer.

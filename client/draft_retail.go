@@ -107,7 +107,7 @@ func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 func (d *draft) passBack(note *Incoming) {
 	payee := note.From
 	d.owe(note.For.Partition, note.Asset, note.Amount)
-	d.giveBack(note, Route{Returns: note.For, PassTo: &payee, Whole: note.Whole}, payeeSays(note))
+	d.giveBack(note, knownMoney, Route{Returns: note.For, PassTo: &payee, Whole: note.Whole}, payeeSays(note))
 }
 
 // payeeSays returns the reason that a wallet gets. It is never the payee's words alone, which could pass for the desk's.

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"crypto/sha256"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -27,27 +28,35 @@ func (d *draft) sendBack(note *Incoming) {
 	}
 	route := note.Route
 	route.Returns = note.origin()
-	d.giveBack(note, route, []byte(note.Discarded))
+	kind := strangersMoney
+	if d.names(note) || note.PassTo != nil && d.owesSender(note) {
+		kind = knownMoney
+	}
+	d.giveBack(note, kind, route, []byte(note.Discarded))
 	note.Returned = true
 }
 
 // giveBack pays a note's amount to the partition that route.Returns names.
-func (d *draft) giveBack(note *Incoming, route Route, reason []byte) {
-	d.payReturn(Outgoing{Payment: Payment{To: route.Returns.Partition, Asset: note.Asset, Amount: note.Amount, Memo: reason}, Route: route})
+func (d *draft) giveBack(note *Incoming, kind returnKind, route Route, reason []byte) {
+	d.payReturn(kind, Outgoing{Payment: Payment{To: route.Returns.Partition, Asset: note.Asset, Amount: note.Amount, Memo: reason}, Route: route})
 }
 
 // payReturn sends a return. If its mailbox is full, operators would refuse the
 // whole transition, so the return waits in the register. So does one too many.
-func (d *draft) payReturn(out Outgoing) {
+func (d *draft) payReturn(kind returnKind, out Outgoing) {
 	switch {
 	case d.blocked(out.To):
 		d.holds = true
-	case d.returns >= d.maxReturns:
-		d.paced = true
-	default:
+	case d.returns < d.maxReturns:
 		d.relay(out)
 		d.returns++
 		return
+	case len(d.passed[kind]) < d.mayPass[kind] && !slices.Contains(d.passed[kind], out.To):
+		d.relay(out)
+		d.passed[kind] = append(d.passed[kind], out.To)
+		return
+	default:
+		d.paced = true
 	}
 	d.set(heldKeyOf(&out), codec.Encode(heldReturn(&out)))
 }

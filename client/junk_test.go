@@ -108,3 +108,45 @@ func TestAForgerWaitsForItsReturnsAndNobodyElseDoes(t *testing.T) {
 		t.Errorf("%d of %d payments came back", got, forged)
 	}
 }
+
+func TestAForgerWithManyKeysDelaysNoReturnOfKnownMoneyAndNoLaterOne(t *testing.T) {
+	const forged, rate = 1000, 16
+	tr := newTreasury(newWorld(t), 1)
+	desk, wallet, payee, mistaken := tr.desks[0], client.GenerateKey(), client.GenerateKey(), client.GenerateKey()
+	tr.pay(desk, usd(wallet, 100))
+	tr.receive(wallet, 1)
+	tr.pay(wallet, usd(payee, 50))
+	tr.receive(desk, 1)
+	for range forged / 100 {
+		var notes []client.Note
+		for range 100 {
+			notes = append(notes, try.Value(client.Seal(tr.Network, client.GenerateKey(), usd(desk, 1))))
+		}
+		for _, r := range tr.client.SendNotes(t.Context(), notes...) {
+			expect(t, r, client.Saved)
+		}
+	}
+	tr.receiveWith(payee, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	tr.inbox(desk, forged+1)
+
+	poor := try.Value(client.New(tr.Network, format.IssueToken(tr.Network, tr.Keys[0], rate), patient))
+	defer poor.Close()
+	receive := func() (returnedTo []client.Address) {
+		writer := tr.open(poor, desk, client.WriterOptions{})
+		try.OK(t, writer.Receive(t.Context()))
+		for _, event := range try.All(writer.Events(0)) {
+			for _, out := range event.Relayed {
+				returnedTo = append(returnedTo, out.To)
+			}
+		}
+		try.OK(t, writer.Close())
+		return returnedTo
+	}
+	if !slices.Contains(receive(), wallet.Address()) {
+		t.Error("the wallet's money waits behind the forger's")
+	}
+	tr.sendFrom(mistaken, usd(desk, 5))
+	if !slices.Contains(receive(), mistaken.Address()) {
+		t.Error("a later note's return waits behind the forger's")
+	}
+}

@@ -13,16 +13,30 @@ import (
 // Anyone can make a writer owe returns, for nothing, and each takes a unit of the writer's own token.
 // So returns get only a part of the token's rate. The others wait in the register, where a unit
 // pays for many, and payers take turns. A forger then waits for its returns, and nobody else waits.
+//
+// But keys are free, so a forger can take any number of turns. A few new returns may therefore pass all that are held,
+// and are paid for afterwards. Those of money that the writer knows to be real have an allowance that no stranger can use.
 
 const (
 	returnShare = 4 // returns get one part in so many of the token's rate
 	returnBurst = 2 * time.Second
 	returnEvery = 250 * time.Millisecond // one payer's turn
+	passShare   = 4                      // each kind of new return may pass the held ones with one part in so many of the returns' rate
+)
+
+// A returnKind says what a writer knows of the money that it returns.
+type returnKind int
+
+const (
+	strangersMoney returnKind = iota // which anyone can forge
+	knownMoney                       // from a sender that the writer names, or that this desk owes
+	returnKinds
 )
 
 // returnPace is the loop's state of that.
 type returnPace struct {
 	limiter  *rate.Limiter
+	passing  [returnKinds]*rate.Limiter
 	backlog  bool   // returns wait for their turn, so new ones must too
 	lastHeld uint64 // the last transition that held one for that reason
 	turn     string // the register's key at which the next release begins
@@ -38,7 +52,11 @@ func (pace *returnPace) makesUp(now time.Time) bool {
 
 func newReturnPace(tokenRate uint32) returnPace {
 	perSecond := max(float64(tokenRate)/returnShare, 1)
-	return returnPace{limiter: rate.NewLimiter(rate.Limit(perSecond), int(perSecond*returnBurst.Seconds())), turn: ledger.HeldPrefix}
+	pace := returnPace{limiter: rate.NewLimiter(rate.Limit(perSecond), int(perSecond*returnBurst.Seconds())), turn: ledger.HeldPrefix}
+	for kind := range pace.passing {
+		pace.passing[kind] = rate.NewLimiter(rate.Limit(perSecond/passShare), max(int(perSecond/passShare), 1))
+	}
+	return pace
 }
 
 // untilRelease returns how long until held returns should be tried.
@@ -64,6 +82,9 @@ func (w *Writer) beginReturns(now time.Time, d *draft) {
 	}
 	pace.blocked = len(w.duties.blocked)
 	d.maxReturns = int(pace.limiter.TokensAt(now))
+	for kind, limiter := range pace.passing {
+		d.mayPass[kind] = int(limiter.TokensAt(now))
+	}
 	if w.untilRelease(now) <= 0 {
 		w.releaseHeld(now, d)
 	}
@@ -76,6 +97,10 @@ func (w *Writer) beginReturns(now time.Time, d *draft) {
 func (w *Writer) endReturns(now time.Time, d *draft) {
 	pace := &w.duties.returns
 	pace.limiter.AllowN(now, d.returns)
+	for kind, payers := range d.passed {
+		pace.passing[kind].AllowN(now, len(payers))
+		pace.limiter.ReserveN(now, len(payers))
+	}
 	if d.paced {
 		pace.backlog, pace.lastHeld = true, w.tip().Number+1
 		w.releaseBy(now.Add(returnEvery))

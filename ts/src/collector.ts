@@ -130,8 +130,8 @@ export class Collector {
       return verdict;
     };
 
-    // Held returns go first, or a forger's new notes could use up every collection's share.
-    draft.releaseHeld();
+    // Held returns go first, or a forger's new notes could use up every collection's share. They leave half, since it has any number of keys.
+    draft.releaseHeld(1 / 2);
     const departures = new Departures(this.pool);
     for await (const sealed of waitingPages(this.pool, head.number)) {
       const marked = await this.#markReplacedKeys(sealed, draft);

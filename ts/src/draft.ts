@@ -248,8 +248,9 @@ export class Draft {
     return true;
   }
 
-  /** Sends as many held returns as it may. Payers take turns, so a forger's wait behind everyone else's. */
-  releaseHeld(): void {
+  /** Sends held returns, up to this share of those that may leave. Payers take turns, so a forger's wait behind everyone else's. */
+  releaseHeld(share = 1): void {
+    const most = Math.ceil(share * (this.terms.maxReturns ?? Infinity));
     const counts = new Map<string, number>();
     const held = this.#edits.held().flatMap((key) => {
       const output = this.#edits.read(key, Outgoing);
@@ -259,7 +260,7 @@ export class Draft {
       return [{ key, output, turn }];
     });
     for (const { key, output } of held.sort((a, b) => a.turn - b.turn)) {
-      if (this.hasRoom && this.#tryReturn(output)) this.#edits.set(key);
+      if (this.hasRoom && this.#outputs.length < most && this.#tryReturn(output)) this.#edits.set(key);
     }
   }
 

@@ -2,6 +2,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import type { Draft } from "../src/draft.js";
 import { zeroHash } from "../src/format.js";
 import { formatAddress, fromText } from "../src/index.js";
 import { maxOpenAssets } from "../src/ledger.js";
@@ -121,6 +122,20 @@ test("a forger's returns wait, and hold up neither a credit nor another payer's 
   assert(ledger.outputs.some(({ to }) => formatAddress(to) === formatAddress(bob.address)));
   await ledger.write((draft) => draft.releaseHeld());
   assert.equal(ledger.outputs.length, 16);
+});
+
+test("a forger with many keys leaves room for the return of a later note", async () => {
+  const ledger = new Ledger();
+  const forged = Array.from({ length: 20 }, (_, i) => noteFrom(keyOf(0x80 + i), 1n, zeroHash));
+  await ledger.consume(forged, { maxReturns: 0 });
+  const collect = (draft: Draft) => {
+    draft.releaseHeld(1 / 2);
+    draft.consume(noteFrom(bob, 20n, zeroHash));
+    draft.releaseHeld();
+  };
+  await ledger.write(collect, { maxReturns: 6 });
+  assert.equal(ledger.outputs.length, 6);
+  assert(ledger.outputs.some(({ to }) => formatAddress(to) === formatAddress(bob.address)));
 });
 
 test("a desk that is not trusted does not seem to speak for itself when it passes a payment on", async () => {
