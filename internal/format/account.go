@@ -29,7 +29,14 @@ func (a *Account) Size() int {
 	if a == nil {
 		return 0
 	}
-	return 1024 + 256*len(a.Partitions) + 32*len(a.Auditors)
+	bytes := 1024 + 256*len(a.Partitions) + 32*len(a.Auditors)
+	if m := a.amended; m != nil { // a narrow account can carry a long roster, and a long proof of it
+		bytes += 32*len(m.roster.Left) + 68*len(m.roster.NewKeys)
+		for i := range m.proof.Headers {
+			bytes += 256 + 8*len(m.proof.Headers[i].Marks)
+		}
+	}
+	return bytes
 }
 
 // Index returns a partition's place in the account, or -1.

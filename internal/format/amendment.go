@@ -169,6 +169,14 @@ func (m *Amendment) Transition(net *Network) *Transition {
 // Amends reports whether t is an amendment's, which Check has then checked in place of a signature.
 func (t *Transition) Amends() bool { return bytes.HasPrefix(t.Change, []byte(amendmentPrefix)) }
 
+// MostApprovals bounds the approvals that t holds, without reading it. Each has a node check a signature, and ask a majority about a key.
+func (t *Transition) MostApprovals() int {
+	if !t.Amends() {
+		return 0
+	}
+	return min(len(t.Change)/(len(Address{})+len(Signature{})), MaxPartitions)
+}
+
 // DecodeAmendment reads the change of a transition that Amends. It does not check it.
 func DecodeAmendment(change []byte) (*Amendment, error) {
 	m := new(Amendment)

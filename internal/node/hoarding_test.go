@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -40,6 +41,21 @@ func TestASavedNoteDoesNotKeepTheRestOfItsFrame(t *testing.T) {
 	}
 	if most > frames*padding*int64(bulk.Size())/2 {
 		t.Errorf("%d small notes keep %d MiB", frames, most>>20)
+	}
+}
+
+func TestDeclinedBytesAreReadOnlyAtTheirTokensPace(t *testing.T) {
+	const frames, allowed, credit = 10, 8 << 20, 2 * time.Second // bytes a second, for the poorest token
+	r := newSoleRig(t, oneEach, alone)
+	l, bulk := r.first(0).openWith(r.token(1)), r.note(format.GenerateKey(), 256<<10)
+	bulk.ID = format.NoteID{} // so that it is declined
+	declined, began := &wire.Send{Notes: slices.Repeat([]format.Note{bulk}, 16)}, time.Now()
+	for range frames {
+		as[*wire.Problem](r, l.call(nil, declined))
+	}
+	beforeLast := float64((frames - 1) * format.SizeOf(declined.Notes))
+	if took := time.Since(began); beforeLast > 1.05*allowed*(took+credit).Seconds() {
+		t.Errorf("the node read %.0f MiB in %v", beforeLast/(1<<20), took)
 	}
 }
 

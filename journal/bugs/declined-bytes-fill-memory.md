@@ -6,7 +6,7 @@
 
 **Fix.** A client's frame is decoded with `DecodeCopy`, which gives each byte string its own memory. That covers changes and outputs too, and whatever else the node comes to keep.
 
-**Not done.** Declined bytes still cost their token nothing, and cost a worker the time to read them. To charge for them would punish a client that repeats a declined batch, as the libraries do.
+Declined bytes have [an allowance of their own](declined-bytes-cost-nothing.md).
 Peers' frames are not copied, since tokens have paid for what is in them.
 
 **Test.** `TestASavedNoteDoesNotKeepTheRestOfItsFrame` in internal/node.

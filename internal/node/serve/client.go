@@ -111,6 +111,7 @@ func (c *client) Refuse(tooLarge error) {
 // Take implements transport.Handler.
 func (c *client) Take(frame []byte) {
 	c.releaseRoom()
+	c.share.reading.spend(c.station.clock(), len(frame)+requestBytes)
 	if c.expelled.Load() {
 		return // it has been told why, and is about to be closed
 	}
@@ -124,6 +125,7 @@ func (c *client) Take(frame []byte) {
 }
 
 func (c *client) takeAll(requests wire.Requests) {
+	c.share.reading.spend(c.station.clock(), len(requests)*requestBytes)
 	c.expect(requests)
 	for i := range requests {
 		if follow, ok := requests[i].Body.(*wire.Follow); ok {

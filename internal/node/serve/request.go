@@ -58,7 +58,9 @@ func units(body codec.Value) int {
 	case *wire.Send:
 		return max(len(m.Notes), format.SizeOf(m.Notes)/unitBytes)
 	case *wire.Submit:
-		return max(1+len(m.Transition.Outputs), m.Transition.Adds()/unitBytes)
+		return max(1+len(m.Transition.Outputs), m.Transition.Adds()/unitBytes, m.Transition.MostApprovals())
+	case *wire.Close:
+		return max(1, m.Account.Size()/unitBytes)
 	case *wire.ReadRoot:
 		return max(1, m.Account.Size()/unitBytes)
 	}

@@ -22,6 +22,8 @@ func (c *client) Room(bytes int, whole bool) bool {
 	case c.behind():
 		c.setDeadline()
 		return false
+	case c.share.reading.delays(c.station.clock(), size):
+		return false
 	case size <= smallFrame:
 		return true
 	case !whole: // to wait for more while holding some could deadlock

@@ -27,6 +27,7 @@ const (
 type share struct {
 	limiter     *rate.Limiter
 	tenant      tenant
+	reading     readAllowance
 	unread      atomic.Int64 // bytes of replies
 	connections int          // under the clients' lock
 }
@@ -43,6 +44,7 @@ func (s *Server) share(token *format.Token) *share {
 	name, fresh := revoke.NameOf(token), &share{
 		limiter: rate.NewLimiter(rate.Limit(token.Rate), int(token.Rate)),
 		tenant:  tenant{limit: max(leastFrameRoom, part(token, frameRoom))},
+		reading: readAllowance{perSecond: readRateOf(token.Rate)},
 	}
 	s.shares.ContainsOrAdd(name, fresh)
 	shared, _ := s.shares.Get(name)

@@ -1,0 +1,39 @@
+package serve
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A token's rate pays only for the requests that are admitted, but a worker must read the others too, and answer pings.
+// So each token also has an allowance for all that it sends. That is several times what its rate can pay for,
+// and past it nothing is refused: the node only waits before it reads the token's next frame.
+const (
+	leastReadRate = 8 << 20 // bytes a second
+	readPerUnit   = 4 * unitBytes
+	requestBytes  = 256 // that each frame and each request counts for, besides its own
+	readCredit    = 2 * time.Second
+	smallCredit   = 3 * readCredit
+)
+
+// A readAllowance is one token's. Any station may use it.
+type readAllowance struct {
+	perSecond float64
+	paidOff   atomic.Int64 // when it will be whole again, on the stations' clock
+}
+
+func readRateOf(tokenRate uint32) float64 { return leastReadRate + float64(tokenRate)*readPerUnit }
+
+// spend counts bytes that have been read.
+func (a *readAllowance) spend(now time.Duration, bytes int) {
+	cost := int64(float64(bytes) / a.perSecond * float64(time.Second))
+	for before := a.paidOff.Load(); !a.paidOff.CompareAndSwap(before, max(before, int64(now))+cost); {
+		before = a.paidOff.Load()
+	}
+}
+
+// delays reports whether a frame must wait. Small ones have more credit, so that large ones do not silence the token's other clients.
+func (a *readAllowance) delays(now time.Duration, bytes int64) bool {
+	debt := time.Duration(a.paidOff.Load()) - now
+	return debt > smallCredit || debt > readCredit && bytes > smallFrame
+}
