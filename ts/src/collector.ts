@@ -1,13 +1,16 @@
 // Consumes a wallet's notes, and keeps what they said, since operators delete what is consumed.
+import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
+import { encode } from "./codec.js";
 import { Departures, mustWait } from "./departures.js";
 import { isConsumed } from "./direct.js";
 import type { Draft } from "./draft.js";
 import { check } from "./errors.js";
-import type { Header, Transition } from "./format.js";
+import { NoteIDs, type Header, type Transition } from "./format.js";
+import { Inbox } from "./inbox.js";
 import type { Head } from "./ledger.js";
-import { describe, waitingPages, type Incoming, type Waiting } from "./mailbox.js";
+import { describe, pagesFrom, waitingPages, type Incoming, type Waiting } from "./mailbox.js";
 import { failed, saved, unproved, unsent, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { hashOf } from "./proof.js";
@@ -35,6 +38,8 @@ interface Batch {
 }
 
 const doubtful = "collecting";
+/** To read more transitions than this could cost more than to fetch the notes again. */
+const mostIdleSteps = 16n;
 
 /** What one collection may still do, and what the operators have told it. */
 class Limits {
@@ -54,6 +59,11 @@ class Limits {
 }
 
 export class Collector {
+  readonly #inbox = new Inbox({
+    pagesFrom: (floor, cursor, seen) => pagesFrom(this.pool, floor, cursor, seen),
+    idleUntil: (after) => this.#idleUntil(after),
+  });
+
   constructor(
     private readonly pool: Pool,
     private readonly chain: Chain,
@@ -64,10 +74,19 @@ export class Collector {
   /** Yields the waiting notes as a collection would book them. */
   async *preview(): AsyncGenerator<Incoming> {
     let book: ((page: Waiting[]) => AsyncIterable<Incoming> | Iterable<Incoming>) | undefined;
-    for await (const page of waitingPages(this.pool, 0n)) {
+    for await (const page of this.#inbox.pages()) {
       book ??= await this.#booker();
       yield* book(page);
     }
+  }
+
+  async #idleUntil(after: bigint): Promise<bigint | undefined> {
+    const [last] = await this.chain.read(0n);
+    const head = last?.header.number ?? 0n;
+    if (head < after || head > after + mostIdleSteps) return undefined;
+    const nothing = this.pool.login.network.digest("spent", encode(NoteIDs, []));
+    for await (const { header } of this.chain.steps(after + 1n, head)) if (!equalBytes(header.spentHash, nothing)) return undefined;
+    return head;
   }
 
   async #booker(): Promise<(page: Waiting[]) => AsyncIterable<Incoming> | Iterable<Incoming>> {

@@ -69,19 +69,29 @@ export function describe({ note, content }: Waiting): Incoming {
 export const isByDesk = (note: Note): note is Note & { stamp: Stamp } =>
   note.stamp !== undefined && !equalBytes(note.stamp.account, zeroHash);
 
-/** Yields each waiting note once, a page at a time. None was consumed by transition `floor` or before. */
-export async function* waitingPages(pool: Pool, floor: bigint): AsyncGenerator<Waiting[]> {
-  const seen = new Set<string>();
+export type Cursor = ReplyOf<"page">["cursor"];
+export const front: Cursor = { session: 0n, next: 0n, end: 0n };
+
+/** The notes of a page that no earlier one had. None was consumed by transition `number` or before. */
+export type Page = Pick<ReplyOf<"page">, "cursor" | "more" | "number"> & { notes: Waiting[] };
+
+/** Yields the pages from a cursor to the end of its pass, without the notes whose ids are in `seen`, to which it adds. */
+export async function* pagesFrom(pool: Pool, floor: bigint, cursor: Cursor, seen: Set<string>): AsyncGenerator<Page> {
   const isNew = ({ id }: Note) => seen.size < seen.add(bytesToHex(id)).size;
-  for (let more = true, cursor = { session: 0n, next: 0n, end: 0n }, maxBytes = pageBytes.first; more;) {
+  for (let more = true, maxBytes = pageBytes.first; more;) {
     const began = performance.now();
     const page = await ask(pool, { type: "fetch", cursor, maxBytes, wait: false }, "page", (page) => checkPage(pool, page, floor));
     const wasQuick = performance.now() - began < quickPageMs;
     maxBytes = wasQuick ? Math.min(2 * maxBytes, pageBytes.most) : Math.max(maxBytes / 2, pageBytes.least);
     ({ more, cursor } = page);
     const notes = page.runs.flatMap(({ position, notes }) => notes.filter(isNew).map((note) => ({ position, note })));
-    if (notes.length > 0) yield await openAll(pool, notes);
+    yield { cursor, more, number: page.number, notes: notes.length > 0 ? await openAll(pool, notes) : [] };
   }
+}
+
+/** Yields each waiting note once, a page at a time. None was consumed by transition `floor` or before. */
+export async function* waitingPages(pool: Pool, floor: bigint): AsyncGenerator<Waiting[]> {
+  for await (const { notes } of pagesFrom(pool, floor, front, new Set())) if (notes.length > 0) yield notes;
 }
 
 function checkPage({ login }: Pool, page: ReplyOf<"page">, floor: bigint): ReplyOf<"page"> {
