@@ -51,7 +51,7 @@ func TestDeclinedBytesAreReadOnlyAtTheirTokensPace(t *testing.T) {
 	bulk.ID = format.NoteID{} // so that it is declined
 	declined, began := &wire.Send{Notes: slices.Repeat([]format.Note{bulk}, 16)}, time.Now()
 	for range frames {
-		as[*wire.Problem](r, l.call(nil, declined))
+		_ = as[*wire.Problem](r, l.call(nil, declined)) // for whichever reason
 	}
 	beforeLast := float64((frames - 1) * format.SizeOf(declined.Notes))
 	if took := time.Since(began); beforeLast > 1.05*allowed*(took+credit).Seconds() {
