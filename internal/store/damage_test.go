@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -143,4 +144,16 @@ func TestMissingFilesAreDamage(t *testing.T) {
 		_, err := open(fs, testDir, still)
 		wantDamaged(t, "Open without "+lost, err)
 	}
+}
+
+func TestEveryFlippedBitInTheFormatIsDamage(t *testing.T) {
+	fs, _, _ := tabled(t)
+	text := fileData(t, fs, fs.PathJoin(testDir, formatFile))
+	for bit := range 8 * len(text) {
+		text[bit/8] ^= 1 << (bit % 8)
+		_, err := open(fs, testDir, still)
+		wantDamaged(t, fmt.Sprintf("a format of %q", text), err)
+		text[bit/8] ^= 1 << (bit % 8)
+	}
+	try.OK(t, mustOpen(t, fs, still).Close())
 }

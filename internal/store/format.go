@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,6 +14,7 @@ import (
 const (
 	formatFile    = "FORMAT"
 	formatPattern = "noterelay store %d\n"
+	checkPattern  = "checksum %08x\n" // of the first line, so that a flipped bit cannot pass for another version
 
 	// FormatVersion is what this program writes. Each version only adds to the one before.
 	// The number keeps an older program from a store that it would misread.
@@ -31,16 +34,23 @@ func readFormat(fs vfs.FS, dir string) (exists bool, err error) {
 		return false, err
 	}
 	var version int
-	if _, err := fmt.Sscanf(string(text), formatPattern, &version); err != nil {
+	_, err = fmt.Sscanf(string(text), formatPattern, &version)
+	bare := string(text) == fmt.Sprintf(formatPattern, version) // as earlier releases wrote it
+	if err != nil || !bare && !strings.HasPrefix(string(text), formatText(version)) {
 		return false, damaged("%s holds %q", formatFile, text)
 	}
 	if version < 1 || version > FormatVersion {
 		return false, fmt.Errorf("the store has format %d, but this program reads only formats 1 to %d", version, FormatVersion)
 	}
-	if version < FormatVersion {
+	if version < FormatVersion || bare {
 		return true, writeFormat(fs, dir)
 	}
 	return true, nil
+}
+
+func formatText(version int) string {
+	line := fmt.Sprintf(formatPattern, version)
+	return line + fmt.Sprintf(checkPattern, crc32.Checksum([]byte(line), castagnoli))
 }
 
 // writeFormat is the last step of creating a store: from then on, missing files are damage.
@@ -50,7 +60,7 @@ func writeFormat(fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(f, formatPattern, FormatVersion)
+	_, err = io.WriteString(f, formatText(FormatVersion))
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
