@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,13 +31,16 @@ func OpenFS(fs vfs.FS, dir string, budget Budget) (*Store, error) {
 	return s, nil
 }
 
-func open(fs vfs.FS, dir string, lim limits) (*Store, error) {
+func open(disk vfs.FS, dir string, lim limits) (*Store, error) {
+	fs := &pebbleguard.Fence{FS: disk}
 	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("take its lock (is another node using it?): %w", err)
 	}
 	s := &Store{
-		guard: pebbleguard.New(ErrDamaged), limits: lim, room: room{fs, dir, lim}, lock: lock, log: &roundLog{fs: fs, dir: dir, drafts: make(chan *draft, 2)},
+		guard: pebbleguard.New(ErrDamaged), limits: lim, room: room{fs, dir, lim}, fence: fs, lock: lock, log: &roundLog{fs: fs, dir: dir, drafts: make(chan *draft, 2)},
 		synced: make(chan struct{}, 1), ripe: make(chan struct{}, 1),
 		active: newLayer(), started: time.Now(),
 	}
@@ -55,17 +59,20 @@ func open(fs vfs.FS, dir string, lim limits) (*Store, error) {
 		return lock.Close()
 	})
 	if err != nil {
+		fs.Shut()
 		return nil, err
 	}
 	return s, nil
 }
 
 func (s *Store) load(fs vfs.FS, dir string) error {
+	if s.room.short() {
+		if err := s.room.shed(); err != nil {
+			return err
+		}
+	}
 	exists, err := readFormat(fs, dir)
 	if err != nil {
-		return err
-	}
-	if err := s.room.dropBallastIfShort(); err != nil {
 		return err
 	}
 	if err := makeDir(fs, s.segments.dir); err != nil {

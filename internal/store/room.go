@@ -53,6 +53,11 @@ func (r room) dropBallastIfShort() error {
 	return err
 }
 
+// shed frees what a store that is not running can do without: the ballast, and a checkpoint that it did not finish.
+func (r room) shed() error {
+	return errors.Join(r.fs.RemoveAll(r.fs.PathJoin(r.dir, BallastFile)), r.fs.RemoveAll(r.fs.PathJoin(r.dir, stagingDir)))
+}
+
 // growBallast fits the ballast to a store of that many bytes, if there is room to spare.
 // No step of a store needs more room than the store has data, so an empty one holds none.
 func (r room) growBallast(stored uint64) error {

@@ -28,6 +28,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"noterelay.example/noterelay/internal/pebbleguard"
@@ -39,6 +40,7 @@ type Store struct {
 	guard    *pebbleguard.Guard
 	limits   limits
 	room     room
+	fence    *pebbleguard.Fence
 	lock     io.Closer
 	log      *roundLog
 	tables   *tables
@@ -203,6 +205,10 @@ func (s *Store) Close() error { return s.close() }
 
 func (s *Store) shutDown() error {
 	s.stop()
+	defer s.fence.Shut()
+	if errors.Is(s.guard.Err(), syscall.ENOSPC) {
+		_ = s.room.shed() // the next start tries again
+	}
 	return s.guard.Run(nil, func() error {
 		s.workers.Wait()
 		s.scrubs.Lock()
