@@ -44,8 +44,10 @@ func newModel(t *testing.T, seed uint64, indexBytes int) *model {
 	return m
 }
 
-func (m *model) open() {
-	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, &m.image, m.Rand), m.limits)
+func (m *model) open() { m.openOn(&m.image) }
+
+func (m *model) openOn(image kv.Map) {
+	m.boxes = New(host.New(&format.Network{Shards: 1}, format.Key{}, wire.NodeID{}, image, m.Rand), m.limits)
 	m.boxes.Attended = func(format.Address) bool { return !m.away }
 	m.boxes.OnUnfile = func(format.Shard, format.Position) {}
 	m.boxes.OnArrival = func(format.Address) {}

@@ -14,7 +14,10 @@ import (
 const (
 	tickEvery  = 100 * time.Millisecond // while there is work; each tick's writes share one sync
 	cleanAfter = 2 * time.Second        // in which a desk that drains its backlog empties the segment itself
-	cleanStep  = 1 << 20                // bytes a tick
+
+	// A tick copies a tenth of what is due, so that a large backlog goes in seconds and a small one delays nobody.
+	cleanTicks = 10
+	leastStep  = 1 << 20 // bytes
 )
 
 // A segment's sizes are those of its runs, except for its length.
@@ -176,7 +179,7 @@ func (b *Boxes) clean() {
 	if len(g.wasteful) == 0 || b.h.Now < g.wasteful[0].cleanAt || slices.ContainsFunc(g.writes, func(w write) bool { return w.copy }) {
 		return
 	}
-	left := cleanStep
+	left := b.cleanStep()
 	for _, s := range g.wasteful {
 		if left <= 0 || b.h.Now < s.cleanAt {
 			return
@@ -191,6 +194,17 @@ func (b *Boxes) clean() {
 			return left > 0
 		})
 	}
+}
+
+// cleanStep is at most half a segment, since the copies take room before they free any.
+func (b *Boxes) cleanStep() int {
+	var due uint64
+	for _, s := range b.segments.wasteful {
+		if b.h.Now >= s.cleanAt {
+			due += s.live
+		}
+	}
+	return int(max(leastStep, min(due/cleanTicks, b.h.Disk.Segments().FullAt()/2)))
 }
 
 // wake has the mailboxes tick for as long as they have work.
