@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"io/fs"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,8 +20,10 @@ const gib = 1 << 30
 // A flakyDisk is the real file system, with switches for its failures.
 type flakyDisk struct {
 	vfs.FS
-	free       atomic.Uint64 // of 100 GiB; at 0, writes fail
-	claimsRoom atomic.Bool   // it reports room all the same, as a disk does that another program has just filled
+	free       atomic.Uint64             // of 100 GiB; at 0, writes fail
+	claimsRoom atomic.Bool               // it reports room all the same, as a disk does that another program has just filled
+	small      atomic.Pointer[smallDisk] // if set, it decides what is free
+	unreadable atomic.Pointer[badBlocks]
 	syncFails  atomic.Bool
 	stalled    sync.RWMutex
 	logSyncs   atomic.Int32 // under way, or held up
@@ -45,18 +49,48 @@ func (d *flakyDisk) inject(op errorfs.Op) error {
 			return syscall.EIO
 		}
 	case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-		if d.free.Load() == 0 {
+		if small := d.small.Load(); d.free.Load() == 0 || small != nil && small.free() == 0 {
 			return syscall.ENOSPC
+		}
+	case errorfs.OpFileRead, errorfs.OpFileReadAt:
+		if bad := d.unreadable.Load(); bad != nil && strings.HasSuffix(op.Path, bad.suffix) && bad.last() {
+			return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
 		}
 	}
 	return nil
 }
 
 func (d *flakyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if small := d.small.Load(); small != nil {
+		return vfs.DiskUsage{TotalBytes: small.size, AvailBytes: small.free()}, nil
+	}
 	if d.claimsRoom.Load() {
 		return vfs.DiskUsage{TotalBytes: 100 * gib, AvailBytes: 50 * gib}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 * gib, AvailBytes: d.free.Load()}, nil
+}
+
+// badBlocks make the files with a suffix unreadable, for as long as they last.
+type badBlocks struct {
+	suffix string
+	last   func() bool
+}
+
+// A smallDisk has room for so many bytes in a folder.
+type smallDisk struct {
+	folder string
+	size   uint64
+}
+
+func (d *smallDisk) free() uint64 {
+	used := uint64(0)
+	_ = filepath.Walk(d.folder, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil { // a running node may have just removed it
+			used += uint64(info.Size())
+		}
+		return nil
+	})
+	return d.size - min(used, d.size)
 }
 
 // stall holds up every sync until resume is called.

@@ -79,7 +79,9 @@ func (c *Core) dispatch(from wire.NodeID, m *wire.Message) {
 func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 	switch m := body.(type) {
 	case *wire.Append:
-		c.lanes.OnAppend(from, m)
+		if !c.boxes.Crowded() { // or else its writer offers it again
+			c.lanes.OnAppend(from, m)
+		}
 	case *wire.Held:
 		c.lanes.OnHeld(from, m)
 	case *wire.Stale:
@@ -119,7 +121,9 @@ func (c *Core) onCopy(from host.Source, body codec.Value) (handled bool) {
 	case *wire.AskRuns:
 		c.lanes.OnAskRuns(from, m)
 	case *wire.Runs:
-		c.lanes.OnRuns(from, m)
+		if c.lanes.StoresPage(from.Shard) {
+			c.lanes.OnRuns(from, m)
+		}
 	case *wire.AskChain:
 		c.chains.OnAskChain(from, m)
 	case *wire.ChainState:

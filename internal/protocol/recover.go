@@ -11,3 +11,6 @@ func (c *Core) Recovery() *catchup.Recovery { return c.catchUp.Recovery() }
 
 // Unvouched describes the shards that have resumed from too many disks that may be old, or returns nil.
 func (c *Core) Unvouched() *catchup.Unvouched { return c.catchUp.Unvouched() }
+
+// HeldElsewhere reports whether a disk that this node has lost can hold nothing that the network lacks.
+func (c *Core) HeldElsewhere() bool { return c.catchUp.HeldElsewhere() }

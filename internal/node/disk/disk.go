@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,17 +19,14 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol/kv"
-	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/store"
 )
 
 const (
-	storeFolder   = "store"
-	damagedPrefix = "damaged-"
+	storeFolder = "store"
 
-	reserveBytes = 2 << 30 // kept free for the transitions that free more, or a quarter of a small disk
-	firstScrub   = time.Minute
-	scrubEvery   = 6 * time.Hour
+	firstScrub = time.Minute
+	scrubEvery = 6 * time.Hour
 )
 
 // Config says where a node's data is.
@@ -53,6 +49,7 @@ type Disk struct {
 	Config
 	Store   *store.Store
 	counter *writeCounter
+	watch   *watch
 }
 
 // Open opens the folder, and creates it if it is missing.
@@ -71,7 +68,8 @@ func Open(cfg Config) (*Disk, error) {
 		}
 		return counter.spoil()
 	}
-	s, err := store.OpenFS(watchedFS{cfg.FS, spoil}, filepath.Join(cfg.Data, storeFolder), cfg.Budget)
+	w := &watch{syncFailed: spoil, wroteMuch: pause.NewSignal()}
+	s, err := store.OpenFS(watchedFS{cfg.FS, w}, filepath.Join(cfg.Data, storeFolder), cfg.Budget)
 	if err != nil && !early.Load() {
 		return nil, err
 	}
@@ -84,7 +82,7 @@ func Open(cfg Config) (*Disk, error) {
 	case counterErr != nil:
 		return nil, errors.Join(counterErr, s.Close())
 	}
-	return &Disk{cfg, s, counter}, nil
+	return &Disk{cfg, s, counter, w}, nil
 }
 
 // LastStamp returns the stamp of the last round that this machine saved, or nil if the write counter is gone.
@@ -131,42 +129,11 @@ func (d Config) Recover(ctx context.Context, err error) error {
 	case errors.Is(err, kv.ErrInconsistent):
 		// A bug would strike every operator alike, and they must not all give up their data.
 		return fmt.Errorf("%w; the checksums hold, so this may be a bug: %s is left as it is, see the runbook", err, d.Data)
-	case errors.Is(err, store.ErrDamaged):
-		// It may hold the only copy of something, if more has failed than the promises cover.
-		aside := filepath.Join(d.Data, fmt.Sprint(damagedPrefix, time.Now().UnixNano()))
-		d.Log.Error("the data is damaged; setting it aside until a fresh copy is complete", "folder", aside, "error", err)
-		return d.FS.Rename(filepath.Join(d.Data, storeFolder), aside)
+	case errors.Is(err, store.ErrDamaged), d.hasBadBlock(err):
+		return d.setAside(err)
 	case errors.Is(err, syscall.ENOSPC):
 		d.Log.Error("the disk is full; waiting for room", "error", err)
-		for pause.For(ctx, time.Second) {
-			if space, err := d.Space(); err != nil || space != lane.Critical {
-				return err
-			}
-		}
-		return nil
-	}
-	return err
-}
-
-// Space says how full the disk is.
-func (d Config) Space() (lane.Space, error) {
-	usage, err := d.FS.GetDiskUsage(d.Data)
-	switch reserve := reserveOf(usage.TotalBytes); {
-	case usage.AvailBytes < reserve/2:
-		return lane.Critical, err
-	case usage.AvailBytes < reserve:
-		return lane.Low, err
-	}
-	return lane.Roomy, err
-}
-
-// RemoveDamaged deletes the stores that Recover set aside. Call it once the node has caught up.
-func (d *Disk) RemoveDamaged() error {
-	names, err := d.FS.List(d.Data)
-	for _, name := range names {
-		if strings.HasPrefix(name, damagedPrefix) {
-			err = errors.Join(err, d.FS.RemoveAll(filepath.Join(d.Data, name)))
-		}
+		return d.awaitRoom(ctx)
 	}
 	return err
 }

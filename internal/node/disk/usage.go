@@ -23,5 +23,3 @@ func (d Config) size(path string) (bytes int64) {
 	}
 	return bytes
 }
-
-func reserveOf(diskBytes uint64) uint64 { return min(reserveBytes, diskBytes/4) }

@@ -2,46 +2,65 @@ package disk
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"noterelay.example/noterelay/internal/pause"
 )
 
-// A watchedFS reports each fsync that fails, before its caller hears of it and perhaps panics. Linux says
-// so only once, and may have dropped the data, so a later fsync that succeeds proves nothing about it.
-type watchedFS struct {
-	vfs.FS
-	failed func() error
+// A watch hears what happens to a store's files.
+type watch struct {
+	// syncFailed is called before the caller of the fsync hears of it and perhaps panics. Linux says so
+	// only once, and may have dropped the data, so a later fsync that succeeds proves nothing about it.
+	syncFailed func() error
+
+	written   atomic.Int64
+	wroteMuch pause.Signal // raised for each lookEvery bytes
 }
 
-func (fs watchedFS) watch(f vfs.File, err error) (vfs.File, error) {
+type watchedFS struct {
+	vfs.FS
+	*watch
+}
+
+func (fs watchedFS) file(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return watchedFile{f, fs.failed}, nil
+	return watchedFile{f, fs.watch}, nil
 }
 
 func (fs watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.watch(fs.FS.Create(name, category))
+	return fs.file(fs.FS.Create(name, category))
 }
 
 func (fs watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.watch(fs.FS.Open(name, options...))
+	return fs.file(fs.FS.Open(name, options...))
 }
 
 func (fs watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.watch(fs.FS.OpenReadWrite(name, category, options...))
+	return fs.file(fs.FS.OpenReadWrite(name, category, options...))
 }
 
-func (fs watchedFS) OpenDir(name string) (vfs.File, error) { return fs.watch(fs.FS.OpenDir(name)) }
+func (fs watchedFS) OpenDir(name string) (vfs.File, error) { return fs.file(fs.FS.OpenDir(name)) }
 
 type watchedFile struct {
 	vfs.File
-	failed func() error
+	*watch
+}
+
+func (f watchedFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	if total := f.written.Add(int64(n)); total%lookEvery < int64(n) {
+		f.wroteMuch.Raise()
+	}
+	return n, err
 }
 
 func (f watchedFile) note(err error) error {
 	if err != nil {
-		return errors.Join(err, f.failed())
+		return errors.Join(err, f.syncFailed())
 	}
 	return nil
 }

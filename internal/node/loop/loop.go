@@ -58,6 +58,11 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	case l.core.Verdict == wire.Unproven && !cfg.DiskIsCurrent:
 		d.Log.Warn("the write counter is gone, so the data folder may be old; checking with the other operators before voting")
 	}
+	room, err := d.Room()
+	if err != nil {
+		return nil, err
+	}
+	tellRoom(l.core, room)
 	l.began, l.Turns = time.Now(), turn.New(l.core, machine{l})
 	return l, nil
 }

@@ -4,27 +4,34 @@ import (
 	"context"
 	"time"
 
-	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/node/disk"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/protocol/lane"
 )
 
 // WatchDisk tells the protocol how full the disk is, and logs the progress of a catch-up, until ctx ends.
-func (l *Loop) WatchDisk(ctx context.Context) error {
+func (l *Loop) WatchDisk(ctx context.Context, progress func(*protocol.Core) (current, wanted int)) error {
 	was, behind, log := lane.Roomy, true, l.disk.Log
+	damaged, err := l.disk.Damaged()
+	if err != nil {
+		return err
+	}
 	for tick := 0; ; tick++ {
-		space, err := l.disk.Space()
+		room, err := l.disk.Room()
 		if err != nil {
 			return err
 		}
+		space := room.Space
 		var current, wanted int
 		var lag uint64
+		var spent bool // the damaged data is not needed, or is in the way of the copy that replaces it
 		running := l.Do(ctx, func(core *protocol.Core) {
-			core.SetSpace(space)
-			current, wanted = core.Progress()
+			tellRoom(core, room)
+			current, wanted = progress(core)
 			if current < wanted {
 				lag = core.Health().Lag
 			}
+			spent = len(damaged) > 0 && (!behind || space != lane.Roomy) && core.HeldElsewhere()
 		})
 		if !running {
 			return nil
@@ -36,11 +43,18 @@ func (l *Loop) WatchDisk(ctx context.Context) error {
 			log.Info("catching up", "shards_current", current, "shards", wanted, "runs_to_fetch", lag)
 		} else if current == wanted && wanted > 0 && behind {
 			log.Info("voting", "shards", wanted)
-			err = l.disk.RemoveDamaged()
+		}
+		if spent {
+			damaged, err = nil, l.disk.RemoveDamaged()
 		}
 		was, behind = space, current < wanted || wanted == 0
-		if err != nil || !pause.For(ctx, 500*time.Millisecond) {
+		if err != nil || !l.disk.AwaitLessRoom(ctx, room, 500*time.Millisecond) {
 			return err
 		}
 	}
+}
+
+func tellRoom(core *protocol.Core, room disk.Room) {
+	core.SetSpace(room.Space)
+	core.SetFree(room.Free)
 }

@@ -29,8 +29,8 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(usage.AvailBytes), nil)
 		gauge("disk_size_bytes", "The size of that disk.", float64(usage.TotalBytes), nil)
 	}
-	space, spaceErr := c.Disk.Space()
-	gauge("disk_full", "Whether new notes are declined for lack of room.", flag(spaceErr == nil && space != lane.Roomy), nil)
+	room, roomErr := c.Disk.Room()
+	gauge("disk_full", "Whether new notes are declined for lack of room.", flag(roomErr == nil && room.Space != lane.Roomy), nil)
 	n := c.Running.Load()
 	gauge("disk_hung", "Whether the node has waited so long for its disk that writes time out.", flag(n != nil && n.Loop.Stalled() > wire.DoubtAfter), nil)
 	if err != nil {

@@ -22,12 +22,27 @@ func (u *CatchUp) Prospect(id format.Shard) Prospect {
 	switch {
 	case s.rivalled.Len()+1 >= max(u.h.Net.Majority(), 2):
 		return Taken
-	case s.voting.Len() > len(u.h.Net.Operators)-u.h.Net.Majority(), u.agreesToMerge():
+	case u.meetsEveryMajority(s.voting), u.agreesToMerge():
 		return Served
 	case s.unsound == 0:
 		return Needed
 	}
 	return Hopeless
+}
+
+// HeldElsewhere reports whether, in every shard, this node has caught up or enough other operators vote to catch up from.
+func (u *CatchUp) HeldElsewhere() bool {
+	held := true
+	for id := range format.Shard(u.h.Net.Shards) {
+		if !u.h.Shard(id).Current() && !u.meetsEveryMajority(u.survey(id).voting) {
+			held = false // it goes on, so that all the nodes are asked at once
+		}
+	}
+	return held
+}
+
+func (u *CatchUp) meetsEveryMajority(operators wire.OperatorSet) bool {
+	return operators.Len() > len(u.h.Net.Operators)-u.h.Net.Majority()
 }
 
 // A survey is how the other operators stand in a shard.

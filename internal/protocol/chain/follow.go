@@ -88,7 +88,7 @@ func (cs *Chains) Want(s *host.Replica, from wire.NodeID, theirs *wire.Summary) 
 }
 
 func (cs *Chains) want(s *host.Replica, from wire.NodeID, theirs *wire.Summary, series bool) {
-	if s.Erased() || cs.Covers(theirs) {
+	if s.Erased() || cs.Covers(theirs) || cs.passesOver(s, theirs.Tail.Partition) {
 		return
 	}
 	c := cs.get(s, theirs.Tail.Partition)

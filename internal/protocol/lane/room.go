@@ -54,3 +54,7 @@ func (l *Lanes) fetches(sl *shardLanes) bool {
 	awaited := l.h.Now < sl.readUntil && !l.Spared(sl.Replica)
 	return l.Space < Exhausted && (awaited || !l.Frugal(sl.Replica))
 }
+
+// StoresPage reports whether there is room for a page of a lane. Many were asked for at once, when there may have been more.
+// One that is dropped is asked for again.
+func (l *Lanes) StoresPage(s *host.Replica) bool { return !l.boxes.Crowded() && l.fetches(l.of(s)) }

@@ -62,6 +62,7 @@ func (b *Boxes) Add(r *format.Run) {
 	k.bytes += ref.Bytes
 	b.touch(k)
 	b.freshBytes += ref.Bytes
+	b.unfiledBytes += ref.Bytes
 	b.arrivals++
 	if len(f.runs) == kv.BlockSlots || f.size >= blockBytes {
 		b.closeBlock()
@@ -124,6 +125,7 @@ func (b *Boxes) resumeFresh() {
 	for _, k := range b.fresh {
 		k.loadFresh(b.h.Disk)
 		b.freshBytes += k.fresh.size
+		b.unfiledBytes += k.fresh.size
 		for slot := range k.live.All() {
 			r := Stored{k.fresh.runs[slot], k.arrival(slot)}
 			if r.Arrival >= uint64(b.shardOf(r.Mailbox()).spilled) {
@@ -144,6 +146,7 @@ func (b *Boxes) endFresh(k *block) {
 	if !k.fresh.filing {
 		b.freshBytes -= k.fresh.size
 	}
+	b.unfiledBytes -= k.fresh.size
 	b.fresh = slices.DeleteFunc(b.fresh, func(other *block) bool { return other == k })
 	k.fresh = nil
 }
@@ -152,7 +155,7 @@ func (b *Boxes) endFresh(k *block) {
 // consumed would write it twice, just when a slow disk is why it is late.
 func (b *Boxes) due(k *block) bool {
 	age := b.h.Now - k.fresh.born
-	if age >= awaitFor || b.freshBytes > b.limits.FreshBytes {
+	if age >= awaitFor || b.pressed() {
 		return true
 	}
 	awaited := k.fresh.awaited

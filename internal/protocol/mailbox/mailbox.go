@@ -39,14 +39,15 @@ type Boxes struct {
 	listings    []listing // ascending
 	listedBytes int
 
-	blocks     map[uint64]*block // the fresh ones, the changed ones, and a cache of others
-	lastBlock  *block            // that was asked for
-	dirty      []*block
-	fresh      []*block // oldest first
-	open       *block   // takes the next run, or is nil
-	lastRuns   int      // in the last block
-	freshBytes uint64   // of the blocks that are not being filed yet
-	segments   segments
+	blocks                    map[uint64]*block // the fresh ones, the changed ones, and a cache of others
+	lastBlock                 *block            // that was asked for
+	dirty                     []*block
+	fresh                     []*block // oldest first
+	open                      *block   // takes the next run, or is nil
+	lastRuns                  int      // in the last block
+	freshBytes                uint64   // of the blocks that are not being filed yet
+	unfiledBytes, mostUnfiled uint64   // of all the fresh blocks
+	segments                  segments
 
 	// KeptLimit is the most bytes of one chain's consumed notes that stay set aside.
 	KeptLimit uint64
@@ -78,7 +79,7 @@ func LimitsFor(memory int) Limits {
 
 // New opens the mailboxes. Set the hooks, and then call Resume.
 func New(h *host.Host, limits Limits) *Boxes {
-	b := &Boxes{h: h, limits: limits, blocks: map[uint64]*block{}}
+	b := &Boxes{h: h, limits: limits, mostUnfiled: math.MaxUint64, blocks: map[uint64]*block{}}
 	h.Disk.Load(host.TableArrivals.Key(0), &b.arrivals)
 	b.saved = b.arrivals
 	h.Disk.Evict = b.evict
@@ -108,7 +109,7 @@ func (b *Boxes) Flush() {
 	b.saveBlocks()
 	b.saveSegments()
 	b.saveSpilled()
-	if b.freshBytes > b.limits.FreshBytes {
+	if b.pressed() {
 		b.fileDue()
 	}
 	b.wake()
