@@ -284,4 +284,5 @@ func (b *Boxes) Remove(mailbox format.Address, refs []Ref, front uint64) {
 		}
 	}
 	b.removeKeyed(s, mailbox, keyed, front)
+	b.fadeShares(mailbox, refs)
 }

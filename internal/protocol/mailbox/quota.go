@@ -1,6 +1,8 @@
 package mailbox
 
 import (
+	"math/bits"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
@@ -11,6 +13,7 @@ const DefaultQuota = 64 << 30
 const (
 	maxShares = 1 << 16
 	walkStep  = 1024    // records of mailboxes
+	fadeSteps = 64      // the shares fall each time that this part of the quota has been consumed
 	maxIntake = 1 << 30 // bytes, far more than a round admits
 )
 
@@ -18,6 +21,7 @@ const (
 type quota struct {
 	limit  uint64
 	shares map[format.Address]map[format.TokenID]uint64
+	freed  map[format.Address]uint64 // bytes consumed there, that the shares do not show yet
 	count  int
 
 	most []uint64  // by shard: no mailbox has more bytes under keys. It only ever rises.
@@ -69,20 +73,43 @@ func (q *quota) allows(mailbox format.Address, sender format.TokenID, used, size
 	if used <= q.limit/2 {
 		q.count -= len(q.shares[mailbox])
 		delete(q.shares, mailbox)
+		delete(q.freed, mailbox)
 		return true
 	}
 	if used > q.limit || q.shares[mailbox][sender] > q.limit-used {
 		return false
 	}
 	if q.shares == nil || q.count > maxShares { // forgetting costs fairness, never the limit
-		q.shares, q.count = map[format.Address]map[format.TokenID]uint64{}, 0
+		q.shares, q.freed, q.count = map[format.Address]map[format.TokenID]uint64{}, map[format.Address]uint64{}, 0
 	}
 	if q.shares[mailbox] == nil {
 		q.shares[mailbox] = map[format.TokenID]uint64{}
 	}
-	if q.shares[mailbox][sender] == 0 {
+	if _, counted := q.shares[mailbox][sender]; !counted {
 		q.count++
 	}
 	q.shares[mailbox][sender] += size
 	return true
+}
+
+// fadeShares follows the removal of runs. Nothing says whose they were, so every share falls as the part past half the quota has.
+func (b *Boxes) fadeShares(mailbox format.Address, removed []Ref) {
+	q := &b.quota
+	shares := q.shares[mailbox]
+	if shares == nil {
+		return
+	}
+	for _, r := range removed {
+		q.freed[mailbox] += r.Bytes
+	}
+	freed := q.freed[mailbox]
+	if freed <= q.limit/fadeSteps {
+		return
+	}
+	delete(q.freed, mailbox)
+	left := max(b.Usage(mailbox).Bytes, q.limit/2) - q.limit/2
+	for sender, share := range shares {
+		high, low := bits.Mul64(share, left)
+		shares[sender], _ = bits.Div64(high, low, left+freed)
+	}
 }

@@ -37,3 +37,34 @@ func TestTheBoundCoversEveryMailbox(t *testing.T) {
 		}
 	}
 }
+
+func TestAShareFallsAsTheMailboxIsConsumed(t *testing.T) {
+	const limit = 64 << 10
+	m := newModel(t, 1, 1<<20)
+	m.limits.Quota = limit
+	m.open()
+	var mailbox format.Address
+	send := func(sender format.TokenID) bool {
+		r := m.newRun(0, mailbox)
+		if !m.boxes.Room(mailbox, sender, new(uint64), r.Size()) {
+			return false
+		}
+		m.boxes.Add(&r)
+		m.runs = append(m.runs, Stored{r, m.boxes.Arrived() - 1})
+		return true
+	}
+	steady, heavy := format.TokenID{1}, format.TokenID{2}
+	for sent := range 5000 {
+		for m.boxes.Usage(mailbox).Bytes > limit*6/10 {
+			m.removeAt(0)
+		}
+		if !send(steady) {
+			t.Fatalf("after %d runs, a mailbox that is six tenths full refuses its sender", sent)
+		}
+	}
+	for send(heavy) {
+	}
+	if !send(format.TokenID{3}) || m.boxes.Usage(mailbox).Bytes > limit*9/10 {
+		t.Error("a heavy sender left no room for the others")
+	}
+}
