@@ -3,14 +3,12 @@ package client_test
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/protocol/output"
+	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -66,8 +64,8 @@ func (w *world) owes(desk client.Key) bool {
 
 func TestLowDisksGetSmallTransitions(t *testing.T) {
 	const assets, payments = 2500, 400
-	var low atomic.Bool
-	tr := newTreasury(newWorld(t, func(c *node.Config) { c.FS = fillingDisk{vfs.Default, &low} }), 1)
+	var disks testnet.FillingDisks
+	tr := newTreasury(newWorld(t, disks.Fit), 1)
 	desk, outsider := tr.desks[0], client.GenerateKey()
 	var notes []client.Note
 	for i := range assets {
@@ -78,15 +76,12 @@ func TestLowDisksGetSmallTransitions(t *testing.T) {
 	}
 	tr.forge(outsider, slices.Repeat([]forgery{{to: desk.Address(), amount: 1}}, payments)...)
 	tr.inbox(desk, assets+payments)
-	low.Store(true)
-	tr.eventually("every disk is low", func() bool {
-		return !slices.ContainsFunc(tr.client.Status(t.Context()).Operators, func(o client.OperatorStatus) bool { return !o.Health.DiskFull })
-	})
+	disks.Fill(t.Context(), tr.client)
 	tr.receive(desk, assets+payments)
 	if held := len(try.Value(tr.client.Balance(t.Context(), desk)).Balances); held != assets+1 {
 		t.Errorf("the desk holds %d assets", held)
 	}
-	low.Store(false)
+	disks.Empty()
 	tr.eventually("every return", func() bool {
 		tr.receive(desk, 0)
 		return len(try.All(tr.client.Inbox(t.Context(), outsider))) == payments

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -105,6 +106,8 @@ func unseen(page *wire.Page, seen map[NoteID]struct{}, visit func(run int, note 
 	}
 }
 
+var errStartsOver = fmt.Errorf("%w: %w: no operator gets further in the mailbox", link.ErrTimeout, link.ErrBusy)
+
 // Inbox yields each note that waits for key, once, and consumes nothing. Notes
 // that cannot be opened have Discarded set. An error ends the sequence.
 func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] {
@@ -113,8 +116,12 @@ func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] 
 		defer box.close()
 		opener := lazyOpener(c.net, key)
 		seen := map[NoteID]struct{}{}
-		for more := true; more; {
+		for more, foundAt := true, time.Now(); more; {
+			session := box.cursor.Session
 			page, err := box.next(ctx, false, 0)
+			if err == nil && session != 0 && page.More && page.Cursor.Session != session && time.Since(foundAt) > c.pool.Timeout {
+				err = errStartsOver
+			}
 			if err != nil {
 				yield(Incoming{}, err)
 				return
@@ -125,6 +132,9 @@ func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] 
 				if !yield(incoming, nil) {
 					return
 				}
+			}
+			if len(notes) > 0 {
+				foundAt = time.Now()
 			}
 			more = page.More
 		}

@@ -1,18 +1,18 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -42,32 +42,12 @@ func TestARebuildGoesOnAfterTheChangesThatFitted(t *testing.T) {
 	}
 }
 
-type fillingDisk struct {
-	vfs.FS
-	low *atomic.Bool
-}
-
-func (d fillingDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if d.low.Load() {
-		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 3 << 29}, nil
-	}
-	return d.FS.GetDiskUsage(path)
-}
-
 func TestAPaymentThatFullDisksRefuseHoldsUpNoConsumption(t *testing.T) {
-	var low atomic.Bool
-	w := newWorld(t, func(c *node.Config) { c.FS = fillingDisk{vfs.Default, &low} })
+	var disks testnet.FillingDisks
+	w := newWorld(t, disks.Fit)
 	desk := w.funded(10)
 	w.send(usd(desk, 5))
-	low.Store(true)
-	w.eventually("every disk is low", func() bool {
-		for _, o := range w.client.Status(t.Context()).Operators {
-			if !o.Health.DiskFull {
-				return false
-			}
-		}
-		return true
-	})
+	disks.Fill(t.Context(), w.client)
 	signed := make(chan struct{}, 1)
 	writer := w.writer(w.client, desk, client.WriterOptions{OnSign: func(*client.Event) {
 		select {
@@ -79,7 +59,24 @@ func TestAPaymentThatFullDisksRefuseHoldsUpNoConsumption(t *testing.T) {
 	go func() { paid <- result(writer.Pay(t.Context(), client.NewPayID(), usd(client.GenerateKey(), 1))) }()
 	<-signed
 	try.OK(t, writer.Receive(t.Context()))
-	low.Store(false)
+	disks.Empty()
 	expect(t, <-paid, client.Saved)
 	w.expectBalance(desk, 14)
+}
+
+// Each operator serves the mailbox's front, and can get no further.
+func TestAnInboxThatOnlyEverStartsAgainEnds(t *testing.T) {
+	s, key := newStage(t), client.GenerateKey()
+	front := []format.Run{{Position: format.Position{Lane: format.Lane{Epoch: format.FirstEpoch}, Seq: 1}, Notes: []format.Note{client.Opaque(s.network, key.Address(), []byte("front"))}}}
+	var passes atomic.Uint64
+	s.play(func(int, codec.Value) codec.Value {
+		return &wire.Page{Runs: front, More: true, Cursor: wire.Cursor{Session: passes.Add(1), Next: 1, End: 2}}
+	})
+	var last error
+	for _, err := range s.connect(client.Options{Timeout: 2 * time.Second}).Inbox(t.Context(), key) {
+		last = err
+	}
+	if !errors.Is(last, client.ErrBusy) {
+		t.Errorf("the inbox ended with %v", last)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/deskd"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const (
@@ -225,9 +226,13 @@ func (s *session) keepEarlyPolicy(stated *statedPolicy) (err error) {
 	quiet := *stated
 	quiet.report = func(string, ...any) {}
 	if chosen := quiet.choose(nil); chosen != nil {
-		return s.SetEarlyPolicy(ctx, s.key, chosen)
+		err = s.SetEarlyPolicy(ctx, s.key, chosen)
 	}
-	return nil
+	if problem, ok := errors.AsType[*wire.Problem](err); ok && problem.Reason == wire.DiskFull { // the notes must be consumed all the more
+		progress(s.cmd, "The operators' disks are full, so whom to credit is recorded only with this key's first note. Until then, repeat the flags.")
+		return nil
+	}
+	return err
 }
 
 // checkWhomToCredit keeps a forgotten flag from turning a deposit away. It fences nobody.

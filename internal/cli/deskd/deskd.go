@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -121,23 +122,33 @@ func (d *desk) takeOver(ctx context.Context) error {
 }
 
 func (d *desk) openWriter(ctx context.Context) (err error) {
-	d.writer, err = d.Client.OpenWriter(ctx, d.Key, d.Writer)
+	options := d.Writer
+	var stated atomic.Bool // whom to credit, which low disks record only with the first note
+	stated.Store(options.Accept != nil || options.Credit != nil)
+	if options.ChoosePolicy != nil {
+		options.ChoosePolicy = func(recorded *client.Policy) *client.Policy {
+			chosen := d.Writer.ChoosePolicy(recorded)
+			stated.Store(chosen != nil)
+			return chosen
+		}
+	}
+	d.writer, err = d.Client.OpenWriter(ctx, d.Key, options)
 	if err != nil {
 		return err
 	}
-	if err := d.claim(ctx); err != nil {
+	if err := d.claim(ctx, stated.Load); err != nil {
 		return errors.Join(err, d.writer.Close())
 	}
 	return nil
 }
 
 // claim fails if the desk would not know whom to credit.
-func (d *desk) claim(ctx context.Context) error {
+func (d *desk) claim(ctx context.Context, stated func() bool) error {
 	if err := d.writer.Claim(ctx); err != nil {
 		return err
 	}
 	policy, err := d.writer.Policy()
-	if err == nil && policy == nil && d.Writer.Accept == nil {
+	if err == nil && policy == nil && !stated() {
 		return client.ErrNoPolicy
 	}
 	return err

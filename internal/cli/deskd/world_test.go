@@ -19,6 +19,7 @@ import (
 	"github.com/getkin/kin-openapi/routers/legacy"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -33,8 +34,8 @@ type world struct {
 	key, other, bank client.Key
 }
 
-func newWorld(t testing.TB) *world {
-	w := &world{TB: t, Cluster: testnet.Start(5), key: client.GenerateKey(), other: client.GenerateKey(), bank: client.GenerateKey()}
+func newWorld(t testing.TB, changes ...func(*node.Config)) *world {
+	w := &world{TB: t, Cluster: testnet.Start(5, changes...), key: client.GenerateKey(), other: client.GenerateKey(), bank: client.GenerateKey()}
 	t.Cleanup(w.Close)
 	w.client = w.Client(client.Options{Timeout: time.Minute})
 	t.Cleanup(w.client.Close)
