@@ -33,8 +33,8 @@ type Revocations struct {
 	changed pause.Signal
 
 	mu      sync.Mutex
-	fresh   []revoke.Entry // not offered yet
-	unsaved []revoke.Entry // in force, but not on disk
+	fresh   []revoke.Entry                 // not offered yet
+	unsaved []revoke.Entry                 // in force, but not on disk
 	held    map[wire.NodeID]revoke.Digests // by each peer, as far as is known
 }
 
