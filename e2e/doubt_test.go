@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -95,4 +96,18 @@ func TestATakeOverThatFencesNobodyLeavesTheDeskAnnounced(t *testing.T) {
 	n.startDesk(desk)
 	laptop.transfer("pay", desk, n.wallet, 1, "--id", "fee", "--take-over")
 	laptop.client("receive", "--key", desk).exits(2, "--take-over")
+}
+
+func TestADeskThatMeetsAnOutageAsItStartsAnnouncesItselfLater(t *testing.T) {
+	n := newNetwork(t)
+	desk, state := n.desk(0), t.TempDir()
+	n.fund(desk, 100)
+	var mended atomic.Bool
+	line := n.line(func() bool { // a desk posts its notice just before it announces itself
+		return mended.Load() || len(try.Value(filepath.Glob(filepath.Join(state, "running", "*", "*.json")))) == 0
+	})
+	n.startDesk(desk, "--state", state, "--network", line, "--timeout", "5s")
+	mended.Store(true)
+	key, c := try.Value(client.LoadKey(desk)), n.library()
+	eventually(t, "the desk has announced itself", func() bool { return try.Value(c.Presence(t.Context(), key)).Host != "" })
 }

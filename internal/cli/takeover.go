@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/deskd"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // A running desk says where it runs, at the operators, so that a one-shot command
@@ -21,8 +23,10 @@ const (
 	yieldFlag    = "yield"
 )
 
-// withdrawPatience keeps an outage from holding up a desk's exit.
-const withdrawPatience = time.Second
+const (
+	withdrawPatience = time.Second // keeps an outage from holding up a desk's exit
+	announceAgain    = time.Second
+)
 
 var errDeskRunsElsewhere = errors.New("writing from here would stop this key's desk")
 
@@ -72,14 +76,26 @@ func (s *session) runDesk(cfg deskd.Config) error {
 		}
 	}
 	announced := false
+	ctx, stop := context.WithCancel(s.cmd.Context())
+	var retrying sync.WaitGroup
 	cfg.Announce = func(confirm func(context.Context) error) {
 		announced = true
-		if err := s.announceWriter(here, confirm); err != nil && !errors.Is(err, client.ErrFenced) {
-			cfg.Log.Warn("commands on other machines will not know of this desk, and would fence it", "error", err)
+		announce := func() (done bool, _ error) {
+			err := s.announceWriter(ctx, here, confirm)
+			if err == nil || errors.Is(err, client.ErrFenced) || ctx.Err() != nil {
+				return true, nil
+			}
+			cfg.Log.Warn("commands on other machines do not know of this desk yet, and would fence it; trying again", "error", err)
+			return false, nil
+		}
+		if done, _ := announce(); !done {
+			retrying.Go(func() { _ = pause.Until(ctx, announceAgain, announce) }) // it fails only when the desk stops
 		}
 		s.warnIfUnprotected(cfg.Log)
 	}
-	err := deskd.Run(s.cmd.Context(), cfg)
+	err := deskd.Run(ctx, cfg)
+	stop()
+	retrying.Wait()
 	if announced && !errors.Is(err, client.ErrFenced) { // a desk that fenced it may not have announced itself yet
 		s.withdraw(here, withdrawPatience)
 	}
@@ -90,10 +106,10 @@ func (s *session) runDesk(cfg deskd.Config) error {
 }
 
 // announceWriter announces a desk unless it is fenced. A desk that claims the chain after that check announces itself later too.
-func (s *session) announceWriter(here client.Presence, confirm func(context.Context) error) error {
+func (s *session) announceWriter(ctx context.Context, here client.Presence, confirm func(context.Context) error) error {
 	var unconfirmed error
-	err := s.UpdatePresence(s.cmd.Context(), s.key, func(p *client.Presence) bool {
-		*p, unconfirmed = here, confirm(s.cmd.Context())
+	err := s.UpdatePresence(ctx, s.key, func(p *client.Presence) bool {
+		*p, unconfirmed = here, confirm(ctx)
 		return unconfirmed == nil
 	})
 	return errors.Join(err, unconfirmed)
