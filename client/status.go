@@ -31,6 +31,7 @@ type OperatorStatus struct {
 	Voting    bool // reachable, and caught up in every shard
 	NoRoom    int  // the shards in which it has a majority, and declines new notes for its own disk or for the others'
 	DiskHung  bool // a disk of its own does not answer
+	Unsteady  bool // it votes, but lacks some of what it missed, or is stopping
 	Health    Health
 	RoundTrip time.Duration
 	Err       error // why it did not answer
@@ -65,7 +66,8 @@ func (c *Client) Status(ctx context.Context) Status {
 	network := outlook.Gather(c.net, health)
 	for i := range operators {
 		standing := network.Operator(i)
-		operators[i].NoRoom, operators[i].DiskHung, operators[i].Health.Stance = standing.NoRoom, standing.DiskHung, nil
+		o := &operators[i]
+		o.NoRoom, o.DiskHung, o.Unsteady, o.Health.Stance = standing.NoRoom, standing.DiskHung, standing.Unsteady, nil
 	}
 	refused := network.Refusals()
 	return Status{Majority: refused.NoMajority == 0, Stalled: refused.NoMajority, NoRoom: refused.NoRoom, Operators: operators}

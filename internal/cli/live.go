@@ -10,6 +10,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/web"
 )
 
@@ -81,14 +82,30 @@ func (s *session) viewPass(accountFile, keyFile string, token *format.Token, lif
 	}
 	expires := time.Now().Add(life)
 	root, err := s.Root(s.cmd.Context(), key, account)
-	if err != nil {
-		// The page is needed most in an outage. Any desk that has written will do, so guess the key's own or the first.
+	if problem, declined := errors.AsType[*client.Problem](err); declined && problem.Reason == wire.Denied {
+		return nil, fmt.Errorf("the page could not show the root of %s: %w", accountFile, err)
+	}
+	if err != nil { // the page is needed most in an outage
+		desk, found := s.anyJoinedDesk(account)
+		if !found {
+			return nil, fmt.Errorf("the root cannot be read, and no operator knows of a desk that has joined; leave out --account and --key for a link without it: %w", err)
+		}
 		progress(s.cmd, "The root cannot be read now, and the page will show it once it can: %s", printable(err.Error()))
-		return web.NewPass(s.Network(), key, account.Partitions[max(account.Index(key.Address()), 0)], token, expires), nil
+		return web.NewPass(s.Network(), key, desk, token, expires), nil
 	}
 	bound := slices.IndexFunc(root.Leaves, func(l client.Leaf) bool { return l.Number > 0 })
 	if bound < 0 {
 		return nil, fmt.Errorf("no desk of %s is in its root yet; try again once one has written", accountFile)
 	}
 	return web.NewPass(s.Network(), key, root.Leaves[bound].Partition, token, expires), nil
+}
+
+// anyJoinedDesk returns a desk from whose chain a page can learn the account.
+func (s *session) anyJoinedDesk(account *client.Account) (client.Address, bool) {
+	for _, desk := range account.Partitions {
+		if joined, err := s.HasJoined(s.cmd.Context(), account, desk); joined || err != nil {
+			return desk, joined
+		}
+	}
+	return client.Address{}, false
 }

@@ -55,6 +55,7 @@ func describeOthers(view web.View, except int) string {
 	}
 	list("Not voting", notVoting(view, except))
 	list("Cut off from a majority", operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Writable < view.Shards }))
+	list("Catching up or stopping", operatorsThat(view, except, func(o web.Operator) bool { return o.Voting && o.Unsteady }))
 	list("Disk full", operatorsThat(view, except, func(o web.Operator) bool { return o.DiskFull }))
 	return text
 }

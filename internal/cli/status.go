@@ -92,7 +92,7 @@ func reportOf(network *client.Network, o client.OperatorStatus) operatorReport {
 		report.Error = o.Err.Error()
 		_, report.declined = errors.AsType[*client.Problem](o.Err)
 	} else {
-		report.Standing = outlook.Standing{Writable: network.Shards - health.Stalled.Len(), NoRoom: o.NoRoom, DiskHung: o.DiskHung}
+		report.Standing = outlook.Standing{Writable: network.Shards - health.Stalled.Len(), NoRoom: o.NoRoom, DiskHung: o.DiskHung, Unsteady: o.Unsteady}
 	}
 	return report
 }
@@ -236,6 +236,9 @@ func (o operatorReport) state(shards int) string {
 		state = fmt.Sprintf("a node is down or catching up (%d of %d shards)", o.Shards, shards)
 	} else if o.Writable < shards {
 		state = fmt.Sprintf("voting, but reaches no majority in %d shards", shards-o.Writable)
+	}
+	if o.Voting && o.Unsteady && o.Writable == shards {
+		state += ", but catching up or stopping"
 	}
 	if o.DiskFull {
 		state += ", disk full"

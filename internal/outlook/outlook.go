@@ -94,13 +94,15 @@ type Standing struct {
 	Writable int  `json:"writable_shards"`     // it has a majority
 	NoRoom   int  `json:"shards_without_room"` // of those, it declines new notes, for its own disk or for the others'
 	DiskHung bool `json:"disk_hung"`
+	Unsteady bool `json:"unsteady"` // it votes, but lacks some of what it missed, or is stopping
 }
 
 // Operator judges one operator.
 func (n Network) Operator(operator int) Standing {
 	s := n.stances[operator]
 	a := Of(n.net, s)
-	return Standing{Writable: a.Majority.Len(), NoRoom: a.Majority.Len() - a.Notes.Len(), DiskHung: s != nil && s.Hung.Len() > 0}
+	return Standing{Writable: a.Majority.Len(), NoRoom: a.Majority.Len() - a.Notes.Len(), DiskHung: s != nil && s.Hung.Len() > 0,
+		Unsteady: s != nil && s.Shaky.Len() > 0}
 }
 
 // Refusals judges the network as it is. A client may use any operator.

@@ -102,3 +102,10 @@ func TestANodeIsMissedOnlyInItsOwnShards(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAnOperatorThatLacksWhatItMissedIsUnsteady(t *testing.T) {
+	judged, _ := scene{shaky: []int{1}}.judge()
+	if !judged.Operator(1).Unsteady || judged.Operator(0).Unsteady {
+		t.Errorf("got %+v and %+v", judged.Operator(0), judged.Operator(1))
+	}
+}

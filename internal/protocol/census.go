@@ -22,11 +22,14 @@ func (c *Core) Stance() *wire.Stance {
 	if c.lanes.Space == lane.Roomy {
 		stance.Admits = votes
 	}
-	if c.h.Stopping || !c.Level() {
+	if c.h.Stopping || !c.HasAll() {
 		stance.Shaky = votes
 	}
 	return stance
 }
+
+// HasAll is Level, but false for a node that had no majority to ask what it missed.
+func (c *Core) HasAll() bool { return c.Level() && c.catchUp.Checked() }
 
 // Writable returns the shards in which this node has a majority now.
 func (c *Core) Writable() wire.ShardSet { return outlook.Of(c.h.Net, c.Stance()).Majority }

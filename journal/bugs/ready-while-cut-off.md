@@ -9,6 +9,9 @@ shards that the node had claimed, and a claim can wait 10 s for siblings to show
 **Fix.** `/readyz` asks [the one rule](may-restart-ignores-broken-links.md) whether notes are taken in all the node's shards. Those include the shards
 that fall to it and that no sibling votes in. `/healthz` fails after 10 s in one sync, and never for anything that a peer does.
 
-**Tests.** `TestANodeWithoutAMajorityIsHealthyAndNotReady`, `TestAHungDiskCountsAsDown` and `TestANodeIsNotReadyWithShardsThatItHasYetToClaim`.
+A node that starts with no majority gives up comparing its replicas, so that it can tell clients why it declines. It would have been ready the
+moment that its links came back. So it compares again then, and is ready only after that.
+
+**Tests.** `TestANodeThatStartedCutOffComparesOnceItIsNot`, `TestANodeWithoutAMajorityIsHealthyAndNotReady`, `TestAHungDiskCountsAsDown` and `TestANodeIsNotReadyWithShardsThatItHasYetToClaim`.
 
 **Cost.** A script cannot wait for `node ready` before it starts a majority. The upgrades from other peer protocols did so, and their steps changed.

@@ -38,7 +38,7 @@ func (n *Node) view(w wish) (*web.View, outlook.Network) {
 	view.Refusals = network.Refusals()
 	view.Saved, view.Paid, view.Committed = total.Saved(), total.Paid(), total.Committed()
 	view.AckP50, view.AckP99 = total.AckMillis(0.5), total.AckMillis(0.99)
-	view.Counted = n.votes(own) && !own.partial
+	view.Counted = n.votes(own) && !own.partial && !view.Operators[view.Operator].Unsteady
 	view.Mailboxes = []web.Mailbox{}
 	for _, depth := range own.fullest {
 		view.Mailboxes = append(view.Mailboxes, web.Mailbox{Notes: depth.Notes, Estimate: depth.Copies, Address: &depth.Mailbox})

@@ -56,7 +56,7 @@ func (p *Process) state(ctx context.Context) (*state, error) {
 	read := func(core *protocol.Core) {
 		s.report = s.look(core)
 		s.current, s.wanted = s.Cluster.Progress(core)
-		s.level = core.Level()
+		s.level = core.HasAll()
 	}
 	if !s.Loop.Do(ctx, read) {
 		return nil, errors.New("the protocol's loop does not answer")

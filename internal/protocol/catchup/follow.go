@@ -37,6 +37,8 @@ type CatchUp struct {
 	recovering bool // in a shard that is not being moved here
 
 	comparing bool // with a majority, to become level
+	unchecked bool // the last comparison found none for some shard
+	awaiting  bool // a timer will look for one
 
 	stop        *stop         // nil until the node is told to stop
 	agreedUntil time.Duration // by the administrator, to a merge of all disks
@@ -57,6 +59,7 @@ type shard struct {
 	paces   map[format.Address]*pace
 	listed  host.Tally[*peerState] // the last page of each peer's feed, in the latest comparison
 	level   bool
+	alone   bool // it was compared with no majority
 
 	// While not current: the last page of each peer's feed, as of after it learned this replica's epoch.
 	vouched    host.Tally[*peerState]

@@ -15,8 +15,13 @@ import (
 // shardsInCheck is how many shards are worth a look in each checkEvery. More would take the time that their pages need.
 const shardsInCheck = 128
 
+const lookAroundEvery = 250 * time.Millisecond
+
 // Level reports whether the node has compared all its voting replicas with a majority since it last fell behind.
 func (u *CatchUp) Level() bool { return !u.comparing }
+
+// Checked reports whether that comparison has ended, and found a majority in every shard. One that found none is repeated once there is one.
+func (u *CatchUp) Checked() bool { return u.Level() && !u.unchecked }
 
 // compare begins such a comparison, unless one is under way.
 func (u *CatchUp) compare() {
@@ -26,7 +31,7 @@ func (u *CatchUp) compare() {
 	u.comparing = true
 	for _, r := range u.shards {
 		if r != nil {
-			r.listed, r.level = host.Tally[*peerState]{}, false
+			r.listed, r.level, r.alone = host.Tally[*peerState]{}, false, false
 		}
 	}
 	u.h.After(checkEvery, u.checkLevel)
@@ -46,7 +51,46 @@ func (u *CatchUp) checkLevel() {
 		u.h.After(checkEvery*time.Duration(1+left/shardsInCheck), u.checkLevel)
 	} else {
 		u.h.Levelled()
+		u.awaitMajority()
 	}
+}
+
+// awaitMajority compares again once a shard that had too few peers to compare with has enough.
+func (u *CatchUp) awaitMajority() {
+	alone, joined := false, false
+	for s := range u.h.Shards {
+		if s.Current() && u.of(s).alone {
+			alone, joined = true, joined || u.answering(s) >= u.h.Net.Majority()
+		}
+	}
+	u.unchecked = alone
+	if joined {
+		u.compare()
+	} else if alone && !u.awaiting {
+		u.awaiting = true
+		u.h.After(lookAroundEvery, func() {
+			u.awaiting = false
+			if !u.comparing {
+				u.awaitMajority()
+			}
+		})
+	}
+}
+
+// answering counts this replica, and the others that are worth asking.
+func (u *CatchUp) answering(s *host.Replica) int {
+	count := 1
+	for operator := range u.h.Operators() {
+		if u.answers(s, operator) {
+			count++
+		}
+	}
+	return count
+}
+
+func (u *CatchUp) answers(s *host.Replica, operator uint8) bool {
+	home := u.h.Home(operator, s.ID)
+	return u.h.Others(operator) && u.h.Votes(home, s.ID) && !u.h.Silent(home)
 }
 
 // isLevel reports whether a replica holds all that a majority has listed, or all that can be had. Otherwise it asks for more.
@@ -54,8 +98,7 @@ func (u *CatchUp) isLevel(r *shard) bool {
 	held, awaited := 1, false
 	quickest := u.h.Quickest(r.Replica)
 	for operator := range u.h.Operators() {
-		home := u.h.Home(operator, r.ID)
-		if !u.h.Others(operator) || !u.h.Votes(home, r.ID) || u.h.Silent(home) {
+		if !u.answers(r.Replica, operator) {
 			continue
 		}
 		v, listed := r.listed.Get(r.Replica, operator)
@@ -65,10 +108,11 @@ func (u *CatchUp) isLevel(r *shard) bool {
 		}
 		awaited = true
 		if !listed && quickest(operator) {
-			u.ask(r, home)
+			u.ask(r, u.h.Home(operator, r.ID))
 		}
 	}
-	return held >= u.h.Net.Majority() || !awaited
+	r.alone = held < u.h.Net.Majority()
+	return !r.alone || !awaited
 }
 
 // onListed notes the lanes on the last page of a peer's feed. Later pages would only move the goal.

@@ -13,7 +13,7 @@ var credit = []breakage{
 	broken("a woken node compares nothing", "TestANodeThatWasAwayIsReadyOnlyOnceItIsLevel", "ready",
 		edit{"protocol/host/time.go", "h.After(0, h.fellBehind)", ""}),
 	broken("a node waits for peers that are gone", "TestANodeWithNobodyToCompareWithIsReady", "does not wait",
-		edit{"protocol/catchup/level.go", " || u.h.Silent(home)", ""}),
+		edit{"protocol/catchup/level.go", " && !u.h.Silent(home)", ""}),
 	broken("a retry is written again", "TestARetryIsNotWrittenAgain", "one copy of each",
 		edit{"protocol/lane/repeat.go", "l.places.find(n.ID); found", "l.places.find(n.ID); found && false"}),
 	broken("a repeat is signed for unseen", "TestARetryIsSignedForOnlyByThoseWhoHoldTheFirstCopy", "",

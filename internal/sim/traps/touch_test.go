@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
 	"noterelay.example/noterelay/internal/sim"
 )
@@ -32,4 +33,23 @@ func TestAnIdleNodeKnowsWhetherItReachesAMajority(t *testing.T) {
 	s.Heal()
 	s.Run(5 * time.Second)
 	s.want(s.writable(n[0]), "it has noticed that the cut is mended")
+}
+
+func TestANodeThatStartedCutOffComparesOnceItIsNot(t *testing.T) {
+	s, n := five(t)
+	s.Isolate(n[4])
+	n[4].Crash()
+	note := s.Save(n[0], s.Writer().Address)
+	n[4].Start()
+	s.Run(ages)
+	s.want(!n[4].Core.HasAll(), "it does not know what it has missed")
+
+	slowPages := s.Hold(sim.Is[*wire.AskRuns])
+	s.Heal()
+	s.Run(5 * time.Second)
+	s.want(s.writable(n[4]) && !n[4].Core.HasAll(), "it has a majority, and still lacks the note")
+	slowPages.Release()
+	s.Until("it has all", n[4].Core.HasAll)
+	s.Run(moment)
+	s.want(n[4].Durable.Holds(note.ID), "it is level")
 }

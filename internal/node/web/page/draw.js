@@ -31,6 +31,7 @@ function standing(operator, shards) {
   if (operator.current_shards === 0) return ["warn", "not voting: it is catching up"];
   if (!operator.voting) return ["warn", `not voting in ${share(shards - operator.current_shards, shards)} of shards: a node is down or catching up`];
   if (operator.writable_shards < shards) return ["warn", "voting, but cut off from a majority"];
+  if (operator.unsteady) return ["warn", "voting, but catching up or stopping"];
   if (operator.disk_full) return ["warn", "voting, disk full"];
   return operator.shards_without_room > 0 ? ["warn", "voting, but too few others have room"] : ["good", "voting"];
 }
@@ -64,12 +65,13 @@ function drawOperators(view) {
 }
 
 function drawTraffic(view, samples) {
-  say($("#notes"), count(view.notes_per_s));
-  say($("#kinds"), `${count(view.paid_per_s)} paid from balances, ${count(view.saved_per_s)} direct`);
-  say($("#committed"), count(view.committed_per_s));
+  const rate = (n) => (view.incomplete ? "–" : count(n));
+  say($("#notes"), rate(view.notes_per_s));
+  say($("#kinds"), `${rate(view.paid_per_s)} paid from balances, ${rate(view.saved_per_s)} direct`);
+  say($("#committed"), rate(view.committed_per_s));
   say($("#p50"), time(view.ack_p50_ms));
   say($("#p99"), time(view.ack_p99_ms));
-  plot($("#throughput"), samples, { first: "notes_per_s", second: "committed_per_s" });
+  plot($("#throughput"), samples.filter((sample) => !sample.incomplete), { first: "notes_per_s", second: "committed_per_s" });
   plot($("#latency"), samples, { first: "ack_p50_ms", second: "ack_p99_ms" });
 }
 
@@ -117,7 +119,9 @@ function drawRoot(view, before, names) {
   say($("#root-error"), error ? `${root ? `As of ${clock(known.root)}. ` : ""}Cannot read the root: ${error}` : "");
   if (!root) return say($("#account"), "Account");
   const gone = root.desks.filter((desk) => desk.left).length;
-  say($("#account"), `${root.account}: ${root.desks.length - gone} desks under one root${gone > 0 ? `, and ${gone} that left` : ""}`);
+  const absent = root.desks.filter((desk, place) => !desk.left && root.numbers[place] === 0).length;
+  const others = `${absent > 0 ? `, and ${absent} yet to join` : ""}${gone > 0 ? `, and ${gone} that left` : ""}`;
+  say($("#account"), `${root.account}: ${root.desks.length - gone - absent} desks under one root${others}`);
   $("#partitions").classList.toggle("named", root.desks.some(({ address }) => names.has(address)));
   say($("#height"), count(root.height));
   say($("#hash"), root.hash);

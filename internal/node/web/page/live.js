@@ -63,6 +63,7 @@ function showAge() {
 // The node has checked its directory's signatures, and this page shows only that node's word.
 async function fetchNames() {
   const response = await fetch("directory.json", { signal: AbortSignal.timeout(PATIENCE) });
+  if (!response.ok && response.status !== 404) throw new Error(`directory.json: ${response.status}`);
   const { desks } = response.status === 200 ? await response.json() : { desks: [] };
   return new Map(desks.map(({ address, name }) => [address, name]));
 }
@@ -70,6 +71,7 @@ async function fetchNames() {
 async function refresh() {
   const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}`, "Noterelay-Pass": sessionStorage.pass ?? "" };
   const response = await fetch("live.json", { headers, signal: AbortSignal.timeout(PATIENCE) });
+  if (!response.ok && !response.headers.has("Noterelay-Node")) throw new Error(`a proxy answered ${response.status}`);
   const locked = response.status === 401;
   $("#entry").hidden = !locked;
   $("main").hidden = locked || (!response.ok && samples.length === 0);
@@ -80,6 +82,8 @@ async function refresh() {
   // Unlike performance.now, this clock goes on while the device sleeps.
   const view = { ...(await response.json()), at: Date.now() };
   view.notes_per_s = view.saved_per_s + view.paid_per_s;
+  // An operator that has just fallen silent took its last second's count with it.
+  view.incomplete = view.operators.some(({ answers }, i) => !answers && samples.at(-1)?.operators[i].answers);
   samples = [...samples.filter((sample) => view.at - sample.at < SPAN), view];
   failure = null;
   trouble("");
@@ -102,7 +106,8 @@ takeLink();
 for (;;) {
   const pause = new Promise((resolve) => setTimeout(resolve, EVERY));
   try {
-    network ??= await (await fetch("network.json", { signal: AbortSignal.timeout(PATIENCE) })).json();
+    // It is read each time, so that no link takes the viewer's access to a seat's old holder.
+    if (!document.hidden || !network) network = await (await fetch("network.json", { signal: AbortSignal.timeout(PATIENCE) })).json();
     names ??= await fetchNames();
     if (!document.hidden) await refresh();
   } catch (error) {
