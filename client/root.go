@@ -10,7 +10,7 @@ import (
 )
 
 // Root returns the account's latest root, verified, for a member or an auditor.
-// It is never lower than one that this client returned before the call.
+// It is never lower than one that anyone read before the call. The client checks that against those that it has returned.
 func (c *Client) Root(ctx context.Context, key Key, account *Account) (*Root, error) {
 	if err := account.Check(); err != nil {
 		return nil, invalid(err)

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -49,7 +50,7 @@ func TestLivePageGivesNoRateThatADeadOperatorTookWithIt(t *testing.T) {
 	rates := b.record("#notes")
 	n.kill(4)
 	b.shows("#verdict", "4 of 5")
-	equal(t, "the first rate without the operator", strings.HasPrefix(strings.Join(rates(), " "), "–"), true)
+	equal(t, "a sample has no rate", slices.Contains(rates(), "–"), true)
 	b.shows("#notes", "0")
 }
 

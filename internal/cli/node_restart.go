@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/pause"
 )
+
+const steadyPatience = 15 * time.Second
 
 // notVoting names the operators that do not vote, except one.
 func notVoting(view web.View, except int) []string {
@@ -60,19 +63,33 @@ func describeOthers(view web.View, except int) string {
 	return text
 }
 
+// steadyView is view, but while a stop would be refused it gives operators that have just started some time to fetch what they missed.
+func (n *managedNode) steadyView(ctx context.Context, stop func(*web.Without) outlook.Refusals) (web.View, error) {
+	for began := time.Now(); ; {
+		view, err := n.view(ctx)
+		if err != nil || stop(view.Without) == (outlook.Refusals{}) {
+			return view, err
+		}
+		unsteady := slices.ContainsFunc(view.Operators, func(o web.Operator) bool { return o.Unsteady && o.Writable == view.Shards })
+		if !unsteady || time.Since(began) > steadyPatience || !pause.For(ctx, adminPoll) {
+			return view, nil
+		}
+	}
+}
+
 func nodeMayRestartCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "may-restart --config FILE",
 		Short: "Say whether writes would go on if this node stopped now",
 		Long: `Say whether writes would go on if this node stopped now: that is, whether in every
 shard a majority of operators would still vote, reach each other and have room for notes.
-The exit status is 0 if so, and 1 if not.
+The exit status is 0 if so, and 1 if not. It waits up to 15 s for one that is catching up.
 
 It reserves nothing. Two operators that ask at the same moment may both hear yes.`,
 		Example: "  noterelay node may-restart --config node.toml && systemctl reboot",
 	}
 	return asAdmin(cmd, path, func(n *managedNode) error {
-		view, err := n.view(cmd.Context())
+		view, err := n.steadyView(cmd.Context(), func(without *web.Without) outlook.Refusals { return without.Node })
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ package status
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -266,9 +267,18 @@ func (n *Node) askSiblings(ctx context.Context) map[wire.NodeID]*report {
 func (n *Node) askOperators(ctx context.Context, w wish) map[wire.NodeID]*report {
 	contacts := n.Cluster.Contacts()
 	reports := n.gather(ctx, contacts, peer.TopicReport, &w, operatorPatience)
-	if len(reports) < len(contacts) {
-		contacts = slices.DeleteFunc(contacts, func(id wire.NodeID) bool { return reports[id] == nil })
-		return n.gather(ctx, contacts, peer.TopicReport, &w, operatorPatience)
+	if len(reports) == len(contacts) {
+		return reports
+	}
+	askAgain := func() {
+		reports = n.gather(ctx, slices.Collect(maps.Keys(reports)), peer.TopicReport, &w, operatorPatience)
+	}
+	askAgain()
+	// A majority that needs the silent ones may have lost them just after the first question, and has probed them only now.
+	present := append(slices.Collect(maps.Values(reports)), n.health(ctx))
+	if len(present) < n.Network.Majority() && slices.ContainsFunc(present, func(r *report) bool { return r != nil && r.writable.Len() > 0 }) {
+		pause.For(ctx, wire.DeclineAfter)
+		askAgain()
 	}
 	return reports
 }
