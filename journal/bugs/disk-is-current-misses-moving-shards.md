@@ -6,6 +6,10 @@
 
 **Fix.** The statement also covers a replica that holds a ticket, if its source froze while current. It never covers what comes from an unproven source, whose disk it is not about.
 
-**Test.** `TestTheAdministratorsStatementCoversAShardBetweenTwoNodes`.
+Such a source keeps its shard until it has voted on its own statement.
+
+**What failed.** The first fix had only the first half, and the case still failed in one try of five. The source had frozen after the start, while it was still unproven.
+
+**Tests.** `TestTheAdministratorsStatementCoversAShardBetweenTwoNodes` and `TestTheAdministratorsStatementIsNotLostInAMove`.
 
 **Cost.** None.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/sim"
 )
 
@@ -254,4 +255,14 @@ func TestTheAdministratorsStatementCoversAShardBetweenTwoNodes(t *testing.T) {
 	each((*sim.Node).StartTrusted, n[0], spare[0], n[1], spare[1], n[2], spare[2])
 	s.untilVoting(spare[0], n[1], n[2])
 	s.waiting(spare[0], owner, note)
+}
+
+func TestTheAdministratorsStatementIsNotLostInAMove(t *testing.T) {
+	s, n, spare := pairs(t)
+	each(powerCut, s.All()...)
+	each((*sim.Node).StartTrusted, n[0], spare[0])
+	spare[0].Place(0, catchup.Order{Hold: true, From: &n[0].ID.Index})
+	s.Run(ages)
+	each((*sim.Node).StartTrusted, n[1], n[2])
+	s.untilVoting(spare[0], n[1], n[2])
 }
