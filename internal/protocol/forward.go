@@ -19,10 +19,12 @@ const (
 
 // A sibling is a node of this operator that calls are forwarded to.
 type sibling struct {
+	id        wire.NodeID
 	downUntil time.Duration
 	busyUntil time.Duration // the end of the wait that it last named for notes
 	open      map[host.Caller]forwarded
 	sweeping  bool
+	watch
 }
 
 // A forwarded call awaits its answer. The caller cannot see the sibling fail, and
@@ -36,26 +38,25 @@ type forwarded struct {
 func (c *Core) sibling(index uint32) *sibling {
 	s := c.siblings[index]
 	if s == nil {
-		s = &sibling{open: map[host.Caller]forwarded{}}
+		s = &sibling{id: wire.NodeID{Operator: c.h.Self.Operator, Index: index}, open: map[host.Caller]forwarded{}}
 		c.siblings[index] = s
 	}
 	return s
 }
 
 // SiblingDown is the detail of a Problem that a node makes in place of the sibling that holds the shard.
-const SiblingDown = "this operator's node for that shard is down"
+const SiblingDown = "this operator's node for that shard is down, or does not answer"
 
 func siblingDown() *wire.Problem { return &wire.Problem{Reason: wire.NotReady, Detail: SiblingDown} }
 
-// forward passes a call to a sibling, or declines it if that is known to be down.
+// forward passes a call to a sibling, or declines it if that is known to be down or to hang.
 func (c *Core) forward(to wire.NodeID, caller host.Caller, call *wire.Call) {
-	if c.Unreachable(to.Index) {
-		problem := siblingDown()
-		if send, ok := call.Body.(*wire.Send); ok {
-			problem = problem.About(send.Notes)
-		}
+	if c.Unreachable(to.Index) || c.stillHangs(c.sibling(to.Index)) {
 		c.h.Probe(to)
-		c.h.ReplyNow(caller, problem)
+		c.decline(caller, call, siblingDown())
+		return
+	}
+	if caller.IsClient() && c.hold(c.sibling(to.Index), caller, call) {
 		return
 	}
 	// A sibling cannot hold forwarded notes back, and refusing them all would take the time that it needs to save any.
@@ -71,18 +72,22 @@ func (c *Core) forward(to wire.NodeID, caller host.Caller, call *wire.Call) {
 	}
 }
 
+func (c *Core) decline(caller host.Caller, call *wire.Call, problem *wire.Problem) {
+	if send, ok := call.Body.(*wire.Send); ok {
+		problem = problem.About(send.Notes)
+	}
+	c.h.ReplyNow(caller, problem)
+}
+
 func (c *Core) await(s *sibling, caller host.Caller, body codec.Value) {
 	f := s.open[caller]
-	switch m := body.(type) {
-	case *wire.Send:
-		f.write, f.notes = true, slices.Grow(f.notes, len(m.Notes))
+	if m, ok := body.(*wire.Send); ok {
+		f.notes = slices.Grow(f.notes, len(m.Notes))
 		for i := range m.Notes {
 			f.notes = append(f.notes, m.Notes[i].ID)
 		}
-	case *wire.Claim, *wire.Submit, *wire.Close:
-		f.write = true
 	}
-	f.at = c.h.Now
+	f.at, f.write = c.h.Now, writes(body)
 	s.open[caller] = f
 	if !s.sweeping {
 		s.sweeping = true
@@ -92,6 +97,15 @@ func (c *Core) await(s *sibling, caller host.Caller, body codec.Value) {
 			return s.sweeping
 		})
 	}
+	c.startWatch(s)
+}
+
+func writes(body codec.Value) bool {
+	switch body.(type) {
+	case *wire.Send, *wire.Claim, *wire.Submit, *wire.Close:
+		return true
+	}
+	return false
 }
 
 // onAnswer passes a sibling's answer on to the caller, unless this node has answered for it.
@@ -165,6 +179,7 @@ func (c *Core) giveUp(s *sibling, upTo time.Duration) {
 func (c *Core) CannotDial(index uint32) {
 	s := c.sibling(index)
 	s.downUntil = c.h.Now + unreachableFor
+	c.declineHeld(s)
 	c.giveUp(s, c.h.Now)
 }
 

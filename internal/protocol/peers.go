@@ -15,6 +15,9 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 		c.loseAnswers(from)
 		return
 	}
+	if !c.h.Others(from.Operator) {
+		c.release(c.sibling(from.Index))
+	}
 	for i := range e.Messages {
 		if from.Operator == c.h.Self.Operator && !c.h.Stopping && c.h.Recent(e) {
 			c.freezeIfAsked(from, &e.Messages[i])

@@ -297,7 +297,7 @@ func (c *chain) expireCalls() {
 		return expired
 	})
 	c.waiters = slices.DeleteFunc(c.waiters, func(w *call) bool {
-		expired := c.h.Now-w.since >= wire.DoubtAfter
+		expired := c.h.Hopeless(c.shard, w.since)
 		if expired {
 			c.h.ReplyNow(c.end(w), inDoubt())
 		}

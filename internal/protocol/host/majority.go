@@ -83,10 +83,20 @@ func (h *Host) syncIsSlow() bool { return h.syncing && h.Now-h.closed > aliveFor
 // Beat takes a sign, from outside the protocol's mail, that a node runs and hears this one.
 func (h *Host) Beat(id wire.NodeID) { h.peer(id).showLife(h.Now) }
 
+// cutOff reports whether too many of a shard's voters are gone, through no fault of this node.
+func (h *Host) cutOff(s *Replica) bool { return !h.makeMajority(s, h.mayBeThere) && !h.wasStuck() }
+
+// Hopeless reports whether a write that was admitted at a time is to be answered as in doubt.
+// Once the majority is gone, its caller needs the time for other operators.
+func (h *Host) Hopeless(s *Replica, admitted time.Duration) bool {
+	waited := h.Now - admitted
+	return waited >= wire.DoubtAfter || waited >= wire.DeclineAfter && h.cutOff(s)
+}
+
 // Unavailable returns the reply to a call that has waited too long for a shard's peers.
 func (h *Host) Unavailable(s *Replica) *wire.Problem {
 	switch {
-	case !h.makeMajority(s, h.mayBeThere) && !h.wasStuck():
+	case h.cutOff(s):
 		return wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators")
 	case s.Current() && !h.Reachable(s):
 		return wire.Problemf(wire.NotReady, "this operator has lost touch with the others for a moment")

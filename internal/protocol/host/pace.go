@@ -108,9 +108,7 @@ func (h *Host) KeepsUp(id wire.NodeID) bool {
 	if !h.alive(p) && min(p.lateness(h.Now), h.Now-h.thawed) > silentAfter {
 		return false
 	}
-	// A gap costs far more than a queue, so equal peers must never be told apart by a slow round or two.
-	majority := max(h.Backlog(), h.RoundTrip())
-	return p.owed() < h.credit(p) || p.lateness(h.Now) < p.base+2*creditSpan+4*majority
+	return p.owed() < h.credit(p) || !p.outpaced(h.Now, max(h.Backlog(), h.RoundTrip()))
 }
 
 // Reach reports whether a node is worth a question, and has it answer. One that is
@@ -149,17 +147,6 @@ func (h *Host) Received(id wire.NodeID, sent time.Duration) bool {
 // Its echo follows its own mail, so all that it sent before then may still be on its way too.
 func (h *Host) Behind(id wire.NodeID, sent time.Duration) bool {
 	return !h.Received(id, sent) && h.alive(h.peer(id))
-}
-
-// Drained reports whether none of a shard's nodes is Behind a time.
-func (h *Host) Drained(s *Replica, sent time.Duration) bool {
-	drained := true
-	for operator := range h.Operators() {
-		if h.Behind(h.Home(operator, s.ID), sent) {
-			drained = false
-		}
-	}
-	return drained
 }
 
 // Ask is Broadcast for a request to vote.

@@ -63,7 +63,7 @@ func (l *Lanes) send(b *batch) {
 		if b == nil || l.leaveIfStuck(b) {
 			return false
 		}
-		if l.h.Now-began >= wire.DoubtAfter {
+		if l.h.Hopeless(b.shards[0], began) {
 			l.doubt(b)
 			return false
 		}

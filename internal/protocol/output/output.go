@@ -206,7 +206,7 @@ func (o *Outputs) retryIn(p *pending, d time.Duration) {
 	})
 }
 
-// takeOver sends the outputs once every live peer has had the question whether they are delivered.
+// takeOver sends the outputs once the live peers have had the question whether they are delivered.
 // The news may be in a slow queue, or have come before this replica knew of the commit.
 func (o *Outputs) takeOver(p *pending, asked time.Duration) {
 	if o.h.Drained(p.shard, asked) && o.h.Now > asked {

@@ -27,6 +27,8 @@ var overload = []breakage{
 		edit{"protocol/host/majority.go", " && !h.wasStuck()", ""}),
 	broken("a new term sends a large tail again", "TestANewTermSendsALargeTailOnlyToThoseWhoLackIt", "sent again",
 		edit{"protocol/chain/lead.go", "= c.resendAfter(), true", "= 0, true"}),
+	broken("a straggler is waited for", "TestAnOwnerWithASlowDiskHoldsUpNoReader", "not a *wire.History",
+		edit{"protocol/host/straggler.go", " && !h.peer(home).outpaced(h.Now, majority)", " && majority >= 0"}),
 	broken("a stand-in asks nobody", "TestAStandInThatMissedTheNewsSendsNoSecondCopy", "a stand-in sent",
 		edit{"protocol/output/output.go", "if p.standing {", "if false {"}),
 }
