@@ -162,12 +162,15 @@ export class Pool {
     this.#favourite = Number(bytesToNumberLE(login.key.address.subarray(4, 6))) % this.links.length;
   }
 
-  pick(avoid: (link: Link) => boolean): Link | undefined {
+  /** Those that have failed a request least come first, so that it tries each operator before it tries any again. */
+  pick(avoid: (link: Link) => boolean, failures: (link: Link) => number): Link | undefined {
     const now = performance.now();
     const inTurn = [...this.links.slice(this.#favourite), ...this.links.slice(0, this.#favourite)];
     const shunned = (link: Link) => Math.max(link.shunnedUntil, now);
     const unwelcome = (link: Link) => Number(this.outdone(link));
-    const choices = inTurn.filter((link) => !avoid(link)).sort((a, b) => shunned(a) - shunned(b) || unwelcome(a) - unwelcome(b));
+    const choices = inTurn
+      .filter((link) => !avoid(link))
+      .sort((a, b) => failures(a) - failures(b) || shunned(a) - shunned(b) || unwelcome(a) - unwelcome(b));
     const best = choices.find((link) => link.connected);
     if (this.links.some((link) => now < link.dialledAt + busyDialMs)) return best?.refused ? best : choices[0];
     const unknown = choices.find((link) => !link.connected && shunned(link) === now);

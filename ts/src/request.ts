@@ -72,6 +72,7 @@ class OpenRequest<T> {
   readonly #denying = new Set<Link>();
   readonly #full = new Set<Link>();
   readonly #sent = new Set<Link>();
+  readonly #left: Link[] = []; // once for each time that it failed
   #stayWith: Link | undefined; // it said that it is busy, and gets the next attempt
   #undeclined = 0; // attempts that were sent, and not declined
   #failures = 0;
@@ -101,7 +102,7 @@ class OpenRequest<T> {
     }
     const action = this.#decide();
     if (action === "wait") return this.#lookAgain(left);
-    const link = this.#stayWith ?? this.pool.pick((link) => this.#trying.has(link) || this.#denying.has(link));
+    const link = this.#stayWith ?? this.#pick();
     const pause = link?.pause();
     if (link && pause) {
       // Another request may be the one that was told to wait. They all wait, and each draws its own jitter.
@@ -112,6 +113,13 @@ class OpenRequest<T> {
     if (link && action === "hedge") this.pool.spendHedge();
     if (link) void this.#attempt(link);
     this.#lookAgain(left);
+  }
+
+  #pick(): Link | undefined {
+    return this.pool.pick(
+      (link) => this.#trying.has(link) || this.#denying.has(link),
+      (link) => this.#left.filter((left) => left === link).length,
+    );
   }
 
   #lookAgain(leftMs: number): void {
@@ -186,7 +194,10 @@ class OpenRequest<T> {
     if (problem?.reason === Reason.diskFull && this.request.type === "submit") this.#full.add(link);
     if (final || this.#full.size >= this.pool.login.network.majority || (problem && rejections.includes(problem.reason)))
       return this.#giveUp(this.#cause);
-    if (action !== "pause") link.shun();
+    if (action !== "pause") {
+      link.shun();
+      this.#left.push(link);
+    }
     // Each operator gets one try at once. After that, tries slow down.
     this.#failures++;
     const repeats = this.#failures - (action === "pause" ? 1 : this.pool.links.length);

@@ -63,6 +63,20 @@ for (const [trouble, answer] of Object.entries(troubles)) {
   });
 }
 
+test("every operator is tried before any is tried again, however long each takes to decline", async (t) => {
+  const { wallet, operators } = open(t);
+  const now = performance.now.bind(performance);
+  let declines = 0;
+  t.mock.method(performance, "now", () => now() + 700 * declines);
+  operators.answer = (note, before) => {
+    if (before >= 4) return receiptOf(note);
+    declines++;
+    return noMajority;
+  };
+  assert.equal((await wallet.send(id, payment)).outcome, "saved");
+  assert.equal(new Set(operators.attempts.map((a) => a.operator)).size, 5);
+});
+
 test("a receipt of too few operators saves nothing", async (t) => {
   const { wallet, operators } = open(t, briefly);
   operators.answer = (note) => receiptOf(note, [0, 1]);

@@ -141,6 +141,7 @@ func (a *Attempt) served() {
 	}
 	if a.left == 0 && (a.kind == retry.Notes || a.kind == retry.Chain) {
 		a.conn.owner.observe(p.since(a.Sent))
+		a.conn.owner.cutOff = time.Time{}
 		p.hedges = min(p.hedges+hedgeShare, maxHedges)
 	}
 }
@@ -167,6 +168,9 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 		g.busySince = time.Time{}
 		a.leave()
 	}
+	if declined && problem.Reason == wire.NoMajority {
+		a.conn.owner.noteCutOff()
+	}
 	return action, failure
 }
 
@@ -180,6 +184,18 @@ func (a *Attempt) leave() {
 	for _, o := range p.operators { // one that failed earlier gets its turn first, however long it was to be shunned
 		if o.shunned.After(left.shunned) {
 			o.shunned = left.shunned.Add(-time.Millisecond)
+		}
+	}
+}
+
+// noteCutOff follows an operator's word that it reaches no majority. When links break, all but one may say so,
+// which takes longer than leave allows for. So those that have said it stay last resorts while the search goes on.
+func (o *operator) noteCutOff() {
+	p := o.pool
+	o.cutOff = p.Now
+	for _, other := range p.operators {
+		if other.isCutOff() {
+			other.shunned = o.shunned
 		}
 	}
 }

@@ -36,6 +36,7 @@ type operator struct {
 	gates    [classes]gate
 	grant    wire.Grant    // the last; its windows are those of conn
 	shunned  time.Time     // until when it is only a last resort
+	cutOff   time.Time     // when it last said that it reaches no majority; zero once it has saved a write
 	movedTo  time.Time     // when a writer last came here from an operator that this one outdid
 	ownDelay time.Duration // the longest that this one told just after that
 	raced    time.Time     // when it was last made a rival
@@ -123,6 +124,9 @@ func (o *operator) welcome() bool { return !o.isShunned() && !o.outdone() }
 
 func (o *operator) isShunned() bool { return o.pool.Now.Before(o.shunned) }
 
+// isCutOff reports whether it has said that it reaches no majority, and is still shunned.
+func (o *operator) isCutOff() bool { return !o.cutOff.IsZero() && o.isShunned() }
+
 // dropHeld has the requests that wait at its gates pick an operator again.
 func (o *operator) dropHeld() {
 	for class := range o.gates {
@@ -130,4 +134,6 @@ func (o *operator) dropHeld() {
 	}
 }
 
-func (o *operator) compareShunned(other *operator) int { return o.shunned.Compare(other.shunned) }
+func (o *operator) compareShunned(other *operator) int {
+	return cmp.Or(o.shunned.Compare(other.shunned), o.cutOff.Compare(other.cutOff))
+}

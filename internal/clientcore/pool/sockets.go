@@ -52,7 +52,12 @@ func (c *Conn) hangs() bool { return c.owner.dialing == c && c.pool.since(c.bega
 // idleAndUnwelcome gives way to one dial at a time, or dials of operators that are down would push out those that are up.
 func (c *Conn) idleAndUnwelcome() bool {
 	dialing := slices.ContainsFunc(c.pool.operators, func(o *operator) bool { return o.dialing != nil })
-	return c.owner.conn == c && len(c.open) == 0 && !c.silent() && !c.owner.welcome() && !dialing
+	return c.owner.conn == c && c.idle() && !c.silent() && !c.owner.welcome() && !dialing
+}
+
+// idle reports whether nothing would be lost with the connection. An operator with no majority may hold a long poll for seconds.
+func (c *Conn) idle() bool {
+	return len(c.open) == 0 || c.owner.isCutOff() && c.load[notesClass]+c.load[chainClass] == 0
 }
 
 func (c *Conn) dead() bool { return c.deadFor(0) }
