@@ -18,6 +18,8 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/greet"
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/outlook"
 )
 
 var handoverInput = input[format.Draft]{"a handover", "'noterelay seat propose' makes one", files.ReadHandover}
@@ -140,7 +142,7 @@ not catch up.`,
 		if int(draft.Seat) == operatorOf(n.config) {
 			return badInput(errors.New("a seat has no say in its own handover: the other operators sign it"))
 		}
-		view, err := n.view(cmd.Context())
+		view, err := n.steadyView(cmd.Context(), func(without *web.Without) outlook.Refusals { return without.Operators[draft.Seat] })
 		if err != nil {
 			return err
 		}
