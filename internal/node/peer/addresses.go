@@ -45,37 +45,41 @@ func (p *Peers) Met(operator uint8) (nodes []uint32) {
 	return nodes
 }
 
-// Learn notes a node's address.
+// Learn notes what others say of a node's address. That may be old, so it counts only while the node itself is not connected.
 func (p *Peers) Learn(id wire.NodeID, addr string) {
-	p.book.mu.Lock()
-	old := p.book.addresses[id]
-	p.book.addresses[id] = addr
-	p.book.mu.Unlock()
-	if addr != old {
-		p.redirect(id, addr)
-	}
+	p.changeBook(id, func(b *addressBook) { b.addresses[id] = addr })
 }
 
 // greet notes the address that a node gave on a connection. The function that it returns takes the connection's end.
 // If another machine is then still connected under that name, it gets the node's mail back.
 func (p *Peers) greet(id wire.NodeID, addr string) (ended func()) {
+	p.changeBook(id, func(b *addressBook) {
+		if b.callers == nil {
+			b.callers = map[wire.NodeID][]string{}
+		}
+		b.callers[id] = append(b.callers[id], addr)
+	})
+	return func() {
+		p.changeBook(id, func(b *addressBook) {
+			i := slices.Index(b.callers[id], addr)
+			b.callers[id] = slices.Delete(b.callers[id], i, i+1)
+		})
+	}
+}
+
+// changeBook makes a change, and sends a node's mail to its newest caller, if it has one.
+func (p *Peers) changeBook(id wire.NodeID, change func(*addressBook)) {
 	b := &p.book
 	b.mu.Lock()
-	if b.callers == nil {
-		b.callers = map[wire.NodeID][]string{}
+	old := b.addresses[id]
+	change(b)
+	if callers := b.callers[id]; len(callers) > 0 {
+		b.addresses[id] = callers[len(callers)-1]
 	}
-	b.callers[id] = append(b.callers[id], addr)
+	addr := b.addresses[id]
 	b.mu.Unlock()
-	p.Learn(id, addr)
-	return func() {
-		b.mu.Lock()
-		i := slices.Index(b.callers[id], addr)
-		b.callers[id] = slices.Delete(b.callers[id], i, i+1)
-		left := slices.Clone(b.callers[id])
-		b.mu.Unlock()
-		if len(left) > 0 {
-			p.Learn(id, left[len(left)-1])
-		}
+	if addr != old {
+		p.redirect(id, addr)
 	}
 }
 

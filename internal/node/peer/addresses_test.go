@@ -15,3 +15,18 @@ func TestMailReturnsToTheTwinThatStaysConnected(t *testing.T) {
 		t.Fatalf("its mail goes to %s", addr)
 	}
 }
+
+// After two nodes have swapped addresses, a sibling's old word would send each one's mail to the other, which has the same key.
+func TestANodesOwnWordOnItsAddressOutweighsHearsay(t *testing.T) {
+	p, id := &Peers{book: addressBook{addresses: map[wire.NodeID]string{}}}, wire.NodeID{Index: 1}
+	ends := p.greet(id, "new:1")
+	p.Learn(id, "old:1")
+	if addr := p.Address(id); addr != "new:1" {
+		t.Fatalf("while it is connected, its mail goes to %s", addr)
+	}
+	ends()
+	p.Learn(id, "newer:1")
+	if addr := p.Address(id); addr != "newer:1" {
+		t.Fatalf("afterwards its mail goes to %s", addr)
+	}
+}
