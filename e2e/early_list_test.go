@@ -14,3 +14,12 @@ func TestANewWalletKeepsTheSendersThatItLists(t *testing.T) {
 	n.client("receive", "--key", n.wallet, "--state", "elsewhere").exits(0)
 	n.holds(n.wallet, 50)
 }
+
+func TestTheBrowserClientCreditsTheSendersThatANewWalletListed(t *testing.T) {
+	n, b := walletPage(t)
+	bank := n.newWallet("bank.key")
+	n.client("receive", "--key", n.wallet, "--credit-from", n.address(bank)).exits(0)
+	n.transfer("send", bank, n.wallet, 50)
+	equal(t, "the collection", script[outcome](n, b, "fresh", n.wallet, bank, "collect", "", 0).Outcome, "saved")
+	n.holds(n.wallet, 50)
+}

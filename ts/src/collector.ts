@@ -93,14 +93,16 @@ export class Collector {
     const head = await this.chain.head();
     if (head.bound) return (page) => page.map((waiting) => ({ ...describe(waiting), unjudged: true }));
     const [draft, departures] = [await this.writer.draft(head), new Departures(this.pool)];
-    const mark = (page: Waiting[]) => this.#markReplacedKeys(page, draft);
+    const mark = (page: Waiting[]) => this.#meetSenders(page, draft);
     return async function* (page) {
       for (const waiting of await mark(page)) yield draft.consume(await draft.open(waiting, departures));
     };
   }
 
-  #markReplacedKeys(page: Waiting[], { policy }: Pick<Draft, "policy">): Promise<Waiting[]> {
-    return markReplacedKeys(page, policy, (mailbox, note) => isConsumed(this.pool, mailbox, note));
+  /** Finds out what the draft must know of a page's senders. */
+  async #meetSenders(page: Waiting[], draft: Draft): Promise<Waiting[]> {
+    if (page.some((waiting) => draft.lacksPolicyFor(waiting))) draft.adopt(await this.writer.earlyPolicy());
+    return markReplacedKeys(page, draft.policy, (mailbox, note) => isConsumed(this.pool, mailbox, note));
   }
 
   /** Consumes all that waits, and first settles the collections that were left in doubt. */
@@ -128,7 +130,9 @@ export class Collector {
     let head = presumed ?? (await this.#settle(open, notes));
     let draft = await this.writer.draft(head, limits);
     const advice = "name the treasury under trusted_accounts in the network file, or give the wallet creditFrom";
-    const knowsWhom = draft.policy !== undefined || this.pool.login.network.trustedAccounts.length > 0;
+    const trustsAny = this.pool.login.network.trustedAccounts.length > 0;
+    if (!draft.policy && !trustsAny) draft.adopt(await this.writer.earlyPolicy());
+    const knowsWhom = draft.policy !== undefined || trustsAny;
     if (presumed && !knowsWhom) return unconfirmed;
     check(knowsWhom, "no_policy", `nothing says whose notes this wallet credits, so none was consumed: ${advice}`);
 
@@ -153,7 +157,7 @@ export class Collector {
     draft.releaseHeld(1 / 2);
     const departures = new Departures(this.pool);
     for await (const sealed of waitingPages(this.pool, head.number)) {
-      const marked = await this.#markReplacedKeys(sealed, draft);
+      const marked = await this.#meetSenders(sealed, draft);
       const page = (await Promise.all(marked.map((waiting) => draft.open(waiting, departures)))).filter((waiting) => !mustWait(waiting));
       for (const waiting of page) {
         booked.push(draft.consume(waiting));

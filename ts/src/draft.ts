@@ -63,7 +63,7 @@ export interface Terms extends Wishes {
 }
 
 export class Draft {
-  readonly policy: Policy | undefined;
+  policy: Policy | undefined;
   readonly #balances: Balances;
   readonly #edits: Edits;
   readonly #treasuries: Treasuries;
@@ -83,6 +83,18 @@ export class Draft {
     const same = (a: Policy, b: Policy) => equalBytes(encode(Policy, a), encode(Policy, b));
     this.policy = choosePolicy(recorded, terms);
     if (this.policy && !(recorded && same(this.policy, recorded))) this.#edits.set(records.policy, encode(Policy, this.policy));
+  }
+
+  /** Has a draft with no policy state this one, if there is any. */
+  adopt(early: Policy | undefined): void {
+    if (this.policy || !early) return;
+    this.policy = early;
+    this.#edits.set(records.policy, encode(Policy, early));
+  }
+
+  /** Whether a note's fate depends on a policy that the draft lacks. Most wallets never get such a note. */
+  lacksPolicyFor({ note }: Waiting): boolean {
+    return !this.policy && !this.#isOfTrustedAccount(note);
   }
 
   /** Whether one more note fits, whatever becomes of it. */

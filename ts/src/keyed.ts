@@ -97,11 +97,22 @@ export async function sharesIDs(pool: Pool, chain: Chain): Promise<boolean> {
   return first?.record.paid === false;
 }
 
-export async function openRecord(net: Network, side: Key, { header, change }: Step): Promise<IDRecord> {
-  check(equalBytes(changeHash(net, change), header.changeHash), "bad_change", "an id's record does not match its header");
+/** Reads the last value on one of the key's side chains. */
+export async function readSide(pool: Pool, name: string): Promise<Uint8Array | undefined> {
+  const { network, key } = pool.login;
+  const side = sideKey(network, key, name);
+  const [step] = await new Chain(pool, side).read(0n);
+  return step && openSide(network, side, step);
+}
+
+export const openRecord = async (net: Network, side: Key, step: Step): Promise<IDRecord> =>
+  decode(IDRecord, await openSide(net, side, step));
+
+async function openSide(net: Network, side: Key, { header, change }: Step): Promise<Uint8Array> {
+  check(equalBytes(changeHash(net, change), header.changeHash), "bad_change", "a side chain's value does not match its header");
   const open = await opener(net, side);
   const { memo } = await open({ id: zeroHash, to: side.address, stamp: undefined, sealed: change });
-  return decode(IDRecord, memo);
+  return memo;
 }
 
 /** A side chain's last record. `isOwn` says that the call which returns it has just written it. */

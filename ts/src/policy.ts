@@ -11,6 +11,8 @@ export interface Wishes {
   policy?: Policy | undefined;
   /** Adds to them, unless the chain's label shows that it has taken a key file's lines. A browser's copy may be the older one. */
   keyFile?: Policy | undefined;
+  /** What the commands were given before the chain began. It stands in while the chain records no policy. */
+  early?: Policy | undefined;
 }
 
 function sorted(senders: Uint8Array[]): Uint8Array[] {
@@ -38,7 +40,8 @@ export function policyIn(keyFile: string): Policy | undefined {
 }
 
 /** The label stays, or the commands would apply their key file's lines again. */
-export function choosePolicy(recorded: Policy | undefined, { policy, keyFile }: Wishes): Policy | undefined {
+export function choosePolicy(inChain: Policy | undefined, { policy, keyFile, early }: Wishes): Policy | undefined {
+  const recorded = inChain ?? early;
   let chosen = recorded;
   if (keyFile && !recorded?.label) {
     const isNone = !keyFile.anyone && keyFile.senders.length === 0;

@@ -4,13 +4,15 @@
 // operator shows the head, and the claim rides on the transition. That head justifies no refusal, so if anything
 // goes wrong, the write begins again with a claim of its own. That also settles the doubts about this store's earlier transitions.
 import type { Chain } from "./chain.js";
+import { decode } from "./codec.js";
 import { Draft, type Terms } from "./draft.js";
 import type { Header } from "./format.js";
+import { readSide } from "./keyed.js";
 import { openChange, type Head, type Step } from "./ledger.js";
 import { failed, saved, type Verdict } from "./outcome.js";
 import type { Wishes } from "./policy.js";
 import type { Pool } from "./pool.js";
-import { applyChange, emptyRegister, usable, type Register } from "./register.js";
+import { applyChange, emptyRegister, Policy, records, usable, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import { memoryStore, type Store } from "./store.js";
 import { Turns } from "./turns.js";
@@ -68,7 +70,16 @@ export class Writer {
 
   async draft(head: Head, limits: Partial<Terms> = {}): Promise<Draft> {
     const { network, key } = this.pool.login;
-    return new Draft({ network, key, ...this.wishes, ...limits }, head, await this.registerAt(head));
+    const register = await this.registerAt(head);
+    // A key file's lines add to the early policy, which counts for nothing once they are recorded.
+    const early = this.wishes.keyFile && !register.records.has(records.policy) ? await this.earlyPolicy() : undefined;
+    return new Draft({ network, key, ...this.wishes, early, ...limits }, head, register);
+  }
+
+  /** Reads the senders that the commands were given before the chain began. */
+  async earlyPolicy(): Promise<Policy | undefined> {
+    const stored = await readSide(this.pool, "policy");
+    return stored && decode(Policy, stored);
   }
 
   /**
