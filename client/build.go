@@ -64,6 +64,9 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	if !d.writer.mayPay(p) || !d.writer.desksAreOpen(d.draft, batch[0].Payment) {
 		return false, nil // those behind it wait too, so that payments keep their order
 	}
+	if d.writer.paysForgotten(batch) {
+		return true, errPayeeForgotten
+	}
 	return d.draft.payAll(batch)
 }
 

@@ -96,7 +96,7 @@ func (w *Writer) catchUp(c *writer.CatchUp) (err error) {
 	}
 	if !c.Foreign {
 		w.glanceAtAccount(c.Account)
-		return nil
+		return w.recallForgotten()
 	}
 	if c.From <= c.To {
 		for page, err := range w.client.walk(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: c.From}, c.To) {
@@ -107,7 +107,10 @@ func (w *Writer) catchUp(c *writer.CatchUp) (err error) {
 		}
 	}
 	c.Found, err = w.takeOver(w.State().Number, c.Head, c.Account)
-	return err
+	if err != nil {
+		return err
+	}
+	return w.recallForgotten()
 }
 
 // Rebuild implements writer.Host.

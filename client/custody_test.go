@@ -124,7 +124,7 @@ func TestNoRecordOfAThiefStopsARecoveredDesk(t *testing.T) {
 }
 
 func TestAStateFolderOutlivesItsKey(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
+	tr, wallet := newTreasury(newWorld(t), 1), client.GenerateKey()
 	key, recovery, state := tr.desks[0], client.NewRecoveryKey(tr.desks[0]), t.TempDir()
 	for step := range 4 {
 		options := client.WriterOptions{State: state}
@@ -135,8 +135,8 @@ func TestAStateFolderOutlivesItsKey(t *testing.T) {
 			key = try.Value(tr.client.Recover(t.Context(), recovery))
 		}
 		writer := tr.open(tr.client, key, options)
-		expect(t, result(writer.Pay(t.Context(), "once", usd(tr.bank, 10))), client.Saved)
-		expect(t, result(writer.Pay(t.Context(), "", usd(tr.bank, 1))), client.Saved)
+		expect(t, result(writer.Pay(t.Context(), "once", usd(wallet, 10))), client.Saved)
+		expect(t, result(writer.Pay(t.Context(), "", usd(wallet, 1))), client.Saved)
 		try.OK(t, writer.Close())
 	}
 	tr.expectBalance(key, deposit-14)

@@ -38,6 +38,12 @@ func (c *Client) HasLeft(ctx context.Context, desk Address) (bool, error) {
 	return err == nil && standing.Closed, err
 }
 
+// IsLeaving reports whether a desk has handed over, so that it consumes direct notes and little else.
+func (c *Client) IsLeaving(ctx context.Context, desk Address) (bool, error) {
+	standing, err := c.standing(ctx, desk, true)
+	return err == nil && standing.Leaving != nil, err
+}
+
 func heirOf(standing *wire.Standing) *Address {
 	if standing.Leaving == nil {
 		return nil

@@ -28,6 +28,8 @@ type duties struct {
 	policyDue    bool    // it is not in the chain or the pipeline
 	policyUrgent bool    // it must not wait for a transition that notes or payments cause
 
+	forgotten []Address // the senders that a recovered desk listed before
+
 	releaseAt     time.Time // when to look for held returns; zero if there are none
 	returns       returnPace
 	blocked       map[Address]time.Time

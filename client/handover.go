@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,9 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 		func() error { return w.checkHeir(ctx, heir) },
 		func() error { return w.receive(ctx, false) },
 		// Of two desks that name each other, at least one sees the other's word at this second check.
-		func() error { return w.leaveIf(ctx, &heir, func() error { return w.checkHeir(ctx, heir) }) },
+		func() error {
+			return w.leaveIf(ctx, &heir, func() error { return cmp.Or(w.checkHeir(ctx, heir), w.checkMayBegin()) })
+		},
 		func() error { return w.recordEarlierPayouts(ctx) },
 		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
 		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
@@ -78,6 +81,14 @@ func (w *Writer) checkHeir(ctx context.Context, heir Address) error {
 		return err
 	}
 	return w.checkSameHeir(ctx, heir)
+}
+
+// checkMayBegin keeps a desk that could not leave from handing anything over, since its wallets cannot spend in between.
+func (w *Writer) checkMayBegin() error {
+	if heir, err := w.lastHandedTo(); err != nil || heir != nil {
+		return err
+	}
+	return w.checkNoneHeld()
 }
 
 // checkStays returns an ErrInvalid unless a desk can be an heir.
@@ -316,14 +327,19 @@ func (d *draft) handEstate(heir Address, keys []string) {
 	d.relay(Outgoing{Payment: Payment{To: heir, Memo: codec.Encode(&estate)}, Route: Route{Debts: true}})
 }
 
+// takeEstate reads a note's records, and leaves a summary as its memo. They are not for the desk's software.
+func (n *Incoming) takeEstate() (estate ledger.Estate, err error) {
+	err = codec.Decode(n.Memo, &estate)
+	n.Memo = fmt.Appendf(nil, "%d debts to wallets", len(estate.Debts))
+	if len(estate.Keys)+len(estate.PaidOut) > 0 {
+		n.Memo = []byte("the means to take back what a desk that leaves has paid")
+	}
+	return estate, err
+}
+
 // adoptEstate adds the records in a note to this desk's own, or returns why not.
 func (d *draft) adoptEstate(note *Incoming) (reason string) {
-	var estate ledger.Estate
-	err := codec.Decode(note.Memo, &estate)
-	note.Memo = fmt.Appendf(nil, "%d debts to wallets", len(estate.Debts))
-	if len(estate.Keys)+len(estate.PaidOut) > 0 {
-		note.Memo = []byte("the means to take back what a desk that leaves has paid")
-	}
+	estate, err := note.takeEstate()
 	if d.account == nil || note.Stamp.Account != d.accountID || err != nil {
 		return reasonNotHeir
 	}

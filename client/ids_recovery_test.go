@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -75,4 +76,16 @@ func TestARejectedRepeatDoesNotChangeWhereAPaymentIsLookedFor(t *testing.T) {
 	if sent := try.Value(w.client.Find(ctx, key, "paid")); sent.Outcome != client.Saved || sent.To == other.Address() {
 		t.Errorf("found %+v", sent)
 	}
+}
+
+func TestAnEarlierKeysOutboxSendsNoMessageUnderAPaidID(t *testing.T) {
+	w, ctx, bob, state := newWorld(t), t.Context(), client.GenerateKey(), t.TempDir()
+	first := w.desk(100)
+	outbox := try.Value(w.client.OpenOutbox(ctx, first, state))
+	try.OK(t, errors.Join(outbox.SkipDeskCheck(), outbox.Close()))
+	key := try.Value(w.client.Recover(ctx, w.protect(first)))
+	try.Value(w.writer(w.client, key, client.WriterOptions{}).Pay(ctx, "paid", usd(bob, 7)))
+	outbox = try.Value(w.client.OpenOutbox(ctx, key, state))
+	expect(t, result(outbox.Send(ctx, "paid", usd(bob, 0))), client.Refused, client.ErrKeyReused)
+	try.OK(t, outbox.Close())
 }

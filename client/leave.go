@@ -10,6 +10,7 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
@@ -63,7 +64,7 @@ func (c *Client) windUp(ctx context.Context, key Key, p *Proposal, submit func()
 }
 
 // leaveWith checks again, since a running writer may have consumed something, and is fenced only now.
-// A desk that is leaving says so again, so that operators which have restarted refuse its direct notes too.
+// A desk that is leaving says so again, so that operators which an earlier release ran then record it too.
 func (w *Writer) leaveWith(ctx context.Context, submit func() error) error {
 	if err := w.Claim(ctx); err != nil {
 		return err
@@ -81,6 +82,9 @@ func (w *Writer) leaveWith(ctx context.Context, submit func() error) error {
 	return w.leaveIf(ctx, heir, func() error {
 		if err := w.checkWoundUp(ctx); err != nil {
 			return fmt.Errorf("%w. If the desk was running, start it again", err)
+		}
+		if err := w.client.lookLast(ctx, w.key); err != nil {
+			return err
 		}
 		if heir == nil {
 			return submit()
@@ -131,7 +135,7 @@ func (w *Writer) checkWoundUp(ctx context.Context) error {
 			return err
 		}
 		if leaving && note.Direct() {
-			return stranded("a direct note waits for this desk, and could not go back. Hand over again, which consumes it")
+			return errDirectNoteWaits
 		}
 		if leaving && cannotGoBack(w.client.net, account, standing.Leaving, note.Stamp) {
 			return stranded("a desk that has left paid this one, or did not take its payment. Hand over again, with this desk's own state folder")
@@ -205,21 +209,35 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 			return standing, err
 		}
 		if time.Since(began) > c.pool.Timeout {
-			return nil, stranded(fmt.Sprintf("notes are still on their way from %v to %v. Try again later, and if that desk's mailbox is full, have it hand over again first", from, to))
+			return nil, stranded(fmt.Sprintf("notes are still on their way from %v to %v. Try again later", from, to))
 		}
 	}
 }
 
+// checkNoneHeld returns ErrStranded while the desk holds a return of money. That of a direct note only informs its sender, who must not keep the desk.
+func (w *Writer) checkNoneHeld() error {
+	for key, err := range w.book.register.Keys(ledger.HeldPrefix, ledger.HeldEnd) {
+		var out Outgoing
+		value, getErr := w.book.register.Get(key)
+		if err := errors.Join(err, getErr); err != nil {
+			return err
+		}
+		if codec.Decode(value, heldReturn(&out)) != nil || !out.Route.Declines() {
+			return stranded("this desk holds returns, for full mailboxes or for its token's rate. Keep it running until those have gone")
+		}
+	}
+	return nil
+}
+
 func (w *Writer) checkRegister(ctx context.Context, heir *Address) error {
-	owed, owedErr := w.hasDebts(ctx)
-	held, heldErr := w.nextHeld(ledger.HeldPrefix)
-	switch err := errors.Join(owedErr, heldErr); {
+	switch owed, err := w.hasDebts(ctx); {
 	case err != nil:
 		return err
 	case owed:
 		return stranded("this desk has paid wallets money that they can spend only through it. Hand over to a desk that stays")
-	case held != "":
-		return stranded("this desk holds returns for full mailboxes. Keep it running until those have room")
+	}
+	if err := w.checkNoneHeld(); err != nil {
+		return err
 	}
 	if err := w.checkEarlierPayouts(ctx); err != nil {
 		return err

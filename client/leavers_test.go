@@ -107,18 +107,14 @@ func TestADeskWhosePayoutMayComeBackStaysIfNoOtherDoes(t *testing.T) {
 	tr.expectStranded(desk, "may yet come back")
 }
 
-// Operators that have restarted take a direct note for a desk that is leaving.
+// The deposit comes after the hand-over has emptied the mailbox, and before the chain says that the desk is leaving.
 func TestALeaverConsumesItsDirectNotes(t *testing.T) {
 	tr := newTreasury(newWorld(t), 2)
 	leaver, heir := tr.desks[0], tr.desks[1]
-	try.OK(t, tr.handOver(leaver, heir))
+	sendDeposit := sync.OnceFunc(func() { tr.sendFrom(tr.bank, usd(leaver, 100)) })
+	writer := tr.open(tr.client, leaver, client.WriterOptions{OnSign: func(*client.Event) { sendDeposit() }})
+	try.OK(t, errors.Join(writer.HandOver(t.Context(), heir.Address()), writer.Close()))
 	tr.receive(heir, 2)
-	note := try.Value(client.Seal(tr.Network, tr.bank, usd(leaver, 100)))
-	tr.eventually("a deposit is saved", func() bool {
-		tr.Stop(0, 1, 2, 3, 4)
-		tr.Restart(0, 1, 2, 3, 4)
-		return tr.client.SendNotes(t.Context(), note)[0].Outcome == client.Saved
-	})
 	tr.expectStranded(leaver, "a direct note waits")
 	tr.succeed(leaver, heir)
 	tr.expectBalance(heir, 2*deposit+100)
@@ -210,4 +206,48 @@ func TestADeskThatIsRefusedItsLeavingGoesOnConsuming(t *testing.T) {
 	tr.pay(stayer, usd(desk, 10))
 	tr.receive(desk, 1)
 	tr.expectBalance(desk, 11)
+}
+
+func TestADeskLeavesWhileTwoOperatorsAreDown(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	leaver, heir := tr.desks[0], tr.desks[1]
+	tr.Stop(0, 1)
+	tr.succeed(leaver, heir)
+	tr.expectBalance(heir, 2*deposit)
+}
+
+func TestADeskThatHoldsAReturnHandsNothingOver(t *testing.T) {
+	tr := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 2)
+	desk, heir, stranger, wallet := tr.desks[0], tr.desks[1], tr.funded(70), client.GenerateKey()
+	tr.pay(desk, usd(wallet, 100))
+	tr.receive(wallet, 1)
+	tr.clog(desk, stranger)
+	tr.pay(stranger, usd(desk, 70))
+	tr.inbox(desk, 1)
+	if err := tr.handOver(desk, heir); !errors.Is(err, client.ErrStranded) {
+		t.Fatalf("the hand-over ended with %v", err)
+	}
+	tr.pay(wallet, usd(heir, 100))
+	tr.settleUntil(deposit+100, desk, heir)
+}
+
+func TestAStandbysEventsShowNoRecordsOfAHandOver(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	leaver, heir := tr.desks[0], tr.desks[1]
+	tr.pay(leaver, usd(client.GenerateKey(), 100))
+	try.OK(t, tr.handOver(leaver, heir))
+	first := tr.receiveWith(heir, client.WriterOptions{KeepUnhandled: true}, 3)
+	standby := tr.open(tr.client, heir, client.WriterOptions{})
+	try.OK(t, standby.Claim(t.Context()))
+	memos := map[client.NoteID]string{}
+	for _, e := range try.All(standby.Events(0)) {
+		for _, note := range e.Received {
+			memos[note.ID] = string(note.Memo)
+		}
+	}
+	for _, note := range first {
+		if memos[note.ID] != string(note.Memo) {
+			t.Errorf("the standby shows %q in place of %q", memos[note.ID], note.Memo)
+		}
+	}
 }

@@ -113,6 +113,9 @@ func restoreVerdicts(e *Event, uncredited []ledger.Uncredited, junk *format.Junk
 		if note.PassedOn() && note.Returns == nil {
 			note.Memo = nil // as in the first writer's event
 		}
+		if note.Debts {
+			_, _ = note.takeEstate() // the first writer has judged it
+		}
 		note.booked()
 	}
 	return nil

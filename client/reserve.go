@@ -157,7 +157,7 @@ func (c *Client) ReserveID(ctx context.Context, desk Key, id string, p Payment) 
 // checkNotDesk returns errDeskSends for an amount, unless this key's writers will always reserve their keys one by one.
 // For a desk's message, it sees to that.
 func (o *Outbox) checkNotDesk(ctx context.Context, id string, p *Payment) error {
-	if known, err := o.state.Get(senderKey); err != nil || known != nil {
+	if known, err := o.state.Get(senderKey); err != nil || known != nil && !wasRecovered(o.key) { // it may be an earlier key's
 		return err
 	}
 	head, err := o.client.Head(ctx, o.key, o.key.Address())

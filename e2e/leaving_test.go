@@ -77,3 +77,15 @@ func TestBothClientsTakeAnHeirsRefund(t *testing.T) {
 	n.transfer("pay", n.wallet, heir, 100)
 	n.collects(heir, 100)
 }
+
+func TestReceiveBesideALeavingDeskWaitsForNoPayment(t *testing.T) {
+	n := newNetwork(t)
+	leaver, heir := n.desk(0), n.desk(1)
+	n.fund(heir, 7)
+	n.client("account", "hand-over", "--key", leaver, "--to", n.address(heir)).exits(0)
+	n.transfer("pay", heir, leaver, 7)
+	eventually(t, "the payment waits", func() bool { return len(n.inbox(leaver)) == 1 })
+	n.startDesk(leaver)
+	n.client("receive", "--key", leaver).exits(0)
+	n.sub("desk", "stop", "--key", leaver).exits(0)
+}

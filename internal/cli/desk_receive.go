@@ -66,14 +66,20 @@ func (s *session) mentionUnhandled() {
 	progress(s.cmd, "The desk has stopped consuming: %v. %s", client.ErrUnhandled, unhandledAdvice)
 }
 
-// backlog returns the notes that wait, and a number by which all others were consumed.
+// backlog returns the notes that wait for the desk to consume them, and a number by which all others were consumed.
 func (s *session) backlog() (map[client.NoteID]bool, uint64, error) {
+	leaving, err := s.IsLeaving(s.cmd.Context(), s.key.Address())
+	if err != nil {
+		return nil, 0, err
+	}
 	waiting := map[client.NoteID]bool{}
 	for note, err := range s.Inbox(s.cmd.Context(), s.key) {
 		if err != nil {
 			return nil, 0, err
 		}
-		waiting[note.ID] = true
+		if !leaving || note.Direct() {
+			waiting[note.ID] = true
+		}
 	}
 	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
 	return waiting, head.Number, err

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"errors"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A recovery forgets whom the desk lists, since a thief may have changed that. A payment to a bank would then be a debt, which the bank
+// could spend a second time. Nor can it be a payout on the old list's word. So the desk pays nobody on that list until it has a new one.
+
+var errPayeeForgotten = errors.New("the desk listed this address before its key was replaced, so this may be a payout: first state again whom the desk credits")
+
+// recallForgotten reads the last list, if a recovered desk has no other. It runs outside the loop.
+func (w *Writer) recallForgotten() error {
+	if o := &w.options; !wasRecovered(w.key) || o.Credit != nil || o.ChoosePolicy != nil || o.Accept != nil || o.Opaque {
+		return nil
+	}
+	if recorded, err := w.Policy(); err != nil || recorded != nil {
+		return err
+	}
+	var senders []Address
+	for page, err := range w.client.walk(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: 1, Changes: true}, 0) {
+		if err != nil {
+			return err
+		}
+		for i, sealed := range page.Changes {
+			var policy Policy
+			change, _ := ledger.OpenChange(w.client.net, w.key, &page.Stretch.Headers[i], sealed) // a thief's may make no sense
+			if stated := editsOf(change)[ledger.PolicyKey]; stated != nil && codec.Decode(stated, &policy) == nil {
+				senders = policy.Senders
+			}
+		}
+		w.post(w.core.Advanced)
+	}
+	w.inLoop(func() { w.duties.forgotten = senders })
+	return nil
+}
+
+// paysForgotten reports a batch with an amount for a sender on that list.
+func (w *Writer) paysForgotten(batch []Outgoing) bool {
+	return w.duties.policy == nil && slices.ContainsFunc(batch, func(out Outgoing) bool {
+		return out.Amount > 0 && slices.Contains(w.duties.forgotten, out.To)
+	})
+}
