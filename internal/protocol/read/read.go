@@ -179,14 +179,27 @@ func (f *fetch) surveyed(ok bool) {
 
 // serveNothing answers for an empty mailbox, without loading its chain or taking a turn.
 func (f *fetch) serveNothing() {
-	page := f.emptyPage()
+	summary := f.chains.Summary(f.mailbox)
+	if summary.Claim.Generation() > 0 && f.denied() { // even an empty page tells how far the chain has come
+		return
+	}
+	page := f.emptyPage(summary.Committed)
 	if !f.Wait || !f.park(page) {
 		f.h.Reply(f.caller, page)
 	}
 }
 
-func (f *fetch) emptyPage() *wire.Page {
-	page := &wire.Page{Cursor: f.Cursor, Number: f.chains.Committed(f.mailbox)}
+// denied declines the fetch if its key has been replaced, and reports whether it did.
+func (f *fetch) denied() bool {
+	problem := f.chains.DeniesOwner(f.shard, f.mailbox, &f.custody)
+	if problem != nil {
+		f.h.ReplyNow(f.caller, problem)
+	}
+	return problem != nil
+}
+
+func (f *fetch) emptyPage(committed uint64) *wire.Page {
+	page := &wire.Page{Cursor: f.Cursor, Number: committed}
 	page.Cursor.Next = max(f.Cursor.Next, f.Cursor.End)
 	return page
 }
@@ -196,8 +209,7 @@ func (f *fetch) serve() {
 }
 
 func (f *fetch) build() {
-	if problem := f.chains.DeniesOwner(f.shard, f.mailbox, &f.custody); problem != nil {
-		f.h.ReplyNow(f.caller, problem)
+	if f.denied() {
 		return
 	}
 	page, blocked := f.page()
@@ -222,7 +234,7 @@ func (f *fetch) build() {
 
 // page reads on from the cursor. It stops at a run not yet known to be on a majority.
 func (f *fetch) page() (page *wire.Page, blocked bool) {
-	page = f.emptyPage()
+	page = f.emptyPage(f.chains.Committed(f.mailbox))
 	consumed, bytes, runs := f.chains.Consumed(f.shard, f.mailbox), 0, 0
 	f.boxes.Scan(f.mailbox, f.Cursor.Next, f.Cursor.End, func(r *mailbox.Stored) bool {
 		blocked = !f.lanes.Stable(f.shard, r.Position)

@@ -58,6 +58,7 @@ func TestAReplacedKeyReadsNothingOfItsAccount(t *testing.T) {
 				_ = s.Fails(read(ousted, s.N[4]), wire.Denied)
 			}
 		}
+		_ = s.Fails(thief.Call(s.N[0], &wire.Fetch{}), wire.Denied) // though its mailbox is empty
 		s.Root(s.N[4], owner)
 		scene.Reply[*wire.History](s, reads[1](owner, s.N[4]))
 		scene.Reply[*wire.History](s, reads[2](owner, s.N[4]))
