@@ -22,7 +22,8 @@ const (
 	pageBytes  = 256 << 10
 
 	// Each pass to an heir leaves a copy in a closed mailbox, and no token pays for it. Passes beyond the first heir
-	// are rare, unless someone has lined up closed desks to multiply notes. So a node makes only so many bytes a second.
+	// are rare, unless someone has lined up closed desks to multiply notes. So a node makes only so many bytes a second,
+	// in equal shares for its mailboxes. One with a few small notes then hardly waits for those with many large ones.
 	farRate = 256 << 10
 )
 
@@ -37,7 +38,7 @@ type Bounces struct {
 	jobs   map[format.Address]*job
 	calls  map[uint64]func(codec.Value) // that await a reply, by id
 
-	farUntil time.Duration // when the passes beyond a first heir have had their time
+	paced int // jobs that wait after passes beyond a first heir
 }
 
 // A job is the work for one mailbox. It has one call or one timer open at a time.
@@ -203,8 +204,11 @@ func (j *job) sendPage() {
 			}
 		}
 		if far := farBytes(notes); far > 0 {
-			j.farUntil = max(j.farUntil, j.h.Now) + time.Duration(far)*time.Second/farRate
-			j.h.After(j.farUntil-j.h.Now, j.step)
+			j.paced++
+			j.h.After(time.Duration(far)*time.Second/farRate*time.Duration(j.paced), func() {
+				j.paced--
+				j.step()
+			})
 		} else {
 			j.step()
 		}

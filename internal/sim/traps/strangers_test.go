@@ -2,6 +2,7 @@ package traps
 
 import (
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,6 +143,32 @@ func TestALineOfClosedHeirsMultipliesNotesOnlySlowly(t *testing.T) {
 	if copies := heirsInTurn(t, 3, 16, 250<<10, func(i int) int { return 1 + i%2 }); copies < 2 || copies > 5 {
 		t.Errorf("each payment became %d notes", copies)
 	}
+}
+
+func TestAStrangersLinesOfHeirsHardlyDelayAnothersSecondHeir(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{Operators: 3, Trace: io.Discard})
+	// line has a desk pay itself, and leave to an heir that has left too. It returns that one's heir.
+	line := func(payments, size int) *sim.Writer {
+		desks := boundDesks(s.Scene, 4)
+		payer := desks[0]
+		account := succeed(s.Scene, payer.Account, desks[1], desks[2], desks...)
+		payer.NoteSize = size
+		s.Commit(n[0], payer, payer.Next(nil, slices.Repeat([]format.Address{payer.Address}, payments)...))
+		s.Run(moment)
+		succeed(s.Scene, account, payer, desks[1], desks[2], desks[3], payer)
+		return desks[2]
+	}
+	for range 8 {
+		line(8, 250<<10)
+	}
+	const payments = format.MaxRun + 1 // so they take two turns
+	heir := line(payments, 0)
+	s.Run(4 * time.Second)
+	arrived := map[format.NoteID]bool{}
+	for _, note := range notesOf(s.Fetch(n[0], heir.Client)) {
+		arrived[note.ID] = true
+	}
+	s.want(len(arrived) == payments, "all the small notes have reached the second heir")
 }
 
 func TestOneTokensWaitingTransitionsLeaveRoomForAnothers(t *testing.T) {
