@@ -100,7 +100,11 @@ func (t *Transition) Hash(net *Network) Hash {
 
 // Size is what the transition counts for in pages and tails.
 func (t *Transition) Size() int {
-	return 512 + len(t.Change) + 32*len(t.Consumed) + 16*len(t.Sources) + SizeOf(t.Outputs)
+	bytes := 512 + len(t.Change) + 32*len(t.Consumed) + 16*len(t.Sources) + SizeOf(t.Outputs)
+	if t.Binding.Version() > 0 { // a chain carries the founded account once, but may carry a later version in each transition
+		bytes += t.Binding.Size()
+	}
+	return bytes
 }
 
 // Adds is the bytes that the transition adds to a disk, apart from its header and the ids that it consumes.

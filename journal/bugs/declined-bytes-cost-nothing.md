@@ -18,7 +18,12 @@
 Past the new allowance nothing is refused. The node waits before it reads that token's next frame, and small frames have more credit than large ones. To take declined bytes from
 the token's rate instead would have kept a client that repeats a declined batch, as the libraries do, from ever being admitted.
 
-**Tests.** `TestDeclinedBytesAreReadOnlyAtTheirTokensPace` and `TestATokenPaysForApprovalsAndForTheAccountsThatItShows`.
+A transition's size left out its binding too. A tail of 64, each with a later version of its account, and a page like it could have passed the limit of a frame between nodes, so that no
+replica could catch up on that chain. That was found by arithmetic, and not run. The size counts such a binding, which bounds the two at about 48 of the 64 MiB.
+
+**Left.** A write to a desk that has been idle for a second makes each replica read its last transition and its binding, of up to 1 MiB each, for one unit. The token has paid for writing those.
+
+**Tests.** `TestATransitionsSizeCountsTheAccountThatItCarries`, `TestDeclinedBytesAreReadOnlyAtTheirTokensPace` and `TestATokenPaysForApprovalsAndForTheAccountsThatItShows`.
 
 **Cost.** A default token sends a node at most 24 MiB a second, after the first 48.
 
