@@ -8,8 +8,13 @@
 **Cause.** [The fix for a woken twin](replaced-node-wakes-up.md) took any later life of the operator for a twin's, if the node knew of no sibling just then. It had forgotten the retired one,
 and it counted replicas that were still empty.
 
-**Fix.** A later life is a twin's only in a shard in which this process has voted, if it has never had a sibling, and if for 3 s the other operators hear no other node of its operator vote there.
+**Fix.** A later life is a twin's only in a shard in which this process has voted, if it knows of no sibling, and if for 3 s the other operators hear no other node of its operator vote there.
 
 **Test.** `TestOnlyALaterLifeThatNothingElseExplainsIsATwins`.
 
-**Cost.** A real twin that has a gossip address exits 3 s later. One that once had a sibling waits out the grace instead, and takes its shards back, so that the other exits.
+**What failed.** The first fix also spared any node that had ever had a sibling. A model that tested it showed that a real twin of such a node then took the shards back after 10 s,
+which stopped all writes with two operators down.
+
+**What is left.** If the retired sibling has died again before the node's link is back, the node still exits as replaced. Starting it again is safe.
+
+**Cost.** A real twin that has a gossip address exits 3 s later.

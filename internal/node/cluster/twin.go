@@ -47,12 +47,11 @@ const provenAfter = 3 * time.Second
 
 // A standing is how the node has fared in this process.
 type standing struct {
-	served     bool          // it has been able to take writes
-	since      time.Duration // when it first was
-	voted      wire.ShardSet // an empty replica that hears of a later life has met only an earlier holder
-	hadSibling bool          // one that has retired may be started again
-	accounted  time.Duration // when it last knew of no later life that might be a twin's
-	replaced   bool
+	served    bool          // it has been able to take writes
+	since     time.Duration // when it first was
+	voted     wire.ShardSet // an empty replica that hears of a later life has met only an earlier holder
+	accounted time.Duration // when it last knew of no later life that might be a twin's
+	replaced  bool
 }
 
 // A sight is what a node sees of itself at one moment.
@@ -89,10 +88,10 @@ func (c *Cluster) watchForTwin(core *protocol.Core, now time.Duration) {
 }
 
 func (st *standing) take(v sight, now time.Duration) {
-	st.voted, st.hadSibling = st.voted.Union(v.current), st.hadSibling || v.hasSibling
+	st.voted = st.voted.Union(v.current)
 	unaccounted := false
 	for _, id := range v.superseded {
-		unaccounted = unaccounted || st.voted.Has(id) && !st.hadSibling && (v.siblingVotes == nil || !v.siblingVotes(id))
+		unaccounted = unaccounted || st.voted.Has(id) && !v.hasSibling && (v.siblingVotes == nil || !v.siblingVotes(id))
 	}
 	if !unaccounted {
 		st.accounted = now

@@ -13,10 +13,11 @@ func TestOnlyALaterLifeThatNothingElseExplainsIsATwins(t *testing.T) {
 		superseded               format.Shard
 		twin                     bool
 	}{
-		"a twin":                           {twin: true},
-		"a sibling that had retired":       {hadSibling: true},
-		"a sibling that it has never met":  {siblingVotes: true},
-		"the seat's earlier holder's node": {superseded: 1},
+		"a twin":                              {twin: true},
+		"a sibling that had retired":          {hadSibling: true, siblingVotes: true},
+		"a twin, after a sibling had retired": {hadSibling: true, twin: true},
+		"a sibling that it has never met":     {siblingVotes: true},
+		"the seat's earlier holder's node":    {superseded: 1},
 	} {
 		var st standing
 		well := sight{whole: true, writable: true, hasSibling: c.hadSibling}
