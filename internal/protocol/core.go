@@ -123,7 +123,7 @@ func Start(cfg Config) (*Core, error) {
 	c.outputs.Send, c.outputs.Tell = c.send, c.chains.TellDelivered
 	c.outputs.Resume(c.chains.Committed)
 	c.lanes.PastQuota, c.chains.OnClosed, c.bounces.Send = c.chains.PastQuota, c.bounces.Wake, c.send
-	c.lanes.Refuses = c.chains.Refuses
+	c.lanes.Ending, c.lanes.Refuses = c.chains.Ending, c.chains.Refuses
 	c.chains.ResumeClosed()
 	if cfg.DiskIsCurrent {
 		c.catchUp.TrustDisk()

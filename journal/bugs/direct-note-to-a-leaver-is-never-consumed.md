@@ -13,7 +13,6 @@ it is leaving. They know that only in memory, so `apply` has the chain say it ag
 
 **Wrong guess.** I first asked only chains that were loaded. Those are unloaded after a second, so the refusal hardly ever applied.
 
-**What is left.** A note that one replica admitted before it heard of the leaving can be saved after the last look. `fate` then says `returned`. Ruling that out would take
-voters that judge each note of a batch.
+**What is left.** A replica that had not heard of the leaving could still save a note: see [direct-note-in-the-moment-of-closing](direct-note-in-the-moment-of-closing.md).
 
 **Cost.** One more transition in `apply`, and an entry in memory for each leaving desk.

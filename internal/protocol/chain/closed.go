@@ -6,7 +6,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/host"
 )
 
-// Every note asks whether its mailbox is closed, so the few chains that are have a list of their own, which stays in memory.
+// Every note asks whether its mailbox is closed or leaving, so the few such chains have lists of their own, which stay in memory.
 
 // Closed reports whether this replica knows that a chain has the closing claim.
 func (cs *Chains) Closed(name format.Address) bool { return len(cs.closed) > 0 && cs.closed[name] }
@@ -14,10 +14,14 @@ func (cs *Chains) Closed(name format.Address) bool { return len(cs.closed) > 0 &
 // Refuses reports a direct note that would never be consumed, since its desk is leaving or has left.
 // The repeat of one that was consumed is taken, so that its sender gets a receipt.
 //
-// A replica that has restarted may not know yet that a desk is leaving. But such a desk consumes the direct
-// notes that it still gets, and commits one more transition before it looks for those a last time.
+// A replica may not have heard yet that a desk is leaving. The others then object to the note: see package lane.
 func (cs *Chains) Refuses(s *host.Replica, n *format.Note) bool {
-	return (cs.isLeaving(s, n.To) || cs.Closed(n.To)) && !cs.Consumed(s, n.To)(n.ID)
+	return cs.Ending(s, n.To) && !cs.Consumed(s, n.To)(n.ID)
+}
+
+// Ending reports whether this replica knows that a desk is leaving or has left.
+func (cs *Chains) Ending(s *host.Replica, name format.Address) bool {
+	return cs.isLeaving(s, name) || cs.Closed(name)
 }
 
 // PastQuota reports a note that must get into its mailbox however full that is, since nobody can make room.
@@ -32,16 +36,20 @@ func (cs *Chains) isLeaving(s *host.Replica, name format.Address) bool {
 
 // listIfLeaving takes the head of a chain's last committed transition.
 func (cs *Chains) listIfLeaving(name format.Address, h *head) {
-	if h.leaving != nil && h.account != (format.Hash{}) {
+	switch leaving := h.leaving != nil && h.account != (format.Hash{}); {
+	case leaving && cs.h.Disk.Get(cs.key(host.TableLeaving, name)) == nil:
 		cs.leaving[name] = true
-	} else {
+		cs.h.Disk.Save(cs.key(host.TableLeaving, name), new(host.Count))
+	case !leaving && cs.leaving[name]:
 		delete(cs.leaving, name)
+		cs.h.Disk.Delete(cs.key(host.TableLeaving, name))
 	}
 }
 
-// ResumeClosed reads the list, and tells OnClosed of each.
+// ResumeClosed reads the lists, and tells OnClosed of each closed chain.
 func (cs *Chains) ResumeClosed() {
 	for s := range cs.h.Shards {
+		cs.h.Disk.ScanAll(host.TableLeaving.Key(s.ID), func(key, _ []byte) { cs.leaving[host.FirstName(key)] = true })
 		cs.h.Disk.ScanAll(host.TableClosed.Key(s.ID), func(key, _ []byte) {
 			cs.closed[host.FirstName(key)] = true
 			cs.OnClosed(host.FirstName(key))

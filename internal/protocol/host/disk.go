@@ -44,8 +44,9 @@ const (
 	TableKept       Table = 'p' // address, lane, seq: a consumed run that is kept
 	TableFolded     Table = 'q' // account id: its root's proof; account id, index: that partition's accepted and published leaf
 	TableClosed     Table = 'r' // address: present if the chain has the closing claim
+	TableLeaving    Table = 's' // address: present if the chain's last transition says that its desk is leaving
 
-	firstShardTable, lastShardTable = TableLane, TableClosed
+	firstShardTable, lastShardTable = TableLane, TableLeaving
 )
 
 // A Key is built field by field, big-endian, so that keys sort as their fields do.

@@ -44,7 +44,7 @@ func (b *batch) full() bool {
 func (b *batch) counts(operator uint8) bool {
 	m := b.held[operator]
 	for i, s := range b.shards {
-		if m == nil || m.Epochs[i][operator] < s.Epochs()[operator] {
+		if m == nil || m.Epochs[i][operator] < s.Epochs()[operator] && !objects(m, i) {
 			return false
 		}
 	}
@@ -86,8 +86,8 @@ type confirmation struct {
 	id     uint64
 	root   format.Hash
 	shards []*host.Replica
-	ends   []format.Position
-	held   int // of the runs, from the first
+	ends   []wire.Repeat // a run's has no id
+	held   int           // of the runs, from the first
 }
 
 // OnAppend stores the runs that come next in their lanes, and signs for the batch if it holds them all.
@@ -96,7 +96,7 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		l.onRepeats(from, m)
 		return
 	}
-	c := &confirmation{from: from, id: m.ID, root: m.Root, shards: make([]*host.Replica, len(m.Runs)), ends: make([]format.Position, len(m.Runs))}
+	c := &confirmation{from: from, id: m.ID, root: m.Root, shards: make([]*host.Replica, len(m.Runs)), ends: make([]wire.Repeat, len(m.Runs))}
 	for i := range m.Runs {
 		r := &m.Runs[i]
 		s, epoch := l.h.ShardOf(r.Mailbox()), m.EpochOf(r)
@@ -104,7 +104,7 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 			continue
 		}
 		s.LearnEpoch(from.Operator, epoch)
-		c.shards[i], c.ends[i] = s, r.Position
+		c.shards[i], c.ends[i] = s, wire.Repeat{Position: r.Position, Mailbox: r.Mailbox()}
 		ln := l.of(s).lane(r.Lane)
 		ln.epoch = epoch
 		switch {
@@ -139,7 +139,7 @@ func (l *Lanes) confirmSoon(c *confirmation) {
 
 func (l *Lanes) confirm(c *confirmation) bool {
 	for ; c.held < len(c.shards); c.held++ {
-		if s := c.shards[c.held]; !s.Current() || !l.Holds(s, c.ends[c.held]) {
+		if s := c.shards[c.held]; !s.Current() || !l.Holds(s, c.ends[c.held].Position) {
 			return false
 		}
 	}
@@ -148,7 +148,7 @@ func (l *Lanes) confirm(c *confirmation) bool {
 	}
 	m := &wire.Held{ID: c.id, Root: c.root, Epochs: make([]format.Epochs, len(c.shards))}
 	for i, s := range c.shards {
-		m.Epochs[i] = s.Epochs()
+		m.Epochs[i] = l.epochsFor(s, &c.ends[i])
 	}
 	l.h.Attest(&m.Attestation, nil, format.HeldStatement(l.h.Net, c.root))
 	l.h.SendNode(c.from, m)
@@ -191,7 +191,12 @@ func (l *Lanes) giveReceipts(b *batch, proof format.Proof) {
 	}
 	replies, saved := make([]wire.Receipts, len(l.receiving)), make([]wire.Saved, len(b.callers))
 	var siblings []byte
+	objected := b.objected()
 	l.finish(b, func(i int, caller host.Caller, id format.NoteID) {
+		if objected[i] {
+			l.h.ReplyNow(caller, tooLate(id))
+			return
+		}
 		to := l.receiving[caller]
 		if to.reply == nil {
 			to.reply, replies = &replies[0], replies[1:]

@@ -92,7 +92,7 @@ func (l *Lanes) onRepeats(from wire.NodeID, m *wire.Append) {
 		if !s.Current() {
 			return
 		}
-		c.shards, c.ends = append(c.shards, s), append(c.ends, r.Position)
+		c.shards, c.ends = append(c.shards, s), append(c.ends, r)
 		if ln := l.of(s).lane(r.Lane); ln.length < r.Seq {
 			ln.wanted, ln.source = max(ln.wanted, r.Seq), from
 			l.pullPages(ln, 1)

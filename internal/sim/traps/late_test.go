@@ -2,33 +2,45 @@ package traps
 
 import (
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
 )
 
-// There are more wallets than a start reads in one step.
-func TestLateCopiesForWalletsThatHaveLeftAreDeleted(t *testing.T) {
-	s, n := five(t)
-	var notes []format.Note
-	for range 150 {
-		w := s.Writer()
-		notes = append(notes, s.Save(n[0], w.Address))
-		s.consumeAll(n[0], w)
-	}
-	resend := func() {
-		s.saved(s.Offer(n[0], notes...))
-		s.Run(ages)
-		for _, node := range n {
-			for _, note := range notes {
-				s.want(!node.Durable.Holds(note.ID), "the late copy is deleted")
-			}
+// Two replicas hear nothing of a desk's chain. The three that do have shown it an empty mailbox, and restart.
+func TestADirectNoteAfterItsDesksLastLookGetsNoReceipt(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	desks := boundDesks(s, 3)
+	heir, leaver := desks[0], desks[2]
+	s.Converge()
+	s.Hold(sim.To(s.N[3], s.N[4]), func(p sim.Packet) bool {
+		return sim.Is[*wire.Accept](p) || sim.Is[*wire.Commit](p) || sim.Is[*wire.ChainState](p)
+	})
+	leaver.Heir = &heir.Address
+	s.Commit(s.N[0], leaver, leaver.Next(nil))
+	for _, n := range s.N[:3] {
+		standing := scene.Reply[*wire.Standing](s, leaver.Call(n, &wire.AskStanding{Mailbox: leaver.Address, Fresh: true}))
+		if standing.Leaving == nil || len(s.Fetch(n, leaver.Client)) > 0 {
+			t.Fatalf("%v does not show a leaving desk's empty mailbox", n)
 		}
 	}
-	s.Run(ages)
-	resend()
+	for _, n := range s.N[:3] {
+		s.Run(time.Second)
+		n.Crash()
+		n.Start()
+		s.Run(5 * time.Second)
+	}
 
-	restart(n[1])
-	s.Run(ages)
-	restart(n[2]) // which is still reading its chains when the copies come
-	resend()
+	late := s.NewNote(leaver.Address, 0)
+	for _, n := range []*sim.Node{s.N[4], s.N[4], s.N[3]} { // the later ones are repeats
+		other := s.NewNote(heir.Address, 0)
+		lateCall, otherCall := s.Offer(n, late), s.Offer(n, other)
+		if problem := s.Fails(lateCall, wire.InDoubt); [1]format.NoteID(problem.Notes) != [1]format.NoteID{late.ID} {
+			t.Errorf("%v doubts %v", n, problem.Notes)
+		}
+		scene.Reply[*wire.Receipts](s, otherCall)
+	}
 }
