@@ -1,8 +1,13 @@
 package e2e
 
 import (
+	"io"
+	"net"
 	"path/filepath"
 	"testing"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheLastSeedThatStaysDoesNotRetire(t *testing.T) {
@@ -20,4 +25,26 @@ func TestTheLastSeedThatStaysDoesNotRetire(t *testing.T) {
 	}
 	retire(seeds-1).exits(1, "no other seed")
 	n.run("node", "ready", "--config", n.nodeConfig(0, seeds-1)).exits(0)
+}
+
+func TestANodeDoesNotTakeItselfForAnotherSeed(t *testing.T) {
+	u := newUser(t)
+	n := &network{user: u, dir: filepath.Join(u.home, "net")}
+	n.up("--desks", "1", "--nodes-per-operator", "2", "--shards", "16")
+	own := n.settings(0).Listen.Address
+	forwarded := try.Value(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = forwarded.Close() })
+	go func() {
+		for in, err := forwarded.Accept(); err == nil; in, err = forwarded.Accept() {
+			if out, err := net.Dial("tcp", own); err == nil {
+				pass := func(to, from net.Conn) { _, _ = io.Copy(to, from); _ = to.Close() }
+				go pass(in, out)
+				go pass(out, in)
+			}
+		}
+	}()
+	relay := n.library().Network()
+	relay.Operators[0].Seeds = []string{own, forwarded.Addr().String()}
+	try.OK(t, files.WriteNetwork(n.networkFile(), relay))
+	n.run("node", "retire", "--config", n.nodeConfig(0, 0)).exits(1, "no other seed", "it leads to this node")
 }

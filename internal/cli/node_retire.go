@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/greet"
 	"noterelay.example/noterelay/internal/pause"
-	"noterelay.example/noterelay/internal/transport"
 )
 
 const seedPatience = 5 * time.Second
@@ -58,20 +57,13 @@ func (n *managedNode) checkSeeds(ctx context.Context) error {
 		return nil
 	}
 	const advice = "First add another node to your seeds in the network file, and hand that out"
-	others := slices.DeleteFunc(slices.Clone(c.Network.Seat(operator).Seeds), func(seed string) bool { return isOneOf(ctx, seed, c.Listen, c.Advertise) })
+	others := slices.DeleteFunc(slices.Clone(c.Network.Seat(operator).Seeds), func(seed string) bool { return seed == c.Listen || seed == c.Advertise })
 	if len(others) == 0 {
 		return badInput(errors.New("this node is its operator's only seed, and clients could not reach the operator without it.\n" + advice))
 	}
-	holding, err := n.Holding(ctx)
-	if err != nil {
-		return err
-	}
 	var failures []error
 	for _, seed := range others {
-		err := errors.New("it retires too")
-		if !isOneOf(ctx, seed, holding.Retiring...) {
-			err = n.dialSeed(ctx, seed)
-		}
+		err := n.checkSeed(ctx, seed)
 		if err == nil {
 			return nil
 		}
@@ -81,32 +73,18 @@ func (n *managedNode) checkSeeds(ctx context.Context) error {
 		errors.Join(failures...), advice)
 }
 
-func (n *managedNode) dialSeed(ctx context.Context, seed string) error {
+// checkSeed fails unless another node of the operator answers at a seed, and stays. Only the answer tells, since a machine has many addresses.
+func (n *managedNode) checkSeed(ctx context.Context, seed string) error {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
-	connect := func(ctx context.Context) (net.Conn, error) { return transport.DialTCP(ctx, seed) }
-	conn, _, err := greet.Dial(ctx, connect, seed, n.config.Network, operatorOf(n.config))
-	if err == nil {
-		_ = conn.Close() // it has proved the operator's key, which is all that was asked
+	c := &n.config
+	switch speaker, err := greet.Speaker(ctx, c.Network, seed, operatorOf(n.config), new(format.IssueToken(c.Network, c.Key, 100))); {
+	case speaker == nil:
+		return err
+	case speaker.Index == c.Index:
+		return errors.New("it leads to this node")
+	case speaker.Retires:
+		return errors.New("it retires too")
 	}
-	return err
-}
-
-// isOneOf reports whether a seed is one of some addresses, by any name.
-func isOneOf(ctx context.Context, seed string, addresses ...string) bool {
-	known := resolved(ctx, addresses...)
-	return slices.ContainsFunc(resolved(ctx, seed), func(address string) bool { return slices.Contains(known, address) })
-}
-
-// resolved returns some addresses, and also each with its host's numbers.
-func resolved(ctx context.Context, addresses ...string) []string {
-	all := slices.Clone(addresses)
-	for _, address := range addresses {
-		host, port, _ := net.SplitHostPort(address)
-		numbers, _ := net.DefaultResolver.LookupHost(ctx, host) // a name that has none matches only itself
-		for _, number := range numbers {
-			all = append(all, net.JoinHostPort(number, port))
-		}
-	}
-	return all
+	return nil
 }

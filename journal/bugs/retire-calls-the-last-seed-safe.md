@@ -4,9 +4,11 @@
 
 **Cause.** The command only checked that the network file listed another seed, and not that this seed still ran.
 
-**Fix.** It dials the other seeds, and needs one that proves the operator's key and is not retiring. It checks again before it says "safe",
+**Fix.** It dials the other seeds, and needs one that says that it is another node, and is not retiring. It checks again before it says "safe",
 since two retirements can run at once.
 
-**Test.** `TestTheLastSeedThatStaysDoesNotRetire`.
+**A wrong guess.** The first fix told nodes apart by their addresses. A model that tested it gave one node two, and the node took itself for the other seed.
+
+**Tests.** `TestTheLastSeedThatStaysDoesNotRetire` and `TestANodeDoesNotTakeItselfForAnotherSeed`.
 
 **Cost.** The node's machine must be able to dial another of its operator's seeds.

@@ -17,6 +17,14 @@ type Stance struct {
 	Admits  ShardSet  // it has room for notes that are sent to it
 	Hung    ShardSet  // it would vote, but its disk does not answer
 	Shaky   ShardSet  // it votes, but is stopping, or fetching much that it missed
+
+	Speaker Speaker
+}
+
+// A Speaker is the node that gives a client its operator's stance.
+type Speaker struct {
+	Index   uint32
+	Retires bool
 }
 
 // Support is the shards in which a voter can count on one operator.
@@ -34,6 +42,8 @@ func (s *Stance) Code(c *codec.Coder) {
 	s.Admits.Code(c)
 	s.Hung.Code(c)
 	s.Shaky.Code(c)
+	codec.Uint(c, &s.Speaker.Index)
+	c.Bool(&s.Speaker.Retires)
 }
 
 // From returns the support from an operator.

@@ -23,8 +23,6 @@ type Holding struct {
 	Operator   int  `json:"operator"`
 	Shards     int  `json:"shards"`
 	SafeToStop bool `json:"safe_to_stop"`
-
-	Retiring []string `json:"retiring_siblings,omitempty"` // their addresses
 }
 
 // Spread is how far a revocation has got.

@@ -44,15 +44,3 @@ func (c *Cluster) Retiring() bool {
 	defer c.mu.Unlock()
 	return c.retiring
 }
-
-// RetiringSiblings returns the addresses of the operator's other live nodes that are giving up their shards, or have.
-func (c *Cluster) RetiringSiblings() (addresses []string) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for index, m := range c.members {
-		if index != c.Self.Index && m.Retiring {
-			addresses = append(addresses, m.Address)
-		}
-	}
-	return addresses
-}

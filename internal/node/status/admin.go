@@ -103,7 +103,7 @@ var errNotRunning = errors.New("the node is opening its disk, or waiting for roo
 
 func (n *Node) serveHolding(*http.Request) (any, error) {
 	shards, safe := n.Cluster.Holding()
-	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe, Retiring: n.Cluster.RetiringSiblings()}, nil
+	return admin.Holding{Operator: int(n.Self.Operator), Shards: shards, SafeToStop: safe}, nil
 }
 
 func (n *Node) serveRetire(r *http.Request) (any, error) {

@@ -175,6 +175,9 @@ func (n *Node) health(ctx context.Context) *report {
 // PublicHealth is what any client may learn of the operator.
 func (n *Node) PublicHealth(ctx context.Context) wire.Health {
 	r := n.operatorReport(ctx, wish{})
+	if r.Stance != nil {
+		r.Stance.Speaker = wire.Speaker{Index: n.Self.Index, Retires: n.Cluster.Retiring()}
+	}
 	health := r.Health
 	health.Stalled = r.writable.Others(n.Network)
 	health.Deepest, health.Estimate = web.Blur(health.Deepest), health.Estimate || web.Blurs(health.Deepest)
