@@ -10,6 +10,8 @@ Such a source keeps its shard until it has voted on its own statement.
 
 **What failed.** The first fix had only the first half, and the case still failed in one try of five. The source had frozen after the start, while it was still unproven.
 
-**Tests.** `TestTheAdministratorsStatementCoversAShardBetweenTwoNodes` and `TestTheAdministratorsStatementIsNotLostInAMove`.
+The second half then kept a shard on a source that had no order to vote, for ever, which two seeds showed.
+
+**Tests.** `TestTheAdministratorsStatementCoversAShardBetweenTwoNodes`, `TestTheAdministratorsStatementIsNotLostInAMove` and `TestATrustedSourceThatRestsStillHandsItsShardOn`.
 
 **Cost.** None.

@@ -168,8 +168,10 @@ func (u *CatchUp) TrustDisk() {
 	}
 }
 
-// Trusts reports whether a replica has yet to vote on that statement.
-func (u *CatchUp) Trusts(s *host.Replica) bool { return s.Kind() == wire.Unproven && u.of(s).trusted }
+// Trusts reports whether a replica is catching up on that statement.
+func (u *CatchUp) Trusts(s *host.Replica) bool {
+	return u.orders[s.ID].Hold && s.Kind() == wire.Unproven && u.of(s).trusted
+}
 
 // Done reports whether the node is current in all the shards that it should hold.
 func (u *CatchUp) Done() bool { return !u.ticking }

@@ -266,3 +266,11 @@ func TestTheAdministratorsStatementIsNotLostInAMove(t *testing.T) {
 	each((*sim.Node).StartTrusted, n[1], n[2])
 	s.untilVoting(spare[0], n[1], n[2])
 }
+
+func TestATrustedSourceThatRestsStillHandsItsShardOn(t *testing.T) {
+	s, n, spare := pairs(t)
+	n[0].PowerCut()
+	move(n[0], spare[0])
+	n[0].StartTrusted()
+	s.untilVoting(spare[0])
+}
