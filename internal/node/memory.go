@@ -29,11 +29,11 @@ func (cfg Config) forStore() store.Budget {
 // TakeMemory sizes the heap of a process that runs this one node, until ctx ends.
 func (cfg Config) TakeMemory(ctx context.Context) {
 	debug.SetMemoryLimit(cfg.heapCeiling())
+	size := min(cfg.ownMemory(), cfg.heapCeiling()) / 4 * 3 // the rest is the store's, and the program's
 	if cfg.SharesMachine {
-		debug.SetGCPercent(sharedGrowth)
+		heap.Bound(ctx, size, cfg.heapCeiling(), sharedGrowth)
 		return
 	}
-	size := min(cfg.ownMemory(), cfg.heapCeiling()) / 4 * 3 // the rest is the store's, and the program's
 	heap.Keep(ctx, size, cfg.heapCeiling(), heap.Turn{Operator: int(cfg.self().Operator), Operators: len(cfg.Network.Operators)})
 }
 

@@ -60,7 +60,7 @@ type Config struct {
 	WriteCounter  *wire.DiskStamp // the last stamp given to the write counter, or nil if that is gone
 	DiskIsCurrent bool            // the administrator says so
 	Memory        int             // bytes that the node may use; 0 for no limit
-	OwnMemory     int             // bytes that it plans with, and fits the waiting notes to; 0 for plenty
+	OwnMemory     int             // bytes that it plans with, and fits its caches to; 0 for plenty
 	MailboxQuota  uint64          // bytes; 0 means mailbox.DefaultQuota
 	IndexBytes    int             // of the index of waiting notes; 0 fits it to OwnMemory
 	KeptLimit     uint64          // bytes of one chain's consumed notes; 0 means format.MaxKeptBytes
@@ -103,7 +103,7 @@ func Start(cfg Config) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.Memory = cfg.Memory
+	h.Memory, h.OwnMemory = cfg.Memory, cfg.OwnMemory
 	limits := mailbox.LimitsFor(cfg.OwnMemory)
 	limits.Quota = cmp.Or(cfg.MailboxQuota, limits.Quota)
 	limits.IndexBytes = cmp.Or(cfg.IndexBytes, limits.IndexBytes)

@@ -21,7 +21,7 @@ const (
 	segmentPattern = "%016x" + SegmentSuffix
 	segmentsDir    = "segments"
 
-	cachedTables = 4096 // of blocks
+	cachePerTable = 12 << 10 // the table of one block stays in memory for so many bytes of Pebble's cache
 )
 
 // segments implements kv.Segments. The owner reads, and one goroutine writes.
@@ -50,7 +50,7 @@ func newSegments(s *Store, fs vfs.FS, dir string) *segments {
 	g.writer.segments = g
 	// These fail only for a size below 1. A file that was only read has nothing to report when it closes.
 	g.files, _ = simplelru.NewLRU(max(s.limits.openTables/4, 1), func(_ uint64, f vfs.File) { _ = f.Close() })
-	g.tables, _ = simplelru.NewLRU[kv.Place, blockTable](cachedTables, nil)
+	g.tables, _ = simplelru.NewLRU[kv.Place, blockTable](max(int(s.limits.cacheBytes/cachePerTable), 1), nil)
 	return g
 }
 

@@ -7,6 +7,7 @@ package heap
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -28,23 +29,36 @@ const (
 // are live. Go's memory limit stays at or under the ceiling.
 func Keep(ctx context.Context, size, ceiling int64, turn Turn) {
 	space := reserve(size + size/16) // Go's bookkeeping leaves gaps between objects
-	var lastLimit, lastPercent int64
-	fit := func() { // each setting stops the world
-		live := read("/gc/heap/live:bytes")
-		if limit := min(backstop(size, live), ceiling); limit != lastLimit {
-			lastLimit = limit
-			debug.SetMemoryLimit(limit)
-		}
-		if percent := growth(size, live); percent != lastPercent {
-			lastPercent = percent
-			debug.SetGCPercent(int(percent))
-		}
-	}
+	fit := fitter(size, ceiling, math.MaxInt64)
 	fit()
 	go space.keepResident(ctx)
 	go turn.collectInTurn(ctx)
 	for pause.For(ctx, turnLength) {
 		fit()
+	}
+}
+
+// Bound is Keep for a heap that takes memory only as it needs it. It grows by at most a percent between collections.
+func Bound(ctx context.Context, size, ceiling, mostGrowth int64) {
+	fit := fitter(size, ceiling, mostGrowth)
+	for fit(); pause.For(ctx, turnLength); {
+		fit()
+	}
+}
+
+// fitter returns what adapts the collector to the live heap.
+func fitter(size, ceiling, mostGrowth int64) func() {
+	var lastLimit, lastPercent int64
+	return func() { // each setting stops the world
+		live := read("/gc/heap/live:bytes")
+		if limit := min(backstop(size, live), ceiling); limit != lastLimit {
+			lastLimit = limit
+			debug.SetMemoryLimit(limit)
+		}
+		if percent := min(growth(size, live), mostGrowth); percent != lastPercent {
+			lastPercent = percent
+			debug.SetGCPercent(int(percent))
+		}
 	}
 }
 

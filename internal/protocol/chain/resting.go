@@ -19,7 +19,7 @@ const (
 type resting = simplelru.LRU[format.Address, []byte]
 
 func newResting(h *host.Host) *resting {
-	records, _ := simplelru.NewLRU[format.Address, []byte](max(h.Fit(restingRoom)/restingBytes, 1), nil) // fails only for a size below 1
+	records, _ := simplelru.NewLRU[format.Address, []byte](h.Scale(restingRoom/restingBytes), nil) // fails only for a size below 1
 	return records
 }
 

@@ -19,14 +19,16 @@ const (
 // Many chains share a bound, which only ever rises. One that is too high costs a read, and nothing else.
 // A chain raises its bound when it leaves memory, and a start reads all the records, a few at a time.
 type tops struct {
-	shards []*[topsPerShard]uint64
+	shards [][]uint64
 	walk   host.Walk
 }
 
 func topOf(id format.NoteID) uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 // slotOf takes a part of the address that does not choose its shard.
-func slotOf(name format.Address) uint16 { return binary.BigEndian.Uint16(name[16:]) % topsPerShard }
+func slotOf(name format.Address, bounds []uint64) *uint64 {
+	return &bounds[int(binary.BigEndian.Uint16(name[16:]))%len(bounds)]
+}
 
 // raiseTop makes the bound cover a chain's record.
 func (cs *Chains) raiseTop(name format.Address, s *state) {
@@ -39,21 +41,22 @@ func (cs *Chains) raiseTop(name format.Address, s *state) {
 	}
 	shard := &cs.tops.shards[cs.h.Net.ShardOf(name)]
 	if *shard == nil {
-		*shard = new([topsPerShard]uint64)
+		*shard = make([]uint64, cs.h.Scale(topsPerShard))
 	}
-	(*shard)[slotOf(name)] = max((*shard)[slotOf(name)], top)
+	bound := slotOf(name, *shard)
+	*bound = max(*bound, top)
 }
 
 // aboveTop reports whether a chain that is not in memory has surely not consumed an id.
 func (cs *Chains) aboveTop(name format.Address, id format.NoteID) bool {
 	shard := cs.h.Net.ShardOf(name)
 	bounds := cs.tops.shards[shard]
-	return cs.tops.walk.Passed(shard) && (bounds == nil || topOf(id) > bounds[slotOf(name)])
+	return cs.tops.walk.Passed(shard) && (bounds == nil || topOf(id) > *slotOf(name, bounds))
 }
 
 // readTops begins to raise the bounds for the records that a start finds.
 func (cs *Chains) readTops() {
-	cs.tops.shards = make([]*[topsPerShard]uint64, cs.h.Net.Shards)
+	cs.tops.shards = make([][]uint64, cs.h.Net.Shards)
 	cs.tops.walk = host.Walk{Host: cs.h, Table: host.TableChain, Step: readTopsStep, Visit: func(name format.Address, value []byte) {
 		var s state
 		host.MustDecode(value, &s)

@@ -83,7 +83,7 @@ func (f *Feeds) touch(s *host.Replica, e *entry, at *uint64) {
 		f.h.Disk.Delete(host.TableFeed.Key(s.ID).Uint(*at))
 	}
 	fd.head++
-	fd.add(e)
+	fd.add(e, f.h.Scale(recentPlaces))
 	*at = uint64(fd.head)
 	f.h.Disk.Insert(host.TableFeed.Key(s.ID).Uint(*at), &fd.at(*at).Item)
 	f.h.Disk.Save(host.TableFeedHead.Key(s.ID), &fd.head)

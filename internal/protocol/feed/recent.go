@@ -28,11 +28,13 @@ type recent struct {
 
 func tagOf(name [32]byte) uint64 { return binary.LittleEndian.Uint64(name[:]) }
 
-func (r *recent) add(e *entry) {
-	if r.added < recentPlaces {
+// add must be given the same number of places each time.
+func (r *recent) add(e *entry, places int) {
+	if len(r.entries) < places {
 		r.entries, r.tags = append(r.entries, entry{}), append(r.tags, 0)
 	}
-	r.entries[r.added%recentPlaces], r.tags[r.added%recentPlaces] = *e, tagOf(e.Name)
+	at := r.added % uint64(len(r.entries))
+	r.entries[at], r.tags[at] = *e, tagOf(e.Name)
 	r.added++
 }
 
@@ -42,7 +44,7 @@ func (fd *feed) at(place uint64) *entry {
 	if back >= uint64(len(fd.entries)) {
 		return nil
 	}
-	return &fd.entries[(fd.added-1-back)%recentPlaces]
+	return &fd.entries[(fd.added-1-back)%uint64(len(fd.entries))]
 }
 
 // Had reports whether this replica of a chain has lately stood just where a peer's does.

@@ -31,14 +31,14 @@ func (a *account) weigh() {
 
 // evict unloads accounts while they take too much memory. The one that was used last always stays.
 func (as *Accounts) evict() {
-	if as.memory <= maxMemory {
+	if as.memory <= as.h.Scale(maxMemory) {
 		return
 	}
 	oldestFirst := slices.SortedFunc(maps.Values(as.loaded), func(a, b *account) int {
 		return cmp.Or(cmp.Compare(a.used, b.used), slices.Compare(a.id[:], b.id[:]))
 	})
 	for _, a := range oldestFirst[:len(oldestFirst)-1] {
-		if !a.unsaved && as.memory > maxMemory*7/8 { // well under the limit, so that sorting is rare
+		if !a.unsaved && as.memory > as.h.Scale(maxMemory)*7/8 { // well under the limit, so that sorting is rare
 			if a.ticking && a.hasCommits() {
 				as.loadLater(a.id)
 			}

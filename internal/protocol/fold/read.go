@@ -41,7 +41,7 @@ func (as *Accounts) Read(s *host.Replica, caller host.Caller, descriptor *format
 
 // admits returns why a reader may not have an account loaded, or nil.
 func (as *Accounts) admits(s *host.Replica, id format.Hash, diskFull bool) *wire.Problem {
-	crowded := as.memory >= crowdedMemory
+	crowded := as.memory >= as.h.Scale(crowdedMemory)
 	if as.loaded[id] != nil || !diskFull && !crowded {
 		return nil
 	}

@@ -26,8 +26,9 @@ type Host struct {
 	Session uint64        // names this start of the process
 	Now     time.Duration // since that start; only progress depends on it
 
-	Memory int  // bytes that the node may use; 0 for no limit
-	Full   bool // its disk stores no more notes
+	Memory    int  // bytes that the node may use; 0 for no limit
+	OwnMemory int  // bytes that it plans with; 0 for plenty
+	Full      bool // its disk stores no more notes
 
 	Trusted  bool // the administrator has vouched for the disk
 	Stopping bool // a clean stop has begun

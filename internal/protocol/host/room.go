@@ -8,6 +8,18 @@ func (h *Host) Fit(bytes int) int {
 	return min(bytes, h.Memory/10)
 }
 
+// plentyOfMemory is what the caches are sized for.
+const plentyOfMemory = 1 << 30
+
+// Scale returns the size of a cache, lowered in proportion if the node plans with less than plenty.
+// A queue goes by Fit instead, since it is empty except in an overload.
+func (h *Host) Scale(size int) int {
+	if h.OwnMemory == 0 || h.OwnMemory >= plentyOfMemory {
+		return size
+	}
+	return max(size*h.OwnMemory/plentyOfMemory, 1)
+}
+
 // MajorityHasRoom reports whether a note could get a receipt, as far as the operators' disks go.
 // If not, each attempt would only leave another copy on the disks that still have room.
 func (h *Host) MajorityHasRoom(s *Replica) bool {

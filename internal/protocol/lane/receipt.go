@@ -114,7 +114,7 @@ func (l *Lanes) OnAppend(from wire.NodeID, m *wire.Append) {
 		case r.Seq == ln.length+1:
 			l.add(ln, r)
 			for j := range r.Notes {
-				l.places.remember(r.Notes[j].ID, r.Position)
+				l.remember(r.Notes[j].ID, r.Position)
 			}
 			l.addEarly(ln)
 			l.checkBarriers(ln.shard)

@@ -46,8 +46,9 @@ func (p *places) find(id format.NoteID) (at format.Position, found bool) {
 	return at, found
 }
 
-func (p *places) remember(id format.NoteID, at format.Position) {
-	if len(p.newer.notes) >= rememberedNotes {
+func (l *Lanes) remember(id format.NoteID, at format.Position) {
+	p := &l.places
+	if len(p.newer.notes) >= l.h.Scale(rememberedNotes) {
 		clear(p.older.index)
 		p.newer, p.older = generation{p.older.index, p.older.notes[:0]}, p.newer
 	}
@@ -76,7 +77,7 @@ func (l *Lanes) sift(run *format.Run, callers []host.Caller, repeat func(wire.Re
 			repeat(wire.Repeat{Position: at, Mailbox: n.To, ID: n.ID}, callers[i])
 			continue
 		}
-		l.places.remember(n.ID, run.Position)
+		l.remember(n.ID, run.Position)
 		run.Notes[fresh], callers[fresh] = *n, callers[i]
 		fresh++
 	}

@@ -148,7 +148,7 @@ func (b *Boxes) deleteBlock(k *block) {
 // forgetBlocks keeps the cache to its size. Which blocks go makes no difference but to speed.
 func (b *Boxes) forgetBlocks() {
 	for number, k := range b.blocks {
-		if len(b.blocks) <= cachedBlocks+len(b.fresh) {
+		if len(b.blocks) <= b.h.Scale(cachedBlocks)+len(b.fresh) {
 			return
 		}
 		if k.fresh == nil && !k.dirty {
