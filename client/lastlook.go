@@ -4,16 +4,32 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 var errDirectNoteWaits = stranded("a direct note waits for this desk, and could not go back. Hand over again, which consumes it")
 
-// lookLast returns nil once no direct note for a leaving desk waits, and none can get a receipt.
+// lookLast returns nil once no direct note for a desk waits, and none can get a receipt. Its leaving must be committed.
 //
-// An operator that knows of the leaving objects to such a note. So this asks a majority one by one, each first for that and then for the
-// mailbox, which shows what it signed for before. A client that is limited to fewer operators asks all of those.
+// The operators that voted for that object to such a note. So one that can still get a receipt was admitted before, and its operator soon gives up on it.
+// A client that reaches a majority need not wait for that.
 func (c *Client) lookLast(ctx context.Context, key Key) error {
-	ctx, cancel := context.WithCancel(ctx)
+	givenUp := time.Now().Add(2 * wire.DoubtAfter)
+	if sure, err := c.lookAtMajority(ctx, key); sure {
+		return err
+	}
+	if !pause.For(ctx, time.Until(givenUp)) {
+		return context.Cause(ctx)
+	}
+	return c.lookForDirectNotes(ctx, key)
+}
+
+// lookAtMajority asks operators one by one, each first whether it knows of the leaving, and then for the mailbox, which shows what it signed for before.
+func (c *Client) lookAtMajority(ctx context.Context, key Key) (sure bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*wire.DoubtAfter)
 	defer cancel()
 	answers := make(chan error, len(c.pool.Operators))
 	for _, operator := range c.pool.Operators {
@@ -23,21 +39,17 @@ func (c *Client) lookLast(ctx context.Context, key Key) error {
 			answers <- alone.lookForDirectNotes(ctx, key)
 		}()
 	}
-	var failed error
-	missing := min(c.net.Majority(), len(c.pool.Operators))
+	missing := c.net.Majority()
 	for range c.pool.Operators {
-		switch err := <-answers; {
-		case errors.Is(err, ErrStranded):
-			return err
-		case err != nil:
-			failed = cmp.Or(failed, err)
-		case missing == 1:
-			return nil
-		default:
+		err := <-answers
+		if err == nil {
 			missing--
 		}
+		if missing == 0 || errors.Is(err, ErrStranded) {
+			return true, err
+		}
 	}
-	return failed
+	return false, nil
 }
 
 func (c *Client) lookForDirectNotes(ctx context.Context, key Key) error {

@@ -1,11 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
@@ -212,6 +215,19 @@ func TestADeskLeavesWhileTwoOperatorsAreDown(t *testing.T) {
 	tr := newTreasury(newWorld(t), 2)
 	leaver, heir := tr.desks[0], tr.desks[1]
 	tr.Stop(0, 1)
+	tr.succeed(leaver, heir)
+	tr.expectBalance(heir, 2*deposit)
+}
+
+func TestADeskLeavesThoughItReachesOnlyTwoOperators(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	leaver, heir := tr.desks[0], tr.desks[1]
+	tr.client = tr.connect(client.Options{Timeout: time.Minute, Dial: func(ctx context.Context, operator int, address string) (net.Conn, error) {
+		if operator >= 2 {
+			return nil, errors.New("no route")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
 	tr.succeed(leaver, heir)
 	tr.expectBalance(heir, 2*deposit)
 }

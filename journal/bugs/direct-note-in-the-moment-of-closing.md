@@ -14,6 +14,10 @@ it was asked, and showed the note, or it objects. (`internal/protocol/lane/late.
 
 **Wrong guess.** That an ordinary read after the commit would do. The replicas that know and those that are read are two majorities, and the signers can avoid the one replica that those share.
 
+**A fault of the first fix.** A model that tested it found that a desk which reached only two operators could never leave. So a vote for the leaving is enough for an objection, and such a desk
+waits 6 s, twice as long as an operator tries for a receipt, and then looks once. That way rests on the operators' clocks running at about the right speed.
+`TestAVoterForADesksLeavingObjectsToADirectNote` and `TestADeskLeavesThoughItReachesOnlyTwoOperators` show it.
+
 **Rejected.** Not signing for the batch: any desk could then stall other people's notes by leaving and staying in turn. Passing the note to the heir: the key that opens it also signs for the desk.
 
 **Cost.** Such a note is in doubt, and stays so once its desk has closed, with that as the reason. `apply` reads the mailbox at each operator. A shard has one more table, and each signed run costs a look into

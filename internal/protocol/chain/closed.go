@@ -16,12 +16,18 @@ func (cs *Chains) Closed(name format.Address) bool { return len(cs.closed) > 0 &
 //
 // A replica may not have heard yet that a desk is leaving. The others then object to the note: see package lane.
 func (cs *Chains) Refuses(s *host.Replica, n *format.Note) bool {
-	return cs.Ending(s, n.To) && !cs.Consumed(s, n.To)(n.ID)
+	return (cs.isLeaving(s, n.To) || cs.Closed(n.To)) && !cs.Consumed(s, n.To)(n.ID)
 }
 
-// Ending reports whether this replica knows that a desk is leaving or has left.
-func (cs *Chains) Ending(s *host.Replica, name format.Address) bool {
-	return cs.isLeaving(s, name) || cs.Closed(name)
+// Ending returns Consumed for a desk that is leaving or has left, and nil for any other chain.
+// A replica's vote for the leaving is enough, since it may not hear of the commit.
+func (cs *Chains) Ending(s *host.Replica, name format.Address) (consumed func(format.NoteID) bool) {
+	c := cs.loaded[name]
+	voted := c != nil && len(c.tail) > 0 && c.tail[0].Account != format.Hash{} && c.last().leaving != nil
+	if voted || cs.isLeaving(s, name) || cs.Closed(name) {
+		return cs.Consumed(s, name)
+	}
+	return nil
 }
 
 // PastQuota reports a note that must get into its mailbox however full that is, since nobody can make room.

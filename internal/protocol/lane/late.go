@@ -16,12 +16,13 @@ import (
 
 // objectsTo reports whether an entry that this replica holds has a direct note that comes too late. With a zero id, all its notes count.
 func (l *Lanes) objectsTo(s *host.Replica, entry *wire.Repeat) bool {
-	if !l.Ending(s, entry.Mailbox) {
+	consumed := l.Ending(s, entry.Mailbox)
+	if consumed == nil {
 		return false
 	}
 	run, _ := l.boxes.Find(entry.Mailbox, entry.Position) // it is gone if it is consumed
 	return slices.ContainsFunc(run.Notes, func(n format.Note) bool {
-		return n.Stamp == nil && (entry.ID == format.NoteID{} || entry.ID == n.ID) && l.Refuses(s, &n)
+		return n.Stamp == nil && (entry.ID == format.NoteID{} || entry.ID == n.ID) && !consumed(n.ID)
 	})
 }
 

@@ -44,3 +44,17 @@ func TestADirectNoteAfterItsDesksLastLookGetsNoReceipt(t *testing.T) {
 		scene.Reply[*wire.Receipts](s, otherCall)
 	}
 }
+
+// Only the chain's owner knows of the commit, and it hears nothing of the note.
+func TestAVoterForADesksLeavingObjectsToADirectNote(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	desks := boundDesks(s, 3)
+	leaver := desks[2]
+	s.Converge()
+	s.Hold(func(p sim.Packet) bool { return sim.Is[*wire.Commit](p) || sim.Is[*wire.ChainState](p) })
+	s.Hold(sim.To(s.N[3], s.N[4]), sim.Is[*wire.Accept])
+	s.Hold(sim.To(s.N[0]), sim.Is[*wire.Append])
+	leaver.Heir = &desks[0].Address
+	s.Commit(s.N[0], leaver, leaver.Next(nil))
+	_ = s.Fails(s.Offer(s.N[4], s.NewNote(leaver.Address, 0)), wire.InDoubt)
+}
