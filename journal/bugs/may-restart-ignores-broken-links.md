@@ -12,7 +12,8 @@ Package `outlook` alone judges stances, for every command, path, metric and page
 write is in doubt, does not count, although it sends heartbeats. `may-restart` and `seat sign` judge the network with the node or the seat taken out.
 They take no cached report, and count an operator only on its own word, and not while it lags or stops.
 
-Only a node or a client that asks is sent a stance, so the earlier releases still read all that they get. Theirs is guessed from what they do tell.
+Only a node or a client that asks is sent a stance, so the earlier releases still read all that they get. Theirs is guessed from what they do tell,
+and within what the upgraded operators say. A model that tested the first guess found that one old operator could outvote four true stances.
 
 **Tests.** `TestWhatIsRefusedNowAndWithoutOperatorZero`, `TestAHungDiskCountsAsDown`, `TestStatusTellsLowDisksFromFullOnes`,
 `TestNoRestartIsSafeOnTheWordOfANodeThatHasJustFrozen` and `TestTheAlertsFireWhenTheyShould`.
