@@ -120,10 +120,15 @@ func (s *Set) Spend(ids []format.NoteID, number uint64) (clashes []format.NoteID
 		return nil
 	}
 	ids = sorted(ids)
+	// The pages are read upwards. A read tells of all from its id to the page's end, so downwards each id between two pages would need its own.
+	var paged []bool
+	for i := 0; i < len(ids) && ids[i].Compare(s.top) <= 0; i++ {
+		paged = append(paged, s.paged(ids[i]))
+	}
 	at := len(s.recent)
 	for i, id := range slices.Backward(ids) {
 		at = below(s.recent[:at], &id)
-		if at < len(s.recent) && s.recent[at].id == id || i > 0 && ids[i-1] == id || s.paged(id) {
+		if at < len(s.recent) && s.recent[at].id == id || i > 0 && ids[i-1] == id || i < len(paged) && paged[i] {
 			clashes = append(clashes, id)
 		}
 	}

@@ -3,6 +3,7 @@ package spent
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
@@ -56,5 +57,38 @@ func TestScatteredIDsMergeInSlicesAndSurviveARestart(t *testing.T) {
 	d.ScanAll(prefix, func(_, page []byte) { stored += len(page) / idSize })
 	if stored != len(old)+len(scattered) || set.Recent() != len(tail) || len(set.Spend(old, 4)) != len(old) {
 		t.Errorf("%d ids are stored, and %d are in memory", stored, set.Recent())
+	}
+}
+
+// A countingDisk counts the reads of pages.
+type countingDisk struct {
+	*disk.Disk
+	scans int
+}
+
+func (d *countingDisk) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	d.scans++
+	d.Disk.Scan(from, to, visit)
+}
+
+func TestLateIDsThatFallBetweenTwoPagesShareOneRead(t *testing.T) {
+	span := func(from, count uint64) (ids []format.NoteID) {
+		for at := range count {
+			var id format.NoteID
+			binary.BigEndian.PutUint64(id[:], from+at)
+			ids = append(ids, id)
+		}
+		return ids
+	}
+	image := &countingDisk{Disk: new(disk.Disk)}
+	d := host.New(&format.Network{}, format.Key{}, wire.NodeID{}, image, rand.New(rand.NewPCG(1, 1))).Disk
+	set := Open(d, host.TableSpent.Key(0), format.NoteID{})
+	for number, from := range []uint64{100_000, 200_000} {
+		set.Restore(span(from, pageIDs), uint64(1+number))
+		set.Merge(uint64(1 + number))
+	}
+	image.scans = 0
+	if clashes := set.Spend(slices.Concat(span(1, 4000), span(150_000, 4000)), 3); len(clashes) > 0 || image.scans > 2 {
+		t.Errorf("%d clashes, and %d reads of two pages", len(clashes), image.scans)
 	}
 }
