@@ -15,6 +15,7 @@ const (
 	DefaultOwnMemory = 1 << 30
 	// sharedGrowth is the percent by which the heap of a node that shares its machine grows between collections.
 	sharedGrowth = 300
+	besideHeap   = 64 << 20
 )
 
 // ownMemory is what the node plans with. Only the queues of an overload go past it.
@@ -29,12 +30,18 @@ func (cfg Config) forStore() store.Budget {
 // TakeMemory sizes the heap of a process that runs this one node, until ctx ends.
 func (cfg Config) TakeMemory(ctx context.Context) {
 	debug.SetMemoryLimit(cfg.heapCeiling())
-	size := min(cfg.ownMemory(), cfg.heapCeiling()) / 4 * 3 // the rest is the store's, and the program's
+	size := cfg.heapSize()
 	if cfg.SharesMachine {
 		heap.Bound(ctx, size, cfg.heapCeiling(), sharedGrowth)
 		return
 	}
 	heap.Keep(ctx, size, cfg.heapCeiling(), heap.Turn{Operator: int(cfg.self().Operator), Operators: len(cfg.Network.Operators)})
+}
+
+// heapSize leaves a quarter to the store and the runtime. Their needs hardly shrink, so a small node leaves up to half.
+func (cfg Config) heapSize() int64 {
+	own := cfg.ownMemory()
+	return min(min(own, cfg.heapCeiling())/4*3, max(own-besideHeap, own/2))
 }
 
 // heapCeiling leaves room for what else a container counts: the program, the sockets' buffers and files that are being written.

@@ -8,8 +8,11 @@ func (h *Host) Fit(bytes int) int {
 	return min(bytes, h.Memory/10)
 }
 
-// plentyOfMemory is what the caches are sized for.
-const plentyOfMemory = 1 << 30
+// The caches are sized for plenty of memory, and shrink no further than to suit the least that a node starts with.
+const (
+	plentyOfMemory = 1 << 30
+	leastMemory    = 128 << 20
+)
 
 // Scale returns the size of a cache, lowered in proportion if the node plans with less than plenty.
 // A queue goes by Fit instead, since it is empty except in an overload.
@@ -17,7 +20,7 @@ func (h *Host) Scale(size int) int {
 	if h.OwnMemory == 0 || h.OwnMemory >= plentyOfMemory {
 		return size
 	}
-	return max(size*h.OwnMemory/plentyOfMemory, 1)
+	return size * max(h.OwnMemory, leastMemory) / plentyOfMemory
 }
 
 // MajorityHasRoom reports whether a note could get a receipt, as far as the operators' disks go.
