@@ -9,7 +9,7 @@
 **Tests.** In `internal/sim/traps/floor_test.go`: `TestFullDisksThatAreNeededFetchWhatAReaderWaitsFor`, `TestFullDisksResumeAfterAPowerCut` and `TestAnExhaustedDiskFetchesNoNotes`.
 
 **Also.** `inbox` ignored its timeout there. Each operator served the front of the mailbox again, and each such page counted as an answer. It ends once it must start over, and has found nothing new for its timeout
-(`TestAnInboxThatOnlyEverStartsAgainEnds` in client).
+(`TestAnInboxThatOnlyEverStartsAgainEnds` in client, and `ts/test/mailbox.test.ts`).
 
 **Rejected.** To serve a note that is not known to be on a majority. A later read could then lack it.
 

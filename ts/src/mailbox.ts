@@ -4,7 +4,7 @@ import { check, Rejected } from "./errors.js";
 import { zeroHash, type Note, type Run, type Stamp } from "./format.js";
 import { formatAddress } from "./keys.js";
 import type { Pool } from "./pool.js";
-import { ask } from "./request.js";
+import { ask, Unanswered } from "./request.js";
 import { checkNoteID, opener, timeOf, type Content } from "./seal.js";
 import type { ReplyOf } from "./wire.js";
 
@@ -78,14 +78,17 @@ export type Page = Pick<ReplyOf<"page">, "cursor" | "more" | "number"> & { notes
 /** Yields the pages from a cursor to the end of its pass, without the notes whose ids are in `seen`, to which it adds. */
 export async function* pagesFrom(pool: Pool, floor: bigint, cursor: Cursor, seen: Set<string>): AsyncGenerator<Page> {
   const isNew = ({ id }: Note) => seen.size < seen.add(bytesToHex(id)).size;
-  for (let more = true, maxBytes = pageBytes.first; more;) {
+  for (let more = true, maxBytes = pageBytes.first, foundAt = performance.now(); more;) {
     const began = performance.now();
     const page = await ask(pool, { type: "fetch", cursor, maxBytes, wait: false }, "page", (page) => checkPage(pool, page, floor));
     const wasQuick = performance.now() - began < quickPageMs;
     maxBytes = wasQuick ? Math.min(2 * maxBytes, pageBytes.most) : Math.max(maxBytes / 2, pageBytes.least);
+    const startsOver = cursor.session !== 0n && page.more && page.cursor.session !== cursor.session;
+    if (startsOver && performance.now() - foundAt > pool.timeoutMs) throw new Unanswered("no operator gets further in the mailbox", false);
     ({ more, cursor } = page);
     const notes = page.runs.flatMap(({ position, notes }) => notes.filter(isNew).map((note) => ({ position, note })));
     yield { cursor, more, number: page.number, notes: notes.length > 0 ? await openAll(pool, notes) : [] };
+    if (notes.length > 0) foundAt = performance.now();
   }
 }
 

@@ -44,6 +44,8 @@ export class Operators {
   readonly attempts: { operator: number; noteID: string; signed: boolean; at: number }[] = [];
   /** Answers a note, given how many attempts came before. */
   answer: (note: Note, before: number) => Answer = (note) => receiptOf(note);
+  /** Answers a fetch. */
+  page: () => Answer = () => ({ type: "pong", voting: true });
   /** What each operator grants, ahead of every reply after its greeting. */
   grant: (operator: number) => Reply | undefined = () => undefined;
   greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) } });
@@ -64,7 +66,8 @@ export class Operators {
       for (const { id, key, body } of greeted ? decode(Requests, frame) : []) {
         reply(0n, this.grant(operator) ?? "silence");
         const note = body.type === "send" ? body.notes[0] : undefined;
-        reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });
+        if (body.type === "fetch") reply(id, this.page());
+        else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });
         if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });
       }
       greeted = true;
