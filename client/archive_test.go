@@ -147,3 +147,21 @@ func TestPrepareLeavesNoGap(t *testing.T) {
 		t.Error("the folder lacks an archived id")
 	}
 }
+
+func TestARejectedRepeatsRecordDoesNotHideAnArchivedPayment(t *testing.T) {
+	w, ctx, payee := newWorld(t), t.Context(), client.GenerateKey()
+	desk := w.desk(100)
+	paid := w.payAndArchive(desk, payee, "first")
+	try.OK(t, w.client.ReserveID(ctx, desk, "first", usd(payee, 2)))
+	try.Value(w.outbox(w.client, desk).Send(ctx, "message", usd(payee, 0)))
+	stalled := w.writer(w.connect(client.Options{Timeout: 3 * time.Second}), desk, client.WriterOptions{})
+	stalled.LeaveGap()
+	stalled.StallSearches()
+	expect(t, result(stalled.Pay(ctx, "first", usd(payee, 1))), client.InDoubt)
+
+	standby := w.skipper(desk, "")
+	if again := try.Value(standby.Pay(ctx, "first", usd(payee, 1))); again.NoteID != paid[0].NoteID {
+		t.Error("the id made a second note")
+	}
+	try.Value(standby.Pay(ctx, "second", usd(payee, 1)))
+}

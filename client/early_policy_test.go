@@ -24,3 +24,13 @@ func TestAWriterCreditsTheSendersThatWereListedBeforeItsFirstNote(t *testing.T) 
 		w.expectBalance(wallet, 50)
 	}
 }
+
+func TestAnEarlyListCreditsNoReplacedKey(t *testing.T) {
+	tr, wallet := newTreasury(newWorld(t), 1), client.GenerateKey()
+	stolen := tr.desks[0]
+	try.OK(t, tr.client.SetEarlyPolicy(t.Context(), wallet, &client.Policy{Senders: []client.Address{stolen.Address()}}))
+	try.Value(tr.client.Recover(t.Context(), tr.protect(stolen)))
+	tr.sendFrom(stolen, usd(wallet, 20))
+	tr.receive(wallet, 1)
+	tr.expectBalance(wallet, 0)
+}

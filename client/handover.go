@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,9 +54,7 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 		func() error { return w.checkHeir(ctx, heir) },
 		func() error { return w.receive(ctx, false) },
 		// Of two desks that name each other, at least one sees the other's word at this second check.
-		func() error {
-			return w.leaveIf(ctx, &heir, func() error { return cmp.Or(w.checkHeir(ctx, heir), w.checkMayBegin()) })
-		},
+		func() error { return w.leaveIf(ctx, &heir, func() error { return w.checkMayBegin(ctx, heir) }) },
 		func() error { return w.recordEarlierPayouts(ctx) },
 		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
 		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
@@ -84,8 +81,15 @@ func (w *Writer) checkHeir(ctx context.Context, heir Address) error {
 }
 
 // checkMayBegin keeps a desk that could not leave from handing anything over, since its wallets cannot spend in between.
-func (w *Writer) checkMayBegin() error {
-	if heir, err := w.lastHandedTo(); err != nil || heir != nil {
+// The desk is leaving, so nobody can add to the returns that it sends first.
+func (w *Writer) checkMayBegin(ctx context.Context, heir Address) error {
+	if err := w.checkHeir(ctx, heir); err != nil {
+		return err
+	}
+	if err := w.sendHeld(ctx); err != nil {
+		return err
+	}
+	if earlier, err := w.lastHandedTo(); err != nil || earlier != nil {
 		return err
 	}
 	return w.checkNoneHeld()

@@ -10,7 +10,6 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
@@ -214,19 +213,11 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 	}
 }
 
-// checkNoneHeld returns ErrStranded while the desk holds a return of money. That of a direct note only informs its sender, who must not keep the desk.
 func (w *Writer) checkNoneHeld() error {
-	for key, err := range w.book.register.Keys(ledger.HeldPrefix, ledger.HeldEnd) {
-		var out Outgoing
-		value, getErr := w.book.register.Get(key)
-		if err := errors.Join(err, getErr); err != nil {
-			return err
-		}
-		if codec.Decode(value, heldReturn(&out)) != nil || !out.Route.Declines() {
-			return stranded("this desk holds returns, for full mailboxes or for its token's rate. Keep it running until those have gone")
-		}
+	if held, err := w.nextHeld(ledger.HeldPrefix); err != nil || held == "" {
+		return err
 	}
-	return nil
+	return stranded("this desk holds returns that it could not send yet. Keep it running, or hand over again once their payers' mailboxes have room")
 }
 
 func (w *Writer) checkRegister(ctx context.Context, heir *Address) error {

@@ -267,3 +267,20 @@ func TestAStandbysEventsShowNoRecordsOfAHandOver(t *testing.T) {
 		}
 	}
 }
+
+func TestAHandOverFirstSendsWhatWaitsForTheTokensRate(t *testing.T) {
+	const count = 40
+	tr, stranger, forger := newTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey()
+	desk, heir := tr.desks[0], tr.desks[1]
+	for range count {
+		tr.sendFrom(stranger, usd(desk, 1))
+	}
+	tr.forge(forger, slices.Repeat([]forgery{{to: desk.Address(), amount: 1}}, count)...)
+	tr.inbox(desk, 2*count)
+	poor := try.Value(client.New(tr.Network, format.IssueToken(tr.Network, tr.Keys[0], 80), patient))
+	defer poor.Close()
+	writer := tr.open(poor, desk, client.WriterOptions{})
+	try.OK(t, errors.Join(writer.HandOver(t.Context(), heir.Address()), writer.Close()))
+	tr.inbox(stranger, count)
+	tr.inbox(forger, count)
+}

@@ -98,11 +98,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	}()
 	opener := lazyOpener(w.client.net, w.key)
 	for a := range pages {
-		err := w.open(ctx, a, opener)
-		if err == nil && slices.ContainsFunc(a.opened, w.fromStranger) {
-			err = w.learnEarlyPolicy(ctx)
-		}
-		if err != nil {
+		if err := w.open(ctx, a, opener); err != nil {
 			if pass.Err() != nil {
 				err = nil
 			}
@@ -184,6 +180,11 @@ func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Open
 	}
 	if err := w.lookUpReturned(ctx, a.opened); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(a.opened, w.fromStranger) {
+		if err := w.learnEarlyPolicy(ctx); err != nil {
+			return err
+		}
 	}
 	if err := w.shunReplacedKeys(ctx, a.opened); err != nil {
 		return err

@@ -55,7 +55,7 @@ func (w *Writer) reserveQueued() {
 		case len(r.asked) >= maxReserving, mustAskReach && len(r.asked) > 0:
 			return
 		case p.Reserved || r.asked[p]:
-		case r.reach == withEarlier && !host{w}.Checked(p): // a thief's record must not hide that the chain has paid it
+		case !host{w}.Checked(p): // the record of a rejected repeat, or a thief's, must not hide that the chain has paid it
 		case mustAskReach:
 			w.ask(p, w.reserveAll)
 		default:

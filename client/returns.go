@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"time"
 
@@ -72,6 +73,15 @@ func (w *Writer) releaseBy(when time.Time) {
 	if w.duties.releaseAt.IsZero() || when.Before(w.duties.releaseAt) {
 		w.duties.releaseAt = when
 	}
+}
+
+// sendHeld waits until the only returns that are held are those for which there is no room.
+func (w *Writer) sendHeld(ctx context.Context) error {
+	w.inLoop(func() { w.releaseBy(w.core.Now) })
+	return w.await(ctx, func() bool {
+		due := w.duties.returns.backlog && w.roomForNotes() || w.untilRelease(w.core.Now) <= 0
+		return !due && !w.anyPending(func(*pending) bool { return true })
+	})
 }
 
 // beginReturns says how many returns a draft may send, and gives held ones the first places.

@@ -6,10 +6,13 @@
 
 **Cause.** Only the last step of leaving looked for held returns, and a hand-over cannot be undone.
 
-**Fix.** `hand-over` looks before it gives anything away, and the desk then goes on as before. The word that a direct note was not credited holds no money, so it keeps no desk.
+**Fix.** `hand-over` looks before it gives anything away, and the desk then goes on as before. It first stops its intake, and sends the returns that wait only for its token's rate.
 
-**Test.** `TestADeskThatHoldsAReturnHandsNothingOver`.
+**Tests.** `TestADeskThatHoldsAReturnHandsNothingOver` and `TestAHandOverFirstSendsWhatWaitsForTheTokensRate`.
+
+**What failed.** A model that tested the first fix found two faults. It refused for any held return, so a forger's flood kept a desk from handing over. And it let a desk leave with
+the word that a direct note was not credited, so the sender's `fate` said `consumed`.
 
 **What is left.** A payer whose mailbox stays full keeps that desk from leaving. A refund that a desk comes to hold after its hand-over keeps it too, until that wallet collects.
 
-**Cost.** `hand-over` exits with 3 while returns are held.
+**Cost.** `hand-over` exits with 1 while a return waits for a full mailbox. It takes as long as sending the others does, and wallets' payments wait meanwhile.
