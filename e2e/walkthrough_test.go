@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -45,9 +46,18 @@ echo $! > a/pid`)).exits(0)
 	u.run("node", "init", "--config", "a/node.toml").exits(1, "keep the folder", "A new network never votes")
 	try.OK(t, os.RemoveAll(filepath.Join(u.home, "a", "data"))) // harmless only because no other node has met it
 	u.runScript("the repair", "noterelay node init --config a/node.toml\nnoterelay node run --config a/node.toml &").exits(0)
-	u.run("node", "ready", "--config", "a/node.toml").exits(0)
+	eventually(t, "it votes, and lacks only the other founder", func() bool {
+		return strings.Contains(u.run("node", "ready", "--config", "a/node.toml", "--timeout", "0").stderr, "reaches no majority")
+	})
 
 	// Operator b has a's admin port.
 	u.run("node", "run", "--config", "b/node.toml").exits(1, "choose a free one in b/node.toml")
 	u.run("node", "ready", "--config", "b/node.toml").exits(2, "another operator's node")
+	admin := try.Value(devnet.FreeAddresses(t.Context(), 1))[0]
+	u.runScript("its repair", `sed -i "s/^admin = .*/admin = '`+admin+`'/" b/node.toml
+noterelay node init --config b/node.toml
+noterelay node run --config b/node.toml &`).exits(0)
+	for _, name := range []string{"a", "b"} {
+		u.run("node", "ready", "--config", name+"/node.toml").exits(0)
+	}
 }

@@ -72,12 +72,13 @@ func nodeReadyCommand(path *string) *cobra.Command {
 		defer cancel()
 		for shown := time.Now(); ; {
 			why := n.Ready(cmd.Context())
+			// Unlike the view, this leaves no cached report behind. Another operator's node may never become ready.
+			holding, err := n.Holding(cmd.Context())
+			if stranger := n.own(holding.Operator); err == nil && stranger != nil {
+				return stranger
+			}
+			why = cmp.Or(why, err)
 			if why == nil {
-				holding, err := n.Holding(cmd.Context()) // unlike the view, it leaves no cached report behind
-				err = cmp.Or(err, n.own(holding.Operator))
-				if err != nil {
-					return err
-				}
 				return emit(cmd, map[string]bool{"ready": true}, "The node is ready.")
 			} else if !pause.For(ctx, adminPoll) {
 				if !errors.Is(why, admin.ErrUnreachable) {
