@@ -32,24 +32,27 @@ func TestOnlyDeclinesAddUpToARefusal(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s, ctx, key := newPipedStage(t), t.Context(), client.GenerateKey()
-				attempts := 0
+				outbox := try.Value(s.connect(brief).OpenOutbox(ctx, key, ""))
+				attempts, stored := 0, "" // the id that the note is stored under, which a refusal does not return
 				s.play(func(_ int, body codec.Value) codec.Value {
 					attempts++
 					if attempts == 1 {
+						stored = try.Value(outbox.InDoubt())[0].ID
 						return c.first(s.stage, body)
 					}
 					return decline(wire.NoMajority)
 				})
-				outbox := try.Value(s.connect(brief).OpenOutbox(ctx, key, ""))
 				first, _ := outbox.SendNew(ctx, usd(key, 1))
 				expect(t, first.Result, c.want)
 				expect(t, result(outbox.Send(ctx, first.ID, usd(key, 1))), c.want)
+				expect(t, result(outbox.Retry(ctx, stored)), c.want)
 				if listed := try.Value(outbox.InDoubt()); (len(listed) == 1) != (c.want == client.InDoubt) {
 					t.Errorf("in doubt: %v", listed)
 				}
 				s.play(func(_ int, body codec.Value) codec.Value { return s.receipt(body, 3) })
-				last := result(outbox.Send(ctx, first.ID, usd(key, 1)))
-				if saved := last.Outcome == client.Saved; saved != (c.want == client.InDoubt) || saved && last.NoteID != first.NoteID || len(try.Value(outbox.InDoubt())) > 0 {
+				last := result(outbox.Retry(ctx, stored))
+				expect(t, result(outbox.Send(ctx, first.ID, usd(key, 1))), last.Outcome)
+				if (last.Outcome == client.Saved) != (c.want == client.InDoubt) || last.NoteID != first.NoteID || len(try.Value(outbox.InDoubt())) > 0 {
 					t.Errorf("once the network is back: %v", last.Err)
 				}
 			})

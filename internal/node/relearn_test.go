@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"context"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -121,4 +123,20 @@ func TestAPeerThatCannotSaveRevocationsHoldsUpNoRestart(t *testing.T) {
 	r.Stop(4, 2, 1)
 	r.Restart(1)
 	as[*wire.Receipts](r, r.first(1).open().send(r.note(p.keys[0], 8)))
+}
+
+func TestAGreetingGetsPastASilentSeed(t *testing.T) {
+	r := newRig(t, []int{2, 2, 2, 2, 2})
+	for operator := range r.machines {
+		m := r.first(operator)
+		m.Stop()
+		silent, err := net.Listen("tcp", m.Listen)
+		r.ok(err)
+		defer func() { _ = silent.Close() }()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), rigPatience)
+	defer cancel()
+	if refusals, err := greet.All(ctx, r.net, nil); err != nil || len(refusals) != len(r.machines) {
+		t.Errorf("%d operators answered: %v", len(refusals), err)
+	}
 }

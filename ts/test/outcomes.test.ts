@@ -94,6 +94,12 @@ test("a call that drew its id is refused for good, and gives the id to nobody", 
   assert.deepEqual([await wallet.settle(), (await wallet.sent()).map((sent) => sent.id), operators.attempts.length], [[], [id], 1]);
 });
 
+test("a note that is declined as invalid is refused after one attempt", async (t) => {
+  const { wallet, operators } = open(t);
+  operators.answer = () => problem(Reason.invalid);
+  assert.deepEqual([(await wallet.send(undefined, payment)).outcome, operators.attempts.length], ["refused", 1]);
+});
+
 test("a payment that drew its id and signed nothing is refused, though a read went unanswered", async (t) => {
   const { wallet } = open(t, briefly);
   assert.equal((await wallet.pay(undefined, payment)).outcome, "refused");

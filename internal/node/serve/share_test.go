@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/transport"
 )
 
 // reserve gives a token as many of the largest frames as there is room for, and counts their evictions.
@@ -22,7 +23,16 @@ func reserve(s *Server, token format.Token, now time.Duration, evicted *int) (pl
 
 func TestStalledFramesHoldOnlyTheirTokensRoom(t *testing.T) {
 	s := New(Config{QueueBytes: frameRoom})
-	frames := func(token format.Token) int { return len(reserve(s, token, 0, new(int))) }
+	st := &station{Worker: &transport.Worker{Now: s.began}, server: s}
+	frames := func(token format.Token) (count int) {
+		for share := s.share(&token); count <= frameRoom/wire.MaxFrame; count++ {
+			c := &client{server: s, station: st, share: share, place: place{tenant: &share.tenant}, deadline: new(time.Timer)}
+			if !c.acquireRoom(wire.MaxFrame) {
+				break
+			}
+		}
+		return count
+	}
 	if first, second := frames(format.Token{Rate: 1000}), frames(format.Token{ID: format.TokenID{1}, Rate: 1000}); first != 2 || second != 2 {
 		t.Errorf("two tokens got room for %d and %d frames", first, second)
 	}

@@ -24,7 +24,7 @@ var reboots = []breakage{
 		edit{"protocol/host/echo.go", "sent != 0", "true"}),
 	broken("a node waits for a rival without asking", "TestANodeDoesNotWaitForARivalThatIsItsOwnLostDisk", "never happened: n0.0 votes",
 		edit{"protocol/placement/claim.go", "	free = true\n", "	free = false\n"}),
-	broken("a sibling's silence passes for an answer", "TestAnOutrankedNodeSparesASiblingThatVotes", "the sibling still votes",
+	broken("a sibling's silence passes for an answer", "TestASourceWithAnOldTableDoesNotClaimWhatItHasHandedOn", "it waits for its silent sibling",
 		edit{"protocol/placement/claim.go", "free && w.Told && w.Age < within", "free && w.Age <= within"}),
 	broken("a node that voted takes its rival for its own past", "TestAnOutrankedNodeSparesASiblingThatVotes", "the sibling still votes",
 		edit{"protocol/placement/claim.go", "case free && !wary:", "case free && (!wary || true):"}),

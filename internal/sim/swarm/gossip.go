@@ -34,18 +34,6 @@ type member struct {
 	began   time.Duration
 	planner placement.Planner
 	heard   map[*member]time.Duration
-	covets  bool // at its last step it weighed a claim
-}
-
-// A watchedCore tells a member when its planner weighs a claim.
-type watchedCore struct {
-	*protocol.Core
-	m *member
-}
-
-func (c watchedCore) Prospect(id format.Shard) catchup.Prospect {
-	c.m.covets = true
-	return c.Core.Prospect(id)
 }
 
 // startMembers leaves placement to the nodes. They start from a layout that is not the planner's, and so rebalance at once.
@@ -89,9 +77,9 @@ func (o *operator) step(m *member, core *protocol.Core) {
 			live[sibling.ID.Index] = placement.Member{Retiring: sibling.retiring}
 		}
 	}
-	m.planner.Pins, m.planner.Known, m.planner.Grace, m.covets = m.pins, m.known, o.grace, false
+	m.planner.Pins, m.planner.Known, m.planner.Grace = m.pins, m.known, o.grace
 	core.SetSiblings(m.known)
-	m.planner.Step(o.Now-m.began, live, watchedCore{core, m})
+	m.planner.Step(o.Now-m.began, live, core)
 	core.SetHomes(o.id, m.table.Homes())
 	if other := pick(o.Rand, pick(o.Rand, o.operators...).members...); other.ID.Operator != o.id && m.Hears(other.Node) {
 		core.SetHomes(other.ID.Operator, other.table.Homes())

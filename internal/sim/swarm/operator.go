@@ -71,8 +71,7 @@ func (o *operator) settled() bool {
 	return !slices.ContainsFunc(o.shards, func(p *spot) bool {
 		if o.members != nil {
 			voter := o.Oracle.Voter(o.id, p.shard)
-			return o.damaged || voter == nil || voter.Shard(p.shard).Mine() < o.Oracle.Claimed(o.id, p.shard) ||
-				slices.ContainsFunc(o.members, func(m *member) bool { return m.covets })
+			return o.damaged || voter == nil || voter.Shard(p.shard).Mine() < o.Oracle.Claimed(o.id, p.shard)
 		}
 		if o.haunted != 0 && (o.Now < o.haunted || p.home.Stuck()) || p.source != nil || p.zombie != nil || !o.voting(p) {
 			return true
