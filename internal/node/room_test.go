@@ -124,7 +124,9 @@ func TestAnUnreadableBlockIsDamage(t *testing.T) {
 			r := newRig(t, oneEach, alone, func(config *node.Config) { config.ScrubEvery = 100 * time.Millisecond })
 			p, m := r.newPost(), r.first(0)
 			p.during(func() {
+				m.Stop() // or a checkpoint could delete the file before it is read again
 				m.disk.unreadable.Store(&badBlocks{suffix: suffix, last: func() bool { return !m.logged(saysDamaged) }})
+				m.Start()
 				r.await("the node meets the block", func() bool { return m.logged(saysDamaged) || !m.Running() })
 			})
 			if !m.Running() {
