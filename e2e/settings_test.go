@@ -15,7 +15,7 @@ import (
 
 func TestASettingThatNoRestartMendsIsBadInputWithALine(t *testing.T) {
 	n := newNetwork(t)
-	n.kill(0)
+	n.kill(0, 1)
 	config := n.nodeConfig(0, 0)
 	good := readText(t, config)
 	for _, c := range []struct{ setting, value, says string }{
@@ -26,6 +26,8 @@ func TestASettingThatNoRestartMendsIsBadInputWithALine(t *testing.T) {
 		{"web_cert", "missing.pem", "needs web_key"},
 		{"pid_file", "missing/node.pid", "no such file"},
 		{"admin", n.settings(0).Listen.Address, "a port of its own"},
+		{"admin", strings.Replace(n.settings(0).Listen.Address, "127.0.0.1", "0.0.0.0", 1), "a port of its own"},
+		{"data", n.nodes()[1].DataDir, "belongs to node 0 of operator 1"},
 	} {
 		at := regexp.MustCompile(`(?m)^` + c.setting + ` = .*`).FindStringIndex(good)
 		try.OK(t, os.WriteFile(config, fmt.Appendf(nil, "%s%s = %q%s", good[:at[0]], c.setting, c.value, good[at[1]:]), 0o600))

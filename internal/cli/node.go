@@ -18,6 +18,7 @@ import (
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/cluster"
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 // stopWithin is how long a node that is told to stop goes on answering the writes under way.
@@ -109,6 +110,8 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	config.Log.Info("starting", "version", buildVersion().Version, "listen", config.Listen, "data", config.Data)
 	if err := node.Run(cmd.Context(), config); errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("%w\nThis node may be running already. If another program or node has the port, choose a free one in %s", err, path)
+	} else if errors.Is(err, host.ErrOthersDisk) {
+		return badInput(files.BlameSetting(path, "data", err))
 	} else if errors.Is(err, cluster.ErrReplaced) {
 		return badInput(err) // which the unit does not restart
 	} else if err != nil && !errors.Is(err, cmd.Context().Err()) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/greet"
 	"noterelay.example/noterelay/internal/pause"
 )
@@ -78,10 +80,15 @@ func (n *managedNode) checkSeed(ctx context.Context, seed string) error {
 	ctx, cancel := context.WithTimeout(ctx, seedPatience)
 	defer cancel()
 	c := &n.config
-	switch speaker, err := greet.Speaker(ctx, c.Network, seed, operatorOf(n.config), new(format.IssueToken(c.Network, c.Key, 100))); {
+	speaker, err := greet.Speaker(ctx, c.Network, seed, operatorOf(n.config), new(format.IssueToken(c.Network, c.Key, 100)))
+	return cmp.Or(err, checkSpeaker(speaker, c.Index))
+}
+
+func checkSpeaker(speaker *wire.Speaker, self uint32) error {
+	switch {
 	case speaker == nil:
-		return err
-	case speaker.Index == c.Index:
+		return errors.New("it cannot say which node it is until all of this operator's nodes are upgraded")
+	case speaker.Index == self:
 		return errors.New("it leads to this node")
 	case speaker.Retires:
 		return errors.New("it retires too")

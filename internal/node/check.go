@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 
+	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/disk"
 )
 
@@ -31,15 +32,25 @@ func everyHost(address string) bool {
 }
 
 func (cfg Config) checkPorts() (setting string, err error) {
-	taken := map[string]string{}
-	for _, port := range [][2]string{{"listen", cfg.Listen}, {"gossip", cfg.Gossip}, {"web", cfg.Web}, {"admin", cfg.Admin}} {
-		setting, address := port[0], port[1]
-		if other, clash := taken[address]; clash && address != "" {
-			return setting, fmt.Errorf("%s and %s are both %q: give each a port of its own", other, setting, address)
+	ports := [][2]string{{"listen", cfg.Listen}, {"gossip", cfg.Gossip}, {"web", cfg.Web}, {"admin", admin.WithHost(cfg.Admin)}}
+	for i, port := range ports {
+		for _, earlier := range ports[:i] {
+			if clash(earlier[1], port[1]) {
+				return port[0], fmt.Errorf("%s (%s) and %s (%s) are the same: give each a port of its own", earlier[0], earlier[1], port[0], port[1])
+			}
 		}
-		taken[address] = setting
 	}
 	return "", nil
+}
+
+// clash reports whether two listeners would need one port, however their addresses are written.
+func clash(a, b string) bool {
+	first, firstErr := net.ResolveTCPAddr("tcp", a)
+	second, secondErr := net.ResolveTCPAddr("tcp", b)
+	if firstErr != nil || secondErr != nil || first.Port == 0 || first.Port != second.Port {
+		return false
+	}
+	return first.IP.Equal(second.IP) || everyHost(a) || everyHost(b)
 }
 
 func (cfg Config) checkCertificate() (setting string, err error) {

@@ -7,7 +7,7 @@ restarted the node for ever. `operator new` put a seed with no host on the publi
 `node init` took any name in the folder for an earlier disk.
 
 **Fix.** `Config.Check` finds what would fail every start, and the command names its line. That also covers a file in a folder's place, two ports that
-are the same, an address that siblings cannot dial, and a pid file with no folder. What may pass by itself, such as a volume that is not mounted yet,
+are the same, an address that siblings cannot dial, and a pid file with no folder. Another node's data folder exits with 2 as well. What may pass by itself, such as a volume that is not mounted yet,
 still exits with 1. New cards and networks refuse a seed with no host, and spaces around a seed are dropped when it is read.
 `node init` passes over `lost+found`, and names anything else.
 

@@ -11,4 +11,5 @@ since two retirements can run at once.
 
 **Tests.** `TestTheLastSeedThatStaysDoesNotRetire` and `TestANodeDoesNotTakeItselfForAnotherSeed`.
 
-**Cost.** The node's machine must be able to dial another of its operator's seeds.
+**Cost.** The node's machine must be able to dial another of its operator's seeds. A node retires only once all its siblings are upgraded, since
+no seed can say before then which node it is.

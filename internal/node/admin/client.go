@@ -100,7 +100,7 @@ func (c Client) do(ctx context.Context, method, path string, body []byte) ([]byt
 
 // exchange makes one request, and reads at most limit bytes of its answer.
 func (c Client) exchange(ctx context.Context, method, path string, body []byte, limit int64) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+withHost(c.Address)+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+WithHost(c.Address)+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

@@ -23,8 +23,8 @@ type Server struct {
 	http     http.Server
 }
 
-// withHost reads an address that has no host as loopback, not as every interface.
-func withHost(address string) string {
+// WithHost reads an address that has no host as loopback, not as every interface.
+func WithHost(address string) string {
 	if strings.HasPrefix(address, ":") {
 		return "127.0.0.1" + address
 	}
@@ -33,7 +33,7 @@ func withHost(address string) string {
 
 // Listen opens the admin port. The caller must call Serve.
 func Listen(address string, routes http.Handler) (*Server, error) {
-	listener, err := net.Listen("tcp", withHost(address))
+	listener, err := net.Listen("tcp", WithHost(address))
 	if err != nil {
 		return nil, err
 	}

@@ -41,6 +41,9 @@ func (h *Host) Found(shards []format.Shard) error {
 	return nil
 }
 
+// ErrOthersDisk begins the error of a start on the disk of another node.
+var ErrOthersDisk = errors.New("the data folder belongs")
+
 // Start loads the disk, and judges it by the write counter: the stamp that the
 // machine last saw it save, or nil if that is gone. It returns the verdict.
 func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
@@ -52,8 +55,8 @@ func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 	}
 	found := h.Disk.Load(tableNode.Key(0), &h.record)
 	if r := h.record; r.Network != want.Network || r.Node != want.Node {
-		return 0, fmt.Errorf("the data folder belongs to node %d of operator %d in network %.8s, not to node %d of operator %d in network %.8s",
-			r.Node.Index, r.Node.Operator, r.Network, want.Node.Index, want.Node.Operator, want.Network)
+		return 0, fmt.Errorf("%w to node %d of operator %d in network %.8s, not to node %d of operator %d in network %.8s",
+			ErrOthersDisk, r.Node.Index, r.Node.Operator, r.Network, want.Node.Index, want.Node.Operator, want.Network)
 	}
 	h.loadShards()
 	previous := h.record.Previous
