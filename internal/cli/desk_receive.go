@@ -77,12 +77,19 @@ func (s *session) backlog() (map[client.NoteID]bool, uint64, error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		if !leaving || note.Direct() {
+		if isDue(&note, s.key.Address(), leaving) {
 			waiting[note.ID] = true
 		}
 	}
 	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
 	return waiting, head.Number, err
+}
+
+// isDue reports whether a desk is sure to consume a note soon. One that is leaving takes only direct
+// notes, and the return of an earlier desk's payment may have to wait until a colleague has left.
+func isDue(note *client.Incoming, desk client.Address, leaving bool) bool {
+	inherited := note.Returns != nil && note.Returns.Partition != desk
+	return note.Direct() || !leaving && !inherited
 }
 
 func (s *session) printDeskEvents(ctx context.Context, desk *deskd.Remote, after uint64, last func(*deskd.Event) bool) error {

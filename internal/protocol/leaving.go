@@ -7,7 +7,7 @@ import (
 
 // standing answers an AskStanding. What is on its way is told only of a desk that is leaving or has left, or to the chain's own key.
 func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m *wire.AskStanding) {
-	token, own := call.Sender, call.Key != nil && *call.Key == m.Mailbox
+	token, custody, own := call.Sender, call.KeyCustody(), call.Key != nil && *call.Key == m.Mailbox
 	if m.Towards == nil {
 		c.reads.Standing(s, caller, token, m)
 		return
@@ -16,7 +16,7 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 		standing := c.chains.Standing(m.Mailbox)
 		if standing.Closed || standing.Leaving != nil {
 			standing.Sending = c.outputs.MayWait(m.Mailbox, *m.Towards) || standing.Closed && c.bounces.MayWait(m.Mailbox, *m.Towards)
-		} else if own {
+		} else if own && c.chains.DeniesOwner(s, m.Mailbox, &custody) == nil {
 			var read int
 			standing.Sending, read = c.outputs.MayHold(m.Mailbox, *m.Towards)
 			c.chains.Copied(read)

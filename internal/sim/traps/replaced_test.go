@@ -83,3 +83,18 @@ func TestAReplacedKeyApprovesNoAmendment(t *testing.T) {
 		amend(s, account, func(*format.Roster) {}, owner, colleague)
 	})
 }
+
+func TestAReplacedKeyDoesNotLearnWhomItsDeskPays(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	desks := s.Desks(2)
+	thief, payee := desks[0], desks[1]
+	owner := replaceKey(s, thief, protect(s, thief), 1)
+	s.Hold(sim.Is[*wire.Held])
+	pay(s, s.N[0], owner, payee.Address)
+	sees := func(asker *sim.Writer) bool {
+		return scene.Reply[*wire.Standing](s, asker.Call(s.N[0], &wire.AskStanding{Mailbox: owner.Address, Towards: &payee.Address})).Sending
+	}
+	if present, old := sees(owner), sees(thief); !present || old {
+		t.Errorf("the new key hears %v, and the old one %v", present, old)
+	}
+}
