@@ -102,6 +102,8 @@ type Incoming struct {
 	recalled bool
 	// givenUp says that From's heir wrote it, and that only a sum in the register shows the payment.
 	givenUp bool
+	// listed says that an Accept from AcceptFrom names its sender.
+	listed bool
 	// postponed says that it cannot be judged yet, for want of an answer or of a key. It waits in the mailbox.
 	postponed bool
 }

@@ -77,7 +77,8 @@ func AcceptFrom(account Hash, senders ...Address) func(*Incoming) bool {
 	}
 	return func(note *Incoming) bool {
 		colleague := account != (Hash{}) && !note.Direct() && note.Stamp.Account == account
-		return note.Amount == 0 || trusted[note.From] || colleague || note.PassTo != nil
+		note.listed = trusted[note.From]
+		return note.Amount == 0 || note.listed || colleague || note.PassTo != nil
 	}
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -31,14 +32,10 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming) error {
 	if len(deposits) == 0 {
 		return nil
 	}
-	var listed []Address
-	w.inLoop(func() { listed = cmp.Or(w.duties.policy, &Policy{}).Senders })
+	w.inLoop(func() { maps.DeleteFunc(deposits, func(_ Address, sent []*Incoming) bool { return !w.lists(*sent[0]) }) })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keyQuestionsAtOnce)
 	for sender, sent := range deposits {
-		if _, found := slices.BinarySearchFunc(listed, sender, Address.Compare); !found {
-			continue
-		}
 		group.Go(func() error {
 			replaced, err := w.client.Consumed(ctx, sender, wire.KeyInUse)
 			if replaced {
@@ -50,4 +47,14 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming) error {
 		})
 	}
 	return group.Wait()
+}
+
+// lists reports whether a note's sender is named by the policy, or by AcceptFrom. Only the loop calls it.
+func (w *Writer) lists(note Incoming) bool {
+	if w.options.Accept != nil {
+		note.Memo = slices.Clone(note.Memo) // which it may change
+		w.options.Accept(&note)
+	}
+	_, found := slices.BinarySearchFunc(cmp.Or(w.duties.policy, &Policy{}).Senders, note.From, Address.Compare)
+	return found || note.listed
 }

@@ -26,3 +26,13 @@ func TestAThiefDepositsNothingWithThoseWhoListTheDesk(t *testing.T) {
 	tr.receiveWith(partner, options, 2)
 	tr.expectBalance(partner, 4301)
 }
+
+func TestAThiefDepositsNothingWithThoseWhoAcceptFromTheDesk(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	stolen, partner := tr.desks[0], client.GenerateKey()
+	try.Value(tr.client.Recover(t.Context(), tr.protect(stolen)))
+	tr.sendFrom(stolen, usd(partner, 20))
+	tr.sendFrom(tr.bank, usd(partner, 4000))
+	tr.receiveWith(partner, client.WriterOptions{Accept: client.AcceptFrom(client.Hash{}, stolen.Address(), tr.bank.Address())}, 2)
+	tr.expectBalance(partner, 4000)
+}
