@@ -89,14 +89,14 @@ func (p *Planner) watch(now time.Duration, id format.Shard, replicas Replicas) (
 // askSiblings reports whether a sibling says that it has a shard, or all have said, within some time, that they do not.
 func (p *Planner) askSiblings(id format.Shard, within time.Duration, replicas Replicas) (taken, free bool) {
 	s := replicas.Shard(id)
-	frozen, promised := s != nil && s.Heir() != 0, false
+	frozen, ticketed := s != nil && s.Heir() != 0, promised(s)
 	handsOver := frozen
 	free = true
 	for _, node := range p.siblings {
 		w := replicas.Word(node, id)
 		taken = taken || w.Votes || w.Claimed || w.Promised && frozen
 		free = free && w.Told && w.Age < within
-		promised, handsOver = promised || w.Promised, handsOver || w.Frozen
+		ticketed, handsOver = ticketed || w.Promised, handsOver || w.Frozen
 	}
-	return taken, free && (!promised || !handsOver) // a ticket is worth nothing without a frozen source
+	return taken, free && (!ticketed || !handsOver) // a ticket is worth nothing without a frozen source
 }

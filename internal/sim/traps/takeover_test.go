@@ -211,3 +211,21 @@ func TestAFrozenSourceThatRebootsStillLeavesACurrentShard(t *testing.T) {
 	s.untilVoting(spare[0])
 	s.want(spare[0].Durable.Holds(note.ID), "the heir has the note")
 }
+
+// The heir has lost its placement file, and no gossip tells it of the source. A claim would void its own ticket.
+func TestAnHeirWithNoTableDoesNotClaimOverItsFrozenSource(t *testing.T) {
+	s, n, spare := pairs(t)
+	lastPage := s.Hold(func(p sim.Packet) bool {
+		page, ok := p.Body.(*wire.Feed)
+		return ok && page.Ticket != 0
+	})
+	move(n[0], spare[0])
+	s.Until("the source is frozen", func() bool { return !votes(n[0]) })
+	s.Isolate(n[0], spare[0])
+	planner := placement.Planner{Self: 1, Grace: grace, Table: make(placement.Table, 1), Known: []uint32{0, 1}}
+	s.plan(spare[0], &planner, map[uint32]placement.Member{0: {Retiring: true}, 1: {}})
+	s.Run(ages)
+	lastPage.Stop()
+	planner.Table.Merge(placement.Holdings{{Epoch: n[0].Replica(0).Last()}})
+	s.untilVoting(spare[0])
+}
