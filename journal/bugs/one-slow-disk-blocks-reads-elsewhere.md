@@ -15,4 +15,7 @@ other traffic: only a link that is in use has heartbeats.
 
 **A wrong guess** was that commits must also leave ahead of the disk, for an owner whose tail keeps growing. Such an owner admits nothing more, since its probes wait for its disk too.
 
+**The first fix caused a bug.** In load seed 1000, a follower took a chain from an owner that was only sending a large tail over a slow link, and the desk stood still for 4 s.
+So a late owner keeps its chain for 3 s unless a reader waits (`TestALateOwnerKeepsAChainThatNobodyReads`).
+
 **Cost.** A live owner that is far slower than the others can lose its term, or have its payments offered twice. Neither is seen by a client.

@@ -195,9 +195,18 @@ func (c *chain) nudge() {
 			c.h.AskAgain(c.shard, sent, c.lead.promises.Missing(c.shard), c.prepare())
 		}
 	case c.h.Lagging(): // the tail was most likely finished without this replica
-	case len(c.tail) > 0 && still >= strandedAfter && c.h.Drained(c.shard, c.progress+strandedAfter/2):
+	case len(c.tail) > 0 && still >= strandedAfter && c.stranded(still):
 		c.rescue(still)
 	}
+}
+
+// stranded reports whether the news of a tail is not merely on its way. An owner that lives and is late
+// has as long as its writer would wait, unless a reader is waiting too: to take its chain sets it back further.
+func (c *chain) stranded(still time.Duration) bool {
+	sent := c.progress + strandedAfter/2
+	owner := c.h.Home(c.Promise.Operator, c.shard.ID)
+	mayWait := len(c.barriers) == 0 && still < wire.DoubtAfter
+	return c.h.Drained(c.shard, sent) && (!mayWait || !c.h.Behind(owner, sent))
 }
 
 // rescue finishes a tail whose writer and owner have both gone. It first asks

@@ -98,3 +98,17 @@ func TestANodeThatIsCutOffLeavesNoForwardedWriteInDoubt(t *testing.T) {
 		s.fails(call, wire.NotReady)
 	}
 }
+
+func TestALateOwnerKeepsAChainThatNobodyReads(t *testing.T) {
+	s, n, w := withHeartbeats(t)
+	terms := s.Counts["Prepare"]
+	n[0].StallDisk()
+	s.Commit(n[0], w, w.Next(nil))
+	for range 5 * time.Second / 2 / moment {
+		for _, node := range n[1:] {
+			s.Offer(node, s.NewNote(w.Address, 0))
+		}
+		s.Run(moment)
+	}
+	s.want(s.Counts["Prepare"] == terms, "no other term is opened")
+}
