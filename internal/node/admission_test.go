@@ -3,6 +3,7 @@ package node_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -12,24 +13,33 @@ import (
 
 // Large and small transitions alternate, so a later one's checker is often done first.
 func TestAPipelineKeepsItsOrderAcrossCheckers(t *testing.T) {
-	r, payer := newRig(t, oneEach, alone), format.GenerateKey()
+	r := newRig(t, oneEach, alone)
 	l := r.first(0).open()
-	l.claim(payer)
-	var pipeline wire.Requests
-	header := format.Header{Number: 1}
-	for i := range 12 {
-		next := r.transitionAt(header, payer, format.GenerateKey(), slices.Repeat([]int{64 << 10}, i%2*4)...)
-		pipeline = append(pipeline, l.request(l.login(payer), &wire.Submit{Claim: firstClaim, Transition: next}))
-		header = format.Header{Number: next.Number + 1, Previous: next.Hash(r.net)}
-	}
-	l.write(&pipeline)
-	for range pipeline {
-		reply := l.next()
-		if problem, declined := reply.(*wire.Problem); declined && problem.Reason != wire.Gap {
-			t.Skipf("the machine is too slow to tell: %v", problem)
+	r.await("a whole pipeline is answered in time", func() bool {
+		payer, header := format.GenerateKey(), format.Header{Number: 1}
+		l.claim(payer)
+		var pipeline wire.Requests
+		for i := range 12 {
+			next := r.transitionAt(header, payer, format.GenerateKey(), slices.Repeat([]int{64 << 10}, i%2*4)...)
+			pipeline = append(pipeline, l.request(l.login(payer), &wire.Submit{Claim: firstClaim, Transition: next}))
+			header = format.Header{Number: next.Number + 1, Previous: next.Hash(r.net)}
 		}
-		as[*format.Stretch](r, reply)
-	}
+		began := time.Now()
+		l.write(&pipeline)
+		replies := map[uint64]codec.Value{}
+		for range pipeline {
+			reply := l.nextReply()
+			replies[reply.ID] = reply.Body
+		}
+		for _, request := range pipeline { // a gap is right only after one that ran out of time
+			problem, failed := replies[request.ID].(*wire.Problem)
+			if failed && problem.Reason <= wire.Overloaded && time.Since(began) >= leastPatience {
+				return false
+			}
+			as[*format.Stretch](r, replies[request.ID])
+		}
+		return true
+	})
 }
 
 func TestANodeThatWaitsForItsDiskDoesNotSayThatItIsBusy(t *testing.T) {

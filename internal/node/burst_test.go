@@ -33,8 +33,27 @@ func TestAClientThatReadsLateHearsEveryAnswerToABurst(t *testing.T) {
 	for before := int32(-1); before != written.Load(); time.Sleep(500 * time.Millisecond) {
 		before = written.Load()
 	}
+	answered, limited := map[uint64]bool{}, 0
 	for range frames * wire.MaxPerFrame {
-		l.next()
+		reply := l.nextReply()
+		var about []format.NoteID
+		switch problem, failed := reply.Body.(*wire.Problem); {
+		case !failed:
+			for _, saved := range as[*wire.Receipts](r, reply.Body).Notes {
+				about = append(about, saved.ID)
+			}
+		case problem.Reason == wire.RateLimited:
+			about, limited = problem.Notes, limited+1
+		case problem.Reason <= wire.Overloaded: // a slow machine explains these
+			about = problem.Notes
+		}
+		if answered[reply.ID] || len(about) != 1 || about[0] != send.Notes[0].ID {
+			t.Fatalf("request %d is answered twice, wrongly or not for its note: %v", reply.ID, reply.Body)
+		}
+		answered[reply.ID] = true
+	}
+	if limited == 0 {
+		t.Error("the token's rate refused nothing")
 	}
 	r.ok(<-ended)
 }

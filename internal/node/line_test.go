@@ -95,6 +95,11 @@ func (l *line) request(credential *format.Credential, body codec.Value) wire.Req
 
 func (l *line) next() codec.Value {
 	l.Helper()
+	return l.nextReply().Body
+}
+
+func (l *line) nextReply() wire.Reply {
+	l.Helper()
 	l.deadline.Reset(rigPatience)
 	defer l.deadline.Stop()
 	for len(l.unread) == 0 {
@@ -104,7 +109,7 @@ func (l *line) next() codec.Value {
 	}
 	reply := l.unread[0]
 	l.unread = l.unread[1:]
-	return reply.Body
+	return reply
 }
 
 func (l *line) login(key format.Key) *format.Credential { return l.challenge.Answer(l.net, key) }
@@ -127,12 +132,20 @@ func turnedAway(reply codec.Value) bool {
 	return failed && (problem.Detail == saysBusy || problem.Detail == saysStalled)
 }
 
-// insist repeats a call for as long as a slow machine could explain its failure.
+// leastPatience is the shortest that a request waits for admission before it is told "busy".
+const leastPatience = 200 * time.Millisecond
+
+// insist repeats a call for as long as a slow machine could explain its failure. That never explains
+// a "busy" that comes at once, unless the call has been kept waiting before.
 func (l *line) insist(credential *format.Credential, body codec.Value) (reply codec.Value) {
 	l.Helper()
+	began := time.Now()
 	l.await("the call is decided", func() bool {
 		reply = l.call(credential, body)
 		problem, failed := reply.(*wire.Problem)
+		if failed && problem.Reason == wire.Overloaded && time.Since(began) < leastPatience {
+			l.Fatalf("told %q with no wait", problem)
+		}
 		return !failed || problem.Reason > wire.NotReady && problem.RetryAfter() == 0
 	})
 	return reply
