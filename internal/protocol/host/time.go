@@ -54,7 +54,8 @@ func (h *Host) Repeat(d time.Duration, again func() bool) {
 // Advance moves the clock, never backwards, and fires the timers that are due.
 func (h *Host) Advance(now time.Duration) {
 	late := now - max(h.NextTimer(), h.Now)
-	if late > heldUp {
+	unsent := len(h.round.later.Peers) > 0 && !h.syncing // only a long turn keeps a round open, and its probes with it
+	if late > heldUp || unsent && now-h.Now > heldUp {
 		h.woke = now
 	}
 	if late > silentAfter {

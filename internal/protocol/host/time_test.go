@@ -42,3 +42,15 @@ func TestOnlyHeavyRepairOfACurrentReplicaIsLagging(t *testing.T) {
 		}
 	}
 }
+
+// No timer was due during the turn, so only the open round shows that the probes have yet to leave.
+func TestAPeerIsNotBlamedForAProbeThatALongTurnKeptBack(t *testing.T) {
+	h, p := new(Host), new(peer)
+	h.Advance(time.Second)
+	p.showLife(h.Now)
+	h.expect(wire.NodeID{Operator: 1}, p)
+	h.Advance(h.Now + wire.DeclineAfter)
+	if !h.mayBeThere(p) {
+		t.Error("it is taken for gone")
+	}
+}
