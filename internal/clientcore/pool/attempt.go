@@ -71,6 +71,7 @@ func (p *Pool) Send(operator int, key *format.Key, body codec.Value, hear func(*
 		c.calls++
 	}
 	a.left = a.size
+	p.writes = p.writes || classOf(a.kind) != readClass
 	p.serial++
 	c.open[p.serial], c.used, a.gate().sent = a, p.Now, p.Now
 	c.bytes += a.bytes
@@ -156,8 +157,8 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 		g.noteBusy(problem)
 		p.reportBusy(a.key)
 		p.declinedAt = time.Time{}
-	} else if declined {
-		p.declinedAt = p.Now
+	} else if declined && (problem.Reason == wire.NoMajority || problem.Reason == wire.NotReady) {
+		p.declined, p.declinedAt = failure, p.Now
 	}
 	p.blamed, p.blamedAt = failure, p.Now
 	action := retry.Decide(retry.Situation{Kind: a.kind, Failure: cause, Unserved: g.busyFor()})

@@ -109,6 +109,7 @@ func (c *Conn) Opened() {
 	if o.welcome() {
 		p.dropSurplus(c)
 	}
+	p.dropMute()
 	p.wakeAll()
 }
 

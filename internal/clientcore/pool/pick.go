@@ -32,7 +32,7 @@ func (p *Pool) pick(prefer int, avoid set, w *Waiter) *operator {
 	if p.nextTidy.IsZero() { // a client that makes one call needs no spare
 		p.nextTidy = p.Now.Add(p.jitter(firstTidy))
 	} else if p.Now.After(p.nextTidy) {
-		p.Tidy()
+		p.tidy()
 	}
 	o := p.choose(prefer, avoid)
 	if o != nil && o.ready() {
@@ -121,23 +121,33 @@ func (p *Pool) replaceDeadLink() {
 	}
 }
 
-// Tidy keeps the two most preferred live operators connected, which is also how a client
-// finds that one is back. It drops other connections once they are idle, and any that is dead.
+// Tidy connects a client that is about to write.
 func (p *Pool) Tidy() {
+	p.writes = true
+	p.tidy()
+}
+
+// tidy keeps the most preferred live operator connected, which is also how a client finds that one is back, and
+// for a client that writes the next as a spare. It drops other connections once they are idle, and any that is dead.
+func (p *Pool) tidy() {
 	p.nextTidy = p.Now.Add(p.jitter(tidyEvery))
-	live := 0
+	p.dropMute()
+	live, wanted := 0, 1
+	if p.writes {
+		wanted = min(usualSockets, p.mostSockets())
+	}
 	for _, o := range p.operators {
 		c := o.conn
 		switch {
 		case c != nil && c.deadFor(deadTime):
 			c.Closed(errSilent)
 		case p.Bulk, p.closed:
-		case live == min(2, p.mostSockets()):
+		case live == wanted:
 			if c != nil && len(c.open) == 0 && p.since(c.used) > surplusIdle {
 				c.Closed(errUnused)
 			}
 		case c == nil:
-			if o.mayDial(16) {
+			if !p.awaitsSpare() && o.mayDial(16) {
 				o.startDial("")
 			}
 			if o.failures == 0 && (o.dialing == nil && p.hasFreeSocket() || o.dialing != nil && p.since(o.dialing.began) < tidyEvery/2) {

@@ -69,6 +69,7 @@ type Pool struct {
 	timers    timers
 	serial    uint64 // of requests and timers
 	closed    bool
+	writes    bool // it has sent a write, or is about to
 
 	hedges   float64 // the budget
 	lastDial time.Time
@@ -79,6 +80,7 @@ type Pool struct {
 	blamed   error // the last failed attempt
 	blamedAt time.Time
 
+	declined   error
 	declinedAt time.Time // when an operator last said that it cannot serve; a later "busy" or a saved note voids that
 	queuedAt   time.Time // when an operator last served a request, or told of a queue
 

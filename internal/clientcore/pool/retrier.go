@@ -128,7 +128,10 @@ func (r *retrier) lastCause() error {
 	if r.heldBy != nil {
 		return cmp.Or(r.heldBy.cause, r.heldBy.owner.errBusy())
 	}
-	_, trouble := r.pool.troubleSince(r.began)
+	hopeless, trouble := r.pool.troubleSince(r.began)
+	if !hopeless && !errors.Is(trouble, ErrBusy) && r.pool.outageSince(r.began) { // an operator has answered, if not this request
+		return cmp.Or(r.cause, r.pool.declined)
+	}
 	for _, a := range r.open {
 		if a.conn.heard.After(a.Sent) && !a.conn.silent() && !errors.Is(trouble, ErrBusy) {
 			trouble = fmt.Errorf("%w in time: operator %d answers only pings", ErrUnreachable, a.Operator)

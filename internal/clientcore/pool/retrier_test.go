@@ -57,7 +57,8 @@ func TestATimeoutIsJudgedByAllThatHappenedWhileItWaited(t *testing.T) {
 		"another was told to wait":    {[]codec.Value{busy}, ErrBusy},
 		"another was saved":           {[]codec.Value{saved}, ErrBusy},
 		"a save after a short outage": {[]codec.Value{notReady, saved}, ErrBusy},
-		"an outage after a save":      {[]codec.Value{saved, notReady}, ErrUnreachable},
+		"an outage after a save":      {[]codec.Value{saved, notReady}, notReady},
+		"a doubt after a save":        {[]codec.Value{saved, wire.Problemf(wire.InDoubt, "late")}, ErrBusy},
 	} {
 		p := newRig(t, 1, 4*time.Second)
 		p.Tidy()
@@ -79,7 +80,7 @@ func TestATimeoutIsJudgedByAllThatHappenedWhileItWaited(t *testing.T) {
 		for got == nil {
 			step()
 		}
-		if !errors.Is(got, test.want) {
+		if !errors.Is(got, test.want) || errors.Is(got, ErrBusy) != (test.want == ErrBusy) || errors.Is(got, ErrUnreachable) != (test.want == ErrUnreachable) {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// usualSockets is one in use, and a spare.
+const usualSockets = 2
+
 var errEvicted = errors.New("it did not answer, and its socket was needed for another operator")
 
 // mostSockets bounds the connections and dials. Among a minority and one more operators,
@@ -57,10 +60,31 @@ func (c *Conn) idleAndUnwelcome() bool {
 
 // idle reports whether nothing would be lost with the connection. An operator with no majority may hold a long poll for seconds.
 func (c *Conn) idle() bool {
-	return len(c.open) == 0 || c.owner.isCutOff() && c.load[notesClass]+c.load[chainClass] == 0
+	return len(c.open) == 0 || c.owner.isCutOff() && !c.owesWrites()
 }
 
 func (c *Conn) dead() bool { return c.deadFor(0) }
+
+// unanswering reports whether a socket only waits for its operator to come back.
+func (c *Conn) unanswering() bool { return c.hangs() || c.silent() }
+
+// awaitsSpare reports whether such a socket has the spare's place. When operators freeze, all their
+// clients would otherwise hold one socket more, just as the others take on the load.
+func (p *Pool) awaitsSpare() bool {
+	return len(p.conns) >= usualSockets && slices.ContainsFunc(p.conns, (*Conn).unanswering)
+}
+
+// dropMute closes such a socket if it is beyond the spare, another serves, and no write awaits its answer.
+func (p *Pool) dropMute() {
+	if len(p.conns) <= usualSockets || !slices.ContainsFunc(p.operators, (*operator).ready) {
+		return
+	}
+	if i := slices.IndexFunc(p.conns, func(c *Conn) bool { return c.unanswering() && !c.owesWrites() }); i >= 0 {
+		p.conns[i].Closed(errSilent)
+	}
+}
+
+func (c *Conn) owesWrites() bool { return c.load[notesClass]+c.load[chainClass] > 0 }
 
 // dropSurplus ends a race of dials, once one has won. It keeps one spare, which is a connection if there is one.
 func (p *Pool) dropSurplus(winner *Conn) {

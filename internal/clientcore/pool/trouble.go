@@ -59,14 +59,18 @@ func (p *Pool) troubleSince(began time.Time) (hopeless bool, err error) {
 			busy = o.errBusy()
 		}
 	}
-	outage := p.declinedAt.After(began.Add(-p.Timeout / 2))
-	if busy == nil && !outage {
+	if busy == nil && !p.outageSince(began) {
 		busy = p.queueSince(began)
 	}
 	if refusals == 0 && busy != nil {
 		return false, busy
 	}
 	return refusals > len(p.operators)/2, err
+}
+
+// outageSince reports whether an operator's last word, since about then, is that it cannot serve.
+func (p *Pool) outageSince(began time.Time) bool {
+	return p.declinedAt.After(began.Add(-p.Timeout / 2))
 }
 
 // queueSince returns the queue in which requests have spent the time since began, or nil if none has shown itself.
@@ -103,8 +107,9 @@ func (p *Pool) Explain() error {
 	if hopeless {
 		return err
 	}
-	saidBusy := errors.Is(err, ErrBusy) && !errors.Is(err, errQueued)
-	if p.since(p.blamedAt) < p.Timeout && !saidBusy {
+	// A queue that no operator told of explains only lateness.
+	explained := errors.Is(err, ErrBusy) && (!errors.Is(err, errQueued) || errors.Is(p.blamed, errLate))
+	if p.since(p.blamedAt) < p.Timeout && !explained {
 		err = p.blamed
 	}
 	return timeout{err}

@@ -3,6 +3,7 @@ package writer
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -155,6 +156,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 	}
 	m.lastPaid = m.Now
 	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
+	whyLate := sync.OnceValue(m.whyLate)
 	room := m.window() / minDepth // an operator cannot split a transition, and one of megabytes would hold a slow disk up
 	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
 		if !fits || room <= 0 || len(booked) == m.MaxPayments || p.Declined != nil {
@@ -169,7 +171,7 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 			return false
 		}
 		if m.tooLate(p) {
-			return m.giveUp(p, errQueued)
+			return m.giveUp(p, whyLate())
 		}
 		var err error
 		fits, err = d.Pay(p)
