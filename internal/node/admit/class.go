@@ -23,16 +23,17 @@ const (
 
 // A policy is how a class is treated while the node is short of time.
 type policy struct {
-	weight   time.Duration // its share, against the others' that have work waiting
-	patience time.Duration // how long its work may wait
-	paced    bool          // it waits while the peers are behind. A poll costs them too, and would otherwise crowd out the writes.
-	elastic  bool          // it begins new work that can wait, and gives way sooner
-	reads    bool          // it waits out a collection of garbage, so that the writes need not
+	weight    time.Duration // its share, against the others' that have work waiting
+	patience  time.Duration // how long its work may wait
+	paced     bool          // it waits while the peers are behind. A poll costs them too, and would otherwise crowd out the writes.
+	elastic   bool          // it begins new work that can wait, and gives way sooner
+	keepsTurn bool          // a refusal does not cost it its turn
+	reads     bool          // it waits out a collection of garbage, so that the writes need not
 }
 
 // A refused transition or page holds up a whole desk, and a desk has only so many open. So those wait longest.
 var policies = [classes]policy{
-	Transition: {weight: 8, patience: time.Second, paced: true},
+	Transition: {weight: 8, patience: time.Second, paced: true, keepsTurn: true},
 	Drain:      {weight: 8, patience: time.Second, reads: true},
 	Send:       {weight: 8, patience: 200 * time.Millisecond, paced: true},
 	Claim:      {weight: 1, patience: 500 * time.Millisecond, paced: true, elastic: true},

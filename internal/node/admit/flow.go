@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"container/heap"
 	"time"
 
@@ -23,9 +24,11 @@ type flow[T any] struct {
 	id      flowID
 	parent  *flow[T]
 	place   time.Duration
-	arrival uint64 // among its parent's, which breaks ties
-	waiting int    // jobs, here or below
-	bytes   int    // of those
+	since   time.Duration // from when it has waited in vain, or has been there; that breaks ties
+	arrival uint64        // among its parent's, which breaks the rest
+	index   int           // among its parent's
+	waiting int           // jobs, here or below
+	bytes   int           // of those
 
 	below    flows[T]
 	served   time.Duration // the place last served below
@@ -35,16 +38,20 @@ type flow[T any] struct {
 	units       int       // that wait on it
 }
 
-func (q *Queue[T]) flowUnder(parent *flow[T], id flowID) *flow[T] {
+func (q *Queue[T]) flowUnder(now time.Duration, parent *flow[T], id flowID) *flow[T] {
 	f := q.flows[id]
 	if f == nil {
 		if q.flows == nil {
 			q.flows = map[flowID]*flow[T]{}
 		}
 		parent.arrivals++
-		f = &flow[T]{id: id, parent: parent, place: parent.served, arrival: parent.arrivals}
+		f = &flow[T]{id: id, parent: parent, place: parent.served, since: now, arrival: parent.arrivals}
 		q.flows[id] = f
 		heap.Push(&parent.below, f)
+	}
+	if since, found := q.passedOver.since[id]; found && f.waiting == 0 {
+		f.place, f.since = min(f.place, parent.served), since
+		heap.Fix(&parent.below, f.index)
 	}
 	return f
 }
@@ -65,7 +72,8 @@ func (q *Queue[T]) forget(f *flow[T]) {
 }
 
 // charge moves back the flow below f that was just served.
-func (f *flow[T]) charge(cost time.Duration) {
+func (f *flow[T]) charge(now, cost time.Duration) {
+	f.below[0].since = now
 	f.served = f.below[0].place
 	f.below[0].place += cost
 	heap.Fix(&f.below, 0)
@@ -108,12 +116,21 @@ func (f *flow[T]) pop() {
 // flows is a heap.Interface.
 type flows[T any] []*flow[T]
 
-func (h flows[T]) Len() int      { return len(h) }
-func (h flows[T]) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *flows[T]) Push(f any)   { *h = append(*h, f.(*flow[T])) }
+func (h flows[T]) Len() int { return len(h) }
+
+func (h flows[T]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *flows[T]) Push(f any) {
+	f.(*flow[T]).index = len(*h)
+	*h = append(*h, f.(*flow[T]))
+}
 
 func (h flows[T]) Less(i, j int) bool {
-	return h[i].place < h[j].place || h[i].place == h[j].place && h[i].arrival < h[j].arrival
+	a, b := h[i], h[j]
+	return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(a.since, b.since), cmp.Compare(a.arrival, b.arrival)) < 0
 }
 
 func (h *flows[T]) Pop() any {

@@ -39,6 +39,7 @@ type class[T any] struct {
 	flow[T]
 	oldest, newest *entry[T]
 	gauge          gauge
+	servedAt       time.Duration
 }
 
 // A Queue is the waiting jobs. The zero Queue is empty.
@@ -52,6 +53,8 @@ type Queue[T any] struct {
 	refused *flow[T] // the connection whose job was last refused, until it has none left
 	count   int
 	bytes   int
+
+	passedOver passedOver
 
 	observed    time.Duration
 	disk, peers average // waits
@@ -71,11 +74,11 @@ func (q *Queue[T]) Push(now time.Duration, job Job[T]) {
 		c.place = max(c.place, q.served)
 		q.forgetIdle(&c.flow)
 	}
-	token := q.flowUnder(&c.flow, flowID{class: job.Class, token: job.Token})
+	token := q.flowUnder(now, &c.flow, flowID{class: job.Class, token: job.Token})
 	if token.waiting == 0 {
 		q.forgetIdle(token)
 	}
-	conn := q.flowUnder(token, flowID{class: job.Class, token: job.Token, conn: job.Conn, ofConn: true})
+	conn := q.flowUnder(now, token, flowID{class: job.Class, token: job.Token, conn: job.Conn, ofConn: true})
 	e := &entry[T]{Job: job, flow: conn, older: c.newest}
 	conn.push(e)
 	c.count(conn, job.Units)
@@ -109,12 +112,13 @@ func (q *Queue[T]) Take(now time.Duration, load Load) (job Job[T], found bool) {
 	token := q.nextUnder(&c.flow)
 	conn := q.nextUnder(token)
 	job = q.remove(now, conn.first)
-	token.charge(job.Cost)
-	c.charge(job.Cost)
+	q.noteServed(conn)
+	token.charge(now, job.Cost)
+	c.charge(now, job.Cost)
 	c.place = max(c.place, q.served) // nor while it is passed over
 	q.served = c.place
 	c.place += job.Cost / policies[job.Class].weight
-	c.gauge.served += job.Units
+	c.gauge.served, c.servedAt = c.gauge.served+job.Units, now
 	q.elastic.served(now, policies[job.Class], job.Cost)
 	return job, true
 }
@@ -122,6 +126,10 @@ func (q *Queue[T]) Take(now time.Duration, load Load) (job Job[T], found bool) {
 func (q *Queue[T]) nextClass(now time.Duration, load Load) (next *class[T]) {
 	for i := range q.classes {
 		c := &q.classes[i]
+		if q.starves(now, Class(i), load) {
+			c.place = min(c.place, q.served)
+			return c
+		}
 		if c.oldest != nil && q.elastic.permits(now, policies[i], load) && (next == nil || c.place < next.place) {
 			next = c
 		}
@@ -138,6 +146,7 @@ func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Durati
 	if q.refused == nil {
 		return job, 0, false
 	}
+	q.notePassedOver(now, q.refused)
 	job = q.remove(now, q.refused.first)
 	retryAfter = q.classes[job.Class].gauge.retryAfter()
 	if job.Tab != nil {

@@ -19,6 +19,8 @@ const (
 	callWindow = 10 * time.Millisecond
 	// sparePercent is the share of the time spent in turns, under which the loop is not what makes work wait.
 	sparePercent = 50
+
+	flowsFor = 500 * time.Millisecond
 )
 
 // A Link counts the bytes of one connection's mail that wait for a turn.
@@ -45,6 +47,7 @@ type inbox struct {
 	mailBytes atomic.Int64
 	reserved  atomic.Int64 // of callWindow
 	room      atomic.Int64 // the bytes of writes that the protocol could take after the last turn
+	flowing   atomic.Bool  // there was some within flowsFor
 	callBytes atomic.Int64 // of the calls that room does not allow for yet
 	backlog   atomic.Int64
 	soon      atomic.Bool // a turn will come before the next round closes, and a task can wait for that
@@ -106,6 +109,7 @@ func (b *Batch) Lose(from wire.NodeID) { b.mail = append(b.mail, letter{from: fr
 // It leaves half of the window to the other workers' batches.
 func (t *Turns) room(batch *Batch) (calls bool, load admit.Load) {
 	load.Full = batch.bytes+t.inbox.callBytes.Load() >= t.inbox.room.Load()
+	load.Flowing = t.inbox.flowing.Load()
 	load.Backlog = time.Duration(t.inbox.backlog.Load())
 	load.Collecting = t.machine.Collecting()
 	load.Spare = t.liveness.turn.percent.Load() < sparePercent

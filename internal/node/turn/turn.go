@@ -57,6 +57,7 @@ type Turns struct {
 	began       time.Duration // the last turn
 	inputIsLeft bool          // it ran out of time
 	tookBytes   int64         // of calls
+	hadRoom     time.Duration // when the protocol could last take more writes
 	nextAhead   time.Duration // when admitted writes may next be sent ahead
 	syncing     bool          // the protocol has not heard that its last round is durable
 	saved       atomic.Bool   // it is
@@ -98,11 +99,20 @@ func (t *Turns) Finish() (next time.Duration) {
 		t.machine.Send(t.core.Urgent())
 	}
 	t.liveness.voting.Store(t.core.Voting())
-	t.inbox.room.Store(int64(t.core.Headroom()))
+	t.tellRoom()
 	t.inbox.callBytes.Add(-t.tookBytes)
 	t.inbox.backlog.Store(int64(t.core.Backlog()))
 	t.liveness.turn.stop(t.machine.Now())
 	return t.nextTurn(t.began)
+}
+
+func (t *Turns) tellRoom() {
+	room := t.core.Headroom()
+	if room > 0 {
+		t.hadRoom = t.began
+	}
+	t.inbox.room.Store(int64(room))
+	t.inbox.flowing.Store(t.began-t.hadRoom < flowsFor)
 }
 
 // Saved says that the last round is durable, and that its mail has been sent.

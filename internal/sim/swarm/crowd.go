@@ -33,6 +33,7 @@ type crowd struct {
 type offer struct {
 	id           format.NoteID
 	to           format.Address
+	payer        *role // nil for a wallet's note
 	began, ended time.Duration
 	saved        bool
 }
@@ -109,9 +110,11 @@ func (c *crowd) send() {
 
 // payOut has a desk pay wallets that do not collect.
 func (c *crowd) payOut() {
-	d := pick(c.Rand, c.roles...).desks[0].process
+	payer := pick(c.Rand, c.roles...)
+	d := payer.desks[0].process
 	for range max(c.load.Payroll, 1) {
 		o := c.newOffer(pick(c.Rand, c.absent...))
+		o.payer = payer
 		d.Pay(&oracle.Order{Name: fmt.Sprint("payout ", len(c.offers))}, false, o.to, func(result writer.Result) {
 			c.end(o, result.NoteID, result.Outcome == writer.Saved)
 		})

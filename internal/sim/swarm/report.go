@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ type Report struct {
 	Seconds     []Second
 	Unsaved     int             // notes that were refused, or left in doubt
 	Stall       time.Duration   // the longest that notes waited and none was saved
+	DeskStall   time.Duration   // the longest that one desk's payments waited or failed, and none was saved
 	Recovery    time.Duration   // from the end of the trouble to the usual latency
 	Unrecovered error           // unless that came within recoveryTime
 	Levels      []time.Duration // that each restarted node took to hold what the others had saved
@@ -54,7 +56,8 @@ func (r *Report) String() string {
 	for i, s := range r.Seconds {
 		fmt.Fprintf(&text, "%6d %8d %7d %8d %10d %8d\n", i, s.Offered, s.Saved, s.Unsaved, s.Median.Milliseconds(), s.P99.Milliseconds())
 	}
-	fmt.Fprintf(&text, "stall %v, recovery %v, restarted nodes level in %v\n", r.Stall.Round(ms), r.Recovery.Round(ms), r.Levels)
+	fmt.Fprintf(&text, "stall %v, of one desk %v, recovery %v, restarted nodes level in %v\n",
+		r.Stall.Round(ms), r.DeskStall.Round(ms), r.Recovery.Round(ms), r.Levels)
 	fmt.Fprintf(&text, "%d sockets at most, %d of one wallet; %.2f bytes written for each saved\n", r.Sockets, r.SocketsOfOne, r.Written)
 	return text.String()
 }
@@ -81,7 +84,7 @@ func (c *crowd) waitsSince(t time.Duration) bool {
 }
 
 func (c *crowd) report() *Report {
-	r := &Report{Load: c.load, Stall: c.stall(), Recovery: c.recovery, Unrecovered: c.unrecovered, Levels: c.levels, Sockets: c.mostSockets}
+	r := &Report{Load: c.load, Stall: c.stall(), DeskStall: c.deskStall(), Recovery: c.recovery, Unrecovered: c.unrecovered, Levels: c.levels, Sockets: c.mostSockets}
 	for _, wallet := range c.wallets {
 		r.SocketsOfOne = max(r.SocketsOfOne, wallet.MostSockets)
 	}
@@ -119,6 +122,28 @@ func (c *crowd) stall() (longest time.Duration) {
 	for i := len(c.saved) - 1; i > 0; i-- {
 		oldest = min(oldest, c.saved[i].began)
 		longest = max(longest, c.saved[i].ended-max(oldest, c.saved[i-1].ended))
+	}
+	return longest
+}
+
+func (c *crowd) deskStall() (longest time.Duration) {
+	saves := map[*role][]time.Duration{}
+	for _, o := range c.saved {
+		saves[o.payer] = append(saves[o.payer], o.ended)
+	}
+	since, waitsUntil := map[*role]time.Duration{}, map[*role]time.Duration{}
+	for _, o := range c.offers {
+		if o.payer == nil {
+			continue
+		}
+		if o.began > waitsUntil[o.payer] {
+			since[o.payer] = o.began
+		}
+		until := max(waitsUntil[o.payer], cmp.Or(o.ended, c.Now))
+		for ; len(saves[o.payer]) > 0 && saves[o.payer][0] <= until; saves[o.payer] = saves[o.payer][1:] {
+			longest, since[o.payer] = max(longest, saves[o.payer][0]-since[o.payer]), saves[o.payer][0]
+		}
+		longest, waitsUntil[o.payer] = max(longest, until-since[o.payer]), until
 	}
 	return longest
 }

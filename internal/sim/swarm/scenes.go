@@ -52,7 +52,7 @@ func ordinary(rate int) Load {
 
 // Scenes returns the ways in which a slow disk, link or node has held up a real network.
 func Scenes() []Scene {
-	return []Scene{diskBound(), twoAiling(), ailingNeeded(), ailingMajority(), restartInTurn(), oneSlowNode(), crowdedSockets()}
+	return []Scene{diskBound(), manyDesks(), twoAiling(), ailingNeeded(), ailingMajority(), restartInTurn(), oneSlowNode(), crowdedSockets()}
 }
 
 // diskBound offers three times what the disks can take. Senders then wait until the tenth second.
@@ -70,6 +70,14 @@ func diskBound() Scene {
 			atLeast("the notes saved a second at best", slices.Max(rates), disk/l.NoteSize/2),
 		)
 	}}
+}
+
+// manyDesks is a long overload of the disks, which 60 desks must share with the wallets.
+func manyDesks() Scene {
+	l := ordinary(100)
+	l.Wallets, l.Desks, l.NoteSize = 500, 60, 2*kib
+	l.Machine, l.Bursts = withDisk(2*mib, 0), []Burst{{seconds(2, 15), 1800}}
+	return Scene{Name: "many-desks", Load: l, Goal: func(r *Report) error { return atMost("one desk's stall", r.DeskStall, 10*time.Second) }}
 }
 
 const ailingDisk = mib
@@ -144,7 +152,7 @@ func crowdedSockets() Scene {
 	l.Wallets, l.Polls, l.NoteSize = 1000, 1.5, kib
 	l.Ailments = []Ailment{{Span: seconds(3, 7), Operator: 2, Fault: Paused}, {Span: seconds(3, 7), Operator: 4, Fault: Paused}}
 	return Scene{Name: "crowded-sockets", Load: l, Goal: func(r *Report) error {
-		return errors.Join(allSaved(r), atMost("the sockets of one wallet", r.SocketsOfOne, 3))
+		return errors.Join(allSaved(r), atMost("the sockets of one wallet", r.SocketsOfOne, 3), atMost("all sockets", r.Sockets, 2*l.Wallets))
 	}}
 }
 
