@@ -14,4 +14,7 @@ In TypeScript, a request tries every operator before it tries any again. A node 
 **Tests.** `TestAClientFindsTheOneOperatorThatReachesAMajority`, `TestLongPollsDoNotKeepAClientAtOperatorsWithNoMajority`, `TestAWriteThatLosesItsMajorityIsSoonInDoubt`,
 and "every operator is tried before any is tried again" in TypeScript. With the clients' part alone, a payment at the moment of the cut still failed.
 
+A tester then found the same with full disks and hung nodes, which decline at once. Those answers keep an operator a last resort too, but earn no dial
+(`TestAClientFindsTheOneOperatorThatDoesNotDeclineAtOnce`).
+
 **Cost.** In a true outage each client that writes dials once in 0.7 s, in place of once a second. A write that meets a cut of 1 to 3 s is asked for again, where it could have waited.

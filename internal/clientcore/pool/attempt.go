@@ -2,6 +2,7 @@ package pool
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
@@ -142,7 +143,7 @@ func (a *Attempt) served() {
 	}
 	if a.left == 0 && (a.kind == retry.Notes || a.kind == retry.Chain) {
 		a.conn.owner.observe(p.since(a.Sent))
-		a.conn.owner.cutOff = time.Time{}
+		a.conn.owner.unable = time.Time{}
 		p.hedges = min(p.hedges+hedgeShare, maxHedges)
 	}
 }
@@ -169,8 +170,11 @@ func (a *Attempt) failed(cause error) (retry.Action, error) {
 		g.busySince = time.Time{}
 		a.leave()
 	}
+	if declined && slices.Contains([]wire.Reason{wire.NoMajority, wire.NotReady, wire.DiskFull}, problem.Reason) {
+		a.conn.owner.noteUnable()
+	}
 	if declined && problem.Reason == wire.NoMajority {
-		a.conn.owner.noteCutOff()
+		p.cutOffAt = p.Now
 	}
 	return action, failure
 }
@@ -189,13 +193,13 @@ func (a *Attempt) leave() {
 	}
 }
 
-// noteCutOff follows an operator's word that it reaches no majority. When links break, all but one may say so,
+// noteUnable follows an operator's word that it cannot serve. When links break or disks fill, all but one may say so,
 // which takes longer than leave allows for. So those that have said it stay last resorts while the search goes on.
-func (o *operator) noteCutOff() {
+func (o *operator) noteUnable() {
 	p := o.pool
-	o.cutOff = p.Now
+	o.unable = p.Now
 	for _, other := range p.operators {
-		if other.isCutOff() {
+		if other.isUnable() {
 			other.shunned = o.shunned
 		}
 	}

@@ -36,7 +36,7 @@ type operator struct {
 	gates    [classes]gate
 	grant    wire.Grant    // the last; its windows are those of conn
 	shunned  time.Time     // until when it is only a last resort
-	cutOff   time.Time     // when it last said that it reaches no majority; zero once it has saved a write
+	unable   time.Time     // when it last said that it cannot serve; zero once it has saved a write
 	movedTo  time.Time     // when a writer last came here from an operator that this one outdid
 	ownDelay time.Duration // the longest that this one told just after that
 	raced    time.Time     // when it was last made a rival
@@ -124,8 +124,8 @@ func (o *operator) welcome() bool { return !o.isShunned() && !o.outdone() }
 
 func (o *operator) isShunned() bool { return o.pool.Now.Before(o.shunned) }
 
-// isCutOff reports whether it has said that it reaches no majority, and is still shunned.
-func (o *operator) isCutOff() bool { return !o.cutOff.IsZero() && o.isShunned() }
+// isUnable reports whether it has said that it cannot serve, and is still shunned.
+func (o *operator) isUnable() bool { return !o.unable.IsZero() && o.isShunned() }
 
 // dropHeld has the requests that wait at its gates pick an operator again.
 func (o *operator) dropHeld() {
@@ -135,5 +135,5 @@ func (o *operator) dropHeld() {
 }
 
 func (o *operator) compareShunned(other *operator) int {
-	return cmp.Or(o.shunned.Compare(other.shunned), o.cutOff.Compare(other.cutOff))
+	return cmp.Or(o.shunned.Compare(other.shunned), o.unable.Compare(other.unable))
 }

@@ -95,7 +95,7 @@ func (o *operator) mayDial(backoffs time.Duration) bool {
 	switch {
 	case o.dialing != nil, !p.hasFreeSocket():
 		return false
-	case slices.ContainsFunc(p.operators, func(other *operator) bool { return other.cutOff.After(p.lastDial) }): // that is no overload
+	case p.cutOffAt.After(p.lastDial): // that is no overload
 	case len(p.conns)+p.evicted > p.minority() && p.since(p.lastDial) < surplusDialEvery && p.quickest() != 0:
 		return false
 	case len(p.conns) >= p.mostSockets() && p.since(p.lastDial) < busyDialEvery && slices.ContainsFunc(p.operators, (*operator).upAndBusy):

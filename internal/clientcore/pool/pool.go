@@ -82,6 +82,7 @@ type Pool struct {
 
 	declined   error
 	declinedAt time.Time // when an operator last said that it cannot serve; a later "busy" or a saved note voids that
+	cutOffAt   time.Time // when one last said that it reaches no majority
 	queuedAt   time.Time // when an operator last served a request, or told of a queue
 
 	waryUntil [classes]time.Time // after a "busy" that no grant explains

@@ -58,9 +58,9 @@ func (c *Conn) idleAndUnwelcome() bool {
 	return c.owner.conn == c && c.idle() && !c.silent() && !c.owner.welcome() && !dialing
 }
 
-// idle reports whether nothing would be lost with the connection. An operator with no majority may hold a long poll for seconds.
+// idle reports whether nothing would be lost with the connection. An operator that cannot serve may still hold a long poll for seconds.
 func (c *Conn) idle() bool {
-	return len(c.open) == 0 || c.owner.isCutOff() && !c.owesWrites()
+	return len(c.open) == 0 || c.owner.isUnable() && !c.owesWrites()
 }
 
 func (c *Conn) dead() bool { return c.deadFor(0) }

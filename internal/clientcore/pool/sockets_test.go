@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -60,5 +61,27 @@ func TestOperatorsThatHungEarlierAreTriedOnceTheOthersAreCutOff(t *testing.T) {
 	}
 	if v := r.send(); v.Err != nil {
 		t.Error(v.Err)
+	}
+}
+
+func TestAClientFindsTheOneOperatorThatDoesNotDeclineAtOnce(t *testing.T) {
+	for _, reason := range []wire.Reason{wire.NotReady, wire.DiskFull} {
+		r := newRig(t, 5, 5*time.Second)
+		r.reply = func(operator int, body codec.Value) codec.Value {
+			if operator < 4 {
+				return wire.Problemf(reason, "not here")
+			}
+			return saveAll(operator, body)
+		}
+		for seed := range uint64(30) {
+			r.Pool = New(r.Config, rand.New(rand.NewPCG(seed, 1)), r.dial)
+			r.Now = time.Unix(1, 0)
+			r.Tidy()
+			r.run(10 * time.Millisecond)
+			r.operators[0].observe(time.Millisecond) // a client that knows no pace rations no dials
+			if verdict := r.send(); verdict.Err != nil {
+				t.Errorf("reason %d, seed %d: %v", reason, seed, verdict.Err)
+			}
+		}
 	}
 }
