@@ -29,7 +29,7 @@ func TestFateTracesAPaymentWhoseEventIsDeleted(t *testing.T) {
 	}
 	equal(t, "fate", fate(), "waiting")
 	eventually(t, "it has arrived", func() bool { return len(n.inbox(n.wallet)) == 1 })
-	n.client("receive", "--key", n.wallet, "--network", n.distrustful(), "--credit-from", "none").exits(0, "went back")
+	n.client("receive", "--key", n.wallet, "--network", n.distrustful(), "--credit-from", "none").exits(0, "goes back")
 	n.collects(desk, 100)
 	equal(t, "fate, once another folder has collected the return", fate(), "returned")
 }

@@ -70,14 +70,20 @@ func TestANoteThatWasAdmittedOrIsUnansweredIsNeverRefused(t *testing.T) {
 }
 
 func TestAPaymentThatWasAdmittedOrIsUnansweredIsNeverRefused(t *testing.T) {
-	for _, timeout := range []time.Duration{time.Second, 4 * time.Second} {
+	for _, c := range []struct {
+		timeout time.Duration
+		hangs   bool // so that it does not even say that the payment is in doubt
+	}{{time.Second, false}, {4 * time.Second, false}, {time.Second, true}} {
 		s, n := five(t)
-		d, order := s.desk(s.NewKey(), desk.Config{Timeout: timeout}, 0), &oracle.Order{Name: "rent"}
+		d, order := s.desk(s.NewKey(), desk.Config{Timeout: c.timeout}, 0), &oracle.Order{Name: "rent"}
 		s.paid(d, "first")
 		votes, outcome := s.Hold(sim.Is[*wire.Vote]), writer.Saved
 		d.Pay(order, false, d.Key.Address(), func(r writer.Result) { outcome = r.Outcome })
 		s.Run(moment)
 		s.Isolate(n[0])
+		if c.hangs {
+			n[0].Pause()
+		}
 		s.Run(ages)
 		votes.Release()
 		s.Until("the others commit it", func() bool { return s.Oracle.Head(d.Key.Address()) == 2 })
