@@ -38,12 +38,16 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming) error {
 	for sender, sent := range deposits {
 		group.Go(func() error {
 			replaced, err := w.client.Consumed(ctx, sender, wire.KeyInUse)
-			if replaced {
-				for _, note := range sent {
+			if err != nil && !passing(err) {
+				return err
+			}
+			for _, note := range sent {
+				note.postponed = err != nil // only the sender's shard may be down
+				if replaced {
 					note.Discarded = reasonReplacedKey
 				}
 			}
-			return err
+			return nil
 		})
 	}
 	return group.Wait()
