@@ -62,7 +62,9 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 		func() error { return w.handBalances(ctx, heir) },
 	}
 	for _, step := range steps {
-		if err := step(); err != nil {
+		if err := step(); errors.Is(err, ErrRefused) { // only one of its payments was
+			return fmt.Errorf("%w: the hand-over is partly done, so hand over again: %s", ErrInDoubt, err.Error())
+		} else if err != nil {
 			return err
 		}
 	}
@@ -87,6 +89,9 @@ func (w *Writer) checkMayBegin(ctx context.Context, heir Address) error {
 		return err
 	}
 	if err := w.sendHeld(ctx); err != nil {
+		return err
+	}
+	if err := w.checkHeir(ctx, heir); err != nil { // that may have taken minutes
 		return err
 	}
 	if earlier, err := w.lastHandedTo(); err != nil || earlier != nil {
