@@ -85,51 +85,98 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 
 Each says who found the bug, how it showed, its cause, the fix and its test.
 
+- [a-long-turn-says-no-majority](bugs/a-long-turn-says-no-majority.md): A node said "no majority" while it was connected to one
 - [absent-heir-costs-the-shard](bugs/absent-heir-costs-the-shard.md): A move's target that was away for 75 s cost its operator the shard
+- [accept-from-credits-a-replaced-key](bugs/accept-from-credits-a-replaced-key.md): A Go program that lists a desk with `AcceptFrom` credits its replaced key's deposits
+- [alerts-that-did-not-fire](bugs/alerts-that-did-not-fire.md): The alerts missed a wholly full disk, and uncredited notes at a desk's start
 - [amount-with-two-separators-pays-too-much](bugs/amount-with-two-separators-pays-too-much.md): An amount with a space and a decimal comma paid a thousand times too much
 - [bad-input-is-not-rejected](bugs/bad-input-is-not-rejected.md): Bad input to the TypeScript client threw a TypeError, or ended the process
+- [bad-settings-exit-with-1](bugs/bad-settings-exit-with-1.md): Some bad settings exited with 1, and two founding mistakes got the wrong answer
+- [busy-and-outage-are-confused](bugs/busy-and-outage-are-confused.md): A burst was called an outage, and an outage was called busy
+- [carry-over-inflates-the-total](bugs/carry-over-inflates-the-total.md): Money that one wallet paid another under the first release stays owed to the first
 - [carry-over-nets-an-earlier-deposit](bugs/carry-over-nets-an-earlier-deposit.md): The carry-over stranded money that a desk paid after the wallet had paid in
 - [carry-over-refuses-itself](bugs/carry-over-refuses-itself.md): `desk carry-over` overloaded its own writer, and no repeat finished it
 - [chain-fetched-twice](bugs/chain-fetched-twice.md): A catch-up could fetch a long chain twice
 - [chain-reads-stall-writes](bugs/chain-reads-stall-writes.md): Reads of headers stalled other clients' writes
+- [clean-stop-hangs-an-old-upgrade](bugs/clean-stop-hangs-an-old-upgrade.md): Clean stops hang an upgrade from the nodes' protocol 2
+- [clients-miss-the-one-good-operator](bugs/clients-miss-the-one-good-operator.md): Clients missed the one operator that reached a majority
+- [closed-desks-heir-takes-a-bounce](bugs/closed-desks-heir-takes-a-bounce.md): A closed desk's heir could take a payment that would have come back
 - [closed-mailbox-fills-and-swallows-payments](bugs/closed-mailbox-fills-and-swallows-payments.md): A closed mailbox filled, and then swallowed payments
+- [consumed-space-returns-slowly](bugs/consumed-space-returns-slowly.md): Consumed space took a minute to return
+- [crash-hangs-on-an-unread-log](bugs/crash-hangs-on-an-unread-log.md): A node that crashed while nothing read its log never ended
 - [crash-looks-like-a-bad-setting](bugs/crash-looks-like-a-bad-setting.md): A crash ended with the status of a bad setting
+- [cures-without-tests](bugs/cures-without-tests.md): Five cures of stalls had no test of their own
 - [cut-siblings-spoil-their-shards](bugs/cut-siblings-spoil-their-shards.md): Siblings whose gossip was cut spoiled all their shards
+- [damaged-copy-blocks-the-catch-up](bugs/damaged-copy-blocks-the-catch-up.md): One flipped byte on a disk that was over half full ended a node's voting
 - [dead-node-blocks-a-cold-start](bugs/dead-node-blocks-a-cold-start.md): One dead machine stops half the shards after a general power cut
+- [dead-writers-clock-stops-a-standby](bugs/dead-writers-clock-stops-a-standby.md): A dead desk's clock stops its standby
+- [declined-bytes-cost-nothing](bugs/declined-bytes-cost-nothing.md): A token did not pay for declined bytes, pings or approvals
 - [declined-bytes-fill-memory](bugs/declined-bytes-fill-memory.md): A small note kept its whole frame in memory
 - [desk-announcements-go-wrong](bugs/desk-announcements-go-wrong.md): The record of where a desk runs went wrong
+- [desk-still-pays-a-messages-id](bugs/desk-still-pays-a-messages-id.md): A desk still paid under the id of an earlier release's message
 - [desk-that-left-is-told-it-has-joined](bugs/desk-that-left-is-told-it-has-joined.md): `account join` told a desk that had left that it had joined
+- [dev-start-starts-no-node](bugs/dev-start-starts-no-node.md): `dev start` exited with 0, and left no node
+- [direct-note-in-the-moment-of-closing](bugs/direct-note-in-the-moment-of-closing.md): A direct note that was saved as its desk closed was never consumed
 - [direct-note-to-a-leaver-is-never-consumed](bugs/direct-note-to-a-leaver-is-never-consumed.md): A direct note to a leaving desk was never consumed
+- [disk-is-current-misses-moving-shards](bugs/disk-is-current-misses-moving-shards.md): `--disk-is-current` leaves out a shard that was between two nodes
 - [earlier-payouts-do-not-come-back](bugs/earlier-payouts-do-not-come-back.md): An heir dropped the payouts of an earlier release
 - [failed-fsync-at-start](bugs/failed-fsync-at-start.md): An fsync that failed while a node started was forgotten
+- [fate-asks-the-wrong-mailbox](bugs/fate-asks-the-wrong-mailbox.md): `fate` asked the wrong mailbox after a rejected repeat
+- [fate-hides-a-declined-deposit](bugs/fate-hides-a-declined-deposit.md): `fate` said `consumed` of a declined deposit, with no warning
 - [fate-misses-a-return-through-the-heir](bugs/fate-misses-a-return-through-the-heir.md): `fate` missed a return that came through an heir
+- [fate-of-a-deleted-payment](bugs/fate-of-a-deleted-payment.md): `fate` failed for a payment whose history was deleted
 - [fenced-desk-goes-on-serving](bugs/fenced-desk-goes-on-serving.md): A replaced desk went on serving
+- [filled-node-never-frees-consumed-notes](bugs/filled-node-never-frees-consumed-notes.md): A node that notes had filled stayed down after they were consumed
 - [first-release-returns](bugs/first-release-returns.md): The return of a payment of the first release was lost
 - [flaky-heap-test](bugs/flaky-heap-test.md): The heap outgrew its size, and its test failed now and then
+- [flipped-bit-in-the-format](bugs/flipped-bit-in-the-format.md): A flipped bit passed for a later format
 - [forged-refund-creates-money](bugs/forged-refund-creates-money.md): A forged return made an heir both keep money and owe it
 - [frozen-tab-blocks-the-wallet](bugs/frozen-tab-blocks-the-wallet.md): A frozen tab blocked payments in all the others
 - [full-disk-wedges-a-desk](bugs/full-disk-wedges-a-desk.md): A desk whose disk was full for a moment never paid again
+- [full-disks-block-consuming](bugs/full-disks-block-consuming.md): Two full disks and one crash kept notes from being consumed
+- [full-leaver-can-never-leave](bugs/full-leaver-can-never-leave.md): A desk that had handed over could never leave once its mailbox was full
 - [full-mailbox-starves-other-returns](bugs/full-mailbox-starves-other-returns.md): One payer's full mailbox held up all other returns
+- [go-wallet-credits-a-replaced-key](bugs/go-wallet-credits-a-replaced-key.md): A Go wallet credited a replaced key that it had listed before its first note
 - [heir-drops-a-return-for-a-full-wallet](bugs/heir-drops-a-return-for-a-full-wallet.md): An heir dropped a wallet's money if its mailbox was full
 - [heir-keeps-a-wallets-refund](bugs/heir-keeps-a-wallets-refund.md): An heir came to own a wallet's refund
+- [heir-with-no-table-spoils-its-shard](bugs/heir-with-no-table-spoils-its-shard.md): An heir that had lost its placement file spoiled its shard
+- [held-return-keeps-a-leaver](bugs/held-return-keeps-a-leaver.md): A held return kept a desk that had handed over
+- [held-returns-pass-for-sent](bugs/held-returns-pass-for-sent.md): The wallet page calls a held return sent, and offers no way to send it
 - [hole-in-a-state-folder](bugs/hole-in-a-state-folder.md): A state folder with a hole in it paid saved ids again
+- [ids-do-not-outlast-a-recovery](bugs/ids-do-not-outlast-a-recovery.md): After a recovery, a message's id and a refused id were paid
 - [ids-that-do-not-hold-elsewhere](bugs/ids-that-do-not-hold-elsewhere.md): A refused id was paid by another folder
+- [joint-reboot-needs-all-five](bugs/joint-reboot-needs-all-five.md): After a joint reboot or power cut, writes wait for all five
+- [large-note-stops-a-slow-wallet-page](bugs/large-note-stops-a-slow-wallet-page.md): One large waiting note still failed a wallet page's payments on a slow line
 - [late-boot-and-one-restore-lose-notes](bugs/late-boot-and-one-restore-lose-notes.md): Late boots and restored disks lost saved notes
 - [listed-desk-vouches-for-a-payer](bugs/listed-desk-vouches-for-a-payer.md): TypeScript gave as verified a payer that was only claimed
 - [live-link-outlives-its-token](bugs/live-link-outlives-its-token.md): A live link outlived the key that had issued its token
+- [live-page-misses-an-outage](bugs/live-page-misses-an-outage.md): The live page said "writes go on" with three operators frozen, and gave smaller false answers
 - [locked-wallet-leaves-its-key-on-disk](bugs/locked-wallet-leaves-its-key-on-disk.md): The wallet page left its key on the disk in the clear
 - [log-reader-stops-a-service](bugs/log-reader-stops-a-service.md): The reader of its log could kill or hang a node or a desk
 - [lone-node-waits-for-a-rival](bugs/lone-node-waits-for-a-rival.md): A lone node waited 10 s for a rival that could not exist
 - [long-outage-wedges-the-network](bugs/long-outage-wedges-the-network.md): A network outage of 90 s stopped writes for good
+- [long-run-says-not-ready](bugs/long-run-says-not-ready.md): A node under a long load says "not ready" (partly fixed)
 - [lost-placement-hides-good-replicas](bugs/lost-placement-hides-good-replicas.md): A lost placement file hid good replicas, and empty ones outranked them
 - [low-disks-stop-a-collection](bugs/low-disks-stop-a-collection.md): On low disks a TypeScript wallet could consume nothing
+- [low-disks-stop-a-new-desk](bugs/low-disks-stop-a-new-desk.md): On low disks, a key's first start could consume nothing
+- [many-keys-delay-a-return](bugs/many-keys-delay-a-return.md): A forger with many keys delayed other people's returns
+- [may-restart-ignores-broken-links](bugs/may-restart-ignores-broken-links.md): The status commands disagreed with what writes did
 - [message-and-payment-share-an-id](bugs/message-and-payment-share-an-id.md): A desk's message and its payment shared an id
 - [messages-evict-an-order](bugs/messages-evict-an-order.md): Other notes pushed out an unhandled order
 - [moment-of-full-disk](bugs/moment-of-full-disk.md): A disk that was full for a moment counted as a power cut
+- [mute-peer-keeps-a-node-behind](bugs/mute-peer-keeps-a-node-behind.md): A peer that sends no pages keeps a returning node behind for ever
+- [needed-slow-operator-stops-payments](bugs/needed-slow-operator-stops-payments.md): Payments stop while the majority needs an operator that is far behind
 - [new-holder-never-catches-up](bugs/new-holder-never-catches-up.md): A seat's new holder never caught up
 - [new-wallet-forgets-its-listed-sender](bugs/new-wallet-forgets-its-listed-sender.md): A new wallet forgot the senders that it listed
+- [node-outgrows-memory-mib](bugs/node-outgrows-memory-mib.md): A node outgrew `memory_mib` with no overload
+- [node-takes-itself-for-replaced](bugs/node-takes-itself-for-replaced.md): A node exits as replaced, though it has no twin
+- [old-payout-lets-a-desk-leave-with-no-heir](bugs/old-payout-lets-a-desk-leave-with-no-heir.md): An earlier release's payout, on a chain that this one began, let a desk leave with no heir
+- [old-state-folder-still-pays-twice](bugs/old-state-folder-still-pays-twice.md): An earlier release's state folder with a hole in it paid saved ids again
+- [old-unhandled-note-slows-a-takeover](bugs/old-unhandled-note-slows-a-takeover.md): One old unhandled note makes a takeover read the whole chain
 - [one-dialer-fills-shared-room](bugs/one-dialer-fills-shared-room.md): One party could fill the places of peers, or the room for transitions
+- [one-slow-disk-blocks-reads-elsewhere](bugs/one-slow-disk-blocks-reads-elsewhere.md): One slow disk stopped a wallet's reads at the four healthy operators
 - [one-tab-sends-what-another-left](bugs/one-tab-sends-what-another-left.md): One tab sent a note that its user had told another to leave
+- [outage-at-start-hides-a-desk](bugs/outage-at-start-hides-a-desk.md): A desk that meets an outage as it starts never announces itself
 - [own-heir-multiplies-notes](bugs/own-heir-multiplies-notes.md): A desk that was its own heir had its payments written 280 times
 - [paid-drawn-id-is-called-refused](bugs/paid-drawn-id-is-called-refused.md): TypeScript called the repeat of a paid id refused
 - [pay-elsewhere-fences-a-desk-after-an-outage](bugs/pay-elsewhere-fences-a-desk-after-an-outage.md): `pay` fenced a desk elsewhere when an outage ended
@@ -137,33 +184,56 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [paying-a-future-desk-blocks-leaving](bugs/paying-a-future-desk-blocks-leaving.md): Paying a future desk kept its payer from leaving
 - [payment-before-joining-is-counted-twice](bugs/payment-before-joining-is-counted-twice.md): A payment to a desk that was joining was counted twice
 - [payment-in-doubt-is-never-settled](bugs/payment-in-doubt-is-never-settled.md): A payment in doubt was not stored, so nothing settled it
+- [payments-fill-full-disks](bugs/payments-fill-full-disks.md): Payments filled disks that were under their floor
+- [peer-that-cannot-save-blocks-restarts](bugs/peer-that-cannot-save-blocks-restarts.md): A peer that cannot save its revocations keeps restarted nodes from serving
+- [quota-share-never-falls](bugs/quota-share-never-falls.md): A sender's share of a mailbox never fell
+- [ready-while-cut-off](bugs/ready-while-cut-off.md): A node that took no notes was ready
 - [reboot-during-a-move](bugs/reboot-during-a-move.md): A clean reboot during a move left shards with no majority
+- [receive-waits-for-a-postponed-return](bugs/receive-waits-for-a-postponed-return.md): `receive` beside a healthy desk fails while an heir's return waits
 - [recover-after-an-outage-forks-chains](bugs/recover-after-an-outage-forks-chains.md): `node recover` left out copies, and forked chains
+- [recovered-desk-owes-its-bank](bugs/recovered-desk-owes-its-bank.md): A recovered desk's payout became a debt
 - [recovered-leaver-forgets-its-heir](bugs/recovered-leaver-forgets-its-heir.md): A recovered desk forgot that it had handed over
 - [refused-apply-stops-a-desk-for-good](bugs/refused-apply-stops-a-desk-for-good.md): A refused `apply` or `hand-over` stopped a desk for good
 - [refused-commands-take-effect](bugs/refused-commands-take-effect.md): Commands exited with 3, and took effect
 - [refused-payout-of-a-leaver-is-lost](bugs/refused-payout-of-a-leaver-is-lost.md): A leaver's refused payout was lost
 - [repeated-deposit-to-a-leaver-stays-in-doubt](bugs/repeated-deposit-to-a-leaver-stays-in-doubt.md): The repeat of a credited deposit stayed in doubt once its desk had left
 - [repeats-keep-a-payment-unanswered](bugs/repeats-keep-a-payment-unanswered.md): Repeats of an id kept all its callers waiting
+- [replaced-key-sees-whom-the-desk-pays](bugs/replaced-key-sees-whom-the-desk-pays.md): A replaced key can watch whom its desk pays
+- [replaced-key-still-reads](bugs/replaced-key-still-reads.md): A replaced desk key still read roots, signed changes and deposited
 - [replaced-node-wakes-up](bugs/replaced-node-wakes-up.md): A hung node that woke after it was replaced spoiled its replacement
 - [restore-over-the-data-folder](bugs/restore-over-the-data-folder.md): A backup copied over the data folder hid a note
+- [retire-calls-the-last-seed-safe](bugs/retire-calls-the-last-seed-safe.md): `node retire` called the last live seed safe to switch off
+- [retired-node-blocks-a-cold-start](bugs/retired-node-blocks-a-cold-start.md): After a power cut with a lost disk, writes wait for a node that has retired
 - [return-between-two-leavers-is-lost](bugs/return-between-two-leavers-is-lost.md): A return between two leavers was lost
 - [revoked-token-works-after-a-lost-disk](bugs/revoked-token-works-after-a-lost-disk.md): A node that had lost its disk honoured revoked tokens
+- [rival-drafts-block-a-handover](bugs/rival-drafts-block-a-handover.md): Rival drafts blocked a seat's handover for ever
+- [root-backlog-stops-the-network](bugs/root-backlog-stops-the-network.md): A wide treasury's root took gigabytes to catch up
 - [running-heir-never-retries-a-bounce](bugs/running-heir-never-retries-a-bounce.md): A running heir never tried a bounce again
 - [second-hand-over-loses-payouts](bugs/second-hand-over-loses-payouts.md): A payout between two hand-overs made the heir drop the returned payouts
 - [settle-pays-what-the-commands-refused](bugs/settle-pays-what-the-commands-refused.md): `settle()` paid an id that the commands had refused
 - [settle-refuses-an-id-that-was-paid](bugs/settle-refuses-an-id-that-was-paid.md): `settle()` called a paid id refused
 - [shared-write-counter](bugs/shared-write-counter.md): Two containers shared one write counter
+- [silent-seed-hides-a-revocation](bugs/silent-seed-hides-a-revocation.md): `token serve` misses its revocation behind a silent seed
+- [slow-disks-starve-a-desk](bugs/slow-disks-starve-a-desk.md): On slow disks, a desk stood still for 20 s while notes flowed
 - [slow-line-starves-a-wallet](bugs/slow-line-starves-a-wallet.md): On a line of 1 Mbit/s a TypeScript wallet could not collect, and its page could not pay
 - [slow-readers-fill-memory](bugs/slow-readers-fill-memory.md): Clients that did not read took a node past its memory
+- [small-faults-of-leaving-and-recovery](bugs/small-faults-of-leaving-and-recovery.md): Three small faults of leaving and recovery
 - [small-wrong-answers-of-a-desk](bugs/small-wrong-answers-of-a-desk.md): Small wrong answers of a desk
 - [snapshot-overfills-a-change](bugs/snapshot-overfills-a-change.md): A TypeScript wallet with very many assets could write nothing once a snapshot was due
+- [sockets-pile-up](bugs/sockets-pile-up.md): Sockets piled up while two operators were frozen
+- [source-reclaims-moved-shards](bugs/source-reclaims-moved-shards.md): A source that crashes just after a move claims its shards back, empty
 - [stalled-frames-block-large-writes](bugs/stalled-frames-block-large-writes.md): A few bytes blocked every large frame
+- [standby-calls-a-saved-id-reused](bugs/standby-calls-a-saved-id-reused.md): A standby called the exact repeat of a saved payment a reused id
+- [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
 - [stranger-steals-a-bounce](bugs/stranger-steals-a-bounce.md): Any desk of a treasury could take what its closed colleague was owed
 - [strangers-close-blocks-a-wallet](bugs/strangers-close-blocks-a-wallet.md): A stranger's denied requests stopped a wallet from paying
+- [swapped-addresses-stop-writes](bugs/swapped-addresses-stop-writes.md): Two nodes that swap addresses are ready, and their peers cannot use them
 - [takeover-fills-the-siblings-disk](bugs/takeover-fills-the-siblings-disk.md): A takeover filled both disks of an operator
 - [three-old-disks-resume-unnoticed](bugs/three-old-disks-resume-unnoticed.md): Three restored and rebooted disks resumed in silence
+- [too-many-lanes](bugs/too-many-lanes.md): A shard's 65,537th lane breaks the links between nodes
+- [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
+- [unreadable-block-loops-a-node](bugs/unreadable-block-loops-a-node.md): One unreadable block made a node exit again and again
 - [wallet-forgets-what-passes-2-to-the-64](bugs/wallet-forgets-what-passes-2-to-the-64.md): A wallet could never spend what one desk owed it past 2^64
 - [wallet-named-as-a-desk-cannot-spend](bugs/wallet-named-as-a-desk-cannot-spend.md): A wallet that was named as a desk could never spend again
 - [wallet-page-gives-false-answers](bugs/wallet-page-gives-false-answers.md): The wallet page gave false answers
