@@ -32,7 +32,9 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming) error {
 	if len(deposits) == 0 {
 		return nil
 	}
-	w.inLoop(func() { maps.DeleteFunc(deposits, func(_ Address, sent []*Incoming) bool { return !w.lists(*sent[0]) }) })
+	w.inLoop(func() {
+		maps.DeleteFunc(deposits, func(_ Address, sent []*Incoming) bool { return !w.lists(*sent[0]) })
+	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keyQuestionsAtOnce)
 	for sender, sent := range deposits {
