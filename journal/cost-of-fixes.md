@@ -13,6 +13,10 @@ noterelay bench workloads/peak-two-lost.json --server-cpus 0-9 --client-cpus 10-
 | 1 | 3730f40 | 52, 45, 44 | 71, 55, 60 | 211, 138, 160 | 356, 341, 348 | 140, 138, 133 |
 | 3, on cores 0 to 14 | 04f6aac | 74, 54, 61 | 103, 62, 84 | 196, 217, 271 | 499, 413, 406 | 258, 254, 257 |
 | 3, on cores 0 to 14 | 96c7d27 | 65, 64, 48 | 79, 81, 67 | 178, 176, 122 | 463, 421, 426 | 256, 254, 251 |
+| 1, a later series | 04f6aac | 60, 43, 47 | 75, 59, 60 | 205, 153, 126 | 418, 344, 343 | 145, 132, 131 |
+| 1 | 22d4615 | 42, 49, 36 | 56, 68, 44 | 111, 166, 117 | 361, 397, 344 | 134, 137, 131 |
+| 3, on cores 0 to 14 | 04f6aac | 66, 48, 56 | 87, 62, 74 | 190, 152, 236 | 431, 402, 399 | 260, 258, 263 |
+| 3, on cores 0 to 14 | 22d4615 | 67, 48, 52 | 104, 66, 63 | 171, 158, 162 | 483, 413, 466 | 258, 253, 258 |
 
-The differences are within the spread of the runs, so no cost shows here. The fixes were not timed one by one. What they cost in
+The differences are within the spread of the runs, but for the later settle times with three nodes, which are about 50 ms longer. The fixes were not timed one by one. What they cost in
 availability, and in writes that this workload does not make, is in each bug's file.
