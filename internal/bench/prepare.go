@@ -58,6 +58,9 @@ func (r *run) eachDesk(ctx context.Context, job func(context.Context, *desk) err
 
 // prepare does all that comes before the clock, and sets when that starts.
 func (r *run) prepare(ctx context.Context) error {
+	if r.Mix.WalletPays > 0 { // for the shoppers, but every client shares the network and reads it from its start
+		r.Network.Trusted = []client.Hash{r.Account.ID(r.Network)}
+	}
 	if _, err := client.New(r.Network, r.Token, client.Options{}); err != nil {
 		return err
 	}

@@ -32,7 +32,6 @@ func (r *run) openShoppers(ctx context.Context) error {
 	}
 	r.shoppers = make([]shopper, (r.Shoppers+r.Parts-1)/r.Parts)
 	r.options.Log("Paying %d shoppers their wages", len(r.shoppers))
-	r.Network.Trusted = []client.Hash{r.Account.ID(r.Network)}
 	employers, source := make([]int, len(r.shoppers)), r.Source(shopperStream)
 	for i := range employers {
 		employers[i] = source.Desk()
