@@ -232,7 +232,7 @@ func TestADeskLeavesThoughItReachesOnlyTwoOperators(t *testing.T) {
 	tr.expectBalance(heir, 2*deposit)
 }
 
-func TestADeskThatHoldsAReturnHandsNothingOver(t *testing.T) {
+func TestAStrangersFullMailboxKeepsNoDeskFromLeaving(t *testing.T) {
 	tr := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 2)
 	desk, heir, stranger, wallet := tr.desks[0], tr.desks[1], tr.funded(70), client.GenerateKey()
 	tr.pay(desk, usd(wallet, 100))
@@ -240,11 +240,10 @@ func TestADeskThatHoldsAReturnHandsNothingOver(t *testing.T) {
 	tr.clog(desk, stranger)
 	tr.pay(stranger, usd(desk, 70))
 	tr.inbox(desk, 1)
-	if err := tr.handOver(desk, heir); !errors.Is(err, client.ErrStranded) {
-		t.Fatalf("the hand-over ended with %v", err)
-	}
+	tr.succeed(desk, heir)
 	tr.pay(wallet, usd(heir, 100))
-	tr.settleUntil(deposit+100, desk, heir)
+	tr.settleUntil(2*deposit, heir)
+	tr.settleUntil(70, stranger)
 }
 
 func TestAStandbysEventsShowNoRecordsOfAHandOver(t *testing.T) {

@@ -75,9 +75,12 @@ func (w *Writer) releaseBy(when time.Time) {
 	}
 }
 
-// sendHeld waits until the only returns that are held are those for which there is no room.
+// sendHeld waits until the only returns that a leaving desk holds are those for which the operators have no room.
 func (w *Writer) sendHeld(ctx context.Context) error {
-	w.inLoop(func() { w.releaseBy(w.core.Now) })
+	w.inLoop(func() {
+		clear(w.duties.blocked) // operators take a leaver's outputs for a full mailbox too
+		w.releaseBy(w.core.Now)
+	})
 	return w.await(ctx, func() bool {
 		due := w.duties.returns.backlog && w.roomForNotes() || w.untilRelease(w.core.Now) <= 0
 		return !due && !w.anyPending(func(*pending) bool { return true })

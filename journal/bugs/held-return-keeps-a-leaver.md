@@ -13,6 +13,6 @@
 **What failed.** A model that tested the first fix found two faults. It refused for any held return, so a forger's flood kept a desk from handing over. And it let a desk leave with
 the word that a direct note was not credited, so the sender's `fate` said `consumed`.
 
-**What is left.** A payer whose mailbox stays full keeps that desk from leaving. A refund that a desk comes to hold after its hand-over keeps it too, until that wallet collects.
+**What was left.** A payer whose mailbox stayed full kept that desk from leaving, until [a later fix](full-mailbox-keeps-a-desk-from-leaving.md), which replaced the first test.
 
-**Cost.** `hand-over` exits with 1 while a return waits for a full mailbox. It takes as long as sending the others does, and wallets' payments wait meanwhile.
+**Cost.** `hand-over` takes as long as sending the others does, and wallets' payments wait meanwhile.

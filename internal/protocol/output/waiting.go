@@ -64,6 +64,8 @@ func (o *Outputs) countBlocked(p *pending, n int) {
 // Transitions that wait for full mailboxes use up a writer's limit only for payments to full mailboxes.
 // Otherwise a customer who never collects could stop all that a desk pays. They are still bounded,
 // since past the limit a mailbox takes no more of them once it is known to be full.
+//
+// A desk that is leaving has only that bound. It must send its returns before it can go, so a stranger's full mailbox would keep it.
 func (o *Outputs) Admits(t *format.Transition, token format.TokenID) *wire.Problem {
 	ofWriter, ofToken := o.waiting.ofWriter[t.Partition], o.waiting.ofToken[token]
 	atLimit := ofWriter >= MaxWaiting || ofToken >= MaxWaitingOfToken
@@ -78,7 +80,7 @@ func (o *Outputs) Admits(t *format.Transition, token format.TokenID) *wire.Probl
 			refused = append(refused, n)
 		}
 	}
-	if refused == nil {
+	if refused == nil || !atLimit && t.Public().Leaving != nil {
 		return nil
 	}
 	return wire.Problemf(wire.RecipientFull, "too many payments already wait for the recipient's full mailbox").About(refused)
