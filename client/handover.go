@@ -50,11 +50,19 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 	if err := w.Claim(ctx); err != nil {
 		return err
 	}
+	if err := w.checkHeir(ctx, heir); err != nil {
+		return err
+	}
+	if err := w.receive(ctx, false); err != nil {
+		return err
+	}
+	// Of two desks that name each other, at least one sees the other's word at this second check.
+	if err := w.leaveIf(ctx, &heir, func() error { return w.checkMayBegin(ctx, heir) }); turnsDown(err) {
+		return err
+	} else if err != nil {
+		return unfinished(err)
+	}
 	steps := []func() error{
-		func() error { return w.checkHeir(ctx, heir) },
-		func() error { return w.receive(ctx, false) },
-		// Of two desks that name each other, at least one sees the other's word at this second check.
-		func() error { return w.leaveIf(ctx, &heir, func() error { return w.checkMayBegin(ctx, heir) }) },
 		func() error { return w.recordEarlierPayouts(ctx) },
 		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
 		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
@@ -62,13 +70,24 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 		func() error { return w.handBalances(ctx, heir) },
 	}
 	for _, step := range steps {
-		if err := step(); errors.Is(err, ErrRefused) { // only one of its payments was
-			return fmt.Errorf("%w: the hand-over is partly done, so hand over again: %s", ErrInDoubt, err.Error())
-		} else if err != nil {
-			return err
+		if err := step(); err != nil {
+			return unfinished(err)
 		}
 	}
 	return nil
+}
+
+// turnsDown reports an error that is a check's verdict on a desk's leaving. Any other settles nothing, so the call is to be repeated.
+func turnsDown(err error) bool {
+	return errors.Is(err, ErrInvalid) || errors.Is(err, ErrStranded) || errors.Is(err, ErrSuperseded)
+}
+
+// unfinished is the error of a hand-over that stopped once the chain may say that the desk is leaving.
+func unfinished(cause error) error {
+	if errors.Is(cause, ErrRefused) || turnsDown(cause) { // which holds only of one step
+		cause = errors.New(cause.Error())
+	}
+	return fmt.Errorf("%w: the hand-over may be partly done. The desk then takes no payments and its wallets cannot spend, so hand over again: %w", ErrInDoubt, cause)
 }
 
 func (w *Writer) checkHeir(ctx context.Context, heir Address) error {
@@ -173,8 +192,8 @@ func (w *Writer) leaveIf(ctx context.Context, heir *Address, check func() error)
 		return err
 	}
 	failed := check()
-	if !errors.Is(failed, ErrInvalid) && !errors.Is(failed, ErrStranded) && !errors.Is(failed, ErrSuperseded) {
-		return failed // which settles nothing, so the call is to be repeated
+	if !turnsDown(failed) {
+		return failed
 	}
 	if err := w.stateLeaving(ctx, before); err != nil {
 		return fmt.Errorf("%w: the desk may be leaving, and then consumes no payments until it has handed over and left (%s): %s", ErrInDoubt, err.Error(), failed.Error())

@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,4 +30,19 @@ func TestAHandOverThatHasBegunIsNeverCalledRefused(t *testing.T) {
 	if err != nil && !errors.Is(err, client.ErrInDoubt) || errors.Is(err, client.ErrRefused) {
 		t.Errorf("it ended with %v", err)
 	}
+}
+
+func TestAnInterruptedHandOverSaysThatTheDeskIsLeaving(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	desk, heir := tr.desks[0], tr.desks[1]
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	writer := tr.open(tr.client, desk, client.WriterOptions{OnSign: func(*client.Event) { interrupt() }})
+	err := writer.HandOver(ctx, heir.Address())
+	try.OK(t, writer.Close())
+	if !errors.Is(err, client.ErrInDoubt) || !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), "hand over again") {
+		t.Errorf("it ended with %v", err)
+	}
+	tr.succeed(desk, heir)
+	tr.expectBalance(heir, 2*deposit)
 }

@@ -58,7 +58,11 @@ func (c *Client) windUp(ctx context.Context, key Key, p *Proposal, submit func()
 		if err := w.checkWoundUp(ctx); err != nil {
 			return err
 		}
-		return w.leaveWith(ctx, submit)
+		err := w.leaveWith(ctx, submit)
+		if err != nil && ctx.Err() != nil && !errors.Is(err, ErrInDoubt) && !turnsDown(err) {
+			return fmt.Errorf("%w: the desk may be leaving, and then takes no payments, so apply the change again: %w", ErrInDoubt, err)
+		}
+		return err
 	})
 }
 

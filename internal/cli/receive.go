@@ -217,7 +217,7 @@ func (s *session) printConsumed(writer *client.Writer, consume func(context.Cont
 	err = <-consumed
 	if printErr != nil {
 		return printErr
-	} else if errors.Is(err, context.Canceled) {
+	} else if errors.Is(err, context.Canceled) && !errors.Is(err, client.ErrInDoubt) {
 		err = watchErr // whichever of the two ended first knows why
 	}
 	readErr, printErr := s.printEvents(writer, writer.Events(printed), &printed)
