@@ -24,6 +24,8 @@ type mailbox struct {
 	behind   bool       // the last page was cut short for its size, and not for notes still on their way
 	drain    *link.Pool // connections for a backlog, so that full pages delay no write
 
+	restarted time.Time // when it first started again from the front, since it last found a new note
+
 	filter func(*wire.Page) // set for a desk that is leaving its account
 }
 
@@ -40,6 +42,9 @@ func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	if err != nil {
 		return nil, err
 	}
+	if !wait && m.getsNowhere(page) {
+		return nil, errStartsOver
+	}
 	m.operator, m.cursor = operator, page.Cursor
 	size := sizeOf(page)
 	m.behind = page.More && (size == 0 || size >= m.size.Bytes()/4)
@@ -52,6 +57,20 @@ func (m *mailbox) next(ctx context.Context, wait bool, floor uint64) (*wire.Page
 	}
 	return page, nil
 }
+
+// getsNowhere reports whether a page starts again from the front, and the pages have done so for the whole timeout with no new note.
+func (m *mailbox) getsNowhere(page *wire.Page) bool {
+	if m.cursor.Session == 0 || !page.More || page.Cursor.Session == m.cursor.Session {
+		return false
+	}
+	if m.restarted.IsZero() {
+		m.restarted = time.Now()
+	}
+	return time.Since(m.restarted) > m.pool.Timeout
+}
+
+// found tells that the last page had a new note.
+func (m *mailbox) found() { m.restarted = time.Time{} }
 
 func sizeOf(page *wire.Page) (bytes int) {
 	for i := range page.Runs {
@@ -116,12 +135,8 @@ func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] 
 		defer box.close()
 		opener := lazyOpener(c.net, key)
 		seen := map[NoteID]struct{}{}
-		for more, foundAt := true, time.Now(); more; {
-			session := box.cursor.Session
+		for more := true; more; {
 			page, err := box.next(ctx, false, 0)
-			if err == nil && session != 0 && page.More && page.Cursor.Session != session && time.Since(foundAt) > c.pool.Timeout {
-				err = errStartsOver
-			}
 			if err != nil {
 				yield(Incoming{}, err)
 				return
@@ -134,7 +149,7 @@ func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] 
 				}
 			}
 			if len(notes) > 0 {
-				foundAt = time.Now()
+				box.found()
 			}
 			more = page.More
 		}

@@ -154,6 +154,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 			return err
 		}
 		if len(a.sealed) > 0 {
+			box.found()
 			pages <- a
 		}
 		if w.options.Draining != nil {
