@@ -41,6 +41,7 @@ const reasons = {
   neverPaid: "it returns a payment that this key did not make",
   returnedTwice: "it returns a payment that has already come back",
   declined: "it says that a direct note was not credited",
+  unanswered: "the operators have not yet said what it takes to judge it, so it goes on waiting",
 };
 
 // What desks say in memos, and wallets act on.
@@ -129,11 +130,12 @@ export class Draft {
     }
   }
 
-  /** Books a note: it is credited, or sent back, or only reported. */
+  /** Books a note: it is credited, or sent back, or only reported. One that waits for an answer is left alone. */
   consume(waiting: Waiting): Incoming {
-    this.#consumed.push(waiting);
     const { note, content } = waiting;
     const incoming = this.#describe(waiting);
+    if (waiting.waits) return { ...incoming, discarded: reasons.unanswered };
+    this.#consumed.push(waiting);
     if (content instanceof Error) return incoming;
 
     if (isBouncedReturn(this.terms.key, waiting)) return { ...incoming, ...this.#keepOrPassOn(content, waiting) };
@@ -160,14 +162,14 @@ export class Draft {
    * Books the bounce of a return. The wallet may keep what a desk that it trusts has paid, and the rest goes on to that desk's heir.
    * A return that was on its way to an heir is not that heir's payment, or a stranger could name a trusted desk as its heir.
    */
-  #keepOrPassOn(content: Content, { note, heir, waits }: Waiting): Partial<Incoming> {
+  #keepOrPassOn(content: Content, { note, heir }: Waiting): Partial<Incoming> {
     const { from, asset, amount, memo, route } = content;
     const isItsPayer = route.returns !== undefined && equalBytes(route.returns.partition, from);
     const plain = { ...content, route: { ...route, returns: undefined } };
     const discarded = isItsPayer ? this.#creditIfTrusted(plain, note) : reasons.untrusted;
     if (discarded && heir) this.#payReturn({ to: heir, asset, amount, memo, route });
     const said = { memo: fromText("this was sent back, but its payer has left its account") };
-    return discarded ? { ...said, discarded, returned: heir !== undefined || waits === true } : said;
+    return discarded ? { ...said, discarded, returned: heir !== undefined } : said;
   }
 
   /** Anyone can write a route, so only a trusted account's desk is believed about whose payment it passes on. */

@@ -23,3 +23,12 @@ test("a deposit waits while nobody can say whether its sender's key is replaced"
   const marked = await markReplacedKeys([noteFrom(desk, 1n), noteFrom(desk, 0n)], policy, outage);
   assert.deepEqual(marked.map(mustWait), [true, false]);
 });
+
+test("the inbox shows no deposit as credited while it waits for that answer", async () => {
+  const outage = () => Promise.reject(new Unanswered("no operator answered", false));
+  const marked = await markReplacedKeys([noteFrom(desk, 1n)], policy, outage);
+  const ledger = new Ledger();
+  const [shown] = await ledger.consume([...marked, noteFrom(otherDesk, 20n)], { policy });
+  assert.match(shown?.discarded ?? "", /goes on waiting/);
+  assert.deepEqual([shown?.returned, ledger.dollars], [undefined, 20n]);
+});
