@@ -15,7 +15,9 @@ import (
 
 func TestAFetchThatOnlyEverStartsAgainEnds(t *testing.T) {
 	for name, read := range map[string]func(context.Context, *client.Client, client.Key) error{
-		"Inbox": func(ctx context.Context, c *client.Client, key client.Key) error { return firstError(c.Inbox(ctx, key)) },
+		"Inbox": func(ctx context.Context, c *client.Client, key client.Key) error {
+			return firstError(c.Inbox(ctx, key))
+		},
 		"Receive": func(ctx context.Context, c *client.Client, key client.Key) error {
 			writer := try.Value(c.OpenWriter(ctx, key, client.WriterOptions{Accept: client.AcceptAll}))
 			return errors.Join(writer.Receive(ctx), writer.Close())
