@@ -137,6 +137,22 @@ func TestAnUnreadableBlockIsDamage(t *testing.T) {
 	}
 }
 
+// Its folders can still be listed, as they can from the kernel's cache.
+func TestADiskThatFailsAsAWholeGivesUpNoData(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	p, m := r.newPost(), r.first(0)
+	m.Stop()
+	m.disk.unreadable.Store(&badBlocks{last: func() bool { return !m.logged(saysDamaged) }})
+	m.Start()
+	r.await("the node meets the failure", func() bool { return m.logged(saysDamaged) || !m.Running() })
+	if m.logged(saysDamaged) {
+		t.Fatal("the store was set aside")
+	}
+	m.disk.unreadable.Store(nil)
+	m.Start()
+	p.expectRepaired(0)
+}
+
 func TestAReadThatFailsOnceGivesUpNoData(t *testing.T) {
 	r := newRig(t, oneEach, alone, func(config *node.Config) { config.ScrubEvery = 100 * time.Millisecond })
 	p, m := r.newPost(), r.first(0)

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -11,10 +12,17 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"noterelay.example/noterelay/internal/store"
 )
 
-const damagedPrefix = "damaged-"
+const (
+	damagedPrefix = "damaged-"
+
+	probeFile  = "probe"
+	probeBytes = 16 << 10 // too many for a file system to keep among its own records
+)
 
 // setAside keeps a damaged store, which may hold the only copy of something if more has failed than the promises cover.
 func (d Config) setAside(cause error) error {
@@ -30,12 +38,31 @@ func (d Config) setAside(cause error) error {
 // A disk that fails once, or fails as a whole, may well have all its data.
 func (d Config) hasBadBlock(cause error) bool {
 	read, ok := errors.AsType[*fs.PathError](cause)
-	folder := filepath.Join(d.Data, storeFolder)
-	if !ok || !isUnreadable(read) || !strings.HasPrefix(read.Path, folder+"/") {
+	if !ok || !isUnreadable(read) || !strings.HasPrefix(read.Path, filepath.Join(d.Data, storeFolder)+"/") {
 		return false
 	}
-	_, err := d.FS.List(folder)
-	return err == nil && isUnreadable(d.readThrough(read.Path))
+	// The disk may fail or come back at any moment, so it is tried on both sides of the read.
+	return d.probe() == nil && isUnreadable(d.readThrough(read.Path)) && d.probe() == nil
+}
+
+// probe writes a file and reads it back from the device. Anything less can be answered from the kernel's cache.
+func (d Config) probe() (err error) {
+	path := filepath.Join(d.Data, probeFile)
+	file, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close(), d.FS.Remove(path)) }()
+	noise := make([]byte, probeBytes)
+	rand.Read(noise)
+	if _, err := file.Write(noise); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	dropCached(file)
+	return d.readThrough(path)
 }
 
 // isUnreadable knows how file systems report a bad sector, or a checksum of their own that fails.
