@@ -39,7 +39,7 @@ func (s *Server) Accept(conn *transport.Conn) {
 		}
 	default:
 		proved()
-		s.awaitLists()
+		s.AwaitLists()
 		s.serveClient(conn, &hello, tenure)
 	}
 }

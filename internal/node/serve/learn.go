@@ -32,8 +32,8 @@ func (s *Server) Unsure() *wire.Problem { return s.unsure.Load() }
 // Learning reports whether that is for the lack of lists that it can get, and not of a majority.
 func (s *Server) Learning() bool { return s.Unsure() == errLearning }
 
-// awaitLists spares a client that comes just after the start a refusal.
-func (s *Server) awaitLists() {
+// AwaitLists spares a client that comes just after the start a refusal.
+func (s *Server) AwaitLists() {
 	for s.Learning() && time.Since(s.began) < wire.DeclineAfter {
 		time.Sleep(learnEvery / 4)
 	}

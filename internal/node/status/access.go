@@ -19,6 +19,7 @@ func (n *Node) WebRoutes() http.Handler {
 }
 
 // admit passes on the requests whose token is good, has not lapsed and is within its rate.
+// A node with no majority cannot learn of every revocation. It still shows its health, which is needed most then.
 func (n *Node) admit(
 	tokenOf func(*http.Request, *format.Network) (*format.Token, error),
 	next func(http.ResponseWriter, *http.Request, *format.Token),
@@ -29,9 +30,13 @@ func (n *Node) admit(
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 			return
 		}
+		n.Server.AwaitLists()
+		learning := n.Server.Learning() // first, since the last list may revoke the token
 		switch lapsed := n.Server.Lapsed(token); {
 		case lapsed != nil:
 			http.Error(w, lapsed.Error(), http.StatusUnauthorized)
+		case learning:
+			http.Error(w, "this node is catching up: fetching the revoked tokens", http.StatusServiceUnavailable)
 		case !n.Server.Allow(token):
 			http.Error(w, "the access token is over its rate", http.StatusTooManyRequests)
 		default:
