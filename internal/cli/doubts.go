@@ -20,7 +20,8 @@ func (s *session) doubtOutage(err error) error {
 		_ = os.Remove(mark) // there is seldom one, and one that stays only turns a refusal into a doubt
 	}
 	exit, decided := errors.AsType[*exitError](err)
-	if decided && exit.status == statusInDoubt && s.cmd.Flag("id") == nil && markErr == nil { // an id has guards of its own
+	inDoubt := decided && exit.status == statusInDoubt || !decided && errors.Is(err, client.ErrInDoubt)
+	if inDoubt && s.cmd.Flag("id") == nil && markErr == nil { // an id has guards of its own
 		return errors.Join(err, putMark(mark))
 	}
 	if decided || errors.Is(err, client.ErrRefused) || !saysRefused(err) && !errors.Is(err, pool.ErrTimeout) {
