@@ -15,6 +15,7 @@ import { failed, saved, unproved, unsent, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { hashOf } from "./proof.js";
 import { markReplacedKeys } from "./replaced.js";
+import type { Unanswered } from "./request.js";
 import type { Store } from "./store.js";
 import { Reason, type Problem } from "./wire.js";
 import { unconfirmed, type Writer } from "./writer.js";
@@ -93,16 +94,17 @@ export class Collector {
     const head = await this.chain.head();
     if (head.bound) return (page) => page.map((waiting) => ({ ...describe(waiting), unjudged: true }));
     const [draft, departures] = [await this.writer.draft(head), new Departures(this.pool)];
-    const mark = (page: Waiting[]) => this.#meetSenders(page, draft);
+    const unanswered = new Map<string, Unanswered>();
+    const mark = (page: Waiting[]) => this.#meetSenders(page, draft, unanswered);
     return async function* (page) {
       for (const waiting of await mark(page)) yield draft.consume(await draft.open(waiting, departures));
     };
   }
 
   /** Finds out what the draft must know of a page's senders. */
-  async #meetSenders(page: Waiting[], draft: Draft): Promise<Waiting[]> {
+  async #meetSenders(page: Waiting[], draft: Draft, unanswered: Map<string, Unanswered>): Promise<Waiting[]> {
     if (page.some((waiting) => draft.lacksPolicyFor(waiting))) draft.adopt(await this.writer.earlyPolicy());
-    return markReplacedKeys(page, draft.policy, (mailbox, note) => isConsumed(this.pool, mailbox, note));
+    return markReplacedKeys(page, draft.policy, (mailbox, note) => isConsumed(this.pool, mailbox, note), unanswered);
   }
 
   /** Consumes all that waits, and first settles the collections that were left in doubt. */
@@ -123,7 +125,7 @@ export class Collector {
     return { ...verdict, notes };
   }
 
-  /** Adds what it consumes to `notes`. It stops at the first transition that fails. */
+  /** Adds what it consumes to `notes`. It stops at the first transition that fails, and goes on past a note that lacks an answer. */
   async #consumeAll(notes: Incoming[], limits: Limits, mayPresume: boolean): Promise<Verdict> {
     const open = await this.#doubtful();
     const presumed = mayPresume && open.length === 0 ? await this.writer.presume() : undefined;
@@ -155,10 +157,13 @@ export class Collector {
 
     // Held returns go first, or a forger's new notes could use up every collection's share. They leave half, since it has any number of keys.
     draft.releaseHeld(1 / 2);
-    const departures = new Departures(this.pool);
+    const [departures, unanswered] = [new Departures(this.pool), new Map<string, Unanswered>()];
+    let leftFor: Unanswered | undefined;
     for await (const sealed of waitingPages(this.pool, head.number)) {
-      const marked = await this.#meetSenders(sealed, draft);
-      const page = (await Promise.all(marked.map((waiting) => draft.open(waiting, departures)))).filter((waiting) => !mustWait(waiting));
+      const marked = await this.#meetSenders(sealed, draft, unanswered);
+      const opened = await Promise.all(marked.map((waiting) => draft.open(waiting, departures)));
+      leftFor ??= opened.find(({ waits }) => waits)?.waits;
+      const page = opened.filter((waiting) => !mustWait(waiting));
       for (const waiting of page) {
         booked.push(draft.consume(waiting));
         if (draft.hasRoom && waiting !== page.at(-1)) continue;
@@ -170,7 +175,7 @@ export class Collector {
       const verdict = await commit();
       if (verdict.outcome !== "saved") return verdict;
     }
-    return saved;
+    return leftFor ? unsent(leftFor) : saved;
   }
 
   /** Learns the outcomes of the collections that were left in doubt, and consumes nothing more. */

@@ -54,7 +54,7 @@ export function isBouncedReturn(key: Key, { note, content }: Waiting): boolean {
 
 /** Consuming a bounce that cannot be opened would lose its money, so it goes on waiting. */
 export const mustWait = ({ note, content, waits }: Waiting): boolean =>
-  waits ?? (isBounce(note) && !isInherited(note) && content instanceof Error);
+  waits !== undefined || (isBounce(note) && !isInherited(note) && content instanceof Error);
 
 /** Reads the payment of an heir as the return of a closed desk, if that is what it says it is. Nothing in it is checked yet. */
 export function asRefund({ asset, amount, memo, route }: Content): Content | undefined {

@@ -126,7 +126,7 @@ export class Draft {
       return closed && equalBytes(account, note.stamp.account) ? { ...opened, refund } : opened;
     } catch (error) {
       if (!(error instanceof Unanswered)) throw error;
-      return { ...opened, waits: true };
+      return { ...opened, waits: error };
     }
   }
 

@@ -52,8 +52,8 @@ export interface Waiting {
   refund?: Content;
   /** It is a direct note in the name of a listed desk that has replaced its key. */
   keyReplaced?: boolean;
-  /** The operators have not said what booking it takes, so it is not consumed yet. */
-  waits?: boolean;
+  /** Why the operators have not said what booking it takes. It is not consumed yet. */
+  waits?: Unanswered;
 }
 
 /** Returns what a note says, with no verdict on it unless it cannot be opened. */

@@ -5,6 +5,7 @@ import { base64urlnopad } from "@scure/base";
 import { decode, encode } from "../src/codec.js";
 import type { Socket } from "../src/connection.js";
 import { Epochs, type Note } from "../src/format.js";
+import type { Cursor } from "../src/mailbox.js";
 import { Grant, Token } from "../src/token.js";
 import { Reason, Replies, Requests, type Reply, type ReplyOf } from "../src/wire.js";
 import { home, keyOf } from "./world.js";
@@ -45,7 +46,9 @@ export class Operators {
   /** Answers a note, given how many attempts came before. */
   answer: (note: Note, before: number) => Answer = (note) => receiptOf(note);
   /** Answers a fetch. */
-  page: () => Answer = () => ({ type: "pong", voting: true });
+  page: (cursor: Cursor) => Answer = () => ({ type: "pong", voting: true });
+  /** Answers a lookup. */
+  fate: () => Answer = () => ({ type: "pong", voting: true });
   /** What each operator grants, ahead of every reply after its greeting. */
   grant: (operator: number) => Reply | undefined = () => undefined;
   greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) } });
@@ -66,7 +69,8 @@ export class Operators {
       for (const { id, key, body } of greeted ? decode(Requests, frame) : []) {
         reply(0n, this.grant(operator) ?? "silence");
         const note = body.type === "send" ? body.notes[0] : undefined;
-        if (body.type === "fetch") reply(id, this.page());
+        if (body.type === "fetch") reply(id, this.page(body.cursor));
+        else if (body.type === "lookup") reply(id, this.fate());
         else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });
         if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });
       }
