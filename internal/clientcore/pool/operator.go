@@ -36,7 +36,7 @@ type operator struct {
 	gates    [classes]gate
 	grant    wire.Grant    // the last; its windows are those of conn
 	shunned  time.Time     // until when it is only a last resort
-	unable   time.Time     // when it last said that it cannot serve; zero once it has saved a write
+	unable   time.Time     // when it last said that it cannot serve; zero once it has saved a write, or is shunned anew
 	movedTo  time.Time     // when a writer last came here from an operator that this one outdid
 	ownDelay time.Duration // the longest that this one told just after that
 	raced    time.Time     // when it was last made a rival
@@ -107,6 +107,9 @@ func (o *operator) dialTime() time.Duration {
 
 // shun makes the operator a last resort for about this long.
 func (o *operator) shun(d time.Duration) {
+	if !o.isShunned() {
+		o.unable = time.Time{} // that was an earlier spell
+	}
 	until := o.pool.Now.Add(o.pool.jitter(d))
 	if until.After(o.shunned) {
 		o.shunned = until

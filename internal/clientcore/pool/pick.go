@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/clientcore/retry"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 const (
@@ -59,12 +60,36 @@ func (p *Pool) choose(prefer int, avoid set) *operator {
 		}
 	}
 	lastResorts := slices.SortedStableFunc(slices.Values(p.operators), (*operator).compareShunned)
+	if o := p.search(lastResorts, avoid); o != nil {
+		return o
+	}
 	for _, o := range lastResorts {
 		if !avoid.has(o.number) && o.rouse() {
 			return o
 		}
 	}
 	p.replaceDeadLink()
+	return nil
+}
+
+// searching reports whether an operator has just said that it reaches no majority. Perhaps only one other does.
+// It lasts as long as that answer takes, which is what asking the same operator again would cost.
+func (p *Pool) searching() bool { return p.since(p.cutOffAt) < wire.DeclineAfter }
+
+// search returns an operator that has not said that it cannot serve, to use or to wait for while the pool is searching.
+// The one that serves has all the clients, so its handshake may outlast any grace.
+func (p *Pool) search(operators []*operator, avoid set) *operator {
+	if !p.searching() {
+		return nil
+	}
+	greeting := func(o *operator) bool { return o.dialing != nil && (o.dialing.roundTrip != 0 || !o.dialing.hangs()) }
+	for _, suits := range []func(*operator) bool{(*operator).rouse, greeting} {
+		for _, o := range operators {
+			if !avoid.has(o.number) && !o.isUnable() && suits(o) {
+				return o
+			}
+		}
+	}
 	return nil
 }
 
@@ -146,6 +171,7 @@ func (p *Pool) tidy() {
 			if c != nil && len(c.open) == 0 && p.since(c.used) > surplusIdle {
 				c.Closed(errUnused)
 			}
+		case c == nil && o.isUnable(): // its dial would take the turn of one that is yet to be asked
 		case c == nil:
 			if !p.awaitsSpare() && o.mayDial(16) {
 				o.startDial("")

@@ -27,6 +27,8 @@ type rig struct {
 	*Pool
 	sockets   map[*Conn]*keepingSocket
 	handshake time.Duration
+	slower    map[int]time.Duration // added to an operator's handshake, once its machine is reached
+	declining time.Duration         // that a Problem takes
 	frozen    set
 	reply     func(operator int, body codec.Value) codec.Value // nil for no answer
 	grant     func(operator int) *wire.Grant                   // sent ahead of replies, if set
@@ -79,7 +81,7 @@ func (r *rig) serve(c *Conn) {
 	if r.frozen.has(c.Operator) {
 		return
 	}
-	if c.owner.dialing == c && r.since(c.began) >= r.handshake {
+	if c.owner.dialing == c && r.since(c.began) >= r.handshake+r.slower[c.Operator] {
 		c.Opened()
 	}
 	requests := r.sockets[c].requests
@@ -92,8 +94,11 @@ func (r *rig) serve(c *Conn) {
 		if body != nil && r.grant != nil {
 			c.Heard(wire.Reply{Body: r.grant(c.Operator)}, nil)
 		}
-		if body != nil {
-			c.Heard(wire.Reply{ID: request.ID, Body: body}, nil)
+		answer := func() { c.Heard(wire.Reply{ID: request.ID, Body: body}, nil) }
+		if _, declined := body.(*wire.Problem); declined && r.declining > 0 {
+			r.after(r.declining, &timer{fire: answer})
+		} else if body != nil {
+			answer()
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (p *Pool) freeSocket() {
 		return
 	}
 	c := p.leastUseful()
-	if c.idleAndUnwelcome() {
+	if c.cutOff() || c.idleAndUnwelcome() {
 		c.Closed(errUnused)
 	} else {
 		c.owner.shun(deadTime) // the others get their turns first
@@ -40,7 +40,7 @@ func (p *Pool) freeSocket() {
 // leastUseful returns the oldest socket that may be closed, or nil. One that owes answers
 // and is alive never may: a write that it would have declined would be left in doubt.
 func (p *Pool) leastUseful() *Conn {
-	for _, useless := range []func(*Conn) bool{(*Conn).hangs, (*Conn).idleAndUnwelcome, (*Conn).dead} {
+	for _, useless := range []func(*Conn) bool{(*Conn).cutOff, (*Conn).hangs, (*Conn).idleAndUnwelcome, (*Conn).dead} {
 		for _, c := range p.conns {
 			if useless(c) {
 				return c
@@ -48,6 +48,13 @@ func (p *Pool) leastUseful() *Conn {
 		}
 	}
 	return nil
+}
+
+// cutOff reports whether a search may take this socket even before a dial that hangs. It leaves the client one live connection.
+func (c *Conn) cutOff() bool {
+	p, o := c.pool, c.owner
+	another := func(other *operator) bool { return other != o && other.conn != nil && !other.conn.silent() }
+	return p.searching() && o.conn == c && o.isUnable() && c.idle() && slices.ContainsFunc(p.operators, another)
 }
 
 func (c *Conn) hangs() bool { return c.owner.dialing == c && c.pool.since(c.began) >= c.grace() }
@@ -76,7 +83,7 @@ func (p *Pool) awaitsSpare() bool {
 
 // dropMute closes such a socket if it is beyond the spare, another serves, and no write awaits its answer.
 func (p *Pool) dropMute() {
-	if len(p.conns) <= usualSockets || !slices.ContainsFunc(p.operators, (*operator).ready) {
+	if len(p.conns) <= usualSockets || p.searching() || !slices.ContainsFunc(p.operators, (*operator).ready) {
 		return
 	}
 	if i := slices.IndexFunc(p.conns, func(c *Conn) bool { return c.unanswering() && !c.owesWrites() }); i >= 0 {
