@@ -79,7 +79,8 @@ func (w *Writer) awaitBequest(ctx context.Context, note *Incoming, known standin
 	if waits {
 		waits, err = w.bequestMayCome(ctx, payer, account.ID(w.client.net))
 	}
-	note.postponed = note.postponed || waits || err != nil
+	note.postponed = note.postponed || waits
+	note.postponeOn(err)
 }
 
 // bequestMayCome reports whether a closed desk's key is in this one's mailbox, or has just left it. If not, it will never come, as after

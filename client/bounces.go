@@ -73,9 +73,7 @@ func (w *Writer) ifUnopened(bounce *Note) (reason string) {
 // Its sender is this key, or a desk whose heir this one is.
 func (w *Writer) addressToHeir(note *Incoming, sender Address, returned seal.Content) {
 	heir, err := w.successorOf(note.From)
-	if err != nil {
-		note.postponed = true
-	}
+	note.postponeOn(err)
 	if err != nil || heir == nil || seal.CheckAddress(*heir) != nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -32,7 +33,9 @@ type intake struct {
 	weight int
 	urgent bool // someone waits for the queue to empty
 
-	postponed bool // this pass has left out a note that a later one may take
+	postponed   bool        // this pass has left out a note that a later one may take
+	readThrough bool        // it has been to the mailbox's end
+	retry       *time.Timer // ends it
 }
 
 type spentIDs struct {
@@ -46,6 +49,7 @@ type arrivals struct {
 	places []format.Position
 	sizes  []int // each note's bytes, with a share of those in its run that are not new
 	opened []Incoming
+	last   bool // no backlog was behind them
 }
 
 // leave takes out a note, which goes on waiting in the mailbox.
@@ -72,7 +76,10 @@ func (w *Writer) restartIntake() {
 	}
 	in.pass, in.cancel = context.WithCancel(w.life)
 	in.queue, in.count, in.weight, in.floor = nil, 0, 0, head.Number
-	in.seen, in.postponed = map[NoteID]struct{}{}, false
+	if in.retry != nil {
+		in.retry.Stop()
+	}
+	in.seen, in.postponed, in.readThrough, in.retry = map[NoteID]struct{}{}, false, false, nil
 	in.spent = slices.DeleteFunc(in.spent, func(s spentIDs) bool { return s.number <= in.floor })
 	keep := func(ids []NoteID) {
 		for _, id := range ids {
@@ -97,8 +104,15 @@ func (w *Writer) retryPostponed() {
 	}
 }
 
+// retryPostponedLater plans that retry, once the pass has been to the mailbox's end. Any sooner, and postponed
+// notes that take long to read would keep it from ever reaching those behind them.
 func (w *Writer) retryPostponedLater() {
-	time.AfterFunc(postponeFor, func() { w.post(w.retryPostponed) })
+	in := &w.intake
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.postponed && in.readThrough && in.retry == nil {
+		in.retry = time.AfterFunc(postponeFor, func() { w.post(w.retryPostponed) })
+	}
 }
 
 func (in *intake) currentPass() context.Context {
@@ -158,24 +172,26 @@ func (in *intake) sift(pass context.Context, page *wire.Page) *arrivals {
 	return a
 }
 
-// push queues the notes that need not wait. It reports whether it is the first of its pass to postpone one.
-func (in *intake) push(pass context.Context, a *arrivals) (firstPostponed bool) {
+// push queues the notes that need not wait. It returns the outage, if any, for which it left one out.
+func (in *intake) push(pass context.Context, a *arrivals) (unanswered error) {
 	postponed := false
 	for i := len(a.opened) - 1; i >= 0; i-- {
 		if a.opened[i].mustWait() {
-			postponed = postponed || a.opened[i].postponed
+			postponed, unanswered = postponed || a.opened[i].postponed, cmp.Or(unanswered, a.opened[i].unanswered)
 			a.leave(i)
 		}
 	}
 	weight := weigh(a.opened)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if pass == in.pass && len(a.opened) > 0 {
+	if pass != in.pass {
+		return nil
+	}
+	if len(a.opened) > 0 {
 		in.queue, in.count, in.weight = append(in.queue, a), in.count+len(a.opened), in.weight+weight
 	}
-	firstPostponed = postponed && pass == in.pass && !in.postponed
-	in.postponed = in.postponed || firstPostponed
-	return firstPostponed
+	in.postponed, in.readThrough = in.postponed || postponed, in.readThrough || a.last
+	return unanswered
 }
 
 func weigh(notes []Incoming) (weight int) {

@@ -106,6 +106,16 @@ type Incoming struct {
 	listed bool
 	// postponed says that it cannot be judged yet, for want of an answer or of a key. It waits in the mailbox.
 	postponed bool
+	// unanswered is the outage for which it is postponed, if that is why.
+	unanswered error
+}
+
+// postponeOn postpones the note if a question about it has failed.
+func (n *Incoming) postponeOn(err error) {
+	n.postponed = n.postponed || err != nil
+	if passing(err) {
+		n.unanswered = err
+	}
 }
 
 // booked drops what only the booking needed.

@@ -19,6 +19,7 @@ const postponeFor = 10 * time.Second
 
 // Receive consumes the notes that wait now, and returns once that is committed.
 // If Follow is running, that pauses meanwhile. It returns ErrUnhandled if some must wait for the bookmark.
+// If some must wait for an answer about their senders, it consumes the others and returns that outage.
 func (w *Writer) Receive(ctx context.Context) error {
 	return w.turns.take(ctx, func() error { return w.receive(ctx, false) })
 }
@@ -96,9 +97,14 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 		defer close(pages)
 		err = w.fetch(ctx, pass, &box, follow, pages)
 	}()
-	opener := lazyOpener(w.client.net, w.key)
+	opener, silent := lazyOpener(w.client.net, w.key), new(silences)
+	var unanswered error
 	for a := range pages {
-		if err := w.open(ctx, a, opener); err != nil {
+		err := w.open(ctx, a, opener)
+		if err == nil {
+			err = w.shunReplacedKeys(ctx, a.opened, silent)
+		}
+		if err != nil {
 			if pass.Err() != nil {
 				err = nil
 			}
@@ -109,14 +115,13 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 			return false, err
 		}
 		w.yieldToBounces(ctx, a.opened)
-		if w.intake.push(pass, a) {
-			w.retryPostponedLater()
-		}
+		unanswered = cmp.Or(w.intake.push(pass, a), unanswered)
+		w.retryPostponedLater()
 		w.post(nil)
 	}
 	if err == nil {
 		w.intake.hurry()
-		err = w.await(ctx, w.drained)
+		err = cmp.Or(w.await(ctx, w.drained), unanswered)
 	}
 	if pass.Err() != nil {
 		return false, nil
@@ -155,8 +160,9 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 		}
 		if len(a.sealed) > 0 {
 			box.found()
-			pages <- a
 		}
+		a.last = !box.behind
+		pages <- a
 		if w.options.Draining != nil {
 			w.options.Draining(box.progress(page))
 		}
@@ -186,9 +192,6 @@ func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Open
 		if err := w.learnEarlyPolicy(ctx); err != nil {
 			return err
 		}
-	}
-	if err := w.shunReplacedKeys(ctx, a.opened); err != nil {
-		return err
 	}
 	known := standings{}
 	for i := range a.opened {

@@ -3,8 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,30 +21,39 @@ const (
 	keyQuestionsAtOnce = 32
 )
 
-// shunReplacedKeys discards the direct amounts of the listed senders that have replaced their keys. It runs outside the loop.
-func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming) error {
+// silences holds an error for each shard that has given no answer in one pass over the mailbox.
+// So a shard that is down costs the notes behind its senders' one timeout, and not one for each page.
+type silences struct{ sync.Map }
+
+// shunReplacedKeys discards the direct amounts of the listed senders that have replaced their keys.
+// It runs outside the loop, and after Accept, which may list a sender too.
+func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent *silences) error {
 	deposits := map[Address][]*Incoming{}
 	for i := range notes {
-		if note := &notes[i]; note.Direct() && note.Amount > 0 && note.Discarded == "" {
-			deposits[note.From] = append(deposits[note.From], note)
+		note := &notes[i]
+		if sent := cmp.Or(note.asSent, note); note.Direct() && sent.Amount > 0 && note.Discarded == "" {
+			deposits[sent.From] = append(deposits[sent.From], note)
 		}
 	}
 	if len(deposits) == 0 {
 		return nil
 	}
-	w.inLoop(func() {
-		maps.DeleteFunc(deposits, func(_ Address, sent []*Incoming) bool { return !w.lists(*sent[0]) })
-	})
+	var listed []Address
+	w.inLoop(func() { listed = cmp.Or(w.duties.policy, &Policy{}).Senders })
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keyQuestionsAtOnce)
 	for sender, sent := range deposits {
+		_, found := slices.BinarySearchFunc(listed, sender, Address.Compare)
+		if !found && !slices.ContainsFunc(sent, func(note *Incoming) bool { return note.listed }) {
+			continue
+		}
 		group.Go(func() error {
-			replaced, err := w.client.Consumed(ctx, sender, wire.KeyInUse)
+			replaced, err := w.hasReplacedKey(ctx, sender, silent)
 			if err != nil && !passing(err) {
 				return err
 			}
 			for _, note := range sent {
-				note.postponed = err != nil // only the sender's shard may be down
+				note.postponeOn(err) // only the sender's shard may be down
 				if replaced {
 					note.Discarded = reasonReplacedKey
 				}
@@ -55,12 +64,14 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming) error {
 	return group.Wait()
 }
 
-// lists reports whether a note's sender is named by the policy, or by AcceptFrom. Only the loop calls it.
-func (w *Writer) lists(note Incoming) bool {
-	if w.options.Accept != nil {
-		note.Memo = slices.Clone(note.Memo) // which it may change
-		w.options.Accept(&note)
+func (w *Writer) hasReplacedKey(ctx context.Context, sender Address, silent *silences) (bool, error) {
+	shard := w.client.net.ShardOf(sender)
+	if earlier, found := silent.Load(shard); found {
+		return false, earlier.(error)
 	}
-	_, found := slices.BinarySearchFunc(cmp.Or(w.duties.policy, &Policy{}).Senders, note.From, Address.Compare)
-	return found || note.listed
+	replaced, err := w.client.Consumed(ctx, sender, wire.KeyInUse)
+	if passing(err) {
+		silent.Store(shard, err)
+	}
+	return replaced, err
 }

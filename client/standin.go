@@ -126,7 +126,7 @@ func (w *Writer) resolveStandIn(ctx context.Context, note *Incoming, known stand
 	}
 	switch vouched, err := known.vouchFor(ctx, w.client, w.key.Address(), &claimed); {
 	case err != nil:
-		note.postponed = true
+		note.postponeOn(err)
 	case vouched:
 		*note = claimed
 		note.givenUp = note.Returns.Partition != w.key.Address()

@@ -6,6 +6,10 @@
 
 **Fix.** It also asks about the senders that `AcceptFrom` names. A function of the program's own still decides alone, since asking about every sender would be a read for each wallet.
 
-**Test.** `TestAThiefDepositsNothingWithThoseWhoAcceptFromTheDesk`.
+**What failed.** The first fix learnt whom `Accept` lists by calling it on each sender's first note of a page, inside the writer's loop. A model that tested the clients broke that twice.
+An `Accept` that turned down a euro before it asked `AcceptFrom` credited the thief's next note. And one that took 20 ms held up the desk's payments for 20 s. Now `Accept` judges each
+note once, outside the loop, and the writer asks afterwards.
 
-**Cost.** `Accept` sees a sender's first direct amount in a page once more.
+**Tests.** `TestAThiefDepositsNothingWithThoseWhoAcceptFromTheDesk`, `TestAnAcceptThatTurnsDownAThiefsFirstNoteCreditsNoLaterOne` and `TestAWriterPaysWhileAcceptJudgesADeposit`.
+
+**Cost.** `Accept` sees a thief's note, which is discarded whatever it says.

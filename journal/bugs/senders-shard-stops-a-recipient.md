@@ -6,6 +6,10 @@
 
 **Fix.** Only that sender's deposits wait, as in TypeScript.
 
-**Test.** `TestADepositWhoseSendersShardIsDownHoldsUpNoOtherNote`.
+**What failed.** That held for a few deposits. A model that tested the clients sent 2,500, and the order behind them waited for as long as the outage lasted. Each page waited for
+its own timeout, and after 10 s the retry of the postponed notes sent the reader back to the front. Now a pass asks a silent shard only once, and a retry's 10 s begin only
+when the pass has been to the mailbox's end. That holds for every kind of postponed note.
 
-**Cost.** While that lasts, each pass over the mailbox waits for one timeout, and the deposit is not credited.
+**Tests.** `TestADepositWhoseSendersShardIsDownHoldsUpNoOtherNote` and `TestManyPagesOfSuchDepositsHoldUpNoOtherNote`. The tester's order is now consumed after 4 s.
+
+**Cost.** While that lasts, each pass over the mailbox waits for one timeout, and the deposit is not credited. A writer that never gets through its backlog does not retry a postponed note.
