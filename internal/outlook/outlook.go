@@ -78,8 +78,12 @@ func Gather(net *format.Network, health []*wire.Health) Network {
 func guess(net *format.Network, health []*wire.Health, self int) *wire.Stance {
 	writable := health[self].Stalled.Others(net)
 	s := &wire.Stance{}
-	for operator := range health {
-		s.Support = append(s.Support, within(offered(net, health, operator), writable, writable))
+	for operator, h := range health {
+		linked := writable
+		if h != nil && h.Stance != nil { // which tells whether the link between the two works
+			linked = linked.Intersection(h.Stance.From(self).Votes)
+		}
+		s.Support = append(s.Support, within(offered(net, health, operator), linked, linked))
 	}
 	if !health[self].DiskFull {
 		s.Admits = writable

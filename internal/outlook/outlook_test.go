@@ -87,6 +87,7 @@ func TestWhatIsRefusedNowAndWithoutOperatorZero(t *testing.T) {
 		"the others are older":        {scene{older: []int{1, 2, 3, 4}}, none, none},
 		"older, and two are down":     {scene{older: []int{1, 2}, down: []int{3, 4}}, none, noMajority},
 		"older, and one is cut off":   {scene{older: []int{1, 2, 3}, down: []int{4}, cut: [][2]int{{3, 1}, {3, 2}}}, none, noMajority},
+		"older, cut from a newer":     {scene{older: []int{2, 3}, down: []int{4}, cut: [][2]int{{1, 2}, {1, 3}}}, none, noMajority},
 		"older, and two disks full":   {scene{older: []int{1, 2, 3, 4}, full: []int{3, 4}}, none, noRoom},
 		"one older, and hung disks":   {scene{older: []int{3}, hung: []int{1, 2}, down: []int{4}}, noMajority, noMajority},
 		"one older, hung and full":    {scene{older: []int{4}, hung: []int{3}, full: []int{1, 2}}, noRoom, noRoom},

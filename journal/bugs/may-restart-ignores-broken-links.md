@@ -14,6 +14,8 @@ They take no cached report, and count an operator only on its own word, and not 
 
 Only a node or a client that asks is sent a stance, so the earlier releases still read all that they get. Theirs is guessed from what they do tell,
 and within what the upgraded operators say. A model that tested the first guess found that one old operator could outvote four true stances.
+Another found that the guess gave an old operator the vote of an upgraded one that said it did not hear it. `may-restart` then said "safe" in a half-upgraded network, and the stop
+ended all writes. The guess now takes the upgraded operator's word on that link. Nothing tells of a broken link between two old operators that each still have a majority.
 
 **Tests.** `TestWhatIsRefusedNowAndWithoutOperatorZero`, `TestAHungDiskCountsAsDown`, `TestStatusTellsLowDisksFromFullOnes`,
 `TestNoRestartIsSafeOnTheWordOfANodeThatHasJustFrozen` and `TestTheAlertsFireWhenTheyShould`.
