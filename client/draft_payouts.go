@@ -56,9 +56,22 @@ func (d *draft) coversPayout(note *Incoming) bool {
 	return Amount(sum).Cmp64(note.Amount) >= 0 || earlier && note.Stamp.IsBounce() // the operators vouch for a bounce
 }
 
+// isFromBank reports a note that a key outside the account has paid in its own name.
+func (d *draft) isFromBank(note *Incoming) bool {
+	return d.fromOutside(note) && !note.Stamp.IsBounce() && note.From == note.Stamp.Partition
+}
+
 // couldDeposit reports whether a note's own sender could as well deposit its amount.
-func (d *draft) couldDeposit(note *Incoming) bool {
-	return !note.Stamp.IsBounce() && note.From == note.Stamp.Partition && d.fromOutside(note) && d.lists(note.From)
+func (d *draft) couldDeposit(note *Incoming) bool { return d.isFromBank(note) && d.lists(note.From) }
+
+// awaitsListing reports a bank's return of a payout that may be real, though no sum covers it. To credit it would let
+// a bank that this desk does not list deposit, and to consume it could lose the money. So it waits until the desk lists that bank.
+func (d *draft) awaitsListing(note *Incoming) bool {
+	if note.Returns == nil || !note.Payout || note.Discarded != "" || !d.isFromBank(note) {
+		return false
+	}
+	payer := note.Returns.Partition
+	return payer != d.key.Address() && d.get(ledger.UnrecordedKey(payer, note.From)) != nil && !d.coversPayout(note) && !d.lists(note.From)
 }
 
 // unpay takes a payment that has come back out of the debts or the payouts.

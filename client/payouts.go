@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // checkEarlierPayouts returns ErrStranded if the desk may have made payouts that only a hand-over adds up.
@@ -43,11 +44,22 @@ func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
 		return err
 	}
 	sums, since := map[string]Amount{}, w.readRecord(ledger.PaidOutSinceKey(w.key.Address()))
+	var shown []uint64
+	whole := w.Trimmed() == 0
 	for e, err := range w.Events(w.Trimmed()) {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
 		}
+		whole = whole && !e.Rebuilt && !e.PaidElsewhere
+		if len(e.Paid)+len(e.Relayed) > 0 {
+			shown = append(shown, e.Number)
+		}
 		if err := w.addPayouts(ctx, e, isEarlier(e.Number, since), sums); err != nil {
+			return err
+		}
+	}
+	if !whole {
+		if err := w.markUnrecorded(ctx, shown, sums); err != nil {
 			return err
 		}
 	}
@@ -65,6 +77,35 @@ func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
 		}
 		if recorded, err := w.book.register.Get(keys[0]); err != nil || !bytes.Equal(recorded, edits[keys[0]]) {
 			return cmp.Or(err, errNoRoomToLeave)
+		}
+	}
+	return nil
+}
+
+// markUnrecorded adds to some sums a mark for each sender that the desk listed when an earlier release paid something,
+// unless that transition is among those shown, which ascend.
+func (w *Writer) markUnrecorded(ctx context.Context, shown []uint64, sums map[string]Amount) error {
+	var unmarked []Address
+	noOutputs := format.PaidHash(w.client.net, nil)
+	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: 1, Changes: true}, 0) {
+		if err != nil {
+			return err
+		}
+		for i, sealed := range page.Changes {
+			h := &page.Stretch.Headers[i]
+			change, _ := ledger.OpenChange(w.client.net, w.key, h, sealed) // a thief's may make no sense
+			edits := editsOf(change)
+			if policy := new(Policy); codec.Decode(edits[ledger.PolicyKey], policy) == nil {
+				unmarked = policy.Senders
+			}
+			_, isShown := slices.BinarySearch(shown, h.Number)
+			if isShown || h.PaidHash == noOutputs || ledger.AddsUp(edits[ledger.TagsKey(h.Number)]) {
+				continue
+			}
+			for _, bank := range unmarked {
+				sums[ledger.UnrecordedKey(w.key.Address(), bank)] = Amount{Lo: 1}
+			}
+			unmarked = nil
 		}
 	}
 	return nil

@@ -329,3 +329,26 @@ func TestAnEarlierReleasesPayoutAmongLaterOnesComesBack(t *testing.T) {
 	ours.succeed(desk, heir)
 	ours.settleUntil(2*deposit, bank, heir)
 }
+
+// An earlier release pays all out, and the folder that hands over does not show that. So the heir has only the bank's word for it.
+func TestTheReturnOfAnUnrecordedPayoutWaitsUntilTheHeirListsItsBank(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, bank, later := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
+	payout := seal.Content{Asset: "USD", Amount: deposit, Route: client.Route{Payout: true}}
+	ours.list(desk, bank)
+	ours.extend(desk, format.Public{}, seal.OutputKey{}, bank.Address(), payout)
+	ours.list(desk, later)
+	ours.succeed(desk, heir)
+	payout.Route.Returns = &client.Origin{Partition: desk.Address(), Number: 1}
+	ours.extend(later, format.Public{}, seal.OutputKey{}, heir.Address(), payout)
+	ours.eventually("the bank has sent its return on", func() bool {
+		ours.receive(bank, 0)
+		return len(try.All(ours.client.Inbox(t.Context(), heir))) == 2
+	})
+	ours.receive(heir, 0)
+	ours.expectWaiting(heir, 1)
+	ours.expectBalance(heir, deposit)
+	ours.list(heir, bank)
+	ours.expectWaiting(heir, 0)
+	ours.expectBalance(heir, 2*deposit)
+}

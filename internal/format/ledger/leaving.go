@@ -106,6 +106,11 @@ func PaidOutKey(desk format.Address, earlier bool, bank format.Address, asset st
 	return PaidOutSinceKey(desk) + era + string(bank[:16]) + asset
 }
 
+// UnrecordedKey holds a Sum above 0 if a desk may have made payouts to a bank that are in no PaidOutKey.
+func UnrecordedKey(desk, bank format.Address) string {
+	return PaidOutSinceKey(desk) + "\x02" + string(bank[:16])
+}
+
 // Every OutputKeyKey is at least OutputKeyPrefix, and below OutputKeyEnd.
 const (
 	OutputKeyPrefix = "k"
