@@ -11,9 +11,21 @@ The same happened [after a recovery](ids-do-not-outlast-a-recovery.md).
 
 **Test.** `TestADeskPaysUnderNoIDOfAMessageThatAnEarlierReleaseSentFromItsFolder`.
 
-**What is left, and why.** A message that the earlier release sent from a folder on which the desk never runs. Its only trace at the operators is a side chain whose key is a digest
-of the id, so it can be found only by asking for that id. Every desk would have to ask before every payment, since nothing tells which desks had such messages. On five nodes in one process, 5,000
-payments took 0.9 s, 5,000 such reads 1.0 s more, and the payments with a record each 5.3 s. That was not worth it for a payment that is made once, as asked. Sending one more
-message with an id, with this release, has the desk ask. A Go program that runs a desk's writer and does not announce it still learns of a first message only at its next start.
-
 **Cost.** A desk reads its outbox once at each start. One that had sent such a message takes one more write for each payment.
+
+## What is left
+
+A message that the earlier release sent from a folder on which the desk never runs. `knownbugs/cases/ids/desk-still-pays-a-messages-id.sh` shows it. The payment is made once, as asked, and no money is lost.
+
+That release wrote nothing for a message but a side chain whose key is a digest of the id. Nobody can list those or tell whose they are, so a desk finds one only by asking for that id, and cannot know that it has none.
+So any fix has every desk ask before every payment with an id, for good.
+
+**That was tried, and undone.** With up to 1,024 such reads at once, the case passed. But the reads count against the desk's token, which then pays about half as much. On five nodes in one process, in two runs each:
+
+| | without the read | with it |
+| --- | --- | --- |
+| 4,000 payments at once, with a token of 1,000 a second and a timeout of 5 s | all saved | 1,721 and 1,880 in doubt |
+| 10,000 payments, with no limit | 0.7 s | 1.3 s |
+
+So a pay run that works today would fail at every desk, which is worse than the bug. A desk that did send such messages can choose that cost: one more message with an id, from this release, has it ask from then on.
+A Go program that runs a desk's writer and does not announce it learns of that only at its next start.

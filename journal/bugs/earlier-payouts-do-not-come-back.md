@@ -13,8 +13,29 @@ in its first transition, and must hand over if it has paid anything. (`client/pa
 
 **Test.** `TestAnHeirTakesBackThePayoutsOfAnEarlierRelease`, `TestAnEmptyDeskOfAnEarlierReleaseHandsOverIfItHasPaid` and `TestALaterPayoutDoesNotSpoilTheBounceOfAnEarlierReleases`.
 
-**What is left.** The chain holds only digests of payouts, so one that the folder does not show has no record. The heir credits its return to its own balance if it lists the
-bank, and otherwise not at all. Believing that bank about a wallet would let it create money for any key, and handing over the leaver's list would let
-those banks mint at the heir with no way to strike them off. A bank with altered software can have an earlier payout credited twice, by returning it unconsumed and leaving.
+**Cost.** A hand-over reads the folder's events.
 
-**Cost.** A hand-over reads the folder's events, up to the first payout that was added up.
+## A payout that the folder does not show
+
+**How it showed.** Release `04f6aac` paid out, and the desk handed over with an empty folder. The bank turned the payout down. The heir did not list that bank, consumed the return, and nobody had the money.
+
+**Fix.** If the folder has gaps, `hand-over` reads the chain. It marks each sender that the desk listed when an earlier release paid something in a gap, and hands the marks over with the sums.
+The heir leaves such a bank's return in its mailbox until it lists that bank, and then credits it as that bank's deposit. A mark credits nothing, so it creates no money. Nobody else's note waits.
+
+**Test.** `TestTheReturnOfAnUnrecordedPayoutWaitsUntilTheHeirListsItsBank`.
+
+**Cost.** Such a hand-over reads the whole chain. A marked bank can leave notes in the heir's mailbox, and a running heir then reads that from the front every 10 s.
+
+## What cannot be fixed
+
+A wallet's payout that comes back in this way goes to the heir's balance, and not to the wallet. `knownbugs/cases/money/wallets-old-payout-stays-with-the-heir.sh` shows it.
+The heir would need proof that this wallet paid this bank, and there is none:
+
+- The chain's only trace is a tag of 8 bytes, a digest of the desk's seed, the note's id and its terms. The leaver cannot invert it, and the heir cannot check it without the seed, which would let it deposit in the leaver's name.
+- The leaver's output key opens the note itself, but a return holds neither the note nor its memo.
+- The chain shows that the wallet's debt fell, and not who got the money. If that was a shop, a bank that claimed it would have it paid twice.
+- To take the bank's word would let it create money for a wallet of its choice. Today it can only add to a desk's balance.
+- To refuse the hand-over would keep a desk whose disk is lost from ever leaving, except by `--abandon`, which loses more.
+
+Two narrower limits remain for the same reason, both known only from reading. A bank with altered software can have an earlier payout credited twice, by returning it unconsumed and leaving. And if an earlier release paid out
+after this one had begun its sums, and the folder lacks that, the heir drops the payout's bounce from a bank that has left: it cannot tell that from the second return of a payout that was added up.

@@ -15,6 +15,8 @@
 
 ## What cannot be fixed
 
+Each has a case in `knownbugs/cases/access`.
+
 - **A stranger's note in the midst of a flood.** The recipient sees 5,001 notes from 5,001 new keys, and not who sent them. Any rule that picks 500 is a draw, and to favour the newest only moves the forger's notes.
   To send them all at once would let the forger spend the recipient's token, which once held up a desk's payments for 47 s. To make returns free at the nodes would let one token pay itself in circles for nothing.
   A running desk sends them all, 250 a second with a default token.

@@ -23,11 +23,14 @@ signature cannot remove a desk whose thief has named a recovery key and used it.
 
 ## What cannot be fixed
 
+Each has a case in `knownbugs/cases/access`.
+
 - **Messages in the desk's name.** A direct note is signed by the first key, which the thief has, and operators must not see its sender. A second signature by the present key
   would be malformed to every released recipient, which would consume the note and discard it. A note with an id must also have the same bytes under every key. And a
-  recipient would have to ask about each of two million senders. A message that a desk *pays* is in its chain, and so is proof against the thief.
+  recipient would have to ask about each of two million senders. With no second signature the answer is the same for the desk's own messages, so a recipient could only drop both or neither.
+  A message that a desk *pays* is in its chain, and so is proof against the thief.
 - **A thief who names the recovery key first.** Until a chain names one, the thief and the owner hold the same secret, so any call that one can make, the other can.
   Only the other desks can tell them apart, and they can: they remove the desk. By then the thief has had its balance. `account join` names the recovery key in the chain's first transition, so only desks that joined otherwise have that gap.
 - **A founder's old signature of a directory.** A directory has no date, and is verified offline. So nobody can tell a thief's signature from one that the founder made
   before the theft, and to discount both would void honest directories, and with them the assets' decimals. A false one takes the keys of more than half of the founders, and an operator
-  that serves it. That operator serves the wallet page's code too.
+  that serves it. That operator serves the wallet page's code too, so a check in the page would not stop it.

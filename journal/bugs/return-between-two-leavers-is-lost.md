@@ -14,4 +14,7 @@ sender's account with the sender among its heirs, and takes the money out of its
 
 **Wrong guess.** At first any desk of that treasury would do, which [let it steal](stranger-steals-a-bounce.md).
 
+**A lead that was not a bug.** A leaving heir consumes no inherited bounce, so such a return, which waits behind one, looked as if it might keep that heir for ever. In a run on five nodes with both waiting,
+the heir left, and its own heir got both amounts. A leaver does not consume that return either, and it goes back to be sent on.
+
 **Cost.** One question for each closed desk in the line of heirs, for each page of notes.
