@@ -8,7 +8,8 @@
 
 **What failed.** That held for a few deposits. A model that tested the clients sent 2,500, and the order behind them waited for as long as the outage lasted. Each page waited for
 its own timeout, and after 10 s the retry of the postponed notes sent the reader back to the front. Now a pass asks a silent shard only once, and a retry's 10 s begin only
-when the pass has been to the mailbox's end. That holds for every kind of postponed note.
+when the pass has been to the mailbox's end. That holds for every kind of postponed note. A takeover also asked that question for each kept transition, and threw
+the answer away, so 20 unhandled deposits held a standby up for 100 s. It no longer asks.
 
 **Tests.** `TestADepositWhoseSendersShardIsDownHoldsUpNoOtherNote` and `TestManyPagesOfSuchDepositsHoldUpNoOtherNote`. The tester's order is now consumed after 4 s.
 
