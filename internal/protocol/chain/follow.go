@@ -93,7 +93,7 @@ func (cs *Chains) want(s *host.Replica, from wire.NodeID, theirs *wire.Summary, 
 	}
 	c := cs.get(s, theirs.Tail.Partition)
 	cs.pulls.Ask(&c.pull, func() bool {
-		if c.gone || cs.Covers(theirs) || !cs.h.Reach(from) {
+		if c.gone || cs.Covers(theirs) || c.putsOff(theirs.Tail.Number) || !cs.h.Reach(from) {
 			return false
 		}
 		question := c.ask()
@@ -209,6 +209,9 @@ func (c *chain) since(number uint64) (entries []*format.Transition) {
 // repair and catch-up all share it.
 func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 	c := cs.get(from.Shard, m.Tail.Partition)
+	if c.putsOff(m.Tail.Number) {
+		return
+	}
 	before := c.committed()
 	cs.MergeSummary(c.shard, &m.Summary)
 	if len(m.Certificate.Proof) > 0 {

@@ -17,6 +17,7 @@ const (
 	allowance  = 4 << 20
 	chainBytes = 1 << 10 // a new chain's record
 	maxDebtors = 1 << 16 // tokens that are counted; later ones get no allowance
+	shortGap   = 64      // transitions that even an exhausted disk fetches
 
 	shortFor = time.Second // after the last write that lacked room, since another shard's peers may have plenty
 )
@@ -42,6 +43,12 @@ func (cs *Chains) passesOver(s *host.Replica, name format.Address) bool {
 	}
 	cs.lanes.LeaveOut(s)
 	return true
+}
+
+// putsOff reports whether a chain's history up to a number must wait for room, even if this replica's vote is needed.
+// It could take the last byte, and then nobody could consume here. A chain with many notes on the disk is worth that risk.
+func (c *chain) putsOff(number uint64) bool {
+	return c.lanes.Space >= lane.Exhausted && number > c.committed()+shortGap && c.boxes.Usage(c.name).Bytes+c.Kept.Bytes < allowance
 }
 
 // afford charges a token for a write that adds that many bytes to the disk, or frees some if negative.

@@ -121,3 +121,25 @@ func TestAnExhaustedDiskFetchesNoNotes(t *testing.T) {
 	s.waiting(n[2], w, note)
 	s.want(n[0].Durable.Length(0, laneOf(n[4])) == 0, "the last of its room is left to the transitions")
 }
+
+func TestAnExhaustedDiskFetchesNoLongHistoryThatFreesLittle(t *testing.T) {
+	s, n := five(t)
+	busy, quiet := s.Writer(), s.Writer()
+	s.Save(n[1], quiet.Address)
+	s.setSpace(lane.Critical, n[0])
+	for range 100 {
+		s.Commit(n[1], busy, busy.Next(nil))
+	}
+	each((*sim.Node).Crash, n[3:]...)
+	s.setSpace(lane.Exhausted, n[0])
+	for _, via := range n[:3] {
+		busy.Call(via, &wire.Claim{Claim: format.Claim{Counter: 9}})
+		s.Run(ages)
+	}
+	s.want(committedAt(n[0], busy) == 0, "the last of its room is left to the transitions that free more")
+	s.consumeAll(n[1], quiet)
+
+	n[0].SetSpace(lane.Roomy)
+	each((*sim.Node).Start, n[3:]...)
+	s.Converge()
+}
