@@ -47,3 +47,12 @@ func TestAcceptFromCreditsOnlyWhatIsBacked(t *testing.T) {
 		}
 	}
 }
+
+func TestADeskWithAnAcceptOwesItsListedBankNothing(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	recovery, options := tr.protect(tr.desks[0]), client.WriterOptions{Accept: client.AcceptFrom(client.Hash{}, tr.bank.Address())}
+	try.Value(tr.open(tr.client, tr.desks[0], options).Pay(t.Context(), "", usd(tr.bank, 100)))
+	key := try.Value(tr.client.Recover(t.Context(), recovery))
+	expect(t, result(tr.open(tr.client, key, options).Pay(t.Context(), "too early", usd(tr.bank, 7))), client.Refused)
+	tr.expectNoDebts(key)
+}

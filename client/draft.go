@@ -56,6 +56,7 @@ type terms struct {
 	number    uint64   // of the transition
 	marks     []uint64 // of the transition before
 	policy    *Policy  // nil if Accept has judged the notes already
+	banks     *Policy  // the chain's, if it has one, which makes payouts even with Accept
 	opaque    bool
 	lowDisks  bool
 	cleared   clearances
@@ -189,11 +190,13 @@ func (d *draft) trustsAccount(id Hash) bool {
 	return slices.Contains(d.net.Trusted, id)
 }
 
-func (d *draft) lists(sender Address) bool {
-	if d.policy == nil {
+func (d *draft) lists(sender Address) bool { return isListed(d.policy, sender) }
+
+func isListed(policy *Policy, sender Address) bool {
+	if policy == nil {
 		return false
 	}
-	_, found := slices.BinarySearchFunc(d.policy.Senders, sender, Address.Compare)
+	_, found := slices.BinarySearchFunc(policy.Senders, sender, Address.Compare)
 	return found
 }
 

@@ -55,7 +55,7 @@ func (d *draft) owe(wallet Address, asset string, amount uint64) {
 
 // oweOrPayOut is owe, except for a sender that the desk lists. Money comes in from such a one, and leaves for good by going back to it.
 func (d *draft) oweOrPayOut(to Address, asset string, amount uint64) (payout bool) {
-	payout = amount > 0 && d.keepsRecordOf(to) && d.lists(to)
+	payout = amount > 0 && d.keepsRecordOf(to) && isListed(d.banks, to)
 	if payout {
 		d.payOut(to, asset, amount)
 	} else {

@@ -94,7 +94,7 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	maps.DeleteFunc(w.duties.blocked, func(_ Address, until time.Time) bool { return !now.Before(until) })
 	t := terms{
 		net: w.client.net, key: w.key, account: w.account.Load(), accountID: tip.Account, number: tip.Number + 1, marks: tip.Marks, opaque: w.options.Opaque,
-		lowDisks: now.Before(w.duties.lowDisksUntil), recorded: w.recorded, cleared: w.departures.cleared,
+		lowDisks: now.Before(w.duties.lowDisksUntil), recorded: w.recorded, cleared: w.departures.cleared, banks: w.duties.policy,
 		blocked: func(a Address) bool { return !w.duties.blocked[a].IsZero() },
 	}
 	if tip.Number == 0 {

@@ -16,7 +16,7 @@ var errPayeeForgotten = errors.New("the desk listed this address before its key 
 
 // recallForgotten reads the last list, if a recovered desk has no other. It runs outside the loop.
 func (w *Writer) recallForgotten() error {
-	if o := &w.options; !wasRecovered(w.key) || o.Credit != nil || o.ChoosePolicy != nil || o.Accept != nil || o.Opaque {
+	if o := &w.options; !wasRecovered(w.key) || o.Credit != nil || o.ChoosePolicy != nil || o.Opaque {
 		return nil
 	}
 	if recorded, err := w.Policy(); err != nil || recorded != nil {
