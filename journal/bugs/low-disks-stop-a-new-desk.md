@@ -8,4 +8,8 @@
 
 **Tests.** `TestADesksFirstStartOnLowDisksConsumes` in internal/cli/deskd, and `TestANewKeyReceivesOnLowDisks` in internal/cli.
 
-**Cost.** That `receive` first spends its timeout on the refusals. A desk that starts on low disks cannot announce where it runs, and logs that.
+**Cost.** That `receive` first spends its timeout on the refusals.
+
+**Left.** A desk that starts on low disks cannot announce where it runs. It logs that and keeps trying, but meanwhile a second desk with `--yield` fences it
+(`knownbugs/cases/disks/low-disks-hide-a-desk.sh`). Nodes cannot tell an announcement from any other transition that frees nothing, so to admit it would let strangers use up the reserve.
+To keep such a desk from starting would stop the consuming that frees room. Neither was built.

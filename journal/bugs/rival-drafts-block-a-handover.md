@@ -18,4 +18,6 @@ get their last signature in one round.
 **Cost.** None without rivals. With them, the file may have to go round more than once.
 
 **Left.** An operator that is gone may have signed anything. So if drafts for *other* seats than its own have two signatures each, nobody can know which has passed, and they wait for it.
+No rule for the signers can cure that. The four that are left see the same whether the fifth completed the first draft or the second, and a completed draft needs nothing more to be taken.
+It would take a fourth signature, which a dead operator and a leaked key together would deny. `knownbugs/cases/operator/rival-drafts-wait-for-a-gone-operator.sh` shows it.
 The pledge of the seat that a draft replaces does not count, since its key may have leaked. The random test showed what that costs: a network of just three operators is stuck if it signs a draft for each of its three seats.
