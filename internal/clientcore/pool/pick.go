@@ -129,7 +129,10 @@ func (o *operator) mayDial(backoffs time.Duration) bool {
 	return p.since(o.dialEnded) > backoffs*retry.Backoff(p.random, o.failures+2)
 }
 
-func (o *operator) upAndBusy() bool { return o.busyWriting() && o.conn != nil && !o.conn.silent() }
+// up reports whether it is connected, and has left no ping unanswered.
+func (o *operator) up() bool { return o.conn != nil && !o.conn.silent() }
+
+func (o *operator) upAndBusy() bool { return o.busyWriting() && o.up() }
 
 // replaceDeadLink dials again the operator that has been silent longest. A firewall or a change of
 // network can kill a connection and tell neither end. The old one lingers, in case it was only slow.

@@ -132,6 +132,9 @@ func (r *retrier) lastCause() error {
 	if !hopeless && !errors.Is(trouble, ErrBusy) && r.pool.outageSince(r.began) { // an operator has answered, if not this request
 		return cmp.Or(r.cause, r.pool.declined)
 	}
+	if r.tried == 0 && !hopeless && !errors.Is(trouble, ErrBusy) && slices.ContainsFunc(r.pool.operators, (*operator).waitedForUs) {
+		return errBehind
+	}
 	for _, a := range r.open {
 		if a.conn.heard.After(a.Sent) && !a.conn.silent() && !errors.Is(trouble, ErrBusy) {
 			trouble = fmt.Errorf("%w in time: operator %d answers only pings", ErrUnreachable, a.Operator)

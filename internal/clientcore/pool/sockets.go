@@ -53,7 +53,7 @@ func (p *Pool) leastUseful() *Conn {
 // cutOff reports whether a search may take this socket even before a dial that hangs. It leaves the client one live connection.
 func (c *Conn) cutOff() bool {
 	p, o := c.pool, c.owner
-	another := func(other *operator) bool { return other != o && other.conn != nil && !other.conn.silent() }
+	another := func(other *operator) bool { return other != o && other.up() }
 	return p.searching() && o.conn == c && o.isUnable() && c.idle() && slices.ContainsFunc(p.operators, another)
 }
 

@@ -101,6 +101,12 @@ func (p *Pool) queueSince(began time.Time) error {
 	return nil
 }
 
+// waitedForUs reports whether a request that was never sent would have been, had this process kept up.
+// The operator is ready for it, or its ping has only just left.
+func (o *operator) waitedForUs() bool {
+	return o.ready() || o.up() && o.pool.since(o.conn.socket.Held()) < heardWithin
+}
+
 // Explain returns the likeliest reason that requests are not getting through.
 func (p *Pool) Explain() error {
 	hopeless, err := p.Trouble()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -21,5 +22,21 @@ func TestAQueueExplainsAnOperatorThatWasLeftForLateness(t *testing.T) {
 	_ = r.Blame(0, errLate)
 	if err := r.Explain(); !errors.Is(err, ErrBusy) || errors.Is(err, ErrUnreachable) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAProcessThatFellBehindDoesNotCallItsOperatorUnreachable(t *testing.T) {
+	for frozen, want := range map[set]error{0: ErrBusy, 0b11111: ErrUnreachable} {
+		r := newRig(t, 5, 2*time.Second)
+		r.send()
+		r.run(10 * time.Second)
+		r.frozen = frozen
+		var verdict Verdict
+		r.Post([]format.Note{{}}, false, func(_ int, v Verdict) { verdict = v })
+		r.Now = r.Now.Add(r.Timeout) // it reads the answer to its ping only now
+		r.run(time.Millisecond)
+		if !errors.Is(verdict.Err, want) {
+			t.Errorf("with %05b frozen, got %v, want %v", frozen, verdict.Err, want)
+		}
 	}
 }
