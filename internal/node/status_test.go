@@ -97,6 +97,21 @@ func TestAHungDiskCountsAsDown(t *testing.T) {
 	}
 }
 
+func TestANodeThatDeclinesNotesForItsDiskIsNotReady(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	m := r.first(0)
+	m.awaitReady()
+	l := m.open()
+	m.hangInSync()
+	r.await("a note is declined for the disk", func() bool {
+		problem, declined := l.call(nil, &wire.Send{Notes: []format.Note{r.note(format.GenerateKey(), 8)}}).(*wire.Problem)
+		return declined && problem.Detail == saysStalled
+	})
+	if m.admin().Ready(r.Context()) == nil {
+		t.Error("it is ready")
+	}
+}
+
 func TestStatusTellsLowDisksFromFullOnes(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	roomy := r.first(0)

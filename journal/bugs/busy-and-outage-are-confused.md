@@ -18,3 +18,13 @@ One row of the first expected `ErrUnreachable` after an operator's "not ready". 
 **Left.** If every operator leaves its pings unanswered for half of a call's timeout, as when all disks stall at once, the client cannot tell that from an outage.
 
 **Cost.** None found.
+
+## A client that fell behind said that nobody answered
+
+The ten hosts broke "busy is not an outage" again: 4 of the burst's 32 clients ended some notes with "no operator answered". A burst alone on six shared cores repeated it, with a build that printed the client's connections at that moment.
+
+**Cause.** The client had been idle, so it pinged before it sent. It was short of CPU, and read the answer after 2.4 s, when its notes were out of time. They had never left, and no queue had shown itself.
+
+**Fix.** A request that was never sent, although an operator is ready or the client itself has held its ping up, ends with `ErrBusy`. The TypeScript client is unchanged: a page cannot see what waits in its sockets.
+
+**Test.** `TestAProcessThatFellBehindDoesNotCallItsOperatorUnreachable`. Two more such bursts had no such answer.

@@ -15,3 +15,20 @@ moment that its links came back. So it compares again then, and is ready only af
 **Tests.** `TestANodeThatStartedCutOffComparesOnceItIsNot`, `TestANodeWithoutAMajorityIsHealthyAndNotReady`, `TestAHungDiskCountsAsDown` and `TestANodeIsNotReadyWithShardsThatItHasYetToClaim`.
 
 **Cost.** A script cannot wait for `node ready` before it starts a majority. The upgrades from other peer protocols did so, and their steps changed.
+
+## A node with slow syncs was ready
+
+**Reproduced** with `strace`, which made each fsync of one node take 2 s. A script asked `/readyz`, sent that node a note, and asked again. 75 of 83 notes were declined between two answers of 200.
+
+**Cause.** A node admits nothing once a sync has taken half a second, but `/readyz` failed only after three.
+
+**Fix.** `/readyz` uses the same limit, and remembers such a sync for a second, so that it does not pass at the start of the next. With syncs of 2 s and of 0.7 s, it then never gave 200.
+
+**Tests.** `TestANodeThatDeclinesNotesForItsDiskIsNotReady` and `TestANodeWaitsForItsDiskBetweenSlowSyncsToo`.
+
+**Cost.** `node ready` waits for as long as the node's syncs are that slow.
+
+**Two other suspicions, tried in the same way.**
+
+- Two siblings were cut from each other for 50 s. Each gave 200 and took every note of its own shards, and declined the other's. After the grace each gave 503, since the other's shards were due to it. Both answers are true, and the manual now says which shards count.
+- Three other operators had syncs of 2 s. The node gave 200 while it answered "busy", and 503 while they were over 3 s late. Nine of 82 notes were saved just after a 503, and nine ended in doubt just after a 200. It changes its answer as they do.

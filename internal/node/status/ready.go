@@ -81,6 +81,8 @@ func (s *state) ready() error {
 		return s.Server.Unsure()
 	case s.DiskFull:
 		return errors.New("the disk is nearly full, so new notes are declined")
+	case s.Loop.WaitsForDisk():
+		return errors.New("the disk is so slow that requests are declined")
 	case s.wanted == 0:
 		return s.forwards()
 	}

@@ -18,6 +18,19 @@ const (
 type liveness struct {
 	voting     atomic.Bool
 	sync, turn stopwatch
+	slowUntil  atomic.Int64 // the last sync that stalled the node is remembered until then
+}
+
+// synced ends a sync. One that stalled the node is remembered until the next would have shown itself as slow.
+func (p *liveness) synced(now time.Duration) {
+	if p.sync.elapsed(now) > stalledAfter {
+		p.slowUntil.Store(int64(now + 2*stalledAfter))
+	}
+	p.sync.stop(now)
+}
+
+func (p *liveness) waitsForDisk(now time.Duration) bool {
+	return p.sync.elapsed(now) > stalledAfter || now < time.Duration(p.slowUntil.Load())
 }
 
 func (p *liveness) pong(now time.Duration) *wire.Pong {
@@ -66,3 +79,6 @@ func (t *Turns) Stalled() time.Duration {
 	now := t.machine.Now()
 	return max(t.liveness.sync.elapsed(now), t.liveness.turn.elapsed(now))
 }
+
+// WaitsForDisk reports whether syncs take so long that the node declines requests.
+func (t *Turns) WaitsForDisk() bool { return t.liveness.waitsForDisk(t.machine.Now()) }

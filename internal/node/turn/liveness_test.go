@@ -27,3 +27,25 @@ func TestAStopwatchShowsTheShareOfItsLastLap(t *testing.T) {
 		t.Errorf("got %d%%", percent)
 	}
 }
+
+func TestANodeWaitsForItsDiskBetweenSlowSyncsToo(t *testing.T) {
+	const slow, quick = 2 * time.Second, time.Millisecond
+	var p liveness
+	now := time.Hour
+	for i, step := range []struct {
+		takes time.Duration
+		waits bool // throughout
+	}{{quick, false}, {slow, false}, {slow, true}, {slow, true}, {quick, true}} {
+		p.sync.start(now)
+		for at := now; at < now+step.takes; at += quick {
+			if got := p.waitsForDisk(at); got != (step.waits || at-now > stalledAfter) {
+				t.Fatalf("%v into sync %d, got %v", at-now, i, got)
+			}
+		}
+		now += step.takes
+		p.synced(now)
+	}
+	if p.waitsForDisk(now + slow) {
+		t.Error("it still waits, long after the last slow sync")
+	}
+}

@@ -117,7 +117,7 @@ func (t *Turns) tellRoom() {
 
 // Saved says that the last round is durable, and that its mail has been sent.
 func (t *Turns) Saved() {
-	t.liveness.sync.stop(t.machine.Now())
+	t.liveness.synced(t.machine.Now())
 	t.saved.Store(true)
 	t.machine.Wake()
 }
