@@ -93,6 +93,7 @@ func (t *trial) run() (err error) {
 		{"the old release founds a network", t.found},
 		{"it trades", t.tradeForAWhile},
 		{"it saves proofs and statements", t.saveEvidence},
+		{"one wallet collects", func() error { return t.collector().run("receive") }},
 		{"operators upgrade under load", t.upgradeOperatorsUnderLoad},
 		{"desks upgrade", t.upgradeDesks},
 		{"wallets upgrade, and repeat what is in doubt", t.upgradeWallets},

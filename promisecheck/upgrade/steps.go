@@ -84,6 +84,9 @@ func (t *trial) upgradeOperators() error {
 	return nil
 }
 
+// collector is the wallet that no desk pays during the upgrade, so it collects every old payment with the old program.
+func (t *trial) collector() *party { return t.wallets[len(t.desks)] }
+
 // upgradeOperatorsUnderLoad leaves all the old clients at work. Their direct notes must go on being saved.
 // One desk is paused meanwhile, so that payments to it wait, as one does that is made just as the majority changes sides.
 func (t *trial) upgradeOperatorsUnderLoad() error {
@@ -93,7 +96,7 @@ func (t *trial) upgradeOperatorsUnderLoad() error {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	var load sync.WaitGroup
-	// Each wallet ends with some debts that only the old program recorded, and one that the new program adds to.
+	// Each wallet but the collector ends with some debts that only the old program recorded, and one that the new program adds to.
 	load.Go(func() { t.trade(ctx, func(desk int) []*party { return t.wallets[desk : desk+1] }) })
 	last := time.Now()
 	err := t.upgradeOperators()

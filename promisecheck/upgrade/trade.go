@@ -109,7 +109,7 @@ func (t *trial) found() error {
 
 func (t *trial) makeParties() error {
 	var outsiders []*party
-	for _, name := range []string{"bank", "vault", "ann", "bob", "cy"} {
+	for _, name := range []string{"bank", "vault", "ann", "bob", "cy", "di"} {
 		p, err := t.newParty(name, "keygen", "--out")
 		if err != nil {
 			return err
