@@ -1,10 +1,18 @@
 package protocol
 
-import "noterelay.example/noterelay/internal/protocol/catchup"
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/catchup"
+)
 
 // SetSiblings gives the numbers of all the operator's nodes that may hold data, whether they run or not.
-// A merge of disks reads their copies too.
-func (c *Core) SetSiblings(numbers []uint32) { c.catchUp.SetSiblings(numbers) }
+// A merge of disks reads their copies too. The other operators keep the list, less those that have retired.
+func (c *Core) SetSiblings(numbers []uint32, retired ...uint32) {
+	c.catchUp.SetSiblings(numbers, retired)
+}
+
+// Company says which siblings the other operators remember this node to have.
+func (c *Core) Company(shard format.Shard) catchup.Company { return c.catchUp.Company(shard) }
 
 // Recovery says what a merge of too many old disks waits for, or returns nil if this node has not agreed to one.
 func (c *Core) Recovery() *catchup.Recovery { return c.catchUp.Recovery() }

@@ -13,6 +13,8 @@ const (
 	TopicCopies    = 41
 	TopicLastVoter = 42
 	TopicUnvouched = 43
+	TopicOwnNodes  = 47 // the sender's operator's NodeList
+	TopicYourNodes = 48 // the receiver's, as the sender has saved it
 )
 
 // AskCopies asks a sibling which shards it has anything of. Its fields come back in the answer.
@@ -54,6 +56,12 @@ func (m *LastVoter) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Shard)
 	codec.Uint(c, &m.Node)
 }
+
+// A NodeList has the numbers of an operator's nodes that have not retired.
+type NodeList []uint32
+
+// Code implements codec.Value.
+func (m *NodeList) Code(c *codec.Coder) { codec.Each(c, (*[]uint32)(m), format.MaxShards, codec.Uint) }
 
 // Unvouched says that a shard has resumed from these operators' disks, which are more than may be lost and may all be old.
 type Unvouched struct {

@@ -124,6 +124,7 @@ func (c *Cluster) rest(ctx context.Context, stirred bool) {
 
 // planAlone is the plan of an operator's only node: it holds every shard.
 func (c *Cluster) planAlone(core *protocol.Core, _ time.Duration) (news placement.Holdings) {
+	core.SetSiblings([]uint32{c.Self.Index})
 	for id := range format.Shard(c.Network.Shards) {
 		core.Place(id, catchup.Order{Hold: true, Once: c.standing.served})
 		held := placement.Holding{Shard: id, Node: c.Self.Index}

@@ -224,8 +224,7 @@ func (g *siblings) NotifyLeave(n *memberlist.Node) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if index, err := strconv.ParseUint(n.Name, 10, 32); err == nil && uint32(index) != g.Self.Index {
-		holds := slices.ContainsFunc(g.planner.Table, func(held placement.Holding) bool { return held.Epoch != 0 && held.Node == uint32(index) })
-		if g.members[uint32(index)].Retiring && !holds { // or else it has died on its way out
+		if g.hasRetired(uint32(index), g.planner.Table.Holders()) { // or else it has died on its way out
 			delete(g.known, uint32(index))
 			g.knownChanged = true
 		}

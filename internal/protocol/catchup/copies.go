@@ -35,9 +35,14 @@ type sibling struct {
 
 func (s *sibling) absent() bool { return s.unanswered > absentAfter }
 
-// SetSiblings gives the numbers of all the operator's nodes that may hold data, whether they run or not.
-func (u *CatchUp) SetSiblings(numbers []uint32) {
-	u.siblings.known = slices.DeleteFunc(slices.Clone(numbers), func(index uint32) bool { return index == u.h.Self.Index })
+// SetSiblings gives the numbers of all the operator's nodes that may hold data, whether they run or not, and those of them that have retired.
+func (u *CatchUp) SetSiblings(numbers, retired []uint32) {
+	u.siblings.known = u.siblingsAmong(numbers)
+	u.lists.setOwn(slices.DeleteFunc(sortedSet(numbers), func(index uint32) bool { return slices.Contains(retired, index) }))
+}
+
+func (u *CatchUp) siblingsAmong(numbers []uint32) []uint32 {
+	return slices.DeleteFunc(sortedSet(numbers), func(index uint32) bool { return index == u.h.Self.Index })
 }
 
 // askSibling returns what a sibling has said, and keeps that fresh for a while.
@@ -77,6 +82,7 @@ func (u *CatchUp) OnNotice(from wire.NodeID, notice *wire.Notice) {
 	var copies wire.Copies
 	var voter wire.LastVoter
 	var unvouched wire.Unvouched
+	var nodes wire.NodeList
 	switch sibling := !u.h.Others(from.Operator); {
 	case sibling && notice.Topic == wire.TopicAskCopies && codec.Decode(notice.Data, &copies.Asked) == nil:
 		copies.Agrees = u.agreesToMerge()
@@ -93,6 +99,12 @@ func (u *CatchUp) OnNotice(from wire.NodeID, notice *wire.Notice) {
 		u.onLastVoter(&voter)
 	case notice.Topic == wire.TopicUnvouched && codec.Decode(notice.Data, &unvouched) == nil:
 		u.onUnvouched(&unvouched)
+	case !sibling && notice.Topic == wire.TopicOwnNodes && codec.Decode(notice.Data, &nodes) == nil:
+		u.onOwnNodes(from.Operator, nodes)
+	case !sibling && notice.Topic == wire.TopicYourNodes && codec.Decode(notice.Data, &nodes) == nil:
+		u.lists.given[from] = nodes
+	case !sibling && notice.Topic == wire.TopicAskStakes:
+		u.giveNodesBack(from)
 	}
 }
 
@@ -121,6 +133,7 @@ func (u *CatchUp) noteVoter(r *shard, home wire.NodeID) {
 		voter := host.Count(home.Index)
 		r.peers[home.Operator].voter = &voter
 		u.h.Disk.Save(u.voterKey(r, home.Operator), &voter)
+		u.listNode(home)
 	}
 }
 

@@ -142,7 +142,7 @@ func (u *CatchUp) caughtUp(r *shard) {
 		}
 		u.doubt(r, unproven)
 	}
-	r.trusted, r.lastVoters = false, nil
+	r.trusted, r.lastVoters, r.company = false, nil, nil
 	r.CaughtUp()
 	u.tellDoubts(r)
 }

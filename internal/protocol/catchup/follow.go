@@ -43,6 +43,7 @@ type CatchUp struct {
 	stop        *stop         // nil until the node is told to stop
 	agreedUntil time.Duration // by the administrator, to a merge of all disks
 	siblings    siblings
+	lists       nodeLists
 	unvouched   Unvouched
 	unvouchedAt time.Duration
 }
@@ -75,6 +76,7 @@ type shard struct {
 
 	gathering  *gathering       // nil until its disk is wanted for a merge
 	lastVoters []uint32         // the siblings that the peers last saw vote
+	company    []uint32         // and those that they have on their lists
 	undecided  wire.OperatorSet // the peers whose consent that merge lacks
 	doubted    wire.OperatorSet // too many disks that it relies on, and that nothing vouches for
 }
@@ -100,6 +102,7 @@ func New(h *host.Host, feeds *feed.Feeds, lanes *lane.Lanes, chains *chain.Chain
 		h: h, feeds: feeds, lanes: lanes, chains: chains, accounts: accounts,
 		shards: make([]*shard, h.Net.Shards), orders: make([]Order, h.Net.Shards),
 		siblings: siblings{asked: map[uint32]*sibling{}},
+		lists:    nodeLists{told: map[wire.NodeID]telling{}, given: map[wire.NodeID][]uint32{}},
 		windows:  slices.Repeat([]windows{{host.Window{Host: h, Size: 128}, host.Window{Host: h, Size: 256}}}, int(h.Operators())),
 	}
 	h.AntiEntropy(u.gossip)
@@ -148,6 +151,7 @@ func (u *CatchUp) of(s *host.Replica) *shard {
 // gossip prompts a peer that has more to read, or that may not know that another node has taken its place.
 func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 	u.noteVoter(u.of(s), home)
+	u.tellOwnNodes(home)
 	u.tellDoubts(u.of(s))                                                          // of a mark that it has spent
 	if r := u.of(s); r.peers[home.Operator].skimmed != nil && !u.lanes.Frugal(s) { // the peer takes it all for read
 		u.ask(r, home)
@@ -158,8 +162,11 @@ func (u *CatchUp) gossip(s *host.Replica, home wire.NodeID) {
 	}
 }
 
-// OnChanged reads on in a peer's feed.
-func (u *CatchUp) OnChanged(from host.Source, _ *wire.Changed) { u.ask(u.of(from.Shard), from.NodeID) }
+// OnChanged reads on in a peer's feed. It is also an heir's first word.
+func (u *CatchUp) OnChanged(from host.Source, _ *wire.Changed) {
+	u.noteVoter(u.of(from.Shard), from.NodeID)
+	u.ask(u.of(from.Shard), from.NodeID)
+}
 
 func (u *CatchUp) markKey(r *shard, operator uint8) host.Key {
 	return host.TableFeedMark.Key(r.ID).Uint(uint64(operator))

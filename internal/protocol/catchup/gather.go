@@ -45,13 +45,13 @@ func (u *CatchUp) gather(r *shard) gathered {
 		r.gathering = &gathering{began: u.h.Now, epoch: r.Mine(), read: map[uint32]uint64{}}
 	}
 	g, got := r.gathering, reachable
-	// Until it has leapt, a bad replica's peers may not have told it of all its siblings.
-	if u.agreesToMerge() && (r.Kind() != wire.Bad || r.leapt == replica.Leaps) {
+	// Until it has leapt, a replica's peers may not have told it of all its siblings.
+	if u.agreesToMerge() && (r.Current() || r.leapt == replica.Leaps) {
 		got = agreed
 	}
-	for _, index := range slices.Concat(u.siblings.known, r.lastVoters) {
+	for _, index := range slices.Concat(u.siblings.known, r.lastVoters, r.company) {
 		switch s := u.askSibling(index); {
-		case s.absent() && r.cannotSpare(index) && !u.agreesToMerge():
+		case s.absent() && u.cannotSpare(r, index) && !u.agreesToMerge():
 			got = notYet
 		case s.absent() && !u.agreesToMerge(): // it counts among the few disks that may be lost
 			got = min(got, reachable)
@@ -67,9 +67,10 @@ func (u *CatchUp) gather(r *shard) gathered {
 }
 
 // cannotSpare reports whether a bad replica must wait for an absent sibling that may have its operator's votes. Unproven
-// peers may be old disks, so no timeout may use up one of the losses that are allowed.
-func (r *shard) cannotSpare(sibling uint32) bool {
-	return r.Kind() == wire.Bad && (r.leapt < replica.Leaps || slices.Contains(r.lastVoters, sibling))
+// peers may be old disks, so no timeout may use up one of the losses that are allowed. The last voters may be
+// out of date, so a node that has heard from no sibling who holds what can spare none.
+func (u *CatchUp) cannotSpare(r *shard, sibling uint32) bool {
+	return r.Kind() == wire.Bad && (r.leapt < replica.Leaps || slices.Contains(r.lastVoters, sibling) || len(u.siblings.known) == 0)
 }
 
 // readCopy reports whether the replica holds all of a sibling's copy. Otherwise it asks for more.
@@ -138,15 +139,14 @@ func (u *CatchUp) Recovery() *Recovery {
 	if !u.agreesToMerge() {
 		return nil
 	}
-	waits, numbers := new(Recovery), slices.Clone(u.siblings.known)
+	waits, numbers := new(Recovery), u.siblings.known
 	for s := range u.h.Shards {
 		if r := u.of(s); !s.Current() && s.Mine() != 0 {
 			waits.Operators |= r.undecided
-			numbers = append(numbers, r.lastVoters...)
+			numbers = sortedSet(numbers, r.lastVoters, r.company)
 		}
 	}
-	slices.Sort(numbers)
-	for _, index := range slices.Compact(numbers) {
+	for _, index := range numbers {
 		if s := u.askSibling(index); s.absent() {
 			waits.Absent = append(waits.Absent, index)
 		} else if s.session != 0 && !s.said.Agrees {

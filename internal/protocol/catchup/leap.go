@@ -38,6 +38,7 @@ func (u *CatchUp) askToRecord(r *shard, node wire.NodeID) {
 func (u *CatchUp) OnAskRecord(from host.Source, m *wire.AskRecord) {
 	r := u.of(from.Shard)
 	u.tellLastVoter(r, from.NodeID)
+	u.giveNodesBack(from.NodeID)
 	if !r.Current() {
 		u.gather(r) // the asker will want its last page next
 	}
@@ -51,6 +52,7 @@ func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 	r := u.of(from.Shard)
 	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
 	if r.claimed == r.Mine() && from.Epochs[u.h.Self.Operator] == r.Mine() {
+		r.company = sortedSet(r.company, u.listedBy(from.NodeID))
 		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival})
 		if r.Marked() && !r.Proven() {
 			u.doubt(r, r.recorders(func(v *peerState) bool { return v.mark.Referees != 0 }))

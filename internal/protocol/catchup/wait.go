@@ -28,7 +28,7 @@ func (u *CatchUp) Waiting() *Wait {
 	for id, order := range u.orders {
 		s := u.h.Shard(format.Shard(id))
 		if order.Stuck {
-			return u.describeTakeover(format.Shard(id), u.siblings.known)
+			return u.describeTakeover(format.Shard(id), sortedSet(u.siblings.known, u.Company(format.Shard(id)).Siblings))
 		}
 		if !order.Hold || order.From != nil || s == nil || s.Current() || s.Mine() == 0 {
 			continue
@@ -40,9 +40,9 @@ func (u *CatchUp) Waiting() *Wait {
 		if !u.heard(r, func(operator uint8) *peerState { return u.outlook(r, operator) }) {
 			return u.describe(r)
 		}
-		needed := func(sibling uint32) bool { return u.askSibling(sibling).absent() && r.cannotSpare(sibling) }
-		if slices.ContainsFunc(r.lastVoters, needed) && u.Prospect(r.ID) != Served {
-			return u.describeTakeover(r.ID, r.lastVoters)
+		needed := func(sibling uint32) bool { return u.askSibling(sibling).absent() && u.cannotSpare(r, sibling) }
+		if named := sortedSet(r.lastVoters, r.company); slices.ContainsFunc(named, needed) && u.Prospect(r.ID) != Served {
+			return u.describeTakeover(r.ID, named)
 		}
 	}
 	return nil

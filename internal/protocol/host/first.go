@@ -57,3 +57,6 @@ func (h *Host) Met(operator uint8) []uint32 {
 }
 
 func operatorKey(node wire.NodeID) Key { return tableNode.Key(0).Uint(uint64(node.Operator)) }
+
+// NodeListKey holds the list that another operator has given of its nodes.
+func NodeListKey(operator uint8) Key { return tableNode.Key(3).Uint(uint64(operator)) }

@@ -34,7 +34,7 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 	v, prospect := p.watch(now, id, replicas)
 	taken, free := p.askSiblings(id, now-v.since, replicas)
 	if len(p.siblings) == 0 {
-		free = p.alone(id, now-v.since, prospect)
+		free = p.alone(id, now-v.since, prospect, replicas)
 	}
 	// A whole disk was outranked by another machine, even if nobody has heard of that yet.
 	wary := p.voted[id] && (now-v.since < unmet || p.twinHolds(id, replicas.Shard(id)))
@@ -52,9 +52,9 @@ func (p *Planner) claim(now time.Duration, id format.Shard, replicas Replicas) c
 }
 
 // alone reports whether a node that knows of no sibling may take it that there is none, once it has waited so long.
-func (p *Planner) alone(id format.Shard, waited time.Duration, prospect catchup.Prospect) bool {
-	if p.Table[id].Epoch == 0 { // it may have lost its memory of them
-		return waited >= unmet && !p.Joins
+func (p *Planner) alone(id format.Shard, waited time.Duration, prospect catchup.Prospect, replicas Replicas) bool {
+	if p.Table[id].Epoch == 0 { // it may have lost its memory of them, and its settings may name one that has retired
+		return waited >= unmet && (!p.Joins || replicas.Company(id).None)
 	}
 	// Some may have joined since this disk was copied. But if the peers need this node, none of those is serving.
 	return waited >= unmet || prospect == catchup.Needed

@@ -35,6 +35,7 @@ type Replicas interface {
 	Home(operator uint8, shard format.Shard) uint32
 	Word(sibling uint32, shard format.Shard) host.Word
 	Prospect(format.Shard) catchup.Prospect
+	Company(format.Shard) catchup.Company
 }
 
 // A Planner works out what one node should take and give up. It does no I/O.

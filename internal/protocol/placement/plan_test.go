@@ -27,6 +27,7 @@ type bench struct {
 
 	words    map[uint32]host.Word // of the siblings, on every shard
 	prospect catchup.Prospect
+	company  catchup.Company
 	asked    []uint32
 }
 
@@ -42,6 +43,7 @@ func (b *bench) Word(node uint32, _ format.Shard) host.Word {
 }
 
 func (b *bench) Prospect(format.Shard) catchup.Prospect { return b.prospect }
+func (b *bench) Company(format.Shard) catchup.Company   { return b.company }
 
 func (b *bench) Outrank(id format.Shard, epoch format.Epoch) {
 	b.shards[id].LearnEpoch(0, epoch)

@@ -2,6 +2,8 @@ package placement
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -81,4 +83,15 @@ func (t Table) Homes() []uint32 {
 		homes[shard] = h.Node
 	}
 	return homes
+}
+
+// Holders returns the nodes that are known to hold a shard, in order.
+func (t Table) Holders() []uint32 {
+	holders := map[uint32]bool{}
+	for _, h := range t {
+		if h.Epoch != 0 {
+			holders[h.Node] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(holders))
 }

@@ -202,3 +202,50 @@ func TestARecoveryDoesNotWaitForANodeThatHandedItsShardOver(t *testing.T) {
 	s.untilVoting(holders...)
 	s.want(spare[0].Durable.Holds(note.ID), "it has the note back")
 }
+
+// movedUnseen leaves a hoard on node 0.1 alone, which is down. The shard moved there after the backups of operators
+// 1 and 2, and while 3 and 4 were down. Node 0.0 has lost its disk. So no disk that runs has seen 0.1 vote.
+func movedUnseen(t *testing.T, restart func(*sim.Node)) (s stage, n, spare []*sim.Node, h hoard) {
+	s, n, spare = pairs(t)
+	each(knowsItsSibling, n[0], spare[0])
+	s.Run(ages)
+	each(crash, n[3:]...)
+	first, second := n[1].Snapshot(), n[2].Snapshot()
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	h = hoard{w: s.Writer()}
+	h.rival, h.committed = s.twin(h.w).Next(nil), h.w.Next(nil)
+	s.Commit(spare[0], h.w, h.committed)
+	h.note = s.Save(spare[0], h.w.Address)
+
+	spare[0].Crash()
+	spare[0].Place(0, catchup.Order{})
+	n[0].Wipe()
+	n[0].Place(0, catchup.Order{Hold: true})
+	n[1].RollBack(first)
+	n[2].RollBack(second)
+	each(restart, n...)
+	return s, n, spare, h
+}
+
+func TestARecoveryWaitsForANodeThatNoPeerSawVote(t *testing.T) {
+	s, n, spare, h := movedUnseen(t, start)
+	each(consent, n...)
+	s.neverVotes(n[0])
+	s.want(slices.Equal(n[0].Core.Recovery().Absent, []uint32{1}), "it names the node")
+	spare[0].Start()
+	consent(spare[0])
+	s.untilVoting(n...)
+	s.survives(h, n[1])
+}
+
+func TestTheMergeAfterAPowerCutWaitsForANodeThatNoPeerSawVote(t *testing.T) {
+	s, n, spare, h := movedUnseen(t, boot)
+	s.neverVotes(n[0])
+	wait := n[0].Core.Waiting()
+	s.want(wait != nil && slices.Equal(wait.Absent, []uint32{1}), "it names the node")
+	spare[0].Start() // which knows the restored disks for old
+	each(consent, slices.Concat(n, spare[:1])...)
+	s.untilVoting(n...)
+	s.survives(h, n[1])
+}

@@ -229,3 +229,29 @@ func TestAnHeirWithNoTableDoesNotClaimOverItsFrozenSource(t *testing.T) {
 	planner.Table.Merge(placement.Holdings{{Epoch: n[0].Replica(0).Last()}})
 	s.untilVoting(spare[0])
 }
+
+// All lose power, and node 0.0 its disk. Its settings name node 0.1, which stays off.
+func TestAColdStartWaitsOnlyForASiblingThatHasNotRetired(t *testing.T) {
+	for _, retired := range [][]uint32{{1}, nil} {
+		s, n, spare := pairs(t)
+		owner := s.Writer()
+		note := s.Save(n[0], owner.Address)
+		knowsItsSibling(n[0])
+		s.Run(ages)
+		n[0].Steer(func(core *protocol.Core) { core.SetSiblings([]uint32{0, 1}, retired...) })
+		s.Run(2 * time.Second)
+		each(powerCut, slices.Concat(n, spare)...)
+		n[0].Wipe()
+		planner := placement.Planner{Grace: grace, Table: placement.NewTable(1), Joins: true}
+		s.plan(n[0], &planner, map[uint32]placement.Member{0: {}})
+		each(start, n...)
+		if retired != nil {
+			s.untilVoting(n...)
+			s.waiting(n[0], owner, note)
+			continue
+		}
+		s.Run(2 * grace)
+		wait := n[0].Core.Waiting()
+		s.want(unclaimed(n[0]) && wait != nil && slices.Equal(wait.Absent, []uint32{1}), "it waits, and names its sibling")
+	}
+}
