@@ -15,6 +15,7 @@ func (c *Core) Receive(from wire.NodeID, e *wire.Envelope) {
 		c.loseAnswers(from)
 		return
 	}
+	c.h.NotePresence(from)
 	if !c.h.Others(from.Operator) {
 		c.release(c.sibling(from.Index))
 	}
@@ -47,6 +48,7 @@ func (c *Core) Alive(from wire.NodeID) { c.h.Beat(from) }
 // Lose takes the news that a peer's connection has ended.
 func (c *Core) Lose(from wire.NodeID) {
 	c.h.Lose(from)
+	c.h.NoteDeparture(from)
 	c.loseAnswers(from)
 }
 

@@ -20,13 +20,17 @@ type hearsay struct {
 	ages []uint64
 }
 
-// LastHeard is LastEcho for an operator's replica of a shard. What the node that handed the shard over had heard counts too.
+// LastHeard is LastEcho for an operator's replica of a shard. What the node that handed the shard over had heard counts too,
+// and so does what this one had before a crash.
 func (h *Host) LastHeard(operator uint8, shard format.Shard) (at time.Duration, ever bool) {
 	at, ever = h.LastEcho(h.Home(operator, shard))
 	if told := h.hearsay[shard]; told.ages != nil && told.ages[operator] != 0 {
 		if then := told.at - time.Duration(told.ages[operator]); !ever || then > at {
 			return then, true
 		}
+	}
+	if !ever {
+		return h.heardBeforeStart(operator)
 	}
 	return at, ever
 }

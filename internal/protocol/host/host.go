@@ -50,6 +50,7 @@ type Host struct {
 	met             map[uint8][]uint32 // what Met has read
 	stakes          map[wire.NodeID]*stakes
 	hearsay         map[format.Shard]hearsay
+	departures      departures
 	flow            flow
 	woke            time.Duration // when this node was last held up
 	thawed          time.Duration // and when for over a second

@@ -463,3 +463,65 @@ func TestThreeRestoredDisksAreMergedOnlyIfAllFiveAgree(t *testing.T) {
 		s.waiting(n[0], w, note)
 	}
 }
+
+// stopInTurn stops nodes one after another, and ends their connections.
+func (s stage) stopInTurn(nodes ...*sim.Node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		s.stop(n)
+		s.Run(moment)
+		for _, peer := range s.N {
+			peer.Steer(func(core *protocol.Core) { core.Lose(n.ID) })
+		}
+		s.Run(moment)
+	}
+}
+
+func TestTheLastThreeToStopResumeThoughSomeCrashedInBetween(t *testing.T) {
+	for name, crashes := range map[string][5][]int{ // of these nodes, after each has stopped
+		"the last but one": {2: {1}},
+		"the last":         {1: {0}},
+		"both, and again":  {2: {0, 1, 0}, 1: {0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, n := five(t)
+			owner := s.Writer()
+			note := s.Save(n[0], owner.Address)
+			for turn := 4; turn >= 0; turn-- {
+				s.stopInTurn(n[turn])
+				for _, crashed := range crashes[turn] {
+					restart(n[crashed])
+					s.Run(ages)
+				}
+			}
+			each(boot, n[:3]...)
+			s.untilVoting(n[:3]...)
+			s.waiting(n[0], owner, note)
+		})
+	}
+}
+
+// The saved order is of an earlier outage, from which all came back.
+func TestANodeThatDidNotSeeTheOthersGoLeavesNoMark(t *testing.T) {
+	s, n := five(t)
+	s.Run(ages)
+	s.stopInTurn(n[1:]...)
+	each(start, n[1:]...)
+	s.untilVoting(n...)
+	s.Run(ages)
+	each(crash, n...)
+	n[0].Start()
+	s.stop(n[0])
+	each(start, n[:3]...)
+	s.untilVoting(n[:3]...)
+}
+
+func TestANodeDoesNotGuessWhoStoppedWhileItWasDown(t *testing.T) {
+	s, n := five(t)
+	s.Run(ages)
+	s.stopInTurn(n[2:]...)
+	each(crash, n[:2]...)
+	n[0].Start()
+	s.stop(n[0])
+	s.want(!n[0].Durable.Shard(0).Marked(), "it leaves no mark")
+}
