@@ -29,6 +29,7 @@ func TestAWaitNamesItsOperatorsAndItsPageOfTheRunbook(t *testing.T) {
 		"its referees wait too": {catchup.Wait{Kind: wire.Unproven, Referees: 0b00110, Quorum: 2, Silent: 0b11000}, []int{3, 4}, "Reboots"},
 		"a power cut":           {catchup.Wait{Kind: wire.Unproven, Silent: 0b10000}, []int{4}, "Power cut"},
 		"a lost disk":           {catchup.Wait{Kind: wire.Bad, Bad: 0b00010, Silent: 0b10000}, []int{4}, "Lost disk"},
+		"a copy is withheld":    {catchup.Wait{Kind: wire.Unproven, Withholding: 0b10000}, []int{4}, "A silent node"},
 		"three lost disks":      {catchup.Wait{Kind: wire.Bad, Bad: 0b00110}, []int{1, 2, 3, 4}, "Too many old disks"},
 	} {
 		got := describeWait(net, 0, &c.wait)

@@ -91,6 +91,7 @@ type question struct {
 type reading struct {
 	slot, record host.Slot
 	page         *wire.Feed     // whose chains are being fetched
+	pageAt       time.Duration  // when the last was done with
 	mark         *wire.FeedMark // as on disk, once it has been read
 	skimmed      *wire.FeedMark // further on, past chains that a full disk left out; never saved
 	voter        *host.Count    // likewise, the node that last voted for the peer
@@ -274,7 +275,7 @@ func (u *CatchUp) OnFeed(from host.Source, m *wire.Feed) {
 // finishPage goes on past a page. Neither the mark nor a catch-up may count it unless all chains up to its end were fetched.
 func (u *CatchUp) finishPage(r *shard, from host.Source, m *wire.Feed, leftOut bool) {
 	reading := &r.peers[from.Operator]
-	reading.skimmed = nil
+	reading.skimmed, reading.pageAt = nil, u.h.Now
 	if leftOut || m.After != u.mark(r, from.Operator) {
 		reading.skimmed = new(m.Through)
 		u.lanes.LeaveOut(r.Replica)

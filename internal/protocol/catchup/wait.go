@@ -21,7 +21,12 @@ type Wait struct {
 	Voting wire.OperatorSet
 	Silent wire.OperatorSet // have not answered
 	Bad    wire.OperatorSet // answer from disks that are empty or old
+
+	Withholding wire.OperatorSet // answer, but serve no last page, as when they wait for a node of their own
 }
+
+// withheldAfter is how long a peer may serve no page before the wait is put down to it.
+const withheldAfter = 5 * time.Second
 
 // Waiting describes the first replica that lacks the peers to go on. It returns nil if all vote, or are only copying.
 func (u *CatchUp) Waiting() *Wait {
@@ -41,11 +46,34 @@ func (u *CatchUp) Waiting() *Wait {
 			return u.describe(r)
 		}
 		needed := func(sibling uint32) bool { return u.askSibling(sibling).absent() && u.cannotSpare(r, sibling) }
-		if named := sortedSet(r.lastVoters, r.company); slices.ContainsFunc(named, needed) && u.Prospect(r.ID) != Served {
+		if named := u.namedSiblings(r); slices.ContainsFunc(named, needed) && u.Prospect(r.ID) != Served {
 			return u.describeTakeover(r.ID, named)
+		}
+		if withholding := u.withholding(r); withholding != 0 {
+			return &Wait{Kind: r.Kind(), Withholding: withholding}
 		}
 	}
 	return nil
+}
+
+// withholding returns the peers whose last pages a replica cannot do without, and does not get.
+func (u *CatchUp) withholding(r *shard) (operators wire.OperatorSet) {
+	voting := wire.OperatorSet(0)
+	for operator := range wire.AllOperators(u.h.Net).Without(u.h.Self.Operator).All {
+		v, reading := u.outlook(r, operator), &r.peers[operator]
+		_, vouched := r.vouched.Get(r.Replica, operator)
+		switch {
+		case v == nil:
+		case v.kind == wire.Current:
+			voting = voting.With(operator)
+		case r.leapt == replica.Leaps && !vouched && reading.page == nil && u.h.Now-max(r.enteredAt, reading.pageAt) >= withheldAfter:
+			operators = operators.With(operator)
+		}
+	}
+	if u.meetsEveryMajority(voting) {
+		return 0
+	}
+	return operators
 }
 
 func (u *CatchUp) describeTakeover(id format.Shard, siblings []uint32) *Wait {

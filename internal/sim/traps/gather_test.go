@@ -249,3 +249,24 @@ func TestTheMergeAfterAPowerCutWaitsForANodeThatNoPeerSawVote(t *testing.T) {
 	s.untilVoting(n...)
 	s.survives(h, n[1])
 }
+
+// Operator 0 stands for a seat whose new holder has one empty node, where the old one's node 1 had the shard.
+func TestASeatsNewHolderIsNamedAndRecoversWithoutTheOldOnesNodes(t *testing.T) {
+	s, n, spare := pairs(t)
+	owner := s.Writer()
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	note := s.Save(spare[0], owner.Address)
+	s.Run(ages)
+	spare[0].Crash()
+	n[0].Wipe()
+	n[0].Place(0, catchup.Order{Hold: true})
+	each(boot, n...)
+	n[0].Steer((*protocol.Core).SucceedAlone)
+	s.neverVotes(n[1])
+	wait := n[1].Core.Waiting()
+	s.want(wait != nil && wait.Withholding == wire.OperatorSet(0).With(0), "the others name the seat")
+	each(consent, n...)
+	s.untilVoting(n...)
+	s.waiting(n[0], owner, note)
+}
