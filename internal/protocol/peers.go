@@ -73,6 +73,7 @@ func (c *Core) dispatch(from wire.NodeID, m *wire.Message) {
 	newest, source := s.LearnEpochs(from.Operator, m.Epochs), host.Source{NodeID: from, Shard: s, Epochs: m.Epochs}
 	if newest && c.h.Others(from.Operator) {
 		c.h.LearnHome(from, s.ID)
+		c.h.NoteSpeaker(from, s)
 	}
 	if (newest || sibling) && !c.onCopy(source, m.Body) && !sibling && s.Current() {
 		c.onVoting(source, m.Body)
@@ -96,6 +97,7 @@ func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 	case *wire.Notice:
 		c.h.OnStakes(from, m)
 		c.h.OnHearsay(from, m)
+		c.h.OnSpeaker(from, m)
 		c.catchUp.OnNotice(from, m)
 	}
 	if from.Operator != c.h.Self.Operator {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/catchup"
+	"noterelay.example/noterelay/internal/protocol/host"
 )
 
 // SetSiblings gives the numbers of all the operator's nodes that may hold data, whether they run or not.
@@ -25,3 +26,6 @@ func (c *Core) HeldElsewhere() bool { return c.catchUp.HeldElsewhere() }
 
 // SucceedAlone says that this is the only node of a seat's later holder, so that a recovery waits for none of the earlier holder's.
 func (c *Core) SucceedAlone() { c.catchUp.SucceedAlone() }
+
+// Successor returns the number of the node that has outranked a replica, once a peer has told.
+func (c *Core) Successor(s *host.Replica) (node uint32, told bool) { return c.h.Successor(s) }

@@ -12,6 +12,12 @@ const (
 	TopicHearsay   = 46
 )
 
+// The topics of the notices that ask for a Speaks, and that carry one.
+const (
+	TopicAskSpeaker = 49
+	TopicSpeaker    = 50
+)
+
 // Stakes is what a node has in each shard. A replica with no epoch asks for it, since it may send no message of its own.
 type Stakes struct {
 	Asked    uint64   // the asker's clock, which is all that a question holds
@@ -42,4 +48,18 @@ type Hearsay struct {
 func (m *Hearsay) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Shard)
 	codec.Each(c, &m.Ages, format.MaxOperators, codec.Uint)
+}
+
+// Speaks tells a node which of its operator's the sender last heard speak for a shard, and in which epoch. A question has only the shard.
+type Speaks struct {
+	Shard format.Shard
+	Epoch format.Epoch // 0 if it has heard none
+	Node  uint32
+}
+
+// Code implements codec.Value.
+func (m *Speaks) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Shard)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Node)
 }

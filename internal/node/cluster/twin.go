@@ -61,11 +61,14 @@ type sight struct {
 	whole, writable     bool // all its replicas are current; some has a majority
 	usurped, hasSibling bool
 
+	// successor asks the peers whose life has superseded a shard: another machine's with this node's number, or a sibling's.
+	successor func(format.Shard) (twin, told bool)
+
 	// siblingVotes asks the peers about a shard. It is nil if the node cannot have siblings.
 	siblingVotes func(format.Shard) bool
 }
 
-// watchForTwin notices a later life of this node, where no sibling can account for it. The caller holds the lock.
+// watchForTwin notices a later life of this node: one that the peers show, or that no sibling can account for. The caller holds the lock.
 func (c *Cluster) watchForTwin(core *protocol.Core, now time.Duration) {
 	v := sight{whole: true, usurped: c.planner.Usurped(), hasSibling: len(c.planner.Known) > 1}
 	for s := range core.Shards {
@@ -75,6 +78,10 @@ func (c *Cluster) watchForTwin(core *protocol.Core, now time.Duration) {
 		} else if s.Superseded() {
 			v.superseded = append(v.superseded, s.ID)
 		}
+	}
+	v.successor = func(id format.Shard) (twin, told bool) {
+		node, told := core.Successor(core.Shard(id))
+		return node == c.Self.Index, told
 	}
 	served := c.standing.served
 	v.writable = served || v.whole && core.Writable().Len() > 0
@@ -89,9 +96,15 @@ func (c *Cluster) watchForTwin(core *protocol.Core, now time.Duration) {
 
 func (st *standing) take(v sight, now time.Duration) {
 	st.voted = st.voted.Union(v.current)
-	unaccounted := false
+	shown, unaccounted := v.usurped, false
 	for _, id := range v.superseded {
-		unaccounted = unaccounted || st.voted.Has(id) && !v.hasSibling && (v.siblingVotes == nil || !v.siblingVotes(id))
+		if !st.voted.Has(id) {
+			continue
+		}
+		// A peer that has restarted since, or runs an earlier release, does not tell.
+		twin, told := v.successor(id)
+		shown = shown || told && twin
+		unaccounted = unaccounted || v.siblingVotes == nil || !told && !v.hasSibling && !v.siblingVotes(id)
 	}
 	if !unaccounted {
 		st.accounted = now
@@ -100,7 +113,7 @@ func (st *standing) take(v sight, now time.Duration) {
 	case !v.whole && now-st.since < provenAfter:
 		st.served, st.since = false, 0
 	case st.served:
-		st.replaced = v.usurped || unaccounted && (v.siblingVotes == nil || now-st.accounted >= provenAfter)
+		st.replaced = shown || unaccounted && (v.siblingVotes == nil || now-st.accounted >= provenAfter)
 	case v.whole && v.writable:
 		st.served, st.since = true, now
 	}

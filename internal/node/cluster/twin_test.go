@@ -9,15 +9,18 @@ import (
 
 func TestOnlyALaterLifeThatNothingElseExplainsIsATwins(t *testing.T) {
 	for name, c := range map[string]struct {
-		hadSibling, siblingVotes bool
-		superseded               format.Shard
-		twin                     bool
+		hadSibling, hasSibling, siblingVotes bool
+		superseded                           format.Shard
+		peersName                            string
+		twin                                 bool
 	}{
-		"a twin":                              {twin: true},
-		"a sibling that had retired":          {hadSibling: true, siblingVotes: true},
-		"a twin, after a sibling had retired": {hadSibling: true, twin: true},
-		"a sibling that it has never met":     {siblingVotes: true},
-		"the seat's earlier holder's node":    {superseded: 1},
+		"a twin":                                {twin: true},
+		"a sibling that had retired":            {hadSibling: true, siblingVotes: true},
+		"a twin, after a sibling had retired":   {hadSibling: true, twin: true},
+		"a sibling that it has never met":       {siblingVotes: true},
+		"the seat's earlier holder's node":      {superseded: 1},
+		"a retired sibling that has died since": {hadSibling: true, peersName: "a sibling"},
+		"a twin, beside a dead sibling":         {hasSibling: true, peersName: "a twin", twin: true},
 	} {
 		var st standing
 		well := sight{whole: true, writable: true, hasSibling: c.hadSibling}
@@ -27,7 +30,10 @@ func TestOnlyALaterLifeThatNothingElseExplainsIsATwins(t *testing.T) {
 		st.take(well, time.Minute)
 		for now := time.Minute; now < 2*time.Minute && !st.replaced; now += time.Second {
 			told := func(format.Shard) bool { return c.siblingVotes && now > time.Minute } // the peers' word takes a moment
-			st.take(sight{superseded: []format.Shard{c.superseded}, siblingVotes: told}, now)
+			named := func(format.Shard) (bool, bool) {
+				return c.peersName == "a twin", c.peersName != "" && now > time.Minute
+			}
+			st.take(sight{superseded: []format.Shard{c.superseded}, hasSibling: c.hasSibling, successor: named, siblingVotes: told}, now)
 		}
 		if st.replaced != c.twin {
 			t.Errorf("after %s took the shard, replaced is %v", name, st.replaced)

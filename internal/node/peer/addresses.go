@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -23,7 +25,7 @@ func Seed(n int) uint32 { return firstSeed + uint32(n) }
 type addressBook struct {
 	mu        sync.Mutex
 	addresses map[wire.NodeID]string
-	callers   map[wire.NodeID][]string // the addresses given on the connections that are open, oldest first
+	callers   map[wire.NodeID][]*caller // the last has the mail
 }
 
 // Address returns the address that a node has given, or nothing.
@@ -50,33 +52,68 @@ func (p *Peers) Learn(id wire.NodeID, addr string) {
 	p.changeBook(id, func(b *addressBook) { b.addresses[id] = addr })
 }
 
-// greet notes the address that a node gave on a connection. The function that it returns takes the connection's end.
-// If another machine is then still connected under that name, it gets the node's mail back.
-func (p *Peers) greet(id wire.NodeID, addr string) (ended func()) {
+// turnAfter is how long a machine goes without the mail while another is connected under its name. One that has been
+// replaced learns of that only by mail, and a hung one may wake with its connections still open.
+const turnAfter = 5 * time.Second
+
+// A caller is an open connection from a node.
+type caller struct {
+	id        wire.NodeID
+	address   string                    // that it gave
+	displaced atomic.Pointer[time.Time] // since when the mail has gone elsewhere, or nil
+}
+
+// greet notes the address that a node gave on a connection, and sends its mail there.
+func (p *Peers) greet(id wire.NodeID, addr string) *caller {
+	c := &caller{id: id, address: addr}
 	p.changeBook(id, func(b *addressBook) {
 		if b.callers == nil {
-			b.callers = map[wire.NodeID][]string{}
+			b.callers = map[wire.NodeID][]*caller{}
 		}
-		b.callers[id] = append(b.callers[id], addr)
+		b.callers[id] = append(b.callers[id], c)
 	})
-	return func() {
-		p.changeBook(id, func(b *addressBook) {
-			i := slices.Index(b.callers[id], addr)
-			b.callers[id] = slices.Delete(b.callers[id], i, i+1)
+	return c
+}
+
+// part takes a connection's end. If another machine is still connected under that name, it gets the node's mail back.
+func (p *Peers) part(c *caller) {
+	p.changeBook(c.id, func(b *addressBook) { b.remove(c) })
+}
+
+// spoke takes a frame on a connection. A machine that still runs gets its turn at the mail.
+func (p *Peers) spoke(c *caller) {
+	if since := c.displaced.Load(); since != nil && time.Since(*since) >= turnAfter {
+		p.changeBook(c.id, func(b *addressBook) {
+			if b.remove(c) {
+				b.callers[c.id] = append(b.callers[c.id], c)
+			}
 		})
 	}
 }
 
-// changeBook makes a change, and sends a node's mail to its newest caller, if it has one.
+func (b *addressBook) remove(c *caller) (found bool) {
+	found = slices.Contains(b.callers[c.id], c)
+	b.callers[c.id] = slices.DeleteFunc(b.callers[c.id], func(other *caller) bool { return other == c })
+	return found
+}
+
+// changeBook makes a change, and sends a node's mail to its last caller, if it has one.
 func (p *Peers) changeBook(id wire.NodeID, change func(*addressBook)) {
 	b := &p.book
 	b.mu.Lock()
 	old := b.addresses[id]
 	change(b)
 	if callers := b.callers[id]; len(callers) > 0 {
-		b.addresses[id] = callers[len(callers)-1]
+		b.addresses[id] = callers[len(callers)-1].address
 	}
 	addr := b.addresses[id]
+	for _, c := range b.callers[id] {
+		if c.address == addr {
+			c.displaced.Store(nil)
+		} else {
+			c.displaced.CompareAndSwap(nil, new(time.Now()))
+		}
+	}
 	b.mu.Unlock()
 	if addr != old {
 		p.redirect(id, addr)

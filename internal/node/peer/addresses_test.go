@@ -9,8 +9,7 @@ import (
 func TestMailReturnsToTheTwinThatStaysConnected(t *testing.T) {
 	p, id := &Peers{book: addressBook{addresses: map[wire.NodeID]string{}}}, wire.NodeID{Index: 1}
 	p.greet(id, "replacement:1")
-	wokenEnds := p.greet(id, "woken:1")
-	wokenEnds()
+	p.part(p.greet(id, "woken:1"))
 	if addr := p.Address(id); addr != "replacement:1" {
 		t.Fatalf("its mail goes to %s", addr)
 	}
@@ -19,12 +18,12 @@ func TestMailReturnsToTheTwinThatStaysConnected(t *testing.T) {
 // After two nodes have swapped addresses, a sibling's old word would send each one's mail to the other, which has the same key.
 func TestANodesOwnWordOnItsAddressOutweighsHearsay(t *testing.T) {
 	p, id := &Peers{book: addressBook{addresses: map[wire.NodeID]string{}}}, wire.NodeID{Index: 1}
-	ends := p.greet(id, "new:1")
+	caller := p.greet(id, "new:1")
 	p.Learn(id, "old:1")
 	if addr := p.Address(id); addr != "new:1" {
 		t.Fatalf("while it is connected, its mail goes to %s", addr)
 	}
-	ends()
+	p.part(caller)
 	p.Learn(id, "newer:1")
 	if addr := p.Address(id); addr != "newer:1" {
 		t.Fatalf("afterwards its mail goes to %s", addr)

@@ -21,6 +21,7 @@ type reader struct {
 	tenure *format.Tenure
 
 	link    turn.Link
+	caller  *caller
 	hearing *hearing
 	fault   error
 }
@@ -31,7 +32,8 @@ func (p *Peers) Serve(w *transport.Worker, batch *turn.Batch, checks *turn.Check
 	r := &reader{peers: p, batch: batch, checks: checks, conn: conn, from: hello.NodeID, tenure: tenure, hearing: new(hearing)}
 	conn.SetReadLimit(wire.MaxPeerFrame)
 	defer context.AfterFunc(tenure.Lasts, func() { _ = conn.Close() })()
-	defer p.greet(r.from, hello.Address)()
+	r.caller = p.greet(r.from, hello.Address)
+	defer p.part(r.caller)
 	p.heard(r.from)
 	if r.sibling() { // it may have just started, or be about to die
 		p.doubt(r.from.Index)
@@ -71,6 +73,7 @@ func (r *reader) Take(frame []byte) {
 	if r.fault != nil || r.tenure.Lasts.Err() != nil {
 		return // the connection is about to end
 	}
+	p.spoke(r.caller)
 	if !r.sibling() { // only other operators make a majority
 		r.hearing.beat(r.conn, p.cfg.Loop)
 	}

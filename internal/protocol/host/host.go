@@ -51,6 +51,7 @@ type Host struct {
 	stakes          map[wire.NodeID]*stakes
 	hearsay         map[format.Shard]hearsay
 	departures      departures
+	speakers        [][]speaker // by operator and shard
 	flow            flow
 	woke            time.Duration // when this node was last held up
 	thawed          time.Duration // and when for over a second
@@ -73,12 +74,13 @@ func New(net *format.Network, key format.Key, self wire.NodeID, disk kv.Map, ran
 	return &Host{
 		Net: net, Self: self, Disk: &Disk{m: disk}, Rand: random, key: key,
 		Session: random.Uint64() | 1, nonce: random.Uint64() >> 32,
-		shards:  make([]*Replica, net.Shards),
-		homes:   make([][]uint32, len(net.Operators)),
-		met:     map[uint8][]uint32{},
-		stakes:  map[wire.NodeID]*stakes{},
-		hearsay: map[format.Shard]hearsay{},
-		peers:   make([][]*peer, len(net.Operators)),
+		shards:   make([]*Replica, net.Shards),
+		homes:    make([][]uint32, len(net.Operators)),
+		met:      map[uint8][]uint32{},
+		stakes:   map[wire.NodeID]*stakes{},
+		hearsay:  map[format.Shard]hearsay{},
+		speakers: make([][]speaker, len(net.Operators)),
+		peers:    make([][]*peer, len(net.Operators)),
 	}
 }
 

@@ -255,3 +255,20 @@ func TestAColdStartWaitsOnlyForASiblingThatHasNotRetired(t *testing.T) {
 		s.want(unclaimed(n[0]) && wait != nil && slices.Equal(wait.Absent, []uint32{1}), "it waits, and names its sibling")
 	}
 }
+
+func TestThePeersTellAnOutrankedNodeWhoHasItsShard(t *testing.T) {
+	s, n, spare := pairs(t)
+	s.Isolate(n[0])
+	n[0].Place(0, catchup.Order{})
+	replace(spare[0])
+	s.untilVoting(spare[0])
+	spare[0].Crash()
+	s.Heal()
+	n[0].Outrank(0, spare[0].Durable.Shard(0).Mine())
+	var successor uint32
+	for range 2 { // the first time asks
+		n[0].Steer(func(core *protocol.Core) { successor, _ = core.Successor(core.Shard(0)) })
+		s.Run(moment)
+	}
+	s.want(successor == 1, "they name its sibling, which has died since")
+}
