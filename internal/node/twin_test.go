@@ -47,6 +47,7 @@ func TestAHungNodeThatWakesFindsItsReplacementAtAnyAddress(t *testing.T) {
 			old.Start()
 			old.awaitLog("in touch with a majority")
 			r.awaitPlacement(0, []uint32{0, 1}[:nodes]...)
+			time.Sleep(3 * time.Second) // any sooner, its own old disk could be at fault
 			for _, sibling := range r.machines[0][1:] {
 				sibling.Stop()
 			}
@@ -56,7 +57,6 @@ func TestAHungNodeThatWakesFindsItsReplacementAtAnyAddress(t *testing.T) {
 			replacement.Index, replacement.Advertise = 0, replacement.Listen
 			replacement.Start()
 			r.await("the replacement is ready", func() bool { return replacement.admin().Ready(t.Context()) == nil })
-			time.Sleep(3 * time.Second) // any sooner, its own old disk could be at fault
 			r.Thaw(0)
 			r.await("the old node ends", func() bool { return !old.Running() })
 			if !errors.Is(old.Err(), cluster.ErrReplaced) {

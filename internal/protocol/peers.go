@@ -52,6 +52,15 @@ func (c *Core) Lose(from wire.NodeID) {
 	c.loseAnswers(from)
 }
 
+// TellEpochs sends a node the newest epochs of its shards. An idle machine that has been replaced would hear of that in no other way.
+func (c *Core) TellEpochs(to wire.NodeID) {
+	for s := range c.h.Shards {
+		if c.h.Others(to.Operator) && c.h.Home(to.Operator, s.ID) == to {
+			c.h.SendShard(s, to, &wire.Outranked{})
+		}
+	}
+}
+
 // loseAnswers answers for a sibling whose mail has been lost or dropped, so that no caller waits for what it held.
 func (c *Core) loseAnswers(from wire.NodeID) {
 	if !c.h.Others(from.Operator) {

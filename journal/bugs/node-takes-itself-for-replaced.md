@@ -15,6 +15,7 @@ and it counted replicas that were still empty.
 **What failed.** The first fix also spared any node that had ever had a sibling. A model that tested it showed that a real twin of such a node then took the shards back after 10 s,
 which stopped all writes with two operators down.
 
-**What is left.** If the retired sibling has died again before the node's link is back, the node still exits as replaced. Starting it again is safe.
+**The second fix.** If the retired sibling had died again before the node's link was back, the node still exited. It no longer guesses: it asks its peers which node they heard speak in the later epoch
+(`protocol/host/speaker.go`). The rule above is left for when none can tell, as after their restart. `TestThePeersTellAnOutrankedNodeWhoHasItsShard` tests the question, and the script that showed the bug passes.
 
-**Cost.** A real twin that has a gossip address exits 3 s later.
+**Cost.** One small question to each peer for each shard in which a running node has been replaced.

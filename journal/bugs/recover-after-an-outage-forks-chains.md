@@ -17,7 +17,7 @@ hole. There, two needless claims and one old disk were enough.
 - The consent travels on the last page of the feed, so it covers exactly the data that was read.
 - A node with a `damaged-…` folder does not consent, and names the folder.
 - `node recover` waits for a node that is still starting. It had exited, and left the other four waiting, which hung the runbook's drill on a crowded machine.
-- A wiped node has no list of siblings. So each replica saves which node it last saw vote for each other operator, and tells any other that turns up.
+- A wiped node has no list of siblings. So each replica saves which node it last saw vote for each other operator, and tells any other that turns up. [That was not enough](recover-misses-a-node-that-no-peer-saw-vote.md).
 
 **The tests.** `sim/traps/gather_test.go` forces each state, and `sim/breaks/gather_test.go` shows that each test fails with its rule taken out.
 `TestRecoveryMergesEveryNodesCopyAndNamesWhatItCannotRead` in `node` does it with real stores.

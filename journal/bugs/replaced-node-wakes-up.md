@@ -9,6 +9,13 @@ When a connection ends, the mail goes back to a machine that is still connected 
 
 **What failed.** That left out an operator's only node, which has no gossip, and a twin that gossip never admitted. Once a node has served, it exits with 2 on a later life that no sibling accounts for. A restart would claim the shards back.
 
-**Tests.** `TestAnOnlyNodeEndsOnceAnotherMachineHasReplacedIt`, `TestAWokenTwinLeavesItsReplacementAlone` and `TestMailReturnsToTheTwinThatStaysConnected`.
+**What that still missed.** On real processes, both machines went on saying that they voted, in two ways:
+
+- The replacement had another address, and the hung node woke with its connections open. It greeted nobody, so all its mail went to the replacement. Now two machines that are connected under one name take turns at the mail, every 5 s. A turn begins with the newest epochs, since an idle node otherwise heard none.
+- It remembered a sibling that was dead or had just retired, and put the later life down to that one. Now [its peers tell it](node-takes-itself-for-replaced.md) which number has the shard.
+
+A node whose address the replacement has taken over can get no mail. It can complete no majority either.
+
+**Tests.** `TestAHungNodeThatWakesFindsItsReplacementAtAnyAddress`, `TestAnOnlyNodeEndsOnceAnotherMachineHasReplacedIt`, `TestAWokenTwinLeavesItsReplacementAlone` and `TestMailReturnsToTheTwinThatStaysConnected`.
 
 **Cost.** Until the old node has noticed, which takes up to 10 s, its peers may send it the replacement's mail.

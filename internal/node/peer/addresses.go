@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol"
 )
 
 // The network file lists an operator's seeds by address alone. To be sent anything, a seed needs
@@ -80,7 +81,7 @@ func (p *Peers) part(c *caller) {
 	p.changeBook(c.id, func(b *addressBook) { b.remove(c) })
 }
 
-// spoke takes a frame on a connection. A machine that still runs gets its turn at the mail.
+// spoke takes a frame on a connection. A machine that still runs gets its turn at the mail, which begins with the newest epochs.
 func (p *Peers) spoke(c *caller) {
 	if since := c.displaced.Load(); since != nil && time.Since(*since) >= turnAfter {
 		p.changeBook(c.id, func(b *addressBook) {
@@ -88,6 +89,7 @@ func (p *Peers) spoke(c *caller) {
 				b.callers[c.id] = append(b.callers[c.id], c)
 			}
 		})
+		p.cfg.Loop.Post(func(core *protocol.Core) { core.TellEpochs(c.id) })
 	}
 }
 
