@@ -9,7 +9,9 @@ stopped. The first came back, and did the same.
 a low disk. A shard of which the node has an earlier copy always may come.
 
 **What failed.** That alone let a silent node with a hot mailbox fill the disk. So each node gives its store's size in its answer to a ping, and whatever a silent one had above the usual is set aside first.
+A second such model then filled a disk with no fault at all, by retiring a node with a hot mailbox: only silent nodes were allowed for. Now a shard moves from a live sibling only if all
+that this one has above the usual fits too.
 
-**Tests.** `TestASilentNodesHotShardIsAllowedFor`, `TestATakeoverTakesOnlyTheShardsThatFit` and `TestNoShardMovesOntoALowDisk`.
+**Tests.** `TestASilentNodesHotShardIsAllowedFor`, `TestATakeoverTakesOnlyTheShardsThatFit`, `TestNoShardMovesOntoALowDisk` and `TestNoShardMovesFromASiblingWhoseHotShardWouldNotFit`.
 
-**Cost.** The operator does not vote in the shards that did not fit, and a retirement waits for room. A node that has started since its sibling fell silent does not know that one's size, so a shard that is far larger than the rest can still fill its disk.
+**Cost.** The operator does not vote in the shards that did not fit, and a retirement waits for room, even with shards that would fit. So may a new node whose disk is smaller than a sibling's store. A node that has started since its sibling fell silent does not know that one's size, so a shard that is far larger than the rest can still fill its disk.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 const (
@@ -21,17 +23,22 @@ type roomGauge struct{ measured, warned time.Time }
 // A load is the size of a node's store, and how many whole replicas are in it.
 type load struct{ bytes, shards uint64 }
 
-// shardsThatFit counts the shards of the usual size that fit into spare bytes. What a silent node
-// has above the usual is set aside first, since it may all be in the first shard that is taken.
-func shardsThatFit(own load, spare int64, silent []load) float64 {
+// roomIn measures spare bytes in shards of the usual size. What the silent nodes have
+// above the usual is set aside first, since their shards are taken over together.
+func roomIn(spare int64, own load, live map[uint32]load, silent []load) placement.Room {
 	if own.shards == 0 && spare > 0 {
-		return math.Inf(1)
+		return placement.Room{Shards: math.Inf(1)}
 	}
-	usual, left := float64(max(own.bytes, 1))/float64(max(own.shards, 1)), float64(max(spare/3, spare-passingBytes))
+	usual := float64(max(own.bytes, 1)) / float64(max(own.shards, 1))
+	excess := func(other load) float64 { return max(float64(other.bytes)/usual-float64(other.shards), 0) }
+	room := placement.Room{Shards: float64(max(spare/3, spare-passingBytes)) / usual, Excess: map[uint32]float64{}}
 	for _, other := range silent {
-		left -= max(float64(other.bytes)-usual*float64(other.shards), 0)
+		room.Shards -= excess(other)
 	}
-	return left / usual
+	for index, other := range live {
+		room.Excess[index] = excess(other)
+	}
+	return room
 }
 
 // measureRoom tells the planner how many more shards fit.
@@ -58,11 +65,13 @@ func (c *Cluster) measureRoom() {
 	defer c.mu.Unlock()
 	c.own = load{uint64(used), uint64(c.whole)}
 	var silent []load
-	holders := c.planner.Table.Homes()
+	live, holders := map[uint32]load{}, c.planner.Table.Homes()
 	for index, said := range c.loads {
-		if _, lives := c.members[index]; !lives && slices.Contains(holders, index) {
+		if _, lives := c.members[index]; lives {
+			live[index] = said
+		} else if slices.Contains(holders, index) {
 			silent = append(silent, said)
 		}
 	}
-	c.planner.SetRoom(shardsThatFit(c.own, spare, silent))
+	c.planner.SetRoom(roomIn(spare, c.own, live, silent))
 }

@@ -64,7 +64,7 @@ type Planner struct {
 	replacing map[format.Shard]bool // it has claimed the shard from a silent node, and has yet to vote
 	voted     map[format.Shard]bool // in this process, and no other node is known to have the shard since
 
-	room              float64 // for more shards
+	room              Room
 	measured, cramped bool
 }
 

@@ -7,9 +7,17 @@ import (
 
 // A node that filled its disk with a sibling's shards would lose its own too. So it takes only those that should fit.
 
-// SetRoom says how many more shards of the usual size fit on the disk. Until it is called, any number do.
-func (p *Planner) SetRoom(shards float64) {
-	p.room, p.measured = shards-float64(len(p.moving)+len(p.replacing)), true
+// Room is measured in shards of the usual size.
+type Room struct {
+	Shards float64 // how many more fit on the disk
+	// Excess is what each live sibling holds above the usual. It may all be in the first shard that comes from there.
+	Excess map[uint32]float64
+}
+
+// SetRoom says what fits. Until it is called, anything does.
+func (p *Planner) SetRoom(room Room) {
+	room.Shards -= float64(len(p.moving) + len(p.replacing))
+	p.room, p.measured = room, true
 }
 
 // Cramped reports whether, at the last Step, a shard stayed away for lack of room.
@@ -20,10 +28,10 @@ func (p *Planner) makeRoom(id format.Shard, s *host.Replica, least float64) bool
 	if !p.measured || p.replacing[id] || s != nil && s.Last() != 0 { // most of it is here
 		return true
 	}
-	if p.room <= least {
+	if p.room.Shards-p.room.Excess[p.Table[id].Node] <= least {
 		p.cramped = true
 		return false
 	}
-	p.room--
+	p.room.Shards--
 	return true
 }
