@@ -209,7 +209,9 @@ func (n *Node) input(step func()) {
 	case n.paused:
 		n.backlog = append(n.backlog, step)
 	default:
-		n.Core.Advance(n.w.Now - n.epoch)
+		if n.machine == nil || !n.machine.turning { // a real turn is not interrupted, so its timers are as late as it is long
+			n.Core.Advance(n.w.Now - n.epoch)
+		}
 		step()
 		if n.Up() {
 			n.pump()
