@@ -71,7 +71,7 @@ func (o *operator) settled() bool {
 	return !slices.ContainsFunc(o.shards, func(p *spot) bool {
 		if o.members != nil {
 			voter := o.Oracle.Voter(o.id, p.shard)
-			return o.damaged || voter == nil || voter.Shard(p.shard).Mine() < o.Oracle.Claimed(o.id, p.shard)
+			return o.damaged || voter == nil || voter.Shard(p.shard).Mine() < max(o.Oracle.Claimed(o.id, p.shard), o.unsavedClaim(p.shard))
 		}
 		if o.haunted != 0 && (o.Now < o.haunted || p.home.Stuck()) || p.source != nil || p.zombie != nil || !o.voting(p) {
 			return true
@@ -82,6 +82,16 @@ func (o *operator) settled() bool {
 				return n != p.home && (n.Durable.Shard(p.shard).Epochs() != nil || n.Replica(p.shard) != nil || n.Stuck())
 			})
 	})
+}
+
+// unsavedClaim is the highest epoch in any node's memory. The oracle sees only disks, and a stalled one can hold a claim back for long.
+func (o *operator) unsavedClaim(shard format.Shard) (highest format.Epoch) {
+	for _, n := range o.nodes {
+		if s := n.Replica(shard); s != nil {
+			highest = max(highest, s.Mine())
+		}
+	}
+	return highest
 }
 
 func (o *operator) voting(p *spot) bool { return o.Oracle.Voter(o.id, p.shard) == p.home.Durable }
