@@ -156,8 +156,8 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 	}
 	m.lastPaid = m.Now
 	maps.DeleteFunc(open.postponed, func(_ format.Address, until time.Time) bool { return m.Now.After(until) })
-	whyLate := sync.OnceValue(m.whyLate)
-	room := m.window() / minDepth // an operator cannot split a transition, and one of megabytes would hold a slow disk up
+	whyLate, newest := sync.OnceValue(m.whyLate), open.queue[len(open.queue)-1].deadline
+	room := m.room()
 	open.queue = slices.DeleteFunc(open.queue, func(p *Payment) bool {
 		if !fits || room <= 0 || len(booked) == m.MaxPayments || p.Declined != nil {
 			return false
@@ -172,6 +172,9 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 		}
 		if m.tooLate(p) {
 			return m.giveUp(p, whyLate())
+		}
+		if m.givesWay(p, newest) {
+			return false
 		}
 		var err error
 		fits, err = d.Pay(p)

@@ -278,6 +278,12 @@ func (m *Machine) tooLate(p *Payment) bool {
 	return !p.deadline.IsZero() && p.deadline.Sub(m.Now) < min(2*m.route.took, m.Timeout/2)
 }
 
+// givesWay reports whether a queued payment is to let newer ones go first. In an overload a desk's turn can take
+// most of a timeout. If the oldest went first, each would run out of time once signed, and the desk would save none.
+func (m *Machine) givesWay(p *Payment, newest time.Time) bool {
+	return m.turnsAreLong() && !p.deadline.IsZero() && p.deadline.Sub(m.Now) < 2*m.route.turn && newest.Sub(p.deadline) > m.Timeout/10
+}
+
 // Abandon answers whoever still waits, when the host ends without waiting for the writer to be Finished.
 func (m *Machine) Abandon() {
 	all := slices.Concat(m.payments.queue, m.payments.refusals)

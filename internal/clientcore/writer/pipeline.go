@@ -28,6 +28,8 @@ type Transition struct {
 	doubt   bool          // an attempt may have been admitted
 	beaten  bool
 
+	firstSent time.Time
+
 	unstored bool // it must not be sent yet, or a crash would forget a payment that was made
 }
 
@@ -91,6 +93,9 @@ func (m *Machine) submit(p *pool.Pool, t *Transition) {
 		return
 	}
 	t.open++
+	if t.firstSent.IsZero() {
+		t.firstSent = m.Now
+	}
 }
 
 func (m *Machine) answered(t *Transition, claim format.Claim, a *pool.Attempt, answer pool.Answer) {
@@ -122,6 +127,8 @@ func (m *Machine) failed(at int, a *pool.Attempt, answer pool.Answer) {
 	switch problem.Reason {
 	case wire.InDoubt:
 		t.doubt = true
+	case wire.Overloaded:
+		m.route.turnedAway = m.Now
 	case wire.Fenced:
 		if m.claim.presumed { // the rival may be a writer from before this one
 			m.claimAgain()
@@ -188,6 +195,9 @@ func (m *Machine) commit(n int) {
 		m.route.pace.add(m.Now, t.bytes)
 		if t.attempt != nil {
 			m.route.took = m.since(t.attempt.Sent)
+		}
+		if !t.firstSent.IsZero() {
+			m.route.turn = m.since(t.firstSent)
 		}
 	}
 	m.pipeline = slices.Delete(m.pipeline, 0, n)

@@ -21,10 +21,21 @@ type route struct {
 	waits time.Duration // at the operator, as of the last look at the pool
 	took  time.Duration // to commit the last transition
 	pace  pace
+
+	turnedAway time.Time     // when a transition was last told "busy"
+	turn       time.Duration // from the last transition's first attempt to its commit
 }
 
 // Operator returns the operator that the writer calls, or pool.None.
 func (m *Machine) Operator() int { return m.route.operator }
+
+// turnsAreLong reports whether the operators are so busy that a transition's turn takes much of a payment's time.
+func (m *Machine) turnsAreLong() bool {
+	return m.since(m.route.turnedAway) < m.Timeout && m.route.turn > m.longTurn()
+}
+
+// longTurn is the time of which two are more than tooLate leaves a payment.
+func (m *Machine) longTurn() time.Duration { return m.Timeout / 4 }
 
 // pickRoute picks an operator if it is time to. If there is none yet, it returns how soon to try again.
 func (m *Machine) pickRoute(p *pool.Pool) time.Duration {

@@ -35,6 +35,16 @@ func (p *pace) add(now time.Time, bytes int) { *p = pace{p.recent(now) + float64
 
 func (m *Machine) window() int { return min(leastWindow+int(m.route.pace.recent(m.Now)), mostWindow) }
 
+// room is the bytes of payments after which a transition takes no more. An operator cannot split one, and one of megabytes
+// would hold a slow disk up. Even leastWindow is seconds of work once many desks share that disk, so long turns shrink it.
+func (m *Machine) room() int {
+	room := m.window() / minDepth
+	if m.turnsAreLong() {
+		return max(int(float64(room)*float64(m.longTurn())/float64(m.route.turn)), 1)
+	}
+	return room
+}
+
 // sendable returns the front of the pipeline, as far as it may be in flight.
 func (m *Machine) sendable() []*Transition {
 	count, _ := m.withinWindow()
