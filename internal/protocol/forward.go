@@ -116,6 +116,9 @@ func (c *Core) onAnswer(from wire.NodeID, m *wire.Answer) {
 		return
 	}
 	caller, open := host.Caller{Node: c.h.Self, Conn: m.Conn, ID: m.ID}, c.sibling(from.Index).open
+	if _, saved := m.Body.(*wire.Receipts); saved {
+		c.sibling(from.Index).saved = c.h.Now
+	}
 	f, found := open[caller]
 	if !found {
 		return

@@ -17,6 +17,7 @@ const (
 type watch struct {
 	watching bool
 	asked    time.Duration // since when it owes the answer to a probe, or zero
+	saved    time.Duration // when it last sent receipts, which one that only has a long queue does
 	hangs    bool          // it has owed that for too long
 
 	held      []heldWrite // until it shows that it is there
@@ -91,7 +92,7 @@ func (c *Core) look(s *sibling) {
 		if !c.h.Received(s.id, max(c.h.Now-answersWithin, 1)) {
 			s.asked = c.h.Now
 		}
-	case c.h.Hangs(s.id, s.asked):
+	case c.h.Hangs(s.id, max(s.asked, s.saved)):
 		s.hangs = true
 		c.declineHeld(s)
 		c.giveUp(s, c.h.Now)
