@@ -9,6 +9,7 @@
 //	lead.go    a term's owner
 //	resume.go  going on in its last term, after a rest
 //	spares.go  asking only a majority to vote for a wallet's write
+//	needed.go  sending the chain's past to a voter that is needed, and far behind
 //	announce.go telling the other replicas what has committed
 //	admit.go   the writer's calls
 //	custody.go which key may make them

@@ -30,6 +30,7 @@ type lead struct {
 	unsent   bool
 	votes    map[uint64]*host.Tally[format.Attestation] // by number
 	latest   host.Tally[stance]
+	briefed  map[wire.NodeID]time.Duration // when each voter that lags was last sent a page unasked
 }
 
 // begin opens the term, with so much of the log taken over.

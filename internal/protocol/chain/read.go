@@ -152,6 +152,7 @@ func (cs *Chains) OnTip(from host.Source, m *wire.Tip) {
 	}
 	if c := cs.loaded[name]; c != nil && m.Nonce == 0 {
 		c.askSpares()
+		c.brief(from, &m.Summary)
 	}
 	cs.onClaimHeld(from, m)
 	p := cs.tips.Get(from.Shard, m.Nonce)

@@ -121,6 +121,9 @@ func (h *Host) hearGrant(p *peer, c wire.Credit) {
 	p.spent = max(p.spent, c.Finished)
 	if c.Finished >= p.returned {
 		p.returned, p.granted = c.Finished, int(min(c.Grant, mostCredit))
+		// A grant counts what came just before its round closed, however long the disk then took over it.
+		// Taken whole, it would bring the same burst again, and the queue would never get shorter.
+		p.granted = part(p.granted, p.base+2*creditSpan, p.lateness(h.Now))
 		h.flow.stale = true
 		h.wakePages(p)
 	}

@@ -130,6 +130,7 @@ func (h *Host) Offer(id wire.NodeID) bool {
 	if h.Others(id.Operator) {
 		p := h.peer(id)
 		p.asked, p.offered = max(h.Now, 1), p.offered || reached
+		p.lagging = p.lagging || !reached // it has a gap now, and may be seconds from finding that out
 	}
 	return reached
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"sort"
 
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -20,20 +21,35 @@ type pages struct {
 type page struct {
 	question any
 	serve    func() int
+	awaited  bool
 }
 
 // ServePage queues a job that answers a peer's question, and returns its cost. It drops the
 // job if an equal question still waits, or too many do. The peer will ask again.
 func (h *Host) ServePage(to wire.NodeID, question any, serve func() int) {
+	h.queuePage(to, page{question: question, serve: serve})
+}
+
+// ServeAwaited is ServePage for a page without which the peer cannot vote on a write that needs it.
+// That is part of the write. So it goes ahead of the peer's other pages, and is not held to their share of the credit.
+func (h *Host) ServeAwaited(to wire.NodeID, question any, serve func() int) {
+	h.queuePage(to, page{question: question, serve: serve, awaited: true})
+}
+
+func (h *Host) queuePage(to wire.NodeID, asked page) {
 	all, p := &h.pages, h.peer(to)
-	if !all.asked[question] && len(p.pages) < maxPages {
+	if !all.asked[asked.question] && len(p.pages) < maxPages {
 		if all.asked == nil {
 			all.asked = map[any]bool{}
 		}
 		if !slices.Contains(all.askers, to) {
 			all.askers = append(all.askers, to)
 		}
-		all.asked[question], p.pages = true, append(p.pages, page{question, serve})
+		place := len(p.pages)
+		if asked.awaited {
+			place = sort.Search(place, func(i int) bool { return !p.pages[i].awaited })
+		}
+		all.asked[asked.question], p.pages = true, slices.Insert(p.pages, place, asked)
 	}
 	h.Probe(to)
 	h.wakePages(p)
@@ -46,13 +62,24 @@ func (h *Host) PageSize(to wire.NodeID) int { return min(h.pageCredit(h.peer(to)
 // pages get half of the credit while there are few, and an eighth at the least, so that the debt is paid.
 func (h *Host) pageCredit(p *peer) int {
 	credit := h.credit(p)
-	if p == h.flow.pacer {
+	if h.needs(p) {
 		return max(credit/2-2*p.written.left(h.Now, silentAfter), credit/8)
 	}
 	return credit
 }
 
-func (h *Host) takesPage(p *peer) bool { return len(p.pages) > 0 && p.owed() < h.pageCredit(p) }
+// needs reports whether the majority waits for a peer. If it waits for one that lags, any other such may be the one that signs.
+func (h *Host) needs(p *peer) bool {
+	pacer := h.flow.pacer
+	return p == pacer || pacer != nil && pacer.lagging && p.lagging
+}
+
+func (h *Host) takesPage(p *peer) bool {
+	if len(p.pages) > 0 && p.pages[0].awaited {
+		return p.owed() < Overdraft*h.credit(p)
+	}
+	return len(p.pages) > 0 && p.owed() < h.pageCredit(p)
+}
 
 // wakePages goes on serving, if a peer has both a question and credit.
 func (h *Host) wakePages(p *peer) {

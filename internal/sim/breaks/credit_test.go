@@ -32,6 +32,10 @@ var credit = []breakage{
 		edit{"protocol/lane/repair.go", "len(prompt) > 0", "len(prompt) < 0"}),
 	broken("a writer stays in lanes that a needed peer lacks", "TestAMajorityThatNeedsALaggardDoesNotWaitForItsDebt", "is saved",
 		edit{"protocol/lane/receipt.go", " || l.leaveIfStuck(b)", ""}),
+	broken("a needed laggard must ask for a chain's past", "TestADeskCommitsWithALaggardWhoseQuestionsWait", "it commits",
+		edit{"protocol/chain/read.go", "c.brief(from, &m.Summary)", ""}),
+	broken("a sibling with a long queue is taken to hang", "TestASiblingThatStillSavesNotesIsNotTakenToHang", "not called down",
+		edit{"protocol/watch.go", "max(s.asked, s.saved)", "s.asked"}),
 	broken("nobody asks for credit that is overdue", "TestCreditComesBackAfterALostAnswer", "the credit is back",
 		edit{"protocol/host/credit.go", "\th.watchDebts()\n", ""}),
 }

@@ -1,0 +1,54 @@
+package chain
+
+import (
+	"time"
+
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+)
+
+// A voter needs the chain's past. One that is far behind asks for it among all else that it has missed, a page at a time,
+// and gets little while writes flow. So if the majority needs that voter, the owner sends it the past unasked, as part of the write.
+
+// brief takes a withheld vote, with where that replica stands.
+func (c *chain) brief(voter host.Source, theirs *wire.Summary) {
+	l := c.lead
+	if !l.waitsFor(c, voter.Operator) || !c.h.Others(voter.Operator) || theirs.Promise != l.term || !c.h.NeedsLaggard(c.shard) {
+		return
+	}
+	if sent, briefed := l.briefed[voter.NodeID]; briefed && !c.h.Received(voter.NodeID, sent) {
+		return
+	}
+	held := &wire.AskChain{Committed: theirs.Committed, Last: theirs.Tail.Number, LastHash: theirs.Tail.Hash}
+	c.briefAfter(l, voter.NodeID, held, held.Committed)
+}
+
+type briefingOf struct {
+	lead  *lead
+	voter wire.NodeID
+}
+
+// briefAfter sends the page that follows a number, and then the next, for as long as the term lacks that vote.
+func (c *chain) briefAfter(l *lead, voter wire.NodeID, held *wire.AskChain, after uint64) {
+	c.h.ServeAwaited(voter, briefingOf{l, voter}, func() int {
+		if c.gone || c.lead != l || !l.waitsFor(c, voter.Operator) {
+			return 0
+		}
+		page, cost := c.page(after, held)
+		for _, t := range page.Uncommitted {
+			cost += t.Size()
+		}
+		page.More = page.Certificate.Number < c.committed()
+		c.h.SendShard(c.shard, voter, page)
+		if l.briefed == nil {
+			l.briefed = map[wire.NodeID]time.Duration{}
+		}
+		l.briefed[voter] = c.h.Now
+		if page.More {
+			c.briefAfter(l, voter, held, page.Certificate.Number)
+		} else {
+			c.h.SendShard(c.shard, voter, c.accept(c.Tail.Number))
+		}
+		return cost
+	})
+}

@@ -1,0 +1,90 @@
+package host
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim/disk"
+)
+
+// firstOfThree returns a node, and its two peers, which have just answered it.
+func firstOfThree(t *testing.T) (*Host, []wire.NodeID) {
+	key := format.GenerateKey()
+	net, err := format.NewNetwork("n", 1, []format.Operator{
+		{Name: "a", Key: key.Address()}, {Name: "b", Key: format.GenerateKey().Address()}, {Name: "c", Key: format.GenerateKey().Address()},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := New(net, key, wire.NodeID{}, new(disk.Disk), rand.New(rand.NewPCG(1, 0)))
+	h.Advance(time.Second)
+	peers := []wire.NodeID{{Operator: 1}, {Operator: 2}}
+	for _, id := range peers {
+		h.Offer(id)
+		h.peer(id).hearEcho(h.Now, h.Now)
+	}
+	return h, peers
+}
+
+// A peer in the middle of a long fsync says nothing, so its last word is still that it is level.
+func TestAPeerThatIsLeftOutCountsAsLaggingBeforeItSaysSo(t *testing.T) {
+	h, peers := firstOfThree(t)
+	stuck, other := h.peer(peers[0]), h.peer(peers[1])
+	stuck.spent, stuck.unechoed = mostCredit, []time.Duration{0}
+	if h.Offer(peers[0]) {
+		t.Fatal("it is not left out")
+	}
+	other.lagging, h.flow.stale = true, true
+	if h.Fill(0) >= 1 {
+		t.Error("writes wait for it, though the other has credit")
+	}
+}
+
+func TestPagesLeaveRoomForWritesAtEveryLaggardThatMaySign(t *testing.T) {
+	h, peers := firstOfThree(t)
+	for _, id := range peers {
+		h.peer(id).lagging = true
+	}
+	h.measure()
+	for _, id := range peers {
+		if p := h.peer(id); h.pageCredit(p) >= h.credit(p) {
+			t.Errorf("pages get all the credit of %v", id)
+		}
+	}
+}
+
+func TestAPageThatAVoteAwaitsGoesFirstAndAsAWrite(t *testing.T) {
+	h, peers := firstOfThree(t)
+	var served []string
+	serve := func(name string) func() int {
+		return func() int {
+			served = append(served, name)
+			return KeyCost
+		}
+	}
+	h.peer(peers[0]).spent = leastCredit
+	h.ServePage(peers[0], "lane", serve("lane"))
+	h.ServeAwaited(peers[0], "first", serve("first"))
+	h.ServeAwaited(peers[0], "second", serve("second"))
+	h.RunBackground()
+	if !slices.Equal(served, []string{"first", "second"}) {
+		t.Errorf("a peer whose credit writes have taken was served %v", served)
+	}
+}
+
+func TestAGrantForABurstThatTookSecondsBringsNoSuchBurstAgain(t *testing.T) {
+	const burst = 8 << 20
+	h, peers := firstOfThree(t)
+	p := h.peer(peers[0])
+	p.spent, p.unechoed = burst, []time.Duration{h.Now}
+	h.Advance(h.Now + 3*time.Second)
+	h.hearGrant(p, wire.Credit{Finished: burst, Grant: burst})
+	p.hearEcho(p.unechoed[0], h.Now)
+	if credit := h.credit(p); credit > burst/4 {
+		t.Errorf("it may owe %d bytes", credit)
+	}
+}
