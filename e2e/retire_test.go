@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/internal/files"
@@ -25,6 +26,18 @@ func TestTheLastSeedThatStaysDoesNotRetire(t *testing.T) {
 	}
 	retire(seeds-1).exits(1, "no other seed")
 	n.run("node", "ready", "--config", n.nodeConfig(0, seeds-1)).exits(0)
+}
+
+func TestANodeThatServesBrowsersIsNotCalledSafeToSwitchOff(t *testing.T) {
+	u := newUser(t)
+	n := &network{user: u, dir: filepath.Join(u.home, "net")}
+	n.up("--desks", "1", "--nodes-per-operator", "2", "--shards", "16")
+	for index, safe := range []bool{false, true} { // only an operator's first node serves them
+		said := n.run("node", "retire", "--config", n.nodeConfig(index, index)).exits(0).stdout
+		if strings.Contains(said, "safe to switch off") != safe || strings.Contains(said, "serves browsers") == safe {
+			t.Errorf("node %d says %q", index, said)
+		}
+	}
 }
 
 func TestANodeDoesNotTakeItselfForAnotherSeed(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/greet"
+	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -48,8 +49,21 @@ again to keep watching. It declines unless another of the operator's seeds runs 
 		if err != nil {
 			return err
 		}
-		return emit(cmd, holding, "The node holds no shards. It is safe to switch off, and to delete its data.")
+		return n.emitRetired(cmd, holding)
 	})
+}
+
+// emitRetired leaves a node that serves browsers to its operator. Their address may be a proxy's, so no check can tell which nodes are behind it.
+func (n *managedNode) emitRetired(cmd *cobra.Command, holding admin.Holding) error {
+	answer := struct {
+		admin.Holding
+		Web string `json:"serves_browsers_at,omitempty"`
+	}{holding, n.config.Web}
+	if answer.Web == "" {
+		return emit(cmd, answer, "The node holds no shards. It is safe to switch off, and to delete its data.")
+	}
+	return emit(cmd, answer, fmt.Sprintf("The node holds no shards, but serves browsers at %s. Keep it running until a web address of yours in the\n"+
+		"network file leads to another node, and you have handed that file out. Then switch it off, and delete its data.", answer.Web))
 }
 
 // checkSeeds fails unless clients could reach an operator of several nodes without this one, and without the others that retire.
