@@ -177,9 +177,9 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	custody := call.KeyCustody()
 	switch m := call.Body.(type) {
 	case *wire.Fetch:
-		c.reads.Fetch(s, caller, name, custody, m)
+		c.reads.Fetch(s, caller, call.Sender, name, custody, m)
 	case *wire.ReadKept:
-		c.reads.Kept(s, caller, name, custody, m)
+		c.reads.Kept(s, caller, call.Sender, name, custody, m)
 	case *wire.Claim:
 		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, nil)
 	case *wire.Submit:

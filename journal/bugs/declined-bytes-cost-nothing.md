@@ -21,7 +21,7 @@ the token's rate instead would have kept a client that repeats a declined batch,
 A transition's size left out its binding too. A tail of 64, each with a later version of its account, and a page like it could have passed the limit of a frame between nodes, so that no
 replica could catch up on that chain. That was found by arithmetic, and not run. The size counts such a binding, which bounds the two at about 48 of the 64 MiB.
 
-**Left.** A write to a desk that has been idle for a second makes each replica read its last transition and its binding, of up to 1 MiB each, for one unit. The token has paid for writing those.
+**Left at first.** A write to an idle desk read two transitions for one unit, until [a later fix](chain-reads-stall-writes.md#waking-an-idle-desk).
 
 **Tests.** `TestATransitionsSizeCountsTheAccountThatItCarries`, `TestDeclinedBytesAreReadOnlyAtTheirTokensPace` and `TestATokenPaysForApprovalsAndForTheAccountsThatItShows`.
 

@@ -67,8 +67,8 @@ func (cs *Chains) enqueue(s *host.Replica, name format.Address, q *call) {
 	}
 	cs.h.Spend(cost)
 	c := cs.get(s, name)
-	var problem *wire.Problem
-	if !c.unsureOfCustody(q) {
+	problem := c.affordWaking(q.Token)
+	if problem == nil && !c.unsureOfCustody(q) {
 		problem = c.deniesWriter(q)
 	}
 	if problem == nil {

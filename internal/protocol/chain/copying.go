@@ -37,6 +37,29 @@ func (cs *Chains) Afford(token format.TokenID, work func()) *wire.Problem {
 	return nil
 }
 
+// affordWaking reads the head and the binding of a desk's chain that has been idle, and charges a token for their transitions.
+// It returns why not, or nil. So only the first call to such a chain can be told to wait.
+func (c *chain) affordWaking(token format.TokenID) *wire.Problem {
+	if c.committed() == 0 || c.Plain || c.head != nil && (c.account != nil || c.head.account == format.Hash{}) {
+		return nil
+	}
+	return c.Afford(token, func() {
+		c.committedHead()
+		c.binding()
+	})
+}
+
+// DeclinesOwner is DeniesOwner for a call that nothing else charges.
+func (cs *Chains) DeclinesOwner(s *host.Replica, name format.Address, key *format.Custody, token format.TokenID) *wire.Problem {
+	if !cs.mayBeReplaced(name, key) {
+		return nil
+	}
+	if problem := cs.get(s, name).affordWaking(token); problem != nil {
+		return problem
+	}
+	return cs.DeniesOwner(s, name, key)
+}
+
 // Sent takes the bytes that a reply holds off the charge for the work under way. The client's line paces those.
 func (cs *Chains) Sent(bytes int) { cs.copied -= bytes }
 

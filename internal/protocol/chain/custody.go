@@ -29,8 +29,7 @@ func admitted(key, inForce *format.Custody) bool {
 
 // DeniesOwner returns why a key with a chain's address may not read its notes and changes, or nil.
 func (cs *Chains) DeniesOwner(s *host.Replica, name format.Address, key *format.Custody) *wire.Problem {
-	// A generation's claim comes before its transitions. So the usual chain need not be loaded.
-	if key.Generation == 0 && cs.Summary(name).Claim.Generation() == 0 {
+	if !cs.mayBeReplaced(name, key) {
 		return nil
 	}
 	inForce := cs.get(s, name).custody()
@@ -38,6 +37,11 @@ func (cs *Chains) DeniesOwner(s *host.Replica, name format.Address, key *format.
 		return nil
 	}
 	return replaced()
+}
+
+// mayBeReplaced is false for the usual chain, which then need not be loaded. A generation's claim comes before its transitions.
+func (cs *Chains) mayBeReplaced(name format.Address, key *format.Custody) bool {
+	return key.Generation > 0 || cs.Summary(name).Claim.Generation() > 0
 }
 
 // KeyBarrier calls done once DeniesOwner knows of any replacement of a key that was committed when it was called.

@@ -8,9 +8,9 @@ import (
 
 // Kept replies with a page of the consumed notes that a chain keeps.
 // This replica may have missed both the commits and their notes.
-func (rs *Reads) Kept(s *host.Replica, caller host.Caller, name format.Address, custody format.Custody, m *wire.ReadKept) {
+func (rs *Reads) Kept(s *host.Replica, caller host.Caller, token format.TokenID, name format.Address, custody format.Custody, m *wire.ReadKept) {
 	build := func() {
-		if problem := rs.chains.DeniesOwner(s, name, &custody); problem != nil {
+		if problem := rs.chains.DeclinesOwner(s, name, &custody, token); problem != nil {
 			rs.h.ReplyNow(caller, problem)
 			return
 		}

@@ -82,6 +82,7 @@ func (rs *Reads) metered(caller host.Caller, token format.TokenID, work func()) 
 type fetch struct {
 	*Reads
 	wire.Fetch
+	token   format.TokenID
 	shard   *host.Replica
 	caller  host.Caller
 	mailbox format.Address
@@ -112,8 +113,8 @@ func (j *join) await(then func(ok bool)) {
 }
 
 // Fetch replies with the next page of a mailbox.
-func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, mailbox format.Address, custody format.Custody, m *wire.Fetch) {
-	f := &fetch{Reads: rs, Fetch: *m, shard: s, caller: caller, mailbox: mailbox, custody: custody, began: rs.h.Now, pause: stableAfter}
+func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, token format.TokenID, mailbox format.Address, custody format.Custody, m *wire.Fetch) {
+	f := &fetch{Reads: rs, Fetch: *m, shard: s, caller: caller, token: token, mailbox: mailbox, custody: custody, began: rs.h.Now, pause: stableAfter}
 	if f.Cursor.Session != f.session() {
 		f.Cursor = wire.Cursor{}
 	}
@@ -191,7 +192,7 @@ func (f *fetch) serveNothing() {
 
 // denied declines the fetch if its key has been replaced, and reports whether it did.
 func (f *fetch) denied() bool {
-	problem := f.chains.DeniesOwner(f.shard, f.mailbox, &f.custody)
+	problem := f.chains.DeclinesOwner(f.shard, f.mailbox, &f.custody, f.token)
 	if problem != nil {
 		f.h.ReplyNow(f.caller, problem)
 	}

@@ -102,6 +102,38 @@ func TestATokenPaysForTheChangesThatItsCallsPassOver(t *testing.T) {
 	}
 }
 
+// An idle desk's chain must read its last transition and its binding again, which may be large.
+func TestATokenPaysForTheIdleDesksThatItWakes(t *testing.T) {
+	for name, call := range map[string]func(*sim.Writer, *sim.Node) *sim.Call{
+		"a write": func(w *sim.Writer, n *sim.Node) *sim.Call { return w.Submit(n, w.Next(nil)) },
+		"a fetch": func(w *sim.Writer, n *sim.Node) *sim.Call { return w.Call(n, &wire.Fetch{}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, n := five(t)
+			desks, large := s.Desks(2), s.Writer()
+			for i, desk := range desks {
+				desks[i] = heir(s.Scene, desk, protect(s.Scene, desk), 1)
+				s.Commit(n[0], desks[i], desks[i].Next(nil))
+			}
+			for range 4 {
+				s.Commit(n[0], large, s.nextLarge(large))
+			}
+			s.Run(5 * time.Second)
+			waits := func(c *sim.Call) bool {
+				problem, declined := s.Await(c).(*wire.Problem)
+				return declined && problem.Reason == wire.Overloaded
+			}
+			desks[0].Token, desks[1].Token = large.Token, format.TokenID{1}
+			for calls := 0; !waits(large.Call(n[0], &wire.ReadChain{Partition: large.Address, From: 1})); calls++ {
+				s.want(calls < 128, "the token uses up its allowance")
+			}
+			s.want(waits(call(desks[0], n[0])), "that token wakes no desk")
+			s.want(!waits(call(desks[1], n[0])), "another token does")
+			s.want(!waits(call(large, n[0])), "a wallet's chain costs nothing")
+		})
+	}
+}
+
 // heirsInTurn has a desk pay itself, and then closes it and so many more, each with the heir at the index that next gives.
 // It returns how many notes the nodes make of each payment in ten seconds.
 func heirsInTurn(t *testing.T, closed, payments, size int, next func(int) int) int {
