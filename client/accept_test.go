@@ -56,3 +56,10 @@ func TestADeskWithAnAcceptOwesItsListedBankNothing(t *testing.T) {
 	expect(t, result(tr.open(tr.client, key, options).Pay(t.Context(), "too early", usd(tr.bank, 7))), client.Refused)
 	tr.expectNoDebts(key)
 }
+
+func TestNoAcceptCreditsAFellowDesksDirectNote(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	tr.sendFrom(tr.desks[1], usd(tr.desks[0], 100))
+	tr.receiveWith(tr.desks[0], client.WriterOptions{Accept: client.AcceptAll}, 1)
+	tr.expectBalance(tr.desks[0], deposit)
+}

@@ -163,7 +163,7 @@ const (
 func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
 	named := d.names(note)
 	switch {
-	case d.policy != nil && note.Direct() && d.isColleague(note.From):
+	case note.Direct() && d.isColleague(note.From) && (d.policy != nil || !d.opaque && note.From != d.key.Address()): // Accept may fund its own desk
 		return reasonDeskDirect
 	case d.policy != nil && !named && !d.policy.Anyone:
 		return reasonUntrusted

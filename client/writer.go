@@ -58,7 +58,7 @@ type WriterOptions struct {
 	// ChoosePolicy is Credit for a program whose choice depends on the recorded policy, which may be nil. It is called once.
 	ChoosePolicy func(recorded *Policy) *Policy
 	// Accept decides, in place of the policy, whether an opened note is credited. A payment that it turns down
-	// goes back to its payer, with Discarded as the reason. It is not asked about returns, and a standby does not inherit it.
+	// goes back to its payer, with Discarded as the reason. It cannot credit a fellow desk's direct note, is not asked about returns, and a standby does not inherit it.
 	// Only the list in the chain makes a payment a payout, so a desk first records its banks there with Credit.
 	// It may change the note, say to drop a Memo from the event log.
 	// It may see a note again that was not committed, so act on events instead.
