@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -93,7 +94,7 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 		}
 	}
 	sent.NoteID = NoteID{} // only the payout names a payment's note
-	header, paid, err := c.findPayout(ctx, key, id)
+	header, paid, index, err := c.findPayout(ctx, key, id)
 	switch {
 	case err != nil:
 		return Sent{}, err
@@ -104,6 +105,8 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 		// A wallet may have paid through a desk, and a desk's record may be that of a repeat with other terms.
 		if header.Account == (Hash{}) || record != nil && [16]byte(record.Terms[:]) != paid.Terms {
 			sent.To = Address{}
+		} else if index >= 0 {
+			sent.origin = Origin{Number: header.Number, Index: uint16(index)}
 		}
 	case record == nil:
 		return Sent{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
@@ -111,25 +114,32 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	return sent, nil
 }
 
-// findPayout returns the transition of key's chain that paid or refused id, or nil.
-func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, *ledger.Payout, error) {
+// findPayout returns the transition of key's chain that paid or refused id, or nil. The index is the payment's among
+// the outputs. It is -1 unless the tags show that each of those has an id, since only such payments are listed.
+func (c *Client) findPayout(ctx context.Context, key Key, id string) (_ *Header, _ *ledger.Payout, index int, _ error) {
 	wanted := payoutKey(c.net, id)
 	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, 0) {
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, 0, err
 		}
 		for i, sealed := range page.Changes {
 			header := &page.Stretch.Headers[i]
 			change, err := ledger.OpenChange(c.net, key, header, sealed)
 			if err != nil && !spoiled(key, err) {
-				return nil, nil, err
+				return nil, nil, 0, err
 			}
-			for _, payout := range change.Payouts {
-				if payout.Key == wanted {
-					return header, &payout, nil
-				}
+			index := slices.IndexFunc(change.Payouts, func(p ledger.Payout) bool { return p.Key == wanted })
+			if index < 0 {
+				continue
 			}
+			payout := change.Payouts[index]
+			paid := slices.DeleteFunc(change.Payouts, func(p ledger.Payout) bool { return p.Refuses() }) // which come last
+			tags := editsOf(change)[ledger.TagsKey(header.Number)]
+			if !ledger.AddsUp(tags) || (len(tags)-ledger.SaltBytes)/ledger.TagBytes != len(paid) {
+				index = -1
+			}
+			return header, &payout, index, nil
 		}
 	}
-	return nil, nil, nil
+	return nil, nil, 0, nil
 }

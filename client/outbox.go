@@ -261,6 +261,8 @@ type Sent struct {
 	ID string // the idempotency key
 	To Address
 	Result
+
+	origin Origin // of a payment whose place Find could tell
 }
 
 // Get returns what is known of the note sent under id, or ErrUnknownKey.
@@ -269,7 +271,7 @@ func (o *Outbox) Get(id string) (Sent, error) {
 	if err != nil {
 		return Sent{}, err
 	}
-	return Sent{id, l.note.To, l.result()}, nil
+	return Sent{ID: id, To: l.note.To, Result: l.result()}, nil
 }
 
 // InDoubt lists the notes that are in doubt.

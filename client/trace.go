@@ -21,7 +21,7 @@ type Leg struct {
 
 // Leg returns the one leg of a note that goes straight to its recipient.
 func (s Sent) Leg() Leg {
-	return Leg{Part: Part{Via: s.To, NoteID: s.NoteID}, To: s.To, Saved: s.Outcome == Saved}
+	return Leg{Part: Part{Via: s.To, NoteID: s.NoteID}, To: s.To, Number: s.origin.Number, Index: s.origin.Index, Saved: s.Outcome == Saved}
 }
 
 // Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox and, for a leg with a Number,

@@ -1,0 +1,15 @@
+# `fate` in another folder called a returned payment consumed
+
+**Found by.** A model that tested the clients, by reading.
+
+**How it showed.** A desk's payment came back, and was credited. Asked from another state folder, `fate` said `consumed`, with a warning that only the first folder could tell.
+
+**Cause.** The chain records a return by the payment's place among its transition's outputs, and `Find` did not work that place out.
+
+**Fix.** It does, if every output of that transition is a payment with an id.
+
+**Test.** `TestFateFindsTheCreditedReturnOfAnotherFoldersPayment`.
+
+**What is left.** The chain does not tell the place in a transition that also returned or passed on something, or paid with no id, or that an earlier release wrote. Nor does it record that a direct note was declined. `fate` then still gives the warning.
+
+**Cost.** Such a `fate` reads the chain twice.
