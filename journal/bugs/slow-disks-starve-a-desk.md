@@ -23,6 +23,18 @@ The scene `many-desks` is new. Its nodes have one worker, so it shows only the f
 
 **What failed there.** Telling a refused desk to come back at once gave 8.4 s. Counting refusals into a writer's estimate of a commit gave 6.2 s.
 
-**Left.** With half that scene's disk, one turn for each of 60 desks takes about 5 s, and a desk still stood for 12 s.
+**A fourth cause, in the writer.** With half that scene's disk, one turn for each of 60 desks takes about as long as a payment's timeout. A desk signed its oldest payments, so its chain moved
+and every payment still ran out of time. While it is being turned away and its turns are long, it now signs its newest ones, in smaller transitions. The others wait for a shorter turn, or their timeout.
+The test is `TestADeskWhoseTurnsAreLongSignsPaymentsThatCanStillBeSaved`.
 
-**Cost.** In an overload, transitions can take one more turn a second at each worker, which direct notes pay for.
+| The scene with half its disk | longest stall, on four to eight seeds |
+| --- | --- |
+| Refusing the oldest earlier, by the last attempt's time, which gained nothing | 13.0 to 16.1 s |
+| The newest first | 7.5 to 10.4 s |
+| That, with one transition in flight; dropped | 8.6 to 11.6 s |
+| The newest first, in smaller transitions | 7.7 to 11.4 s, and over 10 s on one seed of eight |
+
+**Left.** That seed's desk was refused at each visit for 8 s, and spent half of that time away, as it was told. We did not find out why its kept turn was not enough. So the scene keeps its larger disk.
+The whole of `disk-bound.json` stalled for 9.7 s on a crowded machine, with 73% acknowledged. On a starved one, whose load process lagged by a second, it stalled for 19 to 21 s.
+
+**Cost.** In an overload, transitions can take one more turn a second at each worker, which direct notes pay for. A desk's newer payments can then overtake its older ones.
