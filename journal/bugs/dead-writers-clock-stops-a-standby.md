@@ -16,5 +16,9 @@ it begins again, once. Its new counter is then above the rival's.
 - To have operators say how old a claim is. They forget an idle chain after a second, and old clients could not read the longer refusal.
 
 **What is left.** A command or a Go writer has no announcement to go by. In this race it still gets `ErrFenced`, and succeeds when it is repeated.
+`knownbugs/cases/stalls/dead-writers-clock-stops-a-command.sh` shows it for a wallet's `pay`. The TypeScript client is not affected, since it never gives way.
+
+The writer gets the same answer at the same time as it would from a live rival that started during its stall. To outbid one is to outbid the other, so a stalled command
+would go on paying after a newer one had fenced it. That needs no wrong clock, and an error that a repeat cures is the lesser harm.
 
 **Cost.** One more read at a desk's start. Of two desks that start within moments of each other, the earlier may win.
