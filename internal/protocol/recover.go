@@ -26,3 +26,6 @@ func (c *Core) HeldElsewhere() bool { return c.catchUp.HeldElsewhere() }
 
 // Successor returns the number of the node that has outranked a replica, once a peer has told.
 func (c *Core) Successor(s *host.Replica) (node uint32, told bool) { return c.h.Successor(s) }
+
+// LastSpoken returns the operator's newest epoch in a shard that a peer has told of, or 0.
+func (c *Core) LastSpoken(shard format.Shard) format.Epoch { return c.h.LastSpoken(shard) }

@@ -34,17 +34,26 @@ func (h *Host) NoteSpeaker(from wire.NodeID, s *Replica) {
 
 // Successor returns the number of the node whose epoch has outranked a replica, if a peer has told. Otherwise it asks them.
 func (h *Host) Successor(s *Replica) (node uint32, told bool) {
-	known := h.speaker(h.Self.Operator, s.ID)
-	if known.epoch >= s.Epochs()[h.Self.Operator] {
-		return known.node, true
-	}
-	if known.askedAt == 0 || h.Now-known.askedAt >= askSpeakerEvery {
+	newest := s.Epochs()[h.Self.Operator]
+	known := h.ownSpeaker(s.ID, newest)
+	return known.node, known.epoch >= newest
+}
+
+// LastSpoken returns the operator's newest epoch in a shard that a peer has told of. While there is none, it asks them.
+func (h *Host) LastSpoken(shard format.Shard) format.Epoch {
+	return h.ownSpeaker(shard, format.FirstEpoch).epoch
+}
+
+// ownSpeaker returns what the peers have told, and asks them again if that is from before an epoch.
+func (h *Host) ownSpeaker(shard format.Shard, since format.Epoch) *speaker {
+	known := h.speaker(h.Self.Operator, shard)
+	if known.epoch < since && (known.askedAt == 0 || h.Now-known.askedAt >= askSpeakerEvery) {
 		known.askedAt = max(h.Now, 1)
 		for operator := range wire.AllOperators(h.Net).Without(h.Self.Operator).All {
-			h.SendNode(h.Home(operator, s.ID), &wire.Notice{Topic: wire.TopicAskSpeaker, Data: codec.Encode(&wire.Speaks{Shard: s.ID})})
+			h.SendNode(h.Home(operator, shard), &wire.Notice{Topic: wire.TopicAskSpeaker, Data: codec.Encode(&wire.Speaks{Shard: shard})})
 		}
 	}
-	return 0, false
+	return known
 }
 
 // OnSpeaker answers that question, or takes an answer. It ignores other notices.

@@ -70,12 +70,15 @@ func (p *Planner) twinHolds(id format.Shard, s *host.Replica) bool {
 
 // watch brings a shard's vacancy up to date. One that a Step does not watch is over.
 func (p *Planner) watch(now time.Duration, id format.Shard, replicas Replicas) (*vacancy, catchup.Prospect) {
-	v, newest := p.vacancies[id], p.newest(id, replicas.Shard(id))
+	v, newest := p.vacancies[id], max(p.vacantIn(id), p.newest(id, replicas.Shard(id)))
+	prospect := replicas.Prospect(id)
+	if p.Table[id].Epoch == 0 && prospect == catchup.Served { // or the answer to its claim would begin a second grace
+		newest = max(newest, replicas.LastSpoken(id))
+	}
 	if v == nil || v.epoch != newest {
 		v = &vacancy{epoch: newest, since: now, seen: now}
 		p.vacancies[id] = v
 	}
-	prospect := replicas.Prospect(id)
 	switch prospect {
 	case catchup.Taken:
 		v.since, v.counted = now, 0
@@ -84,6 +87,14 @@ func (p *Planner) watch(now time.Duration, id format.Shard, replicas Replicas) (
 	}
 	v.seen = now
 	return v, prospect
+}
+
+// vacantIn returns the epoch of a shard's vacancy, or 0.
+func (p *Planner) vacantIn(id format.Shard) format.Epoch {
+	if v := p.vacancies[id]; v != nil {
+		return v.epoch
+	}
+	return 0
 }
 
 // askSiblings reports whether a sibling says that it has a shard, or all have said, within some time, that they do not.

@@ -36,6 +36,7 @@ type Replicas interface {
 	Word(sibling uint32, shard format.Shard) host.Word
 	Prospect(format.Shard) catchup.Prospect
 	Company(format.Shard) catchup.Company
+	LastSpoken(format.Shard) format.Epoch
 }
 
 // A Planner works out what one node should take and give up. It does no I/O.
@@ -82,7 +83,7 @@ func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Re
 			news = append(news, p.Table.Merge(Holdings{p.holding(id, s)})...)
 		}
 		if held := p.Table[id]; s != nil {
-			replicas.Outrank(id, held.Epoch) // even by this node's own claim, if that went with a lost disk
+			replicas.Outrank(id, max(held.Epoch, p.vacantIn(id))) // even by this node's own claim, if that went with a lost disk
 		}
 		order := p.order(now, members, id, replicas)
 		replicas.Place(id, order)

@@ -19,6 +19,8 @@ var takeovers = []breakage{
 		edit{"protocol/placement/claim.go", " || replicas.Company(id).None", ""}),
 	broken("an empty node overlooks the peers' lists", "TestAColdStartWaitsOnlyForASiblingThatHasNotRetired", "names its sibling",
 		edit{"protocol/catchup/nodelist.go", " && len(c.Siblings) == 0", ""}),
+	broken("an empty node learns its operator's epoch by claiming", "TestAnEmptyNodeBesideADeadHolderWaitsOneGrace", "no second grace",
+		edit{"protocol/placement/claim.go", "newest = max(newest, replicas.LastSpoken(id))", ""}),
 	broken("a lone node always waits for a rival", "TestALoneNodeThatThePeersNeedWaitsForNoRival", "within two simulated seconds",
 		edit{"protocol/placement/claim.go", " || prospect == catchup.Needed", ""}),
 	broken("a frozen source gives up with no peers to catch up from", "TestFrozenSourcesDoNotGiveUpOnHeirsThatAreLate", neverMoves,

@@ -272,3 +272,16 @@ func TestThePeersTellAnOutrankedNodeWhoHasItsShard(t *testing.T) {
 	}
 	s.want(successor == 1, "they name its sibling, which has died since")
 }
+
+func TestAnEmptyNodeBesideADeadHolderWaitsOneGrace(t *testing.T) {
+	s, n, spare := pairs(t)
+	boot(n[0])
+	s.untilVoting(n[0]) // in an epoch that only the peers will know
+	n[0].Crash()
+	planner := placement.Planner{Self: 1, Grace: grace, Table: placement.NewTable(1), Known: []uint32{0, 1}}
+	s.plan(spare[0], &planner, map[uint32]placement.Member{1: {}})
+	s.Run(grace - time.Second)
+	s.want(unclaimed(spare[0]), "it waits out the grace")
+	s.Run(grace / 2)
+	s.want(votes(spare[0]), "it waits no second grace")
+}
