@@ -17,7 +17,12 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-const seedPatience = 5 * time.Second
+const (
+	seedPatience = 5 * time.Second
+	addASeed     = "First add another node to your seeds in the network file, and hand that out"
+)
+
+var errSeedUnnamed = errors.New("it cannot say which node it is while a node of this operator runs an earlier release")
 
 func nodeRetireCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
@@ -72,10 +77,9 @@ func (n *managedNode) checkSeeds(ctx context.Context) error {
 	if c.Gossip == "" { // the node itself says that it has nobody to hand its shards to
 		return nil
 	}
-	const advice = "First add another node to your seeds in the network file, and hand that out"
 	others := slices.DeleteFunc(slices.Clone(c.Network.Seat(operator).Seeds), func(seed string) bool { return seed == c.Listen || seed == c.Advertise })
 	if len(others) == 0 {
-		return badInput(errors.New("this node is its operator's only seed, and clients could not reach the operator without it.\n" + advice))
+		return badInput(errors.New("this node is its operator's only seed, and clients could not reach the operator without it.\n" + addASeed))
 	}
 	var failures []error
 	for _, seed := range others {
@@ -85,8 +89,16 @@ func (n *managedNode) checkSeeds(ctx context.Context) error {
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", printable(seed), err))
 	}
+	return noSeedStays(errors.Join(failures...))
+}
+
+// noSeedStays says what to do about the other seeds' failures.
+func noSeedStays(failures error) error {
+	if errors.Is(failures, errSeedUnnamed) {
+		return fmt.Errorf("no other seed of this operator is known to stay, so keep this node running.\n%w\nFirst upgrade all of this operator's nodes", failures)
+	}
 	return fmt.Errorf("no other seed of this operator would be left for clients to reach it by, so keep this node running.\n%w\n%s, or start a seed that stays",
-		errors.Join(failures...), advice)
+		failures, addASeed)
 }
 
 // checkSeed fails unless another node of the operator answers at a seed, and stays. Only the answer tells, since a machine has many addresses.
@@ -101,7 +113,7 @@ func (n *managedNode) checkSeed(ctx context.Context, seed string) error {
 func checkSpeaker(speaker *wire.Speaker, self uint32) error {
 	switch {
 	case speaker == nil:
-		return errors.New("it cannot say which node it is until all of this operator's nodes are upgraded")
+		return errSeedUnnamed
 	case speaker.Index == self:
 		return errors.New("it leads to this node")
 	case speaker.Retires:

@@ -9,7 +9,9 @@ since two retirements can run at once.
 
 **A wrong guess.** The first fix told nodes apart by their addresses. A model that tested it gave one node two, and the node took itself for the other seed.
 
-**Tests.** `TestTheLastSeedThatStaysDoesNotRetire` and `TestANodeDoesNotTakeItselfForAnotherSeed`.
+It also advised adding a node when a sibling merely ran an earlier release. It now advises the upgrade.
+
+**Tests.** `TestTheLastSeedThatStaysDoesNotRetire`, `TestASeedOfAnEarlierReleaseCallsForAnUpgradeAndNoOtherNode` and `TestANodeDoesNotTakeItselfForAnotherSeed`.
 
 **Cost.** The node's machine must be able to dial another of its operator's seeds. A node retires only once all its siblings are upgraded, since
 no seed can say before then which node it is.
