@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -132,6 +133,26 @@ func TestFourRivalDraftsAreSettled(t *testing.T) {
 		late.sign(operator).exits(2, "has signed another")
 	}
 	agreed.take().exits(0)
+}
+
+func TestAnOperatorThatLostItsRecordSignsNoRival(t *testing.T) {
+	n := newNetwork(t)
+	first, rival := n.propose("fjord", "4"), n.propose("grove", "0")
+	for operator := range 3 {
+		first.sign(operator).exits(0)
+	}
+	records := try.Value(filepath.Glob(filepath.Join(n.dir, "operators", "2", "signed-handover-*.toml")))
+	backup := readTree(t, records[0])
+	n.kill(2)
+	try.OK(t, errors.Join(os.Remove(records[0]), os.RemoveAll(n.nodes()[2].DataDir)))
+	n.restart(2)
+	n.run("node", "ready", "--config", n.nodeConfig(2, 0)).exits(0)
+	rival.sign(2).exits(2, "is missing, or older")
+
+	try.OK(t, os.WriteFile(records[0], backup, 0o600))
+	rival.sign(2).exits(2, "only added its pledge")
+	try.OK(t, os.WriteFile(records[0], backup, 0o600)) // which lacks that pledge
+	first.sign(2).exits(2, "is missing, or older")
 }
 
 // trade has each desk take deposits and pay the next, until stop is called. It counts the writes, and fails for one that is not saved.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/greet"
-	"noterelay.example/noterelay/internal/node/nodeconf"
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/outlook"
 )
@@ -149,43 +147,11 @@ not catch up.`,
 		if err := checkWithoutSeat(view, int(draft.Seat)); err != nil {
 			return err
 		}
-		if err := signDraft(*path, network, n.config.Key, &draft, *file); err != nil {
+		if err := n.signDraft(cmd.Context(), *path, &draft, *file); err != nil {
 			return err
 		}
 		return emitDraft(cmd, network, draft)
 	})
-}
-
-// signDraft adds an operator's signature to a draft and its file, or returns why it added only a pledge. It records either first.
-func signDraft(configFile string, network *format.Network, key format.Key, draft *format.Draft, file string) error {
-	config, err := configInput.read(configFile)
-	if err != nil {
-		return err
-	}
-	record := filepath.Join(filepath.Dir(config.Resolve(config.Key)), fmt.Sprintf("signed-handover-%.16s.toml", network.ID))
-	lock, err := nodeconf.HoldPIDFile(record + ".lock")
-	if err != nil {
-		return fmt.Errorf("another handover may be being signed: %w", err)
-	}
-	defer func() { _ = lock.Close() }()
-	earlier, err := files.ReadSigningRecord(record)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if earlier.Last.Generation > draft.Generation {
-		return badInput(fmt.Errorf("this operator has signed a later handover, number %d, as %s records", earlier.Last.Generation, record))
-	}
-	signed := earlier.Consider(network, key, draft)
-	if err := files.WriteSigningRecord(record, earlier); err != nil {
-		return err
-	}
-	if err := files.WriteHandover(file, *draft); err != nil || signed {
-		return err
-	}
-	return badInput(fmt.Errorf("this operator has signed another handover number %d, which gives seat %d to %q, as %s records.\n"+
-		"Two of one number could split the network, so it has only added its pledge to %s, which now has %d.\n"+
-		"Pass that on to the other signers, and then sign it again. See \"Rival drafts\" in docs/runbook.md",
-		earlier.Last.Generation, earlier.Last.Seat, earlier.Last.Holder.Name, record, printable(file), len(draft.Pledges)))
 }
 
 func seatTakeCommand() *cobra.Command {

@@ -91,6 +91,7 @@ type recordCard struct {
 	Round   uint64      `toml:"round,omitempty"`
 	Pledged format.Hash `toml:"pledged,omitempty"`
 	Wavered bool        `toml:"wavered,omitempty"`
+	Steps   uint64      `toml:"steps,omitempty"`
 	handoverCard
 	signingsCard
 }
@@ -131,11 +132,11 @@ func WriteHandover(path string, d format.Draft) error {
 func ReadSigningRecord(path string) (format.SigningRecord, error) {
 	var card recordCard
 	err := readHandoverInto(path, &card, &card.handoverCard)
-	return format.SigningRecord{Last: card.handover(), Signings: card.signings(), Round: card.Round, Pledged: card.Pledged, Wavered: card.Wavered}, err
+	return format.SigningRecord{Last: card.handover(), Signings: card.signings(), Round: card.Round, Pledged: card.Pledged, Wavered: card.Wavered, Steps: card.Steps}, err
 }
 
 // WriteSigningRecord writes or replaces that.
 func WriteSigningRecord(path string, r format.SigningRecord) error {
-	card := recordCard{r.Round, r.Pledged, r.Wavered, cardOf(r.Last), signingsCardOf(r.Signings)}
+	card := recordCard{r.Round, r.Pledged, r.Wavered, r.Steps, cardOf(r.Last), signingsCardOf(r.Signings)}
 	return writeTOML(path, "The handovers that this operator has signed. Back it up with the key, and never edit it.", card)
 }

@@ -107,6 +107,7 @@ type SigningRecord struct {
 	Round   uint64 // of its last pledge, or 0
 	Pledged Hash   // the draft of that pledge
 	Wavered bool   // it has pledged itself to another draft too
+	Steps   uint64 // how often the rest has changed, which tells an old copy from the newest
 }
 
 // Consider adds to a draft that has passed Check the operator's consent if that is safe, and its pledge if
@@ -121,7 +122,7 @@ func (r *SigningRecord) Consider(net *Network, key Key, d *Draft) bool {
 		r.listLast(net, key)
 	}
 	name := DraftName{d.ID(net), d.Seat}
-	signed := slices.Contains(r.Drafts, name)
+	signed, was := slices.Contains(r.Drafts, name), *r
 	free := r.Round == 0 || r.Pledged == name.ID && !r.Wavered
 	consents := signed || free && d.MayFollow(net, &r.Last)
 	if !consents || signed && len(d.Pledges) > 0 {
@@ -130,6 +131,9 @@ func (r *SigningRecord) Consider(net *Network, key Key, d *Draft) bool {
 	}
 	if consents && !signed {
 		r.Last, r.Drafts = d.Handover, append(slices.Clip(r.Drafts), name)
+	}
+	if r.Steps == 0 || len(r.Drafts) != len(was.Drafts) || r.Round != was.Round || r.Pledged != was.Pledged {
+		r.Steps++
 	}
 	if consents {
 		d.Sign(net, key)

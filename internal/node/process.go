@@ -48,6 +48,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		group.Go(func() error { return server.Serve(running) })
 	}
+	group.Go(func() error { return process.ProbeWhileClosed(running) })
 	group.Go(func() error { return keepRunning(running, cfg, process) })
 	return group.Wait()
 }

@@ -177,3 +177,20 @@ func TestOnlyAClientThatAsksIsToldAStance(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatHangsAtTheStartIsUnhealthy(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	m := r.first(0)
+	m.Stop()
+	resume := m.disk.stall()
+	defer resume()
+	m.Start()
+	r.await("the metric says so", func() bool {
+		metrics, _ := m.admin().Metrics(t.Context())
+		return strings.Contains(string(metrics), "noterelay_disk_hung 1")
+	})
+	r.await("/healthz fails", func() bool { return !m.healthy() })
+	resume()
+	r.awaitVoting(0)
+	r.await("/healthz passes", m.healthy)
+}

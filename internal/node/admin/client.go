@@ -82,6 +82,11 @@ func (c Client) Revoke(ctx context.Context, entry revoke.Entry) (Spread, error) 
 	return decode[Spread](c.do(ctx, http.MethodPost, "/revoke", codec.Encode(&entry)))
 }
 
+// Revoked reports whether a name is on the lists. It fails while the node may lack what a majority has saved.
+func (c Client) Revoked(ctx context.Context, name revoke.Name) (bool, error) {
+	return decode[bool](c.do(ctx, http.MethodPost, "/revoked", codec.Encode(&name)))
+}
+
 func decode[T any](body []byte, err error) (value T, _ error) {
 	if err == nil {
 		err = json.Unmarshal(body, &value)

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,17 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"noterelay.example/noterelay/internal/store"
 )
 
-const (
-	damagedPrefix = "damaged-"
-
-	probeFile  = "probe"
-	probeBytes = 16 << 10 // too many for a file system to keep among its own records
-)
+const damagedPrefix = "damaged-"
 
 // setAside keeps a damaged store, which may hold the only copy of something if more has failed than the promises cover.
 func (d Config) setAside(cause error) error {
@@ -42,27 +34,7 @@ func (d Config) hasBadBlock(cause error) bool {
 		return false
 	}
 	// The disk may fail or come back at any moment, so it is tried on both sides of the read.
-	return d.probe() == nil && isUnreadable(d.readThrough(read.Path)) && d.probe() == nil
-}
-
-// probe writes a file and reads it back from the device. Anything less can be answered from the kernel's cache.
-func (d Config) probe() (err error) {
-	path := filepath.Join(d.Data, probeFile)
-	file, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close(), d.FS.Remove(path)) }()
-	noise := make([]byte, probeBytes)
-	rand.Read(noise)
-	if _, err := file.Write(noise); err != nil {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	dropCached(file)
-	return d.readThrough(path)
+	return d.probe(damageProbe) == nil && isUnreadable(d.readThrough(read.Path)) && d.probe(damageProbe) == nil
 }
 
 // isUnreadable knows how file systems report a bad sector, or a checksum of their own that fails.

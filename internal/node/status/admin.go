@@ -31,6 +31,8 @@ type Process struct {
 	Meter   *meter.Meter
 	Disk    disk.Config
 	Running atomic.Pointer[Node] // nil until the disk is open
+
+	probing atomic.Pointer[time.Time] // since when, while it is not
 }
 
 // AdminRoutes serves the admin port. Requests that change the node must show the secret.
@@ -46,6 +48,7 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	mux.Handle("GET /waiting", p.route((*Node).serveWait))
 	mux.Handle("POST /recover", admin.Require(secret, p.route((*Node).serveRecover)))
 	mux.Handle("POST /revoke", admin.Require(secret, p.route((*Node).serveRevoke)))
+	mux.Handle("POST /revoked", admin.Require(secret, p.route((*Node).serveRevoked)))
 	mux.Handle("GET /", web.Handler(net, p.route((*Node).serveAdminView)))
 	return mux
 }
@@ -114,11 +117,29 @@ func (n *Node) serveRetire(r *http.Request) (any, error) {
 	return n.serveHolding(r)
 }
 
+func readBody(r *http.Request, value codec.Value) error {
+	body, err := io.ReadAll(io.LimitReader(r.Body, 1024))
+	return errors.Join(err, codec.Decode(body, value))
+}
+
+func (n *Node) serveRevoked(r *http.Request) (any, error) {
+	var name revoke.Name
+	if err := readBody(r, &name); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), spreadPatience)
+	defer cancel()
+	for n.Server.Unsure() != nil && pause.For(ctx, 20*time.Millisecond) {
+	}
+	if unsure := n.Server.Unsure(); unsure != nil {
+		return nil, unsure
+	}
+	return n.Revoked.Has(name), nil
+}
+
 func (n *Node) serveRevoke(r *http.Request) (any, error) {
 	var entry revoke.Entry
-	body, err := io.ReadAll(io.LimitReader(r.Body, 1024))
-	err = errors.Join(err, codec.Decode(body, &entry))
-	if err != nil {
+	if err := readBody(r, &entry); err != nil {
 		return nil, err
 	}
 	if err := n.Revocations.Revoke(entry); err != nil {

@@ -31,8 +31,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	room, roomErr := c.Disk.Room()
 	gauge("disk_full", "Whether new notes are declined for lack of room.", flag(roomErr == nil && room.Space != lane.Roomy), nil)
-	n := c.Running.Load()
-	gauge("disk_hung", "Whether the node has waited so long for its disk that writes time out.", flag(n != nil && n.Loop.Stalled() > wire.DoubtAfter), nil)
+	gauge("disk_hung", "Whether the node has waited so long for its disk that writes time out.", flag(c.stalled() > wire.DoubtAfter), nil)
 	if err != nil {
 		return
 	}

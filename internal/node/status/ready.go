@@ -19,12 +19,10 @@ var errDiskHung = errors.New("the disk does not answer")
 
 // alive fails only for a fault of this node's own, since administrators restart a node when it does.
 func (p *Process) alive(ctx context.Context) error {
-	switch s, err := p.state(ctx); {
-	case errors.Is(err, errNotRunning):
-		return nil
-	case err != nil:
+	if _, err := p.state(ctx); err != nil && !errors.Is(err, errNotRunning) {
 		return err
-	case s.Loop.Stalled() > syncPatience:
+	}
+	if p.stalled() > syncPatience {
 		return errDiskHung
 	}
 	return nil
