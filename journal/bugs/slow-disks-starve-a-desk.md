@@ -34,7 +34,7 @@ The test is `TestADeskWhoseTurnsAreLongSignsPaymentsThatCanStillBeSaved`.
 | That, with one transition in flight; dropped | 8.6 to 11.6 s |
 | The newest first, in smaller transitions | 7.7 to 11.4 s, and over 10 s on one seed of eight |
 
-**Left.** That seed's desk was refused at each visit for 8 s, and spent half of that time away, as it was told. We did not find out why its kept turn was not enough. So the scene keeps its larger disk.
+**Left.** That seed's desk was refused at each visit for 8 s. A log of the queue showed turns kept in their order. But a refused desk stays away for a second, as it is told, and credit comes in bursts, which it can miss several times. So the scene keeps its larger disk.
 The whole of `disk-bound.json` stalled for 9.7 s on a crowded machine, with 73% acknowledged. On a starved one, whose load process lagged by a second, it stalled for 19 to 21 s.
 
 **Cost.** In an overload, transitions can take one more turn a second at each worker, which direct notes pay for. A desk's newer payments can then overtake its older ones.
