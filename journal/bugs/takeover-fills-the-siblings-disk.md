@@ -15,3 +15,7 @@ that this one has above the usual fits too.
 **Tests.** `TestASilentNodesHotShardIsAllowedFor`, `TestATakeoverTakesOnlyTheShardsThatFit`, `TestNoShardMovesOntoALowDisk` and `TestNoShardMovesFromASiblingWhoseHotShardWouldNotFit`.
 
 **Cost.** The operator does not vote in the shards that did not fit, and a retirement waits for room, even with shards that would fit. So may a new node whose disk is smaller than a sibling's store. A node that has started since its sibling fell silent does not know that one's size, so a shard that is far larger than the rest can still fill its disk.
+
+**Still open.** A model that tested that fix gave the heir a hot mailbox too. Its usual shard then seems large, its sibling seems to have nothing above the usual, and the disk fills as before.
+A node knows only the size of its whole store, so no rule over these figures tells that from an even spread. It needs each shard's size, or a copy that is given up when the disk runs low.
+Neither has been tried. `TestKnownToLetAHotShardOntoAnHeirThatHasOneToo` is expected to fail.

@@ -18,3 +18,11 @@ func TestALiveSiblingsHotShardCountsOnlyForMovesFromThere(t *testing.T) {
 		t.Errorf("the room is %+v", room)
 	}
 }
+
+// This is expected to fail, for the README's known issue: each node has all its bytes in one shard, and those do not fit.
+func TestKnownToLetAHotShardOntoAnHeirThatHasOneToo(t *testing.T) {
+	hot := load{bytes: 350, shards: 16}
+	if room := roomIn(50, hot, map[uint32]load{1: hot}, nil); room.Shards <= room.Excess[1] {
+		t.Error("the shard is kept away, so make this an ordinary test and drop the known issue")
+	}
+}
