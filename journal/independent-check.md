@@ -39,6 +39,26 @@ about returns; `--yield`; batches; the TypeScript client and a browser's store; 
 The check cannot see whether a standby used an archive, or an index spilled. It only makes chains and backlogs large enough that, by the manual, they should.
 [The check's page](../promisecheck/README.md#what-it-does-not-judge) has the finer points.
 
+## On a crowded machine, at `164193c` and `18cc72f`
+
+The ten hosts played the whole plan twice, on eight and on seven cores that other work also used. The plan has a clean reboot during moves with two operators down, at 524 s.
+
+| commit | held | broken |
+| --- | --- | --- |
+| `164193c` | 46 of 52, and every step | Twins do not lock a chain, one twin wins, writes continue, wallets go on paying, busy is not an outage, outages refuse. |
+| `18cc72f` | 48 of 52; one node was ready 3 s late | Twins do not lock a chain, one twin wins, writes continue, outages refuse. |
+
+"Busy is not an outage" was [a fault of the client's](bugs/busy-and-outage-are-confused.md), and is fixed. "Latency returns" held both times. Most of the stalls came in the burst, whose clients share
+a process with the other loads. A burst of 600,000 alone broke two of those checks while the load shared six cores with the nodes, and none once it had four cores of its own.
+The whole plan was not run in that way.
+
+A local run at `18cc72f` held 50. An earlier one was stopped before its drain, for lack of disk, and gave no verdict.
+
+**The upgrade check** allowed every wallet of `e5b2282` four payments to spend its balance. The changelog allows that only to one that collects an old payment after its upgrade. So the check has a further wallet,
+which collects all of them before, and must spend in one. It did. The check still kills the nodes of `b39d9fb` and `07626a5`, since [the cure for their clean stops loses data](bugs/clean-stop-hangs-an-old-upgrade.md).
+
+**Earlier,** all 52 checks passed at `9e440f1` on 15 virtual machines, with a plan of 365 s. They acknowledged 1,099,345 of 1,164,376 notes, and the longest stall was 3.8 s.
+
 ## Format 3 under power loss
 
 Each run had five operators of three nodes, on 15 virtual machines of 2 cores, and the check on a further one of 8. A power cut there drops what was not synced.

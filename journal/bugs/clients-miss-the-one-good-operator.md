@@ -34,6 +34,11 @@ handshake that is under way before it goes back to such an operator. No spare is
 
 **Test.** `TestAClientWaitsForTheOneOperatorThatIsNotCutOff`, of whose 600 seeds 215 asked some operator twice. `TestFrozenOperatorsDoNotKeepAClientFromOneThatHasItsMajorityAgain` guards the wait.
 
+**On real processes,** a run of 110 s with 60 wallets on three cores then had no failed call. One of 50 s had had one, and two at once had had over a hundred.
+
+**What is left.** The case in knownbugs still failed on its one rerun, with three networks on four crowded cores. Both of its 2 failed calls were of one kind: two devices of a wallet
+paid the same id just as the links were cut. That is not traced. Each must both search and claim the chain from the other, which may simply not fit into 5 s.
+
 **A wrong guess.** A dial of an operator with one seed seemed to hang for 20 s. The transport ends it after 10 s. With a client's packets dropped for 12 and for 13.5 s, it sent within 0.7 s of their return.
 
 **Cost.** In an outage with frozen nodes, a request spends up to 0.7 s between two tries on their handshakes, so it can notice the majority's return that much later.

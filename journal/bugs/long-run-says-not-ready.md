@@ -23,5 +23,6 @@ pages in the test. The pages are read upwards instead. That this was what held t
 
 **What is left.** A node could take clients again before its comparison ends, which no promise forbids. But a node with a slow disk also fetches
 slowly, and must keep them away, so a rate cannot tell the two apart. That was not attempted.
+`stalls/overloaded-node-says-not-ready.sh` in knownbugs shows it: five nodes on one core, offered 10,000 notes a second, said so 1,829 times. On one crowded core, 100 a second gave 147.
 
 **Cost.** None found.
