@@ -1,11 +1,16 @@
 package disk
 
-import "path/filepath"
+import (
+	"path/filepath"
 
-// Usage returns how many bytes the store takes, and by how many it can grow before the disk is low.
+	"noterelay.example/noterelay/internal/store"
+)
+
+// Usage returns how many bytes the store takes without its ballast, and by how many it can grow before the disk is low.
 func (d Config) Usage() (used, spare int64, err error) {
 	usage, err := d.FS.GetDiskUsage(d.Data)
-	return d.size(filepath.Join(d.Data, storeFolder)), int64(usage.AvailBytes) - int64(reserveOf(usage.TotalBytes)), err
+	folder := filepath.Join(d.Data, storeFolder)
+	return d.size(folder) - d.size(filepath.Join(folder, store.BallastFile)), int64(usage.AvailBytes) - int64(reserveOf(usage.TotalBytes)), err
 }
 
 // size leaves out the files that go while it looks.

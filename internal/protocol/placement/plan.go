@@ -317,7 +317,7 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		hold.Replaces = p.replacing[id]
 		return hold
 	}
-	_, member := members[held.Node]
+	source, member := members[held.Node]
 	vacant, mine := held.Epoch == 0 || p.isSilent(held.Node), p.wanted[id] == p.Self && now-p.since >= settle
 	switch {
 	case promised(s) && !vacant:
@@ -332,7 +332,7 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		return catchup.Order{}
 	case !mine || !held.Current || !member || len(p.moving) >= movesAtOnce || !p.hasTurn(now, id, replicas):
 		return catchup.Order{}
-	case !p.makeRoom(id, s, 0): // one huge shard here must not keep all others away
+	case !p.makeRoom(id, s, p.room.toMove(held.Node, source)): // one huge shard here must not keep all others away
 		return catchup.Order{}
 	}
 	p.moving[id], hold.From = &move{source: held.Node}, &held.Node

@@ -14,6 +14,15 @@ type Room struct {
 	Excess map[uint32]float64
 }
 
+// toMove returns the room that a move must find. A node that stays keeps part of its excess, and a new one is often added
+// because a disk is full, so only a retiring node's must fit.
+func (r Room) toMove(index uint32, source Member) float64 {
+	if source.Retiring {
+		return r.Excess[index]
+	}
+	return 0
+}
+
 // SetRoom says what fits. Until it is called, anything does.
 func (p *Planner) SetRoom(room Room) {
 	room.Shards -= float64(len(p.moving) + len(p.replacing))
@@ -28,7 +37,7 @@ func (p *Planner) makeRoom(id format.Shard, s *host.Replica, least float64) bool
 	if !p.measured || p.replacing[id] || s != nil && s.Last() != 0 { // most of it is here
 		return true
 	}
-	if p.room.Shards-p.room.Excess[p.Table[id].Node] <= least {
+	if p.room.Shards <= least {
 		p.cramped = true
 		return false
 	}

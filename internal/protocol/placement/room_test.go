@@ -26,12 +26,20 @@ func TestNoShardMovesOntoALowDisk(t *testing.T) {
 	b.expect("with a little", moved, share(1, 0, 1)[:1])
 }
 
-func TestNoShardMovesFromASiblingWhoseHotShardWouldNotFit(t *testing.T) {
+func TestNoShardMovesFromARetiringSiblingWhoseHotShardWouldNotFit(t *testing.T) {
 	b := newBench(t, 1, 1)
+	b.members[0] = Member{Retiring: true}
 	b.SetRoom(Room{Shards: 10, Excess: map[uint32]float64{0: 10}})
 	b.watch(2 * settle)
 	b.expect("with room for the usual ones", moved, nil)
 	b.SetRoom(Room{Shards: 10.5, Excess: map[uint32]float64{0: 10, 2: 100}})
 	b.after(0)
-	b.expect("with room for that one too", moved, share(1, 0, 1)[:1])
+	b.expect("with room for that one too", moved, share(1, 1)[:1])
+}
+
+func TestANewNodeNeedsNoRoomForAllThatItsSiblingHolds(t *testing.T) {
+	b := newBench(t, 1, 1)
+	b.SetRoom(Room{Shards: 0.5, Excess: map[uint32]float64{0: 10}})
+	b.watch(2 * settle)
+	b.expect("beside a full sibling", moved, share(1, 0, 1)[:1])
 }
