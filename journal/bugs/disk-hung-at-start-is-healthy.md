@@ -4,10 +4,10 @@
 
 **Cause.** Both asked the loop how long its sync had taken, and there is no loop until the store is open.
 
-**Fix.** While no store is open, the process writes and reads a small file each second. The time that this has waited takes the place of the sync's.
+**Fix.** While no store is open, the process writes and reads a small file each second. The time that this has waited takes the place of the sync's. A model that tested this fix hung the disk of the durable counter instead, so that one is tried too.
 
 **Rejected.** A limit on the time to open. A large store would be restarted for ever.
 
-**Test.** `TestADiskThatHangsAtTheStartIsUnhealthy` in internal/node.
+**Tests.** `TestADiskThatHangsAtTheStartIsUnhealthy` and `TestATouchWaitsForTheDurableCountersDiskToo`.
 
 **Cost.** None.

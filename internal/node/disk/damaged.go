@@ -34,7 +34,8 @@ func (d Config) hasBadBlock(cause error) bool {
 		return false
 	}
 	// The disk may fail or come back at any moment, so it is tried on both sides of the read.
-	return d.probe(damageProbe) == nil && isUnreadable(d.readThrough(read.Path)) && d.probe(damageProbe) == nil
+	probe := filepath.Join(d.Data, damageProbe)
+	return d.probe(probe) == nil && isUnreadable(d.readThrough(read.Path)) && d.probe(probe) == nil
 }
 
 // isUnreadable knows how file systems report a bad sector, or a checksum of their own that fails.

@@ -16,15 +16,17 @@ const (
 	hangProbe   = "probe-for-a-hang"
 )
 
-// Touch returns once the disk has answered, even if that is with an error.
+// Touch returns once the node's disks have answered, even if that is with an error.
 func (d Config) Touch() {
 	_ = d.FS.MkdirAll(d.Data, 0o700)
-	_ = d.probe(hangProbe)
+	_ = d.probe(filepath.Join(d.Data, hangProbe))
+	if d.DurableCounter != "" {
+		_ = d.probe(filepath.Join(d.DurableCounter, hangProbe))
+	}
 }
 
 // probe writes a file and reads it back from the device. Anything less can be answered from the kernel's cache.
-func (d Config) probe(name string) (err error) {
-	path := filepath.Join(d.Data, name)
+func (d Config) probe(path string) (err error) {
 	file, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
