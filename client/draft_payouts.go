@@ -62,7 +62,9 @@ func (d *draft) isFromBank(note *Incoming) bool {
 }
 
 // couldDeposit reports whether a note's own sender could as well deposit its amount.
-func (d *draft) couldDeposit(note *Incoming) bool { return d.isFromBank(note) && d.lists(note.From) }
+func (d *draft) couldDeposit(note *Incoming) bool {
+	return d.isFromBank(note) && isListed(d.banks, note.From)
+}
 
 // awaitsListing reports a bank's return of a payout that may be real, though no sum covers it. To credit it would let
 // a bank that this desk does not list deposit, and to consume it could lose the money. So it waits until the desk lists that bank.
@@ -71,7 +73,7 @@ func (d *draft) awaitsListing(note *Incoming) bool {
 		return false
 	}
 	payer := note.Returns.Partition
-	return payer != d.key.Address() && d.get(ledger.UnrecordedKey(payer, note.From)) != nil && !d.coversPayout(note) && !d.lists(note.From)
+	return payer != d.key.Address() && d.get(ledger.UnrecordedKey(payer, note.From)) != nil && !d.coversPayout(note) && !isListed(d.banks, note.From)
 }
 
 // unpay takes a payment that has come back out of the debts or the payouts.

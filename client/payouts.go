@@ -38,12 +38,26 @@ func (w *Writer) checkEarlierPayouts(ctx context.Context) error {
 
 // recordEarlierPayouts adds up, for an heir, the payouts that an earlier release made. Only this folder's events tell of those.
 // They may lie among this release's, so it raises each sum that is less than the events show.
-// It does so before anything is handed over, so a repeat only writes the same sums again.
+// Once anything is handed over, a sum could reach the heir twice. But an earlier release may have begun the hand-over, so it then writes marks.
 func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
-	if heir, err := w.lastHandedTo(); err != nil || heir != nil {
+	sums := map[string]Amount{}
+	heir, err := w.lastHandedTo()
+	switch {
+	case err != nil:
+	case heir == nil:
+		err = w.sumEarlierPayouts(ctx, sums)
+	default:
+		err = w.markUnrecorded(ctx, nil, sums)
+	}
+	if err != nil {
 		return err
 	}
-	sums, since := map[string]Amount{}, w.readRecord(ledger.PaidOutSinceKey(w.key.Address()))
+	return w.raiseSums(ctx, sums)
+}
+
+// sumEarlierPayouts fills in the sums that the folder's events show, and the marks for what they leave out.
+func (w *Writer) sumEarlierPayouts(ctx context.Context, sums map[string]Amount) error {
+	since := w.readRecord(ledger.PaidOutSinceKey(w.key.Address()))
 	var shown []uint64
 	whole := w.Trimmed() == 0
 	for e, err := range w.Events(w.Trimmed()) {
@@ -58,11 +72,14 @@ func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
 			return err
 		}
 	}
-	if !whole {
-		if err := w.markUnrecorded(ctx, shown, sums); err != nil {
-			return err
-		}
+	if whole {
+		return nil
 	}
+	return w.markUnrecorded(ctx, shown, sums)
+}
+
+// raiseSums commits each sum that is more than the register has.
+func (w *Writer) raiseSums(ctx context.Context, sums map[string]Amount) error {
 	maps.DeleteFunc(sums, func(key string, shown Amount) bool {
 		var recorded ledger.Sum
 		return codec.Decode(w.readRecord(key), &recorded) == nil && Amount(recorded).Cmp(shown) >= 0

@@ -352,3 +352,23 @@ func TestTheReturnOfAnUnrecordedPayoutWaitsUntilTheHeirListsItsBank(t *testing.T
 	ours.expectWaiting(heir, 0)
 	ours.expectBalance(heir, 2*deposit)
 }
+
+func TestAnUnrecordedPayoutComesBackAfterASecondHandOverToAnHeirWithAnAccept(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, bank := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.list(desk, bank)
+	try.OK(t, ours.handOver(desk, heir)) // like an earlier release's, it says nothing of the payout
+	ours.extend(desk, format.Public{}, seal.OutputKey{}, bank.Address(), seal.Content{Asset: "USD", Amount: 7, Route: client.Route{Payout: true}})
+	ours.succeed(desk, heir)
+	ours.eventually("the bank has sent its return on", func() bool {
+		ours.receive(bank, 0)
+		return len(try.All(ours.client.Inbox(t.Context(), heir))) == 1
+	})
+	ours.receive(heir, 0)
+	ours.expectWaiting(heir, 1)
+
+	stating := ours.open(ours.client, heir, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{bank.Address()}}})
+	try.OK(t, errors.Join(stating.Claim(t.Context()), stating.Close()))
+	ours.receiveWith(heir, client.WriterOptions{Accept: client.AcceptFrom(client.Hash{}, bank.Address())}, 1)
+	ours.expectWaiting(heir, 0)
+}
