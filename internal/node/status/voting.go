@@ -56,9 +56,13 @@ func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait 
 		if len(w.Absent) > 0 {
 			silent = "node " + strings.Trim(strings.ReplaceAll(fmt.Sprint(w.Absent), " ", ", "), "[]")
 		}
+		advice = "Start that node. If its disk is gone for good, start a node with its index on an empty disk."
+		if net.Seat(int(self)).Key != net.Operators[self].Key {
+			advice += " It may have been a node of this seat's earlier holder."
+		}
 		return waitFor(wire.OperatorSet(0).With(self),
 			fmt.Sprintf("This node waits for %s of this operator, which is silent. To take its shards over, it needs %d other operators that vote.", silent, minority+1),
-			`Start that node. If its disk is gone for good, start a node with its index on an empty disk. In docs/runbook.md, see "A silent node".`)
+			advice+` In docs/runbook.md, see "A silent node".`)
 	case w.Referees != 0:
 		// A referee that answers and does not vote is waiting too, perhaps for an operator that this node did not name.
 		awaited = w.Silent & w.Referees

@@ -22,6 +22,7 @@ const (
 type siblings struct {
 	known []uint32
 	asked map[uint32]*sibling
+	ended bool // any that the peers name were an earlier holder's, and can never run again
 }
 
 // A sibling is what one of them has said of its disk.
@@ -41,8 +42,16 @@ func (u *CatchUp) SetSiblings(numbers, retired []uint32) {
 	u.lists.setOwn(slices.DeleteFunc(sortedSet(numbers), func(index uint32) bool { return slices.Contains(retired, index) }))
 }
 
-// namedSiblings returns those that the peers have named to a replica.
-func (r *shard) namedSiblings() []uint32 { return sortedSet(r.lastVoters, r.company) }
+// SucceedAlone says that this is the only node of a seat's later holder.
+func (u *CatchUp) SucceedAlone() { u.siblings.ended = true }
+
+// namedSiblings returns those that the peers have named to a replica. The administrators' agreement gives up an earlier holder's.
+func (u *CatchUp) namedSiblings(r *shard) []uint32 {
+	if u.siblings.ended && u.agreesToMerge() {
+		return nil
+	}
+	return sortedSet(r.lastVoters, r.company)
+}
 
 func (u *CatchUp) siblingsAmong(numbers []uint32) []uint32 {
 	return slices.DeleteFunc(sortedSet(numbers), func(index uint32) bool { return index == u.h.Self.Index })
@@ -114,61 +123,36 @@ func (u *CatchUp) OnNotice(from wire.NodeID, notice *wire.Notice) {
 // A node whose disk is lost or old may not know that it has a sibling. So each
 // replica saves which node it last saw vote for each other operator, and tells any other that takes its place.
 // With nothing saved it names all that it has met, so an operator with one node needs nothing saved.
-//
-// A handover ends all this, since the old key's nodes can never run again. A new key that keeps them makes them known anew.
 
-// A voter is the node that was last seen to vote for an operator, under one key.
-type voter struct {
-	tenure uint32
-	node   host.Count
-}
+func (u *CatchUp) voterKey(r *shard, operator uint8) host.Key { return u.markKey(r, operator).Uint(1) }
 
-// tenure names the key that holds a seat now. The first is 0.
-func (u *CatchUp) tenure(operator uint8) uint32 { return u.h.Net.Tenure(int(operator)).Since }
-
-func (u *CatchUp) voterKey(r *shard, operator uint8, tenure uint32) host.Key {
-	key := u.markKey(r, operator).Uint(1)
-	if tenure != 0 {
-		return key.Uint(uint64(tenure))
-	}
-	return key
-}
-
-// lastVoter returns the number of the node that was last seen to vote for an operator, if there is one.
-func (u *CatchUp) lastVoter(r *shard, operator uint8) (node uint32, saved bool) {
-	tenure, last := u.tenure(operator), r.peers[operator].voter
-	if last == nil || last.tenure != tenure {
-		last = &voter{tenure: tenure}
-		if !u.h.Disk.Load(u.voterKey(r, operator, tenure), &last.node) {
-			return 0, false
+// lastVoter returns the number of the node that was last seen to vote for an operator, or nil.
+func (u *CatchUp) lastVoter(r *shard, operator uint8) *host.Count {
+	voter := &r.peers[operator].voter
+	if *voter == nil {
+		if saved := new(host.Count); u.h.Disk.Load(u.voterKey(r, operator), saved) {
+			*voter = saved
 		}
-		r.peers[operator].voter = last
 	}
-	return uint32(last.node), true
+	return *voter
 }
 
 func (u *CatchUp) noteVoter(r *shard, home wire.NodeID) {
 	if len(u.h.Met(home.Operator)) < 2 || u.h.SessionOf(home) == 0 || !u.h.Votes(home, r.ID) {
 		return
 	}
-	if last, saved := u.lastVoter(r, home.Operator); saved && last == home.Index {
-		return
-	}
-	// The last word of an old key's node was that it votes, so only a list tells the new key's from those.
-	if tenure := u.tenure(home.Operator); tenure == 0 || slices.Contains(u.savedNodes(home.Operator), home.Index) {
-		last := &voter{tenure, host.Count(home.Index)}
-		r.peers[home.Operator].voter = last
-		u.h.Disk.Save(u.voterKey(r, home.Operator, tenure), &last.node)
+	if last := u.lastVoter(r, home.Operator); last == nil || uint32(*last) != home.Index {
+		voter := host.Count(home.Index)
+		r.peers[home.Operator].voter = &voter
+		u.h.Disk.Save(u.voterKey(r, home.Operator), &voter)
 		u.listNode(home)
 	}
 }
 
 func (u *CatchUp) tellLastVoter(r *shard, to wire.NodeID) {
-	var voters []uint32
-	if last, saved := u.lastVoter(r, to.Operator); saved {
-		voters = []uint32{last}
-	} else if u.tenure(to.Operator) == 0 {
-		voters = u.h.Met(to.Operator)
+	voters := u.h.Met(to.Operator)
+	if last := u.lastVoter(r, to.Operator); last != nil {
+		voters = []uint32{uint32(*last)}
 	}
 	for _, index := range voters {
 		if index != to.Index {

@@ -94,7 +94,7 @@ type reading struct {
 	pageAt       time.Duration  // when the last was done with
 	mark         *wire.FeedMark // as on disk, once it has been read
 	skimmed      *wire.FeedMark // further on, past chains that a full disk left out; never saved
-	voter        *voter         // likewise, the node that last voted for the peer
+	voter        *host.Count    // likewise, the node that last voted for the peer
 }
 
 // New starts following the peers' feeds.

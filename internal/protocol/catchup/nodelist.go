@@ -47,23 +47,23 @@ func (u *CatchUp) tellOwnNodes(to wire.NodeID) {
 func (u *CatchUp) onOwnNodes(operator uint8, nodes []uint32) {
 	if len(u.h.Met(operator)) > 1 {
 		for s := range u.h.Shards {
-			if last, saved := u.lastVoter(u.of(s), operator); saved {
-				nodes = append(nodes, last)
+			if last := u.lastVoter(u.of(s), operator); last != nil {
+				nodes = append(nodes, uint32(*last))
 			}
 		}
 	}
 	u.saveNodes(operator, nodes)
 }
 
-// savedNodes returns another operator's list, or nothing if its present key has given none.
+// savedNodes returns another operator's list, or nothing if it has never given one.
 func (u *CatchUp) savedNodes(operator uint8) (nodes wire.NodeList) {
-	u.h.Disk.Load(host.NodeListKey(operator, u.tenure(operator)), &nodes)
+	u.h.Disk.Load(host.NodeListKey(operator), &nodes)
 	return nodes
 }
 
 func (u *CatchUp) saveNodes(operator uint8, nodes wire.NodeList) {
 	if nodes = sortedSet(nodes); !slices.Equal(nodes, u.savedNodes(operator)) {
-		u.h.Disk.Save(host.NodeListKey(operator, u.tenure(operator)), &nodes)
+		u.h.Disk.Save(host.NodeListKey(operator), &nodes)
 	}
 }
 

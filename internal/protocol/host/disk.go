@@ -14,7 +14,7 @@ type Table byte
 
 // The tables. Format version 1 has those up to TableTransition.
 const (
-	tableNode     Table = 'A' // the node's record; operator: the shards that its nodes voted in when met; operator, index: the disk that it had then; in shard 1, a later stamp; in shard 3, operator, tenure: its nodes; in shard 4, who has stopped
+	tableNode     Table = 'A' // the node's record; operator: the shards that its nodes voted in when met; operator, index: the disk that it had then; in shard 1, a later stamp; in shard 3, operator: its nodes; in shard 4, who has stopped
 	TableArrivals Table = 'B' // how many runs have arrived, in all shards
 	tableShard    Table = 'C' // a shard's kind and epochs
 	TableUnfiled  Table = 'D' // arrival: one round's runs, in formats 1 and 2
@@ -36,7 +36,7 @@ const (
 	TableAccount    Table = 'h' // account id: its descriptor, with the accepted cut and published root as they first were
 	TableFeed       Table = 'i' // seq: the chain or account that changed
 	TableFeedHead   Table = 'j' // the last seq; 0: where it stood as each epoch ended
-	TableFeedMark   Table = 'k' // operator: how much of its feed is merged; operator, 0: who began to spend its last stop's mark; operator, 1, and any later tenure: its last voter
+	TableFeedMark   Table = 'k' // operator: how much of its feed is merged; operator, 0: who began to spend its last stop's mark; operator, 1: its last voter
 	TableSpent      Table = 'l' // address, last id: a page of spent ids
 	TableWaypoint   Table = 'm' // address, number: an older certificate
 	TableTransition Table = 'n' // address, number: a transition without its outputs

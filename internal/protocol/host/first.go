@@ -58,7 +58,5 @@ func (h *Host) Met(operator uint8) []uint32 {
 
 func operatorKey(node wire.NodeID) Key { return tableNode.Key(0).Uint(uint64(node.Operator)) }
 
-// NodeListKey holds the list that another operator has given of its nodes, under the key that came with a generation.
-func NodeListKey(operator uint8, since uint32) Key {
-	return tableNode.Key(3).Uint(uint64(operator)).Uint(uint64(since))
-}
+// NodeListKey holds the list that another operator has given of its nodes.
+func NodeListKey(operator uint8) Key { return tableNode.Key(3).Uint(uint64(operator)) }

@@ -250,37 +250,23 @@ func TestTheMergeAfterAPowerCutWaitsForANodeThatNoPeerSawVote(t *testing.T) {
 	s.survives(h, n[1])
 }
 
-// The old key's node 1 has the shard, and its node 0 is empty when two other operators lose power.
-func TestAMergeWaitsForTheNodesOfASeatsPresentKeyAlone(t *testing.T) {
-	for name, keepsNodes := range map[string]bool{"a new holder": false, "a rotated key that has voted": true} {
-		t.Run(name, func(t *testing.T) {
-			s, n, spare := pairs(t)
-			owner := s.Writer()
-			knowsItsSibling(spare[0])
-			move(n[0], spare[0])
-			s.untilVoting(spare[0])
-			note := s.Save(spare[0], owner.Address)
-			s.Run(ages)
-			s.HandOver(0)
-			n[0].TakeSeat()
-			spare[0].TakeSeat()
-			if keepsNodes {
-				spare[0].Start()
-				knowsItsSibling(spare[0])
-				s.Run(ages)
-				spare[0].Crash()
-			}
-			n[0].Wipe()
-			n[0].Place(0, catchup.Order{Hold: true})
-			each(boot, n[:3]...)
-			if keepsNodes {
-				s.neverVotes(n[1])
-				wait := n[1].Core.Waiting()
-				s.want(wait != nil && wait.Withholding == wire.OperatorSet(0).With(0), "the others name the seat")
-				spare[0].Start()
-			}
-			s.untilVoting(n[1:]...)
-			s.waiting(n[1], owner, note)
-		})
-	}
+// Operator 0 stands for a seat whose new holder has one empty node, where the old one's node 1 had the shard.
+func TestASeatsNewHolderIsNamedAndRecoversWithoutTheOldOnesNodes(t *testing.T) {
+	s, n, spare := pairs(t)
+	owner := s.Writer()
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	note := s.Save(spare[0], owner.Address)
+	s.Run(ages)
+	spare[0].Crash()
+	n[0].Wipe()
+	n[0].Place(0, catchup.Order{Hold: true})
+	each(boot, n...)
+	n[0].Steer((*protocol.Core).SucceedAlone)
+	s.neverVotes(n[1])
+	wait := n[1].Core.Waiting()
+	s.want(wait != nil && wait.Withholding == wire.OperatorSet(0).With(0), "the others name the seat")
+	each(consent, n...)
+	s.untilVoting(n...)
+	s.waiting(n[0], owner, note)
 }
