@@ -81,16 +81,37 @@ func (p *Peers) part(c *caller) {
 	p.changeBook(c.id, func(b *addressBook) { b.remove(c) })
 }
 
-// spoke takes a frame on a connection. A machine that still runs gets its turn at the mail, which begins with the newest epochs.
+// spoke takes a frame on a connection. A machine that still runs may have its turn at the mail.
 func (p *Peers) spoke(c *caller) {
-	if since := c.displaced.Load(); since != nil && time.Since(*since) >= turnAfter {
-		p.changeBook(c.id, func(b *addressBook) {
-			if b.remove(c) {
-				b.callers[c.id] = append(b.callers[c.id], c)
-			}
-		})
-		p.cfg.Loop.Post(func(core *protocol.Core) { core.TellEpochs(c.id) })
+	if since := c.displaced.Load(); since != nil && time.Since(*since) >= turnAfter && c.displaced.CompareAndSwap(since, new(time.Now())) {
+		go p.offerTurn(c)
 	}
+}
+
+// offerTurn gives a machine the mail, and first the newest epochs. One that cannot be reached would only keep it from the other, again and again.
+func (p *Peers) offerTurn(c *caller) {
+	addresses := []string{c.address}
+	if c.address == "" {
+		addresses = p.cfg.Network.Seat(int(c.id.Operator)).Seeds
+	}
+	if !slices.ContainsFunc(addresses, func(addr string) bool { return p.answers(c.id.Operator, addr) }) {
+		return
+	}
+	p.changeBook(c.id, func(b *addressBook) {
+		if b.remove(c) {
+			b.callers[c.id] = append(b.callers[c.id], c)
+		}
+	})
+	p.cfg.Loop.Post(func(core *protocol.Core) { core.TellEpochs(c.id) })
+}
+
+// answers reports whether a node of an operator can be reached at an address.
+func (p *Peers) answers(operator uint8, addr string) bool {
+	conn, err := p.connect(operator, addr)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err == nil
 }
 
 func (b *addressBook) remove(c *caller) (found bool) {

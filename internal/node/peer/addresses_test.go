@@ -1,8 +1,12 @@
 package peer
 
 import (
+	"context"
+	"errors"
+	"net"
 	"testing"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -27,5 +31,20 @@ func TestANodesOwnWordOnItsAddressOutweighsHearsay(t *testing.T) {
 	p.Learn(id, "newer:1")
 	if addr := p.Address(id); addr != "newer:1" {
 		t.Fatalf("afterwards its mail goes to %s", addr)
+	}
+}
+
+func TestATwinThatCannotBeReachedGetsNoTurnAtTheMail(t *testing.T) {
+	network, err := format.NewNetwork("n", 1, []format.Operator{{Name: "only", Key: format.GenerateKey().Address()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	blocked := func(context.Context, int, string) (net.Conn, error) { return nil, errors.New("blocked") }
+	p, id := New(t.Context(), Config{Network: network, Dial: blocked}), wire.NodeID{Index: 1}
+	deaf := p.greet(id, "deaf:1")
+	p.greet(id, "replacement:1")
+	p.offerTurn(deaf)
+	if addr := p.Address(id); addr != "replacement:1" {
+		t.Fatalf("its mail goes to %s", addr)
 	}
 }

@@ -153,6 +153,11 @@ func (l *link) run() {
 	}
 }
 
+func (p *Peers) connect(operator uint8, addr string) (*transport.Conn, error) {
+	dial := func(ctx context.Context) (net.Conn, error) { return p.cfg.Dial(ctx, int(operator), addr) }
+	return transport.DialWith(p.ctx, dial, addr, p.cfg.Network.Tenure(int(operator)).Key[:], p.cfg.Key)
+}
+
 func (l *link) dial(attempt int) (*transport.Conn, error) {
 	select {
 	case <-l.peers.opened:
@@ -163,8 +168,7 @@ func (l *link) dial(attempt int) (*transport.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connect := func(ctx context.Context) (net.Conn, error) { return l.peers.cfg.Dial(ctx, int(l.to.Operator), addr) }
-	conn, err := transport.DialWith(l.peers.ctx, connect, addr, l.peers.cfg.Network.Tenure(int(l.to.Operator)).Key[:], l.peers.cfg.Key)
+	conn, err := l.peers.connect(l.to.Operator, addr)
 	if err != nil {
 		return nil, err
 	}
