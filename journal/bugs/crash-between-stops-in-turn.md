@@ -10,4 +10,7 @@
 
 **What was dropped.** Always saving whom the node last heard. A node that is started alone after a stop of all five, and stopped again, would then name two peers at random. Today it leaves no mark, and any three that have not rebooted resume.
 
+**What is left.** A model that tested the fix gave each operator two nodes, and 9 of 16 shards still waited. By reading, the order is kept by operator, and one counts as having stayed while any of its nodes is connected.
+An order by node would need each shard's homes saved too, and was not built. `shards/crash-between-stops-with-two-nodes.sh` in knownbugs shows it.
+
 **Cost.** Up to three small writes while the network stops.

@@ -1,17 +1,17 @@
-# A power cut during a replacement stopped writes for good
+# A power cut during a replacement stops writes
 
 **Found by** a model that tested the operator's tools. An operator of two nodes was replaced by one with a single node, and two other operators lost power during its catch-up. The new holder waited for its "node 1",
 and so did `node recover`. The operators that waited for the new holder named nobody.
 
-**Cause.** The peers' record of each shard's last voter outlived the handover. It named a node of the old key, which can never run again.
+**Cause.** The peers' record of each shard's last voter outlives the handover. It names a node of the old key.
 
-**Fix.** Last voters and [lists of nodes](recover-misses-a-node-that-no-peer-saw-vote.md) are saved under the key's tenure, so a handover ends them. A rotated key's nodes make themselves known again within a second of voting.
-No timeout gives the old disks up: three operators have signed that, and the seat counts as one lost disk, as it always did for an old holder with one node.
-
+**What was done.** `node recover` passes those nodes if the new holder has no gossip address, and so no siblings. One that has can start that index on an empty disk.
 A node also names an operator that answers, and for 5 s serves no page that its merge needs.
 
-**Test.** `TestAMergeWaitsForTheNodesOfASeatsPresentKeyAlone`, with two breaks.
+**Not fixed.** Writes do not resume by themselves.
 
-**What was dropped.** The first fix only let `node recover` pass those nodes, if the new holder had no gossip address. That needed all five administrators after an ordinary fault.
+**What failed.** The peers saved last voters and [lists of nodes](recover-misses-a-node-that-no-peer-saw-vote.md) under the key's tenure, so that a handover ended them. That cured the stall. But a rotated key keeps its nodes,
+and a model that tested the change had one of them lose its disk before the new key had voted. A recovery then went on without its sibling, and hid 7 of 7 notes that only that one held. The change was undone.
+A handover does not say whether the disks stay, and a name or a seed would only be a guess.
 
-**Cost.** Between a rotation and the new key's first vote, a node that has also lost its disk is not told of its siblings.
+**Tests.** `TestASeatsNewHolderIsNamedAndRecoversWithoutTheOldOnesNodes`, with two breaks. `shards/new-holder-waits-for-the-old-ones-nodes.sh` in knownbugs shows the stall.

@@ -14,7 +14,8 @@ When a connection ends, the mail goes back to a machine that is still connected 
 - The replacement had another address, and the hung node woke with its connections open. It greeted nobody, so all its mail went to the replacement. Now two machines that are connected under one name take turns at the mail, every 5 s. A turn begins with the newest epochs, since an idle node otherwise heard none.
 - It remembered a sibling that was dead or had just retired, and put the later life down to that one. Now [its peers tell it](node-takes-itself-for-replaced.md) which number has the shard.
 
-A node whose address the replacement has taken over can get no mail. It can complete no majority either.
+At first every such machine got its turns. A model that tested that blocked the old one's port: it never heard, and kept its replacement from the mail half of the time. So a machine gets a turn only
+if its address answers (`TestATwinThatCannotBeReachedGetsNoTurnAtTheMail`). One that cannot be reached goes on running, and can complete no majority.
 
 **Tests.** `TestAHungNodeThatWakesFindsItsReplacementAtAnyAddress`, `TestAnOnlyNodeEndsOnceAnotherMachineHasReplacedIt`, `TestAWokenTwinLeavesItsReplacementAlone` and `TestMailReturnsToTheTwinThatStaysConnected`.
 
