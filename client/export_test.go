@@ -144,3 +144,6 @@ func (w *Writer) KeepSumsOf(ctx context.Context, before map[string]string) error
 	}
 	return w.commitDuty(ctx, func() { w.leaving.edits = edits })
 }
+
+// CheckMayBegin is the check that a hand-over makes before it hands anything over.
+var CheckMayBegin = (*Writer).checkMayBegin

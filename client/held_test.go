@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -86,4 +87,18 @@ func TestLowDisksGetSmallTransitions(t *testing.T) {
 		tr.receive(desk, 0)
 		return len(try.All(tr.client.Inbox(t.Context(), outsider))) == payments
 	})
+}
+
+// The desk has not said that it is leaving, so these nodes decline its return as an earlier release's would a leaver's.
+func TestADeskThatHoldsAReturnHandsNothingOver(t *testing.T) {
+	tr := newTreasury(newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), 2)
+	desk, heir, stranger := tr.desks[0], tr.desks[1], tr.funded(70)
+	tr.clog(desk, stranger)
+	tr.pay(stranger, usd(desk, 70))
+	tr.inbox(desk, 1)
+	writer := tr.open(tr.client, desk, client.WriterOptions{})
+	try.OK(t, writer.Receive(t.Context()))
+	if err := client.CheckMayBegin(writer, t.Context(), heir.Address()); !errors.Is(err, client.ErrStranded) {
+		t.Fatalf("the check ended with %v", err)
+	}
 }
