@@ -87,11 +87,14 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 
 - [a-long-turn-says-no-majority](bugs/a-long-turn-says-no-majority.md): A node said "no majority" while it was connected to one
 - [absent-heir-costs-the-shard](bugs/absent-heir-costs-the-shard.md): A move's target that was away for 75 s cost its operator the shard
+- [accept-credits-a-fellow-desks-note](bugs/accept-credits-a-fellow-desks-note.md): An `Accept` could credit a fellow desk's direct note
 - [accept-from-credits-a-replaced-key](bugs/accept-from-credits-a-replaced-key.md): A Go program that lists a desk with `AcceptFrom` credits its replaced key's deposits
+- [accept-makes-a-payout-a-debt](bugs/accept-makes-a-payout-a-debt.md): With an `Accept`, a payout was booked as a debt
 - [alerts-that-did-not-fire](bugs/alerts-that-did-not-fire.md): The alerts missed a wholly full disk, and uncredited notes at a desk's start
 - [amount-with-two-separators-pays-too-much](bugs/amount-with-two-separators-pays-too-much.md): An amount with a space and a decimal comma paid a thousand times too much
 - [bad-input-is-not-rejected](bugs/bad-input-is-not-rejected.md): Bad input to the TypeScript client threw a TypeError, or ended the process
 - [bad-settings-exit-with-1](bugs/bad-settings-exit-with-1.md): Some bad settings exited with 1, and two founding mistakes got the wrong answer
+- [benchmark-changes-a-shared-network](bugs/benchmark-changes-a-shared-network.md): The benchmark changed a network that its clients were reading
 - [busy-and-outage-are-confused](bugs/busy-and-outage-are-confused.md): A burst was called an outage, and an outage was called busy
 - [carry-over-inflates-the-total](bugs/carry-over-inflates-the-total.md): Money that one wallet paid another under the first release stays owed to the first
 - [carry-over-nets-an-earlier-deposit](bugs/carry-over-nets-an-earlier-deposit.md): The carry-over stranded money that a desk paid after the wallet had paid in
@@ -103,6 +106,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [closed-desks-heir-takes-a-bounce](bugs/closed-desks-heir-takes-a-bounce.md): A closed desk's heir could take a payment that would have come back
 - [closed-mailbox-fills-and-swallows-payments](bugs/closed-mailbox-fills-and-swallows-payments.md): A closed mailbox filled, and then swallowed payments
 - [consumed-space-returns-slowly](bugs/consumed-space-returns-slowly.md): Consumed space took a minute to return
+- [crash-between-stops-in-turn](bugs/crash-between-stops-in-turn.md): A crash between clean stops kept the last three from resuming
 - [crash-hangs-on-an-unread-log](bugs/crash-hangs-on-an-unread-log.md): A node that crashed while nothing read its log never ended
 - [crash-looks-like-a-bad-setting](bugs/crash-looks-like-a-bad-setting.md): A crash ended with the status of a bad setting
 - [cures-without-tests](bugs/cures-without-tests.md): Five cures of stalls had no test of their own
@@ -118,10 +122,15 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [dev-start-starts-no-node](bugs/dev-start-starts-no-node.md): `dev start` exited with 0, and left no node
 - [direct-note-in-the-moment-of-closing](bugs/direct-note-in-the-moment-of-closing.md): A direct note that was saved as its desk closed was never consumed
 - [direct-note-to-a-leaver-is-never-consumed](bugs/direct-note-to-a-leaver-is-never-consumed.md): A direct note to a leaving desk was never consumed
+- [disk-hung-at-start-is-healthy](bugs/disk-hung-at-start-is-healthy.md): A node that started on a hung disk said that it was healthy
 - [disk-is-current-misses-moving-shards](bugs/disk-is-current-misses-moving-shards.md): `--disk-is-current` leaves out a shard that was between two nodes
 - [earlier-payouts-do-not-come-back](bugs/earlier-payouts-do-not-come-back.md): An heir dropped the payouts of an earlier release
+- [edited-seeds-need-restarts](bugs/edited-seeds-need-restarts.md): The manual left a step out of changing an operator's seeds
+- [empty-node-waits-two-graces](bugs/empty-node-waits-two-graces.md): A node that had lost its disk beside a dead sibling waited two graces
+- [failed-disk-passes-for-damage](bugs/failed-disk-passes-for-damage.md): A disk that failed as a whole passed for a damaged store
 - [failed-fsync-at-start](bugs/failed-fsync-at-start.md): An fsync that failed while a node started was forgotten
 - [fate-asks-the-wrong-mailbox](bugs/fate-asks-the-wrong-mailbox.md): `fate` asked the wrong mailbox after a rejected repeat
+- [fate-elsewhere-misses-a-credited-return](bugs/fate-elsewhere-misses-a-credited-return.md): `fate` in another folder called a returned payment consumed
 - [fate-hides-a-declined-deposit](bugs/fate-hides-a-declined-deposit.md): `fate` said `consumed` of a declined deposit, with no warning
 - [fate-misses-a-return-through-the-heir](bugs/fate-misses-a-return-through-the-heir.md): `fate` missed a return that came through an heir
 - [fate-of-a-deleted-payment](bugs/fate-of-a-deleted-payment.md): `fate` failed for a payment whose history was deleted
@@ -135,6 +144,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [full-disk-wedges-a-desk](bugs/full-disk-wedges-a-desk.md): A desk whose disk was full for a moment never paid again
 - [full-disks-block-consuming](bugs/full-disks-block-consuming.md): Two full disks and one crash kept notes from being consumed
 - [full-leaver-can-never-leave](bugs/full-leaver-can-never-leave.md): A desk that had handed over could never leave once its mailbox was full
+- [full-mailbox-keeps-a-desk-from-leaving](bugs/full-mailbox-keeps-a-desk-from-leaving.md): A stranger's full mailbox kept a desk from leaving
 - [full-mailbox-starves-other-returns](bugs/full-mailbox-starves-other-returns.md): One payer's full mailbox held up all other returns
 - [go-wallet-credits-a-replaced-key](bugs/go-wallet-credits-a-replaced-key.md): A Go wallet credited a replaced key that it had listed before its first note
 - [heir-drops-a-return-for-a-full-wallet](bugs/heir-drops-a-return-for-a-full-wallet.md): An heir dropped a wallet's money if its mailbox was full
@@ -142,9 +152,13 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [heir-with-no-table-spoils-its-shard](bugs/heir-with-no-table-spoils-its-shard.md): An heir that had lost its placement file spoiled its shard
 - [held-return-keeps-a-leaver](bugs/held-return-keeps-a-leaver.md): A held return kept a desk that had handed over
 - [held-returns-pass-for-sent](bugs/held-returns-pass-for-sent.md): The wallet page calls a held return sent, and offers no way to send it
+- [history-fills-a-needed-disk](bugs/history-fills-a-needed-disk.md): One desk's history filled a full disk that the majority needed
 - [hole-in-a-state-folder](bugs/hole-in-a-state-folder.md): A state folder with a hole in it paid saved ids again
+- [hung-disks-leave-a-new-write-in-doubt](bugs/hung-disks-leave-a-new-write-in-doubt.md): Hung disks leave a new write in doubt that nobody admitted
 - [ids-do-not-outlast-a-recovery](bugs/ids-do-not-outlast-a-recovery.md): After a recovery, a message's id and a refused id were paid
 - [ids-that-do-not-hold-elsewhere](bugs/ids-that-do-not-hold-elsewhere.md): A refused id was paid by another folder
+- [inbox-credits-an-unjudged-deposit](bugs/inbox-credits-an-unjudged-deposit.md): The TypeScript inbox showed a deposit as money before it could know
+- [interrupted-hand-over-says-nothing](bugs/interrupted-hand-over-says-nothing.md): An interrupted hand-over did not say that the desk was leaving
 - [joint-reboot-needs-all-five](bugs/joint-reboot-needs-all-five.md): After a joint reboot or power cut, writes wait for all five
 - [large-note-stops-a-slow-wallet-page](bugs/large-note-stops-a-slow-wallet-page.md): One large waiting note still failed a wallet page's payments on a slow line
 - [late-boot-and-one-restore-lose-notes](bugs/late-boot-and-one-restore-lose-notes.md): Late boots and restored disks lost saved notes
@@ -156,6 +170,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [lone-node-waits-for-a-rival](bugs/lone-node-waits-for-a-rival.md): A lone node waited 10 s for a rival that could not exist
 - [long-outage-wedges-the-network](bugs/long-outage-wedges-the-network.md): A network outage of 90 s stopped writes for good
 - [long-run-says-not-ready](bugs/long-run-says-not-ready.md): A node under a long load says "not ready" (partly fixed)
+- [lost-disk-forgets-a-signature](bugs/lost-disk-forgets-a-signature.md): An operator that lost its disk signed a rival handover
 - [lost-placement-hides-good-replicas](bugs/lost-placement-hides-good-replicas.md): A lost placement file hid good replicas, and empty ones outranked them
 - [low-disks-stop-a-collection](bugs/low-disks-stop-a-collection.md): On low disks a TypeScript wallet could consume nothing
 - [low-disks-stop-a-new-desk](bugs/low-disks-stop-a-new-desk.md): On low disks, a key's first start could consume nothing
@@ -167,6 +182,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [mute-peer-keeps-a-node-behind](bugs/mute-peer-keeps-a-node-behind.md): A peer that sends no pages keeps a returning node behind for ever
 - [needed-slow-operator-stops-payments](bugs/needed-slow-operator-stops-payments.md): Payments stop while the majority needs an operator that is far behind
 - [new-holder-never-catches-up](bugs/new-holder-never-catches-up.md): A seat's new holder never caught up
+- [new-holder-waits-for-the-old-ones-nodes](bugs/new-holder-waits-for-the-old-ones-nodes.md): A power cut during a replacement stops writes
 - [new-wallet-forgets-its-listed-sender](bugs/new-wallet-forgets-its-listed-sender.md): A new wallet forgot the senders that it listed
 - [node-outgrows-memory-mib](bugs/node-outgrows-memory-mib.md): A node outgrew `memory_mib` with no overload
 - [node-takes-itself-for-replaced](bugs/node-takes-itself-for-replaced.md): A node exits as replaced, though it has no twin
@@ -189,8 +205,11 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [quota-share-never-falls](bugs/quota-share-never-falls.md): A sender's share of a mailbox never fell
 - [ready-while-cut-off](bugs/ready-while-cut-off.md): A node that took no notes was ready
 - [reboot-during-a-move](bugs/reboot-during-a-move.md): A clean reboot during a move left shards with no majority
+- [receive-fetches-for-ever](bugs/receive-fetches-for-ever.md): `Receive` never ended if its fetch kept starting again
+- [receive-succeeds-and-leaves-a-deposit](bugs/receive-succeeds-and-leaves-a-deposit.md): `receive` succeeded, and left an acknowledged deposit in the mailbox
 - [receive-waits-for-a-postponed-return](bugs/receive-waits-for-a-postponed-return.md): `receive` beside a healthy desk fails while an heir's return waits
 - [recover-after-an-outage-forks-chains](bugs/recover-after-an-outage-forks-chains.md): `node recover` left out copies, and forked chains
+- [recover-misses-a-node-that-no-peer-saw-vote](bugs/recover-misses-a-node-that-no-peer-saw-vote.md): `node recover` went on without a node that was down, and lost its notes
 - [recovered-desk-owes-its-bank](bugs/recovered-desk-owes-its-bank.md): A recovered desk's payout became a debt
 - [recovered-leaver-forgets-its-heir](bugs/recovered-leaver-forgets-its-heir.md): A recovered desk forgot that it had handed over
 - [refused-apply-stops-a-desk-for-good](bugs/refused-apply-stops-a-desk-for-good.md): A refused `apply` or `hand-over` stopped a desk for good
@@ -198,19 +217,23 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [refused-hand-over-stops-a-desk](bugs/refused-hand-over-stops-a-desk.md): A hand-over is called refused after it has stopped the desk
 - [refused-payout-of-a-leaver-is-lost](bugs/refused-payout-of-a-leaver-is-lost.md): A leaver's refused payout was lost
 - [repeated-deposit-to-a-leaver-stays-in-doubt](bugs/repeated-deposit-to-a-leaver-stays-in-doubt.md): The repeat of a credited deposit stayed in doubt once its desk had left
+- [repeated-hand-over-is-called-refused](bugs/repeated-hand-over-is-called-refused.md): The repeat of a hand-over in doubt was called refused
 - [repeats-keep-a-payment-unanswered](bugs/repeats-keep-a-payment-unanswered.md): Repeats of an id kept all its callers waiting
 - [replaced-key-sees-whom-the-desk-pays](bugs/replaced-key-sees-whom-the-desk-pays.md): A replaced key can watch whom its desk pays
 - [replaced-key-still-reads](bugs/replaced-key-still-reads.md): A replaced desk key still read roots, signed changes and deposited
 - [replaced-node-wakes-up](bugs/replaced-node-wakes-up.md): A hung node that woke after it was replaced spoiled its replacement
 - [restore-over-the-data-folder](bugs/restore-over-the-data-folder.md): A backup copied over the data folder hid a note
 - [retire-calls-the-last-seed-safe](bugs/retire-calls-the-last-seed-safe.md): `node retire` called the last live seed safe to switch off
-- [retired-node-blocks-a-cold-start](bugs/retired-node-blocks-a-cold-start.md): After a power cut with a lost disk, writes wait for a node that has retired
+- [retire-calls-the-only-web-node-safe](bugs/retire-calls-the-only-web-node-safe.md): `node retire` called the only node that serves browsers safe to switch off
+- [retired-node-blocks-a-cold-start](bugs/retired-node-blocks-a-cold-start.md): After a power cut with a lost disk, writes waited for a node that had retired
 - [return-between-two-leavers-is-lost](bugs/return-between-two-leavers-is-lost.md): A return between two leavers was lost
+- [revoked-token-sees-the-live-page](bugs/revoked-token-sees-the-live-page.md): A node that had lost its disk showed a revoked token the live page
 - [revoked-token-works-after-a-lost-disk](bugs/revoked-token-works-after-a-lost-disk.md): A node that had lost its disk honoured revoked tokens
 - [rival-drafts-block-a-handover](bugs/rival-drafts-block-a-handover.md): Rival drafts blocked a seat's handover for ever
 - [root-backlog-stops-the-network](bugs/root-backlog-stops-the-network.md): A wide treasury's root took gigabytes to catch up
 - [running-heir-never-retries-a-bounce](bugs/running-heir-never-retries-a-bounce.md): A running heir never tried a bounce again
 - [second-hand-over-loses-payouts](bugs/second-hand-over-loses-payouts.md): A payout between two hand-overs made the heir drop the returned payouts
+- [seeds-that-the-simulator-misjudged](bugs/seeds-that-the-simulator-misjudged.md): Three seeds that failed through no fault of the nodes
 - [senders-shard-stops-a-recipient](bugs/senders-shard-stops-a-recipient.md): One deposit stops a desk's mailbox while its sender's shard is down
 - [settle-pays-what-the-commands-refused](bugs/settle-pays-what-the-commands-refused.md): `settle()` paid an id that the commands had refused
 - [settle-refuses-an-id-that-was-paid](bugs/settle-refuses-an-id-that-was-paid.md): `settle()` called a paid id refused
@@ -229,6 +252,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
 - [stranger-steals-a-bounce](bugs/stranger-steals-a-bounce.md): Any desk of a treasury could take what its closed colleague was owed
 - [strangers-close-blocks-a-wallet](bugs/strangers-close-blocks-a-wallet.md): A stranger's denied requests stopped a wallet from paying
+- [swamped-sibling-is-called-down](bugs/swamped-sibling-is-called-down.md): A sibling with a long queue was called down, and an overload outlasted 10 s
 - [swapped-addresses-stop-writes](bugs/swapped-addresses-stop-writes.md): Two nodes that swap addresses are ready, and their peers cannot use them
 - [takeover-fills-the-siblings-disk](bugs/takeover-fills-the-siblings-disk.md): A takeover filled both disks of an operator
 - [three-old-disks-resume-unnoticed](bugs/three-old-disks-resume-unnoticed.md): Three restored and rebooted disks resumed in silence
@@ -236,6 +260,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
 - [unreadable-block-loops-a-node](bugs/unreadable-block-loops-a-node.md): One unreadable block made a node exit again and again
+- [unreproduced-sightings](bugs/unreproduced-sightings.md): One more try at six old sightings
 - [wallet-forgets-what-passes-2-to-the-64](bugs/wallet-forgets-what-passes-2-to-the-64.md): A wallet could never spend what one desk owed it past 2^64
 - [wallet-named-as-a-desk-cannot-spend](bugs/wallet-named-as-a-desk-cannot-spend.md): A wallet that was named as a desk could never spend again
 - [wallet-page-gives-false-answers](bugs/wallet-page-gives-false-answers.md): The wallet page gave false answers
