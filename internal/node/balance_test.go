@@ -6,13 +6,12 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/protocol/placement"
 )
 
 // Two busy mailboxes share a node. One of them moves, at every operator, while nodes fail.
 func TestBusyShardsArePartedWhileNodesFail(t *testing.T) {
-	r := newSoleRig(t, []int{2, 2, 2, 2, 2}, func(c *node.Config) { c.WorkScale = 20 })
+	r := newSoleRig(t, []int{2, 2, 2, 2, 2})
 	p, first := r.newPost(), placement.First(rigShards, 2).Homes()
 	var busy []format.Key
 	for shard, home := range first {

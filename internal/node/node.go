@@ -79,7 +79,6 @@ type Machine struct {
 	CPUTime  func() time.Duration // that this node has used, where it shares its process
 
 	ScrubEvery time.Duration
-	WorkScale  int // makes the shards' work count so many times, so that a slow machine is busy enough to move them
 }
 
 // withDefaults checks a configuration, and fills in what it leaves out.
@@ -122,7 +121,7 @@ func (cfg Config) forDisk() disk.Config {
 func (cfg Config) forCluster() cluster.Config {
 	return cluster.Config{
 		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Founder: cfg.Founder(), Advertise: cfg.Advertise,
-		Gossip: cfg.Gossip, Join: cfg.Join, Grace: cfg.Grace, Data: cfg.Data, Log: cfg.Log, CPUTime: cfg.CPUTime, WorkScale: cfg.WorkScale,
+		Gossip: cfg.Gossip, Join: cfg.Join, Grace: cfg.Grace, Data: cfg.Data, Log: cfg.Log, CPUTime: cfg.CPUTime,
 	}
 }
 

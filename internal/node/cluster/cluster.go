@@ -33,7 +33,6 @@ type Config struct {
 	Log       *slog.Logger
 	CPUTime   func() time.Duration                  // used so far
 	Usage     func() (used, spare int64, err error) // bytes, of the data folder
-	WorkScale int                                   // for tests
 }
 
 // A Cluster is that view.
