@@ -165,3 +165,14 @@ func TestARejectedRepeatsRecordDoesNotHideAnArchivedPayment(t *testing.T) {
 	}
 	try.Value(standby.Pay(ctx, "second", usd(payee, 1)))
 }
+
+func TestAnIDInTheArchivePaysOnceAfterANewOne(t *testing.T) {
+	w, payee := newWorld(t), client.GenerateKey()
+	desk := w.desk(100)
+	paid := w.payAndArchive(desk, payee, "first", "second")
+	standby := w.skipper(desk, t.TempDir())
+	expect(t, result(standby.Pay(t.Context(), "new", usd(payee, 1))), client.Saved)
+	if again := result(standby.Pay(t.Context(), "first", usd(payee, 1))); again.NoteID != paid[0].NoteID || again.Number != paid[0].Number {
+		t.Fatalf("it was paid twice: %+v", again)
+	}
+}

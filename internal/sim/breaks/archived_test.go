@@ -1,9 +1,8 @@
 package breaks
 
 var archived = []breakage{
-	broken("an id is paid before the archive is searched", inClient+"TestAnIDInTheArchivePaysOnce", "paid twice",
-		edit{"clientcore/writer/build.go", "if !m.host.Checked(p)", "if false"},
-		edit{"../client/reserve.go", "case !host{w}.Checked(p):", "case r.reach == withEarlier && !host{w}.Checked(p):"}),
+	broken("an id is paid before the archive is searched", inClient+"TestAnIDInTheArchivePaysOnceAfterANewOne", "paid twice",
+		edit{"clientcore/writer/build.go", "if !m.host.Checked(p)", "if false"}),
 	broken("a folder forgets its gap", inClient+"TestAnIDInTheArchivePaysOnce", "paid twice",
 		edit{"../client/skip.go", "putGap(0, number), ", ""}),
 	broken("an id is refused before the archive is searched", inClient+"TestAnIDIsInDoubtWhileTheArchiveCannotBeSearched", "want in_doubt",

@@ -270,3 +270,36 @@ func TestASeatsNewHolderIsNamedAndRecoversWithoutTheOldOnesNodes(t *testing.T) {
 	s.untilVoting(n...)
 	s.waiting(n[0], owner, note)
 }
+
+// A rotated key keeps its nodes. Node 1 has the shard, and node 0 is empty when two other operators lose power.
+func TestAMergeWaitsForTheSilentNodeOfARotatedKey(t *testing.T) {
+	for name, hasVoted := range map[string]bool{"that has voted": true, "that has not": false} {
+		t.Run(name, func(t *testing.T) {
+			s, n, spare := pairs(t)
+			owner := s.Writer()
+			knowsItsSibling(spare[0])
+			move(n[0], spare[0])
+			s.untilVoting(spare[0])
+			note := s.Save(spare[0], owner.Address)
+			s.Run(ages)
+			s.HandOver(0)
+			n[0].TakeSeat()
+			spare[0].TakeSeat()
+			if hasVoted {
+				spare[0].Start()
+				knowsItsSibling(spare[0])
+				s.Run(ages)
+				spare[0].Crash()
+			}
+			n[0].Wipe()
+			n[0].Place(0, catchup.Order{Hold: true})
+			each(boot, n[:3]...)
+			s.neverVotes(n[1])
+			wait := n[1].Core.Waiting()
+			s.want(wait != nil && wait.Withholding == wire.OperatorSet(0).With(0), "the others name the seat")
+			spare[0].Start()
+			s.untilVoting(n[1:]...)
+			s.waiting(n[1], owner, note)
+		})
+	}
+}
