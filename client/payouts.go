@@ -14,26 +14,46 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// checkEarlierPayouts returns ErrStranded if the desk may have made payouts that only a hand-over adds up.
+// checkEarlierPayouts returns ErrStranded if the desk may have made payouts that only a hand-over of this release tells its heir of.
 func (w *Writer) checkEarlierPayouts(ctx context.Context) error {
-	if heir, err := w.lastHandedTo(); err != nil || heir != nil {
+	last, err := w.lastEarlierPayment(ctx)
+	if err != nil || last == 0 {
 		return err
 	}
+	if since, err := w.book.register.NextKey(ledger.HandedKey(last+1, 0), ledger.HandedEnd); err != nil || since != "" {
+		return err
+	}
+	if heir, err := w.lastHandedTo(); err != nil || heir == nil {
+		return cmp.Or(err, stranded("an earlier release has paid from this desk, and that may yet come back. Hand over to a desk that stays, with this desk's own state folder"))
+	}
+	marks := map[string]Amount{}
+	if err := w.markUnrecorded(ctx, nil, marks); err != nil || len(marks) == 0 {
+		return err
+	}
+	return stranded("an earlier release handed over, and told the heir nothing of this desk's payouts. Hand over again")
+}
+
+// lastEarlierPayment returns the number of the last transition in which an earlier release paid anything, or 0.
+func (w *Writer) lastEarlierPayment(ctx context.Context) (last uint64, _ error) {
 	noOutputs := format.PaidHash(w.client.net, nil)
 	for stretch, err := range w.client.Headers(ctx, w.key, w.key.Address(), 1) {
 		if err != nil {
-			return err
+			return 0, err
 		}
 		for _, h := range stretch.Headers {
 			if h.PaidHash == noOutputs || h.Number > w.book.register.Known() { // a desk that leaves looks again, once it has the claim
 				continue
 			}
-			if tags, err := w.book.register.Get(ledger.TagsKey(h.Number)); err != nil || !ledger.AddsUp(tags) {
-				return cmp.Or(err, stranded("an earlier release has paid from this desk, and that may yet come back. Hand over to a desk that stays, with this desk's own state folder"))
+			tags, err := w.book.register.Get(ledger.TagsKey(h.Number))
+			if err != nil {
+				return 0, err
+			}
+			if !ledger.AddsUp(tags) {
+				last = h.Number
 			}
 		}
 	}
-	return nil
+	return last, nil
 }
 
 // recordEarlierPayouts adds up, for an heir, the payouts that an earlier release made. Only this folder's events tell of those.

@@ -359,6 +359,11 @@ func TestAnUnrecordedPayoutComesBackAfterASecondHandOverToAnHeirWithAnAccept(t *
 	ours.list(desk, bank)
 	try.OK(t, ours.handOver(desk, heir)) // like an earlier release's, it says nothing of the payout
 	ours.extend(desk, format.Public{}, seal.OutputKey{}, bank.Address(), seal.Content{Asset: "USD", Amount: 7, Route: client.Route{Payout: true}})
+	ours.eventually("the desk is told to hand over again", func() bool {
+		ours.receive(heir, 0)
+		err := ours.client.CheckWoundUp(t.Context(), desk)
+		return errors.Is(err, client.ErrStranded) && strings.Contains(err.Error(), "payouts")
+	})
 	ours.succeed(desk, heir)
 	ours.eventually("the bank has sent its return on", func() bool {
 		ours.receive(bank, 0)

@@ -30,6 +30,7 @@ The heir leaves such a bank's return in its mailbox until it lists that bank, an
 
 A model that tested this fix found two gaps. If `04f6aac` had begun the hand-over, a second one wrote neither sums nor marks, and the return was lost. It now writes the marks, at the cost of reading the whole
 chain at each repeat. And an heir with an `Accept` never took the return, since its list counted for nothing. `TestAnUnrecordedPayoutComesBackAfterASecondHandOverToAnHeirWithAnAccept` fails without either cure.
+A further model found that nothing asked for that second hand-over if the first had finished. Such a desk now cannot leave until it has made one.
 
 A wallet's payout that comes back in this way goes to the heir's balance, and not to the wallet. `knownbugs/cases/money/wallets-old-payout-stays-with-the-heir.sh` shows it.
 The heir would need proof that this wallet paid this bank, and there is none:
