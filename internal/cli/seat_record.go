@@ -61,7 +61,8 @@ func (n *managedNode) readRecord(ctx context.Context, path string, generation ui
 	if record.Last.Generation > generation {
 		return record, 0, badInput(fmt.Errorf("this operator has signed a later handover, number %d, as %s records", record.Last.Generation, path))
 	}
-	if marked, err = n.countMarks(ctx, generation); err != nil {
+	marked, err = n.countMarks(ctx, generation)
+	if err != nil {
 		return record, 0, fmt.Errorf("the node, which must run this release, cannot say what this operator has signed: %w", err)
 	}
 	if marked > 0 && (record.Last.Generation < generation || record.Steps < marked) {

@@ -17,7 +17,8 @@ func TestATouchWaitsForTheDurableCountersDiskToo(t *testing.T) {
 		}
 		return nil
 	}))
-	if d.Touch(); !synced[d.Data] || !synced[d.DurableCounter] {
+	d.Touch()
+	if !synced[d.Data] || !synced[d.DurableCounter] {
 		t.Errorf("it synced files in %v", synced)
 	}
 }

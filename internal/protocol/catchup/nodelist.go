@@ -62,7 +62,8 @@ func (u *CatchUp) savedNodes(operator uint8) (nodes wire.NodeList) {
 }
 
 func (u *CatchUp) saveNodes(operator uint8, nodes wire.NodeList) {
-	if nodes = sortedSet(nodes); !slices.Equal(nodes, u.savedNodes(operator)) {
+	nodes = sortedSet(nodes)
+	if !slices.Equal(nodes, u.savedNodes(operator)) {
 		u.h.Disk.Save(host.NodeListKey(operator), &nodes)
 	}
 }
