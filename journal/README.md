@@ -257,6 +257,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [takeover-fills-the-siblings-disk](bugs/takeover-fills-the-siblings-disk.md): A takeover filled both disks of an operator
 - [three-old-disks-resume-unnoticed](bugs/three-old-disks-resume-unnoticed.md): Three restored and rebooted disks resumed in silence
 - [too-many-lanes](bugs/too-many-lanes.md): A shard's 65,537th lane breaks the links between nodes
+- [two-cores-stall-the-check-with-ten-nodes](bugs/two-cores-stall-the-check-with-ten-nodes.md): On two saturated cores, the check with ten nodes finds stalls
 - [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
 - [unreadable-block-loops-a-node](bugs/unreadable-block-loops-a-node.md): One unreadable block made a node exit again and again

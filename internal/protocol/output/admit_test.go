@@ -37,6 +37,10 @@ func TestFullMailboxesUseUpALimitOnlyForFullMailboxes(t *testing.T) {
 	wait(desk, 1, true)
 	expect(desk, full(0), wire.RecipientFull)
 	expect(desk, empty, 0)
+	leaving := (&format.Public{Leaving: new(format.Leaving)}).Bytes()
+	if o.Admits(&format.Transition{Header: format.Header{Partition: desk}, Change: leaving, Outputs: []format.Note{{To: full(0)}}}, token) == nil {
+		t.Fatal("a desk that is leaving passes the limit")
+	}
 	expect(colleague, full(0), 0)
 
 	wait(desk, MaxWaitingOfToken, true)
