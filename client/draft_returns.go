@@ -113,6 +113,9 @@ func (d *draft) givesBack(out *Outgoing) bool {
 func (d *draft) takeBack(note *Incoming) (reason string) {
 	switch {
 	case note.Declines():
+		if !note.Stamp.IsBounce() { // so that any state folder can trace the note
+			d.set(ledger.DeclinedKey(note.From, note.Returns.Note), []byte{1})
+		}
 		return reasonDeclined
 	case note.Stamp.Inherited():
 		return d.takeInherited(note)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
@@ -16,9 +17,9 @@ type Fate string
 
 // The fates of a note.
 const (
-	Unknown  Fate = "unknown" // not consumed, and not known to be saved
+	Unknown  Fate = "unknown" // not known to be saved, or only the folder that paid it can tell whether it came back
 	Waiting  Fate = "waiting"
-	Consumed Fate = "consumed"
+	Consumed Fate = "consumed" // taken by its recipient, which may still send it back
 
 	// Client.Fate, which has no key, never tells these.
 	Arrived        Fate = "arrived" // a desk has passed it on to its recipient's mailbox
@@ -46,7 +47,7 @@ func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 }
 
 // Fate asks what became of the note sent under id, from this folder or another.
-// It is Returned while its return waits in the key's mailbox. Once that is consumed, the writer's events have it.
+// It may read the key's whole chain.
 func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
 	sent, err := o.Find(ctx, id)
 	if err != nil {
@@ -89,15 +90,21 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 		if record.Saved {
 			sent.Result = Result{Outcome: Saved, NoteID: record.Note}
 		}
-		if record.Saved || !record.Paid {
+		if !record.Paid {
 			return sent, nil
 		}
 	}
-	sent.NoteID = NoteID{} // only the payout names a payment's note
-	header, paid, index, err := c.findPayout(ctx, key, id)
-	switch {
-	case err != nil:
+	header, paid, at, err := c.findPayout(ctx, key, id)
+	if err != nil {
 		return Sent{}, err
+	}
+	sent.place = at
+	if sent.Outcome == Saved { // by RecordEarlierIDs
+		sent.place.unlisted = header == nil
+		return sent, nil
+	}
+	sent.NoteID = NoteID{} // only the payout names a payment's note
+	switch {
 	case header != nil && paid.Refuses():
 		sent.Result = refusedBefore(paid.Note, "the key's writer refused it")
 	case header != nil:
@@ -105,8 +112,6 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 		// A wallet may have paid through a desk, and a desk's record may be that of a repeat with other terms.
 		if header.Account == (Hash{}) || record != nil && [16]byte(record.Terms[:]) != paid.Terms {
 			sent.To = Address{}
-		} else if index >= 0 {
-			sent.origin = Origin{Number: header.Number, Index: uint16(index)}
 		}
 	case record == nil:
 		return Sent{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
@@ -114,32 +119,50 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	return sent, nil
 }
 
-// findPayout returns the transition of key's chain that paid or refused id, or nil. The index is the payment's among
-// the outputs. It is -1 unless the tags show that each of those has an id, since only such payments are listed.
-func (c *Client) findPayout(ctx context.Context, key Key, id string) (_ *Header, _ *ledger.Payout, index int, _ error) {
+// findPayout returns the transition of key's chain that paid or refused id, or nil.
+func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, *ledger.Payout, place, error) {
 	wanted := payoutKey(c.net, id)
 	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, 0) {
 		if err != nil {
-			return nil, nil, 0, err
+			return nil, nil, place{}, err
 		}
 		for i, sealed := range page.Changes {
 			header := &page.Stretch.Headers[i]
 			change, err := ledger.OpenChange(c.net, key, header, sealed)
 			if err != nil && !spoiled(key, err) {
-				return nil, nil, 0, err
+				return nil, nil, place{}, err
 			}
 			index := slices.IndexFunc(change.Payouts, func(p ledger.Payout) bool { return p.Key == wanted })
-			if index < 0 {
-				continue
+			if index >= 0 {
+				return header, &change.Payouts[index], placeOf(&format.Transition{Header: *header, Change: sealed}, change, index), nil
 			}
-			payout := change.Payouts[index]
-			paid := slices.DeleteFunc(change.Payouts, func(p ledger.Payout) bool { return p.Refuses() }) // which come last
-			tags := editsOf(change)[ledger.TagsKey(header.Number)]
-			if !ledger.AddsUp(tags) || (len(tags)-ledger.SaltBytes)/ledger.TagBytes != len(paid) {
-				index = -1
-			}
-			return header, &payout, index, nil
 		}
 	}
-	return nil, nil, 0, nil
+	return nil, nil, place{}, nil
+}
+
+// A place says which output of its chain a payment is.
+type place struct {
+	number   uint64
+	index    uint16
+	later    uint16 // it may as well be one of so many outputs after that
+	unlisted bool   // no transition lists it, as none of the first release's did
+}
+
+// placeOf returns the place of a change's payout. Payouts are in the order of the outputs, and leave out those with no id.
+func placeOf(t *format.Transition, change ledger.Change, payout int) place {
+	if change.Payouts[payout].Refuses() {
+		return place{}
+	}
+	listed := slices.IndexFunc(change.Payouts, func(p ledger.Payout) bool { return p.Refuses() }) // which come last
+	if listed < 0 {
+		listed = len(change.Payouts)
+	}
+	outputs := format.MaxOutputs
+	if tags := editsOf(change)[ledger.TagsKey(t.Number)]; t.Public().Salt != (format.Salt{}) {
+		outputs = (len(tags) - ledger.SaltBytes) / ledger.TagBytes
+	} else if tags != nil {
+		outputs = len(tags) / ledger.TagBytes // at most, since a salt may follow
+	}
+	return place{number: t.Number, index: uint16(payout), later: uint16(max(outputs-listed, 0))}
 }

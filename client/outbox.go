@@ -262,7 +262,7 @@ type Sent struct {
 	To Address
 	Result
 
-	origin Origin // of a payment whose place Find could tell
+	place place // of a payment, as far as Find could tell it
 }
 
 // Get returns what is known of the note sent under id, or ErrUnknownKey.

@@ -17,15 +17,21 @@ type Leg struct {
 	Saved  bool
 	Fate   Fate
 	Reason string // why it was returned, in the words of whoever returned it, if they are known
+
+	later    uint16 // these two are as in a place
+	unlisted bool
 }
 
 // Leg returns the one leg of a note that goes straight to its recipient.
 func (s Sent) Leg() Leg {
-	return Leg{Part: Part{Via: s.To, NoteID: s.NoteID}, To: s.To, Number: s.origin.Number, Index: s.origin.Index, Saved: s.Outcome == Saved}
+	return Leg{
+		Part: Part{Via: s.To, NoteID: s.NoteID}, To: s.To, Saved: s.Outcome == Saved,
+		Number: s.place.number, Index: s.place.index, later: s.place.later, unlisted: s.place.unlisted,
+	}
 }
 
-// Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox and, for a leg with a Number,
-// those that key's chain has credited after transition number after. The caller finds the others in its events.
+// Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox, and those that key's chain has
+// consumed after transition number after. The caller finds the others in its events. A payment's leg must have a Number, or be from Find.
 func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) error {
 	var taken []*Leg
 	for i := range legs {
@@ -89,32 +95,50 @@ func (n *Incoming) returnsLeg(leg *Leg) bool {
 }
 
 func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64, legs []*Leg) error {
-	byRecord := map[string]*Leg{}
-	for _, leg := range legs {
-		if leg.Fate != Returned && leg.Number > 0 {
-			byRecord[ledger.ReturnedKey(leg.Number, leg.Index)] = leg
-		}
-	}
-	if len(byRecord) == 0 {
+	legs = slices.DeleteFunc(legs, func(leg *Leg) bool { return leg.Fate == Returned || leg.Fate == Unknown && leg.Number == 0 })
+	if len(legs) == 0 {
 		return nil
 	}
+	listsPayments := map[uint64]bool{} // by transition; kept only if a leg needs it
+	anyUnlisted := slices.ContainsFunc(legs, func(leg *Leg) bool { return leg.unlisted })
 	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: after + 1, Changes: true}, 0) {
 		if err != nil {
 			return err
 		}
 		for i, sealed := range page.Changes {
-			change, err := ledger.OpenChange(c.net, key, &page.Stretch.Headers[i], sealed)
+			header := &page.Stretch.Headers[i]
+			change, err := ledger.OpenChange(c.net, key, header, sealed)
 			if err != nil && !spoiled(key, err) {
 				return err
 			}
+			if anyUnlisted {
+				listsPayments[header.Number] = len(change.Payouts) > 0
+			}
 			for _, edit := range change.Edits {
-				if leg := byRecord[edit.Key]; leg != nil {
-					leg.Fate = Returned
+				for _, leg := range legs {
+					leg.heed(edit.Key, listsPayments)
 				}
 			}
 		}
 	}
 	return nil
+}
+
+// heed takes a record of the chain. The return of an output that may be this leg, and may be another, leaves its fate unknown.
+func (leg *Leg) heed(record string, listsPayments map[uint64]bool) {
+	number, index := ledger.ReturnedOutput(record)
+	if number == 0 {
+		if leg.Number == 0 && record == ledger.DeclinedKey(leg.Via, leg.NoteID) {
+			leg.Fate = Returned
+		}
+		return
+	}
+	inPlace := number == leg.Number && index >= leg.Index && index-leg.Index <= leg.later
+	if inPlace && leg.later == 0 {
+		leg.Fate = Returned
+	} else if inPlace || leg.unlisted && !listsPayments[number] {
+		leg.Fate = Unknown
+	}
 }
 
 // FateOf sums up a payment's legs: it is that of the leg which has come least far, unless some were returned.

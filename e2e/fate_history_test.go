@@ -34,7 +34,7 @@ func TestFateTracesAPaymentWhoseEventIsDeleted(t *testing.T) {
 	equal(t, "fate, once another folder has collected the return", fate(), "returned")
 }
 
-func TestFateSaysThatAnotherFolderMayHaveCollectedADecline(t *testing.T) {
+func TestFateFindsADeclineThatAnotherFolderCollected(t *testing.T) {
 	n := newNetwork(t)
 	desk, bank := n.desk(0), n.newWallet("bank.key")
 	n.transfer("send", bank, desk, 50, "--id", "deposit")
@@ -42,5 +42,7 @@ func TestFateSaysThatAnotherFolderMayHaveCollectedADecline(t *testing.T) {
 	n.awaitFate(bank, "deposit", "returned")
 	n.client("receive", "--key", bank, "--state", t.TempDir()).exits(0)
 	n.client("receive", "--key", bank).exits(0)
-	n.client("fate", "--key", bank, "--id", "deposit").exits(0, "only that folder can tell")
+	equal(t, "fate", n.fate(bank, "deposit"), "returned")
+	elsewhere := object[whereabouts](n.client("fate", "--key", bank, "--id", "deposit", "--state", t.TempDir()).exits(0))
+	equal(t, "fate, in a folder that knows nothing", elsewhere.Fate, "returned")
 }

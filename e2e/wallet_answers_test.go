@@ -32,7 +32,7 @@ func TestTheWalletPageNeverShowsADeclinedNoteAsArrived(t *testing.T) {
 	n.client("receive", "--key", n.wallet).exits(0)
 	b.open(n.walletURL(0))
 	b.unlocks()
-	b.shows("#activity .state", "Taken\nCame back")
+	b.shows("#activity .state", "Came back\nCame back")
 	equal(t, "something is green", b.count("#activity .saved"), 0)
 }
 

@@ -11,6 +11,7 @@ const calls = {
     return { outcome, reason, credited: notes.filter((note) => !note.discarded && !note.returns).map((note) => note.amount) };
   },
   pay: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }),
+  send: (wallet, { id, to, amount }) => wallet.send(id, { to, asset: "USD", amount: BigInt(amount) }),
   async fate(wallet, { id }) {
     const sent = (await wallet.sent()).find((sent) => sent.id === id);
     return { fates: (await wallet.fate(sent)).legs.map((leg) => leg.state) };

@@ -20,9 +20,10 @@ on this machine or another.
 
   waiting   it is saved, in the mailbox of its recipient or of a desk on the way
   arrived   that desk has passed it on to the recipient's mailbox
-  consumed  the recipient has committed a transition that took it
+  consumed  the recipient has committed a transition that took it. It may still send it back
   returned  it was not credited. 'receive' puts a payment back in the balance
-  unknown   it is not consumed, and not known to be saved: it was refused, or is in doubt
+  unknown   it was refused, or is in doubt. Or it is saved, as the outcome then says, and
+            only the state folder that paid it can tell whether it came back
 
 A wallet's payment goes through the desks that owe it money. The wallet cannot see when
 the recipient takes it, so it stays arrived unless it is returned. A payment of several
@@ -107,6 +108,8 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 	switch {
 	case answer.Fate != client.Unknown:
 		answer.Outcome = client.Saved
+	case found.Outcome == client.Saved:
+		progress(cmd, "It is saved, and may have come back. Only the state folder that paid it can tell.")
 	case found.Outcome == client.InDoubt:
 		progress(cmd, "It is in doubt. Repeating its command with this --id settles it.")
 	case found.Outcome == client.Refused:
@@ -222,7 +225,7 @@ func (s *session) findCollectedReturns(found foundNote) error {
 	head, err := s.Head(s.cmd.Context(), s.key, s.key.Address())
 	onlyJoined := gap == 1 && head.Account != (client.Hash{})
 	if gap > 0 && !onlyJoined || head.Number > last {
-		progress(s.cmd, "This key has also consumed notes with another --state. If this note came back, only that folder can tell.")
+		progress(s.cmd, "This key has also consumed notes with another --state. If an earlier release collected this note's return there, only that folder can tell.")
 	}
 	return err
 }

@@ -10,6 +10,6 @@
 
 **Test.** `TestFateFindsTheCreditedReturnOfAnotherFoldersPayment`.
 
-**What is left.** The chain does not tell the place in a transition that also returned or passed on something, or paid with no id, or that an earlier release wrote. Nor does it record that a direct note was declined. `fate` then still gives the warning.
+**Left at first.** Other transitions, and direct notes, had only the warning until [a later fix](fate-only-warns-of-a-missed-return.md).
 
 **Cost.** Such a `fate` reads the chain twice.

@@ -8,6 +8,6 @@
 
 **Fix.** All of them count, but for a desk's first.
 
-**Test.** `TestFateSaysThatAnotherFolderMayHaveCollectedADecline` in e2e.
+**Test.** `TestFateFindsADeclineThatAnotherFolderCollected` in e2e, since [a later fix](fate-only-warns-of-a-missed-return.md) gives the answer itself.
 
 **Cost.** None.

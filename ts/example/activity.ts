@@ -68,7 +68,7 @@ export function stateOf(entry: Entry): { state: string; tone: string } {
   if (cameBack > 0n) return { state: cameBack < amount ? "Part came back" : "Came back", tone: "refused" };
   if (legsIn(legs, "waiting").length > 0) return { state: "Waiting", tone: "in_doubt" };
   const arrived = total(legsIn(legs, "arrived", "consumed")) === amount;
-  // Another device may have collected the only word that a direct note was not credited.
+  // An earlier release on another device may have collected the only word that a direct note was not credited.
   if (arrived && entry.direct) return { state: "Taken", tone: "" };
   return arrived ? { state: "Arrived", tone: "saved" } : { state: "Saved", tone: "" };
 }

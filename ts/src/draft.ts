@@ -153,7 +153,10 @@ export class Draft {
       return { ...incoming, discarded, returned: true };
     }
     // A return must not bounce. That of a direct note credits nothing, since the note debited nothing.
-    if (returns.number === 0n) return { ...incoming, discarded: reasons.declined, returned: false, declines: bytesToHex(returns.note) };
+    if (returns.number === 0n) {
+      if (!isBounce(note)) this.#edits.set(records.declined(content.from, returns.note), Uint8Array.of(1));
+      return { ...incoming, discarded: reasons.declined, returned: false, declines: bytesToHex(returns.note) };
+    }
     const discarded = this.#takeBack(content, returns, note);
     return discarded ? { ...incoming, discarded, returned: false } : { ...incoming, returns: bytesToHex(returns.note) };
   }

@@ -17,7 +17,7 @@ import type { Writer } from "./writer.js";
 
 /**
  * Waiting: in the mailbox of `via`, which is the recipient or a desk on the way. Arrived: that desk has passed it on to the
- * recipient's mailbox. Consumed: the recipient has taken it. Returned: it was not credited.
+ * recipient's mailbox. Consumed: the recipient has taken it, and may still send it back. Returned: it was not credited.
  * Unknown: it is not known to be saved, or another store made the payment, and only that one knows its notes.
  */
 export type LegState = "unknown" | "waiting" | "arrived" | "consumed" | "returned";
@@ -92,7 +92,7 @@ export class Tracer {
     };
     for await (const note of this.collector.preview()) mark(note);
     (await this.collector.received()).forEach(mark);
-    if (sent.direct) return this.#rememberDecline(legs);
+    if (sent.direct) return this.#markDecline(legs);
     // Until the payment is known to have committed, its number may be another's.
     const committed = sent.outcome === "saved" || legs.some(({ state }) => state !== "unknown");
     if (sent.number === undefined || !committed) return;
@@ -100,13 +100,17 @@ export class Tracer {
     for (const [index, leg] of legs.entries()) if (register.records.has(records.returned(sent.number, index))) leg.state = "returned";
   }
 
-  /** The chain does not record that a direct note was declined, and another device may collect the notice. */
-  async #rememberDecline([leg]: Leg[]): Promise<void> {
+  /** Another device may collect the notice that a direct note was declined. The chain then has no reason, and under an earlier release no record. */
+  async #markDecline([leg]: Leg[]): Promise<void> {
     if (!leg) return;
     const name = `declined/${leg.noteID}`;
     const reason = (await this.store.get(name)) as string | undefined;
     if (reason !== undefined) Object.assign(leg, { state: "returned", reason });
     else if (leg.state === "returned") await this.store.put(name, leg.reason);
+    else if (leg.state === "consumed") {
+      const register = await this.writer.registerAt(await this.chain.head());
+      if (register.records.has(records.declined(parseAddress(leg.via), hexToBytes(leg.noteID)))) leg.state = "returned";
+    }
   }
 }
 

@@ -45,6 +45,8 @@ export const records = {
   payouts: name("i"),
   tags: (number: bigint) => name("t", numberToBytesBE(number, 8)),
   returned: (number: bigint, index: number) => name("r", ...place(number, index)),
+  /** Anyone can say that it did not credit a direct note, so the key names who did. */
+  declined: (recipient: Uint8Array, note: Uint8Array) => name("r", ...place(0n, 0), recipient.subarray(0, 16), note),
   /** A note that has no place in the chain of whoever gets its return is told apart by its id. */
   held: (to: Uint8Array, { partition, number, index, note }: Origin) =>
     name("h", to, ...place(number, index), ...(number === 0n || !equalBytes(partition, to) ? [note] : [])),

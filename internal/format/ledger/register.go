@@ -109,6 +109,20 @@ func ReturnedKey(number uint64, index uint16) string {
 	return appendOutput([]byte{returnedTable}, number, index)
 }
 
+// ReturnedOutput is the inverse of ReturnedKey. The number is 0 for any other key.
+func ReturnedOutput(key string) (number uint64, index uint16) {
+	if len(key) != len(ReturnedKey(0, 0)) || key[0] != returnedTable {
+		return 0, 0
+	}
+	return binary.BigEndian.Uint64([]byte(key[1:])), binary.BigEndian.Uint16([]byte(key[9:]))
+}
+
+// DeclinedKey is present once the chain has consumed a recipient's word that it did not credit a direct note.
+// Anyone can send such a word about any note, so the key names who did.
+func DeclinedKey(recipient format.Address, note format.NoteID) string {
+	return ReturnedKey(0, 0) + string(recipient[:16]) + string(note[:])
+}
+
 // Lasting reports whether a record is written once and kept for ever, as those under a TagsKey or a ReturnedKey are.
 func Lasting(key string) bool { return key != "" && (key[0] == tagsTable || key[0] == returnedTable) }
 

@@ -1,0 +1,71 @@
+package client_test
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+var turnsAllDown = client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}
+
+// fateElsewhere asks from a folder that knows nothing.
+func (w *world) fateElsewhere(key client.Key, id string) client.Fate {
+	return try.Value(w.outbox(w.client, key).Fate(w.t.Context(), id))
+}
+
+// The chain does not say which of a transition's outputs a payment was, if some have no id.
+func TestFateDoesNotCallAReturnedPaymentConsumed(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, pleased, displeased := tr.desks[0], client.GenerateKey(), client.GenerateKey()
+	payments := map[string]client.Payment{"kept": usd(pleased, 1), "sent back": usd(displeased, 2), "kept too": usd(pleased, 3)}
+	for id, payment := range payments {
+		try.OK(t, tr.client.ReserveID(t.Context(), desk, id, payment))
+	}
+	// A writer that has yet to claim its chain puts all that it is given into one transition.
+	writer, results := tr.open(tr.client, desk, client.WriterOptions{}), make(chan client.Result, 4)
+	done := func(r client.Result) { results <- r }
+	writer.PayAsync("kept", payments["kept"], done)
+	writer.PayAsync("kept too", payments["kept too"], done)
+	writer.PayAsync("", usd(pleased, 4), done)
+	writer.PayAsync("sent back", payments["sent back"], done)
+	for range cap(results) {
+		expect(t, <-results, client.Saved)
+	}
+	try.OK(t, writer.Close())
+	tr.receive(pleased, 3)
+	tr.receiveWith(displeased, turnsAllDown, 1)
+	tr.receive(desk, 1)
+	if fate := tr.fateElsewhere(desk, "sent back"); fate != client.Unknown && fate != client.Returned {
+		t.Errorf("the payment that came back is %v", fate)
+	}
+	if fate := tr.fateElsewhere(desk, "kept"); fate != client.Consumed {
+		t.Errorf("a payment two outputs before it is %v", fate)
+	}
+}
+
+func TestBothClientsFindADeclineThatTheOtherCollected(t *testing.T) {
+	tr := newTreasury(newWorld(t, withWeb), 1)
+	device, sender, recipient := tr.newDevice(), client.GenerateKey(), client.GenerateKey()
+	expectFate := func(id string, want client.Fate) {
+		t.Helper()
+		inGo, inTypeScript := tr.fateElsewhere(sender, id), device.call("fate", sender, id, client.Payment{}).Fates[0]
+		if inGo != want || inTypeScript != want {
+			t.Errorf("%q is %v in Go and %v in TypeScript, want %v", id, inGo, inTypeScript, want)
+		}
+	}
+	device.call("send", sender, "taken", usd(recipient, 5))
+	tr.receiveWith(recipient, client.WriterOptions{Accept: client.AcceptAll}, 1)
+
+	device.call("send", sender, "first", usd(recipient, 5))
+	tr.receiveWith(recipient, turnsAllDown, 1)
+	tr.receive(sender, 1)
+	expectFate("first", client.Returned)
+
+	device.call("send", sender, "second", usd(recipient, 5))
+	tr.receiveWith(recipient, turnsAllDown, 1)
+	tr.eventually("the notice", func() bool { return len(try.All(tr.client.Inbox(t.Context(), sender))) == 1 })
+	device.call("collect", sender, "", client.Payment{})
+	expectFate("second", client.Returned)
+	expectFate("taken", client.Consumed)
+}
