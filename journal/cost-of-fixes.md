@@ -17,6 +17,11 @@ noterelay bench workloads/peak-two-lost.json --server-cpus 0-9 --client-cpus 10-
 | 1 | 22d4615 | 42, 49, 36 | 56, 68, 44 | 111, 166, 117 | 361, 397, 344 | 134, 137, 131 |
 | 3, on cores 0 to 14 | 04f6aac | 66, 48, 56 | 87, 62, 74 | 190, 152, 236 | 431, 402, 399 | 260, 258, 263 |
 | 3, on cores 0 to 14 | 22d4615 | 67, 48, 52 | 104, 66, 63 | 171, 158, 162 | 483, 413, 466 | 258, 253, 258 |
+| 1, a third series | 04f6aac | 67, 55, 55 | 86, 82, 77 | 284, 246, 153 | 459, 380, 406 | 146, 136, 138 |
+| 1 | 148c9ff | 72, 58, 67 | 94, 76, 167 | 159, 213, 252 | 429, 413, 430 | 145, 141, 135 |
+| 3, on cores 0 to 14 | 04f6aac | 69, 147, 59 | 88, 921, 89 | 325, 358, 225 | 504, 692, 442 | 258, 259, 256 |
+| 3, on cores 0 to 14 | 148c9ff | 58, 82, 71 | 73, 126, 92 | 187, 371, 537 | 507, 631, 557 | 260, 257, 264 |
 
-The differences are within the spread of the runs, but for the later settle times with three nodes, which are about 50 ms longer. The fixes were not timed one by one. What they cost in
+The differences are within the spread of the runs, with three exceptions. With three nodes, the settle times of 22d4615 are about 50 ms longer.
+One run of 148c9ff had a window of 167 ms, and one a stall of 537 ms. The fixes were not timed one by one. What they cost in
 availability, and in writes that this workload does not make, is in each bug's file.
