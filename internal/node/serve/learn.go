@@ -84,9 +84,7 @@ func (r *Revocations) learn(ctx context.Context) {
 }
 
 func (r *Revocations) answerIfSure(ctx context.Context, from wire.NodeID, question []byte) codec.Value {
-	r.mu.Lock()
-	partial := len(r.unsaved) > 0 // a sibling takes this answer for all that a majority has
-	r.mu.Unlock()
+	partial := r.countUnsaved() > 0 // a sibling takes this answer for all that a majority has
 	if partial || r.server.Unsure() != nil {
 		return nil
 	}

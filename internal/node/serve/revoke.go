@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/codec"
@@ -29,8 +30,11 @@ const (
 type Revocations struct {
 	*revoke.Set
 	server  *Server
-	path    string
 	changed pause.Signal
+
+	saving      sync.Mutex // taken before mu
+	save        func() error
+	savingSince atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	fresh   []revoke.Entry                 // not offered yet
@@ -40,8 +44,10 @@ type Revocations struct {
 
 // LoadRevocations fills the server's revoked tokens from a data folder.
 func LoadRevocations(s *Server, folder string) *Revocations {
-	r := &Revocations{Set: s.Revoked, server: s, path: filepath.Join(folder, revokedFile), changed: pause.NewSignal(), held: map[wire.NodeID]revoke.Digests{}}
-	if err := r.Load(r.path); err != nil {
+	path := filepath.Join(folder, revokedFile)
+	r := &Revocations{Set: s.Revoked, server: s, changed: pause.NewSignal(), held: map[wire.NodeID]revoke.Digests{}}
+	r.save = func() error { return r.Save(path) }
+	if err := r.Load(path); err != nil {
 		s.Log.Error("cannot read the revoked tokens; fetching them from the peers", "error", err)
 	}
 	s.unsure.Store(errLearning)
@@ -50,34 +56,69 @@ func LoadRevocations(s *Server, folder string) *Revocations {
 	return r
 }
 
-// Revoke takes entries from anyone, ends their tokens' connections, and saves the lists.
+// Revoke takes entries from anyone, ends their tokens' connections, and returns once the lists are saved.
 func (r *Revocations) Revoke(entries ...revoke.Entry) error {
-	r.mu.Lock() // throughout, so that an entry that is already known is also saved
+	refusal := r.enforce(entries)
+	r.saving.Lock()
+	defer r.saving.Unlock()
+	return errors.Join(refusal, r.flush())
+}
+
+// takeOffer reports whether all of a peer's entries are now on disk.
+// It does not queue behind a save, which may hang. The peer offers them again.
+func (r *Revocations) takeOffer(from wire.NodeID, offer *revoke.Offer) bool {
+	err := r.enforce(offer.Entries)
+	if r.saving.TryLock() {
+		err = errors.Join(err, r.flush())
+		r.saving.Unlock()
+	}
+	if err != nil {
+		r.server.Log.Warn("cannot keep a peer's revocations", "operator", from.Operator, "error", err)
+	}
+	return err == nil && r.countUnsaved() == 0
+}
+
+// enforce puts entries in force, whatever the disk does.
+func (r *Revocations) enforce(entries []revoke.Entry) error {
+	r.mu.Lock() // throughout, so that an entry that is known is either saved or listed as unsaved
 	defer r.mu.Unlock()
 	added, refusal := r.Add(entries...)
 	if len(added) > 0 {
 		r.server.Log.Info("revoked tokens", "new", len(added), "connections_closed", r.server.expel())
-		defer r.changed.Raise()
+		r.changed.Raise()
 	}
 	r.fresh = append(r.fresh, added...)
 	r.unsaved = append(r.unsaved, added...)
-	if len(r.unsaved) == 0 {
-		return refusal
-	}
-	err := r.Save(r.path)
-	if err == nil {
-		r.unsaved = nil
-	}
-	return errors.Join(refusal, err)
+	return refusal
 }
 
-// takeOffer reports whether all of a peer's entries are now on disk.
-func (r *Revocations) takeOffer(from wire.NodeID, offer *revoke.Offer) bool {
-	err := r.Revoke(offer.Entries...)
-	if err != nil {
-		r.server.Log.Warn("cannot keep a peer's revocations", "operator", from.Operator, "error", err)
+// flush saves the lists until no entry is unsaved. The caller holds r.saving.
+func (r *Revocations) flush() error {
+	defer r.savingSince.Store(nil)
+	for count := r.countUnsaved(); count > 0; count = r.countUnsaved() {
+		r.savingSince.Store(new(time.Now()))
+		if err := r.save(); err != nil {
+			return err
+		}
+		r.mu.Lock()
+		r.unsaved = slices.Clone(r.unsaved[count:])
+		r.mu.Unlock()
 	}
-	return err == nil
+	return nil
+}
+
+func (r *Revocations) countUnsaved() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.unsaved)
+}
+
+// Stalled returns how long the save that is under way has taken.
+func (r *Revocations) Stalled() time.Duration {
+	if since := r.savingSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
 }
 
 // answerOffer tells only of what is on disk. It answers even if it cannot save, since a peer that has just started waits for that.
