@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -56,4 +57,17 @@ func TestAWipedFirstNodeLeavesItsSiblingsShardsAlone(t *testing.T) {
 	first.Start()
 	first.awaitLog("cannot vote yet")
 	as[*wire.Receipts](r, r.machines[0][1].open().send(r.note(p.keyOn(1, 2), 8)))
+}
+
+// Only its gossip says that a node has retired, so a sibling that restarts without it must have saved that.
+func TestARetiredNodeIsForgottenBeforeItStops(t *testing.T) {
+	r := newRig(t, []int{2, 1, 1, 1, 1})
+	recalls := func() bool {
+		var siblings map[uint32]string
+		saved, err := files.ReadSummed(filepath.Join(r.first(0).Data, "siblings"))
+		return err == nil && json.Unmarshal(saved, &siblings) == nil && siblings[1] != ""
+	}
+	r.await("the sibling is remembered", recalls)
+	r.machines[0][1].retire()
+	r.await("the retired sibling is forgotten", func() bool { return !recalls() })
 }

@@ -25,18 +25,24 @@ func (g *siblings) recall() {
 		var saved map[uint32]string
 		err := json.Unmarshal(data, &saved)
 		maps.Copy(g.known, saved)
+		g.remembered = saved
 		return err
 	})
 }
 
+// remember leaves out a node as soon as it has retired. Only its gossip says so, and it may be off at the next start.
 func (g *siblings) remember() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.knownChanged {
-		data, _ := json.Marshal(g.known) // a map of strings cannot fail
-		g.saver.save(siblingsFile, data)
+	staying := maps.Clone(g.known)
+	for _, index := range g.retired() {
+		delete(staying, index)
 	}
-	g.knownChanged = false
+	if !maps.Equal(staying, g.remembered) {
+		data, _ := json.Marshal(staying) // a map of strings cannot fail
+		g.saver.save(siblingsFile, data)
+		g.remembered = staying
+	}
 }
 
 // enter joins the siblings, whose table keeps the first plan from resting on an old one.

@@ -42,9 +42,9 @@ type siblings struct {
 	announced bool // that this node is retiring
 
 	// Under the cluster's lock.
-	known        map[uint32]string // the gossip address of every node that has not retired
-	knownChanged bool
-	promised     map[uint32]promise
+	known      map[uint32]string // the gossip address of every node that runs, or has not retired
+	remembered map[uint32]string // as last given to the saver
+	promised   map[uint32]promise
 }
 
 func nameOf(index uint32) string { return strconv.FormatUint(uint64(index), 10) }
@@ -215,7 +215,6 @@ func (g *siblings) NotifyUpdate(n *memberlist.Node) {
 	defer g.changed.Raise()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.knownChanged = g.knownChanged || g.known[uint32(index)] != n.Address()
 	g.members[uint32(index)], g.known[uint32(index)] = placement.Member(card), n.Address()
 }
 
@@ -224,9 +223,8 @@ func (g *siblings) NotifyLeave(n *memberlist.Node) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if index, err := strconv.ParseUint(n.Name, 10, 32); err == nil && uint32(index) != g.Self.Index {
-		if g.hasRetired(uint32(index), g.planner.Table.Holders()) { // or else it has died on its way out
+		if slices.Contains(g.retired(), uint32(index)) { // or else it has died on its way out
 			delete(g.known, uint32(index))
-			g.knownChanged = true
 		}
 		delete(g.members, uint32(index))
 	}
