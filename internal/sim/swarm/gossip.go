@@ -98,6 +98,23 @@ func (o *operator) replacing() bool {
 	})
 }
 
+// rouseClaimants has the nodes plan at once that were ordered to take a shard and have not claimed it, as real ones do when a sibling
+// returns. Such an order could otherwise become a claim after the swarm has picked its bare majority, and a claim counts as a lost disk.
+func (o *operator) rouseClaimants() {
+	for _, m := range o.members {
+		if m.Voting() || !slices.ContainsFunc(o.shards, m.lacksEpoch) {
+			continue
+		}
+		o.Counts["claimant roused"]++
+		m.Steer(func(core *protocol.Core) { o.step(m, core) })
+	}
+}
+
+func (m *member) lacksEpoch(p *spot) bool {
+	s := m.Replica(p.shard)
+	return s != nil && s.Mine() == 0
+}
+
 // toggle retires a node, or brings it back, if that leaves the operator one.
 func (o *operator) toggle(index uint32) {
 	m := o.members[index]

@@ -93,6 +93,7 @@ func (r *run) withMajority() {
 		switch {
 		case slices.Contains(order[:r.Net.Majority()], o):
 			o.repair()
+			o.rouseClaimants()
 			r.reachable = append(r.reachable, o.nodes...)
 		case r.Chance(0.5):
 			r.Isolate(o.nodes...)

@@ -59,6 +59,13 @@ func TestStandbysDoNotGiveWayToACounterThatTheyHaveOutbid(t *testing.T) {
 	}
 }
 
+// In this seed a node is about to replace its sibling just as that returns, and only a bare majority is left.
+func TestAnOrderToReplaceLapsesWhenTheHolderReturns(t *testing.T) {
+	if err := swarm.Run(71707, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := uint64(1); seed <= 12; seed++ {
 		first, second := sha256.New(), sha256.New()
