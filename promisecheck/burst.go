@@ -60,6 +60,9 @@ func (r *run) burst(ctx context.Context, count int, endLoad func()) error {
 	answers.Wait()
 	b.End = now()
 	rest(ctx, 2*calm)
+	if err := r.awaitWrites(ctx); err != nil {
+		return fmt.Errorf("after the burst: %w", err)
+	}
 	endLoad()
 	for _, f := range flooders {
 		if err := until(ctx, func() error { return f.count(ctx, b) }); err != nil {

@@ -60,7 +60,7 @@ func twinsDoNotLockAChain(f *facts, complain complaint) {
 		}
 	}
 	f.eachGap(times, func(s stream, gap span, length moment) {
-		if length > longestStall {
+		if f.tooLong(length) {
 			complain("desk %d was seen to commit nothing from %v to %v", s.desk, gap.Start, gap.End)
 		}
 	})

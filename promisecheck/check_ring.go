@@ -32,7 +32,7 @@ func walletsGoOnPaying(f *facts, complain complaint) {
 		times[stream{desk: i}] = append(during, f.Load.Start, f.Load.End)
 	}
 	f.eachGap(times, func(s stream, gap span, length moment) {
-		if length > longestStall {
+		if f.tooLong(length) {
 			complain("no payment of wallet %d was saved from %v to %v", s.desk, gap.Start, gap.End)
 		}
 	})

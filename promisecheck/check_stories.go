@@ -89,7 +89,7 @@ func unwantedPaymentsGoBack(f *facts, complain complaint) {
 
 func oneTwinWins(f *facts, complain complaint) {
 	for _, r := range f.Market.Races {
-		if r.Survivors != 1 || f.unexcused(r.span) > longestStall {
+		if r.Survivors != 1 || f.tooLong(f.unexcused(r.span)) {
 			complain("of the twins that started at %v, %d went on, and none paid before %v", r.Start, r.Survivors, r.End)
 		}
 	}

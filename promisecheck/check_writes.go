@@ -8,26 +8,20 @@ const (
 	edge         = 2 * second  // what was in flight as the majority went may end any way
 )
 
-// A stream is the direct notes to a desk, or the payments from one.
-type stream struct {
-	what string
-	desk int
-}
+// tooLong reports whether a stall breaks the limit. An untimed run has none, and fails by itself if writes stop.
+func (f *facts) tooLong(length moment) bool { return !f.Untimed && length > longestStall }
 
 // eachStall visits the gaps between a stream's saved first tries, less what outages excuse.
 func (f *facts) eachStall(visit func(s stream, gap span, length moment)) {
 	times := map[stream][]moment{}
 	for desk := range f.Desks {
-		times[stream{"sends to", desk}] = []moment{f.Load.Start, f.Load.End}
+		times[stream{sendsTo, desk}] = []moment{f.Load.Start, f.Load.End}
 		if !slices.Contains(f.Contested, desk) {
-			times[stream{"payments from", desk}] = []moment{f.Load.Start, f.Load.End}
+			times[stream{paymentsFrom, desk}] = []moment{f.Load.Start, f.Load.End}
 		}
 	}
 	for _, w := range f.Writes {
-		s := stream{"payments from", w.From}
-		if w.From == outside {
-			s = stream{"sends to", w.To}
-		}
+		s := w.stream()
 		if times[s] != nil && w.Outcome == saved && !w.Repeat && w.End < f.Load.End {
 			times[s] = append(times[s], w.End)
 		}
@@ -58,7 +52,7 @@ func (f *facts) unexcused(gap span) moment {
 func bareMajoritiesServe(f *facts, complain complaint) {
 	for _, bare := range f.Bare {
 		served := slices.ContainsFunc(f.Writes, func(w write) bool {
-			return w.Outcome == saved && !w.Repeat && bare.Start < w.Start && w.End < min(bare.End, bare.Start+longestStall)
+			return w.Outcome == saved && !w.Repeat && bare.Start < w.Start && w.End < bare.End && !f.tooLong(w.End-bare.Start)
 		})
 		if !served {
 			complain("three operators saved nothing %s, at %v", bare.What, bare.Start)
@@ -68,8 +62,8 @@ func bareMajoritiesServe(f *facts, complain complaint) {
 
 func writesContinue(f *facts, complain complaint) {
 	f.eachStall(func(s stream, gap span, length moment) {
-		if length > longestStall {
-			complain("no %s desk %d were saved from %v to %v", s.what, s.desk, gap.Start, gap.End)
+		if f.tooLong(length) {
+			complain("no %v were saved from %v to %v", s, gap.Start, gap.End)
 		}
 	})
 }

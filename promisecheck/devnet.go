@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 // A devnet is a local network, driven through the program's dev commands.
 type devnet struct {
 	program, dir string
+	yielding     bool // its nodes run at a lower priority than the load
 }
 
 // A node is an entry of nodes.json.
@@ -49,8 +51,47 @@ func (d devnet) nodes() (nodes []node, err error) {
 // An action is done to one node.
 type action func(node) error
 
+func (d devnet) up(nodesPerOperator int) error {
+	if err := d.dev("up", "--desks", "1", "--nodes-per-operator", strconv.Itoa(nodesPerOperator)); err != nil {
+		return err
+	}
+	return d.yield(func(node) bool { return true })
+}
+
 func (d devnet) start(n node) error {
-	return d.dev("start", "--operator", strconv.Itoa(n.Operator), "--node", strconv.Itoa(n.Node))
+	if err := d.dev("start", "--operator", strconv.Itoa(n.Operator), "--node", strconv.Itoa(n.Node)); err != nil {
+		return err
+	}
+	return d.yield(func(started node) bool { return started.Data == n.Data })
+}
+
+// yield lowers some nodes' priority, if the network is to. Otherwise, on full cores, all the clients
+// in this process together get the share of one node, and starve while the nodes make ever smaller batches.
+func (d devnet) yield(which func(node) bool) error {
+	if !d.yielding {
+		return nil
+	}
+	nodes, err := d.nodes()
+	for _, n := range nodes {
+		if n.PID > 0 && which(n) {
+			lowerPriority(n.PID)
+		}
+	}
+	return err
+}
+
+// lowerPriority leaves a node a third of its weight. That only saves time, so the kernel may decline.
+func lowerPriority(pid int) {
+	const niceness = 5
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, pid, niceness)
+	// Linux may share CPU between sessions first, and each node has its own. It allows ten such changes a second.
+	_ = until(context.Background(), func() error {
+		err := os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), []byte(strconv.Itoa(niceness)), 0o600)
+		if errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
+		return nil
+	})
 }
 
 func send(signal syscall.Signal) action {

@@ -8,16 +8,16 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 )
 
 // localOptions size a run on a network of its own.
 type localOptions struct {
-	nodes  int      // of each operator
-	rounds int      // each has every fault once
-	only   []string // the names of the faults to inject, unless all
+	nodes   int      // of each operator
+	rounds  int      // each has every fault once
+	only    []string // the names of the faults to inject, unless all
+	untimed bool     // see progress.go
 	loadOptions
 	seed         uint64
 	hold, outage time.Duration
@@ -34,15 +34,16 @@ type saboteur struct {
 
 // local runs the load and the faults on a new network in dir.
 func local(ctx context.Context, dir string, o localOptions) (_ *record, err error) {
-	net := devnet{o.noterelay, filepath.Join(dir, "net")}
+	net := devnet{o.noterelay, filepath.Join(dir, "net"), o.untimed}
 	defer func() { err = errors.Join(err, net.dev("down")) }()
-	if err := net.dev("up", "--desks", "1", "--nodes-per-operator", strconv.Itoa(o.nodes)); err != nil {
+	if err := net.up(o.nodes); err != nil {
 		return nil, err
 	}
 	r, err := newRun(o.noterelay, filepath.Join(net.dir, "network.toml"), filepath.Join(net.dir, "token"), filepath.Join(dir, "state"))
 	if err != nil {
 		return nil, err
 	}
+	r.Untimed = o.untimed
 	s := &saboteur{devnet: net, localOptions: o, run: r, random: rand.New(rand.NewPCG(o.seed, 0))}
 	return r.record, r.execute(ctx, o.loadOptions, func() error { return s.play(ctx) })
 }
@@ -51,18 +52,18 @@ func (s *saboteur) play(ctx context.Context) error {
 	all := s.run.Operators
 	minority := (all - 1) / 2
 	faults := []sabotage{
-		{"kill", minority, func(o []int) { s.crash(o) }},
-		{"pause", minority, s.pause},
-		{"reboot", minority, func(o []int) { s.crash(o, reboot) }},
-		{"wipe", minority, func(o []int) { s.crash(o, wipe) }},
+		{"kill", minority, func(o []int) { s.crash(ctx, o) }},
+		{"pause", minority, func(o []int) { s.pause(ctx, o) }},
+		{"reboot", minority, func(o []int) { s.crash(ctx, o, reboot) }},
+		{"wipe", minority, func(o []int) { s.crash(ctx, o, wipe) }},
 		{"old disk", minority, func(o []int) {
-			s.crash(o, backUp)
+			s.crash(ctx, o, backUp)
 			s.recover(ctx)
-			s.crash(o, wipe, restore)
+			s.crash(ctx, o, wipe, restore)
 		}},
 		{"churn", minority, s.churn},
-		{"pause a majority", all - minority, s.pause},
-		{"reboot all", all, func(o []int) { s.crash(o, reboot) }},
+		{"pause a majority", all - minority, func(o []int) { s.pause(ctx, o) }},
+		{"reboot all", all, func(o []int) { s.crash(ctx, o, reboot) }},
 		{"reboot cleanly", all, func(o []int) { s.rebootCleanly(ctx, o) }},
 		{"replay an image", all, func(o []int) { s.replayImage(ctx, o) }},
 		{"replace an operator", all, func(o []int) { s.replace(ctx, o) }},
@@ -125,6 +126,13 @@ func (s *saboteur) recover(ctx context.Context) {
 	if s.err == nil {
 		s.err = until(ctx, func() error { return s.run.allVote(ctx) })
 		time.Sleep(s.hold)
+		s.awaitWrites(ctx)
+	}
+}
+
+func (s *saboteur) awaitWrites(ctx context.Context) {
+	if s.err == nil {
+		s.err = s.run.awaitWrites(ctx)
 	}
 }
 
@@ -146,9 +154,10 @@ func (s *saboteur) do(nodes []node, actions ...action) {
 }
 
 // keepDown lets a fault last, and records it as an outage if it leaves no majority.
-func (s *saboteur) keepDown(operators []int) {
+func (s *saboteur) keepDown(ctx context.Context, operators []int) {
 	if 2*len(operators) < s.run.Operators {
 		time.Sleep(s.hold)
+		s.awaitWrites(ctx)
 		return
 	}
 	start := now()
@@ -156,18 +165,18 @@ func (s *saboteur) keepDown(operators []int) {
 	s.run.Outages = append(s.run.Outages, span{start, now()})
 }
 
-func (s *saboteur) crash(operators []int, meanwhile ...action) {
+func (s *saboteur) crash(ctx context.Context, operators []int, meanwhile ...action) {
 	nodes := s.nodesOf(operators)
 	s.do(nodes, send(syscall.SIGKILL), gone)
 	s.do(nodes, meanwhile...)
-	s.keepDown(operators)
+	s.keepDown(ctx, operators)
 	s.do(nodes, s.start)
 }
 
-func (s *saboteur) pause(operators []int) {
+func (s *saboteur) pause(ctx context.Context, operators []int) {
 	nodes := s.nodesOf(operators)
 	s.do(nodes, send(syscall.SIGSTOP))
-	s.keepDown(operators)
+	s.keepDown(ctx, operators)
 	s.do(nodes, send(syscall.SIGCONT))
 }
 

@@ -36,6 +36,7 @@ func (s *saboteur) relyOn(ctx context.Context, operators []int, what string) {
 	start := now()
 	s.awaitVotes(ctx, operators)
 	time.Sleep(s.hold + 2*time.Second)
+	s.awaitWrites(ctx)
 	s.run.Bare = append(s.run.Bare, fault{span{start, now()}, what})
 }
 

@@ -39,6 +39,7 @@ type run struct {
 	via         []*client.Client // each talks to one operator
 	parties     []*party
 
+	progress progress
 	serial   atomic.Uint64
 	folders  atomic.Uint64
 	folderOf sync.Map       // from a writer to the folder that goes with it
@@ -71,6 +72,10 @@ func newRun(program, networkFile, tokenFile, scratch string) (*run, error) {
 	for i, key := range r.keys {
 		r.index[key.Address()] = i
 		r.parties = append(r.parties, &party{run: r, number: i, client: r.dial()})
+	}
+	for desk := range desks {
+		r.progress.reach(stream{sendsTo, desk}, 0)
+		r.progress.reach(stream{paymentsFrom, desk}, 0)
 	}
 	for operator := range r.Operators {
 		r.via = append(r.via, r.dial(operator))
@@ -236,6 +241,9 @@ func (r *run) begin(w write) func(client.Result) {
 			w.Killed = result.Outcome == client.InDoubt && errors.Is(result.Err, client.ErrClosed)
 			w.Unreachable = errors.Is(result.Err, client.ErrUnreachable)
 			w.Err = result.Err.Error()
+		}
+		if w.Outcome == saved && !w.Repeat && w.stream().desk < desks {
+			r.progress.reach(w.stream(), w.Start)
 		}
 		add(r.record, &r.Writes, w)
 		r.open.Done()

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"flag"
 	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 )
+
+var timed = flag.Bool("timed", false, "hold every stall to 10 s, which takes a machine with cores to spare")
 
 func TestThePromisesHoldThroughEveryLocalFault(t *testing.T) {
 	checkLocally(t, localOptions{nodes: 1, loadOptions: loadOptions{burst: 20_000}})
@@ -25,6 +28,7 @@ func checkLocally(t *testing.T, o localOptions) {
 		t.Fatalf("build: %v\n%s", err, output)
 	}
 	o.noterelay, o.rate, o.rounds, o.seed, o.hold, o.outage = program, 200, 1, 1, 500*time.Millisecond, 9*time.Second
+	o.untimed = !*timed
 	r, err := local(t.Context(), dir, o)
 	if err != nil {
 		t.Error(err)

@@ -111,6 +111,8 @@ func (p *party) trade(ctx context.Context, rate float64) {
 	p.follow(ctx, p.newest())
 	p.followers.Go(func() {
 		every(ctx, 4*time.Second, func() {
+			p.progress.restarts.RLock()
+			defer p.progress.restarts.RUnlock()
 			switch {
 			case slices.Contains(crashingDesks, p.number):
 				p.newest().Crash()

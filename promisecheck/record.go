@@ -141,6 +141,7 @@ type record struct {
 	Operators, Desks, Vaults int
 	Contested                []int // desks with rival writers
 	Plain                    []int // desks with one writer at a time, which does not set PrivateIDs
+	Untimed                  bool  // the run waited for writes to go on, so their stalls are not judged
 	Load                     span
 	Outages                  []span // when there was certainly no majority
 	Partial                  []span // when there was certainly none in some shards

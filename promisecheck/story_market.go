@@ -139,7 +139,12 @@ func (m *market) startTwins(ctx context.Context) error {
 	twins := []*client.Writer{m.open(twinDesk), m.open(twinDesk)}
 	message := client.Payment{To: m.bank.Address(), Memo: []byte("here")}
 	r := race{span: span{Start: now()}}
-	var first sync.Once
+	messages := stream{twinMessages, twinDesk}
+	m.progress.reach(messages, r.Start)
+	first := sync.OnceFunc(func() {
+		r.End = now()
+		m.progress.reach(messages, idle)
+	})
 	for len(twins) == 2 && ctx.Err() == nil {
 		var both sync.WaitGroup
 		for _, w := range twins {
@@ -151,7 +156,7 @@ func (m *market) startTwins(ctx context.Context) error {
 			both.Go(func() {
 				for w.Err() == nil && ctx.Err() == nil {
 					if _, err := w.Pay(ctx, "", message); err == nil {
-						first.Do(func() { r.End = now() })
+						first()
 						return
 					}
 					rest(ctx, tick)
@@ -161,7 +166,7 @@ func (m *market) startTwins(ctx context.Context) error {
 		both.Wait()
 		twins = slices.DeleteFunc(twins, func(w *client.Writer) bool { return w.Err() != nil })
 	}
-	first.Do(func() { r.End = now() })
+	first()
 	r.Survivors = len(twins)
 	add(m.record, &m.Market.Races, r)
 	if r.Survivors != 1 {

@@ -33,7 +33,8 @@ func (r *run) payInARing(ctx, load context.Context, size int) error {
 	var paying, ending sync.WaitGroup
 	paying.Add(size)
 	for i, key := range keys {
-		m := &ringMember{run: r, client: c, key: key, seen: &r.Ring[i]}
+		m := &ringMember{run: r, client: c, key: key, seen: &r.Ring[i], payments: stream{ringPayments, i}}
+		r.progress.reach(m.payments, 0)
 		ending.Go(func() {
 			m.changeDevice()
 			defer func() { m.writer.Crash() }()
@@ -59,6 +60,8 @@ type ringMember struct {
 	key    client.Key
 	writer *client.Writer
 	seen   *ringWallet
+
+	payments stream
 }
 
 // changeDevice goes on with only the key.
@@ -88,12 +91,13 @@ func (m *ringMember) trade(ctx, load context.Context, next client.Address) error
 		if round%roundsOnDevice == 0 {
 			m.changeDevice()
 		}
-		id := client.NewPayID()
+		id, began := client.NewPayID(), now()
 		result := decide(ctx, func() (client.Result, error) {
 			return m.writer.Pay(ctx, id, client.Payment{To: next, Asset: asset, Amount: 1})
 		})
 		if result.Outcome == client.Saved {
 			m.seen.Paid = append(m.seen.Paid, now())
+			m.progress.reach(m.payments, began)
 		}
 		_ = m.writer.Receive(ctx) // it may fail during a fault
 	})
