@@ -56,24 +56,31 @@ func (d *draft) coversPayout(note *Incoming) bool {
 	return Amount(sum).Cmp64(note.Amount) >= 0 || earlier && note.Stamp.IsBounce() // the operators vouch for a bounce
 }
 
-// isFromBank reports a note that a key outside the account has paid in its own name.
+// A return that no sum covers counts as a deposit of the key that it came from: the bank, or an heir that wrote in the bank's place.
+// That key has only its word to give, so it must be one that could as well deposit the amount.
+
+// isFromBank reports a note that a key outside the account has paid in its own name, or as its desk's heir, or has left unconsumed.
 func (d *draft) isFromBank(note *Incoming) bool {
-	return d.fromOutside(note) && !note.Stamp.IsBounce() && note.From == note.Stamp.Partition
+	return d.fromOutside(note) && (note.From == note.Stamp.Partition || note.givenUp)
 }
 
-// couldDeposit reports whether a note's own sender could as well deposit its amount.
+// mayBeUnrecorded reports whether a desk that has left has marked the bank whose payout a note returns.
+func mayBeUnrecorded(note *Incoming, get func(key string) []byte) bool {
+	return get(ledger.UnrecordedKey(note.Returns.Partition, note.From)) != nil
+}
+
+// couldDeposit reports whether a return that no sum covers is credited. With no mark, a bounce is of a payout that has come back already.
 func (d *draft) couldDeposit(note *Incoming) bool {
-	return d.isFromBank(note) && isListed(d.banks, note.From)
+	return d.isFromBank(note) && isListed(d.banks, note.Stamp.Partition) && (!note.Stamp.IsBounce() || mayBeUnrecorded(note, d.get))
 }
 
-// awaitsListing reports a bank's return of a payout that may be real, though no sum covers it. To credit it would let
-// a bank that this desk does not list deposit, and to consume it could lose the money. So it waits until the desk lists that bank.
+// awaitsListing reports the return of a payout that may be real, though no sum covers it. To credit it would let
+// a key that this desk does not list deposit, and to consume it could lose the money. So it waits until the desk lists that key.
 func (d *draft) awaitsListing(note *Incoming) bool {
 	if note.Returns == nil || !note.Payout || note.Discarded != "" || !d.isFromBank(note) {
 		return false
 	}
-	payer := note.Returns.Partition
-	return payer != d.key.Address() && d.get(ledger.UnrecordedKey(payer, note.From)) != nil && !d.coversPayout(note) && !isListed(d.banks, note.From)
+	return note.Returns.Partition != d.key.Address() && mayBeUnrecorded(note, d.get) && !d.coversPayout(note) && !d.couldDeposit(note)
 }
 
 // unpay takes a payment that has come back out of the debts or the payouts.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -143,6 +144,17 @@ func (w *Writer) KeepSumsOf(ctx context.Context, before map[string]string) error
 		}
 	}
 	return w.commitDuty(ctx, func() { w.leaving.edits = edits })
+}
+
+// HandOverAsBefore hands over what the register holds, and accounts for no payouts, as earlier releases did.
+func (w *Writer) HandOverAsBefore(ctx context.Context, heir Address) error {
+	return errors.Join(
+		w.stateLeaving(ctx, &format.Leaving{Heir: &heir}),
+		w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd),
+		w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd),
+		w.handRecords(ctx, ledger.PaidOutPrefix, ledger.PaidOutEnd),
+		w.handBalances(ctx, heir),
+	)
 }
 
 // CheckMayBegin is the check that a hand-over makes before it hands anything over.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/internal/format"
@@ -14,23 +15,35 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// checkEarlierPayouts returns ErrStranded if the desk may have made payouts that only a hand-over of this release tells its heir of.
+// An heir learns of each payout that an earlier release made: it is in a sum, or its bank has a mark. A hand-over sees to that,
+// and records how far it has come. It never adds to a sum what the heir has been told already, whichever release or folder told it.
+
+// checkEarlierPayouts returns ErrStranded if the desk may have made payouts that no hand-over has accounted for.
 func (w *Writer) checkEarlierPayouts(ctx context.Context) error {
 	last, err := w.lastEarlierPayment(ctx)
-	if err != nil || last == 0 {
-		return err
-	}
-	if since, err := w.book.register.NextKey(ledger.HandedKey(last+1, 0), ledger.HandedEnd); err != nil || since != "" {
+	if err != nil || last <= w.accountedFor() {
 		return err
 	}
 	if heir, err := w.lastHandedTo(); err != nil || heir == nil {
 		return cmp.Or(err, stranded("an earlier release has paid from this desk, and that may yet come back. Hand over to a desk that stays, with this desk's own state folder"))
 	}
 	marks := map[string]Amount{}
-	if err := w.markUnrecorded(ctx, nil, marks); err != nil || len(marks) == 0 {
+	if err := w.markUnrecorded(ctx, marks); err != nil || len(marks) == 0 {
 		return err
 	}
-	return stranded("an earlier release handed over, and told the heir nothing of this desk's payouts. Hand over again")
+	return stranded("an earlier release handed over, and may not have told the heir of this desk's payouts. Hand over again, with this desk's own state folder")
+}
+
+// accountedFor returns the transition up to which a hand-over has accounted for the payouts, or 0.
+func (w *Writer) accountedFor() uint64 { return sumIn(w.readRecord(ledger.AccountedKey)).Lo }
+
+// sumIn reads a record that holds a Sum. With no record it is 0.
+func sumIn(record []byte) Amount {
+	var sum ledger.Sum
+	if codec.Decode(record, &sum) != nil {
+		return Amount{}
+	}
+	return Amount(sum)
 }
 
 // lastEarlierPayment returns the number of the last transition in which an earlier release paid anything, or 0.
@@ -58,56 +71,96 @@ func (w *Writer) lastEarlierPayment(ctx context.Context) (last uint64, _ error) 
 
 // recordEarlierPayouts adds up, for an heir, the payouts that an earlier release made. Only this folder's events tell of those.
 // They may lie among this release's, so it raises each sum that is less than the events show.
-// Once anything is handed over, a sum could reach the heir twice. But an earlier release may have begun the hand-over, so it then writes marks.
 func (w *Writer) recordEarlierPayouts(ctx context.Context) error {
-	sums := map[string]Amount{}
-	heir, err := w.lastHandedTo()
-	switch {
-	case err != nil:
-	case heir == nil:
-		err = w.sumEarlierPayouts(ctx, sums)
-	default:
-		err = w.markUnrecorded(ctx, nil, sums)
+	through := w.State().Number
+	handed, since, err := w.handedSums(ctx)
+	if err != nil {
+		return err
+	}
+	sums, whole, err := w.sumPayouts(ctx, since)
+	if err == nil && (!whole || len(handed) > 0) { // a sum may then fall short
+		err = w.markUnrecorded(ctx, sums)
+	}
+	if err == nil {
+		err = w.raiseSums(ctx, sums, handed)
 	}
 	if err != nil {
 		return err
 	}
-	return w.raiseSums(ctx, sums)
+	return w.raiseSums(ctx, map[string]Amount{ledger.AccountedKey: {Lo: through}}, nil)
 }
 
-// sumEarlierPayouts fills in the sums that the folder's events show, and the marks for what they leave out.
-func (w *Writer) sumEarlierPayouts(ctx context.Context, sums map[string]Amount) error {
-	since := w.readRecord(ledger.PaidOutSinceKey(w.key.Address()))
-	var shown []uint64
-	whole := w.Trimmed() == 0
+// handedSums returns the sums of the desk's own payouts that have gone to its heir and have not come back, and its first PaidOutSinceKey.
+// The register has let go of them, so it reads the chain. Where a transition did more than hand over, it counts too much, and never too little.
+func (w *Writer) handedSums(ctx context.Context) (handed map[string]Amount, since []byte, _ error) {
+	sinceKey := ledger.PaidOutSinceKey(w.key.Address())
+	if heir, err := w.lastHandedTo(); err != nil || heir == nil {
+		return nil, w.readRecord(sinceKey), err
+	}
+	handed, held := map[string]Amount{}, register.Edits{}
+	err := w.eachChange(ctx, func(h *Header, edits register.Edits) error {
+		note, err := w.book.register.NextKey(ledger.HandedKey(h.Number, 0), ledger.HandedKey(h.Number+1, 0))
+		for key, value := range edits {
+			if !strings.HasPrefix(key, sinceKey) {
+				continue
+			}
+			if note != "" && held[key] != nil {
+				handed[key] = handed[key].AddWrap(sumIn(held[key]))
+				if key == sinceKey && since == nil {
+					since = held[key]
+				}
+			}
+			held[key] = value
+		}
+		return err
+	})
+	if kept := held[sinceKey]; kept != nil && isEarlier(sumIn(kept).Lo, since) {
+		since = kept
+	}
+	return handed, since, err
+}
+
+// eachChange visits the desk's transitions in order, with their edits.
+func (w *Writer) eachChange(ctx context.Context, visit func(*Header, register.Edits) error) error {
+	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: 1, Changes: true}, w.book.register.Known()) {
+		if err != nil {
+			return err
+		}
+		for i, sealed := range page.Changes {
+			h := &page.Stretch.Headers[i]
+			change, _ := ledger.OpenChange(w.client.net, w.key, h, sealed) // a thief's may make no sense
+			if err := visit(h, editsOf(change)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sumPayouts returns the sums that the folder's events show, and whether those show all that the desk has paid.
+func (w *Writer) sumPayouts(ctx context.Context, since []byte) (sums map[string]Amount, whole bool, _ error) {
+	sums, whole = map[string]Amount{}, w.Trimmed() == 0
 	for e, err := range w.Events(w.Trimmed()) {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
-			return err
+			return nil, false, err
 		}
 		whole = whole && !e.Rebuilt && !e.PaidElsewhere
-		if len(e.Paid)+len(e.Relayed) > 0 {
-			shown = append(shown, e.Number)
-		}
 		if err := w.addPayouts(ctx, e, isEarlier(e.Number, since), sums); err != nil {
-			return err
+			return nil, false, err
 		}
 	}
-	if whole {
-		return nil
-	}
-	return w.markUnrecorded(ctx, shown, sums)
+	return sums, whole, nil
 }
 
-// raiseSums commits each sum that is more than the register has.
-func (w *Writer) raiseSums(ctx context.Context, sums map[string]Amount) error {
+// raiseSums commits each sum, less what was handed over, if that is more than the register has.
+func (w *Writer) raiseSums(ctx context.Context, sums, handed map[string]Amount) error {
 	maps.DeleteFunc(sums, func(key string, shown Amount) bool {
-		var recorded ledger.Sum
-		return codec.Decode(w.readRecord(key), &recorded) == nil && Amount(recorded).Cmp(shown) >= 0
+		return handed[key].AddWrap(sumIn(w.readRecord(key))).Cmp(shown) >= 0
 	})
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(sums)), ledger.MaxDebts) {
 		edits := register.Edits{}
 		for _, key := range keys {
-			edits[key] = codec.Encode(new(ledger.Sum(sums[key])))
+			edits[key] = codec.Encode(new(ledger.Sum(sums[key].SubWrap(handed[key]))))
 		}
 		if err := w.commitDuty(ctx, func() { w.leaving.edits = edits }); err != nil {
 			return err
@@ -120,32 +173,23 @@ func (w *Writer) raiseSums(ctx context.Context, sums map[string]Amount) error {
 }
 
 // markUnrecorded adds to some sums a mark for each sender that the desk listed when an earlier release paid something,
-// unless that transition is among those shown, which ascend.
-func (w *Writer) markUnrecorded(ctx context.Context, shown []uint64, sums map[string]Amount) error {
+// unless a hand-over has accounted for that.
+func (w *Writer) markUnrecorded(ctx context.Context, sums map[string]Amount) error {
 	var unmarked []Address
-	noOutputs := format.PaidHash(w.client.net, nil)
-	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: 1, Changes: true}, 0) {
-		if err != nil {
-			return err
+	accounted, noOutputs := w.accountedFor(), format.PaidHash(w.client.net, nil)
+	return w.eachChange(ctx, func(h *Header, edits register.Edits) error {
+		if policy := new(Policy); codec.Decode(edits[ledger.PolicyKey], policy) == nil {
+			unmarked = policy.Senders
 		}
-		for i, sealed := range page.Changes {
-			h := &page.Stretch.Headers[i]
-			change, _ := ledger.OpenChange(w.client.net, w.key, h, sealed) // a thief's may make no sense
-			edits := editsOf(change)
-			if policy := new(Policy); codec.Decode(edits[ledger.PolicyKey], policy) == nil {
-				unmarked = policy.Senders
-			}
-			_, isShown := slices.BinarySearch(shown, h.Number)
-			if isShown || h.PaidHash == noOutputs || ledger.AddsUp(edits[ledger.TagsKey(h.Number)]) {
-				continue
-			}
-			for _, bank := range unmarked {
-				sums[ledger.UnrecordedKey(w.key.Address(), bank)] = Amount{Lo: 1}
-			}
-			unmarked = nil
+		if h.Number <= accounted || h.PaidHash == noOutputs || ledger.AddsUp(edits[ledger.TagsKey(h.Number)]) {
+			return nil
 		}
-	}
-	return nil
+		for _, bank := range unmarked {
+			sums[ledger.UnrecordedKey(w.key.Address(), bank)] = Amount{Lo: 1}
+		}
+		unmarked = nil
+		return nil
+	})
 }
 
 // addPayouts adds an event's payouts that have not come back to some sums. An event does not mark them, but their tags do.

@@ -30,7 +30,7 @@ The heir leaves such a bank's return in its mailbox until it lists that bank, an
 
 A model that tested this fix found two gaps. If `04f6aac` had begun the hand-over, a second one wrote neither sums nor marks, and the return was lost. It now writes the marks, at the cost of reading the whole
 chain at each repeat. And an heir with an `Accept` never took the return, since its list counted for nothing. `TestAnUnrecordedPayoutComesBackAfterASecondHandOverToAnHeirWithAnAccept` fails without either cure.
-A further model found that nothing asked for that second hand-over if the first had finished. Such a desk now cannot leave until it has made one.
+A further model found that nothing asked for that second hand-over if the first had finished. Such a desk now cannot leave until it has made one. [Further gaps](hand-over-leaves-payouts-out.md) led to one rule for all hand-overs.
 
 A wallet's payout that comes back in this way goes to the heir's balance, and not to the wallet. `knownbugs/cases/money/wallets-old-payout-stays-with-the-heir.sh` shows it.
 The heir would need proof that this wallet paid this bank, and there is none:
@@ -41,5 +41,4 @@ The heir would need proof that this wallet paid this bank, and there is none:
 - To take the bank's word would let it create money for a wallet of its choice. Today it can only add to a desk's balance.
 - To refuse the hand-over would keep a desk whose disk is lost from ever leaving, except by `--abandon`, which loses more.
 
-Two narrower limits remain for the same reason, both known only from reading. A bank with altered software can have an earlier payout credited twice, by returning it unconsumed and leaving. And if an earlier release paid out
-after this one had begun its sums, and the folder lacks that, the heir drops the payout's bounce from a bank that has left: it cannot tell that from the second return of a payout that was added up.
+A narrower limit remains for the same reason, known only from reading. A bank with altered software can have an earlier payout credited twice, by returning it unconsumed and leaving.

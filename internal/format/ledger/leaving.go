@@ -111,6 +111,9 @@ func UnrecordedKey(desk, bank format.Address) string {
 	return PaidOutSinceKey(desk) + "\x02" + string(bank[:16])
 }
 
+// AccountedKey holds, as a Sum, the transition up to which a hand-over has put each of the desk's payouts under a PaidOutKey or an UnrecordedKey.
+const AccountedKey = "w"
+
 // Every OutputKeyKey is at least OutputKeyPrefix, and below OutputKeyEnd.
 const (
 	OutputKeyPrefix = "k"
