@@ -175,8 +175,18 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 	}
 }
 
-// open fills in a.opened, with the application's decisions.
+// open fills in a.opened for notes that are yet to be judged.
 func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Opener) error {
+	w.unseal(a, opener)
+	if slices.ContainsFunc(a.opened, w.fromStranger) {
+		if err := w.learnEarlyPolicy(ctx); err != nil {
+			return err
+		}
+	}
+	return w.interpret(ctx, a)
+}
+
+func (w *Writer) unseal(a *arrivals, opener func() *seal.Opener) {
 	if w.options.Opaque {
 		a.opened = make([]Incoming, len(a.sealed))
 		for i, note := range a.sealed {
@@ -185,13 +195,12 @@ func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Open
 	} else {
 		a.opened = openAll(opener, a.sealed)
 	}
+}
+
+// interpret finds out what the unsealed notes give back, and adds the application's decisions.
+func (w *Writer) interpret(ctx context.Context, a *arrivals) error {
 	if err := w.lookUpReturned(ctx, a.opened); err != nil {
 		return err
-	}
-	if slices.ContainsFunc(a.opened, w.fromStranger) {
-		if err := w.learnEarlyPolicy(ctx); err != nil {
-			return err
-		}
 	}
 	known := standings{}
 	for i := range a.opened {

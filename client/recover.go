@@ -59,7 +59,8 @@ func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener 
 		return err
 	}
 	a := &arrivals{sealed: notes}
-	if err := w.open(w.life, a, opener); err != nil {
+	w.unseal(a, opener) // with no policy, which could cost a read each time: the change has the verdicts
+	if err := w.interpret(w.life, a); err != nil {
 		return err
 	}
 	e.Received = a.opened

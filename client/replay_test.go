@@ -35,3 +35,15 @@ func TestATakeoverLeapsOverWhatHasNoUnhandledNotes(t *testing.T) {
 		t.Errorf("the balance is %v, want 20", balance)
 	}
 }
+
+// A read for each transition would make a takeover as slow as its unhandled notes are many.
+func TestATakeoverReadsNoPolicyForNotesThatWereJudged(t *testing.T) {
+	d := newKeepingDesk(t)
+	first := d.claim(d.options)
+	d.order(first, "a", "b")
+	first.Crash()
+	try.OK(t, d.client.SpoilEarlyPolicy(t.Context(), d.key))
+	standby := d.open(d.client, d.key, client.WriterOptions{KeepUnhandled: true}) // with no Accept, which needs no policy
+	try.OK(t, standby.Claim(t.Context()))
+	d.expectStory(standby, "a", "b")
+}
