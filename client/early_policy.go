@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format/keyed"
 )
 
@@ -23,6 +24,7 @@ func (c *Client) EarlyPolicy(ctx context.Context, key Key) (*Policy, error) {
 }
 
 // SetEarlyPolicy keeps a policy at the operators, for a key whose chain has not begun.
+// It does not wait for room if every disk is full, since the key's notes are what can free some.
 func (c *Client) SetEarlyPolicy(ctx context.Context, key Key, policy *Policy) error {
 	if err := checkLimits(policy); err != nil {
 		return invalid(err)
@@ -32,7 +34,7 @@ func (c *Client) SetEarlyPolicy(ctx context.Context, key Key, policy *Policy) er
 		if err != nil {
 			return err
 		}
-		if won, err := c.appendSide(ctx, side, last, sortedPolicy(policy)); err != nil || won != nil {
+		if won, err := c.appendBy(ctx, link.Call{Key: &side, UnlessFull: true}, last, sortedPolicy(policy)); err != nil || won != nil {
 			return err
 		}
 	}

@@ -1,9 +1,14 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -33,4 +38,16 @@ func TestAnEarlyListCreditsNoReplacedKey(t *testing.T) {
 	tr.sendFrom(stolen, usd(wallet, 20))
 	tr.receive(wallet, 1)
 	tr.expectBalance(wallet, 0)
+}
+
+func TestAnEarlyPolicyDoesNotWaitForRoom(t *testing.T) {
+	var disks testnet.FillingDisks
+	w := newWorld(t, disks.Fit)
+	disks.Fill(t.Context(), w.client)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := w.connect(client.Options{Timeout: time.Hour}).SetEarlyPolicy(ctx, client.GenerateKey(), &client.Policy{Anyone: true})
+	if problem, declined := errors.AsType[*wire.Problem](err); !declined || problem.Reason != wire.DiskFull || ctx.Err() != nil {
+		t.Errorf("it ends with %v", err)
+	}
 }

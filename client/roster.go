@@ -93,7 +93,7 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 	var committed *Stretch
 	submit := func() (err error) {
 		t := amendment.Transition(c.net)
-		committed, err = c.submitOnce(ctx, key, format.Claim{}, t)
+		committed, err = c.submitOnce(ctx, link.Call{Key: &key}, format.Claim{}, t)
 		if err == nil && committed.Headers[0].SubRoot != t.SubRoot {
 			return ErrSuperseded
 		}

@@ -28,11 +28,16 @@ func (c *Client) readSide(ctx context.Context, side Key, value codec.Value) (*He
 
 // appendSide puts value on a side chain after last, and returns its header, or nil if another value got there first.
 func (c *Client) appendSide(ctx context.Context, side Key, last *Header, value codec.Value) (*Header, error) {
-	t, err := keyed.Next(c.net, side, last, value)
+	return c.appendBy(ctx, link.Call{Key: &side}, last, value)
+}
+
+// appendBy is appendSide with a call's options. Its Key is the side chain's.
+func (c *Client) appendBy(ctx context.Context, call link.Call, last *Header, value codec.Value) (*Header, error) {
+	t, err := keyed.Next(c.net, *call.Key, last, value)
 	if err != nil {
 		return nil, err
 	}
-	committed, err := c.submitOnce(ctx, side, sideClaim, t)
+	committed, err := c.submitOnce(ctx, call, sideClaim, t)
 	if err != nil || committed.Headers[0].Hash(c.net) != t.Hash(c.net) {
 		return nil, err
 	}
@@ -40,9 +45,9 @@ func (c *Client) appendSide(ctx context.Context, side Key, last *Header, value c
 }
 
 // submitOnce proposes a transition without a Writer, and returns the headers from the one that was committed at its number.
-func (c *Client) submitOnce(ctx context.Context, key Key, claim format.Claim, t *format.Transition) (*Stretch, error) {
+func (c *Client) submitOnce(ctx context.Context, call link.Call, claim format.Claim, t *format.Transition) (*Stretch, error) {
 	c.wrote.Store(true)
-	call := link.Call{Body: &wire.Submit{Claim: claim, Transition: t}, Key: &key}
+	call.Body = &wire.Submit{Claim: claim, Transition: t}
 	committed, _, err := link.Do(ctx, c.pool, call, func(s *Stretch) error {
 		if len(s.Headers) == 0 || s.Headers[0].Number != t.Number {
 			return errors.New("it answered for another transition")

@@ -4,6 +4,7 @@ import (
 	"noterelay.example/noterelay/internal/clientcore/retry"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A Call is a request with one reply, that is safe to repeat.
@@ -12,6 +13,8 @@ type Call struct {
 	Key     *format.Key
 	Prefer  *int // an operator to stay with, or None
 	OneDial bool // give up as soon as a dial fails
+	// UnlessFull gives up once every operator has said that its disk is full, for a write that is not worth a wait for room.
+	UnlessFull bool
 }
 
 // A Calling is a Call under way.
@@ -20,11 +23,14 @@ type Calling struct {
 	body     codec.Value
 	report   func(reply codec.Value, operator int, err error)
 	answered int // the operator whose reply was reported
+
+	unlessFull bool
+	full       set
 }
 
 // Call starts a call. It reports the first reply that is no Problem, or else why there is none.
 func (p *Pool) Call(call Call, report func(reply codec.Value, operator int, err error)) *Calling {
-	c := &Calling{body: call.Body, report: report}
+	c := &Calling{body: call.Body, report: report, unlessFull: call.UnlessFull}
 	c.retrier = retrier{pool: p, task: c, kind: retry.KindOf(call.Body), key: call.Key, prefer: None, oneDial: call.OneDial}
 	if call.Prefer != nil {
 		c.prefer = *call.Prefer
@@ -55,10 +61,20 @@ func (c *Calling) take(a *Attempt, answer Answer) {
 		c.crown(a)
 		c.end()
 		c.report(answer.Reply, a.Operator, nil)
-	case answer.Action == retry.Stop:
+	case answer.Action == retry.Stop, c.unlessFull && c.allFull(a.Operator, answer.Reply):
 		c.end()
 		c.report(nil, a.Operator, answer.Reply.(error))
 	}
+}
+
+// allFull takes a failed attempt's reply, and reports whether that was the last operator to say that its disk is full.
+func (c *Calling) allFull(operator int, reply codec.Value) bool {
+	problem, declined := reply.(*wire.Problem)
+	if !declined || problem.Reason != wire.DiskFull {
+		return false
+	}
+	c.full |= 1 << operator
+	return c.full == 1<<len(c.pool.operators)-1
 }
 
 func (c *Calling) absorb(task, int) bool { return false }
