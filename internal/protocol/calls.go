@@ -139,6 +139,16 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 	return name, wire.Problemf(wire.Invalid, "this node does not serve that call")
 }
 
+// admit takes notes into the lanes, unless their token cannot pay for the reads that they cause.
+func (c *Core) admit(caller host.Caller, token format.TokenID, notes []format.Note) {
+	problem := c.chains.AffordRefusing(token, notes)
+	if problem != nil {
+		c.h.ReplyNow(caller, problem.About(notes))
+		return
+	}
+	c.lanes.Admit(caller, token, notes)
+}
+
 // serve answers a call here. It never forwards, so a wrong view of placement costs a retry.
 func (c *Core) serve(caller host.Caller, call *wire.Call) {
 	c.weigh(call.Body)
@@ -149,7 +159,7 @@ func (c *Core) serve(caller host.Caller, call *wire.Call) {
 		} else if caller.Node != c.h.Self && c.fill() >= host.Overdraft { // it cannot hold back what its siblings forward
 			c.h.ReplyNow(caller, c.h.Busy().About(m.Notes))
 		} else {
-			c.lanes.Admit(caller, call.Sender, m.Notes)
+			c.admit(caller, call.Sender, m.Notes)
 		}
 		return
 	}

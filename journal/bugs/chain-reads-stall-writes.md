@@ -21,4 +21,5 @@ It may have 64 MiB a second, and 256 MiB at once. Past that, those calls are tol
 
 **Test.** `TestATokenPaysForTheIdleDesksThatItWakes` in internal/sim/traps.
 
-**Left.** A note for an idle desk that is leaving has its last transition read too, and a send is never told to wait for that.
+**Leaving desks.** A direct note for an idle desk that is leaving had its last transitions read too, for nothing. That now counts as well: `TestATokenPaysForTheLeavingDesksThatItsNotesWake`.
+The whole request is told to wait, but only if its token has used the allowance up. A payment is committed already, and is never told to.

@@ -49,6 +49,28 @@ func (c *chain) affordWaking(token format.TokenID) *wire.Problem {
 	})
 }
 
+// AffordRefusing does the same for what Refuses reads of the idle desks that are leaving, if direct notes are for any.
+func (cs *Chains) AffordRefusing(token format.TokenID, notes []format.Note) *wire.Problem {
+	if len(cs.leaving) == 0 {
+		return nil
+	}
+	for i := range notes {
+		n := &notes[i]
+		if n.Stamp != nil || !cs.leaving[n.To] {
+			continue
+		}
+		c, s := cs.loaded[n.To], cs.h.ShardOf(n.To)
+		if !s.Current() || c != nil && c.head != nil && c.spent != nil {
+			continue
+		}
+		problem := cs.Afford(token, func() { cs.Refuses(s, n) })
+		if problem != nil {
+			return problem
+		}
+	}
+	return nil
+}
+
 // DeclinesOwner is DeniesOwner for a call that nothing else charges.
 func (cs *Chains) DeclinesOwner(s *host.Replica, name format.Address, key *format.Custody, token format.TokenID) *wire.Problem {
 	if !cs.mayBeReplaced(name, key) {

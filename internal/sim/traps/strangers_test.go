@@ -134,6 +134,35 @@ func TestATokenPaysForTheIdleDesksThatItWakes(t *testing.T) {
 	}
 }
 
+// To refuse a note for an idle desk that is leaving, a replica reads that desk's last transitions.
+func TestATokenPaysForTheLeavingDesksThatItsNotesWake(t *testing.T) {
+	s, n := five(t)
+	desks, large := s.Desks(2), s.Writer()
+	desks[0].Heir = &desks[1].Address
+	for _, desk := range desks {
+		s.Commit(n[0], desk, desk.Next(nil))
+	}
+	for range 4 {
+		s.Commit(n[0], large, s.nextLarge(large))
+	}
+	s.Run(5 * time.Second)
+	declined := func(c *sim.Call, reason wire.Reason) bool {
+		problem, declined := s.Await(c).(*wire.Problem)
+		return declined && problem.Reason == reason
+	}
+	send := func(from, to *sim.Writer) *sim.Call {
+		return from.Call(n[0], &wire.Send{Notes: []format.Note{s.NewNote(to.Address, 0)}})
+	}
+	desks[1].Token = format.TokenID{1}
+	for calls := 0; !declined(large.Call(n[0], &wire.ReadChain{Partition: large.Address, From: 1}), wire.Overloaded); calls++ {
+		s.want(calls < 128, "the token uses up its allowance")
+	}
+	s.want(declined(send(large, desks[0]), wire.Overloaded), "that token wakes no leaving desk")
+	s.want(declined(send(desks[1], desks[0]), wire.Closed), "another token does")
+	s.want(declined(send(large, desks[0]), wire.Closed), "a desk that is awake costs nothing")
+	s.want(!declined(send(large, desks[1]), wire.Overloaded), "nor does one that stays")
+}
+
 // heirsInTurn has a desk pay itself, and then closes it and so many more, each with the heir at the index that next gives.
 // It returns how many notes the nodes make of each payment in ten seconds.
 func heirsInTurn(t *testing.T, closed, payments, size int, next func(int) int) int {
