@@ -45,7 +45,7 @@ If a payment is saved, but only another state folder knows its mailbox, this say
 		if err := s.Trace(cmd.Context(), s.key, found.known, found.legs); err != nil {
 			return err
 		}
-		if found.NoteID != (client.NoteID{}) {
+		if found.NoteID != (client.NoteID{}) && !found.astray {
 			if err := s.findCollectedReturns(found); err != nil {
 				return err
 			}
@@ -123,6 +123,8 @@ type foundNote struct {
 	client.Sent
 	legs  []client.Leg
 	known uint64 // the events tell of every return up to this transition
+	// astray says that the events have a transition which the chain has lost, so that they prove nothing.
+	astray bool
 }
 
 // find looks for a saved note on this machine, and then asks the operators.
@@ -133,7 +135,7 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 			return foundOf(sent), nil
 		}
 	}
-	gap, deleted := false, false
+	gap, deleted, last := false, false, client.Leaf{}
 	for event, err := range s.history(0) {
 		if err != nil {
 			return found, err
@@ -143,9 +145,17 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 		if !gap {
 			found.known = event.Number
 		}
+		if !event.Deleted {
+			last = client.Leaf{Number: event.Number, Hash: event.Hash}
+		}
 		found.addLegs(event, id)
 	}
-	if len(found.legs) == 0 && deleted {
+	astray, err := s.Lacks(s.cmd.Context(), s.key, last)
+	switch {
+	case astray:
+		progress(s.cmd, "Only the operators are asked, since %v.", errFolderAstray)
+		found = foundNote{}
+	case err == nil && len(found.legs) == 0 && deleted:
 		found, err = s.findTrimmed(id)
 	}
 	if len(found.legs) > 0 || err != nil {
@@ -155,7 +165,9 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 	if errors.Is(err, client.ErrUnknownKey) {
 		err = fmt.Errorf("%w\nIf 'pay' left it in doubt, repeat that command to settle it", err)
 	}
-	return foundOf(sent), err
+	found = foundOf(sent)
+	found.astray = astray
+	return found, err
 }
 
 // findTrimmed looks for a payment whose event is deleted, in the folder that history reads. The chain tells whether it came back.

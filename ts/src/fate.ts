@@ -1,5 +1,5 @@
 // Finds where a payment is. docs/wallets.md explains the states.
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { toText } from "./codec.js";
 import type { Collector } from "./collector.js";
@@ -7,6 +7,7 @@ import { Departures, deskLeft } from "./departures.js";
 import { isConsumed } from "./direct.js";
 import { check } from "./errors.js";
 import { parseAddress } from "./keys.js";
+import { openChange } from "./ledger.js";
 import type { Incoming } from "./mailbox.js";
 import type { Sent } from "./outbox.js";
 import type { Part } from "./payer.js";
@@ -81,7 +82,18 @@ export class Tracer {
       }),
     );
     if (legs.some(({ state }) => state !== "waiting")) await this.#markReturns(sent, legs);
+    else if (await this.#isLost(sent)) for (const leg of legs) leg.state = "unknown";
     return { state: summarize(legs.map(({ state }) => state)), legs };
+  }
+
+  /** Operators that resume from old disks can lose a payment that this store calls saved. */
+  async #isLost({ direct, number, noteID }: Sent): Promise<boolean> {
+    if (direct || number === undefined) return false;
+    const [last] = await this.chain.read(0n);
+    if (!last || last.header.number < number) return true;
+    const [step = last] = last.header.number > number ? await this.chain.read(number) : [];
+    const { network, key } = this.pool.login;
+    return !openChange(network, key, step).payouts.some(({ note }) => bytesToHex(note) === noteID);
   }
 
   /** A return moves from the mailbox into the chain, so it looks in that order. */

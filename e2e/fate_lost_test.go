@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+// losing runs writes, and then has all operators reboot onto backups from before them.
+func (n *network) losing(writes func()) {
+	all := []int{0, 1, 2, 3, 4}
+	data := func(operator int) string { return filepath.Join(filepath.Dir(n.nodeConfig(operator, 0)), "data") }
+	n.down()
+	for _, operator := range all {
+		try.OK(n.T, exec.Command("cp", "-a", data(operator), data(operator)+".backup").Run())
+	}
+	n.restart(all...)
+	n.awaitVoters(all...)
+	writes()
+	n.down()
+	for _, operator := range all {
+		try.OK(n.T, os.RemoveAll(data(operator)))
+		try.OK(n.T, os.Rename(data(operator)+".backup", data(operator)))
+		config := n.nodeConfig(operator, 0)
+		rebooted := regexp.MustCompile(`(?m)^runtime = .*`).ReplaceAllString(readText(n.T, config), "runtime = 'next-boot'")
+		try.OK(n.T, os.WriteFile(config, []byte(rebooted), 0o600))
+	}
+	n.restart(all...)
+	n.awaitVoters(all...)
+}
+
+func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {
+	n := newNetwork(t)
+	desk := n.desk(0)
+	pay := func(id string, flags ...string) result {
+		return n.client("pay", append(flags, "--key", desk, "--to", n.address(n.wallet), "--amount", "1", "--asset", "USD", "--id", id)...)
+	}
+	n.fund(desk, 10)
+	pay("kept").exits(0)
+	n.losing(func() { pay("lost").exits(0) })
+
+	check := func() {
+		equal(t, "the payment that survived", n.fate(desk, "kept"), "waiting")
+		n.client("fate", "--key", desk, "--id", "lost").exits(2, "the network has lost")
+		pay("lost").exits(4, "a new --state")
+	}
+	check()
+	state := t.TempDir()
+	pay("later", "--state", state).exits(0) // the chain now has another transition of that number
+	check()
+
+	pay("kept", "--state", state).exits(0)
+	pay("lost", "--state", state).exits(0)
+	n.holds(desk, 7, "--state", state)
+}
+
+func TestTheBrowserClientDoesNotCallALostPaymentWaiting(t *testing.T) {
+	n, b := walletPage(t)
+	friend := n.newWallet("friend.key")
+	n.receive(n.wallet, n.payWallet(0, 70))
+	fate := func() string { return script[string](n, b, "fate", n.wallet, friend, "pay", "lost") }
+	n.losing(func() { equal(t, "before the loss", fate(), "waiting") })
+	equal(t, "after it", fate(), "unknown")
+	n.transfer("pay", n.wallet, friend, 1)
+	equal(t, "once another transition has its number", fate(), "unknown")
+}
