@@ -102,9 +102,9 @@ func (g *gauge) window(target time.Duration) float64 {
 	return part * math.Sqrt(target.Seconds()/float64(max(g.wait, shortest)))
 }
 
-// retryAfter is how long what waits will take.
-func (g *gauge) retryAfter() time.Duration {
-	takes := float64(g.units) / float64(max(g.rate, 1))
+// retryAfter is how long so many units will take.
+func (g *gauge) retryAfter(units int) time.Duration {
+	takes := float64(units) / float64(max(g.rate, 1))
 	return max(time.Duration(min(takes, mostRetry.Seconds())*float64(time.Second)), leastRetry)
 }
 

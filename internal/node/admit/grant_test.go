@@ -124,3 +124,20 @@ func TestLightSendersDoNotNarrowAHeavyOnesWindow(t *testing.T) {
 		t.Errorf("the window is %d notes", got)
 	}
 }
+
+// A desk acts on the first refusal of its pipeline, so that one must not count the rest, which follow it out.
+func TestARefusedTransitionWaitsOnlyForOtherConnections(t *testing.T) {
+	for others, want := range []time.Duration{leastRetry, mostRetry} {
+		var q Queue[int]
+		q.Push(0, job(Transition, 1, 1, ms))
+		q.Push(0, job(Transition, 1, 1, ms))
+		for range others {
+			q.Push(ms, job(Transition, 2, 2, ms))
+		}
+		for range 2 {
+			if _, wait, _ := q.Refuse(policies[Transition].patience); wait != want {
+				t.Errorf("with %d of others waiting, it is told to wait %v, want %v", others, wait, want)
+			}
+		}
+	}
+}

@@ -148,7 +148,11 @@ func (q *Queue[T]) Refuse(now time.Duration) (job Job[T], retryAfter time.Durati
 	}
 	q.notePassedOver(now, q.refused)
 	job = q.remove(now, q.refused.first)
-	retryAfter = q.classes[job.Class].gauge.retryAfter()
+	ahead := q.classes[job.Class].gauge.units
+	if policies[job.Class].keepsTurn { // its own jobs are refused with it, and a desk would sit idle for as long as they would take
+		ahead -= q.refused.units
+	}
+	retryAfter = q.classes[job.Class].gauge.retryAfter(ahead)
 	if job.Tab != nil {
 		job.Tab.refusedUntil[job.Class] = now + retryAfter
 	}

@@ -11,10 +11,8 @@ import (
 // by just this much, and passes every other check. Any change to the protocol's timing draws all seeds anew, and so changes both lists.
 var (
 	knownMisses = map[string]string{
-		"ailing-majority/1 goal": "the notes saved a second: 60, which is under 64",
-		"ailing-majority/2 goal": "the notes saved a second: 52, which is under 64",
-		"ailing-majority/7 goal": "the notes saved a second: 63, which is under 64",
-		"ailing-majority/8 goal": "the notes saved a second: 48, which is under 64",
+		"ailing-majority/1 goal": "the notes saved a second: 63, which is under 64",
+		"ailing-majority/2 goal": "the notes saved a second: 53, which is under 64",
 		"one-slow-node/1 aim":    "the worst p99: 59.980665ms, which is over 30.608302ms",
 		"one-slow-node/1 goal":   "the worst p99: 36.709344ms, which is over 30.608302ms",
 		"one-slow-node/2 aim":    "the worst p99: 51.387382ms, which is over 30.543272ms",
