@@ -163,12 +163,9 @@ func (d *draft) takeBounce(note *Incoming) (reason string) {
 func (d *draft) takeInherited(note *Incoming) (reason string) {
 	switch {
 	case d.alreadySpent(note):
-		return reasonAlreadySpent
+		return d.depositOr(note, reasonAlreadySpent)
 	case note.Payout && !d.coversPayout(note):
-		if d.couldDeposit(note) { // but not to a wallet of its choice
-			return d.credit(note)
-		}
-		return reasonNeverPaid
+		return d.depositOr(note, reasonNeverPaid)
 	case note.For != nil:
 		d.refund(note)
 		reason = reasonPassedOn
@@ -179,6 +176,14 @@ func (d *draft) takeInherited(note *Incoming) (reason string) {
 	}
 	d.unpay(note)
 	return reason
+}
+
+// depositOr credits a return that no sum covers if its sender could deposit, and never to a wallet of that one's choice.
+func (d *draft) depositOr(note *Incoming, refusal string) (reason string) {
+	if d.couldDeposit(note) {
+		return d.credit(note)
+	}
+	return refusal
 }
 
 // refund is passBack for an heir, in place of the desk that passed the money on.
@@ -199,7 +204,7 @@ func (d *draft) takeInheritedReturn(note *Incoming) (reason string) {
 	case d.get(ledger.OutputKeyKey(note.Returns.Partition)) == nil:
 		return reasonNeverPaid
 	case !note.Payout && !d.owesSender(note):
-		return reasonAlreadySpent
+		return d.depositOr(note, reasonAlreadySpent)
 	case wallet != nil && seal.CheckAddress(wallet.Partition) != nil:
 		return reasonBadPayee
 	}

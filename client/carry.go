@@ -33,10 +33,16 @@ func (w *Writer) CarryOver(debt Debt, done func(Result)) {
 	w.submit([]Outgoing{{ID: carryIDPrefix + debt.Wallet.String() + debt.Asset, Payment: message}}, done)
 }
 
-// recallPaying looks in the folder for the payment that a note returns, if the first release may have made it. It runs outside the loop.
+// recallPaying finds what the register does not say of an earlier release's payment, if a note returns one. It runs outside the loop.
+func (w *Writer) recallPaying(note *Incoming) {
+	w.recallUntagged(note)
+	w.recallUnowed(note)
+}
+
+// recallUntagged looks in the folder for the payment that a note returns, if the first release may have made it.
 //
 // A desk's return waits until the debt is carried over. Credited sooner, it could miss the tally, and be owed as well.
-func (w *Writer) recallPaying(note *Incoming) {
+func (w *Writer) recallUntagged(note *Incoming) {
 	origin := note.Returns
 	if origin == nil || origin.Number == 0 || origin.Partition != w.key.Address() || note.Route != (Route{Returns: origin}) || note.Stamp.IsBounce() {
 		return

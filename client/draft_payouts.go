@@ -64,27 +64,39 @@ func (d *draft) isFromBank(note *Incoming) bool {
 	return d.fromOutside(note) && (note.From == note.Stamp.Partition || note.givenUp)
 }
 
-// mayBeUnrecorded reports whether a desk that has left has marked the bank whose payout a note returns.
-func mayBeUnrecorded(note *Incoming, get func(key string) []byte) bool {
+// isMarked reports whether a desk that has left has marked the bank whose payout a note returns.
+func isMarked(note *Incoming, get func(key string) []byte) bool {
 	return get(ledger.UnrecordedKey(note.Returns.Partition, note.From)) != nil
 }
 
-// couldDeposit reports whether a return that no sum covers is credited. With no mark, a bounce is of a payout that has come back already.
-func (d *draft) couldDeposit(note *Incoming) bool {
-	return d.isFromBank(note) && isListed(d.banks, note.Stamp.Partition) && (!note.Stamp.IsBounce() || mayBeUnrecorded(note, d.get))
+// mayBeUnrecorded reports a return for an heir that may be real, though no sum covers it.
+// Earlier releases kept no record of a payout, nor of a debt to a key that the account lists.
+func (d *draft) mayBeUnrecorded(note *Incoming) bool {
+	if note.Payout {
+		return isMarked(note, d.get) && !d.coversPayout(note)
+	}
+	return d.isColleague(note.From) && d.alreadySpent(note) && d.get(ledger.OutputKeyKey(note.Returns.Partition)) != nil
 }
 
-// awaitsListing reports the return of a payout that may be real, though no sum covers it. To credit it would let
-// a key that this desk does not list deposit, and to consume it could lose the money. So it waits until the desk lists that key.
+// couldDeposit reports whether a return that no sum covers is credited.
+func (d *draft) couldDeposit(note *Incoming) bool {
+	return d.isFromBank(note) && isListed(d.banks, note.Stamp.Partition) && (note.Payout && !note.Stamp.IsBounce() || d.mayBeUnrecorded(note))
+}
+
+// awaitsListing reports a return that may be real, though no sum covers it. To credit it would let a key that
+// this desk does not list deposit, and to consume it could lose the money. So it waits until the desk lists that key.
 func (d *draft) awaitsListing(note *Incoming) bool {
-	if note.Returns == nil || !note.Payout || note.Discarded != "" || !d.isFromBank(note) {
+	if note.Returns == nil || note.Returns.Partition == d.key.Address() || note.Amount == 0 || note.Discarded != "" || !d.isFromBank(note) {
 		return false
 	}
-	return note.Returns.Partition != d.key.Address() && mayBeUnrecorded(note, d.get) && !d.coversPayout(note) && !d.couldDeposit(note)
+	return d.mayBeUnrecorded(note) && !d.couldDeposit(note)
 }
 
 // unpay takes a payment that has come back out of the debts or the payouts.
 func (d *draft) unpay(note *Incoming) {
+	if note.unowed {
+		return
+	}
 	if !note.Payout {
 		d.settle(note.From, note.Asset, note.Amount)
 		return

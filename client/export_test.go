@@ -159,3 +159,6 @@ func (w *Writer) HandOverAsBefore(ctx context.Context, heir Address) error {
 
 // CheckMayBegin is the check that a hand-over makes before it hands anything over.
 var CheckMayBegin = (*Writer).checkMayBegin
+
+// LastPublic returns a chain's last header, and the public part of its change.
+var LastPublic = (*Client).lastPublic

@@ -100,6 +100,8 @@ type Incoming struct {
 	sentOn bool      // that return had been sent on already, so From is not who paid the money
 	// recalled says that it returns a payment of the first release, which has no tag, and that the folder shows that payment.
 	recalled bool
+	// unowed says that it returns a payment for which an earlier release recorded no debt.
+	unowed bool
 	// givenUp says that From's heir wrote it, and that only a sum in the register shows the payment.
 	givenUp bool
 	// listed says that an Accept from AcceptFrom names its sender.
@@ -120,7 +122,7 @@ func (n *Incoming) postponeOn(err error) {
 
 // booked drops what only the booking needed.
 func (n *Incoming) booked() {
-	n.asSent, n.resend, n.sentOn, n.recalled, n.givenUp, n.postponed = nil, nil, false, false, false, false
+	n.asSent, n.resend, n.sentOn, n.recalled, n.unowed, n.givenUp, n.postponed = nil, nil, false, false, false, false, false
 }
 
 // Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.

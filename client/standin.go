@@ -140,7 +140,7 @@ func (w *Writer) couldTakeBack(note *Incoming) bool {
 		return isTagged(w.client.net, w.key, w.readRecord(ledger.TagsKey(note.Returns.Number)), note)
 	case note.Payout:
 		key, _ := paidOutKey(note, w.readRecord)
-		return w.readRecord(key) != nil || mayBeUnrecorded(note, w.readRecord)
+		return w.readRecord(key) != nil || isMarked(note, w.readRecord)
 	}
 	return w.readRecord(ledger.OwedKey(note.From, note.Asset)) != nil
 }
