@@ -130,12 +130,15 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [failed-disk-passes-for-damage](bugs/failed-disk-passes-for-damage.md): A disk that failed as a whole passed for a damaged store
 - [failed-fsync-at-start](bugs/failed-fsync-at-start.md): An fsync that failed while a node started was forgotten
 - [fate-asks-the-wrong-mailbox](bugs/fate-asks-the-wrong-mailbox.md): `fate` asked the wrong mailbox after a rejected repeat
+- [fate-calls-a-lost-payment-waiting](bugs/fate-calls-a-lost-payment-waiting.md): After `node recover`, `fate` called a lost payment waiting
 - [fate-elsewhere-misses-a-credited-return](bugs/fate-elsewhere-misses-a-credited-return.md): `fate` in another folder called a returned payment consumed
 - [fate-hides-a-declined-deposit](bugs/fate-hides-a-declined-deposit.md): `fate` said `consumed` of a declined deposit, with no warning
 - [fate-misses-a-return-through-the-heir](bugs/fate-misses-a-return-through-the-heir.md): `fate` missed a return that came through an heir
 - [fate-of-a-deleted-payment](bugs/fate-of-a-deleted-payment.md): `fate` failed for a payment whose history was deleted
+- [fate-only-warns-of-a-missed-return](bugs/fate-only-warns-of-a-missed-return.md): `fate` said `consumed` of a note that had come back, and only warned
 - [fenced-desk-goes-on-serving](bugs/fenced-desk-goes-on-serving.md): A replaced desk went on serving
 - [filled-node-never-frees-consumed-notes](bugs/filled-node-never-frees-consumed-notes.md): A node that notes had filled stayed down after they were consumed
+- [first-receive-waits-on-low-disks](bugs/first-receive-waits-on-low-disks.md): A key's first `receive` waited 5 s on low disks
 - [first-release-returns](bugs/first-release-returns.md): The return of a payment of the first release was lost
 - [flaky-heap-test](bugs/flaky-heap-test.md): The heap outgrew its size, and its test failed now and then
 - [flipped-bit-in-the-format](bugs/flipped-bit-in-the-format.md): A flipped bit passed for a later format
@@ -147,6 +150,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [full-mailbox-keeps-a-desk-from-leaving](bugs/full-mailbox-keeps-a-desk-from-leaving.md): A stranger's full mailbox kept a desk from leaving
 - [full-mailbox-starves-other-returns](bugs/full-mailbox-starves-other-returns.md): One payer's full mailbox held up all other returns
 - [go-wallet-credits-a-replaced-key](bugs/go-wallet-credits-a-replaced-key.md): A Go wallet credited a replaced key that it had listed before its first note
+- [hand-over-leaves-payouts-out](bugs/hand-over-leaves-payouts-out.md): An earlier release's payout was still lost, or went to the wrong party
 - [heir-drops-a-return-for-a-full-wallet](bugs/heir-drops-a-return-for-a-full-wallet.md): An heir dropped a wallet's money if its mailbox was full
 - [heir-keeps-a-wallets-refund](bugs/heir-keeps-a-wallets-refund.md): An heir came to own a wallet's refund
 - [heir-with-no-table-spoils-its-shard](bugs/heir-with-no-table-spoils-its-shard.md): An heir that had lost its placement file spoiled its shard
@@ -154,6 +158,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [held-returns-pass-for-sent](bugs/held-returns-pass-for-sent.md): The wallet page calls a held return sent, and offers no way to send it
 - [history-fills-a-needed-disk](bugs/history-fills-a-needed-disk.md): One desk's history filled a full disk that the majority needed
 - [hole-in-a-state-folder](bugs/hole-in-a-state-folder.md): A state folder with a hole in it paid saved ids again
+- [hung-disk-ignores-a-revocation](bugs/hung-disk-ignores-a-revocation.md): A node whose disk hung took one revocation, and ignored the rest
 - [hung-disks-leave-a-new-write-in-doubt](bugs/hung-disks-leave-a-new-write-in-doubt.md): Hung disks leave a new write in doubt that nobody admitted
 - [ids-do-not-outlast-a-recovery](bugs/ids-do-not-outlast-a-recovery.md): After a recovery, a message's id and a refused id were paid
 - [ids-that-do-not-hold-elsewhere](bugs/ids-that-do-not-hold-elsewhere.md): A refused id was paid by another folder
@@ -214,6 +219,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [recovered-leaver-forgets-its-heir](bugs/recovered-leaver-forgets-its-heir.md): A recovered desk forgot that it had handed over
 - [refused-apply-stops-a-desk-for-good](bugs/refused-apply-stops-a-desk-for-good.md): A refused `apply` or `hand-over` stopped a desk for good
 - [refused-commands-take-effect](bugs/refused-commands-take-effect.md): Commands exited with 3, and took effect
+- [refused-desk-waits-for-itself](bugs/refused-desk-waits-for-itself.md): A refused desk sat idle for a second, and an overload outlasted 10 s
 - [refused-hand-over-stops-a-desk](bugs/refused-hand-over-stops-a-desk.md): A hand-over is called refused after it has stopped the desk
 - [refused-payout-of-a-leaver-is-lost](bugs/refused-payout-of-a-leaver-is-lost.md): A leaver's refused payout was lost
 - [repeated-deposit-to-a-leaver-stays-in-doubt](bugs/repeated-deposit-to-a-leaver-stays-in-doubt.md): The repeat of a credited deposit stayed in doubt once its desk had left
@@ -226,14 +232,16 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [retire-calls-the-last-seed-safe](bugs/retire-calls-the-last-seed-safe.md): `node retire` called the last live seed safe to switch off
 - [retire-calls-the-only-web-node-safe](bugs/retire-calls-the-only-web-node-safe.md): `node retire` called the only node that serves browsers safe to switch off
 - [retired-node-blocks-a-cold-start](bugs/retired-node-blocks-a-cold-start.md): After a power cut with a lost disk, writes waited for a node that had retired
+- [retired-node-is-awaited-after-a-restart](bugs/retired-node-is-awaited-after-a-restart.md): A retired node was waited for if its sibling restarted soon after
 - [return-between-two-leavers-is-lost](bugs/return-between-two-leavers-is-lost.md): A return between two leavers was lost
+- [return-from-a-key-that-never-joined-is-dropped](bugs/return-from-a-key-that-never-joined-is-dropped.md): A desk dropped the return of an earlier release's payment to a key that never joined
 - [revoked-token-sees-the-live-page](bugs/revoked-token-sees-the-live-page.md): A node that had lost its disk showed a revoked token the live page
 - [revoked-token-works-after-a-lost-disk](bugs/revoked-token-works-after-a-lost-disk.md): A node that had lost its disk honoured revoked tokens
 - [rival-drafts-block-a-handover](bugs/rival-drafts-block-a-handover.md): Rival drafts blocked a seat's handover for ever
 - [root-backlog-stops-the-network](bugs/root-backlog-stops-the-network.md): A wide treasury's root took gigabytes to catch up
 - [running-heir-never-retries-a-bounce](bugs/running-heir-never-retries-a-bounce.md): A running heir never tried a bounce again
 - [second-hand-over-loses-payouts](bugs/second-hand-over-loses-payouts.md): A payout between two hand-overs made the heir drop the returned payouts
-- [seeds-that-the-simulator-misjudged](bugs/seeds-that-the-simulator-misjudged.md): Three seeds that failed through no fault of the nodes
+- [seeds-that-the-simulator-misjudged](bugs/seeds-that-the-simulator-misjudged.md): Four seeds that failed through no fault of the nodes
 - [senders-shard-stops-a-recipient](bugs/senders-shard-stops-a-recipient.md): One deposit stops a desk's mailbox while its sender's shard is down
 - [settle-pays-what-the-commands-refused](bugs/settle-pays-what-the-commands-refused.md): `settle()` paid an id that the commands had refused
 - [settle-refuses-an-id-that-was-paid](bugs/settle-refuses-an-id-that-was-paid.md): `settle()` called a paid id refused
@@ -260,6 +268,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [two-cores-stall-the-check-with-ten-nodes](bugs/two-cores-stall-the-check-with-ten-nodes.md): On two saturated cores, the check with ten nodes finds stalls
 - [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
+- [unhandled-direct-notes-stall-a-takeover](bugs/unhandled-direct-notes-stall-a-takeover.md): A takeover made a round trip for each transition with an unhandled direct note
 - [unreadable-block-loops-a-node](bugs/unreadable-block-loops-a-node.md): One unreadable block made a node exit again and again
 - [unreproduced-sightings](bugs/unreproduced-sightings.md): One more try at six old sightings
 - [wallet-forgets-what-passes-2-to-the-64](bugs/wallet-forgets-what-passes-2-to-the-64.md): A wallet could never spend what one desk owed it past 2^64
