@@ -120,7 +120,7 @@ func (cfg Config) forDisk() disk.Config {
 
 func (cfg Config) forCluster() cluster.Config {
 	return cluster.Config{
-		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Founder: cfg.Founder(), Advertise: cfg.Advertise,
+		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Advertise: cfg.Advertise,
 		Gossip: cfg.Gossip, Join: cfg.Join, Grace: cfg.Grace, Data: cfg.Data, Log: cfg.Log, CPUTime: cfg.CPUTime,
 	}
 }

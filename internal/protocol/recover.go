@@ -24,9 +24,6 @@ func (c *Core) Unvouched() *catchup.Unvouched { return c.catchUp.Unvouched() }
 // HeldElsewhere reports whether a disk that this node has lost can hold nothing that the network lacks.
 func (c *Core) HeldElsewhere() bool { return c.catchUp.HeldElsewhere() }
 
-// SucceedAlone says that this is the only node of a seat's later holder, so that a recovery waits for none of the earlier holder's.
-func (c *Core) SucceedAlone() { c.catchUp.SucceedAlone() }
-
 // Successor returns the number of the node that has outranked a replica, once a peer has told.
 func (c *Core) Successor(s *host.Replica) (node uint32, told bool) { return c.h.Successor(s) }
 

@@ -5,13 +5,13 @@ and so did `node recover`. The operators that waited for the new holder named no
 
 **Cause.** The peers' record of each shard's last voter outlives the handover. It names a node of the old key.
 
-**What was done.** `node recover` passes those nodes if the new holder has no gossip address, and so no siblings. One that has can start that index on an empty disk.
+**What was done.** The new holder starts that index on an empty disk, and writes resume with no recovery.
 A node also names an operator that answers, and for 5 s serves no page that its merge needs.
 
 **Not fixed.** Writes do not resume by themselves.
 
 **What failed.** The peers saved last voters and [lists of nodes](recover-misses-a-node-that-no-peer-saw-vote.md) under the key's tenure, so that a handover ended them. That cured the stall. But a rotated key keeps its nodes,
 and a model that tested the change had one of them lose its disk before the new key had voted. A recovery then went on without its sibling, and hid 7 of 7 notes that only that one held. The change was undone.
-A handover does not say whether the disks stay, and a name or a seed would only be a guess.
+A handover does not say whether the disks stay, and a name or a seed would only be a guess. So was a missing gossip address, for which `node recover` [passed those nodes for a while](recovery-passes-a-rotated-keys-node.md).
 
-**Tests.** `TestASeatsNewHolderIsNamedAndRecoversWithoutTheOldOnesNodes`, with two breaks. `shards/new-holder-waits-for-the-old-ones-nodes.sh` in knownbugs shows the stall.
+**Tests.** `TestASeatsNewHolderIsNamedAndGivesTheOldOnesNodeUpWithAnEmptyDisk`, with a break. `shards/new-holder-waits-for-the-old-ones-nodes.sh` in knownbugs shows the stall.

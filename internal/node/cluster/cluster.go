@@ -24,7 +24,6 @@ type Config struct {
 	Network   *format.Network
 	Key       format.Key
 	Self      wire.NodeID
-	Founder   bool // the key is its seat's first
 	Advertise string
 	Gossip    string        // empty if the operator has only this node
 	Join      []string      // the gossip addresses of some siblings
@@ -85,9 +84,6 @@ func New(cfg Config, l *loop.Loop, peers *peer.Peers) *Cluster {
 	peers.Handle(peer.TopicOfferedPins, c.onOfferedPins)
 	if cfg.Gossip == "" {
 		peers.Open()
-	}
-	if cfg.Gossip == "" && !cfg.Founder {
-		l.Post((*protocol.Core).SucceedAlone)
 	}
 	return c
 }

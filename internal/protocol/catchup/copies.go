@@ -22,7 +22,6 @@ const (
 type siblings struct {
 	known []uint32
 	asked map[uint32]*sibling
-	ended bool // any that the peers name were an earlier holder's, and can never run again
 }
 
 // A sibling is what one of them has said of its disk.
@@ -42,16 +41,8 @@ func (u *CatchUp) SetSiblings(numbers, retired []uint32) {
 	u.lists.setOwn(slices.DeleteFunc(sortedSet(numbers), func(index uint32) bool { return slices.Contains(retired, index) }))
 }
 
-// SucceedAlone says that this is the only node of a seat's later holder.
-func (u *CatchUp) SucceedAlone() { u.siblings.ended = true }
-
-// namedSiblings returns those that the peers have named to a replica. The administrators' agreement gives up an earlier holder's.
-func (u *CatchUp) namedSiblings(r *shard) []uint32 {
-	if u.siblings.ended && u.agreesToMerge() {
-		return nil
-	}
-	return sortedSet(r.lastVoters, r.company)
-}
+// namedSiblings returns those that the peers have named to a replica. A handover ends none of them, since a rotated key keeps its nodes.
+func (r *shard) namedSiblings() []uint32 { return sortedSet(r.lastVoters, r.company) }
 
 func (u *CatchUp) siblingsAmong(numbers []uint32) []uint32 {
 	return slices.DeleteFunc(sortedSet(numbers), func(index uint32) bool { return index == u.h.Self.Index })

@@ -49,7 +49,7 @@ func (u *CatchUp) gather(r *shard) gathered {
 	if u.agreesToMerge() && (r.Current() || r.leapt == replica.Leaps) {
 		got = agreed
 	}
-	for _, index := range slices.Concat(u.siblings.known, u.namedSiblings(r)) {
+	for _, index := range slices.Concat(u.siblings.known, r.namedSiblings()) {
 		switch s := u.askSibling(index); {
 		case s.absent() && u.cannotSpare(r, index) && !u.agreesToMerge():
 			got = notYet
@@ -143,7 +143,7 @@ func (u *CatchUp) Recovery() *Recovery {
 	for s := range u.h.Shards {
 		if r := u.of(s); !s.Current() && s.Mine() != 0 {
 			waits.Operators |= r.undecided
-			numbers = sortedSet(numbers, u.namedSiblings(r))
+			numbers = sortedSet(numbers, r.namedSiblings())
 		}
 	}
 	for _, index := range numbers {

@@ -46,7 +46,7 @@ func (u *CatchUp) Waiting() *Wait {
 			return u.describe(r)
 		}
 		needed := func(sibling uint32) bool { return u.askSibling(sibling).absent() && u.cannotSpare(r, sibling) }
-		if named := u.namedSiblings(r); slices.ContainsFunc(named, needed) && u.Prospect(r.ID) != Served {
+		if named := r.namedSiblings(); slices.ContainsFunc(named, needed) && u.Prospect(r.ID) != Served {
 			return u.describeTakeover(r.ID, named)
 		}
 		if withholding := u.withholding(r); withholding != 0 {

@@ -251,7 +251,7 @@ func TestTheMergeAfterAPowerCutWaitsForANodeThatNoPeerSawVote(t *testing.T) {
 }
 
 // Operator 0 stands for a seat whose new holder has one empty node, where the old one's node 1 had the shard.
-func TestASeatsNewHolderIsNamedAndRecoversWithoutTheOldOnesNodes(t *testing.T) {
+func TestASeatsNewHolderIsNamedAndGivesTheOldOnesNodeUpWithAnEmptyDisk(t *testing.T) {
 	s, n, spare := pairs(t)
 	owner := s.Writer()
 	move(n[0], spare[0])
@@ -262,13 +262,42 @@ func TestASeatsNewHolderIsNamedAndRecoversWithoutTheOldOnesNodes(t *testing.T) {
 	n[0].Wipe()
 	n[0].Place(0, catchup.Order{Hold: true})
 	each(boot, n...)
-	n[0].Steer((*protocol.Core).SucceedAlone)
 	s.neverVotes(n[1])
 	wait := n[1].Core.Waiting()
 	s.want(wait != nil && wait.Withholding == wire.OperatorSet(0).With(0), "the others name the seat")
-	each(consent, n...)
+	spare[0].Wipe()
+	spare[0].Place(0, catchup.Order{})
+	spare[0].Start()
 	s.untilVoting(n...)
 	s.waiting(n[0], owner, note)
+}
+
+// To node 0, which has lost its disk, a rotated key looks like a new holder. But node 1 has the only copy.
+func TestARecoveryWaitsForTheSilentNodeOfARotatedKey(t *testing.T) {
+	s, n, spare := pairs(t)
+	s.HandOver(0)
+	n[0].TakeSeat()
+	spare[0].TakeSeat()
+	each(start, n[0], spare[0])
+	s.untilVoting(n...)
+	move(n[0], spare[0])
+	s.untilVoting(spare[0])
+	s.Run(ages)
+	each(crash, n[3:]...)
+	owner := s.Writer()
+	note := s.Save(spare[0], owner.Address)
+
+	spare[0].Crash()
+	each(wipe, n[:3]...)
+	n[0].Place(0, catchup.Order{Hold: true})
+	each(start, n...)
+	each(consent, n...)
+	s.neverVotes(n[0])
+	s.want(slices.Equal(n[0].Core.Recovery().Absent, []uint32{1}), "it names the node")
+	spare[0].Start()
+	consent(spare[0])
+	s.untilVoting(n[1:]...)
+	s.waiting(n[1], owner, note)
 }
 
 // A rotated key keeps its nodes. Node 1 has the shard, and node 0 is empty when two other operators lose power.
