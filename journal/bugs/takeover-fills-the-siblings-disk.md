@@ -11,6 +11,7 @@ a low disk. A shard of which the node has an earlier copy always may come.
 **What failed.** That alone let a silent node with a hot mailbox fill the disk. So each node gives its store's size in its answer to a ping, and whatever a silent one had above the usual is set aside first.
 A second such model then filled a disk with no fault at all, by retiring a node with a hot mailbox: only silent nodes were allowed for. Now a shard moves from a retiring sibling only if all
 that this one has above the usual fits too. The first form of that counted the ballast as data, and stalled a retirement that fitted. It also held for any live sibling, which by reading could keep a new node from relieving a full one.
+[A move by load](balancer-fills-a-siblings-disk.md) needs that room too.
 
 **Tests.** `TestASilentNodesHotShardIsAllowedFor`, `TestATakeoverTakesOnlyTheShardsThatFit`, `TestNoShardMovesOntoALowDisk` and `TestNoShardMovesFromARetiringSiblingWhoseHotShardWouldNotFit`.
 

@@ -67,11 +67,13 @@ type Planner struct {
 
 	room              Room
 	measured, cramped bool
+	joining           bool
 }
 
 // Step gives the replicas their orders, given the live members. It returns news to gossip.
 func (p *Planner) Step(now time.Duration, members map[uint32]Member, replicas Replicas) (news Holdings) {
 	p.count(now, members, replicas)
+	p.noteJoining()
 	p.waiting, p.usurped, p.cramped = false, false, false
 	for id := range format.Shard(len(p.Table)) {
 		s := replicas.Shard(id)
@@ -332,7 +334,7 @@ func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.
 		return catchup.Order{}
 	case !mine || !held.Current || !member || len(p.moving) >= movesAtOnce || !p.hasTurn(now, id, replicas):
 		return catchup.Order{}
-	case !p.makeRoom(id, s, p.room.toMove(held.Node, source)): // one huge shard here must not keep all others away
+	case !p.makeRoom(id, s, p.roomToMove(id, source)): // one huge shard here must not keep all others away
 		return catchup.Order{}
 	}
 	p.moving[id], hold.From = &move{source: held.Node}, &held.Node

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/protocol/host"
 )
@@ -14,13 +16,24 @@ type Room struct {
 	Excess map[uint32]float64
 }
 
-// toMove returns the room that a move must find. A node that stays keeps part of its excess, and a new one is often added
-// because a disk is full, so only a retiring node's must fit.
-func (r Room) toMove(index uint32, source Member) float64 {
-	if source.Retiring {
-		return r.Excess[index]
+// roomToMove returns the room that a move must find. All of a retiring node's excess must go somewhere, and a move by load
+// is optional and likely to be of a hot shard. But a new node is often added because a disk is full, so its share needs none.
+func (p *Planner) roomToMove(id format.Shard, source Member) float64 {
+	balanced := slices.Equal(p.Pins.Nodes, p.nodes) // so a shard that is away from its home had a pin
+	if source.Retiring || p.Pins.pinsTo(id, p.Self) || balanced && !p.joining {
+		return p.room.Excess[p.Table[id].Node]
 	}
 	return 0
+}
+
+// noteJoining keeps track of whether this node began with no shard, and has yet to get its share.
+func (p *Planner) noteJoining() {
+	holdsAny, lacksAny := false, false
+	for id := range format.Shard(len(p.Table)) {
+		holdsAny = holdsAny || p.holds(id)
+		lacksAny = lacksAny || p.wanted[id] == p.Self && !p.holds(id) && !p.Pins.pinsTo(id, p.Self)
+	}
+	p.joining = !holdsAny || p.joining && lacksAny
 }
 
 // SetRoom says what fits. Until it is called, anything does.
