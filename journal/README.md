@@ -94,6 +94,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [amount-with-two-separators-pays-too-much](bugs/amount-with-two-separators-pays-too-much.md): An amount with a space and a decimal comma paid a thousand times too much
 - [bad-input-is-not-rejected](bugs/bad-input-is-not-rejected.md): Bad input to the TypeScript client threw a TypeError, or ended the process
 - [bad-settings-exit-with-1](bugs/bad-settings-exit-with-1.md): Some bad settings exited with 1, and two founding mistakes got the wrong answer
+- [balancer-fills-a-siblings-disk](bugs/balancer-fills-a-siblings-disk.md): A move by load filled a sibling's disk
 - [benchmark-changes-a-shared-network](bugs/benchmark-changes-a-shared-network.md): The benchmark changed a network that its clients were reading
 - [busy-and-outage-are-confused](bugs/busy-and-outage-are-confused.md): A burst was called an outage, and an outage was called busy
 - [carry-over-inflates-the-total](bugs/carry-over-inflates-the-total.md): Money that one wallet paid another under the first release stays owed to the first
@@ -217,6 +218,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [recover-misses-a-node-that-no-peer-saw-vote](bugs/recover-misses-a-node-that-no-peer-saw-vote.md): `node recover` went on without a node that was down, and lost its notes
 - [recovered-desk-owes-its-bank](bugs/recovered-desk-owes-its-bank.md): A recovered desk's payout became a debt
 - [recovered-leaver-forgets-its-heir](bugs/recovered-leaver-forgets-its-heir.md): A recovered desk forgot that it had handed over
+- [recovery-passes-a-rotated-keys-node](bugs/recovery-passes-a-rotated-keys-node.md): A recovery passed a rotated key's node, which had the only copy
 - [refused-apply-stops-a-desk-for-good](bugs/refused-apply-stops-a-desk-for-good.md): A refused `apply` or `hand-over` stopped a desk for good
 - [refused-commands-take-effect](bugs/refused-commands-take-effect.md): Commands exited with 3, and took effect
 - [refused-desk-waits-for-itself](bugs/refused-desk-waits-for-itself.md): A refused desk sat idle for a second, and an overload outlasted 10 s
