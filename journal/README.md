@@ -218,6 +218,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [recover-misses-a-node-that-no-peer-saw-vote](bugs/recover-misses-a-node-that-no-peer-saw-vote.md): `node recover` went on without a node that was down, and lost its notes
 - [recovered-desk-owes-its-bank](bugs/recovered-desk-owes-its-bank.md): A recovered desk's payout became a debt
 - [recovered-leaver-forgets-its-heir](bugs/recovered-leaver-forgets-its-heir.md): A recovered desk forgot that it had handed over
+- [recovery-passes-a-retiring-node](bugs/recovery-passes-a-retiring-node.md): A recovery went on without a retiring node that had the only copy
 - [recovery-passes-a-rotated-keys-node](bugs/recovery-passes-a-rotated-keys-node.md): A recovery passed a rotated key's node, which had the only copy
 - [refused-apply-stops-a-desk-for-good](bugs/refused-apply-stops-a-desk-for-good.md): A refused `apply` or `hand-over` stopped a desk for good
 - [refused-commands-take-effect](bugs/refused-commands-take-effect.md): Commands exited with 3, and took effect

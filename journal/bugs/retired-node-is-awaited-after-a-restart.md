@@ -5,7 +5,8 @@
 **Cause.** Only a node's gossip says that it has retired, and its siblings struck it from their `siblings` file when gossip called it dead. One that restarted first recalled it as a silent node, and put it back on
 [the peers' lists](retired-node-blocks-a-cold-start.md).
 
-**Fix.** (`node/cluster/seeds.go`) The file leaves a node out from the moment at which it has handed over its last shard.
+**Fix.** (`node/cluster/seeds.go`) The file leaves a node out from the moment at which it says that it has handed over its last shard.
+The first form did not wait for that word, and [lost notes](recovery-passes-a-retiring-node.md).
 
 **Test.** `TestARetiredNodeIsForgottenBeforeItStops`. With the script that showed the bug, writes resume 21 s after the cold start, and 62 s into the recovery, as in its controls.
 

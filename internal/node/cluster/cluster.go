@@ -52,6 +52,7 @@ type Cluster struct {
 	balance  balance
 	members  map[uint32]placement.Member
 	unsaved  bool
+	released bool         // it has no replica left, and has told its siblings
 	replicas int          // that this node has on its disk
 	whole    int          // those of them that are not bad
 	anyShard format.Shard // one of those

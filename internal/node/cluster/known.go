@@ -16,10 +16,11 @@ func (g *siblings) planAmong(core *protocol.Core, now time.Duration) placement.H
 	return g.plan(core, now)
 }
 
-// retired lists the members that have handed over all their shards. The caller holds the lock.
+// retired lists the members that have handed over all their shards. That takes their own word, since the table
+// names a sibling as soon as that claims a shard, even with nothing. The caller holds the lock.
 func (g *siblings) retired() (indexes []uint32) {
-	for index, m := range g.members {
-		if m.Retiring && !slices.Contains(g.planner.Table.Holders(), index) {
+	for index := range g.members {
+		if g.emptied[index] && !slices.Contains(g.planner.Table.Holders(), index) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -39,25 +39,32 @@ type siblings struct {
 	list      atomic.Pointer[memberlist.Memberlist] // nil while it is being made
 	queue     memberlist.TransmitLimitedQueue
 	twin      atomic.Pointer[twin]
-	announced bool // that this node is retiring
+	announced memberCard
 
 	// Under the cluster's lock.
 	known      map[uint32]string // the gossip address of every node that runs, or has not retired
 	remembered map[uint32]string // as last given to the saver
+	emptied    map[uint32]bool   // the members whose cards say so
 	promised   map[uint32]promise
 }
 
 func nameOf(index uint32) string { return strconv.FormatUint(uint64(index), 10) }
 
-type memberCard placement.Member
+type memberCard struct {
+	placement.Member
+	Emptied bool // it is retiring, and has no replica left
+}
 
 func (m *memberCard) Code(c *codec.Coder) {
 	c.Text(&m.Address, wire.MaxAddress)
 	c.Bool(&m.Retiring)
+	if m.Emptied || c.More() { // any other card stays as earlier releases read it
+		c.Bool(&m.Emptied)
+	}
 }
 
 func joinSiblings(ctx context.Context, c *Cluster) (*siblings, error) {
-	g := &siblings{Cluster: c, known: map[uint32]string{}, promised: map[uint32]promise{}}
+	g := &siblings{Cluster: c, known: map[uint32]string{}, emptied: map[uint32]bool{}, promised: map[uint32]promise{}}
 	g.recall()
 	c.planner.Joins = slices.ContainsFunc(c.Join, func(seed string) bool { return seed != c.Gossip })
 	g.queue.RetransmitMult = 3
@@ -124,10 +131,7 @@ func (g *siblings) spread(news placement.Holdings) error {
 	g.queueNews(news)
 	g.tell(news)
 	g.remember()
-	if g.card().Retiring && !g.announced {
-		g.announced = true
-		_ = g.list.Load().UpdateNode(time.Nanosecond) // it times out at once, and the news goes on spreading
-	}
+	g.announceRetirement()
 	return g.yieldToTwin()
 }
 
@@ -150,7 +154,7 @@ func (g *siblings) tell(news placement.Holdings) {
 func (g *siblings) card() *memberCard {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return &memberCard{Address: g.Advertise, Retiring: g.retiring}
+	return &memberCard{placement.Member{Address: g.Advertise, Retiring: g.retiring}, g.retiring && g.replicas == 0}
 }
 
 // NodeMeta and the methods below are memberlist's delegates.
@@ -215,7 +219,8 @@ func (g *siblings) NotifyUpdate(n *memberlist.Node) {
 	defer g.changed.Raise()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.members[uint32(index)], g.known[uint32(index)] = placement.Member(card), n.Address()
+	g.members[uint32(index)], g.known[uint32(index)] = card.Member, n.Address()
+	g.emptied[uint32(index)] = card.Emptied
 }
 
 func (g *siblings) NotifyLeave(n *memberlist.Node) {
