@@ -52,6 +52,7 @@ type book struct {
 
 	mu       sync.Mutex
 	last     *Event
+	reach    Leaf          // see reachKey
 	advanced chan struct{} // closed when last changes; nil if nobody asked
 }
 
@@ -78,9 +79,10 @@ func (e *entry) code(c *codec.Coder) {
 func openBook(s statestore.Store, partition Address) (*book, []*pending, error) {
 	b := &book{store: s, last: &Event{Header: Header{Partition: partition}}}
 	_, headErr := get(s, headKey, b.last.code)
+	_, reachErr := get(s, reachKey, b.codeReach)
 	trimmed, err := b.number(trimmedKey)
 	unarchived, weightErr := b.number(unarchivedKey)
-	if err := errors.Join(headErr, err, weightErr, b.gap.load(s)); err != nil {
+	if err := errors.Join(headErr, reachErr, err, weightErr, b.gap.load(s)); err != nil {
 		return nil, nil, err
 	}
 	b.stored = b.last.Number
@@ -203,8 +205,9 @@ func appendRecords(edits []statestore.Edit, records register.Edits) []statestore
 func (b *book) inherit(l *legacy) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
+	reach := b.putReach()
 	return b.register.LearnStored(l.to, l.records, func(earlier register.Edits) error {
-		if err := l.store(b.store, appendRecords(nil, earlier), putNumber(inheritedKey, l.to)); err != nil {
+		if err := l.store(b.store, appendRecords([]statestore.Edit{reach}, earlier), putNumber(inheritedKey, l.to)); err != nil {
 			return fmt.Errorf("write the state folder: %w", err)
 		}
 		b.inherited = l.to

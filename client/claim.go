@@ -68,6 +68,7 @@ func (w *Writer) peek(c *writer.CatchUp) (enough bool) {
 		return false
 	}
 	var l legacy
+	w.book.reachFor(w.client.net, head)
 	gap := w.book.register.SkipTo(first) < first-1 // Prepare has read a part meanwhile
 	if gap || l.add(w.client.net, w.key, page, head.Number) != nil || w.book.inherit(&l) != nil {
 		return false
@@ -120,6 +121,7 @@ func (w host) Rebuild(c *writer.CatchUp, refusals []*writer.Payment) error {
 
 // Claimed implements writer.Host.
 func (w host) Claimed(c *writer.CatchUp, unchanged bool) {
+	w.stopIfAhead()
 	if !unchanged { // or a stream of overdrafts would keep out the notes that fund them
 		w.restartIntake()
 	}

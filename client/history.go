@@ -78,24 +78,6 @@ func (c *Client) checkCursor(ctx context.Context, key Key, after, known uint64) 
 	return err
 }
 
-// Lacks reports whether key's chain lacks a transition that was committed, given its number and hash. Only operators
-// that resumed from old disks lose one. A state folder that has such a transition is then no guide to what was paid.
-func (c *Client) Lacks(ctx context.Context, key Key, committed Leaf) (bool, error) {
-	if committed.Number == 0 {
-		return false, nil
-	}
-	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address(), From: committed.Number}, 0)
-	if err != nil {
-		return false, err
-	}
-	return len(page.Stretch.Headers) == 0 || page.Stretch.Headers[0].Hash(c.net) != committed.Hash, nil
-}
-
-// IsAstray is Lacks for the writer's last transition. A claim finds that out too, but a repeat that the folder can answer makes none.
-func (w *Writer) IsAstray(ctx context.Context) (bool, error) {
-	return w.client.Lacks(ctx, w.key, host{w}.Head())
-}
-
 func errFork(partition Address, number uint64) error {
 	return fmt.Errorf("%w: transition %d of %s does not follow the one before it", ErrAudit, number, partition)
 }

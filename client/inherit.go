@@ -132,6 +132,7 @@ func (l *legacy) sort() {
 // inherit stores the payouts and the edits of the transitions up to the last, which names a snapshot. It may leave a gap.
 func (w *Writer) inherit(ctx context.Context, last *Header, snapshot uint64, archived *archive.Manifest) error {
 	head := last.Number
+	w.book.reachFor(w.client.net, last)
 	if last.Account == (Hash{}) { // no desk writes a snapshot, so a thief did
 		w.book.register.SkipTo(min(snapshot, head))
 	}

@@ -152,9 +152,10 @@ func (b *book) skip(number uint64, parts []func() error) error {
 	if b.register.Known() > 0 {
 		return nil
 	}
+	reach := b.putReach()
 	return b.register.LearnStored(number, true, func(register.Edits) error {
 		// A crash may have left a part of an earlier archive.
-		err := b.store.Apply([]statestore.Edit{{Key: recordPrefix, Until: recordPrefix + ledger.PastKeys}})
+		err := b.store.Apply([]statestore.Edit{{Key: recordPrefix, Until: recordPrefix + ledger.PastKeys}, reach})
 		for i := 0; i < len(parts) && err == nil; i++ {
 			err = parts[i]()
 		}

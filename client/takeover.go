@@ -71,6 +71,9 @@ func (w *Writer) readRegister(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	head, public, err := w.client.lastPublic(ctx, w.key)
+	if err == nil {
+		err = w.checkNotAstray(ctx, head.Number)
+	}
 	archived := new(archive.Manifest)
 	if err == nil && head.Account != (Hash{}) {
 		archived, err = w.archiveToSkipTo(ctx)
@@ -90,6 +93,7 @@ func (w *Writer) takeOver(base, head uint64, account *Account) (*recovered, erro
 		e, err = w.client.rebuild(w.life, w.key, head, w.caughtUpTo)
 		return err
 	})
+	first.Go(func() error { return w.checkNotAstray(w.life, head) })
 	if account != nil {
 		first.Go(func() (err error) {
 			archived, err = w.archiveToSkipTo(w.life)

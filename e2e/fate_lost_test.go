@@ -58,6 +58,39 @@ func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {
 	n.holds(desk, 7, "--state", state)
 }
 
+func TestAFolderWithALostTransitionStopsHoweverLongTheChainGrows(t *testing.T) {
+	n := newNetwork(t)
+	desk, shop := n.desk(0), n.newWallet("shop.key")
+	pay := func(key, id, state string) result {
+		return n.client("pay", "--key", key, "--to", n.address(shop), "--amount", "1", "--asset", "USD", "--id", id, "--state", state)
+	}
+	prepare := func(state string) result { return n.client("desk", "prepare", "--key", desk, "--state", state) }
+	n.receive(n.wallet, n.payWallet(0, 10))
+	n.fund(desk, 10)
+	keys := []string{desk, n.wallet}
+	paid, standby, level, fresh := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	pay(desk, "kept", level).exits(0) // its head stays the chain's, and only its register goes further
+	n.losing(func() {
+		for _, key := range keys {
+			pay(key, "lost", paid).exits(0)
+		}
+		prepare(standby).exits(0)
+		prepare(level).exits(0)
+	})
+	const astray = "which the network's chain does not"
+	pay(desk, "new", level).exits(4, astray)
+	for _, key := range keys {
+		pay(key, "first", fresh).exits(0)
+		pay(key, "second", fresh).exits(0)
+		pay(key, "first", paid).exits(4, astray)
+	}
+	pay(desk, "first", standby).exits(4, astray)
+	pay(desk, "lost", standby).exits(4)
+	prepare(standby).exits(1, astray)
+	n.holds(desk, 7, "--state", fresh)
+	n.holds(n.wallet, 8, "--state", fresh)
+}
+
 func TestTheBrowserClientDoesNotCallALostPaymentWaiting(t *testing.T) {
 	n, b := walletPage(t)
 	friend := n.newWallet("friend.key")

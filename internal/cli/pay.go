@@ -83,7 +83,7 @@ func (s *session) payAsWriter(o *order, accountFile string) (client.Result, erro
 	case err != nil || o.drawn:
 	case writer.HasClaimed():
 		s.publishRefusals(writer)
-	case unspared == nil && result.Number <= stored && s.isAstray(writer): // the folder alone has answered
+	case unspared == nil && writer.State().Number == stored && s.isAstray(writer): // the folder alone has answered
 		return client.Result{Outcome: client.InDoubt}, fmt.Errorf("%w: %w", client.ErrInDoubt, errFolderAstray)
 	}
 	return result, err
