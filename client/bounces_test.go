@@ -82,6 +82,12 @@ func twoTreasuries(t *testing.T) (ours, theirs *treasury) {
 func (tr *treasury) succeed(leaver, heir client.Key) {
 	tr.t.Helper()
 	try.OK(tr.t, tr.handOver(leaver, heir))
+	tr.windUp(leaver, heir)
+}
+
+// windUp has a desk that has handed over leave.
+func (tr *treasury) windUp(leaver, heir client.Key) {
+	tr.t.Helper()
 	tr.eventually("the heir has it all", func() bool {
 		tr.receive(heir, 0)
 		return tr.client.CheckWoundUp(tr.t.Context(), leaver) == nil

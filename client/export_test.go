@@ -63,6 +63,16 @@ func (w *Writer) PayAsBefore(id string, p Payment) Result {
 	return resultOf(<-results)
 }
 
+// ShowPaid has this folder's last event list a payment, as if the folder had made it.
+func (w *Writer) ShowPaid(id NoteID, p Payment) error {
+	e, err := w.book.eventAfter(w.State().Number - 1)
+	if err != nil {
+		return err
+	}
+	e.Paid = []Outgoing{{NoteID: id, Payment: p}}
+	return w.book.write(put(numbered(eventPrefix, e.Number), e.code))
+}
+
 // Register returns all the records that the writer knows.
 func (w *Writer) Register() (map[string]string, error) {
 	records := map[string]string{}

@@ -70,22 +70,29 @@ func TestAWalletThatIsNamedAsADeskStillSpendsItsMoneyOnce(t *testing.T) {
 	tr.expectBalance(desk, deposit-350)
 }
 
-// payUnowed has a desk pay as an earlier release paid a key that the account lists: with a tag, and with no debt unless the edits have one. It debits nothing.
+// payUnowed has a desk pay as an earlier release paid a key that the account lists: with no debt, unless the edits have one.
 func (tr *treasury) payUnowed(desk, payee client.Key, amount uint64, edits ...ledger.Edit) {
+	tr.t.Helper()
+	tr.payTagged(desk, payee, amount, client.Route{}, edits...)
+}
+
+// payTagged has a desk pay with no record but a tag, as an earlier release wrote it, and these edits. It debits nothing.
+func (tr *treasury) payTagged(desk, payee client.Key, amount uint64, route client.Route, edits ...ledger.Edit) client.NoteID {
 	tr.t.Helper()
 	last, public, err := client.LastPublic(tr.client, tr.t.Context(), desk)
 	try.OK(tr.t, err)
 	x := &format.Transition{Header: last, Change: public.Bytes()}
 	x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
 	note := format.NewNote(payee.Address(), time.Now(), x.Stamp(0))
-	try.OK(tr.t, seal.Output(tr.Network, desk, seal.OutputKey{}, &note, seal.Content{Asset: "USD", Amount: amount}, public.Salt[:]))
+	try.OK(tr.t, seal.Output(tr.Network, desk, seal.OutputKey{}, &note, seal.Content{Asset: "USD", Amount: amount, Route: route}, public.Salt[:]))
 	x.Outputs = []format.Note{note}
-	tag := ledger.TagOf(tr.Network, desk, note.ID, payee.Address(), "USD", amount, &client.Route{})
+	tag := ledger.TagOf(tr.Network, desk, note.ID, payee.Address(), "USD", amount, &route)
 	edits = append(edits, ledger.Edit{Key: ledger.TagsKey(x.Number), Value: tag[:]})
 	balances := try.Value(tr.client.Balance(tr.t.Context(), desk)).Balances
 	ledger.Record(tr.Network, desk, x, nil, ledger.Change{Balances: balances, Registered: true, Edits: edits}, format.MaxChange)
 	x.Sign(tr.Network, desk)
 	try.OK(tr.t, tr.client.Submit(tr.t.Context(), desk, x))
+	return note.ID
 }
 
 func (w *world) holding(key client.Key) uint64 {

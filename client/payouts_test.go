@@ -156,3 +156,30 @@ func TestTheBounceOfAnUnrecordedPayoutWaitsUntilTheHeirListsItsBank(t *testing.T
 	ours.expectWaiting(heir, 0)
 	ours.expectBalance(heir, held+101)
 }
+
+// The standby's folder shows its payout, but not the larger one that is in the sum. So it cannot tell that the sum lacks its own.
+func TestAStandbysPayoutThatALargerSumHidesWaitsUntilTheHeirListsItsBank(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	desk, heir, bank := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.list(desk, bank)
+	ours.pay(desk, usd(bank, 100))
+	note := ours.payTagged(desk, bank, 50, client.Route{Payout: true})
+	folder := client.WriterOptions{State: t.TempDir()}
+	standby := ours.open(ours.client, desk, folder)
+	try.OK(t, errors.Join(standby.Receive(t.Context()), standby.ShowPaid(note, usd(bank, 50)), standby.Close()))
+	standby = ours.open(ours.client, desk, folder)
+	try.OK(t, errors.Join(standby.HandOver(t.Context(), heir.Address()), standby.Close()))
+	ours.windUp(desk, heir)
+	held := ours.holding(heir)
+	ours.eventually("both returns wait for the heir", func() bool {
+		ours.receive(bank, 0)
+		return len(try.All(ours.client.Inbox(t.Context(), heir))) == 2
+	})
+	ours.receive(heir, 0)
+	ours.expectWaiting(heir, 1)
+	ours.expectBalance(heir, held+100)
+
+	ours.list(heir, bank)
+	ours.expectWaiting(heir, 0)
+	ours.expectBalance(heir, held+150)
+}
