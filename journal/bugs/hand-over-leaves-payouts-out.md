@@ -21,12 +21,11 @@
 - It leaves out the marks only if its folder shows the whole chain and no sum has gone yet.
 - A return that no sum covers waits until the heir lists the key that it came from, and is then that key's deposit. (`client/payouts.go`, `client/draft_payouts.go`)
 
-**Test.** Those in `client/payouts_test.go`. They also repeat hand-overs, hand over from two folders, claim a return again, and have a stranger forge one. The fourth way was shown only on real processes,
-since no writer of this release makes a transition that its folder shows and that is not added up.
+**Test.** Those in `client/payouts_test.go`. They also repeat hand-overs, hand over from two folders, claim a return again, and have a stranger forge one.
 
 **Rejected.** To credit the return from the bank's heir because the bank is listed. That heir is not listed, and could name any amount.
 
 **What is left.** A desk that left under an earlier release has sent no marks, and can send none. Its heir drops a return that no sum covers, unless it lists the sender. To let all such returns wait
-would let any stranger fill the heir's mailbox for good.
+would let any stranger fill the heir's mailbox for good. `knownbugs/cases/money/heir-drops-an-old-desks-payout.sh` shows it.
 
 **Cost.** One more transition in a hand-over, and one record. A repeat reads the whole chain twice. More banks get a mark, so their false returns wait in the heir's mailbox, where they were consumed before.
