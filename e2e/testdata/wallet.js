@@ -121,6 +121,16 @@
     return [state, ...legs.map(({ reason }) => reason ?? "")].join(" ").trim();
   }
 
+  // Pays 1 under each id, and returns the outcomes and the balance. An open wallet stays for the next call, as a page's does.
+  async function payEach(login, stayOpen, ids) {
+    const wallet = stayOpen ? (window.openWallet ??= await open(login)) : await open(login);
+    const outcomes = new Set();
+    for (const id of ids) outcomes.add((await wallet.pay(id, { to: login.to, asset: "USD", amount: 1n })).outcome);
+    const { balances } = await wallet.balance();
+    if (!stayOpen) wallet.close();
+    return `${[...outcomes]} ${balances.get("USD")}`;
+  }
+
   // Says where a payment of 60 is, as a device that has nothing but the key.
   async function fateElsewhere(login, id) {
     const wallet = await open(login, { store: relay.memoryStore() });
@@ -176,5 +186,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateElsewhere, leaveInDoubt, settle, crowdReturns, measure };
+  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, measure };
 })();

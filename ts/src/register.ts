@@ -68,6 +68,8 @@ export function tagOf(net: Network, key: Key, id: Uint8Array, output: Of<typeof 
 /** The records and the payouts of a chain, up to a transition. It is plain data, so that a store can keep it. */
 export interface Register {
   number: bigint;
+  /** Of that transition. A register that has taken in none has no hash, and no records. */
+  hash?: Uint8Array;
   records: Map<string, Uint8Array>;
   /** By the digest of their idempotency key, in hexadecimal. */
   payouts: Map<string, Of<typeof PastPayout>>;
@@ -75,9 +77,14 @@ export interface Register {
 
 export const emptyRegister = (): Register => ({ number: 0n, records: new Map(), payouts: new Map() });
 
-/** Returns a stored register, unless it is of a release that kept too little for a snapshot. The chain then tells it again. */
+/** Returns a stored register, unless it is of a release that kept no hash. The chain then tells it again. */
 export function usable(stored: Register | undefined): Register {
-  return stored && [...stored.payouts.values()].every((payout) => "number" in payout) ? stored : emptyRegister();
+  return stored?.hash ? stored : emptyRegister();
+}
+
+/** Reports whether a register is that of this very transition. A number is not enough: a recovery can give it to another. */
+export function endsAt(register: Register, number: bigint, hash: Uint8Array): boolean {
+  return register.number === number && (!register.hash || equalBytes(register.hash, hash));
 }
 
 /** Takes in a transition's change, if that is the register's next. */

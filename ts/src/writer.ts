@@ -6,13 +6,15 @@
 import type { Chain } from "./chain.js";
 import { decode } from "./codec.js";
 import { Draft, type Terms } from "./draft.js";
+import { check } from "./errors.js";
 import type { Header } from "./format.js";
 import { readSide } from "./keyed.js";
-import { openChange, type Head, type Step } from "./ledger.js";
+import { openChange, type Head, type StateChange, type Step } from "./ledger.js";
 import { failed, saved, type Verdict } from "./outcome.js";
 import type { Wishes } from "./policy.js";
 import type { Pool } from "./pool.js";
-import { applyChange, emptyRegister, Policy, records, usable, type Register } from "./register.js";
+import { hashOf } from "./proof.js";
+import { applyChange, emptyRegister, endsAt, Policy, records, usable, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
 import { memoryStore, type Store } from "./store.js";
 import { Turns } from "./turns.js";
@@ -29,6 +31,9 @@ const beaten: Verdict = { outcome: "refused", reason: "another device wrote with
 export const unconfirmed: Verdict = { ...beaten, reason: "one operator's word is not enough to refuse it" };
 
 export type Signed = Awaited<ReturnType<Draft["sign"]>>;
+
+/** Returns an empty register from which a head's last snapshot, or else its whole chain, goes on. */
+const startFor = ({ snapshot }: Head): Register => ({ ...emptyRegister(), number: snapshot > 0n ? snapshot - 1n : 0n });
 
 export class Writer {
   readonly #turns: Turns;
@@ -83,31 +88,51 @@ export class Writer {
   }
 
   /**
-   * Reads the changes that the register lacks, unless they are at hand. It may end up past the head, if a reader has seen further,
-   * but then the head's next number is taken, and nothing that is drafted on it can commit.
+   * Returns the register at a head. What is remembered counts only if it leads to that head, and is otherwise read again.
+   * A reader may later take it further, but then the head's next number is taken, and nothing that is drafted on it can commit.
    */
   registerAt(head: Head, atHand: Step[] = []): Promise<Register> {
-    const { network, key } = this.pool.login;
     return this.#reading.exclusive("register", async () => {
       if (!this.#register) {
         this.#register = usable((await this.store.get("register")) as Register | undefined);
         this.#stored = this.#register.number;
       }
-      if (head.snapshot > this.#register.number + 1n) this.#register = { ...emptyRegister(), number: head.snapshot - 1n };
+      if (head.snapshot > this.#register.number + 1n) this.#register = startFor(head);
+      const leads = await this.#catchUp(this.#register, head, atHand);
+      if (!leads) {
+        [this.#register, this.#stored] = [startFor(head), 0n];
+        const rebuilt = await this.#catchUp(this.#register, head, atHand);
+        check(rebuilt, "broken_chain", "the chain changed while it was read");
+      }
       const register = this.#register;
-      for (const step of atHand.filter(({ header }) => header.number > register.number)) {
-        applyChange(register, step.header.number, openChange(network, key, step));
-      }
-      if (!head.registered && register.number < head.number) register.number = head.number;
-      for await (const step of this.chain.steps(register.number + 1n, head.number)) {
-        applyChange(register, step.header.number, openChange(network, key, step));
-      }
       if (register.number - this.#stored >= storeEvery) {
         this.#stored = register.number;
         await this.store.put("register", register);
       }
       return register;
     });
+  }
+
+  /** Takes in the changes that a register lacks, reading those that are not at hand. It reports whether they lead to the head. */
+  async #catchUp(register: Register, head: Head, atHand: Step[]): Promise<boolean> {
+    const { network, key } = this.pool.login;
+    for (const step of atHand.filter(({ header }) => header.number > register.number)) {
+      this.#takeIn(register, step.header, openChange(network, key, step));
+    }
+    const isEmpty = register.records.size + register.payouts.size === 0;
+    if (!head.registered && isEmpty) Object.assign(register, { number: head.number, hash: head.hash });
+    for await (const step of this.chain.steps(register.number + 1n, head.number)) {
+      this.#takeIn(register, step.header, openChange(network, key, step));
+      if (register.number < step.header.number) return false;
+    }
+    return endsAt(register, head.number, head.hash);
+  }
+
+  /** Takes in a transition, if it follows the register's last. */
+  #takeIn(register: Register, header: Header, change: StateChange): void {
+    if (!endsAt(register, header.number - 1n, header.previous)) return;
+    applyChange(register, header.number, change);
+    register.hash = hashOf(this.pool.login.network, header);
   }
 
   async committed(header: Header, head: Head): Promise<boolean> {
@@ -122,7 +147,7 @@ export class Writer {
       if (error instanceof Unanswered && error.problem) learn?.(error.problem);
       return failed(error, false);
     }
-    if (this.#register) applyChange(this.#register, transition.header.number, change);
+    if (this.#register) this.#takeIn(this.#register, transition.header, change);
     return saved;
   }
 }
