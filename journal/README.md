@@ -92,6 +92,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [accept-makes-a-payout-a-debt](bugs/accept-makes-a-payout-a-debt.md): With an `Accept`, a payout was booked as a debt
 - [alerts-that-did-not-fire](bugs/alerts-that-did-not-fire.md): The alerts missed a wholly full disk, and uncredited notes at a desk's start
 - [amount-with-two-separators-pays-too-much](bugs/amount-with-two-separators-pays-too-much.md): An amount with a space and a decimal comma paid a thousand times too much
+- [astray-folder-adopts-a-longer-chain](bugs/astray-folder-adopts-a-longer-chain.md): A folder with a lost transition took over a longer chain
 - [bad-input-is-not-rejected](bugs/bad-input-is-not-rejected.md): Bad input to the TypeScript client threw a TypeError, or ended the process
 - [bad-settings-exit-with-1](bugs/bad-settings-exit-with-1.md): Some bad settings exited with 1, and two founding mistakes got the wrong answer
 - [balancer-fills-a-siblings-disk](bugs/balancer-fills-a-siblings-disk.md): A move by load filled a sibling's disk
@@ -268,6 +269,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [takeover-fills-the-siblings-disk](bugs/takeover-fills-the-siblings-disk.md): A takeover filled both disks of an operator
 - [three-old-disks-resume-unnoticed](bugs/three-old-disks-resume-unnoticed.md): Three restored and rebooted disks resumed in silence
 - [too-many-lanes](bugs/too-many-lanes.md): A shard's 65,537th lane breaks the links between nodes
+- [ts-register-outlives-a-recovery](bugs/ts-register-outlives-a-recovery.md): After `node recover`, a TypeScript wallet lost new money and paid an id twice
 - [two-cores-stall-the-check-with-ten-nodes](bugs/two-cores-stall-the-check-with-ten-nodes.md): On two saturated cores, the check with ten nodes finds stalls
 - [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
