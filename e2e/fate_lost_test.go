@@ -95,8 +95,10 @@ func TestTheBrowserClientDoesNotCallALostPaymentWaiting(t *testing.T) {
 	n, b := walletPage(t)
 	friend := n.newWallet("friend.key")
 	n.receive(n.wallet, n.payWallet(0, 70))
-	fate := func() string { return script[string](n, b, "fate", n.wallet, friend, "pay", "lost") }
-	n.losing(func() { equal(t, "before the loss", fate(), "waiting") })
+	fate := func() string { return script[string](n, b, "fateOfStored", n.wallet, friend, "lost") }
+	n.losing(func() {
+		equal(t, "before the loss", script[string](n, b, "fate", n.wallet, friend, "pay", "lost"), "waiting")
+	})
 	equal(t, "after it", fate(), "unknown")
 	n.transfer("pay", n.wallet, friend, 1)
 	equal(t, "once another transition has its number", fate(), "unknown")

@@ -31,3 +31,47 @@ func TestTheBrowserClientForgetsTheRegisterOfLostTransitions(t *testing.T) {
 		})
 	}
 }
+
+func TestTheBrowserClientRepeatsALostPaymentOnce(t *testing.T) {
+	n, b := walletPage(t)
+	friend := n.newWallet("friend.key")
+	n.receive(n.wallet, n.payWallet(0, 70))
+	pay := func(ids ...string) string { return script[string](n, b, "payEach", n.wallet, friend, false, ids) }
+	payElsewhere := func(id string) { script[struct{}](n, b, "fresh", n.wallet, friend, "pay", id, 1) }
+	pay("kept")
+	n.losing(func() {
+		payElsewhere("another's")
+		equal(t, "before the loss", pay("another's", "lost", "made up for", "last"), "saved 65")
+	})
+	equal(t, "one that survived", pay("kept"), "saved 69")
+	equal(t, "one past the chain's end", pay("last", "last"), "saved 68")
+	payElsewhere("made up for")
+	equal(t, "one that another device has repeated", pay("made up for"), "saved 67")
+	equal(t, "one whose number is taken", pay("lost", "lost"), "saved 66")
+	equal(t, "one that another device had made", pay("another's", "another's"), "saved 65")
+}
+
+func TestTheBrowserClientDoesNotRepeatALostRefusalOfWhatIsPaid(t *testing.T) {
+	n, b := walletPage(t)
+	friend := n.newWallet("friend.key")
+	n.receive(n.wallet, n.payWallet(0, 1))
+	pay := func(id string) string { return script[string](n, b, "payEach", n.wallet, friend, false, []string{id}) }
+	n.losing(func() {
+		pay("all there is")
+		equal(t, "before the loss", pay("rent"), "refused 0")
+	})
+	script[struct{}](n, b, "fresh", n.wallet, friend, "pay", "rent", 1)
+	equal(t, "once another device has paid it", pay("rent"), "saved 0")
+}
+
+func TestTheBrowserClientDoesNotCallALostPaymentReturned(t *testing.T) {
+	n, b := walletPage(t)
+	friend := n.newWallet("friend.key")
+	n.receive(n.wallet, n.payWallet(0, 70))
+	n.losing(func() { script[string](n, b, "payEach", n.wallet, friend, false, []string{"lost"}) })
+	n.client("account", "hand-over", "--key", n.desk(0), "--to", n.address(n.desk(1))).exits(0)
+	eventually(t, "the output key and the debts arrive", func() bool { return len(n.inbox(n.desk(1))) == 2 })
+	n.collects(n.desk(1), 0)
+	n.removeDesk(n.desk(0))
+	equal(t, "its fate", script[string](n, b, "fateOfStored", n.wallet, friend, "lost"), "unknown")
+}

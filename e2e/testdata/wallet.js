@@ -121,6 +121,14 @@
     return [state, ...legs.map(({ reason }) => reason ?? "")].join(" ").trim();
   }
 
+  // Says where the store's payment with this id is, and does not repeat it.
+  async function fateOfStored(login, id) {
+    const wallet = await open(login);
+    const { state } = await wallet.fate((await wallet.sent()).find((sent) => sent.id === id));
+    wallet.close();
+    return state;
+  }
+
   // Pays 1 under each id, and returns the outcomes and the balance. An open wallet stays for the next call, as a page's does.
   async function payEach(login, stayOpen, ids) {
     const wallet = stayOpen ? (window.openWallet ??= await open(login)) : await open(login);
@@ -186,5 +194,5 @@
     return { Took: took, Latencies: latencies };
   }
 
-  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, measure };
+  window.scripts = { doubts, sendUnmarked, writeByDefault, collectAndPay, fresh, race, resume, fate, fateOfStored, payEach, fateElsewhere, leaveInDoubt, settle, crowdReturns, measure };
 })();

@@ -1,5 +1,5 @@
 // Finds where a payment is. docs/wallets.md explains the states.
-import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import { toText } from "./codec.js";
 import type { Collector } from "./collector.js";
@@ -7,10 +7,9 @@ import { Departures, deskLeft } from "./departures.js";
 import { isConsumed } from "./direct.js";
 import { check } from "./errors.js";
 import { parseAddress } from "./keys.js";
-import { openChange } from "./ledger.js";
 import type { Incoming } from "./mailbox.js";
 import type { Sent } from "./outbox.js";
-import type { Part } from "./payer.js";
+import type { Part, Payer } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { records } from "./register.js";
 import type { Store } from "./store.js";
@@ -62,6 +61,7 @@ export class Tracer {
     private readonly pool: Pool,
     private readonly chain: Chain,
     private readonly writer: Writer,
+    private readonly payer: Payer,
     private readonly collector: Collector,
     private readonly store: Store,
   ) {}
@@ -69,6 +69,8 @@ export class Tracer {
   async fateOf(sent: Sent): Promise<Fate> {
     const parts = partsOf(sent);
     if (parts.length === 0 || sent.outcome === "refused") return { state: "unknown", legs: [] };
+    const lost = sent.outcome === "saved" && sent.number !== undefined && !(await this.payer.isOnRecord(sent));
+    if (lost) return { state: "unknown", legs: parts.map((part) => ({ ...part, state: "unknown" })) };
     // Without its parts, a payment from the balance may be at any desks, so only a return of all of it tells anything.
     const placed = sent.direct || sent.parts !== undefined;
     const departures = new Departures(this.pool);
@@ -82,18 +84,7 @@ export class Tracer {
       }),
     );
     if (legs.some(({ state }) => state !== "waiting")) await this.#markReturns(sent, legs);
-    else if (await this.#isLost(sent)) for (const leg of legs) leg.state = "unknown";
     return { state: summarize(legs.map(({ state }) => state)), legs };
-  }
-
-  /** Operators that resume from old disks can lose a payment that this store calls saved. */
-  async #isLost({ direct, number, noteID }: Sent): Promise<boolean> {
-    if (direct || number === undefined) return false;
-    const [last] = await this.chain.read(0n);
-    if (!last || last.header.number < number) return true;
-    const [step = last] = last.header.number > number ? await this.chain.read(number) : [];
-    const { network, key } = this.pool.login;
-    return !openChange(network, key, step).payouts.some(({ note }) => bytesToHex(note) === noteID);
   }
 
   /** A return moves from the mailbox into the chain, so it looks in that order. */

@@ -8,8 +8,8 @@ import { check, Rejected } from "./errors.js";
 import type { Note, Receipt, Transition } from "./format.js";
 import { boundID, drawnAt, fitsID, isPayID, isVoid, newPayID, reused, voidID, type Order } from "./keyed.js";
 import { formatAddress, parseAddress } from "./keys.js";
-import { refusedBefore, unproved, type Verdict } from "./outcome.js";
-import type { Part, Payer } from "./payer.js";
+import { failed, refusedBefore, unproved, type Verdict } from "./outcome.js";
+import type { Part, Payer, Result } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { checkPayment, type Payment } from "./seal.js";
 import type { Store } from "./store.js";
@@ -44,6 +44,8 @@ interface Letter {
   concealed?: boolean;
   /** Its outcome holds on every device. Earlier releases stored refusals that did not. */
   final?: boolean;
+  /** Another store made the payment, and the chain recorded its id. The first release's chains recorded none. */
+  recorded?: boolean;
   /** It was refused in that way, so this store never pays it. */
   barred?: boolean;
 }
@@ -58,6 +60,9 @@ const orderOf = (sent: Omit<Sent, "id">): Order => ({ ...sent, to: parseAddress(
 const shown = ({ sent, concealed }: Letter): Sent =>
   concealed ? { ...sent, id: sent.outcome === "refused" ? voidID(sent.id) : "" } : sent;
 const hasEnded = ({ sent, final }: Letter) => sent.outcome === "saved" || final === true;
+/** Reports whether an ended letter's outcome is one that the chain recorded, and so holds only while the chain has it. */
+const restsOnChain = ({ sent, concealed, recorded }: Letter) =>
+  !sent.direct && (sent.outcome === "saved" ? sent.parts !== undefined || recorded === true : !concealed);
 
 function checkID(id: string): void {
   check(typeof id === "string" && /^[ -~]{1,256}$/.test(id), "bad_payment", "an id is 1 to 256 printable ASCII characters");
@@ -146,16 +151,30 @@ export class Outbox {
     const look = async () => {
       const letter = (await read()) ?? (wanted && { sent: wanted });
       check(letter, "unknown_id", "nothing was sent under this id");
-      return hasEnded(letter) ? shown(letter) : { ...shown(letter), ...taken };
+      return hasEnded(letter) && !restsOnChain(letter) ? shown(letter) : { ...shown(letter), ...taken };
     };
     return this.#turns.take(id, async () => task(await read()), look);
   }
 
   async #repeat(letter: Letter): Promise<Sent> {
-    if (hasEnded(letter)) return shown(letter);
+    if (hasEnded(letter)) return restsOnChain(letter) ? this.#confirm(letter) : shown(letter);
     if (letter.concealed) return this.#end(letter.sent, interrupted, true);
     const barred = letter.barred === true || letter.sent.outcome === "refused";
     return this.#attempt({ ...letter, sent: { ...letter.sent, ...unproved }, barred }, "repeat");
+  }
+
+  /** Gives a letter's outcome again if the chain has it. Otherwise the letter is in doubt again, and a claim decides it. */
+  async #confirm(letter: Letter): Promise<Sent> {
+    const { sent } = letter;
+    try {
+      const stands = await this.payer.isOnRecord(sent);
+      if (stands) return sent;
+    } catch (error) {
+      return { ...sent, ...failed(error, true) };
+    }
+    const reopened: Letter = { sent: { ...sent, ...unproved }, barred: sent.outcome === "refused" };
+    await this.store.put(sent.id, reopened);
+    return this.#attempt(reopened, "repeat");
   }
 
   /** Takes a letter as far as it will go. */
@@ -174,7 +193,7 @@ export class Outbox {
   }
 
   /** A refusal counts only once it is stored: until then a retry could still send the note. */
-  async #end(before: Sent, verdict: Verdict, concealed: boolean): Promise<Sent> {
+  async #end(before: Sent, { recorded = false, ...verdict }: Result, concealed: boolean): Promise<Sent> {
     const sent = { ...before, ...verdict };
     if (!sent.direct && (sent.outcome === "refused" || sent.noteID !== before.noteID)) {
       // The transition that was signed here did not commit.
@@ -182,7 +201,7 @@ export class Outbox {
       delete sent.number;
       if (sent.outcome === "refused") delete sent.noteID;
     }
-    const letter: Letter = { sent, concealed, final: true };
+    const letter: Letter = { sent, concealed, recorded, final: true };
     await this.store.put(sent.id, letter);
     return shown(letter);
   }
@@ -204,7 +223,7 @@ export class Outbox {
     });
   }
 
-  #pay({ sent, transition, barred = false }: Letter, own: boolean, repeat: boolean): Promise<Verdict> {
+  #pay({ sent, transition, barred = false }: Letter, own: boolean, repeat: boolean): Promise<Result> {
     const keep = (transition: Transition, parts: Part[]) => {
       Object.assign(sent, { parts, number: transition.header.number, noteID: parts[0]?.noteID });
       return this.store.put(sent.id, { sent, transition } satisfies Letter);

@@ -7,8 +7,9 @@ import { departureFinder } from "./departures.js";
 import { check, Rejected } from "./errors.js";
 import type { Header, Transition } from "./format.js";
 import { flipped, isPayID, isRefusal, isUseOf, payoutOf, RecordChain, recordKey, reused, termsOf, type Order } from "./keyed.js";
-import { formatAddress } from "./keys.js";
-import { isPaid, openChange, type Head } from "./ledger.js";
+import { formatAddress, parseAddress } from "./keys.js";
+import { isPaid, openChange, type Head, type Payout } from "./ledger.js";
+import type { Sent } from "./outbox.js";
 import { failed, refusedBefore, saved, unsent, type Obstacle, type Verdict } from "./outcome.js";
 import type { Pool } from "./pool.js";
 import { unconfirmed, type Signed, type Writer } from "./writer.js";
@@ -37,8 +38,8 @@ export interface Paying {
   keep: (transition: Transition, parts: Part[]) => Promise<void>;
 }
 
-/** It has the note's id if the operators had that. */
-type Result = Verdict & { noteID?: string };
+/** It has the note's id if the operators had that, and is `recorded` if the chain's register had. */
+export type Result = Verdict & { noteID?: string; recorded?: boolean };
 
 /** These are the payment's own faults. After any other the operators would not take its refusal either. */
 const grounds: (Obstacle | undefined)[] = ["overdraft", "bad_payment", "malformed", "recipient_full", "recipient_left"];
@@ -84,6 +85,23 @@ export class Payer {
     return result.obstacle === "rival" && (held || !paying.own) ? { ...result, outcome: "in_doubt" } : result;
   }
 
+  /** Reports whether the chain has a payment, or a refusal, that a store remembers. Operators that resume from old disks can lose one. */
+  async isOnRecord({ id, outcome, number, noteID, ...payment }: Sent): Promise<boolean> {
+    const { network, key } = this.pool.login;
+    const isIt = (payout: Payout) => (outcome === "saved" ? bytesToHex(payout.note) === noteID : !isPaid(payout));
+    if (number !== undefined) {
+      const [last] = await this.chain.read(0n);
+      if (!last || last.header.number < number) return false;
+      const [step = last] = last.header.number > number ? await this.chain.read(number) : [];
+      return openChange(network, key, step).payouts.some(isIt);
+    }
+    const head = await this.chain.head();
+    if (head.bound) return true; // the key has since become a desk's, whose own program answers for its ids
+    const wanted = payoutOf(network, id, { ...payment, to: parseAddress(payment.to) });
+    const payout = (await this.writer.registerAt(head)).payouts.get(bytesToHex(wanted.key));
+    return payout !== undefined && isIt(payout);
+  }
+
   /** Returns the id's outcome, if any device has paid or refused it up to this head. */
   async #inChain({ id, order, header }: Paying, head: Head): Promise<Result | undefined> {
     const { key, terms } = payoutOf(this.pool.login.network, id, order);
@@ -91,7 +109,7 @@ export class Payer {
     // A transition from before chains recorded their ids is known only by its header.
     if (!payout) return header && (await this.writer.committed(header, head)) ? saved : undefined;
     check(equalBytes(payout.terms, isPaid(payout) ? terms : flipped(terms)), "id_reused", reused);
-    return isPaid(payout) ? { ...saved, noteID: bytesToHex(payout.note) } : refusedBefore;
+    return isPaid(payout) ? { ...saved, noteID: bytesToHex(payout.note), recorded: true } : refusedBefore;
   }
 
   /** Records that a named id is for this payment, and for no direct note. It returns an outcome that the record has. */
