@@ -64,6 +64,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [data-path](data-path.md): A node's sockets and memory, and the hardware's limits
 - [collections](collections.md): The garbage collector, which sets the rate held
 - [cost-of-fixes](cost-of-fixes.md): The peak before and after the fixes under [Bugs](#bugs)
+- [cases-rerun](cases-rerun.md): The cases of the known bugs, and 100,000 seeds, after those fixes
 - [rows](rows.md): Every run behind the current figures
 - [loop](loop.md): The main loop, and a store that ages
 - [cheap-transitions](cheap-transitions.md): The cost of a transition
@@ -270,6 +271,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [three-old-disks-resume-unnoticed](bugs/three-old-disks-resume-unnoticed.md): Three restored and rebooted disks resumed in silence
 - [too-many-lanes](bugs/too-many-lanes.md): A shard's 65,537th lane breaks the links between nodes
 - [ts-register-outlives-a-recovery](bugs/ts-register-outlives-a-recovery.md): After `node recover`, a TypeScript wallet lost new money and paid an id twice
+- [ts-repeat-of-a-lost-payment-stays-saved](bugs/ts-repeat-of-a-lost-payment-stays-saved.md): TypeScript called the repeat of a lost payment `saved` for ever
 - [two-cores-stall-the-check-with-ten-nodes](bugs/two-cores-stall-the-check-with-ten-nodes.md): On two saturated cores, the check with ten nodes finds stalls
 - [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
