@@ -21,7 +21,9 @@ noterelay bench workloads/peak-two-lost.json --server-cpus 0-9 --client-cpus 10-
 | 1 | 148c9ff | 72, 58, 67 | 94, 76, 167 | 159, 213, 252 | 429, 413, 430 | 145, 141, 135 |
 | 3, on cores 0 to 14 | 04f6aac | 69, 147, 59 | 88, 921, 89 | 325, 358, 225 | 504, 692, 442 | 258, 259, 256 |
 | 3, on cores 0 to 14 | 148c9ff | 58, 82, 71 | 73, 126, 92 | 187, 371, 537 | 507, 631, 557 | 260, 257, 264 |
+| 1, a fourth series | 04f6aac | 58, 55, 36 | 67, 72, 46 | 231, 169, 115 | 397, 355, 331 | 143, 136, 132 |
+| 1 | 2de5806 | 47, 47, 55 | 65, 60, 77 | 158, 136, 140 | 402, 370, 437 | 135, 136, 138 |
 
-The differences are within the spread of the runs, with three exceptions. With three nodes, the settle times of 22d4615 are about 50 ms longer.
+The differences are within the spread of the runs, with these exceptions. The settle times of 2de5806 are about 40 ms longer, and with three nodes those of 22d4615 about 50 ms.
 One run of 148c9ff had a window of 167 ms, and one a stall of 537 ms. The fixes were not timed one by one. What they cost in
 availability, and in writes that this workload does not make, is in each bug's file.

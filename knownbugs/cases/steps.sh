@@ -35,3 +35,19 @@ rotate() {
   sed -i "s|^network = .*|network = '$WORK/$next/network.toml'|" net/operators/$1/node-*/node.toml
   start $1
 }
+
+# Operators 3 and 4 must be down. What only the others held is given up.
+lose_three_disks_and_recover() {
+  sleep 2
+  stop KILL 0 1 2
+  for o in 0 1 2; do rm -rf "$(home $o)"/data; done
+  start 0 1 2 3 4
+  sleep 3
+  recovering=
+  for o in 0 1 2 3 4; do
+    nr node recover --config "$(config $o)" --timeout 60s >/dev/null 2>&1 &
+    recovering+=" $!"
+  done
+  wait $recovering
+  ready 0 1 2 3 4 || broken "$FAULTS"
+}
