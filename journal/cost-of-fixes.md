@@ -27,3 +27,15 @@ noterelay bench workloads/peak-two-lost.json --server-cpus 0-9 --client-cpus 10-
 The differences are within the spread of the runs, with these exceptions. The settle times of 2de5806 are about 40 ms longer, and with three nodes those of 22d4615 about 50 ms.
 One run of 148c9ff had a window of 167 ms, and one a stall of 537 ms. The fixes were not timed one by one. What they cost in
 availability, and in writes that this workload does not make, is in each bug's file.
+
+Three more workloads ran in the same way, to see that the new limits on tokens refuse no ordinary use. `pay-run.json` had all the cores.
+Every note was acknowledged, with no violation. Beside a hot desk, the p99 is about 13 ms worse, and the longest stall has doubled. That was not traced to a fix.
+
+| workload | commit | ack p99 | worst window | longest stall |
+| --- | --- | --- | --- | --- |
+| `peak.json` | 04f6aac | 40, 29, 27 | 58, 37, 35 | 105, 76, 75 |
+| | 4dd12d7 | 26, 28, 24 | 33, 33, 29 | 87, 87, 73 |
+| `pay-run.json` | 04f6aac | 410, 195, 163 | 560, 273, 196 | 645, 256, 241 |
+| | 4dd12d7 | 358, 242, 195 | 380, 268, 233 | 283, 287, 253 |
+| `hot-desk.json` | 04f6aac | 37, 39, 36 | 52, 58, 47 | 98, 106, 84 |
+| | 4dd12d7 | 47, 56, 51 | 104, 96, 72 | 197, 202, 175 |
