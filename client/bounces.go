@@ -203,7 +203,7 @@ func (d *draft) takeInheritedReturn(note *Incoming) (reason string) {
 	switch wallet := note.For; {
 	case d.get(ledger.OutputKeyKey(note.Returns.Partition)) == nil:
 		return reasonNeverPaid
-	case !note.Payout && !d.owesSender(note):
+	case !note.Payout && !d.isUnowed(note) && !d.debtCovers(note):
 		return d.depositOr(note, reasonAlreadySpent)
 	case wallet != nil && seal.CheckAddress(wallet.Partition) != nil:
 		return reasonBadPayee

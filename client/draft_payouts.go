@@ -94,7 +94,10 @@ func (d *draft) awaitsListing(note *Incoming) bool {
 
 // unpay takes a payment that has come back out of the debts or the payouts.
 func (d *draft) unpay(note *Incoming) {
-	if note.unowed {
+	if d.isUnowed(note) {
+		if key := unowedKey(d.net, note); d.get(key) != nil { // the payer has one too, if it began a hand-over and stayed
+			d.set(key, nil)
+		}
 		return
 	}
 	if !note.Payout {

@@ -161,7 +161,7 @@ func isTagged(net *Network, key Key, tags []byte, note *Incoming) bool {
 
 // alreadySpent reports a return whose money its sender has spent through this desk. It need not have consumed the payment for that.
 func (d *draft) alreadySpent(note *Incoming) bool {
-	return !note.Payout && !note.unowed && d.fromOutside(note) && !d.owes(note.From, note.Asset, note.Amount)
+	return !note.Payout && d.fromOutside(note) && !d.isUnowed(note) && !d.debtCovers(note)
 }
 
 // An Origin names one output: the partition that paid it, the transition's number, its place there, and its id. A direct note has number 0.

@@ -28,6 +28,9 @@ func (w *Writer) checkEarlierPayouts(ctx context.Context) error {
 		return cmp.Or(err, stranded("an earlier release has paid from this desk, and that may yet come back. Hand over to a desk that stays, with this desk's own state folder"))
 	}
 	marks := map[string]Amount{}
+	if err := w.markDebtless(ctx, marks); err != nil {
+		return err
+	}
 	if err := w.markUnrecorded(ctx, marks); err != nil || len(marks) == 0 {
 		return err
 	}
@@ -140,6 +143,9 @@ func (w *Writer) eachChange(ctx context.Context, visit func(*Header, register.Ed
 // sumPayouts returns the sums that the folder's events show, and whether those show all that the desk has paid.
 func (w *Writer) sumPayouts(ctx context.Context, since []byte) (sums map[string]Amount, whole bool, _ error) {
 	sums, whole = map[string]Amount{}, w.Trimmed() == 0
+	if err := w.markDebtless(ctx, sums); err != nil {
+		return nil, false, err
+	}
 	for e, err := range w.Events(w.Trimmed()) {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
 			return nil, false, err
@@ -193,6 +199,7 @@ func (w *Writer) markUnrecorded(ctx context.Context, sums map[string]Amount) err
 }
 
 // addPayouts adds an event's payouts that have not come back to some sums. An event does not mark them, but their tags do.
+// It also adds a record for each payment that left no debt, by the marks that the sums hold already.
 func (w *Writer) addPayouts(ctx context.Context, e *Event, earlier bool, sums map[string]Amount) error {
 	outputs := e.outputs()
 	if len(outputs) == 0 {
@@ -204,8 +211,11 @@ func (w *Writer) addPayouts(ctx context.Context, e *Event, earlier bool, sums ma
 	}
 	for i, out := range outputs {
 		origin := &Origin{Partition: w.key.Address(), Number: e.Number, Index: uint16(i), Note: *out.id}
-		route := Route{Returns: origin, For: out.route.For, Whole: out.route.Whole, Payout: true}
-		if !isTagged(w.client.net, w.key, tags, &Incoming{From: out.To, Asset: out.Asset, Amount: out.Amount, Route: route}) {
+		back := &Incoming{From: out.To, Asset: out.Asset, Amount: out.Amount, Route: Route{Returns: origin, For: out.route.For, Whole: out.route.Whole}}
+		debtless, bit := ledger.DebtlessKey(origin.Partition, out.To, e.Number)
+		unowed := hasBit(sums[debtless], bit) && isTagged(w.client.net, w.key, tags, back)
+		back.Payout = !unowed
+		if !isTagged(w.client.net, w.key, tags, back) {
 			continue
 		}
 		returnedKey := ledger.ReturnedKey(origin.Number, origin.Index)
@@ -216,7 +226,12 @@ func (w *Writer) addPayouts(ctx context.Context, e *Event, earlier bool, sums ma
 		if err != nil {
 			return err
 		}
-		if key := ledger.PaidOutKey(origin.Partition, earlier, out.To, out.Asset); returned == nil {
+		switch {
+		case returned != nil:
+		case unowed:
+			sums[unowedKey(w.client.net, back)] = Amount{Lo: 1}
+		default:
+			key := ledger.PaidOutKey(origin.Partition, earlier, out.To, out.Asset)
 			sums[key] = sums[key].AddWrap64(out.Amount)
 		}
 	}

@@ -142,5 +142,6 @@ func (w *Writer) couldTakeBack(note *Incoming) bool {
 		key, _ := paidOutKey(note, w.readRecord)
 		return w.readRecord(key) != nil || isMarked(note, w.readRecord)
 	}
-	return w.readRecord(ledger.OwedKey(note.From, note.Asset)) != nil
+	debtless, bit := ledger.DebtlessKey(note.Returns.Partition, note.From, note.Returns.Number)
+	return w.readRecord(ledger.OwedKey(note.From, note.Asset)) != nil || hasBit(sumIn(w.readRecord(debtless)), bit)
 }

@@ -7,7 +7,7 @@
 **Cause.** That release recorded no debt to any key in the roster. [A later fix](wallet-named-as-a-desk-cannot-spend.md) held such a key's returns to the debt.
 
 **Fix.** For a return from such a key, whose tag matches a transition of an earlier release, the desk reads that transition. If it did not touch the debt to that key, the return
-is credited once, and no debt is lowered. An heir has no tags, so there the return [waits until it lists that key](hand-over-leaves-payouts-out.md). (`client/newcomers.go`)
+is credited once, and no debt is lowered. An heir has no tags, so it [needs records of its own](old-return-cancels-the-heirs-debt.md). (`client/newcomers.go`)
 
 **Test.** `TestAnEarlierReleasesPaymentToAKeyThatNeverJoinedComesBackOnce` and `TestItsReturnWaitsUntilAnHeirListsTheKeyThatNeverJoined`.
 
@@ -22,13 +22,5 @@ A trial let `desk tally` count those payments, and `desk carry-over` record the 
 | The key had paid the money to another treasury's desk that lists it. It then spent it again. | No. That is how such money has been spent so far, and only the key's own chain and the payee's show it. This treasury's desks have the same records as if the key had kept it. |
 
 So the debt can rest only on the key's word, and the trial was dropped. A desk that takes that word can list the key, receive the money, stop crediting the key, and pay it again. That was run too, and the total stayed 100.
-
-A model that tested this fix found two faults at an heir, which has no tags:
-
-- It takes any debt to that key as proof of the return. So the old return cancels a newer debt, and the key holds money that no desk owes (`old-return-cancels-the-heirs-debt.sh`).
-- If the payment was a wallet's, the heir keeps it as that key's deposit, as it does a payout that no sum covers.
-
-Both are open, and no fix was built. The heir cannot tell which payment a return is of. To credit it and keep the debt would count the money twice whenever the payment did have a debt.
-A hand-over could send sums of these payments, as it does of payouts. But the return of a payment with a debt could then draw on such a sum, with the same result if the key has spent the older money elsewhere.
 
 **Cost.** One read of the chain for each such return.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"errors"
 	"strings"
 
@@ -109,6 +110,18 @@ func PaidOutKey(desk format.Address, earlier bool, bank format.Address, asset st
 // UnrecordedKey holds a Sum above 0 if a desk may have made payouts to a bank that are in no PaidOutKey.
 func UnrecordedKey(desk, bank format.Address) string {
 	return PaidOutSinceKey(desk) + "\x02" + string(bank[:16])
+}
+
+// DebtlessKey holds a Sum with one bit for each of 128 transitions of a desk. The bit is set if an earlier release
+// paid something in that transition, and touched no debt to this payee.
+func DebtlessKey(desk, payee format.Address, number uint64) (key string, bit uint) {
+	const bits = 128
+	return PaidOutSinceKey(desk) + "\x03" + string(binary.BigEndian.AppendUint64(payee[:16], number/bits)), uint(number % bits)
+}
+
+// UnowedKey holds a Sum above 0 for one payment of such a transition, until it comes back. The digest is of all that its return says.
+func UnowedKey(desk format.Address, digest format.Hash) string {
+	return PaidOutSinceKey(desk) + "\x04" + string(digest[:])
 }
 
 // AccountedKey holds, as a Sum, the transition up to which a hand-over has put each of the desk's payouts under a PaidOutKey or an UnrecordedKey.
