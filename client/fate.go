@@ -74,7 +74,7 @@ func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
 }
 
 // Find asks the operators what key sent or paid under id, from any state folder. It may read
-// the key's whole chain. The Sent's To is zero if they do not know in which mailbox the note is.
+// the key's whole chain. The Sent's To is zero unless the id has one note, and they know its mailbox.
 // They know nothing of a direct note under a key that an Outbox drew: that is ErrUnknownKey.
 func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	if keyed.IsVoid(id) {
@@ -110,7 +110,8 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	case header != nil:
 		sent.Result = Result{Outcome: Saved, NoteID: paid.Note, Number: header.Number}
 		// A wallet may have paid through a desk, and a desk's record may be that of a repeat with other terms.
-		if header.Account == (Hash{}) || record != nil && [16]byte(record.Terms[:]) != paid.Terms {
+		// That of a batch names only its first recipient.
+		if header.Account == (Hash{}) || at.batch || record != nil && [16]byte(record.Terms[:]) != paid.Terms {
 			sent.To = Address{}
 		}
 	case record == nil:
@@ -121,7 +122,7 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 
 // findPayout returns the transition of key's chain that paid or refused id, or nil.
 func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, *ledger.Payout, place, error) {
-	wanted := payoutKey(c.net, id)
+	wanted, second := payoutKey(c.net, id), batchKey(c.net, id, 1)
 	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, 0) {
 		if err != nil {
 			return nil, nil, place{}, err
@@ -134,7 +135,9 @@ func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, *
 			}
 			index := slices.IndexFunc(change.Payouts, func(p ledger.Payout) bool { return p.Key == wanted })
 			if index >= 0 {
-				return header, &change.Payouts[index], placeOf(&format.Transition{Header: *header, Change: sealed}, change, index), nil
+				at := placeOf(&format.Transition{Header: *header, Change: sealed}, change, index)
+				at.batch = slices.ContainsFunc(change.Payouts, func(p ledger.Payout) bool { return p.Key == second })
+				return header, &change.Payouts[index], at, nil
 			}
 		}
 	}
@@ -147,6 +150,7 @@ type place struct {
 	index    uint16
 	later    uint16 // it may as well be one of so many outputs after that
 	unlisted bool   // no transition lists it, as none of the first release's did
+	batch    bool   // further payments have the same id
 }
 
 // placeOf returns the place of a change's payout. Payouts are in the order of the outputs, and leave out those with no id.

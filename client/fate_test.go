@@ -69,3 +69,27 @@ func TestBothClientsFindADeclineThatTheOtherCollected(t *testing.T) {
 	expectFate("second", client.Returned)
 	expectFate("taken", client.Consumed)
 }
+
+// The record of a batch names its first recipient alone.
+func TestFateDoesNotJudgeABatchByItsFirstPayment(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, pleased, displeased := tr.desks[0], client.GenerateKey(), client.GenerateKey()
+	try.Value(tr.outbox(tr.client, desk).Send(t.Context(), "a message", usd(pleased, 0))) // so the desk records each id
+	writer := tr.open(tr.client, desk, client.WriterOptions{})
+	try.Value(writer.PayAll(t.Context(), "first sent back", usd(displeased, 1), usd(pleased, 4)))
+	try.Value(writer.PayAll(t.Context(), "second sent back", usd(pleased, 1), usd(displeased, 4)))
+	try.Value(writer.PayAll(t.Context(), "alone", usd(displeased, 2)))
+	try.OK(t, writer.Close())
+	tr.receive(pleased, 3)
+	tr.receiveWith(displeased, turnsAllDown, 3)
+	tr.receive(desk, 3)
+	for _, id := range []string{"first sent back", "second sent back"} {
+		if fate, _ := tr.outbox(tr.client, desk).Fate(t.Context(), id); fate != client.Unknown {
+			t.Errorf("the batch %q is %v", id, fate)
+		}
+		expect(t, try.Value(tr.client.Find(t.Context(), desk, id)).Result, client.Saved)
+	}
+	if fate := tr.fateElsewhere(desk, "alone"); fate != client.Returned {
+		t.Errorf("a lone payment that came back is %v", fate)
+	}
+}
