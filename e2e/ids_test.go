@@ -130,3 +130,15 @@ func TestReadersAnswerBesideAFollower(t *testing.T) {
 	equal(t, "a statement from the end", n.client("statement", "--key", n.wallet, "--after", fmt.Sprint(end)).exits(0).stdout, "")
 	n.client("statement", "--key", n.wallet, "--after", "5000").exits(2, fmt.Sprint("ends at transition ", end))
 }
+
+func TestARetryNamesTheNoteThatAnotherFolderSent(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.shop()
+	n.kill(0, 1, 2)
+	n.startTransfer("send", n.wallet, shop, 5, "--id", "order", "--state", "laptop", "--timeout", "1s").wait().exits(4)
+	n.restart(0, 1, 2)
+	sent := n.transfer("send", n.wallet, shop, 5, "--id", "order", "--state", "office")
+	retried := n.sub("outbox", "retry", "--key", n.wallet, "--state", "laptop").exits(0)
+	equal(t, "the retry", object[outcome](retried), outcome{"saved", sent})
+	n.waiting(shop, sent)
+}

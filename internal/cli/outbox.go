@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -91,7 +92,8 @@ as a second note. It exits with 4 if some are still in doubt.`,
 		for i := range list {
 			group.Go(func() error {
 				result, err := outbox.Retry(cmd.Context(), list[i].ID)
-				list[i].Outcome = result.Outcome
+				// The note may be another folder's by now.
+				list[i].Outcome, list[i].NoteID = result.Outcome, cmp.Or(result.NoteID, list[i].NoteID)
 				return err
 			})
 		}
