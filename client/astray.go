@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
-	"fmt"
+	"maps"
+	"slices"
 
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -33,30 +37,105 @@ func (c *Client) lacks(ctx context.Context, key Key, committed Leaf, known uint6
 	return len(page.Stretch.Headers) == 0 || page.Stretch.Headers[0].Hash(c.net) != committed.Hash, nil
 }
 
-// IsAstray is Lacks for the last transition that the writer knows. A claim finds that out too, but a repeat that the folder can answer makes none.
-func (w *Writer) IsAstray(ctx context.Context) (bool, error) {
-	return w.client.Lacks(ctx, w.key, w.book.furthest())
+// checkNotAstray must pass before the folder answers a repeat, or takes in more of a chain. That is known to reach number head.
+func (w *Writer) checkNotAstray(ctx context.Context, head uint64) error {
+	if err := w.findReach(ctx); err != nil {
+		return err
+	}
+	return w.checkFurthest(ctx, head)
 }
 
-// checkNotAstray must pass before the folder takes in more of a chain, which is known to reach number head.
-func (w *Writer) checkNotAstray(ctx context.Context, head uint64) error {
+func (w *Writer) checkFurthest(ctx context.Context, head uint64) error {
 	furthest := w.book.furthest()
 	lacks, err := w.client.lacks(ctx, w.key, furthest, head)
 	if lacks {
-		return errAstray(furthest.Number)
+		return writer.Astray(furthest.Number)
 	}
 	return err
 }
 
-// stopIfAhead stops a writer whose register has more than the chain that it has just claimed.
-func (w *Writer) stopIfAhead() {
-	if known := w.book.register.Known(); w.core.Confirmed() && known > w.State().Number {
-		w.core.Stop(errAstray(known))
+// findReach finds the hash that an earlier release did not store of what it read past the folder's head.
+// A chain loses its end, so one that has the last payment and the last refusal of that part has them all.
+func (w *Writer) findReach(ctx context.Context) error {
+	known := w.recheck.end
+	if known <= w.book.furthest().Number {
+		return nil
 	}
+	if err := w.checkFurthest(ctx, 0); err != nil {
+		return err
+	}
+	for _, payout := range w.recheck.last {
+		if err := w.checkListed(ctx, &payout); err != nil {
+			return err
+		}
+	}
+	header, _, err := w.readCommitted(ctx, known)
+	if err == nil {
+		w.book.reachFor(w.client.net, header)
+	}
+	return err
 }
 
-func errAstray(number uint64) error {
-	return fmt.Errorf("the state folder has transition %d, which the network's chain does not: was the network restored from an old copy? Then use a new folder", number)
+// lastUnhashed returns the last payment and the last refusal that were inherited past the furthest transition, if any.
+func (b *book) lastUnhashed() ([]ledger.PastPayout, error) {
+	hashed := b.furthest().Number
+	if b.register.Known() <= hashed {
+		return nil, nil
+	}
+	last := map[bool]ledger.PastPayout{} // by whether it refuses
+	err := scan(b.store, payoutPrefix, func(_ string, value []byte) error {
+		var payout ledger.PastPayout
+		err := decodeRecord(value, payout.Code)
+		if payout.Number > max(hashed, last[payout.Refuses()].Number) {
+			last[payout.Refuses()] = payout
+		}
+		return err
+	})
+	return slices.Collect(maps.Values(last)), err
+}
+
+// checkListed fails unless a payout is in the transition that it names.
+func (w *Writer) checkListed(ctx context.Context, payout *ledger.PastPayout) error {
+	header, sealed, err := w.readCommitted(ctx, payout.Number)
+	if err != nil {
+		return err
+	}
+	change, err := ledger.OpenChange(w.client.net, w.key, header, sealed)
+	if err != nil && !spoiled(w.key, err) {
+		return err
+	}
+	listed := slices.ContainsFunc(change.Payouts, func(p ledger.Payout) bool { return p.Key == payout.Key && p.Note == payout.Note })
+	// The first release listed none, and only a wallet's snapshot tells of those.
+	unlisted := !change.Registered && len(change.Payouts) == 0 && header.PaidHash != format.PaidHash(w.client.net, nil)
+	if listed || unlisted && header.Account == (Hash{}) {
+		return nil
+	}
+	return writer.Astray(payout.Number)
+}
+
+// readCommitted reads the transition with a number that the folder has seen committed.
+func (w *Writer) readCommitted(ctx context.Context, number uint64) (header *Header, change []byte, err error) {
+	page, err := w.client.readChain(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: number, Changes: true}, 0)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case len(page.Stretch.Headers) == 0:
+		return nil, nil, writer.Astray(number)
+	}
+	return &page.Stretch.Headers[0], page.Changes[0], nil
+}
+
+// stopIfAhead keeps a writer from writing if its register has more than the chain that it has just claimed.
+// Prepare may have read a newer writer's transitions since the claim. Only a second claim tells that from a loss.
+func (w *Writer) stopIfAhead() {
+	switch known := w.book.register.Known(); {
+	case !w.core.Confirmed() || known <= w.State().Number:
+	case w.wasAhead:
+		w.core.Stop(writer.Astray(known))
+	default:
+		w.wasAhead = true
+		w.core.ClaimAgain()
+	}
 }
 
 // furthest returns the last transition of which the store may hold anything. All the others lead up to it.

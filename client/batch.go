@@ -141,10 +141,12 @@ func (d *draft) payAll(batch []Outgoing) (fits bool, err error) {
 // Lookup returns what became of the payments under an id, and pays nothing. While the writer works on them,
 // they are InDoubt. The error is ErrUnknownKey if it has no record of the id, which does not close the id:
 // a request may still be on its way. It knows what other state folders paid as of its last Claim or Prepare.
+// It checks a stored outcome against the chain, as a repeat of Pay does.
 func (w *Writer) Lookup(id string) (s Settlement, err error) {
 	if err := w.lookUp(w.life, payoutStoreKey(w.client.net, id)); err != nil {
 		return Settlement{Result: inDoubt(NoteID{}, err)}, nil
 	}
+	settled := make(chan Settlement, 1)
 	ran := w.inLoop(func() {
 		r, found := writer.Result{Outcome: writer.InDoubt, Cause: errStillOpen}, w.core.IsOpen(id)
 		if !found {
@@ -154,12 +156,15 @@ func (w *Writer) Lookup(id string) (s Settlement, err error) {
 			err = fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
 			return
 		}
-		s = w.withNotes(id, resultOf(r))
+		w.tellAgain(r, func(r writer.Result) { settled <- w.withNotes(id, resultOf(r)) })
 	})
-	if !ran {
+	switch {
+	case !ran:
 		return s, ErrClosed
+	case err != nil:
+		return s, err
 	}
-	return s, err
+	return <-settled, nil
 }
 
 var errStillOpen = errors.New("the writer is still working on it")

@@ -24,3 +24,8 @@ func (w *Writer) LoseWrites(id string, p Payment, event uint64) error {
 	return w.book.write(statestore.Edit{Key: wholeKey}, statestore.Edit{Key: idPrefix + id},
 		statestore.Edit{Key: recordPrefix + ledger.OwedKey(p.To, p.Asset)}, statestore.Edit{Key: numbered(eventPrefix, event)})
 }
+
+// ForgetReach leaves this folder as a standby's of an earlier release, which stored no hash of what it had read.
+func (w *Writer) ForgetReach() error {
+	return w.book.write(statestore.Edit{Key: wholeKey}, statestore.Edit{Key: reachKey})
+}

@@ -17,6 +17,7 @@ import (
 // payments. The same id, the idempotency key, pays once; "" keeps no key. The chain carries the keys that it
 // has paid and refused, so both answers hold in every state folder. A keyed payment that the chain has
 // neither paid nor refused is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
+// A repeat reads the chain, and is InDoubt with ErrAstray if that has lost what the folder has. In an outage it gets the stored outcome, after the timeout.
 // No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewPayID.
 // A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
 func (w *Writer) Pay(ctx context.Context, id string, p Payment) (Result, error) {
@@ -64,7 +65,14 @@ func (w *Writer) submit(batch []Outgoing, done func(Result)) {
 		next.Terms = termsOf(w.client.net, batch)
 	}
 	tell := func(r writer.Result) { done(resultOf(r)) }
-	if w.crashed.Load() || !w.post(func() { w.core.Pay(next, tell) }) {
+	ended := func(r writer.Result) {
+		if next.Recalled {
+			w.tellAgain(r, tell)
+		} else {
+			tell(r)
+		}
+	}
+	if w.crashed.Load() || !w.post(func() { w.core.Pay(next, ended) }) {
 		tell(writer.NotTaken(next.ID, ErrClosed))
 	}
 }
@@ -89,6 +97,7 @@ func (w host) Recall(p *writer.Payment) (writer.Result, bool) {
 		p.Declined = closedKey(string(bar))
 		return writer.Result{}, false
 	}
+	p.Recalled = known
 	return result, known
 }
 
@@ -109,7 +118,7 @@ func (w *Writer) recall(id string, terms *Hash) (writer.Result, bool) {
 	case terms != nil && e.fingerprint != *terms:
 		return writer.KeyReused(id), true
 	case w.options.PrivateIDs:
-		return writer.Result{Outcome: writer.Refused, NoteID: e.note, Cause: closedKey(e.reason)}, true
+		return writer.Result{Outcome: writer.Refused, NoteID: e.note, Cause: privateRefusal{closedKey(e.reason)}}, true
 	}
 	return writer.Result{Outcome: writer.InDoubt, Cause: barredError(e.reason)}, true
 }

@@ -23,6 +23,9 @@ const wholeKey = "w"
 
 // A recheck is how far that has come. Until it has ended, nothing else changes the register.
 type recheck struct {
+	end  uint64              // how far such a folder's register reached when it was opened
+	last []ledger.PastPayout // and its lastUnhashed then
+
 	mu   sync.Mutex
 	due  bool
 	read uint64         // the last transition
@@ -55,7 +58,9 @@ func (w *Writer) planRecheck() error {
 		return w.book.write(putNumber(wholeKey, 1))
 	}
 	w.recheck.due, w.recheck.live = true, register.Edits{}
-	return nil
+	w.recheck.end = w.book.register.Known()
+	w.recheck.last, err = w.book.lastUnhashed()
+	return err
 }
 
 // recheckFolder returns nil once the folder is known to be whole. After an outage it goes on where it was. It runs outside the loop.
@@ -66,12 +71,15 @@ func (w *Writer) recheckFolder(ctx context.Context) error {
 	if !r.due {
 		return nil
 	}
+	if err := w.checkNotAstray(ctx, 0); err != nil { // or the chain's ids would hide the lost ones
+		return err
+	}
 	end := w.book.register.Known()
 	all := reading{after: r.read, to: end, readers: auditReaders, onlyLasting: true, withSteps: true, store: w.recheckPart, progress: w.countProgress(r.read, end)}
 	if err := w.readSpans(ctx, all); err != nil {
 		return err
 	}
-	edits := []statestore.Edit{putNumber(wholeKey, 1)}
+	edits := []statestore.Edit{putNumber(wholeKey, 1), w.book.putReach()}
 	for key, value := range r.live {
 		stored, err := w.book.register.Get(key)
 		if err != nil {

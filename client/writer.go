@@ -29,6 +29,7 @@ import (
 //	policy.go    whom to credit; duties.go records that
 //	returns.go   how fast returns leave, and sending those that were held
 //	pay.go       taking payments, and the outcomes of earlier ones
+//	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two
 //	refuse.go    refusing their idempotency keys, for every state folder
 //	reserve.go   keeping their idempotency keys apart from those of direct notes
 //	build.go     the next transition; draft*.go book its money, and sign.go seals it
@@ -51,6 +52,10 @@ type WriterOptions struct {
 	// PrivateIDs declares that an idempotency key given to this state folder is given to no other.
 	// Without a majority, a keyed payment is then refused, and not in doubt, unless the writer is fenced.
 	PrivateIDs bool
+	// TrustState answers a repeat from the state folder without reading the chain, which in an outage takes the whole timeout.
+	// It is off by default, since a payment that the network has lost is then Saved. Set it only for a short-lived writer,
+	// when the operators have just failed to answer. See journal/bugs/go-repeat-of-a-lost-payment-stays-saved.md.
+	TrustState bool
 	// Credit says whose notes are credited. The chain records it, so nil means what the last writer stated.
 	// If none did, a wallet credits the desks of the network's Trusted accounts. For a desk,
 	// or with no such account, Receive and Follow stop the writer with ErrNoPolicy.
@@ -126,6 +131,8 @@ type Writer struct {
 	filling    sync.Once
 	oldNumbers sync.Map // whether the first release wrote a transition, for those that were looked up
 	checking   bool     // the ids of some payments are being looked up
+	repeats    repeats
+	wasAhead   bool // the register was, of a claim
 	archiving  archiving
 	duties     duties
 	reserving  reserving
@@ -283,6 +290,7 @@ func (w *Writer) loop() {
 	w.halt(ErrClosed)
 	w.runJobs(true)
 	w.core.Abandon()
+	w.repeats.end(len(w.repeats.waiting), ErrClosed)
 	if !w.crashed.Load() {
 		w.closeErr = w.book.write(w.unstored...)
 	}
@@ -292,7 +300,7 @@ func (w *Writer) loop() {
 // finished reports whether the loop may end.
 func (w *Writer) finished() bool {
 	_, storing := w.core.Storing()
-	return w.core.Finished() || w.crashed.Load() && !storing
+	return w.core.Finished() && len(w.repeats.waiting) == 0 || w.crashed.Load() && !storing
 }
 
 // A watcher waits for a condition of the loop's state, for as long as the chain makes progress.

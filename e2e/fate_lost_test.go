@@ -58,6 +58,21 @@ func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {
 	n.holds(desk, 7, "--state", state)
 }
 
+func TestARunningDeskDoesNotCallALostPaymentSaved(t *testing.T) {
+	n := newNetwork(t)
+	desk := n.desk(0)
+	pay := func() result { return n.startTransfer("pay", desk, n.wallet, 1, "--id", "lost").wait() }
+	n.fund(desk, 10)
+	n.startDesk(desk, "--state", "first")
+	n.losing(func() { pay().exits(0) })
+	pay().exits(4, "which the network's chain does not")
+
+	n.startDesk(desk, "--state", "second")
+	pay().exits(0)
+	pay().exits(0)
+	n.holds(desk, 9)
+}
+
 func TestAFolderWithALostTransitionStopsHoweverLongTheChainGrows(t *testing.T) {
 	n := newNetwork(t)
 	desk, shop := n.desk(0), n.newWallet("shop.key")

@@ -65,6 +65,7 @@ func (s *session) payAsWriter(o *order, accountFile string) (client.Result, erro
 	}
 	writer, err := s.openWriter(accountFile, func(options *client.WriterOptions) error {
 		options.PrivateIDs = o.drawn // a drawn id is not printed if it is refused
+		options.TrustState = unspared != nil
 		return nil
 	})
 	if err != nil {
@@ -77,22 +78,14 @@ func (s *session) payAsWriter(o *order, accountFile string) (client.Result, erro
 			return client.Result{}, idUnchecked(unspared)
 		}
 	}
-	stored := writer.State().Number
 	result, err := writer.Pay(s.cmd.Context(), o.id, o.Payment)
 	switch {
-	case err != nil || o.drawn:
-	case writer.HasClaimed():
+	case errors.Is(err, client.ErrAstray):
+		err = fmt.Errorf("%w: give a new --state, and repeat the latest payments there with their ids", err)
+	case err == nil && !o.drawn && writer.HasClaimed():
 		s.publishRefusals(writer)
-	case unspared == nil && writer.State().Number == stored && s.isAstray(writer): // the folder alone has answered
-		return client.Result{Outcome: client.InDoubt}, fmt.Errorf("%w: %w", client.ErrInDoubt, errFolderAstray)
 	}
 	return result, err
 }
 
 var errFolderAstray = errors.New("this state folder has a transition that the network has lost. Use a new --state, and repeat the latest payments there with their ids")
-
-// isAstray reports whether the operators show that the chain lacks the folder's last transition. In an outage, the folder's word stands.
-func (s *session) isAstray(writer *client.Writer) bool {
-	astray, _ := writer.IsAstray(s.cmd.Context())
-	return astray
-}

@@ -14,6 +14,6 @@ folder's head if that is later. A writer also stops if its register is ahead of 
 **Test.** `TestAFolderWithALostTransitionStopsHoweverLongTheChainGrows` in e2e, for a desk, a wallet and two standbys.
 
 **What is left.** A standby that an earlier release prepared has no such hash until this release prepares it. So the runbook says to replace every folder.
-A model that tested this fix showed it, as `operator/old-standby-calls-a-lost-payment-saved.sh` in knownbugs does.
+A model that tested this fix showed it, and [a later fix](go-repeat-of-a-lost-payment-stays-saved.md) finds that hash.
 
 **Cost.** One read in a takeover, beside the others, and one in `Prepare` and `ReadPolicy`. One more record in the folder.

@@ -10,7 +10,7 @@
 TypeScript's `fate` looks for a waiting payment in its transition, and says `unknown` if it is not there. The runbook and the nodes' warning say what `fate` cannot show.
 
 **What is left.** No call tells a sender whether a mailbox holds a note, so a lost direct note is still `waiting`. To send the bytes again at every repeat was rejected: the id's record may be lost too,
-and another folder may since have sent another note under it. The libraries and a running desk answer a repeat from their stores with no call, which is what lets them answer in an outage.
+and another folder may since have sent another note under it. Repeats in [Go and at a running desk](go-repeat-of-a-lost-payment-stays-saved.md), and in [TypeScript](ts-repeat-of-a-lost-payment-stays-saved.md), were fixed later.
 
 **Tests.** `TestALostPaymentIsNeitherWaitingNorSaved` and `TestTheBrowserClientDoesNotCallALostPaymentWaiting` in e2e.
 

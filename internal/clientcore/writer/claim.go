@@ -15,6 +15,14 @@ import (
 // ErrFenced is why a writer stops when another has claimed its chain.
 var ErrFenced = errors.New("a newer writer has claimed this partition, so this one has stopped")
 
+// ErrAstray is why a writer stops when its chain has lost a transition that it knows to be committed.
+var ErrAstray = errors.New("was the network restored from an old copy?")
+
+// Astray returns ErrAstray for the transition with this number.
+func Astray(number uint64) error {
+	return fmt.Errorf("the state folder has transition %d, which the network's chain does not: %w Then use a new folder", number, ErrAstray)
+}
+
 // A phase is how far a claim has come.
 type phase uint8
 
@@ -86,6 +94,9 @@ func (m *Machine) Confirm() (confirmed func() bool) {
 		return m.confirmedAt > asked
 	}
 }
+
+// ClaimAgain has the writer write nothing until operators have granted its claim once more.
+func (m *Machine) ClaimAgain() { m.claimAgain() }
 
 // claimAgain gives up a claim that holds.
 func (m *Machine) claimAgain() {
@@ -246,7 +257,7 @@ func (m *Machine) compare(claimed *wire.Claimed) {
 			m.host.Read(c.catchUp)
 		}
 	case head.Number <= base.Number:
-		m.Stop(fmt.Errorf("the state folder has transition %d, which the network's chain does not: was the network restored from an old copy?", base.Number))
+		m.Stop(Astray(base.Number))
 	default:
 		c.phase, c.catchUp.Foreign = reading, true
 		c.catchUp.From, c.catchUp.To = base.Number+1, min(head.Number, tip.Number)

@@ -75,6 +75,7 @@ type Payment struct {
 
 	Reserved bool // for the host: its key can go to nothing outside the chain
 	Searched bool // and that part of the chain which the host has skipped was searched for it
+	Recalled bool // and its result is the one that Recall gave
 
 	asked    moment    // when a caller last asked for it
 	deadline time.Time // zero while it is in doubt and nobody waits

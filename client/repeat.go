@@ -1,0 +1,76 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/writer"
+)
+
+// An id's stored outcome is given again only after the operators were asked whether the folder is astray. If it is,
+// the id is in doubt. If they do not answer, what they last showed stands, so that a repeat keeps its answer in an outage.
+
+// A repeat is a request that the folder alone has answered.
+type repeat struct {
+	stored writer.Result
+	asked  time.Time
+	tell   func(writer.Result)
+}
+
+// repeats is the loop's state of those. One read at a time serves all that came before it began.
+type repeats struct {
+	waiting []repeat
+	astray  error // as of the last read that was answered
+}
+
+// A privateRefusal is the cause of a refusal that no transition holds, so no loss can undo it.
+type privateRefusal struct{ error }
+
+// tellAgain passes on a stored outcome, once the chain has been asked. It calls tell in the loop.
+func (w *Writer) tellAgain(stored writer.Result, tell func(writer.Result)) {
+	if _, private := errors.AsType[privateRefusal](stored.Cause); private || stored.Outcome == writer.InDoubt || w.options.TrustState {
+		tell(stored)
+		return
+	}
+	w.repeats.waiting = append(w.repeats.waiting, repeat{stored, w.core.Now, tell})
+	if len(w.repeats.waiting) == 1 {
+		w.checkRepeats()
+	}
+}
+
+func (w *Writer) checkRepeats() {
+	count, deadline := len(w.repeats.waiting), w.repeats.waiting[0].asked.Add(w.client.pool.Timeout)
+	go func() {
+		ctx, cancel := context.WithDeadline(w.client.pool.Life(), deadline) // a writer that has stopped answers repeats too
+		defer cancel()
+		err := w.checkNotAstray(ctx, 0)
+		host{w}.Later(func() { w.endRepeats(count, err) })
+	}()
+}
+
+// endRepeats answers the first so many, whose read has ended with this error.
+func (w *Writer) endRepeats(count int, err error) {
+	r := &w.repeats
+	switch {
+	case err == nil || errors.Is(err, ErrAstray):
+		r.astray = err
+	case errors.Is(w.Err(), ErrAstray):
+		r.astray = w.Err()
+	}
+	r.end(count, r.astray)
+	if len(r.waiting) > 0 {
+		w.checkRepeats()
+	}
+}
+
+// end gives the first so many their stored outcomes, unless there is a cause for doubt.
+func (r *repeats) end(count int, doubt error) {
+	for _, waiting := range r.waiting[:count] {
+		if doubt != nil {
+			waiting.stored = writer.Result{Outcome: writer.InDoubt, Cause: doubt}
+		}
+		waiting.tell(waiting.stored)
+	}
+	r.waiting = append([]repeat(nil), r.waiting[count:]...)
+}
