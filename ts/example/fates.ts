@@ -10,6 +10,7 @@ const underWay = (fate: Fate | undefined) => !fate || fate.legs.some(({ state })
 export class Fates {
   readonly #known = new Map<string, Fate>();
   readonly #asked = new Map<string, number>();
+  readonly #unanswered = new Set<string>();
 
   constructor(private readonly wallet: Wallet) {}
 
@@ -22,16 +23,21 @@ export class Fates {
     this.#asked.clear();
   }
 
-  /** Asks after those that are still under way, the longest neglected first. */
+  /** Asks after those that are still under way, or whose last question failed, the longest neglected first. */
   async look(payments: Sent[]): Promise<void> {
     const asked = (sent: Sent) => this.#asked.get(sent.id) ?? 0;
     const due = payments
-      .filter((sent) => (sent.outcome === "saved" || isOnHold(sent)) && (underWay(this.of(sent)) || !asked(sent)))
+      .filter((sent) => sent.outcome === "saved" || isOnHold(sent))
+      .filter((sent) => underWay(this.of(sent)) || !asked(sent) || this.#unanswered.has(sent.id))
       .sort((a, b) => asked(a) - asked(b));
     const ask = async (sent: Sent) => {
       this.#asked.set(sent.id, Date.now());
+      this.#unanswered.add(sent.id);
       this.#known.set(sent.id, await this.wallet.fate(sent));
+      this.#unanswered.delete(sent.id);
     };
-    await Promise.all(due.slice(0, perLook).map(ask));
+    const questions = due.slice(0, perLook).map(ask);
+    await Promise.allSettled(questions); // or a late answer could replace the next look's
+    await Promise.all(questions);
   }
 }
