@@ -3,6 +3,7 @@ package e2e
 import (
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -60,4 +61,24 @@ func TestANodeDoesNotTakeItselfForAnotherSeed(t *testing.T) {
 	relay.Operators[0].Seeds = []string{own, forwarded.Addr().String()}
 	try.OK(t, files.WriteNetwork(n.networkFile(), relay))
 	n.run("node", "retire", "--config", n.nodeConfig(0, 0)).exits(1, "no other seed", "it leads to this node")
+}
+
+// Its index is free for the next node, and the peers could not tell the two apart.
+func TestARetiredNodeDoesNotStartAgainUnasked(t *testing.T) {
+	u := newUser(t)
+	n := &network{user: u, dir: filepath.Join(u.home, "net")}
+	n.up("--desks", "1", "--nodes-per-operator", "2", "--shards", "16")
+	config := n.nodeConfig(0, 1)
+	mark := filepath.Join(filepath.Dir(config), "data", "retired")
+	n.run("node", "retire", "--config", config).exits(0)
+	n.killNode(0, 1)
+	n.start("node", "run", "--config", config).wait().exits(2, "has retired", mark)
+	n.run("dev", "up", "--dir", n.dir).exits(0)
+
+	try.OK(t, os.Remove(mark))
+	n.run("dev", "start", "--dir", n.dir, "--operator", "0", "--node", "1").exits(0)
+	eventually(t, "it has retired again", func() bool {
+		_, err := os.Stat(mark)
+		return err == nil
+	})
 }

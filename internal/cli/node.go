@@ -80,6 +80,11 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 	if err := checkSettings(path, config); err != nil {
 		return err
 	}
+	if err := cluster.CheckRetired(config.Data); errors.Is(err, cluster.ErrRetired) {
+		return badInput(err)
+	} else if err != nil {
+		return err
+	}
 	if file.PIDFile != "" {
 		held, err := nodeconf.HoldPIDFile(file.Resolve(file.PIDFile))
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
@@ -112,7 +117,7 @@ func runNode(cmd *cobra.Command, path string, adjust func(*node.Config)) error {
 		return fmt.Errorf("%w\nThis node may be running already. If another program or node has the port, choose a free one in %s", err, path)
 	} else if errors.Is(err, host.ErrOthersDisk) {
 		return badInput(files.BlameSetting(path, "data", err))
-	} else if errors.Is(err, cluster.ErrReplaced) {
+	} else if errors.Is(err, cluster.ErrReplaced) || errors.Is(err, cluster.ErrRetired) {
 		return badInput(err) // which the unit does not restart
 	} else if err != nil && !errors.Is(err, cmd.Context().Err()) {
 		return err

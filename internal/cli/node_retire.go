@@ -20,6 +20,7 @@ import (
 const (
 	seedPatience = 5 * time.Second
 	addASeed     = "First add another node to your seeds in the network file, and hand that out"
+	disableFirst = "Disable its service before you delete its data: on an empty disk it would run again, under an index that a new node may get."
 )
 
 var errSeedUnnamed = errors.New("it cannot say which node it is while a node of this operator runs an earlier release")
@@ -41,7 +42,7 @@ again to keep watching. It declines unless another of the operator's seeds runs 
 		for shown, shownAt := -1, (time.Time{}); err == nil && !holding.SafeToStop; {
 			if holding.Shards != shown && time.Since(shownAt) > time.Second {
 				shown, shownAt = holding.Shards, time.Now()
-				progress(cmd, "Shards still on this node: %d. Keep it running.", shown)
+				progress(cmd, "Shards still on this node: %d. Keep it running until the other nodes vote in every shard.", shown)
 			}
 			if !pause.For(cmd.Context(), adminPoll) {
 				return errors.New("stopped watching; the node is still retiring, and not yet safe to switch off")
@@ -65,10 +66,10 @@ func (n *managedNode) emitRetired(cmd *cobra.Command, holding admin.Holding) err
 		Web string `json:"serves_browsers_at,omitempty"`
 	}{holding, n.config.Web}
 	if answer.Web == "" {
-		return emit(cmd, answer, "The node holds no shards. It is safe to switch off, and to delete its data.")
+		return emit(cmd, answer, "The node holds no shards. It is safe to switch off.\n"+disableFirst)
 	}
 	return emit(cmd, answer, fmt.Sprintf("The node holds no shards, but serves browsers at %s. Keep it running until a web address of yours in the\n"+
-		"network file leads to another node, and you have handed that file out. Then switch it off, and delete its data.", answer.Web))
+		"network file leads to another node, and you have handed that file out. Then switch it off.\n%s", answer.Web, disableFirst))
 }
 
 // checkSeeds fails unless clients could reach an operator of several nodes without this one, and without the others that retire.

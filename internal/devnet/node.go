@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/node/cluster"
 	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
@@ -31,6 +33,8 @@ func (n Node) ConfigFile() string { return filepath.Join(n.Dir, "node.toml") }
 
 // DataDir is the node's data folder. It may be removed or replaced while the node is stopped.
 func (n Node) DataDir() string { return filepath.Join(n.Dir, dataName) }
+
+func (n Node) retired() bool { return errors.Is(cluster.CheckRetired(n.DataDir()), cluster.ErrRetired) }
 
 // LogFile is the path of the node's output, over all its starts.
 func (n Node) LogFile() string { return filepath.Join(n.Dir, "node.log") }

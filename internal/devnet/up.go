@@ -15,9 +15,9 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-// Up starts every node, waits until all operators vote, and binds the desks if that is yet to do.
+// Up starts every node that has not retired, waits until all operators vote, and binds the desks if that is yet to do.
 func (n *Net) Up(ctx context.Context) error {
-	if err := errors.Join(n.creditAnyone(), n.trustTreasury(), n.Start(ctx, n.Nodes()...)); err != nil {
+	if err := errors.Join(n.creditAnyone(), n.trustTreasury(), n.Start(ctx, slices.DeleteFunc(n.Nodes(), Node.retired)...)); err != nil {
 		return err
 	}
 	if err := n.WaitServing(ctx); err != nil {
@@ -62,6 +62,7 @@ func (n *Net) WaitServing(ctx context.Context, operators ...int) error {
 	if len(operators) > 0 {
 		nodes = n.Operators(operators...)
 	}
+	nodes = slices.DeleteFunc(nodes, Node.retired)
 	var waiting []Node
 	err := pause.Until(ctx, 50*time.Millisecond, func() (bool, error) {
 		for _, node := range nodes {

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -74,6 +75,7 @@ func New(cfg Config, l *loop.Loop, peers *peer.Peers) *Cluster {
 	c.loadPlacement()
 	c.loadPins()
 	c.retiring = cfg.wasRetiring()
+	c.planner.Retired = errors.Is(CheckRetired(cfg.Data), ErrRetired) // a process may open its store again
 	homes := c.planner.Table.Homes()
 	l.Post(func(core *protocol.Core) { core.SetHomes(cfg.Self.Operator, homes) })
 	peers.Handle(peer.TopicAskLayout, c.onAskLayout)

@@ -13,7 +13,11 @@ import (
 func (g *siblings) planAmong(core *protocol.Core, now time.Duration) placement.Holdings {
 	g.planner.Known = slices.Sorted(maps.Keys(g.known))
 	core.SetSiblings(slices.Concat(g.planner.Known, g.planner.Table.Holders()), g.retired()...)
-	return g.plan(core, now)
+	news := g.plan(core, now)
+	if _, ordered := core.Progress(); g.retiring && !g.planner.Retired && ordered == 0 {
+		g.planner.Retired = g.planner.HandedOver(core)
+	}
+	return news
 }
 
 // retired lists the members that have handed over all their shards. That takes their own word, since the table

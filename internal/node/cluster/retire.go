@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,7 +11,13 @@ import (
 	"noterelay.example/noterelay/internal/files"
 )
 
-const retiringFile = "retiring"
+const (
+	retiringFile = "retiring"
+	retiredFile  = "retired" // it has handed over all, and its number may be another machine's
+)
+
+// ErrRetired ends a node that has retired. The peers would take it for the next node with its number, and its empty disk for that one's.
+var ErrRetired = errors.New("this node has retired")
 
 // Retire has the siblings take this node's shards. It holds across restarts.
 func (c *Cluster) Retire() error {
@@ -30,6 +37,35 @@ func (c *Cluster) Retire() error {
 func (c Config) wasRetiring() bool {
 	_, err := os.Stat(filepath.Join(c.Data, retiringFile))
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// CheckRetired returns ErrRetired if no node may start on a data folder.
+func CheckRetired(data string) error {
+	path := filepath.Join(data, retiredFile)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("%w, and a node added since may have its index: keep it stopped, and disable its service. "+
+		"If it is still needed, and no other machine has been given that index, delete %s and start it again", ErrRetired, path)
+}
+
+// saveRetirement makes the end of a retirement durable. Only then may the card tell of it, since that frees the node's number.
+func (g *siblings) saveRetirement() error {
+	g.mu.Lock()
+	due := g.planner.Retired && !g.final
+	g.mu.Unlock()
+	if !due {
+		return nil
+	}
+	if err := files.Replace(filepath.Join(g.Data, retiredFile), nil, 0o600); err != nil {
+		return fmt.Errorf("save that this node has retired: %w", err)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.final = true
+	return nil
 }
 
 // announceRetirement spreads this node's card when that changes.

@@ -46,13 +46,14 @@ type siblings struct {
 	remembered map[uint32]string // as last given to the saver
 	emptied    map[uint32]bool   // the members whose cards say so
 	promised   map[uint32]promise
+	final      bool // this node's disk says that it has retired
 }
 
 func nameOf(index uint32) string { return strconv.FormatUint(uint64(index), 10) }
 
 type memberCard struct {
 	placement.Member
-	Emptied bool // it is retiring, and has no replica left
+	Emptied bool // it has retired, and has no replica left
 }
 
 func (m *memberCard) Code(c *codec.Coder) {
@@ -131,6 +132,9 @@ func (g *siblings) spread(news placement.Holdings) error {
 	g.queueNews(news)
 	g.tell(news)
 	g.remember()
+	if err := g.saveRetirement(); err != nil {
+		return err
+	}
 	g.announceRetirement()
 	return g.yieldToTwin()
 }
@@ -154,7 +158,7 @@ func (g *siblings) tell(news placement.Holdings) {
 func (g *siblings) card() *memberCard {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return &memberCard{placement.Member{Address: g.Advertise, Retiring: g.retiring}, g.retiring && g.replicas == 0}
+	return &memberCard{placement.Member{Address: g.Advertise, Retiring: g.retiring}, g.final}
 }
 
 // NodeMeta and the methods below are memberlist's delegates.
@@ -219,6 +223,7 @@ func (g *siblings) NotifyUpdate(n *memberlist.Node) {
 	defer g.changed.Raise()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	card.Retired = card.Emptied
 	g.members[uint32(index)], g.known[uint32(index)] = card.Member, n.Address()
 	g.emptied[uint32(index)] = card.Emptied
 }

@@ -29,11 +29,15 @@ func (g *siblings) NotifyConflict(existing, other *memberlist.Node) {
 	}
 }
 
-// yieldToTwin returns an error if a twin has taken this node's shards. The peers cannot tell the two apart, so this one must go.
+// yieldToTwin returns an error if a twin has taken this node's shards, or the number that it gave up. The peers cannot tell the two apart, so this one must go.
 func (g *siblings) yieldToTwin() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if t := g.twin.Load(); t != nil && time.Since(t.seen) < twinFor && g.planner.Usurped() {
+	switch t := g.twin.Load(); {
+	case t == nil || time.Since(t.seen) >= twinFor:
+	case g.final:
+		return fmt.Errorf("%w, and the node that gossips at %s has its index: keep it stopped, and disable its service", ErrRetired, t.address)
+	case g.planner.Usurped():
 		return fmt.Errorf("the node that gossips at %s has replaced this one as node %d: keep this one stopped, or give it an empty disk and a new index", t.address, g.Self.Index)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -38,5 +39,17 @@ func TestOnlyALaterLifeThatNothingElseExplainsIsATwins(t *testing.T) {
 		if st.replaced != c.twin {
 			t.Errorf("after %s took the shard, replaced is %v", name, st.replaced)
 		}
+	}
+}
+
+// A retired node that was paused or cut off has not been through a start, and its number may have been given away.
+func TestARetiredNodeYieldsToAnyTwin(t *testing.T) {
+	g := &siblings{Cluster: new(Cluster), final: true}
+	if err := g.yieldToTwin(); err != nil {
+		t.Fatalf("without a twin it ends with %v", err)
+	}
+	g.twin.Store(&twin{"127.0.0.1:7401", time.Now()})
+	if err := g.yieldToTwin(); !errors.Is(err, ErrRetired) {
+		t.Fatalf("beside a twin it ends with %v", err)
 	}
 }

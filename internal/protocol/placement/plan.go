@@ -24,6 +24,7 @@ const (
 type Member struct {
 	Address  string
 	Retiring bool
+	Retired  bool // and takes no shard again
 }
 
 // Replicas is the part of the protocol that a Planner steers.
@@ -48,6 +49,7 @@ type Planner struct {
 	Pins     Pins
 	Known    []uint32 // nodes of the operator that have not retired, live or not
 	Joins    bool     // the node's settings name a sibling
+	Retired  bool     // the node may be deleted at any moment, so it takes nothing
 
 	siblings  []uint32                 // that may have a replica: members, holders and known nodes
 	silent    map[uint32]time.Duration // since when a holder has been neither a member nor heard on its link
@@ -157,6 +159,21 @@ func (p *Planner) leftOver(now time.Duration, id format.Shard, replicas Replicas
 	return !later && replicas.Word(held.Node, id).Votes
 }
 
+// HandedOver reports whether the node has no replica, and siblings say that they vote in every shard.
+// An empty store alone does not show that: it may have been lost, with shards that the siblings still leave to this node.
+func (p *Planner) HandedOver(replicas Replicas) bool {
+	for id, held := range p.Table {
+		if replicas.Shard(format.Shard(id)) != nil || !held.Current || held.Node == p.Self {
+			return false
+		}
+	}
+	all := true
+	for id, held := range p.Table {
+		all = replicas.Word(held.Node, format.Shard(id)).Votes && all // so that all are asked at once
+	}
+	return all
+}
+
 // Moving reports whether a shard is on its way here from a sibling, or is about to be.
 func (p *Planner) Moving() bool { return len(p.moving) > 0 || p.waiting }
 
@@ -221,12 +238,13 @@ func (p *Planner) count(now time.Duration, members map[uint32]Member, replicas R
 	}
 	live := slices.Sorted(maps.Keys(members))
 	staying := slices.DeleteFunc(slices.Clone(live), func(node uint32) bool { return members[node].Retiring })
-	if heirs := orAll(staying, live); !slices.Equal(heirs, p.heirs) || p.pinned != p.Pins.Version {
+	able := orAll(slices.DeleteFunc(slices.Clone(live), func(node uint32) bool { return members[node].Retired }), live)
+	if heirs := orAll(staying, able); !slices.Equal(heirs, p.heirs) || p.pinned != p.Pins.Version {
 		p.heirs, p.fallsTo = heirs, p.Pins.Homes(len(p.Table), heirs)
 	}
 	absent, inGrace := p.countAbsent(now, members, replicas)
 	p.siblings = slices.DeleteFunc(union(live, absent, p.Known), func(node uint32) bool { return node == p.Self })
-	sorted := orAll(union(staying, inGrace), live)
+	sorted := orAll(union(staying, inGrace), able)
 	var turnsEnd time.Duration // a change of nodes is this operator's own affair, so what it moves waits for nobody
 	switch {
 	case !slices.Equal(sorted, p.nodes):
@@ -305,6 +323,9 @@ func (p *Planner) hasTurn(now time.Duration, id format.Shard, replicas Replicas)
 }
 
 func (p *Planner) order(now time.Duration, members map[uint32]Member, id format.Shard, replicas Replicas) catchup.Order {
+	if p.Retired {
+		return catchup.Order{}
+	}
 	s, held := replicas.Shard(id), p.Table[id]
 	hold := catchup.Order{Hold: true, Once: true}
 	if m := p.moving[id]; m != nil {

@@ -239,3 +239,35 @@ func TestAMoveEndsWithItsSource(t *testing.T) {
 	b.after(time.Second)
 	b.expect("in the source's grace", held, nil)
 }
+
+func TestARetiredNodeLeavesADeadSiblingsShardsAlone(t *testing.T) {
+	b := newBench(t, 1, 1)
+	b.Retired, b.members = true, map[uint32]Member{1: {Retiring: true, Retired: true}}
+	b.watch(3 * DefaultGrace)
+	b.expect("at the retired node", held, nil)
+
+	b = newBench(t, 2, 1)
+	b.members = map[uint32]Member{1: {Retiring: true, Retired: true}, 2: {Retiring: true}}
+	b.watch(3 * DefaultGrace)
+	b.expect("at one that has only begun to retire", held, share(2, 2))
+}
+
+func TestAnEmptyNodeHasHandedOverOnlyOnceItsSiblingsVoteEverywhere(t *testing.T) {
+	b := newBench(t, 1, 2)
+	b.words[0], b.words[1] = host.Word{Heard: true, Votes: true}, host.Word{Heard: true, Votes: true}
+	expect := func(when string, want bool) {
+		t.Helper()
+		if b.HandedOver(b) != want {
+			t.Errorf("%s, it has handed over: %v", when, !want)
+		}
+	}
+	clear(b.shards[:])
+	expect("when it has lost its store", false)
+	b.Table = First(testShards, 1)
+	expect("when its sibling votes", true)
+	b.becomeCurrent(3, format.FirstEpoch)
+	expect("with a replica left", false)
+	b.Erase(3)
+	clear(b.words)
+	expect("on the table's word alone", false)
+}

@@ -149,6 +149,7 @@ func (n *Node) start() {
 	if n.running() {
 		return
 	}
+	must(os.RemoveAll(n.home + "/data/retired")) // as the manual allows, since no other machine has its index
 	log, err := os.OpenFile(n.home+"/node.log", os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	must(err)
 	defer log.Close()
