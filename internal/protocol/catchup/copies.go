@@ -44,6 +44,13 @@ func (u *CatchUp) SetSiblings(numbers, retired []uint32) {
 // namedSiblings returns those that the peers have named to a replica. A handover ends none of them, since a rotated key keeps its nodes.
 func (r *shard) namedSiblings() []uint32 { return sortedSet(r.lastVoters, r.company) }
 
+// forgetNamed drops those names once the replica votes. It then has all of its operator's votes, and a named node may retire.
+func (r *shard) forgetNamed() {
+	if r.Current() {
+		r.lastVoters, r.company = nil, nil
+	}
+}
+
 func (u *CatchUp) siblingsAmong(numbers []uint32) []uint32 {
 	return slices.DeleteFunc(sortedSet(numbers), func(index uint32) bool { return index == u.h.Self.Index })
 }

@@ -142,7 +142,8 @@ func (u *CatchUp) caughtUp(r *shard) {
 		}
 		u.doubt(r, unproven)
 	}
-	r.trusted, r.lastVoters, r.company = false, nil, nil
+	r.trusted = false
 	r.CaughtUp()
+	r.forgetNamed()
 	u.tellDoubts(r)
 }

@@ -52,7 +52,9 @@ func (u *CatchUp) OnRecord(from host.Source, m *wire.Record) {
 	r := u.of(from.Shard)
 	u.windows[from.Operator].records.Done(&r.peers[from.Operator].record)
 	if r.claimed == r.Mine() && from.Epochs[u.h.Self.Operator] == r.Mine() {
-		r.company = sortedSet(r.company, u.listedBy(from.NodeID))
+		if !r.Current() { // the last peer may answer after it has begun to vote
+			r.company = sortedSet(r.company, u.listedBy(from.NodeID))
+		}
 		r.recorded.Add(from, &peerState{node: from.NodeID, kind: m.Kind, epochs: from.Epochs, mark: m.Mark, rival: m.SpentByRival})
 		if r.Marked() && !r.Proven() {
 			u.doubt(r, r.recorders(func(v *peerState) bool { return v.mark.Referees != 0 }))

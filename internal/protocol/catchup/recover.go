@@ -137,6 +137,7 @@ func (u *CatchUp) inherit(r *shard, source wire.NodeID) {
 	default:
 		// A source with nothing to leave may have a healthy heir elsewhere, which a claim would outrank.
 		r.Inherit(v.epoch, v.kind)
+		r.forgetNamed()
 		r.trusted = r.trusted && v.kind == wire.Current && r.Kind() == wire.Unproven // the statement is not about the source's disk
 		if r.Mine() == 0 && u.orders[r.ID].Once {
 			u.orders[r.ID].Hold = false

@@ -20,6 +20,7 @@ func (u *CatchUp) resume(r *shard) {
 			r.retryAt = 0
 		})
 		r.trusted = r.trusted && !r.Current() // the statement is about this return alone
+		r.forgetNamed()
 		return
 	}
 	switch {
