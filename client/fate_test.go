@@ -93,3 +93,34 @@ func TestFateDoesNotJudgeABatchByItsFirstPayment(t *testing.T) {
 		t.Errorf("a lone payment that came back is %v", fate)
 	}
 }
+
+func TestFateBelievesNoReturnThatDoesNotMatchThePayment(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, payee := tr.desks[0], client.GenerateKey()
+	try.OK(t, tr.client.ReserveID(t.Context(), desk, "wages", usd(payee, 5)))
+	writer := tr.open(tr.client, desk, client.WriterOptions{})
+	paid := try.Value(writer.Pay(t.Context(), "wages", usd(payee, 5)))
+	try.OK(t, writer.Close())
+	tr.receive(payee, 1)
+	of := func(number uint64, index uint16) client.Route {
+		return client.Route{Returns: &client.Origin{Partition: desk.Address(), Number: number, Index: index, Note: paid.NoteID}}
+	}
+	for i, c := range []struct {
+		what   string
+		amount uint64
+		route  client.Route
+		want   client.Fate
+	}{
+		{"a direct note's notice", 5, of(0, 0), client.Consumed},
+		{"a part of the amount", 1, of(paid.Number, 0), client.Consumed},
+		{"another output", 5, of(paid.Number, 1), client.Consumed},
+		{"a transition with no tags", 5, of(1, 0), client.Consumed},
+		{"the true return", 5, of(paid.Number, 0), client.Returned},
+	} {
+		tr.forge(payee, forgery{desk.Address(), c.amount, c.route})
+		tr.inbox(desk, i+1)
+		if fate := tr.fateElsewhere(desk, "wages"); fate != c.want {
+			t.Errorf("after %s it is %v, want %v", c.what, fate, c.want)
+		}
+	}
+}

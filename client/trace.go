@@ -30,6 +30,9 @@ func (s Sent) Leg() Leg {
 	}
 }
 
+// Direct reports whether the leg is a direct note, and no payment.
+func (leg *Leg) Direct() bool { return leg.Number == 0 && !leg.unlisted && leg.NoteID != NoteID{} }
+
 // Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox, and those that key's chain has
 // consumed after transition number after. The caller finds the others in its events. A payment's leg must have a Number, or be from Find.
 func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) error {
@@ -69,6 +72,7 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 	if len(legs) == 0 {
 		return nil
 	}
+	tags := chainTags{}
 	for note, err := range c.Inbox(ctx, key) {
 		if err != nil {
 			return err
@@ -82,7 +86,13 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 				note = claimed
 			}
 		}
-		if i := slices.IndexFunc(legs, note.returnsLeg); i >= 0 {
+		i := slices.IndexFunc(legs, note.returnsLeg)
+		if i < 0 {
+			continue
+		}
+		if refuted, err := tags.refute(ctx, c, key, &note); err != nil {
+			return err
+		} else if !refuted {
 			legs[i].Fate, legs[i].Reason = Returned, string(note.Memo)
 		}
 	}
@@ -90,8 +100,36 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 }
 
 func (n *Incoming) returnsLeg(leg *Leg) bool {
+	if n.Returns == nil || n.Declines() != leg.Direct() || n.Returns.Number != leg.Number && !leg.unlisted {
+		return false
+	}
 	whole := leg.Amount == 0 || n.Amount == leg.Amount || n.Stamp.IsBounce() // whose amount only the register tells
-	return n.Returns != nil && n.Returns.Note == leg.NoteID && n.From == leg.Via && whole
+	return n.Returns.Note == leg.NoteID && n.From == leg.Via && whole
+}
+
+// chainTags remembers the tags of some transitions, by number.
+type chainTags map[uint64][]byte
+
+// refute reports whether key's chain shows that a return is not that of the payment which it names. A payee can write any.
+func (known chainTags) refute(ctx context.Context, c *Client, key Key, note *Incoming) (bool, error) {
+	if note.Declines() || note.Stamp.IsBounce() {
+		return false, nil
+	}
+	number := note.Returns.Number
+	tags, read := known[number]
+	if !read {
+		page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address(), From: number, Changes: true}, 0)
+		if err != nil || len(page.Changes) == 0 {
+			return true, err
+		}
+		change, err := ledger.OpenChange(c.net, key, &page.Stretch.Headers[0], page.Changes[0])
+		if err != nil && !spoiled(key, err) {
+			return true, err
+		}
+		tags = editsOf(change)[ledger.TagsKey(number)] // the first release made none
+		known[number] = tags
+	}
+	return note.Returns.Partition != key.Address() || tags != nil && !isTagged(c.net, key, tags, note), nil
 }
 
 func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64, legs []*Leg) error {
@@ -128,7 +166,7 @@ func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64,
 func (leg *Leg) heed(record string, listsPayments map[uint64]bool) {
 	number, index := ledger.ReturnedOutput(record)
 	if number == 0 {
-		if leg.Number == 0 && record == ledger.DeclinedKey(leg.Via, leg.NoteID) {
+		if leg.Direct() && record == ledger.DeclinedKey(leg.Via, leg.NoteID) {
 			leg.Fate = Returned
 		}
 		return

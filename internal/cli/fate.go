@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -244,7 +243,7 @@ func (s *session) findCollectedReturns(found foundNote) error {
 
 func markReturn(leg *client.Leg, received []deskd.Received) {
 	for _, note := range received {
-		if note.From == leg.Via && cmp.Or(note.Returns, note.Declines) == leg.NoteID {
+		if note.From == leg.Via && (note.Returns == leg.NoteID || leg.Direct() && note.Declines == leg.NoteID) {
 			leg.Fate, leg.Reason = client.Returned, string(note.Raw())
 		}
 	}

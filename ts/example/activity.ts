@@ -22,7 +22,7 @@ const legsIn = (legs: Leg[], ...states: Leg["state"][]) => legs.filter(({ state 
 /** Marks the legs that these notes bring back. That can happen long after a payment has arrived, when the page no longer asks. */
 export function follow(sent: Sent, known: Fate | undefined, notes: Incoming[]): Followed {
   const mark = (leg: Leg): Leg => {
-    const back = notes.find((note) => bringsBack(note, leg));
+    const back = notes.find((note) => bringsBack(note, leg, sent.direct));
     return back ? { ...leg, state: "returned", reason: toText(back.memo) } : leg;
   };
   const parts = sent.parts ?? [{ via: sent.to, amount: sent.amount, noteID: sent.noteID ?? "" }];

@@ -35,9 +35,9 @@ export interface Fate {
   legs: Leg[];
 }
 
-/** Reports whether a note brings back all of a leg, or says that it was not credited. */
-export const bringsBack = (note: Incoming, { noteID, via, amount }: Part): boolean =>
-  (note.returns === noteID && note.amount === amount) || (note.declines === noteID && note.from === via);
+/** Reports whether a note brings back all of a leg, or says of a direct one that it was not credited. */
+export const bringsBack = (note: Incoming, { noteID, via, amount }: Part, direct: boolean): boolean =>
+  (note.returns === noteID && note.amount === amount) || (direct && note.declines === noteID && note.from === via);
 
 /** Asks whether a note of a payment is consumed. */
 export function isTaken(pool: Pool, { via, noteID }: Omit<Part, "amount">): Promise<boolean> {
@@ -90,7 +90,7 @@ export class Tracer {
   /** A return moves from the mailbox into the chain, so it looks in that order. */
   async #markReturns(sent: Sent, legs: Leg[]): Promise<void> {
     const mark = (note: Incoming) => {
-      const leg = legs.find((leg) => bringsBack(note, leg));
+      const leg = legs.find((leg) => bringsBack(note, leg, sent.direct));
       if (leg) Object.assign(leg, { state: "returned", reason: toText(note.memo) });
     };
     for await (const note of this.collector.preview()) mark(note);

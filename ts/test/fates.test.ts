@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { follow } from "../example/activity.js";
 import { Fates } from "../example/fates.js";
-import type { Fate, Leg, Sent, Wallet } from "../src/index.js";
+import type { Fate, Incoming, Leg, Sent, Wallet } from "../src/index.js";
 
 const payment = (id: string) => ({ id, outcome: "saved" }) as Sent;
 const answer = (state: Leg["state"]) => Promise.resolve({ state, legs: [{ state }] } as Fate);
@@ -41,4 +42,11 @@ test("a slow answer from a look that failed does not replace a newer one", async
   await fates.look([order]);
   await slow;
   assert.equal(fates.of(order)?.state, "returned");
+});
+
+test("only a direct note comes back by its recipient's word", () => {
+  const notice = { from: "payee", declines: "note", amount: 1n, memo: new Uint8Array() } as Incoming;
+  const cameBack = (direct: boolean) =>
+    follow({ ...payment("order"), to: "payee", noteID: "note", amount: 500n, direct }, undefined, [notice]).cameBack;
+  assert.deepEqual([cameBack(true), cameBack(false)], [500n, 0n]);
 });

@@ -119,7 +119,7 @@ s made another payment since, which may have replaced it. Do you still want to p
 y once.";u("#question p",`Your ${g(t.amount,t.asset)} to ${h(t.to)} ${r}`),u("#question-yes",n?"Review it":"Finish it");let i=o=>{localStorage.setItem(Ee(t),o),ne(e),n&&o==="yes"&&$t(t)};c("#question-\
 no").onclick=()=>i("no"),c("#question-yes").onclick=()=>i("yes")}function $t({to:e,asset:t,amount:n,memo:r}){for(let[i,o]of Object.entries({to:e,asset:t,amount:P(n,t),memo:Ot(r)}))d(i).value=o;c("#pay").
 click()}var D=e=>e.filter(t=>"to"in t),v=e=>e.outcome==="in_doubt"&&!("to"in e&&w(e)),Be=e=>e.reduce((t,n)=>t+n.amount,0n),F=(e,...t)=>e.filter(({state:n})=>t.includes(n));function Re(e,t,n){let r=s=>{let m=n.
-find(y=>Ut(y,s));return m?{...s,state:"returned",reason:Ft(m.memo)}:s},i=e.parts??[{via:e.to,amount:e.amount,noteID:e.noteID??""}],o=(t?.legs??i.map(s=>({...s,state:"unknown"}))).map(r),a=e.outcome===
+find(y=>Ut(y,s,e.direct));return m?{...s,state:"returned",reason:Ft(m.memo)}:s},i=e.parts??[{via:e.to,amount:e.amount,noteID:e.noteID??""}],o=(t?.legs??i.map(s=>({...s,state:"unknown"}))).map(r),a=e.outcome===
 "in_doubt"&&w(e)&&o.some(({state:s})=>s!=="unknown")?"saved":e.outcome;return{...e,outcome:a,legs:o,cameBack:Be(F(o,"returned"))}}function Le(e){let t=n=>+(n.outcome==="in_doubt");return e.sort((n,r)=>t(
 r)-t(n)||r.time-n.time)}function Ie(e,t,n){let r=new Set(t.map(({noteID:a})=>a)),i=new Set(n.map(({number:a})=>a)),o=({number:a,payments:s,changes:m})=>s.length>0?s.every(({noteID:y})=>r.has(y)):i.has(
 a)||t.some(({direct:y,asset:l,amount:N})=>!y&&m.get(l)===-N);return e.filter(a=>a.changes.size>0&&!o(a)).reverse()}function k(e){return"to"in e?e.direct||e.outcome==="refused"?0n:-e.amount:e.discarded||
