@@ -30,7 +30,7 @@ func (h *Host) LastHeard(operator uint8, shard format.Shard) (at time.Duration, 
 		}
 	}
 	if !ever {
-		return h.heardBeforeStart(operator)
+		return h.heardBeforeStart(operator, shard)
 	}
 	return at, ever
 }

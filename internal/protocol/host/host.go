@@ -50,8 +50,9 @@ type Host struct {
 	met             map[uint8][]uint32 // what Met has read
 	stakes          map[wire.NodeID]*stakes
 	hearsay         map[format.Shard]hearsay
-	departures      departures
-	speakers        [][]speaker // by operator and shard
+	departures      map[format.Shard]departures
+	departed        map[wire.NodeID]bool // the nodes that those may list as gone
+	speakers        [][]speaker          // by operator and shard
 	flow            flow
 	woke            time.Duration // when this node was last held up
 	thawed          time.Duration // and when for over a second
@@ -74,13 +75,15 @@ func New(net *format.Network, key format.Key, self wire.NodeID, disk kv.Map, ran
 	return &Host{
 		Net: net, Self: self, Disk: &Disk{m: disk}, Rand: random, key: key,
 		Session: random.Uint64() | 1, nonce: random.Uint64() >> 32,
-		shards:   make([]*Replica, net.Shards),
-		homes:    make([][]uint32, len(net.Operators)),
-		met:      map[uint8][]uint32{},
-		stakes:   map[wire.NodeID]*stakes{},
-		hearsay:  map[format.Shard]hearsay{},
-		speakers: make([][]speaker, len(net.Operators)),
-		peers:    make([][]*peer, len(net.Operators)),
+		shards:     make([]*Replica, net.Shards),
+		homes:      make([][]uint32, len(net.Operators)),
+		met:        map[uint8][]uint32{},
+		stakes:     map[wire.NodeID]*stakes{},
+		hearsay:    map[format.Shard]hearsay{},
+		departures: map[format.Shard]departures{},
+		departed:   map[wire.NodeID]bool{},
+		speakers:   make([][]speaker, len(net.Operators)),
+		peers:      make([][]*peer, len(net.Operators)),
 	}
 }
 
@@ -118,4 +121,5 @@ func (h *Host) LearnHome(node wire.NodeID, shard format.Shard) {
 		h.homes[node.Operator] = make([]uint32, h.Net.Shards)
 	}
 	h.homes[node.Operator][shard] = node.Index
+	h.noteReturn(node.Operator, shard)
 }

@@ -64,7 +64,7 @@ func (h *Host) Start(counter *wire.DiskStamp) (wire.Kind, error) {
 	// A disk may be a round ahead of the write counter, which must then hear of it before anyone else does.
 	h.Disk.wrote = counter == nil || *counter != h.boot
 	h.loadLanes()
-	h.Disk.Load(departuresKey(), &h.departures)
+	h.loadDepartures()
 	stamp := h.boot
 	h.recallDoubtedStamp()
 	verdict := wire.Bad

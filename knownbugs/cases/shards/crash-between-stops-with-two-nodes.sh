@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Each operator has two nodes, and all stop one after another. The last operator's crash and start again before their turn.
 # All reboot, and the last three return. With CONTROL=1 nothing crashes.
+# It shows if a node is killed before it has saved the stop just before.
 . "$(dirname "$0")/shards.sh"
 expect "every shard saves notes within 20 s of the start"
 must dev up --dir net --desks 1 --nodes-per-operator 2 --shards 16
