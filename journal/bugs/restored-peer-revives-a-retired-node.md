@@ -1,7 +1,7 @@
 # A peer's backup brings back the wait for a retired node (open)
 
 **Found by** a model that tested the operator's tools. A node retired. Then all lost power, its sibling lost its disk, and another operator restored a backup from before the retirement.
-18 of 32 shards refused writes, and waited for the retired node. Nothing was lost.
+18 of 32 shards refused writes, and waited for the retired node.
 
 **Cause.** The restored peer's [list of that operator's nodes](retired-node-blocks-a-cold-start.md) still has the node, and any list that has a sibling makes an empty node wait.
 
