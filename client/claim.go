@@ -126,6 +126,7 @@ func (w host) Claimed(c *writer.CatchUp, unchanged bool) {
 		w.restartIntake()
 	}
 	w.bind(c.Account)
+	w.rememberKeeping()
 	if w.book.gap.opened.Load() {
 		w.filling.Do(func() { go w.keepFillingGap() })
 	}

@@ -157,7 +157,8 @@ func (k *keeper) inherit(keep *format.Keep) (bookmark uint64) {
 	return k.bookmark
 }
 
-// keptKey is present once the chain keeps notes. It holds the After of this folder's last transition.
+// keptKey is present once the chain keeps notes, or this folder has claimed it to have them kept.
+// It holds the After of this folder's last transition.
 const keptKey = "u"
 
 var errKeepNeedsAccount = invalid(errors.New("WriterOptions.KeepUnhandled needs a chain that is bound to an account"))
@@ -190,6 +191,20 @@ func (w *Writer) openKeeper() error {
 	k.handled(bookmark)
 	k.unkept = 0 // an earlier process counted them
 	return err
+}
+
+// rememberKeeping has the folder's later writers keep notes too, even if this one, which has claimed the chain, writes nothing.
+func (w *Writer) rememberKeeping() {
+	if !w.options.KeepUnhandled || w.core.Err() != nil {
+		return
+	}
+	stored, err := w.book.store.Get(keptKey)
+	if err == nil && stored == nil {
+		err = w.book.write(putNumber(keptKey, w.State().Number))
+	}
+	if err != nil {
+		w.core.Stop(err)
+	}
 }
 
 // bookmarkAfter is how long a moved bookmark waits for a transition that is made anyway.

@@ -110,6 +110,18 @@ func TestAnIdleDesksBookmarkReachesItsStandby(t *testing.T) {
 	}
 }
 
+func TestADeskThatWroteNothingHasItsFolderKeepNotes(t *testing.T) {
+	d := newKeepingDesk(t)
+	home := d.options
+	home.State = t.TempDir()
+	plain := home
+	plain.KeepUnhandled = false
+	try.OK(t, d.claim(plain).Close()) // it joins
+	d.claim(home).Crash()
+	d.order(d.claim(plain), "a")
+	d.expectStory(d.claim(d.options), "gap", "a")
+}
+
 func TestRestartsAndOtherWritersLetGoOfNothing(t *testing.T) {
 	d := newKeepingDesk(t)
 	home, plain := d.options, client.WriterOptions{Accept: client.AcceptAll}
