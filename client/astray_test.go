@@ -6,8 +6,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -144,6 +149,31 @@ func TestARepeatInAnOutageGetsTheFoldersAnswerBeforeCloseReturns(t *testing.T) {
 	for range count {
 		expect(t, <-results, client.Saved)
 	}
+}
+
+func TestALoopOfLookupsLeavesMostOfTheTokensRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tokenRate, lookups = 80, 100
+		s, desk := newPipedStage(t), client.GenerateKey()
+		_, committed := s.chain(desk, func(*format.Transition) codec.Value { return nil })
+		s.tokenRate = tokenRate
+		writer := try.Value(s.client().OpenWriter(t.Context(), desk, client.WriterOptions{}))
+		try.Value(writer.Pay(t.Context(), "a", usd(desk, 0)))
+		reads, began := 0, time.Now()
+		s.play(func(int, codec.Value) codec.Value {
+			reads++
+			return &wire.History{Head: 1, Stretch: *s.certify(desk.Address(), *committed...)}
+		})
+		for range lookups {
+			expect(t, try.Value(writer.Lookup("a")).Result, client.Saved)
+		}
+		earned := tokenRate * time.Since(began).Seconds()
+		try.OK(t, writer.Close())
+		s.play(nil)
+		if reads < lookups || float64(reads) > earned/4 {
+			t.Errorf("%d lookups made %d reads, while the token earned %.0f", lookups, reads, earned)
+		}
+	})
 }
 
 func TestAWriterThatPreparesWhileItsClaimIsOvertakenIsFenced(t *testing.T) {

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // An id's stored outcome is given again only after the operators were asked whether the folder is astray. If it is,
@@ -22,6 +25,14 @@ type repeat struct {
 type repeats struct {
 	waiting []repeat
 	astray  error // as of the last read that was answered
+	pace    *rate.Limiter
+}
+
+// The reads get one part in so many of the token's rate, or a loop of lookups would leave none for payments.
+const repeatShare = 8
+
+func newRepeats(tokenRate uint32) repeats {
+	return repeats{pace: rate.NewLimiter(max(rate.Limit(tokenRate)/repeatShare, 1), 1)}
 }
 
 // A privateRefusal is the cause of a refusal that no transition holds, so no loss can undo it.
@@ -40,10 +51,12 @@ func (w *Writer) tellAgain(stored writer.Result, tell func(writer.Result)) {
 }
 
 func (w *Writer) checkRepeats() {
-	count, deadline := len(w.repeats.waiting), w.repeats.waiting[0].asked.Add(w.client.pool.Timeout)
+	turn := w.repeats.pace.Reserve().Delay()
+	count, deadline := len(w.repeats.waiting), w.repeats.waiting[0].asked.Add(turn+w.client.pool.Timeout)
 	go func() {
 		ctx, cancel := context.WithDeadline(w.client.pool.Life(), deadline) // a writer that has stopped answers repeats too
 		defer cancel()
+		pause.For(ctx, turn)
 		err := w.checkNotAstray(ctx, 0)
 		host{w}.Later(func() { w.endRepeats(count, err) })
 	}()

@@ -19,6 +19,7 @@ import (
 // A stage is five scripted operators, for answers that real nodes give only by chance, or never.
 type stage struct {
 	unamended format.Address // the id of an account that has no amendments to read
+	tokenRate uint32
 
 	t       *testing.T
 	network *format.Network
@@ -106,7 +107,7 @@ func (s *stage) answer(operator int, body codec.Value) (reply codec.Value, delay
 }
 
 func (s *stage) connect(options client.Options, via ...int) *client.Client {
-	var token format.Token
+	token := format.Token{Rate: s.tokenRate}
 	token.Sign(s.network, s.keys[0])
 	options.Via = via
 	c := try.Value(client.New(s.network, token, options))

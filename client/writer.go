@@ -177,6 +177,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w := &Writer{client: c, key: key, options: options, exited: make(chan struct{}), posted: make(chan struct{}, 1)}
 	w.reserving.asked = map[*writer.Payment]bool{}
 	w.turns = newMailboxTurns()
+	w.repeats = newRepeats(c.pool.Rate())
 	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
 	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}, accounts: map[Address]Hash{}}

@@ -15,6 +15,9 @@ the folder takes in any of the chain's ids, which would hide the lost ones. (`cl
 
 **A wrong guess.** The first version also checked a refusal under `PrivateIDs`, which no transition holds. An existing test caught that.
 
+**A bug that it caused.** The reads at first followed each other with no pause, so a loop of lookups used up the token's rate, and new payments waited. A model that tested this fix found that.
+They are now paced to an eighth of the rate, and at least one a second. By default, one caller then makes 125 repeats a second. The test is `TestALoopOfLookupsLeavesMostOfTheTokensRate`.
+
 **Rejected, without building them.**
 
 - To be in doubt whenever the read fails, as TypeScript is. A desk promises a repeat the same answer, and every outage or overload would break that.
