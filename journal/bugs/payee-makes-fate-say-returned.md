@@ -12,4 +12,4 @@
 
 **Left.** These come from reading, and last only until the writer consumes the note. Go's `fate` does not read a desk's debts, so it believes a well-formed return of money that the payee has already spent. And a payment of the first release has no tag to check.
 
-**Cost.** One more read of the chain when a return waits. TypeScript's `bringsBack` takes a third argument, `direct`.
+**Cost.** One more read of the chain when a return waits. TypeScript's `bringsBack` takes an optional third argument, `direct`. A caller that leaves it out gets the earlier answer, which believes such a notice.

@@ -35,8 +35,8 @@ export interface Fate {
   legs: Leg[];
 }
 
-/** Reports whether a note brings back all of a leg, or says of a direct one that it was not credited. */
-export const bringsBack = (note: Incoming, { noteID, via, amount }: Part, direct: boolean): boolean =>
+/** Reports whether a note brings back all of a leg, or says of a direct one that it was not credited. Give `sent.direct`. */
+export const bringsBack = (note: Incoming, { noteID, via, amount }: Part, direct = true): boolean =>
   (note.returns === noteID && note.amount === amount) || (direct && note.declines === noteID && note.from === via);
 
 /** Asks whether a note of a payment is consumed. */

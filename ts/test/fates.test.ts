@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { follow } from "../example/activity.js";
 import { Fates } from "../example/fates.js";
-import type { Fate, Incoming, Leg, Sent, Wallet } from "../src/index.js";
+import { bringsBack, type Fate, type Incoming, type Leg, type Sent, type Wallet } from "../src/index.js";
 
 const payment = (id: string) => ({ id, outcome: "saved" }) as Sent;
 const answer = (state: Leg["state"]) => Promise.resolve({ state, legs: [{ state }] } as Fate);
@@ -49,4 +49,5 @@ test("only a direct note comes back by its recipient's word", () => {
   const cameBack = (direct: boolean) =>
     follow({ ...payment("order"), to: "payee", noteID: "note", amount: 500n, direct }, undefined, [notice]).cameBack;
   assert.deepEqual([cameBack(true), cameBack(false)], [500n, 0n]);
+  assert.equal(bringsBack(notice, { via: "payee", noteID: "note", amount: 500n }), true, "the call of an earlier release");
 });
