@@ -67,7 +67,7 @@ func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
 		return here, hereErr
 	}
 	anywhere, err := o.client.Find(ctx, o.key, id)
-	if hereErr == nil && (errors.Is(err, ErrUnknownKey) || err == nil && anywhere.NoteID == here.NoteID) {
+	if hereErr == nil && (errors.Is(err, ErrUnknownKey) || err == nil && anywhere.NoteID == here.NoteID && anywhere.Outcome != Refused) {
 		return here, nil
 	}
 	return anywhere, err
@@ -91,7 +91,11 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 			sent.Result = Result{Outcome: Saved, NoteID: record.Note}
 		}
 		if !record.Paid {
-			return sent, nil
+			closed, err := c.refusesNote(ctx, key, id, record)
+			if closed {
+				sent.Result = refusedBefore(record.Note, "it was refused before")
+			}
+			return sent, err
 		}
 	}
 	header, paid, at, err := c.findPayout(ctx, key, id)
@@ -118,6 +122,21 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 		return Sent{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
 	}
 	return sent, nil
+}
+
+// refusesNote reports whether the last record of a direct note's id is a refusal. Only the first record tells that from a repeat.
+func (c *Client) refusesNote(ctx context.Context, key Key, id string, last *idRecord) (bool, error) {
+	if !last.decided() {
+		return false, nil
+	}
+	side := keyed.RecordKey(c.net, firstKey(key), id)
+	page, err := c.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: 1, Changes: true}, 0)
+	if err != nil || len(page.Changes) == 0 {
+		return false, err
+	}
+	var first keyed.Record
+	err = keyed.Open(c.net, side, &page.Stretch.Headers[0], page.Changes[0], &first)
+	return err == nil && last.Terms == keyed.Refusal(first.Terms), err
 }
 
 // findPayout returns the transition of key's chain that paid or refused id, or nil.

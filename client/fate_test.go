@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -123,4 +125,20 @@ func TestFateBelievesNoReturnThatDoesNotMatchThePayment(t *testing.T) {
 			t.Errorf("after %s it is %v, want %v", c.what, fate, c.want)
 		}
 	}
+}
+
+func TestAnotherFolderFindsThatADirectNoteWasRefused(t *testing.T) {
+	w, ctx := newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), t.Context()
+	sender := client.GenerateKey()
+	outbox, message := w.outbox(w.client, sender), client.Payment{To: client.GenerateKey().Address(), Memo: make([]byte, 8<<10)}
+	try.Value(outbox.Send(ctx, "repeated", message))
+	try.Value(w.outbox(w.client, sender).Send(ctx, "repeated", message)) // which has a second record too
+	id, impatient := "", w.outbox(w.connect(client.Options{Timeout: time.Second}), sender)
+	w.eventually("a full mailbox to refuse a note", func() bool {
+		id += "x"
+		return result(impatient.Send(ctx, id, message)).Outcome == client.Refused
+	})
+	elsewhere := w.outbox(w.client, sender)
+	expect(t, try.Value(elsewhere.Find(ctx, "repeated")).Result, client.InDoubt)
+	expect(t, try.Value(elsewhere.Find(ctx, id)).Result, client.Refused)
 }
