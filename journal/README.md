@@ -136,6 +136,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [fate-calls-a-lost-payment-waiting](bugs/fate-calls-a-lost-payment-waiting.md): After `node recover`, `fate` called a lost payment waiting
 - [fate-elsewhere-misses-a-credited-return](bugs/fate-elsewhere-misses-a-credited-return.md): `fate` in another folder called a returned payment consumed
 - [fate-hides-a-declined-deposit](bugs/fate-hides-a-declined-deposit.md): `fate` said `consumed` of a declined deposit, with no warning
+- [fate-judges-a-batch-by-its-first-payment](bugs/fate-judges-a-batch-by-its-first-payment.md): `fate` in another folder judged a batch by its first payment
 - [fate-misses-a-return-through-the-heir](bugs/fate-misses-a-return-through-the-heir.md): `fate` missed a return that came through an heir
 - [fate-of-a-deleted-payment](bugs/fate-of-a-deleted-payment.md): `fate` failed for a payment whose history was deleted
 - [fate-only-warns-of-a-missed-return](bugs/fate-only-warns-of-a-missed-return.md): `fate` said `consumed` of a note that had come back, and only warned
@@ -152,6 +153,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [full-leaver-can-never-leave](bugs/full-leaver-can-never-leave.md): A desk that had handed over could never leave once its mailbox was full
 - [full-mailbox-keeps-a-desk-from-leaving](bugs/full-mailbox-keeps-a-desk-from-leaving.md): A stranger's full mailbox kept a desk from leaving
 - [full-mailbox-starves-other-returns](bugs/full-mailbox-starves-other-returns.md): One payer's full mailbox held up all other returns
+- [go-repeat-of-a-lost-payment-stays-saved](bugs/go-repeat-of-a-lost-payment-stays-saved.md): A Go writer, a running desk and an old standby called a lost payment `saved`
 - [go-wallet-credits-a-replaced-key](bugs/go-wallet-credits-a-replaced-key.md): A Go wallet credited a replaced key that it had listed before its first note
 - [hand-over-leaves-payouts-out](bugs/hand-over-leaves-payouts-out.md): An earlier release's payout was still lost, or went to the wrong party
 - [heir-drops-a-return-for-a-full-wallet](bugs/heir-drops-a-return-for-a-full-wallet.md): An heir dropped a wallet's money if its mailbox was full
@@ -195,21 +197,26 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [node-outgrows-memory-mib](bugs/node-outgrows-memory-mib.md): A node outgrew `memory_mib` with no overload
 - [node-takes-itself-for-replaced](bugs/node-takes-itself-for-replaced.md): A node exits as replaced, though it has no twin
 - [old-payout-lets-a-desk-leave-with-no-heir](bugs/old-payout-lets-a-desk-leave-with-no-heir.md): An earlier release's payout, on a chain that this one began, let a desk leave with no heir
+- [old-return-cancels-the-heirs-debt](bugs/old-return-cancels-the-heirs-debt.md): At an heir, an old payment's return cancelled a newer debt, or did not reach its wallet
 - [old-state-folder-still-pays-twice](bugs/old-state-folder-still-pays-twice.md): An earlier release's state folder with a hole in it paid saved ids again
 - [old-unhandled-note-slows-a-takeover](bugs/old-unhandled-note-slows-a-takeover.md): One old unhandled note makes a takeover read the whole chain
 - [one-dialer-fills-shared-room](bugs/one-dialer-fills-shared-room.md): One party could fill the places of peers, or the room for transitions
 - [one-slow-disk-blocks-reads-elsewhere](bugs/one-slow-disk-blocks-reads-elsewhere.md): One slow disk stopped a wallet's reads at the four healthy operators
 - [one-tab-sends-what-another-left](bugs/one-tab-sends-what-another-left.md): One tab sent a note that its user had told another to leave
 - [outage-at-start-hides-a-desk](bugs/outage-at-start-hides-a-desk.md): A desk that meets an outage as it starts never announces itself
+- [outbox-retry-names-an-unsent-note](bugs/outbox-retry-names-an-unsent-note.md): `outbox retry` named a note that never left
 - [own-heir-multiplies-notes](bugs/own-heir-multiplies-notes.md): A desk that was its own heir had its payments written 280 times
+- [page-keeps-arrived-after-a-return](bugs/page-keeps-arrived-after-a-return.md): The wallet page kept "Arrived" for a payment that had come back
 - [paid-drawn-id-is-called-refused](bugs/paid-drawn-id-is-called-refused.md): TypeScript called the repeat of a paid id refused
 - [pay-elsewhere-fences-a-desk-after-an-outage](bugs/pay-elsewhere-fences-a-desk-after-an-outage.md): `pay` fenced a desk elsewhere when an outage ended
 - [pay-repeats-a-payment-in-doubt](bugs/pay-repeats-a-payment-in-doubt.md): `pay` without `--id` repeated a payment in doubt
+- [payee-makes-fate-say-returned](bugs/payee-makes-fate-say-returned.md): A payee could make `fate` say `returned` of a payment that it kept
 - [paying-a-future-desk-blocks-leaving](bugs/paying-a-future-desk-blocks-leaving.md): Paying a future desk kept its payer from leaving
 - [payment-before-joining-is-counted-twice](bugs/payment-before-joining-is-counted-twice.md): A payment to a desk that was joining was counted twice
 - [payment-in-doubt-is-never-settled](bugs/payment-in-doubt-is-never-settled.md): A payment in doubt was not stored, so nothing settled it
 - [payments-fill-full-disks](bugs/payments-fill-full-disks.md): Payments filled disks that were under their floor
 - [peer-that-cannot-save-blocks-restarts](bugs/peer-that-cannot-save-blocks-restarts.md): A peer that cannot save its revocations keeps restarted nodes from serving
+- [prepare-during-a-claim-blames-a-restore](bugs/prepare-during-a-claim-blames-a-restore.md): A fenced writer blamed a restored network
 - [quota-share-never-falls](bugs/quota-share-never-falls.md): A sender's share of a mailbox never fell
 - [ready-while-cut-off](bugs/ready-while-cut-off.md): A node that took no notes was ready
 - [reboot-during-a-move](bugs/reboot-during-a-move.md): A clean reboot during a move left shards with no majority
@@ -222,6 +229,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [recovered-leaver-forgets-its-heir](bugs/recovered-leaver-forgets-its-heir.md): A recovered desk forgot that it had handed over
 - [recovery-passes-a-retiring-node](bugs/recovery-passes-a-retiring-node.md): A recovery went on without a retiring node that had the only copy
 - [recovery-passes-a-rotated-keys-node](bugs/recovery-passes-a-rotated-keys-node.md): A recovery passed a rotated key's node, which had the only copy
+- [recovery-waits-unseen-for-a-retired-node](bugs/recovery-waits-unseen-for-a-retired-node.md): A recovery waited for a retired node, and did not name it
 - [refused-apply-stops-a-desk-for-good](bugs/refused-apply-stops-a-desk-for-good.md): A refused `apply` or `hand-over` stopped a desk for good
 - [refused-commands-take-effect](bugs/refused-commands-take-effect.md): Commands exited with 3, and took effect
 - [refused-desk-waits-for-itself](bugs/refused-desk-waits-for-itself.md): A refused desk sat idle for a second, and an overload outlasted 10 s
@@ -234,10 +242,12 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [replaced-key-still-reads](bugs/replaced-key-still-reads.md): A replaced desk key still read roots, signed changes and deposited
 - [replaced-node-wakes-up](bugs/replaced-node-wakes-up.md): A hung node that woke after it was replaced spoiled its replacement
 - [restore-over-the-data-folder](bugs/restore-over-the-data-folder.md): A backup copied over the data folder hid a note
+- [restored-peer-revives-a-retired-node](bugs/restored-peer-revives-a-retired-node.md): A peer's backup brings back the wait for a retired node (open)
 - [retire-calls-the-last-seed-safe](bugs/retire-calls-the-last-seed-safe.md): `node retire` called the last live seed safe to switch off
 - [retire-calls-the-only-web-node-safe](bugs/retire-calls-the-only-web-node-safe.md): `node retire` called the only node that serves browsers safe to switch off
 - [retired-node-blocks-a-cold-start](bugs/retired-node-blocks-a-cold-start.md): After a power cut with a lost disk, writes waited for a node that had retired
 - [retired-node-is-awaited-after-a-restart](bugs/retired-node-is-awaited-after-a-restart.md): A retired node was waited for if its sibling restarted soon after
+- [retired-node-runs-again](bugs/retired-node-runs-again.md): A retired node ran again, and was taken for the node that had its index
 - [return-between-two-leavers-is-lost](bugs/return-between-two-leavers-is-lost.md): A return between two leavers was lost
 - [return-from-a-key-that-never-joined-is-dropped](bugs/return-from-a-key-that-never-joined-is-dropped.md): A desk dropped the return of an earlier release's payment to a key that never joined
 - [revoked-token-sees-the-live-page](bugs/revoked-token-sees-the-live-page.md): A node that had lost its disk showed a revoked token the live page
@@ -251,6 +261,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [settle-pays-what-the-commands-refused](bugs/settle-pays-what-the-commands-refused.md): `settle()` paid an id that the commands had refused
 - [settle-refuses-an-id-that-was-paid](bugs/settle-refuses-an-id-that-was-paid.md): `settle()` called a paid id refused
 - [shared-write-counter](bugs/shared-write-counter.md): Two containers shared one write counter
+- [siblings-joined-by-a-retired-node-stay-apart](bugs/siblings-joined-by-a-retired-node-stay-apart.md): Nodes whose `join` names only a retired node stay apart (open)
 - [silent-seed-hides-a-revocation](bugs/silent-seed-hides-a-revocation.md): `token serve` misses its revocation behind a silent seed
 - [slow-disks-starve-a-desk](bugs/slow-disks-starve-a-desk.md): On slow disks, a desk stood still for 20 s while notes flowed
 - [slow-line-starves-a-wallet](bugs/slow-line-starves-a-wallet.md): On a line of 1 Mbit/s a TypeScript wallet could not collect, and its page could not pay
@@ -262,6 +273,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [source-reclaims-moved-shards](bugs/source-reclaims-moved-shards.md): A source that crashes just after a move claims its shards back, empty
 - [stalled-frames-block-large-writes](bugs/stalled-frames-block-large-writes.md): A few bytes blocked every large frame
 - [standby-calls-a-saved-id-reused](bugs/standby-calls-a-saved-id-reused.md): A standby called the exact repeat of a saved payment a reused id
+- [standby-lacks-what-receive-consumed](bugs/standby-lacks-what-receive-consumed.md): A standby lacked an order that `receive` had consumed
 - [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
 - [stranger-steals-a-bounce](bugs/stranger-steals-a-bounce.md): Any desk of a treasury could take what its closed colleague was owed
 - [strangers-close-blocks-a-wallet](bugs/strangers-close-blocks-a-wallet.md): A stranger's denied requests stopped a wallet from paying
@@ -286,4 +298,5 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [wide-accounts-stop-the-network](bugs/wide-accounts-stop-the-network.md): One token's wide accounts stopped every other client
 - [wiped-first-node-spoils-its-siblings](bugs/wiped-first-node-spoils-its-siblings.md): A first node that lost its disk took every shard from its siblings
 - [wiped-node-misses-handovers](bugs/wiped-node-misses-handovers.md): A node or a client with an old network file was locked out by rotated keys
+- [wiped-node-waits-for-an-older-sibling](bugs/wiped-node-waits-for-an-older-sibling.md): After a power cut during an upgrade, an empty node waits for a sibling that runs (open)
 - [zeroed-write-counter](bugs/zeroed-write-counter.md): A write counter of zeros vouched for any old disk
