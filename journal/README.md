@@ -134,6 +134,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [failed-fsync-at-start](bugs/failed-fsync-at-start.md): An fsync that failed while a node started was forgotten
 - [fate-asks-the-wrong-mailbox](bugs/fate-asks-the-wrong-mailbox.md): `fate` asked the wrong mailbox after a rejected repeat
 - [fate-calls-a-lost-payment-waiting](bugs/fate-calls-a-lost-payment-waiting.md): After `node recover`, `fate` called a lost payment waiting
+- [fate-elsewhere-doubts-a-refused-note](bugs/fate-elsewhere-doubts-a-refused-note.md): `fate` in another folder called a refused direct note in doubt
 - [fate-elsewhere-misses-a-credited-return](bugs/fate-elsewhere-misses-a-credited-return.md): `fate` in another folder called a returned payment consumed
 - [fate-hides-a-declined-deposit](bugs/fate-hides-a-declined-deposit.md): `fate` said `consumed` of a declined deposit, with no warning
 - [fate-judges-a-batch-by-its-first-payment](bugs/fate-judges-a-batch-by-its-first-payment.md): `fate` in another folder judged a batch by its first payment
@@ -277,6 +278,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
 - [stranger-steals-a-bounce](bugs/stranger-steals-a-bounce.md): Any desk of a treasury could take what its closed colleague was owed
 - [strangers-close-blocks-a-wallet](bugs/strangers-close-blocks-a-wallet.md): A stranger's denied requests stopped a wallet from paying
+- [superseded-apply-leaves-a-desk-leaving](bugs/superseded-apply-leaves-a-desk-leaving.md): A desk whose removal was superseded can stay leaving (open)
 - [swamped-sibling-is-called-down](bugs/swamped-sibling-is-called-down.md): A sibling with a long queue was called down, and an overload outlasted 10 s
 - [swapped-addresses-stop-writes](bugs/swapped-addresses-stop-writes.md): Two nodes that swap addresses are ready, and their peers cannot use them
 - [takeover-fills-the-siblings-disk](bugs/takeover-fills-the-siblings-disk.md): A takeover filled both disks of an operator
