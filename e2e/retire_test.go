@@ -63,7 +63,7 @@ func TestANodeDoesNotTakeItselfForAnotherSeed(t *testing.T) {
 	n.run("node", "retire", "--config", n.nodeConfig(0, 0)).exits(1, "no other seed", "it leads to this node")
 }
 
-// Its index is free for the next node, and the peers could not tell the two apart.
+// An earlier release gives its index to the next node, and the peers could not tell the two apart.
 func TestARetiredNodeDoesNotStartAgainUnasked(t *testing.T) {
 	u := newUser(t)
 	n := &network{user: u, dir: filepath.Join(u.home, "net")}

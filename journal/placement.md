@@ -31,6 +31,7 @@ That can only offset as much work as the connections are.
 
 **Built:** the hash leaves the operator out, and an added node takes the smallest free number (`a38cc67`). Operators of equal size then
 put the same shards on the same numbers, so a node replicates to four peers, and a round is one frame to each.
+Reusing numbers [lost notes](bugs/added-node-gets-a-used-index.md), so an added node now draws its own, and only the first nodes place alike.
 
 **Argued:** a hash salted by operator. A node's shards would meet up to 4 x 200 peers, and each round would be cut into that many frames.
 In return, losing the same number at three operators would stop few shards, where now it stops all of that node's.

@@ -19,8 +19,8 @@ func nodeAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add --dir FOLDER --key FILE --network FILE --join HOST:PORT",
 		Short: "Configure and run a further node of an operator",
-		Long: `Write FOLDER/node.toml for a further node of an operator, and run it. It takes the
-smallest free number, and its share of the shards from the operator's other nodes.
+		Long: `Write FOLDER/node.toml for a further node of an operator, and run it. It takes a new,
+random index, and its share of the shards from the operator's other nodes.
 No other operator has to do anything.
 Later, start it with 'noterelay node run --config FOLDER/node.toml'.`,
 		Example: "  noterelay node add --dir node --key operator.key --network network.toml --join 10.0.0.1:7401",

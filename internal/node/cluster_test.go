@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -225,29 +224,6 @@ func TestAPeerCountsOnlyInItsOwnShards(t *testing.T) {
 	l := r.first(0).open()
 	as[*wire.Receipts](r, l.send(r.note(p.keyOn(0, 2), 8)))
 	r.refused(l.call(nil, &wire.Send{Notes: []format.Note{r.note(p.keyOn(1, 2), 8)}}), wire.NoMajority, "")
-}
-
-func TestNodesAddedAtOnceGetTheSmallestFreeNumbers(t *testing.T) {
-	r := newRig(t, []int{3, 1, 1, 1, 1})
-	r.awaitPlacement(0, 0, 1, 2)
-	var asking sync.WaitGroup
-	numbers := make([]uint32, 3)
-	for i := range numbers {
-		config := r.add(0).Config
-		config.Join = []string{r.machines[0][i].Gossip}
-		asking.Go(func() {
-			var err error
-			numbers[i], err = node.FreeIndex(t.Context(), config)
-			if err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	asking.Wait()
-	slices.Sort(numbers)
-	if !slices.Equal(numbers, []uint32{3, 4, 5}) {
-		t.Errorf("they got %v", numbers)
-	}
 }
 
 func TestASecondNodeWithTheSameNumberWaits(t *testing.T) {

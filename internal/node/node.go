@@ -171,7 +171,7 @@ func Init(cfg Config, nodes int) (err error) {
 	return d.Save(d.Store.Seal(), round.Stamp)
 }
 
-// FreeIndex asks the nodes at cfg.Join which number a new node with this configuration should have.
+// FreeIndex returns the number for a new node with this configuration, once a node at cfg.Join has answered it.
 func FreeIndex(ctx context.Context, cfg Config) (uint32, error) {
 	cfg, err := cfg.withDefaults()
 	if err != nil {

@@ -19,7 +19,7 @@ The node then has no copy, and never gets one. Whoever missed the retirement nee
 
 **What failed.** The first form broke `dev up`, which started retired nodes too.
 
-**What is left.** Indexes are still reused, since operators with the same ones place alike. So a machine still runs if it retired under an earlier release, or if its data was deleted and its service left enabled.
-The second looks just like the runbook's node on an empty disk. `node retire` now says to disable the service first.
+**What is left.** A machine still runs if it retired under an earlier release, or if its data was deleted and its service left enabled.
+It is then one more node, since [indexes are no longer reused](added-node-gets-a-used-index.md). `node retire` says to disable the service first.
 
 **Cost.** `node retire` also waits for shards that were never on the node, while a sibling is down or catches up. A retired node that still serves browsers or is a seed does not come back from a reboot until the file is deleted.

@@ -4,22 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
+	"math/rand/v2"
 	"time"
 
 	"github.com/hashicorp/memberlist"
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
 )
 
-// A new node takes the smallest free number, because operators whose nodes have the same
-// numbers place alike. The lowest member hands them out, so that nodes added at once differ.
+// A new node's number must be one that no node has had, or that machine could come back and answer for this one.
+// Disks forget which those are, so it is drawn at random, above any that was counted from 0.
 const (
-	numberKept     = time.Minute // for a newcomer to start
+	firstDrawn, lastDrawn = 1_000_000, 2_000_000_000
+
 	numberPatience = 15 * time.Second
 )
+
+func drawNumber() uint32 { return firstDrawn + rand.Uint32N(lastDrawn-firstDrawn+1) }
 
 // A numbering is a newcomer's question, or the answer.
 type numbering struct {
@@ -32,18 +35,13 @@ func (m *numbering) Code(c *codec.Coder) {
 	codec.Uint(c, &m.index)
 }
 
-type promise struct {
-	newcomer string
-	made     time.Time
-}
-
-// FreeIndex asks the nodes at cfg.Join which number a new node with this configuration should have.
+// FreeIndex returns the number for a new node with this configuration, once a node at cfg.Join has answered it.
 func FreeIndex(ctx context.Context, cfg Config) (uint32, error) {
 	config, err := cfg.gossipConfig()
 	if err != nil {
 		return 0, err
 	}
-	answers := newcomer{given: make(chan uint32, 1)}
+	answers := newcomer{answered: pause.NewSignal()}
 	config.Name, config.Delegate = "newcomer", answers
 	list, err := memberlist.Create(config)
 	if err != nil {
@@ -55,8 +53,8 @@ func FreeIndex(ctx context.Context, cfg Config) (uint32, error) {
 			sendPacket(list, seed, tagAskNumber, &numbering{newcomer: list.LocalNode().Address()})
 		}
 		select {
-		case index := <-answers.given:
-			return index, nil
+		case <-answers.answered:
+			return drawNumber(), nil // an earlier release answers with a retired node's number
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		case <-time.After(planEvery):
@@ -70,7 +68,7 @@ func sendPacket(list *memberlist.Memberlist, addr string, tag byte, body codec.V
 }
 
 // A newcomer is the delegate of a node that is not a member yet.
-type newcomer struct{ given chan uint32 }
+type newcomer struct{ answered pause.Signal }
 
 func (newcomer) NodeMeta(int) []byte             { return nil }
 func (newcomer) GetBroadcasts(int, int) [][]byte { return nil }
@@ -80,44 +78,15 @@ func (newcomer) MergeRemoteState([]byte, bool)   {}
 func (n newcomer) NotifyMsg(data []byte) {
 	var m numbering
 	if len(data) > 0 && data[0] == tagNumber && codec.Decode(data[1:], &m) == nil {
-		select {
-		case n.given <- m.index:
-		default:
-		}
+		n.answered.Raise()
 	}
 }
 
+// onAskNumber answers a newcomer. One of an earlier release takes the number in the answer.
 func (g *siblings) onAskNumber(data []byte) {
 	var m numbering
 	if list := g.list.Load(); list != nil && codec.Decode(data, &m) == nil {
-		addr, tag := g.answerOrRefer(&m)
-		sendPacket(list, addr, tag, &m) // outside the cluster's lock, which memberlist takes under its own
+		m.index = drawNumber()
+		sendPacket(list, m.newcomer, tagNumber, &m)
 	}
-}
-
-// answerOrRefer fills in the number if this is the lowest member, and returns where the message goes next.
-func (g *siblings) answerOrRefer(m *numbering) (addr string, tag byte) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if lowest := slices.Min(slices.Collect(maps.Keys(g.members))); lowest != g.Self.Index {
-		return g.known[lowest], tagAskNumber
-	}
-	m.index = g.numberFor(m.newcomer)
-	g.promised[m.index] = promise{m.newcomer, time.Now()}
-	return m.newcomer, tagNumber
-}
-
-// numberFor passes over the numbers of nodes that are down, which may come back. Only retiring frees one.
-func (g *siblings) numberFor(newcomer string) (index uint32) {
-	maps.DeleteFunc(g.promised, func(index uint32, p promise) bool { return time.Since(p.made) > numberKept || g.known[index] != "" })
-	for index, p := range g.promised {
-		if p.newcomer == newcomer {
-			return index
-		}
-	}
-	holders := g.planner.Table.Homes()
-	for g.known[index] != "" || g.promised[index] != (promise{}) || slices.Contains(holders, index) {
-		index++
-	}
-	return index
 }

@@ -13,10 +13,10 @@ import (
 
 const (
 	retiringFile = "retiring"
-	retiredFile  = "retired" // it has handed over all, and its number may be another machine's
+	retiredFile  = "retired" // it has handed over all
 )
 
-// ErrRetired ends a node that has retired. The peers would take it for the next node with its number, and its empty disk for that one's.
+// ErrRetired ends a node that has retired. An earlier release may have given its number to another, for whose disk its empty one would pass.
 var ErrRetired = errors.New("this node has retired")
 
 // Retire has the siblings take this node's shards. It holds across restarts.
@@ -47,11 +47,11 @@ func CheckRetired(data string) error {
 	} else if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w, and a node added since may have its index: keep it stopped, and disable its service. "+
+	return fmt.Errorf("%w: keep it stopped, and disable its service. "+
 		"If it is still needed, and no other machine has been given that index, delete %s and start it again", ErrRetired, path)
 }
 
-// saveRetirement makes the end of a retirement durable. Only then may the card tell of it, since that frees the node's number.
+// saveRetirement makes the end of a retirement durable. Only then may the card tell of it, since the siblings then forget the node.
 func (g *siblings) saveRetirement() error {
 	g.mu.Lock()
 	due := g.planner.Retired && !g.final

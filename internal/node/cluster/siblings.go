@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"strconv"
@@ -21,7 +22,7 @@ import (
 
 const (
 	newsPerPacket = 64
-	toldAtOnce    = 16 // siblings, from number 0 up, that get news without waiting for gossip
+	toldAtOnce    = 16 // siblings, from the lowest number up, that get news without waiting for gossip
 )
 
 // A gossip message starts with its kind.
@@ -45,8 +46,7 @@ type siblings struct {
 	known      map[uint32]string // the gossip address of every node that runs, or has not retired
 	remembered map[uint32]string // as last given to the saver
 	emptied    map[uint32]bool   // the members whose cards say so
-	promised   map[uint32]promise
-	final      bool // this node's disk says that it has retired
+	final      bool              // this node's disk says that it has retired
 }
 
 func nameOf(index uint32) string { return strconv.FormatUint(uint64(index), 10) }
@@ -65,7 +65,7 @@ func (m *memberCard) Code(c *codec.Coder) {
 }
 
 func joinSiblings(ctx context.Context, c *Cluster) (*siblings, error) {
-	g := &siblings{Cluster: c, known: map[uint32]string{}, emptied: map[uint32]bool{}, promised: map[uint32]promise{}}
+	g := &siblings{Cluster: c, known: map[uint32]string{}, emptied: map[uint32]bool{}}
 	g.recall()
 	c.planner.Joins = slices.ContainsFunc(c.Join, func(seed string) bool { return seed != c.Gossip })
 	g.queue.RetransmitMult = 3
@@ -143,16 +143,22 @@ func (g *siblings) spread(news placement.Holdings) error {
 func (g *siblings) tell(news placement.Holdings) {
 	list := g.list.Load()
 	for part := range slices.Chunk(news, newsPerPacket) {
-		for index := range uint32(toldAtOnce) {
-			g.mu.Lock()
-			_, lives := g.members[index]
-			to := memberlist.Address{Addr: g.known[index], Name: nameOf(index)}
-			g.mu.Unlock()
-			if lives && index != g.Self.Index {
-				_ = list.SendToAddress(to, tagged(tagNews, &part)) // gossip makes up for a loss
-			}
+		for _, to := range g.firstSiblings() {
+			_ = list.SendToAddress(to, tagged(tagNews, &part)) // gossip makes up for a loss
 		}
 	}
+}
+
+func (g *siblings) firstSiblings() (first []memberlist.Address) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	members := slices.Sorted(maps.Keys(g.members))
+	for _, index := range members[:min(len(members), toldAtOnce)] {
+		if index != g.Self.Index {
+			first = append(first, memberlist.Address{Addr: g.known[index], Name: nameOf(index)})
+		}
+	}
+	return first
 }
 
 func (g *siblings) card() *memberCard {
