@@ -91,6 +91,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [accept-credits-a-fellow-desks-note](bugs/accept-credits-a-fellow-desks-note.md): An `Accept` could credit a fellow desk's direct note
 - [accept-from-credits-a-replaced-key](bugs/accept-from-credits-a-replaced-key.md): A Go program that lists a desk with `AcceptFrom` credits its replaced key's deposits
 - [accept-makes-a-payout-a-debt](bugs/accept-makes-a-payout-a-debt.md): With an `Accept`, a payout was booked as a debt
+- [added-node-gets-a-used-index](bugs/added-node-gets-a-used-index.md): An added node got an index that another machine had had
 - [alerts-that-did-not-fire](bugs/alerts-that-did-not-fire.md): The alerts missed a wholly full disk, and uncredited notes at a desk's start
 - [amount-with-two-separators-pays-too-much](bugs/amount-with-two-separators-pays-too-much.md): An amount with a space and a decimal comma paid a thousand times too much
 - [astray-folder-adopts-a-longer-chain](bugs/astray-folder-adopts-a-longer-chain.md): A folder with a lost transition took over a longer chain
@@ -300,5 +301,6 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [wide-accounts-stop-the-network](bugs/wide-accounts-stop-the-network.md): One token's wide accounts stopped every other client
 - [wiped-first-node-spoils-its-siblings](bugs/wiped-first-node-spoils-its-siblings.md): A first node that lost its disk took every shard from its siblings
 - [wiped-node-misses-handovers](bugs/wiped-node-misses-handovers.md): A node or a client with an old network file was locked out by rotated keys
+- [wiped-node-spoils-older-siblings](bugs/wiped-node-spoils-older-siblings.md): During an upgrade, a wiped node claims the shards of siblings that run (open)
 - [wiped-node-waits-for-an-older-sibling](bugs/wiped-node-waits-for-an-older-sibling.md): After a power cut during an upgrade, an empty node waits for a sibling that runs (open)
 - [zeroed-write-counter](bugs/zeroed-write-counter.md): A write counter of zeros vouched for any old disk
