@@ -37,11 +37,12 @@ func (w *Writer) CarryOver(debt Debt, done func(Result)) {
 func (w *Writer) recallPaying(note *Incoming) {
 	w.recallUntagged(note)
 	w.recallUnowed(note)
+	w.recallFirstPayee(note)
 }
 
 // recallUntagged looks in the folder for the payment that a note returns, if the first release may have made it.
 //
-// A desk's return waits until the debt is carried over. Credited sooner, it could miss the tally, and be owed as well.
+// A desk's return waits until a debt covers it. Credited without one, it could miss the tally, and be owed as well.
 func (w *Writer) recallUntagged(note *Incoming) {
 	origin := note.Returns
 	if origin == nil || origin.Number == 0 || origin.Partition != w.key.Address() || note.Route != (Route{Returns: origin}) || note.Stamp.IsBounce() {

@@ -146,9 +146,9 @@ func TestAnyFolderOfAWalletTakesADesksWordForAPaymentOfTheFirstRelease(t *testin
 	tr.expectBalance(wallet, 70)
 }
 
-func TestAStandbyLeavesTheReturnOfAPaymentOfTheFirstReleaseWaiting(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
-	desk, wallet := tr.desks[0], client.GenerateKey()
+// payAsFirstRelease puts a payment of 100 in the chain, with no register, that no folder shows.
+func (tr *treasury) payAsFirstRelease(desk, wallet client.Key) {
+	t := tr.t
 	last := try.Value(tr.client.Head(t.Context(), desk, desk.Address()))
 	old := &format.Transition{Header: last, Change: new(format.Public).Bytes()}
 	old.Number, old.Previous = last.Number+1, last.Hash(tr.Network)
@@ -157,6 +157,12 @@ func TestAStandbyLeavesTheReturnOfAPaymentOfTheFirstReleaseWaiting(t *testing.T)
 	ledger.Record(tr.Network, desk, old, try.Value(tr.client.Balance(t.Context(), desk)).Balances, ledger.Change{}, format.MaxChange)
 	old.Sign(tr.Network, desk)
 	try.OK(t, tr.client.Submit(t.Context(), desk, old))
+}
+
+func TestAStandbyLeavesTheReturnOfAPaymentOfTheFirstReleaseWaiting(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, wallet := tr.desks[0], client.GenerateKey()
+	tr.payAsFirstRelease(desk, wallet)
 	tr.inbox(wallet, 1)
 	refusing := tr.writer(tr.client, wallet, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }})
 	try.OK(t, refusing.Receive(t.Context()))

@@ -122,15 +122,9 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	case note.Returns.Partition != d.key.Address():
 		return d.takeInheritedReturn(note)
 	}
-	tags := d.get(ledger.TagsKey(note.Returns.Number))
 	returnedKey := ledger.ReturnedKey(note.Returns.Number, note.Returns.Index)
-	tagged := isTagged(d.net, d.key, tags, note)
-	if tags == nil && note.Route == (Route{Returns: note.Returns}) { // as for a payment of the first release
-		// A wallet takes a trusted desk's word for it, as it would take that desk's payment.
-		tagged = note.recalled || d.account == nil && note.byDesk() && d.names(note)
-	}
 	switch {
-	case !tagged && !note.Stamp.IsBounce(): // the writer itself says what a bounce holds
+	case !d.wasPaid(note):
 		return reasonNeverPaid
 	case d.get(returnedKey) != nil:
 		return reasonReturnedTwice
@@ -149,6 +143,17 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		d.restoreBacking(note)
 	}
 	return reason
+}
+
+// wasPaid reports whether this chain made the payment that a note returns.
+func (d *draft) wasPaid(note *Incoming) bool {
+	tags := d.get(ledger.TagsKey(note.Returns.Number))
+	tagged := isTagged(d.net, d.key, tags, note)
+	if tags == nil && note.Route == (Route{Returns: note.Returns}) { // as for a payment of the first release
+		// A wallet takes a trusted desk's word for it, as it would take that desk's payment.
+		tagged = note.recalled || d.account == nil && note.byDesk() && d.names(note)
+	}
+	return tagged || note.Stamp.IsBounce() // the writer itself says what a bounce holds
 }
 
 // isTagged reports whether a transition's tags show the payment that a note returns.

@@ -100,6 +100,8 @@ type Incoming struct {
 	sentOn bool      // that return had been sent on already, so From is not who paid the money
 	// recalled says that it returns a payment of the first release, which has no tag, and that the folder shows that payment.
 	recalled bool
+	// firstPayee says that it is a return from a key that the first release may have paid that asset.
+	firstPayee bool
 	// unowed says that it returns a payment for which an earlier release recorded no debt.
 	unowed bool
 	// givenUp says that From's heir wrote it, and that only a sum in the register shows the payment.
@@ -122,6 +124,7 @@ func (n *Incoming) postponeOn(err error) {
 
 // booked drops what only the booking needed.
 func (n *Incoming) booked() {
+	n.firstPayee = false
 	n.asSent, n.resend, n.sentOn, n.recalled, n.unowed, n.givenUp, n.postponed = nil, nil, false, false, false, false, false
 }
 

@@ -151,6 +151,7 @@ func (w *Writer) sumPayouts(ctx context.Context, since []byte) (sums map[string]
 			return nil, false, err
 		}
 		whole = whole && !e.Rebuilt && !e.PaidElsewhere
+		w.markFirstPayees(e, sums)
 		if err := w.addPayouts(ctx, e, isEarlier(e.Number, since), sums); err != nil {
 			return nil, false, err
 		}

@@ -57,8 +57,7 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 			if err != nil {
 				return nil, err
 			}
-			joined := e.Number == 1 && len(e.Balances) == 0
-			if e.Number <= head && !seen[e.Number] && (!e.Rebuilt || joined) {
+			if e.Number <= head && !seen[e.Number] && (!e.Rebuilt || e.onlyJoins()) {
 				seen[e.Number] = true
 				flows[e.Number] = e.flows(account)
 			}
@@ -80,6 +79,9 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 	tally.Paid, tally.Credited, tally.Early = paid.list(), credited.list(), early.list()
 	return tally, nil
 }
+
+// onlyJoins reports the transition by which a desk joined its account, which moved no money.
+func (e *Event) onlyJoins() bool { return e.Number == 1 && len(e.Balances) == 0 }
 
 // A flow is an amount that a desk paid an outsider, or else credited from one.
 type flow struct {

@@ -133,6 +133,9 @@ type Writer struct {
 	checking   bool     // the ids of some payments are being looked up
 	repeats    repeats
 	wasAhead   bool // the register was, of a claim
+
+	firstPayees firstPayees
+
 	archiving  archiving
 	duties     duties
 	reserving  reserving

@@ -1,0 +1,16 @@
+package client
+
+import "noterelay.example/noterelay/client/internal/statestore"
+
+// AgeEvent cuts a stored event down to the first release's format.
+func (w *Writer) AgeEvent(number uint64) error {
+	e, err := w.book.eventAfter(number - 1)
+	if err != nil {
+		return err
+	}
+	value := put("", e.code).Value
+	for old := new(Event); decodeRecord(value, old.code) != nil || !old.firstRelease; old = new(Event) {
+		value = value[:len(value)-1]
+	}
+	return w.book.write(statestore.Edit{Key: numbered(eventPrefix, number), Value: value})
+}
