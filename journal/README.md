@@ -175,6 +175,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [large-note-stops-a-slow-wallet-page](bugs/large-note-stops-a-slow-wallet-page.md): One large waiting note still failed a wallet page's payments on a slow line
 - [late-boot-and-one-restore-lose-notes](bugs/late-boot-and-one-restore-lose-notes.md): Late boots and restored disks lost saved notes
 - [listed-desk-vouches-for-a-payer](bugs/listed-desk-vouches-for-a-payer.md): TypeScript gave as verified a payer that was only claimed
+- [listed-keys-old-money-spends-a-newer-debt](bugs/listed-keys-old-money-spends-a-newer-debt.md): A listed key's older money draws on a newer debt, and that payment's return is lost (open)
 - [live-link-outlives-its-token](bugs/live-link-outlives-its-token.md): A live link outlived the key that had issued its token
 - [live-page-misses-an-outage](bugs/live-page-misses-an-outage.md): The live page said "writes go on" with three operators frozen, and gave smaller false answers
 - [locked-wallet-leaves-its-key-on-disk](bugs/locked-wallet-leaves-its-key-on-disk.md): The wallet page left its key on the disk in the clear
@@ -228,6 +229,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [receive-waits-for-a-postponed-return](bugs/receive-waits-for-a-postponed-return.md): `receive` beside a healthy desk fails while an heir's return waits
 - [recover-after-an-outage-forks-chains](bugs/recover-after-an-outage-forks-chains.md): `node recover` left out copies, and forked chains
 - [recover-misses-a-node-that-no-peer-saw-vote](bugs/recover-misses-a-node-that-no-peer-saw-vote.md): `node recover` went on without a node that was down, and lost its notes
+- [recovered-desk-cannot-tally](bugs/recovered-desk-cannot-tally.md): A desk that replaces its key before the carry-over cannot tally (open)
 - [recovered-desk-owes-its-bank](bugs/recovered-desk-owes-its-bank.md): A recovered desk's payout became a debt
 - [recovered-leaver-forgets-its-heir](bugs/recovered-leaver-forgets-its-heir.md): A recovered desk forgot that it had handed over
 - [recovery-passes-a-retiring-node](bugs/recovery-passes-a-retiring-node.md): A recovery went on without a retiring node that had the only copy
@@ -290,6 +292,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [ts-repeat-of-a-lost-payment-stays-saved](bugs/ts-repeat-of-a-lost-payment-stays-saved.md): TypeScript called the repeat of a lost payment `saved` for ever
 - [two-cores-stall-the-check-with-ten-nodes](bugs/two-cores-stall-the-check-with-ten-nodes.md): On two saturated cores, the check with ten nodes finds stalls
 - [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
+- [two-wiped-successors-wait-for-each-other](bugs/two-wiped-successors-wait-for-each-other.md): Two operators that replaced their first node, and lose their disks, wait for each other (open)
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
 - [unhandled-direct-notes-stall-a-takeover](bugs/unhandled-direct-notes-stall-a-takeover.md): A takeover made a round trip for each transition with an unhandled direct note
 - [unreadable-block-loops-a-node](bugs/unreadable-block-loops-a-node.md): One unreadable block made a node exit again and again
