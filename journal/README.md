@@ -194,6 +194,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [moment-of-full-disk](bugs/moment-of-full-disk.md): A disk that was full for a moment counted as a power cut
 - [mute-peer-keeps-a-node-behind](bugs/mute-peer-keeps-a-node-behind.md): A peer that sends no pages keeps a returning node behind for ever
 - [needed-slow-operator-stops-payments](bugs/needed-slow-operator-stops-payments.md): Payments stop while the majority needs an operator that is far behind
+- [new-holder-is-called-silent](bugs/new-holder-is-called-silent.md): After a handover, a node can go on saying that the new holder does not answer (open)
 - [new-holder-never-catches-up](bugs/new-holder-never-catches-up.md): A seat's new holder never caught up
 - [new-holder-waits-for-the-old-ones-nodes](bugs/new-holder-waits-for-the-old-ones-nodes.md): A power cut during a replacement stops writes
 - [new-wallet-forgets-its-listed-sender](bugs/new-wallet-forgets-its-listed-sender.md): A new wallet forgot the senders that it listed

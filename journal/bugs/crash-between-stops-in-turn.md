@@ -29,6 +29,7 @@ After the crash operator 1 seemed to have left unseen, so 0.0 marked none of its
 **Tests.** `TestTheLastThreeResumeInEveryShardAfterACrashBetweenStops` fails in 7 of its 18 cases without the fix.
 `TestASavedOrderOfStopsDoesNotLaunderAnOldDisk` puts back copies from before and after the stop, beside the two operators that lack a note.
 `TestANodeDoesNotTakeASiblingForTheReplicaThatStayed` and `TestTheOrderOfStopsEndsWhenTheReplicasReturnOnOtherNodes`, which has a break, check that a node does not guess.
+The fix left `NotePresence` with no test of its own, as two models that checked it saw. `TestTheOrderOfStopsEndsWhenTheNodesReturnAndSayNothingOfTheShard` and its break put that back.
 
 **What is left.** As with one node, one that is still down when a peer stops does not know the order, and leaves no mark. After a reboot it needs three current peers, or all five.
 So does one that crashes just after the peer's stop, before it has saved that. `shards/crash-between-stops-with-two-nodes.sh` kills at once, and so still failed in 1 of 7 runs that gave a verdict on a busy machine.

@@ -34,6 +34,6 @@ By reading only: an earlier release's standby also passes if the lost transition
 **Tests.** `TestALostOutcomeIsNotGivenAgain` and `TestAnEarlierReleasesStandbyFindsOutThatItReadALostPayment` in client, and `TestARunningDeskDoesNotCallALostPaymentSaved` in e2e.
 `TestARepeatInAnOutageGetsTheFoldersAnswerBeforeCloseReturns` guards what must not change.
 
-**Cost.** A repeat or a lookup of an id that has ended waits for one or two reads, and in an outage for the timeout. A caller with a shorter deadline is then in doubt. `pay` has just waited out
+**Cost.** In an outage each repeat stays open for the timeout, so past about 8,000 at once a desk answers 503. A repeat or a lookup of an id that has ended waits for one or two reads, and in an outage for the timeout. A caller with a shorter deadline is then in doubt. `pay` has just waited out
 that timeout for the desk's announcement, so it sets `TrustState`. A first payment makes no further call, except that an earlier release's folder takes up to five more reads with its
 one comparison. Until then, opening such a standby's folder scans its inherited ids.

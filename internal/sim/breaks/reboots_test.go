@@ -27,6 +27,8 @@ var reboots = []breakage{
 	broken("the order of stops outlasts their end", "TestANodeThatDidNotSeeTheOthersGoLeavesNoMark", "never happened",
 		edit{"protocol/peers.go", "c.h.NotePresence(from)", ""},
 		edit{"protocol/host/host.go", "h.noteReturn(node.Operator, shard)", ""}),
+	broken("the order of stops outlasts a silent return", "TestTheOrderOfStopsEndsWhenTheNodesReturnAndSayNothingOfTheShard", "it leaves no mark",
+		edit{"protocol/peers.go", "c.h.NotePresence(from)", ""}),
 	broken("the order of stops outlasts a move", "TestTheOrderOfStopsEndsWhenTheReplicasReturnOnOtherNodes", "it leaves no mark",
 		edit{"protocol/host/host.go", "h.noteReturn(node.Operator, shard)", ""}),
 	broken("a node waits for a rival without asking", "TestANodeDoesNotWaitForARivalThatIsItsOwnLostDisk", "never happened: n0.0 votes",

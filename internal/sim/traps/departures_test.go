@@ -165,3 +165,16 @@ func TestTheOrderOfStopsEndsWhenTheReplicasReturnOnOtherNodes(t *testing.T) {
 	s.stop(n[0])
 	s.want(!n[0].Durable.Shard(0).Marked(), "it leaves no mark")
 }
+
+func TestTheOrderOfStopsEndsWhenTheNodesReturnAndSayNothingOfTheShard(t *testing.T) {
+	s, n := five(t)
+	s.Run(ages)
+	s.stopInTurn(n[1:]...)
+	s.Hold(sim.To(n[0]), func(p sim.Packet) bool { return len(p.Epochs) > 0 })
+	each(start, n[1:]...)
+	s.Run(ages)
+	each(crash, n...)
+	n[0].Start()
+	s.stop(n[0])
+	s.want(!n[0].Durable.Shard(0).Marked(), "it leaves no mark")
+}
