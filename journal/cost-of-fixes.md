@@ -23,6 +23,10 @@ noterelay bench workloads/peak-two-lost.json --server-cpus 0-9 --client-cpus 10-
 | 3, on cores 0 to 14 | 148c9ff | 58, 82, 71 | 73, 126, 92 | 187, 371, 537 | 507, 631, 557 | 260, 257, 264 |
 | 1, a fourth series | 04f6aac | 58, 55, 36 | 67, 72, 46 | 231, 169, 115 | 397, 355, 331 | 143, 136, 132 |
 | 1 | 2de5806 | 47, 47, 55 | 65, 60, 77 | 158, 136, 140 | 402, 370, 437 | 135, 136, 138 |
+| 1, a fifth series | 04f6aac | 98, 43, 41 | 220, 55, 49 | 344, 113, 126 | 520, 338, 403 | 143, 131, 133 |
+| 1 | 2215f96 | 57, 46, 43 | 98, 67, 60 | 169, 117, 151 | 409, 371, 394 | 134, 136, 134 |
+| 3, on cores 0 to 14 | 04f6aac | 69, 57, 62 | 97, 80, 88 | 182, 186, 216 | 433, 396, 427 | 258, 258, 259 |
+| 3, on cores 0 to 14 | 2215f96 | 55, 60, 61 | 77, 83, 78 | 167, 192, 187 | 475, 456, 427 | 258, 258, 260 |
 
 The differences are within the spread of the runs, with these exceptions. The settle times of 2de5806 are about 40 ms longer, and with three nodes those of 22d4615 about 50 ms.
 One run of 148c9ff had a window of 167 ms, and one a stall of 537 ms. The fixes were not timed one by one. What they cost in
