@@ -2,10 +2,13 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+
+	"noterelay.example/noterelay/internal/format"
 )
 
 // A Debt is an amount of one asset between a desk and a key outside its account.
@@ -46,8 +49,8 @@ func (s sums) list() (debts []Debt) {
 	return debts
 }
 
-// TallyOf reads a desk's transitions up to number head from its state folders. Together they must have every one,
-// since a missing credit would let a wallet spend its money twice.
+// TallyOf reads a desk's transitions up to number head from its state folders. Together they must have every one
+// that consumed or paid anything, since a missing credit would let a wallet spend its money twice.
 func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error) {
 	flows, seen := make([][]flow, head+1), make([]bool, head+1)
 	tally := new(Tally)
@@ -61,6 +64,11 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 				seen[e.Number] = true
 				flows[e.Number] = e.flows(account)
 			}
+		}
+	}
+	if len(folders) > 0 {
+		if err := folders[0].markIdle(seen); err != nil {
+			return nil, err
 		}
 	}
 	if missing := slices.Index(seen[1:], false); missing >= 0 {
@@ -78,6 +86,28 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 	}
 	tally.Paid, tally.Credited, tally.Early = paid.list(), credited.list(), early.list()
 	return tally, nil
+}
+
+// markIdle marks the missing transitions whose headers show that they consumed and paid nothing, up to the first that did.
+// No folder has the one by which a key was replaced.
+func (r *Records) markIdle(seen []bool) error {
+	first := slices.Index(seen[1:], false) + 1
+	if first == 0 {
+		return nil
+	}
+	noNotes, noOutputs := format.SpentHash(r.client.net, nil), format.PaidHash(r.client.net, nil)
+	for stretch, err := range r.client.Headers(context.Background(), r.key, r.key.Address(), uint64(first)) {
+		if err != nil {
+			return err
+		}
+		for _, h := range stretch.Headers {
+			if h.Number >= uint64(len(seen)) || !seen[h.Number] && (h.SpentHash != noNotes || h.PaidHash != noOutputs) {
+				return nil
+			}
+			seen[h.Number] = true
+		}
+	}
+	return nil
 }
 
 // onlyJoins reports the transition by which a desk joined its account, which moved no money.

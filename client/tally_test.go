@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func (u *uncarried) tally() (*client.Tally, error) {
+	ctx := u.t.Context()
+	records := try.Value(u.client.OpenRecords(ctx, u.desk, u.own.State))
+	defer func() { try.OK(u.t, records.Close()) }()
+	try.OK(u.t, records.Refresh(ctx))
+	return client.TallyOf(u.account, try.Value(u.client.Head(ctx, u.desk, u.desk.Address())).Number, records)
+}
+
+func TestADeskThatReplacedItsKeyCanTally(t *testing.T) {
+	u := newUncarried(t)
+	want := []client.Debt{{Wallet: u.wallet.Address(), Asset: "USD", Amount: 10}}
+	check := func(when string) {
+		if tally, err := u.tally(); err != nil || !slices.Equal(tally.Paid, want) {
+			t.Errorf("%s the tally is %+v: %v", when, tally, err)
+		}
+	}
+	check("at first")
+	recovery := u.protect(u.desk)
+	for range 2 {
+		u.desk = try.Value(u.client.Recover(t.Context(), recovery))
+	}
+	check("before the new key has used the folder")
+	u.receiveWith(u.desk, client.WriterOptions{State: u.own.State, Credit: &client.Policy{}}, 0)
+	check("after it has")
+}
+
+func TestATallyNeedsEachTransitionThatConsumedOrPaid(t *testing.T) {
+	for name, elsewhere := range map[string]func(*uncarried){
+		"consumed": func(u *uncarried) {
+			u.sendFrom(u.bank, usd(u.desk, 1))
+			u.receive(u.desk, 1)
+		},
+		"paid": func(u *uncarried) { u.pay(u.desk, usd(u.wallet, 1)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			u := newUncarried(t)
+			elsewhere(u)
+			u.receiveWith(u.desk, u.own, 0)
+			if _, err := u.tally(); !errors.Is(err, client.ErrInvalid) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
