@@ -180,10 +180,13 @@ func (d *draft) takeInherited(note *Incoming) (reason string) {
 
 // depositOr credits a return that no sum covers if its sender could deposit, and never to a wallet of that one's choice.
 func (d *draft) depositOr(note *Incoming, refusal string) (reason string) {
-	if d.couldDeposit(note) {
-		return d.credit(note)
+	if !d.couldDeposit(note) {
+		return refusal
 	}
-	return refusal
+	if reason = d.credit(note); reason == "" {
+		d.closeOverdrawn(note)
+	}
+	return reason
 }
 
 // refund is passBack for an heir, in place of the desk that passed the money on.

@@ -37,6 +37,7 @@ func (w *Writer) CarryOver(debt Debt, done func(Result)) {
 func (w *Writer) recallPaying(note *Incoming) {
 	w.recallUntagged(note)
 	w.recallUnowed(note)
+	w.recallDebtless(note)
 	w.recallFirstPayee(note)
 }
 

@@ -116,7 +116,7 @@ func (d *draft) hasRoom() bool {
 // consume books a note: it is credited, passed on or sent back. A message is only reported.
 // It returns false, and changes nothing, if the note must wait for the next transition, or if it postpones the note.
 func (d *draft) consume(note *Incoming) bool {
-	if note.givenUp && !d.cleared[note.From] || d.awaitsListing(note) || d.awaitsCarryOver(note) {
+	if note.givenUp && !d.cleared[note.From] || d.awaitsListing(note) || d.awaitsDebt(note) {
 		note.postponed, d.postpones = true, true
 		return false
 	}

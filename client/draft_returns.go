@@ -128,7 +128,7 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		return reasonNeverPaid
 	case d.get(returnedKey) != nil:
 		return reasonReturnedTwice
-	case d.alreadySpent(note):
+	case d.alreadySpent(note) && !d.takesWordFor(note):
 		return reasonAlreadySpent
 	}
 	if note.For != nil {
@@ -137,6 +137,7 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	} else if problem := d.credit(note); problem != "" {
 		return problem
 	}
+	d.closeOverdrawn(note)
 	d.set(returnedKey, []byte{1})
 	d.unpay(note)
 	if note.PassTo != nil && note.byDesk() {

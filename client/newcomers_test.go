@@ -65,8 +65,8 @@ func TestAWalletThatIsNamedAsADeskStillSpendsItsMoneyOnce(t *testing.T) {
 		t.Fatalf("the desk saw %+v", note)
 	}
 	tr.settleUntil(deposit+350, shop)
-	tr.forge(wallet, returnOf(wages))
-	tr.receive(desk, 1)
+	tr.returnTo(desk, wallet, returnOf(wages))
+	tr.expectWaiting(desk, 1)
 	tr.expectBalance(desk, deposit-350)
 }
 
@@ -112,10 +112,10 @@ func TestAnEarlierReleasesPaymentToAKeyThatNeverJoinedComesBackOnce(t *testing.T
 	tr.pay(desk, usd(wallet, 300))
 	held := tr.holding(desk)
 	for _, note := range []client.Incoming{unowed, unowed, spent} {
-		tr.forge(wallet, returnOf(note))
-		tr.receive(desk, 1)
+		tr.returnTo(desk, wallet, returnOf(note))
 		tr.expectBalance(desk, held+100)
 	}
+	tr.expectWaiting(desk, 1)
 	tr.expectOwed(desk, 300)
 }
 

@@ -104,6 +104,8 @@ type Incoming struct {
 	firstPayee bool
 	// unowed says that it returns a payment for which an earlier release recorded no debt.
 	unowed bool
+	// afterDebtless says that it returns a payment with a debt, by a desk that has left and may have paid its sender without one before.
+	afterDebtless bool
 	// givenUp says that From's heir wrote it, and that only a sum in the register shows the payment.
 	givenUp bool
 	// listed says that an Accept from AcceptFrom names its sender.
@@ -124,7 +126,7 @@ func (n *Incoming) postponeOn(err error) {
 
 // booked drops what only the booking needed.
 func (n *Incoming) booked() {
-	n.firstPayee = false
+	n.firstPayee, n.afterDebtless = false, false
 	n.asSent, n.resend, n.sentOn, n.recalled, n.unowed, n.givenUp, n.postponed = nil, nil, false, false, false, false, false
 }
 
