@@ -154,7 +154,7 @@ func (t *Tally) spent(paidByAll sums) sums {
 }
 
 // Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
-// present desks, since a wallet may have spent its money at any. What a desk credited counts first against that
+// desks, past ones too, since a wallet may have spent its money at any. What a desk credited counts first against that
 // desk's own payments, and then against the others' in the account's order. So all desks reach the same shares.
 func Unspent(account *Account, desk Address, tallies ...*Tally) ([]Debt, error) {
 	tallies, err := inOrder(account, tallies)
@@ -205,9 +205,13 @@ func inOrder(account *Account, tallies []*Tally) ([]*Tally, error) {
 		byPlace[place] = tally
 	}
 	for place, desk := range account.Partitions {
-		if byPlace[place] == nil && !account.HasLeft(desk) {
+		switch {
+		case byPlace[place] != nil:
+		case account.HasLeft(desk):
+			return nil, fmt.Errorf("the tally of desk %v is missing. It has left, but a wallet may have spent its money there, and its key can still tally", desk)
+		default:
 			return nil, fmt.Errorf("the tally of desk %v is missing, and a wallet may have spent its money there", desk)
 		}
 	}
-	return slices.DeleteFunc(byPlace, func(t *Tally) bool { return t == nil }), nil
+	return byPlace, nil
 }

@@ -53,3 +53,18 @@ func TestATallyNeedsEachTransitionThatConsumedOrPaid(t *testing.T) {
 		})
 	}
 }
+
+func TestACarryOverNeedsTheTallyOfADeskThatHasLeft(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	payer, shop := tr.desks[0], tr.desks[1]
+	tr.succeed(shop, payer)
+	account := tr.add(client.GenerateKey())
+	dollars := []client.Debt{{Wallet: client.Address{1}, Asset: "USD", Amount: 10}}
+	tallies := []*client.Tally{{Desk: shop.Address(), Credited: dollars}, {Desk: payer.Address(), Paid: dollars}, {Desk: account.Partitions[2]}}
+	if debts := try.Value(client.Unspent(account, payer.Address(), tallies...)); len(debts) > 0 {
+		t.Errorf("the wallet has spent its money, and is owed %v", debts)
+	}
+	if debts, err := client.Unspent(account, payer.Address(), tallies[1:]...); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("without that tally it is owed %v: %v", debts, err)
+	}
+}

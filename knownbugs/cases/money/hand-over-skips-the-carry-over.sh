@@ -20,7 +20,8 @@ for _ in $(seq 20); do
   [ "$RC" = 0 ] && break
 done
 as $desk apply --change exit.change ./*.approval
-carry_over net/treasury.toml $heir
+for key in $desk $heir; do must desk tally --key "$key" --account net/treasury.toml --out "${key##*/}.late"; done
+must desk carry-over --key $heir --account net/treasury.toml ./*.late
 for _ in 1 2 3; do wallet_turns_down; done
 must receive --key $heir
 held $heir USD
