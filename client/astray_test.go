@@ -198,3 +198,37 @@ func TestAWriterThatPreparesWhileItsClaimIsOvertakenIsFenced(t *testing.T) {
 		t.Fatalf("got %v, want ErrFenced", err)
 	}
 }
+
+// A desk pays no id when it passes a wallet's payment on, or takes a return.
+func TestAnEarlierReleasesStandbyKeepsNoRecordOfALostTransition(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 1), t.Context()
+	desk, wallet, shop := tr.desks[0], client.GenerateKey(), client.GenerateKey()
+	tr.pay(desk, usd(wallet, 5))
+	back := returnOf(tr.inbox(wallet, 1)[0])
+	tr.pay(desk, usd(wallet, 7))
+	tr.receive(wallet, 2)
+	folder := client.WriterOptions{State: t.TempDir()}
+	var neverPaid forgery
+	tr.losing(func() {
+		tr.forge(wallet, back, spendVia(desk, shop, 7))
+		tr.receive(desk, 2)
+		writer := tr.open(tr.client, desk, client.WriterOptions{})
+		try.Value(writer.Pay(ctx, "", usd(wallet, 1)))
+		try.OK(t, writer.Close())
+		neverPaid = returnOf(tr.inbox(wallet, 1)[0])
+		standby := tr.open(tr.client, desk, folder)
+		try.Value(standby.Prepare(ctx))
+		try.OK(t, errors.Join(standby.ForgetReach(), standby.Close()))
+	})
+	for range 3 { // so that the chain is as long again
+		tr.forge(shop, forgery{to: desk.Address()})
+		tr.receive(desk, 1)
+	}
+	tr.forge(wallet, back, neverPaid)
+	tr.forge(shop, spendVia(desk, desk, 7)) // which it never got
+	tr.inbox(desk, 3)
+	standby := tr.open(tr.client, desk, folder)
+	try.OK(t, errors.Join(standby.Receive(ctx), standby.Close()))
+	tr.expectBalance(desk, deposit-7)
+	tr.expectOwed(desk, 7)
+}

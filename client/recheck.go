@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"sync"
 
 	"noterelay.example/noterelay/client/internal/register"
@@ -16,7 +17,8 @@ import (
 
 // A store shows by itself that it has all its writes, but not those that an earlier release made. So such a folder is
 // compared with the chain once, before the writer relies on it. The ids and the records that it lacks are put back.
-// Events cannot be, so a folder that has lost any is refused.
+// Events cannot be, so a folder that has lost any is refused. Records that the chain lacks are deleted: such a release
+// may have read them from transitions that were then lost, and kept no hash to show it.
 
 // wholeKey is present in a folder that this release began, or has compared with the chain.
 const wholeKey = "w"
@@ -32,16 +34,21 @@ type recheck struct {
 	live register.Edits // as of that one, and stored only at the end, so that the folder never holds stale records
 }
 
-// A step is what a recheck needs of one transition, besides its lasting records.
+// A step is what a recheck needs of one transition, besides its tags.
 type step struct {
 	number         uint64
 	consumed, paid bool
-	live           register.Edits
+	live           register.Edits // with its records of returns
+	tagged         bool
 }
 
+// The tags are too many to keep in memory, so they are compared step by step.
+var firstTags, pastTags = ledger.TagsKey(0), ledger.TagsKey(math.MaxUint64)
+
 func stepOf(net *Network, h *Header, change ledger.Change) step {
-	s := step{h.Number, h.SpentHash != format.SpentHash(net, nil), h.PaidHash != format.PaidHash(net, nil), editsOf(change)}
-	maps.DeleteFunc(s.live, func(key string, _ []byte) bool { return ledger.Lasting(key) })
+	s := step{h.Number, h.SpentHash != format.SpentHash(net, nil), h.PaidHash != format.PaidHash(net, nil), editsOf(change), false}
+	s.tagged = s.live[ledger.TagsKey(h.Number)] != nil
+	maps.DeleteFunc(s.live, func(key string, _ []byte) bool { return key >= firstTags && key < pastTags })
 	for key, value := range s.live {
 		s.live[key] = bytes.Clone(value) // or it would keep its whole change in memory
 	}
@@ -79,7 +86,11 @@ func (w *Writer) recheckFolder(ctx context.Context) error {
 	if err := w.readSpans(ctx, all); err != nil {
 		return err
 	}
-	edits := []statestore.Edit{putNumber(wholeKey, 1), w.book.putReach()}
+	edits, err := w.book.deleteAllBut(r.live)
+	if err != nil {
+		return err
+	}
+	edits = append(edits, putNumber(wholeKey, 1), w.book.putReach())
 	for key, value := range r.live {
 		stored, err := w.book.register.Get(key)
 		if err != nil {
@@ -96,14 +107,38 @@ func (w *Writer) recheckFolder(ctx context.Context) error {
 	return nil
 }
 
+// deleteAllBut returns the edits that delete each other record, tags aside.
+func (b *book) deleteAllBut(kept register.Edits) (edits []statestore.Edit, _ error) {
+	for _, table := range [][2]string{{"", firstTags}, {pastTags, ledger.PastKeys}} {
+		for key, err := range b.register.Keys(table[0], table[1]) {
+			if err != nil {
+				return nil, err
+			}
+			if _, found := kept[key]; !found {
+				edits = append(edits, statestore.Edit{Key: recordPrefix + key})
+			}
+		}
+	}
+	return edits, nil
+}
+
 func (w *Writer) recheckPart(l *legacy) error {
+	var lost []statestore.Edit
 	for _, s := range l.steps {
 		if err := w.book.checkEvent(s); err != nil {
 			return fmt.Errorf("check the state in %s: %w", w.client.storePath(w.options.State, w.key, "writer"), err)
 		}
 		maps.Copy(w.recheck.live, s.live)
+		if s.tagged {
+			continue
+		}
+		if tags, err := w.book.register.Get(ledger.TagsKey(s.number)); err != nil {
+			return err
+		} else if tags != nil {
+			lost = append(lost, statestore.Edit{Key: recordPrefix + ledger.TagsKey(s.number)})
+		}
 	}
-	if err := l.store(w.book.store, nil, putNumber(wholeKey, 0)); err != nil {
+	if err := l.store(w.book.store, lost, putNumber(wholeKey, 0)); err != nil {
 		return fmt.Errorf("write the state folder: %w", err)
 	}
 	w.recheck.read = max(w.recheck.read, l.to)

@@ -29,7 +29,7 @@ They are now paced to an eighth of the rate, and at least one a second. By defau
 - While no read gets through, a writer that has not yet seen the loss says `saved`: `outage-calls-a-lost-payment-saved.sh`.
 - If an earlier release read on after the loss, the folder's end is the chain's, and the lost payment is before it: `old-standby-calls-a-lost-payment-saved.sh`.
 
-By reading only: an earlier release's standby also passes if the lost transitions paid and refused no id, once the chain is as long again. So the runbook still says to replace every folder.
+An earlier release's standby also passes if the lost transitions paid and refused no id, and [its records are then mended](old-standby-keeps-a-lost-debt.md). The runbook still says to replace every folder.
 
 **Tests.** `TestALostOutcomeIsNotGivenAgain` and `TestAnEarlierReleasesStandbyFindsOutThatItReadALostPayment` in client, and `TestARunningDeskDoesNotCallALostPaymentSaved` in e2e.
 `TestARepeatInAnOutageGetsTheFoldersAnswerBeforeCloseReturns` guards what must not change.
