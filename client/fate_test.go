@@ -142,3 +142,28 @@ func TestAnotherFolderFindsThatADirectNoteWasRefused(t *testing.T) {
 	expect(t, try.Value(elsewhere.Find(ctx, "repeated")).Result, client.InDoubt)
 	expect(t, try.Value(elsewhere.Find(ctx, id)).Result, client.Refused)
 }
+
+func TestFateBelievesNoReturnOfSpentMoney(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	desk, payee := tr.desks[0], client.GenerateKey()
+	try.OK(t, tr.client.ReserveID(t.Context(), desk, "wages", usd(payee, 5)))
+	writer := tr.open(tr.client, desk, client.WriterOptions{})
+	try.Value(writer.Pay(t.Context(), "wages", usd(payee, 5)))
+	try.OK(t, writer.Close())
+	back := returnOf(tr.inbox(payee, 1)[0])
+	tr.receive(payee, 1)
+	expectConsumed := func(when string, waiting int) {
+		tr.inbox(desk, waiting)
+		if fate := tr.fateElsewhere(desk, "wages"); fate != client.Consumed {
+			t.Errorf("%s it is %v, want it consumed", when, fate)
+		}
+	}
+	tr.forge(payee, spendVia(desk, client.GenerateKey(), 1), back)
+	expectConsumed("while the spending waits too", 2)
+	tr.receive(desk, 2)
+	expectConsumed("after the desk dropped the return", 0)
+	tr.forge(payee, back)
+	expectConsumed("once the money is spent", 1)
+	tr.receive(desk, 1)
+	tr.expectBalance(desk, deposit-5)
+}

@@ -72,10 +72,13 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 	if len(legs) == 0 {
 		return nil
 	}
-	tags := chainTags{}
+	tags, drawn, returns := chainTags{}, draws{}, map[*Leg]*Incoming{}
 	for note, err := range c.Inbox(ctx, key) {
 		if err != nil {
 			return err
+		}
+		if note.Returns == nil || !slices.ContainsFunc(legs, func(leg *Leg) bool { return leg.NoteID == note.Returns.Note }) {
+			drawn.add(&note)
 		}
 		if claimed, ok := claimedReturn(&note, key.Address()); ok && slices.ContainsFunc(legs, claimed.returnsLeg) {
 			vouched, err := standings{}.vouchFor(ctx, c, key.Address(), &claimed)
@@ -93,10 +96,68 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 		if refuted, err := tags.refute(ctx, c, key, &note); err != nil {
 			return err
 		} else if !refuted {
-			legs[i].Fate, legs[i].Reason = Returned, string(note.Memo)
+			returns[legs[i]] = &note
+		}
+	}
+	for _, note := range returns { // a leg comes back only once
+		drawn.add(note)
+	}
+	for leg, note := range returns {
+		if spent, err := c.overdraws(ctx, key, note, drawn); err != nil {
+			return err
+		} else if !spent {
+			leg.Fate, leg.Reason = Returned, string(note.Memo)
 		}
 	}
 	return nil
+}
+
+// draws holds what waiting notes would take from each of a desk's debts.
+type draws map[string]Amount
+
+func (drawn draws) add(note *Incoming) {
+	if debt := ledger.OwedKey(note.From, note.Asset); note.drawsOnDebt() {
+		drawn[debt] = drawn[debt].AddWrap64(note.Amount)
+	}
+}
+
+func (n *Incoming) drawsOnDebt() bool {
+	if n.Direct() || n.Stamp.IsBounce() {
+		return false
+	}
+	if n.Returns != nil {
+		return !n.Payout && !n.Declines()
+	}
+	return n.PassTo != nil
+}
+
+// overdraws reports whether the payment that a note returns left a debt, which no longer covers all that waits to draw on it.
+// The payee has then spent that money, or is about to, and the desk may not credit the return.
+func (c *Client) overdraws(ctx context.Context, key Key, note *Incoming, drawn draws) (bool, error) {
+	if !note.drawsOnDebt() {
+		return false, nil
+	}
+	debt, paid := ledger.OwedKey(note.From, note.Asset), note.Returns.Number
+	var owed Amount
+	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: paid, Changes: true}, 0) {
+		if err != nil {
+			return false, err
+		}
+		for i, sealed := range page.Changes {
+			header := &page.Stretch.Headers[i]
+			change, err := ledger.OpenChange(c.net, key, header, sealed)
+			if err != nil && !spoiled(key, err) {
+				return false, err
+			}
+			value, edited := editsOf(change)[debt]
+			if header.Number == paid && (!edited || header.Account == note.Stamp.Account) {
+				return false, nil
+			} else if edited {
+				owed = sumIn(value)
+			}
+		}
+	}
+	return owed.Cmp(drawn[debt]) < 0, nil
 }
 
 func (n *Incoming) returnsLeg(leg *Leg) bool {

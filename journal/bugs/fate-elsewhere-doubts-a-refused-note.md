@@ -10,6 +10,7 @@
 
 **Test.** `TestAnotherFolderFindsThatADirectNoteWasRefused`.
 
-**Left.** A note that a replacement key sent still reads as in doubt in another folder, and a repeat settles it.
+**Left.** A note that a replacement key sent still reads as in doubt in another folder, and a repeat settles it. That was reproduced, and kept on purpose: its fate is `unknown` either way,
+and the only record of its refusal is on the first key's side chain, where a thief of that key could put one for a note that was saved.
 
 **Cost.** One more read, for an id that was refused or repeated.

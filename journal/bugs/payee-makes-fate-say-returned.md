@@ -10,6 +10,6 @@
 
 **Tests.** `TestFateBelievesNoReturnThatDoesNotMatchThePayment`, `TestOnlyADirectNoteIsReturnedByItsRecipientsWord`, and the last in `ts/test/fates.test.ts`.
 
-**Left.** These come from reading, and last only until the writer consumes the note. Go's `fate` does not read a desk's debts, so it believes a well-formed return of money that the payee has already spent. And a payment of the first release has no tag to check.
+**Left.** From reading: a payment of the first release has no tag to check, so its false return is believed until the writer consumes that. [Two more holes](fate-believes-a-return-of-spent-money.md) were closed later.
 
-**Cost.** One more read of the chain when a return waits. TypeScript's `bringsBack` takes an optional third argument, `direct`. A caller that leaves it out gets the earlier answer, which believes such a notice.
+**Cost.** One more read of the chain when a return waits. TypeScript's `bringsBack` takes a third argument, `direct`.

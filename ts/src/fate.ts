@@ -36,8 +36,12 @@ export interface Fate {
 }
 
 /** Reports whether a note brings back all of a leg, or says of a direct one that it was not credited. Give `sent.direct`. */
-export const bringsBack = (note: Incoming, { noteID, via, amount }: Part, direct = true): boolean =>
-  (note.returns === noteID && note.amount === amount) || (direct && note.declines === noteID && note.from === via);
+export function bringsBack(note: Incoming, { noteID, via, amount }: Part, direct: boolean): boolean {
+  if (note.declines !== noteID || note.from !== via) return note.returns === noteID && note.amount === amount;
+  // A payee can send such a notice of a payment that it keeps, so no default is safe.
+  check(typeof direct === "boolean", "malformed", "give bringsBack `sent.direct` as its third argument");
+  return direct;
+}
 
 /** Asks whether a note of a payment is consumed. */
 export function isTaken(pool: Pool, { via, noteID }: Omit<Part, "amount">): Promise<boolean> {

@@ -49,5 +49,6 @@ test("only a direct note comes back by its recipient's word", () => {
   const cameBack = (direct: boolean) =>
     follow({ ...payment("order"), to: "payee", noteID: "note", amount: 500n, direct }, undefined, [notice]).cameBack;
   assert.deepEqual([cameBack(true), cameBack(false)], [500n, 0n]);
-  assert.equal(bringsBack(notice, { via: "payee", noteID: "note", amount: 500n }), true, "the call of an earlier release");
+  // @ts-expect-error The call of an earlier release does not say which it was.
+  assert.throws(() => bringsBack(notice, { via: "payee", noteID: "note", amount: 500n }), /third argument/);
 });
