@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"bufio"
+	"context"
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -72,7 +75,7 @@ func TestARetiredNodeDoesNotStartAgainUnasked(t *testing.T) {
 	mark := filepath.Join(filepath.Dir(config), "data", "retired")
 	n.run("node", "retire", "--config", config).exits(0)
 	n.killNode(0, 1)
-	n.start("node", "run", "--config", config).wait().exits(2, "has retired", mark)
+	n.failsToStart(config).exits(2, "has retired", mark)
 	n.run("dev", "up", "--dir", n.dir).exits(0)
 
 	try.OK(t, os.Remove(mark))
@@ -81,4 +84,30 @@ func TestARetiredNodeDoesNotStartAgainUnasked(t *testing.T) {
 		_, err := os.Stat(mark)
 		return err == nil
 	})
+}
+
+// failsToStart runs a node that must end by itself, and fails the test as soon as it serves instead.
+func (n *network) failsToStart(config string) result {
+	n.Helper()
+	ctx, kill := context.WithTimeout(n.Context(), patience)
+	defer kill()
+	cmd := exec.CommandContext(ctx, program, "node", "run", "--config", config)
+	cmd.Dir, cmd.Env = n.home, n.env
+	lines := bufio.NewScanner(try.Value(cmd.StderrPipe()))
+	try.OK(n.T, cmd.Start())
+	var log []string
+	serves := false
+	for lines.Scan() {
+		log = append(log, lines.Text())
+		if strings.Contains(lines.Text(), "serving") {
+			serves = true
+			kill()
+		}
+	}
+	_ = cmd.Wait() // the status says it all
+	r := result{n.T, "node run", cmd.ProcessState.ExitCode(), "", strings.Join(log, "\n")}
+	if serves {
+		n.Fatalf("the node serves, and should have refused to start: %v", r)
+	}
+	return r
 }

@@ -8,5 +8,6 @@ A late answer could also add them again. A merge waited for them, while its repo
 **Fix.** (`protocol/catchup/copies.go`) A replica that votes keeps no such names, however it came to vote. It has all of its operator's votes, and a merge still waits for every sibling that its node knows.
 
 **Test.** `TestARecoveryDoesNotWaitForASiblingThatRetiredAfterACleanRestart`. The script that showed the bug passes.
+That left the catch-up, the heir and the late answer untested, so `traps/named_test.go` has a test of each. All four have a break.
 
 **Cost.** None.

@@ -16,6 +16,8 @@
 The node then has no copy, and never gets one. Whoever missed the retirement needs only its answer, which it gives once the file is deleted.
 
 **Tests.** `TestARetiredNodeDoesNotStartAgainUnasked`, `TestARetiredNodeLeavesADeadSiblingsShardsAlone`, `TestAnEmptyNodeHasHandedOverOnlyOnceItsSiblingsVoteEverywhere` and `TestARetiredNodeYieldsToAnyTwin`. The four scripts pass.
+Those did not show that the node uses the planner's two rules. `TestAnEmptyNodeRetiresOnlyOnceItsSiblingSaysThatItVotes` fails if it does not ask `HandedOver`, or if its card does not wait for the file.
+`TestARetiringNodeLeavesNoShardToASiblingWhoseCardSaysRetired` fails if a card does not set `Retired`.
 
 **What failed.** The first form broke `dev up`, which started retired nodes too.
 
