@@ -10,4 +10,4 @@ The other cure is for the new program to speak the old protocol, which would be 
 
 **What users can do.** The changelog says to kill these nodes, which leaves no mark. From `04f6aac` on the protocol is the same, and clean stops work.
 
-**Tests.** `stalls/clean-stop-hangs-an-old-upgrade.sh` in knownbugs shows the stall. `promisecheck/upgrade --rolling` checks clean stops from `04f6aac`.
+**Tests.** `stalls/clean-stop-hangs-an-old-upgrade.sh` in knownbugs shows the stall, and so does `promisecheck/upgrade --sigterm`. `promisecheck/upgrade --rolling` checks clean stops from `04f6aac`.

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"log"
 	"os"
 	"path/filepath"
 	"slices"
@@ -160,19 +159,25 @@ func (t *trial) repeat(transfers []*transfer) error {
 	return nil
 }
 
-// checkSpending has each wallet pay all that it has to one desk, in one payment. The changelog
-// allows one more for each desk only to a wallet that collects the first release's payments after its own upgrade.
+// checkSpending has each wallet pay all that it has to one desk. What comes back is paid again, once
+// for each desk, which tells money that is stuck from money that only fails checkOnePayment.
 func (t *trial) checkSpending() error {
+	t.needed = map[*party]int{}
 	for i, wallet := range t.wallets {
-		tries := 1
-		if t.format == 1 && wallet != t.collector() {
-			tries += len(t.desks)
-		}
-		if err := t.spendAll(wallet, t.desks[i%len(t.desks)], tries); err != nil {
+		if err := t.spendAll(wallet, t.desks[i%len(t.desks)], 1+len(t.desks)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (t *trial) checkOnePayment() (err error) {
+	for _, wallet := range t.wallets {
+		if made := t.needed[wallet]; made > 1 {
+			err = errors.Join(err, fmt.Errorf("%s needed %d payments", wallet.name, made))
+		}
+	}
+	return err
 }
 
 func (t *trial) spendAll(wallet, shop *party, tries int) error {
@@ -182,7 +187,7 @@ func (t *trial) spendAll(wallet, shop *party, tries int) error {
 		case err != nil:
 			return err
 		case left == 0 && made > 0:
-			log.Printf("       %s needed %d payments", wallet.name, made)
+			t.needed[wallet] = made
 			return nil
 		case made == tries:
 			return fmt.Errorf("%s still holds %d after %d payments", wallet.name, left, made)

@@ -21,10 +21,12 @@ type trial struct {
 	length   time.Duration
 	kills    int
 	rolling  bool // old and new nodes can talk to each other
+	clean    bool // stop them cleanly even if they cannot
 
 	bank, vault    *party
 	desks, wallets []*party
 	statements     map[*party][]line // as the old program printed them
+	needed         map[*party]int    // payments, for a wallet to spend its balance
 
 	mu        sync.Mutex
 	transfers []*transfer
@@ -38,6 +40,7 @@ func main() {
 	dir := flag.String("dir", "", "a new `folder` for the network and the clients (required)")
 	flag.IntVar(&t.format, "format", 0, "the earlier release's store format, from 1 (required)")
 	flag.BoolVar(&t.rolling, "rolling", false, "stop each operator cleanly and wait until it is ready, as from 04f6aac")
+	flag.BoolVar(&t.clean, "sigterm", false, "stop the old nodes cleanly even where the changelog says to kill them")
 	flag.IntVar(&t.nodes, "nodes-per-operator", 3, "processes of each of the five operators")
 	flag.DurationVar(&t.length, "for", 20*time.Second, "how long the old release trades")
 	flag.IntVar(&t.kills, "kills", 0, "how often each node is killed during its first start")
@@ -111,6 +114,7 @@ func (t *trial) run() (err error) {
 		{"ids give their old notes", func() error { return t.checkIDs("") }},
 		{"ids give them in new folders too", func() error { return t.checkIDs("-standby") }},
 		{"wallets can spend everything", t.checkSpending},
+		{"each needs only one payment", t.checkOnePayment},
 		{"the treasury's total is the deposits", t.checkTotal},
 		{"a wiped operator gets everything back", t.checkWipe},
 	} {

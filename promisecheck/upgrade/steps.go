@@ -48,15 +48,19 @@ func (t *trial) interruptStart(n node) error {
 
 // upgradeOperator restarts one operator's nodes as the changelog says for the old release.
 func (t *trial) upgradeOperator(operator int) error {
+	end := node.kill
+	if t.clean {
+		end = node.stop
+	}
 	switch {
 	case t.rolling:
 		return t.eachNode(operator, node.stop, t.interruptStart, node.start)
 	case t.format == 1:
 		return t.eachNode(operator, node.stop, node.shareMachine, t.interruptStart, node.start)
 	case t.format == 2:
-		return t.eachNode(operator, node.kill, node.shareMachine, t.interruptStart, node.start)
+		return t.eachNode(operator, end, node.shareMachine, t.interruptStart, node.start)
 	default:
-		return t.eachNode(operator, node.kill, t.interruptStart, node.start)
+		return t.eachNode(operator, end, t.interruptStart, node.start)
 	}
 }
 
