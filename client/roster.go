@@ -73,6 +73,11 @@ func (c *Client) checkAmend(ctx context.Context, key Key, p *Proposal) (removes 
 	stays := p.Account.With(p.Roster, Stretch{}).AdmitsKey(key.Address(), &custody)
 	isSoleLeaver := slices.Equal(leavers, []Address{key.Address()})
 	if !stays && !isSoleLeaver {
+		// A member that came later can only repeat the change, which closes chains.
+		latest, err := c.Latest(ctx, key, &p.Account)
+		if err != nil || latest.Version() >= p.Roster.Version && latest.AdmitsKey(key.Address(), &custody) {
+			return false, err
+		}
 		return false, invalid(errors.New("a change must be applied with a key that stays in the account, or by the one desk that leaves"))
 	}
 	if err := c.CheckLeavers(ctx, key, p); err != nil || len(leavers) == 0 {
@@ -115,6 +120,11 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 	toClose := p.Roster.Left
 	if account.HasLeft(key.Address()) { // it may close no chain but its own
 		toClose = []Address{key.Address()}
+	} else if !account.Admits(key.Address()) { // only a later version shows that it may close any
+		account, err = c.Latest(ctx, key, account)
+		if err != nil {
+			return nil, err
+		}
 	}
 	for _, desk := range toClose {
 		call := link.Call{Body: &wire.Close{Account: *account, Desk: desk}, Key: &key}

@@ -170,3 +170,16 @@ func TestOnlyAStrangerIsDeniedAnAccountWithNoAmendments(t *testing.T) {
 	try.OK(t, tr.client.ReadAmendments(t.Context(), tr.desks[1], tr.account))
 	expectDenied(t, tr.client.ReadAmendments(t.Context(), client.GenerateKey(), tr.account))
 }
+
+func TestALaterMemberCanRepeatAChange(t *testing.T) {
+	tr, ctx, later := newTreasury(newWorld(t), 3), t.Context(), client.GenerateKey()
+	p := tr.account.Propose()
+	p.Roster.Threshold, p.Roster.Left = 2, []client.Address{tr.desks[2].Address()}
+	approvals := tr.approve(p, tr.desks...)
+	try.Value(tr.client.AmendAndAbandon(ctx, tr.desks[0], p, approvals))
+	if _, err := tr.client.Amend(ctx, later, p, approvals); !errors.Is(err, client.ErrInvalid) {
+		t.Fatalf("a stranger's repeat: %v", err)
+	}
+	tr.amend(func(r *client.Roster) { r.Joined = []client.Address{later.Address()} }, tr.desks[:2]...)
+	try.Value(tr.client.Amend(ctx, later, p, approvals))
+}
