@@ -17,7 +17,7 @@ type Fate string
 
 // The fates of a note.
 const (
-	Unknown  Fate = "unknown" // not known to be saved, or only the folder that paid it can tell whether it came back
+	Unknown  Fate = "unknown" // not known to be saved, or whether it came back cannot be told from here
 	Waiting  Fate = "waiting"
 	Consumed Fate = "consumed" // taken by its recipient, which may still send it back
 

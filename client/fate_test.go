@@ -167,3 +167,24 @@ func TestFateBelievesNoReturnOfSpentMoney(t *testing.T) {
 	tr.receive(desk, 1)
 	tr.expectBalance(desk, deposit-5)
 }
+
+// Its sender keeps the money if it trusts the desk by the time that the return bounces.
+func TestFateDoesNotBelieveAReturnThatALeaverWillNeverTake(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	leaver, heir, payee := tr.desks[0], tr.desks[1], client.GenerateKey()
+	try.OK(t, tr.client.ReserveID(t.Context(), leaver, "wages", usd(payee, 5)))
+	writer := tr.open(tr.client, leaver, client.WriterOptions{})
+	try.Value(writer.Pay(t.Context(), "wages", usd(payee, 5)))
+	try.OK(t, writer.Close())
+	try.OK(t, tr.handOver(leaver, heir))
+	tr.receive(heir, 3)
+	tr.receiveWith(payee, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	tr.inbox(leaver, 1)
+	if fate := tr.fateElsewhere(leaver, "wages"); fate != client.Unknown {
+		t.Errorf("while the desk is leaving it is %v, want it unknown", fate)
+	}
+	try.OK(t, tr.leave(leaver, tr.desks...))
+	if fate := tr.fateElsewhere(leaver, "wages"); fate != client.Unknown {
+		t.Errorf("once the desk has left it is %v, want it unknown", fate)
+	}
+}

@@ -99,11 +99,27 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 			returns[legs[i]] = &note
 		}
 	}
+	if len(returns) == 0 {
+		return nil
+	}
+	return c.markWaitingReturns(ctx, key, returns, drawn)
+}
+
+const reasonPayerLeaves = "it was sent back to a desk that is leaving or has left, so either its recipient or the heir gets it"
+
+// markWaitingReturns calls a leg returned only if key's chain will take its return.
+func (c *Client) markWaitingReturns(ctx context.Context, key Key, returns map[*Leg]*Incoming, drawn draws) error {
+	own, err := c.standing(ctx, key.Address(), true)
+	if err != nil {
+		return err
+	}
 	for _, note := range returns { // a leg comes back only once
 		drawn.add(note)
 	}
 	for leg, note := range returns {
-		if spent, err := c.overdraws(ctx, key, note, drawn); err != nil {
+		if (own.Closed || own.Leaving != nil) && !note.Declines() && !note.Stamp.IsBounce() {
+			leg.Fate, leg.Reason = Unknown, reasonPayerLeaves
+		} else if spent, err := c.overdraws(ctx, key, note, drawn); err != nil {
 			return err
 		} else if !spent {
 			leg.Fate, leg.Reason = Returned, string(note.Memo)

@@ -22,7 +22,8 @@ on this machine or another.
   consumed  the recipient has committed a transition that took it. It may still send it back
   returned  it was not credited. 'receive' puts a payment back in the balance
   unknown   it was refused, or is in doubt. Or it is saved, as the outcome then says, and
-            only the state folder that paid it can tell whether it came back
+            only the state folder that paid it can tell whether it came back,
+            or it was sent back to a desk that is leaving or has left
 
 A wallet's payment goes through the desks that owe it money. The wallet cannot see when
 the recipient takes it, so it stays arrived unless it is returned. A payment of several
@@ -105,7 +106,7 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 	}
 	answer.Returned = answer.Fate == client.Returned || answer.Fate == client.PartlyReturned
 	switch {
-	case answer.Fate != client.Unknown:
+	case answer.Fate != client.Unknown, answer.Reason != "":
 		answer.Outcome = client.Saved
 	case found.Outcome == client.Saved:
 		progress(cmd, "It is saved, and may have come back. Only the state folder that paid it can tell.")
