@@ -44,6 +44,7 @@ type Cluster struct {
 	saver     saver
 	changed   pause.Signal // the table or the members have
 	arrivals  atomic.Uint64
+	seeker    atomic.Pointer[seeker] // the last that this node has yet to join
 	cpu       cpuGauge
 	room      roomGauge
 	began     time.Time
@@ -82,6 +83,9 @@ func New(cfg Config, l *loop.Loop, peers *peer.Peers) *Cluster {
 	peers.Handle(peer.TopicLayout, c.onLayout)
 	peers.Handle(peer.TopicAskRelayed, c.onAskRelayed)
 	peers.Handle(peer.TopicRelayedLayout, c.onRelayedLayout)
+	peers.Handle(peer.TopicGuessedLayout, c.onGuessedLayout)
+	peers.Handle(peer.TopicSeekSiblings, c.onSeekSiblings)
+	peers.Handle(peer.TopicSoughtBy, c.onSoughtBy)
 	peers.Handle(peer.TopicLoads, c.onLoads)
 	peers.Handle(peer.TopicPins, c.onPins)
 	peers.Handle(peer.TopicOfferedPins, c.onOfferedPins)

@@ -49,26 +49,27 @@ type directory struct {
 }
 
 type foreign struct {
-	seeds      int
 	layout     []byte
 	digest     format.Hash // of that
 	homes      []uint32
-	contact    uint32 // the node to ask
+	contact    uint32  // the node to ask
+	informant  *uint32 // the last to send a layout, complete or not
 	asked      time.Time
 	doubted    time.Time // since when its layout has seemed wrong, and not changed
 	unanswered int
+	guessed    bool // the contact has answered the last question, but with a guess
 }
 
 func (d *directory) init(net *format.Network) {
 	d.operators = make([]foreign, len(net.Operators))
-	for i, operator := range net.Operators {
-		f := &d.operators[i]
-		f.seeds = min(len(operator.Seeds), peer.MaxSeeds)
-		if f.seeds > 1 {
-			f.contact = peer.Seed(rand.IntN(f.seeds))
+	for i := range net.Operators {
+		if seeds := net.Seat(i).Seeds; len(seeds) > 1 {
+			d.operators[i].contact = drawSeed(seeds)
 		}
 	}
 }
+
+func drawSeed(seeds []string) uint32 { return peer.Seed(rand.IntN(min(len(seeds), peer.MaxSeeds))) }
 
 // Contacts returns one node of each other operator.
 func (c *Cluster) Contacts() (nodes []wire.NodeID) {
@@ -137,7 +138,11 @@ func (c *Cluster) askOperatorsDue(every time.Duration) (unknown []uint8) {
 			continue
 		}
 		if f.unanswered > 0 {
-			f.contact = f.anyNode(c.peers.Met(uint8(i)))
+			other := f.anyNode(c.peers.Met(uint8(i)), c.anySeed(uint8(i), f.contact))
+			f.turnTo(other)
+			if other != f.contact {
+				c.peers.Notify(wire.NodeID{Operator: uint8(i), Index: other}, peer.TopicAskLayout, slices.Clone(f.digest[:]))
+			}
 		}
 		if f.unanswered > 1 && f.homes == nil {
 			unknown = append(unknown, uint8(i))
@@ -149,18 +154,25 @@ func (c *Cluster) askOperatorsDue(every time.Duration) (unknown []uint8) {
 	return unknown
 }
 
-// anyNode draws a seed of an operator, a holder of its shards or, before its layout is known, a node that has dialled this one.
-func (f *foreign) anyNode(met []uint32) uint32 {
+// anySeed draws a seed of a seat's present holder. If the contact is at its only one, that saves a second link.
+func (c *Cluster) anySeed(operator uint8, contact uint32) uint32 {
+	seeds, addr := c.Network.Seat(int(operator)).Seeds, c.peers.Address(wire.NodeID{Operator: operator, Index: contact})
+	if len(seeds) == 0 || len(seeds) == 1 && (addr == "" || addr == seeds[0]) {
+		return contact
+	}
+	return drawSeed(seeds)
+}
+
+// anyNode draws the seed of an operator, a holder of its shards or, before its layout is known, a node that has dialled this one.
+func (f *foreign) anyNode(met []uint32, seed uint32) uint32 {
 	known := f.homes
 	if known == nil {
 		known = met
 	}
 	if len(known) > 0 && rand.IntN(2) == 0 {
 		return known[rand.IntN(len(known))]
-	} else if f.seeds > 1 {
-		return peer.Seed(rand.IntN(f.seeds))
 	}
-	return f.contact
+	return seed
 }
 
 // layout returns this operator's, encoded.
@@ -175,6 +187,7 @@ func (c *Cluster) layout() []byte {
 }
 
 func (c *Cluster) onAskLayout(from wire.NodeID, known []byte) {
+	defer c.offerGuess(from)
 	c.mu.Lock()
 	knows := slices.ContainsFunc(c.planner.Table, func(held placement.Holding) bool { return held.Epoch != 0 })
 	c.mu.Unlock()
@@ -230,8 +243,8 @@ func (c *Cluster) onLayout(from wire.NodeID, data []byte) {
 		}
 		complete = complete && (n.Address != "" || len(l.Nodes) == 1)
 	}
-	if valid {
-		c.loop.Post(func(core *protocol.Core) { core.SetHomes(from.Operator, l.Homes) })
+	if valid { // last, so that no guess can follow it
+		defer c.loop.Post(func(core *protocol.Core) { core.SetHomes(from.Operator, l.Homes) })
 	}
 	c.mu.Lock()
 	own := c.anyShard
@@ -239,6 +252,9 @@ func (c *Cluster) onLayout(from wire.NodeID, data []byte) {
 	c.directory.mu.Lock()
 	defer c.directory.mu.Unlock()
 	f := &c.directory.operators[from.Operator]
+	if valid {
+		f.informant = &from.Index
+	}
 	if complete { // otherwise the sender has yet to meet its siblings
 		f.unanswered = 0
 	}

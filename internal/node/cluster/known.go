@@ -17,6 +17,7 @@ func (g *siblings) planAmong(core *protocol.Core, now time.Duration) placement.H
 	if _, ordered := core.Progress(); g.retiring && !g.planner.Retired && ordered == 0 {
 		g.planner.Retired = g.planner.HandedOver(core)
 	}
+	g.seek(core, now)
 	return news
 }
 

@@ -41,6 +41,7 @@ type siblings struct {
 	queue     memberlist.TransmitLimitedQueue
 	twin      atomic.Pointer[twin]
 	announced memberCard
+	sought    time.Duration // when it last asked the peers for its siblings
 
 	// Under the cluster's lock.
 	known      map[uint32]string // the gossip address of every node that runs, or has not retired
@@ -132,6 +133,7 @@ func (g *siblings) spread(news placement.Holdings) error {
 	g.queueNews(news)
 	g.tell(news)
 	g.remember()
+	g.joinSeeker()
 	if err := g.saveRetirement(); err != nil {
 		return err
 	}

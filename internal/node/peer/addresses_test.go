@@ -48,3 +48,14 @@ func TestATwinThatCannotBeReachedGetsNoTurnAtTheMail(t *testing.T) {
 		t.Fatalf("its mail goes to %s", addr)
 	}
 }
+
+func TestAnOldHoldersAddressDoesNotOutlastItsConnections(t *testing.T) {
+	p, id := &Peers{book: addressBook{addresses: map[wire.NodeID]string{}}}, wire.NodeID{Operator: 2, Index: 7}
+	asSeed, byNumber := p.greet(id, "old:1"), p.greet(id, "old:1")
+	p.forgetNodesOf(id.Operator)
+	p.part(asSeed)
+	p.part(byNumber)
+	if addr := p.Address(id); addr != "" {
+		t.Fatalf("the seat's mail goes to %s, and not to its seeds", addr)
+	}
+}

@@ -76,6 +76,8 @@ func (p *Peers) Adopt(offered ...format.Handover) error {
 func (p *Peers) forgetNodesOf(seat uint8) {
 	p.book.mu.Lock()
 	maps.DeleteFunc(p.book.addresses, func(id wire.NodeID, _ string) bool { return id.Operator == seat })
+	// Or the end of one of a node's connections would bring its address back from another.
+	maps.DeleteFunc(p.book.callers, func(id wire.NodeID, _ []*caller) bool { return id.Operator == seat })
 	p.book.mu.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -22,8 +22,13 @@ const (
 
 // A hearing is the reading end of a peer's link.
 type hearing struct {
-	lastFrame atomic.Pointer[time.Time]
+	lastFrame *atomic.Pointer[time.Time] // on any of the peer's connections, since the one to a seed soon falls idle
 	lastBeat  time.Time
+}
+
+func (p *Peers) newHearing(from wire.NodeID) *hearing {
+	first, _ := p.hearings.LoadOrStore(from, &hearing{lastFrame: new(atomic.Pointer[time.Time])})
+	return &hearing{lastFrame: first.(*hearing).lastFrame}
 }
 
 // beat is called for each frame that is read.

@@ -14,7 +14,10 @@ const (
 	TopicRelayedLayout Topic = 4
 	TopicLoads         Topic = 6
 	TopicPins          Topic = 7
-	TopicOfferedPins   Topic = 8 // another operator's
+	TopicOfferedPins   Topic = 8  // another operator's
+	TopicGuessedLayout Topic = 9  // from a node that has lost its table
+	TopicSeekSiblings  Topic = 10 // of another operator, which passes it on
+	TopicSoughtBy      Topic = 11
 
 	topicHandovers Topic = 5
 

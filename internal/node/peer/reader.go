@@ -29,7 +29,7 @@ type reader struct {
 // Serve has a worker read the connection of a peer that has proved who it is, into that worker's
 // batch, until the connection ends or the peer's key is replaced. It returns what the peer did wrong, if anything.
 func (p *Peers) Serve(w *transport.Worker, batch *turn.Batch, checks *turn.Checks, conn *transport.Conn, hello *wire.Peer, tenure *format.Tenure) error {
-	r := &reader{peers: p, batch: batch, checks: checks, conn: conn, from: hello.NodeID, tenure: tenure, hearing: new(hearing)}
+	r := &reader{peers: p, batch: batch, checks: checks, conn: conn, from: hello.NodeID, tenure: tenure, hearing: p.newHearing(hello.NodeID)}
 	conn.SetReadLimit(wire.MaxPeerFrame)
 	defer context.AfterFunc(tenure.Lasts, func() { _ = conn.Close() })()
 	r.caller = p.greet(r.from, hello.Address)
@@ -39,8 +39,7 @@ func (p *Peers) Serve(w *transport.Worker, batch *turn.Batch, checks *turn.Check
 		p.doubt(r.from.Index)
 		defer p.doubt(r.from.Index)
 	}
-	p.hearings.Store(r.from, r.hearing) // it outlasts the connection, which the peer may be dialling again
-	_ = w.Serve(conn, r)                // peers come and go
+	_ = w.Serve(conn, r) // peers come and go
 	return r.fault
 }
 
