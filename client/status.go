@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/greet"
 	"noterelay.example/noterelay/internal/outlook"
 )
 
@@ -90,15 +91,19 @@ func (c *Client) statusOf(ctx context.Context, operator int) OperatorStatus {
 	if !slices.Contains(c.pool.Operators, operator) {
 		return OperatorStatus{Operator: operator, Err: errors.New("not asked: the client is limited to other operators")}
 	}
-	status := c.askHealth(ctx, operator, &wire.AskStance{})
-	if problem, declined := errors.AsType[*Problem](status.Err); declined && problem.Reason == wire.Invalid { // it is yet to be upgraded
-		return c.askHealth(ctx, operator, &wire.Status{})
-	}
+	status, err := greet.AnySeed(ctx, c.net, operator, func(ctx context.Context, seed string) (OperatorStatus, error) {
+		status, err := c.askHealth(ctx, operator, seed, &wire.AskStance{})
+		if problem, declined := errors.AsType[*Problem](err); declined && problem.Reason == wire.Invalid { // it is yet to be upgraded
+			return c.askHealth(ctx, operator, seed, &wire.Status{})
+		}
+		return status, err
+	})
+	status.Operator, status.Err = operator, err
 	return status
 }
 
-func (c *Client) askHealth(ctx context.Context, operator int, question codec.Value) OperatorStatus {
-	pool := c.pool.Aside(operator)
+func (c *Client) askHealth(ctx context.Context, operator int, seed string, question codec.Value) (OperatorStatus, error) {
+	pool := c.pool.AtSeed(operator, seed)
 	defer pool.Close()
 	health, _, err := link.Do[*wire.Health](ctx, pool, link.Call{Body: question, OneDial: true}, nil)
 	began := time.Now()
@@ -106,7 +111,7 @@ func (c *Client) askHealth(ctx context.Context, operator int, question codec.Val
 		_, _, err = link.Do[*wire.Pong](ctx, pool, link.Call{Body: &wire.Ping{}, OneDial: true}, nil)
 	}
 	if err != nil {
-		return OperatorStatus{Operator: operator, Err: err}
+		return OperatorStatus{}, err
 	}
-	return OperatorStatus{Operator: operator, Voting: int(health.Shards) == c.net.Shards, Health: *health, RoundTrip: time.Since(began)}
+	return OperatorStatus{Voting: int(health.Shards) == c.net.Shards, Health: *health, RoundTrip: time.Since(began)}, nil
 }

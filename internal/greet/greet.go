@@ -23,7 +23,9 @@ func All(ctx context.Context, network *format.Network, token *format.Token) ([]*
 	var greetings sync.WaitGroup
 	for operator := range network.Operators {
 		greetings.Go(func() {
-			refusal, err := anySeed(ctx, network, operator, token)
+			refusal, err := AnySeed(ctx, network, operator, func(ctx context.Context, seed string) (*wire.Problem, error) {
+				return one(ctx, network, seed, operator, token)
+			})
 			if err != nil {
 				failures[operator] = fmt.Errorf("operator %d: %w", operator, err)
 			}
@@ -37,27 +39,31 @@ func All(ctx context.Context, network *format.Network, token *format.Token) ([]*
 	return slices.DeleteFunc(refusals, func(p *wire.Problem) bool { return p == nil }), nil
 }
 
-// anySeed returns the first answer. It asks all at once, since a silent seed would use up the time of the others.
-func anySeed(ctx context.Context, network *format.Network, operator int, token *format.Token) (*wire.Problem, error) {
+// AnySeed returns the first answer of an operator's seeds. It asks all at once, since a silent seed would use up the time of the others.
+// If all fail, a node's own reason is preferred to a silence.
+func AnySeed[T any](ctx context.Context, network *format.Network, operator int, ask func(ctx context.Context, seed string) (T, error)) (T, error) {
 	type answer struct {
-		refusal *wire.Problem
-		err     error
+		value T
+		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	seeds := network.Seat(operator).Seeds
 	answers := make(chan answer, len(seeds))
-	for _, address := range seeds {
+	for _, seed := range seeds {
 		go func() {
-			refusal, err := one(ctx, network, address, operator, token)
-			answers <- answer{refusal, err}
+			value, err := ask(ctx, seed)
+			answers <- answer{value, err}
 		}()
 	}
-	last := answer{err: errors.New("the network file lists no seeds for it")}
-	for i := 0; i < len(seeds) && last.err != nil; i++ {
-		last = <-answers
+	best := answer{err: errors.New("the network file lists no seeds for it")}
+	for i := 0; i < len(seeds) && best.err != nil; i++ {
+		next := <-answers
+		if _, declined := errors.AsType[*wire.Problem](best.err); !declined || next.err == nil {
+			best = next
+		}
 	}
-	return last.refusal, last.err
+	return best.value, best.err
 }
 
 func one(ctx context.Context, network *format.Network, address string, operator int, token *format.Token) (*wire.Problem, error) {

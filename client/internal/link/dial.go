@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,8 +41,8 @@ func (c *conn) serve(ctx context.Context) error {
 // connect tries the address that it was given, or else each of the operator's seeds once.
 func (c *conn) connect(ctx context.Context) error {
 	addresses := c.pool.Network.Seat(c.state.Operator).Seeds
-	if c.state.Address != "" {
-		addresses = []string{c.state.Address}
+	if given := cmp.Or(c.state.Address, c.pool.only); given != "" {
+		addresses = []string{given}
 	}
 	err := errors.New("the network file lists no seeds for it")
 	first := int(c.pool.seed.Add(1) >> 1)

@@ -46,6 +46,7 @@ type Pool struct {
 	access Access
 	dialer Dialer
 	seed   atomic.Uint32 // counts up; picks the seed to dial next
+	only   string        // the one seed to dial, if set
 	life   context.Context
 	end    context.CancelFunc
 
@@ -107,6 +108,13 @@ func (p *Pool) Aside(operators ...int) *Pool {
 	config := p.Config
 	config.Operators, config.Bulk = operators, true
 	return newPool(p.life, config, p.access, p.dialer)
+}
+
+// AtSeed is Aside for one operator, of whose seeds it dials only this one.
+func (p *Pool) AtSeed(operator int, seed string) *Pool {
+	aside := p.Aside(operator)
+	aside.only = seed
+	return aside
 }
 
 // Close drops the connections, and ends all that is open with ErrClosed.
