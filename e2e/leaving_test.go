@@ -89,3 +89,18 @@ func TestReceiveBesideALeavingDeskWaitsForNoPayment(t *testing.T) {
 	n.client("receive", "--key", leaver).exits(0)
 	n.sub("desk", "stop", "--key", leaver).exits(0)
 }
+
+func TestADeskThatHasLeftRepeatsItsAnswersInAnyFolder(t *testing.T) {
+	n := newNetwork(t)
+	leaver, heir, wallet := n.desk(0), n.desk(1), n.newWallet("friend.key")
+	n.fund(leaver, 7)
+	paid := n.transfer("pay", leaver, wallet, 5, "--id", "paid")
+	n.startTransfer("pay", leaver, wallet, 5, "--id", "refused").wait().exits(3)
+	n.client("account", "hand-over", "--key", leaver, "--to", n.address(heir)).exits(0)
+	n.collects(heir, 2)
+	n.removeDesk(leaver)
+
+	equal(t, "the note", n.transfer("pay", leaver, wallet, 5, "--id", "paid", "--state", "one"), paid)
+	n.startTransfer("pay", leaver, wallet, 5, "--id", "refused", "--state", "two").wait().exits(3)
+	n.startTransfer("pay", leaver, wallet, 1, "--id", "paid", "--state", "three").wait().exits(2)
+}

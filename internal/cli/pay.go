@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 func payCommand() *cobra.Command {
@@ -43,7 +44,11 @@ func (s *session) pay(o *order, accountFile string) (client.Result, error) {
 	case err != nil:
 		return client.Result{}, notAttempted{err}
 	case desk == nil:
-		return s.payAsWriter(o, accountFile)
+		result, err := s.payAsWriter(o, accountFile)
+		if errors.Is(err, client.ErrInDoubt) && s.deniedForLeaving(err) {
+			return s.repeatAfterLeaving(o)
+		}
+		return result, err
 	case o.drawn && desk.IsCutOff(s.cmd.Context()):
 		return refusedUntried(fmt.Errorf("the desk says: %w", client.ErrUnreachable))
 	}
@@ -86,6 +91,27 @@ func (s *session) payAsWriter(o *order, accountFile string) (client.Result, erro
 		s.publishRefusals(writer)
 	}
 	return result, err
+}
+
+// repeatAfterLeaving answers from a closed chain. A writer reads the chain's ids once it has claimed, which a desk that has left cannot.
+func (s *session) repeatAfterLeaving(o *order) (client.Result, error) {
+	writer, err := s.openWriter("")
+	if err != nil {
+		return client.Result{}, idUnchecked(err)
+	}
+	defer func() { _ = writer.Close() }()
+	if _, err := writer.Prepare(s.cmd.Context()); err != nil {
+		return client.Result{}, idUnchecked(err)
+	}
+	return writer.Pay(s.cmd.Context(), o.id, o.Payment)
+}
+
+func (s *session) deniedForLeaving(err error) bool {
+	if problem, ok := errors.AsType[*client.Problem](err); !ok || problem.Reason != wire.Denied {
+		return false
+	}
+	left, _ := s.HasLeft(s.cmd.Context(), s.key.Address()) // without an answer, the id stays in doubt
+	return left
 }
 
 var errFolderAstray = errors.New("this state folder has a transition that the network has lost. Use a new --state, and repeat the latest payments there with their ids")
