@@ -39,15 +39,16 @@ type Boxes struct {
 	listings    []listing // ascending
 	listedBytes int
 
-	blocks                    map[uint64]*block // the fresh ones, the changed ones, and a cache of others
-	lastBlock                 *block            // that was asked for
-	dirty                     []*block
-	fresh                     []*block // oldest first
-	open                      *block   // takes the next run, or is nil
-	lastRuns                  int      // in the last block
-	freshBytes                uint64   // of the blocks that are not being filed yet
-	unfiledBytes, mostUnfiled uint64   // of all the fresh blocks
-	segments                  segments
+	blocks       map[uint64]*block // the fresh ones, the changed ones, and a cache of others
+	lastBlock    *block            // that was asked for
+	dirty        []*block
+	fresh        []*block // oldest first
+	open         *block   // takes the next run, or is nil
+	lastRuns     int      // in the last block
+	freshBytes   uint64   // of the blocks that are not being filed yet
+	unfiledBytes uint64   // of all the fresh blocks
+	diskFree     uint64   // bytes on the disk
+	segments     segments
 
 	// KeptLimit is the most bytes of one chain's consumed notes that stay set aside.
 	KeptLimit uint64
@@ -79,7 +80,7 @@ func LimitsFor(memory int) Limits {
 
 // New opens the mailboxes. Set the hooks, and then call Resume.
 func New(h *host.Host, limits Limits) *Boxes {
-	b := &Boxes{h: h, limits: limits, mostUnfiled: math.MaxUint64, blocks: map[uint64]*block{}}
+	b := &Boxes{h: h, limits: limits, diskFree: math.MaxUint64, blocks: map[uint64]*block{}}
 	h.Disk.Load(host.TableArrivals.Key(0), &b.arrivals)
 	b.saved = b.arrivals
 	h.Disk.Evict = b.evict

@@ -162,14 +162,24 @@ func (b *Boxes) deleteSegment(s *segment) {
 	b.h.AfterSync(func() { b.h.Disk.Segments().Remove(s.number) })
 }
 
+func (s *segment) garbage() uint64 { return s.written - s.live }
+
+// wastes reports whether a segment could be cleaned, and one part in so many of it is garbage.
+func (b *Boxes) wastes(s *segment, parts uint64) bool {
+	return s.cleanAt == 0 && s.writes == 0 && parts*s.garbage() >= s.written && s.garbage() >= b.h.Disk.Segments().FullAt()/128
+}
+
 func (b *Boxes) cleanIfWasteful(s *segment) {
-	garbage := s.written - s.live
-	if s.cleanAt == 0 && s.writes == 0 && 3*garbage >= s.written && garbage >= b.h.Disk.Segments().FullAt()/128 {
-		s.cleanAt = b.h.Now + cleanAfter
-		b.segments.wasteful = append(b.segments.wasteful, s)
-		if b.segments.newest == s {
-			b.segments.newest = nil
-		}
+	if b.wastes(s, 3) {
+		b.cleanSoon(s)
+	}
+}
+
+func (b *Boxes) cleanSoon(s *segment) {
+	s.cleanAt = b.h.Now + cleanAfter
+	b.segments.wasteful = append(b.segments.wasteful, s)
+	if b.segments.newest == s {
+		b.segments.newest = nil
 	}
 }
 

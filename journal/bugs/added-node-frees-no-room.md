@@ -1,0 +1,15 @@
+# Adding a node frees no room on full disks
+
+**Found by** a model that tested the operator's tools. Three operators of three nodes had disks full of waiting notes, and each added a node, as the runbook says.
+A quarter of the shards moved, but no old disk shrank, and senders stayed refused.
+
+**Cause.** All shards share each segment, and a segment was cleaned only at a third garbage. Consuming less than a third of the notes freed nothing either.
+
+**Fix.** While its disk is low, a node cleans the 16 segments with the most garbage, down to one part in 32, and then looks again. It does so only with room for two segments, since copies come before the deletion.
+
+**A wrong guess.** The finder's short form, with one full operator, still failed, and the fix seemed not to work. But the other four had gone on saving notes, and the nodes filled the room at once with those.
+
+**Tests.** `TestALowDiskGetsBackGarbageThatIsSpreadThin` and `TestALowDiskGetsBackTheRoomOfAFewConsumedNotes`. In two runs of the finder's case, the segments went from 245 MiB to between 192 and 210, and senders were served.
+Each time one of the nine nodes stayed 1 or 2 MiB under its reserve of 75.
+
+**Cost.** A low disk may copy up to 31 bytes to free one. Nothing changes above the reserve.
