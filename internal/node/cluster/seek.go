@@ -34,11 +34,17 @@ func (g *siblings) seek(core *protocol.Core, now time.Duration) {
 	if !apart {
 		return
 	}
-	g.sought = now
-	data := codec.Encode(&seeker{g.Self.Index, g.known[g.Self.Index]})
+	g.sought, g.seekAs = now, seeker{g.Self.Index, g.known[g.Self.Index]}
 	for operator := range wire.AllOperators(g.Network).Without(g.Self.Operator).All {
-		g.peers.Notify(wire.NodeID{Operator: operator, Index: core.Home(operator, shard)}, peer.TopicSeekSiblings, data)
+		g.seekVia = append(g.seekVia, wire.NodeID{Operator: operator, Index: core.Home(operator, shard)})
 	}
+}
+
+func (g *siblings) sendSeeking() {
+	for _, to := range g.seekVia {
+		g.peers.Notify(to, peer.TopicSeekSiblings, codec.Encode(&g.seekAs))
+	}
+	g.seekVia = nil
 }
 
 // heldApart returns a shard whose voter is not a member, if every shard has a voter. Empty nodes that

@@ -42,6 +42,8 @@ type siblings struct {
 	twin      atomic.Pointer[twin]
 	announced memberCard
 	sought    time.Duration // when it last asked the peers for its siblings
+	seekAs    seeker
+	seekVia   []wire.NodeID // the peers that it has yet to ask
 
 	// Under the cluster's lock.
 	known      map[uint32]string // the gossip address of every node that runs, or has not retired
@@ -133,6 +135,7 @@ func (g *siblings) spread(news placement.Holdings) error {
 	g.queueNews(news)
 	g.tell(news)
 	g.remember()
+	g.sendSeeking()
 	g.joinSeeker()
 	if err := g.saveRetirement(); err != nil {
 		return err
