@@ -183,7 +183,8 @@ func (d *draft) depositOr(note *Incoming, refusal string) (reason string) {
 	if !d.couldDeposit(note) {
 		return refusal
 	}
-	if reason = d.credit(note); reason == "" {
+	reason = d.credit(note)
+	if reason == "" {
 		d.closeOverdrawn(note)
 	}
 	return reason

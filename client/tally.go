@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A Debt is an amount of one asset between a desk and a key outside its account.
@@ -50,7 +52,7 @@ func (s sums) list() (debts []Debt) {
 }
 
 // TallyOf reads a desk's transitions up to number head from its state folders. Together they must have every one
-// that consumed or paid anything, since a missing credit would let a wallet spend its money twice.
+// that may count, since a missing credit would let a wallet spend its money twice.
 func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error) {
 	flows, seen := make([][]flow, head+1), make([]bool, head+1)
 	tally := new(Tally)
@@ -88,26 +90,33 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 	return tally, nil
 }
 
-// markIdle marks the missing transitions whose headers show that they consumed and paid nothing, up to the first that did.
-// No folder has the one by which a key was replaced.
+// markIdle marks the missing transitions that the chain shows to add nothing to a tally, up to the first that may.
+// No folder has the one by which a key was replaced, or a bequest sent.
 func (r *Records) markIdle(seen []bool) error {
-	first := slices.Index(seen[1:], false) + 1
+	first, head := uint64(slices.Index(seen[1:], false)+1), uint64(len(seen)-1)
 	if first == 0 {
 		return nil
 	}
-	noNotes, noOutputs := format.SpentHash(r.client.net, nil), format.PaidHash(r.client.net, nil)
-	for stretch, err := range r.client.Headers(context.Background(), r.key, r.key.Address(), uint64(first)) {
+	for page, err := range r.client.walk(context.Background(), r.key, wire.ReadChain{Partition: r.key.Address(), From: first, Changes: true}, head) {
 		if err != nil {
 			return err
 		}
-		for _, h := range stretch.Headers {
-			if h.Number >= uint64(len(seen)) || !seen[h.Number] && (h.SpentHash != noNotes || h.PaidHash != noOutputs) {
+		for i, sealed := range page.Changes {
+			h := &page.Stretch.Headers[i]
+			if h.Number > head || !seen[h.Number] && !r.isIdle(h, sealed) {
 				return nil
 			}
 			seen[h.Number] = true
 		}
 	}
 	return nil
+}
+
+// isIdle reports a transition that consumed nothing, and paid nothing under the first release.
+func (r *Records) isIdle(h *Header, sealed []byte) bool {
+	net := r.client.net
+	change, err := ledger.OpenChange(net, r.key, h, sealed)
+	return h.SpentHash == format.SpentHash(net, nil) && (h.PaidHash == format.PaidHash(net, nil) || err == nil && change.Registered)
 }
 
 // onlyJoins reports the transition by which a desk joined its account, which moved no money.
@@ -154,7 +163,7 @@ func (t *Tally) spent(paidByAll sums) sums {
 }
 
 // Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
-// desks, past ones too, since a wallet may have spent its money at any. What a desk credited counts first against that
+// desks, and of its past founders, since a wallet may have spent its money at any. What a desk credited counts first against that
 // desk's own payments, and then against the others' in the account's order. So all desks reach the same shares.
 func Unspent(account *Account, desk Address, tallies ...*Tally) ([]Debt, error) {
 	tallies, err := inOrder(account, tallies)
@@ -207,11 +216,12 @@ func inOrder(account *Account, tallies []*Tally) ([]*Tally, error) {
 	for place, desk := range account.Partitions {
 		switch {
 		case byPlace[place] != nil:
+		case account.HasLeft(desk) && account.Founded().Index(desk) < 0: // it never ran the first release, and can no longer read the account
 		case account.HasLeft(desk):
 			return nil, fmt.Errorf("the tally of desk %v is missing. It has left, but a wallet may have spent its money there, and its key can still tally", desk)
 		default:
 			return nil, fmt.Errorf("the tally of desk %v is missing, and a wallet may have spent its money there", desk)
 		}
 	}
-	return byPlace, nil
+	return slices.DeleteFunc(byPlace, func(t *Tally) bool { return t == nil }), nil
 }

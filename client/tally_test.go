@@ -35,13 +35,35 @@ func TestADeskThatReplacedItsKeyCanTally(t *testing.T) {
 	check("after it has")
 }
 
-func TestATallyNeedsEachTransitionThatConsumedOrPaid(t *testing.T) {
+// A bequest is such a payment.
+func TestATallyNeedsNoFolderForANewerPayment(t *testing.T) {
+	u := newUncarried(t)
+	u.pay(u.desk, usd(u.wallet, 1))
+	_, err := u.tally()
+	try.OK(t, err)
+}
+
+func TestACarryOverNeedsNoTallyOfALaterDeskThatHasLeft(t *testing.T) {
+	tr, later := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr.receiveWith(later, client.WriterOptions{Account: tr.add(later), Credit: &client.Policy{}}, 0)
+	tr.desks = append(tr.desks, later)
+	tr.succeed(later, tr.desks[0])
+	account := try.Value(tr.client.Latest(t.Context(), tr.desks[0], tr.account))
+	var tallies []*client.Tally
+	for _, desk := range tr.desks {
+		tallies = append(tallies, &client.Tally{Desk: desk.Address()})
+	}
+	_, err := client.Unspent(account, tallies[0].Desk, tallies...)
+	try.OK(t, err)
+}
+
+func TestATallyNeedsEachTransitionThatMayCount(t *testing.T) {
 	for name, elsewhere := range map[string]func(*uncarried){
 		"consumed": func(u *uncarried) {
 			u.sendFrom(u.bank, usd(u.desk, 1))
 			u.receive(u.desk, 1)
 		},
-		"paid": func(u *uncarried) { u.pay(u.desk, usd(u.wallet, 1)) },
+		"paid under the first release": func(u *uncarried) { u.payAsFirstRelease(u.desk, u.wallet) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			u := newUncarried(t)

@@ -91,7 +91,7 @@ func deskCarryOverCommand() *cobra.Command {
 wallet has spent at any desk. Each wallet gets a message, and can spend the money anywhere
 once it has collected that. No balance changes.
 
-Give the file from 'desk tally' of every desk of the account, also of those that have left,
+Give the file from 'desk tally' of every desk of the account, also of founders that have left,
 and give every desk the same files. Stop the desk first. Each wallet's sum is recorded once,
 so it is safe to repeat this with those files.`,
 		Example: "  noterelay desk carry-over --key fx.key --account treasury.toml *.tally",

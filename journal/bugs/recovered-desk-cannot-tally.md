@@ -6,12 +6,12 @@
 
 **Cause.** A recovery writes its transition with no folder, and `TallyOf` wanted an event for every transition but the join.
 
-**Fix.** A tally does without any transition whose header in the chain shows that it consumed and paid nothing. That also covers a policy or a recovery key that was stated from another folder.
+**Fix.** A tally does without any transition that the chain shows to have consumed nothing, and paid nothing under the first release. That also covers a policy or a recovery key that was stated from another folder.
 
 **Considered.** Reading the header of the rebuilt event in the folder. There is none for the first of two recoveries in a row, nor before the new key has used the folder.
 
 **What is left.** If a thief consumed or paid anything, only its folder has that transition, and the desk cannot tally.
 
-**Tests.** `TestADeskThatReplacedItsKeyCanTally` fails without it, and the case passes on real processes. `TestATallyNeedsEachTransitionThatConsumedOrPaid` guards its limit.
+**Tests.** `TestADeskThatReplacedItsKeyCanTally` fails without it, and the case passes on real processes. `TestATallyNeedsEachTransitionThatMayCount` guards its limit.
 
-**Cost.** If the folders lack a transition, a tally reads the chain's headers from there on.
+**Cost.** If the folders lack a transition, a tally reads the chain from there on.
