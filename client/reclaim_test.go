@@ -33,7 +33,7 @@ func TestALowDiskGetsBackTheRoomOfAFewConsumedNotes(t *testing.T) {
 	}
 	w.eventually("the notes are in segments", func() bool { return segmentBytes(node) >= notes*noteBytes })
 	before := segmentBytes(node)
-	w.receive(taker, notes/5)
+	try.OK(t, w.writer(w.client, taker, client.WriterOptions{}).Receive(t.Context()))
 
 	disks.Fill(t.Context(), w.client)
 	w.eventually("the room is back", func() bool { return segmentBytes(node) <= before-notes/6*noteBytes })
