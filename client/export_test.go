@@ -132,7 +132,7 @@ func (w *Writer) SuccessorOf(desk Address) (*Address, error) { return w.successo
 
 // LeaveWith is what Amend does for a desk after its first check.
 func (w *Writer) LeaveWith(ctx context.Context, submit func() error) error {
-	return w.leaveWith(ctx, 0, submit)
+	return w.leaveWith(ctx, submit)
 }
 
 // ForgetPayouts deletes the chain's sums of payouts and its last transition's mark, which earlier releases did not keep.

@@ -31,7 +31,6 @@ var errNoRoomToLeave = fmt.Errorf("%w: the operators have no room for this step 
 type leaving struct {
 	stated   *format.Leaving // in the chain or the pipeline; nil for a desk that stays
 	wanted   *format.Leaving // for the next transition to state, if restates is set
-	version  uint64          // what that is for, as leavesFor tells it
 	restates bool
 	estate   []string       // the records for the next transition to hand over
 	edits    register.Edits // for it to make
@@ -58,7 +57,7 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 		return err
 	}
 	// Of two desks that name each other, at least one sees the other's word at this second check.
-	if err := w.leaveIf(ctx, &heir, 0, func() error { return w.checkMayBegin(ctx, heir) }); turnsDown(err) {
+	if err := w.leaveIf(ctx, &heir, func() error { return w.checkMayBegin(ctx, heir) }); turnsDown(err) {
 		return err
 	} else if err != nil {
 		return unfinished(err)
@@ -183,30 +182,20 @@ func (w *Writer) handed() iter.Seq2[ledger.Handed, error] {
 
 // leaveIf has the chain say that the desk is leaving, to this heir or else to the one that it names. It then runs a check that
 // holds only while the desk stands still. If that fails, the chain says again what it did before, so that the error changes nothing.
-// The version is that of the amendment which will rely on the word, or 0 for a hand-over.
-func (w *Writer) leaveIf(ctx context.Context, heir *Address, version uint64, check func() error) error {
+func (w *Writer) leaveIf(ctx context.Context, heir *Address, check func() error) error {
 	var before *format.Leaving
 	w.inLoop(func() { before = w.leaving.stated })
 	if heir == nil && before != nil {
 		heir = before.Heir
 	}
-	earlier, err := w.leavesFor(ctx)
-	if err != nil {
-		return err
-	}
-	if before == nil {
-		earlier = 0
-	} else if earlier == 0 || version > 0 && earlier > version {
-		version = earlier // since whatever relied on the earlier word still does
-	}
-	if err := w.stateLeavingFor(ctx, &format.Leaving{Heir: heir}, version); err != nil {
+	if err := w.stateLeaving(ctx, &format.Leaving{Heir: heir}); err != nil {
 		return err
 	}
 	failed := check()
 	if !turnsDown(failed) {
 		return failed
 	}
-	if err := w.stateLeavingFor(ctx, before, earlier); err != nil {
+	if err := w.stateLeaving(ctx, before); err != nil {
 		return fmt.Errorf("%w: the desk may be leaving, and then consumes no payments until it has handed over and left (%s): %s", ErrInDoubt, err.Error(), failed.Error())
 	}
 	return failed
@@ -214,11 +203,7 @@ func (w *Writer) leaveIf(ctx context.Context, heir *Address, version uint64, che
 
 // stateLeaving has the chain say that the desk is leaving, or with nil that it stays.
 func (w *Writer) stateLeaving(ctx context.Context, leaving *format.Leaving) error {
-	return w.stateLeavingFor(ctx, leaving, 0)
-}
-
-func (w *Writer) stateLeavingFor(ctx context.Context, leaving *format.Leaving, version uint64) error {
-	err := w.commitDuty(ctx, func() { w.leaving.wanted, w.leaving.version, w.leaving.restates = leaving, version, true })
+	err := w.commitDuty(ctx, func() { w.leaving.wanted, w.leaving.restates = leaving, true })
 	w.inLoop(func() {
 		if err == nil && !reflect.DeepEqual(w.leaving.stated, leaving) {
 			err = errNoRoomToLeave
@@ -317,7 +302,6 @@ func (w *Writer) draftLeaving(d *draft) {
 			d.needHeir()
 		}
 		d.set(ledger.LeavingKey(w.key), record)
-		d.setRemoval(l.version)
 		l.stated, l.restates, d.needed = l.wanted, false, true
 	}
 	if len(l.estate) > 0 && l.stated != nil && l.stated.Heir != nil {

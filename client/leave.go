@@ -58,7 +58,7 @@ func (c *Client) windUp(ctx context.Context, key Key, p *Proposal, submit func()
 		if err := w.checkWoundUp(ctx); err != nil {
 			return err
 		}
-		err := w.leaveWith(ctx, p.Roster.Version, submit)
+		err := w.leaveWith(ctx, submit)
 		if err != nil && ctx.Err() != nil && !errors.Is(err, ErrInDoubt) && !turnsDown(err) {
 			return fmt.Errorf("%w: the desk may be leaving, and then takes no payments, so apply the change again: %w", ErrInDoubt, err)
 		}
@@ -68,7 +68,7 @@ func (c *Client) windUp(ctx context.Context, key Key, p *Proposal, submit func()
 
 // leaveWith checks again, since a running writer may have consumed something, and is fenced only now.
 // A desk that is leaving says so again, so that operators which an earlier release ran then record it too.
-func (w *Writer) leaveWith(ctx context.Context, version uint64, submit func() error) error {
+func (w *Writer) leaveWith(ctx context.Context, submit func() error) error {
 	if err := w.Claim(ctx); err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (w *Writer) leaveWith(ctx context.Context, version uint64, submit func() er
 	if err != nil {
 		return err
 	}
-	return w.leaveIf(ctx, heir, version, func() error {
+	return w.leaveIf(ctx, heir, func() error {
 		if err := w.checkWoundUp(ctx); err != nil {
 			return fmt.Errorf("%w. If the desk was running, start it again", err)
 		}

@@ -56,8 +56,7 @@ func (c *Client) Latest(ctx context.Context, key Key, account *Account) (*Accoun
 // and returns the amended account. The key may be any member's. But a change that removes a desk needs
 // that desk's key, and the desk must have nothing left: otherwise the error is ErrStranded. See Writer.HandOver.
 // After an error other than that, ErrInvalid or ErrSuperseded, call it again, with any key
-// that stays: a desk that left can pay until its chain is closed. If another change has come first, only a repeat with
-// the desk's own key has it take payments again, and that fences its writer.
+// that stays: a desk that left can pay until its chain is closed.
 func (c *Client) Amend(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
 	return c.amend(ctx, key, p, approvals, false)
 }
@@ -109,9 +108,6 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 		err = c.windUp(ctx, key, p, submit)
 	} else {
 		err = submit()
-	}
-	if errors.Is(err, ErrSuperseded) {
-		err = c.staySuperseded(ctx, key, p)
 	}
 	if err != nil {
 		return nil, err

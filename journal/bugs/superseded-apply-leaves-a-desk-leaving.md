@@ -1,23 +1,26 @@
-# A desk whose removal was superseded stayed leaving
+# A desk whose removal was superseded can stay leaving (open)
 
 **Found by.** A model that tested the ledger on real processes.
 
 **How it showed.** A desk applied its own removal, and that ended without a verdict. Another change then came first, so the repeat was refused and the desk stayed a member. But it consumed no payments, and deposits to it were refused.
 
-**Cause.** The first try has the chain say that the desk is leaving. Only the call that said so took it back. The repeat found the account at a later version, and never looked at the chain's word.
+**Cause.** The first try has the chain say that the desk is leaving. Only the call that said so takes it back. The repeat finds the account at a later version, and never looks at the chain's word.
 
-**Fix.** A record beside the word names the last version of the account whose amendment may rely on it. A superseded repeat with the desk's key claims the chain, and takes the word back
-if the account has reached that version with the desk still in it. Otherwise its error says that the desk is still leaving. (`client/stay.go`)
+**Why it is open.** The small fix is to withdraw that word whenever a removal is superseded. That was rejected on reading, and not built. The word does not name the change that it is for, so repeating an old change could withdraw it while a newer removal is in doubt. The desk would consume money, and that removal could then close its chain.
 
-An earlier release keeps that record when it gives the word again for a newer removal. So the record also names its transition, and is void if a later one gave the word.
+**A failed attempt.** A record beside the word named the last version of the account whose amendment could rely on it. A superseded repeat took the word back once the account had
+reached that version. That passed the case, and was reverted before any release had it:
 
-**Rejected, without building it.** To withdraw the word whenever a removal is superseded. Repeating an old change could then withdraw it while a newer removal is in doubt. The desk would consume money, and that removal could then close its chain.
+- It could lose money. `04f6aac` submits the removal of a desk that is already leaving with no claim and no transition, so nothing shows that it relies on the word. If that removal is in doubt, a repeat
+  of the older change lets the desk consume, and the removal can then close its chain. This comes from reading that release. `f7033b7` and `2215f96` give the word again, which the attempt noticed.
+- A model that tested it found that the refused repeat fenced a running desk and did not say so, and that a desk still stayed leaving if its key was recovered between the tries.
+- It could not help a desk whose first try had sent its bequest, since the heir may have added those sums to its own.
 
-**Left.**
+No client can rule out a removal in doubt that left no trace. A safe fix needs operators to refuse a removal unless the word that it relied on still stands, which changes the protocol.
 
-- A desk stays leaving if an earlier release gave the word, since that names no version. So does one that has handed over, or whose first try sent its bequest: the heir may have added those sums to its own. Such a desk must be removed with a new change.
-- From reading: `04f6aac` submits a removal without giving the word again, so nothing shows that it relies on it. A desk must not go back to that release between two tries.
+**Other paths, by reading.** Another member can remove a desk only with `--abandon`, which relies on no word. A call takes back only the word that it gave itself, and a second call of `f7033b7` or later fences it first.
+One of `04f6aac` does not. So that release's `apply` must not run at the same time as a newer `apply` or `hand-over` with the same key.
 
-**Tests.** `TestADeskWhoseRemovalWasSupersededConsumesAgain`. The other three in `client/stay_test.go` guard the words that must stand.
+**What to do.** Remove the desk with a new change. The payments that waited then go back: in the case's network, the payer had its whole balance again.
 
-**Cost.** A superseded removal makes one more call. If the desk is leaving, it also reads the desk's register, and fences its writer to take the word back. The register has one more record, which earlier releases ignore.
+**Tests.** `superseded-apply-leaves-a-desk-leaving.sh` and `superseded-bequest-leaves-a-desk-leaving.sh` in `knownbugs/cases/money/`, which are expected to fail.
