@@ -99,6 +99,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: revoke.NewSet(cfg.Network),
 	}, workers...)
 	revocations := serve.LoadRevocations(server, cfg.Data)
+	revocations.Judge(ctx, cfg.RecallHandovers() != nil)
 	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Revocations: revocations, Disk: d.Config, Key: cfg.Key})
 	server.Health = reports.PublicHealth
 	peers.Answer(peer.TopicLoad, server.AnswerLoad)

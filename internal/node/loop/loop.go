@@ -27,6 +27,8 @@ type Loop struct {
 	meter *meter.Meter
 	post  func(host.Mail)
 
+	beside host.Beside
+
 	began  time.Time
 	wake   pause.Signal
 	ticker ticker
@@ -47,6 +49,10 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 		cfg.WriteCounter, err = d.LastStamp()
 		if err == nil {
 			l.core, err = protocol.Start(cfg)
+		}
+		if err == nil {
+			l.beside = l.core.Beside()
+			l.beside.Doubted = l.beside.Doubted || l.core.Verdict == wire.Bad // its counts are as old as it is
 		}
 		return err
 	})

@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -64,6 +65,7 @@ func (p *Peers) Adopt(offered ...format.Handover) error {
 	if err := files.Replace(filepath.Join(p.cfg.Data, handoversFile), codec.Encode(&known), 0o644); err != nil {
 		p.cfg.Log.Error("cannot save the handovers; the peers will tell them again after a restart", "error", err)
 	}
+	p.cfg.Loop.EditBeside(func(b *host.Beside) { b.Handovers = uint32(len(known)) }) // so a start notices a file that lacks any
 	for _, h := range known[p.handovers.settled:] {
 		p.cfg.Log.Info("a seat was handed over", "number", h.Generation, "operator", h.Seat, "name", h.Holder.Name, "key", h.Holder.Key)
 		p.forgetNodesOf(h.Seat)

@@ -31,6 +31,8 @@ const (
 	TopicReport          Topic = 20 // of the whole operator
 	TopicLoad            Topic = 21
 	TopicSureRevocations Topic = 22 // which only a node that has learnt them all answers
+
+	TopicDoubtedRevocations Topic = 23 // which a node whose lists are in doubt answers in place of TopicRevocations
 )
 
 // Handle registers what takes a topic's notices, before any connection is served.

@@ -26,11 +26,16 @@ const (
 
 var errLearning = wire.Problemf(wire.NotReady, "this node is catching up: fetching the revoked tokens")
 
+var errUnvouched = wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators that can vouch for their data")
+
 // Unsure returns why the node cannot tell yet which tokens are revoked, or nil.
 func (s *Server) Unsure() *wire.Problem { return s.unsure.Load() }
 
 // Learning reports whether that is for the lack of lists that it can get, and not of a majority.
 func (s *Server) Learning() bool { return s.Unsure() == errLearning }
+
+// Unvouched reports whether it has the lists of a majority, of which too many are in doubt.
+func (s *Server) Unvouched() bool { return s.Unsure() == errUnvouched }
 
 // AwaitLists spares a client that comes just after the start a refusal.
 func (s *Server) AwaitLists() {
@@ -46,38 +51,66 @@ func (r *Revocations) learn(ctx context.Context) {
 	defer fetches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var fetched atomic.Int32
+	var vouched, answered atomic.Int32 // operators whose lists count, and those with the ones in doubt
 	for contact := range s.Cluster.Contacts() {
+		node := func() []wire.NodeID { return s.Cluster.Contacts()[contact : contact+1] }
+		count := sync.OnceFunc(func() { answered.Add(1) })
+		vouch := sync.OnceFunc(func() {
+			vouched.Add(1)
+			count()
+		})
 		fetches.Go(func() {
-			if r.fetchFrom(ctx, peer.TopicRevocations, func() []wire.NodeID { return s.Cluster.Contacts()[contact : contact+1] }) {
-				fetched.Add(1)
+			if r.fetchFrom(ctx, peer.TopicRevocations, node, offerPatience) {
+				vouch()
+			}
+		})
+		fetches.Go(func() {
+			if !r.fetchFrom(ctx, peer.TopicDoubtedRevocations, node, offerPatience) {
+				return
+			}
+			count()
+			if r.fetchFrom(ctx, peer.TopicRevocations, node, askListsNext) { // its doubt may end at any moment
+				vouch()
 			}
 		})
 	}
 	var fromSibling atomic.Bool
-	fetches.Go(func() { fromSibling.Store(r.fetchFrom(ctx, peer.TopicSureRevocations, s.Cluster.Siblings)) })
+	fetches.Go(func() {
+		fromSibling.Store(r.fetchFrom(ctx, peer.TopicSureRevocations, s.Cluster.Siblings, offerPatience))
+	})
 	majority, others := s.Network.Majority(), len(s.Network.Operators)-1
 	for touched := time.Now(); pause.For(ctx, learnEvery); {
-		lists := int(fetched.Load())
+		heard, lists := int(answered.Load()), int(vouched.Load())
+		inDoubt := max(heard-lists, 0)
 		var inTouch, voting int
+		var proven bool
 		running := s.Loop.Do(ctx, func(core *protocol.Core) {
-			inTouch = core.InTouch()
+			inTouch, proven = core.InTouch(), core.Verdict == wire.Current
 			voting, _ = core.Progress()
+			r.noteStore(core)
 		})
 		if !running {
 			return
 		}
 		// A disk that votes with no more peers than these has lost nothing, so it counts too. One that caught up has heard from more.
 		// A sibling that has learnt the lists counts in its place, since a node that only forwards never votes.
-		own := voting > 0 || fromSibling.Load()
+		own := voting > 0 && !r.doubted.Load() || fromSibling.Load()
+		canVouch, awaited := inTouch-inDoubt, inTouch
+		if proven {
+			awaited = canVouch
+		}
 		switch {
-		case lists >= min(majority, others), own && lists >= max(majority-1, inTouch):
+		case lists >= min(majority, others), own && lists >= max(majority-1, awaited), heard == others: // nobody else is left to ask
+			r.endDoubt()
 			s.unsure.Store(nil)
 			return
-		case inTouch >= majority, own && inTouch >= majority-1:
+		case canVouch >= majority, own && canVouch >= majority-1:
 			touched = time.Now()
 			s.unsure.Store(errLearning)
-		case time.Since(touched) > wire.DeclineAfter:
+		case time.Since(touched) <= wire.DeclineAfter:
+		case heard >= majority, own && heard >= max(majority-1, inTouch):
+			s.unsure.Store(errUnvouched)
+		default:
 			s.unsure.Store(wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators"))
 		}
 	}
@@ -92,8 +125,8 @@ func (r *Revocations) answerIfSure(ctx context.Context, from wire.NodeID, questi
 }
 
 // fetchFrom gets all the lists of any one of some nodes, unless ctx ends first.
-func (r *Revocations) fetchFrom(ctx context.Context, topic peer.Topic, among func() []wire.NodeID) bool {
-	for patience := listsTimeout; ; patience = min(2*patience, offerPatience) {
+func (r *Revocations) fetchFrom(ctx context.Context, topic peer.Topic, among func() []wire.NodeID, longest time.Duration) bool {
+	for patience := min(listsTimeout, longest); ; patience = min(2*patience, longest) {
 		nodes := among()
 		var to wire.NodeID
 		if len(nodes) > 0 {

@@ -29,11 +29,14 @@ const (
 // Revocations keeps the revoked tokens on disk, and spreads them to the peers.
 type Revocations struct {
 	*revoke.Set
-	server  *Server
-	changed pause.Signal
+	server   *Server
+	changed  pause.Signal
+	doubted  atomic.Bool // the files may lack what this node has said that it saved
+	unproven atomic.Bool // the whole folder may be an old copy
 
 	saving      sync.Mutex // taken before mu
 	save        func() error
+	learnt      bool // so the next save ends the doubt
 	savingSince atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
@@ -49,9 +52,11 @@ func LoadRevocations(s *Server, folder string) *Revocations {
 	r.save = func() error { return r.Save(path) }
 	if err := r.Load(path); err != nil {
 		s.Log.Error("cannot read the revoked tokens; fetching them from the peers", "error", err)
+		r.doubted.Store(true)
 	}
 	s.unsure.Store(errLearning)
-	s.Peers.Answer(peer.TopicRevocations, r.answerOffer)
+	s.Peers.Answer(peer.TopicRevocations, r.answerIf(false))
+	s.Peers.Answer(peer.TopicDoubtedRevocations, r.answerIf(true))
 	s.Peers.Answer(peer.TopicSureRevocations, r.answerIfSure)
 	return r
 }
@@ -95,7 +100,7 @@ func (r *Revocations) enforce(entries []revoke.Entry) error {
 // flush saves the lists until no entry is unsaved. The caller holds r.saving.
 func (r *Revocations) flush() error {
 	defer r.savingSince.Store(nil)
-	for count := r.countUnsaved(); count > 0; count = r.countUnsaved() {
+	for count := r.countUnsaved(); count > 0 || r.learnt && r.doubted.Load(); count = r.countUnsaved() {
 		r.savingSince.Store(new(time.Now()))
 		if err := r.save(); err != nil {
 			return err
@@ -103,6 +108,9 @@ func (r *Revocations) flush() error {
 		r.mu.Lock()
 		r.unsaved = slices.Clone(r.unsaved[count:])
 		r.mu.Unlock()
+		if r.learnt {
+			r.doubted.Store(false)
+		}
 	}
 	return nil
 }

@@ -129,9 +129,10 @@ func (n *Node) serveRevoked(r *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), spreadPatience)
 	defer cancel()
-	for n.Server.Unsure() != nil && pause.For(ctx, 20*time.Millisecond) {
+	// Lists in doubt must do here. After too many lost disks, a handover may be the only way back, and its signers ask this.
+	for n.Server.Unsure() != nil && !n.Server.Unvouched() && pause.For(ctx, 20*time.Millisecond) {
 	}
-	if unsure := n.Server.Unsure(); unsure != nil {
+	if unsure := n.Server.Unsure(); unsure != nil && !n.Server.Unvouched() {
 		return nil, unsure
 	}
 	return n.Revoked.Has(name), nil

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,12 +83,20 @@ func (s *state) ready() error {
 	case s.Loop.WaitsForDisk():
 		return errors.New("the disk is so slow that requests are declined")
 	case s.wanted == 0:
-		return s.forwards()
+		return cmp.Or(s.forwards(), s.unvouchedLists())
 	}
 	if err := declines(outlook.Of(s.Network, s.Stance), s.voting()); err != nil || s.level {
-		return err
+		return cmp.Or(err, s.unvouchedLists())
 	}
 	return errors.New("catching up: fetching what it missed")
+}
+
+// unvouchedLists says why a node declines its clients although a majority votes, or is nil.
+func (s *state) unvouchedLists() error {
+	if s.Server.Unvouched() {
+		return errors.New("an operator has lost its revoked tokens or handovers, so this node waits for one more operator")
+	}
+	return nil
 }
 
 // forwards is ready for a node with no shards of its own, which passes all writes to its siblings.

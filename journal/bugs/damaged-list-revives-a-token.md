@@ -1,0 +1,26 @@
+# A damaged or old list of revocations revived a token
+
+**Found by** a model that tested the operator's tools. Three operators saved a revocation and crashed. One bit of `revoked` flipped at one of them, and it started with
+the two that had been down. The token saved a note. So it did with a backup copied over the folder, and a bit of `handovers` revived a replaced key's tokens.
+
+**Cause.** A node counted its own lists if it voted, but those files lie outside the store and its write counter. And it counted any peer's answer, even from an empty or a restored disk.
+
+**Fix.** Lists count only if a store that is current vouches for them. (`node/serve/doubt.go`)
+
+- The store counts what the two files hold, and a revocation is saved only once that count is. A file that is damaged or holds less, or a bad store, puts the node in doubt.
+  The store keeps the doubt until the node has learnt the lists again and saved them, so a second restart changes nothing.
+- A node in doubt, or one that is not sure yet and has replicas but no current one, answers under a topic of its own. Peers take its entries, and do not count it.
+- A node that has heard all the other operators serves even if they are in doubt, since nobody is left to ask. A recovery from three lost disks needs that.
+
+**Wrong guess.** That a peer which cannot vote does no harm by being counted. With one disk restored and rebooted, a revoked token saved 9 notes just as a third voter returned.
+
+**Tests.** `TestLostRevocationsVouchForNothing`, `TestLostHandoversVouchForNothing` and `TestARebootedBackupVouchesForNoRevocations`. `TestNodesInDoubtServeOnceTheyHaveHeardAll` guards the way out.
+
+**Cost.** A revocation waits for one more fsync. An operator in doubt is no part of the majority that a starting node needs before it serves, as if it had lost its disk.
+So with two in doubt and a third down, a node that starts waits for the third.
+
+**Left as it was.**
+
+- `seat sign` and `token serve` still take an answer from a majority of lists of which some are in doubt. After two lost disks and a lost operator, a handover is the only way back.
+- An earlier release keeps no counts. A file that went missing or was put back before this release first opened the folder goes unnoticed, though damage does not.
+- The other files beside the store end no token. A wrong `placement` moves shards, and epochs guard those.
