@@ -152,18 +152,19 @@ func TestFateBelievesNoReturnOfSpentMoney(t *testing.T) {
 	try.OK(t, writer.Close())
 	back := returnOf(tr.inbox(payee, 1)[0])
 	tr.receive(payee, 1)
-	expectConsumed := func(when string, waiting int) {
+	expectFate := func(when string, waiting int, want client.Fate) {
 		tr.inbox(desk, waiting)
-		if fate := tr.fateElsewhere(desk, "wages"); fate != client.Consumed {
-			t.Errorf("%s it is %v, want it consumed", when, fate)
+		if fate := tr.fateElsewhere(desk, "wages"); fate != want {
+			t.Errorf("%s it is %v, want it %v", when, fate, want)
 		}
 	}
+	// A true return that waits for a carry-over looks the same, until the writer has decided.
 	tr.forge(payee, spendVia(desk, client.GenerateKey(), 1), back)
-	expectConsumed("while the spending waits too", 2)
+	expectFate("while the spending waits too", 2, client.Unknown)
 	tr.receive(desk, 2)
-	expectConsumed("after the desk dropped the return", 0)
+	expectFate("after the desk dropped the return", 0, client.Consumed)
 	tr.forge(payee, back)
-	expectConsumed("once the money is spent", 1)
+	expectFate("once the money is spent", 1, client.Unknown)
 	tr.receive(desk, 1)
 	tr.expectBalance(desk, deposit-5)
 }

@@ -105,7 +105,10 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 	return c.markWaitingReturns(ctx, key, returns, drawn)
 }
 
-const reasonPayerLeaves = "it was sent back to a desk that is leaving or has left, so either its recipient or the heir gets it"
+const (
+	reasonPayerLeaves = "it was sent back to a desk that is leaving or has left, so either its recipient or the heir gets it"
+	reasonDebtIsShort = "it was sent back, but the desk's debt to its recipient does not cover that, so the return may wait or be dropped"
+)
 
 // markWaitingReturns calls a leg returned only if key's chain will take its return.
 func (c *Client) markWaitingReturns(ctx context.Context, key Key, returns map[*Leg]*Incoming, drawn draws) error {
@@ -119,9 +122,11 @@ func (c *Client) markWaitingReturns(ctx context.Context, key Key, returns map[*L
 	for leg, note := range returns {
 		if (own.Closed || own.Leaving != nil) && !note.Declines() && !note.Stamp.IsBounce() {
 			leg.Fate, leg.Reason = Unknown, reasonPayerLeaves
-		} else if spent, err := c.overdraws(ctx, key, note, drawn); err != nil {
+		} else if short, err := c.overdraws(ctx, key, note, drawn); err != nil {
 			return err
-		} else if !spent {
+		} else if short {
+			leg.Fate, leg.Reason = Unknown, reasonDebtIsShort
+		} else {
 			leg.Fate, leg.Reason = Returned, string(note.Memo)
 		}
 	}
@@ -148,7 +153,7 @@ func (n *Incoming) drawsOnDebt() bool {
 }
 
 // overdraws reports whether the payment that a note returns left a debt, which no longer covers all that waits to draw on it.
-// The payee has then spent that money, or is about to, and the desk may not credit the return.
+// The payee may have spent that money. Or it has drawn an earlier release's, and the return waits for a carry-over or a listing.
 func (c *Client) overdraws(ctx context.Context, key Key, note *Incoming, drawn draws) (bool, error) {
 	if !note.drawsOnDebt() {
 		return false, nil
@@ -250,7 +255,7 @@ func (leg *Leg) heed(record string, listsPayments map[uint64]bool) {
 	}
 	inPlace := number == leg.Number && index >= leg.Index && index-leg.Index <= leg.later
 	if inPlace && leg.later == 0 {
-		leg.Fate = Returned
+		leg.Fate, leg.Reason = Returned, "" // which was that of a doubt
 	} else if inPlace || leg.unlisted && !listsPayments[number] {
 		leg.Fate = Unknown
 	}

@@ -23,7 +23,7 @@ on this machine or another.
   returned  it was not credited. 'receive' puts a payment back in the balance
   unknown   it was refused, or is in doubt. Or it is saved, as the outcome then says, and
             only the state folder that paid it can tell whether it came back,
-            or it was sent back to a desk that is leaving or has left
+            or it was sent back to a desk that is leaving, has left, or owes too little
 
 A wallet's payment goes through the desks that owe it money. The wallet cannot see when
 the recipient takes it, so it stays arrived unless it is returned. A payment of several

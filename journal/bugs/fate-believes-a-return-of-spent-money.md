@@ -7,7 +7,7 @@ And TypeScript's `bringsBack`, called with two arguments, took the notice about 
 
 **Cause.** `fate` checked the return against the payment, and not against the desk's debt. `bringsBack` assumed that the note was direct.
 
-**Fix.** If the payment left a debt, `fate` believes a waiting return only while that debt covers all of the payee's notes that wait to draw on it. It cannot know their order. Otherwise it says `consumed` until the writer has decided.
+**Fix.** If the payment left a debt, `fate` believes a waiting return only while that debt covers all of the payee's notes that wait to draw on it. It cannot know their order. Otherwise it [says `unknown`](fate-says-consumed-of-a-true-return.md) until the writer has decided.
 The TypeScript client has no desks. `bringsBack` requires its third argument, and throws where the answer would depend on a missing one.
 
 **Wrong guesses.** The first version also counted the returns that it had refuted, and then doubted the true one. An existing test caught that.
