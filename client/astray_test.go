@@ -232,3 +232,19 @@ func TestAnEarlierReleasesStandbyKeepsNoRecordOfALostTransition(t *testing.T) {
 	tr.expectBalance(desk, deposit-7)
 	tr.expectOwed(desk, 7)
 }
+
+func TestAFolderThatAnEarlierReleaseComparedKeepsNoLostDebt(t *testing.T) {
+	tr, ctx := newTreasury(newWorld(t), 1), t.Context()
+	desk, wallet, shop := tr.desks[0], client.GenerateKey(), client.GenerateKey()
+	tr.pay(desk, usd(wallet, 7))
+	folder := client.WriterOptions{State: t.TempDir()}
+	standby := tr.open(tr.client, desk, folder)
+	try.Value(standby.Prepare(ctx))
+	try.OK(t, errors.Join(standby.KeepLostDebt(usd(shop, 7), usd(wallet, 7)), standby.Close()))
+	tr.forge(shop, spendVia(desk, desk, 7)) // which it never got
+	tr.inbox(desk, 1)
+	standby = tr.open(tr.client, desk, folder)
+	try.OK(t, errors.Join(standby.Receive(ctx), standby.Close()))
+	tr.expectBalance(desk, deposit-7)
+	tr.expectOwed(desk, 7)
+}

@@ -29,3 +29,9 @@ func (w *Writer) LoseWrites(id string, p Payment, event uint64) error {
 func (w *Writer) ForgetReach() error {
 	return w.book.write(statestore.Edit{Key: wholeKey}, statestore.Edit{Key: reachKey})
 }
+
+// KeepLostDebt leaves this folder as 2215f96 did once it had compared it with the chain: with a debt from a transition that was lost.
+func (w *Writer) KeepLostDebt(lost, like Payment) error {
+	owed := w.readRecord(ledger.OwedKey(like.To, like.Asset))
+	return w.book.write(putNumber(wholeKey, 1), statestore.Edit{Key: recordPrefix + ledger.OwedKey(lost.To, lost.Asset), Value: owed})
+}

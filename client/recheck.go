@@ -20,8 +20,11 @@ import (
 // Events cannot be, so a folder that has lost any is refused. Records that the chain lacks are deleted: such a release
 // may have read them from transitions that were then lost, and kept no hash to show it.
 
-// wholeKey is present in a folder that this release began, or has compared with the chain.
+// wholeKey holds wholeMark in a folder that this release began, or has compared with the chain.
 const wholeKey = "w"
+
+// wholeMark was 1 in 2215f96, whose comparison left the records that the chain lacks.
+const wholeMark = 2
 
 // A recheck is how far that has come. Until it has ended, nothing else changes the register.
 type recheck struct {
@@ -59,10 +62,10 @@ func stepOf(net *Network, h *Header, change ledger.Change) step {
 func (w *Writer) planRecheck() error {
 	whole, err := w.book.number(wholeKey)
 	switch {
-	case err != nil || whole > 0:
+	case err != nil || whole >= wholeMark:
 		return err
 	case w.book.register.Known() == 0:
-		return w.book.write(putNumber(wholeKey, 1))
+		return w.book.write(putNumber(wholeKey, wholeMark))
 	}
 	w.recheck.due, w.recheck.live = true, register.Edits{}
 	w.recheck.end = w.book.register.Known()
@@ -90,7 +93,7 @@ func (w *Writer) recheckFolder(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	edits = append(edits, putNumber(wholeKey, 1), w.book.putReach())
+	edits = append(edits, putNumber(wholeKey, wholeMark), w.book.putReach())
 	for key, value := range r.live {
 		stored, err := w.book.register.Get(key)
 		if err != nil {

@@ -11,7 +11,7 @@ that the chain had ever written, and left alone those that the chain had not.
 
 **Fix.** That comparison also deletes each record that the chain lacks. The register is then the one that an empty folder would read. (`client/recheck.go`)
 
-**Left.** A folder that an earlier release has already compared is not compared again. The runbook says to replace every folder after such a loss.
+**Left.** A folder that `2215f96` had already compared took [a second fix](compared-folder-keeps-a-lost-debt.md). The runbook says to replace every folder after such a loss.
 
 **Test.** `TestAnEarlierReleasesStandbyKeepsNoRecordOfALostTransition`.
 
