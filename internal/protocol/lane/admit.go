@@ -107,13 +107,20 @@ func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID,
 
 func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID, n *format.Note) bool {
 	g := l.intake.groupOf(n.To, s)
-	if l.Space != Roomy || !l.PastQuota(s, n) && !l.boxes.Room(n.To, sender, &g.used, n.Size()) {
+	if l.Space != Roomy || !l.PastQuota(s, n) && !l.fits(n, sender, &g.used) {
 		return false
 	}
 	l.intake.add(g, n, caller)
 	l.load += n.Size()
 	l.h.Spend(host.NoteCost + n.Size())
 	return true
+}
+
+func (l *Lanes) fits(n *format.Note, sender format.TokenID, used *uint64) bool {
+	if n.Stamp != nil {
+		return l.boxes.RoomForPayment(n.To, sender, used, n.Size())
+	}
+	return l.boxes.Room(n.To, sender, used, n.Size())
 }
 
 // Unsent reports whether any admitted notes are in no lane yet.

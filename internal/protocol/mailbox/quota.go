@@ -69,6 +69,19 @@ func (b *Boxes) Room(mailbox format.Address, sender format.TokenID, taken *uint6
 	return ok
 }
 
+// RoomForPayment is Room for a note that is committed already. One that exceeds the whole quota
+// would wait for ever, so it gets in while the mailbox is at most half full.
+func (b *Boxes) RoomForPayment(mailbox format.Address, sender format.TokenID, taken *uint64, size int) bool {
+	if b.Room(mailbox, sender, taken, size) {
+		return true
+	}
+	if uint64(size) <= b.quota.limit || *taken > b.quota.limit/2 {
+		return false
+	}
+	*taken += uint64(size)
+	return true
+}
+
 func (q *quota) allows(mailbox format.Address, sender format.TokenID, used, size uint64) bool {
 	if used <= q.limit/2 {
 		q.count -= len(q.shares[mailbox])

@@ -65,6 +65,20 @@ func TestAFullRecipientDelaysNoOtherPayment(t *testing.T) {
 	s.waiting(n[1], full, both.Outputs[0]) // it waited, and was not dropped
 }
 
+func TestAPaymentLargerThanTheQuotaIsDelivered(t *testing.T) {
+	s, n := fiveWith(t, sim.Config{Quota: quota})
+	desk, payee := s.Writer(), s.Writer()
+	s.fails(s.Offer(n[0], s.NewNote(payee.Address, 2*quota)), wire.MailboxFull)
+	desk.NoteSize = 2 * quota
+	paid := desk.Next(nil, payee.Address, payee.Address)
+	s.Commit(n[0], desk, paid)
+	for _, next := range paid.Outputs {
+		s.Run(ages)
+		s.waiting(n[1], payee, next) // alone, so the mailbox stays bounded
+		s.Commit(n[1], payee, payee.Next(s.Fetch(n[1], payee.Client)))
+	}
+}
+
 func TestWaitingOutputsCountAgainstOneRecipientOnly(t *testing.T) {
 	s, n := fiveWith(t, sim.Config{Quota: quota})
 	desk, full, other := s.Writer(), s.Writer(), s.Writer()
