@@ -24,13 +24,19 @@ var errCarryNeedsDesk = errors.New("only a desk can carry a balance over, and on
 // CarryOver records that a desk owes a wallet an amount which it paid under the first release, and tells the wallet.
 // It debits nothing, so a wrong amount makes money: get it from Unspent. It takes effect once for a wallet and an asset,
 // and a repeat with another amount is ErrKeyReused. It calls done as PayAsync does.
-func (w *Writer) CarryOver(debt Debt, done func(Result)) {
+func (w *Writer) CarryOver(debt Debt, done func(Result)) { w.carryOver(carryID("", debt), debt, done) }
+
+func carryID(whose string, debt Debt) string {
+	return carryIDPrefix + whose + debt.Wallet.String() + debt.Asset
+}
+
+func (w *Writer) carryOver(id string, debt Debt, done func(Result)) {
 	if err := (Payment{To: debt.Wallet, Asset: debt.Asset, Amount: debt.Amount}).Check(); err != nil {
 		done(refused(NoteID{}, err))
 		return
 	}
 	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: fmt.Append(nil, memoCarriedOver, debt.Amount)}
-	w.submit([]Outgoing{{ID: carryIDPrefix + debt.Wallet.String() + debt.Asset, Payment: message}}, done)
+	w.submit([]Outgoing{{ID: id, Payment: message}}, done)
 }
 
 // recallPaying finds what the register does not say of an earlier release's payment, if a note returns one. It runs outside the loop.

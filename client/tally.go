@@ -27,6 +27,9 @@ type Tally struct {
 	Credited []Debt  `json:"credited"` // on the sender's word alone, in any release
 	// Early is the part of Credited that this desk had not paid the wallet by then.
 	Early []Debt `json:"early,omitempty"`
+	// Final says that the desk had left, and Carried is then the part of Paid that it had carried over.
+	Final   bool   `json:"final,omitempty"`
+	Carried []Debt `json:"carried,omitempty"`
 }
 
 type purse struct {
@@ -87,6 +90,9 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 		}
 	}
 	tally.Paid, tally.Credited, tally.Early = paid.list(), credited.list(), early.list()
+	if err := tally.finish(folders); err != nil {
+		return nil, err
+	}
 	return tally, nil
 }
 
@@ -163,7 +169,7 @@ func (t *Tally) spent(paidByAll sums) sums {
 }
 
 // Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
-// desks, and of its past founders, since a wallet may have spent its money at any. What a desk credited counts first against that
+// desks, past ones too, since a wallet may have spent its money at any. What a desk credited counts first against that
 // desk's own payments, and then against the others' in the account's order. So all desks reach the same shares.
 func Unspent(account *Account, desk Address, tallies ...*Tally) ([]Debt, error) {
 	tallies, err := inOrder(account, tallies)
@@ -216,12 +222,12 @@ func inOrder(account *Account, tallies []*Tally) ([]*Tally, error) {
 	for place, desk := range account.Partitions {
 		switch {
 		case byPlace[place] != nil:
-		case account.HasLeft(desk) && account.Founded().Index(desk) < 0: // it never ran the first release, and can no longer read the account
 		case account.HasLeft(desk):
-			return nil, fmt.Errorf("the tally of desk %v is missing. It has left, but a wallet may have spent its money there, and its key can still tally", desk)
+			return nil, fmt.Errorf("the tally of desk %v is missing. It has left, but a wallet may have spent its money there, and its key can still tally. "+
+				`If it never credited a wallet, a file with {"desk":"%[1]v"} will do`, desk)
 		default:
 			return nil, fmt.Errorf("the tally of desk %v is missing, and a wallet may have spent its money there", desk)
 		}
 	}
-	return slices.DeleteFunc(byPlace, func(t *Tally) bool { return t == nil }), nil
+	return byPlace, nil
 }

@@ -43,18 +43,31 @@ func TestATallyNeedsNoFolderForANewerPayment(t *testing.T) {
 	try.OK(t, err)
 }
 
-func TestACarryOverNeedsNoTallyOfALaterDeskThatHasLeft(t *testing.T) {
-	tr, later := newTreasury(newWorld(t), 2), client.GenerateKey()
-	tr.receiveWith(later, client.WriterOptions{Account: tr.add(later), Credit: &client.Policy{}}, 0)
-	tr.desks = append(tr.desks, later)
-	tr.succeed(later, tr.desks[0])
-	account := try.Value(tr.client.Latest(t.Context(), tr.desks[0], tr.account))
-	var tallies []*client.Tally
-	for _, desk := range tr.desks {
-		tallies = append(tallies, &client.Tally{Desk: desk.Address()})
+func TestAnHeirCarriesOverOnceWhatItsDeskHadNot(t *testing.T) {
+	for _, carried := range []bool{false, true} {
+		u := newUncarried(t)
+		desk, heir := u.desk.Address(), u.desks[1]
+		stale := try.Value(u.tally())
+		want := uint64(80 + 6)
+		if carried {
+			u.carryOver(u.desk, u.own)
+			want = 80 + 10
+		}
+		u.succeed(u.desk, heir)
+		spent := []client.Debt{{Wallet: u.wallet.Address(), Asset: "USD", Amount: 4}}
+		final, heirs := try.Value(u.tally()), &client.Tally{Desk: heir.Address(), Credited: spent, Early: spent}
+		_, staleErr := u.client.Uncarried(t.Context(), u.account, desk, heir.Address(), stale, heirs)
+		_, otherErr := u.client.Uncarried(t.Context(), u.account, desk, u.bank.Address(), final, heirs)
+		if !errors.Is(staleErr, client.ErrInvalid) || !errors.Is(otherErr, client.ErrInvalid) {
+			t.Errorf("an earlier tally gave %v, and another heir %v", staleErr, otherErr)
+		}
+		writer, results := u.open(u.client, heir, client.WriterOptions{}), make(chan client.Result, 1)
+		for _, debt := range slices.Repeat(try.Value(u.client.Uncarried(t.Context(), u.account, desk, heir.Address(), final, heirs)), 2) {
+			writer.CarryOverFor(desk, debt, func(r client.Result) { results <- r })
+			expect(t, <-results, client.Saved)
+		}
+		u.expectOwed(heir, want)
 	}
-	_, err := client.Unspent(account, tallies[0].Desk, tallies...)
-	try.OK(t, err)
 }
 
 func TestATallyNeedsEachTransitionThatMayCount(t *testing.T) {

@@ -30,7 +30,13 @@ Give the file to the account's other desks. It shows wallets' addresses and amou
 	}
 	earlier := cmd.Flags().StringArray("earlier-state", nil, "another state `folder` that the desk has used; may be repeated")
 	out := addNewFileFlag(cmd, "tally")
-	return asAccountReader(cmd, func(s *session, account *client.Account) error {
+	accountPath := cmd.Flags().String("account", "", "the account's `file` (required)")
+	require(cmd, "account")
+	return asKeyHolder(cmd, "one of the account's desks, or one that has left", func(s *session) error {
+		account, err := accountInput.read(*accountPath)
+		if err != nil {
+			return flagError("account", err)
+		}
 		path, err := out()
 		if err != nil {
 			return err
@@ -57,7 +63,11 @@ func (s *session) tally(account *client.Account, earlier []string) (*client.Tall
 	if err != nil {
 		return nil, err
 	}
-	if account.Index(s.key.Address()) < 0 {
+	account, err = s.Latest(ctx, s.key, account)
+	if err != nil {
+		return nil, err
+	}
+	if account.Index(s.key.Address()) < 0 && head.Account != account.ID(s.Network()) { // a desk that has left is told of no amendment
 		return nil, badInput(errors.New("--key is not that of one of this --account's desks"))
 	}
 	state, err := s.flags.stateDir()
@@ -91,23 +101,24 @@ func deskCarryOverCommand() *cobra.Command {
 wallet has spent at any desk. Each wallet gets a message, and can spend the money anywhere
 once it has collected that. No balance changes.
 
-Give the file from 'desk tally' of every desk of the account, also of founders that have left,
+Give the file from 'desk tally' of every desk of the account, also of those that have left,
 and give every desk the same files. Stop the desk first. Each wallet's sum is recorded once,
 so it is safe to repeat this with those files.`,
 		Example: "  noterelay desk carry-over --key fx.key --account treasury.toml *.tally",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	addTakeOverFlag(cmd)
+	leaver := cmd.Flags().String("for", "", "record instead the share of the desk with this `address`, which left to this one without carrying over")
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
 		tallies, err := readTallies(cmd.Flags().Args())
 		if err != nil {
 			return err
 		}
-		debts, err := client.Unspent(account, s.key.Address(), tallies...)
+		debts, carry, err := s.shareOf(*leaver, account, tallies)
 		if err != nil {
 			return err
 		}
-		if err := s.carryOver(debts); err != nil {
+		if err := s.carryOver(debts, carry); err != nil {
 			return err
 		}
 		return emit(cmd, map[string]int{"carried_over": len(debts)}, fmt.Sprintf("Balances carried over: %d.", len(debts)))
@@ -129,7 +140,23 @@ func readTallies(paths []string) (tallies []*client.Tally, err error) {
 	return tallies, nil
 }
 
-func (s *session) carryOver(debts []client.Debt) error {
+type carrier func(*client.Writer, client.Debt, func(client.Result))
+
+// shareOf returns the debts of a desk that has left, or else this one's, and the way to record them.
+func (s *session) shareOf(leaver string, account *client.Account, tallies []*client.Tally) ([]client.Debt, carrier, error) {
+	if leaver == "" {
+		debts, err := client.Unspent(account, s.key.Address(), tallies...)
+		return debts, (*client.Writer).CarryOver, err
+	}
+	desk, err := client.ParseAddress(leaver)
+	if err != nil {
+		return nil, nil, flagError("for", err)
+	}
+	debts, err := s.Uncarried(s.cmd.Context(), account, desk, s.key.Address(), tallies...)
+	return debts, func(w *client.Writer, debt client.Debt, done func(client.Result)) { w.CarryOverFor(desk, debt, done) }, err
+}
+
+func (s *session) carryOver(debts []client.Debt, carry carrier) error {
 	if desk, err := s.findDesk(); err != nil {
 		return err
 	} else if desk != nil {
@@ -146,7 +173,7 @@ func (s *session) carryOver(debts []client.Debt) error {
 		return err
 	}
 	defer func() { _ = writer.Close() }() // what matters was synced before each result
-	return carryAll(debts, writer.CarryOver)
+	return carryAll(debts, func(debt client.Debt, done func(client.Result)) { carry(writer, debt, done) })
 }
 
 // carryAll repeats those that end in doubt, as many do at a token's rate, for as long as others are saved meanwhile.

@@ -7,17 +7,20 @@ repeated `desk tally` and `desk carry-over`. The treasury's total was then 110. 
 
 **Cause.** `Unspent` did without the tally of a desk that had left, so what wallets spent there was not deducted. A sum of 0 uses up no id, so the repeat took effect.
 
-**Fix.** The tally of a founder that has left is needed too. Its key can still make that.
+**Fix.** Every desk's tally is needed, and one that has left can still make it. If it left without carrying over, its heir records that very share with `desk carry-over --for`, from unchanged tallies.
+That needs a tally made after the desk left, which lists what it did carry over. (`client/carry_heir.go`)
 
-**What failed.** A model that tested the first fix found three faults in it.
+**What failed.** A model that tested two earlier versions of the fix found these.
 
-- It asked for the tally of a desk that had joined later and left, which can no longer read the account. That one is optional again, as it never ran the first release. What it credited from a wallet that it listed is then not deducted.
+- A desk that had joined after the founding could not tally once it had left, since it is told of no amendment. To do without its tally created money. Its chain now shows that it was a desk.
 - A desk that left with a bequest could not tally, since `apply` sends that from no folder. A tally now does without a later release's transition that only paid.
-- The manual said to move all that a leaver had paid to its heir's tally. If another desk had carried over already, spent money was owed again. It says again to add only what the leaver still owed.
-  With the leaver's tally present, spending can be deducted from that sum a second time, so the debt can fall short.
+- Editing the heir's tally. To move all that the leaver had paid there created money if another desk had carried over already. To add only what it still owed deducted spending twice.
 
 **Wrong guess.** That an heir counts the share of a desk which carried over and then left. The total stayed 100, since the heir's own tally has none of those payments.
 
-**Test.** `TestACarryOverNeedsTheTallyOfADeskThatHasLeft` fails without it. `TestACarryOverNeedsNoTallyOfALaterDeskThatHasLeft` and `TestATallyNeedsNoFolderForANewerPayment` fail with the first fix. On real processes the repeat is now refused.
+**What is left.** Only the desk's own heir can record its share, so it must do that before it leaves too. The tally sees a carry-over only in the folders that it is given.
 
-**Cost.** A treasury that has lost such a desk's key or folders must write that tally itself.
+**Tests.** `TestACarryOverNeedsTheTallyOfADeskThatHasLeft` and `TestATallyNeedsNoFolderForANewerPayment` fail without it. `TestAnHeirCarriesOverOnceWhatItsDeskHadNot` covers the heir.
+On real processes each of those histories now ends with the right total.
+
+**Cost.** One more flag. A treasury that has lost such a desk's key or folders must write that tally itself.

@@ -11,7 +11,7 @@
 **What is left.** Both are in `knownbugs/cases/money`.
 
 - `short-carry-over-leaves-a-return-waiting.sh`. A tally cannot tell a wallet's own deposit from its spending, so crediting that return could make money.
-- `hand-over-skips-the-carry-over.sh`. The return waits until the heir's tally is corrected. It is still lost if the hand-over lacked the folder that paid, or either desk ran an earlier release.
+- `hand-over-skips-the-carry-over.sh`. The return waits until the heir [carries that share over](carry-over-forgets-a-desk-that-left.md). It is still lost if the hand-over lacked the folder that paid, or either desk ran an earlier release.
 
 **Tests.** `TestOlderMoneyThatDrawsOnANewerDebtLosesNoReturn` and `TestAnHeirLetsAReturnWaitForADebtThatWasNotCarriedOver` fail without it. `TestOnlyAPayeeOfTheFirstReleaseHasASpentReturnWait` guards its limit.
 

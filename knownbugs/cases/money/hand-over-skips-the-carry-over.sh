@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
-# The first release ($NOTERELAY_OLD, e5b2282) pays a wallet 10 of a desk's 100 USD. After the upgrade that desk hands over and leaves, and
-# only then does its heir run `desk carry-over`. The wallet turns the 10 down. With CONTROL=1 the desk carries over first.
-# The return waits. With ELSEWHERE=1 the desk hands over from an empty state folder, and the return is lost.
+# The first release ($NOTERELAY_OLD, e5b2282) pays a wallet 10 of a desk's 100 USD. After the upgrade that desk hands over from an empty state folder,
+# and leaves. The wallet turns the 10 down before the heir runs `desk carry-over --for`, and the return is lost. With CONTROL=1 the folder that paid hands over.
 . "$(dirname "$0")/upgrade.sh"
 expect "the heir has 100 USD"
 old_desk_pays 2
@@ -9,8 +8,7 @@ heir=net/desks/1.key
 as() { must account "$2" --account net/treasury.toml --key "$1" "${@:3}"; }
 
 upgrade $desk $heir
-[ -z "${CONTROL:-}" ] || carry_over net/treasury.toml $desk $heir
-[ -z "${ELSEWHERE:-}" ] || state=(--state empty)
+[ -n "${CONTROL:-}" ] || state=(--state empty)
 must account hand-over --key $desk --to "$(address $heir)" "${state[@]}"
 as $heir propose --remove "$(address $desk)" --threshold 1 --out exit.change
 as $heir sign --change exit.change --out heir.approval
@@ -20,9 +18,10 @@ for _ in $(seq 20); do
   [ "$RC" = 0 ] && break
 done
 as $desk apply --change exit.change ./*.approval
-for key in $desk $heir; do must desk tally --key "$key" --account net/treasury.toml --out "${key##*/}.late"; done
-must desk carry-over --key $heir --account net/treasury.toml ./*.late
 for _ in 1 2 3; do wallet_turns_down; done
+must receive --key $heir
+for key in $desk $heir; do must desk tally --key "$key" --account net/treasury.toml --out "${key##*/}.late"; done
+must desk carry-over --key $heir --account net/treasury.toml --for "$(address $desk)" ./*.late
 must receive --key $heir
 held $heir USD
 [ "$HELD" = 100 ] && right "it has"
