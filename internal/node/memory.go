@@ -16,6 +16,7 @@ const (
 	// sharedGrowth is the percent by which the heap of a node that shares its machine grows between collections.
 	sharedGrowth = 300
 	besideHeap   = 64 << 20
+	programBytes = 40 << 20
 )
 
 // ownMemory is what the node plans with. Only the queues of an overload go past it.
@@ -30,18 +31,24 @@ func (cfg Config) forStore() store.Budget {
 // TakeMemory sizes the heap of a process that runs this one node, until ctx ends.
 func (cfg Config) TakeMemory(ctx context.Context) {
 	debug.SetMemoryLimit(cfg.heapCeiling())
-	size := cfg.heapSize()
+	plan := heap.Plan{Size: cfg.heapSize(), Budget: cfg.heapBudget(), Ceiling: cfg.heapCeiling()}
 	if cfg.SharesMachine {
-		heap.Bound(ctx, size, cfg.heapCeiling(), sharedGrowth)
+		heap.Bound(ctx, plan, sharedGrowth)
 		return
 	}
-	heap.Keep(ctx, size, cfg.heapCeiling(), heap.Turn{Operator: int(cfg.self().Operator), Operators: len(cfg.Network.Operators)})
+	heap.Keep(ctx, plan, heap.Turn{Operator: int(cfg.self().Operator), Operators: len(cfg.Network.Operators)})
 }
 
 // heapSize leaves a quarter to the store and the runtime. Their needs hardly shrink, so a small node leaves up to half.
 func (cfg Config) heapSize() int64 {
 	own := cfg.ownMemory()
 	return min(min(own, cfg.heapCeiling())/4*3, max(own-besideHeap, own/2))
+}
+
+// heapBudget is the node's own memory, less what Go does not count. With C's gaps, the store's cache takes up to twice its size.
+func (cfg Config) heapBudget() int64 {
+	own := cfg.ownMemory()
+	return own - programBytes - 2*store.CacheBytes(own)
 }
 
 // heapCeiling leaves room for what else a container counts: the program, the sockets' buffers and files that are being written.

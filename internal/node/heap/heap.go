@@ -25,11 +25,17 @@ const (
 	leastLive   = 4 << 20 // Go counts a smaller heap as this large
 )
 
-// Keep holds the heap at a size until ctx ends, or lets it grow past that while over two thirds of it
-// are live. Go's memory limit stays at or under the ceiling.
-func Keep(ctx context.Context, size, ceiling int64, turn Turn) {
-	space := reserve(size + size/16) // Go's bookkeeping leaves gaps between objects
-	fit := fitter(size, ceiling, math.MaxInt64)
+// A Plan is in bytes. The size and the budget give way while about two thirds of the heap are live, or more.
+type Plan struct {
+	Size    int64 // of the objects, live or not, at which they are collected
+	Budget  int64 // for all that Go holds: also stacks, its own records, and the gaps between objects
+	Ceiling int64 // for the same, however much is live
+}
+
+// Keep holds the heap at its size until ctx ends.
+func Keep(ctx context.Context, plan Plan, turn Turn) {
+	space := reserve(plan.Size + plan.Size/16) // Go's bookkeeping leaves gaps between objects
+	fit := plan.fitter(math.MaxInt64)
 	fit()
 	go space.keepResident(ctx)
 	go turn.collectInTurn(ctx)
@@ -39,23 +45,23 @@ func Keep(ctx context.Context, size, ceiling int64, turn Turn) {
 }
 
 // Bound is Keep for a heap that takes memory only as it needs it. It grows by at most a percent between collections.
-func Bound(ctx context.Context, size, ceiling, mostGrowth int64) {
-	fit := fitter(size, ceiling, mostGrowth)
+func Bound(ctx context.Context, plan Plan, mostGrowth int64) {
+	fit := plan.fitter(mostGrowth)
 	for fit(); pause.For(ctx, turnLength); {
 		fit()
 	}
 }
 
 // fitter returns what adapts the collector to the live heap.
-func fitter(size, ceiling, mostGrowth int64) func() {
+func (p Plan) fitter(mostGrowth int64) func() {
 	var lastLimit, lastPercent int64
 	return func() { // each setting stops the world
-		live := read("/gc/heap/live:bytes")
-		if limit := min(backstop(size, live), ceiling); limit != lastLimit {
+		now := readUsage()
+		if limit := p.limit(now, lastLimit); limit != lastLimit {
 			lastLimit = limit
 			debug.SetMemoryLimit(limit)
 		}
-		if percent := min(growth(size, live), mostGrowth); percent != lastPercent {
+		if percent := min(growth(p.Size, now.live), mostGrowth); percent != lastPercent {
 			lastPercent = percent
 			debug.SetGCPercent(int(percent))
 		}
@@ -81,15 +87,27 @@ func growth(size, live int64) int64 {
 	return max(100*size/max(live, leastLive)-100, leastGrowth)
 }
 
-// backstop returns a memory limit a little above what the heap may grow to. The percent alone does not
-// bound it: Go applies that to whatever the next collection finds live, which may be many times as much.
-// It is never under what the process holds, or Go would collect without a pause until it had handed that back.
-func backstop(size, live int64) int64 {
-	goal := max(size, live+live*leastGrowth/100)
+// A usage is what Go holds at one moment. What is beside the objects cannot be handed back.
+type usage struct{ live, beside, held int64 }
+
+func readUsage() usage {
 	const total, released = "/memory/classes/total:bytes", "/memory/classes/heap/released:bytes"
-	beside := read(total, released, "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes")
-	step := size / 8 // so that the limit seldom changes
-	return (max(goal+beside+step, read(total, released))/step + 1) * step
+	return usage{
+		live:   read("/gc/heap/live:bytes"),
+		beside: read(total, released, "/memory/classes/heap/free:bytes", "/memory/classes/heap/objects:bytes"),
+		held:   read(total, released),
+	}
+}
+
+// limit returns Go's next memory limit: the budget, unless what is live needs more. The percent alone bounds nothing.
+// Go applies it to whatever the next collection finds live, which may be many times as much, and it counts no gaps.
+//
+// A limit falls no faster than Go hands memory back, or Go would collect without a pause meanwhile.
+func (p Plan) limit(now usage, last int64) int64 {
+	step := p.Size / 16 // so that the limit seldom changes
+	above := func(bytes int64) int64 { return (bytes/step + 1) * step }
+	needed := above(now.live + now.live*leastGrowth/100 + now.beside + step)
+	return min(max(p.Budget, needed, min(above(now.held), last)), p.Ceiling)
 }
 
 // keepResident touches the region with the time that the node's work leaves. It does
