@@ -28,7 +28,8 @@ func (h *Host) Beside() (b Beside) {
 func (h *Host) EditBeside(edit func(*Beside), saved func()) {
 	b := h.Beside()
 	before := b
-	if edit(&b); b != before {
+	edit(&b)
+	if b != before {
 		h.Disk.Save(besideKey(), &b)
 	}
 	h.AfterSync(saved)
