@@ -115,7 +115,7 @@ func (d *draft) oweCarried(out Outgoing) error {
 // readMessage lets a wallet learn of a debt that was carried over. It adds nothing to the balance.
 //
 // A desk that the wallet names is believed in full. The wallet may have counted some of that debt already, if it collected an
-// earlier payment after its upgrade. A share that is too large costs one return, which corrects it. One that is too small strands money.
+// earlier payment after its upgrade. A share that is too large costs at most one return, which corrects it. One that is too small strands money.
 // A stranger backs only what nobody else does, or it could have the wallet's payments sent its way.
 func (d *draft) readMessage(note *Incoming) {
 	if d.account != nil || !note.byDesk() || !d.names(note) && d.policy != nil && !d.policy.Anyone {
@@ -126,6 +126,7 @@ func (d *draft) readMessage(note *Incoming) {
 		return
 	}
 	if d.names(note) {
+		d.recordOverlap(note)
 		d.addBacking(note, carried)
 		return
 	}

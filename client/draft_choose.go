@@ -83,8 +83,10 @@ func (d *draft) split(p Payment) []Part {
 		return nil
 	}
 	for _, choice := range d.choices(p) {
-		if total(choice).Cmp64(p.Amount) >= 0 {
-			return takeShares(choice, p)
+		for _, usable := range []shares{d.withoutOverlaps(choice, p.Asset), choice} {
+			if total(usable).Cmp64(p.Amount) >= 0 {
+				return takeShares(usable, p)
+			}
 		}
 	}
 	return nil

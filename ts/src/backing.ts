@@ -1,6 +1,6 @@
 // A wallet's record of the desks that owe it an asset. One record holds 64 bits of each debt, and another whatever passes that.
 import { equalBytes } from "@noble/curves/utils.js";
-import { least } from "./choose.js";
+import { least, total } from "./choose.js";
 import { encode, list, maxU64, struct, u64 } from "./codec.js";
 import { Address } from "./format.js";
 import { Backing, maxDesks, records, type Edits } from "./register.js";
@@ -29,4 +29,17 @@ export function writeBacking(edits: Edits, asset: string, backing: Backing): voi
     .map(({ desk, amount }) => ({ desk, low: (amount - maxU64) & maxU64, high: (amount - maxU64) >> 64n }));
   if (excess.length > 0) edits.set(records.excess(asset), encode(Excess, excess));
   else if (edits.get(records.excess(asset)).length > 0) edits.set(records.excess(asset));
+}
+
+/** A wallet cannot tell which release made a payment. So it records the share that a desk's carried debt may overlap. */
+export function recordOverlap(edits: Edits, asset: string, desk: Uint8Array): void {
+  const amount = least(maxU64, total(readBacking(edits, asset).filter((share) => equalBytes(share.desk, desk))));
+  const others = (edits.read(records.overlap(asset), Backing) ?? []).filter((share) => !equalBytes(share.desk, desk));
+  if (amount > 0n && others.length < maxDesks) edits.set(records.overlap(asset), encode(Backing, [...others, { desk, amount }]));
+}
+
+/** Returns those amounts, if the shares add up to more than the wallet holds. */
+export function readOverlaps(edits: Edits, asset: string, held = 0n): Backing {
+  const overlaps = edits.read(records.overlap(asset), Backing);
+  return overlaps && total(readBacking(edits, asset)) > held ? overlaps : [];
 }

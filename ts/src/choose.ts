@@ -50,10 +50,18 @@ export class Treasuries {
     this.edits.set(records.refusals(payee), encode(Refusals, [...others.map(hexToBytes), account].slice(-maxRefusals)));
   }
 
-  /** Takes an amount out of the backing, in place, and returns the shares taken. It takes nothing if no choice covers the amount. */
-  take(backing: Backing, to: Uint8Array, amount: bigint): Backing {
-    const shares = this.#choices(backing, to).find((choice) => total(choice) >= amount);
-    return takeShares(shares ?? [], to, amount);
+  /**
+   * Takes an amount out of the backing, in place, and returns the shares taken. It takes nothing if no choice covers the amount.
+   * It does without the overlaps if it can, since those may have been counted twice.
+   */
+  take(backing: Backing, to: Uint8Array, amount: bigint, overlaps: Backing): Backing {
+    const shares = this.#choices(backing, to).find((choice) => total(choice) >= amount) ?? [];
+    const sure = shares.map((share) => ({ ...share }));
+    deduct(sure, overlaps);
+    if (total(sure) < amount) return takeShares(shares, to, amount);
+    const taken = takeShares(sure, to, amount);
+    deduct(shares, taken);
+    return taken;
   }
 
   /** Lists the sets of shares that a payee may accept, the likeliest first. */
@@ -86,6 +94,14 @@ export class Treasuries {
 
   #refusals(payee: Uint8Array): string[] {
     return (this.edits.read(records.refusals(payee), Refusals) ?? []).map(bytesToHex);
+  }
+}
+
+/** Lowers each share by its desk's part, in place, and at most to nothing. */
+function deduct(shares: Backing, parts: Backing): void {
+  for (const { desk, amount } of parts) {
+    const share = shares.find((share) => equalBytes(share.desk, desk));
+    if (share) share.amount -= least(share.amount, amount);
   }
 }
 

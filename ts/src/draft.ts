@@ -1,7 +1,7 @@
 // Books one transition's notes and payments, and so holds all of a wallet's rules about money. It does no I/O.
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
-import { addShare, readBacking, writeBacking } from "./backing.js";
+import { addShare, readBacking, readOverlaps, recordOverlap, writeBacking } from "./backing.js";
 import { least, total, Treasuries } from "./choose.js";
 import { encode, fromText, maxU64, toText } from "./codec.js";
 import { asRefund, isBounce, isBouncedReturn, lastHeir, maxHeirs, openBounce, type Departure, type Departures } from "./departures.js";
@@ -210,12 +210,13 @@ export class Draft {
 
   /**
    * Reads a desk's word that it now owes money which it paid before it kept a record. That adds nothing to the balance.
-   * A named desk is believed in full: a share that is too large costs one return, but one that is too small strands money.
+   * A named desk is believed in full: a share that is too large costs at most one return, but one that is too small strands money.
    */
   #carryOver(note: Note, asset: string, memo: Uint8Array, named: boolean): void {
     const carried = figureAfter(carriedOver, memo);
     if (carried === undefined) return;
     const unbacked = (this.#balances.get(asset) ?? 0n) - total(this.#backing(asset));
+    if (named && isByDesk(note)) recordOverlap(this.#edits, asset, note.stamp.partition);
     if (named) this.#addBacking(note, asset, carried);
     else if (unbacked > 0n) this.#addBacking(note, asset, least(carried, unbacked));
   }
@@ -285,6 +286,10 @@ export class Draft {
     return readBacking(this.#edits, asset);
   }
 
+  #overlaps(asset: string): Backing {
+    return readOverlaps(this.#edits, asset, this.#balances.get(asset));
+  }
+
   /** Remembers that the desk which paid a note, if a desk did, owes more. */
   #addBacking(note: Note, asset: string, amount: bigint, atMost?: bigint): void {
     if (!isByDesk(note)) return;
@@ -316,7 +321,7 @@ export class Draft {
   /** Moves what desks that have left owed to their heirs, until a payment would go through none of those. With no heir, nobody owes it. */
   async followHeirs({ to, asset, amount }: Omit<Outgoing, "route">, find: (desks: Uint8Array[]) => Promise<Departure[]>): Promise<void> {
     for (let round = 0; round < maxDesks; round++) {
-      const departures = await find(this.#treasuries.take(this.#backing(asset), to, amount).map(({ desk }) => desk));
+      const departures = await find(this.#treasuries.take(this.#backing(asset), to, amount, this.#overlaps(asset)).map(({ desk }) => desk));
       if (departures.length === 0) return;
       for (const { desk, heir: first } of departures) {
         let heir = first;
@@ -348,10 +353,11 @@ export class Draft {
    */
   pay(payment: Omit<Outgoing, "route">, payout: Omit<Payout, "note">): void {
     const { to, asset, amount, memo } = payment;
+    const overlaps = this.#overlaps(asset);
     debit(this.#balances, asset, amount);
     this.#payout = payout;
     const backing = this.#backing(asset);
-    const parts = this.#treasuries.take(backing, to, amount);
+    const parts = this.#treasuries.take(backing, to, amount, overlaps);
     if (parts.length === 0) return void this.#outputs.push({ ...payment, route: noRoute });
 
     const fits = parts.length * (memo.length + sealBytes) <= maxOutputBytes;

@@ -53,6 +53,7 @@ export const records = {
   account: (desk: Uint8Array) => name("a", desk),
   refusals: (payee: Uint8Array) => name("n", payee),
   backing: (asset: string) => name("b", fromText(asset)),
+  overlap: (asset: string) => name("d", fromText(asset)),
   excess: (asset: string) => name("e", fromText(asset)),
 };
 

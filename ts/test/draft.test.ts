@@ -182,6 +182,35 @@ test("a balance that a trusted desk carries over is spent through it, and does n
   assert.equal((await ledger.opened(desk)).amount, 300n);
 });
 
+test("a wallet that counted a carried debt twice asks no desk for more than it owes", async () => {
+  const memo = fromText("the desk carries over an earlier balance of 10");
+  for (const late of [desk, otherDesk]) {
+    for (const amounts of [[20n], [10n, 10n]]) {
+      const ledger = new Ledger();
+      await ledger.consume([noteFrom(bob, 10n), noteFrom(late, 10n, treasury)], { policy: anyone });
+      await ledger.consume([desk, otherDesk].map((from) => noteFrom(from, 0n, treasury, { memo })));
+      const asked = [];
+      for (const amount of amounts) {
+        await ledger.pay(late, amount);
+        for (const [index, { to }] of ledger.outputs.entries()) {
+          const via = bytesToHex(to) === bytesToHex(desk.address) ? desk : otherDesk;
+          asked.push(`${via === late ? "late" : "other"} ${(await ledger.opened(via, index)).amount}`);
+        }
+      }
+      assert.deepEqual(asked.sort(), ["late 10", "other 10"]);
+    }
+  }
+});
+
+test("a wallet first asks a desk for no more than it carried over, though that desk had paid it more", async () => {
+  const carried = (amount: number) => ({ memo: fromText(`the desk carries over an earlier balance of ${amount}`) });
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(desk, 100n, treasury)]);
+  await ledger.consume([noteFrom(desk, 0n, treasury, carried(30)), noteFrom(otherDesk, 0n, treasury, carried(70))]);
+  await ledger.pay(bob, 100n);
+  assert.deepEqual([(await ledger.opened(otherDesk)).amount, (await ledger.opened(desk, 1)).amount], [70n, 30n]);
+});
+
 test("a desk is paid with its own treasury's money at the first try", async () => {
   const ledger = new Ledger();
   await ledger.consume([noteFrom(desk, 1000n, treasury), noteFrom(otherDesk, 60n, secondTreasury)]);

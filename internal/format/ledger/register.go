@@ -22,6 +22,7 @@ const (
 	owedTable     = 'o'
 	backingTable  = 'b'
 	excessTable   = 'e'
+	overlapTable  = 'd'
 	accountTable  = 'a'
 	refusalsTable = 'n'
 )
@@ -180,6 +181,9 @@ func (b *Backing) Code(c *codec.Coder) {
 		}
 	})
 }
+
+// OverlapKey holds, as a Backing, how much of each desk's share a carry-over may have counted a second time.
+func OverlapKey(asset string) string { return string(overlapTable) + asset }
 
 // ExcessKey holds a wallet's Excess for an asset.
 func ExcessKey(asset string) string { return string(excessTable) + asset }

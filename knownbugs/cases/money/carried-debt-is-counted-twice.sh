@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Two desks of the first release ($NOTERELAY_OLD, e5b2282) each pay a wallet 10 USD. It collects one payment only after its upgrade,
-# and pays all 20 to a desk after `desk carry-over`. With CONTROL=1 it collects both before.
+# with a newer one of 5, and pays all 25 to a desk after `desk carry-over`. With CONTROL=1 it collects both old ones before.
 . "$(dirname "$0")/upgrade.sh"
-expect "the desk credits the 20 USD, and has 110"
+expect "the desk credits the 25 USD, and has 110"
 old_desk_pays 2
 old receive --key wallet.key --credit-from anyone
 second=net/desks/1.key
@@ -13,13 +13,15 @@ sleep 1
 [ -n "${CONTROL:-}" ] && old receive --key wallet.key --credit-from anyone
 
 upgrade $desk $second
+must pay --key $second --to "$(address wallet.key)" --amount 5 --asset USD
+sleep 1
 must receive --key wallet.key
 held wallet.key USD
-[ "$HELD" = 20 ] || broken "the wallet has $HELD"
+[ "$HELD" = 25 ] || broken "the wallet has $HELD"
 carry_over net/treasury.toml $desk $second
 sleep 1
 must receive --key wallet.key
-must pay --key wallet.key --to "$(address $second)" --amount 20 --asset USD --id all
+must pay --key wallet.key --to "$(address $second)" --amount 25 --asset USD --id all
 for key in $desk $second wallet.key; do
   sleep 1
   must receive --key "$key"
