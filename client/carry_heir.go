@@ -4,32 +4,39 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A desk may leave before it has carried over. Its heir then records that very share, from the same tallies, so no other desk's changes.
 
 // finish marks the tally of a desk that has left, and adds what that desk has carried over.
-func (t *Tally) finish(folders []*Records) error {
-	if len(folders) == 0 {
-		return nil
-	}
-	standing, err := folders[0].client.standing(context.Background(), t.Desk, true)
+// It reads that from the chain, since any folder may have done it.
+func (r *Records) finish(t *Tally, head uint64) error {
+	ctx, net := context.Background(), r.client.net
+	standing, err := r.client.standing(ctx, t.Desk, true)
 	if err != nil || !standing.Closed {
 		return err
 	}
-	t.Final = true
+	paid := map[string]Debt{}
 	for _, debt := range t.Paid {
-		for _, records := range folders {
-			known, err := records.Knows(carryID("", debt))
-			if err != nil {
-				return err
-			}
-			if known {
+		paid[payoutStoreKey(net, carryID("", debt))] = debt
+	}
+	for page, err := range r.client.walk(ctx, r.key, wire.ReadChain{Partition: t.Desk, From: 1, Changes: true}, head) {
+		read := legacy{onlyLasting: true}
+		if err == nil {
+			err = read.add(net, r.key, page, head)
+		}
+		if err != nil {
+			return err
+		}
+		for _, entry := range read.entries {
+			if debt, found := paid[entry.Key]; found {
 				t.Carried = append(t.Carried, debt)
-				break
 			}
 		}
 	}
+	t.Final = true
 	return nil
 }
 

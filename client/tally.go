@@ -90,8 +90,10 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 		}
 	}
 	tally.Paid, tally.Credited, tally.Early = paid.list(), credited.list(), early.list()
-	if err := tally.finish(folders); err != nil {
-		return nil, err
+	if len(folders) > 0 {
+		if err := folders[0].finish(tally, head); err != nil {
+			return nil, err
+		}
 	}
 	return tally, nil
 }

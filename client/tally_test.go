@@ -50,7 +50,7 @@ func TestAnHeirCarriesOverOnceWhatItsDeskHadNot(t *testing.T) {
 		stale := try.Value(u.tally())
 		want := uint64(80 + 6)
 		if carried {
-			u.carryOver(u.desk, u.own)
+			u.carryOver(u.desk, client.WriterOptions{}) // with a folder that the tally lacks
 			want = 80 + 10
 		}
 		u.succeed(u.desk, heir)

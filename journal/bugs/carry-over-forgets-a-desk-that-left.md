@@ -14,13 +14,15 @@ That needs a tally made after the desk left, which lists what it did carry over.
 
 - A desk that had joined after the founding could not tally once it had left, since it is told of no amendment. To do without its tally created money. Its chain now shows that it was a desk.
 - A desk that left with a bequest could not tally, since `apply` sends that from no folder. A tally now does without a later release's transition that only paid.
+- What a leaver had carried over was read from its folders, so a standby's carry-over was owed again. It is now read from the chain.
 - Editing the heir's tally. To move all that the leaver had paid there created money if another desk had carried over already. To add only what it still owed deducted spending twice.
 
 **Wrong guess.** That an heir counts the share of a desk which carried over and then left. The total stayed 100, since the heir's own tally has none of those payments.
 
-**What is left.** Only the desk's own heir can record its share, so it must do that before it leaves too. The tally sees a carry-over only in the folders that it is given.
+**What is left.** Only the desk's own heir can record its share, so it must do that before it leaves too (`knownbugs/cases/money/second-heir-cannot-carry-over.sh`).
+To follow the heirs could create money, since no tally shows whether the first had recorded it.
 
 **Tests.** `TestACarryOverNeedsTheTallyOfADeskThatHasLeft` and `TestATallyNeedsNoFolderForANewerPayment` fail without it. `TestAnHeirCarriesOverOnceWhatItsDeskHadNot` covers the heir.
 On real processes each of those histories now ends with the right total.
 
-**Cost.** One more flag. A treasury that has lost such a desk's key or folders must write that tally itself.
+**Cost.** One more flag, and a leaver's tally reads its whole chain. A treasury that has lost such a desk's key or folders must write that tally itself.
