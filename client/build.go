@@ -94,8 +94,10 @@ func (d drafting) End() (*writer.Transition, error) {
 	if carries {
 		p.signed.Binding = d.draft.account
 	}
+	keep := w.askToKeep()
+	p.statesKeep = keep != nil
 	p.signed.Change = format.Public{
-		Keep: w.askToKeep(), Junk: w.leaveOutJunk(p), Custody: p.custody, Roster: p.roster, Leaving: p.leaving, Snapshot: snapshot,
+		Keep: keep, Junk: w.leaveOutJunk(p), Custody: p.custody, Roster: p.roster, Leaving: p.leaving, Snapshot: snapshot,
 	}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }

@@ -28,6 +28,9 @@ type duties struct {
 	policyDue    bool    // it is not in the chain or the pipeline
 	policyUrgent bool    // it must not wait for a transition that notes or payments cause
 
+	keepStated bool // the chain is known to have asked operators to keep notes
+	keepDue    bool // it must still ask, which is as urgent as the policy
+
 	forgotten []Address // the senders that a recovered desk listed before
 
 	releaseAt     time.Time // when to look for held returns; zero if there are none
@@ -69,6 +72,7 @@ func (w *Writer) reviewDuties() {
 	}
 	w.duties.policy = cmp.Or(wanted, recorded)
 	w.duties.policyDue = wanted != nil && (recorded == nil || !wanted.Equal(recorded))
+	w.duties.keepDue = w.mustStateKeep()
 	if held != "" || len(w.core.Pipeline()) > 0 {
 		w.duties.releaseAt = w.core.Now
 	}
@@ -86,7 +90,8 @@ func (w *Writer) urgePolicy() {
 // mustWrite reports whether a transition is due even with no note or payment. A lone chain is not
 // begun for its policy alone, since a key whose chain has begun can never join an account.
 func (w *Writer) mustWrite(now time.Time) bool {
-	return w.mustBind() || w.mustNameRecovery() || w.leaving.due() || w.duties.policyDue && w.duties.policyUrgent && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
+	mustState := (w.duties.policyDue || w.duties.keepDue) && w.duties.policyUrgent
+	return w.mustBind() || w.mustNameRecovery() || w.leaving.due() || mustState && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 
 // beginDraft returns the draft of the transition after tip, with the duties that are due.
@@ -114,7 +119,7 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 
 // endDraft notes that a draft will be signed.
 func (w *Writer) endDraft(now time.Time, d *draft) {
-	w.duties.policyDue = false
+	w.duties.policyDue, w.duties.keepDue = false, false
 	w.endReturns(now, d)
 }
 

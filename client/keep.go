@@ -161,6 +161,9 @@ func (k *keeper) inherit(keep *format.Keep) (bookmark uint64) {
 // It holds the After of this folder's last transition.
 const keptKey = "u"
 
+// keepStatedKey is present once a committed transition is known to have asked for that.
+const keepStatedKey = "U"
+
 var errKeepNeedsAccount = invalid(errors.New("WriterOptions.KeepUnhandled needs a chain that is bound to an account"))
 
 func (o *WriterOptions) checkKeep() error {
@@ -179,7 +182,11 @@ func (w *Writer) openKeeper() error {
 	if err != nil {
 		return err
 	}
-	k.on = keeping || w.options.KeepUnhandled
+	stated, err := w.book.store.Get(keepStatedKey)
+	if err != nil {
+		return err
+	}
+	k.on, w.duties.keepStated = keeping || w.options.KeepUnhandled, stated != nil
 	k.letGo(min(max(after, w.Trimmed()), head))
 	for e, err := range w.Events(k.after) {
 		if err != nil {
@@ -204,6 +211,21 @@ func (w *Writer) rememberKeeping() {
 	}
 	if err != nil {
 		w.core.Stop(err)
+	}
+}
+
+// mustStateKeep reports whether no transition says yet that the chain keeps notes. Other folders learn that only from one.
+// A desk that is leaving takes no payments.
+func (w *Writer) mustStateKeep() bool {
+	stated := w.duties.keepStated || w.anyPending(func(p *pending) bool { return p.statesKeep })
+	return w.options.KeepUnhandled && !stated && w.leaving.stated == nil
+}
+
+// noteKeepStated takes each committed transition that this folder wrote.
+func (w *Writer) noteKeepStated(p *pending) {
+	if p.statesKeep && !w.duties.keepStated {
+		w.duties.keepStated = true
+		_ = w.book.write(putNumber(keepStatedKey, 1)) // without it, the next start only asks again
 	}
 }
 

@@ -122,6 +122,28 @@ func TestADeskThatWroteNothingHasItsFolderKeepNotes(t *testing.T) {
 	d.expectStory(d.claim(d.options), "gap", "a")
 }
 
+func TestADeskThatOnlyStartedHasEveryFolderKeepNotes(t *testing.T) {
+	d := newKeepingDesk(t)
+	home, plain := d.options, d.options
+	home.State, plain.KeepUnhandled = t.TempDir(), false
+	try.OK(t, d.claim(plain).Close()) // it joins
+	first := d.claim(home)
+	stated := first.State().Number
+	first.Crash()
+	restarted := d.claim(home)
+	if number := restarted.State().Number; number != stated {
+		t.Errorf("a restart took the chain from %d to %d", stated, number)
+	}
+	restarted.Crash()
+
+	last := d.order(d.claim(plain), "a")
+	standby := d.claim(d.options)
+	d.expectStory(standby, "gap", "a")
+	if number := standby.State().Number; number != last {
+		t.Errorf("a takeover took the chain from %d to %d", last, number)
+	}
+}
+
 func TestRestartsAndOtherWritersLetGoOfNothing(t *testing.T) {
 	d := newKeepingDesk(t)
 	home, plain := d.options, client.WriterOptions{Accept: client.AcceptAll}

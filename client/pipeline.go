@@ -21,6 +21,7 @@ type pending struct {
 	repeated     []ledger.Edit // if it is a snapshot; only until it is signed
 	lowDisks     bool          // it was kept small
 	statesPolicy bool
+	statesKeep   bool
 	leaving      *format.Leaving // that its change states
 }
 
@@ -63,6 +64,7 @@ func (w host) Head() Leaf {
 func (w host) Committed(t *writer.Transition) {
 	w.intake.committed(t.Signed.Number, t.Signed.Consumed)
 	w.book.unarchived.Add(weightOf(t.Signed.Change))
+	w.noteKeepStated(pendingOf(t))
 	w.announce(pendingOf(t).Event)
 	w.archiveIfDue()
 }

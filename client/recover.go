@@ -193,7 +193,8 @@ func (w *Writer) adoptRecovered(r *recovered, edits []statestore.Edit) error {
 		edits = append(edits, put(numbered(eventPrefix, e.Number), e.code))
 	}
 	if r.keep != nil {
-		edits = append(edits, putNumber(keptKey, r.keep.After), putNumber(bookmarkKey, w.keeper.inherit(r.keep)))
+		w.duties.keepStated = true
+		edits = append(edits, putNumber(keepStatedKey, 1), putNumber(keptKey, r.keep.After), putNumber(bookmarkKey, w.keeper.inherit(r.keep)))
 	}
 	if err := w.book.write(edits...); err != nil {
 		return err

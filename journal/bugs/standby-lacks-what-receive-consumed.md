@@ -6,15 +6,18 @@
 
 **Cause.** `receive` has notes kept only if an earlier writer did. The chain and the folder both recorded that only with a transition.
 
-**Fix.** The folder records it when a writer that keeps notes claims the chain. (`client/keep.go`)
+**Fix.** A writer that keeps notes commits an empty transition when it claims a chain that is not known to keep any, which tells every folder.
+`Claim` waits for it, as for a policy, so the desk serves only afterwards. (`client/keep.go`, `client/duties.go`)
 
-**Built, and not kept.** Such a writer commits an empty transition if the chain keeps nothing yet, which tells every folder. That moves a new desk's numbers by one, on which
-`TestBadRequestsPayNothing` relies. The desk's 18 other tests and its guide passed. It was not shown to be wrong, but it changes every desk's first start, and was not tested further.
+**What failed.** At first only the folder recorded the claim, which told no other folder. The first form of the empty transition took that record for proof
+that the chain had asked, so a crash between the two would have left it unsaid. The folder now records the commit apart.
 
 **Rejected.** To have `receive` always keep a desk's notes. Every later writer inherits that, so one `receive` would in time stop a Go desk that never moves a bookmark.
 
-**What is left.** Until `desk run` has committed a transition, `receive` has nothing kept from a folder in which no desk has run: `money/standby-lacks-what-receive-consumed.sh` in knownbugs.
+**What is left,** by reading. Low disks may refuse the transition, and a desk that is leaving makes none. The desk starts all the same, since on low disks it must consume.
+Until its next transition, only its own folder then has notes kept.
 
-**Test.** `TestADeskThatWroteNothingHasItsFolderKeepNotes` in client.
+**Tests.** `TestADeskThatOnlyStartedHasEveryFolderKeepNotes` and `TestADeskThatWroteNothingHasItsFolderKeepNotes` in client.
+`TestBadRequestsPayNothing` took 3 for the first number past the head, and now asks the operators for the head. `TestTheDeskServiceGuide` expects its balance at transition 5, and not 4.
 
-**Cost.** One sync of the folder, at a desk's first claim there.
+**Cost.** At most one empty transition and two more syncs of the folder at a desk's first start, which moves its numbers by one. A folder of an earlier release makes one too, once.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -72,7 +73,8 @@ func TestBadRequestsPayNothing(t *testing.T) {
 	} {
 		d.ask(400, "POST /v1/payments", body)
 	}
-	for _, query := range []string{"after=x", "after=99", "follow=maybe", "since=1", "after=3", "after=3&follow=false", "after=0&after=99"} {
+	pastHead := "after=" + strconv.FormatUint(try.Value(w.client.Head(t.Context(), w.key, w.key.Address())).Number+1, 10)
+	for _, query := range []string{"after=x", "after=99", "follow=maybe", "since=1", pastHead, pastHead + "&follow=false", "after=0&after=99"} {
 		d.ask(400, "GET /v1/events?"+query, "")
 	}
 	d.ask(400, "PUT /v1/bookmark", `{}`)
