@@ -64,11 +64,26 @@ func (l *link) dismissed(frame []byte) {
 	_ = l.peers.Adopt(handovers...) // any that do not hold change nothing
 }
 
-func (p *Peers) hears(from wire.NodeID) bool {
-	h, found := p.hearings.Load(from)
-	if !found {
-		return false
+func (p *Peers) hears(from wire.NodeID) bool { return time.Since(p.lastHeard(from)) < heardWithin }
+
+// lastHeard returns when a node of another operator last sent a frame, or zero.
+func (p *Peers) lastHeard(from wire.NodeID) time.Time {
+	if h, found := p.hearings.Load(from); found {
+		if last := h.(*hearing).lastFrame.Load(); last != nil {
+			return *last
+		}
 	}
-	last := h.(*hearing).lastFrame.Load()
-	return last != nil && time.Since(*last) < heardWithin
+	return time.Time{}
+}
+
+// StandIn returns, of the connected siblings of another operator's node, the one that spoke last.
+func (p *Peers) StandIn(absent wire.NodeID) (standIn wire.NodeID, found bool) {
+	p.book.mu.Lock()
+	defer p.book.mu.Unlock()
+	for id, open := range p.book.callers {
+		if id.Operator == absent.Operator && id != absent && len(open) > 0 && (!found || p.lastHeard(id).After(p.lastHeard(standIn))) {
+			standIn, found = id, true
+		}
+	}
+	return standIn, found
 }

@@ -269,7 +269,7 @@ func (n *Node) askSiblings(ctx context.Context) map[wire.NodeID]*report {
 // by being asked that the silent ones do not hear them either, so then they are asked again.
 func (n *Node) askOperators(ctx context.Context, w wish) map[wire.NodeID]*report {
 	contacts := n.Cluster.Contacts()
-	reports := n.gather(ctx, contacts, peer.TopicReport, &w, operatorPatience)
+	reports := n.gatherOperators(ctx, contacts, peer.TopicReport, &w)
 	if len(reports) == len(contacts) {
 		return reports
 	}
