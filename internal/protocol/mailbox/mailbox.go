@@ -47,7 +47,8 @@ type Boxes struct {
 	lastRuns     int      // in the last block
 	freshBytes   uint64   // of the blocks that are not being filed yet
 	unfiledBytes uint64   // of all the fresh blocks
-	diskFree     uint64   // bytes on the disk
+	diskFree     uint64   // in bytes
+	reclaiming   reclaiming
 	segments     segments
 
 	// KeptLimit is the most bytes of one chain's consumed notes that stay set aside.

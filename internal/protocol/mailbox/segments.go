@@ -171,12 +171,12 @@ func (b *Boxes) wastes(s *segment, parts uint64) bool {
 
 func (b *Boxes) cleanIfWasteful(s *segment) {
 	if b.wastes(s, 3) {
-		b.cleanSoon(s)
+		b.cleanIn(cleanAfter, s)
 	}
 }
 
-func (b *Boxes) cleanSoon(s *segment) {
-	s.cleanAt = b.h.Now + cleanAfter
+func (b *Boxes) cleanIn(wait time.Duration, s *segment) {
+	s.cleanAt = b.h.Now + wait
 	b.segments.wasteful = append(b.segments.wasteful, s)
 	if b.segments.newest == s {
 		b.segments.newest = nil

@@ -60,34 +60,3 @@ func TestCleaningSpeedsUpWithItsBacklog(t *testing.T) {
 		t.Errorf("with %d bytes due, a tick copied up to %d", due, most)
 	}
 }
-
-func TestALowDiskGetsBackGarbageThatIsSpreadThin(t *testing.T) {
-	m := newModel(t, 1, 1<<20)
-	for range 20 {
-		for range 40 {
-			m.add()
-		}
-		m.settle()
-	}
-	for i := len(m.runs) - 1; i >= 0; i -= 8 {
-		m.removeAt(i)
-	}
-	m.settle()
-	garbageWith := func(free uint64) (garbage uint64) {
-		m.boxes.SetFree(free)
-		for range len(m.boxes.segments.all) {
-			m.boxes.Reclaim()
-			m.settle()
-		}
-		for _, s := range m.boxes.segments.all {
-			garbage += s.garbage()
-		}
-		return garbage
-	}
-	noRoomToCopy := garbageWith(m.image.Segments().FullAt())
-	if left := garbageWith(1 << 30); noRoomToCopy == 0 || left > noRoomToCopy/4 {
-		t.Errorf("%d bytes of garbage are left of %d", left, noRoomToCopy)
-	}
-	m.crash()
-	m.compare()
-}

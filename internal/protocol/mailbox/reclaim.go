@@ -1,0 +1,62 @@
+package mailbox
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Room is worth far more copying to a disk that declines notes. All shards share each segment,
+// so those that move to an added node leave only a little garbage in any one.
+const (
+	reclaimParts = 32 // of a segment, of which one must be garbage
+	batchShare   = 8  // of the free space, since the copies take room before they free any
+	lossShare    = 4  // of the free space, which copying may cost before it stops
+)
+
+// reclaiming is the account of whether copying pays. It does not while a snapshot keeps the deleted files.
+type reclaiming struct {
+	room uint64 // free or in segments, at the last look; 0 if nothing was worth cleaning then
+	lost uint64 // of that room, since the disk became low
+}
+
+// Reclaim cleans the few segments with the most garbage if the disk is low, and none is being cleaned. Call it after each SetFree.
+func (b *Boxes) Reclaim(low bool) {
+	r := &b.reclaiming
+	if !low {
+		*r = reclaiming{}
+	}
+	if !low || len(b.segments.wasteful) > 0 {
+		return
+	}
+	worth, room := b.worthReclaiming()
+	if r.room > 0 {
+		r.lost = max(r.lost+r.room, room) - room
+	}
+	r.room = 0
+	if len(worth) > 0 {
+		r.room = room
+	}
+	if r.lost > b.diskFree/lossShare || b.diskFree < 2*b.h.Disk.Segments().FullAt() {
+		return
+	}
+	for copied := uint64(0); len(worth) > 0 && copied < b.diskFree/batchShare; worth = worth[1:] {
+		b.cleanIn(tickEvery, worth[0])
+		copied += worth[0].live
+	}
+	b.wake()
+}
+
+// worthReclaiming returns such segments, the best first, and the room that is free or in any segment.
+func (b *Boxes) worthReclaiming() (worth []*segment, room uint64) {
+	room = b.diskFree
+	for _, s := range b.segments.all {
+		room += s.written
+		if b.wastes(s, reclaimParts) {
+			worth = append(worth, s)
+		}
+	}
+	slices.SortFunc(worth, func(x, y *segment) int {
+		return cmp.Or(cmp.Compare(y.garbage(), x.garbage()), cmp.Compare(x.number, y.number))
+	})
+	return worth, room
+}
