@@ -152,3 +152,16 @@ func TestNodesInDoubtServeOnceTheyHaveHeardAll(t *testing.T) {
 		r.refused(r.first(operator).sendWith(token), wire.Denied, "revoked")
 	}
 }
+
+func TestDamagedHandoversAreDoubtedOnlyOnce(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	m := r.first(0)
+	m.Stop()
+	r.ok(os.WriteFile(filepath.Join(m.Data, "handovers"), []byte("damaged"), 0o600))
+	m.Start()
+	m.awaitServing() // with no handover that is new to it
+	r.ok(m.RecallHandovers())
+	r.Stop(4, 3, 0)
+	m.Start()
+	m.awaitServing()
+}

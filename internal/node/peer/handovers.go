@@ -62,16 +62,27 @@ func (p *Peers) Adopt(offered ...format.Handover) error {
 	if len(known) == p.handovers.settled {
 		return refusal
 	}
-	if err := files.Replace(filepath.Join(p.cfg.Data, handoversFile), codec.Encode(&known), 0o644); err != nil {
-		p.cfg.Log.Error("cannot save the handovers; the peers will tell them again after a restart", "error", err)
-	}
-	p.cfg.Loop.EditBeside(func(b *host.Beside) { b.Handovers = uint32(len(known)) }) // so a start notices a file that lacks any
+	p.saveHandovers(known)
 	for _, h := range known[p.handovers.settled:] {
 		p.cfg.Log.Info("a seat was handed over", "number", h.Generation, "operator", h.Seat, "name", h.Holder.Name, "key", h.Holder.Key)
 		p.forgetNodesOf(h.Seat)
 	}
 	p.handovers.settled = len(known)
 	return refusal
+}
+
+// RewriteHandovers replaces a damaged file, which Adopt does only if it learns something new.
+func (p *Peers) RewriteHandovers() {
+	p.handovers.mu.Lock()
+	defer p.handovers.mu.Unlock()
+	p.saveHandovers(p.cfg.Network.Handovers())
+}
+
+func (p *Peers) saveHandovers(known format.Handovers) {
+	if err := files.Replace(filepath.Join(p.cfg.Data, handoversFile), codec.Encode(&known), 0o644); err != nil {
+		p.cfg.Log.Error("cannot save the handovers; the peers will tell them again after a restart", "error", err)
+	}
+	p.cfg.Loop.EditBeside(func(b *host.Beside) { b.Handovers = uint32(len(known)) }) // so a start notices a file that lacks any
 }
 
 // forgetNodesOf sends the links to a seat to its new holder's seeds. Each first tells the old holder, so that it stops.

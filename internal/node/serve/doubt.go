@@ -37,6 +37,10 @@ func (r *Revocations) Judge(ctx context.Context, handoversDamaged bool) {
 		if err := saveFile(); err != nil {
 			return err
 		}
+		if learnt && handoversDamaged {
+			r.server.Peers.RewriteHandovers()
+			handoversDamaged = false
+		}
 		return await(ctx, l.EditBeside(func(b *host.Beside) { b.Revocations, b.Doubted = count, b.Doubted && !learnt }))
 	}
 }
