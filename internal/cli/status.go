@@ -192,6 +192,8 @@ func (r networkReport) describe(remarks string) string {
 	}
 	if r.NoMajority > 0 && slices.ContainsFunc(r.operators, operatorReport.hasNothing) {
 		text += adviceOnWaiting(down, declining)
+	} else if r.NoMajority > 0 && r.count(func(o operatorReport) bool { return o.Voting }) >= r.network.Majority() {
+		text += "\nOperators also count as out of reach for a node that waits for their revoked tokens. There, 'noterelay node status' says so.\n"
 	}
 	return text + "\n" + table
 }

@@ -165,3 +165,31 @@ func TestDamagedHandoversAreDoubtedOnlyOnce(t *testing.T) {
 	m.Start()
 	m.awaitServing()
 }
+
+func TestStatusTellsOfListsInDoubt(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	r.revokeWithout()
+	r.Stop(4, 3, 2, 1, 0)
+	r.ok(flipABit(filepath.Join(r.first(0).Data, "revoked")))
+	for operator := range 3 {
+		r.first(operator).Start()
+	}
+	r.awaitVoting(0, 1, 2)
+	for operator := range 3 {
+		r.await("the node says what it waits for", func() bool {
+			wait, err := r.first(operator).admin().Waiting(r.Context())
+			return err == nil && wait != nil && slices.Equal(wait.For, []int{3, 4}) && strings.Contains(wait.Text, "handovers of operator 0")
+		})
+	}
+	if r.client.Status(r.Context()).Majority {
+		t.Error("status finds a majority, though every write is refused")
+	}
+	r.first(3).Start()
+	for operator := range 4 {
+		r.first(operator).awaitServing()
+		r.await("the operator says that it takes writes", func() bool {
+			status := r.status(operator)
+			return status.Voting && status.Health.Stalled.Len() == 0
+		})
+	}
+}

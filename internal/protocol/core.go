@@ -84,6 +84,7 @@ type Core struct {
 	work     []time.Duration // by shard
 
 	holdsBackground bool
+	lacksLists      bool
 }
 
 // Found writes one of an operator's first disks, current in these shards.

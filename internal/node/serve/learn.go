@@ -31,6 +31,33 @@ var errUnvouched = wire.Problemf(wire.NoMajority, "this operator cannot reach a 
 // Unsure returns why the node cannot tell yet which tokens are revoked, or nil.
 func (s *Server) Unsure() *wire.Problem { return s.unsure.Load() }
 
+// setUnsure also tells the protocol, whose stance is what every status judges. To be fetching lists is no lack of a majority.
+func (s *Server) setUnsure(why *wire.Problem) {
+	s.Loop.Post(func(core *protocol.Core) { core.SetLacksLists(why != nil && why.Reason == wire.NoMajority) })
+	s.unsure.Store(why)
+}
+
+// Sources returns the operators whose lists the node has fetched while it learnt, and those of them that are in doubt. Its own is among them.
+func (r *Revocations) Sources() (heard, doubted wire.OperatorSet) {
+	self := r.server.Self.Operator
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	doubted = r.heard &^ r.vouched
+	if r.doubted.Load() {
+		doubted = doubted.With(self)
+	}
+	return r.heard.With(self), doubted
+}
+
+func (r *Revocations) noteSource(operator uint8, vouched bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.heard = r.heard.With(operator)
+	if vouched {
+		r.vouched = r.vouched.With(operator)
+	}
+}
+
 // Learning reports whether that is for the lack of lists that it can get, and not of a majority.
 func (s *Server) Learning() bool { return s.Unsure() == errLearning }
 
@@ -51,26 +78,20 @@ func (r *Revocations) learn(ctx context.Context) {
 	defer fetches.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var vouched, answered atomic.Int32 // operators whose lists count, and those with the ones in doubt
-	for contact := range s.Cluster.Contacts() {
+	for contact, first := range s.Cluster.Contacts() {
 		node := func() []wire.NodeID { return s.Cluster.Contacts()[contact : contact+1] }
-		count := sync.OnceFunc(func() { answered.Add(1) })
-		vouch := sync.OnceFunc(func() {
-			vouched.Add(1)
-			count()
-		})
 		fetches.Go(func() {
 			if r.fetchFrom(ctx, peer.TopicRevocations, node, offerPatience) {
-				vouch()
+				r.noteSource(first.Operator, true)
 			}
 		})
 		fetches.Go(func() {
 			if !r.fetchFrom(ctx, peer.TopicDoubtedRevocations, node, offerPatience) {
 				return
 			}
-			count()
+			r.noteSource(first.Operator, false)
 			if r.fetchFrom(ctx, peer.TopicRevocations, node, askListsNext) { // its doubt may end at any moment
-				vouch()
+				r.noteSource(first.Operator, true)
 			}
 		})
 	}
@@ -80,7 +101,9 @@ func (r *Revocations) learn(ctx context.Context) {
 	})
 	majority, others := s.Network.Majority(), len(s.Network.Operators)-1
 	for touched := time.Now(); pause.For(ctx, learnEvery); {
-		heard, lists := int(answered.Load()), int(vouched.Load())
+		r.mu.Lock()
+		heard, lists := r.heard.Len(), r.vouched.Len()
+		r.mu.Unlock()
 		inDoubt := max(heard-lists, 0)
 		var inTouch, voting int
 		var proven bool
@@ -102,16 +125,16 @@ func (r *Revocations) learn(ctx context.Context) {
 		switch {
 		case lists >= min(majority, others), own && lists >= max(majority-1, awaited), heard == others: // nobody else is left to ask
 			r.endDoubt()
-			s.unsure.Store(nil)
+			s.setUnsure(nil)
 			return
 		case canVouch >= majority, own && canVouch >= majority-1:
 			touched = time.Now()
-			s.unsure.Store(errLearning)
+			s.setUnsure(errLearning)
 		case time.Since(touched) <= wire.DeclineAfter:
 		case heard >= majority, own && heard >= max(majority-1, inTouch):
-			s.unsure.Store(errUnvouched)
+			s.setUnsure(errUnvouched)
 		default:
-			s.unsure.Store(wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators"))
+			s.setUnsure(wire.Problemf(wire.NoMajority, "this operator cannot reach a majority of the operators"))
 		}
 	}
 }

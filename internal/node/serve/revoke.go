@@ -43,6 +43,8 @@ type Revocations struct {
 	fresh   []revoke.Entry                 // not offered yet
 	unsaved []revoke.Entry                 // in force, but not on disk
 	held    map[wire.NodeID]revoke.Digests // by each peer, as far as is known
+	heard   wire.OperatorSet               // the others whose lists it has fetched since its start
+	vouched wire.OperatorSet               // those of them whose lists count
 }
 
 // LoadRevocations fills the server's revoked tokens from a data folder.

@@ -16,7 +16,10 @@ const (
 	syncPatience = 10 * time.Second // and a disk; one that has just become slow can take seconds
 )
 
-var errDiskHung = errors.New("the disk does not answer")
+var (
+	errDiskHung     = errors.New("the disk does not answer")
+	errListsInDoubt = errors.New("it reaches no majority of operators that can vouch for their revoked tokens and handovers")
+)
 
 // alive fails only for a fault of this node's own, since administrators restart a node when it does.
 func (p *Process) alive(ctx context.Context) error {
@@ -43,6 +46,7 @@ type state struct {
 	*report
 	current, wanted int
 	level           bool
+	stalledByLists  bool
 }
 
 func (p *Process) state(ctx context.Context) (*state, error) {
@@ -55,7 +59,7 @@ func (p *Process) state(ctx context.Context) (*state, error) {
 	read := func(core *protocol.Core) {
 		s.report = s.look(core)
 		s.current, s.wanted = s.Cluster.Progress(core)
-		s.level = core.HasAll()
+		s.level, s.stalledByLists = core.HasAll(), core.StalledByLists()
 	}
 	if !s.Loop.Do(ctx, read) {
 		return nil, errors.New("the protocol's loop does not answer")
@@ -82,11 +86,13 @@ func (s *state) ready() error {
 		return errors.New("the disk is nearly full, so new notes are declined")
 	case s.Loop.WaitsForDisk():
 		return errors.New("the disk is so slow that requests are declined")
+	case s.stalledByLists:
+		return errListsInDoubt
 	case s.wanted == 0:
 		return cmp.Or(s.forwards(), s.unvouchedLists())
 	}
 	if err := declines(outlook.Of(s.Network, s.Stance), s.voting()); err != nil || s.level {
-		return cmp.Or(err, s.unvouchedLists())
+		return err
 	}
 	return errors.New("catching up: fetching what it missed")
 }
@@ -94,7 +100,7 @@ func (s *state) ready() error {
 // unvouchedLists says why a node declines its clients although a majority votes, or is nil.
 func (s *state) unvouchedLists() error {
 	if s.Server.Unvouched() {
-		return errors.New("an operator has lost its revoked tokens or handovers, so this node waits for one more operator")
+		return errListsInDoubt
 	}
 	return nil
 }
