@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -127,11 +128,19 @@ it revokes only those for that address.`,
 		} else if *issuer != "" {
 			what = "the issuer " + *issuer + ", with all its tokens"
 		}
-		text := fmt.Sprintf("Revoked %s. %d of %d operators have saved that.", what, len(operators)-len(spread.Unconfirmed), len(operators))
+		unconfirmed := slices.Sorted(slices.Values(slices.Concat(spread.Unconfirmed, spread.Partial)))
+		saved := len(operators) - len(unconfirmed)
+		text := fmt.Sprintf("Revoked %s. %d of %d operators have saved that.", what, saved, len(operators))
 		for _, i := range spread.Unconfirmed {
 			text += fmt.Sprintf("\n%s has not confirmed, and will learn of it from any other.", printable(operators[i].Name))
 		}
-		return emit(cmd, map[string]any{"id": id, "unconfirmed": append([]int{}, spread.Unconfirmed...)}, text)
+		for _, i := range spread.Partial {
+			text += fmt.Sprintf("\n%s has confirmed on only some of its nodes, so it does not count.", printable(operators[i].Name))
+		}
+		if saved < n.config.Network.Majority() {
+			text += "\nThat is no majority, so nodes that missed this could still admit the token. Repeat the command once more are up."
+		}
+		return emit(cmd, map[string]any{"id": id, "unconfirmed": append([]int{}, unconfirmed...)}, text)
 	})
 }
 

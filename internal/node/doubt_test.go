@@ -1,16 +1,21 @@
 package node_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/node/revoke"
 )
 
@@ -192,4 +197,37 @@ func TestStatusTellsOfListsInDoubt(t *testing.T) {
 			return status.Voting && status.Health.Stalled.Len() == 0
 		})
 	}
+}
+
+func TestARevocationIsConfirmedByEveryHolderOfShards(t *testing.T) {
+	r := newRig(t, []int{2, 1, 2, 1, 1}, func(cfg *node.Config) { cfg.Grace = time.Hour })
+	awaitPartial := func(operators ...int) {
+		entry := revoke.Sign(r.net, r.Keys[0], revoke.NameOf(r.token(9)))
+		r.await(fmt.Sprint("all have saved it, but for nodes of ", operators), func() bool {
+			spread, err := r.first(0).admin().Revoke(r.Context(), entry)
+			return err == nil && len(spread.Unconfirmed) == 0 && slices.Equal(spread.Partial, operators)
+		})
+	}
+	awaitPartial()
+	r.machines[0][1].Stop()
+	r.machines[2][1].Stop()
+	awaitPartial(0, 2)
+	r.machines[0][1].Start()
+	r.machines[2][1].Start()
+	awaitPartial()
+}
+
+func TestANodeWithNoShardsIsNotReadyWithoutTheLists(t *testing.T) {
+	r := newRig(t, oneEach)
+	r.Stop(3, 4) // so that no shard can move
+	m := r.add(0)
+	m.Dial = func(ctx context.Context, operator int, address string) (net.Conn, error) {
+		if operator != 0 {
+			return nil, errors.New("cut off")
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	m.Start()
+	m.awaitUnready("revoked tokens and handovers")
+	_ = as[*wire.Problem](r, m.sendWith(r.token(9)))
 }

@@ -14,3 +14,6 @@ A node that is only fetching lists which it can get, as in an ordinary start, ke
 **Cost.** A stance has no field for the reason, and a new one would change the protocol. So from outside, such a node looks cut off: `status` says that no three reach each other,
 and adds a hint. The node's `operator_voting` metric is 0 for the others meanwhile.
 `seat sign` and `node may-restart` now refuse in this state too.
+
+**The same with no shards.** A node that only forwards judged by its siblings' stances, so it was ready while it refused every client. The tester added one beside
+siblings of an earlier release, with two operators down. Now no node is ready until it has the lists. (`TestANodeWithNoShardsIsNotReadyWithoutTheLists`)

@@ -28,6 +28,7 @@ type Holding struct {
 // Spread is how far a revocation has got.
 type Spread struct {
 	Unconfirmed []int `json:"unconfirmed"` // the operators that have not said that they saved it
+	Partial     []int `json:"partial"`     // the others, if a node that holds shards for them has not
 }
 
 // A Wait says why a node cannot vote yet.

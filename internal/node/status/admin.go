@@ -148,7 +148,6 @@ func (n *Node) serveRevoke(r *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), spreadPatience)
 	defer cancel()
-	for len(n.Revocations.Lacking()) > 0 && pause.For(ctx, 20*time.Millisecond) {
-	}
-	return admin.Spread{Unconfirmed: n.Revocations.Lacking()}, nil
+	lacking, partial := n.Revocations.Confirm(ctx)
+	return admin.Spread{Unconfirmed: lacking, Partial: partial}, nil
 }

@@ -99,7 +99,7 @@ func (s *state) ready() error {
 
 // unvouchedLists says why a node declines its clients although a majority votes, or is nil.
 func (s *state) unvouchedLists() error {
-	if s.Server.Unvouched() {
+	if s.Server.Unsure() != nil {
 		return errListsInDoubt
 	}
 	return nil
