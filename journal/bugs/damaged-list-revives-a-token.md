@@ -18,6 +18,8 @@ the two that had been down. The token saved a note. So it did with a backup copi
 
 **Cost.** A revocation waits for one more fsync. An operator in doubt is no part of the majority that a starting node needs before it serves, as if it had lost its disk.
 So with two in doubt and a third down, a node that starts waits for the third.
+A node with an empty disk can vote a moment before it has the lists. If it stops in between, it is still in doubt at its next start.
+`TestANodeThatWasDownThroughAHandoverVotesWithTheNewHolder` often stopped a new holder just then, so it now has that one serve first.
 
 **Left as it was.**
 
