@@ -91,6 +91,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [accept-credits-a-fellow-desks-note](bugs/accept-credits-a-fellow-desks-note.md): An `Accept` could credit a fellow desk's direct note
 - [accept-from-credits-a-replaced-key](bugs/accept-from-credits-a-replaced-key.md): A Go program that lists a desk with `AcceptFrom` credits its replaced key's deposits
 - [accept-makes-a-payout-a-debt](bugs/accept-makes-a-payout-a-debt.md): With an `Accept`, a payout was booked as a debt
+- [added-node-frees-no-room](bugs/added-node-frees-no-room.md): Adding a node frees no room on full disks
 - [added-node-gets-a-used-index](bugs/added-node-gets-a-used-index.md): An added node got an index that another machine had had
 - [alerts-that-did-not-fire](bugs/alerts-that-did-not-fire.md): The alerts missed a wholly full disk, and uncredited notes at a desk's start
 - [amount-with-two-separators-pays-too-much](bugs/amount-with-two-separators-pays-too-much.md): An amount with a space and a decimal comma paid a thousand times too much
@@ -100,6 +101,9 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [balancer-fills-a-siblings-disk](bugs/balancer-fills-a-siblings-disk.md): A move by load filled a sibling's disk
 - [benchmark-changes-a-shared-network](bugs/benchmark-changes-a-shared-network.md): The benchmark changed a network that its clients were reading
 - [busy-and-outage-are-confused](bugs/busy-and-outage-are-confused.md): A burst was called an outage, and an outage was called busy
+- [busy-node-outgrows-its-gib](bugs/busy-node-outgrows-its-gib.md): A busy node outgrew its 1 GiB
+- [carried-debt-is-counted-twice](bugs/carried-debt-is-counted-twice.md): A wallet counts a carried debt twice, and its payment comes back (open)
+- [carry-over-forgets-a-desk-that-left](bugs/carry-over-forgets-a-desk-that-left.md): A carry-over without the tally of a desk that had left created money
 - [carry-over-inflates-the-total](bugs/carry-over-inflates-the-total.md): Money that one wallet paid another under the first release stays owed to the first
 - [carry-over-nets-an-earlier-deposit](bugs/carry-over-nets-an-earlier-deposit.md): The carry-over stranded money that a desk paid after the wallet had paid in
 - [carry-over-refuses-itself](bugs/carry-over-refuses-itself.md): `desk carry-over` overloaded its own writer, and no repeat finished it
@@ -109,6 +113,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [clients-miss-the-one-good-operator](bugs/clients-miss-the-one-good-operator.md): Clients missed the one operator that reached a majority
 - [closed-desks-heir-takes-a-bounce](bugs/closed-desks-heir-takes-a-bounce.md): A closed desk's heir could take a payment that would have come back
 - [closed-mailbox-fills-and-swallows-payments](bugs/closed-mailbox-fills-and-swallows-payments.md): A closed mailbox filled, and then swallowed payments
+- [compared-folder-keeps-a-lost-debt](bugs/compared-folder-keeps-a-lost-debt.md): A folder that `2215f96` had compared kept the debts of lost transitions
 - [consumed-space-returns-slowly](bugs/consumed-space-returns-slowly.md): Consumed space took a minute to return
 - [crash-between-stops-in-turn](bugs/crash-between-stops-in-turn.md): A crash between clean stops kept the last three from resuming
 - [crash-hangs-on-an-unread-log](bugs/crash-hangs-on-an-unread-log.md): A node that crashed while nothing read its log never ended
@@ -116,6 +121,8 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [cures-without-tests](bugs/cures-without-tests.md): Five cures of stalls had no test of their own
 - [cut-siblings-spoil-their-shards](bugs/cut-siblings-spoil-their-shards.md): Siblings whose gossip was cut spoiled all their shards
 - [damaged-copy-blocks-the-catch-up](bugs/damaged-copy-blocks-the-catch-up.md): One flipped byte on a disk that was over half full ended a node's voting
+- [damaged-handovers-doubt-every-start](bugs/damaged-handovers-doubt-every-start.md): A damaged file of handovers put a node in doubt at every start
+- [damaged-list-revives-a-token](bugs/damaged-list-revives-a-token.md): A damaged or old list of revocations revived a token
 - [dead-node-blocks-a-cold-start](bugs/dead-node-blocks-a-cold-start.md): One dead machine stops half the shards after a general power cut
 - [dead-writers-clock-stops-a-standby](bugs/dead-writers-clock-stops-a-standby.md): A dead desk's clock stops its standby
 - [declined-bytes-cost-nothing](bugs/declined-bytes-cost-nothing.md): A token did not pay for declined bytes, pings or approvals
@@ -134,6 +141,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [failed-disk-passes-for-damage](bugs/failed-disk-passes-for-damage.md): A disk that failed as a whole passed for a damaged store
 - [failed-fsync-at-start](bugs/failed-fsync-at-start.md): An fsync that failed while a node started was forgotten
 - [fate-asks-the-wrong-mailbox](bugs/fate-asks-the-wrong-mailbox.md): `fate` asked the wrong mailbox after a rejected repeat
+- [fate-believes-a-return-of-spent-money](bugs/fate-believes-a-return-of-spent-money.md): `fate` believed a return of spent money, and `bringsBack` a forged notice
 - [fate-calls-a-lost-payment-waiting](bugs/fate-calls-a-lost-payment-waiting.md): After `node recover`, `fate` called a lost payment waiting
 - [fate-elsewhere-doubts-a-refused-note](bugs/fate-elsewhere-doubts-a-refused-note.md): `fate` in another folder called a refused direct note in doubt
 - [fate-elsewhere-misses-a-credited-return](bugs/fate-elsewhere-misses-a-credited-return.md): `fate` in another folder called a returned payment consumed
@@ -142,6 +150,8 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [fate-misses-a-return-through-the-heir](bugs/fate-misses-a-return-through-the-heir.md): `fate` missed a return that came through an heir
 - [fate-of-a-deleted-payment](bugs/fate-of-a-deleted-payment.md): `fate` failed for a payment whose history was deleted
 - [fate-only-warns-of-a-missed-return](bugs/fate-only-warns-of-a-missed-return.md): `fate` said `consumed` of a note that had come back, and only warned
+- [fate-says-consumed-of-a-true-return](bugs/fate-says-consumed-of-a-true-return.md): `fate` said `consumed` of a true return that waited
+- [fate-says-returned-of-a-kept-payment](bugs/fate-says-returned-of-a-kept-payment.md): A leaver's `fate` said `returned` of a payment that its payee kept
 - [fenced-desk-goes-on-serving](bugs/fenced-desk-goes-on-serving.md): A replaced desk went on serving
 - [filled-node-never-frees-consumed-notes](bugs/filled-node-never-frees-consumed-notes.md): A node that notes had filled stayed down after they were consumed
 - [first-receive-waits-on-low-disks](bugs/first-receive-waits-on-low-disks.md): A key's first `receive` waited 5 s on low disks
@@ -174,8 +184,10 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [joint-reboot-needs-all-five](bugs/joint-reboot-needs-all-five.md): After a joint reboot or power cut, writes wait for all five
 - [large-note-stops-a-slow-wallet-page](bugs/large-note-stops-a-slow-wallet-page.md): One large waiting note still failed a wallet page's payments on a slow line
 - [late-boot-and-one-restore-lose-notes](bugs/late-boot-and-one-restore-lose-notes.md): Late boots and restored disks lost saved notes
+- [later-member-cannot-repeat-an-apply](bugs/later-member-cannot-repeat-an-apply.md): A member that joined later could not repeat an `apply`
+- [leavers-saved-id-stays-in-doubt](bugs/leavers-saved-id-stays-in-doubt.md): A saved id stays in doubt once its desk has left
 - [listed-desk-vouches-for-a-payer](bugs/listed-desk-vouches-for-a-payer.md): TypeScript gave as verified a payer that was only claimed
-- [listed-keys-old-money-spends-a-newer-debt](bugs/listed-keys-old-money-spends-a-newer-debt.md): A listed key's older money draws on a newer debt, and that payment's return is lost (open)
+- [listed-keys-old-money-spends-a-newer-debt](bugs/listed-keys-old-money-spends-a-newer-debt.md): A listed key's older money drew on a newer debt, and that payment's return was lost
 - [live-link-outlives-its-token](bugs/live-link-outlives-its-token.md): A live link outlived the key that had issued its token
 - [live-page-misses-an-outage](bugs/live-page-misses-an-outage.md): The live page said "writes go on" with three operators frozen, and gave smaller false answers
 - [locked-wallet-leaves-its-key-on-disk](bugs/locked-wallet-leaves-its-key-on-disk.md): The wallet page left its key on the disk in the clear
@@ -194,15 +206,17 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [moment-of-full-disk](bugs/moment-of-full-disk.md): A disk that was full for a moment counted as a power cut
 - [mute-peer-keeps-a-node-behind](bugs/mute-peer-keeps-a-node-behind.md): A peer that sends no pages keeps a returning node behind for ever
 - [needed-slow-operator-stops-payments](bugs/needed-slow-operator-stops-payments.md): Payments stop while the majority needs an operator that is far behind
-- [new-holder-is-called-silent](bugs/new-holder-is-called-silent.md): After a handover, a node can go on saying that the new holder does not answer (open)
+- [new-holder-is-called-silent](bugs/new-holder-is-called-silent.md): After a handover, a node can go on saying that the new holder does not answer
 - [new-holder-never-catches-up](bugs/new-holder-never-catches-up.md): A seat's new holder never caught up
 - [new-holder-waits-for-the-old-ones-nodes](bugs/new-holder-waits-for-the-old-ones-nodes.md): A power cut during a replacement stops writes
 - [new-wallet-forgets-its-listed-sender](bugs/new-wallet-forgets-its-listed-sender.md): A new wallet forgot the senders that it listed
 - [node-outgrows-memory-mib](bugs/node-outgrows-memory-mib.md): A node outgrew `memory_mib` with no overload
 - [node-takes-itself-for-replaced](bugs/node-takes-itself-for-replaced.md): A node exits as replaced, though it has no twin
+- [old-key-file-lists-a-removed-bank](bugs/old-key-file-lists-a-removed-bank.md): A standby's older key file lists a removed bank again (open)
 - [old-money-draws-on-a-newer-debt](bugs/old-money-draws-on-a-newer-debt.md): Money of the first release drew on a newer debt, and that one's return was lost
 - [old-payout-lets-a-desk-leave-with-no-heir](bugs/old-payout-lets-a-desk-leave-with-no-heir.md): An earlier release's payout, on a chain that this one began, let a desk leave with no heir
 - [old-return-cancels-the-heirs-debt](bugs/old-return-cancels-the-heirs-debt.md): At an heir, an old payment's return cancelled a newer debt, or did not reach its wallet
+- [old-standby-keeps-a-lost-debt](bugs/old-standby-keeps-a-lost-debt.md): An earlier release's standby kept the records of lost transitions
 - [old-state-folder-still-pays-twice](bugs/old-state-folder-still-pays-twice.md): An earlier release's state folder with a hole in it paid saved ids again
 - [old-unhandled-note-slows-a-takeover](bugs/old-unhandled-note-slows-a-takeover.md): One old unhandled note makes a takeover read the whole chain
 - [one-dialer-fills-shared-room](bugs/one-dialer-fills-shared-room.md): One party could fill the places of peers, or the room for transitions
@@ -210,6 +224,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [one-tab-sends-what-another-left](bugs/one-tab-sends-what-another-left.md): One tab sent a note that its user had told another to leave
 - [outage-at-start-hides-a-desk](bugs/outage-at-start-hides-a-desk.md): A desk that meets an outage as it starts never announces itself
 - [outbox-retry-names-an-unsent-note](bugs/outbox-retry-names-an-unsent-note.md): `outbox retry` named a note that never left
+- [overload-case-gave-no-verdict](bugs/overload-case-gave-no-verdict.md): The case of an overloaded node gave no verdict
 - [own-heir-multiplies-notes](bugs/own-heir-multiplies-notes.md): A desk that was its own heir had its payments written 280 times
 - [page-keeps-arrived-after-a-return](bugs/page-keeps-arrived-after-a-return.md): The wallet page kept "Arrived" for a payment that had come back
 - [paid-drawn-id-is-called-refused](bugs/paid-drawn-id-is-called-refused.md): TypeScript called the repeat of a paid id refused
@@ -219,6 +234,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [paying-a-future-desk-blocks-leaving](bugs/paying-a-future-desk-blocks-leaving.md): Paying a future desk kept its payer from leaving
 - [payment-before-joining-is-counted-twice](bugs/payment-before-joining-is-counted-twice.md): A payment to a desk that was joining was counted twice
 - [payment-in-doubt-is-never-settled](bugs/payment-in-doubt-is-never-settled.md): A payment in doubt was not stored, so nothing settled it
+- [payment-larger-than-the-quota-is-never-delivered](bugs/payment-larger-than-the-quota-is-never-delivered.md): A payment larger than `mailbox_quota` was never delivered
 - [payments-fill-full-disks](bugs/payments-fill-full-disks.md): Payments filled disks that were under their floor
 - [peer-that-cannot-save-blocks-restarts](bugs/peer-that-cannot-save-blocks-restarts.md): A peer that cannot save its revocations keeps restarted nodes from serving
 - [prepare-during-a-claim-blames-a-restore](bugs/prepare-during-a-claim-blames-a-restore.md): A fenced writer blamed a restored network
@@ -230,7 +246,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [receive-waits-for-a-postponed-return](bugs/receive-waits-for-a-postponed-return.md): `receive` beside a healthy desk fails while an heir's return waits
 - [recover-after-an-outage-forks-chains](bugs/recover-after-an-outage-forks-chains.md): `node recover` left out copies, and forked chains
 - [recover-misses-a-node-that-no-peer-saw-vote](bugs/recover-misses-a-node-that-no-peer-saw-vote.md): `node recover` went on without a node that was down, and lost its notes
-- [recovered-desk-cannot-tally](bugs/recovered-desk-cannot-tally.md): A desk that replaces its key before the carry-over cannot tally (open)
+- [recovered-desk-cannot-tally](bugs/recovered-desk-cannot-tally.md): A desk that replaced its key before the carry-over could not tally
 - [recovered-desk-owes-its-bank](bugs/recovered-desk-owes-its-bank.md): A recovered desk's payout became a debt
 - [recovered-leaver-forgets-its-heir](bugs/recovered-leaver-forgets-its-heir.md): A recovered desk forgot that it had handed over
 - [recovery-passes-a-retiring-node](bugs/recovery-passes-a-retiring-node.md): A recovery went on without a retiring node that had the only copy
@@ -254,6 +270,8 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [retired-node-blocks-a-cold-start](bugs/retired-node-blocks-a-cold-start.md): After a power cut with a lost disk, writes waited for a node that had retired
 - [retired-node-is-awaited-after-a-restart](bugs/retired-node-is-awaited-after-a-restart.md): A retired node was waited for if its sibling restarted soon after
 - [retired-node-runs-again](bugs/retired-node-runs-again.md): A retired node ran again, and was taken for the node that had its index
+- [retired-seed-hides-its-operator](bugs/retired-seed-hides-its-operator.md): `status` calls an operator down because one of its seeds is switched off
+- [retirement-makes-an-operator-look-silent](bugs/retirement-makes-an-operator-look-silent.md): After a retirement, other nodes say for a while that the operator does not answer
 - [return-between-two-leavers-is-lost](bugs/return-between-two-leavers-is-lost.md): A return between two leavers was lost
 - [return-from-a-key-that-never-joined-is-dropped](bugs/return-from-a-key-that-never-joined-is-dropped.md): A desk dropped the return of an earlier release's payment to a key that never joined
 - [revoked-token-sees-the-live-page](bugs/revoked-token-sees-the-live-page.md): A node that had lost its disk showed a revoked token the live page
@@ -267,7 +285,9 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [settle-pays-what-the-commands-refused](bugs/settle-pays-what-the-commands-refused.md): `settle()` paid an id that the commands had refused
 - [settle-refuses-an-id-that-was-paid](bugs/settle-refuses-an-id-that-was-paid.md): `settle()` called a paid id refused
 - [shared-write-counter](bugs/shared-write-counter.md): Two containers shared one write counter
-- [siblings-joined-by-a-retired-node-stay-apart](bugs/siblings-joined-by-a-retired-node-stay-apart.md): Nodes whose `join` names only a retired node stay apart (open)
+- [shorter-plan-passed-for-the-whole](bugs/shorter-plan-passed-for-the-whole.md): A pass of a shorter plan was given as the check's verdict
+- [sibling-that-was-down-revives-a-token](bugs/sibling-that-was-down-revives-a-token.md): A node that was down revived a token whose end "3 of 5" had saved
+- [siblings-joined-by-a-retired-node-stay-apart](bugs/siblings-joined-by-a-retired-node-stay-apart.md): Nodes whose `join` names only a retired node stay apart
 - [silent-seed-hides-a-revocation](bugs/silent-seed-hides-a-revocation.md): `token serve` misses its revocation behind a silent seed
 - [slow-disks-starve-a-desk](bugs/slow-disks-starve-a-desk.md): On slow disks, a desk stood still for 20 s while notes flowed
 - [slow-line-starves-a-wallet](bugs/slow-line-starves-a-wallet.md): On a line of 1 Mbit/s a TypeScript wallet could not collect, and its page could not pay
@@ -281,6 +301,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [standby-calls-a-saved-id-reused](bugs/standby-calls-a-saved-id-reused.md): A standby called the exact repeat of a saved payment a reused id
 - [standby-lacks-what-receive-consumed](bugs/standby-lacks-what-receive-consumed.md): A standby lacked an order that `receive` had consumed
 - [start-on-a-full-disk](bugs/start-on-a-full-disk.md): A node that started on a full disk exited once there was room
+- [status-misses-lists-in-doubt](bugs/status-misses-lists-in-doubt.md): Status found a majority while lists in doubt stopped every write
 - [stranger-steals-a-bounce](bugs/stranger-steals-a-bounce.md): Any desk of a treasury could take what its closed colleague was owed
 - [strangers-close-blocks-a-wallet](bugs/strangers-close-blocks-a-wallet.md): A stranger's denied requests stopped a wallet from paying
 - [superseded-apply-leaves-a-desk-leaving](bugs/superseded-apply-leaves-a-desk-leaving.md): A desk whose removal was superseded can stay leaving (open)
@@ -293,11 +314,12 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [ts-repeat-of-a-lost-payment-stays-saved](bugs/ts-repeat-of-a-lost-payment-stays-saved.md): TypeScript called the repeat of a lost payment `saved` for ever
 - [two-cores-stall-the-check-with-ten-nodes](bugs/two-cores-stall-the-check-with-ten-nodes.md): On two saturated cores, the check with ten nodes finds stalls
 - [two-hung-nodes-time-writes-out](bugs/two-hung-nodes-time-writes-out.md): Two hung nodes of fifteen made writes time out
-- [two-wiped-successors-wait-for-each-other](bugs/two-wiped-successors-wait-for-each-other.md): Two operators that replaced their first node, and lose their disks, wait for each other (open)
+- [two-wiped-successors-wait-for-each-other](bugs/two-wiped-successors-wait-for-each-other.md): Two operators that replaced their first node, and lose their disks, wait for each other
 - [typescript-guesses-a-fate](bugs/typescript-guesses-a-fate.md): TypeScript's `fate` guessed
 - [unhandled-direct-notes-stall-a-takeover](bugs/unhandled-direct-notes-stall-a-takeover.md): A takeover made a round trip for each transition with an unhandled direct note
 - [unreadable-block-loops-a-node](bugs/unreadable-block-loops-a-node.md): One unreadable block made a node exit again and again
 - [unreproduced-sightings](bugs/unreproduced-sightings.md): One more try at six old sightings
+- [upgrade-check-was-fitted-to-its-failures](bugs/upgrade-check-was-fitted-to-its-failures.md): The upgrade check was fitted to its failures
 - [wallet-forgets-what-passes-2-to-the-64](bugs/wallet-forgets-what-passes-2-to-the-64.md): A wallet could never spend what one desk owed it past 2^64
 - [wallet-named-as-a-desk-cannot-spend](bugs/wallet-named-as-a-desk-cannot-spend.md): A wallet that was named as a desk could never spend again
 - [wallet-page-gives-false-answers](bugs/wallet-page-gives-false-answers.md): The wallet page gave false answers
@@ -306,6 +328,6 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [wide-accounts-stop-the-network](bugs/wide-accounts-stop-the-network.md): One token's wide accounts stopped every other client
 - [wiped-first-node-spoils-its-siblings](bugs/wiped-first-node-spoils-its-siblings.md): A first node that lost its disk took every shard from its siblings
 - [wiped-node-misses-handovers](bugs/wiped-node-misses-handovers.md): A node or a client with an old network file was locked out by rotated keys
-- [wiped-node-spoils-older-siblings](bugs/wiped-node-spoils-older-siblings.md): During an upgrade, a wiped node claims the shards of siblings that run (open)
+- [wiped-node-spoils-older-siblings](bugs/wiped-node-spoils-older-siblings.md): During an upgrade, a wiped node claims the shards of siblings that run
 - [wiped-node-waits-for-an-older-sibling](bugs/wiped-node-waits-for-an-older-sibling.md): After a power cut during an upgrade, an empty node waits for a sibling that runs (open)
 - [zeroed-write-counter](bugs/zeroed-write-counter.md): A write counter of zeros vouched for any old disk
