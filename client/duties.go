@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/register"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -59,7 +58,7 @@ func (w *Writer) edited(key string) (value []byte, found bool) {
 
 // reviewDuties is called after a claim, and whenever transitions leave the pipeline uncommitted.
 func (w *Writer) reviewDuties() {
-	recorded, policyErr := readPolicy(w.recorded)
+	recorded, policyErr := w.readPolicy(w.recorded)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
 	if err := cmp.Or(policyErr, heldErr, w.reviewLeaving()); err != nil {
 		w.core.Stop(err)
@@ -71,7 +70,7 @@ func (w *Writer) reviewDuties() {
 		wanted = cmp.Or(wanted, w.duties.early)
 	}
 	w.duties.policy = cmp.Or(wanted, recorded)
-	w.duties.policyDue = wanted != nil && (recorded == nil || !wanted.Equal(recorded))
+	w.duties.policyDue = wanted != nil && changesPolicy(wanted, recorded)
 	w.duties.keepDue = w.mustStateKeep()
 	if held != "" || len(w.core.Pipeline()) > 0 {
 		w.duties.releaseAt = w.core.Now
@@ -110,7 +109,7 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	}
 	d := newDraft(t, tip.Balances)
 	if w.duties.policyDue {
-		d.set(ledger.PolicyKey, codec.Encode(w.duties.policy))
+		d.setPolicy(w.duties.policy)
 	}
 	w.draftLeaving(d)
 	w.beginReturns(now, d)

@@ -15,17 +15,39 @@ import (
 // what the desks of the network's Trusted accounts pay. The zero Policy adds nobody.
 type Policy = ledger.Policy
 
+// Removed is what a program has taken out of a Policy, and wants the chain to remember. It changes no rule.
+type Removed = ledger.Removed
+
 // Policy returns the policy in the chain, or nil if none was ever stated.
 // It is as new as the last Claim or Prepare.
-func (w *Writer) Policy() (*Policy, error) { return readPolicy(w.book.register.Get) }
+func (w *Writer) Policy() (*Policy, error) { return w.readPolicy(w.book.register.Get) }
 
-func readPolicy(get func(key string) ([]byte, error)) (*Policy, error) {
+func (w *Writer) readPolicy(get func(key string) ([]byte, error)) (*Policy, error) {
 	value, err := get(ledger.PolicyKey)
 	if err != nil || value == nil {
 		return nil, err
 	}
 	policy := new(Policy)
-	return policy, codec.Decode(value, policy)
+	if err := codec.Decode(value, policy); err != nil {
+		return policy, err
+	}
+	value, err = get(ledger.RemovedKey(w.key))
+	if err != nil || value == nil {
+		return policy, err
+	}
+	policy.Removed = new(Removed)
+	return policy, codec.Decode(value, policy.Removed)
+}
+
+func changesPolicy(wanted, recorded *Policy) bool {
+	return recorded == nil || !wanted.Equal(recorded) || wanted.Removed != nil && !wanted.Removed.Equal(recorded.Removed)
+}
+
+func (d *draft) setPolicy(p *Policy) {
+	d.set(ledger.PolicyKey, codec.Encode(p))
+	if p.Removed != nil {
+		d.set(ledger.RemovedKey(d.key), codec.Encode(p.Removed))
+	}
 }
 
 // sortedPolicy returns the one form in which a policy is recorded.
@@ -34,7 +56,7 @@ func sortedPolicy(p *Policy) *Policy {
 		return nil
 	}
 	senders := slices.SortedFunc(slices.Values(p.Senders), Address.Compare)
-	return &Policy{Anyone: p.Anyone, Senders: slices.Compact(senders), Label: p.Label}
+	return &Policy{Anyone: p.Anyone, Senders: slices.Compact(senders), Label: p.Label, Removed: p.Removed}
 }
 
 func (o *WriterOptions) checkPolicy() error {
@@ -48,6 +70,9 @@ func (o *WriterOptions) checkPolicy() error {
 func checkLimits(p *Policy) error {
 	if p != nil && (len(p.Senders) > ledger.MaxSenders || len(p.Label) > ledger.MaxLabel) {
 		return fmt.Errorf("a policy has at most %d senders, and a label of at most %d bytes", ledger.MaxSenders, ledger.MaxLabel)
+	}
+	if p != nil && p.Removed != nil && len(p.Removed.Senders) > ledger.MaxRemoved {
+		return fmt.Errorf("a policy remembers at most %d removed senders", ledger.MaxRemoved)
 	}
 	return nil
 }

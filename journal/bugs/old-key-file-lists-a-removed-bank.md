@@ -1,4 +1,4 @@
-# A standby's older key file lists a removed bank again (open)
+# A standby's older key file lists a removed bank again
 
 **Found by.** A model that read the code. Another then showed it on real processes.
 
@@ -6,12 +6,19 @@
 
 **Cause.** The chain keeps a digest of only the last lines that it took. Any other lines count as a new edit, and add their senders. (`choose` in `internal/cli/credit.go`)
 
-**Why it is open.** Nothing says which of two key files is newer. These fixes were rejected on reading, and not built:
+**Fix.** Nothing says which of two key files is newer. So the chain records what `--stop-crediting` and `--credit-from none` removed, and that a flag ended "anyone". Lines list none of that again, and the command says which flag does. While anything is removed, lines cannot turn on "anyone" either, which would credit the removed sender too. The record is a new one, `"x"`, written in the same transition as the policy. Earlier releases and the TypeScript client keep and ignore it. (`internal/cli/credit_removed.go`)
+
+**Rejected on reading.**
 
 - To take lines only once, as the TypeScript client does. An edit is the documented way to list a bank for a service, so that bank's deposits would go back.
 - To keep the earlier digests in the label. It has 32 bytes, and earlier releases compare it whole, so they would take their lines again at each start.
-- To record each removed sender in the chain, and let only a flag list it again. That would work for future removals, but needs a new record in both clients, and there was no time to test one.
 
-**What to do.** Make each edit in every copy of the key file, and restart the standbys. Or keep no such lines, and use only the flags.
+**Test.** `TestOnlyAFlagListsAgainWhatAFlagRemoved` in `e2e`.
 
-**Test.** `knownbugs/cases/money/old-key-file-lists-a-removed-bank.sh`, which is expected to fail.
+**Cost.** After a removal by a flag, an edit of the key file no longer lists that bank again: its deposits go back until `--credit-from` names it. The record takes 32 bytes a sender. `client.Policy` has a new field, `Removed`.
+
+**Not covered.** Keep the copies of a key file alike, since old lines still count in these cases:
+
+- The removal was made by an earlier release, by a program, by lines alone, before the chain began, or before the key was replaced. Giving `--stop-crediting` again records it.
+- The standby runs an earlier release, or 256 other senders were removed since.
+- The TypeScript client takes a key file's lines whole, if the chain has never taken any.

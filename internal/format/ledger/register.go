@@ -58,6 +58,8 @@ type Policy struct {
 	Senders []format.Address
 	// Label is for the program that stated the policy, and changes no rule. It has at most MaxLabel bytes.
 	Label string
+	// Removed is for that program too. It has a record of its own, which nil leaves as it is. An early policy does not keep it.
+	Removed *Removed
 }
 
 // Code implements codec.Value.
