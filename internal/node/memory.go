@@ -15,7 +15,6 @@ const (
 	DefaultOwnMemory = 1 << 30
 	// sharedGrowth is the percent by which the heap of a node that shares its machine grows between collections.
 	sharedGrowth = 300
-	besideHeap   = 64 << 20
 	programBytes = 40 << 20
 )
 
@@ -42,7 +41,7 @@ func (cfg Config) TakeMemory(ctx context.Context) {
 // heapSize leaves a quarter to the store and the runtime. Their needs hardly shrink, so a small node leaves up to half.
 func (cfg Config) heapSize() int64 {
 	own := cfg.ownMemory()
-	return min(min(own, cfg.heapCeiling())/4*3, max(own-besideHeap, own/2))
+	return min(min(own, cfg.heapCeiling())/4*3, max(heap.SizeWithin(cfg.heapBudget()), own/2))
 }
 
 // heapBudget is the node's own memory, less what Go does not count. With C's gaps, the store's cache takes up to twice its size.

@@ -9,6 +9,8 @@
 
 **Fix.** C has one arena, in which the cache takes 58 MiB. Go's limit is `memory_mib` less the program and twice the cache, which is 888 MiB. Only what is live can raise it.
 
+A model that tested that fix saw 270 MiB with a setting of 256. The heap that is kept resident was larger than that limit, and is now fitted to it. `TestTheResidentHeapFitsItsBudgetAtAnySetting` shows it.
+
 **Wrong guess.** The wiped node's catching up. All five nodes grew alike.
 
 **Tests.** `TestACacheTakesItsSizeWhicheverThreadsFillIt` and `TestGoKeepsToItsBudgetUnlessWhatIsLiveNeedsMore` in internal/node/heap.

@@ -23,6 +23,7 @@ const (
 	// a heap that could not grow, the collector would then take the CPU needed to empty them.
 	leastGrowth = 50
 	leastLive   = 4 << 20 // Go counts a smaller heap as this large
+	gapShare    = 16      // Go's bookkeeping leaves gaps between objects
 )
 
 // A Plan is in bytes. The size and the budget give way while about two thirds of the heap are live, or more.
@@ -32,9 +33,12 @@ type Plan struct {
 	Ceiling int64 // for the same, however much is live
 }
 
+// SizeWithin returns the largest size at which Keep takes no more than a budget.
+func SizeWithin(budget int64) int64 { return budget / (gapShare + 1) * gapShare }
+
 // Keep holds the heap at its size until ctx ends.
 func Keep(ctx context.Context, plan Plan, turn Turn) {
-	space := reserve(plan.Size + plan.Size/16) // Go's bookkeeping leaves gaps between objects
+	space := reserve(plan.Size + plan.Size/gapShare)
 	fit := plan.fitter(math.MaxInt64)
 	fit()
 	go space.keepResident(ctx)
