@@ -226,7 +226,7 @@ func inOrder(account *Account, tallies []*Tally) ([]*Tally, error) {
 		case byPlace[place] != nil:
 		case account.HasLeft(desk):
 			return nil, fmt.Errorf("the tally of desk %v is missing. It has left, but a wallet may have spent its money there, and its key can still tally. "+
-				`If it never credited a wallet, a file with {"desk":"%[1]v"} will do`, desk)
+				`If it never paid or credited a wallet, a file with {"desk":"%[1]v"} will do`, desk)
 		default:
 			return nil, fmt.Errorf("the tally of desk %v is missing, and a wallet may have spent its money there", desk)
 		}
