@@ -25,4 +25,5 @@ A node with an empty disk can vote a moment before it has the lists. If it stops
 
 - `seat sign` and `token serve` still take an answer from a majority of lists of which some are in doubt. After two lost disks and a lost operator, a handover is the only way back.
 - An earlier release keeps no counts. A file that went missing or was put back before this release first opened the folder goes unnoticed, though damage does not.
+  In `knownbugs/cases/operator/list-lost-before-an-upgrade-revives-a-token.sh`, which is expected to fail, the token then saves a note.
 - The other files beside the store end no token. A wrong `placement` moves shards, and epochs guard those.

@@ -15,7 +15,8 @@ Listing does not end the wait of a wallet's payment, or the key could spend what
 **Rejected.** Crediting the return with no listing, as far as older payments without a debt explain the difference. The key may have paid that older money to someone who lists it, which this desk cannot see.
 It could then spend a wallet's payment and return it too. So the old case, which never listed the key, cannot pass as it was. With that step added, the desk has its 100 on real processes.
 
-**What is left.** If the key holds other newer money, the cleared debt included that. It is then like the older money, and needs the same exchange.
+**What is left.** The return waits until the desk lists the key. `knownbugs/cases/money/listed-keys-return-waits-for-a-listing.sh` shows that, and is expected to fail.
+If the key holds other newer money, the cleared debt included that. It is then like the older money, and needs the same exchange.
 An heir with no mark of an earlier payment by the same desk still credits the return and keeps the debt, as when the desk left under an earlier release.
 
 **Tests.** Those in `client/overdrawn_test.go`. The first three fail without it, and the last guards its limit. Two in `client/newcomers_test.go` now expect the return of spent money to wait, with the same balances.

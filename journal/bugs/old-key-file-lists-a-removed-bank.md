@@ -20,5 +20,6 @@
 **Not covered.** Keep the copies of a key file alike, since old lines still count in these cases:
 
 - The removal was made by an earlier release, by a program, by lines alone, before the chain began, or before the key was replaced. Giving `--stop-crediting` again records it, but only with the desk stopped.
+  `knownbugs/cases/money/old-key-file-lists-a-removed-bank.sh` shows it for a removal by `04f6aac`, and is expected to fail.
 - The standby runs an earlier release, or 256 other senders were removed since.
 - The TypeScript client takes a key file's lines whole, if the chain has never taken any.

@@ -16,5 +16,6 @@ In the run above it now says 2 of 5. The token still works after the swap, as it
 
 **Left as it was.**
 
-- A node that held no shards and was down still speaks for its operator when it starts.
+- A node that held no shards and was down still speaks for its operator when it starts. It has no vote, so the token saves notes just as a third voter returns:
+  8 of 8 in `knownbugs/cases/shards/spare-that-was-down-revives-a-token.sh`, which is expected to fail.
 - `seat sign` still counts an operator as having saved its mark if one node has, so that a silent node cannot block a handover.

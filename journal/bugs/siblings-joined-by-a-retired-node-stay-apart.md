@@ -13,5 +13,6 @@ They pass it to the operator's other nodes, which join it. Of nodes that have me
 **Test.** `TestWipedSiblingsMeetThoughTheyWereToldOnlyOfARetiredNode`. The script that showed the bug passes.
 
 **What is left.** Such nodes wait a grace before they vote, and it counts only while three peers vote. After a power cut of all they still need a `join` that names a live sibling.
+`knownbugs/cases/shards/siblings-joined-by-a-retired-node-stay-apart.sh` now shows that, and is expected to fail.
 
 **Cost.** Two new notices, which earlier releases ignore. One peer and both siblings must run this release.

@@ -14,8 +14,9 @@ that the chain had asked, so a crash between the two would have left it unsaid. 
 
 **Rejected.** To have `receive` always keep a desk's notes. Every later writer inherits that, so one `receive` would in time stop a Go desk that never moves a bookmark.
 
-**What is left,** by reading. Low disks may refuse the transition, and a desk that is leaving makes none. The desk starts all the same, since on low disks it must consume.
-Until its next transition, only its own folder then has notes kept.
+**What is left.** Low disks may refuse the transition, and a desk that is leaving makes none. The desk starts all the same, since on low disks it must consume.
+Until its next transition, only its own folder then has notes kept. `knownbugs/cases/disks/standby-lacks-what-receive-consumed.sh` shows that for low disks, and is expected to fail.
+The leaving desk is known only from reading.
 
 **Tests.** `TestADeskThatOnlyStartedHasEveryFolderKeepNotes` and `TestADeskThatWroteNothingHasItsFolderKeepNotes` in client.
 `TestBadRequestsPayNothing` took 3 for the first number past the head, and now asks the operators for the head. `TestTheDeskServiceGuide` expects its balance at transition 5, and not 4.

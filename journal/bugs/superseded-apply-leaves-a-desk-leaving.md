@@ -20,7 +20,8 @@ No client can rule out a removal in doubt that left no trace. A safe fix needs o
 
 **Other paths, by reading.** Another member can remove a desk only with `--abandon`, which relies on no word. A call takes back only the word that it gave itself, and a second call of `f7033b7` or later fences it first.
 One of `04f6aac` does not. So that release's `apply` must not run at the same time as a newer `apply` or `hand-over` with the same key.
+A model then showed that on real processes, with two `apply` commands on stalled links: the desk was removed with a payment of 5 that it had consumed. `hand-over` was not tried.
 
 **What to do.** Remove the desk with a new change. The payments that waited then go back: in the case's network, the payer had its whole balance again.
 
-**Tests.** `superseded-apply-leaves-a-desk-leaving.sh` and `superseded-bequest-leaves-a-desk-leaving.sh` in `knownbugs/cases/money/`, which are expected to fail.
+**Tests.** `superseded-apply-leaves-a-desk-leaving.sh`, `superseded-bequest-leaves-a-desk-leaving.sh` and `old-apply-removes-a-desk-with-money.sh` in `knownbugs/cases/money/`, which are expected to fail.
