@@ -9,6 +9,8 @@ A quarter of the shards moved, but no old disk shrank, and senders stayed refuse
 
 **The first version took a node down.** A model that tested the fix kept a backup on the same XFS volume. That shared the segments' blocks, so deleting them freed nothing, and the copies filled the disk in 10 s.
 The node now adds up what the copying has cost it, and stops while that is over a quarter of its free space. `TestCopyingThatFreesNothingStopsUntilItWould` shows it.
+That sum first blamed the copying for a file that another program wrote meanwhile. A batch now costs at most its own size (`TestAnotherProgramsFileIsNotBlamedOnTheCopying`).
+A program that writes as fast throughout several batches still looks like a snapshot, and the node then copies no more until it gains room or restarts.
 
 **A wrong guess.** The finder's short form, with one full operator, still failed, and the fix seemed not to work. But the other four had gone on saving notes, and the nodes filled the room at once with those.
 

@@ -15,8 +15,9 @@ const (
 
 // reclaiming is the account of whether copying pays. It does not while a snapshot keeps the deleted files.
 type reclaiming struct {
-	room uint64 // free or in segments, at the last look; 0 if nothing was worth cleaning then
-	lost uint64 // of that room, since the disk became low
+	room  uint64 // free or in segments, at the last look
+	batch uint64 // the size of the segments cleaned since, which is the most that they can have cost
+	lost  uint64 // of that room, since the disk became low
 }
 
 // Reclaim cleans the few segments with the most garbage if the disk is low, and none is being cleaned. Call it after each SetFree.
@@ -29,19 +30,15 @@ func (b *Boxes) Reclaim(low bool) {
 		return
 	}
 	worth, room := b.worthReclaiming()
-	if r.room > 0 {
-		r.lost = max(r.lost+r.room, room) - room
-	}
-	r.room = 0
-	if len(worth) > 0 {
-		r.room = room
-	}
+	r.lost = min(max(r.lost+r.room, room)-room, r.lost+r.batch)
+	r.room, r.batch = room, 0
 	if r.lost > b.diskFree/lossShare || b.diskFree < 2*b.h.Disk.Segments().FullAt() {
 		return
 	}
 	for copied := uint64(0); len(worth) > 0 && copied < b.diskFree/batchShare; worth = worth[1:] {
 		b.cleanIn(tickEvery, worth[0])
 		copied += worth[0].live
+		r.batch += worth[0].written
 	}
 	b.wake()
 }

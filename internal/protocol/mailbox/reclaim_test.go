@@ -85,3 +85,16 @@ func TestCopyingThatFreesNothingStopsUntilItWould(t *testing.T) {
 		t.Errorf("%d bytes of garbage are left of %d", left, kept)
 	}
 }
+
+func TestAnotherProgramsFileIsNotBlamedOnTheCopying(t *testing.T) {
+	m := thinlyWasted(t)
+	before := m.reclaim(m.volumeWith(0).free)
+	free := m.volumeWith(0).used()
+	v := m.volumeWith(free)
+	m.boxes.SetFree(v.free())
+	m.boxes.Reclaim(true)
+	v.size -= free / 3
+	if left := m.reclaim(v.free); left > before/4 {
+		t.Errorf("%d bytes of garbage are left of %d", left, before)
+	}
+}
