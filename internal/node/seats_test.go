@@ -52,7 +52,6 @@ func TestANodeThatWasDownThroughAHandoverVotesWithTheNewHolder(t *testing.T) {
 		next.awaitLog("msg=voting")
 	})
 	r.dismiss(4, 3)
-	next.awaitServing() // it may vote before it has the revocations, which only those that now stop can tell it
 
 	r.Stop(0, 1, 2)
 	ownNetwork(&r.first(0).Config) // so that only its data folder can tell it

@@ -18,8 +18,11 @@ the two that had been down. The token saved a note. So it did with a backup copi
 
 **Cost.** A revocation waits for one more fsync. An operator in doubt is no part of the majority that a starting node needs before it serves, as if it had lost its disk.
 So with two in doubt and a third down, a node that starts waits for the third.
-A node with an empty disk can vote a moment before it has the lists. If it stops in between, it is still in doubt at its next start.
-`TestANodeThatWasDownThroughAHandoverVotesWithTheNewHolder` often stopped a new holder just then, so it now has that one serve first.
+
+**What the fix broke.** `TestANodeThatWasDownThroughAHandoverVotesWithTheNewHolder` hung in 5 of 24 runs. Its new holder voted before it had the lists, stopped, and was in doubt at its next start.
+The first answer was to let the test wait for them, which only hid the fault. The node's first questions had been lost, and it asked again only after their timeout.
+It now asks whenever another operator comes in touch, which is when its catch-up begins. The test is as it was, and passed 96 of 96 runs.
+Nothing orders the two, so very long lists can still come after the first vote. `node ready` waits for both.
 
 **Left as it was.**
 

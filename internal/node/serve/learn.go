@@ -71,14 +71,14 @@ func (s *Server) AwaitLists() {
 	}
 }
 
-// learn returns once the node may serve clients, or ctx has ended.
-func (r *Revocations) learn(ctx context.Context) {
+// askOperators begins to fetch the lists of the operators that have not answered yet.
+func (r *Revocations) askOperators(ctx context.Context, fetches *sync.WaitGroup) {
 	s := r.server
-	var fetches sync.WaitGroup
-	defer fetches.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	heard, _ := r.Sources()
 	for contact, first := range s.Cluster.Contacts() {
+		if heard.Has(first.Operator) {
+			continue
+		}
 		node := func() []wire.NodeID { return s.Cluster.Contacts()[contact : contact+1] }
 		fetches.Go(func() {
 			if r.fetchFrom(ctx, peer.TopicRevocations, node, offerPatience) {
@@ -95,12 +95,22 @@ func (r *Revocations) learn(ctx context.Context) {
 			}
 		})
 	}
+}
+
+// learn returns once the node may serve clients, or ctx has ended.
+func (r *Revocations) learn(ctx context.Context) {
+	s := r.server
+	var fetches sync.WaitGroup
+	defer fetches.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.askOperators(ctx, &fetches)
 	var fromSibling atomic.Bool
 	fetches.Go(func() {
 		fromSibling.Store(r.fetchFrom(ctx, peer.TopicSureRevocations, s.Cluster.Siblings, offerPatience))
 	})
 	majority, others := s.Network.Majority(), len(s.Network.Operators)-1
-	for touched := time.Now(); pause.For(ctx, learnEvery); {
+	for touched, mostInTouch := time.Now(), 0; pause.For(ctx, learnEvery); {
 		r.mu.Lock()
 		heard, lists := r.heard.Len(), r.vouched.Len()
 		r.mu.Unlock()
@@ -114,6 +124,10 @@ func (r *Revocations) learn(ctx context.Context) {
 		})
 		if !running {
 			return
+		}
+		if inTouch > mostInTouch { // the first question to that operator may be lost, and the disk would vote before its timeout
+			mostInTouch = inTouch
+			r.askOperators(ctx, &fetches)
 		}
 		// A disk that votes with no more peers than these has lost nothing, so it counts too. One that caught up has heard from more.
 		// A sibling that has learnt the lists counts in its place, since a node that only forwards never votes.
