@@ -26,6 +26,7 @@ Nothing orders the two, so very long lists can still come after the first vote. 
 
 **Left as it was.**
 
+- A node that is added beside siblings of `04f6aac` is in doubt, and those cannot tell it that their lists are whole. So it serves nobody until three other operators answer, where `2215f96` served with two. Trusting such a sibling would bring the bug back. `shards/node-added-beside-old-siblings-serves-nobody.sh` in knownbugs shows it.
 - `seat sign` and `token serve` still take an answer from a majority of lists of which some are in doubt. After two lost disks and a lost operator, a handover is the only way back.
 - An earlier release keeps no counts. A file that went missing or was put back before this release first opened the folder goes unnoticed, though damage does not.
   In `knownbugs/cases/operator/list-lost-before-an-upgrade-revives-a-token.sh`, which is expected to fail, the token then saves a note.
