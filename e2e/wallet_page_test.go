@@ -72,6 +72,7 @@ func fundedPage(t *testing.T) (*network, *browser) {
 	b.phone()
 	b.opens("restore", n.token(), n.wallet)
 	b.shows("#balances", "100.00 USD")
+	b.shows("#elsewhere", "+100.00 USD") // it comes later, and would move a button from under a click
 	return n, b
 }
 

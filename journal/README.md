@@ -100,6 +100,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [bad-settings-exit-with-1](bugs/bad-settings-exit-with-1.md): Some bad settings exited with 1, and two founding mistakes got the wrong answer
 - [balancer-fills-a-siblings-disk](bugs/balancer-fills-a-siblings-disk.md): A move by load filled a sibling's disk
 - [benchmark-changes-a-shared-network](bugs/benchmark-changes-a-shared-network.md): The benchmark changed a network that its clients were reading
+- [browser-test-misses-a-button](bugs/browser-test-misses-a-button.md): A browser test's click had no effect, once
 - [busy-and-outage-are-confused](bugs/busy-and-outage-are-confused.md): A burst was called an outage, and an outage was called busy
 - [busy-node-outgrows-its-gib](bugs/busy-node-outgrows-its-gib.md): A busy node outgrew its 1 GiB
 - [carried-debt-is-counted-twice](bugs/carried-debt-is-counted-twice.md): A wallet counts a carried debt twice, and its payment comes back (open)

@@ -27,9 +27,13 @@ noterelay bench workloads/peak-two-lost.json --server-cpus 0-9 --client-cpus 10-
 | 1 | 2215f96 | 57, 46, 43 | 98, 67, 60 | 169, 117, 151 | 409, 371, 394 | 134, 136, 134 |
 | 3, on cores 0 to 14 | 04f6aac | 69, 57, 62 | 97, 80, 88 | 182, 186, 216 | 433, 396, 427 | 258, 258, 259 |
 | 3, on cores 0 to 14 | 2215f96 | 55, 60, 61 | 77, 83, 78 | 167, 192, 187 | 475, 456, 427 | 258, 258, 260 |
+| 1, the last series | 04f6aac | 98, 44, 54 | 140, 56, 85 | 258, 129, 263 | 681, 382, 385 | 140, 135, 137 |
+| 1 | 224d31f | 53, 60, 40 | 69, 78, 57 | 133, 176, 130 | 420, 499, 346 | 138, 138, 130 |
+| 3, on cores 0 to 14 | 04f6aac | 77, 63, 46 | 98, 90, 58 | 208, 213, 150 | 519, 473, 346 | 254, 254, 252 |
+| 3, on cores 0 to 14 | 224d31f | 62, 66, 67 | 86, 96, 138 | 183, 197, 506 | 493, 522, 477 | 251, 257, 257 |
 
 The differences are within the spread of the runs, with these exceptions. The settle times of 2de5806 are about 40 ms longer, and with three nodes those of 22d4615 about 50 ms.
-One run of 148c9ff had a window of 167 ms, and one a stall of 537 ms. The fixes were not timed one by one. What they cost in
+One run of 148c9ff had a window of 167 ms, and one a stall of 537 ms. One of 224d31f had a stall of 506 ms. The fixes were not timed one by one. What they cost in
 availability, and in writes that this workload does not make, is in each bug's file.
 
 Three more workloads ran in the same way, to see that the new limits on tokens refuse no ordinary use. `pay-run.json` had all the cores.
