@@ -402,3 +402,29 @@ operator that was up, and three desks saved nothing for 29 to 53 s. No promise a
 
 The likely cause is the machine's scheduler: every detached node has a session of its own, Linux shares CPU between sessions, and the check's client
 shares one session with all other tests. That was not confirmed by a trace. The test is unchanged, and the test command now runs one package at a time.
+
+## On seven busy cores
+
+These are of commit `18cc72f`, with three nodes to an operator and the default rates. Each was run once, with the 15 nodes and the load on seven cores
+of a busy machine. That is too few: a send took about 0.1 s with no fault.
+
+**Nothing was lost, repeated or forked, but neither run passes.**
+
+| | local, one round | ten hosts, the whole plan |
+| --- | --- | --- |
+| checks that hold, of 52 | 50 | 48 |
+| notes acknowledged, in the main load | 501,571 | 663,661 |
+| longest stall of a desk without twins, outside the outages and their allowances | 11.7 s | 10.6 s |
+| the burst: saved, and busy | 268,113 and 731,887 | 223,437 and 776,563 |
+| median send before the burst, and after it | 78 and 74 ms | 98 and 120 ms |
+
+| broken | where | how |
+| --- | --- | --- |
+| writes continue | both | One desk had the stall above, during the burst. |
+| twins do not lock a chain | both | Four stalls in each, of up to 18 s, and one of 60 s around an outage. [A takeover outlasted the 4 s to the next](bugs/unreproduced-sightings.md). |
+| one twin wins | ten hosts | 3 of 63 pairs took over 10 s to pay. |
+| outages refuse | ten hosts | 73 new writes [ended in doubt](bugs/hung-disks-leave-a-new-write-in-doubt.md), and 83,831 were refused. |
+
+One step of the plan failed too. A node that was rebooted while shards moved to it, with two operators down, was ready after 18 s, where the plan allows 15.
+
+With more cores, both runs of `224d31f` passed. [The check's page](../promisecheck/README.md#results) has their figures.

@@ -9,4 +9,4 @@
 **Fix.** `promisecheck/hosts` has one plan, of 720 s, and no flag shortens it. Since `d0bd4aa` it reboots an operator during moves with two down, at 524 s, and that step fails if the moves have already ended.
 The virtual machines were not run again.
 
-**What is left.** Two runs of the whole plan on crowded cores held 46 and 48 of the 52 checks. [Every run](../independent-check.md) is recorded with its plan.
+**What is left.** Two runs of the whole plan on crowded cores held 46 and 48 of the 52 checks. One of `224d31f` on 24 cores held all. [Every run](../independent-check.md) is recorded with its plan.
