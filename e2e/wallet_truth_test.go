@@ -247,6 +247,8 @@ func TestASavedKeyBringsBackTheTokenAndWhatTheChainKnows(t *testing.T) {
 func TestAPaymentThatAReloadInterruptsIsListedAsNotPaid(t *testing.T) {
 	n, b := fundedPage(t)
 	n.signal(syscall.SIGSTOP, 2, 3, 4)
+	// One operator's answer lets the page sign and send, and the payment is then rightly in doubt. The reload undoes this.
+	eval[chromedp.Void](b, "void (WebSocket.prototype.send = () => {})")
 	b.enters("#pay", n.address(n.desk(0)), "40", "")
 	b.click("#confirm")
 	eventually(t, "it is stored", func() bool { return strings.Contains(eval[string](b, storedText), "nrpay1.") })

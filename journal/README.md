@@ -258,6 +258,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [refused-desk-waits-for-itself](bugs/refused-desk-waits-for-itself.md): A refused desk sat idle for a second, and an overload outlasted 10 s
 - [refused-hand-over-stops-a-desk](bugs/refused-hand-over-stops-a-desk.md): A hand-over is called refused after it has stopped the desk
 - [refused-payout-of-a-leaver-is-lost](bugs/refused-payout-of-a-leaver-is-lost.md): A leaver's refused payout was lost
+- [reload-test-races-the-payment](bugs/reload-test-races-the-payment.md): A browser test expected "Not paid" of a payment that could have left
 - [repeated-deposit-to-a-leaver-stays-in-doubt](bugs/repeated-deposit-to-a-leaver-stays-in-doubt.md): The repeat of a credited deposit stayed in doubt once its desk had left
 - [repeated-hand-over-is-called-refused](bugs/repeated-hand-over-is-called-refused.md): The repeat of a hand-over in doubt was called refused
 - [repeats-keep-a-payment-unanswered](bugs/repeats-keep-a-payment-unanswered.md): Repeats of an id kept all its callers waiting
