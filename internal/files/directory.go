@@ -1,12 +1,8 @@
 package files
 
 import (
-	"bytes"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"reflect"
-	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -43,15 +39,8 @@ func ReadDirectory(path string) (*format.Directory, error) {
 // ParseDirectory is ReadDirectory for the file's text.
 func ParseDirectory(text []byte) (*format.Directory, error) {
 	var file directoryFile
-	var tree any
-	if err := json.Unmarshal(text, &file, json.RejectUnknownMembers(true)); err != nil {
-		return nil, fmt.Errorf("not a directory of desks: %w", describeJSON(err, text))
-	}
-	if err := json.Unmarshal(text, &tree); err != nil || tree == nil {
-		return nil, errors.New("not a directory of desks: that is one JSON object")
-	}
-	if err := checkRequired(tree, reflect.TypeOf(file), "json", ""); err != nil {
-		return nil, err
+	if err := ParseJSON(text, &file); err != nil {
+		return nil, fmt.Errorf("not a directory of desks: %w", err)
 	}
 	d := &format.Directory{
 		Account: &format.Account{Name: file.Account.Name, Partitions: file.Account.Partitions, Auditors: file.Account.Auditors, Threshold: file.Account.Threshold},
@@ -65,22 +54,6 @@ func ParseDirectory(text []byte) (*format.Directory, error) {
 		d.Signatures[desk] = format.Signature(signature)
 	}
 	return d, d.Check()
-}
-
-// describeJSON gives a parser's error its line, and words it without Go's types.
-func describeJSON(err error, text []byte) error {
-	var offset int64
-	if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		offset, err = bad.ByteOffset, bad.Err
-	} else if bad, ok := errors.AsType[*json.SemanticError](err); ok {
-		offset, err = bad.ByteOffset, bad.Err
-		if err == nil || errors.Is(err, strconv.ErrSyntax) || errors.Is(err, strconv.ErrRange) {
-			err = errors.New("this is the wrong kind of value, or out of range")
-		}
-		err = fmt.Errorf("%s: %w", bad.JSONPointer, err)
-	}
-	line := bytes.Count(text[:min(int(offset), len(text))], []byte("\n"))
-	return fmt.Errorf("line %d: %w", line+1, withLookalike(err, string(bytes.Split(text, []byte("\n"))[line])))
 }
 
 // DirectoryText returns the text of a directory's file.
