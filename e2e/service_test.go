@@ -2,9 +2,11 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"testing"
 	"time"
@@ -18,6 +20,15 @@ func TestACrashDoesNotPassForABadSetting(t *testing.T) {
 	try.OK(t, desk.cmd.Process.Signal(syscall.SIGQUIT)) // which Go ends as it does a panic
 	desk.wait()
 	equal(t, "the signal that ended it", desk.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal(), syscall.SIGABRT)
+}
+
+func TestACrashLeavesNoCoreFile(t *testing.T) {
+	n := newNetwork(t)
+	desk := n.startDesk(n.desk(0))
+	limits := try.Value(os.ReadFile(fmt.Sprintf("/proc/%d/limits", desk.cmd.Process.Pid)))
+	if !regexp.MustCompile(`Max core file size +0 +0 `).Match(limits) {
+		t.Errorf("a core file could hold the desk's key:\n%s", limits)
+	}
 }
 
 func TestACrashEndsANodeWhoseLogNobodyReads(t *testing.T) {
