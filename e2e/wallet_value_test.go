@@ -134,10 +134,10 @@ const firstRelease = `async (code, token, secret, to) => {
 	const [network, store] = [await relay.Network.fetch("/network.json"), await relay.browserStore()];
 	await store.put("key", relay.Key.parse(secret).export());
 	await store.put("token", token);
-	const connect = (url) => { // Nodes no longer let version 1 write, so its hello says 2.
+	const connect = (url) => { // Nodes refuse version 1, so its hello says 3.
 		const socket = new WebSocket(url), send = socket.send.bind(socket);
 		let frames = 0;
-		socket.send = (frame) => send(frames++ ? frame : frame.with(0, 2));
+		socket.send = (frame) => send(frames++ ? frame : frame.with(0, 3));
 		return socket;
 	};
 	const open = (dial = connect) => new relay.Wallet({ network, token, key: relay.Key.parse(secret), store, timeoutMs: 60_000, dial });

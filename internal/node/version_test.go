@@ -3,24 +3,16 @@ package node_test
 import (
 	"testing"
 
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-func TestAnOldClientSendsAndReadsButWritesNoChain(t *testing.T) {
-	r := newRig(t, oneEach)
-	key, hello := format.GenerateKey(), r.hello(r.token(1000), nil)
-	hello.Version = 1
-	old := r.first(0).greet(nil, hello)
-	old.challenge = as[*wire.Welcome](r, old.next()).Challenge
-
-	as[*wire.Receipts](r, old.send(r.note(key, 8)))
-	if page := as[*wire.Page](r, old.insist(old.login(key), &wire.Fetch{})); len(page.Runs) != 1 {
-		t.Fatalf("fetched %d runs, not 1", len(page.Runs))
+func TestAClientOfAnotherVersionIsToldWhichSideToUpgrade(t *testing.T) {
+	r := newRig(t, oneEach, alone)
+	for version, advice := range map[uint8]string{1: "this program is too old", 2: "this program is too old", wire.ClientVersion + 1: "its operator must upgrade it"} {
+		hello := r.hello(r.token(1000), nil)
+		hello.Version = version
+		r.refused(r.first(0).greet(nil, hello).next(), wire.Invalid, advice)
 	}
-	r.refused(old.call(old.login(key), &wire.Claim{Claim: firstClaim}), wire.Denied, "must be upgraded")
-	r.first(0).open().claim(key) // as if the old client had claimed before the node's upgrade
-	r.refused(old.submit(key, r.transition(key, key)), wire.Denied, "must be upgraded")
 }
 
 func TestANodeOfAnotherVersionIsToldSo(t *testing.T) {

@@ -32,7 +32,7 @@ export class Connection {
   /** When the node last said anything. */
   heard = -Infinity;
   closed: Error | undefined;
-  /** What the node last granted. An older node grants nothing. */
+  /** What the node last granted. */
   grant: ReplyOf<"grant"> | undefined;
   readonly ready: Promise<void>;
 
@@ -70,7 +70,11 @@ export class Connection {
 
   async #greet({ network, token, key }: Login, operator: number): Promise<void> {
     const reply = await this.#promptly(this.#replyTo(0n));
-    if (reply.type === "problem") throw new Problem(reply);
+    if (reply.type === "problem") {
+      // A node of version 1 names no next step.
+      const advice = reply.detail.startsWith("this node speaks version 1 of the protocol") ? ": its operator must upgrade it" : "";
+      throw new Problem({ ...reply, detail: reply.detail + advice });
+    }
     // Signing another operator's challenge would let this one log in there.
     check(
       reply.type === "welcome" && reply.challenge.operator === operator,

@@ -8,7 +8,7 @@ import { Token } from "./token.js";
 export const Hello = struct({ version: u8, network: f.Hash, token: option(Token), peer: bool });
 
 /** The version of the clients' protocol that this library speaks. */
-export const version = 2;
+export const version = 3;
 
 const Cursor = struct({ session: u64, next: u64, end: u64 });
 

@@ -1,24 +1,26 @@
 package wire
 
-import "noterelay.example/noterelay/internal/format/codec"
+import "strings"
 
-// The versions of the two protocols, of which a Hello names its own. Neither is format.Version,
-// which is part of every hash and signature, and so cannot change.
+// The versions of the two protocols, of which a Hello names its own. A node talks only to its own version of each.
+// Neither is format.Version, which is part of every hash and signature, and so cannot change.
 const (
 	// ClientVersion rises when a client must understand something new, on the wire or inside a note.
-	ClientVersion = 2
-	// PeerVersion rises with every release that changes a message between nodes. Nodes talk only to their own version.
-	PeerVersion = 3
+	ClientVersion = 3
+	// PeerVersion rises with every release that changes a message between nodes, gossip included.
+	PeerVersion = 4
 )
 
-// oldestWriter is the first version of client that can read every note, and every chain, that it may meet.
-const oldestWriter = 2
+const upgradeNode = "its operator must upgrade it"
 
-// CheckClientVersion turns away a client that is newer than this node.
+// CheckClientVersion turns away a client of another version.
 func CheckClientVersion(version uint8) *Problem {
-	if version < 1 || version > ClientVersion {
-		return Problemf(Invalid, "this node speaks versions 1 to %d of the clients' protocol, not %d: its operator must upgrade it",
-			ClientVersion, version)
+	switch {
+	case version < ClientVersion:
+		return Problemf(Invalid, "this program is too old and must be upgraded: it speaks version %d of the clients' protocol, and the network version %d. "+
+			"Keep its key and its state, and repeat with the new program what is in doubt", version, ClientVersion)
+	case version > ClientVersion:
+		return Problemf(Invalid, "this node speaks version %d of the clients' protocol, not %d: %s", ClientVersion, version, upgradeNode)
 	}
 	return nil
 }
@@ -32,15 +34,10 @@ func CheckPeerVersion(version uint8) *Problem {
 	return nil
 }
 
-// CheckWriter keeps an old client from writing a chain, since it would consume notes that it cannot read.
-// It does no harm by sending and reading.
-func CheckWriter(version uint8, request codec.Value) *Problem {
-	switch request.(type) {
-	case *Claim, *Submit:
-		if version < oldestWriter {
-			return Problemf(Denied, "this program is too old to pay or to collect, and must be upgraded: "+
-				"it speaks version %d of the protocol, and that takes version %d", version, oldestWriter)
-		}
+// Advise adds the next step to the refusal of a hello by a node of version 1, which names none.
+func Advise(refusal *Problem) *Problem {
+	if strings.HasPrefix(refusal.Detail, "this node speaks version 1 of the protocol") {
+		refusal.Detail += ": " + upgradeNode
 	}
-	return nil
+	return refusal
 }

@@ -60,7 +60,7 @@ func FreeIndex(ctx context.Context, cfg Config) (uint32, error) {
 		case <-time.After(planEvery):
 		}
 	}
-	return 0, errors.New("no node answered: check that it has the same key and network file, and that UDP passes both ways")
+	return 0, errors.New("no node answered: check that it has the same release, key and network file, and that UDP passes both ways")
 }
 
 func sendPacket(list *memberlist.Memberlist, addr string, tag byte, body codec.Value) {

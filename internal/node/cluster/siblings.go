@@ -62,9 +62,7 @@ type memberCard struct {
 func (m *memberCard) Code(c *codec.Coder) {
 	c.Text(&m.Address, wire.MaxAddress)
 	c.Bool(&m.Retiring)
-	if m.Emptied || c.More() { // any other card stays as earlier releases read it
-		c.Bool(&m.Emptied)
-	}
+	c.Bool(&m.Emptied)
 }
 
 func joinSiblings(ctx context.Context, c *Cluster) (*siblings, error) {
@@ -111,7 +109,8 @@ func (c Config) gossipConfig() (*memberlist.Config, error) {
 	config.ProbeInterval, config.ProbeTimeout, config.GossipInterval = 2*time.Second, time.Second, 400*time.Millisecond
 	config.EnableCompression = false // it costs more than the packets do
 	config.Logger = slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)
-	config.SecretKey, err = hkdf.Key(sha256.New, seed[:], c.Network.ID[:], "noterelay/1/gossip", 32)
+	// Gossip has no hello, so the version is in its key: a sibling of another version hears nothing.
+	config.SecretKey, err = hkdf.Key(sha256.New, seed[:], c.Network.ID[:], fmt.Sprintf("noterelay/%d/gossip", wire.PeerVersion), 32)
 	return config, err
 }
 

@@ -18,7 +18,6 @@ type client struct {
 	station   *station
 	id        uint64
 	conn      *transport.Conn
-	version   uint8 // of the protocol
 	token     *format.Token
 	share     *share
 	challenge format.Challenge
@@ -44,7 +43,7 @@ type client struct {
 }
 
 func (s *Server) serveClient(conn *transport.Conn, hello *wire.Hello, issuer *format.Tenure) {
-	c := &client{server: s, conn: conn, version: hello.Version, token: hello.Token, challenge: format.Challenge{Operator: s.Self.Operator}}
+	c := &client{server: s, conn: conn, token: hello.Token, challenge: format.Challenge{Operator: s.Self.Operator}}
 	_, _ = rand.Read(c.challenge.Nonce[:]) // documented never to fail
 	if problem := c.serve(issuer); problem != nil {
 		dismiss(conn, problem)

@@ -12,9 +12,6 @@ const maxKeys = 64 // whose credentials a connection remembers
 
 // take answers a request or offers it for admission, or returns why not.
 func (c *client) take(r *wire.Request) *wire.Problem {
-	if problem := wire.CheckWriter(c.version, r.Body); problem != nil {
-		return problem
-	}
 	c.steer(r)
 	if c.server.Stopping() {
 		return wire.Problemf(wire.NotReady, "this node is stopping")
@@ -98,9 +95,6 @@ func (c *client) answerStatus(ctx context.Context, r wire.Request) {
 	health := c.server.Health(ctx)
 	if _, asked := r.Body.(*wire.AskStance); !asked {
 		health.Stance = nil
-	}
-	if c.version == 1 { // it could not read these
-		health.Estimate, health.Stalled = false, nil
 	}
 	c.tell(wire.Reply{ID: r.ID, Body: &health})
 }
