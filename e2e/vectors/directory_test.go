@@ -23,6 +23,10 @@ func withThreshold(account *format.Account) *format.Account {
 	return &format.Account{Name: account.Name, Partitions: account.Partitions, Threshold: 3}
 }
 
+func withBank(account *format.Account) *format.Account {
+	return &format.Account{Name: account.Name, Partitions: account.Partitions, Banks: []format.Address{operatorKey(2).Address()}}
+}
+
 func directories() []vector {
 	account, founders := directoryAccount()
 	text := func(account *format.Account, signers ...format.Key) string {
@@ -39,6 +43,7 @@ func directories() []vector {
 	return []vector{
 		good("signed by three of four", signed, fields{alice.Address().String(): "Zürich FX", "GOLD": "3"}),
 		good("of an account with a threshold", text(withThreshold(account), founders[:3]...), fields{alice.Address().String(): "Zürich FX", "GOLD": "3"}),
+		good("of an account with a bank", text(withBank(account), founders[:3]...), fields{alice.Address().String(): "Zürich FX", "GOLD": "3"}),
 		bad("signed by half", text(account, founders[:2]...), "too_few_signers"),
 		bad("a desk renamed", strings.Replace(signed, "FX", "Gold", 1), "too_few_signers"),
 		bad("its decimals changed", strings.Replace(signed, `"decimals": 3`, `"decimals": 2`, 1), "too_few_signers"),
@@ -61,6 +66,6 @@ func readDirectory(_ *testing.T, input string) (fields, error) {
 	}
 	account, _ := directoryAccount()
 	trusting := network("home")
-	trusting.Trusted = []format.Hash{account.ID(home), withThreshold(account).ID(home)}
+	trusting.Trusted = []format.Hash{account.ID(home), withThreshold(account).ID(home), withBank(account).ID(home)}
 	return got, d.Verify(trusting)
 }

@@ -23,7 +23,7 @@ func accountCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "account",
 		Short: "Found an account from its members' public cards, or change its members",
-		Long: `Found an account without sharing a secret. Each desk and auditor makes a card,
+		Long: `Found an account without sharing a secret. Each desk, auditor and bank makes a card,
 anyone founds the account from the cards, and each desk consents by joining it.`,
 		Example: `  noterelay account card --role desk --name fx --key fx.key --out fx.card
   noterelay account found --name treasury --out treasury.toml *.card
@@ -36,9 +36,9 @@ anyone founds the account from the cards, and each desk consents by joining it.`
 
 func memberCardCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "card --role desk|auditor --name NAME --key FILE --out FILE",
-		Short: "Make a desk's or an auditor's key and public card",
-		Long: `Make a desk's or an auditor's public card, and its key if that file is missing.
+		Use:   "card --role desk|auditor|bank --name NAME --key FILE --out FILE",
+		Short: "Make the key and public card of a desk, an auditor or a bank",
+		Long: `Make the public card of a desk, an auditor or a bank, and its key if that file is missing.
 Send the card to whoever founds the account, and keep the key.
 
 A chain that begins outside an account can never join it. So a desk's key file is
@@ -46,14 +46,14 @@ marked, and commands will not write with it until it has joined.`,
 		Example: "  noterelay account card --role desk --name fx --key fx.key --out fx.card",
 	}
 	var card files.Member
-	cmd.Flags().StringVar(&card.Role, "role", "", "desk or auditor (required)")
+	cmd.Flags().StringVar(&card.Role, "role", "", "desk, auditor or bank (required)")
 	cmd.Flags().StringVar(&card.Name, "name", "", "what people call this member (required)")
 	keyFile := cmd.Flags().String("key", "", "the key `file`, which is made if it is missing (required)")
 	newFile := addNewFileFlag(cmd, "card")
 	require(cmd, "role", "name", "key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if card.Role != files.RoleDesk && card.Role != files.RoleAuditor {
-			return flagError("role", errors.New("give desk or auditor"))
+		if err := files.CheckRole(card.Role); err != nil {
+			return flagError("role", err)
 		}
 		out, err := newFile()
 		if err != nil {
@@ -115,9 +115,12 @@ A change needs the signatures of --threshold desks, which is part of the id.`,
 		}
 		account, table := &client.Account{Name: foundingName(*name)}, ""
 		for _, m := range members {
-			if m.Role == files.RoleDesk {
+			switch m.Role {
+			case files.RoleDesk:
 				account.Partitions = append(account.Partitions, m.Address)
-			} else {
+			case files.RoleBank:
+				account.Banks = append(account.Banks, m.Address)
+			default:
 				account.Auditors = append(account.Auditors, m.Address)
 			}
 			table += fmt.Sprintf("%s\t%s\t%v\n", m.Role, printable(m.Name), m.Address)
@@ -275,8 +278,8 @@ const confirmDigits = 16
 func accountShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "show --account FILE --key FILE",
-		Short:   "Show an account's id, its members, and which desks have joined",
-		Long:    "Show an account's id, its members, and which desks have joined. A desk shows as joined once a published root holds its transition 1.",
+		Short:   "Show an account's id, its members and banks, and which desks have joined",
+		Long:    "Show an account's id, its members and banks, and which desks have joined. A desk shows as joined once a published root holds its transition 1.",
 		Example: "  noterelay account show --account treasury.toml --key audit.key",
 	}
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
@@ -301,9 +304,16 @@ func accountShowCommand() *cobra.Command {
 		for _, auditor := range account.Auditors {
 			text += fmt.Sprintf("auditor\t%v\n", auditor)
 		}
+		for _, bank := range roster.Banks {
+			text += fmt.Sprintf("bank\t%v\n", bank)
+		}
+		for _, bank := range roster.FormerBanks {
+			text += fmt.Sprintf("bank\t%v\twas removed\n", bank)
+		}
 		report := map[string]any{
 			"id": root.Account, "name": account.Name, "complete": joined == len(desks), "desks": desks, "auditors": append([]client.Address{}, account.Auditors...),
 			"version": roster.Version, "threshold": roster.Threshold, "left": append([]client.Address{}, roster.Left...),
+			"banks": append([]client.Address{}, roster.Banks...), "former_banks": append([]client.Address{}, roster.FormerBanks...),
 		}
 		return emit(cmd, report, fmt.Sprintf("Account %q (%v): %d of %d desks have joined. A change needs %d to sign.\n\n%s",
 			account.Name, root.Account, joined, len(desks), roster.Threshold, text))

@@ -19,15 +19,15 @@ func accountProposeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "propose --account FILE --key FILE --out FILE",
 		Short: "Write a change of an account's members, for its desks to sign",
-		Long: `Write a change of an account's members. Nothing changes until enough desks have signed
-it with 'account sign', and someone runs 'account apply'.
+		Long: `Write a change of an account's members or banks. Nothing changes until enough desks have
+signed it with 'account sign', and someone runs 'account apply'.
 
 If an account was founded to need every desk, its first change must give --threshold.`,
 		Example: "  noterelay account propose --account treasury.toml --key fx.key --add loans.card --out loans.change",
 	}
 	threshold := cmd.Flags().Uint16("threshold", 0, "how many desks must sign later changes")
-	cards := cmd.Flags().StringArray("add", nil, "add the desk or auditor of this card `file`; may be repeated")
-	removed := cmd.Flags().StringArray("remove", nil, "remove the desk or auditor with this `address`; may be repeated")
+	cards := cmd.Flags().StringArray("add", nil, "add the desk, auditor or bank of this card `file`; may be repeated")
+	removed := cmd.Flags().StringArray("remove", nil, "remove the desk, auditor or bank with this `address`; may be repeated")
 	newKey := cmd.Flags().Bool("new-key", false, "take the vote and the reads from the keys that --key has replaced")
 	newFile := addNewFileFlag(cmd, "change")
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
@@ -62,6 +62,10 @@ func addMembers(p *client.Proposal, cards []string) error {
 	members, err := readMembers(cards)
 	for _, m := range members {
 		switch {
+		case m.Role == files.RoleBank && p.Account.IsBank(m.Address):
+			return fmt.Errorf("%v is a bank of the account already", m.Address)
+		case m.Role == files.RoleBank:
+			p.Roster.AddBank(m.Address)
 		case p.Account.Index(m.Address) >= 0 || p.Account.Admits(m.Address):
 			return fmt.Errorf("%v is in the account, or has left it: a new member needs a new key", m.Address)
 		case m.Role == files.RoleDesk:
@@ -79,8 +83,10 @@ func removeMembers(p *client.Proposal, addresses []string) error {
 		switch {
 		case err != nil:
 			return err
+		case p.Account.IsBank(address):
+			p.Roster.RemoveBank(address)
 		case !p.Account.Admits(address):
-			return fmt.Errorf("%v is not a member of the account", address)
+			return fmt.Errorf("%v is not a member of the account, or one of its banks", address)
 		case p.Account.Index(address) >= 0:
 			p.Roster.Left = append(p.Roster.Left, address)
 		}
@@ -107,6 +113,8 @@ func emitProposal(s *session, p *client.Proposal, next string) error {
 		describeNew("desk %v leaves", after.Left, before.Left),
 		describeNew("auditor %v joins", after.Auditors, before.Auditors),
 		describeNew("auditor %v leaves", before.Auditors, after.Auditors),
+		describeNew("%v becomes a bank: it can deposit any amount, and all that desks owe it counts as paid out, for good", after.Banks, before.Banks),
+		describeNew("bank %v is removed: no desk credits it, pays it or lets it spend", after.FormerBanks, before.FormerBanks),
 		describeNew("no longer: %v", before.NewKeys, after.NewKeys),
 		describeNew("%v", after.NewKeys, before.NewKeys),
 		[]string{fmt.Sprintf("%d desks must sign later changes", after.Threshold)},

@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -14,6 +15,7 @@ type accountFile struct {
 	Threshold  uint16           `toml:"threshold,omitempty"`
 	Partitions []format.Address `toml:"partitions,multiline"`
 	Auditors   []format.Address `toml:"auditors,multiline,omitempty"`
+	Banks      []format.Address `toml:"banks,multiline,omitempty"`
 }
 
 // ReadAccount reads an account file, such as treasury.toml.
@@ -23,12 +25,12 @@ func ReadAccount(path string) (*format.Account, error) {
 	if err != nil {
 		return nil, err
 	}
-	account := format.Account{Name: file.Name, Partitions: file.Partitions, Auditors: file.Auditors, Threshold: file.Threshold}
+	account := format.Account{Name: file.Name, Partitions: file.Partitions, Auditors: file.Auditors, Banks: file.Banks, Threshold: file.Threshold}
 	if len(account.Partitions) == 0 {
 		return nil, s.blame("partitions", errors.New("the account lists no partitions"))
 	}
 	if err := account.Check(); err != nil {
-		return nil, s.blame(repeated(account.Partitions), err)
+		return nil, s.blame(repeated(slices.Concat(account.Partitions, account.Banks)), err)
 	}
 	if account.Name == "" {
 		return nil, s.blame("", errors.New("the account has no name, which is part of its id: get a whole copy of the file"))
@@ -42,31 +44,41 @@ func WriteAccount(path string, account *format.Account) error {
 		return err
 	}
 	founded := account.Founded()
-	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile{founded.Name, founded.Threshold, founded.Partitions, founded.Auditors})
+	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile{founded.Name, founded.Threshold, founded.Partitions, founded.Auditors, founded.Banks})
 }
 
 // The roles of an account's members.
 const (
 	RoleDesk    = "desk"
 	RoleAuditor = "auditor"
+	RoleBank    = "bank"
 )
 
-// A Member is a desk's or an auditor's public card.
+// CheckRole returns an error unless a card may have this role.
+func CheckRole(role string) error {
+	if !slices.Contains([]string{RoleDesk, RoleAuditor, RoleBank}, role) {
+		return fmt.Errorf("the role is %.40q, and must be %q, %q or %q", role, RoleDesk, RoleAuditor, RoleBank)
+	}
+	return nil
+}
+
+// A Member is the public card of a desk, an auditor or a bank.
 type Member struct {
 	Role    string         `toml:"role" json:"role"`
 	Name    string         `toml:"name" json:"name"`
 	Address format.Address `toml:"address" json:"address"`
 }
 
-// ReadMember reads a desk's or an auditor's card.
+// ReadMember reads a card.
 func ReadMember(path string) (m Member, err error) {
 	s, err := readTOML(path, &m)
-	switch {
-	case err != nil:
-	case m.Role != RoleDesk && m.Role != RoleAuditor:
-		err = s.blame("role", fmt.Errorf("the role is %.40q, and must be %q or %q", m.Role, RoleDesk, RoleAuditor))
+	if err != nil {
+		return m, err
 	}
-	return m, err
+	if err := CheckRole(m.Role); err != nil {
+		return m, s.blame("role", err)
+	}
+	return m, nil
 }
 
 // CreateMember creates a card. It never overwrites a file: the error is then fs.ErrExist.

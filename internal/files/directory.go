@@ -19,6 +19,7 @@ type directoryFile struct {
 		Threshold  uint16           `json:"threshold,omitzero"`
 		Partitions []format.Address `json:"partitions"`
 		Auditors   []format.Address `json:"auditors"`
+		Banks      []format.Address `json:"banks,omitempty"`
 	} `json:"account"`
 	Signatures map[format.Address]string `json:"signatures,omitzero"`
 }
@@ -43,7 +44,7 @@ func ParseDirectory(text []byte) (*format.Directory, error) {
 		return nil, fmt.Errorf("not a directory of desks: %w", err)
 	}
 	d := &format.Directory{
-		Account: &format.Account{Name: file.Account.Name, Partitions: file.Account.Partitions, Auditors: file.Account.Auditors, Threshold: file.Account.Threshold},
+		Account: &format.Account{Name: file.Account.Name, Partitions: file.Account.Partitions, Auditors: file.Account.Auditors, Banks: file.Account.Banks, Threshold: file.Account.Threshold},
 		Desks:   file.Desks, Assets: file.Assets, Signatures: map[format.Address]format.Signature{},
 	}
 	for desk, digits := range file.Signatures {
@@ -60,7 +61,7 @@ func ParseDirectory(text []byte) (*format.Directory, error) {
 func DirectoryText(d *format.Directory) ([]byte, error) {
 	file := directoryFile{Desks: d.Desks, Assets: d.Assets, Signatures: map[format.Address]string{}}
 	file.Account.Name, file.Account.Partitions, file.Account.Auditors = d.Account.Name, d.Account.Partitions, d.Account.Auditors
-	file.Account.Threshold = d.Account.Threshold
+	file.Account.Threshold, file.Account.Banks = d.Account.Threshold, d.Account.Banks
 	for desk, signature := range d.Signatures {
 		file.Signatures[desk] = hex.EncodeToString(signature[:])
 	}

@@ -13,6 +13,7 @@ type Account struct {
 	Name       string
 	Partitions []Address // in the order of their leaves, with those that have left
 	Auditors   []Address
+	Banks      []Address // every desk credits their deposits, and a payment to one is a payout
 	// Threshold is how many desks must sign the first amendment, and is part of the id. 0 means all of them.
 	Threshold uint16
 
@@ -29,9 +30,9 @@ func (a *Account) Size() int {
 	if a == nil {
 		return 0
 	}
-	bytes := 1024 + 256*len(a.Partitions) + 32*len(a.Auditors)
+	bytes := 1024 + 256*len(a.Partitions) + 32*len(a.Auditors) + 32*len(a.Banks)
 	if m := a.amended; m != nil { // a narrow account can carry a long roster, and a long proof of it
-		bytes += 32*len(m.roster.Left) + 68*len(m.roster.NewKeys)
+		bytes += 32*len(m.roster.Left) + 32*len(m.roster.FormerBanks) + 68*len(m.roster.NewKeys)
 		for i := range m.proof.Headers {
 			bytes += 256 + 8*len(m.proof.Headers[i].Marks)
 		}
@@ -54,7 +55,7 @@ func (a *Account) Admits(reader Address) bool {
 	return (a.Index(reader) >= 0 || slices.Contains(a.Auditors, reader)) && !a.HasLeft(reader)
 }
 
-// Check checks the account's limits, and that no partition is listed twice.
+// Check checks the account's limits, and that no partition or bank is listed twice.
 func (a *Account) Check() error {
 	if len(a.Partitions) < 1 || len(a.Partitions) > MaxPartitions || len(a.Auditors) > MaxAuditors || len(a.Name) > maxAccountName {
 		return fmt.Errorf("an account has 1 to %d partitions, at most %d auditors and a name of at most %d bytes",
@@ -66,7 +67,7 @@ func (a *Account) Check() error {
 	if repeats(a.Partitions) {
 		return errors.New("an account lists a partition twice")
 	}
-	return nil
+	return a.checkBanks()
 }
 
 func repeats(list []Address) bool {

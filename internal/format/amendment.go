@@ -58,6 +58,8 @@ func (p *Proposal) Check(net *Network) error {
 		return errors.New("an amendment cannot undo that a desk joined or left")
 	case slices.ContainsFunc(r.Left, isStranger) || repeats(r.Left):
 		return errors.New("only a desk of the account can leave it, and only once")
+	case slices.ContainsFunc(p.Account.AllBanks(), func(bank Address) bool { return !next.EverBank(bank) }):
+		return errors.New("a bank that is removed must stay among the former banks, or it could spend again what it was paid")
 	case r.Threshold < 1 || int(r.Threshold) > desks:
 		return fmt.Errorf("the account would have %d desks, so it cannot need %d of them to sign", desks, r.Threshold)
 	}

@@ -25,6 +25,8 @@ const (
 	MaxChange      = 1 << 20   // a transition's encrypted state change
 	MaxPartitions  = 1024      // in one account
 	MaxAuditors    = 64
+	MaxBanks       = 256
+	MaxBanksEver   = 1024 // with the former ones
 	MaxHeaders     = 1024 // in one Stretch
 )
 

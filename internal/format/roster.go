@@ -17,12 +17,37 @@ type Roster struct {
 	Left      []Address // they keep their leaves
 	Auditors  []Address
 	NewKeys   []NewKey
+
+	// Change these two with AddBank and RemoveBank.
+	Banks       []Address
+	FormerBanks []Address
 }
+
+// isLong reports whether the roster needs its long form, which a 0 in place of the threshold announces.
+// One that uses none of the later fields keeps the short form, and so its digest.
+func (r *Roster) isLong() bool { return r.Threshold == 0 || len(r.Banks)+len(r.FormerBanks) > 0 }
 
 // Code implements codec.Value.
 func (r *Roster) Code(c *codec.Coder) {
+	if c.Decoding() {
+		*r = Roster{}
+	}
 	codec.Uint(c, &r.Version)
-	codec.Uint(c, &r.Threshold)
+	second := r.Threshold
+	if r.isLong() {
+		second = 0
+	}
+	codec.Uint(c, &second)
+	if second == 0 {
+		codec.Uint(c, &r.Threshold)
+		codec.List(c, &r.Banks, MaxBanks)
+		codec.List(c, &r.FormerBanks, MaxBanksEver)
+		if !r.isLong() {
+			c.Fail(errors.New("a roster is not in its shortest form"))
+		}
+	} else if c.Decoding() {
+		r.Threshold = second
+	}
 	codec.List(c, &r.Joined, MaxPartitions)
 	codec.List(c, &r.Left, MaxPartitions)
 	codec.List(c, &r.Auditors, MaxAuditors)
@@ -72,11 +97,12 @@ func (a *Account) Founded() *Account {
 // Roster returns a copy of the account's roster.
 func (a *Account) Roster() Roster {
 	if a.amended == nil {
-		return Roster{Threshold: cmp.Or(a.Threshold, uint16(len(a.Partitions))), Auditors: slices.Clone(a.Auditors)}
+		return Roster{Threshold: cmp.Or(a.Threshold, uint16(len(a.Partitions))), Auditors: slices.Clone(a.Auditors), Banks: slices.Clone(a.Banks)}
 	}
 	r := a.amended.roster
 	r.Joined, r.Left = slices.Clone(r.Joined), slices.Clone(r.Left)
 	r.Auditors, r.NewKeys = slices.Clone(r.Auditors), slices.Clone(r.NewKeys)
+	r.Banks, r.FormerBanks = slices.Clone(r.Banks), slices.Clone(r.FormerBanks)
 	return r
 }
 
@@ -117,7 +143,7 @@ func (a *Account) AdmitsKey(reader Address, key *Custody) bool {
 func (a *Account) With(roster Roster, proof Stretch) *Account {
 	founded := a.Founded()
 	return &Account{
-		Name: founded.Name, Partitions: slices.Concat(founded.Partitions, roster.Joined), Auditors: roster.Auditors,
+		Name: founded.Name, Partitions: slices.Concat(founded.Partitions, roster.Joined), Auditors: roster.Auditors, Banks: roster.Banks,
 		amended: &amended{founded, roster, proof},
 	}
 }
@@ -126,11 +152,15 @@ func (a *Account) With(roster Roster, proof Stretch) *Account {
 const (
 	amendedMark   = maxAccountName + 1
 	thresholdMark = maxAccountName + 2 // it was founded with a threshold
+	longMark      = maxAccountName + 3 // it was founded with banks, and perhaps a threshold
 )
 
 // firstNumber begins the encoding of an account as it was founded.
 func (a *Account) firstNumber() uint64 {
-	if a.Threshold > 0 {
+	switch {
+	case len(a.Banks) > 0:
+		return longMark
+	case a.Threshold > 0:
 		return thresholdMark
 	}
 	return uint64(len(a.Name))
@@ -170,17 +200,20 @@ func (m *amended) code(c *codec.Coder) {
 // codeFounded codes what follows the first number.
 func (a *Account) codeFounded(c *codec.Coder, first uint64) {
 	if c.Decoding() {
-		a.Threshold = 0
+		a.Threshold, a.Banks = 0, nil
+	}
+	if first == longMark {
+		codec.List(c, &a.Banks, MaxBanks)
 	}
 	nameLength := first
-	if first == thresholdMark {
+	if first == thresholdMark || first == longMark {
 		nameLength = uint64(len(a.Name))
 		codec.Uint(c, &a.Threshold)
 		codec.Uint(c, &nameLength)
 	}
 	a.codeMembers(c, nameLength)
 	if c.Decoding() && a.firstNumber() != first {
-		c.Fail(errors.New("an account's threshold of 0 must be left out"))
+		c.Fail(errors.New("an account is not in its shortest form"))
 	}
 }
 

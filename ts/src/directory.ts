@@ -16,7 +16,7 @@ export interface Directory {
 interface DirectoryFile {
   desks: { name: string; address: string }[];
   assets: { name: string; decimals: number }[];
-  account: { name: string; threshold?: number; partitions: string[]; auditors: string[] };
+  account: { name: string; threshold?: number; partitions: string[]; auditors: string[]; banks?: string[] };
   signatures: Record<string, string>;
 }
 
@@ -36,6 +36,7 @@ function read(json: string) {
       name: fromText(account.name),
       partitions: founders,
       auditors: account.auditors.map(parseAddress),
+      banks: (account.banks ?? []).map(parseAddress),
     }),
     signedBytes: encode(Entries, entries),
   };

@@ -26,12 +26,17 @@ export type Receipt = Of<typeof Receipt>;
 
 // The name stays bytes: it need not be UTF-8, and the account's id covers it.
 const Members = struct({ name: bytes(256), partitions: list(Address, 1024), auditors: list(Address, 64) });
-export type Account = Of<typeof Members> & { threshold?: number };
-// An account that was founded with a threshold begins with this, where any other has the length of its name.
+export type Account = Of<typeof Members> & { threshold?: number; banks?: Uint8Array[] };
+// An account that was founded with a threshold, or with banks, begins with one of these, where any other has the length of its name.
 const thresholdMark = 258;
+const longMark = 259;
+const Long = struct({ banks: list(Address, 256), threshold: u16 });
 export const Account: Codec<Account> = {
   write(out, account) {
-    if (account.threshold) {
+    if (account.banks?.length) {
+      u16.write(out, longMark);
+      Long.write(out, { banks: account.banks, threshold: account.threshold ?? 0 });
+    } else if (account.threshold) {
       u16.write(out, thresholdMark);
       u16.write(out, account.threshold);
     }
@@ -39,7 +44,9 @@ export const Account: Codec<Account> = {
   },
   read(input) {
     const start = input.at;
-    if (u16.read(input) === thresholdMark) return { threshold: u16.read(input), ...Members.read(input) };
+    const first = u16.read(input);
+    if (first === longMark) return { ...Long.read(input), ...Members.read(input) };
+    if (first === thresholdMark) return { threshold: u16.read(input), ...Members.read(input) };
     input.at = start;
     return Members.read(input);
   },
