@@ -239,7 +239,6 @@ func (e *economy) expectEveryPath() {
 func TestBalancesAndNotesInFlightEqualTheDeposits(t *testing.T) {
 	for seed := range *economies {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
 			e := newEconomy(t, seed)
 			for range 4 {
 				e.trade()
@@ -258,7 +257,6 @@ func TestBalancesAndNotesInFlightEqualTheDeposits(t *testing.T) {
 func TestAnAlteredWalletNeitherMakesNorDestroysMoney(t *testing.T) {
 	for seed := range *economies {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
 			e := newEconomy(t, seed)
 			e.altered = new(client.GenerateKey())
 			for range 3 {
@@ -304,7 +302,6 @@ func (e *economy) leaveWhileOthersTrade() {
 func TestDesksThatLeaveTakeNoMoneyWithThem(t *testing.T) {
 	for seed := range *economies {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
 			e := newEconomy(t, seed)
 			for range 2 {
 				steps := 0

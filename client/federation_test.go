@@ -293,7 +293,6 @@ func (f *federation) expectTrueFates(p *purse) {
 func TestTwoTreasuriesKeepTheirBooksWhileTheirDesksChange(t *testing.T) {
 	for seed := range *economies {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
 			f := newFederation(t, seed)
 			for step := range 120 {
 				if step == 80 {

@@ -157,7 +157,7 @@ func TestAPayoutEndsItsMoney(t *testing.T) {
 }
 
 func TestADeskLeavesOnAMachineWithNoFolderForTemporaryFiles(t *testing.T) {
-	tr := newTreasury(newWorld(t), 2)
+	tr := newTreasury(newSoleWorld(t), 2)
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "missing"))
 	if err := tr.leave(tr.desks[0], tr.desks...); !errors.Is(err, client.ErrStranded) {
 		t.Fatalf("leaving with a balance: %v", err)

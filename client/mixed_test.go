@@ -74,7 +74,6 @@ func (e *mixedEconomy) payBatch(p *party, number uint64) {
 func TestBatchesTrimsAndNewKeysKeepTheMoneyAndTheIDs(t *testing.T) {
 	for seed := range *economies {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			t.Parallel()
 			e := &mixedEconomy{economy: newEconomy(t, seed), recoveries: map[*party]client.RecoveryKey{}, saved: map[string]string{}}
 			e.alsoAct = e.deskAct
 			for _, p := range e.parties[:len(e.desks)] {

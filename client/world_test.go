@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -44,7 +45,24 @@ type world struct {
 	client *client.Client
 }
 
+// All worlds share one heap and one collector, so more of them at once only starve each other.
+var (
+	testsAtOnce = make(chan struct{}, 8)
+	admitted    sync.Map // of tests, since one may make several worlds
+)
+
+// newWorld lets its test run beside others, since they mostly wait.
 func newWorld(t *testing.T, changes ...func(*node.Config)) *world {
+	if _, again := admitted.LoadOrStore(t, true); !again {
+		t.Parallel()
+		testsAtOnce <- struct{}{}
+		t.Cleanup(func() { <-testsAtOnce })
+	}
+	return newSoleWorld(t, changes...)
+}
+
+// newSoleWorld is for a test that must run alone.
+func newSoleWorld(t *testing.T, changes ...func(*node.Config)) *world {
 	w := &world{Cluster: testnet.Start(5, changes...), t: t}
 	t.Cleanup(w.Close)
 	w.client = w.connect(patient)
