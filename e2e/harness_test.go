@@ -42,8 +42,9 @@ func TestMain(m *testing.M) {
 // A user runs the program in a home folder of their own.
 type user struct {
 	*testing.T
-	home string
-	env  []string
+	home    string
+	env     []string
+	program string // which an earlier release may stand in for
 
 	compiling time.Duration // that a guide may take besides, to build the program
 }
@@ -51,7 +52,7 @@ type user struct {
 func newUser(t *testing.T) *user {
 	t.Parallel()
 	home := t.TempDir()
-	return &user{T: t, home: home, env: []string{"HOME=" + home, "PATH=" + filepath.Dir(program) + ":" + os.Getenv("PATH")}}
+	return &user{T: t, home: home, program: program, env: []string{"HOME=" + home, "PATH=" + filepath.Dir(program) + ":" + os.Getenv("PATH")}}
 }
 
 // A process is a run of the program that a test started.
@@ -72,7 +73,7 @@ type result struct {
 
 func (u *user) start(args ...string) *process {
 	u.Helper()
-	return u.startProgram(program, args...)
+	return u.startProgram(u.program, args...)
 }
 
 func (u *user) startProgram(name string, args ...string) *process {
