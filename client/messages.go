@@ -37,21 +37,11 @@ func (o *Outbox) takeFromDesk(ctx context.Context, id string, all *idRecord) err
 			return err
 		}
 	}
-	reader, err := o.client.OpenWriter(ctx, o.key, WriterOptions{})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = reader.Close() }() // it only reads, into memory
-	if _, err := reader.readRegister(ctx); err != nil {
-		return err
-	}
-	if err := reader.lookUp(ctx, payoutStoreKey(o.client.net, id)); err != nil {
-		return err
-	}
-	if _, used := reader.inheritedResult(id, nil); used {
+	used, err := o.client.chainHasID(ctx, o.key, id)
+	if used {
 		return usedOtherwise(id, true)
 	}
-	return nil
+	return err
 }
 
 func (o *Outbox) shareIDs(ctx context.Context) error {

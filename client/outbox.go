@@ -155,6 +155,11 @@ func (o *Outbox) alone(ctx context.Context, id string, do func(*letter, error) R
 
 // sendFirst stores the note as in doubt, which records every attempt before it is made.
 func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fresh bool) Result {
+	if isMisspelt(id) {
+		if record, err := o.client.findRecord(ctx, o.key, id); record == nil {
+			return rejectMisspelt(id, err)
+		}
+	}
 	l := &letter{fingerprint: p.fingerprint(o.client.net), outcome: InDoubt}
 	created, drawn := keyed.TimeOf(id)
 	if !drawn {

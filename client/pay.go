@@ -17,6 +17,7 @@ import (
 // payments. The same id, the idempotency key, pays once; "" keeps no key. The chain carries the keys that it
 // has paid and refused, so both answers hold in every state folder. A keyed payment that the chain has
 // neither paid nor refused is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
+// A new id is invalid if it has anything that cannot be seen, such as a carriage return or a space at its end.
 // A repeat reads the chain, and is InDoubt with ErrAstray if that has lost what the folder has. In an outage it gets the stored outcome, after the timeout.
 // No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewPayID.
 // A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
@@ -52,6 +53,14 @@ func (w *Writer) checkPayment(p Payment) error {
 
 // submit gives the state machine a batch, which is most often of one payment.
 func (w *Writer) submit(batch []Outgoing, done func(Result)) {
+	if isMisspelt(batch[0].ID) {
+		go w.submitIfUsed(batch, done)
+	} else {
+		w.enqueue(batch, done)
+	}
+}
+
+func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 	next := newPayment(batch)
 	if keyed.IsVoid(next.ID) {
 		done(refusedVoid())

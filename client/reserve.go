@@ -142,6 +142,11 @@ func (c *Client) ReserveID(ctx context.Context, desk Key, id string, p Payment) 
 	if err := checkID(id); err != nil || keyed.IsPayID(id) || isSendID(id) {
 		return err
 	}
+	if isMisspelt(id) { // a record would make it pass for one that was used
+		if record, err := c.findRecord(ctx, desk, id); record == nil {
+			return err
+		}
+	}
 	if wasRecovered(desk) {
 		if all, err := c.readRecord(ctx, keyed.AllIDsKey(c.net, desk)); err != nil || heedsEarlier(desk, all) {
 			return err // that desk's Writer does it, once it has looked in the chain

@@ -34,6 +34,7 @@ type device struct {
 // A deviceAnswer has the fields of all its answers.
 type deviceAnswer struct {
 	Outcome, Reason string
+	Rejected        string
 	NoteID          client.NoteID
 	Number          uint64
 	Parts           []client.Part
@@ -64,13 +65,20 @@ func (w *world) newDevice() *device {
 	return &device{w.t, json.NewEncoder(in), json.NewDecoder(out)}
 }
 
-func (d *device) call(name string, key client.Key, id string, p client.Payment) (answer deviceAnswer) {
+func (d *device) ask(name string, key client.Key, id string, p client.Payment) (answer deviceAnswer) {
 	d.t.Helper()
 	request := map[string]any{"call": name, "seed": fmt.Sprintf("%x", key.Seed()), "id": id, "to": p.To, "amount": fmt.Sprint(p.Amount)}
 	try.OK(d.t, d.requests.Encode(request))
 	try.OK(d.t, d.answers.Decode(&answer))
-	if answer.Outcome != "" && answer.Outcome != "saved" {
-		d.t.Fatalf("TypeScript's %s is %s: %s", name, answer.Outcome, answer.Reason)
+	return answer
+}
+
+// call is ask for what must succeed.
+func (d *device) call(name string, key client.Key, id string, p client.Payment) deviceAnswer {
+	d.t.Helper()
+	answer := d.ask(name, key, id, p)
+	if answer.Rejected != "" || answer.Outcome != "" && answer.Outcome != "saved" {
+		d.t.Fatalf("TypeScript's %s is %s: %s%s", name, answer.Outcome, answer.Reason, answer.Rejected)
 	}
 	return answer
 }

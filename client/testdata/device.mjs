@@ -1,6 +1,6 @@
 // A second device for a Go test's wallets, with the committed bundle. It answers each line of JSON with one.
 import { createInterface } from "node:readline";
-import { Key, memoryStore, Network, Wallet } from "../../ts/wallet/noterelay.js";
+import { Key, memoryStore, Network, Rejected, Wallet } from "../../ts/wallet/noterelay.js";
 
 const network = await Network.fetch(process.argv[2]);
 const [token, store, wallets] = [process.argv[3], memoryStore(), new Map()];
@@ -23,7 +23,10 @@ for await (const line of createInterface({ input: process.stdin })) {
   const request = JSON.parse(line);
   const { call, seed } = request;
   if (!wallets.has(seed)) wallets.set(seed, new Wallet({ network, token, key: new Key(Buffer.from(seed, "hex")), store, timeoutMs: 60_000 }));
-  const answer = await calls[call](wallets.get(seed), request);
+  const answer = await calls[call](wallets.get(seed), request).catch((error) => {
+    if (!(error instanceof Rejected)) throw error;
+    return { rejected: error.message };
+  });
   console.log(JSON.stringify(answer, exactly).replace(/"<(\d+)>"/g, "$1"));
 }
 for (const wallet of wallets.values()) wallet.close();

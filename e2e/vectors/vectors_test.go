@@ -51,6 +51,7 @@ var kinds = map[string]kind{
 	"signature":  {signatures, readSignature},
 	"note":       {notes, readNote},
 	"keyed":      {keyedNotes, readKeyedNote},
+	"id":         {spellings, readSpelling},
 	"record":     {records, readRecord},
 	"receipt":    {receipts, readReceipt},
 	"stretch":    {stretches, readStretch},
@@ -80,6 +81,7 @@ var classes = map[string][]string{
 	"bad_epochs":       {"epoch"},
 	"broken_chain":     {"of another chain", "do not lead"},
 	"bad_change":       {"state change"},
+	"bad_payment":      {errTooLong.Error()},
 	"wrong_sub_root":   {errSubRoot.Error()},
 }
 

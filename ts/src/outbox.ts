@@ -12,6 +12,7 @@ import { failed, refusedBefore, unproved, type Verdict } from "./outcome.js";
 import type { Part, Payer, Result } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { checkPayment, type Payment } from "./seal.js";
+import { checkID, flawOf } from "./spelling.js";
 import type { Store } from "./store.js";
 import { Turns } from "./turns.js";
 
@@ -64,10 +65,6 @@ const hasEnded = ({ sent, final }: Letter) => sent.outcome === "saved" || final 
 const restsOnChain = ({ sent, concealed, recorded }: Letter) =>
   !sent.direct && (sent.outcome === "saved" ? sent.parts !== undefined || recorded === true : !concealed);
 
-function checkID(id: string): void {
-  check(typeof id === "string" && /^[ -~]{1,256}$/.test(id), "bad_payment", "an id is 1 to 256 printable ASCII characters");
-}
-
 export class Outbox {
   readonly #turns: Turns;
 
@@ -98,6 +95,8 @@ export class Outbox {
     if (isVoid(id)) return { ...sent, ...refusedBefore };
     return this.#alone(id, sent, async (stored) => {
       if (stored) return this.#repeat(stored);
+      const doubt = await this.#checkSpelling(sent);
+      if (doubt) return { ...sent, ...doubt };
       const letter = { sent, concealed: own };
       if (!(own && direct)) await this.store.put(id, letter); // that one is stored with its note, before it asks anything
       return this.#attempt(letter, own ? "own" : "first");
@@ -154,6 +153,24 @@ export class Outbox {
       return hasEnded(letter) && !restsOnChain(letter) ? shown(letter) : { ...shown(letter), ...taken };
     };
     return this.#turns.take(id, async () => task(await read()), look);
+  }
+
+  /**
+   * Rejects a misspelt id, unless an earlier release has used it: a caller who heard that a paid id is bad would mend it, and pay twice.
+   * It returns a verdict if the operators do not say.
+   */
+  async #checkSpelling(sent: Sent): Promise<Verdict | undefined> {
+    const flaw = flawOf(sent.id);
+    if (!flaw) return undefined;
+    let used;
+    try {
+      used = await this.payer.wasUsed(sent.id, orderOf(sent));
+    } catch (error) {
+      const verdict = failed(error, true);
+      return { ...verdict, reason: `the id ${flaw}, and counts only if it was used before: ${verdict.reason}` };
+    }
+    check(used, "bad_payment", `the id ${flaw}, so it could pay again what an id that reads the same has paid. Nothing was sent under it`);
+    return undefined;
   }
 
   async #repeat(letter: Letter): Promise<Sent> {

@@ -102,6 +102,14 @@ export class Payer {
     return payout !== undefined && isIt(payout);
   }
 
+  /** Reports whether any device has begun a payment or a direct note under an id. It writes nothing. */
+  async wasUsed(id: string, order: Order): Promise<boolean> {
+    const { network, key } = this.pool.login;
+    if (await new RecordChain(this.pool, recordKey(network, key, id)).read()) return true;
+    const head = await this.chain.head();
+    return !head.bound && (await this.writer.registerAt(head)).payouts.has(bytesToHex(payoutOf(network, id, order).key));
+  }
+
   /** Returns the id's outcome, if any device has paid or refused it up to this head. */
   async #inChain({ id, order, header }: Paying, head: Head): Promise<Result | undefined> {
     const { key, terms } = payoutOf(this.pool.login.network, id, order);

@@ -3,7 +3,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
-import { decode, encode, list, struct, text, u64, type Codec } from "../src/codec.js";
+import { decode, encode, list, struct, text, toText, u64, type Codec } from "../src/codec.js";
 import { check } from "../src/errors.js";
 import * as f from "../src/format.js";
 import { formatAddress, Key, verifySignature } from "../src/keys.js";
@@ -13,6 +13,7 @@ import { hashOf, verifyReceipt, verifyStretch } from "../src/proof.js";
 import { applyChange, emptyRegister, tagOf } from "../src/register.js";
 import { isPlain, noRoute, Route } from "../src/route.js";
 import { checkNoteID, checkPayment, opener, seal } from "../src/seal.js";
+import { checkID, flawOf } from "../src/spelling.js";
 import { Replies, Requests } from "../src/wire.js";
 import { parseDirectory } from "../src/directory.js";
 import { Network } from "../src/network.js";
@@ -82,6 +83,12 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
     checkPayment({ ...order, to: formatAddress(order.to) });
     const note = await seal(home, alice, { ...order, route: noRoute }, { id, time: drawnAt(id) ?? Number(time) });
     return { note: bytesToHex(encode(f.Note, note)), side: formatAddress(recordKey(home, alice, id).address) };
+  },
+  id(input) {
+    const id = toText(hexToBytes(input));
+    checkID(id);
+    const flaw = flawOf(id);
+    return flaw ? { flaw } : {};
   },
   async record(input) {
     const { id, transition } = read(struct({ id: text(256), transition: f.Transition }), input);

@@ -19,6 +19,7 @@ import (
 	"lukechampine.com/uint128"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -89,8 +90,11 @@ func (r *Remote) call(ctx context.Context, method, path string, body, result any
 
 // Pay is client.Writer.Pay at the desk.
 func (r *Remote) Pay(ctx context.Context, id string, p client.Payment) (client.Result, error) {
-	if !utf8.ValidString(id) {
-		return client.Result{}, invalid(errors.New("the idempotency key is not UTF-8"))
+	if !utf8.ValidString(id) { // JSON would make it another id
+		if r.Knows(ctx, id) {
+			return client.Result{}, fmt.Errorf("%w: the id was used before, and is not UTF-8, so stop the desk to repeat it", client.ErrInDoubt)
+		}
+		return client.Result{}, invalid(fmt.Errorf("the id %+q %w", id, keyed.CheckSpelling(id)))
 	}
 	var saved answer
 	err := r.call(ctx, http.MethodPost, "/v1/payments", order{id, terms{p.To.String(), strconv.FormatUint(p.Amount, 10), p.Asset, memoOf(p.Memo)}}, &saved)

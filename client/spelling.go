@@ -1,0 +1,69 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"noterelay.example/noterelay/internal/format/keyed"
+)
+
+// An id that keyed.CheckSpelling turns down is never used for the first time. But earlier releases took any, and a caller who heard
+// that a paid id is bad would mend it, and pay twice. So such an id is rejected only once it is known to be unused.
+
+func isMisspelt(id string) bool { return keyed.CheckSpelling(id) != nil }
+
+// rejectMisspelt returns the result of a misspelt id that was not found. With an error, the search for it has failed.
+func rejectMisspelt(id string, err error) Result {
+	flaw := fmt.Errorf("the id %+q %w", id, keyed.CheckSpelling(id))
+	if err != nil {
+		return inDoubt(NoteID{}, fmt.Errorf("%w, and counts only if it was used before: %w", flaw, idUnchecked(err)))
+	}
+	return refused(NoteID{}, invalid(fmt.Errorf("%w, so it could pay again what an id that reads the same has paid. Nothing was sent under it", flaw)))
+}
+
+// submitIfUsed gives the state machine a batch with a misspelt id, if that is a repeat. It runs outside the loop.
+func (w *Writer) submitIfUsed(batch []Outgoing, done func(Result)) {
+	if used, err := w.hasUsed(batch[0].ID); used {
+		w.enqueue(batch, done)
+	} else {
+		done(rejectMisspelt(batch[0].ID, err))
+	}
+}
+
+// hasUsed reports whether any state folder has begun a write under an id. It writes nothing, and fences nobody.
+func (w *Writer) hasUsed(id string) (bool, error) {
+	if err := w.lookUp(w.life, payoutStoreKey(w.client.net, id)); err != nil {
+		return false, err
+	}
+	var known, caughtUp bool
+	if !w.inLoop(func() {
+		_, stored := w.recall(id, nil)
+		known, caughtUp = stored || w.core.IsOpen(id), w.core.Granted() && w.core.Writable()
+	}) {
+		return false, ErrClosed
+	}
+	if known {
+		return true, nil
+	}
+	if record, err := w.client.findRecord(w.life, w.key, id); err != nil || record != nil || caughtUp {
+		return record != nil, err
+	}
+	return w.client.chainHasID(w.life, w.key, id)
+}
+
+// chainHasID reports whether key's chain has paid or refused an id. It reads no more than a takeover would.
+func (c *Client) chainHasID(ctx context.Context, key Key, id string) (bool, error) {
+	reader, err := c.OpenWriter(ctx, key, WriterOptions{})
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = reader.Close() }() // it only reads, into memory
+	if _, err := reader.readRegister(ctx); err != nil {
+		return false, err
+	}
+	if err := reader.lookUp(ctx, payoutStoreKey(c.net, id)); err != nil {
+		return false, err
+	}
+	_, used := reader.inheritedResult(id, nil)
+	return used, nil
+}

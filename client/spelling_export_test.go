@@ -1,0 +1,17 @@
+package client
+
+import "context"
+
+// PayUnchecked is Pay as earlier releases did it, under any id.
+func (w *Writer) PayUnchecked(id string, p Payment) Result {
+	results := make(chan Result, 1)
+	w.enqueue([]Outgoing{{ID: id, Payment: p}}, func(r Result) { results <- r })
+	return <-results
+}
+
+// SendUnchecked is Send as earlier releases did it, under any id.
+func (o *Outbox) SendUnchecked(ctx context.Context, id string, p Payment) Result {
+	l := &letter{fingerprint: p.fingerprint(o.client.net), outcome: InDoubt, unrecorded: &p}
+	l.note, _ = o.seal(id, &p, NoteID{1}.Time())
+	return o.recordAndSend(ctx, id, l)
+}
