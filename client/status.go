@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/greet"
 	"noterelay.example/noterelay/internal/outlook"
@@ -92,20 +91,16 @@ func (c *Client) statusOf(ctx context.Context, operator int) OperatorStatus {
 		return OperatorStatus{Operator: operator, Err: errors.New("not asked: the client is limited to other operators")}
 	}
 	status, err := greet.AnySeed(ctx, c.net, operator, func(ctx context.Context, seed string) (OperatorStatus, error) {
-		status, err := c.askHealth(ctx, operator, seed, &wire.AskStance{})
-		if problem, declined := errors.AsType[*Problem](err); declined && problem.Reason == wire.Invalid { // it is yet to be upgraded
-			return c.askHealth(ctx, operator, seed, &wire.Status{})
-		}
-		return status, err
+		return c.askHealth(ctx, operator, seed)
 	})
 	status.Operator, status.Err = operator, err
 	return status
 }
 
-func (c *Client) askHealth(ctx context.Context, operator int, seed string, question codec.Value) (OperatorStatus, error) {
+func (c *Client) askHealth(ctx context.Context, operator int, seed string) (OperatorStatus, error) {
 	pool := c.pool.AtSeed(operator, seed)
 	defer pool.Close()
-	health, _, err := link.Do[*wire.Health](ctx, pool, link.Call{Body: question, OneDial: true}, nil)
+	health, _, err := link.Do[*wire.Health](ctx, pool, link.Call{Body: &wire.AskStance{}, OneDial: true}, nil)
 	began := time.Now()
 	if err == nil {
 		_, _, err = link.Do[*wire.Pong](ctx, pool, link.Call{Body: &wire.Ping{}, OneDial: true}, nil)

@@ -55,7 +55,7 @@ func (n *managedNode) view(ctx context.Context) (web.View, error) {
 	view, err := n.View(ctx)
 	err = cmp.Or(err, n.own(view.Operator))
 	if err == nil && view.Without == nil {
-		judgeForOlderNode(n.config.Network, &view)
+		err = errors.New("the node runs an earlier release than this program: see docs/upgrading.md")
 	}
 	return view, err
 }

@@ -9,8 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/outlook"
 	"noterelay.example/noterelay/internal/pause"
@@ -30,22 +28,6 @@ func operatorsThat(view web.View, except int, match func(web.Operator) bool) (na
 		}
 	}
 	return names
-}
-
-// judgeForOlderNode completes the view of a node that is yet to be restarted with this program.
-// It tells only how many shards have a majority, so an operator counts if all of them do.
-func judgeForOlderNode(network *format.Network, view *web.View) {
-	all, health := wire.ShardSet{}.Others(network), make([]*wire.Health, len(view.Operators))
-	for i, o := range view.Operators {
-		if o.Voting && o.Writable == view.Shards {
-			health[i] = &wire.Health{DiskFull: o.DiskFull}
-		}
-	}
-	judged := outlook.Gather(network, health)
-	view.NoRoom, view.Without = judged.Refusals().NoRoom, &web.Without{Node: judged.Without(view.Operator, all).Refusals()}
-	for i := range view.Operators {
-		view.Without.Operators = append(view.Without.Operators, judged.Without(i, all).Refusals())
-	}
 }
 
 // describeOthers says what all the operators but one lack for writes.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +21,6 @@ const (
 	addASeed     = "First add another node to your seeds in the network file, and hand that out"
 	disableFirst = "Disable its service before you delete its data: on an empty disk it would run again, under an index that a new node may get."
 )
-
-var errSeedUnnamed = errors.New("it cannot say which node it is while a node of this operator runs an earlier release")
 
 func nodeRetireCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
@@ -90,16 +87,8 @@ func (n *managedNode) checkSeeds(ctx context.Context) error {
 		}
 		failures = append(failures, fmt.Errorf("%s: %w", printable(seed), err))
 	}
-	return noSeedStays(errors.Join(failures...))
-}
-
-// noSeedStays says what to do about the other seeds' failures.
-func noSeedStays(failures error) error {
-	if errors.Is(failures, errSeedUnnamed) {
-		return fmt.Errorf("no other seed of this operator is known to stay, so keep this node running.\n%w\nFirst upgrade all of this operator's nodes", failures)
-	}
 	return fmt.Errorf("no other seed of this operator would be left for clients to reach it by, so keep this node running.\n%w\n%s, or start a seed that stays",
-		failures, addASeed)
+		errors.Join(failures...), addASeed)
 }
 
 // checkSeed fails unless another node of the operator answers at a seed, and stays. Only the answer tells, since a machine has many addresses.
@@ -108,13 +97,14 @@ func (n *managedNode) checkSeed(ctx context.Context, seed string) error {
 	defer cancel()
 	c := &n.config
 	speaker, err := greet.Speaker(ctx, c.Network, seed, operatorOf(n.config), new(format.IssueToken(c.Network, c.Key, 100)))
-	return cmp.Or(err, checkSpeaker(speaker, c.Index))
+	if err != nil {
+		return err
+	}
+	return checkSpeaker(speaker, c.Index)
 }
 
 func checkSpeaker(speaker *wire.Speaker, self uint32) error {
 	switch {
-	case speaker == nil:
-		return errSeedUnnamed
 	case speaker.Index == self:
 		return errors.New("it leads to this node")
 	case speaker.Retires:

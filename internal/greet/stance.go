@@ -2,6 +2,7 @@ package greet
 
 import (
 	"context"
+	"errors"
 	"net"
 
 	"noterelay.example/noterelay/internal/format"
@@ -10,7 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/transport"
 )
 
-// Speaker returns which node of an operator answers at an address. It is nil if that operator has nodes that are too old to say.
+// Speaker returns which node of an operator answers at an address.
 func Speaker(ctx context.Context, network *format.Network, address string, operator int, token *format.Token) (*wire.Speaker, error) {
 	conn, _, err := Dial(ctx, func(ctx context.Context) (net.Conn, error) { return transport.DialTCP(ctx, address) }, address, network, operator)
 	if err != nil {
@@ -28,16 +29,14 @@ func Speaker(ctx context.Context, network *format.Network, address string, opera
 			return nil, err
 		}
 		for _, reply := range replies {
-			if problem, declined := reply.Body.(*wire.Problem); declined && problem.Reason == wire.Invalid {
-				return nil, nil
-			} else if declined {
-				return nil, problem
+			if problem, declined := reply.Body.(*wire.Problem); declined {
+				return nil, wire.Advise(problem)
 			} else if health, ok := reply.Body.(*wire.Health); ok && health.Stance != nil {
 				return &health.Stance.Speaker, nil
 			}
 		}
 	}
-	return nil, nil
+	return nil, errors.New("it did not say which node it is")
 }
 
 func exchange(conn *transport.Conn, frame codec.Value, replies *wire.Replies) error {

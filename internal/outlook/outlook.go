@@ -5,8 +5,6 @@
 package outlook
 
 import (
-	"slices"
-
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -65,52 +63,11 @@ type Network struct {
 func Gather(net *format.Network, health []*wire.Health) Network {
 	n := Network{net, make([]*wire.Stance, len(health))}
 	for operator, h := range health {
-		if h != nil && h.Stance != nil {
+		if h != nil {
 			n.stances[operator] = h.Stance
-		} else if h != nil {
-			n.stances[operator] = guess(net, health, operator)
 		}
 	}
 	return n
-}
-
-// guess is for an operator that is yet to be upgraded. It tells where it has a majority, but not of whom, nor how full its disk is.
-func guess(net *format.Network, health []*wire.Health, self int) *wire.Stance {
-	writable := health[self].Stalled.Others(net)
-	s := &wire.Stance{}
-	for operator, h := range health {
-		linked := writable
-		if h != nil && h.Stance != nil { // which tells whether the link between the two works
-			linked = linked.Intersection(h.Stance.From(self).Votes)
-		}
-		s.Support = append(s.Support, within(offered(net, health, operator), linked, linked))
-	}
-	if !health[self].DiskFull {
-		s.Admits = writable
-	}
-	return s
-}
-
-// offered is the most that an operator can give others, by its own word or else by that of the upgraded ones.
-func offered(net *format.Network, health []*wire.Health, operator int) (most wire.Support) {
-	all := wire.ShardSet{}.Others(net)
-	upgraded := func(h *wire.Health) bool { return h != nil && h.Stance != nil }
-	full := func(h *wire.Health) bool { return h != nil && h.DiskFull }
-	switch own := health[operator]; {
-	case upgraded(own):
-		return own.Stance.From(operator)
-	case own == nil && slices.ContainsFunc(health, upgraded):
-		for _, h := range health {
-			if upgraded(h) {
-				from := h.Stance.From(operator)
-				most = wire.Support{Votes: most.Votes.Union(from.Votes), Stores: most.Stores.Union(from.Stores)}
-			}
-		}
-		return most
-	case full(own), own == nil && slices.ContainsFunc(health, full):
-		return wire.Support{Votes: all}
-	}
-	return wire.Support{Votes: all, Stores: all}
 }
 
 // A Standing is how one operator is doing, in shards.

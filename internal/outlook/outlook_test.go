@@ -16,9 +16,8 @@ const shards = 4
 // A scene is what ails five operators, in every shard.
 type scene struct {
 	down, low, full, shaky []int
-	hung                   []int // which an older operator takes for voters
+	hung                   []int
 	unheard                []int // they answer their peers, and not the asker
-	older                  []int // they tell no stance
 	cut                    [][2]int
 }
 
@@ -39,16 +38,13 @@ func (s scene) health(net *format.Network, self int) *wire.Health {
 	h := &wire.Health{DiskFull: slices.Contains(s.low, self) || slices.Contains(s.full, self)}
 	stance := &wire.Stance{Admits: allIf(!h.DiskFull), Shaky: allIf(slices.Contains(s.shaky, self))}
 	for other := range net.Operators {
-		reached := s.reaches(self, other) && (!slices.Contains(s.hung, other) || slices.Contains(s.older, self))
+		reached := s.reaches(self, other) && !slices.Contains(s.hung, other)
 		stance.Support = append(stance.Support, wire.Support{Votes: allIf(reached), Stores: allIf(reached && !slices.Contains(s.full, other))})
 	}
 	if slices.Contains(s.hung, self) {
 		stance = &wire.Stance{Hung: allIf(true)}
 	}
-	h.Stalled = outlook.Of(net, stance).Majority.Others(net)
-	if !slices.Contains(s.older, self) {
-		h.Stance = stance
-	}
+	h.Stance = stance
 	return h
 }
 
@@ -84,14 +80,8 @@ func TestWhatIsRefusedNowAndWithoutOperatorZero(t *testing.T) {
 		"three disks are full":        {scene{full: []int{2, 3, 4}}, noRoom, noRoom},
 		"a needed one lags":           {scene{down: []int{4}, shaky: []int{3}}, none, noMajority},
 		"two have just frozen":        {scene{unheard: []int{3, 4}}, none, noMajority},
-		"the others are older":        {scene{older: []int{1, 2, 3, 4}}, none, none},
-		"older, and two are down":     {scene{older: []int{1, 2}, down: []int{3, 4}}, none, noMajority},
-		"older, and one is cut off":   {scene{older: []int{1, 2, 3}, down: []int{4}, cut: [][2]int{{3, 1}, {3, 2}}}, none, noMajority},
-		"older, cut from a newer":     {scene{older: []int{2, 3}, down: []int{4}, cut: [][2]int{{1, 2}, {1, 3}}}, none, noMajority},
-		"older, and two disks full":   {scene{older: []int{1, 2, 3, 4}, full: []int{3, 4}}, none, noRoom},
-		"one older, and hung disks":   {scene{older: []int{3}, hung: []int{1, 2}, down: []int{4}}, noMajority, noMajority},
-		"one older, hung and full":    {scene{older: []int{4}, hung: []int{3}, full: []int{1, 2}}, noRoom, noRoom},
-		"all older, three disks full": {scene{older: []int{0, 1, 2, 3, 4}, full: []int{2, 3, 4}}, noRoom, noRoom},
+		"two disks hang, one is down": {scene{hung: []int{1, 2}, down: []int{4}}, noMajority, noMajority},
+		"one hangs, and two are full": {scene{hung: []int{3}, full: []int{1, 2}}, noRoom, noRoom},
 	} {
 		judged, net := c.judge()
 		now, without := judged.Refusals(), judged.Without(0, wire.ShardSet{}.Others(net)).Refusals()

@@ -56,7 +56,7 @@ type Conn struct {
 	receiving time.Time // when a part of a long reply last came
 	used      time.Time
 
-	granted bool // the node has sent a Grant, as older ones do not
+	granted bool // the node has sent its first Grant
 
 	open  map[uint64]*Attempt
 	calls int          // the open requests that count against wire.MaxOpen

@@ -91,9 +91,6 @@ func (p *Pool) queueSince(began time.Time) error {
 		if c.heard.After(began) && tellsOfQueue(&c.owner.grant) {
 			return c.owner.errBusy()
 		}
-		if !c.granted && c.load[notesClass] > batchNotes { // such a node would not tell of its queue
-			return errQueued
-		}
 	}
 	if running && p.queuedAt.After(began) {
 		return errQueued

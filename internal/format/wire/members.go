@@ -9,7 +9,7 @@ import (
 )
 
 // KeyInUse is an id that no note has. In a Lookup it stands for the desk's key of the call's custody, which for a call
-// with no key is the desk's first. That counts as consumed once it has been replaced. A node of an earlier release says no.
+// with no key is the desk's first. That counts as consumed once it has been replaced.
 var KeyInUse format.NoteID
 
 // InquiryConn stands for a connection in such lookups that a node makes of its siblings. No client has it.

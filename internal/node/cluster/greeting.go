@@ -27,10 +27,7 @@ func (m *greeting) Code(c *codec.Coder) {
 func (g *siblings) AckPayload() []byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	alone := len(g.members) == 1
-	// Only a sibling can ping. One that runs 04f6aac gives no other sign of itself until their next swap.
-	g.planner.Joins = g.planner.Joins || alone
-	return codec.Encode(&greeting{alone, g.own})
+	return codec.Encode(&greeting{len(g.members) == 1, g.own})
 }
 
 // NotifyPingComplete notes a sibling's load, and swaps state with one that takes itself to be alone.

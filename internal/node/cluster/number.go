@@ -24,16 +24,10 @@ const (
 
 func drawNumber() uint32 { return firstDrawn + rand.Uint32N(lastDrawn-firstDrawn+1) }
 
-// A numbering is a newcomer's question, or the answer.
-type numbering struct {
-	newcomer string // its gossip address
-	index    uint32
-}
+// A knock is a newcomer's gossip address. A sibling that can read it sends it back.
+type knock string
 
-func (m *numbering) Code(c *codec.Coder) {
-	c.Text(&m.newcomer, wire.MaxAddress)
-	codec.Uint(c, &m.index)
-}
+func (m *knock) Code(c *codec.Coder) { c.Text((*string)(m), wire.MaxAddress) }
 
 // FreeIndex returns the number for a new node with this configuration, once a node at cfg.Join has answered it.
 func FreeIndex(ctx context.Context, cfg Config) (uint32, error) {
@@ -50,11 +44,11 @@ func FreeIndex(ctx context.Context, cfg Config) (uint32, error) {
 	defer func() { _ = list.Shutdown() }()
 	for began := time.Now(); time.Since(began) < numberPatience; {
 		for _, seed := range cfg.Join {
-			sendPacket(list, seed, tagAskNumber, &numbering{newcomer: list.LocalNode().Address()})
+			sendPacket(list, seed, tagKnock, new(knock(list.LocalNode().Address())))
 		}
 		select {
 		case <-answers.answered:
-			return drawNumber(), nil // an earlier release answers with a retired node's number
+			return drawNumber(), nil
 		case <-ctx.Done():
 			return 0, ctx.Err()
 		case <-time.After(planEvery):
@@ -76,17 +70,14 @@ func (newcomer) LocalState(bool) []byte          { return nil }
 func (newcomer) MergeRemoteState([]byte, bool)   {}
 
 func (n newcomer) NotifyMsg(data []byte) {
-	var m numbering
-	if len(data) > 0 && data[0] == tagNumber && codec.Decode(data[1:], &m) == nil {
+	if len(data) > 0 && data[0] == tagHeard {
 		n.answered.Raise()
 	}
 }
 
-// onAskNumber answers a newcomer. One of an earlier release takes the number in the answer.
-func (g *siblings) onAskNumber(data []byte) {
-	var m numbering
-	if list := g.list.Load(); list != nil && codec.Decode(data, &m) == nil {
-		m.index = drawNumber()
-		sendPacket(list, m.newcomer, tagNumber, &m)
+func (g *siblings) onKnock(data []byte) {
+	var from knock
+	if list := g.list.Load(); list != nil && codec.Decode(data, &from) == nil {
+		sendPacket(list, string(from), tagHeard, &from)
 	}
 }

@@ -28,8 +28,8 @@ const (
 // A gossip message starts with its kind.
 const (
 	tagNews = iota
-	tagAskNumber
-	tagNumber
+	tagKnock
+	tagHeard
 )
 
 func tagged(tag byte, body codec.Value) []byte { return codec.Write([]byte{tag}, body.Code) }
@@ -183,8 +183,8 @@ func (g *siblings) NotifyMsg(data []byte) {
 	case len(data) == 0:
 	case data[0] == tagNews:
 		g.queueNews(g.read(data[1:]))
-	case data[0] == tagAskNumber:
-		g.onAskNumber(data[1:])
+	case data[0] == tagKnock:
+		g.onKnock(data[1:])
 	}
 }
 

@@ -105,7 +105,7 @@ func (st *standing) take(v sight, now time.Duration) {
 		if !st.voted.Has(id) {
 			continue
 		}
-		// A peer that has restarted since, or runs an earlier release, does not tell.
+		// A peer that has restarted since does not tell.
 		twin, told := v.successor(id)
 		shown = shown || told && twin
 		unaccounted = unaccounted || v.siblingVotes == nil || !told && !v.hasSibling && !v.siblingVotes(id)

@@ -48,7 +48,7 @@ type Planner struct {
 	Table    Table
 	Pins     Pins
 	Known    []uint32 // nodes of the operator that have not retired, live or not
-	Joins    bool     // the node's settings name a sibling, or one that it does not know has pinged it
+	Joins    bool     // the node's settings name a sibling
 	Retired  bool     // the node may be deleted at any moment, so it takes nothing
 
 	siblings  []uint32                 // that may have a replica: members, holders and known nodes
