@@ -130,6 +130,7 @@ func TestTheWalletPageCreditsNoStrangerAndShowsWhatComesBack(t *testing.T) {
 // firstRelease uses the wallet as the first release's page did, with that release's client. It leaves a collected
 // note, a saved direct note, and three writes in doubt: a payment that got through, one that did not, and a direct note.
 const firstRelease = `async (code, token, secret, to) => {
+	await new Promise((done) => (indexedDB.deleteDatabase("noterelay").onsuccess = done)); // which the page has made, in a later format
 	const relay = await import(URL.createObjectURL(new Blob([code], { type: "text/javascript" })));
 	const [network, store] = [await relay.Network.fetch("/network.json"), await relay.browserStore()];
 	await store.put("key", relay.Key.parse(secret).export());

@@ -1,4 +1,4 @@
-import { openDB } from "idb";
+import { openDB, type IDBPDatabase } from "idb";
 
 /** Where a wallet keeps what it must not forget. Values are whatever `structuredClone` copies. */
 export interface Store {
@@ -23,9 +23,30 @@ function inGroups(write: (entries: [string, unknown][]) => Promise<void>): Store
   };
 }
 
+/** It rises whenever a release stores something that the one before would misread. IndexedDB then shuts that one out. */
+const FORMAT = 2;
+
+function openFenced(database: string): Promise<IDBPDatabase> {
+  return new Promise((resolve, reject) => {
+    const opening = openDB(database, FORMAT, {
+      upgrade: (db, from) => void (from === 0 && db.createObjectStore("values")),
+      blocked: () =>
+        reject(new Error("Another tab has this wallet open with an earlier release of noterelay. Close that tab, and reload this one.")),
+      blocking: () => void opening.then((db) => db.close()), // for a newer release in another tab
+    });
+    opening.then(resolve, (error: DOMException) =>
+      reject(
+        error.name === "VersionError"
+          ? new Error("A newer release of noterelay has used this browser's wallet. Reload the page to get it.")
+          : error,
+      ),
+    );
+  });
+}
+
 /** A store in IndexedDB, which an origin's tabs share safely. It asks the browser not to evict it when space runs low. */
 export async function browserStore(database = "noterelay"): Promise<Store> {
-  const db = await openDB(database, 1, { upgrade: (created) => void created.createObjectStore("values") });
+  const db = await openFenced(database);
   // Some browsers ask the user, who may never answer. Workers cannot ask.
   if ("persist" in navigator.storage) void navigator.storage.persist();
   const put = inGroups(async (entries) => {

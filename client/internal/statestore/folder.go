@@ -63,6 +63,9 @@ func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if err := fence(dir); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the state in %s: %w", dir, err), f.lock.Unlock())
+	}
 	err = os.RemoveAll(filepath.Join(dir, stagedFolder))
 	if err == nil {
 		f.countFile, err = os.OpenFile(filepath.Join(dir, countFile), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -80,7 +83,7 @@ func open(ctx context.Context, dir string, fs vfs.FS) (Store, error) {
 }
 
 func (f *folder) options(fs vfs.FS) *pebble.Options {
-	options := &pebble.Options{FS: fs, Logger: f.guard, EventListener: f.guard.Listener(),
+	options := &pebble.Options{FS: fencedFS{fs}, Logger: f.guard, EventListener: f.guard.Listener(),
 		Merger: adder, FormatMajorVersion: pebble.FormatValueSeparation, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 100}
 	options.CacheSize = 64 << 20 // filled only as needed; the memtables count against it, and would take all of the default
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

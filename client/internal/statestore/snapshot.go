@@ -30,6 +30,9 @@ func OpenSnapshot(ctx context.Context, dir string) (Store, error) {
 	if _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) {
 		return InMemory(), nil
 	}
+	if _, err := readFormat(dir); err != nil {
+		return nil, fmt.Errorf("read the state in %s: %w", dir, err)
+	}
 	for try := 1; ; try++ {
 		s, err := trySnapshot(dir)
 		if err == nil {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"noterelay.example/noterelay/internal/pebbleguard"
 )
@@ -125,7 +126,7 @@ func TestAManifestThatLostItsEndIsNoticed(t *testing.T) {
 func TestAFolderOpensAfterAProgramThatKeepsNoTally(t *testing.T) {
 	l := &life{T: t, dir: t.TempDir()}
 	for range 2 {
-		db := must(pebble.Open(l.dir, &pebble.Options{Logger: pebbleguard.New(ErrDamaged)}))
+		db := must(pebble.Open(l.dir, &pebble.Options{FS: fencedFS{vfs.Default}, Logger: pebbleguard.New(ErrDamaged)}))
 		l.keys = append(l.keys, strings.Repeat("k", len(l.keys)+1))
 		must(0, db.Set([]byte(l.keys[len(l.keys)-1]), []byte{1}, pebble.Sync))
 		must(0, errors.Join(db.Compact(t.Context(), nil, []byte{0xff}, false), db.Close()))
