@@ -10,7 +10,6 @@ import (
 )
 
 func TestAMisspeltIDPaysNothing(t *testing.T) {
-	t.Parallel()
 	w, payee := newWorld(t), client.GenerateKey()
 	wallet, desk := w.funded(100), w.fundedDesk(100)
 	outbox := w.outbox(w.client, client.GenerateKey())
@@ -38,7 +37,6 @@ func TestAMisspeltIDPaysNothing(t *testing.T) {
 }
 
 func TestAMisspeltIDThatWasUsedKeepsItsOutcome(t *testing.T) {
-	t.Parallel()
 	w, payee := newWorld(t), client.GenerateKey()
 	const paid, overdrawn = "march-1\r", "march-2\r"
 	for _, key := range []client.Key{w.funded(100), w.fundedDesk(100)} {
@@ -64,7 +62,6 @@ func TestAMisspeltIDThatWasUsedKeepsItsOutcome(t *testing.T) {
 }
 
 func TestAMisspeltIDIsInDoubtInAnOutage(t *testing.T) {
-	t.Parallel()
 	w, key := newWorld(t), client.GenerateKey()
 	c := w.connect(hasty)
 	w.Close()
@@ -79,7 +76,6 @@ func TestAMisspeltIDIsInDoubtInAnOutage(t *testing.T) {
 }
 
 func TestTypeScriptTakesAMisspeltIDOnlyAsARepeat(t *testing.T) {
-	t.Parallel()
 	w, payee := newWorld(t, withWeb), client.GenerateKey()
 	phone, key := w.newDevice(), w.funded(100)
 	before := expect(t, w.writer(w.client, key, client.WriterOptions{}).PayUnchecked("m\u00e4rz-1 ", usd(payee, 1)), client.Saved)
