@@ -1,4 +1,5 @@
 # Prometheus rules for an operator's nodes, scraped as the job "noterelay". docs/runbook.md says what to do for each.
+# A scrape renames a metric's label if the target has one of the same name, so no expression names a label of ours.
 groups:
   - name: noterelay
     rules:
@@ -6,26 +7,24 @@ groups:
         # A node that votes knows by itself. One that waits to vote goes by the others' word.
         expr: >-
           noterelay_shards_writable < noterelay_shards_current
-          or (noterelay_shards_writable < noterelay_shards_wanted
-          and sum without (operator, name) (noterelay_operator_voting) < noterelay_operators_needed)
+          or (noterelay_shards_writable < noterelay_shards_wanted and noterelay_operators_voting < noterelay_operators_needed)
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} reaches too few voting operators, so it refuses writes."}
 
       - alert: NoterelayNoSpareOperator
         expr: >-
-          (noterelay_shards_without_spare > 0 and count without (operator, name) (noterelay_operator_voting) > noterelay_operators_needed)
-          or (sum without (operator, name) (noterelay_operator_voting) == noterelay_operators_needed
-          and min without (operator, name) (noterelay_operator_voting) == 0)
+          (noterelay_shards_without_spare > 0 and noterelay_operators > noterelay_operators_needed)
+          or (noterelay_operators_voting == noterelay_operators_needed and noterelay_operators_voting < noterelay_operators)
         for: 2m
         labels: {severity: page}
         annotations: {summary: "One more failed operator stops writes."}
 
       - alert: NoterelayOperatorNotVoting
-        expr: max by (job, operator, name) (noterelay_operator_voting) == 0
+        expr: max without (instance) (noterelay_operator_voting) == 0
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.name }} is down, cut off or catching up."}
+        annotations: {summary: "{{ or $labels.exported_name $labels.name }} is down, cut off or catching up."}
 
       - alert: NoterelayNodeDown
         expr: up{job="noterelay"} == 0
@@ -56,9 +55,10 @@ groups:
         annotations: {summary: "Writes resumed from a majority of disks that nothing could vouch for. Ask whether those were restored."}
 
       - alert: NoterelayDiskFull
-        expr: noterelay_disk_full == 1
+        # A node that keeps running into a quota may be up again at every scrape.
+        expr: noterelay_disk_full == 1 or increase(noterelay_disk_ran_out_total[5m]) > 0
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} declines new notes for lack of room."}
+        annotations: {summary: "{{ $labels.instance }} lacks the bytes, inodes or quota for new notes."}
 
       - alert: NoterelayTooManyDisksFull
         expr: noterelay_shards_taking_notes < noterelay_shards_writable and noterelay_disk_full == 0
@@ -73,7 +73,9 @@ groups:
         annotations: {summary: "The disk of {{ $labels.instance }} does not answer, so the node takes no writes."}
 
       - alert: NoterelayDiskFilling
-        expr: predict_linear(noterelay_disk_free_bytes[1h], 6 * 3600) < 0 or noterelay_disk_free_bytes / noterelay_disk_size_bytes < 0.15
+        expr: >-
+          predict_linear(noterelay_disk_free_bytes[1h], 6 * 3600) < 0 or noterelay_disk_free_bytes / noterelay_disk_size_bytes < 0.15
+          or predict_linear(noterelay_disk_free_inodes[1h], 6 * 3600) < 0 or noterelay_disk_free_inodes / noterelay_disk_inodes < 0.15
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} is low, or will be full in six hours."}
@@ -91,10 +93,10 @@ groups:
         annotations: {summary: "Syncs on {{ $labels.instance }} take {{ $value | humanizeDuration }} at the 99th percentile."}
 
       - alert: NoterelayDecliningWrites
-        expr: rate(noterelay_declined_total{reason=~"in_doubt|no_majority|overloaded|mailbox_full"}[5m]) > 1
+        expr: rate(noterelay_declined_in_trouble_total[5m]) > 1
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.instance }} keeps answering {{ $labels.reason }}."}
+        annotations: {summary: "{{ $labels.instance }} keeps declining requests. noterelay_declined_total has the reasons."}
 
       - alert: NoterelayConnectionsNearLimit
         expr: noterelay_connections / noterelay_connections_limit > 0.9
@@ -119,7 +121,7 @@ groups:
         annotations: {summary: "No majority of the operators answers desk {{ $labels.desk }}."}
 
       - alert: NoterelayDeskPaymentsInDoubt
-        expr: increase(noterelay_desk_payments_total{outcome="in_doubt"}[2m]) > 0
+        expr: increase(noterelay_desk_payments_in_doubt_total[2m]) > 0
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Desk {{ $labels.desk }} keeps leaving payments in doubt."}
@@ -146,7 +148,7 @@ groups:
 
       - alert: NoterelayDeskUncreditedNotes
         expr: >-
-          increase(noterelay_desk_notes_total{credited="false"}[1h]) > 0
-          or (noterelay_desk_notes_total{credited="false"} > 0 and ignoring (credited) time() - process_start_time_seconds < 3600)
+          increase(noterelay_desk_uncredited_notes_total[1h]) > 0
+          or (noterelay_desk_uncredited_notes_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: ticket}
         annotations: {summary: "Desk {{ $labels.desk }} did not credit some notes. Its statement lists them."}

@@ -17,6 +17,8 @@ tests:
       - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="3"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="4"}', values: 1x9}
+      - {series: 'noterelay_operators_voting', values: 5x9}
+      - {series: 'noterelay_operators', values: 5x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -34,6 +36,8 @@ tests:
       - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="3"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="4"}', values: 0x9}
+      - {series: 'noterelay_operators_voting', values: 4x9}
+      - {series: 'noterelay_operators', values: 5x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30s
@@ -55,6 +59,8 @@ tests:
       - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="3"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="4"}', values: 1x9}
+      - {series: 'noterelay_operators_voting', values: 4x9}
+      - {series: 'noterelay_operators', values: 5x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -72,6 +78,8 @@ tests:
       - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="3"}', values: 0x9}
       - {series: 'noterelay_operator_voting{operator="4"}', values: 0x9}
+      - {series: 'noterelay_operators_voting', values: 2x9}
+      - {series: 'noterelay_operators', values: 5x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m
@@ -88,6 +96,8 @@ tests:
       - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="3"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="4"}', values: 1x9}
+      - {series: 'noterelay_operators_voting', values: 5x9}
+      - {series: 'noterelay_operators', values: 5x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 1m
@@ -107,6 +117,8 @@ tests:
       - {series: 'noterelay_operator_voting{operator="2"}', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="3"}', values: 0x9}
       - {series: 'noterelay_operator_voting{operator="4"}', values: 0x9}
+      - {series: 'noterelay_operators_voting', values: 3x9}
+      - {series: 'noterelay_operators', values: 5x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
@@ -119,6 +131,8 @@ tests:
       - {series: 'noterelay_shards_without_spare', values: 8x9}
       - {series: 'noterelay_operators_needed', values: 1x9}
       - {series: 'noterelay_operator_voting{operator="0"}', values: 1x9}
+      - {series: 'noterelay_operators_voting', values: 1x9}
+      - {series: 'noterelay_operators', values: 1x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -166,7 +180,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'process_start_time_seconds{desk="one"}', values: 0x70}
-      - {series: 'noterelay_desk_notes_total{desk="one", credited="false"}', values: 1x70}
+      - {series: 'noterelay_desk_uncredited_notes_total{desk="one"}', values: 1x70}
       - {series: 'noterelay_desk_unkept_notes_total{desk="one"}', values: 1x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -186,7 +200,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'process_start_time_seconds{desk="one"}', values: 0x99 6000x9}
-      - {series: 'noterelay_desk_notes_total{desk="one", credited="false"}', values: 1x109}
+      - {series: 'noterelay_desk_uncredited_notes_total{desk="one"}', values: 1x109}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90m
@@ -200,7 +214,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'process_start_time_seconds{desk="one"}', values: 0x109}
-      - {series: 'noterelay_desk_notes_total{desk="one", credited="false"}', values: 0x99 1x9}
+      - {series: 'noterelay_desk_uncredited_notes_total{desk="one"}', values: 0x99 1x9}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -209,3 +223,45 @@ tests:
         eval_time: 102m
         exp_samples:
           - {labels: '{alertname="NoterelayDeskUncreditedNotes"}', value: 1}
+
+  - name: two are down, and the target has the labels operator and name
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_operators_needed{operator="acme", name="x"}', values: 3x12}
+      - {series: 'noterelay_operators_voting{operator="acme", name="x"}', values: 3x12}
+      - {series: 'noterelay_operators{operator="acme", name="x"}', values: 5x12}
+      - {series: 'noterelay_operator_voting{operator="acme", name="x", exported_operator="0", exported_name="acme"}', values: 1x12}
+      - {series: 'noterelay_operator_voting{operator="acme", name="x", exported_operator="3", exported_name="birch"}', values: 0x12}
+      - {series: 'noterelay_operator_voting{operator="acme", name="x", exported_operator="4", exported_name="cove"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="NoterelayNoSpareOperator"}', value: 1}
+          - {labels: '{alertname="NoterelayOperatorNotVoting"}', value: 2}
+
+  - name: writes are declined, and a desk's payments end in doubt
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_declined_in_trouble_total{reason="audit"}', values: 0+600x9}
+      - {series: 'noterelay_desk_payments_in_doubt_total{outcome="any"}', values: 0+1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDecliningWrites"}', value: 1}
+          - {labels: '{alertname="NoterelayDeskPaymentsInDoubt"}', value: 1}
+
+  - name: few inodes are left, and the node runs out of room between scrapes
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_disk_full', values: 0x20}
+      - {series: 'noterelay_disk_ran_out_total', values: 0+1x20}
+      - {series: 'noterelay_disk_free_inodes', values: 10x20}
+      - {series: 'noterelay_disk_inodes', values: 100x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDiskFull"}', value: 1}
+          - {labels: '{alertname="NoterelayDiskFilling"}', value: 1}

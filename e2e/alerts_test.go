@@ -2,8 +2,22 @@ package e2e
 
 import (
 	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 )
+
+func TestNoAlertNamesALabelThatAScrapeCanRename(t *testing.T) {
+	ofTheTarget := []string{"job", "instance", "desk"}
+	lists := regexp.MustCompile(`\w\{([^{}]*)\}|\b(?:by|without|on|ignoring) ?\(([^)]*)\)`).FindAllStringSubmatch(readText(t, "../deploy/alerts.yml"), -1)
+	equal(t, "some labels are found", len(lists) > 0, true)
+	for _, list := range lists {
+		for label := range strings.SplitSeq(list[1]+list[2], ",") {
+			equal(t, list[0]+" names only labels of the target", slices.Contains(ofTheTarget, regexp.MustCompile(`\w+`).FindString(label)), true)
+		}
+	}
+}
 
 func TestTheAlertsFireWhenTheyShould(t *testing.T) {
 	promtool, err := exec.LookPath("promtool")

@@ -24,6 +24,7 @@ type flakyDisk struct {
 	claimsRoom atomic.Bool               // it reports room all the same, as a disk does that another program has just filled
 	small      atomic.Pointer[smallDisk] // if set, it decides what is free
 	unreadable atomic.Pointer[badBlocks]
+	noNewFiles atomic.Pointer[syscall.Errno] // as with no inodes, or over a quota
 	syncFails  atomic.Bool
 	stalled    sync.RWMutex
 	logSyncs   atomic.Int32 // under way, or held up
@@ -37,6 +38,9 @@ func newFlakyDisk() *flakyDisk {
 }
 
 func (d *flakyDisk) inject(op errorfs.Op) error {
+	if errno := d.noNewFiles.Load(); errno != nil && op.Kind == errorfs.OpCreate {
+		return *errno
+	}
 	switch op.Kind {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData:
 		if strings.HasSuffix(op.Path, ".log") || strings.HasSuffix(op.Path, "/store") { // a new log file syncs its folder

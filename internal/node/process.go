@@ -56,6 +56,9 @@ func Run(ctx context.Context, cfg Config) error {
 func keepRunning(ctx context.Context, cfg Config, process *status.Process) error {
 	for {
 		err := runOnce(ctx, cfg, process)
+		if disk.OutOfRoom(err) {
+			process.RanOutOfRoom()
+		}
 		err = cfg.forDisk().Recover(ctx, err)
 		if err != nil || ctx.Err() != nil {
 			return err
@@ -120,7 +123,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	if cfg.Gossip != "" {
 		go server.Shed(ctx)
 	}
-	process.Running.Store(reports)
+	process.Started(reports)
 	defer process.Running.Store(nil)
 	cfg.Log.Info("serving", "operator", self.Operator, "node", cfg.Index, "listen", cfg.Listen,
 		"max_connections", cfg.MaxConnections, "memory_limit_mib", cfg.Memory>>20, "open_files_limit", cfg.Files)

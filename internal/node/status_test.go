@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
@@ -167,6 +168,20 @@ func TestTheMetricsTellOfADiskThatIsTooFullToOpen(t *testing.T) {
 	m.Start()
 	m.awaitMetric("disk_full", 1)
 	m.awaitMetric("disk_free_bytes", 0)
+}
+
+func TestTheMetricsTellOfADiskThatIsFullWithBytesToSpare(t *testing.T) {
+	m := newRig(t, oneEach, alone).first(0)
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT} {
+		m.Stop()
+		m.disk.noNewFiles.Store(&errno)
+		m.Start()
+		m.awaitMetric("disk_full", 1)
+		m.disk.noNewFiles.Store(nil)
+		m.awaitMetric("disk_full", 0)
+		m.awaitMetric("operators_voting", 5)
+		m.awaitMetric("operators", 5)
+	}
 }
 
 func TestOnlyAClientThatAsksIsToldAStance(t *testing.T) {

@@ -23,6 +23,8 @@ type monitor struct {
 
 	payments             *prometheus.CounterVec
 	credited, uncredited prometheus.Counter
+	// Alerts read these repeats of two counts above, since a scrape may rename a label.
+	allInDoubt, allUncredited prometheus.Counter
 }
 
 // newMonitor returns the monitor of an api, whose writer must be open by the first scrape.
@@ -56,7 +58,16 @@ func newMonitor(a *api) *monitor {
 	}
 	notes := add.NewCounterVec(prometheus.CounterOpts{Name: "notes_total", Help: "Notes consumed."}, []string{"credited"})
 	m.credited, m.uncredited = notes.WithLabelValues("true"), notes.WithLabelValues("false")
+	m.allInDoubt = add.NewCounter(prometheus.CounterOpts{Name: "payments_in_doubt_total", Help: "Requests to pay that ended in doubt."})
+	m.allUncredited = add.NewCounter(prometheus.CounterOpts{Name: "uncredited_notes_total", Help: "Notes consumed, and not credited."})
 	return m
+}
+
+func (m *monitor) answered(outcome client.Outcome) {
+	m.payments.WithLabelValues(outcome.String()).Inc()
+	if outcome == client.InDoubt {
+		m.allInDoubt.Inc()
+	}
 }
 
 // heard records that a majority has just answered.
@@ -70,6 +81,7 @@ func (m *monitor) count(e *client.Event) {
 			m.credited.Inc()
 		} else if !e.Received[i].PassedOn() {
 			m.uncredited.Inc()
+			m.allUncredited.Inc()
 		}
 	}
 }

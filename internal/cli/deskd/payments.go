@@ -69,7 +69,7 @@ func answerOf(s client.Settlement) answer {
 
 // tell answers a request to pay.
 func (a *api) tell(w http.ResponseWriter, s client.Settlement) error {
-	a.monitor.payments.WithLabelValues(s.Outcome.String()).Inc()
+	a.monitor.answered(s.Outcome)
 	err := s.Err
 	switch {
 	case err == nil:

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"noterelay.example/noterelay/internal/pause"
@@ -37,6 +39,20 @@ func (d Config) Room() (Room, error) {
 		r.Space = lane.Low
 	}
 	return r, err
+}
+
+// OutOfRoom reports whether a write failed for want of bytes, inodes or quota. Free bytes show only the first.
+func OutOfRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// Inodes returns how many more files the disk can hold, and how many in all. Both are 0 if it tells of no limit.
+func (d Config) Inodes() (free, all uint64) {
+	var stat syscall.Statfs_t
+	if syscall.Statfs(d.Data, &stat) != nil {
+		return 0, 0
+	}
+	return stat.Ffree, stat.Files
 }
 
 // AwaitLessRoom waits for a while, or until the store's writes have taken a good part of the room. It reports whether ctx is still live.

@@ -35,6 +35,7 @@ var reasonLabels = map[wire.Reason]string{
 type Meter struct {
 	Registry               *prometheus.Registry
 	saved, paid, committed prometheus.Counter
+	troubled               prometheus.Counter
 	declined               map[wire.Reason]prometheus.Counter
 	ack, commit, syncs     prometheus.Histogram
 	waits, turns           prometheus.Histogram
@@ -68,6 +69,8 @@ func New() *Meter {
 	for reason, label := range reasonLabels {
 		m.declined[reason] = declined.WithLabelValues(label)
 	}
+	m.troubled = add.NewCounter(prometheus.CounterOpts{Name: "noterelay_declined_in_trouble_total",
+		Help: "Those with the reason in_doubt, no_majority, overloaded or mailbox_full."})
 	return m
 }
 
@@ -107,6 +110,9 @@ func (m *Meter) Replied(reply codec.Value, write Write) {
 	case *wire.Problem:
 		if declined := m.declined[r.Reason]; declined != nil {
 			declined.Inc()
+		}
+		if r.Reason == wire.InDoubt || r.Reason == wire.NoMajority || r.Reason == wire.Overloaded || r.Reason == wire.MailboxFull {
+			m.troubled.Inc()
 		}
 	}
 	if latency != nil && !write.Began.IsZero() {

@@ -33,6 +33,21 @@ type Process struct {
 	Running atomic.Pointer[Node] // nil until the disk is open
 
 	probing atomic.Pointer[time.Time] // since when, while it is not
+
+	awaitsRoom atomic.Bool
+	ranOut     atomic.Uint64
+}
+
+// RanOutOfRoom records that a write which found no room has stopped the node, or kept it from starting.
+func (p *Process) RanOutOfRoom() {
+	p.ranOut.Add(1)
+	p.awaitsRoom.Store(true)
+}
+
+// Started records that a node runs on the disk.
+func (p *Process) Started(n *Node) {
+	p.awaitsRoom.Store(false)
+	p.Running.Store(n)
 }
 
 // AdminRoutes serves the admin port. Requests that change the node must show the secret.
@@ -59,7 +74,6 @@ func (n *Node) serveAdminView(r *http.Request) (any, error) {
 	for operator := range view.Operators {
 		view.Without.Operators = append(view.Without.Operators, network.Without(operator, wire.ShardSet{}.Others(n.Network)).Refusals())
 	}
-	view.Unvouched = n.unvouched(r.Context())
 	return viewFor(r, view), nil
 }
 

@@ -29,8 +29,14 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(usage.AvailBytes), nil)
 		gauge("disk_size_bytes", "The size of that disk.", float64(usage.TotalBytes), nil)
 	}
+	freeInodes, inodes := c.Disk.Inodes()
+	gauge("disk_free_inodes", "How many more files that disk can hold.", float64(freeInodes), nil)
+	gauge("disk_inodes", "How many it can hold in all, or 0 if it has no such limit.", float64(inodes), nil)
 	room, roomErr := c.Disk.Room()
-	gauge("disk_full", "Whether new notes are declined for lack of room.", flag(roomErr == nil && room.Space != lane.Roomy), nil)
+	full := roomErr == nil && room.Space != lane.Roomy || inodes > 0 && freeInodes == 0 || c.awaitsRoom.Load()
+	gauge("disk_full", "Whether the disk lacks the bytes, inodes or quota for new notes.", flag(full), nil)
+	ranOut := prometheus.NewDesc("noterelay_disk_ran_out_total", "Times that a write found no room, and so stopped the node or its start.", nil, nil)
+	out <- prometheus.MustNewConstMetric(ranOut, prometheus.CounterValue, float64(c.ranOut.Load()))
 	gauge("disk_hung", "Whether the node has waited so long for its disk that writes time out.", flag(c.stalled() > wire.DoubtAfter), nil)
 	if err != nil {
 		return
@@ -58,12 +64,16 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	gauge("unproven_resume_timestamp_seconds", "When writes last resumed from a majority of disks that may be old, or 0 if not since this start.", resumed, nil)
 	gauge("operators_needed", "How many operators make a majority.", float64(s.Network.Majority()), nil)
 	others := s.gatherOperators(s.life, s.Cluster.Contacts(), peer.TopicHealth, nil)
+	var voting float64
 	for i, r := range s.byOperator(s.report, others) {
 		// A node speaks for its siblings by gossip, which does not tell of one whose disk hangs.
 		votes := s.votes(r) && s.Stance.From(i).Votes.Len() == s.voting()
 		gauge("operator_voting", "Whether an operator answers this node, and votes in every shard.", flag(votes),
 			prometheus.Labels{"operator": strconv.Itoa(i), "name": s.Network.Seat(i).Name})
+		voting += flag(votes)
 	}
+	gauge("operators_voting", "How many operators do so.", voting, nil)
+	gauge("operators", "How many operators the network has.", float64(len(s.Network.Operators)), nil)
 }
 
 func flag(set bool) float64 {
