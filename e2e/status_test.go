@@ -62,16 +62,14 @@ func TestAMajorityIsJudgedByShard(t *testing.T) {
 	n.statusText().exits(3, "writes to their addresses are refused")
 }
 
-func TestThereIsNoMajorityInASplit(t *testing.T) {
-	n := newNetwork(t)
-	n.settle()
-	link := n.liveLink()
+// split starts the operators again, each reaching only those on its own side.
+func (n *network) split(sides ...int) {
+	n.Helper()
 	door, err := net.Listen("tcp", "127.0.0.1:0") // it answers nobody
-	try.OK(t, err)
-	t.Cleanup(func() { try.OK(t, door.Close()) })
+	try.OK(n.T, err)
+	n.Cleanup(func() { try.OK(n.T, door.Close()) })
 
 	n.kill(0, 1, 2, 3, 4)
-	sides := []int{0, 0, 1, 1, 2}
 	for operator, side := range sides {
 		relay := n.library().Network()
 		for other := range sides {
@@ -81,10 +79,17 @@ func TestThereIsNoMajorityInASplit(t *testing.T) {
 		}
 		settings := n.settings(operator)
 		settings.Network = filepath.Join(n.home, fmt.Sprint("side-", operator, ".toml"))
-		try.OK(t, files.WriteNetwork(settings.Network, relay))
-		try.OK(t, settings.Save(n.nodeConfig(operator, 0)))
+		try.OK(n.T, files.WriteNetwork(settings.Network, relay))
+		try.OK(n.T, settings.Save(n.nodeConfig(operator, 0)))
 	}
 	n.restart(0, 1, 2, 3, 4)
+}
+
+func TestThereIsNoMajorityInASplit(t *testing.T) {
+	n := newNetwork(t)
+	n.settle()
+	link := n.liveLink()
+	n.split(0, 0, 1, 1, 2)
 	n.statusSays("5 of 5 operators vote, but no 3 of them reach each other")
 	n.startTransfer("send", n.wallet, n.desk(0), 1, "--timeout", "2s").wait().exits(3)
 	n.statusText().exits(3, "no majority")

@@ -29,13 +29,13 @@ func (n *Node) view(w wish) (*web.View, outlook.Network) {
 		if report != nil {
 			operator.Nodes, operator.Shards, operator.Lag, operator.RootAge = report.Nodes, report.Shards, report.Lag, report.RootAge
 			operator.Deepest, operator.DiskFull, operator.Saved = report.Deepest, report.DiskFull, report.traffic.Saved()
-			operator.Paid, operator.Estimate = report.traffic.Paid(), report.Estimate
+			operator.Paid, operator.Estimate, operator.WaitsFor = report.traffic.Paid(), report.Estimate, report.waitsFor
 			operator.Standing = network.Operator(i)
 			total.Add(&report.traffic)
 		}
 		view.Operators = append(view.Operators, operator)
 	}
-	view.Refusals = network.Refusals()
+	view.Refusals, view.Unvouched = network.Refusals(), n.unvouched(n.life)
 	view.Saved, view.Paid, view.Committed = total.Saved(), total.Paid(), total.Committed()
 	view.AckP50, view.AckP99 = total.AckMillis(0.5), total.AckMillis(0.99)
 	view.Counted = n.votes(own) && !own.partial && !view.Operators[view.Operator].Unsteady

@@ -38,6 +38,8 @@ const (
 	ratesEvery       = time.Second
 )
 
+const maxWaitText = 1 << 16
+
 // A report tells how a node, or a whole operator, is doing.
 type report struct {
 	wire.Health
@@ -45,6 +47,7 @@ type report struct {
 	fullest  []mailbox.Depth
 	writable wire.ShardSet // as its Stance implies, for nodes that are yet to be upgraded
 	behind   wire.ShardSet // of a node: its shards that it cannot vote in
+	waitsFor string        // what a node needs of others before it can vote
 	partial  bool          // of this operator, and not sent: one of its nodes did not answer
 }
 
@@ -77,6 +80,7 @@ func (r *report) Code(c *codec.Coder) {
 	r.writable.Code(c)
 	r.behind.Code(c)
 	(*depthList)(&r.fullest).Code(c)
+	c.Text(&r.waitsFor, maxWaitText)
 }
 
 // add takes in the report of another node of the operator. The counts of nodes and shards already span them all.
@@ -84,6 +88,7 @@ func (r *report) add(more *report) {
 	r.Lag, r.RootAge, r.DiskFull = r.Lag+more.Lag, max(r.RootAge, more.RootAge), r.DiskFull || more.DiskFull
 	r.writable = r.writable.Union(more.writable)
 	r.traffic.Add(&more.traffic)
+	r.waitsFor = cmp.Or(r.waitsFor, more.waitsFor)
 	r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest))
 	if len(r.fullest) > 0 {
 		r.Deepest, r.Estimate = r.fullest[0].Notes, r.fullest[0].Copies
@@ -218,6 +223,11 @@ func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
 // a node rests between turns, and its report must still come within siblingPatience.
 func (n *Node) nodeReport(ctx context.Context) *report {
 	r := cmp.Or(loop.Get(ctx, n.Loop, n.look), &report{Health: wire.Health{Stance: new(wire.Stance)}})
+	if r.behind.Len() > 0 || n.Server.Unvouched() {
+		if wait := n.wait(ctx); wait != nil {
+			r.waitsFor = wait.Text
+		}
+	}
 	waiting := r.Deepest > 0
 	if was := n.waiting.Swap(waiting); was != waiting { // or a count would come with no name
 		n.waitingChanges.Add(1)

@@ -28,8 +28,8 @@ type View struct {
 	Root      *Root     `json:"root,omitempty"`
 	RootError string    `json:"root_error,omitempty"`
 
-	Unvouched *Unvouched `json:"resumed_from_unproven_disks,omitempty"` // only on the admin port
-	Without   *Without   `json:"without,omitempty"`                     // likewise
+	Unvouched *Unvouched `json:"resumed_from_unproven_disks,omitempty"`
+	Without   *Without   `json:"without,omitempty"` // only on the admin port
 }
 
 // Without is what would be refused after a stop.
@@ -60,6 +60,7 @@ type Operator struct {
 	DiskFull bool    `json:"disk_full"`
 	Saved    float64 `json:"saved_per_s"`
 	Paid     float64 `json:"paid_per_s"`
+	WaitsFor string  `json:"waits_for,omitempty"` // why one of its nodes cannot vote by catching up alone
 	outlook.Standing
 }
 

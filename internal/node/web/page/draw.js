@@ -28,6 +28,7 @@ export function verdict(tone, text) {
 function standing(operator, shards) {
   if (!operator.answers) return ["bad", "no answer"];
   if (operator.disk_hung) return ["bad", "a disk does not answer"];
+  if (operator.waits_for && operator.current_shards === 0) return ["warn", "not voting: it waits for others"];
   if (operator.current_shards === 0) return ["warn", "not voting: it is catching up"];
   if (!operator.voting) return ["warn", `not voting in ${share(shards - operator.current_shards, shards)} of shards: a node is down or catching up`];
   if (operator.writable_shards < shards) return ["warn", "voting, but cut off from a majority"];
@@ -38,17 +39,35 @@ function standing(operator, shards) {
 
 const voters = (view) => view.operators.filter((operator) => operator.voting);
 
+const silent = (view) => view.operators.filter((operator) => !operator.answers).length;
+
+// mayBeCutOff reports whether a majority that this operator cannot hear may be taking the writes that it cannot.
+export const mayBeCutOff = (view) => view.shards_without_majority > 0 && silent(view) >= view.needed;
+
 function drawVerdict(view) {
   const voting = voters(view).length, all = view.operators.length;
   const full = view.operators.filter((operator) => operator.disk_full).length;
   const stalled = view.shards_without_majority, cramped = view.shards_without_room;
   const tally = `${voting} of ${all} operators vote`;
   const where = (shards) => (shards < view.shards ? ` in ${share(shards, view.shards)} of shards` : "");
-  if (stalled > 0 && voting >= view.needed) verdict("bad", `No majority${where(stalled)}: ${tally}, but too few reach each other`);
+  if (mayBeCutOff(view) && silent(view) === all - 1) verdict("bad", "This operator reaches nobody");
+  else if (mayBeCutOff(view)) verdict("bad", `No majority: ${tally} within this one's reach, and writes need ${view.needed}`);
+  else if (stalled > 0 && voting >= view.needed) verdict("bad", `No majority${where(stalled)}: ${tally}, but too few reach each other`);
   else if (stalled > 0) verdict("bad", `No majority${where(stalled)}: ${tally}, and writes need ${view.needed}`);
   else if (cramped > 0) verdict("bad", `New notes are refused${where(cramped)}: ${full} of ${all} operators' disks are full`);
   else if (voting < view.needed) verdict("warn", `Majority in every shard, so writes go on: ${tally} in all of them`);
-  else verdict(voting - full < all ? "warn" : "good", `Majority: ${tally}${full ? `, ${full} with a full disk` : ""}`);
+  else verdict(voting - full < all || view.resumed_from_unproven_disks ? "warn" : "good", `Majority: ${tally}${full ? `, ${full} with a full disk` : ""}`);
+}
+
+function drawNotices(view) {
+  const resumed = view.resumed_from_unproven_disks;
+  say($("#unproven"), resumed ? `${new Date(resumed.at).toLocaleString()}: ${resumed.why} ${resumed.what_to_do}` : "");
+  const waiting = view.operators.filter((operator) => operator.waits_for);
+  $("#waits").hidden = waiting.length === 0;
+  list($("#waits ol"), "#wait", [...new Set(waiting.map((operator) => operator.waits_for))], (row, why) => {
+    say($("strong", row), `${waiting.filter((operator) => operator.waits_for === why).map(({ name }) => name).join(", ")}:`);
+    say($("span", row), why);
+  });
 }
 
 function drawOperators(view) {
@@ -77,10 +96,18 @@ function drawTraffic(view, samples) {
 
 // The last views that could tell. They stay on the page, marked with their time, while newer ones cannot.
 const known = { mailboxes: null, root: null };
+
+// forget drops all that one viewer's access has shown.
+export function forget() {
+  known.mailboxes = known.root = null;
+  for (const part of document.querySelectorAll("#mailboxes, #partitions, #account, #height, #hash, #source")) part.replaceChildren();
+}
+
 const clock = (view) => new Date(view.at).toLocaleTimeString();
 
 // uncounted says why a view's mailboxes are not the network's, or returns "" if they are.
 function uncounted(view) {
+  if (mayBeCutOff(view)) return "This operator reaches too few others.";
   if (!view.mailboxes_counted) return "This operator is catching up, or one of its nodes does not answer.";
   if (view.shards_without_majority > 0) return "There is no majority.";
   return view.root_error && known.root ? "The account cannot be read." : "";
@@ -147,6 +174,7 @@ export function drawAge(view, age) {
 export function draw(view, samples, names) {
   say($("#network"), view.network);
   drawVerdict(view);
+  drawNotices(view);
   drawOperators(view);
   drawTraffic(view, samples);
   drawMailboxes(view, names);

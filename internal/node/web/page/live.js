@@ -1,5 +1,5 @@
 // Asks the node for a view once a second, while the page is visible.
-import { $, draw, drawAge, say, verdict } from "./draw.js";
+import { $, draw, drawAge, forget, mayBeCutOff, say, verdict } from "./draw.js";
 import { SPAN } from "./plot.js";
 
 const EVERY = 1000, PATIENCE = 5000;
@@ -8,6 +8,7 @@ const OLD = 2500; // a view of this age is no longer shown as current
 const TOKEN = /^nr(token|view)1\.[\w-]+$/, PASS = /^[\w-]+$/;
 
 let samples = []; // the last minute's views, each with its time
+let viewer = null; // the access that they were read with
 let network = null;
 let names = null; // of the desks, by address
 let failure = null; // why the last request brought no view
@@ -37,7 +38,8 @@ function trouble(text) {
 }
 
 // offerOthers links to the other operators' pages, with the same access. Those that last answered come first.
-function offerOthers() {
+function offerOthers(place) {
+  const links = [];
   const last = samples.at(-1);
   const others = (network?.operators ?? []).map((operator, i) => ({ ...last?.operators[i], ...operator }));
   const rank = ({ answers, voting }) => (voting ? 0 : answers ? 1 : 2);
@@ -45,9 +47,11 @@ function offerOthers() {
     const page = web.map((url) => new URL("./", url.replace(/^ws/, "http"))).find(({ host }) => host !== location.host);
     if (!page) continue;
     page.hash = new URLSearchParams({ token: sessionStorage.token ?? "", pass: sessionStorage.pass ?? "" });
-    const textContent = answers === false ? `${name} (was down)` : name;
-    $("#trouble").append(Object.assign(document.createElement("a"), { href: page, textContent }));
+    const textContent = answers === false && failure ? `${name} (was down)` : name;
+    links.push(Object.assign(document.createElement("a"), { href: page, textContent }));
   }
+  // Links that are replaced lose the focus, and any click that has begun.
+  if (links.map((link) => link.outerHTML).join("") !== place.innerHTML) place.replaceChildren(...links);
 }
 
 // showAge runs between views too, so that figures grow old while the node is silent or the tab hidden.
@@ -73,6 +77,11 @@ async function refresh() {
   const response = await fetch("live.json", { headers, signal: AbortSignal.timeout(PATIENCE) });
   if (!response.ok && !response.headers.has("Noterelay-Node")) throw new Error(`a proxy answered ${response.status}`);
   const locked = response.status === 401;
+  if (locked || viewer !== JSON.stringify(headers)) {
+    viewer = JSON.stringify(headers);
+    samples = [];
+    forget();
+  }
   $("#entry").hidden = !locked;
   $("main").hidden = locked || (!response.ok && samples.length === 0);
   if (!response.ok) {
@@ -88,13 +97,15 @@ async function refresh() {
   failure = null;
   trouble("");
   draw(view, samples, names);
+  $("#others").hidden = !mayBeCutOff(view);
+  if (mayBeCutOff(view)) offerOthers($("#others span"));
 }
 
 function lost() {
   failure = { tone: "bad", text: "This node does not answer" };
   if ($("#trouble a")) return;
   trouble("This node does not answer, and the page keeps trying. The network may be fine.");
-  offerOthers();
+  offerOthers($("#trouble").appendChild(document.createElement("span")));
 }
 
 $("#entry").addEventListener("submit", takeToken);
