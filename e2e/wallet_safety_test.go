@@ -27,6 +27,10 @@ func TestTheWalletPageReadsAnAmountAsItWasMeant(t *testing.T) {
 	b.fill("#asset", "GOLD")
 	b.enters("#pay", desk, "10²", "")
 	b.shows("#payment .notice", "as a number")
+	for _, amount := range []string{"1.500", "1,500"} {
+		b.enters("#pay", desk, amount, "")
+		b.shows("#payment .notice", "two ways. Write 1500 or 1.5.")
+	}
 	b.pays("#pay", desk, "1 000,500", "", "Saved: 1,000.500 GOLD")
 	b.shows("#balances", "1,998,999.500 GOLD")
 }

@@ -1,5 +1,5 @@
 // What a payment or a note means for its owner. No amount is shown as money unless the balance has it.
-import { bringsBack, toText, type Fate, type Incoming, type Leg, type Movement, type Sent, type Verdict } from "../src/index.js";
+import { bringsBack, toText, type Fate, type Incoming, type Leg, type Sent, type Verdict } from "../src/index.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
 import { isOnHold } from "./questions.js";
@@ -20,15 +20,15 @@ const total = (legs: Leg[]) => legs.reduce((sum, leg) => sum + leg.amount, 0n);
 const legsIn = (legs: Leg[], ...states: Leg["state"][]) => legs.filter(({ state }) => states.includes(state));
 
 /** Marks the legs that these notes bring back. That can happen long after a payment has arrived, when the page no longer asks. */
-export function follow(sent: Sent, known: Fate | undefined, notes: Incoming[]): Followed {
+export function follow(sent: Sent, known: Fate | undefined, notes: Incoming[], isInChain = false): Followed {
   const mark = (leg: Leg): Leg => {
     const back = notes.find((note) => bringsBack(note, leg, sent.direct));
     return back ? { ...leg, state: "returned", reason: toText(back.memo) } : leg;
   };
   const parts = sent.parts ?? [{ via: sent.to, amount: sent.amount, noteID: sent.noteID ?? "" }];
   const legs = (known?.legs ?? parts.map((part): Leg => ({ ...part, state: "unknown" }))).map(mark);
-  // A note that is not sent again is known to be saved once it has been taken.
-  const outcome = sent.outcome === "in_doubt" && isOnHold(sent) && legs.some(({ state }) => state !== "unknown") ? "saved" : sent.outcome;
+  // A note that is not sent again is known to be saved once the chain has it, or it has been taken.
+  const outcome = isOnHold(sent) && (isInChain || legs.some(({ state }) => state !== "unknown")) ? "saved" : sent.outcome;
   return { ...sent, outcome, legs, cameBack: total(legsIn(legs, "returned")) };
 }
 
@@ -36,18 +36,6 @@ export function follow(sent: Sent, known: Fate | undefined, notes: Incoming[]): 
 export function inOrder(entries: Entry[]): Entry[] {
   const open = (entry: Entry) => Number(entry.outcome === "in_doubt");
   return entries.sort((a, b) => open(b) - open(a) || b.time - a.time);
-}
-
-/** Returns the movements of the chain that no entry of this browser accounts for, newest first. */
-export function madeElsewhere(movements: Movement[], sent: Sent[], received: { number: bigint }[]): Movement[] {
-  const notes = new Set(sent.map(({ noteID }) => noteID));
-  const collections = new Set(received.map(({ number }) => number));
-  const isKnown = ({ number, payments, changes }: Movement) => {
-    if (payments.length > 0) return payments.every(({ noteID }) => notes.has(noteID));
-    // The first release's transitions do not name their payments.
-    return collections.has(number) || sent.some(({ direct, asset, amount }) => !direct && changes.get(asset) === -amount);
-  };
-  return movements.filter((movement) => movement.changes.size > 0 && !isKnown(movement)).reverse();
 }
 
 /** Returns what the entry adds to the balance, once it is saved or collected. */

@@ -19,15 +19,24 @@ const decimalsOf = (asset: string) => knownDecimals(asset) ?? 0;
 /** Names what `decimal` counts. If an asset's decimals are unknown, its bare name could pass off 1.250 as 1,250. */
 export const unitOf = (asset: string): string => (asset && knownDecimals(asset) === undefined ? `smallest units of ${asset}` : asset);
 
-/** Writes an amount with no separators between thousands, as in 1250.00. */
-export function decimal(amount: bigint, asset: string): string {
+function digitsOf(amount: bigint, asset: string): string {
   const decimals = decimalsOf(asset);
   const digits = amount.toString().padStart(decimals + 1, "0");
   return decimals === 0 ? digits : `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}`;
 }
 
+/** To some this sign sets off the thousands, and to others three decimals. */
+const twoWays = /^(?<before>[1-9]\d{0,2})[.,'](?<after>\d{3})$/;
+
+/** Drops or adds a last zero where three decimals could be taken for thousands. */
+const unmistakable = (number: string) =>
+  !twoWays.test(number) ? number : number.endsWith("0") ? number.replace(/\.?0+$/, "") : `${number}0`;
+
+/** Writes an amount as the form takes it, with no separators between thousands, as in 1250.00. */
+export const decimal = (amount: bigint, asset: string): string => unmistakable(digitsOf(amount, asset));
+
 export function formatMoney(amount: bigint, asset: string): string {
-  return `${decimal(amount, asset).replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"))} ${unitOf(asset)}`;
+  return `${digitsOf(amount, asset).replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en"))} ${unitOf(asset)}`;
 }
 
 /** Reads an asset's name. One that differs from a known one only in case is taken for that one. */
@@ -41,8 +50,6 @@ export function parseAsset(text: string, held: string[]): string {
 /** The ways to write a number. Each has one decimal mark, and one other sign between all its thousands. */
 const withPoint = /^(?<whole>\d*|[1-9]\d{0,2}([, '])\d{3}(?:\2\d{3})*)(?:\.(?<fraction>\d*))?$/;
 const withComma = /^(?<whole>\d+|[1-9]\d{0,2}([. '])\d{3}(?:\2\d{3})*),(?<fraction>\d+)$/;
-/** To some this sign sets off the thousands, and to others three decimals. */
-const twoWays = /^[1-9]\d{0,2}[,']\d{3}$/;
 
 /** Replaces only what keyboards and other programs put for the same sign. Unicode's own table would turn 10² into 102. */
 function inASCII(text: string): string {
@@ -59,9 +66,13 @@ export function parseAmount(text: string, asset: string): bigint {
   const example = decimal(1250n, asset);
   const { whole, fraction = "" } = (withPoint.exec(plain) ?? withComma.exec(plain))?.groups ?? {};
   if (whole === undefined || !/\d/.test(plain)) throw new Error(`Write the amount as a number, such as ${example}.`);
-  if (decimals >= 3 && twoWays.test(plain)) throw new Error(`That amount can be read in two ways. Write it like ${example}.`);
-  if (fraction.length > decimals) throw new Error(`${asset} has ${decimals || "no"} decimals. Write it like ${example}.`);
-  const amount = BigInt(whole.replace(/\D/g, "") + fraction.padEnd(decimals, "0"));
+  const { before, after } = twoWays.exec(plain)?.groups ?? {};
+  if (decimals >= 3 && after) {
+    throw new Error(`That amount can be read in two ways. Write ${before}${after} or ${unmistakable(`${before}.${after}`)}.`);
+  }
+  const significant = decimals >= 3 ? fraction.replace(/0+$/, "") : fraction;
+  if (significant.length > decimals) throw new Error(`${asset} has ${decimals || "no"} decimals. Write it like ${example}.`);
+  const amount = BigInt(whole.replace(/\D/g, "") + significant.padEnd(decimals, "0"));
   if (amount === 0n) throw new Error("The amount must be more than 0.");
   if (amount >= 2n ** 64n) throw new Error("The amount is more than one payment can hold.");
   return amount;

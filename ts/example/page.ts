@@ -8,7 +8,7 @@ import { dropStoredKey, lock } from "./lock.js";
 import { useDecimals } from "./money.js";
 import { useNames } from "./names.js";
 import { wirePayment } from "./payment.js";
-import { isLeft } from "./questions.js";
+import { isOnHold } from "./questions.js";
 import { Session } from "./session.js";
 import { loadNetwork } from "./start.js";
 import { counted, why } from "./words.js";
@@ -48,7 +48,7 @@ async function main(): Promise<void> {
   useNames(directory.names);
   const keyring = new Keyring(store);
   const { keyFile, token } = await enter(network, store, keyring);
-  const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: isLeft }));
+  const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: isOnHold }));
 
   wireAddress(session.wallet.address);
   wireCollection(session);

@@ -29,7 +29,7 @@ export function repeatsOf(session: Session, { to, asset, amount }: Payment, dire
     }));
   // The chain does not say whom another device paid, so the amount alone must do.
   const elsewhere = session.elsewhere
-    .filter(({ changes }) => !direct && changes.get(asset) === -amount)
+    .filter(({ changes, cameBack }) => !direct && cameBack !== "all" && changes.get(asset) === -amount)
     .flatMap(({ payments }) => payments)
     .map(({ time }) => ({ time, warning: `This wallet already paid the same amount from another page or device, on ${when(time)}.` }));
   const recent = [...here, ...elsewhere].filter(({ time }) => Date.now() - time < lookBackMs).sort((a, b) => b.time - a.time);

@@ -1,7 +1,8 @@
 // An open wallet: what the page knows of it, and the loop that keeps that fresh and settles its doubts.
 import { Unanswered, type Balances, type Movement, type Network, type OperatorState, type Received, type Wallet } from "../src/index.js";
-import { follow, inOrder, isSettling, madeElsewhere, paymentsOf, type Entry } from "./activity.js";
+import { follow, inOrder, isSettling, paymentsOf, type Entry } from "./activity.js";
 import { find, tell } from "./dom.js";
+import { madeElsewhere, type Deed } from "./elsewhere.js";
 import { Fates } from "./fates.js";
 import { isOnHold } from "./questions.js";
 import { everyMs, Reading } from "./reading.js";
@@ -20,7 +21,7 @@ export class Session {
   /** What is in doubt first, and then the newest. */
   activity: Entry[] = [];
   /** What other pages and devices have done with the key, newest first. */
-  elsewhere: Movement[] = [];
+  elsewhere: Deed[] = [];
   onActivity = () => {};
   /** Is called when a transition may have changed the balances. */
   onBalances: () => unknown = () => {};
@@ -154,12 +155,13 @@ export class Session {
   async readActivity(): Promise<bigint> {
     const [sent, received] = await Promise.all([this.wallet.sent(), this.wallet.received()]);
     const returns = [...received, ...(this.inbox.value?.notes ?? [])].filter((note) => note.returns ?? note.declines);
+    const inChain = new Set(this.#movements.flatMap(({ payments }) => payments.map(({ noteID }) => noteID)));
     this.activity = inOrder([
-      ...sent.map((payment) => follow(payment, this.#fates.of(payment), returns)),
+      ...sent.map((payment) => follow(payment, this.#fates.of(payment), returns, inChain.has(payment.noteID ?? ""))),
       ...received.map((note) => this.#markHeld(note)),
     ]);
-    const elsewhere = madeElsewhere(this.#movements, sent, received);
-    if (elsewhere[0] !== this.elsewhere[0]) this.#fates.askAgain(); // another device may have collected a return
+    const elsewhere = madeElsewhere(this.#movements, sent, received, returns);
+    if (elsewhere[0]?.number !== this.elsewhere[0]?.number) this.#fates.askAgain(); // another device may have collected a return
     this.#heedReturns(returns.length);
     this.elsewhere = elsewhere;
     showActivity(this.activity, this.#rows.activity);

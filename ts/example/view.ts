@@ -1,7 +1,8 @@
 // Draws what the page knows. A figure that is unknown or old says so.
-import { toText, Unanswered, type Balances, type Incoming, type Movement, type Network, type OperatorState } from "../src/index.js";
+import { toText, Unanswered, type Balances, type Incoming, type Network, type OperatorState } from "../src/index.js";
 import { find, make, say, show, tell } from "./dom.js";
 import { describe, effectOf, isSettling, signed, stateOf, type Entry } from "./activity.js";
+import type { Deed } from "./elsewhere.js";
 import { formatMoney } from "./money.js";
 import { nameOf } from "./names.js";
 import type { Reading } from "./reading.js";
@@ -89,13 +90,16 @@ function row(entry: Entry): HTMLElement {
   return item;
 }
 
-export function showElsewhere(movements: Movement[]): void {
-  const movementRow = ({ changes, payments: [paid] }: Movement) => {
+export function showElsewhere(movements: Deed[]): void {
+  const movementRow = ({ changes, payments: [paid], cameBack, collectsReturn }: Deed) => {
     const item = make("li", { className: "row" });
     const debits = [...changes.values()].some((change) => change < 0n);
-    const title = paid ? `Paid on ${when(paid.time)}` : debits ? "Paid" : "Collected";
+    // The chain does not say that a payment has arrived.
+    const title = paid ? `Sent on ${when(paid.time)}` : debits ? "Sent" : collectsReturn ? "Collected, with what came back" : "Collected";
     const sum = [...changes].map(([asset, change]) => signed(change, asset)).join(", ");
     item.append(make("span", { className: "party", textContent: title }), make("bdi", { className: "sum", textContent: sum }));
+    const state = cameBack === "all" ? "Came back" : "Part came back";
+    if (cameBack !== "none") item.append(make("span", { className: "state refused", textContent: state }));
     return item;
   };
   show("#elsewhere ul", movements.map(movementRow));

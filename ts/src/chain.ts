@@ -103,12 +103,13 @@ export class Chain {
   }
 
   /** Proposes a transition under the last claim. It reports whether that one, and not a rival, is certified at its number. */
-  submit(transition: Transition): Promise<boolean> {
-    return ask(this.pool, { type: "submit", claim: this.#claim, transition, signer: this.key }, "stretch", (stretch) => {
+  submit(transition: Transition, withheld?: () => boolean): Promise<boolean> {
+    const isIt = (stretch: Stretch) => {
       const first = this.#verify(stretch);
       check(first.number === transition.header.number, "bad_reply", "it answered for another transition");
       return this.#same(first, transition.header);
-    });
+    };
+    return ask(this.pool, { type: "submit", claim: this.#claim, transition, signer: this.key }, "stretch", isIt, withheld);
   }
 
   /** Reports whether a header is the one committed at its number, which the chain must have reached. */

@@ -1,10 +1,12 @@
 // What a wallet's chain remembers of its past, whichever device wrote it. It has amounts, but no address or memo.
+import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
 import type { Key } from "./keys.js";
-import { advance, isPaid, openChange, type Balances } from "./ledger.js";
+import { advance, isPaid, openChange, type Balances, type Edit } from "./ledger.js";
 import type { Network } from "./network.js";
-import { timeOf } from "./seal.js";
+import { records, tagBytes } from "./register.js";
+import { saltBytes, timeOf } from "./seal.js";
 
 /** One transition of the chain. */
 export interface Movement {
@@ -13,6 +15,10 @@ export interface Movement {
   changes: Balances;
   /** Its payments, each by its first note. The time is in Unix milliseconds, by the payer's clock. */
   payments: { noteID: string; time: number }[];
+  /** How many notes those payments took. */
+  notesPaid: number;
+  /** The notes that came back, each by its transition and its place there. A snapshot repeats the earlier ones. */
+  returned: { number: bigint; index: number }[];
 }
 
 /** Reads the transitions after one number, up to another that the chain has reached. */
@@ -24,9 +30,25 @@ export async function readHistory(net: Network, key: Key, chain: Chain, after: b
     const change = openChange(net, key, step);
     advance(balances, step.header, change);
     const payments = change.payouts.filter(isPaid).map(({ note }) => ({ noteID: bytesToHex(note), time: timeOf(note) }));
-    movements.push({ number: step.header.number, changes: difference(before, balances), payments });
+    movements.push({
+      number: step.header.number,
+      changes: difference(before, balances),
+      payments,
+      ...returnsIn(step.header.number, change.edits ?? []),
+    });
   }
   return movements;
+}
+
+function returnsIn(number: bigint, edits: Edit[]): Pick<Movement, "notesPaid" | "returned"> {
+  const tags = edits.find(({ key }) => bytesToHex(key) === records.tags(number))?.value.subarray(0, -saltBytes) ?? new Uint8Array();
+  return {
+    notesPaid: tags.filter((byte, i) => i % tagBytes === 0 && byte !== 0).length,
+    returned: edits.flatMap(({ key }) => {
+      const place = { number: bytesToNumberBE(key.subarray(1, 9)), index: Number(bytesToNumberBE(key.subarray(9, 11))) };
+      return bytesToHex(key) === records.returned(place.number, place.index) ? [place] : [];
+    }),
+  };
 }
 
 function difference(before: Balances, after: Balances): Balances {

@@ -36,7 +36,7 @@ export interface WalletOptions {
   creditFrom?: string[] | "anyone";
   /** The text of the key's file. Its `# credit-from:` lines then count, unless the chain has taken a key file's lines before. */
   keyFile?: string;
-  /** Is asked just before each try of a direct note leaves. If it says true, the note is not sent again, though an earlier try may arrive. */
+  /** Is asked just before each try of a payment leaves. If it says true, that is not sent again, though an earlier try may arrive. */
   withhold?: (sent: Sent) => boolean;
   /** Replaces `new WebSocket(url)`. */
   dial?: (url: string) => Socket;

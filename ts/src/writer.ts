@@ -140,9 +140,9 @@ export class Writer {
   }
 
   /** Submits a transition. If that fails, it tells `learn` what an operator had against it. */
-  async submit({ transition, change }: Signed, learn?: (problem: Problem) => void): Promise<Verdict> {
+  async submit({ transition, change }: Signed, learn?: (problem: Problem) => void, withheld?: () => boolean): Promise<Verdict> {
     try {
-      if (!(await this.chain.submit(transition))) return beaten;
+      if (!(await this.chain.submit(transition, withheld))) return beaten;
     } catch (error) {
       if (error instanceof Unanswered && error.problem) learn?.(error.problem);
       return failed(error, false);

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { formatMoney, parseAmount, parseAsset } from "../example/money.js";
+import { decimal, formatMoney, parseAmount, parseAsset } from "../example/money.js";
 
 test("amounts are read as people write them", () => {
   const cents = {
@@ -15,7 +15,6 @@ test("amounts are read as people write them", () => {
   };
   for (const [text, amount] of Object.entries(cents)) assert.equal(parseAmount(text, "USD"), amount, text);
   assert.equal(parseAmount("１,２５０", "JPY"), 1250n);
-  assert.equal(parseAmount("1.250", "KWD"), 1250n);
   assert.equal(parseAmount("18446744073709551615", "points"), 2n ** 64n - 1n);
 });
 
@@ -24,6 +23,18 @@ test("an amount that is unclear, or that no note can hold, is refused", () => {
   for (const text of texts) assert.throws(() => parseAmount(text, "USD"), Error, text);
   assert.throws(() => parseAmount("1,250", "KWD"), /two ways/);
   assert.throws(() => parseAmount("1.5", "points"), /no decimals/);
+});
+
+test("a sign before three digits is never guessed, and every amount can be written without one", () => {
+  for (const text of ["1.500", "1,500", "1'500", "１．５００", "999.999"]) assert.throws(() => parseAmount(text, "KWD"), /two ways/, text);
+  assert.throws(() => parseAmount("1.255", "KWD"), /Write 1255 or 1\.2550\./);
+  assert.throws(() => parseAmount("1.2551", "KWD"), /3 decimals/);
+  assert.equal(parseAmount("1,2550", "KWD"), 1255n);
+  for (const asset of ["JPY", "USD", "KWD", "CLF"]) {
+    for (const amount of [1n, 500n, 1000n, 1250n, 1255n, 12550n, 100000n, 999999n, 1000500n]) {
+      assert.equal(parseAmount(decimal(amount, asset), asset), amount, `${amount} ${asset}`);
+    }
+  }
 });
 
 test("one number has one sign between its thousands", () => {

@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	cdppage "github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+// threeDaysPass moves the tab's clock on, also for the pages that it opens later.
+func (b *browser) threeDaysPass() {
+	b.Helper()
+	const later = `{ const now = Date.now; Date.now = () => now() + 3 * 86_400_000 }`
+	_, err := chromedp.Call(b.ctx, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: later})
+	try.OK(b.T, err)
+	eval[chromedp.Void](b, later+"; void 0")
+}
+
+// reopensDaysLater closes the page, and unlocks it again three days later.
+func (b *browser) reopensDaysLater() {
+	b.Helper()
+	page := eval[string](b, "location.href")
+	b.open("about:blank")
+	b.threeDaysPass()
+	b.open(page)
+	b.unlocks()
+}
+
+func TestAnAbandonedPaymentIsPaidOnlyOnAFreshYes(t *testing.T) {
+	n, b := fundedPage(t)
+	b.losesWrites()
+	b.enters("#pay", n.address(n.desk(0)), "40", "Order 19")
+	b.click("#confirm")
+	b.awaitLoss()
+	b.reopensDaysLater()
+	b.shows("#question", "40.00 USD")
+	b.shows("#balances", "100.00 USD")
+	b.screenshot("abandoned")
+
+	// The user says yes, and the line fails again.
+	b.losesWrites()
+	b.click("#question-yes")
+	b.awaitLoss()
+	b.reopensDaysLater()
+	b.shows("#question", "40.00 USD")
+	b.shows("#balances", "100.00 USD")
+	n.holds(n.wallet, 10_000)
+
+	b.click("#question-yes")
+	b.shows("#balances", "60.00 USD")
+	n.holds(n.wallet, 6000)
+}
+
+func TestAnAbandonedPaymentThatGotThroughNeedsNoAnswer(t *testing.T) {
+	n, b := fundedPage(t)
+	eval[chromedp.Void](b, `{
+		const send = WebSocket.prototype.send;
+		WebSocket.prototype.send = function (frame) {
+			if (frame.length >= 500) this.onmessage = null;
+			send.call(this, frame);
+		};
+	}`)
+	b.enters("#pay", n.address(n.desk(0)), "40", "Order 19")
+	b.click("#confirm")
+	eventually(t, "it is paid", func() bool { return len(n.inbox(n.desk(0))) == 1 })
+	b.reopensDaysLater()
+	b.shows("#activity", "Waiting for the recipient")
+	b.hides("#question")
+}
+
+func TestAPaymentOfAnotherDeviceThatCameBackIsNotCalledPaid(t *testing.T) {
+	n, b := fundedPage(t)
+	friend := n.newWallet("friend.key")
+	check := func() {
+		t.Helper()
+		b.shows("#elsewhere .state", "Came back")
+		equal(t, "it is called paid", strings.Contains(b.text("#elsewhere"), "Paid"), false)
+		b.enters("#pay", n.address(friend), "5", "")
+		b.shows("#review", "5.00 USD")
+		equal(t, "the warning", b.text("#review-warning"), "")
+		b.click("#back")
+	}
+	n.transfer("pay", n.wallet, friend, 500)
+	n.passOn(0, "the payment")
+	eventually(t, "it has arrived", func() bool { return len(n.inbox(friend)) == 1 })
+	n.client("receive", "--key", friend, "--network", n.distrustful(), "--credit-from", "none").exits(0)
+	n.passOn(0, "its return")
+	check()
+
+	n.collects(n.wallet, 10_000)
+	b.reloads()
+	b.shows("#elsewhere", "with what came back\n+5.00 USD")
+	check()
+	b.screenshot("came-back")
+}
