@@ -24,6 +24,9 @@ func (w *Writer) refreshAccount(ctx context.Context, known *Account) (*Account, 
 	if err == nil && latest.Version() > known.Version() {
 		w.inLoop(func() { w.account.Store(latest.Newer(w.account.Load())) })
 	}
+	if err == nil {
+		w.readRoster.Store(true)
+	}
 	return latest, err
 }
 

@@ -165,6 +165,8 @@ func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
 	switch {
 	case note.Direct() && d.isColleague(note.From) && (d.policy != nil || !d.opaque && note.From != d.key.Address()): // Accept may fund its own desk
 		return reasonDeskDirect
+	case d.account.IsFormerBank(note.From):
+		return reasonFormerBank
 	case d.policy != nil && !named && !d.policy.Anyone:
 		return reasonUntrusted
 	case !named && len(d.Balances) >= ledger.MaxOpenAssets && !d.Balances.Lists(note.Asset):
@@ -178,9 +180,9 @@ func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
 	return reason
 }
 
-// names reports whether a note is from a trusted account's desk, or a listed sender.
+// names reports whether a note is from a trusted account's desk, a bank or a listed sender.
 func (d *draft) names(note *Incoming) bool {
-	return note.byDesk() && d.trustsAccount(note.Stamp.Account) || d.lists(note.From)
+	return note.byDesk() && d.trustsAccount(note.Stamp.Account) || d.account.IsBank(note.From) || d.lists(note.From)
 }
 
 func (d *draft) trustsAccount(id Hash) bool {
@@ -221,9 +223,9 @@ func (d *draft) pay(out Outgoing) (fits bool, err error) {
 	out.Parts = d.split(out.Payment)
 	notes := max(len(out.Parts), 1)
 	sealedBytes := notes * (len(out.Memo) + seal.Overhead)
-	switch {
-	case d.account.HasLeft(out.To):
-		return true, errors.New(reasonPayeeLeft)
+	switch unpayable := d.whyUnpayable(out.To, out.Amount); {
+	case unpayable != "":
+		return true, errors.New(unpayable)
 	case sealedBytes > format.MaxOutputBytes:
 		return true, fmt.Errorf("the money is with %d desks, and so many copies of the memo pass the limit of %d bytes: shorten it", notes, format.MaxOutputBytes)
 	case d.outputs+notes > format.MaxOutputs || d.sealedBytes+sealedBytes > format.MaxOutputBytes || d.size > maxSizeForPayments:

@@ -80,7 +80,7 @@ func (d *draft) mayBeUnrecorded(note *Incoming) bool {
 
 // couldDeposit reports whether a return that no sum covers is credited.
 func (d *draft) couldDeposit(note *Incoming) bool {
-	return d.isFromBank(note) && isListed(d.banks, note.Stamp.Partition) && (note.Payout && !note.Stamp.IsBounce() || d.mayBeUnrecorded(note))
+	return d.isFromBank(note) && d.isBank(note.Stamp.Partition) && (note.Payout && !note.Stamp.IsBounce() || d.mayBeUnrecorded(note))
 }
 
 // awaitsListing reports a return that may be real, though no sum covers it. To credit it would let a key that

@@ -53,9 +53,9 @@ func (d *draft) owe(wallet Address, asset string, amount uint64) {
 	}
 }
 
-// oweOrPayOut is owe, except for a sender that the desk lists. Money comes in from such a one, and leaves for good by going back to it.
+// oweOrPayOut is owe, except for a bank. Money comes in from that, and leaves for good by going back to it.
 func (d *draft) oweOrPayOut(to Address, asset string, amount uint64) (payout bool) {
-	payout = amount > 0 && d.keepsRecordOf(to) && isListed(d.banks, to)
+	payout = amount > 0 && d.keepsRecordOf(to) && d.isBank(to)
 	if payout {
 		d.payOut(to, asset, amount)
 	} else {
@@ -75,7 +75,9 @@ func (d *draft) settle(wallet Address, asset string, amount uint64) {
 // It returns why the note is not credited.
 func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 	payee := *note.PassTo
-	switch {
+	switch unpayable := d.whyUnpayable(payee, note.Amount); {
+	case d.account.EverBank(note.From):
+		return reasonNotOwed + "0"
 	case !d.owesSender(note):
 		return reasonNotOwed + d.owed(note.From, note.Asset).String()
 	case payee == d.key.Address():
@@ -86,8 +88,8 @@ func (d *draft) redeem(note *Incoming, memo []byte) (reason string) {
 		return reason
 	case seal.CheckAddress(payee) != nil:
 		return reasonBadPayee
-	case d.account.HasLeft(payee):
-		return reasonPayeeLeft
+	case unpayable != "":
+		return unpayable
 	case d.blocked(payee):
 		return reasonPayeeFull
 	case d.lowDisks && len(memo) > lowDiskSize/2:

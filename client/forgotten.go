@@ -43,6 +43,6 @@ func (w *Writer) recallForgotten() error {
 // paysForgotten reports a batch with an amount for a sender on that list.
 func (w *Writer) paysForgotten(batch []Outgoing) bool {
 	return w.duties.policy == nil && slices.ContainsFunc(batch, func(out Outgoing) bool {
-		return out.Amount > 0 && slices.Contains(w.duties.forgotten, out.To)
+		return out.Amount > 0 && slices.Contains(w.duties.forgotten, out.To) && !w.account.Load().EverBank(out.To)
 	})
 }

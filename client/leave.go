@@ -173,7 +173,11 @@ func cannotGoBack(net *Network, account *Account, leaving *format.Leaving, stamp
 	return stamp == nil || account.HasLeft(stamp.Partition)
 }
 
-// joinedAccount returns the account that a key's chain is bound to, with all its amendments.
+// AccountOf returns the account that a key's chain is bound to, with all its amendments, or nil for a key that has joined none.
+func (c *Client) AccountOf(ctx context.Context, key Key) (*Account, error) {
+	return c.joinedAccount(ctx, key)
+}
+
 func (c *Client) joinedAccount(ctx context.Context, key Key) (*Account, error) {
 	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address()}, 0)
 	if err != nil || page.Account == nil {

@@ -24,7 +24,7 @@ func (d *draft) isOverdrawn(note *Incoming) bool {
 // takesWordFor reports such a return whose sender could as well deposit what the debt lacks.
 // A deposit never goes to a wallet, which might be that sender's own.
 func (d *draft) takesWordFor(note *Incoming) bool {
-	return d.isOverdrawn(note) && note.For == nil && isListed(d.banks, note.Stamp.Partition)
+	return d.isOverdrawn(note) && note.For == nil && d.isBank(note.Stamp.Partition)
 }
 
 // awaitsDebt reports a return that may be real, though the debt to its sender does not cover it.

@@ -8,7 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// Owed returns what a desk owed to all wallets together after its transition number. A payee that has since joined the account is none.
+// Owed returns what a desk owed to all wallets together after its transition number. A payee that has since joined the account, or become its bank, is none.
 // It reads the chain from its start, and does not disturb a running writer.
 func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, error) {
 	if number == 0 {
@@ -36,6 +36,15 @@ func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, er
 	void, err := c.findVoidDebts(ctx, key, func(prefix string) (bool, error) { return creditors[prefix], nil })
 	if err != nil {
 		return nil, err
+	}
+	account, err := c.AccountOf(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	for _, bank := range account.AllBanks() {
+		if prefix := ledger.OwedKey(bank, ""); creditors[prefix] {
+			void = append(void, prefix)
+		}
 	}
 	maps.DeleteFunc(debts, func(record string, _ ledger.Sum) bool { return void.has(record) })
 	return debts.ByAsset()

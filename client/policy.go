@@ -11,7 +11,7 @@ import (
 )
 
 // A Policy says whose notes a partition credits. Under any policy, a desk credits
-// what its account's desks pay and what it owes to wallets, and a wallet credits
+// what its account's desks pay, what its banks deposit and what it owes to wallets, and a wallet credits
 // what the desks of the network's Trusted accounts pay. The zero Policy adds nobody.
 type Policy = ledger.Policy
 
@@ -92,7 +92,7 @@ func (w *Writer) choosePolicy(recorded *Policy) {
 	w.duties.chosen, w.duties.wanted = true, sortedPolicy(wanted)
 }
 
-// AcceptFrom returns a WriterOptions.Accept that credits messages, the notes of these senders,
+// AcceptFrom returns a WriterOptions.Accept that credits messages, the notes of these senders and of the desk's banks,
 // what the desks of the account with this id paid, and what a wallet spends of the money that
 // this desk owes it. The zero id is no account. Prefer WriterOptions.Credit, which a standby inherits.
 func AcceptFrom(account Hash, senders ...Address) func(*Incoming) bool {
@@ -102,7 +102,7 @@ func AcceptFrom(account Hash, senders ...Address) func(*Incoming) bool {
 	}
 	return func(note *Incoming) bool {
 		colleague := account != (Hash{}) && !note.Direct() && note.Stamp.Account == account
-		note.listed = trusted[note.From]
+		note.listed = note.listed || trusted[note.From]
 		return note.Amount == 0 || note.listed || colleague || note.PassTo != nil
 	}
 }
@@ -140,6 +140,7 @@ func (w *Writer) decide(note *Incoming) {
 	if note.Returns != nil || note.Stamp.IsBounce() || note.Debts {
 		return
 	}
+	note.listed = w.account.Load().IsBank(note.From)
 	sent := *note
 	if !w.options.Accept(note) {
 		note.Discarded = cmp.Or(note.Discarded, reasonTurnedDown)

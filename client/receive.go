@@ -100,7 +100,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 	opener, silent := lazyOpener(w.client.net, w.key), new(silences)
 	var unanswered error
 	for a := range pages {
-		err := w.open(ctx, a, opener)
+		err := w.open(ctx, a, opener, silent)
 		if err == nil {
 			err = w.shunReplacedKeys(ctx, a.opened, silent)
 		}
@@ -176,8 +176,9 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 }
 
 // open fills in a.opened for notes that are yet to be judged.
-func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Opener) error {
+func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Opener, silent *silences) error {
 	w.unseal(a, opener)
+	w.meetBanks(ctx, a.opened, silent)
 	if slices.ContainsFunc(a.opened, w.fromStranger) {
 		if err := w.learnEarlyPolicy(ctx); err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -25,6 +26,18 @@ const (
 // So a shard that is down costs the notes behind its senders' one timeout, and not one for each page.
 type silences struct{ sync.Map }
 
+// ask puts a question to a shard, unless that has been silent.
+func (s *silences) ask(shard format.Shard, question func() error) error {
+	if earlier, found := s.Load(shard); found {
+		return earlier.(error)
+	}
+	err := question()
+	if passing(err) {
+		s.Store(shard, err)
+	}
+	return err
+}
+
 // shunReplacedKeys discards the direct amounts of the listed senders that have replaced their keys.
 // It runs outside the loop, and after Accept, which may list a sender too.
 func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent *silences) error {
@@ -38,8 +51,7 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent 
 	if len(deposits) == 0 {
 		return nil
 	}
-	var listed []Address
-	w.inLoop(func() { listed = cmp.Or(w.duties.policy, &Policy{}).Senders })
+	listed := w.listedSenders()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keyQuestionsAtOnce)
 	for sender, sent := range deposits {
@@ -48,7 +60,11 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent 
 			continue
 		}
 		group.Go(func() error {
-			replaced, err := w.hasReplacedKey(ctx, sender, silent)
+			var replaced bool
+			err := silent.ask(w.client.net.ShardOf(sender), func() (err error) {
+				replaced, err = w.client.Consumed(ctx, sender, wire.KeyInUse)
+				return err
+			})
 			if err != nil && !passing(err) {
 				return err
 			}
@@ -62,16 +78,4 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent 
 		})
 	}
 	return group.Wait()
-}
-
-func (w *Writer) hasReplacedKey(ctx context.Context, sender Address, silent *silences) (bool, error) {
-	shard := w.client.net.ShardOf(sender)
-	if earlier, found := silent.Load(shard); found {
-		return false, earlier.(error)
-	}
-	replaced, err := w.client.Consumed(ctx, sender, wire.KeyInUse)
-	if passing(err) {
-		silent.Store(shard, err)
-	}
-	return replaced, err
 }

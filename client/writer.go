@@ -64,7 +64,7 @@ type WriterOptions struct {
 	ChoosePolicy func(recorded *Policy) *Policy
 	// Accept decides, in place of the policy, whether an opened note is credited. A payment that it turns down
 	// goes back to its payer, with Discarded as the reason. It cannot credit a fellow desk's direct note, is not asked about returns, and a standby does not inherit it.
-	// Only the list in the chain makes a payment a payout, so a desk first records its banks there with Credit.
+	// Only the account's banks and the list in the chain make a payment a payout.
 	// It may change the note, say to drop a Memo from the event log.
 	// It may see a note again that was not committed, so act on events instead.
 	Accept func(*Incoming) bool
@@ -141,6 +141,7 @@ type Writer struct {
 	reserving  reserving
 	leaving    leaving
 	departures departures
+	readRoster atomic.Bool       // the operators have told this writer of its account's amendments
 	unstored   []statestore.Edit // to go out with the next write
 	lastMade   time.Time
 	lastWrite  chan error // gets its result; nil before the first

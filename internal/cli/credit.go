@@ -21,8 +21,8 @@ const (
 	stopCreditFlag = "stop-crediting"
 )
 
-const creditHelp = `Anyone can put any amount in a note. So a desk credits only what its own account's desks
-pay, which includes what wallets spend of the money that those desks paid them. A wallet
+const creditHelp = `Anyone can put any amount in a note. So a desk credits only its account's banks and
+desks, which includes what wallets spend of the money that those desks paid them. A wallet
 credits only what the desks of the network file's trusted_accounts pay. --credit-from, or a
 line "# credit-from: ADDRESS" in the key file, adds senders. The chain remembers them, so
 a later run or a standby needs neither. --stop-crediting removes one, and
@@ -71,7 +71,11 @@ func (s *session) statedPolicy() (*statedPolicy, error) {
 		digest := sha256.Sum256([]byte(strings.ToLower(strings.Join(words, " "))))
 		stated.keyFile.Label = fmt.Sprintf("%.8x", digest)
 	}
-	return stated, flagError("key", err)
+	if err != nil {
+		return nil, flagError("key", err)
+	}
+	s.adviseOnBanks(stated)
+	return stated, nil
 }
 
 func (s *session) sendersToStop(added *client.Policy) (senders []client.Address, err error) {
@@ -202,9 +206,9 @@ func describePolicy(policy *client.Policy) string {
 	case policy.Anyone:
 		return "Every note is credited, whoever signed it. To narrow that, start with --credit-from ADDRESS or none."
 	case len(policy.Senders) == 0:
-		return "Only this account's desks are credited, and wallets for what those paid them. To credit a bank's notes, start with --credit-from ADDRESS."
+		return "Only this account's banks and desks are credited, and wallets for what those paid them. To add a bank, use 'noterelay account propose'."
 	}
-	text := "Besides this account's desks, these senders are credited:"
+	text := "Besides this account's banks and desks, these senders are credited:"
 	for _, sender := range policy.Senders {
 		text += " " + sender.String()
 	}
@@ -267,6 +271,10 @@ func (s *session) checkWhomToCredit(writer *client.Writer, stated *statedPolicy,
 }
 
 func (s *session) askAboutDeposits() error {
+	account, err := s.AccountOf(s.cmd.Context(), s.key)
+	if err != nil || len(account.AllBanks()) > 0 { // the roster says who deposits
+		return err
+	}
 	for note, err := range s.Inbox(s.cmd.Context(), s.key) {
 		if err != nil {
 			return err

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+)
+
+// Money enters and leaves a treasury at the banks that its roster names. Each desk learns of a change of them in its own time,
+// so no rule depends on when it does. It reads the roster before it judges a deposit. And what it has recorded as
+// owed to a bank counts as paid out, whenever it paid that: the record covers a return, but cannot be spent and is not disclosed.
+
+const (
+	reasonFormerBank      = "the sender is no longer a bank of the account"
+	reasonPayeeFormerBank = "the address to pay is no longer a bank of the account"
+)
+
+// isBank reports a key to which a payment is a payout: the roster's bank, or a sender that this desk's chain lists.
+func (d *draft) isBank(key Address) bool {
+	return d.account.IsBank(key) || isListed(d.banks, key) && !d.account.IsFormerBank(key)
+}
+
+// whyUnpayable returns why this desk pays a key nothing, or "".
+func (d *draft) whyUnpayable(payee Address, amount uint64) (reason string) {
+	switch {
+	case d.account.HasLeft(payee):
+		return reasonPayeeLeft
+	case amount > 0 && d.account.IsFormerBank(payee):
+		return reasonPayeeFormerBank
+	}
+	return ""
+}
+
+// meetBanks reads the roster, if a change of banks could alter the verdict on one of these notes.
+// Without an answer, those notes wait. It runs outside the loop.
+func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silences) {
+	account := w.account.Load()
+	if account == nil || w.options.Opaque {
+		return
+	}
+	var policy *Policy
+	w.inLoop(func() { policy = cmp.Or(w.duties.policy, &Policy{}) })
+	id := account.ID(w.client.net)
+	var unsure []*Incoming
+	for i := range notes {
+		if w.dependsOnBanks(&notes[i], id, policy) {
+			unsure = append(unsure, &notes[i])
+		}
+	}
+	if len(unsure) == 0 {
+		return
+	}
+	err := silent.ask(w.client.net.ShardOf(id), func() error {
+		_, err := w.refreshAccount(ctx, account)
+		return err
+	})
+	for _, note := range unsure {
+		note.postponeOn(err)
+	}
+}
+
+func (w *Writer) dependsOnBanks(note *Incoming, account Hash, policy *Policy) bool {
+	switch {
+	case note.Amount == 0 || note.Returns != nil || !note.Direct() && note.Stamp.Account == account:
+		return false
+	case note.PassTo != nil: // wallets' payments are too many to ask about, and followAccount keeps up once it has begun
+		return !w.readRoster.Load()
+	case len(w.account.Load().AllBanks()) > 0:
+		return true
+	}
+	return w.options.Accept == nil && !policy.Anyone && !isListed(policy, note.From)
+}
+
+// listedSenders returns the keys whose deposits this writer credits by name, in order. It runs outside the loop.
+func (w *Writer) listedSenders() (listed []Address) {
+	w.inLoop(func() { listed = cmp.Or(w.duties.policy, &Policy{}).Senders })
+	return slices.SortedFunc(slices.Values(slices.Concat(listed, w.account.Load().AllBanks())), Address.Compare)
+}

@@ -1,0 +1,44 @@
+package e2e
+
+import "testing"
+
+func TestACashOutThroughTwoDesksLeavesTheTreasuryForGood(t *testing.T) {
+	n := newNetwork(t)
+	desks := []string{n.desk(0), n.desk(1), n.desk(2)}
+	n.run("account", "card", "--role", "bank", "--name", "harbour", "--key", "bank.key", "--out", "bank.card").exits(0)
+	bank, wallet := n.address("bank.key"), n.newWallet("customer")
+	n.client("receive", "--key", desks[0], "--credit-from", bank).exits(0, "not a bank of the account")
+	n.client("receive", "--key", desks[1], "--credit-from", "none").exits(0)
+	n.change("name", desks, "--threshold", "2", "--add", "bank.card")
+	n.member(desks[0], "propose", "--add", "bank.card", "--out", "twice").exits(2, "already")
+	n.client("receive", "--key", desks[0], "--stop-crediting", bank).exits(0, "every desk still credits it")
+
+	for i, amount := range []uint64{400, 300} {
+		n.receive(desks[i], n.transfer("send", "bank.key", desks[i], 500))
+		n.transfer("pay", desks[i], wallet, amount)
+	}
+	n.collects(wallet, 700)
+	n.transfer("pay", wallet, "bank.key", 700)
+	n.passOn(0, "its part")
+	n.passOn(1, "its part")
+	n.collects("bank.key", 700)
+
+	n.settle()
+	const treasury = "net/treasury.toml"
+	n.client("save", "root", "--account", treasury, "--key", desks[0], "--out", "root").exits(0)
+	for i, out := range []string{"a", "b", "c"} {
+		n.client("disclose", "--account", treasury, "--key", desks[i], "--root", "root", "--out", out).exits(0)
+	}
+	verified := n.client("verify", "--total", "--account", treasury, "--root", "root", "a", "b", "c").exits(0)
+	equal(t, "the total", objects[total](t, verified.stdout)[3].Assets["USD"].Total, "300")
+
+	n.change("remove", desks[:2], "--remove", bank)
+	shown := object[struct {
+		Banks  []string
+		Former []string `json:"former_banks"`
+	}](n.member(desks[0], "show").exits(0))
+	if len(shown.Banks) != 0 || len(shown.Former) != 1 || shown.Former[0] != bank {
+		t.Fatalf("the account shows %+v", shown)
+	}
+	n.startTransfer("pay", desks[0], "bank.key", 1).wait().exits(3, "no longer a bank")
+}
