@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -49,6 +51,25 @@ func TestLargeValuesAmongSmallOnesLeaveTheDisk(t *testing.T) {
 	try.Until(t, "the large values are gone", func() bool { return stored() < 1<<20 })
 	if left := len(contents(s)); left != small-large {
 		t.Errorf("%d keys are left", left)
+	}
+}
+
+func TestAQuietStoreGathersNoFiles(t *testing.T) {
+	const checkpoints = 10 * mergeRun
+	lim := busy
+	lim.age = time.Millisecond
+	s, want := mustOpen(t, vfs.NewMem(), lim), map[string]string{}
+	defer func() { try.OK(t, s.Close()) }()
+	for i := range checkpoints {
+		key := fmt.Sprint("key", i)
+		want[key] = strings.Repeat(key, bodyOver)
+		s.Insert([]byte(key), []byte(want[key]))
+		try.OK(t, s.Seal().Sync())
+		try.Until(t, "its checkpoint", func() bool { m, _ := s.tables.readMark(); return m.Through == uint64(i+1) })
+	}
+	try.Until(t, "few files are left", func() bool { files, _ := s.tables.liveFiles(); return len(files) < 2*mergeRun })
+	if !maps.Equal(contents(s), want) {
+		t.Error("the merges changed the contents")
 	}
 }
 
