@@ -58,6 +58,7 @@ type Feed struct {
 	Kind     Kind              // to the heir, the one that it inherits
 	Ticket   uint64            // as asked, once the sender is frozen; to another operator, AgreesToMerge or 0
 	Lanes    []format.Position // but for those that the receiver has said it reaches
+	Drained  []byte            // bit i%8 of byte i/8 says that the sender holds no run of Lanes[i], since all are consumed
 }
 
 // AgreesToMerge stands in place of a ticket, which is odd, on a last page that covers every copy on the
@@ -74,6 +75,7 @@ func (m *Feed) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Kind)
 	codec.Uint(c, &m.Ticket)
 	codec.List(c, &m.Lanes, maxLanes)
+	c.Bytes(&m.Drained, maxLanes/8+1)
 }
 
 // Check checks the accounts.

@@ -39,6 +39,7 @@ func (u *CatchUp) askAround(r *shard, answers *host.Tally[*peerState], ask func(
 // onLastPage notes what a peer holds, if it knew this replica's epoch when it said so.
 func (u *CatchUp) onLastPage(r *shard, from host.Source, m *wire.Feed) {
 	if r.claimed == r.Mine() && (from.Epochs[u.h.Self.Operator] == r.Mine() || r.Mine() == 0) {
+		u.lanes.SkipDrained(r.Replica, m.Lanes, m.Drained)
 		r.vouched.Add(from, &peerState{node: from.NodeID, epoch: m.Through.Epoch, kind: m.Kind, ticket: m.Ticket, lanes: m.Lanes, agrees: m.Ticket == wire.AgreesToMerge})
 	}
 }

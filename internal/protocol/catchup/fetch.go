@@ -36,9 +36,18 @@ func (u *CatchUp) sources(r *shard, holder wire.NodeID) []wire.NodeID {
 
 // fetchLanes asks for some of the lanes that a peer has listed and this replica lacks, and reports whether there are none.
 func (u *CatchUp) fetchLanes(r *shard, v *peerState) (held bool) {
-	v.lanes = slices.DeleteFunc(v.lanes, func(p format.Position) bool { return u.lanes.Holds(r.Replica, p) })
+	// Only the front of the list is looked at, so that a tick costs what it finishes, and not what is left.
+	lacking, next := 0, 0
+	var front [lanesAtOnce]format.Position
+	for ; next < len(v.lanes) && lacking < lanesAtOnce; next++ {
+		if !u.lanes.Holds(r.Replica, v.lanes[next]) {
+			front[lacking], lacking = v.lanes[next], lacking+1
+		}
+	}
+	v.lanes = v.lanes[next-lacking:]
+	copy(v.lanes, front[:lacking])
 	if !u.h.Silent(v.node) {
-		u.lanes.Want(r.Replica, v.node, v.lanes[:min(len(v.lanes), lanesAtOnce)]...)
+		u.lanes.Want(r.Replica, v.node, v.lanes[:lacking]...)
 	}
 	return len(v.lanes) == 0
 }

@@ -238,6 +238,7 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 		page.Last = page.Through.Seq == u.feeds.Head(s)
 		if page.Last {
 			page.Kind, page.Lanes = s.Kind(), u.lanes.Beyond(s, from.Operator)
+			page.Drained = u.lanes.Drained(s, page.Lanes)
 			if u.h.Others(from.Operator) { // a sibling needs the plain epoch, to ask for the freeze
 				page.Through = u.feeds.End(s)
 			}
@@ -251,7 +252,7 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 		if !page.Last || !u.h.Others(from.Operator) || u.vouch(r, from.NodeID, page) {
 			u.h.SendShard(s, from.NodeID, page)
 		}
-		return (2 + 2*len(page.Chains) + 32*len(page.Accounts)) * host.KeyCost
+		return (2 + 2*len(page.Chains) + 32*len(page.Accounts) + len(page.Lanes)/128) * host.KeyCost
 	})
 }
 

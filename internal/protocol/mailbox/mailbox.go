@@ -15,6 +15,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"math"
 
 	"noterelay.example/noterelay/internal/format"
@@ -71,12 +72,11 @@ type Limits struct {
 }
 
 // LimitsFor returns the limits for a node with that much memory, or with plenty if it is 0.
-// More than 1 GiB goes unused, since a start takes time for all of the index.
+// Only the index gains from more than plenty.
 func LimitsFor(memory int) Limits {
-	if memory == 0 || memory > 1<<30 {
-		memory = 1 << 30
-	}
-	return Limits{Quota: DefaultQuota, IndexBytes: memory / 5, FreshBytes: uint64(memory / 12)}
+	const plenty = 1 << 30
+	memory = cmp.Or(memory, plenty)
+	return Limits{Quota: DefaultQuota, IndexBytes: memory / 5, FreshBytes: uint64(min(memory, plenty) / 12)}
 }
 
 // New opens the mailboxes. Set the hooks, and then call Resume.
@@ -219,6 +219,17 @@ func (b *Boxes) LastFiled(shard format.Shard, p format.Position) uint64 {
 		return true
 	})
 	return last
+}
+
+// Drained reports whether a lane holds no run.
+func (b *Boxes) Drained(shard format.Shard, lane format.Lane) bool {
+	s, start := &b.shards[shard], format.Position{Lane: lane}
+	drained := len(s.from(start)) == 0
+	b.scanLaneKeys(s, start, func(_, _ []byte) bool {
+		drained = false
+		return false
+	})
+	return drained
 }
 
 func (b *Boxes) scanLaneKeys(s *shard, from format.Position, visit func(key, value []byte) bool) {

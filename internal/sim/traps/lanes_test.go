@@ -85,6 +85,43 @@ func TestAWipedReplicaAsksForManySmallLanesAtOnce(t *testing.T) {
 	s.want(most > 200, "hundreds of questions share a round trip")
 }
 
+// padLanes gives a node that is down so many more lanes in a shard. Each had one run, which is consumed.
+func padLanes(node *sim.Node, shard format.Shard, lanes int) {
+	image := node.Snapshot()
+	for i := range lanes {
+		end := format.Position{Lane: format.Lane{Epoch: 1<<40 + format.Epoch(i)}, Seq: 1}
+		key := host.TableLane.Key(shard).Lane(end.Lane)
+		image.Put(key.Bytes(), codec.Encode(&end))
+	}
+	node.RollBack(image)
+}
+
+func TestAWipedReplicaAsksForNoDrainedLane(t *testing.T) {
+	const lanes = 1000
+	s, n := five(t)
+	s.Trace = nil // it would take longer than the test
+	owner := s.Writer()
+	note := s.Save(n[0], owner.Address)
+	s.Run(ages)
+	for _, node := range n {
+		node.Crash()
+		padLanes(node, 0, lanes)
+		node.Start()
+	}
+	s.Run(ages)
+	asked := 0
+	s.watch(func(p sim.Packet) {
+		if m, ok := p.Body.(*wire.AskRuns); ok && m.After.Lane.Epoch>>20 == 1<<20 {
+			asked++
+		}
+	})
+	n[1].Wipe()
+	n[1].Start()
+	s.untilVoting(n[1])
+	s.want(asked == 0, "it takes their lengths from the feed")
+	s.want(n[1].Durable.Keys(host.TableLane, 0) == lanes+1 && n[1].Durable.Holds(note.ID), "it has every lane, and the note that waits")
+}
+
 // Each crash, reboot and move leaves a lane behind, so a node that crashes every two seconds makes this many in two days.
 func TestAShardOfVeryManyLanesGoesOnWorking(t *testing.T) {
 	const lanes = 1<<16 + 1
@@ -95,13 +132,7 @@ func TestAShardOfVeryManyLanesGoesOnWorking(t *testing.T) {
 	s.Run(ages)
 	for _, node := range n {
 		node.Crash()
-		image := node.Snapshot()
-		for i := range lanes { // each had one run, which is consumed
-			end := format.Position{Lane: format.Lane{Epoch: 1<<40 + format.Epoch(i)}, Seq: 1}
-			key := host.TableLane.Key(shard).Lane(end.Lane)
-			image.Put(key.Bytes(), codec.Encode(&end))
-		}
-		node.RollBack(image)
+		padLanes(node, shard, lanes)
 		node.Start()
 	}
 	n[1].PowerCut()
