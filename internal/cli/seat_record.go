@@ -11,7 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/node/nodeconf"
-	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 // An operator that forgot a signature would sign a rival, and both drafts could pass. Its record can be lost with
@@ -63,7 +63,7 @@ func (n *managedNode) readRecord(ctx context.Context, path string, generation ui
 	}
 	marked, err = n.countMarks(ctx, generation)
 	if err != nil {
-		return record, 0, fmt.Errorf("the node, which must run this release, cannot say what this operator has signed: %w", err)
+		return record, 0, fmt.Errorf("the node cannot say what this operator has signed: %w", err)
 	}
 	if marked > 0 && (record.Last.Generation < generation || record.Steps < marked) {
 		err = badInput(fmt.Errorf("this operator has signed a handover number %d, and its record %s is missing, or older than that.\n"+
@@ -72,14 +72,14 @@ func (n *managedNode) readRecord(ctx context.Context, path string, generation ui
 	return record, marked, err
 }
 
-func (n *managedNode) mark(generation uint32, step uint64) revoke.Name {
+func (n *managedNode) mark(generation uint32, step uint64) access.Name {
 	signer := n.config.Key.Address() // or the thief of an earlier key could leave marks for this one
 	digest := n.config.Network.Digest("signing step", func(c *codec.Coder) {
 		signer.Code(c)
 		codec.Uint(c, &generation)
 		codec.Uint(c, &step)
 	})
-	return revoke.Name{Operator: uint8(operatorOf(n.config)), ID: format.TokenID(digest[:])}
+	return access.Name{Operator: uint8(operatorOf(n.config)), ID: format.TokenID(digest[:])}
 }
 
 func (n *managedNode) countMarks(ctx context.Context, generation uint32) (count uint64, _ error) {
@@ -92,9 +92,9 @@ func (n *managedNode) countMarks(ctx context.Context, generation uint32) (count 
 
 func (n *managedNode) leaveMark(ctx context.Context, generation uint32, step uint64) error {
 	network := n.config.Network
-	spread, err := n.Revoke(ctx, revoke.Sign(network, n.config.Key, n.mark(generation, step)))
-	if saved := len(network.Operators) - len(spread.Unconfirmed); err == nil && saved < network.Majority() {
-		err = fmt.Errorf("only %d have", saved)
+	spread, err := n.Revoke(ctx, access.Sign(network, n.config.Key, n.mark(generation, step)))
+	if err == nil && !spread.Safe {
+		err = fmt.Errorf("only %d have", len(network.Operators)-len(spread.Unconfirmed)-len(spread.Partial))
 	}
 	if err != nil {
 		return fmt.Errorf("a majority of the operators must save that this one signs, so the handover's file is as it was; try again: %w", err)

@@ -16,7 +16,7 @@ import (
 
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 // issuedName is the list of issued tokens, beside the configuration. It holds no secret.
@@ -117,7 +117,7 @@ it revokes only those for that address.`,
 		if listed := cmp.Or(strings.ToLower(*issuer), id); *file == "" && !bytes.Contains(issued, []byte(listed)) {
 			progress(cmd, "Warning: %s does not list this id or issuer. Check it, since a wrong one revokes nothing.", issuedFile(*path))
 		}
-		spread, err := n.Revoke(cmd.Context(), revoke.Sign(n.config.Network, n.config.Key, name))
+		spread, err := n.Revoke(cmd.Context(), access.Sign(n.config.Network, n.config.Key, name))
 		if err != nil {
 			return err
 		}
@@ -137,7 +137,7 @@ it revokes only those for that address.`,
 		for _, i := range spread.Partial {
 			text += fmt.Sprintf("\n%s has confirmed on only some of its nodes, so it does not count.", printable(operators[i].Name))
 		}
-		if saved < n.config.Network.Majority() {
+		if !spread.Safe {
 			text += "\nThat is no majority, so nodes that missed this could still admit the token. Repeat the command once more are up."
 		}
 		return emit(cmd, map[string]any{"id": id, "unconfirmed": append([]int{}, unconfirmed...)}, text)
@@ -145,9 +145,9 @@ it revokes only those for that address.`,
 }
 
 // tokenName names one of the operator's own tokens, from its file, its issuer or its id.
-func (n *managedNode) tokenName(cmd *cobra.Command, file, id string) (revoke.Name, error) {
+func (n *managedNode) tokenName(cmd *cobra.Command, file, id string) (access.Name, error) {
 	network := n.config.Network
-	name := revoke.Name{Operator: uint8(operatorOf(n.config))}
+	name := access.Name{Operator: uint8(operatorOf(n.config))}
 	if cmd.Flags().Changed("issuer") {
 		issuer, issuerErr := addressFlag(cmd, "issuer")
 		holder, holderErr := addressFlag(cmd, "address")
@@ -172,5 +172,5 @@ func (n *managedNode) tokenName(cmd *cobra.Command, file, id string) (revoke.Nam
 	if err == nil && token.Operator != name.Operator {
 		err = fmt.Errorf("%s issued this token, and only they can revoke it", network.Seat(int(token.Operator)).Name)
 	}
-	return revoke.NameOf(&token), flagError("token", err)
+	return access.NameOf(&token), flagError("token", err)
 }

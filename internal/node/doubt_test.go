@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,14 +15,14 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 // revokeWithout returns a token whose revocation all operators but these have saved.
 func (r *rig) revokeWithout(down ...int) *format.Token {
 	token := r.token(9)
 	r.await("the revocation is saved", func() bool {
-		spread, err := r.first(0).admin().Revoke(r.Context(), revoke.Sign(r.net, r.Keys[0], revoke.NameOf(token)))
+		spread, err := r.first(0).admin().Revoke(r.Context(), access.Sign(r.net, r.Keys[0], access.NameOf(token)))
 		return err == nil && slices.Equal(spread.Unconfirmed, down)
 	})
 	return token
@@ -46,25 +45,22 @@ func (m *machine) awaitServing() {
 	})
 }
 
-// expectEnded starts the operators, of which only 1 and 2 still know that a token has ended.
+// expectEnded starts operators 0, 3 and 4, of which none knows that a token has ended, and then operator 2, which does.
 func (r *rig) expectEnded(token *format.Token) {
 	r.first(3).Start()
 	r.first(4).Start()
 	m := r.first(0)
 	for range 2 {
 		m.Stop()
-		ownNetwork(&m.Config)
 		m.Start()
 		r.awaitVoting(3, 4)
-		r.revokeWithout(1, 2) // which leaves a whole file, as long as the one that was lost
+		r.revokeWithout(0, 1, 2) // which leaves a list as long as the one that was lost
 		for _, operator := range []int{0, 3} {
 			_ = as[*wire.Problem](r, r.first(operator).sendWith(token))
 		}
-		r.await("a peer declines for want of lists that count", func() bool {
-			return strings.Contains(as[*wire.Problem](r, r.first(3).sendWith(token)).Detail, "vouch")
-		})
-		_, err := r.first(3).admin().Revoked(r.Context(), revoke.NameOf(token)) // so it can still sign a handover
-		r.ok(err)
+	}
+	if _, err := r.first(3).admin().Revoked(r.Context(), access.NameOf(token)); err == nil {
+		r.Error("a signer of handovers relies on an operator that has lost its revocations")
 	}
 	r.first(2).Start()
 	for _, operator := range []int{0, 3, 4} {
@@ -74,7 +70,7 @@ func (r *rig) expectEnded(token *format.Token) {
 	r.awaitVoting(0)
 	r.Stop(2, 0)
 	m.Start()
-	m.awaitServing() // its lists count again
+	m.awaitServing() // its revocations count again
 }
 
 func flipABit(path string) error {
@@ -86,26 +82,13 @@ func flipABit(path string) error {
 	return os.WriteFile(path, data, 0o600)
 }
 
-func TestLostRevocationsVouchForNothing(t *testing.T) {
-	for name, lose := range map[string]func(path string, old []byte) error{
-		"damaged":    func(path string, _ []byte) error { return flipABit(path) },
-		"missing":    func(path string, _ []byte) error { return os.Remove(path) },
-		"old":        func(path string, old []byte) error { return os.WriteFile(path, old, 0o600) },
-		"empty disk": func(path string, _ []byte) error { return os.RemoveAll(filepath.Dir(path)) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t, oneEach, alone, ownNetwork)
-			path := filepath.Join(r.first(0).Data, "revoked")
-			r.revokeWithout()
-			old, err := os.ReadFile(path)
-			r.ok(err)
-			r.Stop(3, 4)
-			token := r.revokeWithout(3, 4)
-			r.Stop(0, 1, 2)
-			r.ok(lose(path, old))
-			r.expectEnded(token)
-		})
-	}
+func TestAnEmptyDiskVouchesForNoRevocations(t *testing.T) {
+	r := newRig(t, oneEach, alone, ownNetwork)
+	r.Stop(3, 4)
+	token := r.revokeWithout(3, 4)
+	r.Stop(0, 1, 2)
+	r.ok(os.RemoveAll(r.first(0).Data))
+	r.expectEnded(token)
 }
 
 func TestARebootedBackupVouchesForNoRevocations(t *testing.T) {
@@ -121,7 +104,7 @@ func TestARebootedBackupVouchesForNoRevocations(t *testing.T) {
 	r.expectEnded(token)
 }
 
-func TestLostHandoversVouchForNothing(t *testing.T) {
+func TestLosingTheFileOfHandoversRevivesNoToken(t *testing.T) {
 	for name, lose := range map[string]func(path string) error{"damaged": flipABit, "missing": os.Remove} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, oneEach, alone, ownNetwork)
@@ -139,26 +122,24 @@ func TestLostHandoversVouchForNothing(t *testing.T) {
 			m.awaitServing()
 			r.Stop(0, 1, 2)
 			r.ok(lose(filepath.Join(r.first(0).Data, "handovers")))
-			r.expectEnded(&token)
+			ownNetwork(&r.first(0).Config)
+			for _, operator := range []int{0, 3, 4} {
+				r.first(operator).Start()
+			}
+			for _, operator := range []int{0, 3, 4} {
+				r.first(operator).awaitServing()
+				r.refused(r.first(operator).sendWith(&token), wire.Denied, "")
+			}
+			copied := r.first(0).Config
+			ownNetwork(&copied)
+			if err := copied.RecallHandovers(); err != nil || copied.Network.Generation() != 1 {
+				t.Errorf("commands find %d handovers: %v", copied.Network.Generation(), err)
+			}
 		})
 	}
 }
 
-func TestNodesInDoubtServeOnceTheyHaveHeardAll(t *testing.T) {
-	r := newRig(t, oneEach, alone)
-	token := r.revokeWithout()
-	r.Stop(0, 1, 2, 3)
-	for operator := range 4 {
-		r.ok(flipABit(filepath.Join(r.first(operator).Data, "revoked")))
-		r.first(operator).Start()
-	}
-	for operator := range 4 {
-		r.first(operator).awaitServing()
-		r.refused(r.first(operator).sendWith(token), wire.Denied, "revoked")
-	}
-}
-
-func TestDamagedHandoversAreDoubtedOnlyOnce(t *testing.T) {
+func TestADamagedFileOfHandoversIsWrittenAgain(t *testing.T) {
 	r := newRig(t, oneEach, alone)
 	m := r.first(0)
 	m.Stop()
@@ -171,38 +152,10 @@ func TestDamagedHandoversAreDoubtedOnlyOnce(t *testing.T) {
 	m.awaitServing()
 }
 
-func TestStatusTellsOfListsInDoubt(t *testing.T) {
-	r := newRig(t, oneEach, alone)
-	r.revokeWithout()
-	r.Stop(4, 3, 2, 1, 0)
-	r.ok(flipABit(filepath.Join(r.first(0).Data, "revoked")))
-	for operator := range 3 {
-		r.first(operator).Start()
-	}
-	r.awaitVoting(0, 1, 2)
-	for operator := range 3 {
-		r.await("the node says what it waits for", func() bool {
-			wait, err := r.first(operator).admin().Waiting(r.Context())
-			return err == nil && wait != nil && slices.Equal(wait.For, []int{3, 4}) && strings.Contains(wait.Text, "handovers of operator 0")
-		})
-	}
-	if r.client.Status(r.Context()).Majority {
-		t.Error("status finds a majority, though every write is refused")
-	}
-	r.first(3).Start()
-	for operator := range 4 {
-		r.first(operator).awaitServing()
-		r.await("the operator says that it takes writes", func() bool {
-			status := r.status(operator)
-			return status.Voting && status.Health.Stalled.Len() == 0
-		})
-	}
-}
-
 func TestARevocationIsConfirmedByEveryHolderOfShards(t *testing.T) {
 	r := newRig(t, []int{2, 1, 2, 1, 1}, func(cfg *node.Config) { cfg.Grace = time.Hour })
 	awaitPartial := func(operators ...int) {
-		entry := revoke.Sign(r.net, r.Keys[0], revoke.NameOf(r.token(9)))
+		entry := access.Sign(r.net, r.Keys[0], access.NameOf(r.token(9)))
 		r.await(fmt.Sprint("all have saved it, but for nodes of ", operators), func() bool {
 			spread, err := r.first(0).admin().Revoke(r.Context(), entry)
 			return err == nil && len(spread.Unconfirmed) == 0 && slices.Equal(spread.Partial, operators)

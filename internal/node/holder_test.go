@@ -7,7 +7,7 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 var inADay = format.ExpiryAt(time.Now().Add(24 * time.Hour))
@@ -82,7 +82,7 @@ func TestAnIssuerIsRevokedAsAWhole(t *testing.T) {
 	r, issuer, spared, holder := newRig(t, oneEach, alone), format.GenerateKey(), format.GenerateKey(), format.GenerateKey()
 	m := r.first(3)
 	l := m.openAs(r.signUp(issuer, holder), holder)
-	_, err := r.first(0).admin().Revoke(t.Context(), revoke.Sign(r.net, r.Keys[0], revoke.Name{ID: format.IssuerID(issuer.Address())}))
+	_, err := r.first(0).admin().Revoke(t.Context(), access.Sign(r.net, r.Keys[0], access.Name{ID: format.IssuerID(issuer.Address())}))
 	r.ok(err)
 	r.refused(l.next(), wire.Denied, "revoked")
 	r.refused(m.greet(nil, r.hello(r.signUp(issuer, format.GenerateKey()), nil)).next(), wire.Denied, "revoked")

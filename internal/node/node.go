@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -85,7 +86,7 @@ type Machine struct {
 func (cfg Config) withDefaults() (Config, error) {
 	cfg.Log = cmp.Or(cfg.Log, slog.Default())
 	if err := cfg.RecallHandovers(); err != nil {
-		cfg.Log.Error("cannot use the saved handovers; learning them from the peers", "error", err)
+		cfg.Log.Error("cannot use the copy of the handovers; taking them from the store or the peers", "error", err)
 	}
 	if err := cfg.CheckSeat(); err != nil {
 		return cfg, err
@@ -131,8 +132,17 @@ func (cfg Config) forProtocol(d *disk.Disk) protocol.Config {
 	return protocol.Config{
 		Network: cfg.Network, Key: cfg.Key, Self: cfg.self(), Disk: d.Store, Rand: rand.New(rand.NewChaCha8(seed)),
 		DiskIsCurrent: cfg.DiskIsCurrent, MailboxQuota: cfg.MailboxQuota, Memory: int(cfg.Memory),
-		OwnMemory: int(cfg.ownMemory()), IndexBytes: cfg.IndexBytes,
+		OwnMemory: int(cfg.ownMemory()), IndexBytes: cfg.IndexBytes, RevokedFile: cfg.readRevokedFile,
 	}
+}
+
+// readRevokedFile returns the revocations as earlier releases kept them, or nil.
+func (cfg Config) readRevokedFile() ([]byte, error) {
+	data, err := os.ReadFile(filepath.Join(cfg.Data, "revoked"))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
 }
 
 // ErrNotEmpty is why Init leaves a data folder alone.

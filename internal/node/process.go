@@ -17,9 +17,9 @@ import (
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/peer"
-	"noterelay.example/noterelay/internal/node/revoke"
 	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/status"
+	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/transport"
 )
@@ -74,7 +74,9 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close(err)) }()
-	l, err := loop.New(cfg.forProtocol(d), d, process.Meter)
+	rules := cfg.forProtocol(d)
+	rules.Revoked = new(access.List)
+	l, err := loop.New(rules, d, process.Meter)
 	if err != nil {
 		return err
 	}
@@ -94,16 +96,15 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	self, seed := cfg.self(), cfg.Key.Seed()
 	tlsKey := ed25519.NewKeyFromSeed(seed[:])
 	peers := peer.New(ctx, peer.Config{Network: cfg.Network, Self: self, Key: tlsKey, Advertise: cfg.Advertise, Data: cfg.Data, Dial: cfg.Dial, Log: cfg.Log, Loop: l, Workers: workers, QueueBytes: cfg.queueBytes()})
+	peers.RewriteHandovers()
 	place := cfg.forCluster()
 	place.Usage = d.Usage
 	view := cluster.New(place, l, peers)
 	server := serve.New(serve.Config{
 		Network: cfg.Network, Self: self, MaxConnections: cfg.MaxConnections, MaxStrangers: cfg.room().Peers / 4, QueueBytes: cfg.queueBytes(), Log: cfg.Log,
-		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: revoke.NewSet(cfg.Network),
+		Meter: process.Meter, Loop: l, Peers: peers, Cluster: view, Revoked: rules.Revoked,
 	}, workers...)
-	revocations := serve.LoadRevocations(server, cfg.Data)
-	revocations.Judge(ctx, cfg.RecallHandovers() != nil)
-	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Revocations: revocations, Disk: d.Config, Key: cfg.Key})
+	reports := status.New(ctx, status.Parts{Config: server.Config, Server: server, Disk: d.Config, Key: cfg.Key})
 	server.Health = reports.PublicHealth
 	peers.Answer(peer.TopicLoad, server.AnswerLoad)
 
@@ -117,7 +118,7 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	group.Go(func() error { return l.WatchDisk(ctx, view.Progress) })
 	group.Go(func() error { return transport.Serve(ctx, listener, tlsKey, cfg.room(), server.Accept) })
 	group.Go(func() error { return serveWeb(ctx, cfg, reports.WebRoutes(), server.Accept) })
-	for _, task := range []func(context.Context) error{server.Run, view.Run, d.Store.Watch, d.Scrub, revocations.Spread, reports.LogWaits, cfg.holdSeat} {
+	for _, task := range []func(context.Context) error{server.Run, view.Run, d.Store.Watch, d.Scrub, server.Guard, reports.LogWaits, cfg.holdSeat} {
 		group.Go(func() error { return task(ctx) })
 	}
 	if cfg.Gossip != "" {

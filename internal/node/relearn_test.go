@@ -4,15 +4,13 @@ import (
 	"context"
 	"net"
 	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/greet"
-	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 // rotate gives operators new keys in turn, on the disks and addresses that they have. The rig's own network hears nothing of it.
@@ -74,7 +72,7 @@ func TestANodeThatLostItsDiskServesNoRevokedToken(t *testing.T) {
 		token := format.IssueToken(r.net, key, 9)
 		tokens = append(tokens, token)
 		r.await("all have saved the revocation", func() bool {
-			spread, err := r.first(operator).admin().Revoke(t.Context(), revoke.Sign(r.net, key, revoke.NameOf(&token)))
+			spread, err := r.first(operator).admin().Revoke(t.Context(), access.Sign(r.net, key, access.NameOf(&token)))
 			return err == nil && len(spread.Unconfirmed) == 0
 		})
 	}
@@ -101,7 +99,7 @@ func TestANodeThatOnlyForwardsNeedsNoMoreThanAMajority(t *testing.T) {
 	m, token := r.machines[0][1], r.token(9)
 	m.retire() // so that it holds no shard
 	r.await("all have saved the revocation", func() bool {
-		spread, err := r.first(0).admin().Revoke(t.Context(), revoke.Sign(r.net, r.Keys[0], revoke.NameOf(token)))
+		spread, err := r.first(0).admin().Revoke(t.Context(), access.Sign(r.net, r.Keys[0], access.NameOf(token)))
 		return err == nil && len(spread.Unconfirmed) == 0
 	})
 	r.Stop(3, 4)
@@ -109,20 +107,6 @@ func TestANodeThatOnlyForwardsNeedsNoMoreThanAMajority(t *testing.T) {
 	m.Start()
 	as[*wire.Receipts](r, m.open().send(r.note(format.GenerateKey(), 8)))
 	r.refused(m.greet(nil, r.hello(token, nil)).next(), wire.Denied, "revoked")
-}
-
-func TestAPeerThatCannotSaveRevocationsHoldsUpNoRestart(t *testing.T) {
-	r := newRig(t, oneEach, alone)
-	p, token := r.newPost(), format.IssueToken(r.net, r.Keys[0], 9)
-	r.ok(os.MkdirAll(filepath.Join(r.first(3).Data, "revoked", "in the way"), 0o700))
-	r.await("only that peer has not saved the revocation", func() bool {
-		spread, err := r.first(0).admin().Revoke(t.Context(), revoke.Sign(r.net, r.Keys[0], revoke.NameOf(&token)))
-		return err == nil && slices.Equal(spread.Unconfirmed, []int{3})
-	})
-	r.first(3).awaitLog("cannot keep a peer's revocations")
-	r.Stop(4, 2, 1)
-	r.Restart(1)
-	as[*wire.Receipts](r, r.first(1).open().send(r.note(p.keys[0], 8)))
 }
 
 func TestAGreetingGetsPastASilentSeed(t *testing.T) {

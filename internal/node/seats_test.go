@@ -9,7 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node"
-	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 // ownNetwork keeps a node from sharing what it learns with the others in the process.
@@ -84,7 +84,7 @@ func TestAReplacedKeyIsShutOut(t *testing.T) {
 	old, m := r.Keys[4], r.first(0)
 	revokeAt := func(at *machine, token format.Token) {
 		r.await("all have saved the revocation", func() bool {
-			spread, err := at.admin().Revoke(t.Context(), revoke.Sign(r.net, at.Key, revoke.NameOf(&token)))
+			spread, err := at.admin().Revoke(t.Context(), access.Sign(r.net, at.Key, access.NameOf(&token)))
 			return err == nil && len(spread.Unconfirmed) == 0
 		})
 	}

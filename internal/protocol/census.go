@@ -25,7 +25,7 @@ func (c *Core) Stance() *wire.Stance {
 	if c.h.Stopping || !c.HasAll() {
 		stance.Shaky = votes
 	}
-	if c.StalledByLists() { // it still votes for the others' writes, but their votes are of no use to it
+	if c.access.Unsure() && c.Writable().Len() > 0 { // it still votes for the others' writes, but their votes are of no use to it
 		for operator := range c.h.Operators() {
 			if c.h.Others(operator) {
 				stance.Support[operator] = wire.Support{}
@@ -40,12 +40,6 @@ func (c *Core) HasAll() bool { return c.Level() && c.catchUp.Checked() }
 
 // Writable returns the shards in which this node has a majority now.
 func (c *Core) Writable() wire.ShardSet { return outlook.Of(c.h.Net, c.h.Stance()).Majority }
-
-// SetLacksLists says whether the node declines its clients because too few operators can tell it which tokens have ended.
-func (c *Core) SetLacksLists(lacks bool) { c.lacksLists = lacks }
-
-// StalledByLists reports whether it does so although a majority votes.
-func (c *Core) StalledByLists() bool { return c.lacksLists && c.Writable().Len() > 0 }
 
 // Count takes one short step of a search for the fullest mailboxes, and reports whether it passed the last.
 func (c *Core) Count(census *mailbox.Census) bool { return c.boxes.Count(census) }

@@ -13,6 +13,7 @@
 //	fold     account roots
 //	read     fetches and histories
 //	feed     what changed, in order
+//	access   revocations and handovers, which end tokens
 //	catchup  reading the peers' feeds, and when a replica may vote again
 //
 // One goroutine owns a Core, and must do this:
@@ -36,6 +37,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/bounce"
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/chain"
@@ -57,6 +59,9 @@ type Config struct {
 	Disk    kv.Map
 	Rand    *rand.Rand // seeded anew at each start
 
+	Revoked     *access.List           // an empty one for the Core to fill, if others must read it
+	RevokedFile func() ([]byte, error) // reads the file in which an earlier release kept them
+
 	WriteCounter  *wire.DiskStamp // the last stamp given to the write counter, or nil if that is gone
 	DiskIsCurrent bool            // the administrator says so
 	Memory        int             // bytes that the node may use; 0 for no limit
@@ -72,6 +77,7 @@ type Core struct {
 	Verdict wire.Kind
 
 	h        *host.Host
+	access   *access.Access
 	boxes    *mailbox.Boxes
 	lanes    *lane.Lanes
 	outputs  *output.Outputs
@@ -84,7 +90,6 @@ type Core struct {
 	work     []time.Duration // by shard
 
 	holdsBackground bool
-	lacksLists      bool
 }
 
 // Found writes one of an operator's first disks, current in these shards.
@@ -94,21 +99,30 @@ func Found(cfg Config, shards []format.Shard) (host.Round, error) {
 	if err := h.Found(shards); err != nil {
 		return host.Round{}, err
 	}
+	access.Found(h)
 	return h.Close(), nil
 }
 
 // Start resumes a node from whatever its disk holds. It catches up in no shard until Place says so.
 func Start(cfg Config) (*Core, error) {
 	h := host.New(cfg.Network, cfg.Key, cfg.Self, cfg.Disk, cfg.Rand)
+	counts := h.EarlierCounts()
 	verdict, err := h.Start(cfg.WriteCounter)
 	if err != nil {
 		return nil, err
+	}
+	ended, err := access.Open(h, cmp.Or(cfg.Revoked, new(access.List)))
+	if err != nil {
+		return nil, err
+	}
+	if !ended.Import(counts, cfg.RevokedFile) {
+		verdict = h.DoubtFiles(verdict)
 	}
 	h.Memory, h.OwnMemory = cfg.Memory, cfg.OwnMemory
 	limits := mailbox.LimitsFor(cfg.OwnMemory)
 	limits.Quota = cmp.Or(cfg.MailboxQuota, limits.Quota)
 	limits.IndexBytes = cmp.Or(cfg.IndexBytes, limits.IndexBytes)
-	c := &Core{Verdict: verdict, h: h, boxes: mailbox.New(h, limits), outputs: output.New(h), siblings: map[uint32]*sibling{}}
+	c := &Core{Verdict: verdict, h: h, access: ended, boxes: mailbox.New(h, limits), outputs: output.New(h), siblings: map[uint32]*sibling{}}
 	c.boxes.KeptLimit = cmp.Or(cfg.KeptLimit, format.MaxKeptBytes)
 	feeds := feed.New(h)
 	c.lanes = lane.New(h, c.boxes)
@@ -170,7 +184,7 @@ func (c *Core) LeftLanes() bool { return c.h.Salt() != 0 }
 
 // Pending reports whether there is a round to Close.
 func (c *Core) Pending() bool {
-	return c.h.Pending() || c.lanes.Pending() || c.boxes.Pending() || c.chains.Pending() || c.accounts.Pending() || c.reads.Pending()
+	return c.h.Pending() || c.access.Pending() || c.lanes.Pending() || c.boxes.Pending() || c.chains.Pending() || c.accounts.Pending() || c.reads.Pending()
 }
 
 // HoldBackground says whether rounds must leave out the work that no client waits for, such as the pages for a peer that catches up.
@@ -181,6 +195,7 @@ func (c *Core) Close() host.Round {
 	if !c.holdsBackground {
 		c.h.RunBackground()
 	}
+	c.access.Flush()
 	c.reads.Flush()
 	c.lanes.Flush()
 	c.chains.Flush()
@@ -195,6 +210,9 @@ func (c *Core) Synced() {
 		c.dispatch(c.h.Self, &m)
 	}
 }
+
+// Access returns the part that revokes tokens, and learns which have ended.
+func (c *Core) Access() *access.Access { return c.access }
 
 // SetSpace says how much room the disk has left.
 func (c *Core) SetSpace(space lane.Space) { c.lanes.SetSpace(space) }

@@ -108,6 +108,7 @@ func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 		c.h.OnHearsay(from, m)
 		c.h.OnSpeaker(from, m)
 		c.catchUp.OnNotice(from, m)
+		c.access.OnNotice(from, m)
 	}
 	if from.Operator != c.h.Self.Operator {
 		return
@@ -148,7 +149,9 @@ func (c *Core) onCopy(from host.Source, body codec.Value) (handled bool) {
 	case *wire.AskFeed:
 		c.catchUp.OnAskFeed(from, m)
 	case *wire.Feed:
-		c.catchUp.OnFeed(from, m)
+		if !m.Last || from.Shard.Current() || c.access.Covers(from.NodeID, m.Revoked) { // or else the page is asked for again
+			c.catchUp.OnFeed(from, m)
+		}
 	case *wire.AskRecord:
 		c.catchUp.OnAskRecord(from, m)
 	case *wire.Record:

@@ -29,9 +29,3 @@ func (c *Core) Successor(s *host.Replica) (node uint32, told bool) { return c.h.
 
 // LastSpoken returns the operator's newest epoch in a shard that a peer has told of, or 0.
 func (c *Core) LastSpoken(shard format.Shard) format.Epoch { return c.h.LastSpoken(shard) }
-
-// Beside returns what the store knows of the files beside it.
-func (c *Core) Beside() host.Beside { return c.h.Beside() }
-
-// EditBeside changes that, and calls saved once it is durable.
-func (c *Core) EditBeside(edit func(*host.Beside), saved func()) { c.h.EditBeside(edit, saved) }

@@ -38,6 +38,12 @@ func (n *Node) UpdateFile() {
 	n.readFile()
 }
 
+// LoseHandoversFile crashes the node, and takes away the copy of its handovers beside its store.
+func (n *Node) LoseHandoversFile() {
+	n.Crash()
+	n.readFile()
+}
+
 // readFile forgets the handovers that the node has learnt from its peers.
 func (n *Node) readFile() {
 	n.net = n.w.Net.AsFounded()

@@ -17,6 +17,12 @@ const (
 	TopicYourNodes = 48 // the receiver's, as the sender has saved it
 )
 
+// These pass revocations between nodes. Package access has their contents.
+const (
+	TopicAskRevoked = 60
+	TopicRevoked    = 61
+)
+
 // AskCopies asks a sibling which shards it has anything of. Its fields come back in the answer.
 type AskCopies struct {
 	Session uint64

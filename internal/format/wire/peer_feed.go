@@ -57,6 +57,7 @@ type Feed struct {
 	Last     bool
 	Kind     Kind              // to the heir, the one that it inherits
 	Ticket   uint64            // as asked, once the sender is frozen; to another operator, AgreesToMerge or 0
+	Revoked  format.Hash       // on the last page, the digest of the revocations that the sender's node holds
 	Lanes    []format.Position // but for those that the receiver has said it reaches
 	Drained  []byte            // bit i%8 of byte i/8 says that the sender holds no run of Lanes[i], since all are consumed
 }
@@ -74,6 +75,10 @@ func (m *Feed) Code(c *codec.Coder) {
 	c.Bool(&m.Last)
 	codec.Uint(c, &m.Kind)
 	codec.Uint(c, &m.Ticket)
+	revoked := m.Revoked != format.Hash{}
+	if c.Bool(&revoked); revoked {
+		m.Revoked.Code(c)
+	}
 	codec.List(c, &m.Lanes, maxLanes)
 	c.Bytes(&m.Drained, maxLanes/8+1)
 }

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/node/revoke"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 // ErrUnreachable reports a node that is down, or not yet up.
@@ -23,12 +23,6 @@ type Holding struct {
 	Operator   int  `json:"operator"`
 	Shards     int  `json:"shards"`
 	SafeToStop bool `json:"safe_to_stop"`
-}
-
-// Spread is how far a revocation has got.
-type Spread struct {
-	Unconfirmed []int `json:"unconfirmed"` // the operators that have not said that they saved it
-	Partial     []int `json:"partial"`     // the others, if a node that holds shards for them has not
 }
 
 // A Wait says why a node cannot vote yet.
@@ -78,13 +72,13 @@ func (c Client) Holding(ctx context.Context) (Holding, error) {
 	return decode[Holding](c.do(ctx, http.MethodGet, "/retire", nil))
 }
 
-// Revoke returns once the node has saved the entry, and has had a few seconds to spread it.
-func (c Client) Revoke(ctx context.Context, entry revoke.Entry) (Spread, error) {
-	return decode[Spread](c.do(ctx, http.MethodPost, "/revoke", codec.Encode(&entry)))
+// Revoke returns once every operator has saved the entry, or has had a few seconds to.
+func (c Client) Revoke(ctx context.Context, entry access.Revocation) (access.Spread, error) {
+	return decode[access.Spread](c.do(ctx, http.MethodPost, "/revoke", codec.Encode(&entry)))
 }
 
-// Revoked reports whether a name is on the lists. It fails while the node may lack what a majority has saved.
-func (c Client) Revoked(ctx context.Context, name revoke.Name) (bool, error) {
+// Revoked reports whether a name is revoked. It fails unless a majority answers.
+func (c Client) Revoked(ctx context.Context, name access.Name) (bool, error) {
 	return decode[bool](c.do(ctx, http.MethodPost, "/revoked", codec.Encode(&name)))
 }
 

@@ -84,24 +84,6 @@ func (c *Cluster) Contacts() (nodes []wire.NodeID) {
 	return nodes
 }
 
-// Holders returns the nodes that hold an operator's shards, or nil if they are not known yet.
-func (c *Cluster) Holders(operator uint8) (nodes []wire.NodeID) {
-	var homes []uint32
-	if operator == c.Self.Operator {
-		c.mu.Lock()
-		homes = c.planner.Table.Homes()
-		c.mu.Unlock()
-	} else {
-		c.directory.mu.Lock()
-		homes = c.directory.operators[operator].homes
-		c.directory.mu.Unlock()
-	}
-	for _, index := range slices.Compact(slices.Sorted(slices.Values(homes))) {
-		nodes = append(nodes, wire.NodeID{Operator: operator, Index: index})
-	}
-	return nodes
-}
-
 // doubt notes whose layouts seem wrong. When two operators move a shard at once,
 // each new holder announces itself to the other's old one, so both must ask.
 func (d *directory) doubt(misplaced func(operator uint8) bool) {

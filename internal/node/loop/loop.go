@@ -27,8 +27,6 @@ type Loop struct {
 	meter *meter.Meter
 	post  func(host.Mail)
 
-	beside host.Beside
-
 	began  time.Time
 	wake   pause.Signal
 	ticker ticker
@@ -50,10 +48,6 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 		if err == nil {
 			l.core, err = protocol.Start(cfg)
 		}
-		if err == nil {
-			l.beside = l.core.Beside()
-			l.beside.Doubted = l.beside.Doubted || l.core.Verdict == wire.Bad // its counts are as old as it is
-		}
 		return err
 	})
 	switch {
@@ -62,7 +56,7 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	case l.core.Verdict == wire.Bad:
 		d.Log.Warn("the data folder is empty, or older than what this machine saved; catching up before voting")
 	case l.core.Verdict == wire.Unproven && !cfg.DiskIsCurrent:
-		d.Log.Warn("the write counter is gone, so the data folder may be old; checking with the other operators before voting")
+		d.Log.Warn("the write counter is gone, or an earlier release may have lost revocations, so the data folder may be old; checking with the other operators before voting")
 	}
 	room, err := d.Room()
 	if err != nil {

@@ -14,7 +14,6 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -71,18 +70,21 @@ func (p *Peers) Adopt(offered ...format.Handover) error {
 	return refusal
 }
 
-// RewriteHandovers replaces a damaged file, which Adopt does only if it learns something new.
+// RewriteHandovers replaces a file that is damaged, or lacks what the store has taught the network.
 func (p *Peers) RewriteHandovers() {
 	p.handovers.mu.Lock()
 	defer p.handovers.mu.Unlock()
-	p.saveHandovers(p.cfg.Network.Handovers())
+	saved := p.cfg.Network.AsFounded()
+	if RecallHandovers(saved, p.cfg.Data) != nil || saved.Generation() < p.cfg.Network.Generation() {
+		p.saveHandovers(p.cfg.Network.Handovers())
+	}
 }
 
+// saveHandovers writes the copy for the commands, which cannot open a running node's store. No rule rests on it.
 func (p *Peers) saveHandovers(known format.Handovers) {
 	if err := files.Replace(filepath.Join(p.cfg.Data, handoversFile), codec.Encode(&known), 0o644); err != nil {
-		p.cfg.Log.Error("cannot save the handovers; the peers will tell them again after a restart", "error", err)
+		p.cfg.Log.Error("cannot save the copy of the handovers that commands read", "error", err)
 	}
-	p.cfg.Loop.EditBeside(func(b *host.Beside) { b.Handovers = uint32(len(known)) }) // so a start notices a file that lacks any
 }
 
 // forgetNodesOf sends the links to a seat to its new holder's seeds. Each first tells the old holder, so that it stops.

@@ -24,15 +24,11 @@ const (
 	// The protocol itself takes the topics from wire.TopicAskCopies on.
 
 	// Questions, and their answers.
-	topicAnswer          Topic = 16
-	TopicRevocations     Topic = 17
-	TopicHealth          Topic = 18
-	TopicNodeReport      Topic = 19
-	TopicReport          Topic = 20 // of the whole operator
-	TopicLoad            Topic = 21
-	TopicSureRevocations Topic = 22 // which only a node that has learnt them all answers
-
-	TopicDoubtedRevocations Topic = 23 // which a node whose lists are in doubt answers in place of TopicRevocations
+	topicAnswer     Topic = 16
+	TopicHealth     Topic = 18
+	TopicNodeReport Topic = 19
+	TopicReport     Topic = 20 // of the whole operator
+	TopicLoad       Topic = 21
 )
 
 // Handle registers what takes a topic's notices, before any connection is served.

@@ -20,8 +20,8 @@ import (
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
 	"noterelay.example/noterelay/internal/node/peer"
-	"noterelay.example/noterelay/internal/node/revoke"
 	"noterelay.example/noterelay/internal/node/turn"
+	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -37,7 +37,7 @@ type Config struct {
 	Loop           *loop.Loop
 	Peers          *peer.Peers
 	Cluster        *cluster.Cluster
-	Revoked        *revoke.Set
+	Revoked        *access.List
 }
 
 // A Server is the open client connections.
@@ -60,12 +60,13 @@ type Server struct {
 	byID   map[uint64]*client
 	local  map[uint64]chan codec.Value // the node's own calls
 	last   uint64
-	shares *lru.Cache[revoke.Name, *share]
+	shares *lru.Cache[access.Name, *share]
 }
 
 // New returns a server with a station for each worker, and no connections.
 func New(cfg Config, workers ...*transport.Worker) *Server {
 	s := &Server{Config: cfg, began: time.Now(), byID: map[uint64]*client{}, local: map[uint64]chan codec.Value{}}
+	s.unsure.Store(errLearning)
 	s.strangers.Size = cfg.MaxStrangers
 	s.frames = newFrames(max(min(frameRoom, cfg.QueueBytes), wire.MaxFrame))
 	for _, w := range workers {
@@ -75,7 +76,7 @@ func New(cfg Config, workers ...*transport.Worker) *Server {
 		s.stations = append(s.stations, st)
 	}
 	s.tokens, _ = lru.New[format.Token, *format.Tenure](maxTokens)
-	s.shares, _ = lru.New[revoke.Name, *share](maxTokens) // fails only for a size below 1
+	s.shares, _ = lru.New[access.Name, *share](maxTokens) // fails only for a size below 1
 	s.last = rand.Uint64N(1 << 48)                        // so that an answer from before a restart finds nobody
 	return s
 }

@@ -9,7 +9,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 const (
@@ -41,7 +41,7 @@ func connectionsFor(token *format.Token, all int) int {
 }
 
 func (s *Server) share(token *format.Token) *share {
-	name, fresh := revoke.NameOf(token), &share{
+	name, fresh := access.NameOf(token), &share{
 		limiter: rate.NewLimiter(rate.Limit(token.Rate), int(token.Rate)),
 		tenant:  tenant{limit: max(leastFrameRoom, part(token, frameRoom))},
 		reading: readAllowance{perSecond: readRateOf(token.Rate)},

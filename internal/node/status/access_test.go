@@ -7,17 +7,16 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/node/peer"
-	"noterelay.example/noterelay/internal/node/revoke"
 	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestTheLivePageAdmitsNobodyWhileTheRevocationsAreFetched(t *testing.T) {
 	key := format.GenerateKey()
 	net := try.Value(format.NewNetwork("test", 1, []format.Operator{{Name: "only", Key: key.Address(), Seeds: []string{"127.0.0.1:1"}}}))
-	server := serve.New(serve.Config{Network: net, Peers: peer.New(t.Context(), peer.Config{Network: net}), Revoked: revoke.NewSet(net)})
-	serve.LoadRevocations(server, t.TempDir())
+	server := serve.New(serve.Config{Network: net, Peers: peer.New(t.Context(), peer.Config{Network: net}), Revoked: new(access.List)})
 	n := &Node{Parts: Parts{Config: server.Config, Server: server}}
 
 	request, answer := httptest.NewRequest(http.MethodGet, "/live.json", nil), httptest.NewRecorder()

@@ -18,13 +18,12 @@ import (
 	"noterelay.example/noterelay/internal/node/disk"
 	"noterelay.example/noterelay/internal/node/loop"
 	"noterelay.example/noterelay/internal/node/meter"
-	"noterelay.example/noterelay/internal/node/revoke"
 	"noterelay.example/noterelay/internal/node/web"
-	"noterelay.example/noterelay/internal/pause"
 	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
-const spreadPatience = 3 * time.Second // for the other operators to save a revocation
+const majorityPatience = 3 * time.Second // for the voters to say what is revoked
 
 // A Process is what outlasts a node that starts again on a damaged or a full disk.
 type Process struct {
@@ -137,31 +136,19 @@ func readBody(r *http.Request, value codec.Value) error {
 }
 
 func (n *Node) serveRevoked(r *http.Request) (any, error) {
-	var name revoke.Name
+	var name access.Name
 	if err := readBody(r, &name); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), spreadPatience)
+	ctx, cancel := context.WithTimeout(r.Context(), majorityPatience)
 	defer cancel()
-	// Lists in doubt must do here. After too many lost disks, a handover may be the only way back, and its signers ask this.
-	for n.Server.Unsure() != nil && !n.Server.Unvouched() && pause.For(ctx, 20*time.Millisecond) {
-	}
-	if unsure := n.Server.Unsure(); unsure != nil && !n.Server.Unvouched() {
-		return nil, unsure
-	}
-	return n.Revoked.Has(name), nil
+	return n.Server.IsRevoked(ctx, name)
 }
 
 func (n *Node) serveRevoke(r *http.Request) (any, error) {
-	var entry revoke.Entry
+	var entry access.Revocation
 	if err := readBody(r, &entry); err != nil {
 		return nil, err
 	}
-	if err := n.Revocations.Revoke(entry); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), spreadPatience)
-	defer cancel()
-	lacking, partial := n.Revocations.Confirm(ctx)
-	return admin.Spread{Unconfirmed: lacking, Partial: partial}, nil
+	return n.Server.Revoke(r.Context(), entry)
 }

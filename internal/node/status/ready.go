@@ -17,8 +17,8 @@ const (
 )
 
 var (
-	errDiskHung     = errors.New("the disk does not answer")
-	errListsInDoubt = errors.New("it reaches no majority of operators that can vouch for their revoked tokens and handovers")
+	errDiskHung = errors.New("the disk does not answer")
+	errUnsure   = errors.New("it has reached no majority to ask for the revoked tokens and handovers")
 )
 
 // alive fails only for a fault of this node's own, since administrators restart a node when it does.
@@ -46,7 +46,6 @@ type state struct {
 	*report
 	current, wanted int
 	level           bool
-	stalledByLists  bool
 }
 
 func (p *Process) state(ctx context.Context) (*state, error) {
@@ -59,7 +58,7 @@ func (p *Process) state(ctx context.Context) (*state, error) {
 	read := func(core *protocol.Core) {
 		s.report = s.look(core)
 		s.current, s.wanted = s.Cluster.Progress(core)
-		s.level, s.stalledByLists = core.HasAll(), core.StalledByLists()
+		s.level = core.HasAll()
 	}
 	if !s.Loop.Do(ctx, read) {
 		return nil, errors.New("the protocol's loop does not answer")
@@ -86,21 +85,19 @@ func (s *state) ready() error {
 		return errors.New("the disk is nearly full, so new notes are declined")
 	case s.Loop.WaitsForDisk():
 		return errors.New("the disk is so slow that requests are declined")
-	case s.stalledByLists:
-		return errListsInDoubt
 	case s.wanted == 0:
-		return cmp.Or(s.forwards(), s.unvouchedLists())
+		return cmp.Or(s.forwards(), s.unsure())
 	}
 	if err := declines(outlook.Of(s.Network, s.Stance), s.voting()); err != nil || s.level {
-		return err
+		return cmp.Or(err, s.unsure())
 	}
 	return errors.New("catching up: fetching what it missed")
 }
 
-// unvouchedLists says why a node declines its clients although a majority votes, or is nil.
-func (s *state) unvouchedLists() error {
+// unsure fails while the node declines its clients because it cannot tell which tokens have ended.
+func (s *state) unsure() error {
 	if s.Server.Unsure() != nil {
-		return errListsInDoubt
+		return errUnsure
 	}
 	return nil
 }

@@ -117,10 +117,9 @@ func (m *memo[T]) get(version uint64, w wish, build func() T) T {
 // Parts is what a running node is made of.
 type Parts struct {
 	serve.Config
-	Server      *serve.Server
-	Revocations *serve.Revocations
-	Disk        disk.Config
-	Key         format.Key // the operator's, which signs tickets
+	Server *serve.Server
+	Disk   disk.Config
+	Key    format.Key // the operator's, which signs tickets
 }
 
 // A Node reports on one start of a node.
@@ -223,7 +222,7 @@ func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
 // a node rests between turns, and its report must still come within siblingPatience.
 func (n *Node) nodeReport(ctx context.Context) *report {
 	r := cmp.Or(loop.Get(ctx, n.Loop, n.look), &report{Health: wire.Health{Stance: new(wire.Stance)}})
-	if r.behind.Len() > 0 || n.Server.Unvouched() {
+	if r.behind.Len() > 0 {
 		if wait := n.wait(ctx); wait != nil {
 			r.waitsFor = wait.Text
 		}

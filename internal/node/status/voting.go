@@ -28,23 +28,7 @@ func (n *Node) wait(ctx context.Context) *admin.Wait {
 	if w != nil {
 		return describeWait(n.Network, n.Self.Operator, w)
 	}
-	if n.Server.Unvouched() || loop.Get(ctx, n.Loop, (*protocol.Core).StalledByLists) {
-		return n.waitForLists()
-	}
 	return nil
-}
-
-// waitForLists is wait for a node that declines its clients although a majority answers.
-func (n *Node) waitForLists() *admin.Wait {
-	heard, doubted := n.Revocations.Sources()
-	awaited := wire.AllOperators(n.Network) &^ heard
-	if doubted == 0 || awaited == 0 { // it is about to serve
-		return nil
-	}
-	return waitFor(awaited,
-		fmt.Sprintf("This node waits for %s. The revoked tokens or handovers of %s may be damaged or old, so it cannot tell which tokens have ended.",
-			names(n.Network, awaited), names(n.Network, doubted)),
-		"Have them run their nodes. It serves once it has a majority of lists that count.")
 }
 
 func describeWait(net *format.Network, self uint8, w *catchup.Wait) *admin.Wait {

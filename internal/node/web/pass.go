@@ -8,7 +8,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/node/revoke"
+	"noterelay.example/noterelay/internal/protocol/access"
 )
 
 const passHeader = "Noterelay-Pass"
@@ -18,7 +18,7 @@ const passHeader = "Noterelay-Pass"
 type Pass struct {
 	Reader    format.Address
 	Partition format.Address // one that is bound to the account, which is too long for a link
-	Token     revoke.Name    // the only one that it works with, so that revoking the token withdraws it
+	Token     access.Name    // the only one that it works with, so that revoking the token withdraws it
 	Expires   uint64         // Unix seconds
 	Signature format.Signature
 	Custody   format.Custody // of a reader whose key came from a recovery
@@ -26,7 +26,7 @@ type Pass struct {
 
 // NewPass signs a pass with the key of a member or an auditor.
 func NewPass(net *format.Network, key format.Key, partition format.Address, token *format.Token, expires time.Time) *Pass {
-	p := &Pass{Reader: key.Address(), Partition: partition, Token: revoke.NameOf(token), Expires: uint64(expires.Unix()), Custody: key.Custody()}
+	p := &Pass{Reader: key.Address(), Partition: partition, Token: access.NameOf(token), Expires: uint64(expires.Unix()), Custody: key.Custody()}
 	p.Signature = net.Sign(key.Signer(), net.Digest("view", p.codeGrant))
 	return p
 }
@@ -57,7 +57,7 @@ func PassOf(r *http.Request, net *format.Network, token *format.Token, now time.
 	if err != nil || codec.Decode(data, p) != nil || !p.Custody.Signed(net, p.Reader, net.Digest("view", p.codeGrant), p.Signature) {
 		return nil, errors.New("the link's pass is damaged, or for another network; 'noterelay live' makes a new one")
 	}
-	if p.Token != revoke.NameOf(token) {
+	if p.Token != access.NameOf(token) {
 		return nil, errors.New("the link's pass is for another access token; 'noterelay live' makes a new one")
 	}
 	if p.Expires <= uint64(now.Unix()) {

@@ -237,6 +237,7 @@ func (u *CatchUp) OnAskFeed(from host.Source, m *wire.AskFeed) {
 		})
 		page.Last = page.Through.Seq == u.feeds.Head(s)
 		if page.Last {
+			page.Revoked = u.h.Revoked
 			page.Kind, page.Lanes = s.Kind(), u.lanes.Beyond(s, from.Operator)
 			page.Drained = u.lanes.Drained(s, page.Lanes)
 			if u.h.Others(from.Operator) { // a sibling needs the plain epoch, to ask for the freeze

@@ -30,6 +30,8 @@ type Host struct {
 	OwnMemory int  // bytes that it plans with; 0 for plenty
 	Full      bool // its disk stores no more notes
 
+	Revoked format.Hash // the digest of the revocations that it holds
+
 	Trusted  bool // the administrator has vouched for the disk
 	Stopping bool // a clean stop has begun
 

@@ -1,0 +1,173 @@
+package access
+
+import (
+	"errors"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// pageSize bounds the signatures that one message has the loop check.
+const pageSize = 256
+
+// A ticket comes back in the answer to its question.
+type ticket struct {
+	Session uint64      // the asker's
+	Poll    uint64      // or 0
+	To      wire.NodeID // which may be a seed, and not the name of the node that answers
+}
+
+func (t *ticket) Code(c *codec.Coder) {
+	codec.Uint(c, &t.Session)
+	codec.Uint(c, &t.Poll)
+	t.To.Code(c)
+}
+
+// A cursor counts the first entries of one process's list.
+type cursor struct{ Session, Count uint64 }
+
+func (k *cursor) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Session)
+	codec.Uint(c, &k.Count)
+}
+
+// A question gives a node some revocations, and asks for those that the asker may lack.
+type question struct {
+	ticket
+	Gives   []Revocation
+	Digest  format.Hash // of the asker's list
+	Has     cursor
+	AskBack bool // if the lists differ
+}
+
+func (q *question) Code(c *codec.Coder) {
+	q.ticket.Code(c)
+	codec.List(c, &q.Gives, pageSize)
+	q.Digest.Code(c)
+	q.Has.Code(c)
+	c.Bool(&q.AskBack)
+}
+
+// An answer leaves once all that it tells of is durable.
+type answer struct {
+	ticket
+	Took    bool // all that it was given
+	Page    []Revocation
+	Through cursor
+	Last    bool // the asker now has the whole list
+	Digest  format.Hash
+	Votes   []vote // with the last page of a poll
+}
+
+func (m *answer) Code(c *codec.Coder) {
+	m.ticket.Code(c)
+	c.Bool(&m.Took)
+	codec.List(c, &m.Page, pageSize)
+	m.Through.Code(c)
+	c.Bool(&m.Last)
+	m.Digest.Code(c)
+	codec.List(c, &m.Votes, format.MaxShards)
+}
+
+// A vote says that the sender is current in a shard, and which epochs it knows there.
+type vote struct {
+	Shard  format.Shard
+	Epochs format.Epochs
+}
+
+func (v *vote) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Shard)
+	v.Epochs.Code(c)
+}
+
+// copyOf is how much this process has of another node's list.
+type copyOf struct {
+	has   cursor
+	whole format.Hash // the digest of the last list that it had to its end
+}
+
+func (a *Access) copyOf(node wire.NodeID) *copyOf {
+	if a.copies[node] == nil {
+		a.copies[node] = new(copyOf)
+	}
+	return a.copies[node]
+}
+
+// ask vouches for nothing, so a disk that hangs keeps no revocation from spreading.
+func (a *Access) ask(to wire.NodeID, q question) {
+	q.Session, q.To, q.Digest, q.Has = a.h.Session, to, a.h.Revoked, a.copyOf(to).has
+	a.h.SendUnsynced(to, &wire.Notice{Topic: wire.TopicAskRevoked, Data: codec.Encode(&q)})
+}
+
+// Covers reports whether this node holds all of a peer's list with this digest. If not, it asks for that.
+func (a *Access) Covers(peer wire.NodeID, digest format.Hash) bool {
+	if digest == (format.Hash{}) || digest == a.h.Revoked || digest == a.copyOf(peer).whole {
+		return true
+	}
+	a.ask(peer, question{})
+	return false
+}
+
+// OnNotice takes the notices that are about revocations.
+func (a *Access) OnNotice(from wire.NodeID, notice *wire.Notice) {
+	switch notice.Topic {
+	case wire.TopicAskRevoked:
+		if q := new(question); codec.Decode(notice.Data, q) == nil {
+			a.onQuestion(from, q)
+		}
+	case wire.TopicRevoked:
+		if m := new(answer); codec.Decode(notice.Data, m) == nil && m.Session == a.h.Session {
+			a.onAnswer(from, m)
+		}
+	}
+}
+
+func (a *Access) onQuestion(from wire.NodeID, q *question) {
+	m := answer{ticket: q.ticket, Took: a.add(q.Gives) == nil}
+	var rest []Revocation
+	if q.Digest != a.h.Revoked {
+		rest = a.entries
+		if q.Has.Session == a.h.Session {
+			rest = rest[min(q.Has.Count, uint64(len(rest))):]
+		}
+		if q.AskBack {
+			a.ask(from, question{})
+		}
+	}
+	m.Page, m.Last, m.Digest = rest[:min(len(rest), pageSize)], len(rest) <= pageSize, a.h.Revoked
+	m.Through = cursor{a.h.Session, uint64(len(a.entries) - len(rest) + len(m.Page))}
+	if m.Last && q.Poll != 0 {
+		for s := range a.h.Shards {
+			if s.Current() {
+				m.Votes = append(m.Votes, vote{s.ID, s.Epochs()})
+			}
+		}
+	}
+	a.h.SendNode(from, &wire.Notice{Topic: wire.TopicRevoked, Data: codec.Encode(&m)})
+}
+
+func (a *Access) onAnswer(from wire.NodeID, m *answer) {
+	if errors.Is(a.add(m.Page), errForged) { // one that is past its operator's limit must hold nobody up
+		return
+	}
+	theirs, p := a.copyOf(from), a.poll(m.Poll)
+	advanced := m.Through.Session != theirs.has.Session || m.Through.Count > theirs.has.Count
+	if advanced {
+		theirs.has = m.Through
+	}
+	switch {
+	case m.Last:
+		theirs.whole = m.Digest
+		a.noteAgreement(m.To, m.Digest)
+		if p != nil && m.Took {
+			a.count(p, from, m.Votes)
+		}
+	case !advanced: // a repeat, whose first copy has asked on
+	case p != nil:
+		p.paged = a.h.Now
+		a.ask(from, p.question)
+	default:
+		a.ask(from, question{})
+	}
+}

@@ -1,0 +1,12 @@
+# Tests replaced with the rules for revocations and stolen keys
+
+| Was | What guards its promise now |
+| --- | --- |
+| `TestLostRevocationsVouchForNothing`, for a damaged, missing or old file | The file is read once, at an upgrade: `TestTheFilesOfAnEarlierReleaseVoteOnlyIfTheyAreProvedWhole`. Its case of an empty disk is `TestAnEmptyDiskVouchesForNoRevocations`, which also refuses `seat sign` an answer. |
+| `TestLostHandoversVouchForNothing` | `TestLosingTheFileOfHandoversRevivesNoToken`, which also needs the three operators to serve, and `TestAHandoverOutlivesItsFile` |
+| `TestNodesInDoubtServeOnceTheyHaveHeardAll`, `TestStatusTellsOfListsInDoubt` | Lists have no doubt of their own. Such a disk is unproven, which the tests of power cuts cover. |
+| `TestAPeerThatCannotSaveRevocationsHoldsUpNoRestart` | There is no file to fail. `TestANodeThatMissedARevocationLearnsItFromAnyMajority` needs any three voters to be enough. |
+| `TestAHungDiskHoldsUpNoRevocation` | `TestAHungDiskHoldsUpNoRevocationAndConfirmsNone` |
+| `TestCopiesConvergeThroughOffers`, and the size of a full list's notice | `TestLongListsSpreadThroughNeighboursAndThenRest`. Lists travel in pages. |
+| `TestTheFileIsKeptOrRefusedWhole`, `list-lost-before-an-upgrade-revives-a-token.sh` | `TestTheFilesOfAnEarlierReleaseVoteOnlyIfTheyAreProvedWhole` |
+| `spare-that-was-down-revives-a-token.sh` | `TestANodeThatHoldsNoShardSpeaksForNobody` |
