@@ -38,8 +38,8 @@ func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silenc
 	if account == nil || w.options.Opaque {
 		return
 	}
-	var policy *Policy
-	w.inLoop(func() { policy = cmp.Or(w.duties.policy, &Policy{}) })
+	policy := new(Policy) // a writer that has stopped runs nothing in its loop
+	w.inLoop(func() { policy = cmp.Or(w.duties.policy, policy) })
 	id := account.ID(w.client.net)
 	var unsure []*Incoming
 	for i := range notes {
