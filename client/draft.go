@@ -147,6 +147,7 @@ func (d *draft) consume(note *Incoming) bool {
 		d.sendBack(note)
 	}
 	note.booked()
+	d.size += noteRecordBytes(note)
 	d.Received = append(d.Received, *note)
 	return true
 }
@@ -239,6 +240,7 @@ func (d *draft) pay(out Outgoing) (fits bool, err error) {
 	}
 	d.spendBacking(out.Asset, out.Parts)
 	out.Route.Payout = d.oweOrPayOut(out.To, out.Asset, out.Amount)
+	d.size += paymentRecordBytes(&out, d.Paid)
 	d.Paid = append(d.Paid, out)
 	d.outputs, d.sealedBytes, d.size = d.outputs+notes, d.sealedBytes+sealedBytes, d.size+notes*paymentBytes
 	return true, nil

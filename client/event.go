@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/internal/format"
@@ -15,6 +16,7 @@ import (
 type Event struct {
 	Header              // Number is the transition's
 	Hash     Hash       // of the Header
+	Time     time.Time  // at which it was signed, by its writer's clock; zero if an earlier release wrote it, or it is not known
 	Received []Incoming // every note consumed, discarded ones too
 	Paid     []Outgoing
 	// Relayed holds the outputs that no caller asked for, and that debit nothing:
@@ -68,7 +70,8 @@ func (e *Event) code(c *codec.Coder) {
 		e.firstRelease = true
 	}
 	// Each further field is there if it is set, or a later one is.
-	shares := e.load != nil && e.load.shared > 0
+	timed := !e.Time.IsZero()
+	shares := timed || e.load != nil && e.load.shared > 0
 	refuses := shares || len(e.refused) > 0
 	loaded := refuses || e.load != nil
 	if c.More() || !c.Decoding() && (e.custody != format.Custody{} || e.roster.Version > 0 || loaded) {
@@ -85,6 +88,13 @@ func (e *Event) code(c *codec.Coder) {
 	}
 	if e.load != nil && (c.More() || shares) {
 		e.load.codeShared(c)
+	}
+	if c.More() || timed {
+		milliseconds := uint64(e.Time.UnixMilli())
+		codec.Uint(c, &milliseconds)
+		if c.Decoding() {
+			e.Time = time.UnixMilli(int64(milliseconds))
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/movement"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -85,6 +86,7 @@ func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener 
 	if err != nil {
 		return err
 	}
+	e.Time = movement.TimeOf(opened.Movements)
 	return restoreVerdicts(e, opened.Uncredited, junk)
 }
 

@@ -27,7 +27,8 @@ func (w *Writer) sign(p *pending, tip *Event, account *Account) error {
 	if err := w.sealOutputs(p); err != nil {
 		return err
 	}
-	change := ledger.Change{Balances: p.Balances, Payouts: p.payouts(net), Edits: p.repeated}
+	p.Time = time.UnixMilli(time.Now().UnixMilli())
+	change := ledger.Change{Balances: p.Balances, Payouts: p.payouts(net), Edits: p.repeated, Movements: p.recordMovements(net, account)}
 	p.repeated = nil
 	for key, value := range p.edits {
 		change.Edits = append(change.Edits, ledger.Edit{Key: key, Value: value})

@@ -24,7 +24,8 @@ func TestAMisspeltIDPaysNothing(t *testing.T) {
 				result(deskWriter.Pay(t.Context(), id, usd(payee, 1))),
 				settled(deskWriter.PayAll(t.Context(), id, usd(payee, 1), usd(payee, 2))),
 			} {
-				if expect(t, r, client.Refused, client.ErrInvalid); !strings.Contains(r.Err.Error(), cause) {
+				expect(t, r, client.Refused, client.ErrInvalid)
+				if !strings.Contains(r.Err.Error(), cause) {
 					t.Errorf("%q: the error does not name the cause: %v", id, r.Err)
 				}
 			}
@@ -69,7 +70,8 @@ func TestAMisspeltIDIsInDoubtInAnOutage(t *testing.T) {
 		result(w.outbox(c, key).Send(t.Context(), "march-1\r", usd(key, 1))),
 		result(w.writer(c, key, client.WriterOptions{}).Pay(t.Context(), "march-1\r", usd(key, 1))),
 	} {
-		if expect(t, r, client.InDoubt); errors.Is(r.Err, client.ErrInvalid) || !strings.Contains(r.Err.Error(), "carriage return") {
+		expect(t, r, client.InDoubt)
+		if errors.Is(r.Err, client.ErrInvalid) || !strings.Contains(r.Err.Error(), "carriage return") {
 			t.Errorf("got %v", r.Err)
 		}
 	}

@@ -35,6 +35,7 @@ type device struct {
 type deviceAnswer struct {
 	Outcome, Reason string
 	Rejected        string
+	Entries         []string
 	NoteID          client.NoteID
 	Number          uint64
 	Parts           []client.Part

@@ -56,17 +56,19 @@ func TestADeskThatYieldsRestartsOnlyInItsOwnPlace(t *testing.T) {
 	}
 }
 
-func TestAStatementSaysWhereHistoryWasDeleted(t *testing.T) {
+func TestAStatementTakesDeletedHistoryFromTheChain(t *testing.T) {
 	n := newNetwork(t)
 	n.startDesk(n.desk(0), "--max-history-mib", "1")
 	for range 10 {
 		n.transfer("send", n.wallet, n.desk(0), 1, "--memo", strings.Repeat("x", 120_000))
 	}
 	n.client("receive", "--key", n.desk(0), "--handled").exits(0)
-	hasGap := func() bool {
-		return strings.Contains(n.client("statement", "--key", n.desk(0)).exits(0).stdout, "deleted to keep")
+	isFilled := func() bool {
+		rows := n.statement(n.desk(0))
+		equal(t, "rows", len(rows), 10)
+		return rows[0].FromChain && rows[0].Kind == rows[9].Kind && rows[0].Amount == "1"
 	}
-	eventually(t, "the running desk's statement has a gap", hasGap)
+	eventually(t, "the running desk's statement begins with what the chain has", isFilled)
 	n.sub("desk", "stop", "--key", n.desk(0)).exits(0)
-	equal(t, "a gap in the folder's statement", hasGap(), true)
+	equal(t, "so does the folder's", isFilled(), true)
 }

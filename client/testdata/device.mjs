@@ -12,6 +12,10 @@ const calls = {
   },
   pay: (wallet, { id, to, amount }) => wallet.pay(id, { to, asset: "USD", amount: BigInt(amount) }),
   send: (wallet, { id, to, amount }) => wallet.send(id, { to, asset: "USD", amount: BigInt(amount) }),
+  async history(wallet) {
+    const movements = await wallet.history(0n, (await wallet.balance()).number);
+    return { entries: movements.flatMap(({ entries }) => entries.map(({ kind, party, amount, id = "" }) => `${kind} ${party} ${amount} ${id}`)) };
+  },
   async fate(wallet, { id }) {
     const sent = (await wallet.sent()).find((sent) => sent.id === id);
     return { fates: (await wallet.fate(sent)).legs.map((leg) => leg.state) };

@@ -57,6 +57,7 @@ var kinds = map[string]kind{
 	"stretch":    {stretches, readStretch},
 	"balances":   {histories, readBalances},
 	"register":   {registers, readRegister},
+	"movements":  {movementRecords, readMovements},
 	"tag":        {tags, readTag},
 	"transition": {transitions, readTransition},
 	"requests":   {requests, readFrame[wire.Requests]},

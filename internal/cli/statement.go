@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,61 +18,111 @@ import (
 
 const timeLayout = "2006-01-02T15:04:05.000Z"
 
+// The kinds of entry.
+const (
+	kindReceived   = "received"
+	kindUncredited = "uncredited"
+	kindPassedOn   = "passed_on"
+	kindPaid       = "paid"
+	kindGap        = "gap"
+)
+
 // An entry is one line of a statement.
 type entry struct {
 	Number uint64 `json:"number"`
 	Kind   string `json:"kind"`
+	// Time is by the key's own clock. An earlier release recorded none, and its entries have only Sent.
+	Time   time.Time     `json:"time,omitzero"`
+	Sent   time.Time     `json:"sent,omitzero"` // by the sender's clock
+	NoteID client.NoteID `json:"note_id,omitzero"`
 	*deskd.Note
-	Party    string `json:"counterparty,omitempty"`
-	ID       string `json:"id,omitempty"`
-	Direct   bool   `json:"direct,omitempty"`
-	Reason   string `json:"reason,omitempty"`
-	Returned bool   `json:"returned,omitempty"`
+	Party     string         `json:"counterparty,omitempty"`
+	Payee     client.Address `json:"payee,omitzero"`
+	ID        string         `json:"id,omitempty"`
+	Direct    bool           `json:"direct,omitempty"`
+	Reason    string         `json:"reason,omitempty"`
+	Returned  bool           `json:"returned,omitempty"`
+	FromChain bool           `json:"from_chain,omitempty"` // so its memo is not known
 	deskd.Route
+
+	refund bool // it is from the chain, and brings back a payment of this key
 }
 
+func textOf(a client.Address) string {
+	if a == (client.Address{}) {
+		return ""
+	}
+	return a.String()
+}
+
+// entriesOf returns the entries of the notes that an event lists.
 func entriesOf(event *deskd.Event) (entries []entry) {
-	if event.Deleted {
-		return []entry{{Number: event.Number, Kind: "gap", Reason: "transitions up to this one were handled, and then deleted to keep the folder small"}}
-	}
-	if joined := event.Number == 1 && len(event.Balances) == 0; event.Rebuilt && !joined {
-		entries = append(entries, entry{Number: event.Number, Kind: "gap", Reason: "transitions up to this one were written with another --state, whose statement has their notes"})
-	}
-	if event.PaidElsewhere && !event.Rebuilt {
-		entries = append(entries, entry{Number: event.Number, Kind: "gap", Reason: "payments up to this transition were made with another --state, whose statement has them"})
+	entryOf := func(kind string, note *deskd.Note, party client.Address) entry {
+		e := entry{Number: event.Number, Kind: kind, Time: event.Time, Sent: note.Time, NoteID: note.NoteID, Note: note, Party: textOf(party)}
+		if e.Time.IsZero() {
+			e.Time = e.Sent
+		}
+		return e
 	}
 	for _, n := range event.Received {
-		e := entry{Number: event.Number, Kind: "received", Note: &n.Note, Direct: n.Direct, Reason: n.Reason, Returned: n.Returned, Route: n.Route}
-		if n.From != (client.Address{}) {
-			e.Party = n.From.String()
-		}
-		if !n.Credited {
-			e.Kind = "uncredited"
+		e := entryOf(kindReceived, &n.Note, n.From)
+		e.Direct, e.Reason, e.Returned, e.Route, e.Payee = n.Direct, n.Reason, n.Returned, n.Route, n.Payee
+		if n.PassedOn {
+			e.Kind, e.Reason = kindPassedOn, ""
+		} else if !n.Credited {
+			e.Kind = kindUncredited
 		}
 		entries = append(entries, e)
 	}
 	for _, n := range event.Paid {
-		entries = append(entries, entry{Number: event.Number, Kind: "paid", Note: &n.Note, Party: n.To.String(), ID: n.ID})
+		e := entryOf(kindPaid, &n.Note, n.To)
+		e.ID = n.ID
+		entries = append(entries, e)
 	}
 	return entries
 }
 
+// postedEntry returns the entry of a movement that the chain records.
+func postedEntry(p *client.Posting, m *client.Movement) entry {
+	e := entry{
+		Number: p.Number, Kind: kindUncredited, Time: p.Time.UTC(), NoteID: m.Note, Note: &deskd.Note{Amount: m.Amount, Asset: m.Asset},
+		Party: textOf(m.Party), Payee: m.Payee, ID: m.ID, Direct: m.Direct, FromChain: true, Route: deskd.Route{Via: m.Via},
+	}
+	switch m.Kind {
+	case client.MovementPaid:
+		e.Kind = kindPaid
+	case client.MovementReceived, client.MovementRefunded:
+		e.Kind, e.refund = kindReceived, m.Kind == client.MovementRefunded
+	case client.MovementPassedOn:
+		e.Kind = kindPassedOn
+	case client.MovementSentBack:
+		e.Returned = true
+	}
+	return e
+}
+
 // remark says in words what JSON says in fields.
 func (e entry) remark() string {
-	remark := e.verdict()
-	switch {
-	case e.Via == (client.Address{}):
-		return remark
-	case remark != "":
-		remark += "; "
+	remarks := []string{e.verdict()}
+	if e.Via != (client.Address{}) {
+		remarks = append(remarks, describePassedOn(e.Route))
 	}
-	return remark + describePassedOn(e.Route)
+	if e.FromChain {
+		remarks = append(remarks, "the chain keeps no memo")
+	}
+	return strings.Join(slices.DeleteFunc(remarks, func(r string) bool { return r == "" }), "; ")
 }
 
 func (e entry) verdict() string {
 	switch {
 	case e.Declines != (client.NoteID{}):
 		return fmt.Sprintf("direct note %v was not credited", e.Declines)
+	case e.Kind == kindPassedOn:
+		return fmt.Sprintf("it was passed on to %v", e.Payee)
+	case e.refund:
+		return "the return of a payment"
+	case e.Returned && e.Reason == "":
+		return "it went back to its payer"
 	case e.Returned:
 		return e.Reason + "; it went back to its payer"
 	case e.Reason == "" && e.Returns != (client.NoteID{}):
@@ -80,7 +133,7 @@ func (e entry) verdict() string {
 	return e.Reason
 }
 
-var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason"}
+var csvColumns = []string{"number", "kind", "time", "amount", "asset", "counterparty", "direct", "id", "note_id", "memo", "reason", "sent", "payee"}
 
 // formula matches where a spreadsheet would start to calculate, also one that splits cells at semicolons.
 var formula = regexp.MustCompile(`(^|[;,])([\s"]*[=+\-@＝＋－＠])`)
@@ -91,10 +144,17 @@ func cell(text string) string { return formula.ReplaceAllString(printable(text),
 func (e entry) record() []string {
 	number := strconv.FormatUint(e.Number, 10)
 	if e.Note == nil {
-		return []string{number, e.Kind, "", "", "", "", "", "", "", "", cell(e.Reason)}
+		return []string{number, e.Kind, "", "", "", "", "", "", "", "", cell(e.Reason), "", ""}
+	}
+	var noteID, sent string
+	if e.NoteID != (client.NoteID{}) {
+		noteID = e.NoteID.String()
+	}
+	if !e.Sent.IsZero() {
+		sent = e.Sent.Format(timeLayout)
 	}
 	return []string{number, e.Kind, e.Time.Format(timeLayout), strconv.FormatUint(e.Amount, 10), cell(e.Asset),
-		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), e.NoteID.String(), cell(string(e.Raw())), cell(e.remark())}
+		e.Party, strconv.FormatBool(e.Direct), cell(e.ID), noteID, cell(string(e.Raw())), cell(e.remark()), sent, textOf(e.Payee)}
 }
 
 func (e entry) String() string {
@@ -112,9 +172,10 @@ func statementCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "statement --key FILE [--json | --csv]",
 		Short: "List the notes that the key received and paid, with their memos",
-		Long: `List the notes that the key received and paid, oldest first, with their memos.
-Operators keep no such record, so this reads the writer's --state, or asks the
-running desk. It consumes nothing, and fences no writer.
+		Long: `List the notes that the key received and paid, oldest first, dated by the key's
+own clock. It reads the writer's --state, or asks the running desk. What those lack
+comes from the key's chain, which has each movement of money, but no memo. It consumes
+nothing, and fences no writer.
 
 In CSV, control characters are escaped, and text that a spreadsheet would take for a
 formula gets an apostrophe in front. JSON has the exact text.`,
@@ -137,38 +198,4 @@ formula gets an apostrophe in front. JSON has the exact text.`,
 		}
 		return s.writeStatement(*after, write)
 	})
-}
-
-func (s *session) writeStatement(after uint64, write func(entry) error) error {
-	empty := true
-	for event, err := range s.history(after) {
-		if err != nil {
-			return err
-		}
-		for _, e := range entriesOf(event) {
-			if err := write(e); err != nil {
-				return err
-			}
-			empty = false
-		}
-	}
-	if !empty {
-		return nil
-	}
-	if after > 0 {
-		return s.warnIfBehind(after)
-	}
-	progress(s.cmd, noRecord)
-	return nil
-}
-
-const noRecord = "No notes are on record. A statement needs the --state that the key's writer used."
-
-// warnIfBehind tells being up to date from a number that the chain has reached, and this folder has not.
-func (s *session) warnIfBehind(after uint64) error {
-	for _, err := range s.history(after - 1) {
-		return err // the record reaches it
-	}
-	progress(s.cmd, noRecord)
-	return nil
 }

@@ -8,9 +8,10 @@ import { asRefund, isBounce, isBouncedReturn, lastHeir, maxHeirs, openBounce, ty
 import { check } from "./errors.js";
 import { zeroHash, type Note, type Transition } from "./format.js";
 import { flipped } from "./keyed.js";
-import type { Key } from "./keys.js";
+import { formatAddress, type Key } from "./keys.js";
 import { credit, debit, maxOpenAssets, nextTransition, type Balances, type Head, type Payout, type StateChange } from "./ledger.js";
 import { describe, isByDesk, type Incoming, type Waiting } from "./mailbox.js";
+import { encodeMovements, maxEntryBytes, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
 import { choosePolicy, type Wishes } from "./policy.js";
 import { Edits, maxDesks, Outgoing, Policy, records, tagBytes, tagOf, type Backing, type Register } from "./register.js";
@@ -21,12 +22,14 @@ import { draftSnapshot } from "./snapshot.js";
 
 const maxConsumed = 8192;
 const maxReturns = 512;
-/** With the most balances, this keeps a change within its limit. */
+/** Together these keep a change within its limit, and leave room for notes beside the most balances. */
 const maxEditBytes = 64 * 1024;
+const maxBulk = 930 * 1024;
+const maxBalanceBytes = 53;
 /** Operators that are short of space take transitions of up to 64 KiB. */
 const onLowDisks = { maxConsumed: 256, maxEditBytes: 16 * 1024 };
-/** More balances than this may leave no room in a change for a snapshot. */
-const maxAssetsBesideSnapshot = 12_000;
+/** More than this may leave no room in a change for a snapshot. */
+const maxBulkBesideSnapshot = 12_000 * maxBalanceBytes;
 const maxOutputBytes = 4 * 2 ** 20;
 /** At least what sealing adds to a memo. */
 const sealBytes = 512;
@@ -70,6 +73,7 @@ export class Draft {
   readonly #treasuries: Treasuries;
   readonly #consumed: Waiting[] = [];
   readonly #outputs: Outgoing[] = [];
+  readonly #entries: Entry[] = [];
   #payout: Omit<Payout, "note"> | undefined;
 
   constructor(
@@ -101,7 +105,16 @@ export class Draft {
   /** Whether one more note fits, whatever becomes of it. */
   get hasRoom(): boolean {
     const limits = this.terms.lowDisks ? onLowDisks : { maxConsumed, maxEditBytes };
-    return this.#consumed.length < limits.maxConsumed && this.#outputs.length < maxReturns && this.#edits.size < limits.maxEditBytes;
+    const recordFits = this.terms.lowDisks
+      ? this.#edits.size + this.#entries.length * maxEntryBytes < limits.maxEditBytes
+      : this.#bulk < maxBulk || this.#entries.length === 0;
+    const editsFit = this.#edits.size < limits.maxEditBytes;
+    return this.#consumed.length < limits.maxConsumed && this.#outputs.length < maxReturns && editsFit && recordFits;
+  }
+
+  /** The most that the balances and the record of movements take in the change. */
+  get #bulk(): number {
+    return this.#balances.size * maxBalanceBytes + this.#entries.length * maxEntryBytes;
   }
 
   /** A new policy is worth a transition. But a chain is not begun for it, since the key could then never join an account. */
@@ -132,6 +145,12 @@ export class Draft {
 
   /** Books a note: it is credited, or sent back, or only reported. One that waits for an answer is left alone. */
   consume(waiting: Waiting): Incoming {
+    const incoming = this.#book(waiting);
+    if (!waiting.waits && incoming.amount > 0n) this.#entries.push(entryOf(incoming));
+    return incoming;
+  }
+
+  #book(waiting: Waiting): Incoming {
     const { note, content } = waiting;
     const incoming = this.#describe(waiting);
     if (waiting.waits) return { ...incoming, discarded: reasons.unanswered };
@@ -351,11 +370,12 @@ export class Draft {
    * Books the draft's one payment. Nobody can believe a wallet's own balance, so it goes through the desks
    * that owe the wallet money, and they pay the recipient. If they do not cover it, it is one plain note.
    */
-  pay(payment: Omit<Outgoing, "route">, payout: Omit<Payout, "note">): void {
+  pay(payment: Omit<Outgoing, "route">, payout: Omit<Payout, "note">, id = ""): void {
     const { to, asset, amount, memo } = payment;
     const overlaps = this.#overlaps(asset);
     debit(this.#balances, asset, amount);
     this.#payout = payout;
+    this.#entries.push({ kind: "paid", party: formatAddress(to), asset, amount, id });
     const backing = this.#backing(asset);
     const parts = this.#treasuries.take(backing, to, amount, overlaps);
     if (parts.length === 0) return void this.#outputs.push({ ...payment, route: noRoute });
@@ -381,17 +401,25 @@ export class Draft {
     }
     if (tags.length > 0) this.#edits.set(records.tags(number), concatBytes(...tags, salt));
 
-    const { last, repeated } = draftSnapshot(this.register, this.#edits, number, lowDisks || this.#balances.size > maxAssetsBesideSnapshot);
+    const { last, repeated } = draftSnapshot(this.register, this.#edits, number, lowDisks || this.#bulk > maxBulkBesideSnapshot);
     const edits = [...repeated, ...this.#edits.list()];
     const change = {
       balances: this.#balances,
       payouts: this.#payout ? [{ ...this.#payout, note: outputs[0]?.id ?? zeroHash }] : [],
       edits: this.head.registered || this.#payout || edits.length > 0 ? edits : undefined,
+      movements: encodeMovements({ time: Date.now(), entries: this.#entries }),
     };
     const consumed = this.#consumed.map(({ note }) => note.id);
     const made = nextTransition(network, key, this.head, change, { consumed, sources: sourcesOf(this.#consumed), outputs }, last, lowDisks);
     return { ...made, change, amounts: this.#outputs.map(({ amount }) => amount) };
   }
+}
+
+/** Returns what the chain records of a booked note. */
+function entryOf({ from, payer, claimedPayer, asset, amount, direct, discarded, returned, returns }: Incoming): Entry {
+  const kind = returned ? "sent_back" : discarded ? "uncredited" : returns ? "refunded" : "received";
+  const parties = (payer ?? claimedPayer) ? { party: payer ?? "", via: from } : { party: from };
+  return { kind, ...parties, asset, amount, direct };
 }
 
 /** Returns the number that a memo gives after these words, if that is all that it says. */

@@ -1,9 +1,11 @@
-// What a wallet's chain remembers of its past, whichever device wrote it. It has amounts, but no address or memo.
-import { bytesToNumberBE } from "@noble/curves/utils.js";
+// What a wallet's chain remembers of its past, whichever device wrote it. It has no memo.
+import { bytesToNumberBE, equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Chain } from "./chain.js";
+import { zeroHash, type Header } from "./format.js";
 import type { Key } from "./keys.js";
 import { advance, isPaid, openChange, type Balances, type Edit } from "./ledger.js";
+import { decodeMovements, type Entry } from "./movements.js";
 import type { Network } from "./network.js";
 import { records, tagBytes } from "./register.js";
 import { saltBytes, timeOf } from "./seal.js";
@@ -11,6 +13,10 @@ import { saltBytes, timeOf } from "./seal.js";
 /** One transition of the chain. */
 export interface Movement {
   number: bigint;
+  /** When it was signed, in Unix milliseconds by the clock of the device that wrote it. Earlier releases did not record that. */
+  time?: number;
+  /** Its payments, and the notes with an amount that it consumed. Earlier releases did not record those either. */
+  entries?: Entry[];
   /** What it added to each balance that it changed. A debit is negative. */
   changes: Balances;
   /** Its payments, each by its first note. The time is in Unix milliseconds, by the payer's clock. */
@@ -34,11 +40,15 @@ export async function readHistory(net: Network, key: Key, chain: Chain, after: b
       number: step.header.number,
       changes: difference(before, balances),
       payments,
+      ...(change.movements && isWallet(step.header) ? decodeMovements(change.movements) : {}),
       ...returnsIn(step.header.number, change.edits ?? []),
     });
   }
   return movements;
 }
+
+/** A desk's record names its colleagues by number, and only its own program knows those. */
+const isWallet = ({ account }: Header) => equalBytes(account, zeroHash);
 
 function returnsIn(number: bigint, edits: Edit[]): Pick<Movement, "notesPaid" | "returned"> {
   const tags = edits.find(({ key }) => bytesToHex(key) === records.tags(number))?.value.subarray(0, -saltBytes) ?? new Uint8Array();

@@ -11,6 +11,7 @@ export { newID, newPayID } from "./keyed.js";
 export { formatAddress, Key, parseAddress } from "./keys.js";
 export type { Balances } from "./ledger.js";
 export type { Incoming } from "./mailbox.js";
+export type { Entry } from "./movements.js";
 export { Network, type Description } from "./network.js";
 export type { Sent } from "./outbox.js";
 export { obstacleOf, type Obstacle, type Outcome, type Verdict } from "./outcome.js";

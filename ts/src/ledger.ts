@@ -59,6 +59,7 @@ export type Edit = Of<typeof Edit>;
 // Only a desk lists the notes that it did not credit.
 const Uncredited = struct({ reason: bytes(200), returned: bool, places: list(u64, 8192) });
 const RegisterPart = struct({ payouts: Payouts, edits: list(Edit, 2 ** 20), uncredited: list(Uncredited, 8192) });
+const RecordPart = struct({ registered: bool, movements: bytes(2 ** 20) });
 
 /** What a transition keeps at the operators for later writers of its chain. */
 export interface StateChange {
@@ -67,17 +68,24 @@ export interface StateChange {
   payouts: Payout[];
   /** Undefined while the chain has no register. */
   edits: Edit[] | undefined;
+  /** The encoded record of what it moved. Earlier releases wrote none. */
+  movements?: Uint8Array | undefined;
 }
 
 const Plaintext = mapped(
-  struct({ balances: Balances, alone: trailing(Payouts), register: trailing(RegisterPart) }),
-  ({ balances, alone, register }): StateChange => {
+  struct({ balances: Balances, alone: trailing(Payouts), register: trailing(RegisterPart), record: trailing(RecordPart) }),
+  ({ balances, alone, register, record }): StateChange => {
     // A list of payouts that ends the change is never empty. So an empty one says that the register's part follows.
-    check((alone?.length === 0) === (register !== undefined), "malformed", "a state change has none of its three forms");
-    return { balances, payouts: register?.payouts ?? alone ?? [], edits: register?.edits };
+    check((alone?.length === 0) === (register !== undefined), "malformed", "a state change has none of its forms");
+    check(record?.movements.length !== 0, "malformed", "an empty record of movements must be left out");
+    const edits = record?.registered === false ? undefined : register?.edits;
+    return { balances, payouts: register?.payouts ?? alone ?? [], edits, movements: record?.movements };
   },
   // A wallet's payout always comes with the register's part.
-  ({ balances, payouts, edits }) => ({ balances, alone: edits && [], register: edits && { payouts, edits, uncredited: [] } }),
+  ({ balances, payouts, edits, movements }) => {
+    const register = (edits ?? movements) && { payouts, edits: edits ?? [], uncredited: [] };
+    return { balances, alone: register && [], register, record: movements && { registered: edits !== undefined, movements } };
+  },
 );
 
 // A change may begin with a part that operators can read.

@@ -138,7 +138,7 @@ export class Payer {
     await draft.meetDebtors(order.asset, (desk) => askAccount(this.pool, desk));
     await draft.meetPayee(order, (payee) => askAccount(this.pool, payee));
     await draft.followHeirs(order, departureFinder(this.pool));
-    draft.pay(order, payoutOf(this.pool.login.network, id, order));
+    draft.pay(order, payoutOf(this.pool.login.network, id, order), id);
     return draft.sign();
   }
 

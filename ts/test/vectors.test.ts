@@ -9,6 +9,7 @@ import * as f from "../src/format.js";
 import { formatAddress, Key, verifySignature } from "../src/keys.js";
 import { drawnAt, openRecord, Order, recordKey } from "../src/keyed.js";
 import { openChange, replay, signTransition } from "../src/ledger.js";
+import { decodeMovements, encodeMovements } from "../src/movements.js";
 import { hashOf, verifyReceipt, verifyStretch } from "../src/proof.js";
 import { applyChange, emptyRegister, tagOf } from "../src/register.js";
 import { isPlain, noRoute, Route } from "../src/route.js";
@@ -73,6 +74,15 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
     const register = emptyRegister();
     for (const step of read(Steps, input)) applyChange(register, step.header.number, openChange(home, alice, step));
     return Object.fromEntries([...register.records].map(([key, value]) => [key, bytesToHex(value)]));
+  },
+  movements(input) {
+    const record = decodeMovements(hexToBytes(input), [alice.address, bob.address]);
+    const rows = record.entries.map(({ kind, party, asset, amount, id = "", direct = false, via = "", payee = "" }, i) => [
+      String(i),
+      [kind, party, asset, amount, id, direct, via, payee].join("|"),
+    ]);
+    const same = bytesToHex(encodeMovements(record)) === input ? { same: "true" } : {};
+    return { time: String(record.time), ...same, ...(Object.fromEntries(rows) as Fields) };
   },
   tag(input) {
     const output = read(struct({ id: f.NoteID, to: f.Address, asset: text(32), amount: u64, route: Route }), input);

@@ -136,6 +136,7 @@ func stateOf(number uint64, balances client.Balances) State {
 type Event struct {
 	State
 	Hash     client.Hash `json:"hash"`
+	Time     time.Time   `json:"time,omitzero"` // see client.Event
 	Received []Received  `json:"received"`
 	Paid     []Paid      `json:"paid"`
 	Relayed  []Relayed   `json:"relayed,omitempty"`
@@ -200,6 +201,7 @@ type Received struct {
 	Reason   string         `json:"reason,omitempty"` // why not
 	Returned bool           `json:"returned,omitempty"`
 	PassedOn bool           `json:"passed_on,omitempty"`
+	Payee    client.Address `json:"payee,omitzero"` // to whom
 	Route
 }
 
@@ -209,6 +211,9 @@ func ReceivedOf(n *client.Incoming, trusted ...client.Hash) Received {
 	r := Received{
 		Note: noteOf(n.ID, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...), Direct: n.Direct(),
 		Credited: n.Discarded == "", Reason: n.Discarded, Returned: n.Returned, PassedOn: n.PassedOn(), Route: routeOf(n.Route),
+	}
+	if r.PassedOn {
+		r.Payee = n.Movement().Payee
 	}
 	if r.From != n.From {
 		r.Via = n.From
@@ -242,7 +247,7 @@ type Paid struct {
 // EventOf returns an event as the API tells it. A wallet's needs the accounts that the wallet trusts.
 func EventOf(e *client.Event, trusted ...client.Hash) *Event {
 	event := &Event{State: stateOf(e.Number, e.Balances), Hash: e.Hash, Received: make([]Received, len(e.Received)), Paid: make([]Paid, len(e.Paid)), Rebuilt: e.Rebuilt}
-	event.PaidElsewhere = e.PaidElsewhere
+	event.PaidElsewhere, event.Time = e.PaidElsewhere, e.Time.UTC()
 	if e.Account != (client.Hash{}) {
 		trusted = []client.Hash{e.Account}
 	}

@@ -52,17 +52,20 @@ type Change struct {
 	Registered bool
 	// Uncredited lets a desk's standby tell what became of the notes that operators kept. It needs Registered.
 	Uncredited []Uncredited
+	// Movements is an encoded movement.Record, which few readers need. It is nil in a change of an earlier release.
+	Movements []byte
 }
 
 // Code implements codec.Value. A change ends its input.
 func (ch *Change) Code(c *codec.Coder) {
 	ch.Balances.Code(c)
-	if !c.More() && len(ch.Payouts) == 0 && !ch.Registered {
+	long := ch.Registered || ch.Movements != nil
+	if !c.More() && len(ch.Payouts) == 0 && !long {
 		return
 	}
 	// A list of payouts that ends the change is never empty. So an empty one says that the register's part follows.
 	var alone []Payout
-	if !ch.Registered {
+	if !long {
 		alone = ch.Payouts
 	}
 	codec.List(c, &alone, format.MaxOutputs)
@@ -70,10 +73,18 @@ func (ch *Change) Code(c *codec.Coder) {
 		ch.Payouts = alone
 		return
 	}
-	ch.Registered = true
 	codec.List(c, &ch.Payouts, format.MaxOutputs)
 	codec.List(c, &ch.Edits, format.MaxChange)
 	codec.List(c, &ch.Uncredited, format.MaxConsumed)
+	if !c.More() && ch.Movements == nil {
+		ch.Registered = true
+		return
+	}
+	c.Bool(&ch.Registered)
+	c.Bytes(&ch.Movements, format.MaxChange)
+	if len(ch.Movements) == 0 {
+		c.Fail(errors.New("an empty record of movements must be left out"))
+	}
 }
 
 // ErrUnreadable reports a state change that its writer did commit, and that makes no sense.

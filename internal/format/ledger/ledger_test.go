@@ -109,7 +109,8 @@ func FuzzChange(f *testing.F) {
 	balances, payouts := Balances{{"USD", uint128.From64(5)}}, make([]Payout, 1)
 	f.Add(codec.Encode(&Change{Balances: balances}))
 	f.Add(codec.Encode(&Change{Balances: balances, Payouts: payouts}))
-	f.Add(codec.Encode(&Change{balances, payouts, []Edit{{PolicyKey, []byte{1, 0}}}, true, []Uncredited{{"no", true, []uint64{1}}}}))
+	f.Add(codec.Encode(&Change{balances, payouts, []Edit{{PolicyKey, []byte{1, 0}}}, true, []Uncredited{{"no", true, []uint64{1}}}, nil}))
+	f.Add(codec.Encode(&Change{Balances: balances, Movements: []byte{1, 0, 0, 0}}))
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		var change Change
 		if codec.Decode(plain, &change) == nil && !slices.Equal(codec.Encode(&change), plain) {

@@ -1,0 +1,228 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math/big"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+type (
+	// A Movement is a payment, or a consumed note with an amount, as the chain records it. It has no memo.
+	Movement = movement.Movement
+	// A MovementKind says what became of the money. Expect more kinds than these.
+	MovementKind = movement.Kind
+)
+
+// The kinds of movement. Only the first three change a balance.
+const (
+	MovementPaid       = movement.Paid
+	MovementReceived   = movement.Received
+	MovementRefunded   = movement.Refunded
+	MovementPassedOn   = movement.PassedOn
+	MovementSentBack   = movement.SentBack
+	MovementUncredited = movement.Uncredited
+)
+
+// Movement returns what the chain records of a booked note with an amount. The accounts are those for Payer.
+func (n *Incoming) Movement(trusted ...Hash) Movement {
+	m := Movement{Kind: movement.Uncredited, Party: n.Payer(trusted...), Asset: n.Asset, Amount: n.Amount, Direct: n.Direct()}
+	if m.Party != n.From {
+		m.Via = n.From
+	}
+	switch {
+	case n.PassedOn() && n.For != nil: // it came back, and goes to the wallet that paid it
+		m.Kind, m.Payee = movement.PassedOn, n.For.Partition
+	case n.PassedOn() && n.PassTo != nil:
+		m.Kind, m.Payee = movement.PassedOn, *n.PassTo
+	case n.Returned:
+		m.Kind = movement.SentBack
+	case n.Discarded == "" && n.Returns != nil:
+		m.Kind = movement.Refunded
+	case n.Discarded == "":
+		m.Kind = movement.Received
+	}
+	return m
+}
+
+// recordMovements returns the record of a transition whose header names its account.
+func (p *pending) recordMovements(net *Network, account *Account) []byte {
+	trusted, own := net.Trusted, p.signed.Account
+	var desks []Address
+	if own != (Hash{}) && account != nil {
+		trusted, desks = []Hash{own}, account.Partitions
+	}
+	record := movement.Record{Time: p.Time, Movements: make([]Movement, 0, len(p.Received)+len(p.Paid))}
+	for i := range p.Received {
+		note := &p.Received[i]
+		if note.Amount == 0 {
+			continue
+		}
+		m := note.Movement(trusted...)
+		if note.byDesk() && note.Stamp.Account == own {
+			m.Place = &movement.Place{Number: note.Stamp.Number, Index: note.Stamp.Index}
+		}
+		record.Movements = append(record.Movements, m)
+	}
+	for i := range p.Paid {
+		paid := &p.Paid[i]
+		record.Movements = append(record.Movements, Movement{Kind: movement.Paid, Party: paid.To, Asset: paid.Asset, Amount: paid.Amount, ID: paid.ID})
+	}
+	return record.Encode(desks)
+}
+
+// noteRecordBytes is the most that a note adds to its transition's record.
+func noteRecordBytes(note *Incoming) int {
+	switch {
+	case note.Amount == 0:
+		return 0
+	case note.For == nil && note.PassTo == nil:
+		return movement.MaxBytes - len(Address{}) + len(note.Asset)
+	}
+	return movement.MaxBytes + len(note.Asset)
+}
+
+// paymentRecordBytes is the same for a payment that follows some others.
+func paymentRecordBytes(out *Outgoing, before []Outgoing) int {
+	size := movement.MaxBytes - len(Address{}) + len(out.Asset)
+	if len(before) > 0 && before[len(before)-1].ID == out.ID {
+		return size
+	}
+	return size + len(out.ID)
+}
+
+// A Posting is what a chain itself says of one transition.
+type Posting struct {
+	Number    uint64
+	Time      time.Time // as in an Event
+	Movements []Movement
+	// Incomplete says that money may have moved which is not listed. Earlier releases
+	// kept no record, and the thief of a replaced key may have written one that does not add up.
+	Incomplete bool
+}
+
+// Postings yields the transitions after one number up to another, or for 0 to the chain's head.
+// It needs only the key, and does not disturb a running writer.
+func (c *Client) Postings(ctx context.Context, key Key, after, upTo uint64) iter.Seq2[*Posting, error] {
+	return func(yield func(*Posting, error) bool) {
+		r, upTo := postingReader{net: c.net, key: key}, upTo
+		for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: after + 1, Changes: true}, upTo) {
+			if err == nil && r.balances == nil {
+				upTo = cmp.Or(upTo, page.Head)
+				err = r.begin(ctx, c, &page.Stretch.Headers[0])
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for i, sealed := range page.Changes {
+				h := &page.Stretch.Headers[i]
+				if h.Number > upTo {
+					return
+				}
+				if posting, err := r.read(h, sealed); !yield(posting, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A postingReader follows a chain's balances, to check that each record explains their change.
+type postingReader struct {
+	net      *Network
+	key      Key
+	desks    []Address
+	balances map[string]Amount
+}
+
+func (r *postingReader) begin(ctx context.Context, c *Client, first *Header) error {
+	r.balances = map[string]Amount{}
+	if first.Account != (Hash{}) { // read after the chain's head, so it has every desk that a record names
+		account, err := c.joinedAccount(ctx, r.key)
+		if err != nil {
+			return err
+		} else if account != nil {
+			r.desks = account.Partitions
+		}
+	}
+	if first.Number == 1 {
+		return nil
+	}
+	before, err := c.rebuild(ctx, r.key, first.Number-1, nil)
+	if spoiled(r.key, err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, b := range before.Balances {
+		r.balances[b.Asset] = b.Amount
+	}
+	return nil
+}
+
+func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
+	posting := &Posting{Number: h.Number, Incomplete: true}
+	change, err := ledger.OpenChange(r.net, r.key, h, sealed)
+	if spoiled(r.key, err) {
+		return posting, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if change.Movements == nil {
+		idle := h.SpentHash == format.SpentHash(r.net, nil) && h.PaidHash == format.PaidHash(r.net, nil)
+		posting.Incomplete = !r.follow(h, change.Balances, nil) || !idle
+		return posting, nil
+	}
+	record, err := movement.Decode(change.Movements, r.desks)
+	if err != nil {
+		r.follow(h, change.Balances, nil)
+		return posting, nil //nolint:nilerr // a thief's record must not hide the rest of the history
+	}
+	posting.Time, posting.Movements = record.Time, record.Movements
+	payouts := change.Payouts // in the same order
+	for i := range posting.Movements {
+		if m := &posting.Movements[i]; m.ID != "" && len(payouts) > 0 {
+			m.Note, payouts = payouts[0].Note, payouts[1:]
+		}
+	}
+	posting.Incomplete = !r.follow(h, change.Balances, record.Movements)
+	return posting, nil
+}
+
+// follow takes the balances past a transition, and reports whether these movements explain all that it did to them.
+func (r *postingReader) follow(h *Header, stated Balances, movements []Movement) bool {
+	unexplained := map[string]*big.Int{}
+	add := func(asset string, sign int, amount *big.Int) {
+		if unexplained[asset] == nil {
+			unexplained[asset] = new(big.Int)
+		}
+		unexplained[asset].Add(unexplained[asset], amount.Mul(amount, big.NewInt(int64(sign))))
+	}
+	if h.Checkpoint == h.Number {
+		for asset, amount := range r.balances {
+			add(asset, -1, amount.Big())
+		}
+		clear(r.balances)
+	}
+	for _, b := range stated {
+		add(b.Asset, -1, r.balances[b.Asset].Big())
+		add(b.Asset, 1, b.Amount.Big())
+		r.balances[b.Asset] = b.Amount
+	}
+	for i := range movements {
+		add(movements[i].Asset, -movements[i].Kind.Sign(), new(big.Int).SetUint64(movements[i].Amount))
+	}
+	for _, rest := range unexplained {
+		if rest.Sign() != 0 {
+			return false
+		}
+	}
+	return true
+}

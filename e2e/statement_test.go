@@ -1,0 +1,75 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+type statementRow struct {
+	Kind, Amount, Counterparty, Payee, ID, Memo string
+	Time, Sent                                  time.Time
+	FromChain                                   bool `json:"from_chain"`
+}
+
+func (n *network) statement(key string, flags ...string) []statementRow {
+	n.Helper()
+	return objects[statementRow](n.T, n.client("statement", append([]string{"--key", key}, flags...)...).exits(0).stdout)
+}
+
+// moneyOf returns what every statement of a key must agree on.
+func moneyOf(rows []statementRow) (text string) {
+	for _, r := range rows {
+		text += fmt.Sprintln(r.Kind, r.Amount, r.Counterparty, r.Payee, r.ID, r.Time)
+	}
+	return text
+}
+
+func TestAStatementFromTheKeyAloneHasNoGap(t *testing.T) {
+	n := newNetwork(t)
+	payroll, shop := n.desk(0), n.desk(1)
+	n.fund(payroll, 1000)
+	n.receive(n.wallet, n.transfer("pay", payroll, n.wallet, 300, "--id", "wages"))
+	n.transfer("pay", n.wallet, shop, 70, "--id", "basket")
+	eventually(t, "the wallet's payment arrives", func() bool { return len(n.inbox(payroll)) == 1 })
+	n.client("receive", "--key", payroll).exits(0)
+	n.collects(shop, 70)
+
+	for _, key := range []string{payroll, shop, n.wallet} {
+		equal(t, "the statement with no folder", moneyOf(n.statement(key, "--state", "new")), moneyOf(n.statement(key)))
+	}
+	rows := n.statement(payroll, "--state", "new")
+	equal(t, "rows", len(rows), 3)
+	equal(t, "the payment", rows[1], statementRow{Kind: "paid", Amount: "300", Counterparty: n.address(n.wallet), ID: "wages", Time: rows[1].Time, FromChain: true})
+	equal(t, "what was passed on", rows[2].Kind+" "+rows[2].Counterparty+" "+rows[2].Payee, "passed_on "+n.address(n.wallet)+" "+n.address(shop))
+}
+
+func TestAStandbysStatementListsEachMovementOnce(t *testing.T) {
+	n := newNetwork(t)
+	key := n.desk(0)
+	first := n.startDesk(key, "--state", "first", "--credit-from", n.address(n.wallet))
+	for i, amount := range []uint64{100, 100, 7} {
+		n.transfer("send", n.wallet, key, amount, "--memo", "deposit")
+		eventually(t, "the deposit is credited", func() bool { return len(n.statement(key)) == 2*i+1 })
+		n.transfer("pay", key, n.wallet, 1, "--id", fmt.Sprint("fee-", i))
+	}
+	want := moneyOf(n.statement(key))
+	_ = first.cmd.Process.Kill()
+	first.wait()
+	n.startDesk(key, "--state", "standby")
+	rows := n.statement(key, "--state", "standby")
+	equal(t, "the standby's statement", moneyOf(rows), want)
+	equal(t, "the memo of a note that operators kept", rows[4].Memo, "deposit")
+}
+
+func TestAStatementHasTheKeysOwnDate(t *testing.T) {
+	n := newNetwork(t)
+	began := time.Now().Truncate(time.Millisecond)
+	claimed := began.AddDate(0, 0, -40)
+	n.transfer("send", n.wallet, n.desk(0), 5, "--id", fmt.Sprintf("nrid1.%012x%s", claimed.UnixMilli(), strings.Repeat("0", 32))) // which sets the note's time
+	n.client("receive", "--key", n.desk(0), "--credit-from", n.address(n.wallet)).exits(0)
+	row := n.statement(n.desk(0))[0]
+	equal(t, "it is dated before it was credited", row.Time.Before(began), false)
+	equal(t, "the sender's date is kept", row.Sent.Equal(claimed), true)
+}

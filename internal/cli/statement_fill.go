@@ -1,0 +1,189 @@
+package cli
+
+import (
+	"iter"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
+)
+
+// A statement takes each transition from the writer's events, which have memos, and whatever those lack from the chain.
+
+// Why a statement has a gap, where the chain cannot fill it.
+const (
+	gapDeleted       = "transitions up to this one were handled, and then deleted to keep the folder small"
+	gapElsewhere     = "transitions up to this one were written with another --state, whose statement has their notes"
+	gapPaidElsewhere = "payments up to this transition were made with another --state, whose statement has them"
+	gapUnexplained   = "transitions up to this one changed the balance by more than they list"
+)
+
+// nearPostings is how many transitions are sooner read than leapt over.
+const nearPostings = 512
+
+// A statement is being written.
+type statement struct {
+	*session
+	out     func(entry) error
+	covered uint64 // the last transition that it has dealt with
+	entries int
+	gap     *entry // of a row of transitions, which is written once that ends
+
+	next      func() (*client.Posting, error, bool)
+	stop      func()
+	read      uint64 // the last posting that next gave
+	unreached error  // why the chain is not asked any more
+}
+
+func (s *session) writeStatement(after uint64, write func(entry) error) error {
+	st := &statement{session: s, out: write, covered: after, stop: func() {}}
+	defer func() { st.stop() }()
+	var head client.Header // read first, so that a running writer's events reach it
+	head, st.unreached = s.Head(s.cmd.Context(), s.key, s.key.Address())
+	for event, err := range s.history(after) {
+		if err == nil {
+			err = st.add(event)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	hasNothing := st.covered == 0
+	if err := st.fill(head.Number, nil, gapElsewhere); err != nil {
+		return err
+	}
+	switch err := st.endGap(); {
+	case err != nil:
+		return err
+	case st.unreached != nil && hasNothing:
+		return st.unreached
+	case st.unreached != nil:
+		progress(s.cmd, "The chain could not be read, so this has only what the --state has: %s", printable(st.unreached.Error()))
+	case st.entries == 0 && after == 0:
+		progress(s.cmd, "No notes are on record.")
+	}
+	return nil
+}
+
+func (st *statement) add(event *deskd.Event) error {
+	own, reason := entriesOf(event), gapElsewhere
+	switch {
+	case event.Deleted:
+		reason = gapDeleted
+	case event.Rebuilt && event.Number == 1 && len(event.Balances) == 0 && st.unreached != nil: // it only joined
+		st.covered = 1
+		return nil
+	case event.Rebuilt:
+	case event.PaidElsewhere:
+		reason = gapPaidElsewhere
+	default:
+		if event.Number > st.covered+1 {
+			if err := st.fill(event.Number-1, nil, reason); err != nil {
+				return err
+			}
+		}
+		st.covered = event.Number
+		return st.write(own)
+	}
+	return st.fill(event.Number, own, reason)
+}
+
+// fill writes the transitions up to a number. It has some entries of the last already.
+func (st *statement) fill(upTo uint64, own []entry, reason string) error {
+	for st.covered < upTo {
+		posting := st.posting(st.covered + 1)
+		if posting == nil {
+			break
+		}
+		st.covered = posting.Number
+		var known []entry
+		if posting.Number == upTo {
+			known, own = own, nil
+		}
+		entries := merged(known, posting)
+		if posting.Incomplete && posting.Time.IsZero() {
+			st.gap = &entry{Number: posting.Number, Kind: kindGap, Reason: reason}
+		} else if posting.Incomplete {
+			st.gap = &entry{Number: posting.Number, Kind: kindGap, Reason: gapUnexplained}
+		}
+		if err := st.write(entries); err != nil {
+			return err
+		}
+	}
+	if st.covered < upTo {
+		st.covered, st.gap = upTo, &entry{Number: upTo, Kind: kindGap, Reason: reason}
+	}
+	return st.write(own)
+}
+
+// posting returns a transition's posting, or nil if the chain does not give it.
+func (st *statement) posting(number uint64) *client.Posting {
+	for fresh := false; st.unreached == nil; {
+		if st.next == nil || number > st.read+nearPostings {
+			st.stop()
+			st.next, st.stop = iter.Pull2(st.Postings(st.cmd.Context(), st.key, number-1, 0))
+			st.read, fresh = number-1, true
+		}
+		posting, err, more := st.next()
+		switch {
+		case err != nil:
+			st.unreached = err
+		case more && posting.Number == number:
+			st.read = number
+			return posting
+		case more:
+			st.read = posting.Number
+		case fresh:
+			return nil
+		default: // the chain has grown since that reading began
+			st.next = nil
+		}
+	}
+	return nil
+}
+
+// merged returns some entries of a transition, and after them the movements that they lack.
+func merged(known []entry, posting *client.Posting) []entry {
+	type likeness struct {
+		kind, party, asset string
+		amount             uint64
+	}
+	listed := map[likeness]int{}
+	for _, e := range known {
+		listed[likeness{e.Kind, e.Party, e.Asset, e.Amount}]++
+	}
+	for i := range posting.Movements {
+		e := postedEntry(posting, &posting.Movements[i])
+		if like := (likeness{e.Kind, e.Party, e.Asset, e.Amount}); listed[like] > 0 {
+			listed[like]--
+		} else {
+			known = append(known, e)
+		}
+	}
+	return known
+}
+
+func (st *statement) write(entries []entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := st.endGap(); err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if err := st.out(e); err != nil {
+			return err
+		}
+		st.entries++
+	}
+	return nil
+}
+
+func (st *statement) endGap() error {
+	gap := st.gap
+	if gap == nil {
+		return nil
+	}
+	st.gap = nil
+	st.entries++
+	return st.out(*gap)
+}
