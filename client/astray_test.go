@@ -129,7 +129,7 @@ func TestAnEarlierReleasesStandbyFindsOutThatItReadALostPayment(t *testing.T) {
 	w.expectBalance(key, 95)
 }
 
-func TestARepeatInAnOutageGetsTheFoldersAnswerBeforeCloseReturns(t *testing.T) {
+func TestARepeatInAnOutageIsInDoubtBeforeCloseReturns(t *testing.T) {
 	w, payee := newWorld(t), client.GenerateKey()
 	key, folder := w.desk(100), client.WriterOptions{State: t.TempDir()}
 	const count = 20
@@ -147,7 +147,7 @@ func TestARepeatInAnOutageGetsTheFoldersAnswerBeforeCloseReturns(t *testing.T) {
 		t.Fatalf("Close left %d repeats unanswered", count-len(results))
 	}
 	for range count {
-		expect(t, <-results, client.Saved)
+		expect(t, <-results, client.InDoubt)
 	}
 }
 

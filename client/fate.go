@@ -17,7 +17,7 @@ type Fate string
 
 // The fates of a note.
 const (
-	Unknown  Fate = "unknown" // not known to be saved, or whether it came back cannot be told from here
+	Unknown  Fate = "unknown" // the operators do not have it, or whether it came back cannot be told from here
 	Waiting  Fate = "waiting"
 	Consumed Fate = "consumed" // taken by its recipient, which may still send it back
 
@@ -27,8 +27,8 @@ const (
 	PartlyReturned Fate = "partly_returned"
 )
 
-// Fate asks whether the mailbox sent.To has consumed a note, whether it was sent or paid. Trace also finds returns.
-// It asks about a refused one too, since an earlier release let another state folder send the same note.
+// Fate asks the operators whether a note waits for sent.To or is consumed, whether it was sent or paid. Trace also finds returns.
+// The Outcome counts for nothing. A payment that is still on its way is Waiting only if its Result is from a Writer or from Find.
 func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 	if sent.NoteID == (NoteID{}) {
 		return Unknown, nil
@@ -36,20 +36,13 @@ func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 	if sent.To == (Address{}) {
 		return Unknown, fmt.Errorf("note %v is saved, but only the state folder that paid it knows where to ask whether it was consumed", sent.NoteID)
 	}
-	switch consumed, err := c.Consumed(ctx, sent.To, sent.NoteID); {
-	case consumed:
-		return Consumed, nil
-	case err == nil && sent.Outcome == Saved:
-		return Waiting, nil
-	default:
-		return Unknown, err
-	}
+	return c.search(ctx, sent.To, sent.NoteID, sent.payer)
 }
 
 // Fate asks what became of the note sent under id, from this folder or another.
 // It may read the key's whole chain.
 func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
-	sent, err := o.Find(ctx, id)
+	sent, err := o.find(ctx, id)
 	if err != nil {
 		return Unknown, err
 	}
@@ -60,8 +53,23 @@ func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
 	return legs[0].Fate, nil
 }
 
-// Find is Get that asks the operators too, unless this folder knows that the note was saved.
+// Find is Get that asks the operators too. A direct note that they have lost is in doubt.
 func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
+	sent, err := o.find(ctx, id)
+	if leg := sent.Leg(); err != nil || !leg.Saved || !leg.Direct() {
+		return sent, err
+	}
+	if err = o.client.confirm(ctx, sent.To, sent.NoteID); err != nil {
+		sent.Result = inDoubt(sent.NoteID, err)
+	}
+	if errors.Is(err, errNotHeld) {
+		return sent, nil
+	}
+	return sent, err
+}
+
+// find is Find that takes this folder's word for a saved note.
+func (o *Outbox) find(ctx context.Context, id string) (Sent, error) {
 	here, hereErr := o.Get(id)
 	if here.Outcome == Saved || hereErr != nil && !errors.Is(hereErr, ErrUnknownKey) {
 		return here, hereErr
@@ -112,7 +120,7 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	case header != nil && paid.Refuses():
 		sent.Result = refusedBefore(paid.Note, "the key's writer refused it")
 	case header != nil:
-		sent.Result = Result{Outcome: Saved, NoteID: paid.Note, Number: header.Number}
+		sent.Result = Result{Outcome: Saved, NoteID: paid.Note, Number: header.Number, payer: payer{key.Address(), header.Number}}
 		// A wallet may have paid through a desk, and a desk's record may be that of a repeat with other terms.
 		// That of a batch names only its first recipient.
 		if header.Account == (Hash{}) || at.batch || record != nil && [16]byte(record.Terms[:]) != paid.Terms {

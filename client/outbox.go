@@ -195,12 +195,7 @@ func (l *letter) record() *keyed.Record {
 func (o *Outbox) sendAgain(ctx context.Context, id string, l *letter) Result {
 	switch {
 	case l.outcome == Saved:
-		if o.client.via {
-			if result := o.post(ctx, l, true); result.Outcome == Saved {
-				return result
-			}
-		}
-		return l.result()
+		return o.sendSaved(ctx, id, l)
 	case l.outcome == Refused && keyed.IsBound(id): // the id was never given out
 		return l.result()
 	case l.outcome == Refused && isSendID(id): // only this folder knows that, and it has no way to tell the others
@@ -209,6 +204,26 @@ func (o *Outbox) sendAgain(ctx context.Context, id string, l *letter) Result {
 		return o.conclude(id, l, o.post(ctx, l, true))
 	}
 	return o.recordAndSend(ctx, id, l)
+}
+
+// sendSaved repeats a note that this folder calls saved. If the operators have lost it, it is sent again.
+func (o *Outbox) sendSaved(ctx context.Context, id string, l *letter) Result {
+	if o.client.via { // the caller wants a receipt through that operator
+		if result := o.post(ctx, l, true); result.Outcome == Saved {
+			return result
+		}
+	}
+	switch err := o.client.confirm(ctx, l.note.To, l.note.ID); {
+	case err == nil:
+		return l.result()
+	case !errors.Is(err, errNotHeld) || len(l.note.Sealed) == 0:
+		return inDoubt(l.note.ID, err)
+	}
+	l.outcome, l.receipt = InDoubt, Receipt{}
+	if err := o.store(id, l); err != nil {
+		return inDoubt(l.note.ID, err)
+	}
+	return o.sendAgain(ctx, id, l)
 }
 
 // forget refuses a letter that has not left, and deletes it, so that the key's first use can still be repeated here.
@@ -270,7 +285,7 @@ type Sent struct {
 	place place // of a payment, as far as Find could tell it
 }
 
-// Get returns what is known of the note sent under id, or ErrUnknownKey.
+// Get returns what this folder last heard of the note sent under id, or ErrUnknownKey. Find asks the operators.
 func (o *Outbox) Get(id string) (Sent, error) {
 	l, err := o.load(id)
 	if err != nil {

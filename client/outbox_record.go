@@ -113,10 +113,8 @@ func (o *Outbox) follow(ctx context.Context, id string, l *letter, last *idRecor
 // followSealed settles a key whose note an earlier release sealed at random, so that only its folder has the bytes.
 func (o *Outbox) followSealed(ctx context.Context, id string, l *letter, last *idRecord) Result {
 	l.note = Note{ID: last.Note, To: last.To}
-	if !last.Saved {
-		if consumed, err := o.client.Consumed(ctx, last.To, last.Note); !consumed {
-			return inDoubt(last.Note, errors.Join(err, errors.New("only the state folder that first sent it can send it again")))
-		}
+	if fate, err := o.client.search(ctx, last.To, last.Note, payer{}); fate == Unknown {
+		return inDoubt(last.Note, errors.Join(err, errors.New("only the state folder that first sent it can send it again")))
 	}
 	return o.conclude(id, l, Result{Outcome: Saved, NoteID: last.Note})
 }

@@ -57,6 +57,8 @@ type Result struct {
 	Err     error   // nil if and only if Outcome is Saved
 	Receipt Receipt // of a saved direct note
 	Number  uint64  // of the transition that holds a saved payment
+
+	payer payer
 }
 
 func refused(id NoteID, cause error) Result {
@@ -87,6 +89,13 @@ func resultOf(r writer.Result) Result {
 		return refused(r.NoteID, r.Cause)
 	}
 	return inDoubt(r.NoteID, r.Cause)
+}
+
+// resultOf is for one of the writer's own payments.
+func (w *Writer) resultOf(r writer.Result) Result {
+	result := resultOf(r)
+	result.payer = payer{w.key.Address(), result.Number}
+	return result
 }
 
 func (r Result) pair() (Result, error) { return r, r.Err }

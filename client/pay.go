@@ -73,7 +73,7 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 	if next.ID != "" {
 		next.Terms = termsOf(w.client.net, batch)
 	}
-	tell := func(r writer.Result) { done(resultOf(r)) }
+	tell := func(r writer.Result) { done(w.resultOf(r)) }
 	ended := func(r writer.Result) {
 		if next.Recalled {
 			w.tellAgain(r, tell)

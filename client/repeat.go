@@ -11,8 +11,7 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-// An id's stored outcome is given again only after the operators were asked whether the folder is astray. If it is,
-// the id is in doubt. If they do not answer, what they last showed stands, so that a repeat keeps its answer in an outage.
+// An id's stored outcome is given again only once the operators have shown that the folder is not astray. Otherwise the id is in doubt.
 
 // A repeat is a request that the folder alone has answered.
 type repeat struct {
@@ -24,7 +23,6 @@ type repeat struct {
 // repeats is the loop's state of those. One read at a time serves all that came before it began.
 type repeats struct {
 	waiting []repeat
-	astray  error // as of the last read that was answered
 	pace    *rate.Limiter
 }
 
@@ -40,7 +38,7 @@ type privateRefusal struct{ error }
 
 // tellAgain passes on a stored outcome, once the chain has been asked. It calls tell in the loop.
 func (w *Writer) tellAgain(stored writer.Result, tell func(writer.Result)) {
-	if _, private := errors.AsType[privateRefusal](stored.Cause); private || stored.Outcome == writer.InDoubt || w.options.TrustState {
+	if _, private := errors.AsType[privateRefusal](stored.Cause); private || stored.Outcome == writer.InDoubt {
 		tell(stored)
 		return
 	}
@@ -65,13 +63,10 @@ func (w *Writer) checkRepeats() {
 // endRepeats answers the first so many, whose read has ended with this error.
 func (w *Writer) endRepeats(count int, err error) {
 	r := &w.repeats
-	switch {
-	case err == nil || errors.Is(err, ErrAstray):
-		r.astray = err
-	case errors.Is(w.Err(), ErrAstray):
-		r.astray = w.Err()
+	if err != nil && errors.Is(w.Err(), ErrAstray) { // which says more
+		err = w.Err()
 	}
-	r.end(count, r.astray)
+	r.end(count, err)
 	if len(r.waiting) > 0 {
 		w.checkRepeats()
 	}

@@ -100,6 +100,8 @@ func (s *stage) answer(operator int, body codec.Value) (reply codec.Value, delay
 		return &wire.Welcome{Challenge: format.Challenge{Operator: uint8(operator)}}, delay
 	case *wire.Follow:
 		return nil, 0
+	case *wire.Search:
+		return &wire.Found{Held: true}, delay
 	case *wire.Ping:
 		return &wire.Pong{Voting: true}, delay
 	}

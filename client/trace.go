@@ -14,7 +14,7 @@ type Leg struct {
 	To     Address
 	Number uint64 // of the transition that paid it; 0 for a direct note, or if that is not known
 	Index  uint16 // among that transition's outputs
-	Saved  bool
+	Saved  bool   // Trace sets it to whether the operators have the note, or had it until it was consumed
 	Fate   Fate
 	Reason string // why it was returned, in the words of whoever returned it, if they are known
 
@@ -39,10 +39,7 @@ func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) e
 	var taken []*Leg
 	for i := range legs {
 		leg := &legs[i]
-		sent := Sent{To: leg.Via, Result: Result{NoteID: leg.NoteID}}
-		if leg.Saved {
-			sent.Outcome = Saved
-		}
+		sent := Sent{To: leg.Via, Result: Result{NoteID: leg.NoteID, payer: payer{key.Address(), leg.Number}}}
 		closed, err := c.HasLeft(ctx, leg.Via) // first, since such a desk consumes no more
 		if err != nil {
 			return err
@@ -51,6 +48,7 @@ func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) e
 		if err != nil {
 			return err
 		}
+		leg.Saved = leg.Fate != Unknown
 		if closed && leg.Fate == Waiting {
 			leg.Fate, leg.Reason = Returned, reasonDeskLeft
 		}

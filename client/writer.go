@@ -52,10 +52,6 @@ type WriterOptions struct {
 	// PrivateIDs declares that an idempotency key given to this state folder is given to no other.
 	// Without a majority, a keyed payment is then refused, and not in doubt, unless the writer is fenced.
 	PrivateIDs bool
-	// TrustState answers a repeat from the state folder without reading the chain, which in an outage takes the whole timeout.
-	// It is off by default, since a payment that the network has lost is then Saved. Set it only for a short-lived writer,
-	// when the operators have just failed to answer. See journal/bugs/go-repeat-of-a-lost-payment-stays-saved.md.
-	TrustState bool
 	// Credit says whose notes are credited. The chain records it, so nil means what the last writer stated.
 	// If none did, a wallet credits the desks of the network's Trusted accounts. For a desk,
 	// or with no such account, Receive and Follow stop the writer with ErrNoPolicy.

@@ -118,3 +118,35 @@ func TestTheBrowserClientDoesNotCallALostPaymentWaiting(t *testing.T) {
 	n.transfer("pay", n.wallet, friend, 1)
 	equal(t, "once another transition has its number", fate(), "unknown")
 }
+
+func TestALostDirectNoteIsUnknownUntilItsRepeatSendsItAgain(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.newWallet("shop.key")
+	send := func(id string, flags ...string) result {
+		return n.client("send", append(flags, "--key", n.wallet, "--to", n.address(shop), "--amount", "1", "--asset", "USD", "--id", id)...)
+	}
+	send("kept").exits(0)
+	n.losing(func() { send("lost").exits(0) })
+
+	equal(t, "the note that survived", n.fate(n.wallet, "kept"), "waiting")
+	type answer struct{ Fate, Outcome string }
+	lost := n.client("fate", "--key", n.wallet, "--id", "lost").exits(0, "has lost it")
+	equal(t, "the other", object[answer](lost), answer{"unknown", "in_doubt"})
+	send("kept").exits(0)
+	send("lost").exits(0)
+	equal(t, "after its repeat", n.fate(n.wallet, "lost"), "waiting")
+	equal(t, "notes in the mailbox", len(n.inbox(shop)), 2)
+
+	n.down()
+	send("kept", "--timeout", "1s").exits(4)
+}
+
+func TestTheBrowserClientSendsALostDirectNoteAgain(t *testing.T) {
+	n, b := walletPage(t)
+	friend := n.newWallet("friend.key")
+	sendAndAsk := func() string { return script[string](n, b, "fate", n.wallet, friend, "send", "lost") }
+	n.losing(func() { equal(t, "before the loss", sendAndAsk(), "waiting") })
+	equal(t, "after it", script[string](n, b, "fateOfStored", n.wallet, friend, "lost"), "unknown")
+	equal(t, "after its repeat", sendAndAsk(), "waiting")
+	equal(t, "notes in the mailbox", len(n.inbox(friend)), 1)
+}

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -21,8 +22,8 @@ on this machine or another.
   arrived   that desk has passed it on to the recipient's mailbox
   consumed  the recipient has committed a transition that took it. It may still send it back
   returned  it was not credited. 'receive' puts a payment back in the balance
-  unknown   it was refused, or is in doubt. Or it is saved, as the outcome then says, and
-            only the state folder that paid it can tell whether it came back,
+  unknown   it was refused or lost, or is in doubt. Or it is saved, as the outcome then says,
+            and only the state folder that paid it can tell whether it came back,
             or it was sent back to a desk that is leaving, has left, or owes too little
 
 A wallet's payment goes through the desks that owe it money. The wallet cannot see when
@@ -105,7 +106,14 @@ func emitFate(cmd *cobra.Command, found foundNote) error {
 		}
 	}
 	answer.Returned = answer.Fate == client.Returned || answer.Fate == client.PartlyReturned
+	lost := found.Outcome == client.Saved && slices.ContainsFunc(found.legs, func(leg client.Leg) bool { return !leg.Saved && leg.Fate == client.Unknown })
 	switch {
+	case lost && found.legs[0].Direct():
+		answer.Outcome = client.InDoubt
+		progress(cmd, "The network has lost it. Repeating its command with this --id sends it again.")
+	case lost:
+		answer.Outcome = client.InDoubt
+		progress(cmd, "The network has lost its note, and the chain still has its debit. See \"Too many old disks\" in docs/runbook.md.")
 	case answer.Fate != client.Unknown, answer.Reason != "":
 		answer.Outcome = client.Saved
 	case found.Outcome == client.Saved:

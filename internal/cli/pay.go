@@ -67,22 +67,17 @@ func (s *session) payAsWriter(o *order, accountFile string) (client.Result, erro
 		return client.Result{}, notAttempted{unspared}
 	case unspared != nil && o.drawn:
 		return refusedUntried(unspared)
+	case unspared != nil: // a desk may run elsewhere, and only the operators can answer a repeat
+		return client.Result{}, idUnchecked(unspared)
 	}
 	writer, err := s.openWriter(accountFile, func(options *client.WriterOptions) error {
 		options.PrivateIDs = o.drawn // a drawn id is not printed if it is refused
-		options.TrustState = unspared != nil
 		return nil
 	})
 	if err != nil {
 		return client.Result{}, notAttempted{err}
 	}
 	defer func() { _ = writer.Close() }() // what matters was synced before Pay returned
-	// A desk may run elsewhere, so only an answer that needs no claim can be given.
-	if unspared != nil {
-		if earlier, _ := writer.Lookup(o.id); earlier.Outcome == client.InDoubt {
-			return client.Result{}, idUnchecked(unspared)
-		}
-	}
 	result, err := writer.Pay(s.cmd.Context(), o.id, o.Payment)
 	switch {
 	case errors.Is(err, client.ErrAstray):

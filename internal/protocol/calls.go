@@ -109,6 +109,8 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 	switch m := call.Body.(type) {
 	case *wire.Lookup:
 		return m.Mailbox, nil
+	case *wire.Search:
+		return m.Address, nil
 	case *wire.AskStanding:
 		return m.Mailbox, nil
 	}
@@ -201,6 +203,12 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 		c.reads.Chain(s, caller, read.Reader{Address: *call.Key, Custody: custody, Token: call.Sender}, m)
 	case *wire.Lookup:
 		c.reads.Lookup(s, caller, call.Sender, custody, m)
+	case *wire.Search:
+		if m.Number == 0 {
+			c.reads.Search(s, caller, call.Sender, m)
+		} else {
+			c.reads.SearchOutputs(s, caller, call.Sender, m, c.outputs.Load)
+		}
 	case *wire.AskStanding:
 		c.standing(s, caller, call, m)
 	case *wire.ReadRoot:

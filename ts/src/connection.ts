@@ -98,7 +98,9 @@ export class Connection {
     if (this.closed) return Promise.reject(this.closed);
     const id = ++this.#lastID;
     // Operators are not told who sends a note, or who asks after one.
-    const key = ["ping", "send", "lookup", "askStanding"].includes(body.type) ? undefined : this.#credential(body.signer ?? this.login.key);
+    const key = ["ping", "send", "lookup", "search", "askStanding"].includes(body.type)
+      ? undefined
+      : this.#credential(body.signer ?? this.login.key);
     if (this.#queue.push({ id, key, body }) === 1) queueMicrotask(() => this.#flush());
     if (body.type === "ping") return this.#replyTo(id);
     const kind = classOf(body);

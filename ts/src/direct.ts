@@ -53,6 +53,23 @@ export function isConsumed(pool: Pool, mailbox: Uint8Array, note: Uint8Array): P
   return ask(pool, { type: "lookup", mailbox, note }, "fate", (fate) => fate.consumed);
 }
 
+/** Asks the operators where a note is. Give the number of this key's transition that paid it, if one did, since it may be on its way. */
+export async function search(
+  pool: Pool,
+  mailbox: Uint8Array,
+  note: Uint8Array,
+  paidBy?: bigint,
+): Promise<"waiting" | "consumed" | undefined> {
+  const inMailbox = { address: mailbox, number: 0n };
+  // It may arrive between two questions.
+  const places = paidBy ? [inMailbox, { address: pool.login.key.address, number: paidBy }, inMailbox] : [inMailbox];
+  for (const place of places) {
+    const { consumed, held } = await ask(pool, { type: "search", note, ...place }, "found", (found) => found);
+    if (consumed || held) return consumed ? "consumed" : "waiting";
+  }
+  return undefined;
+}
+
 export class Sender {
   #sharesIDs = false; // once that is known, it holds for good
 
@@ -77,6 +94,12 @@ export class Sender {
     }
   }
 
+  /** Makes a lost note again. It returns nothing if the note was sealed at random, as the first releases did. */
+  async remake(id: string, order: Order, noteID: Uint8Array): Promise<Note | undefined> {
+    const note = await this.#seal({ id, order }, timeOf(noteID));
+    return equalBytes(note.id, noteID) ? note : undefined;
+  }
+
   /** The id's first record names the note. Its second says whether that was refused, or is open to repeats. */
   async #sendNamed(sending: Sending, note: Note): Promise<Result> {
     if (!sending.note) {
@@ -96,7 +119,6 @@ export class Sender {
     // A note from before ids had records may be saved, whatever its id was used for since.
     if (!isOurs && sending.note) return this.#offer(sending, note, true);
     check(isOurs, "id_reused", reused);
-    if (first.record.saved) return { ...saved, noteID: bytesToHex(first.record.note) };
     // Another store's note may be saved, though this one has refused its own.
     const mayRefuse = sending.barred && equalBytes(first.record.note, note.id);
     if (mayRefuse && (await isConsumed(this.pool, note.to, note.id))) return { ...saved, noteID: bytesToHex(note.id) };
@@ -114,7 +136,7 @@ export class Sender {
     });
   }
 
-  #seal({ id, order }: Sending, time: number): Promise<Note> {
+  #seal({ id, order }: Pick<Sending, "id" | "order">, time: number): Promise<Note> {
     const { network, key } = this.pool.login;
     return seal(network, key, { ...order, route: noRoute }, { time, id });
   }
@@ -128,9 +150,9 @@ export class Sender {
     return new RecordChain(this.pool, recordKey(network, key, id));
   }
 
-  /** A note that this store cannot send is known to be saved once it is consumed. */
+  /** A note that this store cannot send is saved if the operators have it. */
   async #lookUp(to: Uint8Array, note: Uint8Array, otherwise: Verdict): Promise<Result> {
-    return { ...((await isConsumed(this.pool, to, note)) ? saved : otherwise), noteID: bytesToHex(note) };
+    return { ...((await search(this.pool, to, note)) ? saved : otherwise), noteID: bytesToHex(note) };
   }
 
   /** `again` says that the note may have been saved before. */

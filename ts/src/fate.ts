@@ -4,12 +4,12 @@ import type { Chain } from "./chain.js";
 import { toText } from "./codec.js";
 import type { Collector } from "./collector.js";
 import { Departures, deskLeft } from "./departures.js";
-import { isConsumed } from "./direct.js";
+import { isConsumed, search } from "./direct.js";
 import { check } from "./errors.js";
 import { parseAddress } from "./keys.js";
 import type { Incoming } from "./mailbox.js";
 import type { Sent } from "./outbox.js";
-import type { Part, Payer } from "./payer.js";
+import type { Part } from "./payer.js";
 import type { Pool } from "./pool.js";
 import { records } from "./register.js";
 import type { Store } from "./store.js";
@@ -18,7 +18,7 @@ import type { Writer } from "./writer.js";
 /**
  * Waiting: in the mailbox of `via`, which is the recipient or a desk on the way. Arrived: that desk has passed it on to the
  * recipient's mailbox. Consumed: the recipient has taken it, and may still send it back. Returned: it was not credited.
- * Unknown: it is not known to be saved, or another store made the payment, and only that one knows its notes.
+ * Unknown: the operators do not have it, or another store made the payment, and only that one knows its notes.
  */
 export type LegState = "unknown" | "waiting" | "arrived" | "consumed" | "returned";
 
@@ -44,9 +44,13 @@ export function bringsBack(note: Incoming, { noteID, via, amount }: Part, direct
 }
 
 /** Asks whether a note of a payment is consumed. */
-export function isTaken(pool: Pool, { via, noteID }: Omit<Part, "amount">): Promise<boolean> {
+export function isTaken(pool: Pool, part: Omit<Part, "amount">): Promise<boolean> {
+  return isConsumed(pool, ...placeOf(part));
+}
+
+function placeOf({ via, noteID }: Omit<Part, "amount">): [mailbox: Uint8Array, note: Uint8Array] {
   check(typeof noteID === "string" && /^[0-9a-f]{64}$/i.test(noteID), "malformed", "a note's id is 64 hexadecimal digits");
-  return isConsumed(pool, parseAddress(via), hexToBytes(noteID));
+  return [parseAddress(via), hexToBytes(noteID)];
 }
 
 /** Returns the notes that a payment names. If it has no parts, one stands for the whole. */
@@ -65,7 +69,6 @@ export class Tracer {
     private readonly pool: Pool,
     private readonly chain: Chain,
     private readonly writer: Writer,
-    private readonly payer: Payer,
     private readonly collector: Collector,
     private readonly store: Store,
   ) {}
@@ -73,8 +76,6 @@ export class Tracer {
   async fateOf(sent: Sent): Promise<Fate> {
     const parts = partsOf(sent);
     if (parts.length === 0 || sent.outcome === "refused") return { state: "unknown", legs: [] };
-    const lost = sent.outcome === "saved" && sent.number !== undefined && !(await this.payer.isOnRecord(sent));
-    if (lost) return { state: "unknown", legs: parts.map((part) => ({ ...part, state: "unknown" })) };
     // Without its parts, a payment from the balance may be at any desks, so only a return of all of it tells anything.
     const placed = sent.direct || sent.parts !== undefined;
     const departures = new Departures(this.pool);
@@ -82,8 +83,9 @@ export class Tracer {
       parts.map(async (part): Promise<Leg> => {
         if (!placed) return { ...part, state: "unknown" };
         const { closed } = await departures.standing(parseAddress(part.via)); // first, since such a desk consumes no more
-        if (await isTaken(this.pool, part)) return { ...part, state: part.via === sent.to ? "consumed" : "arrived" };
-        if (sent.outcome !== "saved") return { ...part, state: "unknown" };
+        const found = await search(this.pool, ...placeOf(part), sent.number);
+        if (found === "consumed") return { ...part, state: part.via === sent.to ? "consumed" : "arrived" };
+        if (!found) return { ...part, state: "unknown" };
         return closed ? { ...part, state: "returned", reason: deskLeft } : { ...part, state: "waiting" };
       }),
     );
@@ -100,8 +102,8 @@ export class Tracer {
     for await (const note of this.collector.preview()) mark(note);
     (await this.collector.received()).forEach(mark);
     if (sent.direct) return this.#markDecline(legs);
-    // Until the payment is known to have committed, its number may be another's.
-    const committed = sent.outcome === "saved" || legs.some(({ state }) => state !== "unknown");
+    // Unless the operators have one of its notes, its number may be another's.
+    const committed = legs.some(({ state }) => state !== "unknown");
     if (sent.number === undefined || !committed) return;
     const register = await this.writer.registerAt(await this.chain.head());
     for (const [index, leg] of legs.entries()) if (register.records.has(records.returned(sent.number, index))) leg.state = "returned";

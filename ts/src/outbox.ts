@@ -2,8 +2,8 @@
 //
 // A payment is refused only if the operators hold a refusal of its id, or if its call drew the id and gives it to nobody.
 import { equalBytes } from "@noble/curves/utils.js";
-import { bytesToHex } from "@noble/hashes/utils.js";
-import { deskSends, type Sender } from "./direct.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
+import { deskSends, search, type Sender } from "./direct.js";
 import { check, Rejected } from "./errors.js";
 import type { Note, Receipt, Transition } from "./format.js";
 import { boundID, drawnAt, fitsID, isPayID, isVoid, newPayID, reused, voidID, type Order } from "./keyed.js";
@@ -39,7 +39,7 @@ export interface Sent extends Required<Payment>, Verdict {
 /** A stored payment. One in doubt has its note or its last transition, once that may have left. */
 interface Letter {
   sent: Sent;
-  note?: Note;
+  note?: Note | undefined;
   transition?: Transition;
   /** Its call drew the id, and has not given it out. */
   concealed?: boolean;
@@ -54,6 +54,8 @@ interface Letter {
 const interrupted: Verdict = { outcome: "refused", reason: "it was interrupted before it was sent", obstacle: "interrupted" };
 const taken: Verdict = { outcome: "in_doubt", reason: "another tab is still at work on it", obstacle: "rival" };
 
+const untraced: Verdict = { outcome: "in_doubt", reason: "the operators have no trace of it, and this store cannot safely make it again" };
+
 const samePayment = (a: Sent, b: Sent) =>
   a.direct === b.direct && a.to === b.to && a.asset === b.asset && a.amount === b.amount && equalBytes(a.memo, b.memo);
 
@@ -61,9 +63,8 @@ const orderOf = (sent: Omit<Sent, "id">): Order => ({ ...sent, to: parseAddress(
 const shown = ({ sent, concealed }: Letter): Sent =>
   concealed ? { ...sent, id: sent.outcome === "refused" ? voidID(sent.id) : "" } : sent;
 const hasEnded = ({ sent, final }: Letter) => sent.outcome === "saved" || final === true;
-/** Reports whether an ended letter's outcome is one that the chain recorded, and so holds only while the chain has it. */
-const restsOnChain = ({ sent, concealed, recorded }: Letter) =>
-  !sent.direct && (sent.outcome === "saved" ? sent.parts !== undefined || recorded === true : !concealed);
+/** The store is a cache: operators that resume from old disks can lose an outcome. Only the refusal of a direct note or of a concealed id needs none. */
+const restsOnOperators = ({ sent, concealed }: Letter) => sent.outcome === "saved" || (!sent.direct && !concealed);
 
 export class Outbox {
   readonly #turns: Turns;
@@ -150,7 +151,7 @@ export class Outbox {
     const look = async () => {
       const letter = (await read()) ?? (wanted && { sent: wanted });
       check(letter, "unknown_id", "nothing was sent under this id");
-      return hasEnded(letter) && !restsOnChain(letter) ? shown(letter) : { ...shown(letter), ...taken };
+      return hasEnded(letter) && !restsOnOperators(letter) ? shown(letter) : { ...shown(letter), ...taken };
     };
     return this.#turns.take(id, async () => task(await read()), look);
   }
@@ -174,22 +175,27 @@ export class Outbox {
   }
 
   async #repeat(letter: Letter): Promise<Sent> {
-    if (hasEnded(letter)) return restsOnChain(letter) ? this.#confirm(letter) : shown(letter);
+    if (hasEnded(letter)) return restsOnOperators(letter) ? this.#confirm(letter) : shown(letter);
     if (letter.concealed) return this.#end(letter.sent, interrupted, true);
     const barred = letter.barred === true || letter.sent.outcome === "refused";
     return this.#attempt({ ...letter, sent: { ...letter.sent, ...unproved }, barred }, "repeat");
   }
 
-  /** Gives a letter's outcome again if the chain has it. Otherwise the letter is in doubt again, and a claim decides it. */
-  async #confirm(letter: Letter): Promise<Sent> {
-    const { sent } = letter;
+  /** Gives a letter's outcome again if the operators have it. Otherwise the letter is in doubt again, and a new try decides it. */
+  async #confirm({ sent, recorded }: Letter): Promise<Sent> {
+    const reopened: Letter = { sent: { ...sent, ...unproved }, barred: sent.outcome === "refused" };
+    const noteID = hexToBytes(sent.noteID ?? "");
+    const held = async () => noteID.length > 0 && (await search(this.pool, parseAddress(sent.to), noteID)) !== undefined;
+    // The first release's chains list no payments, so a chain that lacks such a one proves no loss.
+    const unlisted = !sent.direct && sent.outcome === "saved" && !sent.parts && !recorded;
     try {
-      const stands = await this.payer.isOnRecord(sent);
-      if (stands) return sent;
+      if ((!sent.direct && (await this.payer.isOnRecord(sent))) || ((sent.direct || unlisted) && (await held()))) return sent;
+      if (sent.direct) reopened.note = await this.sender.remake(sent.id, orderOf(sent), noteID);
     } catch (error) {
       return { ...sent, ...failed(error, true) };
     }
-    const reopened: Letter = { sent: { ...sent, ...unproved }, barred: sent.outcome === "refused" };
+    if (sent.direct ? !reopened.note : unlisted) return { ...sent, ...untraced };
+    delete reopened.sent.receipt;
     await this.store.put(sent.id, reopened);
     return this.#attempt(reopened, "repeat");
   }

@@ -74,7 +74,7 @@ export class Wallet {
     this.#writer = writer;
     this.#collector = new Collector(this.#pool, this.#chain, writer, own);
     const [sender, payer] = [new Sender(this.#pool, this.#chain), new Payer(this.#pool, this.#chain, writer)];
-    this.#tracer = new Tracer(this.#pool, this.#chain, writer, payer, this.#collector, own);
+    this.#tracer = new Tracer(this.#pool, this.#chain, writer, this.#collector, own);
     this.#outbox = new Outbox(this.#pool, sender, payer, within(own, "sent/"), withhold);
   }
 

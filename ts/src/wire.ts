@@ -25,6 +25,7 @@ const Request = union({
   readKept: struct({}), // A wallet never asks for this. It keeps the tags in step.
   follow: struct({ redirects: bool }),
   askStanding: struct({ mailbox: f.Address, fresh: bool }),
+  search: struct({ address: f.Address, note: f.NoteID, number: u64 }),
 });
 /** One that needs a key is made with the wallet's own, unless it names a `signer`. */
 export type Request = Of<typeof Request> & { signer?: Key };
@@ -70,6 +71,7 @@ const Reply = union({
     diskMs: u16,
     peersMs: u16,
   }),
+  found: struct({ consumed: bool, held: bool }),
 });
 export type Reply = Of<typeof Reply>;
 export type ReplyOf<T extends Reply["type"]> = Extract<Reply, { type: T }>;

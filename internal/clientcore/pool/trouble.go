@@ -91,6 +91,9 @@ func (p *Pool) queueSince(began time.Time) error {
 		if c.heard.After(began) && tellsOfQueue(&c.owner.grant) {
 			return c.owner.errBusy()
 		}
+		if !c.granted && c.load[notesClass] > batchNotes { // its first grant may itself be in the queue
+			return errQueued
+		}
 	}
 	if running && p.queuedAt.After(began) {
 		return errQueued

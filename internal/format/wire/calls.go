@@ -206,7 +206,7 @@ func (m *Lookup) Code(c *codec.Coder) {
 	m.Note.Code(c)
 }
 
-// Fate answers a Lookup. A note that has a receipt and is not consumed is waiting.
+// Fate answers a Lookup.
 type Fate struct{ Consumed bool }
 
 // Code implements codec.Value.

@@ -104,7 +104,7 @@ type Request struct {
 var requestBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Ping{}, 2: &Send{}, 3: &Fetch{}, 4: &Claim{}, 5: &Submit{},
 	6: &ReadChain{}, 7: &ReadRoot{}, 8: &Lookup{}, 9: &Status{}, 10: &ReadKept{}, 11: &Follow{}, 12: &AskStanding{},
-	13: &AskStance{}, 20: &Close{},
+	13: &Search{}, 19: &AskStance{}, 20: &Close{},
 })
 
 // Code implements codec.Value.
@@ -164,7 +164,7 @@ type Reply struct {
 var replyBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Welcome{}, 2: &Problem{}, 3: &Pong{}, 4: &Receipts{}, 5: &Page{}, 6: &Claimed{},
 	7: &format.Stretch{}, 8: &History{}, 9: &format.Root{}, 10: &Fate{}, 11: &Health{}, 12: &Redirect{},
-	13: &KeptPage{}, 14: &format.Handovers{}, 15: &Standing{}, 16: &Grant{},
+	13: &KeptPage{}, 14: &format.Handovers{}, 15: &Standing{}, 16: &Grant{}, 17: &Found{},
 })
 
 // Code implements codec.Value.

@@ -32,6 +32,7 @@ type Reads struct {
 	accounts *fold.Accounts
 	parked   map[format.Address][]*fetch
 	turns
+	outlines outlines
 
 	rosters   map[uint64]func(*wire.Roster) // that await a sibling's answer, by nonce
 	inquiries map[uint64]verdict            // likewise
@@ -115,7 +116,7 @@ func (j *join) await(then func(ok bool)) {
 // Fetch replies with the next page of a mailbox.
 func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, token format.TokenID, mailbox format.Address, custody format.Custody, m *wire.Fetch) {
 	f := &fetch{Reads: rs, Fetch: *m, shard: s, caller: caller, token: token, mailbox: mailbox, custody: custody, began: rs.h.Now, pause: stableAfter}
-	if f.Cursor.Session != f.session() {
+	if f.Cursor.Session != f.sessionOf(f.shard) {
 		f.Cursor = wire.Cursor{}
 	}
 	if max(f.Cursor.Next, f.Cursor.End) > rs.boxes.Arrived() { // it would pass over the notes to come
@@ -132,8 +133,8 @@ func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, token format.TokenID
 	}
 }
 
-// session names one numbering of the arrivals. A shard that moves away and back gets another.
-func (f *fetch) session() uint64 { return f.h.Session + uint64(f.shard.Mine()) }
+// sessionOf names one numbering of the arrivals. A shard that moves away and back gets another.
+func (rs *Reads) sessionOf(s *host.Replica) uint64 { return rs.h.Session + uint64(s.Mine()) }
 
 // survey begins a pass. Most first fetches are a wallet's, which finds nothing, or notes that all operators have long had.
 func (f *fetch) survey() {
@@ -172,7 +173,7 @@ func (f *fetch) surveyed(ok bool) {
 		f.serve()
 	default:
 		f.askChain().await(f.orDecline(f.shard, f.caller, func() {
-			f.Cursor.Session = f.session()
+			f.Cursor.Session = f.sessionOf(f.shard)
 			f.serve()
 		}))
 	}

@@ -42,4 +42,10 @@ var clients = []breakage{
 		edit{"clientcore/writer/pipeline.go", "m.claim.presumed, m.claim.granted = false, true", ""}),
 	broken("an operator that is cut off is soon forgiven", "TestAWriterGetsPastTwoOperatorsThatAreCutOff", "first is saved",
 		edit{"clientcore/pool/attempt.go", "time.Duration(max(p.minority(), 1)) * each", "each / 4"}),
+	broken("a search asks no peer for notes", "TestASearchFindsANoteThatItsOperatorMissed", "stale read",
+		edit{"protocol/read/search.go", "q.lanes.Barrier(q.shard, q.orDecline(", "func(_ *host.Replica, done func(bool)) { done(true) }(q.shard, q.orDecline("}),
+	broken("a search asks no peer for commits", "TestASearchKnowsOfAConsumptionThatItsOperatorMissed", "stale read",
+		edit{"protocol/read/search.go", "q.chains.Barrier(q.shard, q.Address, ", "func(done func(bool)) { done(true) }("}),
+	broken("a search vouches for any copy", "TestASearchDoesNotVouchForANoteOnOneDisk", "note lost",
+		edit{"protocol/read/search.go", "held || q.lanes.Stable(q.shard, r.Position)", "true"}),
 }

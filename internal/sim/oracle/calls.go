@@ -25,7 +25,7 @@ type Call struct {
 	pass     *pass
 	outdated bool   // its key had been replaced when it arrived, or was never the desk's
 	outsider bool   // it reads an account that had shut its key out when it arrived
-	floor    uint64 // what was true when it arrived: a head, a height, or 1 for a consumed note
+	floor    uint64 // what was true when it arrived: a head, a height, 1 for a consumed note, or its progress
 	answers  map[format.NoteID]bool
 	owed     map[format.NoteID]int  // answers that the client still awaits
 	doubted  map[format.NoteID]bool // by a forwarder
@@ -72,6 +72,8 @@ func (o *Oracle) Arrived(s *Session, holder format.Key, body codec.Value) *Call 
 		if o.Consumed(m.Note) && o.notes[m.Note].To == m.Mailbox {
 			c.floor = 1
 		}
+	case *wire.Search:
+		c.floor = o.progress(m)
 	}
 	return c
 }
@@ -123,6 +125,8 @@ func (c *Call) Answered(by *Replica, reply codec.Value) {
 			Fail("root went back", "a read returned height %d, after another had returned %d", m.Height(), c.floor)
 		}
 		a.read = max(a.read, m.Height())
+	case *wire.Found:
+		c.found(m)
 	case *wire.Fate:
 		if id := c.body.(*wire.Lookup).Note; m.Consumed && !o.Consumed(id) || !m.Consumed && c.floor > 0 {
 			Fail("stale read", "a lookup of note %s says consumed: %t", Short(id), m.Consumed)

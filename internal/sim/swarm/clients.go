@@ -76,6 +76,9 @@ func (r *run) look(d *role) {
 		if len(d.history) > 0 {
 			c.Call(n, &wire.Lookup{Mailbox: c.Address, Note: d.history[len(d.history)-1].Notes[0].ID})
 		}
+		if id, sent := r.Oracle.Latest(c.Address); sent {
+			c.Call(n, &wire.Search{Address: c.Address, Note: id})
+		}
 	default:
 		r.fetchOnce(c, n, &wire.Fetch{MaxBytes: pick[uint32](r.Rand, 0, 1, 600)})
 	}
