@@ -54,6 +54,21 @@ func TestAnAbandonedPaymentIsPaidOnlyOnAFreshYes(t *testing.T) {
 	n.holds(n.wallet, 6000)
 }
 
+func TestAPhoneThatSleepsInTheMiddleOfAPaymentAsksWhenItWakes(t *testing.T) {
+	n, b := fundedPage(t)
+	eval[chromedp.Void](b, `void (window.realSend = WebSocket.prototype.send)`)
+	b.losesWrites()
+	b.enters("#pay", n.address(n.desk(0)), "40", "Order 19")
+	b.click("#confirm")
+	b.awaitLoss()
+	b.threeDaysPass()
+	eval[chromedp.Void](b, `void (WebSocket.prototype.send = realSend)`)
+	b.shows("#question", "40.00 USD")
+	b.click("#question-no")
+	b.pays("#pay", n.address(n.desk(0)), "1", "", "Saved")
+	n.holds(n.wallet, 9900)
+}
+
 func TestAnAbandonedPaymentThatGotThroughNeedsNoAnswer(t *testing.T) {
 	n, b := fundedPage(t)
 	eval[chromedp.Void](b, `{

@@ -251,6 +251,17 @@ export class Outbox {
       Object.assign(sent, { parts, number: transition.header.number, noteID: parts[0]?.noteID });
       return this.store.put(sent.id, { sent, transition } satisfies Letter);
     };
-    return this.payer.pay({ id: sent.id, order: orderOf(sent), own, repeat, barred, header: transition?.header, seen: sent.seen, keep });
+    const withheld = () => this.withhold(sent);
+    return this.payer.pay({
+      id: sent.id,
+      order: orderOf(sent),
+      own,
+      repeat,
+      barred,
+      header: transition?.header,
+      seen: sent.seen,
+      keep,
+      withheld,
+    });
   }
 }

@@ -36,6 +36,7 @@ export interface Paying {
   seen: bigint | undefined;
   /** Stores each transition, before it is sent. */
   keep: (transition: Transition, parts: Part[]) => Promise<void>;
+  withheld: () => boolean;
 }
 
 /** It has the note's id if the operators had that, and is `recorded` if the chain's register had. */
@@ -77,7 +78,7 @@ export class Payer {
         noteID: bytesToHex(note.id),
       }));
       await paying.keep(signed.transition, parts);
-      const verdict = await this.writer.submit(signed);
+      const verdict = await this.writer.submit(signed, undefined, paying.withheld);
       held ||= verdict.outcome === "in_doubt";
       if (verdict.outcome !== "refused" || verdict.obstacle === "rival") return verdict;
       return presumed && !paying.own && grounds.includes(verdict.obstacle) ? unconfirmed : this.#giveUp(paying, head, verdict);
