@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -49,38 +48,6 @@ func heirOf(standing *wire.Standing) *Address {
 		return nil
 	}
 	return standing.Leaving.Heir
-}
-
-// lastHeir follows a desk's heirs to one whose chain is open. It returns nil if they end, or lead round in a circle.
-func (c *Client) lastHeir(ctx context.Context, desk Address) (*Address, error) {
-	heir := &desk
-	for range format.MaxHeirs {
-		standing, err := c.standing(ctx, *heir, true)
-		if err != nil || !standing.Closed {
-			return heir, err
-		}
-		heir = heirOf(standing)
-		if heir == nil {
-			break
-		}
-	}
-	return nil, nil
-}
-
-// successorOf is lastHeir, asked once for each closed desk. Its heirs may take MaxHeirs calls to follow, and a stranger
-// can have any number of returns bounce. If the answer has closed since, the return bounces again, and goes on from there.
-// It runs outside the loop.
-func (w *Writer) successorOf(desk Address) (heir *Address, err error) {
-	var known bool
-	w.inLoop(func() { heir, known = w.departures.successors[desk] })
-	if known {
-		return heir, nil
-	}
-	heir, err = w.client.lastHeir(w.life, desk)
-	if err == nil {
-		w.inLoop(func() { w.departures.successors[desk] = heir })
-	}
-	return heir, err
 }
 
 // desksAreOpen reports whether a payment's desks were lately found open, and otherwise asks about them.

@@ -151,7 +151,7 @@ func TestAKeyThatAColleagueLeavesOpensNoStrangersBounce(t *testing.T) {
 	ours.expectWaiting(desk, 0)
 }
 
-// A stranger that names itself as its heir would otherwise cost the desk MaxHeirs calls for each bounce, one after another.
+// A stranger that names itself as its heir would otherwise cost the desk calls for each bounce, one after another.
 func TestADeskFollowsAClosedDesksHeirsOnce(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	desk, stranger := ours.desks[0], theirs.desks[0]

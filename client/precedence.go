@@ -65,11 +65,12 @@ func (w *Writer) bounceMayCome(ctx context.Context, closed Address) (bool, error
 	}
 	known := standings{}
 	for _, payer := range account.Partitions {
-		line, err := known.lineTo(ctx, w.client, payer, w.key.Address())
+		// The line goes through desks that have not left yet, too.
+		line, elsewhere, err := known.line(ctx, w.client, payer, func(a Address, _ *wire.Standing) bool { return a == w.key.Address() })
 		if err != nil {
 			return false, err
 		}
-		if line == nil {
+		if elsewhere {
 			continue
 		}
 		hops := [][2]Address{{payer, closed}, {closed, payer}}
@@ -81,7 +82,9 @@ func (w *Writer) bounceMayCome(ctx context.Context, closed Address) (bool, error
 		}
 		for _, hop := range hops {
 			call := link.Call{Body: &wire.AskStanding{Mailbox: hop[0], Towards: &hop[1]}, Key: &w.key}
-			if standing, _, err := link.Do[*wire.Standing](ctx, w.client.pool, call, nil); err != nil || standing.Sending {
+			// What the closed desk itself has paid is no bounce, and may be waiting for the room that these returns take.
+			standing, _, err := link.Do[*wire.Standing](ctx, w.client.pool, call, nil)
+			if err != nil || standing.Bouncing || standing.Sending && hop[0] != closed {
 				return true, err
 			}
 		}
@@ -92,16 +95,4 @@ func (w *Writer) bounceMayCome(ctx context.Context, closed Address) (bool, error
 		}
 	}
 	return false, nil
-}
-
-// lineTo returns a desk and the heirs that lead from it to another, whether or not they have left yet. It is nil if they lead elsewhere.
-func (known standings) lineTo(ctx context.Context, c *Client, desk, last Address) (line []Address, _ error) {
-	for ; desk != last; desk = *heirOf(known[desk].Standing) {
-		standing, err := known.of(ctx, c, desk)
-		if err != nil || heirOf(standing) == nil || slices.Contains(line, desk) {
-			return nil, err
-		}
-		line = append(line, desk)
-	}
-	return append(line, last), nil
 }

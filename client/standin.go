@@ -4,9 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Only the key that was paid may return a payment. Once a desk has left, its heir does so in its place, and names
@@ -70,39 +68,6 @@ func claimedReturn(note *Incoming, key Address) (claimed Incoming, ok bool) {
 		claimed.Route = Route{Returns: note.For, PassTo: s.payee, Whole: note.Whole}
 	}
 	return claimed, true
-}
-
-// standings remembers, for some notes that are in hand, what the operators said of the desks that those name.
-// It must not outlive them, since a desk that is open may have left by the time of the next.
-type standings map[Address]standingOrError
-
-type standingOrError struct {
-	*wire.Standing
-	err error
-}
-
-func (known standings) of(ctx context.Context, c *Client, desk Address) (*wire.Standing, error) {
-	answer, asked := known[desk]
-	if !asked {
-		answer.Standing, answer.err = c.standing(ctx, desk, true)
-		known[desk] = answer
-	}
-	return answer.Standing, answer.err
-}
-
-// succeeds reports whether a desk has left, and another is among its heirs and theirs.
-func (known standings) succeeds(ctx context.Context, c *Client, heir, desk Address) (bool, error) {
-	for range format.MaxHeirs {
-		standing, err := known.of(ctx, c, desk)
-		if err != nil || !standing.Closed || heirOf(standing) == nil {
-			return false, err
-		}
-		desk = *heirOf(standing)
-		if desk == heir {
-			return true, nil
-		}
-	}
-	return false, nil
 }
 
 // vouchFor reports whether the desk that a claimed return is from has left the account of the desk that sent it.

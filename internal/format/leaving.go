@@ -9,8 +9,11 @@ import "noterelay.example/noterelay/internal/format/codec"
 // If the payer has closed too, operators pass the bounce on to its heir, with the payment's salt.
 // The stamp's index counts how often they have. The payer has left the heir a key that opens its outputs.
 
-// MaxHeirs is how often a bounce is passed on. Two desks that named each other, and were both abandoned, would pass it for ever.
-const MaxHeirs = 64
+// MaxHeirs is how often a bounce is passed on. No account has room for a longer line of heirs, so this ends only a circle.
+const MaxHeirs = MaxPartitions - 1
+
+// LeaverToken stands for the sender of the outputs of a desk that is leaving or has left.
+var LeaverToken = TokenID{15: 1}
 
 // IsBounce reports whether a stamp, which may be nil, is that of a bounce.
 func (s *Stamp) IsBounce() bool { return s != nil && s.Number == 0 }

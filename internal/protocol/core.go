@@ -135,7 +135,7 @@ func Start(cfg Config) (*Core, error) {
 	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.onArrival, c.onFiled
 	c.boxes.Resume()
 	c.chains.OnCommit, c.chains.OnAmend = c.accounts.Moved, c.accounts.Amended
-	c.outputs.Send, c.outputs.Tell = c.send, c.chains.TellDelivered
+	c.outputs.Send, c.outputs.Tell, c.outputs.Leaves = c.send, c.chains.TellDelivered, c.chains.Leaves
 	c.outputs.Resume(c.chains.Committed)
 	c.lanes.PastQuota, c.chains.OnClosed, c.bounces.Send = c.chains.PastQuota, c.bounces.Wake, c.send
 	c.lanes.Ending, c.lanes.Refuses = c.chains.Ending, c.chains.Refuses

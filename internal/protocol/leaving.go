@@ -15,7 +15,8 @@ func (c *Core) standing(s *host.Replica, caller host.Caller, call *wire.Call, m 
 	reply := func() {
 		standing := c.chains.Standing(m.Mailbox)
 		if standing.Closed || standing.Leaving != nil {
-			standing.Sending = c.outputs.MayWait(m.Mailbox, *m.Towards) || standing.Closed && c.bounces.MayWait(m.Mailbox, *m.Towards)
+			standing.Bouncing = standing.Closed && c.bounces.MayWait(m.Mailbox, *m.Towards)
+			standing.Sending = standing.Bouncing || c.outputs.MayWait(m.Mailbox, *m.Towards)
 		} else if own && c.chains.DeniesOwner(s, m.Mailbox, &custody) == nil {
 			var read int
 			standing.Sending, read = c.outputs.MayHold(m.Mailbox, *m.Towards)

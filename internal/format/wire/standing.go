@@ -9,16 +9,17 @@ import (
 
 // A Standing is what anyone may know of a mailbox's chain.
 type Standing struct {
-	Account format.Hash     // that it is bound to; zero for a wallet's
-	Closed  bool            // its desk has left the account
-	Sending bool            // an output or a bounce of it may still be on its way to AskStanding.Towards
-	Leaving *format.Leaving // as its last transition states
+	Account  format.Hash     // that it is bound to; zero for a wallet's
+	Closed   bool            // its desk has left the account
+	Sending  bool            // an output or a bounce of it may still be on its way to AskStanding.Towards
+	Bouncing bool            // a bounce may
+	Leaving  *format.Leaving // as its last transition states
 }
 
 // Code implements codec.Value.
 func (m *Standing) Code(c *codec.Coder) {
 	m.Account.Code(c)
-	codeTwoFlags(c, &m.Closed, &m.Sending)
+	codeFlags(c, &m.Closed, &m.Sending, &m.Bouncing)
 	codec.Option(c, &m.Leaving)
 }
 
@@ -34,7 +35,7 @@ type AskStanding struct {
 func (m *AskStanding) Code(c *codec.Coder) {
 	m.Mailbox.Code(c)
 	towards := m.Towards != nil
-	codeTwoFlags(c, &m.Fresh, &towards)
+	codeFlags(c, &m.Fresh, &towards)
 	if towards && c.Decoding() {
 		m.Towards = new(format.Address)
 	}
@@ -43,20 +44,19 @@ func (m *AskStanding) Code(c *codec.Coder) {
 	}
 }
 
-// codeTwoFlags codes one number, in which the first flag counts 1 and the second 2.
-func codeTwoFlags(c *codec.Coder, first, second *bool) {
-	var flags uint8
-	if *first {
-		flags |= 1
+// codeFlags codes one number, in which the first flag counts 1, the second 2, and so on.
+func codeFlags(c *codec.Coder, flags ...*bool) {
+	var number uint8
+	for i, flag := range flags {
+		if *flag {
+			number |= 1 << i
+		}
 	}
-	if *second {
-		flags |= 2
-	}
-	codec.Uint(c, &flags)
-	if flags > 3 {
+	codec.Uint(c, &number)
+	if number>>len(flags) != 0 {
 		c.Fail(errors.New("a flag is unknown"))
 	}
-	if c.Decoding() {
-		*first, *second = flags&1 != 0, flags&2 != 0
+	for i := 0; c.Decoding() && i < len(flags); i++ {
+		*flags[i] = number>>i&1 != 0
 	}
 }

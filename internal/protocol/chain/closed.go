@@ -16,7 +16,7 @@ func (cs *Chains) Closed(name format.Address) bool { return len(cs.closed) > 0 &
 //
 // A replica may not have heard yet that a desk is leaving. The others then object to the note: see package lane.
 func (cs *Chains) Refuses(s *host.Replica, n *format.Note) bool {
-	return (cs.isLeaving(s, n.To) || cs.Closed(n.To)) && !cs.Consumed(s, n.To)(n.ID)
+	return cs.Leaves(s, n.To) && !cs.Consumed(s, n.To)(n.ID)
 }
 
 // Ending returns Consumed for a desk that is leaving or has left, and nil for any other chain.
@@ -24,16 +24,38 @@ func (cs *Chains) Refuses(s *host.Replica, n *format.Note) bool {
 func (cs *Chains) Ending(s *host.Replica, name format.Address) (consumed func(format.NoteID) bool) {
 	c := cs.loaded[name]
 	voted := c != nil && len(c.tail) > 0 && c.tail[0].Account != format.Hash{} && c.last().leaving != nil
-	if voted || cs.isLeaving(s, name) || cs.Closed(name) {
+	if voted || cs.Leaves(s, name) {
 		return cs.Consumed(s, name)
 	}
 	return nil
 }
 
-// PastQuota reports a note that must get into its mailbox however full that is, since nobody can make room.
-// A payment must enter a closed one to bounce. A leaving desk consumes few notes, and cannot leave while a colleague's is on its way.
-func (cs *Chains) PastQuota(s *host.Replica, n *format.Note) bool {
-	return cs.Closed(n.To) || n.Stamp != nil && cs.isLeaving(s, n.To) && cs.get(s, n.To).committedHead().account == n.Stamp.Account
+// PastQuota reports a note that must get into its mailbox however full that is, since the notes that fill it may be waiting for this one.
+// None of them lets a stranger add more than the mailbox's own account has paid.
+func (cs *Chains) PastQuota(s *host.Replica, sender format.TokenID, n *format.Note) bool {
+	switch {
+	case cs.Closed(n.To): // a payment must enter to bounce
+		return true
+	case n.Stamp == nil:
+		return false
+	case n.Stamp.Inherited(): // anyone can name any heir
+		paid, _, err := n.Bounced()
+		return err == nil && cs.isColleagues(paid.Stamp, n.To)
+	case n.Stamp.IsBounce():
+		return true
+	}
+	return (sender == format.LeaverToken || cs.isLeaving(s, n.To)) && cs.isColleagues(n.Stamp, n.To)
+}
+
+// isColleagues reports whether a stamp is of the account that a chain is bound to.
+func (cs *Chains) isColleagues(stamp *format.Stamp, name format.Address) bool {
+	head := cs.Committed(name)
+	return head > 0 && stamp.Account != format.Hash{} && stamp.Account == cs.BoundTo(name, head)
+}
+
+// Leaves reports whether a desk is leaving its account, or has left.
+func (cs *Chains) Leaves(s *host.Replica, name format.Address) bool {
+	return cs.isLeaving(s, name) || cs.Closed(name)
 }
 
 func (cs *Chains) isLeaving(s *host.Replica, name format.Address) bool {

@@ -107,7 +107,7 @@ func (l *Lanes) hold(s *host.Replica, caller host.Caller, sender format.TokenID,
 
 func (l *Lanes) take(s *host.Replica, caller host.Caller, sender format.TokenID, n *format.Note) bool {
 	g := l.intake.groupOf(n.To, s)
-	if l.Space != Roomy || !l.PastQuota(s, n) && !l.fits(n, sender, &g.used) {
+	if l.Space != Roomy || !l.PastQuota(s, sender, n) && !l.fits(n, sender, &g.used) {
 		return false
 	}
 	l.intake.add(g, n, caller)

@@ -17,7 +17,7 @@ import (
 type Lanes struct {
 	Space Space
 	// PastQuota says whether a note is taken even if its mailbox is full.
-	PastQuota func(*host.Replica, *format.Note) bool
+	PastQuota func(*host.Replica, format.TokenID, *format.Note) bool
 	// Ending says which notes a desk has consumed, if it may be leaving or has left. Otherwise it returns nil.
 	Ending func(*host.Replica, format.Address) (consumed func(format.NoteID) bool)
 	// Refuses says whether a direct note comes too late for its desk.

@@ -22,6 +22,10 @@ func (o *Outputs) send(p *pending, outputs []format.Note, resent int) {
 	o.attempts[ticket] = &attempt{pending: p, saved: make(map[format.NoteID]bool, len(outputs)), outputs: len(outputs), unanswered: len(outputs), bytes: resent}
 	p.due, o.resending = 0, o.resending+resent
 	o.h.After(wire.DoubtAfter+o.patience(), func() { o.settle(ticket) }) // sooner, a slow answer would count for nothing
+	if len(p.blocked) > 0 && o.Leaves(p.shard, p.partition) {            // its colleagues' mailboxes then have no quota
+		o.Send(host.Caller{Node: o.h.Self, Conn: wire.OutputsConn, ID: ticket}, format.LeaverToken, outputs)
+		return
+	}
 	o.Send(host.Caller{Node: o.h.Self, Conn: wire.OutputsConn, ID: ticket}, p.token, outputs)
 }
 

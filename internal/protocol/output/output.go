@@ -37,6 +37,8 @@ type Outputs struct {
 	Send func(host.Caller, format.TokenID, []format.Note)
 	// Tell passes the news of a delivery to the other replicas.
 	Tell func(*host.Replica, *wire.Delivered)
+	// Leaves says whether a desk is leaving its account, or has left.
+	Leaves func(*host.Replica, format.Address) bool
 
 	h         *host.Host
 	pending   map[source]*pending

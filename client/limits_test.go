@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/node"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func TestMoneyFollowsALongLineOfHeirs(t *testing.T) {
+	const leavers = 66
+	w := newWorld(t)
+	theirs, ours := newTreasury(w, 1), newTreasury(w, leavers+1)
+	first, last, shop := ours.desks[0], ours.desks[leavers], theirs.desks[0]
+	ours.pay(first, usd(shop, 40))
+	gone := ours.desks[:leavers]
+	for i, desk := range gone {
+		try.OK(t, ours.handOver(desk, ours.desks[i+1]))
+		ours.eventually("the heir has it all", func() bool {
+			ours.receive(ours.desks[i+1], 0)
+			return ours.client.CheckWoundUp(t.Context(), desk) == nil
+		})
+	}
+	ours.amend(func(r *client.Roster) { r.Threshold, r.Left = 1, ours.account.Partitions[:leavers] }, append([]client.Key{last}, gone...)...)
+	ours.settleUntil((leavers+1)*deposit, shop, last)
+}
+
+// A return waits for the closed shop's bounces. It must not wait for the shop's own note, which needs the return's room.
+func TestAWaitingReturnAwaitsNothingThatNeedsItsRoom(t *testing.T) {
+	w := newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 })
+	theirs, ours := newTreasury(w, 2), newTreasury(w, 2)
+	heir, leaver, shop, branch := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
+	theirs.list(shop, leaver)
+	ours.pay(leaver, usd(shop, 100))
+	theirs.receive(shop, 1)
+	ours.succeed(leaver, heir)
+	try.OK(t, theirs.handOver(shop, branch))
+	theirs.receive(branch, 1)
+
+	large := make([]byte, 40<<10)
+	memo, route := fmt.Appendf(nil, "in place of desk %v: %s", shop.Address(), large), client.Route{Returns: &client.Origin{Partition: leaver.Address(), Number: 2}}
+	theirs.extend(branch, format.Public{}, seal.OutputKey{}, heir.Address(), seal.Content{Asset: "USD", Amount: 100, Memo: memo, Route: route})
+	ours.inbox(heir, 1)
+	theirs.pay(shop, client.Payment{To: heir.Address(), Memo: large})
+	try.OK(t, theirs.leave(shop, theirs.desks...))
+	ours.settleUntil(2*deposit, heir)
+}
