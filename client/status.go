@@ -100,7 +100,7 @@ func (c *Client) statusOf(ctx context.Context, operator int) OperatorStatus {
 func (c *Client) askHealth(ctx context.Context, operator int, seed string) (OperatorStatus, error) {
 	pool := c.pool.AtSeed(operator, seed)
 	defer pool.Close()
-	health, _, err := link.Do[*wire.Health](ctx, pool, link.Call{Body: &wire.AskStance{}, OneDial: true}, nil)
+	health, _, err := link.Do[*wire.Health](ctx, pool, link.Call{Body: &wire.Status{}, OneDial: true}, nil)
 	began := time.Now()
 	if err == nil {
 		_, _, err = link.Do[*wire.Pong](ctx, pool, link.Call{Body: &wire.Ping{}, OneDial: true}, nil)

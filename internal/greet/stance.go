@@ -23,7 +23,7 @@ func Speaker(ctx context.Context, network *format.Network, address string, opera
 	var replies wire.Replies
 	for _, frame := range []codec.Value{
 		&wire.Hello{Version: wire.ClientVersion, Network: network.ID, Token: token},
-		&wire.Requests{{ID: 1, Body: &wire.AskStance{}}},
+		&wire.Requests{{ID: 1, Body: &wire.Status{}}},
 	} {
 		if err := exchange(conn, frame, &replies); err != nil {
 			return nil, err

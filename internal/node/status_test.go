@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/outlook"
@@ -181,15 +180,6 @@ func TestTheMetricsTellOfADiskThatIsFullWithBytesToSpare(t *testing.T) {
 		m.awaitMetric("disk_full", 0)
 		m.awaitMetric("operators_voting", 5)
 		m.awaitMetric("operators", 5)
-	}
-}
-
-func TestOnlyAClientThatAsksIsToldAStance(t *testing.T) {
-	r := newRig(t, oneEach, alone)
-	for question, told := range map[codec.Value]bool{new(wire.Status): false, new(wire.AskStance): true} {
-		if health := as[*wire.Health](r, r.first(0).open().insist(nil, question)); (health.Stance != nil) != told {
-			t.Errorf("%T is answered with %+v", question, health)
-		}
 	}
 }
 

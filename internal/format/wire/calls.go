@@ -229,7 +229,7 @@ type Health struct {
 
 	Estimate bool     // Deepest is rounded, or may count a note once for each operator that it was sent through
 	Stalled  ShardSet // in which it takes no write: it does not vote there, or reaches too few other voters
-	Stance   *Stance  // only in answer to AskStance
+	Stance   *Stance
 }
 
 // The flags of a Health.

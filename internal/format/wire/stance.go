@@ -5,12 +5,6 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// AskStance is a Status whose Health has a Stance. Earlier releases' nodes call it Invalid, and hang up.
-type AskStance struct{}
-
-// Code implements codec.Value.
-func (*AskStance) Code(*codec.Coder) {}
-
 // A Stance is all that decides whether a node, or a whole operator, can take a write. Package outlook judges it.
 type Stance struct {
 	Support []Support // from each operator, this one included

@@ -84,18 +84,12 @@ func (c *client) check(r *wire.Request) *wire.Problem {
 }
 
 func asksStatus(r *wire.Request) bool {
-	switch r.Body.(type) {
-	case *wire.Status, *wire.AskStance:
-		return true
-	}
-	return false
+	_, status := r.Body.(*wire.Status)
+	return status
 }
 
 func (c *client) answerStatus(ctx context.Context, r wire.Request) {
 	health := c.server.Health(ctx)
-	if _, asked := r.Body.(*wire.AskStance); !asked {
-		health.Stance = nil
-	}
 	c.tell(wire.Reply{ID: r.ID, Body: &health})
 }
 

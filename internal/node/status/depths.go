@@ -31,9 +31,7 @@ func (l *depthList) Code(c *codec.Coder) {
 // answerSibling returns this node's report. If the question lists mailboxes, the report holds their depths and nothing else.
 func (n *Node) answerSibling(ctx context.Context, _ wire.NodeID, question []byte) codec.Value {
 	if len(question) == 0 {
-		r := n.nodeReport(ctx)
-		r.Stance = nil // which is asked for apart
-		return r
+		return n.nodeReport(ctx)
 	}
 	var mailboxes addressList
 	if codec.Decode(question, &mailboxes) != nil {

@@ -63,7 +63,7 @@ func (c stateCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge("unproven_resume_timestamp_seconds", "When writes last resumed from a majority of disks that may be old, or 0 if not since this start.", resumed, nil)
 	gauge("operators_needed", "How many operators make a majority.", float64(s.Network.Majority()), nil)
-	others := s.gatherOperators(s.life, s.Cluster.Contacts(), peer.TopicHealth, nil)
+	others := s.gatherOperators(s.life, s.Cluster.Contacts(), peer.TopicHealth, &wish{})
 	var voting float64
 	for i, r := range s.byOperator(s.report, others) {
 		// A node speaks for its siblings by gossip, which does not tell of one whose disk hangs.

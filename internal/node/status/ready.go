@@ -108,11 +108,7 @@ func (s *state) forwards() error {
 	if !s.votes(operator) {
 		return errors.New("waiting for shards, or for the operator's other nodes")
 	}
-	ability := outlook.Ability{Majority: operator.writable, Notes: operator.writable}
-	if operator.Stance != nil {
-		ability = outlook.Of(s.Network, operator.Stance)
-	}
-	return declines(ability, s.Network.Shards)
+	return declines(outlook.Of(s.Network, operator.Stance), s.Network.Shards)
 }
 
 // declines says why notes are not taken in all of so many shards, or is nil.

@@ -45,13 +45,12 @@ type report struct {
 	wire.Health
 	traffic  meter.Traffic
 	fullest  []mailbox.Depth
-	writable wire.ShardSet // as its Stance implies, for nodes that are yet to be upgraded
 	behind   wire.ShardSet // of a node: its shards that it cannot vote in
 	waitsFor string        // what a node needs of others before it can vote
 	partial  bool          // of this operator, and not sent: one of its nodes did not answer
 }
 
-// A wish goes with a question for a report. Earlier releases send none, and ignore it. They cannot read a Stance.
+// A wish goes with a question for a report.
 type wish struct {
 	fresh bool // someone will act on the report, so none of it may be older than the question
 }
@@ -62,22 +61,19 @@ func (w *wish) Code(c *codec.Coder) { c.Bool(&w.fresh) }
 func answerWith(build func(context.Context, wish) *report) func(context.Context, wire.NodeID, []byte) codec.Value {
 	return func(ctx context.Context, _ wire.NodeID, question []byte) codec.Value {
 		var w wish
-		upgraded := codec.Decode(question, &w) == nil
-		r := build(ctx, w)
-		if r == nil {
+		if codec.Decode(question, &w) != nil {
 			return nil
 		}
-		if !upgraded {
-			r.Stance = nil
+		if r := build(ctx, w); r != nil {
+			return r
 		}
-		return r
+		return nil
 	}
 }
 
 func (r *report) Code(c *codec.Coder) {
 	r.Health.Code(c)
 	r.traffic.Code(c)
-	r.writable.Code(c)
 	r.behind.Code(c)
 	(*depthList)(&r.fullest).Code(c)
 	c.Text(&r.waitsFor, maxWaitText)
@@ -86,7 +82,6 @@ func (r *report) Code(c *codec.Coder) {
 // add takes in the report of another node of the operator. The counts of nodes and shards already span them all.
 func (r *report) add(more *report) {
 	r.Lag, r.RootAge, r.DiskFull = r.Lag+more.Lag, max(r.RootAge, more.RootAge), r.DiskFull || more.DiskFull
-	r.writable = r.writable.Union(more.writable)
 	r.traffic.Add(&more.traffic)
 	r.waitsFor = cmp.Or(r.waitsFor, more.waitsFor)
 	r.fullest = mailbox.Fullest(slices.Concat(r.fullest, more.fullest))
@@ -165,7 +160,7 @@ func (n *Node) look(core *protocol.Core) *report {
 	r := &report{Health: n.Cluster.Health(core)}
 	r.Stance = core.Stance()
 	r.Shards -= uint32(r.Stance.Hung.Len())
-	r.writable, r.behind = outlook.Of(n.Network, r.Stance).Majority, n.Cluster.Behind(core).Union(r.Stance.Hung)
+	r.behind = n.Cluster.Behind(core).Union(r.Stance.Hung)
 	return r
 }
 
@@ -179,11 +174,9 @@ func (n *Node) health(ctx context.Context) *report {
 // PublicHealth is what any client may learn of the operator.
 func (n *Node) PublicHealth(ctx context.Context) wire.Health {
 	r := n.operatorReport(ctx, wish{})
-	if r.Stance != nil {
-		r.Stance.Speaker = wire.Speaker{Index: n.Self.Index, Retires: n.Cluster.Retiring()}
-	}
+	r.Stance.Speaker = wire.Speaker{Index: n.Self.Index, Retires: n.Cluster.Retiring()}
 	health := r.Health
-	health.Stalled = r.writable.Others(n.Network)
+	health.Stalled = n.writable(r).Others(n.Network)
 	health.Deepest, health.Estimate = web.Blur(health.Deepest), health.Estimate || web.Blurs(health.Deepest)
 	return health
 }
@@ -236,17 +229,15 @@ func (n *Node) nodeReport(ctx context.Context) *report {
 }
 
 func (n *Node) operatorReport(ctx context.Context, w wish) *report {
-	siblings := n.siblings.get(n.Peers.Doubts()+n.Cluster.Arrivals(), w, func() map[wire.NodeID]*report { return n.askSiblings(ctx) })
+	siblings := n.siblings.get(n.Peers.Doubts()+n.Cluster.Arrivals(), w, func() map[wire.NodeID]*report {
+		return n.gather(ctx, n.Cluster.Siblings(), peer.TopicNodeReport, nil, siblingPatience)
+	})
 	r := n.nodeReport(ctx)
 	hung := uint32(r.Stance.Hung.Len())
 	r.partial = len(siblings) < len(n.Cluster.Siblings())
 	for _, sibling := range siblings {
 		r.add(sibling)
-		if r.Stance != nil && sibling.Stance != nil {
-			r.Stance = r.Stance.With(sibling.Stance)
-		} else { // an operator has one only once all its nodes are upgraded
-			r.Stance = nil
-		}
+		r.Stance = r.Stance.With(sibling.Stance)
 	}
 	counts := loop.Get(ctx, n.Loop, func(core *protocol.Core) (h wire.Health) {
 		h.Nodes, h.Shards = n.Cluster.Count(core, func(held placement.Holding) bool { return n.confirms(siblings, held) })
@@ -254,24 +245,6 @@ func (n *Node) operatorReport(ctx context.Context, w wish) *report {
 	})
 	r.Nodes, r.Shards = counts.Nodes, counts.Shards-min(hung, counts.Shards)
 	return r
-}
-
-// askSiblings puts two questions at once, since a sibling that is yet to be upgraded takes a wish only with the second.
-func (n *Node) askSiblings(ctx context.Context) map[wire.NodeID]*report {
-	nodes := n.Cluster.Siblings()
-	var stances map[wire.NodeID]*report
-	var asking sync.WaitGroup
-	asking.Go(func() { stances = n.gather(ctx, nodes, peer.TopicHealth, &wish{}, siblingPatience) })
-	reports := n.gather(ctx, nodes, peer.TopicNodeReport, nil, siblingPatience)
-	asking.Wait()
-	for id, r := range reports {
-		if told := stances[id]; told != nil {
-			r.Stance = told.Stance
-		} else {
-			delete(reports, id)
-		}
-	}
-	return reports
 }
 
 // askOperators asks one node of each other operator. Those that answer may learn only
@@ -288,7 +261,7 @@ func (n *Node) askOperators(ctx context.Context, w wish) map[wire.NodeID]*report
 	askAgain()
 	// A majority that needs the silent ones may have lost them just after the first question, and has probed them only now.
 	present := append(slices.Collect(maps.Values(reports)), n.health(ctx))
-	if len(present) < n.Network.Majority() && slices.ContainsFunc(present, func(r *report) bool { return r != nil && r.writable.Len() > 0 }) {
+	if len(present) < n.Network.Majority() && slices.ContainsFunc(present, func(r *report) bool { return r != nil && n.writable(r).Len() > 0 }) {
 		pause.For(ctx, wire.DeclineAfter)
 		askAgain()
 	}
@@ -306,8 +279,7 @@ func (n *Node) networkReport(ctx context.Context, w wish) ([]*report, outlook.Ne
 	health := make([]*wire.Health, len(reports))
 	for i, r := range reports {
 		if r != nil {
-			health[i] = new(r.Health)
-			health[i].Stalled = r.writable.Others(n.Network)
+			health[i] = &r.Health
 		}
 	}
 	return reports, outlook.Gather(n.Network, health)
@@ -354,6 +326,8 @@ func (n *Node) byOperator(own *report, others map[wire.NodeID]*report) []*report
 	}
 	return all
 }
+
+func (n *Node) writable(r *report) wire.ShardSet { return outlook.Of(n.Network, r.Stance).Majority }
 
 func (n *Node) votes(r *report) bool { return r != nil && int(r.Shards) == n.Network.Shards }
 
