@@ -68,9 +68,6 @@ export function asRefund({ asset, amount, memo, route }: Content): Content | und
   }
 }
 
-/** How many heirs in a row are followed. */
-export const maxHeirs = 64;
-
 /** Asks a majority about desks that may have left, each only once. It throws if no answer comes. */
 export class Departures {
   readonly #known = new Map<string, Promise<ReplyOf<"standing">>>();
@@ -85,13 +82,19 @@ export class Departures {
   }
 }
 
-/** Follows a desk's heirs to one whose chain is open. There is none if they end, or lead round in a circle. */
+/**
+ * Follows a desk's heirs to one whose chain is open. There is none if they end, or lead round in a circle or on through another account.
+ * Money depends on the answer, so no count cuts the walk short. A true heir is of the same account, whose size bounds the line.
+ */
 export async function lastHeir(departures: Pick<Departures, "standing">, desk: Uint8Array): Promise<Uint8Array | undefined> {
-  let heir: Uint8Array | undefined = desk;
-  for (let step = 0; heir && usable(heir) && step < maxHeirs; step++) {
+  const passed = new Set<string>();
+  let account: Uint8Array | undefined;
+  for (let heir: Uint8Array | undefined = desk; heir && usable(heir) && !passed.has(bytesToHex(heir));) {
+    passed.add(bytesToHex(heir));
     const standing: ReplyOf<"standing"> = await departures.standing(heir);
     if (!standing.closed) return heir;
-    heir = standing.leaving?.heir;
+    account ??= standing.account;
+    heir = equalBytes(standing.account, account) ? standing.leaving?.heir : undefined;
   }
   return undefined;
 }

@@ -4,7 +4,7 @@ import { bytesToHex, concatBytes, randomBytes } from "@noble/hashes/utils.js";
 import { addShare, readBacking, readOverlaps, recordOverlap, writeBacking } from "./backing.js";
 import { least, total, Treasuries } from "./choose.js";
 import { encode, fromText, maxU64, toText } from "./codec.js";
-import { asRefund, isBounce, isBouncedReturn, lastHeir, maxHeirs, openBounce, type Departure, type Departures } from "./departures.js";
+import { asRefund, isBounce, isBouncedReturn, lastHeir, openBounce, type Departure, type Departures } from "./departures.js";
 import { check } from "./errors.js";
 import { zeroHash, type Note, type Transition } from "./format.js";
 import { flipped } from "./keyed.js";
@@ -344,10 +344,11 @@ export class Draft {
       if (departures.length === 0) return;
       for (const { desk, heir: first } of departures) {
         let heir = first;
-        for (let step = 0; heir; step++) {
+        for (const passed = new Set<string>(); heir;) {
+          passed.add(bytesToHex(heir));
           const [next] = await find([heir]);
           if (!next) break;
-          heir = step < maxHeirs ? next.heir : undefined;
+          heir = next.heir && passed.has(bytesToHex(next.heir)) ? undefined : next.heir; // a circle has no end
         }
         const backing = this.#backing(asset);
         const moved = backing.filter((share) => equalBytes(share.desk, desk));

@@ -3,7 +3,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { encode } from "../src/codec.js";
-import { mustWait } from "../src/departures.js";
+import { lastHeir as followLine, mustWait } from "../src/departures.js";
 import { Note } from "../src/format.js";
 import { formatAddress, fromText, Rejected, toText, Unanswered, type Key } from "../src/index.js";
 import type { Waiting } from "../src/mailbox.js";
@@ -79,18 +79,26 @@ test("an heir's refund is the return of the wallet's payment, once, if that desk
   assert.equal((await ledger.opened(heir)).amount, 100n);
 });
 
-test("a payment goes through the end of each line of heirs, and through no circle", async () => {
-  const pay = async (...line: [Key, Key][]) => {
-    const [ledger, { standing }] = [new Ledger(), left(treasury, ...line)];
-    await ledger.consume([noteFrom(otherDesk, 50n, treasury), noteFrom(desk, 50n, treasury)]);
-    const find = async (desks: Uint8Array[]) => {
-      const all = await Promise.all(desks.map(async (desk) => ({ desk, ...(await standing(desk)) })));
-      return all.filter(({ closed }) => closed).map(({ desk, leaving }) => ({ desk, heir: leaving.heir }));
-    };
-    await ledger.write((draft) => draft.followHeirs({ to: bob.address, asset: "USD", amount: 100n, memo: new Uint8Array() }, find));
-    await ledger.pay(bob, 100n);
-    return ledger.outputs.map(({ to }) => to);
+const payThrough = async (...line: [Key, Key][]) => {
+  const [ledger, { standing }] = [new Ledger(), left(treasury, ...line)];
+  await ledger.consume([noteFrom(otherDesk, 50n, treasury), noteFrom(desk, 50n, treasury)]);
+  const find = async (desks: Uint8Array[]) => {
+    const all = await Promise.all(desks.map(async (desk) => ({ desk, ...(await standing(desk)) })));
+    return all.filter(({ closed }) => closed).map(({ desk, leaving }) => ({ desk, heir: leaving.heir }));
   };
-  assert.deepEqual(await pay([desk, otherDesk], [otherDesk, heir]), [heir.address]);
-  assert.deepEqual(await pay([desk, otherDesk], [otherDesk, desk]), [bob.address]);
+  await ledger.write((draft) => draft.followHeirs({ to: bob.address, asset: "USD", amount: 100n, memo: new Uint8Array() }, find));
+  await ledger.pay(bob, 100n);
+  return ledger.outputs.map(({ to }) => to);
+};
+
+test("a payment goes through the end of each line of heirs, and through no circle", async () => {
+  assert.deepEqual(await payThrough([desk, otherDesk], [otherDesk, heir]), [heir.address]);
+  assert.deepEqual(await payThrough([desk, otherDesk], [otherDesk, desk]), [bob.address]);
+});
+
+test("no line of heirs is too long for a payment or a return", async () => {
+  const line = [desk, ...Array.from({ length: 100 }, (_, n) => keyOf(0x80 + n)), heir];
+  const steps = line.slice(0, -1).map((key, n): [Key, Key] => [key, line[n + 1] ?? heir]);
+  assert.deepEqual(await payThrough(...steps), [heir.address, otherDesk.address]);
+  assert.deepEqual(await followLine(left(foreign, ...steps), desk.address), heir.address);
 });
