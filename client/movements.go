@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
 	"math/big"
 	"time"
 
@@ -51,24 +52,32 @@ func (n *Incoming) Movement(trusted ...Hash) Movement {
 	return m
 }
 
+// movesMoney reports whether a chain records the note. Debts and bounces may be worth money with no amount to show.
+func (n *Incoming) movesMoney() bool { return n.Amount > 0 || n.Debts || n.Stamp.IsBounce() }
+
+// movementAt is Movement for a desk of an account, or with none for a wallet that trusts some.
+func (n *Incoming) movementAt(account Hash, trusted []Hash) Movement {
+	if account == (Hash{}) {
+		return n.Movement(trusted...)
+	}
+	m := n.Movement(account)
+	if n.byDesk() && n.Stamp.Account == account && !n.Declines() {
+		m.Place = &movement.Place{Number: n.Stamp.Number, Index: n.Stamp.Index}
+	}
+	return m
+}
+
 // recordMovements returns the record of a transition whose header names its account.
 func (p *pending) recordMovements(net *Network, account *Account) []byte {
-	trusted, own := net.Trusted, p.signed.Account
 	var desks []Address
-	if own != (Hash{}) && account != nil {
-		trusted, desks = []Hash{own}, account.Partitions
+	if p.signed.Account != (Hash{}) && account != nil {
+		desks = account.Partitions
 	}
 	record := movement.Record{Time: p.Time, Movements: make([]Movement, 0, len(p.Received)+len(p.Paid))}
 	for i := range p.Received {
-		note := &p.Received[i]
-		if note.Amount == 0 {
-			continue
+		if note := &p.Received[i]; note.movesMoney() {
+			record.Movements = append(record.Movements, note.movementAt(p.signed.Account, net.Trusted))
 		}
-		m := note.Movement(trusted...)
-		if note.byDesk() && note.Stamp.Account == own {
-			m.Place = &movement.Place{Number: note.Stamp.Number, Index: note.Stamp.Index}
-		}
-		record.Movements = append(record.Movements, m)
 	}
 	for i := range p.Paid {
 		paid := &p.Paid[i]
@@ -80,7 +89,7 @@ func (p *pending) recordMovements(net *Network, account *Account) []byte {
 // noteRecordBytes is the most that a note adds to its transition's record.
 func noteRecordBytes(note *Incoming) int {
 	switch {
-	case note.Amount == 0:
+	case !note.movesMoney():
 		return 0
 	case note.For == nil && note.PassTo == nil:
 		return movement.MaxBytes - len(Address{}) + len(note.Asset)
@@ -102,8 +111,10 @@ type Posting struct {
 	Number    uint64
 	Time      time.Time // as in an Event
 	Movements []Movement
-	// Incomplete says that money may have moved which is not listed. Earlier releases
-	// kept no record, and the thief of a replaced key may have written one that does not add up.
+	// Adjusted is what the transition did to each balance besides those, as when it settled suspense.
+	// The thief of a replaced key can leave a payment out of Movements, but it then shows here.
+	Adjusted map[string]*big.Int
+	// Incomplete says that money may have moved, and that there is no record: an earlier release wrote it, or a thief.
 	Incomplete bool
 }
 
@@ -175,15 +186,11 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if change.Movements == nil {
-		idle := h.SpentHash == format.SpentHash(r.net, nil) && h.PaidHash == format.PaidHash(r.net, nil)
-		posting.Incomplete = !r.follow(h, change.Balances, nil) || !idle
-		return posting, nil
-	}
 	record, err := movement.Decode(change.Movements, r.desks)
 	if err != nil {
-		r.follow(h, change.Balances, nil)
-		return posting, nil //nolint:nilerr // a thief's record must not hide the rest of the history
+		idle := h.SpentHash == format.SpentHash(r.net, nil) && h.PaidHash == format.PaidHash(r.net, nil)
+		posting.Incomplete = len(r.follow(h, change.Balances, nil)) > 0 || !idle
+		return posting, nil //nolint:nilerr // a transition with no record must not hide the others
 	}
 	posting.Time, posting.Movements = record.Time, record.Movements
 	payouts := change.Payouts // in the same order
@@ -192,12 +199,12 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 			m.Note, payouts = payouts[0].Note, payouts[1:]
 		}
 	}
-	posting.Incomplete = !r.follow(h, change.Balances, record.Movements)
+	posting.Incomplete, posting.Adjusted = false, r.follow(h, change.Balances, record.Movements)
 	return posting, nil
 }
 
-// follow takes the balances past a transition, and reports whether these movements explain all that it did to them.
-func (r *postingReader) follow(h *Header, stated Balances, movements []Movement) bool {
+// follow takes the balances past a transition, and returns what it did to them that these movements do not explain.
+func (r *postingReader) follow(h *Header, stated Balances, movements []Movement) map[string]*big.Int {
 	unexplained := map[string]*big.Int{}
 	add := func(asset string, sign int, amount *big.Int) {
 		if unexplained[asset] == nil {
@@ -219,10 +226,6 @@ func (r *postingReader) follow(h *Header, stated Balances, movements []Movement)
 	for i := range movements {
 		add(movements[i].Asset, -movements[i].Kind.Sign(), new(big.Int).SetUint64(movements[i].Amount))
 	}
-	for _, rest := range unexplained {
-		if rest.Sign() != 0 {
-			return false
-		}
-	}
-	return true
+	maps.DeleteFunc(unexplained, func(_ string, rest *big.Int) bool { return rest.Sign() == 0 })
+	return unexplained
 }

@@ -18,7 +18,7 @@ func (w *world) expectMovements(key client.Key, want ...client.Movement) {
 	w.t.Helper()
 	var got []client.Movement
 	for _, posting := range try.All(w.client.Postings(w.t.Context(), key, 0, 0)) {
-		if posting.Incomplete || time.Since(posting.Time) > time.Hour {
+		if posting.Incomplete || len(posting.Adjusted) > 0 || time.Since(posting.Time) > time.Hour {
 			w.t.Errorf("got %+v", posting)
 		}
 		for _, m := range posting.Movements {
@@ -58,7 +58,7 @@ func TestAChainRecordsEachMovement(t *testing.T) {
 	tr.expectMovements(shop, funds, moved(client.MovementReceived, payroll, 20, ""), purchase, junk)
 
 	postings := try.All(tr.client.Postings(t.Context(), payroll, batch.Number-1, batch.Number))
-	if len(postings) != 1 || postings[0].Incomplete || postings[0].Movements[2].Note != batch.NoteIDs[2] {
+	if len(postings) != 1 || len(postings[0].Adjusted) > 0 || postings[0].Movements[2].Note != batch.NoteIDs[2] {
 		t.Errorf("the batch alone reads as %+v", postings)
 	}
 }
@@ -98,7 +98,7 @@ func TestAThiefCannotHideAMovement(t *testing.T) {
 	tr.pay(key, usd(payee, 1))
 	var amounts []uint64
 	for _, posting := range try.All(tr.client.Postings(t.Context(), key, 0, 0)) {
-		if posting.Incomplete != slices.Contains(spoilt, posting.Number) {
+		if shows := posting.Incomplete || posting.Adjusted["USD"].String() == "-100"; shows != slices.Contains(spoilt, posting.Number) {
 			t.Errorf("got %+v, and the thief wrote %v", posting, spoilt)
 		}
 		for _, m := range posting.Movements {

@@ -13,7 +13,55 @@ import (
 type total struct {
 	Desks  int
 	Left   []string
-	Assets map[string]struct{ Held, Owed, Total string }
+	Assets map[string]struct {
+		Held, Owed, Total string
+		OnItsWay          string `json:"on_its_way"`
+	}
+	OnTheirWay int `json:"payments_on_their_way"`
+	Final      bool
+}
+
+func TestATotalConfirmsNoFigureWhileMoneyIsOnItsWay(t *testing.T) {
+	n := newNetwork(t)
+	const treasury = "net/treasury.toml"
+	forger, payee, round := n.desk(0), n.desk(1), 0
+	saveRoot := func(out string) {
+		n.settle()
+		n.client("save", "root", "--account", treasury, "--key", payee, "--out", out).exits(0)
+	}
+	discloseAt := func(root string) (verify func(...string) result) {
+		round++
+		flags := []string{"--total", "--account", treasury, "--root", root}
+		for desk := range 3 {
+			flags = append(flags, fmt.Sprint(round, "-", desk))
+			n.client("disclose", "--account", treasury, "--key", n.desk(desk), "--root", root, "--out", flags[len(flags)-1]).exits(0)
+		}
+		return func(more ...string) result { return n.client("verify", append(more, flags...)...) }
+	}
+	expectHidden := func(verify func(...string) result) {
+		t.Helper()
+		got := objects[total](t, verify().exits(0).stdout)[3]
+		equal(t, "the total, and what is on its way", fmt.Sprint(got.Assets["USD"], got.OnTheirWay, got.Final), "{1000 0 1000 500} 2 false")
+		verify("--expect", "USD=1000").exits(1, "not final")
+	}
+	n.fund(forger, 1500) // of which the auditor knows only 1,000
+	first, second := n.transfer("pay", forger, payee, 200), n.transfer("pay", forger, payee, 300)
+	eventually(t, "the payments arrive", func() bool { return len(n.inbox(payee)) == 2 })
+	saveRoot("early")
+	late := n.transfer("pay", forger, payee, 1) // after the root, where its payer still holds it
+	eventually(t, "that arrives too", func() bool { return len(n.inbox(payee)) == 3 })
+	expectHidden(discloseAt("early"))
+	n.receive(payee, first, second, late)
+	expectHidden(discloseAt("early"))
+
+	saveRoot("late")
+	verify := discloseAt("late")
+	verify("--expect", "USD=1000").exits(1, "USD is 1500, and 1000 was expected")
+	verify("--expect", "EUR=0").exits(1, "USD is 1500, and 0 was expected")
+	verify("--expect", "USD=1500", "--expect", "EUR=1").exits(1, "EUR is 0")
+	verify("--expect", "USD=15.00").exits(2, "--expect", "whole number")
+	verify("--expect", "").exits(2, "--expect")
+	equal(t, "final", objects[total](t, verify("--expect", "USD=1500").exits(0).stdout)[3].Final, true)
 }
 
 func TestATotalNeedsEveryDeskAndCountsDebts(t *testing.T) {

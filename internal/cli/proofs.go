@@ -174,8 +174,9 @@ func discloseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "disclose --account FILE --key FILE --out FILE",
 		Short: "Disclose this desk's balances at a root, for an auditor",
-		Long: `Disclose this desk's balances at a published root, and the sum that it then owed to wallets.
-Whoever holds the file can read and verify them, and learns nothing of its notes, its other
+		Long: `Disclose this desk's balances at a published root, the sum that it then owed to wallets,
+and the number and sum of the payments that were on their way to it from other desks.
+Whoever holds the file can read and verify them, and learns no more of its notes, its other
 states, or other desks' money. 'verify --total' adds up the disclosures of all desks.`,
 		Example: "  noterelay disclose --account net/treasury.toml --key net/desks/0.key --out desk.balance",
 	}
@@ -192,7 +193,12 @@ states, or other desks' money. 'verify --total' adds up the disclosures of all d
 		if err != nil {
 			return nil, err
 		}
-		debts := evidence.SignDebts(s.Network(), s.key, inclusion, owed, latest)
+		underway, err := s.Underway(cmd.Context(), s.key, root)
+		if err != nil {
+			return nil, err
+		}
+		unsettled := &evidence.Unsettled{Payments: underway.Count, Amounts: underway.Amounts, Unknown: underway.Unknown}
+		debts := evidence.SignDebts(s.Network(), s.key, inclusion, owed, latest, unsettled)
 		return &evidence.Balance{Inclusion: *inclusion, Salt: opening.Salt, Balances: opening.Balances, Debts: debts}, nil
 	})
 }

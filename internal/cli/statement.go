@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,6 +25,8 @@ const (
 	kindUncredited = "uncredited"
 	kindPassedOn   = "passed_on"
 	kindPaid       = "paid"
+	kindRaised     = "raised"
+	kindLowered    = "lowered"
 	kindGap        = "gap"
 )
 
@@ -97,6 +100,20 @@ func postedEntry(p *client.Posting, m *client.Movement) entry {
 		e.Kind = kindPassedOn
 	case client.MovementSentBack:
 		e.Returned = true
+	}
+	return e
+}
+
+// adjustment returns the entry for what a transition did to a balance with no note.
+func adjustment(p *client.Posting, asset string) entry {
+	change := p.Adjusted[asset]
+	size := new(big.Int).Abs(change)
+	if !size.IsUint64() {
+		return entry{Number: p.Number, Kind: kindGap, Reason: fmt.Sprintf("no note explains a change of %v %s", change, asset)}
+	}
+	e := entry{Number: p.Number, Kind: kindRaised, Time: p.Time.UTC(), Note: &deskd.Note{Amount: size.Uint64(), Asset: asset}, Reason: "the balance changed with no note"}
+	if change.Sign() < 0 {
+		e.Kind = kindLowered
 	}
 	return e
 }

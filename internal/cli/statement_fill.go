@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"iter"
+	"maps"
+	"math/big"
+	"slices"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/deskd"
@@ -14,7 +18,6 @@ const (
 	gapDeleted       = "transitions up to this one were handled, and then deleted to keep the folder small"
 	gapElsewhere     = "transitions up to this one were written with another --state, whose statement has their notes"
 	gapPaidElsewhere = "payments up to this transition were made with another --state, whose statement has them"
-	gapUnexplained   = "transitions up to this one changed the balance by more than they list"
 )
 
 // nearPostings is how many transitions are sooner read than leapt over.
@@ -23,10 +26,11 @@ const nearPostings = 512
 // A statement is being written.
 type statement struct {
 	*session
-	out     func(entry) error
-	covered uint64 // the last transition that it has dealt with
-	entries int
-	gap     *entry // of a row of transitions, which is written once that ends
+	out      func(entry) error
+	covered  uint64 // the last transition that it has dealt with
+	entries  int
+	balances map[string]string // after the last event; nil if they are not known
+	gap      *entry            // of a row of transitions, which is written once that ends
 
 	next      func() (*client.Posting, error, bool)
 	stop      func()
@@ -65,7 +69,8 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 }
 
 func (st *statement) add(event *deskd.Event) error {
-	own, reason := entriesOf(event), gapElsewhere
+	own, reason, before := entriesOf(event), gapElsewhere, st.balances
+	st.balances = event.Balances
 	switch {
 	case event.Deleted:
 		reason = gapDeleted
@@ -82,10 +87,31 @@ func (st *statement) add(event *deskd.Event) error {
 			}
 		}
 		st.covered = event.Number
+		if event.Time.IsZero() || explains(own, before, event.Balances) {
+			return st.write(own)
+		}
+		if posting := st.posting(event.Number); posting != nil {
+			own = merged(own, posting)
+		}
 		return st.write(own)
 	}
 	return st.fill(event.Number, own, reason)
 }
+
+// explains reports whether some entries are all that led from one set of balances to another.
+func explains(entries []entry, before, after map[string]string) bool {
+	expected := maps.Clone(before)
+	for _, e := range entries {
+		if sign := signs[e.Kind]; sign != 0 && e.Amount > 0 && expected != nil {
+			sum, _ := new(big.Int).SetString(cmp.Or(expected[e.Asset], "0"), 10)
+			amount := new(big.Int).SetUint64(e.Amount)
+			expected[e.Asset] = sum.Add(sum, amount.Mul(amount, big.NewInt(sign))).String()
+		}
+	}
+	return expected != nil && maps.Equal(expected, after)
+}
+
+var signs = map[string]int64{kindReceived: 1, kindPaid: -1}
 
 // fill writes the transitions up to a number. It has some entries of the last already.
 func (st *statement) fill(upTo uint64, own []entry, reason string) error {
@@ -100,10 +126,8 @@ func (st *statement) fill(upTo uint64, own []entry, reason string) error {
 			known, own = own, nil
 		}
 		entries := merged(known, posting)
-		if posting.Incomplete && posting.Time.IsZero() {
+		if posting.Incomplete {
 			st.gap = &entry{Number: posting.Number, Kind: kindGap, Reason: reason}
-		} else if posting.Incomplete {
-			st.gap = &entry{Number: posting.Number, Kind: kindGap, Reason: gapUnexplained}
 		}
 		if err := st.write(entries); err != nil {
 			return err
@@ -158,6 +182,9 @@ func merged(known []entry, posting *client.Posting) []entry {
 		} else {
 			known = append(known, e)
 		}
+	}
+	for _, asset := range slices.Sorted(maps.Keys(posting.Adjusted)) {
+		known = append(known, adjustment(posting, asset))
 	}
 	return known
 }

@@ -3,8 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,13 +24,16 @@ of different desks must be against one root. Without --account or --root, a disc
 must be of an account that the network file trusts, if it names any.
 
 --total adds up what the desks hold and what they owe to wallets. It needs --account,
---root, and a disclosure of every desk.`,
+--root, and a disclosure of every desk. While payments between desks are on their way,
+the total is not final. With --expect, it exits with 1 unless the total is final and is
+that figure, and 0 for every other asset.`,
 		Example: "  noterelay verify --network net/network.toml --account net/treasury.toml --root monday.root desk.balance",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	accountFile := cmd.Flags().String("account", "", "accept only proofs of the account in this `file`")
 	cmd.Flags().String("root", "", "accept only proofs against the root in this `file`")
 	total := cmd.Flags().Bool("total", false, "total the treasury, and fail unless every desk is disclosed")
+	figures := cmd.Flags().StringArray("expect", nil, "the total that the books should show, as `ASSET=AMOUNT`; repeat it for each asset")
 	loadNetwork := addNetworkFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, paths []string) (err error) {
 		var v evidence.Verifier
@@ -53,12 +54,16 @@ must be of an account that the network file trusts, if it names any.
 		if *total && (v.Account == nil || v.Root == nil) {
 			return flagError("total", errors.New("give --account and --root too, which say what desks there are"))
 		}
+		expected, err := parseExpected(*figures, *total)
+		if err != nil {
+			return flagError("expect", err)
+		}
 		set := evidence.Set{Verifier: v}
 		for _, path := range paths {
 			err = errors.Join(err, verifyFile(cmd, &set, path))
 		}
 		if *total && err == nil {
-			return emitTotal(cmd, &set)
+			return emitTotal(cmd, &set, expected)
 		}
 		if !*total && set.Disclosures() > 0 {
 			progress(cmd, "These balances are not the treasury's total: desks may be missing, and wallets are owed more. --total checks and counts both.")
@@ -66,31 +71,6 @@ must be of an account that the network file trusts, if it names any.
 		return err
 	}
 	return cmd
-}
-
-const leftOutOfTotal = "payments that a desk has made to another and that one has not consumed, returns on their way to a desk or held by one, " +
-	"deposits that are not credited yet, and wallets' money that no desk has recorded as owed"
-
-func emitTotal(cmd *cobra.Command, set *evidence.Set) error {
-	total, err := set.Total()
-	if err != nil {
-		return err
-	}
-	text := fmt.Sprintf("\nThe total of all %d desks, at height %d:\n  ASSET\tHELD BY DESKS\tOWED TO WALLETS\tTOTAL\n", total.Desks, total.Height)
-	for _, asset := range slices.Sorted(maps.Keys(total.Assets)) {
-		sum := total.Assets[asset]
-		text += fmt.Sprintf("  %s\t%s\t%s\t%s\n", printable(asset), sum.Held, sum.Owed, sum.Total)
-	}
-	text += "It leaves out " + leftOutOfTotal + ".\n"
-	for _, desk := range total.Left {
-		text += fmt.Sprintf("It also leaves out whatever desk %v abandoned when it left.\n", desk)
-	}
-	return emit(cmd, struct {
-		OK   bool   `json:"ok"`
-		Kind string `json:"kind"`
-		*evidence.Total
-		LeavesOut string `json:"leaves_out"`
-	}{true, "total", total, leftOutOfTotal}, text)
 }
 
 type findingReport struct {
@@ -143,6 +123,12 @@ func emitFinding(cmd *cobra.Command, path, verb string, f *evidence.Finding) err
 	if f.Owed != nil {
 		for _, debt := range *f.Owed {
 			text += fmt.Sprintf("  owes wallets\t%v %s\n", debt.Amount, printable(debt.Asset))
+		}
+	}
+	if f.Unsettled != nil && f.Payments > 0 {
+		text += fmt.Sprintf("  payments on their way\t%d\n", f.Payments)
+		for _, sum := range f.Amounts {
+			text += fmt.Sprintf("  on its way\t%v %s\n", sum.Amount, printable(sum.Asset))
 		}
 	}
 	return emit(cmd, findingReport{File: path, OK: true, Finding: f}, text)

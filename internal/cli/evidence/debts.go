@@ -14,11 +14,27 @@ type Debts struct {
 	// Latest proves which desks have left, if any have, and the root holds their last transitions.
 	Latest *format.Account
 	Signer format.Approval
+	// Unsettled is nil in a file of an earlier release.
+	Unsettled *Unsettled
+}
+
+// Unsettled is the money at a desk's leaf that is in no balance and no debt.
+type Unsettled struct {
+	Payments uint64          `json:"payments_on_their_way"` // to this desk, from the account's desks
+	Amounts  ledger.Balances `json:"on_its_way"`
+	Unknown  bool            `json:"may_be_more,omitempty"`
+}
+
+// Code implements codec.Value.
+func (u *Unsettled) Code(c *codec.Coder) {
+	codec.Uint(c, &u.Payments)
+	u.Amounts.Code(c)
+	c.Bool(&u.Unknown)
 }
 
 // SignDebts returns a desk's word for what it owed at its leaf.
-func SignDebts(net *format.Network, key format.Key, at *Inclusion, owed ledger.Balances, latest *format.Account) *Debts {
-	d := &Debts{Owed: owed, Latest: latest}
+func SignDebts(net *format.Network, key format.Key, at *Inclusion, owed ledger.Balances, latest *format.Account, unsettled *Unsettled) *Debts {
+	d := &Debts{Owed: owed, Latest: latest, Unsettled: unsettled}
 	d.Signer = format.Approve(net, key, d.digest(net, at))
 	return d
 }
@@ -28,6 +44,13 @@ func (d *Debts) Code(c *codec.Coder) {
 	d.Owed.Code(c)
 	codec.Option(c, &d.Latest)
 	d.Signer.Code(c)
+	d.codeUnsettled(c)
+}
+
+func (d *Debts) codeUnsettled(c *codec.Coder) {
+	if c.More() || d.Unsettled != nil {
+		codec.Ref(c, &d.Unsettled)
+	}
 }
 
 func (d *Debts) digest(net *format.Network, at *Inclusion) format.Hash {
@@ -37,6 +60,7 @@ func (d *Debts) digest(net *format.Network, at *Inclusion) format.Hash {
 		at.Leaf.Code(c)
 		d.Owed.Code(c)
 		codec.Option(c, &d.Latest)
+		d.codeUnsettled(c)
 	})
 }
 

@@ -96,6 +96,6 @@ func (b *Balance) verify(net *format.Network) (*Finding, error) {
 	if b.Debts == nil {
 		return finding, nil
 	}
-	finding.Owed, finding.latest = &b.Debts.Owed, b.Debts.Latest
+	finding.Owed, finding.Unsettled, finding.latest = &b.Debts.Owed, b.Debts.Unsettled, b.Debts.Latest
 	return finding, b.Debts.verify(net, &b.Inclusion)
 }

@@ -35,7 +35,7 @@ func gather(t *testing.T) (Verifier, *NoteReceipt, *format.Stretch, []codec.Valu
 	}
 	inclusion, opening := try.Value(Include(c.Network(), root, key.Address())), try.Value(c.Disclose(ctx, key, root))
 	return Verifier{c.Network(), account, root}, &NoteReceipt{sent.NoteID, sent.Receipt}, certificate,
-		[]codec.Value{root, inclusion, &Balance{*inclusion, opening.Salt, opening.Balances, SignDebts(c.Network(), key, inclusion, opening.Balances, nil)}, opening}
+		[]codec.Value{root, inclusion, &Balance{*inclusion, opening.Salt, opening.Balances, SignDebts(c.Network(), key, inclusion, opening.Balances, nil, &Unsettled{Payments: 1, Amounts: opening.Balances})}, opening}
 }
 
 func TestProofsHoldOnlyAsTheyWereMade(t *testing.T) {

@@ -1,8 +1,10 @@
 package evidence
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 
@@ -16,6 +18,10 @@ type Total struct {
 	Desks  int              `json:"desks"`
 	Assets map[string]Sums  `json:"assets"`
 	Left   []format.Address `json:"left,omitempty"` // desks that are not counted, since they had left
+
+	OnTheirWay uint64           `json:"payments_on_their_way"` // between desks
+	Uncounted  []format.Address `json:"uncounted,omitempty"`   // desks to which more may be on their way
+	Final      bool             `json:"final"`                 // there are none of either
 }
 
 // Sums are the figures of one asset, in decimal digits. Together, desks can hold more than any one balance.
@@ -23,6 +29,8 @@ type Sums struct {
 	Held  string `json:"held"`
 	Owed  string `json:"owed"`
 	Total string `json:"total"`
+	// OnItsWay is not in the Total, since the recipients have yet to judge it.
+	OnItsWay string `json:"on_its_way"`
 }
 
 // Total adds up the disclosures. It fails unless every desk of the set's Root is among them, has left, or had not joined.
@@ -31,7 +39,7 @@ func (s *Set) Total() (*Total, error) {
 		return nil, errors.New("there is no total, since none of the files is a disclosure")
 	}
 	total := &Total{Height: s.Root.Height(), Assets: map[string]Sums{}}
-	held, owed := tally{}, tally{}
+	held, owed, underway := tally{}, tally{}, tally{}
 	var faults []error
 	for _, leaf := range s.Root.Leaves {
 		i := slices.IndexFunc(s.disclosed, func(f *Finding) bool { return f.Partition == leaf.Partition })
@@ -42,7 +50,16 @@ func (s *Set) Total() (*Total, error) {
 			total.Desks++
 			held.add(*s.disclosed[i].Balances)
 			owed.add(*s.disclosed[i].Owed)
-		case leaf.Number == 0: // it had not joined, so it held nothing
+			u := cmp.Or(s.disclosed[i].Unsettled, &Unsettled{Unknown: true})
+			total.OnTheirWay += min(u.Payments, math.MaxUint32) // so that no desk's figure can wrap the sum round to 0
+			underway.add(u.Amounts)
+			if u.Unknown {
+				total.Uncounted = append(total.Uncounted, leaf.Partition)
+			}
+		case leaf.Number == 0: // it had not joined, so it held nothing, but it may have been paid
+			if !s.hadLeft(leaf.Partition) {
+				total.Uncounted = append(total.Uncounted, leaf.Partition)
+			}
 		case s.hadLeft(leaf.Partition):
 			total.Left = append(total.Left, leaf.Partition)
 		default:
@@ -52,10 +69,11 @@ func (s *Set) Total() (*Total, error) {
 	if len(faults) > 0 {
 		return nil, fmt.Errorf("there is no total without every desk:\n%w", errors.Join(faults...))
 	}
-	for _, assets := range []tally{held, owed} {
+	total.Final = total.OnTheirWay == 0 && len(total.Uncounted) == 0
+	for _, assets := range []tally{held, owed, underway} {
 		for asset := range assets {
 			sum := new(big.Int).Add(held.of(asset), owed.of(asset))
-			total.Assets[asset] = Sums{held.of(asset).String(), owed.of(asset).String(), sum.String()}
+			total.Assets[asset] = Sums{held.of(asset).String(), owed.of(asset).String(), sum.String(), underway.of(asset).String()}
 		}
 	}
 	return total, nil

@@ -23,6 +23,7 @@ type Finding struct {
 	SubRoot   format.Hash      `json:"sub_root,omitzero"`
 	Balances  *ledger.Balances `json:"balances,omitempty"`
 	Owed      *ledger.Balances `json:"owed,omitempty"` // to wallets
+	*Unsettled
 
 	latest *format.Account // see Debts
 }
