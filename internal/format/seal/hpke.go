@@ -10,7 +10,7 @@ import (
 	"github.com/cloudflare/circl/dh/x25519"
 )
 
-// This file is RFC 9180's base mode for one message, with X25519, HKDF-SHA256 and AES-128-GCM.
+// This file is RFC 9180's base mode, with X25519, HKDF-SHA256 and AES-128-GCM.
 // The curve, the hash and the cipher are the libraries'. Only the derivation of keys is written out: general
 // HPKE libraries allocate for each of its hashes, which was a quarter of the time to open a note, and
 // nearly all the garbage. The tests hold this code to the results of two of them.
@@ -45,41 +45,72 @@ type box struct {
 	nonce secret
 }
 
-// senderBox is the RFC's SetupBaseS, with its random input given.
-func senderBox(random secret, recipient x25519.Key, info []byte) (enc []byte, b *box, ok bool) {
+// An exchange is the result of the RFC's KeySchedule, from which each key follows.
+type exchange struct {
+	root    secret
+	context [1 + 2*sha256.Size]byte
+}
+
+// send is the RFC's SetupBaseS, with its random input given.
+func send(random secret, recipient x25519.Key, info []byte) (enc x25519.Key, x exchange, ok bool) {
 	seed := extract(secret{}, kemSuite, "dkp_prk", random[:])
 	ephemeral := newKeyPair(expand(seed, kemSuite, "sk", nil, x25519.Size))
 	var shared x25519.Key
-	if !x25519.Shared(&shared, &ephemeral.private, &recipient) {
-		return nil, nil, false
-	}
-	return bytes.Clone(ephemeral.public[:]), newBox(shared, ephemeral.public, recipient, info), true
+	ok = x25519.Shared(&shared, &ephemeral.private, &recipient)
+	return ephemeral.public, schedule(shared, ephemeral.public, recipient, info), ok
 }
 
-// recipientBox is the RFC's SetupBaseR.
-func recipientBox(recipient *keyPair, enc x25519.Key, info []byte) (b *box, ok bool) {
+// receive is the RFC's SetupBaseR.
+func receive(recipient *keyPair, enc x25519.Key, info []byte) (x exchange, ok bool) {
 	var shared x25519.Key
-	if !x25519.Shared(&shared, &recipient.private, &enc) {
-		return nil, false
-	}
-	return newBox(shared, enc, recipient.public, info), true
+	ok = x25519.Shared(&shared, &recipient.private, &enc)
+	return schedule(shared, enc, recipient.public, info), ok
 }
 
-// newBox is the RFC's ExtractAndExpand, and then its KeySchedule.
-func newBox(shared, enc, recipient x25519.Key, info []byte) *box {
+func senderBox(random secret, recipient x25519.Key, info []byte) (enc []byte, b *box, ok bool) {
+	public, x, ok := send(random, recipient, info)
+	return bytes.Clone(public[:]), x.box(), ok
+}
+
+func recipientBox(recipient *keyPair, enc x25519.Key, info []byte) (b *box, ok bool) {
+	x, ok := receive(recipient, enc, info)
+	return x.box(), ok
+}
+
+// schedule is the RFC's ExtractAndExpand, and then its KeySchedule.
+func schedule(shared, enc, recipient x25519.Key, info []byte) exchange {
 	keys := append(append(make([]byte, 0, 2*x25519.Size), enc[:]...), recipient[:]...)
 	agreed := expand(extract(secret{}, kemSuite, "eae_prk", shared[:]), kemSuite, "shared_secret", keys, sha256.Size)
 
-	const baseMode = 0
+	x := exchange{root: extract(agreed, hpkeSuite, "secret", nil)}
 	infoHash := extract(secret{}, hpkeSuite, "info_hash", info)
-	context := append(make([]byte, 0, 1+2*sha256.Size), baseMode)
-	context = append(append(context, noPresharedKey[:]...), infoHash[:]...)
-	root := extract(agreed, hpkeSuite, "secret", nil)
-	key := expand(root, hpkeSuite, "key", context, keyBytes)
+	copy(x.context[1:], noPresharedKey[:]) // after the base mode's 0
+	copy(x.context[1+sha256.Size:], infoHash[:])
+	return x
+}
 
+// box returns the box of the exchange's first message.
+func (x *exchange) box() *box {
+	key := expand(x.root, hpkeSuite, "key", x.context[:], keyBytes)
+	return newBox(key, expand(x.root, hpkeSuite, "base_nonce", x.context[:], nonceBytes))
+}
+
+// An exporter is the RFC's exporter_secret. It gives each of many messages a key of its own, in any order.
+type exporter secret
+
+func (x *exchange) exporter() exporter {
+	return expand(x.root, hpkeSuite, "exp", x.context[:], sha256.Size)
+}
+
+// box returns the box whose key is the RFC's Export for a message's name. Its nonce is zero.
+func (e exporter) box(name []byte) *box {
+	return newBox(expand(e, hpkeSuite, "sec", name, keyBytes), secret{})
+}
+
+func newBox(key, nonce secret) *box {
 	block, _ := aes.NewCipher(key[:keyBytes]) // fails only for another size of key
 	aead, _ := cipher.NewGCM(block)           // or of block
-	return &box{aead, expand(root, hpkeSuite, "base_nonce", context, nonceBytes)}
+	return &box{aead, nonce}
 }
 
 // seal appends the ciphertext to out.

@@ -12,10 +12,11 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // MaxMemo is the most bytes in a memo.
-const MaxMemo = 256 << 10
+const MaxMemo = slip.MaxMemo
 
 // Overhead is the most that a sealed note adds to its memo.
 const Overhead = 384
@@ -115,12 +116,21 @@ func sealWith(random secret, net *format.Network, from format.Key, note *format.
 	return nil
 }
 
+// exchangeKey returns the X25519 key of an address.
+func exchangeKey(a format.Address) (x25519.Key, error) {
+	p, err := point(a)
+	if err != nil {
+		return x25519.Key{}, err
+	}
+	return x25519.Key(*new(curve.MontgomeryPoint).SetEdwards(p)), nil
+}
+
 func setup(random secret, to format.Address, envelope format.Hash) (enc []byte, sealer *box, err error) {
-	p, err := point(to)
+	recipient, err := exchangeKey(to)
 	if err != nil {
 		return nil, nil, err
 	}
-	enc, sealer, ok := senderBox(random, x25519.Key(*new(curve.MontgomeryPoint).SetEdwards(p)), envelope[:])
+	enc, sealer, ok := senderBox(random, recipient, envelope[:])
 	if !ok {
 		return nil, nil, ErrBadAddress
 	}

@@ -1,0 +1,96 @@
+package slip
+
+import (
+	"crypto/sha256"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// An Order asks a wallet's home to pay out of its account. Each try is a new note with the same Ref and Terms.
+type Order struct {
+	Ref       Ref
+	Deadline  Time // after which it is refused, unless it is a repeat
+	Payee     format.Address
+	Asset     string
+	Amount    uint64
+	Enclosure []byte // empty if there is no memo
+}
+
+// Code implements codec.Value.
+func (o *Order) Code(c *codec.Coder) {
+	o.Ref.Code(c)
+	codec.Uint(c, &o.Deadline)
+	o.codeTerms(c)
+	require(c, o.Amount > 0, "an order has no amount")
+}
+
+func (o *Order) codeTerms(c *codec.Coder) {
+	o.Payee.Code(c)
+	codeAmount(c, &o.Asset, &o.Amount)
+	c.Bytes(&o.Enclosure, MaxEnclosure)
+}
+
+func (*Order) fits(output bool) bool { return !output }
+
+// Terms tells a repeat from another order with its Ref. It can be short, since only the wallet itself could aim at a match.
+type Terms [8]byte
+
+// Terms covers all of o but its Ref and its Deadline.
+func (o *Order) Terms() (terms Terms) {
+	codec.Borrow(o.codeTerms, func(encoded []byte) {
+		digest := sha256.Sum256(encoded)
+		terms = Terms(digest[:])
+	})
+	return terms
+}
+
+// Payment returns what o pays, if it is payer's.
+func (o *Order) Payment(payer format.Address) Payment {
+	return Payment{Payer: payer, Payee: o.Payee, Ref: o.Ref, Asset: o.Asset, Amount: o.Amount}
+}
+
+// An Inquiry is the empty order. It opens a wallet's account, and fetches its balances.
+type Inquiry struct {
+	Ref   Ref              // for the answer to repeat
+	Desks []format.Address // the answer says which of these have swept
+}
+
+// Code implements codec.Value.
+func (q *Inquiry) Code(c *codec.Coder) {
+	q.Ref.Code(c)
+	codec.List(c, &q.Desks, format.MaxPartitions)
+}
+
+func (*Inquiry) fits(output bool) bool { return !output }
+
+// A Recall asks to undo a credit that is still unclaimed. A wallet sends it to its own home, and a member to the payee's.
+// If the payee itself sends it, it turns the credit down.
+type Recall struct {
+	Payer, Payee format.Address
+	Ref          Ref // of the payment
+}
+
+// Code implements codec.Value.
+func (r *Recall) Code(c *codec.Coder) {
+	r.Payer.Code(c)
+	r.Payee.Code(c)
+	r.Ref.Code(c)
+}
+
+func (*Recall) fits(bool) bool { return true }
+
+// A Denial tells a member why its Recall moved nothing.
+type Denial struct {
+	Recall
+	Reason Reason
+}
+
+// Code implements codec.Value.
+func (d *Denial) Code(c *codec.Coder) {
+	d.Recall.Code(c)
+	d.Reason.Code(c)
+	require(c, d.Reason != None, "a denial has no reason")
+}
+
+func (*Denial) fits(output bool) bool { return output }

@@ -1,0 +1,107 @@
+package slip
+
+import (
+	"fmt"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// A Reason says why money did not move, or moved back. One that this program does not know is shown by its number.
+type Reason uint8
+
+// The reasons. Their numbers are part of the format.
+const (
+	None Reason = iota
+
+	// Why an order or a payment is refused.
+	LowBalance
+	Expired
+	OtherTerms
+	PayeeLeft
+	PayeeFull
+	PayeeIsTeller
+	FormerBank
+	NoTellers
+	LongMemo
+
+	// Why a note is not credited.
+	Untrusted
+	TurnedDown
+	DeskDirect
+	ManyAssets
+	Misrouted
+	Unreadable
+	NeverPaid
+	NotOwed
+	AtHome
+
+	// Why a credit is undone.
+	Recalled
+	PayeeIsDesk
+
+	// Why a recall moves nothing, besides those two.
+	Claimed
+	TooSoon
+	NoSuchCredit
+
+	// Why money is in suspense.
+	NoHeir
+
+	// Why an order gets no answer.
+	Paced
+)
+
+var reasonTexts = map[Reason]string{
+	None:          "",
+	LowBalance:    "the balance is too low",
+	Expired:       "the order's deadline had passed",
+	OtherTerms:    "the id was used for a different payment",
+	PayeeLeft:     "the desk to pay has left its treasury",
+	PayeeFull:     "the mailbox of the address to pay is full",
+	PayeeIsTeller: "the address to pay is a teller's, and tellers do not trade",
+	FormerBank:    "the address to pay is no longer a bank of the treasury",
+	NoTellers:     "the treasury has no tellers, so it cannot pay a wallet: propose a change of members that adds them",
+	LongMemo:      "the operators' disks are too full for so long a memo",
+	Untrusted:     "the recipient does not credit this sender",
+	TurnedDown:    "the application turned it down",
+	DeskDirect:    "a direct note from a desk debits nothing, so it is only a message",
+	ManyAssets:    "the recipient cannot hold more assets, or more of this one",
+	Misrouted:     "it was sent to a key that has no part in it",
+	Unreadable:    "it cannot be read",
+	NeverPaid:     "it returns more than its sender was paid",
+	NotOwed:       "the desk does not owe the sender that much",
+	AtHome:        "its money is in the payee's account at a teller",
+	Recalled:      "its payer recalled it",
+	PayeeIsDesk:   "the address is a desk's, and was paid as a wallet",
+	Claimed:       "the payee has claimed the money",
+	TooSoon:       "the treasury's period for claiming has not passed",
+	NoSuchCredit:  "the payee's teller knows of no such unclaimed payment",
+	NoHeir:        "it belongs to a desk that has left with no heir",
+	Paced:         "too many keys that were never paid have sent orders",
+}
+
+// Code implements codec.Value.
+func (r *Reason) Code(c *codec.Coder) { codec.Uint(c, r) }
+
+func (r Reason) String() string {
+	if text, known := reasonTexts[r]; known {
+		return text
+	}
+	return fmt.Sprintf("reason %d", uint8(r))
+}
+
+// Error lets a refusal be matched with errors.Is.
+func (r Reason) Error() string { return r.String() }
+
+// Why is a Reason, and perhaps an application's own words. No rule reads those.
+type Why struct {
+	Reason Reason
+	Words  string // at most ledger.MaxReason bytes
+}
+
+// Code implements codec.Value.
+func (w *Why) Code(c *codec.Coder) {
+	w.Reason.Code(c)
+	c.Text(&w.Words, ledger.MaxReason)
+}

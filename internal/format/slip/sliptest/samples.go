@@ -1,0 +1,56 @@
+// Package sliptest has a slip of each kind, for tests and vectors.
+package sliptest
+
+import (
+	"lukechampine.com/uint128"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A Sample is a slip, and the kind of note that may hold it.
+type Sample struct {
+	Name   string
+	Slip   slip.Slip
+	Direct bool
+}
+
+// Ref is that of every sample's payment.
+var Ref = slip.Ref{0x01, 0xa3, 0x18, 0x5c, 0x50, 0x00, 7, 15: 9}
+
+// Samples returns slips about a payment between two usable addresses.
+func Samples(payer, payee format.Address) []Sample {
+	payment := slip.Payment{Payer: payer, Payee: payee, Ref: Ref, Asset: "USD", Amount: 300}
+	recall := slip.Recall{Payer: payer, Payee: payee, Ref: Ref}
+	why := slip.Why{Reason: slip.TurnedDown, Words: "sold out"}
+	balances := ledger.Balances{{Asset: "EUR", Amount: uint128.New(5, 1)}, {Asset: "USD", Amount: uint128.From64(700)}}
+	held := slip.Holding{Owner: slip.WalletOf(payer), Asset: "USD", Amount: ledger.Sum{Lo: 40, Hi: 2}}
+	advice := func(event slip.Event, why slip.Why, enclosure []byte) *slip.Advice {
+		return &slip.Advice{
+			Number: 130, Open: true, Balances: balances, Event: event, Entry: 129, Repeat: true,
+			Ref: Ref, Party: payee, Asset: "USD", Amount: ledger.Sum{Lo: 300}, Why: why, Enclosure: enclosure,
+		}
+	}
+	return []Sample{
+		{"an order", &slip.Order{Ref: Ref, Deadline: Ref.Time() + 30_000, Payee: payee, Asset: "USD", Amount: 300, Enclosure: []byte{1, 2}}, true},
+		{"an inquiry", &slip.Inquiry{Ref: Ref, Desks: []format.Address{payee}}, true},
+		{"a wallet's recall", &recall, true},
+		{"a member's recall", &recall, false},
+		{"a denial", &slip.Denial{Recall: recall, Reason: slip.TooSoon}, false},
+		{"a transfer with a memo", &slip.Transfer{Payment: payment, Memo: []byte("order 17")}, false},
+		{"a transfer with an enclosure", &slip.Transfer{Payment: payment, Enclosure: []byte{1, 2}}, false},
+		{"a message", &slip.Transfer{Payment: slip.Payment{Payer: payer, Payee: payee}, Memo: []byte("hello")}, false},
+		{"a return", &slip.Return{Treasury: format.Hash{3}, By: payer, Payment: payment, Why: why}, false},
+		{"a declined note", &slip.Declined{Note: format.NoteID{4}, Asset: "USD", Amount: 300, Why: why}, false},
+		{"the verdict paid", advice(slip.Paid, slip.Why{}, []byte{1, 2}), false},
+		{"the verdict refused, for a reason of a later release", advice(slip.Refused, slip.Why{Reason: 200}, nil), false},
+		{"the advice of a return", advice(slip.Returned, why, nil), false},
+		{"the answer to an inquiry", &slip.Advice{Number: 3, Open: true, Balances: balances, Ref: Ref, Desks: []format.Address{payee}}, false},
+		{"a sweep", &slip.Sweep{Debts: []slip.Holding{held}, Total: 3}, false},
+		{"an estate", &slip.Estate{
+			Balances: balances, Debts: []slip.Holding{held}, Suspense: []slip.Holding{held},
+			Payouts: []slip.Payout{{Holding: held, Payee: slip.WalletOf(payee)}}, Keys: []ledger.LeftKey{{Desk: payer, Key: [32]byte{5}}},
+		}, false},
+	}
+}
