@@ -11,11 +11,13 @@ import (
 )
 
 type accountFile struct {
-	Name       string           `toml:"name"`
-	Threshold  uint16           `toml:"threshold,omitempty"`
-	Partitions []format.Address `toml:"partitions,multiline"`
-	Auditors   []format.Address `toml:"auditors,multiline,omitempty"`
-	Banks      []format.Address `toml:"banks,multiline,omitempty"`
+	Name         string           `toml:"name"`
+	Threshold    uint16           `toml:"threshold,omitempty"`
+	Partitions   []format.Address `toml:"partitions,multiline"`
+	Auditors     []format.Address `toml:"auditors,multiline,omitempty"`
+	Banks        []format.Address `toml:"banks,multiline,omitempty"`
+	Tellers      []format.Address `toml:"tellers,multiline,omitempty"`
+	ClaimSeconds uint32           `toml:"claim_seconds,omitempty"`
 }
 
 // ReadAccount reads an account file, such as treasury.toml.
@@ -26,6 +28,7 @@ func ReadAccount(path string) (*format.Account, error) {
 		return nil, err
 	}
 	account := format.Account{Name: file.Name, Partitions: file.Partitions, Auditors: file.Auditors, Banks: file.Banks, Threshold: file.Threshold}
+	account.Tellers = format.Tellers{Addresses: file.Tellers, ClaimSeconds: file.ClaimSeconds}
 	if len(account.Partitions) == 0 {
 		return nil, s.blame("partitions", errors.New("the account lists no partitions"))
 	}
@@ -44,7 +47,9 @@ func WriteAccount(path string, account *format.Account) error {
 		return err
 	}
 	founded := account.Founded()
-	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile{founded.Name, founded.Threshold, founded.Partitions, founded.Auditors, founded.Banks})
+	return writeTOML(path, "A noterelay account. Any change, even of order, makes it another account.", accountFile{
+		founded.Name, founded.Threshold, founded.Partitions, founded.Auditors, founded.Banks, founded.Tellers.Addresses, founded.Tellers.ClaimSeconds,
+	})
 }
 
 // The roles of an account's members.

@@ -15,11 +15,13 @@ type directoryFile struct {
 	Desks   []format.NamedDesk `json:"desks"`
 	Assets  []format.Asset     `json:"assets"`
 	Account struct {
-		Name       string           `json:"name"`
-		Threshold  uint16           `json:"threshold,omitzero"`
-		Partitions []format.Address `json:"partitions"`
-		Auditors   []format.Address `json:"auditors"`
-		Banks      []format.Address `json:"banks,omitempty"`
+		Name         string           `json:"name"`
+		Threshold    uint16           `json:"threshold,omitzero"`
+		Partitions   []format.Address `json:"partitions"`
+		Auditors     []format.Address `json:"auditors"`
+		Banks        []format.Address `json:"banks,omitempty"`
+		Tellers      []format.Address `json:"tellers,omitempty"`
+		ClaimSeconds uint32           `json:"claim_seconds,omitzero"`
 	} `json:"account"`
 	Signatures map[format.Address]string `json:"signatures,omitzero"`
 }
@@ -47,6 +49,7 @@ func ParseDirectory(text []byte) (*format.Directory, error) {
 		Account: &format.Account{Name: file.Account.Name, Partitions: file.Account.Partitions, Auditors: file.Account.Auditors, Banks: file.Account.Banks, Threshold: file.Account.Threshold},
 		Desks:   file.Desks, Assets: file.Assets, Signatures: map[format.Address]format.Signature{},
 	}
+	d.Account.Tellers = format.Tellers{Addresses: file.Account.Tellers, ClaimSeconds: file.Account.ClaimSeconds}
 	for desk, digits := range file.Signatures {
 		signature, err := hex.DecodeString(digits)
 		if err != nil || len(signature) != len(format.Signature{}) {
@@ -62,6 +65,7 @@ func DirectoryText(d *format.Directory) ([]byte, error) {
 	file := directoryFile{Desks: d.Desks, Assets: d.Assets, Signatures: map[format.Address]string{}}
 	file.Account.Name, file.Account.Partitions, file.Account.Auditors = d.Account.Name, d.Account.Partitions, d.Account.Auditors
 	file.Account.Threshold, file.Account.Banks = d.Account.Threshold, d.Account.Banks
+	file.Account.Tellers, file.Account.ClaimSeconds = d.Account.Tellers.Addresses, d.Account.Tellers.ClaimSeconds
 	for desk, signature := range d.Signatures {
 		file.Signatures[desk] = hex.EncodeToString(signature[:])
 	}

@@ -20,6 +20,33 @@ type networkFile struct {
 	Trusted   []format.Hash  `toml:"trusted_accounts,omitempty"`
 	Operators []seatCard     `toml:"operator"`
 	Handovers []handoverCard `toml:"handover,omitempty"`
+	Tellers   []tellersCard  `toml:"tellers,omitempty"`
+}
+
+// A tellersCard lists a trusted account's tellers.
+type tellersCard struct {
+	Account   format.Hash      `toml:"account"`
+	Addresses []format.Address `toml:"addresses,multiline"`
+}
+
+func (file *networkFile) readTellers(s source) (tellers map[format.Hash][]format.Address, _ error) {
+	for _, card := range file.Tellers {
+		err := format.CheckTellers(card.Addresses)
+		switch {
+		case !slices.Contains(file.Trusted, card.Account):
+			err = errors.New("tellers are listed for an account that is not among trusted_accounts")
+		case len(card.Addresses) == 0 || tellers[card.Account] != nil:
+			err = errors.New("an account's tellers must all be in one [[tellers]] table")
+		}
+		if err != nil {
+			return nil, s.blame("[[tellers]]", err)
+		}
+		if tellers == nil {
+			tellers = map[format.Hash][]format.Address{}
+		}
+		tellers[card.Account] = card.Addresses
+	}
+	return tellers, nil
 }
 
 // A seatCard is a seat's present holder. The founder's key stays, since the network's id covers it.
@@ -95,6 +122,9 @@ func ReadNetwork(path string) (*format.Network, error) {
 		return nil, s.blame("", errors.New("the network has no name, which is part of its id: get a whole copy of the file"))
 	}
 	network.Trusted = file.Trusted
+	if network.Tellers, err = file.readTellers(s); err != nil {
+		return nil, err
+	}
 	return network, file.handOver(network, s)
 }
 
@@ -126,6 +156,11 @@ func WriteNetwork(path string, network *format.Network) error {
 			card.FoundingKey = &founder
 		}
 		file.Operators = append(file.Operators, card)
+	}
+	for _, account := range network.Trusted {
+		if tellers := network.Tellers[account]; len(tellers) > 0 {
+			file.Tellers = append(file.Tellers, tellersCard{account, tellers})
+		}
 	}
 	for _, h := range network.Handovers() {
 		file.Handovers = append(file.Handovers, cardOf(h))

@@ -14,6 +14,7 @@ type Account struct {
 	Partitions []Address // in the order of their leaves, with those that have left
 	Auditors   []Address
 	Banks      []Address // every desk credits their deposits, and a payment to one is a payout
+	Tellers    Tellers
 	// Threshold is how many desks must sign the first amendment, and is part of the id. 0 means all of them.
 	Threshold uint16
 
@@ -30,7 +31,7 @@ func (a *Account) Size() int {
 	if a == nil {
 		return 0
 	}
-	bytes := 1024 + 256*len(a.Partitions) + 32*len(a.Auditors) + 32*len(a.Banks)
+	bytes := 1024 + 256*len(a.Partitions) + 32*len(a.Auditors) + 32*len(a.Banks) + 32*len(a.Tellers.Addresses)
 	if m := a.amended; m != nil { // a narrow account can carry a long roster, and a long proof of it
 		bytes += 32*len(m.roster.Left) + 32*len(m.roster.FormerBanks) + 68*len(m.roster.NewKeys)
 		for i := range m.proof.Headers {
@@ -61,8 +62,11 @@ func (a *Account) Check() error {
 		return fmt.Errorf("an account has 1 to %d partitions, at most %d auditors and a name of at most %d bytes",
 			MaxPartitions, MaxAuditors, maxAccountName)
 	}
-	if int(a.Threshold) > len(a.Partitions) {
-		return fmt.Errorf("the account has %d desks, so its threshold cannot be %d", len(a.Partitions), a.Threshold)
+	if err := a.checkTellers(); err != nil {
+		return err
+	}
+	if desks := a.deskCount(); int(a.Threshold) > desks {
+		return fmt.Errorf("the account has %d desks, so its threshold cannot be %d", desks, a.Threshold)
 	}
 	if repeats(a.Partitions) {
 		return errors.New("an account lists a partition twice")

@@ -46,11 +46,11 @@ func (p *Proposal) Digest(net *Network) Hash { return p.Roster.Digest(net, p.Acc
 // Check checks that the roster may follow the account's.
 func (p *Proposal) Check(net *Network) error {
 	before, r, next := p.Account.Roster(), &p.Roster, p.Account.With(p.Roster, Stretch{})
-	if err := errors.Join(p.Account.Verify(net), next.Check()); err != nil {
+	if err := errors.Join(p.Account.Verify(net), next.Check(), p.Account.checkTellersFollow(r.Tellers.Addresses)); err != nil {
 		return err
 	}
 	isStranger := func(desk Address) bool { return next.Index(desk) < 0 }
-	desks := len(next.Partitions) - len(r.Left)
+	desks := next.deskCount() - len(r.Left)
 	switch {
 	case r.Version != before.Version+1:
 		return errors.New("an amendment must make the next version of its account")
@@ -112,7 +112,7 @@ func (p *Proposal) CheckApproval(net *Network, s *Approval) error {
 }
 
 func (p *Proposal) checkApproval(net *Network, digest Hash, s *Approval) error {
-	if p.Account.Index(s.Desk) < 0 || !p.Account.AdmitsKey(s.Desk, s.custody()) {
+	if p.Account.Index(s.Desk) < 0 || p.Account.IsTeller(s.Desk) || !p.Account.AdmitsKey(s.Desk, s.custody()) {
 		return fmt.Errorf("this key of %v has no vote in the account", s.Desk)
 	}
 	if !s.Holds(net, digest) {

@@ -42,7 +42,8 @@ const (
 
 var assetName = regexp.MustCompile(`^[!-~]{1,32}$`)
 
-func (d *Directory) digest(net *Network) Hash {
+// Digest is what the desks sign.
+func (d *Directory) Digest(net *Network) Hash {
 	account := d.Account.ID(net)
 	return net.Digest("directory", func(c *codec.Coder) {
 		account.Code(c)
@@ -91,26 +92,26 @@ func isPlainName(name string) bool {
 
 // Sign adds a founding desk's signature.
 func (d *Directory) Sign(net *Network, key Key) error {
-	if d.Account.Index(key.Address()) < 0 {
+	if !slices.Contains(d.Account.Desks(), key.Address()) {
 		return errors.New("only a desk that founded the account can sign its directory")
 	}
 	if d.Signatures == nil {
 		d.Signatures = map[Address]Signature{}
 	}
-	d.Signatures[key.Address()] = net.Sign(key, d.digest(net))
+	d.Signatures[key.Address()] = net.Sign(key, d.Digest(net))
 	return nil
 }
 
 // Signers counts the founding desks that have signed the directory as it is now, and says how many must.
 func (d *Directory) Signers(net *Network) (signed, needed int) {
-	digest := d.digest(net)
-	for _, desk := range d.Account.Partitions {
+	digest := d.Digest(net)
+	for _, desk := range d.Account.Desks() {
 		signature, found := d.Signatures[desk]
 		if found && net.Verify(desk, digest, signature) {
 			signed++
 		}
 	}
-	return signed, len(d.Account.Partitions)/2 + 1
+	return signed, d.Account.deskCount()/2 + 1
 }
 
 // Verify checks that enough desks of a trusted account have signed the directory.

@@ -26,6 +26,8 @@ type Network struct {
 	Operators []Operator
 	// Trusted lists the ids of the accounts whose desks' payments wallets credit. It is not part of the network's identity.
 	Trusted []Hash
+	// Tellers lists those accounts' tellers, in order, since a wallet may not read a roster.
+	Tellers map[Hash][]Address
 	Scheme
 
 	seats  *seats

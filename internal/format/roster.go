@@ -21,11 +21,15 @@ type Roster struct {
 	// Change these two with AddBank and RemoveBank.
 	Banks       []Address
 	FormerBanks []Address
+
+	Tellers Tellers // set them with AddTellers
 }
 
 // isLong reports whether the roster needs its long form, which a 0 in place of the threshold announces.
 // One that uses none of the later fields keeps the short form, and so its digest.
-func (r *Roster) isLong() bool { return r.Threshold == 0 || len(r.Banks)+len(r.FormerBanks) > 0 }
+func (r *Roster) isLong() bool {
+	return r.Threshold == 0 || len(r.Banks)+len(r.FormerBanks)+len(r.Tellers.Addresses) > 0
+}
 
 // Code implements codec.Value.
 func (r *Roster) Code(c *codec.Coder) {
@@ -42,6 +46,7 @@ func (r *Roster) Code(c *codec.Coder) {
 		codec.Uint(c, &r.Threshold)
 		codec.List(c, &r.Banks, MaxBanks)
 		codec.List(c, &r.FormerBanks, MaxBanksEver)
+		r.Tellers.Code(c)
 		if !r.isLong() {
 			c.Fail(errors.New("a roster is not in its shortest form"))
 		}
@@ -97,12 +102,15 @@ func (a *Account) Founded() *Account {
 // Roster returns a copy of the account's roster.
 func (a *Account) Roster() Roster {
 	if a.amended == nil {
-		return Roster{Threshold: cmp.Or(a.Threshold, uint16(len(a.Partitions))), Auditors: slices.Clone(a.Auditors), Banks: slices.Clone(a.Banks)}
+		return Roster{
+			Threshold: cmp.Or(a.Threshold, uint16(a.deskCount())),
+			Auditors:  slices.Clone(a.Auditors), Banks: slices.Clone(a.Banks), Tellers: a.Tellers.clone(),
+		}
 	}
 	r := a.amended.roster
 	r.Joined, r.Left = slices.Clone(r.Joined), slices.Clone(r.Left)
 	r.Auditors, r.NewKeys = slices.Clone(r.Auditors), slices.Clone(r.NewKeys)
-	r.Banks, r.FormerBanks = slices.Clone(r.Banks), slices.Clone(r.FormerBanks)
+	r.Banks, r.FormerBanks, r.Tellers = slices.Clone(r.Banks), slices.Clone(r.FormerBanks), r.Tellers.clone()
 	return r
 }
 
@@ -144,7 +152,7 @@ func (a *Account) With(roster Roster, proof Stretch) *Account {
 	founded := a.Founded()
 	return &Account{
 		Name: founded.Name, Partitions: slices.Concat(founded.Partitions, roster.Joined), Auditors: roster.Auditors, Banks: roster.Banks,
-		amended: &amended{founded, roster, proof},
+		Tellers: roster.Tellers, amended: &amended{founded, roster, proof},
 	}
 }
 
@@ -152,13 +160,13 @@ func (a *Account) With(roster Roster, proof Stretch) *Account {
 const (
 	amendedMark   = maxAccountName + 1
 	thresholdMark = maxAccountName + 2 // it was founded with a threshold
-	longMark      = maxAccountName + 3 // it was founded with banks, and perhaps a threshold
+	longMark      = maxAccountName + 3 // it was founded with banks or tellers, and perhaps a threshold
 )
 
 // firstNumber begins the encoding of an account as it was founded.
 func (a *Account) firstNumber() uint64 {
 	switch {
-	case len(a.Banks) > 0:
+	case len(a.Banks)+len(a.Tellers.Addresses) > 0:
 		return longMark
 	case a.Threshold > 0:
 		return thresholdMark
@@ -200,10 +208,11 @@ func (m *amended) code(c *codec.Coder) {
 // codeFounded codes what follows the first number.
 func (a *Account) codeFounded(c *codec.Coder, first uint64) {
 	if c.Decoding() {
-		a.Threshold, a.Banks = 0, nil
+		a.Threshold, a.Banks, a.Tellers = 0, nil, Tellers{}
 	}
 	if first == longMark {
 		codec.List(c, &a.Banks, MaxBanks)
+		a.Tellers.Code(c)
 	}
 	nameLength := first
 	if first == thresholdMark || first == longMark {

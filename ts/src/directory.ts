@@ -16,7 +16,7 @@ export interface Directory {
 interface DirectoryFile {
   desks: { name: string; address: string }[];
   assets: { name: string; decimals: number }[];
-  account: { name: string; threshold?: number; partitions: string[]; auditors: string[]; banks?: string[] };
+  account: { name: string; threshold?: number; partitions: string[]; auditors: string[]; banks?: string[]; tellers?: string[]; claim_seconds?: number };
   signatures: Record<string, string>;
 }
 
@@ -27,16 +27,19 @@ const Entries = struct({
 
 function read(json: string) {
   const { account, desks, assets, signatures } = JSON.parse(json) as DirectoryFile;
-  const founders = account.partitions.map(parseAddress);
+  const [partitions, tellers] = [account.partitions.map(parseAddress), (account.tellers ?? []).map(parseAddress)];
+  const founders = partitions.filter((key) => !tellers.some((teller) => formatAddress(teller) === formatAddress(key)));
   const entries = { desks: desks.map(({ name, address }) => ({ name, address: parseAddress(address) })), assets };
   return {
     founders: founders.map((key) => ({ key, signature: hexToBytes(signatures[formatAddress(key)] ?? "") })),
     account: encode(Account, {
       ...account,
       name: fromText(account.name),
-      partitions: founders,
+      partitions,
       auditors: account.auditors.map(parseAddress),
       banks: (account.banks ?? []).map(parseAddress),
+      tellers,
+      claimSeconds: account.claim_seconds ?? 0,
     }),
     signedBytes: encode(Entries, entries),
   };

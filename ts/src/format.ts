@@ -26,16 +26,19 @@ export type Receipt = Of<typeof Receipt>;
 
 // The name stays bytes: it need not be UTF-8, and the account's id covers it.
 const Members = struct({ name: bytes(256), partitions: list(Address, 1024), auditors: list(Address, 64) });
-export type Account = Of<typeof Members> & { threshold?: number; banks?: Uint8Array[] };
-// An account that was founded with a threshold, or with banks, begins with one of these, where any other has the length of its name.
+export type Account = Of<typeof Members> & { threshold?: number; banks?: Uint8Array[]; tellers?: Uint8Array[]; claimSeconds?: number };
+// An account that was founded with a threshold, banks or tellers begins with one of these, where any other has the length of its name.
 const thresholdMark = 258;
 const longMark = 259;
-const Long = struct({ banks: list(Address, 256), threshold: u16 });
+const Named = struct({ banks: list(Address, 256), tellers: list(Address, 64) });
 export const Account: Codec<Account> = {
   write(out, account) {
-    if (account.banks?.length) {
+    const { banks = [], tellers = [] } = account;
+    if (banks.length + tellers.length > 0) {
       u16.write(out, longMark);
-      Long.write(out, { banks: account.banks, threshold: account.threshold ?? 0 });
+      Named.write(out, { banks, tellers });
+      if (tellers.length > 0) u32.write(out, account.claimSeconds ?? 0);
+      u16.write(out, account.threshold ?? 0);
     } else if (account.threshold) {
       u16.write(out, thresholdMark);
       u16.write(out, account.threshold);
@@ -45,7 +48,10 @@ export const Account: Codec<Account> = {
   read(input) {
     const start = input.at;
     const first = u16.read(input);
-    if (first === longMark) return { ...Long.read(input), ...Members.read(input) };
+    if (first === longMark) {
+      const named = Named.read(input);
+      return { ...named, claimSeconds: named.tellers.length > 0 ? u32.read(input) : 0, threshold: u16.read(input), ...Members.read(input) };
+    }
     if (first === thresholdMark) return { threshold: u16.read(input), ...Members.read(input) };
     input.at = start;
     return Members.read(input);

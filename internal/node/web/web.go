@@ -53,11 +53,15 @@ func Handler(network *format.Network, figures http.Handler) http.Handler {
 			cards = append(cards, operatorCard{o.Name, network.Operators[seat].Key, slices.DeleteFunc(append([]string{}, o.Web...), loopback.Exposes)})
 		}
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		WriteJSON(w, map[string]any{
+		description := map[string]any{
 			"id": network.ID, "name": network.Name, "shards": network.Shards, "operators": cards,
 			"trusted_accounts": append([]format.Hash{}, network.Trusted...),
 			"handovers":        hex.EncodeToString(codec.Encode(&handovers)),
-		})
+		}
+		if len(network.Tellers) > 0 {
+			description["tellers"] = network.Tellers
+		}
+		WriteJSON(w, description)
 	})
 	return withHeader("X-Frame-Options", "DENY", withHeader("X-Content-Type-Options", "nosniff", mux))
 }
