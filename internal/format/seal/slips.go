@@ -126,7 +126,7 @@ func Bundles(outputs []Unsealed) (bundles [][]Unsealed) {
 }
 
 // Bundle completes one group from Bundles. Whoever has key can open those notes, should they bounce.
-// The memo of a transfer that does not go straight to its payee becomes an enclosure.
+// The memo of from's own transfer that does not go straight to its payee becomes an enclosure.
 func Bundle(net *format.Network, from format.Key, key OutputKey, bundle []Unsealed) error {
 	var head bundleHead
 	_, _ = rand.Read(head[encBytes:]) // documented never to fail
@@ -157,7 +157,7 @@ func Bundle(net *format.Network, from format.Key, key OutputKey, bundle []Unseal
 
 func hideMemo(net *format.Network, from format.Key, out Unsealed) (_ slip.Slip, err error) {
 	t, isTransfer := out.Slip.(*slip.Transfer)
-	if !isTransfer || t.Payee == out.Note.To || len(t.Memo) == 0 {
+	if !isTransfer || t.Payer != from.Address() || t.Payee == out.Note.To || len(t.Memo) == 0 {
 		return out.Slip, nil
 	}
 	hidden := &slip.Transfer{Payment: t.Payment}

@@ -22,6 +22,7 @@ const (
 	PayeeFull
 	PayeeIsTeller
 	FormerBank
+	FromBank
 	NoTellers
 	LongMemo
 
@@ -61,6 +62,7 @@ var reasonTexts = map[Reason]string{
 	PayeeFull:     "the mailbox of the address to pay is full",
 	PayeeIsTeller: "the address to pay is a teller's, and tellers do not trade",
 	FormerBank:    "the address to pay is no longer a bank of the treasury",
+	FromBank:      "a bank of the treasury cannot spend a wallet's account",
 	NoTellers:     "the treasury has no tellers, so it cannot pay a wallet: propose a change of members that adds them",
 	LongMemo:      "the operators' disks are too full for so long a memo",
 	Untrusted:     "the recipient does not credit this sender",

@@ -55,6 +55,10 @@ func Named(s Slip) []format.Address {
 		return []format.Address{s.Payer, s.Payee}
 	case *Return:
 		return []format.Address{s.Payer}
+	case *Advice:
+		if s.Event == Credited && !s.Open { // which a desk turns down
+			return []format.Address{s.Party}
+		}
 	case *Recall:
 		return []format.Address{s.Payer, s.Payee}
 	case *Denial:
