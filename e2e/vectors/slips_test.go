@@ -149,9 +149,3 @@ func readSource(_ *testing.T, input string) (fields, error) {
 	source, err := keyed.SourceOf(home, alice, string(id), terms, []format.Hash{treasury})
 	return fields{"treasury": source.Treasury.String(), "ref": source.Ref.String()}, err
 }
-
-func init() {
-	kinds["slips/slip"], kinds["slips/enclosure"], kinds["slips/source"] = kind{slips, readSlip}, kind{enclosures, readEnclosure}, kind{sources, readSource}
-	classes["other_payment"], classes["other_treasury"] = []string{keyed.ErrOtherPayment.Error()}, []string{keyed.ErrOtherTreasury.Error()}
-	classes["malformed"] = append(classes["malformed"], keyed.ErrNotSourced.Error())
-}

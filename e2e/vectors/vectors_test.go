@@ -62,11 +62,15 @@ var kinds = map[string]kind{
 	"transition": {transitions, readTransition},
 	"requests":   {requests, readFrame[wire.Requests]},
 	"replies":    {replies, readFrame[wire.Replies]},
+
+	"slips/slip":      {slips, readSlip},
+	"slips/enclosure": {enclosures, readEnclosure},
+	"slips/source":    {sources, readSource},
 }
 
 // classes tells the Go errors apart by their words.
 var classes = map[string][]string{
-	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token", "not a directory"},
+	"malformed":        {"cannot decode", "not an address", "not a secret key", "not an access token", "not a directory", "names no source"},
 	"checksum":         {"checksum"},
 	"unusable_address": {"not a usable public key"},
 	"wrong_network":    {"trusted_accounts", "was not issued"},
@@ -83,6 +87,8 @@ var classes = map[string][]string{
 	"broken_chain":     {"of another chain", "do not lead"},
 	"bad_change":       {"state change"},
 	"bad_payment":      {errTooLong.Error()},
+	"other_payment":    {"drawn for a different payment"},
+	"other_treasury":   {"does not trust"},
 	"wrong_sub_root":   {errSubRoot.Error()},
 }
 

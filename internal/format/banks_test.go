@@ -37,7 +37,7 @@ func TestBanksHaveOneEncoding(t *testing.T) {
 	for _, c := range []struct {
 		long  string
 		value codec.Value
-	}{{"830200000001610000", new(Account)}, {"07000200000000000000", new(Roster)}} {
+	}{{"83020000000001610000", new(Account)}, {"0700020000000000000000", new(Roster)}} {
 		bytes, _ := hex.DecodeString(c.long)
 		if err := codec.Decode(bytes, c.value); err == nil || !strings.Contains(err.Error(), "shortest form") {
 			t.Errorf("the long form %s names no bank, and gives %v", c.long, err)

@@ -28,7 +28,7 @@ type Roster struct {
 // isLong reports whether the roster needs its long form, which a 0 in place of the threshold announces.
 // One that uses none of the later fields keeps the short form, and so its digest.
 func (r *Roster) isLong() bool {
-	return r.Threshold == 0 || len(r.Banks)+len(r.FormerBanks)+len(r.Tellers.Addresses) > 0
+	return r.Threshold == 0 || len(r.Banks)+len(r.FormerBanks) > 0 || !r.Tellers.isZero()
 }
 
 // Code implements codec.Value.
@@ -166,7 +166,7 @@ const (
 // firstNumber begins the encoding of an account as it was founded.
 func (a *Account) firstNumber() uint64 {
 	switch {
-	case len(a.Banks)+len(a.Tellers.Addresses) > 0:
+	case len(a.Banks) > 0 || !a.Tellers.isZero():
 		return longMark
 	case a.Threshold > 0:
 		return thresholdMark

@@ -28,10 +28,10 @@ type Tellers struct {
 // Code implements codec.Value.
 func (t *Tellers) Code(c *codec.Coder) {
 	codec.List(c, &t.Addresses, MaxTellers)
-	if len(t.Addresses) > 0 {
-		codec.Uint(c, &t.ClaimSeconds)
-	}
+	codec.Uint(c, &t.ClaimSeconds)
 }
+
+func (t Tellers) isZero() bool { return len(t.Addresses) == 0 && t.ClaimSeconds == 0 }
 
 // ClaimPeriod is how long a new wallet has to claim a payment, before its payer may recall it.
 func (t Tellers) ClaimPeriod() time.Duration {

@@ -16,7 +16,15 @@ export interface Directory {
 interface DirectoryFile {
   desks: { name: string; address: string }[];
   assets: { name: string; decimals: number }[];
-  account: { name: string; threshold?: number; partitions: string[]; auditors: string[]; banks?: string[]; tellers?: string[]; claim_seconds?: number };
+  account: {
+    name: string;
+    threshold?: number;
+    partitions: string[];
+    auditors: string[];
+    banks?: string[];
+    tellers?: string[];
+    claim_seconds?: number;
+  };
   signatures: Record<string, string>;
 }
 

@@ -30,15 +30,13 @@ export type Account = Of<typeof Members> & { threshold?: number; banks?: Uint8Ar
 // An account that was founded with a threshold, banks or tellers begins with one of these, where any other has the length of its name.
 const thresholdMark = 258;
 const longMark = 259;
-const Named = struct({ banks: list(Address, 256), tellers: list(Address, 64) });
+const Long = struct({ banks: list(Address, 256), tellers: list(Address, 64), claimSeconds: u32, threshold: u16 });
 export const Account: Codec<Account> = {
   write(out, account) {
-    const { banks = [], tellers = [] } = account;
-    if (banks.length + tellers.length > 0) {
+    const { banks = [], tellers = [], claimSeconds = 0, threshold = 0 } = account;
+    if (banks.length + tellers.length + claimSeconds > 0) {
       u16.write(out, longMark);
-      Named.write(out, { banks, tellers });
-      if (tellers.length > 0) u32.write(out, account.claimSeconds ?? 0);
-      u16.write(out, account.threshold ?? 0);
+      Long.write(out, { banks, tellers, claimSeconds, threshold });
     } else if (account.threshold) {
       u16.write(out, thresholdMark);
       u16.write(out, account.threshold);
@@ -48,10 +46,7 @@ export const Account: Codec<Account> = {
   read(input) {
     const start = input.at;
     const first = u16.read(input);
-    if (first === longMark) {
-      const named = Named.read(input);
-      return { ...named, claimSeconds: named.tellers.length > 0 ? u32.read(input) : 0, threshold: u16.read(input), ...Members.read(input) };
-    }
+    if (first === longMark) return { ...Long.read(input), ...Members.read(input) };
     if (first === thresholdMark) return { threshold: u16.read(input), ...Members.read(input) };
     input.at = start;
     return Members.read(input);

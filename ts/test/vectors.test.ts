@@ -45,7 +45,8 @@ const kinds: Record<string, (input: string) => Fields | void | Promise<Fields>> 
     const founders = [alice, bob, keyOf(0), keyOf(1)].map((key) => key.address);
     const members = [encode(text(256), "treasury"), encode(list(f.Address, 4), founders), Uint8Array.of(0)];
     const accounts = [home.digest("account", ...members), home.digest("account", hexToBytes("820203"), ...members)]; // 258, and threshold 3
-    accounts.push(home.digest("account", hexToBytes("830201"), keyOf(2).address, Uint8Array.of(0), ...members)); // 259, one bank, no threshold
+    accounts.push(home.digest("account", hexToBytes("830201"), keyOf(2).address, Uint8Array.of(0, 0, 0), ...members)); // 259, one bank, no threshold
+    accounts.push(home.digest("account", hexToBytes("83020002"), ...founders.slice(2), hexToBytes("901c00"), ...members)); // two tellers, and 3,600 s
     const { names, decimals } = parseDirectory(new Network({ ...description, trusted_accounts: accounts.map(bytesToHex) }), input);
     return Object.fromEntries([...names, ...decimals].map(([key, value]) => [key, String(value)]));
   },
