@@ -39,9 +39,10 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 	if note.Returns == nil {
 		return
 	}
+	hadKey := w.readRecord(ledger.OutputKeyKey(note.Returns.Partition)) != nil
 	content, known := open(bounce, note.Returns)
 	if !known {
-		note.postponed = note.Discarded == reasonHeirWaits
+		w.leaveUnread(note, hadKey)
 		return
 	}
 	origin := note.Returns
@@ -55,6 +56,20 @@ func (w *Writer) openBounce(bounce *Note, note *Incoming) {
 		note.Memo, note.Returns = []byte(reasonReturnCameBack), nil
 		note.sentOn = content.Route.Returns.Partition != note.From
 		w.addressToHeir(note, origin.Partition, content)
+	}
+}
+
+// leaveUnread settles what becomes of a bounce that cannot be opened. It waits if its payer's key may yet come.
+// A desk puts any other of its account's in suspense. A wallet waits for the state folder that paid.
+func (w *Writer) leaveUnread(note *Incoming, hadKey bool) {
+	account, payer := w.account.Load(), note.Returns.Partition
+	if note.Discarded == reasonHeirWaits && !hadKey {
+		mayCome, err := w.bequestMayCome(w.life, payer, account.ID(w.client.net))
+		note.postponed = mayCome
+		note.postponeOn(err)
+	}
+	if account != nil && !note.postponed && note.Discarded != reasonNotColleague {
+		note.Discarded = reasonSuspended
 	}
 }
 
@@ -98,13 +113,13 @@ func (w *Writer) readRecord(key string) (value []byte) {
 func (w *Writer) openOwnOutput(bounce *Note, origin *Origin) (content seal.Content, known bool) {
 	paid, _, _ := bounce.Bounced() // describeBounce has read it
 	salt := ledger.SaltOf(w.readRecord(ledger.TagsKey(origin.Number)))
-	// Desks of the last release used their seeds, as wallets do.
+	// Desks of earlier releases used their seeds, as wallets do.
 	for _, key := range []seal.OutputKey{w.key.Seed(), seal.DeskOutputKey(w.client.net, w.key)} {
 		if content, err := seal.OpenOutput(w.client.net, key, paid, salt); err == nil {
 			return content, true
 		}
 	}
-	out, known := w.recallOutput(origin)
+	out, known := w.book.storedOutput(origin)
 	return seal.Content{Asset: out.Asset, Amount: out.Amount, Route: out.route}, known
 }
 
@@ -121,20 +136,6 @@ func (w *Writer) openInherited(bounce *Note, origin *Origin) (content seal.Conte
 	}
 	content, err := seal.OpenOutput(w.client.net, seal.OutputKey(key), paid, salt[:])
 	return content, err == nil
-}
-
-// recallOutput finds an output in this folder's events. Earlier releases recorded no salt or no tag, so only those say what one held.
-func (w *Writer) recallOutput(origin *Origin) (_ output, known bool) {
-	e, err := w.book.eventAfter(origin.Number - 1)
-	if err != nil {
-		return output{}, false
-	}
-	for index, out := range e.outputs() {
-		if *out.id == origin.Note && e.Number == origin.Number && index == int(origin.Index) {
-			return out, true
-		}
-	}
-	return output{}, false
 }
 
 // mustWait reports a note that cannot be booked yet. Consuming it would lose its money.
@@ -163,9 +164,9 @@ func (d *draft) takeBounce(note *Incoming) (reason string) {
 func (d *draft) takeInherited(note *Incoming) (reason string) {
 	switch {
 	case d.alreadySpent(note):
-		return d.depositOr(note, reasonAlreadySpent)
+		return reasonAlreadySpent
 	case note.Payout && !d.coversPayout(note):
-		return d.depositOr(note, reasonNeverPaid)
+		return reasonNeverPaid
 	case note.For != nil:
 		d.refund(note)
 		reason = reasonPassedOn
@@ -175,18 +176,6 @@ func (d *draft) takeInherited(note *Incoming) (reason string) {
 		}
 	}
 	d.unpay(note)
-	return reason
-}
-
-// depositOr credits a return that no sum covers if its sender could deposit, and never to a wallet of that one's choice.
-func (d *draft) depositOr(note *Incoming, refusal string) (reason string) {
-	if !d.couldDeposit(note) {
-		return refusal
-	}
-	reason = d.credit(note)
-	if reason == "" {
-		d.closeOverdrawn(note)
-	}
 	return reason
 }
 
@@ -207,8 +196,8 @@ func (d *draft) takeInheritedReturn(note *Incoming) (reason string) {
 	switch wallet := note.For; {
 	case d.get(ledger.OutputKeyKey(note.Returns.Partition)) == nil:
 		return reasonNeverPaid
-	case !note.Payout && !d.isUnowed(note) && !d.debtCovers(note):
-		return d.depositOr(note, reasonAlreadySpent)
+	case !note.Payout && !d.owesSender(note):
+		return reasonAlreadySpent
 	case wallet != nil && seal.CheckAddress(wallet.Partition) != nil:
 		return reasonBadPayee
 	}

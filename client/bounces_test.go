@@ -3,7 +3,6 @@ package client_test
 import (
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
@@ -43,32 +42,6 @@ func TestAPayeeThatLeavesSecondTakesWhatCannotGoBack(t *testing.T) {
 	tr, payer, payee, heir := payALeavingDesk(t)
 	try.OK(t, tr.leave(payer, tr.desks...))
 	tr.leaveSecond(payee, heir)
-}
-
-func TestABounceOfAnEarlierReleaseWaitsForTheFolderThatPaid(t *testing.T) {
-	tr := newTreasury(newWorld(t), 3)
-	payer, gone := tr.desks[0], tr.desks[2]
-	own := client.WriterOptions{State: t.TempDir()}
-	writer := tr.open(tr.client, payer, own)
-	paid := expect(t, result(writer.Pay(t.Context(), "", usd(gone, 100))), client.Saved)
-	try.OK(t, writer.Close())
-	other := client.WriterOptions{State: t.TempDir()}
-	for _, options := range []client.WriterOptions{own, other} {
-		writer := tr.open(tr.client, payer, options)
-		try.OK(t, writer.Claim(t.Context()))
-		try.OK(t, errors.Join(writer.ForgetTags(paid.Number), writer.Close()))
-	}
-	tr.abandon(gone)
-	tr.inbox(payer, 1)
-
-	tr.sendFrom(tr.bank, usd(payer, 7))
-	tr.receiveWith(payer, other, 1)
-	tr.expectBalance(payer, deposit-100+7)
-	if left := tr.inbox(payer, 1); len(left) != 1 || !strings.Contains(left[0].Discarded, "brings back a payment") {
-		t.Fatalf("the mailbox holds %+v", left)
-	}
-	tr.receiveWith(payer, own, 1)
-	tr.expectBalance(payer, deposit+7)
 }
 
 // twoTreasuries returns ours, whose money wallets trust, and another on the same network.
@@ -149,19 +122,6 @@ func TestAWalletGetsBackWhatAClosedDeskPassedToAnother(t *testing.T) {
 		return try.Value(ours.client.Balance(t.Context(), heir)).Balances.Of("USD").Equals64(2 * deposit)
 	})
 	ours.expectNoDebts(heir)
-}
-
-func TestAWalletsFolderCreditsTheReturnOfAPaymentOfTheFirstRelease(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
-	desk, wallet, own := tr.desks[0], tr.funded(70), client.WriterOptions{State: t.TempDir()}
-	writer := tr.open(tr.client, wallet, own)
-	paid := expect(t, result(writer.Pay(t.Context(), "", usd(desk, 70))), client.Saved)
-	try.OK(t, errors.Join(writer.ForgetTags(paid.Number), writer.Close()))
-	tr.receive(desk, 1)
-	if back := tr.receiveWith(wallet, own, 1)[0]; back.Discarded != "" {
-		t.Fatalf("the wallet saw %+v", back)
-	}
-	tr.expectBalance(wallet, 70)
 }
 
 func TestAnotherTreasurysDeskSendsWhatItTurnsDownToTheHeir(t *testing.T) {

@@ -16,9 +16,9 @@ const consumeEvery = 80 * time.Millisecond
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
 	now := w.core.Now
-	wait := min(w.untilRelease(now), w.untilBookmark(now))
+	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now))
 	switch waiting, urgent := w.intake.waiting(w.maxConsumed()); {
-	case w.mustWrite(now), waiting && w.roomForNotes() && urgent:
+	case w.mustWrite(now), len(w.duties.settlings) > 0, waiting && w.roomForNotes() && urgent:
 		return 0
 	case waiting && w.roomForNotes():
 		return min(wait, consumeEvery-now.Sub(w.lastMade))
@@ -31,7 +31,7 @@ func (w *Writer) roomForNotes() bool {
 	for _, t := range w.core.Pipeline() {
 		weight += pendingOf(t).weight
 	}
-	return weight < 4*intakeWeight && !w.core.Closing() && w.roomToKeep()
+	return weight < 4*intakeWeight && !w.core.Closing() && w.roomToKeep() && !w.duties.conversion.holdsBackNotes()
 }
 
 // A drafting is a transition that has its notes, and takes payments.
@@ -43,9 +43,10 @@ type drafting struct {
 
 // Draft implements writer.Host.
 func (w host) Draft() writer.Draft {
+	takesNotes := w.roomForNotes()
 	d := w.beginDraft(w.core.Now, w.tip())
 	p := &pending{Event: d.Event, signed: new(format.Transition), lowDisks: d.lowDisks, statesPolicy: w.duties.policyDue}
-	if w.roomForNotes() {
+	if takesNotes {
 		d.Received = slices.Grow(d.Received, min(w.maxConsumed(), w.intake.waitingCount()))
 		p.signed.Sources, p.sizes, p.weight = w.intake.take(w.maxConsumed(), d.consume)
 	}

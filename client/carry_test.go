@@ -111,30 +111,6 @@ func (tr *treasury) payUntagged(from client.Key, options client.WriterOptions, p
 	try.OK(tr.t, writer.ForgetTags(paid.Number), writer.ForgetDebt(p), writer.Close())
 }
 
-func TestADesksPaymentOfTheFirstReleaseComesBackOnceItIsCarriedOver(t *testing.T) {
-	w := newWorld(t)
-	tr := newTreasury(w, 1)
-	desk, wallet, own := tr.desks[0], client.GenerateKey(), client.WriterOptions{State: t.TempDir()}
-	tr.payUntagged(desk, own, usd(wallet, 100))
-	tr.inbox(wallet, 1)
-	refusing := w.writer(w.client, wallet, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }})
-	try.OK(t, refusing.Receive(t.Context()), refusing.Close())
-	tr.inbox(desk, 1)
-
-	tr.sendFrom(tr.bank, usd(desk, 7))
-	tr.receiveWith(desk, own, 1)
-	tr.expectBalance(desk, deposit-100+7)
-
-	writer, results := tr.open(tr.client, desk, own), make(chan client.Result, 1)
-	writer.CarryOver(client.Debt{Wallet: wallet.Address(), Asset: "USD", Amount: 100}, func(r client.Result) { results <- r })
-	expect(t, <-results, client.Saved)
-	try.OK(t, writer.Receive(t.Context()))
-	tr.expectBalance(desk, deposit+7)
-	if try.Value(writer.Owes()) {
-		t.Error("the desk has the money, and owes it too")
-	}
-}
-
 func TestAnyFolderOfAWalletTakesADesksWordForAPaymentOfTheFirstRelease(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	desk, wallet, other := tr.desks[0], tr.funded(70), client.WriterOptions{State: t.TempDir()}
@@ -157,20 +133,4 @@ func (tr *treasury) payAsFirstRelease(desk, wallet client.Key) {
 	ledger.Record(tr.Network, desk, old, try.Value(tr.client.Balance(t.Context(), desk)).Balances, ledger.Change{}, format.MaxChange)
 	old.Sign(tr.Network, desk)
 	try.OK(t, tr.client.Submit(t.Context(), desk, old))
-}
-
-func TestAStandbyLeavesTheReturnOfAPaymentOfTheFirstReleaseWaiting(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
-	desk, wallet := tr.desks[0], client.GenerateKey()
-	tr.payAsFirstRelease(desk, wallet)
-	tr.inbox(wallet, 1)
-	refusing := tr.writer(tr.client, wallet, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }})
-	try.OK(t, refusing.Receive(t.Context()))
-	tr.inbox(desk, 1)
-
-	tr.sendFrom(tr.bank, usd(desk, 7))
-	tr.receive(desk, 1)
-	if left := try.All(tr.client.Inbox(t.Context(), desk)); len(left) != 1 || left[0].Returns == nil {
-		t.Errorf("the mailbox holds %+v", left)
-	}
 }

@@ -39,7 +39,7 @@ func (w *Writer) confirmed() bool {
 func (w host) MayPresume() bool {
 	o, head := &w.options, w.tip()
 	desk := o.Account != nil || o.Recovery != Address{} || o.KeepUnhandled || head.Account != Hash{}
-	return !desk && o.ChoosePolicy == nil && w.book.register.Known() == head.Number
+	return !desk && o.ChoosePolicy == nil && w.book.register.Known() == head.Number && !w.mustSurvey(false)
 }
 
 // Peek implements writer.Host.
@@ -91,14 +91,23 @@ func (w host) Read(c *writer.CatchUp) {
 }
 
 // catchUp reads what the writer does not know of its chain. It runs outside the loop.
-func (w *Writer) catchUp(c *writer.CatchUp) (err error) {
+func (w *Writer) catchUp(c *writer.CatchUp) error {
 	if err := w.recheckFolder(w.life); err != nil {
 		return err
 	}
 	if !c.Foreign {
 		w.glanceAtAccount(c.Account)
-		return w.recallForgotten()
+	} else if err := w.readForeign(c); err != nil {
+		return err
 	}
+	if err := w.planConversion(c.Account, c.Head); err != nil {
+		return err
+	}
+	return w.recallForgotten()
+}
+
+// readForeign reads what other writers have written.
+func (w *Writer) readForeign(c *writer.CatchUp) (err error) {
 	if c.From <= c.To {
 		for page, err := range w.client.walk(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: c.From}, c.To) {
 			if err != nil {
@@ -108,10 +117,7 @@ func (w *Writer) catchUp(c *writer.CatchUp) (err error) {
 		}
 	}
 	c.Found, err = w.takeOver(w.State().Number, c.Head, c.Account)
-	if err != nil {
-		return err
-	}
-	return w.recallForgotten()
+	return err
 }
 
 // Rebuild implements writer.Host.

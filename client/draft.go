@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"noterelay.example/noterelay/client/internal/register"
+	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -116,7 +117,7 @@ func (d *draft) hasRoom() bool {
 // consume books a note: it is credited, passed on or sent back. A message is only reported.
 // It returns false, and changes nothing, if the note must wait for the next transition, or if it postpones the note.
 func (d *draft) consume(note *Incoming) bool {
-	if note.givenUp && !d.cleared[note.From] || d.awaitsListing(note) || d.awaitsDebt(note) {
+	if note.givenUp && !d.cleared[note.From] {
 		note.postponed, d.postpones = true, true
 		return false
 	}
@@ -125,6 +126,8 @@ func (d *draft) consume(note *Incoming) bool {
 	}
 	sent := cmp.Or(note.asSent, note) // Accept may have changed it
 	switch {
+	case note.Suspended() && note.Stamp.IsBounce():
+		upgrade.SuspendUnread(books{d}, note.From, *note.Returns)
 	case note.Discarded != "":
 	case note.Stamp.IsBounce():
 		note.Discarded = d.takeBounce(note)

@@ -3,6 +3,8 @@ package client
 import (
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -115,4 +117,11 @@ func (d *draft) spendBacking(asset string, parts []Part) {
 		s.Amount = s.Amount.Sub64(part.Amount)
 	}
 	d.setBacking(asset, backing)
+}
+
+// figureAfter returns the number that a memo gives after these words, if that is all that it says.
+func figureAfter(words string, memo []byte) (figure uint64, said bool) {
+	digits, said := strings.CutPrefix(string(memo), words)
+	figure, err := strconv.ParseUint(digits, 10, 64)
+	return figure, said && err == nil
 }

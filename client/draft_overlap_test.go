@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
@@ -16,7 +17,9 @@ func TestAWalletThatCountedADebtTwiceSpendsAllAtTheFirstTry(t *testing.T) {
 				tr := newTreasury(newWorld(t), 2)
 				wallet, shop := tr.funded(10), tr.desks[late]
 				tr.pay(shop, usd(wallet, 10))
-				tr.payUnowed(shop, tr.bank, 0, ledger.Edit{Key: ledger.OwedKey(wallet.Address(), "USD")}) // deletes the debt
+				tr.extendAsEarlier(shop, func(_ *format.Transition, change *ledger.Change) {
+					change.Edits = append(change.Edits, ledger.Edit{Key: ledger.OwedKey(wallet.Address(), "USD")}) // deletes the debt
+				})
 				tr.receive(wallet, 1)
 				for _, desk := range tr.desks {
 					(&uncarried{treasury: tr, wallet: wallet}).carryOver(desk, client.WriterOptions{})

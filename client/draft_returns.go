@@ -106,11 +106,14 @@ func (d *draft) givesBack(out *Outgoing) bool {
 }
 
 // takeBack credits a return, or says why not.
+func (d *draft) takeBack(note *Incoming) (reason string) { return d.doubt(note, d.takeProved(note)) }
+
+// takeProved credits a return that the register proves.
 //
 // The register has tags only for this chain's own transitions, so a match shows that the payment was made
 // to this sender, for this amount. A draft that was signed and dropped left no tag. One that is still
 // in the pipeline has, but this transition descends from it, and cannot commit without it.
-func (d *draft) takeBack(note *Incoming) (reason string) {
+func (d *draft) takeProved(note *Incoming) (reason string) {
 	switch {
 	case note.Declines():
 		if !note.Stamp.IsBounce() { // so that any state folder can trace the note
@@ -128,7 +131,7 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 		return reasonNeverPaid
 	case d.get(returnedKey) != nil:
 		return reasonReturnedTwice
-	case d.alreadySpent(note) && !d.takesWordFor(note):
+	case d.alreadySpent(note):
 		return reasonAlreadySpent
 	}
 	if note.For != nil {
@@ -137,7 +140,6 @@ func (d *draft) takeBack(note *Incoming) (reason string) {
 	} else if problem := d.credit(note); problem != "" {
 		return problem
 	}
-	d.closeOverdrawn(note)
 	d.set(returnedKey, []byte{1})
 	d.unpay(note)
 	if note.PassTo != nil && note.byDesk() {
@@ -152,7 +154,7 @@ func (d *draft) wasPaid(note *Incoming) bool {
 	tagged := isTagged(d.net, d.key, tags, note)
 	if tags == nil && note.Route == (Route{Returns: note.Returns}) { // as for a payment of the first release
 		// A wallet takes a trusted desk's word for it, as it would take that desk's payment.
-		tagged = note.recalled || d.account == nil && note.byDesk() && d.names(note)
+		tagged = d.account == nil && note.byDesk() && d.names(note)
 	}
 	return tagged || note.Stamp.IsBounce() // the writer itself says what a bounce holds
 }
@@ -167,7 +169,7 @@ func isTagged(net *Network, key Key, tags []byte, note *Incoming) bool {
 
 // alreadySpent reports a return whose money its sender has spent through this desk. It need not have consumed the payment for that.
 func (d *draft) alreadySpent(note *Incoming) bool {
-	return !note.Payout && d.fromOutside(note) && !d.isUnowed(note) && !d.debtCovers(note)
+	return !note.Payout && d.fromOutside(note) && !d.owesSender(note)
 }
 
 // An Origin names one output: the partition that paid it, the transition's number, its place there, and its id. A direct note has number 0.

@@ -32,6 +32,9 @@ type duties struct {
 
 	forgotten []Address // the senders that a recovered desk listed before
 
+	conversion conversion
+	settlings  []*settling
+
 	releaseAt     time.Time // when to look for held returns; zero if there are none
 	returns       returnPace
 	blocked       map[Address]time.Time
@@ -60,17 +63,21 @@ func (w *Writer) edited(key string) (value []byte, found bool) {
 func (w *Writer) reviewDuties() {
 	recorded, policyErr := w.readPolicy(w.recorded)
 	held, heldErr := w.nextHeld(ledger.HeldPrefix)
-	if err := cmp.Or(policyErr, heldErr, w.reviewLeaving()); err != nil {
+	if err := cmp.Or(policyErr, heldErr, w.reviewLeaving(), w.reviewConversion()); err != nil {
 		w.core.Stop(err)
 		return
 	}
-	w.choosePolicy(recorded)
+	completed := w.duties.conversion.withRemovals(recorded)
+	w.choosePolicy(completed)
 	wanted := w.duties.wanted
+	if completed != recorded {
+		wanted = cmp.Or(wanted, completed)
+	}
 	if recorded == nil {
 		wanted = cmp.Or(wanted, w.duties.early)
 	}
 	w.duties.policy = cmp.Or(wanted, recorded)
-	w.duties.policyDue = wanted != nil && changesPolicy(wanted, recorded)
+	w.duties.policyDue = wanted != nil && (changesPolicy(wanted, recorded) || completed != recorded)
 	w.duties.keepDue = w.mustStateKeep()
 	if held != "" || len(w.core.Pipeline()) > 0 {
 		w.duties.releaseAt = w.core.Now
@@ -89,6 +96,9 @@ func (w *Writer) urgePolicy() {
 // mustWrite reports whether a transition is due even with no note or payment. A lone chain is not
 // begun for its policy alone, since a key whose chain has begun can never join an account.
 func (w *Writer) mustWrite(now time.Time) bool {
+	if w.untilStep(now) == 0 {
+		return true
+	}
 	mustState := (w.duties.policyDue || w.duties.keepDue) && w.duties.policyUrgent
 	return w.mustBind() || w.mustNameRecovery() || w.leaving.due() || mustState && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
@@ -109,9 +119,11 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	}
 	d := newDraft(t, tip.Balances)
 	if w.duties.policyDue {
-		d.setPolicy(w.duties.policy)
+		d.setPolicy(w.duties.policy, w.duties.conversion.removals())
 	}
+	w.duties.conversion.draftStep(d)
 	w.draftLeaving(d)
+	w.draftSuspense(d)
 	w.beginReturns(now, d)
 	return d
 }

@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
@@ -61,16 +59,6 @@ func (w *Writer) PayAsBefore(id string, p Payment) Result {
 		})
 	})
 	return resultOf(<-results)
-}
-
-// ShowPaid has this folder's last event list a payment, as if the folder had made it.
-func (w *Writer) ShowPaid(id NoteID, p Payment) error {
-	e, err := w.book.eventAfter(w.State().Number - 1)
-	if err != nil {
-		return err
-	}
-	e.Paid = []Outgoing{{NoteID: id, Payment: p}}
-	return w.book.write(put(numbered(eventPrefix, e.Number), e.code))
 }
 
 // Register returns all the records that the writer knows.
@@ -133,38 +121,6 @@ func (w *Writer) SuccessorOf(desk Address) (*Address, error) { return w.successo
 // LeaveWith is what Amend does for a desk after its first check.
 func (w *Writer) LeaveWith(ctx context.Context, submit func() error) error {
 	return w.leaveWith(ctx, submit)
-}
-
-// ForgetPayouts deletes the chain's sums of payouts and its last transition's mark, which earlier releases did not keep.
-func (w *Writer) ForgetPayouts(ctx context.Context) error { return w.KeepSumsOf(ctx, nil) }
-
-// KeepSumsOf is ForgetPayouts that leaves the sums as an earlier Register had them.
-func (w *Writer) KeepSumsOf(ctx context.Context, before map[string]string) error {
-	edits := map[string][]byte{}
-	if tags := w.readRecord(ledger.TagsKey(w.State().Number)); ledger.AddsUp(tags) {
-		edits[ledger.TagsKey(w.State().Number)] = slices.Concat(tags[:len(tags)-ledger.SaltBytes-1], ledger.SaltOf(tags))
-	}
-	for key, err := range w.book.register.Keys(ledger.PaidOutPrefix, ledger.PaidOutEnd) {
-		if err != nil {
-			return err
-		}
-		edits[key] = nil
-		if sum, had := before[key]; had {
-			edits[key] = []byte(sum)
-		}
-	}
-	return w.commitDuty(ctx, func() { w.leaving.edits = edits })
-}
-
-// HandOverAsBefore hands over what the register holds, and accounts for no payouts, as earlier releases did.
-func (w *Writer) HandOverAsBefore(ctx context.Context, heir Address) error {
-	return errors.Join(
-		w.stateLeaving(ctx, &format.Leaving{Heir: &heir}),
-		w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd),
-		w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd),
-		w.handRecords(ctx, ledger.PaidOutPrefix, ledger.PaidOutEnd),
-		w.handBalances(ctx, heir),
-	)
 }
 
 // CheckMayBegin is the check that a hand-over makes before it hands anything over.

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"noterelay.example/noterelay/client/internal/register"
+	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -32,11 +32,10 @@ type leaving struct {
 	stated   *format.Leaving // in the chain or the pipeline; nil for a desk that stays
 	wanted   *format.Leaving // for the next transition to state, if restates is set
 	restates bool
-	estate   []string       // the records for the next transition to hand over
-	edits    register.Edits // for it to make
+	estate   []string // the records for the next transition to hand over
 }
 
-func (l *leaving) due() bool { return l.restates || len(l.estate)+len(l.edits) > 0 }
+func (l *leaving) due() bool { return l.restates || len(l.estate) > 0 }
 
 // HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
 // It first consumes what waits. After that the desk consumes only what cannot go back or on to the heir.
@@ -63,10 +62,10 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 		return unfinished(err)
 	}
 	steps := []func() error{
-		func() error { return w.recordEarlierPayouts(ctx) },
 		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
 		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
 		func() error { return w.handRecords(ctx, ledger.PaidOutPrefix, ledger.PaidOutEnd) },
+		func() error { return w.handRecords(ctx, upgrade.SuspensePrefix, upgrade.SuspenseEnd) },
 		func() error { return w.handBalances(ctx, heir) },
 	}
 	for _, step := range steps {
@@ -241,7 +240,7 @@ func (w *Writer) handRecords(ctx context.Context, from, end string) error {
 			if !void.has(key) {
 				keys = append(keys, key)
 			}
-			if len(keys) == ledger.MaxDebts {
+			if len(keys) == ledger.MaxDebts || len(keys) == entriesInEstate && end == upgrade.SuspenseEnd {
 				break
 			}
 		}
@@ -307,11 +306,7 @@ func (w *Writer) draftLeaving(d *draft) {
 	if len(l.estate) > 0 && l.stated != nil && l.stated.Heir != nil {
 		d.handEstate(*l.stated.Heir, l.estate)
 	}
-	for key, value := range l.edits {
-		d.set(key, value)
-		d.needed = true
-	}
-	l.estate, l.edits = nil, nil
+	l.estate = nil
 }
 
 // needHeir has a desk record the key of its outputs, so that it cannot leave until it has handed that over.
@@ -345,6 +340,8 @@ func (d *draft) handEstate(heir Address, keys []string) {
 			copy(left.Desk[:], desk)
 			copy(left.Key[:], d.get(key))
 			estate.Keys = append(estate.Keys, left)
+		} else if strings.HasPrefix(key, upgrade.SuspensePrefix) {
+			estate.Suspense = append(estate.Suspense, upgrade.Hand(books{d}, key))
 		} else if loaded := d.load(key, &debt.Sum); loaded && strings.HasPrefix(key, ledger.PaidOutPrefix) {
 			estate.PaidOut = append(estate.PaidOut, debt)
 		} else if loaded {
@@ -362,6 +359,9 @@ func (n *Incoming) takeEstate() (estate ledger.Estate, err error) {
 	if len(estate.Keys)+len(estate.PaidOut) > 0 {
 		n.Memo = []byte("the means to take back what a desk that leaves has paid")
 	}
+	if len(estate.Suspense) > 0 {
+		n.Memo = fmt.Appendf(nil, "%d entries of a suspense list", len(estate.Suspense))
+	}
 	return estate, err
 }
 
@@ -376,7 +376,10 @@ func (d *draft) adoptEstate(note *Incoming) (reason string) {
 		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])
 	}
 	for _, record := range slices.Concat(estate.Debts, estate.PaidOut) {
-		d.adoptSum(record.Key, Amount(record.Sum))
+		d.addToSum(record.Key, Amount(record.Sum))
+	}
+	for _, entry := range estate.Suspense {
+		upgrade.Adopt(books{d}, entry)
 	}
 	return ""
 }

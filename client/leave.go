@@ -238,7 +238,10 @@ func (w *Writer) checkRegister(ctx context.Context, heir *Address) error {
 	if err := w.checkNoneHeld(); err != nil {
 		return err
 	}
-	if err := w.checkEarlierPayouts(ctx); err != nil {
+	if err := w.checkNoSuspense(); err != nil {
+		return err
+	}
+	if err := w.checkConverted(ctx); err != nil {
 		return err
 	}
 	if _, _, err := w.planBequest(ctx, heir); err != nil {

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"noterelay.example/noterelay/internal/format/ledger"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // A key that an account lists is its desk only once it has joined, which must be its first write. Until then it may
@@ -28,27 +27,6 @@ func (d *draft) fromOutside(note *Incoming) bool {
 // owesSender reports whether a note may draw its amount from the debt to its sender.
 func (d *draft) owesSender(note *Incoming) bool {
 	return d.fromOutside(note) && d.owes(note.From, note.Asset, note.Amount)
-}
-
-// recallUnowed looks in the chain for the debt of the payment that a note returns. Earlier releases recorded
-// none to a key that the account lists, even if that never joined. Only a real return costs this read.
-func (w *Writer) recallUnowed(note *Incoming) {
-	origin, account := note.Returns, w.account.Load()
-	if origin == nil || origin.Partition != w.key.Address() || note.Direct() || account == nil || account.Index(note.From) < 0 {
-		return
-	}
-	tags := w.readRecord(ledger.TagsKey(origin.Number))
-	if note.Stamp.Account == account.ID(w.client.net) || ledger.AddsUp(tags) || !isTagged(w.client.net, w.key, tags, note) {
-		return
-	}
-	page, err := w.client.readChain(w.life, w.key, wire.ReadChain{Partition: w.key.Address(), From: origin.Number, Changes: true}, origin.Number)
-	if err != nil {
-		note.postponeOn(err)
-		return
-	}
-	change, err := ledger.OpenChange(w.client.net, w.key, &page.Stretch.Headers[0], page.Changes[0])
-	_, owed := editsOf(change)[ledger.OwedKey(note.From, note.Asset)]
-	note.unowed = err == nil && !owed
 }
 
 // voidDebts lists the beginnings of the keys of void records.

@@ -2,11 +2,9 @@ package client_test
 
 import (
 	"testing"
-	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -66,76 +64,9 @@ func TestAWalletThatIsNamedAsADeskStillSpendsItsMoneyOnce(t *testing.T) {
 	}
 	tr.settleUntil(deposit+350, shop)
 	tr.returnTo(desk, wallet, returnOf(wages))
-	tr.expectWaiting(desk, 1)
-	tr.expectBalance(desk, deposit-350)
-}
-
-// payUnowed has a desk pay as an earlier release paid a key that the account lists: with no debt, unless the edits have one.
-func (tr *treasury) payUnowed(desk, payee client.Key, amount uint64, edits ...ledger.Edit) {
-	tr.t.Helper()
-	tr.payTagged(desk, payee, amount, client.Route{}, edits...)
-}
-
-// payTagged has a desk pay with no record but a tag, as an earlier release wrote it, and these edits. It debits nothing.
-func (tr *treasury) payTagged(desk, payee client.Key, amount uint64, route client.Route, edits ...ledger.Edit) client.NoteID {
-	tr.t.Helper()
-	last, public, err := client.LastPublic(tr.client, tr.t.Context(), desk)
-	try.OK(tr.t, err)
-	x := &format.Transition{Header: last, Change: public.Bytes()}
-	x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
-	note := format.NewNote(payee.Address(), time.Now(), x.Stamp(0))
-	try.OK(tr.t, seal.Output(tr.Network, desk, seal.OutputKey{}, &note, seal.Content{Asset: "USD", Amount: amount, Route: route}, public.Salt[:]))
-	x.Outputs = []format.Note{note}
-	tag := ledger.TagOf(tr.Network, desk, note.ID, payee.Address(), "USD", amount, &route)
-	edits = append(edits, ledger.Edit{Key: ledger.TagsKey(x.Number), Value: tag[:]})
-	balances := try.Value(tr.client.Balance(tr.t.Context(), desk)).Balances
-	ledger.Record(tr.Network, desk, x, nil, ledger.Change{Balances: balances, Registered: true, Edits: edits}, format.MaxChange)
-	x.Sign(tr.Network, desk)
-	try.OK(tr.t, tr.client.Submit(tr.t.Context(), desk, x))
-	return note.ID
+	tr.expectBooks(desk, deposit-350, 0, 50) // a listed key may have spent an earlier release's money
 }
 
 func (w *world) holding(key client.Key) uint64 {
 	return try.Value(w.client.Balance(w.t.Context(), key)).Balances.Of("USD").Lo
-}
-
-func TestAnEarlierReleasesPaymentToAKeyThatNeverJoinedComesBackOnce(t *testing.T) {
-	tr, wallet := newTreasury(newWorld(t), 2), client.GenerateKey()
-	desk := tr.desks[0]
-	tr.add(wallet)
-	tr.list(desk)
-	tr.payUnowed(desk, wallet, 100)
-	unowed := tr.inbox(wallet, 1)[0]
-	tr.receive(wallet, 1)
-	tr.payUnowed(desk, wallet, 500, ledger.Edit{Key: ledger.OwedKey(wallet.Address(), "USD")}) // this one was owed, and is spent
-	spent := tr.inbox(wallet, 1)[0]
-	tr.pay(desk, usd(wallet, 300))
-	held := tr.holding(desk)
-	for _, note := range []client.Incoming{unowed, unowed, spent} {
-		tr.returnTo(desk, wallet, returnOf(note))
-		tr.expectBalance(desk, held+100)
-	}
-	tr.expectWaiting(desk, 1)
-	tr.expectOwed(desk, 300)
-}
-
-func TestItsReturnWaitsUntilAnHeirListsTheKeyThatNeverJoined(t *testing.T) {
-	tr, wallet, stranger := newTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey()
-	desk, heir := tr.desks[0], tr.desks[1]
-	tr.add(wallet)
-	tr.list(desk)
-	tr.payUnowed(desk, wallet, 100)
-	back := returnOf(tr.inbox(wallet, 1)[0])
-	tr.succeed(desk, heir)
-	held := tr.holding(heir)
-	for _, from := range []client.Key{wallet, stranger} {
-		tr.forge(from, forgery{heir.Address(), 100, back.route})
-	}
-	tr.inbox(heir, 2)
-	tr.receive(heir, 0)
-	tr.expectWaiting(heir, 1)
-	tr.expectBalance(heir, held)
-	tr.list(heir, wallet)
-	tr.expectWaiting(heir, 0)
-	tr.expectBalance(heir, held+100)
 }

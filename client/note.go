@@ -98,14 +98,6 @@ type Incoming struct {
 	asSent *Incoming // what Accept was given, until the note is booked
 	resend *Outgoing // the return that a bounce brought back, addressed to the heir of the desk that it did not reach
 	sentOn bool      // that return had been sent on already, so From is not who paid the money
-	// recalled says that it returns a payment of the first release, which has no tag, and that the folder shows that payment.
-	recalled bool
-	// firstPayee says that it is a return from a key that the first release may have paid that asset.
-	firstPayee bool
-	// unowed says that it returns a payment for which an earlier release recorded no debt.
-	unowed bool
-	// afterDebtless says that it returns a payment with a debt, by a desk that has left and may have paid its sender without one before.
-	afterDebtless bool
 	// givenUp says that From's heir wrote it, and that only a sum in the register shows the payment.
 	givenUp bool
 	// listed says that an Accept from AcceptFrom names its sender.
@@ -126,8 +118,7 @@ func (n *Incoming) postponeOn(err error) {
 
 // booked drops what only the booking needed.
 func (n *Incoming) booked() {
-	n.firstPayee, n.afterDebtless = false, false
-	n.asSent, n.resend, n.sentOn, n.recalled, n.unowed, n.givenUp, n.postponed = nil, nil, false, false, false, false, false
+	n.asSent, n.resend, n.sentOn, n.givenUp, n.postponed = nil, nil, false, false, false
 }
 
 // Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.

@@ -15,7 +15,7 @@ import (
 // what the desks of the network's Trusted accounts pay. The zero Policy adds nobody.
 type Policy = ledger.Policy
 
-// Removed is what a program has taken out of a Policy, and wants the chain to remember. It changes no rule.
+// Removed is what has been taken out of a Policy. The chain records that by itself, and a program may add to it. It changes no rule.
 type Removed = ledger.Removed
 
 // Policy returns the policy in the chain, or nil if none was ever stated.
@@ -40,13 +40,18 @@ func (w *Writer) readPolicy(get func(key string) ([]byte, error)) (*Policy, erro
 }
 
 func changesPolicy(wanted, recorded *Policy) bool {
-	return recorded == nil || !wanted.Equal(recorded) || wanted.Removed != nil && !wanted.Removed.Equal(recorded.Removed)
+	return recorded == nil || !wanted.Equal(recorded) || !recorded.Removed.With(wanted.Removed, wanted).Equal(recorded.Removed)
 }
 
-func (d *draft) setPolicy(p *Policy) {
+// setPolicy also records whom that removes, so that no old copy of a setting lists them again.
+func (d *draft) setPolicy(p *Policy, unrecorded *Removed) {
+	var before Policy
+	var removed Removed
+	d.load(ledger.PolicyKey, &before)
+	d.load(ledger.RemovedKey(d.key), &removed)
 	d.set(ledger.PolicyKey, codec.Encode(p))
-	if p.Removed != nil {
-		d.set(ledger.RemovedKey(d.key), codec.Encode(p.Removed))
+	if after := unrecorded.With(&removed, p).With(p.Removed, p).After(&before, p); !after.Equal(&removed) {
+		d.set(ledger.RemovedKey(d.key), codec.Encode(after))
 	}
 }
 

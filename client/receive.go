@@ -211,7 +211,6 @@ func (w *Writer) interpret(ctx context.Context, a *arrivals) error {
 		}
 		w.awaitBequest(ctx, note, known)
 		w.resolveStandIn(ctx, note, known)
-		w.recallPaying(note)
 		if w.options.Accept != nil && note.Discarded == "" && !note.postponed {
 			w.decide(note)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
@@ -11,7 +12,7 @@ import (
 // it in the memo. The recipient asks the operators whether the sender may speak for that desk, and then books
 // the note as that desk's own return. So it needs no rules of its own, and counts no more often than any return.
 //
-// A wallet gets such a return in the form of a payment, which a wallet of an earlier release credits too.
+// A wallet gets such a return in the form of a payment.
 
 const (
 	memoInPlaceOf  = "in place of desk "
@@ -100,13 +101,9 @@ func (w *Writer) resolveStandIn(ctx context.Context, note *Incoming, known stand
 
 // couldTakeBack reports whether the register shows a payment that a return may be of. A forgery then costs no question.
 func (w *Writer) couldTakeBack(note *Incoming) bool {
-	switch {
-	case note.Returns.Partition == w.key.Address():
+	if note.Returns.Partition == w.key.Address() {
 		return isTagged(w.client.net, w.key, w.readRecord(ledger.TagsKey(note.Returns.Number)), note)
-	case note.Payout:
-		key, _ := paidOutKey(note, w.readRecord)
-		return w.readRecord(key) != nil || isMarked(note, w.readRecord)
 	}
-	debtless, bit := ledger.DebtlessKey(note.Returns.Partition, note.From, note.Returns.Number)
-	return w.readRecord(ledger.OwedKey(note.From, note.Asset)) != nil || hasBit(sumIn(w.readRecord(debtless)), bit)
+	account := w.account.Load()
+	return account != nil && account.Index(note.From) >= 0 || upgrade.MayHavePaid(w.readRecord, note.Returns.Partition, note.From, note.Asset)
 }

@@ -1,63 +1,55 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
+	"strings"
 
+	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A Debt is an amount of one asset between a desk and a key outside its account.
-type Debt struct {
-	Wallet Address `json:"wallet"`
-	Asset  string  `json:"asset"`
-	Amount uint64  `json:"amount,string"`
+type (
+	// A Debt is an amount of one asset between a desk and a key outside its account.
+	Debt = upgrade.Debt
+	// A Tally sums what went between a desk and outsiders with no record of a debt.
+	Tally = upgrade.Tally
+)
+
+// Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
+// desks, past ones too, since a wallet may have spent its money at any.
+func Unspent(account *Account, desk Address, tallies ...*Tally) ([]Debt, error) {
+	return debtsOrInvalid(upgrade.Unspent(account, desk, tallies...))
 }
 
-// A Tally sums what went between a desk and outsiders with no record of a debt.
-type Tally struct {
-	Desk     Address `json:"desk"`
-	Paid     []Debt  `json:"paid"`     // under the first release
-	Credited []Debt  `json:"credited"` // on the sender's word alone, in any release
-	// Early is the part of Credited that this desk had not paid the wallet by then.
-	Early []Debt `json:"early,omitempty"`
-	// Final says that the desk had left, and Carried is then the part of Paid that it had carried over.
-	Final   bool   `json:"final,omitempty"`
-	Carried []Debt `json:"carried,omitempty"`
-}
-
-type purse struct {
-	wallet Address
-	asset  string
-}
-
-type sums map[purse]uint64
-
-func (s sums) add(wallet Address, asset string, amount uint64) {
-	p := purse{wallet, asset}
-	s[p] += min(amount, math.MaxUint64-s[p])
-}
-
-func (s sums) list() (debts []Debt) {
-	order := func(a, b purse) int { return cmp.Or(a.wallet.Compare(b.wallet), cmp.Compare(a.asset, b.asset)) }
-	for _, p := range slices.SortedFunc(maps.Keys(s), order) {
-		if s[p] > 0 {
-			debts = append(debts, Debt{p.wallet, p.asset, s[p]})
-		}
+// Uncarried is Unspent for a desk that has left to an heir, without what it has carried over itself.
+// If that heir has left too, the last of the heirs takes its place.
+func (c *Client) Uncarried(ctx context.Context, account *Account, desk, heir Address, tallies ...*Tally) ([]Debt, error) {
+	line, ended, err := standings{}.line(ctx, c, desk, isOpen)
+	if err != nil {
+		return nil, err
 	}
-	return debts
+	if ended || len(line) < 2 || line[len(line)-1] != heir {
+		return nil, invalid(fmt.Errorf("%v is no desk that has left to this one", desk))
+	}
+	digest := func(id string) string { return fmt.Sprintf("%x", payoutKey(c.net, id)) }
+	return debtsOrInvalid(upgrade.Uncarried(account, desk, line[1:len(line)-1], digest, tallies...))
+}
+
+func debtsOrInvalid(debts []Debt, err error) ([]Debt, error) {
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return debts, nil
 }
 
 // TallyOf reads a desk's transitions up to number head from its state folders. Together they must have every one
 // that may count, since a missing credit would let a wallet spend its money twice.
 func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error) {
-	flows, seen := make([][]flow, head+1), make([]bool, head+1)
+	flows, seen := make([][]upgrade.Flow, head+1), make([]bool, head+1)
 	tally := new(Tally)
 	for _, records := range folders {
 		tally.Desk = records.key.Address()
@@ -68,6 +60,7 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 			if e.Number <= head && !seen[e.Number] && (!e.Rebuilt || e.onlyJoins()) {
 				seen[e.Number] = true
 				flows[e.Number] = e.flows(account)
+				tally.Messages = append(tally.Messages, e.carriedIDs(records.client.net)...)
 			}
 		}
 	}
@@ -79,17 +72,7 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 	if missing := slices.Index(seen[1:], false); missing >= 0 {
 		return nil, invalid(fmt.Errorf("no state folder that was given has the notes of transition %d", missing+1))
 	}
-	paid, credited, unspent, early := sums{}, sums{}, sums{}, sums{}
-	for _, f := range slices.Concat(flows...) {
-		if f.paid {
-			paid.add(f.Wallet, f.Asset, f.Amount)
-			unspent.add(f.Wallet, f.Asset, f.Amount)
-		} else {
-			credited.add(f.Wallet, f.Asset, f.Amount)
-			early.add(f.Wallet, f.Asset, unspent.deduct(purse{f.Wallet, f.Asset}, f.Amount))
-		}
-	}
-	tally.Paid, tally.Credited, tally.Early = paid.list(), credited.list(), early.list()
+	tally.Sum(slices.Concat(flows...))
 	if len(folders) > 0 {
 		if err := folders[0].finish(tally, head); err != nil {
 			return nil, err
@@ -130,106 +113,64 @@ func (r *Records) isIdle(h *Header, sealed []byte) bool {
 // onlyJoins reports the transition by which a desk joined its account, which moved no money.
 func (e *Event) onlyJoins() bool { return e.Number == 1 && len(e.Balances) == 0 }
 
-// A flow is an amount that a desk paid an outsider, or else credited from one.
-type flow struct {
-	Debt
-	paid bool
-}
-
-func (e *Event) flows(account *Account) (flows []flow) {
+func (e *Event) flows(account *Account) (flows []upgrade.Flow) {
 	for _, note := range e.Received {
 		if note.Discarded == "" && note.Returns == nil && note.PassTo == nil && account.Index(note.From) < 0 {
-			flows = append(flows, flow{Debt{note.From, note.Asset, note.Amount}, false})
+			flows = append(flows, upgrade.Flow{Debt: Debt{Wallet: note.From, Asset: note.Asset, Amount: note.Amount}})
 		}
 	}
 	for _, out := range e.Paid {
 		if e.firstRelease && account.Index(out.To) < 0 {
-			flows = append(flows, flow{Debt{out.To, out.Asset, out.Amount}, true})
+			flows = append(flows, upgrade.Flow{Debt: Debt{Wallet: out.To, Asset: out.Asset, Amount: out.Amount}, Paid: true})
 		}
 	}
 	return flows
 }
 
-func sumsOf(debts []Debt) sums {
-	s := sums{}
-	for _, debt := range debts {
-		s.add(debt.Wallet, debt.Asset, debt.Amount)
+// finish marks the tally of a desk that has left, and adds what that desk has carried over.
+// It reads that from the chain, since any folder may have done it.
+func (r *Records) finish(t *Tally, head uint64) error {
+	ctx, net := context.Background(), r.client.net
+	standing, err := r.client.standing(ctx, t.Desk, true)
+	if err != nil || !standing.Closed {
+		t.Messages = nil
+		return err
 	}
-	return s
+	paid := map[[16]byte]Debt{}
+	for _, debt := range t.Paid {
+		paid[payoutKey(net, upgrade.CarryID(nil, debt))] = debt
+	}
+	t.Final, t.Messages = true, append([]string{}, t.Messages...)
+	var balances Balances
+	for page, err := range r.client.walk(ctx, r.key, wire.ReadChain{Partition: t.Desk, From: 1, Changes: true}, head) {
+		if err != nil {
+			return err
+		}
+		for i, sealed := range page.Changes {
+			change, err := ledger.OpenChange(net, r.key, &page.Stretch.Headers[i], sealed)
+			if err != nil && !spoiled(r.key, err) {
+				return err
+			}
+			debits := slices.ContainsFunc(change.Balances, func(b Balance) bool { return b.Amount.Cmp(balances.Of(b.Asset)) < 0 })
+			_ = balances.Apply(net, r.key, &page.Stretch.Headers[i], sealed) // it has just been opened
+			for _, payout := range change.Payouts {
+				if debt, own := paid[payout.Key]; own {
+					t.Carried = append(t.Carried, debt)
+				} else if !debits && !payout.Refuses() && page.Stretch.Headers[i].SpentHash == format.SpentHash(net, nil) {
+					t.Messages = append(t.Messages, fmt.Sprintf("%x", payout.Key))
+				}
+			}
+		}
+	}
+	return nil
 }
 
-// spent returns what a desk credited, less what cannot have been the account's money: it
-// came before this desk had paid the wallet that much, and is more than the others ever did.
-func (t *Tally) spent(paidByAll sums) sums {
-	credited, paidHere := sumsOf(t.Credited), sumsOf(t.Paid)
-	for p, early := range sumsOf(t.Early) {
-		if all := paidByAll[p]; all < math.MaxUint64 { // where a sum stops
-			credited.deduct(p, early-min(early, all-paidHere[p]))
+// carriedIDs finds the carry-overs that share a transition with other work, which the chain alone does not show.
+func (e *Event) carriedIDs(net *Network) (digests []string) {
+	for _, out := range e.Paid {
+		if strings.HasPrefix(out.ID, carryIDPrefix) {
+			digests = append(digests, fmt.Sprintf("%x", payoutKey(net, out.ID)))
 		}
 	}
-	return credited
-}
-
-// Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
-// desks, past ones too, since a wallet may have spent its money at any. What a desk credited counts first against that
-// desk's own payments, and then against the others' in the account's order. So all desks reach the same shares.
-func Unspent(account *Account, desk Address, tallies ...*Tally) ([]Debt, error) {
-	tallies, err := inOrder(account, tallies)
-	if err != nil {
-		return nil, invalid(err)
-	}
-	left, elsewhere, paidByAll := map[Address]sums{}, sums{}, sums{}
-	for _, tally := range tallies {
-		for _, debt := range tally.Paid {
-			paidByAll.add(debt.Wallet, debt.Asset, debt.Amount)
-		}
-	}
-	for _, tally := range tallies {
-		own := sumsOf(tally.Paid)
-		for p, amount := range tally.spent(paidByAll) {
-			elsewhere.add(p.wallet, p.asset, own.deduct(p, amount))
-		}
-		left[tally.Desk] = own
-	}
-	for p, spent := range elsewhere {
-		for _, tally := range tallies {
-			spent = left[tally.Desk].deduct(p, spent)
-		}
-	}
-	return left[desk].list(), nil
-}
-
-// deduct takes as much of an amount as it can, and returns the rest.
-func (s sums) deduct(p purse, amount uint64) (rest uint64) {
-	taken := min(s[p], amount)
-	if taken > 0 {
-		s[p] -= taken
-	}
-	return amount - taken
-}
-
-// inOrder sorts tallies as the account lists its desks, and checks that there is one of each.
-func inOrder(account *Account, tallies []*Tally) ([]*Tally, error) {
-	byPlace := make([]*Tally, len(account.Partitions))
-	for _, tally := range tallies {
-		place := account.Index(tally.Desk)
-		if place < 0 {
-			return nil, fmt.Errorf("a tally is of %v, which is no desk of this account", tally.Desk)
-		}
-		if byPlace[place] != nil {
-			return nil, fmt.Errorf("two tallies are of desk %v", tally.Desk)
-		}
-		byPlace[place] = tally
-	}
-	for place, desk := range account.Partitions {
-		switch {
-		case byPlace[place] != nil:
-		case account.HasLeft(desk):
-			return nil, fmt.Errorf("the tally of desk %v is missing. It has left, but a wallet may have spent its money there, and its key can still tally. "+
-				`If it never paid or credited a wallet, a file with {"desk":"%[1]v"} will do`, desk)
-		default:
-			return nil, fmt.Errorf("the tally of desk %v is missing, and a wallet may have spent its money there", desk)
-		}
-	}
-	return byPlace, nil
+	return digests
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -151,7 +152,7 @@ func (n *Incoming) drawsOnDebt() bool {
 }
 
 // overdraws reports whether the payment that a note returns left a debt, which no longer covers all that waits to draw on it.
-// The payee may have spent that money. Or it has drawn an earlier release's, and the return waits for a carry-over or a listing.
+// The payee may have spent that money. Or it has drawn an earlier release's, and the return goes to suspense.
 func (c *Client) overdraws(ctx context.Context, key Key, note *Incoming, drawn draws) (bool, error) {
 	if !note.drawsOnDebt() {
 		return false, nil
@@ -172,7 +173,8 @@ func (c *Client) overdraws(ctx context.Context, key Key, note *Incoming, drawn d
 			if header.Number == paid && (!edited || header.Account == note.Stamp.Account) {
 				return false, nil
 			} else if edited {
-				owed = sumIn(value)
+				owed = Amount{}
+				_ = codec.Decode(value, (*ledger.Sum)(&owed)) // a record that is deleted is 0
 			}
 		}
 	}

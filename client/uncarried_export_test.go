@@ -14,3 +14,9 @@ func (w *Writer) AgeEvent(number uint64) error {
 	}
 	return w.book.write(statestore.Edit{Key: numbered(eventPrefix, number), Value: value})
 }
+
+// ShowOutputs has this folder show the outputs of a transition that no Writer made. It claims nothing.
+func (w *Writer) ShowOutputs(h Header, outputs ...Outgoing) error {
+	e := &Event{Header: h, Hash: h.Hash(w.client.net), Relayed: outputs}
+	return w.book.write(put(numbered(eventPrefix, h.Number), e.code))
+}

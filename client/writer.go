@@ -38,6 +38,7 @@ import (
 //	custody.go   the recovery key that the chain names
 //	colleagues.go  keeping up with the account's amendments
 //	handover.go  leaving the account; bounces.go and departures.go are the payers' side of that
+//	convert.go   converting a chain of an earlier release; suspense.go has the money that this cannot prove
 //	book.go      what is stored; event.go reads it back, and recheck.go compares an earlier release's with the chain
 
 // WriterOptions adjust a Writer. Callbacks must not wait for the Writer's methods.
@@ -125,12 +126,9 @@ type Writer struct {
 	core       *writer.Machine
 	confirming sync.Once
 	filling    sync.Once
-	oldNumbers sync.Map // whether the first release wrote a transition, for those that were looked up
-	checking   bool     // the ids of some payments are being looked up
+	checking   bool // the ids of some payments are being looked up
 	repeats    repeats
 	wasAhead   bool // the register was, of a claim
-
-	firstPayees firstPayees
 
 	archiving  archiving
 	duties     duties

@@ -20,9 +20,6 @@ import (
 func TestTheMoneyOfEveryReleaseAddsUpAfterTheUpgrade(t *testing.T) {
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) {
-			if release == "e5b2282" {
-				t.Skip("known issue: the return of a payout of the first release waits without end")
-			}
 			c := unpack(t, release)
 			c.up()
 			c.openPage()

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"errors"
 	"strings"
 
@@ -55,25 +54,28 @@ func (d *Debt) code(c *codec.Coder) {
 
 // An Estate is the memo of a note that hands records to an heir.
 type Estate struct {
-	Debts DebtList
-	// A hand-over sends each of these in notes of its own, so that an heir of an earlier release can read those before it.
-	Keys    []LeftKey
-	PaidOut []Debt // the records under a PaidOutKey
+	Debts    DebtList
+	Keys     []LeftKey
+	PaidOut  []Debt   // the records under a PaidOutKey
+	Suspense [][]byte // entries of the suspense list
 }
 
 // Code implements codec.Value. An estate ends its input.
 func (e *Estate) Code(c *codec.Coder) {
 	e.Debts.Code(c)
-	if len(e.Keys)+len(e.PaidOut) > 0 || c.More() {
+	if len(e.Keys)+len(e.PaidOut)+len(e.Suspense) > 0 || c.More() {
 		codec.List(c, &e.Keys, MaxDebts)
 	}
-	if len(e.PaidOut) > 0 || c.More() {
+	if len(e.PaidOut)+len(e.Suspense) > 0 || c.More() {
 		codec.Each(c, &e.PaidOut, MaxDebts, func(c *codec.Coder, paid *Debt) {
 			paid.code(c)
 			if c.Decoding() && !strings.HasPrefix(paid.Key, PaidOutPrefix) {
 				c.Fail(errors.New("it is no record of payouts"))
 			}
 		})
+	}
+	if len(e.Suspense) > 0 || c.More() {
+		codec.Each(c, &e.Suspense, MaxDebts, func(c *codec.Coder, entry *[]byte) { c.Bytes(entry, format.MaxChange) })
 	}
 }
 
@@ -89,43 +91,13 @@ const AddsUpMark = 1
 // AddsUp reports whether the record under a TagsKey has that mark. Those of earlier releases do not.
 func AddsUp(tags []byte) bool { return len(tags) > SaltBytes && (len(tags)-SaltBytes)%TagBytes == 1 }
 
-// PaidOutSinceKey holds, as a Sum, the number of the first transition whose payouts a desk added up as it made them.
-func PaidOutSinceKey(desk format.Address) string { return PaidOutPrefix + string(desk[:16]) }
+// PayoutsOf begins the keys of the records of a desk's payouts. A byte follows, which is 0 except in those about earlier releases.
+func PayoutsOf(desk format.Address) string { return PaidOutPrefix + string(desk[:16]) }
 
-// IsPaidOutSinceKey reports whether a key is some desk's PaidOutSinceKey.
-func IsPaidOutSinceKey(key string) bool {
-	return len(key) == len(PaidOutSinceKey(format.Address{})) && key[:len(PaidOutPrefix)] == PaidOutPrefix
+// PaidOutKey holds the Sum of a desk's payouts to a bank that have not come back. The desk is this one, or one whose heir it is.
+func PaidOutKey(desk, bank format.Address, asset string) string {
+	return PayoutsOf(desk) + "\x00" + string(bank[:16]) + asset
 }
-
-// PaidOutKey holds the Sum of a desk's payouts to a bank that have not come back: those from that transition on, or the earlier ones.
-// The desk is this one, or one whose heir it is.
-func PaidOutKey(desk format.Address, earlier bool, bank format.Address, asset string) string {
-	era := "\x00"
-	if earlier {
-		era = "\x01"
-	}
-	return PaidOutSinceKey(desk) + era + string(bank[:16]) + asset
-}
-
-// UnrecordedKey holds a Sum above 0 if a desk may have made payouts to a bank that are in no PaidOutKey.
-func UnrecordedKey(desk, bank format.Address) string {
-	return PaidOutSinceKey(desk) + "\x02" + string(bank[:16])
-}
-
-// DebtlessKey holds a Sum with one bit for each of 128 transitions of a desk. The bit is set if an earlier release
-// paid something in that transition, and touched no debt to this payee.
-func DebtlessKey(desk, payee format.Address, number uint64) (key string, bit uint) {
-	const bits = 128
-	return PaidOutSinceKey(desk) + "\x03" + string(binary.BigEndian.AppendUint64(payee[:16], number/bits)), uint(number % bits)
-}
-
-// UnowedKey holds a Sum above 0 for one payment of such a transition, until it comes back. The digest is of all that its return says.
-func UnowedKey(desk format.Address, digest format.Hash) string {
-	return PaidOutSinceKey(desk) + "\x04" + string(digest[:])
-}
-
-// AccountedKey holds, as a Sum, the transition up to which a hand-over has put each of the desk's payouts under a PaidOutKey or an UnrecordedKey.
-const AccountedKey = "w"
 
 // Every OutputKeyKey is at least OutputKeyPrefix, and below OutputKeyEnd.
 const (

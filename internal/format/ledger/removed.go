@@ -7,8 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
-// RemovedKey holds Removed. It is apart from the policy, which earlier releases must still decode.
-// It names the signer, so that a replacement key inherits nothing from a thief.
+// RemovedKey holds Removed. It names the signer, so that a replacement key inherits nothing from a thief.
 func RemovedKey(key format.Key) string {
 	signer := key.Signer().Address()
 	return "x" + string(signer[:])
@@ -27,6 +26,32 @@ type Removed struct {
 func (r *Removed) Code(c *codec.Coder) {
 	c.Bool(&r.Anyone)
 	codec.List(c, &r.Senders, MaxRemoved)
+}
+
+// After returns what has been removed once one policy has replaced another. The receiver and before may be nil.
+func (r *Removed) After(before, after *Policy) *Removed {
+	if before == nil {
+		before = new(Policy)
+	}
+	return r.With(&Removed{Anyone: before.Anyone, Senders: before.Senders}, after)
+}
+
+// With returns r and later together, less what a policy lists. Either may be nil.
+func (r *Removed) With(later *Removed, listed *Policy) *Removed {
+	all := new(Removed)
+	for _, part := range []*Removed{r, later} {
+		if part == nil {
+			continue
+		}
+		all.Anyone = (all.Anyone || part.Anyone) && !listed.Anyone
+		for _, sender := range part.Senders {
+			if !slices.Contains(listed.Senders, sender) && !slices.Contains(all.Senders, sender) {
+				all.Senders = append(all.Senders, sender)
+			}
+		}
+	}
+	all.Senders = all.Senders[max(0, len(all.Senders)-MaxRemoved):]
+	return all
 }
 
 // IsEmpty reports whether nothing was removed. So it is for nil.

@@ -1,0 +1,258 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/upgrade"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// This file, suspense.go, carry.go and tally.go do the I/O of the package upgrade, which has the rules.
+// The first claim of a chain with no ledger version reads all of it, and the next transitions record what that showed.
+
+// conversion is how far that has come. It is the loop's own.
+type conversion struct {
+	plan *upgrade.Plan // nil if the chain needed no survey
+	due  bool
+	step int // the next
+}
+
+// books lends a draft's register to the package upgrade.
+type books struct{ d *draft }
+
+func (b books) Get(key string) []byte        { return b.d.get(key) }
+func (b books) Set(key string, value []byte) { b.d.set(key, value) }
+
+// mustSurvey reports a chain that may need converting. A wallet's does only for what its folder has of the first release.
+func (w *Writer) mustSurvey(desk bool) bool {
+	if w.options.Opaque || !desk && w.State().Number == 0 {
+		return false
+	}
+	if version, err := w.book.register.Get(upgrade.VersionKey); version != nil || err != nil || desk {
+		return version == nil
+	}
+	first, err := w.book.eventAfter(w.Trimmed())
+	return err == nil && first.firstRelease
+}
+
+// planConversion runs outside the loop, once a claim has read the register up to the chain's head.
+func (w *Writer) planConversion(account *Account, head uint64) error {
+	if !w.mustSurvey(account != nil) {
+		return nil
+	}
+	plan, err := w.survey(w.life, account, head)
+	if err == nil {
+		w.inLoop(func() { w.duties.conversion.plan = &plan })
+	}
+	return err
+}
+
+func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (plan upgrade.Plan, err error) {
+	net := w.client.net
+	s := upgrade.Survey{Net: net, Key: w.key}
+	if account != nil {
+		if s.Account, err = w.client.Latest(ctx, w.key, account); err == nil {
+			s.Departed, err = w.departedToHere(s.Account)
+		}
+	}
+	asked := account == nil
+	add := func(h *Header, sealed []byte, committed bool) (err error) {
+		change, _ := ledger.OpenChange(net, w.key, h, sealed) // a thief's may make no sense
+		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil), Edits: editsOf(change)}
+		if !committed { // it may yet be, or be dropped, so it counts only as a payment to someone unknown
+			t.Edits = map[string][]byte{ledger.TagsKey(h.Number): t.Edits[ledger.TagsKey(h.Number)]}
+		} else if t.IsEarlier() {
+			t.Outputs, err = w.book.outputsOf(net, h)
+		}
+		if err == nil && t.IsEarlier() && !asked {
+			s.Unjoined, err = w.client.unjoined(ctx, s.Account)
+			asked = true
+		}
+		s.Add(t)
+		return err
+	}
+	if err == nil {
+		err = w.eachTransition(ctx, head, add)
+	}
+	return s.Plan(), err
+}
+
+// eachTransition visits the chain's transitions up to its head, and then those that a crash left in the folder.
+func (w *Writer) eachTransition(ctx context.Context, head uint64, visit func(h *Header, change []byte, committed bool) error) error {
+	for page, err := range w.client.walk(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: 1, Changes: true}, head) {
+		for i := 0; err == nil && i < len(page.Changes) && page.Stretch.Headers[i].Number <= head; i++ {
+			err = visit(&page.Stretch.Headers[i], page.Changes[i], true)
+		}
+		if err != nil {
+			return err
+		}
+		w.post(w.core.Advanced)
+	}
+	for number := head + 1; ; number++ {
+		var t format.Transition
+		if found, err := get(w.book.store, numbered(draftPrefix, number), t.Code); err != nil || !found {
+			return err
+		}
+		if err := visit(&t.Header, t.Change, false); err != nil {
+			return err
+		}
+	}
+}
+
+// outputsOf returns what the folder shows of a transition's outputs.
+func (b *book) outputsOf(net *Network, h *Header) (outputs []upgrade.Output, _ error) {
+	var e Event
+	if found, err := get(b.store, numbered(eventPrefix, h.Number), e.code); err != nil || !found || e.Hash != h.Hash(net) {
+		return nil, err
+	}
+	for _, out := range e.outputs() {
+		outputs = append(outputs, upgrade.Output{Note: *out.id, To: out.To, Asset: out.Asset, Amount: out.Amount, Route: out.route})
+	}
+	return outputs, nil
+}
+
+// storedOutput finds an output in this folder's events. The first two releases recorded no salt, so nothing else says what a bounce of theirs holds.
+func (b *book) storedOutput(origin *Origin) (_ output, known bool) {
+	e, err := b.eventAfter(origin.Number - 1)
+	if err != nil || e.Number != origin.Number {
+		return output{}, false
+	}
+	if outputs := e.outputs(); int(origin.Index) < len(outputs) && *outputs[origin.Index].id == origin.Note {
+		return outputs[origin.Index], true
+	}
+	return output{}, false
+}
+
+// unjoined returns the keys that an account lists, and whose chains are not bound to it.
+func (c *Client) unjoined(ctx context.Context, account *Account) (keys []Address, _ error) {
+	for _, member := range account.Partitions {
+		standing, err := c.standing(ctx, member, true)
+		if err != nil {
+			return nil, err
+		}
+		if standing.Account != account.ID(c.net) {
+			keys = append(keys, member)
+		}
+	}
+	return keys, nil
+}
+
+// departedToHere returns the desks that have left, and whose last heir this one is.
+func (w *Writer) departedToHere(account *Account) (desks []Address, _ error) {
+	for _, desk := range account.Roster().Left {
+		heir, err := w.successorOf(desk)
+		if err != nil {
+			return nil, err
+		}
+		if heir != nil && *heir == w.key.Address() && desk != *heir {
+			desks = append(desks, desk)
+		}
+	}
+	return desks, nil
+}
+
+// reviewConversion is a part of reviewDuties. A step that was dropped is made again with those before it.
+func (w *Writer) reviewConversion() error {
+	c := &w.duties.conversion
+	version, err := w.recorded(upgrade.VersionKey)
+	c.due, c.step = version == nil && !w.options.Opaque && (c.plan != nil || w.account.Load() != nil), 0
+	if err != nil || wasRecovered(w.key) { // a thief could have stopped it for good
+		return err
+	}
+	return upgrade.CheckVersion(version)
+}
+
+// untilStep returns how soon the next step is due.
+func (w *Writer) untilStep(now time.Time) time.Duration {
+	if !w.duties.conversion.due {
+		return never
+	}
+	return max(w.duties.lowDisksUntil.Sub(now), 0)
+}
+
+// draftStep puts the next step into a draft. The last may go with notes, since on full disks only those make room.
+func (c *conversion) draftStep(d *draft) {
+	if c.due {
+		c.due, d.needed = !c.plan.Make(books{d}, c.step), true
+		c.step++
+	}
+}
+
+// holdsBackNotes reports whether the next draft's step is not the last.
+func (c *conversion) holdsBackNotes() bool { return c.due && c.step < c.plan.Steps()-1 }
+
+// removals returns the senders whose removal earlier releases did not record, until the conversion has.
+func (c *conversion) removals() *Removed {
+	if !c.due || c.plan == nil {
+		return nil
+	}
+	return c.plan.Removed
+}
+
+// withRemovals adds those to a recorded policy.
+func (c *conversion) withRemovals(recorded *Policy) *Policy {
+	if recorded == nil || c.removals().IsEmpty() {
+		return recorded
+	}
+	completed := *recorded
+	completed.Removed = recorded.Removed.With(c.removals(), recorded)
+	return &completed
+}
+
+// checkConverted returns ErrStranded if only a conversion would show what a desk must leave to an heir. It is best made with the desk's own folder.
+func (w *Writer) checkConverted(ctx context.Context) error {
+	if !w.mustSurvey(true) {
+		return nil
+	}
+	account, err := w.client.AccountOf(ctx, w.key)
+	if err != nil {
+		return err
+	}
+	plan, err := w.survey(ctx, account, w.book.register.Known())
+	if err != nil || plan.Idle() {
+		return err
+	}
+	return stranded("what an earlier release paid may yet come back to this desk. Hand over to a desk that stays, with this desk's own state folder")
+}
+
+// doubt takes up a return that takeBack has turned down. If an earlier release explains it, it is credited after all, or goes to suspense.
+func (d *draft) doubt(note *Incoming, refusal string) (reason string) {
+	if !slices.Contains([]string{reasonNeverPaid, reasonAlreadySpent}, refusal) || d.account == nil || d.opaque || note.Direct() ||
+		note.For != nil && (Payment{To: note.For.Partition}).Check() != nil {
+		return refusal
+	}
+	origin := note.Returns
+	r := upgrade.Return{
+		Note: note.ID, From: note.From, Asset: note.Asset, Amount: note.Amount, Route: note.Route,
+		Own: origin.Partition == d.key.Address(), Bounce: note.Stamp.IsBounce(),
+		Colleague: !d.fromOutside(note), Listed: d.isColleague(note.From), CouldDeposit: d.isBank(note.Stamp.Partition),
+	}
+	if r.Own {
+		r.Proved, r.NoTags = refusal == reasonAlreadySpent, d.get(ledger.TagsKey(origin.Number)) == nil
+	} else {
+		r.Heir = d.get(ledger.OutputKeyKey(origin.Partition)) != nil
+	}
+	switch verdict := upgrade.Judge(books{d}, r); {
+	case verdict == upgrade.Forged:
+		return refusal
+	case verdict == upgrade.Suspended:
+		reason = reasonSuspended
+	case note.For != nil && r.Own:
+		d.passBack(note)
+		reason = reasonPassedOn
+	case note.For != nil:
+		d.refund(note)
+		reason = reasonPassedOn
+	case d.credit(note) != "":
+		upgrade.SuspendUncredited(books{d}, r)
+		reason = reasonSuspended
+	}
+	if r.Proved {
+		d.set(ledger.ReturnedKey(origin.Number, origin.Index), []byte{1})
+	}
+	return reason
+}

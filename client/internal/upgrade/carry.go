@@ -1,0 +1,53 @@
+package upgrade
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// The first release kept no record of what a desk owes wallets. A desk carries such a balance over with a message
+// to the wallet, and the transition that pays the message records the debt. Its idempotency key makes that happen once.
+const (
+	CarryIDPrefix   = "nrcarry1."
+	memoCarriedOver = "the desk carries over an earlier balance of " // and the amount
+)
+
+// CarryID returns the idempotency key that carries a debt over. Leaver is nil, unless an heir does so for that desk.
+func CarryID(leaver *format.Address, debt Debt) string {
+	whose := ""
+	if leaver != nil {
+		whose = leaver.String() + "."
+	}
+	return CarryIDPrefix + whose + debt.Wallet.String() + debt.Asset
+}
+
+// CarryMemo returns the message that tells a wallet of a debt.
+func CarryMemo(amount uint64) []byte { return fmt.Append(nil, memoCarriedOver, amount) }
+
+// CarriedIn is the inverse of CarryMemo.
+func CarriedIn(memo []byte) (amount uint64, said bool) {
+	digits, said := strings.CutPrefix(string(memo), memoCarriedOver)
+	amount, err := strconv.ParseUint(digits, 10, 64)
+	return amount, said && err == nil
+}
+
+// Carry records a debt. If that covers all that the wallet has returned ahead of it,
+// those returns are proved, and go from the list to the balances.
+func Carry(b Books, debt Debt, balances *ledger.Balances) {
+	owe(b, debt.Wallet, debt.Asset, debt.Amount)
+	if b.Get(aheadKey(debt.Wallet, debt.Asset)) != nil {
+		return
+	}
+	for _, unvouched := range []bool{false, true} {
+		key := (&Entry{Cause: Uncovered, Party: debt.Wallet, Asset: debt.Asset, Unvouched: unvouched}).key()
+		if e, err := ReadEntry(b.Get(key)); err == nil && balances.Credit(e.Asset, e.Amount) == nil {
+			remove(b, key, e)
+			b.Set(SettledKey(e.ID), codec.Encode(&Decision{To: ToBalance, Asset: e.Asset, Amount: e.Amount}))
+		}
+	}
+}

@@ -1,0 +1,248 @@
+package upgrade
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"lukechampine.com/uint128"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+)
+
+// Earlier releases paid without some of the records that prove a return today:
+//
+//   - The first kept none. A conversion writes the tags, and how much each outsider may return.
+//   - The next two kept no sum of their payouts, which an heir needs. A conversion adds them up.
+//   - Those also recorded no debt to a key that the treasury lists. That money is in nobody's books, so it goes to suspense.
+//
+// Only a state folder says whom a transition paid. Where it does not, a conversion records who may have been paid.
+
+// A Transition is what a survey needs of one.
+type Transition struct {
+	Number uint64
+	Pays   bool
+	Edits  map[string][]byte
+	// Outputs is needed only if IsEarlier, and empty if the state folder lacks them.
+	Outputs []Output
+}
+
+// IsEarlier reports whether the transition may have paid without all of today's records.
+func (t *Transition) IsEarlier() bool {
+	return t.Pays && !ledger.AddsUp(t.Edits[ledger.TagsKey(t.Number)])
+}
+
+// An Output is one note of a transition, as a state folder shows it.
+type Output struct {
+	Note   format.NoteID
+	To     format.Address
+	Asset  string
+	Amount uint64
+	Route  seal.Route
+}
+
+// A Survey takes in a chain from its start, and then says how to convert it.
+type Survey struct {
+	Net     *format.Network
+	Key     format.Key
+	Account *format.Account // nil for a wallet
+	// Unjoined lists the keys that the account lists, and that are not its desks. It is needed from the first transition that IsEarlier.
+	Unjoined []format.Address
+	// Departed lists the desks that have left to this one. They may have done so unconverted.
+	Departed []format.Address
+
+	records  records
+	open     map[string]payment // by the key that is set once one has come back
+	policy   ledger.Policy
+	removed  *ledger.Removed
+	allBanks []string // the unknownKey of each bank that an earlier release may have paid
+
+	handed, summed, accounted bool
+}
+
+type records map[string][]byte
+
+func (r records) Get(key string) []byte        { return r[key] }
+func (r records) Set(key string, value []byte) { r[key] = value }
+
+// A payment is one that left too few records.
+type payment struct {
+	Output
+	number uint64
+	lacks  lack
+}
+
+type lack int
+
+const (
+	lacksAll lack = iota
+	lacksSum
+	lacksDebt
+)
+
+// Add takes in the next transition.
+func (s *Survey) Add(t Transition) {
+	if s.records == nil {
+		s.records, s.open = records{}, map[string]payment{}
+	}
+	s.followEdits(t.Edits)
+	switch tags := t.Edits[ledger.TagsKey(t.Number)]; {
+	case !t.IsEarlier():
+	case tags == nil:
+		s.addUntagged(t.Number, t.Outputs)
+	case s.Account != nil:
+		s.addTagged(t, tags, t.Outputs)
+	}
+}
+
+func (s *Survey) followEdits(edits map[string][]byte) {
+	earlier := ledger.PayoutsOf(s.Key.Address()) + "\x01"
+	for key := range edits {
+		delete(s.open, key)
+		s.accounted = s.accounted || key == accountedKey
+		s.handed = s.handed || strings.HasPrefix(key, ledger.HandedPrefix)
+		s.summed = s.summed || strings.HasPrefix(key, earlier)
+	}
+	value, stated := edits[ledger.PolicyKey]
+	if !stated {
+		return
+	}
+	var next ledger.Policy
+	if codec.Decode(value, &next) == nil {
+		s.removed = s.removed.After(&s.policy, &next)
+	} else { // a recovery deletes it, and nothing of a thief's may outlast that
+		s.removed = nil
+	}
+	s.policy = next
+}
+
+func (s *Survey) addUntagged(number uint64, outputs []Output) {
+	if len(outputs) == 0 {
+		if s.Account != nil {
+			s.records[unknownKey(s.Key.Address(), format.Address{})] = encodeSum(uint128.From64(number))
+		}
+		return
+	}
+	tags := make([]byte, len(outputs)*ledger.TagBytes)
+	for i, out := range outputs {
+		if out.Amount == 0 {
+			continue
+		}
+		tag := s.tagOf(out)
+		copy(tags[i*ledger.TagBytes:], tag[:])
+		if s.Account != nil && (s.Account.Index(out.To) < 0 || slices.Contains(s.Unjoined, out.To)) {
+			s.open[ledger.ReturnedKey(number, uint16(i))] = payment{out, number, lacksAll}
+		}
+	}
+	s.records[ledger.TagsKey(number)] = tags
+}
+
+func (s *Survey) tagOf(out Output) ledger.Tag {
+	return ledger.TagOf(s.Net, s.Key, out.Note, out.To, out.Asset, out.Amount, &out.Route)
+}
+
+func (s *Survey) addTagged(t Transition, tags []byte, outputs []Output) {
+	for _, bank := range s.policy.Senders {
+		key := unknownKey(s.Key.Address(), bank)
+		if !slices.Contains(s.allBanks, key) {
+			s.allBanks = append(s.allBanks, key)
+		}
+		if len(outputs) == 0 {
+			s.records[key] = encodeSum(uint128.From64(1))
+		}
+	}
+	for _, payee := range s.Unjoined {
+		if key := unknownKey(s.Key.Address(), payee); len(outputs) == 0 && s.open[key].number == 0 {
+			s.open[key] = payment{Output{To: payee}, t.Number, lacksDebt}
+		}
+	}
+	for i, out := range outputs[:min(len(outputs), len(tags)/ledger.TagBytes)] {
+		tag, key := ledger.Tag(tags[i*ledger.TagBytes:]), ledger.ReturnedKey(t.Number, uint16(i))
+		_, owed := t.Edits[ledger.OwedKey(out.To, out.Asset)]
+		if out.Route.Payout = true; s.tagOf(out) == tag { // a folder does not mark a payout, but its tag does
+			s.open[key] = payment{out, t.Number, lacksSum}
+		} else if out.Route.Payout = false; s.tagOf(out) == tag && !owed && slices.Contains(s.Unjoined, out.To) {
+			s.open[key] = payment{out, t.Number, lacksDebt}
+		}
+	}
+}
+
+// A Plan converts a chain, in one transition or several. No note may be consumed before the last.
+// A nil Plan is that of a chain which no earlier release has written.
+type Plan struct {
+	steps    [][]ledger.Edit // which can be made twice
+	suspense []Entry
+	// Removed is all that the chain's policies have dropped, which earlier releases did not record.
+	Removed *ledger.Removed
+}
+
+// stepBytes keeps a step small enough for operators that are short of space.
+const stepBytes = 16 << 10
+
+// Plan returns the plan for all that was added.
+func (s *Survey) Plan() Plan {
+	if s.records == nil {
+		return Plan{}
+	}
+	plan, desk := Plan{Removed: s.removed}, s.Key.Address()
+	told := s.accounted || s.summed && s.handed // and a second sum would let a payout come back twice
+	for _, key := range slices.Sorted(maps.Keys(s.open)) {
+		switch p := s.open[key]; {
+		case p.lacks == lacksAll && !slices.Contains(s.Unjoined, p.To):
+			add(s.records, mayReturnKey(p.To, p.Asset), p.Amount)
+		case p.lacks == lacksSum && !told:
+			add(s.records, earlierPayoutsKey(desk, p.To, p.Asset), p.Amount)
+		case p.lacks != lacksSum && !(s.accounted && s.handed):
+			plan.suspense = append(plan.suspense, Entry{Cause: NoDebt, Party: p.To, Asset: p.Asset, Amount: p.Amount, Count: 1, Desk: desk, Number: p.number, Note: p.Note})
+		}
+	}
+	for i := 0; told && i < len(s.allBanks); i++ {
+		s.records[s.allBanks[i]] = encodeSum(uint128.From64(1))
+	}
+	for _, departed := range s.Departed {
+		s.records[unknownKey(departed, format.Address{})] = encodeSum(uint128.From64(1))
+	}
+	size := stepBytes
+	for _, key := range slices.Sorted(maps.Keys(s.records)) {
+		if size >= stepBytes {
+			plan.steps, size = append(plan.steps, nil), 0
+		}
+		last := &plan.steps[len(plan.steps)-1]
+		*last, size = append(*last, ledger.Edit{Key: key, Value: s.records[key]}), size+len(key)+len(s.records[key])
+	}
+	return plan
+}
+
+// Steps returns how many transitions the plan takes.
+func (p *Plan) Steps() int {
+	if p == nil {
+		return 1
+	}
+	return max(len(p.steps), 1)
+}
+
+// Idle reports a plan that records nothing about money.
+func (p *Plan) Idle() bool { return len(p.steps)+len(p.suspense) == 0 }
+
+// Make makes one step, counted from 0, and reports whether that was the last. The last sets the version.
+func (p *Plan) Make(b Books, step int) (last bool) {
+	if p == nil {
+		p = new(Plan)
+	}
+	if step < len(p.steps) {
+		for _, edit := range p.steps[step] {
+			b.Set(edit.Key, edit.Value)
+		}
+	}
+	if step < p.Steps()-1 {
+		return false
+	}
+	for _, entry := range p.suspense {
+		enter(b, entry)
+	}
+	b.Set(VersionKey, encodeSum(uint128.From64(version)))
+	return true
+}

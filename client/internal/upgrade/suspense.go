@@ -1,0 +1,250 @@
+package upgrade
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+)
+
+// The suspense list is in a desk's register, under keys from SuspensePrefix up to SuspenseEnd. Like notes share an entry.
+const (
+	SuspensePrefix = "s"
+	SuspenseEnd    = "t"
+
+	// SummaryKey holds the list's Summary. Each transition repeats it, so one read tells what was in suspense at any of them.
+	SummaryKey = "y"
+)
+
+// How many entries a party's notes may make, before they stop naming wallets. At twice that they are only counted.
+// Each party that a record names has its own room, so all that strangers can fill is the one that they share.
+const (
+	roomOfTrusted   = 1024
+	roomOfPayee     = 4
+	roomOfStrangers = 256
+)
+
+// A Cause is why money is in suspense.
+type Cause string
+
+// The causes.
+const (
+	Uncovered  Cause = "uncovered"  // a return of more than its sender was owed
+	Unrecorded Cause = "unrecorded" // the return of a payment of which nothing is recorded
+	NoDebt     Cause = "no_debt"    // a payment that left no debt
+	Unreadable Cause = "unreadable" // a bounce that cannot be opened
+	NoRoom     Cause = "no_room"    // a proved return that the balances cannot hold
+	Overflow   Cause = "overflow"   // returns that found no room
+)
+
+var explanations = map[Cause]string{
+	Uncovered:  "The party returned more than the desk owed it. An earlier release may have paid it without a debt, or it has spent this money already.",
+	Unrecorded: "The party returned a payment of an earlier release, which kept no record of it. Look for it in the state folder that paid, or ask the party.",
+	NoDebt: "An earlier release recorded no debt for what it paid the party, a key that the treasury lists and that has not joined. " +
+		"The party cannot spend that until this is settled to it. Dismiss this if a desk has exchanged that money, or the party has joined since.",
+	Unreadable: "A payment of an earlier release came back from a desk that has left. Only the state folder that paid it has its amount.",
+	NoRoom:     "The return is proved, but the desk's balances could not hold it.",
+	Overflow:   "More returns came than the list takes from one party, or from strangers. The desk's statement has each.",
+}
+
+// An Entry is money that came from an earlier release, and that a person must decide about.
+type Entry struct {
+	// ID names the entry as it is now. It changes if another note joins it.
+	ID    string         `json:"id"`
+	Cause Cause          `json:"cause"`
+	Party format.Address `json:"party,omitzero"` // who was paid
+	// Asset and Amount are empty if nothing says how much it is.
+	Asset  string `json:"asset"`
+	Amount uint64 `json:"amount,string"`
+	// Wallet is whose money the desk had passed on, by the party's word.
+	Wallet *format.Address `json:"wallet,omitempty"`
+	// Unvouched says that no record names the party, so anyone could have sent this. It counts in no total.
+	Unvouched bool   `json:"unvouched"`
+	Count     uint64 `json:"count"` // of notes
+	// The last of those notes, with the desk and the transition that paid it.
+	Note   format.NoteID  `json:"note,omitzero"`
+	Desk   format.Address `json:"desk"`
+	Number uint64         `json:"number"`
+	// Why explains the cause in words.
+	Why string `json:"why"`
+}
+
+// Code implements codec.Value.
+func (e *Entry) Code(c *codec.Coder) {
+	c.Text((*string)(&e.Cause), ledger.MaxLabel)
+	e.Party.Code(c)
+	c.Text(&e.Asset, ledger.MaxAsset)
+	codec.Uint(c, &e.Amount)
+	codec.Option(c, &e.Wallet)
+	c.Bool(&e.Unvouched)
+	codec.Uint(c, &e.Count)
+	e.Note.Code(c)
+	e.Desk.Code(c)
+	codec.Uint(c, &e.Number)
+}
+
+// ReadEntry decodes a record of the list.
+func ReadEntry(record []byte) (e Entry, err error) {
+	err = codec.Decode(record, &e)
+	if err == nil && (explanations[e.Cause] == "" || ledger.CheckAsset(e.Asset, e.Amount) != nil) {
+		err = errors.New("it makes no sense")
+	}
+	if err != nil {
+		return Entry{}, fmt.Errorf("an entry of the suspense list is damaged: %w", err)
+	}
+	digest := sha256.Sum256(record)
+	e.ID, e.Why = hex.EncodeToString(digest[:8]), explanations[e.Cause]
+	return e, nil
+}
+
+// key returns the key that an entry shares with its like.
+func (e *Entry) key() string {
+	like := Entry{Cause: e.Cause, Party: e.Party, Asset: e.Asset, Wallet: e.Wallet, Unvouched: e.Unvouched}
+	if e.Cause == Unreadable {
+		like.Note = e.Note
+	}
+	return keyOf(codec.Encode(&like))
+}
+
+func keyOf(data []byte) string {
+	digest := sha256.Sum256(data)
+	return SuspensePrefix + string(digest[:16])
+}
+
+// roomKey holds how many entries there are in this one's room.
+func (e *Entry) roomKey() string {
+	if e.Unvouched {
+		return SummaryKey + "n"
+	}
+	return SummaryKey + "n" + string(e.Party[:16])
+}
+
+// joins returns the entry that e would be added to, if there is one that can hold the sum.
+func (e *Entry) joins(b Books) (like Entry, ok bool) {
+	like, err := ReadEntry(b.Get(e.key()))
+	return like, err == nil && like.Amount <= math.MaxUint64-e.Amount
+}
+
+// fit takes as much detail out of an entry as its room requires.
+func fit(b Books, e Entry, room int) Entry {
+	used := sumIn(b.Get(e.roomKey()))
+	if _, joins := e.joins(b); joins || used.Cmp64(uint64(room)) < 0 {
+		return e
+	}
+	e.Wallet = nil
+	if _, joins := e.joins(b); joins || used.Cmp64(2*uint64(room)) < 0 {
+		return e
+	}
+	e.Cause, e.Asset, e.Amount = Overflow, "", 0
+	if e.Unvouched {
+		e.Party = format.Address{}
+	}
+	return e
+}
+
+func enter(b Books, e Entry) {
+	key := e.key()
+	if like, joins := e.joins(b); joins {
+		remove(b, key, like)
+		e.Amount, e.Count = e.Amount+like.Amount, e.Count+like.Count
+	}
+	for b.Get(key) != nil { // its like is full
+		key = keyOf(append([]byte(key), e.Note[:]...))
+	}
+	b.Set(key, codec.Encode(&e))
+	add(b, e.roomKey(), 1)
+	summary := ReadSummary(b.Get(SummaryKey))
+	summary.Entries++
+	if !e.Unvouched {
+		_ = summary.Amounts.Credit(e.Asset, e.Amount) // an asset past the limit is only left out of the totals
+	}
+	b.Set(SummaryKey, codec.Encode(&summary))
+}
+
+func remove(b Books, key string, e Entry) {
+	b.Set(key, nil)
+	take(b, e.roomKey(), 1)
+	summary := ReadSummary(b.Get(SummaryKey))
+	if summary.Entries <= 1 {
+		b.Set(SummaryKey, nil)
+		return
+	}
+	summary.Entries--
+	if !e.Unvouched {
+		_ = summary.Amounts.Debit(e.Asset, e.Amount) // as above
+	}
+	summary.Amounts = slices.DeleteFunc(summary.Amounts, func(b ledger.Balance) bool { return b.Amount.IsZero() })
+	b.Set(SummaryKey, codec.Encode(&summary))
+}
+
+// takeNoDebt takes an amount from what a party was paid without a debt, if that covers it.
+func takeNoDebt(b Books, party format.Address, asset string, amount uint64) bool {
+	key := (&Entry{Cause: NoDebt, Party: party, Asset: asset}).key()
+	e, err := ReadEntry(b.Get(key))
+	if err != nil || e.Amount < amount {
+		return false
+	}
+	remove(b, key, e)
+	if e.Amount -= amount; e.Amount > 0 {
+		enter(b, e)
+	}
+	return true
+}
+
+// A Summary says how much is in suspense.
+type Summary struct {
+	Entries uint64 `json:"entries"`
+	// Amounts leaves out the entries that are unvouched.
+	Amounts ledger.Balances `json:"amounts"`
+}
+
+// Code implements codec.Value.
+func (s *Summary) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Entries)
+	s.Amounts.Code(c)
+}
+
+// ReadSummary decodes the record under SummaryKey. With none, nothing is in suspense.
+func ReadSummary(record []byte) (s Summary) {
+	if codec.Decode(record, &s) != nil {
+		return Summary{}
+	}
+	return s
+}
+
+// Hand takes an entry off the list, and returns it for an heir's Adopt. It is nil if the record makes no sense.
+func Hand(b Books, key string) []byte {
+	record := b.Get(key)
+	e, err := ReadEntry(record)
+	if err != nil {
+		b.Set(key, nil)
+		return nil
+	}
+	remove(b, key, e)
+	return record
+}
+
+// Adopt enters what a colleague has handed over. That was within the colleague's limits, so none applies.
+func Adopt(b Books, record []byte) {
+	if e, err := ReadEntry(record); err == nil {
+		enter(b, e)
+	}
+}
+
+// Compare puts entries in the order in which they were paid, and the unvouched last.
+func Compare(a, b Entry) int {
+	if a.Unvouched != b.Unvouched {
+		if a.Unvouched {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(a.Desk.Compare(b.Desk), cmp.Compare(a.Number, b.Number), cmp.Compare(a.ID, b.ID))
+}

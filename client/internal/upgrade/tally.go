@@ -1,0 +1,179 @@
+package upgrade
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+// A Debt is an amount of one asset between a desk and a key outside its account.
+type Debt struct {
+	Wallet format.Address `json:"wallet"`
+	Asset  string         `json:"asset"`
+	Amount uint64         `json:"amount,string"`
+}
+
+// A Tally sums what went between a desk and outsiders with no record of a debt.
+type Tally struct {
+	Desk     format.Address `json:"desk"`
+	Paid     []Debt         `json:"paid,omitzero"`     // under the first release
+	Credited []Debt         `json:"credited,omitzero"` // on the sender's word alone, in any release
+	// Early is the part of Credited that this desk had not paid the wallet by then.
+	Early []Debt `json:"early,omitempty"`
+	// Final says that the desk had left, and Carried is then the part of Paid that it had carried over.
+	Final   bool   `json:"final,omitempty"`
+	Carried []Debt `json:"carried,omitempty"`
+	// Messages has, in a final tally, the digest of each id under which the desk may have carried over for another.
+	Messages []string `json:"messages,omitzero"`
+}
+
+type purse struct {
+	wallet format.Address
+	asset  string
+}
+
+type sums map[purse]uint64
+
+func (s sums) add(wallet format.Address, asset string, amount uint64) {
+	p := purse{wallet, asset}
+	s[p] += min(amount, math.MaxUint64-s[p])
+}
+
+func (s sums) list() (debts []Debt) {
+	order := func(a, b purse) int { return cmp.Or(a.wallet.Compare(b.wallet), cmp.Compare(a.asset, b.asset)) }
+	for _, p := range slices.SortedFunc(maps.Keys(s), order) {
+		if s[p] > 0 {
+			debts = append(debts, Debt{p.wallet, p.asset, s[p]})
+		}
+	}
+	return debts
+}
+
+// A Flow is an amount that a desk paid an outsider, or else credited from one.
+type Flow struct {
+	Debt
+	Paid bool
+}
+
+// Sum fills in a tally from a desk's flows, in their order.
+func (t *Tally) Sum(flows []Flow) {
+	paid, credited, unspent, early := sums{}, sums{}, sums{}, sums{}
+	for _, f := range flows {
+		if f.Paid {
+			paid.add(f.Wallet, f.Asset, f.Amount)
+			unspent.add(f.Wallet, f.Asset, f.Amount)
+		} else {
+			credited.add(f.Wallet, f.Asset, f.Amount)
+			early.add(f.Wallet, f.Asset, unspent.deduct(purse{f.Wallet, f.Asset}, f.Amount))
+		}
+	}
+	t.Paid, t.Credited, t.Early = append([]Debt{}, paid.list()...), append([]Debt{}, credited.list()...), early.list()
+}
+
+func sumsOf(debts []Debt) sums {
+	s := sums{}
+	for _, debt := range debts {
+		s.add(debt.Wallet, debt.Asset, debt.Amount)
+	}
+	return s
+}
+
+// spent returns what a desk credited, less what cannot have been the account's money: it
+// came before this desk had paid the wallet that much, and is more than the others ever did.
+func (t *Tally) spent(paidByAll sums) sums {
+	credited, paidHere := sumsOf(t.Credited), sumsOf(t.Paid)
+	for p, early := range sumsOf(t.Early) {
+		if all := paidByAll[p]; all < math.MaxUint64 { // where a sum stops
+			credited.deduct(p, early-min(early, all-paidHere[p]))
+		}
+	}
+	return credited
+}
+
+// Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
+// desks, past ones too, since a wallet may have spent its money at any. What a desk credited counts first against that
+// desk's own payments, and then against the others' in the account's order. So all desks reach the same shares.
+func Unspent(account *format.Account, desk format.Address, tallies ...*Tally) ([]Debt, error) {
+	tallies, err := inOrder(account, tallies)
+	if err != nil {
+		return nil, err
+	}
+	left, elsewhere, paidByAll := map[format.Address]sums{}, sums{}, sums{}
+	for _, tally := range tallies {
+		for _, debt := range tally.Paid {
+			paidByAll.add(debt.Wallet, debt.Asset, debt.Amount)
+		}
+	}
+	for _, tally := range tallies {
+		own := sumsOf(tally.Paid)
+		for p, amount := range tally.spent(paidByAll) {
+			elsewhere.add(p.wallet, p.asset, own.deduct(p, amount))
+		}
+		left[tally.Desk] = own
+	}
+	for p, spent := range elsewhere {
+		for _, tally := range tallies {
+			spent = left[tally.Desk].deduct(p, spent)
+		}
+	}
+	return left[desk].list(), nil
+}
+
+// deduct takes as much of an amount as it can, and returns the rest.
+func (s sums) deduct(p purse, amount uint64) (rest uint64) {
+	taken := min(s[p], amount)
+	if taken > 0 {
+		s[p] -= taken
+	}
+	return amount - taken
+}
+
+// inOrder sorts tallies as the account lists its desks, and checks that there is one of each.
+func inOrder(account *format.Account, tallies []*Tally) ([]*Tally, error) {
+	byPlace := make([]*Tally, len(account.Partitions))
+	for _, tally := range tallies {
+		place := account.Index(tally.Desk)
+		if place < 0 {
+			return nil, fmt.Errorf("a tally is of %v, which is no desk of this account", tally.Desk)
+		}
+		if byPlace[place] != nil {
+			return nil, fmt.Errorf("two tallies are of desk %v", tally.Desk)
+		}
+		byPlace[place] = tally
+	}
+	for place, desk := range account.Partitions {
+		switch {
+		case byPlace[place] != nil:
+		case account.HasLeft(desk):
+			return nil, fmt.Errorf("the tally of desk %v is missing. It has left, but a wallet may have spent its money there, and its key can still tally. "+
+				`If it never paid or credited a wallet, a file with {"desk":"%[1]v"} will do`, desk)
+		default:
+			return nil, fmt.Errorf("the tally of desk %v is missing, and a wallet may have spent its money there", desk)
+		}
+	}
+	return byPlace, nil
+}
+
+// Uncarried is Unspent for a desk that has left, without what it has carried over itself. It also leaves out
+// what the heirs between it and the last one have. digest is that of Tally.Messages.
+func Uncarried(account *format.Account, desk format.Address, between []format.Address, digest func(id string) string, tallies ...*Tally) ([]Debt, error) {
+	carried, messages := sums{}, map[string]bool{}
+	for _, left := range append([]format.Address{desk}, between...) {
+		i := slices.IndexFunc(tallies, func(t *Tally) bool { return t.Desk == left && t.Final && (left == desk || t.Messages != nil) })
+		if i < 0 {
+			return nil, fmt.Errorf("only a tally that desk %v made after it left shows what it has carried over, so make that again", left)
+		}
+		if left == desk {
+			carried = sumsOf(tallies[i].Carried)
+		}
+		for _, message := range tallies[i].Messages {
+			messages[message] = true
+		}
+	}
+	debts, err := Unspent(account, desk, tallies...)
+	return slices.DeleteFunc(debts, func(d Debt) bool { return carried[purse{d.Wallet, d.Asset}] > 0 || messages[digest(CarryID(&desk, d))] }), err
+}
