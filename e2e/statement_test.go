@@ -73,3 +73,44 @@ func TestAStatementHasTheKeysOwnDate(t *testing.T) {
 	equal(t, "it is dated before it was credited", row.Time.Before(began), false)
 	equal(t, "the sender's date is kept", row.Sent.Equal(claimed), true)
 }
+
+func TestAStatementOfAnEarlierReleaseNeedsItsFolder(t *testing.T) {
+	for _, release := range releases {
+		t.Run(release, func(t *testing.T) {
+			c := unpack(t, release)
+			c.up()
+			c.transfer("pay", payroll, shop, 1, "--id", "upgraded")
+			kinds := func(rows []statementRow) (text string) {
+				for _, r := range rows {
+					text += strings.TrimSpace(r.Kind+" "+r.ID) + ", "
+				}
+				return text
+			}
+			equal(t, "with no folder", kinds(c.statement(payroll, "--state", "new")), "gap, paid upgraded, ")
+			rows := c.statement(payroll)
+			equal(t, "its start, with the folder", kinds(rows[:3]), "received, paid wages-1, paid wages-2, ")
+			equal(t, "a gap, with the folder", strings.Contains(kinds(rows), "gap"), false)
+			equal(t, "an old row has its sender's time", rows[0].Time, rows[0].Sent)
+
+			c.down()
+			offline := c.client("statement", "--key", payroll, "--timeout", "200ms").exits(0, "could not be read")
+			equal(t, "in an outage", moneyOf(objects[statementRow](t, offline.stdout)), moneyOf(rows))
+			c.client("statement", "--key", payroll, "--timeout", "200ms", "--state", "new").exits(3)
+		})
+	}
+}
+
+func TestAReplacedKeyAndALeaverStillHaveTheirStatements(t *testing.T) {
+	n := newNetwork(t)
+	leaver, heir := n.desk(2), n.desk(1)
+	n.fund(leaver, 100)
+	n.receive(heir, n.transfer("pay", leaver, heir, 100))
+	want := moneyOf(n.statement(leaver))
+	n.removeDesk(leaver)
+	equal(t, "the leaver's", moneyOf(n.statement(leaver, "--state", "new")), want)
+
+	want = moneyOf(n.statement(heir))
+	n.client("desk", "protect", "--key", heir, "--recovery", "heir.recovery").exits(0)
+	n.client("desk", "recover", "--recovery", "heir.recovery", "--out", "replacement.key").exits(0)
+	equal(t, "the new key's", moneyOf(n.statement("replacement.key", "--state", "new")), want)
+}
