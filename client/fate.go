@@ -59,7 +59,8 @@ func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
 	if leg := sent.Leg(); err != nil || !leg.Saved || !leg.Direct() {
 		return sent, err
 	}
-	if err = o.client.confirm(ctx, sent.To, sent.NoteID); err != nil {
+	err = o.client.confirm(ctx, sent.To, sent.NoteID)
+	if err != nil {
 		sent.Result = inDoubt(sent.NoteID, err)
 	}
 	if errors.Is(err, errNotHeld) {

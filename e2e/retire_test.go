@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -84,6 +85,30 @@ func TestARetiredNodeDoesNotStartAgainUnasked(t *testing.T) {
 		_, err := os.Stat(mark)
 		return err == nil
 	})
+}
+
+// Its empty store would answer a recovery for the node that has its index now.
+func TestANodeThatRetiredUnderAnEarlierReleaseDoesNotStart(t *testing.T) {
+	u := newUser(t)
+	n := &network{user: u, dir: filepath.Join(u.home, "net")}
+	n.up("--desks", "1", "--nodes-per-operator", "2", "--shards", "16")
+	file := func(operator int, name string) string {
+		return filepath.Join(filepath.Dir(n.nodeConfig(operator, 1)), "data", name)
+	}
+	n.run("node", "retire", "--config", n.nodeConfig(0, 1)).exits(0)
+	for operator := range 2 { // the second had only begun, and still has its shards
+		n.killNode(operator, 1)
+		try.OK(t, os.RemoveAll(file(operator, "retired")))
+		try.OK(t, os.WriteFile(file(operator, "retiring"), nil, 0o600))
+	}
+	for range 2 {
+		n.run("node", "run", "--config", n.nodeConfig(0, 1)).exits(2, "has retired")
+	}
+	try.OK(t, os.Remove(file(0, "retired")))
+	for operator := range 2 {
+		n.run("dev", "start", "--dir", n.dir, "--operator", strconv.Itoa(operator), "--node", "1").exits(0)
+		n.run("node", "retire", "--config", n.nodeConfig(operator, 1)).exits(0)
+	}
 }
 
 // failsToStart runs a node that must end by itself, and fails the test as soon as it serves instead.

@@ -52,6 +52,9 @@ func (c *Cluster) Run(ctx context.Context) error {
 	defer c.saver.start()()
 	plan, spread := c.planAlone, func(placement.Holdings) error { return nil }
 	if c.Gossip != "" {
+		if err := c.resumeRetirement(ctx); err != nil { // first, since the node speaks to nobody until it has joined
+			return err
+		}
 		g, err := joinSiblings(ctx, c)
 		if err != nil {
 			return err

@@ -1,19 +1,25 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/protocol"
 )
 
 const (
 	retiringFile = "retiring"
 	retiredFile  = "retired" // it has handed over all
+
+	// retiringText tells this release's file from the empty one of the earlier releases.
+	retiringText = "The file 'retired' will say when this node has handed over all.\n"
 )
 
 // ErrRetired ends a node that has retired. An earlier release may have given its number to another, for whose disk its empty one would pass.
@@ -25,13 +31,39 @@ func (c *Cluster) Retire() error {
 	defer c.mu.Unlock()
 	for index, m := range c.members {
 		if index != c.Self.Index && !m.Retiring {
-			err := files.Replace(filepath.Join(c.Data, retiringFile), nil, 0o600)
+			err := c.saveRetiring()
 			c.retiring = c.retiring || err == nil
 			c.changed.Raise()
 			return err
 		}
 	}
 	return errors.New("the operator has no other node to take this one's shards; add one first")
+}
+
+func (c Config) saveRetiring() error {
+	return files.Replace(filepath.Join(c.Data, retiringFile), []byte(retiringText), 0o600)
+}
+
+// resumeRetirement takes over a retirement that an earlier release began. Those did not record its end, and gave the number
+// to the next node. So a disk that they have emptied has retired: only it can tell that it is not that node's disk.
+func (c *Cluster) resumeRetirement(ctx context.Context) error {
+	switch text, err := os.ReadFile(filepath.Join(c.Data, retiringFile)); {
+	case errors.Is(err, fs.ErrNotExist), len(text) > 0:
+		return nil
+	case err != nil:
+		return err
+	}
+	var replicas int
+	if !c.loop.Do(ctx, func(core *protocol.Core) { replicas = len(slices.Collect(core.Shards)) }) {
+		return ctx.Err()
+	}
+	if replicas > 0 {
+		return c.saveRetiring()
+	}
+	if err := files.Replace(filepath.Join(c.Data, retiredFile), nil, 0o600); err != nil {
+		return err
+	}
+	return errors.Join(c.saveRetiring(), CheckRetired(c.Data))
 }
 
 func (c Config) wasRetiring() bool {
