@@ -14,8 +14,7 @@ since an earlier release gives a used one. A node that is asked draws too, for a
 **Tests.** `TestNodesAddedAtOnceGetNumbersThatNoNodeHasHad`, which replaces the test of the smallest free numbers, and `TestAWipedNodeDoesNotGiveOutADownSiblingsNumber`.
 The script now finds all 20 notes. The wiped machine joins as a third node, and takes its share. Nodes of `04f6aac` and `f7033b7` work beside one with a drawn index.
 
-**What is left.** An index that an earlier release has given out twice stays so, and it still does that if both the newcomer and the node that answers run it. Nothing in the protocol tells the two machines apart.
-Disable the retired machine's service, or add a node and retire the successor. `knownbugs/cases/shards/index-reused-by-an-older-release-hides-a-note.sh` is expected to fail.
+**What was left.** An index that an earlier release had given out twice stayed so. The retired machine now [does not start](../one-version.md#a-retired-nodes-index).
 
 **Cost.** Operators that add nodes no longer [place alike](../placement.md), or copy each other's pins. Their nodes have more links and smaller batches, as at operators of unequal size. This was not measured.
 Indexes have up to ten digits. A wait for a retired node's index no longer ends by chance with the next `node add`.

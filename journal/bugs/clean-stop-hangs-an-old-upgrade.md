@@ -8,6 +8,4 @@
 An image of C's stop could later spend that mark with them, and the three would vote without what A, B and C had saved. That takes only one restored disk.
 The other cure is for the new program to speak the old protocol, which would be code kept only for old programs.
 
-**What users can do.** The changelog says to kill these nodes, which leaves no mark. From `04f6aac` on the protocol is the same, and clean stops work.
-
-**Tests.** `stalls/clean-stop-hangs-an-old-upgrade.sh` in knownbugs shows the stall, and so does `promisecheck/upgrade --sigterm`. `promisecheck/upgrade --rolling` checks clean stops from `04f6aac`.
+**End.** All five now [restart at one time](../one-version.md#the-order-of-an-upgrade), which `promisecheck/upgrade` checks with clean stops.

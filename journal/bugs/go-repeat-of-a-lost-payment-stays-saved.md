@@ -24,7 +24,7 @@ They are now paced to an eighth of the rate, and at least one a second. By defau
 - To stop the writer. A page that says that the chain is shorter carries no proof, so one operator could stop a desk. The next claim stops it with one.
 - To look for each payment in its own transition. Repeats could not share a read, and the first release's transitions list no ids.
 
-**What is left.** Both have a case in `knownbugs/cases/operator`.
+**What was left,** until [only the operators said "saved"](../only-operators-say-saved.md).
 
 - While no read gets through, a writer that has not yet seen the loss says `saved`: `outage-calls-a-lost-payment-saved.sh`.
 - If an earlier release read on after the loss, the folder's end is the chain's, and the lost payment is before it: `old-standby-calls-a-lost-payment-saved.sh`.

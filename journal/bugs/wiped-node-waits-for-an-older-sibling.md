@@ -1,4 +1,4 @@
-# After a power cut during an upgrade, an empty node waits for a sibling that runs (open)
+# After a power cut during an upgrade, an empty node waits for a sibling that runs
 
 **Found by** a model that tested the operator's tools. All nodes but one had been upgraded from `04f6aac`. All lost power, and that node's sibling lost its disk.
 14 of 32 shards refused writes.
@@ -15,4 +15,4 @@
 
 **The way out.** Upgrade the sibling. Writes then resume.
 
-**Test.** `knownbugs/cases/shards/wiped-node-waits-for-an-older-sibling.sh`, which is expected to fail.
+**End.** Siblings of two releases [no longer talk](../one-version.md), and restart together.

@@ -47,8 +47,17 @@ func (t *trial) checkProofs() error {
 func (t *trial) checkStatements() (err error) {
 	for p, old := range t.statements {
 		lines, listErr := list[line](t.new, p.as("statement")...)
-		if len(old) == 0 || len(lines) < len(old) || !slices.Equal(lines[:len(old)], old) {
-			listErr = errors.Join(listErr, fmt.Errorf("%s's %d lines do not begin with the %d of before", p.name, len(lines), len(old)))
+		if len(old) == 0 || len(lines) < len(old) {
+			listErr = errors.Join(listErr, fmt.Errorf("%s has %d lines, and had %d", p.name, len(lines), len(old)))
+		}
+		for i := range min(len(old), len(lines)) {
+			if old[i].Kind == "uncredited" && lines[i].Kind == "passed_on" { // which the old releases did not tell apart
+				old[i].Kind = lines[i].Kind
+			}
+			if lines[i] != old[i] {
+				listErr = errors.Join(listErr, fmt.Errorf("%s's line %d is %+v, and was %+v", p.name, i+1, lines[i], old[i]))
+				break
+			}
 		}
 		err = errors.Join(err, listErr)
 	}

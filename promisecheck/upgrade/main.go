@@ -1,5 +1,5 @@
 // Upgrade loads a local network of an earlier release, upgrades it and its clients' folders by the
-// changelog's steps, and checks that nothing is lost. It uses only the two programs and the desks' API.
+// steps of docs/upgrading.md, and checks that nothing is lost. It uses only the two programs and the desks' API.
 package main
 
 import (
@@ -20,10 +20,11 @@ type trial struct {
 	nodes    int // of each operator
 	length   time.Duration
 	kills    int
-	rolling  bool // old and new nodes can talk to each other
-	clean    bool // stop them cleanly even if they cannot
+	spread   time.Duration // between the first operator's restart and the last's
+	abrupt   bool          // the old nodes are killed
 
 	bank, vault    *party
+	courier        *party // sends with the new program from the start of the upgrade
 	desks, wallets []*party
 	statements     map[*party][]line // as the old program printed them
 	needed         map[*party]int    // payments, for a wallet to spend its balance
@@ -39,8 +40,8 @@ func main() {
 	newPath := flag.String("new", "", "the `program` under test (required)")
 	dir := flag.String("dir", "", "a new `folder` for the network and the clients (required)")
 	flag.IntVar(&t.format, "format", 0, "the earlier release's store format, from 1 (required)")
-	flag.BoolVar(&t.rolling, "rolling", false, "stop each operator cleanly and wait until it is ready, as from 04f6aac")
-	flag.BoolVar(&t.clean, "sigterm", false, "stop the old nodes cleanly even where the changelog says to kill them")
+	flag.DurationVar(&t.spread, "spread", 10*time.Second, "how long after the first operator the last one restarts")
+	flag.BoolVar(&t.abrupt, "sigkill", false, "kill the old nodes, instead of stopping them cleanly")
 	flag.IntVar(&t.nodes, "nodes-per-operator", 3, "processes of each of the five operators")
 	flag.DurationVar(&t.length, "for", 20*time.Second, "how long the old release trades")
 	flag.IntVar(&t.kills, "kills", 0, "how often each node is killed during its first start")
@@ -107,6 +108,7 @@ func (t *trial) run() (err error) {
 		}
 	}
 	for _, check := range []stage{
+		{"no node took its disk for an old one", t.checkDisksKept},
 		{"every operator has the waiting notes", t.checkVault},
 		{"balances add up", t.checkBalances},
 		{"statements are whole", t.checkStatements},

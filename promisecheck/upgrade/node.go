@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -62,6 +63,14 @@ func (n node) start() error {
 
 func (n node) ready() error {
 	return n.program.run("node", "ready", "--config", n.config(), "--timeout", "60s")
+}
+
+func (n node) keptDisk() error {
+	text, err := os.ReadFile(n.path("node.log"))
+	if bytes.Contains(text, []byte("older than what this machine saved")) {
+		return errors.New("its log calls its disk empty or old")
+	}
+	return err
 }
 
 // shareMachine follows a changed default.

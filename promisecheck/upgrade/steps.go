@@ -14,9 +14,12 @@ import (
 	"time"
 )
 
-// The steps in this file are those of CHANGELOG.md, in its order.
+// The steps in this file are those of docs/upgrading.md, in its order.
 
-const operators = 5
+const (
+	operators    = 5
+	longestPause = 30 * time.Second
+)
 
 // eachNode does something to all of an operator's nodes at once.
 func (t *trial) eachNode(operator int, actions ...func(node) error) error {
@@ -46,52 +49,34 @@ func (t *trial) interruptStart(n node) error {
 	return nil
 }
 
-// upgradeOperator restarts one operator's nodes as the changelog says for the old release.
+// upgradeOperator restarts all of an operator's nodes at its turn, whatever the others are doing.
 func (t *trial) upgradeOperator(operator int) error {
-	end := node.kill
-	if t.clean {
-		end = node.stop
+	time.Sleep(time.Second + t.spread*time.Duration(operator)/(operators-1))
+	steps := []func(node) error{node.stop}
+	if t.abrupt {
+		steps[0] = node.kill
 	}
-	switch {
-	case t.rolling:
-		return t.eachNode(operator, node.stop, t.interruptStart, node.start)
-	case t.format == 1:
-		return t.eachNode(operator, node.stop, node.shareMachine, t.interruptStart, node.start)
-	case t.format == 2:
-		return t.eachNode(operator, end, node.shareMachine, t.interruptStart, node.start)
-	default:
-		return t.eachNode(operator, end, t.interruptStart, node.start)
+	if t.format < 3 {
+		steps = append(steps, node.shareMachine)
 	}
-}
-
-// awaitUpgraded waits until the operators up to this one are ready. A minority that cannot talk to the rest never is.
-func (t *trial) awaitUpgraded(last int) (err error) {
-	for operator := 0; operator <= last && (t.rolling || last >= operators/2); operator++ {
-		err = errors.Join(err, t.eachNode(operator, node.ready))
-	}
-	return err
+	return t.eachNode(operator, append(steps, t.interruptStart, node.start, node.ready)...)
 }
 
 func (t *trial) upgradeOperators() error {
-	for operator := range operators {
-		time.Sleep(time.Second)
-		begun := time.Now()
-		if err := t.upgradeOperator(operator); err != nil {
-			return err
-		}
-		if err := t.awaitUpgraded(operator); err != nil {
-			return err
-		}
-		log.Printf("       operator %d took %.1f s", operator, time.Since(begun).Seconds())
-	}
+	err := together([]int{0, 1, 2, 3, 4}, t.upgradeOperator)
 	time.Sleep(3 * time.Second)
-	return nil
+	return err
+}
+
+// checkDisksKept fails if a node has had to catch up as from a lost disk.
+func (t *trial) checkDisksKept() error {
+	return together([]int{0, 1, 2, 3, 4}, func(operator int) error { return t.eachNode(operator, node.keptDisk) })
 }
 
 // collector is the wallet that no desk pays during the upgrade, so it collects every old payment with the old program.
 func (t *trial) collector() *party { return t.wallets[len(t.desks)] }
 
-// upgradeOperatorsUnderLoad leaves all the old clients at work. Their direct notes must go on being saved.
+// upgradeOperatorsUnderLoad leaves all the old clients at work until the nodes turn them away. The courier takes over from them.
 // One desk is paused meanwhile, so that payments to it wait, as one does that is made just as the majority changes sides.
 func (t *trial) upgradeOperatorsUnderLoad() error {
 	sleeper := t.desks[0].process.Process
@@ -102,6 +87,12 @@ func (t *trial) upgradeOperatorsUnderLoad() error {
 	var load sync.WaitGroup
 	// Each wallet but the collector ends with some debts that only the old program recorded, and one that the new program adds to.
 	load.Go(func() { t.trade(ctx, func(desk int) []*party { return t.wallets[desk : desk+1] }) })
+	load.Go(func() {
+		for ctx.Err() == nil {
+			_ = t.try(t.draft(t.courier, t.vault, 1)) // it is repeated later
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
 	last := time.Now()
 	err := t.upgradeOperators()
 	ended := time.Now()
@@ -110,15 +101,17 @@ func (t *trial) upgradeOperatorsUnderLoad() error {
 	load.Wait()
 	t.logOutcomes()
 	var stall time.Duration
-	for _, x := range t.savedBy(t.bank) {
+	sent := slices.Concat(t.savedBy(t.bank), t.savedBy(t.courier))
+	slices.SortFunc(sent, func(a, b *transfer) int { return a.savedAt.Compare(b.savedAt) })
+	for _, x := range sent {
 		if x.savedAt.After(last) {
 			stall, last = max(stall, x.savedAt.Sub(last)), x.savedAt
 		}
 	}
 	stall = max(stall, ended.Sub(last))
-	log.Printf("       the old sender's longest stall was %.1f s", stall.Seconds())
-	if stall > 10*time.Second {
-		err = errors.Join(err, errors.New("an old client could not send for over 10 s"))
+	log.Printf("       writes paused for %.1f s", stall.Seconds())
+	if stall > longestPause {
+		err = errors.Join(err, fmt.Errorf("neither program could send for over %v", longestPause))
 	}
 	return err
 }
@@ -168,7 +161,9 @@ func (t *trial) upgradeWallets() error {
 	})
 }
 
-func (t *trial) payers() []*party { return slices.Concat(t.desks, t.wallets, []*party{t.bank}) }
+func (t *trial) payers() []*party {
+	return slices.Concat(t.desks, t.wallets, []*party{t.bank, t.courier})
+}
 
 func (t *trial) carryOver() error {
 	if t.format > 1 {

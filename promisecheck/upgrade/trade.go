@@ -34,7 +34,7 @@ type transfer struct {
 // try makes the transfer, or repeats it. A repeat must give the note that was given before.
 func (t *trial) try(x *transfer) error {
 	verb := "pay"
-	if x.from == t.bank {
+	if x.from == t.bank || x.from == t.courier {
 		verb = "send"
 	}
 	a, err := x.from.pay(verb, x.id, x.to.address, x.amount, x.memo)
@@ -109,14 +109,15 @@ func (t *trial) found() error {
 
 func (t *trial) makeParties() error {
 	var outsiders []*party
-	for _, name := range []string{"bank", "vault", "ann", "bob", "cy", "di"} {
+	for _, name := range []string{"bank", "vault", "courier", "ann", "bob", "cy", "di"} {
 		p, err := t.newParty(name, "keygen", "--out")
 		if err != nil {
 			return err
 		}
 		outsiders = append(outsiders, p)
 	}
-	t.bank, t.vault, t.wallets = outsiders[0], outsiders[1], outsiders[2:]
+	t.bank, t.vault, t.courier, t.wallets = outsiders[0], outsiders[1], outsiders[2], outsiders[3:]
+	t.courier.program = t.new
 	founding := []string{"account", "found", "--name", "treasury", "--out", "treasury.toml", "auditor.card"}
 	for _, name := range []string{"fx", "rates", "loans"} {
 		p, err := t.newParty(name, "account", "card", "--role", "desk", "--name", name, "--out", name+".card", "--key")
