@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+
+	"noterelay.example/noterelay/internal/protocol/pack"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
+
+func keepsTheContract(t *testing.T, b pack.Bucket) {
+	if _, err := b.Read("a/none", 0, 1); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a missing file gives %v", err)
+	}
+	data := make([]byte, 20<<20)
+	_, _ = rand.Read(data)
+	try.OK(t, b.Create("a/b/large", data), b.Create("a/b/small", []byte("first")), b.Create("a/bb/other", []byte("x")))
+	if err := b.Create("a/b/small", []byte("second")); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a second Create gives %v", err)
+	}
+	for _, read := range []struct {
+		name         string
+		offset, size uint64
+		want         []byte
+	}{
+		{"a/b/large", 0, 20 << 20, data}, {"a/b/large", 7, 1, data[7:8]}, {"a/b/large", 0, 1, data[:1]},
+		{"a/b/small", 0, 100, []byte("first")}, {"a/b/small", 3, 100, []byte("st")}, {"a/b/small", 50, 1, nil},
+	} {
+		if got, err := b.Read(read.name, read.offset, read.size); err != nil || !bytes.Equal(got, read.want) {
+			t.Errorf("%d bytes of %s from %d give %d: %v", read.size, read.name, read.offset, len(got), err)
+		}
+	}
+	if sizes := try.Value(b.List("a/b")); !maps.Equal(sizes, map[string]uint64{"a/b/large": 20 << 20, "a/b/small": 5}) {
+		t.Errorf("the folder has %v", sizes)
+	}
+	if sizes := try.Value(b.List("none")); len(sizes) > 0 {
+		t.Errorf("a missing folder has %v", sizes)
+	}
+}
+
+func TestAFolder(t *testing.T) { keepsTheContract(t, try.Value(Open(t.TempDir()+"/new"))) }
+
+func TestABucket(t *testing.T) {
+	server := os.Getenv("NOTERELAY_TEST_S3")
+	if server == "" {
+		t.Skip("set NOTERELAY_TEST_S3 to a test server, such as http://127.0.0.1:8333, and its keys in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	name := "test-" + strings.ToLower(rand.Text())
+	b := try.Value(openS3(server + "/" + name + "/some/prefix"))
+	_, readErr := b.Read("OWNER", 0, 1)
+	_, listErr := b.List("a")
+	if readErr == nil || errors.Is(readErr, fs.ErrNotExist) || listErr == nil {
+		t.Errorf("a bucket that does not exist passes for an empty one: %v, %v", readErr, listErr)
+	}
+	try.OK(t, b.client.MakeBucket(t.Context(), name, minio.MakeBucketOptions{}))
+	keepsTheContract(t, b)
+}
+
+func TestABadAddressIsRefusedWithoutItsSecret(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	for place, want := range map[string]string{
+		"s3://bucket":                         "not a bucket's address",
+		"https://127.0.0.1":                   "not a bucket's address",
+		"https://me:hunter2@127.0.0.1/bucket": "no keys in it",
+		"https://127.0.0.1/bucket":            "AWS_ACCESS_KEY_ID",
+	} {
+		if _, err := Open(place); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%s gives %v", place, err)
+		}
+	}
+}

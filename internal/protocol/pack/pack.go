@@ -1,0 +1,139 @@
+// Package pack is the layout of an archive: files that hold chains' old transitions, and never change.
+//
+//	| magic | nonce 8 | one chain's extent | the next chain's | ... |       chains in the order of their shards
+//	an extent: | block | block | ... | index page | ... | node | any nodes above it |
+//
+// A block is transitions up to a certificate, an index page says which of them consumed some ids, and
+// a node is a list of Refs. Each piece is found by a Ref, which has its checksum. A store keeps only a
+// chain's Forest, which is a few Refs however long the chain is.
+//
+// All here may wait for the archive, so the loop has it done on other goroutines. It has no state but a cache.
+//
+//	pack.go   the archive, its owner, and whole packs
+//	ref.go    refs and forests
+//	block.go  blocks
+//	index.go  index pages
+//	write.go  making a pack
+//	read.go   finding a number, ids, or what is lost
+package pack
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"noterelay.example/noterelay/internal/format"
+)
+
+// A Bucket is where an archive's files are. Any goroutine may call it.
+type Bucket interface {
+	// Create stores a file durably, whole or not at all. It leaves alone one that is there, and may return fs.ErrExist.
+	Create(name string, data []byte) error
+	// Read returns up to size bytes of a file from an offset on. The error for a missing file is fs.ErrNotExist.
+	Read(name string, offset, size uint64) ([]byte, error)
+	// List returns the sizes of the files in a folder, by their whole names. A missing folder is empty.
+	List(folder string) (map[string]uint64, error)
+}
+
+// An ID is the start of the SHA-256 of a pack.
+type ID [16]byte
+
+func idOf(data []byte) ID {
+	sum := sha256.Sum256(data)
+	return ID(sum[:])
+}
+
+// A Pack is one file of an archive.
+type Pack struct {
+	ID   ID
+	Size uint64
+}
+
+// A Fault says that a pack is missing or damaged. Any other error says nothing of what the archive holds.
+type Fault struct{ Pack ID }
+
+func (f *Fault) Error() string { return fmt.Sprintf("pack %x is missing or damaged", f.Pack) }
+
+// ErrForeign is why nothing is written to an archive that another seat has marked.
+var ErrForeign = errors.New("the archive belongs to another operator or network, so give this node one of its own")
+
+const (
+	ownerFile   = "OWNER"
+	cachedNodes = 64
+)
+
+// An Archive is one seat's packs in a bucket. Any goroutine may use it.
+type Archive struct {
+	bucket Bucket
+	net    *format.Network
+	seat   uint8
+	nodes  *lru.Cache[Place, []Ref]
+}
+
+// Open returns a seat's archive. It does no I/O.
+func Open(bucket Bucket, net *format.Network, seat uint8) *Archive {
+	nodes, _ := lru.New[Place, []Ref](cachedNodes) // fails only for a size below 1
+	return &Archive{bucket, net, seat, nodes}
+}
+
+// folder has the packs whose ids begin with a byte.
+func (a *Archive) folder(first byte) string {
+	return fmt.Sprintf("%x-%d/%02x", a.net.ID[:8], a.seat, first)
+}
+
+// Name returns the name of a pack's file.
+func (a *Archive) Name(id ID) string {
+	return a.folder(id[0]) + "/" + hex.EncodeToString(id[:]) + ".pack"
+}
+
+// Claim marks the archive as this seat's, unless another has. Two operators in one archive would lose two copies together.
+func (a *Archive) Claim() error {
+	mark := fmt.Appendf(nil, "noterelay archive\nnetwork %v\noperator %d\n", a.net.ID, a.seat)
+	read := func() ([]byte, error) { return a.bucket.Read(ownerFile, 0, uint64(2*len(mark))) }
+	found, err := read()
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := a.create(ownerFile, mark); err != nil {
+			return err
+		}
+		found, err = read()
+	}
+	if err == nil && !bytes.Equal(found, mark) {
+		return fmt.Errorf("%w: its file %s says %q", ErrForeign, ownerFile, found)
+	}
+	return err
+}
+
+func (a *Archive) create(name string, data []byte) error {
+	if err := a.bucket.Create(name, data); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// Missing returns those of the packs that are gone or have another size. Their ids must all begin with the same byte.
+func (a *Archive) Missing(packs []Pack) (missing []ID, err error) {
+	sizes, err := a.bucket.List(a.folder(packs[0].ID[0]))
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range packs {
+		if sizes[a.Name(p.ID)] != p.Size {
+			missing = append(missing, p.ID)
+		}
+	}
+	return missing, nil
+}
+
+// Verify reads a whole pack, and compares its hash.
+func (a *Archive) Verify(p Pack) error {
+	data, err := a.bucket.Read(a.Name(p.ID), 0, p.Size)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && idOf(data) != p.ID {
+		return &Fault{p.ID}
+	}
+	return err
+}
