@@ -12,6 +12,8 @@
 //	bounce   sending back what waits for a closed chain
 //	fold     account roots
 //	read     fetches and histories
+//	tier     moving old history to the archive, and getting back what that loses
+//	pack     how it lies there
 //	feed     what changed, in order
 //	access   revocations and handovers, which end tokens
 //	catchup  reading the peers' feeds, and when a replica may vote again
@@ -49,6 +51,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/mailbox"
 	"noterelay.example/noterelay/internal/protocol/output"
 	"noterelay.example/noterelay/internal/protocol/read"
+	"noterelay.example/noterelay/internal/protocol/tier"
 )
 
 // Config is what a Core is made from.
@@ -57,6 +60,7 @@ type Config struct {
 	Key     format.Key
 	Self    wire.NodeID
 	Disk    kv.Map
+	Tiers   host.Tiers
 	Rand    *rand.Rand // seeded anew at each start
 
 	Revoked     *access.List           // an empty one for the Core to fill, if others must read it
@@ -86,6 +90,7 @@ type Core struct {
 	accounts *fold.Accounts
 	reads    *read.Reads
 	catchUp  *catchup.CatchUp
+	keeper   *tier.Keeper
 	siblings map[uint32]*sibling
 	work     []time.Duration // by shard
 
@@ -118,7 +123,7 @@ func Start(cfg Config) (*Core, error) {
 	if !ended.Import(counts, cfg.RevokedFile) {
 		verdict = h.DoubtFiles(verdict)
 	}
-	h.Memory, h.OwnMemory = cfg.Memory, cfg.OwnMemory
+	h.Memory, h.OwnMemory, h.Tiers = cfg.Memory, cfg.OwnMemory, cfg.Tiers
 	limits := mailbox.LimitsFor(cfg.OwnMemory)
 	limits.Quota = cmp.Or(cfg.MailboxQuota, limits.Quota)
 	limits.IndexBytes = cmp.Or(cfg.IndexBytes, limits.IndexBytes)
@@ -131,6 +136,7 @@ func Start(cfg Config) (*Core, error) {
 	c.accounts = fold.New(h, c.chains, feeds)
 	c.reads = read.New(h, c.boxes, c.lanes, c.chains, c.accounts)
 	c.catchUp = catchup.New(h, feeds, c.lanes, c.chains, c.accounts)
+	c.keeper = tier.New(h, c.chains, c.lanes)
 
 	c.boxes.Attended, c.boxes.OnArrival, c.boxes.OnFiled = c.chains.InUse, c.onArrival, c.onFiled
 	c.boxes.Resume()
@@ -138,7 +144,7 @@ func Start(cfg Config) (*Core, error) {
 	c.outputs.Send, c.outputs.Tell, c.outputs.Leaves = c.send, c.chains.TellDelivered, c.chains.Leaves
 	c.outputs.Resume(c.chains.Committed)
 	c.lanes.PastQuota, c.chains.OnClosed, c.bounces.Send = c.chains.PastQuota, c.bounces.Wake, c.send
-	c.lanes.Ending, c.lanes.Refuses = c.chains.Ending, c.chains.Refuses
+	c.lanes.Ending, c.lanes.Refuses, c.lanes.Undecided = c.chains.Ending, c.chains.Refuses, c.chains.Undecided
 	c.chains.ResumeClosed()
 	if cfg.DiskIsCurrent {
 		c.catchUp.TrustDisk()
@@ -269,6 +275,9 @@ func (c *Core) Health() wire.Health {
 	}
 	return health
 }
+
+// Archive says how the node's archive stands.
+func (c *Core) Archive() tier.Figures { return c.keeper.Figures() }
 
 // AccountMemory is about how many bytes the accounts in memory take.
 func (c *Core) AccountMemory() int { return c.accounts.Memory() }

@@ -146,6 +146,7 @@ func (c *Core) onCopy(from host.Source, body codec.Value) (handled bool) {
 		c.chains.OnAskChain(from, m)
 	case *wire.ChainState:
 		c.chains.OnChainState(from, m)
+		c.keeper.OnChainState(m)
 	case *wire.AskFeed:
 		c.catchUp.OnAskFeed(from, m)
 	case *wire.Feed:

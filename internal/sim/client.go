@@ -132,7 +132,7 @@ func (w *World) NewNote(to format.Address, size int) format.Note { return w.newN
 func (w *World) newNote(to format.Address, size int, stamp *format.Stamp) format.Note {
 	w.serial++
 	// Senders' clocks differ, so ids come only roughly in order.
-	n := format.NewNote(to, time.UnixMilli(1e12).Add(w.Now+w.Within(time.Second)), stamp)
+	n := format.NewNote(to, dawn.Add(w.Now+w.Within(time.Second)), stamp)
 	n.Sealed = binary.BigEndian.AppendUint64(make([]byte, max(size-8, 0)), w.serial)
 	n.Identify(w.Net)
 	return n

@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/catchup"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
+	"noterelay.example/noterelay/internal/protocol/pack"
 	"noterelay.example/noterelay/internal/sim/disk"
 	"noterelay.example/noterelay/internal/sim/oracle"
 )
@@ -21,6 +22,7 @@ type Node struct {
 	ID      wire.NodeID
 	Core    *protocol.Core  // nil while the node is down
 	Durable *oracle.Replica // reads what a crash would leave
+	Archive *Archive
 
 	DurableCounter bool // its write counter outlasts a PowerCut
 	Written        int  // bytes, to the disk of its Hardware
@@ -39,6 +41,8 @@ type Node struct {
 	space    lane.Space
 	links    []link    // to each node
 	hardware *Hardware // or nil, if work is free
+
+	everArchived Files // as each was written
 	process
 }
 
@@ -68,6 +72,8 @@ func (w *World) newNode(place int, key format.Key) *Node {
 	n.imaged = map[*disk.Image]format.Handovers{}
 	n.readFile()
 	n.Durable = w.Oracle.Watch(n.ID, &n.disk.Durable)
+	n.Archive, n.everArchived = &Archive{Files: Files{}}, Files{}
+	n.Durable.Archive, n.Durable.EverArchived = func() pack.Bucket { return n.Archive.Files }, n.everArchived
 	homes := make([]uint32, w.Shards)
 	for shard := range homes {
 		homes[shard] = uint32(shard % w.Nodes)
@@ -88,7 +94,7 @@ var indexBytes = [...]int{0, 4 << 10, 1}
 func (n *Node) config() protocol.Config {
 	return protocol.Config{
 		Network: n.net, Key: n.key, Self: n.ID, Disk: &n.disk, WriteCounter: n.counter, MailboxQuota: n.w.Quota, KeptLimit: n.w.KeptLimit,
-		Rand: rand.New(rand.NewPCG(n.w.Rand.Uint64(), 2)), IndexBytes: indexBytes[int(n.ID.Operator)%len(indexBytes)],
+		Rand: rand.New(rand.NewPCG(n.w.Rand.Uint64(), 2)), IndexBytes: indexBytes[int(n.ID.Operator)%len(indexBytes)], Tiers: n.tiers(),
 	}
 }
 

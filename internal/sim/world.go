@@ -24,12 +24,13 @@ import (
 // Config describes a World. Its zero value is five operators with one node each, and no faults.
 type Config struct {
 	Seed      uint64
-	Operators int       // default 5
-	Nodes     int       // of each operator; default 1. At first, shard s is on node s mod Nodes.
-	Shards    int       // default 2
-	Quota     uint64    // of a mailbox, in bytes; default mailbox.DefaultQuota
-	KeptLimit uint64    // of a chain's consumed notes, in bytes; default format.MaxKeptBytes
-	Trace     io.Writer // gets a line for each step
+	Operators int           // default 5
+	Nodes     int           // of each operator; default 1. At first, shard s is on node s mod Nodes.
+	Shards    int           // default 2
+	Quota     uint64        // of a mailbox, in bytes; default mailbox.DefaultQuota
+	KeptLimit uint64        // of a chain's consumed notes, in bytes; default format.MaxKeptBytes
+	HotWindow time.Duration // after which history leaves for the archives; by default it never does
+	Trace     io.Writer     // gets a line for each step
 }
 
 // A World is a network of nodes and all that happens to it.

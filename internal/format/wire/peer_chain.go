@@ -83,6 +83,11 @@ type ChainState struct {
 	Uncommitted []*format.Transition // the tail, if the certificate is the last
 }
 
+// Withheld reports whether the page lacks the entries that were asked for, because the sender cannot read its archive.
+func (m *ChainState) Withheld() bool {
+	return len(m.Certificate.Proof) == 0 && m.Certificate.Number < m.Committed
+}
+
 func codeTransitions(c *codec.Coder, p *[]*format.Transition, limit int) {
 	codec.Each(c, p, limit, codec.Ref)
 }

@@ -5,6 +5,7 @@ package loop
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -31,6 +32,8 @@ type Loop struct {
 	wake   pause.Signal
 	ticker ticker
 
+	errands sync.WaitGroup // to the archive
+
 	rounds chan closedRound // to the syncer
 	failed chan error       // from it; closed once it has ended
 }
@@ -43,6 +46,7 @@ type closedRound struct {
 // New starts the protocol from what the disk holds.
 func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	l := &Loop{disk: d, meter: m, wake: pause.NewSignal()}
+	cfg.Tiers.Beside, cfg.Tiers.Boot = l.runBeside, time.Now()
 	err := disk.Guard(func() (err error) {
 		cfg.WriteCounter, err = d.LastStamp()
 		if err == nil {
@@ -67,6 +71,28 @@ func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	return l, nil
 }
 
+// runBeside implements host.Tiers. The Core bounds how many run at once.
+func (l *Loop) runBeside(work, done func()) {
+	l.errands.Go(func() {
+		work()
+		l.Post(func(*protocol.Core) { done() })
+		l.wake.Raise()
+	})
+}
+
+// awaitErrands does not wait long for an archive that is slow. An errand that outlasts its loop touches nothing else.
+func (l *Loop) awaitErrands() {
+	ended := make(chan struct{})
+	go func() {
+		l.errands.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-time.After(time.Second):
+	}
+}
+
 // Run takes turns until ctx ends or the disk fails. It sends mail through post, which must not block.
 func (l *Loop) Run(ctx context.Context, post func(host.Mail)) error {
 	l.post = post
@@ -76,6 +102,7 @@ func (l *Loop) Run(ctx context.Context, post func(host.Mail)) error {
 		close(l.rounds)
 		for range l.failed { // the store must not close under a sync
 		}
+		l.awaitErrands()
 	}()
 	return disk.Guard(func() error { return l.takeTurns(ctx) })
 }

@@ -14,6 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
+	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
 const (
@@ -54,6 +55,8 @@ type job struct {
 	failed []place // and of those that wait for another try
 
 	unsent map[format.Address]int // the payments that were read and have not gone back, by payer
+
+	recalled *pack.Block // the last that was read for a salt
 }
 
 type place struct {
@@ -155,12 +158,19 @@ func (j *job) settleChain() {
 
 // sendPage sends back the first payments of the queue.
 func (j *job) sendPage() {
-	standing, consumed := j.chains.Standing(j.name), j.chains.Consumed(j.shard, j.name)
+	standing, test := j.chains.Standing(j.name), j.chains.Consumed(j.shard, j.name)
+	consumed := test.Surely
 	var notes []format.Note
 	var places []place
 	var run mailbox.Stored
+	if j.awaitsSearch(test) {
+		return
+	}
 	for bytes := 0; len(j.queue) > 0 && bytes < pageBytes && len(notes) < format.MaxRun; j.queue = j.queue[1:] {
 		at := j.queue[0]
+		if !test.Knows(at.note) {
+			break
+		}
 		if consumed(at.note) {
 			j.done(at)
 			continue
@@ -170,6 +180,13 @@ func (j *job) sendPage() {
 		}
 		var next *format.Note
 		if i := slices.IndexFunc(run.Notes, func(n format.Note) bool { return n.ID == at.note }); i >= 0 {
+			if !j.knowsSalt(&run.Notes[i]) {
+				if len(notes) > 0 {
+					break
+				}
+				j.recallSalt(&run.Notes[i])
+				return
+			}
 			next = j.successor(&run.Notes[i], standing)
 		}
 		if next == nil {
@@ -239,8 +256,7 @@ func (j *job) successor(note *format.Note, standing *wire.Standing) *format.Note
 		return nil
 	}
 	if !note.Stamp.Inherited() { // so this chain has committed the payment
-		public, _, _ := format.SplitChange(j.chains.Change(j.name, paid.Stamp.Number)) // its voters have read it
-		salt = public.Salt
+		salt = j.saltOf(paid.Stamp.Number)
 	}
 	if salt == (format.Salt{}) { // as from an earlier release
 		return nil

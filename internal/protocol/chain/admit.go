@@ -38,6 +38,8 @@ type call struct {
 	since    time.Duration
 	surveyed bool // this replica has caught up on the lanes since the call came
 	current  bool // and on the chain
+
+	unsearched *wire.Problem // why the archive could not say whether its old notes are spent
 }
 
 func inDoubt() *wire.Problem {
@@ -157,8 +159,7 @@ func (c *chain) step(q *call) bool {
 	}
 	switch {
 	case q.t != nil && q.t.Number <= c.committed():
-		caller := c.end(q)
-		c.Metered(caller, q.Token, func() { c.h.ReplyNow(caller, c.Stretch(c.name, q.t.Number)) })
+		c.replyWithStretch(c.end(q), q.Token, q.t.Number)
 		return true
 	case q.Claim.Compare(c.Claim) < 0 && (q.t == nil || q.t.Number > c.Tail.Number):
 		c.h.ReplyNow(c.end(q), c.fenced())
@@ -235,6 +236,12 @@ func (c *chain) append(q *call) bool {
 		return false
 	}
 	problem, checked := c.admits(q.t, q.Token), c.checked
+	if problem == nil {
+		var waits bool
+		if problem, waits = c.spendsPruned(q); waits {
+			return false
+		}
+	}
 	var e *entry
 	if problem == nil {
 		e, problem = c.checkAndCharge(q)

@@ -22,6 +22,9 @@
 //	sweep.go   deleting consumed notes
 //	tops.go    knowing without a read that a note is not one of them
 //	keep.go    keeping them until the writer has handled them
+//	cold.go    reading the transitions that have left for the archive
+//	horizon.go and the spent ids
+//	tidy.go    deleting both from the store
 //	resting.go the records of the wallets that wrote last
 //	rota.go    the turns that chains take in place of timers
 //	foresee.go what other goroutines can read ahead
@@ -72,6 +75,9 @@ type Chains struct {
 	tips     host.Polls[format.Ballot]
 	claims   host.Polls[format.Claim]
 	tops     tops
+	due      due
+	errands  errands
+	verdicts *verdicts
 
 	ticks, rests rota // of the chains that have work, and of all that are loaded
 
@@ -132,6 +138,7 @@ type chain struct {
 	duel           duel
 
 	unsaved, indexed, ticking, sweeping, merging, gone bool
+	searching, turning                                 bool // a sweep waits for the archive; another peer is about to be asked for a page that was withheld
 	hasCommitted                                       bool // since it was loaded
 }
 
@@ -142,7 +149,7 @@ func New(h *host.Host, boxes *mailbox.Boxes, lanes *lane.Lanes, feeds *feed.Feed
 		loaded: map[format.Address]*chain{}, closed: map[format.Address]bool{}, leaving: map[format.Address]bool{},
 		tokenBytes: map[format.TokenID]int{}, pulls: host.Window{Host: h, Size: 1024},
 	}
-	cs.resting, cs.bindings = newResting(h), newBindings()
+	cs.resting, cs.bindings, cs.verdicts = newResting(h), newBindings(), newVerdicts()
 	cs.ticks = rota{h: h, every: tickEvery, take: (*chain).tick}
 	cs.rests = rota{h: h, every: unloadAfter, take: (*chain).stayLoaded}
 	for s := range h.Shards {
@@ -200,7 +207,7 @@ func (c *chain) recent() bool {
 }
 
 func (c *chain) stayLoaded() bool {
-	if c.gone || c.ticking || c.sweeping || c.merging || c.unsaved || c.gated || c.pull.Busy() || c.recent() {
+	if c.gone || c.ticking || c.sweeping || c.searching || c.merging || c.unsaved || c.gated || c.pull.Busy() || c.recent() {
 		return !c.gone
 	}
 	if c.spent != nil && c.Merged < c.committed() {
@@ -240,7 +247,7 @@ func (c *chain) save() {
 
 // index lists the chain for as long as it has work that a restart must resume.
 func (c *chain) index() {
-	has := len(c.tail) > 0 || c.sweeping
+	has := len(c.tail) > 0 || c.sweeping || c.searching
 	if has && !c.indexed {
 		c.h.Disk.Insert(c.key(host.TableTail, c.name), new(host.Count))
 	} else if !has && c.indexed {

@@ -11,7 +11,7 @@ import (
 // check is what a replica requires of a signed transition before it appends it:
 // it extends the log by one, and consumes only notes that are in this mailbox
 // and not yet spent. It spends them if so. A proof that the hidden amounts add
-// up would be verified here.
+// up would be verified here. Only the term's owner checks the ids that are pruned: see spendsPruned.
 func (c *chain) check(t *format.Transition) (*entry, *wire.Problem) {
 	if t.Number != c.Tail.Number+1 || t.Previous != c.Tail.Hash {
 		return nil, wire.Problemf(wire.Gap, "transition %d does not extend the chain, which ends at %d", t.Number, c.Tail.Number)
@@ -29,7 +29,7 @@ func (c *chain) check(t *format.Transition) (*entry, *wire.Problem) {
 		return nil, problem
 	}
 	if clashes := c.spentSet().Spend(t.Consumed, t.Number); clashes != nil {
-		return nil, &wire.Problem{Reason: wire.Spent, Notes: clashes, Detail: "the transition consumes notes that are spent"}
+		return nil, spentAgain(clashes)
 	}
 	e := &entry{Transition: t}
 	stamps, unknown := c.locate(e)

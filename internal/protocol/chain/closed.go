@@ -16,16 +16,40 @@ func (cs *Chains) Closed(name format.Address) bool { return len(cs.closed) > 0 &
 //
 // A replica may not have heard yet that a desk is leaving. The others then object to the note: see package lane.
 func (cs *Chains) Refuses(s *host.Replica, n *format.Note) bool {
-	return cs.Leaves(s, n.To) && !cs.Consumed(s, n.To)(n.ID)
+	if !cs.Leaves(s, n.To) {
+		return false
+	}
+	consumed, known := cs.Consumed(s, n.To)(n.ID)
+	return known && !consumed
 }
 
-// Ending returns Consumed for a desk that is leaving or has left, and nil for any other chain.
+// Undecided reports a direct note of which Refuses cannot tell yet, and begins the search for it.
+func (cs *Chains) Undecided(s *host.Replica, sender format.TokenID, n *format.Note) bool {
+	if !cs.Leaves(s, n.To) {
+		return false
+	}
+	_, known := cs.consumedSoon(s, n.To, n.ID, sender)
+	return !known
+}
+
+// consumedSoon is a Test that begins a search if it needs one, so that a repeat is answered.
+func (cs *Chains) consumedSoon(s *host.Replica, name format.Address, id format.NoteID, token format.TokenID) (consumed, known bool) {
+	if consumed, known = cs.Consumed(s, name)(id); !known {
+		cs.Search(s, name, []format.NoteID{id}, token, func(*wire.Problem) {})
+	}
+	return consumed, known
+}
+
+// Ending returns whether notes are known to be consumed, for a desk that is leaving or has left, and nil for any other chain.
 // A replica's vote for the leaving is enough, since it may not hear of the commit.
 func (cs *Chains) Ending(s *host.Replica, name format.Address) (consumed func(format.NoteID) bool) {
 	c := cs.loaded[name]
 	voted := c != nil && len(c.tail) > 0 && c.tail[0].Account != format.Hash{} && c.last().leaving != nil
 	if voted || cs.Leaves(s, name) {
-		return cs.Consumed(s, name)
+		return func(id format.NoteID) bool {
+			consumed, _ := cs.consumedSoon(s, name, id, format.TokenID{})
+			return consumed
+		}
 	}
 	return nil
 }

@@ -13,9 +13,11 @@ func (cs *Chains) OnPrepare(from host.Source, m *wire.Prepare) {
 	}
 	c := cs.get(from.Shard, m.Partition)
 	c.promise(m.Term)
-	page, _ := c.page(m.Committed, &m.AskChain)
-	page.Promised = c.Promise == m.Term
-	cs.h.SendShard(c.shard, from.NodeID, page)
+	c.withPage(from.NodeID, m.Committed, &m.AskChain, func(c *chain, page *wire.ChainState, cost int) int {
+		page.Promised = c.Promise == m.Term && c.shard.Current()
+		cs.h.SendShard(c.shard, from.NodeID, page)
+		return cost
+	})
 }
 
 // OnAccept votes for the owner's log, if this replica can make its own the same.
@@ -142,20 +144,20 @@ func (cs *Chains) serveSeries(to host.Source, m *wire.AskChain, after uint64, pa
 		if to.Shard.Erased() {
 			return 0
 		}
-		c := cs.get(to.Shard, m.Partition)
-		page, cost := c.page(after, m)
-		for _, t := range page.Entries {
-			bytes -= t.Size()
-		}
-		last := page.Certificate.Number == c.committed()
-		page.More = !last && pages > 1 && bytes > 0
-		cs.h.SendShard(c.shard, to.NodeID, page)
-		if page.More {
-			cs.serveSeries(to, m, page.Certificate.Number, pages-1, bytes)
-		} else if last && c.lead.waitsFor(c, to.Operator) {
-			cs.h.SendShard(c.shard, to.NodeID, c.accept(c.Tail.Number)) // the page is no request to vote
-		}
-		return cost
+		return cs.get(to.Shard, m.Partition).withPage(to.NodeID, after, m, func(c *chain, page *wire.ChainState, cost int) int {
+			for _, t := range page.Entries {
+				bytes -= t.Size()
+			}
+			last := page.Certificate.Number == c.committed()
+			page.More = !last && pages > 1 && bytes > 0 && !page.Withheld()
+			cs.h.SendShard(c.shard, to.NodeID, page)
+			if page.More {
+				cs.serveSeries(to, m, page.Certificate.Number, pages-1, bytes)
+			} else if last && c.lead.waitsFor(c, to.Operator) {
+				cs.h.SendShard(c.shard, to.NodeID, c.accept(c.Tail.Number)) // the page is no request to vote
+			}
+			return cost
+		})
 	})
 }
 
@@ -185,7 +187,7 @@ func (c *chain) page(after uint64, m *wire.AskChain) (page *wire.ChainState, cos
 	return page, cost
 }
 
-// hadEntry is holds for any entry of the log, however long ago it was committed.
+// hadEntry is holds for any entry of the log whose successor is in the store.
 func (c *chain) hadEntry(number uint64, hash format.Hash) bool {
 	if number < c.committed() {
 		return c.header(c.name, number+1).Previous == hash
@@ -232,6 +234,8 @@ func (cs *Chains) OnChainState(from host.Source, m *wire.ChainState) {
 	switch opening := m.Promised && c.lead != nil && c.lead.term == m.Promise && !c.lead.open; {
 	case opening && covered:
 		c.onPromise(from)
+	case m.Withheld() && !covered:
+		c.askElsewhere(from.NodeID, &m.Summary)
 	case c.committed() == before:
 	case opening:
 		cs.h.SendShard(c.shard, from.NodeID, c.prepare())

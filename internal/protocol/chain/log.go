@@ -21,12 +21,17 @@ const (
 // load reads a transition, with the outputs that are still waiting, and its sources if its notes are kept.
 func (cs *Chains) load(name format.Address, number uint64) *format.Transition {
 	t := cs.loadBare(name, number)
-	t.Outputs = cs.outputs.Load(name, number)
-	cs.loadSources(t)
-	t.Hash(cs.h.Net)
+	cs.dress(t)
 	return t
 }
 
+func (cs *Chains) dress(t *format.Transition) {
+	t.Outputs = cs.outputs.Load(t.Partition, t.Number)
+	cs.loadSources(t)
+	t.Hash(cs.h.Net)
+}
+
+// loadBare reads a transition that has not left the store. See Recall for one that may have.
 func (cs *Chains) loadBare(name format.Address, number uint64) *format.Transition {
 	t := new(format.Transition)
 	if !cs.h.Disk.Load(cs.key(host.TableTransition, name).Uint(number), t) {
@@ -266,6 +271,7 @@ func (c *chain) commit(cert *format.Certificate) {
 			c.OnAmend(format.Hash(c.name))
 		}
 		c.mergeIfDue()
+		c.listIfDue(c.name, &c.state)
 	}
 	c.answerWaiters(done)
 	clear(done) // the tail's array outlives them

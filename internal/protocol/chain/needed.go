@@ -34,21 +34,22 @@ func (c *chain) briefAfter(l *lead, voter wire.NodeID, held *wire.AskChain, afte
 		if c.gone || c.lead != l || !l.waitsFor(c, voter.Operator) {
 			return 0
 		}
-		page, cost := c.page(after, held)
-		for _, t := range page.Uncommitted {
-			cost += t.Size()
-		}
-		page.More = page.Certificate.Number < c.committed()
-		c.h.SendShard(c.shard, voter, page)
-		if l.briefed == nil {
-			l.briefed = map[wire.NodeID]time.Duration{}
-		}
-		l.briefed[voter] = c.h.Now
-		if page.More {
-			c.briefAfter(l, voter, held, page.Certificate.Number)
-		} else {
-			c.h.SendShard(c.shard, voter, c.accept(c.Tail.Number))
-		}
-		return cost
+		return c.withPage(voter, after, held, func(c *chain, page *wire.ChainState, cost int) int {
+			for _, t := range page.Uncommitted {
+				cost += t.Size()
+			}
+			page.More = page.Certificate.Number < c.committed() && !page.Withheld()
+			c.h.SendShard(c.shard, voter, page)
+			if l.briefed == nil {
+				l.briefed = map[wire.NodeID]time.Duration{}
+			}
+			l.briefed[voter] = c.h.Now
+			if page.More {
+				c.briefAfter(l, voter, held, page.Certificate.Number)
+			} else if c.lead == l && !page.Withheld() {
+				c.h.SendShard(c.shard, voter, c.accept(c.Tail.Number))
+			}
+			return cost
+		})
 	})
 }

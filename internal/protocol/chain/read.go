@@ -27,7 +27,7 @@ func (cs *Chains) certificateFrom(name format.Address, number uint64) *format.Ce
 	return &cert
 }
 
-// Stretch returns the committed headers from a number to the next certificate.
+// Stretch returns the committed headers from a number to the next certificate. The store must have them: see Recall.
 func (cs *Chains) Stretch(name format.Address, from uint64) *format.Stretch {
 	return cs.StretchWith(name, from, func([]byte) {})
 }
@@ -108,15 +108,14 @@ func (cs *Chains) Account(s *host.Replica, name format.Address) *format.Account 
 	return cs.get(s, name).binding()
 }
 
-// Consumed returns the test for whether a committed transition of a chain consumed a note.
-// It is good until the chain next changes.
-func (cs *Chains) Consumed(s *host.Replica, name format.Address) func(format.NoteID) bool {
+// Consumed returns a chain's Test. It is good until the chain next changes.
+func (cs *Chains) Consumed(s *host.Replica, name format.Address) Test {
 	if cs.Committed(name) == 0 {
-		return func(format.NoteID) bool { return false }
+		return func(format.NoteID) (consumed, known bool) { return false, true }
 	}
 	c := cs.get(s, name)
-	set, number := c.spentSet(), c.committed()
-	return func(id format.NoteID) bool { return set.Has(id, number) }
+	c.spentSet() // read now, while a token may be paying
+	return c.consumed
 }
 
 // Barrier calls done once this replica has committed all that was committed when it was called.

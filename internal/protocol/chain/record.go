@@ -23,6 +23,7 @@ type state struct {
 	FeedAt   uint64
 	Kept     keeping
 	Plain    bool // the last committed transition is known to have the zero head
+	Cold     cold
 }
 
 func (s *state) Code(c *codec.Coder) {
@@ -35,11 +36,15 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Waypoint)
 	codec.Uint(c, &s.FeedAt)
 	// The rest came with later formats, and is left out while it is zero.
-	if c.More() || !c.Decoding() && (s.Kept.Last > 0 || s.Plain) {
+	tiered := s.Cold != cold{}
+	if c.More() || !c.Decoding() && (s.Kept.Last > 0 || s.Plain || tiered) {
 		s.Kept.Code(c)
 	}
-	if c.More() || !c.Decoding() && s.Plain {
+	if c.More() || !c.Decoding() && (s.Plain || tiered) {
 		c.Bool(&s.Plain)
+	}
+	if c.More() || !c.Decoding() && tiered {
+		s.Cold.Code(c)
 	}
 }
 

@@ -14,9 +14,9 @@ const (
 	sweepPast  = 16 // waiting runs, after which the rest of the mailbox is taken to be waiting too
 )
 
+// allConsumed reports whether a run is known to be used up.
 func (c *chain) allConsumed(r *mailbox.Stored) bool {
-	set := c.spentSet()
-	return !slices.ContainsFunc(r.Notes, func(n format.Note) bool { return !set.Has(n.ID, c.committed()) })
+	return !slices.ContainsFunc(r.Notes, func(n format.Note) bool { return !Test(c.consumed).Surely(n.ID) })
 }
 
 // collect deletes the runs that a transition, just committed, has used up.
@@ -75,12 +75,14 @@ func (c *chain) sweep() (cost int) {
 	}
 	u := c.boxes.Usage(c.name)
 	var used []mailbox.Ref
+	var unknown []format.NoteID
 	front, waiting := u.End, 0
 	c.boxes.Scan(c.name, u.Front, u.End, func(r *mailbox.Stored) bool {
 		c.sweeping = cost >= host.RoundBudget && len(used) > 0
 		if c.sweeping || !c.allConsumed(r) {
 			front = min(front, r.Arrival)
 			waiting++
+			unknown = c.appendUnknown(unknown, r.Notes)
 		} else {
 			used = append(used, r.Ref())
 		}
@@ -88,6 +90,7 @@ func (c *chain) sweep() (cost int) {
 		return !c.sweeping && waiting < sweepPast
 	})
 	c.discard(used, front)
+	c.sweepAfterSearch(unknown)
 	releaseCost, more := c.release()
 	c.sweeping = c.sweeping || more
 	if c.sweeping {

@@ -63,6 +63,7 @@ func (cs *Chains) readTops() {
 		if cs.loaded[name] == nil {
 			cs.raiseTop(name, &s)
 		}
+		cs.listIfDue(name, &s)
 		if s.Claim == format.Closing { // format 2 had no list of those
 			cs.h.After(0, func() {
 				if cs.h.ShardOf(name) != nil { // the shard may have moved away

@@ -5,6 +5,7 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
 // A header has a mark for each desk, so the headers of a backlog grow with the square of an account's width.
@@ -52,16 +53,28 @@ func (a *account) gather() {
 // OnAskHeaders answers with a chain's head, and its headers from a number unless that is 0.
 func (as *Accounts) OnAskHeaders(from wire.NodeID, m *wire.AskHeaders) {
 	reply := &wire.Headers{AskHeaders: *m}
-	if as.h.ShardOf(m.Partition) != nil {
-		head := as.chains.Committed(m.Partition)
-		if head > 0 && as.chains.BoundTo(m.Partition, head) == m.ID {
+	s := as.h.ShardOf(m.Partition)
+	if s != nil {
+		if head := as.chains.Committed(m.Partition); head > 0 && as.chains.BoundTo(m.Partition, head) == m.ID {
 			reply.Head = head
 		}
-		if m.From > 0 && m.From <= reply.Head {
-			reply.Stretch = as.headers(m.Partition, m.From, head)
-		}
 	}
-	as.h.SendNode(from, reply)
+	if m.From == 0 || m.From > reply.Head {
+		as.h.SendNode(from, reply)
+		return
+	}
+	as.chains.Recall(s, m.Partition, m.From, format.TokenID{}, func(block *pack.Block, problem *wire.Problem) {
+		switch {
+		case block != nil: // the root is a hot window behind
+			reply.Stretch = *block.Stretch(nil)
+		case problem == nil:
+			reply.Stretch = as.headers(m.Partition, m.From, reply.Head)
+		case !s.Erased():
+			head := as.chains.Committed(m.Partition)
+			reply.Stretch = as.headers(m.Partition, head, head)
+		}
+		as.h.SendNode(from, reply)
+	})
 }
 
 // headers reads a chain from a number on, or only its head if the node has read enough for now.

@@ -25,6 +25,7 @@ const (
 	TableSegment  Table = 'I' // segment: its length, and how much of it is garbage
 	TableMember   Table = 'J' // segment, block: present while the block is in the segment
 	TableSpilled  Table = 'K' // the arrival before which the shard's runs have spilled from the index
+	TablePack     Table = 'L' // pack: its size; in shard 1, their totals and the time of the last pass
 
 	TableLane       Table = 'a' // lane: its length
 	TableEntry      Table = 'b' // lane, seq: where a run that has spilled is in its mailbox
@@ -45,8 +46,10 @@ const (
 	TableFolded     Table = 'q' // account id: its root's proof; account id, index: that partition's accepted and published leaf
 	TableClosed     Table = 'r' // address: present if the chain has the closing claim
 	TableLeaving    Table = 's' // address: present if the chain's last transition says that its desk is leaving
+	TableForest     Table = 't' // address: what the archive has of the chain
+	TableOwed       Table = 'u' // address: present while the archive lacks some of that
 
-	firstShardTable, lastShardTable = TableLane, TableLeaving
+	firstShardTable, lastShardTable = TableLane, TableOwed
 )
 
 // A Key is built field by field, big-endian, so that keys sort as their fields do.

@@ -15,6 +15,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/kv"
+	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
 // A Host is one node's context. One goroutine owns it.
@@ -31,6 +32,10 @@ type Host struct {
 	Full      bool // its disk stores no more notes
 
 	Revoked format.Hash // the digest of the revocations that it holds
+
+	Tiers          Tiers
+	OnArchiveError func(error) // is told why any Errand failed
+	archive        *pack.Archive
 
 	Trusted  bool // the administrator has vouched for the disk
 	Stopping bool // a clean stop has begun

@@ -32,7 +32,7 @@ func (l *Lanes) admit(caller host.Caller, sender format.TokenID, notes []format.
 	for i := range notes {
 		n := &notes[i]
 		switch s := l.h.ShardOf(n.To); {
-		case !s.Current():
+		case !s.Current() || n.Stamp == nil && l.Undecided(s, sender, n):
 			unready = append(unready, *n)
 		case n.Stamp == nil && l.Refuses(s, n): // a payment is committed already, so it is taken, and bounces
 			closed = append(closed, *n)

@@ -22,6 +22,8 @@ type Lanes struct {
 	Ending func(*host.Replica, format.Address) (consumed func(format.NoteID) bool)
 	// Refuses says whether a direct note comes too late for its desk.
 	Refuses func(*host.Replica, *format.Note) bool
+	// Undecided says whether that is not known yet.
+	Undecided func(*host.Replica, format.TokenID, *format.Note) bool
 
 	h          *host.Host
 	boxes      *mailbox.Boxes

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/chain"
 	"noterelay.example/noterelay/internal/protocol/fold"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/lane"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
+	"noterelay.example/noterelay/internal/protocol/pack"
 )
 
 const (
@@ -214,8 +216,11 @@ func (f *fetch) build() {
 	if f.denied() {
 		return
 	}
-	page, blocked := f.page()
+	page, blocked, unknown := f.page()
 	switch {
+	case len(unknown) > 0:
+		f.search(unknown)
+		return
 	case len(page.Runs) > 0 || page.More && !blocked:
 	case blocked && f.h.Now-f.began >= wire.DoubtAfter:
 		f.h.ReplyNow(f.caller, f.h.Unavailable(f.shard))
@@ -234,19 +239,42 @@ func (f *fetch) build() {
 	f.h.Reply(f.caller, page)
 }
 
+// search builds the page again, once the archive has said which of its old notes are consumed.
+func (f *fetch) search(unknown []format.NoteID) {
+	if f.h.Now-f.began >= wire.DoubtAfter {
+		f.h.ReplyNow(f.caller, overloaded())
+		return
+	}
+	f.chains.Search(f.shard, f.mailbox, unknown, f.token, func(problem *wire.Problem) {
+		if problem != nil {
+			f.h.ReplyNow(f.caller, problem)
+		} else {
+			f.serve()
+		}
+	})
+}
+
 // page reads on from the cursor. It stops at a run not yet known to be on a majority.
-func (f *fetch) page() (page *wire.Page, blocked bool) {
+// It must not be sent if the fate of any of its notes is unknown.
+func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) {
 	page = f.emptyPage(f.chains.Committed(f.mailbox))
 	consumed, bytes, runs := f.chains.Consumed(f.shard, f.mailbox), 0, 0
+	spent := func(n format.Note) bool {
+		spent, known := consumed(n.ID)
+		if !known {
+			unknown = append(unknown, n.ID)
+		}
+		return spent
+	}
 	f.boxes.Scan(f.mailbox, f.Cursor.Next, f.Cursor.End, func(r *mailbox.Stored) bool {
 		blocked = !f.lanes.Stable(f.shard, r.Position)
-		page.More = blocked || bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns
+		page.More = blocked || bytes >= int(f.MaxBytes) || runs == wire.MaxPageRuns || len(unknown) >= chain.MaxUnknown
 		if page.More {
 			page.Cursor.Next = r.Arrival
 			return false
 		}
 		bytes, runs = bytes+r.Size(), runs+1
-		run, spent := r.Run, func(n format.Note) bool { return consumed(n.ID) }
+		run := r.Run
 		if slices.ContainsFunc(run.Notes, spent) {
 			run.Notes = slices.DeleteFunc(slices.Clone(run.Notes), spent)
 		}
@@ -262,7 +290,7 @@ func (f *fetch) page() (page *wire.Page, blocked bool) {
 	if len(page.Runs) < runs {
 		f.chains.Sweep(f.mailbox)
 	}
-	return page, blocked
+	return page, blocked, unknown
 }
 
 // park holds an empty page until a note arrives, and reports whether it could.
@@ -300,20 +328,36 @@ func (rs *Reads) OnArrival(mailbox format.Address) {
 	}
 }
 
-// history returns headers up to a certificate, and the changes of as many of them as fit.
-func (rs *Reads) history(s *host.Replica, m *wire.ReadChain) *wire.History {
+// history replies with a page of a chain, from the store or from the archive.
+func (rs *Reads) history(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.ReadChain, reply func(host.Caller, codec.Value)) {
+	rs.chains.Recall(s, m.Partition, m.From, token, func(block *pack.Block, problem *wire.Problem) {
+		if problem != nil {
+			rs.h.ReplyNow(caller, problem)
+		} else {
+			reply(caller, rs.historyPage(s, m, block))
+		}
+	})
+}
+
+// historyPage returns headers up to a certificate, and the changes of as many of them as fit. With a block, it holds just that.
+func (rs *Reads) historyPage(s *host.Replica, m *wire.ReadChain, block *pack.Block) *wire.History {
 	reply := &wire.History{Head: rs.chains.Committed(m.Partition), Account: rs.chains.Account(s, m.Partition)}
 	next, bytes, scanned := m.From, 0, 0
 	if next == 0 {
 		next = max(reply.Head, 1)
 	}
+	take := func(change []byte) {
+		scanned += len(change) // a header is stored with its change
+		if m.Changes && bytes < historyBytes {
+			reply.Changes, bytes = append(reply.Changes, slices.Clone(change)), bytes+len(change)
+		}
+	}
+	if block != nil {
+		reply.Stretch = *block.Stretch(take)
+		return reply
+	}
 	for pages := 0; pages == 0 || next <= reply.Head && pages < historyPages && bytes < historyBytes; pages++ {
-		page := rs.chains.StretchWith(m.Partition, next, func(change []byte) {
-			scanned += len(change) // a header is stored with its change
-			if m.Changes && bytes < historyBytes {
-				reply.Changes, bytes = append(reply.Changes, slices.Clone(change)), bytes+len(change)
-			}
-		})
+		page := rs.chains.StretchWith(m.Partition, next, take)
 		reply.Stretch = format.Stretch{Headers: append(reply.Stretch.Headers, page.Headers...), Certificate: page.Certificate}
 		for i := range page.Headers {
 			rs.built += host.KeyCost + 8*len(page.Headers[i].Marks)
@@ -337,20 +381,33 @@ func (rs *Reads) peek(s *host.Replica, caller host.Caller, token format.TokenID,
 		return false
 	}
 	read := &wire.ReadChain{Partition: m.Partition, From: max(min(public.Snapshot, head), 1), Changes: m.Changes}
-	rs.inTurn(s, caller, rs.metered(caller, token, func() { rs.h.ReplyNow(caller, rs.history(s, read)) }))
+	rs.inTurn(s, caller, rs.metered(caller, token, func() { rs.history(s, caller, token, read, rs.h.ReplyNow) }))
 	return true
 }
 
 // Lookup replies with whether a note is consumed, or for wire.KeyInUse whether the key of that custody is replaced.
 func (rs *Reads) Lookup(s *host.Replica, caller host.Caller, token format.TokenID, custody format.Custody, m *wire.Lookup) {
-	answer := func(consumed func() bool) func(ok bool) {
-		return rs.orDecline(s, caller, rs.metered(caller, token, func() { rs.h.Reply(caller, &wire.Fate{Consumed: consumed()}) }))
+	fate := func(consumed bool) codec.Value { return &wire.Fate{Consumed: consumed} }
+	if m.Note != wire.KeyInUse {
+		rs.replyWithFate(s, caller, token, m.Mailbox, m.Note, fate)
+		return
 	}
-	if m.Note == wire.KeyInUse {
-		rs.chains.KeyBarrier(s, m.Mailbox, &custody, answer(func() bool { return rs.chains.DeniesOwner(s, m.Mailbox, &custody) != nil }))
-	} else {
-		rs.chains.Barrier(s, m.Mailbox, answer(func() bool { return rs.chains.Consumed(s, m.Mailbox)(m.Note) }))
-	}
+	rs.chains.KeyBarrier(s, m.Mailbox, &custody, rs.orDecline(s, caller, rs.metered(caller, token, func() {
+		rs.h.Reply(caller, fate(rs.chains.DeniesOwner(s, m.Mailbox, &custody) != nil))
+	})))
+}
+
+// replyWithFate finds out whether a note is consumed, however long ago, and replies with what answer makes of that.
+func (rs *Reads) replyWithFate(s *host.Replica, caller host.Caller, token format.TokenID, name format.Address, id format.NoteID, answer func(consumed bool) codec.Value) {
+	rs.chains.Barrier(s, name, rs.orDecline(s, caller, rs.metered(caller, token, func() {
+		rs.chains.Fate(s, name, id, token, func(consumed bool, problem *wire.Problem) {
+			if problem != nil {
+				rs.h.ReplyNow(caller, problem)
+			} else {
+				rs.h.Reply(caller, answer(consumed))
+			}
+		})
+	})))
 }
 
 // Standing replies with a chain's standing. That of a closed chain is always fresh, since wallets act on its heir for good.

@@ -87,7 +87,7 @@ func (rs *Reads) Chain(s *host.Replica, caller host.Caller, reader Reader, m *wi
 	if m.From == wire.FromSnapshot && reader.Address == m.Partition && rs.peek(s, caller, reader.Token, m) {
 		return
 	}
-	build := rs.metered(caller, reader.Token, func() { rs.h.Reply(caller, rs.history(s, m)) })
+	build := rs.metered(caller, reader.Token, func() { rs.history(s, caller, reader.Token, m, rs.h.Reply) })
 	serve := func() { rs.inTurn(s, caller, build) }
 	rs.chains.Barrier(s, m.Partition, rs.orDecline(s, caller, rs.metered(caller, reader.Token, func() {
 		denial := wire.Problemf(wire.Denied, "this key may not read that chain")

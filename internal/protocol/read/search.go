@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
@@ -47,10 +48,8 @@ func includes(notes []format.Note, id format.NoteID) bool {
 	return slices.ContainsFunc(notes, func(n format.Note) bool { return n.ID == id })
 }
 
-func (q *search) consumed() bool { return q.chains.Consumed(q.shard, q.Address)(q.Note) }
-
 func (q *search) survey() {
-	if q.consumed() { // which is for good, so no peer need be asked
+	if q.chains.Consumed(q.shard, q.Address).Surely(q.Note) { // which is for good, so no peer need be asked
 		q.h.Reply(q.caller, &wire.Found{Consumed: true})
 		return
 	}
@@ -111,8 +110,7 @@ func (q *search) read(from, to uint64) {
 
 // conclude asks about the chain last, since peers delete a note once it is consumed.
 func (q *search) conclude(held bool) {
-	q.chains.Barrier(q.shard, q.Address, q.orDecline(q.shard, q.caller, q.metered(q.caller, q.token, func() {
-		consumed := q.consumed()
-		q.h.Reply(q.caller, &wire.Found{Consumed: consumed, Held: held && !consumed})
-	})))
+	q.replyWithFate(q.shard, q.caller, q.token, q.Address, q.Note, func(consumed bool) codec.Value {
+		return &wire.Found{Consumed: consumed, Held: held && !consumed}
+	})
 }

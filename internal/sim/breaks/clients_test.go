@@ -45,7 +45,7 @@ var clients = []breakage{
 	broken("a search asks no peer for notes", "TestASearchFindsANoteThatItsOperatorMissed", "stale read",
 		edit{"protocol/read/search.go", "q.lanes.Barrier(q.shard, q.orDecline(", "func(_ *host.Replica, done func(bool)) { done(true) }(q.shard, q.orDecline("}),
 	broken("a search asks no peer for commits", "TestASearchKnowsOfAConsumptionThatItsOperatorMissed", "stale read",
-		edit{"protocol/read/search.go", "q.chains.Barrier(q.shard, q.Address, ", "func(done func(bool)) { done(true) }("}),
+		edit{"protocol/read/read.go", "rs.chains.Barrier(s, name, ", "func(done func(bool)) { done(true) }("}),
 	broken("a search vouches for any copy", "TestASearchDoesNotVouchForANoteOnOneDisk", "note lost",
 		edit{"protocol/read/search.go", "held || q.lanes.Stable(q.shard, r.Position)", "true"}),
 }

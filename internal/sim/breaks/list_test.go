@@ -3,7 +3,7 @@ package breaks
 import "slices"
 
 var breaks = slices.Concat(clients, notes, ahead, kept, stored, chains, resumed, spares, archived, announced, outputs, roots,
-	disks, reboots, gathering, named, moves, takeovers, overload, credit, room, custody, members, seats, revocations)
+	disks, reboots, gathering, named, moves, takeovers, overload, credit, room, custody, members, seats, revocations, tiers)
 
 var notes = []breakage{
 	broken("a quorum of two", "TestTwoCopiesEarnNoReceipt", "note lost",
@@ -23,7 +23,7 @@ var notes = []breakage{
 	broken("notes are delivered before they are on a majority", "TestANoteOnAMinorityIsNotDelivered", "note lost",
 		edit{"protocol/lane/lane.go", "return p.Seq <= ln.stable", "return true"}),
 	broken("a cursor is good at any operator", "TestNoNoteIsSkippedBetweenPages", "note skipped",
-		edit{"protocol/read/read.go", "return f.h.Session + uint64(f.shard.Mine())", "return 1"}),
+		edit{"protocol/read/read.go", "return rs.h.Session + uint64(s.Mine())", "return 1"}),
 	broken("a lane's name outlives a rollback", "TestARestartKeepsItsLaneAndARollbackDoesNot", "only the rollback began a lane",
 		edit{"protocol/host/ahead.go", "Epoch: s.Mine() +", "Epoch: format.FirstEpoch +"},
 		edit{"protocol/lane/receipt.go", " || epoch < s.Epochs()[from.Operator]", ""}),

@@ -14,6 +14,7 @@
 //	images.go   the image of a stopped machine does not vote again
 //	mail.go     peer messages: what they attest is durable
 //	outcomes.go what clients report: saved and refused are true, and a key pays once
+//	archive.go  history leaves a store only for a pack, and what an archive loses comes back
 //	settled.go  what is left to do once the faults have ended
 package oracle
 

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/protocol/fold"
 	"noterelay.example/noterelay/internal/protocol/host"
 	"noterelay.example/noterelay/internal/protocol/mailbox"
+	"noterelay.example/noterelay/internal/protocol/pack"
 	"noterelay.example/noterelay/internal/protocol/replica"
 	"noterelay.example/noterelay/internal/sim/disk"
 )
@@ -21,6 +22,9 @@ const tableShard = 'C'
 
 // A Replica reads what is durable on one node's disk.
 type Replica struct {
+	Archive      func() pack.Bucket // the node's, as it is now
+	EverArchived pack.Bucket        // every pack that it has stored
+
 	id    wire.NodeID
 	o     *Oracle
 	image *disk.Image
@@ -127,6 +131,8 @@ func (r *Replica) Wrote(writes []disk.Write) {
 	for _, w := range writes {
 		if host.Table(w.Key[0]) == host.TableChain && r.holdsShard(host.FirstName(w.Key)) {
 			r.o.stored(r, host.FirstName(w.Key))
+		} else if host.Table(w.Key[0]) == host.TableTransition {
+			r.checkDropped(w)
 		}
 	}
 	added, removed = without(added, removed), without(removed, added) // setting aside only moves a run

@@ -85,7 +85,7 @@ func (r *Replica) unconverged(shard format.Shard) error {
 	if r.Keys(host.TableFresh, 0) > 0 {
 		return errors.New("some runs are not filed yet")
 	}
-	return cmp.Or(r.unswept(shard), r.unreleased(shard))
+	return cmp.Or(r.unswept(shard), r.unreleased(shard), r.Owes())
 }
 
 // unswept reads the disk again, and so also finds a block whose segment has gone.

@@ -46,7 +46,7 @@ var faults = []fault{
 func (r *run) strike() {
 	r.Ahead = pick(r.Rand, 0, ms/10, ms, 3*ms)
 	var chosen []func(*operator, *sim.Node)
-	for _, f := range slices.Concat(faults, plannerFaults) {
+	for _, f := range slices.Concat(faults, plannerFaults, archiveFaults) {
 		if slices.Contains(r.plan.Faults, f.name) && (r.Nodes > 1 || !f.needsNodes) {
 			chosen = append(chosen, f.strike)
 		}

@@ -27,6 +27,7 @@ type operator struct {
 	snapshots map[*sim.Node][]snapshot
 	images    map[*sim.Node][]*disk.Image // taken at clean stops
 	trusted   map[*sim.Node]bool          // it has started on the administrator's statement since its last clean stop
+	archives  map[*sim.Node]*sim.Archive  // its own, whichever it has been given by mistake
 }
 
 // A snapshot is a copy of a disk, taken at any moment.
@@ -50,7 +51,9 @@ func (r *run) startOperators() {
 			run: r, id: uint8(id), nodes: r.All()[id*r.Nodes:][:r.Nodes],
 			snapshots: map[*sim.Node][]snapshot{}, images: map[*sim.Node][]*disk.Image{}, trusted: map[*sim.Node]bool{},
 		}
+		o.archives = map[*sim.Node]*sim.Archive{}
 		for _, n := range o.nodes {
+			o.archives[n] = n.Archive
 			n.DurableCounter = r.Chance(0.1)
 		}
 		for shard := range r.Shards {
@@ -68,7 +71,7 @@ func (r *run) startOperators() {
 
 // settled reports whether each shard is current where it belongs, and nothing is left to outrank it.
 func (o *operator) settled() bool {
-	return !slices.ContainsFunc(o.shards, func(p *spot) bool {
+	return !o.owesHistory() && !slices.ContainsFunc(o.shards, func(p *spot) bool {
 		if o.members != nil {
 			voter := o.Oracle.Voter(o.id, p.shard)
 			return o.damaged || voter == nil || voter.Shard(p.shard).Mine() < max(o.Oracle.Claimed(o.id, p.shard), o.unsavedClaim(p.shard))
@@ -149,6 +152,7 @@ func (o *operator) repair() {
 		n.Resume()
 		n.ResumeDisk()
 		n.SetSpace(lane.Roomy)
+		o.mendArchive(n)
 		if n.Stopping() {
 			n.Crash()
 		}

@@ -96,6 +96,14 @@ func newPlan(seed uint64) plan {
 			p.Faults, p.Storm = append(p.Faults, f.name), max(p.Storm, pick[time.Duration](r, 8, 16, 24)*time.Second)
 		}
 	}
+	if seed%5 != 2 { // the others keep all their history in the stores
+		p.HotWindow = max(p.Storm/pick[time.Duration](r, 4, 10, 30), 50*ms)
+	}
+	for _, f := range archiveFaults {
+		if p.HotWindow > 0 && r.IntN(5) < 2 {
+			p.Faults = append(p.Faults, f.name)
+		}
+	}
 	return p
 }
 

@@ -22,6 +22,7 @@ var paths = []string{
 	"move ended", "node replaced", "replica erased", "wrong view", "node retired or added", "shards pinned by load", "bare majority",
 	"long outage", "gossip cut", "siblings apart", "late boots", "placement lost", "reboot during a move",
 	"handover", "mail from a key with no seat", "mail between nodes that lack a handover",
+	"pack written", "archive read", "archive lost", "archive damaged", "archive restored", "archive shared", "old note sent again",
 	"ailment: slow", "Overloaded",
 	"InDoubt", "NoMajority", "NotReady", "MailboxFull", "DiskFull", "Invalid", "Fenced", "Gap", "Spent", "UnknownNote",
 	"note sent again", "note refused", "payment refused", "payment in doubt", "desk fenced", "desk rebuilt", "head presumed", "transition recovered", "rival takeover",

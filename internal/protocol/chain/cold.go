@@ -1,0 +1,180 @@
+package chain
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/pack"
+)
+
+// cold says how much of a chain has left the store for the archive. It is zero while that is nothing.
+//
+//	Dropped <= Archived <= Certificate.Number,  Dropped <= Merged,  Dropped < Certificate.Number
+//	Searched <= Archived
+//
+// A spent id is in the spent set, or else it is below Horizon, and a transition up to Searched consumed it.
+type cold struct {
+	Archived uint64 // the chain's forest ends here
+	Dropped  uint64 // the store lacks the transitions up to here, but for the one with the binding
+	Horizon  pack.Rank
+	Searched uint64
+	Untidy   bool // the store still has what was archived last
+}
+
+// Code implements codec.Value.
+func (k *cold) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Archived)
+	codec.Uint(c, &k.Dropped)
+	codec.Uint(c, &k.Horizon)
+	codec.Uint(c, &k.Searched)
+	c.Bool(&k.Untidy)
+}
+
+const (
+	maxErrands    = 32       // under way, for clients and for the node itself each
+	errandCopy    = 64 << 10 // what a token is charged for a read, besides its bytes
+	errandTimeout = wire.DoubtAfter * 2 / 3
+)
+
+// errands counts the reads of the archive that are under way.
+type errands struct{ forClients, own int }
+
+func unreadable() *wire.Problem {
+	return wire.Problemf(wire.NotReady, "this operator cannot read that far back just now")
+}
+
+// Forest returns what the archive has of a chain.
+func (cs *Chains) Forest(name format.Address) (f pack.Forest) {
+	cs.h.Disk.Load(cs.key(host.TableForest, name), &f)
+	return f
+}
+
+// search has work read a chain's forest, and calls then once, with why it could not.
+// A token pays for it, and does not wait long. The zero token is the node's own. Even a late success is given to found.
+func (cs *Chains) search(s *host.Replica, name format.Address, token format.TokenID, work func(*pack.Reading, pack.Forest) error, found func(), then func(*wire.Problem)) {
+	count, own := &cs.errands.forClients, token == format.TokenID{}
+	if own {
+		count = &cs.errands.own
+	} else if problem := cs.Afford(token, func() {}); problem != nil {
+		then(problem)
+		return
+	}
+	if *count >= maxErrands {
+		then(unreadable())
+		return
+	}
+	*count++
+	ended, forest := false, cs.Forest(name)
+	end := func(problem *wire.Problem) {
+		if !ended {
+			ended = true
+			then(problem)
+		}
+	}
+	if !own {
+		cs.h.After(errandTimeout, func() { end(unreadable()) })
+	}
+	cs.h.Errand(func(r *pack.Reading) error { return work(r, forest) }, func(r *pack.Reading, err error) {
+		*count--
+		if !own {
+			cs.charge(token, func() { cs.Copied(r.Bytes + errandCopy*r.Reads) })
+		}
+		if err != nil || s.Erased() {
+			end(unreadable())
+			return
+		}
+		found()
+		end(nil)
+	})
+}
+
+// Recall comes before a read of committed transitions from a number on. If the store has them, it calls then at once, with no block.
+// Otherwise it gives the archive's block from that number, or why it cannot.
+func (cs *Chains) Recall(s *host.Replica, name format.Address, from uint64, token format.TokenID, then func(*pack.Block, *wire.Problem)) {
+	if from == 0 || from > cs.peek(name).Cold.Dropped {
+		then(nil, nil)
+		return
+	}
+	var read, block *pack.Block
+	cs.search(s, name, token, func(r *pack.Reading, f pack.Forest) (err error) {
+		read, err = r.Block(f, from)
+		return err
+	}, func() { block = read }, func(problem *wire.Problem) { then(block, problem) })
+}
+
+// replyWithStretch answers a Submit for a number that is committed.
+func (c *chain) replyWithStretch(caller host.Caller, token format.TokenID, from uint64) {
+	c.Recall(c.shard, c.name, from, token, func(block *pack.Block, problem *wire.Problem) {
+		switch {
+		case problem != nil:
+			c.h.ReplyNow(caller, problem)
+		case block != nil:
+			c.h.ReplyNow(caller, block.Stretch(nil))
+		default:
+			c.Metered(caller, token, func() { c.h.ReplyNow(caller, c.Stretch(c.name, from)) })
+		}
+	})
+}
+
+// withPage calls send with the page that follows a number: at once if the store has it, and then it returns send's cost.
+// Otherwise the page is read from the archive, and then waits for the peer's credit like any other.
+func (c *chain) withPage(to wire.NodeID, after uint64, m *wire.AskChain, send func(c *chain, page *wire.ChainState, cost int) int) int {
+	if after >= c.Cold.Dropped {
+		page, cost := c.page(after, m)
+		return send(c, page, cost)
+	}
+	cs, s, name := c.Chains, c.shard, c.name
+	cs.Recall(s, name, after+1, format.TokenID{}, func(block *pack.Block, _ *wire.Problem) {
+		cs.h.ServePage(to, coldPage{to, *m, name, after}, func() int {
+			if s.Erased() {
+				return 0
+			}
+			c := cs.get(s, name)
+			page, cost := c.pageOf(block)
+			return send(c, page, cost)
+		})
+	})
+	return 0
+}
+
+type coldPage struct {
+	to    wire.NodeID
+	asked wire.AskChain
+	name  format.Address
+	after uint64
+}
+
+// pageOf is page for a block. With none, the page is withheld.
+func (c *chain) pageOf(block *pack.Block) (page *wire.ChainState, cost int) {
+	page = &wire.ChainState{Summary: c.summary(), Certificate: format.Certificate{Ballot: format.Ballot{Partition: c.name}}}
+	if block == nil {
+		return page, 0
+	}
+	page.Certificate = block.Certificate
+	for _, bare := range block.Transitions {
+		t := *bare
+		c.dress(&t)
+		page.Entries = append(page.Entries, &t)
+		cost += t.Size() + 2*host.KeyCost
+	}
+	if page.Certificate.Number == c.committed() {
+		page.Uncommitted = c.since(0)
+	}
+	return page, cost
+}
+
+// askElsewhere follows a page that a peer has withheld. Any other may have that past, and only the next is asked, so that all have their turn.
+func (c *chain) askElsewhere(from wire.NodeID, theirs *wire.Summary) {
+	next := (from.Operator + 1) % c.h.Operators()
+	if !c.h.Others(next) {
+		next = (next + 1) % c.h.Operators()
+	}
+	if c.h.Others(next) && !c.turning {
+		c.turning = true
+		c.h.After(tickEvery, func() {
+			c.turning = false
+			c.Want(c.shard, c.h.Home(next, c.shard.ID), &wire.Summary{Tail: theirs.Tail, Committed: theirs.Committed})
+		})
+	}
+}

@@ -1,0 +1,205 @@
+package chain
+
+import (
+	"encoding/binary"
+	"math"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
+	"noterelay.example/noterelay/internal/protocol/pack"
+)
+
+// This is what package tier does to a chain. It works on one at a time, and nothing else changes a forest.
+
+// due lists the chains that have enough to archive, or something to tidy. A start finds them again.
+type due struct {
+	listed map[format.Address]bool
+	shards map[format.Shard][]format.Address
+}
+
+func (cs *Chains) listIfDue(name format.Address, s *state) {
+	t, d := &cs.h.Tiers, &cs.due
+	if t.Window == 0 || !s.Cold.Untidy && s.committed()-s.Cold.Archived < t.Run || d.listed[name] {
+		return
+	}
+	if d.listed == nil {
+		*d = due{map[format.Address]bool{}, map[format.Shard][]format.Address{}}
+	}
+	shard := cs.h.Net.ShardOf(name)
+	d.listed[name], d.shards[shard] = true, append(d.shards[shard], name)
+}
+
+// KnowsDue reports whether the start has found all the chains that are due.
+func (cs *Chains) KnowsDue() bool { return cs.tops.walk.Passed(format.Shard(cs.h.Net.Shards - 1)) }
+
+// TakeDue returns the chains of a shard that are due, and begins a new list.
+func (cs *Chains) TakeDue(shard format.Shard) []format.Address {
+	names := cs.due.shards[shard]
+	delete(cs.due.shards, shard)
+	for _, name := range names {
+		delete(cs.due.listed, name)
+	}
+	return names
+}
+
+// Tiers returns how far a chain is dropped from the store, archived and committed.
+func (cs *Chains) Tiers(name format.Address) (dropped, archived, committed uint64) {
+	s := cs.peek(name)
+	return s.Cold.Dropped, s.Cold.Archived, s.committed()
+}
+
+// HotBlock reads the committed transitions from a number that is not dropped, up to the next certificate.
+func (cs *Chains) HotBlock(name format.Address, from uint64) *pack.Block {
+	b := &pack.Block{Certificate: *cs.certificateFrom(name, from)}
+	for number := from; number <= b.Certificate.Number; number++ {
+		b.Transitions = append(b.Transitions, cs.loadBare(name, number))
+	}
+	return b
+}
+
+// SetForest records what the archive has of a chain. Its packs must have been read back.
+func (cs *Chains) SetForest(s *host.Replica, name format.Address, f pack.Forest) {
+	c := cs.get(s, name)
+	cs.h.Disk.Save(cs.key(host.TableForest, name), &f)
+	c.Cold.Archived, c.Cold.Untidy = f.Last(), true
+	c.touch()
+	cs.listIfDue(name, &c.state)
+}
+
+// Tidy deletes what the store no longer needs of a chain, in as many rounds as that takes, and then calls done:
+// its archived transitions up to a number, and its archived ids below a rank.
+func (cs *Chains) Tidy(s *host.Replica, name format.Address, upTo uint64, below pack.Rank, done func()) {
+	t := &tidying{upTo: upTo, below: below, recent: map[format.NoteID]bool{}}
+	var step func() int
+	step = func() int {
+		if s.Erased() {
+			done()
+			return 0
+		}
+		c := cs.get(s, name)
+		cost, more := c.tidy(t)
+		c.touch()
+		if more {
+			cs.h.Background(step)
+			return cost
+		}
+		c.Cold.Untidy = upTo < c.Cold.Archived || c.merging
+		cs.listIfDue(name, &c.state)
+		done()
+		return cost
+	}
+	cs.h.Background(step)
+}
+
+type tidying struct {
+	upTo  uint64
+	below pack.Rank
+
+	begun  bool
+	seen   uint64                 // the transitions from the forest's end up to here have been read,
+	recent map[format.NoteID]bool // and these are their ids below the rank
+	from   format.NoteID          // the first page that is left
+}
+
+func (c *chain) tidy(t *tidying) (cost int, more bool) {
+	if !t.begun {
+		if c.Forest(c.name).Owed(c.Cold.Dropped) != nil { // the store's copy may be this operator's only one
+			return 0, false
+		}
+		if !c.merging && c.Merged < c.Cold.Archived {
+			c.mergeSpent(c.committed())
+		}
+		t.begun, t.seen, t.below = true, c.Cold.Archived, min(t.below, c.oldestWaiting())
+		t.upTo = min(t.upTo, c.droppable())
+	}
+	if c.Cold.Dropped < t.upTo {
+		return c.drop(t.upTo), true
+	}
+	return c.prune(t)
+}
+
+// droppable returns how far the archived transitions are read by nothing that cannot wait for the archive.
+func (c *chain) droppable() uint64 {
+	head := c.loadBare(c.name, c.committed())
+	if head.Amends() { // every desk reads its account's rosters
+		return 0
+	}
+	start := head.Checkpoint // a start from the key reads from here, which should need no archive
+	if public := head.Public(); head.Account == (format.Hash{}) && public.Custody == (format.Custody{}) {
+		start = min(start, public.Snapshot)
+	}
+	first := max(start, head.Number-min(head.Number, c.h.Tiers.Pinned), 1)
+	if kept, _ := c.nextKept(1); kept > 0 {
+		first = min(first, kept)
+	}
+	return min(first-1, c.Cold.Archived, c.Merged)
+}
+
+// drop deletes a round's share of the transitions up to a number, and their waypoints.
+func (c *chain) drop(upTo uint64) (cost int) {
+	from, to := c.Cold.Dropped+1, min(upTo, c.Cold.Dropped+host.RoundBudget/host.KeyCost)
+	var binding uint64
+	if head := c.committedHead(); head.account != (format.Hash{}) {
+		binding = max(head.roster.Number, 1)
+	}
+	for number := from; number <= to; number++ {
+		if number != binding {
+			c.h.Disk.Delete(c.key(host.TableTransition, c.name).Uint(number))
+		}
+	}
+	var waypoints []uint64
+	prefix := c.key(host.TableWaypoint, c.name)
+	c.h.Disk.Scan(prefix.Uint(from), prefix.Uint(to+1), func(key, _ []byte) bool {
+		waypoints = append(waypoints, host.LastUint(key))
+		return true
+	})
+	for _, number := range waypoints {
+		c.h.Disk.Delete(prefix.Uint(number))
+	}
+	c.Cold.Dropped = to
+	return int(to-from+1) * host.KeyCost
+}
+
+// oldestWaiting returns about the lowest rank that waits in the mailbox, so that a backlog needs no search. It looks only at the first to arrive.
+func (c *chain) oldestWaiting() pack.Rank {
+	u, oldest, runs := c.boxes.Usage(c.name), pack.Rank(math.MaxUint64), 0
+	c.boxes.Scan(c.name, u.Front, u.End, func(r *mailbox.Stored) bool {
+		for i := range r.Notes {
+			oldest = min(oldest, pack.RankOf(r.Notes[i].ID))
+		}
+		runs++
+		return runs < sweepPast
+	})
+	return oldest
+}
+
+// prune has the spent set forget a round's share of the old ids. An old note may have been consumed just now, and that one stays.
+func (c *chain) prune(t *tidying) (cost int, more bool) {
+	if t.below == 0 {
+		return 0, false
+	}
+	for ; t.seen < c.committed() && cost < host.RoundBudget; t.seen++ {
+		unarchived := c.loadBare(c.name, t.seen+1)
+		cost += host.KeyCost + unarchived.Size()
+		for _, id := range unarchived.Consumed {
+			if pack.RankOf(id) < t.below {
+				t.recent[id] = true
+			}
+		}
+	}
+	if t.seen < c.committed() {
+		return cost, true
+	}
+	var to format.NoteID
+	binary.BigEndian.PutUint64(to[:], uint64(t.below)<<1)
+	greatest, next := c.spentSet().Forget(t.from, to, func(id format.NoteID) bool { return !t.recent[id] })
+	if greatest != (format.NoteID{}) {
+		c.Cold.Horizon, c.Cold.Searched = max(c.Cold.Horizon, pack.RankOf(greatest)+1), c.Cold.Archived
+	}
+	if next == nil {
+		return cost + 8*host.KeyCost, false
+	}
+	t.from = *next
+	return host.RoundBudget, true
+}

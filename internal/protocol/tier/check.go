@@ -1,0 +1,142 @@
+package tier
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/pack"
+)
+
+const (
+	// verifiedInPass is how many packs a pass reads whole, in turn. Of the others it sees only the sizes.
+	verifiedInPass = 16
+	markedAtOnce   = 64 // chains
+)
+
+// listed returns the packs from a key on, while they are wanted.
+func (k *Keeper) listed(from host.Key, wanted func(before []pack.Pack, id pack.ID) bool) (packs []pack.Pack) {
+	k.h.Disk.Scan(from, host.TablePack.Key(0).End(), func(key, value []byte) bool {
+		id := pack.ID(key[host.KeyPrefix:])
+		if !wanted(packs, id) {
+			return false
+		}
+		var size host.Count
+		host.MustDecode(value, &size)
+		packs = append(packs, pack.Pack{ID: id, Size: uint64(size)})
+		return true
+	})
+	return packs
+}
+
+// check makes sure that the archive is this seat's, and compares it with the list of packs. It reads some of them whole.
+func (k *Keeper) check(verified int, then func()) {
+	sample := k.listed(k.verifyFrom, func(before []pack.Pack, _ pack.ID) bool { return len(before) < verified })
+	if len(sample) < verified {
+		k.verifyFrom = host.TablePack.Key(0)
+	} else if verified > 0 {
+		k.verifyFrom = packKey(sample[verified-1].ID).End()
+	}
+	k.findGone(func(r *pack.Reading) (damaged []pack.ID, err error) {
+		if err := r.Claim(); err != nil {
+			return nil, err
+		}
+		for _, p := range sample {
+			err := r.Verify(p)
+			if _, fault := errors.AsType[*pack.Fault](err); fault {
+				damaged = append(damaged, p.ID)
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		return damaged, nil
+	}, func() { k.checkFolders(0, then) })
+}
+
+// checkFolders looks for the packs whose ids begin with a byte, or a later one.
+func (k *Keeper) checkFolders(first int, then func()) {
+	var packs []pack.Pack
+	if first <= 0xff {
+		packs = k.listed(packKey(pack.ID{byte(first)}), func(before []pack.Pack, id pack.ID) bool { return len(before) == 0 || id[0] == before[0].ID[0] })
+	}
+	if len(packs) == 0 {
+		then()
+		return
+	}
+	k.findGone(func(r *pack.Reading) ([]pack.ID, error) { return r.Missing(packs) }, func() { k.checkFolders(int(packs[0].ID[0])+1, then) })
+}
+
+func (k *Keeper) findGone(find func(*pack.Reading) ([]pack.ID, error), then func()) {
+	var gone []pack.ID
+	k.h.Errand(func(r *pack.Reading) (err error) {
+		gone, err = find(r)
+		return err
+	}, func(_ *pack.Reading, err error) {
+		if err != nil {
+			k.fail(err)
+			return
+		}
+		for _, id := range gone {
+			k.gone[id] = true
+		}
+		then()
+	})
+}
+
+// markOwed walks all the forests, and marks what depends on the packs that are gone. Only then do those
+// leave the list, so a restart finds them again. The store does not know which chains a pack holds, since that would grow without end.
+func (k *Keeper) markOwed() { k.markFrom(host.TableForest.Key(0), maps.Clone(k.gone)) }
+
+func (k *Keeper) markFrom(from host.Key, gone map[pack.ID]bool) {
+	var b batch
+	var next *host.Key
+	k.h.Disk.Scan(from, host.TableForest.Key(format.Shard(k.h.Net.Shards)), func(key, value []byte) bool {
+		name := format.Address(host.FirstName(key))
+		if len(b.parts) == markedAtOnce {
+			next = new(host.TableForest.Key(host.ShardOfKey(key)).Name(name))
+			return false
+		}
+		if s := k.h.ShardOf(name); s != nil {
+			var f pack.Forest
+			host.MustDecode(value, &f)
+			b.open(s, name, f)
+		}
+		return true
+	})
+	k.h.Errand(func(r *pack.Reading) (err error) {
+		for i := 0; i < len(b.parts) && err == nil; i++ {
+			b.parts[i].Forest, err = r.Without(b.parts[i].Forest, gone)
+		}
+		return err
+	}, func(_ *pack.Reading, err error) {
+		if err != nil {
+			k.fail(err)
+			return
+		}
+		for i, part := range b.parts {
+			if part.Forest != nil {
+				k.setForest(b.shards[i], part.Chain, part.Forest)
+			}
+		}
+		if next != nil {
+			k.markFrom(*next, gone)
+		} else {
+			k.unlist(slices.SortedFunc(maps.Keys(gone), func(a, b pack.ID) int { return bytes.Compare(a[:], b[:]) }))
+		}
+	})
+}
+
+func (k *Keeper) unlist(gone []pack.ID) {
+	k.each(len(gone), func(i int, next func()) {
+		var size host.Count
+		k.h.Disk.Load(packKey(gone[i]), &size)
+		k.h.Disk.Delete(packKey(gone[i]))
+		k.record.Packs, k.record.Bytes = k.record.Packs-1, k.record.Bytes-uint64(size)
+		k.h.Disk.Save(recordKey(), &k.record)
+		delete(k.gone, gone[i])
+		next()
+	}, k.end)
+}

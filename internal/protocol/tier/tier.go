@@ -1,0 +1,222 @@
+// Package tier moves old history from the store to the archive, and keeps the archive whole.
+//
+// The archive is part of a replica's disk, so no other operator is asked or waited for. Once in each hot window
+// a node checks its packs, archives what is new, and drops from the store what it had archived a window before.
+// What it finds missing is owed, and is fetched again. It does one of these at a time.
+//
+//	tier.go   what is next, and the list of packs
+//	pass.go   archiving and dropping
+//	check.go  finding packs that are gone, and the history that is owed for them
+//	mend.go   getting that back
+package tier
+
+import (
+	"errors"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/protocol/chain"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/lane"
+	"noterelay.example/noterelay/internal/protocol/pack"
+)
+
+// The settings of a real node.
+const (
+	DefaultWindow = time.Hour
+	Run           = 16
+	Pinned        = 1024
+	PackBytes     = 32 << 20
+)
+
+// A Keeper is the keeper of a node's archive.
+type Keeper struct {
+	h      *host.Host
+	chains *chain.Chains
+	lanes  *lane.Lanes
+	record record
+
+	busy    bool
+	checked bool             // since the start
+	retryAt time.Duration    // after a failure
+	trouble error            // of the last try
+	gone    map[pack.ID]bool // listed packs that are missing or damaged, until all that is owed for them is marked
+
+	verifyFrom host.Key
+
+	owed     map[format.Shard]int // chains
+	mendAt   time.Duration
+	mendFrom host.Key
+	asked    map[format.Address]*question
+}
+
+// record is stored.
+type record struct {
+	Passed       uint64 // when the last pass that found work began, by the time of day
+	Packs, Bytes uint64 // that are listed
+}
+
+func (r *record) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Passed)
+	codec.Uint(c, &r.Packs)
+	codec.Uint(c, &r.Bytes)
+}
+
+func recordKey() host.Key { return host.TablePack.Key(1) }
+
+func packKey(id pack.ID) host.Key {
+	var name [32]byte
+	copy(name[:], id[:])
+	return host.TablePack.Key(0).Name(name)
+}
+
+// New starts the keeper, unless the node has no hot window.
+func New(h *host.Host, chains *chain.Chains, lanes *lane.Lanes) *Keeper {
+	k := &Keeper{
+		h: h, chains: chains, lanes: lanes, gone: map[pack.ID]bool{}, owed: map[format.Shard]int{},
+		verifyFrom: packKey(pack.ID{byte(h.Session >> 8), byte(h.Session >> 16)}), // so that frequent starts do not read the same ones
+		mendFrom:   host.TableOwed.Key(0), asked: map[format.Address]*question{},
+	}
+	h.Disk.Load(recordKey(), &k.record)
+	for s := range h.Shards {
+		h.Disk.ScanAll(host.TableOwed.Key(s.ID), func(_, _ []byte) { k.owed[s.ID]++ })
+	}
+	h.OnErase = append(h.OnErase, func(s *host.Replica) { delete(k.owed, s.ID) })
+	h.OnArchiveError = k.onError
+	if h.Tiers.Window > 0 {
+		h.Repeat(min(h.Tiers.Window/4, time.Second), k.tick)
+	}
+	return k
+}
+
+// pause is the wait before another try, and between the passes of a low disk.
+func (k *Keeper) pause() time.Duration {
+	return max(k.h.Tiers.Window/60, min(k.h.Tiers.Window, time.Second))
+}
+
+func (k *Keeper) tick() (again bool) {
+	if k.busy || k.h.Stopping || k.h.Now < k.retryAt {
+		return true
+	}
+	switch {
+	case !k.checked:
+		k.begin(func() { k.check(0, k.end) })
+	case len(k.gone) > 0:
+		k.begin(k.markOwed)
+	case k.passDue():
+		k.begin(func() { k.check(verifiedInPass, k.pass) })
+	case len(k.owed) > 0 && k.h.Now >= k.mendAt:
+		k.begin(k.mend)
+	}
+	return true
+}
+
+func (k *Keeper) begin(work func()) {
+	k.busy = true
+	work()
+}
+
+func (k *Keeper) end() { k.busy, k.checked, k.trouble = false, true, nil }
+
+// fail ends the work for now.
+func (k *Keeper) fail(err error) { k.busy, k.trouble, k.retryAt = false, err, k.h.Now+k.pause() }
+
+// onError hears of every errand that fails, whoever sent it.
+func (k *Keeper) onError(err error) {
+	if fault, ok := errors.AsType[*pack.Fault](err); ok && k.h.Disk.Get(packKey(fault.Pack)) != nil {
+		k.gone[fault.Pack] = true
+	}
+}
+
+// store writes a pack, and records the new forests of its chains.
+func (k *Keeper) store(b *batch, done func(error)) {
+	var written pack.Pack
+	var forests []pack.Forest
+	nonce := k.h.Rand.Uint64()
+	k.h.Errand(func(r *pack.Reading) (err error) {
+		written, forests, err = r.Write(b.parts, nonce)
+		return err
+	}, func(_ *pack.Reading, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		k.h.Disk.Save(packKey(written.ID), new(host.Count(written.Size)))
+		k.record.Packs, k.record.Bytes = k.record.Packs+1, k.record.Bytes+written.Size
+		k.h.Disk.Save(recordKey(), &k.record)
+		k.each(len(forests), func(i int, next func()) {
+			k.setForest(b.shards[i], b.parts[i].Chain, forests[i])
+			next()
+		}, func() { done(nil) })
+	})
+}
+
+// each calls do for the numbers below count, as background work, each once the one before has called next.
+func (k *Keeper) each(count int, do func(i int, next func()), done func()) {
+	var from func(int)
+	from = func(i int) {
+		if i == count {
+			done()
+			return
+		}
+		k.h.Background(func() int {
+			do(i, func() { from(i + 1) })
+			return 4 * host.KeyCost
+		})
+	}
+	from(0)
+}
+
+// setForest also keeps the list of the chains that are owed.
+func (k *Keeper) setForest(s *host.Replica, name format.Address, f pack.Forest) {
+	if s.Erased() {
+		return
+	}
+	k.chains.SetForest(s, name, f)
+	key := host.TableOwed.Key(s.ID).Name(name)
+	switch listed, owed := k.owed[s.ID] > 0 && k.h.Disk.Get(key) != nil, f.Owed(0) != nil; {
+	case owed && !listed:
+		k.h.Disk.Save(key, new(host.Count))
+		k.owed[s.ID]++
+	case listed && !owed:
+		k.h.Disk.Delete(key)
+		if k.owed[s.ID]--; k.owed[s.ID] == 0 {
+			delete(k.owed, s.ID)
+		}
+	}
+}
+
+// A batch is the parts of a pack to be.
+type batch struct {
+	parts  []pack.Part
+	shards []*host.Replica // of each
+	bytes  int
+}
+
+// open begins a chain's part, and returns its place.
+func (b *batch) open(s *host.Replica, name format.Address, f pack.Forest) int {
+	b.parts, b.shards = append(b.parts, pack.Part{Chain: name, Forest: f}), append(b.shards, s)
+	return len(b.parts) - 1
+}
+
+func (b *batch) add(part int, block *pack.Block) {
+	b.parts[part].Blocks, b.bytes = append(b.parts[part].Blocks, block), b.bytes+block.Size()
+}
+
+// Figures is how a node's archive stands.
+type Figures struct {
+	Packs, Bytes uint64
+	Gone         int   // packs that are missing or damaged, and not yet counted in Owed
+	Owed         int   // chains, of which the archive lacks some history
+	Trouble      error // why the last check or write failed, or nil
+}
+
+// Figures returns them.
+func (k *Keeper) Figures() Figures {
+	f := Figures{Packs: k.record.Packs, Bytes: k.record.Bytes, Gone: len(k.gone), Trouble: k.trouble}
+	for _, chains := range k.owed {
+		f.Owed += chains
+	}
+	return f
+}

@@ -1,0 +1,44 @@
+package breaks
+
+const (
+	notDelivered  = "TestANoteFromBeyondTheHorizonIsNotDeliveredAgain"
+	notConsumed   = "TestANoteFromBeyondTheHorizonIsNotConsumedAgain"
+	getsItBack    = "TestAnArchiveThatHasLostSomethingGetsItBack"
+	closedLongAgo = "TestAPaymentFromBeyondTheHorizonBouncesOnlyIfItWasNotConsumed"
+)
+
+var tiers = []breakage{
+	broken("what is pruned reads as empty", notDelivered, "wrong note delivered",
+		edit{"protocol/chain/horizon.go", "if pack.RankOf(id) >= c.Cold.Horizon {", "if true {"}),
+	broken("a fetch does not wait for the archive", notDelivered, "wrong note delivered",
+		edit{"protocol/read/read.go", "case len(unknown) > 0:", "case len(unknown) < 0:"}),
+	broken("an archive that is down reads as empty", notDelivered, "not a *wire.Problem",
+		edit{"protocol/chain/cold.go", "if err != nil || s.Erased() {", "if s.Erased() {"}),
+	broken("a sweep leaves an old note's copy", notDelivered, "is not deleted",
+		edit{"protocol/chain/sweep.go", "c.sweepAfterSearch(unknown)", ""}),
+	broken("an owner does not search the archive", notConsumed, "consumed twice",
+		edit{"protocol/chain/horizon.go", "case len(unknown) == 0:", "case true:"}),
+	broken("a search stays good after more is pruned", "TestAnOldNoteThatIsConsumedLateIsConsumedOnce", "wrong note delivered",
+		edit{"protocol/chain/horizon.go", "found && (v.spent || v.through >= c.Cold.Searched)", "found"}),
+	broken("an id is pruned before it is archived", "TestPruningKeepsAnOldIDThatIsNotArchivedYet", "stale read",
+		edit{"protocol/chain/tidy.go", "return !t.recent[id]", "return true"}),
+	broken("the horizon passes a note that waits", "TestABacklogAndTheFutureStayAboveTheHorizon", "cannot read that far back",
+		edit{"protocol/chain/tidy.go", "min(t.below, c.oldestWaiting())", "t.below"}),
+	broken("a pack is not read back", "TestNothingIsDroppedForAPackThatDoesNotReadBack", "history lost",
+		edit{"protocol/pack/write.go", "err = a.Verify(p)", ""}),
+	broken("a pack that is gone is not missed", getsItBack, "it owes the chain",
+		edit{"protocol/tier/check.go", "k.gone[id] = true", "_ = id"}),
+	broken("a restart forgets what is owed", getsItBack, "forgets no debt",
+		edit{"protocol/tier/tier.go", "func(_, _ []byte) { k.owed[s.ID]++ }", "func(_, _ []byte) {}"}),
+	broken("the last copy is dropped while it is owed", "TestWhatIsOwedIsNeitherDeniedNorDropped", "history lost",
+		edit{"protocol/chain/tidy.go", "if c.Forest(c.name).Owed(c.Cold.Dropped) != nil {", "if false {"}),
+	broken("two operators share an archive", "TestANodeWritesNothingToAnotherOperatorsArchive", "whose the archive is",
+		edit{"protocol/pack/pack.go", "err == nil && !bytes.Equal(found, mark)", "false && !bytes.Equal(found, mark)"}),
+	broken("the binding is dropped", "TestKeptNotesAndBindingsStayInTheStore", "of a chain is missing",
+		edit{"protocol/chain/tidy.go", "if number != binding {", "if number != binding || true {"}),
+	broken("a transition with kept notes is dropped", "TestKeptNotesAndBindingsStayInTheStore", "of a chain is missing",
+		edit{"protocol/chain/tidy.go", "first = min(first, kept)", ""}),
+	broken("a payment bounces because its consumption is pruned", closedLongAgo, "bounce",
+		edit{"protocol/bounce/bounce.go", "if j.awaitsSearch(test) {", "if false {"},
+		edit{"protocol/bounce/bounce.go", "if !test.Knows(at.note) {", "if false {"}),
+}
