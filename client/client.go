@@ -51,6 +51,9 @@ type Options struct {
 	// OnBusy, if set, is told the address of a key whose read or transition is delayed because an operator
 	// said that it is busy. The client tries again by itself. It must not block, or call the client.
 	OnBusy func(Address)
+	// OnSent, if set, is called each time that a request with new notes, direct or paid, has been written to
+	// a connection. A test can close the client there, to lose the answer. It must not block.
+	OnSent func()
 	// Dial replaces the TCP dialer. TLS runs on top of it.
 	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
 }
@@ -97,7 +100,7 @@ func New(network *Network, token Token, options Options) (*Client, error) {
 		Network: network, Operators: link.Spread(operators, options.Holder),
 		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends, OnBusy: options.OnBusy,
 	}
-	return &Client{net: network, pool: link.New(config, link.Access{Token: token, Holder: options.Holder}, options.Dial), via: len(options.Via) > 0}, nil
+	return &Client{net: network, pool: link.New(config, link.Access{Token: token, Holder: options.Holder}, link.Hooks{Dial: options.Dial, OnSent: options.OnSent}), via: len(options.Via) > 0}, nil
 }
 
 // Load is New for a network file and a token file.

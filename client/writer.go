@@ -46,6 +46,8 @@ type WriterOptions struct {
 	// State is a folder that keys, networks and outboxes may share. With "" the
 	// state is in memory: balances survive at the operators with the idempotency keys, but events do not.
 	State string
+	// Memory takes the place of State, and keeps the state for the next writer of this process.
+	Memory *Memory
 	// Account binds a new chain to an account. A chain that is already bound needs none.
 	Account *Account
 	// Recovery is the address of a RecoveryKey's Secret. Claim has a desk's chain name it, for good. Later writers need none.
@@ -168,7 +170,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 		return nil, invalid(err)
 	}
 	options.MaxNotes = min(cmp.Or(options.MaxNotes, format.MaxConsumed), format.MaxConsumed)
-	s, err := c.openStore(ctx, options.State, key, "writer")
+	s, err := c.openWriterStore(ctx, key, &options)
 	if err != nil {
 		return nil, err
 	}

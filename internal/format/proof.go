@@ -97,7 +97,7 @@ type signedRound struct {
 }
 
 // roundCache verifies each round's signature once, however many proofs it is in.
-// A signature picks its own place, and the collector need not look inside.
+// A signature picks its own place, and the collector need not look inside. A nil one remembers nothing.
 type roundCache [2048]roundPlace
 
 type roundPlace struct {
@@ -107,7 +107,12 @@ type roundPlace struct {
 }
 
 func (c *roundCache) lock(signature Signature) *roundPlace {
-	place := &c[int(binary.LittleEndian.Uint16(signature[:]))%len(c)]
+	var place *roundPlace
+	if c == nil {
+		place = new(roundPlace)
+	} else {
+		place = &c[int(binary.LittleEndian.Uint16(signature[:]))%len(c)]
+	}
 	place.Lock()
 	return place
 }

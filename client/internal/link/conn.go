@@ -64,6 +64,12 @@ func isPing(body codec.Value) bool {
 	return ping
 }
 
+func carriesNotes(request wire.Request) bool {
+	_, direct := request.Body.(*wire.Send)
+	submit, transition := request.Body.(*wire.Submit)
+	return direct || transition && len(submit.Transition.Outputs) > 0
+}
+
 // Held implements pool.Socket.
 func (c *conn) Held() time.Time { return c.line.held() }
 
@@ -97,6 +103,9 @@ func (c *conn) write() {
 					time.AfterFunc(lastReplies, c.closeSocket)
 				}
 			})
+			if onSent := c.pool.hooks.OnSent; onSent != nil && !failed && slices.ContainsFunc(frame, carriesNotes) {
+				onSent()
+			}
 			for _, request := range frame {
 				if isPing(request.Body) {
 					c.line.pings.Add(-1)

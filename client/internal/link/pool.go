@@ -34,6 +34,12 @@ const Grace = pool.Grace
 // A Dialer opens the connection that TLS then runs on.
 type Dialer func(ctx context.Context, operator int, address string) (net.Conn, error)
 
+// Hooks let a program watch or replace a pool's sockets. Either may be nil.
+type Hooks struct {
+	Dial   Dialer // the default is TCP
+	OnSent func() // follows each frame that carries notes
+}
+
 // Access is what a client shows to be served.
 type Access struct {
 	Token  format.Token
@@ -44,7 +50,7 @@ type Access struct {
 type Pool struct {
 	pool.Config
 	access Access
-	dialer Dialer
+	hooks  Hooks
 	seed   atomic.Uint32 // counts up; picks the seed to dial next
 	only   string        // the one seed to dial, if set
 	life   context.Context
@@ -84,18 +90,18 @@ func Spread(operators []int, holder *format.Key) []int {
 	return order
 }
 
-// New returns a pool that has dialled nothing yet. With a nil dialer it uses TCP.
-func New(config pool.Config, access Access, dialer Dialer) *Pool {
-	if dialer == nil {
-		dialer = func(ctx context.Context, _ int, address string) (net.Conn, error) {
+// New returns a pool that has dialled nothing yet.
+func New(config pool.Config, access Access, hooks Hooks) *Pool {
+	if hooks.Dial == nil {
+		hooks.Dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {
 			return transport.DialTCP(ctx, address)
 		}
 	}
-	return newPool(context.Background(), config, access, dialer)
+	return newPool(context.Background(), config, access, hooks)
 }
 
-func newPool(parent context.Context, config pool.Config, access Access, dialer Dialer) *Pool {
-	p := &Pool{Config: config, access: access, dialer: dialer}
+func newPool(parent context.Context, config pool.Config, access Access, hooks Hooks) *Pool {
+	p := &Pool{Config: config, access: access, hooks: hooks}
 	p.seed.Store(rand.Uint32())
 	p.life, p.end = context.WithCancel(parent)
 	p.core = pool.New(config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), p.dial)
@@ -107,7 +113,7 @@ func newPool(parent context.Context, config pool.Config, access Access, dialer D
 func (p *Pool) Aside(operators ...int) *Pool {
 	config := p.Config
 	config.Operators, config.Bulk = operators, true
-	return newPool(p.life, config, p.access, p.dialer)
+	return newPool(p.life, config, p.access, p.hooks)
 }
 
 // AtSeed is Aside for one operator, of whose seeds it dials only this one.

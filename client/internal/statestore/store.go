@@ -41,22 +41,32 @@ type Edit struct {
 	Value      []byte
 }
 
-type memory struct {
+// A Memory is a Store that lasts as long as the process. The zero value is empty.
+type Memory struct {
 	mu      sync.Mutex
 	entries btree.Map[string, []byte]
 }
 
-// InMemory returns a store that lasts as long as the process.
-func InMemory() Store { return &memory{} }
+// InMemory returns an empty Memory.
+func InMemory() Store { return &Memory{} }
 
-func (m *memory) Get(key string) ([]byte, error) {
+// CopyTo replaces what other holds. Nothing may use other meanwhile.
+func (m *Memory) CopyTo(other *Memory) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	other.entries = *m.entries.Copy()
+}
+
+// Get implements Store.
+func (m *Memory) Get(key string) ([]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	value, _ := m.entries.Get(key)
 	return bytes.Clone(value), nil
 }
 
-func (m *memory) GetAll(keys []string) ([][]byte, error) {
+// GetAll implements Store.
+func (m *Memory) GetAll(keys []string) ([][]byte, error) {
 	values := make([][]byte, len(keys))
 	for i, key := range keys {
 		values[i], _ = m.Get(key) // never fails
@@ -64,14 +74,15 @@ func (m *memory) GetAll(keys []string) ([][]byte, error) {
 	return values, nil
 }
 
-func (m *memory) Next(from, to string) (string, []byte, error) {
+// Next implements Store.
+func (m *Memory) Next(from, to string) (string, []byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	key, value := m.next(from, to)
 	return key, bytes.Clone(value), nil
 }
 
-func (m *memory) next(from, to string) (key string, value []byte) {
+func (m *Memory) next(from, to string) (key string, value []byte) {
 	m.entries.Ascend(from, func(k string, v []byte) bool {
 		if k < to {
 			key, value = k, v
@@ -81,7 +92,8 @@ func (m *memory) next(from, to string) (key string, value []byte) {
 	return key, value
 }
 
-func (m *memory) Apply(edits []Edit) error {
+// Apply implements Store.
+func (m *Memory) Apply(edits []Edit) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, e := range edits {
@@ -99,10 +111,13 @@ func (m *memory) Apply(edits []Edit) error {
 	return nil
 }
 
-func (m *memory) Stage(sorted []Edit) (func() error, error) {
+// Stage implements Store.
+func (m *Memory) Stage(sorted []Edit) (func() error, error) {
 	return func() error { return m.Apply(sorted) }, nil
 }
 
-func (m *memory) OnFailure(func(error)) {}
+// OnFailure implements Store.
+func (m *Memory) OnFailure(func(error)) {}
 
-func (m *memory) Close() error { return nil }
+// Close implements Store.
+func (m *Memory) Close() error { return nil }
