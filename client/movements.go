@@ -29,6 +29,7 @@ const (
 	MovementPassedOn   = movement.PassedOn
 	MovementSentBack   = movement.SentBack
 	MovementUncredited = movement.Uncredited
+	MovementSuspended  = movement.Suspended
 )
 
 // Movement returns what the chain records of a booked note with an amount. The accounts are those for Payer.
@@ -42,6 +43,8 @@ func (n *Incoming) Movement(trusted ...Hash) Movement {
 		m.Kind, m.Payee = movement.PassedOn, n.For.Partition
 	case n.PassedOn() && n.PassTo != nil:
 		m.Kind, m.Payee = movement.PassedOn, *n.PassTo
+	case n.Suspended():
+		m.Kind = movement.Suspended
 	case n.Returned:
 		m.Kind = movement.SentBack
 	case n.Discarded == "" && n.Returns != nil:

@@ -20,6 +20,8 @@ type (
 	Suspense = upgrade.Summary
 	// A Decision says where an entry's money goes: ToBalance, ToWallet or Dismissed.
 	Decision = upgrade.Decision
+	// A Destination is one of those three.
+	Destination = upgrade.Destination
 )
 
 // Where a Decision puts the money.
@@ -152,7 +154,9 @@ func (w *Writer) draftSuspense(d *draft) {
 		if d.get(upgrade.SettledKey(call.id)) != nil {
 			continue
 		}
-		if err := d.settleEntry(call); err != nil {
+		if stated := w.leaving.stated; stated != nil && stated.Heir != nil { // the records that go with an entry may have left
+			call.err = invalid(errors.New("this desk is handing over: finish that, and settle the entry at its heir"))
+		} else if err := d.settleEntry(call); err != nil {
 			call.err = invalid(err)
 		}
 	}

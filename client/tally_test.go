@@ -103,3 +103,33 @@ func TestACarryOverNeedsTheTallyOfADeskThatHasLeft(t *testing.T) {
 		t.Errorf("without that tally it is owed %v: %v", debts, err)
 	}
 }
+
+func TestTheLastHeirCarriesOverWhatNoHeirBeforeItHas(t *testing.T) {
+	for _, carried := range []bool{false, true} {
+		u, last := newUncarried(t), client.GenerateKey()
+		first, second := u.desk, u.desks[1]
+		u.account = u.add(last)
+		u.desks = append(u.desks, last)
+		u.receiveWith(last, client.WriterOptions{Account: u.account, Credit: &client.Policy{}}, 0)
+		u.succeed(first, second)
+		tallies := []*client.Tally{try.Value(u.tally()), {Desk: second.Address()}, {Desk: last.Address()}}
+		carry := func(heir client.Key) error {
+			debts, err := u.client.Uncarried(t.Context(), u.account, first.Address(), heir.Address(), tallies...)
+			writer, results := u.open(u.client, heir, client.WriterOptions{}), make(chan client.Result, 1)
+			for _, debt := range debts {
+				writer.CarryOverFor(first.Address(), debt, func(r client.Result) { results <- r })
+				expect(t, <-results, client.Saved)
+			}
+			return errors.Join(err, writer.Close())
+		}
+		if carried {
+			try.OK(t, carry(second))
+		}
+		u.succeed(second, last)
+		if err := carry(last); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("without the second desk's last tally it gave %v", err)
+		}
+		try.OK(t, u.client.FinishTally(t.Context(), second, tallies[1]), carry(last))
+		u.expectOwed(last, 80+10)
+	}
+}

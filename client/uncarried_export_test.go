@@ -1,6 +1,10 @@
 package client
 
-import "noterelay.example/noterelay/client/internal/statestore"
+import (
+	"context"
+
+	"noterelay.example/noterelay/client/internal/statestore"
+)
 
 // AgeEvent cuts a stored event down to the first release's format.
 func (w *Writer) AgeEvent(number uint64) error {
@@ -19,4 +23,13 @@ func (w *Writer) AgeEvent(number uint64) error {
 func (w *Writer) ShowOutputs(h Header, outputs ...Outgoing) error {
 	e := &Event{Header: h, Hash: h.Hash(w.client.net), Relayed: outputs}
 	return w.book.write(put(numbered(eventPrefix, h.Number), e.code))
+}
+
+// FinishTally adds to a tally what the chain of a desk that has left shows.
+func (c *Client) FinishTally(ctx context.Context, key Key, t *Tally) error {
+	head, err := c.Head(ctx, key, key.Address())
+	if err != nil {
+		return err
+	}
+	return (&Records{client: c, key: key}).finish(t, head.Number)
 }

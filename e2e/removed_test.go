@@ -15,6 +15,7 @@ func TestOnlyAFlagListsAgainWhatAFlagRemoved(t *testing.T) {
 		{"all banks", "BANK", "--credit-from none"},
 		{"anyone", "anyone", "--credit-from SECOND"},
 		{"one of anyone", "anyone", "--stop-crediting BANK"},
+		{"anyone, by an edit", "anyone", ""},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			n := newNetwork(t)
@@ -46,4 +47,14 @@ func TestOnlyAFlagListsAgainWhatAFlagRemoved(t *testing.T) {
 			equal(t, "the balance after the flag", n.dollars(desk), "8")
 		})
 	}
+}
+
+func TestAKeyFileRemovesNoSender(t *testing.T) {
+	n := newNetwork(t)
+	desk := n.desk(0)
+	n.client("receive", "--key", desk, "--credit-from", n.address(n.wallet)).exits(0)
+	try.OK(t, os.WriteFile(desk, []byte(strings.Replace(readText(t, desk), "credit-from: anyone", "credit-from: none", 1)), 0o600))
+	n.transfer("send", n.wallet, desk, 50)
+	n.client("receive", "--key", desk).exits(0, "remove no listed sender")
+	equal(t, "the balance", n.dollars(desk), "50")
 }

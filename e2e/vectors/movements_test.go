@@ -15,7 +15,7 @@ import (
 )
 
 func showMovements(r *movement.Record) fields {
-	kinds := []string{"unknown", "paid", "received", "refunded", "passed_on", "sent_back", "uncredited", "unknown"}
+	kinds := []string{"unknown", "paid", "received", "refunded", "passed_on", "sent_back", "uncredited", "suspended", "unknown"}
 	text := func(a format.Address) string {
 		if a == (format.Address{}) {
 			return ""
@@ -73,7 +73,7 @@ func readMovements(_ *testing.T, input string) (fields, error) {
 		return nil, fmt.Errorf("cannot decode: %w", err)
 	}
 	shown := showMovements(record)
-	isLater := func(m movement.Movement) bool { return m.Kind > movement.Uncredited } // no wallet writes what it does not know
+	isLater := func(m movement.Movement) bool { return m.Kind > movement.Suspended } // no wallet writes what it does not know
 	if hex.EncodeToString(record.Encode(nil)) == input && !slices.ContainsFunc(record.Movements, isLater) {
 		shown["same"] = "true"
 	}

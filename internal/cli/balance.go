@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
 )
 
 func balanceCommand() *cobra.Command {
@@ -28,8 +29,15 @@ func balanceCommand() *cobra.Command {
 		if len(state.Balances) == 0 {
 			lines = append(lines, "  nothing")
 		}
+		suspense, err := s.suspense(state.Number)
+		if err != nil {
+			return err
+		}
 		warnOfLookalikes(cmd, state.Balances)
-		return emit(cmd, state, strings.Join(lines, "\n"))
+		return emit(cmd, struct {
+			client.State
+			Suspense *deskd.Suspense `json:"suspense,omitempty"`
+		}{state, suspense}, strings.Join(append(lines, describeSuspense(suspense)...), "\n"))
 	})
 }
 

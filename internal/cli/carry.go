@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
@@ -108,7 +107,7 @@ so it is safe to repeat this with those files.`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	addTakeOverFlag(cmd)
-	leaver := cmd.Flags().String("for", "", "record instead the share of the desk with this `address`, which left to this one without carrying over")
+	leaver := cmd.Flags().String("for", "", "record instead the share of the desk with this `address`, whose last heir this one is, and which left without carrying over")
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
 		tallies, err := readTallies(cmd.Flags().Args())
 		if err != nil {
@@ -127,13 +126,9 @@ so it is safe to repeat this with those files.`,
 
 func readTallies(paths []string) (tallies []*client.Tally, err error) {
 	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			return nil, badInput(err)
-		}
 		tally := new(client.Tally)
-		if err := json.Unmarshal(text, tally); err != nil || tally.Desk == (client.Address{}) {
-			return nil, badInput(fmt.Errorf("%s is not a file that 'noterelay desk tally' wrote", path))
+		if err := files.ReadJSON(path, tally); err != nil {
+			return nil, badInput(fmt.Errorf("%w.\nIt must be a file like those that 'noterelay desk tally' writes", err))
 		}
 		tallies = append(tallies, tally)
 	}

@@ -26,7 +26,7 @@ desks, which includes what wallets spend of the money that those desks paid them
 credits only what the desks of the network file's trusted_accounts pay. --credit-from, or a
 line "# credit-from: ADDRESS" in the key file, adds senders. The chain remembers them, so
 a later run or a standby needs neither. --stop-crediting removes one, and
---credit-from none removes all. What a flag has removed, only a flag lists again.
+--credit-from none removes all. What was removed, only a flag lists again.
 
 Any other amount goes back to its sender, whose 'fate' then says so.`
 
@@ -142,7 +142,7 @@ func (p *statedPolicy) choose(recorded *client.Policy) *client.Policy {
 	if chosen != nil {
 		kept := slices.DeleteFunc(slices.Clone(chosen.Senders), func(a client.Address) bool { return slices.Contains(p.stop, a) })
 		chosen = &client.Policy{Anyone: chosen.Anyone, Senders: kept, Label: chosen.Label}
-		chosen.Removed = p.removed(cmp.Or(recorded, new(client.Policy)), unflagged, chosen)
+		chosen.Removed = (&client.Removed{Senders: p.stop}).After(unflagged, chosen) // also those that the chain never listed
 	}
 	p.chosen = chosen
 	p.reportChange(cmp.Or(recorded, new(client.Policy)))

@@ -20,7 +20,7 @@ func deskCommand() *cobra.Command {
 		Example: "  noterelay desk run --key net/desks/0.key --listen 127.0.0.1:7500 --secret desk.secret",
 	}
 	cmd.AddCommand(deskRunCommand(), deskStatusCommand(), deskStopCommand(), deskPrepareCommand(), deskPromoteCommand(), deskProtectCommand(), deskRecoverCommand())
-	cmd.AddCommand(deskTallyCommand(), deskCarryOverCommand())
+	cmd.AddCommand(deskTallyCommand(), deskCarryOverCommand(), deskSuspenseCommand())
 	return cmd
 }
 

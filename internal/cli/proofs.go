@@ -197,7 +197,11 @@ states, or other desks' money. 'verify --total' adds up the disclosures of all d
 		if err != nil {
 			return nil, err
 		}
-		unsettled := &evidence.Unsettled{Payments: underway.Count, Amounts: underway.Amounts, Unknown: underway.Unknown}
+		suspense, err := s.Suspended(cmd.Context(), s.key, opening.Number)
+		if err != nil {
+			return nil, err
+		}
+		unsettled := &evidence.Unsettled{Payments: underway.Count, Amounts: underway.Amounts, Unknown: underway.Unknown, Suspense: suspense.Amounts}
 		debts := evidence.SignDebts(s.Network(), s.key, inclusion, owed, latest, unsettled)
 		return &evidence.Balance{Inclusion: *inclusion, Salt: opening.Salt, Balances: opening.Balances, Debts: debts}, nil
 	})

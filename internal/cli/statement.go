@@ -23,6 +23,7 @@ const timeLayout = "2006-01-02T15:04:05.000Z"
 const (
 	kindReceived   = "received"
 	kindUncredited = "uncredited"
+	kindSuspended  = "suspended"
 	kindPassedOn   = "passed_on"
 	kindPaid       = "paid"
 	kindRaised     = "raised"
@@ -72,6 +73,8 @@ func entriesOf(event *deskd.Event) (entries []entry) {
 		e.Direct, e.Reason, e.Returned, e.Route, e.Payee = n.Direct, n.Reason, n.Returned, n.Route, n.Payee
 		if n.PassedOn {
 			e.Kind, e.Reason = kindPassedOn, ""
+		} else if n.Suspended {
+			e.Kind = kindSuspended
 		} else if !n.Credited {
 			e.Kind = kindUncredited
 		}
@@ -98,6 +101,8 @@ func postedEntry(p *client.Posting, m *client.Movement) entry {
 		e.Kind, e.refund = kindReceived, m.Kind == client.MovementRefunded
 	case client.MovementPassedOn:
 		e.Kind = kindPassedOn
+	case client.MovementSuspended:
+		e.Kind = kindSuspended
 	case client.MovementSentBack:
 		e.Returned = true
 	}

@@ -52,7 +52,7 @@ func checkExpected(total *evidence.Total, expected map[string]string) (err error
 		}
 	}
 	if !total.Final {
-		err = errors.Join(err, errors.New("the total is not final, so it confirms no figure: have every desk receive and disclose, at a new root"))
+		err = errors.Join(err, errors.New("the total is not final, so it confirms no figure: have every desk receive, settle its suspense and disclose, at a new root"))
 	}
 	return err
 }
@@ -71,6 +71,11 @@ func emitTotal(cmd *cobra.Command, set *evidence.Set, expected map[string]string
 		text += "No desk reports a payment on its way to it. Each figure is its desk's own word.\n"
 	} else {
 		text += fmt.Sprintf("This total is NOT FINAL. Payments on their way between desks: %d.\n", total.OnTheirWay)
+	}
+	for _, asset := range slices.Sorted(maps.Keys(total.Assets)) {
+		if amount := total.Assets[asset].InSuspense; amount != "" {
+			text += fmt.Sprintf("Besides the total, %s %s are in suspense, for the desks to settle.\n", amount, printable(asset))
+		}
 	}
 	for _, desk := range total.Uncounted {
 		text += fmt.Sprintf("More may be on their way to desk %v, which has not counted them.\n", desk)

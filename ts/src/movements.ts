@@ -5,7 +5,7 @@ import { check } from "./errors.js";
 import { Address } from "./format.js";
 import { formatAddress, parseAddress } from "./keys.js";
 
-const kinds = ["paid", "received", "refunded", "passed_on", "sent_back", "uncredited"] as const;
+const kinds = ["paid", "received", "refunded", "passed_on", "sent_back", "uncredited", "suspended"] as const;
 
 /** One payment that a transition made, or one note with an amount that it consumed. */
 export interface Entry {

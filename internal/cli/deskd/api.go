@@ -55,6 +55,8 @@ func (a *api) routes() map[string]handler {
 		"POST /v1/batches":  a.limited(a.payAll),
 		"GET /v1/payments":  a.lookUp,
 		"GET /v1/balances":  a.balances,
+		"GET /v1/suspense":  a.suspense,
+		"POST /v1/suspense": a.settle,
 		"GET /v1/events":    a.events,
 		"PUT /v1/bookmark":  a.setPlace((*client.Writer).SetBookmark, (*client.Writer).Bookmark),
 		"PUT /v1/cursor":    a.setPlace((*client.Writer).SetCursor, (*client.Writer).Cursor),
@@ -151,7 +153,11 @@ func (a *api) desk(w http.ResponseWriter, _ *http.Request) (err error) {
 
 func (a *api) balances(w http.ResponseWriter, _ *http.Request) error {
 	state := a.writer.State()
-	return reply(w, stateOf(state.Number, state.Balances))
+	suspense, err := a.writer.Suspended()
+	if err != nil {
+		return err
+	}
+	return reply(w, holdings{stateOf(state.Number, state.Balances), SuspenseOf(suspense)})
 }
 
 // setPlace returns the handler that stores a place in the events, and answers with the one that then stands.

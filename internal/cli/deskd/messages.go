@@ -195,13 +195,14 @@ func routeOf(r client.Route) Route {
 // Received is a consumed note.
 type Received struct {
 	Note
-	From     client.Address `json:"from,omitzero"` // zero if it cannot be opened, or ClaimedFrom is set
-	Direct   bool           `json:"direct"`
-	Credited bool           `json:"credited"`
-	Reason   string         `json:"reason,omitempty"` // why not
-	Returned bool           `json:"returned,omitempty"`
-	PassedOn bool           `json:"passed_on,omitempty"`
-	Payee    client.Address `json:"payee,omitzero"` // to whom
+	From      client.Address `json:"from,omitzero"` // zero if it cannot be opened, or ClaimedFrom is set
+	Direct    bool           `json:"direct"`
+	Credited  bool           `json:"credited"`
+	Reason    string         `json:"reason,omitempty"` // why not
+	Returned  bool           `json:"returned,omitempty"`
+	PassedOn  bool           `json:"passed_on,omitempty"`
+	Suspended bool           `json:"suspended,omitempty"`
+	Payee     client.Address `json:"payee,omitzero"` // to whom
 	Route
 }
 
@@ -210,7 +211,7 @@ type Received struct {
 func ReceivedOf(n *client.Incoming, trusted ...client.Hash) Received {
 	r := Received{
 		Note: noteOf(n.ID, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...), Direct: n.Direct(),
-		Credited: n.Discarded == "", Reason: n.Discarded, Returned: n.Returned, PassedOn: n.PassedOn(), Route: routeOf(n.Route),
+		Credited: n.Discarded == "", Reason: n.Discarded, Returned: n.Returned, PassedOn: n.PassedOn(), Suspended: n.Suspended(), Route: routeOf(n.Route),
 	}
 	if r.PassedOn {
 		r.Payee = n.Movement().Payee

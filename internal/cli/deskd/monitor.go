@@ -46,6 +46,10 @@ func newMonitor(a *api) *monitor {
 	flag("healthy", "Whether /healthz passes.", m.healthy)
 	flag("awaits_bookmark", "Whether unhandled notes fill their room, so that further notes wait in the mailbox.", func() bool { return a.writer.Unhandled().Full })
 	gauge("transition", "The number of the last committed transition.", func() uint64 { return a.writer.State().Number })
+	gauge("suspense_entries", "Entries of the suspense list, which a person must settle.", func() uint64 {
+		suspense, _ := a.writer.Suspended() // a folder that fails stops the desk
+		return suspense.Entries
+	})
 	gauge("unhandled_notes", "Consumed notes past the bookmark that operators keep for a standby.", func() uint64 { return a.writer.Unhandled().Notes })
 	gauge("unhandled_bytes", "What is past the bookmark, as it counts toward the limit.", func() uint64 { return a.writer.Unhandled().Bytes })
 	gauge("unhandled_limit_bytes", "The most that operators are asked to keep.", func() uint64 { return a.writer.Unhandled().Limit })

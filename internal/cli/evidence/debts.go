@@ -23,6 +23,7 @@ type Unsettled struct {
 	Payments uint64          `json:"payments_on_their_way"` // to this desk, from the account's desks
 	Amounts  ledger.Balances `json:"on_its_way"`
 	Unknown  bool            `json:"may_be_more,omitempty"`
+	Suspense ledger.Balances `json:"in_suspense"` // that a record vouches for
 }
 
 // Code implements codec.Value.
@@ -30,6 +31,7 @@ func (u *Unsettled) Code(c *codec.Coder) {
 	codec.Uint(c, &u.Payments)
 	u.Amounts.Code(c)
 	c.Bool(&u.Unknown)
+	u.Suspense.Code(c)
 }
 
 // SignDebts returns a desk's word for what it owed at its leaf.

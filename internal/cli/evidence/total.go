@@ -21,7 +21,7 @@ type Total struct {
 
 	OnTheirWay uint64           `json:"payments_on_their_way"` // between desks
 	Uncounted  []format.Address `json:"uncounted,omitempty"`   // desks to which more may be on their way
-	Final      bool             `json:"final"`                 // there are none of either
+	Final      bool             `json:"final"`                 // there are none of either, and nothing is in suspense
 }
 
 // Sums are the figures of one asset, in decimal digits. Together, desks can hold more than any one balance.
@@ -31,6 +31,8 @@ type Sums struct {
 	Total string `json:"total"`
 	// OnItsWay is not in the Total, since the recipients have yet to judge it.
 	OnItsWay string `json:"on_its_way"`
+	// InSuspense is not in it either, until its desks have settled it.
+	InSuspense string `json:"in_suspense,omitempty"`
 }
 
 // Total adds up the disclosures. It fails unless every desk of the set's Root is among them, has left, or had not joined.
@@ -39,7 +41,7 @@ func (s *Set) Total() (*Total, error) {
 		return nil, errors.New("there is no total, since none of the files is a disclosure")
 	}
 	total := &Total{Height: s.Root.Height(), Assets: map[string]Sums{}}
-	held, owed, underway := tally{}, tally{}, tally{}
+	held, owed, underway, suspense := tally{}, tally{}, tally{}, tally{}
 	var faults []error
 	for _, leaf := range s.Root.Leaves {
 		i := slices.IndexFunc(s.disclosed, func(f *Finding) bool { return f.Partition == leaf.Partition })
@@ -53,6 +55,7 @@ func (s *Set) Total() (*Total, error) {
 			u := cmp.Or(s.disclosed[i].Unsettled, &Unsettled{Unknown: true})
 			total.OnTheirWay += min(u.Payments, math.MaxUint32) // so that no desk's figure can wrap the sum round to 0
 			underway.add(u.Amounts)
+			suspense.add(u.Suspense)
 			if u.Unknown {
 				total.Uncounted = append(total.Uncounted, leaf.Partition)
 			}
@@ -69,11 +72,15 @@ func (s *Set) Total() (*Total, error) {
 	if len(faults) > 0 {
 		return nil, fmt.Errorf("there is no total without every desk:\n%w", errors.Join(faults...))
 	}
-	total.Final = total.OnTheirWay == 0 && len(total.Uncounted) == 0
-	for _, assets := range []tally{held, owed, underway} {
+	total.Final = total.OnTheirWay == 0 && len(total.Uncounted) == 0 && len(suspense) == 0
+	for _, assets := range []tally{held, owed, underway, suspense} {
 		for asset := range assets {
 			sum := new(big.Int).Add(held.of(asset), owed.of(asset))
-			total.Assets[asset] = Sums{held.of(asset).String(), owed.of(asset).String(), sum.String(), underway.of(asset).String()}
+			sums := Sums{Held: held.of(asset).String(), Owed: owed.of(asset).String(), Total: sum.String(), OnItsWay: underway.of(asset).String()}
+			if suspense[asset] != nil {
+				sums.InSuspense = suspense[asset].String()
+			}
+			total.Assets[asset] = sums
 		}
 	}
 	return total, nil

@@ -19,6 +19,7 @@ const (
 	PassedOn                   // a desk paid Party's money to Payee
 	SentBack                   // it was not credited, and went back to its payer
 	Uncredited                 // it was not credited, and did not go back
+	Suspended                  // it went to the suspense list
 )
 
 // A Movement is one payment that a transition made, or one note with an amount that it consumed.

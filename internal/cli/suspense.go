@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/deskd"
+)
+
+func deskSuspenseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "suspense --key FILE [--settle ID --to balance|wallet|dismissed]",
+		Short: "List the money of earlier releases that no record proves, or settle an entry",
+		Long: `List the desk's suspense: money of earlier releases that no record proves. It is in no
+balance and no debt until you settle it. Each entry has its cause and its evidence.
+
+--to balance adds an entry's amount to the desk's balance. --to wallet pays it to a wallet,
+which the desk then owes that much. --to dismissed says that it is no money. Each entry is
+settled once, so it is safe to repeat that. A running desk does this without stopping.`,
+		Example: `  noterelay desk suspense --key fx.key
+  noterelay desk suspense --key fx.key --settle 9f2c41d07be35a68 --to balance`,
+	}
+	id := cmd.Flags().String("settle", "", "settle the entry with this `id`")
+	cmd.Flags().String("to", "", "where its money goes: `balance`, wallet or dismissed")
+	cmd.Flags().String("wallet", "", "the wallet's `address` (default the one that the entry names)")
+	cmd.Flags().String("amount", "", "settle only this `number` of the asset's smallest unit, and dismiss the rest; an entry with no amount needs it")
+	cmd.Flags().String("asset", "", "the asset's `name`, for an entry with none")
+	addTakeOverFlag(cmd)
+	return asKeyHolder(cmd, "the desk", func(s *session) error {
+		decision, err := parseDecision(cmd)
+		if err != nil {
+			return err
+		}
+		desk, err := s.findDesk()
+		switch {
+		case err != nil:
+			return err
+		case !cmd.Flags().Changed("settle") && decision == client.Decision{}:
+			return s.listSuspense(desk)
+		case *id == "" || decision.To == "":
+			return badInput(errors.New("to settle an entry, give both --settle with its id and --to"))
+		}
+		if decision, err = s.settle(desk, *id, decision); err != nil {
+			return err
+		}
+		return emit(cmd, deskd.Decided{ID: *id, Decision: decision}, fmt.Sprintf("Settled: %s.", printable(decision.String())))
+	})
+}
+
+func parseDecision(cmd *cobra.Command) (d client.Decision, err error) {
+	flag := func(name string) string { return cmd.Flag(name).Value.String() }
+	d.To, d.Asset = client.Destination(flag("to")), flag("asset")
+	if cmd.Flags().Changed("to") && !slices.Contains([]client.Destination{client.ToBalance, client.ToWallet, client.Dismissed}, d.To) {
+		return d, flagError("to", errors.New("give balance, wallet or dismissed. A wallet's address goes after --wallet"))
+	}
+	if cmd.Flags().Changed("amount") {
+		if d.Amount, err = strconv.ParseUint(flag("amount"), 10, 64); err != nil || d.Amount == 0 {
+			return d, flagError("amount", fmt.Errorf("%.40q is not a whole number above 0: count in the asset's smallest unit", flag("amount")))
+		}
+	}
+	if cmd.Flags().Changed("wallet") {
+		d.Wallet = new(client.Address)
+		*d.Wallet, err = client.ParseAddress(flag("wallet"))
+	}
+	return d, flagError("wallet", err)
+}
+
+func (s *session) settle(desk *deskd.Remote, id string, decision client.Decision) (client.Decision, error) {
+	if desk != nil {
+		return desk.Settle(s.cmd.Context(), id, decision)
+	}
+	if err := s.spareRunningDesk(); err != nil {
+		return decision, err
+	}
+	writer, err := s.openWriter("")
+	if err != nil {
+		return decision, err
+	}
+	decision, err = writer.Settle(s.cmd.Context(), id, decision)
+	return decision, errors.Join(err, writer.Close())
+}
+
+// suspenseEntries fences nobody.
+func (s *session) suspenseEntries(desk *deskd.Remote) (entries []client.SuspenseEntry, _ error) {
+	if desk != nil {
+		return desk.SuspenseEntries(s.cmd.Context())
+	}
+	writer, err := s.openWriter("")
+	if err != nil {
+		return nil, err
+	}
+	if _, err = writer.ReadPolicy(s.cmd.Context()); err == nil { // which brings the whole register up to date
+		entries, err = writer.SuspenseEntries()
+	}
+	return entries, errors.Join(err, writer.Close())
+}
+
+func (s *session) listSuspense(desk *deskd.Remote) error {
+	entries, err := s.suspenseEntries(desk)
+	if err == nil && len(entries) == 0 {
+		progress(s.cmd, "Nothing is in suspense.")
+	}
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = emit(s.cmd, entries[i], describeEntry(&entries[i]))
+	}
+	return err
+}
+
+func describeEntry(e *client.SuspenseEntry) string {
+	amount := "an unknown amount"
+	if e.Amount > 0 {
+		amount = fmt.Sprintf("%d %s", e.Amount, printable(e.Asset))
+	}
+	text := fmt.Sprintf("%s: %s, %s\n  %s\n", e.ID, amount, e.Cause, e.Why)
+	if e.Unvouched {
+		text += "  NO RECORD NAMES THIS PARTY, so anyone could have sent this. Settle it only on evidence of your own.\n"
+	}
+	if e.Party != (client.Address{}) {
+		text += fmt.Sprintf("  party\t%v\n", e.Party)
+	}
+	if e.Wallet != nil {
+		text += fmt.Sprintf("  for wallet\t%v\n", *e.Wallet)
+	}
+	text += fmt.Sprintf("  paid by\t%v, in transition %d\n", e.Desk, e.Number)
+	if e.Count > 1 {
+		text += fmt.Sprintf("  notes\t%d, of which this tells of the last\n", e.Count)
+	}
+	if e.Note != (client.NoteID{}) {
+		text += fmt.Sprintf("  note\t%v\n", e.Note)
+	}
+	return text
+}
+
+// suspense returns what the key had in suspense after a transition, or what its running desk has now. It is nil for nothing.
+func (s *session) suspense(number uint64) (*deskd.Suspense, error) {
+	if desk, _ := s.findDesk(); desk != nil {
+		return desk.Suspended(s.cmd.Context())
+	}
+	summary, err := s.Suspended(s.cmd.Context(), s.key, number)
+	return deskd.SuspenseOf(summary), err
+}
+
+func describeSuspense(s *deskd.Suspense) (lines []string) {
+	if s == nil {
+		return nil
+	}
+	lines = append(lines, fmt.Sprintf("Apart from that, 'noterelay desk suspense' lists entries to settle: %d.", s.Entries))
+	for _, asset := range slices.Sorted(maps.Keys(s.Amounts)) {
+		lines = append(lines, fmt.Sprintf("  %s\t%s in suspense", printable(asset), s.Amounts[asset]))
+	}
+	return lines
+}
