@@ -248,3 +248,40 @@ func TestAFolderThatAnEarlierReleaseComparedKeepsNoLostDebt(t *testing.T) {
 	tr.expectBalance(desk, deposit-7)
 	tr.expectOwed(desk, 7)
 }
+
+func TestAStandbyThatReadOnAfterALossDoesNotCallTheLostPaymentSaved(t *testing.T) {
+	w, ctx, payee := newWorld(t), t.Context(), client.GenerateKey()
+	key, folder := w.desk(100), client.WriterOptions{State: t.TempDir()}
+	pay := func(writer *client.Writer, id string) client.Result {
+		return result(writer.Pay(ctx, id, usd(payee, 1)))
+	}
+	before := w.writer(w.client, key, client.WriterOptions{})
+	w.losing(func() {
+		expect(t, pay(w.writer(w.client, key, client.WriterOptions{}), "lost"), client.Saved)
+		try.Value(before.Prepare(ctx))
+	})
+	fresh := w.writer(w.client, key, client.WriterOptions{})
+	first := expect(t, pay(fresh, "first"), client.Saved)
+	expect(t, pay(fresh, "second"), client.Saved)
+	standby := w.writer(w.client, key, folder)
+	try.Value(standby.Prepare(ctx))
+	try.OK(t, errors.Join(standby.ReadOn(before, "lost"), standby.Close()))
+
+	standby = w.writer(w.client, key, folder)
+	expect(t, pay(standby, "lost"), client.InDoubt)
+	if again := expect(t, pay(standby, "first"), client.Saved); again.NoteID != first.NoteID {
+		t.Error("a payment that survived has another note")
+	}
+	expect(t, pay(standby, "lost"), client.Saved)
+	w.expectBalance(key, 97)
+}
+
+func TestAFolderThatWroteOnAfterALossDoesNotCallTheLostPaymentSaved(t *testing.T) {
+	w, ctx, payee := newWorld(t), t.Context(), client.GenerateKey()
+	key, folder := w.desk(100), client.WriterOptions{State: t.TempDir()}
+	writer := w.writer(w.client, key, folder)
+	lost := try.Value(writer.Pay(ctx, "lost", usd(payee, 1)))
+	try.Value(writer.Pay(ctx, "later", usd(payee, 1)))
+	try.OK(t, errors.Join(writer.AlterEvent(lost.Number), writer.Close()))
+	expectLost(t, "its repeat", result(w.writer(w.client, key, folder).Pay(ctx, "lost", usd(payee, 1))))
+}

@@ -156,7 +156,7 @@ func (w *Writer) Lookup(id string) (s Settlement, err error) {
 			err = fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
 			return
 		}
-		w.tellAgain(r, func(r writer.Result) { settled <- w.withNotes(id, w.resultOf(r)) })
+		w.tellAgain(id, r, func(r writer.Result) { settled <- w.withNotes(id, w.resultOf(r)) })
 	})
 	switch {
 	case !ran:

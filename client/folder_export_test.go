@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
@@ -34,4 +36,24 @@ func (w *Writer) ForgetReach() error {
 func (w *Writer) KeepLostDebt(lost, like Payment) error {
 	owed := w.readRecord(ledger.OwedKey(like.To, like.Asset))
 	return w.book.write(putNumber(wholeKey, 1), statestore.Edit{Key: recordPrefix + ledger.OwedKey(lost.To, lost.Asset), Value: owed})
+}
+
+// ReadOn leaves this folder as a standby's of an earlier release that read on after a loss, with the lost id of another folder.
+func (w *Writer) ReadOn(before *Writer, id string) error {
+	key := payoutStoreKey(w.client.net, id)
+	lost, err := before.book.store.Get(key)
+	return errors.Join(err, w.book.write(putNumber(wholeKey, 2), statestore.Edit{Key: key, Value: lost}))
+}
+
+// AlterEvent leaves this folder as one of an earlier release that wrote on after it had lost a transition.
+func (w *Writer) AlterEvent(number uint64) error {
+	if err := w.book.write(); err != nil {
+		return err
+	}
+	e, err := w.book.eventAfter(number - 1)
+	if err != nil {
+		return err
+	}
+	e.Hash[0]++
+	return w.book.write(putNumber(wholeKey, 2), put(numbered(eventPrefix, number), e.code))
 }

@@ -76,7 +76,7 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 	tell := func(r writer.Result) { done(w.resultOf(r)) }
 	ended := func(r writer.Result) {
 		if next.Recalled {
-			w.tellAgain(r, tell)
+			w.tellAgain(next.ID, r, tell)
 		} else {
 			tell(r)
 		}

@@ -11,20 +11,21 @@ import (
 
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // A store shows by itself that it has all its writes, but not those that an earlier release made. So such a folder is
 // compared with the chain once, before the writer relies on it. The ids and the records that it lacks are put back.
-// Events cannot be, so a folder that has lost any is refused. Records that the chain lacks are deleted: such a release
-// may have read them from transitions that were then lost, and kept no hash to show it.
+// Events cannot be, so a folder that has lost any is refused, as is one with an event that is not the chain's. Inherited ids and
+// records that the chain lacks are deleted: such a release may have read them from transitions that were then lost, and read on.
 
 // wholeKey holds wholeMark in a folder that this release began, or has compared with the chain.
 const wholeKey = "w"
 
-// wholeMark was 1 in 2215f96, whose comparison left the records that the chain lacks.
-const wholeMark = 2
+// wholeMark rises when the comparison finds more. Earlier ones left the ids of lost transitions.
+const wholeMark = 3
 
 // A recheck is how far that has come. Until it has ended, nothing else changes the register.
 type recheck struct {
@@ -40,6 +41,7 @@ type recheck struct {
 // A step is what a recheck needs of one transition, besides its tags.
 type step struct {
 	number         uint64
+	hash           Hash
 	consumed, paid bool
 	live           register.Edits // with its records of returns
 	tagged         bool
@@ -49,7 +51,7 @@ type step struct {
 var firstTags, pastTags = ledger.TagsKey(0), ledger.TagsKey(math.MaxUint64)
 
 func stepOf(net *Network, h *Header, change ledger.Change) step {
-	s := step{h.Number, h.SpentHash != format.SpentHash(net, nil), h.PaidHash != format.PaidHash(net, nil), editsOf(change), false}
+	s := step{h.Number, h.Hash(net), h.SpentHash != format.SpentHash(net, nil), h.PaidHash != format.PaidHash(net, nil), editsOf(change), false}
 	s.tagged = s.live[ledger.TagsKey(h.Number)] != nil
 	maps.DeleteFunc(s.live, func(key string, _ []byte) bool { return key >= firstTags && key < pastTags })
 	for key, value := range s.live {
@@ -84,6 +86,11 @@ func (w *Writer) recheckFolder(ctx context.Context) error {
 	if err := w.checkNotAstray(ctx, 0); err != nil { // or the chain's ids would hide the lost ones
 		return err
 	}
+	if r.read == 0 {
+		if err := w.book.forgetInherited(); err != nil {
+			return err
+		}
+	}
 	end := w.book.register.Known()
 	all := reading{after: r.read, to: end, readers: auditReaders, onlyLasting: true, withSteps: true, store: w.recheckPart, progress: w.countProgress(r.read, end)}
 	if err := w.readSpans(ctx, all); err != nil {
@@ -108,6 +115,22 @@ func (w *Writer) recheckFolder(ctx context.Context) error {
 	}
 	r.due, r.live = false, nil
 	return nil
+}
+
+// forgetInherited deletes the ids that were read from the chain, which is about to be read again.
+func (b *book) forgetInherited() error {
+	var edits []statestore.Edit
+	err := scan(b.store, payoutPrefix, func(key string, _ []byte) (err error) {
+		edits = append(edits, statestore.Edit{Key: payoutPrefix + key})
+		if len(edits) == stagedEntries {
+			edits, err = nil, b.write(edits...)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return b.write(edits...)
 }
 
 // deleteAllBut returns the edits that delete each other record, tags aside.
@@ -148,20 +171,24 @@ func (w *Writer) recheckPart(l *legacy) error {
 	return nil
 }
 
-// checkEvent fails if a transition has no event, and the next event does not say so.
+// checkEvent fails if a transition's event is another's, or if it has none and the next event does not say so.
 func (b *book) checkEvent(s step) error {
-	if head, _ := b.head(); !s.consumed && !s.paid || s.number > head.Number || s.number <= b.trimmed.Load() {
+	if head, _ := b.head(); s.number > head.Number || s.number <= b.trimmed.Load() {
 		return nil
 	}
-	if stored, err := b.store.Get(numbered(eventPrefix, s.number)); err != nil || stored != nil {
+	if stored, err := b.store.Get(numbered(eventPrefix, s.number)); err != nil || stored == nil && !s.consumed && !s.paid {
 		return err
 	}
 	next, err := b.eventAfter(s.number - 1)
-	if errors.Is(err, ErrTrimmed) { // just now
+	switch {
+	case errors.Is(err, ErrTrimmed): // just now
 		return nil
-	}
-	if err != nil || next.Rebuilt || next.PaidElsewhere && !s.consumed {
+	case err != nil:
 		return err
+	case next.Number == s.number && next.Hash != s.hash:
+		return writer.Astray(s.number)
+	case next.Number == s.number, next.Rebuilt, next.PaidElsewhere && !s.consumed:
+		return nil
 	}
 	return fmt.Errorf("%w: it lacks the event of transition %d, as it does if a backup was copied over it", ErrDamaged, s.number)
 }

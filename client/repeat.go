@@ -15,6 +15,7 @@ import (
 
 // A repeat is a request that the folder alone has answered.
 type repeat struct {
+	id     string
 	stored writer.Result
 	asked  time.Time
 	tell   func(writer.Result)
@@ -37,12 +38,12 @@ func newRepeats(tokenRate uint32) repeats {
 type privateRefusal struct{ error }
 
 // tellAgain passes on a stored outcome, once the chain has been asked. It calls tell in the loop.
-func (w *Writer) tellAgain(stored writer.Result, tell func(writer.Result)) {
+func (w *Writer) tellAgain(id string, stored writer.Result, tell func(writer.Result)) {
 	if _, private := errors.AsType[privateRefusal](stored.Cause); private || stored.Outcome == writer.InDoubt {
 		tell(stored)
 		return
 	}
-	w.repeats.waiting = append(w.repeats.waiting, repeat{stored, w.core.Now, tell})
+	w.repeats.waiting = append(w.repeats.waiting, repeat{id, stored, w.core.Now, tell})
 	if len(w.repeats.waiting) == 1 {
 		w.checkRepeats()
 	}
@@ -52,7 +53,12 @@ func (w *Writer) checkRepeats() {
 	turn := w.repeats.pace.Reserve().Delay()
 	count, deadline := len(w.repeats.waiting), w.repeats.waiting[0].asked.Add(turn+w.client.pool.Timeout)
 	go func() {
-		ctx, cancel := context.WithDeadline(w.client.pool.Life(), deadline) // a writer that has stopped answers repeats too
+		began := time.Now()
+		if err := w.recheckFolder(w.life); err != nil {
+			host{w}.Later(func() { w.endRepeats(count, err) })
+			return
+		}
+		ctx, cancel := context.WithDeadline(w.client.pool.Life(), deadline.Add(time.Since(began))) // a writer that has stopped answers repeats too
 		defer cancel()
 		pause.For(ctx, turn)
 		err := w.checkNotAstray(ctx, 0)
@@ -66,9 +72,23 @@ func (w *Writer) endRepeats(count int, err error) {
 	if err != nil && errors.Is(w.Err(), ErrAstray) { // which says more
 		err = w.Err()
 	}
+	if err == nil && w.recheck.end > 0 {
+		w.reviseRepeats(r.waiting[:count])
+	}
 	r.end(count, err)
 	if len(r.waiting) > 0 {
 		w.checkRepeats()
+	}
+}
+
+var errLostID = errors.New("the operators have lost the transition that this state folder had for the id; repeat it")
+
+// reviseRepeats doubts the outcomes that were recalled before the folder was compared with the chain, and did not outlast that.
+func (w *Writer) reviseRepeats(repeats []repeat) {
+	for i, r := range repeats {
+		if now, known := w.recall(r.id, nil); !known || r.stored.Outcome == writer.Saved && now.NoteID != r.stored.NoteID {
+			repeats[i].stored = writer.Result{Outcome: writer.InDoubt, Cause: errLostID}
+		}
 	}
 }
 

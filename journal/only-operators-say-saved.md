@@ -5,6 +5,8 @@ A sender could ask only whether its note was consumed, so clients inferred the r
 
 **Rule.** Folders and stores are caches. `Search` asks whether a majority holds a note, `fate` prints that, and a repeat that gets no answer is in doubt.
 A payment's repeat still asks only whether the chain has the folder's last transition, which one read tells for any number of ids.
+That proves nothing of a folder that an earlier release used after a loss, so such a one is compared with the chain before its first repeat. Its inherited ids are thrown away and read
+again, and its events must have the chain's hashes. An event that was trimmed cannot be compared.
 
 ## Finding a note by its id
 

@@ -10,3 +10,4 @@
 | `index-reused-by-an-older-release-hides-a-note.sh` | `TestANodeThatRetiredUnderAnEarlierReleaseDoesNotStart` |
 | `TestARepeatInAnOutageGetsTheFoldersAnswerBeforeCloseReturns`, `outage-calls-a-lost-payment-saved.sh` | `TestARepeatInAnOutageIsInDoubtBeforeCloseReturns` |
 | `fate-calls-a-lost-note-waiting.sh` | `TestALostDirectNoteIsUnknownUntilItsRepeatSendsItAgain`, `TestOnlyTheOperatorsSayThatADirectNoteIsSaved`, `TestTheBrowserClientSendsALostDirectNoteAgain` |
+| `old-standby-calls-a-lost-payment-saved.sh` | `TestAStandbyThatReadOnAfterALossDoesNotCallTheLostPaymentSaved`, `TestAFolderThatWroteOnAfterALossDoesNotCallTheLostPaymentSaved` |
