@@ -126,7 +126,7 @@ func TestAnyFolderOfAWalletTakesADesksWordForAPaymentOfTheFirstRelease(t *testin
 func (tr *treasury) payAsFirstRelease(desk, wallet client.Key) {
 	t := tr.t
 	last := try.Value(tr.client.Head(t.Context(), desk, desk.Address()))
-	old := &format.Transition{Header: last, Change: new(format.Public).Bytes()}
+	old := &format.Transition{Header: last, Change: format.Public{Custody: format.Custody{Recovery: try.Value(tr.client.RecoveryOf(t.Context(), desk))}}.Bytes()}
 	old.Number, old.Previous = last.Number+1, last.Hash(tr.Network)
 	old.Outputs = []format.Note{format.NewNote(wallet.Address(), time.Now(), old.Stamp(0))}
 	try.OK(t, seal.Output(tr.Network, desk, seal.OutputKey{}, &old.Outputs[0], seal.Content{Asset: "USD", Amount: 100}, nil))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/files"
@@ -25,6 +26,19 @@ func LoadRecoveryKey(path string) (RecoveryKey, error) { return files.ReadRecove
 
 // SaveRecoveryKey creates a file that only its owner can read. It never overwrites one.
 func SaveRecoveryKey(path string, key RecoveryKey) error { return files.WriteRecoveryKey(path, key) }
+
+// EnsureRecoveryKey returns a desk's recovery key from a file, which it creates if that is missing.
+func EnsureRecoveryKey(path string, desk Key) (RecoveryKey, error) {
+	recovery, err := LoadRecoveryKey(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		recovery = NewRecoveryKey(desk)
+		err = SaveRecoveryKey(path, recovery)
+	}
+	if err == nil && recovery.Desk.Address() != desk.Address() {
+		err = fmt.Errorf("%s is the recovery key of another desk", path)
+	}
+	return recovery, err
+}
 
 // RecoveryOf returns the address of the recovery key that key's chain names, or the zero Address.
 func (c *Client) RecoveryOf(ctx context.Context, key Key) (Address, error) {
@@ -134,10 +148,12 @@ func (w *Writer) mustNameRecovery() bool {
 	return w.options.Recovery != Address{} && w.tip().custody == format.Custody{}
 }
 
-// checkRecovery stops a writer whose recovery key the chain cannot take.
+// checkRecovery stops a writer that would join without a recovery key, or whose recovery key the chain cannot take.
 func (w *Writer) checkRecovery() {
 	named := w.tip().custody.Recovery
 	switch wanted := w.options.Recovery; {
+	case wanted == Address{} && w.account.Load() != nil && w.tip().Number == 0:
+		w.core.Stop(invalid(errors.New("joining an account needs WriterOptions.Recovery, or a thief of the desk's key could name the recovery key")))
 	case wanted == Address{}:
 	case w.account.Load() == nil:
 		w.core.Stop(invalid(errors.New("only a desk's chain can have a recovery key")))

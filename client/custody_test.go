@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"testing"
@@ -15,10 +16,49 @@ import (
 // protect gives a desk a recovery key.
 func (w *world) protect(desk client.Key) client.RecoveryKey {
 	w.t.Helper()
-	recovery := client.NewRecoveryKey(desk)
+	recovery := recoveryOf(desk)
 	writer := w.open(w.client, desk, client.WriterOptions{Recovery: recovery.Secret.Address()})
 	try.OK(w.t, errors.Join(writer.Claim(w.t.Context()), writer.Close()))
 	return recovery
+}
+
+// joinUnprotected returns a desk that has joined an account of its own as earlier releases did, with no recovery key.
+func (w *world) joinUnprotected() client.Key {
+	desk := client.GenerateKey()
+	account := &client.Account{Partitions: []client.Address{desk.Address()}}
+	x := &format.Transition{Header: format.Header{Partition: desk.Address(), Number: 1, Account: account.ID(w.Network), Marks: []uint64{0}}, Binding: account}
+	ledger.Record(w.Network, desk, x, nil, ledger.Change{}, format.MaxChange)
+	x.Sign(w.Network, desk)
+	try.OK(w.t, w.client.Submit(w.t.Context(), desk, x))
+	return desk
+}
+
+func TestJoiningNeedsARecoveryKey(t *testing.T) {
+	w, desk := newWorld(t), client.GenerateKey()
+	options := client.WriterOptions{Account: &client.Account{Partitions: []client.Address{desk.Address()}}, Accept: client.AcceptAll}
+	w.sendFrom(client.GenerateKey(), usd(desk, 5))
+	for _, join := range []func(*client.Writer, context.Context) error{(*client.Writer).Claim, (*client.Writer).Receive} {
+		writer := try.Value(w.client.OpenWriter(t.Context(), desk, options))
+		if err := join(writer, t.Context()); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("joining with none: %v", err)
+		}
+		_ = writer.Close() // it has stopped
+	}
+	if head := try.Value(w.client.Head(t.Context(), desk, desk.Address())); head.Number != 0 {
+		t.Error("the chain has begun")
+	}
+}
+
+func TestADeskThatJoinedWithNoRecoveryKeyGoesOn(t *testing.T) {
+	w := newWorld(t)
+	desk := w.joinUnprotected()
+	w.sendFrom(client.GenerateKey(), usd(desk, 5))
+	writer := w.writer(w.client, desk, client.WriterOptions{})
+	try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
+	key := try.Value(w.client.Recover(t.Context(), w.protect(desk)))
+	if held := try.Value(w.client.Balance(t.Context(), key)); !held.Balances.Of("USD").Equals64(5) {
+		t.Errorf("it holds %v", held.Balances)
+	}
 }
 
 func expectDenied(t *testing.T, err error) {
@@ -125,7 +165,7 @@ func TestNoRecordOfAThiefStopsARecoveredDesk(t *testing.T) {
 
 func TestAStateFolderOutlivesItsKey(t *testing.T) {
 	tr, wallet := newTreasury(newWorld(t), 1), client.GenerateKey()
-	key, recovery, state := tr.desks[0], client.NewRecoveryKey(tr.desks[0]), t.TempDir()
+	key, recovery, state := tr.desks[0], recoveryOf(tr.desks[0]), t.TempDir()
 	for step := range 4 {
 		options := client.WriterOptions{State: state}
 		if step == 0 {
@@ -144,7 +184,8 @@ func TestAStateFolderOutlivesItsKey(t *testing.T) {
 
 func TestOnlyTheNamedRecoveryKeyCounts(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
-	desk, other := tr.desks[0], client.NewRecoveryKey(tr.desks[0])
+	desk := tr.joinUnprotected()
+	other := client.NewRecoveryKey(desk)
 	if _, err := tr.client.Recover(t.Context(), other); !errors.Is(err, client.ErrInvalid) {
 		t.Fatalf("a chain with no recovery key: %v", err)
 	}

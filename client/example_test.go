@@ -87,7 +87,8 @@ func ExampleClient_Audit() {
 	ctx := context.Background()
 	deskKey, auditor := client.GenerateKey(), client.GenerateKey()
 	account := &client.Account{Name: "treasury", Partitions: []client.Address{deskKey.Address()}, Auditors: []client.Address{auditor.Address()}}
-	desk := try.Value(c.OpenWriter(ctx, deskKey, client.WriterOptions{Account: account}))
+	recovery := client.NewRecoveryKey(deskKey) // a real desk first saves it with SaveRecoveryKey, and keeps it offline
+	desk := try.Value(c.OpenWriter(ctx, deskKey, client.WriterOptions{Account: account, Recovery: recovery.Secret.Address()}))
 	if err := errors.Join(desk.Claim(ctx), desk.Close()); err != nil {
 		log.Fatal(err)
 	}

@@ -16,6 +16,7 @@ import (
 func (tr *treasury) extend(desk client.Key, public format.Public, key seal.OutputKey, to client.Address, content seal.Content) {
 	tr.t.Helper()
 	last := try.Value(tr.client.Head(tr.t.Context(), desk, desk.Address()))
+	public.Custody.Recovery = try.Value(tr.client.RecoveryOf(tr.t.Context(), desk))
 	x := &format.Transition{Header: last, Change: public.Bytes()}
 	x.Number, x.Previous = last.Number+1, last.Hash(tr.Network)
 	note := format.NewNote(to, time.Now(), x.Stamp(0))

@@ -23,7 +23,7 @@ func NewID() string { return keyed.DrawID(time.Now()) }
 
 // NewID draws an idempotency key under which this outbox's key can send p, and nothing else. Send then needs one write and not two.
 func (o *Outbox) NewID(p Payment) string {
-	return keyed.DrawBoundID(o.client.net, o.key, time.Now(), p.fingerprint(o.client.net))
+	return keyed.DrawBoundID(o.client.net, o.key.Signer(), time.Now(), p.fingerprint(o.client.net))
 }
 
 // NewPayID draws an idempotency key for Writer.Pay, which then needs one write and not two. Outbox.Send turns it down.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
@@ -128,13 +129,14 @@ func unseen(page *wire.Page, seen map[NoteID]struct{}, visit func(run int, note 
 var errStartsOver = fmt.Errorf("%w: %w: no operator gets further in the mailbox", link.ErrTimeout, link.ErrBusy)
 
 // Inbox yields each note that waits for key, once, and consumes nothing. Notes
-// that cannot be opened have Discarded set. An error ends the sequence.
+// that cannot be opened, or that a replaced key has signed, have Discarded set. An error ends the sequence.
 func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] {
 	return func(yield func(Incoming, error) bool) {
 		box := mailbox{pool: c.pool, key: key, operator: link.None}
 		defer box.close()
 		opener := lazyOpener(c.net, key)
-		seen := map[NoteID]struct{}{}
+		seen, silent := map[NoteID]struct{}{}, new(silences)
+		account := sync.OnceValues(func() (*Account, error) { return c.accountOf(ctx, key) })
 		for more := true; more; {
 			page, err := box.next(ctx, false, 0)
 			if err != nil {
@@ -143,7 +145,12 @@ func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] 
 			}
 			var notes []*Note
 			unseen(page, seen, func(_ int, note *Note) { notes = append(notes, note) })
-			for _, incoming := range openAll(opener, notes) {
+			opened := openAll(opener, notes)
+			if err := c.shunInInbox(ctx, opened, silent, account); err != nil {
+				yield(Incoming{}, err)
+				return
+			}
+			for _, incoming := range opened {
 				if !yield(incoming, nil) {
 					return
 				}

@@ -111,7 +111,7 @@ func (o *Outbox) send(ctx context.Context, id string, p Payment, fresh bool) (Re
 	return o.alone(ctx, id, func(l *letter, err error) Result {
 		fingerprint := p.fingerprint(o.client.net)
 		switch {
-		case keyed.IsBound(id) && keyed.Bind(o.client.net, o.key, id, fingerprint) != id:
+		case keyed.IsBound(id) && !o.isBoundBy(o.key, id, &p) && !o.isBoundBy(KeyFromSeed(o.key.Seed()), id, &p):
 			return keyReused(id)
 		case errors.Is(err, ErrUnknownKey):
 			return o.sendFirst(ctx, id, p, fresh)
@@ -168,8 +168,10 @@ func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fresh bool
 	if !keyed.IsBound(id) {
 		l.unrecorded = &p
 	}
-	var err error
-	l.note, err = o.seal(id, &p, created)
+	sealer, err := o.sealerOf(ctx, id, &p)
+	if err == nil {
+		l.note, err = o.seal(sealer, id, &p, created)
+	}
 	if err == nil {
 		err = o.store(id, l)
 	}
@@ -182,9 +184,9 @@ func (o *Outbox) sendFirst(ctx context.Context, id string, p Payment, fresh bool
 	return o.conclude(id, l, o.post(ctx, l, !fresh))
 }
 
-func (o *Outbox) seal(id string, p *Payment, created time.Time) (Note, error) {
+func (o *Outbox) seal(key Key, id string, p *Payment, created time.Time) (Note, error) {
 	note := format.NewNote(p.To, created, nil)
-	err := seal.Keyed(o.client.net, o.key, &note, seal.Content{Asset: p.Asset, Amount: p.Amount, Memo: p.Memo}, id)
+	err := seal.Keyed(o.client.net, key, &note, seal.Content{Asset: p.Asset, Amount: p.Amount, Memo: p.Memo}, id)
 	return note, err
 }
 

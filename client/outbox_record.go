@@ -89,7 +89,7 @@ func (o *Outbox) decide(ctx context.Context, id string, l *letter, last *idRecor
 // follow sends the note that the key's record names.
 func (o *Outbox) follow(ctx context.Context, id string, l *letter, last *idRecord) Result {
 	if l.unrecorded != nil {
-		note, err := o.seal(id, l.unrecorded, last.Note.Time())
+		note, err := o.seal(o.key, id, l.unrecorded, last.Note.Time())
 		if err != nil {
 			return inDoubt(last.Note, err)
 		}

@@ -81,7 +81,7 @@ func (d *modelDesk) client() *client.Client {
 }
 
 func (d *modelDesk) open(c *client.Client) *client.Writer {
-	w := try.Value(c.OpenWriter(d.t.Context(), d.key, client.WriterOptions{Account: d.account}))
+	w := try.Value(c.OpenWriter(d.t.Context(), d.key, joining(d.key, client.WriterOptions{Account: d.account})))
 	d.t.Cleanup(w.Crash)
 	return w
 }

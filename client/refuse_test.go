@@ -132,7 +132,7 @@ func TestADrawnIDIsOneNoteInEveryFolder(t *testing.T) {
 func TestADirectNotesIDOutlastsItsKeysReplacement(t *testing.T) {
 	w, ctx, bob := newWorld(t), t.Context(), client.GenerateKey()
 	key := w.desk(1)
-	recovery := client.NewRecoveryKey(key)
+	recovery := recoveryOf(key)
 	protector := w.writer(w.client, key, client.WriterOptions{Recovery: recovery.Secret.Address()})
 	try.OK(t, errors.Join(protector.Claim(ctx), protector.Close()))
 	ids := []string{"first", "second"}
@@ -171,7 +171,7 @@ func TestARefusalThatOnlyOneOutboxKnowsBindsNoOther(t *testing.T) {
 func TestAReplacementKeysSlipLeavesAPaidIDAsItWas(t *testing.T) {
 	w, ctx, bob := newWorld(t), t.Context(), client.GenerateKey()
 	key := w.desk(10)
-	recovery := client.NewRecoveryKey(key)
+	recovery := recoveryOf(key)
 	first := w.writer(w.client, key, client.WriterOptions{Recovery: recovery.Secret.Address()})
 	try.OK(t, errors.Join(first.Claim(ctx), w.client.ReserveID(ctx, key, "rent", usd(bob, 7))))
 	try.Value(first.Pay(ctx, "rent", usd(bob, 7)))

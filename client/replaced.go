@@ -8,16 +8,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A direct note is signed by its sender's first key, whichever key sends it, and operators cannot see who that is.
-// So once a desk has replaced its key, no recipient can tell its direct notes from a thief's, and none credits them.
-// Its payments are credited as before, since only the present key can commit one.
+// Operators cannot see who sends a direct note, and a desk's thief can still sign as its address. So the recipient
+// asks whether the key that signed still acts for the sender. Payments need no question, since only the present key can commit one.
 
 const (
 	reasonReplacedKey = "the sender has replaced its key, so a direct note in its name may be a thief's"
+	reasonUnasked     = "no operator has said whether the sender has replaced its key"
 
 	keyQuestionsAtOnce = 32
 )
@@ -38,31 +40,96 @@ func (s *silences) ask(shard format.Shard, question func() error) error {
 	return err
 }
 
-// shunReplacedKeys discards the direct amounts of the listed senders that have replaced their keys.
-// It runs outside the loop, and after Accept, which may list a sender too.
+// KeyReplaced reports whether a desk's key no longer acts for it. The signer is
+// the address of that key's Signer, or the zero Address for the desk's first key.
+func (c *Client) KeyReplaced(ctx context.Context, desk, signer Address) (bool, error) {
+	return c.Consumed(ctx, desk, wire.SignerInUse(signer))
+}
+
+// shunReplacedKeys runs outside the loop, and after Accept, which may list a sender too.
 func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent *silences) error {
-	deposits := map[Address][]*Incoming{}
+	account, listed := w.account.Load(), sync.OnceValue(w.listedSenders)
+	takesAny := sync.OnceValue(func() (anyone bool) {
+		w.inLoop(func() { anyone = w.duties.policy != nil && w.duties.policy.Anyone })
+		return anyone || w.options.Accept != nil
+	})
+	return shunReplacedKeys(ctx, w.client.net, notes, silent, w.client.KeyReplaced, func(note *Incoming, sender Address) bool {
+		if _, found := slices.BinarySearchFunc(listed(), sender, Address.Compare); found || note.listed {
+			return true
+		}
+		if account == nil && cmp.Or(note.asSent, note).Amount > 0 && takesAny() { // it would take the same from the thief's own address
+			return false
+		}
+		return asksAbout(account, sender)
+	})
+}
+
+// asksAbout reports whether a sender may be a desk that the recipient knows. A wallet has no list of those.
+// A desk has its account's, and could not ask about each of millions of wallets.
+func asksAbout(recipients *Account, sender Address) bool {
+	return recipients == nil || recipients.Index(sender) >= 0
+}
+
+// shunInInbox is for notes that are only shown. A message that has no answer soon says so.
+func (c *Client) shunInInbox(ctx context.Context, notes []Incoming, silent *silences, account func() (*Account, error)) error {
+	var accountErr error
+	replacedSoon := func(ctx context.Context, desk, signer Address) (bool, error) {
+		soon, cancel := context.WithTimeout(ctx, wire.DoubtAfter)
+		defer cancel()
+		replaced, err := c.KeyReplaced(soon, desk, signer)
+		if err != nil && ctx.Err() == nil && soon.Err() != nil {
+			err = link.ErrTimeout
+		}
+		return replaced, err
+	}
+	err := shunReplacedKeys(ctx, c.net, notes, silent, replacedSoon, func(_ *Incoming, sender Address) bool {
+		var own *Account
+		own, accountErr = account()
+		return accountErr == nil && asksAbout(own, sender)
+	})
 	for i := range notes {
-		note := &notes[i]
-		if sent := cmp.Or(note.asSent, note); note.Direct() && sent.Amount > 0 && note.Discarded == "" {
-			deposits[sent.From] = append(deposits[sent.From], note)
+		if notes[i].postponed && notes[i].Amount == 0 {
+			notes[i].Discarded = reasonUnasked
 		}
 	}
-	if len(deposits) == 0 {
-		return nil
+	return cmp.Or(accountErr, err)
+}
+
+// accountOf returns the account that key's chain is bound to, or nil.
+func (c *Client) accountOf(ctx context.Context, key Key) (*Account, error) {
+	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address()}, 0)
+	if err != nil {
+		return nil, err
 	}
-	listed := w.listedSenders()
+	return page.Account, nil
+}
+
+// shunReplacedKeys discards the direct notes that a replaced key has signed, among those for which asks holds.
+func shunReplacedKeys(
+	ctx context.Context, net *Network, notes []Incoming, silent *silences,
+	keyReplaced func(ctx context.Context, desk, signer Address) (bool, error), asks func(*Incoming, Address) bool,
+) error {
+	type key struct{ sender, signer Address }
+	signed, asked := map[key][]*Incoming{}, map[key]bool{}
+	for i := range notes {
+		note := &notes[i]
+		sent := cmp.Or(note.asSent, note)
+		k := key{sent.From, sent.Countersignature.By()}
+		note.Countersignature, sent.Countersignature = nil, nil // it says nothing of the money
+		if note.Direct() && note.Discarded == "" && k.sender != (Address{}) {
+			signed[k], asked[k] = append(signed[k], note), asked[k] || asks(note, k.sender)
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(keyQuestionsAtOnce)
-	for sender, sent := range deposits {
-		_, found := slices.BinarySearchFunc(listed, sender, Address.Compare)
-		if !found && !slices.ContainsFunc(sent, func(note *Incoming) bool { return note.listed }) {
+	for k, sent := range signed {
+		if !asked[k] {
 			continue
 		}
 		group.Go(func() error {
 			var replaced bool
-			err := silent.ask(w.client.net.ShardOf(sender), func() (err error) {
-				replaced, err = w.client.Consumed(ctx, sender, wire.KeyInUse)
+			err := silent.ask(net.ShardOf(k.sender), func() (err error) {
+				replaced, err = keyReplaced(ctx, k.sender, k.signer)
 				return err
 			})
 			if err != nil && !passing(err) {
@@ -71,11 +138,52 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent 
 			for _, note := range sent {
 				note.postponeOn(err) // only the sender's shard may be down
 				if replaced {
-					note.Discarded = reasonReplacedKey
+					note.disown(k.sender)
 				}
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// disown discards a note, and parts a thief's words from the desk's name. An amount keeps its sender, who is told. A message keeps its memo.
+func (n *Incoming) disown(sender Address) {
+	n.Discarded = reasonReplacedKey
+	if sent := cmp.Or(n.asSent, n); sent.Amount > 0 {
+		n.Memo, sent.Memo = nil, nil
+	} else {
+		n.Discarded += ": " + sender.String()
+		n.From, n.Asset, sent.From, sent.Asset = Address{}, "", Address{}, ""
+	}
+}
+
+// A replacement key seals other bytes than the keys before it, and a drawn id may have left with no record of its note.
+
+// sealerOf returns the key that sends under a drawn id. That is the desk's first, if it may have used the id, so that the note is the same.
+func (o *Outbox) sealerOf(ctx context.Context, id string, p *Payment) (Key, error) {
+	created, drawn := keyed.TimeOf(id)
+	first := KeyFromSeed(o.key.Seed())
+	switch {
+	case !drawn || !wasRecovered(o.key):
+		return o.key, nil
+	case keyed.IsBound(id) && o.isBoundBy(first, id, p):
+		return first, nil
+	case keyed.IsBound(id):
+		return o.key, nil
+	}
+	note, err := o.seal(first, id, p, created)
+	fate := Unknown
+	if err == nil {
+		fate, err = o.client.search(ctx, note.To, note.ID, payer{})
+	}
+	if fate == Unknown { // if it comes after all, it is discarded
+		return o.key, err
+	}
+	return first, nil
+}
+
+// isBoundBy reports whether a key has bound an id to a payment. Each generation binds with its own signer.
+func (o *Outbox) isBoundBy(key Key, id string, p *Payment) bool {
+	return keyed.Bind(o.client.net, key.Signer(), id, p.fingerprint(o.client.net)) == id
 }

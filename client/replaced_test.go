@@ -21,14 +21,68 @@ func TestAThiefDepositsNothingWithThoseWhoListTheDesk(t *testing.T) {
 	tr.receiveWith(partner, options, 1)
 
 	key := try.Value(tr.client.Recover(t.Context(), recovery))
-	tr.sendFrom(stolen, usd(partner, 20))
-	if note := tr.receiveWith(partner, options, 1)[0]; !strings.Contains(note.Discarded, "replaced its key") {
+	tr.sendFrom(stolen, client.Payment{To: partner.Address(), Asset: "USD", Amount: 20, Memo: []byte("pay me at my new address")})
+	if note := tr.receiveWith(partner, options, 1)[0]; !strings.Contains(note.Discarded, "replaced its key") || len(note.Memo) > 0 {
 		t.Errorf("the thief's note is %+v", note)
 	}
 	tr.pay(key, usd(partner, 300))
 	tr.sendFrom(tr.bank, usd(partner, 4000))
 	tr.receiveWith(partner, options, 2)
 	tr.expectBalance(partner, 4301)
+}
+
+func TestOnlyADesksPresentKeySendsInItsName(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	first, recovery := tr.desks[0], tr.protect(tr.desks[0])
+	second := try.Value(tr.client.Recover(t.Context(), recovery))
+	present := try.Value(tr.client.Recover(t.Context(), recovery))
+	senders := map[string]client.Key{
+		"first": first, "second": second, "present": present,
+		"made up": client.NewRecoveryKey(first).Replacement(tr.Network, 9),
+	}
+	for _, recipient := range []client.Key{client.GenerateKey(), tr.desks[1]} {
+		for name, key := range senders {
+			tr.sendFrom(key, client.Payment{To: recipient.Address(), Memo: []byte(name)})
+		}
+		var notes []client.Incoming
+		for note, err := range tr.client.Inbox(t.Context(), recipient) {
+			try.OK(t, err)
+			notes = append(notes, note)
+		}
+		notes = append(notes, tr.receive(recipient, len(senders))...)
+		if len(notes) != 2*len(senders) {
+			t.Fatalf("%d notes were shown", len(notes))
+		}
+		for _, note := range notes {
+			good := string(note.Memo) == "present"
+			if (note.From == first.Address()) != good || strings.Contains(note.Discarded, "replaced its key") == good || len(note.Memo) == 0 {
+				t.Errorf("the note of the %s key is %+v", note.Memo, note)
+			}
+		}
+	}
+}
+
+func TestADrawnIDMakesOneNoteInEveryGeneration(t *testing.T) {
+	tr, ctx, bob := newTreasury(newWorld(t), 1), t.Context(), client.GenerateKey()
+	key, recovery, p := tr.desks[0], tr.protect(tr.desks[0]), usd(bob, 5)
+	first := tr.outbox(tr.client, key).NewID(p)
+	try.Value(tr.outbox(tr.client, key).Send(ctx, first, p))
+	key = try.Value(tr.client.Recover(ctx, recovery))
+	second := tr.outbox(tr.client, key).NewID(p)
+	for _, id := range []string{first, second, second} {
+		try.Value(tr.outbox(tr.client, key).Send(ctx, id, p))
+	}
+	key = try.Value(tr.client.Recover(ctx, recovery))
+	expect(t, result(tr.outbox(tr.client, key).Send(ctx, second, p)), client.Refused, client.ErrKeyReused)
+	tr.expectWaiting(bob, 2)
+}
+
+func TestThoseWhoListADeskCreditItsPresentKey(t *testing.T) {
+	tr := newTreasury(newWorld(t), 1)
+	key, partner := try.Value(tr.client.Recover(t.Context(), tr.protect(tr.desks[0]))), client.GenerateKey()
+	tr.sendFrom(key, usd(partner, 20))
+	tr.receiveWith(partner, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{key.Address()}}}, 1)
+	tr.expectBalance(partner, 20)
 }
 
 func TestAThiefDepositsNothingWithThoseWhoAcceptFromTheDesk(t *testing.T) {

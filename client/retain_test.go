@@ -64,7 +64,7 @@ func BenchmarkFolder(b *testing.B) {
 			c, key, state := cluster.Client(patient), client.GenerateKey(), b.TempDir()
 			defer c.Close()
 			account := &client.Account{Partitions: []client.Address{key.Address()}}
-			writer := try.Value(c.OpenWriter(b.Context(), key, client.WriterOptions{State: state, Account: account}))
+			writer := try.Value(c.OpenWriter(b.Context(), key, joining(key, client.WriterOptions{State: state, Account: account})))
 			go func() { _ = writer.LimitEvents(b.Context(), limit) }() // it ends with the writer
 			for b.Loop() {
 				payThousand(writer)

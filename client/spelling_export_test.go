@@ -12,6 +12,6 @@ func (w *Writer) PayUnchecked(id string, p Payment) Result {
 // SendUnchecked is Send as earlier releases did it, under any id.
 func (o *Outbox) SendUnchecked(ctx context.Context, id string, p Payment) Result {
 	l := &letter{fingerprint: p.fingerprint(o.client.net), outcome: InDoubt, unrecorded: &p}
-	l.note, _ = o.seal(id, &p, NoteID{1}.Time())
+	l.note, _ = o.seal(o.key, id, &p, NoteID{1}.Time())
 	return o.recordAndSend(ctx, id, l)
 }

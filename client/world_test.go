@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync"
@@ -84,8 +85,22 @@ func (w *world) writer(c *client.Client, key client.Key, options client.WriterOp
 	return w.open(c, key, options)
 }
 
+// recoveryOf returns the recovery key with which these tests have a desk join.
+func recoveryOf(desk client.Key) client.RecoveryKey {
+	seed := desk.Seed()
+	return client.RecoveryKey{Desk: client.KeyFromSeed(seed), Secret: client.KeyFromSeed(sha256.Sum256(seed[:]))}
+}
+
+// joining gives that to options that name an account and no recovery key.
+func joining(desk client.Key, options client.WriterOptions) client.WriterOptions {
+	if options.Account != nil && options.Recovery == (client.Address{}) {
+		options.Recovery = recoveryOf(desk).Secret.Address()
+	}
+	return options
+}
+
 func (w *world) open(c *client.Client, key client.Key, options client.WriterOptions) *client.Writer {
-	writer := try.Value(c.OpenWriter(w.t.Context(), key, options))
+	writer := try.Value(c.OpenWriter(w.t.Context(), key, joining(key, options)))
 	w.t.Cleanup(func() { try.OK(w.t, writer.Close()) })
 	return writer
 }

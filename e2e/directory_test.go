@@ -1,11 +1,13 @@
 package e2e
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -48,4 +50,32 @@ func TestTheWalletPageShowsSignedNamesAndDecimals(t *testing.T) {
 	b.click("#confirm")
 	b.shows("#activity", "To <b>Harbour</b>")
 	b.shows("#balances", "8.750 USD")
+}
+
+func TestAReplacedKeySignsNoDirectory(t *testing.T) {
+	n := newNetwork(t)
+	file := filepath.Join(n.home, "directory.json")
+	sign := func(key string) {
+		n.run("directory", "sign", "--network", filepath.Join(n.dir, "network.toml"), "--key", key, file).exits(0)
+	}
+	answers := func(what string, status int) {
+		eventually(t, what, func() bool {
+			answer, err := http.Get("http://" + n.settings(0).Web.Address + "/directory.json")
+			return err == nil && answer.Body.Close() == nil && answer.StatusCode == status
+		})
+	}
+	n.serveDirectory(0, "USD=2")
+	n.client("directory", "show", file).exits(0)
+	answers("the node serves the directory", http.StatusOK)
+
+	n.client("desk", "recover", "--recovery", files.RecoveryBeside(n.desk(0)), "--out", "new.key").exits(0)
+	sign(n.desk(0))
+	n.client("directory", "show", file).exits(1, "replaced")
+	answers("the node withdraws it", http.StatusNoContent)
+
+	sign("new.key")
+	n.client("directory", "show", file).exits(0)
+	n.kill(0)
+	n.restart(0)
+	answers("it serves the one that the new key has signed", http.StatusOK)
 }

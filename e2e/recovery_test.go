@@ -1,12 +1,25 @@
 package e2e
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/testnet/try"
+)
 
 func TestARecoveryKeyIsNamedOnce(t *testing.T) {
 	n := newNetwork(t)
 	protect := func(key, file string) result { return n.client("desk", "protect", "--key", key, "--recovery", file) }
 	protect(n.wallet, "wallet.recovery").exits(2, "only a desk")
+	stolen := filepath.Join(t.TempDir(), "stolen.key")
+	try.OK(t, os.WriteFile(stolen, try.Value(os.ReadFile(n.desk(0))), 0o600))
+	protect(stolen, "thief.recovery").exits(3, "another recovery key")
 	protect(n.desk(0), "0.recovery").exits(0)
+	if _, err := os.Stat(files.RecoveryBeside(n.desk(0))); err == nil {
+		t.Error("a copy of the recovery key stays beside the desk's key")
+	}
 	protect(n.desk(0), "0.recovery").exits(0)
 	protect(n.desk(0), "second.recovery").exits(3, "another recovery key")
 	protect(n.desk(1), "0.recovery").exits(2, "another desk")

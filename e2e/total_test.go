@@ -175,7 +175,9 @@ func TestFoundingSetsAThresholdAndJoiningMakesARecoveryKey(t *testing.T) {
 	n.client("receive", "--key", loans, "--account", "t.toml").exits(0, "loans.recovery")
 
 	for key, recovery := range map[string]string{fx: "fx.recovery", rates: "cold", loans: "loans.recovery"} {
-		n.client("desk", "protect", "--key", key, "--recovery", "thief").exits(3, "names another recovery key")
+		stolen := filepath.Join(t.TempDir(), "stolen.key")
+		try.OK(t, os.WriteFile(stolen, try.Value(os.ReadFile(filepath.Join(n.home, filepath.Base(key)))), 0o600))
+		n.client("desk", "protect", "--key", stolen, "--recovery", "thief").exits(3, "names another recovery key")
 		n.client("desk", "protect", "--key", key, "--recovery", recovery).exits(0)
 	}
 	n.client("desk", "recover", "--recovery", "fx.recovery", "--out", "fx-2.key").exits(0)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -37,6 +38,12 @@ func (p *party) folderPath(folder int) string {
 	return filepath.Join(p.scratch, fmt.Sprintf("desk-%d-%d", p.number, folder))
 }
 
+// recoveryOf returns the recovery key with which a desk joins. It is the same for each of its writers.
+func recoveryOf(desk client.Key) client.RecoveryKey {
+	seed := desk.Seed()
+	return client.RecoveryKey{Desk: client.KeyFromSeed(seed), Secret: client.KeyFromSeed(sha256.Sum256(seed[:]))}
+}
+
 // reopen starts a writer on the party's current state folder.
 func (p *party) reopen() *client.Writer {
 	writer := len(p.writers) // only one goroutine at a time reopens
@@ -51,7 +58,7 @@ func (p *party) reopen() *client.Writer {
 		},
 	}
 	if p.number < desks {
-		options.Account = p.account
+		options.Account, options.Recovery = p.account, recoveryOf(p.keys[p.number]).Secret.Address()
 	}
 	w := must(p.client.OpenWriter(context.Background(), p.keys[p.number], options))
 	if p.folder > 0 {

@@ -60,7 +60,7 @@ func (r *run) followCareers(ctx, load context.Context) error {
 func (f *firm) followCareer() (seen career) {
 	seen.Start = now()
 	bank, key := client.GenerateKey(), client.GenerateKey()
-	recovery := client.NewRecoveryKey(key)
+	recovery := recoveryOf(key)
 	deposits := must(f.client.OpenOutbox(f.ctx, bank, ""))
 	defer func() { _ = deposits.Close() }() // it is in memory
 	patron := f.open(f.founders[0], client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{bank.Address()}}})
@@ -72,7 +72,7 @@ func (f *firm) followCareer() (seen career) {
 	if f.err != nil {
 		return seen
 	}
-	thief := f.open(key, client.WriterOptions{Recovery: recovery.Secret.Address()})
+	thief := f.open(key, client.WriterOptions{})
 	seen.Joined = f.transfer(patron.Pay, thief, key, startingCapital)
 	f.audit()
 
@@ -117,7 +117,7 @@ func (f *firm) do(what string, try func() error) {
 }
 
 func (f *firm) open(key client.Key, options client.WriterOptions) *client.Writer {
-	options.Account = f.account
+	options.Account, options.Recovery = f.account, recoveryOf(key).Secret.Address()
 	if options.Credit == nil {
 		options.Credit = &client.Policy{}
 	}

@@ -51,7 +51,7 @@ func (a asker) send(ctx context.Context, to client.Address, size, count int) err
 }
 
 func (a asker) write(ctx context.Context, key client.Key, account *client.Account, do func(*client.Writer) error) error {
-	w := try.Value(a.OpenWriter(ctx, key, client.WriterOptions{Account: account, Accept: client.AcceptAll}))
+	w := try.Value(a.OpenWriter(ctx, key, client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: account, Accept: client.AcceptAll}))
 	defer w.Crash()
 	return do(w)
 }

@@ -61,7 +61,7 @@ func (w *world) found() {
 
 func (w *world) tradeForLong() {
 	fx := w.writer("fx", w.account())
-	keeping := client.WriterOptions{State: w.path("state"), Account: w.account(), Accept: client.AcceptAll, KeepUnhandled: true}
+	keeping := client.WriterOptions{State: w.path("state"), Account: w.account(), Recovery: client.GenerateKey().Address(), Accept: client.AcceptAll, KeepUnhandled: true}
 	rates := try.Value(w.client.OpenWriter(w.t.Context(), w.key("rates"), keeping))
 	for i := range uint64(4) {
 		w.deposit(fmt.Sprint("gift-", i), "wallet", 100+i)

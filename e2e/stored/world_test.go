@@ -87,7 +87,11 @@ func (w *world) connect(via ...int) *client.Client {
 }
 
 func (w *world) writer(name string, account *client.Account) *client.Writer {
-	return try.Value(w.client.OpenWriter(w.t.Context(), w.key(name), client.WriterOptions{State: w.path("state"), Account: account, Accept: client.AcceptAll}))
+	options := client.WriterOptions{State: w.path("state"), Account: account, Accept: client.AcceptAll}
+	if account != nil {
+		options.Recovery = client.GenerateKey().Address()
+	}
+	return try.Value(w.client.OpenWriter(w.t.Context(), w.key(name), options))
 }
 
 func (w *world) payment(n note) client.Payment {

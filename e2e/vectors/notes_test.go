@@ -65,6 +65,9 @@ func notes() []vector {
 	}
 	says := func(content seal.Content) string { return encode(sealed(bob, nil, content)) }
 	direct := sealed(bob, nil, dollars)
+	countersigned := format.NewNote(bob.Address(), noteTime, nil)
+	must(seal.Seal(home, format.RecoveryKey{Desk: alice, Secret: bob}.Replacement(home, 1), &countersigned, dollars))
+	unsigned := routed(seal.Route{Countersignature: &format.Countersignature{Signer: bob.Address()}})
 	otherID, otherNetwork := *direct, *direct
 	otherID.ID[31] ^= 1
 	otherNetwork.Identify(abroad)
@@ -98,6 +101,9 @@ func notes() []vector {
 		opens("a return", stamp, routed(seal.Route{Returns: bobsOutput})),
 		opens("a part to pass on", stamp, routed(seal.Route{PassTo: new(alice.Address()), Whole: 1000})),
 		opens("the return of one that was passed on", stamp, routed(seal.Route{Returns: bobsOutput, For: &seal.Origin{Partition: alice.Address(), Number: 1}})),
+		good("from a key that a recovery made", encode(&countersigned), contentFields(dollars)),
+		bad("a countersignature that does not hold", says(unsigned), "forged"),
+		bad("a countersigned output", encode(sealed(bob, stamp, unsigned)), "bad_content"),
 		bad("a direct note with a route", says(routed(seal.Route{Returns: bobsOutput})), "bad_content"),
 		bad("a return of nothing", encode(sealed(bob, stamp, seal.Content{Route: seal.Route{Returns: bobsOutput}})), "bad_content"),
 		bad("both to pass on and passed on", encode(sealed(bob, stamp, routed(seal.Route{PassTo: new(alice.Address()), For: bobsOutput}))), "bad_content"),

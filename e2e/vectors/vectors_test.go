@@ -214,6 +214,7 @@ func readNote(_ *testing.T, input string) (fields, error) {
 
 func contentFields(c seal.Content) fields {
 	got := fields{"from": c.From.String(), "asset": c.Asset, "amount": fmt.Sprint(c.Amount), "memo": hex.EncodeToString(c.Memo)}
+	c.Route.Countersignature = nil // opening has checked it
 	if c.Route != (seal.Route{}) {
 		got["route"] = encode(&c.Route)
 	}

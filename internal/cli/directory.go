@@ -89,7 +89,7 @@ func directorySignCommand() *cobra.Command {
 		Example: "  noterelay directory sign --key fx.key directory.json",
 	}
 	loadKey := addKeyFlag(cmd, "a desk that founded the account")
-	return withDirectory(cmd, func(network *format.Network, path string, directory *format.Directory) error {
+	return withDirectory(cmd, addNetworkFlag(cmd), func(network *format.Network, path string, directory *format.Directory) error {
 		key, err := loadKey()
 		if err != nil {
 			return err
@@ -106,18 +106,39 @@ func directorySignCommand() *cobra.Command {
 
 func directoryShowCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "show DIRECTORY",
-		Short:   "Print a directory, and exit with 1 if wallets would not believe it",
+		Use:   "show DIRECTORY",
+		Short: "Print a directory, and exit with 1 if wallets would not believe it",
+		Long: `Print a directory, and exit with 1 if wallets would not believe it. Once it has enough
+signatures, this asks the operators whether their keys have been replaced, which needs a token.`,
 		Example: "  noterelay directory show directory.json",
 	}
-	return withDirectory(cmd, func(network *format.Network, _ string, directory *format.Directory) error {
-		return errors.Join(emitDirectory(cmd, network, directory), directory.Verify(network))
+	flags := addClientFlags(cmd)
+	loadNetwork := func() (*format.Network, error) {
+		return loadFrom(networkInput, flags.network, "network", networkVariable)
+	}
+	return withDirectory(cmd, loadNetwork, func(network *format.Network, _ string, directory *format.Directory) error {
+		if err := directory.Verify(network); err != nil {
+			return errors.Join(emitDirectory(cmd, network, directory), err)
+		}
+		c, err := flags.connect(cmd)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		present, err := directory.WithoutReplaced(func(desk, signer format.Address) (bool, error) { return c.KeyReplaced(cmd.Context(), desk, signer) })
+		if err != nil {
+			return fmt.Errorf("cannot tell whether its signers' keys have been replaced: %w", err)
+		}
+		err = present.Verify(network)
+		if err != nil {
+			err = fmt.Errorf("%w, since %d signed with keys that have been replaced", err, len(directory.Signatures)-len(present.Signatures))
+		}
+		return errors.Join(emitDirectory(cmd, network, present), err)
 	})
 }
 
 // withDirectory makes cmd read the network, and the directory that its one argument names.
-func withDirectory(cmd *cobra.Command, run func(network *format.Network, path string, directory *format.Directory) error) *cobra.Command {
-	loadNetwork := addNetworkFlag(cmd)
+func withDirectory(cmd *cobra.Command, loadNetwork func() (*format.Network, error), run func(network *format.Network, path string, directory *format.Directory) error) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		network, networkErr := loadNetwork()

@@ -8,11 +8,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/files"
 )
 
 const recoveryFlag = "recovery"
@@ -23,11 +23,11 @@ func deskProtectCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "protect --key FILE --recovery FILE",
 		Short: "Give a desk a recovery key, which can replace its key",
-		Long: `Make a recovery key if its file is missing, and have the desk's chain name it for good.
-Then move that file offline: whoever holds it controls the desk. 'account join' does this
-by itself, so this is for a desk that joined in another way.
+		Long: `Put a desk's recovery key in a file. Then move that file offline: whoever holds it controls the desk.
 
-This writes one transition, so stop the desk first. Repeating it is safe.`,
+A desk gets one when it joins, and this moves it from beside the key's file. A desk that joined
+under an earlier release may have none. This then makes one, and has the chain name it for good.
+That writes one transition, so stop the desk first. Repeating it is safe.`,
 		Example: "  noterelay desk protect --key fx.key --recovery fx.recovery",
 	}
 	path := cmd.Flags().String(recoveryFlag, "", "the recovery key's `file`, which is made if it is missing (required)")
@@ -51,14 +51,12 @@ func (s *session) protect(path string) error {
 	if head.Account == (client.Hash{}) {
 		return flagError("key", errors.New("only a desk that has joined an account can have a recovery key.\n"+howToJoin))
 	}
-	recovery, err := s.recoveryIn(path, named == client.Address{})
-	switch {
-	case err != nil:
+	if named != (client.Address{}) {
+		return s.moveRecovery(named, path)
+	}
+	recovery, err := s.recoveryIn(path)
+	if err != nil {
 		return err
-	case named == recovery.Secret.Address():
-		return nil
-	case named != client.Address{}:
-		return exitWith(statusRefused, errors.New("the desk's chain names another recovery key, and that cannot be changed"))
 	}
 	if err := s.spareRunningDesk(); err != nil {
 		return err
@@ -76,18 +74,46 @@ func (s *session) protect(path string) error {
 	return nil
 }
 
-// recoveryIn returns the desk's recovery key from a file. If that is missing it returns a new key, which it may save there.
-func (s *session) recoveryIn(path string, save bool) (client.RecoveryKey, error) {
-	recovery, err := recoveryInput.read(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		recovery, err = client.NewRecoveryKey(s.key), nil
-		if save {
-			err = client.SaveRecoveryKey(path, recovery)
+// moveRecovery sees that path holds the recovery key that the chain names, and that no copy stays beside the desk's key.
+func (s *session) moveRecovery(named client.Address, path string) error {
+	beside := files.RecoveryBeside(s.cmd.Flag("key").Value.String())
+	original, originalErr := client.LoadRecoveryKey(beside)
+	isBeside := originalErr == nil && original.Secret.Address() == named
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		if !isBeside {
+			return errOtherRecovery
+		}
+		if err := client.SaveRecoveryKey(path, original); err != nil {
+			return flagError(recoveryFlag, err)
 		}
 	}
-	if err == nil && recovery.Desk.Address() != s.key.Address() {
-		err = fmt.Errorf("%s is the recovery key of another desk", path)
+	recovery, err := s.recoveryIn(path)
+	switch {
+	case err != nil:
+		return err
+	case recovery.Secret.Address() != named:
+		return errOtherRecovery
+	case !isBeside || isSameFile(beside, path):
+		return nil
 	}
+	return os.Remove(beside)
+}
+
+var errOtherRecovery = exitWith(statusRefused, errors.New("the desk's chain names another recovery key, and that cannot be changed"))
+
+// isSameFile errs on the side of yes, since one of the two is then deleted.
+func isSameFile(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr != nil || secondErr != nil || os.SameFile(first, second)
+}
+
+// recoveryIn returns the desk's recovery key from a file, which it makes if that is missing.
+func (s *session) recoveryIn(path string) (client.RecoveryKey, error) {
+	if _, err := recoveryInput.read(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // this says what else the file is
+		return client.RecoveryKey{}, flagError(recoveryFlag, err)
+	}
+	recovery, err := client.EnsureRecoveryKey(path, s.key)
 	return recovery, flagError(recoveryFlag, err)
 }
 
@@ -99,8 +125,8 @@ func (s *session) protectNewDesk(options *client.WriterOptions) error {
 		return err
 	}
 	path, _ := s.cmd.Flags().GetString(recoveryFlag) // "" for a command without the flag
-	path = cmp.Or(path, strings.TrimSuffix(s.cmd.Flag("key").Value.String(), ".key")+".recovery")
-	recovery, err := s.recoveryIn(path, true)
+	path = cmp.Or(path, files.RecoveryBeside(s.cmd.Flag("key").Value.String()))
+	recovery, err := s.recoveryIn(path)
 	if err != nil {
 		return fmt.Errorf("%w\nThe desk has not joined. To keep its recovery key elsewhere, run 'noterelay account join --recovery FILE'", err)
 	}
@@ -123,6 +149,7 @@ func deskRecoverCommand() *cobra.Command {
 		Long: `Stop every earlier key of a desk for good, and write a new one with the same address.
 What the earlier keys have paid stands. The chain forgets whom it credits, since a
 thief may have changed that, so give --credit-from at the desk's next start.
+If the desk has signed the treasury's directory, sign that again with the new key.
 
 If the command fails, repeat it.`,
 		Example: "  noterelay desk recover --recovery fx.recovery --out fx-2.key",
@@ -146,6 +173,6 @@ If the command fails, repeat it.`,
 			return fmt.Errorf("%w\nThe old key is stopped. Repeat this command with another --out", err)
 		}
 		return emit(cmd, map[string]any{"address": key.Address(), "generation": key.Custody().Generation},
-			fmt.Sprintf("Earlier keys of %v are stopped. Its key is now in %s.\nGive --credit-from at the desk's next start.", key.Address(), printable(out)))
+			fmt.Sprintf("Earlier keys of %v are stopped. Its key is now in %s.\nGive --credit-from at the desk's next start. If it has signed the directory, sign that again.", key.Address(), printable(out)))
 	})
 }

@@ -1,7 +1,7 @@
 // Package devnet runs a whole network on this machine: each node is a process
 // of its own on a loopback port, and everything is kept in one folder.
 //
-//	network.toml  token  treasury.toml  auditor.key  desks/0.key ...
+//	network.toml  token  treasury.toml  auditor.key  desks/0.key  desks/0.recovery ...
 //	nodes.json    the nodes, with their pids and data folders
 //	devnet.json   the Shape; written last, so it marks a finished folder
 //	operators/0/operator.key

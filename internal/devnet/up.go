@@ -124,7 +124,11 @@ func bind(ctx context.Context, c *client.Client, keyFile string, account *client
 	if err != nil {
 		return err
 	}
-	writer, err := c.OpenWriter(ctx, key, client.WriterOptions{Account: account})
+	recovery, err := client.EnsureRecoveryKey(files.RecoveryBeside(keyFile), key)
+	if err != nil {
+		return err
+	}
+	writer, err := c.OpenWriter(ctx, key, client.WriterOptions{Account: account, Recovery: recovery.Secret.Address()})
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 )
 
 // A directory's file is JSON, so that its signers and a browser read the same text.
@@ -23,7 +24,8 @@ type directoryFile struct {
 		Tellers      []format.Address `json:"tellers,omitempty"`
 		ClaimSeconds uint32           `json:"claim_seconds,omitzero"`
 	} `json:"account"`
-	Signatures map[format.Address]string `json:"signatures,omitzero"`
+	Signatures        map[format.Address]string `json:"signatures,omitzero"`
+	Countersignatures map[format.Address]string `json:"countersignatures,omitempty"`
 }
 
 // ReadDirectory reads a directory's file. It checks all but the signatures.
@@ -57,6 +59,13 @@ func ParseDirectory(text []byte) (*format.Directory, error) {
 		}
 		d.Signatures[desk] = format.Signature(signature)
 	}
+	d.Countersignatures = map[format.Address]*format.Countersignature{}
+	for desk, digits := range file.Countersignatures {
+		d.Countersignatures[desk] = new(format.Countersignature)
+		if data, err := hex.DecodeString(digits); err != nil || codec.Decode(data, d.Countersignatures[desk]) != nil {
+			return nil, fmt.Errorf("the countersignature of %v is not 192 hexadecimal digits", desk)
+		}
+	}
 	return d, d.Check()
 }
 
@@ -68,6 +77,10 @@ func DirectoryText(d *format.Directory) ([]byte, error) {
 	file.Account.Tellers, file.Account.ClaimSeconds = d.Account.Tellers.Addresses, d.Account.Tellers.ClaimSeconds
 	for desk, signature := range d.Signatures {
 		file.Signatures[desk] = hex.EncodeToString(signature[:])
+	}
+	file.Countersignatures = map[format.Address]string{}
+	for desk, signature := range d.Countersignatures {
+		file.Countersignatures[desk] = hex.EncodeToString(codec.Encode(signature))
 	}
 	text, err := json.Marshal(file, json.Deterministic(true), jsontext.WithIndent("  "))
 	return append(text, '\n'), err

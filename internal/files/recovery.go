@@ -64,6 +64,9 @@ func parseReplacement(digits string) (format.Key, error) {
 	return format.KeyFromSeed(keys.first).WithSigner(format.KeyFromSeed(keys.second), *keys.custody), nil
 }
 
+// RecoveryBeside returns where joining puts the recovery key of a desk's key file, unless it is told another place.
+func RecoveryBeside(keyFile string) string { return strings.TrimSuffix(keyFile, ".key") + ".recovery" }
+
 // ReadRecoveryKey reads a recovery key's file. Its errors never quote the file.
 func ReadRecoveryKey(path string) (format.RecoveryKey, error) {
 	var keys twoKeys

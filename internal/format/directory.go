@@ -14,12 +14,14 @@ import (
 
 // A Directory gives wallets the names of an account's desks, and the decimals of its assets.
 // It holds once more than half of the desks that founded the account have signed it,
-// so a wallet that knows the account's id can take it from anyone.
+// with keys that have not been replaced. Only the operators know that, so a wallet takes it from a node.
 type Directory struct {
 	Account    *Account // as it was founded
 	Desks      []NamedDesk
 	Assets     []Asset
 	Signatures map[Address]Signature
+
+	Countersignatures map[Address]*Countersignature // of the signers whose keys came from a recovery
 }
 
 // A NamedDesk is a directory's entry for a desk, which may have joined after the founding.
@@ -99,6 +101,7 @@ func (d *Directory) Sign(net *Network, key Key) error {
 		d.Signatures = map[Address]Signature{}
 	}
 	d.Signatures[key.Address()] = net.Sign(key, d.Digest(net))
+	d.countersign(net, key)
 	return nil
 }
 
@@ -107,7 +110,7 @@ func (d *Directory) Signers(net *Network) (signed, needed int) {
 	digest := d.Digest(net)
 	for _, desk := range d.Account.Desks() {
 		signature, found := d.Signatures[desk]
-		if found && net.Verify(desk, digest, signature) {
+		if found && net.Verify(desk, digest, signature) && d.Countersignatures[desk].Holds(net, digest) {
 			signed++
 		}
 	}

@@ -105,7 +105,7 @@ func TestAccountIsForMembersAndAuditors(t *testing.T) {
 	owner, member, auditor, stranger := format.GenerateKey(), format.GenerateKey(), format.GenerateKey(), format.GenerateKey()
 	account := format.Account{Partitions: []format.Address{owner.Address(), member.Address()}, Auditors: []format.Address{auditor.Address()}}
 	slices.SortFunc(account.Partitions, format.Address.Compare)
-	writer, err := r.client.OpenWriter(t.Context(), owner, client.WriterOptions{Account: &account})
+	writer, err := r.client.OpenWriter(t.Context(), owner, client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: &account})
 	r.ok(err)
 	r.ok(writer.Claim(t.Context()))
 	r.ok(writer.Close())

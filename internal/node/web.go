@@ -7,12 +7,13 @@ import (
 	"net"
 	"net/http"
 
+	"noterelay.example/noterelay/internal/node/serve"
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/transport"
 )
 
 // serveWeb serves browsers. They are clients like any other, and can never be peers.
-func serveWeb(ctx context.Context, cfg Config, figures http.Handler, accept func(*transport.Conn)) error {
+func serveWeb(ctx context.Context, cfg Config, figures http.Handler, server *serve.Server) error {
 	if cfg.Web == "" {
 		return nil
 	}
@@ -20,12 +21,16 @@ func serveWeb(ctx context.Context, cfg Config, figures http.Handler, accept func
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
+	directory, err := cfg.directory(ctx, server)
+	if err != nil {
+		return fmt.Errorf("serve browsers: %w", err)
+	}
 	listener, err := net.Listen("tcp", cfg.Web)
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	pages := web.WithDirectory(web.Handler(cfg.Network, figures), cfg.Directory)
-	return transport.ServeWeb(ctx, listener, secure, cfg.room(), pages, accept)
+	pages := web.WithDirectory(web.Handler(cfg.Network, figures), directory)
+	return transport.ServeWeb(ctx, listener, secure, cfg.room(), pages, server.Accept)
 }
 
 // secureWeb returns nil for plain HTTP.

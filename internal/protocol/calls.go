@@ -202,7 +202,11 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	case *wire.ReadChain:
 		c.reads.Chain(s, caller, read.Reader{Address: *call.Key, Custody: custody, Token: call.Sender}, m)
 	case *wire.Lookup:
-		c.reads.Lookup(s, caller, call.Sender, custody, m)
+		if m.AsksForSigner() {
+			c.reads.Signer(s, caller, call.Sender, m)
+		} else {
+			c.reads.Lookup(s, caller, call.Sender, custody, m)
+		}
 	case *wire.Search:
 		if m.Number == 0 {
 			c.reads.Search(s, caller, call.Sender, m)

@@ -10,3 +10,7 @@
 | `TestCopiesConvergeThroughOffers`, and the size of a full list's notice | `TestLongListsSpreadThroughNeighboursAndThenRest`. Lists travel in pages. |
 | `TestTheFileIsKeptOrRefusedWhole`, `list-lost-before-an-upgrade-revives-a-token.sh` | `TestTheFilesOfAnEarlierReleaseVoteOnlyIfTheyAreProvedWhole` |
 | `spare-that-was-down-revives-a-token.sh` | `TestANodeThatHoldsNoShardSpeaksForNobody` |
+| `stolen-key-sends-messages.sh` | `TestOnlyADesksPresentKeySendsInItsName`, and "a message has no sender unless the desk's present key has signed it" in TypeScript |
+| `stolen-founders-key-signs-a-directory.sh` | `TestAReplacedKeySignsNoDirectory` |
+| `thief-names-the-recovery-key.sh` | `TestARecoveryKeyIsNamedOnce` and `TestJoiningNeedsARecoveryKey` |
+| In TypeScript, that a message needs no answer about its sender's key | It now waits for one, as a deposit does. |

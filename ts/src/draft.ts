@@ -16,6 +16,7 @@ import type { Network } from "./network.js";
 import { choosePolicy, type Wishes } from "./policy.js";
 import { Edits, maxDesks, Outgoing, Policy, records, tagBytes, tagOf, type Backing, type Register } from "./register.js";
 import { Unanswered } from "./request.js";
+import { reasonReplacedKey } from "./replaced.js";
 import { isPlain, noRoute, type Origin } from "./route.js";
 import { saltBytes, seal, type Content } from "./seal.js";
 import { draftSnapshot } from "./snapshot.js";
@@ -39,7 +40,6 @@ const reasons = {
   untrusted: "the recipient does not credit this sender",
   notADesk: "the recipient is a wallet, and passes no payment on",
   manyAssets: "the recipient holds too many assets to take another from a stranger",
-  keyReplaced: "the sender has replaced its key, so a direct note in its name may be a thief's",
   overflow: "the balances cannot hold the amount",
   neverPaid: "it returns a payment that this key did not make",
   returnedTwice: "it returns a payment that has already come back",
@@ -165,7 +165,7 @@ export class Draft {
 
     const { returns } = content.route;
     if (!returns) {
-      const discarded = waiting.keyReplaced ? reasons.keyReplaced : this.#creditIfTrusted(content, note);
+      const discarded = waiting.keyReplaced ? reasonReplacedKey : this.#creditIfTrusted(content, note);
       if (!discarded) return incoming;
       if (isBounce(note)) return { ...incoming, discarded, returned: false };
       this.#sendBack(content, { ...(note.stamp ?? { partition: content.from, number: 0n, index: 0 }), note: note.id }, discarded);

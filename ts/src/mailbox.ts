@@ -50,16 +50,18 @@ export interface Waiting {
   heir?: Uint8Array | undefined;
   /** It is an heir's refund of this key's payment, and this is the return that it stands for. */
   refund?: Content;
-  /** It is a direct note in the name of a listed desk that has replaced its key. */
+  /** It is a direct note with an amount, signed by a key that has been replaced. */
   keyReplaced?: boolean;
+  /** What a message says, if it is discarded for that reason. */
+  memo?: Uint8Array;
   /** Why the operators have not said what booking it takes. It is not consumed yet. */
   waits?: Unanswered;
 }
 
 /** Returns what a note says, with no verdict on it unless it cannot be opened. */
-export function describe({ note, content }: Waiting): Incoming {
+export function describe({ note, content, memo: unsigned = new Uint8Array() }: Waiting): Incoming {
   const known = { noteID: bytesToHex(note.id), time: timeOf(note.id), direct: !note.stamp };
-  if (content instanceof Error) return { ...known, from: "", asset: "", amount: 0n, memo: new Uint8Array(), discarded: content.message };
+  if (content instanceof Error) return { ...known, from: "", asset: "", amount: 0n, memo: unsigned, discarded: content.message };
   const { from, asset, amount, memo, route } = content;
   const opened = { ...known, from: formatAddress(from), asset, amount, memo };
   return route.for && !route.returns && isByDesk(note) ? { ...opened, claimedPayer: formatAddress(route.for.partition) } : opened;

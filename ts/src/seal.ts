@@ -130,10 +130,15 @@ function contentOf(net: Network, note: Note, info: Uint8Array, plain: Uint8Array
   const malformed = "its content is malformed";
   const { content, signature, route } = rejectAs("bad_content", malformed, () => decode(Plaintext, plain));
   check(validAsset(content.asset, content.amount) && usable(content.from), "bad_content", malformed);
-  const routeFits = !route || (!isPlain(route) && note.stamp && content.amount > 0n && !(route.passTo && route.for));
+  const counter = route?.countersignature;
+  const routeFits = counter
+    ? isPlain(route) && !note.stamp
+    : !route || (!isPlain(route) && note.stamp && content.amount > 0n && !(route.passTo && route.for));
   check(routeFits, "bad_content", malformed);
   check(!note.stamp || equalBytes(note.stamp.partition, content.from), "not_payer", "it is not signed by the partition that paid it");
-  const signed = net.digest("content", info, enc, encode(Content, content), encode(trailing(Route), route));
-  check(verifySignature(content.from, signed, signature), "forged", "its sender's signature does not hold");
+  const digestWith = (route: Route | undefined) =>
+    net.digest("content", info, enc, encode(Content, content), encode(trailing(Route), route));
+  const countersigned = !counter || verifySignature(counter.signer, digestWith(undefined), counter.signature);
+  check(countersigned && verifySignature(content.from, digestWith(route), signature), "forged", "its sender's signature does not hold");
   return { ...content, route: route ?? noRoute };
 }

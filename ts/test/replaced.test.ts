@@ -1,4 +1,4 @@
-// What a wallet does about a listed desk whose key has been replaced.
+// What a wallet does about a desk whose key has been replaced.
 import { equalBytes } from "@noble/curves/utils.js";
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -18,10 +18,10 @@ test("a listed desk's direct amounts are not credited once its key is replaced, 
   assert.match(forged?.discarded ?? "", /replaced its key/);
 });
 
-test("a deposit waits while nobody can say whether its sender's key is replaced", async () => {
+test("a direct note waits while nobody can say whether its sender's key is replaced", async () => {
   const outage = () => Promise.reject(new Unanswered("no operator answered", false));
   const marked = await markReplacedKeys([noteFrom(desk, 1n), noteFrom(desk, 0n)], policy, outage);
-  assert.deepEqual(marked.map(mustWait), [true, false]);
+  assert.deepEqual(marked.map(mustWait), [true, true]);
 });
 
 test("the inbox shows no deposit as credited while it waits for that answer", async () => {
@@ -31,4 +31,27 @@ test("the inbox shows no deposit as credited while it waits for that answer", as
   const [shown] = await ledger.consume([...marked, noteFrom(otherDesk, 20n)], { policy });
   assert.match(shown?.discarded ?? "", /goes on waiting/);
   assert.deepEqual([shown?.returned, ledger.dollars], [undefined, 20n]);
+});
+
+test("a message has no sender unless the desk's present key has signed it", async () => {
+  const present = new Uint8Array(32).fill(7);
+  const by = (signer: Uint8Array) => {
+    const waiting = noteFrom(desk, 0n);
+    assert.ok(!(waiting.content instanceof Error));
+    const route = { ...waiting.content.route, countersignature: { signer, signature: new Uint8Array(64) } };
+    return { ...waiting, content: { ...waiting.content, route } };
+  };
+  const inUse = Uint8Array.from(present, (byte, i) => (i < 16 ? 0 : byte));
+  const page = [noteFrom(desk, 0n), by(new Uint8Array(32).fill(8)), by(present)];
+  const shown = await new Ledger().consume(await markReplacedKeys(page, policy, (_, id) => Promise.resolve(!equalBytes(id, inUse))), {
+    policy,
+  });
+  assert.deepEqual(
+    shown.map(({ from, discarded }) => [from !== "", /replaced its key/.test(discarded ?? "")]),
+    [
+      [false, true],
+      [false, true],
+      [true, false],
+    ],
+  );
 });

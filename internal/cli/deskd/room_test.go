@@ -13,7 +13,7 @@ func TestADesksFirstStartOnLowDisksConsumes(t *testing.T) {
 	var disks testnet.FillingDisks
 	w := newWorld(t, disks.Fit)
 	w.key = client.GenerateKey()
-	joining := try.Value(w.client.OpenWriter(t.Context(), w.key, client.WriterOptions{Account: &client.Account{Partitions: []client.Address{w.key.Address()}}, Accept: client.AcceptAll}))
+	joining := try.Value(w.client.OpenWriter(t.Context(), w.key, client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: &client.Account{Partitions: []client.Address{w.key.Address()}}, Accept: client.AcceptAll}))
 	w.send(w.bank, w.key, 1)
 	try.OK(t, errors.Join(joining.Receive(t.Context()), joining.Close()))
 	w.send(w.bank, w.key, 2)

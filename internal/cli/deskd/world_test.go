@@ -42,7 +42,7 @@ func newWorld(t testing.TB, changes ...func(*node.Config)) *world {
 	account := &client.Account{Partitions: []client.Address{w.key.Address(), w.other.Address()}}
 	for _, key := range []client.Key{w.key, w.other} {
 		w.send(w.bank, key, 1000)
-		writer := try.Value(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Account: account, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}}))
+		writer := try.Value(w.client.OpenWriter(t.Context(), key, client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: account, Credit: &client.Policy{Senders: []client.Address{w.bank.Address()}}}))
 		try.OK(t, errors.Join(writer.Claim(t.Context()), writer.Receive(t.Context()), writer.Close()))
 	}
 	return w

@@ -23,7 +23,7 @@ func gather(t *testing.T) (Verifier, *NoteReceipt, *format.Stretch, []codec.Valu
 	defer c.Close()
 	account := &client.Account{Partitions: []client.Address{{1}, key.Address(), {2}}}
 	sent := c.SendNotes(ctx, try.Value(client.Seal(c.Network(), key, client.Payment{To: key.Address(), Asset: "USD", Amount: 7})))[0]
-	writer := try.Value(c.OpenWriter(ctx, key, client.WriterOptions{Account: account, Accept: client.AcceptAll}))
+	writer := try.Value(c.OpenWriter(ctx, key, client.WriterOptions{Recovery: client.GenerateKey().Address(), Account: account, Accept: client.AcceptAll}))
 	try.Value(0, errors.Join(sent.Err, writer.Receive(ctx), writer.Close()))
 	root := try.Value(c.Root(ctx, key, account))
 	for root.Height() < writer.State().Number {

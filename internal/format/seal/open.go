@@ -80,6 +80,8 @@ func (o *Opener) decrypt(note *format.Note) (plain plaintext, digest format.Hash
 		return plain, digest, errMalformed
 	case note.Stamp != nil && note.Stamp.Partition != plain.From:
 		return plain, digest, errNotPayer
+	case !plain.countersignatureHolds(o.net, envelope, note.Sealed[:encBytes]):
+		return plain, digest, errForged
 	}
 	return plain, plain.digest(o.net, envelope, note.Sealed[:encBytes]), nil
 }
@@ -93,4 +95,11 @@ func (o *Opener) unseal(sealed []byte, envelope format.Hash) ([]byte, error) {
 		return nil, errUnreadable
 	}
 	return opener.open(sealed[encBytes:])
+}
+
+// countersignatureHolds checks the one in the route, if any. It is of the digest that the note would have without it.
+func (m Content) countersignatureHolds(net *format.Network, envelope format.Hash, enc []byte) bool {
+	signature := m.Route.Countersignature
+	m.Route.Countersignature = nil
+	return signature == nil || signature.Holds(net, m.digest(net, envelope, enc))
 }

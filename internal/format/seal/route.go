@@ -37,6 +37,8 @@ type Route struct {
 	Payout bool
 	// Debts says that the memo holds a leaving desk's debts to wallets, for its heir. There is no amount.
 	Debts bool
+	// Countersignature is on a direct note from a key that came from a recovery. Sealing sets it.
+	Countersignature *format.Countersignature
 }
 
 // The bits of a route's first byte.
@@ -44,6 +46,7 @@ const (
 	hasReturns uint8 = 1 << iota
 	isPayout
 	isDebts
+	isCountersigned
 )
 
 func bit(set bool, value uint8) uint8 {
@@ -55,12 +58,12 @@ func bit(set bool, value uint8) uint8 {
 
 // Code implements codec.Value.
 func (r *Route) Code(c *codec.Coder) {
-	flags := bit(r.Returns != nil, hasReturns) | bit(r.Payout, isPayout) | bit(r.Debts, isDebts)
+	flags := bit(r.Returns != nil, hasReturns) | bit(r.Payout, isPayout) | bit(r.Debts, isDebts) | bit(r.Countersignature != nil, isCountersigned)
 	codec.Uint(c, &flags)
 	if c.Decoding() {
 		*r = Route{Payout: flags&isPayout != 0, Debts: flags&isDebts != 0}
 	}
-	if flags > hasReturns|isPayout|isDebts {
+	if flags > hasReturns|isPayout|isDebts|isCountersigned {
 		c.Fail(errors.New("a route has an unknown flag"))
 	}
 	if flags&hasReturns != 0 {
@@ -69,6 +72,9 @@ func (r *Route) Code(c *codec.Coder) {
 	codec.Option(c, &r.PassTo)
 	codec.Option(c, &r.For)
 	codec.Uint(c, &r.Whole)
+	if flags&isCountersigned != 0 {
+		codec.Ref(c, &r.Countersignature)
+	}
 }
 
 // Declines reports whether the note only says that the direct note Returns.Note was not credited. Its memo says why.
@@ -89,6 +95,9 @@ func (r *Route) codeLast(c *codec.Coder) {
 func (r *Route) fits(stamp *format.Stamp, amount uint64) bool {
 	if *r == (Route{}) {
 		return true
+	}
+	if r.Countersignature != nil {
+		return stamp == nil && *r == Route{Countersignature: r.Countersignature}
 	}
 	if r.Debts {
 		return stamp != nil && amount == 0 && *r == Route{Debts: true}

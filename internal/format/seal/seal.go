@@ -92,7 +92,7 @@ func Seal(net *format.Network, from format.Key, note *format.Note, content Conte
 // the plaintext depends on. Two notes that share a key and a nonce are then the same note.
 func Keyed(net *format.Network, from format.Key, note *format.Note, content Content, id string) error {
 	content.From = from.Address()
-	seed, envelope := from.Seed(), note.Envelope(net)
+	seed, envelope := from.Signer().Seed(), note.Envelope(net) // each generation countersigns in its own way
 	random := net.Digest("keyed note", func(c *codec.Coder) {
 		c.Fixed(seed[:])
 		c.Text(&id, len(id))
@@ -110,6 +110,9 @@ func sealWith(random secret, net *format.Network, from format.Key, note *format.
 		return err
 	}
 	content.From = from.Address()
+	if note.Stamp == nil && from.Custody().Generation > 0 {
+		content.Route.Countersignature = format.Countersign(net, from, content.digest(net, envelope, enc))
+	}
 	plain := plaintext{content, net.Sign(from, content.digest(net, envelope, enc))}
 	codec.Borrow(plain.Code, func(encoded []byte) { note.Sealed = sealer.seal(enc, encoded) })
 	note.Identify(net)

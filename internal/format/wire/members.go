@@ -12,6 +12,18 @@ import (
 // with no key is the desk's first. That counts as consumed once it has been replaced.
 var KeyInUse format.NoteID
 
+// SignerInUse returns another such id, which counts as consumed unless this signer acts for the desk.
+// It is 16 zero bytes and the end of the signer's address, so the zero Address gives KeyInUse.
+func SignerInUse(signer format.Address) (id format.NoteID) {
+	copy(id[len(id)/2:], signer[len(id)/2:])
+	return id
+}
+
+// AsksForSigner reports whether the id is a SignerInUse other than KeyInUse.
+func (m *Lookup) AsksForSigner() bool {
+	return m.Note != KeyInUse && m.Note == SignerInUse(format.Address(m.Note))
+}
+
 // InquiryConn stands for a connection in such lookups that a node makes of its siblings. No client has it.
 const InquiryConn = math.MaxUint64
 

@@ -76,7 +76,8 @@ func (m *Feed) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Kind)
 	codec.Uint(c, &m.Ticket)
 	revoked := m.Revoked != format.Hash{}
-	if c.Bool(&revoked); revoked {
+	c.Bool(&revoked)
+	if revoked {
 		m.Revoked.Code(c)
 	}
 	codec.List(c, &m.Lanes, maxLanes)

@@ -39,6 +39,14 @@ func (cs *Chains) DeniesOwner(s *host.Replica, name format.Address, key *format.
 	return replaced()
 }
 
+// Signer returns the key that a recovery has named to act for a chain, or the zero Address.
+func (cs *Chains) Signer(s *host.Replica, name format.Address) format.Address {
+	if !cs.mayBeReplaced(name, &format.Custody{}) {
+		return format.Address{}
+	}
+	return cs.get(s, name).custody().Signer
+}
+
 // mayBeReplaced is false for the usual chain, which then need not be loaded. A generation's claim comes before its transitions.
 func (cs *Chains) mayBeReplaced(name format.Address, key *format.Custody) bool {
 	return key.Generation > 0 || cs.Summary(name).Claim.Generation() > 0

@@ -128,3 +128,10 @@ func (rs *Reads) ifStillCurrent(s *host.Replica, caller host.Caller, then func()
 		rs.h.ReplyNow(caller, host.NotReady())
 	}
 }
+
+// Signer answers a Lookup of a wire.SignerInUse.
+func (rs *Reads) Signer(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.Lookup) {
+	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, rs.metered(caller, token, func() {
+		rs.h.Reply(caller, &wire.Fate{Consumed: m.Note != wire.SignerInUse(rs.chains.Signer(s, m.Mailbox))})
+	})))
+}
