@@ -43,7 +43,7 @@ func (c *Client) UpdatePresence(ctx context.Context, key Key, update func(*Prese
 		if err != nil || !update(&p) {
 			return err
 		}
-		won, err := c.appendSide(ctx, side, last, fields(p.code))
+		won, err := c.appendControl(ctx, side, last, fields(p.code))
 		if err != nil || won != nil {
 			return err
 		}

@@ -33,11 +33,21 @@ func (c *Client) appendSide(ctx context.Context, side Key, last *Header, value c
 
 // appendBy is appendSide with a call's options. Its Key is the side chain's.
 func (c *Client) appendBy(ctx context.Context, call link.Call, last *Header, value codec.Value) (*Header, error) {
+	return c.appendAs(ctx, call, wire.Submit{Claim: sideClaim}, last, value)
+}
+
+// appendControl is appendSide for a rare, small value that low disks must not keep out.
+func (c *Client) appendControl(ctx context.Context, side Key, last *Header, value codec.Value) (*Header, error) {
+	return c.appendAs(ctx, link.Call{Key: &side}, wire.Submit{Claim: sideClaim, Control: true}, last, value)
+}
+
+func (c *Client) appendAs(ctx context.Context, call link.Call, submit wire.Submit, last *Header, value codec.Value) (*Header, error) {
 	t, err := keyed.Next(c.net, *call.Key, last, value)
 	if err != nil {
 		return nil, err
 	}
-	committed, err := c.submitOnce(ctx, call, sideClaim, t)
+	submit.Transition = t
+	committed, err := c.propose(ctx, call, &submit)
 	if err != nil || committed.Headers[0].Hash(c.net) != t.Hash(c.net) {
 		return nil, err
 	}
@@ -46,8 +56,13 @@ func (c *Client) appendBy(ctx context.Context, call link.Call, last *Header, val
 
 // submitOnce proposes a transition without a Writer, and returns the headers from the one that was committed at its number.
 func (c *Client) submitOnce(ctx context.Context, call link.Call, claim format.Claim, t *format.Transition) (*Stretch, error) {
+	return c.propose(ctx, call, &wire.Submit{Claim: claim, Transition: t})
+}
+
+func (c *Client) propose(ctx context.Context, call link.Call, submit *wire.Submit) (*Stretch, error) {
 	c.wrote.Store(true)
-	call.Body = &wire.Submit{Claim: claim, Transition: t}
+	t := submit.Transition
+	call.Body = submit
 	committed, _, err := link.Do(ctx, c.pool, call, func(s *Stretch) error {
 		if len(s.Headers) == 0 || s.Headers[0].Number != t.Number {
 			return errors.New("it answered for another transition")

@@ -195,7 +195,7 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	case *wire.Claim:
 		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}, nil)
 	case *wire.Submit:
-		writer := chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim}
+		writer := chain.Writer{Token: call.Sender, Custody: custody, Claim: m.Claim, Control: m.Control}
 		c.reads.Approved(s, caller, call.Sender, m.Transition, func() { c.chains.Write(s, caller, name, writer, m.Transition) })
 	case *wire.Close:
 		c.chains.Write(s, caller, name, chain.Writer{Token: call.Sender, Claim: format.Closing, Closes: m.Account.ID(c.h.Net)}, nil)

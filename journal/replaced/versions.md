@@ -11,3 +11,4 @@
 | `TestARepeatInAnOutageGetsTheFoldersAnswerBeforeCloseReturns`, `outage-calls-a-lost-payment-saved.sh` | `TestARepeatInAnOutageIsInDoubtBeforeCloseReturns` |
 | `fate-calls-a-lost-note-waiting.sh` | `TestALostDirectNoteIsUnknownUntilItsRepeatSendsItAgain`, `TestOnlyTheOperatorsSayThatADirectNoteIsSaved`, `TestTheBrowserClientSendsALostDirectNoteAgain` |
 | `old-standby-calls-a-lost-payment-saved.sh` | `TestAStandbyThatReadOnAfterALossDoesNotCallTheLostPaymentSaved`, `TestAFolderThatWroteOnAfterALossDoesNotCallTheLostPaymentSaved` |
+| `low-disks-hide-a-desk.sh`, `standby-lacks-what-receive-consumed.sh` | `TestADeskRecordsWhereItRunsOnLowDisks`, `TestADeskThatStartsOnLowDisksHasEveryFolderKeepNotes` |

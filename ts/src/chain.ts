@@ -109,7 +109,7 @@ export class Chain {
       check(first.number === transition.header.number, "bad_reply", "it answered for another transition");
       return this.#same(first, transition.header);
     };
-    return ask(this.pool, { type: "submit", claim: this.#claim, transition, signer: this.key }, "stretch", isIt, withheld);
+    return ask(this.pool, { type: "submit", claim: this.#claim, transition, control: false, signer: this.key }, "stretch", isIt, withheld);
   }
 
   /** Reports whether a header is the one committed at its number, which the chain must have reached. */

@@ -17,7 +17,7 @@ const Request = union({
   send: struct({ notes: list(f.Note, 4096) }),
   fetch: struct({ cursor: Cursor, maxBytes: u32, wait: bool }),
   claim: struct({ claim: f.Claim }),
-  submit: struct({ claim: f.Claim, transition: f.Transition }),
+  submit: struct({ claim: f.Claim, transition: f.Transition, control: bool }),
   readChain: struct({ partition: f.Address, from: u64, changes: bool }),
   readRoot: struct({ account: f.Account }),
   lookup: struct({ mailbox: f.Address, note: f.NoteID }),

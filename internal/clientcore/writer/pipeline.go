@@ -36,6 +36,11 @@ type Transition struct {
 // unheld reports whether no operator can ever commit it, unless it is sent again.
 func (t *Transition) unheld() bool { return t.open == 0 && !t.doubt }
 
+// control reports whether it only records the writer's own affairs, which low disks keep room for.
+func (t *Transition) control() bool {
+	return len(t.Payments)+len(t.Signed.Consumed)+len(t.Signed.Outputs) == 0
+}
+
 func (t *Transition) doomed() bool { return t.beaten || t.Rejected != nil }
 
 // Pipeline returns the transitions that are signed and not known to be committed, in order.
@@ -85,7 +90,7 @@ func (m *Machine) sendPipeline() (wait time.Duration) {
 
 func (m *Machine) submit(p *pool.Pool, t *Transition) {
 	claim := m.claim.Claim
-	t.attempt = p.Send(m.route.operator, &m.Key, &wire.Submit{Claim: claim, Transition: t.Signed}, func(a *pool.Attempt, answer pool.Answer) {
+	t.attempt = p.Send(m.route.operator, &m.Key, &wire.Submit{Claim: claim, Transition: t.Signed, Control: t.control()}, func(a *pool.Attempt, answer pool.Answer) {
 		m.host.Later(func() { m.answered(t, claim, a, answer) })
 	})
 	if t.attempt == nil {

@@ -139,12 +139,15 @@ const MaxPipeline = 32
 type Submit struct {
 	Claim      format.Claim
 	Transition *format.Transition
+	// Control lets a small transition that moves no note use the room that low disks keep for such writes. A token has little of that.
+	Control bool
 }
 
 // Code implements codec.Value.
 func (m *Submit) Code(c *codec.Coder) {
 	m.Claim.Code(c)
 	codec.Ref(c, &m.Transition)
+	c.Bool(&m.Control)
 }
 
 // Check checks the transition.

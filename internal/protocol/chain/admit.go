@@ -27,6 +27,7 @@ type Writer struct {
 	Custody format.Custody
 	Claim   format.Claim
 	Closes  format.Hash // the account that the desk has left, with the claim format.Closing
+	Control bool        // as in its Submit
 }
 
 // A call is a writer's Claim, or with a transition its Submit.
@@ -74,7 +75,7 @@ func (cs *Chains) enqueue(s *host.Replica, name format.Address, q *call) {
 		problem = c.deniesWriter(q)
 	}
 	if problem == nil {
-		problem = c.affordChain(q.Token)
+		problem = c.affordChain(q)
 	}
 	if problem != nil {
 		cs.h.ReplyNow(caller, problem)
@@ -221,21 +222,22 @@ func (c *chain) tailBytes() (bytes int) {
 }
 
 // admits returns why a transition is not worth checking now, or nil.
-func (c *chain) admits(t *format.Transition, token format.TokenID) *wire.Problem {
+func (c *chain) admits(q *call) *wire.Problem {
+	t := q.t
 	if c.h.Now < c.restUntil {
 		return wire.Problemf(wire.Overloaded, "the chain's last transition was costly to check, and failed")
 	}
-	if !c.lanes.Takes(c.shard) && (len(t.Consumed) == 0 && !c.letsGo(t) || t.Adds() > smallBytes) {
+	if !c.lanes.Takes(c.shard) && (len(t.Consumed) == 0 && !c.letsGo(t) || t.Adds() > smallBytes) && !c.rationed(q) {
 		return c.noRoom("takes only small transitions that consume notes")
 	}
-	return c.outputs.Admits(t, token)
+	return c.outputs.Admits(t, q.Token)
 }
 
 func (c *chain) append(q *call) bool {
 	if len(c.tail) >= wire.MaxTail || c.tailBytes() >= maxTailBytes {
 		return false
 	}
-	problem, checked := c.admits(q.t, q.Token), c.checked
+	problem, checked := c.admits(q), c.checked
 	if problem == nil {
 		var waits bool
 		if problem, waits = c.spendsPruned(q); waits {

@@ -87,6 +87,7 @@ type Chains struct {
 	marks []uint64
 
 	added      map[format.TokenID]int // bytes, since the disks became low
+	ration     ration                 // likewise
 	shortUntil time.Duration          // they count as low until then
 
 	copying

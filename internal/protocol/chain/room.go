@@ -22,6 +22,35 @@ const (
 	shortFor = time.Second // after the last write that lacked room, since another shard's peers may have plenty
 )
 
+// A desk must also be able to say where it runs, and that its notes are to be kept. So a low disk keeps some
+// room for small control writes, which move no note. Clients mark them, so that their other writes cannot use it up.
+const (
+	controlBytes = 4 << 10 // of one transition
+	tokenRation  = 256 << 10
+	allRations   = 32 << 20
+)
+
+// A ration is what control writes have added since the disks became low.
+type ration struct {
+	byToken map[format.TokenID]int
+	all     int
+}
+
+// rationed reports whether a call is a control write for which there is room.
+func (c *chain) rationed(q *call) bool {
+	control := q.Control && len(q.t.Consumed)+len(q.t.Outputs) == 0 && q.t.Adds() <= controlBytes
+	return control && c.lanes.Space < lane.Exhausted && c.ration.byToken[q.Token] < tokenRation && c.ration.all < allRations
+}
+
+func (c *chain) drawRation(token format.TokenID, bytes int) {
+	if c.ration.byToken == nil {
+		c.ration.byToken = map[format.TokenID]int{}
+	}
+	c.ration.byToken[token] += bytes
+	c.ration.all += bytes
+	c.shortUntil = c.h.Now + shortFor
+}
+
 // noRoom is the refusal of a write for lack of room. What is known of the peers' disks may be old, so it asks them.
 func (c *chain) noRoom(rule string) *wire.Problem {
 	if c.lanes.Space != lane.Roomy {
@@ -55,7 +84,7 @@ func (c *chain) putsOff(number uint64) bool {
 func (c *chain) afford(token format.TokenID, bytes int) *wire.Problem {
 	if c.lanes.Takes(c.shard) {
 		if c.h.Now >= c.shortUntil {
-			c.added = nil
+			c.added, c.ration = nil, ration{}
 		}
 		return nil
 	}
@@ -75,14 +104,18 @@ func (c *chain) afford(token format.TokenID, bytes int) *wire.Problem {
 }
 
 // affordChain is afford for the record that a chain's first call makes.
-func (c *chain) affordChain(token format.TokenID) *wire.Problem {
+func (c *chain) affordChain(q *call) *wire.Problem {
 	if c.Promise != (format.Term{}) || c.committed() > 0 || c.lanes.Takes(c.shard) {
+		return nil
+	}
+	if c.rationed(q) {
+		c.drawRation(q.Token, chainBytes)
 		return nil
 	}
 	if c.boxes.Usage(c.name).Notes == 0 {
 		return c.noRoom("starts a chain only to consume notes")
 	}
-	return c.afford(token, chainBytes)
+	return c.afford(q.Token, chainBytes)
 }
 
 // checkAndCharge is check for the owner of a term, who also answers for the room that the transition takes.
@@ -91,7 +124,9 @@ func (c *chain) checkAndCharge(q *call) (*entry, *wire.Problem) {
 	if problem != nil {
 		return nil, problem
 	}
-	if problem := c.afford(q.Token, c.growth(e)); problem != nil {
+	if growth := c.growth(e); growth > 0 && c.rationed(q) {
+		c.drawRation(q.Token, growth)
+	} else if problem := c.afford(q.Token, growth); problem != nil {
 		c.spentSet().Unspend(c.Tail.Number)
 		return nil, problem
 	}
