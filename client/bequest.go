@@ -3,16 +3,21 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
 // A desk that holds nothing and owes nobody may still get a payout or a return back. So it names an heir by itself as it
 // leaves, and sends it the keys and the sums that it takes to credit those: its bequest. That is one note, and holds no money.
 // So the desk need not wait until the heir has consumed it. The heir lets such a desk's returns wait for it instead.
+//
+// The removal may yet lose, so the desk keeps the records, and the heir adopts them only once the desk has left.
 
-const adviceHandOver = "payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays"
+const (
+	adviceHandOver  = "payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays"
+	reasonDeskStays = "it holds the records of a desk that was to leave, and another change came first"
+)
 
 // planBequest returns the records that a desk must leave to an heir, and that heir, or ErrStranded if it takes a hand-over.
 func (w *Writer) planBequest(ctx context.Context, named *Address) (records []string, heir *Address, err error) {
@@ -25,7 +30,7 @@ func (w *Writer) planBequest(ctx context.Context, named *Address) (records []str
 		}
 	}
 	if len(records) == 0 {
-		return nil, nil, nil
+		return nil, named, nil
 	}
 	handedTo, handedErr := w.lastHandedTo()
 	account, accountErr := w.client.joinedAccount(ctx, w.key)
@@ -46,23 +51,27 @@ func (w *Writer) planBequest(ctx context.Context, named *Address) (records []str
 	return nil, nil, stranded(adviceHandOver)
 }
 
-// bequeath sends a bequest to the heir that the chain names, and submits the desk's removal once that is in the heir's mailbox.
-// It cannot be taken back, so no error says that nothing has changed.
-func (w *Writer) bequeath(ctx context.Context, records []string, heir Address, submit func() error) error {
-	err := w.commitDuty(ctx, func() { w.leaving.estate = records })
-	if left, getErr := w.book.register.Get(records[0]); err == nil && (left != nil || getErr != nil) {
-		err = errNoRoomToLeave
+// judgeBequest postpones a bequest until its version of the account exists, and discards it unless that has removed its desk.
+// It runs outside the loop.
+func (w *Writer) judgeBequest(ctx context.Context, note *Incoming) {
+	var estate ledger.Estate
+	account := w.account.Load()
+	if !note.Debts || note.Discarded != "" || account == nil || codec.Decode(note.Memo, &estate) != nil || estate.Version == 0 {
+		return
 	}
-	if err == nil {
-		_, err = w.client.awaitDelivery(ctx, w.key.Address(), heir)
+	desk := note.From
+	if note.Stamp.IsBounce() { // its heir has left too
+		desk = note.Returns.Partition
+	} else if note.Direct() || note.Stamp.Account != account.ID(w.client.net) { // a stranger's must not wait
+		return
 	}
-	if err == nil {
-		err = submit()
+	amended, err := w.client.readAccount(ctx, w.key, account, estate.Version)
+	note.postponeOn(err)
+	if amended == nil {
+		note.postponed = true
+	} else if !amended.HasLeft(desk) {
+		note.Memo, note.Discarded = nil, reasonDeskStays
 	}
-	if err != nil {
-		return fmt.Errorf("%w: the desk has named %v as its heir, and takes no more payments: %s", ErrInDoubt, heir, err.Error())
-	}
-	return nil
 }
 
 // awaitBequest postpones a return for a colleague whose heir this desk is, while it lacks that one's key. It runs outside the loop.

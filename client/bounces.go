@@ -216,6 +216,7 @@ func (d *draft) keepRefused(note *Incoming) (reason string) {
 		reason = d.credit(note)
 	}
 	switch {
+	case d.account != nil && isOverflow(reason): // it waits for room
 	case reason != "" && note.resend != nil:
 		d.needHeir()
 		d.payReturn(strangersMoney, *note.resend)

@@ -46,7 +46,7 @@ func (w host) Draft() writer.Draft {
 	takesNotes := w.roomForNotes()
 	d := w.beginDraft(w.core.Now, w.tip())
 	p := &pending{Event: d.Event, signed: new(format.Transition), lowDisks: d.lowDisks, statesPolicy: w.duties.policyDue}
-	if takesNotes {
+	if takesNotes && !w.leaving.final {
 		d.Received = slices.Grow(d.Received, min(w.maxConsumed(), w.intake.waitingCount()))
 		p.signed.Sources, p.sizes, p.weight = w.intake.take(w.maxConsumed(), d.consume)
 	}
@@ -64,6 +64,9 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	batch := p.Content.([]Outgoing)
 	if !d.writer.mayPay(p) || !d.writer.desksAreOpen(d.draft, batch[0].Payment) {
 		return false, nil // those behind it wait too, so that payments keep their order
+	}
+	if d.writer.leaving.final {
+		return true, errStandsStill
 	}
 	if d.writer.paysForgotten(batch) {
 		return true, errPayeeForgotten
@@ -89,7 +92,7 @@ func (d drafting) End() (*writer.Transition, error) {
 	}
 	w.lastMade = now
 	w.endDraft(now, d.draft)
-	p.custody, p.leaving = w.nextCustody(), w.leaving.stated
+	p.custody, p.leaving, p.final, p.unlists = w.nextCustody(), w.leaving.stated, w.leaving.final, d.draft.unlists
 	var carries bool
 	p.roster, carries = w.tip().roster.Next(w.tip().Number+1, d.draft.account)
 	if carries {
@@ -98,7 +101,7 @@ func (d drafting) End() (*writer.Transition, error) {
 	keep := w.askToKeep()
 	p.statesKeep = keep != nil
 	p.signed.Change = format.Public{
-		Keep: keep, Junk: w.leaveOutJunk(p), Custody: p.custody, Roster: p.roster, Leaving: p.leaving, Snapshot: snapshot,
+		Keep: keep, Junk: w.leaveOutJunk(p), Custody: p.custody, Roster: p.roster, Leaving: p.leaving, Final: p.final, Snapshot: snapshot,
 	}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }

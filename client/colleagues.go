@@ -20,12 +20,16 @@ const (
 
 // refreshAccount reads the account's amendments. It runs outside the loop.
 func (w *Writer) refreshAccount(ctx context.Context, known *Account) (*Account, error) {
-	latest, err := w.client.Latest(ctx, w.key, known)
-	if err == nil && latest.Version() > known.Version() {
-		w.inLoop(func() { w.account.Store(latest.Newer(w.account.Load())) })
+	amended, err := w.client.readAccount(ctx, w.key, known, 0)
+	if denied(err) { // as for a desk that has left
+		return known, nil
 	}
-	if err == nil {
-		w.readRoster.Store(true)
+	latest := known.Newer(amended)
+	if err == nil && (latest.Version() > known.Version() || !w.readRoster.Load()) {
+		w.inLoop(func() {
+			w.account.Store(latest.Newer(w.account.Load()))
+			w.readRoster.Store(true)
+		})
 	}
 	return latest, err
 }
@@ -40,7 +44,7 @@ func (w *Writer) glanceAtAccount(known *Account) {
 }
 
 func (w *Writer) followAccount() {
-	for pause.For(w.life, rosterEvery) {
+	for closed := 0; pause.For(w.life, rosterEvery); closed = w.closeLeavers(closed) {
 		_, _ = w.refreshAccount(w.life, w.account.Load()) // an outage is for the writes to report
 	}
 }

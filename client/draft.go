@@ -39,6 +39,7 @@ type draft struct {
 	sealedBytes int
 	holds       bool // it put a return in the register, for a full mailbox
 	paced       bool // it put one there, having sent as many as it may
+	unlists     bool // it dropped assets from the list, which only a checkpoint can say
 	postpones   bool // it left a note in the mailbox
 	returns     int  // that it sends
 	maxReturns  int
@@ -121,7 +122,7 @@ func (d *draft) consume(note *Incoming) bool {
 		note.postponed, d.postpones = true, true
 		return false
 	}
-	if len(d.Received) > 0 && (!d.hasRoom() || note.PassTo != nil && d.size+len(note.Memo) > maxSizeForNotes) {
+	if len(d.Received) > 0 && (!d.hasRoom() || note.PassTo != nil && d.size+len(note.Memo) > maxSizeForNotes) || !d.makeRoomFor(note) {
 		return false
 	}
 	sent := cmp.Or(note.asSent, note) // Accept may have changed it
@@ -142,6 +143,10 @@ func (d *draft) consume(note *Incoming) bool {
 		note.Discarded = d.redeem(note, sent.Memo)
 	default:
 		note.Discarded = d.creditIfTrusted(note)
+	}
+	if d.awaitsRoom(note) {
+		note.postponed, d.postpones = true, true
+		return false
 	}
 	if note.Discarded != "" {
 		note.Discarded = strings.ToValidUTF8(note.Discarded[:min(len(note.Discarded), ledger.MaxReason)], "")

@@ -99,7 +99,7 @@ func (w *Writer) mustWrite(now time.Time) bool {
 	if w.untilStep(now) == 0 {
 		return true
 	}
-	mustState := (w.duties.policyDue || w.duties.keepDue) && w.duties.policyUrgent
+	mustState := (w.duties.policyDue || w.duties.keepDue) && w.duties.policyUrgent || w.mustResume()
 	return w.mustBind() || w.mustNameRecovery() || w.leaving.due() || mustState && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -118,9 +119,24 @@ func (w *Writer) StallSearches() { w.inLoop(func() { w.checking = true }) }
 // SuccessorOf returns where the writer sends a return that has bounced from a closed desk.
 func (w *Writer) SuccessorOf(desk Address) (*Address, error) { return w.successorOf(desk) }
 
-// LeaveWith is what Amend does for a desk after its first check.
-func (w *Writer) LeaveWith(ctx context.Context, submit func() error) error {
-	return w.leaveWith(ctx, submit)
+// StandStill is what Amend does for a desk after its first check.
+var StandStill = (*Writer).standStill
+
+// TakeLeave is all that Amend does for a desk before it submits the amendment.
+func (c *Client) TakeLeave(ctx context.Context, key Key, p *Proposal) (*format.Farewell, error) {
+	return c.takeLeave(ctx, key, p)
+}
+
+// Pause is the first step of that.
+func (w *Writer) Pause(ctx context.Context) error {
+	w.inLoop(func() { w.leaving.pauses = true })
+	return errors.Join(w.Claim(ctx), w.stateLeaving(ctx, new(format.Leaving)))
+}
+
+// SubmitAmendment is Amend that closes no chain.
+func (c *Client) SubmitAmendment(ctx context.Context, key Key, p *Proposal, approvals []Approval) error {
+	_, err := c.submitAmendment(ctx, key, &format.Amendment{Proposal: *p, Approvals: approvals})
+	return err
 }
 
 // CheckMayBegin is the check that a hand-over makes before it hands anything over.

@@ -33,9 +33,14 @@ type leaving struct {
 	wanted   *format.Leaving // for the next transition to state, if restates is set
 	restates bool
 	estate   []string // the records for the next transition to hand over
+
+	// These are for removal.go.
+	pauses bool      // it is this writer that has paused the desk
+	last   *lastStep // for the next transition to make
+	final  bool      // the chain or the pipeline is
 }
 
-func (l *leaving) due() bool { return l.restates || len(l.estate) > 0 }
+func (l *leaving) due() bool { return l.restates || len(l.estate) > 0 || l.last != nil }
 
 // HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
 // It first consumes what waits. After that the desk consumes only what cannot go back or on to the heir.
@@ -48,6 +53,9 @@ func (w *Writer) HandOver(ctx context.Context, heir Address) error {
 func (w *Writer) handOver(ctx context.Context, heir Address) error {
 	if err := w.Claim(ctx); err != nil {
 		return err
+	}
+	if w.isFinal() {
+		return invalid(errStandsStill)
 	}
 	if err := w.checkHeir(ctx, heir); err != nil {
 		return err
@@ -135,20 +143,14 @@ func (c *Client) checkStays(ctx context.Context, account *Account, heir Address)
 // checkSameHeir refuses to split the debts, since wallets learn of only one heir.
 func (w *Writer) checkSameHeir(ctx context.Context, heir Address) error {
 	earlier, err := w.lastHandedTo()
-	if err != nil {
+	if err != nil || earlier == nil {
 		return err
 	}
-	for earlier != nil && *earlier != heir {
-		standing, err := w.client.standing(ctx, *earlier, true)
-		if err != nil {
-			return err
-		}
-		if !standing.Closed {
-			return invalid(fmt.Errorf("a part has gone to %v, so the rest must go there too, or to its heir once it has left", *earlier))
-		}
-		earlier = heirOf(standing)
+	line, ended, err := standings{}.line(ctx, w.client, *earlier, isOpen)
+	if err != nil || ended || line[len(line)-1] == heir {
+		return err
 	}
-	return nil
+	return invalid(fmt.Errorf("a part has gone to %v, so the rest must go there too, or to its heir once it has left", line[len(line)-1]))
 }
 
 // lastHandedTo returns the heir that has got a part of the desk's books, or nil.
@@ -272,26 +274,43 @@ func (w *Writer) handBalances(ctx context.Context, heir Address) error {
 
 // reviewLeaving reads whether the desk is leaving, as the pipeline leaves the register.
 func (w *Writer) reviewLeaving() error {
-	value, err := w.recorded(ledger.LeavingKey(w.key))
-	w.leaving.stated = nil
-	if err == nil && value != nil {
-		w.leaving.stated = new(format.Leaving)
-		err = codec.Decode(value, w.leaving.stated)
+	final, err := w.readFinal()
+	w.leaving.final = final != nil
+	if final != nil {
+		w.leaving.stated = &final.Leaving
+		return nil
 	}
-	if err != nil || w.leaving.stated != nil && w.leaving.stated.Heir != nil {
-		return err
+	record, recordErr := w.recorded(ledger.LeavingKey(w.key))
+	stated, statedErr := w.readLeaving(record)
+	w.leaving.stated = stated
+	return errors.Join(err, recordErr, statedErr)
+}
+
+// readLeaving returns what a chain that is not final must state, given its record of that.
+func (w *Writer) readLeaving(record []byte) (stated *format.Leaving, _ error) {
+	if record != nil {
+		stated = new(format.Leaving)
+		if err := codec.Decode(record, stated); err != nil || stated.Heir != nil {
+			return stated, err
+		}
 	}
 	// An earlier key's word does not bind this one. But what it handed over is gone, and wallets must find that.
 	heir, err := w.lastHandedTo()
 	if heir != nil {
-		w.leaving.stated = &format.Leaving{Heir: heir}
+		stated = &format.Leaving{Heir: heir}
 	}
-	return err
+	return stated, err
 }
 
 // draftLeaving puts into a draft what is due.
 func (w *Writer) draftLeaving(d *draft) {
 	l := &w.leaving
+	if w.mustResume() {
+		w.draftResuming(d)
+	}
+	if l.last != nil {
+		w.draftLastStep(d, l.last)
+	}
 	if l.restates {
 		var record []byte
 		if l.wanted != nil {
@@ -306,7 +325,7 @@ func (w *Writer) draftLeaving(d *draft) {
 	if len(l.estate) > 0 && l.stated != nil && l.stated.Heir != nil {
 		d.handEstate(*l.stated.Heir, l.estate)
 	}
-	l.estate = nil
+	l.estate, l.last = nil, nil
 }
 
 // needHeir has a desk record the key of its outputs, so that it cannot leave until it has handed that over.
@@ -321,18 +340,26 @@ func (d *draft) needHeir() {
 	}
 }
 
-// dropWhatGoesBack takes out of a page what a leaving desk does not consume.
-func (w *Writer) dropWhatGoesBack(page *wire.Page, leaving *format.Leaving) {
+// dropWhatGoesBack takes out of a page what a leaving desk does not consume. A final one consumes nothing.
+func (w *Writer) dropWhatGoesBack(page *wire.Page, leaving *format.Leaving, final bool) {
 	account := w.account.Load()
 	for i := range page.Runs {
 		run := &page.Runs[i]
-		run.Notes = slices.DeleteFunc(run.Notes, func(n Note) bool { return !cannotGoBack(w.client.net, account, leaving, n.Stamp) })
+		run.Notes = slices.DeleteFunc(run.Notes, func(n Note) bool { return final || !cannotGoBack(w.client.net, account, leaving, n.Stamp) })
 	}
 }
 
 // handEstate moves records from the register into a note. No amount moves: the balance fell when the wallets were paid.
 func (d *draft) handEstate(heir Address, keys []string) {
-	var estate ledger.Estate
+	d.sendEstate(heir, keys, 0)
+	for _, key := range keys {
+		d.set(key, nil)
+	}
+}
+
+// sendEstate copies records into a note, which a version above 0 makes a bequest.
+func (d *draft) sendEstate(heir Address, keys []string, version uint64) {
+	estate := ledger.Estate{Version: version}
 	for _, key := range keys {
 		debt := ledger.Debt{Key: key}
 		if desk, isKey := strings.CutPrefix(key, ledger.OutputKeyPrefix); isKey {
@@ -347,7 +374,6 @@ func (d *draft) handEstate(heir Address, keys []string) {
 		} else if loaded {
 			estate.Debts = append(estate.Debts, debt)
 		}
-		d.set(key, nil)
 	}
 	d.relay(Outgoing{Payment: Payment{To: heir, Memo: codec.Encode(&estate)}, Route: Route{Debts: true}})
 }
@@ -387,7 +413,7 @@ func (d *draft) adoptEstate(note *Incoming) (reason string) {
 // recordHanded remembers a leaving desk's outputs to its heir. The desk may close only once the heir has consumed them,
 // or a wallet could be sent there before its money.
 func recordHanded(p *pending, outputs []output) {
-	if p.leaving == nil || p.leaving.Heir == nil {
+	if p.leaving == nil || p.leaving.Heir == nil || p.final {
 		return
 	}
 	for i, out := range outputs {

@@ -21,9 +21,7 @@ const deliveryPoll = 100 * time.Millisecond
 var ErrStranded = errors.New("money could be lost for good")
 
 // Leavers returns the desks that a proposal removes.
-func Leavers(p *Proposal) []Address {
-	return slices.DeleteFunc(slices.Clone(p.Roster.Left), p.Account.HasLeft)
-}
+func Leavers(p *Proposal) []Address { return p.Leavers() }
 
 // CheckLeavers returns an ErrInvalid if a proposal removes a desk that has not bound its chain to the account.
 // Such a chain could not be closed, and the desk could still bind it afterwards.
@@ -38,66 +36,6 @@ func (c *Client) CheckLeavers(ctx context.Context, key Key, p *Proposal) error {
 		}
 	}
 	return nil
-}
-
-// windUp returns ErrStranded unless key can show that each desk that leaves has nothing left, and then stops that desk consuming
-// and calls submit. If that is too late, or something has come meanwhile, the desk goes on as before.
-// Only a desk's own key can see that. Its signature does not tell, since money may have come to it after it signed.
-func (c *Client) windUp(ctx context.Context, key Key, p *Proposal, submit func() error) error {
-	for _, desk := range Leavers(p) {
-		if desk != key.Address() {
-			return fmt.Errorf("%w: only %v can see whether it holds any, so have that desk apply the change, and remove one desk at a time", ErrStranded, desk)
-		}
-	}
-	if left, err := c.HasLeft(ctx, key.Address()); err != nil {
-		return err
-	} else if left {
-		return submit()
-	}
-	return c.withScratchWriter(ctx, key, func(w *Writer) error {
-		if err := w.checkWoundUp(ctx); err != nil {
-			return err
-		}
-		err := w.leaveWith(ctx, submit)
-		if err != nil && ctx.Err() != nil && !errors.Is(err, ErrInDoubt) && !turnsDown(err) {
-			return fmt.Errorf("%w: the desk may be leaving, and then takes no payments, so apply the change again: %w", ErrInDoubt, err)
-		}
-		return err
-	})
-}
-
-// leaveWith checks again, since a running writer may have consumed something, and is fenced only now.
-// A desk that is leaving says so again, so that operators which an earlier release ran then record it too.
-func (w *Writer) leaveWith(ctx context.Context, submit func() error) error {
-	if err := w.Claim(ctx); err != nil {
-		return err
-	}
-	var named *Address
-	w.inLoop(func() {
-		if w.leaving.stated != nil {
-			named = w.leaving.stated.Heir
-		}
-	})
-	_, heir, err := w.planBequest(ctx, named)
-	if err != nil {
-		return err
-	}
-	return w.leaveIf(ctx, heir, func() error {
-		if err := w.checkWoundUp(ctx); err != nil {
-			return fmt.Errorf("%w. If the desk was running, start it again", err)
-		}
-		if err := w.client.lookLast(ctx, w.key); err != nil {
-			return err
-		}
-		if heir == nil {
-			return submit()
-		}
-		records, _, err := w.planBequest(ctx, heir) // which its own key has joined
-		if err != nil {
-			return err
-		}
-		return w.bequeath(ctx, records, *heir, submit)
-	})
 }
 
 // CheckWoundUp returns ErrStranded, with what to do, unless a desk can leave without loss. It fences nobody.

@@ -202,8 +202,7 @@ func TestADeskThatIsRefusedItsLeavingGoesOnConsuming(t *testing.T) {
 	try.OK(t, tr.client.CheckWoundUp(t.Context(), desk))
 	tr.pay(stayer, usd(desk, 1))
 	tr.receive(desk, 1)
-	submit := func() error { return errors.New("the change was submitted") }
-	if err := writer.LeaveWith(t.Context(), submit); !errors.Is(err, client.ErrStranded) {
+	if err := client.StandStill(writer, t.Context(), tr.account); !errors.Is(err, client.ErrStranded) {
 		t.Fatalf("leaving with a balance: %v", err)
 	}
 	tr.pay(stayer, usd(desk, 10))

@@ -2,14 +2,59 @@ package client_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
+
+// fillAssets has the bank deposit 1 of each of so many assets that a desk which lists USD can list no other.
+func (tr *treasury) fillAssets(desk client.Key) {
+	tr.t.Helper()
+	var notes []client.Note
+	for i := range ledger.MaxAssets - 1 {
+		notes = append(notes, try.Value(client.Seal(tr.Network, tr.bank, client.Payment{To: desk.Address(), Asset: fmt.Sprintf("%032d", i), Amount: 1})))
+	}
+	for batch := range slices.Chunk(notes, 1024) {
+		for _, r := range tr.client.SendNotes(tr.t.Context(), batch...) {
+			expect(tr.t, r, client.Saved)
+		}
+	}
+	tr.receive(desk, 0)
+}
+
+func TestAnHeirAtItsLimitOfAssetsLosesNothing(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	heir, leaver, other, shop := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
+	holds := func(asset string) uint64 {
+		return try.Value(ours.client.Balance(t.Context(), heir)).Balances.Of(asset).Lo
+	}
+	ours.fillAssets(heir)
+	for _, asset := range []string{"GOLD", "TIN"} {
+		ours.sendFrom(ours.bank, client.Payment{To: leaver.Address(), Asset: asset, Amount: 500})
+	}
+	ours.receive(leaver, 2)
+	ours.pay(leaver, client.Payment{To: shop.Address(), Asset: "TIN", Amount: 500})
+	ours.succeed(leaver, heir)
+	ours.eventually("the leaver's GOLD and the shop's return both wait", func() bool {
+		theirs.receive(shop, 0)
+		ours.receive(heir, 0)
+		return len(try.All(ours.client.Inbox(t.Context(), heir))) == 2
+	})
+
+	for i := range 2 {
+		ours.pay(heir, client.Payment{To: other.Address(), Asset: fmt.Sprintf("%032d", i), Amount: 1})
+	}
+	ours.receive(heir, 0)
+	if holds("GOLD") != 500 || holds("TIN") != 500 {
+		t.Fatalf("with room for both, the heir holds %d GOLD and %d TIN", holds("GOLD"), holds("TIN"))
+	}
+}
 
 func TestMoneyFollowsALongLineOfHeirs(t *testing.T) {
 	const leavers = 66

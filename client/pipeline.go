@@ -20,6 +20,8 @@ type pending struct {
 
 	repeated     []ledger.Edit // if it is a snapshot; only until it is signed
 	lowDisks     bool          // it was kept small
+	unlists      bool          // it must be a checkpoint
+	final        bool          // its change is the farewell, and so is kept small too
 	statesPolicy bool
 	statesKeep   bool
 	leaving      *format.Leaving // that its change states

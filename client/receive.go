@@ -71,15 +71,17 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 		}
 	}
 	operator := make(chan int, 1)
+	var pass context.Context // which ends when the filter no longer holds
 	if err := w.await(ctx, func() bool {
 		if follow {
 			w.urgePolicy()
 		}
 		ready := w.core.Writable() && w.mayReceive()
 		if ready {
-			if stated := w.leaving.stated; stated != nil {
-				box.filter = func(page *wire.Page) { w.dropWhatGoesBack(page, stated) }
+			if stated, final := w.leaving.stated, w.leaving.final; stated != nil {
+				box.filter = func(page *wire.Page) { w.dropWhatGoesBack(page, stated, final) }
 			}
+			pass = w.intake.currentPass()
 			operator <- w.core.Operator()
 		}
 		return ready
@@ -87,7 +89,6 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 		return false, err
 	}
 	box.operator = <-operator
-	pass := w.intake.currentPass()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(pass, cancel)()
@@ -209,6 +210,7 @@ func (w *Writer) interpret(ctx context.Context, a *arrivals) error {
 		if note.Stamp.IsBounce() && !w.options.Opaque {
 			w.openBounce(a.sealed[i], note)
 		}
+		w.judgeBequest(ctx, note)
 		w.awaitBequest(ctx, note, known)
 		w.resolveStandIn(ctx, note, known)
 		if w.options.Accept != nil && note.Discarded == "" && !note.postponed {

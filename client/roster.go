@@ -34,29 +34,36 @@ func denied(err error) bool {
 // Latest returns an account with all its amendments, verified.
 // Operators tell only its members of those, so for any other key it returns account itself.
 func (c *Client) Latest(ctx context.Context, key Key, account *Account) (*Account, error) {
-	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: Address(account.ID(c.net)), Changes: true}, 0)
-	switch {
-	case denied(err):
+	latest, err := c.readAccount(ctx, key, account, 0)
+	if denied(err) {
 		return account, nil
-	case err != nil:
+	}
+	return account.Newer(latest), err
+}
+
+// readAccount returns a version of an account, or for 0 the latest. It is nil if there is no such amendment.
+func (c *Client) readAccount(ctx context.Context, key Key, account *Account, version uint64) (*Account, error) {
+	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: Address(account.ID(c.net)), From: version, Changes: true}, 0)
+	if err != nil || len(page.Stretch.Headers) == 0 {
 		return nil, err
-	case len(page.Stretch.Headers) == 0:
-		return account, nil
 	}
 	// The certificate vouches for the signatures, which an audit checks again.
 	m, err := format.DecodeAmendment(page.Changes[0])
 	if err != nil {
 		return nil, err
 	}
-	latest := account.With(m.Roster, page.Stretch)
-	return account.Newer(latest), latest.Verify(c.net)
+	amended := account.With(m.Roster, page.Stretch)
+	if err := amended.Verify(c.net); err != nil {
+		return nil, err
+	}
+	return amended, nil
 }
 
 // Amend commits a proposal that enough desks have signed, closes the chains of the desks that have left,
 // and returns the amended account. The key may be any member's. But a change that removes a desk needs
 // that desk's key, and the desk must have nothing left: otherwise the error is ErrStranded. See Writer.HandOver.
 // After an error other than that, ErrInvalid or ErrSuperseded, call it again, with any key
-// that stays: a desk that left can pay until its chain is closed.
+// that stays if the desk has left. A desk that has begun to apply its removal stands still until that or another change is in force.
 func (c *Client) Amend(ctx context.Context, key Key, p *Proposal, approvals []Approval) (*Account, error) {
 	return c.amend(ctx, key, p, approvals, false)
 }
@@ -95,19 +102,17 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 	if err != nil {
 		return nil, err
 	}
-	var committed *Stretch
-	submit := func() (err error) {
-		t := amendment.Transition(c.net)
-		committed, err = c.submitOnce(ctx, link.Call{Key: &key}, format.Claim{}, t)
-		if err == nil && committed.Headers[0].SubRoot != t.SubRoot {
-			return ErrSuperseded
-		}
-		return err
-	}
 	if removes && !abandon {
-		err = c.windUp(ctx, key, p, submit)
-	} else {
-		err = submit()
+		amendment.Farewell, err = c.takeLeave(ctx, key, p)
+	}
+	var committed *Stretch
+	if err == nil {
+		committed, err = c.submitAmendment(ctx, key, &amendment)
+	}
+	if errors.Is(err, ErrSuperseded) && slices.Contains(p.Leavers(), key.Address()) {
+		if err := c.resume(ctx, key, &p.Account); err != nil {
+			return nil, fmt.Errorf("%w: another change came first, and the desk takes no payments until it runs or receives: %w", ErrInDoubt, err)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -123,11 +128,31 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 		}
 	}
 	for _, desk := range toClose {
-		call := link.Call{Body: &wire.Close{Account: *account, Desk: desk}, Key: &key}
-		_, _, closeErr := link.Do[*wire.Claimed](ctx, c.pool, call, nil)
-		err = cmp.Or(err, closeErr)
+		err = cmp.Or(err, c.closeChain(ctx, key, account, desk))
 	}
 	return account, err
+}
+
+// submitAmendment commits an amendment, once the bequest of a desk that it removes is in its heir's mailbox.
+func (c *Client) submitAmendment(ctx context.Context, key Key, m *format.Amendment) (committed *Stretch, err error) {
+	standsStill, heir := "the desk stands still", m.Farewell.Heir()
+	if heir != nil {
+		standsStill = fmt.Sprintf("the desk has named %v as its heir, and stands still", *heir)
+		_, err = c.awaitDelivery(ctx, key.Address(), *heir)
+	}
+	t := m.Transition(c.net)
+	if err == nil {
+		committed, err = c.submitOnce(ctx, link.Call{Key: &key}, format.Claim{}, t)
+	}
+	switch {
+	case err == nil && committed.Headers[0].SubRoot != t.SubRoot:
+		return nil, ErrSuperseded
+	case err == nil || m.Farewell == nil:
+		return committed, err
+	case turnsDown(err): // which would say that nothing has changed
+		err = errors.New(err.Error())
+	}
+	return nil, fmt.Errorf("%w: %s until this or another change is in force: %w", ErrInDoubt, standsStill, err)
 }
 
 // auditAmendments checks that enough desks signed each amendment, and that they account for all of a root's leaves.

@@ -46,8 +46,11 @@ func (w *Writer) sign(p *pending, tip *Event, account *Account) error {
 	}
 	change.Registered = p.registered
 	room := format.MaxChange
-	if p.lowDisks {
+	if p.lowDisks || p.final {
 		room = lowDiskSize / 4
+	}
+	if p.unlists {
+		t.Checkpoint = 0 // as if there had been none
 	}
 	ledger.Record(net, w.key, t, tip.Balances, change, room)
 	t.Sign(net, w.key)

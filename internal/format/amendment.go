@@ -125,15 +125,19 @@ func (p *Proposal) checkApproval(net *Network, digest Hash, s *Approval) error {
 type Amendment struct {
 	Proposal
 	Approvals []Approval
+	Farewell  *Farewell // of the desk that it removes; nil if it removes none, or abandons them
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. An amendment ends its input.
 func (m *Amendment) Code(c *codec.Coder) {
 	m.Proposal.Code(c)
 	codec.List(c, &m.Approvals, MaxPartitions)
+	if m.Farewell != nil || c.More() {
+		codec.Ref(c, &m.Farewell)
+	}
 }
 
-// Check checks the proposal, and that enough desks have signed it.
+// Check checks the proposal, that enough desks have signed it, and its farewell.
 func (m *Amendment) Check(net *Network) error {
 	if err := m.Proposal.Check(net); err != nil {
 		return err
@@ -152,7 +156,7 @@ func (m *Amendment) Check(net *Network) error {
 	if needed := int(m.Account.Roster().Threshold); len(signed) < needed {
 		return fmt.Errorf("%d desks have signed, and the account needs %d", len(signed), needed)
 	}
-	return nil
+	return m.Farewell.check(net, &m.Proposal)
 }
 
 // Transition returns the transition that makes the amendment.

@@ -25,6 +25,7 @@ const (
 	tagLeaving  = 6
 	tagSnapshot = 7
 	tagSalt     = 8
+	tagFinal    = 9
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -37,6 +38,7 @@ type Public struct {
 	Custody Custody // zero until the chain names a recovery key
 	Roster  RosterPlace
 	Leaving *Leaving // nil until the desk begins to leave its account
+	Final   bool     // the chain stands still until its account has the version after Roster; see Farewell
 	Junk    Junk
 
 	Snapshot uint64 // the last transition that repeats a wallet's whole register, or 0
@@ -130,6 +132,9 @@ func (p Public) Bytes() []byte {
 	if p.Salt != (Salt{}) {
 		fields = append(fields, publicField{tagSalt, p.Salt[:]})
 	}
+	if p.Final {
+		fields = append(fields, publicField{tag: tagFinal})
+	}
 	if fields == nil {
 		return nil
 	}
@@ -163,6 +168,8 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 			p.Snapshot, _ = binary.Uvarint(f.value)
 		case f.tag == tagSalt: // likewise
 			copy(p.Salt[:], f.value)
+		case f.tag == tagFinal:
+			p.Final = len(f.value) == 0 // likewise
 		case f.tag == tagJunk:
 			p.Junk.Bits = f.value
 		case f.tag == tagNotJunk:

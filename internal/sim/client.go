@@ -148,6 +148,7 @@ type Writer struct {
 	Roster   format.RosterPlace // that Last states
 	Keep     *format.Keep       // that the next transition asks for, or nil
 	Heir     *format.Address    // that the next transition names, for a desk that is leaving
+	Final    bool               // the next transition says that the chain stands still
 	Recovery format.Address     // that the next transition names, unless the key came from a recovery
 }
 
@@ -156,7 +157,7 @@ type Writer struct {
 func (wr *Writer) Next(runs []format.Run, pay ...format.Address) *format.Transition {
 	w := wr.w
 	w.serial++
-	public := format.Public{Keep: wr.Keep, Custody: cmp.Or(wr.Key.Custody(), format.Custody{Recovery: wr.Recovery})}
+	public := format.Public{Keep: wr.Keep, Final: wr.Final, Custody: cmp.Or(wr.Key.Custody(), format.Custody{Recovery: wr.Recovery})}
 	if wr.Heir != nil {
 		public.Leaving = &format.Leaving{Heir: wr.Heir}
 	}

@@ -15,6 +15,21 @@ func LeavingKey(key format.Key) string {
 	return "l" + string(signer[:])
 }
 
+// FinalKey holds a Final while the desk's chain is final.
+const FinalKey = "l"
+
+// Final is what each transition of a final chain must state, until its account has a later version than this.
+type Final struct {
+	Version uint64
+	Leaving format.Leaving
+}
+
+// Code implements codec.Value.
+func (f *Final) Code(c *codec.Coder) {
+	codec.Uint(c, &f.Version)
+	f.Leaving.Code(c)
+}
+
 // Every HandedKey is at least HandedPrefix, and below HandedEnd.
 const (
 	HandedPrefix = "g"
@@ -58,15 +73,17 @@ type Estate struct {
 	Keys     []LeftKey
 	PaidOut  []Debt   // the records under a PaidOutKey
 	Suspense [][]byte // entries of the suspense list
+	// Version makes it a bequest: a copy of the records, which counts only if that version of the account removes its desk.
+	Version uint64
 }
 
 // Code implements codec.Value. An estate ends its input.
 func (e *Estate) Code(c *codec.Coder) {
 	e.Debts.Code(c)
-	if len(e.Keys)+len(e.PaidOut)+len(e.Suspense) > 0 || c.More() {
+	if len(e.Keys)+len(e.PaidOut)+len(e.Suspense) > 0 || e.Version > 0 || c.More() {
 		codec.List(c, &e.Keys, MaxDebts)
 	}
-	if len(e.PaidOut)+len(e.Suspense) > 0 || c.More() {
+	if len(e.PaidOut)+len(e.Suspense) > 0 || e.Version > 0 || c.More() {
 		codec.Each(c, &e.PaidOut, MaxDebts, func(c *codec.Coder, paid *Debt) {
 			paid.code(c)
 			if c.Decoding() && !strings.HasPrefix(paid.Key, PaidOutPrefix) {
@@ -74,8 +91,11 @@ func (e *Estate) Code(c *codec.Coder) {
 			}
 		})
 	}
-	if len(e.Suspense) > 0 || c.More() {
+	if len(e.Suspense) > 0 || e.Version > 0 || c.More() {
 		codec.Each(c, &e.Suspense, MaxDebts, func(c *codec.Coder, entry *[]byte) { c.Bytes(entry, format.MaxChange) })
+	}
+	if e.Version > 0 || c.More() {
+		codec.Uint(c, &e.Version)
 	}
 }
 

@@ -10,6 +10,7 @@ type head struct {
 	custody format.Custody
 	roster  format.RosterPlace
 	leaving *format.Leaving
+	final   bool
 }
 
 // plainHead is the head of an empty log too. It is shared, and never changed.
@@ -17,7 +18,7 @@ var plainHead head
 
 func headOf(t *format.Transition) head {
 	public := t.Public()
-	return head{t.Account, t.Marks, public.Custody, public.Roster, public.Leaving}
+	return head{t.Account, t.Marks, public.Custody, public.Roster, public.Leaving, public.Final && t.Account != format.Hash{}}
 }
 
 func (h *head) plain() bool {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"reflect"
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
@@ -35,7 +36,20 @@ func (c *chain) accountAfter(t *format.Transition, place, before format.RosterPl
 	if next, _ := before.Next(t.Number, account); place != next {
 		return nil, wire.Problemf(wire.Invalid, "a chain cannot go back to an earlier version of its account")
 	}
+	if last := c.last(); last.final && !c.mayFollowFinal(&last, t, account) {
+		return nil, wire.Problemf(wire.Invalid, "the desk has applied its own removal, so it stands still until a change of its account is committed")
+	}
 	return account, nil
+}
+
+// mayFollowFinal reports whether a transition keeps a final chain as it is, or shows that the account has changed and the desk stays.
+// The former lets a recovery replace the desk's key.
+func (c *chain) mayFollowFinal(last *head, t *format.Transition, account *format.Account) bool {
+	if account.Version() > last.roster.Version && !account.HasLeft(c.name) {
+		return true
+	}
+	next := headOf(t)
+	return t.Still(c.h.Net) && next.final && reflect.DeepEqual(next.leaving, last.leaving)
 }
 
 // fromNewcomer reports whether any stamp is of a desk that joined after this version of the account.

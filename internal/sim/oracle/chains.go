@@ -27,6 +27,8 @@ type chainTruth struct {
 	account *format.Account // the version that the log follows
 	fences  []fence
 	letGo   uint64 // the notes that were consumed up to this transition need not be kept
+
+	saidFarewell bool // an amendment has removed its desk, and named its head
 }
 
 func (o *Oracle) chain(name format.Address) *chainTruth {
@@ -128,6 +130,7 @@ func (o *Oracle) commit(c *chainTruth, t *transition) {
 	o.checkMarks(c, t)
 	c.checkCustody(t)
 	o.checkAmendment(t)
+	o.checkStill(o.Committed(c.name, t.Number))
 	o.checkOrders(t)
 	for i := range t.Outputs {
 		o.note(&t.Outputs[i])

@@ -45,6 +45,7 @@ func (o *Oracle) checkAmendment(t *transition) {
 	if votes < needed || !kept {
 		Fail("bad amendment", "amendment %d of %s has %d of %d votes; it keeps the leaves: %t", t.Number, Short(t.Partition), votes, needed, kept)
 	}
+	o.checkFarewell(m)
 }
 
 // shutOut reports whether a roster has removed a desk, or replaced this key of it.

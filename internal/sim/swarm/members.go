@@ -10,16 +10,17 @@ import (
 	"noterelay.example/noterelay/internal/sim"
 )
 
-// maxNewcomers bounds the desks that join in one run.
-const maxNewcomers = 3
+// maxNewcomers bounds the desks that join in one run. One is a quitter.
+const maxNewcomers = 4
 
 // A board amends the account during the storm. Its proposals race with each other, and with everything else.
 type board struct {
 	*run
 	founders []*role
-	invited  map[format.Address]*role // by any proposal, and not yet started
-	guests   []*role                  // desks that have joined, and are to leave again
-	open     int                      // calls that must yet be answered
+	invited  map[format.Address]*role      // by any proposal, and not yet started
+	guests   []*role                       // desks that have joined, and are to leave again
+	quitters map[format.Address]format.Key // likewise invited
+	open     int                           // calls that must yet be answered
 }
 
 func (r *role) latestAccount() *format.Account {
@@ -30,7 +31,7 @@ func (r *role) latestAccount() *format.Account {
 }
 
 func (r *run) startAmending(founders []*role) {
-	b := &board{run: r, founders: founders, invited: map[format.Address]*role{}}
+	b := &board{run: r, founders: founders, invited: map[format.Address]*role{}, quitters: map[format.Address]format.Key{}}
 	r.clients = append(r.clients, b)
 	r.repeat(r.plan.Storm/3, func() {
 		if r.storm {
@@ -56,8 +57,18 @@ func (b *board) propose() {
 		b.invited[key.Address()] = &role{run: b.run, partition: &partition{key: key}, twin: b.Chance(0.6)}
 		p.Roster.Joined = append(p.Roster.Joined, key.Address())
 	}
+	if p.Roster.Version == 1 {
+		key := b.NewKey()
+		b.quitters[key.Address()], b.absent = key, append(b.absent, key.Address())
+		p.Roster.Joined = append(p.Roster.Joined, key.Address())
+	}
+	b.amend(p, nil, func(bool) {})
+}
+
+// amend has the founders sign and submit a proposal, and tells done whether it came first.
+func (b *board) amend(p *format.Proposal, farewell *format.Farewell, done func(won bool)) {
 	signed := func() codec.Value { // anew for each try, since a founder may have replaced its key
-		m := format.Amendment{Proposal: *p}
+		m := format.Amendment{Proposal: *p, Farewell: farewell}
 		for _, founder := range b.founders {
 			m.Approvals = append(m.Approvals, p.Sign(b.Net, founder.key))
 		}
@@ -65,9 +76,11 @@ func (b *board) propose() {
 	}
 	b.insistAs(b.founders[0].key, signed, func(reply codec.Value) {
 		committed := reply.(*format.Stretch)
-		if committed.Headers[0].SubRoot == p.Digest(b.Net) {
+		won := committed.Headers[0].SubRoot == p.Digest(b.Net)
+		if won {
 			b.enact(p.Account.With(p.Roster, *committed))
 		}
+		done(won)
 	})
 }
 
@@ -76,6 +89,11 @@ func (b *board) enact(account *format.Account) {
 	b.Counts["account amended"]++
 	b.amended = account.Newer(b.amended)
 	for _, address := range account.Roster().Joined {
+		if key, invited := b.quitters[address]; invited {
+			delete(b.quitters, address)
+			q := &quitter{b, &sim.Writer{Client: b.NewClient(key), Account: account}}
+			b.After(b.Within(b.plan.Storm/3), q.quit)
+		}
 		newcomer := b.invited[address]
 		if newcomer == nil {
 			continue

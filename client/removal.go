@@ -1,0 +1,209 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// A desk applies its own removal in three steps. It pauses: its chain says that it is leaving, so that no direct note comes while it checks that
+// nothing is left. It then makes a final transition, and submits the amendment with the proof of that, its format.Farewell.
+//
+// Neither of the first two outlasts its purpose. Any other writer ends a pause, and any writer ends a final state once the account has changed without the desk's leaving.
+
+var errStandsStill = errors.New("the desk has applied its own removal, so it stands still until that or another change of its account is in force")
+
+// A lastStep is the final transition that a writer is to make.
+type lastStep struct {
+	ledger.Final
+	after   uint64   // the transition at which nothing was left
+	bequest []string // the records that it copies to the heir
+}
+
+// takeLeave returns the farewell of the desk that a proposal removes, or ErrStranded unless key can show that it has nothing left.
+// Only a desk's own key can see that. Its signature does not tell, since money may have come to it after it signed.
+func (c *Client) takeLeave(ctx context.Context, key Key, p *Proposal) (*format.Farewell, error) {
+	for _, desk := range p.Leavers() {
+		if desk != key.Address() {
+			return nil, fmt.Errorf("%w: only %v can see whether it holds any, so have that desk apply the change, and remove one desk at a time", ErrStranded, desk)
+		}
+	}
+	if left, err := c.HasLeft(ctx, key.Address()); err != nil || left { // this is a repeat
+		return nil, err
+	}
+	farewell, err := c.farewellOf(ctx, key, &p.Account)
+	if err != nil || farewell != nil && !wasRecovered(key) { // a thief's shows nothing
+		return farewell, err
+	}
+	err = c.withScratchWriter(ctx, key, func(w *Writer) error {
+		if err := w.checkWoundUp(ctx); err != nil || farewell != nil { // which fences nobody
+			return err
+		}
+		return w.standStill(ctx, &p.Account)
+	})
+	if err != nil && ctx.Err() != nil && !errors.Is(err, ErrInDoubt) && !turnsDown(err) {
+		return nil, fmt.Errorf("%w: the desk may be leaving, and then takes no payments, so apply the change again: %w", ErrInDoubt, err)
+	}
+	if err == nil {
+		farewell, err = c.farewellOf(ctx, key, &p.Account)
+	}
+	if err == nil && farewell == nil {
+		err = ErrSuperseded // which has set the desk free
+	}
+	return farewell, err
+}
+
+// farewellOf returns the proof of a chain's head, if that is final under this version of its account.
+func (c *Client) farewellOf(ctx context.Context, key Key, account *Account) (*format.Farewell, error) {
+	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address(), Changes: true}, 0)
+	if err != nil || len(page.Changes) == 0 {
+		return nil, err
+	}
+	public, _, err := format.SplitChange(page.Changes[0])
+	if err != nil || !public.Final || public.Roster.Version != account.Version() {
+		return nil, err
+	}
+	return &format.Farewell{Stretch: page.Stretch, Change: page.Changes[0]}, nil
+}
+
+// standStill pauses the desk, checks it again, and makes its final transition under a version of its account.
+// A running writer may have consumed something since the first check, and is fenced only now.
+func (w *Writer) standStill(ctx context.Context, account *Account) error {
+	if err := w.Claim(ctx); err != nil {
+		return err
+	}
+	w.inLoop(func() {
+		w.account.Store(account.Newer(w.account.Load()))
+		w.leaving.pauses = true
+	})
+	return w.leaveIf(ctx, nil, func() error {
+		step := &lastStep{after: w.State().Number, Final: ledger.Final{Version: account.Version()}}
+		if err := w.checkWoundUp(ctx); err != nil {
+			return fmt.Errorf("%w. If the desk was running, start it again", err)
+		}
+		if err := w.client.lookLast(ctx, w.key); err != nil {
+			return err
+		}
+		var err error
+		w.inLoop(func() { step.Leaving = *cmp.Or(w.leaving.stated, new(format.Leaving)) })
+		step.bequest, step.Leaving.Heir, err = w.planBequest(ctx, step.Leaving.Heir)
+		if err != nil {
+			return err
+		}
+		return w.commitLastStep(ctx, step)
+	})
+}
+
+func (w *Writer) commitLastStep(ctx context.Context, step *lastStep) error {
+	err := w.commitDuty(ctx, func() { w.leaving.last = step })
+	switch {
+	case w.isFinal():
+		return err
+	case w.account.Load().Version() > step.Version:
+		return ErrSuperseded
+	}
+	return cmp.Or(err, errNoRoomToLeave)
+}
+
+// isFinal runs outside the loop.
+func (w *Writer) isFinal() (final bool) {
+	w.inLoop(func() { final = w.leaving.final })
+	return final
+}
+
+// draftLastStep makes a draft final, unless the chain or the account has moved since the checks.
+func (w *Writer) draftLastStep(d *draft, step *lastStep) {
+	if d.number != step.after+1 || d.account.Version() != step.Version || w.leaving.stated == nil {
+		return
+	}
+	if w.leaving.stated.Heir == nil { // the pause
+		d.set(ledger.LeavingKey(w.key), nil)
+	}
+	d.set(ledger.FinalKey, codec.Encode(&step.Final))
+	if len(step.bequest) > 0 {
+		d.needHeir()
+		records := append(step.bequest, ledger.OutputKeyKey(w.key.Address()))
+		d.sendEstate(*step.Leaving.Heir, slices.Compact(slices.Sorted(slices.Values(records))), step.Version+1)
+	}
+	w.leaving.stated, w.leaving.final, d.needed = &step.Leaving, true, true
+}
+
+// readFinal returns the record of a chain that is final, or nil. Operators hold every key of the desk to that, so it is not by signer.
+func (w *Writer) readFinal() (*ledger.Final, error) {
+	value, err := w.recorded(ledger.FinalKey)
+	final := new(ledger.Final)
+	if err != nil || value == nil || codec.Decode(value, final) != nil || final.Version != w.tip().roster.Version { // a thief may have written anything
+		return nil, err
+	}
+	return final, nil
+}
+
+// mustResume reports whether the chain is paused or final for a removal that will not come.
+func (w *Writer) mustResume() bool {
+	l, account := &w.leaving, w.account.Load()
+	if l.final {
+		return account.Version() > w.tip().roster.Version && !account.HasLeft(w.key.Address())
+	}
+	return l.stated != nil && l.stated.Heir == nil && !l.pauses && w.readRoster.Load() // only a member can read that
+}
+
+// draftResuming has the desk go on as before its removal was tried. One that has handed over is then still leaving.
+func (w *Writer) draftResuming(d *draft) {
+	if w.leaving.final {
+		d.set(ledger.FinalKey, nil)
+	} else {
+		d.set(ledger.LeavingKey(w.key), nil)
+	}
+	stated, err := w.readLeaving(d.get(ledger.LeavingKey(w.key)))
+	w.leaving.stated, w.leaving.final, d.needed = stated, false, true
+	d.err = errors.Join(d.err, err)
+	w.restartIntake() // it has left notes out
+}
+
+// resume ends the pause or the final state of a desk whose removal has lost, in case no writer runs that would.
+func (c *Client) resume(ctx context.Context, key Key, account *Account) error {
+	_, public, err := c.lastPublic(ctx, key)
+	if err != nil || !public.Final && (public.Leaving == nil || public.Leaving.Heir != nil) {
+		return err
+	}
+	latest, err := c.Latest(ctx, key, account)
+	if err != nil || latest.Version() <= public.Roster.Version { // it is for a later removal, or a rival has removed the desk
+		return err
+	}
+	return c.withScratchWriter(ctx, key, func(w *Writer) error {
+		if _, err := w.refreshAccount(ctx, account); err != nil {
+			return err
+		}
+		return w.Claim(ctx)
+	})
+}
+
+// closeChain ends the chain of a desk that has left an account.
+func (c *Client) closeChain(ctx context.Context, key Key, account *Account, desk Address) error {
+	_, _, err := link.Do[*wire.Claimed](ctx, c.pool, link.Call{Body: &wire.Close{Account: *account, Desk: desk}, Key: &key}, nil)
+	return err
+}
+
+// closeLeavers finishes the removals whose commands stopped after the amendment. The first so many desks that left are known to be closed.
+// It returns how many are afterwards, and runs outside the loop.
+func (w *Writer) closeLeavers(closed int) int {
+	account := w.account.Load()
+	for left := account.Roster().Left; closed < len(left); closed++ {
+		standing, err := w.client.standing(w.life, left[closed], false)
+		if err == nil && !standing.Closed {
+			err = w.client.closeChain(w.life, w.key, account, left[closed])
+		}
+		if passing(err) {
+			break
+		}
+	}
+	return closed
+}
