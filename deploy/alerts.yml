@@ -80,6 +80,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The disk of {{ $labels.instance }} is low, or will be full in six hours."}
 
+      - alert: NoterelayHistoryOwed
+        expr: noterelay_archive_owed_chains > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The archive of {{ $labels.instance }} has lost history. It counts as a lost disk until that is back."}
+
+      - alert: NoterelayArchiveFailing
+        expr: noterelay_archive_failing == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot use its archive, so its store grows. node status says why."}
+
       - alert: NoterelaySlowAcks
         expr: histogram_quantile(0.99, rate(noterelay_ack_seconds_bucket[5m])) > 0.25
         for: 10m

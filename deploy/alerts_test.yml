@@ -24,6 +24,18 @@ tests:
         eval_time: 5m
         exp_samples: []
 
+  - name: an archive is lost, and cannot be written
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_archive_owed_chains', values: 3x20}
+      - {series: 'noterelay_archive_failing', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="NoterelayHistoryOwed"}', value: 1}
+          - {labels: '{alertname="NoterelayArchiveFailing"}', value: 1}
+
   - name: the others answer, and take no write
     interval: 1m
     input_series:

@@ -143,6 +143,7 @@ func loadNode(cmd *cobra.Command, path string) (*nodeconf.File, node.Config, err
 		Index: file.Index, Listen: file.Listen.Address, Advertise: file.Advertise.Address, Gossip: file.Gossip.Address,
 		Web: file.Web.Address, WebCert: file.Resolve(file.WebCert), WebKey: file.Resolve(file.WebKey), Admin: file.Admin.Address,
 		Data: file.Resolve(file.Data), Runtime: file.Resolve(file.Runtime), DurableCounter: file.Resolve(file.DurableCounter),
+		Archive: file.Resolve(file.Archive), HotWindow: time.Duration(file.HotWindowS) * time.Second,
 		MailboxQuota: file.MailboxQuota, MaxConnections: int(file.MaxConnections),
 		OwnMemory: int64(file.MemoryMiB) << 20, SharesMachine: file.SharesMachine,
 		Grace: time.Duration(file.GraceSeconds) * time.Second, StopWithin: stopWithin,

@@ -93,6 +93,27 @@ func nodeReadyCommand(path *string) *cobra.Command {
 	})
 }
 
+// storageText is a table of what the operators that answer hold.
+func storageText(view web.View) string {
+	text := "\nOPERATOR\tSTORE MIB\tARCHIVE MIB\tCHAINS OWED\tDAYS OF DISK\n"
+	for i, o := range view.Operators {
+		days, failing := "-", ""
+		if o.DaysLeft != nil {
+			days = fmt.Sprint(*o.DaysLeft)
+		}
+		if o.ArchiveFailing {
+			failing = " (failing)"
+		}
+		if o.Answers {
+			text += fmt.Sprintf("%d\t%d\t%d%s\t%d\t%s\n", i, o.HotBytes>>20, o.ArchiveBytes>>20, failing, o.Owed, days)
+		}
+	}
+	if view.ArchiveError != "" {
+		text += "\nThis node cannot use its archive: " + printable(view.ArchiveError) + "\n"
+	}
+	return text
+}
+
 func nodeStatusCommand(path *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "status --config FILE",
@@ -114,7 +135,7 @@ func nodeStatusCommand(path *string) *cobra.Command {
 			operators = append(operators, report)
 		}
 		report := networkReport{n.config.Network, operators, view.Refusals}
-		text := report.describe("")
+		text := report.describe("") + storageText(view)
 		wait, err := n.Waiting(cmd.Context())
 		if err != nil {
 			return err

@@ -17,6 +17,9 @@ func (cfg Config) Check() (setting string, err error) {
 	if setting, err := (disk.Config{Data: cfg.Data, Runtime: cfg.Runtime, DurableCounter: cfg.DurableCounter}).Check(); err != nil {
 		return setting, err
 	}
+	if err := cfg.checkArchive(); err != nil {
+		return "archive", err
+	}
 	if setting, err := cfg.checkPorts(); err != nil {
 		return setting, err
 	}

@@ -61,6 +61,9 @@ type Config struct {
 	DurableCounter string // a folder for it that outlasts the machine, and that no restore reaches; empty for none
 	DiskIsCurrent  bool   // the administrator's statement
 
+	Archive   string        // a folder or a bucket's address, for old history; ArchiveFolder in Data by default
+	HotWindow time.Duration // after which history goes there; an hour by default
+
 	MailboxQuota   uint64
 	IndexBytes     int   // for tests
 	MaxConnections int   // lowered to what the limits allow
@@ -80,6 +83,7 @@ type Machine struct {
 	CPUTime  func() time.Duration // that this node has used, where it shares its process
 
 	ScrubEvery time.Duration
+	ClockShift time.Duration // of the time of day by which history is old
 }
 
 // withDefaults checks a configuration, and fills in what it leaves out.

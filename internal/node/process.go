@@ -21,6 +21,7 @@ import (
 	"noterelay.example/noterelay/internal/node/status"
 	"noterelay.example/noterelay/internal/protocol/access"
 	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/store"
 	"noterelay.example/noterelay/internal/transport"
 )
 
@@ -56,7 +57,7 @@ func Run(ctx context.Context, cfg Config) error {
 func keepRunning(ctx context.Context, cfg Config, process *status.Process) error {
 	for {
 		err := runOnce(ctx, cfg, process)
-		if disk.OutOfRoom(err) {
+		if store.OutOfRoom(err) {
 			process.RanOutOfRoom()
 		}
 		err = cfg.forDisk().Recover(ctx, err)
@@ -76,6 +77,10 @@ func runOnce(ctx context.Context, cfg Config, process *status.Process) (err erro
 	defer func() { err = errors.Join(err, d.Close(err)) }()
 	rules := cfg.forProtocol(d)
 	rules.Revoked = new(access.List)
+	rules.Tiers, err = cfg.tiers()
+	if err != nil {
+		return err
+	}
 	l, err := loop.New(rules, d, process.Meter)
 	if err != nil {
 		return err

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,7 +33,7 @@ func OpenFS(fs vfs.FS, dir string, budget Budget) (*Store, error) {
 func open(disk vfs.FS, dir string, lim limits) (*Store, error) {
 	fs := &pebbleguard.Fence{FS: disk}
 	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
-	if errors.Is(err, syscall.ENOSPC) {
+	if OutOfRoom(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("take its lock (is another node using it?): %w", err)

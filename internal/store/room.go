@@ -77,7 +77,7 @@ func (r room) growBallast(stored uint64) error {
 	if fd := file.Fd(); fd != vfs.InvalidFd {
 		err = allocate(fd, int64(want))
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, errors.ErrUnsupported) {
+	if OutOfRoom(err) || errors.Is(err, errors.ErrUnsupported) {
 		err = nil // the store works without a ballast
 	}
 	return errors.Join(err, file.Close())
@@ -109,4 +109,9 @@ func (s *Store) keepRoom() error {
 		stored += length
 	}
 	return errors.Join(s.room.dropBallastIfShort(), s.room.growBallast(stored))
+}
+
+// OutOfRoom reports whether a write failed for want of bytes, inodes or quota. Free bytes show only the first.
+func OutOfRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

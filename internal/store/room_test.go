@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -116,6 +117,27 @@ func TestTheBallastHoldsRoomUntilTheDiskIsNearlyFull(t *testing.T) {
 		t.Errorf("a start on a full disk left a ballast of %d bytes, or lost the value", held())
 	}
 	try.OK(t, s.Close())
+}
+
+func TestAnExhaustedQuotaDropsTheBallast(t *testing.T) {
+	var exhausted atomic.Bool
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if exhausted.Load() && op.Kind == errorfs.OpCreate {
+			return syscall.EDQUOT
+		}
+		return nil
+	}))
+	s, ballast := mustOpen(t, fs, still), fs.PathJoin(testDir, BallastFile)
+	try.OK(t, try.Value(fs.Create(ballast, vfs.WriteCategoryUnspecified)).Close())
+	exhausted.Store(true)
+	for h := newHistory(1); h.round(s).Sync() == nil; {
+	}
+	if err := s.Close(); !OutOfRoom(err) {
+		t.Fatalf("the store ended with %v", err)
+	}
+	if _, err := fs.Stat(ballast); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the ballast is still there: %v", err)
+	}
 }
 
 func TestLimitsFitASmallMachine(t *testing.T) {

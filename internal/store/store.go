@@ -28,7 +28,6 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"noterelay.example/noterelay/internal/pebbleguard"
@@ -206,7 +205,7 @@ func (s *Store) Close() error { return s.close() }
 func (s *Store) shutDown() error {
 	s.stop()
 	defer s.fence.Shut()
-	if errors.Is(s.guard.Err(), syscall.ENOSPC) {
+	if OutOfRoom(s.guard.Err()) {
 		_ = s.room.shed() // the next start tries again
 	}
 	return s.guard.Run(nil, func() error {

@@ -74,3 +74,8 @@ func followLinks(path string) string {
 	}
 	return followLinks(parent + "/" + target)
 }
+
+// InStore reports whether an absolute path is the store's folder, or lies below it.
+func (d Config) InStore(path string) bool {
+	return isWithin(followLinks(path), followLinks(filepath.Join(d.Data, storeFolder)))
+}

@@ -131,7 +131,7 @@ func (d Config) Recover(ctx context.Context, err error) error {
 		return fmt.Errorf("%w; the checksums hold, so this may be a bug: %s is left as it is, see the runbook", err, d.Data)
 	case errors.Is(err, store.ErrDamaged), d.hasBadBlock(err):
 		return d.setAside(err)
-	case OutOfRoom(err):
+	case store.OutOfRoom(err):
 		d.Log.Error("the disk is full; waiting for room", "error", err)
 		return d.awaitRoom(ctx)
 	}

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"context"
-	"errors"
 	"syscall"
 	"time"
 
@@ -39,11 +38,6 @@ func (d Config) Room() (Room, error) {
 		r.Space = lane.Low
 	}
 	return r, err
-}
-
-// OutOfRoom reports whether a write failed for want of bytes, inodes or quota. Free bytes show only the first.
-func OutOfRoom(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // Inodes returns how many more files the disk can hold, and how many in all. Both are 0 if it tells of no limit.

@@ -46,7 +46,7 @@ type closedRound struct {
 // New starts the protocol from what the disk holds.
 func New(cfg protocol.Config, d *disk.Disk, m *meter.Meter) (*Loop, error) {
 	l := &Loop{disk: d, meter: m, wake: pause.NewSignal()}
-	cfg.Tiers.Beside, cfg.Tiers.Boot = l.runBeside, time.Now()
+	cfg.Tiers.Beside = l.runBeside
 	err := disk.Guard(func() (err error) {
 		cfg.WriteCounter, err = d.LastStamp()
 		if err == nil {

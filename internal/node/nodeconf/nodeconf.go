@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
+	"noterelay.example/noterelay/internal/archive"
 	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/files/loopback"
 )
@@ -44,6 +45,8 @@ type File struct {
 	Data           string `toml:"data" comment:"The data folder. A node that finds it empty catches up before it votes."`
 	Runtime        string `toml:"runtime" comment:"The folder of the write counter, which reveals a restored disk. Keep it outside data, and never back it up.\nEmpty means the machine's runtime folder."`
 	DurableCounter string `toml:"durable_counter" comment:"A folder for the write counter that outlasts a power cut, in place of runtime. It costs a second fsync for each write.\nIt must be on a volume of its own, which no backup, snapshot or restore ever touches. Empty means none."`
+	Archive        string `toml:"archive" comment:"Where old history goes: a folder, or a bucket such as https://HOST/BUCKET, with its keys in AWS_ACCESS_KEY_ID and\nAWS_SECRET_ACCESS_KEY. It only grows, and no other operator may use it. Empty means the folder archive in data."`
+	HotWindowS     uint32 `toml:"hot_window_s" comment:"History goes there after one to two times this many seconds. 0 means 3600."`
 	PIDFile        string `toml:"pid_file" comment:"A file that holds the node's pid, and is locked while it runs. Empty means none."`
 
 	MailboxQuota   uint64 `toml:"mailbox_quota" comment:"The bytes that may wait in one mailbox. 0 means 64 GiB."`
@@ -124,9 +127,9 @@ func (f *File) Save(path string) error {
 	return files.Replace(path, text, 0o644)
 }
 
-// Resolve returns the absolute form of one of a loaded file's paths. Empty stays empty.
+// Resolve returns the absolute form of one of a loaded file's paths. An empty one, or a URL, stays as it is.
 func (f *File) Resolve(path string) string {
-	if path == "" || filepath.IsAbs(path) {
+	if path == "" || filepath.IsAbs(path) || archive.IsURL(path) {
 		return path
 	}
 	return filepath.Join(f.dir, path)

@@ -11,7 +11,7 @@ import (
 func (f *File) checkPaths() error {
 	for _, setting := range [][2]string{
 		{"network", f.Network}, {"key", f.Key}, {"web_cert", f.WebCert}, {"web_key", f.WebKey}, {"directory", f.Directory},
-		{"data", f.Data}, {"runtime", f.Runtime}, {"durable_counter", f.DurableCounter}, {"pid_file", f.PIDFile},
+		{"data", f.Data}, {"runtime", f.Runtime}, {"durable_counter", f.DurableCounter}, {"archive", f.Archive}, {"pid_file", f.PIDFile},
 	} {
 		name, path := setting[0], setting[1]
 		if _, err := os.Stat(f.Resolve(path)); err == nil {

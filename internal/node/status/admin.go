@@ -70,6 +70,9 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 func (n *Node) serveAdminView(r *http.Request) (any, error) {
 	view, network := n.view(wish{fresh: true})
 	view.Without = &web.Without{Node: network.Without(view.Operator, loop.Get(n.life, n.Loop, held)).Refusals()}
+	if trouble := loop.Get(n.life, n.Loop, (*protocol.Core).Archive).Trouble; trouble != nil {
+		view.ArchiveError = trouble.Error()
+	}
 	for operator := range view.Operators {
 		view.Without.Operators = append(view.Without.Operators, network.Without(operator, wire.ShardSet{}.Others(n.Network)).Refusals())
 	}

@@ -30,7 +30,7 @@ func (n *Node) view(w wish) (*web.View, outlook.Network) {
 			operator.Nodes, operator.Shards, operator.Lag, operator.RootAge = report.Nodes, report.Shards, report.Lag, report.RootAge
 			operator.Deepest, operator.DiskFull, operator.Saved = report.Deepest, report.DiskFull, report.traffic.Saved()
 			operator.Paid, operator.Estimate, operator.WaitsFor = report.traffic.Paid(), report.Estimate, report.waitsFor
-			operator.Standing = network.Operator(i)
+			operator.Standing, operator.Storage = network.Operator(i), report.storage.forView()
 			total.Add(&report.traffic)
 		}
 		view.Operators = append(view.Operators, operator)

@@ -44,6 +44,7 @@ const maxWaitText = 1 << 16
 type report struct {
 	wire.Health
 	traffic  meter.Traffic
+	storage  storage
 	fullest  []mailbox.Depth
 	behind   wire.ShardSet // of a node: its shards that it cannot vote in
 	waitsFor string        // what a node needs of others before it can vote
@@ -74,6 +75,7 @@ func answerWith(build func(context.Context, wish) *report) func(context.Context,
 func (r *report) Code(c *codec.Coder) {
 	r.Health.Code(c)
 	r.traffic.Code(c)
+	r.storage.Code(c)
 	r.behind.Code(c)
 	(*depthList)(&r.fullest).Code(c)
 	c.Text(&r.waitsFor, maxWaitText)
@@ -122,6 +124,8 @@ type Node struct {
 	Parts
 	life context.Context // ends with that start
 
+	hotBytes, hoursLeft atomic.Uint64
+
 	census            mailbox.Census // only the loop may touch it
 	counted           memo[[]mailbox.Depth]
 	waiting           atomic.Bool // the last report counted some notes
@@ -136,7 +140,9 @@ type Node struct {
 func New(life context.Context, parts Parts) *Node {
 	n := &Node{Parts: parts, life: life}
 	n.rates.Store(new(meter.Traffic))
+	n.hoursLeft.Store(noEnd)
 	go n.sampleRates()
+	go n.watchStorage()
 	n.Peers.Answer(peer.TopicHealth, answerWith(func(ctx context.Context, _ wish) *report { return n.health(ctx) }))
 	n.Peers.Answer(peer.TopicNodeReport, n.answerSibling)
 	n.Peers.Answer(peer.TopicReport, answerWith(func(ctx context.Context, w wish) *report {
@@ -157,7 +163,7 @@ func (n *Node) sampleRates() {
 
 // look is this node's report, without its traffic and its mailboxes. A node whose disk hangs votes nowhere.
 func (n *Node) look(core *protocol.Core) *report {
-	r := &report{Health: n.Cluster.Health(core)}
+	r := &report{Health: n.Cluster.Health(core), storage: n.storage(core)}
 	r.Stance = core.Stance()
 	r.Shards -= uint32(r.Stance.Hung.Len())
 	r.behind = n.Cluster.Behind(core).Union(r.Stance.Hung)
@@ -214,7 +220,7 @@ func addressesOf(depths []mailbox.Depth) (mailboxes []format.Address) {
 // nodeReport takes as few turns of the loop as it can. On a crowded machine
 // a node rests between turns, and its report must still come within siblingPatience.
 func (n *Node) nodeReport(ctx context.Context) *report {
-	r := cmp.Or(loop.Get(ctx, n.Loop, n.look), &report{Health: wire.Health{Stance: new(wire.Stance)}})
+	r := cmp.Or(loop.Get(ctx, n.Loop, n.look), &report{Health: wire.Health{Stance: new(wire.Stance)}, storage: storage{hoursLeft: noEnd}})
 	if r.behind.Len() > 0 {
 		if wait := n.wait(ctx); wait != nil {
 			r.waitsFor = wait.Text
@@ -237,6 +243,7 @@ func (n *Node) operatorReport(ctx context.Context, w wish) *report {
 	r.partial = len(siblings) < len(n.Cluster.Siblings())
 	for _, sibling := range siblings {
 		r.add(sibling)
+		r.storage.add(&sibling.storage)
 		r.Stance = r.Stance.With(sibling.Stance)
 	}
 	counts := loop.Get(ctx, n.Loop, func(core *protocol.Core) (h wire.Health) {

@@ -30,6 +30,8 @@ type View struct {
 
 	Unvouched *Unvouched `json:"resumed_from_unproven_disks,omitempty"`
 	Without   *Without   `json:"without,omitempty"` // only on the admin port
+
+	ArchiveError string `json:"archive_error,omitempty"` // of this node, and likewise
 }
 
 // Without is what would be refused after a stop.
@@ -62,6 +64,16 @@ type Operator struct {
 	Paid     float64 `json:"paid_per_s"`
 	WaitsFor string  `json:"waits_for,omitempty"` // why one of its nodes cannot vote by catching up alone
 	outlook.Standing
+	Storage
+}
+
+// Storage is what an operator's nodes hold.
+type Storage struct {
+	HotBytes       uint64  `json:"store_bytes"`
+	ArchiveBytes   uint64  `json:"archive_bytes"`
+	Owed           uint64  `json:"owed_chains"` // of which its archive has lost some history
+	ArchiveFailing bool    `json:"archive_failing"`
+	DaysLeft       *uint64 `json:"disk_days_left"` // of the disk that fills first; null if none is known to fill
 }
 
 // A Mailbox is one in which notes wait.
@@ -89,6 +101,7 @@ type Desk struct {
 
 // Redact leaves what the holder of a token may learn of mailboxes outside their own account.
 func (v *View) Redact() {
+	v.ArchiveError = ""
 	for i, operator := range v.Operators {
 		v.Operators[i].Deepest = Blur(operator.Deepest)
 		v.Operators[i].Estimate = operator.Estimate || Blurs(operator.Deepest)

@@ -240,7 +240,8 @@ func (c *chain) append(q *call) bool {
 	problem, checked := c.admits(q), c.checked
 	if problem == nil {
 		var waits bool
-		if problem, waits = c.spendsPruned(q); waits {
+		problem, waits = c.spendsPruned(q)
+		if waits {
 			return false
 		}
 	}

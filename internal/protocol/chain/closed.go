@@ -34,7 +34,8 @@ func (cs *Chains) Undecided(s *host.Replica, sender format.TokenID, n *format.No
 
 // consumedSoon is a Test that begins a search if it needs one, so that a repeat is answered.
 func (cs *Chains) consumedSoon(s *host.Replica, name format.Address, id format.NoteID, token format.TokenID) (consumed, known bool) {
-	if consumed, known = cs.Consumed(s, name)(id); !known {
+	consumed, known = cs.Consumed(s, name)(id)
+	if !known {
 		cs.Search(s, name, []format.NoteID{id}, token, func(*wire.Problem) {})
 	}
 	return consumed, known

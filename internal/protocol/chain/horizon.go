@@ -98,7 +98,8 @@ func (cs *Chains) Fate(s *host.Replica, name format.Address, id format.NoteID, t
 	cs.Search(s, name, []format.NoteID{id}, token, func(problem *wire.Problem) {
 		var consumed, known bool
 		if problem == nil {
-			if consumed, known = cs.Consumed(s, name)(id); !known {
+			consumed, known = cs.Consumed(s, name)(id)
+			if !known {
 				problem = unreadable()
 			}
 		}
@@ -164,7 +165,8 @@ func (c *chain) sweepAfterSearch(unknown []format.NoteID) {
 			wait = searchAgain
 		}
 		c.h.After(wait, func() {
-			if c.searching = false; !c.gone {
+			c.searching = false
+			if !c.gone {
 				c.sweepSoon()
 			}
 		})

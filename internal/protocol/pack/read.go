@@ -71,7 +71,10 @@ func (r *Reading) Block(refs Forest, number uint64) (b *Block, err error) {
 		}
 		if refs[i].kind != blockKind {
 			refs, err = r.children(refs[i])
-		} else if b, err = r.block(refs[i]); err == nil {
+			continue
+		}
+		b, err = r.block(refs[i])
+		if err == nil {
 			return b.From(number), nil
 		}
 	}
@@ -107,7 +110,8 @@ func (s search) among(refs Forest, ids []format.NoteID) error {
 			err = s.inIndex(ref, covered, named)
 		default:
 			var children Forest
-			if children, err = s.children(ref); err == nil {
+			children, err = s.children(ref)
+			if err == nil {
 				err = s.among(children, covered)
 			}
 		}

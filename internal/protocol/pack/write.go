@@ -29,7 +29,8 @@ func (a *Archive) Write(parts []Part, nonce uint64) (Pack, []Forest, error) {
 	forests := make([]Forest, len(parts))
 	for i, part := range parts {
 		var err error
-		if forests[i], err = w.addPart(part); err != nil {
+		forests[i], err = w.addPart(part)
+		if err != nil {
 			return Pack{}, nil, fmt.Errorf("the history of %v: %w", part.Chain, err)
 		}
 	}

@@ -112,7 +112,8 @@ func (p *pass) flush(then func()) {
 		return
 	}
 	p.store(p.batch, func(err error) {
-		if p.trouble = err; err != nil {
+		p.trouble = err
+		if err != nil {
 			p.h.After(p.pause(), func() { p.flush(then) })
 			return
 		}

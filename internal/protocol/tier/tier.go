@@ -103,7 +103,7 @@ func (k *Keeper) tick() (again bool) {
 	case !k.checked:
 		k.begin(func() { k.check(0, k.end) })
 	case len(k.gone) > 0:
-		k.begin(k.markOwed)
+		k.begin(func() { k.check(0, k.markOwed) }) // another operator's archive lacks every pack, and nothing is owed for that
 	case k.passDue():
 		k.begin(func() { k.check(verifiedInPass, k.pass) })
 	case len(k.owed) > 0 && k.h.Now >= k.mendAt:
@@ -181,7 +181,8 @@ func (k *Keeper) setForest(s *host.Replica, name format.Address, f pack.Forest) 
 		k.owed[s.ID]++
 	case listed && !owed:
 		k.h.Disk.Delete(key)
-		if k.owed[s.ID]--; k.owed[s.ID] == 0 {
+		k.owed[s.ID]--
+		if k.owed[s.ID] == 0 {
 			delete(k.owed, s.ID)
 		}
 	}

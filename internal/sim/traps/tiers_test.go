@@ -213,6 +213,7 @@ func TestABacklogAndTheFutureStayAboveTheHorizon(t *testing.T) {
 	ahead.Identify(s.Net)
 	s.Run(2 * time.Second)
 	s.saved(s.Offer(n[0], ahead))
+	s.saved(s.Offer(n[0], s.backdated(owner.Address))) // so that no search could pass over its block
 	for range 6 {
 		s.Save(n[0], owner.Address)
 		s.Commit(n[0], owner, owner.Next(s.Fetch(n[0], owner.Client)[1:]))
@@ -259,8 +260,8 @@ func TestAnArchiveThatHasLostSomethingGetsItBack(t *testing.T) {
 			p.Run(ages)
 			p.want(n[0].Core.Archive().Owed == 1 && votes(n[0]), "it owes the chain, and votes")
 			restart(n[0])
-			p.grow(p.owner, 2)
 			p.want(n[0].Core.Archive().Owed == 1, "a restart forgets no debt")
+			p.grow(p.owner, 2)
 
 			archivesDown(false, n[3]) // whose packs end at other numbers
 			p.Until("it owes nothing", func() bool { return n[0].Core.Archive().Owed == 0 })

@@ -6,6 +6,11 @@ export const $ = (selector, within = document) => within.querySelector(selector)
 const count = (n) => Math.round(n).toLocaleString("en");
 const time = (ms) => (ms === null ? "–" : ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms > 0 && ms < 10 ? ms.toFixed(1) : count(ms)} ms`);
 
+const size = (bytes) => {
+  const power = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), 5);
+  return `${(bytes / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+};
+
 const share = (part, all) => `${Math.ceil((100 * part) / all)}%`;
 
 // say leaves unchanged text alone, so that it can be selected, and is not read out again.
@@ -34,7 +39,9 @@ function standing(operator, shards) {
   if (operator.writable_shards < shards) return ["warn", "voting, but cut off from a majority"];
   if (operator.unsteady) return ["warn", "voting, but catching up or stopping"];
   if (operator.disk_full) return ["warn", "voting, disk full"];
-  return operator.shards_without_room > 0 ? ["warn", "voting, but too few others have room"] : ["good", "voting"];
+  if (operator.shards_without_room > 0) return ["warn", "voting, but too few others have room"];
+  if (operator.owed_chains > 0) return ["warn", `voting, but its archive lacks history of ${count(operator.owed_chains)} of its chains`];
+  return operator.archive_failing ? ["warn", "voting, but its archive fails"] : ["good", "voting"];
 }
 
 const voters = (view) => view.operators.filter((operator) => operator.voting);
@@ -77,6 +84,8 @@ function drawOperators(view) {
     say($("h3", card), operator.name);
     say($(".state", card), state);
     const figures = { lag: count(operator.lag), age: time(operator.root_age_ms), rate: count(operator.saved_per_s + operator.paid_per_s), nodes: count(operator.nodes) };
+    const days = operator.disk_days_left ?? null;
+    Object.assign(figures, { store: size(operator.store_bytes ?? 0), archive: size(operator.archive_bytes ?? 0), days: days === null ? "–" : count(days) });
     // An operator cannot tell what it lacks in shards that it has not caught up in.
     if (!operator.voting) figures.lag = figures.age = "unknown";
     for (const [name, text] of Object.entries(figures)) say($(`.${name}`, card), operator.answers ? text : "–");

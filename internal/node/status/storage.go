@@ -1,0 +1,103 @@
+package status
+
+import (
+	"math"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/node/loop"
+	"noterelay.example/noterelay/internal/node/web"
+	"noterelay.example/noterelay/internal/pause"
+	"noterelay.example/noterelay/internal/protocol"
+	"noterelay.example/noterelay/internal/protocol/tier"
+)
+
+const (
+	weighEvery = 5 * time.Second
+
+	// A store shrinks once an hour, so a shorter trend would mislead.
+	trendStep  = 10 * time.Minute
+	trendLeast = 2 * time.Hour
+	trendMost  = 24 * time.Hour
+
+	noEnd = math.MaxUint64
+)
+
+// storage is what a node, or an operator, has on its disks and in its archive.
+type storage struct {
+	hot, archived uint64 // bytes
+	owed          uint64 // chains, and packs whose chains are not counted yet
+	failing       bool
+	hoursLeft     uint64 // until the first disk is low, or noEnd
+}
+
+func (s *storage) Code(c *codec.Coder) {
+	codec.Uint(c, &s.hot)
+	codec.Uint(c, &s.archived)
+	codec.Uint(c, &s.owed)
+	c.Bool(&s.failing)
+	codec.Uint(c, &s.hoursLeft)
+}
+
+func (s *storage) add(more *storage) {
+	s.hot, s.archived, s.owed = s.hot+more.hot, s.archived+more.archived, s.owed+more.owed
+	s.failing, s.hoursLeft = s.failing || more.failing, min(s.hoursLeft, more.hoursLeft)
+}
+
+func (s *storage) forView() web.Storage {
+	view := web.Storage{HotBytes: s.hot, ArchiveBytes: s.archived, Owed: s.owed, ArchiveFailing: s.failing}
+	if s.hoursLeft != noEnd {
+		view.DaysLeft = new(s.hoursLeft / 24)
+	}
+	return view
+}
+
+// storage joins the Core's figures to the last weighing.
+func (n *Node) storage(core *protocol.Core) storage {
+	f := core.Archive()
+	return storage{n.hotBytes.Load(), f.Bytes, uint64(f.Owed + f.Gone), f.Trouble != nil, n.hoursLeft.Load()}
+}
+
+// A trend is the disk's spare bytes at each trendStep, the oldest first.
+type trend []spareAt
+
+type spareAt struct {
+	at    time.Time
+	spare int64
+}
+
+// hoursLeft takes the present, and returns how long the disk lasts at the trend's rate.
+func (t *trend) hoursLeft(now spareAt) uint64 {
+	if len(*t) == 0 || now.at.Sub((*t)[len(*t)-1].at) >= trendStep {
+		*t = append((*t)[max(len(*t)-int(trendMost/trendStep), 0):], now)
+	}
+	first := (*t)[0]
+	span, taken := now.at.Sub(first.at), first.spare-now.spare
+	if span < trendLeast || taken <= 0 {
+		return noEnd
+	}
+	return uint64(span.Hours() * float64(max(now.spare, 0)) / float64(taken))
+}
+
+// watchStorage weighs the store, and logs each change in the archive's health. Only the log and the admin port have the reason, which may name a host.
+func (n *Node) watchStorage() {
+	var room trend
+	var was tier.Figures
+	for going := true; going; going = pause.For(n.life, weighEvery) {
+		if used, spare, err := n.Disk.Usage(); err == nil {
+			n.hotBytes.Store(uint64(used))
+			n.hoursLeft.Store(room.hoursLeft(spareAt{time.Now(), spare}))
+		}
+		f := loop.Get(n.life, n.Loop, (*protocol.Core).Archive)
+		switch {
+		case n.life.Err() != nil:
+		case f.Trouble != nil && was.Trouble == nil:
+			n.Log.Error("cannot use the archive; history stays in the store meanwhile", "error", f.Trouble)
+		case f.Owed > 0 && was.Owed == 0:
+			n.Log.Error("the archive has lost history; fetching it from the other operators", "chains", f.Owed)
+		case f.Trouble == nil && f.Owed == 0 && (was.Trouble != nil || was.Owed > 0):
+			n.Log.Info("the archive is whole again")
+		}
+		was = f
+	}
+}
