@@ -31,13 +31,14 @@ func (d *draft) recordOverlap(note *Incoming) {
 // withoutOverlaps returns what is sure of some shares. That is all, unless the wallet's shares add up to more than it holds.
 func (d *draft) withoutOverlaps(some shares, asset string) shares {
 	var overlaps ledger.Backing
-	if total(d.backing(asset)).Cmp(d.Balances.Of(asset)) <= 0 || !d.load(ledger.OverlapKey(asset), &overlaps) {
+	backed, held := total(d.backing(asset)), d.Balances.Of(asset)
+	if backed.Cmp(held) <= 0 || !d.load(ledger.OverlapKey(asset), &overlaps) {
 		return some
 	}
-	sure := slices.Clone(some)
+	sure, surplus := slices.Clone(some), share{Amount: backed.Sub(held)} // no share is too large by more than that
 	for _, overlap := range overlaps {
 		if i := sure.index(overlap.Desk); i >= 0 {
-			sure[i].Amount = sure[i].Amount.Sub64(sure[i].upTo(overlap.Amount))
+			sure[i].Amount = sure[i].Amount.Sub64(sure[i].upTo(surplus.upTo(overlap.Amount)))
 		}
 	}
 	return sure

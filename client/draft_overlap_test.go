@@ -33,3 +33,20 @@ func TestAWalletThatCountedADebtTwiceSpendsAllAtTheFirstTry(t *testing.T) {
 		}
 	}
 }
+
+// The shop's share holds its old 10 twice, and a newer 5. The balance shows that only 10 are too many.
+func TestAWalletThatCollectedOldAndNewMoneyTogetherSpendsAllAtTheFirstTry(t *testing.T) {
+	tr := newTreasury(newWorld(t), 2)
+	wallet, shop := tr.funded(10), tr.desks[1]
+	tr.payAsEarlier(untagged, "", shop, wallet, 10, client.Route{})
+	tr.pay(shop, usd(wallet, 5))
+	tr.receive(wallet, 2)
+	for _, desk := range tr.desks {
+		tr.carry(desk, wallet, 10)
+		tr.receive(wallet, 1)
+	}
+	tr.pay(wallet, usd(shop, 25))
+	if note := tr.receive(shop, 1)[0]; note.Amount != 15 || note.Discarded != "" {
+		t.Errorf("the shop saw %+v", note)
+	}
+}

@@ -38,8 +38,9 @@ export function recordOverlap(edits: Edits, asset: string, desk: Uint8Array): vo
   if (amount > 0n && others.length < maxDesks) edits.set(records.overlap(asset), encode(Backing, [...others, { desk, amount }]));
 }
 
-/** Returns those amounts, if the shares add up to more than the wallet holds. */
+/** Returns those amounts, if the shares add up to more than the wallet holds. None is more than that surplus. */
 export function readOverlaps(edits: Edits, asset: string, held = 0n): Backing {
   const overlaps = edits.read(records.overlap(asset), Backing);
-  return overlaps && total(readBacking(edits, asset)) > held ? overlaps : [];
+  const surplus = overlaps ? total(readBacking(edits, asset)) - held : 0n;
+  return overlaps && surplus > 0n ? overlaps.map(({ desk, amount }) => ({ desk, amount: least(amount, surplus) })) : [];
 }

@@ -202,6 +202,15 @@ test("a wallet that counted a carried debt twice asks no desk for more than it o
   }
 });
 
+test("a wallet that collected old and newer money together spends all at the first try", async () => {
+  const memo = fromText("the desk carries over an earlier balance of 10");
+  const ledger = new Ledger();
+  await ledger.consume([noteFrom(bob, 10n), noteFrom(desk, 15n, treasury)], { policy: anyone });
+  await ledger.consume([desk, otherDesk].map((from) => noteFrom(from, 0n, treasury, { memo })));
+  await ledger.pay(desk, 25n);
+  assert.equal((await ledger.opened(desk)).amount, 15n);
+});
+
 test("a wallet first asks a desk for no more than it carried over, though that desk had paid it more", async () => {
   const carried = (amount: number) => ({ memo: fromText(`the desk carries over an earlier balance of ${amount}`) });
   const ledger = new Ledger();
