@@ -64,6 +64,22 @@ func (s shelf) latest(ctx context.Context) (*archive.Manifest, *Header, error) {
 	return m, header, err
 }
 
+// upTo returns the last archive that covers no transition past a number. It is the zero one if there is none.
+func (s shelf) upTo(ctx context.Context, number uint64) (*archive.Manifest, error) {
+	m, listed, err := s.latest(ctx)
+	side := s.side(manifests)
+	for at := listed.Number; err == nil && m.Number > number; at-- {
+		if m = new(archive.Manifest); at == 1 {
+			break
+		}
+		var page *wire.History
+		if page, err = s.client.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: at - 1, Changes: true}, at); err == nil {
+			err = keyed.Open(s.client.net, side, &page.Stretch.Headers[0], page.Changes[0], m)
+		}
+	}
+	return m, err
+}
+
 // hashOf returns a lasting record's hash in the index, given its key in the store.
 // It is secret, so that whoever chooses ids cannot crowd one page.
 func (s shelf) hashOf(storeKey string) uint64 {

@@ -176,3 +176,22 @@ func TestAnIDInTheArchivePaysOnceAfterANewOne(t *testing.T) {
 		t.Fatalf("it was paid twice: %+v", again)
 	}
 }
+
+func TestDebtsAndIDsAreReadFromTheRightArchive(t *testing.T) {
+	w, payee := newWorld(t), client.GenerateKey()
+	desk := w.desk(100)
+	ids := []string{"first", "second", "third", "after the archives"}
+	paid := w.payAndArchive(desk, payee, ids[:3]...)
+	paid = append(paid, try.Value(w.writer(w.client, desk, client.WriterOptions{}).Pay(t.Context(), ids[3], usd(payee, 1))))
+	if owed := try.Value(w.client.Owed(t.Context(), desk, paid[0].Number-1)); len(owed) > 0 {
+		t.Errorf("before the first archive it owes %v", owed)
+	}
+	for i, id := range ids {
+		if owed := try.Value(w.client.Owed(t.Context(), desk, paid[i].Number)).Of("USD"); !owed.Equals64(uint64(i + 1)) {
+			t.Errorf("after %q it owes %v", id, owed)
+		}
+		if sent := try.Value(w.client.Find(t.Context(), desk, id)); sent.NoteID != paid[i].NoteID {
+			t.Errorf("%q is %+v", id, sent)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -149,9 +150,32 @@ func (c *Client) refusesNote(ctx context.Context, key Key, id string, last *idRe
 }
 
 // findPayout returns the transition of key's chain that paid or refused id, or nil.
+// It reads only those that the archive's index names, and all after the archive.
 func (c *Client) findPayout(ctx context.Context, key Key, id string) (*Header, *ledger.Payout, place, error) {
+	s := shelf{c, key}
+	var numbers []uint64
+	m, _, err := s.latest(ctx)
+	if err == nil && m.Number > 0 {
+		numbers, err = archive.NewFinder(s, m).Find(ctx, []uint64{s.hashOf(payoutStoreKey(c.net, id))})
+	}
+	if err != nil {
+		if err := onlyIfPassing(ctx, err); err != nil {
+			return nil, nil, place{}, err
+		}
+		m, numbers = new(archive.Manifest), nil
+	}
+	for _, number := range numbers {
+		if header, paid, at, err := c.searchPayout(ctx, key, id, number, number); header != nil || err != nil {
+			return header, paid, at, err
+		}
+	}
+	return c.searchPayout(ctx, key, id, m.Number+1, 0)
+}
+
+// searchPayout looks from one transition to at least another, or for 0 to the head.
+func (c *Client) searchPayout(ctx context.Context, key Key, id string, from, to uint64) (*Header, *ledger.Payout, place, error) {
 	wanted, second := payoutKey(c.net, id), batchKey(c.net, id, 1)
-	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, 0) {
+	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: from, Changes: true}, to) {
 		if err != nil {
 			return nil, nil, place{}, err
 		}

@@ -4,18 +4,25 @@ import (
 	"context"
 	"maps"
 
+	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Owed returns what a desk owed to all wallets together after its transition number. A payee that has since joined the account, or become its bank, is none.
-// It reads the chain from its start, and does not disturb a running writer.
+// It reads the chain from the archive before that, and does not disturb a running writer.
 func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, error) {
 	if number == 0 {
 		return nil, nil
 	}
-	debts := ledger.Debts{}
-	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: 1, Changes: true}, number) {
+	debts, after, err := shelf{c, key}.debtsUpTo(ctx, number)
+	if err != nil {
+		if err := onlyIfPassing(ctx, err); err != nil {
+			return nil, err
+		}
+		debts, after = ledger.Debts{}, 0
+	}
+	for page, err := range c.walk(ctx, key, wire.ReadChain{Partition: key.Address(), From: min(after+1, number), Changes: true}, number) {
 		if err != nil {
 			return nil, err
 		}
@@ -48,4 +55,17 @@ func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, er
 	}
 	maps.DeleteFunc(debts, func(record string, _ ledger.Sum) bool { return void.has(record) })
 	return debts.ByAsset()
+}
+
+// debtsUpTo returns the debts in the last archive up to a transition, and the transition that this covers.
+func (s shelf) debtsUpTo(ctx context.Context, number uint64) (debts ledger.Debts, covered uint64, _ error) {
+	m, err := s.upTo(ctx, number)
+	debts = ledger.Debts{}
+	for first := uint64(0); err == nil && first < m.Records.Pages; first += archive.PartPages {
+		var records archive.Records
+		if records, err = archive.ReadRecords(ctx, s, m.Records, first); err == nil {
+			err = debts.Apply(records)
+		}
+	}
+	return debts, m.Number, err
 }
