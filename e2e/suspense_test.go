@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -102,4 +103,11 @@ func TestAnEditedTallyIsReadStrictly(t *testing.T) {
 		carry(strings.Replace(good, slip[0], slip[1], 1)).exits(2, slip[2])
 	}
 	carry("\ufeff" + strings.ReplaceAll(good, ",", ",\r\n")).prints(`"carried_over":0`)
+}
+
+func TestADeskThatLeftUnconvertedAnswersARepeatFromAnyFolder(t *testing.T) {
+	c := unpack(t, "04f6aac")
+	c.up()
+	d := c.deals[slices.IndexFunc(c.deals, func(d deal) bool { return d.From == leaver })]
+	equal(t, "the note", c.transfer("pay", d.From, d.To, d.Amount, "--id", d.ID, "--state", "empty", "--memo", d.ID), d.NoteID)
 }

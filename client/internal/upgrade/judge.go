@@ -47,9 +47,10 @@ func Judge(b Books, r Return) Verdict {
 		return Forged
 	}
 	entry := r.entry(Unrecorded)
+	onWord := r.CouldDeposit && r.For == nil // but never to a wallet, which might be that sender's own
 	var short uint64
 	switch {
-	case r.Payout && (r.Bounce && (named || unknown) || r.CouldDeposit && r.For == nil):
+	case r.Payout && onWord:
 		TakePayout(b, desk, r.From, r.Asset, r.Amount)
 		return Covered
 	case !r.Payout && !r.Colleague:
@@ -71,7 +72,6 @@ func Judge(b Books, r Return) Verdict {
 	default:
 		return Forged
 	}
-	onWord := r.CouldDeposit && r.For == nil // but never to a wallet, which might be that sender's own
 	if !onWord {
 		entry = fit(b, entry, room)
 	}
