@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -54,7 +57,12 @@ func (w *Writer) planConversion(account *Account, head uint64) error {
 func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (plan upgrade.Plan, err error) {
 	net := w.client.net
 	s := upgrade.Survey{Net: net, Key: w.key}
-	if account != nil {
+	folders, err := w.openEarlierStates(ctx)
+	for _, folder := range folders {
+		defer func() { _ = folder.Close() }() // they only read
+	}
+	folders = append(folders, w.book.store)
+	if err == nil && account != nil {
 		if s.Account, err = w.client.Latest(ctx, w.key, account); err == nil {
 			s.Departed, err = w.departedToHere(s.Account)
 		}
@@ -66,7 +74,7 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 		if !committed { // it may yet be, or be dropped, so it counts only as a payment to someone unknown
 			t.Edits = map[string][]byte{ledger.TagsKey(h.Number): t.Edits[ledger.TagsKey(h.Number)]}
 		} else if t.IsEarlier() {
-			t.Outputs, err = w.book.outputsOf(net, h)
+			t.Outputs, err = outputsOf(net, h, folders)
 		}
 		if err == nil && t.IsEarlier() && !asked {
 			s.Unjoined, err = w.client.unjoined(ctx, s.Account)
@@ -103,14 +111,34 @@ func (w *Writer) eachTransition(ctx context.Context, head uint64, visit func(h *
 	}
 }
 
-// outputsOf returns what the folder shows of a transition's outputs.
-func (b *book) outputsOf(net *Network, h *Header) (outputs []upgrade.Output, _ error) {
-	var e Event
-	if found, err := get(b.store, numbered(eventPrefix, h.Number), e.code); err != nil || !found || e.Hash != h.Hash(net) {
-		return nil, err
+// openEarlierStates fails for a folder that has nothing of this key, since a conversion is made only once.
+func (w *Writer) openEarlierStates(ctx context.Context) (folders []statestore.Store, _ error) {
+	for _, state := range w.options.EarlierStates {
+		path := w.client.storePath(state, w.key, "writer")
+		if _, err := os.Stat(path); err != nil {
+			return folders, invalid(fmt.Errorf("%s is no state folder that this key has written to on this network: %w", state, err))
+		}
+		folder, err := statestore.OpenSnapshot(ctx, path)
+		if err != nil {
+			return folders, err
+		}
+		folders = append(folders, folder)
 	}
-	for _, out := range e.outputs() {
-		outputs = append(outputs, upgrade.Output{Note: *out.id, To: out.To, Asset: out.Asset, Amount: out.Amount, Route: out.route})
+	return folders, nil
+}
+
+// outputsOf returns a transition's outputs, if any of the folders shows them.
+func outputsOf(net *Network, h *Header, folders []statestore.Store) (outputs []upgrade.Output, _ error) {
+	for i := 0; i < len(folders) && len(outputs) == 0; i++ {
+		var e Event
+		if _, err := get(folders[i], numbered(eventPrefix, h.Number), e.code); err != nil {
+			return nil, err
+		} else if e.Hash != h.Hash(net) {
+			continue
+		}
+		for _, out := range e.outputs() {
+			outputs = append(outputs, upgrade.Output{Note: *out.id, To: out.To, Asset: out.Asset, Amount: out.Amount, Route: out.route})
+		}
 	}
 	return outputs, nil
 }

@@ -48,6 +48,9 @@ type WriterOptions struct {
 	State string
 	// Memory takes the place of State, and keeps the state for the next writer of this process.
 	Memory *Memory
+	// EarlierStates are other state folders with which an earlier release paid from this key. They are only read, and only
+	// by the first writer of this release, which converts the chain. The return of a payment that no folder shows goes to suspense.
+	EarlierStates []string
 	// Account binds a new chain to an account. A chain that is already bound needs none.
 	Account *Account
 	// Recovery is the address of a RecoveryKey's Secret. Claim has a desk's chain name it, for good. Later writers need none.

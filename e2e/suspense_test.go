@@ -111,3 +111,14 @@ func TestADeskThatLeftUnconvertedAnswersARepeatFromAnyFolder(t *testing.T) {
 	d := c.deals[slices.IndexFunc(c.deals, func(d deal) bool { return d.From == leaver })]
 	equal(t, "the note", c.transfer("pay", d.From, d.To, d.Amount, "--id", d.ID, "--state", "empty", "--memo", d.ID), d.NoteID)
 }
+
+func TestAConversionReadsTheFoldersThatItIsGiven(t *testing.T) {
+	c := unpack(t, "e5b2282")
+	c.up()
+	c.turnsDown("bob.key")
+	c.awaitMail(payroll, 1)
+	standby := []string{"--key", payroll, "--state", "standby", "--credit-from", "none", "--earlier-state"}
+	c.client("receive", append(standby, "misspelt")...).exits(2, "misspelt is no state folder")
+	c.client("receive", append(standby, ".local/state/noterelay")...).exits(0)
+	equal(t, "the entry is unvouched", object[client.SuspenseEntry](c.suspense().exits(0)).Unvouched, false)
+}

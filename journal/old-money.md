@@ -34,7 +34,7 @@ A desk's first claim reads its chain once, with the folder's events, and writes 
 | Strangers' amounts | Count them, which lets anyone keep the total from being final. | They are listed, and count in no total. |
 | Money paid to a listed key without a debt | Record the debt. But a desk may have exchanged that money, as the manual advised, and no other desk can see that. | It goes to suspense at the conversion. The key's own return draws on that entry. |
 | Settling to the balance | A note from the desk to itself, which its events would show. But the balance would lag, and a desk that is leaving does not consume. | A direct credit, which the statement shows as `raised`. |
-| A second folder | Let it add what it shows. Sums would then need to know what the first had added and what has come back since, which was most of the old code. | The first folder converts. The others' returns go to suspense. |
+| A second folder | Let it add what it shows. Sums would then need to know what the first had added and what has come back since, which was most of the old code. | The first writer converts, from all the folders that it is given. Other returns go to suspense. |
 | When to read | After the claim, in the background. But the policy is chosen at the claim, and needs the removals that the reading finds. | During the claim. Transitions that a crash left open count as payments to someone unknown. |
 
 Wallets are converted only if their folder has events of the first release, since nothing else in a wallet's chain lacks a record. The tests in `e2e/` open what all four releases

@@ -25,6 +25,7 @@ as soon as the other desk has received, since wallets cannot spend that money un
 	require(cmd, "to")
 	addTakeOverFlag(cmd)
 	addCreditFlag(cmd)
+	addEarlierStateFlag(cmd)
 	return asKeyHolder(cmd, "the desk that leaves", func(s *session) error {
 		heir, err := client.ParseAddress(*to)
 		if err != nil {

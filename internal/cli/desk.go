@@ -45,6 +45,7 @@ idempotency key that the earlier one paid is not paid again.
 	noBookmark := cmd.Flags().Bool("no-bookmark", false, "the software never moves the bookmark: go on consuming past 128 MiB of unhandled notes, though a standby then lacks the oldest")
 	cmd.Flags().Bool(yieldFlag, false, "exit with 5 if the desk was last started elsewhere, or once it is fenced; for a service that restarts")
 	addCreditFlag(cmd)
+	addEarlierStateFlag(cmd)
 	return asKeyHolder(cmd, "the desk", func(s *session) (err error) {
 		stated, err := s.statedPolicy()
 		if err != nil {

@@ -130,6 +130,7 @@ If a desk names nobody and such a direct note waits, this consumes nothing, and 
 	account := addBindingFlag(cmd)
 	addTakeOverFlag(cmd)
 	addCreditFlag(cmd)
+	addEarlierStateFlag(cmd)
 	return asKeyHolder(cmd, "the recipient", func(s *session) error {
 		stated, err := s.statedPolicy()
 		if err != nil {

@@ -17,6 +17,7 @@ func (s *session) writerOptions() (options client.WriterOptions, err error) {
 	if err == nil {
 		options.State, err = filepath.Abs(options.State)
 	}
+	options.EarlierStates, _ = s.cmd.Flags().GetStringArray(earlierStateFlag) // not every command has it
 	options.Progress = newMeter(s.cmd, "Rebuilding from the chain")
 	options.Draining = newMeter(s.cmd, "Draining the mailbox")
 	return options, err
@@ -68,6 +69,12 @@ func (s *session) openToConsume(accountFile string, stated *statedPolicy) (*clie
 		return nil, errors.Join(err, writer.Close())
 	}
 	return writer, nil
+}
+
+const earlierStateFlag = "earlier-state"
+
+func addEarlierStateFlag(cmd *cobra.Command) {
+	cmd.Flags().StringArray(earlierStateFlag, nil, "at the first write after an upgrade, also read this state `folder` of the earlier release; may be repeated")
 }
 
 func addBindingFlag(cmd *cobra.Command) *string {
