@@ -69,11 +69,13 @@ func (s shelf) upTo(ctx context.Context, number uint64) (*archive.Manifest, erro
 	m, listed, err := s.latest(ctx)
 	side := s.side(manifests)
 	for at := listed.Number; err == nil && m.Number > number; at-- {
-		if m = new(archive.Manifest); at == 1 {
+		m = new(archive.Manifest)
+		if at == 1 {
 			break
 		}
 		var page *wire.History
-		if page, err = s.client.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: at - 1, Changes: true}, at); err == nil {
+		page, err = s.client.readChain(ctx, side, wire.ReadChain{Partition: side.Address(), From: at - 1, Changes: true}, at)
+		if err == nil {
 			err = keyed.Open(s.client.net, side, &page.Stretch.Headers[0], page.Changes[0], m)
 		}
 	}

@@ -63,7 +63,8 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 	}
 	folders = append(folders, w.book.store)
 	if err == nil && account != nil {
-		if s.Account, err = w.client.Latest(ctx, w.key, account); err == nil {
+		s.Account, err = w.client.Latest(ctx, w.key, account)
+		if err == nil {
 			s.Departed, err = w.departedToHere(s.Account)
 		}
 	}

@@ -80,7 +80,8 @@ func TestATakeoverOfALargeChainEndsWithItsLastEdits(t *testing.T) {
 		try.OK(t, standby.Claim(t.Context()))
 		want := map[string]string{ledger.OwedKey(wallet(0), "USD"): string(codec.Encode(&ledger.Sum{Lo: transitions}))}
 		got := try.Value(standby.Register())
-		if want[upgrade.VersionKey] = got[upgrade.VersionKey]; !maps.Equal(got, want) {
+		want[upgrade.VersionKey] = got[upgrade.VersionKey]
+		if !maps.Equal(got, want) {
 			t.Errorf("the register has %d records, and the first is %q", len(got), got[ledger.OwedKey(wallet(0), "USD")])
 		}
 		try.OK(t, standby.Close())

@@ -66,7 +66,3 @@ func TestAWalletThatIsNamedAsADeskStillSpendsItsMoneyOnce(t *testing.T) {
 	tr.returnTo(desk, wallet, returnOf(wages))
 	tr.expectBooks(desk, deposit-350, 0, 50) // a listed key may have spent an earlier release's money
 }
-
-func (w *world) holding(key client.Key) uint64 {
-	return try.Value(w.client.Balance(w.t.Context(), key)).Balances.Of("USD").Lo
-}

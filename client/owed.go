@@ -63,7 +63,8 @@ func (s shelf) debtsUpTo(ctx context.Context, number uint64) (debts ledger.Debts
 	debts = ledger.Debts{}
 	for first := uint64(0); err == nil && first < m.Records.Pages; first += archive.PartPages {
 		var records archive.Records
-		if records, err = archive.ReadRecords(ctx, s, m.Records, first); err == nil {
+		records, err = archive.ReadRecords(ctx, s, m.Records, first)
+		if err == nil {
 			err = debts.Apply(records)
 		}
 	}

@@ -46,7 +46,8 @@ settled once, so it is safe to repeat that. A running desk does this without sto
 		case *id == "" || decision.To == "":
 			return badInput(errors.New("to settle an entry, give both --settle with its id and --to"))
 		}
-		if decision, err = s.settle(desk, *id, decision); err != nil {
+		decision, err = s.settle(desk, *id, decision)
+		if err != nil {
 			return err
 		}
 		return emit(cmd, deskd.Decided{ID: *id, Decision: decision}, fmt.Sprintf("Settled: %s.", printable(decision.String())))
@@ -60,7 +61,8 @@ func parseDecision(cmd *cobra.Command) (d client.Decision, err error) {
 		return d, flagError("to", errors.New("give balance, wallet or dismissed. A wallet's address goes after --wallet"))
 	}
 	if cmd.Flags().Changed("amount") {
-		if d.Amount, err = strconv.ParseUint(flag("amount"), 10, 64); err != nil || d.Amount == 0 {
+		d.Amount, err = strconv.ParseUint(flag("amount"), 10, 64)
+		if err != nil || d.Amount == 0 {
 			return d, flagError("amount", fmt.Errorf("%.40q is not a whole number above 0: count in the asset's smallest unit", flag("amount")))
 		}
 	}
@@ -95,7 +97,8 @@ func (s *session) suspenseEntries(desk *deskd.Remote) (entries []client.Suspense
 	if err != nil {
 		return nil, err
 	}
-	if _, err = writer.ReadPolicy(s.cmd.Context()); err == nil { // which brings the whole register up to date
+	_, err = writer.ReadPolicy(s.cmd.Context())
+	if err == nil { // which brings the whole register up to date
 		entries, err = writer.SuspenseEntries()
 	}
 	return entries, errors.Join(err, writer.Close())

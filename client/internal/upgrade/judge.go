@@ -55,7 +55,8 @@ func Judge(b Books, r Return) Verdict {
 		return Covered
 	case !r.Payout && !r.Colleague:
 		// Whoever is owed money may give it up, so a debt is proof enough. So is money that waits in suspense for want of one.
-		if short = lacking(b, ledger.OwedKey(r.From, r.Asset), r.Amount); short == 0 || takeNoDebt(b, r.From, r.Asset, short) {
+		short = lacking(b, ledger.OwedKey(r.From, r.Asset), r.Amount)
+		if short == 0 || takeNoDebt(b, r.From, r.Asset, short) {
 			take(b, ledger.OwedKey(r.From, r.Asset), r.Amount)
 			return Covered
 		}

@@ -97,7 +97,8 @@ func (s Decision) Complete(e Entry) (Decision, error) {
 	if e.Cause == NoDebt {
 		s.Wallet = cmp.Or(s.Wallet, &e.Party)
 	}
-	if s.Wallet = cmp.Or(s.Wallet, e.Wallet); s.Wallet == nil {
+	s.Wallet = cmp.Or(s.Wallet, e.Wallet)
+	if s.Wallet == nil {
 		return s, errors.New("the entry names no wallet, so give one")
 	}
 	return s, seal.CheckAddress(*s.Wallet)

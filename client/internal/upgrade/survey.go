@@ -162,9 +162,11 @@ func (s *Survey) addTagged(t Transition, tags []byte, outputs []Output) {
 	for i, out := range outputs[:min(len(outputs), len(tags)/ledger.TagBytes)] {
 		tag, key := ledger.Tag(tags[i*ledger.TagBytes:]), ledger.ReturnedKey(t.Number, uint16(i))
 		_, owed := t.Edits[ledger.OwedKey(out.To, out.Asset)]
-		if out.Route.Payout = true; s.tagOf(out) == tag { // a folder does not mark a payout, but its tag does
+		payout := out
+		out.Route.Payout, payout.Route.Payout = false, true // a folder does not mark a payout, but its tag does
+		if s.tagOf(payout) == tag {
 			s.open[key] = payment{out, t.Number, lacksSum}
-		} else if out.Route.Payout = false; s.tagOf(out) == tag && !owed && slices.Contains(s.Unjoined, out.To) {
+		} else if s.tagOf(out) == tag && !owed && slices.Contains(s.Unjoined, out.To) {
 			s.open[key] = payment{out, t.Number, lacksDebt}
 		}
 	}
@@ -195,7 +197,7 @@ func (s *Survey) Plan() Plan {
 			add(s.records, mayReturnKey(p.To, p.Asset), p.Amount)
 		case p.lacks == lacksSum && !told:
 			add(s.records, earlierPayoutsKey(desk, p.To, p.Asset), p.Amount)
-		case p.lacks != lacksSum && !(s.accounted && s.handed):
+		case p.lacks != lacksSum && (!s.accounted || !s.handed):
 			plan.suspense = append(plan.suspense, Entry{Cause: NoDebt, Party: p.To, Asset: p.Asset, Amount: p.Amount, Count: 1, Desk: desk, Number: p.number, Note: p.Note})
 		}
 	}

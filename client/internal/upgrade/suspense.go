@@ -192,7 +192,8 @@ func takeNoDebt(b Books, party format.Address, asset string, amount uint64) bool
 		return false
 	}
 	remove(b, key, e)
-	if e.Amount -= amount; e.Amount > 0 {
+	e.Amount -= amount
+	if e.Amount > 0 {
 		enter(b, e)
 	}
 	return true

@@ -50,7 +50,8 @@ func (a *api) settle(w http.ResponseWriter, r *http.Request) (err error) {
 	if err := readBody(w, r, &decided); err != nil {
 		return err
 	}
-	if decided.Decision, err = a.writer.Settle(r.Context(), decided.ID, decided.Decision); err != nil {
+	decided.Decision, err = a.writer.Settle(r.Context(), decided.ID, decided.Decision)
+	if err != nil {
 		return err
 	}
 	return reply(w, decided)
