@@ -122,7 +122,8 @@ func ReadNetwork(path string) (*format.Network, error) {
 		return nil, s.blame("", errors.New("the network has no name, which is part of its id: get a whole copy of the file"))
 	}
 	network.Trusted = file.Trusted
-	if network.Tellers, err = file.readTellers(s); err != nil {
+	network.Tellers, err = file.readTellers(s)
+	if err != nil {
 		return nil, err
 	}
 	return network, file.handOver(network, s)

@@ -137,7 +137,8 @@ func Bundle(net *format.Network, from format.Key, key OutputKey, bundle []Unseal
 	plain, envelopes, leaves := make([]sealedSlip, len(bundle)), make([]format.Hash, len(bundle)), make([]format.Hash, len(bundle))
 	for i, out := range bundle {
 		plain[i] = sealedSlip{direct: out.Note.Stamp == nil, from: from.Address()}
-		if plain[i].Slip, err = hideMemo(net, from, out); err != nil {
+		plain[i].Slip, err = hideMemo(net, from, out)
+		if err != nil {
 			return err
 		}
 		envelopes[i] = out.Note.Envelope(net)

@@ -51,6 +51,7 @@ type Advice struct {
 	Asset  string
 	Amount ledger.Sum // only a sweep's can pass 64 bits
 	Why
+	Terms     Terms // of the order, in a verdict
 	Enclosure []byte
 	Desks     []format.Address // of those that an Inquiry named, the ones that have swept
 }
@@ -74,6 +75,9 @@ func (a *Advice) Code(c *codec.Coder) {
 		a.Why.Code(c)
 		c.Bytes(&a.Enclosure, MaxEnclosure)
 	}
+	if a.isVerdict() {
+		c.Fixed(a.Terms[:])
+	}
 	if c.Decoding() {
 		require(c, a.Event < events, "an advice has an unknown event")
 		require(c, a.Entry <= a.Number, "an advice tells of a later one")
@@ -96,9 +100,10 @@ func (a *Advice) Payment(wallet format.Address) Payment {
 
 // Answers reports whether a is the verdict on o. The Ref alone does not tell, since another device may have used it for another payment.
 func (a *Advice) Answers(o *Order) bool {
-	echo := Order{Payee: a.Party, Asset: a.Asset, Amount: a.Amount.Lo, Enclosure: a.Enclosure}
-	return (a.Event == Paid || a.Event == Refused) && a.Ref == o.Ref && echo.Terms() == o.Terms()
+	return a.isVerdict() && a.Ref == o.Ref && a.Terms == o.Terms()
 }
+
+func (a *Advice) isVerdict() bool { return a.Event == Paid || a.Event == Refused }
 
 // areHeld reports whether each balance has a good name, and is above 0.
 func areHeld(balances ledger.Balances) bool {

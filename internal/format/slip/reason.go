@@ -30,6 +30,7 @@ const (
 	Untrusted
 	TurnedDown
 	DeskDirect
+	ReplacedKey
 	ManyAssets
 	Misrouted
 	Unreadable
@@ -48,6 +49,7 @@ const (
 
 	// Why money is in suspense.
 	NoHeir
+	PayerUnproved
 
 	// Why an order gets no answer.
 	Paced
@@ -68,6 +70,7 @@ var reasonTexts = map[Reason]string{
 	Untrusted:     "the recipient does not credit this sender",
 	TurnedDown:    "the application turned it down",
 	DeskDirect:    "a direct note from a desk debits nothing, so it is only a message",
+	ReplacedKey:   "the sender has replaced the key that signed it",
 	ManyAssets:    "the recipient cannot hold more assets, or more of this one",
 	Misrouted:     "it was sent to a key that has no part in it",
 	Unreadable:    "it cannot be read",
@@ -80,6 +83,7 @@ var reasonTexts = map[Reason]string{
 	TooSoon:       "the treasury's period for claiming has not passed",
 	NoSuchCredit:  "the payee's teller knows of no such unclaimed payment",
 	NoHeir:        "it belongs to a desk that has left with no heir",
+	PayerUnproved: "it returns a payout that a desk passed on, and only its sender says that it was this wallet's",
 	Paced:         "too many keys that were never paid have sent orders",
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/slip/sliptest"
 )
@@ -59,20 +58,23 @@ func TestEachShardHasWalletsAtEveryHome(t *testing.T) {
 
 func TestAVerdictAnswersOnlyTheOrderWithItsTerms(t *testing.T) {
 	order := slip.Order{Ref: sliptest.Ref, Deadline: 5, Payee: format.Address{2}, Asset: "USD", Amount: 300, Enclosure: []byte{1}}
-	verdict := slip.Advice{Event: slip.Paid, Ref: order.Ref, Party: order.Payee, Asset: "USD", Amount: ledger.Sum{Lo: 300}, Enclosure: []byte{1}}
-	later := order
+	verdict, later := slip.Advice{Event: slip.Paid, Ref: order.Ref, Terms: order.Terms()}, order
 	later.Deadline++
 	if !verdict.Answers(&order) || !verdict.Answers(&later) {
 		t.Error("the verdict does not answer a try of its order")
 	}
-	for name, change := range map[string]func(*slip.Advice){
-		"event": func(a *slip.Advice) { a.Event = slip.Credited }, "ref": func(a *slip.Advice) { a.Ref[9]++ },
-		"payee": func(a *slip.Advice) { a.Party[31]++ }, "asset": func(a *slip.Advice) { a.Asset = "EUR" },
-		"amount": func(a *slip.Advice) { a.Amount.Lo++ }, "memo": func(a *slip.Advice) { a.Enclosure = nil },
+	for name, change := range map[string]func(*slip.Order){
+		"ref": func(o *slip.Order) { o.Ref[9]++ }, "payee": func(o *slip.Order) { o.Payee[31]++ }, "asset": func(o *slip.Order) { o.Asset = "EUR" },
+		"amount": func(o *slip.Order) { o.Amount++ }, "memo": func(o *slip.Order) { o.Enclosure = nil },
 	} {
-		other := verdict
-		if change(&other); other.Answers(&order) {
-			t.Errorf("an advice with another %s answers the order", name)
+		other := order
+		change(&other)
+		if verdict.Answers(&other) {
+			t.Errorf("it answers an order with another %s", name)
 		}
+	}
+	verdict.Event = slip.Returned
+	if verdict.Answers(&order) {
+		t.Error("the advice of a return passes for the verdict")
 	}
 }

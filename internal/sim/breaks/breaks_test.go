@@ -19,7 +19,7 @@ var (
 // A breakage is a protocol with one rule taken out.
 type breakage struct {
 	name    string
-	catcher string // a test in package traps, or in that of the client after inClient
+	catcher string // a test in package traps, or in one of catcherPackages
 	symptom string // that its failure must show, so that an accident does not pass for a catch
 	edits   []edit
 }
@@ -34,10 +34,15 @@ func broken(name, catcher, symptom string, edits ...edit) breakage {
 // inClient begins the name of a catcher for a rule of the client library, which the simulator does not run.
 const inClient = "client."
 
+// catcherPackages has the path from the simulator's of each package that a catcher's name may begin with.
+var catcherPackages = map[string]string{inClient: "../../client", "economy.": "economy", "money.": "../money"}
+
 // test returns the catcher's package, as a path from the simulator's, and its name.
 func (b breakage) test() (pkg, name string) {
-	if name, found := strings.CutPrefix(b.catcher, inClient); found {
-		return "../../client", name
+	for prefix, pkg := range catcherPackages {
+		if name, found := strings.CutPrefix(b.catcher, prefix); found {
+			return pkg, name
+		}
 	}
 	return "traps", b.catcher
 }
@@ -114,7 +119,7 @@ func TestEveryBreakIsCaught(t *testing.T) {
 		_, name := b.test()
 		catchers = append(catchers, name)
 	}
-	control := exec.CommandContext(t.Context(), "go", "test", "-run=^("+strings.Join(catchers, "|")+")$", "../traps", "../../../client")
+	control := exec.CommandContext(t.Context(), "go", "test", "-run=^("+strings.Join(catchers, "|")+")$", "../traps", "../economy", "../../money", "../../../client")
 	if out, err := control.CombinedOutput(); err != nil {
 		t.Fatalf("a scenario fails with no break at all:\n%s", out)
 	}

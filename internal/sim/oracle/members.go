@@ -30,14 +30,14 @@ func (o *Oracle) checkAmendment(t *transition) {
 	if err != nil || m.Account.ID(o.net) != format.Hash(t.Partition) {
 		Fail("bad amendment", "amendment %d of %s is of another account: %v", t.Number, Short(t.Partition), err)
 	}
-	before, founders := o.rosterAt(format.Hash(t.Partition), t.Number-1), m.Account.Founded().Partitions
+	before, founders := o.rosterAt(format.Hash(t.Partition), t.Number-1), m.Account.Founded().Desks()
 	needed, votes := int(before.Threshold), 0
 	if t.Number == 1 {
 		needed = len(founders)
 	}
 	for _, desk := range slices.Concat(founders, before.Joined) {
 		signed := func(c format.Approval) bool { return c.Desk == desk && !shutOut(before, desk, c.Custody) }
-		if slices.ContainsFunc(m.Approvals, signed) {
+		if slices.ContainsFunc(m.Approvals, signed) && !slices.Contains(before.Tellers.Addresses, desk) {
 			votes++
 		}
 	}

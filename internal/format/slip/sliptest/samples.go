@@ -27,8 +27,12 @@ func Samples(payer, payee format.Address) []Sample {
 	balances := ledger.Balances{{Asset: "EUR", Amount: uint128.New(5, 1)}, {Asset: "USD", Amount: uint128.From64(700)}}
 	held := slip.Holding{Owner: slip.WalletOf(payer), Asset: "USD", Amount: ledger.Sum{Lo: 40, Hi: 2}}
 	advice := func(event slip.Event, why slip.Why, enclosure []byte) *slip.Advice {
+		var terms slip.Terms
+		if event != slip.Returned {
+			terms[7] = 6
+		}
 		return &slip.Advice{
-			Number: 130, Open: true, Balances: balances, Event: event, Entry: 129, Repeat: true,
+			Terms: terms, Number: 130, Open: true, Balances: balances, Event: event, Entry: 129, Repeat: true,
 			Ref: Ref, Party: payee, Asset: "USD", Amount: ledger.Sum{Lo: 300}, Why: why, Enclosure: enclosure,
 		}
 	}

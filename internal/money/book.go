@@ -1,0 +1,145 @@
+package money
+
+import (
+	"lukechampine.com/uint128"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A Note is one note of the mailbox, opened. One that cannot be read has no Slip, no Plain and no Bounce.
+type Note struct {
+	ID    format.NoteID
+	Stamp *format.Stamp
+	From  format.Address // that signed it, or the closed desk that it bounced off
+	Slip  slip.Slip
+	// Plain is what a plain direct note says, or an output of an earlier release, or such an output that has bounced.
+	Plain  *seal.Content
+	Bounce *Bounce
+	// Tagged says that the chain's old tags show the earlier payment that this note returns, and that it has not come back yet.
+	Tagged bool
+
+	// An application may judge a deposit or a payment to its own key, in place of the policy.
+	// The caller refuses a direct note of a desk's key that was replaced.
+	Accepted bool
+	Refusal  slip.Why
+}
+
+// A Bounce is an output that the operators have sent back.
+type Bounce struct {
+	Paid format.Stamp
+	// Open returns the output's slip, or nil. Which key it takes depends on the register.
+	Open func(seal.OutputKey) slip.Slip
+}
+
+// Book applies the rules to one note.
+func (d *Draft) Book(note *Note) Verdict {
+	limit := noteRoom
+	if d.facts.isTeller() {
+		limit = orderRoom
+	}
+	return d.step(limit, func() Verdict { return d.book(note) })
+}
+
+func (d *Draft) book(note *Note) Verdict {
+	switch {
+	case note.Plain != nil && note.Stamp != nil:
+		return d.bookEarlier(note)
+	case note.Plain != nil:
+		return d.deposit(note)
+	case note.Bounce != nil:
+		return d.bounced(note)
+	case note.Refusal.Reason == slip.ReplacedKey: // a thief's order must not even use up its id
+		return Verdict{Why: note.Refusal}
+	}
+	switch s := note.Slip.(type) {
+	case *slip.Order:
+		return d.order(note.From, s)
+	case *slip.Inquiry:
+		return d.inquiry(note.From, s)
+	case *slip.Transfer:
+		return d.transfer(note, s)
+	case *slip.Return:
+		return d.returned(note, s)
+	case *slip.Advice:
+		return d.advised(note, s)
+	case *slip.Recall:
+		return d.recall(note, s)
+	case *slip.Denial:
+		return d.denied(note, s)
+	case *slip.Declined:
+		return Verdict{Why: s.Why}
+	case *slip.Sweep:
+		return d.swept(note, s)
+	case *slip.Estate:
+		return d.inherit(note.Stamp, s)
+	}
+	return because(Read, slip.Unreadable)
+}
+
+// deposit books a plain direct note. That debited nobody, so its sender is only told if it is not credited.
+func (d *Draft) deposit(note *Note) Verdict {
+	plain := note.Plain
+	if plain.Amount == 0 {
+		return Verdict{}
+	}
+	why := slip.Why{Reason: slip.DeskDirect}
+	if !d.facts.inRoster(note.From) || note.Accepted && note.From == d.facts.Self {
+		why = d.accept(note, plain.Asset, plain.Amount)
+	}
+	if why.Reason == slip.None {
+		return Verdict{Outcome: Credited}
+	}
+	return d.decline(note, why)
+}
+
+func (d *Draft) decline(note *Note, why slip.Why) Verdict {
+	d.giveBack(note, note.From, &slip.Declined{Note: note.ID, Asset: note.Plain.Asset, Amount: note.Plain.Amount, Why: why})
+	return Verdict{SentBack, why, Need{}}
+}
+
+// transfer books a payment to this key, or to a wallet whose home it is.
+func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
+	why := slip.Why{Reason: slip.Misrouted}
+	switch {
+	case t.Amount == 0:
+		return Verdict{}
+	case t.Payee == d.facts.Self:
+		why = d.accept(note, t.Asset, t.Amount)
+	case d.facts.isColleague(note.Stamp) && d.facts.keeps(slip.WalletOf(t.Payee)):
+		why.Reason = d.creditWallet(note.From, t)
+	}
+	if why.Reason == slip.None {
+		return Verdict{Outcome: Credited}
+	}
+	d.giveBack(note, note.From, &slip.Return{Treasury: note.Stamp.Account, By: note.From, Payment: t.Payment, Why: why})
+	return Verdict{SentBack, why, Need{}}
+}
+
+// accept credits a note's amount to this key's own balance, or returns why not.
+func (d *Draft) accept(note *Note, asset string, sum uint64) slip.Why {
+	named, assets := d.believes(note), ledger.MaxOpenAssets // strangers must leave room for the others
+	if named {
+		assets = ledger.MaxAssets
+	}
+	switch {
+	case note.Refusal.Reason != slip.None:
+		return note.Refusal
+	case d.facts.isTeller(), d.facts.Account.IsFormerBank(note.From), !named && !note.Accepted && !d.facts.Policy.Anyone:
+		return slip.Why{Reason: slip.Untrusted}
+	case !d.credit(asset, uint128.From64(sum), assets):
+		return slip.Why{Reason: slip.ManyAssets}
+	}
+	return slip.Why{}
+}
+
+// believes reports whether a note is from a member of a treasury that this key trusts, from a bank, or from a listed sender.
+func (d *Draft) believes(note *Note) bool {
+	f, trusted := d.facts, false
+	if f.Account == nil && note.Stamp != nil {
+		_, trusted = f.Trusted[note.Stamp.Account]
+	}
+	return trusted || f.isColleague(note.Stamp) || f.Account.IsBank(note.From) || f.lists(note.From)
+}

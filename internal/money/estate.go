@@ -1,0 +1,82 @@
+package money
+
+import (
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// EstateTables are those that a desk hands to its heir. The conversion's own records among the payouts must go to it first.
+var EstateTables = []string{ledger.OutputKeyPrefix, ledger.OwedPrefix, ledger.PaidOutPrefix, SuspenseTable}
+
+// HandOver moves up to slip.MaxEstate balances, and fewer than that of these records, into one note for the heir.
+// Each such note also has the key that opens the desk's outputs. Repeat it until the desk has nothing left, and at least once.
+func (d *Draft) HandOver(heir format.Address, keys []string) Verdict {
+	return d.step(paymentRoom, func() Verdict {
+		if f := d.facts; heir == f.Self || !f.inRoster(heir) || f.Account.IsTeller(heir) || f.isTeller() {
+			return because(Refused, slip.Misrouted)
+		}
+		estate := &slip.Estate{Keys: []ledger.LeftKey{{Desk: d.facts.Self, Key: d.facts.OutputKey}}}
+		for _, b := range slices.Clone(d.Balances) {
+			if !b.Amount.IsZero() && len(estate.Balances) < slip.MaxEstate && d.debit(b.Asset, b.Amount) {
+				estate.Balances = append(estate.Balances, b)
+			}
+		}
+		for _, key := range keys[:min(len(keys), slip.MaxEstate-1)] {
+			d.bequeath(estate, key)
+			d.set(key, nil)
+		}
+		d.send(heir, estate)
+		return Verdict{Outcome: Paid}
+	})
+}
+
+func (d *Draft) bequeath(estate *slip.Estate, key string) {
+	const half = len(slip.Wallet{})
+	switch key[:1] {
+	case ledger.OutputKeyPrefix:
+		if value := d.get(key); len(key) == len(ledger.OutputKeyKey(format.Address{})) && len(value) == len(d.facts.OutputKey) {
+			estate.Keys = append(estate.Keys, ledger.LeftKey{Desk: format.Address([]byte(key[1:])), Key: [32]byte(value)})
+		}
+	case ledger.OwedPrefix:
+		if debt, ok := d.holding(key, half); ok {
+			estate.Debts = append(estate.Debts, debt)
+		}
+	case SuspenseTable:
+		if held, ok := d.holding(key, half); ok {
+			estate.Suspense = append(estate.Suspense, held)
+		}
+	case ledger.PaidOutPrefix:
+		if paid, ok := d.holding(key, 2*half+1); ok && key[1+half] == 0 {
+			estate.Payouts = append(estate.Payouts, slip.Payout{Holding: paid, Payee: slip.Wallet([]byte(key[2+half:]))})
+		}
+	}
+}
+
+// inherit adds a colleague's estate to this desk's books. It cannot be turned down, since its desk may be gone.
+func (d *Draft) inherit(stamp *format.Stamp, estate *slip.Estate) Verdict {
+	if !d.facts.isColleague(stamp) {
+		return because(Read, slip.Untrusted)
+	}
+	verdict := Verdict{Outcome: Credited}
+	for _, b := range estate.Balances {
+		if d.facts.isTeller() || !d.credit(b.Asset, b.Amount, ledger.MaxAssets) {
+			verdict = d.suspend(slip.WalletOf(stamp.Partition), b.Asset, b.Amount, slip.ManyAssets)
+		}
+	}
+	for _, debt := range estate.Debts {
+		d.add(debtKey(debt.Owner, debt.Asset), amount(debt.Amount))
+	}
+	for _, held := range estate.Suspense {
+		d.add(SuspenseKey(held.Owner, held.Asset), amount(held.Amount))
+	}
+	for _, paid := range estate.Payouts {
+		d.add(PayoutKey(paid.Owner, paid.Payee, paid.Asset), amount(paid.Amount))
+	}
+	for _, left := range estate.Keys {
+		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])
+	}
+	return verdict
+}

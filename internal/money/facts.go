@@ -1,0 +1,99 @@
+package money
+
+import (
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A Register reads a chain's records. It returns nil for one that it lacks.
+type Register interface {
+	Get(key string) ([]byte, error)
+}
+
+// Facts is all that the rules know of a writer and its world.
+type Facts struct {
+	Self      format.Address
+	OutputKey seal.OutputKey
+	Account   *format.Account // with the amendments that the writer knows; nil for a lone key
+	Treasury  format.Hash     // its id
+	Policy    ledger.Policy   // with its senders in order
+	// Trusted has the treasuries that a lone key trusts, each with its tellers.
+	Trusted map[format.Hash][]format.Address
+
+	Now      slip.Time
+	LowDisks bool
+	// Recovered says that a thief may have written records. One that makes no sense then counts as absent.
+	Recovered bool
+	// Unread says that the Register lacks some Lasting records, which are in an archive.
+	Unread bool
+
+	// Full reports a mailbox that is known to have no room.
+	Full func(format.Address) bool
+	// MayReturn spends one unit of the pace of returns. Any stranger can cause those whose money is not known.
+	MayReturn func(to format.Address, known bool) bool
+	// Strangers is how many orders of keys that were never credited a draft may answer.
+	Strangers int
+
+	Answers map[Need]Answer
+}
+
+// A Need is a fact that only the operators can give.
+type Need struct {
+	Question Question
+	Desk     format.Address
+	Key      string
+}
+
+// A Question is the kind of a Need. Each says how long its Answer holds.
+type Question uint8
+
+const (
+	// Joined asks whether Desk, which the roster lists, has bound its chain to it. Yes holds for ever.
+	// A stale no costs only a payment that goes to a teller, and comes back.
+	Joined Question = iota + 1
+	// Elder asks whether Desk joined under a release that had no tellers. It holds for ever.
+	Elder
+	// Heirs asks for the heirs that follow from Desk, as far as one that is open. Yes says that the line
+	// ends in such a desk, which may be Desk itself. It holds for the notes that were in hand when it was asked.
+	Heirs
+	// EstateIn has no content. Give it once no part of the estate of Desk is still to be consumed here. It holds as Heirs does.
+	EstateIn
+	// Archived asks for the Value of the Lasting record under Key, or nil. It holds until the Register drops a record.
+	Archived
+)
+
+// An Answer is what the operators said to a Need.
+type Answer struct {
+	Yes   bool
+	Heirs []format.Address
+	Value []byte
+}
+
+func (f *Facts) isTeller() bool { return f.Account.IsTeller(f.Self) }
+
+func (f *Facts) inRoster(a format.Address) bool { return f.Account != nil && f.Account.Index(a) >= 0 }
+
+// isColleague reports the stamp of a member of this key's treasury. Operators vouch for that.
+func (f *Facts) isColleague(stamp *format.Stamp) bool {
+	return f.Account != nil && stamp != nil && stamp.Account == f.Treasury
+}
+
+func (f *Facts) lists(sender format.Address) bool {
+	_, found := slices.BinarySearchFunc(f.Policy.Senders, sender, format.Address.Compare)
+	return found
+}
+
+func (f *Facts) hasTellers() bool { return f.Account != nil && len(f.Account.Tellers.Addresses) > 0 }
+
+func (f *Facts) homeOf(a format.Address) format.Address {
+	return slip.WalletOf(a).Home(f.Account.Tellers.Addresses)
+}
+
+// keeps reports whether this key is a wallet's home.
+func (f *Facts) keeps(w slip.Wallet) bool {
+	return f.hasTellers() && w.Home(f.Account.Tellers.Addresses) == f.Self
+}

@@ -1,0 +1,142 @@
+package money
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// The tables of the register. Each is the first byte of its records' keys. The rules also use ledger's debts, payouts and output keys.
+const (
+	AccountTable  = "A" // a teller's: an Account for each wallet
+	VerdictTable  = "V" // a teller's: the verdict on each order
+	CreditTable   = "C" // a teller's: each credit to an account that was not open, and its undoing
+	SweepTable    = "S" // how many sweeps a desk has sent each teller, and a teller has had from each desk
+	SuspenseTable = "X" // a ledger.Sum for each owner and asset
+	HeldTable     = "H" // a Held for each return that waits, in the order of their recipients
+	ViewTable     = "W" // a wallet's: a View of its account in each treasury
+)
+
+// Lasting reports a record that is written once and seldom read, so that it can go to an archive.
+// All others are live, and do not grow with the number of payments.
+func Lasting(key string) bool {
+	return key != "" && (key[:1] == VerdictTable || key[:1] == CreditTable)
+}
+
+// An Account is what a teller keeps for one wallet.
+type Account struct {
+	Number   uint64          // of its last advice
+	Holder   *format.Address // nil until it is open
+	Funded   bool            // it has been credited
+	Latest   slip.Time       // of the Refs that have a verdict. An order with a later one is new.
+	Balances ledger.Balances // without those that are 0
+}
+
+// AccountKey holds a wallet's Account.
+func AccountKey(w slip.Wallet) string { return AccountTable + string(w[:]) }
+
+// Code implements codec.Value.
+func (a *Account) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Number)
+	open := a.Holder != nil
+	c.Bool(&open)
+	if open && c.Decoding() {
+		a.Holder = new(format.Address)
+	}
+	if open {
+		c.Fixed(a.Holder[len(slip.Wallet{}):]) // the key has the rest
+	}
+	c.Bool(&a.Funded)
+	codec.Uint(c, &a.Latest)
+	a.Balances.Code(c)
+	if c.Decoding() && len(a.Balances) > slip.MaxAccountAssets {
+		c.Fail(errors.New("an account has too many assets"))
+	}
+}
+
+// A pastVerdict is what became of one order.
+type pastVerdict struct {
+	terms  slip.Terms
+	reason slip.Reason // None if it was paid
+	entry  uint64
+}
+
+// verdictKey begins with the Ref's time, so that a store appends these records and does not scatter them.
+func verdictKey(w slip.Wallet, ref slip.Ref) string {
+	digest := sha256.Sum256(append(w[:], ref[:]...))
+	return VerdictTable + string(ref[:6]) + string(digest[:10])
+}
+
+func (v *pastVerdict) Code(c *codec.Coder) {
+	c.Fixed(v.terms[:])
+	v.reason.Code(c)
+	codec.Uint(c, &v.entry)
+}
+
+// An unclaimed is a credit that can be undone for as long as its account is not open.
+type unclaimed struct {
+	by     format.Address // the member that it goes back to
+	asset  string
+	amount uint64
+	until  slip.Time // the end of the period for claiming
+}
+
+// creditKeys returns the keys of an unclaimed, and of the slip.Reason for which it was undone.
+func creditKeys(r *slip.Recall) (credit, undone string) {
+	digest := sha256.Sum256(codec.Encode(r))
+	credit = CreditTable + string(digest[:16])
+	return credit, credit + "\x01"
+}
+
+func (u *unclaimed) Code(c *codec.Coder) {
+	u.by.Code(c)
+	c.Text(&u.asset, ledger.MaxAsset)
+	codec.Uint(c, &u.amount)
+	codec.Uint(c, &u.until)
+}
+
+// sweeps counts the notes between one desk and one teller.
+type sweeps struct{ count, total uint64 }
+
+func sweepKey(other format.Address) string { return SweepTable + string(other[:]) }
+
+func (s *sweeps) Code(c *codec.Coder) {
+	codec.Uint(c, &s.count)
+	codec.Uint(c, &s.total)
+}
+
+// PayoutKey holds what a payer has paid a key outside the treasury, less what has come back. That key may return as much.
+// For a desk's own payouts it is ledger.PaidOutKey.
+func PayoutKey(payer, payee slip.Wallet, asset string) string {
+	return ledger.PaidOutPrefix + string(payer[:]) + "\x00" + string(payee[:]) + asset
+}
+
+// SuspenseKey holds money of an owner's that could be neither credited nor sent back.
+func SuspenseKey(owner slip.Wallet, asset string) string {
+	return SuspenseTable + string(owner[:]) + asset
+}
+
+func debtKey(w slip.Wallet, asset string) string { return ledger.OwedPrefix + string(w[:]) + asset }
+
+// A Held is an output that waits for room in its recipient's mailbox, or for its turn.
+type Held Output
+
+// heldKey is unique, since one note causes at most one return.
+func heldKey(to format.Address, cause format.NoteID) string {
+	return HeldTable + string(to[:]) + string(cause[:])
+}
+
+// Code implements codec.Value.
+func (h *Held) Code(c *codec.Coder) {
+	h.To.Code(c)
+	held := slip.Any{Slip: h.Slip}
+	held.Code(c)
+	h.Slip = held.Slip
+}
+
+// ViewKey holds a wallet's View of its account in a treasury.
+func ViewKey(treasury format.Hash) string { return ViewTable + string(treasury[:]) }

@@ -1,0 +1,139 @@
+package money
+
+import (
+	"slices"
+	"strings"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// giveBack sends the answer to a note that was not credited. If its mailbox is full, operators
+// would refuse the whole transition, so it waits in the register. So does one too many.
+func (d *Draft) giveBack(cause *Note, to format.Address, s slip.Slip) {
+	if d.facts.Full(to) || !d.facts.MayReturn(to, d.believes(cause)) {
+		d.put(heldKey(to, cause.ID), &Held{to, s})
+	} else {
+		d.send(to, s)
+	}
+}
+
+// Release sends what is held under a key of the HeldTable, if it still is. The caller keeps the pace.
+func (d *Draft) Release(key string) Verdict {
+	return d.step(noteRoom, func() Verdict {
+		held, found := load[Held](d, key)
+		d.set(key, nil)
+		if !found || !strings.HasPrefix(key, HeldTable+string(held.To[:])) || seal.CheckAddress(held.To) != nil {
+			return Verdict{} // a thief's record must not stop the key that replaced the stolen one
+		}
+		d.send(held.To, held.Slip)
+		return Verdict{Outcome: SentBack}
+	})
+}
+
+// returned books the return of a payment of this key's, or of a desk whose heir it is.
+func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
+	switch f := d.facts; {
+	case r.Treasury != f.Treasury || r.By != f.Self && !f.inRoster(r.By):
+		return because(Read, slip.NeverPaid)
+	case f.isColleague(note.Stamp):
+	case !d.unpay(note.From, r):
+		d.awaitEstate(r.By)
+		return because(Read, slip.NeverPaid)
+	case !f.isTeller() && r.Payer != r.By && !note.Tagged: // or a bank could move all that a desk has paid it to a wallet
+		return d.suspend(slip.WalletOf(r.Payer), r.Asset, amountOf(&r.Payment), slip.PayerUnproved)
+	}
+	return d.undoPayment(r)
+}
+
+// payoutKey returns the key of the sum that holds a payout. A teller has one for each wallet.
+// A desk adds the few that it passes on for wallets to its own, as it did before there were tellers.
+func (d *Draft) payoutKey(by format.Address, p *slip.Payment) string {
+	if d.facts.isTeller() {
+		by = p.Payer
+	}
+	return PayoutKey(slip.WalletOf(by), slip.WalletOf(p.Payee), p.Asset)
+}
+
+// unpay takes an outsider's return out of what that was paid, and reports whether it was as much.
+// The outsider may have left its own treasury, and then its heir speaks for it.
+func (d *Draft) unpay(from format.Address, r *slip.Return) bool {
+	key := d.payoutKey(r.By, &r.Payment)
+	if d.sum(key).Cmp64(r.Amount) < 0 {
+		return false
+	}
+	speaks := from == r.Payee || slices.Contains(d.ask(Need{Question: Heirs, Desk: r.Payee}).Heirs, from)
+	return speaks && d.take(key, amountOf(&r.Payment))
+}
+
+// awaitEstate has a note wait while a colleague's records, without which it would be dropped, may yet come.
+func (d *Draft) awaitEstate(desk format.Address) {
+	if desk != d.facts.Self {
+		d.ask(Need{Question: EstateIn, Desk: desk})
+	}
+}
+
+// undoPayment credits money that has come back to the books that it was taken from.
+func (d *Draft) undoPayment(r *slip.Return) Verdict {
+	f, payer, sum := d.facts, slip.WalletOf(r.Payer), amountOf(&r.Payment)
+	credited := true
+	switch {
+	case f.isTeller():
+		advice := slip.Advice{Event: slip.Returned, Ref: r.Ref, Party: r.Payee, Asset: r.Asset, Amount: ledger.Sum(sum), Why: r.Why}
+		credited = r.By == f.Self && f.keeps(payer) && !f.Account.IsTeller(r.Payer) && d.creditAccount(payer, &r.Payer, advice)
+	case f.Account == nil || f.inRoster(r.Payer):
+		credited = d.credit(r.Asset, sum, ledger.MaxAssets)
+	default: // a desk passed it on for a wallet, and must sweep it again
+		d.add(debtKey(payer, r.Asset), sum)
+	}
+	if !credited {
+		return d.suspend(payer, r.Asset, sum, slip.ManyAssets)
+	}
+	return Verdict{Credited, r.Why, Need{}}
+}
+
+// bounced books an output that a closed desk did not consume. It is this key's, or that of a desk whose heir this is.
+func (d *Draft) bounced(note *Note) Verdict {
+	paid, key := &note.Bounce.Paid, d.facts.OutputKey
+	if paid.Account != d.facts.Treasury || paid.Partition != d.facts.Self && d.facts.Account == nil {
+		return because(Read, slip.NeverPaid) // anyone can found a treasury, and name this key as an heir
+	}
+	if paid.Partition != d.facts.Self {
+		inherited := d.get(ledger.OutputKeyKey(paid.Partition))
+		if len(inherited) != len(key) {
+			d.awaitEstate(paid.Partition)
+			return because(Read, slip.Unreadable)
+		}
+		key = seal.OutputKey(inherited)
+	}
+	note.Slip = note.Bounce.Open(key)
+	switch s := note.Slip.(type) {
+	case *slip.Transfer:
+		if s.Amount > 0 {
+			back := &slip.Return{Treasury: paid.Account, By: paid.Partition, Payment: s.Payment, Why: slip.Why{Reason: slip.PayeeLeft}}
+			return d.returned(note, back)
+		}
+	case *slip.Return:
+		return d.sendToHeir(note, s)
+	case *slip.Estate:
+		return d.inherit(paid, s)
+	case nil:
+		return because(Read, slip.Unreadable)
+	}
+	return because(Read, slip.PayeeLeft)
+}
+
+// sendToHeir sends on a return that has bounced. Money that comes back to a desk which has left is its heir's.
+func (d *Draft) sendToHeir(bounce *Note, r *slip.Return) Verdict {
+	line := d.ask(Need{Question: Heirs, Desk: bounce.From})
+	switch {
+	case line.Yes && len(line.Heirs) > 0 && seal.CheckAddress(line.Heirs[len(line.Heirs)-1]) == nil:
+		d.giveBack(bounce, line.Heirs[len(line.Heirs)-1], r)
+		return Verdict{SentBack, r.Why, Need{}}
+	case d.facts.Account != nil && r.Treasury == d.facts.Treasury:
+		return d.suspend(slip.WalletOf(r.Payer), r.Asset, amountOf(&r.Payment), slip.NoHeir)
+	}
+	return because(Read, slip.NoHeir) // it was never this key's money
+}

@@ -1,0 +1,136 @@
+package money
+
+import (
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// Before there were tellers, each desk recorded what it owed the wallets that it had paid. It moves those debts
+// to the wallets' homes, and deletes them in the transition that sends them. So each is in one place at any time.
+
+// Sweep moves the debts under these keys, of which a transition holds some thousands. One whose home is full stays.
+func (d *Draft) Sweep(keys []string) Verdict {
+	return d.step(paymentRoom, func() Verdict {
+		if !d.facts.hasTellers() {
+			return because(Refused, slip.NoTellers)
+		}
+		tellers, debts := d.facts.Account.Tellers.Addresses, map[format.Address][]slip.Holding{}
+		for _, key := range keys {
+			debt, ok := d.holding(key, len(slip.Wallet{}))
+			if home := debt.Owner.Home(tellers); ok && d.isOwed(debt) {
+				if d.facts.Full(home) {
+					continue
+				}
+				debts[home] = append(debts[home], debt)
+			}
+			d.set(key, nil)
+		}
+		for _, home := range tellers {
+			for part := range slices.Chunk(debts[home], slip.MaxSwept) {
+				d.sendSweep(home, part, false)
+			}
+		}
+		return Verdict{Outcome: Paid}
+	})
+}
+
+// isOwed reports whether a debt is a wallet's. One to a bank was a payout, and is entered as that.
+// One to an elder is void, since that desk credits the payments themselves. A desk that joined later does not.
+func (d *Draft) isOwed(debt slip.Holding) bool {
+	isOwner := func(a format.Address) bool { return slip.WalletOf(a) == debt.Owner }
+	if slices.ContainsFunc(d.facts.Account.AllBanks(), isOwner) {
+		d.add(bankDebtKey(debt.Owner, debt.Asset), amount(debt.Amount))
+		return false
+	}
+	i := slices.IndexFunc(d.facts.Account.Partitions, isOwner)
+	return i < 0 || !d.isElder(d.facts.Account.Partitions[i])
+}
+
+// bankDebtKey holds such payouts, whose payers were not recorded.
+func bankDebtKey(bank slip.Wallet, asset string) string { return PayoutKey(bank, bank, asset) }
+
+func (d *Draft) isElder(desk format.Address) bool {
+	return d.ask(Need{Question: Elder, Desk: desk}).Yes
+}
+
+// EndSweep tells each teller that the desk has no debts left, unless it has told it so since its last sweep.
+// It reports NoRoom while one that must be told is full.
+func (d *Draft) EndSweep() Verdict {
+	return d.step(paymentRoom, func() Verdict {
+		if !d.facts.hasTellers() {
+			return because(Refused, slip.NoTellers)
+		}
+		for _, home := range d.facts.Account.Tellers.Addresses {
+			if sent, _ := load[sweeps](d, sweepKey(home)); sent.total > 0 && sent.total == sent.count {
+				continue
+			}
+			if d.facts.Full(home) {
+				return Verdict{Outcome: NoRoom}
+			}
+			d.sendSweep(home, nil, true)
+		}
+		return Verdict{}
+	})
+}
+
+func (d *Draft) sendSweep(home format.Address, debts []slip.Holding, last bool) {
+	sent, _ := load[sweeps](d, sweepKey(home))
+	sent.count++
+	sweep := &slip.Sweep{Debts: debts}
+	if last {
+		sent.total, sweep.Total = sent.count, sent.count
+	}
+	d.put(sweepKey(home), &sent)
+	d.send(home, sweep)
+}
+
+// swept credits a desk's debts to their accounts. Those credits are final.
+func (d *Draft) swept(note *Note, sweep *slip.Sweep) Verdict {
+	if !d.facts.isColleague(note.Stamp) {
+		return because(Read, slip.Untrusted)
+	}
+	verdict := Verdict{Outcome: Credited}
+	for _, debt := range sweep.Debts {
+		advice := slip.Advice{Event: slip.Swept, Party: note.From, Asset: debt.Asset, Amount: debt.Amount}
+		if !d.facts.keeps(debt.Owner) || !d.creditAccount(debt.Owner, nil, advice) {
+			verdict = d.suspend(debt.Owner, debt.Asset, amount(debt.Amount), slip.ManyAssets)
+		}
+	}
+	got, _ := load[sweeps](d, sweepKey(note.From))
+	d.put(sweepKey(note.From), &sweeps{got.count + 1, max(got.total, sweep.Total)})
+	return verdict
+}
+
+// Convert takes out of a wallet's own balance of an asset what desks owe it, since that money moves to its home.
+// The share of a desk that was abandoned stays. It returns the desks to name in the wallet's first Inquiry.
+func (d *Draft) Convert(asset string) (owing []format.Address, _ Verdict) {
+	verdict := d.step(paymentRoom, func() Verdict {
+		backing, _ := load[ledger.Backing](d, ledger.BackingKey(asset))
+		shares, _ := load[ledger.Excess](d, ledger.ExcessKey(asset))
+		for _, share := range backing {
+			shares = append(shares, ledger.ExcessShare{Desk: share.Desk, Amount: ledger.Sum{Lo: share.Amount}})
+		}
+		for _, share := range shares {
+			line := d.ask(Need{Question: Heirs, Desk: share.Desk})
+			if !line.Yes {
+				continue
+			}
+			if last := append([]format.Address{share.Desk}, line.Heirs...)[len(line.Heirs)]; !slices.Contains(owing, last) {
+				owing = append(owing, last)
+			}
+			if !d.debit(asset, amount(share.Amount)) && d.Balances.Lists(asset) {
+				d.setBalance(asset, amount{})
+			}
+		}
+		for _, key := range []string{ledger.BackingKey(asset), ledger.ExcessKey(asset), ledger.OverlapKey(asset)} {
+			if d.get(key) != nil {
+				d.set(key, nil)
+			}
+		}
+		return Verdict{}
+	})
+	return owing, verdict
+}

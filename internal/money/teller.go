@@ -1,0 +1,190 @@
+package money
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// An account is an Account that a step has read.
+type account struct {
+	Account
+	wallet slip.Wallet
+}
+
+func (d *Draft) account(w slip.Wallet) *account {
+	a, _ := load[Account](d, AccountKey(w))
+	if a.Holder != nil {
+		copy(a.Holder[:], w[:])
+		if d.facts.Recovered && seal.CheckAddress(*a.Holder) != nil {
+			a.Holder = nil
+		}
+	}
+	return &account{a, w}
+}
+
+// enter stores a change to an account, and tells of it under the next number.
+func (d *Draft) enter(a *account, to *format.Address, advice slip.Advice) {
+	a.Number++
+	d.put(AccountKey(a.wallet), &a.Account)
+	advice.Entry = a.Number
+	d.tell(a, to, advice)
+}
+
+// tell sends an advice to the account's holder. Until that is known, it goes to the address that was paid, if any.
+// A full mailbox gets none, or one wallet could stop its teller. The next advice makes up for it.
+func (d *Draft) tell(a *account, to *format.Address, advice slip.Advice) {
+	to = cmp.Or(a.Holder, to)
+	if to == nil || d.facts.Full(*to) {
+		return
+	}
+	advice.Number, advice.Open, advice.Balances = a.Number, a.Holder != nil, slices.Clone(a.Balances)
+	if len(a.Balances) > slip.MaxListed && advice.Event != slip.Stated {
+		held := a.Balances.Of(advice.Asset)
+		advice.Partial, advice.Balances = true, withBalance(nil, advice.Asset, held, !held.IsZero())
+	}
+	d.send(*to, &advice)
+}
+
+// creditAccount credits the amount that an advice tells of, if the account and the teller can hold it.
+func (d *Draft) creditAccount(w slip.Wallet, to *format.Address, advice slip.Advice) bool {
+	a, sum := d.account(w), amount(advice.Amount)
+	if !canHold(a.Balances, advice.Asset, sum, slip.MaxAccountAssets) || !d.credit(advice.Asset, sum, ledger.MaxAssets) {
+		return false
+	}
+	a.Balances, a.Funded = withBalance(a.Balances, advice.Asset, a.Balances.Of(advice.Asset).Add(sum), true), true
+	d.enter(a, to, advice)
+	return true
+}
+
+// debitAccount takes an amount out of an account that the caller will store.
+func (d *Draft) debitAccount(a *account, asset string, sum amount) bool {
+	held := a.Balances.Of(asset)
+	if held.Cmp(sum) < 0 || !d.debit(asset, sum) {
+		return false
+	}
+	a.Balances = withBalance(a.Balances, asset, held.Sub(sum), held != sum)
+	return true
+}
+
+// creditWallet credits a member's transfer to the payee's account, or returns why not.
+func (d *Draft) creditWallet(by format.Address, t *slip.Transfer) slip.Reason {
+	if d.tooLong(t.Enclosure) {
+		return slip.LongMemo
+	}
+	payee := slip.WalletOf(t.Payee)
+	advice := slip.Advice{Event: slip.Credited, Ref: t.Ref, Party: t.Payer, Asset: t.Asset, Amount: ledger.Sum{Lo: t.Amount}, Enclosure: t.Enclosure}
+	// Only an earlier release's payment, which its payer could not enclose, has a memo here.
+	advice.Words = strings.ToValidUTF8(string(t.Memo[:min(len(t.Memo), ledger.MaxReason)]), "")
+	if !d.creditAccount(payee, &t.Payee, advice) {
+		return slip.ManyAssets
+	}
+	if d.account(payee).Holder == nil {
+		key, _ := creditKeys(&slip.Recall{Payer: t.Payer, Payee: t.Payee, Ref: t.Ref})
+		d.put(key, &unclaimed{by, t.Asset, t.Amount, d.facts.Now + slip.Time(d.facts.Account.Tellers.ClaimPeriod().Milliseconds())})
+	}
+	return slip.None
+}
+
+// admit returns the account of a key that has sent an order of any kind, or why it gets no answer.
+// Keys are free, and each answer costs the teller a record and a unit of its token. So strangers are paced.
+func (d *Draft) admit(from format.Address) (*account, slip.Reason) {
+	if !d.facts.keeps(slip.WalletOf(from)) {
+		return nil, slip.Misrouted
+	}
+	a := d.account(slip.WalletOf(from))
+	if !a.Funded {
+		if d.Strangers >= d.facts.Strangers {
+			return nil, slip.Paced
+		}
+		d.Strangers++
+	}
+	return a, slip.None
+}
+
+// order pays an order whole or refuses it, and answers each later try with that verdict.
+func (d *Draft) order(from format.Address, o *slip.Order) Verdict {
+	a, unanswered := d.admit(from)
+	if a == nil {
+		return because(Read, unanswered)
+	}
+	key, terms := verdictKey(a.wallet, o.Ref), o.Terms()
+	advice := slip.Advice{Event: slip.Paid, Ref: o.Ref, Party: o.Payee, Asset: o.Asset, Amount: ledger.Sum{Lo: o.Amount}, Terms: terms}
+	if !d.tooLong(o.Enclosure) {
+		advice.Enclosure = o.Enclosure // for the wallet's history
+	}
+	if o.Ref.Time() <= a.Latest {
+		if first, found := load[pastVerdict](d, key); found {
+			return d.repeat(a, first, advice)
+		}
+	}
+	// The verdict's number comes first, since a payment to the wallet itself makes another entry.
+	entry := a.Number + 1
+	conclude := func(a *account, advice slip.Advice) {
+		a.Holder, a.Latest = &from, max(a.Latest, o.Ref.Time())
+		d.enter(a, nil, advice)
+	}
+	reason := d.try(func() slip.Reason {
+		payer, t := d.account(a.wallet), &slip.Transfer{Payment: o.Payment(from), Enclosure: o.Enclosure}
+		switch {
+		case d.facts.Now > o.Deadline:
+			return slip.Expired
+		case d.facts.Account.EverBank(from) && o.Payee != from: // it may have settled that outside, so it can only make a payout of it
+			return slip.FromBank
+		case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)):
+			return slip.LowBalance
+		}
+		conclude(payer, advice)
+		return d.forward(t, true)
+	})
+	d.put(key, &pastVerdict{terms, reason, entry})
+	if reason != slip.None {
+		conclude(a, refusal(advice, reason))
+		return because(Refused, reason)
+	}
+	return Verdict{Outcome: Paid}
+}
+
+func refusal(advice slip.Advice, reason slip.Reason) slip.Advice {
+	advice.Event, advice.Reason, advice.Enclosure = slip.Refused, reason, nil
+	return advice
+}
+
+// repeat answers an order whose Ref has a verdict. With other terms it can never be paid, so that refusal needs no record.
+func (d *Draft) repeat(a *account, first pastVerdict, advice slip.Advice) Verdict {
+	advice.Repeat, advice.Entry = true, min(first.entry, a.Number)
+	if first.terms != advice.Terms {
+		first.reason, advice.Entry = slip.OtherTerms, 0
+	}
+	if first.reason != slip.None {
+		advice = refusal(advice, first.reason)
+	}
+	d.tell(a, nil, advice)
+	return because(Read, first.reason)
+}
+
+// inquiry opens an account, and states it.
+func (d *Draft) inquiry(from format.Address, q *slip.Inquiry) Verdict {
+	a, unanswered := d.admit(from)
+	if a == nil {
+		return because(Read, unanswered)
+	}
+	advice := slip.Advice{Event: slip.Stated, Ref: q.Ref}
+	for _, desk := range q.Desks {
+		if got, _ := load[sweeps](d, sweepKey(desk)); got.total > 0 && got.count >= got.total {
+			advice.Desks = append(advice.Desks, desk)
+		}
+	}
+	if a.Holder == nil {
+		a.Holder = &from
+		d.enter(a, nil, advice)
+	} else {
+		d.tell(a, nil, advice)
+	}
+	return Verdict{}
+}

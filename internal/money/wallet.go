@@ -1,0 +1,98 @@
+package money
+
+import (
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A View is a wallet's account in one treasury, as its advices tell it. It can be spent whether or not those are consumed.
+type View struct {
+	Number   uint64
+	Open     bool // until then its credits can be recalled, so the wallet must send an Inquiry
+	Stale    bool // a partial advice came after a gap, so only an Inquiry tells the other balances
+	Balances ledger.Balances
+}
+
+// Code implements codec.Value.
+func (v *View) Code(c *codec.Coder) {
+	codec.Uint(c, &v.Number)
+	c.Bool(&v.Open)
+	c.Bool(&v.Stale)
+	v.Balances.Code(c)
+}
+
+// hear takes in an advice, in whatever order those come. It reports whether that told anything new.
+func (v *View) hear(a *slip.Advice) bool {
+	switch {
+	case a.Number < v.Number, a.Number == v.Number && (a.Partial || !v.Stale):
+		return false
+	case a.Partial:
+		held := a.Balances.Of(a.Asset)
+		v.Stale = v.Stale || a.Number > v.Number+1 || a.Entry != a.Number
+		v.Balances = withBalance(v.Balances, a.Asset, held, !held.IsZero())
+	default:
+		v.Stale, v.Balances = false, slices.Clone(a.Balances)
+	}
+	v.Number, v.Open = a.Number, a.Open
+	return true
+}
+
+// View returns this wallet's account in a treasury, after the notes that the draft has booked.
+// A draft that is never committed shows the balance without a transition.
+func (d *Draft) View(treasury format.Hash) View {
+	view, _ := load[View](d, ViewKey(treasury))
+	return view
+}
+
+// Counts reports whether an output with this stamp is from this wallet's home in a treasury that it trusts. No other advice means anything.
+func (f *Facts) Counts(stamp *format.Stamp) bool {
+	tellers := f.Trusted[stamp.Account]
+	return len(tellers) > 0 && slip.WalletOf(f.Self).Home(tellers) == stamp.Partition
+}
+
+// advised books an advice. It never touches the key's own balance.
+func (d *Draft) advised(note *Note, a *slip.Advice) Verdict {
+	if d.facts.Account != nil {
+		return d.turnDown(note, a)
+	}
+	if !d.facts.Counts(note.Stamp) {
+		return because(Read, slip.Untrusted)
+	}
+	if view := d.View(note.Stamp.Account); view.hear(a) {
+		d.put(ViewKey(note.Stamp.Account), &view)
+	}
+	return Verdict{}
+}
+
+// turnDown undoes a credit to a member's address. Its payer was of another treasury, or did not know that the desk had joined.
+func (d *Draft) turnDown(note *Note, a *slip.Advice) Verdict {
+	if a.Event != slip.Credited || a.Open || note.Stamp.Account == (format.Hash{}) {
+		return Verdict{}
+	}
+	d.giveBack(note, note.From, &slip.Recall{Payer: a.Party, Payee: d.facts.Self, Ref: a.Ref})
+	return because(SentBack, slip.PayeeIsDesk)
+}
+
+// Choose returns the treasury that a wallet's new payment should be paid from, or zero for its own balance.
+// The payee's treasury is zero unless it is a desk. The trusted ones come in the order of the network file.
+//
+// The choice is final for the payment's id. A view may be behind, so where none is enough the teller decides, and not the wallet.
+func (d *Draft) Choose(trusted []format.Hash, payees format.Hash, asset string, sum uint64) format.Hash {
+	var richest format.Hash
+	var most amount
+	for _, treasury := range trusted {
+		held := d.View(treasury).Balances.Of(asset)
+		usable := len(d.facts.Trusted[treasury]) > 0 && (payees == treasury || payees == format.Hash{})
+		if usable && (richest == format.Hash{} || held.Cmp(most) > 0) {
+			richest, most = treasury, held
+		}
+	}
+	if most.Cmp64(sum) < 0 && d.Balances.Of(asset).Cmp64(sum) >= 0 {
+		return format.Hash{}
+	}
+	return richest
+}

@@ -1,0 +1,100 @@
+package breaks
+
+// inEconomy is a rule of money whose lack random runs of the economy show.
+func inEconomy(name, symptom, file, old, replacement string) breakage {
+	return broken(name, "economy.TestTheModelBreaksNoRule", symptom, edit{"money/" + file, old, replacement})
+}
+
+// atALimit is one that they are too small to reach.
+func atALimit(name, test, symptom, file, old, replacement string) breakage {
+	return broken(name, "money."+test, symptom, edit{"money/" + file, old, replacement})
+}
+
+var moneyRules = []breakage{
+	// Route
+	inEconomy("a key that has not joined is paid as a member", "wrong route", "pay.go", "listed && d.ask(Need{Question: Joined, Desk: payee}).Yes", "listed"),
+	inEconomy("a bank is paid as a wallet", "wrong route", "pay.go", "case f.Account == nil, f.Account.IsBank(payee):", "case f.Account == nil:"),
+	inEconomy("a former bank is paid as a wallet", "wrong route", "pay.go", "case f.Account.IsFormerBank(payee):", "case false:"),
+	inEconomy("a teller is paid", "wrong route", "pay.go", "case f.Account.IsTeller(payee):", "case false:"),
+	inEconomy("a teller pays its wallets' money", "a teller trades", "pay.go", "d.facts.isTeller() || !d.debit(", "!d.debit("),
+	inEconomy("a refused batch leaves its first payments", "wrong balance", "pay.go", "reason := d.try(pay); reason", "reason := pay(); reason"),
+	inEconomy("a teller credits a stranger's transfer", "forgery credited", "book.go", "d.facts.isColleague(note.Stamp) && d.facts.keeps(", "d.facts.keeps("),
+	inEconomy("a teller takes a deposit", "credited against its will", "book.go", "case d.facts.isTeller(), d.facts.Account.IsFormerBank", "case d.facts.Account.IsFormerBank"),
+	inEconomy("a desk believes anyone", "forgery credited", "book.go", "!named && !note.Accepted && !d.facts.Policy.Anyone", "false"),
+	inEconomy("a desk believes no bank", "wrong verdict", "book.go", " || f.Account.IsBank(note.From)", ""),
+
+	// Spend
+	inEconomy("an order may overdraw", "overdrawn", "teller.go", "case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)):", "case !d.debitAccount(payer, o.Asset, amountOf(&t.Payment)) && false:"),
+	inEconomy("a refused order keeps its debit", "wrong account", "teller.go", "reason := d.try(func() slip.Reason {", "reason := func(rule func() slip.Reason) slip.Reason { return rule() }(func() slip.Reason {"),
+	inEconomy("any teller takes a wallet's order", "answered without a record", "teller.go", "if !d.facts.keeps(slip.WalletOf(from)) {", "if !d.facts.isTeller() {"),
+	inEconomy("a bank spends a wallet's account", "paid what it must refuse", "teller.go", "d.facts.Account.EverBank(from) && o.Payee != from", "false"),
+	inEconomy("an order is paid to a full mailbox", "a note stops its recipient", "pay.go", "case anothers && d.facts.Full(to):", "case false:"),
+	inEconomy("a step that waits leaves its edits", "half a step", "draft.go", "if !verdict.Done() {", "if verdict.Outcome == NoRoom {"),
+
+	// One id
+	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{terms, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{terms, reason, entry})"),
+	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{terms, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{terms, reason, entry})\n}"),
+	inEconomy("a repeat's terms are not compared", "false advice", "teller.go", "if first.terms != advice.Terms {", "if false {"),
+	inEconomy("the latest id counts as new", "rewritten", "teller.go", "o.Ref.Time() <= a.Latest", "o.Ref.Time() < a.Latest"),
+	inEconomy("a slow clock lowers the latest id", "rewritten", "teller.go", "max(a.Latest, o.Ref.Time())", "o.Ref.Time()"),
+	inEconomy("the archive is not searched", "rewritten", "draft.go", "value == nil && d.facts.Unread", "false && d.facts.Unread"),
+	inEconomy("the archive is searched for every id", "a new id is searched for", "teller.go", "if o.Ref.Time() <= a.Latest {", "if true {"),
+
+	// Expire
+	inEconomy("an order has no deadline", "paid what it must refuse", "teller.go", "case d.facts.Now > o.Deadline:", "case false:"),
+	inEconomy("a late repeat is called expired", "rewritten", "teller.go", "first, found := load[pastVerdict](d, key); found {", "first, found := load[pastVerdict](d, key); found && d.facts.Now <= o.Deadline {"),
+
+	// Tell
+	inEconomy("an advice goes to a full mailbox", "a note stops its recipient", "teller.go", "if to == nil || d.facts.Full(*to) {", "if to == nil {"),
+	inEconomy("advices are not numbered", "not told", "teller.go", "\ta.Number++\n", ""),
+	inEconomy("strangers are not paced", "strangers are not paced", "teller.go", "if d.Strangers >= d.facts.Strangers {", "if false {"),
+	inEconomy("a wallet believes any advice", "wrong view", "wallet.go", "if !d.facts.Counts(note.Stamp) {", "if false {"),
+	inEconomy("a late advice replaces a newer one", "wrong view", "wallet.go", "case a.Number < v.Number, a.Number", "case a.Number"),
+
+	// Undo
+	inEconomy("a return goes to a full mailbox", "a note stops its recipient", "returns.go", "d.facts.Full(to) || ", ""),
+	inEconomy("a held return is sent and kept", "money made or lost", "returns.go", "\t\td.set(key, nil)\n", ""),
+	inEconomy("a stranger's money turns good at a member", "forgery credited", "returns.go", "case r.Treasury != f.Treasury || r.By != f.Self && !f.inRoster(r.By):", "case f.Account == nil && r.By != f.Self:"),
+	inEconomy("an outsider returns more than it was paid", "forgery credited", "returns.go", "return speaks && d.take(key, amountOf(&r.Payment))", "return speaks"),
+	inEconomy("anyone returns a bank's payout", "forgery credited", "returns.go", "speaks := from == r.Payee ||", "speaks := true ||"),
+	inEconomy("a bank chooses whose payout it returns to a teller", "forgery credited", "returns.go", "by = p.Payer", "by = d.facts.Self"),
+	inEconomy("a bank chooses whose payout it returns to a desk", "forgery credited", "returns.go", "r.Payer != r.By && !note.Tagged", "false"),
+	inEconomy("an outsider's heir cannot return", "return dropped", "returns.go", "slices.Contains(d.ask(Need{Question: Heirs, Desk: r.Payee}).Heirs, from)", "slices.Contains([]format.Address{}, from)"),
+	inEconomy("a payout is not added up", "return dropped", "pay.go", "\tcase payout:", "\tcase payout && false:"),
+	inEconomy("a desk keeps a wallet's returned money", "wrong balance", "returns.go", "case f.Account == nil || f.inRoster(r.Payer):", "case true:"),
+	inEconomy("a desk keeps another treasury's advice", "a desk keeps a wallet's credit", "wallet.go", "if a.Event != slip.Credited || a.Open ||", "if true ||"),
+
+	// Heirs
+	inEconomy("a bounced return is dropped", "return dropped", "returns.go", "return d.sendToHeir(note, s)", "return Verdict{}"),
+	inEconomy("money with no heir is dropped", "money made or lost", "returns.go", "case d.facts.Account != nil && r.Treasury == d.facts.Treasury:", "case false:"),
+	inEconomy("an heir does not wait for an estate", "return dropped", "returns.go", "if desk != d.facts.Self {", "if false {"),
+	inEconomy("an estate lacks the payouts", "return dropped", "estate.go", "ok && key[1+half] == 0", "ok && false"),
+	inEconomy("a stranger leaves an estate", "money made or lost", "estate.go", "if !d.facts.isColleague(stamp) {", "if false {"),
+	inEconomy("a thief's record stops a member", "draft spoilt", "draft.go", "if !d.facts.Recovered {", "if true {"),
+
+	// Recall
+	inEconomy("an open account is recalled from", "wrongly recalled", "recall.go", "if a.Holder != nil {", "if a.Holder != nil && false {"),
+	inEconomy("an order does not open the account", "false advice", "teller.go", "a.Holder, a.Latest = &from, max(a.Latest, o.Ref.Time())\n\t\td.enter(a, nil, advice)", "a.Latest = max(a.Latest, o.Ref.Time())\nd.enter(a, &from, advice)"),
+	inEconomy("a credit is recalled twice", "false verdict", "recall.go", "\td.put(undoneKey, &back.Reason)\n", ""),
+	inEconomy("a recall waits for no period", "wrongly recalled", "recall.go", "case asker != nil && d.facts.Now < credit.until:", "case false:"),
+	inEconomy("any member recalls a payment", "wrongly recalled", "recall.go", " || asker != nil && *asker != credit.by", ""),
+	inEconomy("any wallet recalls a payment", "recalled by another", "recall.go", "if r.Payer != note.From {", "if false {"),
+
+	// Sweep
+	inEconomy("a swept debt stays", "money made or lost", "sweep.go", "debt)\n\t\t\t}\n\t\t\td.set(key, nil)\n", "debt)\n}\n"),
+	inEconomy("a void debt is swept", "money made or lost", "sweep.go", "return i < 0 || !d.isElder(d.facts.Account.Partitions[i])", "return i < 0 || true"),
+	inEconomy("the debt to a desk that joined since is void", "money made or lost", "sweep.go", "return i < 0 || !d.isElder(d.facts.Account.Partitions[i])", "return i < 0"),
+	inEconomy("a debt to a bank is swept", "money made or lost", "sweep.go", "if slices.ContainsFunc(d.facts.Account.AllBanks(), isOwner) {", "if false {"),
+	inEconomy("a stranger sweeps", "money made or lost", "sweep.go", "if !d.facts.isColleague(note.Stamp) {", "if false {"),
+	inEconomy("an earlier payment that is owed is credited too", "counted twice", "earlier.go", "case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):", "case d.facts.Account != nil && d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):"),
+	inEconomy("a late return counts twice", "money made or lost", "earlier.go", "d.take(bankDebtKey(payee, r.Asset), sum):", "true:"),
+	inEconomy("a late payment is passed on after the sweep", "money made or lost", "earlier.go", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment))", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment)) && false"),
+
+	// Limits
+	atALimit("an account has any number of assets", "TestAFullAccountLosesNothing", "want sent back", "teller.go", "sum, slip.MaxAccountAssets)", "sum, ledger.MaxAssets)"),
+	atALimit("an heir at its limit drops a balance", "TestAnHeirAtItsLimitKeepsAnEstateInSuspense", "want suspended", "estate.go", "verdict = d.suspend(slip.WalletOf(stamp.Partition), b.Asset, b.Amount, slip.ManyAssets)", "continue"),
+	atALimit("a draft has no end", "TestADraftEndsBeforeItOutgrowsATransition", "has no room", "draft.go", "d.Sealed > limit.sealed ||", ""),
+	atALimit("a refusal repeats a long memo", "TestOnLowDisksALongMemoIsRefusedAndDraftsAreSmall", "the verdict", "pay.go", "return d.facts.LowDisks && len(memo) > lowDiskBytes/4", "return false"),
+	atALimit("a desk has swept once its last note is in", "TestADeskHasSweptOnceAllItsSweepsAreIn", "has swept", "teller.go", "got.total > 0 && got.count >= got.total", "got.total > 0"),
+	atALimit("a gap before a partial advice goes unnoticed", "TestAViewIsRightOrKnowsThatItIsStale", "the view is", "wallet.go", " || a.Number > v.Number+1", ""),
+}

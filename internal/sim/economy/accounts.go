@@ -1,0 +1,301 @@
+package economy
+
+import (
+	"maps"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+type accountName struct {
+	teller *party
+	wallet slip.Wallet
+}
+
+// An account is what a teller should have for a wallet.
+type account struct {
+	holder   *party
+	open     bool
+	funded   bool
+	history  []sums // its balances at each number, from 0
+	latest   slip.Time
+	verdicts map[slip.Ref]verdict
+	credits  map[slip.Recall]*credit // from before it was open
+}
+
+type verdict struct {
+	terms  slip.Terms
+	reason slip.Reason
+	entry  uint64
+}
+
+type credit struct {
+	slip.Payment
+	by     *party
+	at     slip.Time
+	undone bool
+}
+
+func (a *account) number() uint64 { return uint64(len(a.history) - 1) }
+
+func (a *account) balances() sums { return a.history[a.number()] }
+
+func (o *oracle) account(teller *party, wallet format.Address) *account {
+	name := accountName{teller, slip.WalletOf(wallet)}
+	if o.accounts[name] == nil {
+		o.accounts[name] = &account{holder: o.e.byAddress[wallet], history: []sums{{}}, verdicts: map[slip.Ref]verdict{}, credits: map[slip.Recall]*credit{}}
+	}
+	return o.accounts[name]
+}
+
+func (o *oracle) answered(in *intent) bool {
+	_, found := o.account(in.teller, in.wallet.address).verdicts[in.order.Ref]
+	return found
+}
+
+// move enters a change to an account, and returns its advice.
+func (j judge) move(a *account, event slip.Event, asset string, amount int64) *slip.Advice {
+	next := maps.Clone(a.balances())
+	next.add(asset, amount)
+	if next[asset] < 0 || !j.p.keeps(a.holder.address) {
+		fail("overdrawn", "%v has %v at %v", a.holder, next, j.p)
+	}
+	a.history, a.funded = append(a.history, next), a.funded || amount > 0
+	if event == slip.Swept && !a.open { // the teller has only half of the address
+		return nil
+	}
+	return j.told(a, event, a.number())
+}
+
+// told returns the advice that the step must have sent, and checks it. It is nil if the mailbox was full.
+func (j judge) told(a *account, event slip.Event, entry uint64) *slip.Advice {
+	if a.holder.full {
+		j.e.counts["advice omitted"]++
+		return nil
+	}
+	for _, l := range j.outputs {
+		advice, is := l.slip.(*slip.Advice)
+		if !is || l.to != a.holder || advice.Event != event || advice.Number != a.number() {
+			continue
+		}
+		if advice.Entry != entry || advice.Open != a.open || !maps.Equal(sumsOf(advice.Balances), a.balances()) {
+			fail("false advice", "%v tells %v %+v, and it has %v at entry %d", j.p, a.holder, advice, a.balances(), entry)
+		}
+		return advice
+	}
+	fail("not told", "%v sends %v no advice %d that says %q; its verdict is %+v", j.p, a.holder, a.number(), event, j.verdict)
+	return nil
+}
+
+func (j judge) creditWallet(by *party, p slip.Payment) {
+	if !j.isColleague(by) {
+		fail("forgery credited", "%v believes %v", j.p, by)
+	}
+	a := j.account(j.p, p.Payee)
+	j.move(a, slip.Credited, p.Asset, int64(p.Amount))
+	if !a.open {
+		a.credits[slip.Recall{Payer: p.Payer, Payee: p.Payee, Ref: p.Ref}] = &credit{Payment: p, by: by, at: j.facts.Now}
+	}
+}
+
+func (j judge) bookedAtTeller() {
+	switch s := j.arrival.slip.(type) {
+	case *slip.Order:
+		if a := j.admitted(); a != nil {
+			j.order(a, s)
+		}
+	case *slip.Inquiry:
+		if a := j.admitted(); a != nil {
+			j.inquiry(a)
+		}
+	case *slip.Recall:
+		j.recall(s)
+	case *slip.Sweep:
+		if j.verdict.Outcome == money.Read {
+			return
+		}
+		pair := [2]*party{j.arrival.from, j.p}
+		j.unswept[pair] = slices.DeleteFunc(j.unswept[pair], func(l *letter) bool { return l == j.arrival.letter })
+		for _, debt := range s.Debts {
+			owner := j.e.where(func(p *party) bool { return slip.WalletOf(p.address) == debt.Owner })[0]
+			j.move(j.account(j.p, owner.address), slip.Swept, debt.Asset, int64(debt.Amount.Lo))
+		}
+	}
+}
+
+// admitted returns the sender's account, if the teller had to answer it.
+func (j judge) admitted() *account {
+	a := j.account(j.p, j.arrival.from.address)
+	switch {
+	case !j.p.keeps(a.holder.address), !a.funded && j.verdict.Reason == slip.Paced:
+		if len(j.outputs) > 0 {
+			fail("answered without a record", "%v answers %v", j.p, a.holder)
+		}
+		return nil
+	case !a.funded:
+		j.facts.Strangers--
+		if j.facts.Strangers < 0 {
+			fail("strangers are not paced", "%v answers %v", j.p, a.holder)
+		}
+	}
+	return a
+}
+
+func (j judge) order(a *account, o *slip.Order) {
+	first, repeat := a.verdicts[o.Ref]
+	paid := j.verdict.Outcome == money.Paid
+	switch {
+	case repeat && paid:
+		fail("an id paid twice", "%v's %v", a.holder, o.Ref)
+	case repeat && first.terms != o.Terms():
+		first = verdict{reason: slip.OtherTerms}
+	case !repeat:
+		j.newOrder(a, o, paid)
+		return
+	}
+	event := map[bool]slip.Event{true: slip.Paid, false: slip.Refused}[first.reason == slip.None]
+	if advice := j.told(a, event, first.entry); advice != nil && (advice.Reason != first.reason || !advice.Repeat || !advice.Answers(o)) {
+		fail("false verdict", "%v's repeat is told %+v, and the first verdict was %+v", a.holder, advice, first)
+	}
+}
+
+func (j judge) newOrder(a *account, o *slip.Order, paid bool) {
+	v, payee := verdict{o.Terms(), j.verdict.Reason, a.number() + 1}, j.e.byAddress[o.Payee]
+	late, poor := j.facts.Now > o.Deadline, a.balances()[o.Asset] < int64(o.Amount)
+	frozen := j.facts.Account.EverBank(a.holder.address) && payee != a.holder
+	switch {
+	case paid && (late || frozen):
+		fail("paid what it must refuse", "%v's order is late: %t, and a bank's: %t", a.holder, late, frozen)
+	case !paid && j.verdict.Outcome != money.Refused, v.reason == slip.Expired && !late, v.reason == slip.LowBalance && !poor:
+		fail("false verdict", "%v's new order gets %+v", a.holder, j.verdict)
+	}
+	a.open, a.verdicts[o.Ref], a.latest = true, v, max(a.latest, o.Ref.Time())
+	event, debit := slip.Refused, int64(0)
+	if paid {
+		event, debit = slip.Paid, int64(o.Amount)
+	}
+	if advice := j.move(a, event, o.Asset, -debit); advice != nil && (advice.Reason != v.reason || advice.Repeat || !advice.Answers(o)) {
+		fail("false verdict", "%v is told %+v, and the verdict is %+v", a.holder, advice, j.verdict)
+	}
+	i := slices.IndexFunc(j.outputs, isTransfer)
+	if paid && i < 0 {
+		j.checkRoute(j.p, &slip.Transfer{Payment: o.Payment(a.holder.address)})
+		j.creditWallet(j.p, o.Payment(a.holder.address))
+	} else if i >= 0 && (!paid || j.outputs[i].slip.(*slip.Transfer).Payment != o.Payment(a.holder.address)) {
+		fail("false verdict", "%v's order %+v makes %+v", a.holder, o, j.outputs[i].slip)
+	}
+}
+
+func (j judge) inquiry(a *account) {
+	var advice *slip.Advice
+	if a.open {
+		advice = j.told(a, slip.Stated, 0)
+	} else {
+		a.open = true
+		advice = j.move(a, slip.Stated, "", 0)
+	}
+	if advice == nil {
+		return
+	}
+	for _, address := range advice.Desks {
+		if desk := j.e.byAddress[address]; !j.hasSwept(desk) {
+			fail("false advice", "%v says that %v has swept", j.p, desk)
+		}
+	}
+}
+
+// hasSwept reports whether all has arrived that a desk sent this teller before it first said that it had swept.
+func (j judge) hasSwept(desk *party) bool {
+	first := j.firstEnd[[2]*party{desk, j.p}]
+	return first != nil && !slices.ContainsFunc(j.unswept[[2]*party{desk, j.p}], func(l *letter) bool { return l.stamp.Number <= first.stamp.Number })
+}
+
+func (j judge) recall(r *slip.Recall) {
+	from, asker := j.arrival.from, j.arrival.from
+	if j.arrival.stamp == nil {
+		if r.Payer == from.address && j.admitted() == nil {
+			return
+		}
+		if r.Payer != from.address && len(j.outputs) > 0 {
+			fail("recalled by another", "%v takes up %v's recall of another's payment", j.p, from)
+		}
+		asker = j.p
+	}
+	a := j.account(j.p, r.Payee)
+	c, turnedDown := a.credits[*r], from == a.holder && j.arrival.stamp != nil
+	due := c != nil && j.facts.Now >= c.at+slip.Time(claimPeriod.Milliseconds())
+	entitled := c != nil && (j.arrival.stamp != nil || r.Payer == from.address) && c.by == asker
+	allowed := c != nil && !c.undone && !a.open && (turnedDown || due && entitled)
+	switch reason := j.verdict.Reason; {
+	case j.verdict.Outcome != money.SentBack:
+		undone := reason == slip.Recalled || reason == slip.PayeeIsDesk
+		if allowed || entitled && undone != c.undone {
+			fail("false verdict", "%v says of %v's recall of %+v: %v", j.p, from, c, reason)
+		}
+		return
+	case !allowed:
+		fail("wrongly recalled", "%v lets %v take back %+v; the account is open: %t", j.p, from, c, a.open)
+	}
+	c.undone = true
+	j.move(a, slip.TakenBack, c.Asset, -int64(c.Amount))
+	if c.by == j.p && !j.e.byAddress[c.Payer].isTeller() {
+		j.refund(c.Payment)
+	}
+}
+
+// checkNeed fails if a new id has a teller search its archive. The oracle's books must be as the step found the register.
+func (o *oracle) checkNeed(p *party, s step) {
+	if s.arrival == nil || s.verdict.Need.Question != money.Archived {
+		return
+	}
+	order, is := s.arrival.slip.(*slip.Order)
+	if is && order.Ref.Time() > o.account(p, s.arrival.from.address).latest {
+		fail("a new id is searched for", "%v, for %v", p, s.arrival.from)
+	}
+}
+
+// checkAccounts compares a teller's register and its balances with the oracle's books.
+func (o *oracle) checkAccounts(teller *party) {
+	total := sums{}
+	for _, key := range teller.keysOf(money.AccountTable) {
+		var got money.Account
+		if codec.Decode(teller.register[key], &got) != nil {
+			continue
+		}
+		want := o.accounts[accountName{teller, slip.Wallet([]byte(key[1:]))}]
+		if want == nil || got.Number != want.number() || (got.Holder != nil) != want.open || !maps.Equal(sumsOf(got.Balances), want.balances()) {
+			fail("wrong account", "%v has %+v, and should have %+v", teller, got, want)
+		}
+		for asset, amount := range want.balances() {
+			total.add(asset, amount)
+		}
+	}
+	if got := sumsOf(teller.balances); !maps.Equal(got, total) {
+		fail("wrong account", "%v holds %v, and its accounts add up to %v", teller, got, total)
+	}
+}
+
+// checkViews compares what a wallet believes with what its accounts held at that number, or in the end with what they hold.
+func (o *oracle) checkViews(wallet *party, latest bool) {
+	draft := money.NewDraft(&money.Facts{}, wallet.register, ledger.Balances{})
+	for _, t := range []*treasury{o.e.home, o.e.abroad, o.e.sham} {
+		view, a := draft.View(t.id), &account{history: []sums{{}}}
+		if _, trusted := wallet.trusted[t.id]; trusted && len(t.Tellers.Addresses) > 0 {
+			a = o.account(o.e.homeOf(t, wallet.address), wallet.address)
+		}
+		if view.Number > a.number() || !maps.Equal(sumsOf(view.Balances), a.history[view.Number]) || view.Open && !a.open || view.Number < o.seen[seenName{wallet, t}] ||
+			latest && view.Number != a.number() {
+			fail("wrong view", "%v believes %+v of %s, and its history is %v", wallet, view, t.Name, a.history)
+		}
+		o.seen[seenName{wallet, t}] = view.Number
+	}
+}
+
+type seenName struct {
+	wallet   *party
+	treasury *treasury
+}

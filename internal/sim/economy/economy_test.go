@@ -1,0 +1,94 @@
+package economy
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"testing/cryptotest"
+
+	"golang.org/x/sync/errgroup"
+
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+var (
+	seeds    = flag.Uint64("seeds", 300, "how many seeds to run on the model")
+	onRelays = flag.Uint64("protocol-seeds", 4, "and how many on the real protocol")
+	trace    = flag.Bool("trace-steps", false, "print each transition")
+	first    = flag.Uint64("first", 0, "the first of them")
+)
+
+func config(seed uint64, onProtocol bool) Config {
+	c := Config{Seed: seed, Steps: 800, OnProtocol: onProtocol}
+	if *trace {
+		c.Trace = os.Stdout
+	}
+	return c
+}
+
+// reached lists what the default seeds must come to, or they would pass without having tried it.
+var reached = []string{
+	"order paid", "order read", "order read: " + slip.OtherTerms.String(), "order read: " + slip.Paced.String(),
+	"order refused: " + slip.Expired.String(), "order refused: " + slip.LowBalance.String(), "order refused: " + slip.PayeeFull.String(),
+	"order refused: " + slip.PayeeLeft.String(), "order refused: " + slip.FromBank.String(),
+	"recall sent back: " + slip.Recalled.String(), "recall sent back: " + slip.PayeeIsDesk.String(),
+	"recall read: " + slip.Claimed.String(), "recall read: " + slip.TooSoon.String(), "recall read: " + slip.Recalled.String(),
+	"return credited: " + slip.TurnedDown.String(), "return read: " + slip.NeverPaid.String(),
+	"bounced transfer credited: " + slip.PayeeLeft.String(), "inherited transfer credited: " + slip.PayeeLeft.String(),
+	"bounced return sent back: " + slip.TurnedDown.String(), "bounced return suspended: " + slip.NoHeir.String(),
+	"estate credited", "bounced estate credited", "a note waits for an estate", "desk left", "desk abandoned", "member recovered",
+	"sweep credited", "earlier note paid", "earlier note read: " + slip.AtHome.String(), "earlier note sent back: " + slip.NotOwed.String(),
+	"advice omitted", "archive searched", "twins race",
+}
+
+func report(t *testing.T, total map[string]int, reached []string) {
+	for _, what := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%8d %s", total[what], what)
+	}
+	for _, what := range reached {
+		if total[what] == 0 && !t.Failed() && *first == 0 {
+			t.Errorf("no seed came to this: %s", what)
+		}
+	}
+}
+
+func TestTheModelBreaksNoRule(t *testing.T) {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(8)
+	total := map[string]int{}
+	for seed := *first; seed < *first+*seeds && !t.Failed(); seed++ {
+		group.Go(func() error {
+			counts, err := Run(config(seed, false))
+			mu.Lock()
+			defer mu.Unlock()
+			for what, count := range counts {
+				total[what] += count
+			}
+			if err != nil {
+				t.Error(err)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait()
+	report(t, total, reached)
+}
+
+func TestTheProtocolBreaksNoRule(t *testing.T) {
+	total := map[string]int{}
+	for seed := *first; seed < *first+*onRelays; seed++ {
+		cryptotest.SetGlobalRandom(t, seed) // for the seals, and so the notes' ids
+		counts, err := Run(config(seed, true))
+		for what, count := range counts {
+			total[what] += count
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	report(t, total, []string{"order paid", "sweep credited", "the earlier twin wins", "desk left", "bounced transfer credited: " + slip.PayeeLeft.String()})
+}
