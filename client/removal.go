@@ -169,21 +169,34 @@ func (w *Writer) draftResuming(d *draft) {
 }
 
 // resume ends the pause or the final state of a desk whose removal has lost, in case no writer runs that would.
+// It returns ErrSuperseded once the desk goes on as before.
 func (c *Client) resume(ctx context.Context, key Key, account *Account) error {
+	stuck, err := c.awaitsLostRemoval(ctx, key, account)
+	if stuck {
+		err = c.withScratchWriter(ctx, key, func(w *Writer) error {
+			if _, err := w.refreshAccount(ctx, account); err != nil {
+				return err
+			}
+			return w.Claim(ctx)
+		})
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: another change came first, and the desk may take no payments until it runs or receives: %w", ErrInDoubt, err)
+	case stuck:
+		return fmt.Errorf("%w (if the desk was running, start it again)", ErrSuperseded)
+	}
+	return ErrSuperseded
+}
+
+// awaitsLostRemoval reports a chain that is paused or final under an earlier version of its account. One that has left reads no later one.
+func (c *Client) awaitsLostRemoval(ctx context.Context, key Key, account *Account) (bool, error) {
 	_, public, err := c.lastPublic(ctx, key)
 	if err != nil || !public.Final && (public.Leaving == nil || public.Leaving.Heir != nil) {
-		return err
+		return false, err
 	}
 	latest, err := c.Latest(ctx, key, account)
-	if err != nil || latest.Version() <= public.Roster.Version { // it is for a later removal, or a rival has removed the desk
-		return err
-	}
-	return c.withScratchWriter(ctx, key, func(w *Writer) error {
-		if _, err := w.refreshAccount(ctx, account); err != nil {
-			return err
-		}
-		return w.Claim(ctx)
-	})
+	return err == nil && latest.Version() > public.Roster.Version, err
 }
 
 // closeChain ends the chain of a desk that has left an account.

@@ -113,3 +113,28 @@ func TestARunningDeskClosesTheChainOfOneThatWasRemoved(t *testing.T) {
 	try.OK(t, tr.client.SubmitAmendment(t.Context(), tr.desks[0], p, tr.approve(p, tr.desks...)))
 	tr.eventually("its chain is closed", func() bool { return try.Value(tr.client.HasLeft(t.Context(), tr.desks[2].Address())) })
 }
+
+func TestADeskThatStandsStillCanReplaceItsKey(t *testing.T) {
+	for name, rival := range map[string]bool{"and leave": false, "and stay": true} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTreasury(newWorld(t), 3)
+			stayer, old := tr.desks[0], tr.desks[2]
+			recovery := tr.protect(old)
+			tr.pay(old, usd(stayer, deposit))
+			p := tr.standStill(old)
+			desk := try.Value(tr.client.Recover(t.Context(), recovery))
+			signers := []client.Key{stayer, tr.desks[1], desk}
+			tr.pay(stayer, usd(desk, 5))
+			tr.inbox(desk, 1)
+			tr.list(desk)
+			tr.expectBalance(desk, 0)
+			if rival {
+				tr.amend(func(*client.Roster) {}, signers...)
+				tr.settleUntil(5, desk)
+				return
+			}
+			try.Value(tr.client.Amend(t.Context(), desk, p, tr.approve(p, signers...)))
+			tr.settleUntil(2*deposit, stayer)
+		})
+	}
+}

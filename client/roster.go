@@ -110,9 +110,7 @@ func (c *Client) amend(ctx context.Context, key Key, p *Proposal, approvals []Ap
 		committed, err = c.submitAmendment(ctx, key, &amendment)
 	}
 	if errors.Is(err, ErrSuperseded) && slices.Contains(p.Leavers(), key.Address()) {
-		if err := c.resume(ctx, key, &p.Account); err != nil {
-			return nil, fmt.Errorf("%w: another change came first, and the desk takes no payments until it runs or receives: %w", ErrInDoubt, err)
-		}
+		return nil, c.resume(ctx, key, &p.Account)
 	}
 	if err != nil {
 		return nil, err

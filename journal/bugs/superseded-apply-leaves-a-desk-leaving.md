@@ -1,4 +1,4 @@
-# A desk whose removal was superseded can stay leaving (open)
+# A desk whose removal was superseded could stay leaving
 
 **Found by.** A model that tested the ledger on real processes.
 
@@ -6,7 +6,7 @@
 
 **Cause.** The first try has the chain say that the desk is leaving. Only the call that said so takes it back. The repeat finds the account at a later version, and never looks at the chain's word.
 
-**Why it is open.** The small fix is to withdraw that word whenever a removal is superseded. That was rejected on reading, and not built. The word does not name the change that it is for, so repeating an old change could withdraw it while a newer removal is in doubt. The desk would consume money, and that removal could then close its chain.
+**Why it stayed open.** The small fix is to withdraw that word whenever a removal is superseded. That was rejected on reading, and not built. The word does not name the change that it is for, so repeating an old change could withdraw it while a newer removal is in doubt. The desk would consume money, and that removal could then close its chain.
 
 **A failed attempt.** A record beside the word named the last version of the account whose amendment could rely on it. A superseded repeat took the word back once the account had
 reached that version. That passed the case, and was reverted before any release had it:
@@ -22,6 +22,6 @@ No client can rule out a removal in doubt that left no trace. A safe fix needs o
 One of `04f6aac` does not. So that release's `apply` must not run at the same time as a newer `apply` or `hand-over` with the same key.
 A model then showed that on real processes, with two `apply` commands on stalled links: the desk was removed with a payment of 5 that it had consumed. `hand-over` was not tried.
 
-**What to do.** Remove the desk with a new change. The payments that waited then go back: in the case's network, the payer had its whole balance again.
+**Fix.** [A removal names the leaver's head](../farewell.md), and operators check it.
 
-**Tests.** `superseded-apply-leaves-a-desk-leaving.sh`, `superseded-bequest-leaves-a-desk-leaving.sh` and `old-apply-removes-a-desk-with-money.sh` in `knownbugs/cases/money/`, which are expected to fail.
+**Tests.** `TestADeskWhoseRemovalIsSupersededGoesOn` and `TestNoWriterTakesMoneyWhileARemovalIsInDoubt`.
