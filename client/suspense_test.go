@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -62,14 +63,18 @@ func TestNoNoteIsJudgedBeforeALongConversionEnds(t *testing.T) {
 	desk := tr.desks[0]
 	back := tr.payAsEarlier(untagged, "", desk, wallet, 10, client.Route{})
 	outputs := []client.Outgoing{{NoteID: back.route.Returns.Note, Payment: usd(wallet, 10)}}
-	for i := range 1000 {
-		outputs = append(outputs, client.Outgoing{Payment: client.Payment{To: client.Address{0, byte(i >> 8), byte(i)}, Asset: "EUR", Amount: 1}})
+	for i := range 1020 {
+		outputs = append(outputs, client.Outgoing{Payment: client.Payment{To: client.Address{0, byte(i >> 8), byte(i)}, Asset: strings.Repeat("E", client.MaxAsset), Amount: 1}})
 	}
 	header := try.Value(tr.client.Head(t.Context(), desk, desk.Address()))
 	writer := tr.open(tr.client, desk, client.WriterOptions{State: folder})
 	try.OK(t, writer.ShowOutputs(header, outputs...), writer.Close())
-	tr.forge(wallet, back)
-	notes := tr.receiveWith(desk, client.WriterOptions{State: folder}, 1)
+	tr.forge(wallet, back, forgery{to: desk.Address()})
+	opened := make(chan struct{}) // the first step waits for that message, which is behind the return
+	hear := sync.OnceFunc(func() { close(opened) })
+	notes := tr.receiveWith(desk, client.WriterOptions{
+		State: folder, OnSign: func(*client.Event) { <-opened }, Accept: func(*client.Incoming) bool { hear(); return true },
+	}, 2)
 	if steps := tr.head(desk) - header.Number; steps < 3 || !slices.ContainsFunc(notes, func(n client.Incoming) bool { return n.Suspended() }) {
 		t.Errorf("after %d transitions the desk saw %+v", steps, notes)
 	}

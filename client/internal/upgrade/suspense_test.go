@@ -164,7 +164,11 @@ func TestNoOrderOfEventsCountsMoneyTwice(t *testing.T) {
 		// What a wallet has returned beyond all that it was paid is its own lie, which the books keep in sight.
 		total := held.Of("USD").Lo + ReadSummary(books[SummaryKey]).Amounts.Of("USD").Lo
 		for i := range wallets {
-			total += sumIn(books[ledger.OwedKey(address(i), "USD")]).Lo - sumIn(books[aheadKey(address(i), "USD")]).Lo
+			owed, ahead := sumIn(books[ledger.OwedKey(address(i), "USD")]).Lo, sumIn(books[aheadKey(address(i), "USD")]).Lo
+			if owed > 0 && ahead > 0 {
+				t.Fatalf("with seed %d a wallet can spend %d that it has returned", seed, min(owed, ahead))
+			}
+			total += owed - ahead
 		}
 		if total != wallets*(older+newer) {
 			t.Fatalf("with seed %d the books add up to %d", seed, total)
