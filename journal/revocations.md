@@ -37,6 +37,12 @@ Serving with three would have been a guess.
 
 A file that was lost under an earlier release, before `871c664` first counted it, still looks whole. Its peers will have refilled it if any of them ran beside it.
 
+## Rival drafts of a handover
+
+A chain would also have ordered these, so that two drafts could not get two signatures each and wait for an operator that is gone. But a client verifies a handover from its
+file alone, so the signatures must count wherever they are shown, and the absent operator could still add the third to either. Only a new form of handover, certified by voters, would end that.
+Having `seat sign` refuse while a rival has two signatures was rejected too: any two operators could then veto every handover. So that stall remains, and one draft must be agreed before anyone signs.
+
 ## What remains
 
 - A node that is already serving hears of a revocation from its neighbours. One that was cut off can take the token's notes until the next offer, at most 2 s after its links return.

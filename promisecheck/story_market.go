@@ -108,6 +108,7 @@ func (m *market) open(trader int) *client.Writer {
 	options := client.WriterOptions{State: m.newFolder()}
 	if trader < firstWallet {
 		options.Account, options.KeepUnhandled = m.account, true
+		options.Recovery = recoveryOf(m.keys[trader]).Secret.Address()
 	}
 	if trader < firstWallet || trader == forger {
 		options.Credit = &client.Policy{Senders: []client.Address{m.bank.Address()}}

@@ -3,6 +3,8 @@ package breaks
 var custody = []breakage{
 	broken("a replaced key reads on", "TestARecoveryStopsTheOldKeyForGood", "wrong key served",
 		edit{"format/custody.go", "return k.Generation >= generation && (", "return ("}),
+	broken("a replica that missed a recovery vouches for the old signer", "TestAnOperatorThatMissedARecoveryKnowsWhichSignerIsInUse", "stale read",
+		edit{"protocol/read/replaced.go", "rs.chains.Barrier(s, m.Mailbox, rs.orDecline(", "func(done func(bool)) { done(true) }(rs.orDecline("}),
 	broken("a member's key is not checked", "TestAReplacedKeyReadsNothingOfItsAccount", "outsider read",
 		edit{"protocol/read/roster.go", "rs.unlessReplaced(caller, reader, then)", "then()"}),
 	broken("a replica that missed a replacement lets the old key read", "TestAReplacedKeyReadsNothingOfItsAccount", "outsider read",

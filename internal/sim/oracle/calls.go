@@ -69,7 +69,7 @@ func (o *Oracle) Arrived(s *Session, holder format.Key, body codec.Value) *Call 
 	case *wire.ReadRoot:
 		c.floor = o.account(&m.Account).read
 	case *wire.Lookup:
-		if o.Consumed(m.Note) && o.notes[m.Note].To == m.Mailbox {
+		if o.Consumed(m.Note) && o.notes[m.Note].To == m.Mailbox || o.signerIsOut(m) {
 			c.floor = 1
 		}
 	case *wire.Search:
@@ -128,8 +128,8 @@ func (c *Call) Answered(by *Replica, reply codec.Value) {
 	case *wire.Found:
 		c.found(m)
 	case *wire.Fate:
-		if id := c.body.(*wire.Lookup).Note; m.Consumed && !o.Consumed(id) || !m.Consumed && c.floor > 0 {
-			Fail("stale read", "a lookup of note %s says consumed: %t", Short(id), m.Consumed)
+		if q := c.body.(*wire.Lookup); m.Consumed && !o.Consumed(q.Note) && !o.signerIsOut(q) || !m.Consumed && c.floor > 0 {
+			Fail("stale read", "a lookup of note %s says consumed: %t", Short(q.Note), m.Consumed)
 		}
 	}
 }

@@ -22,6 +22,11 @@ func (o *Oracle) outdated(key format.Key) bool {
 	return foreign || held.Generation < inForce.Generation
 }
 
+// signerIsOut reports whether a lookup asks about a key, and that key does not act for its desk.
+func (o *Oracle) signerIsOut(m *wire.Lookup) bool {
+	return (m.Note == wire.KeyInUse || m.AsksForSigner()) && m.Note != wire.SignerInUse(o.Custody(m.Mailbox).Signer)
+}
+
 // checkCustody checks the newest transition of a chain against the one before it.
 func (c *chainTruth) checkCustody(t *transition) {
 	var before format.Custody

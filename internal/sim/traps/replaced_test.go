@@ -35,6 +35,29 @@ func inEachLayout(t *testing.T, test func(s *scene.Scene, desk, colleague *sim.W
 	}
 }
 
+func TestAnOperatorThatMissedARecoveryKnowsWhichSignerIsInUse(t *testing.T) {
+	inEachLayout(t, func(s *scene.Scene, thief, colleague *sim.Writer) {
+		recovery := protect(s, thief)
+		second := replaceKey(s, thief, recovery, 1)
+		s.Converge()
+		unheard := s.Hold(func(p sim.Packet) bool { return p.To.ID.Operator == 4 && p.From.ID.Operator != 4 })
+		owner := replaceKey(s, second, recovery, 2)
+		madeUp := format.RecoveryKey{Desk: thief.Key, Secret: s.NewKey()}.Replacement(s.Net, 2)
+		keys := []format.Key{second.Key, thief.Key, madeUp, owner.Key}
+		var calls []*sim.Call
+		for _, key := range keys {
+			calls = append(calls, colleague.Call(s.N[4], &wire.Lookup{Mailbox: thief.Address, Note: wire.SignerInUse(key.Custody().Signer)}))
+		}
+		s.Run(moment)
+		unheard.Stop()
+		for i, call := range calls {
+			if out := scene.Reply[*wire.Fate](s, call).Consumed; out != (i < len(keys)-1) {
+				t.Errorf("key %d is out of use: %t", i, out)
+			}
+		}
+	})
+}
+
 func TestAReplacedKeyReadsNothingOfItsAccount(t *testing.T) {
 	inEachLayout(t, func(s *scene.Scene, thief, colleague *sim.Writer) {
 		recovery := protect(s, thief)
