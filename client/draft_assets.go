@@ -8,8 +8,8 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
-// A key lists only so many assets. A note past that limit goes back, but a return or a bounce cannot, and is the treasury's own money.
-// So a desk leaves such a note in its mailbox. And it can always make room, since a full list loses the assets that are spent to 0.
+// A key lists only so many assets. A note past that limit goes back, but a return or a bounce cannot, and a colleague's payment may be the balance of one
+// that leaves. So a desk leaves those in its mailbox. And it can always make room, since a full list loses the assets that are spent to 0.
 
 // makeRoomFor drops the assets at 0, if a desk's list is too full for a note's. That takes a checkpoint.
 // It returns false if only the next transition has the space for one.
@@ -28,9 +28,20 @@ func (d *draft) makeRoomFor(note *Incoming) (ready bool) {
 	return true
 }
 
-// awaitsRoom reports whether a desk has just failed to credit a note that cannot go back.
+// awaitsRoom reports whether a desk has just failed to credit a note that must not go back.
 func (d *draft) awaitsRoom(note *Incoming) bool {
-	return d.account != nil && (note.Returns != nil || note.Stamp.IsBounce()) && isOverflow(note.Discarded)
+	if d.account == nil || note.Direct() || !isOverflow(note.Discarded) {
+		return false
+	}
+	return note.Returns != nil || note.Stamp.IsBounce() || note.Stamp.Account == d.accountID && note.For == nil
+}
+
+// AwaitsRoom reports whether money waits in a desk's mailbox because the desk lists too many assets. It is as new as the last Receive.
+// The desk makes room by paying all of one asset away.
+func (w *Writer) AwaitsRoom() bool {
+	w.intake.mu.Lock()
+	defer w.intake.mu.Unlock()
+	return w.intake.noRoom
 }
 
 func isOverflow(reason string) bool { return strings.HasPrefix(reason, ledger.ErrOverflow.Error()) }

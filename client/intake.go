@@ -34,6 +34,7 @@ type intake struct {
 	urgent bool // someone waits for the queue to empty
 
 	postponed   bool        // this pass has left out a note that a later one may take
+	noRoom      bool        // one of those did not fit the balances
 	readThrough bool        // it has been to the mailbox's end
 	retry       *time.Timer // ends it
 }
@@ -80,6 +81,7 @@ func (w *Writer) restartIntake() {
 		in.retry.Stop()
 	}
 	in.seen, in.postponed, in.readThrough, in.retry = map[NoteID]struct{}{}, false, false, nil
+	in.noRoom = false
 	in.spent = slices.DeleteFunc(in.spent, func(s spentIDs) bool { return s.number <= in.floor })
 	keep := func(ids []NoteID) {
 		for _, id := range ids {
@@ -235,7 +237,7 @@ func (in *intake) take(limit int, consume func(*Incoming) bool) (sources []forma
 			sources[len(sources)-1].Count++
 			sizes, weight = append(sizes, a.sizes[0]), weight+heft
 		} else if a.opened[0].postponed {
-			in.postponed = true
+			in.postponed, in.noRoom = true, in.noRoom || isOverflow(a.opened[0].Discarded)
 		} else {
 			in.urgent = true // the transition is full, so the next need not wait to fill
 			break

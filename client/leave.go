@@ -197,7 +197,7 @@ func (w *Writer) checkRegister(ctx context.Context, heir *Address) error {
 			return err
 		}
 		if !consumed {
-			return stranded(fmt.Sprintf("%v has not yet consumed all that this desk handed over. Have it receive", handed.To))
+			return stranded(fmt.Sprintf("%v has not yet consumed all that this desk handed over. Have it receive, and make room if that says so", handed.To))
 		}
 	}
 	return nil

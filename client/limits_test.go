@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -40,20 +41,27 @@ func TestAnHeirAtItsLimitOfAssetsLosesNothing(t *testing.T) {
 	}
 	ours.receive(leaver, 2)
 	ours.pay(leaver, client.Payment{To: shop.Address(), Asset: "TIN", Amount: 500})
-	ours.succeed(leaver, heir)
-	ours.eventually("the leaver's GOLD and the shop's return both wait", func() bool {
-		theirs.receive(shop, 0)
-		ours.receive(heir, 0)
-		return len(try.All(ours.client.Inbox(t.Context(), heir))) == 2
-	})
-
-	for i := range 2 {
-		ours.pay(heir, client.Payment{To: other.Address(), Asset: fmt.Sprintf("%032d", i), Amount: 1})
+	makeRoom := func(place int, asset string) {
+		t.Helper()
+		writer := ours.open(ours.client, heir, client.WriterOptions{})
+		ours.eventually(asset+" waits for room", func() bool {
+			theirs.receive(shop, 0)
+			try.OK(t, writer.Receive(t.Context()))
+			return writer.AwaitsRoom()
+		})
+		if asset == "GOLD" {
+			ours.expectStranded(leaver, "make room")
+		}
+		expect(t, result(writer.Pay(t.Context(), "", client.Payment{To: other.Address(), Asset: fmt.Sprintf("%032d", place), Amount: 1})), client.Saved)
+		try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
+		if holds(asset) != 500 || writer.AwaitsRoom() {
+			t.Fatalf("with room for it, the heir holds %d %s", holds(asset), asset)
+		}
 	}
-	ours.receive(heir, 0)
-	if holds("GOLD") != 500 || holds("TIN") != 500 {
-		t.Fatalf("with room for both, the heir holds %d GOLD and %d TIN", holds("GOLD"), holds("TIN"))
-	}
+	try.OK(t, ours.handOver(leaver, heir))
+	makeRoom(0, "GOLD")
+	ours.windUp(leaver, heir)
+	makeRoom(1, "TIN") // the shop's return, which the heir inherits
 }
 
 func TestMoneyFollowsALongLineOfHeirs(t *testing.T) {

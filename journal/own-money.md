@@ -14,6 +14,9 @@ Inherited returns went the same way.
 | Keep the amount in the register. | A second kind of balance, which every reader, disclosure and statement must learn. |
 | A note that cannot go back waits until it fits. | Chosen. |
 
+I first let the leaver's balance go back and wait as a bounce. Nothing was lost, but `inbox` cannot read a bounce, and every command exited with 0. So a colleague's payment waits too, where
+it can be seen, and keeps its desk from leaving.
+
 Waiting alone was no cure, since an asset stayed listed at 0 for ever, and an heir with such a bounce could not leave either. Readers already replace their list at a checkpoint.
 So a full desk now drops its assets at 0 in one, with no new format, and can always make room by paying one asset to a colleague. Wallets need neither rule:
 their own returns are of assets that they list, and what they cannot keep goes on to the payer's heir.
