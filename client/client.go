@@ -54,6 +54,8 @@ type Options struct {
 	// OnSent, if set, is called each time that a request with new notes, direct or paid, has been written to
 	// a connection. A test can close the client there, to lose the answer. It must not block.
 	OnSent func()
+	// Now replaces the wall clock that dates a Writer's transitions and payments, for tests.
+	Now func() time.Time
 	// Dial replaces the TCP dialer. TLS runs on top of it.
 	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
 }
@@ -63,6 +65,7 @@ type Client struct {
 	net  *Network
 	pool *link.Pool
 	via  bool
+	now  func() time.Time
 
 	wrote atomic.Bool
 
@@ -100,7 +103,12 @@ func New(network *Network, token Token, options Options) (*Client, error) {
 		Network: network, Operators: link.Spread(operators, options.Holder),
 		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends, OnBusy: options.OnBusy,
 	}
-	return &Client{net: network, pool: link.New(config, link.Access{Token: token, Holder: options.Holder}, link.Hooks{Dial: options.Dial, OnSent: options.OnSent}), via: len(options.Via) > 0}, nil
+	c := &Client{net: network, via: len(options.Via) > 0, now: options.Now}
+	if c.now == nil {
+		c.now = time.Now
+	}
+	c.pool = link.New(config, link.Access{Token: token, Holder: options.Holder}, link.Hooks{Dial: options.Dial, OnSent: options.OnSent})
+	return c, nil
 }
 
 // Load is New for a network file and a token file.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -29,6 +30,20 @@ func TestAMemoryServesOneWriterAfterAnother(t *testing.T) {
 		if got := w.writer(w.client, key, client.WriterOptions{Memory: memory}).State().Balances.Of("USD"); !got.Equals64(want) {
 			t.Errorf("a writer starts with %v, want %d", got, want)
 		}
+	}
+}
+
+func TestAClientsClockDatesItsWrites(t *testing.T) {
+	w, later := newWorld(t), time.UnixMilli(time.Now().AddDate(1, 0, 0).UnixMilli())
+	key, c := w.funded(10), w.connect(client.Options{Now: func() time.Time { return later }})
+	writer := w.writer(c, key, client.WriterOptions{OnSign: func(e *client.Event) {
+		if !e.Time.Equal(later) {
+			t.Errorf("a transition is dated %v", e.Time)
+		}
+	}})
+	paid := expect(t, result(writer.Pay(t.Context(), "", usd(client.GenerateKey(), 3))), client.Saved)
+	if !paid.NoteID.Time().Equal(later) {
+		t.Errorf("a payment is dated %v", paid.NoteID.Time())
 	}
 }
 

@@ -155,10 +155,12 @@ func Seal(network *Network, from Key, p Payment) (Note, error) {
 }
 
 // Opaque makes a direct note of bytes that are not sealed. It keeps body.
-func Opaque(network *Network, to Address, body []byte) Note { return opaque(network, to, nil, body) }
+func Opaque(network *Network, to Address, body []byte) Note {
+	return opaque(network, to, time.Now(), nil, body)
+}
 
-func opaque(network *Network, to Address, stamp *Stamp, body []byte) Note {
-	note := format.NewNote(to, time.Now(), stamp)
+func opaque(network *Network, to Address, created time.Time, stamp *Stamp, body []byte) Note {
+	note := format.NewNote(to, created, stamp)
 	note.Sealed = body
 	note.Identify(network)
 	return note

@@ -27,7 +27,7 @@ func (w *Writer) sign(p *pending, tip *Event, account *Account) error {
 	if err := w.sealOutputs(p); err != nil {
 		return err
 	}
-	p.Time = time.UnixMilli(time.Now().UnixMilli())
+	p.Time = time.UnixMilli(w.client.now().UnixMilli())
 	change := ledger.Change{Balances: p.Balances, Payouts: p.payouts(net), Edits: p.repeated, Movements: p.recordMovements(net, account)}
 	p.repeated = nil
 	for key, value := range p.edits {
@@ -135,9 +135,9 @@ func (w *Writer) sealOutputs(p *pending) error {
 		for i := from; i < to; i++ {
 			out, note := &outputs[i], &t.Outputs[i]
 			if w.options.Opaque {
-				*note = opaque(net, out.To, t.Stamp(i), out.Memo)
+				*note = opaque(net, out.To, w.client.now(), t.Stamp(i), out.Memo)
 			} else {
-				*note = format.NewNote(out.To, time.Now(), t.Stamp(i))
+				*note = format.NewNote(out.To, w.client.now(), t.Stamp(i))
 				failures[i] = seal.Output(net, w.key, key, note, seal.Content{Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Route: out.route}, salt)
 			}
 			*out.id = note.ID

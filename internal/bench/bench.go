@@ -50,22 +50,32 @@ type run struct {
 	timings  history.Table[figures.Timing]
 	tallies  history.Table[tally]
 	refusals history.Table[refusal]
-	hops     history.Table[hop]
 	untimed  atomic.Int64
+
+	orders              atomic.Uint64 // so far
+	sales               history.Table[sale]
+	elsewhere           elsewhere
+	dropped, spentTwice atomic.Int64
+	doomed              history.Table[history.Step] // what wallets' doomed sessions signed
+	lastConsumed        atomic.Uint64               // the history.Time at which a desk last did
+	repeats             history.Table[repeat]
 
 	collections, polls history.Table[figures.Errand]
 	lastBusy           sync.Map // when a request of each address was last told "busy"
 
-	desks      []*desk
-	wallets    wallets
-	walletKeys []client.Key // of the first wallets
-	collector  collector
-	shoppers   []shopper
-	writes     sync.WaitGroup // that await their outcome
+	desks       []*desk
+	isDesk      map[client.Address]bool
+	connections connections
+	wallets     sync.Map     // of *wallet by number, for those that have had a session
+	walletKeys  []client.Key // of the first wallets
+	collector   collector
+	shoppers    shoppers
+	writes      sync.WaitGroup // that await their outcome
 
 	prepared  atomic.Int64 // the Unix millisecond before which notes are funds and backlogs
 	start     time.Time
-	headroom  int // bytes of garbage between collections
+	shift     time.Duration // by which every program's wall clock is ahead
+	headroom  int           // bytes of garbage between collections
 	clientCPU time.Duration
 	ran       time.Duration // how long the clock ran
 	watch     *figures.Watch
@@ -83,7 +93,8 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *Re
 	if options.Target != nil {
 		parts = options.Target.Parts
 	}
-	if err := checkFileLimit(w.Connections/parts, w.Desks/parts); err != nil {
+	visits, err := roomForVisits(w.Connections/parts, w.Desks/parts)
+	if err != nil {
 		return nil, nil, err
 	}
 	if options.Dir == "" {
@@ -94,7 +105,7 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (result *Re
 		defer func() { err = errors.Join(err, os.RemoveAll(options.Dir)) }()
 	}
 	r := &run{options: options, record: history.New(w.Operators), trouble: trouble{log: options.Log, warnings: map[string]int{}}}
-	r.record.Opaque = w.Opaque
+	r.record.Opaque, r.connections.visits = w.Opaque, make(chan struct{}, visits)
 	serverCPUs, unpin, err := pinClients(options.ClientCPUs, options.ServerCPUs, w.Operators)
 	if err != nil {
 		return nil, nil, err
@@ -170,7 +181,7 @@ func (r *run) drive(ctx context.Context) error {
 		return nil
 	}
 	r.options.Log("Draining the mailboxes and reading the chains")
-	if err := r.drain(ctx); err != nil {
+	if err := errors.Join(r.drain(ctx), r.swapSales(ctx)); err != nil {
 		r.trouble.fail(err)
 		return nil
 	}
@@ -196,7 +207,7 @@ func (r *run) stopAtMiss(ctx context.Context, stop func()) {
 
 // offer runs the clock. It returns once every note has its outcome and every fault is undone.
 func (r *run) offer(ctx context.Context) {
-	defer inBackground(ctx, r.collect, r.stallReaders)()
+	defer inBackground(ctx, func(ctx context.Context) { r.collect(ctx, r.walletsFrom()) }, r.stallReaders)()
 	var jobs sync.WaitGroup
 	if r.cluster != nil {
 		jobs.Go(func() { r.cluster.Run(ctx, r.start) })
@@ -208,6 +219,7 @@ func (r *run) offer(ctx context.Context) {
 	}
 	jobs.Go(func() { r.every(ctx, r.PollsPerS, pollStream, r.poll) })
 	jobs.Go(func() { r.every(ctx, r.ReconnectsPerS, reconnectStream, r.reconnect) })
+	jobs.Go(func() { r.repeatPast(ctx) })
 	jobs.Go(func() { r.measure(ctx) })
 	if r.InFlight > 0 {
 		r.closedLoop(ctx)
@@ -247,14 +259,18 @@ func (r *run) measure(ctx context.Context) {
 
 // newClient returns a client that knows nothing yet of which operators are up.
 func (r *run) newClient(adjust ...func(*client.Options)) *client.Client {
-	options := client.Options{Timeout: patience, OnBusy: r.toldBusy}
+	return r.newClientOf(r.Network, adjust...)
+}
+
+func (r *run) newClientOf(network *client.Network, adjust ...func(*client.Options)) *client.Client {
+	options := client.Options{Timeout: patience, OnBusy: r.toldBusy, Now: func() time.Time { return time.Now().Add(r.shift) }}
 	if r.Retry != nil {
 		options.ResendEvery, options.Resends = workload.Seconds(r.Retry.AfterMS/1000).Duration(), r.Retry.Attempts
 	}
 	for _, change := range adjust {
 		change(&options)
 	}
-	c, err := client.New(r.Network, r.Token, options)
+	c, err := client.New(network, r.Token, options)
 	if err != nil {
 		panic(err) // prepare has made one with this network and token
 	}
@@ -262,11 +278,11 @@ func (r *run) newClient(adjust ...func(*client.Options)) *client.Client {
 }
 
 func (r *run) closeClients() {
-	r.closeShoppers()
+	r.connections.close()
 	for _, d := range r.desks {
 		if d != nil {
 			d.leave(true)
 		}
 	}
-	r.wallets.close()
+	r.closeShoppers()
 }

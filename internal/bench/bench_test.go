@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -31,7 +32,10 @@ func TestMain(m *testing.M) {
 }
 
 func small(t *testing.T, keys string) *workload.Workload {
-	w, err := workload.Parse([]byte(`{"name": "small", "desks": 4, "wallets": 50, "connections": 4, "rate": [{"notes_per_s": 100}],
+	if !strings.Contains(keys, "in_flight") {
+		keys += `, "rate": [{"notes_per_s": 100}]`
+	}
+	w, err := workload.Parse([]byte(`{"name": "small", "desks": 4, "wallets": 50, "connections": 4,
 		"mix": {"wallet_to_desk": 0.6, "desk_to_wallet": 0.2, "desk_to_desk": 0.2}, "wallet_collect_share": 0.3,
 		"duplicate_share": 0.1, "polls_per_s": 10, "reconnects_per_s": 2, ` + keys + `}`))
 	if err != nil {
@@ -69,7 +73,7 @@ func TestEveryEventOnRealProcesses(t *testing.T) {
 }
 
 func TestOpaqueClosedLoop(t *testing.T) {
-	w := small(t, `"duration_s": 1, "operators": 3, "rate": null, "in_flight": 32, "opaque": true,
+	w := small(t, `"duration_s": 1, "operators": 3, "in_flight": 32, "opaque": true,
 		"notes_per_request": 4, "desk_notes_per_request": 3, "max_notes_per_transition": 5`)
 	profiles := t.TempDir()
 	result, record, err := Run(t.Context(), w, Options{Program: program, Profiles: profiles, Log: t.Logf})

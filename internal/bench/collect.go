@@ -2,12 +2,9 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/figures"
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/pause"
@@ -24,7 +21,7 @@ type collector struct {
 	mu      sync.Mutex
 	wallets map[int]*collecting // every one that was ever paid
 	queue   []*collecting
-	open    int // sessions that are queued or under way
+	open    int // collections that are queued or under way
 }
 
 type collecting struct {
@@ -32,7 +29,7 @@ type collecting struct {
 	at     time.Time
 	queued bool
 	owed   int        // payments that were saved, less the notes that it has collected
-	online sync.Mutex // two sessions of a wallet would fence each other
+	online sync.Mutex // one collection at a time
 }
 
 func (c *collector) paid(wallet int, saved bool) {
@@ -80,7 +77,7 @@ func (c *collector) arrived(w *collecting) {
 	w.queued = false
 }
 
-// left has a wallet come back if its session failed, or a payment had not reached its mailbox yet.
+// left has a wallet come back if its collection failed, or a payment had not reached its mailbox yet.
 func (c *collector) left(w *collecting, notes int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -99,19 +96,19 @@ func (c *collector) idle() (bool, error) {
 
 func (r *run) walletsFrom() time.Time { return r.start.Add(r.WalletCollectAt.Duration()) }
 
-// collect brings paid wallets online, until ctx ends. The drain sees to those that it leaves out.
-func (r *run) collect(ctx context.Context) {
+// collect brings paid wallets online, from one time until ctx ends. The drain sees to those that it leaves out.
+func (r *run) collect(ctx context.Context, from time.Time) {
 	var sessions sync.WaitGroup
 	online := make(chan struct{}, r.WalletsOnline)
-	r.WalletCollectAt.Reach(ctx, r.start)
+	pause.For(ctx, time.Until(from))
 	for ctx.Err() == nil {
 		w, due := r.collector.next()
 		if w == nil {
 			pause.For(ctx, lookEvery)
 			continue
 		}
-		if due.Before(r.walletsFrom()) {
-			due = r.walletsFrom()
+		if due.Before(from) {
+			due = from
 		}
 		online <- struct{}{}
 		sessions.Go(func() {
@@ -140,16 +137,12 @@ func (r *run) collectOnce(ctx context.Context, w *collecting, due time.Time) {
 	w.online.Lock()
 	defer w.online.Unlock()
 	r.collector.arrived(w)
-	key := r.walletKey(w.wallet)
-	var notes atomic.Int64
-	options := r.recording(key, "")
-	options.OnSign = func(e *client.Event) {
-		notes.Add(int64(len(e.Received)))
-		r.recordSigned(e)
-	}
-	err := r.errand(&r.collections, key.Address(), due, func() error { return r.receiveWith(ctx, w.wallet/r.Parts, key, options) })
+	device := r.wallet(w.wallet)
+	timed := r.errand(&r.collections, device.key.Address(), due)
+	err := timed(device.join().collect(ctx))
+	device.leave()
 	r.trouble.warn("collect a wallet's notes", err)
-	r.collector.left(w, int(notes.Load()), err)
+	r.collector.left(w, int(device.received.Swap(0)), err)
 }
 
 // awaitCollections gives the wallets that were paid last as long to collect as a sender has to send.
@@ -160,30 +153,4 @@ func (r *run) awaitCollections(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_ = pause.Until(ctx, lookEvery, r.collector.idle) // the rest are reported as left out
-}
-
-// receiveAsWallet is a wallet's whole session. It starts with its key alone.
-func (r *run) receiveAsWallet(ctx context.Context, wallet int) error {
-	return r.receiveAs(ctx, wallet/r.Parts, r.walletKey(wallet))
-}
-
-func (r *run) receiveAs(ctx context.Context, connection int, key client.Key) error {
-	return r.receiveWith(ctx, connection, key, r.recording(key, ""))
-}
-
-func (r *run) receiveWith(ctx context.Context, connection int, key client.Key, options client.WriterOptions) error {
-	conn := r.wallets.use(connection, 1)
-	defer conn.calls.Done()
-	_, err := receive(ctx, conn.Client, key, options)
-	return err
-}
-
-// receive consumes what waits for key now, and returns the state after that.
-func receive(ctx context.Context, c *client.Client, key client.Key, options client.WriterOptions) (client.State, error) {
-	w, err := c.OpenWriter(ctx, key, options)
-	if err != nil {
-		return client.State{}, err
-	}
-	err = w.Receive(ctx)
-	return w.State(), errors.Join(err, w.Close())
 }

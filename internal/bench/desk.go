@@ -25,19 +25,19 @@ type desk struct {
 	run    *run
 	number int
 	key    client.Key
-	paying atomic.Pointer[session] // the writer that takes its payments; nil while it is away
+	paying atomic.Pointer[host] // the writer that takes its payments; nil while it is away
 
 	mu          sync.Mutex // held through each coming and going
 	away, twins int        // events in force
-	sessions    []*session
+	hosts       []*host
 
 	spansMu sync.Mutex
 	absent  []history.Span
 	returns []history.Time // when it was told to come back
 }
 
-// A session is one writer, like one start of a desk's program.
-type session struct {
+// A host is one writer, like one start of a desk's program.
+type host struct {
 	desk   *desk
 	state  string
 	client *client.Client
@@ -60,23 +60,23 @@ func (d *desk) writerOptions(state string) client.WriterOptions {
 
 // takeOver starts a writer, which fences any that runs. The caller holds mu.
 func (d *desk) takeOver(ctx context.Context, state string) {
-	d.sessions = slices.DeleteFunc(d.sessions, func(old *session) bool {
+	d.hosts = slices.DeleteFunc(d.hosts, func(old *host) bool {
 		if old.doomed.Swap(true) || old.state == state { // at most two write at once
 			old.end(true)
 			return true
 		}
 		return false
 	})
-	s := &session{desk: d, state: state, client: d.run.newClient()}
+	h := &host{desk: d, state: state, client: d.run.newClient()}
 	var err error
-	s.writer, err = s.client.OpenWriter(ctx, d.key, d.writerOptions(state))
+	h.writer, err = h.client.OpenWriter(ctx, d.key, d.writerOptions(state))
 	if err != nil {
-		s.client.Close()
+		h.client.Close()
 		d.failUnless(ctx.Err() != nil, err)
 		return
 	}
-	s.stop = inBackground(ctx, s.follow, s.trim)
-	d.sessions = append(d.sessions, s)
+	h.stop = inBackground(ctx, h.follow, h.trim)
+	d.hosts = append(d.hosts, h)
 }
 
 func (d *desk) failUnless(expected bool, err error) {
@@ -85,66 +85,66 @@ func (d *desk) failUnless(expected bool, err error) {
 	}
 }
 
-func (s *session) follow(ctx context.Context) {
-	err := s.writer.Claim(ctx)
-	for err != nil && s.writer.Err() == nil && !s.doomed.Load() && pause.For(ctx, 100*time.Millisecond) {
-		s.desk.run.trouble.warn("claim a desk's chain", err)
-		err = s.writer.Claim(ctx)
+func (h *host) follow(ctx context.Context) {
+	err := h.writer.Claim(ctx)
+	for err != nil && h.writer.Err() == nil && !h.doomed.Load() && pause.For(ctx, 100*time.Millisecond) {
+		h.desk.run.trouble.warn("claim a desk's chain", err)
+		err = h.writer.Claim(ctx)
 	}
 	if err == nil {
-		s.desk.arrived(s)
-		err = s.writer.Follow(ctx)
+		h.desk.arrived(h)
+		err = h.writer.Follow(ctx)
 	}
-	s.desk.paying.CompareAndSwap(s, nil)
-	if errors.Is(err, client.ErrFenced) && !s.doomed.Load() && s.desk.contested() {
+	h.desk.paying.CompareAndSwap(h, nil)
+	if errors.Is(err, client.ErrFenced) && !h.doomed.Load() && h.desk.contested() {
 		// A twin's claim came after that of its successor, which must start again.
-		go s.desk.retake(ctx, s)
+		go h.desk.retake(ctx, h)
 		return
 	}
-	s.desk.failUnless(ctx.Err() != nil || s.doomed.Load(), err)
+	h.desk.failUnless(ctx.Err() != nil || h.doomed.Load(), err)
 }
 
 func (d *desk) contested() bool {
 	return slices.ContainsFunc(d.run.Events, func(e workload.Event) bool { return e.Do == workload.DeskTwin && *e.Desk == d.number })
 }
 
-func (d *desk) retake(ctx context.Context, fenced *session) {
+func (d *desk) retake(ctx context.Context, fenced *host) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if ctx.Err() == nil && !fenced.doomed.Load() {
-		d.takeOver(d.run.wallets.open, fenced.state)
+		d.takeOver(d.run.connections.open, fenced.state)
 	}
 }
 
-func (s *session) trim(ctx context.Context) {
-	for wait := trimEvery * time.Duration(1+s.desk.number) / time.Duration(len(s.desk.run.desks)); pause.For(ctx, wait); wait = trimEvery {
-		if err := s.writer.Trim(s.writer.State().Number); s.writer.Err() == nil {
-			s.desk.run.trouble.warn("trim a desk's events", err)
+func (h *host) trim(ctx context.Context) {
+	for wait := trimEvery * time.Duration(1+h.desk.number) / time.Duration(len(h.desk.run.desks)); pause.For(ctx, wait); wait = trimEvery {
+		if err := h.writer.Trim(h.writer.State().Number); h.writer.Err() == nil {
+			h.desk.run.trouble.warn("trim a desk's events", err)
 		}
 	}
 }
 
-func (s *session) end(crash bool) {
-	if crash || s.doomed.Load() {
-		s.doomed.Store(true)
-		s.writer.Crash()
+func (h *host) end(crash bool) {
+	if crash || h.doomed.Load() {
+		h.doomed.Store(true)
+		h.writer.Crash()
 	}
-	s.stop()
-	s.desk.paying.CompareAndSwap(s, nil)
-	if !s.doomed.Load() {
-		s.desk.run.trouble.warn("close a desk", s.writer.Close())
+	h.stop()
+	h.desk.paying.CompareAndSwap(h, nil)
+	if !h.doomed.Load() {
+		h.desk.run.trouble.warn("close a desk", h.writer.Close())
 	}
-	s.client.Close()
+	h.client.Close()
 }
 
 // arrived makes a writer that holds the chain the one that pays.
-func (d *desk) arrived(s *session) {
+func (d *desk) arrived(h *host) {
 	d.spansMu.Lock()
 	defer d.spansMu.Unlock()
-	if s.doomed.Load() {
+	if h.doomed.Load() {
 		return
 	}
-	d.paying.Store(s)
+	d.paying.Store(h)
 	if last := len(d.absent) - 1; last >= 0 {
 		d.absent[last].To = min(d.absent[last].To, history.Now())
 	}
@@ -153,17 +153,17 @@ func (d *desk) arrived(s *session) {
 func (d *desk) leave(crash bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.endSessions(crash)
+	d.endHosts(crash)
 }
 
-func (d *desk) endSessions(crash bool) {
+func (d *desk) endHosts(crash bool) {
 	if d.paying.Swap(nil) != nil && !crash {
 		time.Sleep(10 * time.Millisecond) // for a payment that has just chosen this desk
 	}
-	for _, s := range d.sessions {
-		s.end(crash)
+	for _, h := range d.hosts {
+		h.end(crash)
 	}
-	d.sessions = nil
+	d.hosts = nil
 }
 
 func (d *desk) markAbsent() {
@@ -212,7 +212,7 @@ func (d *desk) begin(ctx context.Context, e workload.Event, number int) {
 	}
 	d.away++
 	d.markAbsent()
-	d.endSessions(e.Do != workload.DeskOffline)
+	d.endHosts(e.Do != workload.DeskOffline)
 	d.markAbsent() // again, if a writer arrived meanwhile
 	if e.Do == workload.DeskWipe {
 		err := os.RemoveAll(d.stateDir())
@@ -229,7 +229,7 @@ func (d *desk) undo(ctx context.Context, e workload.Event) {
 	} else {
 		d.away--
 	}
-	if d.away == 0 && (d.twins == 0 || len(d.sessions) == 0) {
+	if d.away == 0 && (d.twins == 0 || len(d.hosts) == 0) {
 		d.returns = append(d.returns, history.Now())
 		d.takeOver(ctx, d.stateDir())
 	}

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client"
@@ -15,8 +13,8 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-// tellEvery is how often a long step of the drain says how far it is.
-const tellEvery = 10 * time.Second
+// quietFor is how long the desks must have consumed nothing, for all that was paid to count as arrived.
+const quietFor = 2 * time.Second
 
 // An owner is a partition that the drain empties: a desk, or a wallet that collects.
 type owner struct {
@@ -26,10 +24,12 @@ type owner struct {
 	drains  bool   // all its outputs are known, so it can be drained
 	read    uint64 // how far its chain is in the record
 	marks   []uint64
+	// paidElsewhere counts the outputs for a wallet that are in other processes' records.
+	paidElsewhere int
 }
 
 func (r *run) owners(ctx context.Context) (desks, all []*owner) {
-	_ = r.eachDesk(ctx, func(_ context.Context, d *desk) error { d.leave(false); return nil })
+	r.stopDesks(ctx, func(*desk) bool { return true })
 	for _, d := range r.desks {
 		if d != nil {
 			desks = append(desks, &owner{key: d.key, drains: true, receive: func(ctx context.Context) error {
@@ -41,14 +41,18 @@ func (r *run) owners(ctx context.Context) (desks, all []*owner) {
 		}
 	}
 	all = slices.Clip(desks)
-	for wallet := range r.collector.wallets {
-		all = append(all, &owner{key: r.walletKey(wallet), drains: true,
-			receive: func(ctx context.Context) error { return r.receiveAsWallet(ctx, wallet) }})
-	}
 	r.closeShoppers()
-	for i, s := range r.shoppers {
-		all = append(all, &owner{key: s.key, drains: r.Parts == 1,
-			receive: func(ctx context.Context) error { return r.receiveAs(ctx, i, s.key) }})
+	for i, w := range r.shoppers.backed {
+		all = append(all, r.ownerOf(w, true))
+		all[len(all)-1].paidElsewhere = r.shoppers.paidElsewhere[i]
+	}
+	for _, w := range r.shoppers.unbacked { // any process's desks may have sent its payments back
+		all = append(all, r.ownerOf(w, r.Parts == 1))
+	}
+	for number := range r.collector.wallets {
+		if r.Money == nil || number >= r.Shoppers-r.Unbacked() {
+			all = append(all, r.ownerOf(r.wallet(number), true))
+		}
 	}
 	for _, o := range all {
 		o.party = history.PartyOf(o.key.Address())
@@ -56,16 +60,54 @@ func (r *run) owners(ctx context.Context) (desks, all []*owner) {
 	return desks, all
 }
 
+// ownerOf has a wallet start from its key alone, on a shared connection.
+func (r *run) ownerOf(w *wallet, drains bool) *owner {
+	return &owner{key: w.key, drains: drains, receive: func(ctx context.Context) error {
+		_, err := receive(ctx, r.connections.use(w.line, 0).Client, w.key, r.recording(w.key, ""))
+		return err
+	}}
+}
+
+// receive consumes what waits for key now, and returns the state after that.
+func receive(ctx context.Context, c *client.Client, key client.Key, options client.WriterOptions) (client.State, error) {
+	w, err := c.OpenWriter(ctx, key, options)
+	if err != nil {
+		return client.State{}, err
+	}
+	err = w.Receive(ctx)
+	return w.State(), errors.Join(err, w.Close())
+}
+
+// awaitQuiet keeps the desks running until all processes have come this far, and then until no desk has consumed for a while.
+func (r *run) awaitQuiet(ctx context.Context, after string, limit time.Duration) error {
+	if _, err := meet(ctx, r, "done with the "+after, true); err != nil {
+		return err
+	}
+	began := history.Now()
+	if err := pause.Until(ctx, 10*lookEvery, func() (bool, error) {
+		last := max(began, history.Time(r.lastConsumed.Load()))
+		return history.Now().Sub(last) > quietFor || history.Now().Sub(began) > limit, nil
+	}); err != nil {
+		return err
+	}
+	_, err := meet(ctx, r, "quiet after the "+after, true)
+	return err
+}
+
 // drain consumes all that is left, and reads every chain to its end. It reads
 // them even if a mailbox could not be drained, since they may show why.
 func (r *run) drain(ctx context.Context) error {
-	if _, err := meet(ctx, r, "done", true); err != nil {
+	var limit time.Duration
+	if r.Mix.WalletPays > 0 { // the last purchases are timed until their shops have them
+		limit = patience
+	}
+	if err := r.awaitQuiet(ctx, "run", limit); err != nil {
 		return err
 	}
 	desks, all := r.owners(ctx)
 	undrained := r.emptyAll(ctx, desks, all)
 	r.recordRefusals()
-	return errors.Join(undrained, r.eachOwner(ctx, "chains read", len(all), func(ctx context.Context, i int) error {
+	return errors.Join(undrained, r.eachWallet(ctx, "chains read", len(all), func(ctx context.Context, i int) error {
 		o := all[i]
 		if err := r.readChain(ctx, i, o); err != nil {
 			return err
@@ -80,7 +122,11 @@ func (r *run) drain(ctx context.Context) error {
 
 // emptyAll goes on until no process has committed more outputs, as a desk may when it consumes a shopper's note.
 func (r *run) emptyAll(ctx context.Context, desks, all []*owner) error {
-	if err := r.empty(ctx, desks); err != nil {
+	first := desks
+	if r.WalletBacklog != nil { // otherwise only outputs wait for wallets, and those are counted
+		first = all
+	}
+	if err := r.empty(ctx, first); err != nil {
 		return err
 	}
 	for round, before := 0, -1; ; round++ {
@@ -89,7 +135,7 @@ func (r *run) emptyAll(ctx context.Context, desks, all []*owner) error {
 			return err
 		}
 		before = total
-		if err := r.awaitOutputs(ctx, all, owed); err != nil || len(r.shoppers) == 0 {
+		if err := r.awaitOutputs(ctx, all, owed); err != nil || r.Mix.WalletPays == 0 {
 			return err
 		}
 	}
@@ -113,27 +159,11 @@ func (r *run) awaitOutputs(ctx context.Context, all []*owner, owed map[history.P
 
 // empty has the owners consume what waits for them now, and reads their chains.
 func (r *run) empty(ctx context.Context, owners []*owner) error {
-	return r.eachOwner(ctx, "mailboxes emptied", len(owners), func(ctx context.Context, i int) error {
+	return r.eachWallet(ctx, "mailboxes emptied", len(owners), func(ctx context.Context, i int) error {
 		if err := insist(ctx, owners[i].receive); err != nil {
 			return fmt.Errorf("drain the mailbox of %v: %w", owners[i].party, err)
 		}
 		return r.readChain(ctx, i, owners[i])
-	})
-}
-
-// eachOwner is each for a step of the drain. It logs its progress, since many wallets take minutes and would look like a hang.
-func (r *run) eachOwner(ctx context.Context, what string, count int, job func(context.Context, int) error) error {
-	var done atomic.Int64
-	defer inBackground(ctx, func(ctx context.Context) {
-		for pause.For(ctx, tellEvery) {
-			r.options.Log("%d of %d %s", done.Load(), count, what)
-		}
-	})()
-	// A wallet's session mostly waits for round trips, so a larger machine has room for more of them.
-	limit := min(max(256*runtime.GOMAXPROCS(0), atOnce), 4*atOnce)
-	return eachUpTo(ctx, limit, count, func(ctx context.Context, i int) error {
-		defer done.Add(1)
-		return job(ctx, i)
 	})
 }
 
@@ -148,7 +178,7 @@ func insist(ctx context.Context, step func(context.Context) error) error {
 
 func (r *run) readChain(ctx context.Context, connection int, o *owner) error {
 	return insist(ctx, func(ctx context.Context) error {
-		for stretch, err := range r.wallets.use(connection, 0).Headers(ctx, o.key, o.key.Address(), o.read+1) {
+		for stretch, err := range r.connections.use(connection, 0).Headers(ctx, o.key, o.key.Address(), o.read+1) {
 			if err != nil {
 				return fmt.Errorf("read the chain of %v: %w", o.party, err)
 			}
@@ -207,31 +237,9 @@ func (r *run) lackingOutputs(owners []*owner, owed map[history.Party]int) (lacki
 		}
 	}
 	for _, o := range owners {
-		if short := owed[o.party] - consumed[o.party]; short > 0 {
+		if short := owed[o.party] + o.paidElsewhere - consumed[o.party]; short > 0 {
 			lacking, missing = append(lacking, o), missing+short
 		}
 	}
 	return lacking, missing
-}
-
-// audit waits for a root that covers the ends of this process's desks, and audits it from the start.
-func (r *run) audit(ctx context.Context) error {
-	ends := map[history.Party]uint64{}
-	for end := range r.record.Ends.All() {
-		ends[end.Partition] = end.Number
-	}
-	behind := func(l client.Leaf) bool { return l.Number < ends[history.PartyOf(l.Partition)] }
-	c := r.newClient()
-	defer c.Close()
-	for limit := time.Now().Add(patience); pause.For(ctx, rootEvery); {
-		if root, err := r.readRoot(ctx, c, 1<<32); err == nil && !slices.ContainsFunc(root.Leaves, behind) {
-			break
-		} else if time.Now().After(limit) {
-			return fmt.Errorf("no root covered the desks' last transitions within %v (last error: %v)", patience, err)
-		}
-	}
-	if _, err := c.Audit(ctx, r.keys[r.Part], r.Account, nil, nil); err != nil {
-		return fmt.Errorf("audit the treasury: %w", err)
-	}
-	return nil
 }

@@ -18,8 +18,10 @@ const (
 	pollStream
 	reconnectStream
 	shopperStream
+	purseStream
 	backlogStream    = 1 << 20
 	closedLoopStream = 1 << 21
+	pastStream       = 1 << 22
 )
 
 const (

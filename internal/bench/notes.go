@@ -27,6 +27,8 @@ type request struct {
 	notes    []client.Note    // direct
 	rows     []history.Note   // of the direct notes
 	payments []client.Payment // or these, which the desk's writer seals
+	// A history's payments all have ids, and some are repeated while the clock runs.
+	keyed, repeated bool
 }
 
 // noise is what memos are cut from. Sealing makes each note different anyway.
@@ -60,15 +62,17 @@ func (m maker) payment(kind workload.Kind, n workload.Note) (p client.Payment) {
 	} else {
 		p.Asset, p.Amount, p.Memo = asset, 1+rand.N[uint64](maxAmount), noise()[rand.N(client.MaxMemo):][:n.Bytes:n.Bytes]
 	}
+	if m.Money != nil && kind == workload.DeskToWallet {
+		p.Amount = m.Money.Payout
+	} else if m.Money != nil && kind == workload.WalletPays {
+		p.Amount = m.Money.Price
+	}
 	return p
 }
 
 // ready makes a request's notes. They are dated created, since they may be sealed well before.
 func (m maker) ready(planned workload.Request, created time.Time) *request {
 	q := &request{Request: planned}
-	if q.Kind == workload.WalletPays {
-		q.From /= m.Parts // its place among this process's shoppers
-	}
 	if q.Kind != workload.WalletToDesk {
 		for i := range q.Notes {
 			if q.Kind == workload.DeskToWallet { // only the payer's process knows when the wallet should collect
@@ -77,6 +81,9 @@ func (m maker) ready(planned workload.Request, created time.Time) *request {
 			q.payments = append(q.payments, m.payment(q.Kind, q.Notes[i]))
 		}
 		return q
+	}
+	if m.Visits != nil { // only one process knows of a wallet's visit
+		q.From = m.ownNear(q.From)
 	}
 	var from client.Key
 	if !m.Opaque {
@@ -91,7 +98,7 @@ func (m maker) ready(planned workload.Request, created time.Time) *request {
 
 // direct is client.Seal or client.Opaque, with a choice of the creation time.
 func (r *run) direct(from client.Key, p client.Payment, created time.Time) (client.Note, history.Note) {
-	note := format.NewNote(p.To, created, nil)
+	note := format.NewNote(p.To, created.Add(r.shift), nil)
 	if r.Opaque {
 		note.Sealed = p.Memo
 		note.Identify(r.Network)
@@ -137,6 +144,9 @@ func (r *run) post(q *request, timing figures.Timing, finish func()) {
 		if q.Notes[i].Late && outcome != history.Refused {
 			r.repeatLater(q.From, q.notes[i], q.rows[i])
 		}
+		if q.repeated && outcome == history.Saved {
+			r.repeats.Add(r.repeatOfNote(q.From, q.notes[i], q.rows[i]))
+		}
 		finish()
 	}
 	var twice map[int]*duplicate
@@ -148,17 +158,17 @@ func (r *run) post(q *request, timing figures.Timing, finish func()) {
 			twice[i] = &duplicate{report: func(o history.Outcome) { report(i, o) }}
 		}
 	}
-	r.attempt(q.From, (*client.Client).Post, q.notes, q.rows, func(i int, outcome history.Outcome) {
+	r.attempt(q.From, (*client.Client).Post, q.notes, q.rows, func(i int, result client.Result) {
 		if d := twice[i]; d != nil {
-			d.ended(outcome)
+			d.ended(outcomes[result.Outcome])
 		} else {
-			report(i, outcome)
+			report(i, outcomes[result.Outcome])
 		}
 	})
 	for i, d := range twice {
 		r.writes.Add(1)
-		r.attempt(q.From, (*client.Client).Repost, q.notes[i:i+1], q.rows[i:i+1], func(_ int, outcome history.Outcome) {
-			d.ended(outcome)
+		r.attempt(q.From, (*client.Client).Repost, q.notes[i:i+1], q.rows[i:i+1], func(_ int, result client.Result) {
+			d.ended(outcomes[result.Outcome])
 			r.writes.Done()
 		})
 	}
@@ -183,86 +193,38 @@ func (d *duplicate) ended(outcome history.Outcome) {
 func (r *run) repeatLater(wallet int, note client.Note, row history.Note) {
 	r.writes.Add(1)
 	go func() {
-		if !pause.For(r.wallets.open, r.LateDuplicates.After.Duration()) {
+		if !pause.For(r.connections.open, r.LateDuplicates.After.Duration()) {
 			r.writes.Done()
 			return
 		}
-		r.attempt(wallet, (*client.Client).Repost, []client.Note{note}, []history.Note{row}, func(int, history.Outcome) { r.writes.Done() })
+		r.attempt(wallet, (*client.Client).Repost, []client.Note{note}, []history.Note{row}, func(int, client.Result) { r.writes.Done() })
 	}()
 }
 
 // A poster is Post or Repost.
 type poster func(*client.Client, []client.Note, func(int, client.Result))
 
-// attempt sends direct notes over a wallet's connection, and records their outcomes.
-func (r *run) attempt(wallet int, post poster, notes []client.Note, rows []history.Note, done func(int, history.Outcome)) {
-	conn, began := r.wallets.use(wallet, len(notes)), history.Now()
-	post(conn.Client, notes, func(i int, result client.Result) {
-		outcome := outcomes[result.Outcome]
-		r.record.Sends.Add(history.Send{Note: rows[i], Start: began, End: history.Now(), Outcome: outcome})
-		r.trouble.warn("send a note", result.Err)
-		conn.calls.Done()
-		done(i, outcome)
-	})
-}
-
-func (r *run) pay(q *request, timing figures.Timing, finish func()) {
-	payee := -1
-	if q.Kind == workload.DeskToDesk {
-		payee = q.Notes[0].To
-	}
-	s := r.anyPayer(q.From, payee)
-	for i, p := range q.payments {
-		t, to := timing, q.Notes[i].To
-		t.Desk = int16(to)
-		collects := q.Kind == workload.DeskToWallet && r.Collects(to)
-		if collects && r.WalletCollectAt < r.Duration {
-			t.Desk = figures.CollectingWallet
-		} else if q.Kind == workload.DeskToWallet {
-			t.Desk = -1
-		}
-		if s == nil {
-			r.leaveUntimed(&t)
-			finish()
-			continue
-		}
-		s.writer.PayAsync("", p, func(result client.Result) {
-			t.Payer = int16(s.desk.number)
-			r.notePayment(&t, result)
-			if t.Outcome != history.Saved && s.doomed.Load() && !r.stopping.Load() {
-				r.leaveUntimed(&t)
-			} else {
-				r.time(&t)
-				r.trouble.warn("pay", result.Err)
-			}
-			if collects && t.Outcome != history.Refused {
-				r.collector.paid(to, t.Outcome == history.Saved)
-			}
-			finish()
+// attempt sends a wallet's direct notes, over its connection or in its visit.
+func (r *run) attempt(wallet int, post poster, notes []client.Note, rows []history.Note, done func(int, client.Result)) {
+	if r.Visits != nil {
+		go r.online(wallet, func(c *client.Client) {
+			var open sync.WaitGroup
+			open.Add(len(notes))
+			r.postOn(c, post, notes, rows, func(i int, result client.Result) { done(i, result); open.Done() })
+			open.Wait()
 		})
+		return
 	}
+	conn := r.connections.use(wallet, len(notes)) // with no goroutine, since this is the busiest path
+	r.postOn(conn.Client, post, notes, rows, func(i int, result client.Result) { conn.calls.Done(); done(i, result) })
 }
 
-func (r *run) notePayment(t *figures.Timing, result client.Result) {
-	t.End, t.ID, t.Outcome = history.Now(), history.IDOf(result.NoteID), outcomes[result.Outcome]
-	if t.Outcome == history.Refused && result.NoteID != (client.NoteID{}) {
-		r.refusals.Add(refusal{t.ID, t.End})
-	}
-}
-
-// anyPayer returns a desk's session or, if that desk is away, that of another but the payee. It is nil if all are.
-func (r *run) anyPayer(desk, payee int) *session {
-	for try := range 1 + len(r.desks) {
-		if d := r.desks[desk]; d != nil && desk != payee {
-			if s := d.paying.Load(); s != nil {
-				return s
-			}
-		}
-		desk++
-		if try == 0 {
-			desk = rand.N(len(r.desks))
-		}
-		desk %= len(r.desks)
-	}
-	return nil
+// postOn sends direct notes, and records their outcomes.
+func (r *run) postOn(c *client.Client, post poster, notes []client.Note, rows []history.Note, done func(int, client.Result)) {
+	began := history.Now()
+	post(c, notes, func(i int, result client.Result) {
+		r.record.Sends.Add(history.Send{Note: rows[i], Start: began, End: history.Now(), Outcome: outcomes[result.Outcome]})
+		r.trouble.warn("send a note", result.Err)
+		done(i, result)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"runtime/pprof"
@@ -90,17 +91,22 @@ func profileSelf(prefix string, during func()) error {
 	return errors.Join(os.WriteFile(prefix+".cpu.pprof", cpu.Bytes(), 0o644), os.WriteFile(prefix+".heap.pprof", heap.Bytes(), 0o644))
 }
 
-// checkFileLimit finds out early that the connections will not fit. Each client keeps a spare.
-func checkFileLimit(connections, desks int) error {
+// socketsPerVisit allows for a client's spare, and for a third operator when it turns away from one.
+const socketsPerVisit = 3
+
+// roomForVisits returns how many visits the open files allow at once, beside the connections and the desks.
+// It finds out early if those do not fit. Each client keeps a spare.
+func roomForVisits(connections, desks int) (int, error) {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
-		return err
+		return 0, err
 	}
-	if need := uint64(2*connections + 16*desks + 64); need > limit.Cur {
-		return fmt.Errorf("%d connections and %d desks need about %d open files, and the limit is %d: raise it with ulimit -n",
+	need := uint64(2*connections + 16*desks + 64)
+	if need > limit.Cur {
+		return 0, fmt.Errorf("%d connections and %d desks need about %d open files, and the limit is %d: raise it with ulimit -n",
 			connections, desks, need, limit.Cur)
 	}
-	return nil
+	return int(min(1+(limit.Cur-need)/socketsPerVisit, math.MaxInt32)), nil
 }
 
 // A note or a poll, a wallet's transition, and a handshake make the load process allocate about this much.
@@ -118,6 +124,9 @@ func headroom(w *workload.Workload, parts int) int {
 	notes := w.Offered() + seconds*(w.PollsPerS+float64(w.InFlight))
 	garbage := notes*garbagePerNote + seconds*w.ReconnectsPerS*garbagePerReconnect
 	garbage += w.Offered() * w.WalletWritesPerNote() * garbagePerWalletWrite
+	if w.Visits != nil {
+		garbage += notes * garbagePerReconnect
+	}
 	return int(min(garbage/float64(parts), float64(machineMemory()/6)))
 }
 

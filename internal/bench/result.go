@@ -21,7 +21,9 @@ type Result struct {
 	// StoppedAt is where the figures end, if the run was stopped for missing its limit.
 	StoppedAt workload.Seconds `json:"stopped_at_s,omitempty"`
 	figures.Figures
-	Untimed int64 `json:"untimed"`
+	Untimed    int64 `json:"untimed"`
+	Dropped    int64 `json:"dropped"`
+	SpentTwice int64 `json:"spent_twice"`
 
 	DrainPerS     *float64 `json:"drain_notes_per_s"`
 	DrainFirstMS  *float64 `json:"drain_first_note_ms"`
@@ -31,6 +33,7 @@ type Result struct {
 	NodeRSSMiB    *float64 `json:"node_rss_mib_max"`
 	NodeDiskMiB   *float64 `json:"node_disk_mib_max"`
 	NodeDiskAtEnd *float64 `json:"node_disk_mib_end"`
+	ArchiveAtEnd  *float64 `json:"archive_mib_end"`
 	ClientCPU     *float64 `json:"client_cpu_us_per_note"`
 	ClientCores   *float64 `json:"client_cores_busy"`
 
@@ -64,16 +67,19 @@ func (r *run) cores(used time.Duration) *float64 {
 func (r *run) result() *Result {
 	r.options.Log("Checking the record")
 	result := &Result{
-		Name: r.Name, Seed: r.Seed, Duration: r.Duration, Untimed: r.untimed.Load(),
+		Name: r.Name, Seed: r.Seed, Duration: r.Duration, Untimed: r.untimed.Load(), Dropped: r.dropped.Load(), SpentTwice: r.spentTwice.Load(),
 		Unsupported: append([]string{}, r.Unsupported...), Failures: r.trouble.failures, Warnings: r.trouble.warnings,
 	}
-	r.followHops()
 	seen := figures.Run{
-		Clock: r.clock(), Timings: &r.timings, Record: r.record,
+		Clock: r.clock(), Timings: &r.timings, Record: r.record, Purchases: r.closeSales(),
 		WalletsFrom: history.At(r.walletsFrom()), Collections: &r.collections, Polls: &r.polls,
 	}
+	seen.Abandoned = map[history.Step]bool{}
+	for step := range r.doomed.All() {
+		seen.Abandoned[*step] = true
+	}
 	for i, d := range r.desks {
-		seen.Desks = append(seen.Desks, figures.Desk{Party: history.PartyOf(r.Account.Partitions[i]), Remote: d == nil})
+		seen.Desks = append(seen.Desks, figures.Desk{Party: history.PartyOf(r.Account.Partitions[i]), Remote: d == nil, Absent: r.elsewhere.absent[i]})
 		if d != nil {
 			seen.Desks[i].Absent = d.absent
 		}
@@ -93,6 +99,7 @@ func (r *run) result() *Result {
 		result.ServerCPU, result.NodeRSSMiB = ratio(float64(used.CPU.Microseconds()), acked), ratio(float64(used.PeakRSS), mib)
 		result.NodeDiskMiB, result.NodeDiskAtEnd = ratio(float64(used.PeakDisk), mib), ratio(float64(used.LargestDisk), mib)
 		result.ServerCores, result.NodeCores = r.cores(used.CPU), r.cores(used.BusiestCPU)
+		result.ArchiveAtEnd = new(math.Round(10*float64(used.Archive)/mib) / 10)
 		result.Declined = used.Declined
 		result.Recoveries = r.cluster.Recoveries()
 	}

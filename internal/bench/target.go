@@ -1,23 +1,16 @@
 package bench
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/format/codec"
-	"noterelay.example/noterelay/internal/pause"
 )
-
-// meetingLimit is how long a load process waits for the others.
-const meetingLimit = 30 * time.Minute
 
 // A Target is a running network, and this process's part in driving it.
 type Target struct {
@@ -92,6 +85,12 @@ func withoutNodeFaults(w *workload.Workload) *workload.Workload {
 	if w.OperatorRTT != nil {
 		report("operator_rtt_ms")
 	}
+	if w.HotWindowS != 0 {
+		report("hot_window_s")
+	}
+	if w.History != nil && w.History.Age > 0 {
+		report("history.age_s")
+	}
 	fitted.Events = nil
 	for _, e := range w.Events {
 		if e.Desk == nil {
@@ -108,48 +107,4 @@ func (t *Target) key(role string, number int) client.Key {
 	return client.KeyFromSeed(t.Network.Digest("bench/"+role, func(c *codec.Coder) {
 		c.Fixed(fmt.Appendf(nil, "%d/%s", number, t.Run))
 	}))
-}
-
-// meet hands a value to the run's other load processes, through a mailbox on the
-// network itself. It returns all their values, once each has come to this stage.
-func meet[T any](ctx context.Context, r *run, stage string, mine T) ([]T, error) {
-	if r.Parts == 1 {
-		return []T{mine}, nil
-	}
-	r.options.Log("Waiting for the other load processes to be %s", stage)
-	ctx, cancel := context.WithTimeout(ctx, meetingLimit)
-	defer cancel()
-	c, place := r.newClient(), r.key(stage, 0)
-	defer c.Close()
-	memo, err := json.Marshal(mine)
-	if err != nil {
-		return nil, err
-	}
-	note, err := client.Seal(r.Network, r.key("part", r.Part), client.Payment{To: place.Address(), Memo: memo})
-	if err != nil {
-		return nil, err
-	}
-	for c.SendNotes(ctx, note)[0].Outcome != client.Saved && pause.For(ctx, 100*time.Millisecond) {
-	}
-	for pause.For(ctx, 50*time.Millisecond) {
-		if all, err := attendance[T](ctx, c, place); err != nil || len(all) == r.Parts {
-			return all, err
-		}
-	}
-	return nil, fmt.Errorf("wait for the other load processes: %w", ctx.Err())
-}
-
-func attendance[T any](ctx context.Context, c *client.Client, place client.Key) (all []T, _ error) {
-	present := map[client.Address]bool{}
-	for note, err := range c.Inbox(ctx, place) {
-		if err != nil {
-			return nil, nil // ask again
-		}
-		var theirs T
-		if present[note.From] || json.Unmarshal(note.Memo, &theirs) != nil {
-			return nil, errors.New("this part of this run has been here before: give each run a new name")
-		}
-		present[note.From], all = true, append(all, theirs)
-	}
-	return all, nil
 }

@@ -242,10 +242,10 @@ load processes are checked as one. It exits 1 on a violation.`,
 	return cmd
 }
 
-// benchNodeCommand is the only way to put a faulty machine under a node.
+// benchNodeCommand is the only way to put a faulty machine, or a wrong clock, under a node.
 func benchNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     cluster.NodeCommand + " --config FILE --conditions FILE",
+		Use:     cluster.NodeCommand + " --config FILE",
 		Short:   "Run a node for bench; never use it for real data",
 		Example: "  noterelay " + cluster.NodeCommand + " --config node.toml --conditions conditions",
 		Hidden:  true,
@@ -253,16 +253,20 @@ func benchNodeCommand() *cobra.Command {
 	config := cmd.Flags().String("config", "", "the node's configuration `file`")
 	conditions := cmd.Flags().String("conditions", "", "the `file` through which bench breaks the node's network and disk")
 	trips := cmd.Flags().Float64Slice("round-trip-ms", nil, "the distance to each operator")
-	require(cmd, "config", "conditions")
+	shift := cmd.Flags().Duration("clock-shift", 0, "how far ahead the node's wall clock is")
+	require(cmd, "config")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		machine, err := faults.Open(*conditions)
-		if err != nil {
-			return err
+		var under node.Machine
+		if *conditions != "" {
+			machine, err := faults.Open(*conditions)
+			if err != nil {
+				return err
+			}
+			machine.RoundTripMS = *trips
+			under = node.Machine{FS: machine.Disk(), Dial: machine.Dial, Listener: machine.Listener}
 		}
-		machine.RoundTripMS = *trips
-		return runNode(cmd, *config, func(c *node.Config) {
-			c.Machine = node.Machine{FS: machine.Disk(), Dial: machine.Dial, Listener: machine.Listener}
-		})
+		under.ClockShift = *shift
+		return runNode(cmd, *config, func(c *node.Config) { c.Machine = under })
 	}
 	return cmd
 }

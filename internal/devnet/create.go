@@ -115,7 +115,7 @@ func (n *Net) createConfigs() error {
 		config := nodeconf.File{
 			Network: "../../../network.toml", Key: "../operator.key", Index: uint32(node.Index),
 			Listen: nodeconf.Endpoint{Address: "127.0.0.1:1"}, // until assignPorts
-			Data:   dataName, PIDFile: pidName, SharesMachine: !n.Shape.AsDeployed,
+			Data:   dataName, PIDFile: pidName, SharesMachine: !n.Shape.AsDeployed, HotWindowS: n.Shape.HotWindowS,
 		}
 		if n.Shape.Disposable {
 			config.Runtime = "runtime"

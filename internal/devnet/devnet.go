@@ -38,12 +38,13 @@ var ErrNoNetwork = errors.New("holds no local network")
 
 // A Shape is what is fixed when a network is created.
 type Shape struct {
-	Operators        int  `json:"operators"`
-	NodesPerOperator int  `json:"nodes_per_operator"`
-	Desks            int  `json:"desks"`
-	Shards           int  `json:"shards"`
-	AsDeployed       bool `json:"as_deployed,omitempty"` // each node takes its memory as if it had the machine to itself
-	Disposable       bool `json:"disposable"`            // keep the write counters in the folder too, so that removing it leaves nothing
+	Operators        int    `json:"operators"`
+	NodesPerOperator int    `json:"nodes_per_operator"`
+	Desks            int    `json:"desks"`
+	Shards           int    `json:"shards"`
+	AsDeployed       bool   `json:"as_deployed,omitempty"`  // each node takes its memory as if it had the machine to itself
+	HotWindowS       uint32 `json:"hot_window_s,omitempty"` // the nodes' setting
+	Disposable       bool   `json:"disposable"`             // keep the write counters in the folder too, so that removing it leaves nothing
 }
 
 // DefaultShape returns the shape that `dev up` creates without flags.

@@ -40,6 +40,7 @@ const (
 type signed struct {
 	*history.Transition // as first signed
 	lastSigned          history.Time
+	certified           history.Time // when its writer learnt that it was committed, or Never
 	toldRefused         bool
 	fate                fate
 	spent               []*note // Consumed, with nil for an id that nobody sent
@@ -92,7 +93,7 @@ func (c *checker) indexSigned() {
 	for t := range c.rec.Signed.All() {
 		s := c.signed[t.Step]
 		if s == nil {
-			s = &signed{Transition: t}
+			s = &signed{Transition: t, certified: history.Never}
 			c.signed[t.Step] = s
 		}
 		if t.At < s.At {
@@ -122,6 +123,9 @@ func (c *checker) applyVerdicts() {
 		switch t := c.signed[v.Step]; {
 		case v.Outcome == history.Saved:
 			c.commit(v.Step)
+			if t != nil {
+				t.certified = min(t.certified, v.At)
+			}
 		// To sign the very same transition after a refusal is a new write.
 		case v.Outcome == history.Refused && t != nil && v.At >= t.lastSigned:
 			t.toldRefused = true

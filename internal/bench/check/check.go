@@ -36,6 +36,7 @@ func Run(rec *history.Record) Report {
 	c.checkFetches()
 	c.checkDrained()
 	c.checkBalances()
+	c.checkMoney()
 	c.checkRoots()
 	c.checkOutages()
 	c.checkProgress()

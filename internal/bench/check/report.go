@@ -14,12 +14,14 @@ type Rule string
 const (
 	Lost       Rule = "lost"        // a saved note in a drained mailbox was never consumed
 	LostCommit Rule = "lost-commit" // a chain ends before a transition that was certified
+	Unpaid     Rule = "unpaid"      // a payment was saved, and no commit debited it
 
 	Skipped       Rule = "skipped"        // a one-off fetch lacks a waiting note
 	ConsumedTwice Rule = "consumed-twice" // two commits, or one twice, consumed a note
 	Invented      Rule = "invented"       // a note appeared that nobody sent
 	Altered       Rule = "altered"        // a note appeared with other content
 	Misdelivered  Rule = "misdelivered"   // a note appeared in another mailbox
+	PaidTwice     Rule = "paid-twice"     // two commits debited one idempotency key
 
 	Fork     Rule = "fork"     // two transitions are committed at one number, or a hash link is broken
 	Gap      Rule = "gap"      // a chain that was read to its end lacks a number
@@ -34,19 +36,24 @@ const (
 	NotConserved    Rule = "not-conserved"    // a root's balances and notes in flight do not add up
 	Unbacked        Rule = "unbacked"         // a desk took more from a wallet than it had paid that wallet
 	Burned          Rule = "burned"           // a payment was consumed, and neither credited nor sent on
+	Overcredited    Rule = "overcredited"     // a shop credited more for an order than was paid for it
+	Overspent       Rule = "overspent"        // shops and recalls took more from a wallet than it had been paid
+	WrongRecall     Rule = "wrong-recall"     // a payout was taken back twice, early, in part, or from an open account
 
 	RefusedAppeared Rule = "refused-appeared" // a refused write took effect
+	OutcomeChanged  Rule = "outcome-changed"  // one idempotency key was both saved and refused
 	HalfApplied     Rule = "half-applied"     // an output appeared, and its transition never committed
 	NoMajority      Rule = "no-majority"      // a write was saved, or a root read, with no majority up
 	Stalled         Rule = "stalled"          // nothing was saved for a long time with a majority up
 )
 
 var promiseOf = map[Rule]int{
-	Lost: 1, LostCommit: 1,
-	Skipped: 2, ConsumedTwice: 2, Invented: 2, Altered: 2, Misdelivered: 2,
+	Lost: 1, LostCommit: 1, Unpaid: 1,
+	Skipped: 2, ConsumedTwice: 2, Invented: 2, Altered: 2, Misdelivered: 2, PaidTwice: 2,
 	Fork: 3, Gap: 3, Unsigned: 3, Balance: 3,
 	UncommittedLeaf: 4, RootFork: 4, RootWentBack: 4, InconsistentCut: 4, WrongMarks: 4, NotConserved: 4, Unbacked: 4, Burned: 4,
-	RefusedAppeared: 5, HalfApplied: 5, NoMajority: 5, Stalled: 5,
+	Overcredited: 4, Overspent: 4, WrongRecall: 4,
+	RefusedAppeared: 5, OutcomeChanged: 5, HalfApplied: 5, NoMajority: 5, Stalled: 5,
 }
 
 // A Violation is one breach of a rule.
@@ -73,12 +80,15 @@ type Report struct {
 
 // Checked says how much a record gave the rules to work on.
 type Checked struct {
-	Notes   int `json:"notes"`   // distinct, direct or outputs
-	Drained int `json:"drained"` // saved notes in drained mailboxes
-	Commits int `json:"commits"`
-	Fetches int `json:"fetches"`
-	Roots   int `json:"roots"`   // distinct
-	Outages int `json:"outages"` // times that no majority was up
+	Notes    int `json:"notes"`   // distinct, direct or outputs
+	Drained  int `json:"drained"` // saved notes in drained mailboxes
+	Commits  int `json:"commits"`
+	Fetches  int `json:"fetches"`
+	Roots    int `json:"roots"`    // distinct
+	Outages  int `json:"outages"`  // times that no majority was up
+	Payments int `json:"payments"` // distinct idempotency keys
+	Repeats  int `json:"repeats"`  // further tries under those
+	Credits  int `json:"credits"`  // of purchases or their parts, at shops
 	// Undecided counts drained notes and roots that depend on a transition whose
 	// fate the record does not show. Reading each chain to its end leaves none.
 	Undecided int `json:"undecided"`

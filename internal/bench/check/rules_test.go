@@ -26,11 +26,13 @@ func transfer(w *world, a, b *writer) {
 	w.step(b, notes(payment))
 }
 
-var breaches = []struct {
+type breach struct {
 	name  string
 	rules []Rule
 	play  story
-}{
+}
+
+var breaches = []breach{
 	{"an acknowledged note vanishes", []Rule{Lost}, func(w *world, a, _ *writer) {
 		w.send(a, 1)
 		w.Drained.Add(a.party)
@@ -233,7 +235,7 @@ var breaches = []struct {
 
 func TestEachRuleFailsOnARecordThatBreaksIt(t *testing.T) {
 	untested := maps.Clone(promiseOf)
-	for _, breach := range breaches {
+	for _, breach := range slices.Concat(breaches, moneyBreaches) {
 		for _, rule := range breach.rules {
 			delete(untested, rule)
 		}

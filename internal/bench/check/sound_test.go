@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -105,6 +106,7 @@ var allowed = map[string]story{
 }
 
 func TestWhatACorrectNetworkMayDoPasses(t *testing.T) {
+	maps.Copy(allowed, moneyAllowed)
 	for name, play := range allowed {
 		if report := play.check(); report.Violations+report.Checked.Undecided > 0 {
 			t.Errorf("%s: %+v", name, report)

@@ -47,6 +47,7 @@ type Cluster struct {
 	meter    meter
 
 	members []*member
+	shift   time.Duration // of the nodes' clocks; it changes only while all members are locked
 
 	mu         sync.Mutex
 	lostData   map[int]int // operators, and how many of their wipes and rollbacks are not made good
@@ -93,11 +94,9 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 	c.meter.usage.Declined = map[string]int{}
 	shape := devnet.DefaultShape()
 	shape.Operators, shape.NodesPerOperator, shape.Desks, shape.Disposable = w.Operators, w.NodesPerOperator, w.Desks, true
+	shape.HotWindowS = uint32(w.HotWindowS)
 	shape.AsDeployed = w.Operators*w.NodesPerOperator <= mostDeployed
-	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs}
-	if w.NeedsMachine() {
-		starting.Command = c.command
-	}
+	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs, Command: c.command}
 	var err error
 	c.Net, err = devnet.Create(ctx, options.Dir, shape, starting)
 	if err != nil {
@@ -121,15 +120,40 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 
 func conditionsFile(node devnet.Node) string { return filepath.Join(node.Dir, "conditions") }
 
-// command runs a node through the benchmark's own entry point.
+// command runs a node, through the benchmark's own entry point if the workload needs that.
 func (c *Cluster) command(node devnet.Node) *exec.Cmd {
-	args := []string{NodeCommand, "--config", node.ConfigFile(), "--conditions", conditionsFile(node)}
+	if c.shift == 0 && !c.workload.NeedsMachine() {
+		return exec.Command(c.options.Program, "node", "run", "--config", node.ConfigFile())
+	}
+	args := []string{NodeCommand, "--config", node.ConfigFile()}
+	if c.shift != 0 {
+		args = append(args, "--clock-shift", c.shift.String())
+	}
+	if c.workload.NeedsMachine() {
+		args = append(args, "--conditions", conditionsFile(node))
+	}
 	if c.workload.OperatorRTT != nil {
 		for _, ms := range c.workload.OperatorRTT[node.Operator] {
 			args = append(args, "--round-trip-ms", fmt.Sprint(ms))
 		}
 	}
 	return exec.Command(c.options.Program, args...)
+}
+
+// Restart stops every node cleanly, and returns once all serve again, with their wall clocks this far ahead.
+func (c *Cluster) Restart(ctx context.Context, shift time.Duration) error {
+	defer lockAll(c.members)()
+	c.meter.sample(c.members)
+	if err := c.Stop(ctx, c.Nodes()...); err != nil {
+		return err
+	}
+	c.shift = shift
+	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
+	defer cancel()
+	if err := c.Start(ctx, c.Nodes()...); err != nil {
+		return err
+	}
+	return c.WaitServing(ctx)
 }
 
 // Run plays the workload's events on nodes, and measures the nodes while the

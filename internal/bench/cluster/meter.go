@@ -15,6 +15,7 @@ import (
 
 	"noterelay.example/noterelay/internal/bench/history"
 	"noterelay.example/noterelay/internal/bench/workload"
+	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/store"
 )
 
@@ -25,6 +26,7 @@ type Usage struct {
 	PeakRSS     uint64        // of any one node, in bytes
 	PeakDisk    uint64
 	LargestDisk uint64         // at the last look
+	Archive     uint64         // the largest, at the last look; the disks above leave it out
 	Declined    map[string]int // replies, by reason
 }
 
@@ -81,18 +83,23 @@ func (m *meter) setRunning(running bool, members []*member) {
 }
 
 func (m *meter) sampleDisks(members []*member) {
-	var largest uint64
-	for _, node := range members {
-		largest = max(largest, allocated(node.DataDir()))
+	var largest, largestArchive uint64
+	for _, member := range members {
+		archive := filepath.Join(member.DataDir(), node.ArchiveFolder)
+		largest, largestArchive = max(largest, allocated(member.DataDir(), archive)), max(largestArchive, allocated(archive, ""))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.usage.PeakDisk, m.usage.LargestDisk = max(m.usage.PeakDisk, largest), largest
+	m.usage.Archive = largestArchive
 }
 
 // allocated adds up the blocks of a folder's files, which come and go meanwhile. The ballast holds no data.
-func allocated(dir string) (size uint64) {
-	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+func allocated(dir, except string) (size uint64) {
+	_ = filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+		if path == except {
+			return filepath.SkipDir
+		}
 		if err == nil && info.Name() != store.BallastFile {
 			size += 512 * uint64(info.Sys().(*syscall.Stat_t).Blocks)
 		}

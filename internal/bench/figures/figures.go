@@ -33,12 +33,14 @@ type Desk struct {
 
 // A Run is a finished run.
 type Run struct {
-	Clock   history.Span
-	Desks   []Desk
-	Timings *history.Table[Timing]
-	Record  *history.Record
+	Clock     history.Span
+	Desks     []Desk
+	Timings   *history.Table[Timing]
+	Record    *history.Record
+	Purchases *history.Table[Purchase]
 
-	WalletsFrom        history.Time // when wallets begin to collect
+	Abandoned          map[history.Step]bool // wallets' transitions whose writers the benchmark cut off or fenced
+	WalletsFrom        history.Time          // when wallets begin to collect
 	Collections, Polls *history.Table[Errand]
 }
 
@@ -66,6 +68,11 @@ type Figures struct {
 	WalletSettle  Percentiles `json:"wallet_settle_ms"`
 	SendLag       Percentiles `json:"send_lag_ms"`
 	Transitions   int         `json:"transitions"`
+
+	Purchase         Percentiles `json:"purchase_ms"`
+	WorstPurchaseP99 Millis      `json:"worst_window_purchase_p99_ms"`
+	Verdict          Percentiles `json:"verdict_ms"`
+	PurchaseSeries   []Point     `json:"purchase_series"`
 
 	Collections Errands `json:"collections"`
 	Polls       Errands `json:"polls"`
@@ -98,6 +105,7 @@ func grainOf(clock history.Span, t history.Time) int {
 func (r *Run) StopAt(end history.Time) {
 	r.Clock.To = end
 	r.Timings = r.Timings.Where(func(t *Timing) bool { return t.Due < end })
+	r.Purchases = r.Purchases.Where(func(p *Purchase) bool { return p.Due < end })
 	wasDue := func(e *Errand) bool { return e.Due < end }
 	r.Collections = r.Collections.Where(wasDue)
 	r.Polls = r.Polls.Where(wasDue)
@@ -109,6 +117,7 @@ func (r *Run) Compute() (Figures, []Point) {
 	series := r.acks(&f)
 	chains := r.indexChains()
 	r.settles(&f, chains)
+	r.purchases(&f)
 	r.rootLag(&f, chains)
 	f.LongestStall = MillisOf(r.longestStall(chains))
 	f.Collections, f.Polls = sumUp(r.Collections), sumUp(r.Polls)

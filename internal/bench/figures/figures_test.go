@@ -23,7 +23,8 @@ func id(n int) (id history.ID) {
 func steady(change func(ms int, t *Timing)) *Run {
 	r := &Run{
 		Clock: history.Span{From: at(0), To: at(20000)}, Desks: make([]Desk, 1), Record: history.New(5),
-		Timings: new(history.Table[Timing]), Collections: new(history.Table[Errand]), Polls: new(history.Table[Errand]),
+		Timings: new(history.Table[Timing]), Purchases: new(history.Table[Purchase]),
+		Collections: new(history.Table[Errand]), Polls: new(history.Table[Errand]),
 	}
 	for ms := range 20000 {
 		t := Timing{Due: at(ms), End: at(ms + 2), ID: id(ms), Payer: -1, Outcome: history.Saved}

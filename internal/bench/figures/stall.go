@@ -60,7 +60,7 @@ func (r *Run) longestStall(commits []commit) (longest time.Duration) {
 	}
 	for _, c := range commits {
 		// A transition whose writer went away did not wait for the network.
-		if r.onClock(c.At) && c.saved != history.Never && (c.desk < 0 || r.Desks[c.desk].online(c.At, c.saved)) {
+		if r.onClock(c.At) && c.saved != history.Never && !r.Abandoned[c.Step] && (c.desk < 0 || r.Desks[c.desk].online(c.At, c.saved)) {
 			chain(c.Partition).add(c.At, c.saved, true)
 		}
 	}

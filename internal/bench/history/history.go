@@ -38,6 +38,9 @@ type Record struct {
 
 	Roots  Table[RootRead]
 	Faults Table[Fault]
+
+	Tries    Table[Try]
+	Bookings Table[Booking]
 }
 
 // New returns an empty record of a run on a network with this many operators.
@@ -70,7 +73,7 @@ func (r *Record) tables() []storedTable {
 	return []storedTable{
 		stored(&r.Sends), stored(&r.Deliveries), stored(&r.Fetches), stored(&r.Drained),
 		stored(&r.Signed), stored(&r.Verdicts), stored(&r.Commits), stored(&r.Starts), stored(&r.Ends),
-		stored(&r.Roots), stored(&r.Faults),
+		stored(&r.Roots), stored(&r.Faults), stored(&r.Tries), stored(&r.Bookings),
 	}
 }
 

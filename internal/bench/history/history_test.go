@@ -30,13 +30,15 @@ func sample() *Record {
 	r.Ends.Add(ChainEnd{note.To, 20})
 	r.Roots.Add(RootRead{1, 21, 22, Hash{23}, []Leaf{{step, Hash{24}}}})
 	r.Faults.Add(Fault{1, Span{25, Never}, Span{26, 27}})
+	r.Tries.Add(Try{28, 29, Party{30}, note.To, 31, Saved})
+	r.Bookings.Add(Booking{step, Recalled, 32, RefOf("id"), note.To, 33, 34})
 	return r
 }
 
 func dump(r *Record) string {
 	return fmt.Sprintf("%#v", []any{r.Operators, r.Opaque, r.Skew, r.Sends.Chunks(), r.Deliveries.Chunks(), r.Fetches.Chunks(),
 		r.Drained.Chunks(), r.Signed.Chunks(), r.Verdicts.Chunks(), r.Commits.Chunks(), r.Starts.Chunks(), r.Ends.Chunks(),
-		r.Roots.Chunks(), r.Faults.Chunks()})
+		r.Roots.Chunks(), r.Faults.Chunks(), r.Tries.Chunks(), r.Bookings.Chunks()})
 }
 
 func encode(t testing.TB, r *Record) []byte {

@@ -15,6 +15,9 @@ const (
 	maxSeconds = 7 * 24 * 3600
 	maxRate    = 1e8
 	maxPayload = 256 << 10
+	maxWallets = 100_000_000
+	maxAmount  = 1 << 32
+	maxAge     = 100 * 365 * 24 * 3600
 )
 
 // problems collects all that is wrong with a workload.
@@ -26,7 +29,7 @@ func (p *problems) unless(ok bool, message string, args ...any) {
 	}
 }
 
-func within[T ~int | ~float64](p *problems, key string, value, low, high T) {
+func within[T ~int | ~uint64 | ~float64](p *problems, key string, value, low, high T) {
 	plain := func(v T) string { return strconv.FormatFloat(float64(v), 'f', -1, 64) }
 	p.unless(value >= low && value <= high, "%s is %s, but must be from %s to %s", key, plain(value), plain(low), plain(high))
 }
@@ -38,13 +41,15 @@ func (w *Workload) check() error {
 	within(p, "operators", w.Operators, 1, format.MaxOperators)
 	within(p, "nodes_per_operator", w.NodesPerOperator, 1, 200)
 	within(p, "desks", w.Desks, 1, format.MaxPartitions)
-	within(p, "wallets", w.Wallets, 1, 100_000_000)
+	within(p, "wallets", w.Wallets, 1, maxWallets)
 	if len(*p) > 0 {
 		return errors.Join(*p...)
 	}
 	w.checkRate(p)
 	w.checkNotes(p)
 	w.checkWallets(p)
+	w.checkMoney(p)
+	w.checkPast(p)
 	w.checkRTT(p)
 	for i, e := range w.Events {
 		w.checkEvent(p, fmt.Sprintf("events[%d].", i), e)
@@ -75,8 +80,8 @@ func (w *Workload) checkNotes(p *problems) {
 		"mix needs a share above 0, and none below")
 	p.unless(m.DeskToDesk == 0 || w.Desks > 1, "mix.desk_to_desk needs two desks")
 	p.unless(m.WalletPays == 0 || w.Shoppers > 0 && !w.Opaque, "mix.wallet_pays needs shoppers, and sealed notes")
-	p.unless(m.WalletPays == 0 || w.ReconnectsPerS == 0, "mix.wallet_pays excludes reconnects_per_s, since shoppers keep their connections")
-	within(p, "shoppers", w.Shoppers, 0, 1_000_000)
+	p.unless(m.WalletPays == 0 || w.ReconnectsPerS == 0 || w.Visits != nil, "mix.wallet_pays excludes reconnects_per_s, since shoppers keep their connections")
+	within(p, "shoppers", w.Shoppers, 0, maxWallets)
 	within(p, "unbacked_share", w.UnbackedShare, 0, 1)
 	within(p, "desk_zipf", w.DeskZipf, 0, 10)
 	within(p, "wallet_zipf", w.WalletZipf, 0, 10)
@@ -92,10 +97,6 @@ func (w *Workload) checkNotes(p *problems) {
 	within(p, "notes_per_request", w.NotesPerRequest, 1, wire.MaxSendNotes)
 	within(p, "desk_notes_per_request", w.DeskNotesPerRequest, 1, format.MaxOutputs)
 	within(p, "max_notes_per_transition", w.MaxNotesPerTransition, 0, 1<<30)
-	for i, b := range w.Backlog {
-		within(p, fmt.Sprintf("backlog[%d].desk", i), b.Desk, 0, w.Desks-1)
-		within(p, fmt.Sprintf("backlog[%d].notes", i), b.Notes, 0, 1<<30)
-	}
 }
 
 func (w *Workload) checkWallets(p *problems) {
@@ -109,9 +110,44 @@ func (w *Workload) checkWallets(p *problems) {
 	within(p, "duplicate_share", w.DuplicateShare, 0, 1)
 	within(p, "late_duplicates.share", w.LateDuplicates.Share, 0, 1)
 	within(p, "late_duplicates.after_s", w.LateDuplicates.After, 0, maxSeconds)
+	if w.Visits != nil {
+		within(p, "visits.key_only_share", w.Visits.KeyOnlyShare, 0, 1)
+		within(p, "visits.drop_share", w.Visits.DropShare, 0, 1)
+	}
 	if w.Retry != nil {
 		within(p, "retry.after_ms", w.Retry.AfterMS, 0.1, 1000*maxSeconds)
 		within(p, "retry.attempts", w.Retry.Attempts, 1, 1000)
+	}
+}
+
+func (w *Workload) checkMoney(p *problems) {
+	m := w.Money
+	if m == nil {
+		return
+	}
+	p.unless(!w.Opaque, "money needs sealed notes")
+	p.unless(w.Shoppers-w.Unbacked() <= w.Wallets, "money needs as many wallets as backed shoppers")
+	within(p, "money.desks", m.Desks, 0, w.Desks)
+	within(p, "money.payout", m.Payout, 1, maxAmount)
+	within(p, "money.price", m.Price, 1, maxAmount)
+	within(p, "money.twice_share", m.TwiceShare, 0, 1)
+	p.unless(m.TwiceShare == 0 || w.Desks > 1, "money.twice_share needs two desks")
+}
+
+// checkPast checks what comes before the clock, and how the nodes keep it.
+func (w *Workload) checkPast(p *problems) {
+	for i, b := range w.Backlog {
+		within(p, fmt.Sprintf("backlog[%d].desk", i), b.Desk, 0, w.Desks-1)
+		within(p, fmt.Sprintf("backlog[%d].notes", i), b.Notes, 0, 1<<30)
+	}
+	within(p, "hot_window_s", w.HotWindowS, 0, maxAge)
+	if w.WalletBacklog != nil {
+		within(p, "wallet_backlog.notes", w.WalletBacklog.Notes, 0, 1<<30)
+	}
+	if h := w.History; h != nil {
+		within(p, "history.payments", h.Payments, 0, 1<<30)
+		within(p, "history.age_s", h.Age, 0, maxAge)
+		within(p, "history.repeat_share", h.RepeatShare, 0, 1)
 	}
 }
 

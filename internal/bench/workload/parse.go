@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +8,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"noterelay.example/noterelay/internal/files"
 )
 
 // eventKeys lists the keys that each action takes, besides at_s, do and for_s.
@@ -24,6 +25,9 @@ var eventKeys = map[Action][]string{
 	DeskOffline: {"desk"}, DeskCrash: {"desk"}, DeskWipe: {"desk"}, DeskTwin: {"desk"},
 }
 
+// connectionsOffTheClock carry the backlogs and the last checks of a workload whose wallets keep none.
+const connectionsOffTheClock = 64
+
 // Parse reads a workload and fills in its defaults. Then each change is applied,
 // the result is checked, and a soak's events are drawn.
 func Parse(text []byte, changes ...func(*Workload)) (*Workload, error) {
@@ -31,9 +35,13 @@ func Parse(text []byte, changes ...func(*Workload)) (*Workload, error) {
 		Duration: 10, Operators: 5, NodesPerOperator: 1, Desks: 60, Wallets: 10000,
 		NotesPerRequest: 1, DeskNotesPerRequest: 1, Connections: 20, WalletsOnline: 512,
 	}
-	var tree map[string]any
-	if err := json.Unmarshal(text, &tree); err != nil {
-		return nil, explain(text, err)
+	var whole any
+	if err := files.ParseJSON(text, &whole); err != nil {
+		return nil, err
+	}
+	tree, ok := whole.(map[string]any)
+	if !ok {
+		return nil, errors.New("a workload is a JSON object")
 	}
 	w.Unsupported = prune("", tree, reflect.TypeFor[Workload]())
 	known, err := json.Marshal(tree)
@@ -41,26 +49,32 @@ func Parse(text []byte, changes ...func(*Workload)) (*Workload, error) {
 		return nil, err
 	}
 	if err := json.Unmarshal(known, w); err != nil {
-		return nil, explain(known, err)
+		return nil, explain(err)
 	}
 	for _, change := range changes {
 		change(w)
 	}
-	w.fillLists()
+	w.fill()
 	if err := w.check(); err != nil {
 		return nil, err
 	}
 	w.pruneEvents(tree)
+	if w.Visits != nil && w.ReconnectsPerS > 0 { // there is no connection to replace
+		w.ReconnectsPerS, w.Unsupported = 0, append(w.Unsupported, "reconnects_per_s")
+	}
 	if w.Soak != nil {
 		w.Events = append(w.Events, w.drawSoak()...)
 	}
 	return w, nil
 }
 
-// fillLists sets the defaults that a file replaces whole.
-func (w *Workload) fillLists() {
+// fill sets the defaults that a file replaces whole, and what it has no say in.
+func (w *Workload) fill() {
 	if w.Rate == nil && w.InFlight == 0 {
 		w.Rate = []Step{{NotesPerS: 1000}}
+	}
+	if w.Visits != nil {
+		w.Connections = connectionsOffTheClock
 	}
 	if w.Mix == nil {
 		w.Mix = &Mix{WalletToDesk: 1}
@@ -70,16 +84,10 @@ func (w *Workload) fillLists() {
 	}
 }
 
-func explain(text []byte, err error) error {
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: %w", 1+bytes.Count(text[:syntax.Offset], []byte("\n")), err)
-	}
+func explain(err error) error {
 	wrong, ok := errors.AsType[*json.UnmarshalTypeError](err)
 	if !ok {
 		return err
-	}
-	if wrong.Field == "" {
-		return errors.New("a workload is a JSON object")
 	}
 	want := map[reflect.Kind]string{
 		reflect.Int: "a whole number", reflect.Uint64: "a whole number, 0 or more", reflect.Float64: "a number",

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"time"
 )
@@ -25,6 +26,9 @@ type Request struct {
 	Kind  Kind
 	From  int // a wallet, a shopper or a desk
 	Notes []Note
+	// Of a purchase:
+	Dropped bool // its answer is lost, and it is repeated
+	Rival   *int // the shop of a second purchase with the same money
 }
 
 // A Note is one planned note.
@@ -49,8 +53,10 @@ func newWeights(n int, weight func(int) float64) weights {
 
 // zipf stands in for rand.Zipf, which takes no exponent of 1 or less.
 func zipf(n int, exponent float64) weights {
-	return newWeights(n, func(i int) float64 { return math.Pow(float64(i+1), -exponent) })
+	return newWeights(n, func(i int) float64 { return popularity(i, exponent) })
 }
+
+func popularity(rank int, exponent float64) float64 { return math.Pow(float64(rank+1), -exponent) }
 
 func (w weights) draw(r *rand.Rand) int {
 	x := r.Float64() * w[len(w)-1]
@@ -131,7 +137,56 @@ func (s *Source) Request() Request {
 	for i := range r.Notes {
 		r.Notes[i] = s.note(r)
 	}
+	if r.Kind == WalletPays {
+		s.addMishap(&r)
+	}
 	return r
+}
+
+// Faultless is Request without duplicates, lost answers or double spends.
+func (s *Source) Faultless() Request {
+	r := s.Request()
+	r.Dropped, r.Rival = false, nil
+	for i := range r.Notes {
+		r.Notes[i].Duplicate, r.Notes[i].Late = false, false
+	}
+	return r
+}
+
+// addMishap draws nothing for a workload that has none, so that a seed gives it the same traffic as ever.
+func (s *Source) addMishap(r *Request) {
+	w := s.plan
+	if w.Money != nil && s.Float64() < w.Money.TwiceShare && r.From >= w.Unbacked() {
+		r.Rival = new(s.deskOtherThan(r.Notes[0].To))
+	} else if w.Visits != nil {
+		r.Dropped = s.Float64() < w.Visits.DropShare
+	}
+}
+
+func (s *Source) deskOtherThan(taken int) int {
+	for {
+		if desk := s.Desk(); desk != taken {
+			return desk
+		}
+	}
+}
+
+// Employers draws the different desks that pay a shopper before the clock starts, by popularity.
+func (s *Source) Employers(count int) []int {
+	var drawn []int
+	for len(drawn) < count {
+		desk := s.Desk()
+		if slices.Contains(drawn, desk) { // drawing until it is new could take for ever, under a steep skew
+			desk = newWeights(s.plan.Desks, func(i int) float64 {
+				if slices.Contains(drawn, i) {
+					return 0
+				}
+				return popularity(i, s.plan.DeskZipf)
+			}).draw(s.Rand)
+		}
+		drawn = append(drawn, desk)
+	}
+	return drawn
 }
 
 func (s *Source) note(r Request) Note {
@@ -146,9 +201,7 @@ func (s *Source) note(r Request) Note {
 	case DeskToWallet:
 		n.To = s.Wallet()
 	case DeskToDesk:
-		for n.To = s.Desk(); n.To == r.From; {
-			n.To = s.Desk()
-		}
+		n.To = s.deskOtherThan(r.From)
 	}
 	return n
 }

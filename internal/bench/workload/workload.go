@@ -35,6 +35,8 @@ type Workload struct {
 	Wallets          int     `json:"wallets"`
 	Shoppers         int     `json:"shoppers,omitempty"`
 	UnbackedShare    float64 `json:"unbacked_share,omitempty"`
+	Money            *Money  `json:"money,omitempty"`
+	Visits           *Visits `json:"visits,omitempty"`
 
 	Rate       []Step    `json:"rate"`
 	InFlight   int       `json:"in_flight"`
@@ -60,10 +62,13 @@ type Workload struct {
 	LateDuplicates LateDuplicates `json:"late_duplicates"`
 	Retry          *Retry         `json:"retry"`
 
-	Backlog     []Backlog   `json:"backlog"`
-	OperatorRTT [][]float64 `json:"operator_rtt_ms"`
-	Events      []Event     `json:"events"`
-	Soak        *Soak       `json:"soak"`
+	Backlog       []Backlog      `json:"backlog"`
+	WalletBacklog *WalletBacklog `json:"wallet_backlog,omitempty"`
+	History       *History       `json:"history,omitempty"`
+	HotWindowS    int            `json:"hot_window_s,omitempty"` // 0 leaves the nodes their default
+	OperatorRTT   [][]float64    `json:"operator_rtt_ms"`
+	Events        []Event        `json:"events"`
+	Soak          *Soak          `json:"soak"`
 
 	// Unsupported lists the keys of the file that nothing here knows.
 	Unsupported []string `json:"-"`
@@ -106,6 +111,32 @@ type Retry struct {
 type Backlog struct {
 	Desk  int `json:"desk"`
 	Notes int `json:"notes"`
+}
+
+// A WalletBacklog waits for the wallets, evenly, before the clock starts.
+type WalletBacklog struct {
+	Notes int `json:"notes"`
+}
+
+// Money makes the shoppers' balances finite.
+type Money struct {
+	Desks      int     `json:"desks"` // that pay each backed shopper before the clock starts
+	Payout     uint64  `json:"payout"`
+	Price      uint64  `json:"price"`
+	TwiceShare float64 `json:"twice_share"`
+}
+
+// Visits has wallets connect anew for each thing that they do.
+type Visits struct {
+	KeyOnlyShare float64 `json:"key_only_share"`
+	DropShare    float64 `json:"drop_share"`
+}
+
+// History is what the network has been through before the clock starts.
+type History struct {
+	Payments    int     `json:"payments"`
+	Age         Seconds `json:"age_s"`
+	RepeatShare float64 `json:"repeat_share"`
 }
 
 // An Action is what an Event does.
@@ -174,6 +205,9 @@ func (w *Workload) End(e Event) Seconds {
 	}
 	return min(e.At+*e.For, w.Duration)
 }
+
+// Unbacked is how many shoppers make their money up. They come first.
+func (w *Workload) Unbacked() int { return int(math.Ceil(w.UnbackedShare * float64(w.Shoppers))) }
 
 // Offered is about how many notes the rate steps offer. It is 0 for a closed loop.
 func (w *Workload) Offered() (notes float64) {

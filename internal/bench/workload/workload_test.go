@@ -19,6 +19,12 @@ func mustParse(t *testing.T, text string) *Workload {
 	return w
 }
 
+// awaitingTellers lists the keys that a product without tellers cannot honour.
+var awaitingTellers = map[string][]string{
+	"one-teller":  {"tellers"},
+	"teller-lost": {"events[0].teller", "events[2].teller", "events[0].do=teller_crash", "events[2].do=teller_crash"},
+}
+
 func TestEveryShippedWorkloadIsUnderstood(t *testing.T) {
 	paths, _ := filepath.Glob("../../../workloads/*.json")
 	if len(paths) == 0 {
@@ -31,7 +37,7 @@ func TestEveryShippedWorkloadIsUnderstood(t *testing.T) {
 		}
 		if w, err := Parse(text); err != nil {
 			t.Errorf("%s: %v", path, err)
-		} else if len(w.Unsupported) > 0 || w.Name+".json" != filepath.Base(path) {
+		} else if !slices.Equal(w.Unsupported, awaitingTellers[w.Name]) || w.Name+".json" != filepath.Base(path) {
 			t.Errorf("%s is named %q, and has the unsupported keys %v", path, w.Name, w.Unsupported)
 		}
 	}
@@ -48,18 +54,25 @@ func TestUnknownKeysAreReported(t *testing.T) {
 
 func TestBadValuesAreNamed(t *testing.T) {
 	for text, want := range map[string]string{
-		`{}`:                          "name is missing",
-		`[]`:                          "a JSON object",
-		"{\n\"name\": x}":             "line 2",
-		`{"name": "x", "desks": "3"}`: "desks must be a whole number",
-		`{"name": "x", "desks": 0}`:   "desks is 0, but must be from 1 to 1024",
-		`{"name": "x", "mix": {}}`:    "mix needs a share",
-		`{"name": "x", "in_flight": 5, "rate": [{}]}`:                  "exclude each other",
-		`{"name": "x", "events": [{"do": "kill"}]}`:                    "events[0].operator is missing",
-		`{"name": "x", "events": [null]}`:                              "events[0].do is missing",
-		`{"name": "x", "events": [{"do": "desk_crash", "desk": 60}]}`:  "events[0].desk is 60",
-		`{"name": "x", "events": [{"do": "slow", "operator": 0}]}`:     "needs disk_mib_s or loss_percent",
-		`{"name": "x", "operators": 2, "operator_rtt_ms": [[0], [0]]}`: "operator_rtt_ms[0] needs 2",
+		`{}`:                                    "name is missing",
+		`[]`:                                    "a JSON object",
+		"{\n\"name\": x}":                       "line 2",
+		`{"name": "x", "desks": "3"}`:           "desks must be a whole number",
+		`{"name": "x", "desks": 0}`:             "desks is 0, but must be from 1 to 1024",
+		`{"name": "x", "mix": {}}`:              "mix needs a share",
+		`{"name": "x", "desks": 3, "desks": 4}`: "/desks: duplicate",
+		`{"name": "x", "mix": {"wallet_to_desk": 1, "wallet_to_desk": 2}}`:     "/mix/wallet_to_desk: duplicate",
+		`{"name": "x", "money": {"desks": 61, "payout": 1, "price": 1}}`:       "money.desks is 61",
+		`{"name": "x", "money": {"payout": 1}}`:                                "money.price is 0",
+		`{"name": "x", "shoppers": 10001, "money": {"payout": 1, "price": 1}}`: "as many wallets as backed shoppers",
+		`{"name": "x", "visits": {"drop_share": 2}}`:                           "visits.drop_share is 2",
+		`{"name": "x", "history": {"age_s": -1}}`:                              "history.age_s is -1",
+		`{"name": "x", "in_flight": 5, "rate": [{}]}`:                          "exclude each other",
+		`{"name": "x", "events": [{"do": "kill"}]}`:                            "events[0].operator is missing",
+		`{"name": "x", "events": [null]}`:                                      "events[0].do is missing",
+		`{"name": "x", "events": [{"do": "desk_crash", "desk": 60}]}`:          "events[0].desk is 60",
+		`{"name": "x", "events": [{"do": "slow", "operator": 0}]}`:             "needs disk_mib_s or loss_percent",
+		`{"name": "x", "operators": 2, "operator_rtt_ms": [[0], [0]]}`:         "operator_rtt_ms[0] needs 2",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", text, err, want)
@@ -94,6 +107,29 @@ func TestOpenLoopFollowsStepsMixAndHotDesk(t *testing.T) {
 	}
 	if toDesk[0][0] != slices.Max(toDesk[0][:]) || toDesk[2][9] != slices.Max(toDesk[2][:]) {
 		t.Errorf("the busiest desk does not move from 0 to 9: %v", toDesk)
+	}
+}
+
+func TestEmployersDifferAndFollowPopularity(t *testing.T) {
+	source, first := mustParse(t, `{"name": "x", "desk_zipf": 1.1}`).Plan().Source(0), 0
+	for range 10000 {
+		desks := source.Employers(2)
+		if desks[0] == desks[1] {
+			t.Fatalf("desk %d was drawn twice", desks[0])
+		}
+		for _, desk := range desks {
+			if desk < 20 {
+				first++
+			}
+		}
+	}
+	if share := float64(first) / 20000; math.Abs(share-0.79) > 0.02 {
+		t.Errorf("the first third of the desks pay a share of %v", share)
+	}
+	all := mustParse(t, `{"name": "x", "desk_zipf": 10}`).Plan().Source(0).Employers(60)
+	slices.Sort(all)
+	if len(slices.Compact(all)) != 60 {
+		t.Errorf("got %v", all)
 	}
 }
 

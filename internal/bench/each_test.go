@@ -14,7 +14,7 @@ func TestALongDrainLogsItsProgress(t *testing.T) {
 		var lines []string
 		log := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 		r := &run{options: Options{Log: log}}
-		err := r.eachOwner(t.Context(), "chains read", 3, func(_ context.Context, i int) error {
+		err := r.eachWallet(t.Context(), "chains read", 3, func(_ context.Context, i int) error {
 			time.Sleep(time.Duration(i)*tellEvery + time.Second)
 			return nil
 		})

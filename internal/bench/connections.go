@@ -1,0 +1,161 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/bench/history"
+)
+
+// connections are those that the simulated wallets share. Each is a client of its own.
+type connections struct {
+	slots []slot
+	open  context.Context // ends with close
+	stop  context.CancelFunc
+	// leaving counts replaced connections that still wait for their calls.
+	leaving atomic.Int32
+	// visits has a place for each visit that the process has sockets for.
+	visits chan struct{}
+}
+
+type slot struct {
+	sync.Mutex
+	*connection
+}
+
+type connection struct {
+	*client.Client
+	calls sync.WaitGroup
+}
+
+// connectWallets opens the connections. Where wallets visit, those are dialled only once something off the clock needs them.
+func (r *run) connectWallets(ctx context.Context) error {
+	w := &r.connections
+	if w.slots == nil {
+		w.open, w.stop = context.WithCancel(ctx)
+		w.slots = make([]slot, (r.Connections+r.Parts-1)/r.Parts)
+	}
+	r.hangUp()
+	if r.Visits != nil {
+		return nil
+	}
+	r.options.Log("Opening %d connections", len(w.slots))
+	return each(ctx, len(w.slots), func(ctx context.Context, i int) error {
+		if err := w.slots[i].Connect(ctx); err != nil {
+			return fmt.Errorf("open connection %d of %d: %w", i+1, len(w.slots), err)
+		}
+		return nil
+	})
+}
+
+// hangUp replaces each connection, which must be idle, with a client that has not dialled.
+func (r *run) hangUp() {
+	for i := range r.connections.slots {
+		if old := r.connections.slots[i].replace(&connection{Client: r.newClient()}); old != nil {
+			old.Close()
+		}
+	}
+}
+
+func (s *slot) replace(fresh *connection) (old *connection) {
+	s.Lock()
+	defer s.Unlock()
+	old, s.connection = s.connection, fresh
+	return old
+}
+
+// connect returns the client of a wallet's session. A visit's is new, and knows only the network file and the token.
+func (r *run) connect(line int, adjust func(*client.Options)) (_ *client.Client, hangUp func()) {
+	if r.Visits == nil {
+		conn := r.connections.use(line, 1)
+		return conn.Client, conn.calls.Done
+	}
+	r.connections.visits <- struct{}{}
+	c := r.newClientOf(r.Network.Afresh(), adjust)
+	forget := context.AfterFunc(r.connections.open, c.Close)
+	return c, func() {
+		forget()
+		c.Close()
+		<-r.connections.visits
+	}
+}
+
+// online runs an errand that needs no writer, over the wallet's connection or in its visit.
+func (r *run) online(wallet int, errand func(*client.Client)) {
+	if r.Visits == nil {
+		c, hangUp := r.connect(wallet, nil)
+		defer hangUp()
+		errand(c)
+		return
+	}
+	w := r.wallet(wallet)
+	defer w.leave()
+	errand(w.join().client)
+}
+
+// use returns a wallet's connection, which stays open until that many calls are done.
+func (w *connections) use(wallet, calls int) *connection {
+	s := &w.slots[wallet%len(w.slots)]
+	s.Lock()
+	defer s.Unlock()
+	s.calls.Add(calls)
+	return s.connection
+}
+
+func (w *connections) close() {
+	for i := range w.slots {
+		w.stop()
+		conn := w.use(i, 0)
+		conn.Close()
+	}
+}
+
+// maxLeaving keeps an outage from using up the process's sockets.
+const maxLeaving = 500
+
+// reconnect gives a connection to a new user, whose first notes wait for its handshake.
+func (r *run) reconnect(ctx context.Context, t turn) {
+	defer r.connections.leaving.Add(-1)
+	if r.connections.leaving.Add(1) > maxLeaving {
+		r.trouble.warn("reconnect", errors.New("too many earlier users still wait for answers"))
+		return
+	}
+	s, fresh := &r.connections.slots[t.wallet%len(r.connections.slots)], &connection{Client: r.newClient()}
+	fresh.calls.Add(1)
+	old := s.replace(fresh)
+	defer context.AfterFunc(ctx, old.Close)()
+	r.trouble.warn("reconnect", fresh.Connect(ctx))
+	fresh.calls.Done()
+	old.calls.Wait()
+	old.Close()
+}
+
+func (r *run) poll(ctx context.Context, t turn) {
+	if r.Visits != nil {
+		t.wallet = r.ownNear(t.wallet)
+	}
+	key := r.walletKey(t.wallet)
+	timed := r.errand(&r.polls, key.Address(), t.due)
+	r.online(t.wallet, func(c *client.Client) { r.trouble.warn("poll a mailbox", timed(r.readMailbox(ctx, c, key))) })
+}
+
+// readMailbox consumes nothing.
+func (r *run) readMailbox(ctx context.Context, c *client.Client, key client.Key) error {
+	fetch := history.Fetch{Mailbox: history.PartyOf(key.Address()), Start: history.Now()}
+	for note, err := range c.Inbox(ctx, key) {
+		if err != nil {
+			return err
+		}
+		fetch.Notes = append(fetch.Notes, history.IDOf(note.ID))
+		if !r.Opaque {
+			r.record.Deliveries.Add(deliveryOf(fetch.Mailbox, &note))
+		}
+	}
+	fetch.End = history.Now()
+	r.record.Fetches.Add(fetch)
+	return nil
+}

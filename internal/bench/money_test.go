@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/bench/workload"
+)
+
+// shopping has so little money that purchases come in parts, and need the run's own payouts.
+func shopping(t *testing.T, keys string) *workload.Workload {
+	w, err := workload.Parse([]byte(`{"name": "shopping", "duration_s": 2, "operators": 3, "desks": 4, "wallets": 200, "shoppers": 200,
+		"unbacked_share": 0.05, "money": {"desks": 2, "payout": 500, "price": 700, "twice_share": 0.1}, "wallet_collect_share": 0.8,
+		"connections": 4, "polls_per_s": 10, "rate": [{"notes_per_s": 60}], "payload_bytes": [{"bytes": 0, "weight": 1}, {"bytes": 64, "weight": 1}],
+		"mix": {"wallet_pays": 0.5, "desk_to_wallet": 0.3, "desk_to_desk": 0.1, "wallet_to_desk": 0.1}, ` + keys + `}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func runSoundly(t *testing.T, w *workload.Workload) (*Result, *history.Record) {
+	result, record, err := Run(t.Context(), w, Options{Program: program, Log: t.Logf})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := result.Err(); err != nil || len(result.Unsupported) != 0 || result.Check.Checked.Undecided != 0 {
+		t.Fatalf("%v; unsupported %v, checked %+v", err, result.Unsupported, result.Check.Checked)
+	}
+	return result, record
+}
+
+func timedPurchases(results ...*Result) (count int) {
+	for _, result := range results {
+		for _, point := range result.PurchaseSeries {
+			count += point.Notes
+		}
+	}
+	return count
+}
+
+// planned counts the workload's purchases that are backed, those that are dropped, and the double spends.
+func planned(w *workload.Workload) (backed int, dropped, twice int64) {
+	for q := range w.Plan().Source(openLoopStream).OpenLoop() {
+		if q.Rival != nil {
+			twice++
+		} else if q.Kind == workload.WalletPays && q.From >= w.Unbacked() {
+			backed++
+		}
+		if q.Dropped {
+			dropped++
+		}
+	}
+	return backed, dropped, twice
+}
+
+func TestVisitsWithFiniteMoney(t *testing.T) {
+	w := shopping(t, `"visits": {"key_only_share": 0.3, "drop_share": 0.2}, "duplicate_share": 0.2`)
+	result, _ := runSoundly(t, w)
+	backed, dropped, twice := planned(w)
+	if dropped == 0 || twice == 0 || result.Dropped != dropped || result.SpentTwice != twice || result.Acked != 120-int(twice) || result.Offered != result.Acked {
+		t.Errorf("%d drops and %d double spends were planned, and gave %+v", dropped, twice, result)
+	}
+	if timedPurchases(result) != backed || !result.Purchase.Max.Known() || !result.Verdict.Max.Known() || !result.WorstPurchaseP99.Known() {
+		t.Errorf("of %d purchases, %d took %+v, with verdicts after %+v", backed, timedPurchases(result), result.Purchase, result.Verdict)
+	}
+	if seen := result.Check.Checked; seen.Credits <= backed || seen.Repeats < int(dropped) || result.Polls.Done != 20 {
+		t.Errorf("the checker saw %+v, and the polls were %+v", seen, result.Polls)
+	}
+}
+
+func TestAHistoryIsRepeatedAYearLater(t *testing.T) {
+	w := shopping(t, `"history": {"payments": 200, "age_s": 31536000, "repeat_share": 1}, "wallet_backlog": {"notes": 450},
+		"backlog": [{"desk": 3, "notes": 20}], "events": [{"at_s": 0.5, "do": "desk_wipe", "desk": 1, "for_s": 0.5}]`)
+	result, record := runSoundly(t, w)
+	if _, _, twice := planned(w); result.Offered+int(result.Untimed+twice) != 120 || result.DrainPerS == nil {
+		t.Errorf("the history is in the figures, or the backlog is not: %+v", result)
+	}
+	sent, waiting := map[history.ID]bool{}, map[history.Party]int{}
+	for send := range record.Sends.All() {
+		sent[send.ID] = true
+		if send.Amount == 0 {
+			waiting[send.To]++
+		}
+	}
+	if repeats := result.Check.Checked.Repeats + record.Sends.Len() - len(sent); repeats < 200 {
+		t.Errorf("%d payments were repeated", repeats)
+	}
+	counts := slices.Sorted(maps.Values(waiting))
+	if len(counts) != 200 || counts[0] != 2 || counts[199] != 3 {
+		t.Errorf("the wallets' backlogs are %v", counts)
+	}
+}
+
+func TestAPurchaseEndsAtItsShopInAnotherLoadProcess(t *testing.T) {
+	w := shopping(t, `"visits": {"key_only_share": 0.3, "drop_share": 0.2}, "history": {"payments": 41, "age_s": 60, "repeat_share": 1}`)
+	results, report := runInTwoParts(t, running(t), w, "shopping")
+	backed, _, twice := planned(w)
+	if acked := results[0].Acked + results[1].Acked; report.Violations != 0 || acked != 120-int(twice) || report.Checked.Credits <= backed || report.Checked.Undecided != 0 {
+		t.Errorf("%d acked, %+v", acked, report)
+	}
+	if timed := timedPurchases(results[:]...); timed != backed {
+		t.Errorf("%d of %d purchases were timed", timed, backed)
+	}
+	for part, result := range results {
+		if !result.Purchase.Max.Known() || !slices.Equal(result.Unsupported, []string{"history.age_s"}) {
+			t.Errorf("part %d: purchases took %+v, without %v", part, result.Purchase, result.Unsupported)
+		}
+	}
+}
