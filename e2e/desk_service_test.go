@@ -13,7 +13,7 @@ import (
 func TestTheDeskServiceGuide(t *testing.T) {
 	const page = "docs/desks.md"
 	_, service, _ := strings.Cut(readText(t, "../"+page), "## Keep a desk running")
-	got := newUser(t).followPart(page, service, "desk promote", `{"number":5,"balances":{"USD":"750"}}`,
+	got := newUser(t).followPart(page, service, "desk promote", `{"number":4,"balances":{"USD":"750"}}`,
 		"USD  750", "has been replaced", "The old key is stopped.", "The audit passed")
 	answers := regexp.MustCompile(`\{"outcome":"saved".*`).FindAllString(got.stdout, -1)
 	if len(answers) != 2 || answers[0] != answers[1] {

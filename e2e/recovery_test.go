@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/internal/files"
@@ -26,4 +27,20 @@ func TestARecoveryKeyIsNamedOnce(t *testing.T) {
 	n.client("desk", "recover", "--recovery", n.desk(0), "--out", "new.key").exits(2, "is a secret key")
 	n.client("desk", "recover", "--recovery", "0.recovery", "--out", "missing/new.key").exits(2, "--out")
 	n.holds(n.desk(0), 0)
+}
+
+func TestAMessageThatWaitsThroughARecoveryIsShownWithNoSender(t *testing.T) {
+	n := newNetwork(t)
+	for _, to := range []string{n.wallet, n.desk(1)} {
+		n.transfer("send", n.desk(0), to, 0, "--memo", "before")
+	}
+	n.client("desk", "recover", "--recovery", files.RecoveryBeside(n.desk(0)), "--out", "new.key").exits(0)
+	for _, to := range []string{n.wallet, n.desk(1)} {
+		for _, command := range []string{"inbox", "receive"} {
+			shown := n.client(command, "--key", to).exits(0, "replaced its key").stdout
+			if !strings.Contains(shown, `"before"`) || strings.Contains(shown, n.address(n.desk(0))) {
+				t.Errorf("%s shows %s", command, shown)
+			}
+		}
+	}
 }

@@ -109,7 +109,7 @@ func directoryShowCommand() *cobra.Command {
 		Use:   "show DIRECTORY",
 		Short: "Print a directory, and exit with 1 if wallets would not believe it",
 		Long: `Print a directory, and exit with 1 if wallets would not believe it. Once it has enough
-signatures, this asks the operators whether their keys have been replaced, which needs a token.`,
+signatures, this asks the operators whether their keys have been replaced, and warns if it cannot.`,
 		Example: "  noterelay directory show directory.json",
 	}
 	flags := addClientFlags(cmd)
@@ -120,14 +120,9 @@ signatures, this asks the operators whether their keys have been replaced, which
 		if err := directory.Verify(network); err != nil {
 			return errors.Join(emitDirectory(cmd, network, directory), err)
 		}
-		c, err := flags.connect(cmd)
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		present, err := directory.WithoutReplaced(func(desk, signer format.Address) (bool, error) { return c.KeyReplaced(cmd.Context(), desk, signer) })
-		if err != nil {
-			return fmt.Errorf("cannot tell whether its signers' keys have been replaced: %w", err)
+		present, err := withoutReplaced(cmd, flags, directory)
+		if err != nil { // as at a node, a key counts until a majority says otherwise
+			progress(cmd, "Warning: cannot tell whether its signers' keys have been replaced: %s", printable(err.Error()))
 		}
 		err = present.Verify(network)
 		if err != nil {
@@ -135,6 +130,16 @@ signatures, this asks the operators whether their keys have been replaced, which
 		}
 		return errors.Join(emitDirectory(cmd, network, present), err)
 	})
+}
+
+// withoutReplaced returns the directory less the signatures of replaced keys, as far as the operators answer.
+func withoutReplaced(cmd *cobra.Command, flags *clientFlags, directory *format.Directory) (*format.Directory, error) {
+	c, err := flags.connect(cmd)
+	if err != nil {
+		return directory, err
+	}
+	defer c.Close()
+	return directory.WithoutReplaced(func(desk, signer format.Address) (bool, error) { return c.KeyReplaced(cmd.Context(), desk, signer) })
 }
 
 // withDirectory makes cmd read the network, and the directory that its one argument names.

@@ -55,11 +55,15 @@ func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
 	text := fmt.Sprintf("%d %s  %s", note.Amount, printable(note.Asset), describeOrigin(note))
 	if !note.Credited {
 		mentionUncredited(cmd, note)
-		if !wallet || !note.Direct || note.From == (client.Address{}) {
+		switch unsigned := note.From == (client.Address{}); {
+		case note.Direct && unsigned && printed.Memo != "": // a replaced key signed it, perhaps before any theft
+			text = "message from an unknown sender"
+		case note.Direct && !unsigned && wallet:
+			printed.Amount, printed.Claimed = 0, note.Amount
+			text = fmt.Sprintf("message from %v", note.From)
+		default:
 			return nil
 		}
-		printed.Amount, printed.Claimed = 0, note.Amount
-		text = fmt.Sprintf("message from %v", note.From)
 	}
 	text += fmt.Sprintf("  note %v", note.NoteID)
 	if printed.Memo != "" {

@@ -14,3 +14,5 @@
 | `stolen-founders-key-signs-a-directory.sh` | `TestAReplacedKeySignsNoDirectory` |
 | `thief-names-the-recovery-key.sh` | `TestARecoveryKeyIsNamedOnce` and `TestJoiningNeedsARecoveryKey` |
 | In TypeScript, that a message needs no answer about its sender's key | It now waits for one, as a deposit does. |
+| In `TestTheDeskServiceGuide`, that the standby is at transition 5 | It is at 4, since the desk named its recovery key when it joined. |
+| In `TestFoundingSetsAThresholdAndJoiningMakesARecoveryKey`, a thief who used the key's own folder | The thief has a copy of the key. In that folder `desk protect` now moves the recovery key. |
