@@ -43,6 +43,7 @@ type letter struct {
 	receipt     Receipt
 	reason      string
 	unrecorded  *Payment // while it is set, the note has not left, and another folder's may take its place
+	repeated    *Payment // as the caller gave it again, which Retry does not; it is not stored
 }
 
 func (l *letter) code(c *codec.Coder) {
@@ -120,6 +121,7 @@ func (o *Outbox) send(ctx context.Context, id string, p Payment, fresh bool) (Re
 		case l.fingerprint != fingerprint:
 			return keyReused(id)
 		}
+		l.repeated = &p
 		return o.sendAgain(ctx, id, l)
 	}).pair()
 }

@@ -24,8 +24,8 @@ func (o *Outbox) recordAndSend(ctx context.Context, id string, l *letter) Result
 		return o.forget(id, err)
 	case err != nil:
 		return inDoubt(l.note.ID, idUnchecked(err))
-	case l.unrecorded == nil && l.outcome != Refused && last.Note != l.note.ID: // it left before there were records
-		return o.conclude(id, l, o.post(ctx, l, true))
+	case l.unrecorded == nil && l.outcome != Refused && last.Note != l.note.ID:
+		return o.giveWay(ctx, id, l, last)
 	case last.Paid:
 		return o.forget(id, usedOtherwise(id, true))
 	case last.Terms == keyed.Refusal(l.fingerprint) && l.outcome == Refused:
@@ -35,6 +35,21 @@ func (o *Outbox) recordAndSend(ctx context.Context, id string, l *letter) Result
 	case last.Terms != l.fingerprint:
 		return o.forget(id, writer.KeyReused(id).Cause)
 	}
+	return o.follow(ctx, id, l, last)
+}
+
+// giveWay settles a note that has left, although its key's record names another: it is older than records, or operators
+// lost its own. It is never sent again, so unless they have it, the record's note takes its place.
+func (o *Outbox) giveWay(ctx context.Context, id string, l *letter, last *idRecord) Result {
+	switch err := o.client.confirm(ctx, l.note.To, l.note.ID); {
+	case err == nil:
+		return o.conclude(id, l, Result{Outcome: Saved, NoteID: l.note.ID})
+	case !errors.Is(err, errNotHeld):
+		return inDoubt(l.note.ID, err)
+	case last.Paid || last.Terms != l.fingerprint: // one operator may still have it, so this is no refusal
+		return inDoubt(l.note.ID, errors.New("the operators do not have this note, and it is not sent again, since another state folder has used its id otherwise"))
+	}
+	l.unrecorded = l.repeated
 	return o.follow(ctx, id, l, last)
 }
 

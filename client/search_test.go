@@ -41,6 +41,30 @@ func TestOnlyTheOperatorsSayThatADirectNoteIsSaved(t *testing.T) {
 	expect(t, result(outbox.Send(ctx, ids[0], usd(payee, 1))), client.InDoubt)
 }
 
+func TestALostNoteGivesWayToTheOneThatItsIDNamesNow(t *testing.T) {
+	w, ctx := newWorld(t), t.Context()
+	key, payee := client.GenerateKey(), client.GenerateKey()
+	old, other := try.Value(w.client.OpenOutbox(ctx, key, "")), try.Value(w.client.OpenOutbox(ctx, key, ""))
+	w.losing(func() {
+		for _, id := range []string{"sent", "retried", "changed"} {
+			try.Value(old.Send(ctx, id, usd(payee, 700)))
+		}
+	})
+	sent, retried := try.Value(other.Send(ctx, "sent", usd(payee, 700))), try.Value(other.Send(ctx, "retried", usd(payee, 700)))
+	try.Value(other.Send(ctx, "changed", usd(payee, 750)))
+
+	if again := try.Value(old.Send(ctx, "sent", usd(payee, 700))); again.NoteID != sent.NoteID {
+		t.Error("the repeat is another note")
+	}
+	if again := try.Value(old.Retry(ctx, "retried")); again.NoteID != retried.NoteID {
+		t.Error("the retry is another note")
+	}
+	expect(t, result(old.Send(ctx, "changed", usd(payee, 700))), client.InDoubt)
+	if notes := try.All(w.client.Inbox(ctx, payee)); len(notes) != 3 {
+		t.Errorf("three ids made %d notes", len(notes))
+	}
+}
+
 func TestAPaymentThatWaitsForRoomIsWaiting(t *testing.T) {
 	w, ctx := newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 }), t.Context()
 	desk, payee, filler := w.desk(100), client.GenerateKey(), w.connect(hasty)
