@@ -57,10 +57,12 @@ func (o *Outbox) Fate(ctx context.Context, id string) (Fate, error) {
 // Find is Get that asks the operators too. A direct note that they have lost is in doubt.
 func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
 	sent, err := o.find(ctx, id)
-	if leg := sent.Leg(); err != nil || !leg.Saved || !leg.Direct() {
+	if leg := sent.Leg(); !leg.Saved || !leg.Direct() {
 		return sent, err
 	}
-	err = o.client.confirm(ctx, sent.To, sent.NoteID)
+	if err == nil {
+		err = o.client.confirm(ctx, sent.To, sent.NoteID)
+	}
 	if err != nil {
 		sent.Result = inDoubt(sent.NoteID, err)
 	}
@@ -70,11 +72,16 @@ func (o *Outbox) Find(ctx context.Context, id string) (Sent, error) {
 	return sent, err
 }
 
-// find is Find that takes this folder's word for a saved note.
+// find returns the note that id names. That is this folder's, unless the operators lack it and name another.
 func (o *Outbox) find(ctx context.Context, id string) (Sent, error) {
 	here, hereErr := o.Get(id)
-	if here.Outcome == Saved || hereErr != nil && !errors.Is(hereErr, ErrUnknownKey) {
+	if hereErr != nil && !errors.Is(hereErr, ErrUnknownKey) {
 		return here, hereErr
+	}
+	if here.Outcome == Saved {
+		if err := o.client.confirm(ctx, here.To, here.NoteID); !errors.Is(err, errNotHeld) {
+			return here, err
+		}
 	}
 	anywhere, err := o.client.Find(ctx, o.key, id)
 	if hereErr == nil && (errors.Is(err, ErrUnknownKey) || err == nil && anywhere.NoteID == here.NoteID && anywhere.Outcome != Refused) {

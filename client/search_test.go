@@ -53,6 +53,9 @@ func TestALostNoteGivesWayToTheOneThatItsIDNamesNow(t *testing.T) {
 	sent, retried := try.Value(other.Send(ctx, "sent", usd(payee, 700))), try.Value(other.Send(ctx, "retried", usd(payee, 700)))
 	try.Value(other.Send(ctx, "changed", usd(payee, 750)))
 
+	if found := try.Value(old.Find(ctx, "sent")); found.NoteID != sent.NoteID || try.Value(old.Fate(ctx, "sent")) != client.Waiting {
+		t.Error("the old folder tells of its lost note")
+	}
 	if again := try.Value(old.Send(ctx, "sent", usd(payee, 700))); again.NoteID != sent.NoteID {
 		t.Error("the repeat is another note")
 	}

@@ -8,6 +8,10 @@ A payment's repeat still asks only whether the chain has the folder's last trans
 That proves nothing of a folder that an earlier release used after a loss, so such a one is compared with the chain before its first repeat. Its inherited ids are thrown away and read
 again, and its events must have the chain's hashes. An event that was trimmed cannot be compared.
 
+**A wrong guess.** A lost direct note was at first simply sent again. But its id's record is lost with it, and another folder may have sent that id since, as a note with another time.
+A deposit of 700 was credited twice. Now a folder sends only the note that the record names. Its own counts if the operators have it, and otherwise gives way.
+If the record has other terms, the repeat stays in doubt, since one operator may still hold the note.
+
 ## Finding a note by its id
 
 Nothing indexed waiting notes by id, and one mailbox may have 3 million. None of the rejected options was built.

@@ -140,7 +140,11 @@ func (s *session) find(outbox *client.Outbox, id string) (found foundNote, err e
 	// A desk's API can pay under the id of a message, and then the payment is the one that matters.
 	if sent, _ := outbox.Get(id); sent.Outcome == client.Saved {
 		if paid, _ := s.payerKnows(id); !paid {
-			return foundOf(sent), nil
+			named, err := outbox.Find(s.cmd.Context(), id)
+			if named.NoteID != sent.NoteID { // it was lost, and another folder has used the id since
+				sent = named
+			}
+			return foundOf(sent), err
 		}
 	}
 	gap, deleted, last := false, false, client.Leaf{}

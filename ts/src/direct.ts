@@ -47,6 +47,10 @@ export interface Sending {
 type Result = Verdict & { noteID?: string; receipt?: Receipt };
 
 const barredHere: Verdict = { outcome: "in_doubt", reason: "this store has refused it, and cannot tell whether another has sent it" };
+const usedOtherwise: Verdict = {
+  outcome: "in_doubt",
+  reason: "the operators do not have this note, and it is not sent again, since another store has used its id otherwise",
+};
 
 /** Asks whether a mailbox's owner has consumed a note. The answer is one operator's word. */
 export function isConsumed(pool: Pool, mailbox: Uint8Array, note: Uint8Array): Promise<boolean> {
@@ -116,8 +120,8 @@ export class Sender {
     }
 
     const isOurs = isUseOf(first.record, wanted);
-    // A note from before ids had records may be saved, whatever its id was used for since.
-    if (!isOurs && sending.note) return this.#offer(sending, note, true);
+    // A note that is older than its id's record may be saved, but only the one that the record names is ever sent.
+    if (!isOurs && sending.note) return this.#lookUp(note.to, note.id, usedOtherwise);
     check(isOurs, "id_reused", reused);
     // Another store's note may be saved, though this one has refused its own.
     const mayRefuse = sending.barred && equalBytes(first.record.note, note.id);
