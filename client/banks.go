@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// Money enters and leaves a treasury at the banks that its roster names. Each desk learns of a change of them in its own time,
-// so no rule depends on when it does. It reads the roster before it judges a deposit. And what it has recorded as
-// owed to a bank counts as paid out, whenever it paid that: the record covers a return, but cannot be spent and is not disclosed.
+// Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
+// outside, and before it judges that. From the first of its transitions that follows a roster, what it owes to that roster's
+// banks counts as paid out: the record covers a return, but cannot be spent and is not disclosed.
 
 const (
+	reasonBankPays        = "the sender is a bank of the account: its balance is paid out, and it deposits with send"
 	reasonFormerBank      = "the sender is no longer a bank of the account"
 	reasonPayeeFormerBank = "the address to pay is no longer a bank of the account"
 )
@@ -18,6 +22,29 @@ const (
 // isBank reports a key to which a payment is a payout: the roster's bank, or a sender that this desk's chain lists.
 func (d *draft) isBank(key Address) bool {
 	return d.account.IsBank(key) || isListed(d.banks, key) && !d.account.IsFormerBank(key)
+}
+
+// isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
+// is what was paid out to it, so a payment from that is none, unless the bank is another treasury's desk.
+func (n *Incoming) isDeposit(account *Account) bool {
+	return account.IsBank(n.From) && (n.Direct() || n.byDesk())
+}
+
+// banksAt returns the banks and former banks of the roster that one of a desk's transitions follows.
+func (c *Client) banksAt(ctx context.Context, key Key, account *Account, number uint64) ([]Address, error) {
+	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address(), From: number, Changes: true}, number)
+	if err != nil {
+		return nil, err
+	}
+	public, _, err := format.SplitChange(page.Changes[0])
+	switch version := public.Roster.Version; {
+	case err != nil:
+	case version == 0:
+		account = account.Founded()
+	case version != account.Version():
+		account, err = c.readAccount(ctx, key, account, version)
+	}
+	return account.AllBanks(), err
 }
 
 // whyUnpayable returns why this desk pays a key nothing, or "".
@@ -63,9 +90,7 @@ func (w *Writer) dependsOnBanks(note *Incoming, account Hash, policy *Policy) bo
 	switch {
 	case note.Amount == 0 || note.Returns != nil || !note.Direct() && note.Stamp.Account == account:
 		return false
-	case note.PassTo != nil: // wallets' payments are too many to ask about, and followAccount keeps up once it has begun
-		return !w.readRoster.Load()
-	case len(w.account.Load().AllBanks()) > 0:
+	case note.PassTo != nil, len(w.account.Load().AllBanks()) > 0:
 		return true
 	}
 	return w.options.Accept == nil && !policy.Anyone && !isListed(policy, note.From)

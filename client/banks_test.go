@@ -77,12 +77,13 @@ func TestWhatDesksOwedANewBankCountsAsPaidOut(t *testing.T) {
 	tr.receive(bank, 1)
 	tr.pay(desk, usd(bank, 40))
 	tr.expectOwedInAll(340, desk)
+	before := try.Value(tr.client.Head(t.Context(), desk, desk.Address())).Number
 
 	tr.nameBank(bank)
-	tr.expectOwedInAll(0, desk)
 	tr.receiveWith(bank, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
 	tr.receive(desk, 1)
 	tr.expectBalance(desk, deposit-300)
+	tr.expectOwedInAll(0, desk)
 
 	// Not even its removal makes it a wallet again.
 	tr.amend(func(r *client.Roster) { r.RemoveBank(bank.Address()) }, tr.desks...)
@@ -91,6 +92,49 @@ func TestWhatDesksOwedANewBankCountsAsPaidOut(t *testing.T) {
 		t.Fatalf("the desk saw %+v", again)
 	}
 	tr.expectOwedInAll(0, desk)
+
+	// What a transition owed never changes.
+	for number, want := range map[uint64]uint64{before: 340, before + 1: 0} {
+		if got := try.Value(tr.client.Owed(t.Context(), desk, number)).Of("USD"); !got.Equals64(want) {
+			t.Errorf("transition %d owes %v, want %d", number, got, want)
+		}
+	}
+}
+
+func TestANewBankCannotSpendWhatItWasPaid(t *testing.T) {
+	for name, accept := range map[string]bool{"by a policy": false, "by AcceptFrom": true} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTreasury(newWorld(t), 2)
+			desk, shop, bank := tr.desks[0], tr.desks[1], client.GenerateKey()
+			tr.pay(desk, usd(bank, 500))
+			tr.receive(bank, 1)
+			running := tr.open(tr.client, desk, client.WriterOptions{})
+			try.OK(t, running.Claim(t.Context()))
+
+			tr.nameBank(bank)
+			tr.pay(bank, usd(shop, 500))
+			for before := running.State().Number; running.State().Number == before; {
+				try.OK(t, running.Receive(t.Context()))
+			}
+			for event, err := range running.Events(running.State().Number-1) {
+				try.OK(t, err)
+				if !event.Received[0].Returned {
+					t.Fatal("the running desk passed its payment on")
+				}
+				break
+			}
+			tr.receive(bank, 1)
+
+			var options client.WriterOptions
+			if accept {
+				options.Accept = client.AcceptFrom(tr.account.ID(tr.Network))
+			}
+			tr.pay(bank, usd(shop, 500)) // no desk owes it now, so this goes straight there
+			if second := tr.receiveWith(shop, options, 1)[0]; !second.Returned {
+				t.Fatalf("the shop took it for a deposit: %+v", second)
+			}
+		})
+	}
 }
 
 func TestAFormerBankIsNotCreditedOrPaidButCanReturnAPayout(t *testing.T) {

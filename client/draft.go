@@ -176,6 +176,8 @@ func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
 		return reasonDeskDirect
 	case d.account.IsFormerBank(note.From):
 		return reasonFormerBank
+	case d.policy != nil && !named && d.account.IsBank(note.From):
+		return reasonBankPays
 	case d.policy != nil && !named && !d.policy.Anyone:
 		return reasonUntrusted
 	case !named && len(d.Balances) >= ledger.MaxOpenAssets && !d.Balances.Lists(note.Asset):
@@ -191,7 +193,7 @@ func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
 
 // names reports whether a note is from a trusted account's desk, a bank or a listed sender.
 func (d *draft) names(note *Incoming) bool {
-	return note.byDesk() && d.trustsAccount(note.Stamp.Account) || d.account.IsBank(note.From) || d.lists(note.From)
+	return note.byDesk() && d.trustsAccount(note.Stamp.Account) || note.isDeposit(d.account) || d.lists(note.From)
 }
 
 func (d *draft) trustsAccount(id Hash) bool {

@@ -3,14 +3,15 @@ package client
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"noterelay.example/noterelay/client/internal/archive"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// Owed returns what a desk owed to all wallets together after its transition number. A payee that has since joined the account, or become its bank, is none.
-// It reads the chain from the archive before that, and does not disturb a running writer.
+// Owed returns what a desk owed to all wallets together after its transition number. A payee that has since joined the account is none,
+// nor is a bank of the roster that the transition follows. It reads the chain from the archive before that, and does not disturb a running writer.
 func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, error) {
 	if number == 0 {
 		return nil, nil
@@ -48,9 +49,13 @@ func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, er
 	if err != nil {
 		return nil, err
 	}
-	for _, bank := range account.AllBanks() {
-		if prefix := ledger.OwedKey(bank, ""); creditors[prefix] {
-			void = append(void, prefix)
+	if slices.ContainsFunc(account.AllBanks(), func(bank Address) bool { return creditors[ledger.OwedKey(bank, "")] }) {
+		banks, err := c.banksAt(ctx, key, account, number)
+		if err != nil {
+			return nil, err
+		}
+		for _, bank := range banks {
+			void = append(void, ledger.OwedKey(bank, ""))
 		}
 	}
 	maps.DeleteFunc(debts, func(record string, _ ledger.Sum) bool { return void.has(record) })

@@ -145,7 +145,7 @@ func (w *Writer) decide(note *Incoming) {
 	if note.Returns != nil || note.Stamp.IsBounce() || note.Debts {
 		return
 	}
-	note.listed = w.account.Load().IsBank(note.From)
+	note.listed = note.isDeposit(w.account.Load())
 	sent := *note
 	if !w.options.Accept(note) {
 		note.Discarded = cmp.Or(note.Discarded, reasonTurnedDown)

@@ -22,7 +22,14 @@ So the record stays, and the roster decides what it means: a debt to a bank cove
 of the change then ends the same either way. It follows that a removed bank must not become a wallet again, or those debts would revive. So the roster keeps former banks, and
 operators refuse an amendment that forgets one. The price is that a wallet which is named by mistake is paid out for good. `sign` says that.
 
-A deposit is different, since crediting it cannot be undone. A desk reads the roster once for each page that has one. Wallets' payments are too many for that, and
-rely on the read every 2 s, after a first one that has succeeded. In those seconds a key that has just become a bank can still spend as the wallet that it was.
+Three wrong guesses followed, each found by a test from outside:
+
+| Guess | What happened | Rule now |
+| --- | --- | --- |
+| The latest roster can say what any debt means. | A saved root totalled 1,000, and 500 once a wallet that had since spent its 500 became a bank. | A root names no roster, but each transition does. A debt is paid out from the desk's first transition that follows that roster. So an idle desk discloses it until it next writes. |
+| Wallets' payments are too many to read the roster for, and the read every 2 s will do. | A paused desk woke, and passed on what a bank had paid 10 s after it was named. | A desk reads the roster once for each page with money from outside, after fetching it. That is one more round trip a page, which was not timed. |
+| Any note of a bank is a deposit. | The new bank's refused payment came back, and its second went straight to the shop, which credited it. | A bank deposits by a direct note, or as another treasury's desk. Its own balance is what was paid out, and buys nothing. |
+
+The transition that passes a payment on names the roster that it was judged by. So no chain can show one debt as both paid out and spent, whatever the clocks say.
 
 A removal overrides each desk's own list, and `anyone` too. A bank is mostly removed because its key is stolen, and older desks still list it.
