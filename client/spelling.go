@@ -10,6 +10,9 @@ import (
 // An id that keyed.CheckSpelling turns down is never used for the first time. But earlier releases took any, and a caller who heard
 // that a paid id is bad would mend it, and pay twice. So such an id is rejected only once it is known to be unused.
 
+const mendingAdvice = "Nothing was sent under it. Mend only the ids that are rejected: " +
+	"an earlier release may have paid others like it, and those would pay again once mended"
+
 func isMisspelt(id string) bool { return keyed.CheckSpelling(id) != nil }
 
 // rejectMisspelt returns the result of a misspelt id that was not found. With an error, the search for it has failed.
@@ -18,7 +21,7 @@ func rejectMisspelt(id string, err error) Result {
 	if err != nil {
 		return inDoubt(NoteID{}, fmt.Errorf("%w, and counts only if it was used before: %w", flaw, idUnchecked(err)))
 	}
-	return refused(NoteID{}, invalid(fmt.Errorf("%w, so it could pay again what an id that reads the same has paid. Nothing was sent under it", flaw)))
+	return refused(NoteID{}, invalid(fmt.Errorf("%w, so it could pay again what an id that reads the same has paid. %s", flaw, mendingAdvice)))
 }
 
 // submitIfUsed gives the state machine a batch with a misspelt id, if that is a repeat. It runs outside the loop.

@@ -28,6 +28,9 @@ func TestAMisspeltIDPaysNothing(t *testing.T) {
 				if !strings.Contains(r.Err.Error(), cause) {
 					t.Errorf("%q: the error does not name the cause: %v", id, r.Err)
 				}
+				if !strings.Contains(r.Err.Error(), "Mend only the ids that are rejected") {
+					t.Errorf("%q: the error lets paid ids be mended too: %v", id, r.Err)
+				}
 			}
 		}
 	}

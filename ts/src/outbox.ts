@@ -16,6 +16,10 @@ import { checkID, flawOf } from "./spelling.js";
 import type { Store } from "./store.js";
 import { Turns } from "./turns.js";
 
+const mendingAdvice =
+  "Nothing was sent under it. Mend only the ids that are rejected: " +
+  "an earlier release may have paid others like it, and those would pay again once mended";
+
 /** A payment, and what is known of it. */
 export interface Sent extends Required<Payment>, Verdict {
   /** The idempotency key. One that the call drew is empty until something may have left under it, and void if that call was refused. */
@@ -170,7 +174,7 @@ export class Outbox {
       const verdict = failed(error, true);
       return { ...verdict, reason: `the id ${flaw}, and counts only if it was used before: ${verdict.reason}` };
     }
-    check(used, "bad_payment", `the id ${flaw}, so it could pay again what an id that reads the same has paid. Nothing was sent under it`);
+    check(used, "bad_payment", `the id ${flaw}, so it could pay again what an id that reads the same has paid. ${mendingAdvice}`);
     return undefined;
   }
 
