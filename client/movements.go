@@ -112,6 +112,7 @@ func paymentRecordBytes(out *Outgoing, before []Outgoing) int {
 // A Posting is what a chain itself says of one transition.
 type Posting struct {
 	Number    uint64
+	Hash      Hash      // of the transition
 	Time      time.Time // as in an Event
 	Movements []Movement
 	// Adjusted is what the transition did to each balance besides those, as when it settled suspense.
@@ -182,7 +183,7 @@ func (r *postingReader) begin(ctx context.Context, c *Client, first *Header) err
 }
 
 func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
-	posting := &Posting{Number: h.Number, Incomplete: true}
+	posting := &Posting{Number: h.Number, Hash: h.Hash(r.net), Incomplete: true}
 	change, err := ledger.OpenChange(r.net, r.key, h, sealed)
 	if spoiled(r.key, err) {
 		return posting, nil

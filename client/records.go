@@ -61,6 +61,12 @@ func (r *Records) Number() uint64 {
 	return head.Number
 }
 
+// Last returns that transition's number and hash, for Client.Lacks.
+func (r *Records) Last() Leaf {
+	head, _ := r.book.head()
+	return Leaf{Number: head.Number, Hash: head.Hash}
+}
+
 // Trimmed returns the number up to which events were deleted.
 func (r *Records) Trimmed() uint64 { return r.book.trimmed.Load() }
 

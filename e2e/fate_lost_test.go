@@ -58,6 +58,24 @@ func TestALostPaymentIsNeitherWaitingNorSaved(t *testing.T) {
 	n.holds(desk, 7, "--state", state)
 }
 
+func TestAStatementLeavesOutWhatTheOperatorsLost(t *testing.T) {
+	n := newNetwork(t)
+	desk := n.desk(0)
+	n.fund(desk, 1000)
+	n.transfer("pay", desk, n.wallet, 5, "--id", "kept", "--memo", "in the folder")
+	n.losing(func() { n.transfer("pay", desk, n.wallet, 250, "--id", "lost") })
+	listed := func(flags ...string) []statementRow {
+		return objects[statementRow](t, n.client("statement", append(flags, "--key", desk)...).exits(0, "the network has lost").stdout)
+	}
+	equal(t, "before the chain goes on", moneyOf(listed()), moneyOf(n.statement(desk, "--state", "new")))
+
+	n.transfer("pay", desk, n.wallet, 40, "--id", "later", "--state", "new")
+	n.transfer("pay", desk, n.wallet, 250, "--id", "lost", "--state", "new")
+	equal(t, "afterwards", moneyOf(listed()), moneyOf(n.statement(desk, "--state", "new")))
+	equal(t, "the end alone", moneyOf(listed("--after", "3")), moneyOf(n.statement(desk, "--state", "new", "--after", "3")))
+	equal(t, "the memo of what survived", listed()[1].Memo, "in the folder")
+}
+
 func TestARunningDeskDoesNotCallALostPaymentSaved(t *testing.T) {
 	n := newNetwork(t)
 	desk := n.desk(0)

@@ -45,6 +45,20 @@ func TestAStatementFromTheKeyAloneHasNoGap(t *testing.T) {
 	equal(t, "what was passed on", rows[2].Kind+" "+rows[2].Counterparty+" "+rows[2].Payee, "passed_on "+n.address(n.wallet)+" "+n.address(shop))
 }
 
+func TestAStatementListsAPaymentOnceWhomeverItsReaderTrusts(t *testing.T) {
+	n := newNetwork(t)
+	desk, friend := n.desk(0), "friend.key"
+	n.run("keygen", "--out", friend).exits(0)
+	n.fund(desk, 100)
+	n.receive(n.wallet, n.transfer("pay", desk, n.wallet, 50))
+	n.transfer("pay", n.wallet, friend, 30)
+	eventually(t, "the wallet's payment arrives", func() bool { return len(n.inbox(desk)) == 1 })
+	n.client("receive", "--key", desk).exits(0)
+	n.collects(friend, 30)
+	equal(t, "rows", len(n.statement(friend)), 1)
+	equal(t, "rows, for one who trusts no treasury", len(n.statement(friend, "--network", n.distrustful())), 1)
+}
+
 func TestAStandbysStatementListsEachMovementOnce(t *testing.T) {
 	n := newNetwork(t)
 	key := n.desk(0)
@@ -95,6 +109,7 @@ func TestAStatementOfAnEarlierReleaseNeedsItsFolder(t *testing.T) {
 			c.down()
 			offline := c.client("statement", "--key", payroll, "--timeout", "200ms").exits(0, "could not be read")
 			equal(t, "in an outage", moneyOf(objects[statementRow](t, offline.stdout)), moneyOf(rows))
+			c.client("statement", "--key", payroll, "--timeout", "1h").exits(0, "no majority")
 			c.client("statement", "--key", payroll, "--timeout", "200ms", "--state", "new").exits(3)
 		})
 	}

@@ -60,6 +60,17 @@ What remains is the length of ids, and how many different outsiders and assets a
 Earlier releases recorded none of this, so their transitions are still a `gap` without their folder, and are dated by the sender.
 Memos, reasons and the ids of consumed notes are not recorded. Nor are messages, which move nothing and would let anyone grow a desk's history.
 
+## Joining the folder to the chain
+
+Rows were first matched by their payer. For a note that a desk passed on, that depends on whom the reader trusts, so one payment was listed twice. They are matched by the signer now.
+
+A folder that had a lost transition was spliced onto the chain: 250 was listed twice, and 40 not at all. A statement now asks whether the chain has the folder's last
+transition, which costs nothing if that is the head. If not, it takes the folder's events only up to the first whose hash differs. Comparing every event would also catch a folder
+that an earlier release went on using after a loss, but every statement would then read the whole chain.
+
+Asking the chain made a statement wait 5 s in an outage, where it had taken 16 ms. A shorter timeout would cut statements short on a slow line. So it gives up early only when a
+majority of the operators turn its connections away, and the folder has something to print. Silent operators still cost the timeout.
+
 ## The total
 
 `verify --total` left out money on its way, so 500 that were forged and paid to an offline desk left it equal to the deposits. Now each desk discloses what the root

@@ -31,10 +31,18 @@ func (s *session) writerKnows(id string) (known bool, err error) {
 
 // history yields the key's committed events, from its running desk or else from its state folder.
 func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
+	return s.historyTo(after, nil)
+}
+
+// historyTo is history that first tells ends, unless that is nil, which transition is the last so far.
+func (s *session) historyTo(after uint64, ends func(client.Leaf)) iter.Seq2[*deskd.Event, error] {
 	return func(yield func(*deskd.Event, error) bool) {
 		desk, err := s.findDesk()
 		if desk != nil && err == nil && s.mayRead(desk) {
 			info, err := desk.Info(s.cmd.Context())
+			if err == nil && ends != nil {
+				err = s.tellLast(desk, max(info.Number, info.Trimmed+1)-1, ends)
+			}
 			if err != nil {
 				yield(nil, err)
 			} else if yieldDeleted(after, info.Trimmed, yield) {
@@ -45,6 +53,9 @@ func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
 		err = s.withRecords(func(records *client.Records) error {
 			if err := records.Refresh(s.cmd.Context()); err != nil {
 				progress(s.cmd, "The last notes may be missing: %s", printable(err.Error()))
+			}
+			if ends != nil {
+				ends(records.Last())
 			}
 			if !yieldDeleted(after, records.Trimmed(), yield) {
 				return nil
@@ -60,6 +71,20 @@ func (s *session) history(after uint64) iter.Seq2[*deskd.Event, error] {
 			yield(nil, err)
 		}
 	}
+}
+
+// tellLast tells ends of a running desk's first event after a number, since only that has the hash.
+func (s *session) tellLast(desk *deskd.Remote, after uint64, ends func(client.Leaf)) error {
+	var last client.Leaf
+	for event, err := range desk.Events(s.cmd.Context(), after, false) {
+		if err != nil {
+			return err
+		}
+		last = client.Leaf{Number: event.Number, Hash: event.Hash}
+		break
+	}
+	ends(last)
+	return nil
 }
 
 // yieldDeleted yields a stand-in if some of the events that were asked for are gone, and reports whether to go on.

@@ -2,10 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"iter"
 	"maps"
 	"math/big"
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/deskd"
@@ -23,6 +26,11 @@ const (
 // nearPostings is how many transitions are sooner read than leapt over.
 const nearPostings = 512
 
+// slowHead is how long the chain's head may take, before the operators are asked whether they can answer at all.
+const slowHead = 50 * time.Millisecond
+
+var errDown = errors.New("no majority of the operators can be reached")
+
 // A statement is being written.
 type statement struct {
 	*session
@@ -32,18 +40,24 @@ type statement struct {
 	balances map[string]string // after the last event; nil if they are not known
 	gap      *entry            // of a row of transitions, which is written once that ends
 
+	head   client.Header
+	astray bool // the folder's last transition is not the chain's
+
 	next      func() (*client.Posting, error, bool)
 	stop      func()
-	read      uint64 // the last posting that next gave
-	unreached error  // why the chain is not asked any more
+	found     *client.Posting // the last one that was asked for
+	read      uint64          // the last posting that next gave
+	unreached error           // why the chain is not asked any more
 }
 
 func (s *session) writeStatement(after uint64, write func(entry) error) error {
 	st := &statement{session: s, out: write, covered: after, stop: func() {}}
 	defer func() { st.stop() }()
-	var head client.Header // read first, so that a running writer's events reach it
-	head, st.unreached = s.Head(s.cmd.Context(), s.key, s.key.Address())
-	for event, err := range s.history(after) {
+	st.head, st.unreached = s.headUnlessDown() // first, so that a running writer's events reach it
+	for event, err := range s.historyTo(after, st.compare) {
+		if err == nil && st.isLost(event) {
+			break
+		}
 		if err == nil {
 			err = st.add(event)
 		}
@@ -52,7 +66,7 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 		}
 	}
 	hasNothing := st.covered == 0
-	if err := st.fill(head.Number, nil, gapElsewhere); err != nil {
+	if err := st.fill(st.head.Number, nil, gapElsewhere); err != nil {
 		return err
 	}
 	switch err := st.endGap(); {
@@ -62,10 +76,53 @@ func (s *session) writeStatement(after uint64, write func(entry) error) error {
 		return st.unreached
 	case st.unreached != nil:
 		progress(s.cmd, "The chain could not be read, so this has only what the --state has: %s", printable(st.unreached.Error()))
+	case st.astray:
+		progress(s.cmd, "Only what the chain has is listed, since %v.", errFolderAstray)
 	case st.entries == 0 && after == 0:
 		progress(s.cmd, "No notes are on record.")
 	}
 	return nil
+}
+
+// headUnlessDown reads the chain's head, but gives up early if a majority of the operators turn its connections away.
+func (s *session) headUnlessDown() (client.Header, error) {
+	ctx, cancel := context.WithCancelCause(s.cmd.Context())
+	defer cancel(nil)
+	defer time.AfterFunc(slowHead, func() {
+		soon, stop := context.WithTimeout(ctx, time.Second) // silence may be a slow line, which the timeout is for
+		defer stop()
+		all := s.Status(soon).Operators
+		up := slices.DeleteFunc(slices.Clone(all), func(o client.OperatorStatus) bool { return o.Err != nil })
+		if len(up) <= len(all)/2 && soon.Err() == nil {
+			cancel(errDown)
+		}
+	}).Stop()
+	return s.Head(ctx, s.key, s.key.Address())
+}
+
+// compare asks whether the chain has the folder's last transition, and so all of them.
+func (st *statement) compare(last client.Leaf) {
+	ctx := st.cmd.Context()
+	switch {
+	case last.Number == 0 && errors.Is(st.unreached, errDown): // there is nothing to print, so the operators are worth a wait
+		st.head, st.unreached = st.Head(ctx, st.key, st.key.Address())
+	case st.unreached == nil && last.Hash != st.head.Hash(st.Network()):
+		st.astray, st.unreached = st.Lacks(ctx, st.key, last)
+	}
+}
+
+// isLost reports an event of a folder that is astray, unless the chain shows that transition too.
+func (st *statement) isLost(event *deskd.Event) bool {
+	switch {
+	case !st.astray:
+		return false
+	case event.Number > st.head.Number:
+		return true
+	case event.Deleted: // it has no notes
+		return false
+	}
+	posting := st.posting(event.Number)
+	return posting == nil || posting.Hash != event.Hash
 }
 
 func (st *statement) add(event *deskd.Event) error {
@@ -141,8 +198,11 @@ func (st *statement) fill(upTo uint64, own []entry, reason string) error {
 
 // posting returns a transition's posting, or nil if the chain does not give it.
 func (st *statement) posting(number uint64) *client.Posting {
+	if st.found != nil && st.found.Number == number {
+		return st.found
+	}
 	for fresh := false; st.unreached == nil; {
-		if st.next == nil || number > st.read+nearPostings {
+		if st.next == nil || number <= st.read || number > st.read+nearPostings {
 			st.stop()
 			st.next, st.stop = iter.Pull2(st.Postings(st.cmd.Context(), st.key, number-1, 0))
 			st.read, fresh = number-1, true
@@ -152,7 +212,7 @@ func (st *statement) posting(number uint64) *client.Posting {
 		case err != nil:
 			st.unreached = err
 		case more && posting.Number == number:
-			st.read = number
+			st.read, st.found = number, posting
 			return posting
 		case more:
 			st.read = posting.Number
@@ -165,19 +225,26 @@ func (st *statement) posting(number uint64) *client.Posting {
 	return nil
 }
 
+// A likeness is what an event and the chain both say of a note. Its party is the key that signed or got it,
+// since whether a passed-on note counts as its wallet's depends on whom the reader trusts.
+type likeness struct {
+	kind, party, asset string
+	amount             uint64
+}
+
+func (e entry) likeness() likeness {
+	return likeness{e.Kind, cmp.Or(textOf(e.Via), e.Party), e.Asset, e.Amount}
+}
+
 // merged returns some entries of a transition, and after them the movements that they lack.
 func merged(known []entry, posting *client.Posting) []entry {
-	type likeness struct {
-		kind, party, asset string
-		amount             uint64
-	}
 	listed := map[likeness]int{}
 	for _, e := range known {
-		listed[likeness{e.Kind, e.Party, e.Asset, e.Amount}]++
+		listed[e.likeness()]++
 	}
 	for i := range posting.Movements {
 		e := postedEntry(posting, &posting.Movements[i])
-		if like := (likeness{e.Kind, e.Party, e.Asset, e.Amount}); listed[like] > 0 {
+		if like := e.likeness(); listed[like] > 0 {
 			listed[like]--
 		} else {
 			known = append(known, e)
