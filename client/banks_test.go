@@ -116,7 +116,7 @@ func TestANewBankCannotSpendWhatItWasPaid(t *testing.T) {
 			for before := running.State().Number; running.State().Number == before; {
 				try.OK(t, running.Receive(t.Context()))
 			}
-			for event, err := range running.Events(running.State().Number-1) {
+			for event, err := range running.Events(running.State().Number - 1) {
 				try.OK(t, err)
 				if !event.Received[0].Returned {
 					t.Fatal("the running desk passed its payment on")
