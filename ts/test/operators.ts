@@ -47,7 +47,7 @@ export class Operators {
   answer: (note: Note, before: number) => Answer = (note) => receiptOf(note);
   /** Answers a fetch. */
   page: (cursor: Cursor) => Answer = () => ({ type: "pong", voting: true });
-  /** Answers a lookup. */
+  /** Answers a lookup or a search. */
   fate: () => Answer = () => ({ type: "pong", voting: true });
   /** What each operator grants, ahead of every reply after its greeting. */
   grant: (operator: number) => Reply | undefined = () => undefined;
@@ -70,7 +70,7 @@ export class Operators {
         reply(0n, this.grant(operator) ?? "silence");
         const note = body.type === "send" ? body.notes[0] : undefined;
         if (body.type === "fetch") reply(id, this.page(body.cursor));
-        else if (body.type === "lookup") reply(id, this.fate());
+        else if (body.type === "lookup" || body.type === "search") reply(id, this.fate());
         else reply(id, note ? this.answer(note, this.attempts.length) : { type: "pong", voting: true });
         if (note) this.attempts.push({ operator, noteID: bytesToHex(note.id), signed: key !== undefined, at: performance.now() });
       }

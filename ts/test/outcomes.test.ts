@@ -13,7 +13,8 @@ import {
   type Sent,
   type Store,
 } from "../src/index.js";
-import { boundID } from "../src/keyed.js";
+import { Chain } from "../src/chain.js";
+import { boundID, RecordChain, type IDRecord } from "../src/keyed.js";
 import { Reason } from "../src/wire.js";
 import { busy, Operators, problem, receiptOf, token, type Answer } from "./operators.js";
 import { alice, bob, description, home } from "./world.js";
@@ -119,6 +120,22 @@ test("a note that an earlier release refused in this store never leaves it", asy
   await store.put(`${description.id}/${wallet.address}/sent/${id}`, { sent });
   assert.equal((await wallet.send(id, payment)).outcome, "in_doubt");
   assert.deepEqual([(await wallet.settle()).length, operators.attempts], [1, []]);
+});
+
+test("a note in doubt is not sent again once its id's record names another payment", async (t) => {
+  const { wallet, operators } = open(t, briefly);
+  t.mock.method(Chain.prototype, "read", () => Promise.resolve([]));
+  const begin = t.mock.method(RecordChain.prototype, "begin", (record: IDRecord) => Promise.resolve({ record, isOwn: true }));
+  operators.answer = () => problem(Reason.inDoubt);
+  assert.equal((await wallet.send("deposit", payment)).outcome, "in_doubt");
+
+  // The operators have lost the record, and another store has paid under the id.
+  begin.mock.mockImplementation((record: IDRecord) => Promise.resolve({ record: { ...record, paid: true }, isOwn: false }));
+  operators.answer = (note) => receiptOf(note);
+  for (const held of [false, true]) {
+    operators.fate = () => ({ type: "found", consumed: false, held });
+    assert.equal((await wallet.send("deposit", payment)).outcome, held ? "saved" : "in_doubt");
+  }
 });
 
 test("a tab that never gives up its turn holds up nothing", async (t) => {
