@@ -41,6 +41,9 @@ func (c *Core) HasAll() bool { return c.Level() && c.catchUp.Checked() }
 // Writable returns the shards in which this node has a majority now.
 func (c *Core) Writable() wire.ShardSet { return outlook.Of(c.h.Net, c.h.Stance()).Majority }
 
+// LiveLanes counts the lanes that are in memory.
+func (c *Core) LiveLanes() int { return c.lanes.Live() }
+
 // Count takes one short step of a search for the fullest mailboxes, and reports whether it passed the last.
 func (c *Core) Count(census *mailbox.Census) bool { return c.boxes.Count(census) }
 

@@ -25,13 +25,23 @@ func (l *Lanes) Drained(s *host.Replica, lengths []format.Position) []byte {
 // SkipDrained takes a peer's lengths for the lanes that it has called Drained, as their empty pages would.
 func (l *Lanes) SkipDrained(s *host.Replica, lengths []format.Position, bits []byte) {
 	sl := l.of(s)
+	var unknown []format.Position
 	for i, p := range lengths[:min(len(lengths), 8*len(bits))] {
 		if bits[i/8]>>(i%8)&1 == 0 {
 			continue
 		}
-		if ln := sl.lane(p.Lane); ln.length < p.Seq {
+		_, lives := sl.find(p.Lane)
+		switch length, isDead := sl.length(p.Lane); {
+		case length >= p.Seq:
+		case lives || isDead:
+			ln := sl.lane(p.Lane)
 			l.grow(ln, p.Seq)
 			l.addEarly(ln)
+		default:
+			unknown = append(unknown, p)
 		}
+	}
+	if len(unknown) > 0 {
+		l.addDead(sl, unknown)
 	}
 }

@@ -48,10 +48,12 @@ type survey = host.Poll[[]format.Position]
 
 type shardLanes struct {
 	*host.Replica
-	names       []format.Lane                 // of the lanes, so that a search touches none of them
-	lanes       []*lane                       // in the order of their names
-	peerLengths host.Tally[[]format.Position] // each other operator's latest durable lengths
-	readUntil   time.Duration                 // a reader may be waiting for entries until then
+	disk      *host.Disk
+	names     []format.Lane // of the lanes, so that a search touches none of them
+	lanes     []*lane       // that are not dead, in the order of their names
+	told      host.Tally[told]
+	readUntil time.Duration // a reader may be waiting for entries until then
+	deadLanes
 	barriers
 }
 
@@ -93,7 +95,7 @@ func (l *Lanes) of(s *host.Replica) *shardLanes {
 	if sl := l.shards[s.ID]; sl != nil && sl.Replica == s {
 		return sl
 	}
-	sl := &shardLanes{Replica: s}
+	sl := &shardLanes{Replica: s, disk: l.h.Disk}
 	if !s.Erased() {
 		l.restore(sl)
 		l.shards[s.ID] = sl
@@ -108,24 +110,14 @@ func (sl *shardLanes) find(name format.Lane) (int, bool) {
 func (sl *shardLanes) lane(name format.Lane) *lane {
 	i, found := sl.find(name)
 	if !found {
-		sl.names, sl.lanes = slices.Insert(sl.names, i, name), slices.Insert(sl.lanes, i, &lane{name: name, epoch: name.Epoch, shard: sl})
+		length := sl.revive(name)
+		ln := &lane{name: name, epoch: name.Epoch, shard: sl, length: length, saved: length}
+		sl.names, sl.lanes = slices.Insert(sl.names, i, name), slices.Insert(sl.lanes, i, ln)
 	}
 	return sl.lanes[i]
 }
 
 func (ln *lane) end() format.Position { return format.Position{Lane: ln.name, Seq: ln.length} }
-
-// Lengths returns how much of each of a shard's lanes this replica holds.
-func (l *Lanes) Lengths(s *host.Replica) []format.Position {
-	lanes := l.of(s).lanes
-	lengths := make([]format.Position, 0, len(lanes))
-	for _, ln := range lanes {
-		if ln.length > 0 {
-			lengths = append(lengths, ln.end())
-		}
-	}
-	return lengths
-}
 
 func lengthIn(lengths []format.Position, name format.Lane) uint64 {
 	for _, p := range lengths {
@@ -140,7 +132,7 @@ func lengthIn(lengths []format.Position, name format.Lane) uint64 {
 func (l *Lanes) Holds(s *host.Replica, positions ...format.Position) bool {
 	sl := l.of(s)
 	for _, p := range positions {
-		if i, found := sl.find(p.Lane); !found || sl.lanes[i].length < p.Seq {
+		if length, _ := sl.length(p.Lane); length < p.Seq {
 			return false
 		}
 	}
@@ -153,8 +145,8 @@ func (l *Lanes) Stable(s *host.Replica, p format.Position) bool {
 	ln := sl.lane(p.Lane)
 	if p.Seq > ln.stable {
 		held := []uint64{ln.length} // which is durable by the time that a page leaves
-		for _, lengths := range sl.peerLengths.Replies(s) {
-			held = append(held, lengthIn(lengths, p.Lane))
+		for _, told := range sl.told.Replies(s) {
+			held = append(held, lengthIn(told.lengths, p.Lane))
 		}
 		slices.Sort(held)
 		if len(held) >= l.h.Net.Majority() {

@@ -30,7 +30,12 @@ const maxPulls = 1024
 
 // gossip surveys a peer that is not known to hold exactly what this replica does.
 func (l *Lanes) gossip(s *host.Replica, home wire.NodeID) {
-	if lengths, differs := l.of(s).unlike(home.Operator); differs && l.h.Reach(home) {
+	sl := l.of(s)
+	l.buryDead(sl)
+	if !sl.reachesDead(home.Operator) && !l.h.Reach(home) { // to list them reads the disk
+		return
+	}
+	if lengths, differs := sl.unlike(home.Operator); differs && l.h.Reach(home) {
 		l.h.SendShard(s, home, &wire.Survey{Lengths: wire.Lengths{Lanes: lengths}})
 	}
 }
@@ -65,8 +70,11 @@ func (l *Lanes) compare(from host.Source, lengths []format.Position) {
 func (l *Lanes) Want(s *host.Replica, from wire.NodeID, positions ...format.Position) {
 	sl := l.of(s)
 	for _, p := range positions {
+		if length, _ := sl.length(p.Lane); p.Seq <= length {
+			continue
+		}
 		ln := sl.lane(p.Lane)
-		if p.Seq <= ln.length || ln.slot.Busy() || ln.due {
+		if ln.slot.Busy() || ln.due {
 			continue
 		}
 		ln.wanted, ln.source, ln.due = p.Seq, from, true
@@ -143,10 +151,8 @@ func (l *Lanes) OnAskRuns(from host.Source, m *wire.AskRuns) {
 		if s.Erased() {
 			return 0
 		}
-		page, sl := &wire.Runs{After: m.After}, l.of(s)
-		if i, found := sl.find(m.After.Lane); found {
-			page.Through = sl.lanes[i].length
-		}
+		page := &wire.Runs{After: m.After}
+		page.Through, _ = l.of(s).length(m.After.Lane)
 		if m.Through != 0 {
 			page.Through = min(page.Through, m.Through)
 		}

@@ -11,11 +11,16 @@ import (
 const maxUnsaved = 32 // entries, which a start must read
 
 func (l *Lanes) restore(sl *shardLanes) {
-	l.h.Disk.ScanAll(host.TableLane.Key(sl.ID), func(_, value []byte) {
-		var p format.Position
-		host.MustDecode(value, &p)
-		sl.lane(p.Lane).saved = p.Seq
-	})
+	var all, drained []format.Position
+	sl.scan(func(p format.Position) { all = append(all, p) })
+	for _, p := range all {
+		if len(all) > sl.fewDead() && l.boxes.Drained(sl.ID, p.Lane) {
+			drained = append(drained, p)
+		} else {
+			sl.lane(p.Lane).saved = p.Seq
+		}
+	}
+	sl.dead, sl.deadCount = drained, len(drained)
 	for _, ln := range sl.lanes {
 		ln.length = l.boxes.LastFiled(sl.ID, format.Position{Lane: ln.name, Seq: ln.saved})
 	}

@@ -122,6 +122,61 @@ func TestAWipedReplicaAsksForNoDrainedLane(t *testing.T) {
 	s.want(n[1].Durable.Keys(host.TableLane, 0) == lanes+1 && n[1].Durable.Holds(note.ID), "it has every lane, and the note that waits")
 }
 
+func TestDeadLanesLeaveMemoryAndAreStillListed(t *testing.T) {
+	s, n := five(t)
+	owner := s.Writer()
+	s.age(owner)
+	s.Commit(n[0], owner, owner.Next(s.Fetch(n[0], owner.Client)))
+	few := func(what string) {
+		t.Helper()
+		s.Run(3 * ages)
+		for _, node := range n {
+			s.want(node.Core.LiveLanes() <= 10 && node.Durable.Keys(host.TableLane, 0) >= 30, node.String()+" has all lanes on disk and few in memory "+what)
+		}
+	}
+	few("once they are drained")
+	restart(n[0])
+	few("after a restart")
+	n[1].Wipe()
+	n[1].Start()
+	few("after a wipe")
+
+	listed := 0
+	s.watch(func(p sim.Packet) {
+		if m, ok := p.Body.(*wire.Survey); ok {
+			listed = max(listed, len(m.Lanes))
+		}
+	})
+	s.waiting(n[1], owner, s.Save(n[2], owner.Address))
+	s.Run(ages)
+	s.want(listed == 1, "only the lane that grew is listed")
+}
+
+// A writer that sends ahead can leave an entry on one disk, which is then away while the others give the lane up for dead.
+func TestADeadLaneLivesAgainWhenMoreOfItTurnsUp(t *testing.T) {
+	s, n := five(t)
+	owner := s.Writer()
+	s.Save(n[0], owner.Address)
+	s.Commit(n[0], owner, owner.Next(s.Fetch(n[0], owner.Client)))
+	s.Run(ages)
+	lost := s.Hold(sim.From(n[0]), sim.Is[*wire.Append])
+	late := s.NewNote(owner.Address, 0)
+	s.Offer(n[0], late)
+	s.Run(moment)
+	for _, node := range n {
+		node.Crash()
+		padLanes(node, 0, 20)
+	}
+	s.want(n[0].Durable.Holds(late.ID), "one disk has the entry")
+	lost.Stop()
+	each(start, n[1:]...)
+	s.Run(ages)
+	s.want(n[1].Core.LiveLanes() == 0, "the others have no lane in memory")
+	n[0].Start()
+	s.Run(ages)
+	s.waiting(n[1], owner, late)
+}
+
 // Each crash, reboot and move leaves a lane behind, so a node that crashes every two seconds makes this many in two days.
 func TestAShardOfVeryManyLanesGoesOnWorking(t *testing.T) {
 	const lanes = 1<<16 + 1
