@@ -100,6 +100,10 @@ func (c *Core) onNodeMessage(from wire.NodeID, body codec.Value) {
 		}
 	case *wire.Held:
 		c.lanes.OnHeld(from, m)
+	case *wire.AskPast:
+		c.keeper.OnAskPast(from, m)
+	case *wire.Past:
+		c.keeper.OnPast(m)
 	case *wire.Stale:
 		c.h.HearStale(m)
 		c.catchUp.Wake()
@@ -146,7 +150,6 @@ func (c *Core) onCopy(from host.Source, body codec.Value) (handled bool) {
 		c.chains.OnAskChain(from, m)
 	case *wire.ChainState:
 		c.chains.OnChainState(from, m)
-		c.keeper.OnChainState(m)
 	case *wire.AskFeed:
 		c.catchUp.OnAskFeed(from, m)
 	case *wire.Feed:

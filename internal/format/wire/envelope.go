@@ -154,7 +154,7 @@ type Message struct {
 
 var peerBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Append{}, 2: &Held{}, 3: &Forward{}, 4: &Answer{}, 5: &Stale{},
-	6: &Moved{}, 7: &AskHeaders{}, 8: &Headers{}, 9: &Notice{},
+	6: &Moved{}, 7: &AskHeaders{}, 8: &Headers{}, 9: &Notice{}, 10: &AskPast{}, 11: &Past{},
 
 	20: &Survey{}, 21: &Lengths{}, 22: &AskRuns{}, 23: &Runs{},
 	30: &Prepare{}, 31: &Accept{}, 32: &Vote{}, 33: &Commit{}, 34: &AskChain{}, 35: &ChainState{},

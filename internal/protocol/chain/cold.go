@@ -170,7 +170,7 @@ func (c *chain) askElsewhere(from wire.NodeID, theirs *wire.Summary) {
 	if !c.h.Others(next) {
 		next = (next + 1) % c.h.Operators()
 	}
-	if c.h.Others(next) && !c.turning {
+	if c.h.Others(next) && c.shard.Mine() != 0 && !c.turning { // an heir has no epoch yet, and hears only its source
 		c.turning = true
 		c.h.After(tickEvery, func() {
 			c.turning = false

@@ -1,7 +1,6 @@
 package tier
 
 import (
-	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -35,7 +34,7 @@ type debt struct {
 	forest     pack.Forest
 	next, last uint64
 	part       int
-	source     uint8 // how many have failed: first this archive, and then each other operator
+	source     uint8 // how many have failed: first this node, and then each other operator
 }
 
 // A question is a request for a page that is out to a peer.
@@ -101,17 +100,28 @@ func (d *debt) step() (cost int) {
 		d.fill()
 		return 0
 	}
-	if dropped, _, _ := d.chains.Tiers(d.name); d.next > dropped {
-		block := d.chains.HotBlock(d.name, d.next)
-		d.take(block)
-		return block.Size()
-	}
+	before := d.bytes
 	if d.source == 0 {
-		d.chains.Recall(d.shard, d.name, d.next, format.TokenID{}, func(block *pack.Block, _ *wire.Problem) { d.take(block) })
+		d.own(d.name, d.next, d.take)
 	} else {
 		d.ask(d.h.Home((d.h.Self.Operator+d.source)%d.h.Operators(), d.shard.ID))
 	}
-	return 0
+	return d.bytes - before
+}
+
+// own gives then this node's block of a chain from a number on, out of its store or its archive, or nil.
+func (k *Keeper) own(name format.Address, from uint64, then func(*pack.Block)) {
+	s := k.h.ShardOf(name)
+	if s == nil || from == 0 || from > k.chains.Committed(name) {
+		then(nil)
+		return
+	}
+	k.chains.Recall(s, name, from, format.TokenID{}, func(block *pack.Block, problem *wire.Problem) {
+		if block == nil && problem == nil {
+			block = k.chains.HotBlock(name, from)
+		}
+		then(block)
+	})
 }
 
 // take goes on after a block, or with nil to the next source. A forest never holds what its own replica has not committed.
@@ -140,19 +150,37 @@ func (d *debt) ask(peer wire.NodeID) {
 	var wait time.Duration
 	if d.h.Reach(peer) {
 		wait = answerWithin
-		d.h.SendShard(d.shard, peer, &wire.AskChain{OfChain: wire.OfChain{Partition: d.name}, Committed: d.next - 1})
+		d.h.SendNode(peer, &wire.AskPast{Partition: d.name, From: d.next})
 	}
 	d.h.After(wait, func() { q.answered(nil) })
 }
 
-// OnChainState takes a page of a chain, which may be one that is owed.
-func (k *Keeper) OnChainState(m *wire.ChainState) {
-	q := k.asked[m.Tail.Partition]
-	switch {
-	case q == nil:
-	case m.Withheld() || m.Committed < q.from:
+// OnPast takes a peer's answer.
+func (k *Keeper) OnPast(m *wire.Past) {
+	switch q := k.asked[m.Partition]; {
+	case q == nil || q.from != m.From:
+	case len(m.Entries) == 0:
 		q.answered(nil)
-	case len(m.Entries) > 0 && m.Entries[0].Number == q.from:
-		q.answered(&pack.Block{Transitions: slices.Clone(m.Entries), Certificate: m.Certificate})
+	default:
+		q.answered(&pack.Block{Transitions: m.Entries, Certificate: m.Certificate})
 	}
+}
+
+type pastAsked struct {
+	by wire.NodeID
+	wire.AskPast
+}
+
+// OnAskPast answers a peer that is owed, behind live traffic.
+func (k *Keeper) OnAskPast(from wire.NodeID, m *wire.AskPast) {
+	k.own(m.Partition, m.From, func(block *pack.Block) {
+		k.h.ServePage(from, pastAsked{from, *m}, func() (cost int) {
+			past := &wire.Past{AskPast: *m}
+			if block != nil {
+				past.Entries, past.Certificate, cost = block.Transitions, block.Certificate, block.Size()
+			}
+			k.h.SendNode(from, past)
+			return cost
+		})
+	})
 }

@@ -330,6 +330,28 @@ func TestAShardMovesWithItsArchivedHistory(t *testing.T) {
 	p.remembers(heir)
 }
 
+// A frozen replica has no epoch, and so cannot speak to other operators about its shard.
+func TestAFrozenSourceThatLosesItsArchiveStillHandsOver(t *testing.T) {
+	p, n := withPast(t, sim.Config{Nodes: 2})
+	heir := p.Node(0, 1)
+	tickets := p.Hold(func(packet sim.Packet) bool {
+		m, asks := packet.Body.(*wire.AskFeed)
+		return asks && m.Ticket != 0
+	})
+	move(n[0], heir)
+	p.Until("the heir shows its ticket", func() bool { return len(tickets.Held) > 0 })
+	copied := p.owner.Last.Number
+	p.grow(p.owner, 6)
+	p.untilCold(p.owner, copied+1)
+	pages := p.Hold(sim.Is[*wire.ChainState], sim.To(heir))
+	tickets.Stop()
+	p.Until("the source is frozen", func() bool { return !votes(n[0]) })
+	n[0].Archive.Files = sim.Files{}
+	pages.Stop()
+	p.untilVoting(heir)
+	p.remembers(heir)
+}
+
 func TestKeptNotesAndBindingsStayInTheStore(t *testing.T) {
 	s, n := fiveWith(t, sim.Config{HotWindow: hotWindow})
 	desk := boundDesks(s.Scene, 2)[0]

@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"errors"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
+)
+
+// These two fetch the history that an archive has lost. That carries its own proof, so they go
+// from node to node with no epochs, and even a replica that is frozen or outranked can be mended.
+
+// AskPast asks for a chain's committed transitions from a number on.
+type AskPast struct {
+	Partition format.Address
+	From      uint64
+}
+
+// Code implements codec.Value.
+func (m *AskPast) Code(c *codec.Coder) {
+	m.Partition.Code(c)
+	codec.Uint(c, &m.From)
+}
+
+// Past answers it, up to the next certificate. It has no entries if the sender cannot give them.
+type Past struct {
+	AskPast
+	Entries     []*format.Transition
+	Certificate format.Certificate
+}
+
+// Code implements codec.Value.
+func (m *Past) Code(c *codec.Coder) {
+	m.AskPast.Code(c)
+	codeTransitions(c, &m.Entries, format.MaxHeaders)
+	m.Certificate.Code(c)
+}
+
+// Check checks the entries against the question and the certificate.
+func (m *Past) Check(net *format.Network) error {
+	if len(m.Entries) == 0 {
+		return nil
+	}
+	if m.Certificate.Partition != m.Partition || m.Entries[0].Number != m.From {
+		return errors.New("entries are not those that were asked for")
+	}
+	return errors.Join(m.Certificate.Verify(net), checkLinks(net, m.Entries, &m.Certificate.Ballot, (*format.Transition).CheckCommitted))
+}
