@@ -21,6 +21,14 @@ func (r *Replica) checkDropped(w disk.Write) {
 	}
 }
 
+// hadEntry reports whether a transition is in this replica's log. One long round can hold both a vote and the dropping of what it was for.
+func (r *Replica) hadEntry(name format.Address, number uint64, hash format.Hash) bool {
+	if dropped, _ := r.Tiers(name); number > 0 && number <= dropped {
+		return r.o.Committed(name, number).Hash(r.o.net) == hash
+	}
+	return r.Entry(name, number) == hash
+}
+
 // archived reads a block of a chain's history, holds it to the truth, and returns the number that follows it.
 func (r *Replica) archived(from pack.Bucket, name format.Address, number uint64) (next uint64, err error) {
 	reading := pack.Reading{Archive: pack.Open(from, r.o.net, r.id.Operator)}

@@ -35,7 +35,7 @@ func (r *Replica) Sent(m *wire.Message) {
 	case *wire.Vote:
 		s := r.Chain(b.Partition)
 		later := s.Tail.Term.Compare(b.Term)
-		r.durable(s.Claim.Compare(b.Claim) >= 0 && (later > 0 || later == 0 && r.Entry(b.Partition, b.Number) == b.Hash), "a vote")
+		r.durable(s.Claim.Compare(b.Claim) >= 0 && (later > 0 || later == 0 && r.hadEntry(b.Partition, b.Number, b.Hash)), "a vote")
 	case *wire.Commit:
 		o.Certified(&b.Certificate)
 		for _, number := range b.Delivered {

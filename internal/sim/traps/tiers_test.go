@@ -221,6 +221,8 @@ func TestABacklogAndTheFutureStayAboveTheHorizon(t *testing.T) {
 	}
 	s.untilCold(owner, 1)
 	archivesDown(true, n...)
+	restart(n[1]) // which forgets its searches
+	s.Run(time.Second)
 	s.waiting(n[1], owner, waits, s.Save(n[0], owner.Address))
 	s.Commit(n[1], owner, owner.Next(s.Fetch(n[1], owner.Client)))
 }
