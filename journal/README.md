@@ -18,6 +18,8 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [old-disks](old-disks.md): Why three old disks cannot always be told from a power cut
 - [lost-operators](lost-operators.md): Operators that are far apart, are lost, and return
 - [seats](seats.md): Replacing an operator or its key
+- [one-version](one-version.md): One version at a time, the order of an upgrade, and a retired node's index
+- [control-writes](control-writes.md): Room for control writes on low disks
 - [slow-machines](slow-machines.md): Faults that showed only on a slow machine
 
 ## Money, desks and wallets
@@ -31,6 +33,14 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [desk-service](desk-service.md): Running a desk as a service
 - [desks-and-keys](desks-and-keys.md): Desks that join, leave and change keys
 - [leaving](leaving.md): A desk leaves without losing money
+- [farewell](farewell.md): A removal names the leaver's head
+- [banks](banks.md): Why the roster names the banks
+- [own-money](own-money.md): The limits that dropped a treasury's own money
+- [old-money](old-money.md): Converting old chains once, suspense, and what was never recorded
+- [movements](movements.md): What a chain records of each movement, and what that costs
+- [spelling-of-ids](spelling-of-ids.md): Why invisible characters in an id are rejected
+- [only-operators-say-saved](only-operators-say-saved.md): Asking the operators for a note by its id
+- [stolen-keys](stolen-keys.md): What a stolen desk key can still sign
 - [one-customer](one-customer.md): What one customer, or one outage, could do to a desk
 - [directory](directory.md): Who signs the desks' names
 - [wallet-writes](wallet-writes.md): Fewer round trips for a wallet's write
@@ -40,6 +50,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 ## Operating a network
 
 - [operations](operations.md): Revoking tokens, and watching a network
+- [revocations](revocations.md): Revocations live in the store, and only voters count
 - [sign-up](sign-up.md): Tokens for two million wallets
 - [resources](resources.md): Bounding what a client can make a node keep
 - [placement](placement.md): Which of an operator's nodes holds a shard
@@ -79,8 +90,10 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [measurements](measurements.md): Single measurements of features
 - [beyond-capacity](beyond-capacity.md): Measuring a network that is offered too much
 - [rate-held](rate-held.md): Finding the highest rate that a network holds
+- [benchmarking-a-day](benchmarking-a-day.md): Visits, finite money and history in the benchmark
 - [independent-check](independent-check.md): Checking the promises from outside, and upgrades
 - [design-review](design-review.md): A model's review of safety, tests and design
+- [replaced/](replaced): Each test that pinned a rule which was replaced, and what now guards its promise
 
 ## Bugs
 
@@ -183,6 +196,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [inbox-credits-an-unjudged-deposit](bugs/inbox-credits-an-unjudged-deposit.md): The TypeScript inbox showed a deposit as money before it could know
 - [interrupted-hand-over-says-nothing](bugs/interrupted-hand-over-says-nothing.md): An interrupted hand-over did not say that the desk was leaving
 - [joint-reboot-needs-all-five](bugs/joint-reboot-needs-all-five.md): After a joint reboot or power cut, writes wait for all five
+- [labels-and-inodes-silence-alerts](bugs/labels-and-inodes-silence-alerts.md): A label, or a disk without inodes, silenced alerts
 - [large-note-stops-a-slow-wallet-page](bugs/large-note-stops-a-slow-wallet-page.md): One large waiting note still failed a wallet page's payments on a slow line
 - [late-boot-and-one-restore-lose-notes](bugs/late-boot-and-one-restore-lose-notes.md): Late boots and restored disks lost saved notes
 - [later-member-cannot-repeat-an-apply](bugs/later-member-cannot-repeat-an-apply.md): A member that joined later could not repeat an `apply`
@@ -228,6 +242,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [overload-case-gave-no-verdict](bugs/overload-case-gave-no-verdict.md): The case of an overloaded node gave no verdict
 - [own-heir-multiplies-notes](bugs/own-heir-multiplies-notes.md): A desk that was its own heir had its payments written 280 times
 - [page-keeps-arrived-after-a-return](bugs/page-keeps-arrived-after-a-return.md): The wallet page kept "Arrived" for a payment that had come back
+- [pages-claim-what-they-cannot-know](bugs/pages-claim-what-they-cannot-know.md): The pages paid an abandoned payment, guessed an amount, and reported a false outage
 - [paid-drawn-id-is-called-refused](bugs/paid-drawn-id-is-called-refused.md): TypeScript called the repeat of a paid id refused
 - [pay-elsewhere-fences-a-desk-after-an-outage](bugs/pay-elsewhere-fences-a-desk-after-an-outage.md): `pay` fenced a desk elsewhere when an outage ended
 - [pay-repeats-a-payment-in-doubt](bugs/pay-repeats-a-payment-in-doubt.md): `pay` without `--id` repeated a payment in doubt
@@ -306,7 +321,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [status-misses-lists-in-doubt](bugs/status-misses-lists-in-doubt.md): Status found a majority while lists in doubt stopped every write
 - [stranger-steals-a-bounce](bugs/stranger-steals-a-bounce.md): Any desk of a treasury could take what its closed colleague was owed
 - [strangers-close-blocks-a-wallet](bugs/strangers-close-blocks-a-wallet.md): A stranger's denied requests stopped a wallet from paying
-- [superseded-apply-leaves-a-desk-leaving](bugs/superseded-apply-leaves-a-desk-leaving.md): A desk whose removal was superseded can stay leaving (open)
+- [superseded-apply-leaves-a-desk-leaving](bugs/superseded-apply-leaves-a-desk-leaving.md): A desk whose removal was superseded can stay leaving
 - [swamped-sibling-is-called-down](bugs/swamped-sibling-is-called-down.md): A sibling with a long queue was called down, and an overload outlasted 10 s
 - [swapped-addresses-stop-writes](bugs/swapped-addresses-stop-writes.md): Two nodes that swap addresses are ready, and their peers cannot use them
 - [takeover-fills-the-siblings-disk](bugs/takeover-fills-the-siblings-disk.md): A takeover filled both disks of an operator
@@ -331,5 +346,5 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [wiped-first-node-spoils-its-siblings](bugs/wiped-first-node-spoils-its-siblings.md): A first node that lost its disk took every shard from its siblings
 - [wiped-node-misses-handovers](bugs/wiped-node-misses-handovers.md): A node or a client with an old network file was locked out by rotated keys
 - [wiped-node-spoils-older-siblings](bugs/wiped-node-spoils-older-siblings.md): During an upgrade, a wiped node claims the shards of siblings that run
-- [wiped-node-waits-for-an-older-sibling](bugs/wiped-node-waits-for-an-older-sibling.md): After a power cut during an upgrade, an empty node waits for a sibling that runs (open)
+- [wiped-node-waits-for-an-older-sibling](bugs/wiped-node-waits-for-an-older-sibling.md): After a power cut during an upgrade, an empty node waits for a sibling that runs
 - [zeroed-write-counter](bugs/zeroed-write-counter.md): A write counter of zeros vouched for any old disk
