@@ -98,3 +98,16 @@ var moneyRules = []breakage{
 	atALimit("a desk has swept once its last note is in", "TestADeskHasSweptOnceAllItsSweepsAreIn", "has swept", "teller.go", "got.total > 0 && got.count >= got.total", "got.total > 0"),
 	atALimit("a gap before a partial advice goes unnoticed", "TestAViewIsRightOrKnowsThatItIsStale", "the view is", "wallet.go", " || a.Number > v.Number+1", ""),
 }
+
+var standbys = []breakage{
+	broken("a standby allows no time after an outage", "standby.TestAHealthyHostKeepsItsChain", "outages cost",
+		edit{"clientcore/standby/standby.go", " && !look.Began.Before(w.graceTo)", ""}),
+	broken("a commit from before an outage ends that time", "standby.TestAHealthyHostKeepsItsChain", "outages cost",
+		edit{"clientcore/standby/standby.go", "if !wasBlind {", "if !wasBlind || true {"}),
+	broken("a standby takes over an idle chain", "standby.TestAHealthyHostKeepsItsChain", "idle minutes cost",
+		edit{"clientcore/standby/standby.go", "case !look.Waiting && w.head > 0:", "case false:"}),
+	broken("slow operators pass for a dead host", "standby.TestAHealthyHostKeepsItsChain", "slow operators cost",
+		edit{"clientcore/standby/standby.go", "slowLooks*w.slowest", "0"}),
+	broken("standbys do not back off", "standby.TestHostsBackOffWhileOperatorsTakeNoWrites", "ten minutes cost",
+		edit{"clientcore/standby/standby.go", "patience<<w.doublings", "patience"}),
+}
