@@ -69,9 +69,10 @@ type Draft struct {
 
 // Used is how much of its limits a draft has taken.
 type Used struct {
-	Change    int // bytes. The caller adds those of its own records.
-	Sealed    int // bytes of outputs
-	Strangers int // of Facts.Strangers
+	Change    int  // bytes. The caller adds those of its own records.
+	Sealed    int  // bytes of outputs
+	Strangers int  // of Facts.Strangers
+	Unlists   bool // it has dropped balances of 0, so its change must be a checkpoint
 }
 
 // room is what a draft may hold after a step, unless that is its first.
@@ -80,7 +81,7 @@ type room struct{ change, sealed, outputs int }
 const (
 	lowDiskBytes = 32 << 10 // operators that are short of space take transitions of up to 64 KiB
 	editBytes    = 4        // besides its key and value
-	recordBytes  = 100      // at most, of one balance or one record in a slip
+	recordBytes  = 150      // at most, of one balance or one record in a slip
 )
 
 var (

@@ -8,7 +8,7 @@ import (
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// EstateTables are those that a desk hands to its heir. The conversion's own records among the payouts must go to it first.
+// EstateTables are those that a desk hands to its heir.
 var EstateTables = []string{ledger.OutputKeyPrefix, ledger.OwedPrefix, ledger.PaidOutPrefix, SuspenseTable}
 
 // HandOver moves up to slip.MaxEstate balances, and fewer than that of these records, into one note for the heir.
@@ -34,23 +34,22 @@ func (d *Draft) HandOver(heir format.Address, keys []string) Verdict {
 }
 
 func (d *Draft) bequeath(estate *slip.Estate, key string) {
-	const half = len(slip.Wallet{})
 	switch key[:1] {
 	case ledger.OutputKeyPrefix:
 		if value := d.get(key); len(key) == len(ledger.OutputKeyKey(format.Address{})) && len(value) == len(d.facts.OutputKey) {
 			estate.Keys = append(estate.Keys, ledger.LeftKey{Desk: format.Address([]byte(key[1:])), Key: [32]byte(value)})
 		}
 	case ledger.OwedPrefix:
-		if debt, ok := d.holding(key, half); ok {
+		if debt, ok := d.holding(key); ok {
 			estate.Debts = append(estate.Debts, debt)
 		}
 	case SuspenseTable:
-		if held, ok := d.holding(key, half); ok {
+		if held, ok := d.holding(key); ok {
 			estate.Suspense = append(estate.Suspense, held)
 		}
 	case ledger.PaidOutPrefix:
-		if paid, ok := d.holding(key, 2*half+1); ok && key[1+half] == 0 {
-			estate.Payouts = append(estate.Payouts, slip.Payout{Holding: paid, Payee: slip.Wallet([]byte(key[2+half:]))})
+		if sum := d.sum(key); !sum.IsZero() {
+			estate.Payouts = append(estate.Payouts, slip.Payout{Key: key[1:], Sum: ledger.Sum(sum)})
 		}
 	}
 }
@@ -73,7 +72,7 @@ func (d *Draft) inherit(stamp *format.Stamp, estate *slip.Estate) Verdict {
 		d.add(SuspenseKey(held.Owner, held.Asset), amount(held.Amount))
 	}
 	for _, paid := range estate.Payouts {
-		d.add(PayoutKey(paid.Owner, paid.Payee, paid.Asset), amount(paid.Amount))
+		d.add(ledger.PaidOutPrefix+paid.Key, amount(paid.Sum))
 	}
 	for _, left := range estate.Keys {
 		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])

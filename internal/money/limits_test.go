@@ -70,6 +70,17 @@ func TestAnHeirAtItsLimitKeepsAnEstateInSuspense(t *testing.T) {
 	leaver.do(t, Refused, func(d *Draft) Verdict { return d.HandOver(teller, nil) })
 }
 
+func TestAFullListLosesTheAssetsThatAreSpent(t *testing.T) {
+	c := newChain(shop)
+	c.balances = holdingEach(ledger.MaxAssets)
+	c.book(t, SentBack, wages(shop, "USD", 5))
+	c.do(t, Paid, func(d *Draft) Verdict { return d.Pay(Payment{To: bank, Asset: assetAt(7), Amount: 1}) })
+	d := c.draft()
+	if verdict := d.Book(wages(shop, "USD", 5)); verdict.Outcome != Credited || !d.Unlists || d.Balances.Lists(assetAt(7)) {
+		t.Errorf("the verdict is %+v, and the draft has %+v", verdict, d.Used)
+	}
+}
+
 func TestStrangersLeaveRoomForTheAssetsOfOthers(t *testing.T) {
 	c := newChain(desk)
 	c.Policy.Anyone, c.balances = true, holdingEach(ledger.MaxOpenAssets)

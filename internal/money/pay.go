@@ -39,7 +39,7 @@ func (d *Draft) Pay(batch ...Payment) Verdict {
 // Settle pays the money under a key of the SuspenseTable, or as much as one payment holds, to whom a person has chosen.
 func (d *Draft) Settle(key string, to format.Address, ref slip.Ref) Verdict {
 	return d.whole(func() slip.Reason {
-		held, ok := d.holding(key, len(slip.Wallet{}))
+		held, ok := d.holding(key)
 		if !ok || key[:1] != SuspenseTable {
 			return slip.LowBalance
 		}

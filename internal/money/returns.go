@@ -42,7 +42,7 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 	case !d.unpay(note.From, r):
 		d.awaitEstate(r.By)
 		return because(Read, slip.NeverPaid)
-	case !f.isTeller() && r.Payer != r.By && !note.Tagged: // or a bank could move all that a desk has paid it to a wallet
+	case f.Account != nil && !f.isTeller() && r.Payer != r.By && !note.Tagged: // or a bank could move all that a desk has paid it to a wallet
 		return d.suspend(slip.WalletOf(r.Payer), r.Asset, amountOf(&r.Payment), slip.PayerUnproved)
 	}
 	return d.undoPayment(r)

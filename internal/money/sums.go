@@ -6,6 +6,7 @@ import (
 
 	"lukechampine.com/uint128"
 
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 )
@@ -47,11 +48,26 @@ func (d *Draft) setBalance(asset string, value amount) {
 
 // credit adds to the chain's balance, if that stays within so many assets.
 func (d *Draft) credit(asset string, more amount, assets int) bool {
+	if len(d.Balances) >= ledger.MaxAssets && assets == ledger.MaxAssets && !d.Balances.Lists(asset) {
+		d.unlistSpent()
+	}
 	if !canHold(d.Balances, asset, more, assets) {
 		return false
 	}
 	d.setBalance(asset, d.Balances.Of(asset).Add(more))
 	return true
+}
+
+// unlistSpent makes room in a member's full list. That takes a checkpoint, which low disks would refuse.
+func (d *Draft) unlistSpent() {
+	kept := slices.DeleteFunc(slices.Clone(d.Balances), func(b ledger.Balance) bool { return b.Amount.IsZero() })
+	if d.facts.Account == nil || d.facts.LowDisks || len(kept) == len(d.Balances) {
+		return
+	}
+	all := d.Balances
+	d.undo = append(d.undo, func() { d.Balances = all })
+	d.Balances, d.Unlists = kept, true
+	d.Change += len(codec.Encode(&kept))
 }
 
 func (d *Draft) debit(asset string, less amount) bool {
@@ -101,12 +117,13 @@ func (d *Draft) suspend(owner slip.Wallet, asset string, sum amount, reason slip
 	return because(Suspended, reason)
 }
 
-// holding reads a record whose key is a table's letter, some bytes of addresses and an asset.
+// holding reads a record whose key is a table's letter, an owner and an asset.
 // It is not ok if the record is gone, or is one that only a thief could have written.
-func (d *Draft) holding(key string, addressBytes int) (h slip.Holding, ok bool) {
-	if len(key) <= 1+addressBytes {
+func (d *Draft) holding(key string) (h slip.Holding, ok bool) {
+	const assetAt = 1 + len(slip.Wallet{})
+	if len(key) <= assetAt {
 		return h, false
 	}
-	h = slip.Holding{Owner: slip.Wallet([]byte(key[1:])), Asset: key[1+addressBytes:], Amount: ledger.Sum(d.sum(key))}
+	h = slip.Holding{Owner: slip.Wallet([]byte(key[1:])), Asset: key[assetAt:], Amount: ledger.Sum(d.sum(key))}
 	return h, h.Amount != ledger.Sum{} && ledger.CheckAsset(h.Asset, 1) == nil
 }

@@ -19,7 +19,7 @@ func (d *Draft) Sweep(keys []string) Verdict {
 		}
 		tellers, debts := d.facts.Account.Tellers.Addresses, map[format.Address][]slip.Holding{}
 		for _, key := range keys {
-			debt, ok := d.holding(key, len(slip.Wallet{}))
+			debt, ok := d.holding(key)
 			if home := debt.Owner.Home(tellers); ok && d.isOwed(debt) {
 				if d.facts.Full(home) {
 					continue

@@ -10,7 +10,7 @@ import (
 // A Reason says why money did not move, or moved back. One that this program does not know is shown by its number.
 type Reason uint8
 
-// The reasons. Their numbers are part of the format.
+// The reasons. Their numbers are part of the format, so add a new one at the end.
 const (
 	None Reason = iota
 

@@ -44,16 +44,16 @@ func (s *Sweep) Code(c *codec.Coder) {
 
 func (*Sweep) fits(output bool) bool { return output }
 
-// A Payout is what one payer has paid one key outside the treasury, less what has come back. Its Owner is the payer.
+// A Payout is one of a desk's records of what keys outside the treasury may return.
 type Payout struct {
-	Holding
-	Payee Wallet
+	Key string // in the register, after ledger.PaidOutPrefix
+	Sum ledger.Sum
 }
 
 // Code implements codec.Value.
 func (p *Payout) Code(c *codec.Coder) {
-	p.Holding.Code(c)
-	p.Payee.Code(c)
+	c.Text(&p.Key, 127)
+	p.Sum.Code(c)
 }
 
 // An Estate is a part of what a desk that leaves hands to its heir.

@@ -54,7 +54,7 @@ func Samples(payer, payee format.Address) []Sample {
 		{"a sweep", &slip.Sweep{Debts: []slip.Holding{held}, Total: 3}, false},
 		{"an estate", &slip.Estate{
 			Balances: balances, Debts: []slip.Holding{held}, Suspense: []slip.Holding{held},
-			Payouts: []slip.Payout{{Holding: held, Payee: slip.WalletOf(payee)}}, Keys: []ledger.LeftKey{{Desk: payer, Key: [32]byte{5}}},
+			Payouts: []slip.Payout{{Key: ledger.PaidOutKey(payer, payee, "USD")[1:], Sum: held.Amount}}, Keys: []ledger.LeftKey{{Desk: payer, Key: [32]byte{5}}},
 		}, false},
 	}
 }
