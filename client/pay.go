@@ -18,7 +18,7 @@ import (
 // has paid and refused, so both answers hold in every state folder. A keyed payment that the chain has
 // neither paid nor refused is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
 // A new id is invalid if it has anything that cannot be seen, such as a carriage return or a space at its end.
-// A repeat reads the chain, and is InDoubt with ErrAstray if that has lost what the folder has. In an outage it gets the stored outcome, after the timeout.
+// A repeat reads the chain, and is InDoubt with ErrAstray if that has lost what the folder has. In an outage it is InDoubt too.
 // No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewPayID.
 // A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
 func (w *Writer) Pay(ctx context.Context, id string, p Payment) (Result, error) {

@@ -21,7 +21,9 @@ counts as queued not only at an old node, and a test showed that.
 | Spend the mark in the old protocols | Not built: two more protocols, kept only for old programs. |
 | All five restart at an agreed time, in any order and by any stop | Chosen. No step waits for another operator's, so there is nothing to hang on. |
 
-`promisecheck/upgrade` restarts the operators over 10 s, under load, with three nodes each. Writes paused for 7.1, 7.0, 7.1 and 8.2 s from the four releases, oldest first, in one run each.
+`promisecheck/upgrade` restarts the operators over 10 s, under load, with three nodes each. Writes paused for 7.1, 7.0, 7.1 and 8.2 s from the four releases, oldest first, and in a second run for 7.1, 7.1, 7.5 and 8.1 s.
+Every check passed in the second, and in one run from the third release with `--sigkill --kills 2`. In the first, a statement had a new word for a payment that was passed on,
+and a wallet of the first release needed two payments.
 
 **What remains.** Writes wait for the last operator. `node status` names it, and `--disk-is-current` lets three go on without it, which was run from the second and fourth releases.
 The pause was measured with about 20,000 payments on disk. An unproven start reads its peers' feeds, and its time on a large store was not measured.
