@@ -89,6 +89,7 @@ func (s *saboteur) play(ctx context.Context) error {
 			sabotage{"recover with nodes down", all, func(o []int) { s.recoverWithoutFirst(ctx, o) }},
 			sabotage{"spoil three", all, func(o []int) { s.spoilThree(ctx, o) }})
 	}
+	drills = append(drills, sabotage{"lose the archives in turn", all, func(o []int) { s.loseArchives(ctx, o) }})
 	for _, drill := range drills {
 		if err := s.inflict(ctx, drill); err != nil {
 			return err

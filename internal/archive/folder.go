@@ -14,8 +14,8 @@ import (
 	"noterelay.example/noterelay/internal/files"
 )
 
-// reserve is the room that a pack must leave. The store may be on the same volume, and it must not be the one that finds it full.
-const reserve = 64 << 20
+// reserve is the room that a pack must leave, or a sixteenth of a small volume. The store may be on the same one, and needs that to free notes.
+const reserve = 512 << 20
 
 // A folder is a pack.Bucket of plain files.
 type folder string
@@ -30,7 +30,7 @@ func (f folder) Create(name string, data []byte) error {
 	if err := files.MakeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
-	if usage, err := vfs.Default.GetDiskUsage(string(f)); err == nil && usage.AvailBytes < uint64(len(data))+reserve {
+	if usage, err := vfs.Default.GetDiskUsage(string(f)); err == nil && usage.AvailBytes < uint64(len(data))+min(reserve, usage.TotalBytes/16) {
 		return fmt.Errorf("the volume of %s is full", f)
 	}
 	return files.Replace(path, data, 0o600) // a crash in files.Create could leave an empty file

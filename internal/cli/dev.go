@@ -61,6 +61,7 @@ The copy has the same id, so give its clients a --state of their own.`,
 	cmd.Flags().IntVar(&shape.NodesPerOperator, "nodes-per-operator", shape.NodesPerOperator, "nodes that each of them runs")
 	cmd.Flags().IntVar(&shape.Desks, "desks", shape.Desks, "desks in its treasury")
 	cmd.Flags().IntVar(&shape.Shards, "shards", shape.Shards, "slices of its address space")
+	cmd.Flags().Uint32Var(&shape.HotWindowS, "hot-window-s", 0, "`seconds` after which its history goes to the archives (default an hour)")
 	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for it to serve")
 	return cmd
 }
@@ -81,7 +82,7 @@ func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape dev
 		return nil, err
 	}
 	for name, has := range map[string]int{"operators": local.Shape.Operators, "nodes-per-operator": local.Shape.NodesPerOperator,
-		"desks": local.Shape.Desks, "shards": local.Shape.Shards} {
+		"desks": local.Shape.Desks, "shards": local.Shape.Shards, "hot-window-s": int(local.Shape.HotWindowS)} {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() != strconv.Itoa(has) {
 			return nil, badInput(fmt.Errorf("the network in %s was created with --%s %d: drop the flag, or use another folder", dir, name, has))
 		}
