@@ -170,3 +170,19 @@ func TestADeskHasSweptOnceAllItsSweepsAreIn(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAnOutsiderOrItsHeirReturnsItsPayout(t *testing.T) {
+	c, foreign, heir := newChain(desk), addressOf(7), addressOf(8)
+	c.Policy.Senders, c.balances = []format.Address{foreign}, dollars(5)
+	paid := only[*slip.Transfer](t, c.do(t, Paid, func(d *Draft) Verdict { return d.Pay(Payment{To: foreign, Asset: "USD", Amount: 5}) }))
+	back := func(sender format.Address) *Note {
+		note := from(sender, &slip.Return{Treasury: treasuryID, By: desk, Payment: paid.Payment, Why: slip.Why{Reason: slip.Untrusted}})
+		note.Stamp.Account = format.Hash{7}
+		return note
+	}
+	c.book(t, Waits, back(heir))
+	c.Answers[Need{Question: Heirs, Desk: foreign}] = Answer{Yes: true, Heirs: []format.Address{heir}}
+	c.book(t, Read, back(bob))
+	c.book(t, Credited, back(heir))
+	c.book(t, Read, back(foreign))
+}

@@ -32,7 +32,9 @@ var moneyRules = []breakage{
 	inEconomy("a step that waits leaves its edits", "half a step", "draft.go", "if !verdict.Done() {", "if verdict.Outcome == NoRoom {"),
 
 	// One id
-	inEconomy("a paid order leaves no verdict", "an id paid twice", "teller.go", "d.put(key, &pastVerdict{terms, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{terms, reason, entry})"),
+	inEconomy("a paid order leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{terms, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{terms, reason, entry})"),
+	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\t\treturn d.repeat(a, first, advice)\n",
+		"if first.reason != slip.None || first.terms != terms || d.facts.Now > o.Deadline || a.Balances.Of(o.Asset).Cmp64(o.Amount) < 0 {\nreturn d.repeat(a, first, advice)\n}\nkey += string(rune(a.Number))\n"),
 	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{terms, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{terms, reason, entry})\n}"),
 	inEconomy("a repeat's terms are not compared", "false advice", "teller.go", "if first.terms != advice.Terms {", "if false {"),
 	inEconomy("the latest id counts as new", "rewritten", "teller.go", "o.Ref.Time() <= a.Latest", "o.Ref.Time() < a.Latest"),
@@ -59,7 +61,7 @@ var moneyRules = []breakage{
 	inEconomy("anyone returns a bank's payout", "forgery credited", "returns.go", "speaks := from == r.Payee ||", "speaks := true ||"),
 	inEconomy("a bank chooses whose payout it returns to a teller", "forgery credited", "returns.go", "by = p.Payer", "by = d.facts.Self"),
 	inEconomy("a bank chooses whose payout it returns to a desk", "forgery credited", "returns.go", "r.Payer != r.By && !note.Tagged", "false"),
-	inEconomy("an outsider's heir cannot return", "return dropped", "returns.go", "slices.Contains(d.ask(Need{Question: Heirs, Desk: r.Payee}).Heirs, from)", "slices.Contains([]format.Address{}, from)"),
+	atALimit("an outsider's heir cannot return", "TestOnlyAnOutsiderOrItsHeirReturnsItsPayout", "want waits", "returns.go", "slices.Contains(d.ask(Need{Question: Heirs, Desk: r.Payee}).Heirs, from)", "slices.Contains([]format.Address{}, from)"),
 	inEconomy("a payout is not added up", "return dropped", "pay.go", "\tcase payout:", "\tcase payout && false:"),
 	inEconomy("a desk keeps a wallet's returned money", "wrong balance", "returns.go", "case f.Account == nil || f.inRoster(r.Payer):", "case true:"),
 	inEconomy("a desk keeps another treasury's advice", "a desk keeps a wallet's credit", "wallet.go", "if a.Event != slip.Credited || a.Open ||", "if true ||"),

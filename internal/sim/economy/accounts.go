@@ -132,7 +132,7 @@ func (j judge) admitted() *account {
 	a := j.account(j.p, j.arrival.from.address)
 	switch {
 	case !j.p.keeps(a.holder.address), !a.funded && j.verdict.Reason == slip.Paced:
-		if len(j.outputs) > 0 {
+		if len(j.outputs) > 0 || j.verdict.Outcome != money.Read {
 			fail("answered without a record", "%v answers %v", j.p, a.holder)
 		}
 		return nil

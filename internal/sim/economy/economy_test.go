@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/cryptotest"
 
-	"golang.org/x/sync/errgroup"
-
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
@@ -49,33 +47,38 @@ func report(t *testing.T, total map[string]int, reached []string) {
 		t.Logf("%8d %s", total[what], what)
 	}
 	for _, what := range reached {
-		if total[what] == 0 && !t.Failed() && *first == 0 {
+		if total[what] == 0 && *first == 0 {
 			t.Errorf("no seed came to this: %s", what)
 		}
 	}
 }
 
+// It reports only the first seed that fails, so that a failure reads the same on any machine.
 func TestTheModelBreaksNoRule(t *testing.T) {
-	var mu sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(8)
+	const atOnce = 8
 	total := map[string]int{}
-	for seed := *first; seed < *first+*seeds && !t.Failed(); seed++ {
-		group.Go(func() error {
-			counts, err := Run(config(seed, false))
-			mu.Lock()
-			defer mu.Unlock()
-			for what, count := range counts {
-				total[what] += count
-			}
-			if err != nil {
-				t.Error(err)
-			}
-			return nil
-		})
+	for from, end := *first, *first+*seeds; from < end; from += atOnce {
+		var counts [atOnce]map[string]int
+		var errs [atOnce]error
+		var group sync.WaitGroup
+		for i := range min(atOnce, end-from) {
+			group.Go(func() { counts[i], errs[i] = Run(config(from+i, false)) })
+		}
+		group.Wait()
+		for i := range counts {
+			add(t, total, counts[i], errs[i])
+		}
 	}
-	_ = group.Wait()
 	report(t, total, reached)
+}
+
+func add(t *testing.T, total, counts map[string]int, err error) {
+	if err != nil {
+		t.Fatal(err)
+	}
+	for what, count := range counts {
+		total[what] += count
+	}
 }
 
 func TestTheProtocolBreaksNoRule(t *testing.T) {
@@ -83,12 +86,7 @@ func TestTheProtocolBreaksNoRule(t *testing.T) {
 	for seed := *first; seed < *first+*onRelays; seed++ {
 		cryptotest.SetGlobalRandom(t, seed) // for the seals, and so the notes' ids
 		counts, err := Run(config(seed, true))
-		for what, count := range counts {
-			total[what] += count
-		}
-		if err != nil {
-			t.Error(err)
-		}
+		add(t, total, counts, err)
 	}
 	report(t, total, []string{"order paid", "sweep credited", "the earlier twin wins", "desk left", "bounced transfer credited: " + slip.PayeeLeft.String()})
 }
