@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"noterelay.example/noterelay/internal/bench/history"
@@ -17,6 +18,7 @@ import (
 	"noterelay.example/noterelay/internal/devnet/faults"
 	"noterelay.example/noterelay/internal/node/admin"
 	"noterelay.example/noterelay/internal/node/nodeconf"
+	"noterelay.example/noterelay/internal/pause"
 )
 
 // NodeCommand is the hidden command that runs a node on a faulty machine.
@@ -144,12 +146,18 @@ func (c *Cluster) command(node devnet.Node) *exec.Cmd {
 func (c *Cluster) Restart(ctx context.Context, shift time.Duration) error {
 	defer lockAll(c.members)()
 	c.meter.sample(c.members)
-	if err := c.Stop(ctx, c.Nodes()...); err != nil {
-		return err
-	}
-	c.shift = shift
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
+	if err := c.Signal(syscall.SIGTERM, c.Nodes()...); err != nil { // Stop would kill a node that takes long
+		return err
+	}
+	if err := pause.Until(ctx, askEvery.Duration(), func() (bool, error) {
+		running, err := devnet.Running(c.Nodes())
+		return len(running) == 0, err
+	}); err != nil {
+		return fmt.Errorf("wait for the nodes to stop: %w", err)
+	}
+	c.shift = shift
 	if err := c.Start(ctx, c.Nodes()...); err != nil {
 		return err
 	}
