@@ -128,7 +128,7 @@ func readTallies(paths []string) (tallies []*client.Tally, err error) {
 	for _, path := range paths {
 		tally := new(client.Tally)
 		if err := files.ReadJSON(path, tally); err != nil {
-			return nil, badInput(fmt.Errorf("%w.\nIt must be a file like those that 'noterelay desk tally' writes", err))
+			return nil, badInput(fmt.Errorf("%w.\nAs it stands, it is not a file that 'noterelay desk tally' writes", err))
 		}
 		tallies = append(tallies, tally)
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
+var errNoObject = errors.New("it must be one JSON object")
+
 // ReadJSON fills the struct v from a JSON file that people may have edited. It refuses a field that is unknown or
 // repeated, and one that is missing unless its tag says that it may be omitted.
 func ReadJSON(path string, v any) error {
@@ -31,7 +33,7 @@ func ParseJSON(text []byte, v any) error {
 	}
 	var tree any
 	if err := json.Unmarshal(text, &tree); err != nil || tree == nil {
-		return errors.New("it must be one JSON object")
+		return errNoObject
 	}
 	return checkRequired(tree, reflect.TypeOf(v), "json", "")
 }
@@ -40,6 +42,9 @@ func ParseJSON(text []byte, v any) error {
 func describeJSON(err error, text []byte) error {
 	var offset int64
 	if bad, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		if !bytes.Contains(text, []byte("{")) { // another kind of file, such as a key, which nobody should be told to edit
+			return errNoObject
+		}
 		offset, err = bad.ByteOffset, bad.Err
 		if errors.Is(err, jsontext.ErrDuplicateName) {
 			err = fmt.Errorf("%s: %w", bad.JSONPointer, err)

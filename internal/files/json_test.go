@@ -24,6 +24,7 @@ func TestAnEditedJSONFileIsReadAsMeantOrItsErrorNamesTheCause(t *testing.T) {
 		"{\n\"paid\": [{\"amount\": \"7\"},\n]}":          "line 2: this comma",
 		"{\n\"paid\": [{\"amount\": \"7\"}],\n}":          "line 2: this comma",
 		"{\n// checked\n\"paid\": []}":                    "line 2: JSON has no comments",
+		"# A secret key.\nabc\n":                          "one JSON object",
 		"null":                                            "one JSON object",
 	} {
 		path := filepath.Join(t.TempDir(), "sums.json")
