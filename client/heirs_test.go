@@ -28,27 +28,32 @@ func (tr *treasury) extend(desk client.Key, public format.Public, key seal.Outpu
 }
 
 // bequeath has an altered desk pay a colleague a million, under any output key, and name any heir. Both desks are then closed.
-// It calls that a payout, since an heir checks any other payment against its debts.
-func (tr *treasury) bequeath(heir client.Address, key seal.OutputKey) {
+func (tr *treasury) bequeath(heir client.Address, key seal.OutputKey, route client.Route) {
 	tr.t.Helper()
 	payer, payee := tr.desks[0], tr.desks[1]
 	public := format.Public{Leaving: &format.Leaving{Heir: &heir}, Salt: format.Salt{1}}
-	tr.extend(payer, public, key, payee.Address(), seal.Content{Asset: "USD", Amount: 1_000_000, Route: client.Route{Payout: true}})
+	tr.extend(payer, public, key, payee.Address(), seal.Content{Asset: "USD", Amount: 1_000_000, Route: route})
 	tr.amend(func(r *client.Roster) { r.Threshold, r.Left = 1, []client.Address{payer.Address(), payee.Address()} }, tr.desks[2], payer, payee)
 }
 
 // Operators pass a bounce to whichever heir a desk names, and anyone can found an account.
 func TestAStrangersHeirIsNeitherCreditedNorLeftWithTheNote(t *testing.T) {
 	for name, key := range map[string]seal.OutputKey{"the key of a missing record": {}, "another key": {1}} {
-		for _, kind := range []string{"a desk", "a wallet"} {
+		for _, kind := range []string{"a desk", "a wallet", "a wallet that lists the payee"} {
 			t.Run(kind+" and "+name, func(t *testing.T) {
 				ours, theirs := twoTreasuries(t)
 				heir, balance := ours.desks[0], uint64(deposit)
-				if kind == "a wallet" {
+				if kind != "a desk" {
 					heir, balance = ours.funded(5), 5
 				}
-				theirs.bequeath(heir.Address(), key)
-				notes := ours.receive(heir, 1)
+				route, options := client.Route{Payout: true}, client.WriterOptions{}
+				if kind == "a wallet that lists the payee" { // a return that bounces is checked against no debt and no sum of payouts
+					payee := theirs.desks[1].Address()
+					route = client.Route{Returns: &client.Origin{Partition: payee, Number: 1}}
+					options.Credit = &client.Policy{Senders: []client.Address{payee}}
+				}
+				theirs.bequeath(heir.Address(), key, route)
+				notes := ours.receiveWith(heir, options, 1)
 				ours.expectBalance(heir, balance)
 				ours.expectWaiting(heir, 0)
 				if len(notes) != 1 || notes[0].Discarded == "" || notes[0].Returned {
@@ -145,7 +150,7 @@ func TestAKeyThatAColleagueLeavesOpensNoStrangersBounce(t *testing.T) {
 	ours.extend(stolen, format.Public{}, key, desk.Address(), seal.Content{Memo: codec.Encode(&estate), Route: client.Route{Debts: true}})
 	ours.receive(desk, 1)
 	ours.abandon(stolen)
-	theirs.bequeath(desk.Address(), key)
+	theirs.bequeath(desk.Address(), key, client.Route{Payout: true})
 
 	ours.receive(desk, 1)
 	ours.expectBalance(desk, deposit)
