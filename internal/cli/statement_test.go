@@ -9,6 +9,23 @@ import (
 	"noterelay.example/noterelay/internal/cli/deskd"
 )
 
+func TestCellsStayText(t *testing.T) {
+	for text, want := range map[string]string{
+		"order 17, a-b": "order 17, a-b",
+		"=1+1":          "'=1+1",
+		"  -2":          "'  -2",
+		"@SUM(A1)":      "'@SUM(A1)",
+		"＝1":            "'＝1",
+		`a;=1;"+2`:      `a;'=1;'"+2`,
+		"\t=1\r\n=2":    `\t=1\r\n=2`,
+		"\x1b[2J\u202e": `\x1b[2J\u202e`,
+	} {
+		if got := cell(text); got != want {
+			t.Errorf("%q became %q, want %q", text, got, want)
+		}
+	}
+}
+
 func TestAStatementShowsWhatNoNoteExplains(t *testing.T) {
 	own := []entry{{Kind: kindReceived, Note: &deskd.Note{Asset: "USD", Amount: 5}}}
 	before := map[string]string{"EUR": "9"}
