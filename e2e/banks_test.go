@@ -1,6 +1,10 @@
 package e2e
 
-import "testing"
+import (
+	"path/filepath"
+	"regexp"
+	"testing"
+)
 
 func TestACashOutThroughTwoDesksLeavesTheTreasuryForGood(t *testing.T) {
 	n := newNetwork(t)
@@ -23,6 +27,12 @@ func TestACashOutThroughTwoDesksLeavesTheTreasuryForGood(t *testing.T) {
 	n.passOn(1, "its part")
 	n.collects("bank.key", 700)
 
+	shop := n.newWallet("shop")
+	n.transfer("pay", "bank.key", shop, 300)
+	eventually(t, "no desk owes that, so it goes straight to the shop", func() bool { return len(n.inbox(shop)) == 1 })
+	n.client("receive", "--key", shop).exits(0, "credits nothing")
+	n.holds(shop, 0)
+
 	n.settle()
 	const treasury = "net/treasury.toml"
 	n.client("save", "root", "--account", treasury, "--key", desks[0], "--out", "root").exits(0)
@@ -31,6 +41,8 @@ func TestACashOutThroughTwoDesksLeavesTheTreasuryForGood(t *testing.T) {
 	}
 	verified := n.client("verify", "--total", "--account", treasury, "--root", "root", "a", "b", "c").exits(0)
 	equal(t, "the total", objects[total](t, verified.stdout)[3].Assets["USD"].Total, "300")
+	table := n.run("verify", "--total", "--network", filepath.Join(n.dir, "network.toml"), "--account", treasury, "--root", "root", "a", "b", "c").exits(0).stdout
+	equal(t, "the total is the last column", regexp.MustCompile(`(?m)^ +USD +300 +0 +300$`).MatchString(table), true)
 
 	n.change("remove", desks[:2], "--remove", bank)
 	shown := object[struct {

@@ -62,10 +62,17 @@ func emitTotal(cmd *cobra.Command, set *evidence.Set, expected map[string]string
 	if err != nil {
 		return err
 	}
-	text := fmt.Sprintf("\nThe total of all %d desks, at height %d:\n  ASSET\tHELD BY DESKS\tOWED TO WALLETS\tTOTAL\tON ITS WAY\n", total.Desks, total.Height)
+	// With nothing on its way, the total is the last column, which is where scripts look for it.
+	onItsWay := func(cell string) string {
+		if total.OnTheirWay == 0 {
+			return ""
+		}
+		return "\t" + cell
+	}
+	text := fmt.Sprintf("\nThe total of all %d desks, at height %d:\n  ASSET\tHELD BY DESKS\tOWED TO WALLETS\tTOTAL%s\n", total.Desks, total.Height, onItsWay("ON ITS WAY"))
 	for _, asset := range slices.Sorted(maps.Keys(total.Assets)) {
 		sum := total.Assets[asset]
-		text += fmt.Sprintf("  %s\t%s\t%s\t%s\t%s\n", printable(asset), sum.Held, sum.Owed, sum.Total, sum.OnItsWay)
+		text += fmt.Sprintf("  %s\t%s\t%s\t%s%s\n", printable(asset), sum.Held, sum.Owed, sum.Total, onItsWay(sum.OnItsWay))
 	}
 	if total.Final {
 		text += "No desk reports a payment on its way to it. Each figure is its desk's own word.\n"
