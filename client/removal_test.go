@@ -73,6 +73,8 @@ func TestADeskWhoseRemovalIsSupersededGoesOn(t *testing.T) {
 				return ours.client.SendNotes(t.Context(), try.Value(client.Seal(ours.Network, bank, usd(desk, 0))))[0].Outcome == client.Saved
 			})
 			ours.receive(desk, 1)
+			ours.pay(ours.desks[1], usd(desk, 5))
+			ours.settleUntil(5, desk)
 
 			// The heir has not taken on the payout, so the bank cannot return it to both.
 			ours.receive(heir, 1)

@@ -25,7 +25,7 @@ func TestTheLastSeedThatStaysDoesNotRetire(t *testing.T) {
 	for index := range seeds - 1 {
 		retire(index).exits(0)
 	}
-	retire(seeds-1).exits(1, "no other seed", "it retires too")
+	retire(seeds-1).exits(1, "no other seed", "it retires too", "First add another node")
 	for index := range seeds - 1 {
 		n.killNode(0, index)
 	}

@@ -7,7 +7,8 @@
 | `TestNodesInDoubtServeOnceTheyHaveHeardAll`, `TestStatusTellsOfListsInDoubt` | Lists have no doubt of their own. Such a disk is unproven, which the tests of power cuts cover. |
 | `TestAPeerThatCannotSaveRevocationsHoldsUpNoRestart` | There is no file to fail. `TestANodeThatMissedARevocationLearnsItFromAnyMajority` needs any three voters to be enough. |
 | `TestAHungDiskHoldsUpNoRevocation` | `TestAHungDiskHoldsUpNoRevocationAndConfirmsNone` |
-| `TestCopiesConvergeThroughOffers`, and the size of a full list's notice | `TestLongListsSpreadThroughNeighboursAndThenRest`. Lists travel in pages. |
+| `TestCopiesConvergeThroughOffers`, `TestAFullListFitsANoticeAndSparesTheOthers` | `TestLongListsSpreadThroughNeighboursAndThenRest`, since lists travel in pages, and `TestAFullListSparesTheOtherOperators` |
+| `TestDamagedHandoversAreDoubtedOnlyOnce` | The same test, named `TestADamagedFileOfHandoversIsWrittenAgain` |
 | `TestTheFileIsKeptOrRefusedWhole`, `list-lost-before-an-upgrade-revives-a-token.sh` | `TestTheFilesOfAnEarlierReleaseVoteOnlyIfTheyAreProvedWhole` |
 | `spare-that-was-down-revives-a-token.sh` | `TestANodeThatHoldsNoShardSpeaksForNobody` |
 | `stolen-key-sends-messages.sh` | `TestOnlyADesksPresentKeySendsInItsName`, and "a message has no sender unless the desk's present key has signed it" in TypeScript |

@@ -11,6 +11,17 @@ They pinned rules that [are gone](../old-money.md): that a return waits for a li
 | `TestAWalletsFolderCreditsTheReturnOfAPaymentOfTheFirstRelease` | `TestAWalletsFolderProvesItsPaymentsOfTheFirstRelease` |
 | The end of `TestAWalletThatIsNamedAsADeskStillSpendsItsMoneyOnce`, where the return waited | The same test: it is in suspense, and not credited. |
 
+Nine of those tests had promises that no test above checks: repeated hand-overs, and returns that reach an heir from a listed key or through the payee's own heir.
+They are back in `client/convert_heirs_test.go`. Three rules that they pinned are gone, and the rest is as strict as it was:
+
+| It pinned | Now | Guarded by |
+| --- | --- | --- |
+| An heir took back an unowed payment only with its exact terms, and left a newer debt to that key alone. | The return draws on the newer debt, and the entry `no_debt` makes that up once it is settled. Until then the key can spend less than it holds. | `TestAnUnowedPaymentThatComesBackToALaterHeirCostsNoNewerMoney`, `TestAnHeirCreditsNoMoreThanAnUnowedPayment` |
+| The return of an unowed payment that no folder showed waited, and drew on no debt. | It draws on the debt, and a later return that then lacks one goes to suspense. | `TestAnHeirLosesNoReturnWhenAnUnrecordedOneDrawsOnItsDebt` |
+| A listed key's second return of one payment waited, or was dropped. | An heir credits nothing, but enters it as `uncovered`, since it has no tags. A person must dismiss it. | `TestAnHeirDoesNotTakeBackAnUnowedPaymentThatItsDeskDid` |
+
+`TestTheFolderThatPaidHandsOverAfterAnother` has no successor: [a second folder adds nothing](../old-money.md#the-design) to a conversion.
+
 These scripts of known bugs are deleted. Those that ran the third release against today's nodes can no longer be set up.
 
 | Script | What guards its promise now |
@@ -22,7 +33,8 @@ These scripts of known bugs are deleted. Those that ran the third release agains
 | `wallets-old-payout-stays-with-the-heir.sh` | `TestAPayoutThatNoFolderShowsGoesToSuspenseAndOnToTheNextHeir` |
 | `heir-drops-an-old-desks-payout.sh` | `TestAnHeirOfAnUnconvertedDeskDropsNoReturn`, and `e2e/releases_test.go` |
 | `listed-wallet-cannot-spend-old-money.sh` | `TestWhatAListedKeyWasPaidWithoutADebtIsInSuspense` |
-| `wallets-old-payment-stays-with-the-heir.sh`, `listed-keys-return-waits-for-a-listing.sh` | `TestAListedKeysReturnThatNoFolderShowsReachesItsWallet` |
+| `wallets-old-payment-stays-with-the-heir.sh` | `TestAListedKeysReturnThatNoFolderShowsReachesItsWallet` |
+| `listed-keys-return-waits-for-a-listing.sh` | `TestAListedKeysOlderMoneyLosesNoReturnOfANewerPayment` in `convert_heirs_test.go` |
 | `old-key-file-lists-a-removed-bank.sh` | `TestTheChainRecordsEveryRemovalOfASender`, and `e2e/removed_test.go` |
 | `desk-still-pays-a-messages-id.sh` | `messages_test.go` and `ids_recovery_test.go`. Its form with the third release [has no fix](../old-money.md#where-the-facts-were-never-recorded). |
 
