@@ -306,6 +306,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [sibling-that-was-down-revives-a-token](bugs/sibling-that-was-down-revives-a-token.md): A node that was down revived a token whose end "3 of 5" had saved
 - [siblings-joined-by-a-retired-node-stay-apart](bugs/siblings-joined-by-a-retired-node-stay-apart.md): Nodes whose `join` names only a retired node stay apart
 - [silent-seed-hides-a-revocation](bugs/silent-seed-hides-a-revocation.md): `token serve` misses its revocation behind a silent seed
+- [simulated-wallet-believes-an-uncertified-head](bugs/simulated-wallet-believes-an-uncertified-head.md): The simulated wallet believed a head that had no certificate yet
 - [slow-disks-starve-a-desk](bugs/slow-disks-starve-a-desk.md): On slow disks, a desk stood still for 20 s while notes flowed
 - [slow-line-starves-a-wallet](bugs/slow-line-starves-a-wallet.md): On a line of 1 Mbit/s a TypeScript wallet could not collect, and its page could not pay
 - [slow-readers-fill-memory](bugs/slow-readers-fill-memory.md): Clients that did not read took a node past its memory
