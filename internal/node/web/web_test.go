@@ -1,8 +1,10 @@
 package web
 
 import (
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -26,5 +28,21 @@ func TestNoTokenIsLedToAPlainAddress(t *testing.T) {
 	Handler(network, http.NotFoundHandler()).ServeHTTP(answer, httptest.NewRequest("GET", "/network.json", nil))
 	if text := answer.Body.String(); strings.Contains(text, plain) || !strings.Contains(text, secure) {
 		t.Errorf("wallets are told %s", text)
+	}
+}
+
+func TestWalletsAreToldEachTreasurysTellersInOrder(t *testing.T) {
+	network, err := format.NewNetwork("test", 1, []format.Operator{{}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	network.Tellers = map[format.Hash][]format.Address{{1}: {{3}, {2}}}
+	answer := httptest.NewRecorder()
+	Handler(network, http.NotFoundHandler()).ServeHTTP(answer, httptest.NewRequest("GET", "/network.json", nil))
+	var got struct {
+		Tellers map[format.Hash][]format.Address
+	}
+	if err := json.Unmarshal(answer.Body.Bytes(), &got); err != nil || !reflect.DeepEqual(got.Tellers, network.Tellers) {
+		t.Errorf("wallets are told %s (%v)", answer.Body, err)
 	}
 }

@@ -180,7 +180,7 @@ func (j judge) cameBack(r *slip.Return, sender *party) {
 		j.out[out] -= int64(r.Amount)
 		j.payouts[out.pot] -= int64(r.Amount)
 	}
-	if j.verdict.Outcome == money.Credited && !j.isColleague(sender) && out.payer != r.Payer {
+	if j.verdict.Outcome == money.Credited && !j.isColleague(sender) && out.payer != r.Payer && j.p.treasury != nil {
 		fail("forgery credited", "%v says whose payout it returns to %v", sender, j.p)
 	}
 	if j.verdict.Outcome == money.Credited {
@@ -195,7 +195,7 @@ func (j judge) refund(p slip.Payment) {
 	switch payer := j.e.byAddress[p.Payer]; {
 	case j.p.isTeller():
 		j.move(j.account(j.p, p.Payer), slip.Returned, p.Asset, int64(p.Amount))
-	case payer == j.p || j.isColleague(payer):
+	case j.p.treasury == nil || j.isColleague(payer): // a lone key has only its own money, whomever a return names
 		j.balanceOf(j.p).add(p.Asset, int64(p.Amount))
 	}
 }
