@@ -132,6 +132,8 @@ func (c *Client) checkStays(ctx context.Context, account *Account, heir Address)
 	switch {
 	case err != nil:
 		return err
+	case account.IsTeller(heir):
+		return invalid(fmt.Errorf("%v is a teller, and only a desk can be an heir", heir))
 	case standing.Account != account.ID(c.net):
 		return invalid(fmt.Errorf("%v is not a desk that has joined this account", heir))
 	case standing.Closed || standing.Leaving != nil || account.HasLeft(heir):

@@ -55,7 +55,7 @@ I thought out the changes above before any run. The runs and the tests of limits
   A desk now has one sum. Since only the bank then says whose money it was, that goes to suspense unless old tags prove it.
 - A standby saw a commit from just before an outage, took it for a sign of life, and took over from a healthy host that was pausing between tries.
 
-Most other failures were the oracle's own. Three deliberate breaks passed at first, so the random runs were too weak there. A forger now returns real payouts again, which catches two. The third, a teller that counts no sweeps, has a test of its own.
+The rules as they stand passed 20,000 seeds on the model, and 60 on real replicas shortly before their last small change. The other failures were the oracle's own, or its cast's. Three deliberate breaks passed at first, so the random runs were too weak there. A forger now returns real payouts again, which catches two. The third, a teller that counts no sweeps, has a test of its own.
 
 The economy leaves out pipelines of several transitions, real quotas (a mailbox is full when it says so), the replacing of a key (a recovery is only its junk records), and the side chain that binds a named id.
 Its desks leave by the client's steps, but with no farewell.
@@ -79,5 +79,5 @@ the new path runs only for a treasury that has tellers, which no released one ha
 | 3. The wallet in Go | a new `client/orders.go`, `client/{pay,reserve,id,balance,fate,trace,mailbox}.go`, `cli/{pay,balance,fate,receive}.go`, a new `cli/recall.go` | Bind the source, enclose, send, and wait for an advice that `Answers`. Each try is a fresh note. "Refused" comes only from a verdict. Show a `View` from a draft that is never committed. Inquire while it is not open, or is stale. Clear about 16 advices at once. The nodes must admit the wait with the order. |
 | 4. TypeScript and the page | `ts/src`, `ts/example` | The same, on `ts/src/slips`. Take `tellers` from `/network.json` only where `trusted_accounts` is believed. Delete `backing`, `choose` and `departures`. |
 | 5. Set-up | `cli/{account,amend,network,dev,demo,total}.go`, `cli/demo`, `internal/devnet`, `files/account.go` | A teller's card, `found`, `propose`, `network trust`, `dev up` and the demo. Each teller needs a recovery key. `majorityOf` and the lists of desks must use `Account.Desks`. |
-| 6. Upgrade and leaving | `client/{convert,suspense,handover,leave,bequest,removal,heirs,owed}.go`, `client/internal/upgrade`, `wire/version.go` | Raise the client version and the ledger version again if this one has been released: its clients discard a slip, and the money in it. Give `Elder` a source that every member can read, such as a public tag in a new desk's first transition. Sweep after an empty mailbox, and whenever a debt appears. Convert wallets, and held returns under `"h"`. Set `Note.Tagged`, and open old bounces. The conversion's judge must see an earlier return before `Book` calls it unpaid. Hand over with `Estate`, and the conversion's entries with the old note. No teller may be an heir. One command settles both kinds of suspense. |
+| 6. Upgrade and leaving | `client/{convert,suspense,handover,leave,bequest,removal,heirs,owed}.go`, `client/internal/upgrade`, `wire/version.go` | Raise the client version and the ledger version again if this one has been released: its clients discard a slip, and the money in it. Give `Elder` a source that every member can read, such as a public tag in a new desk's first transition. Sweep after an empty mailbox, and whenever a debt appears. Convert wallets, and held returns under `"h"`. Set `Note.Tagged`, and open old bounces. The conversion's judge must see an earlier return before `Book` calls it unpaid. Hand over with `Estate`, and the conversion's entries with the old note. One command settles both kinds of suspense. |
 | 7. Proof | `internal/bench`, `workloads`, `promisecheck`, `e2e`, the manual | The benchmark's tellers and checker, the four releases with desks that upgrade days apart, and an attack by someone who wrote none of it. Then `docs/tellers.md` becomes `docs/money.md`. |

@@ -25,6 +25,8 @@ export type FailureClass =
   | "unknown_id"
   | "desk_key"
   | "no_policy"
+  | "other_payment"
+  | "other_treasury"
   | "bad_reply";
 
 /** Input, from the caller or from an operator, that breaks a rule. */

@@ -34,7 +34,7 @@ const saltBytes = 16;
 /** Amounts by asset, in each one's smallest unit. */
 export type Balances = Map<string, bigint>;
 
-const Balances = mapped(
+export const Balances = mapped(
   list(struct({ asset: text(32), low: u64, high: u64 }), maxAssets),
   (entries): Balances => {
     const ascending = entries.slice(1).every((entry, i) => (entries[i]?.asset ?? "") < entry.asset);

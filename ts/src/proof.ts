@@ -9,7 +9,7 @@ import { verifySignature } from "./keys.js";
 import type { Network } from "./network.js";
 
 /** Follows an audit path as RFC 9162, section 2.1.3.2, does. */
-function rootOf(leaf: Uint8Array, { index, size, siblings }: Path): Uint8Array {
+export function rootOf(leaf: Uint8Array, { index, size, siblings }: Path): Uint8Array {
   let hash = sha256(concatBytes(Uint8Array.of(0), leaf));
   let used = 0;
   for (let at = index, last = size - 1; last > 0; at >>>= 1, last >>>= 1) {

@@ -10,7 +10,7 @@ import { parseAddress, usable, verifySignature, type Key } from "./keys.js";
 import type { Network } from "./network.js";
 import { isPlain, noRoute, Route } from "./route.js";
 
-const suite = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfSha256(), aead: new Aes128Gcm() });
+export const suite = new CipherSuite({ kem: new DhkemX25519HkdfSha256(), kdf: new HkdfSha256(), aead: new Aes128Gcm() });
 
 export const maxMemo = 262144;
 const timeBytes = 6;
@@ -30,7 +30,7 @@ export interface Payment {
   memo?: Uint8Array;
 }
 
-const validAsset = (asset: string, amount: bigint) => /^[!-~]{1,32}$/.test(asset) || (asset === "" && amount === 0n);
+export const validAsset = (asset: string, amount: bigint) => /^[!-~]{1,32}$/.test(asset) || (asset === "" && amount === 0n);
 
 /** Checks a payment, and returns its recipient's key. */
 export function checkPayment(payment: Payment): Uint8Array {
@@ -44,11 +44,11 @@ export function checkPayment(payment: Payment): Uint8Array {
   return address;
 }
 
-function openFields({ id, to, stamp }: Omit<Note, "sealed">): Uint8Array {
+export function openFields({ id, to, stamp }: Omit<Note, "sealed">): Uint8Array {
   return concatBytes(id.subarray(0, timeBytes), to, encode(option(Stamp), stamp));
 }
 
-function idOf(net: Network, note: Note): Uint8Array {
+export function idOf(net: Network, note: Note): Uint8Array {
   const hash = net.digest("note", openFields(note), encode(Sealed, note.sealed));
   return concatBytes(note.id.subarray(0, timeBytes), hash.subarray(0, 32 - timeBytes));
 }
@@ -73,7 +73,7 @@ interface SealOptions {
 const outputSecret = (net: Network, from: Key, salt: Uint8Array, info: Uint8Array) => net.digest("output secret", from.seed(), salt, info);
 
 /** Without `ekm`, its keys are random. */
-async function senderTo(to: Uint8Array, info: Uint8Array, ekm: Uint8Array | undefined) {
+export async function senderTo(to: Uint8Array, info: Uint8Array, ekm: Uint8Array | undefined) {
   const recipientPublicKey = await suite.kem.deserializePublicKey(ed25519.utils.toMontgomery(to));
   return suite.createSenderContext({ recipientPublicKey, info, ...(ekm ? { ekm } : {}) });
 }
@@ -97,15 +97,17 @@ export async function seal(
   return { ...note, id: idOf(net, note) };
 }
 
+export const recipientKeyOf = async (key: Key) => ({
+  privateKey: await suite.kem.deserializePrivateKey(ed25519.utils.toMontgomerySecret(key.seed())),
+  publicKey: await suite.kem.deserializePublicKey(ed25519.utils.toMontgomery(key.address)),
+});
+
 /**
  * Returns a function that opens a key's notes, and throws a Rejected for one that must be discarded.
  * A browser that lacks X25519 fails here, and so never discards a good note.
  */
 export async function opener(net: Network, key: Key): Promise<(note: Note) => Promise<Content>> {
-  const recipientKey = {
-    privateKey: await suite.kem.deserializePrivateKey(ed25519.utils.toMontgomerySecret(key.seed())),
-    publicKey: await suite.kem.deserializePublicKey(ed25519.utils.toMontgomery(key.address)),
-  };
+  const recipientKey = await recipientKeyOf(key);
   return async (note) => {
     const info = net.digest("envelope", openFields(note));
     const enc = note.sealed.slice(0, encBytes);

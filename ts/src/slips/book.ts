@@ -1,0 +1,247 @@
+// A lone key's half of the rules in docs/tellers.md. The booking vectors hold it to internal/money.
+import { equalBytes } from "@noble/curves/utils.js";
+import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { bool, decode, encode, fromText, struct, u64, type Of } from "../codec.js";
+import { Address, zeroHash, type Stamp } from "../format.js";
+import { usable } from "../keys.js";
+import { Balances, credit, maxOpenAssets } from "../ledger.js";
+import type { Content } from "../seal.js";
+import { homeOf, reasons, Slip, Sum, type Advice, type Payment, type SlipOf, type Why } from "./slip.js";
+
+export interface Facts {
+  self: Uint8Array;
+  anyone: boolean;
+  listed: Uint8Array[];
+  /** The trusted treasuries' tellers, by the treasury's id in hexadecimal. */
+  trusted: Map<string, Uint8Array[]>;
+  /** The heirs that follow from a desk, by its address in hexadecimal, and whether they end in an open desk. */
+  heirs: Map<string, { heirs: Uint8Array[]; open: boolean }>;
+  /** Reports whether an answer must wait in the register, for room or for its turn. */
+  holds(to: Uint8Array): boolean;
+}
+
+/** A note of the mailbox, opened. */
+export interface Arrival {
+  id: Uint8Array;
+  /** Its signer, or the closed desk that it bounced off. */
+  from: Uint8Array;
+  stamp?: Stamp | undefined;
+  /** For a bounce, the stamp of the output that it holds. */
+  paid?: Stamp | undefined;
+  slip?: Slip | undefined;
+  plain?: Content | undefined;
+  /** The chain's old tags show the earlier payment that it returns. */
+  tagged?: boolean | undefined;
+  refusal?: Why | undefined;
+}
+
+/** A note that `waits` has changed nothing, and must stay in the mailbox until `facts.heirs` has that desk. */
+export type Verdict =
+  | { outcome: "read" | "credited" | "paid" | "refused" | "sent back" | "suspended"; reason: number }
+  | { outcome: "waits"; reason: 0; heirsOf: Uint8Array };
+
+export const Output = struct({ to: Address, slip: Slip });
+export type Output = Of<typeof Output>;
+
+/** A wallet's account in one treasury, as its advices tell it. */
+const View = struct({ number: u64, open: bool, stale: bool, balances: Balances });
+export type View = Of<typeof View>;
+
+const none = new Uint8Array();
+const why = (reason: number): Why => ({ reason, words: none });
+const read = (reason = 0): Verdict => ({ outcome: "read", reason });
+const keyOf = (table: string, ...parts: Uint8Array[]) => bytesToHex(concatBytes(fromText(table), ...parts));
+const half = (address: Uint8Array) => address.subarray(0, 16);
+const includes = (all: Uint8Array[], one: Uint8Array) => all.some((each) => equalBytes(each, one));
+const isDesks = (stamp: Stamp) => !equalBytes(stamp.account, zeroHash);
+
+/** Returns the view after an advice, in whatever order those come, or nothing if that tells nothing new. */
+function hear(view: View, { number, open, entry, balances, moved }: Advice): View | undefined {
+  if (number < view.number || (number === view.number && (moved?.partial || !view.stale))) return undefined;
+  if (!moved?.partial) return { number, open, stale: false, balances };
+  const [patched, held] = [new Map(view.balances), balances.get(moved.asset)];
+  if (held) patched.set(moved.asset, held);
+  else patched.delete(moved.asset);
+  return { number, open, stale: view.stale || number > view.number + 1n || entry !== number, balances: patched };
+}
+
+/** The money of one transition. Its caller ends it before it outgrows one. */
+export class Draft {
+  readonly balances: Balances;
+  /** By key in hexadecimal. An empty value deletes the record. */
+  readonly edits = new Map<string, Uint8Array>();
+  readonly outputs: Output[] = [];
+
+  constructor(
+    private readonly facts: Facts,
+    private readonly recorded: (key: string) => Uint8Array | undefined,
+    balances: Balances,
+  ) {
+    this.balances = new Map(balances);
+  }
+
+  /** A draft that is never committed shows an account's balance without a transition. */
+  view(treasury: Uint8Array): View {
+    const record = this.#get(keyOf("W", treasury));
+    return record ? decode(View, record) : { number: 0n, open: false, stale: false, balances: new Map() };
+  }
+
+  /** Pays from the key's own balance. */
+  pay(payment: Omit<Payment, "payer">, memo: Uint8Array): Verdict {
+    const { payee, asset, amount } = payment;
+    const [payer, held] = [this.facts.self, this.balances.get(asset) ?? 0n];
+    if (held < amount) return { outcome: "refused", reason: reasons.lowBalance };
+    if (amount > 0n) {
+      this.balances.set(asset, held - amount);
+      this.#changePaidOut({ ...payment, payer }, amount);
+    }
+    this.outputs.push({ to: payee, slip: { type: "transfer", payment: { ...payment, payer }, memo, enclosure: none } });
+    return { outcome: "paid", reason: 0 };
+  }
+
+  book(note: Arrival): Verdict {
+    const { plain, slip, stamp, paid } = note;
+    if (plain) return stamp ? this.#earlier(note, stamp, plain) : this.#deposit(note, plain);
+    if (paid) return this.#bounced(note, paid);
+    if (!slip) return read(reasons.unreadable);
+    if (!stamp) return read(reasons.misrouted); // only a teller takes orders
+    switch (slip.type) {
+      case "transfer":
+        return this.#transfer(note, stamp, slip.payment);
+      case "return":
+        return this.#returned(note, slip);
+      case "advice":
+        return this.#advised(stamp, slip);
+      case "declined":
+        return read(slip.why.reason);
+      default:
+        return read(slip.type === "recall" ? reasons.misrouted : reasons.untrusted);
+    }
+  }
+
+  #get(key: string): Uint8Array | undefined {
+    const record = this.edits.get(key) ?? this.recorded(key);
+    return record?.length ? record : undefined;
+  }
+
+  #sum(key: string): bigint {
+    const record = this.#get(key);
+    return record ? decode(Sum, record) : 0n;
+  }
+
+  #add(key: string, amount: bigint): void {
+    const sum = this.#sum(key) + amount;
+    this.edits.set(key, sum === 0n ? none : encode(Sum, sum));
+  }
+
+  #paidOutKey = ({ payee, asset }: Payment) => keyOf("u", half(this.facts.self), Uint8Array.of(0), half(payee), fromText(asset));
+
+  #changePaidOut(payment: Payment, amount: bigint): void {
+    this.#add(this.#paidOutKey(payment), amount);
+  }
+
+  #giveBack(cause: Arrival, to: Uint8Array, slip: SlipOf<"return" | "declined">): Verdict {
+    if (this.facts.holds(to)) this.edits.set(keyOf("H", to, cause.id), encode(Output, { to, slip }));
+    else this.outputs.push({ to, slip });
+    return { outcome: "sent back", reason: slip.why.reason };
+  }
+
+  /** Credits the key's own balance, or returns why not. */
+  #accept({ from, stamp, refusal }: Arrival, asset: string, amount: bigint): Why | undefined {
+    const named = (stamp && this.facts.trusted.has(bytesToHex(stamp.account))) || includes(this.facts.listed, from);
+    if (refusal) return refusal;
+    if (!named && !this.facts.anyone) return why(reasons.untrusted);
+    const crowded = !named && this.balances.size >= maxOpenAssets && !this.balances.has(asset);
+    return !crowded && credit(this.balances, asset, amount) ? undefined : why(reasons.manyAssets);
+  }
+
+  #deposit(note: Arrival, plain: Content): Verdict {
+    if (plain.amount === 0n) return read();
+    const refusal = this.#accept(note, plain.asset, plain.amount);
+    return refusal ? this.#decline(note, plain, refusal) : { outcome: "credited", reason: 0 };
+  }
+
+  #decline(note: Arrival, { asset, amount }: Content, why: Why): Verdict {
+    return this.#giveBack(note, note.from, { type: "declined", note: note.id, asset, amount, why });
+  }
+
+  #transfer(note: Arrival, stamp: Stamp, payment: Payment): Verdict {
+    if (payment.amount === 0n) return read();
+    const refusal = equalBytes(payment.payee, this.facts.self) ? this.#accept(note, payment.asset, payment.amount) : why(reasons.misrouted);
+    if (!refusal) return { outcome: "credited", reason: 0 };
+    return this.#giveBack(note, note.from, { type: "return", treasury: stamp.account, by: note.from, payment, why: refusal });
+  }
+
+  /** A payee, or its heir, may return as much as it was paid. */
+  #returned({ from }: Arrival, { treasury, by, payment, why }: Omit<SlipOf<"return">, "type">): Verdict {
+    const ours = equalBytes(treasury, zeroHash) && equalBytes(by, this.facts.self);
+    if (!ours || this.#sum(this.#paidOutKey(payment)) < payment.amount) return read(reasons.neverPaid);
+    if (!equalBytes(from, payment.payee)) {
+      const line = this.facts.heirs.get(bytesToHex(payment.payee));
+      if (!line) return { outcome: "waits", reason: 0, heirsOf: payment.payee };
+      if (!includes(line.heirs, from)) return read(reasons.neverPaid);
+    }
+    this.#changePaidOut(payment, -payment.amount);
+    return this.#undo(payment, why.reason);
+  }
+
+  #undo(payment: Payment, reason: number): Verdict {
+    return credit(this.balances, payment.asset, payment.amount)
+      ? { outcome: "credited", reason }
+      : this.#suspend(payment, reasons.manyAssets);
+  }
+
+  #suspend({ payer, asset, amount }: Payment, reason: number): Verdict {
+    this.#add(keyOf("X", half(payer), fromText(asset)), amount);
+    return { outcome: "suspended", reason };
+  }
+
+  #bounced(note: Arrival, paid: Stamp): Verdict {
+    const { slip } = note;
+    if (isDesks(paid) || !equalBytes(paid.partition, this.facts.self)) return read(reasons.neverPaid); // anyone can name this key as an heir
+    if (!slip) return read(reasons.unreadable);
+    if (slip.type === "return") return this.#sendToHeir(note, slip);
+    if (slip.type === "estate") return read(reasons.untrusted);
+    if (slip.type !== "transfer" || slip.payment.amount === 0n) return read(reasons.payeeLeft);
+    return this.#returned(note, { treasury: zeroHash, by: paid.partition, payment: slip.payment, why: why(reasons.payeeLeft) });
+  }
+
+  #sendToHeir(bounce: Arrival, slip: SlipOf<"return">): Verdict {
+    const line = this.facts.heirs.get(bytesToHex(bounce.from));
+    if (!line) return { outcome: "waits", reason: 0, heirsOf: bounce.from };
+    const heir = line.heirs.at(-1);
+    return line.open && heir && usable(heir) ? this.#giveBack(bounce, heir, slip) : read(reasons.noHeir);
+  }
+
+  #advised(stamp: Stamp, advice: Advice): Verdict {
+    const home = homeOf(this.facts.self, this.facts.trusted.get(bytesToHex(stamp.account)) ?? []);
+    if (!home || !equalBytes(home, stamp.partition)) return read(reasons.untrusted);
+    const view = hear(this.view(stamp.account), advice);
+    if (view) this.edits.set(keyOf("W", stamp.account), encode(View, view));
+    return read();
+  }
+
+  /** Books an output from before there were tellers. A desk's payment made a debt, which is the money, unless it was a payout. */
+  #earlier(note: Arrival, stamp: Stamp, plain: Content): Verdict {
+    const { asset, amount, route } = plain;
+    const { returns, passTo } = route;
+    const [self, owed] = [this.facts.self, isDesks(stamp) && !route.payout];
+    const paymentOf = (by: Uint8Array, payee: Uint8Array, id: Uint8Array): Payment => {
+      return { payer: route.for?.partition ?? by, payee, ref: (route.for?.note ?? id).slice(0, 16), asset, amount };
+    };
+    if (amount === 0n || returns?.number === 0n) return read();
+    if (passTo) return returns || note.paid ? read(reasons.atHome) : this.#decline(note, plain, why(reasons.notOwed));
+    if (note.paid && isDesks(note.paid)) return read(reasons.neverPaid);
+    if (note.paid && returns) {
+      if (!equalBytes(returns.partition, note.from)) return read(reasons.noHeir);
+      if (owed) return read(reasons.atHome);
+      const payment = paymentOf(note.from, self, returns.note);
+      return this.#sendToHeir(note, { type: "return", treasury: stamp.account, by: note.from, payment, why: why(reasons.turnedDown) });
+    }
+    if (note.paid || returns) {
+      const reason = note.paid ? reasons.payeeLeft : reasons.turnedDown;
+      return note.tagged ? this.#undo(paymentOf(self, note.from, note.id), reason) : read(reasons.neverPaid);
+    }
+    return owed ? read(reasons.atHome) : this.#transfer(note, stamp, paymentOf(note.from, self, note.id));
+  }
+}

@@ -1,0 +1,143 @@
+// The typed notes of docs/slips.md. The bundle does not import this folder yet.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bool, bytes, encode, fixed, list, mapped, maxU64, struct, text, u64, u8, union, type Codec, type Of } from "../codec.js";
+import { check } from "../errors.js";
+import { Address, Hash, NoteID } from "../format.js";
+import { usable } from "../keys.js";
+import { Balances } from "../ledger.js";
+import { maxMemo, validAsset } from "../seal.js";
+
+/** The reasons that a wallet gives or acts on. */
+export const reasons = {
+  none: 0,
+  lowBalance: 1,
+  payeeLeft: 4,
+  untrusted: 11,
+  turnedDown: 12,
+  manyAssets: 15,
+  misrouted: 16,
+  unreadable: 17,
+  neverPaid: 18,
+  notOwed: 19,
+  atHome: 20,
+  noHeir: 26,
+} as const;
+
+export const events = { stated: 0, paid: 1, refused: 2, credited: 3, returned: 4, takenBack: 5, notRecalled: 6, swept: 7 } as const;
+
+/** A codec that reads only values for which a rule holds. */
+function where<T>(codec: Codec<T>, holds: (value: T) => boolean): Codec<T> {
+  const checked = (value: T) => {
+    check(holds(value), "malformed", "a slip breaks a rule of its kind");
+    return value;
+  };
+  return mapped(codec, checked, (value) => value);
+}
+
+export const Ref = fixed(16);
+const Half = fixed(16);
+const Asset = text(32);
+const Enclosure = bytes(maxMemo + 128);
+const Desks = list(Address, 1024);
+
+export const Sum = mapped(
+  struct({ low: u64, high: u64 }),
+  ({ low, high }) => (high << 64n) | low,
+  (sum) => ({ low: sum & maxU64, high: sum >> 64n }),
+);
+
+const hasAsset = ({ asset, amount }: { asset: string; amount: bigint }) => validAsset(asset, amount);
+const hasAmount = (value: { asset: string; amount: bigint }) => value.amount > 0n && hasAsset(value);
+const held = (limit: number) =>
+  where(Balances, (all) => all.size <= limit && [...all].every(([asset, amount]) => hasAmount({ asset, amount })));
+
+export const Payment = where(struct({ payer: Address, payee: Address, ref: Ref, asset: Asset, amount: u64 }), hasAsset);
+export type Payment = Of<typeof Payment>;
+export const Why = struct({ reason: u8, words: bytes(200) });
+export type Why = Of<typeof Why>;
+const Reasoned = where(Why, (why) => why.reason > 0);
+
+const orderTerms = { payee: Address, asset: Asset, amount: u64, enclosure: Enclosure };
+const Order = where(struct({ ref: Ref, deadline: u64, ...orderTerms }), hasAmount);
+export type Order = Of<typeof Order>;
+
+/** Tells a repeat from another order with its ref. */
+export const termsOf = (order: Order): Uint8Array => sha256(encode(struct(orderTerms), order)).slice(0, 8);
+
+const AdviceHead = struct({ number: u64, open: bool, balances: held(256), event: u8, entry: u64, repeat: bool, ref: Ref });
+const Moved = struct({ partial: bool, party: Address, asset: Asset, amount: Sum, why: Why, enclosure: Enclosure });
+const Terms = fixed(8);
+
+/** The answer to an inquiry has `desks`, and any other has `moved`. A verdict has `terms` too. */
+export type Advice = Of<typeof AdviceHead> & { desks?: Uint8Array[]; moved?: Of<typeof Moved>; terms?: Uint8Array };
+
+const Advice: Codec<Advice> = {
+  write(out, advice) {
+    AdviceHead.write(out, advice);
+    if (advice.desks) Desks.write(out, advice.desks);
+    if (advice.moved) Moved.write(out, advice.moved);
+    if (advice.terms) Terms.write(out, advice.terms);
+  },
+  read(input) {
+    const head = AdviceHead.read(input);
+    check(head.event <= events.swept && head.entry <= head.number, "malformed", "an advice has an unknown event, or tells of a later one");
+    if (head.event === events.stated) return { ...head, desks: Desks.read(input) };
+    const moved = Moved.read(input);
+    check(hasAsset(moved) && (moved.amount <= maxU64 || head.event === events.swept), "malformed", "an advice has a bad amount");
+    return head.event <= events.refused ? { ...head, moved, terms: Terms.read(input) } : { ...head, moved };
+  },
+};
+
+const recall = { payer: Address, payee: Address, ref: Ref };
+const Holding = where(struct({ owner: Half, asset: Asset, amount: Sum }), hasAmount);
+
+export const Slip = union({
+  order: Order,
+  inquiry: struct({ ref: Ref, desks: Desks }),
+  transfer: where(struct({ payment: Payment, memo: bytes(maxMemo), enclosure: Enclosure }), (t) => !t.memo.length || !t.enclosure.length),
+  return: struct({ treasury: Hash, by: Address, payment: where(Payment, hasAmount), why: Reasoned }),
+  advice: Advice,
+  recall: struct(recall),
+  denial: where(struct({ ...recall, reason: u8 }), (denial) => denial.reason > 0),
+  declined: where(struct({ note: NoteID, asset: Asset, amount: u64, why: Reasoned }), hasAmount),
+  sweep: struct({ debts: list(Holding, 50), total: u64 }),
+  estate: struct({
+    balances: held(400),
+    debts: list(Holding, 400),
+    suspense: list(Holding, 400),
+    payouts: list(struct({ key: bytes(127), sum: Sum }), 400),
+    keys: list(struct({ desk: Address, key: Hash }), 400),
+  }),
+});
+export type Slip = Of<typeof Slip>;
+export type SlipOf<T extends Slip["type"]> = Extract<Slip, { type: T }>;
+
+/** The addresses that a slip's recipient may have to seal a note to. */
+function named(slip: Slip): Uint8Array[] {
+  switch (slip.type) {
+    case "order":
+      return [slip.payee];
+    case "transfer":
+      return [slip.payment.payer, slip.payment.payee];
+    case "return":
+      return [slip.payment.payer];
+    case "advice":
+      return slip.event === events.credited && !slip.open && slip.moved ? [slip.moved.party] : [];
+    case "recall":
+      return [slip.payer, slip.payee];
+    case "denial":
+      return [slip.payer];
+    default:
+      return [];
+  }
+}
+
+/** Reports whether an output, or else a direct note, may hold a slip. Only an output carries value. */
+export const fits = (slip: Slip, output: boolean): boolean =>
+  (slip.type === "recall" || output !== ["order", "inquiry"].includes(slip.type)) && named(slip).every(usable);
+
+/** Returns the teller that keeps a wallet's account, or nothing if there are no tellers. */
+export function homeOf(wallet: Uint8Array, tellers: Uint8Array[]): Uint8Array | undefined {
+  const place = new DataView(wallet.buffer, wallet.byteOffset).getBigUint64(8, true);
+  return tellers[Number(place % BigInt(tellers.length || 1))];
+}
