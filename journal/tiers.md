@@ -66,10 +66,21 @@ Of the first 9,600 seeds with archives, three failed for them.
 
 Two deliberate breaks passed at first. In both the node had already done, in the background, the work that the scenario meant to deny it.
 
+With those mended, 8,200 more seeds passed.
+
 ## On real processes
 
 A window of 5 s, 60 desks, 2,000 wallets that all collect, and 2,000 notes a second for 150 s, with no violation. The tables of one node stood at 22 to 24 MB from the 50th second to the 90th, and at 30 to 37 MB from then on.
 Its archive grew evenly to 83 MB. That is about 280 bytes a note, memos included, since at this rate a transition holds only a note or two.
+
+The same load for 100 s, with a fifth of the wallets collecting, and one operator wiped at the 75th second. The machine was too busy for latencies to mean anything.
+
+| hot window | tables at the end | archive | a node's cores | the wiped operator votes after |
+| --- | --- | --- | --- | --- |
+| an hour, so nothing left | 56 MB | none | 0.40 | 6.4 s |
+| 5 s | 18 MB | 39 MB, or 190 bytes a note | 0.41 | 3.4 s |
+
+The independent check now runs with a window of 2 s, and deletes every archive in turn. Both of its local runs passed, untimed.
 
 ## The exact state
 
@@ -77,7 +88,7 @@ Built and on by default: the folder and the bucket, packs, dropping and pruning,
 
 These limits remain.
 
-- **A catch-up or a move still reads the whole history before it votes,** a block at a time for each chain, and archives it again. So it takes as long as before or longer, needs an operator whose archive works, and a move doubles that shard's bytes in the archive.
+- **A catch-up or a move still reads the whole history before it votes,** a block at a time for each chain, and archives it again. So its time still grows with age, it needs an operator whose archive works, and a move doubles that shard's bytes in the archive.
   Because the target holds everything, a move's source never has to wait for a debt.
 - **The store still grows with chains.** A chain keeps its record, its last transition, up to 15 that are not archived, and up to 1,024 since its checkpoint or snapshot. Side chains have one transition, so an id of a wallet's own and the pages of a desk's archives stay hot.
   The list of packs takes about 50 bytes for each.
@@ -88,6 +99,7 @@ These limits remain.
 - Damage inside a pack is found when it is read, or in its turn at 16 packs an hour.
 - If every archive has lost the same history, reads of it and catch-ups wait for good. There is no command that gives it up.
 - A liar that owns a term can now let a cheating desk consume a pruned note twice, since voters take its word.
+- A pass reads and deletes on the loop, as background work. An hour of the peak may take minutes of rounds, and its cost to the p99 is not measured.
 - A start still reads every lane's record, and lists the dead ones once to each peer.
 - `statement`, `fate`, `disclose` and `audit` in the clients are unchanged, and so are desks' folders.
 

@@ -104,6 +104,8 @@ func (k *Keeper) tick() (again bool) {
 		k.begin(func() { k.check(0, k.end) })
 	case len(k.gone) > 0:
 		k.begin(func() { k.check(0, k.markOwed) }) // another operator's archive lacks every pack, and nothing is owed for that
+	case k.passDue() && k.hurried():
+		k.begin(func() { k.check(0, k.pass) })
 	case k.passDue():
 		k.begin(func() { k.check(verifiedInPass, k.pass) })
 	case len(k.owed) > 0 && k.h.Now >= k.mendAt:
