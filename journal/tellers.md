@@ -13,7 +13,7 @@ Nothing below moves money for any command, library or page. Half a model would b
 | The rules, for tellers, desks and lone keys, with the sweep | `internal/money` | Done. An order takes 9 to 11 µs of the serial draft and 109 bytes of change, with 250,000 accounts in memory. |
 | The random economy and its oracle | `internal/sim/economy`, `breaks/money_test.go` | Done. |
 | Tellers in rosters, account files, network files and `/network.json` | `format/tellers.go`, `internal/files` | Nodes enforce them. No command adds them. |
-| Hosts and standbys | `internal/teller`, `clientcore/standby` | Done, around today's `client.Writer`. Three takeovers of a nearly idle chain took 1.2 to 1.5 s. None was timed under load. |
+| Hosts and standbys | `internal/teller`, `clientcore/standby` | Done, around today's `client.Writer`. Under 4,000 notes a second, four takeovers left gaps of 1.4 to 1.7 s between commits (`BenchmarkTakeover`, with five nodes in the process, on four shared cores). A teller's 250,000 accounts were not in that register. |
 | TypeScript | `ts/src/slips` | Codecs, sealing, ids and a lone key's bookings pass the vectors. `Choose` and `Convert` are not ported. The bundle imports none of it. |
 | Closing the books | | Not begun. Each member's flows follow from the slips that it sends and consumes, so running totals need no new rule. A transfer that is turned down counts both ways, and a bounce against its payer's total. |
 
