@@ -43,8 +43,8 @@ func (t *tables) stage(l *layer, m mark) (staged, error) {
 		return staged{}, err
 	}
 	w := layerWriter{
-		keys:   stager{tables: t, name: "keys", fileBytes: t.tableBytes},
-		bodies: stager{tables: t, name: "bodies", fileBytes: 4 * t.tableBytes},
+		keys:   stager{tables: t, dir: dir, name: "keys", fileBytes: t.tableBytes},
+		bodies: stager{tables: t, dir: dir, name: "bodies", fileBytes: 4 * t.tableBytes},
 		stored: stored, salt: m.Salt, next: body{round: m.Through}, sums: newLayer(),
 	}
 	value, err := binary.Append(nil, binary.BigEndian, m)
@@ -58,7 +58,7 @@ func (t *tables) stage(l *layer, m mark) (staged, error) {
 	if err := errors.Join(err, w.keys.finish(), w.bodies.finish(), stored.Close()); err != nil {
 		return staged{}, err
 	}
-	deletions := stager{tables: t, name: "deletions", fileBytes: t.tableBytes}
+	deletions := stager{tables: t, dir: dir, name: "deletions", fileBytes: t.tableBytes}
 	err = deleteBodies(&deletions, w.orphans)
 	return staged{slices.Concat(w.keys.paths, w.bodies.paths, deletions.paths), w.sums}, err
 }
@@ -118,7 +118,7 @@ func (w *layerWriter) insertBody(value []byte) error {
 // A stager writes ascending keys into table files.
 type stager struct {
 	tables    *tables
-	name      string
+	dir, name string
 	fileBytes int
 
 	paths  []string
@@ -162,7 +162,7 @@ func (w *stager) start() error {
 		return err
 	}
 	t := w.tables
-	path := t.fs.PathJoin(t.dir, stagingDir, fmt.Sprintf("%s-%d.sst", w.name, len(w.paths)))
+	path := t.fs.PathJoin(w.dir, fmt.Sprintf("%s-%d.sst", w.name, len(w.paths)))
 	f, err := t.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

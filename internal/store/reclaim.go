@@ -68,8 +68,15 @@ func (t *tables) smallBodies(file *pebble.SSTableInfo) bool {
 // under something newer, so this deletes two keys that no body can have, just outside the two.
 func (t *tables) rewrite(ctx context.Context, first, last []byte) error {
 	from, to := first[:bodyKeySize-1], append(slices.Clone(last), 0)
+	ends := stager{tables: t, dir: t.fs.PathJoin(t.dir, mergingDir), name: "ends", fileBytes: t.tableBytes}
+	if err := errors.Join(t.fs.RemoveAll(ends.dir), t.fs.MkdirAll(ends.dir, 0o700)); err != nil {
+		return err
+	}
+	if err := errors.Join(ends.delete(from, 0), ends.delete(to, 0), ends.finish()); err != nil {
+		return err
+	}
 	held := t.db.NewSnapshot() // or the deletions, which delete nothing, would be dropped on their way down
-	err := errors.Join(t.db.Delete(from, pebble.NoSync), t.db.Delete(to, pebble.NoSync))
+	err := t.ingest(staged{paths: ends.paths})
 	if err == nil {
 		err = t.compact(ctx, from, append(to, 0))
 	}

@@ -16,6 +16,7 @@ import (
 const (
 	tablesDir  = "tables"
 	stagingDir = "staging" // table files that Pebble has not taken over yet
+	mergingDir = "merging" // the same for a merge, which runs beside the checkpoints
 
 	// In Pebble, the map's keys follow dataPrefix. The mark sorts before them, and the bodies after.
 	markKey    = "c"
@@ -36,7 +37,8 @@ type mark struct {
 }
 
 // tables is the Pebble database. It has no log of its own, and changes only by
-// taking in a whole layer at once.
+// taking in whole files. A write to its memtable would let Pebble stall a checkpoint until
+// compactions have room, or keep one in memory after its log is gone.
 type tables struct {
 	db   *pebble.DB
 	opts *pebble.Options
