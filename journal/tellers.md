@@ -75,7 +75,7 @@ the new path runs only for a treasury that has tellers, which no released one ha
 | track | its files | work |
 | --- | --- | --- |
 | 1. The writer | `client/{draft*,build,sign,receive,intake,returns,bounces,standin,precedence,movements,note,event}.go`, `format/movement` | Replace `draft` with `money.Draft`, and `unseal` and `interpret` with `money.Open`. Answer each `Need` off the loop, and offer its note again, in place of `postponeFor`. Seal with `seal.Bundles`, and go on stating the salt's tag, without which operators pass no bounce to an heir. Postpone a payment by its output's mailbox. Derive a desk's `Ref` from its seed and the id. Open enclosures before `Accept`. Add movements for orders and advices. |
-| 2. The teller | `client/{duties,keep,archive,skip,snapshot,prefetch}.go`, `client/internal/archive`, `internal/teller`, a new `cli/teller.go` | `teller run`, with health, metrics and alerts. A teller's writer has no `pollEvery` or `consumeEvery`, keeps no notes or events, and commits every `standby.Beat` while notes wait: without that, one note that waits for a fact makes the hosts take turns. Add `money.Lasting` to the archive. Prefetch accounts. Pace `Facts.Strangers`. |
+| 2. The teller | `client/{duties,keep,archive,skip,snapshot,prefetch}.go`, `client/internal/archive`, `internal/teller`, a new `cli/teller.go` | `teller run`, with health, metrics and alerts. A teller's writer has no `pollEvery` or `consumeEvery`, keeps no notes or events, and commits every `standby.Beat` while notes wait: without that, one note that waits for a fact makes the hosts take turns. Add `money.Lasting` to the archive. Prefetch accounts. Pace `Facts.Strangers`. Ask `KeyReplaced` about an order from a key in the roster, and set its `Refusal`: otherwise a desk's thief can spend that key's account. |
 | 3. The wallet in Go | a new `client/orders.go`, `client/{pay,reserve,id,balance,fate,trace,mailbox}.go`, `cli/{pay,balance,fate,receive}.go`, a new `cli/recall.go` | Bind the source, enclose, send, and wait for an advice that `Answers`. Each try is a fresh note. "Refused" comes only from a verdict. Show a `View` from a draft that is never committed. Inquire while it is not open, or is stale. Clear about 16 advices at once. The nodes must admit the wait with the order. |
 | 4. TypeScript and the page | `ts/src`, `ts/example` | The same, on `ts/src/slips`. Take `tellers` from `/network.json` only where `trusted_accounts` is believed. Delete `backing`, `choose` and `departures`. |
 | 5. Set-up | `cli/{account,amend,network,dev,demo,total}.go`, `cli/demo`, `internal/devnet`, `files/account.go` | A teller's card, `found`, `propose`, `network trust`, `dev up` and the demo. Each teller needs a recovery key. `majorityOf` and the lists of desks must use `Account.Desks`. |
