@@ -125,7 +125,7 @@ but it exits once the nodes say that it is revoked, or that its operator's key i
 func serveIssuer(cmd *cobra.Command, api *issuer.Issuer, address string) error {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return flagError("listen", err)
+		return fmt.Errorf("open the API's port: %w", err)
 	}
 	defer func() { _ = listener.Close() }()
 	url, until := "http://"+listener.Addr().String(), api.Delegation.Expires.Time().Format(time.RFC3339)

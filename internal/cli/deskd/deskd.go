@@ -93,7 +93,7 @@ func (d *desk) run(ctx context.Context) (err error) {
 	}
 	listener, err := net.Listen("tcp", d.Listen)
 	if err != nil {
-		return invalid(fmt.Errorf("%w: choose another port", err))
+		return fmt.Errorf("open the API's port: %w", err)
 	}
 	defer func() { _ = listener.Close() }()
 	d.Writer.OnSign = d.signed.add

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -17,12 +18,25 @@ import (
 	"noterelay.example/noterelay/internal/files/loopback"
 )
 
-// CheckListen refuses an address that other machines could reach.
+// CheckAddress refuses what is no host:port. Any other failure to listen may pass, as when a port is taken
+// or an interface is not up yet, so a service must not report that as bad input, which nobody restarts.
+func CheckAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = net.LookupPort("tcp", port)
+	}
+	if err != nil {
+		return fmt.Errorf("%q is not a host and a port, such as 127.0.0.1:7500", address)
+	}
+	return nil
+}
+
+// CheckListen also refuses an address that other machines could reach.
 func CheckListen(address string) error {
 	if !loopback.Is(address) {
 		return fmt.Errorf("the API has no TLS, so it listens on loopback only, such as 127.0.0.1:7500, and not on %q", address)
 	}
-	return nil
+	return CheckAddress(address)
 }
 
 // NewServer returns a server that bounds what a request's headers may cost.
