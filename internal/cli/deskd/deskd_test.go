@@ -110,9 +110,9 @@ func TestOnlyLocalProgramsWithTheSecretAreServed(t *testing.T) {
 	if err := Run(t.Context(), cfg); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("listening beyond loopback: %v", err)
 	}
-	try.OK(t, os.Chmod(d.SecretFile, 0o640))
+	try.OK(t, os.Chmod(d.SecretFile, 0o604))
 	if err := Run(t.Context(), w.config(d.State)); !errors.Is(err, client.ErrInvalid) {
-		t.Errorf("a secret that others can read: %v", err)
+		t.Errorf("a secret that every user can read: %v", err)
 	}
 	d.expectBalance(1000) // and neither mistake stopped the running desk
 }
