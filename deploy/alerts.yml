@@ -116,6 +116,16 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is near max_connections."}
 
+      - alert: NoterelayCertificateExpiring
+        expr: (noterelay_web_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The web certificate of {{ $labels.instance }} has under two weeks left."}
+
+      - alert: NoterelayCertificateExpired
+        expr: (noterelay_web_certificate_expiry_timestamp_seconds > 0) < time()
+        labels: {severity: page}
+        annotations: {summary: "Browsers refuse {{ $labels.instance }}, since its web certificate has expired."}
+
   # Desks, scraped as the job "noterelay-desk". Give a desk and its standbys the same label "desk".
   # docs/desks.md says what to do for each.
   - name: noterelay-desk

@@ -277,3 +277,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="NoterelayDiskFull"}', value: 1}
           - {labels: '{alertname="NoterelayDiskFilling"}', value: 1}
+
+  - name: web certificates are absent, good, near their end and past it
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_web_certificate_expiry_timestamp_seconds{instance="none"}', values: 0x9}
+      - {series: 'noterelay_web_certificate_expiry_timestamp_seconds{instance="15 days"}', values: 1296000x9}
+      - {series: 'noterelay_web_certificate_expiry_timestamp_seconds{instance="13 days"}', values: 1123200x9}
+      - {series: 'noterelay_web_certificate_expiry_timestamp_seconds{instance="past"}', values: 60x9}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="NoterelayCertificateExpiring", instance="13 days"}', value: 1}
+          - {labels: '{alertname="NoterelayCertificateExpiring", instance="past"}', value: 1}
+          - {labels: '{alertname="NoterelayCertificateExpired", instance="past"}', value: 1}

@@ -25,6 +25,10 @@ func TestAHangUpRenewsTheWebCertificateAndKillsNothing(t *testing.T) {
 		return err == nil && conn.Close() == nil
 	}
 
+	n.awaitVoters(0, 1, 2, 3, 4)
+	status := n.run("node", "status", "--config", n.nodeConfig(0, 0), "--json=false").exits(0)
+	equal(t, "the status warns of the certificate's last hour", strings.Contains(status.stdout, "the web certificate expires soon"), true)
+
 	renewed := selfSigned(t, path)
 	equal(t, "the new certificate is served before the signal", serves(renewed), false)
 	try.OK(t, syscall.Kill(n.nodes()[0].PID, syscall.SIGHUP))

@@ -146,6 +146,12 @@ func nodeStatusCommand(path *string) *cobra.Command {
 		if u := view.Unvouched; u != nil {
 			text += fmt.Sprintf("\nAt %s, in %d shards: %s\n%s\n", u.At.Format(time.RFC3339), u.Shards, printable(u.Text), printable(u.Advice))
 		}
+		if c := view.WebCertificate; c != nil {
+			text += fmt.Sprintf("\nThe web certificate is valid until %s.\n", c.Expires.Format(time.RFC3339))
+			if c.Warning != "" {
+				text += "Warning: " + printable(c.Warning) + ".\n"
+			}
+		}
 		if len(view.Mailboxes) > 0 {
 			text += "\nWAITING\tMAILBOX\n"
 		}

@@ -5,19 +5,19 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
 
 	"noterelay.example/noterelay/internal/node/serve"
+	"noterelay.example/noterelay/internal/node/status"
 	"noterelay.example/noterelay/internal/node/web"
 	"noterelay.example/noterelay/internal/transport"
 )
 
 // serveWeb serves browsers. They are clients like any other, and can never be peers.
-func serveWeb(ctx context.Context, cfg Config, figures http.Handler, server *serve.Server) error {
+func serveWeb(ctx context.Context, cfg Config, reports *status.Node, server *serve.Server) error {
 	if cfg.Web == "" {
 		return nil
 	}
-	secure, err := secureWeb(ctx, cfg)
+	secure, err := secureWeb(ctx, cfg, reports)
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
@@ -29,12 +29,12 @@ func serveWeb(ctx context.Context, cfg Config, figures http.Handler, server *ser
 	if err != nil {
 		return fmt.Errorf("serve browsers: %w", err)
 	}
-	pages := web.WithDirectory(web.Handler(cfg.Network, figures), directory)
+	pages := web.WithDirectory(web.Handler(cfg.Network, reports.WebRoutes()), directory)
 	return transport.ServeWeb(ctx, listener, secure, cfg.room(), pages, server.Accept)
 }
 
 // secureWeb returns nil for plain HTTP.
-func secureWeb(ctx context.Context, cfg Config) (*tls.Config, error) {
+func secureWeb(ctx context.Context, cfg Config, reports *status.Node) (*tls.Config, error) {
 	if cfg.WebCert == "" && cfg.WebKey == "" {
 		return nil, nil
 	}
@@ -42,6 +42,6 @@ func secureWeb(ctx context.Context, cfg Config) (*tls.Config, error) {
 	if err := c.load(); err != nil {
 		return nil, err
 	}
-	go c.reloadOn(ctx, cfg.Reload, cfg.Log)
+	go c.keepFresh(ctx, cfg.Reload, cfg.Log, reports)
 	return &tls.Config{GetCertificate: c.get}, nil
 }

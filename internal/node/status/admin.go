@@ -73,6 +73,7 @@ func (n *Node) serveAdminView(r *http.Request) (any, error) {
 	if trouble := loop.Get(n.life, n.Loop, (*protocol.Core).Archive).Trouble; trouble != nil {
 		view.ArchiveError = trouble.Error()
 	}
+	view.WebCertificate = n.webCertificate()
 	for operator := range view.Operators {
 		view.Without.Operators = append(view.Without.Operators, network.Without(operator, wire.ShardSet{}.Others(n.Network)).Refusals())
 	}

@@ -124,6 +124,8 @@ type Node struct {
 	Parts
 	life context.Context // ends with that start
 
+	webExpiry atomic.Int64 // of the web certificate, in Unix seconds; 0 if there is none
+
 	hotBytes, hoursLeft atomic.Uint64
 
 	census            mailbox.Census // only the loop may touch it

@@ -32,6 +32,14 @@ type View struct {
 	Without   *Without   `json:"without,omitempty"` // only on the admin port
 
 	ArchiveError string `json:"archive_error,omitempty"` // of this node, and likewise
+
+	WebCertificate *Certificate `json:"web_certificate,omitempty"` // likewise
+}
+
+// A Certificate is the one that a node shows to browsers.
+type Certificate struct {
+	Expires time.Time `json:"expires"`
+	Warning string    `json:"warning,omitempty"` // if that is near or past
 }
 
 // Without is what would be refused after a stop.
