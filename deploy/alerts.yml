@@ -142,6 +142,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No majority of the operators answers desk {{ $labels.desk }}."}
 
+      - alert: NoterelayDeskTokenExpiring
+        expr: (noterelay_desk_token_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The access token of desk {{ $labels.desk }} has under a week left."}
+
       - alert: NoterelayDeskPaymentsInDoubt
         expr: increase(noterelay_desk_payments_in_doubt_total[2m]) > 0
         for: 5m

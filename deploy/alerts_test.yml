@@ -292,3 +292,15 @@ tests:
           - {labels: '{alertname="NoterelayCertificateExpiring", instance="13 days"}', value: 1}
           - {labels: '{alertname="NoterelayCertificateExpiring", instance="past"}', value: 1}
           - {labels: '{alertname="NoterelayCertificateExpired", instance="past"}', value: 1}
+
+  - name: desks' tokens are endless, good and near their end
+    interval: 1m
+    input_series:
+      - {series: 'noterelay_desk_token_expiry_timestamp_seconds{desk="endless"}', values: 0x9}
+      - {series: 'noterelay_desk_token_expiry_timestamp_seconds{desk="8 days"}', values: 691200x9}
+      - {series: 'noterelay_desk_token_expiry_timestamp_seconds{desk="6 days"}', values: 518400x9}
+    promql_expr_test:
+      - expr: count by (alertname, desk) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="NoterelayDeskTokenExpiring", desk="6 days"}', value: 1}

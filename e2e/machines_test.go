@@ -1,9 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"net"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/devnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -19,5 +24,17 @@ func TestATakenPortIsWorthARestartAndAMistypedOneIsNot(t *testing.T) {
 		n.sub("desk", "run", "--key", n.desk(0), "--listen", address).exits(status, address)
 		n.run("token", "serve", "--network", n.networkFile(), "--key", "issuer.key", "--delegation", "delegation", "--secret", "secret",
 			"--listen", address).exits(status, address)
+	}
+}
+
+func TestADesksAdminPortTellsWhenItsTokenExpires(t *testing.T) {
+	n := newNetwork(t)
+	n.fund(n.desk(0), 5)
+	token, admin := filepath.Join(n.home, "brief.token"), try.Value(devnet.FreeAddresses(t.Context(), 1))[0]
+	n.run("token", "issue", "--config", n.nodeConfig(0, 0), "--for", "1h", "--out", token).exits(0)
+	n.startDesk(n.desk(0), "--token", token, "--admin", admin)
+	line := fmt.Sprintf("\nnoterelay_desk_token_expiry_timestamp_seconds %g\n", float64(try.Value(client.LoadToken(token)).Expires))
+	if _, metrics := request(t, "GET", "http://"+admin+"/metrics"); !strings.Contains(metrics, line) {
+		t.Errorf("wanted %q in %s", line, metrics)
 	}
 }

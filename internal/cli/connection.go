@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
 )
 
 // The environment variables that stand in for flags.
@@ -26,6 +27,8 @@ type clientFlags struct {
 	network, token, state string
 	via                   int
 	timeout               time.Duration
+
+	tokenExpires format.Expiry // once connected
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
@@ -83,6 +86,7 @@ func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 		}
 		options.Via = []int{f.via}
 	}
+	f.tokenExpires = token.Expires
 	if token.Bound() {
 		holder, err := holderOf(cmd, token)
 		if err != nil {

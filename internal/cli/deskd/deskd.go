@@ -19,6 +19,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/cli/localapi"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -39,6 +40,7 @@ type Config struct {
 	Key        client.Key
 	Writer     client.WriterOptions // the desk sets OnSign, OnCommit and KeepUnhandled
 	Listen     string               // a loopback host:port
+	Admin      string               // a host:port for health and metrics alone; empty for none
 	SecretFile string               // made if it is missing
 	Board      Board                // the first folder must be writable
 	Log        *slog.Logger
@@ -49,6 +51,8 @@ type Config struct {
 	// It is off by default, since they are the only copy of the statement. Set it if the software keeps
 	// its own record of what it handles. See journal/desk-service.md.
 	MaxHistory uint64
+
+	TokenExpires format.Expiry // the client's
 }
 
 type desk struct {
@@ -70,7 +74,7 @@ type desk struct {
 func Run(ctx context.Context, cfg Config) error {
 	d := &desk{Config: cfg, hints: rate.Sometimes{Interval: 10 * time.Second}}
 	d.nearLimit.Interval, d.overLimit.Interval, d.atLimit.Interval = warnEvery, warnEvery, warnEvery
-	d.monitor = newMonitor(&d.api)
+	d.monitor = newMonitor(&d.api, cfg.TokenExpires)
 	d.stopped, d.stop = context.WithCancel(ctx)
 	defer d.stop()
 	if err := d.run(d.stopped); d.stopped.Err() == nil || !errors.Is(err, context.Cause(d.stopped)) {
@@ -96,6 +100,13 @@ func (d *desk) run(ctx context.Context) (err error) {
 		return fmt.Errorf("open the API's port: %w", err)
 	}
 	defer func() { _ = listener.Close() }()
+	if d.Admin != "" {
+		stop, err := d.monitor.admin.Open(d.Admin, d.Log)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
 	d.Writer.OnSign = d.signed.add
 	d.Writer.OnCommit = d.committed
 	d.Writer.KeepUnhandled = true
@@ -159,6 +170,9 @@ func (d *desk) check(ctx context.Context) (err error) {
 	if err := localapi.CheckListen(d.Listen); err != nil {
 		return invalid(err)
 	}
+	if err := localapi.CheckAddress(d.Admin); d.Admin != "" && err != nil {
+		return invalid(err)
+	}
 	head, err := d.Client.Head(ctx, d.Key, d.Key.Address())
 	if err != nil {
 		return err
@@ -205,6 +219,7 @@ func (d *desk) relieve(ctx context.Context) error {
 
 func (d *desk) serve(ctx context.Context, listener net.Listener) error {
 	server := localapi.NewServer(d.handler(), d.Log)
+	d.monitor.admin.Serving.Store(true)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return d.writer.Follow(ctx) })
@@ -215,6 +230,7 @@ func (d *desk) serve(ctx context.Context, listener net.Listener) error {
 	}
 	group.Go(func() error { return d.announce("http://" + listener.Addr().String()) })
 	<-ctx.Done()
+	d.monitor.admin.Serving.Store(false)
 	closeErr := d.writer.Close() // which answers the open payments
 	goodbye, cancel := context.WithTimeout(context.Background(), goodbyeWait)
 	defer cancel()

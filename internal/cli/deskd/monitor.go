@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/cli/localapi"
+	"noterelay.example/noterelay/internal/format"
 )
 
 // cutOffAfter is how long a desk counts as healthy without word from a majority. It asks every rivalCheck.
@@ -18,7 +20,7 @@ const cutOffAfter = 5 * time.Second
 
 // A monitor holds what /healthz and /metrics tell.
 type monitor struct {
-	registry  *prometheus.Registry
+	admin     localapi.Admin
 	lastHeard atomic.Pointer[time.Time]
 
 	payments             *prometheus.CounterVec
@@ -28,10 +30,12 @@ type monitor struct {
 }
 
 // newMonitor returns the monitor of an api, whose writer must be open by the first scrape.
-func newMonitor(a *api) *monitor {
-	m := &monitor{registry: prometheus.NewRegistry()}
-	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	add := promauto.With(prometheus.WrapRegistererWithPrefix("noterelay_desk_", m.registry))
+func newMonitor(a *api, tokenExpires format.Expiry) *monitor {
+	m, registry := new(monitor), prometheus.NewRegistry()
+	m.admin.Health = http.HandlerFunc(m.health)
+	m.admin.Metrics = promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	add := promauto.With(prometheus.WrapRegistererWithPrefix("noterelay_desk_", registry))
 	gauge := func(name, help string, read func() uint64) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
@@ -45,6 +49,7 @@ func newMonitor(a *api) *monitor {
 	}
 	flag("healthy", "Whether /healthz passes.", m.healthy)
 	flag("awaits_bookmark", "Whether unhandled notes fill their room, so that further notes wait in the mailbox.", func() bool { return a.writer.Unhandled().Full })
+	gauge("token_expiry_timestamp_seconds", "When the desk's access token expires, or 0 if it never does.", func() uint64 { return uint64(tokenExpires) })
 	gauge("transition", "The number of the last committed transition.", func() uint64 { return a.writer.State().Number })
 	gauge("suspense_entries", "Entries of the suspense list, which a person must settle.", func() uint64 {
 		suspense, _ := a.writer.Suspended() // a folder that fails stops the desk
@@ -90,15 +95,21 @@ func (m *monitor) count(e *client.Event) {
 	}
 }
 
-func (a *api) health(w http.ResponseWriter, _ *http.Request) error {
-	if !a.monitor.healthy() {
-		return errCutOff
+func (m *monitor) health(w http.ResponseWriter, _ *http.Request) {
+	localapi.SetHeaders(w)
+	if !m.healthy() {
+		fail(w, answer{}, errCutOff)
+		return
 	}
 	w.WriteHeader(http.StatusNoContent)
+}
+
+func (a *api) health(w http.ResponseWriter, r *http.Request) error {
+	a.monitor.health(w, r)
 	return nil
 }
 
 func (a *api) metrics(w http.ResponseWriter, r *http.Request) error {
-	promhttp.HandlerFor(a.monitor.registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	a.monitor.admin.Metrics.ServeHTTP(w, r)
 	return nil
 }
