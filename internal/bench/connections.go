@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/transport"
 )
 
 // connections are those that the simulated wallets share. Each is a client of its own.
@@ -20,6 +22,8 @@ type connections struct {
 	leaving atomic.Int32
 	// visits has a place for each visit that the process has sockets for.
 	visits chan struct{}
+	// visited and dialled count the visits so far, and their dials.
+	visited, dialled atomic.Int64
 }
 
 type slot struct {
@@ -75,12 +79,20 @@ func (r *run) connect(line int, adjust func(*client.Options)) (_ *client.Client,
 		return conn.Client, conn.calls.Done
 	}
 	r.connections.visits <- struct{}{}
-	c := r.newClientOf(r.Network.Afresh(), adjust)
+	c := r.newClientOf(r.Network.Afresh(), adjust, r.connections.countVisit)
 	forget := context.AfterFunc(r.connections.open, c.Close)
 	return c, func() {
 		forget()
 		c.Close()
 		<-r.connections.visits
+	}
+}
+
+func (w *connections) countVisit(o *client.Options) {
+	w.visited.Add(1)
+	o.Dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {
+		w.dialled.Add(1)
+		return transport.DialTCP(ctx, address)
 	}
 }
 

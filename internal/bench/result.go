@@ -24,6 +24,8 @@ type Result struct {
 	Untimed    int64 `json:"untimed"`
 	Dropped    int64 `json:"dropped"`
 	SpentTwice int64 `json:"spent_twice"`
+	Visits     int64 `json:"visits,omitempty"`
+	VisitDials int64 `json:"visit_dials,omitempty"`
 
 	DrainPerS     *float64 `json:"drain_notes_per_s"`
 	DrainFirstMS  *float64 `json:"drain_first_note_ms"`
@@ -68,6 +70,7 @@ func (r *run) result() *Result {
 	r.options.Log("Checking the record")
 	result := &Result{
 		Name: r.Name, Seed: r.Seed, Duration: r.Duration, Untimed: r.untimed.Load(), Dropped: r.dropped.Load(), SpentTwice: r.spentTwice.Load(),
+		Visits: r.connections.visited.Load(), VisitDials: r.connections.dialled.Load(),
 		Unsupported: append([]string{}, r.Unsupported...), Failures: r.trouble.failures, Warnings: r.trouble.warnings,
 	}
 	seen := figures.Run{
