@@ -134,7 +134,11 @@ func (p *Process) dial(conn *pool.Conn) pool.Socket {
 	})
 	s.exchange(func() {
 		s.open = true
-		conn.Opened()
+		if conn.OpenEarly() {
+			s.exchange(func() { conn.Heard(wire.Reply{Body: &wire.Welcome{}}, nil) })
+		} else {
+			conn.Opened()
+		}
 	})
 	return s
 }

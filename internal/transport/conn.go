@@ -31,10 +31,11 @@ var records = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0,
 // Conn carries frames in both directions. One goroutine may Read while another Writes, until
 // a Worker serves it. From then on only that worker's goroutine may Write. Close is always safe.
 type Conn struct {
-	socket *socket
-	peer   ed25519.PublicKey
-	side   ws.State
-	limit  atomic.Int64
+	socket  *socket
+	peer    ed25519.PublicKey
+	binding []byte // nil unless it is direct
+	side    ws.State
+	limit   atomic.Int64
 
 	in       io.Reader
 	incoming incoming

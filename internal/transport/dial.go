@@ -58,9 +58,9 @@ func DialWith(ctx context.Context, connect func(context.Context) (net.Conn, erro
 	stop := context.AfterFunc(ctx, func() { _ = raw.Close() })
 	done := func() {}
 	if self != nil {
-		done = s.takeTurns(nodeDials)
+		done = s.takeTurns(nodeDials, func(time.Duration) {})
 	}
-	in, err := requestUpgrade(stream, addr)
+	in, binding, err := open(stream, addr)
 	done()
 	if !stop() {
 		err = ctx.Err()
@@ -69,7 +69,9 @@ func DialWith(ctx context.Context, connect func(context.Context) (net.Conn, erro
 		_ = raw.Close()
 		return nil, fmt.Errorf("connect to %s: %w", addr, err)
 	}
-	return newConn(s, in, stream, ws.StateClientSide, server), nil
+	c := newConn(s, in, stream, ws.StateClientSide, server)
+	c.binding = binding
+	return c, nil
 }
 
 // pinnedConfig trusts exactly one key, in place of authorities, names and dates.
@@ -77,6 +79,9 @@ func pinnedConfig(server ed25519.PublicKey, self ed25519.PrivateKey) (*tls.Confi
 	config, err := tlsConfig(self)
 	if err != nil {
 		return nil, err
+	}
+	if self == nil {
+		dialAsClient(config)
 	}
 	config.InsecureSkipVerify = true // replaced by the check below
 	config.VerifyConnection = func(state tls.ConnectionState) error {
@@ -88,7 +93,18 @@ func pinnedConfig(server ed25519.PublicKey, self ed25519.PrivateKey) (*tls.Confi
 	return config, nil
 }
 
-// requestUpgrade runs both handshakes and returns where to read frames from.
+// open runs the handshakes, and returns where to read frames from.
+func open(stream *tls.Conn, addr string) (in io.Reader, binding []byte, err error) {
+	if err := stream.Handshake(); err != nil {
+		return nil, nil, err
+	}
+	if binding, err = directBinding(stream); binding != nil || err != nil {
+		return stream, binding, err
+	}
+	in, err = requestUpgrade(stream, addr)
+	return in, nil, err
+}
+
 func requestUpgrade(stream *tls.Conn, addr string) (io.Reader, error) {
 	early, _, err := ws.Dialer{}.Upgrade(stream, &url.URL{Host: addr, Path: "/"})
 	switch {

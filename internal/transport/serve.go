@@ -9,24 +9,19 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 )
 
-const (
-	// A second's handshakes take at most about a fifth of the cores. Clients that find a node slow
-	// dial others, and unpaced, that would make all of them slow.
-	handshakesPerCore = 400
-	handshakeBurst    = 64
-	mostComputing     = 4 // handshakes at once
-	// acceptPause is the wait after a failed accept, such as for lack of files.
-	acceptPause = 50 * time.Millisecond
-)
+// acceptPause is the wait after a failed accept, such as for lack of files.
+const acceptPause = 50 * time.Millisecond
+
+var errHungUp = errors.New("the dialer has hung up")
 
 // Room is how many sockets a port may hold at once.
 type Room struct {
@@ -59,14 +54,13 @@ func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, room Ro
 		<-ctx.Done()
 		_ = l.Close()
 	})
-	pace := rate.NewLimiter(rate.Limit(handshakesPerCore*runtime.GOMAXPROCS(0)), handshakeBurst)
 	for {
 		raw, err := l.Accept()
 		switch {
 		case err == nil && hungUp(raw): // it gave up while it waited, and must not delay those behind it
 			_ = raw.Close()
 		case err == nil:
-			_ = pace.Wait(ctx) // once ctx ends, so does the handshake
+			s.budget.admit(ctx) // once ctx ends, so does the handshake
 			s.running.Go(func() { s.open(ctx, newSocket(raw)) })
 		case ctx.Err() != nil:
 			return nil
@@ -79,11 +73,12 @@ func Serve(ctx context.Context, l net.Listener, self ed25519.PrivateKey, room Ro
 }
 
 type server struct {
-	config           *tls.Config
+	config, direct   *tls.Config
 	handle           func(*Conn)
 	anonymous, keyed *semaphore.Weighted
 	opening          Lobby
 	computing        turns
+	budget           budget
 	running          sync.WaitGroup
 }
 
@@ -98,9 +93,13 @@ func newServer(self ed25519.PrivateKey, room Room, handle func(*Conn)) (*server,
 	if err != nil {
 		return nil, err
 	}
+	direct := config.Clone()
+	direct.NextProtos = []string{directProtocol}
 	config.ClientAuth = tls.RequestClientCert
 	return &server{
 		config:    config,
+		direct:    direct,
+		budget:    newBudget(runtime.GOMAXPROCS(0)),
 		handle:    handle,
 		anonymous: semaphore.NewWeighted(int64(room.Clients)),
 		keyed:     semaphore.NewWeighted(int64(room.Peers)),
@@ -135,11 +134,31 @@ func (s *server) open(ctx context.Context, raw *socket) {
 
 // handshake also returns the limit it took a place from, even when it fails.
 func (s *server) handshake(sock *socket) (c *Conn, place *semaphore.Weighted, err error) {
-	defer sock.takeTurns(s.computing)()
-	stream := tls.Server(sock, s.config)
+	defer sock.takeTurns(s.computing, s.budget.charge)()
+	stream := tls.Server(sock, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if hungUp(sock.Conn) { // while it waited for its turn, as when another operator answered first
+			return nil, errHungUp
+		}
+		// A client for whom there is no place goes on to the upgrade, which says so before it can have sent a request.
+		if slices.Contains(hello.SupportedProtos, directProtocol) && s.anonymous.TryAcquire(1) {
+			place = s.anonymous
+			return s.direct, nil
+		}
+		return s.config, nil
+	}, SessionTicketsDisabled: true})
 	if err := stream.Handshake(); err != nil {
-		return nil, nil, err
+		return nil, place, err
 	}
+	if place == nil {
+		return s.upgrade(sock, stream)
+	}
+	c = newConn(sock, stream, stream, ws.StateServerSide, nil)
+	c.binding, err = directBinding(stream)
+	return c, place, err
+}
+
+// upgrade is the rest of the handshake for a node, and for a client that speaks plain WebSocket.
+func (s *server) upgrade(sock *socket, stream *tls.Conn) (c *Conn, place *semaphore.Weighted, err error) {
 	peer, err := presentedKey(stream.ConnectionState())
 	if err != nil {
 		return nil, nil, err

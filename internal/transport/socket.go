@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
 )
 
 const gatherSize = 256 << 10
@@ -23,7 +24,7 @@ type socket struct {
 	closed  chan struct{}
 	closing sync.Once
 
-	turns turns // nil once the handshake is over
+	turn *turn // nil once the handshake is over
 
 	mu       sync.Mutex // TLS also writes while it reads, to send alerts
 	gathered *bufio.Writer
@@ -58,33 +59,48 @@ func withDescriptor(conn net.Conn, use func(fd int) error) error {
 // would otherwise all be ready to run, and the node's own few goroutines would wait behind them.
 type turns chan struct{}
 
-func newTurns() turns { return make(turns, min(max(runtime.GOMAXPROCS(0)/4, 1), mostComputing)) }
+func newTurns() turns { return make(turns, (runtime.GOMAXPROCS(0)+1)/2) }
 
-func (t turns) take() { t <- struct{}{} }
-func (t turns) give() { <-t }
+// A turn is one handshake's use of the places.
+type turn struct {
+	turns  turns
+	charge func(held time.Duration)
+	began  time.Time
+}
+
+func (t *turn) take() {
+	t.turns <- struct{}{}
+	t.began = time.Now()
+}
+
+func (t *turn) give() {
+	t.charge(time.Since(t.began))
+	<-t.turns
+}
 
 // takeTurns makes the socket's user hold a place, except while it reads or writes, until done is called.
-func (s *socket) takeTurns(t turns) (done func()) {
+func (s *socket) takeTurns(places turns, charge func(held time.Duration)) (done func()) {
+	t := &turn{turns: places, charge: charge}
 	t.take()
-	s.turns = t
+	s.turn = t
 	return func() {
-		s.turns = nil
+		s.turn = nil
 		t.give()
 	}
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if s.turns != nil {
-		s.turns.give()
-		defer s.turns.take()
+	if s.turn != nil {
+		s.turn.give()
+		defer s.turn.take()
 	}
 	return s.stream.Read(p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
-	if s.turns != nil {
-		s.turns.give()
-		defer s.turns.take()
+	if s.turn != nil {
+		s.turn.give()
+		defer s.turn.take()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -194,6 +194,7 @@ func TestLongUpgradeRequestIsRefused(t *testing.T) {
 	s := serve(t, listen(t), 1, func(*Conn) { t.Error("handler ran") })
 	config, err := pinnedConfig(s.key, nil)
 	try.OK(t, err)
+	config.NextProtos = nil // as a plain WebSocket client
 	padding := ws.HandshakeHeaderString("Padding: " + strings.Repeat("x", 4*maxUpgradeBytes) + "\r\n")
 	if _, _, err := (ws.Dialer{Header: padding}).Upgrade(tls.Client(dialTCP(t, s.addr), config), &url.URL{Host: s.addr}); err == nil {
 		t.Fatal("upgraded")

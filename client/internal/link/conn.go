@@ -32,6 +32,7 @@ type conn struct {
 	socket      *transport.Conn
 	holder      *format.Tenure // whose key the node has proved
 	challenge   format.Challenge
+	early       bool                                  // it did not wait for the welcome
 	credentials map[format.Address]*format.Credential // the writing goroutine's
 
 	mu     sync.Mutex

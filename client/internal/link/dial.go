@@ -8,6 +8,7 @@ import (
 	"net"
 
 	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/greet"
@@ -33,7 +34,9 @@ func (c *conn) serve(ctx context.Context) error {
 	defer context.AfterFunc(c.holder.Lasts, c.closeSocket)() // the next dial finds the seat's new holder
 	context.AfterFunc(ctx, c.closeSocket)
 	c.line.watch = func() { c.pool.With(func(*pool.Pool) { c.state.Receiving() }) }
-	c.pool.With(func(*pool.Pool) { c.state.Opened() })
+	if !c.early {
+		c.pool.With(func(*pool.Pool) { c.state.Opened() })
+	}
 	go c.write()
 	return c.read()
 }
@@ -48,7 +51,7 @@ func (c *conn) connect(ctx context.Context) error {
 	first := int(c.pool.seed.Add(1) >> 1)
 	for i := range addresses {
 		err = c.connectTo(ctx, addresses[(first+i)%len(addresses)])
-		if err == nil {
+		if err == nil || c.early { // the pool takes an open connection for one node's
 			break
 		}
 	}
@@ -87,10 +90,20 @@ func (c *conn) connectTo(ctx context.Context, address string) (err error) {
 	return err
 }
 
+// greet says hello, and waits for the welcome unless the pool will send its requests without.
 func (c *conn) greet() error {
 	c.socket.SetReadLimit(wire.MaxFrame)
-	hello := &wire.Hello{Version: wire.ClientVersion, Network: c.pool.Network.ID, Token: &c.pool.access.Token}
-	if err := c.socket.Write(codec.Encode(hello)); err != nil {
+	hello := codec.Encode(&wire.Hello{Version: wire.ClientVersion, Network: c.pool.Network.ID, Token: &c.pool.access.Token})
+	if binding, direct := c.socket.Binding(); direct {
+		c.challenge = format.Challenge{Operator: uint8(c.state.Operator), Nonce: binding}
+		c.pool.With(func(*pool.Pool) { c.early = c.state.OpenEarly() })
+	}
+	if c.early {
+		// If this fails, so does the first read.
+		_ = c.socket.Gather(func() error { return errors.Join(c.socket.Write(hello), c.socket.Write(codec.Encode(c.firstFrame()))) })
+		return nil
+	}
+	if err := c.socket.Write(hello); err != nil {
 		return err
 	}
 	replies, err := c.readReplies()

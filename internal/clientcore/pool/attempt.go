@@ -150,6 +150,9 @@ func (a *Attempt) served() {
 
 // failed learns from a failure, and returns what to do about it, and the failure with its operator's name.
 func (a *Attempt) failed(cause error) (retry.Action, error) {
+	if cause == errUnheard { // it teaches no more than a dial that failed
+		return retry.Leave, cause
+	}
 	p, g := a.conn.pool, a.gate()
 	failure := fmt.Errorf("operator %d: %w", a.Operator, cause)
 	problem, declined := cause.(*wire.Problem)

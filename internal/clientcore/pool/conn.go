@@ -23,6 +23,8 @@ const (
 var (
 	errSilent = errors.New("it stopped answering")
 	errUnused = errors.New("the connection is no longer needed")
+	// errUnheard declines the requests that were sent behind a hello which the node turned away. The operator's err says why.
+	errUnheard = &wire.Problem{Reason: wire.NotReady, Detail: "the node turned the connection away before it read the request"}
 )
 
 // A Socket is the driver's end of a Conn. Its methods must not block, or call the pool.
@@ -56,6 +58,7 @@ type Conn struct {
 	receiving time.Time // when a part of a long reply last came
 	used      time.Time
 
+	early   bool // it is open, and its Welcome has yet to come
 	granted bool // the node has sent its first Grant
 
 	open  map[uint64]*Attempt
@@ -89,11 +92,36 @@ func (c *Conn) Reached() {
 	}
 }
 
+// OpenEarly says that the node has proved its key, and could be sent requests behind the hello. It reports whether
+// they will be. If so, Heard must be given the answer to the hello, and otherwise Opened follows a Welcome.
+//
+// Only a newcomer's first connection opens early. Any other is a spare, a replacement or a further try,
+// which should not take requests from a node that is known to serve, or hide that this one does not.
+func (c *Conn) OpenEarly() bool {
+	p := c.pool
+	if c.closed || p.opened || p.Bulk {
+		return false
+	}
+	c.early = true
+	c.Opened()
+	// The dials that lost are hung up on, so that a node which has not got to them yet spends nothing on them.
+	for _, o := range p.operators {
+		if o.dialing != nil && o.failures == 0 {
+			if o.dialing.began.Before(c.began) {
+				o.shun(time.Second)
+			}
+			o.dialing.Closed(errUnused)
+		}
+	}
+	return true
+}
+
 // Opened says that the node has welcomed the client.
 func (c *Conn) Opened() {
 	if c.closed {
 		return
 	}
+	c.pool.opened = true
 	p, o := c.pool, c.owner
 	if o.failures > 0 {
 		o.cameBack(p.since(o.downSince))
@@ -120,7 +148,10 @@ func (c *Conn) closeIfDone() {
 }
 
 // Closed says that the dial or the connection has failed. No open request will be answered.
-func (c *Conn) Closed(cause error) {
+func (c *Conn) Closed(cause error) { c.close(cause, false) }
+
+// close leaves the open requests in doubt, unless the node has said that they went unheard.
+func (c *Conn) close(cause error, unheard bool) {
 	if c.closed {
 		return
 	}
@@ -149,7 +180,11 @@ func (c *Conn) Closed(cause error) {
 		o.dialEnded, o.err = p.Now, cause
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.open)) {
-		c.answer(id, nil, fmt.Errorf("the connection was lost: %s", cause.Error())) // a node's last words answer no request
+		if unheard {
+			c.answer(id, errUnheard, nil)
+		} else {
+			c.answer(id, nil, fmt.Errorf("the connection was lost: %s", cause.Error())) // a node's last words answer no request
+		}
 	}
 	p.wakeAll()
 }
@@ -168,9 +203,11 @@ func (c *Conn) Heard(reply wire.Reply, invalid error) {
 	c.hear()
 	o := c.owner
 	switch body := reply.Body.(type) {
+	case *wire.Welcome:
+		c.early = false
 	case *wire.Problem:
 		if reply.ID == 0 { // it is about the connection, which the node is closing
-			c.Closed(body)
+			c.close(body, c.early)
 			return
 		}
 	case *wire.Pong:

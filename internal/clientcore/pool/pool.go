@@ -69,6 +69,7 @@ type Pool struct {
 	timers    timers
 	serial    uint64 // of requests and timers
 	closed    bool
+	opened    bool // it has had a connection
 	writes    bool // it has sent a write, or is about to
 
 	hedges   float64 // the budget

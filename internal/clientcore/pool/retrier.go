@@ -258,7 +258,7 @@ func (r *retrier) hear(a *Attempt, answer Answer) {
 		return
 	}
 	r.task.take(a, answer)
-	if answer.Failure != nil {
+	if answer.Failure != nil && answer.Failure != errUnheard {
 		r.failed(a.Operator, answer.Failure, answer.Action)
 	}
 	if a.left == 0 {

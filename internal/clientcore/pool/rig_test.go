@@ -82,7 +82,12 @@ func (r *rig) serve(c *Conn) {
 		return
 	}
 	if c.owner.dialing == c && r.since(c.began) >= r.handshake+r.slower[c.Operator] {
-		c.Opened()
+		if !c.OpenEarly() {
+			c.Opened()
+		}
+	}
+	if c.early {
+		c.Heard(wire.Reply{Body: &wire.Welcome{}}, nil)
 	}
 	requests := r.sockets[c].requests
 	r.sockets[c].requests = nil

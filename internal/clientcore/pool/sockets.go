@@ -117,11 +117,19 @@ func (p *Pool) dropSurplus(winner *Conn) {
 func (c *Conn) grace() time.Duration {
 	grace := reachGrace
 	if c.roundTrip != 0 {
-		grace = max(handshakeGrace, 6*c.roundTrip)
+		steps := time.Duration(3) // TCP, TLS and the hello
+		if !c.pool.opened {
+			steps--
+		}
+		grace = max(handshakeGrace, steps*c.roundTrip*3/2)
 	}
 	grace = max(grace, c.pool.quickest()*2/3)
 	// Each earlier dial that hung makes it longer. Otherwise one slow handshake would set off four more, and on a slow line none would end.
-	for range min(c.hungBefore, 5) {
+	hung := c.hungBefore
+	if !c.pool.opened { // a newcomer may have met only operators that are down, and hangs up on the dials that lose
+		hung -= max(c.pool.minority()-1, 0)
+	}
+	for range min(hung, 5) {
 		grace *= 3
 	}
 	return grace

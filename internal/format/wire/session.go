@@ -2,8 +2,8 @@
 // nodes, with the checks that need no state.
 //
 // A connection opens with a Hello. A node answers a client's with a Replies
-// frame holding a Welcome or a Problem. After that the client sends Requests
-// frames and the node sends Replies frames. A peer sends only Envelopes,
+// frame holding a Welcome or a Problem. The client sends Requests frames, for which
+// it need not wait, and the node sends Replies frames. A peer sends only Envelopes,
 // and is answered only with empty frames, as heartbeats.
 package wire
 
@@ -71,7 +71,7 @@ func (m *Hello) Code(c *codec.Coder) {
 	}
 }
 
-// Welcome accepts a client. The client must check that the challenge names the operator it dialled.
+// Welcome accepts a client, and comes before the node takes any of its requests. The client must check that the challenge names the operator it dialled.
 type Welcome struct{ Challenge format.Challenge }
 
 // Code implements codec.Value.

@@ -78,7 +78,11 @@ func dismiss(conn *transport.Conn, problem *wire.Problem, handovers ...format.Ha
 	if conn.Write(wire.Dismissal(problem, handovers)) != nil {
 		return
 	}
-	if _, err := conn.Read(); errors.Is(err, transport.ErrTooLarge) {
+	var err error
+	for err == nil { // requests may have come behind the hello
+		_, err = conn.Read()
+	}
+	if errors.Is(err, transport.ErrTooLarge) {
 		time.Sleep(time.Second)
 	}
 }

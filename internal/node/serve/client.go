@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/node/admit"
 	"noterelay.example/noterelay/internal/transport"
@@ -44,16 +43,17 @@ type client struct {
 
 func (s *Server) serveClient(conn *transport.Conn, hello *wire.Hello, issuer *format.Tenure) {
 	c := &client{server: s, conn: conn, token: hello.Token, challenge: format.Challenge{Operator: s.Self.Operator}}
-	_, _ = rand.Read(c.challenge.Nonce[:]) // documented never to fail
+	var direct bool
+	if c.challenge.Nonce, direct = conn.Binding(); !direct {
+		_, _ = rand.Read(c.challenge.Nonce[:]) // documented never to fail
+	}
 	if problem := c.serve(issuer); problem != nil {
 		dismiss(conn, problem)
 	}
 }
 
-// welcome sends the challenge. If that fails, so does the next read.
-func (c *client) welcome() {
-	_ = c.conn.Write(codec.Encode(&wire.Replies{{Body: &wire.Welcome{Challenge: c.challenge}}}))
-}
+// welcome must be sent before any request is taken. A client that is dismissed without it knows that none was.
+func (c *client) welcome() wire.Reply { return wire.Reply{Body: &wire.Welcome{Challenge: c.challenge}} }
 
 // serve returns why the client is not admitted, or nil once its connection has ended.
 func (c *client) serve(issuer *format.Tenure) (problem *wire.Problem) {
@@ -67,9 +67,6 @@ func (c *client) serve(issuer *format.Tenure) (problem *wire.Problem) {
 		return problem
 	}
 	defer c.server.remove(c.id)
-	if !c.token.Bound() {
-		c.welcome()
-	}
 	defer c.expelWhenLapsed(issuer)()
 	if c.token.Expires != 0 {
 		defer time.AfterFunc(time.Until(c.token.Expires.Time()), func() { c.expel(expiredProblem()) }).Stop()
@@ -83,9 +80,15 @@ func (c *client) serve(issuer *format.Tenure) (problem *wire.Problem) {
 func (c *client) Begin() {
 	c.station.clients[c.id], c.attached = c, true
 	c.place = place{tenant: &c.share.tenant, evict: c.close}
+	if c.expelled.Load() {
+		c.write()
+		return
+	}
+	if !c.token.Bound() { // it leaves with the answers to what came behind the hello
+		c.queue(c.welcome())
+	}
 	c.takeAll(c.first)
 	c.first = nil
-	c.write() // it may have been expelled already
 }
 
 // End implements transport.Handler.

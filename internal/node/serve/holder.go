@@ -30,7 +30,7 @@ func (c *client) meetHolder() (first wire.Requests, problem *wire.Problem) {
 	}
 	deadline := time.AfterFunc(patience, func() { _ = c.conn.Close() })
 	defer deadline.Stop()
-	c.welcome()
+	_ = c.conn.Write(codec.Encode(&wire.Replies{c.welcome()})) // if that fails, so does the read
 	frame, err := c.conn.Read()
 	if err == nil && codec.Decode(frame, &first) == nil && len(first) > 0 {
 		key := first[0].Key
