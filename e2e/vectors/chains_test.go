@@ -126,6 +126,7 @@ func replies() []vector {
 		&wire.Claimed{Head: *chain, Account: &treasury}, chain, &wire.History{Stretch: *chain, Changes: [][]byte{{1}, {2, 3}}, Head: 2},
 		&format.Root{Account: treasury.ID(home), Leaves: []format.Leaf{chain.Headers[1].Leaf(home)}, Proof: chain.Certificate.Proof},
 		&wire.Fate{Consumed: true}, &wire.Health{Nodes: 1, Shards: 1024, Lag: 2, Deepest: 3, RootAge: 400, DiskFull: true},
+		&format.Challenge{Operator: 200, Nonce: format.Hash{1}},
 	} {
 		vectors = append(vectors, good(nameOf(body), encode(&wire.Replies{{ID: 1, Body: body}}), nil))
 	}

@@ -44,9 +44,14 @@ func browsers(handle func(*Conn)) http.Handler {
 		}
 		stop := context.AfterFunc(r.Context(), func() { _ = s.Close() })
 		defer stop()
-		handle(newConn(s, afterBuffer{buffered.Reader, stream}, stream, ws.StateServerSide, nil))
+		c := newConn(s, afterBuffer{buffered.Reader, stream}, stream, ws.StateServerSide, nil)
+		c.asksChallenge = r.URL.Query().Has("challenge")
+		handle(c)
 	})
 }
+
+// AsksChallenge reports whether a browser wants its challenge right behind the upgrade, since it has no Binding.
+func (c *Conn) AsksChallenge() bool { return c.asksChallenge }
 
 // afterBuffer reads what the HTTP server had read ahead, and then the stream itself.
 type afterBuffer struct {

@@ -37,6 +37,8 @@ type Conn struct {
 	side    ws.State
 	limit   atomic.Int64
 
+	asksChallenge bool
+
 	in       io.Reader
 	incoming incoming
 

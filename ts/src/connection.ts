@@ -34,6 +34,7 @@ export class Connection {
   closed: Error | undefined;
   /** What the node last granted. */
   grant: ReplyOf<"grant"> | undefined;
+  /** Resolves once requests may be sent, which is before the node has answered the hello. */
   readonly ready: Promise<void>;
 
   readonly #socket: Socket;
@@ -47,7 +48,8 @@ export class Connection {
   readonly #bulky = new Map<bigint, number>();
   #pinged = 0;
   #lastID = 0n;
-  #challenge: Uint8Array = new Uint8Array(); // its digest, once the node has greeted
+  #challenge: Uint8Array = new Uint8Array(); // its digest, once the node has sent it
+  #welcomed = false;
   readonly #credentials = new WeakMap<Key, Credential>();
   #ping: Promise<boolean> | undefined;
   #idle: ReturnType<typeof setTimeout> | undefined;
@@ -57,7 +59,7 @@ export class Connection {
     operator: number,
     url: string,
   ) {
-    const socket = (this.#socket = login.dial(url));
+    const socket = (this.#socket = login.dial(`${url}${url.includes("?") ? "&" : "?"}challenge`));
     socket.binaryType = "arraybuffer";
     socket.onopen = () => socket.send(encode(Hello, { version, network: login.network.id, token: login.token, peer: false }));
     socket.onmessage = (event) => this.#receive(event.data as ArrayBuffer);
@@ -77,7 +79,7 @@ export class Connection {
     }
     // Signing another operator's challenge would let this one log in there.
     check(
-      reply.type === "welcome" && reply.challenge.operator === operator,
+      (reply.type === "challenge" || reply.type === "welcome") && reply.challenge.operator === operator,
       "bad_reply",
       "the node sent no welcome in its operator's name",
     );
@@ -151,6 +153,12 @@ export class Connection {
     this.#tellNews();
   }
 
+  /** A node takes no request before its welcome. So without one, its last words decline all that were sent. */
+  #dismissed(problem: ReplyOf<"problem">): void {
+    if (!this.#welcomed) for (const { resolve } of this.#waiting.values()) resolve(problem);
+    this.close(new Problem(problem));
+  }
+
   #tellNews(): void {
     for (const resolve of this.#awaitingNews.splice(0)) resolve();
   }
@@ -192,11 +200,12 @@ export class Connection {
         this.grant = body;
         continue;
       }
+      this.#welcomed ||= body.type === "welcome";
       const waiter = this.#waiting.get(id);
       waiter?.answered?.();
       this.#waiting.delete(id);
       if (waiter) waiter.resolve(body);
-      else if (id === 0n && body.type === "problem") this.close(new Problem(body));
+      else if (id === 0n && body.type === "problem") this.#dismissed(body);
     }
     if (this.closed) return;
     this.#tellNews();

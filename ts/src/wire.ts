@@ -72,6 +72,7 @@ const Reply = union({
     peersMs: u16,
   }),
   found: struct({ consumed: bool, held: bool }),
+  challenge: struct({ challenge: f.Challenge }),
 });
 export type Reply = Of<typeof Reply>;
 export type ReplyOf<T extends Reply["type"]> = Extract<Reply, { type: T }>;

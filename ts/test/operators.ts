@@ -54,7 +54,7 @@ export class Operators {
   greet = (operator: number): Answer => ({ type: "welcome", challenge: { operator, nonce: new Uint8Array(32) } });
 
   readonly dial = (url: string): Socket => {
-    const operator = Number(url);
+    const operator = parseInt(url);
     this.dials++;
     let line = Promise.resolve();
     const emit = (handler: unknown, event: object) => void line.then(() => setImmediate(() => (handler as (event: object) => void)(event)));
@@ -63,10 +63,12 @@ export class Operators {
       else if (body !== "silence") emit(socket.onmessage, { data: encode(Replies, [{ id, body }]).buffer });
     };
     let greeted = false;
+    let greeting: Answer = "silence";
     const send = (frame: Uint8Array) => {
       if (frame.length > 10 * this.bytesPerMs) line = new Promise((done) => setTimeout(done, frame.length / this.bytesPerMs));
-      if (!greeted) reply(0n, this.greet(operator));
-      for (const { id, key, body } of greeted ? decode(Requests, frame) : []) {
+      if (!greeted) reply(0n, greeting);
+      const dismissed = typeof greeting !== "string" && greeting.type === "problem";
+      for (const { id, key, body } of greeted && !dismissed ? decode(Requests, frame) : []) {
         reply(0n, this.grant(operator) ?? "silence");
         const note = body.type === "send" ? body.notes[0] : undefined;
         if (body.type === "fetch") reply(id, this.page(body.cursor));
@@ -77,7 +79,13 @@ export class Operators {
       greeted = true;
     };
     const socket: Socket = { binaryType: "blob", onopen: null, onmessage: null, onclose: null, onerror: null, send, close() {} };
-    setImmediate(() => emit(socket.onopen, {}));
+    setImmediate(() => {
+      greeting = this.greet(operator);
+      emit(socket.onopen, {});
+      const own = { operator, nonce: new Uint8Array(32) };
+      if (typeof greeting !== "string" && url.endsWith("?challenge"))
+        reply(0n, { type: "challenge", challenge: greeting.type === "welcome" ? greeting.challenge : own });
+    });
     return socket;
   };
 }

@@ -14,8 +14,10 @@ import {
   type Store,
 } from "../src/index.js";
 import { Chain } from "../src/chain.js";
+import { encode } from "../src/codec.js";
+import type { Socket } from "../src/connection.js";
 import { boundID, RecordChain, type IDRecord } from "../src/keyed.js";
-import { Reason } from "../src/wire.js";
+import { Reason, Replies } from "../src/wire.js";
 import { busy, Operators, problem, receiptOf, token, type Answer } from "./operators.js";
 import { alice, bob, description, home } from "./world.js";
 
@@ -210,6 +212,33 @@ test("nothing goes to a node that greets in another operator's name", async (t) 
   assert.equal((await wallet.send(undefined, payment)).outcome, "refused");
   assert.deepEqual(operators.attempts, []);
 });
+
+for (const [name, answers, outcome] of [
+  ["dismissed", [problem(Reason.denied)], "refused"],
+  ["cut off", [], "in_doubt"],
+  ["welcomed and then dismissed", [new Operators().greet(0), problem(Reason.denied)], "in_doubt"],
+] as const) {
+  test(`a note goes behind the hello, and is ${outcome} if the wallet is ${name}`, async (t) => {
+    const dial = (url: string): Socket => {
+      const tell = (body: Answer) =>
+        typeof body !== "string" &&
+        socket.onmessage?.call(socket as WebSocket, { data: encode(Replies, [{ id: 0n, body }]).buffer } as MessageEvent);
+      let frames = 0;
+      // The hello is answered only once the follow and the note have come.
+      const send = () =>
+        ++frames === 3 && setImmediate(() => (answers.forEach(tell), socket.onclose?.call(socket as WebSocket, {} as CloseEvent)));
+      const socket: Socket = { binaryType: "blob", onopen: null, onmessage: null, onclose: null, onerror: null, send, close() {} };
+      setImmediate(() => {
+        socket.onopen?.call(socket as WebSocket, {} as Event);
+        tell({ type: "challenge", challenge: { operator: parseInt(url), nonce: new Uint8Array(32) } });
+      });
+      return socket;
+    };
+    const wallet = new Wallet({ network: home, token, key: alice, store: memoryStore(), timeoutMs: briefly, dial });
+    t.after(() => wallet.close());
+    assert.equal((await wallet.send(undefined, payment)).outcome, outcome);
+  });
+}
 
 test("a revoked token is refused without waiting for the timeout", { timeout: 30_000 }, async (t) => {
   const { wallet, operators } = open(t);

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"crypto/rand"
 	"errors"
 	"time"
 
@@ -21,6 +22,7 @@ func (s *Server) Accept(conn *transport.Conn) {
 		defer proved()
 	}
 	deadline := time.AfterFunc(patience, func() { _ = conn.Close() })
+	challenge := s.challenge(conn)
 	frame, err := conn.Read()
 	if !deadline.Stop() || err != nil {
 		return
@@ -40,8 +42,21 @@ func (s *Server) Accept(conn *transport.Conn) {
 	default:
 		proved()
 		s.AwaitLists()
-		s.serveClient(conn, &hello, tenure)
+		s.serveClient(conn, hello.Token, challenge, tenure)
 	}
+}
+
+// challenge returns a connection's own challenge, which a client can know before its hello is answered.
+func (s *Server) challenge(conn *transport.Conn) format.Challenge {
+	nonce, direct := conn.Binding()
+	if !direct {
+		_, _ = rand.Read(nonce[:]) // documented never to fail
+	}
+	challenge := format.Challenge{Operator: s.Self.Operator, Nonce: nonce}
+	if conn.AsksChallenge() {
+		_ = conn.Write(codec.Encode(&wire.Replies{{Body: &challenge}})) // if that fails, so does the next read
+	}
+	return challenge
 }
 
 // greet reads a hello. It returns the tenure that the connection rests on: that of the peer's key, or of the key behind the token.

@@ -1,7 +1,6 @@
 package serve
 
 import (
-	"crypto/rand"
 	"sync/atomic"
 	"time"
 
@@ -41,12 +40,8 @@ type client struct {
 	told      int  // and has been told of this many
 }
 
-func (s *Server) serveClient(conn *transport.Conn, hello *wire.Hello, issuer *format.Tenure) {
-	c := &client{server: s, conn: conn, token: hello.Token, challenge: format.Challenge{Operator: s.Self.Operator}}
-	var direct bool
-	if c.challenge.Nonce, direct = conn.Binding(); !direct {
-		_, _ = rand.Read(c.challenge.Nonce[:]) // documented never to fail
-	}
+func (s *Server) serveClient(conn *transport.Conn, token *format.Token, challenge format.Challenge, issuer *format.Tenure) {
+	c := &client{server: s, conn: conn, token: token, challenge: challenge}
 	if problem := c.serve(issuer); problem != nil {
 		dismiss(conn, problem)
 	}
