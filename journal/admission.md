@@ -26,7 +26,7 @@ a node has one loop, so a small window in front of that loop is the slot.
 | Refusal | After 0.2 to 1 s by class. The wait that it names books the returns at twice the rate being served. |
 | Turn | Tasks, then 3 ms of peers' mail, then 2 ms of calls, or one batch if mail is left. |
 | Links | Each encodes on its own goroutine. Notices go first. Heartbeats come back over the same connection, which carries nothing else that way. |
-| Handshakes | One computes at a time for each four cores. A dialer that has hung up costs none. |
+| Handshakes | One computed at a time for each four cores. A dialer that has hung up costs none. They are now [admitted by cost](visits.md). |
 
 Fairness between tokens alone would do nothing for a gateway or a benchmark, whose thousands of connections share a token. Hence the third level.
 
@@ -87,7 +87,7 @@ A busy loop closes fewer rounds by itself: about 145 a second in these runs, aga
   The traces also showed that links held at most 17 MB and dropped little. So a link has only a cap on its memory.
 - **A second connection for heartbeats** would double the sockets of a network of 1,000 nodes.
 - **Last in, first out** would break a chain's order, and fair queueing already keeps light clients' waits short.
-- **A plain X25519 handshake** would save about a quarter of a handshake's CPU, by the profile. It would also give up the post-quantum key exchange.
+- **A plain X25519 handshake** would save about a quarter of a handshake's CPU, by the profile. It would also give up the post-quantum key exchange. Clients [later did](visits.md).
 
 ## What still limits a node
 

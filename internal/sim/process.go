@@ -135,7 +135,7 @@ func (p *Process) dial(conn *pool.Conn) pool.Socket {
 	s.exchange(func() {
 		s.open = true
 		if conn.OpenEarly() {
-			s.exchange(func() { conn.Heard(wire.Reply{Body: &wire.Welcome{}}, nil) })
+			conn.Heard(wire.Reply{Body: &wire.Welcome{}}, nil) // a simulated node turns no hello away
 		} else {
 			conn.Opened()
 		}
