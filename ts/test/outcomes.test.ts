@@ -220,16 +220,21 @@ for (const [name, answers, outcome] of [
 ] as const) {
   test(`a note goes behind the hello, and is ${outcome} if the wallet is ${name}`, async (t) => {
     const dial = (url: string): Socket => {
-      const tell = (body: Answer) =>
-        typeof body !== "string" &&
-        socket.onmessage?.call(socket as WebSocket, { data: encode(Replies, [{ id: 0n, body }]).buffer } as MessageEvent);
+      const emit = (handler: unknown, event = {}) => (handler as (event: object) => void)(event);
+      const tell = (body: Answer) => {
+        if (typeof body !== "string") emit(socket.onmessage, { data: encode(Replies, [{ id: 0n, body }]).buffer });
+      };
       let frames = 0;
-      // The hello is answered only once the follow and the note have come.
-      const send = () =>
-        ++frames === 3 && setImmediate(() => (answers.forEach(tell), socket.onclose?.call(socket as WebSocket, {} as CloseEvent)));
+      const send = () => {
+        if (++frames !== 3) return; // the hello is answered only once the follow and the note have come
+        setImmediate(() => {
+          answers.forEach(tell);
+          emit(socket.onclose);
+        });
+      };
       const socket: Socket = { binaryType: "blob", onopen: null, onmessage: null, onclose: null, onerror: null, send, close() {} };
       setImmediate(() => {
-        socket.onopen?.call(socket as WebSocket, {} as Event);
+        emit(socket.onopen);
         tell({ type: "challenge", challenge: { operator: parseInt(url), nonce: new Uint8Array(32) } });
       });
       return socket;
