@@ -86,10 +86,18 @@ func (o *operator) startDial(address string) {
 
 // Reached says that the node's machine has accepted the connection. A frozen node's does so too.
 func (c *Conn) Reached() {
-	if c.roundTrip == 0 {
-		c.roundTrip = max(c.pool.since(c.began), 1)
-		c.pool.wakeAll()
+	p := c.pool
+	if c.roundTrip != 0 || c.closed {
+		return
 	}
+	c.roundTrip = max(p.since(c.began), 1)
+	// A newcomer cannot tell a long line from a machine that is off, so it has dialled others. Those have cost no handshake yet.
+	for _, o := range p.operators {
+		if later := o.dialing; !p.opened && later != nil && later.roundTrip == 0 && later.began.After(c.began) {
+			later.Closed(errUnused)
+		}
+	}
+	p.wakeAll()
 }
 
 // OpenEarly says that the node has proved its key, and could be sent requests behind the hello. It reports whether

@@ -10,14 +10,15 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-func TestANewcomerPassesFrozenOperatorsAndKeepsOneSocket(t *testing.T) {
+func TestANewcomerPassesLostOperatorsAndKeepsOneSocket(t *testing.T) {
 	// Of a receipt's 150 ms, the write itself may need 60.
-	for frozen, limit := range map[set]time.Duration{0b1: 50 * time.Millisecond, 0b11: 90 * time.Millisecond} {
+	const one, two = 50 * time.Millisecond, 90 * time.Millisecond
+	for lost, limit := range map[[2]set]time.Duration{{0b1, 0}: one, {0, 0b1}: one, {0b11, 0}: two, {0b1, 0b10}: two, {0, 0b11}: two} {
 		r := newRig(t, 5, 5*time.Second)
-		r.frozen, r.handshake = frozen, 4*time.Millisecond
+		r.frozen, r.off, r.handshake = lost[0], lost[1], 4*time.Millisecond
 		began := r.Now
 		if v := r.send(); v.Err != nil || r.since(began) > limit || len(r.conns) != 1 {
-			t.Errorf("with operators %b frozen: %v after %v, with %d sockets", frozen, v.Err, r.since(began), len(r.conns))
+			t.Errorf("with operators %b frozen and off: %v after %v, with %d sockets", lost, v.Err, r.since(began), len(r.conns))
 		}
 	}
 }
@@ -27,6 +28,23 @@ func TestANewcomerDialsOnceForASlowHandshake(t *testing.T) {
 	r.slower = map[int]time.Duration{0: 33 * time.Millisecond}
 	if v := r.send(); v.Err != nil || len(r.sockets) != 1 {
 		t.Errorf("%v after %d dials", v.Err, len(r.sockets))
+	}
+}
+
+func TestANewcomerOnALongLineBeginsOneHandshake(t *testing.T) {
+	for _, roundTrip := range []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 150 * time.Millisecond} {
+		r := newRig(t, 5, 5*time.Second)
+		r.handshake = 4 * roundTrip // of which the rig takes a quarter to reach the machine
+		r.slower = map[int]time.Duration{0: -2 * roundTrip}
+		v, reached := r.send(), 0
+		for c := range r.sockets {
+			if c.roundTrip != 0 {
+				reached++
+			}
+		}
+		if v.Err != nil || reached != 1 {
+			t.Errorf("%v away: %v after %d handshakes", roundTrip, v.Err, reached)
+		}
 	}
 }
 

@@ -13,7 +13,8 @@ const (
 
 	// A dial has this long before the next operator is dialled as well.
 	reachGrace     = 80 * time.Millisecond // to reach the machine
-	handshakeGrace = 35 * time.Millisecond // and once it has, at the least, for the node's handshake
+	handshakeGrace = 25 * time.Millisecond // and once it has, at the least, for the node's welcome
+	newcomerGrace  = 35 * time.Millisecond // in place of both, until the client has had a connection
 
 	surplusDialEvery = time.Second      // for a client that has tried more operators than may be down
 	busyDialEvery    = 10 * time.Second // for one that holds all its sockets, and has been told "busy"

@@ -30,6 +30,7 @@ type rig struct {
 	slower    map[int]time.Duration // added to an operator's handshake, once its machine is reached
 	declining time.Duration         // that a Problem takes
 	frozen    set
+	off       set                                              // whose machines answer nothing
 	reply     func(operator int, body codec.Value) codec.Value // nil for no answer
 	grant     func(operator int) *wire.Grant                   // sent ahead of replies, if set
 	most      int                                              // sockets held at once
@@ -75,6 +76,9 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) serve(c *Conn) {
+	if r.off.has(c.Operator) {
+		return
+	}
 	if c.owner.dialing == c && r.since(c.began) >= r.handshake/4 {
 		c.Reached()
 	}

@@ -115,20 +115,15 @@ func (p *Pool) dropSurplus(winner *Conn) {
 
 // grace is how long a dial may take before another starts beside it, or in its place.
 func (c *Conn) grace() time.Duration {
-	grace := reachGrace
-	if c.roundTrip != 0 {
-		steps := time.Duration(3) // TCP, TLS and the hello
-		if !c.pool.opened {
-			steps--
-		}
-		grace = max(handshakeGrace, steps*c.roundTrip*3/2)
+	p, grace, hung := c.pool, reachGrace, c.hungBefore
+	switch {
+	case !p.opened: // a newcomer waits for no welcome, and may have met only operators that are down
+		grace, hung = max(newcomerGrace, 3*c.roundTrip), hung-max(p.minority()-1, 0)
+	case c.roundTrip != 0:
+		grace = max(handshakeGrace, 6*c.roundTrip)
 	}
-	grace = max(grace, c.pool.quickest()*2/3)
+	grace = max(grace, p.quickest()*2/3)
 	// Each earlier dial that hung makes it longer. Otherwise one slow handshake would set off four more, and on a slow line none would end.
-	hung := c.hungBefore
-	if !c.pool.opened { // a newcomer may have met only operators that are down, and hangs up on the dials that lose
-		hung -= max(c.pool.minority()-1, 0)
-	}
 	for range min(hung, 5) {
 		grace *= 3
 	}
