@@ -67,8 +67,10 @@ func (c *conn) connectTo(ctx context.Context, address string) (err error) {
 		if err != nil {
 			return nil, err
 		}
-		p.With(func(*pool.Pool) { c.state.Reached() })
-		c.line = &line{Conn: raw}
+		p.With(func(*pool.Pool) {
+			c.line = &line{Conn: raw}
+			c.state.Reached()
+		})
 		return c.line, nil
 	}
 	c.socket, c.holder, err = greet.Dial(ctx, connect, address, p.Network, operator)

@@ -20,7 +20,7 @@ type line struct {
 
 	reading, writing atomic.Bool
 	pings            atomic.Int32              // that are queued, and not written yet
-	pushed           atomic.Pointer[time.Time] // when a ping, or what was ahead of it, was last given to the system
+	pushed           atomic.Pointer[time.Time] // when a handshake, a ping, or what was ahead of that, was last given to the system
 }
 
 func (l *line) Read(p []byte) (int, error) {
@@ -39,7 +39,7 @@ func (l *line) Read(p []byte) (int, error) {
 }
 
 func (l *line) Write(p []byte) (int, error) {
-	if l.pings.Load() > 0 {
+	if l.pings.Load() > 0 || l.watch == nil { // it is watched once it is open
 		l.pushed.Store(new(time.Now()))
 	}
 	l.writing.Store(true)

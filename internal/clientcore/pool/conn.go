@@ -30,7 +30,7 @@ var (
 // A Socket is the driver's end of a Conn. Its methods must not block, or call the pool.
 type Socket interface {
 	Write(id uint64, key *format.Key, body codec.Value)
-	// Held returns when the client's own process last held up a ping or what the node has sent, or zero.
+	// Held returns when the client's own process last held up a handshake, a ping or what the node has sent, or zero.
 	Held() time.Time
 	Close()
 }

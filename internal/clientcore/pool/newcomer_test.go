@@ -48,6 +48,19 @@ func TestANewcomerOnALongLineBeginsOneHandshake(t *testing.T) {
 	}
 }
 
+func TestANewcomerThatIsShortOfCPUDoesNotBlameTheNode(t *testing.T) {
+	r := newRig(t, 5, 5*time.Second)
+	r.slower = map[int]time.Duration{0: 220 * time.Millisecond}
+	r.Post([]format.Note{{}}, false, func(int, Verdict) {})
+	for range 200 {
+		r.sockets[r.conns[0]].held = r.Now
+		r.run(time.Millisecond)
+	}
+	if r.run(100 * time.Millisecond); len(r.sockets) != 1 {
+		t.Errorf("it made %d dials", len(r.sockets))
+	}
+}
+
 func TestARequestBehindTheHelloIsRefusedOnlyOnTheNodesWord(t *testing.T) {
 	denied := wire.Problemf(wire.Denied, "revoked")
 	dismiss := func(c *Conn) { c.Heard(wire.Reply{Body: denied}, nil) }

@@ -103,14 +103,13 @@ func (o *operator) answers() bool { return o.conn != nil && o.conn.alive(heardWi
 
 // rouse pings or dials as needed, and reports whether the operator is ready or worth waiting for.
 func (o *operator) rouse() bool {
-	p := o.pool
 	if o.conn != nil {
 		return o.answers()
 	}
 	if o.mayDial(1) {
 		o.startDial("")
 	}
-	return o.dialing != nil && o.failures == 0 && p.since(o.dialing.began) < o.dialing.grace()
+	return o.dialing != nil && o.failures == 0 && !o.dialing.hangs()
 }
 
 // mayDial reports whether a dial may start, after this many backoffs if the last one failed.

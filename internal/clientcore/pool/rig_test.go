@@ -13,14 +13,17 @@ import (
 )
 
 // A keepingSocket keeps the requests that are written to it.
-type keepingSocket struct{ requests []wire.Request }
+type keepingSocket struct {
+	requests []wire.Request
+	held     time.Time
+}
 
 func (s *keepingSocket) Write(id uint64, _ *format.Key, body codec.Value) {
 	s.requests = append(s.requests, wire.Request{ID: id, Body: body})
 }
 
-func (*keepingSocket) Held() time.Time { return time.Time{} }
-func (*keepingSocket) Close()          {}
+func (s *keepingSocket) Held() time.Time { return s.held }
+func (*keepingSocket) Close()            {}
 
 // A rig runs a pool by hand, against operators that answer whatever reply returns.
 type rig struct {

@@ -57,7 +57,16 @@ func (c *Conn) cutOff() bool {
 	return p.searching() && o.conn == c && o.isUnable() && c.idle() && slices.ContainsFunc(p.operators, another)
 }
 
-func (c *Conn) hangs() bool { return c.owner.dialing == c && c.pool.since(c.began) >= c.grace() }
+func (c *Conn) hangs() bool { return c.owner.dialing == c && c.waited() >= c.grace() }
+
+// waited returns how long a dial has taken. A newcomer does not count what its own process took over the handshake.
+func (c *Conn) waited() time.Duration {
+	p := c.pool
+	if p.opened || c.roundTrip == 0 {
+		return p.since(c.began)
+	}
+	return min(p.since(c.began)-c.roundTrip, p.since(c.socket.Held())) + c.roundTrip
+}
 
 // idleAndUnwelcome gives way to one dial at a time, or dials of operators that are down would push out those that are up.
 func (c *Conn) idleAndUnwelcome() bool {

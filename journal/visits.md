@@ -1,0 +1,86 @@
+# A cheap visit
+
+## The problem
+
+A real wallet connects for each visit. That took five round trips: TCP, TLS, the WebSocket upgrade, the hello and the request. A node admitted
+400 handshakes a second for each core, whatever they cost, and clients dialled 1.9 times a visit under load. So with two operators lost,
+three nodes of 2 cores served about 2,300 visits a second.
+
+## The roofline
+
+Standard TLS 1.3 makes a node generate a key, derive a secret and sign. Times are from a 32-core virtual machine that other work crowded,
+where the same code ran up to twice as fast when it was quiet.
+
+| the least for one visit | a node's CPU | round trips |
+| --- | --- | --- |
+| A TCP connection with one request and one answer, measured | 40 µs | 2 |
+| P-256: the node's key, and the shared secret, by the profile | 63 + 96 µs | 1 |
+| Its Ed25519 signature, by the profile | 56 µs | |
+| **In all** | **255 µs** | **3** |
+
+So a core opens at most about 3,900 connections a second there. At 7,500 visits a second on three operators, that is 0.64 of a core each.
+A receipt needs the three round trips, one more to the slowest of a majority (25 ms), and an fsync. With disks and ticks at 35 ms, 90 of the 150 ms remain for
+getting past lost operators.
+
+## What each change gains
+
+A server on two cores ran `transport.Serve` with an echo. Another process made 1,200 connections of each kind, eight at a time, three times in turn.
+
+| connection | server's CPU, µs | round trips |
+| --- | --- | --- |
+| Before: X25519 with ML-KEM, the upgrade, and a wait for the welcome | 755, 808, 792 | 5 |
+| Only without the upgrade and the wait | 720, 704, 730 | 3 |
+| Only X25519 alone | 519, 560, 529 | 5 |
+| Only P-256 alone | 505, 499, 507 | 5 |
+| **Chosen: P-256, with no upgrade and no wait** | **450, 464, 415** | **3** |
+| Bare TCP | 40, 33, 48 | 2 |
+
+That is 1.8 times cheaper, and 1.7 times the roofline. The rest is flat: the key schedule, growing a stack, garbage and system calls.
+
+**P-256 alone gives up the post-quantum exchange.** Someone who records a client's traffic, and later has a quantum computer, could read its token and
+what operators see. Notes were never safe from that, since they are sealed with X25519. Forward secrecy against everyone else stays. Nodes keep ML-KEM among
+themselves, and accept it from any client that offers it.
+
+**No upgrade.** RFC 6455 forbids frames before the upgrade's answer, so a client leaves it out by ALPN. The upgrade stays for nodes, for plain WebSocket libraries,
+and so that another version is told to upgrade. A full node also falls back to it, so it says "full" before any request has left.
+
+**No wait for the welcome.** The challenge is the TLS channel binding of RFC 9266, to which both ends contribute. So a login is worthless on another connection.
+A browser cannot see that, and asks for its challenge to come right behind the upgrade, which makes four round trips of five.
+
+**"Refused" stays true,** because a node takes no request before its welcome. A dismissal without one declines them all. Any other end leaves them in doubt.
+The price is that a node which dies just after its handshake now leaves a request in doubt that would not have been sent yet.
+In Go only a client's first connection opens early: a spare or a replacement gains nothing by it.
+
+**Admission by cost.** New connections get half of the cores. Each is charged the time that its handshake held a turn to compute, and 150 µs for its socket.
+At the costs above that is about 1,100 a second for each core, where the cap was 400. It is more on a faster machine, and less for dearer handshakes.
+The price is that a storm of dials may take half of a node, where the cap was meant to allow a fifth. This change was not measured by itself.
+
+**Lost operators.** A newcomer gives each of its first two dials 35 ms, or three round trips, and does not count what its own process took over a handshake.
+It hangs up on the dials that lose, and a node skips a dialer that has hung up. In the pool's model it passes any one lost operator within 50 ms and any two within 90.
+Before, a frozen one cost 25 ms, a second 75 more, and one that accepted nothing 80. A frozen node is of that kind as soon as its backlog is full.
+
+## On five nodes
+
+The nodes and the load shared four cores of the crowded machine, so trust the CPU and the dials more than the times. Operators were up to 25 ms apart.
+Runs took 5 s, in turn. "Lost" is one killed and one frozen, which makes 1.5 dials a visit the least while it lasts. These runs came before the rule on a client's own delays.
+
+| visits | | dials a visit | nodes' CPU a note, µs | ack p99, ms |
+| --- | --- | --- | --- | --- |
+| Opaque notes, 1,000/s | before | 1.88, 1.83, 2.27 | 3,152; 3,040; 4,617 | 3,688; 3,015; 6,550 |
+| | after | 1.12, 1.00, 1.07 | 1,941; 1,930; 1,831 | 162, 82, 177 |
+| The same at 300/s, two lost | before | 1.41, 1.41, 1.39 | 3,655; 4,037; 4,050 | 66, 67, 67 |
+| | after | 1.41, 1.40, 1.40 | 3,495; 3,491; 3,776 | 76, 76, 78 |
+| The mix of `visits.json` at 200/s, two lost | before | 1.88, 1.71, 1.88 | 6,451; 6,653; 6,797 | 116, 108, 143 |
+| | after | 2.58, 2.34, 2.48 | 6,569; 6,448; 6,720 | 123, 117, 149 |
+
+- The first pair is at the edge of those four cores, where second dials fed an overload. At low rates a node's rounds cost far more than its handshakes.
+- Passing a frozen operator takes 10 ms longer, which is the price of the longer head start.
+- Dials rose in the last pair. They include the funding before the clock, when 1,500 wallets start at once in one starved process, and take over 35 ms to connect at all.
+- At 3,500/s with two lost, both builds collapsed on those four cores, and the checker called both `stalled`. In one run each, 4,608 of 21,000 notes were saved after, and 6,808 before. The cause was not traced.
+
+## Not built
+
+- **Session tickets.** Go resumes only with a new key exchange, which saved a fifth (400 µs against 496), and a newcomer has no ticket. TLS 1.2's tickets cost 118 µs, but give up forward secrecy.
+- **TLS early data** would save a round trip, but can be replayed, and a call must arrive at most once.
+- **Dialling two operators at once** passes a frozen one for nothing, and doubles everybody's handshakes.
+- **A shorter head start in browsers.** A WebSocket does not show when the machine was reached, so 35 ms would double the handshakes of most. They still wait 250 ms, and miss the target if their first operator is frozen.
