@@ -193,7 +193,11 @@ func TestAnUnrecordedPayoutThatItsBanksHeirSendsOnGoesToSuspense(t *testing.T) {
 	})
 	claim := seal.Content{Asset: "USD", Amount: 100, Memo: []byte("in place of desk " + bank.Address().String() + ": no"), Route: back.route}
 	ours.extend(stranger, format.Public{}, seal.OutputKey{}, heir.Address(), claim)
-	ours.receive(heir, 2)
+	ours.inbox(heir, 2)
+	ours.eventually("both are consumed", func() bool { // the return waits while a bounce may still come
+		ours.receive(heir, 0)
+		return len(ours.inbox(heir, 0)) == 0
+	})
 	entry := ours.expectBooks(heir, 2*deposit-100, 0, 100)[0]
 	try.OK(t, ours.settle(heir, entry, client.Decision{To: client.ToBalance}))
 	ours.expectBooks(heir, 2*deposit, 0, 0)
