@@ -28,18 +28,26 @@ func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 
 // Disclose opens the sub-root of key's leaf in root, for an auditor.
 func (c *Client) Disclose(ctx context.Context, key Key, root *Root) (*Disclosure, error) {
-	i := slices.IndexFunc(root.Leaves, func(leaf Leaf) bool { return leaf.Partition == key.Address() })
-	if i < 0 {
-		return nil, invalid(fmt.Errorf("the root has no leaf for %s", key.Address()))
+	leaf, err := leafOf(root, key)
+	if err != nil {
+		return nil, err
 	}
-	if root.Leaves[i].Number == 0 {
+	if leaf.Number == 0 {
 		return &Disclosure{Partition: key.Address()}, nil
 	}
-	e, err := c.rebuild(ctx, key, root.Leaves[i].Number, nil)
+	e, err := c.rebuild(ctx, key, leaf.Number, nil)
 	if err != nil {
 		return nil, err
 	}
 	return ledger.Disclose(c.net, key, &e.Header, e.Balances), nil
+}
+
+func leafOf(root *Root, key Key) (Leaf, error) {
+	i := slices.IndexFunc(root.Leaves, func(leaf Leaf) bool { return leaf.Partition == key.Address() })
+	if i < 0 {
+		return Leaf{}, invalid(fmt.Errorf("the root has no leaf for %s", key.Address()))
+	}
+	return root.Leaves[i], nil
 }
 
 // rebuild returns key's header and balances after a transition, or for 0 the last, from the key alone.

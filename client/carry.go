@@ -39,7 +39,7 @@ func (d *draft) oweCarried(out Outgoing) error {
 		return errCarryNeedsDesk
 	}
 	amount, _ := upgrade.CarriedIn(out.Memo)
-	upgrade.Carry(books{d}, Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}, &d.Balances)
+	upgrade.Carry(books{d}, upgrade.CarriedFor(d.key.Address(), out.ID), Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}, &d.Balances)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/statestore"
@@ -22,6 +23,8 @@ type conversion struct {
 	plan *upgrade.Plan // nil if the chain needed no survey
 	due  bool
 	step int // the next
+
+	paid sync.Map // whether a transition with no tags paid, by its number; for any goroutine
 }
 
 // books lends a draft's register to the package upgrade.
@@ -30,12 +33,13 @@ type books struct{ d *draft }
 func (b books) Get(key string) []byte        { return b.d.get(key) }
 func (b books) Set(key string, value []byte) { b.d.set(key, value) }
 
-// mustSurvey reports a chain that may need converting. A wallet's does only for what its folder has of the first release.
+// mustSurvey reports a chain that may need converting. A wallet's does only for what its folders have of the first release.
 func (w *Writer) mustSurvey(desk bool) bool {
-	if w.options.Opaque || !desk && w.State().Number == 0 {
+	named := len(w.options.EarlierStates) > 0
+	if w.options.Opaque || !desk && !named && w.State().Number == 0 {
 		return false
 	}
-	if version, err := w.book.register.Get(upgrade.VersionKey); version != nil || err != nil || desk {
+	if version, err := w.book.register.Get(upgrade.VersionKey); version != nil || err != nil || desk || named {
 		return version == nil
 	}
 	first, err := w.book.eventAfter(w.Trimmed())
@@ -69,20 +73,34 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 		}
 	}
 	asked := account == nil
-	add := func(h *Header, sealed []byte, committed bool) (err error) {
-		change, _ := ledger.OpenChange(net, w.key, h, sealed) // a thief's may make no sense
-		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil), Edits: editsOf(change)}
-		if !committed { // it may yet be, or be dropped, so it counts only as a payment to someone unknown
-			t.Edits = map[string][]byte{ledger.TagsKey(h.Number): t.Edits[ledger.TagsKey(h.Number)]}
-		} else if t.IsEarlier() {
-			t.Outputs, err = outputsOf(net, h, folders)
-		}
-		if err == nil && t.IsEarlier() && !asked {
+	ask := func(needed bool) (err error) {
+		if needed && !asked {
 			s.Unjoined, err = w.client.unjoined(ctx, s.Account)
 			asked = true
 		}
+		return err
+	}
+	add := func(h *Header, sealed []byte, committed bool) (err error) {
+		change, _ := ledger.OpenChange(net, w.key, h, sealed) // a thief's may make no sense
+		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil), Edits: editsOf(change)}
+		t.Used = func(id string) bool {
+			key := payoutKey(net, id)
+			payouts, _ := change.AllPayouts(h.Number) // likewise
+			return slices.ContainsFunc(payouts, func(p ledger.PastPayout) bool { return p.Key == key && !p.Refuses() })
+		}
+		if !committed { // it may yet be, or be dropped, so it counts only as a payment to someone unknown
+			t.Edits = map[string][]byte{ledger.TagsKey(h.Number): t.Edits[ledger.TagsKey(h.Number)]}
+		} else if t.IsEarlier() || s.PaidUntagged() {
+			err = addNotes(net, &t, h, folders)
+		}
+		if err == nil {
+			err = ask(t.IsEarlier())
+		}
 		s.Add(t)
 		return err
+	}
+	if err == nil {
+		err = ask(len(s.Departed) > 0)
 	}
 	if err == nil {
 		err = w.eachTransition(ctx, head, add)
@@ -128,20 +146,34 @@ func (w *Writer) openEarlierStates(ctx context.Context) (folders []statestore.St
 	return folders, nil
 }
 
-// outputsOf returns a transition's outputs, if any of the folders shows them.
-func outputsOf(net *Network, h *Header, folders []statestore.Store) (outputs []upgrade.Output, _ error) {
-	for i := 0; i < len(folders) && len(outputs) == 0; i++ {
+// addNotes gives a transition its outputs and the returns that it dropped, if any of the folders shows them.
+func addNotes(net *Network, t *upgrade.Transition, h *Header, folders []statestore.Store) error {
+	for i := 0; i < len(folders) && len(t.Outputs) == 0; i++ {
 		var e Event
 		if _, err := get(folders[i], numbered(eventPrefix, h.Number), e.code); err != nil {
-			return nil, err
+			return err
 		} else if e.Hash != h.Hash(net) {
 			continue
 		}
 		for _, out := range e.outputs() {
-			outputs = append(outputs, upgrade.Output{Note: *out.id, To: out.To, Asset: out.Asset, Amount: out.Amount, Route: out.route})
+			t.Outputs = append(t.Outputs, upgrade.Output{Note: *out.id, To: out.To, Asset: out.Asset, Amount: out.Amount, Route: out.route})
+		}
+		for _, note := range e.Received {
+			if note.Returns != nil && !note.Direct() && lacksProof(note.Discarded) {
+				t.Dropped = append(t.Dropped, returnIn(&note, note.Discarded == reasonAlreadySpent))
+			}
 		}
 	}
-	return outputs, nil
+	return nil
+}
+
+// lacksProof reports the refusals of a return that an earlier release's missing records can cause.
+func lacksProof(refusal string) bool {
+	return refusal == reasonNeverPaid || refusal == reasonAlreadySpent
+}
+
+func returnIn(note *Incoming, proved bool) upgrade.Return {
+	return upgrade.Return{Note: note.ID, From: note.From, Asset: note.Asset, Amount: note.Amount, Route: note.Route, Bounce: note.Stamp.IsBounce(), Proved: proved}
 }
 
 // storedOutput finds an output in this folder's events. The first two releases recorded no salt, so nothing else says what a bounce of theirs holds.
@@ -154,6 +186,27 @@ func (b *book) storedOutput(origin *Origin) (_ output, known bool) {
 		return outputs[origin.Index], true
 	}
 	return output{}, false
+}
+
+// markUntagged marks a return to a wallet that names a payment of the first release, while no folder has given that its tags.
+// A wallet has no suspense, so the note waits for the folder that paid. It runs outside the loop.
+func (w *Writer) markUntagged(ctx context.Context, note *Incoming) {
+	origin := note.Returns
+	if origin == nil || w.account.Load() != nil || w.options.Opaque || note.Direct() || note.Route != (Route{Returns: origin}) ||
+		origin.Partition != w.key.Address() || origin.Number == 0 || origin.Number > w.State().Number || w.readRecord(ledger.TagsKey(origin.Number)) != nil {
+		return
+	}
+	paid, known := w.duties.conversion.paid.Load(origin.Number)
+	if !known {
+		page, err := w.client.readChain(ctx, w.key, wire.ReadChain{Partition: origin.Partition, From: origin.Number}, origin.Number)
+		if err != nil {
+			note.postponeOn(err)
+			return
+		}
+		paid = page.Stretch.Headers[0].PaidHash != format.PaidHash(w.client.net, nil)
+		w.duties.conversion.paid.Store(origin.Number, paid)
+	}
+	note.untagged = paid == true
 }
 
 // unjoined returns the keys that an account lists, and whose chains are not bound to it.
@@ -250,16 +303,13 @@ func (w *Writer) checkConverted(ctx context.Context) error {
 
 // doubt takes up a return that takeBack has turned down. If an earlier release explains it, it is credited after all, or goes to suspense.
 func (d *draft) doubt(note *Incoming, refusal string) (reason string) {
-	if !slices.Contains([]string{reasonNeverPaid, reasonAlreadySpent}, refusal) || d.account == nil || d.opaque || note.Direct() ||
+	if !lacksProof(refusal) || d.account == nil || d.opaque || note.Direct() ||
 		note.For != nil && (Payment{To: note.For.Partition}).Check() != nil {
 		return refusal
 	}
 	origin := note.Returns
-	r := upgrade.Return{
-		Note: note.ID, From: note.From, Asset: note.Asset, Amount: note.Amount, Route: note.Route,
-		Own: origin.Partition == d.key.Address(), Bounce: note.Stamp.IsBounce(),
-		Colleague: !d.fromOutside(note), Listed: d.isColleague(note.From), CouldDeposit: d.isBank(note.Stamp.Partition),
-	}
+	r := returnIn(note, false)
+	r.Own, r.Colleague, r.CouldDeposit = origin.Partition == d.key.Address(), !d.fromOutside(note), d.isBank(note.Stamp.Partition)
 	if r.Own {
 		r.Proved, r.NoTags = refusal == reasonAlreadySpent, d.get(ledger.TagsKey(origin.Number)) == nil
 	} else {

@@ -144,7 +144,7 @@ func (d *draft) consume(note *Incoming) bool {
 	default:
 		note.Discarded = d.creditIfTrusted(note)
 	}
-	if d.awaitsRoom(note) {
+	if d.awaitsRoom(note) || note.untagged && note.Discarded == reasonNeverPaid {
 		note.postponed, d.postpones = true, true
 		return false
 	}

@@ -35,6 +35,27 @@ func TestAPaymentToADeskThatJoinsLaterLeavesNoDebt(t *testing.T) {
 	try.OK(t, tr.client.CheckWoundUp(t.Context(), payer))
 }
 
+func TestAPayeeThatJoinsLeavesAnEarlierRootsDebtAlone(t *testing.T) {
+	tr, newcomer := newTreasury(newWorld(t), 2), client.GenerateKey()
+	payer := tr.desks[0]
+	rootWith := func(account *client.Account, desk client.Key) (root *client.Root) {
+		tr.eventually("the root", func() bool {
+			root = try.Value(tr.client.Root(t.Context(), payer, account))
+			return root.Number(account.Index(desk.Address())) == tr.head(desk)
+		})
+		return root
+	}
+	tr.pay(payer, usd(newcomer, 400))
+	before := rootWith(tr.account, payer)
+	account := tr.add(newcomer)
+	tr.receiveWith(newcomer, client.WriterOptions{Account: account, Credit: &client.Policy{}}, 1)
+	for root, want := range map[*client.Root]uint64{before: 400, rootWith(account, newcomer): 0} {
+		if owed := try.Value(tr.client.OwedAt(t.Context(), payer, root)); !owed.Of("USD").Equals64(want) {
+			t.Errorf("the desk owed %v, want %d", owed, want)
+		}
+	}
+}
+
 func TestADeskCannotSpendAgainWhatItWasPaidBeforeItJoined(t *testing.T) {
 	tr, newcomer := newTreasury(newWorld(t), 2), client.GenerateKey()
 	payer := tr.desks[0]
@@ -64,5 +85,5 @@ func TestAWalletThatIsNamedAsADeskStillSpendsItsMoneyOnce(t *testing.T) {
 	}
 	tr.settleUntil(deposit+350, shop)
 	tr.returnTo(desk, wallet, returnOf(wages))
-	tr.expectBooks(desk, deposit-350, 0, 50) // a listed key may have spent an earlier release's money
+	tr.expectBooks(desk, deposit-350, 0, 0)
 }

@@ -100,6 +100,8 @@ type Incoming struct {
 	sentOn bool      // that return had been sent on already, so From is not who paid the money
 	// givenUp says that From's heir wrote it, and that only a sum in the register shows the payment.
 	givenUp bool
+	// untagged says that only another state folder can prove this return to a wallet.
+	untagged bool
 	// listed says that an Accept from AcceptFrom names its sender.
 	listed bool
 	// postponed says that it cannot be judged yet, for want of an answer or of a key. It waits in the mailbox.
@@ -118,7 +120,7 @@ func (n *Incoming) postponeOn(err error) {
 
 // booked drops what only the booking needed.
 func (n *Incoming) booked() {
-	n.asSent, n.resend, n.sentOn, n.givenUp, n.postponed = nil, nil, false, false, false
+	n.asSent, n.resend, n.sentOn, n.givenUp, n.untagged, n.postponed = nil, nil, false, false, false, false
 }
 
 // Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.

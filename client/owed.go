@@ -13,6 +13,19 @@ import (
 // Owed returns what a desk owed to all wallets together after its transition number. A payee that has since joined the account is none,
 // nor is a bank of the roster that the transition follows. It reads the chain from the archive before that, and does not disturb a running writer.
 func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, error) {
+	return c.owed(ctx, key, number, nil)
+}
+
+// OwedAt is Owed at a root. A payee that had not joined by then is still a wallet, so a saved root keeps its total.
+func (c *Client) OwedAt(ctx context.Context, key Key, root *Root) (Balances, error) {
+	leaf, err := leafOf(root, key)
+	if err != nil {
+		return nil, err
+	}
+	return c.owed(ctx, key, leaf.Number, root)
+}
+
+func (c *Client) owed(ctx context.Context, key Key, number uint64, root *Root) (Balances, error) {
 	if number == 0 {
 		return nil, nil
 	}
@@ -44,6 +57,11 @@ func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, er
 	void, err := c.findVoidDebts(ctx, key, func(prefix string) (bool, error) { return creditors[prefix], nil })
 	if err != nil {
 		return nil, err
+	}
+	if root != nil {
+		void = slices.DeleteFunc(void, func(prefix string) bool {
+			return !slices.ContainsFunc(root.Leaves, func(leaf Leaf) bool { return leaf.Number > 0 && ledger.OwedKey(leaf.Partition, "") == prefix })
+		})
 	}
 	account, err := c.AccountOf(ctx, key)
 	if err != nil {

@@ -210,6 +210,7 @@ func (w *Writer) interpret(ctx context.Context, a *arrivals) error {
 		if note.Stamp.IsBounce() && !w.options.Opaque {
 			w.openBounce(a.sealed[i], note)
 		}
+		w.markUntagged(ctx, note)
 		w.judgeBequest(ctx, note)
 		w.awaitBequest(ctx, note, known)
 		w.resolveStandIn(ctx, note, known)

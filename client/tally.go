@@ -3,14 +3,19 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
+
+const questionsAtOnce = 32
 
 type (
 	// A Debt is an amount of one asset between a desk and a key outside its account.
@@ -50,7 +55,7 @@ func debtsOrInvalid(debts []Debt, err error) ([]Debt, error) {
 // that may count, since a missing credit would let a wallet spend its money twice.
 func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error) {
 	flows, seen := make([][]upgrade.Flow, head+1), make([]bool, head+1)
-	tally := new(Tally)
+	tally, returned := new(Tally), map[returnedNote]bool{}
 	for _, records := range folders {
 		tally.Desk = records.key.Address()
 		for e, err := range records.Events(0) {
@@ -61,6 +66,10 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 				seen[e.Number] = true
 				flows[e.Number] = e.flows(account)
 				tally.Messages = append(tally.Messages, e.carriedIDs(records.client.net)...)
+				tally.Shares = append(tally.Shares, e.shares()...)
+				for _, note := range e.Received {
+					noteReturn(returned, &note)
+				}
 			}
 		}
 	}
@@ -72,13 +81,73 @@ func TallyOf(account *Account, head uint64, folders ...*Records) (*Tally, error)
 	if missing := slices.Index(seen[1:], false); missing >= 0 {
 		return nil, invalid(fmt.Errorf("no state folder that was given has the notes of transition %d", missing+1))
 	}
-	tally.Sum(slices.Concat(flows...))
+	all := slices.Concat(flows...)
+	if len(folders) > 0 && len(account.Partitions) > 1 {
+		if err := folders[0].markUnspendable(all, returned, head); err != nil {
+			return nil, err
+		}
+	}
+	tally.Sum(all)
 	if len(folders) > 0 {
 		if err := folders[0].finish(tally, head); err != nil {
 			return nil, err
 		}
 	}
 	return tally, nil
+}
+
+type returnedNote struct {
+	by   Address
+	note NoteID
+}
+
+func noteReturn(returned map[returnedNote]bool, note *Incoming) {
+	if note.Returns != nil {
+		returned[returnedNote{note.From, note.Returns.Note}] = true
+	}
+}
+
+// markUnspendable marks the payments that wait or have come back. A note goes from the wallet's mailbox
+// through the desk's into its chain, so this looks in that order. Returned has those up to transition head.
+func (r *Records) markUnspendable(flows []upgrade.Flow, returned map[returnedNote]bool, head uint64) error {
+	ctx := context.Background()
+	group, asking := errgroup.WithContext(ctx)
+	group.SetLimit(questionsAtOnce)
+	legs := map[*upgrade.Flow]*Leg{}
+	for i := range flows {
+		if f := &flows[i]; f.Paid {
+			legs[f] = &Leg{Part: Part{Via: f.Wallet, NoteID: f.Note}, To: f.Wallet, Number: f.Number, Index: f.Index}
+			group.Go(func() error {
+				consumed, err := r.client.Consumed(asking, f.Wallet, f.Note)
+				f.Unspendable = !consumed
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil || len(legs) == 0 {
+		return err
+	}
+	for note, err := range r.client.Inbox(ctx, r.key) {
+		if err != nil {
+			return err
+		}
+		noteReturn(returned, &note)
+	}
+	err := r.client.findCreditedReturns(ctx, r.key, head, slices.Collect(maps.Values(legs)))
+	for f, leg := range legs {
+		f.Unspendable = f.Unspendable || leg.Fate == Returned || returned[returnedNote{f.Wallet, f.Note}]
+	}
+	return err
+}
+
+// shares returns the debts that the event carried over.
+func (e *Event) shares() (shares []upgrade.Share) {
+	for _, out := range e.Paid {
+		if amount, said := upgrade.CarriedIn(out.Memo); said && strings.HasPrefix(out.ID, carryIDPrefix) {
+			shares = append(shares, upgrade.Share{Desk: upgrade.CarriedFor(e.Partition, out.ID), Debt: Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}})
+		}
+	}
+	return shares
 }
 
 // markIdle marks the missing transitions that the chain shows to add nothing to a tally, up to the first that may.
@@ -119,9 +188,10 @@ func (e *Event) flows(account *Account) (flows []upgrade.Flow) {
 			flows = append(flows, upgrade.Flow{Debt: Debt{Wallet: note.From, Asset: note.Asset, Amount: note.Amount}})
 		}
 	}
-	for _, out := range e.Paid {
+	for i, out := range e.Paid {
 		if e.firstRelease && account.Index(out.To) < 0 {
-			flows = append(flows, upgrade.Flow{Debt: Debt{Wallet: out.To, Asset: out.Asset, Amount: out.Amount}, Paid: true})
+			debt := Debt{Wallet: out.To, Asset: out.Asset, Amount: out.Amount}
+			flows = append(flows, upgrade.Flow{Debt: debt, Paid: true, Note: out.NoteID, Number: e.Number, Index: uint16(i)})
 		}
 	}
 	return flows

@@ -25,6 +25,18 @@ func (w *Writer) ShowOutputs(h Header, outputs ...Outgoing) error {
 	return w.book.write(put(numbered(eventPrefix, h.Number), e.code))
 }
 
+// ShowDropped has this folder show a transition that consumed returns, and credited none for want of a tag or of a debt.
+func (w *Writer) ShowDropped(h Header, tagged bool, notes ...Incoming) error {
+	for i := range notes {
+		notes[i].Stamp, notes[i].Discarded = &Stamp{Partition: notes[i].From, Number: 1}, reasonNeverPaid
+		if tagged {
+			notes[i].Discarded = reasonAlreadySpent
+		}
+	}
+	e := &Event{Header: h, Hash: h.Hash(w.client.net), Received: notes}
+	return w.book.write(put(numbered(eventPrefix, h.Number), e.code))
+}
+
 // FinishTally adds to a tally what the chain of a desk that has left shows.
 func (c *Client) FinishTally(ctx context.Context, key Key, t *Tally) error {
 	head, err := c.Head(ctx, key, key.Address())

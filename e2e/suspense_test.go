@@ -69,15 +69,19 @@ func TestReturnsThatNothingCoversAreShownApartAndSettledOnce(t *testing.T) {
 
 	c.carryOver()
 	c.holds(payroll, before+130)
-	owed := objects[struct{ Owed map[string]string }](t, c.discloseNow(payroll))[0].Owed
-	equal(t, "what Alice and the page are owed", owed["USD"], fmt.Sprint(1000+800-100)) // the shop has paid Alice more than she spent there
+	// Alice has not collected the shop's 300, so the 200 that she spent there were wages.
+	for desk, want := range map[string]int{payroll: 1000 - 200 + 800 - 100, shop: 300} {
+		owed := objects[struct{ Owed map[string]string }](t, c.discloseNow(desk))[0].Owed
+		equal(t, "what "+desk+" owes", owed["USD"], fmt.Sprint(want))
+	}
 }
 
 func (c *cooperative) discloseNow(desk string) string {
 	c.settle()
-	c.as(desk, "save root", "--out", "now.root").exits(0)
-	c.as(desk, "disclose", "--root", "now.root", "--out", "now").exits(0)
-	return c.client("verify", "--account", "net/treasury.toml", "--root", "now.root", "now").exits(0).stdout
+	root, disclosure := desk+".root", desk+".now"
+	c.as(desk, "save root", "--out", root).exits(0)
+	c.as(desk, "disclose", "--root", root, "--out", disclosure).exits(0)
+	return c.client("verify", "--account", "net/treasury.toml", "--root", root, disclosure).exits(0).stdout
 }
 
 func TestAnEditedTallyIsReadStrictly(t *testing.T) {

@@ -40,6 +40,20 @@ A desk's first claim reads its chain once, with the folder's events, and writes 
 Wallets are converted only if their folder has events of the first release, since nothing else in a wallet's chain lacks a record. The tests in `e2e/` open what all four releases
 wrote, and all the money comes back with nothing to settle.
 
+## What a second look found
+
+A search for ways to lose or create money across an upgrade found eight, with the released programs. The random test had missed them all: it has one desk, and gives the carry-over the right sum.
+They came from four gaps.
+
+| The gap | What happened | The rule now |
+| --- | --- | --- |
+| A tally knew nothing of returns | Spending was charged to the first desk, even if the wallet had never collected its payment. The return then came to a desk that owed nothing, while another owed that money: 200 became 300. | Spending is charged last to a payment that waits or has come back. Counting only returns was not enough, since one can come after the carry-over. So the tally asks the operators about each payment. That makes tallies differ over time, so they also state the shares that are carried over, and those stand. |
+| A return did not always lower the right debt | A bounce with no amount lowered none. A return that no folder showed ate the heir's own carry-over, though no tally had its payment. | Every return lowers the debt as soon as it has an amount. One that no folder shows offsets only its own desk's carry-over. Keeping all of them apart by desk would create money, since an heir has one debt to each wallet, and any return can be the one that finds it used up. |
+| The survey read only payments | It suspended a debt that was carried over, missed returns that earlier releases had dropped, and said nothing of what a desk that left had paid a listed key. | It also reads carry-overs and dropped returns. A desk that has left counts as a chain with no folder. Only a key that the survey names may return more than it is owed: being listed is not enough. |
+| Lost detail passed for the desk's own money | Wallets' refunds that found no room joined the desk's entry, and a carry-over settled that to its balance. | What a tag proves always keeps its wallet. Any other entry that loses its wallets is `mixed`, and only a person settles it. |
+
+A wallet has no suspense, so a return that names an untagged payment of its own waits for the folder that paid. The price is that a stranger can leave such notes in the mailbox of a wallet of the first release, until that folder is used.
+
 ## The fence
 
 Old programs look for no format in a state folder, so only an accident of theirs can stop them. Renaming the folder would have them start an empty one. A folder in place of the lock file
@@ -56,6 +70,8 @@ this release hides from Pebble. The programs of all four releases were run on su
 - **Which release made a payment** cannot be seen by its recipient. So a wallet that collected an old payment after its upgrade counts it again at the carry-over. Its balance shows by how much its shares are too large,
   but not whose. With one such desk that is exact. With several, a payment can come back once.
 - **A wallet's bounce with no salt** can be opened by nobody, and its amount is only in the folder that paid. A desk puts such a bounce in suspense. A wallet leaves it for that folder, since the desk that owed the money still does.
+  A browser has no such record, for this or for a payment of the first release. To believe the return would let a stranger raise the balance that a shop looks at. So the owner raises it by hand.
+- **What a desk that left unconverted paid a listed key** is only in that desk's folder. `871c664` handed over a digest of each such payment, from which no amount can be read. So the heir's entry has none.
 
 ## Suspicions that were checked
 

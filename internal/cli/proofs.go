@@ -185,7 +185,7 @@ states, or other desks' money. 'verify --total' adds up the disclosures of all d
 		if err != nil {
 			return nil, err
 		}
-		owed, err := s.Owed(cmd.Context(), s.key, inclusion.Leaf.Number)
+		owed, err := s.OwedAt(cmd.Context(), s.key, root)
 		if err != nil {
 			return nil, err
 		}

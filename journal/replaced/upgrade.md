@@ -39,3 +39,10 @@ These scripts of known bugs are deleted. Those that ran the third release agains
 | `desk-still-pays-a-messages-id.sh` | `messages_test.go` and `ids_recovery_test.go`. Its form with the third release [has no fix](../old-money.md#where-the-facts-were-never-recorded). |
 
 The case `old-wallet-destroys-a-payment.sh` ran the first release against today's nodes. They now refuse it, so it consumes nothing: `internal/node/version_test.go` guards that.
+
+Two checks pinned rules that [a second look](../old-money.md#what-a-second-look-found) replaced:
+
+| It pinned | Now |
+| --- | --- |
+| In `TestReturnsThatNothingCoversAreShownApartAndSettledOnce`, spending was charged to a payment that the wallet had not collected. | It is charged to the wages. The test checks both desks' debts, where it checked one. |
+| In `TestAWalletThatIsNamedAsADeskStillSpendsItsMoneyOnce`, a listed key's return of spent money went to suspense. | No earlier release paid that key, so the test expects nothing there. |

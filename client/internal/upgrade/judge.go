@@ -23,7 +23,6 @@ type Return struct {
 	Bounce bool // the operators brought it back
 
 	Colleague    bool // a desk of this account sent it
-	Listed       bool // the account lists From
 	CouldDeposit bool // its signer's word is good for any amount
 }
 
@@ -57,7 +56,7 @@ func Judge(b Books, r Return) Verdict {
 		// Whoever is owed money may give it up, so a debt is proof enough. So is money that waits in suspense for want of one.
 		short = lacking(b, ledger.OwedKey(r.From, r.Asset), r.Amount)
 		if short == 0 || takeNoDebt(b, r.From, r.Asset, short) {
-			take(b, ledger.OwedKey(r.From, r.Asset), r.Amount)
+			take(b, mayReturnKey(r.From, r.Asset), take(b, ledger.OwedKey(r.From, r.Asset), r.Amount))
 			return Covered
 		}
 		entry.Cause = Uncovered
@@ -67,17 +66,17 @@ func Judge(b Books, r Return) Verdict {
 	case short > 0 && lacking(b, mayReturn, short) == 0:
 		take(b, mayReturn, short)
 		room = roomOfPayee
-	case named, r.Listed && !r.Payout, unknown && (r.CouldDeposit || r.Bounce):
-	case unknown:
-		entry.Unvouched, room = true, roomOfStrangers
+	case named, !r.Payout && b.Get(mayReturnKey(r.From, "")) != nil, unknown && (r.CouldDeposit || r.Bounce):
+	case unknown, r.Proved && b.Get(anyUnknownKey) != nil:
+		entry.Unvouched, entry.Tagged, room = true, r.Proved, roomOfStrangers
 	default:
 		return Forged
 	}
-	if !onWord {
+	if !onWord && !r.Proved {
 		entry = fit(b, entry, room)
 	}
 	if entry.Cause == Uncovered {
-		add(b, aheadKey(r.From, r.Asset), take(b, ledger.OwedKey(r.From, r.Asset), r.Amount)) // so that it is not spent as well
+		unowe(b, entry, r.Asset, r.Amount)
 	}
 	if onWord {
 		return Covered
@@ -94,6 +93,15 @@ func (r *Return) entry(cause Cause) Entry {
 	return e
 }
 
+// suspendDropped enters a real return that an earlier release consumed and did not credit.
+func suspendDropped(b Books, e Entry) {
+	if e.Cause == Uncovered {
+		take(b, mayReturnKey(e.Party, e.Asset), lacking(b, ledger.OwedKey(e.Party, e.Asset), e.Amount))
+		unowe(b, e, e.Asset, e.Amount)
+	}
+	enter(b, e)
+}
+
 // SuspendUncredited enters a return that was Covered, and that the balances cannot hold.
 func SuspendUncredited(b Books, r Return) { enter(b, fit(b, r.entry(NoRoom), roomOfTrusted)) }
 
@@ -101,7 +109,7 @@ func SuspendUncredited(b Books, r Return) { enter(b, fit(b, r.entry(NoRoom), roo
 func MayHavePaid(get func(key string) []byte, desk, payee format.Address, asset string) bool {
 	return slices.ContainsFunc([]string{
 		ledger.OwedKey(payee, asset), ledger.PaidOutKey(desk, payee, asset), earlierPayoutsKey(desk, payee, asset),
-		mayReturnKey(payee, asset), unknownKey(desk, payee), unknownKey(desk, format.Address{}),
+		mayReturnKey(payee, asset), mayReturnKey(payee, ""), unknownKey(desk, payee), unknownKey(desk, format.Address{}),
 	}, func(key string) bool { return get(key) != nil })
 }
 

@@ -48,7 +48,7 @@ func earlierPayoutsKey(desk, bank format.Address, asset string) string {
 	return ledger.PayoutsOf(desk) + "\x01" + string(bank[:16]) + asset
 }
 
-// mayReturnKey holds how much a payee of the first release may return, beyond what it is owed.
+// mayReturnKey holds how much a payee that was paid with no debt may return, beyond what it is owed. With no asset, it stands for any amount.
 func mayReturnKey(payee format.Address, asset string) string {
 	return unknownKey(format.Address{}, payee) + asset
 }
@@ -59,9 +59,24 @@ func unknownKey(desk, payee format.Address) string {
 	return ledger.PayoutsOf(desk) + "\x02" + string(payee[:16])
 }
 
+// anyUnknownKey is present if any desk whose books these are may have paid anyone. That money can use up another desk's debt.
+var anyUnknownKey = unknownKey(format.Address{}, format.Address{})
+
 // aheadKey holds how much more a wallet has returned than it was owed. A debt that is recorded later is less by that.
-func aheadKey(wallet format.Address, asset string) string {
-	return ledger.PayoutsOf(format.Address{}) + "\x05" + string(wallet[:16]) + asset
+// The desk is zero, unless nothing showed whom it paid. Its tally may then lack those payments too, so they offset no other desk's debt.
+func aheadKey(desk, wallet format.Address, asset string) string {
+	return ledger.PayoutsOf(desk) + "\x05" + string(wallet[:16]) + asset
+}
+
+// unowe lowers the debt to an entry's party, below zero if need be, so that what came back is not spent as well.
+func unowe(b Books, e Entry, asset string, amount uint64) {
+	add(b, aheadKey(e.soleDesk(), e.Party, asset), take(b, ledger.OwedKey(e.Party, asset), amount))
+}
+
+// owe records a desk's debt, less what the wallet has returned ahead of it.
+func owe(b Books, desk, wallet format.Address, asset string, amount uint64) {
+	amount = take(b, aheadKey(desk, wallet, asset), amount)
+	add(b, ledger.OwedKey(wallet, asset), take(b, aheadKey(format.Address{}, wallet, asset), amount))
 }
 
 // accountedKey is present if a hand-over of the release before this one has put the desk's earlier payouts in sums.

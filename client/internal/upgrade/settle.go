@@ -109,17 +109,15 @@ func (s Decision) Complete(e Entry) (Decision, error) {
 func Settle(b Books, key string, e Entry, s Decision) (held bool) {
 	remove(b, key, e)
 	b.Set(SettledKey(e.ID), codec.Encode(&s))
-	if e.Cause == Uncovered {
-		owe(b, e.Party, e.Asset, e.Amount-s.Amount) // what is dismissed was not returned, after all
+	switch {
+	case e.Cause == Uncovered:
+		owe(b, e.Desk, e.Party, e.Asset, e.Amount-s.Amount) // what is dismissed was not returned, after all
+	case e.Cause == Unreadable, e.Cause == Overflow && !e.Unvouched: // only now does the return have an amount
+		unowe(b, e, s.Asset, s.Amount)
 	}
 	held = e.Cause == NoDebt && s.To == ToWallet && *s.Wallet == e.Party
 	if held {
-		owe(b, e.Party, s.Asset, s.Amount)
+		owe(b, e.Desk, e.Party, s.Asset, s.Amount)
 	}
 	return held
-}
-
-// owe records a debt, less what the wallet has returned ahead of it.
-func owe(b Books, wallet format.Address, asset string, amount uint64) {
-	add(b, ledger.OwedKey(wallet, asset), take(b, aheadKey(wallet, asset), amount))
 }

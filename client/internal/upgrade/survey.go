@@ -19,6 +19,8 @@ import (
 //   - The next two kept no sum of their payouts, which an heir needs. A conversion adds them up.
 //   - Those also recorded no debt to a key that the treasury lists. That money is in nobody's books, so it goes to suspense.
 //
+// They also dropped real returns, for want of the first release's records. Those go to suspense too.
+//
 // Only a state folder says whom a transition paid. Where it does not, a conversion records who may have been paid.
 
 // A Transition is what a survey needs of one.
@@ -28,6 +30,10 @@ type Transition struct {
 	Edits  map[string][]byte
 	// Outputs is needed only if IsEarlier, and empty if the state folder lacks them.
 	Outputs []Output
+	// Dropped has the returns that it consumed and did not credit. It is needed only if the survey PaidUntagged.
+	Dropped []Return
+	// Used reports whether it paid under an id.
+	Used func(id string) bool
 }
 
 // IsEarlier reports whether the transition may have paid without all of today's records.
@@ -49,13 +55,15 @@ type Survey struct {
 	Net     *format.Network
 	Key     format.Key
 	Account *format.Account // nil for a wallet
-	// Unjoined lists the keys that the account lists, and that are not its desks. It is needed from the first transition that IsEarlier.
+	// Unjoined lists the keys that the account lists, and that are not its desks. It is needed from the first transition that IsEarlier, and with Departed.
 	Unjoined []format.Address
 	// Departed lists the desks that have left to this one. They may have done so unconverted.
 	Departed []format.Address
 
 	records  records
 	open     map[string]payment // by the key that is set once one has come back
+	dropped  map[string]Entry   // likewise
+	carried  map[purse]bool     // has each payee of the first release, and whether its debt is carried over
 	policy   ledger.Policy
 	removed  *ledger.Removed
 	allBanks []string // the unknownKey of each bank that an earlier release may have paid
@@ -79,6 +87,7 @@ type lack int
 
 const (
 	lacksAll lack = iota
+	lacksTag      // and nothing else, since it went to a colleague
 	lacksSum
 	lacksDebt
 )
@@ -86,9 +95,13 @@ const (
 // Add takes in the next transition.
 func (s *Survey) Add(t Transition) {
 	if s.records == nil {
-		s.records, s.open = records{}, map[string]payment{}
+		s.records, s.open, s.dropped, s.carried = records{}, map[string]payment{}, map[string]Entry{}, map[purse]bool{}
 	}
 	s.followEdits(t.Edits)
+	s.followCarries(&t)
+	for _, r := range t.Dropped {
+		s.addDropped(r)
+	}
 	switch tags := t.Edits[ledger.TagsKey(t.Number)]; {
 	case !t.IsEarlier():
 	case tags == nil:
@@ -102,6 +115,7 @@ func (s *Survey) followEdits(edits map[string][]byte) {
 	earlier := ledger.PayoutsOf(s.Key.Address()) + "\x01"
 	for key := range edits {
 		delete(s.open, key)
+		delete(s.dropped, key)
 		s.accounted = s.accounted || key == accountedKey
 		s.handed = s.handed || strings.HasPrefix(key, ledger.HandedPrefix)
 		s.summed = s.summed || strings.HasPrefix(key, earlier)
@@ -119,10 +133,40 @@ func (s *Survey) followEdits(edits map[string][]byte) {
 	s.policy = next
 }
 
+// PaidUntagged reports whether a desk has made a payment of the first release that its folders show.
+func (s *Survey) PaidUntagged() bool { return len(s.carried) > 0 }
+
+// followCarries notes the debts that were carried over before the account listed their wallets.
+func (s *Survey) followCarries(t *Transition) {
+	for _, payee := range s.Unjoined {
+		for key := range t.Edits {
+			if asset, owed := strings.CutPrefix(key, ledger.OwedKey(payee, "")); owed && t.Used(CarryID(nil, Debt{Wallet: payee, Asset: asset})) {
+				s.carried[purse{payee, asset}] = true
+			}
+		}
+	}
+}
+
+// addDropped keeps a return of a first release's payment, or of a later one whose debt such money may have used up.
+func (s *Survey) addDropped(r Return) {
+	key := ledger.ReturnedKey(r.Returns.Number, r.Returns.Index)
+	p, open := s.open[key]
+	untagged := open && p.lacks <= lacksTag && r.Route == (seal.Route{Returns: r.Returns}) &&
+		p.Output == (Output{Note: r.Returns.Note, To: r.From, Asset: r.Asset, Amount: r.Amount})
+	_, payee := s.carried[purse{r.From, r.Asset}]
+	switch {
+	case r.Returns.Partition != s.Key.Address():
+	case untagged && p.lacks == lacksTag:
+		s.dropped[key] = r.entry(Unrecorded)
+	case untagged, r.Proved && payee:
+		s.dropped[key] = r.entry(Uncovered)
+	}
+}
+
 func (s *Survey) addUntagged(number uint64, outputs []Output) {
 	if len(outputs) == 0 {
 		if s.Account != nil {
-			s.records[unknownKey(s.Key.Address(), format.Address{})] = encodeSum(uint128.From64(number))
+			s.paidUnknown(s.Key.Address(), number)
 		}
 		return
 	}
@@ -133,11 +177,22 @@ func (s *Survey) addUntagged(number uint64, outputs []Output) {
 		}
 		tag := s.tagOf(out)
 		copy(tags[i*ledger.TagBytes:], tag[:])
-		if s.Account != nil && (s.Account.Index(out.To) < 0 || slices.Contains(s.Unjoined, out.To)) {
-			s.open[ledger.ReturnedKey(number, uint16(i))] = payment{out, number, lacksAll}
+		if s.Account == nil {
+			continue
 		}
+		lacks := lacksAll
+		if s.Account.Index(out.To) >= 0 && !slices.Contains(s.Unjoined, out.To) {
+			lacks = lacksTag
+		}
+		s.open[ledger.ReturnedKey(number, uint16(i))] = payment{out, number, lacks}
+		s.carried[purse{out.To, out.Asset}] = false
 	}
 	s.records[ledger.TagsKey(number)] = tags
+}
+
+func (s *Survey) paidUnknown(desk format.Address, number uint64) {
+	s.records[unknownKey(desk, format.Address{})] = encodeSum(uint128.From64(number))
+	s.records[anyUnknownKey] = encodeSum(uint128.From64(1))
 }
 
 func (s *Survey) tagOf(out Output) ledger.Tag {
@@ -177,6 +232,7 @@ func (s *Survey) addTagged(t Transition, tags []byte, outputs []Output) {
 type Plan struct {
 	steps    [][]ledger.Edit // which can be made twice
 	suspense []Entry
+	dropped  []Entry
 	// Removed is all that the chain's policies have dropped, which earlier releases did not record.
 	Removed *ledger.Removed
 }
@@ -193,19 +249,36 @@ func (s *Survey) Plan() Plan {
 	told := s.accounted || s.summed && s.handed // and a second sum would let a payout come back twice
 	for _, key := range slices.Sorted(maps.Keys(s.open)) {
 		switch p := s.open[key]; {
-		case p.lacks == lacksAll && !slices.Contains(s.Unjoined, p.To):
+		case p.lacks == lacksTag:
+		case p.lacks == lacksAll && (!slices.Contains(s.Unjoined, p.To) || s.carried[purse{p.To, p.Asset}]):
 			add(s.records, mayReturnKey(p.To, p.Asset), p.Amount)
 		case p.lacks == lacksSum && !told:
 			add(s.records, earlierPayoutsKey(desk, p.To, p.Asset), p.Amount)
-		case p.lacks != lacksSum && (!s.accounted || !s.handed):
+		case p.lacks != lacksSum && s.dropped[key].Count > 0: // it has come back, and there was no debt to lower
+			back := s.dropped[key]
+			back.Cause = Unrecorded
+			s.dropped[key] = back
+		case p.lacks != lacksSum:
+			if s.accounted && s.handed { // the heir may have taken it back
+				p.Asset, p.Amount = "", 0
+			}
 			plan.suspense = append(plan.suspense, Entry{Cause: NoDebt, Party: p.To, Asset: p.Asset, Amount: p.Amount, Count: 1, Desk: desk, Number: p.number, Note: p.Note})
 		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.dropped)) {
+		plan.dropped, s.records[key] = append(plan.dropped, s.dropped[key]), []byte{1}
 	}
 	for i := 0; told && i < len(s.allBanks); i++ {
 		s.records[s.allBanks[i]] = encodeSum(uint128.From64(1))
 	}
 	for _, departed := range s.Departed {
-		s.records[unknownKey(departed, format.Address{})] = encodeSum(uint128.From64(1))
+		s.paidUnknown(departed, 1)
+		for _, payee := range s.Unjoined { // only that desk's folder says whether it paid them
+			plan.suspense = append(plan.suspense, Entry{Cause: NoDebt, Party: payee, Count: 1, Desk: departed})
+		}
+	}
+	for _, e := range plan.suspense { // such money can use up a newer debt, whose payment may then come back
+		add(s.records, mayReturnKey(e.Party, e.Asset), max(e.Amount, 1))
 	}
 	size := stepBytes
 	for _, key := range slices.Sorted(maps.Keys(s.records)) {
@@ -244,6 +317,9 @@ func (p *Plan) Make(b Books, step int) (last bool) {
 	}
 	for _, entry := range p.suspense {
 		enter(b, entry)
+	}
+	for _, entry := range p.dropped {
+		suspendDropped(b, entry)
 	}
 	b.Set(VersionKey, encodeSum(uint128.From64(version)))
 	return true

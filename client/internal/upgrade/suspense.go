@@ -23,7 +23,8 @@ const (
 	SummaryKey = "y"
 )
 
-// How many entries a party's notes may make, before they stop naming wallets. At twice that they are only counted.
+// How many entries a party's notes may make, before they stop naming wallets. At twice that they are only counted,
+// except a payee's, whose assets its records limit. What a tag proves needs no limit, since each such note cost a real payment.
 // Each party that a record names has its own room, so all that strangers can fill is the one that they share.
 const (
 	roomOfTrusted   = 1024
@@ -45,9 +46,10 @@ const (
 )
 
 var explanations = map[Cause]string{
-	Uncovered:  "The party returned more than the desk owed it. An earlier release may have paid it without a debt, or it has spent this money already.",
+	Uncovered:  "The party returned more than the desk owed it. An earlier release may have paid it without a debt or dropped this return, or the party has spent this money already.",
 	Unrecorded: "The party returned a payment of an earlier release, which kept no record of it. Look for it in the state folder that paid, or ask the party.",
 	NoDebt: "An earlier release recorded no debt for what it paid the party, a key that the treasury lists and that has not joined. " +
+		"If the entry has no amount, that may have happened, and the statement of the folder that paid tells. " +
 		"The party cannot spend that until this is settled to it. Dismiss this if a desk has exchanged that money, or the party has joined since.",
 	Unreadable: "A payment of an earlier release came back from a desk that has left. Only the state folder that paid it has its amount.",
 	NoRoom:     "The return is proved, but the desk's balances could not hold it.",
@@ -65,9 +67,13 @@ type Entry struct {
 	Amount uint64 `json:"amount,string"`
 	// Wallet is whose money the desk had passed on, by the party's word.
 	Wallet *format.Address `json:"wallet,omitempty"`
-	// Unvouched says that no record names the party, so anyone could have sent this. It counts in no total.
-	Unvouched bool   `json:"unvouched"`
-	Count     uint64 `json:"count"` // of notes
+	// Mixed says that it is the money of wallets which the list had no room to name.
+	Mixed bool `json:"mixed,omitempty"`
+	// Unvouched says that no record names the party as a payee of an earlier release. It counts in no total.
+	Unvouched bool `json:"unvouched"`
+	// Tagged says that an unvouched return is of a real payment, whose debt is used up.
+	Tagged bool   `json:"tagged,omitempty"`
+	Count  uint64 `json:"count"` // of notes
 	// The last of those notes, with the desk and the transition that paid it.
 	Note   format.NoteID  `json:"note,omitzero"`
 	Desk   format.Address `json:"desk"`
@@ -83,6 +89,8 @@ func (e *Entry) Code(c *codec.Coder) {
 	c.Text(&e.Asset, ledger.MaxAsset)
 	codec.Uint(c, &e.Amount)
 	codec.Option(c, &e.Wallet)
+	c.Bool(&e.Mixed)
+	c.Bool(&e.Tagged)
 	c.Bool(&e.Unvouched)
 	codec.Uint(c, &e.Count)
 	e.Note.Code(c)
@@ -106,11 +114,19 @@ func ReadEntry(record []byte) (e Entry, err error) {
 
 // key returns the key that an entry shares with its like.
 func (e *Entry) key() string {
-	like := Entry{Cause: e.Cause, Party: e.Party, Asset: e.Asset, Wallet: e.Wallet, Unvouched: e.Unvouched}
+	like := Entry{Cause: e.Cause, Party: e.Party, Asset: e.Asset, Wallet: e.Wallet, Mixed: e.Mixed, Unvouched: e.Unvouched, Tagged: e.Tagged, Desk: e.soleDesk()}
 	if e.Cause == Unreadable {
 		like.Note = e.Note
 	}
 	return keyOf(codec.Encode(&like))
+}
+
+// soleDesk returns the desk of an entry that must not be mixed with another desk's, and else zero. See aheadKey.
+func (e *Entry) soleDesk() (desk format.Address) {
+	if e.Unvouched && !e.Tagged && e.Cause == Uncovered {
+		return e.Desk
+	}
+	return desk
 }
 
 func keyOf(data []byte) string {
@@ -138,11 +154,11 @@ func fit(b Books, e Entry, room int) Entry {
 	if _, joins := e.joins(b); joins || used.Cmp64(uint64(room)) < 0 {
 		return e
 	}
-	e.Wallet = nil
-	if _, joins := e.joins(b); joins || used.Cmp64(2*uint64(room)) < 0 {
+	e.Wallet, e.Mixed = nil, e.Wallet != nil
+	if _, joins := e.joins(b); joins || room == roomOfPayee || used.Cmp64(2*uint64(room)) < 0 {
 		return e
 	}
-	e.Cause, e.Asset, e.Amount = Overflow, "", 0
+	e.Cause, e.Asset, e.Amount, e.Mixed = Overflow, "", 0, false
 	if e.Unvouched {
 		e.Party = format.Address{}
 	}

@@ -132,7 +132,7 @@ func TestNoOrderOfEventsCountsMoneyTwice(t *testing.T) {
 		uncarried := []int{0, 1, 2, 3}
 		carry := func() {
 			if len(uncarried) > 0 {
-				Carry(books, Debt{address(uncarried[0]), "USD", older}, &held)
+				Carry(books, desk.Address(), Debt{address(uncarried[0]), "USD", older}, &held)
 				uncarried = uncarried[1:]
 			}
 		}
@@ -164,7 +164,7 @@ func TestNoOrderOfEventsCountsMoneyTwice(t *testing.T) {
 		// What a wallet has returned beyond all that it was paid is its own lie, which the books keep in sight.
 		total := held.Of("USD").Lo + ReadSummary(books[SummaryKey]).Amounts.Of("USD").Lo
 		for i := range wallets {
-			owed, ahead := sumIn(books[ledger.OwedKey(address(i), "USD")]).Lo, sumIn(books[aheadKey(address(i), "USD")]).Lo
+			owed, ahead := sumIn(books[ledger.OwedKey(address(i), "USD")]).Lo, sumIn(books[aheadKey(format.Address{}, address(i), "USD")]).Lo
 			if owed > 0 && ahead > 0 {
 				t.Fatalf("with seed %d a wallet can spend %d that it has returned", seed, min(owed, ahead))
 			}

@@ -24,11 +24,21 @@ type Tally struct {
 	Credited []Debt         `json:"credited,omitzero"` // on the sender's word alone, in any release
 	// Early is the part of Credited that this desk had not paid the wallet by then.
 	Early []Debt `json:"early,omitempty"`
+	// Unspendable is the part of Paid that the wallet has not collected, or has returned.
+	Unspendable []Debt `json:"unspendable,omitempty"`
+	// Shares is what the desk has carried over by now, also for others.
+	Shares []Share `json:"shares,omitempty"`
 	// Final says that the desk had left, and Carried is then the part of Paid that it had carried over.
 	Final   bool   `json:"final,omitempty"`
 	Carried []Debt `json:"carried,omitempty"`
 	// Messages has, in a final tally, the digest of each id under which the desk may have carried over for another.
 	Messages []string `json:"messages,omitzero"`
+}
+
+// A Share is a debt of one desk.
+type Share struct {
+	Desk format.Address `json:"desk"`
+	Debt
 }
 
 type purse struct {
@@ -57,12 +67,21 @@ func (s sums) list() (debts []Debt) {
 type Flow struct {
 	Debt
 	Paid bool
+	// The rest is of a payment.
+	Note        format.NoteID
+	Number      uint64
+	Index       uint16
+	Unspendable bool
 }
 
 // Sum fills in a tally from a desk's flows, in their order.
 func (t *Tally) Sum(flows []Flow) {
 	paid, credited, unspent, early := sums{}, sums{}, sums{}, sums{}
+	unspendable := sums{}
 	for _, f := range flows {
+		if f.Unspendable {
+			unspendable.add(f.Wallet, f.Asset, f.Amount)
+		}
 		if f.Paid {
 			paid.add(f.Wallet, f.Asset, f.Amount)
 			unspent.add(f.Wallet, f.Asset, f.Amount)
@@ -72,6 +91,7 @@ func (t *Tally) Sum(flows []Flow) {
 		}
 	}
 	t.Paid, t.Credited, t.Early = append([]Debt{}, paid.list()...), append([]Debt{}, credited.list()...), early.list()
+	t.Unspendable = unspendable.list()
 }
 
 func sumsOf(debts []Debt) sums {
@@ -97,19 +117,36 @@ func (t *Tally) spent(paidByAll sums) sums {
 // Unspent returns what one desk still owes of its first release's payments. It needs a Tally of each of the account's
 // desks, past ones too, since a wallet may have spent its money at any. What a desk credited counts first against that
 // desk's own payments, and then against the others' in the account's order. So all desks reach the same shares.
+// What the wallet cannot have spent stays with the desk that paid it, where its return goes. A share that is carried over stands.
 func Unspent(account *format.Account, desk format.Address, tallies ...*Tally) ([]Debt, error) {
 	tallies, err := inOrder(account, tallies)
 	if err != nil {
 		return nil, err
 	}
-	left, elsewhere, paidByAll := map[format.Address]sums{}, sums{}, sums{}
+	left, kept, carried, elsewhere, paidByAll := map[format.Address]sums{}, map[format.Address]sums{}, map[format.Address]sums{}, sums{}, sums{}
+	for _, tally := range tallies {
+		kept[tally.Desk], carried[tally.Desk] = sums{}, sums{}
+	}
 	for _, tally := range tallies {
 		for _, debt := range tally.Paid {
 			paidByAll.add(debt.Wallet, debt.Asset, debt.Amount)
 		}
+		for _, share := range tally.Shares {
+			if of, known := carried[share.Desk]; known {
+				of.add(share.Wallet, share.Asset, share.Amount)
+			}
+		}
 	}
 	for _, tally := range tallies {
 		own := sumsOf(tally.Paid)
+		for p, amount := range carried[tally.Desk] {
+			elsewhere.add(p.wallet, p.asset, own.deduct(p, amount))
+		}
+		for p, amount := range sumsOf(tally.Unspendable) {
+			if carried[tally.Desk][p] == 0 {
+				kept[tally.Desk][p] = amount - own.deduct(p, amount)
+			}
+		}
 		for p, amount := range tally.spent(paidByAll) {
 			elsewhere.add(p.wallet, p.asset, own.deduct(p, amount))
 		}
@@ -117,10 +154,19 @@ func Unspent(account *format.Account, desk format.Address, tallies ...*Tally) ([
 	}
 	for p, spent := range elsewhere {
 		for _, tally := range tallies {
-			spent = left[tally.Desk].deduct(p, spent)
+			if carried[tally.Desk][p] > 0 { // what is left there will never be owed
+				spent = left[tally.Desk].deduct(p, spent)
+			}
+		}
+		for _, from := range []map[format.Address]sums{left, kept} {
+			for _, tally := range tallies {
+				spent = from[tally.Desk].deduct(p, spent)
+			}
 		}
 	}
-	return left[desk].list(), nil
+	share := sumsOf(slices.Concat(left[desk].list(), kept[desk].list()))
+	maps.Copy(share, carried[desk])
+	return share.list(), nil
 }
 
 // deduct takes as much of an amount as it can, and returns the rest.

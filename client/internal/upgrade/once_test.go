@@ -1,0 +1,50 @@
+package upgrade
+
+import (
+	"testing"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+)
+
+// Two desks paid a wallet 100 each, and it spent 100 at a third.
+func TestSpendingIsChargedToWhatTheWalletCollectedUnlessThatIsCarriedOver(t *testing.T) {
+	account := &format.Account{Partitions: []format.Address{address(0), address(1), address(2)}}
+	debt := Debt{address(9), "USD", 100}
+	for _, c := range []struct {
+		shares []Share
+		want   [2]uint64
+	}{
+		{nil, [2]uint64{100, 0}},
+		{[]Share{{address(1), debt}}, [2]uint64{0, 100}},
+		{[]Share{{address(0), Debt{debt.Wallet, "USD", 30}}}, [2]uint64{30, 70}},
+	} {
+		for i, want := range c.want {
+			debts, err := Unspent(account, address(i), &Tally{Desk: address(0), Paid: []Debt{debt}, Unspendable: []Debt{debt}},
+				&Tally{Desk: address(1), Paid: []Debt{debt}}, &Tally{Desk: address(2), Credited: []Debt{debt}, Shares: c.shares})
+			if got := sumsOf(debts)[purse{debt.Wallet, "USD"}]; err != nil || got != want {
+				t.Errorf("after %v desk %d owes %d, want %d: %v", c.shares, i, got, want, err)
+			}
+		}
+	}
+}
+
+func TestAReturnWithNoAmountLowersTheDebtWhenItIsSettled(t *testing.T) {
+	for _, carriedFirst := range []bool{true, false} {
+		books, payee := records{}, address(0)
+		carry := func() { Carry(books, desk.Address(), Debt{payee, "USD", 100}, new(ledger.Balances)) }
+		if carriedFirst {
+			carry()
+		}
+		SuspendUnread(books, payee, seal.Origin{Partition: desk.Address(), Number: 1})
+		keys, entries := books.entries()
+		Settle(books, keys[0], entries[0], Decision{To: ToBalance, Asset: "USD", Amount: 60})
+		if !carriedFirst {
+			carry()
+		}
+		if owed := sumIn(books[ledger.OwedKey(payee, "USD")]); !owed.Equals64(40) {
+			t.Errorf("the desk owes %v", owed)
+		}
+	}
+}
