@@ -92,7 +92,7 @@ func (c *Client) Recover(ctx context.Context, recovery RecoveryKey) (Key, error)
 	if err != nil {
 		return Key{}, err
 	}
-	committed, err := c.submitOnce(ctx, link.Call{Key: &key}, claim, t)
+	committed, err := c.submitControl(ctx, link.Call{Key: &key}, claim, t)
 	if err == nil && committed.Headers[0].Hash(c.net) != t.Hash(c.net) {
 		err = errors.New("another recovery of this desk was under way")
 	}

@@ -69,7 +69,7 @@ func (c *Client) findRecord(ctx context.Context, key Key, id string) (*idRecord,
 
 // putRecord puts a record on a side chain unless that has one, and returns the last that stands.
 func (c *Client) putRecord(ctx context.Context, side Key, record *keyed.Record) (*idRecord, error) {
-	return c.appendRecord(ctx, side, &Header{}, record)
+	return c.appendRecord(ctx, c.appendSide, side, &Header{}, record)
 }
 
 // decide puts a second record after the first unless there is one, and returns the one that stands.
@@ -77,11 +77,11 @@ func (c *Client) decide(ctx context.Context, side Key, last *idRecord, second *k
 	if last.decided() {
 		return last, nil
 	}
-	return c.appendRecord(ctx, side, last.header, second)
+	return c.appendRecord(ctx, c.appendSide, side, last.header, second)
 }
 
-func (c *Client) appendRecord(ctx context.Context, side Key, after *Header, record *keyed.Record) (*idRecord, error) {
-	won, err := c.appendSide(ctx, side, after, record)
+func (c *Client) appendRecord(ctx context.Context, write appender, side Key, after *Header, record *keyed.Record) (*idRecord, error) {
+	won, err := write(ctx, side, after, record)
 	if err != nil {
 		return nil, err
 	} else if won != nil {

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -37,4 +40,68 @@ func TestADeskRecordsWhereItRunsOnLowDisks(t *testing.T) {
 			t.Errorf("it runs on %q, not on %q", got, host)
 		}
 	}
+}
+
+// lowTreasury returns three desks, and a function that fills the operators' disks.
+func lowTreasury(t *testing.T) (tr *treasury, fill func()) {
+	var disks testnet.FillingDisks
+	tr = newTreasury(newWorld(t, disks.Fit), 3)
+	return tr, func() { disks.Fill(t.Context(), tr.client) }
+}
+
+func TestADeskIsRecoveredOnLowDisksAndConsumes(t *testing.T) {
+	for name, prepare := range map[string]func(*treasury, client.Key){
+		"a plain desk":         func(*treasury, client.Key) {},
+		"one with many assets": (*treasury).fillAssets,
+		"one that shares its ids": func(tr *treasury, desk client.Key) {
+			outbox := try.Value(tr.client.OpenOutbox(tr.t.Context(), desk, tr.t.TempDir()))
+			expect(tr.t, result(outbox.Send(tr.t.Context(), "message", client.Payment{To: tr.bank.Address()})), client.Saved)
+			try.OK(tr.t, outbox.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr, fill := lowTreasury(t)
+			desk := tr.desks[0]
+			prepare(tr, desk)
+			tr.pay(tr.desks[1], usd(desk, 5))
+			tr.inbox(desk, 1)
+			fill()
+			key := try.Value(tr.client.Recover(t.Context(), recoveryOf(desk)))
+			tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 1)
+			tr.expectBalance(key, deposit+5)
+		})
+	}
+}
+
+func TestADeskNamesItsRecoveryKeyOnLowDisks(t *testing.T) {
+	var disks testnet.FillingDisks
+	w := newWorld(t, disks.Fit)
+	desk := w.joinUnprotected()
+	w.extendAsEarlier(desk, func(_ *format.Transition, change *ledger.Change) {
+		for i := range 200 { // its next transition lists them all
+			change.Balances = append(change.Balances, client.Balance{Asset: fmt.Sprintf("%032d", i)})
+		}
+	})
+	disks.Fill(t.Context(), w.client)
+	try.Value(w.client.Recover(t.Context(), w.protect(desk)))
+}
+
+func TestAChainIsConvertedOnLowDisksAndConsumes(t *testing.T) {
+	tr, fill := lowTreasury(t)
+	desk, folder := tr.desks[0], t.TempDir()
+	for range 150 { // their debts are more than a small write holds
+		tr.payAsEarlier(untagged, folder, desk, client.GenerateKey(), 1, client.Route{})
+	}
+	tr.pay(tr.desks[1], usd(desk, 5))
+	tr.inbox(desk, 1)
+	fill()
+	tr.convert(desk, folder)
+	tr.receive(desk, 1)
+	tr.expectBalance(desk, deposit-150+5)
+}
+
+func TestADeskIsRemovedOnLowDisks(t *testing.T) {
+	tr, fill := lowTreasury(t)
+	fill()
+	tr.abandon(tr.desks[0])
 }

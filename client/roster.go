@@ -140,7 +140,7 @@ func (c *Client) submitAmendment(ctx context.Context, key Key, m *format.Amendme
 	}
 	t := m.Transition(c.net)
 	if err == nil {
-		committed, err = c.submitOnce(ctx, link.Call{Key: &key}, format.Claim{}, t)
+		committed, err = c.submitControl(ctx, link.Call{Key: &key}, format.Claim{}, t)
 	}
 	switch {
 	case err == nil && committed.Headers[0].SubRoot != t.SubRoot:

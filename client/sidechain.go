@@ -26,6 +26,9 @@ func (c *Client) readSide(ctx context.Context, side Key, value codec.Value) (*He
 	return last, keyed.Open(c.net, side, last, page.Changes[0], value)
 }
 
+// An appender is appendSide or appendControl.
+type appender func(ctx context.Context, side Key, last *Header, value codec.Value) (*Header, error)
+
 // appendSide puts value on a side chain after last, and returns its header, or nil if another value got there first.
 func (c *Client) appendSide(ctx context.Context, side Key, last *Header, value codec.Value) (*Header, error) {
 	return c.appendBy(ctx, link.Call{Key: &side}, last, value)
@@ -54,9 +57,9 @@ func (c *Client) appendAs(ctx context.Context, call link.Call, submit wire.Submi
 	return &t.Header, nil
 }
 
-// submitOnce proposes a transition without a Writer, and returns the headers from the one that was committed at its number.
-func (c *Client) submitOnce(ctx context.Context, call link.Call, claim format.Claim, t *format.Transition) (*Stretch, error) {
-	return c.propose(ctx, call, &wire.Submit{Claim: claim, Transition: t})
+// submitControl proposes a transition that moves no note, without a Writer. It returns the headers from the one that was committed at its number.
+func (c *Client) submitControl(ctx context.Context, call link.Call, claim format.Claim, t *format.Transition) (*Stretch, error) {
+	return c.propose(ctx, call, &wire.Submit{Claim: claim, Transition: t, Control: true})
 }
 
 func (c *Client) propose(ctx context.Context, call link.Call, submit *wire.Submit) (*Stretch, error) {

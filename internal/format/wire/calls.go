@@ -139,7 +139,7 @@ const MaxPipeline = 32
 type Submit struct {
 	Claim      format.Claim
 	Transition *format.Transition
-	// Control lets a small transition that moves no note use the room that low disks keep for such writes. A token has little of that.
+	// Control lets a transition that moves no note use the room that low disks keep for such writes. A token has little of that.
 	Control bool
 }
 

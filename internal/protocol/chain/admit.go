@@ -227,7 +227,7 @@ func (c *chain) admits(q *call) *wire.Problem {
 	if c.h.Now < c.restUntil {
 		return wire.Problemf(wire.Overloaded, "the chain's last transition was costly to check, and failed")
 	}
-	if !c.lanes.Takes(c.shard) && (len(t.Consumed) == 0 && !c.letsGo(t) || t.Adds() > smallBytes) && !c.rationed(q) {
+	if !c.lanes.Takes(c.shard) && (len(t.Consumed) == 0 && !c.letsGo(t) || t.Adds() > smallBytes) && !c.rationed(q) && !q.clearsTheWay() {
 		return c.noRoom("takes only small transitions that consume notes")
 	}
 	return c.outputs.Admits(t, q.Token)

@@ -36,10 +36,17 @@ type ration struct {
 	all     int
 }
 
-// rationed reports whether a call is a control write for which there is room.
+func (q *call) isControl() bool { return q.Control && len(q.t.Consumed)+len(q.t.Outputs) == 0 }
+
+// clearsTheWay reports a control write of a desk or a roster. A recovery or a conversion comes before any consuming, and can
+// be large. So what the ration does not take of these is charged to the allowance, at every level.
+func (q *call) clearsTheWay() bool {
+	return q.isControl() && (q.t.Account != format.Hash{} || q.t.Amends())
+}
+
+// rationed reports whether a call is a control write for which the ration has room.
 func (c *chain) rationed(q *call) bool {
-	control := q.Control && len(q.t.Consumed)+len(q.t.Outputs) == 0 && q.t.Adds() <= controlBytes
-	return control && c.lanes.Space < lane.Exhausted && c.ration.byToken[q.Token] < tokenRation && c.ration.all < allRations
+	return q.isControl() && q.t.Adds() <= controlBytes && c.lanes.Space < lane.Exhausted && c.ration.byToken[q.Token] < tokenRation && c.ration.all < allRations
 }
 
 func (c *chain) drawRation(token format.TokenID, bytes int) {
@@ -112,7 +119,7 @@ func (c *chain) affordChain(q *call) *wire.Problem {
 		c.drawRation(q.Token, chainBytes)
 		return nil
 	}
-	if c.boxes.Usage(c.name).Notes == 0 {
+	if c.boxes.Usage(c.name).Notes == 0 && (!q.isControl() || !q.t.Amends()) {
 		return c.noRoom("starts a chain only to consume notes")
 	}
 	return c.afford(q.Token, chainBytes)

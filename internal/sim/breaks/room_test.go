@@ -9,6 +9,8 @@ var room = []breakage{
 		edit{"protocol/chain/room.go", " && c.ration.byToken[q.Token] < tokenRation", ""}),
 	broken("a payment passes for a control write", "TestLowDisksKeepARationForEachTokensControlWrites", "moves no note",
 		edit{"protocol/chain/room.go", " && len(q.t.Consumed)+len(q.t.Outputs) == 0", ""}),
+	broken("a desk's large control write finds no room", "TestADesksControlWritesGoOnWithinItsAllowance", "are taken at every level",
+		edit{"protocol/chain/admit.go", " && !q.clearsTheWay()", ""}),
 	broken("kept notes count as freed", "TestOnFullDisksNotesThatAreKeptPayForNothing", "within the allowance",
 		edit{"protocol/chain/room.go", "!kept[run.Position]", "true"}),
 	broken("letting go frees nothing", "TestOnFullDisksATokenPastItsAllowanceCanStillLetGo", "frees more than it adds is taken",
