@@ -27,7 +27,7 @@ func TestBothClientsFollowADeskThatLeaves(t *testing.T) {
 		equal(t, method+" "+id, script[outcome](n, b, "fresh", key, heir, method, id, amount).Outcome, "saved")
 	}
 	browser(friend, "pay", "too early", 7)
-	n.transfer("pay", n.wallet, heir, 30)
+	early := n.transfer("pay", n.wallet, heir, 30)
 	eventually(t, "the output key and the debts arrive", func() bool { return len(n.inbox(heir)) == 2 })
 	n.collects(heir, 0)
 	n.removeDesk(leaver)
@@ -35,6 +35,16 @@ func TestBothClientsFollowADeskThatLeaves(t *testing.T) {
 	n.member(heir, "join").exits(0)
 	n.client("send", "--key", friend, "--to", n.address(leaver), "--amount", "1", "--asset", "USD").exits(3)
 
+	type waiting struct {
+		Bounce                bool
+		Amount, From, Returns string
+	}
+	var listed []waiting
+	eventually(t, "the inbox lists the bounce", func() bool {
+		listed = objects[waiting](t, n.client("inbox", "--key", n.wallet).exits(0).stdout)
+		return len(listed) == 1
+	})
+	equal(t, "its line", listed[0], waiting{true, "0", n.address(leaver), early})
 	n.collects(friend, 7)
 	eventually(t, "the browser has its payment back", func() bool {
 		browser(n.wallet, "collect", "", 0)

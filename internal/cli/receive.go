@@ -21,7 +21,9 @@ func inboxCommand() *cobra.Command {
 	return asKeyHolder(cmd, "the recipient", func(s *session) error {
 		empty := true
 		for note, err := range s.Inbox(cmd.Context(), s.key) {
-			if err == nil {
+			if err == nil && note.Stamp.IsBounce() {
+				err = emitBounce(cmd, &note)
+			} else if err == nil {
 				err = emitNote(cmd, deskd.ReceivedOf(&note, s.Network().Trusted...), false)
 			}
 			if err != nil {
@@ -46,12 +48,22 @@ type printedNote struct {
 	Direct bool           `json:"direct"`
 	deskd.Route
 	Claimed uint64 `json:"claimed_amount,string,omitempty"` // of a direct note that was not credited
+	Bounce  bool   `json:"bounce,omitempty"`                // it waits, and its amount is not known yet
+}
+
+// emitBounce prints a waiting bounce, so that a script knows to receive it. Only receiving opens it, so its amount is 0.
+func emitBounce(cmd *cobra.Command, note *client.Incoming) error {
+	printed := printedNote{NoteID: note.ID, Memo: string(note.Memo), From: note.From, Bounce: true}
+	if note.Returns != nil {
+		printed.Returns = note.Returns.Note
+	}
+	return emit(cmd, printed, fmt.Sprintf("bounce from %v, which has left: receive it to get the money back  note %v", note.From, note.ID))
 }
 
 // emitNote prints a note. One that credits nothing is only mentioned on standard
 // error, so that no script counts it. But a wallet's direct note is still a message, of amount 0.
 func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
-	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0}
+	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false}
 	text := fmt.Sprintf("%d %s  %s", note.Amount, printable(note.Asset), describeOrigin(note))
 	if !note.Credited {
 		mentionUncredited(cmd, note)
