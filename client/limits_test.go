@@ -64,6 +64,33 @@ func TestAnHeirAtItsLimitOfAssetsLosesNothing(t *testing.T) {
 	makeRoom(1, "TIN") // the shop's return, which the heir inherits
 }
 
+// The shop credits a payer that has left, so what bounces off that one is the shop's to keep.
+func TestABouncedReturnWaitsAtAFullDesk(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	payer, shop := ours.desks[0], theirs.desks[0]
+	gold := func() uint64 { return try.Value(theirs.client.Balance(t.Context(), shop)).Balances.Of("GOLD").Lo }
+	theirs.fillAssets(shop)
+	theirs.list(shop, payer)
+	ours.sendFrom(ours.bank, client.Payment{To: payer.Address(), Asset: "GOLD", Amount: 500})
+	ours.receive(payer, 1)
+	ours.pay(payer, client.Payment{To: shop.Address(), Asset: "GOLD", Amount: 500})
+	theirs.receive(shop, 1) // it does not fit, and goes back
+	ours.inbox(payer, 1)
+	ours.abandon(payer)
+
+	writer := theirs.open(theirs.client, shop, client.WriterOptions{})
+	theirs.eventually("the bounce waits for room", func() bool {
+		try.OK(t, writer.Receive(t.Context()))
+		return writer.AwaitsRoom()
+	})
+	theirs.expectWaiting(shop, 1)
+	expect(t, result(writer.Pay(t.Context(), "", client.Payment{To: theirs.desks[1].Address(), Asset: fmt.Sprintf("%032d", 0), Amount: 1})), client.Saved)
+	try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
+	if gold() != 500 {
+		t.Fatalf("with room for it, the shop holds %d", gold())
+	}
+}
+
 func TestMoneyFollowsALongLineOfHeirs(t *testing.T) {
 	const leavers = 66
 	w := newWorld(t)
