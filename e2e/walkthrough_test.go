@@ -24,8 +24,8 @@ func TestTheWalkthrough(t *testing.T) {
 	b.pays("#send", printed("To"), "10.00", "", "Saved")
 
 	u.env = append(u.env, "WALLET="+b.text("#address"), "NOTERELAY_NETWORK=acme/network.toml", "NOTERELAY_TOKEN=desks.token")
-	u.followPart(page, after, `{"USD":"1000"}`, `"outcome":"saved"`, "USD  250", "The audit passed",
-		"today.root: verified root", "fx.balance: verified disclosure", "750 USD")
+	u.followPart(page, after, `{"USD":"6000"}`, `"outcome":"saved"`, "USD  250", "The audit passed",
+		"today.root: verified root", "fx.balance: verified disclosure", "5750 USD")
 }
 
 func TestFoundersWhoSlipAreToldHowToGoOn(t *testing.T) {
