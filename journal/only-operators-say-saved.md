@@ -34,3 +34,12 @@ asks the mailbox, the payer and the mailbox again, since the note may move betwe
 and vouching for a copy on one disk.
 
 **What remains.** A recovery can keep a transition and lose a note that it had delivered. `fate` says so. A repeat still says `saved`, since the debit stands and no operator has the note to send again.
+`knownbugs/cases/operator/repeat-calls-a-lost-note-saved.sh` shows it with two nodes at each operator, where a chain and a mailbox can be on different disks. It stays open:
+
+| Option | Why not |
+| --- | --- |
+| Each repeat searches for its note | A batch of repeats now costs one read. It would cost up to three searches for each id, and a read of each large mailbox, just when a standby has taken over. And another folder does not know which desks a wallet's payment went through. |
+| Search only after a recovery | Clients are not told of one, and three restored disks can resume without one. |
+| The chain keeps its outputs until they are consumed, and delivers them again | That would bring the money back too. But every payment would be stored twice while it waits, and each consumption would have to reach its payer's shard. |
+
+None was built or measured. It takes the loss of three operators' disks, which no promise covers, and the runbook has senders ask `fate` afterwards.

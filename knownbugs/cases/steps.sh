@@ -40,12 +40,12 @@ rotate() {
 lose_three_disks_and_recover() {
   sleep 2
   stop KILL 0 1 2
-  for o in 0 1 2; do rm -rf "$(home $o)"/data; done
+  for o in 0 1 2; do rm -rf net/operators/$o/node-*/data; done
   start 0 1 2 3 4
   sleep 3
   recovering=
-  for o in 0 1 2 3 4; do
-    nr node recover --config "$(config $o)" --timeout 60s >/dev/null 2>&1 &
+  for node in net/operators/*/node-*/node.toml; do
+    nr node recover --config "$node" --timeout 60s >/dev/null 2>&1 &
     recovering+=" $!"
   done
   wait $recovering
