@@ -73,7 +73,12 @@ func (cs *Chains) search(s *host.Replica, name format.Address, token format.Toke
 		}
 	}
 	if !own {
-		cs.h.After(errandTimeout, func() { end(unreadable()) })
+		cs.h.After(errandTimeout, func() {
+			if !ended {
+				cs.h.OnArchiveError(host.ErrArchiveHung)
+				end(unreadable())
+			}
+		})
 	}
 	cs.h.Errand(func(r *pack.Reading) error { return work(r, forest) }, func(r *pack.Reading, err error) {
 		*count--

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"time"
 
 	"noterelay.example/noterelay/internal/protocol/pack"
@@ -19,6 +20,9 @@ type Tiers struct {
 	Pinned    uint64 // the most transitions that stay in the store because a start from the key reads them
 	PackBytes int    // of memory, for the transitions of one pack
 }
+
+// ErrArchiveHung stands for the error of an errand that has not ended in time.
+var ErrArchiveHung = errors.New("the archive does not answer")
 
 // Clock is the time of day, in Unix milliseconds.
 func (h *Host) Clock() int64 { return h.Tiers.Boot.Add(h.Now).UnixMilli() }

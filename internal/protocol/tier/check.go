@@ -71,7 +71,7 @@ func (k *Keeper) checkFolders(first int, then func()) {
 
 func (k *Keeper) findGone(find func(*pack.Reading) ([]pack.ID, error), then func()) {
 	var gone []pack.ID
-	k.h.Errand(func(r *pack.Reading) (err error) {
+	k.errand(func(r *pack.Reading) (err error) {
 		gone, err = find(r)
 		return err
 	}, func(_ *pack.Reading, err error) {
@@ -106,7 +106,7 @@ func (k *Keeper) markFrom(from host.Key, gone map[pack.ID]bool) {
 		}
 		return true
 	})
-	k.h.Errand(func(r *pack.Reading) (err error) {
+	k.errand(func(r *pack.Reading) (err error) {
 		for i := 0; i < len(b.parts) && err == nil; i++ {
 			b.parts[i].Forest, err = r.Without(b.parts[i].Forest, gone)
 		}

@@ -30,6 +30,8 @@ const (
 	PackBytes     = 32 << 20
 )
 
+const leastPatience = 10 * time.Second
+
 // A Keeper is the keeper of a node's archive.
 type Keeper struct {
 	h      *host.Host
@@ -41,6 +43,8 @@ type Keeper struct {
 	checked bool             // since the start
 	retryAt time.Duration    // after a failure
 	trouble error            // of the last try
+	hungAt  time.Duration    // unless 0, when its errand under way will have taken too long
+	doubtAt time.Duration    // before which a reader's failure asks for no other check
 	gone    map[pack.ID]bool // listed packs that are missing or damaged, until all that is owed for them is marked
 
 	verifyFrom host.Key
@@ -124,11 +128,23 @@ func (k *Keeper) end() { k.busy, k.checked, k.trouble = false, true, nil }
 // fail ends the work for now.
 func (k *Keeper) fail(err error) { k.busy, k.trouble, k.retryAt = false, err, k.h.Now+k.pause() }
 
-// onError hears of every errand that fails, whoever sent it.
+// onError hears of every errand that fails, whoever sent it. A check then tells whether the archive is at fault.
 func (k *Keeper) onError(err error) {
-	if fault, ok := errors.AsType[*pack.Fault](err); ok && k.h.Disk.Get(packKey(fault.Pack)) != nil {
+	fault, ok := errors.AsType[*pack.Fault](err)
+	if ok && k.h.Disk.Get(packKey(fault.Pack)) != nil {
 		k.gone[fault.Pack] = true
+	} else if !ok && k.h.Now >= k.doubtAt {
+		k.checked, k.doubtAt = false, k.h.Now+k.pause()
 	}
+}
+
+// errand is the host's, and notes when it began. A folder on a dead mount returns nothing, not even an error.
+func (k *Keeper) errand(work func(*pack.Reading) error, done func(*pack.Reading, error)) {
+	k.hungAt = k.h.Now + max(2*k.pause(), leastPatience)
+	k.h.Errand(work, func(r *pack.Reading, err error) {
+		k.hungAt = 0
+		done(r, err)
+	})
 }
 
 // store writes a pack, and records the new forests of its chains.
@@ -136,7 +152,7 @@ func (k *Keeper) store(b *batch, done func(error)) {
 	var written pack.Pack
 	var forests []pack.Forest
 	nonce := k.h.Rand.Uint64()
-	k.h.Errand(func(r *pack.Reading) (err error) {
+	k.errand(func(r *pack.Reading) (err error) {
 		written, forests, err = r.Write(b.parts, nonce)
 		return err
 	}, func(_ *pack.Reading, err error) {
@@ -218,6 +234,9 @@ type Figures struct {
 // Figures returns them.
 func (k *Keeper) Figures() Figures {
 	f := Figures{Packs: k.record.Packs, Bytes: k.record.Bytes, Gone: len(k.gone), Trouble: k.trouble}
+	if k.hungAt != 0 && k.h.Now >= k.hungAt {
+		f.Trouble = host.ErrArchiveHung
+	}
 	for _, chains := range k.owed {
 		f.Owed += chains
 	}

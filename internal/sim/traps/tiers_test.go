@@ -244,6 +244,14 @@ func TestNothingIsDroppedForAPackThatDoesNotReadBack(t *testing.T) {
 	s.Converge()
 }
 
+func TestAnArchiveThatHangsIsReported(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	n[0].Archive.Delay = 1000 * time.Hour
+	p.fails(p.readChain(n[0], 1), wire.NotReady)
+	p.Until("the node says so", func() bool { return errors.Is(n[0].Core.Archive().Trouble, host.ErrArchiveHung) })
+	p.Commit(n[0], p.owner, p.owner.Next(nil))
+}
+
 func TestAnArchiveThatHasLostSomethingGetsItBack(t *testing.T) {
 	for name, harm := range map[string]func(now, old sim.Files) sim.Files{
 		"lost":     func(_, _ sim.Files) sim.Files { return sim.Files{} },
