@@ -93,6 +93,7 @@ type fetch struct {
 	began   time.Duration
 	pause   time.Duration
 	chain   *join // the chain's barrier, once a new pass has needed it
+	omission
 }
 
 // A join is a barrier that may pass before anything waits for it.
@@ -118,6 +119,7 @@ func (j *join) await(then func(ok bool)) {
 // Fetch replies with the next page of a mailbox.
 func (rs *Reads) Fetch(s *host.Replica, caller host.Caller, token format.TokenID, mailbox format.Address, custody format.Custody, m *wire.Fetch) {
 	f := &fetch{Reads: rs, Fetch: *m, shard: s, caller: caller, token: token, mailbox: mailbox, custody: custody, began: rs.h.Now, pause: stableAfter}
+	f.readOmission()
 	if f.Cursor.Session != f.sessionOf(f.shard) {
 		f.Cursor = wire.Cursor{}
 	}
@@ -217,9 +219,13 @@ func (f *fetch) build() {
 		return
 	}
 	page, blocked, unknown := f.page()
+	f.leftOut = f.leftOut || len(unknown) > 0 && f.failure != nil
 	switch {
-	case len(unknown) > 0:
+	case len(unknown) > 0 && f.failure == nil:
 		f.search(unknown)
+		return
+	case f.leftOut && len(page.Runs) == 0 && !page.More:
+		f.goBack()
 		return
 	case len(page.Runs) > 0 || page.More && !blocked:
 	case blocked && f.h.Now-f.began >= wire.DoubtAfter:
@@ -236,26 +242,12 @@ func (f *fetch) build() {
 	case f.Wait && f.park(page):
 		return
 	}
+	f.markOmission(page)
 	f.h.Reply(f.caller, page)
 }
 
-// search builds the page again, once the archive has said which of its old notes are consumed.
-func (f *fetch) search(unknown []format.NoteID) {
-	if f.h.Now-f.began >= wire.DoubtAfter {
-		f.h.ReplyNow(f.caller, overloaded())
-		return
-	}
-	f.chains.Search(f.shard, f.mailbox, unknown, f.token, func(problem *wire.Problem) {
-		if problem != nil {
-			f.h.ReplyNow(f.caller, problem)
-		} else {
-			f.serve()
-		}
-	})
-}
-
 // page reads on from the cursor. It stops at a run not yet known to be on a majority.
-// It must not be sent if the fate of any of its notes is unknown.
+// It leaves out the notes whose fate is unknown, and returns their ids.
 func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) {
 	page = f.emptyPage(f.chains.Committed(f.mailbox))
 	consumed, bytes, runs := f.chains.Consumed(f.shard, f.mailbox), 0, 0
@@ -264,7 +256,7 @@ func (f *fetch) page() (page *wire.Page, blocked bool, unknown []format.NoteID) 
 		if !known {
 			unknown = append(unknown, n.ID)
 		}
-		return spent
+		return spent || !known
 	}
 	f.boxes.Scan(f.mailbox, f.Cursor.Next, f.Cursor.End, func(r *mailbox.Stored) bool {
 		blocked = !f.lanes.Stable(f.shard, r.Position)

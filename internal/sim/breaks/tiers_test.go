@@ -3,6 +3,7 @@ package breaks
 const (
 	notDelivered  = "TestANoteFromBeyondTheHorizonIsNotDeliveredAgain"
 	notConsumed   = "TestANoteFromBeyondTheHorizonIsNotConsumedAgain"
+	freshNotes    = "TestAnOldNoteHoldsUpNoFreshOneWhileTheArchivesAreDown"
 	getsItBack    = "TestAnArchiveThatHasLostSomethingGetsItBack"
 	closedLongAgo = "TestAPaymentFromBeyondTheHorizonBouncesOnlyIfItWasNotConsumed"
 )
@@ -10,8 +11,10 @@ const (
 var tiers = []breakage{
 	broken("what is pruned reads as empty", notDelivered, "wrong note delivered",
 		edit{"protocol/chain/horizon.go", "if pack.RankOf(id) >= c.Cold.Horizon {", "if true {"}),
-	broken("a fetch does not wait for the archive", notDelivered, "wrong note delivered",
-		edit{"protocol/read/read.go", "case len(unknown) > 0:", "case len(unknown) < 0:"}),
+	broken("a fetch gives a note whose fate is unknown", freshNotes, "wrong note delivered",
+		edit{"protocol/read/read.go", "return spent || !known", "return spent"}),
+	broken("a pass that has left a note out ends", freshNotes, "note skipped",
+		edit{"protocol/read/read.go", "f.markOmission(page)", ""}),
 	broken("an archive that is down reads as empty", notDelivered, "wrong note delivered",
 		edit{"protocol/chain/cold.go", "if err != nil || s.Erased() {", "if s.Erased() {"}),
 	broken("a sweep leaves an old note's copy", notDelivered, "is not deleted",

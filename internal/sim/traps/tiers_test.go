@@ -148,6 +148,30 @@ func TestANoteFromBeyondTheHorizonIsNotDeliveredAgain(t *testing.T) {
 	p.Converge() // which has every copy deleted
 }
 
+func TestAnOldNoteHoldsUpNoFreshOneWhileTheArchivesAreDown(t *testing.T) {
+	p, n := withPast(t, sim.Config{})
+	archivesDown(true, n...)
+	p.sendAgain(n[1], p.notes[0])
+	late := p.notes[3] // a new note, of a time that only the archive knows about
+	late.Sealed = []byte("late")
+	late.Identify(p.Net)
+	p.saved(p.Offer(n[0], late))
+	var cursor wire.Cursor
+	gives := func(note format.Note) {
+		t.Helper()
+		page := scene.Reply[*wire.Page](p.Scene, p.owner.Call(n[2], &wire.Fetch{Cursor: cursor, Wait: true}))
+		p.want(slices.Equal(ids(notesOf(page.Runs)), []format.NoteID{note.ID}), "the page has just that note")
+		p.Commit(n[2], p.owner, p.owner.Next(page.Runs))
+		cursor = page.Cursor
+	}
+	for range 2 {
+		gives(p.Save(n[0], p.owner.Address))
+		p.fails(p.owner.Call(n[2], &wire.Fetch{Cursor: cursor, Wait: true}), wire.NotReady)
+	}
+	archivesDown(false, n[2])
+	gives(late)
+}
+
 func TestANoteFromBeyondTheHorizonIsNotConsumedAgain(t *testing.T) {
 	p, n := withPast(t, sim.Config{})
 	archivesDown(true, n...) // or the sweeps would delete the copy
