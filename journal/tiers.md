@@ -83,6 +83,8 @@ The same load for 100 s, with a fifth of the wallets collecting, and one operato
 The independent check now runs with a window of 2 s, and deletes every archive in turn. Both of its local runs passed, untimed.
 
 A tester who had not written it found that a folder which hangs raised no alert, since only an error did. An errand of the keeper now counts as trouble after two minutes, and a reader's failure brings on a check.
+The same tester found that with every archive down, one repeat of an old note held up its whole mailbox, since the design had the fetch answer `NotReady`. To leave the note out in silence would break the second promise.
+So a bit in the cursor says that the pass has left something out, and such a pass never reports its end. Clients needed no change.
 
 ## The exact state
 
@@ -95,8 +97,8 @@ These limits remain.
 - **The store still grows with chains.** A chain keeps its record, its last transition, up to 15 that are not archived, and up to 1,024 since its checkpoint or snapshot. Side chains have one transition, so an id of a wallet's own and the pages of a desk's archives stay hot.
   The list of packs takes about 50 bytes for each.
 - A note that waits for ever at the front of a mailbox holds that horizon still. The chain's ids then stay, at 32 bytes each.
-- While no archive answers, one repeat of an old note holds up its whole mailbox, fresh notes too. A fetch may not leave it out in silence, and a page has no way to say that it has.
-  A new standby then cannot start either, if it must read further back than the store reaches. And a node cannot retire while its own archive is down.
+- While no archive answers, a mailbox with an old note in it gives its fresh ones, and then an error in place of its end. A desk then cannot start on a new folder, if it must read further back than the store reaches.
+  And a node cannot retire while its own archive is down.
 - A sender who backdates one note an hour makes a search read an index page of every extent. Its token pays, but a sweep's search is the node's own.
 - A lost pack that held upper nodes makes all under them owed, though most of that is intact. Finding what is owed walks every chain's tree.
 - A pack is never deleted: not after a wipe, a move, a repair, or a write whose reading back failed.
@@ -115,5 +117,4 @@ These limits remain.
 3. **Voting without the past** is the same hole, between `Archived` and a base. `Forest` already allows a lost range in its middle, and `AskPast` serves by number.
 4. **Side chains.** Let a plain chain's last transition leave too. Extending it reads no transition already, so only `peek`, `Standing` and the reply to a claim need `Recall`.
 5. **Fewer transitions,** which is what 128 bytes a note needs at low rates.
-6. **Fetch past an unknown note.** A flag in the cursor says that the pass has left one out. Its pages then come, and only its end is `NotReady`. Both clients must consume what they got before that.
-7. **Collect packs that no store lists,** which needs all of an operator's nodes to agree.
+6. **Collect packs that no store lists,** which needs all of an operator's nodes to agree.
