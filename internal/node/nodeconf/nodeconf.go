@@ -40,7 +40,7 @@ type File struct {
 	WebKey         string   `toml:"web_key"`
 	WebBehindProxy bool     `toml:"web_behind_proxy" comment:"Serve plain HTTP off loopback, where only a proxy that adds TLS can reach it."`
 	Directory      string   `toml:"directory" comment:"The signed file of the desks' names and the assets' decimals, for the wallet page. Empty means none."`
-	Admin          Endpoint `toml:"admin" comment:"The host:port for /metrics, /healthz, /readyz and the node commands. Anyone who reaches it can\nsee which mailboxes are deepest, so keep it on loopback. Empty means none."`
+	Admin          Endpoint `toml:"admin" comment:"The host:port for /metrics, /healthz, /readyz, /routez and the node commands. Anyone who reaches it\ncan see which mailboxes are deepest, so keep it on loopback. Empty means none."`
 
 	Data           string `toml:"data" comment:"The data folder. A node that finds it empty catches up before it votes."`
 	Runtime        string `toml:"runtime" comment:"The folder of the write counter, which reveals a restored disk. Keep it outside data, and never back it up.\nEmpty means the machine's runtime folder."`

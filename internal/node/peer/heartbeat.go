@@ -66,6 +66,12 @@ func (l *link) dismissed(frame []byte) {
 
 func (p *Peers) hears(from wire.NodeID) bool { return time.Since(p.lastHeard(from)) < heardWithin }
 
+// HearsOperator reports whether this node of another operator has spoken lately, or a sibling of it has.
+func (p *Peers) HearsOperator(of wire.NodeID) bool {
+	sibling, found := p.StandIn(of)
+	return p.hears(of) || found && p.hears(sibling)
+}
+
 // lastHeard returns when a node of another operator last sent a frame, or zero.
 func (p *Peers) lastHeard(from wire.NodeID) time.Time {
 	if h, found := p.hearings.Load(from); found {

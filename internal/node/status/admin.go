@@ -57,6 +57,7 @@ func (p *Process) AdminRoutes(net *format.Network, secret string) http.Handler {
 	mux.Handle("GET "+admin.ProfilesPath, admin.Profiles())
 	mux.HandleFunc("GET /healthz", check(p.alive))
 	mux.HandleFunc("GET /readyz", check(p.ready))
+	mux.HandleFunc("GET /routez", check(p.routable))
 	mux.Handle("GET /retire", p.route((*Node).serveHolding))
 	mux.Handle("POST /retire", admin.Require(secret, p.route((*Node).serveRetire)))
 	mux.Handle("GET /waiting", p.route((*Node).serveWait))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/outlook"
@@ -37,7 +38,21 @@ func (p *Process) ready(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.ready()
+	err = s.ready()
+	others := s.Cluster.Contacts()
+	if err != nil && s.takesCalls() == nil && len(others) > 0 && !slices.ContainsFunc(others, s.Peers.HearsOperator) {
+		return fmt.Errorf("%w. No other operator reaches this node: if a load balancer is in front of it, have it check /routez", err)
+	}
+	return err
+}
+
+// routable is for load balancers. It never depends on other operators, since they must get through before this node can be ready.
+func (p *Process) routable(ctx context.Context) error {
+	s, err := p.state(ctx)
+	if err != nil {
+		return err
+	}
+	return s.takesCalls()
 }
 
 // A state is the figures of this node alone.
@@ -69,7 +84,8 @@ func (p *Process) state(ctx context.Context) (*state, error) {
 // voting counts the shards in which this node votes.
 func (s *state) voting() int { return s.Stance.From(int(s.Self.Operator)).Votes.Len() }
 
-func (s *state) ready() error {
+// takesCalls fails while a new connection would be better off at a sibling.
+func (s *state) takesCalls() error {
 	switch _, retired := s.Cluster.Holding(); {
 	case s.Server.Stopping():
 		return errors.New("stopping")
@@ -77,6 +93,14 @@ func (s *state) ready() error {
 		return errors.New("retired")
 	case s.Stance.Hung.Len() > 0:
 		return errDiskHung
+	}
+	return nil
+}
+
+func (s *state) ready() error {
+	switch err := s.takesCalls(); {
+	case err != nil:
+		return err
 	case s.current < s.wanted:
 		return fmt.Errorf("catching up: %d of %d shards are current", s.current, s.wanted)
 	case s.Server.Learning():
