@@ -67,16 +67,17 @@ func TestAnHeirAtItsLimitOfAssetsLosesNothing(t *testing.T) {
 // The shop credits a payer that has left, so what bounces off that one is the shop's to keep.
 func TestABouncedReturnWaitsAtAFullDesk(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
-	payer, shop := ours.desks[0], theirs.desks[0]
+	payer, heir, shop := ours.desks[0], ours.desks[1], theirs.desks[0]
 	gold := func() uint64 { return try.Value(theirs.client.Balance(t.Context(), shop)).Balances.Of("GOLD").Lo }
 	theirs.fillAssets(shop)
 	theirs.list(shop, payer)
 	ours.sendFrom(ours.bank, client.Payment{To: payer.Address(), Asset: "GOLD", Amount: 500})
 	ours.receive(payer, 1)
 	ours.pay(payer, client.Payment{To: shop.Address(), Asset: "GOLD", Amount: 500})
-	theirs.receive(shop, 1) // it does not fit, and goes back
+	try.OK(t, ours.handOver(payer, heir)) // so it consumes no more
+	theirs.receive(shop, 1)               // it does not fit, and goes back
 	ours.inbox(payer, 1)
-	ours.abandon(payer)
+	ours.windUp(payer, heir)
 
 	writer := theirs.open(theirs.client, shop, client.WriterOptions{})
 	theirs.eventually("the bounce waits for room", func() bool {
@@ -89,6 +90,7 @@ func TestABouncedReturnWaitsAtAFullDesk(t *testing.T) {
 	if gold() != 500 {
 		t.Fatalf("with room for it, the shop holds %d", gold())
 	}
+	ours.expectWaiting(heir, 0)
 }
 
 func TestMoneyFollowsALongLineOfHeirs(t *testing.T) {
