@@ -89,13 +89,17 @@ func TestADeskNamesItsRecoveryKeyOnLowDisks(t *testing.T) {
 func TestAChainIsConvertedOnLowDisksAndConsumes(t *testing.T) {
 	tr, fill := lowTreasury(t)
 	desk, folder := tr.desks[0], t.TempDir()
-	for range 150 { // their debts are more than a small write holds
+	for range 150 { // their records are more than the ration takes at once
 		tr.payAsEarlier(untagged, folder, desk, client.GenerateKey(), 1, client.Route{})
 	}
 	tr.pay(tr.desks[1], usd(desk, 5))
 	tr.inbox(desk, 1)
 	fill()
+	before := try.Value(tr.client.Head(t.Context(), desk, desk.Address())).Number
 	tr.convert(desk, folder)
+	if try.Value(tr.client.Head(t.Context(), desk, desk.Address())).Number == before {
+		t.Fatal("the claim has not converted the chain")
+	}
 	tr.receive(desk, 1)
 	tr.expectBalance(desk, deposit-150+5)
 }
