@@ -62,10 +62,10 @@ Its desks leave by the client's steps, but with no farewell.
 
 ## Limits that remain
 
-- A stranger's transfer to a teller makes a held return, as at a desk. A key with one cent can have refusals recorded at its token's rate. Neither is bounded but by tokens.
+- A key with one cent can have refusals recorded at its token's rate. Only tokens bound that.
 - A slip has no countersignature, so a desk whose key was replaced cannot order from an account that it had before it joined.
 - An heir cannot recall its leaver's payments. A desk that is abandoned before it sweeps takes its debts with it.
-- Nobody but its author has attacked this model.
+- [A model's review](tellers-review.md) has since mended ten faults, and lists those that it left.
 
 ## The wiring
 

@@ -236,6 +236,16 @@ func rareBookings(add func(string, booking)) {
 	}))
 	add("a listed key's earlier payment", with(func(b *booking) { b.Listed, b.Note = []format.Address{alice.Address()}, plain(seal.Route{}, lone) }))
 	add("a stranger's earlier payment", with(func(b *booking) { b.Note = plain(seal.Route{}, lone) }))
+	for name, payment := range map[string]slip.Payment{
+		"a message to this key":       {Payer: alice.Address(), Payee: bob.Address()},
+		"a message to another key":    {Payer: alice.Address(), Payee: teller},
+		"a message in another's name": {Payer: teller, Payee: bob.Address()},
+		"a payment in another's name": {Payer: teller, Payee: bob.Address(), Asset: "USD", Amount: 5},
+	} {
+		add(name, with(func(b *booking) {
+			b.Anyone, b.Note = true, &bookedNote{From: alice.Address(), Stamp: encode(lone), Slip: encode(&slip.Any{Slip: &slip.Transfer{Payment: payment}})}
+		}))
+	}
 	for _, tagged := range []bool{false, true} {
 		add("the return of an earlier payment", with(func(b *booking) {
 			b.Note = plain(seal.Route{Returns: bobsOutput}, lone)

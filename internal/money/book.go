@@ -36,12 +36,16 @@ type Bounce struct {
 
 // Book applies the rules to one note.
 func (d *Draft) Book(note *Note) Verdict {
+	note.Refusal.Words = clip(note.Refusal.Words) // or the return would be malformed, and its money lost
 	limit := noteRoom
 	if d.facts.isTeller() {
 		limit = orderRoom
 	}
 	return d.step(limit, func() Verdict { return d.book(note) })
 }
+
+// clip cuts a text to what a slip.Why holds.
+func clip[T string | []byte](text T) T { return text[:min(len(text), ledger.MaxReason)] }
 
 func (d *Draft) book(note *Note) Verdict {
 	switch {
@@ -96,16 +100,19 @@ func (d *Draft) deposit(note *Note) Verdict {
 }
 
 func (d *Draft) decline(note *Note, why slip.Why) Verdict {
-	d.giveBack(note, note.From, &slip.Declined{Note: note.ID, Asset: note.Plain.Asset, Amount: note.Plain.Amount, Why: why})
-	return Verdict{SentBack, why, Need{}}
+	return d.giveBack(note, note.From, why, &slip.Declined{Note: note.ID, Asset: note.Plain.Asset, Amount: note.Plain.Amount, Why: why})
 }
 
 // transfer books a payment to this key, or to a wallet whose home it is.
 func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 	why := slip.Why{Reason: slip.Misrouted}
 	switch {
+	case t.Amount == 0 && (t.Payer != note.From || t.Payee != d.facts.Self): // nobody passes a message on
+		return because(Read, slip.Unreadable)
 	case t.Amount == 0:
 		return Verdict{}
+	case t.Payer != note.From && note.Stamp.Account == format.Hash{}: // only a member keeps another's money
+		why.Reason = slip.Untrusted
 	case t.Payee == d.facts.Self:
 		why = d.accept(note, t.Asset, t.Amount)
 	case d.facts.isColleague(note.Stamp) && d.facts.keeps(slip.WalletOf(t.Payee)):
@@ -114,8 +121,7 @@ func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 	if why.Reason == slip.None {
 		return Verdict{Outcome: Credited}
 	}
-	d.giveBack(note, note.From, &slip.Return{Treasury: note.Stamp.Account, By: note.From, Payment: t.Payment, Why: why})
-	return Verdict{SentBack, why, Need{}}
+	return d.giveBack(note, note.From, why, &slip.Return{Treasury: note.Stamp.Account, By: note.From, Payment: t.Payment, Why: why})
 }
 
 // accept credits a note's amount to this key's own balance, or returns why not.

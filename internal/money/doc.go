@@ -8,8 +8,9 @@
 //  3. Leave in the mailbox each note whose verdict is Waits or NoRoom. Such a step has changed nothing.
 //  4. Find the Answer to each Need, and offer the note again.
 //  5. Seal the Outputs with seal.Bundle, under Facts.OutputKey.
+//  6. Show nothing of a note whose reason is Unreadable. Only an enclosure proves a memo whose payer did not sign the note.
 //
 // Three ideas carry the rules. Members of one treasury believe each other, so what moves between them needs
 // no record. What leaves the treasury is added up by payer and payee, and no more than that comes back.
-// Money that can be neither credited nor sent back goes to suspense, and is never dropped.
+// A treasury's money that can be neither credited nor sent back goes to suspense, and is never dropped.
 package money

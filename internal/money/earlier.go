@@ -88,6 +88,9 @@ func (d *Draft) returnedEarlier(note *Note, r *slip.Return) Verdict {
 	case !d.madeADebt(&format.Stamp{Account: r.Treasury}, note.Stamp.Account, r.Payee, note.Plain.Route.Payout):
 		return d.returned(note, r)
 	case d.take(debtKey(payee, r.Asset), sum), d.take(bankDebtKey(payee, r.Asset), sum):
+		if d.facts.Account.EverBank(r.Payee) {
+			return d.undoPayout(note, r)
+		}
 		return d.undoPayment(r)
 	}
 	d.awaitEstate(r.By)

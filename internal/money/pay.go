@@ -37,6 +37,7 @@ func (d *Draft) Pay(batch ...Payment) Verdict {
 }
 
 // Settle pays the money under a key of the SuspenseTable, or as much as one payment holds, to whom a person has chosen.
+// The Ref must be new, as a Payment's is.
 func (d *Draft) Settle(key string, to format.Address, ref slip.Ref) Verdict {
 	return d.whole(func() slip.Reason {
 		held, ok := d.holding(key)
@@ -48,6 +49,9 @@ func (d *Draft) Settle(key string, to format.Address, ref slip.Ref) Verdict {
 			p.Amount = math.MaxUint64
 		}
 		d.take(key, uint128.From64(p.Amount))
+		if d.facts.Account != nil { // all that a lone key has is its own
+			d.put(settledKey(ref), &held.Owner)
+		}
 		return d.forward(&slip.Transfer{Payment: p}, false)
 	})
 }
@@ -76,6 +80,9 @@ func (d *Draft) try(rule func() slip.Reason) slip.Reason {
 // A writer can let its own payment wait for room. Another's must not hold up the notes behind it.
 func (d *Draft) forward(t *slip.Transfer, anothers bool) slip.Reason {
 	to, payout, reason := d.route(t.Payee)
+	if to != t.Payee && t.Payer != d.facts.Self { // only its payer could have enclosed it
+		t.Memo = clip(t.Memo)
+	}
 	switch {
 	case reason != slip.None:
 		return reason

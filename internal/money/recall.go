@@ -93,7 +93,7 @@ func (d *Draft) undoCredit(note *Note, r *slip.Recall, asker *format.Address) Ve
 	if back.By == d.facts.Self {
 		d.undoPayment(back)
 	} else {
-		d.giveBack(note, back.By, back)
+		d.giveBack(note, back.By, back.Why, back)
 	}
 	return Verdict{SentBack, back.Why, Need{}}
 }

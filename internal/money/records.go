@@ -17,12 +17,14 @@ const (
 	CreditTable   = "C" // a teller's: each credit to an account that was not open, and its undoing
 	SweepTable    = "S" // how many sweeps a desk has sent each teller, and a teller has had from each desk
 	SuspenseTable = "X" // a ledger.Sum for each owner and asset
+	SettledTable  = "Y" // the owner of each payment out of suspense
+	CourtesyTable = "N" // a teller's: how many of its Held are courtesies, in one record
 	HeldTable     = "H" // a Held for each return that waits, in the order of their recipients
 	ViewTable     = "W" // a wallet's: a View of its account in each treasury
 )
 
 // Lasting reports a record that is written once and seldom read, so that it can go to an archive.
-// All others are live, and do not grow with the number of payments.
+// All others are live, and grow only with the number of keys and of payments out of suspense.
 func Lasting(key string) bool {
 	return key != "" && (key[:1] == VerdictTable || key[:1] == CreditTable)
 }
@@ -60,9 +62,21 @@ func (a *Account) Code(c *codec.Coder) {
 
 // A pastVerdict is what became of one order.
 type pastVerdict struct {
-	terms  slip.Terms
+	order  fingerprint
 	reason slip.Reason // None if it was paid
 	entry  uint64
+}
+
+// A fingerprint tells a repeat from any other order. A wallet can find two orders with the same slip.Terms
+// in minutes, and would then get its teller's signed word that the dearer one was paid.
+type fingerprint [20]byte
+
+func fingerprintOf(from format.Address, o *slip.Order) (f fingerprint) {
+	codec.Borrow((&slip.Transfer{Payment: o.Payment(from), Enclosure: o.Enclosure}).Code, func(encoded []byte) {
+		digest := sha256.Sum256(encoded)
+		f = fingerprint(digest[:])
+	})
+	return f
 }
 
 // verdictKey begins with the Ref's time, so that a store appends these records and does not scatter them.
@@ -72,7 +86,7 @@ func verdictKey(w slip.Wallet, ref slip.Ref) string {
 }
 
 func (v *pastVerdict) Code(c *codec.Coder) {
-	c.Fixed(v.terms[:])
+	c.Fixed(v.order[:])
 	v.reason.Code(c)
 	codec.Uint(c, &v.entry)
 }
@@ -119,6 +133,8 @@ func PayoutKey(payer, payee slip.Wallet, asset string) string {
 func SuspenseKey(owner slip.Wallet, asset string) string {
 	return SuspenseTable + string(owner[:]) + asset
 }
+
+func settledKey(ref slip.Ref) string { return SettledTable + string(ref[:]) }
 
 func debtKey(w slip.Wallet, asset string) string { return ledger.OwedPrefix + string(w[:]) + asset }
 

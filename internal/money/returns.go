@@ -12,12 +12,28 @@ import (
 
 // giveBack sends the answer to a note that was not credited. If its mailbox is full, operators
 // would refuse the whole transition, so it waits in the register. So does one too many.
-func (d *Draft) giveBack(cause *Note, to format.Address, s slip.Slip) {
-	if d.facts.Full(to) || !d.facts.MayReturn(to, d.believes(cause)) {
-		d.put(heldKey(to, cause.ID), &Held{to, s})
-	} else {
+func (d *Draft) giveBack(cause *Note, to format.Address, why slip.Why, s slip.Slip) Verdict {
+	switch waits := d.facts.Full(to) || !d.facts.MayReturn(to, d.believes(cause)); {
+	case !waits:
 		d.send(to, s)
+	case !d.isCourtesy(s):
+		d.put(heldKey(to, cause.ID), &Held{to, s})
+	case d.sum(CourtesyTable).Cmp64(maxCourtesies) >= 0:
+		return Verdict{Outcome: Read, Why: why}
+	default:
+		d.put(heldKey(to, cause.ID), &Held{to, s})
+		d.add(CourtesyTable, amount{Lo: 1})
 	}
+	return Verdict{Outcome: SentBack, Why: why}
+}
+
+// maxCourtesies is how many a teller holds. Any stranger can cause one, and keep its own mailbox full for ever.
+const maxCourtesies = 4096
+
+// isCourtesy reports a teller's answer that carries none of its treasury's money.
+func (d *Draft) isCourtesy(s slip.Slip) bool {
+	r, isReturn := s.(*slip.Return)
+	return d.facts.isTeller() && (!isReturn || r.Treasury != d.facts.Treasury)
 }
 
 // Release sends what is held under a key of the HeldTable, if it still is. The caller keeps the pace.
@@ -27,6 +43,9 @@ func (d *Draft) Release(key string) Verdict {
 		d.set(key, nil)
 		if !found || !strings.HasPrefix(key, HeldTable+string(held.To[:])) || seal.CheckAddress(held.To) != nil {
 			return Verdict{} // a thief's record must not stop the key that replaced the stolen one
+		}
+		if d.isCourtesy(held.Slip) {
+			d.take(CourtesyTable, amount{Lo: 1})
 		}
 		d.send(held.To, held.Slip)
 		return Verdict{Outcome: SentBack}
@@ -39,10 +58,18 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 	case r.Treasury != f.Treasury || r.By != f.Self && !f.inRoster(r.By):
 		return because(Read, slip.NeverPaid)
 	case f.isColleague(note.Stamp):
+		return d.undoPayment(r)
 	case !d.unpay(note.From, r):
 		d.awaitEstate(r.By)
 		return because(Read, slip.NeverPaid)
-	case f.Account != nil && !f.isTeller() && r.Payer != r.By && !note.Tagged: // or a bank could move all that a desk has paid it to a wallet
+	}
+	return d.undoPayout(note, r)
+}
+
+// undoPayout credits a payout that has come back. A desk does not take an outsider's word that it was
+// a wallet's, or a bank could move all that the desk has paid it to one.
+func (d *Draft) undoPayout(note *Note, r *slip.Return) Verdict {
+	if f := d.facts; f.Account != nil && !f.isTeller() && r.Payer != r.By && !note.Tagged {
 		return d.suspend(slip.WalletOf(r.Payer), r.Asset, amountOf(&r.Payment), slip.PayerUnproved)
 	}
 	return d.undoPayment(r)
@@ -78,12 +105,15 @@ func (d *Draft) awaitEstate(desk format.Address) {
 // undoPayment credits money that has come back to the books that it was taken from.
 func (d *Draft) undoPayment(r *slip.Return) Verdict {
 	f, payer, sum := d.facts, slip.WalletOf(r.Payer), amountOf(&r.Payment)
+	owner, settled := load[slip.Wallet](d, settledKey(r.Ref))
 	credited := true
 	switch {
+	case settled && r.Payer == f.Self:
+		return d.suspend(owner, r.Asset, sum, r.Reason)
 	case f.isTeller():
 		advice := slip.Advice{Event: slip.Returned, Ref: r.Ref, Party: r.Payee, Asset: r.Asset, Amount: ledger.Sum(sum), Why: r.Why}
 		credited = r.By == f.Self && f.keeps(payer) && !f.Account.IsTeller(r.Payer) && d.creditAccount(payer, &r.Payer, advice)
-	case f.Account == nil || f.inRoster(r.Payer):
+	case f.Account == nil, r.Payer == r.By, f.inRoster(r.Payer) && d.isElder(r.Payer): // a debt to an elder would be void
 		credited = d.credit(r.Asset, sum, ledger.MaxAssets)
 	default: // a desk passed it on for a wallet, and must sweep it again
 		d.add(debtKey(payer, r.Asset), sum)
@@ -130,8 +160,7 @@ func (d *Draft) sendToHeir(bounce *Note, r *slip.Return) Verdict {
 	line := d.ask(Need{Question: Heirs, Desk: bounce.From})
 	switch {
 	case line.Yes && len(line.Heirs) > 0 && seal.CheckAddress(line.Heirs[len(line.Heirs)-1]) == nil:
-		d.giveBack(bounce, line.Heirs[len(line.Heirs)-1], r)
-		return Verdict{SentBack, r.Why, Need{}}
+		return d.giveBack(bounce, line.Heirs[len(line.Heirs)-1], r.Why, r)
 	case d.facts.Account != nil && r.Treasury == d.facts.Treasury:
 		return d.suspend(slip.WalletOf(r.Payer), r.Asset, amountOf(&r.Payment), slip.NoHeir)
 	}

@@ -56,7 +56,7 @@ func (d *Draft) isElder(desk format.Address) bool {
 	return d.ask(Need{Question: Elder, Desk: desk}).Yes
 }
 
-// EndSweep tells each teller that the desk has no debts left, unless it has told it so since its last sweep.
+// EndSweep tells each teller that the desk has no debts left, unless it has told it so before.
 // It reports NoRoom while one that must be told is full.
 func (d *Draft) EndSweep() Verdict {
 	return d.step(paymentRoom, func() Verdict {
@@ -64,7 +64,7 @@ func (d *Draft) EndSweep() Verdict {
 			return because(Refused, slip.NoTellers)
 		}
 		for _, home := range d.facts.Account.Tellers.Addresses {
-			if sent, _ := load[sweeps](d, sweepKey(home)); sent.total > 0 && sent.total == sent.count {
+			if sent, _ := load[sweeps](d, sweepKey(home)); sent.total > 0 {
 				continue
 			}
 			if d.facts.Full(home) {
@@ -80,7 +80,7 @@ func (d *Draft) sendSweep(home format.Address, debts []slip.Holding, last bool) 
 	sent, _ := load[sweeps](d, sweepKey(home))
 	sent.count++
 	sweep := &slip.Sweep{Debts: debts}
-	if last {
+	if last || sent.total > 0 { // or a later sweep would be counted in place of one that is still on its way
 		sent.total, sweep.Total = sent.count, sent.count
 	}
 	d.put(sweepKey(home), &sent)

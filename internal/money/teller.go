@@ -80,7 +80,7 @@ func (d *Draft) creditWallet(by format.Address, t *slip.Transfer) slip.Reason {
 	payee := slip.WalletOf(t.Payee)
 	advice := slip.Advice{Event: slip.Credited, Ref: t.Ref, Party: t.Payer, Asset: t.Asset, Amount: ledger.Sum{Lo: t.Amount}, Enclosure: t.Enclosure}
 	// Only an earlier release's payment, which its payer could not enclose, has a memo here.
-	advice.Words = strings.ToValidUTF8(string(t.Memo[:min(len(t.Memo), ledger.MaxReason)]), "")
+	advice.Words = strings.ToValidUTF8(string(clip(t.Memo)), "")
 	if !d.creditAccount(payee, &t.Payee, advice) {
 		return slip.ManyAssets
 	}
@@ -114,13 +114,14 @@ func (d *Draft) order(from format.Address, o *slip.Order) Verdict {
 		return because(Read, unanswered)
 	}
 	key, terms := verdictKey(a.wallet, o.Ref), o.Terms()
+	this := fingerprintOf(from, o)
 	advice := slip.Advice{Event: slip.Paid, Ref: o.Ref, Party: o.Payee, Asset: o.Asset, Amount: ledger.Sum{Lo: o.Amount}, Terms: terms}
 	if !d.tooLong(o.Enclosure) {
 		advice.Enclosure = o.Enclosure // for the wallet's history
 	}
 	if o.Ref.Time() <= a.Latest {
 		if first, found := load[pastVerdict](d, key); found {
-			return d.repeat(a, first, advice)
+			return d.repeat(a, first, this, advice)
 		}
 	}
 	// The verdict's number comes first, since a payment to the wallet itself makes another entry.
@@ -142,7 +143,7 @@ func (d *Draft) order(from format.Address, o *slip.Order) Verdict {
 		conclude(payer, advice)
 		return d.forward(t, true)
 	})
-	d.put(key, &pastVerdict{terms, reason, entry})
+	d.put(key, &pastVerdict{this, reason, entry})
 	if reason != slip.None {
 		conclude(a, refusal(advice, reason))
 		return because(Refused, reason)
@@ -156,9 +157,9 @@ func refusal(advice slip.Advice, reason slip.Reason) slip.Advice {
 }
 
 // repeat answers an order whose Ref has a verdict. With other terms it can never be paid, so that refusal needs no record.
-func (d *Draft) repeat(a *account, first pastVerdict, advice slip.Advice) Verdict {
+func (d *Draft) repeat(a *account, first pastVerdict, this fingerprint, advice slip.Advice) Verdict {
 	advice.Repeat, advice.Entry = true, min(first.entry, a.Number)
-	if first.terms != advice.Terms {
+	if first.order != this {
 		first.reason, advice.Entry = slip.OtherTerms, 0
 	}
 	if first.reason != slip.None {

@@ -73,8 +73,7 @@ func (d *Draft) turnDown(note *Note, a *slip.Advice) Verdict {
 	if a.Event != slip.Credited || a.Open || note.Stamp.Account == (format.Hash{}) {
 		return Verdict{}
 	}
-	d.giveBack(note, note.From, &slip.Recall{Payer: a.Party, Payee: d.facts.Self, Ref: a.Ref})
-	return because(SentBack, slip.PayeeIsDesk)
+	return d.giveBack(note, note.From, slip.Why{Reason: slip.PayeeIsDesk}, &slip.Recall{Payer: a.Party, Payee: d.facts.Self, Ref: a.Ref})
 }
 
 // Choose returns the treasury that a wallet's new payment should be paid from, or zero for its own balance.

@@ -33,7 +33,7 @@ func (o *Order) codeTerms(c *codec.Coder) {
 
 func (*Order) fits(output bool) bool { return !output }
 
-// Terms tells a repeat from another order with its Ref. It can be short, since only the wallet itself could aim at a match.
+// Terms tells a wallet which of its orders with one Ref a verdict is about. A wallet can make two match, so no teller relies on it.
 type Terms [8]byte
 
 // Terms covers all of o but its Ref and its Deadline.

@@ -31,7 +31,7 @@ func (h *Holding) Code(c *codec.Coder) {
 // A Sweep moves a desk's debts to the home of those wallets.
 type Sweep struct {
 	Debts []Holding
-	// Total is how many sweeps the desk has sent this teller, if with this one it has swept all. Otherwise it is 0.
+	// Total is how many sweeps the desk has sent this teller, from the one with which it had first swept all. Before that it is 0.
 	// Notes are consumed in any order, so the teller counts them.
 	Total uint64
 }

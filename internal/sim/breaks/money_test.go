@@ -32,11 +32,11 @@ var moneyRules = []breakage{
 	inEconomy("a step that waits leaves its edits", "half a step", "draft.go", "if !verdict.Done() {", "if verdict.Outcome == NoRoom {"),
 
 	// One id
-	inEconomy("a paid order leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{terms, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{terms, reason, entry})"),
-	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\t\treturn d.repeat(a, first, advice)\n",
-		"if first.reason != slip.None || first.terms != terms || d.facts.Now > o.Deadline || a.Balances.Of(o.Asset).Cmp64(o.Amount) < 0 {\nreturn d.repeat(a, first, advice)\n}\nkey += string(rune(a.Number))\n"),
-	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{terms, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{terms, reason, entry})\n}"),
-	inEconomy("a repeat's terms are not compared", "false advice", "teller.go", "if first.terms != advice.Terms {", "if false {"),
+	inEconomy("a paid order leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})\n\tif reason != slip.None {", "if reason != slip.None {\nd.put(key, &pastVerdict{this, reason, entry})"),
+	inEconomy("a repeat in time is paid again", "an id paid twice", "teller.go", "\t\t\treturn d.repeat(a, first, this, advice)\n",
+		"if first.reason != slip.None || first.order != this || d.facts.Now > o.Deadline || a.Balances.Of(o.Asset).Cmp64(o.Amount) < 0 {\nreturn d.repeat(a, first, this, advice)\n}\nkey += string(rune(a.Number))\n"),
+	inEconomy("a refusal leaves no verdict", "not told", "teller.go", "d.put(key, &pastVerdict{this, reason, entry})", "if reason == slip.None {\nd.put(key, &pastVerdict{this, reason, entry})\n}"),
+	inEconomy("a repeat's terms are not compared", "false advice", "teller.go", "if first.order != this {", "if false {"),
 	inEconomy("the latest id counts as new", "rewritten", "teller.go", "o.Ref.Time() <= a.Latest", "o.Ref.Time() < a.Latest"),
 	inEconomy("a slow clock lowers the latest id", "rewritten", "teller.go", "max(a.Latest, o.Ref.Time())", "o.Ref.Time()"),
 	inEconomy("the archive is not searched", "rewritten", "draft.go", "value == nil && d.facts.Unread", "false && d.facts.Unread"),
@@ -63,7 +63,7 @@ var moneyRules = []breakage{
 	inEconomy("a bank chooses whose payout it returns to a desk", "forgery credited", "returns.go", "r.Payer != r.By && !note.Tagged", "false"),
 	atALimit("an outsider's heir cannot return", "TestOnlyAnOutsiderOrItsHeirReturnsItsPayout", "want waits", "returns.go", "slices.Contains(d.ask(Need{Question: Heirs, Desk: r.Payee}).Heirs, from)", "slices.Contains([]format.Address{}, from)"),
 	inEconomy("a payout is not added up", "return dropped", "pay.go", "\tcase payout:", "\tcase payout && false:"),
-	inEconomy("a desk keeps a wallet's returned money", "wrong balance", "returns.go", "case f.Account == nil || f.inRoster(r.Payer):", "case true:"),
+	inEconomy("a desk keeps a wallet's returned money", "wrong balance", "returns.go", "case f.Account == nil, r.Payer == r.By,", "case true, r.Payer == r.By,"),
 	inEconomy("a desk keeps another treasury's advice", "a desk keeps a wallet's credit", "wallet.go", "if a.Event != slip.Credited || a.Open ||", "if true ||"),
 
 	// Heirs
@@ -91,6 +91,17 @@ var moneyRules = []breakage{
 	inEconomy("an earlier payment that is owed is credited too", "counted twice", "earlier.go", "case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):", "case d.facts.Account != nil && d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):"),
 	inEconomy("a late return counts twice", "money made or lost", "earlier.go", "d.take(bankDebtKey(payee, r.Asset), sum):", "true:"),
 	inEconomy("a late payment is passed on after the sweep", "money made or lost", "earlier.go", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment))", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment)) && false"),
+
+	// Cheats
+	atALimit("an id's record has only its short terms", "TestARepeatWithTheSameShortTermsIsNotCalledPaid", "is told", "teller.go", "fingerprintOf(from, o)", "func() (f fingerprint) { copy(f[:], terms[:]); return f }()"),
+	atALimit("a lone key pays in another's name", "TestOnlyAMemberPaysInAnothersName", "want sent back", "book.go", "t.Payer != note.From && note.Stamp", "false && note.Stamp"),
+	atALimit("a message names any sender", "TestAMessageIsFromItsSignerToItsRecipient", "the verdict", "book.go", "t.Payer != note.From || ", ""),
+	atALimit("a teller gets a whole earlier memo", "TestATellerGetsNoMoreOfAnEarlierMemoThanItPassesOn", "bytes of the memo", "pay.go", "clip(t.Memo)", "t.Memo[:]"),
+	atALimit("a bank moves its earlier debt to a wallet", "TestABankCannotMoveItsEarlierDebtToAWallet", "want suspended", "earlier.go", "d.facts.Account.EverBank(r.Payee)", "false"),
+	atALimit("a desk keeps an auditor's money", "TestADeskDoesNotKeepAnAuditorsReturnedPayment", "owes the auditor", "returns.go", " && d.isElder(r.Payer)", ""),
+	atALimit("a later sweep counts for an earlier one", "TestALaterSweepDoesNotStandInForAnEarlierOne", "has swept", "sweep.go", "last || sent.total > 0", "last"),
+	atALimit("a teller holds any number of answers", "TestAStrangerWithAFullMailboxCannotFillATeller", "want read", "returns.go", "case !d.isCourtesy(s):", "case true:"),
+	atALimit("a desk keeps settled money", "TestSettledMoneyThatComesBackIsStillItsOwners", "want suspended", "returns.go", "case settled && ", "case false && settled && "),
 
 	// Limits
 	atALimit("an account has any number of assets", "TestAFullAccountLosesNothing", "want sent back", "teller.go", "sum, slip.MaxAccountAssets)", "sum, ledger.MaxAssets)"),

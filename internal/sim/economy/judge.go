@@ -90,7 +90,11 @@ func (j judge) began() {
 			}
 		}
 	}
-	if j.settled != nil && !j.transfers() {
+	if j.settled == nil {
+		return
+	}
+	j.settlements[j.settled.Ref] = j.p
+	if !j.transfers() {
 		j.creditWallet(j.p, *j.settled)
 	}
 }
@@ -183,9 +187,12 @@ func (j judge) cameBack(r *slip.Return, sender *party) {
 	if j.verdict.Outcome == money.Credited && !j.isColleague(sender) && out.payer != r.Payer && j.p.treasury != nil {
 		fail("forgery credited", "%v says whose payout it returns to %v", sender, j.p)
 	}
-	if j.verdict.Outcome == money.Credited {
+	switch settled := j.settlements[r.Ref] == j.p && payer == j.p && j.p.treasury != nil; {
+	case j.verdict.Outcome == money.Credited && settled:
+		fail("suspense kept", "%v takes %+v as its own", j.p, r)
+	case j.verdict.Outcome == money.Credited:
 		j.refund(r.Payment)
-	} else if !unproved && !payer.isTeller() {
+	case !unproved && !settled:
 		fail("needless suspense", "%v could have credited %+v", j.p, r)
 	}
 }

@@ -61,13 +61,14 @@ type oracle struct {
 	firstEnd          map[[2]*party]*letter   // the first that had a total
 	seen              map[seenName]uint64     // the number of a wallet's view
 	toShadyBank       []*letter               // the home treasury's payouts
+	settlements       map[slip.Ref]*party     // who made each payment out of suspense
 	abandoned         bool                    // so that some money may rightly be lost
 }
 
 func newOracle(e *economy) *oracle {
 	return &oracle{
 		e: e, deposits: map[pot]int64{}, payouts: map[pot]int64{}, out: map[flow]int64{},
-		own: map[*party]sums{}, accounts: map[accountName]*account{},
+		own: map[*party]sums{}, accounts: map[accountName]*account{}, settlements: map[slip.Ref]*party{},
 		unswept: map[[2]*party][]*letter{}, firstEnd: map[[2]*party]*letter{}, seen: map[seenName]uint64{},
 	}
 }

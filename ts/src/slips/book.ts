@@ -6,7 +6,7 @@ import { Address, zeroHash, type Stamp } from "../format.js";
 import { usable } from "../keys.js";
 import { Balances, credit, maxOpenAssets } from "../ledger.js";
 import type { Content } from "../seal.js";
-import { homeOf, reasons, Slip, Sum, type Advice, type Payment, type SlipOf, type Why } from "./slip.js";
+import { homeOf, maxWords, reasons, Slip, Sum, type Advice, type Payment, type SlipOf, type Why } from "./slip.js";
 
 export interface Facts {
   self: Uint8Array;
@@ -149,7 +149,7 @@ export class Draft {
   /** Credits the key's own balance, or returns why not. */
   #accept({ from, stamp, refusal }: Arrival, asset: string, amount: bigint): Why | undefined {
     const named = (stamp && this.facts.trusted.has(bytesToHex(stamp.account))) || includes(this.facts.listed, from);
-    if (refusal) return refusal;
+    if (refusal) return { ...refusal, words: refusal.words.subarray(0, maxWords) };
     if (!named && !this.facts.anyone) return why(reasons.untrusted);
     const crowded = !named && this.balances.size >= maxOpenAssets && !this.balances.has(asset);
     return !crowded && credit(this.balances, asset, amount) ? undefined : why(reasons.manyAssets);
@@ -166,8 +166,11 @@ export class Draft {
   }
 
   #transfer(note: Arrival, stamp: Stamp, payment: Payment): Verdict {
-    if (payment.amount === 0n) return read();
-    const refusal = equalBytes(payment.payee, this.facts.self) ? this.#accept(note, payment.asset, payment.amount) : why(reasons.misrouted);
+    const [bySigner, toSelf] = [equalBytes(payment.payer, note.from), equalBytes(payment.payee, this.facts.self)];
+    if (payment.amount === 0n) return read(bySigner && toSelf ? 0 : reasons.unreadable); // nobody passes a message on
+    let refusal: Why | undefined = why(reasons.misrouted);
+    if (!bySigner && !isDesks(stamp)) refusal = why(reasons.untrusted);
+    else if (toSelf) refusal = this.#accept(note, payment.asset, payment.amount);
     if (!refusal) return { outcome: "credited", reason: 0 };
     return this.#giveBack(note, note.from, { type: "return", treasury: stamp.account, by: note.from, payment, why: refusal });
   }

@@ -53,7 +53,8 @@ const held = (limit: number) =>
 
 export const Payment = where(struct({ payer: Address, payee: Address, ref: Ref, asset: Asset, amount: u64 }), hasAsset);
 export type Payment = Of<typeof Payment>;
-export const Why = struct({ reason: u8, words: bytes(200) });
+export const maxWords = 200;
+export const Why = struct({ reason: u8, words: bytes(maxWords) });
 export type Why = Of<typeof Why>;
 const Reasoned = where(Why, (why) => why.reason > 0);
 
