@@ -26,6 +26,9 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 
 - [crediting-notes](crediting-notes.md): Whose notes a desk believes
 - [retail-money](retail-money.md): Money that a wallet can spend at any desk
+- [tellers](tellers.md): The tellers' rules, what attacked them, and the wiring that is left
+- [tellers-review](tellers-review.md): A model's review of those rules
+- [slips](slips.md): Four ways to seal the tellers' notes, timed
 - [totals-and-defaults](totals-and-defaults.md): A treasury's total, and safe founding
 - [one-id-one-note](one-id-one-note.md): One id means one note, on any machine
 - [idempotency-across-takeover](idempotency-across-takeover.md): Ids that survive a standby's takeover
@@ -51,6 +54,7 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 
 - [operations](operations.md): Revoking tokens, and watching a network
 - [revocations](revocations.md): Revocations live in the store, and only voters count
+- [balancers](balancers.md): Why load balancers check `/routez`
 - [sign-up](sign-up.md): Tokens for two million wallets
 - [resources](resources.md): Bounding what a client can make a node keep
 - [placement](placement.md): Which of an operator's nodes holds a shard
@@ -80,8 +84,10 @@ describes the code of its time. [The manual](../README.md#the-manual) describes 
 - [loop](loop.md): The main loop, and a store that ages
 - [cheap-transitions](cheap-transitions.md): The cost of a transition
 - [transport](transport.md): WebSocket frames over TLS
+- [visits](visits.md): The roofline of a visit, and a cheaper opening
 - [storage](storage.md): A log in front of Pebble
 - [segments](segments.md): The files in which notes wait
+- [tiers](tiers.md): Moving old history to an archive, small files and dead lanes
 
 ## Measurements and checks
 
@@ -216,6 +222,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [low-disks-stop-a-new-desk](bugs/low-disks-stop-a-new-desk.md): On low disks, a key's first start could consume nothing
 - [many-keys-delay-a-return](bugs/many-keys-delay-a-return.md): A forger with many keys delayed other people's returns
 - [may-restart-ignores-broken-links](bugs/may-restart-ignores-broken-links.md): The status commands disagreed with what writes did
+- [merging-stalls-a-full-disk](bugs/merging-stalls-a-full-disk.md): The merge of small files stalled a full disk
 - [message-and-payment-share-an-id](bugs/message-and-payment-share-an-id.md): A desk's message and its payment shared an id
 - [messages-evict-an-order](bugs/messages-evict-an-order.md): Other notes pushed out an unhandled order
 - [moment-of-full-disk](bugs/moment-of-full-disk.md): A disk that was full for a moment counted as a power cut

@@ -78,6 +78,20 @@ Runs took 5 s, in turn. "Lost" is one killed and one frozen, which makes 1.5 dia
 - Dials rose in the last pair. They include the funding before the clock, when 1,500 wallets start at once in one starved process, and take over 35 ms to connect at all.
 - At 3,500/s with two lost, both builds collapsed on those four cores, and the checker called both `stalled`. In one run each, 4,608 of 21,000 notes were saved after, and 6,808 before. The cause was not traced.
 
+## On a quiet machine
+
+`visits.json` with 15,000 wallets at 2,500 payments a second, on 3 cores an operator of 32, three runs in turn. Before is 2a796183, and after is 881ca75e.
+Every note was acknowledged, with no violation. The first pair ran while the host was busy.
+
+| | before | after |
+| --- | --- | --- |
+| Worst window, ms | 383, 176, 174 | 563, 127, 124 |
+| `verdict_ms` p99 | 279, 172, 170 | 305, 114, 111 |
+| Nodes' CPU a payment, µs | 2,731; 2,721; 2,645 | 2,541; 2,570; 2,479 |
+| Dials a visit | 1.38, 1.43, 1.44 | 1.60, 1.45, 1.65 |
+
+So the CPU fell by only 7%, since wallets' transitions cost far more than their connections. The dials did not fall.
+
 ## Not built
 
 - **Session tickets.** Go resumes only with a new key exchange, which saved a fifth (400 µs against 496), and a newcomer has no ticket. TLS 1.2's tickets cost 118 µs, but give up forward secrecy.

@@ -98,7 +98,8 @@ func open(stream *tls.Conn, addr string) (in io.Reader, binding []byte, err erro
 	if err := stream.Handshake(); err != nil {
 		return nil, nil, err
 	}
-	if binding, err = directBinding(stream); binding != nil || err != nil {
+	binding, err = directBinding(stream)
+	if binding != nil || err != nil {
 		return stream, binding, err
 	}
 	in, err = requestUpgrade(stream, addr)

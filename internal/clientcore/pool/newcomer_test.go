@@ -56,7 +56,8 @@ func TestANewcomerThatIsShortOfCPUDoesNotBlameTheNode(t *testing.T) {
 		r.sockets[r.conns[0]].held = r.Now
 		r.run(time.Millisecond)
 	}
-	if r.run(100 * time.Millisecond); len(r.sockets) != 1 {
+	r.run(100 * time.Millisecond)
+	if len(r.sockets) != 1 {
 		t.Errorf("it made %d dials", len(r.sockets))
 	}
 }
