@@ -82,8 +82,8 @@ The same load for 100 s, with a fifth of the wallets collecting, and one operato
 
 The independent check now runs with a window of 2 s, and deletes every archive in turn. Both of its local runs passed, untimed.
 
-A tester who had not written it found that a folder which hangs raised no alert, since only an error did. An errand of the keeper now counts as trouble after two minutes, and a reader's failure brings on a check.
-The same tester found that with every archive down, one repeat of an old note held up its whole mailbox, since the design had the fetch answer `NotReady`. To leave the note out in silence would break the second promise.
+A language model that had not written it tried it as a user would, and found that a folder which hangs raised no alert, since only an error did. An errand of the keeper now counts as trouble after two minutes, and a reader's failure brings on a check.
+It also found that with every archive down, one repeat of an old note held up its whole mailbox, since the design had the fetch answer `NotReady`. To leave the note out in silence would break the second promise.
 So a bit in the cursor says that the pass has left something out, and such a pass never reports its end. Clients needed no change.
 
 ## The exact state
@@ -104,7 +104,8 @@ These limits remain.
 - A pack is never deleted: not after a wipe, a move, a repair, or a write whose reading back failed.
 - Damage inside a pack is found when it is read, or in its turn at 16 packs an hour.
 - If every archive has lost the same history, reads of it and catch-ups wait for good. There is no command that gives it up.
-- A liar that owns a term can now let a cheating desk consume a pruned note twice, since voters take its word.
+- A liar that owns a term can now have a pruned note consumed twice, since voters take its word. The writer need not cheat: it remembers no old ids, and so credits the note again if the liar serves it.
+  That is from reading `chain/check.go` and `client/intake.go`. No test has a lying operator.
 - A pass reads and deletes on the loop, as background work. An hour of the peak may take minutes of rounds, and its cost to the p99 is not measured.
 - A start still reads every lane's record, and lists the dead ones once to each peer.
 - `statement`, `fate`, `disclose` and `audit` in the clients are unchanged, and so are desks' folders.

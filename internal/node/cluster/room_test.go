@@ -19,7 +19,7 @@ func TestALiveSiblingsHotShardCountsOnlyForMovesFromThere(t *testing.T) {
 	}
 }
 
-// This is expected to fail, for the README's known issue: each node has all its bytes in one shard, and those do not fit.
+// This is expected to fail, for a known issue: each node has all its bytes in one shard, and those do not fit.
 func TestKnownToLetAHotShardOntoAnHeirThatHasOneToo(t *testing.T) {
 	hot := load{bytes: 350, shards: 16}
 	if room := roomIn(50, hot, map[uint32]load{1: hot}, nil); room.Shards <= room.Excess[1] {

@@ -7,7 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/sim/swarm"
 )
 
-// These runs are expected to fail, for the README's known issues with slow operators and overloads. Each misses a limit on speed
+// These runs are expected to fail, for the known issues with slow operators and overloads. Each misses a limit on speed
 // by just this much, and passes every other check. Any change to the protocol's timing draws all seeds anew, and so changes both lists.
 var (
 	knownMisses = map[string]string{
