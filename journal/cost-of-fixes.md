@@ -47,3 +47,18 @@ Every note was acknowledged, with no violation. Beside a hot desk, the p99 is ab
 | | 4dd12d7 | 358, 242, 195 | 380, 268, 233 | 283, 287, 253 |
 | `hot-desk.json` | 04f6aac | 37, 39, 36 | 52, 58, 47 | 98, 106, 84 |
 | | 4dd12d7 | 47, 56, 51 | 104, 96, 72 | 197, 202, 175 |
+
+## After the fixes of 871c664's bugs
+
+`peak-two-lost.json`, sealed, on five nodes of 2 cores of a quiet 32-core machine, three runs in turn. All 1.2 million notes were acknowledged in each, with no violation.
+0f8288d4 has the movements, the conversion, the revocations in the store and the archive. a3003bf4 also has the cheaper visit. The changes were not timed singly.
+
+| | 871c664 | 0f8288d4 | 871c664 again | a3003bf4 |
+| --- | --- | --- | --- | --- |
+| Worst window, ms | 196, 69, 68 | 121, 86, 70 | 75, 55, 57 | 79, 63, 76 |
+| Ack p99, ms | 99, 50, 56 | 64, 68, 56 | 59, 44, 44 | 52, 52, 51 |
+| Longest stall, ms | 290, 156, 144 | 196, 201, 126 | 126, 113, 118 | 145, 139, 144 |
+| Nodes' CPU a note, µs | 145, 136, 141 | 141, 138, 137 | 144, 135, 134 | 136, 134, 135 |
+| Disk at the end, MiB | 687, 771, 726 | 820, 775, 824 | 660, 722, 724 | 788, 822, 815 |
+
+The CPU is the same, and the disk about an eighth larger. The first set's host was busier. In the second the tail is worse in every pair, by 4 to 19 ms in the worst window.

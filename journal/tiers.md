@@ -64,6 +64,9 @@ Of the first 9,600 seeds with archives, three failed for them.
   Certified history needs no epoch, so it now has messages of its own.
 - One was the oracle's. A slow fsync put a vote, the next commit and the dropping of the first transition into one round.
 
+Seed 3945 later showed a second form of the first bug. A frozen source was behind its peers, so each block that they offered ended past its head, and it took none.
+It now cuts a block at its head, and ends it with its own certificate. `TestAFrozenSourceIsMendedFromBlocksThatPassItsHead` fails without that.
+
 Two deliberate breaks passed at first. In both the node had already done, in the background, the work that the scenario meant to deny it.
 
 With those mended, 8,200 more seeds passed.

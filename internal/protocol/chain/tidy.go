@@ -58,6 +58,23 @@ func (cs *Chains) HotBlock(name format.Address, from uint64) *pack.Block {
 	return b
 }
 
+// UpToHead returns as much of a block as this replica has committed, or nil for none. A peer's block can go further,
+// and a replica that is handing its shard over never will. Its own certificate then ends the block.
+func (cs *Chains) UpToHead(name format.Address, b *pack.Block) *pack.Block {
+	head := cs.peek(name).Certificate
+	if b.Certificate.Number <= head.Number {
+		return b
+	}
+	if b.First() > head.Number {
+		return nil
+	}
+	kept := b.Transitions[:head.Number-b.First()+1]
+	if kept[len(kept)-1].Hash(cs.h.Net) != head.Hash {
+		return nil
+	}
+	return &pack.Block{Transitions: kept, Certificate: head}
+}
+
 // SetForest records what the archive has of a chain. Its packs must have been read back.
 func (cs *Chains) SetForest(s *host.Replica, name format.Address, f pack.Forest) {
 	c := cs.get(s, name)

@@ -127,7 +127,10 @@ func (k *Keeper) own(name format.Address, from uint64, then func(*pack.Block)) {
 // take goes on after a block, or with nil to the next source. A forest never holds what its own replica has not committed.
 func (d *debt) take(block *pack.Block) {
 	defer d.soon()
-	if block == nil || d.shard.Erased() || block.Certificate.Number > d.chains.Committed(d.name) {
+	if block != nil && !d.shard.Erased() {
+		block = d.chains.UpToHead(d.name, block)
+	}
+	if block == nil || d.shard.Erased() {
 		d.source++
 		return
 	}

@@ -386,6 +386,32 @@ func TestAFrozenSourceThatLosesItsArchiveStillHandsOver(t *testing.T) {
 	p.remembers(heir)
 }
 
+// The others keep no certificate for the source's last transition, so each of their blocks goes past it.
+func TestAFrozenSourceIsMendedFromBlocksThatPassItsHead(t *testing.T) {
+	p, n := withPast(t, sim.Config{Nodes: 2})
+	heir := p.Node(0, 1)
+	tickets := p.Hold(func(packet sim.Packet) bool {
+		m, asks := packet.Body.(*wire.AskFeed)
+		return asks && m.Ticket != 0
+	})
+	move(n[0], heir)
+	p.Until("the heir shows its ticket", func() bool { return len(tickets.Held) > 0 })
+	pages := p.Hold(sim.Is[*wire.ChainState], sim.To(heir))
+	for range 3 {
+		p.Commit(n[0], p.owner, p.owner.Next(nil))
+	}
+	p.Isolate(n[0], heir)
+	p.Commit(n[1], p.owner, p.owner.Next(nil))
+	tickets.Stop()
+	p.Until("the source is frozen", func() bool { return !votes(n[0]) })
+	p.Heal()
+	p.untilCold(p.owner, p.owner.Last.Number-3)
+	n[0].Archive.Files = sim.Files{}
+	pages.Stop()
+	p.untilVoting(heir)
+	p.remembers(heir)
+}
+
 func TestKeptNotesAndBindingsStayInTheStore(t *testing.T) {
 	s, n := fiveWith(t, sim.Config{HotWindow: hotWindow})
 	desk := boundDesks(s.Scene, 2)[0]
