@@ -13,3 +13,17 @@ A language model that wrote none of these changes compared each check with its e
 | `transport.TestSilentDialersHoldNoTurnToCompute`, `TestSilentServersHoldNoTurnToCompute` | They open twice as many connections as there are turns, where they opened 8. Turns are no longer capped at 4. | The same tests. Silent connections still outnumber the turns on any machine. |
 | `transport.TestLongUpgradeRequestIsRefused` | Its client offers no ALPN name, or there would be no upgrade to refuse. | The same test. |
 | `e2e.TestTheWalkthrough` | Two balances are 5,000 higher, since the page now has a bank's deposit. | The same test. |
+
+## The swarm's hot window
+
+Four seeds in five now have a hot window, so they run differently. Those that tests name have none, and their plans are unchanged.
+
+At first the archives' faults took their turns from the other faults, which made those rarer. They now come on top. These are counts in seeds 1 to 400:
+
+| | wipes | rollbacks | partitions | handovers | nodes replaced | archives lost |
+| --- | --- | --- | --- | --- | --- | --- |
+| With no hot window | 324 | 434 | 401 | 518 | 140 | 0 |
+| At first | 276 | 393 | 349 | 427 | 105 | 142 |
+| Now | 300 | 467 | 418 | 500 | 129 | 183 |
+
+A lost archive counts among the disks that may be lost at one time, so it can still take a wipe's place.

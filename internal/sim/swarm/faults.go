@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"slices"
+	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/protocol"
@@ -45,17 +46,27 @@ var faults = []fault{
 // strike keeps the plan's faults coming for as long as the storm lasts.
 func (r *run) strike() {
 	r.Ahead = pick(r.Rand, 0, ms/10, ms, 3*ms)
-	var chosen []func(*operator, *sim.Node)
-	for _, f := range slices.Concat(faults, plannerFaults, archiveFaults) {
-		if slices.Contains(r.plan.Faults, f.name) && (r.Nodes > 1 || !f.needsNodes) {
-			chosen = append(chosen, f.strike)
-		}
+	chosen, gap := r.chosenOf(slices.Concat(faults, plannerFaults)), r.plan.FaultGap
+	others := len(chosen)
+	chosen = append(chosen, r.chosenOf(archiveFaults)...)
+	if others > 0 { // the archives' faults come on top, and make no other rarer
+		gap = gap * time.Duration(others) / time.Duration(len(chosen))
 	}
-	r.repeat(r.plan.FaultGap, func() {
+	r.repeat(gap, func() {
 		if o := pick(r.Rand, r.operators...); r.storm && len(chosen) > 0 {
 			pick(r.Rand, chosen...)(o, pick(r.Rand, o.nodes...))
 		}
 	})
+}
+
+// chosenOf returns those faults that this run has.
+func (r *run) chosenOf(list []fault) (chosen []func(*operator, *sim.Node)) {
+	for _, f := range list {
+		if slices.Contains(r.plan.Faults, f.name) && (r.Nodes > 1 || !f.needsNodes) {
+			chosen = append(chosen, f.strike)
+		}
+	}
+	return chosen
 }
 
 // undo ends a fault after a while. What outlasts the storm is left to repair.
