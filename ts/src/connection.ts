@@ -10,6 +10,9 @@ import { followGrants, Hello, Problem, Replies, Requests, version, type Reply, t
 /** The part of a WebSocket that a connection uses. */
 export type Socket = Pick<WebSocket, "binaryType" | "onopen" | "onmessage" | "onclose" | "onerror" | "send" | "close">;
 
+/** A node refused the hello, as one of another version does. That says nothing of any request. */
+export class Unwelcome extends Problem {}
+
 /** Who connects, and how. */
 export interface Login {
   network: Network;
@@ -75,7 +78,7 @@ export class Connection {
     if (reply.type === "problem") {
       // A node of version 1 names no next step.
       const advice = reply.detail.startsWith("this node speaks version 1 of the protocol") ? ": its operator must upgrade it" : "";
-      throw new Problem({ ...reply, detail: reply.detail + advice });
+      throw new Unwelcome({ ...reply, detail: reply.detail + advice });
     }
     // Signing another operator's challenge would let this one log in there.
     check(
@@ -143,6 +146,11 @@ export class Connection {
       .finally(() => (this.#ping = undefined)));
   }
 
+  /** Returns the error for a reply, which may be the node's answer to the hello. */
+  problemOf(reply: ReplyOf<"problem">): Problem {
+    return this.closed instanceof Unwelcome ? this.closed : new Problem(reply);
+  }
+
   close(cause: Error): void {
     if (this.closed) return;
     this.closed = cause;
@@ -156,7 +164,7 @@ export class Connection {
   /** A node takes no request before its welcome. So without one, its last words decline all that were sent. */
   #dismissed(problem: ReplyOf<"problem">): void {
     if (!this.#welcomed) for (const { resolve } of this.#waiting.values()) resolve(problem);
-    this.close(new Problem(problem));
+    this.close(this.#welcomed ? new Problem(problem) : new Unwelcome(problem));
   }
 
   #tellNews(): void {

@@ -1,4 +1,5 @@
 // Carries one request from operator to operator, and keeps count of what may have been admitted.
+import { Unwelcome } from "./connection.js";
 import { check, messageOf } from "./errors.js";
 import { afterFailure, classOf, whileUnanswered } from "./flow.js";
 import type { Note } from "./format.js";
@@ -166,7 +167,7 @@ class OpenRequest<T> {
       if (this.#over) return;
       if (reply.type === "problem") {
         if (reply.reason !== Reason.inDoubt) this.#undeclined--;
-        throw new Problem(reply);
+        throw connection.problemOf(reply);
       }
       this.resolve(this.accept(reply));
       this.#end();
@@ -183,14 +184,15 @@ class OpenRequest<T> {
     const problem = error instanceof Problem ? error : undefined;
     this.#blame(link, error);
     if (problem?.busy) link.heed(problem);
-    if (problem?.reason === Reason.denied) this.#denying.add(link);
+    const denies = problem?.reason === Reason.denied || (problem instanceof Unwelcome && problem.reason === Reason.invalid);
+    if (denies) this.#denying.add(link);
     const action = afterFailure(problem?.reason, problem?.retryAfterMs ?? 0, link.busyForMs());
     if (action === "hold") {
       this.#stayWith = link;
       return this.#after(0);
     }
-    // A wallet believes it of a majority only, that its token is no good.
-    const final = problem?.reason === Reason.denied ? this.#denying.size >= this.pool.login.network.majority : action === "stop";
+    // A wallet believes it of a majority only, that its token or its version is no good.
+    const final = denies ? this.#denying.size >= this.pool.login.network.majority : action === "stop";
     if (problem?.reason === Reason.diskFull && this.request.type === "submit") this.#full.add(link);
     if (final || this.#full.size >= this.pool.login.network.majority || (problem && rejections.includes(problem.reason)))
       return this.#giveUp(this.#cause);

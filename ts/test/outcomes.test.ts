@@ -392,3 +392,13 @@ test("a wallet prefers the operator whose work waits least", async (t) => {
   for (let i = 0; i < 3; i++) await wallet.send(undefined, payment);
   assert.equal(operators.attempts.at(-1)?.operator, 3);
 });
+
+test("a refused hello is final only from a majority of operators", { timeout: 30_000 }, async (t) => {
+  for (const old of [2, 5]) {
+    const { wallet, operators } = open(t);
+    const { greet } = operators;
+    const dialled = new Set<number>(); // the first that the wallet asks are the old ones
+    operators.greet = (operator) => ([...dialled.add(operator)].indexOf(operator) < old ? problem(Reason.invalid) : greet(operator));
+    assert.equal((await wallet.send(undefined, payment)).outcome, old === 2 ? "saved" : "refused");
+  }
+});
