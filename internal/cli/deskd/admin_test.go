@@ -67,3 +67,21 @@ func TestTheAdminPortShowsHealthAndMetricsAndPaysNothing(t *testing.T) {
 	d.ask(200, "POST /v1/payments", w.order("b", "5")) // neither standby has fenced it
 	d.expectBalance(995)
 }
+
+func TestADeskThatCannotHaveItsPortsLeavesTheRunningOneAlone(t *testing.T) {
+	w := newWorld(t)
+	ports := try.Value(devnet.FreeAddresses(t.Context(), 2))
+	cfg := w.config(t.TempDir())
+	cfg.Listen, cfg.Admin = ports[0], ports[1]
+	w.run(cfg)
+	d := w.run(cfg) // the ports of the desk that it relieves are as good as free
+	taken := try.Value(net.Listen("tcp", "127.0.0.1:0"))
+	defer func() { _ = taken.Close() }()
+	for _, wanted := range [][2]string{{taken.Addr().String(), ports[1]}, {ports[0], taken.Addr().String()}} {
+		cfg.Listen, cfg.Admin = wanted[0], wanted[1]
+		if err := Run(t.Context(), cfg); !errors.Is(err, syscall.EADDRINUSE) {
+			t.Errorf("a taken port: %v", err)
+		}
+		d.expectBalance(1000)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -197,6 +198,11 @@ func (d *desk) relieve(ctx context.Context) error {
 	brief, cancel := context.WithTimeout(ctx, handoverWait)
 	defer cancel()
 	earlier, _ := d.Board.Find(brief) // one that is still starting is left to the claim
+	if earlier != nil {
+		if err := d.tryPorts(earlier); err != nil {
+			return err
+		}
+	}
 	for i, dir := range d.Board {
 		if p, err := pinTo(ctx, dir); err == nil {
 			d.pins = append(d.pins, p)
@@ -214,6 +220,22 @@ func (d *desk) relieve(ctx context.Context) error {
 		return earlier.Stop(ctx)
 	}
 	_ = earlier.Stop(brief)
+	return nil
+}
+
+// tryPorts fails if this desk could not have its ports even once the earlier one has stopped.
+func (d *desk) tryPorts(earlier *Remote) error {
+	port := func(address string) string { return address[strings.LastIndex(address, ":")+1:] }
+	for _, address := range []string{d.Listen, d.Admin} {
+		if address == "" || port(address) == port(earlier.URL) || port(address) == port(earlier.Admin) {
+			continue
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("open a port, before stopping the running desk: %w", err)
+		}
+		_ = listener.Close()
+	}
 	return nil
 }
 
@@ -245,7 +267,7 @@ func (d *desk) serve(ctx context.Context, listener net.Listener) error {
 func (d *desk) announce(url string) error {
 	endpoint := Endpoint{url, d.SecretFile, d.Writer.State, os.Getpid()}
 	for _, p := range d.pins {
-		if err := p.post(notice{endpoint, d.secret, d.Timeout}); err != nil {
+		if err := p.post(notice{endpoint, d.secret, d.Timeout, d.Admin}); err != nil {
 			return err
 		}
 	}

@@ -70,6 +70,7 @@ type notice struct {
 	Endpoint
 	Secret  string        `json:"secret"`
 	Timeout time.Duration `json:"timeout"`
+	Admin   string        `json:"admin,omitempty"`
 }
 
 // A pin holds a place on one folder of a board.
