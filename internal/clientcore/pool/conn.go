@@ -289,6 +289,9 @@ func (c *Conn) alive(quiet time.Duration) bool {
 
 // deadFor reports whether a ping has waited this long, besides the time that the requests before it may need.
 func (c *Conn) deadFor(d time.Duration) bool {
+	if c.early { // a node that has just started may hold a hello this long, and will then decline what came behind it
+		d += wire.DeclineAfter
+	}
 	return c.silent() && c.pool.since(c.asked) > d+c.uploadTime()
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -93,5 +94,25 @@ func TestARequestBehindTheHelloIsRefusedOnlyOnTheNodesWord(t *testing.T) {
 		if verdict.Doubt != test.doubt || !errors.Is(verdict.Err, denied) {
 			t.Errorf("%s: in doubt is %v, for: %v", name, verdict.Doubt, verdict.Err)
 		}
+	}
+}
+
+func TestAWriteInAnOutageIsRefusedThoughAStartingNodeHoldsItsHello(t *testing.T) {
+	r := newRig(t, 5, 3*time.Second)
+	r.reply = func(int, codec.Value) codec.Value { return wire.Problemf(wire.NoMajority, "two vote") }
+	r.off = 0b110
+	var verdict *Verdict
+	r.Post([]format.Note{{}}, false, func(_ int, v Verdict) { verdict = &v })
+	if !r.conns[0].OpenEarly() {
+		t.Fatal("the note waited for the welcome")
+	}
+	r.frozen = 0b1
+	r.run(wire.DeclineAfter)
+	r.frozen = 0
+	for verdict == nil {
+		r.run(time.Millisecond)
+	}
+	if verdict.Doubt || verdict.Err == nil {
+		t.Errorf("in doubt is %v, for: %v", verdict.Doubt, verdict.Err)
 	}
 }
