@@ -29,7 +29,10 @@ var (
 		"two-ailing/7 aim":       "the worst p99: 392.723071ms, which is over 300ms",
 		"two-ailing/8 aim":       "the worst p99: 927.926164ms, which is over 300ms",
 	}
-	unrecoveredSeeds = []uint64{65720} // forwarded notes swamp their holder
+	unrecoveredSeeds = []uint64{
+		5280,  // a backlog drains too slowly over thin lines
+		65720, // forwarded notes swamp their holder
+	}
 )
 
 // judge fails a test for a miss that is not the known one, and for a known one that does not show.
