@@ -304,6 +304,7 @@ Each says who found the bug, how it showed, its cause, the fix and its test.
 - [root-backlog-stops-the-network](bugs/root-backlog-stops-the-network.md): A wide treasury's root took gigabytes to catch up
 - [running-heir-never-retries-a-bounce](bugs/running-heir-never-retries-a-bounce.md): A running heir never tried a bounce again
 - [second-hand-over-loses-payouts](bugs/second-hand-over-loses-payouts.md): A payout between two hand-overs made the heir drop the returned payouts
+- [seed-5280-recovers-slowly](bugs/seed-5280-recovers-slowly.md): A seed recovers slowly from an overload (open)
 - [seeds-that-the-simulator-misjudged](bugs/seeds-that-the-simulator-misjudged.md): Four seeds that failed through no fault of the nodes
 - [senders-shard-stops-a-recipient](bugs/senders-shard-stops-a-recipient.md): One deposit stops a desk's mailbox while its sender's shard is down
 - [settle-pays-what-the-commands-refused](bugs/settle-pays-what-the-commands-refused.md): `settle()` paid an id that the commands had refused

@@ -62,3 +62,4 @@ Every note was acknowledged, with no violation. Beside a hot desk, the p99 is ab
 | Disk at the end, MiB | 687, 771, 726 | 820, 775, 824 | 660, 722, 724 | 788, 822, 815 |
 
 The CPU is the same, and the disk about an eighth larger. The first set's host was busier. In the second the tail is worse in every pair, by 4 to 19 ms in the worst window.
+Four more pairs, of 2a796183 and 9702fc4b, were meant to show whether the cheaper visit causes that. The host was starved, and both builds had windows of over a second, so they show nothing.

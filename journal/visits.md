@@ -51,6 +51,9 @@ A browser cannot see that, and asks for its challenge to come right behind the u
 The price is that a node which dies just after its handshake now leaves a request in doubt that would not have been sent yet.
 In Go only a client's first connection opens early: a spare or a replacement gains nothing by it.
 
+A node that has just started holds a hello for up to 0.7 s. At first a client took that for a dead node after 0.4 s, and gave its socket away with the request in it.
+So in an outage just after a node's start, up to a third of the writes ended in doubt that used to be refused. An early connection now gets that much longer, and none of 60 did.
+
 **Admission by cost.** New connections get half of the cores. Each is charged the time that its handshake held a turn to compute, and 150 µs for its socket.
 At the costs above that is about 1,100 a second for each core, where the cap was 400. It is more on a faster machine, and less for dearer handshakes.
 The price is that a storm of dials may take half of a node, where the cap was meant to allow a fifth. This change was not measured by itself.
