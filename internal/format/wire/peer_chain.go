@@ -32,6 +32,14 @@ func (m *Summary) Code(c *codec.Coder) {
 	m.Claim.Code(c)
 }
 
+// Check checks that the terms' owners exist, since a replica turns to them.
+func (m *Summary) Check(net *format.Network) error {
+	if int(max(m.Promise.Operator, m.Tail.Term.Operator)) >= len(net.Operators) {
+		return errors.New("a term is of no operator")
+	}
+	return nil
+}
+
 func (m *Summary) subject(*format.Network) [32]byte { return m.Tail.Partition }
 
 // CompareTails orders logs by (term, number). The higher holds all that is committed in the lower.
@@ -117,6 +125,7 @@ func (m *ChainState) Check(net *format.Network) error {
 		return errors.New("a certificate is of another chain")
 	}
 	return errors.Join(
+		m.Summary.Check(net),
 		checkLinks(net, m.Entries, &cert.Ballot, (*format.Transition).CheckCommitted),
 		checkLinks(net, m.Uncommitted, &m.Tail, (*format.Transition).Check))
 }

@@ -84,8 +84,13 @@ func (m *Feed) Code(c *codec.Coder) {
 	c.Bytes(&m.Drained, maxLanes/8+1)
 }
 
-// Check checks the accounts.
+// Check checks the chains and the accounts.
 func (m *Feed) Check(net *format.Network) error {
+	for i := range m.Chains {
+		if err := m.Chains[i].Check(net); err != nil {
+			return err
+		}
+	}
 	for i := range m.Accounts {
 		if err := m.Accounts[i].Check(net); err != nil {
 			return err

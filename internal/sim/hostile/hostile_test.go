@@ -65,6 +65,21 @@ func TestOnlyItsOwnerSpeaksForATerm(t *testing.T) {
 	}
 }
 
+func TestATermOfNoOperatorIsRefused(t *testing.T) {
+	s, _, _ := stage(t)
+	for operator, exists := range map[uint8]bool{4: true, 5: false} {
+		term := format.Term{Counter: 1, Operator: operator}
+		for _, summary := range []wire.Summary{{Promise: term}, {Tail: format.Ballot{Term: term}}} {
+			for _, body := range []codec.Value{&wire.Tip{Summary: summary}, &wire.ChainState{Summary: summary}, &wire.Feed{Chains: []wire.Summary{summary}}} {
+				e := &wire.Envelope{Messages: []wire.Message{{Body: body}}}
+				if err := e.Check(s.Net, 1); (err == nil) != exists {
+					t.Errorf("a %T with a term of operator %d gave %v", body, operator, err)
+				}
+			}
+		}
+	}
+}
+
 func TestLargeChangesAreReadAFewAtATime(t *testing.T) {
 	const count = 10
 	s, n, w := stage(t)
