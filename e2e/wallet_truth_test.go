@@ -209,6 +209,12 @@ func TestEveryOperatorsPageWritesAnAmountAlike(t *testing.T) {
 	n.serveDirectory(0, "GOLD=3")
 	b.reloads()
 	b.shows("#balances", "1.250 GOLD")
+
+	n.kill(0)
+	b.reloads()
+	b.shows("#balances", "1,250 smallest units of GOLD")
+	n.restart(0)
+	b.shows("#balances", "1.250 GOLD")
 }
 
 func TestLockLocksEveryTab(t *testing.T) {

@@ -1,5 +1,5 @@
 // The wallet page: an example of the client.
-import { browserStore, Key, messageOf, Wallet } from "../src/index.js";
+import { browserStore, Key, messageOf, Wallet, type Directory } from "../src/index.js";
 import { wireBackup } from "./backup.js";
 import { field, find, ignoreDoubleClicks, onSubmit, say, tell } from "./dom.js";
 import { enter, saveToken } from "./entry.js";
@@ -38,14 +38,18 @@ function wireAddress(address: string): void {
   };
 }
 
+function useDirectory({ decimals, names }: Directory): void {
+  field("amount").value = ""; // what was typed may have been in other units
+  useDecimals(decimals);
+  useNames(names);
+}
+
 async function main(): Promise<void> {
   if (window.top !== window) throw new Error("The wallet does not run inside another page.");
   if (!isSecureContext) throw new Error("The wallet needs HTTPS, or a page on localhost: browsers offer no cryptography elsewhere.");
   dropStoredKey();
   ignoreDoubleClicks();
-  const [{ network, directory }, store] = await Promise.all([loadNetwork(), browserStore()]);
-  useDecimals(directory.decimals);
-  useNames(directory.names);
+  const [network, store] = await Promise.all([loadNetwork(useDirectory), browserStore()]);
   const keyring = new Keyring(store);
   const { keyFile, token } = await enter(network, store, keyring);
   const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: isOnHold }));

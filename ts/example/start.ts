@@ -1,14 +1,19 @@
 // Loads what the page must know before it can open a wallet.
 import { fetchDirectory, Network, type Directory } from "../src/index.js";
 
-/** How long the page waits for the other operators' directories. */
+/** How long the page waits for the other operators' directories before it opens. */
 const othersMs = 2000;
+/** The longest wait between two tries of a silent operator. */
+const longestMs = 60_000;
 
-export async function loadNetwork(): Promise<{ network: Network; directory: Directory }> {
+/** Calls `onDirectory` at most once, which is after it has returned if the operators that have one are slow. */
+export async function loadNetwork(onDirectory: (directory: Directory) => void): Promise<Network> {
   try {
     const network = await Network.fetch("../network.json");
     const own = await fetchDirectory(network, "../directory.json");
-    return { network, directory: isEmpty(own) ? await directoryOfOthers(network).catch(() => own) : own };
+    const found = isEmpty(own) ? directoryOfOthers(network) : Promise.resolve(own);
+    await Promise.race([found.then(onDirectory, () => {}), pause(othersMs)]);
+    return network;
   } catch (error) {
     // These two are how `fetch` says that it got no answer.
     if (!(error instanceof TypeError || error instanceof DOMException)) throw error;
@@ -19,14 +24,19 @@ export async function loadNetwork(): Promise<{ network: Network; directory: Dire
 
 const isEmpty = ({ names, decimals }: Directory) => names.size === 0 && decimals.size === 0;
 
+const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
 /** A directory is signed, so any operator's will do. Without it, two pages would write one amount in two ways. */
 function directoryOfOthers(network: Network): Promise<Directory> {
-  const urls = network.operators.flatMap(({ web }) => web.slice(0, 1));
-  const fetched = urls.map(async (url) => {
-    const directory = await fetchDirectory(network, new URL("directory.json", url.replace(/^ws/, "http")));
-    if (isEmpty(directory)) throw new Error("this operator has no directory either");
-    return directory;
-  });
-  const late = new Promise<never>((_, reject) => setTimeout(reject, othersMs));
-  return Promise.race([Promise.any(fetched), late]);
+  let found = false;
+  async function ask(url: string): Promise<Directory> {
+    for (let wait = othersMs / 2; !found; wait = Math.min(2 * wait, longestMs)) {
+      const directory = await fetchDirectory(network, new URL("directory.json", url.replace(/^ws/, "http"))).catch(() => undefined);
+      if (directory && isEmpty(directory)) break;
+      if (directory) return directory;
+      await pause(wait);
+    }
+    throw new Error("this operator gave no directory");
+  }
+  return Promise.any(network.operators.flatMap(({ web }) => web.slice(0, 1)).map(ask)).finally(() => (found = true));
 }
