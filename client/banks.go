@@ -13,17 +13,6 @@ import (
 // outside, and before it judges that. From the first of its transitions that follows a roster, what it owes to that roster's
 // banks counts as paid out: the record covers a return, but cannot be spent and is not disclosed.
 
-const (
-	reasonBankPays        = "the sender is a bank of the account: its balance is paid out, and it deposits with send"
-	reasonFormerBank      = "the sender is no longer a bank of the account"
-	reasonPayeeFormerBank = "the address to pay is no longer a bank of the account"
-)
-
-// isBank reports a key to which a payment is a payout: the roster's bank, or a sender that this desk's chain lists.
-func (d *draft) isBank(key Address) bool {
-	return d.account.IsBank(key) || isListed(d.banks, key) && !d.account.IsFormerBank(key)
-}
-
 // isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
 // is what was paid out to it, so a payment from that is none, unless the bank is another treasury's desk.
 func (n *Incoming) isDeposit(account *Account) bool {
@@ -47,22 +36,11 @@ func (c *Client) banksAt(ctx context.Context, key Key, account *Account, number 
 	return account.AllBanks(), err
 }
 
-// whyUnpayable returns why this desk pays a key nothing, or "".
-func (d *draft) whyUnpayable(payee Address, amount uint64) (reason string) {
-	switch {
-	case d.account.HasLeft(payee):
-		return reasonPayeeLeft
-	case amount > 0 && d.account.IsFormerBank(payee):
-		return reasonPayeeFormerBank
-	}
-	return ""
-}
-
 // meetBanks reads the roster, if a change of banks could alter the verdict on one of these notes.
 // Without an answer, those notes wait. It runs outside the loop.
 func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silences) {
 	account := w.account.Load()
-	if account == nil || w.options.Opaque {
+	if account == nil || w.options.Opaque || w.isTeller() {
 		return
 	}
 	policy := new(Policy) // a writer that has stopped runs nothing in its loop
@@ -88,6 +66,8 @@ func (w *Writer) meetBanks(ctx context.Context, notes []Incoming, silent *silenc
 
 func (w *Writer) dependsOnBanks(note *Incoming, account Hash, policy *Policy) bool {
 	switch {
+	case note.Kind != KindPlain && note.Kind != KindTransfer:
+		return false
 	case note.Amount == 0 || note.Returns != nil || !note.Direct() && note.Stamp.Account == account:
 		return false
 	case note.PassTo != nil, len(w.account.Load().AllBanks()) > 0:

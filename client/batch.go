@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -111,31 +110,6 @@ func (e *Event) batches() iter.Seq2[int, []Outgoing] {
 			rest = rest[n:]
 		}
 	}
-}
-
-// payAll books all of a batch, or changes nothing. Its results are those of pay.
-func (d *draft) payAll(batch []Outgoing) (fits bool, err error) {
-	switch {
-	case len(batch) == 1:
-		return d.pay(batch[0])
-	case d.account == nil: // a wallet's payments may go through desks, in more parts than a transition holds
-		return true, errBatchNeedsDesk
-	}
-	trial := newDraft(d.terms, d.Balances)
-	trial.recorded = func(key string) ([]byte, error) { return d.get(key), nil }
-	trial.size, trial.outputs, trial.sealedBytes = d.size, d.outputs, d.sealedBytes
-	for i, out := range batch {
-		fits, err := trial.pay(out)
-		if err != nil {
-			return true, fmt.Errorf("payment %d of %d, after those before it: %w", i+1, len(batch), err)
-		} else if !fits {
-			return false, nil
-		}
-	}
-	maps.Copy(d.edits, trial.edits)
-	d.Balances, d.Paid, d.err = trial.Balances, append(d.Paid, trial.Paid...), errors.Join(d.err, trial.err)
-	d.size, d.outputs, d.sealedBytes = trial.size, trial.outputs, trial.sealedBytes
-	return true, nil
 }
 
 // Lookup returns what became of the payments under an id, and pays nothing. While the writer works on them,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
@@ -49,47 +48,6 @@ func (w *Writer) planBequest(ctx context.Context, named *Address) (records []str
 		}
 	}
 	return nil, nil, stranded(adviceHandOver)
-}
-
-// judgeBequest postpones a bequest until its version of the account exists, and discards it unless that has removed its desk.
-// It runs outside the loop.
-func (w *Writer) judgeBequest(ctx context.Context, note *Incoming) {
-	var estate ledger.Estate
-	account := w.account.Load()
-	if !note.Debts || note.Discarded != "" || account == nil || codec.Decode(note.Memo, &estate) != nil || estate.Version == 0 {
-		return
-	}
-	desk := note.From
-	if note.Stamp.IsBounce() { // its heir has left too
-		desk = note.Returns.Partition
-	} else if note.Direct() || note.Stamp.Account != account.ID(w.client.net) { // a stranger's must not wait
-		return
-	}
-	amended, err := w.client.readAccount(ctx, w.key, account, estate.Version)
-	note.postponeOn(err)
-	if amended == nil {
-		note.postponed = true
-	} else if !amended.HasLeft(desk) {
-		note.Memo, note.Discarded = nil, reasonDeskStays
-	}
-}
-
-// awaitBequest postpones a return for a colleague whose heir this desk is, while it lacks that one's key. It runs outside the loop.
-func (w *Writer) awaitBequest(ctx context.Context, note *Incoming, known standings) {
-	account := w.account.Load()
-	if note.Returns == nil || note.Stamp.IsBounce() || account == nil {
-		return
-	}
-	payer := note.Returns.Partition
-	if payer == w.key.Address() || account.Index(payer) < 0 || w.readRecord(ledger.OutputKeyKey(payer)) != nil {
-		return
-	}
-	waits, err := known.succeeds(ctx, w.client, w.key.Address(), payer)
-	if waits {
-		waits, err = w.bequestMayCome(ctx, payer, account.ID(w.client.net))
-	}
-	note.postponed = note.postponed || waits
-	note.postponeOn(err)
 }
 
 // bequestMayCome reports whether a closed desk's key is in this one's mailbox, or has just left it. If not, it will never come, as after

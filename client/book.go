@@ -283,7 +283,7 @@ func putPending(p *pending) []statestore.Edit {
 		e := entry{fingerprint: keyed.Refusal(declined.Terms), number: p.Number, reason: declined.Declined.Error()}
 		edits = append(edits, put(idPrefix+declined.ID, e.code))
 	}
-	return edits
+	return append(edits, p.putOrigins()...)
 }
 
 // deletePending undoes putPending.

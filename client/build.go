@@ -16,7 +16,7 @@ const consumeEvery = 80 * time.Millisecond
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
 	now := w.core.Now
-	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now))
+	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now), w.untilErrand(now))
 	switch waiting, urgent := w.intake.waiting(w.maxConsumed()); {
 	case w.mustWrite(now), len(w.duties.settlings) > 0, waiting && w.roomForNotes() && urgent:
 		return 0
@@ -45,15 +45,16 @@ type drafting struct {
 func (w host) Draft() writer.Draft {
 	takesNotes := w.roomForNotes()
 	d := w.beginDraft(w.core.Now, w.tip())
-	p := &pending{Event: d.Event, signed: new(format.Transition), lowDisks: d.lowDisks, statesPolicy: w.duties.policyDue}
-	if takesNotes && !w.leaving.final {
-		d.Received = slices.Grow(d.Received, min(w.maxConsumed(), w.intake.waitingCount()))
-		p.signed.Sources, p.sizes, p.weight = w.intake.take(w.maxConsumed(), d.consume)
-	}
-	if d.postpones {
-		w.retryPostponedLater()
-	}
+	p := &pending{Event: d.event, signed: new(format.Transition), lowDisks: d.lowDisks, statesPolicy: w.duties.policyDue}
 	w.prefetch(d)
+	if takesNotes && !w.leaving.final {
+		p.Received = slices.Grow(p.Received, min(w.maxConsumed(), w.intake.waitingCount()))
+		taken := w.intake.take(w.maxConsumed(), d.consume)
+		p.signed.Sources, p.sizes, p.weight = taken.sources, taken.sizes, taken.weight
+		if len(taken.asides) > 0 {
+			go w.askForNotes(w.intake.currentPass(), taken.asides)
+		}
+	}
 	w.reserveQueued()
 	w.checkQueued()
 	return drafting{w.Writer, d, p}
@@ -62,7 +63,7 @@ func (w host) Draft() writer.Draft {
 // Pay implements writer.Draft.
 func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	batch := p.Content.([]Outgoing)
-	if !d.writer.mayPay(p) || !d.writer.desksAreOpen(d.draft, batch[0].Payment) {
+	if !d.writer.mayPay(p) {
 		return false, nil // those behind it wait too, so that payments keep their order
 	}
 	if d.writer.leaving.final {
@@ -71,28 +72,38 @@ func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	if d.writer.paysForgotten(batch) {
 		return true, errPayeeForgotten
 	}
-	return d.draft.payAll(batch)
+	if slices.ContainsFunc(batch, d.writer.homeIsFull) {
+		d.writer.core.Postpone(p.To)
+		return false, nil
+	}
+	verdict, err := d.draft.pay(batch)
+	if since := d.writer.asking.since[verdict.Need]; !since.IsZero() && d.writer.core.Now.Sub(since) > rosterPatience {
+		d.writer.core.Postpone(p.To) // one shard's silence must not hold up the payments behind this one
+	}
+	return verdict.Done(), err
 }
 
 func (d drafting) empty() bool {
 	p := d.pending
-	return len(p.Received)+len(p.Paid)+len(p.Relayed)+len(p.refused) == 0 && !d.draft.needed
+	return len(p.Received)+len(d.draft.Outputs)+len(p.refused) == 0 && !d.draft.needed
 }
 
 // End implements writer.Draft.
 func (d drafting) End() (*writer.Transition, error) {
 	w, p, now := d.writer, d.pending, d.writer.core.Now
-	if d.draft.err != nil || d.empty() && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
-		return nil, d.draft.err
+	w.askForDraft(d.draft)
+	if d.draft.spoilt() != nil || d.empty() && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
+		return nil, d.draft.spoilt()
 	}
 	var snapshot uint64
 	snapshot, p.repeated = w.draftSnapshot(d.draft, w.tip().Number+1)
-	if d.draft.err != nil {
-		return nil, d.draft.err
+	if d.draft.spoilt() != nil {
+		return nil, d.draft.spoilt()
 	}
-	w.lastMade = now
+	d.draft.listOutputs(false)
+	w.lastMade, p.Balances = now, d.draft.Balances
 	w.endDraft(now, d.draft)
-	p.custody, p.leaving, p.final, p.unlists = w.nextCustody(), w.leaving.stated, w.leaving.final, d.draft.unlists
+	p.custody, p.leaving, p.final, p.unlists = w.nextCustody(), w.leaving.stated, w.leaving.final, d.draft.Unlists
 	var carries bool
 	p.roster, carries = w.tip().roster.Next(w.tip().Number+1, d.draft.account)
 	if carries {

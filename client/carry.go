@@ -35,38 +35,10 @@ func (d *draft) oweCarried(out Outgoing) error {
 	if !strings.HasPrefix(out.ID, carryIDPrefix) {
 		return nil
 	}
-	if !d.keepsRecordOf(out.To) {
+	if d.account == nil || d.opaque || d.account.Index(out.To) >= 0 {
 		return errCarryNeedsDesk
 	}
 	amount, _ := upgrade.CarriedIn(out.Memo)
 	upgrade.Carry(books{d}, upgrade.CarriedFor(d.key.Address(), out.ID), Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}, &d.Balances)
 	return nil
-}
-
-// readMessage lets a wallet learn of a debt that was carried over. It adds nothing to the balance.
-//
-// A desk that the wallet names is believed in full. The wallet may have counted some of that debt already, if it collected an
-// earlier payment after its upgrade. A share that is too large costs at most one return, which corrects it. One that is too small strands money.
-// A stranger backs only what nobody else does, or it could have the wallet's payments sent its way.
-func (d *draft) readMessage(note *Incoming) {
-	if d.account != nil || !note.byDesk() || !d.names(note) && d.policy != nil && !d.policy.Anyone {
-		return
-	}
-	carried, said := upgrade.CarriedIn(note.Memo)
-	if !said {
-		return
-	}
-	if d.names(note) {
-		d.recordOverlap(note)
-		d.addBacking(note, carried)
-		return
-	}
-	held, backed := d.Balances.Of(note.Asset), total(d.backing(note.Asset))
-	if held.Cmp(backed) <= 0 {
-		return
-	}
-	if unbacked := held.Sub(backed); unbacked.Cmp64(carried) < 0 {
-		carried = unbacked.Lo
-	}
-	d.addBacking(note, carried)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -85,6 +85,6 @@ func (w *Writer) Owes() (bool, error) {
 
 // HoldsReturns reports whether the money of some consumed note has yet to go back. A later Receive sends it, even if no note waits.
 func (w *Writer) HoldsReturns() (bool, error) {
-	held, err := w.nextHeld(ledger.HeldPrefix)
+	held, err := w.nextHeld(money.HeldTable)
 	return held != "", err
 }

@@ -12,7 +12,9 @@ import (
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // This file, suspense.go, carry.go and tally.go do the I/O of the package upgrade, which has the rules.
@@ -30,8 +32,8 @@ type conversion struct {
 // books lends a draft's register to the package upgrade.
 type books struct{ d *draft }
 
-func (b books) Get(key string) []byte        { return b.d.get(key) }
-func (b books) Set(key string, value []byte) { b.d.set(key, value) }
+func (b books) Get(key string) []byte        { return b.d.Get(key) }
+func (b books) Set(key string, value []byte) { b.d.Set(key, value) }
 
 // mustSurvey reports a chain that may need converting. A wallet's does only for what its folders have of the first release.
 func (w *Writer) mustSurvey(desk bool) bool {
@@ -188,27 +190,6 @@ func (b *book) storedOutput(origin *Origin) (_ output, known bool) {
 	return output{}, false
 }
 
-// markUntagged marks a return to a wallet that names a payment of the first release, while no folder has given that its tags.
-// A wallet has no suspense, so the note waits for the folder that paid. It runs outside the loop.
-func (w *Writer) markUntagged(ctx context.Context, note *Incoming) {
-	origin := note.Returns
-	if origin == nil || w.account.Load() != nil || w.options.Opaque || note.Direct() || note.Route != (Route{Returns: origin}) ||
-		origin.Partition != w.key.Address() || origin.Number == 0 || origin.Number > w.State().Number || w.readRecord(ledger.TagsKey(origin.Number)) != nil {
-		return
-	}
-	paid, known := w.duties.conversion.paid.Load(origin.Number)
-	if !known {
-		page, err := w.client.readChain(ctx, w.key, wire.ReadChain{Partition: origin.Partition, From: origin.Number}, origin.Number)
-		if err != nil {
-			note.postponeOn(err)
-			return
-		}
-		paid = page.Stretch.Headers[0].PaidHash != format.PaidHash(w.client.net, nil)
-		w.duties.conversion.paid.Store(origin.Number, paid)
-	}
-	note.untagged = paid == true
-}
-
 // unjoined returns the keys that an account lists, and whose chains are not bound to it.
 func (c *Client) unjoined(ctx context.Context, account *Account) (keys []Address, _ error) {
 	for _, member := range account.Partitions {
@@ -301,37 +282,27 @@ func (w *Writer) checkConverted(ctx context.Context) error {
 	return stranded("what an earlier release paid may yet come back to this desk. Hand over to a desk that stays, with this desk's own state folder")
 }
 
-// doubt takes up a return that takeBack has turned down. If an earlier release explains it, it is credited after all, or goes to suspense.
-func (d *draft) doubt(note *Incoming, refusal string) (reason string) {
-	if !lacksProof(refusal) || d.account == nil || d.opaque || note.Direct() ||
-		note.For != nil && (Payment{To: note.For.Partition}).Check() != nil {
-		return refusal
+const (
+	reasonNeverPaid    = "it returns a payment that this key did not make"
+	reasonAlreadySpent = "it returns a payment whose money its sender has already spent"
+)
+
+// book applies the rules to one note.
+func (d *draft) book(note *money.Note) money.Verdict { return d.Book(note) }
+
+// openEarlier adds what only old records tell of an earlier release's note. It runs outside the loop.
+func (w *Writer) openEarlier(_ context.Context, sealed *Note, note *money.Note) (waits bool, _ error) {
+	if note.Bounce == nil {
+		return false, nil
 	}
-	origin := note.Returns
-	r := returnIn(note, false)
-	r.Own, r.Colleague, r.CouldDeposit = origin.Partition == d.key.Address(), !d.fromOutside(note), d.isBank(note.Stamp.Partition)
-	if r.Own {
-		r.Proved, r.NoTags = refusal == reasonAlreadySpent, d.get(ledger.TagsKey(origin.Number)) == nil
-	} else {
-		r.Heir = d.get(ledger.OutputKeyKey(origin.Partition)) != nil
-	}
-	switch verdict := upgrade.Judge(books{d}, r); {
-	case verdict == upgrade.Forged:
-		return refusal
-	case verdict == upgrade.Suspended:
-		reason = reasonSuspended
-	case note.For != nil && r.Own:
-		d.passBack(note)
-		reason = reasonPassedOn
-	case note.For != nil:
-		d.refund(note)
-		reason = reasonPassedOn
-	case d.credit(note) != "":
-		upgrade.SuspendUncredited(books{d}, r)
-		reason = reasonSuspended
-	}
-	if r.Proved {
-		d.set(ledger.ReturnedKey(origin.Number, origin.Index), []byte{1})
-	}
-	return reason
+	paid, _, err := sealed.Bounced()
+	return err == nil && !seal.IsSlip(paid), nil
+}
+
+// isTagged reports whether a transition's tags show the payment that a note returns.
+func isTagged(net *Network, key Key, tags []byte, note *Incoming) bool {
+	at, paidRoute := int(note.Returns.Index)*ledger.TagBytes, note.Route
+	paidRoute.Returns = nil
+	return at+ledger.TagBytes <= len(tags) &&
+		ledger.Tag(tags[at:]) == ledger.TagOf(net, key, note.Returns.Note, note.From, note.Asset, note.Amount, &paidRoute)
 }

@@ -2,90 +2,63 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
-	"noterelay.example/noterelay/client/internal/register"
-	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
-	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
 )
 
-// What a draft may hold. Its size counts its change and the outputs that its notes cause.
+// What a draft's change may hold. Each limit leaves room for the step that passes it.
 const (
-	maxRelayed = format.MaxOutputs / 2 // so that junk cannot crowd out payments
-	// Each limit leaves room for the step that passes it.
 	maxSizeForNotes    = format.MaxChange * 3 / 4
 	maxSizeForPayments = format.MaxChange * 7 / 8
 	lowDiskSize        = 32 << 10 // operators that are short of space take transitions of up to 64 KiB
-
-	balanceBytes = 21  // in a change, besides the asset's name
-	paymentBytes = 128 // in a change: a payout, a tag and a balance
-	outputBytes  = seal.Overhead + 128
 )
 
-// A draft books one transition's notes and payments, and so holds all the rules about money.
-// It has no clock, and reads only the register. docs/money.md explains the rules.
+// A draft is the next transition. The rules in internal/money book its notes and payments, and it lists
+// in an Event what they came to. It has no clock, and reads only the register.
 type draft struct {
-	*Event
+	*money.Draft
 	terms
+	event *Event
+	facts *money.Facts
 
-	size        int
-	outputs     int
-	sealedBytes int
-	holds       bool // it put a return in the register, for a full mailbox
-	paced       bool // it put one there, having sent as many as it may
-	unlists     bool // it dropped assets from the list, which only a checkpoint can say
-	postpones   bool // it left a note in the mailbox
-	returns     int  // that it sends
-	maxReturns  int
-	mayPass     [returnKinds]int       // how many more may go ahead of the held ones
-	passed      [returnKinds][]Address // the payers of those that do, each once
-	needed      bool                   // it is worth signing for its edits alone
-	err         error                  // of a read, which spoils the draft
+	prefetched map[string][]byte // committed records that were read in one pass
+	returns    returnAllowance
+	listed     int          // of the Outputs are in the event
+	stepped    bool         // the rules have taken a step
+	needs      []money.Need // that payments and duties wait for
+	needed     bool         // it is worth signing for its edits alone
+	err        error        // which spoils the draft
 }
 
 // terms is what a draft must know of its writer.
 type terms struct {
 	net       *Network
 	key       Key
-	account   *Account // nil for a wallet
+	account   *Account // nil for a lone key
 	accountID Hash
 	number    uint64   // of the transition
 	marks     []uint64 // of the transition before
-	policy    *Policy  // nil if Accept has judged the notes already
-	banks     *Policy  // the chain's, if it has one, which makes payouts even with Accept
+	teller    bool
 	opaque    bool
 	lowDisks  bool
-	cleared   clearances
-	// recorded reads the register as the transitions before this one leave it.
-	recorded func(key string) ([]byte, error)
-	// blocked reports a mailbox that has no room for a return, or for a payment that is passed on.
-	blocked func(Address) bool
+	answers   answers // for payments and duties
 }
 
-func newDraft(t terms, balances Balances) *draft {
-	return &draft{Event: &Event{Balances: slices.Clone(balances), edits: register.Edits{}}, terms: t}
-}
+// readFunc makes a function a money.Register.
+type readFunc func(key string) ([]byte, error)
 
-func (d *draft) get(key string) []byte {
-	value, edited := d.edits[key]
-	if edited {
-		return value
-	}
-	value, err := d.recorded(key)
-	d.err = cmp.Or(d.err, err)
-	return value
-}
+func (read readFunc) Get(key string) ([]byte, error) { return read(key) }
 
 // load fills in a record, and reports whether there is one. A recovered desk does
 // without one that makes no sense, or a thief could have stopped it for good.
 func (d *draft) load(key string, record codec.Value) bool {
-	value := d.get(key)
+	value := d.Get(key)
 	if value == nil {
 		return false
 	}
@@ -96,162 +69,157 @@ func (d *draft) load(key string, record codec.Value) bool {
 	return err == nil && d.err == nil
 }
 
-// set edits a record. A nil value deletes it.
-func (d *draft) set(key string, value []byte) {
-	old, edited := d.edits[key]
-	if !edited {
-		d.size += len(key) + 4
-	}
-	d.edits[key], d.size = value, d.size+len(value)-len(old)
-}
+// spoilt returns why the draft must not be signed, or nil.
+func (d *draft) spoilt() error { return cmp.Or(d.err, d.Err()) }
 
-func (d *draft) isColleague(a Address) bool { return d.account != nil && d.account.Index(a) >= 0 }
-
-// hasRoom reports whether one more note fits, whatever becomes of it.
+// hasRoom reports whether one more small step is sure to fit.
 func (d *draft) hasRoom() bool {
 	if d.lowDisks {
-		return d.size < lowDiskSize
+		return d.Change+d.Sealed < lowDiskSize*3/4
 	}
-	return d.size < maxSizeForNotes && len(d.Relayed) < maxRelayed
+	return d.Change < maxSizeForNotes-lowDiskSize && len(d.Outputs) < format.MaxOutputs/2 && d.Sealed < format.MaxOutputBytes/4
 }
 
-// consume books a note: it is credited, passed on or sent back. A message is only reported.
-// It returns false, and changes nothing, if the note must wait for the next transition, or if it postpones the note.
-func (d *draft) consume(note *Incoming) bool {
-	if note.givenUp && !d.cleared[note.From] {
-		note.postponed, d.postpones = true, true
-		return false
+// step takes a step of the rules for a payment or a duty. If that Waits, the writer asks, and a later draft has the answer.
+func (d *draft) step(rule func() money.Verdict) money.Verdict {
+	verdict := d.stepWith(d.answers, rule)
+	if verdict.Outcome == money.Waits {
+		d.needs = append(d.needs, verdict.Need)
 	}
-	if len(d.Received) > 0 && (!d.hasRoom() || note.PassTo != nil && d.size+len(note.Memo) > maxSizeForNotes) || !d.makeRoomFor(note) {
-		return false
+	return verdict
+}
+
+// stepWith takes a step, with the answers that hold only for it.
+func (d *draft) stepWith(own answers, rule func() money.Verdict) money.Verdict {
+	if records := d.Change; !d.stepped && records < lowDiskSize/4 { // the rules take any first step, and a duty's few bytes must not keep one out for ever
+		d.Change = 0
+		defer func() { d.Change += records }()
 	}
-	sent := cmp.Or(note.asSent, note) // Accept may have changed it
+	verdict := rule()
+	d.stepped = d.stepped || verdict.Done()
+	if verdict.Outcome != money.Waits {
+		return verdict
+	}
+	need := verdict.Need
+	answer, answered := own[need]
 	switch {
-	case note.Suspended() && note.Stamp.IsBounce():
-		upgrade.SuspendUnread(books{d}, note.From, *note.Returns)
-	case note.Discarded != "":
-	case note.Stamp.IsBounce():
-		note.Discarded = d.takeBounce(note)
-	case note.Debts:
-		note.Discarded = d.adoptEstate(note)
-	case note.Amount == 0 && note.PassTo == nil:
-		d.readMessage(note)
-	case note.Returns != nil:
-		note.Discarded = d.takeBack(note)
-	case note.PassTo != nil:
-		note.From, note.Asset, note.Amount = sent.From, sent.Asset, sent.Amount
-		note.Discarded = d.redeem(note, sent.Memo)
+	case need.Question == money.Joined && d.hasJoined(need.Desk):
+		answer = money.Answer{Yes: true}
+	case answered:
+		defer delete(d.facts.Answers, need)
 	default:
-		note.Discarded = d.creditIfTrusted(note)
+		return verdict
 	}
-	if d.awaitsRoom(note) || note.untagged && note.Discarded == reasonNeverPaid {
-		note.postponed, d.postpones = true, true
-		return false
+	d.facts.Answers[need] = answer
+	return d.stepWith(own, rule)
+}
+
+// hasJoined reports whether a member's own chain shows that an address is of its account.
+func (d *draft) hasJoined(a Address) bool {
+	i := d.account.Index(a)
+	return a == d.key.Address() || 0 <= i && i < len(d.marks) && d.marks[i] > 0
+}
+
+// consume books a note. Unless the verdict is Done, nothing has changed.
+func (d *draft) consume(note *Incoming) money.Verdict {
+	if d.opaque {
+		return d.consumeOpaque(note)
 	}
+	d.listOutputs(false)
+	before := d.Balances.Of(note.Asset)
+	verdict := d.stepWith(note.answers, func() money.Verdict { return d.book(note.opened) })
+	if !verdict.Done() {
+		return verdict
+	}
+	passedOn := !d.teller && note.Amount > 0 && d.Balances.Of(note.Asset) == before
+	if note.Discarded == reasonBounceSealed && note.opened.Slip != nil { // its key came after the note was fetched
+		note.describeBounced(note.opened.Slip)
+		passedOn = note.For != nil
+	}
+	if d.account != nil && note.Kind == KindAdvice { // a member has no account at a teller
+		note.Advice, note.Discarded = nil, reasonAdvice
+	}
+	note.conclude(verdict, passedOn)
+	d.recordFate(note, verdict)
+	d.listOutputs(d.teller && (note.Kind == KindOrder || note.Kind == KindRecall))
+	d.list(note)
+	return verdict
+}
+
+// consumeOpaque credits whatever amount Accept has given a note.
+func (d *draft) consumeOpaque(note *Incoming) money.Verdict {
+	if len(d.event.Received) > 0 && !d.hasRoom() {
+		return money.Verdict{Outcome: money.NoRoom}
+	}
+	if note.Discarded == "" && note.Amount > 0 {
+		if err := d.Balances.Credit(note.Asset, note.Amount); err != nil {
+			note.Discarded = err.Error()
+		}
+		d.Change += len(note.Asset) + balanceBytes
+	}
+	d.list(note)
+	return money.Verdict{}
+}
+
+// balanceBytes is what a balance takes in a change, besides its asset's name.
+const balanceBytes = 21
+
+func (d *draft) list(note *Incoming) {
 	if note.Discarded != "" {
-		note.Discarded = strings.ToValidUTF8(note.Discarded[:min(len(note.Discarded), ledger.MaxReason)], "")
-		note.From, note.Asset, note.Amount = sent.From, sent.Asset, sent.Amount
-		d.size += len(note.Discarded) + 8
-		d.sendBack(note)
+		note.Discarded = clipReason(note.Discarded)
+		d.Change += len(note.Discarded) + 8
 	}
 	note.booked()
-	d.size += noteRecordBytes(note)
-	d.Received = append(d.Received, *note)
-	return true
+	d.Change += noteRecordBytes(note)
+	d.event.Received = append(d.event.Received, *note)
 }
 
-// Why a note is not credited. A payer reads the reason in its return.
+func clipReason(words string) string {
+	return strings.ToValidUTF8(words[:min(len(words), ledger.MaxReason)], "")
+}
+
+// recordFate lets any state folder find that a payment has come back, or that a direct note was not credited.
+func (d *draft) recordFate(note *Incoming, verdict money.Verdict) {
+	switch cameBack := verdict.Outcome == money.Credited || verdict.Outcome == money.Suspended; {
+	case d.teller || note.Returns == nil || note.Returns.Partition != d.key.Address():
+	case note.Declines() && !note.Stamp.IsBounce():
+		d.Set(ledger.DeclinedKey(note.From, note.Returns.Note), []byte{1})
+	case cameBack && note.Kind == KindReturn:
+		d.Set(ledger.CameBackKey(note.Ref), codec.Encode(&note.Reason))
+	}
+}
+
+// Why a note credits nothing, besides the reasons of the rules.
 const (
-	reasonUntrusted  = "the recipient does not credit this sender"
-	reasonTurnedDown = "the application turned it down"
-	reasonDeskDirect = "a direct note from a desk debits nothing, so it is only a message"
-	reasonManyAssets = "the recipient holds too many assets to take another from a stranger"
+	reasonPassedOn = "it was passed on"
+	reasonDeclined = "it says that a direct note was not credited"
+	reasonAdvice   = "it is a teller's advice, and tells of no money that came in"
+	reasonRepeat   = "it repeats an order that was paid"
+	// A reason for suspense begins with its cause.
+	reasonInSuspense = ", and is in suspense until someone settles it"
 )
 
-// creditIfTrusted credits a plain note, or returns why not.
-func (d *draft) creditIfTrusted(note *Incoming) (reason string) {
-	named := d.names(note)
-	switch {
-	case note.Direct() && d.isColleague(note.From) && (d.policy != nil || !d.opaque && note.From != d.key.Address()): // Accept may fund its own desk
-		return reasonDeskDirect
-	case d.account.IsFormerBank(note.From):
-		return reasonFormerBank
-	case d.policy != nil && !named && d.account.IsBank(note.From):
-		return reasonBankPays
-	case d.policy != nil && !named && !d.policy.Anyone:
-		return reasonUntrusted
-	case !named && len(d.Balances) >= ledger.MaxOpenAssets && !d.Balances.Lists(note.Asset):
-		return reasonManyAssets
+// conclude says what became of a note. With passedOn, any money that it moved has not stayed with this key.
+func (n *Incoming) conclude(verdict money.Verdict, passedOn bool) {
+	n.Returned = verdict.Outcome == money.SentBack
+	saysMore := n.Discarded != "" && n.Discarded != reasonBounceSealed && (verdict.Reason == slip.Unreadable || verdict.Reason == slip.ReplacedKey)
+	switch moved := verdict.Outcome == money.Credited || verdict.Outcome == money.Paid; {
+	case verdict.Outcome == money.Suspended:
+		n.Discarded = wordsOf(verdict.Why) + reasonInSuspense
+	case moved && passedOn:
+		n.Discarded = reasonPassedOn
+		if n.Returns == nil {
+			n.Memo = nil // it is not for this desk's software
+		}
+	case moved:
+		n.Discarded = ""
+	case n.Declines():
+		n.Discarded = reasonDeclined
+	case verdict.Why != slip.Why{} && !saysMore:
+		n.Discarded = wordsOf(verdict.Why)
+	case n.Kind == KindOrder && n.Discarded == "":
+		n.Discarded = reasonRepeat
 	}
-	reason = d.credit(note)
-	// The desk has recorded its debt, whyever the wallet credits it. But strangers must leave room for the others.
-	if reason == "" && note.byDesk() && !note.Payout && d.account == nil && !d.opaque && (named || len(d.backing(note.Asset)) < format.MaxPartitions/2) {
-		d.addBacking(note, note.Amount)
-	}
-	return reason
 }
 
-// names reports whether a note is from a trusted account's desk, a bank or a listed sender.
-func (d *draft) names(note *Incoming) bool {
-	return note.byDesk() && d.trustsAccount(note.Stamp.Account) || note.isDeposit(d.account) || d.lists(note.From)
-}
-
-func (d *draft) trustsAccount(id Hash) bool {
-	if d.account != nil {
-		return id == d.accountID
-	}
-	return slices.Contains(d.net.Trusted, id)
-}
-
-func (d *draft) lists(sender Address) bool { return isListed(d.policy, sender) }
-
-func isListed(policy *Policy, sender Address) bool {
-	if policy == nil {
-		return false
-	}
-	_, found := slices.BinarySearchFunc(policy.Senders, sender, Address.Compare)
-	return found
-}
-
-func (d *draft) credit(note *Incoming) (reason string) {
-	if err := d.Balances.Credit(note.Asset, note.Amount); err != nil {
-		return err.Error()
-	}
-	d.size += len(note.Asset) + balanceBytes
-	return ""
-}
-
-// relay adds an output that no caller asked for.
-func (d *draft) relay(out Outgoing) {
-	d.Relayed = append(d.Relayed, out)
-	d.outputs++
-	d.sealedBytes += len(out.Memo) + seal.Overhead
-	d.size += len(out.Memo) + outputBytes
-}
-
-// pay books a payment. It returns false, and changes nothing, if the payment must wait for the next transition.
-func (d *draft) pay(out Outgoing) (fits bool, err error) {
-	out.Parts = d.split(out.Payment)
-	notes := max(len(out.Parts), 1)
-	sealedBytes := notes * (len(out.Memo) + seal.Overhead)
-	switch unpayable := d.whyUnpayable(out.To, out.Amount); {
-	case unpayable != "":
-		return true, errors.New(unpayable)
-	case sealedBytes > format.MaxOutputBytes:
-		return true, fmt.Errorf("the money is with %d desks, and so many copies of the memo pass the limit of %d bytes: shorten it", notes, format.MaxOutputBytes)
-	case d.outputs+notes > format.MaxOutputs || d.sealedBytes+sealedBytes > format.MaxOutputBytes || d.size > maxSizeForPayments:
-		return false, nil
-	}
-	if err := d.oweCarried(out); err != nil {
-		return true, err
-	}
-	if err := d.Balances.Debit(out.Asset, out.Amount); err != nil {
-		return true, err
-	}
-	d.spendBacking(out.Asset, out.Parts)
-	out.Route.Payout = d.oweOrPayOut(out.To, out.Asset, out.Amount)
-	d.size += paymentRecordBytes(&out, d.Paid)
-	d.Paid = append(d.Paid, out)
-	d.outputs, d.sealedBytes, d.size = d.outputs+notes, d.sealedBytes+sealedBytes, d.size+notes*paymentBytes
-	return true, nil
-}
+func wordsOf(why slip.Why) string { return cmp.Or(why.Words, why.Reason.String()) }

@@ -7,13 +7,19 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/register"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 const (
 	// blockedFor is how long returns to a full mailbox are held, before the next try. Each try may cost the whole pipeline.
 	blockedFor = 30 * time.Second
+	// fullHomeFor is the same for payments to a teller's wallets, whose callers wait.
+	fullHomeFor = 500 * time.Millisecond
 	// lowDisksFor is how long transitions stay small, after operators refused one for lack of space.
 	lowDisksFor = 10 * time.Second
 )
@@ -34,10 +40,12 @@ type duties struct {
 
 	conversion conversion
 	settlings  []*settling
+	errands    []*errand
 
 	releaseAt     time.Time // when to look for held returns; zero if there are none
 	returns       returnPace
 	blocked       map[Address]time.Time
+	fullHomes     map[Address]time.Time
 	lowDisksUntil time.Time
 }
 
@@ -62,7 +70,7 @@ func (w *Writer) edited(key string) (value []byte, found bool) {
 // reviewDuties is called after a claim, and whenever transitions leave the pipeline uncommitted.
 func (w *Writer) reviewDuties() {
 	recorded, policyErr := w.readPolicy(w.recorded)
-	held, heldErr := w.nextHeld(ledger.HeldPrefix)
+	held, heldErr := w.nextHeld(money.HeldTable)
 	if err := cmp.Or(policyErr, heldErr, w.reviewLeaving(), w.reviewConversion()); err != nil {
 		w.core.Stop(err)
 		return
@@ -103,29 +111,66 @@ func (w *Writer) mustWrite(now time.Time) bool {
 	return w.mustBind() || w.mustNameRecovery() || w.leaving.due() || mustState && w.tip().Number > 0 && now.After(w.duties.lowDisksUntil)
 }
 
+// isTeller reports whether the roster names this writer's key as a teller. It is known once the chain is claimed.
+func (w *Writer) isTeller() bool { return w.account.Load().IsTeller(w.key.Address()) }
+
 // beginDraft returns the draft of the transition after tip, with the duties that are due.
 func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
-	maps.DeleteFunc(w.duties.blocked, func(_ Address, until time.Time) bool { return !now.Before(until) })
-	t := terms{
-		net: w.client.net, key: w.key, account: w.account.Load(), accountID: tip.Account, number: tip.Number + 1, marks: tip.Marks, opaque: w.options.Opaque,
-		lowDisks: now.Before(w.duties.lowDisksUntil), recorded: w.recorded, cleared: w.departures.cleared, banks: w.duties.policy,
-		blocked: func(a Address) bool { return !w.duties.blocked[a].IsZero() },
-	}
+	isOver := func(_ Address, until time.Time) bool { return !now.Before(until) }
+	maps.DeleteFunc(w.duties.blocked, isOver)
+	maps.DeleteFunc(w.duties.fullHomes, isOver)
+	d := &draft{terms: terms{
+		net: w.client.net, key: w.key, account: w.account.Load(), accountID: tip.Account, number: tip.Number + 1, marks: tip.Marks,
+		teller: w.isTeller(), opaque: w.options.Opaque, lowDisks: now.Before(w.duties.lowDisksUntil), answers: w.asking.forNow,
+	}}
 	if tip.Number == 0 {
-		t.accountID = accountID(t.net, w.account.Load())
+		d.accountID = accountID(d.net, d.account)
 	}
-	if w.options.Accept == nil {
-		t.policy = cmp.Or(w.duties.policy, &Policy{})
-	}
-	d := newDraft(t, tip.Balances)
+	d.facts = w.facts(d)
+	d.Draft = money.NewDraft(d.facts, readFunc(func(key string) ([]byte, error) {
+		if value, edited := w.edited(key); edited {
+			return value, nil
+		}
+		if value, found := d.prefetched[key]; found {
+			return value, nil
+		}
+		return w.book.register.Get(key)
+	}), tip.Balances)
+	d.event = &Event{edits: d.Edits}
 	if w.duties.policyDue {
 		d.setPolicy(w.duties.policy, w.duties.conversion.removals())
 	}
 	w.duties.conversion.draftStep(d)
 	w.draftLeaving(d)
 	w.draftSuspense(d)
+	w.draftErrands(now, d)
 	w.beginReturns(now, d)
 	return d
+}
+
+// facts returns what the rules know of this writer, for one draft.
+func (w *Writer) facts(d *draft) *money.Facts {
+	filled, end := w.book.gap.bounds()
+	return &money.Facts{
+		Self: w.key.Address(), OutputKey: seal.DeskOutputKey(d.net, w.key), Account: d.account, Treasury: d.accountID,
+		Policy: *cmp.Or(w.duties.policy, &Policy{}), Trusted: trustedTellers(d.net),
+		Now: slip.At(w.client.now()), LowDisks: d.lowDisks, Recovered: wasRecovered(w.key), Unread: filled < end,
+		MayReturn: d.returns.spend, Strangers: format.MaxConsumed, Answers: w.asking.forever,
+		Full: func(a Address) bool {
+			full := !w.duties.blocked[a].IsZero()
+			d.returns.holds = d.returns.holds || full
+			return full
+		},
+	}
+}
+
+// homeIsFull reports a payment to a wallet whose teller's mailbox has just had no room.
+func (w *Writer) homeIsFull(out Outgoing) bool {
+	account := w.account.Load()
+	if len(w.duties.fullHomes) == 0 || out.Amount == 0 || account.Index(out.To) >= 0 || account.IsBank(out.To) {
+		return false
+	}
+	return !w.duties.fullHomes[slip.WalletOf(out.To).Home(account.Tellers.Addresses)].IsZero()
 }
 
 // endDraft notes that a draft will be signed.
@@ -144,13 +189,16 @@ func (w *Writer) avoid(now time.Time, p *pending, rejected *wire.Problem) {
 		w.duties.lowDisksUntil = now.Add(lowDisksFor)
 	}
 	for _, paid := range p.Paid {
-		if lowDisks || full(paid.NoteID) || slices.ContainsFunc(paid.Parts, func(part Part) bool { return full(part.NoteID) }) {
+		if lowDisks || full(paid.NoteID) {
 			w.core.Postpone(paid.To)
+		}
+		if paid.Kind == KindTransfer && paid.Via != paid.To && full(paid.NoteID) {
+			w.duties.fullHomes[paid.Via] = now.Add(fullHomeFor)
 		}
 	}
 	for _, out := range p.Relayed {
 		if full(out.NoteID) || lowDisks && len(p.Received) == 0 {
-			w.duties.blocked[out.To] = now.Add(blockedFor)
+			w.duties.blocked[cmp.Or(out.Via, out.To)] = now.Add(blockedFor)
 		}
 	}
 }

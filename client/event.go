@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/client/internal/register"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // An Event is one transition of a partition. It must not be changed.
@@ -19,8 +20,7 @@ type Event struct {
 	Time     time.Time  // at which it was signed, by its writer's clock; zero if an earlier release wrote it, or it is not known
 	Received []Incoming // every note consumed, discarded ones too
 	Paid     []Outgoing
-	// Relayed holds the outputs that no caller asked for, and that debit nothing:
-	// returns, and wallets' payments that a desk passed on.
+	// Relayed holds the outputs that no caller paid, such as returns, and a teller's transfers and advices.
 	Relayed  []Outgoing
 	Balances Balances // afterwards
 	// Rebuilt marks the last of some transitions that were written with other
@@ -43,13 +43,27 @@ type Event struct {
 	roster     format.RosterPlace // likewise
 }
 
-// An Outgoing is a payment in a transition.
+// An Outgoing is an output of a transition.
 type Outgoing struct {
 	ID     string // the idempotency key
-	NoteID NoteID // of the first part, if there are any
+	NoteID NoteID
 	Payment
-	Parts []Part // of a wallet's payment that goes through desks
-	Route Route  // of a relayed note
+	Kind   Kind
+	Ref    Ref
+	Via    Address // the mailbox that it went to: To, or that wallet's home. It is zero in an event of an earlier release.
+	Route  Route   // of a relayed note
+	Advice *Advice // that a teller sends; an event that was read back from the state lacks it
+	Parts  []Part  // of a wallet's payment that went through desks, in an event of an earlier release
+
+	slip   slip.Slip // to seal
+	debits bool      // it is relayed, and takes money out of a teller's accounts
+}
+
+// A Part is one note of a payment, and the mailbox that it went to.
+type Part struct {
+	Via    Address
+	Amount uint64
+	NoteID NoteID
 }
 
 func (e *Event) code(c *codec.Coder) {
@@ -70,7 +84,8 @@ func (e *Event) code(c *codec.Coder) {
 		e.firstRelease = true
 	}
 	// Each further field is there if it is set, or a later one is.
-	timed := !e.Time.IsZero()
+	slips := e.hasSlips()
+	timed := slips || !e.Time.IsZero()
 	shares := timed || e.load != nil && e.load.shared > 0
 	refuses := shares || len(e.refused) > 0
 	loaded := refuses || e.load != nil
@@ -95,6 +110,48 @@ func (e *Event) code(c *codec.Coder) {
 		if c.Decoding() {
 			e.Time = time.UnixMilli(int64(milliseconds))
 		}
+	}
+	if c.More() || slips {
+		e.codeSlips(c)
+	}
+}
+
+func (e *Event) hasSlips() bool {
+	isSlip := func(out Outgoing) bool { return out.Kind != KindPlain }
+	return slices.ContainsFunc(e.Paid, isSlip) || slices.ContainsFunc(e.Relayed, isSlip) ||
+		slices.ContainsFunc(e.Received, func(note Incoming) bool { return note.Kind != KindPlain || note.MemoUnproved })
+}
+
+func (e *Event) codeSlips(c *codec.Coder) {
+	for i := range e.Received {
+		note := &e.Received[i]
+		codec.Uint(c, &note.Kind)
+		c.Bool(&note.MemoUnproved)
+		if note.Kind != KindPlain {
+			note.Ref.Code(c)
+			codeAddress(c, &note.Payee, e.Partition)
+			note.Reason.Code(c)
+			codec.Option(c, &note.Advice)
+		}
+	}
+	for _, outputs := range [][]Outgoing{e.Paid, e.Relayed} {
+		for i := range outputs {
+			out := &outputs[i]
+			codec.Uint(c, &out.Kind)
+			out.Ref.Code(c)
+			codeAddress(c, &out.Via, out.To)
+		}
+	}
+}
+
+// codeAddress codes an address in one byte if it is the usual one.
+func codeAddress(c *codec.Coder, a *Address, usual Address) {
+	isUsual := *a == usual
+	c.Bool(&isUsual)
+	if !isUsual {
+		a.Code(c)
+	} else if c.Decoding() {
+		*a = usual
 	}
 }
 

@@ -13,7 +13,9 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // Submit commits transitions that no Writer made, and fences the key's writers.
@@ -39,7 +41,8 @@ func (w *Writer) ForgetTags(number uint64) error {
 
 // HeldReturn returns the register's record of a return that waits for room.
 func HeldReturn(p Payment) []byte {
-	return codec.Encode(heldReturn(&Outgoing{Payment: p, Route: Route{Returns: &Origin{Partition: p.To}}}))
+	paid := slip.Payment{Payer: p.To, Asset: p.Asset, Amount: p.Amount}
+	return codec.Encode(&money.Held{To: p.To, Slip: &slip.Return{By: p.To, Payment: paid, Why: slip.Why{Reason: slip.Untrusted}}})
 }
 
 // ReadAmendments is the read behind Latest, with its denial.
@@ -144,3 +147,9 @@ var CheckMayBegin = (*Writer).checkMayBegin
 
 // LastPublic returns a chain's last header, and the public part of its change.
 var LastPublic = (*Client).lastPublic
+
+// HasSuspense reports whether the rules have put any money in suspense.
+func (w *Writer) HasSuspense() bool {
+	first, _ := w.book.register.NextKey(money.SuspenseTable, money.SettledTable)
+	return first != ""
+}

@@ -9,7 +9,6 @@ import (
 	"math"
 	"reflect"
 	"slices"
-	"strings"
 
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
@@ -321,11 +320,11 @@ func (w *Writer) draftLeaving(d *draft) {
 		if l.wanted != nil && l.wanted.Heir != nil && (l.stated == nil || l.stated.Heir == nil) {
 			d.needHeir()
 		}
-		d.set(ledger.LeavingKey(w.key), record)
+		d.Set(ledger.LeavingKey(w.key), record)
 		l.stated, l.restates, d.needed = l.wanted, false, true
 	}
 	if len(l.estate) > 0 && l.stated != nil && l.stated.Heir != nil {
-		d.handEstate(*l.stated.Heir, l.estate)
+		d.HandOver(*l.stated.Heir, l.estate)
 	}
 	l.estate, l.last = nil, nil
 }
@@ -337,8 +336,8 @@ func (d *draft) needHeir() {
 		return
 	}
 	key, own := ledger.OutputKeyKey(d.key.Address()), seal.DeskOutputKey(d.net, d.key)
-	if !bytes.Equal(d.get(key), own[:]) {
-		d.set(key, own[:])
+	if !bytes.Equal(d.Get(key), own[:]) {
+		d.Set(key, own[:])
 	}
 }
 
@@ -349,67 +348,6 @@ func (w *Writer) dropWhatGoesBack(page *wire.Page, leaving *format.Leaving, fina
 		run := &page.Runs[i]
 		run.Notes = slices.DeleteFunc(run.Notes, func(n Note) bool { return final || !cannotGoBack(w.client.net, account, leaving, n.Stamp) })
 	}
-}
-
-// handEstate moves records from the register into a note. No amount moves: the balance fell when the wallets were paid.
-func (d *draft) handEstate(heir Address, keys []string) {
-	d.sendEstate(heir, keys, 0)
-	for _, key := range keys {
-		d.set(key, nil)
-	}
-}
-
-// sendEstate copies records into a note, which a version above 0 makes a bequest.
-func (d *draft) sendEstate(heir Address, keys []string, version uint64) {
-	estate := ledger.Estate{Version: version}
-	for _, key := range keys {
-		debt := ledger.Debt{Key: key}
-		if desk, isKey := strings.CutPrefix(key, ledger.OutputKeyPrefix); isKey {
-			var left ledger.LeftKey
-			copy(left.Desk[:], desk)
-			copy(left.Key[:], d.get(key))
-			estate.Keys = append(estate.Keys, left)
-		} else if strings.HasPrefix(key, upgrade.SuspensePrefix) {
-			estate.Suspense = append(estate.Suspense, upgrade.Hand(books{d}, key))
-		} else if loaded := d.load(key, &debt.Sum); loaded && strings.HasPrefix(key, ledger.PaidOutPrefix) {
-			estate.PaidOut = append(estate.PaidOut, debt)
-		} else if loaded {
-			estate.Debts = append(estate.Debts, debt)
-		}
-	}
-	d.relay(Outgoing{Payment: Payment{To: heir, Memo: codec.Encode(&estate)}, Route: Route{Debts: true}})
-}
-
-// takeEstate reads a note's records, and leaves a summary as its memo. They are not for the desk's software.
-func (n *Incoming) takeEstate() (estate ledger.Estate, err error) {
-	err = codec.Decode(n.Memo, &estate)
-	n.Memo = fmt.Appendf(nil, "%d debts to wallets", len(estate.Debts))
-	if len(estate.Keys)+len(estate.PaidOut) > 0 {
-		n.Memo = []byte("the means to take back what a desk that leaves has paid")
-	}
-	if len(estate.Suspense) > 0 {
-		n.Memo = fmt.Appendf(nil, "%d entries of a suspense list", len(estate.Suspense))
-	}
-	return estate, err
-}
-
-// adoptEstate adds the records in a note to this desk's own, or returns why not.
-func (d *draft) adoptEstate(note *Incoming) (reason string) {
-	estate, err := note.takeEstate()
-	if d.account == nil || note.Stamp.Account != d.accountID || err != nil {
-		return reasonNotHeir
-	}
-	clear(d.cleared)
-	for _, left := range estate.Keys {
-		d.set(ledger.OutputKeyKey(left.Desk), left.Key[:])
-	}
-	for _, record := range slices.Concat(estate.Debts, estate.PaidOut) {
-		d.addToSum(record.Key, Amount(record.Sum))
-	}
-	for _, entry := range estate.Suspense {
-		upgrade.Adopt(books{d}, entry)
-	}
-	return ""
 }
 
 // recordHanded remembers a leaving desk's outputs to its heir. The desk may close only once the heir has consumed them,

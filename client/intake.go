@@ -9,9 +9,10 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
-// A note weighs its memo and noteWeight. The intake pauses the mailbox at intakeWeight.
+// A note weighs its content and noteWeight. The intake pauses the mailbox at intakeWeight.
 const (
 	noteWeight   = 512
 	intakeWeight = 8 << 20
@@ -30,11 +31,12 @@ type intake struct {
 
 	queue  []*arrivals
 	count  int
-	weight int
+	aside  int  // how many more wait for an answer
+	weight int  // of both
 	urgent bool // someone waits for the queue to empty
 
 	postponed   bool        // this pass has left out a note that a later one may take
-	noRoom      bool        // one of those did not fit the balances
+	unanswered  error       // the outage for which it did, if that is why
 	readThrough bool        // it has been to the mailbox's end
 	retry       *time.Timer // ends it
 }
@@ -67,7 +69,6 @@ func (a *arrivals) leave(i int) {
 func (w *Writer) restartIntake() {
 	in := &w.intake
 	head, _ := w.book.head()
-	clear(w.departures.cleared) // another writer may have paid those desks
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.cancel != nil {
@@ -81,7 +82,7 @@ func (w *Writer) restartIntake() {
 		in.retry.Stop()
 	}
 	in.seen, in.postponed, in.readThrough, in.retry = map[NoteID]struct{}{}, false, false, nil
-	in.noRoom = false
+	in.aside, in.unanswered = 0, nil
 	in.spent = slices.DeleteFunc(in.spent, func(s spentIDs) bool { return s.number <= in.floor })
 	keep := func(ids []NoteID) {
 		for _, id := range ids {
@@ -174,12 +175,13 @@ func (in *intake) sift(pass context.Context, page *wire.Page) *arrivals {
 	return a
 }
 
-// push queues the notes that need not wait. It returns the outage, if any, for which it left one out.
-func (in *intake) push(pass context.Context, a *arrivals) (unanswered error) {
-	postponed := false
+// push queues the notes that need not wait.
+func (in *intake) push(pass context.Context, a *arrivals) {
+	var postponed bool
+	var unanswered error
 	for i := len(a.opened) - 1; i >= 0; i-- {
-		if a.opened[i].mustWait() {
-			postponed, unanswered = postponed || a.opened[i].postponed, cmp.Or(unanswered, a.opened[i].unanswered)
+		if a.opened[i].postponed {
+			postponed, unanswered = true, cmp.Or(unanswered, a.opened[i].unanswered)
 			a.leave(i)
 		}
 	}
@@ -187,18 +189,50 @@ func (in *intake) push(pass context.Context, a *arrivals) (unanswered error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if pass != in.pass {
-		return nil
+		return
 	}
 	if len(a.opened) > 0 {
 		in.queue, in.count, in.weight = append(in.queue, a), in.count+len(a.opened), in.weight+weight
 	}
-	in.postponed, in.readThrough = in.postponed || postponed, in.readThrough || a.last
-	return unanswered
+	in.postponed, in.unanswered, in.readThrough = in.postponed || postponed, cmp.Or(in.unanswered, unanswered), in.readThrough || a.last
+}
+
+// offerAgain puts notes that waited aside at the front. If their question has failed, they wait in the mailbox instead.
+func (in *intake) offerAgain(pass context.Context, a *arrivals, err error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if pass != in.pass {
+		return
+	}
+	in.aside -= len(a.opened)
+	if err == nil {
+		in.queue, in.count, in.urgent = slices.Insert(in.queue, 0, a), in.count+len(a.opened), true
+		return
+	}
+	in.postponed, in.weight = true, in.weight-weigh(a.opened)
+	if passing(err) {
+		in.unanswered = err
+	}
+	in.madeRoom()
+}
+
+func (in *intake) madeRoom() {
+	select {
+	case in.room <- struct{}{}:
+	default:
+	}
+}
+
+// unbooked reports whether any note of this pass is yet to be offered to a draft, and the outage for which one was left out.
+func (in *intake) unbooked() (some bool, unanswered error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.count+in.aside > 0, in.unanswered
 }
 
 func weigh(notes []Incoming) (weight int) {
 	for i := range notes {
-		weight += noteWeight + len(notes[i].Memo)
+		weight += noteWeight + notes[i].held
 	}
 	return weight
 }
@@ -223,37 +257,60 @@ func (in *intake) waitingCount() int {
 	return in.count
 }
 
-// take offers up to limit notes to consume, in order, and removes them until it declines one that it does not postpone.
-func (in *intake) take(limit int, consume func(*Incoming) bool) (sources []format.Source, sizes []int, weight int) {
+// A taking is what one draft has taken from the intake.
+type taking struct {
+	sources []format.Source
+	sizes   []int
+	weight  int
+	asides  map[money.Need]*aside
+}
+
+// take offers up to limit notes to consume, in order, and removes them until one has no room.
+func (in *intake) take(limit int, consume func(*Incoming) money.Verdict) (t taking) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for ; len(in.queue) > 0 && limit > 0; limit-- {
 		a := in.queue[0]
-		heft, place := weigh(a.opened[:1]), a.places[0]
-		if consume(&a.opened[0]) {
-			if len(sources) == 0 || sources[len(sources)-1].Position != place {
-				sources = append(sources, format.Source{Position: place})
-			}
-			sources[len(sources)-1].Count++
-			sizes, weight = append(sizes, a.sizes[0]), weight+heft
-		} else if a.opened[0].postponed {
-			in.postponed, in.noRoom = true, in.noRoom || isOverflow(a.opened[0].Discarded)
-		} else {
+		heft := weigh(a.opened[:1])
+		verdict := consume(&a.opened[0])
+		if verdict.Outcome == money.NoRoom {
 			in.urgent = true // the transition is full, so the next need not wait to fill
 			break
 		}
-		in.count, in.weight = in.count-1, in.weight-heft
+		if verdict.Done() {
+			t.add(a.places[0], a.sizes[0], heft)
+		} else {
+			t.setAside(a, verdict.Need)
+			in.aside++
+		}
+		in.count--
 		a.opened, a.places, a.sizes = a.opened[1:], a.places[1:], a.sizes[1:]
 		if len(a.opened) == 0 {
 			in.queue = slices.Delete(in.queue, 0, 1)
 		}
 	}
-	in.urgent = in.urgent && in.count > 0
-	select {
-	case in.room <- struct{}{}:
-	default:
+	in.weight, in.urgent = in.weight-t.weight, in.urgent && in.count > 0
+	in.madeRoom()
+	return t
+}
+
+func (t *taking) add(place format.Position, size, weight int) {
+	if len(t.sources) == 0 || t.sources[len(t.sources)-1].Position != place {
+		t.sources = append(t.sources, format.Source{Position: place})
 	}
-	return sources, sizes, weight
+	t.sources[len(t.sources)-1].Count++
+	t.sizes, t.weight = append(t.sizes, size), t.weight+weight
+}
+
+// setAside has the first of some notes wait for an answer.
+func (t *taking) setAside(a *arrivals, need money.Need) {
+	question := money.Need{Question: need.Question, Desk: need.Desk} // one search finds all the keys
+	if t.asides == nil {
+		t.asides = map[money.Need]*aside{}
+	}
+	s := cmp.Or(t.asides[question], new(aside))
+	s.opened, s.places, s.sizes = append(s.opened, a.opened[0]), append(s.places, a.places[0]), append(s.sizes, a.sizes[0])
+	s.needs, t.asides[question] = append(s.needs, need), s
 }
 
 // committed keeps ids out until a page shows that its operator knows of this transition.

@@ -10,8 +10,8 @@ import (
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -160,7 +160,7 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 }
 
 func (w *Writer) checkNoneHeld() error {
-	if held, err := w.nextHeld(ledger.HeldPrefix); err != nil || held == "" {
+	if held, err := w.nextHeld(money.HeldTable); err != nil || held == "" {
 		return err
 	}
 	return stranded("this desk holds returns that it could not send yet. Keep it running, or hand over again once their payers' mailboxes have room")

@@ -47,14 +47,14 @@ func TestAnHeirAtItsLimitOfAssetsLosesNothing(t *testing.T) {
 		ours.eventually(asset+" waits for room", func() bool {
 			theirs.receive(shop, 0)
 			try.OK(t, writer.Receive(t.Context()))
-			return writer.AwaitsRoom()
+			return writer.HasSuspense()
 		})
 		if asset == "GOLD" {
 			ours.expectStranded(leaver, "make room")
 		}
 		expect(t, result(writer.Pay(t.Context(), "", client.Payment{To: other.Address(), Asset: fmt.Sprintf("%032d", place), Amount: 1})), client.Saved)
 		try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
-		if holds(asset) != 500 || writer.AwaitsRoom() {
+		if holds(asset) != 500 || writer.HasSuspense() {
 			t.Fatalf("with room for it, the heir holds %d %s", holds(asset), asset)
 		}
 	}
@@ -82,7 +82,7 @@ func TestABouncedReturnWaitsAtAFullDesk(t *testing.T) {
 	writer := theirs.open(theirs.client, shop, client.WriterOptions{})
 	theirs.eventually("the bounce waits for room", func() bool {
 		try.OK(t, writer.Receive(t.Context()))
-		return writer.AwaitsRoom()
+		return writer.HasSuspense()
 	})
 	theirs.expectWaiting(shop, 1)
 	expect(t, result(writer.Pay(t.Context(), "", client.Payment{To: theirs.desks[1].Address(), Asset: fmt.Sprintf("%032d", 0), Amount: 1})), client.Saved)

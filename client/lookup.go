@@ -76,7 +76,11 @@ func (w *Writer) fetchLasting(ctx context.Context, from, end uint64) (last uint6
 func (w *Writer) lookUpReturned(ctx context.Context, notes []Incoming) error {
 	var keys []string
 	for i := range notes {
-		if origin := notes[i].Returns; origin != nil && origin.Partition == w.key.Address() {
+		if origin := notes[i].Returns; origin == nil || origin.Partition != w.key.Address() {
+			continue
+		} else if notes[i].Kind == KindReturn && notes[i].For == nil {
+			keys = append(keys, w.payoutOf(notes[i].Ref))
+		} else if notes[i].Kind == KindPlain {
 			keys = append(keys, recordPrefix+ledger.TagsKey(origin.Number), recordPrefix+ledger.ReturnedKey(origin.Number, origin.Index))
 		}
 	}

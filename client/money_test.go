@@ -11,62 +11,6 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// A treasury is a world with desks that a bank has funded, and that wallets trust.
-type treasury struct {
-	*world
-	account *client.Account
-	bank    client.Key
-	desks   []client.Key
-}
-
-const deposit = 1000
-
-func newTreasury(w *world, desks int) *treasury {
-	tr := &treasury{world: w, account: &client.Account{Name: "treasury"}, bank: client.GenerateKey()}
-	for range desks {
-		key := client.GenerateKey()
-		tr.desks, tr.account.Partitions = append(tr.desks, key), append(tr.account.Partitions, key.Address())
-	}
-	w.Network.Trusted = []client.Hash{tr.account.ID(w.Network)}
-	for _, key := range tr.desks {
-		w.sendFrom(tr.bank, usd(key, deposit))
-		tr.receiveWith(key, client.WriterOptions{Account: tr.account, Credit: &client.Policy{Senders: []client.Address{tr.bank.Address()}}}, 1)
-	}
-	return tr
-}
-
-func (w *world) sendFrom(from client.Key, p client.Payment) {
-	w.t.Helper()
-	expect(w.t, w.client.SendNotes(w.t.Context(), try.Value(client.Seal(w.Network, from, p)))[0], client.Saved)
-}
-
-// receiveWith waits for so many notes, and consumes them with a writer that has the key alone.
-func (w *world) receiveWith(key client.Key, options client.WriterOptions, count int) (notes []client.Incoming) {
-	w.t.Helper()
-	w.eventually("the notes", func() bool { return len(try.All(w.client.Inbox(w.t.Context(), key))) >= count })
-	writer := w.open(w.client, key, options)
-	try.OK(w.t, writer.Receive(w.t.Context()))
-	for _, event := range try.All(writer.Events(0)) {
-		notes = append(notes, event.Received...)
-	}
-	try.OK(w.t, writer.Close())
-	return notes[len(notes)-count:]
-}
-
-func (w *world) receive(key client.Key, count int) []client.Incoming {
-	w.t.Helper()
-	return w.receiveWith(key, client.WriterOptions{}, count)
-}
-
-// pay pays with a writer that has the key alone.
-func (w *world) pay(from client.Key, p client.Payment) client.NoteID {
-	w.t.Helper()
-	writer := w.open(w.client, from, client.WriterOptions{})
-	paid := expect(w.t, result(writer.Pay(w.t.Context(), "", p)), client.Saved)
-	try.OK(w.t, writer.Close())
-	return paid.NoteID
-}
-
 func TestAnUncreditedPaymentGoesBackToItsPayer(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	desk, outsider := tr.desks[0], tr.funded(70)

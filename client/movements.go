@@ -6,22 +6,24 @@ import (
 	"iter"
 	"maps"
 	"math/big"
+	"slices"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
 type (
-	// A Movement is a payment, or a consumed note with an amount, as the chain records it. It has no memo.
+	// A Movement is a payment, or a consumed note with an amount, as the chain records it. Only an advice's has a memo.
 	Movement = movement.Movement
 	// A MovementKind says what became of the money. Expect more kinds than these.
 	MovementKind = movement.Kind
 )
 
-// The kinds of movement. Only the first three change a balance.
+// The kinds of movement. Only the first three change a key's own balance, and only if the movement names no Treasury.
 const (
 	MovementPaid       = movement.Paid
 	MovementReceived   = movement.Received
@@ -30,13 +32,22 @@ const (
 	MovementSentBack   = movement.SentBack
 	MovementUncredited = movement.Uncredited
 	MovementSuspended  = movement.Suspended
+	MovementRefused    = movement.Refused
+	MovementTakenBack  = movement.TakenBack
+	MovementSwept      = movement.Swept
 )
 
 // Movement returns what the chain records of a booked note with an amount. The accounts are those for Payer.
 func (n *Incoming) Movement(trusted ...Hash) Movement {
+	if n.Advice != nil {
+		return n.advisedMovement()
+	}
 	m := Movement{Kind: movement.Uncredited, Party: n.Payer(trusted...), Asset: n.Asset, Amount: n.Amount, Direct: n.Direct()}
 	if m.Party != n.From {
 		m.Via = n.From
+	}
+	if n.Kind == KindReturn {
+		m.Ref = n.Ref
 	}
 	switch {
 	case n.PassedOn() && n.For != nil: // it came back, and goes to the wallet that paid it
@@ -55,8 +66,30 @@ func (n *Incoming) Movement(trusted ...Hash) Movement {
 	return m
 }
 
-// movesMoney reports whether a chain records the note. Debts and bounces may be worth money with no amount to show.
-func (n *Incoming) movesMoney() bool { return n.Amount > 0 || n.Debts || n.Stamp.IsBounce() }
+var advisedKinds = map[slip.Event]MovementKind{
+	slip.Paid: movement.Paid, slip.Refused: movement.Refused, slip.Credited: movement.Received,
+	slip.Returned: movement.Refunded, slip.TakenBack: movement.TakenBack, slip.Swept: movement.Swept,
+}
+
+func (n *Incoming) advisedMovement() Movement {
+	a := n.Advice
+	m := Movement{
+		Kind: cmp.Or(advisedKinds[a.Event], movement.Uncredited), Party: a.Party, Asset: n.Asset, Amount: n.Amount, Ref: a.Ref,
+		Treasury: n.Stamp.Account, Entry: a.Entry, Time: n.ID.Time(), Reason: a.Reason, Memo: string(n.Memo), MemoUnproved: n.MemoUnproved,
+	}
+	if a.Event == slip.Returned || m.Memo == "" {
+		m.Memo, m.MemoUnproved = a.Words, a.Words != ""
+	}
+	return m
+}
+
+// movesMoney reports whether a chain records the note. Estates, sweeps and bounces may be worth money with no amount to show.
+func (n *Incoming) movesMoney() bool {
+	if n.Kind == KindAdvice {
+		return n.Advice != nil && n.Advice.Entry > 0 && n.Advice.Event != slip.Stated
+	}
+	return n.Amount > 0 || n.Debts || n.Kind == KindSweep || n.Stamp.IsBounce()
+}
 
 // movementAt is Movement for a desk of an account, or with none for a wallet that trusts some.
 func (n *Incoming) movementAt(account Hash, trusted []Hash) Movement {
@@ -64,7 +97,7 @@ func (n *Incoming) movementAt(account Hash, trusted []Hash) Movement {
 		return n.Movement(trusted...)
 	}
 	m := n.Movement(account)
-	if n.byDesk() && n.Stamp.Account == account && !n.Declines() {
+	if n.byDesk() && n.Stamp.Account == account && !n.Declines() && n.Kind != KindAdvice {
 		m.Place = &movement.Place{Number: n.Stamp.Number, Index: n.Stamp.Index}
 	}
 	return m
@@ -77,14 +110,31 @@ func (p *pending) recordMovements(net *Network, account *Account) []byte {
 		desks = account.Partitions
 	}
 	record := movement.Record{Time: p.Time, Movements: make([]Movement, 0, len(p.Received)+len(p.Paid))}
+	// A teller's record has only what came from members and what left. Its wallets keep their own histories.
+	teller := account.IsTeller(p.signed.Partition)
 	for i := range p.Received {
-		if note := &p.Received[i]; note.movesMoney() {
-			record.Movements = append(record.Movements, note.movementAt(p.signed.Account, net.Trusted))
+		note := &p.Received[i]
+		if !note.movesMoney() || teller && note.Direct() {
+			continue
 		}
+		m := note.movementAt(p.signed.Account, net.Trusted)
+		if teller {
+			m.Party, m.Via = note.From, Address{}
+		}
+		record.Movements = append(record.Movements, m)
 	}
 	for i := range p.Paid {
 		paid := &p.Paid[i]
-		record.Movements = append(record.Movements, Movement{Kind: movement.Paid, Party: paid.To, Asset: paid.Asset, Amount: paid.Amount, ID: paid.ID})
+		m := Movement{Kind: movement.Paid, Party: paid.To, Asset: paid.Asset, Amount: paid.Amount, ID: paid.ID}
+		if paid.ID == "" && paid.slip != nil {
+			m.Ref = paid.Ref
+		}
+		record.Movements = append(record.Movements, m)
+	}
+	for i := range p.Relayed {
+		if out := &p.Relayed[i]; out.debits {
+			record.Movements = append(record.Movements, Movement{Kind: movement.Paid, Party: out.Via, Asset: out.Asset, Amount: out.Amount})
+		}
 	}
 	return record.Encode(desks)
 }
@@ -94,7 +144,9 @@ func noteRecordBytes(note *Incoming) int {
 	switch {
 	case !note.movesMoney():
 		return 0
-	case note.For == nil && note.PassTo == nil:
+	case note.Advice != nil:
+		return movement.MaxBytes + len(note.Asset) + min(len(note.Memo), movement.MaxMemo) + len(note.Advice.Words)
+	case note.Route == Route{}:
 		return movement.MaxBytes - len(Address{}) + len(note.Asset)
 	}
 	return movement.MaxBytes + len(note.Asset)
@@ -155,10 +207,24 @@ type postingReader struct {
 	key      Key
 	desks    []Address
 	balances map[string]Amount
+	entered  map[accountEntry]bool
+}
+
+// An accountEntry names one change to a wallet's account. A repeated order is advised of it again.
+type accountEntry struct {
+	treasury Hash
+	number   uint64
+}
+
+func (r *postingReader) isRepeat(m Movement) bool {
+	entry := accountEntry{m.Treasury, m.Entry}
+	repeat := r.entered[entry]
+	r.entered[entry] = m.Treasury != Hash{}
+	return repeat
 }
 
 func (r *postingReader) begin(ctx context.Context, c *Client, first *Header) error {
-	r.balances = map[string]Amount{}
+	r.balances, r.entered = map[string]Amount{}, map[accountEntry]bool{}
 	if first.Account != (Hash{}) { // read after the chain's head, so it has every desk that a record names
 		account, err := c.joinedAccount(ctx, r.key)
 		if err != nil {
@@ -196,6 +262,7 @@ func (r *postingReader) read(h *Header, sealed []byte) (*Posting, error) {
 		posting.Incomplete = len(r.follow(h, change.Balances, nil)) > 0 || !idle
 		return posting, nil //nolint:nilerr // a transition with no record must not hide the others
 	}
+	record.Movements = slices.DeleteFunc(record.Movements, r.isRepeat)
 	posting.Time, posting.Movements = record.Time, record.Movements
 	payouts := change.Payouts // in the same order
 	for i := range posting.Movements {
@@ -228,7 +295,9 @@ func (r *postingReader) follow(h *Header, stated Balances, movements []Movement)
 		r.balances[b.Asset] = b.Amount
 	}
 	for i := range movements {
-		add(movements[i].Asset, -movements[i].Kind.Sign(), new(big.Int).SetUint64(movements[i].Amount))
+		if m := &movements[i]; m.Treasury == (Hash{}) {
+			add(m.Asset, -m.Kind.Sign(), new(big.Int).SetUint64(m.Amount))
+		}
 	}
 	maps.DeleteFunc(unexplained, func(_ string, rest *big.Int) bool { return rest.Sign() == 0 })
 	return unexplained

@@ -7,6 +7,8 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/money"
 )
 
 func TestTheFullestDraftFitsATransition(t *testing.T) {
@@ -15,35 +17,41 @@ func TestTheFullestDraftFitsATransition(t *testing.T) {
 	asset := func(i int) string { return fmt.Sprintf("%032d", i) }
 	for _, batched := range []bool{false, true} {
 		account := &Account{Partitions: []Address{key.Address()}}
-		d := newDraft(terms{
-			net: net, key: key, account: account, policy: &Policy{Anyone: true},
-			recorded: func(string) ([]byte, error) { return nil, nil }, blocked: func(Address) bool { return false },
-		}, nil)
-		for i := 0; i < format.MaxConsumed && d.consume(&Incoming{From: stranger(i), Asset: asset(i), Amount: math.MaxUint64}); i++ {
+		facts := &money.Facts{Self: key.Address(), Account: account, Policy: Policy{Anyone: true}}
+		for i := range format.MaxOutputs { // a payout has a record
+			facts.Policy.Senders = append(facts.Policy.Senders, stranger(-i-1))
+		}
+		facts.Policy = *sortedPolicy(&facts.Policy)
+		d := &draft{terms: terms{net: net, key: key, account: account}, facts: facts, event: new(Event)}
+		d.Draft = money.NewDraft(facts, readFunc(func(string) ([]byte, error) { return nil, nil }), nil)
+		for i := range format.MaxConsumed {
+			opened := &money.Note{From: stranger(i), Plain: &seal.Content{Asset: asset(i), Amount: math.MaxUint64}}
+			if !d.consume(new(incomingOf(net, key, nil, nil, opened))).Done() {
+				break
+			}
 		}
 		payments := make([]Outgoing, format.MaxOutputs)
 		for i := range payments {
 			payments[i] = Outgoing{ID: fmt.Sprintf("%0*d", MaxID, i), Payment: Payment{To: stranger(-i - 1), Asset: asset(i), Amount: math.MaxUint64}}
 			if batched {
 				payments[i].ID = payments[0].ID
-			} else if _, err := d.pay(payments[i]); err != nil {
+			} else if _, err := d.pay(payments[i : i+1]); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if batched {
-			if fits, err := d.payAll(payments[:MaxBatch]); !fits || err != nil {
+			if verdict, err := d.pay(payments[:MaxBatch]); !verdict.Done() || err != nil {
 				t.Fatalf("the largest batch does not fit beside the most notes: %v", err)
 			}
 		}
-		p := &pending{Event: d.Event, signed: &format.Transition{Header: Header{Number: 1}}}
-		change := ledger.Change{Balances: d.Balances, Registered: true, Payouts: make([]ledger.Payout, len(d.Paid)), Movements: p.recordMovements(net, account)}
-		change.Edits = append(change.Edits, ledger.Edit{Key: ledger.TagsKey(1), Value: make([]byte, len(d.Paid)*ledger.TagBytes)})
-		for key, value := range d.edits {
+		p := &pending{Event: d.event, signed: &format.Transition{Header: Header{Number: 1}}}
+		change := ledger.Change{Balances: d.Balances, Registered: true, Payouts: make([]ledger.Payout, len(d.event.Paid)), Movements: p.recordMovements(net, account)}
+		for key, value := range d.Edits {
 			change.Edits = append(change.Edits, ledger.Edit{Key: key, Value: value})
 		}
 		ledger.Record(net, key, p.signed, nil, change, format.MaxChange)
 		if size := len(p.signed.Change); size > format.MaxChange {
-			t.Errorf("%d notes and %d payments make a change of %d bytes", len(d.Received), len(d.Paid), size)
+			t.Errorf("%d notes and %d payments make a change of %d bytes", len(d.event.Received), len(d.event.Paid), size)
 		}
 	}
 }

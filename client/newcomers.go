@@ -13,22 +13,6 @@ import (
 // known to have joined. If that key does join, it credits those payments as a colleague's, and the records are void:
 // no note of a colleague draws on them, and they are neither disclosed nor handed over.
 
-// hasJoined reports whether the desk's own chain shows that an address is a desk of its account.
-func (d *draft) hasJoined(a Address) bool {
-	i := d.account.Index(a)
-	return a == d.key.Address() || 0 <= i && i < len(d.marks) && d.marks[i] > 0
-}
-
-// fromOutside reports whether this is a desk, and a note comes from a chain that is not of its account.
-func (d *draft) fromOutside(note *Incoming) bool {
-	return d.account != nil && !d.opaque && !note.Direct() && note.Stamp.Account != d.accountID
-}
-
-// owesSender reports whether a note may draw its amount from the debt to its sender.
-func (d *draft) owesSender(note *Incoming) bool {
-	return d.fromOutside(note) && d.owes(note.From, note.Asset, note.Amount)
-}
-
 // voidDebts lists the beginnings of the keys of void records.
 type voidDebts []string
 

@@ -17,6 +17,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // Limits of a payment, in bytes.
@@ -81,12 +82,22 @@ func (p *Payment) seal(net *Network, from Key, stamp *Stamp) (Note, error) {
 // An Incoming is a note as its recipient sees it.
 type Incoming struct {
 	ID     NoteID
-	From   Address // who signed it, which may be a desk that only passed it on: see Payer. For a return, who was paid
-	Stamp  *Stamp  // the transition that debited the sender; nil for a direct note
+	Kind   Kind
+	From   Address // who signed it, which may be a teller: see Payer
+	Stamp  *Stamp  // the transition that made it; nil for a direct note
 	Asset  string
 	Amount uint64
-	Memo   []byte
-	// Route marks a return, or a wallet's payment that goes through a desk. Anyone can write one:
+	Memo   []byte // the payer's, or for a return the reason
+	// MemoUnproved says that the payer has not signed Memo: only the member that passed the payment on vouches for it.
+	MemoUnproved bool
+	// Ref and Payee are those of the payment that the note carries, or is about. A note of KindPlain has neither.
+	Ref   Ref
+	Payee Address
+	// Reason is the one that a return, a denial or an advice gives.
+	Reason Reason
+	// Advice is set if the note is one from this wallet's home, in a treasury that it trusts. That money is in its account there.
+	Advice *Advice
+	// Route marks a return, or a payment in another's name. Anyone can write one:
 	// believe Returns only if the note was credited, and read For through Payer.
 	Route
 	// Discarded says why the note credits nothing, such as that it cannot be opened, or
@@ -95,13 +106,10 @@ type Incoming struct {
 	// Returned says that the note went back to its payer, who can read Discarded.
 	Returned bool
 
-	asSent *Incoming // what Accept was given, until the note is booked
-	resend *Outgoing // the return that a bounce brought back, addressed to the heir of the desk that it did not reach
-	sentOn bool      // that return had been sent on already, so From is not who paid the money
-	// givenUp says that From's heir wrote it, and that only a sum in the register shows the payment.
-	givenUp bool
-	// untagged says that only another state folder can prove this return to a wallet.
-	untagged bool
+	// opened is what the rules get, and answers what was found for them, until the note is booked.
+	opened  *money.Note
+	answers answers
+	held    int // about the bytes that those and the memo take
 	// listed says that an Accept from AcceptFrom names its sender.
 	listed bool
 	// postponed says that it cannot be judged yet, for want of an answer or of a key. It waits in the mailbox.
@@ -109,6 +117,13 @@ type Incoming struct {
 	// unanswered is the outage for which it is postponed, if that is why.
 	unanswered error
 }
+
+// An Origin names one output: the partition that paid it, the transition's number, its place there, and its id.
+// Where no one output is known, the number is 0, and the id is the payment's Ref followed by zeros, or that of a direct note.
+type Origin = seal.Origin
+
+// A Route marks an output as a return, or as a payment in another's name. That of a plain payment is zero.
+type Route = seal.Route
 
 // postponeOn postpones the note if a question about it has failed.
 func (n *Incoming) postponeOn(err error) {
@@ -120,19 +135,31 @@ func (n *Incoming) postponeOn(err error) {
 
 // booked drops what only the booking needed.
 func (n *Incoming) booked() {
-	n.asSent, n.resend, n.sentOn, n.givenUp, n.untagged, n.postponed = nil, nil, false, false, false, false
+	n.opened, n.answers, n.held, n.listed, n.postponed = nil, nil, 0, false, false
 }
 
-// Payer returns whose money and memo the note carries. That is From, unless a desk passed the note on.
-// Then it is the wallet if the desk is of one of these accounts, and otherwise the zero Address: nobody vouches for it.
+// Payer returns whose money and memo the note carries, or for a return who was paid. That is From, unless a teller or a desk
+// speaks for another. It is believed if it is of one of these accounts. Otherwise a payment has the zero Address: nobody vouches for it.
 func (n *Incoming) Payer(trusted ...Hash) Address {
-	switch {
+	switch vouched := n.byDesk() && (n.Advice != nil || slices.Contains(trusted, n.Stamp.Account)); {
+	case n.Returns != nil && vouched && n.Payee != Address{}:
+		return n.Payee
 	case n.For == nil || n.Returns != nil || !n.byDesk():
 		return n.From
-	case slices.Contains(trusted, n.Stamp.Account):
+	case vouched:
 		return n.For.Partition
 	}
 	return Address{}
+}
+
+// Declines reports whether the note only says that the note Returns.Note was not credited. Its memo says why.
+func (n *Incoming) Declines() bool {
+	return n.Kind == KindDeclined || n.Kind == KindPlain && n.Route.Declines()
+}
+
+// Suspended reports whether the note's money went to suspense.
+func (n *Incoming) Suspended() bool {
+	return !n.Returned && strings.HasSuffix(n.Discarded, reasonInSuspense)
 }
 
 // byDesk reports whether a desk paid the note. A direct note has no stamp, and a wallet's has no account.
@@ -168,9 +195,16 @@ func opaque(network *Network, to Address, created time.Time, stamp *Stamp, body 
 	return note
 }
 
+// A noteOpener opens one key's notes.
+type noteOpener struct {
+	net    *Network
+	key    Key
+	opener func() *seal.Opener
+}
+
 // lazyOpener puts off the key conversion, because most polls find nothing.
-func lazyOpener(net *Network, key Key) func() *seal.Opener {
-	return sync.OnceValue(func() *seal.Opener { return seal.NewOpener(net, key) })
+func lazyOpener(net *Network, key Key) *noteOpener {
+	return &noteOpener{net, key, sync.OnceValue(func() *seal.Opener { return seal.NewOpener(net, key) })}
 }
 
 // Notes are opened in chunks, whose signatures are checked together. A larger chunk is cheaper, and a smaller is done sooner.
@@ -186,20 +220,15 @@ var openers = sync.OnceValues(func() (*semaphore.Weighted, int) {
 })
 
 // openAll opens notes on most of the cores.
-func openAll(opener func() *seal.Opener, notes []*Note) []Incoming {
+func openAll(o *noteOpener, notes []*Note) []Incoming {
 	incoming := make([]Incoming, len(notes))
 	places, count := openers()
 	inParallel(len(notes), min(max(len(notes)/count, minOpenChunk), maxOpenChunk), func(from, to int) {
 		_ = places.Acquire(context.Background(), 1) // fails only if its context ends
 		defer places.Release(1)
-		for i, opened := range opener().Open(notes[from:to]) {
-			note := notes[from+i]
-			incoming[from+i] = Incoming{ID: note.ID, From: opened.From, Stamp: note.Stamp, Asset: opened.Asset, Amount: opened.Amount, Memo: opened.Memo, Route: opened.Route}
-			if note.Stamp.IsBounce() {
-				incoming[from+i] = describeBounce(note)
-			} else if opened.Err != nil {
-				incoming[from+i].Discarded = opened.Err.Error()
-			}
+		opened := money.Open(o.net, o.opener(), notes[from:to])
+		for i := range opened {
+			incoming[from+i] = incomingOf(o.net, o.key, o.opener(), notes[from+i], &opened[i])
 		}
 	})
 	return incoming

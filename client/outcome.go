@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/client/internal/statestore"
@@ -57,6 +58,10 @@ type Result struct {
 	Err     error   // nil if and only if Outcome is Saved
 	Receipt Receipt // of a saved direct note
 	Number  uint64  // of the transition that holds a saved payment
+	Ref     Ref     // of a payment; its payee sees that too, and so does its return
+
+	Acked  time.Time // when a wallet's order was saved for its teller
+	Advice *Advice   // the teller's verdict on that
 
 	payer payer
 }

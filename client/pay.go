@@ -73,7 +73,14 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 	if next.ID != "" {
 		next.Terms = termsOf(w.client.net, batch)
 	}
-	tell := func(r writer.Result) { done(w.resultOf(r)) }
+	for i := range batch {
+		batch[i].Ref = refOf(w.client.net, w.refs(), next.ID, i)
+	}
+	tell := func(r writer.Result) {
+		result := w.resultOf(r)
+		result.Ref = batch[0].Ref
+		done(result)
+	}
 	ended := func(r writer.Result) {
 		if next.Recalled {
 			w.tellAgain(next.ID, r, tell)
@@ -141,6 +148,9 @@ func (w *Writer) recoverPayments(p *pending) error {
 			for i := range batch {
 				batch[i].Memo, outputs = outputs[0].Sealed, outputs[1:]
 			}
+		}
+		for i := 0; i < len(batch) && batch[i].Kind == KindPlain; i++ { // an earlier release made it, and it may have to be made again
+			batch[i].Ref, batch[i].Parts = refOf(w.client.net, w.refs(), batch[i].ID, i), nil
 		}
 		var e entry
 		if _, err := get(w.book.store, idPrefix+batch[0].ID, e.code); err != nil {

@@ -68,6 +68,10 @@ func (w host) Committed(t *writer.Transition) {
 	w.book.unarchived.Add(weightOf(t.Signed.Change))
 	w.noteKeepStated(pendingOf(t))
 	w.announce(pendingOf(t).Event)
+	w.settleErrands(pendingOf(t).Event, true)
+	if slices.ContainsFunc(pendingOf(t).Received, func(note Incoming) bool { return note.Debts }) {
+		w.retryPostponed() // they may have waited for that estate
+	}
 	w.archiveIfDue()
 }
 
@@ -90,6 +94,7 @@ func (w host) Dropped(dropped []*writer.Transition) {
 	notes := false
 	for _, t := range dropped {
 		w.unstored = append(w.unstored, deletePending(pendingOf(t))...)
+		w.settleErrands(pendingOf(t).Event, false)
 		notes = notes || len(t.Signed.Consumed) > 0
 	}
 	w.reviewDuties()

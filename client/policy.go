@@ -8,11 +8,12 @@ import (
 
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // A Policy says whose notes a partition credits. Under any policy, a desk credits
-// what its account's desks pay, what its banks deposit and what it owes to wallets, and a wallet credits
-// what the desks of the network's Trusted accounts pay. The zero Policy adds nobody.
+// what its account's desks and tellers pay and what its banks deposit, and a wallet credits
+// what the members of the network's Trusted accounts pay. The zero Policy adds nobody.
 type Policy = ledger.Policy
 
 // Removed is what has been taken out of a Policy. The chain records that by itself, and a program may add to it. It changes no rule.
@@ -49,9 +50,9 @@ func (d *draft) setPolicy(p *Policy, unrecorded *Removed) {
 	var removed Removed
 	d.load(ledger.PolicyKey, &before)
 	d.load(ledger.RemovedKey(d.key), &removed)
-	d.set(ledger.PolicyKey, codec.Encode(p))
+	d.Set(ledger.PolicyKey, codec.Encode(p))
 	if after := unrecorded.With(&removed, p).With(p.Removed, p).After(&before, p); !after.Equal(&removed) {
-		d.set(ledger.RemovedKey(d.key), codec.Encode(after))
+		d.Set(ledger.RemovedKey(d.key), codec.Encode(after))
 	}
 }
 
@@ -98,8 +99,8 @@ func (w *Writer) choosePolicy(recorded *Policy) {
 }
 
 // AcceptFrom returns a WriterOptions.Accept that credits messages, the notes of these senders and of the desk's banks,
-// what the desks of the account with this id paid, and what a wallet spends of the money that
-// this desk owes it. The zero id is no account. Prefer WriterOptions.Credit, which a standby inherits.
+// what the desks and tellers of the account with this id paid, and a wallet's payment of an earlier
+// release out of what this desk owes it. The zero id is no account. Prefer WriterOptions.Credit, which a standby inherits.
 func AcceptFrom(account Hash, senders ...Address) func(*Incoming) bool {
 	trusted := make(map[Address]bool, len(senders))
 	for _, sender := range senders {
@@ -128,7 +129,7 @@ var (
 // An opaque note has no amount unless Accept gives it one.
 func (w *Writer) mayReceive() bool {
 	switch {
-	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque || w.leaving.stated != nil:
+	case w.duties.policy != nil || w.options.Accept != nil || w.options.Opaque || w.leaving.stated != nil || w.isTeller():
 	case w.account.Load() != nil:
 		w.core.Stop(errDeskHasNoPolicy)
 	case len(w.client.net.Trusted) > 0:
@@ -140,20 +141,37 @@ func (w *Writer) mayReceive() bool {
 	return w.Err() == nil
 }
 
-// decide lets the application judge a note. A return or a bounce is the writer's own money, and debts are no money of its own, so those are not judged.
+// decide lets the application judge a deposit, a payment or a message to this key. Any other note is not its to turn down.
 func (w *Writer) decide(note *Incoming) {
-	if note.Returns != nil || note.Stamp.IsBounce() || note.Debts {
+	self := w.key.Address()
+	plain := note.Kind == KindPlain && note.Returns == nil && !note.Debts && (note.PassTo == nil || *note.PassTo == self)
+	if !plain && (note.Kind != KindTransfer || note.Payee != self) || note.Stamp.IsBounce() || w.isTeller() {
 		return
 	}
-	note.listed = note.isDeposit(w.account.Load())
-	sent := *note
-	if !w.options.Accept(note) {
-		note.Discarded = cmp.Or(note.Discarded, reasonTurnedDown)
-	} else if err := ledger.CheckAsset(note.Asset, note.Amount); err != nil {
-		note.Discarded = err.Error()
+	judged := *note
+	judged.listed = note.isDeposit(w.account.Load())
+	if !w.options.Accept(&judged) {
+		judged.Discarded = cmp.Or(judged.Discarded, slip.TurnedDown.String())
+	} else if err := ledger.CheckAsset(judged.Asset, judged.Amount); err != nil {
+		judged.Discarded = err.Error()
 	}
-	note.ID, note.Stamp, note.Route, note.Returned = sent.ID, sent.Stamp, sent.Route, false
-	if note.PassTo != nil || note.From != sent.From || note.Asset != sent.Asset || note.Amount != sent.Amount {
-		note.asSent = &Incoming{From: sent.From, Asset: sent.Asset, Amount: sent.Amount, Memo: sent.Memo}
+	note.Memo, note.Discarded, note.listed = judged.Memo, judged.Discarded, judged.listed
+	switch {
+	case w.options.Opaque:
+		if note.Discarded == "" {
+			note.From, note.Asset, note.Amount = judged.From, judged.Asset, judged.Amount
+		}
+	case note.Discarded != "":
+		note.opened.Refusal = slip.Why{Reason: slip.TurnedDown, Words: clipReason(note.Discarded)}
+	case note.Direct(): // which debited nobody, so the application may say what it is worth
+		note.Asset, note.Amount = judged.Asset, judged.Amount
+		note.opened.Plain.Asset, note.opened.Plain.Amount, note.opened.Accepted = note.Asset, note.Amount, true
+	default:
+		note.opened.Accepted = true
 	}
+}
+
+func isListed(policy *Policy, sender Address) bool {
+	_, found := slices.BinarySearchFunc(policy.Senders, sender, Address.Compare)
+	return found
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
 )
@@ -30,7 +29,16 @@ func (w *Writer) Follow(ctx context.Context) error {
 	return w.turns.follow(ctx, func(ctx context.Context) error { return w.receive(ctx, true) })
 }
 
+// receiveOnly is Receive that leaves in the mailbox the notes which keep does not hold for.
+func (w *Writer) receiveOnly(ctx context.Context, keep func(*Note) bool) error {
+	return w.turns.take(ctx, func() error { return w.receiveSome(ctx, false, keep) })
+}
+
 func (w *Writer) receive(ctx context.Context, follow bool) error {
+	return w.receiveSome(ctx, follow, nil)
+}
+
+func (w *Writer) receiveSome(ctx context.Context, follow bool, keep func(*Note) bool) error {
 	if follow {
 		w.post(w.core.Claim)
 	} else {
@@ -40,7 +48,7 @@ func (w *Writer) receive(ctx context.Context, follow bool) error {
 	}
 	w.inLoop(w.retryPostponed)
 	for number, since := uint64(0), time.Now(); ; {
-		finished, err := w.receivePass(ctx, follow)
+		finished, err := w.receivePass(ctx, follow, keep)
 		if finished {
 			return nil
 		}
@@ -59,9 +67,16 @@ func (w *Writer) receive(ctx context.Context, follow bool) error {
 }
 
 // receivePass reads the mailbox from the front. It ends with neither result if it must start again.
-func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, err error) {
+func (w *Writer) receivePass(ctx context.Context, follow bool, keep func(*Note) bool) (finished bool, err error) {
 	box := mailbox{pool: w.client.pool, key: w.key}
 	defer box.close()
+	if keep != nil {
+		box.filter = func(page *wire.Page) {
+			for i := range page.Runs {
+				page.Runs[i].Notes = slices.DeleteFunc(page.Runs[i].Notes, func(n Note) bool { return !keep(&n) })
+			}
+		}
+	}
 	if len(w.client.net.Trusted) == 0 { // or it would stop for want of a policy
 		if err := w.await(ctx, w.core.Writable); err != nil {
 			return false, err
@@ -99,7 +114,6 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 		err = w.fetch(ctx, pass, &box, follow, pages)
 	}()
 	opener, silent := lazyOpener(w.client.net, w.key), new(silences)
-	var unanswered error
 	for a := range pages {
 		err := w.open(ctx, a, opener, silent)
 		if err == nil {
@@ -115,14 +129,16 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 			}
 			return false, err
 		}
-		w.yieldToBounces(ctx, a.opened)
-		unanswered = cmp.Or(w.intake.push(pass, a), unanswered)
+		w.intake.push(pass, a)
 		w.retryPostponedLater()
 		w.post(nil)
 	}
 	if err == nil {
 		w.intake.hurry()
-		err = cmp.Or(w.await(ctx, w.drained), unanswered)
+		err = w.await(ctx, w.drained)
+	}
+	if err == nil {
+		_, err = w.intake.unbooked()
 	}
 	if pass.Err() != nil {
 		return false, nil
@@ -133,7 +149,7 @@ func (w *Writer) receivePass(ctx context.Context, follow bool) (finished bool, e
 // drained reports whether every note taken in so far is committed. If there were none,
 // only a claim can show that the writer's state is the chain's.
 func (w *Writer) drained() bool {
-	waiting, _ := w.intake.waiting(1)
+	waiting, _ := w.intake.unbooked()
 	now := w.core.Now
 	w.urgePolicy()
 	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0 || w.duties.returns.makesUp(now)
@@ -177,7 +193,7 @@ func (w *Writer) fetch(ctx, pass context.Context, box *mailbox, follow bool, pag
 }
 
 // open fills in a.opened for notes that are yet to be judged.
-func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Opener, silent *silences) error {
+func (w *Writer) open(ctx context.Context, a *arrivals, opener *noteOpener, silent *silences) error {
 	w.unseal(a, opener)
 	w.meetBanks(ctx, a.opened, silent)
 	if slices.ContainsFunc(a.opened, w.fromStranger) {
@@ -188,7 +204,7 @@ func (w *Writer) open(ctx context.Context, a *arrivals, opener func() *seal.Open
 	return w.interpret(ctx, a)
 }
 
-func (w *Writer) unseal(a *arrivals, opener func() *seal.Opener) {
+func (w *Writer) unseal(a *arrivals, opener *noteOpener) {
 	if w.options.Opaque {
 		a.opened = make([]Incoming, len(a.sealed))
 		for i, note := range a.sealed {
@@ -204,16 +220,13 @@ func (w *Writer) interpret(ctx context.Context, a *arrivals) error {
 	if err := w.lookUpReturned(ctx, a.opened); err != nil {
 		return err
 	}
-	known := standings{}
 	for i := range a.opened {
 		note := &a.opened[i]
-		if note.Stamp.IsBounce() && !w.options.Opaque {
-			w.openBounce(a.sealed[i], note)
+		if !w.options.Opaque {
+			if err := w.complete(ctx, a.sealed[i], note); err != nil {
+				return err
+			}
 		}
-		w.markUntagged(ctx, note)
-		w.judgeBequest(ctx, note)
-		w.awaitBequest(ctx, note, known)
-		w.resolveStandIn(ctx, note, known)
 		if w.options.Accept != nil && note.Discarded == "" && !note.postponed {
 			w.decide(note)
 		}
@@ -223,4 +236,19 @@ func (w *Writer) interpret(ctx context.Context, a *arrivals) error {
 	}
 	a.sealed = nil
 	return nil
+}
+
+// complete adds to a note what only the writer's records tell of it.
+func (w *Writer) complete(ctx context.Context, sealed *Note, note *Incoming) error {
+	waits, err := w.openEarlier(ctx, sealed, note.opened)
+	note.postponed, note.held = note.postponed || waits, len(sealed.Sealed)
+	note.postponeOn(err)
+	switch {
+	case note.opened.Bounce == nil:
+	case note.opened.Plain != nil:
+		note.describeBouncedPlain(note.opened.Plain)
+	default:
+		w.openBounce(note)
+	}
+	return w.placeReturn(note)
 }

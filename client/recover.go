@@ -11,7 +11,6 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/movement"
-	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -54,7 +53,7 @@ func (w *Writer) recoverEvents(base uint64, head *Event) (*recovered, error) {
 }
 
 // recoverNotes fills in what a transition received, but for the junk that it names. If operators lack any of it, the event is marked as rebuilt.
-func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener func() *seal.Opener) error {
+func (w *Writer) recoverNotes(e *Event, change []byte, kept *keptReader, opener *noteOpener) error {
 	notes, err := kept.notesOf(w.life, e.Number)
 	if err != nil {
 		return err
@@ -110,15 +109,10 @@ func restoreVerdicts(e *Event, uncredited []ledger.Uncredited, junk *format.Junk
 	}
 	for i := range e.Received {
 		note := &e.Received[i]
-		if sent := note.asSent; sent != nil && (note.Discarded != "" || note.PassTo != nil) {
-			note.From, note.Asset, note.Amount = sent.From, sent.Asset, sent.Amount
-		}
 		if note.PassedOn() && note.Returns == nil {
 			note.Memo = nil // as in the first writer's event
 		}
-		if note.Debts {
-			_, _ = note.takeEstate() // the first writer has judged it
-		}
+		note.Advice = nil // a desk has no account at a teller
 		note.booked()
 	}
 	return nil

@@ -33,7 +33,9 @@ func (d drafting) Refuse(p *writer.Payment) writer.Place {
 	w := d.writer
 	wouldBegin := w.tip().Number == 0 && w.account.Load() == nil && d.empty()
 	switch {
-	case !w.mayPay(p), d.draft.outputs >= format.MaxOutputs, d.draft.size > maxSizeForPayments, d.draft.lowDisks:
+	case !w.mayPay(p), d.draft.Change > maxSizeForPayments, d.draft.lowDisks:
+		return writer.Nowhere
+	case len(d.pending.Paid)+len(d.pending.refused) >= format.MaxOutputs: // a change lists no more payouts than that
 		return writer.Nowhere
 	case wouldBegin && (p.Aside || w.options.PrivateIDs):
 		return writer.Aside
@@ -44,8 +46,7 @@ func (d drafting) Refuse(p *writer.Payment) writer.Place {
 		return writer.Nowhere
 	}
 	d.pending.refused = append(d.pending.refused, p.ID)
-	d.draft.outputs++ // a change lists no more payouts than a transition has outputs
-	d.draft.size += paymentBytes
+	d.draft.Change += payoutBytes
 	return writer.InDraft
 }
 

@@ -125,13 +125,13 @@ func (w *Writer) draftLastStep(d *draft, step *lastStep) {
 		return
 	}
 	if w.leaving.stated.Heir == nil { // the pause
-		d.set(ledger.LeavingKey(w.key), nil)
+		d.Set(ledger.LeavingKey(w.key), nil)
 	}
-	d.set(ledger.FinalKey, codec.Encode(&step.Final))
+	d.Set(ledger.FinalKey, codec.Encode(&step.Final))
 	if len(step.bequest) > 0 {
 		d.needHeir()
 		records := append(step.bequest, ledger.OutputKeyKey(w.key.Address()))
-		d.sendEstate(*step.Leaving.Heir, slices.Compact(slices.Sorted(slices.Values(records))), step.Version+1)
+		d.HandOver(*step.Leaving.Heir, slices.Compact(slices.Sorted(slices.Values(records))))
 	}
 	w.leaving.stated, w.leaving.final, d.needed = &step.Leaving, true, true
 }
@@ -158,11 +158,11 @@ func (w *Writer) mustResume() bool {
 // draftResuming has the desk go on as before its removal was tried. One that has handed over is then still leaving.
 func (w *Writer) draftResuming(d *draft) {
 	if w.leaving.final {
-		d.set(ledger.FinalKey, nil)
+		d.Set(ledger.FinalKey, nil)
 	} else {
-		d.set(ledger.LeavingKey(w.key), nil)
+		d.Set(ledger.LeavingKey(w.key), nil)
 	}
-	stated, err := w.readLeaving(d.get(ledger.LeavingKey(w.key)))
+	stated, err := w.readLeaving(d.Get(ledger.LeavingKey(w.key)))
 	w.leaving.stated, w.leaving.final, d.needed = stated, false, true
 	d.err = errors.Join(d.err, err)
 	w.restartIntake() // it has left notes out

@@ -11,6 +11,7 @@ import (
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -57,7 +58,7 @@ func (w *Writer) shunReplacedKeys(ctx context.Context, notes []Incoming, silent 
 		if _, found := slices.BinarySearchFunc(listed(), sender, Address.Compare); found || note.listed {
 			return true
 		}
-		if account == nil && cmp.Or(note.asSent, note).Amount > 0 && takesAny() { // it would take the same from the thief's own address
+		if account == nil && note.Amount > 0 && takesAny() { // it would take the same from the thief's own address
 			return false
 		}
 		return asksAbout(account, sender)
@@ -113,9 +114,8 @@ func shunReplacedKeys(
 	signed, asked := map[key][]*Incoming{}, map[key]bool{}
 	for i := range notes {
 		note := &notes[i]
-		sent := cmp.Or(note.asSent, note)
-		k := key{sent.From, sent.Countersignature.By()}
-		note.Countersignature, sent.Countersignature = nil, nil // it says nothing of the money
+		k := key{note.From, note.Countersignature.By()}
+		note.Countersignature = nil // it says nothing of the money
 		if note.Direct() && note.Discarded == "" && k.sender != (Address{}) {
 			signed[k], asked[k] = append(signed[k], note), asked[k] || asks(note, k.sender)
 		}
@@ -150,11 +150,14 @@ func shunReplacedKeys(
 // disown discards a note, and parts a thief's words from the desk's name. An amount keeps its sender, who is told. A message keeps its memo.
 func (n *Incoming) disown(sender Address) {
 	n.Discarded = reasonReplacedKey
-	if sent := cmp.Or(n.asSent, n); sent.Amount > 0 {
-		n.Memo, sent.Memo = nil, nil
+	if n.opened != nil {
+		n.opened.Refusal = slip.Why{Reason: slip.ReplacedKey, Words: reasonReplacedKey}
+	}
+	if n.Amount > 0 {
+		n.Memo = nil
 	} else {
 		n.Discarded += ": " + sender.String()
-		n.From, n.Asset, sent.From, sent.Asset = Address{}, "", Address{}, ""
+		n.From, n.Asset = Address{}, ""
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
@@ -12,7 +11,7 @@ import (
 type replay struct {
 	w      *Writer
 	kept   keptReader
-	opener func() *seal.Opener
+	opener *noteOpener
 
 	at, end  uint64
 	balances Balances // as of at

@@ -3,12 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
-	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // Anyone can make a writer owe returns, for nothing, and each takes a unit of the writer's own token.
@@ -30,7 +31,7 @@ type returnKind int
 
 const (
 	strangersMoney returnKind = iota // which anyone can forge
-	knownMoney                       // from a sender that the writer names, or that this desk owes
+	knownMoney                       // from a sender that the writer names
 	returnKinds
 )
 
@@ -46,6 +47,33 @@ type returnPace struct {
 	makeUpUntil time.Time // a full mailbox may have wasted the others' share, so Receive stays this long for them
 }
 
+// A returnAllowance is one draft's part of that.
+type returnAllowance struct {
+	sent, most int
+	mayPass    [returnKinds]int       // how many more may go ahead of the held ones
+	passed     [returnKinds][]Address // the payers of those that do, each once
+	holds      bool                   // it has met a full mailbox, and so may have put a return in the register
+	paced      bool                   // it has put one there, having sent as many as it may
+}
+
+// spend reports whether one more return may go now.
+func (a *returnAllowance) spend(to Address, known bool) bool {
+	kind := strangersMoney
+	if known {
+		kind = knownMoney
+	}
+	switch {
+	case a.sent < a.most:
+		a.sent++
+	case len(a.passed[kind]) < a.mayPass[kind] && !slices.Contains(a.passed[kind], to):
+		a.passed[kind] = append(a.passed[kind], to)
+	default:
+		a.paced = true
+		return false
+	}
+	return true
+}
+
 // makesUp reports whether Receive must stay for held returns. A short run may be all that they get.
 func (pace *returnPace) makesUp(now time.Time) bool {
 	return pace.backlog && now.Before(pace.makeUpUntil)
@@ -53,7 +81,7 @@ func (pace *returnPace) makesUp(now time.Time) bool {
 
 func newReturnPace(tokenRate uint32) returnPace {
 	perSecond := max(float64(tokenRate)/returnShare, 1)
-	pace := returnPace{limiter: rate.NewLimiter(rate.Limit(perSecond), int(perSecond*returnBurst.Seconds())), turn: ledger.HeldPrefix}
+	pace := returnPace{limiter: rate.NewLimiter(rate.Limit(perSecond), int(perSecond*returnBurst.Seconds())), turn: money.HeldTable}
 	for kind := range pace.passing {
 		pace.passing[kind] = rate.NewLimiter(rate.Limit(perSecond/passShare), max(int(perSecond/passShare), 1))
 	}
@@ -94,31 +122,31 @@ func (w *Writer) beginReturns(now time.Time, d *draft) {
 		pace.makeUpUntil = now.Add(returnBurst)
 	}
 	pace.blocked = len(w.duties.blocked)
-	d.maxReturns = int(pace.limiter.TokensAt(now))
+	d.returns.most = int(pace.limiter.TokensAt(now))
 	for kind, limiter := range pace.passing {
-		d.mayPass[kind] = int(limiter.TokensAt(now))
+		d.returns.mayPass[kind] = int(limiter.TokensAt(now))
 	}
 	if w.untilRelease(now) <= 0 {
 		w.releaseHeld(now, d)
 	}
 	if pace.backlog {
-		d.maxReturns = d.returns
+		d.returns.most = d.returns.sent
 	}
 }
 
 // endReturns notes the returns of a draft that will be signed.
 func (w *Writer) endReturns(now time.Time, d *draft) {
 	pace := &w.duties.returns
-	pace.limiter.AllowN(now, d.returns)
-	for kind, payers := range d.passed {
+	pace.limiter.AllowN(now, d.returns.sent)
+	for kind, payers := range d.returns.passed {
 		pace.passing[kind].AllowN(now, len(payers))
 		pace.limiter.ReserveN(now, len(payers))
 	}
-	if d.paced {
+	if d.returns.paced {
 		pace.backlog, pace.lastHeld = true, w.tip().Number+1
 		w.releaseBy(now.Add(returnEvery))
 	}
-	if d.holds {
+	if d.returns.holds {
 		w.releaseBy(now.Add(blockedFor))
 	}
 }
@@ -126,10 +154,10 @@ func (w *Writer) endReturns(now time.Time, d *draft) {
 // releaseHeld sends the held returns of the payers that are not known to be full, one each in turn.
 func (w *Writer) releaseHeld(now time.Time, d *draft) {
 	pace := &w.duties.returns
-	more := len(w.core.Pipeline()) > 0                           // which may hold some
-	from, lapIsIdle := pace.turn, pace.turn == ledger.HeldPrefix // a lap from the first key that has found nothing is the last
-	passed := map[Address]string{}                               // the register keeps a record until its release commits
-	for d.hasRoom() && d.returns < d.maxReturns {
+	more := len(w.core.Pipeline()) > 0                         // which may hold some
+	from, lapIsIdle := pace.turn, pace.turn == money.HeldTable // a lap from the first key that has found nothing is the last
+	passed := map[Address]string{}                             // the register keeps a record until its release commits
+	for d.hasRoom() && d.returns.sent < d.returns.most {
 		key, err := w.nextHeld(from)
 		d.err = cmp.Or(d.err, err)
 		switch {
@@ -137,29 +165,40 @@ func (w *Writer) releaseHeld(now time.Time, d *draft) {
 			w.releasedAll(now, more)
 			return
 		case key == "":
-			from, lapIsIdle = ledger.HeldPrefix, true
-		case d.blocked(payerOf(key)):
+			from, lapIsIdle = money.HeldTable, true
+		case !w.duties.blocked[payerOf(key)].IsZero():
 			more, from = true, max(key+"\x00", pastPayer(key))
 		case key <= passed[payerOf(key)]:
 			from = passed[payerOf(key)] + "\x00"
 		default:
-			before := d.returns
+			before := d.returns.sent
 			d.release(key)
 			from, passed[payerOf(key)] = key+"\x00", key
-			if d.returns > before {
+			if d.returns.sent > before {
 				from, pace.turn, lapIsIdle = max(from, pastPayer(key)), pastPayer(key), false
 			}
 		}
 	}
-	if d.returns >= d.maxReturns { // otherwise the next transition goes on at once
+	if d.returns.sent >= d.returns.most { // otherwise the next transition goes on at once
 		pace.backlog, w.duties.releaseAt = true, now.Add(returnEvery)
 	}
+}
+
+// release sends what is held under key, if it still is.
+func (d *draft) release(key string) {
+	if d.Get(key) == nil {
+		return
+	}
+	if d.Release(key).Outcome == money.SentBack {
+		d.returns.sent++
+	}
+	d.needed = true
 }
 
 // releasedAll sets the next try, once the register has no more to send. With more, it may have some later.
 func (w *Writer) releasedAll(now time.Time, more bool) {
 	pace := &w.duties.returns
-	pace.backlog, pace.turn, w.duties.releaseAt = false, ledger.HeldPrefix, time.Time{}
+	pace.backlog, pace.turn, w.duties.releaseAt = false, money.HeldTable, time.Time{}
 	if more {
 		w.releaseBy(now.Add(blockedFor))
 	}
@@ -168,16 +207,19 @@ func (w *Writer) releasedAll(now time.Time, more bool) {
 	}
 }
 
+// pastHeld comes after any recipient and note in a held key.
+var pastHeld = strings.Repeat("\xff", len(Address{})+len(NoteID{})+1)
+
 func (w *Writer) nextHeld(from string) (string, error) {
-	return w.book.register.NextKey(from, ledger.HeldEnd)
+	return w.book.register.NextKey(from, money.HeldTable+pastHeld)
 }
 
 func payerOf(heldKey string) (payer Address) {
-	copy(payer[:], heldKey[len(ledger.HeldPrefix):])
+	copy(payer[:], heldKey[len(money.HeldTable):])
 	return payer
 }
 
 // pastPayer returns a key between those of one payer's held returns and the next payer's.
 func pastPayer(heldKey string) string {
-	return ledger.HeldKey(payerOf(heldKey), math.MaxUint64, math.MaxUint16)
+	return heldKey[:min(len(heldKey), len(money.HeldTable)+len(Address{}))] + pastHeld
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // sign completes the transition that follows tip. It runs outside the loop.
@@ -33,7 +35,7 @@ func (w *Writer) sign(p *pending, tip *Event, account *Account) error {
 	for key, value := range p.edits {
 		change.Edits = append(change.Edits, ledger.Edit{Key: key, Value: value})
 	}
-	if account != nil {
+	if account != nil && !account.IsTeller(t.Partition) {
 		change.Uncredited = p.uncredited()
 	}
 	p.registered = tip.registered || w.book.register.Used() || len(change.Edits)+len(change.Uncredited)+len(change.Payouts) > 0
@@ -80,11 +82,16 @@ func (e *Event) uncredited() (groups []ledger.Uncredited) {
 	return groups
 }
 
-// An output is one note to seal, and where its id belongs in the event.
+// An output is one note to seal, and where its id belongs in the event. To is its mailbox.
 type output struct {
 	Payment
 	route Route
 	id    *NoteID
+	slip  slip.Slip
+}
+
+func (out *Outgoing) output() output {
+	return output{Payment{cmp.Or(out.Via, out.To), out.Asset, out.Amount, out.Memo}, out.Route, &out.NoteID, out.slip}
 }
 
 func (e *Event) outputs() []output {
@@ -92,79 +99,72 @@ func (e *Event) outputs() []output {
 	for i := range e.Paid {
 		paid := &e.Paid[i]
 		if len(paid.Parts) == 0 {
-			outputs = append(outputs, output{paid.Payment, paid.Route, &paid.NoteID})
+			outputs = append(outputs, paid.output())
+			continue
 		}
 		route := Route{PassTo: &paid.To}
 		if len(paid.Parts) > 1 {
 			route.Whole = paid.Amount
 		}
 		for j, part := range paid.Parts {
-			outputs = append(outputs, output{Payment{part.Via, paid.Asset, part.Amount, paid.Memo}, route, &paid.Parts[j].NoteID})
+			outputs = append(outputs, output{Payment{part.Via, paid.Asset, part.Amount, paid.Memo}, route, &paid.Parts[j].NoteID, nil})
 		}
 	}
-	for i, out := range e.Relayed {
-		outputs = append(outputs, output{out.Payment, out.Route, &e.Relayed[i].NoteID})
+	for i := range e.Relayed {
+		outputs = append(outputs, e.Relayed[i].output())
 	}
 	return outputs
 }
 
-// chooseOutputSecret returns what a transition's outputs are sealed with. A desk shows operators the salt, so
-// that they can give it to an heir with a bounce. That heir gets the key too, so it is not the desk's own secret.
-func (w *Writer) chooseOutputSecret(t *format.Transition) (seal.OutputKey, []byte) {
-	var salt format.Salt
-	_, _ = rand.Read(salt[:]) // documented never to fail
-	if t.Account == (Hash{}) || w.options.Opaque {
-		return w.key.Seed(), salt[:]
-	}
-	public := t.Public()
-	public.Salt = salt
-	t.Change = public.Bytes()
-	return seal.DeskOutputKey(w.client.net, w.key), salt[:]
-}
-
-// sealOutputs makes a transition's notes, and records their tags.
+// sealOutputs makes a transition's notes. Those for one mailbox are a bundle.
 func (w *Writer) sealOutputs(p *pending) error {
-	net, t, outputs := w.client.net, p.signed, p.outputs()
+	net, t, outputs, now := w.client.net, p.signed, p.outputs(), w.client.now()
 	if len(outputs) == 0 {
 		return nil
 	}
 	t.Outputs = make([]Note, len(outputs))
-	tags, failures := make([]byte, len(outputs)*ledger.TagBytes), make([]error, len(outputs))
-	key, salt := w.chooseOutputSecret(t)
-	inParallel(len(outputs), 4, func(from, to int) {
+	if w.options.Opaque {
+		inParallel(len(outputs), 16, func(from, to int) {
+			for i := from; i < to; i++ {
+				t.Outputs[i] = opaque(net, outputs[i].To, now, t.Stamp(i), outputs[i].Memo)
+				p.Paid[i].NoteID, p.Paid[i].Memo = t.Outputs[i].ID, nil
+			}
+		})
+		return nil
+	}
+	unsealed := make([]seal.Unsealed, len(outputs))
+	for i := range outputs {
+		t.Outputs[i] = format.NewNote(outputs[i].To, now, t.Stamp(i))
+		unsealed[i] = seal.Unsealed{Note: &t.Outputs[i], Slip: outputs[i].slip}
+	}
+	if err := sealAll(net, w.key, unsealed, len(p.Paid)); err != nil {
+		return err
+	}
+	for i := range outputs {
+		*outputs[i].id = t.Outputs[i].ID
+	}
+	if t.Account != (Hash{}) { // operators pass a bounce on to an heir only if its transition states a salt
+		public := t.Public()
+		_, _ = rand.Read(public.Salt[:]) // documented never to fail
+		t.Change = public.Bytes()
+	}
+	recordHanded(p, outputs)
+	return nil
+}
+
+// sealAll seals on all cores. The first so many outputs are key's own payments, whose memos are enclosed
+// beforehand, since a desk's few bundles to its tellers would otherwise do that one by one.
+func sealAll(net *Network, key Key, outputs []seal.Unsealed, own int) error {
+	failures := make([]error, len(outputs))
+	inParallel(own, 8, func(from, to int) {
 		for i := from; i < to; i++ {
-			out, note := &outputs[i], &t.Outputs[i]
-			if w.options.Opaque {
-				*note = opaque(net, out.To, w.client.now(), t.Stamp(i), out.Memo)
-			} else {
-				*note = format.NewNote(out.To, w.client.now(), t.Stamp(i))
-				failures[i] = seal.Output(net, w.key, key, note, seal.Content{Asset: out.Asset, Amount: out.Amount, Memo: out.Memo, Route: out.route}, salt)
-			}
-			*out.id = note.ID
-			if out.route.Returns == nil && out.Amount > 0 {
-				tag := ledger.TagOf(net, w.key, note.ID, out.To, out.Asset, out.Amount, &out.route)
-				copy(tags[i*ledger.TagBytes:], tag[:])
-			}
+			outputs[i].Slip, failures[i] = seal.HideMemo(net, key, outputs[i])
 		}
 	})
-	if t.Account != (Hash{}) && !w.options.Opaque {
-		tags = append(tags, ledger.AddsUpMark)
+	if err := errors.Join(failures...); err != nil {
+		return err
 	}
-	p.edits[ledger.TagsKey(t.Number)] = append(tags, salt...)
-	recordHanded(p, outputs)
-	for i := range p.Paid {
-		paid := &p.Paid[i]
-		if len(paid.Parts) > 0 {
-			paid.NoteID = paid.Parts[0].NoteID
-		}
-		if w.options.Opaque {
-			paid.Memo = nil
-		}
-	}
-	for i := range p.Relayed {
-		if p.Relayed[i].Route.Returns == nil {
-			p.Relayed[i].Memo = nil // it is not for this desk's software
-		}
-	}
+	bundles, outputKey := seal.Bundles(outputs), seal.DeskOutputKey(net, key)
+	inParallel(len(bundles), 1, func(i, _ int) { failures[i] = seal.Bundle(net, key, outputKey, bundles[i]) })
 	return errors.Join(failures...)
 }

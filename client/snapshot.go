@@ -23,7 +23,7 @@ func (w *Writer) draftSnapshot(d *draft, number uint64) (last uint64, repeated [
 		return 0, nil
 	}
 	d.load(ledger.ScheduleKey, &schedule)
-	if !schedule.IsDue(number) || d.lowDisks || d.size > maxSizeForNotes-ledger.MaxSnapshot {
+	if !schedule.IsDue(number) || d.lowDisks || d.Change > maxSizeForNotes-ledger.MaxSnapshot {
 		return schedule.Last, nil
 	}
 	repeated, size, err := w.snapshot(d)
@@ -35,7 +35,7 @@ func (w *Writer) draftSnapshot(d *draft, number uint64) (last uint64, repeated [
 	default:
 		schedule = ledger.ScheduleAfter(number, size)
 	}
-	d.set(ledger.ScheduleKey, codec.Encode(&schedule))
+	d.Set(ledger.ScheduleKey, codec.Encode(&schedule))
 	return schedule.Last, repeated
 }
 
@@ -48,11 +48,11 @@ func (w *Writer) snapshot(d *draft) (edits []ledger.Edit, size int, err error) {
 	edits = []ledger.Edit{{Key: ledger.PayoutsKey, Value: codec.Encode(&payouts)}}
 	size = len(edits[0].Value)
 	listed := map[string]bool{ledger.PayoutsKey: true, ledger.ScheduleKey: true}
-	for key := range d.edits {
+	for key := range d.Edits {
 		listed[key] = true
 	}
 	add := func(key string) {
-		if value := d.get(key); value != nil && !listed[key] {
+		if value := d.Get(key); value != nil && !listed[key] {
 			edits, size = append(edits, ledger.Edit{Key: key, Value: value}), size+len(key)+len(value)
 		}
 		listed[key] = true

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/upgrade"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
 )
@@ -44,9 +45,6 @@ const (
 	settlementsAtOnce = 64
 	entriesInEstate   = ledger.MaxDebts / 4 // each is as long as four debts
 )
-
-// Suspended reports whether the note went to the desk's suspense list.
-func (n *Incoming) Suspended() bool { return n.Discarded == reasonSuspended }
 
 // Suspended returns what key's chain had in suspense after transition number. It does not disturb a running writer.
 func (c *Client) Suspended(ctx context.Context, key Key, number uint64) (Suspense, error) {
@@ -151,7 +149,7 @@ func (w *Writer) draftSuspense(d *draft) {
 	count := min(len(w.duties.settlings), settlementsAtOnce)
 	for _, call := range w.duties.settlings[:count] {
 		call.number = d.number
-		if d.get(upgrade.SettledKey(call.id)) != nil {
+		if d.Get(upgrade.SettledKey(call.id)) != nil {
 			continue
 		}
 		if stated := w.leaving.stated; stated != nil && stated.Heir != nil { // the records that go with an entry may have left
@@ -167,13 +165,13 @@ func (w *Writer) draftSuspense(d *draft) {
 	if d.account == nil {
 		return
 	}
-	if summary := d.get(upgrade.SummaryKey); summary != nil {
-		d.set(upgrade.SummaryKey, summary)
+	if summary := d.Get(upgrade.SummaryKey); summary != nil {
+		d.Set(upgrade.SummaryKey, summary)
 	}
 }
 
 func (d *draft) settleEntry(call *settling) error {
-	e, err := upgrade.ReadEntry(d.get(call.key))
+	e, err := upgrade.ReadEntry(d.Get(call.key))
 	if err != nil || e.ID != call.id {
 		return ErrNoEntry
 	}
@@ -182,18 +180,17 @@ func (d *draft) settleEntry(call *settling) error {
 	case err != nil:
 	case s.To == ToBalance:
 		err = d.Balances.Credit(s.Asset, s.Amount)
-	case s.To == ToWallet && (d.hasJoined(*s.Wallet) || d.isBank(*s.Wallet) || d.whyUnpayable(*s.Wallet, s.Amount) != ""):
+	case s.To == ToWallet && (d.hasJoined(*s.Wallet) || d.account.EverBank(*s.Wallet) || isListed(&d.facts.Policy, *s.Wallet) || d.account.HasLeft(*s.Wallet)):
 		err = fmt.Errorf("%v is a desk or a bank, and no wallet: settle to the balance, and pay from there", *s.Wallet)
 	}
 	if err != nil {
 		return err
 	}
 	d.needed = true
-	if held := upgrade.Settle(books{d}, call.key, e, s); held {
-		d.relay(Outgoing{Payment: Payment{To: *s.Wallet, Asset: s.Asset, Memo: upgrade.CarryMemo(s.Amount)}})
-	} else if s.To == ToWallet {
-		d.owe(*s.Wallet, s.Asset, s.Amount)
-		d.relay(Outgoing{Payment: Payment{To: *s.Wallet, Asset: s.Asset, Amount: s.Amount, Memo: []byte(memoSettled)}})
+	if held := upgrade.Settle(books{d}, call.key, e, s); !held && s.To == ToWallet {
+		var owed ledger.Sum
+		d.load(ledger.OwedKey(*s.Wallet, s.Asset), &owed)
+		d.Set(ledger.OwedKey(*s.Wallet, s.Asset), codec.Encode(new(ledger.Sum(Amount(owed).AddWrap64(s.Amount)))))
 	}
 	return nil
 }

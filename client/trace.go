@@ -79,15 +79,6 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 		if note.Returns == nil || !slices.ContainsFunc(legs, func(leg *Leg) bool { return leg.NoteID == note.Returns.Note }) {
 			drawn.add(&note)
 		}
-		if claimed, ok := claimedReturn(&note, key.Address()); ok && slices.ContainsFunc(legs, claimed.returnsLeg) {
-			vouched, err := standings{}.vouchFor(ctx, c, key.Address(), &claimed)
-			if err != nil {
-				return err
-			}
-			if vouched {
-				note = claimed
-			}
-		}
 		i := slices.IndexFunc(legs, note.returnsLeg)
 		if i < 0 {
 			continue

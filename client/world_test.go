@@ -4,11 +4,14 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
@@ -145,4 +148,95 @@ func payAll(writer *client.Writer, to client.Key, n int) <-chan client.Result {
 		writer.PayAsync(fmt.Sprint(i), usd(to, 1), func(r client.Result) { results <- r })
 	}
 	return results
+}
+
+// A treasury is a world with desks that a bank has funded, and that wallets trust.
+type treasury struct {
+	*world
+	account *client.Account
+	bank    client.Key
+	desks   []client.Key
+
+	tellers       []client.Key
+	tellerWriters []*client.Writer
+}
+
+const deposit = 1000
+
+// newTreasury founds one with two tellers, which run until the test ends.
+func newTreasury(w *world, desks int) *treasury { return found(w, desks, 2) }
+
+// newBareTreasury founds one with no tellers.
+func newBareTreasury(w *world, desks int) *treasury { return found(w, desks, 0) }
+
+func found(w *world, desks, tellers int) *treasury {
+	tr := &treasury{world: w, account: &client.Account{Name: "treasury"}, bank: client.GenerateKey()}
+	for i := range desks + tellers {
+		key := client.GenerateKey()
+		tr.account.Partitions = append(tr.account.Partitions, key.Address())
+		if i < desks {
+			tr.desks = append(tr.desks, key)
+		} else {
+			tr.tellers, tr.account.Tellers.Addresses = append(tr.tellers, key), append(tr.account.Tellers.Addresses, key.Address())
+		}
+	}
+	id := tr.account.ID(w.Network)
+	w.Network.Trusted, w.Network.Tellers = []client.Hash{id}, maps.Collect(maps.All(w.Network.Tellers))
+	w.Network.Tellers[id] = tr.account.Tellers.Addresses
+	for _, key := range tr.tellers {
+		tr.tellerWriters = append(tr.tellerWriters, tr.runTeller(key, client.WriterOptions{Account: tr.account}))
+	}
+	for _, key := range tr.desks {
+		w.sendFrom(tr.bank, usd(key, deposit))
+		tr.receiveWith(key, client.WriterOptions{Account: tr.account, Credit: &client.Policy{Senders: []client.Address{tr.bank.Address()}}}, 1)
+	}
+	return tr
+}
+
+// runTeller has a teller work until it is closed. It has a Network of its own, so that a test may change whom the world's trusts.
+func (w *world) runTeller(key client.Key, options client.WriterOptions) *client.Writer {
+	c := try.Value(client.New(new(*w.Network), w.Token, patient))
+	w.t.Cleanup(c.Close)
+	writer := w.open(c, key, options)
+	try.OK(w.t, writer.Claim(w.t.Context()))
+	go func() { _ = writer.Follow(w.t.Context()) }() // a teller that stops fails whatever waits for it
+	return writer
+}
+
+// home returns the teller that keeps a key's account.
+func (tr *treasury) home(key client.Key) client.Key {
+	tellers := tr.account.Tellers.Addresses
+	return tr.tellers[slices.Index(tellers, slip.WalletOf(key.Address()).Home(tellers))]
+}
+
+func (w *world) sendFrom(from client.Key, p client.Payment) {
+	w.t.Helper()
+	expect(w.t, w.client.SendNotes(w.t.Context(), try.Value(client.Seal(w.Network, from, p)))[0], client.Saved)
+}
+
+// receiveWith waits for so many notes, and consumes them with a writer that has the key alone.
+func (w *world) receiveWith(key client.Key, options client.WriterOptions, count int) (notes []client.Incoming) {
+	w.t.Helper()
+	w.eventually("the notes", func() bool { return len(try.All(w.client.Inbox(w.t.Context(), key))) >= count })
+	writer := w.open(w.client, key, options)
+	try.OK(w.t, writer.Receive(w.t.Context()))
+	for _, event := range try.All(writer.Events(0)) {
+		notes = append(notes, event.Received...)
+	}
+	try.OK(w.t, writer.Close())
+	return notes[len(notes)-count:]
+}
+
+func (w *world) receive(key client.Key, count int) []client.Incoming {
+	w.t.Helper()
+	return w.receiveWith(key, client.WriterOptions{}, count)
+}
+
+// pay pays with a writer that has the key alone.
+func (w *world) pay(from client.Key, p client.Payment) client.NoteID {
+	w.t.Helper()
+	writer := w.open(w.client, from, client.WriterOptions{})
+	paid := expect(w.t, result(writer.Pay(w.t.Context(), "", p)), client.Saved)
+	try.OK(w.t, writer.Close())
+	return paid.NoteID
 }

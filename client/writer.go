@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/cipher"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -32,7 +33,8 @@ import (
 //	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two
 //	refuse.go    refusing their idempotency keys, for every state folder
 //	reserve.go   keeping their idempotency keys apart from those of direct notes
-//	build.go     the next transition; draft*.go book its money, and sign.go seals it
+//	build.go     the next transition; draft.go and outputs.go have internal/money book it, and sign.go seals it
+//	needs.go     asking the operators for the facts that those rules need; errands.go takes a step for a caller
 //	pipeline.go  transitions that have committed or were dropped
 //	keep.go      which consumed notes operators keep, less junk.go's; recover.go reads them at a takeover; room.go waits when they are too many
 //	custody.go   the recovery key that the chain names
@@ -65,9 +67,10 @@ type WriterOptions struct {
 	// ChoosePolicy is Credit for a program whose choice depends on the recorded policy, which may be nil. It is called once.
 	ChoosePolicy func(recorded *Policy) *Policy
 	// Accept decides, in place of the policy, whether an opened note is credited. A payment that it turns down
-	// goes back to its payer, with Discarded as the reason. It cannot credit a fellow desk's direct note, is not asked about returns, and a standby does not inherit it.
+	// goes back to its payer, with Discarded as the reason. It cannot credit a fellow desk's direct note, and a standby does not inherit it.
+	// It is not asked about returns, nor about a wallet's advices, whose money a teller has credited already.
 	// Only the account's banks and the list in the chain make a payment a payout.
-	// It may change the note, say to drop a Memo from the event log.
+	// It may change Memo, say to drop it from the event log, and the Asset and Amount of a direct note.
 	// It may see a note again that was not committed, so act on events instead.
 	Accept func(*Incoming) bool
 	// Opaque neither seals nor opens: a Memo is a note's raw bytes. Accept sees
@@ -96,7 +99,7 @@ type WriterOptions struct {
 	OnCommit func(*Event)
 }
 
-// A Writer is the one writer of a partition, a desk's or a wallet's. It is safe for concurrent use.
+// A Writer is the one writer of a partition, a desk's, a teller's or a wallet's. It is safe for concurrent use.
 //
 // One goroutine, the loop, owns the chain and never waits for the network or,
 // while all is well, the disk. Everything else reaches it through post.
@@ -109,6 +112,7 @@ type Writer struct {
 	turns   *mailboxTurns
 	keeper  keeper
 	recheck recheck
+	refs    func() cipher.Block
 
 	bookmarking sync.Mutex
 
@@ -136,6 +140,7 @@ type Writer struct {
 	wasAhead   bool // the register was, of a claim
 
 	archiving  archiving
+	asking     asking
 	duties     duties
 	reserving  reserving
 	leaving    leaving
@@ -183,8 +188,10 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w.repeats = newRepeats(c.pool.Rate())
 	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
-	w.departures = departures{asked: map[Address]time.Time{}, heirs: map[Address]*Address{}, accounts: map[Address]Hash{}}
-	w.departures.successors, w.departures.cleared = map[Address]*Address{}, clearances{}
+	w.duties.fullHomes = map[Address]time.Time{}
+	w.departures.successors = map[Address]*Address{}
+	w.asking = newAsking()
+	w.refs = sync.OnceValue(func() cipher.Block { return refCipher(c.net, key) })
 	if err := w.load(s); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}

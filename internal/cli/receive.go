@@ -179,9 +179,6 @@ func (s *session) receiveAll(writer *client.Writer) error {
 		err := s.printConsumed(writer, writer.Receive)
 		if err == nil {
 			s.publishRefusals(writer)
-			if writer.AwaitsRoom() {
-				progress(s.cmd, "Money waits in the mailbox, since this desk lists too many assets. Pay all of one asset to a colleague, and receive again.")
-			}
 			return s.mentionHeldReturns(writer)
 		}
 		if !errors.Is(err, client.ErrUnhandled) || writer.Unhandled().Full {

@@ -138,6 +138,12 @@ func (d *Draft) ask(need Need) Answer {
 	return answer
 }
 
+// Get returns a record as the draft leaves it, or nil.
+func (d *Draft) Get(key string) []byte { return d.get(key) }
+
+// Set edits a record of the caller's own. A nil value deletes it.
+func (d *Draft) Set(key string, value []byte) { d.set(key, value) }
+
 func (d *Draft) get(key string) []byte {
 	value, edited := d.Edits[key]
 	if edited {

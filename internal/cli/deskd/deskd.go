@@ -67,14 +67,14 @@ type desk struct {
 
 	unkept               uint64 // as of the last commit
 	nearLimit, overLimit rate.Sometimes
-	atLimit, noRoom      rate.Sometimes
+	atLimit              rate.Sometimes
 }
 
 // Run takes over the key's partition, and serves until ctx ends, the API is
 // told to stop, or a newer writer takes over, which is client.ErrFenced.
 func Run(ctx context.Context, cfg Config) error {
 	d := &desk{Config: cfg, hints: rate.Sometimes{Interval: 10 * time.Second}}
-	d.nearLimit.Interval, d.overLimit.Interval, d.atLimit.Interval, d.noRoom.Interval = warnEvery, warnEvery, warnEvery, warnEvery
+	d.nearLimit.Interval, d.overLimit.Interval, d.atLimit.Interval = warnEvery, warnEvery, warnEvery
 	d.monitor = newMonitor(&d.api, cfg.TokenExpires)
 	d.stopped, d.stop = context.WithCancel(ctx)
 	defer d.stop()
@@ -314,13 +314,8 @@ func (d *desk) committed(e *client.Event) {
 
 const sayHandled = "have the software PUT /v1/bookmark once it has handled an event"
 
-// mentionFull says, now and then, that the desk has stopped consuming, or leaves money in its mailbox.
+// mentionFull says, now and then, that the desk has stopped consuming.
 func (d *desk) mentionFull() {
-	if d.writer.AwaitsRoom() {
-		d.noRoom.Do(func() {
-			d.Log.Warn("money waits in the mailbox, since this desk lists too many assets; pay all of one asset to a colleague")
-		})
-	}
 	if u := d.writer.Unhandled(); u.Full {
 		d.atLimit.Do(func() {
 			d.Log.Error(client.ErrUnhandled.Error()+"; "+sayHandled+", or start the desk with --no-bookmark if it never will", "kept", u.Notes)

@@ -15,6 +15,7 @@ const fullPause = 500 * time.Millisecond
 // A Draft is a transition that the host is putting together.
 type Draft interface {
 	// Pay books a payment, or returns why it is refused. If it does not fit, it waits for the next transition.
+	// So do those behind it, unless Pay has called Postpone for its recipient.
 	Pay(*Payment) (fits bool, err error)
 	// Refuse books the refusal of a payment's key, if it can.
 	Refuse(*Payment) Place
@@ -180,6 +181,8 @@ func (m *Machine) draftPayments(d Draft) (booked []*Payment, unsure bool) {
 		fits, err = d.Pay(p)
 		switch {
 		case !fits:
+			fits = open.isPostponed(p.To)
+			p.postponed = p.postponed || fits
 			return false
 		case err == nil:
 			booked = append(booked, p)

@@ -126,6 +126,9 @@ func DeclinedKey(recipient format.Address, note format.NoteID) string {
 	return ReturnedKey(0, 0) + string(recipient[:16]) + string(note[:])
 }
 
+// CameBackKey holds the reason for which the payment with this Ref has come back.
+func CameBackKey(ref [16]byte) string { return ReturnedKey(0, 0) + string(ref[:]) }
+
 // Lasting reports whether a record is written once and kept for ever, as those under a TagsKey or a ReturnedKey are.
 func Lasting(key string) bool { return key != "" && (key[0] == tagsTable || key[0] == returnedTable) }
 

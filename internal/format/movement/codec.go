@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 const (
@@ -19,19 +20,25 @@ const (
 	drawnPrefix  = "nrpay1."
 )
 
-// MaxBytes is the most that a movement adds to a record, besides the lengths of its asset and of an id that is not the last one's.
-// It has two addresses, or an address and a place, at most.
-const MaxBytes = 2*(len(format.Address{})+3) + 20
+// MaxBytes is the most that a movement adds to a record, besides the lengths of its asset, its memo and an id that is not the last one's.
+// It has a Ref, and two addresses or an address and a place, at most.
+const MaxBytes = 2*(len(format.Address{})+3) + len(slip.Ref{}) + 40
 
 // The bits that say which optional fields a movement has. They follow in this order.
 const (
-	isDirect uint8 = 1 << iota
+	isDirect uint16 = 1 << iota
 	hasVia
 	hasPayee
 	hasPlace
 	hasID
 	hasDrawnID
 	hasLastID // as in a batch
+	hasRef
+	isAdvised
+	hasReason
+	hasMemo
+	isUnproved
+	isCut
 	unknownFields
 )
 
@@ -46,13 +53,18 @@ type packed struct {
 // A row's parties are 0 for nobody, 2i+1 for the account's desk i, and 2i+2 for the record's address i.
 type row struct {
 	kind              Kind
-	fields            uint8
+	fields            uint16
 	party, via, payee uint16
 	asset             uint16
 	amount            uint64
 	place             Place
 	id                string
 	drawn             [16]byte
+	ref               slip.Ref
+	treasury          uint16
+	entry, time       uint64
+	reason            slip.Reason
+	memo              string
 }
 
 func (p *packed) Code(c *codec.Coder) {
@@ -83,6 +95,20 @@ func (r *row) Code(c *codec.Coder) {
 	}
 	if r.fields&hasDrawnID != 0 {
 		c.Fixed(r.drawn[:])
+	}
+	if r.fields&hasRef != 0 {
+		r.ref.Code(c)
+	}
+	if r.fields&isAdvised != 0 {
+		codec.Uint(c, &r.treasury)
+		codec.Uint(c, &r.entry)
+		codec.Uint(c, &r.time)
+	}
+	if r.fields&hasReason != 0 {
+		r.reason.Code(c)
+	}
+	if r.fields&hasMemo != 0 {
+		c.Text(&r.memo, MaxMemo)
 	}
 	if r.fields >= unknownFields {
 		c.Fail(errors.New("a movement has an unknown field"))
@@ -124,6 +150,7 @@ func (r *Record) Encode(desks []format.Address) []byte {
 			assets[m.Asset], p.assets = uint16(len(p.assets)), append(p.assets, m.Asset)
 		}
 		p.rows[i] = row{kind: m.Kind, party: party(m.Party), via: party(m.Via), payee: party(m.Payee), asset: assets[m.Asset], amount: m.Amount}
+		p.rows[i].treasury = party(format.Address(m.Treasury))
 		p.rows[i].setFields(m, lastID)
 		lastID = m.ID
 	}
@@ -131,7 +158,7 @@ func (r *Record) Encode(desks []format.Address) []byte {
 }
 
 func (r *row) setFields(m *Movement, lastID string) {
-	set := func(field uint8, present bool) {
+	set := func(field uint16, present bool) {
 		if present {
 			r.fields |= field
 		}
@@ -139,6 +166,14 @@ func (r *row) setFields(m *Movement, lastID string) {
 	set(isDirect, m.Direct)
 	set(hasVia, r.via != 0)
 	set(hasPayee, r.payee != 0)
+	r.ref, r.entry, r.reason, r.memo = m.Ref, m.Entry, m.Reason, m.Memo[:min(len(m.Memo), MaxMemo)]
+	r.time = uint64(slip.At(m.Time))
+	set(hasRef, r.ref != slip.Ref{})
+	set(isAdvised, r.treasury != 0)
+	set(hasReason, r.reason != slip.None)
+	set(hasMemo, r.memo != "")
+	set(isUnproved, m.MemoUnproved)
+	set(isCut, m.MemoCut || len(m.Memo) > MaxMemo)
 	if m.Place != nil {
 		r.fields, r.place = r.fields|hasPlace, *m.Place
 	}
@@ -193,10 +228,15 @@ func Decode(data []byte, desks []format.Address) (*Record, error) {
 		}
 		m := Movement{
 			Kind: r.kind, Party: party(r.party), Asset: p.assets[r.asset], Amount: r.amount, ID: r.fullID(lastID),
-			Direct: r.fields&isDirect != 0, Via: party(r.via), Payee: party(r.payee),
+			Direct: r.fields&isDirect != 0, Via: party(r.via), Payee: party(r.payee), Ref: r.ref,
+			Treasury: format.Hash(party(r.treasury)), Entry: r.entry, Reason: r.reason,
+			Memo: r.memo, MemoUnproved: r.fields&isUnproved != 0, MemoCut: r.fields&isCut != 0,
 		}
 		if r.fields&hasPlace != 0 {
 			m.Place = &r.place
+		}
+		if r.fields&isAdvised != 0 {
+			m.Time = time.UnixMilli(int64(min(r.time, lastTime)))
 		}
 		record.Movements[i], lastID = m, m.ID
 	}

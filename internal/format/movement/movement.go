@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // A Kind says what became of the money. A reader must expect kinds that it does not know.
 type Kind uint8
 
-// The kinds of movement. Only the first three change a balance.
+// The kinds of movement. Only the first three change a key's own balance. The last three happen only in a wallet's account.
 const (
 	Paid       Kind = iota + 1 // from the balance, to Party
 	Received                   // and credited
@@ -20,7 +21,13 @@ const (
 	SentBack                   // it was not credited, and went back to its payer
 	Uncredited                 // it was not credited, and did not go back
 	Suspended                  // it went to the suspense list
+	Refused                    // an order will never be paid
+	TakenBack                  // an unclaimed credit was recalled
+	Swept                      // what the desk Party owed the wallet has moved to its account
 )
+
+// MaxMemo is how much of a memo a record keeps.
+const MaxMemo = 4096
 
 // A Movement is one payment that a transition made, or one note with an amount that it consumed.
 type Movement struct {
@@ -33,6 +40,16 @@ type Movement struct {
 	Via    format.Address // the desk that passed it on to this key
 	Payee  format.Address // to whom this desk passed it on
 	Place  *Place         // of a note from this desk's own account
+	Ref    slip.Ref       // of an advice, a return, or a payment with no ID
+
+	// The rest is what an advice told a wallet. That money moved in its account in Treasury, and not in its own balance.
+	Treasury     format.Hash
+	Entry        uint64    // the number of that change to the account, which an advice may repeat
+	Time         time.Time // at which the teller sent the advice
+	Reason       slip.Reason
+	Memo         string
+	MemoUnproved bool // only the teller vouches for it
+	MemoCut      bool // it was longer than MaxMemo
 
 	// Note is not in the record. A reader takes it from the change's payouts, which have it for a payment with an ID.
 	Note format.NoteID
@@ -50,12 +67,12 @@ type Record struct {
 	Movements []Movement
 }
 
-// Sign is what the kind does to the balance: 1 if it adds its amount, -1 if it takes it, and otherwise 0.
+// Sign is what the kind does to the balance or the account: 1 if it adds its amount, -1 if it takes it, and otherwise 0.
 func (k Kind) Sign() int {
 	switch k {
-	case Paid:
+	case Paid, TakenBack:
 		return -1
-	case Received, Refunded:
+	case Received, Refunded, Swept:
 		return 1
 	}
 	return 0

@@ -137,7 +137,7 @@ func Bundle(net *format.Network, from format.Key, key OutputKey, bundle []Unseal
 	plain, envelopes, leaves := make([]sealedSlip, len(bundle)), make([]format.Hash, len(bundle)), make([]format.Hash, len(bundle))
 	for i, out := range bundle {
 		plain[i] = sealedSlip{direct: out.Note.Stamp == nil, from: from.Address()}
-		plain[i].Slip, err = hideMemo(net, from, out)
+		plain[i].Slip, err = HideMemo(net, from, out)
 		if err != nil {
 			return err
 		}
@@ -156,7 +156,8 @@ func Bundle(net *format.Network, from format.Key, key OutputKey, bundle []Unseal
 	return nil
 }
 
-func hideMemo(net *format.Network, from format.Key, out Unsealed) (_ slip.Slip, err error) {
+// HideMemo returns an output's slip as Bundle seals it. A caller may do that beforehand, on any goroutine.
+func HideMemo(net *format.Network, from format.Key, out Unsealed) (_ slip.Slip, err error) {
 	t, isTransfer := out.Slip.(*slip.Transfer)
 	if !isTransfer || t.Payer != from.Address() || t.Payee == out.Note.To || len(t.Memo) == 0 {
 		return out.Slip, nil

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/money"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+// The rules stop at a fact that only the operators have. The writer asks for it outside the loop, and offers the step again.
+// A note waits aside meanwhile, and carries the answers that were found for it. So it holds up no other.
+
+// answers are facts that the operators have given.
+type answers map[money.Need]money.Answer
+
+// askAgainAfter spaces out the tries of a question that fails.
+const askAgainAfter = 250 * time.Millisecond
+
+// asking is the loop's state of that.
+type asking struct {
+	forever answers
+	forNow  answers                  // for payments and duties, until none of those waits
+	out     map[money.Need]bool      // what is being asked for them
+	since   map[money.Need]time.Time // when each question that is still open was first asked
+}
+
+func newAsking() asking {
+	return asking{answers{}, answers{}, map[money.Need]bool{}, map[money.Need]time.Time{}}
+}
+
+func (a *asking) learn(need money.Need, answer money.Answer) {
+	if answer.Yes && (need.Question == money.Joined || need.Question == money.Elder) {
+		a.forever[need] = answer
+	}
+}
+
+// answer finds a fact about a desk. It runs outside the loop.
+func (w *Writer) answer(ctx context.Context, need money.Need) (money.Answer, error) {
+	if need.Question != money.Joined {
+		return w.answerAboutDesk(ctx, need)
+	}
+	account := w.account.Load()
+	joined, err := w.client.HasJoined(ctx, account, need.Desk)
+	if joined || err != nil {
+		return money.Answer{Yes: joined}, err
+	}
+	// Only a majority knows of a desk that has just joined. Without one, a stale no is safe.
+	ctx, cancel := context.WithTimeout(ctx, w.client.pool.Timeout/4)
+	defer cancel()
+	standing, err := w.client.standing(ctx, need.Desk, true)
+	return money.Answer{Yes: err == nil && standing.Account == account.ID(w.client.net)}, nil
+}
+
+// askForDraft starts to find what a draft's payments and duties have waited for.
+func (w *Writer) askForDraft(d *draft) {
+	if len(d.needs) == 0 {
+		clear(w.asking.forNow)
+		return
+	}
+	for _, need := range d.needs {
+		w.askOnce(need)
+	}
+	queued := w.core.Queued() // or each desk's first payment would wait for a round trip of its own
+	for _, p := range queued[:min(len(queued), format.MaxOutputs)] {
+		for _, out := range p.Content.([]Outgoing) {
+			need := money.Need{Question: money.Joined, Desk: out.To}
+			_, answered := w.asking.forNow[need]
+			if d.account != nil && d.account.Index(out.To) >= 0 && !answered && !w.asking.forever[need].Yes && !d.hasJoined(out.To) {
+				w.askOnce(need)
+			}
+		}
+	}
+}
+
+func (w *Writer) askOnce(need money.Need) {
+	a := &w.asking
+	if a.out[need] {
+		return
+	}
+	a.out[need] = true
+	if a.since[need].IsZero() {
+		a.since[need] = w.core.Now
+	}
+	go func() {
+		answer, err := w.answer(w.life, need)
+		if err != nil { // an outage is for whoever waits to report
+			pause.For(w.life, askAgainAfter)
+		}
+		w.post(func() {
+			delete(a.out, need)
+			if err == nil {
+				delete(a.since, need)
+				a.forNow[need] = answer
+				a.learn(need, answer)
+				w.core.Unblocked()
+			}
+		})
+	}()
+}
+
+// An aside is the notes that wait for one answer, or for one search of the archive.
+type aside struct {
+	arrivals
+	needs []money.Need // of each
+}
+
+// askForNotes finds the answers for notes that a draft has set aside in a pass, and offers those again. It runs outside the loop.
+func (w *Writer) askForNotes(pass context.Context, asides map[money.Need]*aside) {
+	var group errgroup.Group
+	group.SetLimit(keyQuestionsAtOnce)
+	for need, waiting := range asides {
+		group.Go(func() error {
+			answer, err := w.answerAside(pass, need, waiting)
+			for i := range waiting.opened {
+				note := &waiting.opened[i]
+				if note.answers == nil {
+					note.answers = answers{}
+				}
+				note.answers[waiting.needs[i]] = answer
+			}
+			w.post(func() {
+				if err == nil {
+					w.asking.learn(need, answer)
+				}
+				w.intake.offerAgain(pass, &waiting.arrivals, err)
+				w.retryPostponedLater()
+			})
+			return nil
+		})
+	}
+	_ = group.Wait() // each has reported its own error
+}
+
+func (w *Writer) answerAside(ctx context.Context, need money.Need, waiting *aside) (money.Answer, error) {
+	if need.Question != money.Archived {
+		return w.answer(ctx, need)
+	}
+	keys := make([]string, len(waiting.needs))
+	for i, need := range waiting.needs {
+		keys[i] = recordPrefix + need.Key
+	}
+	return money.Answer{}, w.lookUp(ctx, keys...) // which puts into the register what it finds
+}

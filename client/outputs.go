@@ -1,0 +1,122 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+const (
+	payoutBytes = 64 // in a change
+	outputBytes = seal.Overhead + 128
+)
+
+// ErrNoTellers refuses a desk's payment to a wallet, while its treasury has no tellers.
+var ErrNoTellers error = slip.NoTellers
+
+var errNotJoined = errors.New("the desk to pay has not joined the treasury yet: have it join, and pay under a new id")
+
+// pay books all of a batch, or returns why it is refused. Unless the verdict is Paid, nothing has changed.
+func (d *draft) pay(batch []Outgoing) (money.Verdict, error) {
+	refused := money.Verdict{Outcome: money.Refused}
+	if len(batch) > 1 && d.account == nil {
+		return refused, errBatchNeedsDesk
+	}
+	if strings.HasPrefix(batch[0].ID, carryIDPrefix) && !d.hasRoom() {
+		return money.Verdict{Outcome: money.NoRoom}, nil
+	}
+	payments := make([]money.Payment, len(batch))
+	for i := range batch {
+		out := &batch[i]
+		if d.account.HasLeft(out.To) { // which gets no message either
+			return refused, inBatch(i, len(batch), slip.PayeeLeft)
+		}
+		payments[i] = money.Payment{To: out.To, Ref: out.Ref, Asset: out.Asset, Amount: out.Amount, Memo: out.Memo}
+	}
+	if err := d.oweCarried(batch[0]); err != nil {
+		return refused, err
+	}
+	d.listOutputs(false)
+	verdict := d.step(func() money.Verdict { return d.payBy(d.Draft, payments...) })
+	if verdict.Outcome == money.Refused {
+		return verdict, d.whyRefused(payments, verdict.Reason)
+	}
+	for i := 0; i < len(batch) && verdict.Done(); i++ {
+		out := batch[i]
+		out.Kind, out.Via, out.slip = KindTransfer, d.Outputs[d.listed].To, d.Outputs[d.listed].Slip
+		d.Change += payoutBytes + paymentRecordBytes(&out, d.event.Paid)
+		d.event.Paid = append(d.event.Paid, out)
+		d.listed++
+	}
+	return verdict, nil
+}
+
+// payBy is Pay of some books. An opaque payment goes straight to its payee, and can never come back, so it needs no rule.
+func (d *draft) payBy(books *money.Draft, payments ...money.Payment) money.Verdict {
+	if !d.opaque {
+		return books.Pay(payments...)
+	}
+	balances, outputs, sealed := append(Balances(nil), books.Balances...), books.Outputs, books.Sealed
+	for _, p := range payments {
+		if balances.Debit(p.Asset, p.Amount) != nil {
+			return money.Verdict{Outcome: money.Refused, Why: slip.Why{Reason: slip.LowBalance}}
+		}
+		outputs, sealed = append(outputs, money.Output{To: p.To}), sealed+len(p.Memo)+seal.Overhead
+	}
+	if len(outputs) > format.MaxOutputs || sealed > format.MaxOutputBytes || books.Change > maxSizeForPayments {
+		return money.Verdict{Outcome: money.NoRoom}
+	}
+	books.Balances, books.Outputs, books.Sealed = balances, outputs, sealed
+	return money.Verdict{Outcome: money.Paid}
+}
+
+// whyRefused finds the payment for which the rules have refused a batch, by trying them in turn.
+func (d *draft) whyRefused(payments []money.Payment, reason slip.Reason) error {
+	trial := money.NewDraft(d.facts, readFunc(func(key string) ([]byte, error) { return d.Get(key), nil }), d.Balances)
+	for i, p := range payments {
+		var err error = reason
+		switch {
+		case d.stepWith(d.answers, func() money.Verdict { return d.payBy(trial, p) }).Outcome != money.Refused:
+			continue
+		case reason == slip.LowBalance && d.teller:
+			err = fmt.Errorf("%w: all that a teller holds is its wallets'", ErrOverdraft)
+		case reason == slip.LowBalance:
+			err = trial.Balances.Debit(p.Asset, p.Amount)
+		case reason == slip.NoTellers && d.account.Index(p.To) >= 0:
+			err = errNotJoined
+		}
+		return inBatch(i, len(payments), err)
+	}
+	return reason
+}
+
+func inBatch(index, count int, err error) error {
+	if count == 1 {
+		return err
+	}
+	return fmt.Errorf("payment %d of %d, after those before it: %w", index+1, count, err)
+}
+
+// listOutputs adds to the event the outputs that the rules have made by themselves. With debits, their money has left a teller's accounts.
+func (d *draft) listOutputs(debits bool) {
+	for ; d.listed < len(d.Outputs); d.listed++ {
+		made := d.Outputs[d.listed]
+		said := Incoming{From: d.key.Address()}
+		said.describe(made.Slip, made.To)
+		out := Outgoing{Kind: said.Kind, Ref: said.Ref, Via: made.To, Route: said.Route, slip: made.Slip}
+		out.Payment = Payment{To: made.To, Asset: said.Asset, Amount: said.Amount, Memo: said.Memo}
+		switch s := made.Slip.(type) {
+		case *slip.Transfer:
+			out.To, out.Memo = s.Payee, nil // the memo is not for this member's software
+		case *slip.Advice:
+			out.Payment, out.Route, out.Advice = Payment{To: made.To}, Route{}, s
+		}
+		out.debits = debits && out.Amount > 0
+		d.event.Relayed = append(d.event.Relayed, out)
+	}
+}

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"math"
+
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/money"
+)
+
+type (
+	// A Ref is a payer's name for one payment. All the notes that the payment causes have it.
+	Ref = slip.Ref
+	// A Reason says why money did not move, or came back. It is an error too.
+	Reason = slip.Reason
+	// An Advice is a teller's word to a wallet: what has happened in its account, and what is left there.
+	Advice = slip.Advice
+)
+
+// A Kind says what a note is. Expect more kinds than these.
+type Kind uint8
+
+// The kinds of note.
+const (
+	KindPlain    Kind = iota // a deposit or a message by a direct note, an output of an earlier release, or a note that cannot be opened
+	KindTransfer             // a payment or a message from a chain
+	KindReturn               // a payment that comes back
+	KindAdvice               // from a teller to a wallet
+	KindOrder                // from a wallet to its teller
+	KindInquiry              // likewise, for the balance
+	KindRecall               // it asks for an unclaimed payment back
+	KindDenial               // the answer to a recall that moved nothing
+	KindDeclined             // it says that a direct note was not credited
+	KindSweep                // a desk's debts to wallets, on their way to a teller
+	KindEstate               // what a desk that leaves hands to its heir
+)
+
+// noteIDOf returns what stands for a payment in place of a note's id, where several notes carry it.
+func noteIDOf(ref Ref) (id NoteID) {
+	copy(id[:], ref[:])
+	return id
+}
+
+const memoEstate = "the books of a desk that leaves"
+
+// incomingOf returns what an opened note says to key. It may run on any goroutine.
+func incomingOf(net *Network, key Key, opener *seal.Opener, sealed *Note, opened *money.Note) Incoming {
+	note := Incoming{ID: opened.ID, From: opened.From, Stamp: opened.Stamp, opened: opened}
+	switch {
+	case opened.Stamp.IsBounce():
+		note.describeBounce(sealed)
+	case opened.Plain != nil:
+		note.describePlain(opened.Plain)
+	case opened.Slip != nil:
+		note.describe(opened.Slip, key.Address())
+		note.openMemo(net, key, opener)
+	default:
+		note.Discarded = slip.Unreadable.String()
+	}
+	return note
+}
+
+func (n *Incoming) describePlain(plain *seal.Content) {
+	n.Asset, n.Amount, n.Memo, n.Route = plain.Asset, plain.Amount, plain.Memo, plain.Route
+	n.MemoUnproved = n.For != nil && n.Returns == nil && len(n.Memo) > 0
+	if n.Debts {
+		n.Memo = []byte(memoEstate)
+	}
+}
+
+// describe fills in what a slip from n.From says to its recipient, but for an enclosure.
+func (n *Incoming) describe(s slip.Slip, to Address) {
+	switch s := s.(type) {
+	case *slip.Transfer:
+		n.describePayment(KindTransfer, s.Payment, n.From)
+		n.Memo, n.MemoUnproved = s.Memo, n.For != nil && len(s.Memo) > 0
+	case *slip.Return:
+		n.describePayment(KindReturn, s.Payment, s.By)
+		n.Returns = &Origin{Partition: s.By, Note: noteIDOf(s.Ref)}
+		n.describeWhy(s.Why)
+	case *slip.Advice:
+		n.describeAdvice(s, to)
+	case *slip.Order:
+		n.describePayment(KindOrder, s.Payment(n.From), n.From)
+	case *slip.Inquiry:
+		n.Kind, n.Ref = KindInquiry, s.Ref
+	case *slip.Recall:
+		n.Kind, n.Ref, n.Payee = KindRecall, s.Ref, s.Payee
+	case *slip.Denial:
+		n.Kind, n.Ref, n.Payee, n.Reason, n.Discarded = KindDenial, s.Ref, s.Payee, s.Reason, s.Reason.String()
+	case *slip.Declined:
+		n.Kind, n.Asset, n.Amount, n.Returns = KindDeclined, s.Asset, s.Amount, &Origin{Partition: to, Note: s.Note}
+		n.describeWhy(s.Why)
+	case *slip.Sweep:
+		n.Kind = KindSweep
+	case *slip.Estate:
+		n.Kind, n.Debts, n.Memo = KindEstate, true, []byte(memoEstate)
+	}
+}
+
+// describePayment is for a payment that the key by has sent, perhaps in another's name.
+func (n *Incoming) describePayment(kind Kind, p slip.Payment, by Address) {
+	n.Kind, n.Ref, n.Payee, n.Asset, n.Amount = kind, p.Ref, p.Payee, p.Asset, p.Amount
+	if p.Payer != by {
+		n.For = &Origin{Partition: p.Payer, Note: noteIDOf(p.Ref)}
+	}
+}
+
+func (n *Incoming) describeWhy(why slip.Why) { n.Reason, n.Memo = why.Reason, []byte(wordsOf(why)) }
+
+func (n *Incoming) describeAdvice(a *slip.Advice, wallet Address) {
+	p := a.Payment(wallet)
+	if a.Event == slip.Swept {
+		p.Payer, p.Payee = a.Party, wallet
+	}
+	if a.Amount.Hi > 0 {
+		p.Amount = math.MaxUint64
+	}
+	n.describePayment(KindAdvice, p, wallet)
+	switch n.Reason = a.Reason; a.Event {
+	case slip.Credited, slip.Swept:
+		n.For = &Origin{Partition: p.Payer, Note: noteIDOf(p.Ref)} // even if the wallet has paid itself
+		if a.Words != "" {
+			n.Memo, n.MemoUnproved = []byte(a.Words), true
+		}
+	case slip.Returned:
+		n.Returns = &Origin{Partition: wallet, Note: noteIDOf(a.Ref)}
+		n.describeWhy(a.Why)
+	default:
+		n.Discarded = reasonAdvice
+	}
+}
+
+// openMemo opens an enclosure that is for key, or from it. One that does not open loses only the memo.
+func (n *Incoming) openMemo(net *Network, key Key, opener *seal.Opener) {
+	var memo []byte
+	switch s := n.opened.Slip.(type) {
+	case *slip.Transfer:
+		if s.Payee == key.Address() {
+			memo, _ = opener.OpenEnclosure(s.Payment, s.Enclosure)
+		}
+	case *slip.Advice:
+		if facts := (money.Facts{Self: key.Address(), Trusted: trustedTellers(net)}); !facts.Counts(n.Stamp) {
+			n.Route, n.Memo, n.MemoUnproved, n.Discarded = Route{}, nil, false, slip.Untrusted.String()
+			return
+		}
+		n.Advice = new(*s)
+		n.Advice.Enclosure = nil
+		if s.Event == slip.Credited {
+			memo, _ = opener.OpenEnclosure(s.Payment(key.Address()), s.Enclosure)
+		} else {
+			memo, _ = seal.OpenOwnEnclosure(net, key, s.Payment(key.Address()), s.Enclosure)
+		}
+	}
+	if memo != nil {
+		n.Memo, n.MemoUnproved = memo, false
+	}
+}
+
+// trustedTellers returns the treasuries that a lone key trusts, each with its tellers.
+func trustedTellers(net *Network) map[Hash][]Address {
+	trusted := make(map[Hash][]Address, len(net.Trusted))
+	for _, id := range net.Trusted {
+		trusted[id] = net.Tellers[id]
+	}
+	return trusted
+}
