@@ -108,8 +108,11 @@ func TestTheWalletPagePaysAndCollectsWhileAnOperatorIsDown(t *testing.T) {
 	b.shows("#address", address)
 	b.shows("#balances", "Nothing yet")
 	b.screenshot("new")
+	b.download("#reminder button") // which its user may have cancelled
+	b.reloads()
 	key := b.download("#reminder button")
 	try.OK(t, os.Chmod(key, 0o600))
+	b.click("#have-key")
 	b.hides("#reminder")
 	equal(t, "the backup's address", n.address(key), address)
 

@@ -30,12 +30,16 @@ export async function wireBackup(session: Session, keyring: Keyring, login: Logi
   const { address } = session.wallet;
   const name = `wallet-${address.slice(0, 10)}`;
   for (const button of document.querySelectorAll<HTMLElement>(".save-key")) {
-    button.onclick = async () => {
+    button.onclick = () => {
       download(`${name}.key`, savedKeyFile(login));
-      await keyring.noteCopy(address);
-      find("#reminder").hidden = true;
+      find("#have-key").hidden = false;
     };
   }
+  // A page cannot tell that a download was cancelled, so only its user can end the reminder.
+  find("#have-key").onclick = async () => {
+    await keyring.noteCopy(address);
+    find("#reminder").hidden = true;
+  };
   find("#reveal").onclick = () => say("#exported", Key.parse(login.keyFile).export());
   find("#backup").ontoggle = () => say("#exported", "");
   find("#save-history").onclick = () => download(`${name}.csv`, historyCSV(session.activity));

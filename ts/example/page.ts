@@ -7,6 +7,7 @@ import { Keyring } from "./keyring.js";
 import { dropStoredKey, lock } from "./lock.js";
 import { useDecimals } from "./money.js";
 import { useNames } from "./names.js";
+import { keepACopy } from "./offline.js";
 import { wirePayment } from "./payment.js";
 import { isOnHold } from "./questions.js";
 import { Session } from "./session.js";
@@ -50,6 +51,7 @@ async function main(): Promise<void> {
   dropStoredKey();
   ignoreDoubleClicks();
   const [network, store] = await Promise.all([loadNetwork(useDirectory), browserStore()]);
+  keepACopy();
   const keyring = new Keyring(store);
   const { keyFile, token } = await enter(network, store, keyring);
   const session = new Session(network, new Wallet({ network, token, key: Key.parse(keyFile), keyFile, store, withhold: isOnHold }));

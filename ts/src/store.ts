@@ -1,4 +1,4 @@
-import { openDB, type IDBPDatabase } from "idb";
+import { openDB, type IDBPDatabase, type IDBPObjectStore } from "idb";
 
 /** Where a wallet keeps what it must not forget. Values are whatever `structuredClone` copies. */
 export interface Store {
@@ -44,20 +44,27 @@ function openFenced(database: string): Promise<IDBPDatabase> {
   });
 }
 
+type Values = IDBPObjectStore<unknown, ["values"], "values", "readwrite">;
+
 /** A store in IndexedDB, which an origin's tabs share safely. It asks the browser not to evict it when space runs low. */
 export async function browserStore(database = "noterelay"): Promise<Store> {
   const db = await openFenced(database);
   // Some browsers ask the user, who may never answer. Workers cannot ask.
   if ("persist" in navigator.storage) void navigator.storage.persist();
-  const put = inGroups(async (entries) => {
-    const write = db.transaction("values", "readwrite", { durability: "strict" }); // the default does not sync
-    await Promise.all([write.done, ...entries.map(async ([name, value]) => write.store.put(value, name))]);
-  });
+  // A transaction that commits by itself first waits for its tab to take the results, and a frozen tab would hold up all the others.
+  async function transact<T>(mode: "readonly" | "readwrite", ask: (values: Values) => Promise<T>): Promise<T> {
+    const transaction = db.transaction("values", mode, { durability: "strict" }); // the default does not sync
+    const results = Promise.all([ask(transaction.store as Values), transaction.done]);
+    transaction.commit();
+    return (await results)[0];
+  }
   return {
-    get: (name) => db.get("values", name),
-    put,
-    delete: (name) => db.delete("values", name),
-    list: (prefix) => db.getAll("values", IDBKeyRange.bound(prefix, prefix + "\uffff")),
+    get: (name) => transact("readonly", (values) => values.get(name)),
+    put: inGroups(async (entries) => {
+      await transact("readwrite", (values) => Promise.all(entries.map(([name, value]) => values.put(value, name))));
+    }),
+    delete: (name) => transact("readwrite", (values) => values.delete(name)),
+    list: (prefix) => transact("readonly", (values) => values.getAll(IDBKeyRange.bound(prefix, prefix + "\uffff"))),
     exclusive: async (name, task) => await navigator.locks.request(`${database}/${name}`, task),
   };
 }
