@@ -113,6 +113,7 @@ func (d drafting) End() (*writer.Transition, error) {
 	p.statesKeep = keep != nil
 	p.signed.Change = format.Public{
 		Keep: keep, Junk: w.leaveOutJunk(p), Custody: p.custody, Roster: p.roster, Leaving: p.leaving, Final: p.final, Snapshot: snapshot,
+		Young: carries && w.tip().Number == 0,
 	}.Bytes()
 	return &writer.Transition{Content: p, Signed: p.signed}, nil
 }

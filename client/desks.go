@@ -4,14 +4,56 @@ import (
 	"context"
 	"errors"
 
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
 
+// errNotYet says that a fact does not hold yet, so the note that needs it must be offered again later.
+var errNotYet = errors.New("the estate of a desk that has left is still to be consumed")
+
 // answerAboutDesk answers money.Elder, money.Heirs and money.EstateIn. It runs outside the loop.
-func (w *Writer) answerAboutDesk(ctx context.Context, need money.Need) (money.Answer, error) {
-	if need.Question != money.Heirs {
-		return money.Answer{}, errors.ErrUnsupported // so the note waits
+func (w *Writer) answerAboutDesk(ctx context.Context, need money.Need) (answer money.Answer, err error) {
+	account := accountID(w.client.net, w.account.Load())
+	switch need.Question {
+	case money.Elder:
+		answer.Yes, err = w.client.isElder(ctx, account, need.Desk)
+	case money.Heirs:
+		answer, err = w.client.heirsOf(ctx, need.Desk)
+	default:
+		err = w.checkEstateIn(ctx, account, need.Desk)
 	}
-	line, ended, err := standings{}.line(ctx, w.client, need.Desk, isOpen)
-	return money.Answer{Yes: !ended, Heirs: line[min(1, len(line)):]}, err
+	return answer, err
+}
+
+// isElder reports whether a key joined an account under a release that had no tellers. Those are refused, so the answer holds for ever.
+func (c *Client) isElder(ctx context.Context, account Hash, key Address) (bool, error) {
+	standing, _, err := link.Do[*wire.Standing](ctx, c.pool, link.Call{Body: &wire.AskStanding{Mailbox: key, Start: true}}, nil)
+	return err == nil && standing.Account == account && !standing.Young, err
+}
+
+func (c *Client) heirsOf(ctx context.Context, desk Address) (money.Answer, error) {
+	known := standings{}
+	line, ended, err := known.line(ctx, c, desk, isOpen)
+	if err != nil {
+		return money.Answer{}, err
+	}
+	return money.Answer{Yes: !ended, Heirs: line[1:], Treasury: known[desk].Account}, nil
+}
+
+// checkEstateIn returns errNotYet while this desk is another's heir, and has yet to consume its estate. The key that opens that
+// one's outputs shows that it has: a bequest is one note, and a desk that hands over leaves only once its heir has all.
+func (w *Writer) checkEstateIn(ctx context.Context, account Hash, desk Address) error {
+	if w.readRecord(ledger.OutputKeyKey(desk)) != nil {
+		return nil
+	}
+	waits, err := standings{}.succeeds(ctx, w.client, w.key.Address(), desk)
+	if waits {
+		waits, err = w.bequestMayCome(ctx, desk, account)
+	}
+	if waits && err == nil {
+		return errNotYet
+	}
+	return err
 }

@@ -37,6 +37,7 @@ type booking struct {
 	Register fields                           `json:"register"`
 	Note     *bookedNote                      `json:"note,omitzero"`
 	Pay      string                           `json:"pay,omitzero"`
+	Convert  string                           `json:"convert,omitzero"`
 	Want     booked                           `json:"want"`
 }
 
@@ -118,6 +119,8 @@ func (b *booking) run() (booked, fields) {
 	var verdict money.Verdict
 	if t := optional[slip.Transfer](b.Pay); t != nil {
 		verdict = draft.Pay(money.Payment{To: t.Payee, Ref: t.Ref, Asset: t.Asset, Amount: t.Amount, Memo: t.Memo})
+	} else if b.Convert != "" {
+		verdict = draft.Convert(b.Convert)
 	} else {
 		verdict = draft.Book(b.Note.note())
 	}
@@ -267,8 +270,53 @@ func rareBookings(add func(string, booking)) {
 	}
 }
 
-func TestBookingVectors(t *testing.T) {
-	path := filepath.Join("..", "..", "testdata", "vectors", "slips", "booking.json")
+// conversions returns the steps by which a wallet gives up what desks owed it under an earlier release.
+func conversions() (all []booking) {
+	open, left, abandoned := operatorKey(1).Address(), operatorKey(2).Address(), operatorKey(3).Address()
+	add := func(name string, held uint128.Uint128, b booking) {
+		b.Name, b.Self, b.Trusted = name, bob.Address(), map[format.Hash][]format.Address{trustedTreasury: {operatorKey(0).Address()}}
+		b.Balances = encode(&ledger.Balances{{Asset: "USD", Amount: held}})
+		b.Want, b.Register = b.run()
+		all = append(all, b)
+	}
+	shares := booking{
+		Convert: "USD", Heirs: map[format.Address]line{open: {[]format.Address{}, true}, left: {[]format.Address{open}, true}, abandoned: {Heirs: []format.Address{}}},
+		Register: recordsOf(map[string][]byte{
+			ledger.BackingKey("USD"): codec.Encode(&ledger.Backing{{Desk: open, Amount: 100}, {Desk: left, Amount: 20}, {Desk: abandoned, Amount: 3}}),
+			ledger.ExcessKey("USD"):  codec.Encode(&ledger.Excess{{Desk: open, Amount: ledger.Sum{Hi: 1}}}),
+			ledger.OverlapKey("USD"): codec.Encode(&ledger.Backing{{Desk: open, Amount: 5}}),
+		}),
+	}
+	add("shares", uint128.New(500, 1), shares)
+	add("shares of more than the balance", uint128.From64(110), shares)
+	stamp := func(treasury format.Hash) string {
+		return encode(&format.Stamp{Account: treasury, Partition: open, Number: 1})
+	}
+	message := encode(&slip.Any{Slip: &slip.Transfer{Payment: slip.Payment{Payer: open, Payee: bob.Address(), Asset: "USD"}, Memo: money.CarryMemo(200)}})
+	for name, note := range map[string]*bookedNote{
+		"a carry-over":            {From: open, Stamp: stamp(trustedTreasury), Slip: message},
+		"a stranger's carry-over": {From: open, Stamp: stamp(format.Hash{1}), Slip: message},
+		"an earlier carry-over":   {From: open, Stamp: stamp(trustedTreasury), Plain: encode(&seal.Content{Asset: "USD", Memo: money.CarryMemo(600)}, new(seal.Route))},
+	} {
+		add(name, uint128.From64(500), booking{Note: note})
+	}
+	home := operatorKey(0).Address()
+	for name, advice := range map[string]*slip.Advice{
+		"a desk is stated to have swept": {Number: 1, Entry: 1, Open: true, Event: slip.Stated, Desks: []format.Address{open}},
+		"a sweep of another asset":       {Number: 1, Entry: 1, Open: true, Event: slip.Swept, Party: open, Asset: "EUR", Amount: ledger.Sum{Lo: 1}},
+		"a sweep":                        {Number: 1, Entry: 1, Open: true, Event: slip.Swept, Party: open, Asset: "USD", Amount: ledger.Sum{Lo: 1}},
+	} {
+		note := &bookedNote{From: home, Stamp: encode(&format.Stamp{Account: trustedTreasury, Partition: home, Number: 1}), Slip: encode(&slip.Any{Slip: advice})}
+		add(name, uint128.Zero, booking{Note: note, Register: all[0].Want.Edits})
+	}
+	return all
+}
+
+func TestBookingVectors(t *testing.T)    { checkBookings(t, "booking.json", bookings) }
+func TestConversionVectors(t *testing.T) { checkBookings(t, "conversion.json", conversions) }
+
+func checkBookings(t *testing.T, file string, bookings func() []booking) {
+	path := filepath.Join("..", "..", "testdata", "vectors", "slips", file)
 	if *update {
 		all := bookings()
 		slices.SortFunc(all, func(a, b booking) int { return strings.Compare(a.Name, b.Name) })

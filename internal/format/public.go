@@ -26,6 +26,7 @@ const (
 	tagSnapshot = 7
 	tagSalt     = 8
 	tagFinal    = 9
+	tagYoung    = 10
 
 	maxPublicFields     = 16
 	maxPublicFieldBytes = 256
@@ -40,6 +41,8 @@ type Public struct {
 	Leaving *Leaving // nil until the desk begins to leave its account
 	Final   bool     // the chain stands still until its account has the version after Roster; see Farewell
 	Junk    Junk
+	// Young marks the first transition of a member that joins under a release with tellers. It credits no payment of an earlier one.
+	Young bool
 
 	Snapshot uint64 // the last transition that repeats a wallet's whole register, or 0
 	Salt     Salt   // that a desk's outputs are sealed with, or zero
@@ -135,6 +138,9 @@ func (p Public) Bytes() []byte {
 	if p.Final {
 		fields = append(fields, publicField{tag: tagFinal})
 	}
+	if p.Young {
+		fields = append(fields, publicField{tag: tagYoung})
+	}
 	if fields == nil {
 		return nil
 	}
@@ -170,6 +176,8 @@ func SplitChange(change []byte) (_ Public, encrypted []byte, err error) {
 			copy(p.Salt[:], f.value)
 		case f.tag == tagFinal:
 			p.Final = len(f.value) == 0 // likewise
+		case f.tag == tagYoung:
+			p.Young = len(f.value) == 0 // likewise
 		case f.tag == tagJunk:
 			p.Junk.Bits = f.value
 		case f.tag == tagNotJunk:

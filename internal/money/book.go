@@ -20,6 +20,9 @@ type Note struct {
 	Bounce *Bounce
 	// Tagged says that the chain's old tags show the earlier payment that this note returns, and that it has not come back yet.
 	Tagged bool
+	// Doubt, if set, judges a return that no debt or sum covers, from what else is known of earlier releases. It says
+	// Credited if the return is proved, Suspended if it has kept that for a person, and otherwise Read. It may edit the draft.
+	Doubt func(*slip.Return) Outcome
 
 	// An application may judge a deposit or a payment to its own key, in place of the policy.
 	// The caller refuses a direct note of a desk's key that was replaced.
@@ -110,7 +113,7 @@ func (d *Draft) transfer(note *Note, t *slip.Transfer) Verdict {
 	case t.Amount == 0 && (t.Payer != note.From || t.Payee != d.facts.Self): // nobody passes a message on
 		return because(Read, slip.Unreadable)
 	case t.Amount == 0:
-		return Verdict{}
+		return d.message(note.Stamp, t.Asset, t.Memo)
 	case t.Payer != note.From && note.Stamp.Account == format.Hash{}: // only a member keeps another's money
 		why.Reason = slip.Untrusted
 	case t.Payee == d.facts.Self:

@@ -165,10 +165,30 @@ func TestSettledMoneyThatComesBackIsStillItsOwners(t *testing.T) {
 	for _, self := range []format.Address{desk, teller} {
 		c, key := newChain(self), SuspenseKey(slip.WalletOf(alice), "USD")
 		c.records[key] = codec.Encode(&ledger.Sum{Lo: 5})
-		paid := only[*slip.Transfer](t, c.do(t, Paid, func(d *Draft) Verdict { return d.Settle(key, shop, refAt(1)) }))
+		paid := only[*slip.Transfer](t, c.do(t, Paid, func(d *Draft) Verdict { return d.Settle(key, Settlement{To: shop, Ref: refAt(1), Amount: 5}) }))
 		c.book(t, Suspended, from(shop, &slip.Return{Treasury: treasuryID, By: self, Payment: paid.Payment, Why: slip.Why{Reason: slip.TurnedDown}}))
 		if c.sum(key).Lo != 5 || len(c.balances) > 0 {
 			t.Errorf("she has %v in suspense, and the member has %v", c.sum(key), c.balances)
 		}
+	}
+}
+
+func TestABanksEarlierDebtWaitsForAPerson(t *testing.T) {
+	c, key := newChain(desk), SuspenseKey(slip.WalletOf(bank), "USD")
+	c.owe(bank, 100)
+	if sent := c.do(t, Paid, func(d *Draft) Verdict { return d.Sweep([]string{ledger.OwedKey(bank, "USD")}) }); len(sent) > 0 || c.sum(key).Lo != 100 {
+		t.Fatalf("the debt is swept in %v, and suspense has %v", sent, c.sum(key))
+	}
+	returns := func(amount uint64) *Note {
+		return earlierFrom(bank, seal.Content{Asset: "USD", Amount: amount, Route: seal.Route{Returns: &seal.Origin{Partition: desk, Number: 1}}})
+	}
+	c.book(t, Credited, returns(10))
+	paid := only[*slip.Transfer](t, c.do(t, Paid, func(d *Draft) Verdict {
+		return d.Settle(key, Settlement{To: bank, Ref: refAt(1), Amount: 60, WrittenOff: 30})
+	}))
+	c.book(t, Read, returns(60)) // which it has been paid anew
+	c.book(t, Credited, returns(30))
+	if paid.Amount != 60 || c.records[key] != nil || c.balances.Of("USD").Lo != 40 {
+		t.Errorf("the bank gets %d, suspense has %v, and the desk %v", paid.Amount, c.sum(key), c.balances)
 	}
 }

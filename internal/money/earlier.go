@@ -1,12 +1,17 @@
 package money
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
@@ -19,8 +24,10 @@ func (d *Draft) bookEarlier(note *Note) Verdict {
 	switch {
 	case route.Debts:
 		return d.inheritEarlier(note)
-	case plain.Amount == 0, route.Declines():
+	case route.Declines(), plain.Amount == 0 && note.Bounce != nil:
 		return Verdict{}
+	case plain.Amount == 0:
+		return d.message(note.Stamp, plain.Asset, plain.Memo)
 	case route.PassTo != nil && (route.Returns != nil || note.Bounce != nil):
 		return because(Read, slip.AtHome) // the desk did not lower its debt, or has raised it again
 	case route.PassTo != nil:
@@ -28,7 +35,7 @@ func (d *Draft) bookEarlier(note *Note) Verdict {
 	case note.Bounce != nil:
 		return d.bouncedEarlier(note)
 	case route.Returns != nil:
-		r := earlierReturn(note, route.Returns.Partition, note.From, route.Returns.Note)
+		r := earlierReturn(note, route.Returns.Partition, returnerOf(plain, note.From), route.Returns.Note)
 		r.Treasury, r.Reason = d.facts.Treasury, slip.TurnedDown
 		return d.returnedEarlier(note, r)
 	case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):
@@ -79,7 +86,6 @@ func (d *Draft) passOn(note *Note) Verdict {
 // returnedEarlier books the return of an earlier payment. If that made a debt, only a debt that is still here covers it.
 // A later return moves nothing, or the money would be both here and at the home.
 func (d *Draft) returnedEarlier(note *Note, r *slip.Return) Verdict {
-	payee, sum := slip.WalletOf(r.Payee), amountOf(&r.Payment)
 	switch {
 	case d.facts.Account == nil && note.Tagged:
 		return d.undoPayment(r)
@@ -87,14 +93,90 @@ func (d *Draft) returnedEarlier(note *Note, r *slip.Return) Verdict {
 		return because(Read, slip.NeverPaid)
 	case !d.madeADebt(&format.Stamp{Account: r.Treasury}, note.Stamp.Account, r.Payee, note.Plain.Route.Payout):
 		return d.returned(note, r)
-	case d.take(debtKey(payee, r.Asset), sum), d.take(bankDebtKey(payee, r.Asset), sum):
-		if d.facts.Account.EverBank(r.Payee) {
-			return d.undoPayout(note, r)
-		}
-		return d.undoPayment(r)
 	}
+	payee := slip.WalletOf(r.Payee)
+	covers := func(key string) bool { return d.takeBack(key, note.From, r) }
+	switch bank, debt := d.facts.Account.EverBank(r.Payee), debtKey(payee, r.Asset); {
+	case !bank && covers(debt):
+		return d.undoPayment(r)
+	case bank && (covers(debt) || covers(SuspenseKey(payee, r.Asset)) || covers(WrittenOffKey(payee, r.Asset))):
+		return d.undoPayout(note, r)
+	}
+	return d.doubt(note, r, slip.AtHome)
+}
+
+// doubt books a return that nothing here covers.
+func (d *Draft) doubt(note *Note, r *slip.Return, otherwise slip.Reason) Verdict {
 	d.awaitEstate(r.By)
-	return because(Read, slip.AtHome)
+	if note.Doubt == nil || note.From != r.Payee {
+		return because(Read, otherwise)
+	}
+	switch note.Doubt(r) {
+	case Credited:
+		return d.undoPayout(note, r)
+	case Suspended:
+		return because(Suspended, slip.Unproved)
+	default:
+		return because(Read, otherwise)
+	}
+}
+
+// returnerOf returns the key for which an earlier return speaks. An heir named the desk that had left in its memo.
+func returnerOf(plain *seal.Content, signer format.Address) format.Address {
+	rest, says := strings.CutPrefix(string(plain.Memo), "in place of desk ")
+	name, _, _ := strings.Cut(rest, ": ")
+	if desk, err := format.ParseAddress(name); says && err == nil {
+		return desk
+	}
+	return signer
+}
+
+// ReleaseEarlier deletes the record of a return that an earlier release held, and sends the slip that says the same.
+// If a debt stands for that money, there is nothing to send.
+func (d *Draft) ReleaseEarlier(key string, to format.Address, held *seal.Content) Verdict {
+	return d.step(noteRoom, func() Verdict {
+		d.set(key, nil)
+		origin := held.Route.Returns
+		if origin == nil || held.Route.PassTo != nil || held.Amount == 0 || ledger.CheckAsset(held.Asset, held.Amount) != nil || unusable(to) != slip.None {
+			return Verdict{}
+		}
+		cause := &Note{ID: origin.Note, From: to, Plain: held}
+		why := slip.Why{Reason: slip.TurnedDown, Words: strings.ToValidUTF8(string(clip(held.Memo)), "")}
+		if held.Route.Declines() {
+			return d.decline(cause, why)
+		}
+		r := earlierReturn(cause, origin.Partition, returnerOf(held, d.facts.Self), origin.Note)
+		r.Treasury, r.Why = d.ask(Need{Question: Heirs, Desk: origin.Partition}).Treasury, why
+		if d.madeADebt(&format.Stamp{Account: r.Treasury}, d.facts.Treasury, r.Payee, held.Route.Payout) {
+			return because(Read, slip.AtHome)
+		}
+		return d.giveBack(cause, to, why, r)
+	})
+}
+
+// The first release recorded no debts. A desk carries such a balance over with a message to the wallet.
+const memoCarriedOver = "the desk carries over an earlier balance of " // and the amount
+
+// CarryMemo returns the message that tells a wallet of such a debt.
+func CarryMemo(amount uint64) []byte { return fmt.Append(nil, memoCarriedOver, amount) }
+
+// CarriedIn is the inverse of CarryMemo.
+func CarriedIn(memo []byte) (amount uint64, said bool) {
+	digits, said := bytes.CutPrefix(memo, []byte(memoCarriedOver))
+	if !said {
+		return 0, false
+	}
+	amount, err := strconv.ParseUint(string(digits), 10, 64)
+	return amount, err == nil
+}
+
+// message books an output with no amount. A wallet has no share for money that is carried over, so only this takes it out of its own balance.
+func (d *Draft) message(stamp *format.Stamp, asset string, memo []byte) Verdict {
+	_, trusted := d.facts.Trusted[stamp.Account]
+	if carried, said := CarriedIn(memo); said && trusted && d.facts.Account == nil {
+		d.debitAtMost(asset, amount{Lo: carried})
+	}
+	return Verdict{}
 }
 
 // bouncedEarlier books an earlier payment, or an earlier return, that a closed desk did not consume.
@@ -112,7 +194,7 @@ func (d *Draft) bouncedEarlier(note *Note) Verdict {
 	case d.madeADebt(note.Stamp, paid.Account, paid.Partition, note.Plain.Route.Payout):
 		return because(Read, slip.AtHome)
 	}
-	r := earlierReturn(note, note.From, paid.Partition, returns.Note)
+	r := earlierReturn(note, note.From, returnerOf(note.Plain, paid.Partition), returns.Note)
 	r.Treasury, r.Reason = note.Stamp.Account, slip.TurnedDown
 	return d.sendToHeir(note, r)
 }

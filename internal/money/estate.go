@@ -11,29 +11,49 @@ import (
 // EstateTables are those that a desk hands to its heir.
 var EstateTables = []string{ledger.OutputKeyPrefix, ledger.OwedPrefix, ledger.PaidOutPrefix, SuspenseTable}
 
+// maxHandedRecord is more than any true record takes. A thief's longer ones must not make the note too long.
+const maxHandedRecord = 512
+
 // HandOver moves up to slip.MaxEstate balances, and fewer than that of these records, into one note for the heir.
 // Each such note also has the key that opens the desk's outputs. Repeat it until the desk has nothing left, and at least once.
+// A record of a table that these rules do not know goes as it is, for the heir's caller to enter.
 func (d *Draft) HandOver(heir format.Address, keys []string) Verdict {
-	return d.step(paymentRoom, func() Verdict {
-		if f := d.facts; heir == f.Self || !f.inRoster(heir) || f.Account.IsTeller(heir) || f.isTeller() {
-			return because(Refused, slip.Misrouted)
-		}
-		estate := &slip.Estate{Keys: []ledger.LeftKey{{Desk: d.facts.Self, Key: d.facts.OutputKey}}}
+	return d.sendEstate(heir, func(estate *slip.Estate) {
 		for _, b := range slices.Clone(d.Balances) {
 			if !b.Amount.IsZero() && len(estate.Balances) < slip.MaxEstate && d.debit(b.Asset, b.Amount) {
 				estate.Balances = append(estate.Balances, b)
 			}
 		}
 		for _, key := range keys[:min(len(keys), slip.MaxEstate-1)] {
-			d.bequeath(estate, key)
+			d.copyInto(estate, key)
 			d.set(key, nil)
 		}
+	})
+}
+
+// Bequeath sends the heir a copy of fewer than slip.MaxEstate records that hold no money, for the version of the account that is to remove the desk.
+func (d *Draft) Bequeath(heir format.Address, keys []string, version uint64) Verdict {
+	return d.sendEstate(heir, func(estate *slip.Estate) {
+		estate.Version = version
+		for _, key := range keys {
+			d.copyInto(estate, key)
+		}
+	})
+}
+
+func (d *Draft) sendEstate(heir format.Address, fill func(*slip.Estate)) Verdict {
+	return d.step(paymentRoom, func() Verdict {
+		if f := d.facts; heir == f.Self || !f.inRoster(heir) || f.Account.IsTeller(heir) || f.isTeller() {
+			return because(Refused, slip.Misrouted)
+		}
+		estate := &slip.Estate{Keys: []ledger.LeftKey{{Desk: d.facts.Self, Key: d.facts.OutputKey}}}
+		fill(estate)
 		d.send(heir, estate)
 		return Verdict{Outcome: Paid}
 	})
 }
 
-func (d *Draft) bequeath(estate *slip.Estate, key string) {
+func (d *Draft) copyInto(estate *slip.Estate, key string) {
 	switch key[:1] {
 	case ledger.OutputKeyPrefix:
 		if value := d.get(key); len(key) == len(ledger.OutputKeyKey(format.Address{})) && len(value) == len(d.facts.OutputKey) {
@@ -50,6 +70,11 @@ func (d *Draft) bequeath(estate *slip.Estate, key string) {
 	case ledger.PaidOutPrefix:
 		if sum := d.sum(key); !sum.IsZero() {
 			estate.Payouts = append(estate.Payouts, slip.Payout{Key: key[1:], Sum: ledger.Sum(sum)})
+		}
+	default:
+		if value := d.get(key); value != nil && len(value) <= maxHandedRecord {
+			estate.Records = append(estate.Records, ledger.Edit{Key: key, Value: value})
+			d.Sealed += len(key) + len(value) + editBytes
 		}
 	}
 }

@@ -68,9 +68,10 @@ const (
 
 // An Answer is what the operators said to a Need.
 type Answer struct {
-	Yes   bool
-	Heirs []format.Address
-	Value []byte
+	Yes      bool
+	Heirs    []format.Address
+	Treasury format.Hash // that of a Desk whose Heirs were asked for; zero for a lone key
+	Value    []byte
 }
 
 func (f *Facts) isTeller() bool { return f.Account.IsTeller(f.Self) }

@@ -45,11 +45,16 @@ func TestAFullAccountLosesNothing(t *testing.T) {
 		t.Errorf("suspense holds %v and %v", swept, returned)
 	}
 
-	settle := func(d *Draft) Verdict { return d.Settle(SuspenseKey(wallet, "USD"), alice, slip.Ref{}) }
-	c.do(t, Refused, settle)
+	settle := func(amount uint64) func(*Draft) Verdict {
+		return func(d *Draft) Verdict {
+			return d.Settle(SuspenseKey(wallet, "USD"), Settlement{To: alice, Amount: amount})
+		}
+	}
+	c.do(t, Refused, settle(8))
 	c.book(t, Paid, purchase(alice, 2, shop, assetAt(1), 1))
-	c.do(t, Paid, settle)
-	if got := only[*slip.Advice](t, c.do(t, Paid, settle)).Balances.Of("USD"); got != uint128.New(7, 1) || c.records[SuspenseKey(wallet, "USD")] != nil {
+	c.do(t, Paid, settle(math.MaxUint64))
+	c.do(t, Refused, settle(9))
+	if got := only[*slip.Advice](t, c.do(t, Paid, settle(8))).Balances.Of("USD"); got != uint128.New(7, 1) || c.records[SuspenseKey(wallet, "USD")] != nil {
 		t.Errorf("once it is settled she has %v", got)
 	}
 }
@@ -64,7 +69,7 @@ func TestAnHeirAtItsLimitKeepsAnEstateInSuspense(t *testing.T) {
 	if heir.balances.Of(assetAt(0)).Lo != 4 || heir.sum(key).Lo != 500 || !leaver.balances.Of("USD").IsZero() {
 		t.Errorf("the heir has %v, and %v in suspense", heir.balances[0], heir.sum(key))
 	}
-	if paid := only[*slip.Transfer](t, heir.do(t, Paid, func(d *Draft) Verdict { return d.Settle(key, bank, slip.Ref{}) })); paid.Amount != 500 {
+	if paid := only[*slip.Transfer](t, heir.do(t, Paid, func(d *Draft) Verdict { return d.Settle(key, Settlement{To: bank, Amount: 500}) })); paid.Amount != 500 {
 		t.Errorf("it settles %+v", paid)
 	}
 	leaver.do(t, Refused, func(d *Draft) Verdict { return d.HandOver(teller, nil) })

@@ -1,10 +1,6 @@
 package money
 
 import (
-	"math"
-
-	"lukechampine.com/uint128"
-
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/slip"
 )
@@ -33,26 +29,6 @@ func (d *Draft) Pay(batch ...Payment) Verdict {
 			}
 		}
 		return slip.None
-	})
-}
-
-// Settle pays the money under a key of the SuspenseTable, or as much as one payment holds, to whom a person has chosen.
-// The Ref must be new, as a Payment's is.
-func (d *Draft) Settle(key string, to format.Address, ref slip.Ref) Verdict {
-	return d.whole(func() slip.Reason {
-		held, ok := d.holding(key)
-		if !ok || key[:1] != SuspenseTable {
-			return slip.LowBalance
-		}
-		p := slip.Payment{Payer: d.facts.Self, Payee: to, Ref: ref, Asset: held.Asset, Amount: held.Amount.Lo}
-		if held.Amount.Hi > 0 {
-			p.Amount = math.MaxUint64
-		}
-		d.take(key, uint128.From64(p.Amount))
-		if d.facts.Account != nil { // all that a lone key has is its own
-			d.put(settledKey(ref), &held.Owner)
-		}
-		return d.forward(&slip.Transfer{Payment: p}, false)
 	})
 }
 

@@ -59,9 +59,8 @@ func (d *Draft) returned(note *Note, r *slip.Return) Verdict {
 		return because(Read, slip.NeverPaid)
 	case f.isColleague(note.Stamp):
 		return d.undoPayment(r)
-	case !d.unpay(note.From, r):
-		d.awaitEstate(r.By)
-		return because(Read, slip.NeverPaid)
+	case !d.takeBack(d.payoutKey(r.By, &r.Payment), note.From, r):
+		return d.doubt(note, r, slip.NeverPaid)
 	}
 	return d.undoPayout(note, r)
 }
@@ -84,10 +83,9 @@ func (d *Draft) payoutKey(by format.Address, p *slip.Payment) string {
 	return PayoutKey(slip.WalletOf(by), slip.WalletOf(p.Payee), p.Asset)
 }
 
-// unpay takes an outsider's return out of what that was paid, and reports whether it was as much.
+// takeBack takes an outsider's return out of the sum that it was paid, and reports whether it was as much.
 // The outsider may have left its own treasury, and then its heir speaks for it.
-func (d *Draft) unpay(from format.Address, r *slip.Return) bool {
-	key := d.payoutKey(r.By, &r.Payment)
+func (d *Draft) takeBack(key string, from format.Address, r *slip.Return) bool {
 	if d.sum(key).Cmp64(r.Amount) < 0 {
 		return false
 	}

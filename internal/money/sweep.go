@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/slip"
 )
 
@@ -37,20 +36,17 @@ func (d *Draft) Sweep(keys []string) Verdict {
 	})
 }
 
-// isOwed reports whether a debt is a wallet's. One to a bank was a payout, and is entered as that.
+// isOwed reports whether a debt is a wallet's. Only a person can tell whether one to a bank was settled outside, so that goes to suspense.
 // One to an elder is void, since that desk credits the payments themselves. A desk that joined later does not.
 func (d *Draft) isOwed(debt slip.Holding) bool {
 	isOwner := func(a format.Address) bool { return slip.WalletOf(a) == debt.Owner }
 	if slices.ContainsFunc(d.facts.Account.AllBanks(), isOwner) {
-		d.add(bankDebtKey(debt.Owner, debt.Asset), amount(debt.Amount))
+		d.add(SuspenseKey(debt.Owner, debt.Asset), amount(debt.Amount))
 		return false
 	}
 	i := slices.IndexFunc(d.facts.Account.Partitions, isOwner)
 	return i < 0 || !d.isElder(d.facts.Account.Partitions[i])
 }
-
-// bankDebtKey holds such payouts, whose payers were not recorded.
-func bankDebtKey(bank slip.Wallet, asset string) string { return PayoutKey(bank, bank, asset) }
 
 func (d *Draft) isElder(desk format.Address) bool {
 	return d.ask(Need{Question: Elder, Desk: desk}).Yes
@@ -102,35 +98,4 @@ func (d *Draft) swept(note *Note, sweep *slip.Sweep) Verdict {
 	got, _ := load[sweeps](d, sweepKey(note.From))
 	d.put(sweepKey(note.From), &sweeps{got.count + 1, max(got.total, sweep.Total)})
 	return verdict
-}
-
-// Convert takes out of a wallet's own balance of an asset what desks owe it, since that money moves to its home.
-// The share of a desk that was abandoned stays. It returns the desks to name in the wallet's first Inquiry.
-func (d *Draft) Convert(asset string) (owing []format.Address, _ Verdict) {
-	verdict := d.step(paymentRoom, func() Verdict {
-		backing, _ := load[ledger.Backing](d, ledger.BackingKey(asset))
-		shares, _ := load[ledger.Excess](d, ledger.ExcessKey(asset))
-		for _, share := range backing {
-			shares = append(shares, ledger.ExcessShare{Desk: share.Desk, Amount: ledger.Sum{Lo: share.Amount}})
-		}
-		for _, share := range shares {
-			line := d.ask(Need{Question: Heirs, Desk: share.Desk})
-			if !line.Yes {
-				continue
-			}
-			if last := append([]format.Address{share.Desk}, line.Heirs...)[len(line.Heirs)]; !slices.Contains(owing, last) {
-				owing = append(owing, last)
-			}
-			if !d.debit(asset, amount(share.Amount)) && d.Balances.Lists(asset) {
-				d.setBalance(asset, amount{})
-			}
-		}
-		for _, key := range []string{ledger.BackingKey(asset), ledger.ExcessKey(asset), ledger.OverlapKey(asset)} {
-			if d.get(key) != nil {
-				d.set(key, nil)
-			}
-		}
-		return Verdict{}
-	})
-	return owing, verdict
 }

@@ -65,6 +65,7 @@ func (d *Draft) advised(note *Note, a *slip.Advice) Verdict {
 	if view := d.View(note.Stamp.Account); view.hear(a) {
 		d.put(ViewKey(note.Stamp.Account), &view)
 	}
+	d.strikeDues(a)
 	return Verdict{}
 }
 

@@ -102,20 +102,19 @@ func TestAConversionTakesOutWhatDesksOwe(t *testing.T) {
 		c := newChain(alice)
 		c.balances = dollars(balance)
 		c.records[ledger.BackingKey("USD")] = codec.Encode(&ledger.Backing{{Desk: desk, Amount: 30}, {Desk: abandoned, Amount: 5}, {Desk: left, Amount: 20}})
-		var owing []format.Address
-		convert := func(d *Draft) (verdict Verdict) {
-			owing, verdict = d.Convert("USD")
-			return verdict
-		}
+		convert := func(d *Draft) Verdict { return d.Convert("USD") }
 		c.do(t, Waits, convert)
 		c.Answers = map[Need]Answer{
 			{Question: Heirs, Desk: desk}: {Yes: true}, {Question: Heirs, Desk: abandoned}: {}, {Question: Heirs, Desk: left}: {Yes: true, Heirs: []format.Address{shop}},
 		}
 		c.do(t, Read, convert)
-		if !slices.Equal(owing, []format.Address{desk, shop}) {
-			t.Errorf("it asks after %v", owing)
-		}
 		c.do(t, Read, convert)
+		c.Answers[Need{Question: Heirs, Desk: shop}] = Answer{Yes: true}
+		if dues, _ := c.draft().Dues(); !slices.Equal(dues, []Due{{desk, "USD", ledger.Sum{Lo: 30}}, {shop, "USD", ledger.Sum{Lo: 20}}}) {
+			t.Errorf("it waits for %v", dues)
+		}
+		c.book(t, Read, from(teller, &slip.Advice{Event: slip.Stated, Desks: []format.Address{desk}}))
+		c.book(t, Read, from(teller, &slip.Advice{Event: slip.Swept, Party: shop, Asset: "USD"}))
 		if got := c.balances.Of("USD").Lo; got != want || len(c.records) > 0 {
 			t.Errorf("of %d, %d is left, and %d records", balance, got, len(c.records))
 		}

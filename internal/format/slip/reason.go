@@ -53,6 +53,9 @@ const (
 
 	// Why an order gets no answer.
 	Paced
+
+	// Why the return of an earlier release's payment is in suspense.
+	Unproved
 )
 
 var reasonTexts = map[Reason]string{
@@ -85,6 +88,7 @@ var reasonTexts = map[Reason]string{
 	NoHeir:        "it belongs to a desk that has left with no heir",
 	PayerUnproved: "it returns a payout that a desk passed on, and only its sender says that it was this wallet's",
 	Paced:         "too many keys that were never paid have sent orders",
+	Unproved:      "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }
 
 // Code implements codec.Value.

@@ -63,6 +63,9 @@ type Estate struct {
 	Suspense []Holding
 	Payouts  []Payout
 	Keys     []ledger.LeftKey // that open its outputs, and those of the desks whose heir it is
+	Records  []ledger.Edit    // the rest, as the register has them
+	// Version makes it a bequest: a copy with no money, which counts only if that version of the account removes its desk.
+	Version uint64
 }
 
 // Code implements codec.Value.
@@ -72,6 +75,8 @@ func (e *Estate) Code(c *codec.Coder) {
 	codec.List(c, &e.Suspense, MaxEstate)
 	codec.List(c, &e.Payouts, MaxEstate)
 	codec.List(c, &e.Keys, MaxEstate)
+	codec.List(c, &e.Records, MaxEstate)
+	codec.Uint(c, &e.Version)
 	require(c, len(e.Balances) <= MaxEstate && areHeld(e.Balances), "an estate has bad balances")
 }
 

@@ -404,10 +404,13 @@ func (rs *Reads) replyWithFate(s *host.Replica, caller host.Caller, token format
 
 // Standing replies with a chain's standing. That of a closed chain is always fresh, since wallets act on its heir for good.
 func (rs *Reads) Standing(s *host.Replica, caller host.Caller, token format.TokenID, m *wire.AskStanding) {
-	if !m.Fresh && !rs.chains.Closed(m.Mailbox) {
+	if !m.Fresh && !m.Start && !rs.chains.Closed(m.Mailbox) {
 		rs.h.ReplyNow(caller, rs.chains.Standing(m.Mailbox))
 		return
 	}
-	reply := rs.metered(caller, token, func() { rs.h.Reply(caller, rs.chains.Standing(m.Mailbox)) })
-	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, reply))
+	reply := func() { rs.h.Reply(caller, rs.chains.Standing(m.Mailbox)) }
+	if m.Start {
+		reply = func() { rs.standingWithStart(s, caller, token, m.Mailbox) }
+	}
+	rs.chains.Barrier(s, m.Mailbox, rs.orDecline(s, caller, rs.metered(caller, token, reply)))
 }

@@ -86,10 +86,12 @@ var moneyRules = []breakage{
 	inEconomy("a swept debt stays", "money made or lost", "sweep.go", "debt)\n\t\t\t}\n\t\t\td.set(key, nil)\n", "debt)\n}\n"),
 	inEconomy("a void debt is swept", "money made or lost", "sweep.go", "return i < 0 || !d.isElder(d.facts.Account.Partitions[i])", "return i < 0 || true"),
 	inEconomy("the debt to a desk that joined since is void", "money made or lost", "sweep.go", "return i < 0 || !d.isElder(d.facts.Account.Partitions[i])", "return i < 0"),
-	inEconomy("a debt to a bank is swept", "money made or lost", "sweep.go", "if slices.ContainsFunc(d.facts.Account.AllBanks(), isOwner) {", "if false {"),
+	atALimit("a debt to a bank is swept", "TestABanksEarlierDebtWaitsForAPerson", "is swept", "sweep.go", "if slices.ContainsFunc(d.facts.Account.AllBanks(), isOwner) {", "if false {"),
+	inEconomy("a debt to a bank is dropped", "money made or lost", "sweep.go", "d.add(SuspenseKey(debt.Owner, debt.Asset), amount(debt.Amount))", ""),
+	inEconomy("a debt that is written off stays in suspense", "money made or lost", "settle.go", " || !d.take(key, amount{Lo: s.WrittenOff})", ""),
 	inEconomy("a stranger sweeps", "money made or lost", "sweep.go", "if !d.facts.isColleague(note.Stamp) {", "if false {"),
 	inEconomy("an earlier payment that is owed is credited too", "counted twice", "earlier.go", "case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):", "case d.facts.Account != nil && d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):"),
-	inEconomy("a late return counts twice", "money made or lost", "earlier.go", "d.take(bankDebtKey(payee, r.Asset), sum):", "true:"),
+	inEconomy("a late return counts twice", "money made or lost", "earlier.go", "!bank && covers(debt):", "!bank && (covers(debt) || true):"),
 	inEconomy("a late payment is passed on after the sweep", "money made or lost", "earlier.go", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment))", "!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment)) && false"),
 
 	// Cheats
@@ -97,7 +99,7 @@ var moneyRules = []breakage{
 	atALimit("a lone key pays in another's name", "TestOnlyAMemberPaysInAnothersName", "want sent back", "book.go", "t.Payer != note.From && note.Stamp", "false && note.Stamp"),
 	atALimit("a message names any sender", "TestAMessageIsFromItsSignerToItsRecipient", "the verdict", "book.go", "t.Payer != note.From || ", ""),
 	atALimit("a teller gets a whole earlier memo", "TestATellerGetsNoMoreOfAnEarlierMemoThanItPassesOn", "bytes of the memo", "pay.go", "clip(t.Memo)", "t.Memo[:]"),
-	atALimit("a bank moves its earlier debt to a wallet", "TestABankCannotMoveItsEarlierDebtToAWallet", "want suspended", "earlier.go", "d.facts.Account.EverBank(r.Payee)", "false"),
+	atALimit("a bank moves its earlier debt to a wallet", "TestABankCannotMoveItsEarlierDebtToAWallet", "want suspended", "earlier.go", "r.Asset))):\n\t\treturn d.undoPayout(note, r)", "r.Asset))):\nreturn d.undoPayment(r)"),
 	atALimit("a desk keeps an auditor's money", "TestADeskDoesNotKeepAnAuditorsReturnedPayment", "owes the auditor", "returns.go", " && d.isElder(r.Payer)", ""),
 	atALimit("a later sweep counts for an earlier one", "TestALaterSweepDoesNotStandInForAnEarlierOne", "has swept", "sweep.go", "last || sent.total > 0", "last"),
 	atALimit("a teller holds any number of answers", "TestAStrangerWithAFullMailboxCannotFillATeller", "want read", "returns.go", "case !d.isCourtesy(s):", "case true:"),

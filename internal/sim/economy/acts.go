@@ -204,11 +204,7 @@ func (e *economy) sweep(desk *party, count int) {
 	}
 	keys := desk.keysOf(ledger.OwedPrefix)
 	keys = keys[:min(count, len(keys))]
-	s := step{debts: map[string][]byte{}}
-	for _, key := range keys {
-		s.debts[key] = desk.register[key]
-	}
-	e.write(desk, s, func(d *money.Draft) money.Verdict {
+	e.write(desk, step{}, func(d *money.Draft) money.Verdict {
 		if len(keys) == 0 {
 			return d.EndSweep()
 		}
@@ -241,8 +237,13 @@ func (e *economy) settleSuspense() {
 		if keys := p.keysOf(money.SuspenseTable); len(keys) > 0 {
 			var sum ledger.Sum
 			_ = codec.Decode(p.register[keys[0]], &sum) // the rules wrote it
-			payment := &slip.Payment{Payer: p.address, Payee: e.somePayee().address, Ref: e.newRef(p), Asset: keys[0][1+len(slip.Wallet{}):], Amount: sum.Lo}
-			e.write(p, step{settled: payment}, func(d *money.Draft) money.Verdict { return d.Settle(keys[0], payment.Payee, payment.Ref) })
+			s := money.Settlement{To: e.somePayee().address, Ref: e.newRef(p), Amount: sum.Lo}
+			if slip.Wallet([]byte(keys[0][1:])) == slip.WalletOf(e.bank.address) && !p.isTeller() { // it has settled a part outside
+				s.To, s.WrittenOff = e.bank.address, e.rand.Uint64N(3)*sum.Lo/2
+				s.Amount -= s.WrittenOff
+			}
+			payment := &slip.Payment{Payer: p.address, Payee: s.To, Ref: s.Ref, Asset: keys[0][1+len(slip.Wallet{}):], Amount: s.Amount}
+			e.write(p, step{settled: payment}, func(d *money.Draft) money.Verdict { return d.Settle(keys[0], s) })
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (e *economy) leaveEarlierMoney() {
 		e.oracle.deposits[pot{e.home, asset}] += int64(amount)
 		switch e.rand.IntN(8) {
 		case 0, 1: // a payment that is owed, and not collected
-			payee := pick(e, slices.Concat(e.wallets, []*party{e.newcomer, e.newcomer}, e.abroad.members[:3]))
+			payee := pick(e, slices.Concat(e.wallets, []*party{e.newcomer, e.newcomer, e.bank, e.bank}, e.abroad.members[:3]))
 			add(ledger.OwedKey(payee.address, asset))
 			send(desk, payee, seal.Route{})
 		case 2, 3: // a wallet's payment through the desk, which may be for more than is owed
@@ -51,9 +51,6 @@ func (e *economy) leaveEarlierMoney() {
 			payee := pick(e, []*party{pick(e, e.wallets[:3]), e.bank})
 			add(ledger.OwedKey(payee.address, asset))
 			send(payee, desk, seal.Route{Returns: origin(desk), For: passedOn})
-			if payee == e.bank {
-				e.oracle.paidOut(desk, e.bank.address, e.bank.address, asset, amount)
-			}
 		case 5: // a payment to a colleague, perhaps from before that joined
 			if e.chance(0.3) {
 				add(ledger.OwedKey(colleague.address, asset))

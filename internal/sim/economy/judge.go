@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
@@ -83,14 +82,14 @@ func (j judge) began() {
 			}
 		}
 	}
-	for key, value := range j.debts { // one to a key that has become a bank is a payout from now on
-		for _, w := range j.worthOfRecord(j.p, key, value) {
-			if slices.ContainsFunc(j.facts.Account.AllBanks(), func(bank format.Address) bool { return ledger.OwedKey(bank, w.asset) == key }) {
-				j.payouts[pot{w.treasury, w.asset}] += w.amount
-			}
-		}
-	}
-	if j.settled == nil {
+	switch {
+	case j.settled == nil:
+		return
+	case j.settled.Amount == 0:
+		j.e.counts["a bank's debt is written off"]++
+		return
+	case j.settled.Payee == j.p.address:
+		j.balanceOf(j.p).add(j.settled.Asset, int64(j.settled.Amount))
 		return
 	}
 	j.settlements[j.settled.Ref] = j.p
@@ -217,8 +216,8 @@ func (j judge) plain(c *seal.Content) {
 	if c.Route.For != nil {
 		returned.Payer = c.Route.For.Partition
 	}
-	switch payee := j.e.byAddress[returned.Payee]; {
-	case j.verdict.Reason == slip.PayerUnproved:
+	switch {
+	case j.verdict.Reason == slip.PayerUnproved && c.Route.Payout:
 		j.payouts[pot{j.p.treasury, c.Asset}] -= int64(c.Amount)
 	case !credited:
 		if a.stamp == nil && j.facts.Account.IsBank(a.from.address) && !j.p.isTeller() && j.verdict.Reason != slip.TurnedDown {
@@ -232,7 +231,7 @@ func (j judge) plain(c *seal.Content) {
 		}
 		j.creditOwn(c.Asset, c.Amount)
 	default:
-		if payee == j.e.bank {
+		if c.Route.Payout {
 			j.payouts[pot{j.p.treasury, c.Asset}] -= int64(c.Amount)
 		}
 		j.refund(returned)

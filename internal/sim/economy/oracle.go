@@ -153,6 +153,11 @@ func worthOf(from, to *party, s slip.Slip) (all []worth) {
 		for _, held := range s.Suspense {
 			add(held.Asset, held.Amount.Lo)
 		}
+		for _, paid := range s.Payouts {
+			if asset, is := writtenOff(ledger.PaidOutPrefix + paid.Key); is {
+				add(asset, paid.Sum.Lo)
+			}
+		}
 		for _, debt := range s.Debts {
 			if t.owes(debt.Owner) {
 				add(debt.Asset, debt.Amount.Lo)
@@ -162,13 +167,20 @@ func worthOf(from, to *party, s slip.Slip) (all []worth) {
 	return all
 }
 
-// owes reports whether a debt to a key is money. One to an elder is void, and one to a bank was paid out.
+// owes reports whether a debt to a key is money. One to an elder is void.
 func (t *treasury) owes(w slip.Wallet) bool {
-	isOwner := func(a format.Address) bool { return slip.WalletOf(a) == w }
-	return !slices.ContainsFunc(t.Founded().Banks, isOwner) && !slices.ContainsFunc(t.members, func(p *party) bool { return p.elder && isOwner(p.address) })
+	return !slices.ContainsFunc(t.members, func(p *party) bool { return p.elder && slip.WalletOf(p.address) == w })
 }
 
-// checkConserved holds a treasury to: balances + debts + in flight + suspense = deposits − payouts.
+// writtenOff returns the asset of a desk's record of what a person called settled with a bank. Only that may take an earlier debt out of the books.
+func writtenOff(key string) (asset string, is bool) {
+	if len(key) <= len(slip.Wallet{}) {
+		return "", false
+	}
+	return strings.CutPrefix(key, money.WrittenOffKey(slip.Wallet([]byte(key[1:])), ""))
+}
+
+// checkConserved holds a treasury to: balances + debts + in flight + suspense + written off = deposits − payouts.
 func (o *oracle) checkConserved(t *treasury) {
 	have := sums{}
 	for _, l := range o.e.moving {
@@ -202,6 +214,11 @@ func (o *oracle) worthOfRecord(p *party, key string, value []byte) []worth {
 		var held money.Held
 		if codec.Decode(value, &held) == nil {
 			return worthOf(p, o.e.byAddress[held.To], held.Slip)
+		}
+	case ledger.PaidOutPrefix:
+		var sum ledger.Sum
+		if asset, is := writtenOff(key); is && !p.isTeller() && codec.Decode(value, &sum) == nil {
+			return []worth{{p.treasury, asset, int64(sum.Lo)}}
 		}
 	case money.SuspenseTable, ledger.OwedPrefix:
 		var sum ledger.Sum

@@ -24,8 +24,7 @@ type transition struct {
 type step struct {
 	arrival *arrival
 	batch   []money.Payment
-	debts   map[string][]byte // that it sweeps
-	settled *slip.Payment     // out of suspense
+	settled *slip.Payment // out of suspense
 	verdict money.Verdict
 	outputs []*letter
 }

@@ -108,6 +108,8 @@ export const Slip = union({
     suspense: list(Holding, 400),
     payouts: list(struct({ key: bytes(127), sum: Sum }), 400),
     keys: list(struct({ desk: Address, key: Hash }), 400),
+    records: list(struct({ key: bytes(128), value: bytes(1 << 20) }), 400),
+    version: u64,
   }),
 });
 export type Slip = Of<typeof Slip>;

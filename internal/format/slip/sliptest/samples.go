@@ -55,6 +55,7 @@ func Samples(payer, payee format.Address) []Sample {
 		{"an estate", &slip.Estate{
 			Balances: balances, Debts: []slip.Holding{held}, Suspense: []slip.Holding{held},
 			Payouts: []slip.Payout{{Key: ledger.PaidOutKey(payer, payee, "USD")[1:], Sum: held.Amount}}, Keys: []ledger.LeftKey{{Desk: payer, Key: [32]byte{5}}},
+			Records: []ledger.Edit{{Key: "Y1", Value: []byte{7}}}, Version: 3,
 		}, false},
 	}
 }

@@ -1,0 +1,42 @@
+package money
+
+import (
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// A Settlement is what a person has decided about some of the money under a key of the SuspenseTable.
+type Settlement struct {
+	To     format.Address // a key's own address stands for its balance
+	Ref    slip.Ref       // which must be new, as a Payment's is
+	Amount uint64
+	// WrittenOff is a further amount, which its owner, a bank, has settled outside. It counts as paid out.
+	WrittenOff uint64
+}
+
+// WrittenOffKey holds those amounts, since the bank may still return the earlier payments.
+func WrittenOffKey(bank slip.Wallet, asset string) string { return PayoutKey(bank, bank, asset) }
+
+// Settle takes money out of suspense.
+func (d *Draft) Settle(key string, s Settlement) Verdict {
+	return d.whole(func() slip.Reason {
+		held, ok := d.holding(key)
+		if !ok || key[:1] != SuspenseTable || !d.take(key, amount{Lo: s.Amount}) || !d.take(key, amount{Lo: s.WrittenOff}) {
+			return slip.LowBalance
+		}
+		if s.WrittenOff > 0 {
+			d.add(WrittenOffKey(held.Owner, held.Asset), amount{Lo: s.WrittenOff})
+		}
+		p := slip.Payment{Payer: d.facts.Self, Payee: s.To, Ref: s.Ref, Asset: held.Asset, Amount: s.Amount}
+		switch keeps := s.To == d.facts.Self && !d.facts.isTeller(); {
+		case s.Amount == 0, keeps && d.credit(p.Asset, amountOf(&p), ledger.MaxAssets):
+			return slip.None
+		case keeps:
+			return slip.ManyAssets
+		case d.facts.Account != nil: // all that a lone key has is its own
+			d.put(settledKey(s.Ref), &held.Owner)
+		}
+		return d.forward(&slip.Transfer{Payment: p}, false)
+	})
+}
