@@ -179,3 +179,34 @@ groups:
           or (noterelay_desk_uncredited_notes_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: ticket}
         annotations: {summary: "Desk {{ $labels.desk }} did not credit some notes. Its statement lists them."}
+
+  # Hosts of tellers, scraped as the job "noterelay-teller". Give the hosts of the same keys the same label "tellers".
+  # docs/money.md says what to do for each.
+  - name: noterelay-teller
+    rules:
+      - alert: NoterelayTellersDown
+        expr: max by (tellers) (up{job="noterelay-teller"}) == 0
+        labels: {severity: page}
+        annotations: {summary: "The tellers {{ $labels.tellers }} run on no host, so their wallets cannot pay."}
+
+      - alert: NoterelayTellersNoStandby
+        expr: sum by (tellers) (up{job="noterelay-teller"}) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The tellers {{ $labels.tellers }} run on only one host."}
+
+      - alert: NoterelayTellerUnhealthy
+        expr: min by (tellers, instance) (noterelay_teller_healthy) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A teller on {{ $labels.instance }} is in trouble. Its /healthz says which."}
+
+      - alert: NoterelayTellerHostsTakeTurns
+        expr: max by (tellers) (increase(noterelay_teller_takeovers_total[10m])) > 3
+        labels: {severity: ticket}
+        annotations: {summary: "The hosts of the tellers {{ $labels.tellers }} keep taking over from each other."}
+
+      - alert: NoterelayTellerTokenExpiring
+        expr: (noterelay_teller_token_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The access token of the tellers on {{ $labels.instance }} has under a week left."}

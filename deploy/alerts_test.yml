@@ -304,3 +304,27 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="NoterelayDeskTokenExpiring", desk="6 days"}', value: 1}
+
+  - name: tellers have no host, one that is in trouble, and two that take turns
+    interval: 1m
+    input_series:
+      - {series: 'up{job="noterelay-teller", tellers="none", instance="a"}', values: 0x12}
+      - {series: 'up{job="noterelay-teller", tellers="one", instance="b"}', values: 0x12}
+      - {series: 'up{job="noterelay-teller", tellers="one", instance="c"}', values: 1x12}
+      - {series: 'up{job="noterelay-teller", tellers="two", instance="d"}', values: 1x12}
+      - {series: 'up{job="noterelay-teller", tellers="two", instance="e"}', values: 1x12}
+      - {series: 'noterelay_teller_healthy{tellers="one", instance="c", address="x"}', values: 1x12}
+      - {series: 'noterelay_teller_healthy{tellers="one", instance="c", address="y"}', values: 0x12}
+      - {series: 'noterelay_teller_takeovers_total{tellers="one", instance="c"}', values: 0 0 0 1x9}
+      - {series: 'noterelay_teller_takeovers_total{tellers="two", instance="d"}', values: 0+1x12}
+      - {series: 'noterelay_teller_token_expiry_timestamp_seconds{tellers="one"}', values: 0x12}
+      - {series: 'noterelay_teller_token_expiry_timestamp_seconds{tellers="two"}', values: 518400x12}
+    promql_expr_test:
+      - expr: count by (alertname, tellers) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="NoterelayTellersDown", tellers="none"}', value: 1}
+          - {labels: '{alertname="NoterelayTellersNoStandby", tellers="one"}', value: 1}
+          - {labels: '{alertname="NoterelayTellerUnhealthy", tellers="one"}', value: 1}
+          - {labels: '{alertname="NoterelayTellerHostsTakeTurns", tellers="two"}', value: 1}
+          - {labels: '{alertname="NoterelayTellerTokenExpiring", tellers="two"}', value: 1}

@@ -61,7 +61,7 @@ type (
 	}
 )
 
-// A network is a user with five operators, three desks and a wallet.
+// A network is a user with five operators, three desks, two running tellers and a wallet.
 type network struct {
 	*user
 	dir    string
@@ -72,7 +72,7 @@ func newNetwork(t *testing.T) *network {
 	u := newUser(t)
 	n := &network{u, filepath.Join(u.home, "net"), filepath.Join(u.home, "wallet.key")}
 	n.run("keygen", "--out", n.wallet).exits(0)
-	n.up("--desks", "3")
+	n.up("--desks", "3", "--tellers", "2")
 	return n
 }
 
@@ -92,7 +92,7 @@ func (n *network) logNodesIfFailed() {
 		return
 	}
 	logs, _ := filepath.Glob(filepath.Join(n.dir, "operators", "*", "*", "node.log"))
-	for _, path := range logs {
+	for _, path := range append(logs, filepath.Join(n.tellers(), "host.log")) {
 		text, _ := os.ReadFile(path)
 		n.Logf("%s ends with:\n%s", path, text[max(0, len(text)-2000):])
 	}
@@ -115,8 +115,7 @@ func (n *network) kill(operators ...int) {
 			try.OK(n.T, syscall.Kill(node.PID, syscall.SIGKILL))
 		}
 	}
-	local, err := devnet.Open(n.dir, devnet.Options{})
-	try.OK(n.T, err)
+	local := n.devnet()
 	eventually(n.T, "the killed nodes are gone", func() bool {
 		running, err := devnet.Running(local.Operators(operators...))
 		return err == nil && len(running) == 0
@@ -158,6 +157,34 @@ func (n *network) client(command string, flags ...string) result {
 }
 
 func (n *network) desk(i int) string { return filepath.Join(n.dir, "desks", strconv.Itoa(i)+".key") }
+
+// tellers is the folder of the tellers' keys.
+func (n *network) tellers() string { return filepath.Join(n.dir, "tellers") }
+
+func (n *network) tellerKeys() []string {
+	return try.Value(filepath.Glob(filepath.Join(n.tellers(), "*.key")))
+}
+
+// bankKey is the key of the bank that the treasury names.
+func (n *network) bankKey() string { return filepath.Join(n.dir, "bank.key") }
+
+func (n *network) devnet() *devnet.Net {
+	return try.Value(devnet.Open(n.dir, devnet.Options{Program: program, Detached: true}))
+}
+
+// killTellers returns once the tellers' host has died of SIGKILL.
+func (n *network) killTellers() { try.OK(n.T, n.devnet().Kill(n.Context(), n.devnet().TellerHost())) }
+
+func (n *network) startTellers() { try.OK(n.T, n.devnet().StartTellers(n.Context())) }
+
+// awaitBalance waits until a wallet's home has told it of this balance.
+func (n *network) awaitBalance(key string, want uint64, flags ...string) {
+	n.Helper()
+	eventually(n.T, fmt.Sprint(filepath.Base(key), " holds ", want), func() bool {
+		got, _ := n.balance(key, flags...)
+		return got == want
+	})
+}
 
 func (n *network) address(key string) string {
 	n.Helper()
@@ -237,17 +264,18 @@ func (n *network) account(command string, flags ...string) result {
 	return n.client(command, append([]string{"--account", filepath.Join(n.dir, "treasury.toml"), "--key", n.desk(0)}, flags...)...)
 }
 
-// settle waits for a root that covers all that the desks have committed, and audits it.
+// settle waits for a root that covers all that the desks and tellers have committed, and audits it.
 func (n *network) settle() root {
 	n.Helper()
 	var committed uint64
-	for desk := range 3 {
-		_, number := n.balance(n.desk(desk))
-		committed += number
-	}
 	var latest root
 	eventually(n.T, "a root covers every commit", func() bool {
 		latest = object[root](n.account("root").exits(0))
+		committed = 0 // after the root, since the tellers go on
+		for _, key := range append(n.tellerKeys(), n.desk(0), n.desk(1), n.desk(2)) {
+			_, number := n.balance(key)
+			committed += number
+		}
 		return latest.Height >= committed
 	})
 	equal(n.T, "root height", latest.Height, committed)

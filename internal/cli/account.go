@@ -16,6 +16,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/seal"
 )
 
@@ -23,8 +24,8 @@ func accountCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "account",
 		Short: "Found an account from its members' public cards, or change its members",
-		Long: `Found an account without sharing a secret. Each desk, auditor and bank makes a card,
-anyone founds the account from the cards, and each desk consents by joining it.`,
+		Long: `Found an account without sharing a secret. Each desk, auditor, bank and host of tellers
+makes a card, anyone founds the account from the cards, and each desk consents by joining it.`,
 		Example: `  noterelay account card --role desk --name fx --key fx.key --out fx.card
   noterelay account found --name treasury --out treasury.toml *.card
   noterelay account join --account treasury.toml --key fx.key`,
@@ -36,19 +37,24 @@ anyone founds the account from the cards, and each desk consents by joining it.`
 
 func memberCardCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "card --role desk|auditor|bank --name NAME --key FILE --out FILE",
-		Short: "Make the key and public card of a desk, an auditor or a bank",
+		Use:   "card --role desk|teller|auditor|bank --name NAME --key FILE --out FILE",
+		Short: "Make the key and public card of a desk, some tellers, an auditor or a bank",
 		Long: `Make the public card of a desk, an auditor or a bank, and its key if that file is missing.
 Send the card to whoever founds the account, and keep the key.
 
 A chain that begins outside an account can never join it. So a desk's key file is
-marked, and commands will not write with it until it has joined.`,
-		Example: "  noterelay account card --role desk --name fx --key fx.key --out fx.card",
+marked, and commands will not write with it until it has joined.
+
+A treasury needs tellers to pay wallets. One card lists --count of them. Their --key is a
+folder, and their recovery keys go in a second folder beside it.`,
+		Example: `  noterelay account card --role desk --name fx --key fx.key --out fx.card
+  noterelay account card --role teller --name north --key tellers --out tellers.card`,
 	}
 	var card files.Member
-	cmd.Flags().StringVar(&card.Role, "role", "", "desk, auditor or bank (required)")
+	cmd.Flags().StringVar(&card.Role, "role", "", "desk, teller, auditor or bank (required)")
 	cmd.Flags().StringVar(&card.Name, "name", "", "what people call this member (required)")
-	keyFile := cmd.Flags().String("key", "", "the key `file`, which is made if it is missing (required)")
+	keyFile := cmd.Flags().String("key", "", "the key `file`, or the tellers' folder, which is made if it is missing (required)")
+	count := cmd.Flags().Int("count", format.DefaultTellers, "how many tellers the card lists")
 	newFile := addNewFileFlag(cmd, "card")
 	require(cmd, "role", "name", "key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -59,14 +65,26 @@ marked, and commands will not write with it until it has joined.`,
 		if err != nil {
 			return err
 		}
-		card.Address, err = prepareKey(cmd, *keyFile, card.Role)
+		switch {
+		case card.Role == files.RoleTeller:
+			card.Tellers, err = prepareTellers(cmd, *keyFile, *count)
+		case cmd.Flags().Changed("count"):
+			err = flagError("count", errors.New("only a card of tellers lists several keys"))
+		default:
+			card.Address, err = prepareKey(cmd, *keyFile, card.Role)
+			err = flagError("key", err)
+		}
 		if err != nil {
-			return flagError("key", err)
+			return err
 		}
 		if err := files.CreateMember(out, card); err != nil {
 			return flagError("out", err)
 		}
-		return emit(cmd, card, card.Address.String())
+		var text string
+		for _, m := range card.Each() {
+			text += m.Address.String() + "\n"
+		}
+		return emit(cmd, card, text)
 	}
 	return offline(cmd)
 }
@@ -95,13 +113,16 @@ func accountFoundCommand() *cobra.Command {
 		Long: `Join public cards into an account file, and print the account's id. The same name
 and cards, in any order, give the same id, so each desk can check the founder's work.
 Later, 'account propose' changes its members, and the id and this file stay as they are.
-A change needs the signatures of --threshold desks, which is part of the id.`,
+A change needs the signatures of --threshold desks, which is part of the id.
+
+The account gets all its tellers at once, here or by one change. Without them it cannot pay wallets.`,
 		Example: "  noterelay account found --network network.toml --name treasury --out treasury.toml *.card",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	name := cmd.Flags().String("name", "", "the account's name (required)")
 	threshold := cmd.Flags().Uint16("threshold", 0, "how many desks must sign a change of members (default more than half)")
 	newFile, loadNetwork := addNewFileFlag(cmd, "account"), addNetworkFlag(cmd)
+	setClaimPeriod := addClaimPeriodFlag(cmd)
 	require(cmd, "name")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if *name == "" {
@@ -113,27 +134,22 @@ A change needs the signatures of --threshold desks, which is part of the id.`,
 		if err := errors.Join(networkErr, outErr, cardErr); err != nil {
 			return badInput(err)
 		}
-		account, table := &client.Account{Name: foundingName(*name)}, ""
-		for _, m := range members {
-			switch m.Role {
-			case files.RoleDesk:
-				account.Partitions = append(account.Partitions, m.Address)
-			case files.RoleBank:
-				account.Banks = append(account.Banks, m.Address)
-			default:
-				account.Auditors = append(account.Auditors, m.Address)
-			}
-			table += fmt.Sprintf("%s\t%s\t%v\n", m.Role, printable(m.Name), m.Address)
+		account, table := accountOf(foundingName(*name), members)
+		if err := setClaimPeriod(&account.Tellers); err != nil {
+			return err
 		}
 		if cmd.Flags().Changed("threshold") && *threshold == 0 {
 			return flagError("threshold", errors.New("at least one desk must sign"))
 		}
 		needed := cmp.Or(*threshold, majorityOf(account))
-		if int(needed) != len(account.Partitions) { // an account that needs every desk has one id, in every release
+		if int(needed) != len(account.Desks()) { // an account that needs every desk has one id, in every release
 			account.Threshold = needed
 		}
 		if err := files.WriteAccount(out, account); err != nil {
 			return badInput(err)
+		}
+		if len(account.Tellers.Addresses) == 0 {
+			progress(cmd, "This account has no tellers, so it cannot pay wallets. %s.", howToAddTellers)
 		}
 		id := account.ID(network)
 		return emit(cmd, map[string]any{"id": id, "members": members, "threshold": needed},
@@ -142,26 +158,42 @@ A change needs the signatures of --threshold desks, which is part of the id.`,
 	return cmd
 }
 
+// accountOf returns the account of these members, with the tellers' leaves after the desks', and a table of them.
+func accountOf(name string, members []files.Member) (account *client.Account, table string) {
+	account = &client.Account{Name: name}
+	lists := map[string]*[]client.Address{
+		files.RoleDesk: &account.Partitions, files.RoleTeller: &account.Tellers.Addresses, files.RoleBank: &account.Banks, files.RoleAuditor: &account.Auditors,
+	}
+	for _, m := range members {
+		*lists[m.Role] = append(*lists[m.Role], m.Address)
+		table += fmt.Sprintf("%s\t%s\t%v\n", m.Role, printable(m.Name), m.Address)
+	}
+	account.Partitions = append(account.Partitions, account.Tellers.Addresses...)
+	return account, table
+}
+
 // foundingName gives a name that is part of an id in one Unicode form, so that founders who type the same letters get the same id.
 func foundingName(typed string) string { return norm.NFC.String(typed) }
 
-func majorityOf(account *client.Account) uint16 { return uint16(len(account.Partitions)/2 + 1) }
+func majorityOf(account *client.Account) uint16 { return uint16(len(account.Desks())/2 + 1) }
 
 // readMembers reads cards, and puts them in order of address.
 func readMembers(paths []string) (members []files.Member, err error) {
 	seen := map[client.Address]string{}
 	for _, path := range paths {
-		m, err := memberInput.read(path)
+		card, err := memberInput.read(path)
 		if err != nil {
 			return nil, err
 		}
-		if err := seal.CheckAddress(m.Address); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+		for _, m := range card.Each() {
+			if err := seal.CheckAddress(m.Address); err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+			if first, twice := seen[m.Address]; twice {
+				return nil, fmt.Errorf("%s and %s are cards of the same key: give each member once", first, path)
+			}
+			seen[m.Address], members = path, append(members, m)
 		}
-		if first, twice := seen[m.Address]; twice {
-			return nil, fmt.Errorf("%s and %s are cards of the same key: give each member once", first, path)
-		}
-		seen[m.Address], members = path, append(members, m)
 	}
 	slices.SortFunc(members, func(a, b files.Member) int { return a.Address.Compare(b.Address) })
 	return members, nil
@@ -181,12 +213,12 @@ file offline: whoever holds it controls the desk.
 At a terminal it asks for the account's id, unless --expect gives it. A script should give it too.`,
 		Example: "  noterelay account join --account treasury.toml --key fx.key",
 	}
-	expect := cmd.Flags().String("expect", "", "join only if the account has this `id`, as 'account found' printed it")
+	addExpectFlag(cmd)
 	cmd.Flags().String(recoveryFlag, "", "the recovery key's `file`, which is made if it is missing (default fx.recovery for the key fx.key)")
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
 		id := account.ID(s.Network())
-		if cmd.Flags().Changed("expect") && !strings.EqualFold(strings.TrimSpace(*expect), id.String()) {
-			return flagError("expect", fmt.Errorf("this account's id is %v: compare the file with the founder's", id))
+		if err := checkExpectedID(cmd, id); err != nil {
+			return err
 		}
 		if account.Index(s.key.Address()) < 0 {
 			return flagError("key", errors.New("this is an auditor's key, and only desks join"))
@@ -195,8 +227,19 @@ At a terminal it asks for the account's id, unless --expect gives it. A script s
 			return err
 		}
 		return emit(cmd, map[string]any{"id": id, "address": s.key.Address()},
-			fmt.Sprintf("This desk has joined account %q (%v). Desks: %d. Auditors: %d.", account.Name, id, len(account.Partitions)-len(account.Roster().Left), len(account.Auditors)))
+			fmt.Sprintf("This desk has joined account %q (%v). Desks: %d. Auditors: %d.", account.Name, id, len(account.Desks())-len(account.Roster().Left), len(account.Auditors)))
 	})
+}
+
+func addExpectFlag(cmd *cobra.Command) {
+	cmd.Flags().String("expect", "", "join only if the account has this `id`, as 'account found' printed it")
+}
+
+func checkExpectedID(cmd *cobra.Command, id client.Hash) error {
+	if expect := cmd.Flag("expect"); expect.Changed && !strings.EqualFold(strings.TrimSpace(expect.Value.String()), id.String()) {
+		return flagError("expect", fmt.Errorf("this account's id is %v: compare the file with the founder's", id))
+	}
+	return nil
 }
 
 func (s *session) join(account *client.Account, expected bool) error {
@@ -251,7 +294,7 @@ func (s *session) confirmJoin(account *client.Account) error {
 	id := account.ID(s.Network()).String()
 	progress(s.cmd, "This binds the key for good to the account %q. Desks: %d. Auditors: %d.\n"+
 		"Get its id from the founder by another way than the file, and type at least the first %d digits:",
-		account.Name, len(account.Partitions), len(account.Auditors), confirmDigits)
+		account.Name, len(account.Desks()), len(account.Auditors), confirmDigits)
 	return expectTyped(s.cmd.Context(), s.cmd.InOrStdin(), id)
 }
 
@@ -287,20 +330,22 @@ func accountShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var desks []map[string]any
-		text, joined, roster := "", 0, account.Roster()
+		members, joined := map[string][]map[string]any{files.RoleTeller: {}}, map[string]int{}
+		text, roster := "", account.Roster()
 		for i, desk := range account.Partitions {
 			if account.HasLeft(desk) {
 				text += fmt.Sprintf("desk\t%v\thas left\n", desk)
 				continue
 			}
-			state := "has not joined"
+			role, state := roleOf(account, desk), "has not joined"
 			if root.Number(i) > 0 {
-				state, joined = "joined", joined+1
+				state = "joined"
+				joined[role]++
 			}
-			desks = append(desks, map[string]any{"address": desk, "joined": root.Number(i) > 0})
-			text += fmt.Sprintf("desk\t%v\t%s\n", desk, state)
+			members[role] = append(members[role], map[string]any{"address": desk, "joined": root.Number(i) > 0})
+			text += fmt.Sprintf("%s\t%v\t%s\n", role, desk, state)
 		}
+		desks, tellers := members[files.RoleDesk], members[files.RoleTeller]
 		for _, auditor := range account.Auditors {
 			text += fmt.Sprintf("auditor\t%v\n", auditor)
 		}
@@ -311,11 +356,19 @@ func accountShowCommand() *cobra.Command {
 			text += fmt.Sprintf("bank\t%v\twas removed\n", bank)
 		}
 		report := map[string]any{
-			"id": root.Account, "name": account.Name, "complete": joined == len(desks), "desks": desks, "auditors": append([]client.Address{}, account.Auditors...),
+			"id": root.Account, "name": account.Name, "complete": joined[files.RoleDesk]+joined[files.RoleTeller] == len(desks)+len(tellers),
+			"desks": desks, "auditors": append([]client.Address{}, account.Auditors...), "tellers": tellers, "claim_period_s": account.Tellers.ClaimPeriod().Seconds(),
 			"version": roster.Version, "threshold": roster.Threshold, "left": append([]client.Address{}, roster.Left...),
 			"banks": append([]client.Address{}, roster.Banks...), "former_banks": append([]client.Address{}, roster.FormerBanks...),
 		}
 		return emit(cmd, report, fmt.Sprintf("Account %q (%v): %d of %d desks have joined. A change needs %d to sign.\n\n%s",
-			account.Name, root.Account, joined, len(desks), roster.Threshold, text))
+			account.Name, root.Account, joined[files.RoleDesk], len(desks), roster.Threshold, text))
 	})
+}
+
+func roleOf(account *client.Account, partition client.Address) string {
+	if account.IsTeller(partition) {
+		return files.RoleTeller
+	}
+	return files.RoleDesk
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,14 +23,15 @@ func accountProposeCommand() *cobra.Command {
 		Long: `Write a change of an account's members or banks. Nothing changes until enough desks have
 signed it with 'account sign', and someone runs 'account apply'.
 
-If an account was founded to need every desk, its first change must give --threshold.`,
+If an account was founded to need every desk, its first change must give --threshold.
+An account without tellers gets all of them by one change, so add all their cards at once.`,
 		Example: "  noterelay account propose --account treasury.toml --key fx.key --add loans.card --out loans.change",
 	}
 	threshold := cmd.Flags().Uint16("threshold", 0, "how many desks must sign later changes")
-	cards := cmd.Flags().StringArray("add", nil, "add the desk, auditor or bank of this card `file`; may be repeated")
+	cards := cmd.Flags().StringArray("add", nil, "add the desk, tellers, auditor or bank of this card `file`; may be repeated")
 	removed := cmd.Flags().StringArray("remove", nil, "remove the desk, auditor or bank with this `address`; may be repeated")
 	newKey := cmd.Flags().Bool("new-key", false, "take the vote and the reads from the keys that --key has replaced")
-	newFile := addNewFileFlag(cmd, "change")
+	newFile, setClaimPeriod := addNewFileFlag(cmd, "change"), addClaimPeriodFlag(cmd)
 	return asAccountReader(cmd, func(s *session, account *client.Account) error {
 		p := account.Propose()
 		if cmd.Flags().Changed("threshold") {
@@ -38,7 +40,7 @@ If an account was founded to need every desk, its first change must give --thres
 			return flagError("threshold", errors.New("an account's first change must say how many desks sign later ones, such as a majority"))
 		}
 		out, err := newFile()
-		err = errors.Join(err, flagError("add", addMembers(p, *cards)), flagError("remove", removeMembers(p, *removed)))
+		err = errors.Join(err, flagError("add", addMembers(p, *cards)), flagError("remove", removeMembers(p, *removed)), setClaimPeriod(&p.Roster.Tellers))
 		if err == nil && *newKey {
 			err = flagError("new-key", recordNewKey(p, s.key))
 		}
@@ -60,6 +62,7 @@ If an account was founded to need every desk, its first change must give --thres
 
 func addMembers(p *client.Proposal, cards []string) error {
 	members, err := readMembers(cards)
+	var tellers []client.Address
 	for _, m := range members {
 		switch {
 		case m.Role == files.RoleBank && p.Account.IsBank(m.Address):
@@ -68,11 +71,16 @@ func addMembers(p *client.Proposal, cards []string) error {
 			p.Roster.AddBank(m.Address)
 		case p.Account.Index(m.Address) >= 0 || p.Account.Admits(m.Address):
 			return fmt.Errorf("%v is in the account, or has left it: a new member needs a new key", m.Address)
+		case m.Role == files.RoleTeller:
+			tellers = append(tellers, m.Address)
 		case m.Role == files.RoleDesk:
 			p.Roster.Joined = append(p.Roster.Joined, m.Address)
 		default:
 			p.Roster.Auditors = append(p.Roster.Auditors, m.Address)
 		}
+	}
+	if len(tellers) > 0 {
+		p.Roster.AddTellers(tellers...)
 	}
 	return err
 }
@@ -109,7 +117,9 @@ func recordNewKey(p *client.Proposal, key client.Key) error {
 func emitProposal(s *session, p *client.Proposal, next string) error {
 	before, after := p.Account.Roster(), p.Roster
 	changes := slices.Concat(
-		describeNew("desk %v joins", after.Joined, before.Joined),
+		describeNew("desk %v joins", after.Joined, slices.Concat(before.Joined, after.Tellers.Addresses)),
+		describeNew("teller %v joins for good: it holds the money of its share of the wallets", after.Tellers.Addresses, before.Tellers.Addresses),
+		describeNew("a new wallet has %v to claim a payment", []time.Duration{after.Tellers.ClaimPeriod()}, []time.Duration{before.Tellers.ClaimPeriod()}),
 		describeNew("desk %v leaves", after.Left, before.Left),
 		describeNew("auditor %v joins", after.Auditors, before.Auditors),
 		describeNew("auditor %v leaves", before.Auditors, after.Auditors),
@@ -237,6 +247,9 @@ Payments that reach it afterwards go back to their payers.`,
 			return exitWith(statusInDoubt, fmt.Errorf("%w\nRepeat this command without that signature, or with one by the desk's present key", err))
 		case err != nil:
 			return exitWith(statusInDoubt, fmt.Errorf("%w\nRepeat this command, with a key that stays if a desk has left. Until it succeeds, a desk that leaves may still pay", err))
+		}
+		if len(p.Roster.Tellers.Addresses) > len(p.Account.Tellers.Addresses) {
+			progress(cmd, "Now start the tellers with 'noterelay teller run', and list them in the wallets' network file with 'noterelay network trust --key'.")
 		}
 		return emitProposal(s, p, "It is in force.")
 	})

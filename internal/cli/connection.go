@@ -28,7 +28,9 @@ type clientFlags struct {
 	via                   int
 	timeout               time.Duration
 
-	tokenExpires format.Expiry // once connected
+	// Once connected.
+	tokenExpires format.Expiry
+	tokenRate    uint32
 }
 
 func addClientFlags(cmd *cobra.Command) *clientFlags {
@@ -86,7 +88,7 @@ func (f *clientFlags) connect(cmd *cobra.Command) (*client.Client, error) {
 		}
 		options.Via = []int{f.via}
 	}
-	f.tokenExpires = token.Expires
+	f.tokenExpires, f.tokenRate = token.Expires, token.Rate
 	if token.Bound() {
 		holder, err := holderOf(cmd, token)
 		if err != nil {
@@ -158,15 +160,21 @@ func asAccountReader(cmd *cobra.Command, run func(*session, *client.Account) err
 		if err != nil {
 			return flagError("account", err)
 		}
-		latest, err := s.Latest(cmd.Context(), s.key, account)
+		latest, err := s.latestAsMember(account)
 		if err != nil {
 			return err
 		}
-		if !latest.Admits(s.key.Address()) {
-			return flagError("key", fmt.Errorf("%s does not list %v: use the key of one of its desks or auditors", *path, s.key.Address()))
-		}
 		return run(s, latest)
 	})
+}
+
+// latestAsMember returns the latest version of the command's --account, which must list the session's key.
+func (s *session) latestAsMember(account *client.Account) (*client.Account, error) {
+	latest, err := s.Latest(s.cmd.Context(), s.key, account)
+	if err == nil && !latest.Admits(s.key.Address()) {
+		err = flagError("key", fmt.Errorf("%s does not list %v: use the key of one of its desks or auditors", s.cmd.Flag("account").Value, s.key.Address()))
+	}
+	return latest, err
 }
 
 // offline lets cmd accept and ignore the client flags, so that a script can pass them to every command.

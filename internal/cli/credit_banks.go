@@ -30,7 +30,7 @@ func (s *session) adviseOnBanks(stated *statedPolicy) {
 			progress(s.cmd, "%v is a bank of the account, so every desk still credits it. To end that, remove it with 'noterelay account propose'.", sender)
 		case !stops && account.IsFormerBank(sender):
 			progress(s.cmd, "%v was removed from the account's banks, so no desk credits it.", sender)
-		case !stops && !account.IsBank(sender) && len(account.Partitions) > 1:
+		case !stops && !account.IsBank(sender) && len(account.Desks()) > 1:
 			progress(s.cmd, "%v is not a bank of the account, so it can spend again what other desks pay it. To end that, add it with 'noterelay account propose'.", sender)
 		}
 	}

@@ -35,9 +35,11 @@ func devUpCommand(dir *string) *cobra.Command {
 		Short: "Create a local network, or start the one in the folder",
 		Long: `Create a local network, or start the one in the folder, and return once it serves.
 
-Each node is a process on a free loopback port, and runs until 'dev down'. The
-folder gets network.toml, token, treasury.toml, auditor.key, desks/0.key and so
-on, and nodes.json. A stopped network can be copied elsewhere and started there.
+Each node is a process on a free loopback port, and runs until 'dev down'. So does
+the host of the tellers. The folder gets network.toml, token, treasury.toml, auditor.key,
+bank.key, desks/0.key and so on, tellers/, and nodes.json.
+
+A stopped network can be copied elsewhere and started there.
 The copy has the same id, so give its clients a --state of their own.`,
 		Example: `  noterelay dev up --dir net
   export NOTERELAY_NETWORK=$PWD/net/network.toml NOTERELAY_TOKEN=$PWD/net/token`,
@@ -53,13 +55,14 @@ The copy has the same id, so give its clients a --state of their own.`,
 			}
 			progress(cmd, "The desks' key files say \"credit-from: anyone\", so any sender can add to their balances. Wallets credit only what the desks pay.")
 			return emit(cmd, map[string]any{"dir": local.Dir, "network": local.NetworkFile(), "token": local.TokenFile(), "account": local.AccountFile()},
-				fmt.Sprintf("The network is up. Operators: %d. Desks: %d. To use it:\n  export %s=%q %s=%q",
-					local.Shape.Operators, local.Shape.Desks, networkVariable, local.NetworkFile(), tokenVariable, local.TokenFile()))
+				fmt.Sprintf("The network is up. Operators: %d. Desks: %d. Tellers: %d. To use it:\n  export %s=%q %s=%q",
+					local.Shape.Operators, local.Shape.Desks, local.Shape.Tellers, networkVariable, local.NetworkFile(), tokenVariable, local.TokenFile()))
 		},
 	}
 	cmd.Flags().IntVar(&shape.Operators, "operators", shape.Operators, "operators in a new network")
 	cmd.Flags().IntVar(&shape.NodesPerOperator, "nodes-per-operator", shape.NodesPerOperator, "nodes that each of them runs")
 	cmd.Flags().IntVar(&shape.Desks, "desks", shape.Desks, "desks in its treasury")
+	cmd.Flags().IntVar(&shape.Tellers, "tellers", shape.Tellers, "tellers in its treasury; with 0 it cannot pay wallets")
 	cmd.Flags().IntVar(&shape.Shards, "shards", shape.Shards, "slices of its address space")
 	cmd.Flags().Uint32Var(&shape.HotWindowS, "hot-window-s", 0, "`seconds` after which its history goes to the archives (default an hour)")
 	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for it to serve")
@@ -82,7 +85,7 @@ func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape dev
 		return nil, err
 	}
 	for name, has := range map[string]int{"operators": local.Shape.Operators, "nodes-per-operator": local.Shape.NodesPerOperator,
-		"desks": local.Shape.Desks, "shards": local.Shape.Shards, "hot-window-s": int(local.Shape.HotWindowS)} {
+		"desks": local.Shape.Desks, "tellers": local.Shape.Tellers, "shards": local.Shape.Shards, "hot-window-s": int(local.Shape.HotWindowS)} {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() != strconv.Itoa(has) {
 			return nil, badInput(fmt.Errorf("the network in %s was created with --%s %d: drop the flag, or use another folder", dir, name, has))
 		}
@@ -142,14 +145,14 @@ func checkIndex(flag string, index, count int) error {
 func devDownCommand(dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:     "down --dir FOLDER",
-		Short:   "Stop every node, and keep the data",
+		Short:   "Stop every node and the tellers, and keep the data",
 		Example: "  noterelay dev down --dir net",
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			local, err := openLocal(*dir)
 			if err != nil {
 				return err
 			}
-			if err := local.Stop(cmd.Context(), local.Nodes()...); err != nil {
+			if err := local.Stop(cmd.Context(), local.Processes()...); err != nil {
 				return err
 			}
 			return emit(cmd, map[string]any{"dir": local.Dir, "running": 0}, "The network is stopped. Its data stays in "+local.Dir)

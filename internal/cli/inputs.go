@@ -51,11 +51,13 @@ func (in input[T]) nameIf(path string) string {
 	return in.name
 }
 
+const aFolder = "a folder"
+
 // identify says what is at path, or returns "".
 func identify(path string) string {
 	info, err := os.Stat(path)
 	if err == nil && info.IsDir() {
-		return "a folder"
+		return aFolder
 	} else if err != nil || !info.Mode().IsRegular() { // a pipe cannot be read again
 		return ""
 	}

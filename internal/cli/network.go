@@ -75,22 +75,31 @@ order of the cards does not matter, so each founder can run it and compare the i
 func networkTrustCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trust --account FILE",
-		Short: "Name an account in the network file, so that wallets credit its desks' payments",
-		Long: `Add an account to the network file's trusted_accounts. A wallet that uses the file then
-credits what that account's desks pay it. The network keeps its id. Give the new file to
-wallets, and to the operators, whose wallet page reads it when their nodes start.`,
+		Short: "Name an account in the network file, so that wallets use its money",
+		Long: `Add an account to the network file's trusted_accounts, and list its tellers. A wallet that
+uses the file can then see and spend what that account pays it. The network keeps its id. Give the
+new file to wallets, and to the operators, whose wallet page reads it when their nodes start.
+
+If a change of members added the tellers, give a member's --key, which asks the operators for them.`,
 		Example: "  noterelay network trust --network network.toml --account treasury.toml",
 	}
-	accountFile, loadNetwork := cmd.Flags().String("account", "", "the account's `file` (required)"), addNetworkFlag(cmd)
+	accountFile, flags := cmd.Flags().String("account", "", "the account's `file` (required)"), addClientFlags(cmd)
+	cmd.Flags().String("key", "", "the key `file` of one of the account's members, if it was founded without tellers")
 	require(cmd, "account")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		network, networkErr := loadNetwork()
+		network, networkErr := loadFrom(networkInput, flags.network, "network", networkVariable)
 		account, accountErr := accountInput.read(*accountFile)
 		if err := errors.Join(networkErr, flagError("account", accountErr)); err != nil {
 			return err
 		}
-		if id := account.ID(network); !slices.Contains(network.Trusted, id) {
-			network.Trusted = append(network.Trusted, id)
+		tellers, err := latestTellers(cmd, flags, account)
+		if err != nil {
+			return err
+		}
+		id := account.ID(network)
+		network.Trust(id, tellers)
+		if len(network.Tellers[id]) == 0 {
+			progress(cmd, "No tellers are listed, so wallets cannot use this account's money. Once a change of members has added them, repeat this with a member's --key.")
 		}
 		return rewriteNetwork(cmd, network)
 	}
@@ -127,8 +136,14 @@ func emitNetwork(cmd *cobra.Command, network *format.Network) error {
 	for _, h := range network.Handovers() {
 		text += fmt.Sprintf("\nHandover %d gave seat %d to %s.", h.Generation, h.Seat, printable(h.Holder.Name))
 	}
+	tellers := map[format.Hash][]format.Address{}
 	for _, account := range network.Trusted {
 		text += fmt.Sprintf("\nWallets credit the desks of account %v", account)
+		tellers[account] = append([]format.Address{}, network.Tellers[account]...)
+		for _, teller := range tellers[account] {
+			text += fmt.Sprintf("\n  teller %v", teller)
+		}
 	}
-	return emit(cmd, map[string]any{"id": network.ID, "trusted_accounts": append([]format.Hash{}, network.Trusted...), "name": network.Name, "shards": network.Shards, "operators": operators, "handovers": network.Generation()}, text)
+	return emit(cmd, map[string]any{"id": network.ID, "trusted_accounts": append([]format.Hash{}, network.Trusted...), "tellers": tellers,
+		"name": network.Name, "shards": network.Shards, "operators": operators, "handovers": network.Generation()}, text)
 }

@@ -124,6 +124,10 @@ func (s *session) protectNewDesk(options *client.WriterOptions) error {
 	if err != nil || head.Number > 0 {
 		return err
 	}
+	options.Recovery, err = files.NamedRecovery(s.cmd.Flag("key").Value.String())
+	if err != nil || options.Recovery != (client.Address{}) { // a teller's was made with its card
+		return err
+	}
 	path, _ := s.cmd.Flags().GetString(recoveryFlag) // "" for a command without the flag
 	path = cmp.Or(path, files.RecoveryBeside(s.cmd.Flag("key").Value.String()))
 	recovery, err := s.recoveryIn(path)
@@ -143,8 +147,7 @@ func (s *session) warnIfUnprotected(log *slog.Logger) {
 }
 
 func deskRecoverCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "recover --recovery FILE --out FILE",
+	return asRecovery(&cobra.Command{
 		Short: "Replace a desk's stolen or lost key",
 		Long: `Stop every earlier key of a desk for good, and write a new one with the same address.
 What the earlier keys have paid stands. The chain forgets whom it credits, since a
@@ -153,7 +156,12 @@ If the desk has signed the treasury's directory, sign that again with the new ke
 
 If the command fails, repeat it.`,
 		Example: "  noterelay desk recover --recovery fx.recovery --out fx-2.key",
-	}
+	}, "Give --credit-from at the desk's next start. If it has signed the directory, sign that again.")
+}
+
+// asRecovery makes cmd replace a member's key, and then say what to do next.
+func asRecovery(cmd *cobra.Command, next string) *cobra.Command {
+	cmd.Use = "recover --recovery FILE --out FILE"
 	path := cmd.Flags().String(recoveryFlag, "", "the recovery key's `file` (required)")
 	require(cmd, recoveryFlag)
 	newFile := addNewFileFlag(cmd, "key")
@@ -173,6 +181,6 @@ If the command fails, repeat it.`,
 			return fmt.Errorf("%w\nThe old key is stopped. Repeat this command with another --out", err)
 		}
 		return emit(cmd, map[string]any{"address": key.Address(), "generation": key.Custody().Generation},
-			fmt.Sprintf("Earlier keys of %v are stopped. Its key is now in %s.\nGive --credit-from at the desk's next start. If it has signed the directory, sign that again.", key.Address(), printable(out)))
+			fmt.Sprintf("Earlier keys of %v are stopped. Its key is now in %s.\n%s", key.Address(), printable(out), next))
 	})
 }

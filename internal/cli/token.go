@@ -43,10 +43,18 @@ and added to ` + issuedName + ` beside the configuration.`,
 	}
 	out := cmd.Flags().String("out", "", "the token `file` to create (required)")
 	rate := cmd.Flags().Uint32("rate", 1000, "the notes and other requests a second that each node allows it")
+	tellers := cmd.Flags().Uint8("tellers", 0, "give it the rate that a host of this many tellers needs")
+	cmd.MarkFlagsMutuallyExclusive("rate", "tellers")
 	life := cmd.Flags().Duration("for", 0, "how long it lasts, such as 720h (default: until it is revoked)")
 	cmd.Flags().String("address", "", "bind it to this `address`, so that it works only with that key")
 	require(cmd, "out")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("tellers") {
+			if *tellers < 1 || *tellers > format.MaxTellers {
+				return flagError("tellers", fmt.Errorf("give 1 to %d", format.MaxTellers))
+			}
+			*rate = tellerRate * uint32(*tellers)
+		}
 		if *rate == 0 {
 			return flagError("rate", errors.New("give at least 1"))
 		}

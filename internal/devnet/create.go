@@ -38,7 +38,8 @@ func Create(ctx context.Context, dir string, shape Shape, options Options) (*Net
 		return nil, err
 	}
 	defer unlock()
-	made := []string{n.NetworkFile(), n.TokenFile(), n.AccountFile(), n.AuditorKeyFile(),
+	made := []string{n.NetworkFile(), n.TokenFile(), n.AccountFile(), n.AuditorKeyFile(), n.BankKeyFile(),
+		n.TellerHost().Dir, files.RecoveryFolder(n.TellerHost().Dir),
 		n.path("desks"), n.path("operators"), n.path(listingName), n.path(shapeName), n.path(boundName)}
 	for _, path := range made {
 		if _, err := os.Lstat(path); err == nil {
@@ -94,11 +95,13 @@ func (n *Net) createOperators() (_ *format.Network, err error) {
 }
 
 func (n *Net) createTreasury() error {
-	auditor, err := newKey(n.AuditorKeyFile())
-	if err != nil {
+	auditor, auditorErr := newKey(n.AuditorKeyFile())
+	bank, bankErr := newKey(n.BankKeyFile())
+	tellers, err := files.EnsureTellerKeys(n.TellerHost().Dir, n.Shape.Tellers)
+	if err := errors.Join(auditorErr, bankErr, err); err != nil {
 		return err
 	}
-	account := &format.Account{Name: "treasury", Auditors: []format.Address{auditor.Address()}}
+	account := &format.Account{Name: "treasury", Auditors: []format.Address{auditor.Address()}, Banks: []format.Address{bank.Address()}}
 	for desk := range n.Shape.Desks {
 		key, err := newKey(n.DeskKeyFile(desk))
 		if err != nil {
@@ -106,6 +109,7 @@ func (n *Net) createTreasury() error {
 		}
 		account.Partitions = append(account.Partitions, key.Address())
 	}
+	account.Partitions, account.Tellers.Addresses = append(account.Partitions, tellers...), tellers
 	return files.WriteAccount(n.AccountFile(), account)
 }
 
@@ -115,7 +119,7 @@ func (n *Net) createConfigs() error {
 		config := nodeconf.File{
 			Network: "../../../network.toml", Key: "../operator.key", Index: uint32(node.Index),
 			Listen: nodeconf.Endpoint{Address: "127.0.0.1:1"}, // until assignPorts
-			Data:   dataName, PIDFile: pidName, SharesMachine: !n.Shape.AsDeployed, HotWindowS: n.Shape.HotWindowS,
+			Data:   dataName, PIDFile: filepath.Base(node.pidFile()), SharesMachine: !n.Shape.AsDeployed, HotWindowS: n.Shape.HotWindowS,
 		}
 		if n.Shape.Disposable {
 			config.Runtime = "runtime"

@@ -1,7 +1,8 @@
 // Package devnet runs a whole network on this machine: each node is a process
 // of its own on a loopback port, and everything is kept in one folder.
 //
-//	network.toml  token  treasury.toml  auditor.key  desks/0.key  desks/0.recovery ...
+//	network.toml  token  treasury.toml  auditor.key  bank.key  desks/0.key  desks/0.recovery ...
+//	tellers/{0.key, ..., host.log, host.pid, state/}  tellers.recovery/
 //	nodes.json    the nodes, with their pids and data folders
 //	devnet.json   the Shape; written last, so it marks a finished folder
 //	operators/0/operator.key
@@ -41,6 +42,7 @@ type Shape struct {
 	Operators        int    `json:"operators"`
 	NodesPerOperator int    `json:"nodes_per_operator"`
 	Desks            int    `json:"desks"`
+	Tellers          int    `json:"tellers"`
 	Shards           int    `json:"shards"`
 	AsDeployed       bool   `json:"as_deployed,omitempty"`  // each node takes its memory as if it had the machine to itself
 	HotWindowS       uint32 `json:"hot_window_s,omitempty"` // the nodes' setting
@@ -48,21 +50,24 @@ type Shape struct {
 }
 
 // DefaultShape returns the shape that `dev up` creates without flags.
-func DefaultShape() Shape { return Shape{Operators: 5, NodesPerOperator: 1, Desks: 60, Shards: 1024} }
+func DefaultShape() Shape {
+	return Shape{Operators: 5, NodesPerOperator: 1, Desks: 60, Tellers: format.DefaultTellers, Shards: 1024}
+}
 
 // Check checks the shape's limits.
 func (s Shape) Check() error {
-	within := func(what string, count, most int) error {
-		if count < 1 || count > most {
-			return fmt.Errorf("ask for 1 to %d %s, not %d", most, what, count)
+	within := func(what string, count, least, most int) error {
+		if count < least || count > most {
+			return fmt.Errorf("ask for %d to %d %s, not %d", least, most, what, count)
 		}
 		return nil
 	}
 	return errors.Join(
-		within("operators", s.Operators, format.MaxOperators),
-		within("nodes per operator", s.NodesPerOperator, MaxNodesPerOperator),
-		within("desks", s.Desks, format.MaxPartitions),
-		within("shards", s.Shards, format.MaxShards))
+		within("operators", s.Operators, 1, format.MaxOperators),
+		within("nodes per operator", s.NodesPerOperator, 1, MaxNodesPerOperator),
+		within("desks", s.Desks, 1, format.MaxPartitions-s.Tellers),
+		within("tellers", s.Tellers, 0, format.MaxTellers),
+		within("shards", s.Shards, 1, format.MaxShards))
 }
 
 // Options says how this process starts nodes. The zero value is ready to use.
@@ -77,6 +82,8 @@ type Options struct {
 	CPUs [][]int
 	// Detached nodes outlive this process. Others die with it.
 	Detached bool
+	// OwnTellers says that the caller runs the tellers, so that Up starts no host.
+	OwnTellers bool
 }
 
 // A Net is a local network's folder.
@@ -127,11 +134,14 @@ func (n *Net) NetworkFile() string { return n.path("network.toml") }
 // TokenFile is the path of an access token whose rate is as good as unlimited.
 func (n *Net) TokenFile() string { return n.path("token") }
 
-// AccountFile is the path of the treasury's descriptor, which lists all the desks.
+// AccountFile is the path of the treasury's descriptor, which lists the desks, and then the tellers.
 func (n *Net) AccountFile() string { return n.path("treasury.toml") }
 
 // AuditorKeyFile is the path of the key of the treasury's auditor.
 func (n *Net) AuditorKeyFile() string { return n.path("auditor.key") }
+
+// BankKeyFile is the path of the key of the treasury's bank.
+func (n *Net) BankKeyFile() string { return n.path("bank.key") }
 
 // DeskKeyFile is the path of a desk's key.
 func (n *Net) DeskKeyFile(desk int) string { return n.path("desks", strconv.Itoa(desk)+".key") }

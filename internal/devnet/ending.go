@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"syscall"
@@ -37,7 +36,7 @@ func (n Node) ending() (bool, error) {
 	if toldToEnd(pid) {
 		return true, nil
 	}
-	lasting, err := nodeconf.LastingHolder(filepath.Join(n.Dir, pidName))
+	lasting, err := nodeconf.LastingHolder(n.pidFile())
 	return lasting == 0, err
 }
 

@@ -14,11 +14,7 @@ import (
 	"noterelay.example/noterelay/internal/node/nodeconf"
 )
 
-// The names inside a node's folder.
-const (
-	dataName = "data"
-	pidName  = "node.pid"
-)
+const dataName = "data"
 
 // A Node is one process of a local network, running or not.
 type Node struct {
@@ -26,7 +22,21 @@ type Node struct {
 	Dir             string // holds its configuration, log and data folder
 }
 
-func (n Node) String() string { return fmt.Sprintf("node %d of operator %d", n.Index, n.Operator) }
+func (n Node) String() string {
+	if n.Operator == noOperator {
+		return "the tellers' host"
+	}
+	return fmt.Sprintf("node %d of operator %d", n.Index, n.Operator)
+}
+
+func (n Node) file(extension string) string {
+	if n.Operator == noOperator {
+		return filepath.Join(n.Dir, "host"+extension)
+	}
+	return filepath.Join(n.Dir, "node"+extension)
+}
+
+func (n Node) pidFile() string { return n.file(".pid") }
 
 // ConfigFile is the path of the node's configuration.
 func (n Node) ConfigFile() string { return filepath.Join(n.Dir, "node.toml") }
@@ -37,11 +47,11 @@ func (n Node) DataDir() string { return filepath.Join(n.Dir, dataName) }
 func (n Node) retired() bool { return errors.Is(cluster.CheckRetired(n.DataDir()), cluster.ErrRetired) }
 
 // LogFile is the path of the node's output, over all its starts.
-func (n Node) LogFile() string { return filepath.Join(n.Dir, "node.log") }
+func (n Node) LogFile() string { return n.file(".log") }
 
 // PID returns the id of the node's process, or 0 if it is not running.
 // A copy of a running network's folder has no running nodes.
-func (n Node) PID() (int, error) { return nodeconf.Holder(filepath.Join(n.Dir, pidName)) }
+func (n Node) PID() (int, error) { return nodeconf.Holder(n.pidFile()) }
 
 // Node returns one node. Both numbers count from 0, and must be within the network's Shape.
 func (n *Net) Node(operator, index int) Node {

@@ -45,6 +45,10 @@ func (n *Net) start(ctx context.Context, nodes []Node) error {
 	if err := n.claimPorts(ctx, nodes); err != nil {
 		return err
 	}
+	return n.spawnAll(ctx, nodes)
+}
+
+func (n *Net) spawnAll(ctx context.Context, nodes []Node) error {
 	exits := map[Node]<-chan error{}
 	for _, node := range nodes {
 		pid, err := node.PID()
@@ -95,8 +99,8 @@ func (n *Net) Stop(ctx context.Context, nodes ...Node) error {
 	})
 }
 
-// Close kills every node, and leaves the folder.
-func (n *Net) Close() error { return n.Kill(context.Background(), n.Nodes()...) }
+// Close kills every process, and leaves the folder.
+func (n *Net) Close() error { return n.Kill(context.Background(), n.Processes()...) }
 
 func (n *Net) end(ctx context.Context, signal syscall.Signal, nodes []Node) error {
 	running, err := Running(nodes)
@@ -117,7 +121,7 @@ func (n *Net) spawn(node Node) (<-chan error, error) {
 		return nil, err
 	}
 	defer func() { _ = log.Close() }()
-	cmd := n.options.Command(node)
+	cmd := n.command(node)
 	cmd.Stdout, cmd.Stderr = log, log
 	// In a group of its own, a node does not get the terminal's Ctrl-C. Only one that outlives the terminal
 	// gets a session: Linux shares CPU between sessions, and a thousand of them would starve the load.
@@ -140,7 +144,7 @@ func (n *Net) spawn(node Node) (<-chan error, error) {
 
 func (n *Net) startPinned(cmd *exec.Cmd, operator int) error {
 	cores, sharers := runtime.NumCPU(), n.Shape.Operators*n.Shape.NodesPerOperator
-	if operator < len(n.options.CPUs) && len(n.options.CPUs[operator]) > 0 {
+	if operator != noOperator && operator < len(n.options.CPUs) && len(n.options.CPUs[operator]) > 0 {
 		cpus := n.options.CPUs[operator]
 		if err := pinThread(cpus); err != nil {
 			return fmt.Errorf("pin to CPUs %v: %w", cpus, err)

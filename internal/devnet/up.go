@@ -15,7 +15,9 @@ import (
 	"noterelay.example/noterelay/internal/pause"
 )
 
-// Up starts every node that has not retired, waits until all operators vote, and binds the desks if that is yet to do.
+const joinPatience = time.Minute
+
+// Up starts every node that has not retired, waits until all operators vote, binds the desks if that is yet to do, and starts the tellers.
 func (n *Net) Up(ctx context.Context) error {
 	if err := errors.Join(n.creditAnyone(), n.trustTreasury(), n.Start(ctx, slices.DeleteFunc(n.Nodes(), Node.retired)...)); err != nil {
 		return err
@@ -23,7 +25,10 @@ func (n *Net) Up(ctx context.Context) error {
 	if err := n.WaitServing(ctx); err != nil {
 		return err
 	}
-	return n.BindDesks(ctx)
+	if err := n.BindDesks(ctx); err != nil {
+		return err
+	}
+	return n.StartTellers(ctx)
 }
 
 // creditAnyone lets any wallet fund the desks, whose money is for play. It also reaches the keys of an older folder.
@@ -46,7 +51,7 @@ func (n *Net) trustTreasury() error {
 	if err != nil {
 		return err
 	}
-	network.Trusted = []client.Hash{account.ID(network)}
+	network.Trust(account.ID(network), account.Tellers.Addresses)
 	return files.WriteNetwork(n.NetworkFile(), network)
 }
 
@@ -98,7 +103,7 @@ func (n *Net) BindDesks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c, err := n.Client(client.Options{Timeout: time.Minute})
+	c, err := n.Client(client.Options{Timeout: joinPatience})
 	if err != nil {
 		return err
 	}

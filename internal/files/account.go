@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,21 +58,34 @@ const (
 	RoleDesk    = "desk"
 	RoleAuditor = "auditor"
 	RoleBank    = "bank"
+	RoleTeller  = "teller"
 )
 
 // CheckRole returns an error unless a card may have this role.
 func CheckRole(role string) error {
-	if !slices.Contains([]string{RoleDesk, RoleAuditor, RoleBank}, role) {
-		return fmt.Errorf("the role is %.40q, and must be %q, %q or %q", role, RoleDesk, RoleAuditor, RoleBank)
+	if !slices.Contains([]string{RoleDesk, RoleAuditor, RoleBank, RoleTeller}, role) {
+		return fmt.Errorf("the role is %.40q, and must be %q, %q, %q or %q", role, RoleDesk, RoleTeller, RoleAuditor, RoleBank)
 	}
 	return nil
 }
 
-// A Member is the public card of a desk, an auditor or a bank.
+// A Member is the public card of a desk, an auditor, a bank, or some tellers.
 type Member struct {
-	Role    string         `toml:"role" json:"role"`
-	Name    string         `toml:"name" json:"name"`
-	Address format.Address `toml:"address" json:"address"`
+	Role    string           `toml:"role" json:"role"`
+	Name    string           `toml:"name" json:"name"`
+	Address format.Address   `toml:"address,omitempty" json:"address,omitzero"`
+	Tellers []format.Address `toml:"tellers,multiline,omitempty" json:"tellers,omitempty"` // in place of Address
+}
+
+// Each returns a Member for each key on the card.
+func (m Member) Each() (members []Member) {
+	if m.Role != RoleTeller {
+		return []Member{m}
+	}
+	for _, teller := range m.Tellers {
+		members = append(members, Member{Role: m.Role, Name: m.Name, Address: teller})
+	}
+	return members
 }
 
 // ReadMember reads a card.
@@ -83,14 +97,22 @@ func ReadMember(path string) (m Member, err error) {
 	if err := CheckRole(m.Role); err != nil {
 		return m, s.blame("role", err)
 	}
+	if ofTellers := m.Role == RoleTeller; ofTellers != (len(m.Tellers) > 0) || ofTellers != (m.Address == format.Address{}) {
+		return m, s.blame("role", errors.New(`a teller's card needs "tellers", and any other an "address": get a whole copy of the file`))
+	}
 	return m, nil
 }
 
 // CreateMember creates a card. It never overwrites a file: the error is then fs.ErrExist.
 func CreateMember(path string, m Member) error {
-	text, err := toml.Marshal(m)
+	var card any = m
+	if m.Role == RoleTeller { // the encoder would write a zero address
+		card = map[string]any{"role": m.Role, "name": m.Name, "tellers": m.Tellers}
+	}
+	var text bytes.Buffer
+	err := toml.NewEncoder(&text).SetArraysMultiline(true).Encode(card)
 	if err != nil {
 		return err
 	}
-	return Create(path, append([]byte("# A public card for a noterelay account. It holds no secret.\n"), text...), 0o644)
+	return Create(path, append([]byte("# A public card for a noterelay account. It holds no secret.\n"), text.Bytes()...), 0o644)
 }

@@ -45,7 +45,7 @@ const creditMark = "# credit-from:"
 var (
 	creditLine = regexp.MustCompile(`(?i)^#\s*credit[\s_-]*from\s*[:=](.*)`)
 	// A comment is taken for a slip if it names someone, or has the shape of a setting.
-	addressLine = regexp.MustCompile(`(?i)^#\s*address:`)
+	addressLine = regexp.MustCompile(`(?i)^#\s*(address|recovery):`)
 	likeCredit  = regexp.MustCompile(`(?i)\bnr[a-z2-7]{50,}|credit[\s_-]*(from|form)|[:=]\s*(anyone|none)$`)
 )
 

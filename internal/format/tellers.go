@@ -16,6 +16,9 @@ import (
 // MaxTellers is the most in one account.
 const MaxTellers = 64
 
+// DefaultTellers is how many the commands make unless they are told.
+const DefaultTellers = 8
+
 // DefaultClaimPeriod is the ClaimPeriod of an account that states none.
 const DefaultClaimPeriod = 7 * 24 * time.Hour
 
@@ -53,6 +56,19 @@ func (a *Account) deskCount() int { return len(a.Partitions) - len(a.Tellers.Add
 // AddTellers gives an account that has none its tellers, which join it.
 func (r *Roster) AddTellers(tellers ...Address) {
 	r.Joined, r.Tellers.Addresses = append(r.Joined, tellers...), slices.Clone(tellers)
+}
+
+// Trust has wallets use an account's money. With no tellers given, any that are listed stay.
+func (n *Network) Trust(account Hash, tellers []Address) {
+	if !slices.Contains(n.Trusted, account) {
+		n.Trusted = append(n.Trusted, account)
+	}
+	if n.Tellers == nil {
+		n.Tellers = map[Hash][]Address{}
+	}
+	if len(tellers) > 0 {
+		n.Tellers[account] = tellers
+	}
 }
 
 // CheckTellers checks a list of tellers by itself.

@@ -1,22 +1,28 @@
 // Package teller keeps one chain's writer running on any of several hosts. Each host is a standby until the
 // chain stalls, and is one again once it is fenced. So hosts need no roles, and no word of each other.
 //
-// No command uses it yet. What the active host books is up to client.Writer.
+// What the active host books is up to client.Writer.
 package teller
 
 import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/clientcore/standby"
+	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/pause"
 )
 
-// prepareEvery is how far behind a standby's state may fall, and so how much a takeover must read.
-const prepareEvery = 250 * time.Millisecond
+const (
+	// prepareEvery is how far behind a standby's state may fall, and so how much a takeover must read.
+	prepareEvery = 250 * time.Millisecond
+	// checkEvery is how often the active host looks at its own chain, for its Status.
+	checkEvery = time.Second
+)
 
 // A Host is one machine's part in one teller.
 type Host struct {
@@ -27,15 +33,60 @@ type Host struct {
 	OnActive func(*client.Writer)
 	// OnStandby, if set, is told when it follows the chain: at the start with nil, and then with what ended its turn.
 	OnStandby func(cause error)
+
+	mu      sync.Mutex
+	status  Status
+	writer  *client.Writer
+	crashed bool
+}
+
+// A Status is what a host last knew.
+type Status struct {
+	Active, Ended bool
+	Heard         time.Time // from a majority; zero until the host has caught up with the chain
+	Head          uint64
+	Stalled       time.Duration // that head has stood still beside a waiting note
+}
+
+// Status may be called at any time.
+func (h *Host) Status() (status Status) {
+	h.locked(func() { status = h.status })
+	return status
+}
+
+func (h *Host) locked(do func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	do()
+}
+
+// Crash ends Run as a kill would, for tests: nothing more is stored or sent.
+func (h *Host) Crash() {
+	var w *client.Writer
+	h.locked(func() { h.crashed, w = true, h.writer })
+	if w != nil {
+		w.Crash()
+	}
+}
+
+// Lasts reports whether an error needs a person, as a replaced key or a revoked token does. A host outwaits any other.
+func Lasts(err error) bool {
+	problem, _ := errors.AsType[*client.Problem](err)
+	return problem != nil && problem.Reason == wire.Denied || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrClosed)
 }
 
 // Run returns when ctx ends, or with an error that no other try could mend.
 func (h *Host) Run(ctx context.Context) error {
-	watch := standby.New(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	defer h.locked(func() { h.status.Ended = true })
+	var watch *standby.Watch
 	for cause := error(nil); ; watch.Lost(time.Now()) {
-		w, err := h.Client.OpenWriter(ctx, h.Key, h.Options)
+		w, err := h.open(ctx)
 		if err != nil {
 			return err
+		}
+		if watch == nil {
+			watch = standby.New(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+			watch.Wrote(w.State().Number)
 		}
 		if h.OnStandby != nil {
 			h.OnStandby(cause)
@@ -48,41 +99,70 @@ func (h *Host) Run(ctx context.Context) error {
 		if stopped != nil && !errors.Is(stopped, client.ErrFenced) {
 			return stopped
 		}
-		if errors.Is(cause, client.ErrInvalid) {
+		if Lasts(cause) {
 			return cause
 		}
 	}
 }
 
+func (h *Host) open(ctx context.Context) (*client.Writer, error) {
+	w, err := h.Client.OpenWriter(ctx, h.Key, h.Options)
+	if err != nil {
+		return nil, err
+	}
+	var crashed bool
+	h.locked(func() { h.writer, crashed = w, h.crashed })
+	if crashed {
+		w.Crash()
+	}
+	return w, nil
+}
+
 // takeTurn stands by, and then writes for as long as it can.
 func (h *Host) takeTurn(ctx context.Context, w *client.Writer, watch *standby.Watch) error {
-	following, stop := context.WithCancel(ctx)
-	prepared := make(chan struct{})
-	go func() {
-		defer close(prepared)
-		for ; following.Err() == nil; pause.For(following, prepareEvery) {
-			_, _ = w.Prepare(following) // the claim reads what this misses, and reports what lasts
-		}
-	}()
-	for ctx.Err() == nil && !watch.Saw(h.look(ctx, watch)) {
-		pause.For(ctx, standby.LookEvery)
-	}
-	stop()
-	<-prepared
-	if err := errors.Join(ctx.Err(), w.Err()); err != nil {
+	if err := h.standBy(ctx, w, watch); err != nil {
 		return err
 	}
 	if err := w.Claim(ctx); err != nil {
 		return err
 	}
+	h.locked(func() { h.status.Active = true })
+	defer h.locked(func() { h.status.Active = false })
 	if h.OnActive != nil {
 		h.OnActive(w)
 	}
+	defer repeat(ctx, checkEvery, func(ctx context.Context) { _, _ = h.look(ctx, watch) })() // Follow meets any error that lasts
 	return w.Follow(ctx)
 }
 
-// look reads the mailbox only while the head stands still, so a busy teller's standby opens no notes.
-func (h *Host) look(ctx context.Context, watch *standby.Watch) standby.Look {
+// standBy follows the chain, and returns nil when it is time to take over.
+func (h *Host) standBy(ctx context.Context, w *client.Writer, watch *standby.Watch) error {
+	prepare := func(ctx context.Context) { _, _ = w.Prepare(ctx) } // the claim reads what this misses, and reports what lasts
+	// A host that is far behind would make a short stall a long one.
+	prepare(ctx)
+	defer repeat(ctx, prepareEvery, prepare)()
+	for ; ; pause.For(ctx, standby.LookEvery) {
+		due, err := h.look(ctx, watch)
+		if err := errors.Join(err, ctx.Err(), w.Err()); due || err != nil {
+			return err
+		}
+	}
+}
+
+// repeat calls do in the background, after each pause, until stop.
+func repeat(ctx context.Context, every time.Duration, do func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for pause.For(ctx, every) {
+			do(ctx)
+		}
+	})
+	return func() { cancel(); running.Wait() }
+}
+
+// look reports whether to take over. It reads the mailbox only while the head stands still, so a busy teller's standby opens no notes.
+func (h *Host) look(ctx context.Context, watch *standby.Watch) (due bool, lasting error) {
 	look := standby.Look{Began: time.Now()}
 	head, err := h.Client.Head(ctx, h.Key, h.Key.Address())
 	if err == nil && !watch.Moved(head.Number) {
@@ -91,6 +171,17 @@ func (h *Host) look(ctx context.Context, watch *standby.Watch) standby.Look {
 			break
 		}
 	}
+	if ctx.Err() != nil {
+		return false, ctx.Err()
+	}
 	look.Head, look.Failed, look.Ended = head.Number, err != nil, time.Now()
-	return look
+	due = watch.Saw(look)
+	if err == nil {
+		h.locked(func() {
+			h.status.Heard, h.status.Head, h.status.Stalled = look.Ended, look.Head, watch.Stalled(look.Ended)
+		})
+	} else if Lasts(err) {
+		return false, err
+	}
+	return due, nil
 }

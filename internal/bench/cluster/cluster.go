@@ -96,7 +96,7 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 	c.meter.usage.Declined = map[string]int{}
 	shape := devnet.DefaultShape()
 	shape.Operators, shape.NodesPerOperator, shape.Desks, shape.Disposable = w.Operators, w.NodesPerOperator, w.Desks, true
-	shape.HotWindowS = uint32(w.HotWindowS)
+	shape.HotWindowS, shape.Tellers = uint32(w.HotWindowS), 0
 	shape.AsDeployed = w.Operators*w.NodesPerOperator <= mostDeployed
 	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs, Command: c.command}
 	var err error

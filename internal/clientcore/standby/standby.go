@@ -47,6 +47,8 @@ type Watch struct {
 	graceTo time.Time
 	blind   bool // the last look failed
 
+	wrote *uint64 // the head as this host left it, until a look has been answered
+
 	doublings int
 	troubleAt time.Time // of the last doubling, or stall that was too long for a healthy host
 }
@@ -54,11 +56,27 @@ type Watch struct {
 // New returns the watch of a host that has just started.
 func New(random *rand.Rand) *Watch { return &Watch{random: random} }
 
+// Wrote tells a new watch the last transition that this host wrote, or 0. If that is still the head, no other host is at work, so it need not wait.
+func (w *Watch) Wrote(head uint64) { w.wrote = &head }
+
+// Stalled returns for how long the head has stood still beside a waiting note.
+func (w *Watch) Stalled(now time.Time) time.Duration {
+	if w.stalled.IsZero() {
+		return 0
+	}
+	return now.Sub(w.stalled)
+}
+
 // Moved reports whether a head is a later one than the last that it saw.
 func (w *Watch) Moved(head uint64) bool { return head > w.head }
 
 // Saw takes in a look, and reports whether to take over now.
 func (w *Watch) Saw(look Look) bool {
+	if wrote := w.wrote; wrote != nil && !look.Failed {
+		if w.wrote = nil; look.Head == *wrote {
+			return true
+		}
+	}
 	w.forgive(look.Ended)
 	took, wasBlind := look.Ended.Sub(look.Began), w.blind
 	w.blind = look.Failed || took > patience
