@@ -118,7 +118,7 @@ func (s *session) tellerHost(key files.TellerKey, account *client.Account, log *
 		return nil, flagError("key", fmt.Errorf("%s is not the key of one of this account's tellers. If a change of members adds it, apply that first", key.Path))
 	}
 	state, err = filepath.Abs(state)
-	return &teller.Host{Client: s.Client, Key: s.key, Options: client.WriterOptions{State: state, Account: account, Recovery: key.Recovery, Credit: new(client.Policy)}}, err
+	return &teller.Host{Client: s.Client, Key: s.key, Options: client.WriterOptions{State: state, Account: account, Recovery: key.Recovery}}, err
 }
 
 func tellerRecoverCommand() *cobra.Command {

@@ -97,8 +97,13 @@ func ReadMember(path string) (m Member, err error) {
 	if err := CheckRole(m.Role); err != nil {
 		return m, s.blame("role", err)
 	}
-	if ofTellers := m.Role == RoleTeller; ofTellers != (len(m.Tellers) > 0) || ofTellers != (m.Address == format.Address{}) {
-		return m, s.blame("role", errors.New(`a teller's card needs "tellers", and any other an "address": get a whole copy of the file`))
+	switch ofTellers, hasAddress := m.Role == RoleTeller, m.Address != (format.Address{}); {
+	case ofTellers && len(m.Tellers) == 0:
+		return m, s.blame("", errors.New(`"tellers" is missing`))
+	case !ofTellers && !hasAddress:
+		return m, s.blame("", errors.New(`"address" is missing`))
+	case hasAddress && len(m.Tellers) > 0:
+		return m, s.blame("tellers", errors.New(`a card has "tellers" or an "address", and not both`))
 	}
 	return m, nil
 }
