@@ -39,8 +39,8 @@ Each node is a process on a free loopback port, and runs until 'dev down'. So do
 the host of the tellers. The folder gets network.toml, token, treasury.toml, auditor.key,
 bank.key, desks/0.key and so on, tellers/, and nodes.json.
 
-A stopped network can be copied elsewhere and started there.
-The copy has the same id, so give its clients a --state of their own.`,
+A stopped network can be copied elsewhere and started there. The copy has the same id,
+so give its clients a --state of their own. A folder of an earlier release gets tellers too.`,
 		Example: `  noterelay dev up --dir net
   export NOTERELAY_NETWORK=$PWD/net/network.toml NOTERELAY_TOKEN=$PWD/net/token`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -50,7 +50,7 @@ The copy has the same id, so give its clients a --state of their own.`,
 			if err != nil {
 				return err
 			}
-			if err := local.Up(ctx); err != nil {
+			if err := local.UpWithTellers(ctx, shape.Tellers); err != nil {
 				return fmt.Errorf("%w\nNodes that started are left running: stop them with 'noterelay dev down --dir %s'", err, *dir)
 			}
 			progress(cmd, "The desks' key files say \"credit-from: anyone\", so any sender can add to their balances. Wallets credit only what the desks pay.")
@@ -70,11 +70,11 @@ The copy has the same id, so give its clients a --state of their own.`,
 }
 
 func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape devnet.Shape) (*devnet.Net, error) {
+	if err := shape.Check(); err != nil {
+		return nil, badInput(err)
+	}
 	local, err := openLocal(dir)
 	if errors.Is(err, devnet.ErrNoNetwork) {
-		if err := shape.Check(); err != nil {
-			return nil, badInput(err)
-		}
 		progress(cmd, "Creating a network in %s", dir)
 		local, err = devnet.Create(ctx, dir, shape, detached)
 		if errors.Is(err, devnet.ErrOccupied) {
@@ -86,7 +86,7 @@ func openOrCreate(ctx context.Context, cmd *cobra.Command, dir string, shape dev
 	}
 	for name, has := range map[string]int{"operators": local.Shape.Operators, "nodes-per-operator": local.Shape.NodesPerOperator,
 		"desks": local.Shape.Desks, "tellers": local.Shape.Tellers, "shards": local.Shape.Shards, "hot-window-s": int(local.Shape.HotWindowS)} {
-		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() != strconv.Itoa(has) {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() != strconv.Itoa(has) && (name != "tellers" || !local.Older) {
 			return nil, badInput(fmt.Errorf("the network in %s was created with --%s %d: drop the flag, or use another folder", dir, name, has))
 		}
 	}

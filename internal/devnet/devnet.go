@@ -90,6 +90,7 @@ type Options struct {
 type Net struct {
 	Dir   string // absolute
 	Shape Shape
+	Older bool // a release without tellers made it
 
 	options Options
 }
@@ -106,9 +107,11 @@ func Open(dir string, options Options) (*Net, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(json.Unmarshal(text, &n.Shape), n.Shape.Check()); err != nil {
+	var stated struct{ Tellers *int }
+	if err := errors.Join(json.Unmarshal(text, &n.Shape), json.Unmarshal(text, &stated), n.Shape.Check()); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", n.path(shapeName), err)
 	}
+	n.Older = stated.Tellers == nil
 	return n, nil
 }
 

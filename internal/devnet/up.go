@@ -51,8 +51,7 @@ func (n *Net) trustTreasury() error {
 	if err != nil {
 		return err
 	}
-	network.Trust(account.ID(network), account.Tellers.Addresses)
-	return files.WriteNetwork(n.NetworkFile(), network)
+	return n.listTellers(account, account.Tellers.Addresses)
 }
 
 // Client returns a new client of the network. Call it after Start, which may change the ports.

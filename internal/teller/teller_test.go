@@ -1,4 +1,4 @@
-package teller
+package teller_test
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/teller"
 	"noterelay.example/noterelay/internal/testnet"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -53,7 +54,7 @@ func (s *site) connect() *client.Client {
 func (s *site) start() *host {
 	ctx, cancel := context.WithCancel(context.Background())
 	h, ended := new(host), make(chan error, 1)
-	run := Host{
+	run := teller.Host{
 		Client: s.connect(), Key: s.key, Options: s.options,
 		OnActive: func(w *client.Writer) { s.active <- &host{h.stop, w} },
 		OnStandby: func(cause error) {
@@ -157,7 +158,7 @@ func TestHostsOutlastAnOutageOfTheOperators(t *testing.T) {
 func TestAHostThatCanNeverWriteEnds(t *testing.T) {
 	s := newSite(t)
 	s.options.Recovery = client.Address{}
-	host := Host{Client: s.client, Key: s.key, Options: s.options}
+	host := teller.Host{Client: s.client, Key: s.key, Options: s.options}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if err := host.Run(ctx); !errors.Is(err, client.ErrInvalid) {
