@@ -60,26 +60,40 @@ func (d *Draft) recallForWallet(note *Note, r *slip.Recall) Verdict {
 	return verdict
 }
 
-// undoCredit sends an unclaimed credit back to the member that it came from. That member asks, or else the payee turns it down.
-func (d *Draft) undoCredit(note *Note, r *slip.Recall, asker *format.Address) Verdict {
+// creditOf returns the unclaimed credit that a recall names, or why there is none.
+func (d *Draft) creditOf(r *slip.Recall) (credit unclaimed, _ slip.Reason) {
 	a := d.account(slip.WalletOf(r.Payee))
 	if !a.Funded {
-		return because(Read, slip.NoSuchCredit)
+		return credit, slip.NoSuchCredit
 	}
 	creditKey, undoneKey := creditKeys(r)
 	if undone, found := load[slip.Reason](d, undoneKey); found { // first, since the account may have opened since
-		return because(Read, max(undone, slip.Recalled))
+		return credit, max(undone, slip.Recalled)
 	}
 	if a.Holder != nil {
-		return because(Read, slip.Claimed)
+		return credit, slip.Claimed
 	}
 	credit, found := load[unclaimed](d, creditKey)
+	if !found || !d.facts.inRoster(credit.by) {
+		return credit, slip.NoSuchCredit
+	}
+	return credit, slip.None
+}
+
+// undoCredit sends an unclaimed credit back to the member that it came from. That member asks, or else the payee turns it down.
+func (d *Draft) undoCredit(note *Note, r *slip.Recall, asker *format.Address) Verdict {
+	credit, reason := d.creditOf(r)
+	if reason != slip.None {
+		return because(Read, reason)
+	}
+	a := d.account(slip.WalletOf(r.Payee))
+	_, undoneKey := creditKeys(r)
 	back := &slip.Return{
 		Treasury: d.facts.Treasury, By: credit.by, Why: slip.Why{Reason: slip.PayeeIsDesk},
 		Payment: slip.Payment{Payer: r.Payer, Payee: r.Payee, Ref: r.Ref, Asset: credit.asset, Amount: credit.amount},
 	}
 	switch {
-	case !found || !d.facts.inRoster(credit.by) || asker != nil && *asker != credit.by:
+	case asker != nil && *asker != credit.by:
 		return because(Read, slip.NoSuchCredit)
 	case asker != nil && d.facts.Now < credit.until:
 		return because(Read, slip.TooSoon)

@@ -98,13 +98,19 @@ func (d *Draft) admit(from format.Address) (*account, slip.Reason) {
 		return nil, slip.Misrouted
 	}
 	a := d.account(slip.WalletOf(from))
-	if !a.Funded {
-		if d.Strangers >= d.facts.Strangers {
-			return nil, slip.Paced
-		}
-		d.Strangers++
+	if !a.Funded && !d.paceStranger() {
+		return nil, slip.Paced
 	}
 	return a, slip.None
+}
+
+// paceStranger spends one unit of the pace of strangers, if there is one.
+func (d *Draft) paceStranger() bool {
+	if d.Strangers >= d.facts.Strangers {
+		return false
+	}
+	d.Strangers++
+	return true
 }
 
 // order pays an order whole or refuses it, and answers each later try with that verdict.

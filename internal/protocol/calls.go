@@ -109,6 +109,8 @@ func (c *Core) authorize(call *wire.Call) (name [32]byte, problem *wire.Problem)
 	switch m := call.Body.(type) {
 	case *wire.Lookup:
 		return m.Mailbox, nil
+	case *wire.Await:
+		return m.Mailbox, nil
 	case *wire.Search:
 		return m.Address, nil
 	case *wire.AskStanding:
@@ -190,6 +192,8 @@ func (c *Core) route(s *host.Replica, name [32]byte, caller host.Caller, call *w
 	switch m := call.Body.(type) {
 	case *wire.Fetch:
 		c.reads.Fetch(s, caller, call.Sender, name, custody, m)
+	case *wire.Await:
+		c.awaits.Await(s, caller, m)
 	case *wire.ReadKept:
 		c.reads.Kept(s, caller, call.Sender, name, custody, m)
 	case *wire.Claim:

@@ -89,6 +89,7 @@ type Core struct {
 	chains   *chain.Chains
 	accounts *fold.Accounts
 	reads    *read.Reads
+	awaits   *read.Awaits
 	catchUp  *catchup.CatchUp
 	keeper   *tier.Keeper
 	siblings map[uint32]*sibling
@@ -135,6 +136,7 @@ func Start(cfg Config) (*Core, error) {
 	c.bounces = bounce.New(h, c.boxes, c.chains)
 	c.accounts = fold.New(h, c.chains, feeds)
 	c.reads = read.New(h, c.boxes, c.lanes, c.chains, c.accounts)
+	c.awaits = read.NewAwaits(c.reads)
 	c.catchUp = catchup.New(h, feeds, c.lanes, c.chains, c.accounts)
 	c.keeper = tier.New(h, c.chains, c.lanes)
 
@@ -154,6 +156,7 @@ func Start(cfg Config) (*Core, error) {
 
 func (c *Core) onArrival(mailbox format.Address) {
 	c.reads.OnArrival(mailbox)
+	c.awaits.OnArrival(mailbox)
 	if c.chains.Closed(mailbox) {
 		c.bounces.Wake(mailbox)
 	}

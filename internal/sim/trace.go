@@ -113,6 +113,8 @@ func describe(v reflect.Value) string {
 		return fmt.Sprintf("%x", uint64(x))
 	case format.Term:
 		return fmt.Sprintf("%d.%d", x.Counter, x.Operator)
+	case format.Ticket:
+		return fmt.Sprintf("%x", x[:])
 	case format.Note:
 		return oracle.Short(x.ID)
 	case format.Header:

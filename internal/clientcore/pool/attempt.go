@@ -85,7 +85,7 @@ func (a *Attempt) gate() *gate { return &a.conn.owner.gates[classOf(a.kind)] }
 
 // count adds to the load on the attempt's gate. A long poll that waits is no load.
 func (a *Attempt) count(n int) {
-	if a.kind != retry.LongPoll {
+	if a.kind.Held() == 0 {
 		a.conn.load[classOf(a.kind)] += n
 	}
 }
@@ -136,6 +136,9 @@ func notesIn(reply codec.Value) int {
 }
 
 func (a *Attempt) served() {
+	if a.kind == retry.Await { // which says nothing of how notes fare
+		return
+	}
 	p := a.conn.pool
 	a.gate().noteServed()
 	if a.kind == retry.Notes {
@@ -231,7 +234,7 @@ func (a *Attempt) judge(s retry.Situation) retry.Action {
 	return action
 }
 
-// longPollPing is how much silence makes a long poll ping its operator.
+// longPollPing is how much silence makes a long poll ping its operator. A request that is held for less does so sooner.
 const longPollPing = 400 * time.Millisecond
 
 // situation pings the operator of an attempt that is late, to tell a slow one from one that is gone.
@@ -245,9 +248,7 @@ func (a *Attempt) situation(age time.Duration) (retry.Situation, time.Duration) 
 		Unserved: min(age, p.since(a.gate().served)),
 	}
 	wait := o.pingAfter()
-	if a.kind == retry.LongPoll {
-		wait = max(wait, longPollPing)
-	}
+	wait = max(wait, min(a.kind.Held()/5, longPollPing))
 	if age < wait {
 		return s, wait - age
 	}

@@ -22,7 +22,7 @@ const (
 
 func classOf(kind retry.Kind) class {
 	switch kind {
-	case retry.Notes:
+	case retry.Notes, retry.Await:
 		return notesClass
 	case retry.Chain:
 		return chainClass

@@ -93,8 +93,8 @@ func (r *retrier) giveUp(cause error) {
 // timeLeft returns how long new attempts may still be made.
 func (r *retrier) timeLeft() time.Duration {
 	left := r.pool.Timeout - r.pool.since(r.began)
-	if r.kind == retry.LongPoll && len(r.open) > 0 {
-		left += wire.FetchWait
+	if len(r.open) > 0 {
+		left += r.kind.Held()
 	}
 	return left
 }
@@ -175,7 +175,7 @@ func (r *retrier) pursue() time.Duration {
 		_, wait = r.decide()
 		return wait
 	}
-	if r.kind == retry.LongPoll && action == retry.Wait {
+	if r.kind.Held() > 0 && action == retry.Wait {
 		return wait
 	}
 	// An old request looks up less often, or a backlog of them would take all the client's CPU.
@@ -232,7 +232,7 @@ func (r *retrier) launch(avoid set, needed bool) bool {
 		return false
 	}
 	g := &o.gates[classOf(r.kind)]
-	if g.passes() {
+	if g.passes() || r.kind == retry.Await { // which takes no part of a window
 		return r.send(o)
 	}
 	if needed {
@@ -271,7 +271,7 @@ func (r *retrier) hear(a *Attempt, answer Answer) {
 func (r *retrier) failed(operator int, cause error, action retry.Action) {
 	p := r.pool
 	r.cause = cause
-	if action == retry.Hold { // the gate keeps the time
+	if action == retry.Hold && r.kind != retry.Await { // the gate keeps the time
 		r.prefer = operator
 		return
 	}

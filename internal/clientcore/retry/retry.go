@@ -29,7 +29,19 @@ const (
 	Read                 // a fetch starts again from the front
 	LongPoll             // a read that the operator may hold for wire.FetchWait
 	History              // costs only the page
+	Await                // for the answer to a note, which the operator may hold for wire.AwaitFor
 )
+
+// Held returns how long an operator may hold a request of this kind on purpose.
+func (k Kind) Held() time.Duration {
+	switch k {
+	case LongPoll:
+		return wire.FetchWait
+	case Await:
+		return wire.AwaitFor
+	}
+	return 0
+}
 
 // KindOf returns the kind of a request's body.
 func KindOf(body codec.Value) Kind {
@@ -42,6 +54,8 @@ func KindOf(body codec.Value) Kind {
 		if body.From != wire.FromSnapshot { // that one is a wallet's, whose write follows it to the same operator
 			return History
 		}
+	case *wire.Await:
+		return Await
 	case *wire.Fetch:
 		if body.Wait {
 			return LongPoll
@@ -112,10 +126,7 @@ func afterFailure(s Situation) Action {
 }
 
 func whileUnanswered(s Situation) Action {
-	age := s.Age
-	if s.Kind == LongPoll {
-		age -= wire.FetchWait
-	}
+	age := s.Age - s.Kind.Held()
 	// Each further copy waits longer. If many operators seem to fail, they are more likely overloaded.
 	doubling := min(s.Earlier, 4)
 	stalled := max(stallAfter, min(6*s.Patience, s.Timeout/4))
@@ -124,7 +135,7 @@ func whileUnanswered(s Situation) Action {
 		return Leave // this adds no load, so it needs no budget
 	case age >= (wire.DoubtAfter+s.Patience)<<doubling:
 		return Leave // a running node would have answered by now
-	case s.Outdone && s.Kind != LongPoll && s.Earlier == 0 && age >= 2*Noticeable:
+	case s.Outdone && s.Kind.Held() == 0 && s.Earlier == 0 && age >= 2*Noticeable:
 		return Leave // only what was on its way moves, so this needs no budget either
 	case s.Kind == Chain, s.Busy:
 		return Wait

@@ -94,3 +94,17 @@ func (d *Denial) Code(c *codec.Coder) {
 }
 
 func (*Denial) fits(output bool) bool { return output }
+
+// A Question asks the payee's home what a Recall would come to. The answer is a Denial under the Ref Asked, so it passes for no recall's.
+type Question struct {
+	Recall
+	Asked Ref
+}
+
+// Code implements codec.Value.
+func (q *Question) Code(c *codec.Coder) {
+	q.Recall.Code(c)
+	q.Asked.Code(c)
+}
+
+func (*Question) fits(output bool) bool { return !output }

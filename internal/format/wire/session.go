@@ -104,7 +104,7 @@ type Request struct {
 var requestBodies = codec.NewUnion(map[uint8]codec.Value{
 	1: &Ping{}, 2: &Send{}, 3: &Fetch{}, 4: &Claim{}, 5: &Submit{},
 	6: &ReadChain{}, 7: &ReadRoot{}, 8: &Lookup{}, 9: &Status{}, 10: &ReadKept{}, 11: &Follow{}, 12: &AskStanding{},
-	13: &Search{}, 20: &Close{},
+	13: &Search{}, 14: &Await{}, 20: &Close{},
 })
 
 // Code implements codec.Value.

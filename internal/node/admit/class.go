@@ -66,6 +66,8 @@ func PriceOf(body codec.Value) Price {
 		p.Class, p.Units = Send, len(m.Notes)
 		p.Cost = time.Duration(1+len(m.Notes)) * noteCost
 		p.Bytes += format.SizeOf(m.Notes)
+	case *wire.Await: // it comes with an order, and must not give way where that does not
+		p.Class, p.Cost, p.Units = Send, noteCost, 0
 	case *wire.Submit:
 		p.Class = Transition
 		p.Cost += signatureCost + time.Duration(len(m.Transition.Outputs))*outputCost + time.Duration(len(m.Transition.Consumed))*consumedCost

@@ -113,7 +113,9 @@ func (c *Call) Answered(by *Replica, reply codec.Value) {
 	case *wire.Claimed:
 		c.claimed(m)
 	case *wire.Page:
-		c.page(m)
+		if _, fetch := c.body.(*wire.Fetch); fetch {
+			c.page(m)
+		}
 	case *wire.KeptPage:
 		c.keptPage(m)
 	case *wire.History:

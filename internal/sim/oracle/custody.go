@@ -52,7 +52,8 @@ func (c *Call) checkCustody(reply codec.Value) {
 	case *wire.History:
 		served = len(m.Changes) > 0 && m.Stretch.Certificate.Partition == c.key
 	case *wire.Page:
-		served = len(m.Runs) > 0 && c.body.(*wire.Fetch).Cursor == wire.Cursor{}
+		fetch, keyed := c.body.(*wire.Fetch)
+		served = keyed && len(m.Runs) > 0 && fetch.Cursor == wire.Cursor{}
 	}
 	if served && c.outdated {
 		Fail("wrong key served", "an outdated key of %s got a %T", Short(c.key), reply)

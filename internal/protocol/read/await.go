@@ -1,0 +1,131 @@
+package read
+
+import (
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/protocol/host"
+	"noterelay.example/noterelay/internal/protocol/mailbox"
+)
+
+const (
+	// An Await looks back for one to two times this long. That covers its admission and a change of operator, and seldom reaches the disk.
+	lookBack = 400 * time.Millisecond
+	// Anyone may name a desk's mailbox, so it reads only this much of what has arrived.
+	lookBytes = 64 << 10
+	// It bounds the work that one arrival causes. Further calls just wait out their time.
+	maxAwaiting = 128
+)
+
+// Awaits is the calls that wait for an output with their ticket.
+type Awaits struct {
+	*Reads
+	open map[format.Address][]*await
+
+	recent, next uint64 // the arrivals from which an Await looks now, and will after turnsAt
+	turnsAt      time.Duration
+}
+
+type await struct {
+	wire.Await
+	caller host.Caller
+	unseen uint64 // the first arrival that it has not looked at
+	read   int    // bytes
+	ended  bool
+}
+
+// NewAwaits returns the awaits of a node.
+func NewAwaits(rs *Reads) *Awaits { return &Awaits{Reads: rs, open: map[format.Address][]*await{}} }
+
+// Await replies with the outputs that bear a ticket, once there is one.
+func (as *Awaits) Await(s *host.Replica, caller host.Caller, m *wire.Await) {
+	as.turn(as.boxes.Arrived())
+	a := &await{Await: *m, caller: caller, unseen: as.recent}
+	if as.boxes.Usage(a.Mailbox).End <= a.unseen { // as for most
+		as.park(a)
+		return
+	}
+	as.boxes.WhenWarm(a.Mailbox, a.unseen, func() {
+		as.inTurn(s, caller, func() {
+			as.boxes.Scan(a.Mailbox, a.unseen, as.boxes.Arrived(), func(r *mailbox.Stored) bool {
+				a.read += r.Size()
+				return !as.offer(a, &r.Run) && a.read < lookBytes
+			})
+			as.built += a.read
+			as.park(a)
+		})
+	})
+}
+
+// turn moves on the arrivals that count as recent. It is called before each that it is told of.
+func (as *Awaits) turn(arrived uint64) {
+	switch late := as.h.Now - as.turnsAt; {
+	case late < 0:
+		return
+	case late >= lookBack || as.turnsAt == 0:
+		as.next = arrived
+	}
+	as.recent, as.next, as.turnsAt = as.next, arrived, as.h.Now+lookBack
+}
+
+// offer answers a call with a run's outputs that bear its ticket, and reports whether there were any.
+func (as *Awaits) offer(a *await, r *format.Run) bool {
+	found := format.Run{Position: r.Position}
+	for i := range r.Notes {
+		if r.Notes[i].Bears(a.Ticket) {
+			found.Notes = append(found.Notes, r.Notes[i])
+		}
+	}
+	if found.Notes != nil {
+		as.end(a, found)
+	}
+	return a.ended
+}
+
+// end need not wait for the disk: an output's transition is committed, whatever becomes of this copy.
+func (as *Awaits) end(a *await, runs ...format.Run) {
+	a.ended = true
+	as.h.ReplyNow(a.caller, &wire.Page{Runs: runs})
+}
+
+func (as *Awaits) park(a *await) {
+	if a.ended {
+		return
+	}
+	if open := as.open[a.Mailbox]; len(open) < maxAwaiting {
+		as.open[a.Mailbox] = append(open, a)
+	}
+	as.h.After(wire.AwaitFor, func() {
+		if !a.ended {
+			as.end(a)
+			as.dropEnded(a.Mailbox)
+		}
+	})
+}
+
+func (as *Awaits) dropEnded(mailbox format.Address) {
+	if open := slices.DeleteFunc(as.open[mailbox], func(a *await) bool { return a.ended }); len(open) > 0 {
+		as.open[mailbox] = open
+	} else {
+		delete(as.open, mailbox)
+	}
+}
+
+// OnArrival answers the calls that wait for the run which a mailbox has just had.
+func (as *Awaits) OnArrival(to format.Address) {
+	last := as.boxes.Arrived() - 1
+	as.turn(last)
+	open := as.open[to]
+	if open == nil {
+		return
+	}
+	as.boxes.Scan(to, last, last+1, func(r *mailbox.Stored) bool {
+		for _, a := range open {
+			as.offer(a, &r.Run)
+		}
+		return false
+	})
+	as.dropEnded(to)
+}

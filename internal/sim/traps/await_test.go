@@ -1,0 +1,44 @@
+package traps
+
+import (
+	"testing"
+	"time"
+
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/sim"
+	"noterelay.example/noterelay/internal/sim/scene"
+)
+
+func TestAnAwaitGetsOnlyTheRecentOutputWithItsTicket(t *testing.T) {
+	s := scene.New(t, sim.Config{})
+	teller, wallet, anyone := s.Writer(), s.Writer(), s.NewClient(s.NewKey())
+	s.Claim(s.N[0], teller)
+	await := func(n *sim.Node, note *format.Note) *sim.Call {
+		return anyone.Call(n, &wire.Await{Mailbox: wallet.Address, Ticket: format.Ticket(note.Sealed[format.TicketAt:])})
+	}
+	want := func(what string, call *sim.Call, notes ...format.Note) {
+		t.Helper()
+		runs := scene.Reply[*wire.Page](s, call).Runs
+		if len(runs) != len(notes) || len(runs) > 0 && (len(runs[0].Notes) != 1 || runs[0].Notes[0].ID != notes[0].ID) {
+			t.Fatalf("a wrong await: %s got %+v", what, runs)
+		}
+	}
+	paying := teller.Next(nil, wallet.Address, wallet.Address)
+	for i := range paying.Outputs {
+		out := &paying.Outputs[i]
+		out.Sealed = append(make([]byte, format.TicketAt), 1, 2, 3, byte(i))
+		out.Identify(s.Net)
+	}
+	paying.Sign(s.Net, teller.Key)
+	verdict, direct := paying.Outputs[1], s.NewNote(wallet.Address, 64)
+
+	early, forDirect := await(s.N[3], &verdict), await(s.N[3], &direct)
+	s.Await(s.Offer(s.N[0], direct))
+	s.Commit(s.N[0], teller, paying)
+	want("one that came before its output", early, verdict)
+	want("one that came just after it", await(s.N[3], &verdict), verdict)
+	want("one for a direct note", forDirect)
+	s.Run(time.Second)
+	want("one for an old output", await(s.N[3], &verdict))
+}
