@@ -8,22 +8,45 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// A State is a partition's balances after transition Number.
+// A State is a key's balances after transition Number. Writer.State has only what the chain itself holds.
+// From Balance and Collect, a wallet's Balances include its Accounts, as its last advices tell them.
 type State struct {
-	Number   uint64   `json:"number"`
-	Balances Balances `json:"balances"`
+	Number   uint64    `json:"number"`
+	Balances Balances  `json:"balances"`
+	Accounts []Holding `json:"accounts,omitempty"`
+	Dues     []Due     `json:"-"` // on their way from desks that have yet to sweep, and not in Balances
 }
 
-// Balance reads key's committed state from the operators. It does not disturb a running writer.
+// A Holding is a wallet's account in one treasury.
+type Holding struct {
+	Treasury Hash     `json:"treasury"`
+	Balances Balances `json:"balances"`
+	Open     bool     `json:"open"` // until then a payer can recall its credit. It stays false only if the teller has not answered.
+
+	stale bool
+}
+
+// Balance reads what key has from the operators, and opens a wallet's accounts. It makes no transition, and does not disturb a running writer.
 func (c *Client) Balance(ctx context.Context, key Key) (State, error) {
 	e, err := c.rebuild(ctx, key, 0, nil)
 	if err != nil {
 		return State{}, err
 	}
-	return State{e.Number, e.Balances}, nil
+	if e.Account != (Hash{}) || len(c.treasuries()) == 0 {
+		return State{Number: e.Number, Balances: e.Balances}, nil
+	}
+	w := wallet{client: c, key: key, purse: newPurse()}
+	state, advices, err := w.survey(ctx, skimBytes, e.Number)
+	for i := range advices {
+		if a := advices[i].Advice; a != nil && (a.Event == slip.Paid || a.Event == slip.TakenBack) {
+			_ = state.Balances.Credit(a.Asset, 0) // to list what was just spent, if there is room
+		}
+	}
+	return state, err
 }
 
 // Disclose opens the sub-root of key's leaf in root, for an auditor.

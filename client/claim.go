@@ -57,16 +57,11 @@ func (w *Writer) peek(c *writer.CatchUp) (enough bool) {
 	if err != nil || len(page.Changes) == 0 {
 		return err == nil && page.Head == 0
 	}
-	last := len(page.Changes) - 1
-	first, head := page.Stretch.Headers[0].Number, &page.Stretch.Headers[last]
-	e, err := openHead(w.client.net, w.key, head, page.Changes[last])
-	if err != nil || head.Number < page.Head || head.Account != (Hash{}) || first != max(e.snapshot, 1) {
+	e := w.client.headOfSnapshot(w.key, page)
+	if e == nil {
 		return false
 	}
-	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
-	if e.replay(w.client.net, w.key, pages, nil) != nil {
-		return false
-	}
+	first, head := page.Stretch.Headers[0].Number, &e.Header
 	var l legacy
 	w.book.reachFor(w.client.net, head)
 	gap := w.book.register.SkipTo(first) < first-1 // Prepare has read a part meanwhile
@@ -75,6 +70,23 @@ func (w *Writer) peek(c *writer.CatchUp) (enough bool) {
 	}
 	c.Head, c.Foreign, c.Found = head.Number, true, &recovered{events: []*Event{e}}
 	return true
+}
+
+// headOfSnapshot returns the last transition of a wallet's chain, or nil unless a page has all from its last snapshot on.
+func (c *Client) headOfSnapshot(key Key, page *wire.History) *Event {
+	if len(page.Changes) == 0 {
+		return nil
+	}
+	last := len(page.Changes) - 1
+	first, head := page.Stretch.Headers[0].Number, &page.Stretch.Headers[last]
+	e, err := openHead(c.net, key, head, page.Changes[last])
+	if err != nil || head.Number < page.Head || head.Account != (Hash{}) || first != max(e.snapshot, 1) {
+		return nil
+	}
+	if e.replay(c.net, key, func(yield func(*wire.History, error) bool) { yield(page, nil) }, nil) != nil {
+		return nil
+	}
+	return e
 }
 
 func (w *Writer) mustBind() bool { return w.account.Load() != nil && w.tip().Number == 0 }

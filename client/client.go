@@ -6,7 +6,8 @@
 //
 //   - A sender opens an [Outbox], and calls [Outbox.Send].
 //   - A desk or a wallet opens a [Writer]. [Writer.Follow] consumes notes,
-//     [Writer.Pay] pays them, and [Writer.Watch] reports what committed.
+//     [Writer.Pay] pays them, and [Writer.Watch] reports what committed. A wallet
+//     needs only [Writer.Pay] and [Writer.Collect].
 //   - An auditor calls [Client.Root] and [Client.Audit].
 //
 // Every write ends in one of three ways: [Saved], [Refused] or [InDoubt]. Repeat
@@ -54,6 +55,8 @@ type Options struct {
 	// OnSent, if set, is called each time that a request with new notes, direct or paid, has been written to
 	// a connection. A test can close the client there, to lose the answer. It must not block.
 	OnSent func()
+	// OnPosted, if set, is told how the write of each note ended that the library sent to a teller. It must not block.
+	OnPosted func(Posted)
 	// Now replaces the wall clock that dates a Writer's transitions and payments, for tests.
 	Now func() time.Time
 	// Dial replaces the TCP dialer. TLS runs on top of it.
@@ -67,7 +70,9 @@ type Client struct {
 	via  bool
 	now  func() time.Time
 
-	wrote atomic.Bool
+	onPosted func(Posted)
+	answers  lastAnswers
+	wrote    atomic.Bool
 
 	mu    sync.Mutex
 	roots map[Hash][]Leaf // of the highest root returned, by account
@@ -103,7 +108,7 @@ func New(network *Network, token Token, options Options) (*Client, error) {
 		Network: network, Operators: link.Spread(operators, options.Holder),
 		Timeout: cmp.Or(options.Timeout, defaultTimeout), ResendEvery: options.ResendEvery, Resends: options.Resends, OnBusy: options.OnBusy,
 	}
-	c := &Client{net: network, via: len(options.Via) > 0, now: options.Now}
+	c := &Client{net: network, via: len(options.Via) > 0, now: options.Now, onPosted: options.OnPosted}
 	if c.now == nil {
 		c.now = time.Now
 	}

@@ -205,7 +205,7 @@ func (e *Event) consumed() []NoteID {
 // State returns the last committed state that the writer knows.
 func (w *Writer) State() State {
 	head, _ := w.book.head()
-	return State{head.Number, slices.Clone(head.Balances)}
+	return State{Number: head.Number, Balances: slices.Clone(head.Balances)}
 }
 
 // Events yields the committed events after transition number after, and ends at the last.

@@ -26,7 +26,7 @@ func (o *Outbox) NewID(p Payment) string {
 	return keyed.DrawBoundID(o.client.net, o.key.Signer(), time.Now(), p.fingerprint(o.client.net))
 }
 
-// NewPayID draws an idempotency key for Writer.Pay, which then needs one write and not two. Outbox.Send turns it down.
+// NewPayID draws an idempotency key for Writer.Pay. Outbox.Send turns it down. For a wallet, Writer.NewID saves a read and a write.
 func NewPayID() string { return keyed.DrawPayID() }
 
 func refusedVoid() Result { return refusedBefore(NoteID{}, "the write that drew this id was refused") }
@@ -38,7 +38,7 @@ func isSendID(id string) bool {
 
 // An idRecord is the last record on an idempotency key's side chain.
 type idRecord struct {
-	keyed.Record
+	keyed.Binding
 	header *Header
 	ours   bool // the call that returned it put it there
 }
@@ -51,7 +51,7 @@ var errRecordHidden = errors.New("the idempotency key has a record, which an ope
 // readRecord returns the last record on a side chain, or nil.
 func (c *Client) readRecord(ctx context.Context, side Key) (record *idRecord, err error) {
 	record = new(idRecord)
-	record.header, err = c.readSide(ctx, side, &record.Record)
+	record.header, err = c.readSide(ctx, side, &record.Binding)
 	if err != nil || record.header.Number == 0 {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (c *Client) findRecord(ctx context.Context, key Key, id string) (*idRecord,
 
 // putRecord puts a record on a side chain unless that has one, and returns the last that stands.
 func (c *Client) putRecord(ctx context.Context, side Key, record *keyed.Record) (*idRecord, error) {
-	return c.appendRecord(ctx, c.appendSide, side, &Header{}, record)
+	return c.appendRecord(ctx, c.appendSide, side, &Header{}, &keyed.Binding{Record: *record})
 }
 
 // decide puts a second record after the first unless there is one, and returns the one that stands.
@@ -77,10 +77,10 @@ func (c *Client) decide(ctx context.Context, side Key, last *idRecord, second *k
 	if last.decided() {
 		return last, nil
 	}
-	return c.appendRecord(ctx, c.appendSide, side, last.header, second)
+	return c.appendRecord(ctx, c.appendSide, side, last.header, &keyed.Binding{Record: *second})
 }
 
-func (c *Client) appendRecord(ctx context.Context, write appender, side Key, after *Header, record *keyed.Record) (*idRecord, error) {
+func (c *Client) appendRecord(ctx context.Context, write appender, side Key, after *Header, record *keyed.Binding) (*idRecord, error) {
 	won, err := write(ctx, side, after, record)
 	if err != nil {
 		return nil, err

@@ -132,6 +132,7 @@ var errStartsOver = fmt.Errorf("%w: %w: no operator gets further in the mailbox"
 // that cannot be opened, or that a replaced key has signed, have Discarded set. An error ends the sequence.
 func (c *Client) Inbox(ctx context.Context, key Key) iter.Seq2[Incoming, error] {
 	return func(yield func(Incoming, error) bool) {
+		c.awaitOwnAnswers(ctx, key.Address())
 		box := mailbox{pool: c.pool, key: key, operator: link.None}
 		defer box.close()
 		opener := lazyOpener(c.net, key)

@@ -61,7 +61,7 @@ func (c *Client) shareIDs(ctx context.Context, desk Key, earlier bool) (*idRecor
 	if earlier {
 		shared.To = desk.Address()
 	}
-	all, err := c.appendRecord(ctx, c.appendControl, side, &Header{}, shared) // a recovery waits for it
+	all, err := c.appendRecord(ctx, c.appendControl, side, &Header{}, &keyed.Binding{Record: *shared}) // a recovery waits for it
 	if err == nil && keepsAllIDs(all) {
 		return c.decide(ctx, side, all, shared)
 	}

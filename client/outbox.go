@@ -106,7 +106,7 @@ func (o *Outbox) send(ctx context.Context, id string, p Payment, fresh bool) (Re
 	if keyed.IsVoid(id) {
 		return refusedVoid().pair()
 	}
-	if keyed.IsPayID(id) {
+	if keyed.IsForPayment(id) {
 		return refused(NoteID{}, usedOtherwise(id, true)).pair()
 	}
 	return o.alone(ctx, id, func(l *letter, err error) Result {

@@ -34,21 +34,22 @@ var (
 	ErrRefused = errors.New("refused")
 	ErrInDoubt = errors.New("in doubt")
 
-	ErrInvalid     = errors.New("invalid input")
-	ErrKeyReused   = writer.ErrKeyReused
-	ErrUnknownKey  = errors.New("no note was sent under this idempotency key")
-	ErrOverdraft   = ledger.ErrOverdraft
-	ErrFenced      = writer.ErrFenced
-	ErrAstray      = writer.ErrAstray // operators have lost a transition that the state folder has, so use a new folder
-	ErrAudit       = errors.New("the audit failed")
-	ErrEmptyRoot   = errors.New("the root is empty, so nothing was checked")
-	ErrTrimmed     = errors.New("the event log was trimmed past that transition")
-	ErrUnhandled   = errors.New("unhandled notes fill the room that operators keep for them, so further notes wait in the mailbox")
-	ErrUnreachable = link.ErrUnreachable
-	ErrBusy        = link.ErrBusy // the operators, or this writer, are up and have no room just now
-	ErrLocked      = statestore.ErrLocked
-	ErrDamaged     = statestore.ErrDamaged
-	ErrClosed      = link.ErrClosed
+	ErrInvalid      = errors.New("invalid input")
+	ErrKeyReused    = writer.ErrKeyReused
+	ErrUnknownKey   = errors.New("no note was sent under this idempotency key")
+	ErrOverdraft    = ledger.ErrOverdraft
+	ErrFenced       = writer.ErrFenced
+	ErrAstray       = writer.ErrAstray // operators have lost a transition that the state folder has, so use a new folder
+	ErrAudit        = errors.New("the audit failed")
+	ErrEmptyRoot    = errors.New("the root is empty, so nothing was checked")
+	ErrTrimmed      = errors.New("the event log was trimmed past that transition")
+	ErrUnhandled    = errors.New("unhandled notes fill the room that operators keep for them, so further notes wait in the mailbox")
+	ErrTellerSilent = errors.New("the teller has not answered")
+	ErrUnreachable  = link.ErrUnreachable
+	ErrBusy         = link.ErrBusy // the operators, or this writer, are up and have no room just now
+	ErrLocked       = statestore.ErrLocked
+	ErrDamaged      = statestore.ErrDamaged
+	ErrClosed       = link.ErrClosed
 )
 
 // A Result is the end of one note's or payment's write.

@@ -19,8 +19,11 @@ import (
 // neither paid nor refused is InDoubt. The error is the Result's. Bad input is ErrInvalid or ErrKeyReused.
 // A new id is invalid if it has anything that cannot be seen, such as a carriage return or a space at its end.
 // A repeat reads the chain, and is InDoubt with ErrAstray if that has lost what the folder has. In an outage it is InDoubt too.
-// No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewPayID.
+// No Outbox of the key sends money under the same id. For a wallet that costs a second write, unless the id is from NewID.
 // A writer with 131,072 payments or 64 MiB of memos open takes no more, and answers ErrBusy at once.
+//
+// A wallet pays from its account by an order, and waits for its teller's verdict. That makes no transition, and works
+// although the writer is fenced. The Result then has the Advice, no Number, and a NoteID that only stands for its Ref.
 func (w *Writer) Pay(ctx context.Context, id string, p Payment) (Result, error) {
 	results := make(chan Result, 1)
 	if ctx.Err() == nil {
@@ -53,9 +56,14 @@ func (w *Writer) checkPayment(p Payment) error {
 
 // submit gives the state machine a batch, which is most often of one payment.
 func (w *Writer) submit(batch []Outgoing, done func(Result)) {
-	if isMisspelt(batch[0].ID) {
+	switch id := batch[0].ID; {
+	case len(batch) > 1 && keyed.NamesSource(id):
+		done(keyReused(id))
+	case len(batch) == 1 && (keyed.NamesSource(id) || w.mayOrder() && !keyed.IsVoid(id) && !isSendID(id)):
+		w.payAsWallet(id, batch[0].Payment, done)
+	case isMisspelt(id):
 		go w.submitIfUsed(batch, done)
-	} else {
+	default:
 		w.enqueue(batch, done)
 	}
 }
@@ -72,6 +80,9 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 	}
 	if next.ID != "" {
 		next.Terms = termsOf(w.client.net, batch)
+	}
+	if next.Reserved && w.mayOrder() && keyed.IsPayID(next.ID) && !w.wallet.copy().desk { // another device may bind it to an account
+		next.Reserved = false
 	}
 	for i := range batch {
 		batch[i].Ref = refOf(w.client.net, w.refs(), next.ID, i)
@@ -96,7 +107,7 @@ func (w *Writer) enqueue(batch []Outgoing, done func(Result)) {
 func newPayment(batch []Outgoing) *writer.Payment {
 	first := &batch[0]
 	p := &writer.Payment{Content: batch, ID: first.ID, To: first.To, Bytes: len(first.Memo), NoteID: first.NoteID}
-	p.Reserved = p.ID == "" || keyed.IsPayID(p.ID)
+	p.Reserved = p.ID == "" || keyed.IsForPayment(p.ID)
 	p.Fixed = strings.HasPrefix(p.ID, carryIDPrefix)
 	for _, out := range batch[1:] {
 		p.AlsoTo = append(p.AlsoTo, out.To)

@@ -41,16 +41,17 @@ func (c *Client) post(notes []Note, again bool, done func(int, Result)) (abort f
 	if len(notes) > 0 && c.checkNotes(notes) != nil {
 		return c.postGood(notes, again, done)
 	}
-	return c.pool.Post(notes, again, func(i int, v pool.Verdict) {
-		switch id := notes[i].ID; {
-		case v.Err == nil:
-			done(i, Result{Outcome: Saved, NoteID: id, Receipt: v.Receipt})
-		case v.Doubt:
-			done(i, inDoubt(id, v.Err))
-		default:
-			done(i, refused(id, v.Err))
-		}
-	})
+	return c.pool.Post(notes, again, func(i int, v pool.Verdict) { done(i, resultOfPost(notes[i].ID, v)) })
+}
+
+func resultOfPost(id NoteID, v pool.Verdict) Result {
+	switch {
+	case v.Err == nil:
+		return Result{Outcome: Saved, NoteID: id, Receipt: v.Receipt}
+	case v.Doubt:
+		return inDoubt(id, v.Err)
+	}
+	return refused(id, v.Err)
 }
 
 // postGood refuses the malformed notes, for which a node would drop the whole connection, and posts the rest.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"noterelay.example/noterelay/internal/format/wire"
@@ -19,13 +20,21 @@ const postponeFor = 10 * time.Second
 // Receive consumes the notes that wait now, and returns once that is committed.
 // If Follow is running, that pauses meanwhile. It returns ErrUnhandled if some must wait for the bookmark.
 // If some must wait for an answer about their senders, it consumes the others and returns that outage.
+// A wallet first opens its accounts, as Collect does.
 func (w *Writer) Receive(ctx context.Context) error {
+	w.openAccounts(ctx, glance{earlier: w.client.net.Trusted}) // it cannot tell what waits
+	w.client.awaitOwnAnswers(ctx, w.key.Address())
 	return w.turns.take(ctx, func() error { return w.receive(ctx, false) })
 }
 
 // Follow consumes notes as they arrive, through any outage, until ctx ends or the writer stops.
 // A second Follow of one writer returns ErrInvalid at once.
 func (w *Writer) Follow(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var opening sync.WaitGroup
+	defer opening.Wait()
+	defer cancel()
+	opening.Go(func() { w.keepAccountsOpen(ctx) })
 	return w.turns.follow(ctx, func(ctx context.Context) error { return w.receive(ctx, true) })
 }
 

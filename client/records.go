@@ -92,7 +92,7 @@ func (r *Records) Events(after uint64) iter.Seq2[*Event, error] {
 func (r *Records) InDoubtAs(p Payment) string {
 	for _, transition := range r.open {
 		for _, paid := range transition.Paid {
-			if keyed.IsPayID(paid.ID) && paid.fingerprint(r.client.net) == p.fingerprint(r.client.net) {
+			if keyed.IsForPayment(paid.ID) && paid.fingerprint(r.client.net) == p.fingerprint(r.client.net) {
 				return paid.ID
 			}
 		}

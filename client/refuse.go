@@ -39,7 +39,7 @@ func (d drafting) Refuse(p *writer.Payment) writer.Place {
 		return writer.Nowhere
 	case wouldBegin && (p.Aside || w.options.PrivateIDs):
 		return writer.Aside
-	case wouldBegin && !keyed.IsPayID(p.ID): // a drawn key has no record that its payer would read
+	case wouldBegin && !keyed.IsForPayment(p.ID): // a drawn key has no record that its payer would read
 		if !w.reserving.asked[p] && len(w.reserving.asked) < maxReserving {
 			w.ask(p, w.setAside)
 		}

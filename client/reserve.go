@@ -128,6 +128,9 @@ func (w *Writer) reserveOne(p *writer.Payment, earlier bool) (then func(), err e
 			p.Reserved, p.Declined = true, cmp.Or(p.Declined, closedKey(refusedElsewhere))
 		case first.Terms != p.Terms:
 			w.core.Withdraw(p, writer.KeyReused(p.ID))
+		case first.Treasury != Hash{}:
+			source, _ := first.Source(p.Terms) // which match
+			w.core.Withdraw(p, writer.Result{Outcome: writer.InDoubt, Cause: boundError(source)})
 		case first.Saved: // by a release whose chains did not carry a wallet's keys
 			w.core.Withdraw(p, writer.Result{Outcome: writer.Saved, NoteID: first.Note})
 		default:
@@ -139,7 +142,7 @@ func (w *Writer) reserveOne(p *writer.Payment, earlier bool) (then func(), err e
 // ReserveID keeps a desk's messages off an idempotency key that it is about to pay p under, or returns ErrKeyReused if one has it.
 // That takes a write, so a desk's Writer leaves it to its caller. A wallet's does it by itself.
 func (c *Client) ReserveID(ctx context.Context, desk Key, id string, p Payment) error {
-	if err := checkID(id); err != nil || keyed.IsPayID(id) || isSendID(id) {
+	if err := checkID(id); err != nil || keyed.IsForPayment(id) || isSendID(id) {
 		return err
 	}
 	if isMisspelt(id) { // a record would make it pass for one that was used

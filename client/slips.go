@@ -33,7 +33,13 @@ const (
 	KindDeclined             // it says that a direct note was not credited
 	KindSweep                // a desk's debts to wallets, on their way to a teller
 	KindEstate               // what a desk that leaves hands to its heir
+	KindQuestion             // it asks a teller whether a payment is unclaimed
 )
+
+// Silent reports a teller's answer that tells of no movement. It matters only to the call that asked.
+func (n *Incoming) Silent() bool {
+	return n.Kind == KindDenial || n.Advice != nil && !n.movesMoney()
+}
 
 // noteIDOf returns what stands for a payment in place of a note's id, where several notes carry it.
 func noteIDOf(ref Ref) (id NoteID) {
@@ -86,6 +92,8 @@ func (n *Incoming) describe(s slip.Slip, to Address) {
 		n.Kind, n.Ref = KindInquiry, s.Ref
 	case *slip.Recall:
 		n.Kind, n.Ref, n.Payee = KindRecall, s.Ref, s.Payee
+	case *slip.Question:
+		n.Kind, n.Ref, n.Payee = KindQuestion, s.Ref, s.Payee
 	case *slip.Denial:
 		n.Kind, n.Ref, n.Payee, n.Reason, n.Discarded = KindDenial, s.Ref, s.Payee, s.Reason, s.Reason.String()
 	case *slip.Declined:

@@ -17,11 +17,18 @@ func isMisspelt(id string) bool { return keyed.CheckSpelling(id) != nil }
 
 // rejectMisspelt returns the result of a misspelt id that was not found. With an error, the search for it has failed.
 func rejectMisspelt(id string, err error) Result {
+	if err != nil {
+		return inDoubt(NoteID{}, idUnchecked(misspelling(id, err)))
+	}
+	return refused(NoteID{}, misspelling(id, nil))
+}
+
+func misspelling(id string, err error) error {
 	flaw := fmt.Errorf("the id %+q %w", id, keyed.CheckSpelling(id))
 	if err != nil {
-		return inDoubt(NoteID{}, fmt.Errorf("%w, and counts only if it was used before: %w", flaw, idUnchecked(err)))
+		return fmt.Errorf("%w, and counts only if it was used before: %w", flaw, err)
 	}
-	return refused(NoteID{}, invalid(fmt.Errorf("%w, so it could pay again what an id that reads the same has paid. %s", flaw, mendingAdvice)))
+	return invalid(fmt.Errorf("%w, so it could pay again what an id that reads the same has paid. %s", flaw, mendingAdvice))
 }
 
 // submitIfUsed gives the state machine a batch with a misspelt id, if that is a repeat. It runs outside the loop.

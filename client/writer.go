@@ -30,6 +30,8 @@ import (
 //	policy.go    whom to credit; duties.go records that
 //	returns.go   how fast returns leave, and sending those that were held
 //	pay.go       taking payments, and the outcomes of earlier ones
+//	orders.go    a wallet's payments from its accounts, which pass the loop by; source.go binds their ids, and ask.go waits for the teller
+//	collect.go   reading and clearing a wallet's advices; purse.go is what it knows of them
 //	repeat.go    asking the chain before such an outcome is given again; astray.go compares the two
 //	refuse.go    refusing their idempotency keys, for every state folder
 //	reserve.go   keeping their idempotency keys apart from those of direct notes
@@ -112,7 +114,11 @@ type Writer struct {
 	turns   *mailboxTurns
 	keeper  keeper
 	recheck recheck
-	refs    func() cipher.Block
+
+	wallet   wallet
+	ordering ordering
+	sourcing sourcing
+	refs     func() cipher.Block
 
 	bookmarking sync.Mutex
 
@@ -196,6 +202,7 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 		return nil, errors.Join(err, s.Close())
 	}
 	w.life, w.halt = context.WithCancelCause(context.Background())
+	w.ordering.life, w.ordering.crash = context.WithCancelCause(context.Background())
 	s.OnFailure(func(err error) { w.halt(fmt.Errorf("write the state folder: %w", err)) })
 	go w.loop()
 	return w, nil
@@ -207,7 +214,10 @@ func (w *Writer) load(s statestore.Store) error {
 	if err != nil {
 		return err
 	}
-	w.book = book
+	w.book, w.wallet = book, wallet{client: w.client, key: w.key, book: book, purse: newPurse()}
+	if _, err := get(s, purseKey, w.wallet.purse.code); err != nil {
+		return err
+	}
 	if err := w.planRecheck(); err != nil {
 		return err
 	}
@@ -366,6 +376,14 @@ func (w *Writer) Err() error { return context.Cause(w.life) }
 
 // Close waits for the outcomes of open payments, stops the writer and releases its state.
 func (w *Writer) Close() error {
+	w.ordering.close()
+	w.post(func() {
+		w.wallet.mu.Lock()
+		defer w.wallet.mu.Unlock()
+		if w.wallet.changed && !w.wallet.purse.desk {
+			w.unstored = append(w.unstored, put(purseKey, w.wallet.purse.code))
+		}
+	})
 	w.post(w.core.Close)
 	<-w.exited
 	return w.closeErr
@@ -375,7 +393,11 @@ func (w *Writer) Close() error {
 // sent, and open payments end in doubt.
 func (w *Writer) Crash() {
 	w.crashed.Store(true)
+	w.ordering.mu.Lock() // so that no order writes to the store after this
+	w.ordering.crash(ErrClosed)
+	w.ordering.mu.Unlock()
 	w.halt(ErrClosed)
 	w.post(nil)
 	<-w.exited
+	w.ordering.close()
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"regexp"
+	"strings"
 	"time"
 
 	"noterelay.example/noterelay/internal/format"
@@ -42,7 +43,20 @@ const (
 )
 
 // NamesSource reports whether Source.ID could have made id.
-func NamesSource(id string) bool { return sourced.MatchString(id) }
+func NamesSource(id string) bool {
+	return strings.HasPrefix(id, sourcedPrefix) && sourced.MatchString(id)
+}
+
+// IsForPayment reports whether id was drawn for a payment, so that no direct note can have it.
+func IsForPayment(id string) bool { return IsPayID(id) || NamesSource(id) }
+
+// RefOf returns the Ref in an id that names its source, or else zero.
+func RefOf(id string) (ref slip.Ref) {
+	if NamesSource(id) {
+		_, _ = hex.Decode(ref[:], []byte(id[len(sourcedPrefix):][:2*len(ref)])) // NamesSource has checked the digits
+	}
+	return ref
+}
 
 // ID returns the drawn id of the payment with these terms. It needs no record, since any holder of owner can read its source from it.
 func (s Source) ID(net *format.Network, owner format.Key, terms format.Hash) string {

@@ -111,10 +111,14 @@ type Unsealed struct {
 	Slip slip.Slip
 }
 
-// Bundles groups a transition's outputs by recipient. Each group can be sealed by itself, on any goroutine.
+// Bundles groups a transition's outputs by recipient, but an answer that is awaited stays alone. Each group can be sealed by itself, on any goroutine.
 func Bundles(outputs []Unsealed) (bundles [][]Unsealed) {
 	places := map[format.Address]int{}
 	for _, out := range outputs {
+		if _, awaited := answered(out.Slip); awaited {
+			bundles = append(bundles, []Unsealed{out})
+			continue
+		}
 		place, found := places[out.Note.To]
 		if !found {
 			place, places[out.Note.To] = len(bundles), len(bundles)
@@ -130,6 +134,10 @@ func Bundles(outputs []Unsealed) (bundles [][]Unsealed) {
 func Bundle(net *format.Network, from format.Key, key OutputKey, bundle []Unsealed) error {
 	var head bundleHead
 	_, _ = rand.Read(head[encBytes:]) // documented never to fail
+	if ref, awaited := answered(bundle[0].Slip); awaited {
+		ticket := Ticket(net, bundle[0].Note.To, ref)
+		copy(head[format.TicketAt:], ticket[:])
+	}
 	keys, err := sendBundle(net, key, bundle[0].Note, &head)
 	if err != nil {
 		return err

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/clientcore/pool"
+	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+// Whoever asks a teller sends it a direct note, and waits for the output that answers it. That is two calls, which leave together.
+
+// A Posted is a direct note that the library has sent to a teller by itself, and how that write ended.
+type Posted struct {
+	From, To Address
+	Kind     Kind
+	Began    time.Time
+	Result
+}
+
+// A request is what a key sends to a teller.
+type request struct {
+	key    Key
+	teller Address
+	kind   Kind
+	ref    Ref
+	slip   func() slip.Slip     // for each try
+	isDone func(*Incoming) bool // reports the answer, among the teller's notes with this ref
+}
+
+// postRequest sends one try, and calls done once.
+func (c *Client) postRequest(r *request, done func(NoteID, pool.Verdict)) (abort func(error)) {
+	began, notes := time.Now(), []Note{format.NewNote(r.teller, c.now(), nil)}
+	if err := seal.Direct(c.net, firstKey(r.key), &notes[0], r.slip()); err != nil {
+		done(NoteID{}, pool.Verdict{Err: err})
+		return func(error) {}
+	}
+	return c.pool.Post(notes, false, func(_ int, v pool.Verdict) {
+		if c.onPosted != nil {
+			result := resultOfPost(notes[0].ID, v)
+			result.Ref = r.ref
+			c.onPosted(Posted{r.key.Address(), r.teller, r.kind, began, result})
+		}
+		done(notes[0].ID, v)
+	})
+}
+
+// A reply is how a request ended.
+type reply struct {
+	answer *Incoming // or else err says why there is none
+	err    error
+	acked  time.Time // when a try was first known to be saved
+	left   bool      // some try may have been
+}
+
+// A petition is a request under way.
+type petition struct {
+	*request
+	client *Client
+	opener *noteOpener
+	end    context.CancelFunc
+	trying sync.WaitGroup
+
+	mu sync.Mutex
+	reply
+	saved  NoteID // the last try that was
+	aborts []func(error)
+}
+
+// ask sends a request, and waits for its answer until the timeout.
+func (c *Client) ask(ctx context.Context, r *request) reply {
+	waiting, end := context.WithTimeout(ctx, c.pool.Timeout)
+	defer end()
+	p := &petition{request: r, client: c, opener: lazyOpener(c.net, r.key), end: end}
+	p.try()
+	err := p.await(waiting)
+	if p.result().answer == nil { // so it matters whether any try has left
+		defer context.AfterFunc(ctx, func() {
+			for _, abort := range p.aborts {
+				abort(context.Cause(ctx))
+			}
+		})()
+		p.trying.Wait()
+	}
+	result := p.result()
+	if result.answer != nil {
+		c.answers.add(r.key.Address(), result.answer.ID)
+		result.err = nil
+	} else {
+		result.err = cmp.Or(result.err, context.Cause(ctx), err, fmt.Errorf("%w: %w (%v)", link.ErrTimeout, ErrTellerSilent, r.teller))
+	}
+	return result
+}
+
+func (p *petition) result() reply {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.reply
+}
+
+func (p *petition) try() {
+	p.trying.Add(1)
+	p.aborts = append(p.aborts, p.client.postRequest(p.request, func(id NoteID, v pool.Verdict) {
+		defer p.trying.Done()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.err, p.left = v.Err, p.left || v.Err == nil || v.Doubt
+		if v.Err == nil {
+			p.saved, p.acked = id, cmp.Or(p.acked, time.Now())
+		} else if !p.left {
+			p.end()
+		}
+	}))
+}
+
+// await returns once there is an answer, the time is up, or no operator will wait for it. No try begins after that.
+func (p *petition) await(ctx context.Context) error {
+	call := link.Call{Body: &wire.Await{Mailbox: p.key.Address(), Ticket: seal.Ticket(p.client.net, p.key.Address(), p.ref)}}
+	var chasing sync.WaitGroup
+	defer chasing.Wait()
+	defer p.end()
+	for first := true; ; first = false {
+		page, _, err := link.Do[*wire.Page](ctx, p.client.pool, call, nil)
+		switch {
+		case ctx.Err() != nil:
+			return nil //nolint:nilerr // the caller knows why it ended
+		case err != nil:
+			return err
+		case p.take(page):
+			return nil
+		case first:
+			chasing.Go(func() { p.chase(ctx) })
+		}
+		if len(page.Runs) > 0 { // another's note has the ticket
+			pause.For(ctx, wire.AwaitFor/4)
+		}
+	}
+}
+
+// chase looks for an answer that is late although the teller has consumed the request. The operator that was asked may have
+// missed it. If it is not in the mailbox either, another device may have consumed it, so the teller is asked again.
+func (p *petition) chase(ctx context.Context) {
+	for more := true; more; more = pause.For(ctx, wire.AwaitFor) {
+		p.mu.Lock()
+		saved := p.saved
+		p.mu.Unlock()
+		if saved == (NoteID{}) {
+			continue
+		}
+		if consumed, _ := p.client.Consumed(ctx, p.teller, saved); !consumed { // an outage is for the wait to report
+			continue
+		}
+		if _, err := p.client.skim(ctx, p.key, skimBytes, func(page *wire.Page) { p.take(page) }); err == nil && ctx.Err() == nil {
+			p.try()
+		}
+	}
+}
+
+// take ends the request if its answer is on a page, and reports whether it is.
+func (p *petition) take(page *wire.Page) bool {
+	ticket := seal.Ticket(p.client.net, p.key.Address(), p.ref)
+	notes := notesOf(page, func(n *Note) bool { return n.Bears(ticket) && n.Stamp.Partition == p.teller })
+	for _, note := range openAll(p.opener, notes) {
+		if note.Ref == p.ref && p.isDone(&note) {
+			p.mu.Lock()
+			p.answer, p.acked, p.left = &note, cmp.Or(p.acked, time.Now()), true
+			p.mu.Unlock()
+			p.end()
+			return true
+		}
+	}
+	return false
+}
+
+func notesOf(page *wire.Page, wanted func(*Note) bool) (notes []*Note) {
+	for i := range page.Runs {
+		for j := range page.Runs[i].Notes {
+			if note := &page.Runs[i].Notes[j]; wanted(note) {
+				notes = append(notes, note)
+			}
+		}
+	}
+	return notes
+}
+
+// lastAnswers has the answers that a client has just had. One may not be on a majority yet, so a fetch could miss it.
+type lastAnswers struct {
+	mu   sync.Mutex
+	list []lastAnswer
+}
+
+type lastAnswer struct {
+	to Address
+	id NoteID
+	at time.Time
+}
+
+const maxLastAnswers = 16
+
+func (l *lastAnswers) add(to Address, id NoteID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.list = append(l.list[max(len(l.list)+1-maxLastAnswers, 0):], lastAnswer{to, id, time.Now()})
+}
+
+// awaitOwnAnswers returns once a fetch will find the answers that this client has just had for a key, so that it reads its own writes.
+func (c *Client) awaitOwnAnswers(ctx context.Context, to Address) {
+	c.answers.mu.Lock()
+	list := slices.Clone(c.answers.list)
+	c.answers.mu.Unlock()
+	for _, a := range list {
+		for wait := time.Millisecond; a.to == to && time.Since(a.at) < wire.DoubtAfter; wait *= 2 {
+			if fate, err := c.search(ctx, to, a.id, payer{}); fate != Unknown || err != nil || !pause.For(ctx, wait) {
+				break // the fetch will meet an error too
+			}
+		}
+	}
+	c.answers.mu.Lock()
+	defer c.answers.mu.Unlock()
+	c.answers.list = slices.DeleteFunc(c.answers.list, func(a lastAnswer) bool { return a.to == to && slices.Contains(list, a) })
+}

@@ -1,0 +1,272 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/pause"
+)
+
+// ClearAt is how many advices may wait for a wallet, before its Writer consumes them by itself.
+const ClearAt = 16
+
+// inquiryPatience is how long a read waits for a teller that it can do without. That outlasts a standby's takeover.
+const inquiryPatience = 2500 * time.Millisecond
+
+// A wallet keeps a key's purse up to date. It is safe for concurrent use.
+type wallet struct {
+	client *Client
+	key    Key
+	book   *book // of its writer, or nil
+
+	reading sync.Mutex // held while it reads or clears its mailbox
+
+	mu      sync.Mutex
+	purse   purse
+	changed bool
+}
+
+// with gives use the purse, which it may change.
+func (w *wallet) with(use func(*purse)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.changed = true
+	use(&w.purse)
+}
+
+func (w *wallet) copy() purse {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p := w.purse
+	p.records, p.seen = maps.Clone(p.records), maps.Clone(p.seen)
+	return p
+}
+
+// written returns the purse that the writer's own state makes, if that has reached a transition.
+func (w *wallet) written(ctx context.Context, atLeast uint64) (_ purse, reached bool) {
+	if w.book == nil {
+		return purse{}, false
+	}
+	head, _ := w.book.head()
+	if head.Number < atLeast || w.book.register.Known() != head.Number {
+		return purse{}, false
+	}
+	p, err := w.client.purseAt(ctx, w.key, head, w.book.register)
+	return p, err == nil // the operators can tell it too
+}
+
+// A glance is what a look at the mailbox found.
+type glance struct {
+	fresh   []Incoming // from tellers, and not yet seen
+	earlier []Hash     // treasuries whose payments from before there were tellers wait
+	partial bool       // it did not read all
+}
+
+// look reads about so many bytes of the mailbox, or for 0 all, and the chain if that has moved. The caller holds w.reading.
+func (w *wallet) look(ctx context.Context, limit int, atLeast uint64) (g glance, err error) {
+	c, before, waiting := w.client, w.copy(), map[mark]bool{}
+	var notes []*Note
+	last, err := c.skim(ctx, w.key, limit, func(page *wire.Page) {
+		for _, n := range notesOf(page, func(n *Note) bool { return n.Stamp != nil }) {
+			if slices.Contains(c.net.Tellers[n.Stamp.Account], n.Stamp.Partition) && !waiting[markOf(n.ID)] {
+				notes, waiting[markOf(n.ID)] = append(notes, n), true
+			} else if !seal.IsSlip(n) && slices.Contains(c.net.Trusted, n.Stamp.Account) && !slices.Contains(g.earlier, n.Stamp.Account) {
+				g.earlier = append(g.earlier, n.Stamp.Account)
+			}
+		}
+	})
+	if err != nil {
+		return g, err
+	}
+	isSeen := func(id NoteID) bool { _, seen := before.seen[markOf(id)]; return seen }
+	g.partial, atLeast = last.More, max(atLeast, last.Number) // an advice moves from the mailbox into the chain, so they are read in that order
+	chain, moved := w.written(ctx, max(atLeast, before.number+1))
+	if !moved && atLeast > before.number {
+		moved = true
+		if chain, err = c.readPurse(ctx, w.key, atLeast); err != nil {
+			return g, err
+		}
+	}
+	opened := openAll(lazyOpener(c.net, w.key), slices.DeleteFunc(notes, func(n *Note) bool { return !moved && isSeen(n.ID) }))
+	w.with(func(p *purse) {
+		if moved {
+			p.number, p.desk, p.own, p.records = chain.number, chain.desk, chain.own, chain.records
+		}
+		p.hear(c, w.key, opened...)
+		for m := range before.seen {
+			if !waiting[m] && !g.partial {
+				delete(p.seen, m)
+			}
+		}
+	})
+	g.fresh = slices.DeleteFunc(opened, func(n Incoming) bool { return isSeen(n.ID) })
+	return g, nil
+}
+
+// survey is look, and then an inquiry at each teller that can tell more.
+func (w *wallet) survey(ctx context.Context, limit int, atLeast uint64) (State, []Incoming, error) {
+	g, err := w.look(ctx, limit, atLeast)
+	if err != nil {
+		return State{}, nil, err
+	}
+	p := w.copy()
+	state, err := p.state(ctx, w.client, w.key)
+	unsure := w.unsure(&p, &state, &g)
+	if err != nil || len(unsure) == 0 {
+		return state, g.fresh, err
+	}
+	var inquiries sync.WaitGroup
+	for _, treasury := range unsure {
+		inquiries.Go(func() { w.inquire(ctx, treasury, state.Dues) })
+	}
+	inquiries.Wait()
+	p = w.copy()
+	state, err = p.state(ctx, w.client, w.key)
+	return state, g.fresh, err
+}
+
+// unsure returns the treasuries in which an account must be opened or stated. A key with no sign of money opens none, since it may be no wallet's.
+func (w *wallet) unsure(p *purse, state *State, g *glance) []Hash {
+	return slices.DeleteFunc(w.client.treasuries(), func(treasury Hash) bool {
+		i := slices.IndexFunc(state.Accounts, func(h Holding) bool { return h.Treasury == treasury })
+		switch {
+		case p.desk:
+			return true
+		case g.partial, len(state.Dues) > 0:
+			return false
+		case i < 0: // a sweep advises only an account that is open
+			return p.number == 0 && !slices.Contains(g.earlier, treasury)
+		}
+		return state.Accounts[i].Open && !state.Accounts[i].stale
+	})
+}
+
+// inquire opens an account, and learns its balances. If its teller does not answer, the purse shows that.
+func (w *wallet) inquire(ctx context.Context, treasury Hash, dues []Due) {
+	ctx, cancel := context.WithTimeout(ctx, inquiryPatience)
+	defer cancel()
+	q := &slip.Inquiry{Ref: keyed.NewSource(treasury, w.client.now()).Ref}
+	for _, due := range dues {
+		if !slices.Contains(q.Desks, due.Desk) {
+			q.Desks = append(q.Desks, due.Desk)
+		}
+	}
+	w.ask(ctx, &request{
+		key: w.key, teller: w.client.homeOf(treasury, w.key.Address()), kind: KindInquiry, ref: q.Ref,
+		slip: func() slip.Slip { return q }, isDone: func(n *Incoming) bool { return n.Advice != nil },
+	})
+}
+
+// ask is Client.ask that puts the answer in the purse.
+func (w *wallet) ask(ctx context.Context, r *request) reply {
+	result := w.client.ask(ctx, r)
+	if result.answer != nil {
+		w.with(func(p *purse) {
+			p.hear(w.client, w.key, *result.answer)
+			p.see(result.answer)
+		})
+	}
+	return result
+}
+
+func (c *Client) homeOf(treasury Hash, wallet Address) Address {
+	return slip.WalletOf(wallet).Home(c.net.Tellers[treasury])
+}
+
+// Collected is what a wallet has, and what is new.
+type Collected struct {
+	State
+	Advices []Incoming // that wait, and that neither Collect nor Pay has returned with this state before
+}
+
+// Collect reads a wallet's advices, and opens its accounts, which makes their credits final. Money can be spent without it.
+// It makes a transition only once ClearAt advices wait, and then consumes only those. Receive consumes every note at once.
+func (w *Writer) Collect(ctx context.Context) (Collected, error) {
+	w.wallet.reading.Lock()
+	defer w.wallet.reading.Unlock()
+	state, fresh, err := w.wallet.survey(ctx, 0, 0)
+	if err != nil {
+		return Collected{}, err
+	}
+	w.wallet.with(func(p *purse) {
+		for i := range fresh {
+			p.see(&fresh[i])
+		}
+	})
+	w.clear(ctx)
+	return Collected{state, slices.DeleteFunc(fresh, func(n Incoming) bool { return n.Advice == nil || n.Silent() })}, nil
+}
+
+// clear consumes the advices that the application has had, if there are enough. The caller holds w.wallet.reading.
+func (w *Writer) clear(ctx context.Context) {
+	p := w.wallet.copy()
+	marks := p.clearable()
+	if len(marks) < ClearAt || !w.mayClear() || p.desk {
+		return
+	}
+	if w.receiveOnly(ctx, func(n *Note) bool { return marks[markOf(n.ID)] }) == nil { // or else they wait for the next time
+		w.wallet.with(func(p *purse) { maps.DeleteFunc(p.seen, func(m mark, _ bool) bool { return marks[m] }) })
+	}
+}
+
+func (w *Writer) mayClear() bool { return w.Err() == nil && !w.turns.following.Load() }
+
+// clearIfDue is clear for a wallet that has not looked lately. Another device may have consumed its advices, and must not be fenced for nothing.
+func (w *Writer) clearIfDue(ctx context.Context) {
+	var due bool
+	w.wallet.with(func(p *purse) {
+		if !w.mayClear() {
+			clear(p.seen) // or it would grow for ever
+		}
+		due = len(p.seen) >= ClearAt && len(p.clearable()) >= ClearAt
+	})
+	if !due || !w.wallet.reading.TryLock() {
+		return
+	}
+	defer w.wallet.reading.Unlock()
+	if _, err := w.wallet.look(ctx, 0, 0); err == nil {
+		w.clear(ctx)
+	}
+}
+
+// openAccounts opens those that the writer's state does not show to be open, and reports whether it had to look.
+// A failure is for the consuming that follows to report.
+func (w *Writer) openAccounts(ctx context.Context, g glance) (looked bool) {
+	if !w.mayOrder() {
+		return false
+	}
+	if p, known := w.wallet.written(ctx, 0); known {
+		if state, err := p.state(ctx, w.client, w.key); err == nil && len(w.wallet.unsure(&p, &state, &g)) == 0 {
+			return false
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(2*inquiryPatience, w.client.pool.Timeout))
+	defer cancel()
+	w.wallet.reading.Lock()
+	defer w.wallet.reading.Unlock()
+	_, _, _ = w.wallet.survey(ctx, skimBytes, 0)
+	return true
+}
+
+// keepAccountsOpen is openAccounts for as long as a wallet follows its mailbox.
+func (w *Writer) keepAccountsOpen(ctx context.Context) {
+	for wait := inquiryPatience; ctx.Err() == nil && w.mayOrder(); {
+		_, advanced := w.book.head()
+		if w.openAccounts(ctx, glance{}) {
+			pause.For(ctx, wait)
+			wait = min(2*wait, time.Hour)
+			continue
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
+}

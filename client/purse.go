@@ -1,0 +1,230 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"lukechampine.com/uint128"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/movement"
+	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// A purse is what a wallet knows of its money: what its chain says, and the advices that wait after that.
+// It is a cache. Only a teller's verdict or the chain itself decides anything, so a wrong one costs at most a refusal.
+type purse struct {
+	number  uint64 // of the chain
+	desk    bool   // the chain is bound to an account, so the key has none at a teller
+	own     Balances
+	records records // of the register, only the views and the dues, as the advices in seen leave them
+	// seen has the waiting notes from tellers that the application has been given. It says which of them the chain can keep whole.
+	seen map[mark]bool
+}
+
+// purseKey is where a writer's store has it.
+const purseKey = "P"
+
+// records is a part of a register.
+type records map[string][]byte
+
+// Get implements money.Register.
+func (r records) Get(key string) ([]byte, error) { return r[key], nil }
+
+// A mark is enough of a note's id to tell it from the others in one mailbox.
+type mark uint64
+
+func markOf(id NoteID) mark { return mark(binary.LittleEndian.Uint64(id[len(id)-8:])) }
+
+func newPurse() purse { return purse{records: records{}, seen: map[mark]bool{}} }
+
+func (p *purse) code(c *codec.Coder) {
+	codec.Uint(c, &p.number)
+	p.own.Code(c)
+	codeMap(c, p.records, func(key *string, value *[]byte) {
+		name := []byte(*key)
+		c.Bytes(&name, anyLength)
+		*key = string(name)
+		c.Bytes(value, anyLength)
+	})
+	codeMap(c, p.seen, func(m *mark, whole *bool) {
+		codec.Uint(c, m)
+		c.Bool(whole)
+	})
+}
+
+func codeMap[K comparable, V any](c *codec.Coder, m map[K]V, entry func(*K, *V)) {
+	keys := slices.Collect(maps.Keys(m))
+	codec.Each(c, &keys, anyLength, func(_ *codec.Coder, key *K) {
+		value := m[*key]
+		entry(key, &value)
+		m[*key] = value
+	})
+}
+
+// treasuries returns the trusted ones that have tellers, in the order of the network file.
+func (c *Client) treasuries() []Hash {
+	return slices.DeleteFunc(slices.Clone(c.net.Trusted), func(id Hash) bool { return len(c.net.Tellers[id]) == 0 })
+}
+
+// trial returns a wallet's draft that is never committed.
+func (c *Client) trial(key Key, register money.Register, own Balances) (*money.Draft, *money.Facts) {
+	facts := &money.Facts{Self: key.Address(), Trusted: trustedTellers(c.net)}
+	return money.NewDraft(facts, register, own), facts
+}
+
+// purseAt returns a wallet's purse after a transition, given the balances and the register that this left.
+func (c *Client) purseAt(ctx context.Context, key Key, e *Event, register money.Register) (purse, error) {
+	p := newPurse()
+	p.number, p.desk, p.own = e.Number, e.Account != Hash{}, e.Balances
+	if p.desk {
+		return p, nil
+	}
+	d, facts := c.trial(key, register, e.Balances)
+	if _, err := c.withoutShares(ctx, d, facts); err != nil {
+		return p, err
+	}
+	keys := []string{money.DuesKey}
+	for _, treasury := range c.net.Trusted {
+		keys = append(keys, money.ViewKey(treasury))
+	}
+	for _, key := range keys {
+		if value := d.Get(key); value != nil {
+			p.records[key] = value
+		}
+	}
+	p.own = d.Balances
+	return p, d.Err()
+}
+
+// readPurse returns the purse that key's chain makes, at some transition no earlier than atLeast. That is most often one call.
+func (c *Client) readPurse(ctx context.Context, key Key, atLeast uint64) (purse, error) {
+	request, register := wire.ReadChain{Partition: key.Address(), From: wire.FromSnapshot, Changes: true}, records{}
+	page, err := c.readChain(ctx, key, request, 0)
+	if err != nil {
+		return purse{}, err
+	}
+	pages := func(yield func(*wire.History, error) bool) { yield(page, nil) }
+	e := c.headOfSnapshot(key, page)
+	if e == nil || e.Number < atLeast {
+		if e, err = c.rebuild(ctx, key, 0, nil); err != nil {
+			return purse{}, err
+		}
+		request.From = max(e.snapshot, 1)
+		pages = c.walk(ctx, key, request, e.Number)
+	}
+	if e.Account != (Hash{}) || !e.registered {
+		return c.purseAt(ctx, key, e, register)
+	}
+	for page, err := range pages {
+		if err != nil {
+			return purse{}, err
+		}
+		for i, sealed := range page.Changes {
+			change, err := ledger.OpenChange(c.net, key, &page.Stretch.Headers[i], sealed)
+			if err != nil {
+				return purse{}, err
+			} else if page.Stretch.Headers[i].Number <= e.Number {
+				maps.Copy(register, editsOf(change))
+			}
+		}
+	}
+	return c.purseAt(ctx, key, e, register)
+}
+
+// hear takes in the advices among some notes.
+func (p *purse) hear(c *Client, key Key, notes ...Incoming) {
+	d, _ := c.trial(key, p.records, nil)
+	for i := range notes {
+		if notes[i].Advice != nil {
+			d.Used = money.Used{} // so that it has room
+			d.Book(notes[i].opened)
+		}
+	}
+	maps.Copy(p.records, d.Edits)
+	maps.DeleteFunc(p.records, func(_ string, value []byte) bool { return value == nil })
+}
+
+// see records that the application has a note from a teller.
+func (p *purse) see(note *Incoming) {
+	p.seen[markOf(note.ID)] = (note.Advice != nil || note.Kind == KindDenial) && len(note.Memo) <= movement.MaxMemo
+}
+
+// clearable returns the notes that the library may consume by itself.
+func (p *purse) clearable() map[mark]bool {
+	marks := maps.Clone(p.seen)
+	maps.DeleteFunc(marks, func(_ mark, whole bool) bool { return !whole })
+	return marks
+}
+
+// state adds up the key's own balance and its accounts.
+func (p *purse) state(ctx context.Context, c *Client, key Key) (state State, err error) {
+	state = State{Number: p.number, Balances: slices.Clone(p.own)}
+	if p.desk {
+		return state, nil
+	}
+	d, facts := c.trial(key, p.records, nil)
+	sums := map[string]Amount{}
+	add := func(balances Balances) {
+		for _, b := range balances {
+			sum := sums[b.Asset].AddWrap(b.Amount)
+			if sum.Cmp(b.Amount) < 0 {
+				sum = uint128.Max
+			}
+			sums[b.Asset] = sum
+		}
+	}
+	add(p.own)
+	for _, treasury := range c.treasuries() {
+		if view := d.View(treasury); view.Number > 0 {
+			add(view.Balances)
+			state.Accounts = append(state.Accounts, Holding{treasury, view.Balances, view.Open, view.Stale})
+		}
+	}
+	state.Balances = state.Balances[:0]
+	for _, asset := range slices.Sorted(maps.Keys(sums)) {
+		state.Balances = append(state.Balances, ledger.Balance{Asset: asset, Amount: sums[asset]})
+	}
+	state.Dues, err = c.withoutShares(ctx, d, facts)
+	return state, err
+}
+
+// choose returns the treasury that a new payment is paid from, or zero for the key's own balance. The payee's treasury is zero unless it is a desk.
+func (p *purse) choose(c *Client, key Key, payment *Payment, payees Hash) Hash {
+	if p.desk || payment.Amount == 0 {
+		return Hash{}
+	}
+	d, _ := c.trial(key, p.records, p.own)
+	treasury := d.Choose(c.net.Trusted, payees, payment.Asset, payment.Amount)
+	if d.View(treasury).Balances.Of(payment.Asset).IsZero() && !p.own.Of(payment.Asset).IsZero() && p.records[money.DuesKey] == nil {
+		return Hash{} // a bank's overdraft must not depend on a teller
+	}
+	return treasury
+}
+
+// skimBytes is how much of a mailbox is sooner read than a teller is asked.
+const skimBytes = 1 << 20
+
+// skim visits the pages of key's mailbox until they hold so many bytes, or for 0 all. It returns the last.
+func (c *Client) skim(ctx context.Context, key Key, limit int, visit func(*wire.Page)) (*wire.Page, error) {
+	c.awaitOwnAnswers(ctx, key.Address())
+	box, seen := mailbox{pool: c.pool, key: key, operator: link.None}, map[NoteID]struct{}{}
+	defer box.close()
+	for read := 0; ; {
+		page, err := box.next(ctx, false, 0)
+		if err != nil {
+			return nil, err
+		}
+		read += sizeOf(page)
+		unseen(page, seen, func(int, *Note) { box.found() })
+		visit(page)
+		if !page.More || limit > 0 && read >= limit {
+			return page, nil
+		}
+	}
+}

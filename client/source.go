@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"noterelay.example/noterelay/internal/clientcore/writer"
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// Each of a wallet's accounts, and its own balance, pays an id once and knows nothing of the others. So an id is bound to one
+// of those sources before anything is sent. An id from NewID names its source. Any other gets one from its record.
+
+// NewID draws an idempotency key under which this key can pay p, and nothing else. A wallet's Pay then reads no chain, and writes none.
+// It asks nobody, and picks the account or the key's own balance by what this state last saw. With nothing saved, that is
+// the first trusted treasury. So a key that has money elsewhere too should Collect first.
+func (w *Writer) NewID(p Payment) string {
+	if !w.mayOrder() {
+		return NewPayID()
+	}
+	known := w.wallet.copy()
+	offline, cancel := context.WithCancel(context.Background())
+	cancel()
+	if written, later := w.wallet.written(offline, known.number+1); later {
+		known.own = written.own
+	}
+	c := w.client
+	return keyed.NewSource(known.choose(c, w.key, &p, Hash{}), c.now()).ID(c.net, w.key, p.fingerprint(c.net))
+}
+
+// ChooseID is NewID that first asks the operators what the key has, and whether the payee is a desk of one of its treasuries.
+func (w *Writer) ChooseID(ctx context.Context, p Payment) (string, error) {
+	if !w.mayOrder() {
+		return NewPayID(), nil
+	}
+	source, err := w.newSource(ctx, &p, time.Now())
+	if err != nil || w.wallet.copy().desk {
+		return NewPayID(), err
+	}
+	return source.ID(w.client.net, w.key, p.fingerprint(w.client.net)), nil
+}
+
+// RefOfID returns the Ref that an order under an id from NewID has. It is zero for any other id.
+func RefOfID(id string) Ref { return keyed.RefOf(id) }
+
+// A boundError says that an id pays from an account, so that the key's own balance must not pay it.
+type boundError keyed.Source
+
+func (e boundError) Error() string {
+	return fmt.Sprintf("the id pays from the key's account in the treasury %v, whose tellers the network file must list", e.Treasury)
+}
+
+// sourcing is what a wallet has read to choose sources. w.wallet.reading guards it.
+type sourcing struct {
+	began, ended time.Time // the last look
+	err          error
+	hasOldIDs    bool // the store has every id that the chain paid without a record
+}
+
+// sourceOf returns the source that an id is bound to. If that is the key's own balance, the binding is left to reserve.go.
+func (w *Writer) sourceOf(ctx context.Context, id string, p *Payment, terms Hash, asked time.Time) (keyed.Source, error) {
+	c := w.client
+	if keyed.NamesSource(id) {
+		source, err := keyed.SourceOf(c.net, w.key, id, terms, c.treasuries())
+		if errors.Is(err, keyed.ErrOtherPayment) {
+			err = writer.KeyReused(id).Cause
+		}
+		return source, err
+	}
+	if known, err := w.knows(id); known || err != nil {
+		return keyed.Source{}, err
+	}
+	if isMisspelt(id) {
+		if used, err := w.hasUsed(id); !used {
+			return keyed.Source{}, misspelling(id, err)
+		}
+	}
+	source, err := w.newSource(ctx, p, asked)
+	if err != nil || id == "" || source.Treasury == (Hash{}) {
+		return source, err
+	}
+	if paid, err := w.chainKnows(ctx, id); paid || err != nil {
+		return keyed.Source{}, err
+	}
+	record, err := c.appendRecord(ctx, c.appendSide, keyed.RecordKey(c.net, w.key, id), &Header{}, source.Bind(p.To, terms))
+	if err != nil || record.Treasury == (Hash{}) {
+		return keyed.Source{}, err
+	}
+	switch source, err = record.Source(terms); {
+	case err != nil:
+		return source, writer.KeyReused(id).Cause
+	case len(c.net.Tellers[source.Treasury]) == 0:
+		return source, boundError(source)
+	}
+	return source, nil
+}
+
+// newSource chooses by what the key had when the payment was asked for, or later.
+func (w *Writer) newSource(ctx context.Context, p *Payment, asked time.Time) (keyed.Source, error) {
+	c := w.client
+	if p.Amount == 0 {
+		return keyed.NewSource(Hash{}, c.now()), nil
+	}
+	if err := w.lookSince(ctx, asked); err != nil {
+		return keyed.Source{}, err
+	}
+	known, payees := w.wallet.copy(), Hash{}
+	if len(c.treasuries()) > 1 && !known.desk {
+		standing, err := c.standing(ctx, p.To, false)
+		if err != nil {
+			return keyed.Source{}, err
+		} else if slices.Contains(c.treasuries(), standing.Account) {
+			payees = standing.Account
+		}
+	}
+	return keyed.NewSource(known.choose(c, w.key, p, payees), c.now()), nil
+}
+
+// lookSince shares one look, or its failure, among the payments that wait for it.
+func (w *Writer) lookSince(ctx context.Context, asked time.Time) error {
+	w.wallet.reading.Lock()
+	defer w.wallet.reading.Unlock()
+	s := &w.sourcing
+	if s.began.Before(asked) && (s.err == nil || s.ended.Before(asked)) {
+		s.began = time.Now()
+		_, s.err = w.wallet.look(ctx, skimBytes, 0)
+		if s.err == nil && !s.hasOldIDs {
+			s.err = w.readOldIDs(ctx)
+		}
+		s.ended = time.Now()
+	}
+	return s.err
+}
+
+// readOldIDs reads a wallet's chain as a majority has it. Once is enough: whatever it pays later has a record.
+func (w *Writer) readOldIDs(ctx context.Context) error {
+	if w.wallet.copy().desk {
+		return nil
+	}
+	head, err := w.readRegister(ctx)
+	if err == nil && head > w.wallet.copy().number { // an empty mailbox does not vouch for the chain
+		_, err = w.wallet.look(ctx, skimBytes, head)
+	}
+	w.sourcing.hasOldIDs = err == nil
+	return err
+}
+
+// chainKnows reports whether the key's own chain has paid or refused an id, after lookSince.
+func (w *Writer) chainKnows(ctx context.Context, id string) (bool, error) {
+	// An earlier release paid such an id with no record. Its transition may lie with a minority, and commit until a claim has beaten it.
+	if keyed.IsPayID(id) && w.book.register.Known() > 0 {
+		view, err := w.book.register.NextKey(money.ViewKey(Hash{}), money.ViewKey(Hash{})[:1]+"\xff\xff")
+		if err == nil && view == "" { // which only this release writes
+			err = w.Claim(ctx)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return w.knows(id)
+}
+
+// knows reports whether the writer has a result for an id from the key's own balance, or works on one.
+func (w *Writer) knows(id string) (known bool, _ error) {
+	if id != "" && !w.inLoop(func() {
+		_, stored := w.recall(id, nil)
+		known = stored || w.core.IsOpen(id)
+	}) {
+		return false, ErrClosed
+	}
+	return known, nil
+}
