@@ -23,7 +23,8 @@ const (
 	Consumed Fate = "consumed" // taken by its recipient, which may still send it back
 
 	// Client.Fate, which has no key, never tells these.
-	Arrived        Fate = "arrived" // a desk has passed it on to its recipient's mailbox
+	Arrived        Fate = "arrived"   // a teller has put it in its recipient's account or mailbox
+	Unclaimed      Fate = "unclaimed" // it is in the account of a key that was never used, so Writer.Recall can take it back in time
 	Returned       Fate = "returned"
 	PartlyReturned Fate = "partly_returned"
 )
@@ -33,6 +34,9 @@ const (
 func (c *Client) Fate(ctx context.Context, sent Sent) (Fate, error) {
 	if sent.NoteID == (NoteID{}) {
 		return Unknown, nil
+	}
+	if sent.NoteID == noteIDOf(sent.Ref) {
+		return Unknown, invalid(errors.New("a wallet's order has no one note, so only Trace can tell its fate"))
 	}
 	if sent.To == (Address{}) {
 		return Unknown, fmt.Errorf("note %v is saved, but only the state folder that paid it knows where to ask whether it was consumed", sent.NoteID)
@@ -97,9 +101,16 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 	if keyed.IsVoid(id) {
 		return Sent{ID: id, Result: refusedVoid()}, nil
 	}
+	if source, ordered := keyed.ClaimedSource(id, c.treasuries()); ordered {
+		return c.findOrder(ctx, key, Sent{ID: id}, source)
+	}
 	record, err := c.findRecord(ctx, key, id)
 	if err != nil {
 		return Sent{}, err
+	}
+	if record != nil && record.Treasury != (Hash{}) {
+		source, _ := record.Source(record.Terms) // its own
+		return c.findOrder(ctx, key, Sent{ID: id, To: record.To}, source)
 	}
 	sent := Sent{ID: id}
 	if record != nil {
@@ -130,11 +141,16 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 		sent.Result = refusedBefore(paid.Note, "the key's writer refused it")
 	case header != nil:
 		sent.Result = Result{Outcome: Saved, NoteID: paid.Note, Number: header.Number, payer: payer{key.Address(), header.Number}}
-		// A wallet may have paid through a desk, and a desk's record may be that of a repeat with other terms.
+		// A wallet of an earlier release may have paid through a desk, and a desk's record may be that of a repeat with other terms.
 		// That of a batch names only its first recipient.
 		if header.Account == (Hash{}) || at.batch || record != nil && [16]byte(record.Terms[:]) != paid.Terms {
 			sent.To = Address{}
 		}
+		movements, err := c.paidUnder(ctx, key, id, header.Number)
+		if len(movements) == 1 {
+			sent.To, sent.Ref, sent.place.amount = movements[0].Party, c.RefOf(key, id, 0), movements[0].Amount
+		}
+		return sent, err
 	case record == nil:
 		return Sent{}, fmt.Errorf("%w: %.80q", ErrUnknownKey, id)
 	}
@@ -210,6 +226,8 @@ type place struct {
 	later    uint16 // it may as well be one of so many outputs after that
 	unlisted bool   // no transition lists it, as none of the first release's did
 	batch    bool   // further payments have the same id
+	amount   uint64 // if the chain tells it
+	treasury Hash   // if it is an order, which has no place
 }
 
 // placeOf returns the place of a change's payout. Payouts are in the order of the outputs, and leave out those with no id.

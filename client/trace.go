@@ -11,28 +11,32 @@ import (
 
 // A Leg is one note of a payment, and where it is.
 type Leg struct {
-	Part   // Via is the recipient, or a desk on the way
+	Part   // Via is the recipient, or a teller on the way
 	To     Address
+	Ref    Ref    // zero for a direct note, and for a payment of an earlier release
 	Number uint64 // of the transition that paid it; 0 for a direct note, or if that is not known
 	Index  uint16 // among that transition's outputs
 	Saved  bool   // Trace sets it to whether the operators have the note, or had it until it was consumed
 	Fate   Fate
 	Reason string // why it was returned, in the words of whoever returned it, if they are known
 
-	later    uint16 // these two are as in a place
+	later    uint16 // these are as in a place
+	treasury Hash
 	unlisted bool
 }
 
 // Leg returns the one leg of a note that goes straight to its recipient.
 func (s Sent) Leg() Leg {
 	return Leg{
-		Part: Part{Via: s.To, NoteID: s.NoteID}, To: s.To, Saved: s.Outcome == Saved,
+		Part: Part{Via: s.To, NoteID: s.NoteID, Amount: s.place.amount}, To: s.To, Ref: s.Ref, treasury: s.place.treasury, Saved: s.Outcome == Saved,
 		Number: s.place.number, Index: s.place.index, later: s.place.later, unlisted: s.place.unlisted,
 	}
 }
 
 // Direct reports whether the leg is a direct note, and no payment.
-func (leg *Leg) Direct() bool { return leg.Number == 0 && !leg.unlisted && leg.NoteID != NoteID{} }
+func (leg *Leg) Direct() bool {
+	return leg.Number == 0 && !leg.unlisted && leg.Ref == Ref{} && leg.NoteID != NoteID{}
+}
 
 // Trace sets the Fate of each leg. It finds the returns that wait in key's mailbox, and those that key's chain has
 // consumed after transition number after. The caller finds the others in its events. A payment's leg must have a Number, or be from Find.
@@ -40,12 +44,21 @@ func (c *Client) Trace(ctx context.Context, key Key, after uint64, legs []Leg) e
 	var taken []*Leg
 	for i := range legs {
 		leg := &legs[i]
+		if leg.treasury != (Hash{}) {
+			if err := c.traceOrder(ctx, key, leg); err != nil {
+				return err
+			}
+			continue
+		}
 		sent := Sent{To: leg.Via, Result: Result{NoteID: leg.NoteID, payer: payer{key.Address(), leg.Number}}}
 		closed, err := c.HasLeft(ctx, leg.Via) // first, since such a desk consumes no more
 		if err != nil {
 			return err
 		}
 		leg.Fate, err = c.Fate(ctx, sent)
+		if err == nil {
+			err = c.traceAtHome(ctx, key, leg)
+		}
 		if err != nil {
 			return err
 		}
@@ -76,6 +89,16 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 		if err != nil {
 			return err
 		}
+		if note.Kind == KindReturn && !note.Stamp.IsBounce() {
+			if i := slices.IndexFunc(legs, func(leg *Leg) bool { return leg.Ref == note.Ref }); i >= 0 {
+				if good, err := c.mayReturn(ctx, &note, legs[i]); err != nil {
+					return err
+				} else if good {
+					returns[legs[i]] = &note
+				}
+			}
+			continue
+		}
 		if note.Returns == nil || !slices.ContainsFunc(legs, func(leg *Leg) bool { return leg.NoteID == note.Returns.Note }) {
 			drawn.add(&note)
 		}
@@ -93,6 +116,15 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 		return nil
 	}
 	return c.markWaitingReturns(ctx, key, returns, drawn)
+}
+
+// mayReturn reports whether a return is of the whole leg, and from the key that got it or a colleague of that, such as its heir.
+func (c *Client) mayReturn(ctx context.Context, note *Incoming, leg *Leg) (bool, error) {
+	if whole := note.Payee == leg.To && note.Amount == leg.Amount; !whole || note.From == leg.Via {
+		return whole, nil
+	}
+	payee, err := c.standing(ctx, leg.Via, true)
+	return err == nil && note.byDesk() && note.Stamp.Account == payee.Account, err
 }
 
 const (
@@ -133,7 +165,7 @@ func (drawn draws) add(note *Incoming) {
 }
 
 func (n *Incoming) drawsOnDebt() bool {
-	if n.Direct() || n.Stamp.IsBounce() {
+	if n.Kind != KindPlain || n.Direct() || n.Stamp.IsBounce() {
 		return false
 	}
 	if n.Returns != nil {
@@ -227,7 +259,11 @@ func (c *Client) findCreditedReturns(ctx context.Context, key Key, after uint64,
 			}
 			for _, edit := range change.Edits {
 				for _, leg := range legs {
-					leg.heed(edit.Key, listsPayments)
+					if leg.Ref == (Ref{}) {
+						leg.heed(edit.Key, listsPayments)
+					} else if edit.Key == ledger.CameBackKey(leg.Ref) {
+						leg.Fate, leg.Reason = Returned, ""
+					}
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 
 	"noterelay.example/noterelay/client/internal/statestore"
@@ -30,6 +31,9 @@ func codeLegs(legs *[]Leg) fields {
 			codec.Uint(c, &leg.Index)
 			leg.Saved = true
 		})
+		for i := 0; i < len(*legs) && (c.More() || !c.Decoding()); i++ { // an earlier release stored none
+			(*legs)[i].Ref.Code(c)
+		}
 	}
 }
 
@@ -39,10 +43,10 @@ func (e *Event) legs() map[string][]Leg {
 	var index uint16
 	for _, paid := range e.Paid {
 		if len(paid.Parts) == 0 {
-			paid.Parts = []Part{{Via: paid.To, Amount: paid.Amount, NoteID: paid.NoteID}}
+			paid.Parts = []Part{{Via: cmp.Or(paid.Via, paid.To), Amount: paid.Amount, NoteID: paid.NoteID}}
 		}
 		for _, part := range paid.Parts {
-			legs[paid.ID] = append(legs[paid.ID], Leg{Part: part, To: paid.To, Number: e.Number, Index: index, Saved: true})
+			legs[paid.ID] = append(legs[paid.ID], Leg{Part: part, To: paid.To, Ref: paid.Ref, Number: e.Number, Index: index, Saved: true})
 			index++
 		}
 	}

@@ -97,6 +97,16 @@ func SourceOf(net *format.Network, owner format.Key, id string, terms format.Has
 	return Source{}, err
 }
 
+// ClaimedSource returns the account that an id says it pays from, if that is in one of these treasuries. Only SourceOf proves it.
+func ClaimedSource(id string, treasuries []format.Hash) (_ Source, found bool) {
+	for _, treasury := range treasuries {
+		if NamesSource(id) && strings.HasPrefix(id[len(sourcedPrefix)+2*treasuryAt:], hex.EncodeToString(treasury[:8])) {
+			return Source{treasury, RefOf(id)}, true
+		}
+	}
+	return Source{}, false
+}
+
 // A Binding is the Record of any other id, with the source that its first use chose.
 // One with no treasury has the bytes of a Record, so each id that was recorded before stays with the key's own balance.
 type Binding struct {

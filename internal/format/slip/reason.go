@@ -56,6 +56,9 @@ const (
 
 	// Why the return of an earlier release's payment is in suspense.
 	Unproved
+
+	// The answer to a Question about a credit that a recall would undo.
+	Unclaimed
 )
 
 var reasonTexts = map[Reason]string{
@@ -87,6 +90,7 @@ var reasonTexts = map[Reason]string{
 	NoSuchCredit:  "the payee's teller knows of no such unclaimed payment",
 	NoHeir:        "it belongs to a desk that has left with no heir",
 	PayerUnproved: "it returns a payout that a desk passed on, and only its sender says that it was this wallet's",
+	Unclaimed:     "the payee has not claimed the money",
 	Paced:         "too many keys that were never paid have sent orders",
 	Unproved:      "it may bring back a payment of an earlier release, and is in suspense until someone settles it",
 }

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"noterelay.example/noterelay/internal/format/keyed"
+	"noterelay.example/noterelay/internal/format/slip"
+)
+
+// What became of a payment that passed a teller.
+
+// A trail is what a wallet's advices say of one order.
+type trail struct{ verdict, back *Movement }
+
+// trailOf reads the mailbox and then the chain, since advices move that way.
+func (c *Client) trailOf(ctx context.Context, key Key, source keyed.Source) (t trail, _ error) {
+	heed := func(m Movement) {
+		switch {
+		case m.Treasury != source.Treasury, m.Ref != source.Ref:
+		case m.Kind == MovementPaid, m.Kind == MovementRefused:
+			t.verdict = &m
+		case m.Kind == MovementRefunded:
+			t.back = &m
+		}
+	}
+	for note, err := range c.Inbox(ctx, key) {
+		if err != nil {
+			return t, err
+		} else if note.Advice != nil && !note.Silent() {
+			heed(note.Movement())
+		}
+	}
+	for posting, err := range c.Postings(ctx, key, 0, 0) {
+		if err != nil {
+			return t, err
+		}
+		for _, m := range posting.Movements {
+			heed(m)
+		}
+	}
+	return t, nil
+}
+
+// findOrder is Find for an id that pays from an account.
+func (c *Client) findOrder(ctx context.Context, key Key, sent Sent, source keyed.Source) (Sent, error) {
+	t, err := c.trailOf(ctx, key, source)
+	sent.Result = inDoubt(NoteID{}, errors.New("no verdict on it has reached the wallet"))
+	if t.verdict != nil {
+		sent.To, sent.Result = t.verdict.Party, verdictOf(source.Ref, t.verdict.Reason)
+	}
+	sent.Ref, sent.place.treasury = source.Ref, source.Treasury
+	return sent, err
+}
+
+func (c *Client) traceOrder(ctx context.Context, key Key, leg *Leg) error {
+	t, err := c.trailOf(ctx, key, keyed.Source{Treasury: leg.treasury, Ref: leg.Ref})
+	leg.Fate, leg.Saved = Unknown, t.verdict != nil && t.verdict.Kind == MovementPaid
+	switch {
+	case err != nil, !leg.Saved:
+		return err
+	case t.back != nil:
+		leg.Fate, leg.Amount, leg.Reason = Returned, t.verdict.Amount, cmp.Or(t.back.Memo, t.back.Reason.String())
+		return nil
+	}
+	leg.Fate, leg.To, leg.Amount, leg.Via = Arrived, t.verdict.Party, t.verdict.Amount, c.homeOf(leg.treasury, key.Address())
+	if payee, err := c.standing(ctx, leg.To, false); err != nil || payee.Account == leg.treasury {
+		return err
+	}
+	leg.Via = c.homeOf(leg.treasury, leg.To)
+	return c.traceCredit(ctx, key, c.net.Tellers[leg.treasury], leg)
+}
+
+// traceAtHome goes on with a desk's payment, which may have gone to its payee's home.
+func (c *Client) traceAtHome(ctx context.Context, key Key, leg *Leg) error {
+	if leg.Via == leg.To && leg.Fate != Unknown {
+		return nil
+	}
+	tellers, err := c.tellersFor(ctx, key, leg)
+	if len(tellers) == 0 {
+		return err
+	}
+	if home := slip.WalletOf(leg.To).Home(tellers); leg.Via == leg.To {
+		if leg.Fate, err = c.search(ctx, home, leg.NoteID, payer{}); leg.Fate != Unknown {
+			leg.Via = home
+		}
+	}
+	if leg.Fate != Consumed {
+		return err
+	}
+	err = c.traceCredit(ctx, key, tellers, leg)
+	if leg.Fate == Waiting { // the home has had it, and has no credit
+		leg.Fate = Returned
+	}
+	return err
+}
+
+// traceCredit asks a wallet's home about a payment to it.
+func (c *Client) traceCredit(ctx context.Context, key Key, tellers []Address, leg *Leg) error {
+	switch reason, err := c.question(ctx, key, tellers, leg); {
+	case err != nil:
+		return err
+	case reason == slip.TooSoon, reason == slip.Unclaimed:
+		leg.Fate = Unclaimed
+	case isUndone(reason):
+		leg.Fate, leg.Reason = Returned, reason.String()
+	case reason == slip.NoSuchCredit:
+		leg.Fate = Waiting
+	default:
+		leg.Fate = Arrived
+	}
+	return nil
+}
+
+// paidUnder returns what one transition paid under an id. An earlier release recorded nothing.
+func (c *Client) paidUnder(ctx context.Context, key Key, id string, number uint64) (paid []Movement, _ error) {
+	for posting, err := range c.Postings(ctx, key, number-1, number) {
+		if err != nil {
+			return nil, err
+		}
+		paid = slices.DeleteFunc(posting.Movements, func(m Movement) bool { return m.ID != id })
+	}
+	return paid, nil
+}
