@@ -4,36 +4,15 @@ import (
 	"cmp"
 	"context"
 	"slices"
-
-	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/wire"
 )
 
 // Money enters and leaves a treasury at the banks that its roster names. A desk reads the roster after it has fetched money from
-// outside, and before it judges that. From the first of its transitions that follows a roster, what it owes to that roster's
-// banks counts as paid out: the record covers a return, but cannot be spent and is not disclosed.
+// outside, and before it judges that.
 
 // isDeposit reports a note by which one of an account's banks brings money in. A bank's own balance
 // is what was paid out to it, so a payment from that is none, unless the bank is another treasury's desk.
 func (n *Incoming) isDeposit(account *Account) bool {
 	return account.IsBank(n.From) && (n.Direct() || n.byDesk())
-}
-
-// banksAt returns the banks and former banks of the roster that one of a desk's transitions follows.
-func (c *Client) banksAt(ctx context.Context, key Key, account *Account, number uint64) ([]Address, error) {
-	page, err := c.readChain(ctx, key, wire.ReadChain{Partition: key.Address(), From: number, Changes: true}, number)
-	if err != nil {
-		return nil, err
-	}
-	public, _, err := format.SplitChange(page.Changes[0])
-	switch version := public.Roster.Version; {
-	case err != nil:
-	case version == 0:
-		account = account.Founded()
-	case version != account.Version():
-		account, err = c.readAccount(ctx, key, account, version)
-	}
-	return account.AllBanks(), err
 }
 
 // meetBanks reads the roster, if a change of banks could alter the verdict on one of these notes.

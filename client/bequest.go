@@ -5,47 +5,38 @@ import (
 	"errors"
 
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// A desk that holds nothing and owes nobody may still get a payout or a return back. So it names an heir by itself as it
+// A desk that holds nothing and owes nobody may still get a payment or a return back. So it names an heir by itself as it
 // leaves, and sends it the keys and the sums that it takes to credit those: its bequest. That is one note, and holds no money.
 // So the desk need not wait until the heir has consumed it. The heir lets such a desk's returns wait for it instead.
 //
 // The removal may yet lose, so the desk keeps the records, and the heir adopts them only once the desk has left.
 
-const (
-	adviceHandOver  = "payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays"
-	reasonDeskStays = "it holds the records of a desk that was to leave, and another change came first"
-)
+const adviceHandOver = "payments may yet come back to this desk, or to one that it took over from. Hand over to a desk that stays"
 
 // planBequest returns the records that a desk must leave to an heir, and that heir, or ErrStranded if it takes a hand-over.
 func (w *Writer) planBequest(ctx context.Context, named *Address) (records []string, heir *Address, err error) {
-	for _, table := range [][2]string{{ledger.OutputKeyPrefix, ledger.OutputKeyEnd}, {ledger.PaidOutPrefix, ledger.PaidOutEnd}} {
-		for key, err := range w.book.register.Keys(table[0], table[1]) {
-			if err != nil {
-				return nil, nil, err
-			}
-			records = append(records, key)
-		}
-	}
-	if len(records) == 0 {
-		return nil, named, nil
-	}
+	records, err = w.firstKeys(slip.MaxEstate, ledger.OutputKeyPrefix, ledger.PaidOutPrefix)
 	handedTo, handedErr := w.lastHandedTo()
 	account, accountErr := w.client.joinedAccount(ctx, w.key)
-	if err := errors.Join(handedErr, accountErr); err != nil {
-		return nil, nil, err
-	}
-	if handedTo != nil || account == nil || len(records) >= ledger.MaxDebts {
+	switch err := errors.Join(err, handedErr, accountErr); {
+	case err != nil, len(records) == 0 && (handedTo != nil || account == nil):
+		return nil, named, err
+	case handedTo != nil || account == nil || len(records) >= slip.MaxEstate-1:
 		return nil, nil, stranded(adviceHandOver)
 	}
-	for _, desk := range account.Partitions {
+	for _, desk := range account.Desks() {
 		if desk == w.key.Address() || named != nil && desk != *named {
 			continue
 		}
 		if err := w.client.checkStays(ctx, account, desk); !errors.Is(err, ErrInvalid) {
-			return records, &desk, err
+			return append(records, ledger.OutputKeyKey(w.key.Address())), &desk, err
 		}
+	}
+	if len(records) == 0 {
+		return nil, named, nil
 	}
 	return nil, nil, stranded(adviceHandOver)
 }

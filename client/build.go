@@ -16,9 +16,9 @@ const consumeEvery = 80 * time.Millisecond
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
 	now := w.core.Now
-	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now), w.untilErrand(now))
+	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now), w.untilMove(now), w.untilErrand(now))
 	switch waiting, urgent := w.intake.waiting(w.maxConsumed()); {
-	case w.mustWrite(now), len(w.duties.settlings) > 0, waiting && w.roomForNotes() && urgent:
+	case w.mustWrite(now), waiting && w.roomForNotes() && urgent:
 		return 0
 	case waiting && w.roomForNotes():
 		return min(wait, consumeEvery-now.Sub(w.lastMade))
@@ -63,7 +63,7 @@ func (w host) Draft() writer.Draft {
 // Pay implements writer.Draft.
 func (d drafting) Pay(p *writer.Payment) (fits bool, err error) {
 	batch := p.Content.([]Outgoing)
-	if !d.writer.mayPay(p) {
+	if !d.writer.mayPay(p) || d.writer.duties.conversion.shares.due {
 		return false, nil // those behind it wait too, so that payments keep their order
 	}
 	if d.writer.leaving.final {
@@ -91,6 +91,8 @@ func (d drafting) empty() bool {
 // End implements writer.Draft.
 func (d drafting) End() (*writer.Transition, error) {
 	w, p, now := d.writer, d.pending, d.writer.core.Now
+	w.draftLast(d.draft)
+	p.moves = d.draft.needed
 	w.askForDraft(d.draft)
 	if d.draft.spoilt() != nil || d.empty() && !w.mustWrite(now) && w.untilBookmark(now) > 0 {
 		return nil, d.draft.spoilt()

@@ -5,13 +5,14 @@ import (
 	"strings"
 
 	"noterelay.example/noterelay/client/internal/upgrade"
+	"noterelay.example/noterelay/internal/money"
 )
 
 const carryIDPrefix = upgrade.CarryIDPrefix
 
 var errCarryNeedsDesk = errors.New("only a desk can carry a balance over, and only to a key outside its account")
 
-// CarryOver records that a desk owes a wallet an amount which it paid under the first release, and tells the wallet.
+// CarryOver sweeps to a wallet's home an amount which the desk paid it under the first release, and tells the wallet.
 // It debits nothing, so a wrong amount makes money: get it from Unspent. It takes effect once for a wallet and an asset,
 // and a repeat with another amount is ErrKeyReused. It calls done as PayAsync does.
 func (w *Writer) CarryOver(debt Debt, done func(Result)) { w.carryOver(nil, debt, done) }
@@ -26,7 +27,7 @@ func (w *Writer) carryOver(leaver *Address, debt Debt, done func(Result)) {
 		done(refused(NoteID{}, err))
 		return
 	}
-	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: upgrade.CarryMemo(debt.Amount)}
+	message := Payment{To: debt.Wallet, Asset: debt.Asset, Memo: money.CarryMemo(debt.Amount)}
 	w.submit([]Outgoing{{ID: upgrade.CarryID(leaver, debt), Payment: message}}, done)
 }
 
@@ -38,7 +39,7 @@ func (d *draft) oweCarried(out Outgoing) error {
 	if d.account == nil || d.opaque || d.account.Index(out.To) >= 0 {
 		return errCarryNeedsDesk
 	}
-	amount, _ := upgrade.CarriedIn(out.Memo)
-	upgrade.Carry(books{d}, upgrade.CarriedFor(d.key.Address(), out.ID), Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}, &d.Balances)
+	amount, _ := money.CarriedIn(out.Memo)
+	upgrade.Carry(d, upgrade.CarriedFor(d.key.Address(), out.ID), Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}, &d.Balances)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
 )
@@ -75,7 +76,7 @@ func (w *Writer) meetSenders(ctx context.Context, a *arrivals) (err error) {
 	return nil
 }
 
-// Owes reports whether a desk has paid money outside its account that can still be spent through it,
+// Owes reports whether a desk has debts of an earlier release that it has not swept,
 // or holds a return for a payer whose mailbox is full. It is as new as the last Claim or Prepare.
 func (w *Writer) Owes() (bool, error) {
 	owed, owedErr := w.hasDebts(w.life)
@@ -85,6 +86,6 @@ func (w *Writer) Owes() (bool, error) {
 
 // HoldsReturns reports whether the money of some consumed note has yet to go back. A later Receive sends it, even if no note waits.
 func (w *Writer) HoldsReturns() (bool, error) {
-	held, err := w.nextHeld(money.HeldTable)
-	return held != "", err
+	held, err := w.firstKeys(1, money.HeldTable, ledger.HeldPrefix)
+	return len(held) > 0, err
 }

@@ -1,23 +1,23 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
-	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/money"
 )
 
-// This file, suspense.go, carry.go and tally.go do the I/O of the package upgrade, which has the rules.
+// This file, sweep.go, suspense.go, carry.go and tally.go do the I/O of the package upgrade, which has the rules.
 // The first claim of a chain with no ledger version reads all of it, and the next transitions record what that showed.
 
 // conversion is how far that has come. It is the loop's own.
@@ -26,31 +26,29 @@ type conversion struct {
 	due  bool
 	step int // the next
 
-	paid sync.Map // whether a transition with no tags paid, by its number; for any goroutine
+	moves
+
+	// shown has the outputs of the folder's events of earlier releases, once a note has needed them. Any goroutine may use it.
+	shown atomic.Pointer[map[Ref]shownOutput]
 }
 
-// books lends a draft's register to the package upgrade.
-type books struct{ d *draft }
+type shownOutput struct {
+	upgrade.Output
+	origin Origin
+}
 
-func (b books) Get(key string) []byte        { return b.d.Get(key) }
-func (b books) Set(key string, value []byte) { b.d.Set(key, value) }
-
-// mustSurvey reports a chain that may need converting. A wallet's does only for what its folders have of the first release.
+// mustSurvey reports a desk's chain that may need converting.
 func (w *Writer) mustSurvey(desk bool) bool {
-	named := len(w.options.EarlierStates) > 0
-	if w.options.Opaque || !desk && !named && w.State().Number == 0 {
+	if !desk {
 		return false
 	}
-	if version, err := w.book.register.Get(upgrade.VersionKey); version != nil || err != nil || desk || named {
-		return version == nil
-	}
-	first, err := w.book.eventAfter(w.Trimmed())
-	return err == nil && first.firstRelease
+	version, _ := w.book.register.Get(upgrade.VersionKey) // a folder that fails stops the writer
+	return version == nil && !w.options.Opaque
 }
 
 // planConversion runs outside the loop, once a claim has read the register up to the chain's head.
 func (w *Writer) planConversion(account *Account, head uint64) error {
-	if !w.mustSurvey(account != nil) {
+	if account == nil || !w.mustSurvey(true) {
 		return nil
 	}
 	plan, err := w.survey(w.life, account, head)
@@ -68,13 +66,13 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 		defer func() { _ = folder.Close() }() // they only read
 	}
 	folders = append(folders, w.book.store)
-	if err == nil && account != nil {
+	if err == nil {
 		s.Account, err = w.client.Latest(ctx, w.key, account)
 		if err == nil {
 			s.Departed, err = w.departedToHere(s.Account)
 		}
 	}
-	asked := account == nil
+	asked := false
 	ask := func(needed bool) (err error) {
 		if needed && !asked {
 			s.Unjoined, err = w.client.unjoined(ctx, s.Account)
@@ -84,7 +82,7 @@ func (w *Writer) survey(ctx context.Context, account *Account, head uint64) (pla
 	}
 	add := func(h *Header, sealed []byte, committed bool) (err error) {
 		change, _ := ledger.OpenChange(net, w.key, h, sealed) // a thief's may make no sense
-		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil), Edits: editsOf(change)}
+		t := upgrade.Transition{Number: h.Number, Pays: h.PaidHash != format.PaidHash(net, nil) && len(change.Movements) == 0, Edits: editsOf(change)}
 		t.Used = func(id string) bool {
 			key := payoutKey(net, id)
 			payouts, _ := change.AllPayouts(h.Number) // likewise
@@ -158,7 +156,7 @@ func addNotes(net *Network, t *upgrade.Transition, h *Header, folders []statesto
 			continue
 		}
 		for _, out := range e.outputs() {
-			t.Outputs = append(t.Outputs, upgrade.Output{Note: *out.id, To: out.To, Asset: out.Asset, Amount: out.Amount, Route: out.route})
+			t.Outputs = append(t.Outputs, out.earlier())
 		}
 		for _, note := range e.Received {
 			if note.Returns != nil && !note.Direct() && lacksProof(note.Discarded) {
@@ -178,18 +176,6 @@ func returnIn(note *Incoming, proved bool) upgrade.Return {
 	return upgrade.Return{Note: note.ID, From: note.From, Asset: note.Asset, Amount: note.Amount, Route: note.Route, Bounce: note.Stamp.IsBounce(), Proved: proved}
 }
 
-// storedOutput finds an output in this folder's events. The first two releases recorded no salt, so nothing else says what a bounce of theirs holds.
-func (b *book) storedOutput(origin *Origin) (_ output, known bool) {
-	e, err := b.eventAfter(origin.Number - 1)
-	if err != nil || e.Number != origin.Number {
-		return output{}, false
-	}
-	if outputs := e.outputs(); int(origin.Index) < len(outputs) && *outputs[origin.Index].id == origin.Note {
-		return outputs[origin.Index], true
-	}
-	return output{}, false
-}
-
 // unjoined returns the keys that an account lists, and whose chains are not bound to it.
 func (c *Client) unjoined(ctx context.Context, account *Account) (keys []Address, _ error) {
 	for _, member := range account.Partitions {
@@ -207,11 +193,11 @@ func (c *Client) unjoined(ctx context.Context, account *Account) (keys []Address
 // departedToHere returns the desks that have left, and whose last heir this one is.
 func (w *Writer) departedToHere(account *Account) (desks []Address, _ error) {
 	for _, desk := range account.Roster().Left {
-		heir, err := w.successorOf(desk)
+		line, err := w.standings().heirsOf(w.life, w.client, desk)
 		if err != nil {
 			return nil, err
 		}
-		if heir != nil && *heir == w.key.Address() && desk != *heir {
+		if line.Yes && slices.Contains(line.Heirs, w.key.Address()) {
 			desks = append(desks, desk)
 		}
 	}
@@ -222,7 +208,8 @@ func (w *Writer) departedToHere(account *Account) (desks []Address, _ error) {
 func (w *Writer) reviewConversion() error {
 	c := &w.duties.conversion
 	version, err := w.recorded(upgrade.VersionKey)
-	c.due, c.step = version == nil && !w.options.Opaque && (c.plan != nil || w.account.Load() != nil), 0
+	c.due, c.step = version == nil && !w.options.Opaque && w.account.Load() != nil, 0
+	err = cmp.Or(err, w.reviewMoves())
 	if err != nil || wasRecovered(w.key) { // a thief could have stopped it for good
 		return err
 	}
@@ -240,7 +227,7 @@ func (w *Writer) untilStep(now time.Time) time.Duration {
 // draftStep puts the next step into a draft. The last may go with notes, since on full disks only those make room.
 func (c *conversion) draftStep(d *draft) {
 	if c.due {
-		c.due, d.needed = !c.plan.Make(books{d}, c.step), true
+		c.due, d.needed = !c.plan.Make(d, c.step), true
 		c.step++
 	}
 }
@@ -282,27 +269,78 @@ func (w *Writer) checkConverted(ctx context.Context) error {
 	return stranded("what an earlier release paid may yet come back to this desk. Hand over to a desk that stays, with this desk's own state folder")
 }
 
+// Why earlier releases did not credit a return.
 const (
 	reasonNeverPaid    = "it returns a payment that this key did not make"
 	reasonAlreadySpent = "it returns a payment whose money its sender has already spent"
 )
 
 // book applies the rules to one note.
-func (d *draft) book(note *money.Note) money.Verdict { return d.Book(note) }
-
-// openEarlier adds what only old records tell of an earlier release's note. It runs outside the loop.
-func (w *Writer) openEarlier(_ context.Context, sealed *Note, note *money.Note) (waits bool, _ error) {
-	if note.Bounce == nil {
-		return false, nil
+func (d *draft) book(note *money.Note) money.Verdict {
+	if d.teller || !upgrade.Concerns(note) {
+		return d.Book(note)
 	}
-	paid, _, err := sealed.Bounced()
-	return err == nil && !seal.IsSlip(paid), nil
+	return d.earlier.Book(d.Draft, d.facts, note)
+}
+
+// earlierChain returns this one, of an account, as the package upgrade sees it.
+func (w *Writer) earlierChain(account Hash) upgrade.Chain {
+	return upgrade.Chain{Net: w.client.net, Key: w.key, Treasury: account, Shown: func(ref Ref) (upgrade.Output, Origin, bool) {
+		out, found := (*cmp.Or(w.duties.conversion.shown.Load(), new(map[Ref]shownOutput)))[ref]
+		return out.Output, out.origin, found
+	}}
+}
+
+// openEarlier opens the bounce of an earlier release's output, and reads the folder if only that may prove a note. It runs outside the loop.
+func (w *Writer) openEarlier(_ context.Context, _ *Note, note *money.Note) (waits bool, err error) {
+	account := w.account.Load()
+	if note.Bounce == nil || note.Bounce.Earlier == nil {
+		if account == nil && upgrade.Concerns(note) {
+			err = w.readShownOutputs()
+		}
+		return false, err
+	}
+	chain := w.earlierChain(note.Bounce.Paid.Account) // the rules see whether that is this key's
+	chain.OpenBounce(w.readRecord, note)
+	if note.Plain == nil && note.Bounce.Paid.Partition == w.key.Address() {
+		err = w.readShownOutputs()
+		chain.OpenBounce(w.readRecord, note)
+	}
+	return false, err
+}
+
+// readShownOutputs fills in conversion.shown, once. A desk needs only the outputs that have no salt.
+func (w *Writer) readShownOutputs() error {
+	if w.duties.conversion.shown.Load() != nil {
+		return nil
+	}
+	shown := map[Ref]shownOutput{}
+	for e, err := range w.Events(w.Trimmed()) {
+		if err != nil {
+			return err
+		}
+		if e.hasSlips() { // so the earlier releases' are over
+			break
+		}
+		if tags, err := w.book.register.Get(ledger.TagsKey(e.Number)); err != nil {
+			return err
+		} else if ledger.AddsUp(tags) {
+			continue
+		}
+		for i, out := range e.outputs() {
+			origin := Origin{Partition: w.key.Address(), Number: e.Number, Index: uint16(i), Note: *out.id}
+			shown[Ref(out.id[:])] = shownOutput{out.earlier(), origin}
+		}
+	}
+	w.duties.conversion.shown.Store(&shown)
+	return nil
+}
+
+func (out *output) earlier() upgrade.Output {
+	return upgrade.Output{Note: *out.id, To: out.To, Asset: out.Asset, Amount: out.Amount, Route: out.route}
 }
 
 // isTagged reports whether a transition's tags show the payment that a note returns.
 func isTagged(net *Network, key Key, tags []byte, note *Incoming) bool {
-	at, paidRoute := int(note.Returns.Index)*ledger.TagBytes, note.Route
-	paidRoute.Returns = nil
-	return at+ledger.TagBytes <= len(tags) &&
-		ledger.Tag(tags[at:]) == ledger.TagOf(net, key, note.Returns.Note, note.From, note.Asset, note.Amount, &paidRoute)
+	return upgrade.IsTagged(net, key, tags, returnIn(note, false))
 }

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -379,7 +380,7 @@ func TestAWalletCannotHaveADeskPassOnACarryOverMessage(t *testing.T) {
 	tr.receive(victim, 1)
 	tr.forge(forger, forgery{to: forger.Address()})
 	tr.extend(forger, format.Public{}, seal.OutputKey{}, tr.desks[1].Address(),
-		seal.Content{Asset: "USD", Memo: upgrade.CarryMemo(1000), Route: client.Route{PassTo: new(victim.Address())}})
+		seal.Content{Asset: "USD", Memo: money.CarryMemo(1000), Route: client.Route{PassTo: new(victim.Address())}})
 	if note := tr.receive(tr.desks[1], 1)[0]; note.Discarded == "" || note.PassedOn() {
 		t.Fatalf("the desk saw %+v", note)
 	}

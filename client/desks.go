@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"strconv"
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -11,16 +13,18 @@ import (
 )
 
 // errNotYet says that a fact does not hold yet, so the note that needs it must be offered again later.
-var errNotYet = errors.New("the estate of a desk that has left is still to be consumed")
+var errNotYet = errors.New("a desk's leaving is not finished yet")
 
-// answerAboutDesk answers money.Elder, money.Heirs and money.EstateIn. It runs outside the loop.
+// answerAboutDesk answers money.Elder, money.Heirs, money.Removed and money.EstateIn. It runs outside the loop.
 func (w *Writer) answerAboutDesk(ctx context.Context, need money.Need) (answer money.Answer, err error) {
 	account := accountID(w.client.net, w.account.Load())
 	switch need.Question {
 	case money.Elder:
 		answer.Yes, err = w.client.isElder(ctx, account, need.Desk)
 	case money.Heirs:
-		answer, err = w.client.heirsOf(ctx, need.Desk)
+		answer, err = w.standings().heirsOf(ctx, w.client, need.Desk)
+	case money.Removed:
+		answer.Yes, err = w.wasRemoved(ctx, need.Desk, need.Key)
 	default:
 		err = w.checkEstateIn(ctx, account, need.Desk)
 	}
@@ -33,13 +37,14 @@ func (c *Client) isElder(ctx context.Context, account Hash, key Address) (bool, 
 	return err == nil && standing.Account == account && !standing.Young, err
 }
 
-func (c *Client) heirsOf(ctx context.Context, desk Address) (money.Answer, error) {
-	known := standings{}
-	line, ended, err := known.line(ctx, c, desk, isOpen)
-	if err != nil {
-		return money.Answer{}, err
+// wasRemoved reports whether a version of the account has removed a desk.
+func (w *Writer) wasRemoved(ctx context.Context, desk Address, version string) (bool, error) {
+	number, _ := strconv.ParseUint(version, 10, 64) // the rules wrote it
+	amended, err := w.client.readAccount(ctx, w.key, w.account.Load(), number)
+	if amended == nil {
+		return false, cmp.Or(err, errNotYet)
 	}
-	return money.Answer{Yes: !ended, Heirs: line[1:], Treasury: known[desk].Account}, nil
+	return amended.HasLeft(desk), err
 }
 
 // checkEstateIn returns errNotYet while this desk is another's heir, and has yet to consume its estate. The key that opens that
@@ -48,7 +53,7 @@ func (w *Writer) checkEstateIn(ctx context.Context, account Hash, desk Address) 
 	if w.readRecord(ledger.OutputKeyKey(desk)) != nil {
 		return nil
 	}
-	waits, err := standings{}.succeeds(ctx, w.client, w.key.Address(), desk)
+	waits, err := w.standings().succeeds(ctx, w.client, w.key.Address(), desk)
 	if waits {
 		waits, err = w.bequestMayCome(ctx, desk, account)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"noterelay.example/noterelay/client/internal/upgrade"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -47,6 +48,7 @@ type terms struct {
 	teller    bool
 	opaque    bool
 	lowDisks  bool
+	earlier   upgrade.Chain
 	answers   answers // for payments and duties
 }
 
@@ -135,7 +137,11 @@ func (d *draft) consume(note *Incoming) money.Verdict {
 	if note.Discarded == reasonBounceSealed && note.opened.Slip != nil { // its key came after the note was fetched
 		note.describeBounced(note.opened.Slip)
 		passedOn = note.For != nil
+	} else if note.Discarded == reasonBounceSealed && note.opened.Plain != nil {
+		note.describeBouncedPlain(note.opened.Plain)
+		passedOn = note.For != nil
 	}
+	d.forgetHanded(note.opened.Bounce)
 	if d.account != nil && note.Kind == KindAdvice { // a member has no account at a teller
 		note.Advice, note.Discarded = nil, reasonAdvice
 	}

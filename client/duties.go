@@ -39,7 +39,6 @@ type duties struct {
 	forgotten []Address // the senders that a recovered desk listed before
 
 	conversion conversion
-	settlings  []*settling
 	errands    []*errand
 
 	releaseAt     time.Time // when to look for held returns; zero if there are none
@@ -126,7 +125,7 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	if tip.Number == 0 {
 		d.accountID = accountID(d.net, d.account)
 	}
-	d.facts = w.facts(d)
+	d.facts, d.earlier = w.facts(d), w.earlierChain(d.accountID)
 	d.Draft = money.NewDraft(d.facts, readFunc(func(key string) ([]byte, error) {
 		if value, edited := w.edited(key); edited {
 			return value, nil
@@ -142,7 +141,7 @@ func (w *Writer) beginDraft(now time.Time, tip *Event) *draft {
 	}
 	w.duties.conversion.draftStep(d)
 	w.draftLeaving(d)
-	w.draftSuspense(d)
+	w.draftShares(d)
 	w.draftErrands(now, d)
 	w.beginReturns(now, d)
 	return d

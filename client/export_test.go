@@ -120,7 +120,13 @@ func (w *Writer) Gap() uint64 {
 func (w *Writer) StallSearches() { w.inLoop(func() { w.checking = true }) }
 
 // SuccessorOf returns where the writer sends a return that has bounced from a closed desk.
-func (w *Writer) SuccessorOf(desk Address) (*Address, error) { return w.successorOf(desk) }
+func (w *Writer) SuccessorOf(desk Address) (*Address, error) {
+	line, err := w.answerAboutDesk(w.life, money.Need{Question: money.Heirs, Desk: desk})
+	if !line.Yes || len(line.Heirs) == 0 {
+		return nil, err
+	}
+	return &line.Heirs[len(line.Heirs)-1], nil
+}
 
 // StandStill is what Amend does for a desk after its first check.
 var StandStill = (*Writer).standStill

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +17,12 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // A desk that leaves first states so in its chain, and from then on consumes only what cannot go back. So its books
-// stand still, and all else that reaches it goes back once its chain is closed. It then sends its debts and its balance to its heir,
-// and the key that opens its outputs and the sums of its payouts, for what comes back once it has gone.
-
-const reasonNotHeir = "only a desk of the same account takes over debts"
+// stand still, and all else that reaches it goes back once its chain is closed. It then pays its balance to its heir,
+// and sends it its estate: the debts that it has not swept, its suspense, and the keys and sums that prove what comes back once it has gone.
 
 var errNoRoomToLeave = fmt.Errorf("%w: the operators have no room for this step of leaving just now", ErrBusy)
 
@@ -31,7 +31,6 @@ type leaving struct {
 	stated   *format.Leaving // in the chain or the pipeline; nil for a desk that stays
 	wanted   *format.Leaving // for the next transition to state, if restates is set
 	restates bool
-	estate   []string // the records for the next transition to hand over
 
 	// These are for removal.go.
 	pauses bool      // it is this writer that has paused the desk
@@ -39,9 +38,9 @@ type leaving struct {
 	final  bool      // the chain or the pipeline is
 }
 
-func (l *leaving) due() bool { return l.restates || len(l.estate) > 0 || l.last != nil }
+func (l *leaving) due() bool { return l.restates || l.last != nil }
 
-// HandOver gives a desk's balance, and all that it owes to wallets, to another desk of its account.
+// HandOver gives a desk's balance, and all its other books, to another desk of its account.
 // It first consumes what waits. After that the desk consumes only what cannot go back or on to the heir.
 // The heir must consume what this sends before the desk can do so. After an error, call it again.
 // If Follow is running, that pauses meanwhile, and then consumes only those notes too.
@@ -68,17 +67,12 @@ func (w *Writer) handOver(ctx context.Context, heir Address) error {
 	} else if err != nil {
 		return unfinished(err)
 	}
-	steps := []func() error{
-		func() error { return w.handRecords(ctx, ledger.OutputKeyPrefix, ledger.OutputKeyEnd) },
-		func() error { return w.handRecords(ctx, ledger.OwedPrefix, ledger.OwedEnd) },
-		func() error { return w.handRecords(ctx, ledger.PaidOutPrefix, ledger.PaidOutEnd) },
-		func() error { return w.handRecords(ctx, upgrade.SuspensePrefix, upgrade.SuspenseEnd) },
-		func() error { return w.handBalances(ctx, heir) },
+	err := w.handBalances(ctx, heir)
+	if err == nil {
+		err = w.handEstate(ctx, heir)
 	}
-	for _, step := range steps {
-		if err := step(); err != nil {
-			return unfinished(err)
-		}
+	if err != nil {
+		return unfinished(err)
 	}
 	return nil
 }
@@ -93,7 +87,7 @@ func unfinished(cause error) error {
 	if errors.Is(cause, ErrRefused) || turnsDown(cause) { // which holds only of one step
 		cause = errors.New(cause.Error())
 	}
-	return fmt.Errorf("%w: the hand-over may be partly done. The desk then takes no payments and its wallets cannot spend, so hand over again: %w", ErrInDoubt, cause)
+	return fmt.Errorf("%w: the hand-over may be partly done. The desk then takes no payments, so hand over again: %w", ErrInDoubt, cause)
 }
 
 func (w *Writer) checkHeir(ctx context.Context, heir Address) error {
@@ -107,7 +101,7 @@ func (w *Writer) checkHeir(ctx context.Context, heir Address) error {
 	return w.checkSameHeir(ctx, heir)
 }
 
-// checkMayBegin keeps a desk that could not leave from handing anything over, since its wallets cannot spend in between.
+// checkMayBegin keeps a desk that could not leave from handing anything over, since it takes no payments in between.
 // The desk is leaving, so nobody can add to the returns that it sends first.
 func (w *Writer) checkMayBegin(ctx context.Context, heir Address) error {
 	if err := w.checkHeir(ctx, heir); err != nil {
@@ -141,13 +135,13 @@ func (c *Client) checkStays(ctx context.Context, account *Account, heir Address)
 	return nil
 }
 
-// checkSameHeir refuses to split the debts, since wallets learn of only one heir.
+// checkSameHeir refuses to split the books, since what comes back reaches only one heir.
 func (w *Writer) checkSameHeir(ctx context.Context, heir Address) error {
 	earlier, err := w.lastHandedTo()
 	if err != nil || earlier == nil {
 		return err
 	}
-	line, ended, err := standings{}.line(ctx, w.client, *earlier, isOpen)
+	line, ended, err := w.standings().line(ctx, w.client, *earlier, isOpen)
 	if err != nil || ended || line[len(line)-1] == heir {
 		return err
 	}
@@ -228,35 +222,58 @@ func (w *Writer) commitDuty(ctx context.Context, take func()) error {
 	return err
 }
 
-// handRecords sends a range of the register to the heir.
-func (w *Writer) handRecords(ctx context.Context, from, end string) error {
-	void, err := w.voidDebts(ctx)
-	if err != nil {
-		return err
-	}
+// estateTables are those of the register that go to an heir.
+var estateTables = append([]string{upgrade.SuspensePrefix}, money.EstateTables...)
+
+// recordsInEstate keeps both desks' transitions small enough for operators that are short of space.
+const recordsInEstate = 100
+
+// handEstate sends those tables to the heir.
+func (w *Writer) handEstate(ctx context.Context, heir Address) error {
 	for {
-		var keys []string
-		for key, err := range w.book.register.Keys(from, end) {
-			if err != nil {
-				return err
-			}
-			if !void.has(key) {
-				keys = append(keys, key)
-			}
-			if len(keys) == ledger.MaxDebts || len(keys) == entriesInEstate && end == upgrade.SuspenseEnd {
-				break
-			}
-		}
-		if len(keys) == 0 {
-			return nil
-		}
-		if err := w.commitDuty(ctx, func() { w.leaving.estate = keys }); err != nil {
+		keys, err := w.firstKeys(format.MaxOutputs, estateTables...)
+		if err != nil || len(keys) == 0 {
 			return err
 		}
-		from = keys[0] // again, in case their transition was dropped
+		verdict, err := w.commitStep(ctx, func(d *draft) money.Verdict {
+			parts := slices.Collect(slices.Chunk(keys, recordsInEstate))
+			first := upgrade.HandOver(d.Draft, heir, parts[0])
+			for i := 1; i < len(parts) && first.Outcome == money.Paid && d.hasRoom(); i++ {
+				upgrade.HandOver(d.Draft, heir, parts[i]) // what has no room stays for the next transition
+			}
+			return first
+		})
+		if err != nil || verdict.Outcome == money.Refused {
+			return cmp.Or(err, error(verdict.Reason))
+		}
 	}
 }
 
+// keysOf yields the committed keys of some of the register's tables.
+func (w *Writer) keysOf(tables ...string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for _, table := range tables {
+			for key, err := range w.book.register.Keys(table, tableEnd(table)) {
+				if !yield(key, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// firstKeys returns up to so many of those.
+func (w *Writer) firstKeys(most int, tables ...string) (keys []string, _ error) {
+	for key, err := range w.keysOf(tables...) {
+		if err != nil || len(keys) == most {
+			return keys, err
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+// handBalances makes payments, and no estate, so that both desks' statements show each amount.
 func (w *Writer) handBalances(ctx context.Context, heir Address) error {
 	for _, balance := range w.State().Balances {
 		for left := balance.Amount; !left.IsZero(); {
@@ -323,14 +340,10 @@ func (w *Writer) draftLeaving(d *draft) {
 		d.Set(ledger.LeavingKey(w.key), record)
 		l.stated, l.restates, d.needed = l.wanted, false, true
 	}
-	if len(l.estate) > 0 && l.stated != nil && l.stated.Heir != nil {
-		d.HandOver(*l.stated.Heir, l.estate)
-	}
-	l.estate, l.last = nil, nil
+	l.last = nil
 }
 
 // needHeir has a desk record the key of its outputs, so that it cannot leave until it has handed that over.
-// It does so for a return to another account too, since nobody there waits for this desk to take it back.
 func (d *draft) needHeir() {
 	if d.account == nil {
 		return
@@ -351,7 +364,7 @@ func (w *Writer) dropWhatGoesBack(page *wire.Page, leaving *format.Leaving, fina
 }
 
 // recordHanded remembers a leaving desk's outputs to its heir. The desk may close only once the heir has consumed them,
-// or a wallet could be sent there before its money.
+// or a return could get there before the records that prove it.
 func recordHanded(p *pending, outputs []output) {
 	if p.leaving == nil || p.leaving.Heir == nil || p.final {
 		return
@@ -360,5 +373,15 @@ func recordHanded(p *pending, outputs []output) {
 		if out.To == *p.leaving.Heir && out.route.Returns == nil {
 			p.edits[ledger.HandedKey(p.signed.Number, uint16(i))] = codec.Encode(&ledger.Handed{To: out.To, Note: *out.id})
 		}
+	}
+}
+
+// forgetHanded undoes that for an output which has bounced. It does nothing for nil.
+func (d *draft) forgetHanded(bounce *money.Bounce) {
+	if bounce == nil || bounce.Paid.Partition != d.key.Address() {
+		return
+	}
+	if key := ledger.HandedKey(bounce.Paid.Number, bounce.Paid.Index); d.Get(key) != nil {
+		d.Set(key, nil)
 	}
 }

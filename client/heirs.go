@@ -3,13 +3,25 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // standings remembers, for some notes that are in hand, what the operators said of the desks that those name.
 // It must not outlive them, since a desk that is open may have left by the time of the next.
-type standings map[Address]standingOrError
+type standings struct {
+	asked map[Address]standingOrError
+	// closed has the standings that hold for ever. A stranger can have any number of returns bounce, so a writer walks past each closed desk only once.
+	closed *sync.Map
+}
+
+func newStandings() standings { return standings{map[Address]standingOrError{}, new(sync.Map)} }
+
+func (w *Writer) standings() standings {
+	return standings{map[Address]standingOrError{}, &w.departures.closed}
+}
 
 type standingOrError struct {
 	*wire.Standing
@@ -17,10 +29,16 @@ type standingOrError struct {
 }
 
 func (known standings) of(ctx context.Context, c *Client, desk Address) (*wire.Standing, error) {
-	answer, asked := known[desk]
+	if standing, closed := known.closed.Load(desk); closed {
+		return standing.(*wire.Standing), nil
+	}
+	answer, asked := known.asked[desk]
 	if !asked {
 		answer.Standing, answer.err = c.standing(ctx, desk, true)
-		known[desk] = answer
+		known.asked[desk] = answer
+	}
+	if answer.err == nil && answer.Closed {
+		known.closed.Store(desk, answer.Standing)
 	}
 	return answer.Standing, answer.err
 }
@@ -38,7 +56,7 @@ func (known standings) line(ctx context.Context, c *Client, desk Address, stop f
 		if stop(*next, standing) {
 			return append(line, *next), false, nil
 		}
-		if standing.Account != known[desk].Account {
+		if first, _ := known.of(ctx, c, desk); standing.Account != first.Account {
 			break
 		}
 		line, next = append(line, *next), heirOf(standing)
@@ -54,30 +72,12 @@ func (known standings) succeeds(ctx context.Context, c *Client, heir, desk Addre
 	return !ended && len(line) > 1 && line[len(line)-1] == heir, err
 }
 
-// successorOf follows a closed desk's heirs to one whose chain is open, or returns nil. It runs outside the loop.
-//
-// A stranger can have any number of returns bounce, so it walks past each closed desk only once.
-// If the answer has closed since, the return bounces again, and goes on from there.
-func (w *Writer) successorOf(desk Address) (heir *Address, _ error) {
-	var found bool
-	recall := func(a Address) bool {
-		w.inLoop(func() { heir, found = w.departures.successors[a] })
-		return found
-	}
-	if recall(desk) {
-		return heir, nil
-	}
-	line, ended, err := standings{}.line(w.life, w.client, desk, func(a Address, s *wire.Standing) bool { return isOpen(a, s) || recall(a) })
+// heirsOf answers money.Heirs.
+func (known standings) heirsOf(ctx context.Context, c *Client, desk Address) (money.Answer, error) {
+	line, ended, err := known.line(ctx, c, desk, isOpen)
 	if err != nil {
-		return nil, err
+		return money.Answer{}, err
 	}
-	if !ended && !found {
-		heir, line = &line[len(line)-1], line[:len(line)-1]
-	}
-	w.inLoop(func() {
-		for _, closed := range line {
-			w.departures.successors[closed] = heir
-		}
-	})
-	return heir, nil
+	first, err := known.of(ctx, c, desk)
+	return money.Answer{Yes: !ended, Heirs: line[1:], Treasury: first.Account}, err
 }

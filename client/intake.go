@@ -230,6 +230,13 @@ func (in *intake) unbooked() (some bool, unanswered error) {
 	return in.count+in.aside > 0, in.unanswered
 }
 
+// isEmptied reports whether this pass has been to the mailbox's end, and all that it found has been offered to a draft.
+func (in *intake) isEmptied() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.readThrough && in.count+in.aside == 0
+}
+
 func weigh(notes []Incoming) (weight int) {
 	for i := range notes {
 		weight += noteWeight + notes[i].held
@@ -304,7 +311,10 @@ func (t *taking) add(place format.Position, size, weight int) {
 
 // setAside has the first of some notes wait for an answer.
 func (t *taking) setAside(a *arrivals, need money.Need) {
-	question := money.Need{Question: need.Question, Desk: need.Desk} // one search finds all the keys
+	question := need
+	if need.Question == money.Archived { // one search finds all the keys
+		question.Key = ""
+	}
 	if t.asides == nil {
 		t.asides = map[money.Need]*aside{}
 	}

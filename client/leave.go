@@ -11,7 +11,6 @@ import (
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/wire"
-	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/pause"
 )
 
@@ -160,7 +159,7 @@ func (c *Client) awaitDelivery(ctx context.Context, from, to Address) (*wire.Sta
 }
 
 func (w *Writer) checkNoneHeld() error {
-	if held, err := w.nextHeld(money.HeldTable); err != nil || held == "" {
+	if held, err := w.HoldsReturns(); err != nil || !held {
 		return err
 	}
 	return stranded("this desk holds returns that it could not send yet. Keep it running, or hand over again once their payers' mailboxes have room")
@@ -171,7 +170,7 @@ func (w *Writer) checkRegister(ctx context.Context, heir *Address) error {
 	case err != nil:
 		return err
 	case owed:
-		return stranded("this desk has paid wallets money that they can spend only through it. Hand over to a desk that stays")
+		return stranded("this desk owes wallets money that it has not swept to their tellers. Have it receive, or hand over to a desk that stays")
 	}
 	if err := w.checkNoneHeld(); err != nil {
 		return err

@@ -8,10 +8,8 @@ import (
 	"noterelay.example/noterelay/internal/format/ledger"
 )
 
-// A key that an account lists is its desk only once it has joined, which must be its first write. Until then it may
-// yet become a wallet, and any wallet's key may yet be listed. So a desk records a debt to every payee that is not
-// known to have joined. If that key does join, it credits those payments as a colleague's, and the records are void:
-// no note of a colleague draws on them, and they are neither disclosed nor handed over.
+// Earlier releases recorded a debt to every payee that was not known to have joined. If that key joined under such a release,
+// it credits those payments as a colleague's. The debts are then void: they are neither disclosed nor swept.
 
 // voidDebts lists the beginnings of the keys of void records.
 type voidDebts []string
@@ -20,7 +18,7 @@ func (v voidDebts) has(key string) bool {
 	return slices.ContainsFunc(v, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-// findVoidDebts asks which of the members that a desk has records for have joined. Recorded looks for a key with a prefix.
+// findVoidDebts asks which of the members that a desk has records for are such elders. Recorded looks for a key with a prefix.
 func (c *Client) findVoidDebts(ctx context.Context, key Key, recorded func(prefix string) (bool, error)) (void voidDebts, _ error) {
 	account, err := c.joinedAccount(ctx, key)
 	if err != nil || account == nil {
@@ -35,11 +33,11 @@ func (c *Client) findVoidDebts(ctx context.Context, key Key, recorded func(prefi
 		if !found {
 			continue
 		}
-		standing, err := c.standing(ctx, member, true)
+		elder, err := c.isElder(ctx, account.ID(c.net), member)
 		if err != nil {
 			return nil, err
 		}
-		if standing.Account == account.ID(c.net) {
+		if elder {
 			void = append(void, prefix)
 		}
 	}

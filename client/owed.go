@@ -10,8 +10,8 @@ import (
 	"noterelay.example/noterelay/internal/format/wire"
 )
 
-// Owed returns what a desk owed to all wallets together after its transition number. A payee that has since joined the account is none,
-// nor is a bank of the roster that the transition follows. It reads the chain from the archive before that, and does not disturb a running writer.
+// Owed returns the debts of earlier releases that a desk had not yet swept after its transition number, but for the void ones.
+// It reads the chain from the archive before that, and does not disturb a running writer.
 func (c *Client) Owed(ctx context.Context, key Key, number uint64) (Balances, error) {
 	return c.owed(ctx, key, number, nil)
 }
@@ -62,19 +62,6 @@ func (c *Client) owed(ctx context.Context, key Key, number uint64, root *Root) (
 		void = slices.DeleteFunc(void, func(prefix string) bool {
 			return !slices.ContainsFunc(root.Leaves, func(leaf Leaf) bool { return leaf.Number > 0 && ledger.OwedKey(leaf.Partition, "") == prefix })
 		})
-	}
-	account, err := c.AccountOf(ctx, key)
-	if err != nil {
-		return nil, err
-	}
-	if slices.ContainsFunc(account.AllBanks(), func(bank Address) bool { return creditors[ledger.OwedKey(bank, "")] }) {
-		banks, err := c.banksAt(ctx, key, account, number)
-		if err != nil {
-			return nil, err
-		}
-		for _, bank := range banks {
-			void = append(void, ledger.OwedKey(bank, ""))
-		}
 	}
 	maps.DeleteFunc(debts, func(record string, _ ledger.Sum) bool { return void.has(record) })
 	return debts.ByAsset()

@@ -23,6 +23,7 @@ type pending struct {
 	unlists      bool          // it must be a checkpoint
 	final        bool          // its change is the farewell, and so is kept small too
 	statesPolicy bool
+	moves        bool // it does a duty, such as sweeping
 	statesKeep   bool
 	leaving      *format.Leaving // that its change states
 }

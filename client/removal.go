@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"noterelay.example/noterelay/client/internal/link"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // A desk applies its own removal in three steps. It pauses: its chain says that it is leaving, so that no direct note comes while it checks that
@@ -124,15 +124,14 @@ func (w *Writer) draftLastStep(d *draft, step *lastStep) {
 	if d.number != step.after+1 || d.account.Version() != step.Version || w.leaving.stated == nil {
 		return
 	}
+	bequeath := func() money.Verdict { return d.Bequeath(*step.Leaving.Heir, step.bequest, step.Version+1) }
+	if len(step.bequest) > 0 && d.step(bequeath).Outcome != money.Paid {
+		return
+	}
 	if w.leaving.stated.Heir == nil { // the pause
 		d.Set(ledger.LeavingKey(w.key), nil)
 	}
 	d.Set(ledger.FinalKey, codec.Encode(&step.Final))
-	if len(step.bequest) > 0 {
-		d.needHeir()
-		records := append(step.bequest, ledger.OutputKeyKey(w.key.Address()))
-		d.HandOver(*step.Leaving.Heir, slices.Compact(slices.Sorted(slices.Values(records))))
-	}
 	w.leaving.stated, w.leaving.final, d.needed = &step.Leaving, true, true
 }
 

@@ -23,7 +23,7 @@ func (c *Client) withoutShares(ctx context.Context, draft *money.Draft, facts *m
 			if facts.Answers == nil {
 				facts.Answers = map[money.Need]money.Answer{}
 			}
-			facts.Answers[verdict.Need], err = c.heirsOf(ctx, verdict.Need.Desk)
+			facts.Answers[verdict.Need], err = newStandings().heirsOf(ctx, c, verdict.Need.Desk)
 		}
 	}
 	for _, balance := range slices.Clone(draft.Balances) { // a wallet lists every asset that it ever had

@@ -8,12 +8,12 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/upgrade"
-	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
-// A desk's suspense list holds the money of earlier releases that no record proves. It is in no balance and no debt until a person settles it.
+// A desk's suspense list holds the money of earlier releases that no record proves, and any that has no place. It is in no balance and no debt until a person settles it.
 type (
 	// A SuspenseEntry is one amount in suspense, with its cause and its evidence.
 	SuspenseEntry = upgrade.Entry
@@ -36,14 +36,6 @@ const (
 var (
 	ErrNoEntry = upgrade.ErrNoEntry
 	ErrSettled = upgrade.ErrSettled
-)
-
-const (
-	reasonSuspended = "it may bring back a payment of an earlier release, and is in suspense until someone settles it"
-	memoSettled     = "the desk gives back a payment that was returned to it"
-
-	settlementsAtOnce = 64
-	entriesInEstate   = ledger.MaxDebts / 4 // each is as long as four debts
 )
 
 // Suspended returns what key's chain had in suspense after transition number. It does not disturb a running writer.
@@ -75,129 +67,121 @@ func (w *Writer) SuspenseEntries() (entries []SuspenseEntry, _ error) {
 	return entries, err
 }
 
-func (w *Writer) eachEntry(visit func(key string, e SuspenseEntry)) error {
-	for key, err := range w.book.register.Keys(upgrade.SuspensePrefix, upgrade.SuspenseEnd) {
-		record, getErr := w.book.register.Get(key)
-		if err := cmp.Or(err, getErr); err != nil {
-			return err
+// suspenseTables hold the entries.
+var suspenseTables = []string{upgrade.SuspensePrefix, money.SuspenseTable}
+
+func (w *Writer) eachEntry(visit func(key string, e SuspenseEntry)) (failed error) {
+	get := func(key string) []byte {
+		record, err := w.book.register.Get(key)
+		failed = cmp.Or(failed, err)
+		return record
+	}
+	account := w.account.Load()
+	for key, err := range w.keysOf(suspenseTables...) {
+		if err == nil && account == nil { // which names the banks
+			account, err = w.client.joinedAccount(w.life, w.key)
 		}
-		if e, err := upgrade.ReadEntry(record); err == nil {
+		e, damage := upgrade.EntryAt(get, account, key)
+		switch {
+		case err != nil || failed != nil:
+			return cmp.Or(err, failed)
+		case damage == nil:
 			visit(key, e)
-		} else if record != nil && !wasRecovered(w.key) { // or it is a thief's
-			return err
+		case get(key) != nil && !wasRecovered(w.key): // or it is a thief's
+			return damage
 		}
 	}
-	return nil
-}
-
-// A settling is a call of Settle that waits for a draft.
-type settling struct {
-	id, key string
-	Decision
-	number uint64 // of the draft that took it up
-	err    error
+	return failed
 }
 
 // Settle takes the entry with an id off the suspense list, and returns the settlement with all its fields.
-// A wallet gets a payment, or a message if it holds that money already. A repeat changes nothing, from any state folder,
+// A wallet gets the money in its account. A repeat changes nothing, from any state folder,
 // and one with another settlement is ErrSettled. After an error that is not ErrInvalid, call it again.
 func (w *Writer) Settle(ctx context.Context, id string, s Decision) (Decision, error) {
-	call := &settling{id: id, Decision: s}
+	var key string
 	err := w.Claim(ctx)
 	if err == nil {
-		err = w.eachEntry(func(key string, e SuspenseEntry) {
+		err = w.eachEntry(func(at string, e SuspenseEntry) {
 			if e.ID == id {
-				call.key = key
+				key = at
 			}
 		})
 	}
 	if err != nil {
 		return s, err
 	}
-	w.inLoop(func() { w.duties.settlings = append(w.duties.settlings, call) })
-	var record []byte
-	err = w.await(ctx, func() bool {
-		committed, getErr := w.book.register.Get(upgrade.SettledKey(id))
-		_, signing := w.core.Storing()
-		dropped := call.number > 0 && (w.State().Number >= call.number || !signing && len(w.core.Pipeline()) == 0)
-		record, call.err = committed, cmp.Or(call.err, getErr)
-		return committed != nil || call.err != nil || dropped
+	var unfit error
+	_, err = w.commitStep(ctx, func(d *draft) (verdict money.Verdict) {
+		verdict, unfit = w.draftSettlement(d, key, id, s)
+		return verdict
 	})
-	if !w.inLoop(func() {
-		w.duties.settlings = slices.DeleteFunc(w.duties.settlings, func(other *settling) bool { return other == call })
-	}) {
-		<-w.exited
+	if errors.Is(err, ErrInDoubt) {
+		return s, fmt.Errorf("the entry may not be settled yet, so repeat this: %w", err)
+	} else if err != nil {
+		return s, err
+	} else if unfit != nil {
+		return s, invalid(unfit)
 	}
-	switch {
-	case err != nil:
-	case record != nil:
-		first, err := upgrade.Settled(record, s)
-		if err != nil {
-			return first, invalid(err)
-		}
-		return first, nil
-	case call.err != nil:
-		return s, call.err
-	default:
-		err = errors.New("the operators had no room for it, or the wallet's mailbox is full")
+	record, err := w.book.register.Get(upgrade.SettledKey(id))
+	if err != nil {
+		return s, err
 	}
-	return s, fmt.Errorf("%w: the entry may not be settled yet, so repeat this: %s", ErrInDoubt, err.Error())
+	first, err := upgrade.Settled(record, s)
+	if err != nil {
+		return first, invalid(err)
+	}
+	return first, nil
 }
 
-// draftSuspense puts into a draft the settlements that wait, and the summary that every transition repeats.
-func (w *Writer) draftSuspense(d *draft) {
-	count := min(len(w.duties.settlings), settlementsAtOnce)
-	for _, call := range w.duties.settlings[:count] {
-		call.number = d.number
-		if d.Get(upgrade.SettledKey(call.id)) != nil {
-			continue
-		}
-		if stated := w.leaving.stated; stated != nil && stated.Heir != nil { // the records that go with an entry may have left
-			call.err = invalid(errors.New("this desk is handing over: finish that, and settle the entry at its heir"))
-		} else if err := d.settleEntry(call); err != nil {
-			call.err = invalid(err)
-		}
+// draftSettlement is Refused with no error if the chain has settled the entry already.
+func (w *Writer) draftSettlement(d *draft, key, id string, s Decision) (money.Verdict, error) {
+	refused := money.Verdict{Outcome: money.Refused}
+	committed, _ := w.book.register.Get(upgrade.SettledKey(id)) // Settle reads it again
+	e, err := upgrade.EntryAt(d.Get, d.account, key)
+	switch stated := w.leaving.stated; {
+	case committed != nil:
+		return refused, nil
+	case d.Get(upgrade.SettledKey(id)) != nil, !d.hasRoom():
+		return money.Verdict{Outcome: money.NoRoom}, nil
+	case stated != nil && stated.Heir != nil: // the records that go with an entry may have left
+		return refused, errors.New("this desk is handing over: finish that, and settle the entry at its heir")
+	case err != nil || e.ID != id:
+		return refused, ErrNoEntry
 	}
-	w.duties.settlings = w.duties.settlings[count:]
-	if count > 0 {
-		w.post(nil) // for their watchers, since no transition may follow
-	}
-	if d.account == nil {
-		return
-	}
-	if summary := d.Get(upgrade.SummaryKey); summary != nil {
-		d.Set(upgrade.SummaryKey, summary)
-	}
-}
-
-func (d *draft) settleEntry(call *settling) error {
-	e, err := upgrade.ReadEntry(d.Get(call.key))
-	if err != nil || e.ID != call.id {
-		return ErrNoEntry
-	}
-	s, err := call.Complete(e)
+	s, err = s.Complete(e)
+	ref := refOf(d.net, nil, "", 0)
 	switch {
 	case err != nil:
+	case s.To == ToBalance && d.teller:
+		err = errors.New("a teller has no balance of its own: settle to a wallet, or to a desk's address in its place")
+	case e.IsSum():
+		verdict := upgrade.SettleSum(d.Draft, d.key.Address(), key, e, s, ref)
+		if verdict.Outcome == money.Refused {
+			return verdict, verdict.Reason
+		}
+		return verdict, nil
 	case s.To == ToBalance:
 		err = d.Balances.Credit(s.Asset, s.Amount)
-	case s.To == ToWallet && (d.hasJoined(*s.Wallet) || d.account.EverBank(*s.Wallet) || isListed(&d.facts.Policy, *s.Wallet) || d.account.HasLeft(*s.Wallet)):
-		err = fmt.Errorf("%v is a desk or a bank, and no wallet: settle to the balance, and pay from there", *s.Wallet)
+	case s.To == ToWallet:
+		if verdict := d.MayOwe(*s.Wallet); !verdict.Done() {
+			return verdict, nil
+		} else if verdict.Outcome == money.Refused {
+			err = fmt.Errorf("%v is a member or a bank, and no wallet: settle to the balance, and pay from there", *s.Wallet)
+		}
 	}
 	if err != nil {
-		return err
+		return refused, err
 	}
-	d.needed = true
-	if held := upgrade.Settle(books{d}, call.key, e, s); !held && s.To == ToWallet {
-		var owed ledger.Sum
-		d.load(ledger.OwedKey(*s.Wallet, s.Asset), &owed)
-		d.Set(ledger.OwedKey(*s.Wallet, s.Asset), codec.Encode(new(ledger.Sum(Amount(owed).AddWrap64(s.Amount)))))
+	if s.Confirms(e) && !d.facts.Full(e.Party) {
+		d.Pay(money.Payment{To: e.Party, Ref: ref, Asset: s.Asset, Memo: money.CarryMemo(s.Amount)})
 	}
-	return nil
+	upgrade.Settle(d, key, e, s)
+	return money.Verdict{}, nil
 }
 
 // checkNoSuspense returns ErrStranded if a desk's leaving would lose entries.
 func (w *Writer) checkNoSuspense() error {
-	if first, err := w.book.register.NextKey(upgrade.SuspensePrefix, upgrade.SuspenseEnd); err != nil || first == "" {
+	if some, err := w.firstKeys(1, suspenseTables...); err != nil || len(some) == 0 {
 		return err
 	}
 	return stranded("this desk has money in suspense. Hand over to a desk that stays, which gets that list too")

@@ -13,6 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 const questionsAtOnce = 32
@@ -33,7 +34,7 @@ func Unspent(account *Account, desk Address, tallies ...*Tally) ([]Debt, error) 
 // Uncarried is Unspent for a desk that has left to an heir, without what it has carried over itself.
 // If that heir has left too, the last of the heirs takes its place.
 func (c *Client) Uncarried(ctx context.Context, account *Account, desk, heir Address, tallies ...*Tally) ([]Debt, error) {
-	line, ended, err := standings{}.line(ctx, c, desk, isOpen)
+	line, ended, err := newStandings().line(ctx, c, desk, isOpen)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +144,7 @@ func (r *Records) markUnspendable(flows []upgrade.Flow, returned map[returnedNot
 // shares returns the debts that the event carried over.
 func (e *Event) shares() (shares []upgrade.Share) {
 	for _, out := range e.Paid {
-		if amount, said := upgrade.CarriedIn(out.Memo); said && strings.HasPrefix(out.ID, carryIDPrefix) {
+		if amount, said := money.CarriedIn(out.Memo); said && strings.HasPrefix(out.ID, carryIDPrefix) {
 			shares = append(shares, upgrade.Share{Desk: upgrade.CarriedFor(e.Partition, out.ID), Debt: Debt{Wallet: out.To, Asset: out.Asset, Amount: amount}})
 		}
 	}
@@ -184,7 +185,7 @@ func (e *Event) onlyJoins() bool { return e.Number == 1 && len(e.Balances) == 0 
 
 func (e *Event) flows(account *Account) (flows []upgrade.Flow) {
 	for _, note := range e.Received {
-		if note.Discarded == "" && note.Returns == nil && note.PassTo == nil && account.Index(note.From) < 0 {
+		if note.Discarded == "" && note.Kind != KindAdvice && note.Returns == nil && note.PassTo == nil && account.Index(note.From) < 0 {
 			flows = append(flows, upgrade.Flow{Debt: Debt{Wallet: note.From, Asset: note.Asset, Amount: note.Amount}})
 		}
 	}

@@ -16,12 +16,13 @@ import (
 func deskSuspenseCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "suspense --key FILE [--settle ID --to balance|wallet|dismissed]",
-		Short: "List the money of earlier releases that no record proves, or settle an entry",
-		Long: `List the desk's suspense: money of earlier releases that no record proves. It is in no
-balance and no debt until you settle it. Each entry has its cause and its evidence.
+		Short: "List the money that waits for a person's decision, or settle an entry",
+		Long: `List a desk's or a teller's suspense: money of earlier releases that no record proves, and
+money that could be neither credited nor sent back. It is in no balance until you settle it.
+Each entry has its cause and its evidence.
 
 --to balance adds an entry's amount to the desk's balance. --to wallet pays it to a wallet,
-which the desk then owes that much. --to dismissed says that it is no money. Each entry is
+or to a bank. --to dismissed says that it is no money, or was settled outside. Each entry is
 settled once, so it is safe to repeat that. A running desk does this without stopping.`,
 		Example: `  noterelay desk suspense --key fx.key
   noterelay desk suspense --key fx.key --settle 9f2c41d07be35a68 --to balance`,
@@ -29,7 +30,7 @@ settled once, so it is safe to repeat that. A running desk does this without sto
 	id := cmd.Flags().String("settle", "", "settle the entry with this `id`")
 	cmd.Flags().String("to", "", "where its money goes: `balance`, wallet or dismissed")
 	cmd.Flags().String("wallet", "", "the wallet's `address` (default the one that the entry names)")
-	cmd.Flags().String("amount", "", "settle only this `number` of the asset's smallest unit, and dismiss the rest; an entry with no amount needs it")
+	cmd.Flags().String("amount", "", "settle only this `number` of the asset's smallest unit, and dismiss the rest unless it is unplaced; an entry with no amount needs it")
 	cmd.Flags().String("asset", "", "the asset's `name`, for an entry with none")
 	addTakeOverFlag(cmd)
 	return asKeyHolder(cmd, "the desk", func(s *session) error {
@@ -130,7 +131,11 @@ func describeEntry(e *client.SuspenseEntry) string {
 	if e.Wallet != nil {
 		text += fmt.Sprintf("  for wallet\t%v\n", *e.Wallet)
 	}
-	text += fmt.Sprintf("  paid by\t%v, in transition %d\n", e.Desk, e.Number)
+	if !e.IsSum() {
+		text += fmt.Sprintf("  paid by\t%v, in transition %d\n", e.Desk, e.Number)
+	} else if e.Party == (client.Address{}) {
+		text += fmt.Sprintf("  owner\t%s...\n", e.Owner)
+	}
 	if e.Count > 1 {
 		text += fmt.Sprintf("  notes\t%d, of which this tells of the last\n", e.Count)
 	}

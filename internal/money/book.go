@@ -22,7 +22,7 @@ type Note struct {
 	Tagged bool
 	// Doubt, if set, judges a return that no debt or sum covers, from what else is known of earlier releases. It says
 	// Credited if the return is proved, Suspended if it has kept that for a person, and otherwise Read. It may edit the draft.
-	Doubt func(*slip.Return) Outcome
+	Doubt func() Outcome
 
 	// An application may judge a deposit or a payment to its own key, in place of the policy.
 	// The caller refuses a direct note of a desk's key that was replaced.
@@ -35,6 +35,9 @@ type Bounce struct {
 	Paid format.Stamp
 	// Open returns the output's slip, or nil. Which key it takes depends on the register.
 	Open func(seal.OutputKey) slip.Slip
+	// Earlier is the output itself, if it holds no slip. Operators give its Salt only to an heir.
+	Earlier *format.Note
+	Salt    format.Salt
 }
 
 // Book applies the rules to one note.

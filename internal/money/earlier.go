@@ -35,7 +35,7 @@ func (d *Draft) bookEarlier(note *Note) Verdict {
 	case note.Bounce != nil:
 		return d.bouncedEarlier(note)
 	case route.Returns != nil:
-		r := earlierReturn(note, route.Returns.Partition, returnerOf(plain, note.From), route.Returns.Note)
+		r := earlierReturn(note, route.Returns.Partition, ReturnerOf(plain, note.From), route.Returns.Note)
 		r.Treasury, r.Reason = d.facts.Treasury, slip.TurnedDown
 		return d.returnedEarlier(note, r)
 	case d.madeADebt(note.Stamp, d.facts.Treasury, d.facts.Self, route.Payout):
@@ -108,10 +108,10 @@ func (d *Draft) returnedEarlier(note *Note, r *slip.Return) Verdict {
 // doubt books a return that nothing here covers.
 func (d *Draft) doubt(note *Note, r *slip.Return, otherwise slip.Reason) Verdict {
 	d.awaitEstate(r.By)
-	if note.Doubt == nil || note.From != r.Payee {
+	if note.Doubt == nil || note.From != r.Payee && !slices.Contains(d.ask(Need{Question: Heirs, Desk: r.Payee}).Heirs, note.From) {
 		return because(Read, otherwise)
 	}
-	switch note.Doubt(r) {
+	switch note.Doubt() {
 	case Credited:
 		return d.undoPayout(note, r)
 	case Suspended:
@@ -121,8 +121,8 @@ func (d *Draft) doubt(note *Note, r *slip.Return, otherwise slip.Reason) Verdict
 	}
 }
 
-// returnerOf returns the key for which an earlier return speaks. An heir named the desk that had left in its memo.
-func returnerOf(plain *seal.Content, signer format.Address) format.Address {
+// ReturnerOf returns the key for which an earlier return speaks. An heir named the desk that had left in its memo.
+func ReturnerOf(plain *seal.Content, signer format.Address) format.Address {
 	rest, says := strings.CutPrefix(string(plain.Memo), "in place of desk ")
 	name, _, _ := strings.Cut(rest, ": ")
 	if desk, err := format.ParseAddress(name); says && err == nil {
@@ -145,7 +145,7 @@ func (d *Draft) ReleaseEarlier(key string, to format.Address, held *seal.Content
 		if held.Route.Declines() {
 			return d.decline(cause, why)
 		}
-		r := earlierReturn(cause, origin.Partition, returnerOf(held, d.facts.Self), origin.Note)
+		r := earlierReturn(cause, origin.Partition, ReturnerOf(held, d.facts.Self), origin.Note)
 		r.Treasury, r.Why = d.ask(Need{Question: Heirs, Desk: origin.Partition}).Treasury, why
 		if d.madeADebt(&format.Stamp{Account: r.Treasury}, d.facts.Treasury, r.Payee, held.Route.Payout) {
 			return because(Read, slip.AtHome)
@@ -194,12 +194,12 @@ func (d *Draft) bouncedEarlier(note *Note) Verdict {
 	case d.madeADebt(note.Stamp, paid.Account, paid.Partition, note.Plain.Route.Payout):
 		return because(Read, slip.AtHome)
 	}
-	r := earlierReturn(note, note.From, returnerOf(note.Plain, paid.Partition), returns.Note)
+	r := earlierReturn(note, note.From, ReturnerOf(note.Plain, paid.Partition), returns.Note)
 	r.Treasury, r.Reason = note.Stamp.Account, slip.TurnedDown
 	return d.sendToHeir(note, r)
 }
 
-// inheritEarlier books an earlier hand-over. Its entries of the suspense list are the conversion's to enter.
+// inheritEarlier books an earlier hand-over.
 func (d *Draft) inheritEarlier(note *Note) Verdict {
 	var earlier ledger.Estate
 	if codec.Decode(note.Plain.Memo, &earlier) != nil {

@@ -2,6 +2,7 @@ package money
 
 import (
 	"slices"
+	"strconv"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -83,6 +84,9 @@ func (d *Draft) copyInto(estate *slip.Estate, key string) {
 func (d *Draft) inherit(stamp *format.Stamp, estate *slip.Estate) Verdict {
 	if !d.facts.isColleague(stamp) {
 		return because(Read, slip.Untrusted)
+	}
+	if estate.Version > 0 && !d.ask(Need{Question: Removed, Desk: stamp.Partition, Key: strconv.FormatUint(estate.Version, 10)}).Yes {
+		return Verdict{Why: slip.Why{Reason: slip.Misrouted, Words: "it holds the records of a desk that was to leave, and another change came first"}}
 	}
 	verdict := Verdict{Outcome: Credited}
 	for _, b := range estate.Balances {

@@ -64,6 +64,8 @@ const (
 	EstateIn
 	// Archived asks for the Value of the Lasting record under Key, or nil. It holds until the Register drops a record.
 	Archived
+	// Removed asks whether the version of the account that Key gives in decimal has removed Desk. It has no answer until that version exists.
+	Removed
 )
 
 // An Answer is what the operators said to a Need.
@@ -86,6 +88,11 @@ func (f *Facts) isColleague(stamp *format.Stamp) bool {
 func (f *Facts) lists(sender format.Address) bool {
 	_, found := slices.BinarySearchFunc(f.Policy.Senders, sender, format.Address.Compare)
 	return found
+}
+
+// PaysOutTo reports a bank of the roster, or a sender that this key lists. Its word is good for any amount.
+func (f *Facts) PaysOutTo(key format.Address) bool {
+	return f.Account.IsBank(key) || f.lists(key) && !f.Account.IsFormerBank(key)
 }
 
 func (f *Facts) hasTellers() bool { return f.Account != nil && len(f.Account.Tellers.Addresses) > 0 }

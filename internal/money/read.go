@@ -35,11 +35,14 @@ func Open(net *format.Network, opener *seal.Opener, sealed []*format.Note) []Not
 }
 
 func bounceOf(net *format.Network, bounce *format.Note) *Bounce {
-	paid, _, err := bounce.Bounced()
+	paid, salt, err := bounce.Bounced()
 	if err != nil || paid.Stamp == nil {
 		return nil
 	}
-	return &Bounce{*paid.Stamp, func(key seal.OutputKey) slip.Slip {
+	if !seal.IsSlip(paid) {
+		return &Bounce{Paid: *paid.Stamp, Open: func(seal.OutputKey) slip.Slip { return nil }, Earlier: paid, Salt: salt}
+	}
+	return &Bounce{Paid: *paid.Stamp, Open: func(key seal.OutputKey) slip.Slip {
 		s, _ := seal.OpenOwnSlip(net, key, paid)
 		return s
 	}}

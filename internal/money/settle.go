@@ -40,3 +40,13 @@ func (d *Draft) Settle(key string, s Settlement) Verdict {
 		return d.forward(&slip.Transfer{Payment: p}, false)
 	})
 }
+
+// MayOwe is Refused unless a key is paid as a wallet, so that a new debt to it would reach its account. It changes nothing.
+func (d *Draft) MayOwe(key format.Address) Verdict {
+	return d.whole(func() slip.Reason {
+		if to, _, reason := d.route(key); reason == slip.NoTellers || reason == slip.None && to != key {
+			return slip.None
+		}
+		return slip.Misrouted
+	})
+}

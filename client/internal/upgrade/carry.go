@@ -1,8 +1,6 @@
 package upgrade
 
 import (
-	"fmt"
-	"strconv"
 	"strings"
 
 	"noterelay.example/noterelay/internal/format"
@@ -12,10 +10,7 @@ import (
 
 // The first release kept no record of what a desk owes wallets. A desk carries such a balance over with a message
 // to the wallet, and the transition that pays the message records the debt. Its idempotency key makes that happen once.
-const (
-	CarryIDPrefix   = "nrcarry1."
-	memoCarriedOver = "the desk carries over an earlier balance of " // and the amount
-)
+const CarryIDPrefix = "nrcarry1."
 
 // CarryID returns the idempotency key that carries a debt over. Leaver is nil, unless an heir does so for that desk.
 func CarryID(leaver *format.Address, debt Debt) string {
@@ -24,16 +19,6 @@ func CarryID(leaver *format.Address, debt Debt) string {
 		whose = leaver.String() + "."
 	}
 	return CarryIDPrefix + whose + debt.Wallet.String() + debt.Asset
-}
-
-// CarryMemo returns the message that tells a wallet of a debt.
-func CarryMemo(amount uint64) []byte { return fmt.Append(nil, memoCarriedOver, amount) }
-
-// CarriedIn is the inverse of CarryMemo.
-func CarriedIn(memo []byte) (amount uint64, said bool) {
-	digits, said := strings.CutPrefix(string(memo), memoCarriedOver)
-	amount, err := strconv.ParseUint(digits, 10, 64)
-	return amount, said && err == nil
 }
 
 // CarriedFor returns the desk whose debt an id carries over, in the chain of the desk own.

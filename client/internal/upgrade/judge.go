@@ -6,9 +6,10 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/money"
 )
 
-// A Return is a note that gives a desk money back, and that its tags, debts and sums do not prove.
+// A Return is a note that gives a desk money back, with what its tags say of it.
 type Return struct {
 	Note   format.NoteID
 	From   format.Address // who was paid
@@ -22,42 +23,31 @@ type Return struct {
 	Heir   bool // it names a payment of a desk whose books this one has
 	Bounce bool // the operators brought it back
 
-	Colleague    bool // a desk of this account sent it
 	CouldDeposit bool // its signer's word is good for any amount
 }
 
-// A Verdict is what becomes of a Return.
-type Verdict int
-
-// The verdicts. For the last two, the books have changed.
-const (
-	Forged    Verdict = iota // no earlier release explains it
-	Covered                  // it is to be credited, or passed back to its wallet
-	Suspended                // a person must decide
-)
-
-// Judge decides about a return.
-func Judge(b Books, r Return) Verdict {
+// Judge decides about a return, as money.Note.Doubt does.
+func Judge(b Books, r Return) money.Outcome {
 	desk := r.Returns.Partition
 	lastUnknown := sumIn(b.Get(unknownKey(desk, format.Address{})))
 	unknown, named := !lastUnknown.IsZero(), b.Get(unknownKey(desk, r.From)) != nil
 	mayBeFirst := r.NoTags && r.Route == (seal.Route{Returns: r.Returns}) && r.Returns.Number > 0 && lastUnknown.Cmp64(r.Returns.Number) >= 0
-	if r.Own && !r.Proved && !mayBeFirst || !r.Own && (r.Colleague || !r.Heir && !unknown) {
-		return Forged
+	if r.Own && !r.Proved && !mayBeFirst || !r.Own && !r.Heir && !unknown {
+		return money.Read
 	}
 	entry := r.entry(Unrecorded)
 	onWord := r.CouldDeposit && r.For == nil // but never to a wallet, which might be that sender's own
 	var short uint64
 	switch {
-	case r.Payout && onWord:
-		TakePayout(b, desk, r.From, r.Asset, r.Amount)
-		return Covered
-	case !r.Payout && !r.Colleague:
+	case r.Payout && (r.Proved || coversPayout(b, desk, r.From, r.Asset, r.Amount) || onWord && (named || unknown)):
+		takePayout(b, desk, r.From, r.Asset, r.Amount)
+		return money.Credited
+	case !r.Payout:
 		// Whoever is owed money may give it up, so a debt is proof enough. So is money that waits in suspense for want of one.
 		short = lacking(b, ledger.OwedKey(r.From, r.Asset), r.Amount)
 		if short == 0 || takeNoDebt(b, r.From, r.Asset, short) {
 			take(b, mayReturnKey(r.From, r.Asset), take(b, ledger.OwedKey(r.From, r.Asset), r.Amount))
-			return Covered
+			return money.Credited
 		}
 		entry.Cause = Uncovered
 	}
@@ -70,7 +60,7 @@ func Judge(b Books, r Return) Verdict {
 	case unknown, r.Proved && b.Get(anyUnknownKey) != nil:
 		entry.Unvouched, entry.Tagged, room = true, r.Proved, roomOfStrangers
 	default:
-		return Forged
+		return money.Read
 	}
 	if !onWord && !r.Proved {
 		entry = fit(b, entry, room)
@@ -79,10 +69,10 @@ func Judge(b Books, r Return) Verdict {
 		unowe(b, entry, r.Asset, r.Amount)
 	}
 	if onWord {
-		return Covered
+		return money.Credited
 	}
 	enter(b, entry)
-	return Suspended
+	return money.Suspended
 }
 
 func (r *Return) entry(cause Cause) Entry {
@@ -102,18 +92,10 @@ func suspendDropped(b Books, e Entry) {
 	enter(b, e)
 }
 
-// SuspendUncredited enters a return that was Covered, and that the balances cannot hold.
-func SuspendUncredited(b Books, r Return) { enter(b, fit(b, r.entry(NoRoom), roomOfTrusted)) }
-
-// MayHavePaid reports whether any record says that a desk which has left may have paid a payee an asset.
-func MayHavePaid(get func(key string) []byte, desk, payee format.Address, asset string) bool {
+// mayHavePaid reports whether any record of an earlier release could explain a return.
+func mayHavePaid(b Books, r Return) bool {
+	desk := r.Returns.Partition
 	return slices.ContainsFunc([]string{
-		ledger.OwedKey(payee, asset), ledger.PaidOutKey(desk, payee, asset), earlierPayoutsKey(desk, payee, asset),
-		mayReturnKey(payee, asset), mayReturnKey(payee, ""), unknownKey(desk, payee), unknownKey(desk, format.Address{}),
-	}, func(key string) bool { return get(key) != nil })
-}
-
-// SuspendUnread enters a bounce that cannot be opened. The operators vouch that the desk paid it, so it needs no limit.
-func SuspendUnread(b Books, payee format.Address, paid seal.Origin) {
-	enter(b, Entry{Cause: Unreadable, Party: payee, Count: 1, Desk: paid.Partition, Number: paid.Number, Note: paid.Note})
+		earlierPayoutsKey(desk, r.From, r.Asset), mayReturnKey(r.From, r.Asset), mayReturnKey(r.From, ""), unknownKey(desk, r.From), unknownKey(desk, format.Address{}),
+	}, func(key string) bool { return b.Get(key) != nil })
 }

@@ -5,7 +5,6 @@ import (
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
-	"noterelay.example/noterelay/internal/format/seal"
 )
 
 // Two desks paid a wallet 100 each, and it spent 100 at a third.
@@ -37,7 +36,7 @@ func TestAReturnWithNoAmountLowersTheDebtWhenItIsSettled(t *testing.T) {
 		if carriedFirst {
 			carry()
 		}
-		SuspendUnread(books, payee, seal.Origin{Partition: desk.Address(), Number: 1})
+		enter(books, Entry{Cause: Unreadable, Party: payee, Count: 1, Desk: desk.Address(), Number: 1})
 		keys, entries := books.entries()
 		Settle(books, keys[0], entries[0], Decision{To: ToBalance, Asset: "USD", Amount: 60})
 		if !carriedFirst {

@@ -1,8 +1,10 @@
 // Package upgrade holds all that is known of the money of earlier releases. It has no I/O: its caller feeds it a chain, and lends it a register.
 //
 //	survey.go    reads an old chain once, and says which records convert it
+//	move.go      empties the old tables: a desk's debts, a wallet's shares, and held returns
+//	notes.go     books the notes to which old records matter
 //	judge.go     decides from those records what becomes of a return that the ordinary rules refuse
-//	suspense.go  the list of what cannot be proved; settle.go takes an entry off it
+//	suspense.go  the list of what cannot be proved; settle.go takes an entry off it, and unplaced.go adds the rules' own suspense
 //	tally.go     the first release's balances, which desks sum up together; carry.go records them
 //
 // docs/upgrading.md explains the rules, and journal/old-money.md why they are so.
@@ -121,12 +123,12 @@ func take(b Books, key string, amount uint64) (rest uint64) {
 	return rest
 }
 
-// CoversPayout reports whether a desk's payouts to a bank that have not come back add up to an amount.
-func CoversPayout(b Books, desk, bank format.Address, asset string, amount uint64) bool {
+// coversPayout reports whether a desk's payouts to a bank that have not come back add up to an amount.
+func coversPayout(b Books, desk, bank format.Address, asset string, amount uint64) bool {
 	return lacking(b, ledger.PaidOutKey(desk, bank, asset), lacking(b, earlierPayoutsKey(desk, bank, asset), amount)) == 0
 }
 
-// TakePayout takes a payout that has come back out of those sums.
-func TakePayout(b Books, desk, bank format.Address, asset string, amount uint64) {
+// takePayout takes a payout that has come back out of those sums.
+func takePayout(b Books, desk, bank format.Address, asset string, amount uint64) {
 	take(b, ledger.PaidOutKey(desk, bank, asset), take(b, earlierPayoutsKey(desk, bank, asset), amount))
 }

@@ -76,7 +76,10 @@ func (s Decision) String() string {
 
 // Complete fills in what a settlement leaves to its entry, or says why it does not fit that.
 func (s Decision) Complete(e Entry) (Decision, error) {
+	s, err := s.completeForSum(e)
 	switch {
+	case err != nil:
+		return s, err
 	case s.To != ToBalance && s.To != ToWallet && s.To != Dismissed:
 		return s, fmt.Errorf("an entry is settled to %q, %q or %q", ToBalance, ToWallet, Dismissed)
 	case s.To != ToWallet && s.Wallet != nil:
@@ -104,9 +107,8 @@ func (s Decision) Complete(e Entry) (Decision, error) {
 	return s, seal.CheckAddress(*s.Wallet)
 }
 
-// Settle takes an entry off the list, by a complete settlement. The caller credits the balance, or pays the wallet.
-// If the wallet holds the money already, Settle records the debt itself, and the wallet is only to be told.
-func Settle(b Books, key string, e Entry, s Decision) (held bool) {
+// Settle takes an entry off the list, by a complete settlement. A wallet's money becomes a debt, to be swept. The caller credits the balance.
+func Settle(b Books, key string, e Entry, s Decision) {
 	remove(b, key, e)
 	b.Set(SettledKey(e.ID), codec.Encode(&s))
 	switch {
@@ -115,9 +117,14 @@ func Settle(b Books, key string, e Entry, s Decision) (held bool) {
 	case e.Cause == Unreadable, e.Cause == Overflow && !e.Unvouched: // only now does the return have an amount
 		unowe(b, e, s.Asset, s.Amount)
 	}
-	held = e.Cause == NoDebt && s.To == ToWallet && *s.Wallet == e.Party
-	if held {
+	if s.Confirms(e) {
 		owe(b, e.Desk, e.Party, s.Asset, s.Amount)
+	} else if s.To == ToWallet {
+		add(b, ledger.OwedKey(*s.Wallet, s.Asset), s.Amount)
 	}
-	return held
+}
+
+// Confirms reports a complete settlement of money that its wallet was paid, and may still count in its own balance.
+func (s Decision) Confirms(e Entry) bool {
+	return e.Cause == NoDebt && s.To == ToWallet && *s.Wallet == e.Party
 }

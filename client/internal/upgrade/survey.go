@@ -50,11 +50,11 @@ type Output struct {
 	Route  seal.Route
 }
 
-// A Survey takes in a chain from its start, and then says how to convert it.
+// A Survey takes in a desk's chain from its start, and then says how to convert it.
 type Survey struct {
 	Net     *format.Network
 	Key     format.Key
-	Account *format.Account // nil for a wallet
+	Account *format.Account
 	// Unjoined lists the keys that the account lists, and that are not its desks. It is needed from the first transition that IsEarlier, and with Departed.
 	Unjoined []format.Address
 	// Departed lists the desks that have left to this one. They may have done so unconverted.
@@ -106,7 +106,7 @@ func (s *Survey) Add(t Transition) {
 	case !t.IsEarlier():
 	case tags == nil:
 		s.addUntagged(t.Number, t.Outputs)
-	case s.Account != nil:
+	default:
 		s.addTagged(t, tags, t.Outputs)
 	}
 }
@@ -165,9 +165,7 @@ func (s *Survey) addDropped(r Return) {
 
 func (s *Survey) addUntagged(number uint64, outputs []Output) {
 	if len(outputs) == 0 {
-		if s.Account != nil {
-			s.paidUnknown(s.Key.Address(), number)
-		}
+		s.paidUnknown(s.Key.Address(), number)
 		return
 	}
 	tags := make([]byte, len(outputs)*ledger.TagBytes)
@@ -177,9 +175,6 @@ func (s *Survey) addUntagged(number uint64, outputs []Output) {
 		}
 		tag := s.tagOf(out)
 		copy(tags[i*ledger.TagBytes:], tag[:])
-		if s.Account == nil {
-			continue
-		}
 		lacks := lacksAll
 		if s.Account.Index(out.To) >= 0 && !slices.Contains(s.Unjoined, out.To) {
 			lacks = lacksTag
@@ -233,6 +228,7 @@ type Plan struct {
 	steps    [][]ledger.Edit // which can be made twice
 	suspense []Entry
 	dropped  []Entry
+	begun    bool // the chain has a transition
 	// Removed is all that the chain's policies have dropped, which earlier releases did not record.
 	Removed *ledger.Removed
 }
@@ -245,7 +241,7 @@ func (s *Survey) Plan() Plan {
 	if s.records == nil {
 		return Plan{}
 	}
-	plan, desk := Plan{Removed: s.removed}, s.Key.Address()
+	plan, desk := Plan{Removed: s.removed, begun: true}, s.Key.Address()
 	told := s.accounted || s.summed && s.handed // and a second sum would let a payout come back twice
 	for _, key := range slices.Sorted(maps.Keys(s.open)) {
 		switch p := s.open[key]; {
@@ -320,6 +316,9 @@ func (p *Plan) Make(b Books, step int) (last bool) {
 	}
 	for _, entry := range p.dropped {
 		suspendDropped(b, entry)
+	}
+	if p.begun {
+		b.Set(UnsweptKey, []byte{1})
 	}
 	b.Set(VersionKey, encodeSum(uint128.From64(version)))
 	return true

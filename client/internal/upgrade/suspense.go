@@ -41,27 +41,31 @@ const (
 	Unrecorded Cause = "unrecorded" // the return of a payment of which nothing is recorded
 	NoDebt     Cause = "no_debt"    // a payment that left no debt
 	Unreadable Cause = "unreadable" // a bounce that cannot be opened
-	NoRoom     Cause = "no_room"    // a proved return that the balances cannot hold
 	Overflow   Cause = "overflow"   // returns that found no room
+	Bank       Cause = "bank"       // a debt to a key that is now a bank
+	Unplaced   Cause = "unplaced"   // money that can be neither credited nor sent back
 )
 
 var explanations = map[Cause]string{
-	Uncovered:  "The party returned more than the desk owed it. An earlier release may have paid it without a debt or dropped this return, or the party has spent this money already.",
+	Uncovered:  "The party returned more than the desk owed it. An earlier release may have paid it without a debt or dropped this return, or the party has spent this money, or has it at its teller.",
 	Unrecorded: "The party returned a payment of an earlier release, which kept no record of it. Look for it in the state folder that paid, or ask the party.",
 	NoDebt: "An earlier release recorded no debt for what it paid the party, a key that the treasury lists and that has not joined. " +
 		"If the entry has no amount, that may have happened, and the statement of the folder that paid tells. " +
 		"The party cannot spend that until this is settled to it. Dismiss this if a desk has exchanged that money, or the party has joined since.",
 	Unreadable: "A payment of an earlier release came back from a desk that has left. Only the state folder that paid it has its amount.",
-	NoRoom:     "The return is proved, but the desk's balances could not hold it.",
+	Bank:       "The desk owed this to a key that is now a bank, and no record says whether that has settled it outside. If it has, dismiss this. Otherwise settle it to the bank, as to a wallet.",
+	Unplaced:   "This money could be neither credited nor sent back: its owner has left with no heir or holds too many assets, or only a bank says whose it is.",
 	Overflow:   "More returns came than the list takes from one party, or from strangers. The desk's statement has each.",
 }
 
-// An Entry is money that came from an earlier release, and that a person must decide about.
+// An Entry is money that a person must decide about.
 type Entry struct {
 	// ID names the entry as it is now. It changes if another note joins it.
 	ID    string         `json:"id"`
 	Cause Cause          `json:"cause"`
 	Party format.Address `json:"party,omitzero"` // who was paid
+	// Owner is how the address begins whose money an entry of the cause Bank or Unplaced is. Party is then that address, if the roster has it.
+	Owner string `json:"owner,omitempty"`
 	// Asset and Amount are empty if nothing says how much it is.
 	Asset  string `json:"asset"`
 	Amount uint64 `json:"amount,string"`
@@ -76,7 +80,7 @@ type Entry struct {
 	Count  uint64 `json:"count"` // of notes
 	// The last of those notes, with the desk and the transition that paid it.
 	Note   format.NoteID  `json:"note,omitzero"`
-	Desk   format.Address `json:"desk"`
+	Desk   format.Address `json:"desk,omitzero"`
 	Number uint64         `json:"number"`
 	// Why explains the cause in words.
 	Why string `json:"why"`
@@ -101,7 +105,7 @@ func (e *Entry) Code(c *codec.Coder) {
 // ReadEntry decodes a record of the list.
 func ReadEntry(record []byte) (e Entry, err error) {
 	err = codec.Decode(record, &e)
-	if err == nil && (explanations[e.Cause] == "" || ledger.CheckAsset(e.Asset, e.Amount) != nil) {
+	if err == nil && (explanations[e.Cause] == "" || e.IsSum() || ledger.CheckAsset(e.Asset, e.Amount) != nil) {
 		err = errors.New("it makes no sense")
 	}
 	if err != nil {
@@ -177,28 +181,27 @@ func enter(b Books, e Entry) {
 	b.Set(key, codec.Encode(&e))
 	add(b, e.roomKey(), 1)
 	summary := ReadSummary(b.Get(SummaryKey))
-	summary.Entries++
-	if !e.Unvouched {
-		_ = summary.Amounts.Credit(e.Asset, e.Amount) // an asset past the limit is only left out of the totals
-	}
-	b.Set(SummaryKey, codec.Encode(&summary))
+	summary.count(e.Asset, e.vouched())
+	summary.store(b)
 }
 
 func remove(b Books, key string, e Entry) {
 	b.Set(key, nil)
 	take(b, e.roomKey(), 1)
 	summary := ReadSummary(b.Get(SummaryKey))
-	if summary.Entries <= 1 {
-		b.Set(SummaryKey, nil)
-		return
-	}
-	summary.Entries--
-	if !e.Unvouched {
-		_ = summary.Amounts.Debit(e.Asset, e.Amount) // as above
-	}
-	summary.Amounts = slices.DeleteFunc(summary.Amounts, func(b ledger.Balance) bool { return b.Amount.IsZero() })
-	b.Set(SummaryKey, codec.Encode(&summary))
+	summary.uncount(e.Asset, e.vouched())
+	summary.store(b)
 }
+
+func (e *Entry) vouched() uint64 {
+	if e.Unvouched {
+		return 0
+	}
+	return e.Amount
+}
+
+// IsSum reports an entry that stands for a record of money.SuspenseTable.
+func (e *Entry) IsSum() bool { return e.Cause == Bank || e.Cause == Unplaced }
 
 // takeNoDebt takes an amount from what a party was paid without a debt, if that covers it.
 func takeNoDebt(b Books, party format.Address, asset string, amount uint64) bool {
@@ -228,24 +231,31 @@ func (s *Summary) Code(c *codec.Coder) {
 	s.Amounts.Code(c)
 }
 
+func (s *Summary) count(asset string, amount uint64) {
+	s.Entries++
+	_ = s.Amounts.Credit(asset, amount) // an asset past the limit is only left out of the totals
+}
+
+func (s *Summary) uncount(asset string, amount uint64) {
+	s.Entries -= min(s.Entries, 1)
+	_ = s.Amounts.Debit(asset, amount) // as above
+}
+
+func (s *Summary) store(b Books) {
+	s.Amounts = slices.DeleteFunc(s.Amounts, func(b ledger.Balance) bool { return b.Amount.IsZero() })
+	if s.Entries == 0 {
+		b.Set(SummaryKey, nil)
+	} else {
+		b.Set(SummaryKey, codec.Encode(s))
+	}
+}
+
 // ReadSummary decodes the record under SummaryKey. With none, nothing is in suspense.
 func ReadSummary(record []byte) (s Summary) {
 	if codec.Decode(record, &s) != nil {
 		return Summary{}
 	}
 	return s
-}
-
-// Hand takes an entry off the list, and returns it for an heir's Adopt. It is nil if the record makes no sense.
-func Hand(b Books, key string) []byte {
-	record := b.Get(key)
-	e, err := ReadEntry(record)
-	if err != nil {
-		b.Set(key, nil)
-		return nil
-	}
-	remove(b, key, e)
-	return record
 }
 
 // Adopt enters what a colleague has handed over. That was within the colleague's limits, so none applies.

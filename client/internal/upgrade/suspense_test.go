@@ -12,6 +12,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/money"
 )
 
 var desk = format.GenerateKey()
@@ -75,7 +76,7 @@ func TestStrangersNeitherFillTheListNorMoveItsTotals(t *testing.T) {
 	for i := range flood {
 		r := toHeir(address(i), fmt.Sprint("A", i%50), 1<<62)
 		r.For, r.Payout = &seal.Origin{Partition: address(i)}, i%2 == 0
-		if verdict := Judge(books, r); verdict != Suspended {
+		if verdict := Judge(books, r); verdict != money.Suspended {
 			t.Fatalf("return %d is %v", i, verdict)
 		}
 	}
@@ -99,7 +100,7 @@ func TestAPayeesReturnsTakeFewEntriesAndLoseNoAmount(t *testing.T) {
 	for i := range 2000 {
 		r := toHeir(address(0), "USD", 1)
 		r.For = &seal.Origin{Partition: address(i)}
-		if verdict := Judge(books, r); (verdict == Suspended) != (i < 1000) {
+		if verdict := Judge(books, r); (verdict == money.Suspended) != (i < 1000) {
 			t.Fatalf("return %d is %v", i, verdict)
 		}
 	}
@@ -113,7 +114,7 @@ func TestALargeConversionTakesSmallSteps(t *testing.T) {
 	for i := range outputs {
 		outputs[i] = Output{To: address(i), Asset: "USD", Amount: 1}
 	}
-	if books, steps := converted(outputs...); books.size() != 2*len(outputs)+1 || steps < 10 {
+	if books, steps := converted(outputs...); books.size() != 2*len(outputs)+2 || steps < 10 {
 		t.Errorf("%d steps made %d records", steps, books.size())
 	}
 }
@@ -143,14 +144,16 @@ func TestNoOrderOfEventsCountsMoneyTwice(t *testing.T) {
 			wallet, amount := address(random.IntN(wallets)), 1+random.Uint64N(older)
 			keys, entries := books.entries()
 			switch step := random.IntN(8); {
-			case step < 3 && Judge(books, toHeir(wallet, "USD", amount)) == Covered:
+			case step < 3 && Judge(books, toHeir(wallet, "USD", amount)) == money.Credited:
 				_ = held.Credit("USD", amount)
 			case step == 3: // it spends what it can
 				_ = held.Credit("USD", amount-take(books, ledger.OwedKey(wallet, "USD"), amount))
 			case step == 4:
 				carry()
 			case step == 5 && len(keys) > 0:
-				Adopt(books, Hand(books, keys[0]))
+				record := books[keys[0]]
+				remove(books, keys[0], entries[0])
+				Adopt(books, record)
 			case step > 5 && len(keys) > 0:
 				decision := []Decision{{To: Dismissed}, {To: ToBalance}, {To: ToBalance, Amount: 1}}[random.IntN(3)]
 				decision, _ = decision.Complete(entries[0])

@@ -165,6 +165,14 @@ func Unspent(account *format.Account, desk format.Address, tallies ...*Tally) ([
 		}
 	}
 	share := sumsOf(slices.Concat(left[desk].list(), kept[desk].list()))
+	maps.DeleteFunc(share, func(p purse, _ uint64) bool { return account.EverBank(p.wallet) })
+	for _, tally := range tallies {
+		for _, debt := range tally.Unspendable { // a bank can no longer collect that, so the sweep puts it in suspense
+			if tally.Desk == desk && account.EverBank(debt.Wallet) {
+				share.add(debt.Wallet, debt.Asset, debt.Amount)
+			}
+		}
+	}
 	maps.Copy(share, carried[desk])
 	return share.list(), nil
 }
@@ -193,7 +201,7 @@ func inOrder(account *format.Account, tallies []*Tally) ([]*Tally, error) {
 	}
 	for place, desk := range account.Partitions {
 		switch {
-		case byPlace[place] != nil:
+		case byPlace[place] != nil, account.IsTeller(desk):
 		case account.HasLeft(desk):
 			return nil, fmt.Errorf("the tally of desk %v is missing. It has left, but a wallet may have spent its money there, and its key can still tally. "+
 				`If it never paid or credited a wallet, a file with {"desk":"%[1]v"} will do`, desk)
@@ -201,7 +209,7 @@ func inOrder(account *format.Account, tallies []*Tally) ([]*Tally, error) {
 			return nil, fmt.Errorf("the tally of desk %v is missing, and a wallet may have spent its money there", desk)
 		}
 	}
-	return byPlace, nil
+	return slices.DeleteFunc(byPlace, func(t *Tally) bool { return t == nil }), nil
 }
 
 // Uncarried is Unspent for a desk that has left, without what it has carried over itself. It also leaves out

@@ -67,35 +67,26 @@ func (d *Debt) code(c *codec.Coder) {
 	d.Sum.Code(c)
 }
 
-// An Estate is the memo of a note that hands records to an heir.
+// An Estate is the memo of a note by which an earlier release handed records to an heir.
 type Estate struct {
-	Debts    DebtList
-	Keys     []LeftKey
-	PaidOut  []Debt   // the records under a PaidOutKey
-	Suspense [][]byte // entries of the suspense list
-	// Version makes it a bequest: a copy of the records, which counts only if that version of the account removes its desk.
-	Version uint64
+	Debts   DebtList
+	Keys    []LeftKey
+	PaidOut []Debt // the records under a PaidOutKey
 }
 
 // Code implements codec.Value. An estate ends its input.
 func (e *Estate) Code(c *codec.Coder) {
 	e.Debts.Code(c)
-	if len(e.Keys)+len(e.PaidOut)+len(e.Suspense) > 0 || e.Version > 0 || c.More() {
+	if len(e.Keys)+len(e.PaidOut) > 0 || c.More() {
 		codec.List(c, &e.Keys, MaxDebts)
 	}
-	if len(e.PaidOut)+len(e.Suspense) > 0 || e.Version > 0 || c.More() {
+	if len(e.PaidOut) > 0 || c.More() {
 		codec.Each(c, &e.PaidOut, MaxDebts, func(c *codec.Coder, paid *Debt) {
 			paid.code(c)
 			if c.Decoding() && !strings.HasPrefix(paid.Key, PaidOutPrefix) {
 				c.Fail(errors.New("it is no record of payouts"))
 			}
 		})
-	}
-	if len(e.Suspense) > 0 || e.Version > 0 || c.More() {
-		codec.Each(c, &e.Suspense, MaxDebts, func(c *codec.Coder, entry *[]byte) { c.Bytes(entry, format.MaxChange) })
-	}
-	if e.Version > 0 || c.More() {
-		codec.Uint(c, &e.Version)
 	}
 }
 
