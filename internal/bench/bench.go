@@ -55,9 +55,10 @@ type run struct {
 	orders              atomic.Uint64 // so far
 	sales               history.Table[sale]
 	elsewhere           elsewhere
+	sightings           history.Table[figures.Sighting]
 	dropped, spentTwice atomic.Int64
 	doomed              history.Table[history.Step] // what wallets' doomed sessions signed
-	lastConsumed        atomic.Uint64               // the history.Time at which a desk last did
+	lastConsumed        atomic.Uint64               // the history.Time at which a desk or a teller last did
 	repeats             history.Table[repeat]
 
 	collections, polls history.Table[figures.Errand]
@@ -65,6 +66,8 @@ type run struct {
 
 	desks       []*desk
 	isDesk      map[client.Address]bool
+	tellers     []*tellerPair // that this process runs
+	isTeller    map[client.Address]bool
 	connections connections
 	wallets     sync.Map     // of *wallet by number, for those that have had a session
 	walletKeys  []client.Key // of the first wallets
@@ -77,6 +80,7 @@ type run struct {
 	shift     time.Duration // by which every program's wall clock is ahead
 	headroom  int           // bytes of garbage between collections
 	clientCPU time.Duration
+	tellerCPU time.Duration // of that
 	ran       time.Duration // how long the clock ran
 	watch     *figures.Watch
 	stoppedAt time.Duration // the end of the window that missed the limit, or 0
@@ -217,6 +221,9 @@ func (r *run) offer(ctx context.Context) {
 			jobs.Go(func() { d.play(ctx) })
 		}
 	}
+	for _, t := range r.tellers {
+		jobs.Go(func() { t.play(ctx) })
+	}
 	jobs.Go(func() { r.every(ctx, r.PollsPerS, pollStream, r.poll) })
 	jobs.Go(func() { r.every(ctx, r.ReconnectsPerS, reconnectStream, r.reconnect) })
 	jobs.Go(func() { r.repeatPast(ctx) })
@@ -250,9 +257,9 @@ func (r *run) measure(ctx context.Context) {
 		r.clientCPU = cputime.Used() - before
 		r.ran = time.Since(r.start)
 	}
-	if r.options.Profiles == "" {
-		clock()
-	} else if err := profileSelf(filepath.Join(r.options.Profiles, "load"), clock); err != nil {
+	if err := r.profileSelf(clock); r.options.Profiles == "" {
+		r.trouble.warn("measure the tellers' CPU", err)
+	} else if err != nil {
 		r.trouble.fail(err)
 	}
 }
@@ -263,7 +270,7 @@ func (r *run) newClient(adjust ...func(*client.Options)) *client.Client {
 }
 
 func (r *run) newClientOf(network *client.Network, adjust ...func(*client.Options)) *client.Client {
-	options := client.Options{Timeout: patience, OnBusy: r.toldBusy, Now: func() time.Time { return time.Now().Add(r.shift) }}
+	options := client.Options{Timeout: patience, OnBusy: r.toldBusy, OnPosted: r.recordPosted, Now: func() time.Time { return time.Now().Add(r.shift) }}
 	if r.Retry != nil {
 		options.ResendEvery, options.Resends = workload.Seconds(r.Retry.AfterMS/1000).Duration(), r.Retry.Attempts
 	}
@@ -284,5 +291,6 @@ func (r *run) closeClients() {
 			d.leave(true)
 		}
 	}
+	r.stopTellers(true)
 	r.closeShoppers()
 }

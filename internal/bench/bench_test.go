@@ -119,14 +119,15 @@ func TestTwoLoadProcessesShareTheShoppersAndCollectEveryPayment(t *testing.T) {
 		t.Fatal(err)
 	}
 	results, report := runInTwoParts(t, running(t), w, "retail")
-	// Every payment is consumed, and so are the notes with which desks pass the shoppers' on.
+	// Every payment is consumed, and so are the tellers' transfers and advices.
 	if acked := results[0].Acked + results[1].Acked; report.Violations != 0 || acked != 200 || report.Checked.Drained < 220 || report.Checked.Undecided != 0 {
 		t.Errorf("%d acked, %+v", acked, report)
 	}
 }
 
 func running(t *testing.T) *devnet.Net {
-	net, err := devnet.Create(t.Context(), t.TempDir(), devnet.Shape{Operators: 3, NodesPerOperator: 1, Desks: 4, Shards: 16, Disposable: true}, devnet.Options{Program: program})
+	net, err := devnet.Create(t.Context(), t.TempDir(), devnet.Shape{Operators: 3, NodesPerOperator: 1, Desks: 4, Tellers: 8, Shards: 16, Disposable: true},
+		devnet.Options{Program: program, OwnTellers: true})
 	if err != nil {
 		t.Fatal(err)
 	}

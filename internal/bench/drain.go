@@ -10,13 +10,14 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/figures"
 	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/pause"
 )
 
 // quietFor is how long the desks must have consumed nothing, for all that was paid to count as arrived.
 const quietFor = 2 * time.Second
 
-// An owner is a partition that the drain empties: a desk, or a wallet that collects.
+// An owner is a partition that the drain empties: a desk, a teller, or a wallet that collects.
 type owner struct {
 	key     client.Key
 	party   history.Party
@@ -24,11 +25,9 @@ type owner struct {
 	drains  bool   // all its outputs are known, so it can be drained
 	read    uint64 // how far its chain is in the record
 	marks   []uint64
-	// paidElsewhere counts the outputs for a wallet that are in other processes' records.
-	paidElsewhere int
 }
 
-func (r *run) owners(ctx context.Context) (desks, all []*owner) {
+func (r *run) owners(ctx context.Context) (desks, tellers, wallets []*owner) {
 	r.stopDesks(ctx, func(*desk) bool { return true })
 	for _, d := range r.desks {
 		if d != nil {
@@ -40,24 +39,25 @@ func (r *run) owners(ctx context.Context) (desks, all []*owner) {
 			}})
 		}
 	}
-	all = slices.Clip(desks)
+	for _, t := range r.tellers { // which keep running, since a wallet may have a question for them
+		tellers = append(tellers, &owner{key: t.key.Key, drains: true, receive: t.awaitEmpty})
+	}
 	r.closeShoppers()
-	for i, w := range r.shoppers.backed {
-		all = append(all, r.ownerOf(w, true))
-		all[len(all)-1].paidElsewhere = r.shoppers.paidElsewhere[i]
+	for _, w := range r.shoppers.backed {
+		wallets = append(wallets, r.ownerOf(w, true))
 	}
 	for _, w := range r.shoppers.unbacked { // any process's desks may have sent its payments back
-		all = append(all, r.ownerOf(w, r.Parts == 1))
+		wallets = append(wallets, r.ownerOf(w, r.Parts == 1))
 	}
 	for number := range r.collector.wallets {
 		if r.Money == nil || number >= r.Shoppers-r.Unbacked() {
-			all = append(all, r.ownerOf(r.wallet(number), true))
+			wallets = append(wallets, r.ownerOf(r.wallet(number), true))
 		}
 	}
-	for _, o := range all {
+	for _, o := range slices.Concat(desks, tellers, wallets) {
 		o.party = history.PartyOf(o.key.Address())
 	}
-	return desks, all
+	return desks, tellers, wallets
 }
 
 // ownerOf has a wallet start from its key alone, on a shared connection.
@@ -104,8 +104,9 @@ func (r *run) drain(ctx context.Context) error {
 	if err := r.awaitQuiet(ctx, "run", limit); err != nil {
 		return err
 	}
-	desks, all := r.owners(ctx)
-	undrained := r.emptyAll(ctx, desks, all)
+	desks, tellers, wallets := r.owners(ctx)
+	undrained, all := r.emptyAll(ctx, desks, tellers, wallets), slices.Concat(desks, tellers, wallets)
+	r.stopTellers(false)
 	r.recordRefusals()
 	return errors.Join(undrained, r.eachWallet(ctx, "chains read", len(all), func(ctx context.Context, i int) error {
 		o := all[i]
@@ -120,9 +121,9 @@ func (r *run) drain(ctx context.Context) error {
 	}))
 }
 
-// emptyAll goes on until no process has committed more outputs, as a desk may when it consumes a shopper's note.
-func (r *run) emptyAll(ctx context.Context, desks, all []*owner) error {
-	first := desks
+// emptyAll goes on until no process has committed more outputs, as a teller does when it consumes a payout.
+func (r *run) emptyAll(ctx context.Context, desks, tellers, wallets []*owner) error {
+	first, all := desks, slices.Concat(desks, tellers, wallets)
 	if r.WalletBacklog != nil { // otherwise only outputs wait for wallets, and those are counted
 		first = all
 	}
@@ -130,12 +131,18 @@ func (r *run) emptyAll(ctx context.Context, desks, all []*owner) error {
 		return err
 	}
 	for round, before := 0, -1; ; round++ {
+		if err := r.empty(ctx, tellers); err != nil {
+			return err
+		}
 		owed, total, err := r.outputsOwed(ctx, round)
 		if err != nil || total == before {
 			return err
 		}
 		before = total
-		if err := r.awaitOutputs(ctx, all, owed); err != nil || r.Mix.WalletPays == 0 {
+		if err := r.countAdvicesElsewhere(ctx, round, wallets, owed); err != nil {
+			return err
+		}
+		if err := r.awaitOutputs(ctx, all, owed); err != nil || !r.hasTellers() {
 			return err
 		}
 	}
@@ -197,14 +204,14 @@ func (r *run) readChain(ctx context.Context, connection int, o *owner) error {
 
 // An outputCount is how many outputs one load process has committed.
 type outputCount struct {
-	ToDesks []int
-	All     int
+	ToMembers []int
+	All       int
 }
 
-// outputsOwed counts the committed outputs for each mailbox. For desks and for the total, it counts other processes' too.
+// outputsOwed counts the committed outputs for each mailbox. For members and for the total, it counts other processes' too.
 func (r *run) outputsOwed(ctx context.Context, round int) (owed map[history.Party]int, total int, _ error) {
 	owed, committed := map[history.Party]int{}, figures.Committed(r.record)
-	mine := outputCount{ToDesks: make([]int, r.Desks)}
+	mine := outputCount{ToMembers: make([]int, len(r.Account.Partitions))}
 	for t := range r.record.Signed.All() {
 		if _, ok := committed[t.Step]; ok {
 			delete(committed, t.Step)
@@ -215,17 +222,49 @@ func (r *run) outputsOwed(ctx context.Context, round int) (owed map[history.Part
 		}
 	}
 	for desk, address := range r.Account.Partitions {
-		mine.ToDesks[desk] = owed[history.PartyOf(address)]
+		mine.ToMembers[desk] = owed[history.PartyOf(address)]
 		delete(owed, history.PartyOf(address))
 	}
 	parts, err := meet(ctx, r, fmt.Sprint("draining, in round ", round+1), mine)
 	for _, theirs := range parts {
 		total += theirs.All
-		for desk, count := range theirs.ToDesks[:min(len(theirs.ToDesks), r.Desks)] {
+		for desk, count := range theirs.ToMembers[:min(len(theirs.ToMembers), len(mine.ToMembers))] {
 			owed[history.PartyOf(r.Account.Partitions[desk])] += count
 		}
 	}
 	return owed, total, err
+}
+
+// An adviceCount asks the process that runs a wallet's teller how many advices that has sent it, and then answers.
+type adviceCount struct {
+	Wallet       history.Party
+	Asker, Count uint32
+}
+
+// countAdvicesElsewhere adds to owed what other processes' tellers have sent these wallets.
+func (r *run) countAdvicesElsewhere(ctx context.Context, round int, wallets []*owner, owed map[history.Party]int) error {
+	if r.Parts == 1 || !r.hasTellers() {
+		return nil
+	}
+	tellers, questions, answers := r.Account.Tellers.Addresses, make([][]adviceCount, r.Parts), make([][]adviceCount, r.Parts)
+	for _, o := range wallets {
+		if part := slices.Index(tellers, slip.WalletOf(o.key.Address()).Home(tellers)) % r.Parts; part != r.Part {
+			questions[part] = append(questions[part], adviceCount{Wallet: o.party, Asker: uint32(r.Part)})
+		}
+	}
+	asked, err := swap(ctx, r, fmt.Sprint("asking for advices, in round ", round+1), questions)
+	if err != nil {
+		return err
+	}
+	for _, q := range asked {
+		q.Count = uint32(owed[q.Wallet])
+		answers[q.Asker] = append(answers[q.Asker], q)
+	}
+	told, err := swap(ctx, r, fmt.Sprint("telling of advices, in round ", round+1), answers)
+	for _, a := range told {
+		owed[a.Wallet] += int(a.Count)
+	}
+	return err
 }
 
 func (r *run) lackingOutputs(owners []*owner, owed map[history.Party]int) (lacking []*owner, missing int) {
@@ -237,7 +276,7 @@ func (r *run) lackingOutputs(owners []*owner, owed map[history.Party]int) (lacki
 		}
 	}
 	for _, o := range owners {
-		if short := owed[o.party] + o.paidElsewhere - consumed[o.party]; short > 0 {
+		if short := owed[o.party] - consumed[o.party]; short > 0 {
 			lacking, missing = append(lacking, o), missing+short
 		}
 	}

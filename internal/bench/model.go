@@ -1,103 +1,156 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/bench/figures"
 	"noterelay.example/noterelay/internal/bench/history"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
-// This file holds all that the benchmark knows of how wallets' money moves. A wallet collects its payouts
-// into its own chain, and pays from there through the desks that paid it.
+// This file holds all that the benchmark knows of how wallets' money moves. A payout goes to the wallet's
+// teller, and a purchase is an order to that teller. An opaque run has no money, and so no tellers.
 
-// newPaymentID draws the id of a payment.
-func newPaymentID() string { return client.NewPayID() }
+func (r *run) hasTellers() bool { return !r.Opaque && r.Tellers > 0 }
+
+// paymentOf names the payment with an id. A teller never sees the id of an order, but only the Ref in it.
+func paymentOf(id string) history.Ref {
+	if ref := client.RefOfID(id); ref != (client.Ref{}) {
+		return shortRef(ref)
+	}
+	return history.RefOf(id)
+}
+
+func shortRef(ref client.Ref) history.Ref { return history.RefOf(string(ref[:])) }
+
+// adviceOf stands in for the advice of a payout, whose id only its teller knows.
+func adviceOf(ref client.Ref) history.ID { return history.ID(ref[len(ref)-len(history.ID{}):]) }
 
 // collect is a wallet's collection.
 func (s *session) collect(ctx context.Context) error {
+	if !s.wallet.run.hasTellers() {
+		return s.clear(ctx)
+	}
 	writer, err := s.open(ctx)
 	if err != nil {
 		return err
 	}
-	if err := writer.Receive(ctx); err != nil {
-		return err
+	collected, err := writer.Collect(ctx)
+	for i := range collected.Advices {
+		s.wallet.read(collected.Advices[i].Advice)
 	}
-	s.showBalance(writer)
-	return nil
+	return err
 }
 
-func (s *session) showBalance(writer *client.Writer) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.wallet.balance.Store(writer.State().Balances.Of(asset).Lo)
+// clear consumes all that waits.
+func (s *session) clear(ctx context.Context) error {
+	writer, err := s.open(ctx)
+	if err != nil {
+		return err
+	}
+	return writer.Receive(ctx)
+}
+
+// consumes takes a note that the wallet has signed for.
+func (w *wallet) consumes(n *client.Incoming) {
+	if n.Kind == client.KindAdvice {
+		w.read(n.Advice)
+	} else if !n.Direct() {
+		w.received.Add(1)
+	}
+}
+
+// read takes an advice, or nil. The first sight of a credit settles its payout.
+func (w *wallet) read(a *client.Advice) {
+	if a == nil {
+		return
+	}
+	w.advised.Lock()
+	defer w.advised.Unlock()
+	if a.Number >= w.advised.number {
+		w.advised.number = a.Number
+		w.balance.Store(a.Balances.Of(asset).Lo)
+	}
+	if seen := &w.advised.credits; a.Event == slip.Credited && seen.Bit(int(a.Entry)) == 0 {
+		seen.SetBit(seen, int(a.Entry), 1)
+		if w.run.prepared.Load() != 0 { // wages are in no figure
+			w.received.Add(1)
+			w.run.sightings.Add(figures.Sighting{ID: adviceOf(a.Ref), At: history.Now()})
+		}
+	}
 }
 
 // A verdict is how a wallet's call to pay ended.
 type verdict struct {
 	client.Result
-	acked, known history.Time // when the wallet had its receipt, and the outcome
+	acked history.Time // when the wallet had its receipt, or Never
+	known history.Time // when it had the outcome
 }
 
-// buy pays a shop. One certificate is both the receipt and the verdict.
-func (s *session) buy(ctx context.Context, id string, p client.Payment) (v verdict) {
-	if w := s.wallet; w.balance.Load() < w.purse.promised.Load() { // a payout cannot be spent until it is collected
-		w.run.trouble.warn("collect before a purchase", s.collect(ctx))
-	}
+// buy pays a shop. The first try draws the order's id.
+func (s *session) buy(ctx context.Context, o *order) (v verdict) {
 	writer, err := s.open(ctx)
 	if err == nil {
-		v.Result, err = writer.Pay(ctx, id, p)
+		if o.id == "" {
+			o.id = writer.NewID(o.Payment)
+		}
+		v.Result, err = writer.Pay(ctx, o.id, o.Payment)
 	}
-	v.Err, v.known = err, history.Now()
-	v.acked = v.known
-	if err == nil {
-		s.showBalance(writer)
+	v.Err, v.known, v.acked = err, history.Now(), history.Never
+	if !v.Acked.IsZero() {
+		v.acked = history.At(v.Acked)
+	} else if v.Outcome == client.Saved { // from a made-up balance, whose certificate is its receipt
+		v.acked = v.known
 	}
+	s.wallet.read(v.Advice)
 	return v
 }
 
-// isPurchase reports whether a note that a desk receives is a wallet's payment to that desk, or a part of one.
-func isPurchase(desk client.Address, n *client.Incoming) bool {
-	return n.Returns == nil && (n.For != nil || n.PassTo != nil && *n.PassTo == desk)
+// isPurchase reports whether a note that a desk receives is a wallet's payment. Only the desk can read its memo.
+func isPurchase(n *client.Incoming) bool { return n.Kind == client.KindTransfer && n.For != nil }
+
+// fromLoneKey reports whether a note pays out of a balance that no treasury backs.
+func fromLoneKey(n *client.Incoming) bool { return !n.Direct() && n.Stamp.Account == client.Hash{} }
+
+// carriesValue tells payments from the notes that only speak of one.
+func carriesValue(kind client.Kind) bool {
+	return kind == client.KindPlain || kind == client.KindTransfer || kind == client.KindReturn
 }
 
-// deskAccepts takes, of a wallet's payments, only those that a desk's record backs.
-func deskAccepts(n *client.Incoming) bool {
-	return n.Direct() || n.Stamp.Account != (client.Hash{}) || n.PassTo != nil
+// wordOf describes a note that carries no value.
+func wordOf(id client.NoteID, to client.Address, ref client.Ref) history.Note {
+	return history.NoteOf(id, to, history.ContentOf(ref[:]), "", 0)
 }
 
-// hidesMemo reports whether the event of a note's sender lacks the note's memo, as that of a desk which passes it on does.
-func hidesMemo(n *client.Incoming) bool { return n.For != nil }
-
-// keepsValue reports whether a note was credited, or else sent back or passed on. The last two count
-// as credited and paid, so the checker sees that the two amounts agree.
-func keepsValue(n *client.Incoming) bool { return n.Discarded == "" || n.Returned || n.PassedOn() }
-
-// outputsOf returns the notes that a transition makes.
+// outputsOf returns the notes that a transition makes, as their mailboxes' owners can read them.
 func outputsOf(e *client.Event) []history.Note {
 	outputs := make([]history.Note, 0, len(e.Paid)+len(e.Relayed))
-	for i := range e.Paid {
-		paid := &e.Paid[i]
-		if len(paid.Parts) == 0 {
-			outputs = append(outputs, noteOf(paid.NoteID, &paid.Payment))
+	for _, list := range [][]client.Outgoing{e.Paid, e.Relayed} {
+		for i := range list {
+			out := &list[i]
+			p := out.Payment
+			if mailbox := cmp.Or(out.Via, p.To); mailbox != p.To {
+				p.To, p.Memo = mailbox, nil
+			}
+			if carriesValue(out.Kind) {
+				outputs = append(outputs, noteOf(out.NoteID, &p))
+			} else {
+				outputs = append(outputs, wordOf(out.NoteID, p.To, out.Ref))
+			}
 		}
-		for _, part := range paid.Parts {
-			outputs = append(outputs, noteOf(part.NoteID, &client.Payment{To: part.Via, Asset: paid.Asset, Amount: part.Amount, Memo: paid.Memo}))
-		}
-	}
-	for i := range e.Relayed {
-		outputs = append(outputs, noteOf(e.Relayed[i].NoteID, &e.Relayed[i].Payment))
 	}
 	return outputs
 }
 
 // recordBookings says what a transition does to payments, orders and wallets' balances.
-// No account is opened and no payout recalled, since a treasury has neither.
 func (r *run) recordBookings(e *client.Event) {
 	step, byDesk := stepOf(e), r.isDesk[e.Partition]
 	for i := range e.Paid {
 		paid := &e.Paid[i]
-		b := history.Booking{Step: step, Index: uint32(i), Ref: history.RefOf(paid.ID), Amount: paid.Amount}
+		b := history.Booking{Step: step, Index: uint32(i), Ref: paymentOf(paid.ID), Amount: paid.Amount}
 		if paid.ID != "" {
 			b.Entry = history.Debited
 			r.record.Bookings.Add(b)
@@ -107,14 +160,18 @@ func (r *run) recordBookings(e *client.Event) {
 			r.record.Bookings.Add(b)
 		}
 	}
-	for i := range e.Received {
-		n := &e.Received[i]
-		if n.Returned && n.PassTo != nil {
-			r.trouble.fail(fmt.Errorf("note %v spent what a desk had paid, and was sent back: %s", n.ID, n.Discarded))
+	for i := range e.Relayed {
+		switch a := e.Relayed[i].Advice; {
+		case a == nil || a.Repeat:
+		case a.Event == slip.Paid:
+			r.record.Bookings.Add(history.Booking{Step: step, Entry: history.Debited, Index: uint32(i), Ref: shortRef(a.Ref), Amount: a.Amount.Lo})
+		case a.Event == slip.Returned || a.Event == slip.TakenBack: // no shop turns down a teller's money, and no desk recalls
+			r.trouble.fail(fmt.Errorf("a payment of %v was %v: %w", e.Relayed[i].To, a.Event, a.Reason))
 		}
-		// Whatever a desk credits from a wallet's chain is a sale, backed or not.
-		fromWallet := !n.Direct() && n.Returns == nil && n.Stamp.Account == client.Hash{}
-		if byDesk && n.Discarded == "" && (fromWallet || isPurchase(e.Partition, n)) {
+	}
+	for i := range e.Received {
+		// Whatever a desk credits from a wallet is a sale, backed or not.
+		if n := &e.Received[i]; byDesk && n.Discarded == "" && n.Kind == client.KindTransfer && (fromLoneKey(n) || isPurchase(n)) {
 			r.record.Bookings.Add(history.Booking{Step: step, Entry: history.Credited, Index: uint32(i), Ref: orderIn(n.Memo), Amount: n.Amount})
 		}
 	}

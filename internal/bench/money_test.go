@@ -9,7 +9,7 @@ import (
 	"noterelay.example/noterelay/internal/bench/workload"
 )
 
-// shopping has so little money that purchases come in parts, and need the run's own payouts.
+// shopping has so little money that purchases need the run's own payouts.
 func shopping(t *testing.T, keys string) *workload.Workload {
 	w, err := workload.Parse([]byte(`{"name": "shopping", "duration_s": 2, "operators": 3, "desks": 4, "wallets": 200, "shoppers": 200,
 		"unbacked_share": 0.05, "money": {"desks": 2, "payout": 500, "price": 700, "twice_share": 0.1}, "wallet_collect_share": 0.8,
@@ -71,6 +71,18 @@ func TestVisitsWithFiniteMoney(t *testing.T) {
 	}
 }
 
+func TestAStandbyTakesOverFromACrashedTeller(t *testing.T) {
+	w := shopping(t, `"tellers": 1, "events": [{"at_s": 0.2, "do": "teller_crash", "teller": 0}]`)
+	w.Duration = 3
+	result, record := runSoundly(t, w)
+	if backed, _, _ := planned(w); timedPurchases(result) != backed || !result.Purchase.Max.Known() || !result.WalletSettle.Max.Known() || result.TellerCores == nil {
+		t.Errorf("of %d purchases, %d took %+v, in %+v", backed, timedPurchases(result), result.Purchase, result)
+	}
+	if result.Verdict.Max < 500 || result.Check.Checked.Credits == 0 || record.Starts.Len() != w.Desks+1 {
+		t.Errorf("no purchase met the crash: verdicts took %+v, and the checker saw %+v", result.Verdict, result.Check.Checked)
+	}
+}
+
 func TestAHistoryIsRepeatedAYearLater(t *testing.T) {
 	w := shopping(t, `"history": {"payments": 200, "age_s": 31536000, "repeat_share": 1}, "wallet_backlog": {"notes": 450},
 		"backlog": [{"desk": 3, "notes": 20}], "events": [{"at_s": 0.5, "do": "desk_wipe", "desk": 1, "for_s": 0.5}]`)
@@ -87,6 +99,9 @@ func TestAHistoryIsRepeatedAYearLater(t *testing.T) {
 	}
 	if repeats := result.Check.Checked.Repeats + record.Sends.Len() - len(sent); repeats < 200 {
 		t.Errorf("%d payments were repeated", repeats)
+	}
+	for member := range record.Starts.All() { // orders carry no money either
+		delete(waiting, member.Partition)
 	}
 	counts := slices.Sorted(maps.Values(waiting))
 	if len(counts) != 200 || counts[0] != 2 || counts[199] != 3 {

@@ -120,6 +120,7 @@ func (r *run) age(ctx context.Context) error {
 	}
 	r.closeShoppers()
 	r.stopDesks(ctx, func(*desk) bool { return true })
+	r.stopTellers(false)
 	r.hangUp()
 	if r.cluster != nil {
 		r.shift = r.History.Age.Duration()
@@ -131,7 +132,7 @@ func (r *run) age(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(r.connectWallets(ctx), r.startDesks(ctx, func(d *desk) bool { return r.backlogOf(d.number) == 0 }))
+	return errors.Join(r.connectWallets(ctx), r.startTellers(ctx), r.startDesks(ctx, func(d *desk) bool { return r.backlogOf(d.number) == 0 }))
 }
 
 // repeatPast spreads the repeats evenly over the run. The checker compares their outcomes with the first ones.

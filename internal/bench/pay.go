@@ -32,7 +32,7 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 		}
 		id := ""
 		if q.keyed {
-			id = newPaymentID()
+			id = client.NewPayID()
 		}
 		if q.repeated {
 			r.repeats.Add(s.desk.repeatOf(id, p))
@@ -41,6 +41,9 @@ func (r *run) pay(q *request, timing figures.Timing, finish func()) {
 			r.recordTry(s.desk.key, id, 0, &p, result)
 			t.Payer = int16(s.desk.number)
 			r.notePayment(&t, result)
+			if q.Kind == workload.DeskToWallet && r.hasTellers() {
+				t.ID = adviceOf(result.Ref)
+			}
 			if t.Outcome != history.Saved && s.doomed.Load() && !r.stopping.Load() {
 				r.leaveUntimed(&t)
 			} else {

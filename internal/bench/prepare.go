@@ -18,14 +18,15 @@ const funds = math.MaxUint64 / 2 // more than a desk can pay in any run
 
 // prepare does all that comes before the clock, and sets when that starts.
 func (r *run) prepare(ctx context.Context) error {
-	if r.hasShoppers() { // for the shoppers, but every client shares the network and reads it from its start
-		r.Network.Trusted = []client.Hash{r.Account.ID(r.Network)}
+	if r.hasTellers() { // for the wallets, but every client shares the network and reads it from its start
+		r.Network.Trusted = nil
+		r.Network.Trust(r.Account.ID(r.Network), r.Account.Tellers.Addresses)
 	}
 	if _, err := client.New(r.Network, r.Token, client.Options{}); err != nil {
 		return err
 	}
-	r.desks, r.isDesk = make([]*desk, r.Desks), map[client.Address]bool{}
-	for i, address := range r.Account.Partitions {
+	r.desks, r.isDesk, r.isTeller = make([]*desk, r.Desks), map[client.Address]bool{}, map[client.Address]bool{}
+	for i, address := range r.Account.Desks() {
 		if err := seal.CheckAddress(address); err != nil {
 			return fmt.Errorf("desk %d: %w", i, err)
 		}
@@ -36,7 +37,8 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	r.options.Log("Funding %d desks", len(r.keys))
 	for _, stage := range []func(context.Context) error{
-		r.deriveWalletKeys, r.connectWallets, r.openDesks, r.openShoppers, r.sendBacklogs, r.fillStalledMailbox, r.livePast, r.sendWalletBacklog, r.age,
+		r.deriveWalletKeys, r.connectWallets, r.openDesks, r.openTellers, r.openShoppers,
+		r.sendBacklogs, r.fillStalledMailbox, r.livePast, r.sendWalletBacklog, r.age,
 	} {
 		if err := stage(ctx); err != nil {
 			return err
@@ -91,23 +93,30 @@ func (r *run) openDesks(ctx context.Context) error {
 	return r.startDesks(ctx, func(d *desk) bool { return r.hasShoppers() || r.backlogOf(d.number) == 0 })
 }
 
-// fund empties a desk's mailbox of earlier runs' notes, starts its record, and gives it money.
-func (r *run) fund(ctx context.Context, d *desk) error {
+// startRecord empties a member's mailbox of earlier runs' notes, and records where its chain then stands.
+func (r *run) startRecord(ctx context.Context, key client.Key, options client.WriterOptions) error {
 	c := r.newClient()
 	defer c.Close()
-	before, err := receive(ctx, c, d.key, client.WriterOptions{Account: r.Account, Opaque: r.Opaque, Accept: client.AcceptAll})
-	if err != nil {
+	options.Account = r.Account
+	before, err := receive(ctx, c, key, options)
+	if err == nil {
+		r.record.Starts.Add(history.ChainStart{Partition: history.PartyOf(key.Address()), Number: before.Number, Balances: sumsOf(before.Balances)})
+	}
+	return err
+}
+
+// fund starts a desk's record, and gives it money.
+func (r *run) fund(ctx context.Context, d *desk) error {
+	if err := r.startRecord(ctx, d.key, client.WriterOptions{Opaque: r.Opaque, Accept: client.AcceptAll}); err != nil || r.Opaque {
 		return err
 	}
-	r.record.Starts.Add(history.ChainStart{Partition: history.PartyOf(d.key.Address()), Number: before.Number, Balances: sumsOf(before.Balances)})
-	if r.Opaque {
-		return nil
-	}
+	c := r.newClient()
+	defer c.Close()
 	note, row := r.direct(r.key("bank", 0), client.Payment{To: d.key.Address(), Asset: asset, Amount: funds}, time.Now())
 	if err := r.sendAll(ctx, d.number, []client.Note{note}, []history.Note{row}); err != nil {
 		return err
 	}
-	_, err = receive(ctx, c, d.key, d.writerOptions(d.stateDir()))
+	_, err := receive(ctx, c, d.key, d.writerOptions(d.stateDir()))
 	return err
 }
 

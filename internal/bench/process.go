@@ -1,13 +1,9 @@
 package bench
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"math"
-	"os"
 	"runtime"
-	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,19 +74,6 @@ func pinClients(clients, servers []int, operators int) (byOperator [][]int, rele
 
 // profileSelf writes this process's CPU profile of the time that during takes, and
 // then its heap profile, to files whose names start with prefix.
-func profileSelf(prefix string, during func()) error {
-	var cpu, heap bytes.Buffer
-	if err := pprof.StartCPUProfile(&cpu); err != nil {
-		return err
-	}
-	during()
-	pprof.StopCPUProfile()
-	if err := pprof.WriteHeapProfile(&heap); err != nil {
-		return err
-	}
-	return errors.Join(os.WriteFile(prefix+".cpu.pprof", cpu.Bytes(), 0o644), os.WriteFile(prefix+".heap.pprof", heap.Bytes(), 0o644))
-}
-
 // socketsPerVisit allows for a client's spare, and for a third operator when it turns away from one.
 const socketsPerVisit = 3
 

@@ -29,23 +29,25 @@ type order struct {
 }
 
 func (r *run) newOrder(buyer *wallet, p client.Payment) *order {
-	o := &order{Payment: p, id: newPaymentID(), number: r.nextOrder(), buyer: buyer}
+	o := &order{Payment: p, number: r.nextOrder(), buyer: buyer}
 	o.Memo = withOrder(o.Memo, o.number)
 	return o
 }
 
 // tryIn pays once, and records the outcome.
 func (o *order) tryIn(ctx context.Context, s *session) verdict {
-	v := s.buy(ctx, o.id, o.Payment)
+	v := s.buy(ctx, o)
 	o.buyer.run.recordTry(o.buyer.key, o.id, o.number, &o.Payment, v.Result)
 	return v
 }
 
 // place joins the buyer's session, and repeats the order while it is in doubt and a sender would keep trying.
 func (o *order) place(ctx context.Context) verdict {
-	for limit := time.Now().Add(patience); ; {
+	for limit, acked := time.Now().Add(patience), history.Never; ; {
 		v := o.tryIn(ctx, o.buyer.join())
 		o.buyer.leave()
+		acked = min(acked, v.acked)
+		v.acked = acked
 		if v.Outcome != client.InDoubt || time.Now().After(limit) || !pause.For(ctx, repeatAfterDoubt) {
 			return v
 		}
@@ -107,7 +109,12 @@ func (r *run) purchase(ctx context.Context, buyer *wallet, q *request, t figures
 	}
 	t.Payer, t.Desk = figures.PaidByWallet, int16(q.Notes[0].To)
 	r.notePayment(&t, v.Result)
-	t.End = v.acked
+	if v.acked != history.Never { // whatever the verdict
+		t.End, t.Outcome = v.acked, history.Saved
+	}
+	if !backed && v.Advice != nil { // its teller has refused it, so it reaches no shop
+		t.Desk = -1
+	}
 	r.timeSale(&t, o, v, backed)
 }
 

@@ -18,6 +18,9 @@ func noteOf(id client.NoteID, p *client.Payment) history.Note {
 }
 
 func deliveryOf(mailbox history.Party, n *client.Incoming) history.Delivery {
+	if !carriesValue(n.Kind) {
+		return history.Delivery{ID: history.IDOf(n.ID), Content: history.ContentOf(n.Ref[:]), Mailbox: mailbox}
+	}
 	return history.Delivery{ID: history.IDOf(n.ID), Content: contentOf(n.Asset, n.Amount, n.Memo), Mailbox: mailbox}
 }
 
@@ -45,20 +48,20 @@ func (r *run) recording(key client.Key, state string) client.WriterOptions {
 		State: state, Opaque: r.Opaque, MaxNotes: r.MaxNotesPerTransition,
 		Accept: func(n *client.Incoming) bool {
 			memo := n.Memo
-			if r.Opaque && !n.Direct() || hidesMemo(n) {
+			if r.Opaque && !n.Direct() || isPurchase(n) {
 				n.Memo = nil // as in the payer's event; the note's id vouches for the bytes
 			}
 			r.record.Deliveries.Add(deliveryOf(mailbox, n))
 			n.Memo = nil // it has been dealt with, so the event log need keep no more than an order's number
-			if desk && isPurchase(key.Address(), n) {
+			if desk && isPurchase(n) {
 				n.Memo = bytes.Clone(memo[:min(len(memo), orderBytes)])
 			}
-			return !desk || deskAccepts(n)
+			return !desk || !fromLoneKey(n)
 		},
 		OnSign: r.recordSigned,
 		OnCommit: func(e *client.Event) {
 			r.record.Verdicts.Add(history.Verdict{Step: stepOf(e), At: history.Now(), Outcome: history.Saved})
-			if desk && len(e.Received) > 0 {
+			if (desk || r.isTeller[e.Partition]) && len(e.Received) > 0 {
 				r.lastConsumed.Store(uint64(history.Now()))
 			}
 		},
@@ -70,15 +73,20 @@ func (r *run) recordSigned(e *client.Event) {
 		Step: stepOf(e), At: history.Now(), Balances: sumsOf(e.Balances),
 		Consumed: make([]history.ID, len(e.Received)), Outputs: outputsOf(e),
 	}
-	count, prepared := tally{Step: t.Step}, r.prepared.Load()
+	count, prepared, byTeller := tally{Step: t.Step}, r.prepared.Load(), r.isTeller[e.Partition]
 	for i := range e.Received {
 		n := &e.Received[i]
 		t.Consumed[i] = history.IDOf(n.ID)
-		if !keepsValue(n) {
+		if byTeller || n.Kind != client.KindPlain && n.Kind != client.KindTransfer { // Accept has not seen it
+			r.record.Deliveries.Add(deliveryOf(t.Partition, n))
+		}
+		switch {
+		case !carriesValue(n.Kind):
+		case n.Discarded != "" && !n.Returned: // one that goes back counts as credited and paid
 			// Every note here is good, so the checker will find this one altered.
 			t.Discarded = append(t.Discarded, t.Consumed[i])
 			r.record.Deliveries.Add(deliveryOf(t.Partition, n))
-		} else if n.Amount > 0 {
+		case n.Amount > 0:
 			t.Accepted.Credit(history.AssetOf(n.Asset), n.Amount)
 		}
 		if !n.Direct() {
@@ -94,11 +102,17 @@ func (r *run) recordSigned(e *client.Event) {
 	}
 }
 
+// recordPosted notes a direct note that the library has sent by itself, such as an order.
+func (r *run) recordPosted(p client.Posted) {
+	note := wordOf(p.Result.NoteID, p.To, p.Ref)
+	r.record.Sends.Add(history.Send{Note: note, Start: history.At(p.Began), End: history.Now(), Outcome: outcomes[p.Result.Outcome]})
+}
+
 // recordTry notes the outcome of a call that paid under an id.
 func (r *run) recordTry(payer client.Key, id string, order history.Ref, p *client.Payment, result client.Result) {
 	if id != "" {
 		r.record.Tries.Add(history.Try{
-			Payment: history.RefOf(id), Order: order, Payer: history.PartyOf(payer.Address()), To: history.PartyOf(p.To),
+			Payment: paymentOf(id), Order: order, Payer: history.PartyOf(payer.Address()), To: history.PartyOf(p.To),
 			Amount: p.Amount, Outcome: outcomes[result.Outcome],
 		})
 	}

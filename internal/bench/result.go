@@ -38,6 +38,7 @@ type Result struct {
 	ArchiveAtEnd  *float64 `json:"archive_mib_end"`
 	ClientCPU     *float64 `json:"client_cpu_us_per_note"`
 	ClientCores   *float64 `json:"client_cores_busy"`
+	TellerCores   *float64 `json:"teller_cores_busy"`
 
 	Violations  *int           `json:"violations"` // nil for a stopped run or one part of a run, which cannot be judged
 	Unsupported []string       `json:"unsupported"`
@@ -74,7 +75,7 @@ func (r *run) result() *Result {
 		Unsupported: append([]string{}, r.Unsupported...), Failures: r.trouble.failures, Warnings: r.trouble.warnings,
 	}
 	seen := figures.Run{
-		Clock: r.clock(), Timings: &r.timings, Record: r.record, Purchases: r.closeSales(),
+		Clock: r.clock(), Timings: &r.timings, Record: r.record, Purchases: r.closeSales(), Sightings: &r.sightings,
 		WalletsFrom: history.At(r.walletsFrom()), Collections: &r.collections, Polls: &r.polls,
 	}
 	seen.Abandoned = map[history.Step]bool{}
@@ -96,6 +97,7 @@ func (r *run) result() *Result {
 
 	acked := result.AckedPerS * r.ran.Seconds()
 	result.ClientCPU, result.ClientCores = ratio(float64(r.clientCPU.Microseconds()), acked), r.cores(r.clientCPU)
+	result.TellerCores = r.cores(r.tellerCPU)
 	if r.cluster != nil {
 		const mib = 1 << 20
 		used := r.cluster.Usage()

@@ -23,9 +23,7 @@ const (
 // shoppers are the wallets of this process that make purchases.
 type shoppers struct {
 	backed, unbacked []*wallet
-	// paidElsewhere counts the wages that each backed one has from other processes' desks.
-	paidElsewhere []int
-	purses        purses // only if money is finite
+	purses           purses // only if money is finite
 }
 
 func (r *run) hasShoppers() bool { return r.Mix.WalletPays > 0 || r.Money != nil }
@@ -61,51 +59,56 @@ func (r *run) openShoppers(ctx context.Context) error {
 			r.wallets.Store(i, s.backed[i/r.Parts])
 		}
 	}
-	r.options.Log("Paying %d shoppers their wages", len(s.backed))
-	if err := errors.Join(r.payWages(ctx), r.forge(ctx)); err != nil {
-		return err
-	}
-	if _, err := meet(ctx, r, "done with the wages", true); err != nil {
-		return err
-	}
 	desks, amount := r.wages()
-	total, all := uint64(desks)*amount, slices.Concat(s.backed, s.unbacked)
+	total := uint64(desks) * amount
 	if r.Money != nil {
 		s.purses.price, s.purses.random = r.Money.Price, r.Rand(purseStream+uint64(r.Part)<<32)
 		for _, w := range s.backed {
 			s.purses.change(w, int64(total))
 		}
 	}
-	return r.eachWallet(ctx, "shoppers have their wages", len(all), func(ctx context.Context, i int) error {
-		if i >= len(s.backed) {
-			return all[i].collectUpTo(ctx, plenty)
-		}
-		return all[i].collectUpTo(ctx, total)
+	r.options.Log("Paying %d shoppers their wages", len(s.backed))
+	if err := errors.Join(r.payWages(ctx, false), r.forge(ctx)); err != nil {
+		return err
+	}
+	if err := r.eachWallet(ctx, "shoppers have their wages", len(s.backed), func(ctx context.Context, i int) error {
+		return s.backed[i].collectUpTo(ctx, total-r.change(i*r.Parts+r.Part), true)
+	}); err != nil {
+		return err
+	}
+	if _, err := meet(ctx, r, "done with the clearing", true); err != nil {
+		return err
+	}
+	if err := r.payWages(ctx, true); err != nil {
+		return err
+	}
+	return r.eachWallet(ctx, "shoppers have their change", len(s.backed), func(ctx context.Context, i int) error {
+		return s.backed[i].collectUpTo(ctx, total, false)
 	})
 }
 
+// change is how much of a shopper's first wage comes after it has cleared its mailbox, a unit at a time.
+// That leaves the mailboxes evenly full, so a short run clears them as often as a long one.
+func (r *run) change(shopper int) uint64 {
+	desks, amount := r.wages()
+	if desks == 0 {
+		return 0
+	}
+	return min(uint64(shopper/r.Parts%client.ClearAt), amount-1)
+}
+
 // payWages has this process's desks pay every shopper who drew them, whichever process runs that shopper.
-func (r *run) payWages(ctx context.Context) error {
+// It pays either the change or all the rest, and returns once every process has.
+func (r *run) payWages(ctx context.Context, change bool) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	desks, amount := r.wages()
 	source, room := r.Source(shopperStream), semaphore.NewWeighted(wagesAtOnce)
-	r.shoppers.paidElsewhere = make([]int, len(r.shoppers.backed))
-	for shopper := range r.Shoppers - r.Unbacked() {
-		for _, employer := range source.Employers(desks) {
-			if !r.owns(employer) {
-				if r.owns(shopper) {
-					r.shoppers.paidElsewhere[shopper/r.Parts]++
-				}
-				continue
-			}
-			host := r.desks[employer].paying.Load()
-			if host == nil {
-				return fmt.Errorf("desk %d is not there to pay wages", employer)
-			}
-			if room.Acquire(ctx, 1) != nil {
-				return context.Cause(ctx)
-			}
+	pay := func(employer, shopper int, amount uint64) {
+		host := r.desks[employer].paying.Load()
+		if host == nil {
+			fail(fmt.Errorf("desk %d is not there to pay wages", employer))
+		} else if room.Acquire(ctx, 1) == nil {
 			host.writer.PayAsync("", client.Payment{To: r.backedKey(shopper).Address(), Asset: asset, Amount: amount}, func(result client.Result) {
 				if result.Err != nil {
 					fail(fmt.Errorf("pay shopper %d its wages: %w", shopper, result.Err))
@@ -114,28 +117,59 @@ func (r *run) payWages(ctx context.Context) error {
 			})
 		}
 	}
-	_ = room.Acquire(ctx, wagesAtOnce) // it fails only with the cause below
-	return context.Cause(ctx)
+	for shopper := 0; shopper < r.Shoppers-r.Unbacked() && ctx.Err() == nil; shopper++ {
+		for i, employer := range source.Employers(desks) {
+			var later uint64
+			if i == 0 {
+				later = r.change(shopper)
+			}
+			switch {
+			case !r.owns(employer):
+			case change:
+				for range later {
+					pay(employer, shopper, 1)
+				}
+			default:
+				pay(employer, shopper, amount-later)
+			}
+		}
+	}
+	if room.Acquire(ctx, wagesAtOnce) != nil {
+		return context.Cause(ctx)
+	}
+	_, err := meet(ctx, r, fmt.Sprint("done with the wages, and their change: ", change), true)
+	return err
 }
 
-// forge has each unbacked shopper send itself its money.
+// forge has each unbacked shopper send itself its money, and credit that to its own balance.
 func (r *run) forge(ctx context.Context) error {
 	return each(ctx, len(r.shoppers.unbacked), func(ctx context.Context, i int) error {
-		key := r.shoppers.unbacked[i].key
-		note, row := r.direct(key, client.Payment{To: key.Address(), Asset: asset, Amount: plenty}, time.Now())
-		return r.sendAll(ctx, i, []client.Note{note}, []history.Note{row})
+		w := r.shoppers.unbacked[i]
+		note, row := r.direct(w.key, client.Payment{To: w.key.Address(), Asset: asset, Amount: plenty}, time.Now())
+		if err := r.sendAll(ctx, i, []client.Note{note}, []history.Note{row}); err != nil {
+			return err
+		}
+		defer w.leave()
+		return insist(ctx, w.join().clear)
 	})
 }
 
-func (w *wallet) collectUpTo(ctx context.Context, total uint64) (err error) {
+// collectUpTo collects until the wallet's account holds a sum.
+func (w *wallet) collectUpTo(ctx context.Context, total uint64, thenClear bool) (err error) {
+	if w.balance.Load() >= total {
+		return nil
+	}
 	s := w.join()
 	defer w.leave()
-	defer w.received.Store(0) // the collector expects none of these
-	for limit, wait := time.Now().Add(patience), time.Duration(0); w.balance.Load() < total; wait = collectAfter {
-		if time.Now().After(limit) || !pause.For(ctx, wait) {
+	for wait := time.Duration(0); w.balance.Load() < total; wait = collectAfter {
+		// The tellers may have a long queue of wages yet.
+		if idle := history.Now().Sub(history.Time(w.run.lastConsumed.Load())); wait > 0 && idle > patience || !pause.For(ctx, wait) {
 			return errors.Join(fmt.Errorf("the wages of %v did not arrive", w.key.Address()), err)
 		}
 		err = s.collect(ctx)
+	}
+	if thenClear {
+		return insist(ctx, s.clear)
 	}
 	return nil
 }

@@ -22,6 +22,9 @@ func (result *Result) brief() string {
 			figure(result.ServerCores), figure(result.NodeCores), figure(result.NodeRSSMiB), figure(result.ServerCPU)),
 		fmt.Sprintf("load %s cores, lag %.1f ms", figure(result.ClientCores), result.SendLag.P99),
 	}
+	if result.TellerCores != nil {
+		parts = append(parts, fmt.Sprintf("tellers %s of the load's cores", figure(result.TellerCores)))
+	}
 	if len(result.PurchaseSeries) > 0 {
 		parts = append(parts, fmt.Sprintf("purchases p99 %.0f, window %.0f, verdict %.0f ms", result.Purchase.P99, result.WorstPurchaseP99, result.Verdict.P99))
 	}

@@ -3,12 +3,14 @@ package bench
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/bench/workload"
 	"noterelay.example/noterelay/internal/devnet"
+	"noterelay.example/noterelay/internal/files"
 	"noterelay.example/noterelay/internal/format/codec"
 )
 
@@ -22,8 +24,11 @@ type Target struct {
 	// This process runs the desks and wallets whose number is Part, modulo Parts.
 	Part, Parts int
 
-	keys map[int]client.Key
+	keys       map[int]client.Key
+	tellerKeys map[client.Address]files.TellerKey
 }
+
+const tellersFolder = "tellers"
 
 func (t *Target) owns(number int) bool { return number%t.Parts == t.Part }
 
@@ -31,9 +36,20 @@ func (t *Target) owns(number int) bool { return number%t.Parts == t.Part }
 func (t *Target) ownNear(number int) int { return number - number%t.Parts + t.Part }
 
 // LoadKeys reads the keys of this part's desks: 0.key and so on, in the account's order.
+// It reads any tellers' keys from the folder "tellers" beside dir.
 func (t *Target) LoadKeys(dir string) error {
-	t.keys = map[int]client.Key{}
-	for desk, address := range t.Account.Partitions {
+	t.keys, t.tellerKeys = map[int]client.Key{}, map[client.Address]files.TellerKey{}
+	tellers, err := files.ReadTellerKeys(filepath.Join(dir, "..", tellersFolder))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // an opaque run needs none
+		return err
+	}
+	for _, key := range tellers {
+		t.tellerKeys[key.Address()] = key
+	}
+	for desk, address := range t.Account.Desks() {
+		if t.Account.Partitions[desk] != address {
+			return errors.New("the account must list all its desks before its tellers")
+		}
 		if !t.owns(desk) {
 			continue
 		}
@@ -66,7 +82,10 @@ func (t *Target) Fit(w *workload.Workload) {
 	if n := len(t.Network.Operators); w.Operators != n {
 		w.Operators, w.Unsupported = n, append(w.Unsupported, "operators")
 	}
-	if n := len(t.Account.Partitions); w.Desks != n {
+	if n := len(t.Account.Tellers.Addresses); w.Tellers != n && !w.Opaque {
+		w.Tellers, w.Unsupported = n, append(w.Unsupported, "tellers")
+	}
+	if n := len(t.Account.Desks()); w.Desks != n {
 		w.Desks, w.Unsupported = n, append(w.Unsupported, "desks")
 	}
 }
@@ -93,7 +112,7 @@ func withoutNodeFaults(w *workload.Workload) *workload.Workload {
 	}
 	fitted.Events = nil
 	for _, e := range w.Events {
-		if e.Desk == nil {
+		if e.OnNodes() {
 			report("events.do=" + string(e.Do))
 		} else {
 			fitted.Events = append(fitted.Events, e)

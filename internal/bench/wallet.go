@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/big"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -18,8 +19,13 @@ type wallet struct {
 	stays bool
 	purse purse
 
-	balance  atomic.Uint64 // that it last saw
-	received atomic.Int64  // payments that it has signed for, and the collector has not heard of
+	balance  atomic.Uint64 // in its account, as it last saw
+	received atomic.Int64  // payments that it has seen, and the collector has not heard of
+	advised  struct {
+		sync.Mutex
+		number  uint64  // of its latest advice
+		credits big.Int // has a bit for each entry that it has seen credited
+	}
 
 	turn    sync.RWMutex // errands share it, and what must not be joined has it alone
 	mu      sync.Mutex
@@ -130,9 +136,7 @@ func (s *session) open(ctx context.Context) (_ *client.Writer, err error) {
 	options.Memory = s.memory
 	options.OnSign = func(e *client.Event) {
 		for i := range e.Received {
-			if !e.Received[i].Direct() {
-				w.received.Add(1)
-			}
+			w.consumes(&e.Received[i])
 		}
 		if s.doomed {
 			w.run.doomed.Add(stepOf(e))

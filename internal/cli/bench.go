@@ -75,7 +75,7 @@ acknowledged, no violation, and an ack p99 within --p99 in every 5 s.`,
 	set.StringVar(&f.network, "network", "", "drive the running network that this `file` describes")
 	set.StringVar(&f.token, "token", "", "its access token's `file`")
 	set.StringVar(&f.account, "account", "", "the `file` of an account kept for benchmarks, whose desks will be given play money")
-	set.StringVar(&f.keys, "keys", "", "the `folder` with those desks' keys: 0.key and so on")
+	set.StringVar(&f.keys, "keys", "", "the `folder` with those desks' keys: 0.key and so on. The tellers' are in 'tellers' beside it")
 	set.IntVar(&f.parts, "parts", 1, "how many load processes drive the running network together")
 	set.IntVar(&f.part, "part", 0, "which of them this is, from 0")
 	set.StringVar(&f.run, "run", "", "a `name` that they share, new for each run")
@@ -163,8 +163,8 @@ func (f *benchFlags) target() (*bench.Target, error) {
 	switch err := errors.Join(flagError("network", networkErr), flagError("token", tokenErr), flagError("account", accountErr)); {
 	case err != nil:
 		return nil, err
-	case f.parts < 1 || f.parts > len(t.Account.Partitions):
-		return nil, flagError("parts", fmt.Errorf("give 1 to %d, since each part needs a desk", len(t.Account.Partitions)))
+	case f.parts < 1 || f.parts > len(t.Account.Desks()):
+		return nil, flagError("parts", fmt.Errorf("give 1 to %d, since each part needs a desk", len(t.Account.Desks())))
 	case f.parts > 1 && f.history == "":
 		return nil, flagError("parts", errors.New("give --history too: only 'noterelay check' on all the parts' records can judge the run"))
 	}

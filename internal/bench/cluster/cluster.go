@@ -96,9 +96,12 @@ func Start(ctx context.Context, w *workload.Workload, record *history.Record, op
 	c.meter.usage.Declined = map[string]int{}
 	shape := devnet.DefaultShape()
 	shape.Operators, shape.NodesPerOperator, shape.Desks, shape.Disposable = w.Operators, w.NodesPerOperator, w.Desks, true
-	shape.HotWindowS, shape.Tellers = uint32(w.HotWindowS), 0
+	shape.HotWindowS, shape.Tellers = uint32(w.HotWindowS), w.Tellers
+	if w.Opaque {
+		shape.Tellers = 0
+	}
 	shape.AsDeployed = w.Operators*w.NodesPerOperator <= mostDeployed
-	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs, Command: c.command}
+	starting := devnet.Options{Program: options.Program, CPUs: options.CPUs, Command: c.command, OwnTellers: true}
 	var err error
 	c.Net, err = devnet.Create(ctx, options.Dir, shape, starting)
 	if err != nil {
@@ -173,7 +176,7 @@ func (c *Cluster) Run(ctx context.Context, start time.Time) {
 	for i, e := range c.workload.Events {
 		if e.Do == workload.Churn {
 			events.Go(func() { p.churn(ctx, i, e) })
-		} else if e.Desk == nil {
+		} else if e.OnNodes() {
 			events.Go(func() { p.play(ctx, i, e) })
 		}
 	}

@@ -38,6 +38,7 @@ type Run struct {
 	Timings   *history.Table[Timing]
 	Record    *history.Record
 	Purchases *history.Table[Purchase]
+	Sightings *history.Table[Sighting]
 
 	Abandoned          map[history.Step]bool // wallets' transitions whose writers the benchmark cut off or fenced
 	WalletsFrom        history.Time          // when wallets begin to collect

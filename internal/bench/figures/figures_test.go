@@ -23,7 +23,7 @@ func id(n int) (id history.ID) {
 func steady(change func(ms int, t *Timing)) *Run {
 	r := &Run{
 		Clock: history.Span{From: at(0), To: at(20000)}, Desks: make([]Desk, 1), Record: history.New(5),
-		Timings: new(history.Table[Timing]), Purchases: new(history.Table[Purchase]),
+		Timings: new(history.Table[Timing]), Purchases: new(history.Table[Purchase]), Sightings: new(history.Table[Sighting]),
 		Collections: new(history.Table[Errand]), Polls: new(history.Table[Errand]),
 	}
 	for ms := range 20000 {

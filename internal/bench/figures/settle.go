@@ -72,12 +72,22 @@ func between(from, to history.Time) uint32 {
 	return micros(to.Sub(from))
 }
 
+// A Sighting is a wallet's first reading of the advice of a payout, which settles that.
+type Sighting struct {
+	ID history.ID // the payout's Timing's
+	At history.Time
+}
+
 func (r *Run) settles(f *Figures, commits []commit) {
 	consumer := make(map[history.ID]uint32, f.Offered)
 	for i, c := range commits {
 		for _, id := range c.Consumed {
 			consumer[id] = uint32(i)
 		}
+	}
+	read := make(map[history.ID]history.Time, r.Sightings.Len())
+	for s := range r.Sightings.All() {
+		read[s.ID] = s.At
 	}
 	var atDesks, atWallets samples
 	inTime := 0
@@ -88,6 +98,9 @@ func (r *Run) settles(f *Figures, commits []commit) {
 			if i, consumed := consumer[t.ID]; consumed {
 				f.Consumed++
 				settled = commits[i].settled()
+			} else if at, seen := read[t.ID]; seen {
+				f.Consumed++
+				settled = at
 			}
 			if r.onClock(settled) {
 				inTime++

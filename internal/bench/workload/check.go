@@ -40,6 +40,7 @@ func (w *Workload) check() error {
 	within(p, "duration_s", w.Duration, 0.001, maxSeconds)
 	within(p, "operators", w.Operators, 1, format.MaxOperators)
 	within(p, "nodes_per_operator", w.NodesPerOperator, 1, 200)
+	within(p, "tellers", w.Tellers, 1, format.MaxTellers)
 	within(p, "desks", w.Desks, 1, format.MaxPartitions)
 	within(p, "wallets", w.Wallets, 1, maxWallets)
 	if len(*p) > 0 {
@@ -179,6 +180,7 @@ func (w *Workload) checkEvent(p *problems, key string, e Event) {
 	index("operator", e.Operator, w.Operators)
 	index("node", e.Node, w.NodesPerOperator)
 	index("desk", e.Desk, w.Desks)
+	index("teller", e.Teller, w.Tellers)
 	switch e.Do {
 	case Rollback:
 		within(p, key+"disk_age_s", e.DiskAge, 0.001, maxSeconds)

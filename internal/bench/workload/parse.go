@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"noterelay.example/noterelay/internal/files"
+	"noterelay.example/noterelay/internal/format"
 )
 
 // eventKeys lists the keys that each action takes, besides at_s, do and for_s.
@@ -23,6 +24,7 @@ var eventKeys = map[Action][]string{
 	Churn:    {"nodes_per_s"},
 
 	DeskOffline: {"desk"}, DeskCrash: {"desk"}, DeskWipe: {"desk"}, DeskTwin: {"desk"},
+	TellerCrash: {"teller"},
 }
 
 // connectionsOffTheClock carry the backlogs and the last checks of a workload whose wallets keep none.
@@ -32,7 +34,7 @@ const connectionsOffTheClock = 64
 // the result is checked, and a soak's events are drawn.
 func Parse(text []byte, changes ...func(*Workload)) (*Workload, error) {
 	w := &Workload{
-		Duration: 10, Operators: 5, NodesPerOperator: 1, Desks: 60, Wallets: 10000,
+		Duration: 10, Operators: 5, NodesPerOperator: 1, Desks: 60, Tellers: format.DefaultTellers, Wallets: 10000,
 		NotesPerRequest: 1, DeskNotesPerRequest: 1, Connections: 20, WalletsOnline: 512,
 	}
 	var whole any
@@ -133,7 +135,7 @@ func (w *Workload) pruneEvents(tree map[string]any) {
 	list, _ := tree["events"].([]any)
 	for i, item := range list {
 		takes, known := eventKeys[w.Events[i].Do]
-		if !known {
+		if !known || w.Opaque && w.Events[i].Do == TellerCrash {
 			w.Unsupported = append(w.Unsupported, fmt.Sprintf("events[%d].do=%s", i, w.Events[i].Do))
 			continue
 		}

@@ -69,6 +69,13 @@ func (d *soakDraw) deck() []func() []Event {
 			return []Event{e}
 		})
 	}
+	if !d.w.Opaque {
+		deck = append(deck, func() []Event {
+			e := d.event(TellerCrash)
+			e.Teller = new(d.IntN(d.w.Tellers))
+			return []Event{e}
+		})
+	}
 	return deck
 }
 

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -32,6 +33,7 @@ type Workload struct {
 	Operators        int     `json:"operators"`
 	NodesPerOperator int     `json:"nodes_per_operator"`
 	Desks            int     `json:"desks"`
+	Tellers          int     `json:"tellers,omitempty"` // an opaque run has none, whatever this says
 	Wallets          int     `json:"wallets"`
 	Shoppers         int     `json:"shoppers,omitempty"`
 	UnbackedShare    float64 `json:"unbacked_share,omitempty"`
@@ -142,7 +144,7 @@ type History struct {
 // An Action is what an Event does.
 type Action string
 
-// The actions on nodes, and then those on desks.
+// The actions on nodes, on desks, and on tellers.
 const (
 	Kill     Action = "kill"
 	Pause    Action = "pause"
@@ -156,6 +158,8 @@ const (
 	DeskCrash   Action = "desk_crash"
 	DeskWipe    Action = "desk_wipe"
 	DeskTwin    Action = "desk_twin"
+
+	TellerCrash Action = "teller_crash"
 )
 
 // An Event is a fault that begins at one time, and is undone after another.
@@ -172,11 +176,15 @@ type Event struct {
 	LossPercent  float64 `json:"loss_percent,omitempty"`
 	NodesPerS    float64 `json:"nodes_per_s,omitempty"`
 	Desk         *int    `json:"desk,omitempty"`
+	Teller       *int    `json:"teller,omitempty"`
 
 	// Drawn marks an event that a Soak chose. One that loses data must wait
 	// while that would leave more than a minority of operators without theirs.
 	Drawn bool `json:"-"`
 }
+
+// OnNodes reports whether the event hits the operators, and not their clients.
+func (e Event) OnNodes() bool { return e.Desk == nil && e.Teller == nil }
 
 func (e Event) String() string {
 	text := string(e.Do)
@@ -189,8 +197,8 @@ func (e Event) String() string {
 	if e.Node != nil {
 		text += fmt.Sprint(" node ", *e.Node)
 	}
-	if e.Desk != nil {
-		text += fmt.Sprint(" ", *e.Desk)
+	if !e.OnNodes() {
+		text += fmt.Sprint(" ", *cmp.Or(e.Desk, e.Teller))
 	}
 	return text
 }

@@ -19,12 +19,6 @@ func mustParse(t *testing.T, text string) *Workload {
 	return w
 }
 
-// awaitingTellers lists the keys that a product without tellers cannot honour.
-var awaitingTellers = map[string][]string{
-	"one-teller":  {"tellers"},
-	"teller-lost": {"events[0].teller", "events[2].teller", "events[0].do=teller_crash", "events[2].do=teller_crash"},
-}
-
 func TestEveryShippedWorkloadIsUnderstood(t *testing.T) {
 	paths, _ := filepath.Glob("../../../workloads/*.json")
 	if len(paths) == 0 {
@@ -37,7 +31,7 @@ func TestEveryShippedWorkloadIsUnderstood(t *testing.T) {
 		}
 		if w, err := Parse(text); err != nil {
 			t.Errorf("%s: %v", path, err)
-		} else if !slices.Equal(w.Unsupported, awaitingTellers[w.Name]) || w.Name+".json" != filepath.Base(path) {
+		} else if len(w.Unsupported) > 0 || w.Name+".json" != filepath.Base(path) {
 			t.Errorf("%s is named %q, and has the unsupported keys %v", path, w.Name, w.Unsupported)
 		}
 	}
