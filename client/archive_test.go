@@ -85,10 +85,11 @@ func TestAnIDIsInDoubtWhileTheArchiveCannotBeSearched(t *testing.T) {
 }
 
 func TestAReturnOfAnArchivedPaymentIsCreditedOnce(t *testing.T) {
-	w, payee := newWorld(t), client.GenerateKey()
+	w, payee := newWorld(t), soleBank
 	desk := w.desk(100)
-	w.payAndArchive(desk, payee, "first", "second")
-	back := returnOf(w.inbox(payee, 2)[0])
+	w.payAndArchive(desk, payee, "first")
+	w.payAndArchive(desk, client.GenerateKey(), "second")
+	paid := w.inbox(payee, 1)[0]
 	// One page must not hold both the payment and its return, or finding either would find the other.
 	writer := w.writer(w.client, desk, client.WriterOptions{})
 	for range 300 {
@@ -96,10 +97,14 @@ func TestAReturnOfAnArchivedPaymentIsCreditedOnce(t *testing.T) {
 	}
 	try.OK(t, writer.Close())
 	for range 2 {
-		w.forge(payee, back)
+		w.forgeSlips(payee, desk, slipBack(paid))
 		w.inbox(desk, 1)
 		standby := w.skipper(desk, "")
-		try.OK(t, errors.Join(standby.Receive(t.Context()), standby.Close(), w.client.Archive(t.Context(), desk)))
+		try.OK(t, standby.Receive(t.Context()))
+		if back := try.All(standby.Events(standby.State().Number - 1))[0].Received[0]; back.Returns.Note != paid.ID {
+			t.Errorf("the return names %v", back.Returns)
+		}
+		try.OK(t, errors.Join(standby.Close(), w.client.Archive(t.Context(), desk)))
 		if got := try.Value(w.client.Balance(t.Context(), desk)).Balances.Of("USD"); !got.Equals64(99) {
 			t.Fatalf("a return was misjudged: the balance is %v", got)
 		}
@@ -178,12 +183,19 @@ func TestAnIDInTheArchivePaysOnceAfterANewOne(t *testing.T) {
 }
 
 func TestDebtsAndIDsAreReadFromTheRightArchive(t *testing.T) {
-	w, payee := newWorld(t), client.GenerateKey()
-	desk := w.desk(100)
+	w := newBareTreasury(newWorld(t), 1)
+	desk, payee, wallet := w.desks[0], w.bank, client.GenerateKey()
 	ids := []string{"first", "second", "third", "after the archives"}
-	paid := w.payAndArchive(desk, payee, ids[:3]...)
-	paid = append(paid, try.Value(w.writer(w.client, desk, client.WriterOptions{}).Pay(t.Context(), ids[3], usd(payee, 1))))
-	if owed := try.Value(w.client.Owed(t.Context(), desk, paid[0].Number-1)); len(owed) > 0 {
+	var paid []client.Result
+	writer := w.open(w.client, desk, client.WriterOptions{})
+	for i, id := range ids {
+		if i > 0 {
+			try.OK(t, w.client.Archive(t.Context(), desk))
+		}
+		try.OK(t, writer.SetRecord(t.Context(), ledger.OwedKey(wallet.Address(), "USD"), &ledger.Sum{Lo: uint64(i + 1)}))
+		paid = append(paid, try.Value(writer.Pay(t.Context(), id, usd(payee, 1))))
+	}
+	if owed := try.Value(w.client.Owed(t.Context(), desk, paid[0].Number-2)); len(owed) > 0 {
 		t.Errorf("before the first archive it owes %v", owed)
 	}
 	for i, id := range ids {

@@ -12,6 +12,8 @@ import (
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -199,44 +201,39 @@ func TestAWriterThatPreparesWhileItsClaimIsOvertakenIsFenced(t *testing.T) {
 	}
 }
 
-// A desk pays no id when it passes a wallet's payment on, or takes a return.
 func TestAnEarlierReleasesStandbyKeepsNoRecordOfALostTransition(t *testing.T) {
-	tr, ctx := newTreasury(newWorld(t), 1), t.Context()
-	desk, wallet, shop := tr.desks[0], client.GenerateKey(), client.GenerateKey()
-	tr.pay(desk, usd(wallet, 5))
-	back := returnOf(tr.inbox(wallet, 1)[0])
-	tr.pay(desk, usd(wallet, 7))
-	tr.receive(wallet, 2)
+	tr, ctx := newBareTreasury(newWorld(t), 1), t.Context()
+	desk, partner := tr.desks[0], client.GenerateKey()
+	tr.list(desk, tr.bank, partner)
+	tr.pay(desk, usd(tr.bank, 5))
+	back := slipBack(tr.inbox(tr.bank, 1)[0])
 	folder := client.WriterOptions{State: t.TempDir()}
-	var neverPaid forgery
+	var neverPaid slip.Slip
 	tr.losing(func() {
-		tr.forge(wallet, back, spendVia(desk, shop, 7))
-		tr.receive(desk, 2)
-		writer := tr.open(tr.client, desk, client.WriterOptions{})
-		try.Value(writer.Pay(ctx, "", usd(wallet, 1)))
-		try.OK(t, writer.Close())
-		neverPaid = returnOf(tr.inbox(wallet, 1)[0])
+		tr.forgeSlips(tr.bank, desk, back)
+		tr.receive(desk, 1)
+		tr.pay(desk, usd(partner, 70))
+		neverPaid = slipBack(tr.inbox(partner, 1)[0])
 		standby := tr.open(tr.client, desk, folder)
 		try.Value(standby.Prepare(ctx))
 		try.OK(t, errors.Join(standby.ForgetReach(), standby.Close()))
 	})
 	for range 3 { // so that the chain is as long again
-		tr.forge(shop, forgery{to: desk.Address()})
+		tr.send(usd(desk, 0))
 		tr.receive(desk, 1)
 	}
-	tr.forge(wallet, back, neverPaid)
-	tr.forge(shop, spendVia(desk, desk, 7)) // which it never got
-	tr.inbox(desk, 3)
+	tr.forgeSlips(tr.bank, desk, back)
+	tr.forgeSlips(partner, desk, neverPaid)
+	tr.inbox(desk, 2)
 	standby := tr.open(tr.client, desk, folder)
 	try.OK(t, errors.Join(standby.Receive(ctx), standby.Close()))
-	tr.expectBalance(desk, deposit-7)
-	tr.expectOwed(desk, 7)
+	tr.expectBalance(desk, deposit)
 }
 
 func TestAFolderThatAnEarlierReleaseComparedKeepsNoLostDebt(t *testing.T) {
-	tr, ctx := newTreasury(newWorld(t), 1), t.Context()
+	tr, ctx := newBareTreasury(newWorld(t), 1), t.Context()
 	desk, wallet, shop := tr.desks[0], client.GenerateKey(), client.GenerateKey()
-	tr.pay(desk, usd(wallet, 7))
+	try.OK(t, tr.open(tr.client, desk, client.WriterOptions{}).SetRecord(ctx, ledger.OwedKey(wallet.Address(), "USD"), &ledger.Sum{Lo: 7}))
 	folder := client.WriterOptions{State: t.TempDir()}
 	standby := tr.open(tr.client, desk, folder)
 	try.Value(standby.Prepare(ctx))
@@ -245,7 +242,7 @@ func TestAFolderThatAnEarlierReleaseComparedKeepsNoLostDebt(t *testing.T) {
 	tr.inbox(desk, 1)
 	standby = tr.open(tr.client, desk, folder)
 	try.OK(t, errors.Join(standby.Receive(ctx), standby.Close()))
-	tr.expectBalance(desk, deposit-7)
+	tr.expectBalance(desk, deposit)
 	tr.expectOwed(desk, 7)
 }
 

@@ -1,10 +1,10 @@
 package client_test
 
 import (
-	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -12,36 +12,31 @@ import (
 func (tr *treasury) nameBank(bank client.Key) {
 	tr.t.Helper()
 	tr.amend(func(r *client.Roster) { r.AddBank(bank.Address()) }, tr.desks...)
+	tr.tellTellers()
 }
 
-func (tr *treasury) expectOwedInAll(want uint64, desks ...client.Key) {
-	tr.t.Helper()
-	var got client.Amount
-	for _, desk := range desks {
-		head := try.Value(tr.client.Head(tr.t.Context(), desk, desk.Address()))
-		got = got.Add(try.Value(tr.client.Owed(tr.t.Context(), desk, head.Number)).Of("USD"))
-	}
-	if !got.Equals64(want) {
-		tr.t.Fatalf("the desks owe %v, want %d", got, want)
+// tellTellers has the tellers read the roster now, as they do every few seconds.
+func (tr *treasury) tellTellers() {
+	for _, teller := range tr.tellerWriters {
+		try.OK(tr.t, teller.ReadRoster(tr.t.Context()))
 	}
 }
 
-func TestACashOutIsAPayoutAtEveryDesk(t *testing.T) {
+func TestACashOutLeavesTheTreasury(t *testing.T) {
 	tr := newTreasury(newWorld(t), 2)
 	bank, wallet := client.GenerateKey(), client.GenerateKey()
 	tr.nameBank(bank)
 	tr.pay(tr.desks[0], usd(wallet, 400))
 	tr.pay(tr.desks[1], usd(wallet, 300))
-	tr.receive(wallet, 2)
-	tr.pay(wallet, usd(bank, 700))
-	tr.receive(tr.desks[0], 1)
-	tr.receiveWith(tr.desks[1], client.WriterOptions{Accept: client.AcceptAll}, 1)
-	for _, part := range tr.receive(bank, 2) {
-		if !part.Payout {
-			t.Errorf("the bank got %+v", part)
-		}
+	tr.awaitUSD(wallet, 700)
+	tr.pay(wallet, withMemo(usd(bank, 700), "my account"))
+	if got := tr.receive(bank, 1)[0]; got.Kind != client.KindTransfer || got.Payer(tr.Network.Trusted...) != wallet.Address() || string(got.Memo) != "my account" {
+		t.Errorf("the bank got %+v", got)
 	}
-	tr.expectOwedInAll(0, tr.desks...)
+	tr.expectBalance(bank, 700)
+	for _, teller := range tr.tellers {
+		tr.expectBalance(teller, 0)
+	}
 }
 
 func TestARunningDeskJudgesADepositByTheLatestRoster(t *testing.T) {
@@ -70,66 +65,28 @@ func TestARunningDeskJudgesADepositByTheLatestRoster(t *testing.T) {
 	}
 }
 
-func TestWhatDesksOwedANewBankCountsAsPaidOut(t *testing.T) {
-	tr := newTreasury(newWorld(t), 2)
-	desk, bank, shop := tr.desks[0], client.GenerateKey(), client.GenerateKey()
-	tr.pay(desk, usd(bank, 300))
-	tr.receive(bank, 1)
-	tr.pay(desk, usd(bank, 40))
-	tr.expectOwedInAll(340, desk)
-	before := try.Value(tr.client.Head(t.Context(), desk, desk.Address())).Number
-
-	tr.nameBank(bank)
-	tr.receiveWith(bank, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
-	tr.receive(desk, 1)
-	tr.expectBalance(desk, deposit-300)
-	tr.expectOwedInAll(0, desk)
-
-	// Not even its removal makes it a wallet again.
-	tr.amend(func(r *client.Roster) { r.RemoveBank(bank.Address()) }, tr.desks...)
-	tr.pay(bank, usd(shop, 300))
-	if again := tr.receive(desk, 1)[0]; !again.Returned || again.PassedOn() {
-		t.Fatalf("the desk saw %+v", again)
-	}
-	tr.expectOwedInAll(0, desk)
-
-	// What a transition owed never changes.
-	for number, want := range map[uint64]uint64{before: 340, before + 1: 0} {
-		if got := try.Value(tr.client.Owed(t.Context(), desk, number)).Of("USD"); !got.Equals64(want) {
-			t.Errorf("transition %d owes %v, want %d", number, got, want)
-		}
-	}
-}
-
 func TestANewBankCannotSpendWhatItWasPaid(t *testing.T) {
 	for name, accept := range map[string]bool{"by a policy": false, "by AcceptFrom": true} {
 		t.Run(name, func(t *testing.T) {
 			tr := newTreasury(newWorld(t), 2)
 			desk, shop, bank := tr.desks[0], tr.desks[1], client.GenerateKey()
 			tr.pay(desk, usd(bank, 500))
-			tr.receive(bank, 1)
-			running := tr.open(tr.client, desk, client.WriterOptions{})
-			try.OK(t, running.Claim(t.Context()))
-
+			tr.awaitUSD(bank, 500)
 			tr.nameBank(bank)
-			tr.pay(bank, usd(shop, 500))
-			for before := running.State().Number; running.State().Number == before; {
-				try.OK(t, running.Receive(t.Context()))
-			}
-			for event, err := range running.Events(running.State().Number - 1) {
-				try.OK(t, err)
-				if !event.Received[0].Returned {
-					t.Fatal("the running desk passed its payment on")
-				}
-				break
-			}
-			tr.receive(bank, 1)
+			tr.refuses(bank, usd(shop, 500), slip.FromBank)
+
+			tr.pay(bank, usd(bank, 500))
+			tr.expectBalance(tr.home(bank), 0)
+			tr.eventually("the payout", func() bool {
+				tr.receive(bank, 0)
+				return try.Value(tr.client.Balance(t.Context(), bank)).Balances.Of("USD").Equals64(500)
+			})
 
 			var options client.WriterOptions
 			if accept {
 				options.Accept = client.AcceptFrom(tr.account.ID(tr.Network))
 			}
-			tr.pay(bank, usd(shop, 500)) // no desk owes it now, so this goes straight there
+			tr.pay(bank, usd(shop, 500)) // from its own balance
 			if second := tr.receiveWith(shop, options, 1)[0]; !second.Returned {
 				t.Fatalf("the shop took it for a deposit: %+v", second)
 			}
@@ -142,25 +99,18 @@ func TestAFormerBankIsNotCreditedOrPaidButCanReturnAPayout(t *testing.T) {
 	desk, wallet := tr.desks[0], client.GenerateKey()
 	tr.nameBank(tr.bank)
 	tr.pay(desk, usd(wallet, 50))
-	tr.receive(wallet, 1)
+	tr.awaitUSD(wallet, 50)
 	tr.pay(wallet, usd(tr.bank, 20))
-	tr.receive(desk, 1)
 	tr.amend(func(r *client.Roster) { r.RemoveBank(tr.bank.Address()) }, tr.desks...)
+	tr.tellTellers()
 
 	tr.sendFrom(tr.bank, usd(desk, 9)) // the desk's own chain still lists it
-	tr.pay(wallet, usd(tr.bank, 30))
-	tr.receive(desk, 2)
-	if back := tr.receive(wallet, 1)[0]; !strings.Contains(string(back.Memo), "no longer a bank") {
-		t.Fatalf("the wallet got %+v", back)
-	}
-	writer := tr.open(tr.client, desk, client.WriterOptions{})
-	expect(t, result(writer.Pay(t.Context(), "", usd(tr.bank, 1))), client.Refused)
-	try.OK(t, writer.Close())
-
-	tr.receiveWith(tr.bank, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 2)
 	tr.receive(desk, 1)
-	tr.receive(wallet, 1)
-	tr.expectBalance(wallet, 50)
+	tr.refuses(wallet, usd(tr.bank, 30), slip.FormerBank)
+	tr.refuses(desk, usd(tr.bank, 1), slip.FormerBank)
+
+	tr.receiveWith(tr.bank, turnDown, 2)
+	tr.awaitUSD(wallet, 50)
 	tr.expectBalance(desk, deposit-50)
-	tr.expectOwedInAll(50, desk)
+	tr.expectBalance(tr.home(wallet), 50)
 }

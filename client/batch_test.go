@@ -15,7 +15,7 @@ import (
 func (w *world) fundedDesk(amount uint64) client.Key {
 	key := client.GenerateKey()
 	w.send(usd(key, amount))
-	writer := w.writer(w.client, key, client.WriterOptions{Account: &client.Account{Partitions: []client.Address{key.Address()}}})
+	writer := w.writer(w.client, key, client.WriterOptions{Account: soleDesk(key)})
 	try.OK(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
 	return key
 }
@@ -39,7 +39,7 @@ func (w *world) expectInbox(key client.Key, want ...client.NoteID) {
 
 func TestABatchCommitsTogetherOrNotAtAll(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
-	desk, ann, ben := w.fundedDesk(100), client.GenerateKey(), client.GenerateKey()
+	desk, ann, ben := w.fundedDesk(100), soleBank, client.GenerateKey()
 	writer := w.writer(w.client, desk, client.WriterOptions{})
 
 	expect(t, settled(writer.PayAll(ctx, "too much", usd(ann, 60), usd(ben, 41))), client.Refused, client.ErrOverdraft)
@@ -50,7 +50,7 @@ func TestABatchCommitsTogetherOrNotAtAll(t *testing.T) {
 		t.Fatalf("the event paid %v, and the answer was %v", event.Paid, first)
 	}
 	w.expectInbox(ann, first.NoteIDs[0], first.NoteIDs[2])
-	w.expectInbox(ben, first.NoteIDs[1])
+	w.expectInbox(idleTeller(desk), first.NoteIDs[1])
 
 	for _, payments := range [][]client.Payment{nil, slices.Repeat([]client.Payment{usd(ann, 0)}, client.MaxBatch+1), {usd(ann, 1), {}},
 		{{To: ann.Address(), Memo: make([]byte, client.MaxMemo)}, {To: ben.Address(), Memo: []byte{1}}}} {
@@ -63,29 +63,25 @@ func TestABatchCommitsTogetherOrNotAtAll(t *testing.T) {
 	expect(t, settled(wallet.PayAll(ctx, "a wallet's", usd(ann, 1), usd(ben, 1))), client.Refused)
 }
 
-func TestARefusedBatchLeavesTheDeskOwingNothing(t *testing.T) {
+func TestARefusedBatchLeavesNothingToReturn(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
-	desk, ann := w.fundedDesk(100), client.GenerateKey()
+	desk := w.fundedDesk(100)
 	writer := w.writer(w.client, desk, client.WriterOptions{})
-	expect(t, settled(writer.PayAll(ctx, "too much", usd(ann, 60), usd(ann, 41))), client.Refused, client.ErrOverdraft)
-	try.Value(writer.PayAll(ctx, "both", usd(ann, 10), usd(ann, 20)))
+	expect(t, settled(writer.PayAll(ctx, "too much", usd(soleBank, 60), usd(soleBank, 41))), client.Refused, client.ErrOverdraft)
+	try.Value(writer.PayAll(ctx, "both", usd(soleBank, 10), usd(soleBank, 20)))
 
-	// The wallet spends all that the batch paid it, in one note, and the desk credits it.
-	wallet := w.open(w.client, ann, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{desk.Address()}}})
-	w.eventually("the wallet's money", func() bool {
-		try.OK(t, wallet.Receive(ctx))
-		return wallet.State().Balances.Of("USD").Equals64(30)
-	})
-	try.Value(wallet.Pay(ctx, "", usd(desk, 30)))
-	w.eventually("the desk's money", func() bool {
-		try.OK(t, writer.Receive(ctx))
-		return writer.State().Balances.Of("USD").Equals64(100)
-	})
+	paid := w.inbox(soleBank, 2)[0]
+	tooMuch, all := slipBack(paid), slipBack(paid)
+	tooMuch.Amount, all.Amount = 31, 30
+	w.forgeSlips(soleBank, desk, tooMuch, all)
+	w.inbox(desk, 2)
+	try.OK(t, writer.Receive(ctx))
+	w.expectBalance(desk, 100)
 }
 
 func TestABatchPaysOnceAcrossRestartsAndTakeovers(t *testing.T) {
 	w, ctx := newWorld(t), t.Context()
-	desk, ann, state := w.fundedDesk(100), client.GenerateKey(), t.TempDir()
+	desk, ann, state := w.fundedDesk(100), soleBank, t.TempDir()
 	payments := []client.Payment{usd(ann, 1), usd(ann, 2), usd(ann, 3)}
 
 	// The first process dies with the batch signed, stored and unanswered.

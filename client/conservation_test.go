@@ -14,12 +14,13 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 var economies = flag.Int("economies", 2, "how many seeds the tests of random economies run")
 
-// An economy is desks and wallets that pay each other at random, while their writers crash,
+// An economy is desks and wallets that pay each other at random, while their writers and the tellers' crash,
 // are restored from old copies, are taken over, and change whom they credit.
 // Only the bank's direct notes are money, so the test knows what there should be in all.
 type economy struct {
@@ -34,12 +35,13 @@ type economy struct {
 	running                    sync.WaitGroup
 	writers                    []*client.Writer
 	bounced                    atomic.Int64
-	returned, back, passed, to atomic.Int64 // notes sent back, returns credited, notes passed on, and those credited
+	returned, back, passed, to atomic.Int64 // notes sent back, returns credited, orders paid, and payments in another's name credited
 }
 
 type party struct {
 	key     client.Key
 	desk    bool
+	teller  bool
 	writer  *client.Writer
 	state   string
 	backups []string
@@ -50,6 +52,11 @@ func newEconomy(t *testing.T, seed int) *economy {
 	for _, key := range e.desks {
 		e.parties = append(e.parties, &party{key: key, desk: true, state: t.TempDir()})
 	}
+	for i, key := range e.tellers {
+		try.OK(t, e.tellerWriters[i].Close())
+		e.parties = append(e.parties, &party{key: key, teller: true, state: t.TempDir()})
+	}
+	defer e.runTellers()()
 	for range 4 {
 		wallet := &party{key: client.GenerateKey(), state: t.TempDir()}
 		e.sendFrom(e.bank, usd(wallet.key, 100))
@@ -61,14 +68,27 @@ func newEconomy(t *testing.T, seed int) *economy {
 
 func (e *economy) someone() *party { return e.parties[e.random.IntN(len(e.parties))] }
 
+// runTellers has the tellers answer the wallets between two rounds.
+func (e *economy) runTellers() (stop func()) {
+	var writers []*client.Writer
+	for _, p := range e.parties {
+		if p.teller {
+			writers = append(writers, e.runTeller(p.key, client.WriterOptions{State: p.state, OnCommit: e.count}))
+		}
+	}
+	return func() {
+		for _, writer := range writers {
+			try.OK(e.t, writer.Receive(e.t.Context()), writer.Close())
+		}
+	}
+}
+
 func (e *economy) somePayee() client.Key {
 	if len(e.gone) > 0 && e.random.IntN(4) == 0 {
 		return e.gone[e.random.IntN(len(e.gone))]
 	}
 	return e.someone().key
 }
-
-func (e *economy) someDesk() client.Key { return e.desks[e.random.IntN(len(e.desks))] }
 
 // start gives a party a new writer, with the policy in its chain, a new one, or a whim of its application.
 func (e *economy) start(p *party) {
@@ -94,7 +114,7 @@ func (e *economy) count(event *client.Event) {
 		switch credited := n.Discarded == ""; {
 		case n.Returned:
 			e.returned.Add(1)
-		case n.PassedOn():
+		case credited && n.Kind == client.KindOrder:
 			e.passed.Add(1)
 		case credited && n.Returns != nil:
 			e.back.Add(1)
@@ -124,7 +144,7 @@ func (e *economy) act() {
 	case dice < 10: // the earlier writer runs on until it learns that it is fenced
 		p.state = e.t.TempDir()
 		e.start(p)
-	case dice < 13:
+	case dice < 13 && !p.teller:
 		amount := 1 + e.random.Uint64N(100)
 		e.sendFrom(e.bank, usd(p.key, amount))
 		e.deposits += amount
@@ -132,7 +152,7 @@ func (e *economy) act() {
 		e.sendFrom(client.GenerateKey(), usd(p.key, 1000000))
 	case dice < 32 && e.altered != nil:
 		e.cheat(p)
-	default:
+	case !p.teller:
 		id := fmt.Sprint(e.random.IntN(1000)) // some are repeated
 		p.writer.PayAsync(id, usd(e.somePayee(), 1+e.random.Uint64N(60)), func(client.Result) {})
 		time.Sleep(time.Duration(e.random.IntN(8)) * time.Millisecond) // so that faults meet payments at every stage
@@ -144,14 +164,17 @@ func (e *economy) cheat(p *party) {
 	if p.desk {
 		p.writer.PayAsync("", usd(*e.altered, 1+e.random.Uint64N(60)), func(client.Result) {})
 	}
-	outputs := []forgery{{to: p.key.Address(), amount: 1 + e.random.Uint64N(60)}}
 	for range 2 {
-		outputs = append(outputs, spendVia(e.someDesk(), e.someone().key, 1+e.random.Uint64N(40)))
+		e.order(*e.altered, usd(e.someone().key, 1+e.random.Uint64N(40)))
 	}
-	if notes := try.All(e.client.Inbox(e.t.Context(), *e.altered)); len(notes) > 0 {
-		outputs = append(outputs, returnOf(notes[e.random.IntN(len(notes))]))
+	slips := []slip.Slip{&slip.Transfer{Payment: slip.Payment{Payer: e.altered.Address(), Payee: p.key.Address(), Asset: "USD", Amount: 1 + e.random.Uint64N(60)}}}
+	notes := slices.DeleteFunc(try.All(e.client.Inbox(e.t.Context(), *e.altered)), func(n client.Incoming) bool { return n.Amount == 0 })
+	if len(notes) > 0 {
+		back := slipBack(notes[e.random.IntN(len(notes))])
+		back.By = p.key.Address()
+		slips = append(slips, back)
 	}
-	e.forge(*e.altered, outputs...)
+	e.forgeSlips(*e.altered, p.key, slips...)
 }
 
 // trade runs one round with an operator down, and ends it by crashing every writer.
@@ -186,9 +209,9 @@ func (e *economy) trade() {
 // money adds up the parties' balances, and the payments and deposits in their mailboxes.
 func (e *economy) money() (held, inFlight uint64) {
 	for _, p := range e.parties {
-		held += try.Value(e.client.Balance(e.t.Context(), p.key)).Balances.Of("USD").Lo
+		held += try.Value(e.client.OwnBalances(e.t.Context(), p.key)).Of("USD").Lo
 		for _, n := range try.All(e.client.Inbox(e.t.Context(), p.key)) {
-			if !n.Direct() || n.From == e.bank.Address() {
+			if n.Kind == client.KindTransfer || n.Kind == client.KindReturn || n.From == e.bank.Address() {
 				inFlight += n.Amount
 			}
 		}
@@ -199,9 +222,13 @@ func (e *economy) money() (held, inFlight uint64) {
 // settle has everyone consume until no note is left, and returns their balances. It fails if they are ever too high.
 func (e *economy) settle() (held uint64) {
 	for quiet := 0; quiet < 3; quiet++ {
+		stopTellers := e.runTellers()
 		for _, p := range e.parties {
-			e.receiveWith(p.key, client.WriterOptions{State: p.state, OnCommit: e.count}, 0)
+			if !p.teller {
+				e.receiveWith(p.key, client.WriterOptions{State: p.state, OnCommit: e.count}, 0)
+			}
 		}
+		stopTellers()
 		var inFlight uint64
 		held, inFlight = e.money()
 		if held > e.deposits {
@@ -230,7 +257,7 @@ func (e *economy) expectAll(total func() uint64) {
 
 func (e *economy) expectEveryPath() {
 	counts := []int64{e.returned.Load(), e.back.Load(), e.passed.Load(), e.to.Load()}
-	e.t.Logf("sent back, returns credited, passed on, and credited after that: %v", counts)
+	e.t.Logf("sent back, returns credited, orders paid, and credited after that: %v", counts)
 	if slices.Contains(counts, 0) {
 		e.t.Error("the run missed one of those paths")
 	}
@@ -253,7 +280,7 @@ func TestBalancesAndNotesInFlightEqualTheDeposits(t *testing.T) {
 	}
 }
 
-// The altered wallet's own balance means nothing. In the end it draws all that the desks will give it.
+// The altered wallet's own balance means nothing. What it was paid and has not spent is in its teller's.
 func TestAnAlteredWalletNeitherMakesNorDestroysMoney(t *testing.T) {
 	for seed := range *economies {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -263,16 +290,7 @@ func TestAnAlteredWalletNeitherMakesNorDestroysMoney(t *testing.T) {
 				e.trade()
 				e.settle()
 			}
-			e.expectAll(func() uint64 {
-				var outputs []forgery
-				for _, desk := range e.desks {
-					for amount := uint64(1 << 14); amount > 0; amount /= 2 {
-						outputs = append(outputs, spendVia(desk, desk, amount))
-					}
-				}
-				e.forge(*e.altered, outputs...)
-				return e.settle()
-			})
+			e.expectAll(e.settle)
 			e.expectEveryPath()
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -69,12 +70,12 @@ func expectDenied(t *testing.T, err error) {
 	}
 }
 
-func TestARecoveredDeskKeepsItsMoneyAndItsDebts(t *testing.T) {
+func TestARecoveredDeskAndItsWalletsKeepTheirMoney(t *testing.T) {
 	tr := newTreasury(newWorld(t), 2)
 	stolen, shop, wallet, stranger := tr.desks[0], tr.desks[1], client.GenerateKey(), client.GenerateKey()
 	recovery := tr.protect(stolen)
 	tr.pay(stolen, usd(wallet, 100))
-	tr.receive(wallet, 1)
+	tr.awaitUSD(wallet, 100)
 	tr.pay(stolen, usd(stranger, 7))
 	thief := tr.open(tr.client, stolen, client.WriterOptions{Credit: &client.Policy{Anyone: true}})
 	try.OK(t, thief.Claim(t.Context()))
@@ -92,12 +93,11 @@ func TestARecoveredDeskKeepsItsMoneyAndItsDebts(t *testing.T) {
 	}
 
 	tr.pay(wallet, usd(shop, 30))
-	tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 1)
+	tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 0)
 	tr.receive(shop, 1)
 	tr.expectBalance(shop, deposit+30)
 	tr.pay(key, usd(wallet, 5))
-	tr.receive(wallet, 1)
-	tr.expectBalance(wallet, 75)
+	tr.awaitUSD(wallet, 75)
 
 	third := try.Value(tr.client.Recover(t.Context(), recovery))
 	_, err = tr.client.Balance(t.Context(), key)
@@ -126,12 +126,14 @@ func TestARecoveryPassesOverAThiefsGarbage(t *testing.T) {
 func TestNoRecordOfAThiefStopsARecoveredDesk(t *testing.T) {
 	wallet, shortTags := client.GenerateKey(), uint64(1000)
 	heldFor := func(to client.Address) ledger.Edit {
-		return ledger.Edit{Key: ledger.HeldKey(to, 1, 0), Value: client.HeldReturn(client.Payment{To: to, Asset: "USD", Amount: 5})}
+		return ledger.Edit{Key: money.HeldTable + string(to[:]), Value: client.HeldReturn(client.Payment{To: to, Asset: "USD", Amount: 5})}
 	}
 	for name, edit := range map[string]ledger.Edit{
 		"a debt that is no sum":        {Key: ledger.OwedKey(wallet.Address(), "USD"), Value: []byte{0xff}},
 		"a held return with no payer":  {Key: ledger.HeldPrefix, Value: []byte{1}},
 		"a held return with no sense":  {Key: ledger.HeldKey(wallet.Address(), 1, 0), Value: []byte{1}},
+		"a held answer with no payer":  {Key: money.HeldTable, Value: []byte{1}},
+		"a held answer with no sense":  {Key: heldFor(wallet.Address()).Key, Value: []byte{1}},
 		"a held return to no key":      heldFor(client.Address{}),
 		"tags that end in part of one": {Key: ledger.TagsKey(shortTags), Value: []byte{1}},
 	} {
@@ -152,7 +154,7 @@ func TestNoRecordOfAThiefStopsARecoveredDesk(t *testing.T) {
 			key := try.Value(tr.client.Recover(t.Context(), recovery))
 			tr.receiveWith(key, client.WriterOptions{Credit: &client.Policy{}}, 1)
 			tr.pay(key, usd(wallet, 10))
-			tr.receive(wallet, 1)
+			tr.awaitUSD(wallet, 10)
 			tr.pay(wallet, usd(key, 10))
 			tr.receive(key, 1)
 			tr.expectBalance(key, deposit)

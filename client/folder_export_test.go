@@ -18,13 +18,13 @@ func (w *Writer) ForgetDebt(p Payment) error {
 	return w.book.write(statestore.Edit{Key: recordPrefix + ledger.OwedKey(p.To, p.Asset)})
 }
 
-// LoseWrites leaves this folder as one of an earlier release that lacks an id and a debt, and the event of a transition unless that is 0.
+// LoseWrites leaves this folder as one of an earlier release that lacks an id and a sum of payouts, and the event of a transition unless that is 0.
 func (w *Writer) LoseWrites(id string, p Payment, event uint64) error {
 	if err := w.book.write(); err != nil {
 		return err
 	}
 	return w.book.write(statestore.Edit{Key: wholeKey}, statestore.Edit{Key: idPrefix + id},
-		statestore.Edit{Key: recordPrefix + ledger.OwedKey(p.To, p.Asset)}, statestore.Edit{Key: numbered(eventPrefix, event)})
+		statestore.Edit{Key: recordPrefix + ledger.PaidOutKey(w.key.Address(), p.To, p.Asset)}, statestore.Edit{Key: numbered(eventPrefix, event)})
 }
 
 // ForgetReach leaves this folder as a standby's of an earlier release, which stored no hash of what it had read.

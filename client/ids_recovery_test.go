@@ -39,7 +39,7 @@ func TestAnIDThatWasRefusedBeforeItsKeyJoinedStaysRefusedAfterARecovery(t *testi
 	expect(t, result(early.Pay(ctx, "early", usd(bob, 7))), client.Refused)
 	try.OK(t, early.Close())
 	w.send(usd(key, 100))
-	w.receiveWith(key, client.WriterOptions{Account: &client.Account{Name: "late", Partitions: []client.Address{key.Address()}}, Accept: client.AcceptAll}, 1)
+	w.receiveWith(key, client.WriterOptions{Account: soleDesk(key), Accept: client.AcceptAll}, 1)
 	writer := w.writer(w.client, try.Value(w.client.Recover(ctx, w.protect(key))), client.WriterOptions{})
 	expect(t, result(writer.Pay(ctx, "early", usd(bob, 7))), client.Refused)
 	try.Value(writer.Pay(ctx, "late", usd(bob, 7)))

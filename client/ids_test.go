@@ -100,10 +100,10 @@ func TestFateFindsANoteInDoubtThatAnotherMachineSent(t *testing.T) {
 
 func TestFateFindsTheCreditedReturnOfAnotherFoldersPayment(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
-	desk, wallet := tr.desks[0], client.GenerateKey()
-	try.OK(t, tr.client.ReserveID(t.Context(), desk, "wages", usd(wallet, 100)))
-	try.Value(tr.open(tr.client, desk, client.WriterOptions{}).Pay(t.Context(), "wages", usd(wallet, 100)))
-	tr.receiveWith(wallet, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	desk, bank := tr.desks[0], tr.bank
+	try.OK(t, tr.client.ReserveID(t.Context(), desk, "wages", usd(bank, 100)))
+	try.Value(tr.open(tr.client, desk, client.WriterOptions{}).Pay(t.Context(), "wages", usd(bank, 100)))
+	tr.receiveWith(bank, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
 	tr.receive(desk, 1)
 	if fate := try.Value(tr.outbox(tr.client, desk).Fate(t.Context(), "wages")); fate != client.Returned {
 		t.Errorf("its fate is %v", fate)

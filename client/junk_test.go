@@ -78,14 +78,11 @@ func TestJunkThatIsKeptWithAnOrderTakesNoneOfItsRoom(t *testing.T) {
 func TestAForgerWaitsForItsReturnsAndNobodyElseDoes(t *testing.T) {
 	const forged, rate = 1000, 100
 	tr := newTreasury(newWorld(t), 1)
-	desk, wallet, shop, mistaken := tr.desks[0], client.GenerateKey(), client.GenerateKey(), tr.funded(5)
-	tr.pay(desk, usd(wallet, 100))
-	tr.receive(wallet, 1)
+	desk, wallet, mistaken := tr.desks[0], client.GenerateKey(), tr.funded(5)
 	forger := client.GenerateKey()
 	tr.forge(forger, slices.Repeat([]forgery{{to: desk.Address(), amount: 1}}, forged)...)
 	tr.inbox(desk, forged)
 	tr.pay(mistaken, usd(desk, 5))
-	tr.pay(wallet, usd(shop, 50))
 
 	var returned atomic.Int64
 	count := client.WriterOptions{OnCommit: func(e *client.Event) { returned.Add(int64(len(e.Relayed))) }}
@@ -95,7 +92,8 @@ func TestAForgerWaitsForItsReturnsAndNobodyElseDoes(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	go func() { _ = writer.Follow(ctx) }() // stop ends it
 	began := time.Now()
-	tr.inbox(shop, 1)
+	expect(t, result(writer.Pay(ctx, "", usd(wallet, 50))), client.Saved)
+	tr.inbox(wallet, 1)
 	tr.inbox(mistaken, 1)
 	if most := int64(rate * (1 + time.Since(began).Seconds()) / 2); returned.Load() > min(most, forged-1) {
 		t.Errorf("%d returns went first, in %v", returned.Load(), time.Since(began))
@@ -112,11 +110,9 @@ func TestAForgerWaitsForItsReturnsAndNobodyElseDoes(t *testing.T) {
 func TestAForgerWithManyKeysDelaysNoReturnOfKnownMoneyAndNoLaterOne(t *testing.T) {
 	const forged, rate = 1000, 16
 	tr := newTreasury(newWorld(t), 1)
-	desk, wallet, payee, mistaken := tr.desks[0], client.GenerateKey(), client.GenerateKey(), client.GenerateKey()
+	desk, wallet, mistaken := tr.desks[0], client.GenerateKey(), client.GenerateKey()
 	tr.pay(desk, usd(wallet, 100))
-	tr.receive(wallet, 1)
-	tr.pay(wallet, usd(payee, 50))
-	tr.receive(desk, 1)
+	tr.awaitUSD(wallet, 100)
 	for range forged / 100 {
 		var notes []client.Note
 		for range 100 {
@@ -126,13 +122,13 @@ func TestAForgerWithManyKeysDelaysNoReturnOfKnownMoneyAndNoLaterOne(t *testing.T
 			expect(t, r, client.Saved)
 		}
 	}
-	tr.receiveWith(payee, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	tr.pay(wallet, usd(desk, 50))
 	tr.inbox(desk, forged+1)
 
 	poor := try.Value(client.New(tr.Network, format.IssueToken(tr.Network, tr.Keys[0], rate), patient))
 	defer poor.Close()
 	receive := func() (returnedTo []client.Address) {
-		writer := tr.open(poor, desk, client.WriterOptions{})
+		writer := tr.open(poor, desk, turnDown)
 		try.OK(t, writer.Receive(t.Context()))
 		for _, event := range try.All(writer.Events(0)) {
 			for _, out := range event.Relayed {
@@ -142,7 +138,7 @@ func TestAForgerWithManyKeysDelaysNoReturnOfKnownMoneyAndNoLaterOne(t *testing.T
 		try.OK(t, writer.Close())
 		return returnedTo
 	}
-	if !slices.Contains(receive(), wallet.Address()) {
+	if !slices.Contains(receive(), tr.home(wallet).Address()) {
 		t.Error("the wallet's money waits behind the forger's")
 	}
 	tr.sendFrom(mistaken, usd(desk, 5))

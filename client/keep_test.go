@@ -22,7 +22,7 @@ type keepingDesk struct {
 
 func newKeepingDesk(t *testing.T) *keepingDesk {
 	d := &keepingDesk{world: newWorld(t), key: client.GenerateKey()}
-	d.options = client.WriterOptions{Account: &client.Account{Partitions: []client.Address{d.key.Address()}}, Accept: client.AcceptAll, KeepUnhandled: true}
+	d.options = client.WriterOptions{Account: soleDesk(d.key), Accept: client.AcceptAll, KeepUnhandled: true}
 	return d
 }
 

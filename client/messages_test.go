@@ -8,7 +8,7 @@ import (
 )
 
 func TestADesksWriterAndItsMessagesShareNoID(t *testing.T) {
-	w, ctx, bob := newWorld(t), t.Context(), client.GenerateKey()
+	w, ctx, bob := newWorld(t), t.Context(), soleBank
 	key := w.desk(100)
 	announce := func(host string) {
 		try.OK(t, w.client.UpdatePresence(ctx, key, func(p *client.Presence) bool { p.Host = host; return true }))

@@ -4,17 +4,19 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 func TestAnUncreditedPaymentGoesBackToItsPayer(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	desk, outsider := tr.desks[0], tr.funded(70)
-	id := tr.pay(outsider, usd(desk, 70))
+	paid := try.Value(tr.open(tr.client, outsider, client.WriterOptions{}).Pay(t.Context(), "bill", usd(desk, 70)))
 	tr.expectBalance(outsider, 0)
 
 	turnedDown := tr.receive(desk, 1)[0]
@@ -22,7 +24,7 @@ func TestAnUncreditedPaymentGoesBackToItsPayer(t *testing.T) {
 		t.Fatalf("the desk saw %+v", turnedDown)
 	}
 	back := tr.receive(outsider, 1)[0]
-	if back.Discarded != "" || back.Returns.Note != id || string(back.Memo) != turnedDown.Discarded {
+	if back.Discarded != "" || back.Returns.Note != paid.NoteID || back.Ref != paid.Ref || string(back.Memo) != turnedDown.Discarded {
 		t.Fatalf("the payer saw %+v", back)
 	}
 	tr.expectBalance(desk, deposit)
@@ -94,9 +96,10 @@ func TestJunkAssetsBlockNoRealOne(t *testing.T) {
 		return true
 	}}, len(junk))
 	tr.pay(tr.desks[0], usd(wallet, 900))
-	tr.receiveWith(wallet, client.WriterOptions{Credit: &client.Policy{Anyone: true}}, 1)
-	tr.expectBalance(wallet, 900)
-	if assets := len(try.Value(tr.client.Balance(t.Context(), wallet)).Balances); assets != ledger.MaxOpenAssets+1 {
+	tr.sendFrom(tr.bank, usd(wallet, 9))
+	tr.receiveWith(wallet, client.WriterOptions{Credit: &client.Policy{Anyone: true, Senders: []client.Address{tr.bank.Address()}}}, 2)
+	tr.expectBalance(wallet, 909)
+	if assets := len(try.Value(tr.client.OwnBalances(t.Context(), wallet))); assets != ledger.MaxOpenAssets+1 {
 		t.Errorf("the wallet holds %d assets", assets)
 	}
 }
@@ -120,7 +123,7 @@ func TestAWalletSpendsAtAnyDeskWhatTheTreasuryPaidIt(t *testing.T) {
 	a, b, shop := tr.desks[0], tr.desks[1], tr.desks[2]
 	tr.pay(a, usd(wallet, 300))
 	tr.pay(b, usd(wallet, 200))
-	tr.receive(wallet, 2)
+	tr.awaitUSD(wallet, 500)
 
 	tr.pay(wallet, usd(a, 10))
 	tr.receive(a, 1)
@@ -129,15 +132,8 @@ func TestAWalletSpendsAtAnyDeskWhatTheTreasuryPaidIt(t *testing.T) {
 	order := usd(shop, 450)
 	order.Memo = []byte("order 17")
 	tr.pay(wallet, order)
-	for _, desk := range []client.Key{a, b} {
-		if seen := tr.receive(desk, 1)[0]; !seen.PassedOn() || seen.Memo != nil {
-			t.Errorf("a desk on the way saw %+v", seen)
-		}
-	}
-	for _, part := range tr.receive(shop, 2) {
-		if part.Payer(tr.Network.Trusted...) != wallet.Address() || part.Whole != 450 || string(part.Memo) != "order 17" {
-			t.Errorf("the shop saw %+v", part)
-		}
+	if sale := tr.receive(shop, 1)[0]; sale.Payer(tr.Network.Trusted...) != wallet.Address() || sale.Amount != 450 || string(sale.Memo) != "order 17" {
+		t.Errorf("the shop saw %+v", sale)
 	}
 	tr.expectBalance(shop, deposit+450)
 	tr.expectBalance(a, deposit-290)
@@ -145,27 +141,56 @@ func TestAWalletSpendsAtAnyDeskWhatTheTreasuryPaidIt(t *testing.T) {
 	tr.expectBalance(wallet, 40)
 }
 
-func TestAPaymentThatWasPassedOnComesAllTheWayBack(t *testing.T) {
+func TestAPurchaseThatComesBackIsAsGoodAsBefore(t *testing.T) {
 	tr, wallet, friend := newTreasury(newWorld(t), 1), client.GenerateKey(), client.GenerateKey()
 	desk := tr.desks[0]
 	tr.pay(desk, usd(wallet, 300))
-	tr.receive(wallet, 1)
+	tr.awaitUSD(wallet, 300)
+	tr.pay(wallet, usd(desk, 300))
+	tr.expectBalance(wallet, 0)
+	tr.receiveWith(desk, turnDown, 1)
+	tr.awaitUSD(wallet, 300)
 
-	id := tr.pay(wallet, usd(friend, 300))
-	tr.receive(desk, 1)
-	tr.receiveWith(friend, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
-	tr.receive(desk, 1)
-	if back := tr.receive(wallet, 1)[0]; back.Discarded != "" || back.Returns.Note != id {
-		t.Fatalf("the wallet saw %+v", back)
-	}
-
-	// The money is as good as before, and stays good in the friend's hands.
 	tr.pay(wallet, usd(friend, 300))
-	tr.receive(desk, 1)
-	tr.receive(friend, 1)
+	tr.awaitUSD(friend, 300)
 	tr.pay(friend, usd(desk, 300))
 	tr.receive(desk, 1)
 	tr.expectBalance(desk, deposit)
+}
+
+func TestATreasuryWithoutTellersPaysOnlyDesksAndBanks(t *testing.T) {
+	tr, newcomer := newBareTreasury(newWorld(t), 2), client.GenerateKey()
+	desk := tr.desks[0]
+	tr.pay(desk, usd(tr.desks[1], 1))
+	tr.pay(desk, usd(tr.bank, 20))
+	tr.receive(tr.desks[1], 1)
+	tr.expectBalance(tr.desks[1], deposit+1)
+	tr.refuses(desk, usd(client.GenerateKey(), 300), client.ErrNoTellers)
+
+	tr.amend(func(r *client.Roster) { r.Joined = []client.Address{newcomer.Address()} }, tr.desks...)
+	_, err := tr.open(tr.client, desk, client.WriterOptions{}).PayAll(t.Context(), "both", usd(tr.bank, 4), usd(newcomer, 4))
+	if !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "payment 2 of 2") || !strings.Contains(err.Error(), "has not joined") {
+		t.Errorf("got %v", err)
+	}
+	tr.expectBalance(desk, deposit-21)
+}
+
+func TestADeskTurnsDownWhatItWasPaidBeforeItJoined(t *testing.T) {
+	tr, newcomer := newTreasury(newWorld(t), 2), client.GenerateKey()
+	account := tr.amend(func(r *client.Roster) { r.Joined = []client.Address{newcomer.Address()} }, tr.desks...)
+	payer := tr.open(tr.client, tr.desks[0], client.WriterOptions{})
+	early := try.Value(payer.Pay(t.Context(), "", usd(newcomer, 100)))
+	tr.receiveWith(newcomer, client.WriterOptions{Account: account, Credit: &client.Policy{}}, 1)
+	try.Value(payer.Pay(t.Context(), "", usd(newcomer, 7))) // the same writer must ask anew
+	tr.inbox(tr.desks[0], 1)
+	try.OK(t, payer.Receive(t.Context()))
+	back := try.All(payer.Events(payer.State().Number - 1))[0].Received[0]
+	if back.Discarded != "" || back.Returns.Note != early.NoteID || back.Reason != slip.PayeeIsDesk {
+		t.Errorf("the payer saw %+v", back)
+	}
+	tr.expectBalance(tr.desks[0], deposit-7)
+	tr.receive(newcomer, 2) // with the advice that the first was taken back
+	tr.expectBalance(newcomer, 7)
 }
 
 func TestAWalletsKeysOutliveItsStateFolder(t *testing.T) {

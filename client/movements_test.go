@@ -13,7 +13,7 @@ import (
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-// expectMovements reads a chain from the key alone. It does not compare places and notes.
+// expectMovements reads a chain from the key alone. It compares no ids of notes, places or times.
 func (w *world) expectMovements(key client.Key, want ...client.Movement) {
 	w.t.Helper()
 	var got []client.Movement
@@ -22,7 +22,7 @@ func (w *world) expectMovements(key client.Key, want ...client.Movement) {
 			w.t.Errorf("got %+v", posting)
 		}
 		for _, m := range posting.Movements {
-			m.Place, m.Note = nil, client.NoteID{}
+			m.Place, m.Note, m.Ref, m.Entry, m.Time = nil, client.NoteID{}, client.Ref{}, 0, time.Time{}
 			got = append(got, m)
 		}
 	}
@@ -35,26 +35,34 @@ func moved(kind client.MovementKind, party client.Key, amount uint64, id string)
 	return client.Movement{Kind: kind, Party: party.Address(), Asset: "USD", Amount: amount, ID: id}
 }
 
+// inAccount returns a movement that an advice told of.
+func (tr *treasury) inAccount(kind client.MovementKind, party client.Key, amount uint64) client.Movement {
+	m := moved(kind, party, amount, "")
+	m.Treasury = tr.account.ID(tr.Network)
+	return m
+}
+
 func TestAChainRecordsEachMovement(t *testing.T) {
 	tr, wallet, stranger := newTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey()
 	payroll, shop, drawn := tr.desks[0], tr.desks[1], client.NewPayID()
 	writer := tr.open(tr.client, payroll, client.WriterOptions{})
 	batch := try.Value(writer.PayAll(t.Context(), "wages", usd(wallet, 300), usd(shop, 20), usd(tr.bank, 5)))
 	try.OK(t, writer.Close())
-	tr.receive(wallet, 1)
-	expect(t, result(tr.open(tr.client, wallet, client.WriterOptions{}).Pay(t.Context(), drawn, usd(shop, 70))), client.Saved)
+	tr.awaitUSD(wallet, 300)
 	tr.receive(shop, 1)
-	tr.receive(payroll, 1)
+	expect(t, result(tr.open(tr.client, wallet, client.WriterOptions{}).Pay(t.Context(), drawn, usd(shop, 70))), client.Saved)
+	tr.receive(wallet, 0)
 	tr.receive(shop, 1)
 	tr.sendFrom(stranger, usd(shop, 9))
 	tr.receive(shop, 1)
 
-	funds, passed := moved(client.MovementReceived, tr.bank, deposit, ""), moved(client.MovementPassedOn, wallet, 70, "")
+	funds := moved(client.MovementReceived, tr.bank, deposit, "")
 	purchase, junk := moved(client.MovementReceived, wallet, 70, ""), moved(client.MovementSentBack, stranger, 9, "")
-	funds.Direct, junk.Direct, passed.Payee, purchase.Via = true, true, shop.Address(), payroll.Address()
+	funds.Direct, junk.Direct, purchase.Via = true, true, tr.home(wallet).Address()
 	tr.expectMovements(payroll, funds, moved(client.MovementPaid, wallet, 300, "wages"), moved(client.MovementPaid, shop, 20, "wages"),
-		moved(client.MovementPaid, tr.bank, 5, "wages"), passed)
-	tr.expectMovements(wallet, moved(client.MovementReceived, payroll, 300, ""), moved(client.MovementPaid, shop, 70, drawn))
+		moved(client.MovementPaid, tr.bank, 5, "wages"))
+	tr.expectMovements(wallet, tr.inAccount(client.MovementReceived, payroll, 300), tr.inAccount(client.MovementPaid, shop, 70))
+	tr.expectMovements(tr.home(wallet), moved(client.MovementReceived, payroll, 300, ""), moved(client.MovementPaid, shop, 70, ""))
 	tr.expectMovements(shop, funds, moved(client.MovementReceived, payroll, 20, ""), purchase, junk)
 
 	postings := try.All(tr.client.Postings(t.Context(), payroll, batch.Number-1, batch.Number))
@@ -71,8 +79,9 @@ func TestGoAndTypeScriptReadEachOthersMovements(t *testing.T) {
 	phone.call("collect", wallet, "", client.Payment{})
 	phone.call("pay", wallet, "by phone", usd(desk, 1))
 	expect(t, result(tr.open(tr.client, wallet, client.WriterOptions{}).Pay(t.Context(), "by command", usd(desk, 2))), client.Saved)
-	tr.expectMovements(wallet, moved(client.MovementReceived, desk, 300, ""), moved(client.MovementPaid, desk, 1, "by phone"), moved(client.MovementPaid, desk, 2, "by command"))
-	want := []string{fmt.Sprintf("received %v 300 ", desk.Address()), fmt.Sprintf("paid %v 1 by phone", desk.Address()), fmt.Sprintf("paid %v 2 by command", desk.Address())}
+	tr.receive(wallet, 0)
+	tr.expectMovements(wallet, tr.inAccount(client.MovementReceived, desk, 300), tr.inAccount(client.MovementPaid, desk, 1), tr.inAccount(client.MovementPaid, desk, 2))
+	want := []string{fmt.Sprintf("received %v 300 ", desk.Address()), fmt.Sprintf("paid %v 1 by phone", desk.Address()), fmt.Sprintf("paid %v 2 ", desk.Address())}
 	if got := phone.call("history", wallet, "", client.Payment{}).Entries; !slices.Equal(got, want) {
 		t.Errorf("TypeScript reads %q", got)
 	}

@@ -25,7 +25,7 @@ func (w *world) payAndLose(key, payee client.Key, event bool) (options client.Wr
 func TestAnEarlierReleasesFolderGetsBackTheIDsAndRecordsThatItLacks(t *testing.T) {
 	w := newWorld(t)
 	for name, key := range map[string]client.Key{"desk": w.desk(100), "wallet": w.funded(100)} {
-		payee := client.GenerateKey()
+		payee := soleBank
 		options, first := w.payAndLose(key, payee, false)
 		writer := w.writer(w.client, key, options)
 		if again := try.Value(writer.Pay(t.Context(), "first", usd(payee, 7))); again.NoteID != first.NoteID {

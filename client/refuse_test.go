@@ -62,7 +62,7 @@ func TestADeskDoesNotPayWhatItsKeyRefusedBeforeItJoined(t *testing.T) {
 	w, ctx, key, bob := newWorld(t), t.Context(), client.GenerateKey(), client.GenerateKey()
 	expect(t, result(w.writer(w.client, key, client.WriterOptions{}).Pay(ctx, "a", usd(bob, 7))), client.Refused)
 	w.send(usd(key, 100))
-	desk := w.writer(w.client, key, client.WriterOptions{Account: &client.Account{Partitions: []client.Address{key.Address()}}})
+	desk := w.writer(w.client, key, client.WriterOptions{Account: soleDesk(key)})
 	try.OK(t, desk.Receive(ctx))
 	expect(t, result(desk.Pay(ctx, "a", usd(bob, 7))), client.Refused)
 	w.expectBalance(key, 100)

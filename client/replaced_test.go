@@ -28,7 +28,7 @@ func TestAThiefDepositsNothingWithThoseWhoListTheDesk(t *testing.T) {
 	tr.pay(key, usd(partner, 300))
 	tr.sendFrom(tr.bank, usd(partner, 4000))
 	tr.receiveWith(partner, options, 2)
-	tr.expectBalance(partner, 4301)
+	tr.awaitUSD(partner, 4301)
 }
 
 func TestOnlyADesksPresentKeySendsInItsName(t *testing.T) {

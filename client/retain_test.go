@@ -63,7 +63,7 @@ func BenchmarkFolder(b *testing.B) {
 			defer cluster.Close()
 			c, key, state := cluster.Client(patient), client.GenerateKey(), b.TempDir()
 			defer c.Close()
-			account := &client.Account{Partitions: []client.Address{key.Address()}}
+			account := soleDesk(key)
 			writer := try.Value(c.OpenWriter(b.Context(), key, joining(key, client.WriterOptions{State: state, Account: account})))
 			go func() { _ = writer.LimitEvents(b.Context(), limit) }() // it ends with the writer
 			for b.Loop() {

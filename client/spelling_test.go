@@ -10,7 +10,7 @@ import (
 )
 
 func TestAMisspeltIDPaysNothing(t *testing.T) {
-	w, payee := newWorld(t), client.GenerateKey()
+	w, payee := newWorld(t), soleBank
 	wallet, desk := w.funded(100), w.fundedDesk(100)
 	outbox := w.outbox(w.client, client.GenerateKey())
 	walletWriter, deskWriter := w.writer(w.client, wallet, client.WriterOptions{}), w.writer(w.client, desk, client.WriterOptions{})
@@ -34,14 +34,14 @@ func TestAMisspeltIDPaysNothing(t *testing.T) {
 			}
 		}
 	}
-	w.expectWaiting(payee, 1)
+	w.expectPaid(payee, 1)
 	if walletWriter.HasClaimed() {
 		t.Error("a bad id fenced the key's other writers")
 	}
 }
 
 func TestAMisspeltIDThatWasUsedKeepsItsOutcome(t *testing.T) {
-	w, payee := newWorld(t), client.GenerateKey()
+	w, payee := newWorld(t), soleBank
 	const paid, overdrawn = "march-1\r", "march-2\r"
 	for _, key := range []client.Key{w.funded(100), w.fundedDesk(100)} {
 		first := w.writer(w.client, key, client.WriterOptions{})
@@ -62,7 +62,7 @@ func TestAMisspeltIDThatWasUsedKeepsItsOutcome(t *testing.T) {
 	if again := expect(t, result(w.outbox(w.client, sender).Send(t.Context(), paid, usd(payee, 1))), client.Saved); again.NoteID != before.NoteID {
 		t.Error("a repeat made another direct note")
 	}
-	w.expectWaiting(payee, 3)
+	w.expectPaid(payee, 3)
 }
 
 func TestAMisspeltIDIsInDoubtInAnOutage(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 func (w *world) desk(amount uint64) client.Key {
 	key := client.GenerateKey()
 	w.send(usd(key, amount))
-	writer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll, Account: &client.Account{Partitions: []client.Address{key.Address()}}})
+	writer := w.writer(w.client, key, client.WriterOptions{Accept: client.AcceptAll, Account: soleDesk(key)})
 	try.OK(w.t, errors.Join(writer.Receive(w.t.Context()), writer.Close()))
 	return key
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func TestATellerJoinsAndNeitherLeavesNorInherits(t *testing.T) {
-	tr, teller := newTreasury(newWorld(t), 1), client.GenerateKey()
+	tr, teller := newBareTreasury(newWorld(t), 1), client.GenerateKey()
 	desk := tr.desks[0]
 	amend := func(account *client.Account, change func(*client.Roster)) (*client.Account, error) {
 		p := account.Propose()

@@ -56,7 +56,7 @@ func TestADeskHandsOverWhileFollowRuns(t *testing.T) {
 
 	tr.pay(payer, usd(leaver, 20))
 	tr.inbox(leaver, 1)
-	tr.receive(heir, 2)
+	tr.receive(heir, 1)
 	try.OK(t, tr.leave(leaver, tr.desks...))
 	tr.receive(payer, 1) // so Follow left it alone
 	tr.expectBalance(payer, deposit-10)

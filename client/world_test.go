@@ -217,14 +217,19 @@ func (w *world) sendFrom(from client.Key, p client.Payment) {
 // receiveWith waits for so many notes, and consumes them with a writer that has the key alone.
 func (w *world) receiveWith(key client.Key, options client.WriterOptions, count int) (notes []client.Incoming) {
 	w.t.Helper()
-	w.eventually("the notes", func() bool { return len(try.All(w.client.Inbox(w.t.Context(), key))) >= count })
+	w.eventually("the notes", func() bool { return len(spoken(try.All(w.client.Inbox(w.t.Context(), key)))) >= count })
 	writer := w.open(w.client, key, options)
 	try.OK(w.t, writer.Receive(w.t.Context()))
 	for _, event := range try.All(writer.Events(0)) {
-		notes = append(notes, event.Received...)
+		notes = append(notes, spoken(event.Received)...)
 	}
 	try.OK(w.t, writer.Close())
 	return notes[len(notes)-count:]
+}
+
+// spoken leaves out the answers to a wallet's own inquiries.
+func spoken(notes []client.Incoming) []client.Incoming {
+	return slices.DeleteFunc(notes, func(n client.Incoming) bool { return n.Kind == client.KindAdvice && n.Silent() })
 }
 
 func (w *world) receive(key client.Key, count int) []client.Incoming {
@@ -240,3 +245,25 @@ func (w *world) pay(from client.Key, p client.Payment) client.NoteID {
 	try.OK(w.t, writer.Close())
 	return paid.NoteID
 }
+
+// soleDesk returns an account with one desk, and a teller that never runs. The desk can pay wallets, and that money waits for the teller.
+func soleDesk(desk client.Key) *client.Account {
+	account := &client.Account{Partitions: []client.Address{desk.Address(), idleTeller(desk).Address()}}
+	account.Tellers.Addresses, account.Banks = account.Partitions[1:], []client.Address{soleBank.Address()}
+	return account
+}
+
+// soleBank is the bank of each such account, which its desk pays straight.
+var soleBank = client.GenerateKey()
+
+func idleTeller(desk client.Key) client.Key { return client.KeyFromSeed(desk.Address()) }
+
+// refuses has a writer with the key alone try a payment, which must be refused for a cause.
+func (w *world) refuses(from client.Key, p client.Payment, cause error) {
+	w.t.Helper()
+	writer := w.open(w.client, from, client.WriterOptions{})
+	expect(w.t, result(writer.Pay(w.t.Context(), "", p)), client.Refused, cause)
+	try.OK(w.t, writer.Close())
+}
+
+var turnDown = client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}

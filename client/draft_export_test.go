@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+
+	"noterelay.example/noterelay/internal/format/codec"
+	"noterelay.example/noterelay/internal/money"
+)
+
+// ReadRoster has a member learn of its account's amendments now.
+func (w *Writer) ReadRoster(ctx context.Context) error {
+	_, err := w.refreshAccount(ctx, w.account.Load())
+	return err
+}
+
+// OwnBalances is Balance without the key's accounts at tellers.
+func (c *Client) OwnBalances(ctx context.Context, key Key) (Balances, error) {
+	e, err := c.rebuild(ctx, key, 0, nil)
+	if err != nil {
+		return nil, err
+	}
+	return e.Balances, nil
+}
+
+// SetRecord commits a record that no rule would write today.
+func (w *Writer) SetRecord(ctx context.Context, key string, record codec.Value) error {
+	_, err := w.commitStep(ctx, func(d *draft) money.Verdict {
+		d.Set(key, codec.Encode(record))
+		return money.Verdict{}
+	})
+	return err
+}
