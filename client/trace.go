@@ -291,7 +291,7 @@ func (leg *Leg) heed(record string, listsPayments map[uint64]bool) {
 // FateOf sums up a payment's legs: it is that of the leg which has come least far, unless some were returned.
 func FateOf(legs []Leg) Fate {
 	some := func(fate Fate) bool { return slices.ContainsFunc(legs, func(l Leg) bool { return l.Fate == fate }) }
-	for _, fate := range []Fate{Unknown, Waiting, Arrived, Consumed} {
+	for _, fate := range []Fate{Unknown, Waiting, Unclaimed, Arrived, Consumed} {
 		switch {
 		case some(fate) && some(Returned):
 			return PartlyReturned

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,9 +13,12 @@ import (
 
 func balanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "balance --key FILE",
-		Short:   "Print the key's committed balances",
-		Long:    "Print the key's committed balances. It needs only the key, and does not disturb a running writer.",
+		Use:   "balance --key FILE",
+		Short: "Print the key's committed balances",
+		Long: `Print the key's committed balances. It needs only the key, and does not disturb a running writer.
+
+A wallet's include its accounts at tellers, so they need no 'receive' first. If an account
+is new, this opens it, and from then on no payer can recall what it paid.`,
 		Example: "  noterelay balance --key net/desks/0.key",
 	}
 	return asKeyHolder(cmd, "a wallet or a desk", func(s *session) error {
@@ -29,6 +33,17 @@ func balanceCommand() *cobra.Command {
 		if len(state.Balances) == 0 {
 			lines = append(lines, "  nothing")
 		}
+		if len(state.Accounts) > 0 {
+			lines[0] = fmt.Sprintf("After transition %d, and the advices since:", state.Number)
+		}
+		if slices.ContainsFunc(state.Accounts, func(h client.Holding) bool { return !h.Open }) {
+			progress(cmd, "The wallet's teller has not answered, so its account is not open yet, and a payer may still recall this money. Run this again later.")
+		}
+		var dues []printedDue
+		for _, due := range state.Dues {
+			dues = append(dues, printedDue{due.Desk, due.Asset, client.Amount(due.Amount).String()})
+			lines = append(lines, fmt.Sprintf("On its way, once desk %v has upgraded: %v %s", due.Desk, client.Amount(due.Amount), printable(due.Asset)))
+		}
 		suspense, err := s.suspense(state.Number)
 		if err != nil {
 			return err
@@ -37,8 +52,16 @@ func balanceCommand() *cobra.Command {
 		return emit(cmd, struct {
 			client.State
 			Suspense *deskd.Suspense `json:"suspense,omitempty"`
-		}{state, suspense}, strings.Join(append(lines, describeSuspense(suspense)...), "\n"))
+			Dues     []printedDue    `json:"on_its_way,omitempty"`
+		}{state, suspense, dues}, strings.Join(append(lines, describeSuspense(suspense)...), "\n"))
 	})
+}
+
+// A printedDue is a wallet's money that a desk has yet to sweep to its teller.
+type printedDue struct {
+	Desk   client.Address `json:"desk"`
+	Asset  string         `json:"asset"`
+	Amount string         `json:"amount"`
 }
 
 // balance asks the running desk, or else the operators.

@@ -56,7 +56,7 @@ Exit status: 0 done or saved, 1 failed, 2 bad usage or input,
 	addGroup(root, "Try it on this machine:", demoCommand(), devCommand())
 	addGroup(root, "Send and receive:", keygenCommand(), addressCommand(),
 		sendCommand(), payCommand(), inboxCommand(), receiveCommand(), balanceCommand(),
-		statementCommand(), fateCommand(), outboxCommand())
+		statementCommand(), fateCommand(), recallCommand(), outboxCommand())
 	addGroup(root, "Run a treasury:", accountCommand(), deskCommand(), tellerCommand(), directoryCommand(), proveCommand(), discloseCommand())
 	addGroup(root, "Watch and verify:", statusCommand(), liveCommand(), rootCommand(), auditCommand(), saveCommand(), verifyCommand())
 	addGroup(root, "Operate:", operatorCommand(), networkCommand(), seatCommand(), nodeCommand(), tokenCommand())

@@ -72,6 +72,7 @@ func explain(err error) error {
 		{client.ErrUnhandled, statusFailed, unhandledAdvice},
 		{client.ErrOverdraft, statusRefused, "'noterelay balance' shows what is there, and 'noterelay receive' credits waiting notes."},
 		{client.ErrAudit, statusFailed, "Keep the --state folder, which holds the last good root, and tell the operators."},
+		{client.ErrTellerSilent, statusRefused, "The operators are up. Tell the treasury, which runs that teller."},
 		{client.ErrInDoubt, statusInDoubt, lateAdvice},
 		{client.ErrRefused, statusRefused, lateAdvice},
 		{client.ErrBusy, statusRefused, lateAdvice},

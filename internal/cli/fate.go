@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,21 +15,21 @@ import (
 func fateCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fate --key FILE --id KEY",
-		Short: "Ask where a note is: waiting, arrived, consumed or returned",
+		Short: "Ask where a note is: waiting, arrived, unclaimed, consumed or returned",
 		Long: `Ask what became of the note that 'send' or 'pay' made under an idempotency key,
 on this machine or another.
 
-  waiting   it is saved, in the mailbox of its recipient or of a desk on the way
-  arrived   that desk has passed it on to the recipient's mailbox
+  waiting   it is saved, in the mailbox of its recipient or of a teller on the way
+  arrived   a teller has put it in the recipient's account, or a desk's mailbox
+  unclaimed it is in the account of a key that was never used. See 'recall'
   consumed  the recipient has committed a transition that took it. It may still send it back
   returned  it was not credited. 'receive' puts a payment back in the balance
   unknown   it was refused or lost, or is in doubt. Or it is saved, as the outcome then says,
             and only the state folder that paid it can tell whether it came back,
             or it was sent back to a desk that is leaving, has left, or owes too little
 
-A wallet's payment goes through the desks that owe it money. The wallet cannot see when
-the recipient takes it, so it stays arrived unless it is returned. A payment of several
-notes has a line for each, and is partly_returned if only some came back.
+A payment from or to a wallet passes a teller, and stays arrived unless it is returned.
+A batch has a line for each note, and is partly_returned if only some came back.
 
 If a payment is saved, but only another state folder knows its mailbox, this says so and exits with 1.`,
 		Example: "  noterelay fate --key wallet.key --id order-17",
@@ -60,7 +61,7 @@ type printedLeg struct {
 	Fate   client.Fate    `json:"fate"`
 	NoteID client.NoteID  `json:"note_id"`
 	Amount uint64         `json:"amount,string,omitempty"`
-	Via    client.Address `json:"via,omitzero"` // the desk on the way
+	Via    client.Address `json:"via,omitzero"` // the teller on the way
 	Reason string         `json:"reason,omitempty"`
 }
 
@@ -78,9 +79,11 @@ func (l printedLeg) String() string {
 	case l.Reason != "":
 		return text + fmt.Sprintf("\t%q", l.Reason)
 	case l.Fate == client.Waiting && l.Via != (client.Address{}):
-		return text + fmt.Sprintf("\tat desk %v", l.Via)
+		return text + fmt.Sprintf("\tat %v", l.Via)
 	case l.Fate == client.Arrived && l.Via != (client.Address{}): // a payment in several parts has no one desk
-		return text + fmt.Sprintf("\tdesk %v passed it on to the recipient's mailbox", l.Via)
+		return text + fmt.Sprintf("\t%v passed it on to the recipient", l.Via)
+	case l.Fate == client.Unclaimed && l.Via != (client.Address{}):
+		return text + "\tthe recipient has never used its key"
 	}
 	return text
 }
@@ -213,14 +216,14 @@ func (f *foundNote) addLegs(event *deskd.Event, id string) {
 	var index uint16
 	for _, paid := range event.Paid {
 		if len(paid.Parts) == 0 {
-			paid.Parts = []client.Part{{Via: paid.To, Amount: paid.Amount, NoteID: paid.NoteID}}
+			paid.Parts = []client.Part{{Via: cmp.Or(paid.Via, paid.To), Amount: paid.Amount, NoteID: paid.NoteID}}
 		}
 		if paid.ID == id && len(f.legs) == 0 { // a batch has more
 			f.Sent = client.Sent{ID: id, To: paid.To, Result: client.Result{Outcome: client.Saved, NoteID: paid.NoteID}}
 		}
 		for _, part := range paid.Parts {
 			if paid.ID == id {
-				f.legs = append(f.legs, client.Leg{Part: part, To: paid.To, Number: event.Number, Index: index, Saved: true})
+				f.legs = append(f.legs, client.Leg{Part: part, To: paid.To, Ref: paid.Ref, Number: event.Number, Index: index, Saved: true})
 			}
 			index++
 		}
@@ -256,7 +259,8 @@ func (s *session) findCollectedReturns(found foundNote) error {
 
 func markReturn(leg *client.Leg, received []deskd.Received) {
 	for _, note := range received {
-		if note.From == leg.Via && (note.Returns == leg.NoteID || leg.Direct() && note.Declines == leg.NoteID) {
+		if note.Returns != (client.NoteID{}) && leg.Ref != (client.Ref{}) && note.Ref == leg.Ref ||
+			note.From == leg.Via && (note.Returns == leg.NoteID || leg.Direct() && note.Declines == leg.NoteID) {
 			leg.Fate, leg.Reason = client.Returned, string(note.Raw())
 		}
 	}

@@ -33,7 +33,7 @@ func mayBeARepeatOf(earlier string) error {
 
 // guardRepeats runs pay. A drawn id is kept in a file until some run has its outcome, since a desk may settle it with nobody told.
 func (s *session) guardRepeats(o *order, pay func() (client.Result, error)) (client.Result, error) {
-	if !keyed.IsPayID(o.id) {
+	if !keyed.IsForPayment(o.id) {
 		return pay()
 	}
 	file, lock, err := s.lockPayment(o.Payment)
@@ -49,7 +49,8 @@ func (s *session) guardRepeats(o *order, pay func() (client.Result, error)) (cli
 		err = s.checkNotOpen(o.Payment, string(open))
 	}
 	if err == nil && o.drawn {
-		err = files.Replace(file, []byte(o.id), 0o600)
+		o.file = file
+		err = o.draw(o.id)
 	}
 	if err != nil {
 		return client.Result{}, notAttempted{err}
@@ -59,6 +60,12 @@ func (s *session) guardRepeats(o *order, pay func() (client.Result, error)) (cli
 		_ = os.Remove(file) // if it stays, the next run asks for a repeat that does no harm
 	}
 	return result, err
+}
+
+// draw gives a payment its drawn id. Nothing may have been sent under the one that it had.
+func (o *order) draw(id string) error {
+	o.id = id
+	return files.Replace(o.file, []byte(id), 0o600)
 }
 
 // checkNotOpen is mayBeARepeatOf for the id in a payment's file, or else for one that another program left in the writer's folder.

@@ -14,10 +14,12 @@ func payCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pay --key FILE --to ADDRESS --amount N --asset NAME",
 		Short: "Pay from the key's balance",
-		Long: `Pay from the key's balance: one committed transition debits it and outputs the
-note. If 'desk run' runs for the key on this machine, it makes the payment. Otherwise
-this command becomes the partition's writer, and stops any earlier one, but a desk
-that runs elsewhere only with --take-over.
+		Long: `Pay from the key's balance. A wallet's money is in its account at a teller, so this
+sends that teller an order, and waits for its verdict. It needs no 'receive' first.
+
+A desk or a bank pays by a transition of its own. If 'desk run' runs for the key on this
+machine, it makes the payment. Otherwise this command becomes the partition's writer,
+and stops any earlier one, but a desk that runs elsewhere only with --take-over.
 
 ` + outcomesHelp,
 		Example: `  noterelay pay --key net/desks/0.key --to "$(noterelay address --key wallet.key)" \
@@ -78,8 +80,18 @@ func (s *session) payAsWriter(o *order, accountFile string) (client.Result, erro
 		return client.Result{}, notAttempted{err}
 	}
 	defer func() { _ = writer.Close() }() // what matters was synced before Pay returned
+	if o.drawn {                          // a wallet's names its source
+		id, err := writer.ChooseID(s.cmd.Context(), o.Payment)
+		if err != nil {
+			return refusedUntried(err)
+		} else if err := o.draw(id); err != nil {
+			return client.Result{}, notAttempted{err}
+		}
+	}
 	result, err := writer.Pay(s.cmd.Context(), o.id, o.Payment)
 	switch {
+	case result.Advice != nil:
+		_, _ = writer.Collect(s.cmd.Context()) // only so that the next command finds the verdict, and few advices wait
 	case errors.Is(err, client.ErrAstray):
 		err = fmt.Errorf("%w: give a new --state, and repeat the latest payments there with their ids", err)
 	case err == nil && !o.drawn && writer.HasClaimed():

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,9 @@ func inboxCommand() *cobra.Command {
 	return asKeyHolder(cmd, "the recipient", func(s *session) error {
 		empty := true
 		for note, err := range s.Inbox(cmd.Context(), s.key) {
+			if note.Silent() {
+				continue
+			}
 			if err == nil && note.Stamp.IsBounce() {
 				err = emitBounce(cmd, &note)
 			} else if err == nil {
@@ -49,6 +53,9 @@ type printedNote struct {
 	deskd.Route
 	Claimed uint64 `json:"claimed_amount,string,omitempty"` // of a direct note that was not credited
 	Bounce  bool   `json:"bounce,omitempty"`                // it waits, and its amount is not known yet
+
+	Ref          client.Ref `json:"ref,omitzero"`
+	MemoUnproved bool       `json:"memo_unproved,omitempty"`
 }
 
 // emitBounce prints a waiting bounce, so that a script knows to receive it. Only receiving opens it, so its amount is 0.
@@ -63,7 +70,7 @@ func emitBounce(cmd *cobra.Command, note *client.Incoming) error {
 // emitNote prints a note. One that credits nothing is only mentioned on standard
 // error, so that no script counts it. But a wallet's direct note is still a message, of amount 0.
 func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
-	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false}
+	printed := printedNote{note.NoteID, note.Amount, note.Asset, string(note.Raw()), note.From, note.Direct, note.Route, 0, false, note.Ref, note.MemoUnproved}
 	text := fmt.Sprintf("%d %s  %s", note.Amount, printable(note.Asset), describeOrigin(note))
 	if !note.Credited {
 		mentionUncredited(cmd, note)
@@ -80,6 +87,9 @@ func emitNote(cmd *cobra.Command, note deskd.Received, wallet bool) error {
 	text += fmt.Sprintf("  note %v", note.NoteID)
 	if printed.Memo != "" {
 		text += fmt.Sprintf("\n  memo: %q", printed.Memo)
+	}
+	if note.MemoUnproved {
+		text += fmt.Sprintf(", says %v", note.Via)
 	}
 	return emit(cmd, printed, text)
 }
@@ -109,7 +119,18 @@ func describePassedOn(route deskd.Route) string {
 	return fmt.Sprintf("passed on by %v", route.Via)
 }
 
+// debitTexts has the advices that bring no money.
+var debitTexts = map[client.MovementKind]string{
+	client.MovementPaid:      "Paid %d %s to %v",
+	client.MovementRefused:   "Did not pay %d %s to %v",
+	client.MovementTakenBack: "%d %s went back to %v",
+}
+
 func mentionUncredited(cmd *cobra.Command, note deskd.Received) {
+	if m := note.Advised; m != nil && debitTexts[m.Kind] != "" {
+		progress(cmd, "%s", strings.TrimSuffix(fmt.Sprintf(debitTexts[m.Kind]+": %v", m.Amount, printable(m.Asset), m.Party, m.Reason), ": "))
+		return
+	}
 	if note.Declines != (client.NoteID{}) {
 		progress(cmd, "%d %s %s: %q", note.Amount, printable(note.Asset), describeOrigin(note), note.Raw())
 		return
@@ -133,6 +154,9 @@ Notes that an earlier run with this --state committed but did not get to print
 come first. If 'desk run' runs for the key, it does the consuming. Otherwise this
 command becomes the partition's writer, and stops any earlier one, but a desk
 that runs on another machine only with --take-over.
+
+A wallet can spend its money without this. It puts the tellers' advices into the wallet's
+chain, from which 'statement' lists them on any machine.
 
 This only looks: it keeps its own place, and leaves the bookmark of a desk's software
 where it is, unless --handled is given. It prints no note that the bookmark has passed.

@@ -88,7 +88,8 @@ func (e notAttempted) Unwrap() error { return e.error }
 type order struct {
 	client.Payment
 	id    string
-	drawn bool // no --id was given, so the write draws one that nobody else has
+	drawn bool   // no --id was given, so the write draws one that nobody else has
+	file  string // that keeps a drawn id until some run has its outcome
 }
 
 // asPayer gives cmd the flags of a payment, and reports the outcome of write.
@@ -151,18 +152,7 @@ func reportOutcome(cmd *cobra.Command, o *order, result client.Result, cause err
 	if o.drawn && result.Outcome == client.Refused {
 		o.id = keyed.DrawVoidID() // another folder would pay the drawn one, so nobody gets that
 	}
-	report := struct {
-		Outcome client.Outcome `json:"outcome"`
-		NoteID  string         `json:"note_id"` // empty if it was refused before a note was made
-		ID      string         `json:"id"`
-	}{Outcome: result.Outcome, ID: o.id}
-	if result.NoteID != (client.NoteID{}) {
-		report.NoteID = result.NoteID.String()
-	}
-	// The exit status tells the outcome even if this line is lost.
-	if err := emit(cmd, report, fmt.Sprintf("%v\t%s", result.Outcome, report.NoteID)); err != nil {
-		progress(cmd, "Could not print the outcome: %v", err)
-	}
+	emitOutcome(cmd, o.id, result)
 	switch result.Outcome {
 	case client.Saved:
 		return nil
@@ -170,5 +160,21 @@ func reportOutcome(cmd *cobra.Command, o *order, result client.Result, cause err
 		return exitWith(statusRefused, fmt.Errorf("%w\nIt will never take effect. A new try needs a new --id", cause))
 	default:
 		return exitWith(statusInDoubt, fmt.Errorf("%w\nIt may take effect. To settle it, repeat the command with --id %q", cause, o.id))
+	}
+}
+
+func emitOutcome(cmd *cobra.Command, id string, result client.Result) {
+	report := struct {
+		Outcome client.Outcome `json:"outcome"`
+		NoteID  string         `json:"note_id"` // empty if it was refused before a note was made
+		ID      string         `json:"id"`
+		Ref     client.Ref     `json:"ref,omitzero"`
+	}{Outcome: result.Outcome, ID: id}
+	if result.NoteID != (client.NoteID{}) {
+		report.NoteID, report.Ref = result.NoteID.String(), result.Ref
+	}
+	// The exit status tells the outcome even if this line is lost.
+	if err := emit(cmd, report, fmt.Sprintf("%v\t%s", result.Outcome, report.NoteID)); err != nil {
+		progress(cmd, "Could not print the outcome: %v", err)
 	}
 }

@@ -53,6 +53,7 @@ func (a *api) routes() map[string]handler {
 		"GET /v1/desk":      a.desk,
 		"POST /v1/payments": a.limited(a.pay),
 		"POST /v1/batches":  a.limited(a.payAll),
+		"POST /v1/recalls":  a.limited(a.recall),
 		"GET /v1/payments":  a.lookUp,
 		"GET /v1/balances":  a.balances,
 		"GET /v1/suspense":  a.suspense,

@@ -69,6 +69,7 @@ type answer struct {
 	NoteID  client.NoteID   `json:"note_id,omitzero"`
 	NoteIDs []client.NoteID `json:"note_ids,omitempty"`
 	Number  uint64          `json:"number,omitempty"`
+	Ref     client.Ref      `json:"ref,omitzero"`
 	Code    string          `json:"code,omitempty"`
 	Error   string          `json:"error,omitempty"`
 }
@@ -96,6 +97,8 @@ var failures = []struct {
 	{client.ErrInDoubt, "in_doubt", http.StatusServiceUnavailable},
 	{client.ErrInvalid, "invalid", http.StatusBadRequest},
 	{client.ErrOverdraft, "overdraft", http.StatusUnprocessableEntity},
+	{client.ErrClaimed, "claimed", http.StatusUnprocessableEntity},
+	{client.ErrTooSoon, "too_soon", http.StatusUnprocessableEntity},
 	{client.ErrRefused, "refused", http.StatusUnprocessableEntity},
 	{client.ErrTrimmed, "trimmed", http.StatusGone},
 	{errCutOff, "cut_off", http.StatusServiceUnavailable},
@@ -154,12 +157,13 @@ type Note struct {
 	Amount uint64        `json:"amount,string"`
 	Asset  string        `json:"asset"`
 	Memo
+	Ref client.Ref `json:"ref,omitzero"` // the same in every note of one payment
 }
 
-func noteOf(id client.NoteID, amount uint64, asset string, memo []byte) Note {
+func noteOf(id client.NoteID, ref client.Ref, amount uint64, asset string, memo []byte) Note {
 	// A sender can claim a year that JSON has no way to write.
 	made := time.UnixMilli(min(id.Time().UnixMilli(), lastTime.UnixMilli())).UTC()
-	return Note{id, made, amount, asset, memoOf(memo)}
+	return Note{id, made, amount, asset, memoOf(memo), ref}
 }
 
 var lastTime = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)
@@ -168,17 +172,19 @@ var lastTime = time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)
 type Route struct {
 	Returns  client.NoteID  `json:"returns,omitzero"`     // the payment that it gives back
 	Declines client.NoteID  `json:"declines,omitzero"`    // the direct note that was not credited
-	PassTo   client.Address `json:"pass_to,omitzero"`     // whom a wallet asks the desk to pay
-	Via      client.Address `json:"via,omitzero"`         // the desk that passed it on
-	For      client.NoteID  `json:"for_note_id,omitzero"` // and the wallet's own note
-	// ClaimedFrom is the wallet that a desk which is not trusted says it passed the note on for.
+	Via      client.Address `json:"via,omitzero"`         // the teller or desk that passed it on
+	For      client.NoteID  `json:"for_note_id,omitzero"` // and the note id that the wallet was given
+	// ClaimedFrom is the wallet that a member of a treasury which is not trusted says it passed the note on for.
 	ClaimedFrom client.Address `json:"claimed_from,omitzero"`
-	Whole       uint64         `json:"whole,string,omitzero"` // the amount of the payment that it is a part of
+
+	// Only notes of earlier releases have these.
+	PassTo client.Address `json:"pass_to,omitzero"`      // whom a wallet asks the desk to pay
+	Whole  uint64         `json:"whole,string,omitzero"` // the amount of the payment that it is a part of
 }
 
-func routeOf(r client.Route) Route {
+func routeOf(kind client.Kind, r client.Route) Route {
 	route := Route{Whole: r.Whole}
-	if r.Declines() {
+	if (&client.Incoming{Kind: kind, Route: r}).Declines() {
 		route.Declines = r.Returns.Note
 	} else if r.Returns != nil {
 		route.Returns = r.Returns.Note
@@ -204,14 +210,21 @@ type Received struct {
 	Suspended bool           `json:"suspended,omitempty"`
 	Payee     client.Address `json:"payee,omitzero"` // to whom
 	Route
+	MemoUnproved bool `json:"memo_unproved,omitempty"` // only Via says that From wrote it
+
+	Advised *client.Movement `json:"-"` // what a wallet's advice says of its account
 }
 
 // ReceivedOf returns a note as the API tells it. If a desk of these accounts passed it on, it is from the wallet.
 // If any other desk did, it is from nobody, so that its memo cannot pass for that desk's own.
 func ReceivedOf(n *client.Incoming, trusted ...client.Hash) Received {
 	r := Received{
-		Note: noteOf(n.ID, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...), Direct: n.Direct(),
-		Credited: n.Discarded == "", Reason: n.Discarded, Returned: n.Returned, PassedOn: n.PassedOn(), Suspended: n.Suspended(), Route: routeOf(n.Route),
+		Note: noteOf(n.ID, n.Ref, n.Amount, n.Asset, n.Memo), From: n.Payer(trusted...), Direct: n.Direct(),
+		Credited: n.Discarded == "", Reason: n.Discarded, Returned: n.Returned, PassedOn: n.PassedOn(), Suspended: n.Suspended(), Route: routeOf(n.Kind, n.Route),
+	}
+	r.MemoUnproved = n.MemoUnproved
+	if n.Advice != nil {
+		r.Advised = new(n.Movement())
 	}
 	if r.PassedOn {
 		r.Payee = n.Movement().Payee
@@ -242,24 +255,27 @@ type Paid struct {
 	Note
 	ID    string         `json:"id"`
 	To    client.Address `json:"to"`
-	Parts []client.Part  `json:"-"` // only a wallet's payment has any
+	Parts []client.Part  `json:"-"` // only a wallet's payment of an earlier release has any
+	Via   client.Address `json:"-"`
 }
 
 // EventOf returns an event as the API tells it. A wallet's needs the accounts that the wallet trusts.
 func EventOf(e *client.Event, trusted ...client.Hash) *Event {
-	event := &Event{State: stateOf(e.Number, e.Balances), Hash: e.Hash, Received: make([]Received, len(e.Received)), Paid: make([]Paid, len(e.Paid)), Rebuilt: e.Rebuilt}
+	event := &Event{State: stateOf(e.Number, e.Balances), Hash: e.Hash, Received: make([]Received, 0, len(e.Received)), Paid: make([]Paid, len(e.Paid)), Rebuilt: e.Rebuilt}
 	event.PaidElsewhere, event.Time = e.PaidElsewhere, e.Time.UTC()
 	if e.Account != (client.Hash{}) {
 		trusted = []client.Hash{e.Account}
 	}
 	for i := range e.Received {
-		event.Received[i] = ReceivedOf(&e.Received[i], trusted...)
+		if n := &e.Received[i]; !n.Silent() {
+			event.Received = append(event.Received, ReceivedOf(n, trusted...))
+		}
 	}
 	for _, n := range e.Relayed {
-		event.Relayed = append(event.Relayed, Relayed{noteOf(n.NoteID, n.Amount, n.Asset, n.Memo), n.To, routeOf(n.Route)})
+		event.Relayed = append(event.Relayed, Relayed{noteOf(n.NoteID, n.Ref, n.Amount, n.Asset, n.Memo), n.To, routeOf(n.Kind, n.Route)})
 	}
 	for i, n := range e.Paid {
-		event.Paid[i] = Paid{noteOf(n.NoteID, n.Amount, n.Asset, n.Memo), n.ID, n.To, n.Parts}
+		event.Paid[i] = Paid{noteOf(n.NoteID, n.Ref, n.Amount, n.Asset, n.Memo), n.ID, n.To, n.Parts, n.Via}
 	}
 	return event
 }

@@ -64,7 +64,7 @@ func (a *api) payAll(w http.ResponseWriter, r *http.Request) error {
 }
 
 func answerOf(s client.Settlement) answer {
-	return answer{Outcome: s.Outcome.String(), NoteID: s.NoteID, NoteIDs: s.NoteIDs, Number: s.Number}
+	return answer{Outcome: s.Outcome.String(), NoteID: s.NoteID, NoteIDs: s.NoteIDs, Number: s.Number, Ref: s.Ref}
 }
 
 // tell answers a request to pay.

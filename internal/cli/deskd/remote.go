@@ -96,9 +96,14 @@ func (r *Remote) Pay(ctx context.Context, id string, p client.Payment) (client.R
 		}
 		return client.Result{}, invalid(fmt.Errorf("the id %+q %w", id, keyed.CheckSpelling(id)))
 	}
+	return r.write(ctx, "/v1/payments", order{id, terms{p.To.String(), strconv.FormatUint(p.Amount, 10), p.Asset, memoOf(p.Memo)}})
+}
+
+// write makes a request that has one of the three outcomes.
+func (r *Remote) write(ctx context.Context, path string, body any) (client.Result, error) {
 	var saved answer
-	err := r.call(ctx, http.MethodPost, "/v1/payments", order{id, terms{p.To.String(), strconv.FormatUint(p.Amount, 10), p.Asset, memoOf(p.Memo)}}, &saved)
-	result := client.Result{Outcome: client.Saved, NoteID: saved.NoteID, Number: saved.Number}
+	err := r.call(ctx, http.MethodPost, path, body, &saved)
+	result := client.Result{Outcome: client.Saved, NoteID: saved.NoteID, Number: saved.Number, Ref: saved.Ref}
 	if f, answered := errors.AsType[*failure](err); answered {
 		result = client.Result{Outcome: client.InDoubt, NoteID: f.NoteID, Err: err}
 		if errors.Is(err, client.ErrRefused) {

@@ -76,6 +76,18 @@ func (r *Ref) Code(c *codec.Coder) { c.Fixed(r[:]) }
 
 func (r Ref) String() string { return hex.EncodeToString(r[:]) }
 
+// MarshalText returns r in hexadecimal.
+func (r Ref) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText reads 32 hexadecimal digits.
+func (r *Ref) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(r)) {
+		return errors.New("a ref has 32 hexadecimal digits")
+	}
+	_, err := hex.Decode(r[:], text)
+	return err
+}
+
 // Time is when a wallet says that it drew r.
 func (r Ref) Time() Time { return Time(binary.BigEndian.Uint64(r[:]) >> 16) }
 
