@@ -54,6 +54,9 @@ func (d *Draft) Book(note *Note) Verdict {
 func clip[T string | []byte](text T) T { return text[:min(len(text), ledger.MaxReason)] }
 
 func (d *Draft) book(note *Note) Verdict {
+	if q, asks := note.Slip.(*slip.Question); asks { // which moves nothing, so a desk signs it with its first key
+		return d.question(note, q)
+	}
 	switch {
 	case note.Plain != nil && note.Stamp != nil:
 		return d.bookEarlier(note)
