@@ -10,7 +10,9 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/format/wire"
+	"noterelay.example/noterelay/internal/money"
 )
 
 // A desk's writer now and then archives its chain, on side chains. It works from the committed chain alone,
@@ -96,13 +98,16 @@ func (s shelf) hashOf(storeKey string) uint64 {
 // lasting reports whether a key of the store is of a record that is written once, and kept for ever.
 func lasting(storeKey string) bool {
 	key, inRegister := strings.CutPrefix(storeKey, recordPrefix)
-	return !inRegister || ledger.Lasting(key)
+	return !inRegister || lastingRecord(key)
 }
 
+func lastingRecord(key string) bool { return ledger.Lasting(key) || money.Lasting(key) }
+
 // readTail reads the transitions after an archive, until they have a weight or the chain ends.
-func (s shelf) readTail(ctx context.Context, after, enough uint64) (tail *archive.Tail, weight uint64, err error) {
-	tail = &archive.Tail{Number: after, Records: map[string][]byte{}}
-	for page, err := range s.client.walk(ctx, s.key, wire.ReadChain{Partition: s.key.Address(), From: after + 1, Changes: true}, 0) {
+func (s shelf) readTail(ctx context.Context, last *archive.Manifest, enough uint64) (tail *archive.Tail, weight uint64, err error) {
+	tail = &archive.Tail{Number: last.Number, Records: map[string][]byte{}, Horizon: last.Horizon}
+	horizon := max(slip.Time(last.Horizon), slip.At(s.client.now()), 1)
+	for page, err := range s.client.walk(ctx, s.key, wire.ReadChain{Partition: s.key.Address(), From: last.Number + 1, Changes: true}, 0) {
 		if err != nil {
 			return nil, 0, err
 		}
@@ -111,7 +116,7 @@ func (s shelf) readTail(ctx context.Context, after, enough uint64) (tail *archiv
 			if err := l.addChange(s.client.net, s.key, &page.Stretch.Headers[i], change); err != nil {
 				return nil, 0, err
 			}
-			s.extend(tail, &l)
+			s.extend(tail, &l, horizon)
 			weight += l.weight
 		}
 		if weight >= enough {
@@ -122,13 +127,20 @@ func (s shelf) readTail(ctx context.Context, after, enough uint64) (tail *archiv
 }
 
 // extend adds the legacy of one transition to a tail.
-func (s shelf) extend(tail *archive.Tail, l *legacy) {
+func (s shelf) extend(tail *archive.Tail, l *legacy, horizon slip.Time) {
 	tail.Number = l.to
+	expired := [2]string{money.VerdictTable, money.VerdictsFrom(horizon)}
 	for _, e := range l.entries {
-		if lasting(e.Key) {
+		key, inRegister := strings.CutPrefix(e.Key, recordPrefix)
+		live := !lasting(e.Key)
+		if !live {
 			tail.Lasting = append(tail.Lasting, archive.Entry{Hash: s.hashOf(e.Key), Number: l.to})
-		} else {
-			tail.Records[e.Key[len(recordPrefix):]] = append([]byte(nil), e.Value...) // or it would keep its whole change in memory
+		}
+		if inRegister && money.Lasting(key) {
+			tail.Horizon, tail.Expired, live = uint64(horizon), expired, money.IsVerdictFrom(key, horizon)
+		}
+		if live {
+			tail.Records[key] = append([]byte(nil), e.Value...) // or it would keep its whole change in memory
 		}
 	}
 }
@@ -151,7 +163,7 @@ func (s shelf) archiveDue(ctx context.Context, guess uint64) (weight, due uint64
 		if err != nil || first && guess < due {
 			return guess, due, err
 		}
-		tail, weight, err := s.readTail(ctx, last.Number, due)
+		tail, weight, err := s.readTail(ctx, last, due)
 		if err != nil || weight < due {
 			return weight, due, err
 		}
@@ -176,6 +188,9 @@ func (w *Writer) archiveIfDue() {
 	a.running = true
 	go func() {
 		weight, due, err := w.shelf().archiveDue(w.life, before)
+		if err == nil {
+			err = w.forgetArchived(w.life)
+		}
 		if err != nil { // a takeover only has more to read until the next try
 			weight, due = before, before+leastTail/4
 		}

@@ -30,6 +30,8 @@ const (
 
 	gapKey        = "g" // the transitions whose lasting records are not stored yet, in spite of that number
 	unarchivedKey = "a" // about the weight of a desk's transitions since its last archive
+	youngKey      = "Y" // which generation takes a teller's lasting records
+	olderKey      = "O" // how far the other reaches
 )
 
 func numbered(prefix string, number uint64) string {
@@ -43,6 +45,9 @@ type book struct {
 	trimmed  atomic.Uint64
 	register *register.Register
 	gap      gap
+
+	forgetting    forgetting
+	keepsNoEvents atomic.Bool
 
 	unarchived atomic.Uint64
 
@@ -82,10 +87,10 @@ func openBook(s statestore.Store, partition Address) (*book, []*pending, error) 
 	_, reachErr := get(s, reachKey, b.codeReach)
 	trimmed, err := b.number(trimmedKey)
 	unarchived, weightErr := b.number(unarchivedKey)
-	if err := errors.Join(headErr, reachErr, err, weightErr, b.gap.load(s)); err != nil {
+	if err := errors.Join(headErr, reachErr, err, weightErr, b.gap.load(s), b.forgetting.open(s)); err != nil {
 		return nil, nil, err
 	}
-	b.stored = b.last.Number
+	b.store, b.stored = b.forgetting.Aging, b.last.Number
 	b.trimmed.Store(trimmed)
 	b.unarchived.Store(unarchived)
 	if err := b.openRegister(); err != nil {
@@ -172,6 +177,9 @@ func (b *book) writeLocked(edits []statestore.Edit) error {
 		edits = append(edits, put(headKey, head.code))
 		if head.Account != (Hash{}) {
 			edits = append(edits, putNumber(unarchivedKey, b.unarchived.Load()))
+		}
+		if b.keepsNoEvents.Load() {
+			edits = append(edits, putNumber(trimmedKey, head.Number))
 		}
 		for number := b.stored + 1; number <= min(head.Number, b.stored+2*wire.MaxPipeline); number++ {
 			edits = append(edits, statestore.Edit{Key: numbered(draftPrefix, number)})

@@ -16,9 +16,9 @@ const consumeEvery = 80 * time.Millisecond
 // Due implements writer.Host.
 func (w host) Due() time.Duration {
 	now := w.core.Now
-	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now), w.untilMove(now), w.untilErrand(now))
+	wait := min(w.untilRelease(now), w.untilBookmark(now), w.untilStep(now), w.untilMove(now), w.untilErrand(now), w.untilBeat(now))
 	switch waiting, urgent := w.intake.waiting(w.maxConsumed()); {
-	case w.mustWrite(now), waiting && w.roomForNotes() && urgent:
+	case w.mustWrite(now), waiting && w.roomForNotes() && (urgent || w.isTeller()):
 		return 0
 	case waiting && w.roomForNotes():
 		return min(wait, consumeEvery-now.Sub(w.lastMade))
@@ -129,18 +129,19 @@ func (w host) Store(t *writer.Transition, refusals []*writer.Payment) {
 		w.client.wrote.Store(true) // even if it is not sent now, the next writer with this folder sends it
 	}
 	tip, account, edits := w.tip(), w.account.Load(), w.takeUnstored(refusals)
+	stores, before := w.mustStore(p)
 	earlier, ended := w.lastWrite, make(chan error, 1)
 	w.lastWrite = ended
 	go func() {
-		signed, err := w.prepare(p, tip, account)
+		signed, err := w.prepare(p, tip, account, stores)
 		if err == nil {
 			w.post(func() { w.signed(t) })
 		}
 		if earlier != nil {
 			err = cmp.Or(<-earlier, err)
 		}
-		if err == nil {
-			err = w.store(append(edits, signed...))
+		if err == nil && (stores || len(edits) > 0) {
+			err = w.store(slices.Concat(edits, before, signed))
 		}
 		w.post(func() { w.core.Stored(err) })
 		ended <- err
@@ -171,8 +172,8 @@ func (w *Writer) takeUnstored(refusals []*writer.Payment) []statestore.Edit {
 	return edits
 }
 
-// prepare signs a draft, if there is one, and returns the edits that store it. It runs outside the loop.
-func (w *Writer) prepare(p *pending, tip *Event, account *Account) ([]statestore.Edit, error) {
+// prepare signs a draft, if there is one, and returns any edits that store it. It runs outside the loop.
+func (w *Writer) prepare(p *pending, tip *Event, account *Account, stores bool) ([]statestore.Edit, error) {
 	if p == nil {
 		return nil, nil
 	}
@@ -181,6 +182,9 @@ func (w *Writer) prepare(p *pending, tip *Event, account *Account) ([]statestore
 	}
 	if w.options.OnSign != nil {
 		w.options.OnSign(p.Event)
+	}
+	if !stores {
+		return nil, nil
 	}
 	return putPending(p), nil
 }

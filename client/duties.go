@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client/internal/register"
-	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/format/slip"
@@ -39,6 +38,7 @@ type duties struct {
 	forgotten []Address // the senders that a recovered desk listed before
 
 	conversion conversion
+	teller     tellerDuties
 	errands    []*errand
 
 	releaseAt     time.Time // when to look for held returns; zero if there are none
@@ -103,7 +103,7 @@ func (w *Writer) urgePolicy() {
 // mustWrite reports whether a transition is due even with no note or payment. A lone chain is not
 // begun for its policy alone, since a key whose chain has begun can never join an account.
 func (w *Writer) mustWrite(now time.Time) bool {
-	if w.untilStep(now) == 0 {
+	if w.untilStep(now) == 0 || w.untilBeat(now) <= 0 {
 		return true
 	}
 	mustState := (w.duties.policyDue || w.duties.keepDue) && w.duties.policyUrgent || w.mustResume()
@@ -154,7 +154,7 @@ func (w *Writer) facts(d *draft) *money.Facts {
 		Self: w.key.Address(), OutputKey: seal.DeskOutputKey(d.net, w.key), Account: d.account, Treasury: d.accountID,
 		Policy: *cmp.Or(w.duties.policy, &Policy{}), Trusted: trustedTellers(d.net),
 		Now: slip.At(w.client.now()), LowDisks: d.lowDisks, Recovered: wasRecovered(w.key), Unread: filled < end,
-		MayReturn: d.returns.spend, Strangers: format.MaxConsumed, Answers: w.asking.forever,
+		MayReturn: d.returns.spend, Strangers: int(w.strangers().TokensAt(w.core.Now)), Horizon: w.book.gap.since(), Answers: w.asking.forever,
 		Full: func(a Address) bool {
 			full := !w.duties.blocked[a].IsZero()
 			d.returns.holds = d.returns.holds || full
@@ -176,6 +176,7 @@ func (w *Writer) homeIsFull(out Outgoing) bool {
 func (w *Writer) endDraft(now time.Time, d *draft) {
 	w.duties.policyDue, w.duties.keepDue = false, false
 	w.endReturns(now, d)
+	w.strangers().AllowN(now, d.Strangers)
 }
 
 // avoid keeps out of the next transitions what made operators reject p.

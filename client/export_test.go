@@ -88,7 +88,7 @@ func (c *Client) Archive(ctx context.Context, key Key) error {
 	if err != nil {
 		return err
 	}
-	tail, _, err := s.readTail(ctx, last.Number, math.MaxUint64)
+	tail, _, err := s.readTail(ctx, last, math.MaxUint64)
 	if err != nil {
 		return err
 	}

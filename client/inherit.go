@@ -81,7 +81,7 @@ func (l *legacy) addChange(net *Network, key Key, h *Header, sealed []byte) erro
 		l.entries = append(l.entries, put(payoutPrefix+string(payouts[i].Key[:]), payouts[i].Code))
 	}
 	for _, e := range change.Edits {
-		if e.Key != ledger.PayoutsKey && (!l.onlyLasting || ledger.Lasting(e.Key)) {
+		if e.Key != ledger.PayoutsKey && (!l.onlyLasting || lastingRecord(e.Key)) {
 			l.entries, l.records = append(l.entries, statestore.Edit{Key: recordPrefix + e.Key, Value: e.Value}), true
 		}
 	}
@@ -131,6 +131,8 @@ func (l *legacy) sort() {
 
 // inherit stores the payouts and the edits of the transitions up to the last, which names a snapshot. It may leave a gap.
 func (w *Writer) inherit(ctx context.Context, last *Header, snapshot uint64, archived *archive.Manifest) error {
+	w.book.forgetting.turning.RLock()
+	defer w.book.forgetting.turning.RUnlock()
 	head := last.Number
 	w.book.reachFor(w.client.net, last)
 	if last.Account == (Hash{}) { // no desk writes a snapshot, so a thief did

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"noterelay.example/noterelay/client/internal/archive"
+	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/clientcore/writer"
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/ledger"
@@ -16,8 +17,13 @@ import (
 
 // lookUp makes sure that the store has these lasting records, if the chain does. It runs outside the loop.
 func (w *Writer) lookUp(ctx context.Context, storeKeys ...string) error {
+	if len(storeKeys) == 0 {
+		return nil
+	}
+	w.book.forgetting.turning.RLock()
+	defer w.book.forgetting.turning.RUnlock()
 	filled, end := w.book.gap.bounds()
-	if filled == end || len(storeKeys) == 0 {
+	if filled == end {
 		return nil
 	}
 	finder, err := w.finder(ctx, end)
@@ -34,7 +40,7 @@ func (w *Writer) lookUp(ctx context.Context, storeKeys ...string) error {
 	numbers, err := finder.Find(ctx, hashes)
 	for _, number := range numbers {
 		if err == nil && filled < number && number <= end {
-			filled, err = w.fetchLasting(ctx, number, end)
+			filled, err = w.fetchLasting(ctx, number, end, storeKeys)
 		}
 	}
 	return err
@@ -60,7 +66,8 @@ func (w *Writer) finder(ctx context.Context, end uint64) (*archive.Finder, error
 }
 
 // fetchLasting stores the lasting records of one page of the chain, and returns the last transition that it has.
-func (w *Writer) fetchLasting(ctx context.Context, from, end uint64) (last uint64, err error) {
+// A teller stores only those that are wanted, or repeats of old orders could fill its folder again.
+func (w *Writer) fetchLasting(ctx context.Context, from, end uint64, wanted []string) (last uint64, err error) {
 	page, err := w.client.readChain(ctx, w.key, wire.ReadChain{Partition: w.key.Address(), From: from, Changes: true}, from)
 	if err != nil {
 		return 0, err
@@ -68,6 +75,13 @@ func (w *Writer) fetchLasting(ctx context.Context, from, end uint64) (last uint6
 	l := legacy{onlyLasting: true}
 	if err := l.add(w.client.net, w.key, page, end); err != nil {
 		return 0, err
+	}
+	if w.book.gap.since() > 0 {
+		wanted = slices.Sorted(slices.Values(wanted))
+		l.entries = slices.DeleteFunc(l.entries, func(e statestore.Edit) bool {
+			_, found := slices.BinarySearch(wanted, e.Key)
+			return !found
+		})
 	}
 	return l.to, w.book.store.Apply(l.entries)
 }

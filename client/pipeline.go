@@ -81,6 +81,7 @@ func (w *Writer) announce(e *Event) {
 	if w.options.OnCommit != nil {
 		w.options.OnCommit(e)
 	}
+	w.flushSoon(e.Number)
 	w.book.advance(e)
 }
 

@@ -15,12 +15,14 @@ import (
 	"noterelay.example/noterelay/client/internal/statestore"
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/pause"
 )
 
 // A desk that starts from its key alone takes the live records from the last archive, and skips the transitions
 // that it covers. Its store then has a gap: it lacks their lasting records. The writer fills the gap
 // in the background. Until that is done, it looks up each such record before it relies on it: see lookup.go.
+// A teller's gap stays: see forget.go.
 
 const (
 	archiveReaders = 8
@@ -32,22 +34,25 @@ type gap struct {
 	opened atomic.Bool // there is one, or was since the store was opened
 
 	mu          sync.Mutex
-	filled, end uint64 // it is after the first, and up to the second
+	filled, end uint64    // it is after the first, and up to the second
+	horizon     slip.Time // 0 unless the chain is a teller's
 	finder      *archive.Finder
 }
 
-func putGap(filled, end uint64) statestore.Edit {
-	return put(gapKey, func(c *codec.Coder) {
-		codec.Uint(c, &filled)
-		codec.Uint(c, &end)
-	})
+func (g *gap) code(c *codec.Coder) {
+	codec.Uint(c, &g.filled)
+	codec.Uint(c, &g.end)
+	if c.More() || g.horizon > 0 {
+		codec.Uint(c, &g.horizon)
+	}
+}
+
+func putGap(filled, end uint64, horizon slip.Time) statestore.Edit {
+	return put(gapKey, (&gap{filled: filled, end: end, horizon: horizon}).code)
 }
 
 func (g *gap) load(s statestore.Store) error {
-	_, err := get(s, gapKey, func(c *codec.Coder) {
-		codec.Uint(c, &g.filled)
-		codec.Uint(c, &g.end)
-	})
+	_, err := get(s, gapKey, g.code)
 	g.opened.Store(g.filled < g.end)
 	return err
 }
@@ -58,7 +63,22 @@ func (g *gap) bounds() (filled, end uint64) {
 	return g.filled, g.end
 }
 
-// closed reports whether there was a gap, and is none now. A store has one at most once.
+func (g *gap) since() slip.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.horizon
+}
+
+// widen has a teller's gap cover all up to a transition, and returns the edit that stores that.
+func (g *gap) widen(end uint64, horizon slip.Time) statestore.Edit {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.filled, g.end, g.horizon, g.finder = 0, max(g.end, end), max(g.horizon, horizon), nil
+	g.opened.Store(g.end > 0)
+	return put(gapKey, g.code)
+}
+
+// closed reports whether there was a gap, and is none now. A store loses no payout after that.
 func (g *gap) closed() bool {
 	if !g.opened.Load() {
 		return false
@@ -70,12 +90,12 @@ func (g *gap) closed() bool {
 // fill stores the lasting records of the next transitions.
 func (g *gap) fill(s statestore.Store, l *legacy) error {
 	g.mu.Lock()
-	filled, end := g.filled, g.end
+	filled, end, horizon := g.filled, g.end, g.horizon
 	g.mu.Unlock()
 	if l.to <= filled { // Prepare fills it too
 		return nil
 	}
-	if err := l.store(s, nil, putGap(l.to, end)); err != nil {
+	if err := l.store(s, nil, putGap(l.to, end, horizon)); err != nil {
 		return fmt.Errorf("write the state folder: %w", err)
 	}
 	g.mu.Lock()
@@ -118,7 +138,7 @@ func (w *Writer) skipTo(ctx context.Context, m *archive.Manifest, head uint64) e
 	if err != nil {
 		return onlyIfPassing(ctx, err)
 	}
-	return w.book.skip(m.Number, parts)
+	return w.book.skip(m.Number, slip.Time(m.Horizon), parts)
 }
 
 // stageArchive reads an archive's live records, and returns the calls that store them.
@@ -146,7 +166,7 @@ func (w *Writer) stageArchive(ctx context.Context, m *archive.Manifest, head uin
 }
 
 // skip stores an archive's live records, unless the register has learned anything meanwhile.
-func (b *book) skip(number uint64, parts []func() error) error {
+func (b *book) skip(number uint64, horizon slip.Time, parts []func() error) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	if b.register.Known() > 0 {
@@ -160,14 +180,14 @@ func (b *book) skip(number uint64, parts []func() error) error {
 			err = parts[i]()
 		}
 		if err == nil {
-			err = b.store.Apply([]statestore.Edit{putGap(0, number), putNumber(inheritedKey, number)})
+			err = b.store.Apply([]statestore.Edit{putGap(0, number, horizon), putNumber(inheritedKey, number)})
 		}
 		if err != nil {
 			return fmt.Errorf("write the state folder: %w", err)
 		}
 		b.gap.mu.Lock()
 		defer b.gap.mu.Unlock()
-		b.inherited, b.gap.end = number, number
+		b.inherited, b.gap.end, b.gap.horizon = number, number, horizon
 		b.gap.opened.Store(true)
 		return nil
 	})
@@ -180,10 +200,20 @@ func (w *Writer) fillGap(ctx context.Context, readers int, progress func(count u
 	return w.readSpans(ctx, reading{after: filled, to: end, readers: readers, onlyLasting: true, store: store, progress: progress})
 }
 
+// fillDesksGap is fillGap, but leaves a teller's as it is.
+func (w *Writer) fillDesksGap(ctx context.Context, readers int, progress func(count uint64)) error {
+	w.book.forgetting.turning.RLock()
+	defer w.book.forgetting.turning.RUnlock()
+	if w.book.gap.since() > 0 {
+		return nil
+	}
+	return w.fillGap(ctx, readers, progress)
+}
+
 // keepFillingGap outlasts any outage.
 func (w *Writer) keepFillingGap() {
 	for {
-		err := w.fillGap(w.life, fillReaders, func(uint64) {})
+		err := w.fillDesksGap(w.life, fillReaders, func(uint64) {})
 		if err == nil {
 			return
 		}

@@ -53,8 +53,11 @@ func (w *Writer) Prepare(ctx context.Context) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := w.forgetNowAndThen(ctx); err != nil {
+		return head, err
+	}
 	filled, end := w.book.gap.bounds()
-	return head, w.fillGap(ctx, auditReaders, w.countProgress(0, end-filled))
+	return head, w.fillDesksGap(ctx, auditReaders, w.countProgress(0, end-filled))
 }
 
 // ReadPolicy is Policy for a writer that has not claimed its chain. It fences nobody, and reads no more than a takeover would.

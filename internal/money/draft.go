@@ -151,7 +151,7 @@ func (d *Draft) get(key string) []byte {
 	}
 	value, err := d.register.Get(key)
 	d.err = cmp.Or(d.err, err)
-	if value == nil && d.facts.Unread && Lasting(key) {
+	if value == nil && d.facts.Unread && Lasting(key) && !d.facts.withinHorizon(key) {
 		return d.ask(Need{Question: Archived, Key: key}).Value
 	}
 	return value

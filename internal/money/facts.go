@@ -30,6 +30,8 @@ type Facts struct {
 	Recovered bool
 	// Unread says that the Register lacks some Lasting records, which are in an archive.
 	Unread bool
+	// Horizon, unless it is 0, says that the Register has the verdict on each Ref from that time on all the same.
+	Horizon slip.Time
 
 	// Full reports a mailbox that is known to have no room.
 	Full func(format.Address) bool
@@ -75,6 +77,8 @@ type Answer struct {
 	Treasury format.Hash // that of a Desk whose Heirs were asked for; zero for a lone key
 	Value    []byte
 }
+
+func (f *Facts) withinHorizon(key string) bool { return f.Horizon > 0 && IsVerdictFrom(key, f.Horizon) }
 
 func (f *Facts) isTeller() bool { return f.Account.IsTeller(f.Self) }
 

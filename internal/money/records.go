@@ -2,7 +2,9 @@ package money
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"strings"
 
 	"noterelay.example/noterelay/internal/format"
 	"noterelay.example/noterelay/internal/format/codec"
@@ -83,6 +85,16 @@ func fingerprintOf(from format.Address, o *slip.Order) (f fingerprint) {
 func verdictKey(w slip.Wallet, ref slip.Ref) string {
 	digest := sha256.Sum256(append(w[:], ref[:]...))
 	return VerdictTable + string(ref[:6]) + string(digest[:10])
+}
+
+// VerdictsFrom returns the least key of a verdict on a Ref of that time. Those of earlier Refs lie between VerdictTable and it.
+func VerdictsFrom(t slip.Time) string {
+	return VerdictTable + string(binary.BigEndian.AppendUint64(nil, uint64(t))[2:])
+}
+
+// IsVerdictFrom reports the key of a verdict on a Ref of that time or later.
+func IsVerdictFrom(key string, t slip.Time) bool {
+	return strings.HasPrefix(key, VerdictTable) && key >= VerdictsFrom(t)
 }
 
 func (v *pastVerdict) Code(c *codec.Coder) {

@@ -106,6 +106,7 @@ func (h *Host) Run(ctx context.Context) error {
 }
 
 func (h *Host) open(ctx context.Context) (*client.Writer, error) {
+	_ = h.Client.DropStaleState(ctx, h.Key, h.Options.State) // it only saves time
 	w, err := h.Client.OpenWriter(ctx, h.Key, h.Options)
 	if err != nil {
 		return nil, err
@@ -161,15 +162,12 @@ func repeat(ctx context.Context, every time.Duration, do func(context.Context)) 
 	return func() { cancel(); running.Wait() }
 }
 
-// look reports whether to take over. It reads the mailbox only while the head stands still, so a busy teller's standby opens no notes.
+// look reports whether to take over. It reads the mailbox only while the head stands still.
 func (h *Host) look(ctx context.Context, watch *standby.Watch) (due bool, lasting error) {
 	look := standby.Look{Began: time.Now()}
 	head, err := h.Client.Head(ctx, h.Key, h.Key.Address())
 	if err == nil && !watch.Moved(head.Number) {
-		for _, err = range h.Client.Inbox(ctx, h.Key) {
-			look.Waiting = true
-			break
-		}
+		look.Waiting, err = h.Client.HasMail(ctx, h.Key)
 	}
 	if ctx.Err() != nil {
 		return false, ctx.Err()

@@ -25,8 +25,9 @@ func ReadRecords(ctx context.Context, shelf Shelf, f File, first uint64) (Record
 	return readPart[Records](ctx, shelf, f, first)
 }
 
-// mergeRecords writes the records of a file again, with edits.
-func mergeRecords(ctx context.Context, shelf Shelf, old File, edits map[string][]byte) (File, error) {
+// mergeRecords writes the records of a file again, with the edits of a tail.
+func mergeRecords(ctx context.Context, shelf Shelf, old File, tail *Tail) (File, error) {
+	edits := tail.Records
 	out := recordWriter{fileWriter: newFile(ctx, shelf)}
 	edited := slices.Sorted(maps.Keys(edits))
 	for first := uint64(0); first < old.Pages && out.err == nil; first += PartPages {
@@ -36,7 +37,8 @@ func mergeRecords(ctx context.Context, shelf Shelf, old File, edits map[string][
 			for ; len(edited) > 0 && edited[0] < record.Key; edited = edited[1:] {
 				out.write(edited[0], edits[edited[0]])
 			}
-			if len(edited) == 0 || edited[0] != record.Key {
+			expired := tail.Expired[0] <= record.Key && record.Key < tail.Expired[1]
+			if !expired && (len(edited) == 0 || edited[0] != record.Key) {
 				out.write(record.Key, record.Value)
 			}
 		}

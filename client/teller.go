@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"noterelay.example/noterelay/client/internal/link"
+	"noterelay.example/noterelay/client/internal/statestore"
+	"noterelay.example/noterelay/internal/clientcore/standby"
+	"noterelay.example/noterelay/internal/format/wire"
+)
+
+// What a teller's writer does unlike a desk's. Wallets wait for it, a standby watches it, and all that it knows is in its chain.
+
+const (
+	// tellerPollEvery lets a busy teller's notes gather, since a transition costs the nodes as much as 20 of them. After a pause none waits.
+	tellerPollEvery = 10 * time.Millisecond
+	// beatAfter leaves a beat the time to commit.
+	beatAfter = standby.Beat * 3 / 4
+	// flushAfter is how far a teller's folder may lag behind its chain.
+	flushAfter = 100 * time.Millisecond
+
+	// Each answer to a key that was never credited leaves an account for good.
+	strangersPerSecond = 100
+	strangersBurst     = 2000
+)
+
+// tellerDuties is the loop's state of that.
+type tellerDuties struct {
+	strangers *rate.Limiter
+	holding   time.Time // since when it has had notes that are in no transition; or zero
+	flushDue  atomic.Bool
+}
+
+func (w *Writer) pollEvery() time.Duration {
+	if w.isTeller() {
+		return tellerPollEvery
+	}
+	return pollEvery
+}
+
+// strangers returns the pace of the answers to keys that were never credited. Like returns, they get only a part of the token's rate.
+func (w *Writer) strangers() *rate.Limiter {
+	t := &w.duties.teller
+	if t.strangers == nil {
+		share := max(int(w.client.pool.Rate()/returnShare), 1)
+		t.strangers = rate.NewLimiter(rate.Limit(min(share, strangersPerSecond)), min(share, strangersBurst))
+	}
+	return t.strangers
+}
+
+// untilBeat returns how long until a teller must show its standbys that it lives, although it can book none of its notes.
+func (w *Writer) untilBeat(now time.Time) time.Duration {
+	t := &w.duties.teller
+	if !w.isTeller() || len(w.core.Pipeline()) > 0 || w.core.Closing() || !w.intake.holdsAny() {
+		t.holding = time.Time{}
+		return never
+	}
+	if t.holding.Before(w.lastMade) || t.holding.IsZero() {
+		t.holding = now
+	}
+	return t.holding.Add(beatAfter).Sub(now)
+}
+
+// holdsAny reports whether any note that was fetched is not committed.
+func (in *intake) holdsAny() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	held := len(in.seen)
+	for _, s := range in.spent {
+		held -= len(s.ids)
+	}
+	return held > 0
+}
+
+// mustStore reports whether a transition must be on the disk before it is sent, and returns the edits that must be there with it.
+// A teller's need not, unless it makes a payment. The folder then needs all those before it too, to settle that after a crash.
+func (w *Writer) mustStore(p *pending) (must bool, earlier []statestore.Edit) {
+	if !w.isTeller() {
+		return true, nil
+	}
+	if p == nil || len(p.payments) == 0 {
+		return false, nil
+	}
+	for _, t := range w.core.Pipeline() {
+		earlier = append(earlier, putPending(pendingOf(t))...)
+	}
+	return true, earlier
+}
+
+// flushSoon follows each commit. A teller's folder is written beside its work, and has no events.
+func (w *Writer) flushSoon(number uint64) {
+	if !w.isTeller() {
+		return
+	}
+	w.book.keepsNoEvents.Store(true)
+	w.book.trimmed.Store(number)
+	if due := &w.duties.teller.flushDue; due.CompareAndSwap(false, true) {
+		time.AfterFunc(flushAfter, func() {
+			w.book.writing.Lock()
+			defer w.book.writing.Unlock()
+			if due.Store(false); w.Err() == nil {
+				_ = w.book.writeLocked(nil) // a store that fails stops the writer
+			}
+		})
+	}
+}
+
+// HasMail reports whether a note waits for key. It is far cheaper than Inbox.
+func (c *Client) HasMail(ctx context.Context, key Key) (bool, error) {
+	box := mailbox{pool: c.pool, key: key, operator: link.None}
+	for {
+		call := link.Call{Body: &wire.Fetch{Cursor: box.cursor, MaxBytes: 1}, Key: &key, Prefer: &box.operator}
+		page, operator, err := link.Do(ctx, c.pool, call, func(page *wire.Page) error { return box.check(page, 0) })
+		switch {
+		case err != nil:
+			return false, err
+		case len(page.Runs) > 0 || !page.More:
+			return len(page.Runs) > 0, nil
+		case box.getsNowhere(page):
+			return false, errStartsOver
+		}
+		box.operator, box.cursor = operator, page.Cursor
+	}
+}
