@@ -39,7 +39,7 @@ func TestOnlyAnUnclaimedPaymentIsRecalledAndOnlyOnce(t *testing.T) {
 				payer, atShop = tr.paidWallet(deposit), client.Arrived
 			}
 			first := tr.device(payer)
-			astray := first.NewID(usd(lost, 100))
+			astray := try.Value(first.ChooseID(t.Context(), usd(lost, 100)))
 			for id, to := range map[string]client.Key{astray: lost, "gift": friend, "lamp": tr.desks[1]} {
 				expect(t, result(first.Pay(t.Context(), id, usd(to, 100))), client.Saved)
 			}
