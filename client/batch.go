@@ -157,6 +157,7 @@ func (w *Writer) withNotes(id string, r Result) Settlement {
 	if err != nil {
 		return Settlement{Result: inDoubt(r.NoteID, err)}
 	}
+	r.Ref = refOf(w.client.net, w.refs(), id, 0)
 	return Settlement{r, notes}
 }
 

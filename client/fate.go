@@ -148,7 +148,8 @@ func (c *Client) Find(ctx context.Context, key Key, id string) (Sent, error) {
 		}
 		movements, err := c.paidUnder(ctx, key, id, header.Number)
 		if len(movements) == 1 {
-			sent.To, sent.Ref, sent.place.amount = movements[0].Party, c.RefOf(key, id, 0), movements[0].Amount
+			m := movements[0]
+			sent.To, sent.Ref, sent.place.asset, sent.place.amount = m.Party, c.RefOf(key, id, 0), m.Asset, m.Amount
 		}
 		return sent, err
 	case record == nil:
@@ -227,6 +228,7 @@ type place struct {
 	unlisted bool   // no transition lists it, as none of the first release's did
 	batch    bool   // further payments have the same id
 	amount   uint64 // if the chain tells it
+	asset    string // likewise
 	treasury Hash   // if it is an order, which has no place
 }
 

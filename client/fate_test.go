@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -16,10 +17,10 @@ func (w *world) fateElsewhere(key client.Key, id string) client.Fate {
 	return try.Value(w.outbox(w.client, key).Fate(w.t.Context(), id))
 }
 
-// The chain does not say which of a transition's outputs a payment was, if some have no id.
 func TestFateDoesNotCallAReturnedPaymentConsumed(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	desk, pleased, displeased := tr.desks[0], client.GenerateKey(), client.GenerateKey()
+	tr.list(desk, pleased, displeased) // so that it pays them straight
 	payments := map[string]client.Payment{"kept": usd(pleased, 1), "sent back": usd(displeased, 2), "kept too": usd(pleased, 3)}
 	for id, payment := range payments {
 		try.OK(t, tr.client.ReserveID(t.Context(), desk, id, payment))
@@ -38,7 +39,7 @@ func TestFateDoesNotCallAReturnedPaymentConsumed(t *testing.T) {
 	tr.receive(pleased, 3)
 	tr.receiveWith(displeased, turnsAllDown, 1)
 	tr.receive(desk, 1)
-	if fate := tr.fateElsewhere(desk, "sent back"); fate != client.Unknown && fate != client.Returned {
+	if fate := tr.fateElsewhere(desk, "sent back"); fate != client.Returned {
 		t.Errorf("the payment that came back is %v", fate)
 	}
 	if fate := tr.fateElsewhere(desk, "kept"); fate != client.Consumed {
@@ -76,6 +77,7 @@ func TestBothClientsFindADeclineThatTheOtherCollected(t *testing.T) {
 func TestFateDoesNotJudgeABatchByItsFirstPayment(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	desk, pleased, displeased := tr.desks[0], client.GenerateKey(), client.GenerateKey()
+	tr.list(desk, pleased, displeased)
 	try.Value(tr.outbox(tr.client, desk).Send(t.Context(), "a message", usd(pleased, 0))) // so the desk records each id
 	writer := tr.open(tr.client, desk, client.WriterOptions{})
 	try.Value(writer.PayAll(t.Context(), "first sent back", usd(displeased, 1), usd(pleased, 4)))
@@ -99,27 +101,28 @@ func TestFateDoesNotJudgeABatchByItsFirstPayment(t *testing.T) {
 func TestFateBelievesNoReturnThatDoesNotMatchThePayment(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
 	desk, payee := tr.desks[0], client.GenerateKey()
-	try.OK(t, tr.client.ReserveID(t.Context(), desk, "wages", usd(payee, 5)))
-	writer := tr.open(tr.client, desk, client.WriterOptions{})
-	paid := try.Value(writer.Pay(t.Context(), "wages", usd(payee, 5)))
-	try.OK(t, writer.Close())
-	tr.receive(payee, 1)
-	of := func(number uint64, index uint16) client.Route {
-		return client.Route{Returns: &client.Origin{Partition: desk.Address(), Number: number, Index: index, Note: paid.NoteID}}
+	tr.list(desk, payee)
+	try.Value(tr.device(desk).Pay(t.Context(), "wages", usd(payee, 5)))
+	paid := tr.receive(payee, 1)[0]
+	changed := func(change func(*slip.Return)) slip.Slip {
+		back := slipBack(paid)
+		change(back)
+		return back
 	}
 	for i, c := range []struct {
-		what   string
-		amount uint64
-		route  client.Route
-		want   client.Fate
+		what string
+		from client.Key
+		says slip.Slip
+		want client.Fate
 	}{
-		{"a direct note's notice", 5, of(0, 0), client.Consumed},
-		{"a part of the amount", 1, of(paid.Number, 0), client.Consumed},
-		{"another output", 5, of(paid.Number, 1), client.Consumed},
-		{"a transition with no tags", 5, of(1, 0), client.Consumed},
-		{"the true return", 5, of(paid.Number, 0), client.Returned},
+		{"a direct note's notice", payee, &slip.Declined{Note: paid.ID, Asset: "USD", Amount: 5, Why: slip.Why{Reason: slip.TurnedDown}}, client.Consumed},
+		{"a part of the amount", payee, changed(func(r *slip.Return) { r.Amount = 1 }), client.Consumed},
+		{"another payment", payee, changed(func(r *slip.Return) { r.Ref[0]++ }), client.Consumed},
+		{"another asset", payee, changed(func(r *slip.Return) { r.Asset = "EUR" }), client.Consumed},
+		{"a stranger's return", client.GenerateKey(), slipBack(paid), client.Consumed},
+		{"the true return", payee, slipBack(paid), client.Returned},
 	} {
-		tr.forge(payee, forgery{desk.Address(), c.amount, c.route})
+		tr.forgeSlips(c.from, desk, c.says)
 		tr.inbox(desk, i+1)
 		if fate := tr.fateElsewhere(desk, "wages"); fate != c.want {
 			t.Errorf("after %s it is %v, want %v", c.what, fate, c.want)
@@ -143,29 +146,19 @@ func TestAnotherFolderFindsThatADirectNoteWasRefused(t *testing.T) {
 	expect(t, try.Value(elsewhere.Find(ctx, id)).Result, client.Refused)
 }
 
-func TestFateBelievesNoReturnOfSpentMoney(t *testing.T) {
+func TestFateBelievesNoWalletThatReturnsWhatIsInItsAccount(t *testing.T) {
 	tr := newTreasury(newWorld(t), 1)
-	desk, payee := tr.desks[0], client.GenerateKey()
-	try.OK(t, tr.client.ReserveID(t.Context(), desk, "wages", usd(payee, 5)))
-	writer := tr.open(tr.client, desk, client.WriterOptions{})
-	try.Value(writer.Pay(t.Context(), "wages", usd(payee, 5)))
-	try.OK(t, writer.Close())
-	back := returnOf(tr.inbox(payee, 1)[0])
-	tr.receive(payee, 1)
-	expectFate := func(when string, waiting int, want client.Fate) {
-		tr.inbox(desk, waiting)
-		if fate := tr.fateElsewhere(desk, "wages"); fate != want {
-			t.Errorf("%s it is %v, want it %v", when, fate, want)
-		}
-	}
-	// A true return that waits for a carry-over looks the same, until the writer has decided.
-	tr.forge(payee, spendVia(desk, client.GenerateKey(), 1), back)
-	expectFate("while the spending waits too", 2, client.Unknown)
-	tr.receive(desk, 2)
-	expectFate("after the desk dropped the return", 0, client.Consumed)
-	tr.forge(payee, back)
-	expectFate("once the money is spent", 1, client.Unknown)
+	desk, wallet := tr.desks[0], client.GenerateKey()
+	paid := try.Value(tr.device(desk).Pay(t.Context(), "wages", usd(wallet, 5)))
+	tr.awaitUSD(wallet, 5)
+	tr.forgeSlips(wallet, desk, &slip.Return{
+		Treasury: tr.account.ID(tr.Network), By: desk.Address(), Why: slip.Why{Reason: slip.TurnedDown},
+		Payment: slip.Payment{Payer: desk.Address(), Payee: wallet.Address(), Ref: paid.Ref, Asset: "USD", Amount: 5},
+	})
+	tr.inbox(desk, 1)
+	tr.awaitFate(desk, "wages", client.Arrived)
 	tr.receive(desk, 1)
+	tr.awaitFate(desk, "wages", client.Arrived)
 	tr.expectBalance(desk, deposit-5)
 }
 
@@ -173,12 +166,13 @@ func TestFateBelievesNoReturnOfSpentMoney(t *testing.T) {
 func TestFateDoesNotBelieveAReturnThatALeaverWillNeverTake(t *testing.T) {
 	tr := newTreasury(newWorld(t), 2)
 	leaver, heir, payee := tr.desks[0], tr.desks[1], client.GenerateKey()
+	tr.list(leaver, payee)
 	try.OK(t, tr.client.ReserveID(t.Context(), leaver, "wages", usd(payee, 5)))
 	writer := tr.open(tr.client, leaver, client.WriterOptions{})
 	try.Value(writer.Pay(t.Context(), "wages", usd(payee, 5)))
 	try.OK(t, writer.Close())
 	try.OK(t, tr.handOver(leaver, heir))
-	tr.receive(heir, 3)
+	tr.receive(heir, 1)
 	tr.receiveWith(payee, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
 	tr.inbox(leaver, 1)
 	if fate := tr.fateElsewhere(leaver, "wages"); fate != client.Unknown {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/node"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -35,12 +36,10 @@ type firm struct {
 	recoveries   map[client.Address]client.RecoveryKey
 }
 
-// A purse is a wallet, with what its events have told.
+// A purse is a wallet, with the amounts that it has paid, by their ids.
 type purse struct {
-	key      client.Key
-	credited client.Amount // besides returns
-	legs     []client.Leg
-	inDevice map[string]int // the ids that TypeScript paid, and where their legs begin
+	key  client.Key
+	paid map[string]uint64
 }
 
 func newFederation(t *testing.T, seed int) *federation {
@@ -56,7 +55,7 @@ func newFederation(t *testing.T, seed int) *federation {
 		f.firms[i] = firm
 	}
 	for range 3 {
-		f.wallets = append(f.wallets, &purse{key: client.GenerateKey(), inDevice: map[string]int{}})
+		f.wallets = append(f.wallets, &purse{key: client.GenerateKey(), paid: map[string]uint64{}})
 	}
 	f.device = w.newDevice()
 	return f
@@ -78,34 +77,11 @@ func (f *federation) balance(key client.Key) client.Amount {
 	return try.Value(f.client.Balance(f.t.Context(), key)).Balances.Of("USD")
 }
 
-// note is a wallet's OnCommit.
-func (p *purse) note(e *client.Event) {
-	for _, n := range e.Received {
-		if n.Discarded == "" && n.Returns == nil {
-			p.credited = p.credited.Add64(n.Amount)
-		}
-	}
-	for _, paid := range e.Paid { // one at a time
-		p.addLegs(paid, e.Number)
-	}
-}
-
-func (p *purse) addLegs(paid client.Outgoing, number uint64) {
-	if len(paid.Parts) == 0 {
-		paid.Parts = []client.Part{{Via: paid.To, Amount: paid.Amount, NoteID: paid.NoteID}}
-	}
-	for index, part := range paid.Parts {
-		p.legs = append(p.legs, client.Leg{Part: part, To: paid.To, Number: number, Index: uint16(index), Saved: true})
-	}
-}
-
 func (f *federation) collect(p *purse) {
 	if f.random.IntN(2) == 0 {
-		f.receiveWith(p.key, client.WriterOptions{OnCommit: p.note}, 0)
-		return
-	}
-	for _, amount := range f.device.call("collect", p.key, "", client.Payment{}).Credited {
-		p.credited = p.credited.Add64(amount)
+		f.receive(p.key, 0)
+	} else {
+		f.device.call("collect", p.key, "", client.Payment{})
 	}
 }
 
@@ -137,19 +113,26 @@ func (f *federation) shop(p *purse, to client.Key, amount uint64) {
 		return
 	}
 	f.ids++
+	if len(f.clogged) > 0 { // or its verdict might find no room
+		f.collect(p)
+	}
 	var theirs deviceAnswer
 	if inDevice {
-		theirs, p.inDevice[id] = f.device.call("pay", p.key, id, payment), len(p.legs)
-		p.addLegs(client.Outgoing{Payment: payment, NoteID: theirs.NoteID, Parts: theirs.Parts}, theirs.Number)
+		theirs = f.device.ask("pay", p.key, id, payment)
 	}
-	writer := f.open(f.client, p.key, client.WriterOptions{OnCommit: p.note})
-	ours := try.Value(writer.Pay(f.t.Context(), id, payment))
+	writer := f.open(f.client, p.key, client.WriterOptions{})
+	ours, err := writer.Pay(f.t.Context(), id, payment)
 	try.OK(f.t, writer.Close())
 	if !inDevice {
-		theirs = f.device.call("pay", p.key, id, payment)
+		theirs = f.device.ask("pay", p.key, id, payment)
 	}
-	if ours.NoteID != theirs.NoteID {
-		f.t.Fatalf("the two clients made two notes of %q", id)
+	switch {
+	case ours.Outcome.String() != theirs.Outcome || err == nil && ours.NoteID != theirs.NoteID:
+		f.t.Fatalf("the two clients differ on %q: %+v and %+v", id, ours, theirs)
+	case err == nil:
+		p.paid[id] = payment.Amount
+	case !errors.Is(err, slip.PayeeLeft):
+		f.t.Fatal(err)
 	}
 }
 
@@ -259,7 +242,7 @@ func (f *federation) settle() (inWallets client.Amount) {
 			f.collect(wallet)
 			inWallets = inWallets.Add(f.balance(wallet.key))
 		}
-		total := inDesks.Add(inWallets)
+		total := inDesks.Add(inWallets).Add(f.atTellers(f.firms[1])) // of which the wallets know nothing
 		if total.Cmp(f.deposits) > 0 {
 			f.t.Fatalf("the balances add up to %v, and the banks put in %v", total, f.deposits)
 		}
@@ -268,25 +251,35 @@ func (f *federation) settle() (inWallets client.Amount) {
 	return inWallets
 }
 
+func (f *federation) atTellers(fi *firm) (sum client.Amount) {
+	for _, teller := range fi.tellers {
+		sum = sum.Add(f.balance(teller))
+	}
+	return sum
+}
+
 // expectTrueFates holds a wallet's balance to what it was paid, less the payments that are not said to have come back.
 // Both clients must say the same.
 func (f *federation) expectTrueFates(p *purse) {
-	try.OK(f.t, f.client.Trace(f.t.Context(), p.key, 0, p.legs))
-	for id, first := range p.inDevice {
-		for i, fate := range f.device.call("fate", p.key, id, client.Payment{}).Fates {
-			if want := p.legs[first+i].Fate; fate != want {
-				f.t.Errorf("TypeScript calls a part of %q %s, and Go %s", id, fate, want)
+	accounted, credited := f.balance(p.key), client.Amount{}
+	for id, amount := range p.paid {
+		fate := f.fateElsewhere(p.key, id)
+		if theirs := f.device.call("fate", p.key, id, client.Payment{}).Fates[0]; theirs != fate {
+			f.t.Errorf("TypeScript calls %q %s, and Go %s", id, theirs, fate)
+		}
+		if fate != client.Returned {
+			accounted = accounted.Add64(amount)
+		}
+	}
+	for _, posting := range try.All(f.client.Postings(f.t.Context(), p.key, 0, 0)) {
+		for _, m := range posting.Movements {
+			if m.Kind == client.MovementReceived {
+				credited = credited.Add64(m.Amount)
 			}
 		}
 	}
-	accounted := f.balance(p.key)
-	for _, leg := range p.legs {
-		if leg.Fate != client.Returned {
-			accounted = accounted.Add64(leg.Amount)
-		}
-	}
-	if accounted != p.credited {
-		f.t.Errorf("a wallet was paid %v, and its balance and the fates of its payments account for %v", p.credited, accounted)
+	if accounted != credited {
+		f.t.Errorf("a wallet was paid %v, and its balance and the fates of its payments account for %v", credited, accounted)
 	}
 }
 
@@ -300,13 +293,8 @@ func TestTwoTreasuriesKeepTheirBooksWhileTheirDesksChange(t *testing.T) {
 				}
 				f.act()
 			}
-			inWallets, owed := f.settle(), client.Amount{}
-			for _, desk := range f.firms[0].desks {
-				head := try.Value(f.client.Head(t.Context(), desk, desk.Address()))
-				owed = owed.Add(try.Value(f.client.Owed(t.Context(), desk, head.Number)).Of("USD"))
-			}
-			if owed != inWallets {
-				t.Errorf("the desks owe %v, and the wallets hold %v", owed, inWallets)
+			if inWallets, kept := f.settle(), f.atTellers(f.firms[0]); kept != inWallets {
+				t.Errorf("the tellers keep %v, and the wallets hold %v", kept, inWallets)
 			}
 			for _, wallet := range f.wallets {
 				f.expectTrueFates(wallet)

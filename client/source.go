@@ -17,7 +17,7 @@ import (
 
 // NewID draws an idempotency key under which this key can pay p, and nothing else. A wallet's Pay then reads no chain, and writes none.
 // It asks nobody, and picks the account or the key's own balance by what this state last saw. With nothing saved, that is
-// the first trusted treasury. So a key that has money elsewhere too should Collect first.
+// the first trusted treasury. So use ChooseID for a key that may be a desk's, or may have money elsewhere.
 func (w *Writer) NewID(p Payment) string {
 	if !w.mayOrder() {
 		return NewPayID()

@@ -13,6 +13,7 @@ import (
 type Leg struct {
 	Part   // Via is the recipient, or a teller on the way
 	To     Address
+	Asset  string // if it is known
 	Ref    Ref    // zero for a direct note, and for a payment of an earlier release
 	Number uint64 // of the transition that paid it; 0 for a direct note, or if that is not known
 	Index  uint16 // among that transition's outputs
@@ -28,7 +29,7 @@ type Leg struct {
 // Leg returns the one leg of a note that goes straight to its recipient.
 func (s Sent) Leg() Leg {
 	return Leg{
-		Part: Part{Via: s.To, NoteID: s.NoteID, Amount: s.place.amount}, To: s.To, Ref: s.Ref, treasury: s.place.treasury, Saved: s.Outcome == Saved,
+		Part: Part{Via: s.To, NoteID: s.NoteID, Amount: s.place.amount}, To: s.To, Asset: s.place.asset, Ref: s.Ref, treasury: s.place.treasury, Saved: s.Outcome == Saved,
 		Number: s.place.number, Index: s.place.index, later: s.place.later, unlisted: s.place.unlisted,
 	}
 }
@@ -120,7 +121,7 @@ func (c *Client) findWaitingReturns(ctx context.Context, key Key, legs []*Leg) e
 
 // mayReturn reports whether a return is of the whole leg, and from the key that got it or a colleague of that, such as its heir.
 func (c *Client) mayReturn(ctx context.Context, note *Incoming, leg *Leg) (bool, error) {
-	if whole := note.Payee == leg.To && note.Amount == leg.Amount; !whole || note.From == leg.Via {
+	if whole := note.Payee == leg.To && note.For == nil && note.Asset == leg.Asset && note.Amount == leg.Amount; !whole || note.From == leg.Via {
 		return whole, nil
 	}
 	payee, err := c.standing(ctx, leg.Via, true)

@@ -33,6 +33,7 @@ func codeLegs(legs *[]Leg) fields {
 		})
 		for i := 0; i < len(*legs) && (c.More() || !c.Decoding()); i++ { // an earlier release stored none
 			(*legs)[i].Ref.Code(c)
+			c.Text(&(*legs)[i].Asset, MaxAsset)
 		}
 	}
 }
@@ -46,7 +47,7 @@ func (e *Event) legs() map[string][]Leg {
 			paid.Parts = []Part{{Via: cmp.Or(paid.Via, paid.To), Amount: paid.Amount, NoteID: paid.NoteID}}
 		}
 		for _, part := range paid.Parts {
-			legs[paid.ID] = append(legs[paid.ID], Leg{Part: part, To: paid.To, Ref: paid.Ref, Number: e.Number, Index: index, Saved: true})
+			legs[paid.ID] = append(legs[paid.ID], Leg{Part: part, To: paid.To, Asset: paid.Asset, Ref: paid.Ref, Number: e.Number, Index: index, Saved: true})
 			index++
 		}
 	}

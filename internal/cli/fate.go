@@ -223,7 +223,7 @@ func (f *foundNote) addLegs(event *deskd.Event, id string) {
 		}
 		for _, part := range paid.Parts {
 			if paid.ID == id {
-				f.legs = append(f.legs, client.Leg{Part: part, To: paid.To, Ref: paid.Ref, Number: event.Number, Index: index, Saved: true})
+				f.legs = append(f.legs, client.Leg{Part: part, To: paid.To, Asset: paid.Asset, Ref: paid.Ref, Number: event.Number, Index: index, Saved: true})
 			}
 			index++
 		}
