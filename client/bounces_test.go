@@ -51,6 +51,12 @@ func twoTreasuries(t *testing.T) (ours, theirs *treasury) {
 	return newTreasury(w, 3), theirs
 }
 
+func twoBareTreasuries(t *testing.T) (ours, theirs *treasury) {
+	w := newWorld(t)
+	theirs = newBareTreasury(w, 3)
+	return newBareTreasury(w, 3), theirs
+}
+
 // succeed has a desk hand over and leave.
 func (tr *treasury) succeed(leaver, heir client.Key) {
 	tr.t.Helper()
@@ -80,15 +86,20 @@ func (tr *treasury) expectNoDebts(desk client.Key) {
 }
 
 func TestAnHeirGetsWhatBouncesBetweenTwoTreasuriesClosedDesks(t *testing.T) {
-	for name, payout := range map[string]bool{"a payment": false, "a payout": true} {
+	for name, payout := range map[string]bool{"an earlier payment": false, "a payout": true} {
 		t.Run(name, func(t *testing.T) {
-			ours, theirs := twoTreasuries(t)
+			ours, theirs := twoBareTreasuries(t)
 			payer, heir, last, payee := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
 			if payout {
 				ours.receiveWith(payer, client.WriterOptions{Credit: &client.Policy{Senders: []client.Address{payee.Address()}}}, 0)
 			}
 			try.OK(t, theirs.handOver(payee, theirs.desks[1])) // so it consumes no more
-			id := ours.pay(payer, usd(payee, 100))
+			var id client.NoteID
+			if payout {
+				id = ours.pay(payer, usd(payee, 100))
+			} else {
+				id = ours.payOwed(payer, payee, 100, client.Route{}).route.Returns.Note
+			}
 			ours.succeed(payer, heir)
 			ours.succeed(heir, last)
 			ours.expectBalance(last, 3*deposit-100)
@@ -104,23 +115,16 @@ func TestAnHeirGetsWhatBouncesBetweenTwoTreasuriesClosedDesks(t *testing.T) {
 }
 
 func TestAWalletGetsBackWhatAClosedDeskPassedToAnother(t *testing.T) {
-	ours, theirs := twoTreasuries(t)
+	ours, theirs := twoBareTreasuries(t)
 	desk, heir, payee, wallet := ours.desks[0], ours.desks[1], theirs.desks[0], client.GenerateKey()
-	ours.pay(desk, usd(wallet, 50))
-	ours.receive(wallet, 1)
-	ours.pay(wallet, usd(payee, 30))
-	ours.receive(desk, 1)
+	ours.payOwed(desk, payee, 30, client.Route{For: &client.Origin{Partition: wallet.Address(), Number: 1}})
 	ours.succeed(desk, heir)
 	theirs.abandon(payee)
 
 	ours.receive(heir, 1)
-	ours.receive(wallet, 1)
-	ours.expectBalance(wallet, 50)
-	ours.pay(wallet, usd(heir, 50))
-	ours.eventually("the heir has all the money", func() bool {
-		ours.receive(heir, 0)
-		return try.Value(ours.client.Balance(t.Context(), heir)).Balances.Of("USD").Equals64(2 * deposit)
-	})
+	ours.expectAccount(wallet, 30, heir)
+	ours.pay(wallet, usd(heir, 30))
+	ours.settleUntil(2*deposit, heir)
 	ours.expectNoDebts(heir)
 }
 
@@ -130,7 +134,6 @@ func TestAnotherTreasurysDeskSendsWhatItTurnsDownToTheHeir(t *testing.T) {
 	ours.pay(payer, usd(wallet, 50))
 	ours.receive(wallet, 1)
 	ours.pay(wallet, usd(payee, 30))
-	ours.receive(payer, 1)
 	ours.pay(payer, usd(payee, 100))
 	ours.succeed(payer, heir)
 	ours.succeed(heir, last)
@@ -148,9 +151,9 @@ func TestAnotherTreasurysDeskSendsWhatItTurnsDownToTheHeir(t *testing.T) {
 }
 
 func TestAnHeirCreditsNoReturnBeyondItsDebt(t *testing.T) {
-	tr, creditor := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr, creditor := newBareTreasury(newWorld(t), 2), client.GenerateKey()
 	leaver, heir := tr.desks[0], tr.desks[1]
-	tr.pay(leaver, usd(creditor, 10))
+	tr.payOwed(leaver, creditor, 10, client.Route{})
 	tr.succeed(leaver, heir)
 	inherited := &client.Origin{Partition: leaver.Address(), Number: 2}
 	tr.forge(creditor,

@@ -50,12 +50,14 @@ func TestABalanceThatIsCarriedOverIsGoodAnywhereAndOnce(t *testing.T) {
 	if r := carry(301); !errors.Is(r.Err, client.ErrKeyReused) {
 		t.Errorf("another amount gave %v", r.Err)
 	}
-	message := client.Payment{To: wallet.Address(), Asset: "EUR", Memo: tr.receive(wallet, 1)[0].Memo}
+	message := client.Payment{To: wallet.Address(), Asset: "EUR", Memo: tr.inbox(wallet, 1)[0].Memo}
 	expect(t, result(tr.open(tr.client, desk, client.WriterOptions{}).Pay(t.Context(), "nrcarry1.x", message)), client.Refused, client.ErrInvalid)
+	tr.expectAccount(wallet, 300)
+	tr.expectBalance(wallet, 300)
+	tr.receive(wallet, 0)
 	tr.expectBalance(wallet, 300)
 
 	tr.pay(wallet, usd(shop, 300))
-	tr.receive(desk, 1)
 	tr.receive(shop, 1)
 	tr.forge(wallet, spendVia(desk, desk, 1))
 	tr.receive(desk, 1)
@@ -63,23 +65,27 @@ func TestABalanceThatIsCarriedOverIsGoodAnywhereAndOnce(t *testing.T) {
 	tr.expectBalance(desk, deposit)
 }
 
-// The first desk's message includes a payment that the wallet has counted already, as when that waited through the upgrade.
-func TestADebtThatIsCountedTwiceHidesNoOtherDesksDebt(t *testing.T) {
-	tr := newTreasury(newWorld(t), 3)
-	first, second, shop, wallet := tr.desks[0], tr.desks[1], tr.desks[2], tr.funded(300)
-	for i, desk := range []client.Key{first, second} {
-		results := make(chan client.Result, 1)
-		debt := client.Debt{Wallet: wallet.Address(), Asset: "USD", Amount: []uint64{300, 100}[i]}
-		tr.open(tr.client, desk, client.WriterOptions{}).CarryOver(debt, func(r client.Result) { results <- r })
-		expect(t, <-results, client.Saved)
-		tr.receive(wallet, 1)
+// The first desk's sum includes a payment that the wallet had not collected.
+func TestEachDesksCarryOverReachesTheAccount(t *testing.T) {
+	tr := newBareTreasury(newWorld(t), 2)
+	wallet := tr.funded(300)
+	tr.carry(tr.desks[0], wallet, 300)
+	tr.addTellers()
+	tr.carry(tr.desks[1], wallet, 100)
+	tr.expectAccount(wallet, 400, tr.desks[0], wallet)
+	tr.awaitHolding(wallet, 400, 0)
+}
+
+func TestABankIsCarriedOnlyWhatItHasNotCollected(t *testing.T) {
+	desk, bank := client.Address{1}, client.Address{4}
+	dollars := func(amount uint64) []client.Debt { return []client.Debt{{Wallet: bank, Asset: "USD", Amount: amount}} }
+	account := &client.Account{Partitions: []client.Address{desk}, Banks: []client.Address{bank}}
+	for _, deposits := range []uint64{10, 5000} {
+		tally := &client.Tally{Desk: desk, Paid: dollars(490), Credited: dollars(deposits), Unspendable: dollars(90)}
+		if got := try.Value(client.Unspent(account, desk, tally)); !slices.Equal(got, dollars(90)) {
+			t.Errorf("after deposits of %d the desk owes %v", deposits, got)
+		}
 	}
-	tr.pay(wallet, usd(second, 100)) // it goes to that desk only if the wallet knows of its debt
-	if note := tr.receive(second, 1)[0]; note.Discarded != "" {
-		t.Errorf("the second desk's debt was not used: %s", note.Discarded)
-	}
-	tr.expectBalance(second, deposit+100)
-	tr.expectBalance(shop, deposit)
 }
 
 func TestWhatAWalletPaidInBeforeItWasPaidIsNotDeducted(t *testing.T) {
@@ -102,24 +108,6 @@ func TestWhatAWalletPaidInBeforeItWasPaidIsNotDeducted(t *testing.T) {
 			t.Errorf("%s: the desk owes %v, want %v", name, got, c.want)
 		}
 	}
-}
-
-// payUntagged pays as the first release did, which left no tag and no debt.
-func (tr *treasury) payUntagged(from client.Key, options client.WriterOptions, p client.Payment) {
-	writer := tr.open(tr.client, from, options)
-	paid := expect(tr.t, result(writer.Pay(tr.t.Context(), "", p)), client.Saved)
-	try.OK(tr.t, writer.ForgetTags(paid.Number), writer.ForgetDebt(p), writer.Close())
-}
-
-func TestAnyFolderOfAWalletTakesADesksWordForAPaymentOfTheFirstRelease(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
-	desk, wallet, other := tr.desks[0], tr.funded(70), client.WriterOptions{State: t.TempDir()}
-	paid := expect(t, result(tr.open(tr.client, wallet, client.WriterOptions{}).Pay(t.Context(), "", usd(desk, 70))), client.Saved)
-	writer := tr.open(tr.client, wallet, other)
-	try.OK(t, writer.Claim(t.Context()), writer.ForgetTags(paid.Number), writer.Close())
-	tr.receive(desk, 1)
-	tr.receiveWith(wallet, other, 1)
-	tr.expectBalance(wallet, 70)
 }
 
 // payAsFirstRelease puts a payment of 100 in the chain, with no register, that no folder shows.

@@ -39,7 +39,7 @@ func (w *Writer) confirmed() bool {
 func (w host) MayPresume() bool {
 	o, head := &w.options, w.tip()
 	desk := o.Account != nil || o.Recovery != Address{} || o.KeepUnhandled || head.Account != Hash{}
-	return !desk && o.ChoosePolicy == nil && w.book.register.Known() == head.Number && !w.mustSurvey(false)
+	return !desk && o.ChoosePolicy == nil && w.book.register.Known() == head.Number
 }
 
 // Peek implements writer.Host.

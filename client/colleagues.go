@@ -47,6 +47,7 @@ func (w *Writer) glanceAtAccount(known *Account) {
 func (w *Writer) followAccount() {
 	for closed := 0; pause.For(w.life, rosterEvery); closed = w.closeLeavers(closed) {
 		_, _ = w.refreshAccount(w.life, w.account.Load()) // an outage is for the writes to report
+		w.emptyOwnAccount(w.life)
 	}
 }
 

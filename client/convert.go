@@ -28,6 +28,8 @@ type conversion struct {
 
 	moves
 
+	paidAsWallet atomic.Bool // this desk may have money in an account at a teller
+
 	// shown has the outputs of the folder's events of earlier releases, once a note has needed them. Any goroutine may use it.
 	shown atomic.Pointer[map[Ref]shownOutput]
 }
@@ -38,17 +40,14 @@ type shownOutput struct {
 }
 
 // mustSurvey reports a desk's chain that may need converting.
-func (w *Writer) mustSurvey(desk bool) bool {
-	if !desk {
-		return false
-	}
+func (w *Writer) mustSurvey() bool {
 	version, _ := w.book.register.Get(upgrade.VersionKey) // a folder that fails stops the writer
 	return version == nil && !w.options.Opaque
 }
 
 // planConversion runs outside the loop, once a claim has read the register up to the chain's head.
 func (w *Writer) planConversion(account *Account, head uint64) error {
-	if account == nil || !w.mustSurvey(true) {
+	if account == nil || !w.mustSurvey() {
 		return nil
 	}
 	plan, err := w.survey(w.life, account, head)
@@ -255,7 +254,7 @@ func (c *conversion) withRemovals(recorded *Policy) *Policy {
 
 // checkConverted returns ErrStranded if only a conversion would show what a desk must leave to an heir. It is best made with the desk's own folder.
 func (w *Writer) checkConverted(ctx context.Context) error {
-	if !w.mustSurvey(true) {
+	if !w.mustSurvey() {
 		return nil
 	}
 	account, err := w.client.AccountOf(ctx, w.key)
@@ -277,10 +276,12 @@ const (
 
 // book applies the rules to one note.
 func (d *draft) book(note *money.Note) money.Verdict {
-	if d.teller || !upgrade.Concerns(note) {
-		return d.Book(note)
+	if !d.teller && upgrade.Concerns(note) {
+		return d.earlier.Book(d.Draft, d.facts, note)
 	}
-	return d.earlier.Book(d.Draft, d.facts, note)
+	verdict := d.Book(note)
+	d.paidAsWallet = d.paidAsWallet || !d.teller && d.earlier.NoteAccount(d, note, verdict)
+	return verdict
 }
 
 // earlierChain returns this one, of an account, as the package upgrade sees it.
@@ -292,13 +293,13 @@ func (w *Writer) earlierChain(account Hash) upgrade.Chain {
 }
 
 // openEarlier opens the bounce of an earlier release's output, and reads the folder if only that may prove a note. It runs outside the loop.
-func (w *Writer) openEarlier(_ context.Context, _ *Note, note *money.Note) (waits bool, err error) {
+func (w *Writer) openEarlier(note *money.Note) (err error) {
 	account := w.account.Load()
 	if note.Bounce == nil || note.Bounce.Earlier == nil {
 		if account == nil && upgrade.Concerns(note) {
 			err = w.readShownOutputs()
 		}
-		return false, err
+		return err
 	}
 	chain := w.earlierChain(note.Bounce.Paid.Account) // the rules see whether that is this key's
 	chain.OpenBounce(w.readRecord, note)
@@ -306,7 +307,7 @@ func (w *Writer) openEarlier(_ context.Context, _ *Note, note *money.Note) (wait
 		err = w.readShownOutputs()
 		chain.OpenBounce(w.readRecord, note)
 	}
-	return false, err
+	return err
 }
 
 // readShownOutputs fills in conversion.shown, once. A desk needs only the outputs that have no salt.

@@ -5,14 +5,12 @@ import (
 	"testing"
 
 	"noterelay.example/noterelay/client"
-	"noterelay.example/noterelay/internal/format"
-	"noterelay.example/noterelay/internal/format/seal"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
 // withListedKey returns a treasury of three desks that also lists a key which never joins.
 func withListedKey(t *testing.T) (tr *treasury, key client.Key) {
-	tr, key = newTreasury(newWorld(t), 3), client.GenerateKey()
+	tr, key = newBareTreasury(newWorld(t), 3), client.GenerateKey()
 	tr.add(key)
 	tr.list(tr.desks[0])
 	return tr, key
@@ -43,7 +41,7 @@ func TestAnUnowedPaymentThatComesBackToALaterHeirCostsNoNewerMoney(t *testing.T)
 	try.OK(t, tr.handOver(desk, heir), tr.handOver(desk, heir))
 	tr.succeed(desk, heir)
 	tr.succeed(heir, last)
-	tr.pay(last, usd(key, 70))
+	tr.payOwed(last, key, 70, client.Route{})
 
 	tr.returnTo(last, client.GenerateKey(), back)
 	tr.expectBooks(last, 3*deposit-130, 70, 60)
@@ -95,7 +93,7 @@ func TestAnHeirGivesAWalletItsUnowedPaymentBack(t *testing.T) {
 		tr.expectOwed(heir, 60)
 	}
 	tr.expectBalance(heir, 2*deposit-60)
-	tr.settleUntil(60, wallet)
+	tr.expectAccount(wallet, 60, heir)
 }
 
 // No folder shows the first payment, which left no debt.
@@ -103,7 +101,7 @@ func TestAnHeirLosesNoReturnWhenAnUnrecordedOneDrawsOnItsDebt(t *testing.T) {
 	tr, key := withListedKey(t)
 	desk, heir := tr.desks[0], tr.desks[1]
 	older := tr.payAsEarlier(tagged, "", desk, key, 60, client.Route{})
-	tr.pay(desk, usd(key, 80))
+	tr.payOwed(desk, key, 80, client.Route{})
 	newer := tr.returnOfThe(80, key, 2)
 	tr.succeed(desk, heir)
 	tr.returnTo(heir, key, older, newer)
@@ -127,11 +125,11 @@ func TestAnUnowedPaymentComesBackThroughItsPayeesHeir(t *testing.T) {
 	desk, heir, key, branch := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
 	ours.add(key)
 	ours.list(desk)
-	ours.payAndConvert(desk, key, 60, client.Route{})
-	try.OK(t, ours.handOver(desk, heir))
+	back := ours.payAndConvert(desk, key, 60, client.Route{})
 	theirs.receive(key, 1)
 	theirs.succeed(key, branch)
-	ours.windUp(desk, heir)
+	ours.succeed(desk, heir)
+	theirs.standIn(branch, key, heir, back)
 	ours.settleUntil(2*deposit, branch, heir)
 	ours.expectBooks(heir, 2*deposit, 0, 0)
 }
@@ -144,9 +142,9 @@ func TestAListedKeysOlderMoneyLosesNoReturnOfANewerPayment(t *testing.T) {
 			desk, all := tr.desks[0], uint64(deposit)
 			tr.payAndConvert(desk, key, 10, client.Route{})
 			tr.receive(key, 1)
-			tr.pay(desk, usd(key, 80))
+			tr.payOwed(desk, key, 80, client.Route{})
 			back := tr.returnOfThe(80, key, 1)
-			tr.pay(key, usd(desk, 10))
+			tr.forge(key, spendVia(desk, desk, 10))
 			tr.receive(desk, 1)
 			if judge == "its heir" {
 				tr.succeed(desk, tr.desks[1])
@@ -164,7 +162,7 @@ func TestAListedKeysOlderMoneyLosesNoReturnOfANewerPayment(t *testing.T) {
 
 // However often a desk hands over, its heir can take back each earlier payout once.
 func TestHandOversTellTheHeirOfEachPayoutOnce(t *testing.T) {
-	tr, bank := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr, bank := newBareTreasury(newWorld(t), 2), client.GenerateKey()
 	desk, heir := tr.desks[0], tr.desks[1]
 	tr.list(desk, bank)
 	back := tr.payAndConvert(desk, bank, 100, client.Route{Payout: true})
@@ -191,10 +189,9 @@ func TestAnUnrecordedPayoutThatItsBanksHeirSendsOnGoesToSuspense(t *testing.T) {
 		ours.receive(branch, 0)
 		return len(ours.inbox(heir, 0)) > 0
 	})
-	claim := seal.Content{Asset: "USD", Amount: 100, Memo: []byte("in place of desk " + bank.Address().String() + ": no"), Route: back.route}
-	ours.extend(stranger, format.Public{}, seal.OutputKey{}, heir.Address(), claim)
+	ours.standIn(stranger, bank, heir, back)
 	ours.inbox(heir, 2)
-	ours.eventually("both are consumed", func() bool { // the return waits while a bounce may still come
+	ours.eventually("both are consumed", func() bool {
 		ours.receive(heir, 0)
 		return len(ours.inbox(heir, 0)) == 0
 	})

@@ -6,6 +6,7 @@ import (
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/internal/format"
+	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
@@ -23,7 +24,7 @@ func (w *world) carryFor(heir, desk, wallet client.Key, amount uint64) {
 }
 
 func TestADebtThatWasCarriedOverIsNotSuspendedOnceItsKeyIsListed(t *testing.T) {
-	tr, key, folder := newTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
+	tr, key, folder := newBareTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
 	desk := tr.desks[0]
 	tr.payAsEarlier(untagged, folder, desk, key, 100, client.Route{})
 	tr.carry(desk, key, 100)
@@ -37,16 +38,12 @@ func TestADebtThatWasCarriedOverIsNotSuspendedOnceItsKeyIsListed(t *testing.T) {
 func TestACarryOverLeavesWalletsRefundsInSuspense(t *testing.T) {
 	for _, judge := range []string{"the desk", "its heir"} {
 		t.Run(judge, func(t *testing.T) {
-			tr, merchant, folder := newTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
+			tr, merchant, folder := newBareTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
 			desk, held, named := tr.desks[0], uint64(deposit-60), 6
 			older := tr.payAsEarlier(untagged, folder, desk, merchant, 100, client.Route{})
 			tr.convert(desk, folder)
 			for range 6 {
-				customer := client.GenerateKey()
-				tr.pay(desk, usd(customer, 10))
-				tr.receive(customer, 1)
-				tr.pay(customer, usd(merchant, 10))
-				tr.receive(desk, 1)
+				tr.payOwed(desk, merchant, 10, client.Route{For: &client.Origin{Partition: client.GenerateKey().Address(), Number: 1}})
 			}
 			if judge == "its heir" {
 				tr.succeed(desk, tr.desks[1])
@@ -68,7 +65,7 @@ func TestACarryOverLeavesWalletsRefundsInSuspense(t *testing.T) {
 }
 
 func TestAReturnThatAnEarlierReleaseDroppedGoesToSuspenseOnce(t *testing.T) {
-	tr, wallet, folder := newTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
+	tr, wallet, folder := newBareTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
 	desk, colleague := tr.desks[0], tr.desks[1]
 	note := func(from client.Key, f forgery) client.Incoming {
 		return client.Incoming{From: from.Address(), Asset: "USD", Amount: f.amount, Route: f.route}
@@ -89,7 +86,7 @@ func TestAReturnThatAnEarlierReleaseDroppedGoesToSuspenseOnce(t *testing.T) {
 }
 
 func TestAReturnThatNoFolderShowsOffsetsOnlyItsOwnDesksCarryOver(t *testing.T) {
-	tr, wallet := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr, wallet := newBareTreasury(newWorld(t), 2), client.GenerateKey()
 	desk, heir := tr.desks[0], tr.desks[1]
 	tr.returnTo(desk, wallet, tr.payAsEarlier(untagged, "", desk, wallet, 100, client.Route{}))
 	tr.succeed(desk, heir)
@@ -100,9 +97,9 @@ func TestAReturnThatNoFolderShowsOffsetsOnlyItsOwnDesksCarryOver(t *testing.T) {
 }
 
 func TestAnHeirKeepsAReturnWhoseDebtItsLeaversMoneyUsedUp(t *testing.T) {
-	tr, wallet := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr, wallet := newBareTreasury(newWorld(t), 2), client.GenerateKey()
 	desk, heir := tr.desks[0], tr.desks[1]
-	tr.pay(heir, usd(wallet, 80))
+	tr.payOwed(heir, wallet, 80, client.Route{})
 	newer := returnOf(tr.inbox(wallet, 1)[0])
 	older := tr.payAsEarlier(untagged, "", desk, wallet, 10, client.Route{})
 	tr.succeed(desk, heir)
@@ -112,7 +109,7 @@ func TestAnHeirKeepsAReturnWhoseDebtItsLeaversMoneyUsedUp(t *testing.T) {
 }
 
 func TestAnHeirOfAnUnconvertedDeskAsksWhatThatPaidAListedKey(t *testing.T) {
-	tr, key := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr, key := newBareTreasury(newWorld(t), 2), client.GenerateKey()
 	desk, heir := tr.desks[0], tr.desks[1]
 	tr.add(key)
 	tr.succeed(desk, heir)
@@ -127,28 +124,29 @@ func TestAnHeirOfAnUnconvertedDeskAsksWhatThatPaidAListedKey(t *testing.T) {
 }
 
 func TestAListedKeyThatNoEarlierReleasePaidGetsNothingIntoSuspense(t *testing.T) {
-	tr, key := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr, key := newBareTreasury(newWorld(t), 2), client.GenerateKey()
 	desk, heir := tr.desks[0], tr.desks[1]
 	tr.add(key)
-	tr.pay(desk, usd(key, 30))
+	tr.payOwed(desk, key, 30, client.Route{})
 	back := returnOf(tr.inbox(key, 1)[0])
 	tr.succeed(desk, heir)
 	tr.returnTo(heir, key, back, back)
 	tr.expectBooks(heir, 2*deposit, 0, 0)
 }
 
-func TestAWalletsReturnWaitsForAFolderThatShowsItsPayment(t *testing.T) {
-	w, wallet, friend, folder := newWorld(t), client.GenerateKey(), client.GenerateKey(), t.TempDir()
-	w.send(usd(wallet, 70))
-	w.receiveWith(wallet, client.WriterOptions{State: folder, Accept: client.AcceptAll}, 1)
-	back := w.payAsEarlier(untagged, folder, wallet, friend, 70, client.Route{})
-	forged := back
-	forged.route.Returns = &client.Origin{Partition: wallet.Address(), Number: 1}
-	w.forge(friend, back, forged)
-	w.receiveWith(wallet, client.WriterOptions{Credit: &client.Policy{}}, 1)
-	w.expectWaiting(wallet, 1)
-	w.receiveWith(wallet, client.WriterOptions{Credit: &client.Policy{}, EarlierStates: []string{folder}}, 1)
-	w.expectBalance(wallet, 70)
+// The second release recorded no salt, so only the folder that paid can read the bounce.
+func TestAWalletNeedsNoFolderForAPaymentThatBounces(t *testing.T) {
+	tr := newBareTreasury(newWorld(t), 2)
+	desk, heir := tr.desks[0], tr.desks[1]
+	wallet := tr.earlierWallet(desk)
+	try.OK(t, tr.handOver(desk, heir))
+	tr.payAsEarlier(untagged, "", wallet, desk, 40, client.Route{PassTo: new(heir.Address())})
+	tr.record(wallet, ledger.Edit{Key: ledger.BackingKey("USD"), Value: codec.Encode(&ledger.Backing{{Desk: desk.Address(), Amount: 60}})})
+	tr.windUp(desk, heir)
+	tr.receive(wallet, 1)
+	tr.expectWaiting(wallet, 0)
+	tr.expectAccount(wallet, 100, heir)
+	tr.awaitHolding(wallet, 105, 0)
 }
 
 func TestATallyMarksWhatAWalletCannotHaveSpent(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"noterelay.example/noterelay/client"
 	"noterelay.example/noterelay/client/internal/upgrade"
@@ -44,23 +43,22 @@ func (w *world) extendAsEarlier(key client.Key, fill func(*format.Transition, *l
 func (w *world) payAsEarlier(era int, folder string, payer, payee client.Key, amount uint64, route client.Route) forgery {
 	w.t.Helper()
 	x := w.extendAsEarlier(payer, func(x *format.Transition, change *ledger.Change) {
-		note, secret := format.NewNote(payee.Address(), time.Now(), x.Stamp(0)), seal.OutputKey{}
+		var secret seal.OutputKey
 		if era == tagged {
 			secret = seal.DeskOutputKey(w.Network, payer)
 		}
-		salt := x.Public().Salt
-		try.OK(w.t, seal.Output(w.Network, payer, secret, &note, seal.Content{Asset: "USD", Amount: amount, Route: route}, salt[:]), change.Balances.Debit("USD", amount))
-		x.Outputs = []format.Note{note}
-		if tag := ledger.TagOf(w.Network, payer, note.ID, payee.Address(), "USD", amount, &route); era == tagged {
+		if tag, salt := w.addEarlierOutput(x, change, payer, secret, payee, amount, route), x.Public().Salt; era == tagged {
 			change.Edits = append(change.Edits, ledger.Edit{Key: ledger.TagsKey(x.Number), Value: append(tag[:], salt[:]...)})
 		}
 	})
 	if folder != "" {
 		writer := w.open(w.client, payer, client.WriterOptions{State: folder})
+		if x.Account == (client.Hash{}) { // a lone key reads its events later, and its claim would replace this one
+			try.OK(w.t, writer.Claim(w.t.Context()))
+		}
 		try.OK(w.t, writer.ShowOutputs(x.Header, client.Outgoing{NoteID: x.Outputs[0].ID, Payment: usd(payee, amount), Route: route}), writer.Close())
 	}
-	route.Returns = &client.Origin{Partition: payer.Address(), Number: x.Number, Note: x.Outputs[0].ID}
-	return forgery{payer.Address(), amount, route}
+	return returnOfOutput(x, amount, route)
 }
 
 // convert has a chain's first claim come from a folder.
@@ -114,7 +112,7 @@ func (w *world) head(key client.Key) uint64 {
 }
 
 func TestAChainIsConvertedOnceAndANewOneNever(t *testing.T) {
-	tr, folder := newTreasury(newWorld(t), 1), t.TempDir()
+	tr, folder := newBareTreasury(newWorld(t), 1), t.TempDir()
 	desk := tr.desks[0]
 	before := tr.head(desk)
 	tr.convert(desk, "")
@@ -128,7 +126,7 @@ func TestAChainIsConvertedOnceAndANewOneNever(t *testing.T) {
 }
 
 func TestAChainOfANewerReleaseIsNotWritten(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
+	tr := newBareTreasury(newWorld(t), 1)
 	tr.extendAsEarlier(tr.desks[0], func(_ *format.Transition, change *ledger.Change) {
 		change.Edits[0].Value = codec.Encode(&ledger.Sum{Lo: 1000})
 	})
@@ -137,30 +135,32 @@ func TestAChainOfANewerReleaseIsNotWritten(t *testing.T) {
 	}
 }
 
-func TestAColleaguesReturnOfTheFirstReleaseIsCreditedOnceByAnyFolder(t *testing.T) {
-	tr, folder := newTreasury(newWorld(t), 2), t.TempDir()
-	desk, colleague := tr.desks[0], tr.desks[1]
-	back := tr.payAsEarlier(untagged, folder, desk, colleague, 10, client.Route{})
-	tr.convert(desk, folder)
-	for range 2 {
-		tr.extend(colleague, format.Public{}, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 10, Route: back.route})
-		tr.receive(desk, 1)
-		tr.expectBooks(desk, deposit, 0, 0)
-	}
+func TestAColleaguesReturnOfTheFirstReleaseIsCreditedByAnyFolder(t *testing.T) {
+	tr, colleague := newBareTreasury(newWorld(t), 2), client.GenerateKey()
+	desk := tr.desks[0]
+	public := tr.joinAsElder(colleague, tr.add(colleague))
+	back := tr.payAsEarlier(untagged, "", desk, colleague, 10, client.Route{})
+	tr.inbox(colleague, 1)
+	tr.list(colleague)
+	tr.payAsEarlier(untagged, "", desk, colleague, 20, client.Route{})
+	tr.receiveWith(colleague, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	tr.extend(colleague, public, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 10, Route: back.route})
+	tr.receive(desk, 2)
+	tr.expectBooks(desk, deposit, 0, 0)
 }
 
 // The first release paid a wallet 10, and this one 80. Whatever uses the 10 draws on the newer debt.
 func TestACarryOverProvesTheReturnsThatWentToSuspense(t *testing.T) {
 	for _, use := range []string{"returned", "spent", "returned to the heir", "returned with no folder"} {
 		t.Run(use, func(t *testing.T) {
-			tr, wallet, folder := newTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
+			tr, wallet, folder := newBareTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
 			desk, held, suspense := tr.desks[0], uint64(deposit-90), uint64(80)
 			if use == "returned with no folder" {
 				folder, suspense = "", 0 // since nobody vouches for it
 			}
 			older := tr.payAsEarlier(untagged, folder, desk, wallet, 10, client.Route{})
 			tr.convert(desk, folder)
-			tr.pay(desk, usd(wallet, 80))
+			tr.payOwed(desk, wallet, 80, client.Route{})
 			notes := tr.inbox(wallet, 2)
 			newer := returnOf(notes[slices.IndexFunc(notes, func(n client.Incoming) bool { return n.Amount == 80 })])
 			neverPaid := newer
@@ -185,11 +185,11 @@ func TestACarryOverProvesTheReturnsThatWentToSuspense(t *testing.T) {
 }
 
 func TestAWalletThatNoEarlierReleasePaidGetsNothingIntoSuspense(t *testing.T) {
-	tr, wallet, folder := newTreasury(newWorld(t), 1), client.GenerateKey(), t.TempDir()
+	tr, wallet, folder := newBareTreasury(newWorld(t), 1), client.GenerateKey(), t.TempDir()
 	desk := tr.desks[0]
 	anothers := tr.payAsEarlier(untagged, folder, desk, client.GenerateKey(), 10, client.Route{})
 	tr.convert(desk, folder)
-	tr.pay(desk, usd(wallet, 30))
+	tr.payOwed(desk, wallet, 30, client.Route{})
 	tr.returnTo(desk, wallet, spendVia(desk, desk, 30), returnOf(tr.inbox(wallet, 1)[0]), anothers)
 	if entries := tr.expectBooks(desk, deposit-10, 0, 0); len(entries) > 0 {
 		t.Errorf("in suspense are %+v", entries)
@@ -201,7 +201,7 @@ func TestASettlementCountsOnceWhereverTheCarryOverComes(t *testing.T) {
 		{To: client.ToBalance}: {deposit, 0}, {To: client.Dismissed}: {deposit - 10, 10}, {To: client.ToBalance, Amount: 4}: {deposit - 6, 6},
 	} {
 		t.Run(string(to.To), func(t *testing.T) {
-			tr, wallet, folder := newTreasury(newWorld(t), 1), client.GenerateKey(), t.TempDir()
+			tr, wallet, folder := newBareTreasury(newWorld(t), 1), client.GenerateKey(), t.TempDir()
 			desk := tr.desks[0]
 			back := tr.payAsEarlier(untagged, folder, desk, wallet, 10, client.Route{})
 			tr.convert(desk, folder)
@@ -227,7 +227,7 @@ func TestASettlementCountsOnceWhereverTheCarryOverComes(t *testing.T) {
 }
 
 func TestAnHeirTakesEachEarlierPayoutBackOnce(t *testing.T) {
-	tr, bank, wallet, folder := newTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey(), t.TempDir()
+	tr, bank, wallet, folder := newBareTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey(), t.TempDir()
 	desk, heir := tr.desks[0], tr.desks[1]
 	tr.list(desk, bank)
 	tr.pay(desk, usd(bank, 1))
@@ -242,20 +242,22 @@ func TestAnHeirTakesEachEarlierPayoutBackOnce(t *testing.T) {
 	try.OK(t, tr.handOver(desk, heir))
 	tr.succeed(desk, heir)
 	tr.returnTo(heir, bank, wallets, own, own, taken, wallets)
-	if entries := tr.expectBooks(heir, 2*deposit-101, 100, 0); len(entries) > 0 {
-		t.Errorf("in suspense are %+v", entries)
+	entry := tr.expectBooks(heir, 2*deposit-101, 0, 100)[0] // only the bank says that it is the wallet's
+	if !strings.HasPrefix(wallet.Address().String(), entry.Owner) {
+		t.Errorf("in suspense is %+v", entry)
 	}
-	tr.settleUntil(100, wallet)
+	try.OK(t, tr.settle(heir, entry, client.Decision{To: client.ToWallet, Wallet: new(wallet.Address())}))
+	tr.expectAccount(wallet, 100, heir)
 }
 
 func TestAnEmptyDeskCannotLeaveUnconverted(t *testing.T) {
-	tr := newTreasury(newWorld(t), 2)
+	tr := newBareTreasury(newWorld(t), 2)
 	tr.payAsEarlier(tagged, "", tr.desks[0], tr.bank, deposit, client.Route{Payout: true})
 	tr.expectStranded(tr.desks[0], "an earlier release")
 }
 
 func TestAPayoutThatNoFolderShowsGoesToSuspenseAndOnToTheNextHeir(t *testing.T) {
-	tr, bank, wallet := newTreasury(newWorld(t), 3), client.GenerateKey(), client.GenerateKey()
+	tr, bank, wallet := newBareTreasury(newWorld(t), 3), client.GenerateKey(), client.GenerateKey()
 	desk, heir, last := tr.desks[0], tr.desks[1], tr.desks[2]
 	tr.list(desk, bank)
 	back := tr.payAsEarlier(tagged, "", desk, bank, 100, client.Route{Payout: true, For: &client.Origin{Partition: wallet.Address(), Number: 1}})
@@ -270,20 +272,20 @@ func TestAPayoutThatNoFolderShowsGoesToSuspenseAndOnToTheNextHeir(t *testing.T) 
 		t.Fatalf("%+v gave %v", entry, err)
 	}
 	tr.expectBooks(last, 3*deposit-100, 100, 0)
-	tr.settleUntil(100, wallet)
+	tr.expectAccount(wallet, 100, last)
 	tr.pay(wallet, usd(last, 100))
 	tr.settleUntil(3*deposit, last)
 }
 
 func TestADeskCannotLeaveWithMoneyInSuspense(t *testing.T) {
-	tr, wallet := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr, wallet := newBareTreasury(newWorld(t), 2), client.GenerateKey()
 	desk := tr.desks[0]
 	tr.returnTo(desk, wallet, tr.payAsEarlier(untagged, "", desk, wallet, deposit, client.Route{}))
 	tr.expectStranded(desk, "suspense")
 }
 
 func TestAnHeirOfAnUnconvertedDeskDropsNoReturn(t *testing.T) {
-	tr, bank := newTreasury(newWorld(t), 2), client.GenerateKey()
+	tr, bank := newBareTreasury(newWorld(t), 2), client.GenerateKey()
 	desk, heir := tr.desks[0], tr.desks[1]
 	tr.succeed(desk, heir)
 	tr.extendAsEarlier(heir, func(*format.Transition, *ledger.Change) {})
@@ -300,7 +302,7 @@ func TestAnHeirOfAnUnconvertedDeskDropsNoReturn(t *testing.T) {
 func TestWhatAListedKeyWasPaidWithoutADebtIsInSuspense(t *testing.T) {
 	for _, use := range []string{"spent", "returned", "returned to the heir"} {
 		t.Run(use, func(t *testing.T) {
-			tr, key, folder := newTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
+			tr, key, folder := newBareTreasury(newWorld(t), 2), client.GenerateKey(), t.TempDir()
 			desk, held := tr.desks[0], uint64(deposit-100)
 			tr.add(key)
 			tr.list(desk)
@@ -315,7 +317,7 @@ func TestWhatAListedKeyWasPaidWithoutADebtIsInSuspense(t *testing.T) {
 				tr.receive(key, 1)
 				try.OK(t, tr.settle(desk, entry, client.Decision{To: client.ToWallet}))
 				tr.receive(key, 1)
-				tr.expectBalance(key, 100)
+				tr.expectAccount(key, 100, desk)
 				tr.pay(key, usd(desk, 100))
 				tr.receive(desk, 1)
 			} else {
@@ -331,8 +333,9 @@ func TestWhatAListedKeyWasPaidWithoutADebtIsInSuspense(t *testing.T) {
 func TestABounceWithNoSaltIsReadFromItsFolderOrGoesToSuspense(t *testing.T) {
 	for _, reader := range []string{"its folder", "another", "the heir"} {
 		t.Run(reader, func(t *testing.T) {
-			tr, folder := newTreasury(newWorld(t), 4), t.TempDir()
-			desk, heir, gone := tr.desks[0], tr.desks[1], tr.desks[2]
+			tr, folder := newBareTreasury(newWorld(t), 4), t.TempDir()
+			desk, heir, gone := tr.desks[0], tr.desks[1], client.GenerateKey()
+			tr.joinAsElder(gone, tr.add(gone))
 			x := tr.payAsEarlier(untagged, "", desk, gone, 100, client.Route{}).route.Returns
 			tr.convert(desk, folder)
 			held, options := uint64(deposit-100), client.WriterOptions{}
@@ -365,31 +368,25 @@ func TestAWalletsFolderProvesItsPaymentsOfTheFirstRelease(t *testing.T) {
 	own := client.WriterOptions{State: folder, Accept: client.AcceptAll}
 	w.send(usd(wallet, 70))
 	w.receiveWith(wallet, own, 1)
-	writer := w.open(w.client, wallet, own)
-	try.OK(t, writer.AgeEvent(1), writer.Close())
 	back := w.payAsEarlier(untagged, folder, wallet, friend, 70, client.Route{})
-	w.convert(wallet, folder)
 	w.forge(friend, back, back)
-	w.receiveWith(wallet, client.WriterOptions{Credit: &client.Policy{}}, 2)
+	w.receiveWith(wallet, client.WriterOptions{State: folder, Credit: &client.Policy{}}, 2)
 	w.expectBalance(wallet, 70)
 }
 
 func TestAWalletCannotHaveADeskPassOnACarryOverMessage(t *testing.T) {
-	tr, victim, forger := newTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey()
-	tr.pay(tr.desks[0], usd(victim, 50))
-	tr.receive(victim, 1)
+	tr, victim, forger := newBareTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey()
 	tr.forge(forger, forgery{to: forger.Address()})
 	tr.extend(forger, format.Public{}, seal.OutputKey{}, tr.desks[1].Address(),
 		seal.Content{Asset: "USD", Memo: money.CarryMemo(1000), Route: client.Route{PassTo: new(victim.Address())}})
 	if note := tr.receive(tr.desks[1], 1)[0]; note.Discarded == "" || note.PassedOn() {
 		t.Fatalf("the desk saw %+v", note)
 	}
-	tr.pay(victim, usd(tr.desks[1], 50))
-	tr.settleUntil(deposit+50, tr.desks[0], tr.desks[1])
+	tr.expectWaiting(victim, 0)
 }
 
 func TestTheChainRecordsEveryRemovalOfASender(t *testing.T) {
-	tr, second, third := newTreasury(newWorld(t), 1), client.GenerateKey(), client.GenerateKey()
+	tr, second, third := newBareTreasury(newWorld(t), 1), client.GenerateKey(), client.GenerateKey()
 	desk := tr.desks[0]
 	tr.extendAsEarlier(desk, func(_ *format.Transition, change *ledger.Change) {
 		change.Edits = append(change.Edits, ledger.Edit{Key: ledger.PolicyKey, Value: codec.Encode(&client.Policy{Senders: []client.Address{second.Address()}})})

@@ -10,9 +10,8 @@ import (
 
 // departures is what a writer has found out about desks that have left.
 type departures struct {
-	successors map[Address]*Address
-	closed     sync.Map // their standings
-	keyless    sync.Map // the closed desks that named this one, and left it no key. Any goroutine may use it.
+	closed  sync.Map // their standings
+	keyless sync.Map // the closed desks that named this one, and left it no key. Any goroutine may use it.
 }
 
 // standing asks what anyone may know of a chain. Unless it is fresh, that of an open chain may be stale.

@@ -28,13 +28,14 @@ type draft struct {
 	event *Event
 	facts *money.Facts
 
-	prefetched map[string][]byte // committed records that were read in one pass
-	returns    returnAllowance
-	listed     int          // of the Outputs are in the event
-	stepped    bool         // the rules have taken a step
-	needs      []money.Need // that payments and duties wait for
-	needed     bool         // it is worth signing for its edits alone
-	err        error        // which spoils the draft
+	prefetched   map[string][]byte // committed records that were read in one pass
+	returns      returnAllowance
+	listed       int          // of the Outputs are in the event
+	paidAsWallet bool         // a note has shown that this desk has money at a teller
+	stepped      bool         // the rules have taken a step
+	needs        []money.Need // that payments and duties wait for
+	needed       bool         // it is worth signing for its edits alone
+	err          error        // which spoils the draft
 }
 
 // terms is what a draft must know of its writer.
@@ -107,6 +108,8 @@ func (d *draft) stepWith(own answers, rule func() money.Verdict) money.Verdict {
 	switch {
 	case need.Question == money.Joined && d.hasJoined(need.Desk):
 		answer = money.Answer{Yes: true}
+	case need.Question == money.EstateIn && d.Get(ledger.OutputKeyKey(need.Desk)) != nil: // as in checkEstateIn
+		defer delete(d.facts.Answers, need)
 	case answered:
 		defer delete(d.facts.Answers, need)
 	default:

@@ -277,10 +277,7 @@ func (w *Writer) firstKeys(most int, tables ...string) (keys []string, _ error) 
 func (w *Writer) handBalances(ctx context.Context, heir Address) error {
 	for _, balance := range w.State().Balances {
 		for left := balance.Amount; !left.IsZero(); {
-			amount := left.Lo
-			if left.Hi > 0 {
-				amount = math.MaxUint64
-			}
+			amount := upTo64Bits(left)
 			if _, err := w.Pay(ctx, "", Payment{To: heir, Asset: balance.Asset, Amount: amount, Memo: []byte("the balance of a desk that leaves")}); err != nil {
 				return err
 			}
@@ -288,6 +285,14 @@ func (w *Writer) handBalances(ctx context.Context, heir Address) error {
 		}
 	}
 	return nil
+}
+
+// upTo64Bits returns as much of an amount as one payment holds.
+func upTo64Bits(amount Amount) uint64 {
+	if amount.Hi > 0 {
+		return math.MaxUint64
+	}
+	return amount.Lo
 }
 
 // reviewLeaving reads whether the desk is leaving, as the pipeline leaves the register.

@@ -2,12 +2,12 @@ package client_test
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
@@ -35,9 +35,8 @@ func TestWhatWaitsForAClosedDeskGoesBack(t *testing.T) {
 	tr.pay(gone, usd(wallet, 20))
 	tr.receive(wallet, 2)
 	id := tr.pay(payer, usd(gone, 100))
-	tr.pay(wallet, usd(gone, 30)) // through the payer
-	tr.pay(wallet, usd(shop, 20)) // through one of the two
-	tr.receive(payer, 1)
+	tr.pay(wallet, usd(gone, 30))
+	tr.pay(wallet, usd(shop, 20))
 	tr.abandon(gone)
 
 	legs := []client.Leg{{Part: client.Part{Via: gone.Address(), NoteID: id}, To: gone.Address(), Saved: true}}
@@ -60,36 +59,26 @@ func TestWhatWaitsForAClosedDeskGoesBack(t *testing.T) {
 	tr.expectBalance(payer, deposit-50)
 }
 
-func TestAWalletPaysAroundAClosedDesk(t *testing.T) {
+func TestAWalletKeepsWhatAnAbandonedDeskPaidIt(t *testing.T) {
 	tr, wallet := newTreasury(newWorld(t), 3), client.GenerateKey()
-	tr.pay(tr.desks[0], usd(wallet, 100))
 	tr.pay(tr.desks[2], usd(wallet, 40))
-	tr.receive(wallet, 2)
+	tr.inbox(wallet, 1)
 	tr.abandon(tr.desks[2])
-	tr.pay(wallet, usd(tr.desks[1], 10))
-	tr.receive(tr.desks[0], 1)
-	tr.receive(tr.desks[1], 1)
-	tr.expectBalance(tr.desks[1], deposit+10)
+	tr.pay(wallet, usd(tr.desks[1], 40))
+	tr.settleUntil(deposit+40, tr.desks[1])
 }
 
-func TestWalletsSpendThroughTheHeirOfAnHeir(t *testing.T) {
+func TestTheHeirOfAnHeirSweepsEveryDebt(t *testing.T) {
 	const wallets = 1000 // more debts than one note holds
-	tr, ctx := newTreasury(newWorld(t), 3), t.Context()
+	tr, ctx := newBareTreasury(newWorld(t), 3), t.Context()
 	first, second, last := tr.desks[0], tr.desks[1], tr.desks[2]
-	tr.sendFrom(tr.bank, usd(first, wallets))
-	tr.receive(first, 1)
-	keys, results := make([]client.Key, wallets), make(chan client.Result, wallets)
-	writer := tr.open(tr.client, first, client.WriterOptions{})
+	keys, debts := make([]client.Key, wallets), make([]ledger.Edit, wallets)
 	for i := range keys {
 		keys[i] = client.GenerateKey()
-		writer.PayAsync(fmt.Sprint(i), usd(keys[i], 1), func(r client.Result) { results <- r })
+		debts[i] = debtTo(keys[i], 1)
 	}
-	for range wallets {
-		expect(t, <-results, client.Saved)
-	}
-	try.OK(t, writer.Close())
-	tr.pay(second, usd(keys[0], 2))
-	tr.receive(keys[0], 2)
+	tr.record(first, debts...)
+	tr.payOwed(second, keys[0], 2, client.Route{})
 
 	if err := tr.leave(first, tr.desks...); !errors.Is(err, client.ErrStranded) {
 		t.Fatalf("leaving with debts: %v", err)
@@ -106,37 +95,31 @@ func TestWalletsSpendThroughTheHeirOfAnHeir(t *testing.T) {
 	if err := tr.client.CheckWoundUp(ctx, first); !errors.Is(err, client.ErrStranded) || !strings.Contains(err.Error(), "Have it receive") {
 		t.Fatalf("before the heir has received: %v", err)
 	}
-	tr.receive(second, 5)
-	try.OK(t, tr.leave(first, tr.desks...))
-	try.OK(t, tr.handOver(second, last))
-	tr.receive(last, 5)
-	try.OK(t, tr.leave(second, last))
+	tr.windUp(first, second)
+	tr.succeed(second, last)
+	tr.expectOwed(last, wallets+2)
 
+	tr.expectAccount(keys[0], 3, last)
 	tr.pay(keys[0], usd(last, 3))
-	for _, key := range keys[1:10] { // they collect only now what a closed desk paid
-		tr.receive(key, 1)
+	for _, key := range keys[1:10] {
+		tr.expectAccount(key, 1)
 		tr.pay(key, usd(last, 1))
 	}
 	tr.receive(last, 10)
 	tr.expectBalance(last, 3*deposit-2+3+9)
 }
 
-// The wallet refuses its wages, and the desk that paid them has left by the time that return arrives.
-func TestAReturnToAClosedDeskStaysWithItsSender(t *testing.T) {
-	tr, wallet := newTreasury(newWorld(t), 2), client.GenerateKey()
-	leaver, heir := tr.desks[0], tr.desks[1]
-	tr.pay(leaver, usd(wallet, 50))
-	try.OK(t, tr.handOver(leaver, heir))
-	tr.receive(heir, 3)
-	try.OK(t, tr.leave(leaver, tr.desks...))
-	refuse := client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}
-	tr.eventually("the wages are back in the wallet", func() bool {
-		tr.receiveWith(wallet, refuse, 0)
-		return try.Value(tr.client.Balance(t.Context(), wallet)).Balances.Of("USD").Equals64(50)
-	})
-	tr.pay(wallet, usd(heir, 50))
-	tr.receive(heir, 1)
-	tr.expectBalance(heir, 2*deposit)
+// The wallet refused its wages under an earlier release, and the desk that paid them had left by the time that return arrived.
+func TestAnEarlierReturnToAClosedDeskStaysWithItsSender(t *testing.T) {
+	tr := newBareTreasury(newWorld(t), 2)
+	leaver, heir, wallet := tr.desks[0], tr.desks[1], tr.funded(50)
+	back := tr.payOwed(leaver, wallet, 50, client.Route{})
+	tr.succeed(leaver, heir)
+	tr.payAsEarlier(tagged, "", wallet, leaver, 50, back.route)
+	tr.receive(wallet, 2)
+	tr.expectBalance(wallet, 0)
+	tr.expectAccount(wallet, 50, heir)
+	tr.expectBalance(heir, 2*deposit-50)
 }
 
 func TestAPayoutEndsItsMoney(t *testing.T) {

@@ -80,9 +80,9 @@ func TestAnHeirIsNotCreditedWithADeclinedDirectNote(t *testing.T) {
 
 // A desk's debt begins when it pays, so an altered payee can spend the money and leave its note to bounce.
 func TestAnHeirIsNotCreditedWithWhatThePayeeHasSpent(t *testing.T) {
-	ours, theirs := twoTreasuries(t)
+	ours, theirs := twoBareTreasuries(t)
 	desk, heir, payee := ours.desks[0], ours.desks[1], theirs.desks[0]
-	ours.pay(desk, usd(payee, 100))
+	ours.payOwed(desk, payee, 100, client.Route{})
 	theirs.extend(payee, format.Public{}, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 100, Route: client.Route{PassTo: new(desk.Address())}})
 	ours.receive(desk, 1)
 	ours.expectBalance(desk, deposit)
@@ -96,6 +96,7 @@ func TestAnHeirIsNotCreditedWithWhatThePayeeHasSpent(t *testing.T) {
 func TestAnHeirThatHasHandedOverLeavesABounceToItsOwnHeir(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	payer, heir, last, payee := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
+	ours.list(payer, payee)
 	ours.pay(payer, usd(payee, 100))
 	ours.succeed(payer, heir)
 	try.OK(t, ours.handOver(heir, last)) // and with that the key that would open the bounce
@@ -108,10 +109,11 @@ func TestAnHeirThatHasHandedOverLeavesABounceToItsOwnHeir(t *testing.T) {
 	ours.expectNoDebts(last)
 }
 
-// The debt for that payment is with the heir by then, so the payer would take it for spent.
+// The sum of that payout is with the heir by then, so the payer could not prove it.
 func TestAPaymentThatBouncesDuringItsPayersLeavingGoesToTheHeir(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	payer, heir, payee := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.list(payer, payee)
 	ours.pay(payer, usd(payee, 100))
 	try.OK(t, ours.handOver(payer, heir))
 	theirs.abandon(payee)
@@ -130,7 +132,7 @@ func TestAStrangersMoneyIsNotKeptForBouncingOffAColleague(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	desk, leaver, heir, stranger := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
 	public := format.Public{Leaving: &format.Leaving{Heir: new(leaver.Address())}}
-	theirs.extend(stranger, public, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 1_000_000})
+	theirs.extend(stranger, public, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 1_000_000, Route: client.Route{Payout: true}})
 	ours.receive(desk, 1)
 	try.OK(t, ours.handOver(leaver, heir))
 	theirs.abandon(stranger)
@@ -162,7 +164,7 @@ func TestADeskFollowsAClosedDesksHeirsOnce(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	desk, stranger := ours.desks[0], theirs.desks[0]
 	public := format.Public{Leaving: &format.Leaving{Heir: new(stranger.Address())}}
-	theirs.extend(stranger, public, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 1})
+	theirs.extend(stranger, public, seal.OutputKey{}, desk.Address(), seal.Content{Asset: "USD", Amount: 1, Route: client.Route{Payout: true}})
 	ours.receive(desk, 1)
 	theirs.abandon(stranger)
 	ours.inbox(desk, 1)

@@ -70,7 +70,7 @@ func TestADeskLeavesThroughOutagesAndTakeovers(t *testing.T) {
 	tr.expectBalance(heir, 2*deposit-40)
 	tr.receive(wallet, 1)
 	tr.pay(wallet, usd(heir, 40))
-	tr.eventually("the wallet has paid through the heir", func() bool {
+	tr.eventually("the wallet has paid the heir", func() bool {
 		return try.Value(tr.client.Balance(ctx, heir)).Balances.Of("USD").Equals64(2 * deposit)
 	})
 }

@@ -36,8 +36,8 @@ func TestARecoveredLeaverKeepsItsHeir(t *testing.T) {
 			tr.pay(old, usd(wallet, 400))
 			tr.receive(wallet, 1)
 			try.OK(t, tr.handOver(old, heir))
-			tr.receive(heir, 3)
-			tr.pay(wallet, usd(shop, 1))
+			tr.receive(heir, 2)
+			tr.pay(wallet, usd(old, 1))
 			tr.inbox(old, 1)
 
 			leaver := try.Value(tr.client.Recover(t.Context(), recovery))
@@ -67,11 +67,11 @@ func TestAReturnWaitsForTheBequestThatItNeeds(t *testing.T) {
 	ours.list(desk, bank)
 	ours.pay(desk, usd(bank, deposit))
 	try.OK(t, ours.leave(desk, ours.desks...))
-	route := returnOf(theirs.inbox(bank, 1)[0]).route
+	back := returnOf(theirs.inbox(bank, 1)[0])
+	back.route.Payout = true
 	theirs.list(bank, desk)
 	theirs.succeed(bank, branch)
-	memo := []byte("in place of desk " + bank.Address().String() + ": no")
-	theirs.extend(branch, format.Public{}, seal.OutputKey{}, heir.Address(), seal.Content{Asset: "USD", Amount: deposit, Memo: memo, Route: route})
+	theirs.standIn(branch, bank, heir, back)
 	ours.inbox(heir, 2)
 	ours.settleUntil(2*deposit, heir)
 }
@@ -79,6 +79,7 @@ func TestAReturnWaitsForTheBequestThatItNeeds(t *testing.T) {
 func TestAnEmptyDeskNamesAnHeirForAReturnThatComesBack(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	desk, heir, payer, branch := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
+	theirs.list(payer, desk)
 	theirs.pay(payer, usd(desk, 100))
 	try.OK(t, theirs.handOver(payer, branch))
 	ours.receive(desk, 1)
@@ -144,30 +145,51 @@ func TestALeaverWithAFullMailboxGetsWhatAnEarlierLeaverPaidIt(t *testing.T) {
 func TestARunningHeirTriesABounceAgain(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	payer, heir, payee := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.list(payer, payee)
 	ours.pay(payer, usd(payee, 100))
 	try.OK(t, ours.handOver(payer, heir))
 	ours.abandon(payer)
 	theirs.abandon(payee)
-	ours.inbox(heir, 4)
+	ours.inbox(heir, 3)
 	writer := ours.open(ours.client, heir, client.WriterOptions{})
 	ours.follow(writer)
 	ours.eventually("the heir has it all", func() bool { return writer.State().Balances.Of("USD").Equals64(2 * deposit) })
 }
 
-func TestAWalletFollowsTwoHeirsInARow(t *testing.T) {
-	tr, wallet := newTreasury(newWorld(t), 4), client.GenerateKey()
-	last, shop, second, first := tr.desks[0], tr.desks[1], tr.desks[2], tr.desks[3]
-	for _, desk := range []client.Key{second, first} {
-		tr.pay(desk, usd(wallet, 50))
-		tr.receive(wallet, 1)
+func TestAnEmptyDeskNamesAnHeirForWhatAColleagueTurnsDown(t *testing.T) {
+	tr := newTreasury(newWorld(t), 3)
+	heir, desk, shop := tr.desks[0], tr.desks[1], tr.desks[2]
+	tr.pay(desk, usd(shop, deposit))
+	try.OK(t, tr.leave(desk, tr.desks...))
+	tr.receiveWith(shop, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	tr.settleUntil(2*deposit, shop, heir)
+	tr.expectBooks(shop, deposit, 0, 0)
+}
+
+func TestWhatComesBackToAnAbandonedDeskWaitsForAPerson(t *testing.T) {
+	ours, theirs := twoTreasuries(t)
+	gone, shop, foreigner := ours.desks[0], ours.desks[1], theirs.desks[0]
+	ours.pay(gone, usd(shop, 70))
+	ours.pay(gone, usd(foreigner, 30))
+	ours.abandon(gone)
+	ours.receiveWith(shop, client.WriterOptions{Accept: func(*client.Incoming) bool { return false }}, 1)
+	ours.receive(shop, 1)
+	entry := ours.expectBooks(shop, deposit, 0, 70)[0]
+	if err := ours.settle(shop, entry, client.Decision{To: client.Dismissed}); !errors.Is(err, client.ErrInvalid) || entry.Party != gone.Address() {
+		t.Errorf("dismissing %+v gave %v", entry, err)
 	}
-	tr.succeed(first, second)
-	tr.succeed(second, last)
-	tr.pay(wallet, usd(shop, 100))
-	if part := tr.receive(last, 1)[0]; part.Amount != 100 {
-		t.Fatalf("the last heir got %+v", part)
+	try.OK(t, ours.settle(shop, entry, client.Decision{To: client.ToBalance, Amount: 50}))
+	ours.expectBooks(shop, deposit+50, 0, 20)
+
+	theirs.receive(foreigner, 1)
+	teller := ours.tellerWriters[slices.Index(ours.account.Tellers.Addresses, ours.home(foreigner).Address())]
+	ours.eventually("the teller has it in suspense", func() bool { return try.Value(teller.Suspended()).Amounts.Of("USD").Equals64(30) })
+	entry = try.Value(teller.SuspenseEntries())[0]
+	if _, err := teller.Settle(t.Context(), entry.ID, client.Decision{To: client.ToBalance}); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a teller that keeps it got %v", err)
 	}
-	tr.settleUntil(deposit+100, shop)
+	try.Value(teller.Settle(t.Context(), entry.ID, client.Decision{To: client.ToWallet, Wallet: new(shop.Address())}))
+	ours.settleUntil(deposit+80, shop)
 }
 
 // The other desk states that it leaves between this one's two checks.
@@ -250,7 +272,7 @@ func TestAStandbysEventsShowNoRecordsOfAHandOver(t *testing.T) {
 	leaver, heir := tr.desks[0], tr.desks[1]
 	tr.pay(leaver, usd(client.GenerateKey(), 100))
 	try.OK(t, tr.handOver(leaver, heir))
-	first := tr.receiveWith(heir, client.WriterOptions{KeepUnhandled: true}, 3)
+	first := tr.receiveWith(heir, client.WriterOptions{KeepUnhandled: true}, 2)
 	standby := tr.open(tr.client, heir, client.WriterOptions{})
 	try.OK(t, standby.Claim(t.Context()))
 	memos := map[client.NoteID]string{}

@@ -32,65 +32,49 @@ func (tr *treasury) fillAssets(desk client.Key) {
 func TestAnHeirAtItsLimitOfAssetsLosesNothing(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	heir, leaver, other, shop := ours.desks[0], ours.desks[1], ours.desks[2], theirs.desks[0]
-	holds := func(asset string) uint64 {
-		return try.Value(ours.client.Balance(t.Context(), heir)).Balances.Of(asset).Lo
-	}
 	ours.fillAssets(heir)
 	for _, asset := range []string{"GOLD", "TIN"} {
 		ours.sendFrom(ours.bank, client.Payment{To: leaver.Address(), Asset: asset, Amount: 500})
 	}
 	ours.receive(leaver, 2)
 	ours.pay(leaver, client.Payment{To: shop.Address(), Asset: "TIN", Amount: 500})
-	makeRoom := func(place int, asset string) {
-		t.Helper()
-		writer := ours.open(ours.client, heir, client.WriterOptions{})
-		ours.eventually(asset+" waits for room", func() bool {
-			theirs.receive(shop, 0)
-			try.OK(t, writer.Receive(t.Context()))
-			return writer.HasSuspense()
-		})
-		if asset == "GOLD" {
-			ours.expectStranded(leaver, "make room")
+	ours.succeed(leaver, heir)
+	writer := ours.open(ours.client, heir, client.WriterOptions{})
+	ours.eventually("both wait for room", func() bool {
+		theirs.receive(shop, 0)
+		try.OK(t, writer.Receive(t.Context()))
+		return try.Value(writer.Suspended()).Entries == 2
+	})
+	for i, entry := range try.Value(writer.SuspenseEntries()) {
+		if _, err := writer.Settle(t.Context(), entry.ID, client.Decision{To: client.ToBalance}); !errors.Is(err, client.ErrInvalid) {
+			t.Fatalf("with no room, settling gave %v", err)
 		}
-		expect(t, result(writer.Pay(t.Context(), "", client.Payment{To: other.Address(), Asset: fmt.Sprintf("%032d", place), Amount: 1})), client.Saved)
-		try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
-		if holds(asset) != 500 || writer.HasSuspense() {
-			t.Fatalf("with room for it, the heir holds %d %s", holds(asset), asset)
-		}
+		expect(t, result(writer.Pay(t.Context(), "", client.Payment{To: other.Address(), Asset: fmt.Sprintf("%032d", i), Amount: 1})), client.Saved)
+		try.Value(writer.Settle(t.Context(), entry.ID, client.Decision{To: client.ToBalance}))
 	}
-	try.OK(t, ours.handOver(leaver, heir))
-	makeRoom(0, "GOLD")
-	ours.windUp(leaver, heir)
-	makeRoom(1, "TIN") // the shop's return, which the heir inherits
+	if held := writer.State().Balances; !held.Of("GOLD").Equals64(500) || !held.Of("TIN").Equals64(500) {
+		t.Errorf("the heir holds %v GOLD and %v TIN", held.Of("GOLD"), held.Of("TIN"))
+	}
 }
 
-// The shop credits a payer that has left, so what bounces off that one is the shop's to keep.
-func TestABouncedReturnWaitsAtAFullDesk(t *testing.T) {
+func TestWhatAFullDeskSendsBackReachesThePayersHeir(t *testing.T) {
 	ours, theirs := twoTreasuries(t)
 	payer, heir, shop := ours.desks[0], ours.desks[1], theirs.desks[0]
-	gold := func() uint64 { return try.Value(theirs.client.Balance(t.Context(), shop)).Balances.Of("GOLD").Lo }
 	theirs.fillAssets(shop)
 	theirs.list(shop, payer)
 	ours.sendFrom(ours.bank, client.Payment{To: payer.Address(), Asset: "GOLD", Amount: 500})
 	ours.receive(payer, 1)
+	ours.list(payer, shop)
 	ours.pay(payer, client.Payment{To: shop.Address(), Asset: "GOLD", Amount: 500})
 	try.OK(t, ours.handOver(payer, heir)) // so it consumes no more
 	theirs.receive(shop, 1)               // it does not fit, and goes back
 	ours.inbox(payer, 1)
 	ours.windUp(payer, heir)
-
-	writer := theirs.open(theirs.client, shop, client.WriterOptions{})
-	theirs.eventually("the bounce waits for room", func() bool {
-		try.OK(t, writer.Receive(t.Context()))
-		return writer.HasSuspense()
-	})
-	theirs.expectWaiting(shop, 1)
-	expect(t, result(writer.Pay(t.Context(), "", client.Payment{To: theirs.desks[1].Address(), Asset: fmt.Sprintf("%032d", 0), Amount: 1})), client.Saved)
-	try.OK(t, errors.Join(writer.Receive(t.Context()), writer.Close()))
-	if gold() != 500 {
-		t.Fatalf("with room for it, the shop holds %d", gold())
+	theirs.receive(shop, 1)
+	ours.receive(heir, 1)
+	if gold := try.Value(ours.client.Balance(t.Context(), heir)).Balances.Of("GOLD"); !gold.Equals64(500) {
+		t.Errorf("the heir holds %v", gold)
 	}
-	ours.expectWaiting(heir, 0)
 }
 
 func TestMoneyFollowsALongLineOfHeirs(t *testing.T) {
@@ -111,20 +95,21 @@ func TestMoneyFollowsALongLineOfHeirs(t *testing.T) {
 	ours.settleUntil((leavers+1)*deposit, shop, last)
 }
 
-// A return waits for the closed shop's bounces. It must not wait for the shop's own note, which needs the return's room.
+// A return must not wait for the shop's own note, which needs the return's room.
 func TestAWaitingReturnAwaitsNothingThatNeedsItsRoom(t *testing.T) {
 	w := newWorld(t, func(c *node.Config) { c.MailboxQuota = 64 << 10 })
 	theirs, ours := newTreasury(w, 2), newTreasury(w, 2)
 	heir, leaver, shop, branch := ours.desks[0], ours.desks[1], theirs.desks[0], theirs.desks[1]
 	theirs.list(shop, leaver)
+	ours.list(leaver, shop)
 	ours.pay(leaver, usd(shop, 100))
 	theirs.receive(shop, 1)
 	ours.succeed(leaver, heir)
 	try.OK(t, theirs.handOver(shop, branch))
-	theirs.receive(branch, 1)
+	theirs.receive(branch, 2)
 
 	large := make([]byte, 40<<10)
-	memo, route := fmt.Appendf(nil, "in place of desk %v: %s", shop.Address(), large), client.Route{Returns: &client.Origin{Partition: leaver.Address(), Number: 2}}
+	memo, route := fmt.Appendf(nil, "in place of desk %v: %s", shop.Address(), large), client.Route{Returns: &client.Origin{Partition: leaver.Address(), Number: 2}, Payout: true}
 	theirs.extend(branch, format.Public{}, seal.OutputKey{}, heir.Address(), seal.Content{Asset: "USD", Amount: 100, Memo: memo, Route: route})
 	ours.inbox(heir, 1)
 	theirs.pay(shop, client.Payment{To: heir.Address(), Memo: large})

@@ -5,11 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"noterelay.example/noterelay/internal/format/keyed"
 	"noterelay.example/noterelay/internal/format/ledger"
+	"noterelay.example/noterelay/internal/format/slip"
 )
 
 // Earlier releases recorded a debt to every payee that was not known to have joined. If that key joined under such a release,
 // it credits those payments as a colleague's. The debts are then void: they are neither disclosed nor swept.
+// A key that joins later gets them in its account at a teller, and has that paid to its balance.
 
 // voidDebts lists the beginnings of the keys of void records.
 type voidDebts []string
@@ -63,4 +66,34 @@ func (w *Writer) hasDebts(ctx context.Context) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// emptyOwnAccount has a desk's teller pay it what it was paid as a wallet, if there may be any. After a failure the next call tries again.
+// It runs outside the loop.
+func (w *Writer) emptyOwnAccount(ctx context.Context) {
+	c, self, due := w.client, w.key.Address(), &w.duties.conversion.paidAsWallet
+	if !due.Load() {
+		return
+	}
+	treasury := accountID(c.net, w.account.Load())
+	if !slices.Contains(c.treasuries(), treasury) || !due.Swap(false) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.pool.Timeout/4)
+	defer cancel()
+	inquiry := &slip.Inquiry{Ref: keyed.NewSource(treasury, c.now()).Ref}
+	stated := c.ask(ctx, &request{
+		key: w.key, teller: c.homeOf(treasury, self), kind: KindInquiry, ref: inquiry.Ref,
+		slip: func() slip.Slip { return inquiry }, isDone: func(n *Incoming) bool { return n.Advice != nil },
+	}).answer
+	if stated == nil {
+		due.Store(true)
+		return
+	}
+	for _, b := range stated.Advice.Balances {
+		result, _ := w.order(ctx, keyed.NewSource(treasury, c.now()), &Payment{To: self, Asset: b.Asset, Amount: upTo64Bits(b.Amount)})
+		if result.Outcome != Refused && (result.Err != nil || b.Amount.Hi > 0) {
+			due.Store(true)
+		}
+	}
 }

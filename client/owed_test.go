@@ -3,54 +3,45 @@ package client_test
 import (
 	"flag"
 	"runtime"
-	"sync"
+	"slices"
 	"testing"
 	"time"
 
 	"noterelay.example/noterelay/client"
+	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/testnet/try"
 )
 
-var paidWallets = flag.Int("wallets", 3000, "how many wallets a desk pays before its standby takes over")
+var paidWallets = flag.Int("wallets", 3000, "how many wallets a desk owes when its standby takes over")
 
 // The chain is long enough to be read in several spans, and each rewrites the one record.
 func TestAStandbyKeepsTheLastOfManyEdits(t *testing.T) {
 	const count = 1600
-	tr, wallet := newTreasury(newWorld(t), 1), client.GenerateKey()
+	tr := newBareTreasury(newWorld(t), 1)
 	desk := tr.desks[0]
 	tr.sendFrom(tr.bank, usd(desk, count-deposit))
 	tr.receive(desk, 1)
-	results := payAll(tr.open(tr.client, desk, client.WriterOptions{MaxNotes: 1}), wallet, count)
+	results := payAll(tr.open(tr.client, desk, client.WriterOptions{MaxNotes: 1}), tr.bank, count)
 	for range count {
 		expect(t, <-results, client.Saved)
 	}
-	tr.forge(wallet, spendVia(desk, desk, count+1), spendVia(desk, desk, count))
+	route := client.Route{Returns: &client.Origin{Partition: desk.Address(), Number: 1}, Payout: true}
+	tr.forge(tr.bank, forgery{desk.Address(), count + 1, route}, forgery{desk.Address(), count, route})
 	tr.receive(desk, 2)
 	tr.expectBalance(desk, count)
 }
 
 func TestAStandbyKnowsWhatTheDeskOwesEveryWallet(t *testing.T) {
-	tr := newTreasury(newWorld(t), 1)
+	tr := newBareTreasury(newWorld(t), 1)
 	desk, wallets := tr.desks[0], make([]client.Key, *paidWallets)
-	tr.sendFrom(tr.bank, usd(desk, 5*uint64(len(wallets))))
-	tr.receive(desk, 1)
-	first := tr.open(tr.client, desk, client.WriterOptions{State: t.TempDir()})
-	var paying sync.WaitGroup
-	room := make(chan struct{}, 8192)
+	var debts []ledger.Edit
 	for i := range wallets {
 		wallets[i] = client.GenerateKey()
-		room <- struct{}{}
-		paying.Add(1)
-		first.PayAsync("", usd(wallets[i], 5), func(r client.Result) {
-			if r.Err != nil {
-				t.Error(r.Err)
-			}
-			<-room
-			paying.Done()
-		})
+		debts = append(debts, debtTo(wallets[i], 5))
 	}
-	paying.Wait()
-	first.Crash()
+	for some := range slices.Chunk(debts, 1000) {
+		tr.record(desk, some...)
+	}
 
 	began := time.Now()
 	standby := tr.open(tr.client, desk, client.WriterOptions{State: t.TempDir()})

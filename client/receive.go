@@ -24,6 +24,7 @@ const postponeFor = 10 * time.Second
 func (w *Writer) Receive(ctx context.Context) error {
 	w.openAccounts(ctx, glance{earlier: w.client.net.Trusted}) // it cannot tell what waits
 	w.client.awaitOwnAnswers(ctx, w.key.Address())
+	defer w.emptyOwnAccount(ctx)
 	return w.turns.take(ctx, func() error { return w.receive(ctx, false) })
 }
 
@@ -161,13 +162,13 @@ func (w *Writer) drained() bool {
 	waiting, _ := w.intake.unbooked()
 	now := w.core.Now
 	w.urgePolicy()
-	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0 || w.duties.returns.makesUp(now)
+	due := waiting || w.mustWrite(now) || w.untilRelease(now) <= 0 || w.duties.returns.makesUp(now) || w.movesOn(now)
 	return !due && !w.anyPending((*pending).receives) && w.confirmed()
 }
 
 // receives reports whether the transition does any of what Receive waits for.
 func (p *pending) receives() bool {
-	return len(p.Received)+len(p.Relayed) > 0 || p.statesPolicy
+	return len(p.Received)+len(p.Relayed) > 0 || p.statesPolicy || p.moves
 }
 
 // fetch keeps one page ahead of the one being opened.
@@ -232,7 +233,7 @@ func (w *Writer) interpret(ctx context.Context, a *arrivals) error {
 	for i := range a.opened {
 		note := &a.opened[i]
 		if !w.options.Opaque {
-			if err := w.complete(ctx, a.sealed[i], note); err != nil {
+			if err := w.complete(a.sealed[i], note); err != nil {
 				return err
 			}
 		}
@@ -248,10 +249,11 @@ func (w *Writer) interpret(ctx context.Context, a *arrivals) error {
 }
 
 // complete adds to a note what only the writer's records tell of it.
-func (w *Writer) complete(ctx context.Context, sealed *Note, note *Incoming) error {
-	waits, err := w.openEarlier(ctx, sealed, note.opened)
-	note.postponed, note.held = note.postponed || waits, len(sealed.Sealed)
-	note.postponeOn(err)
+func (w *Writer) complete(sealed *Note, note *Incoming) error {
+	note.held = len(sealed.Sealed)
+	if err := w.openEarlier(note.opened); err != nil {
+		return err
+	}
 	switch {
 	case note.opened.Bounce == nil:
 	case note.opened.Plain != nil:

@@ -79,6 +79,7 @@ func TestADeskWhoseRemovalIsSupersededGoesOn(t *testing.T) {
 			// The heir has not taken on the payout, so the bank cannot return it to both.
 			ours.receive(heir, 1)
 			route := returnOf(theirs.inbox(bank, 1)[0]).route
+			route.Payout = true
 			theirs.extend(bank, format.Public{}, seal.OutputKey{}, heir.Address(), seal.Content{Asset: "USD", Amount: deposit, Route: route})
 			ours.receive(heir, 1)
 			ours.expectBalance(heir, deposit)

@@ -12,7 +12,7 @@ import (
 
 // The tally took a deposit of 4 for spending.
 func TestAReturnThatACarryOverLeavesShortIsSettledOnce(t *testing.T) {
-	tr, wallet, folder := newTreasury(newWorld(t), 1), client.GenerateKey(), t.TempDir()
+	tr, wallet, folder := newBareTreasury(newWorld(t), 1), client.GenerateKey(), t.TempDir()
 	desk := tr.desks[0]
 	back := tr.payAsEarlier(untagged, folder, desk, wallet, 10, client.Route{})
 	tr.convert(desk, folder)
@@ -35,7 +35,7 @@ func TestAReturnThatACarryOverLeavesShortIsSettledOnce(t *testing.T) {
 
 func TestAListedKeysReturnThatNoFolderShowsReachesItsWallet(t *testing.T) {
 	for _, leaves := range []bool{false, true} {
-		tr, shop, wallet := newTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey()
+		tr, shop, wallet := newBareTreasury(newWorld(t), 2), client.GenerateKey(), client.GenerateKey()
 		desk, held := tr.desks[0], uint64(deposit-100)
 		tr.add(shop)
 		tr.list(desk)
@@ -53,13 +53,13 @@ func TestAListedKeysReturnThatNoFolderShowsReachesItsWallet(t *testing.T) {
 			try.OK(t, tr.settle(desk, entry, decision))
 		}
 		tr.expectBooks(desk, held, 100, 0)
-		tr.settleUntil(100, wallet)
+		tr.expectAccount(wallet, 100, desk)
 	}
 }
 
 // The records take several transitions, and a return waits for the first claim.
 func TestNoNoteIsJudgedBeforeALongConversionEnds(t *testing.T) {
-	tr, wallet, folder := newTreasury(newWorld(t), 1), client.GenerateKey(), t.TempDir()
+	tr, wallet, folder := newBareTreasury(newWorld(t), 1), client.GenerateKey(), t.TempDir()
 	desk := tr.desks[0]
 	back := tr.payAsEarlier(untagged, "", desk, wallet, 10, client.Route{})
 	outputs := []client.Outgoing{{NoteID: back.route.Returns.Note, Payment: usd(wallet, 10)}}

@@ -43,7 +43,9 @@ func (w *Writer) reviewMoves() (err error) {
 	if w.account.Load() != nil && !w.options.Opaque {
 		mark, readErr := w.recorded(upgrade.UnsweptKey)
 		m.debts, m.unswept = begin(upgrade.Debts), mark != nil
-		m.debts.due, err = m.debts.due || m.unswept, cmp.Or(err, readErr)
+		account, accountErr := w.recorded(upgrade.AccountKey)
+		m.debts.due, err = m.debts.due || m.unswept, cmp.Or(err, readErr, accountErr)
+		w.duties.conversion.paidAsWallet.Store(account != nil)
 	}
 	w.duties.conversion.moves = m
 	return err
@@ -89,6 +91,9 @@ func (w *Writer) draftShares(d *draft) {
 // draftLast comes after a draft's notes and payments, since those may make debts, or move money in suspense.
 func (w *Writer) draftLast(d *draft) {
 	m := &w.duties.conversion.moves
+	if d.paidAsWallet {
+		w.duties.conversion.paidAsWallet.Store(true)
+	}
 	if d.account != nil && !d.teller && !d.opaque {
 		for key, value := range d.Edits {
 			if value != nil && (key == upgrade.UnsweptKey || strings.HasPrefix(key, upgrade.Debts.Table)) {
@@ -122,13 +127,16 @@ func (w *Writer) draftLast(d *draft) {
 func (w *Writer) draftMove(d *draft, move upgrade.Move, m *moving) (emptied bool) {
 	keys, lapped, left := w.uncommittedKeys(move.Table, d), m.from == "", false
 	m.stalled = false
-	for from := m.from; ; {
+	for from, first := m.from, true; ; first = false {
 		if len(keys) == 0 {
 			m.from = from
 			keys, from = w.committedKeys(d, move, from)
 		}
 		if len(keys) == 0 {
 			break
+		}
+		if !first && !d.hasRoom() {
+			return false
 		}
 		some := keys[:min(len(keys), move.AtOnce)]
 		if verdict := d.step(func() money.Verdict { return move.Step(d.Draft, some) }); !verdict.Done() {

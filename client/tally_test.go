@@ -38,7 +38,7 @@ func TestADeskThatReplacedItsKeyCanTally(t *testing.T) {
 // A bequest is such a payment.
 func TestATallyNeedsNoFolderForANewerPayment(t *testing.T) {
 	u := newUncarried(t)
-	u.pay(u.desk, usd(u.wallet, 1))
+	u.pay(u.desk, usd(u.desks[1], 1))
 	_, err := u.tally()
 	try.OK(t, err)
 }
@@ -90,7 +90,7 @@ func TestATallyNeedsEachTransitionThatMayCount(t *testing.T) {
 }
 
 func TestACarryOverNeedsTheTallyOfADeskThatHasLeft(t *testing.T) {
-	tr := newTreasury(newWorld(t), 2)
+	tr := newBareTreasury(newWorld(t), 2)
 	payer, shop := tr.desks[0], tr.desks[1]
 	tr.succeed(shop, payer)
 	account := tr.add(client.GenerateKey())

@@ -6,12 +6,9 @@ import (
 	"noterelay.example/noterelay/client/internal/statestore"
 )
 
-// AgeEvent cuts a stored event down to the first release's format.
-func (w *Writer) AgeEvent(number uint64) error {
-	e, err := w.book.eventAfter(number - 1)
-	if err != nil {
-		return err
-	}
+// ShowFirstRelease has this folder show a transition's payment, in an event of the first release's format.
+func (w *Writer) ShowFirstRelease(number uint64, paid Outgoing) error {
+	e := &Event{Header: Header{Partition: w.key.Address(), Number: number}, Paid: []Outgoing{paid}}
 	value := put("", e.code).Value
 	for old := new(Event); decodeRecord(value, old.code) != nil || !old.firstRelease; old = new(Event) {
 		value = value[:len(value)-1]

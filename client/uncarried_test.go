@@ -15,7 +15,7 @@ type uncarried struct {
 }
 
 func newUncarried(t *testing.T) *uncarried {
-	tr := newTreasury(newWorld(t), 0)
+	tr := newBareTreasury(newWorld(t), 0)
 	tr.desks = []client.Key{client.GenerateKey(), client.GenerateKey()}
 	tr.account.Partitions = []client.Address{tr.desks[0].Address(), tr.desks[1].Address()}
 	tr.Network.Trusted = []client.Hash{tr.account.ID(tr.Network)}
@@ -24,13 +24,11 @@ func newUncarried(t *testing.T) *uncarried {
 		tr.sendFrom(tr.bank, usd(desk, deposit))
 		tr.receiveWith(desk, client.WriterOptions{State: u.own.State, Account: tr.account, Credit: &client.Policy{Senders: []client.Address{tr.bank.Address()}}}, 1)
 	}
-	tr.payUntagged(u.desk, u.own, usd(u.wallet, 10))
+	paid := tr.payAsEarlier(untagged, "", u.desk, u.wallet, 10, client.Route{}).route.Returns
 	writer := tr.open(tr.client, u.desk, u.own)
-	for before := range writer.State().Number {
-		try.OK(t, writer.AgeEvent(before+1))
-	}
-	expect(t, result(writer.Pay(t.Context(), "", usd(u.wallet, 80))), client.Saved)
-	try.OK(t, writer.Close())
+	try.OK(t, writer.Claim(t.Context()))
+	try.OK(t, writer.ShowFirstRelease(paid.Number, client.Outgoing{NoteID: paid.Note, Payment: usd(u.wallet, 10)}), writer.Close())
+	tr.payOwed(u.desk, u.wallet, 80, client.Route{})
 	return u
 }
 

@@ -53,7 +53,7 @@ type WriterOptions struct {
 	// Memory takes the place of State, and keeps the state for the next writer of this process.
 	Memory *Memory
 	// EarlierStates are other state folders with which an earlier release paid from this key. They are only read, and only
-	// by the first writer of this release, which converts the chain. The return of a payment that no folder shows goes to suspense.
+	// by a desk's first writer of this release, which converts the chain. The return of a payment that no folder shows goes to suspense.
 	EarlierStates []string
 	// Account binds a new chain to an account. A chain that is already bound needs none.
 	Account *Account
@@ -195,7 +195,6 @@ func (c *Client) OpenWriter(ctx context.Context, key Key, options WriterOptions)
 	w.duties.returns = newReturnPace(c.pool.Rate())
 	w.duties.blocked = map[Address]time.Time{}
 	w.duties.fullHomes = map[Address]time.Time{}
-	w.departures.successors = map[Address]*Address{}
 	w.asking = newAsking()
 	w.refs = sync.OnceValue(func() cipher.Block { return refCipher(c.net, key) })
 	if err := w.load(s); err != nil {

@@ -64,7 +64,8 @@ func (d *Draft) passOn(note *Note) Verdict {
 	why, outcome := slip.Why{}, Paid
 	why.Reason = d.try(func() slip.Reason {
 		switch {
-		case d.facts.Account == nil || d.facts.Account.EverBank(note.From) || !d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment)):
+		case d.facts.Account == nil, d.facts.Account.EverBank(note.From), d.facts.isColleague(note.Stamp),
+			!d.take(debtKey(slip.WalletOf(note.From), t.Asset), amountOf(&t.Payment)):
 			return slip.NotOwed
 		case t.Payee != d.facts.Self:
 			return cmp.Or(unusable(t.Payee), d.forward(t, true))
@@ -89,7 +90,7 @@ func (d *Draft) returnedEarlier(note *Note, r *slip.Return) Verdict {
 	switch {
 	case d.facts.Account == nil && note.Tagged:
 		return d.undoPayment(r)
-	case !d.facts.inRoster(r.By):
+	case !d.facts.inRoster(r.By), unusable(r.Payer) != slip.None:
 		return because(Read, slip.NeverPaid)
 	case !d.madeADebt(&format.Stamp{Account: r.Treasury}, note.Stamp.Account, r.Payee, note.Plain.Route.Payout):
 		return d.returned(note, r)

@@ -7,6 +7,7 @@ import (
 	"noterelay.example/noterelay/internal/format/codec"
 	"noterelay.example/noterelay/internal/format/ledger"
 	"noterelay.example/noterelay/internal/format/seal"
+	"noterelay.example/noterelay/internal/format/slip"
 	"noterelay.example/noterelay/internal/money"
 )
 
@@ -60,4 +61,20 @@ func EndSweep(d *money.Draft) money.Verdict {
 		d.Set(UnsweptKey, nil)
 	}
 	return verdict
+}
+
+// AccountKey is present if an earlier release paid a desk as a wallet, before it joined. That money is swept to its account at a teller.
+const AccountKey = "za"
+
+// NoteAccount reports whether a note that a desk has booked tells of such money.
+func (c Chain) NoteAccount(b Books, note *money.Note, verdict money.Verdict) bool {
+	if c.Treasury == (format.Hash{}) || note.Stamp == nil || note.Stamp.Account != c.Treasury {
+		return false
+	}
+	if verdict.Reason == slip.AtHome {
+		b.Set(AccountKey, []byte{1})
+		return true
+	}
+	advice, is := note.Slip.(*slip.Advice)
+	return is && advice.Open && (advice.Event == slip.Swept || advice.Event == slip.Credited)
 }

@@ -106,7 +106,8 @@ func (c Chain) returnIn(note *money.Note) (r Return, returns bool) {
 func (c Chain) bookReturn(d *money.Draft, facts *money.Facts, note money.Note, r Return) money.Verdict {
 	payer := r.Returns.Partition
 	own := payer == c.Key.Address()
-	paid := own && (r.Bounce || IsTagged(c.Net, c.Key, d.Get(ledger.TagsKey(r.Returns.Number)), r))
+	tags := d.Get(ledger.TagsKey(r.Returns.Number))
+	paid := own && (r.Bounce || IsTagged(c.Net, c.Key, tags, r))
 	if out, origin, shown := c.Shown(slip.Ref(r.Returns.Note[:])); facts.Account == nil && own && shown && out == (Output{out.Note, note.From, r.Asset, r.Amount, seal.Route{}}) {
 		// A lone key kept no sums of what it paid, and at first no tags.
 		paid, r.Returns, note.Plain = true, &origin, &seal.Content{Asset: r.Asset, Amount: r.Amount, Route: seal.Route{Returns: &origin}}
@@ -115,7 +116,7 @@ func (c Chain) bookReturn(d *money.Draft, facts *money.Facts, note money.Note, r
 	r.Proved = paid && d.Get(cameBack) == nil && (facts.Account != nil || r.From == note.From)
 	r.Own = own && note.Plain != nil // a slip names no transition, so only sums can show it
 	r.Heir = own || d.Get(ledger.OutputKeyKey(payer)) != nil
-	r.CouldDeposit = facts.PaysOutTo(r.From)
+	r.NoTags, r.CouldDeposit = tags == nil, facts.PaysOutTo(note.From)
 	note.Tagged = r.Proved
 	if r.Proved || mayHavePaid(d, r) {
 		note.Doubt = func() money.Outcome {
